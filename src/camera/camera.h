@@ -1,0 +1,23 @@
+#pragma once
+
+#include <memory>
+
+#include "core/node.h"
+#include "media/video_source.h"
+#include "mesh/mesh_config.h"
+
+namespace ridgeline {
+
+struct CameraConfig {
+  MeshConfig mesh;
+  Key camera_key{};
+  // Bounds the disk area that holds blocks until the archive has saved them.
+  std::uint64_t spool_quota_bytes = std::uint64_t{1} << 30;
+};
+
+// Uses context.radio and context.file_system. Reports a relay's metrics, and symbol_bytes_sent_total (live symbols),
+// backfill_bytes_sent_total and video_bytes_captured_total.
+std::unique_ptr<Node> make_camera(const NodeContext& context, const CameraConfig& config,
+                                  std::unique_ptr<VideoSource> source);
+
+}  // namespace ridgeline

@@ -1,0 +1,13 @@
+#include "core/block.h"
+
+#include <array>
+
+namespace ridgeline {
+
+std::string_view to_string(GapCause cause) {
+  constexpr std::array<std::string_view, 7> kNames = {
+      "radio_loss", "congestion", "camera_silent", "no_route", "slow_connection", "source_damaged", "gateway_failover"};
+  return kNames.at(static_cast<std::size_t>(cause));
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <string_view>
+
+#include "core/bytes.h"
+#include "core/ids.h"
+#include "core/units.h"
+
+namespace ridgeline {
+
+// A block older than this, counted from the capture of its first frame, is never shown as live.
+inline constexpr Duration kLiveDeadline = 2s;
+inline constexpr std::size_t kMaxVideoFrameBytes = std::size_t{2} << 20;
+inline constexpr std::size_t kMaxBlockBytes = std::size_t{3} << 20;
+
+enum class GapCause : std::uint8_t {
+  kRadioLoss,
+  kCongestion,
+  // The camera node is reachable, but its video source sends nothing.
+  kCameraSilent,
+  // Nothing arrives from the camera node.
+  kNoRoute,
+  kSlowConnection,
+  // Frames were damaged between the IP camera and ingest.
+  kSourceDamaged,
+  kGatewayFailover,
+};
+inline constexpr GapCause kLastGapCause = GapCause::kGatewayFailover;
+
+// Returns the snake_case name used in the API.
+std::string_view to_string(GapCause cause);
+
+struct BlockHeader {
+  CameraId camera = 0;
+  BlockId id;
+  BootId boot_id{};
+  // The first frame's capture time on the camera's monotonic clock, and in UTC by the anchor from a gateway.
+  MonotonicTime capture_time;
+  UtcTime capture_utc;
+  Duration duration{};
+  std::uint16_t frame_count = 0;
+  // The first frame is an IDR with its parameter sets, so decoding can start here.
+  bool is_keyframe = false;
+  // How many blocks immediately before this one the camera did not send live, and why.
+  std::uint16_t skipped_count = 0;
+  GapCause skipped_cause = GapCause::kRadioLoss;
+
+  bool operator==(const BlockHeader&) const = default;
+};
+
+// Consecutive video frames of one camera: the unit of coding, delivery and storage. Immutable once captured.
+struct Block {
+  BlockHeader header;
+  // Frame records; see media/frame_record.h.
+  SharedBytes media;
+};
+
+}  // namespace ridgeline

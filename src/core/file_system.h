@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "core/bytes.h"
+
+namespace ridgeline {
+
+// An append-only file. Every method blocks, and throws std::system_error on an I/O error.
+class File {
+ public:
+  virtual ~File() = default;
+
+  // After an error, any prefix of `pieces` may have been appended.
+  virtual void append(std::span<const SharedBytes> pieces) = 0;
+  // Returns fewer than `size_bytes` only at the end of the file.
+  virtual SharedBytes read(std::uint64_t offset, std::size_t size_bytes) = 0;
+  // Makes all appended bytes durable. After an error, the bytes since the last successful call may be lost.
+  virtual void sync() = 0;
+  [[nodiscard]] virtual std::uint64_t get_size() const = 0;
+};
+
+// A node's data directory. Every method blocks, and throws std::system_error on an I/O error.
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  // Creates the file if it does not exist.
+  virtual std::unique_ptr<File> open_file(const std::string& name) = 0;
+  // Sorted by name.
+  virtual std::vector<std::string> list_files() = 0;
+  // Replaces `new_name` atomically.
+  virtual void rename_file(const std::string& old_name, const std::string& new_name) = 0;
+  virtual void remove_file(const std::string& name) = 0;
+  // Makes creations, renames and removals durable.
+  virtual void sync_directory() = 0;
+};
+
+}  // namespace ridgeline

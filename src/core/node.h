@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+#include <string_view>
+
+#include "core/file_system.h"
+#include "core/observer.h"
+#include "core/radio.h"
+#include "core/wired_network.h"
+
+namespace ridgeline {
+
+class WallClock {
+ public:
+  virtual ~WallClock() = default;
+  [[nodiscard]] virtual UtcTime get_utc(MonotonicTime now) const = 0;
+};
+
+// What a runtime lends to one boot of a node. The pointers outlive the node; those that its role does not use may be
+// null, except `observer`.
+struct NodeContext {
+  NodeId id;
+  // Also seeds every random choice of the node.
+  BootId boot_id{};
+  MonotonicTime boot_time;
+  Radio* radio = nullptr;
+  WiredNetwork* network = nullptr;
+  FileSystem* file_system = nullptr;
+  const WallClock* wall_clock = nullptr;
+  Observer* observer = nullptr;
+};
+
+// Names are snake_case. A name that ends in "_total" counts up from boot; any other is a gauge.
+using MetricVisitor = std::function<void(std::string_view name, double value)>;
+
+// A protocol state machine. It opens no socket, reads no clock and starts no thread, so that the same class runs as a
+// process and in the simulator. Not thread-safe. `now` never decreases. Malformed input is counted and dropped.
+class Node {
+ public:
+  virtual ~Node() = default;
+
+  virtual void handle_frame(MonotonicTime /*now*/, ByteView /*frame*/) {}
+  virtual void handle_connected(MonotonicTime /*now*/, NodeId /*peer*/) {}
+  virtual void handle_disconnected(MonotonicTime /*now*/, NodeId /*peer*/) {}
+  virtual void handle_message(MonotonicTime /*now*/, NodeId /*peer*/, const Message& /*message*/) {}
+
+  // Does the work that is due and returns when it must next be called, or kNever. The runtime calls it once at boot,
+  // after every batch of input, and at or after the returned deadline.
+  virtual MonotonicTime poll(MonotonicTime now) = 0;
+
+  virtual void visit_metrics(const MetricVisitor& /*visitor*/) const {}
+};
+
+}  // namespace ridgeline

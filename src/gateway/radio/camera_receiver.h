@@ -1,0 +1,67 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "core/node.h"
+#include "mesh/mesh_config.h"
+#include "wire/telemetry.h"
+
+namespace ridgeline {
+
+// What a camera says about itself, about twice a second to the gateway that it sends video to.
+struct CameraStatus {
+  CameraId camera = 0;
+  // The block that is filling. Every earlier one has been captured.
+  BlockId next_block;
+  // Set while the camera sends no video: kCongestion, kCameraSilent or kSourceDamaged.
+  std::optional<GapCause> pause_cause;
+  // The relays that this status crossed, starting at the camera.
+  std::vector<NodeId> route;
+  double symbol_loss = 0;
+  // The measured keyframe interval; 0 until two keyframes have been captured.
+  Duration gop_duration{};
+  std::uint64_t unsaved_bytes = 0;
+};
+
+// A gateway's radio side: the mesh endpoint, camera handshakes, decoding, verification and feedback.
+// Reports a relay's metrics, and symbols_delivered_hops_<N>_total for each hop count N that occurred.
+class CameraReceiver : public Node {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+
+    // A verified block, in decode order. Backfill may repeat one. `capture_time` is on this gateway's clock and never
+    // later than the truth. It is empty for backfill and for blocks of unknown age, which go only to the archive.
+    virtual void handle_block(MonotonicTime now, const Block& block, std::optional<MonotonicTime> capture_time) = 0;
+    virtual void handle_camera_status(MonotonicTime now, const CameraStatus& status) = 0;
+    virtual void handle_relay_telemetry(MonotonicTime now, const RelayTelemetry& telemetry) = 0;
+  };
+
+  // Replaces the set of accepted cameras. Streams whose key is unchanged are not interrupted.
+  virtual void set_camera_keys(const std::map<CameraId, Key>& camera_keys) = 0;
+  // Whether a dispatcher watches `camera` through any gateway, or an operator has pinned it.
+  virtual void set_watched(MonotonicTime now, CameraId camera, bool is_watched) = 0;
+  // Two archive nodes hold the block, so the camera may delete its copy.
+  virtual void mark_saved(CameraId camera, BlockId block) = 0;
+  // Another gateway or the archive has seen `epoch`. Later grants exceed it.
+  virtual void observe_epoch(CameraId camera, std::uint32_t epoch) = 0;
+  // Handshakes wait for this call. Make it once the epochs of reachable peers are known, or after a timeout.
+  virtual void enable_epoch_grants() = 0;
+
+  // Retracts the routes to a gateway that is down or has lost its radio. A gateway that still works refutes it.
+  virtual void retract_gateway(MonotonicTime now, GatewayId gateway) = 0;
+  // While set, cameras use this gateway only if they reach no other.
+  virtual void set_last_resort(MonotonicTime now, bool is_last_resort) = 0;
+  // False once the neighbors have stopped answering.
+  [[nodiscard]] virtual bool is_radio_working(MonotonicTime now) const = 0;
+};
+
+// Uses context.radio and context.wall_clock, and reports on_received() and on_decoded(). `listener` must outlive it.
+std::unique_ptr<CameraReceiver> make_camera_receiver(const NodeContext& context, const MeshConfig& config,
+                                                     CameraReceiver::Listener& listener);
+
+}  // namespace ridgeline

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+
+#include "core/bytes.h"
+#include "core/units.h"
+
+namespace ridgeline {
+
+enum class Codec : std::uint8_t { kSynthetic, kH264, kH265 };
+
+// One access unit, in decode order.
+struct VideoFrame {
+  Codec codec = Codec::kSynthetic;
+  // An IDR, preceded in `data` by every parameter set that it and the rest of its GOP need.
+  bool is_keyframe = false;
+  // In 90 kHz ticks. decode_ticks increases strictly within a boot, whatever the source's timestamps do.
+  std::int64_t decode_ticks = 0;
+  std::int64_t presentation_ticks = 0;
+  // Annex B. At most kMaxVideoFrameBytes.
+  SharedBytes data;
+};
+
+struct CapturedFrame {
+  VideoFrame frame;
+  MonotonicTime capture_time;
+  // The expected interval to the next frame.
+  Duration duration{};
+  // Frames just before this one were damaged or lost at ingest, and were dropped. Implies frame.is_keyframe.
+  bool follows_damage = false;
+};
+
+// Never blocks. The first frame is a keyframe.
+class VideoSource {
+ public:
+  virtual ~VideoSource() = default;
+
+  // Returns the next frame whose capture time is not after `now`.
+  virtual std::optional<CapturedFrame> read_frame(MonotonicTime now) = 0;
+  // When read_frame() should next be called.
+  [[nodiscard]] virtual MonotonicTime get_next_read_time(MonotonicTime now) const = 0;
+};
+
+}  // namespace ridgeline

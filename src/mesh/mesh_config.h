@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "core/key.h"
+
+namespace ridgeline {
+
+// Metres east and north of an origin that all nodes share.
+struct Position {
+  double x_m = 0;
+  double y_m = 0;
+};
+
+// The [protocol] table of a scenario or of a node's configuration.
+struct ProtocolOptions {
+  // -1 retries until the frame's deadline. 0 disables every retransmission, backfill included.
+  int link_retry_limit = -1;
+  // The table's other keys, with their values as text: switches between measured alternatives.
+  std::map<std::string, std::string> switches;
+};
+
+// Throws ConfigError, without a file position, if `name` is not a switch or `value` is invalid for it.
+void validate_protocol_switch(const std::string& name, const std::string& value);
+
+struct MeshConfig {
+  Position position;
+  // Authenticates radio frames. Shared by every radio node.
+  Key mesh_key{};
+  ProtocolOptions protocol;
+};
+
+}  // namespace ridgeline

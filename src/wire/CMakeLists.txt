@@ -1,0 +1,1 @@
+ridgeline_add_library(wire ridgeline_core PkgConfig::SODIUM)

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <vector>
+
+#include "core/ids.h"
+
+namespace ridgeline {
+
+struct LinkTelemetry {
+  NodeId neighbor;
+  double reception_rate = 0;
+  // Share of the relay's forwarded frames that took this link.
+  double traffic_share = 0;
+};
+
+// A relay's periodic report on itself and its most used links.
+struct RelayTelemetry {
+  NodeId relay;
+  // Share of time that the transmitter is busy.
+  double utilization = 0;
+  double queue_delay_ms = 0;
+  std::vector<LinkTelemetry> links;
+};
+
+}  // namespace ridgeline

@@ -1,0 +1,1 @@
+ridgeline_add_test(core ridgeline_core ridgeline_wire)
