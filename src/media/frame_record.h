@@ -1,4 +1,5 @@
 // Block::media is a concatenation of self-delimiting frame records, so a block can be sent while it fills.
+// docs/video-sources.md has the byte layout.
 #pragma once
 
 #include <optional>
@@ -8,6 +9,9 @@
 
 namespace ridgeline {
 
+inline constexpr std::size_t kMaxFrameRecordHeaderBytes = 14;
+
+// Requires decode_ticks in [0, 2^48) and presentation_ticks - decode_ticks in the range of int32_t.
 void append_frame_record(const VideoFrame& frame, Bytes& media);
 
 // The frames share `media`'s storage. Empty if `media` is malformed.

@@ -9,6 +9,11 @@ namespace ridgeline {
 
 enum class Codec : std::uint8_t { kSynthetic, kH264, kH265 };
 
+inline constexpr std::int64_t kTicksPerSecond = 90'000;
+
+constexpr std::int64_t to_ticks(Duration duration) { return (duration.count() * 9 + 50) / 100; }
+constexpr Duration from_ticks(std::int64_t ticks) { return Duration{ticks * 100 / 9}; }
+
 // One access unit, in decode order.
 struct VideoFrame {
   Codec codec = Codec::kSynthetic;
@@ -30,7 +35,7 @@ struct CapturedFrame {
   bool follows_damage = false;
 };
 
-// Never blocks. The first frame is a keyframe.
+// Never blocks. Capture starts at the first read_frame() call, and the first frame is a keyframe.
 class VideoSource {
  public:
   virtual ~VideoSource() = default;

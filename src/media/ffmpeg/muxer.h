@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+
+#include "core/block.h"
+#include "media/ffmpeg/media_error.h"
+
+namespace ridgeline {
+
+enum class Container : std::uint8_t {
+  // Synthetic frames are carried as a private data stream.
+  kMpegTs,
+  // Fragmented, so that it is written without seeking. Cannot hold synthetic frames.
+  kMp4,
+};
+
+// Remuxes one camera's blocks into a byte stream without transcoding. Not thread-safe.
+class Muxer {
+ public:
+  virtual ~Muxer() = default;
+
+  // Appends container bytes to `output`: for kMpegTs all of `block`, for kMp4 the fragments that are complete.
+  // Blocks must be in capture order, and the caller resumes at a keyframe block after a gap. Blocks before the first
+  // keyframe block are ignored. Output timestamps increase across gaps and camera reboots.
+  // Throws MediaError if the block is malformed, its codec differs from the first block's, or the container cannot
+  // hold the codec; finish() may still be called then.
+  virtual void write_block(const Block& block, Bytes& output) = 0;
+  // Appends the rest of the stream. Must be the last call.
+  virtual void finish(Bytes& output) = 0;
+};
+
+std::unique_ptr<Muxer> make_muxer(Container container);
+
+}  // namespace ridgeline

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "media/video_source.h"
+
+namespace ridgeline {
+
+// Receives messages for the operator, which never hold credentials.
+using WarningHandler = std::function<void(const std::string& message)>;
+
+struct VideoSourceConfig {
+  // A file path, or an rtsp:// or rtsps:// URL without credentials.
+  std::string location;
+  // RTSP only. Any characters, not percent-encoded.
+  std::string user;
+  std::string password;
+  // Optional. Called only inside open_video_source() and read_frame(), on the caller's thread.
+  WarningHandler on_warning;
+};
+
+// Opens the first H.264 or H.265 track of config.location.
+// A file is looped, is paced by the `now` given to read_frame(), and uses no thread, so it works in virtual time.
+// An RTSP source needs real time. It connects on its own thread and reconnects for as long as it exists.
+// Throws ConfigError for a malformed URL, and for a file that is missing, empty or without usable video.
+std::unique_ptr<VideoSource> open_video_source(const VideoSourceConfig& config);
+
+bool is_rtsp_url(const std::string& location);
+
+}  // namespace ridgeline
