@@ -1,0 +1,40 @@
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/steady_timer.hpp>
+
+#include "core/node.h"
+#include "runtime/process_clock.h"
+
+namespace ridgeline {
+
+// Drives one Node on an io_context that one thread runs. Several loops may share an io_context. A transport calls
+// get_node().handle_...(get_now(), ...) and then request_poll(). Stop the io_context before destroying the loop.
+class EventLoop {
+ public:
+  // Both arguments must outlive the loop.
+  EventLoop(boost::asio::io_context& io_context, const ProcessClock& clock)
+      : io_context_(io_context), clock_(clock), timer_(io_context) {}
+
+  // Call before the io_context runs a handler of any transport. Requests the first poll.
+  void start(Node& node);
+  // Polls the node once, after the handlers that are ready now.
+  void request_poll();
+
+  [[nodiscard]] Node& get_node() const { return *node_; }
+  [[nodiscard]] MonotonicTime get_now() const { return clock_.get_now(); }
+  [[nodiscard]] const ProcessClock& get_clock() const { return clock_; }
+  [[nodiscard]] boost::asio::io_context& get_io_context() const { return io_context_; }
+
+ private:
+  void poll_node();
+
+  boost::asio::io_context& io_context_;
+  const ProcessClock& clock_;
+  Node* node_ = nullptr;
+  boost::asio::steady_timer timer_;
+  MonotonicTime timer_deadline_ = kNever;
+  bool is_poll_requested_ = false;
+};
+
+}  // namespace ridgeline

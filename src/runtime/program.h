@@ -1,0 +1,14 @@
+#pragma once
+
+#include <functional>
+
+namespace ridgeline {
+
+inline constexpr int kExitFailure = 1;
+inline constexpr int kExitBadInput = 2;
+
+// Returns the exit status of `body`. An exception is printed, and gives kExitBadInput for ConfigError and
+// kExitFailure otherwise.
+int run_program(const char* program_name, const std::function<int()>& body) noexcept;
+
+}  // namespace ridgeline
