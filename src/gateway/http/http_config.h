@@ -1,0 +1,82 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/ids.h"
+#include "core/key.h"
+#include "core/units.h"
+
+namespace ridgeline {
+
+// Each role includes the rights of the ones before it.
+enum class AccessRole : std::uint8_t { kViewer, kOperator };
+
+struct ApiToken {
+  std::string name;
+  AccessRole role = AccessRole::kViewer;
+  // From hash_api_token().
+  std::string token_hash;
+};
+
+struct UserAccount {
+  std::string name;
+  AccessRole role = AccessRole::kViewer;
+  // From hash_password().
+  std::string password_hash;
+};
+
+// Where a node stands, for the console's map. Every camera that the API serves needs one.
+struct Site {
+  NodeId id;
+  std::string name;
+  double latitude_deg = 0;
+  double longitude_deg = 0;
+  // Cameras only. The bearing is clockwise from true north.
+  std::optional<double> bearing_deg;
+  std::optional<double> field_of_view_deg;
+};
+
+// The part of the configuration that HttpServer::reload() replaces.
+struct HttpDirectory {
+  std::vector<ApiToken> tokens;
+  std::vector<UserAccount> users;
+  std::vector<Site> sites;
+  // Every gateway's public URL, such as "https://north.example.org:8443". The console fails over among them, and
+  // pages from these origins may call this gateway.
+  std::vector<std::string> gateway_urls;
+};
+
+struct HttpLimits {
+  std::size_t max_connection_count = 2048;
+  // Exports and snapshots in progress.
+  std::size_t max_export_count = 8;
+  std::size_t max_snapshot_count = 32;
+  // Failed logins per client address.
+  int max_failed_logins_per_minute = 10;
+  // For a whole request to arrive, and for a client to accept the next part of a response.
+  Duration io_timeout = 30s;
+  Duration session_lifetime = 24h;
+};
+
+struct HttpConfig {
+  // An address off loopback requires both TLS files.
+  std::string bind_address = "127.0.0.1";
+  // 0 picks a free port.
+  std::uint16_t port = 8080;
+  // PEM.
+  std::filesystem::path tls_certificate_file;
+  std::filesystem::path tls_private_key_file;
+  // The web console's static files. Empty serves none.
+  std::filesystem::path console_directory;
+  // Signs sessions, through a derived subkey. The same on all gateways, so the wired key will do.
+  Key session_key{};
+  std::size_t io_thread_count = 2;
+  HttpDirectory directory;
+  HttpLimits limits;
+};
+
+}  // namespace ridgeline
