@@ -25,6 +25,8 @@ constexpr bool is_systematic(CodeKind kind) { return kind == CodeKind::kDense ||
 // Symbol ids are in [0, kMaxSymbolId].
 inline constexpr std::uint32_t kMaxSymbolId = 0xFFFF;
 inline constexpr std::size_t kMaxSourceSymbolCount = 4096;
+// The payload of a jumbo frame.
+inline constexpr std::size_t kMaxSymbolSize = 9000;
 
 // K. The last source symbol is implicitly padded with zeros.
 constexpr std::size_t count_source_symbols(std::size_t block_size, std::size_t symbol_size) {
@@ -32,7 +34,8 @@ constexpr std::size_t count_source_symbols(std::size_t block_size, std::size_t s
 }
 
 // Writes the output.size() / symbol_size consecutive symbols that start at `first_symbol_id`.
-// Requires 1 <= K <= kMaxSourceSymbolCount. Thread-safe.
+// Requires K, symbol_size and the symbol ids to be within the limits above, and K >= 1. Thread-safe.
+// One call for several repair symbols is faster than a call for each.
 void encode_symbols(CodeKind kind, ByteView block, std::size_t symbol_size, std::uint32_t first_symbol_id,
                     MutableByteView output);
 
@@ -47,6 +50,7 @@ class FountainDecoder {
   // Adds a symbol and returns whether the block is now decoded. `block_size` is 0 if the sender did not know it yet,
   // which is valid only for source symbols of a systematic code. A `symbol` shorter than symbol_size is padded with
   // zeros. Duplicates, and symbols that contradict earlier ones or exceed the limits above, are ignored.
+  // A source symbol is copied once if the block size is known by then, and otherwise twice.
   bool add_symbol(std::uint32_t symbol_id, std::size_t block_size, ByteView symbol);
   // Requires that add_symbol() returned true. Call once.
   Bytes take_block();

@@ -1,0 +1,1 @@
+ridgeline_add_library(fountain ridgeline_core Boost::headers PkgConfig::ISAL)

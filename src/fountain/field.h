@@ -1,0 +1,40 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include "core/bytes.h"
+
+// Vector arithmetic over GF(256) with the polynomial 0x11D, on ISA-L.
+namespace ridgeline::fountain {
+
+// The number of outputs that ISA-L's widest kernel computes in one pass over the inputs.
+inline constexpr std::size_t kKernelRowCount = 6;
+// ISA-L uses scalar code for shorter vectors.
+inline constexpr std::size_t kKernelVectorSize = 64;
+
+// Scratch storage that stays on the stack for blocks of the usual size.
+template <typename Element, std::size_t kInlineCount = 256>
+using ScratchVector = boost::container::small_vector<Element, kInlineCount>;
+
+using InputVectors = std::span<const std::uint8_t* const>;
+using OutputVectors = std::span<std::uint8_t* const>;
+
+template <typename Element, std::size_t kInlineCount>
+std::span<const Element> make_span(const ScratchVector<Element, kInlineCount>& elements) {
+  return {elements.data(), elements.size()};
+}
+
+// Element i is the inverse of i, for i > 0.
+ByteView get_inverses();
+
+// Sets outputs[r] to the sum over c of rows[r][c] * inputs[c]. Every input and output has `vector_size` bytes.
+// Requires at least one input, and outputs that do not overlap the inputs.
+void multiply_matrix(InputVectors rows, InputVectors inputs, OutputVectors outputs, std::size_t vector_size);
+
+// Sets `output` to the sum over c of coefficients[c] * inputs[c], with the same requirements.
+void combine_vectors(ByteView coefficients, InputVectors inputs, MutableByteView output);
+
+// Adds factors[r] * input to outputs[r].
+void add_multiples(ByteView factors, ByteView input, OutputVectors outputs);
+
+}  // namespace ridgeline::fountain

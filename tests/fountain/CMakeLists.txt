@@ -1,0 +1,1 @@
+ridgeline_add_test(fountain ridgeline_fountain)
