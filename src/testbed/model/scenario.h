@@ -1,0 +1,167 @@
+// A scenario file, parsed and validated. docs/testbed.md describes every key; the initializers are the defaults.
+#pragma once
+
+#include <array>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/ids.h"
+#include "core/units.h"
+#include "mesh/mesh_config.h"
+#include "testbed/model/geometry.h"
+
+namespace ridgeline {
+
+enum class Layout : std::uint8_t { kValley, kChain, kFile };
+
+struct CameraCluster {
+  Circle area;
+  double share = 0;
+};
+
+struct TopologySettings {
+  Layout layout = Layout::kValley;
+  double width_m = 75'000;
+  double height_m = 40'000;
+  std::uint32_t relay_count = 2000;
+  std::uint32_t camera_count = 400;
+  std::uint32_t archive_count = 3;
+  // For Layout::kValley. The parser fills in the defaults.
+  std::vector<Position> gateway_positions;
+  std::vector<Polygon> voids;
+  std::vector<CameraCluster> camera_clusters;
+  std::array<int, 2> camera_hops{6, 15};
+  // For Layout::kChain.
+  std::uint32_t hop_count = 12;
+  // For Layout::kFile.
+  std::filesystem::path sites_file;
+};
+
+struct RadioSettings {
+  double range_m = 3200;
+  DataRate rate{60'000'000};
+  // Replaces `rate`; Topology::rate is the one in use.
+  std::optional<double> load_factor;
+  std::array<double, 2> loss{0.05, 0.40};
+  std::array<double, 2> burst_ms{5, 100};
+  Duration drift_period = 20s;
+  Duration hop_delay = 2ms;
+  double corruption_rate = 0.0001;
+  double duplication_rate = 0.0001;
+};
+
+struct VideoSettings {
+  // "synthetic", the absolute path of a media file, or an rtsp:// URL.
+  std::string source = "synthetic";
+  DataRate bitrate{1'500'000};
+  double frame_rate = 30;
+  Duration gop_duration = 2s;
+  double bitrate_spread = 0;
+  bool synchronized_keyframes = false;
+
+  [[nodiscard]] bool is_synthetic() const { return source == "synthetic"; }
+};
+
+struct ViewerSettings {
+  std::uint32_t count = 60;
+  std::uint32_t cameras_per_viewer = 16;
+  double zipf_exponent = 1;
+  Duration switch_interval = 10s;
+  std::uint32_t slow_count = 0;
+};
+
+// An empty field keeps the archive node's own default.
+struct ArchiveSettings {
+  std::optional<std::uint64_t> quota_bytes;
+  std::optional<Duration> retention;
+  std::optional<std::uint64_t> segment_bytes;
+};
+
+enum class Action : std::uint8_t {
+  kKill,
+  kPowerLoss,
+  kWipe,
+  kRollback,
+  kPause,
+  kIsolate,
+  kWeather,
+  kThrottle,
+  kSurge,
+  kClockStep,
+  kFocus,
+  kIsolateWired,
+  kIsolateRadio,
+  kOneWayLinks,
+  kDiskFull,
+  kFsyncFailure,
+  kBitRot,
+};
+
+// Returns the name used in scenarios and histories.
+std::string_view to_string(Action action);
+// True for the actions that need the simulated disk.
+bool is_simulation_only(Action action);
+
+struct Target {
+  enum class Kind : std::uint8_t { kNone, kNode, kAll, kRandom, kBusiest, kGatewayNeighbors, kArea };
+  Kind kind = Kind::kNone;
+  // The role of the selected nodes.
+  Role role = Role::kRelay;
+  // The node of kNode, or the gateway of kGatewayNeighbors.
+  std::uint32_t index = 0;
+  std::uint32_t count = 0;
+  Circle area;
+};
+
+struct Event {
+  // "file:line", for error messages.
+  std::string location;
+  // Counted from the start of the measured interval, as is `snapshot_time`.
+  Duration time{};
+  Action action = Action::kKill;
+  Target target;
+  // Empty for a permanent fault.
+  std::optional<Duration> duration;
+
+  Duration snapshot_time{};
+  double factor = 1;
+  Duration clock_offset{};
+  std::uint32_t flipped_bit_count = 1;
+
+  Circle weather_area;
+  // Metres per second.
+  Position weather_velocity;
+  double extra_loss = 0;
+  Duration ramp{};
+};
+
+// Test bed times are Durations since the start of the run, which is the start of the warm-up.
+struct Scenario {
+  // The file's path, for error messages.
+  std::string source_name;
+  std::uint64_t seed = 1;
+  Duration duration = 60s;
+  Duration warmup = 10s;
+  Duration drain = 5s;
+  TopologySettings topology;
+  RadioSettings radio;
+  ProtocolOptions protocol;
+  VideoSettings video;
+  ViewerSettings viewers;
+  ArchiveSettings archive;
+  std::vector<Event> events;
+
+  [[nodiscard]] Duration get_interval_end() const { return warmup + duration; }
+  [[nodiscard]] Duration get_drain_end() const { return warmup + duration + drain; }
+};
+
+// Each of `overrides` is "table.key=value" with a TOML value or a bare word; pass --seed and --duration-s as
+// "seed=7" and "duration_s=20". Both functions throw ConfigError, which names the file, line and key.
+Scenario load_scenario(const std::filesystem::path& path, const std::vector<std::string>& overrides = {});
+// `path` names the text in errors and is the base of its relative paths.
+Scenario parse_scenario(std::string_view text, const std::filesystem::path& path = "scenario.toml",
+                        const std::vector<std::string>& overrides = {});
+
+}  // namespace ridgeline

@@ -1,0 +1,1 @@
+ridgeline_add_library(testbed_simulator ridgeline_core)

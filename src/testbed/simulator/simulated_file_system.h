@@ -1,0 +1,83 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "core/file_system.h"
+#include "core/random.h"
+
+namespace ridgeline {
+
+// Thrown by the operation that an armed power loss interrupts. Not a std::exception, so that no node handles it.
+struct PowerLossInterrupt {};
+
+// An in-memory data directory with fault injection. It holds appended pieces by reference, and a read inside one
+// piece returns a slice of it. Not thread-safe. It must outlive its files.
+class SimulatedFileSystem final : public FileSystem {
+ public:
+  struct Inode;
+  using Directory = std::map<std::string, std::shared_ptr<Inode>>;
+  // An immutable copy of every file.
+  struct Snapshot {
+    Directory directory;
+  };
+
+  explicit SimulatedFileSystem(std::uint64_t seed = 0) : random_(seed) {}
+
+  std::unique_ptr<File> open_file(const std::string& name) override;
+  std::vector<std::string> list_files() override;
+  void rename_file(const std::string& old_name, const std::string& new_name) override;
+  void remove_file(const std::string& name) override;
+  void sync_directory() override;
+
+  // Destroy the node before any of the next three calls.
+  // Each file's unsynced bytes are dropped, cut short or partly zeroed; each unsynced directory change may be lost.
+  void lose_power();
+  void restore_snapshot(const Snapshot& snapshot);
+  void wipe() { restore_snapshot({}); }
+  [[nodiscard]] Snapshot take_snapshot() const;
+
+  // Lets `operation_count` more writes, syncs and directory changes succeed. The next one throws PowerLossInterrupt
+  // and has no effect; call lose_power() then.
+  void arm_power_loss(std::uint64_t operation_count) { operations_until_power_loss_ = operation_count; }
+  // While set, append() writes a random prefix of its first piece and fails with ENOSPC.
+  void set_full(bool is_full) { is_full_ = is_full; }
+  // While set, syncs fail with EIO. As on Linux, a later sync succeeds without writing the bytes that a failed one
+  // covered: they turn to zeros, at once or at the next power loss.
+  void set_sync_failing(bool is_failing) { is_sync_failing_ = is_failing; }
+  // Flips one stored bit, chosen uniformly. Returns false if no file has any bytes.
+  bool flip_random_bit();
+  // Requires a file `name` that is longer than `offset`.
+  void flip_bit(const std::string& name, std::uint64_t offset);
+
+  [[nodiscard]] std::uint64_t get_used_bytes() const;
+  [[nodiscard]] std::uint64_t get_read_count() const { return read_count_; }
+  [[nodiscard]] std::uint64_t get_sync_count() const { return sync_count_; }
+
+ private:
+  class OpenFile;
+  // A creation has no `old_name`, and a removal no `new_name`.
+  struct DirectoryChange {
+    std::optional<std::string> old_name;
+    std::optional<std::string> new_name;
+    std::shared_ptr<Inode> inode;
+  };
+
+  static void apply_change(const DirectoryChange& change, Directory& directory);
+  void change_directory(DirectoryChange change);
+  std::shared_ptr<Inode> find_inode(const std::string& name) const;
+  void begin_operation();
+  void tear_unsynced_bytes(Inode& inode);
+
+  Random random_;
+  Directory directory_;
+  Directory durable_directory_;
+  std::vector<DirectoryChange> unsynced_changes_;
+  std::optional<std::uint64_t> operations_until_power_loss_;
+  bool is_full_ = false;
+  bool is_sync_failing_ = false;
+  std::uint64_t read_count_ = 0;
+  std::uint64_t sync_count_ = 0;
+};
+
+}  // namespace ridgeline
