@@ -1,0 +1,48 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <string>
+
+namespace ridgeline {
+
+// What a runtime measures beside the history. Every count covers the measured interval only.
+struct ReportInputs {
+  double rate_mbit_s = 0;
+  double capacity_bound_mbit_s = 0;
+  double cost_floor = 0;
+  // Of the links' mean loss.
+  struct {
+    double min = 0;
+    double mean = 0;
+    double max = 0;
+  } link_loss;
+
+  // From the radio emulator. A broadcast counts once in `airtime_bytes`, and once per neighbor in the frame counts.
+  std::uint64_t airtime_bytes = 0;
+  std::uint64_t sent_frame_count = 0;
+  std::uint64_t lost_frame_count = 0;
+  // Frames that the host dropped; 0 in `simulate`.
+  std::uint64_t kernel_drop_count = 0;
+
+  // The increase of each "_total" metric of Node::visit_metrics, summed over all nodes and boots. The report needs
+  // frames_dropped_*_total, symbol_bytes_sent_total and symbols_delivered_hops_<N>_total, and lists them all.
+  std::map<std::string, double> node_counters;
+
+  // `up` only, keyed by to_string(Role).
+  std::map<std::string, double> cpu_cores;
+  std::map<std::string, double> pss_mib;
+
+  // Further top-level fields, such as the seed or the hosts' clock offsets.
+  nlohmann::ordered_json extra_fields = nlohmann::ordered_json::object();
+};
+
+// Reads OUTPUT_DIRECTORY/history, writes OUTPUT_DIRECTORY/report.json and returns its contents. Throws
+// std::runtime_error if the history is unreadable or incomplete.
+nlohmann::ordered_json write_report(const std::filesystem::path& output_directory, const ReportInputs& inputs);
+
+// Returns a few lines with the headline figures and the violations, for the terminal.
+std::string format_report_summary(const nlohmann::ordered_json& report);
+
+}  // namespace ridgeline

@@ -1,0 +1,157 @@
+#include "testbed/history/history_writer.h"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+namespace ridgeline {
+namespace {
+
+// One JSON object. Keys and string values must need no escaping.
+class Line {
+ public:
+  Line(std::string_view event, Duration time) {
+    fmt::format_to(fmt::appender(text_), R"({{"event":"{}","time_us":{})", event, time.count());
+  }
+
+  template <typename Value>
+  Line& add(std::string_view key, const Value& value) {
+    fmt::format_to(fmt::appender(text_), R"(,"{}":{})", key, value);
+    return *this;
+  }
+  Line& add_string(std::string_view key, std::string_view value) { return add(key, fmt::format("\"{}\"", value)); }
+  template <typename Value>
+  Line& add_array(std::string_view key, const std::vector<Value>& values) {
+    return add(key, fmt::format("[{}]", fmt::join(values, ",")));
+  }
+  Line& add_block(CameraId camera, BlockId block) { return add("camera", camera).add("block", block.to_number()); }
+  Line& add_block(const Block& block) { return add_block(block.header.camera, block.header.id); }
+  Line& add_digest(const Block& block) {
+    fmt::format_to(fmt::appender(text_), R"(,"digest":"{:016x}")", XXH3_64bits(block.media.data(), block.media.size()));
+    return *this;
+  }
+  Line& add_capture(const Block& block, Duration capture_time) {
+    add("capture_us", capture_time.count()).add("duration_us", block.header.duration.count());
+    add("bytes", block.media.size()).add("frames", block.header.frame_count);
+    return add("keyframe", block.header.is_keyframe).add_digest(block);
+  }
+
+  void write_to(HistoryFile& file) {
+    text_.push_back('}');
+    file.append_line({text_.data(), text_.size()});
+  }
+
+ private:
+  fmt::memory_buffer text_;
+};
+
+}  // namespace
+
+std::string make_recorder_name(NodeId id) { return fmt::format("{}-{}", to_string(id.role), id.index); }
+
+HistoryWriter::HistoryWriter(const std::filesystem::path& output_directory, std::string_view recorder_name,
+                             HistoryMode mode)
+    : file_(output_directory / "history" / fmt::format("{}.jsonl", recorder_name), mode) {}
+
+void HistoryWriter::write_interval(Duration time, const RunDescription& run) {
+  Line("interval", time)
+      .add("start_us", run.start.count())
+      .add("end_us", run.end.count())
+      .add_array("recording_viewers", run.recording_viewers)
+      .add_array("slow_viewers", run.slow_viewers)
+      .add("version", kHistoryVersion)
+      .add("camera_count", run.camera_count)
+      .add("simulated", run.is_simulated)
+      .add("link_retry_limit", run.link_retry_limit)
+      .write_to(file_);
+}
+
+void HistoryWriter::write_reachable(Duration time, CameraId camera, bool is_reachable) {
+  Line("reachable", time).add("camera", camera).add("reachable", is_reachable).write_to(file_);
+}
+
+void HistoryWriter::write_fault(Duration time, std::string_view action, std::span<const NodeId> nodes, bool is_undo) {
+  std::vector<std::string> names;
+  for (const NodeId node : nodes) names.push_back(fmt::format("\"{}\"", to_string(node)));
+  Line("fault", time).add_string("action", action).add_array("nodes", names).add("undo", is_undo).write_to(file_);
+}
+
+void HistoryWriter::write_finished(Duration time, Duration drain_end, std::optional<Duration> retention_start) {
+  Line line("finished", time);
+  line.add("drain_end_us", drain_end.count());
+  if (retention_start) line.add("retention_start_us", retention_start->count());
+  line.write_to(file_);
+}
+
+void HistoryWriter::write_captured(Duration time, const Block& block, Duration capture_time) {
+  Line("captured", time).add_block(block).add_capture(block, capture_time).write_to(file_);
+}
+
+void HistoryWriter::write_captured_without_epoch(Duration time, const Block& block, Duration capture_time) {
+  Line("captured_without_epoch", time)
+      .add("camera", block.header.camera)
+      .add_capture(block, capture_time)
+      .write_to(file_);
+}
+
+void HistoryWriter::write_sent(Duration time, CameraId camera, BlockId block, int source_symbol_count, int symbol_count,
+                               bool is_shed) {
+  Line("sent", time)
+      .add_block(camera, block)
+      .add("source_symbols", source_symbol_count)
+      .add("symbols", symbol_count)
+      .add("shed", is_shed)
+      .write_to(file_);
+}
+
+void HistoryWriter::write_received(Duration time, GatewayId gateway, CameraId camera, BlockId block, int symbol_count) {
+  Line("received", time).add("gateway", gateway).add_block(camera, block).add("symbols", symbol_count).write_to(file_);
+}
+
+void HistoryWriter::write_decoded(Duration time, GatewayId gateway, CameraId camera, BlockId block) {
+  Line("decoded", time).add("gateway", gateway).add_block(camera, block).write_to(file_);
+}
+
+void HistoryWriter::write_released(Duration time, GatewayId gateway, CameraId camera, BlockId block) {
+  Line("released", time).add("gateway", gateway).add_block(camera, block).write_to(file_);
+}
+
+void HistoryWriter::write_saved(Duration time, CameraId camera, BlockId block) {
+  Line("saved", time).add_block(camera, block).write_to(file_);
+}
+
+void HistoryWriter::write_durable(Duration time, std::uint32_t archive, CameraId camera, BlockId block) {
+  Line("durable", time).add("archive", archive).add_block(camera, block).write_to(file_);
+}
+
+void HistoryWriter::write_subscribed(Duration time, ViewerId viewer, CameraId camera) {
+  Line("subscribed", time).add("viewer", viewer).add("camera", camera).write_to(file_);
+}
+
+void HistoryWriter::write_unsubscribed(Duration time, ViewerId viewer, CameraId camera) {
+  Line("unsubscribed", time).add("viewer", viewer).add("camera", camera).write_to(file_);
+}
+
+void HistoryWriter::write_primed(Duration time, ViewerId viewer, const Block& block) {
+  Line("primed", time).add("viewer", viewer).add_block(block).add_digest(block).write_to(file_);
+}
+
+void HistoryWriter::write_delivered(Duration time, ViewerId viewer, const Block& block) {
+  Line("delivered", time).add("viewer", viewer).add_block(block).add_digest(block).write_to(file_);
+}
+
+void HistoryWriter::write_missing(Duration time, ViewerId viewer, CameraId camera, BlockId first_block,
+                                  std::optional<BlockId> last_block, GapCause cause) {
+  Line("missing", time)
+      .add("viewer", viewer)
+      .add("camera", camera)
+      .add("first_block", first_block.to_number())
+      .add("last_block", last_block ? std::to_string(last_block->to_number()) : "null")
+      .add_string("cause", to_string(cause))
+      .write_to(file_);
+}
+
+void HistoryWriter::write_read_back(Duration time, const Block& block) {
+  Line("read_back", time).add_block(block).add_digest(block).write_to(file_);
+}
+
+}  // namespace ridgeline
