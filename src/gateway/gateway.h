@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "core/node.h"
+#include "gateway/radio/camera_receiver.h"
+#include "gateway/snapshots.h"
+
+namespace ridgeline {
+
+struct GatewayConfig {
+  MeshConfig mesh;
+  // Every camera of the installation.
+  std::map<CameraId, Key> camera_keys;
+  // Gateways and archive nodes are numbered from 0. `gateway_count` includes this one.
+  std::uint32_t gateway_count = 1;
+  std::uint32_t archive_count = 0;
+};
+
+using CameraReceiverFactory =
+    std::function<std::unique_ptr<CameraReceiver>(const NodeContext&, const MeshConfig&, CameraReceiver::Listener&)>;
+
+// Joins the radio side to the archive, the peer gateways and the viewers. Holds only soft state.
+// Uses context.radio, context.network and context.wall_clock. Call poll() after any set_ method.
+class Gateway final : public Node {
+ public:
+  Gateway(const NodeContext& context, const GatewayConfig& config,
+          const CameraReceiverFactory& make_receiver = make_camera_receiver);
+  ~Gateway() override;
+
+  void handle_frame(MonotonicTime now, ByteView frame) override;
+  void handle_connected(MonotonicTime now, NodeId peer) override;
+  void handle_disconnected(MonotonicTime now, NodeId peer) override;
+  void handle_message(MonotonicTime now, NodeId peer, const Message& message) override;
+  MonotonicTime poll(MonotonicTime now) override;
+  void visit_metrics(const MetricVisitor& visitor) const override;
+
+  // Replaces the set of accepted cameras. Streams whose key is unchanged are not interrupted.
+  void set_camera_keys(MonotonicTime now, const std::map<CameraId, Key>& camera_keys);
+  // A pinned camera counts as watched, on every gateway. Returns false if `camera` is unknown.
+  bool set_pinned(MonotonicTime now, CameraId camera, bool is_pinned);
+
+  // Sorted by camera.
+  [[nodiscard]] std::vector<CameraSnapshot> get_cameras(MonotonicTime now) const;
+  [[nodiscard]] std::optional<CameraSnapshot> get_camera(MonotonicTime now, CameraId camera) const;
+  // The latest report of each relay to any gateway, sorted by relay.
+  [[nodiscard]] std::vector<RelaySnapshot> get_relays(MonotonicTime now) const;
+  [[nodiscard]] HealthSnapshot get_health(MonotonicTime now) const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace ridgeline

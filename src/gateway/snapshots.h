@@ -1,0 +1,55 @@
+// Read-only views of a gateway's state, for the HTTP API.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "core/block.h"
+#include "wire/telemetry.h"
+
+namespace ridgeline {
+
+struct CameraSnapshot {
+  CameraId camera = 0;
+  // Empty while video arrives.
+  std::optional<GapCause> stall_cause;
+  // The gateway that the camera last sent to. Empty if no gateway has heard from it.
+  std::optional<GatewayId> gateway;
+  // The capture time and the age of the newest block. Empty if there is none.
+  std::optional<UtcTime> last_picture_utc;
+  std::optional<Duration> last_picture_age;
+  // From the camera's last CameraStatus.
+  std::vector<NodeId> route;
+  double symbol_loss = 0;
+  Duration gop_duration{};
+  std::uint64_t unsaved_bytes = 0;
+  // Subscriptions on this gateway that count as demand.
+  int viewer_count = 0;
+  // Has demand on any gateway, or is pinned.
+  bool is_watched = false;
+  bool is_pinned = false;
+};
+
+struct RelaySnapshot {
+  RelayTelemetry telemetry;
+  Duration age{};
+};
+
+// A peer gateway or an archive node.
+struct WiredNodeSnapshot {
+  NodeId node;
+  bool is_up = false;
+};
+
+struct HealthSnapshot {
+  // Camera handshakes are answered.
+  bool is_ready = false;
+  bool is_radio_working = false;
+  // No peer and no archive node answers.
+  bool is_isolated = false;
+  std::vector<WiredNodeSnapshot> peers;
+  std::vector<WiredNodeSnapshot> archives;
+  int viewer_connection_count = 0;
+};
+
+}  // namespace ridgeline

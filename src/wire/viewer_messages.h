@@ -1,0 +1,140 @@
+// The protocol between a viewer and a gateway; see docs/wired-protocol.md. Gateways also use it to subscribe to each
+// other. Every MonotonicTime is on the subscriber's clock.
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "core/block.h"
+#include "core/wired_network.h"
+
+namespace ridgeline {
+
+inline constexpr std::uint8_t kViewerProtocolVersion = 1;
+// A subscriber acks at the latest after this many body bytes.
+inline constexpr std::size_t kAckIntervalBytes = std::size_t{64} << 10;
+// Per connection. Further archive requests are answered with kUnavailable.
+inline constexpr std::size_t kMaxOpenRequestCount = 16;
+
+using SubscriptionId = std::uint32_t;
+using RequestId = std::uint32_t;
+
+struct SubscriptionOptions {
+  bool is_keyframes_only = false;
+  // Does not count as demand for the camera.
+  bool is_recording = false;
+  bool operator==(const SubscriptionOptions&) const = default;
+};
+
+// Selects the blocks of `camera` that overlap [begin, end), from `first_block` on.
+struct ArchiveQuery {
+  CameraId camera = 0;
+  UtcTime begin;
+  UtcTime end;
+  BlockId first_block;
+  bool operator==(const ArchiveQuery&) const = default;
+};
+
+enum class ArchiveOutcome : std::uint8_t {
+  // The archive has no other footage in the range that the reply covers.
+  kComplete,
+  // The blocks in the reply are valid, but too few archive nodes answered to rule out others.
+  kUnavailable,
+};
+
+struct ArchivePage {
+  std::vector<Block> blocks;
+  ArchiveOutcome outcome = ArchiveOutcome::kUnavailable;
+  // The query for the next page. Empty on the last one.
+  std::optional<ArchiveQuery> next;
+};
+
+struct FootageSpan {
+  UtcTime begin;
+  UtcTime end;
+  bool operator==(const FootageSpan&) const = default;
+};
+
+// Subscriber to gateway.
+
+// Sent first, then periodically and as an ack.
+struct ClientHeartbeat {
+  MonotonicTime send_time;
+  // The total size of all message bodies received on this connection.
+  std::uint64_t received_bytes = 0;
+};
+
+// Replaces any subscription to `camera`.
+struct Subscribe {
+  CameraId camera = 0;
+  SubscriptionId subscription = 0;
+  SubscriptionOptions options;
+  // The cursor: no earlier block is sent.
+  BlockId first_block;
+  // Cached blocks are sent from the last keyframe that is at least this old.
+  Duration lookback{};
+};
+
+struct Unsubscribe {
+  CameraId camera = 0;
+};
+
+struct ArchiveRequest {
+  RequestId request = 0;
+  bool is_timeline = false;
+  ArchiveQuery query;
+};
+
+// Gateway to subscriber.
+
+struct GatewayHeartbeat {
+  // The gateway reaches no peer and no archive node.
+  bool is_isolated = false;
+  std::vector<GatewayId> unreachable_gateways;
+};
+
+struct StreamBlock {
+  SubscriptionId subscription = 0;
+  // Bounds on the capture of the first frame: not before this time, and at least this long before the message was sent.
+  MonotonicTime earliest_capture_time;
+  Duration min_age{};
+  // Why any blocks before this one were not sent, apart from those that header.skipped_count covers.
+  GapCause gap_cause = GapCause::kRadioLoss;
+  Block block;
+};
+
+struct StallNotice {
+  CameraId camera = 0;
+  SubscriptionId subscription = 0;
+  GapCause cause = GapCause::kNoRoute;
+};
+
+struct ArchiveBlock {
+  RequestId request = 0;
+  Block block;
+};
+
+// Follows the ArchiveBlock messages of one page.
+struct ArchivePageEnd {
+  RequestId request = 0;
+  ArchiveOutcome outcome = ArchiveOutcome::kUnavailable;
+  std::optional<ArchiveQuery> next;
+};
+
+struct TimelineReply {
+  RequestId request = 0;
+  ArchiveOutcome outcome = ArchiveOutcome::kUnavailable;
+  // Where footage exists, in time order.
+  std::vector<FootageSpan> spans;
+};
+
+// The index of an alternative is its message type on the wire, so new ones go last.
+using ViewerMessage = std::variant<ClientHeartbeat, Subscribe, Unsubscribe, ArchiveRequest, GatewayHeartbeat,
+                                   StreamBlock, StallNotice, ArchiveBlock, ArchivePageEnd, TimelineReply>;
+
+Message encode_viewer_message(const ViewerMessage& message);
+// Empty if `message` is malformed or has another version.
+std::optional<ViewerMessage> parse_viewer_message(const Message& message);
+
+}  // namespace ridgeline
