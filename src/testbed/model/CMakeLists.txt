@@ -1,1 +1,1 @@
-ridgeline_add_library(testbed_model ridgeline_core)
+ridgeline_add_library(testbed_model ridgeline_runtime $<TARGET_NAME_IF_EXISTS:ridgeline_mesh>)

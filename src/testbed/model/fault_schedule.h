@@ -59,7 +59,8 @@ class FaultSchedule {
   std::optional<FaultStep> take_due_step(Duration now, const ForwardedCounter& get_forwarded);
 
   [[nodiscard]] NodeFaults get_faults(NodeId id) const;
-  // By CameraId: whether the camera runs and has a path of two-way links, over running relays, to a running gateway.
+  // By CameraId: whether the camera runs and has a path of two-way links, over running relays, to a running gateway
+  // that has its wired side.
   [[nodiscard]] std::vector<bool> compute_reachability() const;
 
  private:

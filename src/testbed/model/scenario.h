@@ -3,6 +3,7 @@
 
 #include <array>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -116,8 +117,8 @@ struct Target {
 };
 
 struct Event {
-  // "file:line", for error messages.
-  std::string location;
+  // "FILE:LINE: event.target", for error messages.
+  std::string target_location;
   // Counted from the start of the measured interval, as is `snapshot_time`.
   Duration time{};
   Action action = Action::kKill;
@@ -152,7 +153,11 @@ struct Scenario {
   ViewerSettings viewers;
   ArchiveSettings archive;
   std::vector<Event> events;
+  // "FILE:LINE: TABLE.KEY" by "TABLE.KEY", for the keys that were given.
+  std::map<std::string, std::string> key_locations;
 
+  // For errors that are found after parsing. `key` is "TABLE.KEY".
+  [[noreturn]] void throw_error(const std::string& key, std::string_view message) const;
   [[nodiscard]] Duration get_interval_end() const { return warmup + duration; }
   [[nodiscard]] Duration get_drain_end() const { return warmup + duration + drain; }
 };

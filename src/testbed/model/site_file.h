@@ -1,0 +1,17 @@
+#pragma once
+
+#include "testbed/model/topology.h"
+
+namespace ridgeline {
+
+struct SiteList {
+  // Without links. Each role is indexed in file order. Positions count from the south-west corner of the sites.
+  std::vector<Site> sites;
+  // Archive nodes have no radio, so only their number matters.
+  std::uint32_t archive_count = 0;
+};
+
+// Reads CSV or GeoJSON; docs/testbed.md describes both. Throws ConfigError, which names the line or the feature.
+SiteList read_site_file(const std::filesystem::path& path);
+
+}  // namespace ridgeline

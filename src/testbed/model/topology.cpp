@@ -1,0 +1,119 @@
+#include "testbed/model/topology.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <queue>
+#include <random>
+
+#include "core/error.h"
+#include "testbed/model/layouts.h"
+#include "testbed/model/link_model.h"
+#include "testbed/model/seeds.h"
+
+namespace ridgeline {
+namespace {
+
+std::vector<DataRate> draw_camera_bitrates(const Scenario& scenario, std::uint32_t camera_count) {
+  Random random(derive_seed(scenario.seed, SeedStream::kBitrates));
+  std::normal_distribution<double> normal;
+  std::vector<double> weights(camera_count);
+  for (double& weight : weights) weight = std::exp(scenario.video.bitrate_spread * normal(random));
+  const double scale = static_cast<double>(scenario.video.bitrate.bits_per_second) * camera_count /
+                       std::accumulate(weights.begin(), weights.end(), 0.0);
+  std::vector<DataRate> bitrates;
+  bitrates.reserve(camera_count);
+  for (const double weight : weights) bitrates.push_back({std::llround(weight * scale)});
+  return bitrates;
+}
+
+double compute_initial_loss(const Scenario& scenario, const Site& sender, const Site& receiver) {
+  return compute_mean_loss(make_link_spec(scenario, sender, receiver), scenario.radio.drift_period, 0us);
+}
+
+// Sets link_loss, rate and capacity_bound.
+void summarize_links(const Scenario& scenario, Topology& topology) {
+  Topology::LossSummary summary{.min = 1};
+  double link_count = 0;
+  double gateway_reception_sum = 0;
+  for (const Site& sender : topology.sites) {
+    for (const std::uint32_t neighbor : sender.neighbors) {
+      const Site& receiver = topology.sites[neighbor];
+      const double loss = compute_initial_loss(scenario, sender, receiver);
+      ++link_count;
+      summary = {std::min(summary.min, loss), summary.mean + (loss - summary.mean) / link_count,
+                 std::max(summary.max, loss)};
+      if (receiver.id.role == Role::kGateway && sender.id.role != Role::kGateway) gateway_reception_sum += 1 - loss;
+    }
+  }
+  if (gateway_reception_sum == 0) scenario.throw_error("radio.range_km", "leaves every gateway without a link");
+  topology.link_loss = summary;
+  topology.rate = scenario.radio.rate;
+  if (scenario.radio.load_factor) {
+    const double video_bits_per_second =
+        static_cast<double>(scenario.video.bitrate.bits_per_second) * topology.camera_count;
+    topology.rate = {
+        std::llround(std::ceil(video_bits_per_second / *scenario.radio.load_factor / gateway_reception_sum))};
+  }
+  topology.capacity_bound = {std::llround(static_cast<double>(topology.rate.bits_per_second) * gateway_reception_sum)};
+}
+
+// Dijkstra's algorithm from the gateways, on 1 / reception rate toward them.
+double compute_cost_floor(const Scenario& scenario, const Topology& topology) {
+  using Entry = std::pair<double, std::uint32_t>;
+  std::priority_queue<Entry, std::vector<Entry>, std::greater<>> queue;
+  for (GatewayId gateway = 0; gateway < topology.gateway_count; ++gateway) {
+    queue.emplace(0, topology.get_site_index({Role::kGateway, gateway}));
+  }
+  std::vector<bool> is_settled(topology.sites.size());
+  double weighted_cost_sum = 0;
+  double weight_sum = 0;
+  while (!queue.empty()) {
+    const auto [cost, index] = queue.top();
+    queue.pop();
+    if (is_settled[index]) continue;
+    is_settled[index] = true;
+    const Site& site = topology.sites[index];
+    if (site.id.role == Role::kCamera) {
+      const auto weight = static_cast<double>(topology.camera_bitrates[site.id.index].bits_per_second);
+      weighted_cost_sum += weight * cost;
+      weight_sum += weight;
+      continue;
+    }
+    for (const std::uint32_t sender : site.neighbors) {
+      if (is_settled[sender]) continue;
+      queue.emplace(cost + 1 / (1 - compute_initial_loss(scenario, topology.sites[sender], site)), sender);
+    }
+  }
+  return weight_sum > 0 ? weighted_cost_sum / weight_sum : 0;
+}
+
+}  // namespace
+
+std::uint32_t Topology::get_node_count(Role role) const {
+  return std::array{relay_count, camera_count, gateway_count, archive_count, 0U}.at(static_cast<std::size_t>(role));
+}
+
+std::uint32_t Topology::get_site_index(NodeId id) const {
+  RIDGELINE_CHECK(has_radio(id.role) && id.index < get_node_count(id.role));
+  if (id.role == Role::kRelay) return id.index;
+  return relay_count + (id.role == Role::kGateway ? camera_count : 0) + id.index;
+}
+
+Topology build_topology(const Scenario& scenario) {
+  Topology topology{.sites = build_sites(scenario)};
+  const auto count_sites = [&](Role role) {
+    return static_cast<std::uint32_t>(
+        std::ranges::count(topology.sites, role, [](const Site& site) { return site.id.role; }));
+  };
+  topology.relay_count = count_sites(Role::kRelay);
+  topology.camera_count = count_sites(Role::kCamera);
+  topology.gateway_count = count_sites(Role::kGateway);
+  topology.archive_count = scenario.topology.archive_count;
+  topology.camera_bitrates = draw_camera_bitrates(scenario, topology.camera_count);
+  summarize_links(scenario, topology);
+  topology.cost_floor = compute_cost_floor(scenario, topology);
+  return topology;
+}
+
+}  // namespace ridgeline
