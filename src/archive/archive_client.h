@@ -1,0 +1,114 @@
+#pragma once
+
+#include <functional>
+#include <limits>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "core/node.h"
+
+namespace ridgeline {
+
+struct ArchiveClientConfig {
+  // Must equal ArchiveConfig::archive_count. With 0, blocks are discarded and every read is incomplete.
+  std::uint32_t archive_count = 3;
+  // Bounds the blocks that are not yet saved. Beyond it the oldest are dropped, and their cameras backfill them.
+  std::size_t max_queue_bytes = std::size_t{256} << 20;
+};
+
+// Selects the blocks of `camera` that are in the block range and overlap the time range. The defaults select all.
+struct ReadQuery {
+  CameraId camera = 0;
+  // Both inclusive.
+  BlockId first_block;
+  BlockId last_block = BlockId::from_number(std::numeric_limits<std::uint64_t>::max());
+  // `end_utc` is exclusive.
+  UtcTime start_utc = UtcTime::min();
+  UtcTime end_utc = UtcTime::max();
+  // Extends the selection back to the keyframe block that precedes its first block.
+  bool start_at_keyframe = false;
+  // For time-lapse: only keyframe blocks, captured at least `keyframe_spacing` apart.
+  bool keyframes_only = false;
+  Duration keyframe_spacing{};
+  // A page ends with the block that reaches this size. At most 16 MiB are used.
+  std::size_t page_bytes = std::size_t{4} << 20;
+};
+
+struct ReadPage {
+  // Verified, in BlockId order, without duplicates. May be empty although `next` is set.
+  std::vector<Block> blocks;
+  // The query for the next page. Empty after the last page.
+  std::optional<ReadQuery> next;
+  // True if no saved block can be absent from this page. If false, too few archive nodes are both reachable and
+  // caught up: `blocks` has all that the reachable nodes hold, and a gap means "unavailable", not "no footage".
+  bool is_complete = false;
+};
+
+enum class FootageState : std::uint8_t { kFootage, kNoFootage, kUnavailable };
+
+struct TimelineRange {
+  UtcTime start_utc;
+  UtcTime end_utc;
+  FootageState state = FootageState::kUnavailable;
+  bool operator==(const TimelineRange&) const = default;
+};
+
+// One archive node, as of its last heartbeat.
+struct ArchiveHealth {
+  NodeId node;
+  // Connected and answering heartbeats. If false, the other fields are out of date.
+  bool is_reachable = false;
+  // False after a failed write or sync, until one succeeds.
+  bool is_writable = false;
+  // Has reconciled with every other archive node since its boot and since it last found damage.
+  bool is_reconciled = false;
+  // The quota or a full disk deletes footage before the retention period ends.
+  bool is_retention_shortened = false;
+  std::uint64_t used_bytes = 0;
+  Duration oldest_footage_age{};
+};
+
+// A gateway's side of the archive. The gateway forwards the connection events and messages of peers with
+// Role::kArchive, and calls poll() from its own poll(), after any other call on this object. Listener methods and
+// callbacks run inside handle_message() or poll() only, and may call any method below.
+class ArchiveClient : public Node {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+
+    // The block is durable on `copy_count` nodes, and its camera may delete it. `copy_count` is at least 2, which makes
+    // the block saved, unless archive_count is 1. Repeats if the block is stored again.
+    virtual void handle_saved(MonotonicTime now, CameraId camera, BlockId block, int copy_count) = 0;
+    // An archive node that has just connected has stored blocks of `camera` up to `epoch`.
+    virtual void handle_stored_epoch(MonotonicTime now, CameraId camera, std::uint32_t epoch) = 0;
+  };
+
+  using RequestId = std::uint64_t;
+  using PageCallback = std::function<void(MonotonicTime now, ReadPage page)>;
+  using TimelineCallback = std::function<void(MonotonicTime now, std::vector<TimelineRange> ranges)>;
+
+  // Sends `block` to its camera's archive nodes, and retries until it is saved. Idempotent.
+  virtual void store_block(MonotonicTime now, const Block& block) = 0;
+
+  // Calls `callback` exactly once, unless cancelled. No state is kept between pages, so the caller controls the flow
+  // by when it asks for ReadPage::next. Requests beyond 32 wait their turn; the caller bounds their number.
+  virtual RequestId read_page(MonotonicTime now, const ReadQuery& query, PageCallback callback) = 0;
+  // Calls `callback` exactly once, unless cancelled, with consecutive ranges that cover [start_utc, end_utc). Gaps
+  // shorter than 100 ms, or than 1/4096 of the interval, count as footage.
+  virtual RequestId query_timeline(MonotonicTime now, CameraId camera, UtcTime start_utc, UtcTime end_utc,
+                                   TimelineCallback callback) = 0;
+  // Does nothing if the request has finished.
+  virtual void cancel_request(RequestId request) = 0;
+
+  // True once every archive node has reported its epochs. Stays false while one is down, so use it with a timeout.
+  [[nodiscard]] virtual bool has_learned_epochs() const = 0;
+  [[nodiscard]] virtual std::vector<ArchiveHealth> get_health(MonotonicTime now) const = 0;
+};
+
+// Dials the archive nodes through context.network, from the first poll(). `listener` must outlive the client.
+std::unique_ptr<ArchiveClient> make_archive_client(const NodeContext& context, const ArchiveClientConfig& config,
+                                                   ArchiveClient::Listener& listener);
+
+}  // namespace ridgeline

@@ -1,0 +1,157 @@
+#include "runtime/posix_file_system.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <climits>
+#include <future>
+#include <system_error>
+
+namespace ridgeline {
+namespace {
+
+// Retries `call` after EINTR, and throws after any other error.
+template <typename Call>
+auto check_call(const char* operation, const std::filesystem::path& path, const Call& call) {
+  for (;;) {
+    const auto result = call();
+    if (result >= 0) return result;
+    const int error = errno;
+    if (error != EINTR) throw std::system_error(error, std::generic_category(), operation + (" " + path.string()));
+  }
+}
+
+class Descriptor {
+ public:
+  Descriptor(const std::filesystem::path& path, int flags)
+      : value_(check_call("open", path, [&] { return ::open(path.c_str(), flags | O_CLOEXEC, 0640); })) {}
+  Descriptor(const Descriptor&) = delete;
+  Descriptor& operator=(const Descriptor&) = delete;
+  ~Descriptor() { ::close(value_); }
+
+  [[nodiscard]] int get() const { return value_; }
+
+ private:
+  int value_;
+};
+
+class PosixFile final : public File {
+ public:
+  explicit PosixFile(std::filesystem::path path)
+      : path_(std::move(path)), descriptor_(path_, O_RDWR | O_CREAT | O_APPEND) {}
+
+  void append(std::span<const SharedBytes> pieces) override {
+    std::vector<iovec> buffers;
+    for (const SharedBytes& piece : pieces) {
+      if (!piece.empty()) buffers.push_back({const_cast<std::uint8_t*>(piece.data()), piece.size()});
+    }
+    for (std::span<iovec> rest = buffers; !rest.empty();) {
+      const auto buffer_count = static_cast<int>(std::min<std::size_t>(rest.size(), IOV_MAX));
+      auto written_bytes = static_cast<std::size_t>(
+          check_call("write", path_, [&] { return ::writev(descriptor_.get(), rest.data(), buffer_count); }));
+      for (; !rest.empty() && written_bytes >= rest[0].iov_len; rest = rest.subspan(1)) {
+        written_bytes -= rest[0].iov_len;
+      }
+      if (written_bytes == 0) continue;
+      rest[0] = {static_cast<std::uint8_t*>(rest[0].iov_base) + written_bytes, rest[0].iov_len - written_bytes};
+    }
+  }
+
+  SharedBytes read(std::uint64_t offset, std::size_t size_bytes) override {
+    Bytes bytes(size_bytes);
+    std::size_t filled_bytes = 0;
+    while (filled_bytes < size_bytes) {
+      const ssize_t read_bytes = check_call("read", path_, [&] {
+        return ::pread(descriptor_.get(), bytes.data() + filled_bytes, size_bytes - filled_bytes,
+                       static_cast<off_t>(offset + filled_bytes));
+      });
+      if (read_bytes == 0) break;
+      filled_bytes += static_cast<std::size_t>(read_bytes);
+    }
+    bytes.resize(filled_bytes);
+    return SharedBytes(std::move(bytes));
+  }
+
+  void sync() override {
+    check_call("sync", path_, [&] { return ::fdatasync(descriptor_.get()); });
+  }
+
+  [[nodiscard]] std::uint64_t get_size() const override {
+    struct stat status {};
+    check_call("stat", path_, [&] { return ::fstat(descriptor_.get(), &status); });
+    return static_cast<std::uint64_t>(status.st_size);
+  }
+
+ private:
+  std::filesystem::path path_;
+  Descriptor descriptor_;
+};
+
+class PosixFileSystem final : public FileSystem {
+ public:
+  explicit PosixFileSystem(std::filesystem::path directory)
+      : directory_(std::move(directory)), descriptor_(directory_, O_RDONLY | O_DIRECTORY) {
+    check_call("another process uses the data directory; cannot lock", directory_,
+               [&] { return ::flock(descriptor_.get(), LOCK_EX | LOCK_NB); });
+  }
+
+  std::unique_ptr<File> open_file(const std::string& name) override {
+    return std::make_unique<PosixFile>(directory_ / name);
+  }
+
+  std::vector<std::string> list_files() override {
+    std::vector<std::string> names;
+    for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
+      if (entry.is_regular_file()) names.push_back(entry.path().filename());
+    }
+    std::ranges::sort(names);
+    return names;
+  }
+
+  void rename_file(const std::string& old_name, const std::string& new_name) override {
+    std::filesystem::rename(directory_ / old_name, directory_ / new_name);
+  }
+
+  // The kernel frees a file's pages and extents when its last reference closes, which blocks for a time proportional
+  // to its size. For a large file, a background thread closes that reference.
+  void remove_file(const std::string& name) override {
+    constexpr std::uintmax_t kLargeFileBytes = std::uintmax_t{64} << 20;
+    const std::filesystem::path path = directory_ / name;
+    const bool is_large = std::filesystem::file_size(path) >= kLargeFileBytes;
+    auto reference = std::make_unique<Descriptor>(path, O_PATH);
+    std::filesystem::remove(path);
+    if (!is_large) return;
+    std::erase_if(removals_, [](const std::future<void>& removal) {
+      return removal.wait_for(std::chrono::seconds{0}) == std::future_status::ready;
+    });
+    if (removals_.size() >= kMaxBackgroundRemovals) return;
+    removals_.push_back(std::async(std::launch::async, [last = std::move(reference)]() mutable { last.reset(); }));
+  }
+
+  void sync_directory() override {
+    check_call("sync", directory_, [&] { return ::fsync(descriptor_.get()); });
+  }
+
+ private:
+  static constexpr std::size_t kMaxBackgroundRemovals = 4;
+
+  std::filesystem::path directory_;
+  Descriptor descriptor_;
+  std::vector<std::future<void>> removals_;
+};
+
+}  // namespace
+
+std::unique_ptr<FileSystem> make_posix_file_system(const std::filesystem::path& directory) {
+  if (std::filesystem::create_directories(directory)) {
+    const Descriptor parent(directory / "..", O_RDONLY | O_DIRECTORY);
+    check_call("sync", directory / "..", [&] { return ::fsync(parent.get()); });
+  }
+  return std::make_unique<PosixFileSystem>(directory);
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "core/file_system.h"
+
+namespace ridgeline {
+
+// Creates `directory` if necessary and locks it, so that two nodes cannot share it. Throws std::system_error.
+std::unique_ptr<FileSystem> make_posix_file_system(const std::filesystem::path& directory);
+
+}  // namespace ridgeline
