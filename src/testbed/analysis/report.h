@@ -39,7 +39,7 @@ struct ReportInputs {
 };
 
 // Reads OUTPUT_DIRECTORY/history, writes OUTPUT_DIRECTORY/report.json and returns its contents. Throws
-// std::runtime_error if the history is unreadable or incomplete.
+// std::runtime_error if the history is unreadable. An incomplete one sets the report's `history_error`.
 nlohmann::ordered_json write_report(const std::filesystem::path& output_directory, const ReportInputs& inputs);
 
 // Returns a few lines with the headline figures and the violations, for the terminal.

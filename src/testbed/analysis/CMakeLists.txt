@@ -1,0 +1,2 @@
+ridgeline_add_library(testbed_analysis ridgeline_core nlohmann_json::nlohmann_json)
+target_link_libraries(ridgeline_testbed_analysis PRIVATE simdjson::simdjson)

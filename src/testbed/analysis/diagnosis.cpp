@@ -1,0 +1,93 @@
+#include <algorithm>
+
+#include "testbed/analysis/figures.h"
+
+namespace ridgeline::analysis {
+namespace {
+
+constexpr std::size_t kWorstCameraCount = 10;
+
+using ReasonCounts = std::map<std::string, std::uint64_t>;
+
+// Returns why `block` was not on time. `next_decode_time` is when the first of the later blocks was decoded.
+const char* classify_loss(const BlockHistory& block, Outcome outcome, Time next_decode_time) {
+  if (!block.has_epoch) return "no_epoch";
+  if (block.is_shed) return "shed";
+  if (block.decoded.empty()) return "never_decoded";
+  if (block.decoded.front().time - block.capture.time > kDeliveryLimit) return "late";
+  if (!outcome.is_delivered && next_decode_time <= block.decoded.front().time) return "overtaken";
+  return "lost_after_decoding";
+}
+
+void count_losses(const History& history, const CameraFigures& figures, ReasonCounts& counts) {
+  const std::vector<BlockHistory>& blocks = history.cameras.at(figures.camera).captured;
+  Time next_decode_time = kEndOfTime;
+  for (std::size_t index = blocks.size(); index-- > 0;) {
+    const BlockHistory& block = blocks[index];
+    if (history.is_measured(block) && !figures.outcomes[index].is_on_time) {
+      ++counts[classify_loss(block, figures.outcomes[index], next_decode_time)];
+    }
+    if (!block.decoded.empty()) next_decode_time = std::min(next_decode_time, block.decoded.front().time);
+  }
+}
+
+Json describe_camera(const History& history, const CameraFigures& figures) {
+  ReasonCounts counts;
+  count_losses(history, figures, counts);
+  const auto symbol_loss = compute_symbol_statistics(history, history.cameras.at(figures.camera)).compute_loss();
+  return {{"camera", figures.camera},
+          {"viewable_ratio", figures.viewable_ratio},
+          {"on_time_ratio", figures.totals.get_on_time_ratio()},
+          {"longest_gap_ms", to_milliseconds(figures.longest_gap)},
+          {"symbol_loss", symbol_loss ? Json(*symbol_loss) : Json()},
+          {"undelivered_blocks", counts}};
+}
+
+// `measure(block)` returns a duration, or nothing if the block has none.
+template <typename Measure>
+Json summarize_blocks_ms(const History& history, const Measure& measure) {
+  std::vector<double> values_ms;
+  for (const auto& [camera_id, camera] : history.cameras) {
+    for (const BlockHistory& block : camera.captured) {
+      const std::optional<Duration> value = history.is_measured(block) ? measure(block) : std::nullopt;
+      if (value) values_ms.push_back(to_milliseconds(*value));
+    }
+  }
+  return compute_percentiles(std::move(values_ms), {{"p50", 0.5}, {"p99", 0.99}, {"max", 1}});
+}
+
+std::optional<Duration> measure_duration(const BlockHistory& block) { return block.capture.duration; }
+
+std::optional<Duration> measure_decode_latency(const BlockHistory& block) {
+  if (block.decoded.empty()) return std::nullopt;
+  return block.decoded.front().time - block.capture.time;
+}
+
+std::optional<Duration> measure_save_latency(const BlockHistory& block) {
+  if (block.decoded.empty() || !block.saved_time) return std::nullopt;
+  return *block.saved_time - block.decoded.front().time;
+}
+
+}  // namespace
+
+Json diagnose_run(const History& history, std::span<const RecordingFigures> recordings) {
+  const RecordingFigures& worse = *std::ranges::min_element(
+      recordings, {}, [](const RecordingFigures& recording) { return recording.totals.on_time_duration; });
+  ReasonCounts counts{{"no_epoch", 0}, {"shed", 0},      {"never_decoded", 0},
+                      {"late", 0},     {"overtaken", 0}, {"lost_after_decoding", 0}};
+  Json worst_cameras = Json::array();
+  for (const CameraFigures& figures : worse.cameras) {
+    count_losses(history, figures, counts);
+    if (figures.viewable_ratio < 1 && worst_cameras.size() < kWorstCameraCount) {
+      worst_cameras.push_back(describe_camera(history, figures));
+    }
+  }
+  return {{"undelivered_blocks", counts},
+          {"block_duration_ms", summarize_blocks_ms(history, measure_duration)},
+          {"captured_to_decoded_ms", summarize_blocks_ms(history, measure_decode_latency)},
+          {"decoded_to_saved_ms", summarize_blocks_ms(history, measure_save_latency)},
+          {"worst_cameras", worst_cameras},
+          {"on_time_ratio_per_second", compute_on_time_ratio_per_second(history, recordings, history.interval.start)}};
+}
+
+}  // namespace ridgeline::analysis

@@ -1,0 +1,145 @@
+// A run's history in memory. The analysis shares no logic and no limit with the product that it judges.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <set>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "core/ids.h"
+#include "core/units.h"
+
+namespace ridgeline::analysis {
+
+// Since the origin of the test bed's clock.
+using Time = Duration;
+// Bounds every time in a history, so that sums and differences cannot overflow.
+inline constexpr Time kEndOfTime{std::int64_t{1} << 60};
+
+using BlockNumber = std::uint64_t;
+// A hash of the `digest` string.
+using Digest = std::size_t;
+
+// Excludes `end`.
+struct Period {
+  Time start{};
+  Time end{};
+
+  [[nodiscard]] bool contains(Time time) const { return start <= time && time < end; }
+  [[nodiscard]] Duration get_length() const { return std::max(end - start, Duration{}); }
+  [[nodiscard]] Period intersect(Period other) const {
+    return {std::max(start, other.start), std::min(end, other.end)};
+  }
+};
+
+struct Capture {
+  Time time{};
+  Duration duration{};
+  std::uint64_t size_bytes = 0;
+  bool is_keyframe = false;
+  Digest digest = 0;
+
+  [[nodiscard]] Period get_period() const { return {time, time + duration}; }
+};
+
+// An event on the gateway or archive node with this index.
+struct NodeEvent {
+  Time time{};
+  std::uint32_t index = 0;
+};
+
+struct ReadBack {
+  Time time{};
+  Digest digest = 0;
+};
+
+// Everything recorded about one block, except by viewers. Event lists are in time order.
+struct BlockHistory {
+  // A block that never got an epoch has the number that follows its predecessor's.
+  BlockNumber number = 0;
+  bool has_epoch = true;
+  // The first `captured` event, and how many there were.
+  Capture capture;
+  int capture_count = 0;
+
+  std::uint64_t sent_symbol_count = 0;
+  bool is_shed = false;
+  std::optional<std::uint64_t> received_symbol_count;
+  std::vector<NodeEvent> decoded;
+  std::vector<NodeEvent> released;
+  std::vector<NodeEvent> durable;
+  std::optional<Time> saved_time;
+  std::vector<ReadBack> read_backs;
+
+  [[nodiscard]] bool matches(Digest digest) const { return capture_count > 0 && digest == capture.digest; }
+};
+
+struct ViewerEvent {
+  enum class Kind : std::uint8_t { kSubscribed, kUnsubscribed, kPrimed, kDelivered, kMissingRange, kStallNotice };
+
+  Kind kind = Kind::kSubscribed;
+  Time time{};
+  BlockNumber block = 0;
+  // Of a missing range, which starts at `block`.
+  BlockNumber last_block = 0;
+  Digest digest = 0;
+};
+
+struct CameraHistory {
+  // In capture order.
+  std::vector<BlockHistory> captured;
+  // Blocks that other events name but that the camera never recorded.
+  std::vector<BlockHistory> uncaptured;
+  // By viewer, in time order. Has an entry for every recording viewer.
+  std::map<std::uint32_t, std::vector<ViewerEvent>> viewer_events;
+  // Without a radio path to a running gateway.
+  std::vector<Period> unreachable_periods;
+  // Block numbers with their indices in `captured`, sorted.
+  std::vector<std::pair<BlockNumber, std::size_t>> index_by_number;
+
+  [[nodiscard]] std::optional<std::size_t> find_index(BlockNumber number) const;
+  // Null if the block was never captured.
+  [[nodiscard]] const BlockHistory* find_block(BlockNumber number) const;
+};
+
+struct Fault {
+  Time time{};
+  std::string action;
+  std::vector<NodeId> nodes;
+  bool is_undo = false;
+};
+
+struct History {
+  Period interval;
+  std::vector<std::uint32_t> recording_viewers;
+  std::set<std::uint32_t> slow_viewers;
+  // Whether the interval event has a `version`, which commits its writer to the optional events.
+  bool is_versioned = false;
+  bool is_simulated = true;
+  bool is_retransmission_disabled = false;
+  bool is_finished = false;
+
+  // Until when viewers were running, and until when a saved block must be in the read-back.
+  Time drain_end{};
+  Time read_back_start{};
+  Time retention_start = -kEndOfTime;
+
+  // In time order.
+  std::vector<Fault> faults;
+  std::map<CameraId, CameraHistory> cameras;
+
+  [[nodiscard]] bool is_measured(const BlockHistory& block) const { return interval.contains(block.capture.time); }
+};
+
+class HistoryError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// Reads OUTPUT_DIRECTORY/history/*.jsonl. Throws HistoryError if a line is malformed or the interval is missing.
+History read_history(const std::filesystem::path& output_directory);
+
+}  // namespace ridgeline::analysis

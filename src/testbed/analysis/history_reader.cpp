@@ -1,0 +1,318 @@
+#include <fmt/format.h>
+#include <simdjson.h>
+
+#include <algorithm>
+#include <unordered_map>
+
+#include "testbed/analysis/history.h"
+
+namespace ridgeline::analysis {
+namespace {
+
+using Kind = ViewerEvent::Kind;
+
+constexpr std::uint64_t kSupportedVersion = 1;
+
+// Typed access to one line's fields. Errors name the field.
+class Fields {
+ public:
+  explicit Fields(simdjson::dom::object object) : object_(object) {}
+
+  [[nodiscard]] bool has(std::string_view key) const { return object_[key].error() == simdjson::SUCCESS; }
+  [[nodiscard]] bool is_null(std::string_view key) const { return get<simdjson::dom::element>(key).is_null(); }
+
+  template <typename Value>
+  [[nodiscard]] Value get(std::string_view key) const {
+    return convert<Value>(object_[key], key);
+  }
+  template <typename Value>
+  [[nodiscard]] std::vector<Value> get_array(std::string_view key) const {
+    std::vector<Value> values;
+    for (const simdjson::dom::element element : get<simdjson::dom::array>(key)) {
+      values.push_back(convert<Value>(element, key));
+    }
+    return values;
+  }
+  [[nodiscard]] Digest get_digest() const { return std::hash<std::string_view>{}(get<std::string_view>("digest")); }
+
+ private:
+  template <typename Value, typename Element>
+  static Value convert(const Element& element, std::string_view key) {
+    if constexpr (std::is_same_v<Value, Time>) {
+      const Time time{convert<std::int64_t>(element, key)};
+      if (time <= -kEndOfTime || time >= kEndOfTime) throw HistoryError(fmt::format("\"{}\" is out of range", key));
+      return time;
+    } else if constexpr (std::is_same_v<Value, std::uint32_t>) {
+      const auto index = convert<std::uint64_t>(element, key);
+      if (index > kMaxNodeIndex) throw HistoryError(fmt::format("\"{}\" is out of range", key));
+      return static_cast<std::uint32_t>(index);
+    } else {
+      Value value{};
+      if (element.get(value) != simdjson::SUCCESS) {
+        throw HistoryError(fmt::format("\"{}\" is missing or has the wrong type", key));
+      }
+      return value;
+    }
+  }
+
+  simdjson::dom::object object_;
+};
+
+struct ReachabilityChange {
+  Time time{};
+  bool is_reachable = true;
+};
+
+// One camera's events in the order they were read.
+struct CameraEvents {
+  std::unordered_map<BlockNumber, BlockHistory> blocks;
+  std::vector<Capture> captures_without_epoch;
+  std::vector<ReachabilityChange> reachability_changes;
+  std::map<std::uint32_t, std::vector<ViewerEvent>> viewer_events;
+};
+
+// Events with equal times keep the order of their file.
+template <typename Event>
+void sort_by_time(std::vector<Event>& events) {
+  if (!std::ranges::is_sorted(events, {}, &Event::time)) std::ranges::stable_sort(events, {}, &Event::time);
+}
+
+Capture parse_capture(const Fields& fields) {
+  const Capture capture{fields.get<Time>("capture_us"), fields.get<Time>("duration_us"),
+                        fields.get<std::uint64_t>("bytes"), fields.get<bool>("keyframe"), fields.get_digest()};
+  if (capture.duration < Duration{}) throw HistoryError("\"duration_us\" is negative");
+  return capture;
+}
+
+Fault parse_fault(const Fields& fields, Time time) {
+  Fault fault{time, std::string(fields.get<std::string_view>("action")), {}, fields.get<bool>("undo")};
+  for (const std::string_view name : fields.get_array<std::string_view>("nodes")) {
+    const std::optional<NodeId> node = parse_node_id(name);
+    if (!node) throw HistoryError(fmt::format("\"nodes\" has the invalid node \"{}\"", name));
+    fault.nodes.push_back(*node);
+  }
+  return fault;
+}
+
+std::optional<ViewerEvent> parse_viewer_event(std::string_view event, const Fields& fields, Time time) {
+  if (event == "delivered" || event == "primed") {
+    return ViewerEvent{event == "primed" ? Kind::kPrimed : Kind::kDelivered, time, fields.get<BlockNumber>("block"), 0,
+                       fields.get_digest()};
+  }
+  if (event == "subscribed") return ViewerEvent{Kind::kSubscribed, time};
+  if (event == "unsubscribed") return ViewerEvent{Kind::kUnsubscribed, time};
+  if (event != "missing") return std::nullopt;
+  const auto first_block = fields.get<BlockNumber>("first_block");
+  if (fields.is_null("last_block")) return ViewerEvent{Kind::kStallNotice, time, first_block};
+  return ViewerEvent{Kind::kMissingRange, time, first_block, fields.get<BlockNumber>("last_block")};
+}
+
+std::vector<Period> find_unreachable_periods(std::vector<ReachabilityChange> changes) {
+  sort_by_time(changes);
+  std::vector<Period> periods;
+  bool is_reachable = true;
+  for (const ReachabilityChange& change : changes) {
+    if (is_reachable && !change.is_reachable) periods.push_back({change.time, kEndOfTime});
+    if (!is_reachable && change.is_reachable) periods.back().end = change.time;
+    is_reachable = change.is_reachable;
+  }
+  return periods;
+}
+
+// Sorts the blocks into `camera.captured` and `camera.uncaptured`, and indexes them.
+void arrange_blocks(CameraEvents& events, CameraHistory& camera) {
+  std::set<Time> capture_times;
+  for (auto& [number, block] : events.blocks) {
+    block.number = number;
+    for (auto* node_events : {&block.decoded, &block.released, &block.durable}) sort_by_time(*node_events);
+    if (block.capture_count > 0) capture_times.insert(block.capture.time);
+    (block.capture_count > 0 ? camera.captured : camera.uncaptured).push_back(std::move(block));
+  }
+  for (const Capture& capture : events.captures_without_epoch) {
+    if (capture_times.contains(capture.time)) continue;
+    camera.captured.push_back({.has_epoch = false, .capture = capture, .capture_count = 1});
+  }
+  std::ranges::sort(camera.uncaptured, {}, &BlockHistory::number);
+  std::ranges::sort(camera.captured, {}, [](const auto& block) { return std::pair(block.capture.time, block.number); });
+
+  BlockNumber next_number = 0;
+  for (std::size_t index = 0; index < camera.captured.size(); ++index) {
+    BlockHistory& block = camera.captured[index];
+    if (block.has_epoch) {
+      camera.index_by_number.emplace_back(block.number, index);
+      next_number = block.number + 1;
+    } else {
+      block.number = next_number;
+    }
+  }
+  std::ranges::sort(camera.index_by_number);
+}
+
+class HistoryBuilder {
+ public:
+  void add_line(const Fields& fields) {
+    const auto event = fields.get<std::string_view>("event");
+    const auto time = fields.get<Time>("time_us");
+    last_time_ = std::max(last_time_, time);
+    if (const std::optional<ViewerEvent> viewer_event = parse_viewer_event(event, fields, time)) {
+      get_camera(fields).viewer_events[fields.get<std::uint32_t>("viewer")].push_back(*viewer_event);
+    } else if (!add_block_event(event, fields, time)) {
+      add_run_event(event, fields, time);
+    }
+  }
+
+  History build() && {
+    if (history_.recording_viewers.empty()) throw HistoryError("the history has no \"interval\" event");
+    if (!history_.is_finished) {
+      history_.drain_end = last_time_;
+      history_.read_back_start = first_read_back_time_;
+    }
+    sort_by_time(history_.faults);
+    for (auto& [camera_id, events] : cameras_) history_.cameras[camera_id] = build_camera(events);
+    return std::move(history_);
+  }
+
+ private:
+  CameraEvents& get_camera(const Fields& fields) { return cameras_[fields.get<CameraId>("camera")]; }
+  BlockHistory& get_block(const Fields& fields) { return get_camera(fields).blocks[fields.get<BlockNumber>("block")]; }
+
+  bool add_block_event(std::string_view event, const Fields& fields, Time time) {
+    if (event == "durable") {
+      get_block(fields).durable.push_back({time, fields.get<std::uint32_t>("archive")});
+    } else if (event == "released") {
+      get_block(fields).released.push_back({time, fields.get<std::uint32_t>("gateway")});
+    } else if (event == "decoded") {
+      get_block(fields).decoded.push_back({time, fields.get<std::uint32_t>("gateway")});
+    } else if (event == "captured") {
+      BlockHistory& block = get_block(fields);
+      if (block.capture_count++ == 0) block.capture = parse_capture(fields);
+    } else if (event == "sent") {
+      BlockHistory& block = get_block(fields);
+      block.sent_symbol_count += fields.get<std::uint64_t>("symbols");
+      block.is_shed = fields.get<bool>("shed");
+    } else if (event == "received") {
+      std::optional<std::uint64_t>& symbol_count = get_block(fields).received_symbol_count;
+      symbol_count = symbol_count.value_or(0) + fields.get<std::uint64_t>("symbols");
+    } else if (event == "saved") {
+      std::optional<Time>& saved_time = get_block(fields).saved_time;
+      saved_time = std::min(saved_time.value_or(time), time);
+    } else if (event == "read_back") {
+      get_block(fields).read_backs.push_back({time, fields.get_digest()});
+      first_read_back_time_ = std::min(first_read_back_time_, time);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  // Ignores unknown events, since recorders may add their own.
+  void add_run_event(std::string_view event, const Fields& fields, Time time) {
+    if (event == "captured_without_epoch") {
+      get_camera(fields).captures_without_epoch.push_back(parse_capture(fields));
+    } else if (event == "reachable") {
+      get_camera(fields).reachability_changes.push_back({time, fields.get<bool>("reachable")});
+    } else if (event == "fault") {
+      history_.faults.push_back(parse_fault(fields, time));
+    } else if (event == "interval") {
+      set_interval(fields);
+    } else if (event == "finished") {
+      history_.is_finished = true;
+      history_.drain_end = history_.read_back_start = fields.get<Time>("drain_end_us");
+      if (fields.has("retention_start_us")) history_.retention_start = fields.get<Time>("retention_start_us");
+    }
+  }
+
+  void set_interval(const Fields& fields) {
+    history_.interval = {fields.get<Time>("start_us"), fields.get<Time>("end_us")};
+    history_.recording_viewers = fields.get_array<std::uint32_t>("recording_viewers");
+    if (history_.recording_viewers.empty()) throw HistoryError("\"recording_viewers\" is empty");
+    if (fields.has("simulated")) history_.is_simulated = fields.get<bool>("simulated");
+    if (fields.has("link_retry_limit")) {
+      history_.is_retransmission_disabled = fields.get<std::int64_t>("link_retry_limit") == 0;
+    }
+    if (!fields.has("version")) return;
+
+    if (const auto version = fields.get<std::uint64_t>("version"); version != kSupportedVersion) {
+      throw HistoryError(fmt::format("\"version\" must be {}, got {}", kSupportedVersion, version));
+    }
+    history_.is_versioned = true;
+    const auto slow_viewers = fields.get_array<std::uint32_t>("slow_viewers");
+    history_.slow_viewers = {slow_viewers.begin(), slow_viewers.end()};
+    const auto camera_count = fields.get<std::uint32_t>("camera_count");
+    for (CameraId camera = 0; camera < camera_count; ++camera) cameras_.try_emplace(camera);
+  }
+
+  CameraHistory build_camera(CameraEvents& events) const {
+    CameraHistory camera{.viewer_events = std::move(events.viewer_events),
+                         .unreachable_periods = find_unreachable_periods(std::move(events.reachability_changes))};
+    arrange_blocks(events, camera);
+    for (auto& [viewer, viewer_events] : camera.viewer_events) sort_by_time(viewer_events);
+    // A recording viewer answers for every camera, even if it recorded no subscription.
+    for (const std::uint32_t viewer : history_.recording_viewers) {
+      std::vector<ViewerEvent>& viewer_events = camera.viewer_events[viewer];
+      if (std::ranges::find(viewer_events, Kind::kSubscribed, &ViewerEvent::kind) == viewer_events.end()) {
+        viewer_events.insert(viewer_events.begin(), {Kind::kSubscribed, -kEndOfTime});
+      }
+    }
+    return camera;
+  }
+
+  History history_;
+  std::unordered_map<CameraId, CameraEvents> cameras_;
+  Time last_time_ = -kEndOfTime;
+  Time first_read_back_time_ = kEndOfTime;
+};
+
+void read_file(const std::filesystem::path& path, HistoryBuilder& builder) {
+  simdjson::padded_string contents;
+  if (!std::filesystem::is_regular_file(path) ||
+      simdjson::padded_string::load(path.native()).get(contents) != simdjson::SUCCESS) {
+    throw HistoryError(fmt::format("cannot read {}", path.native()));
+  }
+  simdjson::dom::parser parser;
+  std::string_view remaining = contents;
+  for (std::size_t line_number = 1; !remaining.empty(); ++line_number) {
+    const std::string_view line = remaining.substr(0, remaining.find('\n'));
+    remaining.remove_prefix(std::min(line.size() + 1, remaining.size()));
+    if (line.find_first_not_of(" \t\r") == std::string_view::npos) continue;
+    try {
+      simdjson::dom::object object;
+      // `contents` has the padding that the parser reads past the end of a line.
+      if (parser.parse(line.data(), line.size(), /*realloc_if_needed=*/false).get(object) != simdjson::SUCCESS) {
+        throw HistoryError("the line is not a complete JSON object");
+      }
+      builder.add_line(Fields(object));
+    } catch (const HistoryError& error) {
+      throw HistoryError(fmt::format("{}:{}: {}", path.native(), line_number, error.what()));
+    }
+  }
+}
+
+}  // namespace
+
+std::optional<std::size_t> CameraHistory::find_index(BlockNumber number) const {
+  const auto entry = std::ranges::lower_bound(index_by_number, std::pair<BlockNumber, std::size_t>(number, 0));
+  if (entry == index_by_number.end() || entry->first != number) return std::nullopt;
+  return entry->second;
+}
+
+const BlockHistory* CameraHistory::find_block(BlockNumber number) const {
+  const std::optional<std::size_t> index = find_index(number);
+  return index ? &captured[*index] : nullptr;
+}
+
+History read_history(const std::filesystem::path& output_directory) {
+  const std::filesystem::path directory = output_directory / "history";
+  std::error_code error;
+  std::set<std::filesystem::path> paths;
+  for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
+    if (entry.path().extension() == ".jsonl") paths.insert(entry.path());
+  }
+  if (error) throw HistoryError(fmt::format("cannot read {}: {}", directory.native(), error.message()));
+
+  HistoryBuilder builder;
+  for (const std::filesystem::path& path : paths) read_file(path, builder);
+  return std::move(builder).build();
+}
+
+}  // namespace ridgeline::analysis

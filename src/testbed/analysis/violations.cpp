@@ -1,0 +1,260 @@
+#include "testbed/analysis/violations.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <limits>
+#include <unordered_set>
+
+#include "testbed/analysis/delivery.h"
+
+namespace ridgeline::analysis {
+namespace {
+
+using Kind = ViewerEvent::Kind;
+
+constexpr Duration kNoticeLimit = 3s;
+constexpr Duration kRerouteLimit = 5s;
+
+// When a viewer was first told about a block.
+struct NoticeTimes {
+  Time range = kEndOfTime;
+  Time stall = kEndOfTime;
+};
+
+// Returns one entry for each block of `camera.captured`.
+std::vector<NoticeTimes> find_notice_times(const CameraHistory& camera, std::span<const ViewerEvent> events) {
+  std::vector<NoticeTimes> times(camera.captured.size());
+  const auto mark_blocks = [&](BlockNumber first, BlockNumber last, Time NoticeTimes::*field, Time time) {
+    const auto first_block = std::ranges::lower_bound(camera.captured, first, {}, &BlockHistory::number);
+    for (auto block = first_block; block != camera.captured.end() && block->number <= last; ++block) {
+      Time& notice_time = times[static_cast<std::size_t>(block - camera.captured.begin())].*field;
+      notice_time = std::min(notice_time, time);
+    }
+  };
+  const auto first_delivery = std::ranges::find(events, Kind::kDelivered, &ViewerEvent::kind);
+  for (auto event = events.begin(); event != events.end(); ++event) {
+    if (event->kind == Kind::kMissingRange) {
+      mark_blocks(event->block, event->last_block, &NoticeTimes::range, event->time);
+    } else if (event->kind == Kind::kPrimed && event < first_delivery) {
+      // Priming tells a new subscriber that its live video starts after this block.
+      mark_blocks(0, event->block, &NoticeTimes::range, event->time);
+    } else if (event->kind == Kind::kStallNotice) {
+      const auto delivery = std::ranges::find(event, events.end(), Kind::kDelivered, &ViewerEvent::kind);
+      const BlockNumber last = delivery == events.end() ? std::numeric_limits<BlockNumber>::max() : delivery->block;
+      mark_blocks(event->block, last, &NoticeTimes::stall, event->time);
+    }
+  }
+  return times;
+}
+
+// Returns when a second archive node first had the block on disk, or kEndOfTime.
+Time find_quorum_time(const BlockHistory& block) {
+  const auto second = std::ranges::find_if(
+      block.durable, [&](const NodeEvent& event) { return event.index != block.durable.front().index; });
+  return second == block.durable.end() ? kEndOfTime : second->time;
+}
+
+// Adds one camera's violations to `violations`.
+class CameraChecker {
+ public:
+  CameraChecker(const History& history, CameraId camera_id, Violations& violations)
+      : history_(history), camera_id_(camera_id), camera_(history.cameras.at(camera_id)), violations_(violations) {}
+
+  void check_all() {
+    check_numbering();
+    for (const auto* blocks : {&camera_.captured, &camera_.uncaptured}) {
+      for (const BlockHistory& block : *blocks) {
+        check_release(block);
+        check_archive(block);
+      }
+    }
+    for (const auto& [viewer, events] : camera_.viewer_events) {
+      check_deliveries(viewer, events);
+      for (const Subscription& subscription : find_subscriptions(history_, camera_, events)) {
+        check_notices(viewer, subscription);
+      }
+    }
+    check_gaps();
+  }
+
+ private:
+  template <typename... Arguments>
+  void add(Violation violation, Time time, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    ViolationTally& tally = violations_[static_cast<std::size_t>(violation)];
+    if (tally.count++ > 0 && time >= tally.first_time) return;
+    tally.first_time = time;
+    tally.first_description = fmt::format("time_us {}, camera {}: {}", time.count(), camera_id_,
+                                          fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+  void check_numbering() {
+    const BlockHistory* previous = nullptr;
+    for (const BlockHistory& block : camera_.captured) {
+      if (!block.has_epoch) continue;
+      if (block.capture_count > 1) {
+        add(Violation::kDuplicate, block.capture.time, "{} captured blocks have the number {}", block.capture_count,
+            block.number);
+      }
+      if (previous && block.number < previous->number) {
+        add(Violation::kOutOfOrder, block.capture.time, "block {} was captured after block {}", block.number,
+            previous->number);
+      }
+      previous = &block;
+    }
+  }
+
+  void check_deliveries(std::uint32_t viewer, std::span<const ViewerEvent> events) {
+    std::unordered_set<BlockNumber> delivered;
+    BlockNumber highest = 0;
+    for (const ViewerEvent& event : events) {
+      if (event.kind != Kind::kDelivered && event.kind != Kind::kPrimed) continue;
+      const BlockHistory* block = camera_.find_block(event.block);
+      if (!block || !block->matches(event.digest)) {
+        add(Violation::kCorrupt, event.time, "viewer {} got block {}, which {}", viewer, event.block,
+            block ? "differs from the captured one" : "was never captured");
+      }
+      if (event.kind == Kind::kPrimed) continue;
+
+      if (!delivered.insert(event.block).second) {
+        add(Violation::kDuplicate, event.time, "viewer {} got block {} again", viewer, event.block);
+      } else if (event.block < highest) {
+        add(Violation::kOutOfOrder, event.time, "viewer {} got block {} after block {}", viewer, event.block, highest);
+      }
+      highest = std::max(highest, event.block);
+      if (block && event.time - block->capture.time > kDeliveryLimit) {
+        add(Violation::kLate, event.time, "viewer {} got block {} {:.3f} ms after its capture", viewer, event.block,
+            to_milliseconds(event.time - block->capture.time));
+      }
+    }
+  }
+
+  void check_notices(std::uint32_t viewer, const Subscription& subscription) {
+    const std::vector<Outcome> outcomes = compute_outcomes(camera_, subscription.events);
+    const std::vector<NoticeTimes> notice_times = find_notice_times(camera_, subscription.events);
+    auto later_delivery = subscription.events.begin();
+    for (std::size_t index = subscription.first_index; index < outcomes.size(); ++index) {
+      const BlockHistory& block = camera_.captured[index];
+      if (outcomes[index].is_delivered || !history_.is_measured(block)) continue;
+      later_delivery = std::find_if(later_delivery, subscription.events.end(), [&](const ViewerEvent& event) {
+        return event.kind == Kind::kDelivered && event.block >= block.number;
+      });
+      const auto [range_time, stall_time] = notice_times[index];
+      const Time deadline = block.capture.time + kNoticeLimit;
+      if (later_delivery != subscription.events.end() && range_time > later_delivery->time) {
+        add(Violation::kUnreportedMissing, later_delivery->time,
+            "viewer {} got block {} before a missing range covered block {}", viewer, later_delivery->block,
+            block.number);
+      } else if (deadline <= subscription.period.end && std::min(range_time, stall_time) > deadline) {
+        add(Violation::kUnreportedMissing, deadline,
+            "viewer {} had no missing range or stall notice for block {} 3 s after its capture", viewer, block.number);
+      }
+    }
+  }
+
+  void check_release(const BlockHistory& block) {
+    if (!history_.is_simulated) return;
+    for (const NodeEvent& release : block.released) {
+      // A gateway that got the block from a peer has no decode to compare with.
+      const auto decode = std::ranges::find(block.decoded, release.index, &NodeEvent::index);
+      if (decode == block.decoded.end() || release.time <= decode->time) continue;
+      // Nor has one that was stopped in between.
+      const auto down_periods = find_down_periods(history_, {Role::kGateway, release.index});
+      if (std::ranges::any_of(down_periods, [&](Period period) {
+            return Period{decode->time, release.time}.contains(period.start);
+          })) {
+        continue;
+      }
+      add(Violation::kHeldBack, release.time, "gateway {} released block {} {} us after decoding it", release.index,
+          block.number, (release.time - decode->time).count());
+    }
+  }
+
+  void check_archive(const BlockHistory& block) {
+    bool is_read_back = false;
+    for (const ReadBack& read_back : block.read_backs) {
+      if (block.matches(read_back.digest)) {
+        is_read_back = true;
+      } else {
+        add(Violation::kCorrupt, read_back.time, "the archive returned block {} with bytes that were never captured",
+            block.number);
+      }
+    }
+    if (!block.saved_time) return;
+    if (*block.saved_time < find_quorum_time(block)) {
+      add(Violation::kSavedWithoutQuorum, *block.saved_time,
+          "block {} was saved before it was durable on two archive nodes", block.number);
+    }
+    if (!is_read_back && *block.saved_time <= history_.read_back_start &&
+        block.capture.time >= history_.retention_start && !are_all_copies_down(block)) {
+      add(Violation::kSavedLost, *block.saved_time, "block {} was saved but not read back", block.number);
+    }
+  }
+
+  // Whether two or more archive nodes held the block and all were down during the read-back. The promise covers one.
+  [[nodiscard]] bool are_all_copies_down(const BlockHistory& block) const {
+    return find_quorum_time(block) != kEndOfTime && std::ranges::all_of(block.durable, [&](const NodeEvent& event) {
+             const std::vector<Period> periods = find_down_periods(history_, {Role::kArchive, event.index});
+             return !periods.empty() && periods.back().end == kEndOfTime;
+           });
+  }
+
+  // Counts the gaps of the recording viewer that has more of them.
+  void check_gaps() {
+    std::vector<Gap> worst_gaps;
+    std::uint32_t worst_viewer = 0;
+    for (const std::uint32_t viewer : history_.recording_viewers) {
+      auto gaps = find_gaps(history_, camera_id_, compute_outcomes(camera_, camera_.viewer_events.at(viewer)));
+      std::erase_if(gaps, [](const Gap& gap) { return gap.period.get_length() - gap.shed_duration <= kRerouteLimit; });
+      if (gaps.size() <= worst_gaps.size()) continue;
+      worst_gaps = std::move(gaps);
+      worst_viewer = viewer;
+    }
+    for (const Gap& gap : worst_gaps) {
+      add(Violation::kSlowReroute, gap.period.start,
+          "viewer {} got no video for {:.3f} s while the camera was reachable", worst_viewer,
+          to_seconds(gap.period.get_length()));
+    }
+  }
+
+  const History& history_;
+  CameraId camera_id_;
+  const CameraHistory& camera_;
+  Violations& violations_;
+};
+
+// A gateway's file that lacks lines hides `saved` events, and no violation would reveal that.
+std::optional<BlockNumber> find_delivery_without_gateway_events(const CameraHistory& camera) {
+  for (const auto& [viewer, events] : camera.viewer_events) {
+    for (const ViewerEvent& event : events) {
+      const BlockHistory* block = event.kind == Kind::kDelivered ? camera.find_block(event.block) : nullptr;
+      if (block && (block->decoded.empty() || block->released.empty())) return event.block;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Violations find_violations(const History& history) {
+  Violations violations;
+  for (const auto& [camera_id, camera] : history.cameras) CameraChecker(history, camera_id, violations).check_all();
+  return violations;
+}
+
+std::optional<std::string> find_incompleteness(const History& history) {
+  if (history.is_versioned && !history.is_finished) return "there is no \"finished\" event";
+  bool has_measured_block = false;
+  for (const auto& [camera_id, camera] : history.cameras) {
+    has_measured_block |=
+        std::ranges::any_of(camera.captured, [&](const BlockHistory& block) { return history.is_measured(block); });
+    if (const auto block = history.is_versioned ? find_delivery_without_gateway_events(camera) : std::nullopt) {
+      return fmt::format("camera {} block {} was delivered, but has no \"decoded\" or no \"released\" event", camera_id,
+                         *block);
+    }
+  }
+  if (!has_measured_block) return "no block was captured in the measured interval";
+  return std::nullopt;
+}
+
+}  // namespace ridgeline::analysis

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <array>
+
+#include "testbed/analysis/history.h"
+
+namespace ridgeline::analysis {
+
+enum class Violation : std::uint8_t {
+  kCorrupt,
+  kDuplicate,
+  kOutOfOrder,
+  kLate,
+  kHeldBack,
+  kUnreportedMissing,
+  kSavedLost,
+  kSavedWithoutQuorum,
+  kSlowReroute,
+};
+
+// The keys of the report's `violations`, indexed by Violation.
+inline constexpr std::array<std::string_view, 9> kViolationNames = {
+    "corrupt",     "duplicate",          "out_of_order", "late",
+    "held_back",   "unreported_missing", "saved_lost",   "saved_without_quorum",
+    "slow_reroute"};
+
+struct ViolationTally {
+  std::uint64_t count = 0;
+  // The earliest occurrence.
+  Time first_time = kEndOfTime;
+  std::string first_description;
+};
+
+// Indexed by Violation.
+using Violations = std::array<ViolationTally, kViolationNames.size()>;
+
+Violations find_violations(const History& history);
+
+// Returns why the absence of violations in `history` would prove nothing, or nothing if it is complete.
+std::optional<std::string> find_incompleteness(const History& history);
+
+}  // namespace ridgeline::analysis
