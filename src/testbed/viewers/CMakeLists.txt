@@ -1,0 +1,1 @@
+ridgeline_add_library(testbed_viewers ridgeline_client ridgeline_testbed_history)
