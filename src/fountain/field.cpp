@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <boost/align/align_up.hpp>
 #include <cstring>
 #include <numeric>
 
@@ -57,14 +58,12 @@ const TableCache& get_table_cache() {
 // Uninitialized space for tables, aligned so that no table spans two cache lines.
 class TableBuffer {
  public:
-  explicit TableBuffer(std::size_t table_count) : tables_(table_count, boost::container::default_init) {}
-  std::uint8_t* data() { return reinterpret_cast<std::uint8_t*>(tables_.data()); }
+  explicit TableBuffer(std::size_t table_count)
+      : bytes_((table_count + 1) * kMaxTableSize, boost::container::default_init) {}
+  std::uint8_t* data() { return static_cast<std::uint8_t*>(boost::alignment::align_up(bytes_.data(), kMaxTableSize)); }
 
  private:
-  struct alignas(kMaxTableSize) Table {
-    std::array<std::uint8_t, kMaxTableSize> bytes;
-  };
-  ScratchVector<Table, 1024> tables_;
+  ScratchVector<std::uint8_t, 1024 * kMaxTableSize> bytes_;
 };
 
 // ISA-L's prototypes have no const qualifiers. It writes neither to the inputs nor to the pointer arrays.

@@ -1,0 +1,39 @@
+#include <CLI/CLI.hpp>
+#include <cstdio>
+
+#include "fountain/code.h"
+#include "fountain/tables.h"
+
+int main(int argc, char** argv) try {
+  using namespace ridgeline;
+  SourceCounts source_counts{1, 2, 4, 8, 16, 32, 64, 128, 256};
+  Channel channel;
+  std::size_t trial_count = 5000;
+
+  CLI::App app("Measures the fountain codes on one core");
+  app.require_subcommand(1)->fallthrough()->option_defaults()->always_capture_default();
+  app.add_option("-k,--source-counts", source_counts, "Values of K")
+      ->delimiter(',')
+      ->check(CLI::Range(std::size_t{1}, kMaxSourceSymbolCount));
+  app.add_option("--loss", channel.loss_ratio, "Share of symbols lost")->check(CLI::Range(0.0, 0.9));
+
+  CLI::App* overhead = app.add_subcommand("overhead", "Symbols needed beyond K, for each code");
+  overhead->add_option("--burst", channel.burst_length, "Mean burst length in symbols; 0 for independent loss")
+      ->check(CLI::Range(0.0, 100.0));
+  overhead->add_option("--trials", trial_count, "Blocks per cell")->check(CLI::PositiveNumber);
+  overhead->callback([&] { print_overhead_table(source_counts, channel, trial_count); });
+  app.add_subcommand("speed", "Encode and decode time of each code")->callback([&] {
+    print_code_speed_table(source_counts, channel.loss_ratio);
+  });
+  app.add_subcommand("kernel", "The dense code beside ISA-L's bare kernel")->callback([&] {
+    print_kernel_ratio_table(source_counts, channel.loss_ratio);
+  });
+  app.add_subcommand("peers", "The dense code beside ISA-L Reed-Solomon and lcrq")->callback([&] {
+    print_peer_speed_table(source_counts, channel.loss_ratio);
+  });
+  CLI11_PARSE(app, argc, argv);
+  return 0;
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "fountain_bench: %s\n", error.what());
+  return 1;
+}
