@@ -8,7 +8,8 @@
 namespace ridgeline {
 namespace {
 
-constexpr int kRoundCount = 21;
+constexpr int kMinRoundCount = 3;
+constexpr std::chrono::seconds kMinRowDuration{1};
 constexpr std::chrono::milliseconds kMinRoundDuration{1};
 
 struct Timing {
@@ -37,7 +38,8 @@ double compute_median(std::vector<double> samples) {
 std::vector<Timing> measure_workloads(const std::vector<Workload>& workloads) {
   std::vector<std::vector<double>> encode_us(workloads.size());
   std::vector<std::vector<double>> decode_us(workloads.size());
-  for (int round = 0; round < kRoundCount; ++round) {
+  const auto deadline = std::chrono::steady_clock::now() + kMinRowDuration;
+  for (int round = 0; round < kMinRoundCount || std::chrono::steady_clock::now() < deadline; ++round) {
     for (std::size_t index = 0; index < workloads.size(); ++index) {
       encode_us[index].push_back(measure_call_us(workloads[index].encode));
       decode_us[index].push_back(measure_call_us(workloads[index].decode));

@@ -8,13 +8,15 @@ namespace ridgeline {
 
 // Sent in every symbol, so the values are part of the wire format. At most 4.
 enum class CodeKind : std::uint8_t {
-  // Systematic GF(256); every repair symbol has degree K.
+  // Systematic GF(256); every repair symbol has degree K. The default: it needs the fewest symbols.
   kDense,
-  // Systematic GF(256); the degree falls with the repair index.
+  // Systematic GF(256); the degree falls with the repair index. Off by default, because long bursts raise its
+  // overhead. Select it for cheaper encoding of many repair symbols at K above 128 (journal/fountain-code.md).
   kTapered,
-  // Binary LT, robust soliton, decoded by peeling.
+  // Binary LT, robust soliton, decoded by peeling. For comparison: it needs 25 to 50% more symbols than K.
   kRobustSoliton,
-  // Binary LT with a distribution tuned for short blocks, decoded by elimination.
+  // Binary LT with a distribution tuned for short blocks, decoded by elimination. For comparison: it needs
+  // about 1.6 symbols more than K.
   kTunedBinary,
 };
 
@@ -52,7 +54,7 @@ class FountainDecoder {
   // zeros. Duplicates, and symbols that contradict earlier ones or exceed the limits above, are ignored.
   // A source symbol is copied once if the block size is known by then, and otherwise twice.
   bool add_symbol(std::uint32_t symbol_id, std::size_t block_size, ByteView symbol);
-  // Requires that add_symbol() returned true. Call once.
+  // Requires that add_symbol() returned true. Call once. The result has less than symbol_size of spare capacity.
   Bytes take_block();
 
  private:

@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "core/random.h"
-#include "fountain/field.h"
+#include "fountain/cauchy.h"
 
 namespace ridgeline::fountain {
 namespace {
@@ -51,13 +51,7 @@ std::size_t draw_degree(CodeKind kind, std::size_t source_count, std::uint32_t s
   return draw_tuned_degree(source_count, random);
 }
 
-// Ids below 256 take the rows of a Cauchy matrix, so any K distinct symbols with such ids decode.
-void fill_dense_row(std::uint32_t symbol_id, Random& random, MutableByteView row) {
-  const ByteView inverses = get_inverses();
-  if (symbol_id < inverses.size()) {
-    for (std::size_t column = 0; column < row.size(); ++column) row[column] = inverses[symbol_id ^ column];
-    return;
-  }
+void fill_random_row(Random& random, MutableByteView row) {
   for (std::size_t first_column = 0; first_column < row.size(); first_column += 8) {
     std::uint64_t bits = random();
     for (std::uint8_t& coefficient : row.subspan(first_column, std::min<std::size_t>(8, row.size() - first_column))) {
@@ -88,10 +82,12 @@ std::size_t generate_coefficients(CodeKind kind, std::uint32_t symbol_id, Mutabl
   Random random(source_count << 16 | symbol_id);
   const std::size_t degree =
       std::clamp<std::size_t>(draw_degree(kind, source_count, symbol_id, random), 1, source_count);
-  if (is_systematic(kind) && degree == source_count) {
-    fill_dense_row(symbol_id, random, row);
-  } else {
+  if (!is_systematic(kind) || degree < source_count) {
     fill_sparse_row(degree, !is_systematic(kind), random, row);
+  } else if (symbol_id < kCauchyIdBound) {
+    fill_cauchy_row(symbol_id, row);
+  } else {
+    fill_random_row(random, row);
   }
   return degree;
 }

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <array>
 
+#include "fountain/cauchy.h"
 #include "fountain/coefficients.h"
 #include "fountain/field.h"
 #include "fountain/solver.h"
@@ -28,7 +29,12 @@ class EliminationSolver final : public Solver {
     }
     // Deferred until decoding can succeed, since source symbols that arrive meanwhile reduce the work.
     if (deferred_symbols_.size() < unknown_count_) return false;
-    for (CodedSymbol& coded_symbol : deferred_symbols_) eliminate_symbol(coded_symbol);
+    if (unknown_count_ == 0) return true;
+    if (is_cauchy_system()) {
+      solve_cauchy_system();
+    } else {
+      for (CodedSymbol& coded_symbol : deferred_symbols_) eliminate_symbol(coded_symbol);
+    }
     deferred_symbols_.clear();
     return unknown_count_ == 0;
   }
@@ -50,7 +56,7 @@ class EliminationSolver final : public Solver {
   struct Pivot {
     std::size_t column;
     Bytes payload;
-    // K coefficients, padded with zeros to a multiple of kKernelVectorSize.
+    // K coefficients. Elimination pads them with zeros to a multiple of kKernelVectorSize.
     Bytes row;
   };
 
@@ -60,11 +66,35 @@ class EliminationSolver final : public Solver {
     if (offset < block_.size()) {
       std::ranges::copy(symbol, &block_[offset]);
     } else {
-      block_.resize(offset);
+      if (offset > block_.size()) block_.resize(offset);
       append_padded(symbol, shape_.symbol_size, block_);
     }
     columns_[column] = ColumnState::kReceived;
     --unknown_count_;
+  }
+
+  [[nodiscard]] bool is_cauchy_system() const {
+    return shape_.kind == CodeKind::kDense && pivots_.empty() &&
+           std::ranges::all_of(deferred_symbols_, [](const CodedSymbol& symbol) { return symbol.id < kCauchyIdBound; });
+  }
+
+  // Exchanges every deferred symbol for an unknown column at once.
+  void solve_cauchy_system() {
+    ScratchVector<std::uint8_t> missing_ids;
+    ScratchVector<std::uint8_t> repair_ids;
+    ScratchVector<std::uint8_t*> rows;
+    pivots_.reserve(unknown_count_);
+    auto column = columns_.begin();
+    for (CodedSymbol& symbol : deferred_symbols_) {
+      column = std::find(column, columns_.end(), ColumnState::kUnknown);
+      *column = ColumnState::kPivot;
+      missing_ids.push_back(column - columns_.begin());
+      repair_ids.push_back(symbol.id);
+      pivots_.push_back({missing_ids.back(), std::move(symbol.payload), Bytes(columns_.size())});
+      rows.push_back(pivots_.back().row.data());
+    }
+    fill_cauchy_decoding_rows(columns_.size(), make_span(missing_ids), make_span(repair_ids), make_span(rows));
+    unknown_count_ = 0;
   }
 
   // Exchanges `symbol` for an unknown column, unless it is linearly dependent on the earlier symbols.

@@ -30,7 +30,7 @@ std::unique_ptr<Solver> make_peeling_solver(BlockShape shape);
 // Appends `symbol`, padded with zeros to `symbol_size`.
 inline void append_padded(ByteView symbol, std::size_t symbol_size, Bytes& output) {
   output.insert(output.end(), symbol.begin(), symbol.end());
-  output.resize(output.size() + symbol_size - symbol.size());
+  if (symbol.size() < symbol_size) output.resize(output.size() + symbol_size - symbol.size());
 }
 
 inline Bytes make_padded_copy(ByteView symbol, std::size_t symbol_size) {

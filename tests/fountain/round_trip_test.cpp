@@ -78,6 +78,7 @@ TEST(FountainOverhead, DenseCodeDecodesFromAnyKSymbolsWithIdsBelow256) {
     for (std::size_t index = 0; index < block.source_count; ++index) {
       ASSERT_EQ(block.send_symbol(symbol_ids[index], decoder), index + 1 == block.source_count) << "seed " << seed;
     }
+    ASSERT_EQ(decoder.take_block(), block.bytes) << "seed " << seed;
   }
 }
 

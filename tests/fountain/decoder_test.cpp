@@ -1,0 +1,119 @@
+#include <gtest/gtest.h>
+
+#include <limits>
+
+#include "fountain/coefficients.h"
+#include "fountain/test_block.h"
+
+namespace ridgeline {
+namespace {
+
+class FountainDecoderTest : public testing::Test {
+ protected:
+  bool send_unsized_symbol(std::uint32_t symbol_id) {
+    return decoder.add_symbol(symbol_id, 0, block.encode_range(symbol_id, 1));
+  }
+
+  // Fails if an earlier symbol was accepted, since that would complete or corrupt the block.
+  void expect_decoding_from_source_symbols() {
+    for (std::uint32_t symbol_id = 0; symbol_id < block.source_count; ++symbol_id) {
+      EXPECT_EQ(block.send_symbol(symbol_id, decoder), symbol_id + 1 == block.source_count);
+    }
+    EXPECT_EQ(decoder.take_block(), block.bytes);
+  }
+
+  // K = 4.
+  const TestBlock block{CodeKind::kDense, 350, 100};
+  FountainDecoder decoder = block.make_decoder();
+  const Bytes invalid_payload = Bytes(100, 0xAB);
+};
+
+TEST_F(FountainDecoderTest, IgnoresSymbolsOutsideTheLimits) {
+  EXPECT_FALSE(decoder.add_symbol(kMaxSymbolId + 1, 350, invalid_payload));
+  EXPECT_FALSE(decoder.add_symbol(std::numeric_limits<std::uint32_t>::max(), 0, invalid_payload));
+  EXPECT_FALSE(decoder.add_symbol(kMaxSourceSymbolCount, 0, invalid_payload));
+  EXPECT_FALSE(decoder.add_symbol(0, kMaxSourceSymbolCount * 100 + 1, invalid_payload));
+  EXPECT_FALSE(decoder.add_symbol(0, std::numeric_limits<std::size_t>::max(), invalid_payload));
+  EXPECT_FALSE(decoder.add_symbol(0, 350, Bytes(101)));
+  expect_decoding_from_source_symbols();
+}
+
+TEST_F(FountainDecoderTest, IgnoresDuplicatesAndSymbolsThatContradictTheBlockSize) {
+  block.send_symbol(0, decoder);
+  EXPECT_FALSE(decoder.add_symbol(0, 350, invalid_payload));
+  EXPECT_FALSE(decoder.add_symbol(1, 351, invalid_payload));
+  EXPECT_FALSE(decoder.add_symbol(4, 0, invalid_payload));
+  expect_decoding_from_source_symbols();
+}
+
+TEST_F(FountainDecoderTest, IgnoresBlockSizeThatExcludesAnEarlierSourceSymbol) {
+  send_unsized_symbol(2);
+  EXPECT_FALSE(decoder.add_symbol(0, 200, invalid_payload));
+  expect_decoding_from_source_symbols();
+}
+
+TEST_F(FountainDecoderTest, DecodesWhenOnlyADuplicateStatesTheBlockSize) {
+  for (const std::uint32_t symbol_id : {0, 1, 2, 3}) EXPECT_FALSE(send_unsized_symbol(symbol_id));
+  ASSERT_TRUE(block.send_symbol(3, decoder));
+  EXPECT_EQ(decoder.take_block(), block.bytes);
+}
+
+TEST_F(FountainDecoderTest, IgnoresSymbolsAfterDecoding) {
+  expect_decoding_from_source_symbols();
+  EXPECT_TRUE(decoder.add_symbol(9, 350, invalid_payload));
+}
+
+TEST_F(FountainDecoderTest, ReturnsLessThanOneSymbolOfSpareCapacity) {
+  for (const std::uint32_t symbol_id : {0, 2, 3}) send_unsized_symbol(symbol_id);
+  ASSERT_TRUE(block.send_symbol(4, decoder));
+  const Bytes decoded = decoder.take_block();
+  EXPECT_EQ(decoded, block.bytes);
+  EXPECT_LT(decoded.capacity(), decoded.size() + block.symbol_size);
+}
+
+TEST_F(FountainDecoderTest, IgnoresEverySymbolIfSymbolSizeIsInvalid) {
+  for (const std::size_t symbol_size : {std::size_t{0}, kMaxSymbolSize + 1, std::numeric_limits<std::size_t>::max()}) {
+    EXPECT_FALSE(FountainDecoder(CodeKind::kDense, symbol_size).add_symbol(0, 1, {}));
+  }
+}
+
+// Sends every coded symbol that omits source symbol 0, then the remaining ones until the block decodes.
+TEST(FountainDecoder, DecodesAfterThousandsOfDependentSymbols) {
+  for (const CodeKind kind : {CodeKind::kTapered, CodeKind::kRobustSoliton, CodeKind::kTunedBinary}) {
+    SCOPED_TRACE(get_code_name(kind));
+    const TestBlock block(kind, 30 * 64, 64);
+    FountainDecoder decoder = block.make_decoder();
+    Bytes row(block.source_count);
+    for (std::uint32_t symbol_id = block.source_count; symbol_id <= kMaxSymbolId; ++symbol_id) {
+      fountain::generate_coefficients(kind, symbol_id, row);
+      ASSERT_FALSE(row[0] == 0 && block.send_symbol(symbol_id, decoder));
+    }
+    Random random(1);
+    block.send_until_decoded(0, random, decoder);
+    EXPECT_EQ(decoder.take_block(), block.bytes);
+  }
+}
+
+TEST(FountainDecoder, ReturnsAStatedBlockSizeForArbitraryInput) {
+  int decoded_count = 0;
+  for (std::uint64_t seed = 0; seed < 1000; ++seed) {
+    Random random(seed);
+    const std::size_t symbol_size = 1 + random.draw_index(100);
+    const std::array<std::size_t, 4> block_sizes{0, 1 + random.draw_index(20 * symbol_size),
+                                                 1 + random.draw_index(5000 * symbol_size), random()};
+    FountainDecoder decoder(kAllCodeKinds[seed % 4], symbol_size);
+    for (int index = 0; index < 300; ++index) {
+      const auto symbol_id = static_cast<std::uint32_t>(random() >> (32 + random.draw_index(32)));
+      const Bytes symbol(random.draw_index(symbol_size + 2), random());
+      if (!decoder.add_symbol(symbol_id, block_sizes[random.draw_index(4)], symbol)) continue;
+      const std::size_t size = decoder.take_block().size();
+      ASSERT_TRUE(size == block_sizes[1] || size == block_sizes[2]) << "seed " << seed;
+      ++decoded_count;
+      break;
+    }
+  }
+  EXPECT_GT(decoded_count, 100);
+}
+
+}  // namespace
+}  // namespace ridgeline
