@@ -19,6 +19,8 @@ struct VideoSourceConfig {
   std::string password;
   // Optional. Called only inside open_video_source() and read_frame(), on the caller's thread.
   WarningHandler on_warning;
+  // RTSP only. The source reconnects after this long without a frame.
+  Duration stall_timeout = 5s;
 };
 
 // Opens the first H.264 or H.265 track of config.location.

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <set>
+
+#include "media/ffmpeg/demuxer.h"
+#include "media/ffmpeg/open_source.h"
+#include "media/parameter_set_store.h"
+
+namespace ridgeline {
+
+// Turns a source's packets into frames that keep the promises of VideoFrame and CapturedFrame: it finds the start
+// points, completes them with parameter sets, drops what cannot be decoded and repairs timestamps. Reads no clock.
+class Ingest {
+ public:
+  // `reorder_depth` is a lower bound, for streams that do not declare theirs.
+  explicit Ingest(WarningHandler on_warning, std::size_t reorder_depth = 0);
+
+  // Empty if the packet is dropped. The caller sets capture_time.
+  std::optional<CapturedFrame> process_packet(const SourcePacket& packet);
+  // The next packet starts a new stream, because of a loop or a reconnection.
+  void restart_stream();
+  // Drops frames up to the next keyframe, which then has follows_damage.
+  void drop_until_keyframe();
+  void report_ignored_tracks();
+
+ private:
+  enum class State : std::uint8_t { kStarting, kRunning, kDamaged };
+  enum class Warning : std::uint8_t {
+    kIgnoredTracks,
+    kFalseKeyframe,
+    kNoKeyframe,
+    kLongGop,
+    kUndecodableKeyframe,
+    kOversizedFrame,
+    kTimestamps,
+  };
+
+  std::optional<VideoFrame> build_frame(const SourcePacket& packet);
+  Bytes assemble_access_unit(Codec codec, const std::vector<ByteView>& nal_units, bool is_keyframe) const;
+  bool probe_sequence(Codec codec, const std::vector<ByteView>& nal_units);
+  void check_keyframe_interval(std::int64_t decode_ticks, bool is_keyframe);
+  void report_damage(std::int64_t decode_ticks);
+  void warn_once(Warning warning, const std::string& message);
+
+  WarningHandler on_warning_;
+  ParameterSetStore parameter_sets_;
+  TimestampRepair timestamps_;
+  State state_ = State::kStarting;
+  bool has_output_ = false;
+  // What the current sequence parameter sets declare. Empty until a keyframe has been decoded with them.
+  std::optional<std::size_t> declared_reorder_depth_;
+  std::optional<std::int64_t> last_keyframe_ticks_;
+  std::optional<std::int64_t> stream_start_ticks_;
+  std::int64_t next_damage_warning_ticks_ = 0;
+  std::uint64_t damage_count_ = 0;
+  std::set<Warning> issued_warnings_;
+};
+
+}  // namespace ridgeline

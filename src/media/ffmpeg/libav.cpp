@@ -1,0 +1,73 @@
+#include "media/ffmpeg/libav.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdio>
+#include <mutex>
+
+namespace ridgeline {
+namespace {
+
+// FFmpeg's log callback is process-wide and takes no user pointer.
+thread_local const std::function<void(std::string_view)>* thread_log_handler = nullptr;
+
+void handle_log_message(void* /*context*/, int level, const char* format, va_list arguments) {
+  if (thread_log_handler == nullptr || level > AV_LOG_VERBOSE) return;
+  std::array<char, 4096> message{};
+  std::vsnprintf(message.data(), message.size(), format, arguments);
+  (*thread_log_handler)(message.data());
+}
+
+}  // namespace
+
+void LibavDeleter::operator()(AVFormatContext* context) const {
+  if (context->iformat != nullptr) {
+    avformat_close_input(&context);
+  } else {
+    avformat_free_context(context);
+  }
+}
+
+void LibavDeleter::operator()(AVIOContext* context) const {
+  av_free(context->buffer);
+  avio_context_free(&context);
+}
+
+LibavOptions::LibavOptions(std::initializer_list<std::pair<const char*, const char*>> options) {
+  for (const auto& [key, value] : options) av_dict_set(&dictionary_, key, value, 0);
+}
+
+void check_result(int result, std::string_view context) {
+  if (result >= 0) return;
+  std::array<char, 128> reason{};
+  av_strerror(result, reason.data(), reason.size());
+  throw MediaError(fmt::format("{}: {}", context, reason.data()));
+}
+
+AVCodecID to_codec_id(Codec codec) {
+  if (codec == Codec::kSynthetic) return AV_CODEC_ID_BIN_DATA;
+  return codec == Codec::kH264 ? AV_CODEC_ID_H264 : AV_CODEC_ID_HEVC;
+}
+
+LibavPointer<AVPacket> make_padded_packet(ByteView data) {
+  auto packet = take_ownership(av_packet_alloc());
+  check_result(av_new_packet(packet.get(), static_cast<int>(data.size())), "cannot allocate a packet");
+  std::ranges::copy(data, packet->data);
+  return packet;
+}
+
+void redirect_libav_log() {
+  static std::once_flag once;
+  std::call_once(once, av_log_set_callback, handle_log_message);
+}
+
+ScopedLogHandler::ScopedLogHandler(std::function<void(std::string_view)> handler) : handler_(std::move(handler)) {
+  redirect_libav_log();
+  thread_log_handler = &handler_;
+}
+
+ScopedLogHandler::~ScopedLogHandler() { thread_log_handler = nullptr; }
+
+}  // namespace ridgeline

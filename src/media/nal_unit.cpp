@@ -1,0 +1,193 @@
+#include "media/nal_unit.h"
+
+#include <array>
+#include <cstring>
+
+#include "core/byte_io.h"
+
+namespace ridgeline {
+namespace {
+
+constexpr std::array<std::uint8_t, 3> kStartCode = {0, 0, 1};
+
+std::size_t get_header_size(Codec codec) { return codec == Codec::kH264 ? 1 : 2; }
+
+// Reads a NAL unit's bits, without its emulation prevention bytes. A read past the end clears is_valid().
+class BitReader {
+ public:
+  explicit BitReader(ByteView nal_unit) : bytes_(nal_unit) {}
+
+  // Returns the last 32 of the `bit_count` bits.
+  std::uint32_t read_bits(std::size_t bit_count) {
+    std::uint32_t value = 0;
+    for (; bit_count > 0; --bit_count) {
+      if (remaining_bit_count_ == 0) load_byte();
+      value = value << 1 | (recent_bytes_ >> --remaining_bit_count_ & 1);
+    }
+    return value;
+  }
+  std::uint32_t read_exp_golomb() {
+    std::size_t zero_count = 0;
+    while (read_bits(1) == 0 && bytes_.require(zero_count < 31)) ++zero_count;
+    return (1U << zero_count) - 1 + read_bits(zero_count);
+  }
+  [[nodiscard]] bool is_valid() const { return bytes_.is_valid(); }
+
+ private:
+  void load_byte() {
+    const auto shift_in_byte = [this] { recent_bytes_ = recent_bytes_ << 8 | bytes_.read<std::uint8_t>(); };
+    shift_in_byte();
+    if ((recent_bytes_ & 0xFFFFFF) == 3) shift_in_byte();
+    remaining_bit_count_ = 8;
+  }
+
+  ByteReader bytes_;
+  std::uint32_t recent_bytes_ = 0xFFFFFFFF;
+  int remaining_bit_count_ = 0;
+};
+
+// Skips from the end of the NAL unit header to sps_seq_parameter_set_id (H.265 7.3.2.2 and 7.3.3).
+void skip_h265_sps_prefix(BitReader& reader) {
+  constexpr std::size_t kProfileBits = 88;
+  constexpr std::size_t kLevelBits = 8;
+  reader.read_bits(4);  // sps_video_parameter_set_id
+  const std::uint32_t sub_layer_count = reader.read_bits(3);
+  reader.read_bits(1 + kProfileBits + kLevelBits);
+  if (sub_layer_count == 0) return;
+  std::size_t sub_layer_bits = 0;
+  for (std::uint32_t index = 0; index < sub_layer_count; ++index) {
+    sub_layer_bits += reader.read_bits(1) * kProfileBits;
+    sub_layer_bits += reader.read_bits(1) * kLevelBits;
+  }
+  reader.read_bits(2 * (8 - sub_layer_count) + sub_layer_bits);
+}
+
+// H.264 table 7-1.
+NalKind classify_h264_type(unsigned type) {
+  if (type >= 1 && type <= 4) return NalKind::kOtherSlice;
+  if (type == 5) return NalKind::kIdrSlice;
+  if (type == 7) return NalKind::kSequenceParameterSet;
+  if (type == 8) return NalKind::kPictureParameterSet;
+  return type == 9 || type == 12 ? NalKind::kPadding : NalKind::kOther;
+}
+
+// H.265 table 7-1.
+NalKind classify_h265_type(unsigned type) {
+  if (type >= 17 && type <= 20) return NalKind::kIdrSlice;
+  if (type == 16 || type == 21) return NalKind::kOpenGopSlice;
+  if (type < 32) return NalKind::kOtherSlice;
+  if (type == 32) return NalKind::kVideoParameterSet;
+  if (type == 33) return NalKind::kSequenceParameterSet;
+  if (type == 34) return NalKind::kPictureParameterSet;
+  return type == 35 || type == 38 ? NalKind::kPadding : NalKind::kOther;
+}
+
+// Returns stream.size() if there is none.
+std::size_t find_start_code(ByteView stream) {
+  if (stream.empty()) return 0;
+  const void* match = memmem(stream.data(), stream.size(), kStartCode.data(), kStartCode.size());
+  return match ? static_cast<std::size_t>(static_cast<const std::uint8_t*>(match) - stream.data()) : stream.size();
+}
+
+std::size_t read_big_endian(ByteReader& reader, std::size_t size_bytes) {
+  std::size_t value = 0;
+  for (const std::uint8_t byte : reader.read_bytes(size_bytes)) value = value << 8 | byte;
+  return value;
+}
+
+void copy_prefixed_nal_units(ByteReader& reader, std::size_t count, std::size_t length_field_bytes, Bytes& stream) {
+  for (; count > 0 && reader.is_valid(); --count) {
+    append_nal_unit(reader.read_bytes(read_big_endian(reader, length_field_bytes)), stream);
+  }
+}
+
+}  // namespace
+
+NalKind classify_nal_unit(Codec codec, ByteView nal_unit) {
+  if (codec == Codec::kH264) return classify_h264_type(nal_unit[0] & 0x1FU);
+  const bool is_base_layer = nal_unit.size() >= 2 && (nal_unit[0] & 1) == 0 && nal_unit[1] >> 3 == 0;
+  return is_base_layer ? classify_h265_type(nal_unit[0] >> 1 & 0x3FU) : NalKind::kOther;
+}
+
+bool is_first_slice(Codec codec, ByteView nal_unit) {
+  // The first bit is set for first_mb_in_slice = 0 in H.264, and is first_slice_segment_in_pic_flag in H.265.
+  const std::size_t offset = get_header_size(codec);
+  return nal_unit.size() > offset && (nal_unit[offset] & 0x80) != 0;
+}
+
+std::optional<unsigned> parse_parameter_set_id(Codec codec, ByteView nal_unit) {
+  const NalKind kind = classify_nal_unit(codec, nal_unit);
+  BitReader reader(nal_unit);
+  reader.read_bits(8 * get_header_size(codec));
+  unsigned id_limit = codec == Codec::kH264 ? 256 : 64;
+  if (kind == NalKind::kSequenceParameterSet && codec == Codec::kH264) {
+    reader.read_bits(24);  // Profile, constraint flags and level.
+    id_limit = 32;
+  } else if (kind == NalKind::kSequenceParameterSet) {
+    skip_h265_sps_prefix(reader);
+    id_limit = 16;
+  }
+  const unsigned id = kind == NalKind::kVideoParameterSet ? reader.read_bits(4) : reader.read_exp_golomb();
+  if (!reader.is_valid() || id >= id_limit) return std::nullopt;
+  return id;
+}
+
+void convert_to_broken_link_slice(MutableByteView nal_unit) {
+  constexpr std::uint8_t kBlaNoLeadingPictures = 18;
+  nal_unit[0] = kBlaNoLeadingPictures << 1;
+}
+
+std::vector<ByteView> split_annex_b(ByteView stream) {
+  std::vector<ByteView> nal_units;
+  stream = stream.subspan(find_start_code(stream));
+  while (!stream.empty()) {
+    stream = stream.subspan(kStartCode.size());
+    ByteView nal_unit = stream.first(find_start_code(stream));
+    stream = stream.subspan(nal_unit.size());
+    while (!nal_unit.empty() && nal_unit.back() == 0) nal_unit = nal_unit.first(nal_unit.size() - 1);
+    if (!nal_unit.empty()) nal_units.push_back(nal_unit);
+  }
+  return nal_units;
+}
+
+void append_nal_unit(ByteView nal_unit, Bytes& stream) {
+  ByteWriter writer(stream);
+  writer.write<std::uint8_t>(0);
+  writer.write_bytes(kStartCode);
+  writer.write_bytes(nal_unit);
+}
+
+// ISO/IEC 14496-15 defines both records.
+std::optional<DecoderConfiguration> parse_decoder_configuration(Codec codec, ByteView extradata) {
+  if (find_start_code(extradata) <= 1) return DecoderConfiguration{0, Bytes(extradata.begin(), extradata.end())};
+
+  DecoderConfiguration configuration;
+  ByteReader reader(extradata);
+  reader.read_bytes(codec == Codec::kH264 ? 4 : 21);
+  configuration.length_field_bytes = (reader.read<std::uint8_t>() & 3U) + 1;
+  if (codec == Codec::kH264) {
+    copy_prefixed_nal_units(reader, reader.read<std::uint8_t>() & 0x1FU, 2, configuration.parameter_sets);
+    copy_prefixed_nal_units(reader, reader.read<std::uint8_t>(), 2, configuration.parameter_sets);
+  } else {
+    for (int array_count = reader.read<std::uint8_t>(); array_count > 0; --array_count) {
+      reader.read_bytes(1);  // The array's NAL unit type.
+      copy_prefixed_nal_units(reader, read_big_endian(reader, 2), 2, configuration.parameter_sets);
+    }
+  }
+  if (!reader.is_valid()) return std::nullopt;
+  return configuration;
+}
+
+bool append_sample_as_annex_b(ByteView sample, std::size_t length_field_bytes, Bytes& stream) {
+  if (length_field_bytes == 0) {
+    ByteWriter(stream).write_bytes(sample);
+    return true;
+  }
+  ByteReader reader(sample);
+  while (reader.is_valid() && reader.get_remaining_size() > 0) {
+    copy_prefixed_nal_units(reader, 1, length_field_bytes, stream);
+  }
+  return reader.is_valid();
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,85 @@
+#include "media/timestamp_repair.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "media/video_source.h"
+
+namespace ridgeline {
+namespace {
+
+// A larger step between two frames of a file is a jump of the recorder's clock.
+constexpr std::int64_t kMaxFileStepTicks = 10 * kTicksPerSecond;
+// How far a live source's step may exceed the time between the frames' arrivals.
+constexpr std::int64_t kLiveStepToleranceTicks = kTicksPerSecond;
+constexpr std::size_t kIntervalSampleCount = 9;
+
+}  // namespace
+
+void TimestampRepair::reserve_reorder_depth(std::size_t depth) {
+  reorder_depth_ = std::clamp(depth, reorder_depth_, kMaxReorderDepth);
+}
+
+FrameTimestamps TimestampRepair::repair_frame(const SourceTiming& timing) {
+  if (recent_steps_.empty()) interval_ticks_ = timing.nominal_interval_ticks;
+  if (last_decode_ticks_ < 0) max_presentation_ticks_ = -interval_ticks_;
+  // Each frame of added reorder depth delays presentation by one interval.
+  while (pending_ticks_.size() < reorder_depth_) {
+    max_presentation_ticks_ += interval_ticks_;
+    pending_ticks_.insert(max_presentation_ticks_);
+    if (offset_ticks_) *offset_ticks_ += interval_ticks_;
+  }
+
+  const std::int64_t presentation_ticks = map_presentation_ticks(timing);
+  pending_ticks_.insert(presentation_ticks);
+  std::int64_t decode_ticks = last_decode_ticks_ + 1;
+  if (presentation_ticks < decode_ticks && timing.reorder_depth > reorder_depth_) {
+    reserve_reorder_depth(reorder_depth_ + 1);
+  } else {
+    decode_ticks = std::max(decode_ticks, pending_ticks_.extract(pending_ticks_.begin()).value());
+    if (frames_since_rebase_++ > reorder_depth_) measure_interval(decode_ticks - last_decode_ticks_);
+  }
+  last_decode_ticks_ = decode_ticks;
+  max_presentation_ticks_ = std::max({max_presentation_ticks_, presentation_ticks, decode_ticks});
+  return {decode_ticks, std::max(presentation_ticks, decode_ticks)};
+}
+
+std::int64_t TimestampRepair::map_presentation_ticks(const SourceTiming& timing) {
+  if (!offset_ticks_) return rebase(timing, std::max(interval_ticks_, timing.arrival_interval_ticks.value_or(0)));
+
+  if (timing.presentation_ticks) {
+    const std::int64_t ticks = *timing.presentation_ticks + *offset_ticks_;
+    const std::int64_t step_ticks = ticks - max_presentation_ticks_;
+    const std::int64_t max_step_ticks =
+        timing.arrival_interval_ticks ? *timing.arrival_interval_ticks + kLiveStepToleranceTicks : kMaxFileStepTicks;
+    const std::int64_t reorder_ticks = reorder_depth_ > 0 ? interval_ticks_ * std::int64_t{kMaxReorderDepth} : 0;
+    if (step_ticks > 0 && step_ticks <= max_step_ticks + std::min(reorder_ticks, kMaxFileStepTicks)) return ticks;
+    if (step_ticks < 0 && timing.reorder_depth > 0) return ticks;
+    // An isolated repeat keeps the offset; otherwise every repeat would stretch the timeline by a frame.
+    if (step_ticks <= 0 && step_ticks > -interval_ticks_ / 2 && frames_since_rebase_ > 1) {
+      ++repair_count_;
+      frames_since_rebase_ = 0;
+      return max_presentation_ticks_ + (interval_ticks_ + 1) / 2;
+    }
+  }
+  ++repair_count_;
+  return rebase(timing, interval_ticks_);
+}
+
+std::int64_t TimestampRepair::rebase(const SourceTiming& timing, std::int64_t step_ticks) {
+  const std::int64_t ticks = max_presentation_ticks_ + step_ticks;
+  if (timing.presentation_ticks) offset_ticks_ = ticks - *timing.presentation_ticks;
+  frames_since_rebase_ = 0;
+  return ticks;
+}
+
+// The median ignores jitter and the steps across lost frames.
+void TimestampRepair::measure_interval(std::int64_t step_ticks) {
+  if (recent_steps_.size() == kIntervalSampleCount) recent_steps_.pop_front();
+  recent_steps_.push_back(step_ticks);
+  std::vector<std::int64_t> steps(recent_steps_.begin(), recent_steps_.end());
+  std::ranges::sort(steps);
+  interval_ticks_ = steps[steps.size() / 2];
+}
+
+}  // namespace ridgeline
