@@ -1,1 +1,2 @@
-ridgeline_add_library(testbed_model ridgeline_runtime $<TARGET_NAME_IF_EXISTS:ridgeline_mesh>)
+ridgeline_add_library(testbed_model ridgeline_runtime ridgeline_testbed_history nlohmann_json::nlohmann_json
+                      $<TARGET_NAME_IF_EXISTS:ridgeline_mesh>)

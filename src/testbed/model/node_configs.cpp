@@ -42,4 +42,37 @@ SyntheticSourceConfig make_synthetic_source_config(const Scenario& scenario, con
           .keyframe_phase = scenario.video.synchronized_keyframes ? 0 : random.draw_unit()};
 }
 
+GatewayConfig make_gateway_config(const Scenario& scenario, const Topology& topology, GatewayId gateway) {
+  GatewayConfig config{.mesh = make_mesh_config(scenario, topology, {Role::kGateway, gateway}),
+                       .gateway_count = topology.gateway_count,
+                       .archive_count = topology.archive_count};
+  for (CameraId camera = 0; camera < topology.camera_count; ++camera) {
+    config.camera_keys[camera] = derive_camera_key(scenario, camera);
+  }
+  return config;
+}
+
+ArchiveConfig make_archive_config(const Scenario& scenario, const Topology& topology) {
+  ArchiveConfig config{.archive_count = topology.archive_count};
+  config.quota_bytes = scenario.archive.quota_bytes.value_or(config.quota_bytes);
+  config.retention = scenario.archive.retention.value_or(config.retention);
+  config.segment_bytes = scenario.archive.segment_bytes.value_or(config.segment_bytes);
+  return config;
+}
+
+WorkloadConfig make_workload_config(const Scenario& scenario, const Topology& topology) {
+  return {.seed = scenario.seed,
+          .gateway_count = topology.gateway_count,
+          .camera_count = topology.camera_count,
+          .cameras_per_viewer = std::min(scenario.viewers.cameras_per_viewer, topology.camera_count),
+          .zipf_exponent = scenario.viewers.zipf_exponent,
+          .switch_interval = scenario.viewers.switch_interval};
+}
+
+DataRate compute_slow_viewer_rate(const Scenario& scenario, const Topology& topology) {
+  const std::int64_t subscribed_bits_per_second =
+      scenario.video.bitrate.bits_per_second * make_workload_config(scenario, topology).cameras_per_viewer;
+  return {static_cast<std::int64_t>(kSlowViewerReadFraction * static_cast<double>(subscribed_bits_per_second))};
+}
+
 }  // namespace ridgeline

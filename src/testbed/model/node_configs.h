@@ -1,9 +1,12 @@
 // What each node of a scenario is started with. The keys derive from the seed: they are for the test bed only.
 #pragma once
 
+#include "archive/archive_node.h"
 #include "camera/camera.h"
+#include "gateway/gateway.h"
 #include "media/synthetic_source.h"
 #include "testbed/model/topology.h"
+#include "testbed/viewers/viewers.h"
 
 namespace ridgeline {
 
@@ -16,5 +19,11 @@ MeshConfig make_mesh_config(const Scenario& scenario, const Topology& topology, 
 CameraConfig make_camera_config(const Scenario& scenario, const Topology& topology, CameraId camera);
 // Mix the boot ID into the result's seed, so that a restarted camera does not repeat its frames.
 SyntheticSourceConfig make_synthetic_source_config(const Scenario& scenario, const Topology& topology, CameraId camera);
+GatewayConfig make_gateway_config(const Scenario& scenario, const Topology& topology, GatewayId gateway);
+// Leaves index_path empty.
+ArchiveConfig make_archive_config(const Scenario& scenario, const Topology& topology);
+
+WorkloadConfig make_workload_config(const Scenario& scenario, const Topology& topology);
+DataRate compute_slow_viewer_rate(const Scenario& scenario, const Topology& topology);
 
 }  // namespace ridgeline

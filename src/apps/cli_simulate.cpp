@@ -1,0 +1,46 @@
+#ifdef RIDGELINE_HAS_ROLES
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include "apps/cli.h"
+#include "apps/scenario_options.h"
+#include "testbed/analysis/report.h"
+#include "testbed/simulator/simulation.h"
+
+namespace ridgeline {
+namespace {
+
+struct SimulateArguments {
+  ScenarioOptions scenario;
+  std::size_t thread_count = 0;
+};
+
+int simulate_scenario(const SimulateArguments& arguments) {
+  const Scenario scenario = arguments.scenario.load();
+  SimulationOptions options{arguments.scenario.get_output_directory(), arguments.thread_count};
+  if (::isatty(STDERR_FILENO) != 0) {
+    options.on_progress = [&](Duration time) {
+      fmt::print(stderr, "{:.0f} of {:.0f} s\r", to_seconds(time), to_seconds(scenario.get_drain_end()));
+    };
+  }
+  const auto start_time = std::chrono::steady_clock::now();
+  const nlohmann::ordered_json report = run_simulation(scenario, options);
+  const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_time;
+  fmt::print("Simulated {:g} s in {:.1f} s. Report: {}\n{}", to_seconds(scenario.get_drain_end()), elapsed.count(),
+             (options.output_directory / "report.json").string(), format_report_summary(report));
+  return 0;
+}
+
+const Subcommand kSimulate("simulate", "Run a scenario in deterministic virtual time",
+                           [](CLI::App& app) -> Subcommand::Action {
+                             auto arguments = std::make_shared<SimulateArguments>();
+                             arguments->scenario.add_options(app);
+                             app.add_option("--threads", arguments->thread_count,
+                                            "Thread count, which never changes the result [by map size]")
+                                 ->check(CLI::Range(1, 256));
+                             return [arguments] { return simulate_scenario(*arguments); };
+                           });
+
+}  // namespace
+}  // namespace ridgeline
+#endif

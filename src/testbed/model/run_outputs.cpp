@@ -1,0 +1,87 @@
+#include "testbed/model/run_outputs.h"
+
+namespace ridgeline {
+namespace {
+
+constexpr const char* kAirtimeCounter = "radio_airtime_bytes_total";
+constexpr const char* kSentCounter = "radio_frames_sent_total";
+constexpr const char* kLostCounter = "radio_frames_lost_total";
+
+double to_mbit_s(DataRate rate) { return static_cast<double>(rate.bits_per_second) / 1e6; }
+
+}  // namespace
+
+RunDescription make_run_description(const Scenario& scenario, const Topology& topology, bool is_simulated) {
+  const ViewerId viewer_count = scenario.viewers.count;
+  RunDescription run{.start = scenario.warmup,
+                     .end = scenario.get_interval_end(),
+                     .recording_viewers = {viewer_count, viewer_count + 1},
+                     .camera_count = topology.camera_count,
+                     .is_simulated = is_simulated,
+                     .link_retry_limit = scenario.protocol.link_retry_limit};
+  for (ViewerId viewer = viewer_count - scenario.viewers.slow_count; viewer < viewer_count; ++viewer) {
+    run.slow_viewers.push_back(viewer);
+  }
+  return run;
+}
+
+FaultRecorder::FaultRecorder(const FaultSchedule& schedule, HistoryWriter& writer)
+    : schedule_(schedule), writer_(writer) {
+  record_reachability(0us);
+}
+
+void FaultRecorder::record_step(Duration now, const FaultStep& step) {
+  if (step.phase == FaultStep::Phase::kSnapshot) return;
+  writer_.write_fault(now, to_string(step.action), step.nodes, step.phase == FaultStep::Phase::kUndo);
+  record_reachability(now);
+}
+
+void FaultRecorder::record_reachability(Duration now) {
+  const std::vector<bool> is_reachable = schedule_.compute_reachability();
+  is_reachable_.resize(is_reachable.size(), true);
+  for (CameraId camera = 0; camera < is_reachable.size(); ++camera) {
+    if (is_reachable[camera] != is_reachable_[camera]) writer_.write_reachable(now, camera, is_reachable[camera]);
+  }
+  is_reachable_ = is_reachable;
+}
+
+std::optional<Duration> compute_retention_start(const Scenario& scenario, const Topology& topology, Duration now) {
+  Duration kept = scenario.archive.retention.value_or(Duration::max());
+  if (scenario.archive.quota_bytes) {
+    double bytes_per_second = static_cast<double>(scenario.video.bitrate.bits_per_second) * topology.camera_count / 8;
+    for (const Event& event : scenario.events) {
+      if (event.action == Action::kSurge) bytes_per_second *= std::max(1.0, event.factor);
+    }
+    // Deletion is by whole files, and compaction needs room, so only half of the quota is sure to hold footage.
+    const double seconds = static_cast<double>(*scenario.archive.quota_bytes) / 2 / bytes_per_second;
+    kept = std::min(kept, from_seconds(std::min(seconds, to_seconds(now))));
+  }
+  return kept < now ? std::optional(now - kept) : std::nullopt;
+}
+
+void visit_radio_counters(const RadioCounters& counters, const MetricVisitor& visitor) {
+  visitor(kAirtimeCounter, static_cast<double>(counters.airtime_bytes));
+  visitor(kSentCounter, static_cast<double>(counters.frames_sent));
+  visitor(kLostCounter, static_cast<double>(counters.frames_lost));
+  visitor("frames_dropped_queue_total", static_cast<double>(counters.frames_overflowed));
+}
+
+ReportInputs make_report_inputs(const Scenario& scenario, const Topology& topology, const RoleMetrics& metrics) {
+  ReportInputs inputs{.rate_mbit_s = to_mbit_s(topology.rate),
+                      .capacity_bound_mbit_s = to_mbit_s(topology.capacity_bound),
+                      .cost_floor = topology.cost_floor,
+                      .link_loss = {topology.link_loss.min, topology.link_loss.mean, topology.link_loss.max}};
+  inputs.extra_fields["seed"] = scenario.seed;
+  for (const auto& [role, values] : metrics) {
+    inputs.extra_fields["role_metrics"][std::string(to_string(role))] = values;
+    for (const auto& [name, value] : values) {
+      if (name.ends_with("_total")) inputs.node_counters[name] += value;
+    }
+  }
+  inputs.airtime_bytes = static_cast<std::uint64_t>(inputs.node_counters[kAirtimeCounter]);
+  inputs.sent_frame_count = static_cast<std::uint64_t>(inputs.node_counters[kSentCounter]);
+  inputs.lost_frame_count = static_cast<std::uint64_t>(inputs.node_counters[kLostCounter]);
+  return inputs;
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,68 @@
+#include "testbed/simulator/fault_injector.h"
+
+#include "testbed/viewers/viewers.h"
+
+namespace ridgeline {
+namespace {
+
+// A disk operation takes no virtual time, so a power loss between two steps would never interrupt one. Instead it
+// waits up to this long for one.
+constexpr Duration kPowerLossWindow = 100ms;
+
+}  // namespace
+
+FaultInjector::FaultInjector(const Scenario& scenario, FaultSchedule& schedule, Cluster& cluster, HistoryWriter& writer)
+    : scenario_(scenario), schedule_(schedule), cluster_(cluster), recorder_(schedule, writer) {}
+
+void FaultInjector::apply_due_events() {
+  const Duration now = cluster_.get_time();
+  std::erase_if(power_loss_deadlines_, [&](const auto& entry) {
+    if (entry.second <= now) cluster_.get_host(entry.first).finish_power_loss();
+    return entry.second <= now;
+  });
+  if (now < schedule_.get_next_time()) return;
+  const auto get_forwarded = [&](NodeId relay) {
+    return cluster_.get_host(relay).get_metric("frames_forwarded_total");
+  };
+  while (const std::optional<FaultStep> step = schedule_.take_due_step(now, get_forwarded)) {
+    recorder_.record_step(now, *step);
+    if (step->action == Action::kFocus) update_focus(step->nodes);
+    for (const NodeId id : step->nodes) apply_step(*step, id);
+  }
+}
+
+void FaultInjector::apply_step(const FaultStep& step, NodeId id) {
+  SimulatedHost& host = cluster_.get_host(id);
+  SimulatedFileSystem& disk = host.get_file_system();
+  if (power_loss_deadlines_.erase(id) > 0) host.finish_power_loss();
+  if (step.phase == FaultStep::Phase::kSnapshot) snapshots_[{step.event_index, id}] = disk.take_snapshot();
+  const bool is_start = step.phase == FaultStep::Phase::kApply;
+  if (is_start && step.action == Action::kPowerLoss) {
+    host.begin_power_loss();
+    power_loss_deadlines_[id] = cluster_.get_time() + kPowerLossWindow;
+  }
+  host.set_faults(schedule_.get_faults(id));
+  if (!is_start) return;
+  if (step.action == Action::kWipe) disk.wipe();
+  if (step.action == Action::kRollback) disk.restore_snapshot(snapshots_.extract({step.event_index, id}).mapped());
+  if (step.action != Action::kBitRot) return;
+  for (std::uint32_t bit = 0; bit < scenario_.events[step.event_index].flipped_bit_count; ++bit) disk.flip_random_bit();
+}
+
+// Compares the schedule with the hosts, so it precedes apply_step().
+void FaultInjector::update_focus(const std::vector<NodeId>& cameras) {
+  std::vector<CameraId> changed_cameras;
+  bool is_focused = false;
+  for (const NodeId id : cameras) {
+    if (schedule_.get_faults(id).is_focused == cluster_.get_host(id).get_faults().is_focused) continue;
+    is_focused = schedule_.get_faults(id).is_focused;
+    changed_cameras.push_back(id.index);
+  }
+  for (ViewerId viewer = 0; viewer < scenario_.viewers.count; ++viewer) {
+    cluster_.get_host({Role::kViewer, viewer}).call_node(cluster_.get_time(), [&](Node& node, MonotonicTime now) {
+      dynamic_cast<WorkloadViewer&>(node).set_focus(now, changed_cameras, is_focused);
+    });
+  }
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "testbed/model/run_outputs.h"
+#include "testbed/simulator/cluster.h"
+
+namespace ridgeline {
+
+// Applies a scenario's events to a cluster and records them.
+class FaultInjector {
+ public:
+  // Every argument must outlive the injector.
+  FaultInjector(const Scenario& scenario, FaultSchedule& schedule, Cluster& cluster, HistoryWriter& writer);
+
+  // Call it after every step.
+  void apply_due_events();
+
+ private:
+  void apply_step(const FaultStep& step, NodeId id);
+  void update_focus(const std::vector<NodeId>& cameras);
+
+  const Scenario& scenario_;
+  FaultSchedule& schedule_;
+  Cluster& cluster_;
+  FaultRecorder recorder_;
+  // By event index and node.
+  std::map<std::pair<std::size_t, NodeId>, SimulatedFileSystem::Snapshot> snapshots_;
+  // When each power loss that has begun is finished at the latest.
+  std::map<NodeId, Duration> power_loss_deadlines_;
+};
+
+}  // namespace ridgeline

@@ -1,0 +1,120 @@
+#include "testbed/simulator/host_specs.h"
+
+#include <algorithm>
+
+#include "media/ffmpeg/open_source.h"
+#include "mesh/relay.h"
+#include "testbed/model/node_configs.h"
+#include "testbed/model/run_outputs.h"
+#include "testbed/model/seeds.h"
+
+namespace ridgeline {
+namespace {
+
+// Real cameras do not share a frame clock, so their first boots are spread over this interval.
+constexpr Duration kCameraBootSpread = 500ms;
+constexpr std::uint32_t kCamerasPerReadBackHost = 50;
+
+// Follows the surge events of its host.
+class SurgingSource final : public VideoSource {
+ public:
+  SurgingSource(const SyntheticSourceConfig& config, const SimulatedHost& host) : source_(config), host_(host) {}
+
+  std::optional<CapturedFrame> read_frame(MonotonicTime now) override {
+    source_.set_bitrate_factor(host_.get_faults().bitrate_factor);
+    return source_.read_frame(now);
+  }
+  [[nodiscard]] MonotonicTime get_next_read_time(MonotonicTime now) const override {
+    return source_.get_next_read_time(now);
+  }
+
+ private:
+  SyntheticSource source_;
+  const SimulatedHost& host_;
+};
+
+std::unique_ptr<VideoSource> make_video_source(const Scenario& scenario, const Topology& topology,
+                                               const SimulatedHost& host, const NodeContext& context) {
+  if (!scenario.video.is_synthetic()) return open_video_source({.location = scenario.video.source});
+  SyntheticSourceConfig config = make_synthetic_source_config(scenario, topology, context.id.index);
+  config.seed = mix_seed(config.seed, static_cast<std::uint64_t>(context.boot_id));
+  return std::make_unique<SurgingSource>(config, host);
+}
+
+std::unique_ptr<Node> make_viewer(const Scenario& scenario, const Topology& topology, SimulatedHost& host,
+                                  const NodeContext& context) {
+  const ViewerId viewer = context.id.index;
+  if (viewer < scenario.viewers.count) {
+    return make_workload_viewer(context, make_workload_config(scenario, topology), host.get_history(), host);
+  }
+  RecorderConfig config{.gateway_count = topology.gateway_count, .camera_count = topology.camera_count};
+  const std::vector<NodeId> readers = list_read_back_hosts(scenario, topology);
+  if (context.id < readers.front()) {
+    config.first_gateway = viewer == scenario.viewers.count ? 0 : topology.gateway_count - 1;
+    return make_recording_viewer(context, viewer, config, host.get_history(), host);
+  }
+  config.part_index = viewer - readers.front().index;
+  config.part_count = static_cast<std::uint32_t>(readers.size());
+  config.first_gateway = config.part_index % topology.gateway_count;
+  return make_archive_read_back(context, config, host.get_history(), host);
+}
+
+std::unique_ptr<Node> make_node(const Scenario& scenario, const Topology& topology, SimulatedHost& host,
+                                const NodeContext& context) {
+  switch (context.id.role) {
+    case Role::kRelay:
+      return make_relay(context, make_mesh_config(scenario, topology, context.id));
+    case Role::kCamera:
+      return make_camera(context, make_camera_config(scenario, topology, context.id.index),
+                         make_video_source(scenario, topology, host, context));
+    case Role::kGateway:
+      return std::make_unique<Gateway>(context, make_gateway_config(scenario, topology, context.id.index));
+    case Role::kArchive:
+      return make_archive_node(context, make_archive_config(scenario, topology));
+    case Role::kViewer:
+      break;
+  }
+  return make_viewer(scenario, topology, host, context);
+}
+
+}  // namespace
+
+std::vector<Cluster::HostSpec> make_host_specs(const Scenario& scenario, const Topology& topology) {
+  if (is_rtsp_url(scenario.video.source)) {
+    scenario.throw_error("video.source", "is an RTSP URL, which needs real time; use `up`, or a media file");
+  }
+  std::vector<Cluster::HostSpec> specs;
+  const auto add_host = [&](NodeId id) -> Cluster::HostSpec& {
+    return specs.emplace_back(
+        Cluster::HostSpec{id, std::bind_front(make_node, std::cref(scenario), std::cref(topology))});
+  };
+  Random random(derive_seed(scenario.seed, SeedStream::kBoots));
+  for (const Site& site : topology.sites) {
+    Cluster::HostSpec& spec = add_host(site.id);
+    if (site.id.role != Role::kCamera || scenario.video.synchronized_keyframes) continue;
+    spec.first_boot_time =
+        from_seconds(random.draw_uniform(0, to_seconds(std::min(kCameraBootSpread, scenario.warmup))));
+  }
+  for (std::uint32_t archive = 0; archive < topology.archive_count; ++archive) add_host({Role::kArchive, archive});
+
+  const RunDescription run = make_run_description(scenario, topology, true);
+  for (ViewerId viewer = 0; viewer <= run.recording_viewers.back(); ++viewer) {
+    Cluster::HostSpec& spec = add_host({Role::kViewer, viewer});
+    if (std::ranges::count(run.slow_viewers, viewer) > 0)
+      spec.wired_read_rate = compute_slow_viewer_rate(scenario, topology);
+  }
+  for (const NodeId id : list_read_back_hosts(scenario, topology))
+    add_host(id).first_boot_time = scenario.get_drain_end();
+  return specs;
+}
+
+std::vector<NodeId> list_read_back_hosts(const Scenario& scenario, const Topology& topology) {
+  std::vector<NodeId> hosts;
+  ViewerId viewer = make_run_description(scenario, topology, true).recording_viewers.back();
+  for (CameraId camera = 0; camera < topology.camera_count; camera += kCamerasPerReadBackHost) {
+    hosts.push_back({Role::kViewer, ++viewer});
+  }
+  return hosts;
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "testbed/history/history_observer.h"
+#include "testbed/model/fault_schedule.h"
+#include "testbed/model/radio_emulator.h"
+#include "testbed/simulator/radio_medium.h"
+#include "testbed/simulator/simulated_file_system.h"
+#include "testbed/simulator/wired_fabric.h"
+
+namespace ridgeline {
+
+using MetricMap = std::map<std::string, double>;
+
+// The true time at the start of every simulation: 2027-01-01T00:00:00Z.
+inline constexpr UtcTime kSimulationStartUtc{1'798'761'600s};
+
+// The machine of one node: its clocks, disk, radio and wired endpoint, across boots.
+// receive_frame() and run_step() are called during a step, and every other method between steps.
+class SimulatedHost final : public HistoryClock, private RadioEmulator::Sink {
+ public:
+  using NodeFactory = std::function<std::unique_ptr<Node>(SimulatedHost& host, const NodeContext& context)>;
+
+  struct Config {
+    NodeId id;
+    std::uint64_t seed = 0;
+    std::filesystem::path output_directory;
+    NodeFactory make_node;
+    Duration first_boot_time{};
+    // Null for a node without that interface.
+    WiredEndpoint* wired = nullptr;
+    RadioMedium* medium = nullptr;
+    std::uint32_t site_index = 0;
+    RadioSpec radio_spec;
+  };
+
+  explicit SimulatedHost(Config config);
+  // The node refers to the other members, so it is destroyed first.
+  ~SimulatedHost() override { node_.reset(); }
+
+  void receive_frame(Duration now, NodeId sender, ByteView frame);
+  // Boots the node, or hands it its input and polls it, if any of that is due.
+  void run_step(Duration now) {
+    if (wake_time_ <= now || (wired_ != nullptr && wired_->has_events())) run_node(now);
+  }
+
+  // Kills, restarts, pauses or resumes the node as `faults` requires.
+  void set_faults(const NodeFaults& faults);
+  [[nodiscard]] const NodeFaults& get_faults() const { return faults_; }
+  // The node runs on until it dies in the middle of one of its next few disk operations, or finish_power_loss().
+  void begin_power_loss();
+  void finish_power_loss();
+  // Runs `action` on behalf of the node, which is polled in the next step.
+  void call_node(Duration now, const std::function<void(Node& node, MonotonicTime node_time)>& action);
+
+  // Adds the node's metrics and its radio's counters to `metrics`. Counters include earlier boots.
+  void add_metrics(MetricMap& metrics) const;
+  // Returns 0 if the node is down or has no such metric.
+  [[nodiscard]] double get_metric(std::string_view name) const;
+
+  // Null while the node is down.
+  [[nodiscard]] const Node* get_node() const { return node_.get(); }
+  SimulatedFileSystem& get_file_system() { return file_system_; }
+  HistoryWriter& get_history() { return history_; }
+  [[nodiscard]] Duration get_testbed_time() const override { return now_; }
+  [[nodiscard]] Duration to_testbed_time(MonotonicTime node_time) const override {
+    return clock_->to_testbed(node_time);
+  }
+
+ private:
+  void deliver_frame(std::size_t link_index, Duration arrival_time, ByteView frame) override;
+  template <typename Call>
+  void guard_call(Duration now, Call call);
+  void run_node(Duration now);
+  void boot_node();
+  void kill_node();
+  void apply_faults();
+
+  // The fields that every step reads come first.
+  Duration wake_time_;
+  WiredEndpoint* wired_;
+  std::unique_ptr<Node> node_;
+  Duration now_{};
+  // Down, paused, or stopped by a power loss.
+  bool is_suspended_ = false;
+  bool is_losing_power_ = false;
+  bool has_lost_power_ = false;
+  NodeFaults faults_;
+  std::optional<NodeClock> clock_;
+  std::optional<RadioEmulator> radio_;
+  // What a paused node's socket buffer holds.
+  std::vector<Bytes> buffered_frames_;
+
+  Config config_;
+  Random random_;
+  SimulatedFileSystem file_system_;
+  HistoryWriter history_;
+  HistoryObserver observer_;
+  MetricMap earlier_boot_counters_;
+};
+
+}  // namespace ridgeline

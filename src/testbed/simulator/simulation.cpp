@@ -1,0 +1,83 @@
+#include "testbed/simulator/simulation.h"
+
+#include <sched.h>
+
+#include <algorithm>
+
+#include "testbed/simulator/fault_injector.h"
+#include "testbed/simulator/host_specs.h"
+#include "testbed/viewers/viewers.h"
+
+namespace ridgeline {
+namespace {
+
+std::size_t choose_thread_count(const Topology& topology) {
+  // With less work per thread, synchronizing every step costs more than it gains.
+  constexpr std::size_t kCamerasPerThread = 25;
+  cpu_set_t cores{};
+  RIDGELINE_CHECK(sched_getaffinity(0, sizeof cores, &cores) == 0);
+  return std::clamp<std::size_t>(topology.camera_count / kCamerasPerThread, 1, CPU_COUNT(&cores));
+}
+
+RoleMetrics collect_metrics(const Cluster& cluster) {
+  RoleMetrics metrics;
+  for (const auto& [id, host] : cluster.get_hosts()) host->add_metrics(metrics[id.role]);
+  return metrics;
+}
+
+void subtract_counters(RoleMetrics& metrics, const RoleMetrics& earlier_metrics) {
+  for (const auto& [role, values] : earlier_metrics) {
+    for (const auto& [name, value] : values) {
+      if (name.ends_with("_total")) metrics[role][name] -= value;
+    }
+  }
+}
+
+bool is_read_back_finished(Cluster& cluster, const std::vector<NodeId>& readers) {
+  return std::ranges::all_of(readers, [&](NodeId id) {
+    const auto* reader = dynamic_cast<const ArchiveReadBack*>(cluster.get_host(id).get_node());
+    return reader != nullptr && reader->is_finished();
+  });
+}
+
+// Returns the metrics of the measured interval. Every history file is complete on return.
+RoleMetrics record_history(const Scenario& scenario, const Topology& topology, const SimulationOptions& options) {
+  FaultSchedule schedule(scenario, topology);
+  const std::vector<Cluster::HostSpec> hosts = make_host_specs(scenario, topology);
+  prepare_output_directory(options.output_directory);
+  HistoryWriter writer(options.output_directory, "testbed", HistoryMode::kBuffered);
+  writer.write_interval(0us, make_run_description(scenario, topology, true));
+  Cluster cluster(scenario, topology, hosts, options.output_directory,
+                  options.thread_count > 0 ? options.thread_count : choose_thread_count(topology));
+  FaultInjector injector(scenario, schedule, cluster, writer);
+
+  const auto run_until = [&](Duration end_time) {
+    while (cluster.get_time() < end_time) {
+      cluster.run_step();
+      injector.apply_due_events();
+      if (options.on_progress && cluster.get_time() % 1s == 0us) options.on_progress(cluster.get_time());
+    }
+  };
+  run_until(scenario.warmup - kStep);
+  const RoleMetrics warmup_metrics = collect_metrics(cluster);
+  run_until(scenario.get_interval_end() - kStep);
+  RoleMetrics metrics = collect_metrics(cluster);
+  subtract_counters(metrics, warmup_metrics);
+  run_until(scenario.get_drain_end());
+  const std::vector<NodeId> readers = list_read_back_hosts(scenario, topology);
+  while (!is_read_back_finished(cluster, readers)) run_until(cluster.get_time() + kStep);
+  writer.write_finished(cluster.get_time(), scenario.get_drain_end(),
+                        compute_retention_start(scenario, topology, cluster.get_time()));
+  return metrics;
+}
+
+}  // namespace
+
+nlohmann::ordered_json run_simulation(const Scenario& scenario, const SimulationOptions& options) {
+  if (scenario.duration <= 0us) scenario.throw_error("duration_s", "must be positive in a simulation");
+  const Topology topology = build_topology(scenario);
+  const RoleMetrics metrics = record_history(scenario, topology, options);
+  return write_report(options.output_directory, make_report_inputs(scenario, topology, metrics));
+}
+
+}  // namespace ridgeline

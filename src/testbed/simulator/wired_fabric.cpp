@@ -1,0 +1,134 @@
+#include "testbed/simulator/wired_fabric.h"
+
+#include "testbed/simulator/step.h"
+
+namespace ridgeline {
+namespace {
+
+constexpr Duration kRedialInterval = 100ms;
+constexpr std::size_t kMessageFramingBytes = 8;
+
+std::size_t get_wire_size(const Message& message) {
+  return kMessageFramingBytes + message.header.size() + message.body.size();
+}
+
+}  // namespace
+
+// What the kernel has already accepted is still delivered.
+void WiredEndpoint::Socket::close() {
+  is_closed = true;
+  for (; outgoing_bytes > kSocketBufferBytes; outgoing.pop_back()) outgoing_bytes -= get_wire_size(outgoing.back());
+}
+
+void WiredEndpoint::connect(NodeId peer) {
+  if (dialed_peers_.insert(peer).second) pending_dials_[peer] = 0us;
+}
+
+void WiredEndpoint::disconnect(NodeId peer) {
+  dialed_peers_.erase(peer);
+  pending_dials_.erase(peer);
+  close_socket(peer);
+}
+
+void WiredEndpoint::send(NodeId peer, Message message) {
+  RIDGELINE_CHECK(message.header.size() <= kMaxMessageHeaderBytes && message.body.size() <= kMaxMessageBodyBytes);
+  Socket* socket = find_announced_socket(peer);
+  if (socket == nullptr) return;
+  socket->outgoing_bytes += get_wire_size(message);
+  socket->outgoing.push_back(std::move(message));
+}
+
+std::size_t WiredEndpoint::get_backlog_bytes(NodeId peer) const {
+  const Socket* socket = find_announced_socket(peer);
+  return socket == nullptr ? 0 : std::max(socket->outgoing_bytes, kSocketBufferBytes) - kSocketBufferBytes;
+}
+
+void WiredEndpoint::dispatch_events(Node& node, MonotonicTime now) {
+  for (; !events_.empty(); events_.pop_front()) {
+    const Event& event = events_.front();
+    if (event.socket->is_closed) continue;
+    const NodeId peer = event.socket->peer;
+    if (event.kind == Event::Kind::kMessage) {
+      node.handle_message(now, peer, event.message);
+      continue;
+    }
+    // A new connection replaces one whose close has not arrived.
+    if (find_announced_socket(peer) != nullptr) report_disconnection(node, now, peer);
+    if (event.kind == Event::Kind::kClosed) continue;
+    sockets_[peer] = event.socket;
+    event.socket->is_announced = true;
+    node.handle_connected(now, peer);
+  }
+}
+
+void WiredEndpoint::reset() {
+  for (const Event& event : std::exchange(events_, {})) event.socket->close();
+  for (const auto& [peer, socket] : std::exchange(sockets_, {})) socket->close();
+  dialed_peers_.clear();
+  pending_dials_.clear();
+}
+
+WiredEndpoint::Socket* WiredEndpoint::find_announced_socket(NodeId peer) const {
+  const auto entry = sockets_.find(peer);
+  return entry != sockets_.end() && entry->second->is_announced ? entry->second.get() : nullptr;
+}
+
+void WiredEndpoint::close_socket(NodeId peer) {
+  if (const auto entry = sockets_.extract(peer)) entry.mapped()->close();
+}
+
+void WiredEndpoint::report_disconnection(Node& node, MonotonicTime now, NodeId peer) {
+  close_socket(peer);
+  if (dialed_peers_.contains(peer)) pending_dials_[peer] = 0us;
+  node.handle_disconnected(now, peer);
+}
+
+void WiredFabric::exchange_messages(Duration now) {
+  std::erase_if(connections_, [](const auto& connection) {
+    const auto& [first, second] = connection;
+    if (first->is_closed && second->is_closed) return true;
+    if (first->owner->status.is_isolated || second->owner->status.is_isolated) return false;
+    return !transfer_messages(*first, second) || !transfer_messages(*second, first);
+  });
+  for (auto& [id, endpoint] : endpoints_) {
+    if (!endpoint.pending_dials_.empty()) complete_dials(id, endpoint, now);
+  }
+}
+
+void WiredFabric::complete_dials(NodeId id, WiredEndpoint& dialer, Duration now) {
+  const auto can_connect = [](const WiredEndpoint& end) { return end.status.is_running && !end.status.is_isolated; };
+  const auto open_socket = [](WiredEndpoint& owner, NodeId peer) {
+    auto socket = std::make_shared<WiredEndpoint::Socket>(WiredEndpoint::Socket{.peer = peer, .owner = &owner});
+    owner.events_.push_back({WiredEndpoint::Event::Kind::kConnected, socket});
+    return socket;
+  };
+  for (auto& [peer, attempt_time] : dialer.pending_dials_) {
+    if (now < attempt_time) continue;
+    attempt_time = now + kRedialInterval;
+    const auto listener = endpoints_.find(peer);
+    if (listener == endpoints_.end() || !can_connect(dialer) || !can_connect(listener->second)) continue;
+    dialer.sockets_[peer] = open_socket(dialer, peer);
+    connections_.emplace_back(dialer.sockets_[peer], open_socket(listener->second, id));
+  }
+  std::erase_if(dialer.pending_dials_, [&](const auto& dial) { return dialer.sockets_.contains(dial.first); });
+}
+
+bool WiredFabric::transfer_messages(WiredEndpoint::Socket& sender, const SocketPointer& receiver) {
+  using Kind = WiredEndpoint::Event::Kind;
+  if (sender.outgoing.empty() && !sender.is_closed) return true;
+  WiredEndpoint& endpoint = *receiver->owner;
+  if (receiver->is_closed || !endpoint.status.is_running) return true;
+  sender.transferred_bytes += std::max<std::int64_t>(1, endpoint.status.read_rate.bits_per_second / 8 / (1s / kStep));
+  for (; !sender.outgoing.empty(); sender.outgoing.pop_front()) {
+    const std::size_t size_bytes = get_wire_size(sender.outgoing.front());
+    if (sender.transferred_bytes < size_bytes) return true;
+    sender.transferred_bytes -= size_bytes;
+    sender.outgoing_bytes -= size_bytes;
+    endpoint.events_.push_back({Kind::kMessage, receiver, std::move(sender.outgoing.front())});
+  }
+  sender.transferred_bytes = 0;
+  if (sender.is_closed) endpoint.events_.push_back({Kind::kClosed, receiver});
+  return !sender.is_closed;
+}
+
+}  // namespace ridgeline

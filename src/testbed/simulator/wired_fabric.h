@@ -1,0 +1,91 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "core/node.h"
+
+namespace ridgeline {
+
+// What the two kernels of a connection buffer in one direction. Only the excess counts as backlog.
+inline constexpr std::size_t kSocketBufferBytes = std::size_t{512} << 10;
+
+// One node's side of the wired network. During a step it touches only its own state.
+class WiredEndpoint final : public WiredNetwork {
+ public:
+  struct Status {
+    // The node has booted and is not paused.
+    bool is_running = false;
+    bool is_isolated = false;
+    // Per connection.
+    DataRate read_rate{10'000'000'000};
+  };
+  Status status;
+
+  void connect(NodeId peer) override;
+  void disconnect(NodeId peer) override;
+  void send(NodeId peer, Message message) override;
+  [[nodiscard]] std::size_t get_backlog_bytes(NodeId peer) const override;
+
+  [[nodiscard]] bool has_events() const { return !events_.empty(); }
+  void dispatch_events(Node& node, MonotonicTime now);
+  // Closes every connection and stops dialing, as the end of a process does.
+  void reset();
+
+ private:
+  friend class WiredFabric;
+
+  struct Socket {
+    NodeId peer;
+    WiredEndpoint* owner = nullptr;
+    // The node has seen handle_connected().
+    bool is_announced = false;
+    bool is_closed = false;
+    std::deque<Message> outgoing;
+    std::size_t outgoing_bytes = 0;
+    // How much of the first outgoing message the peer has read.
+    std::size_t transferred_bytes = 0;
+
+    void close();
+  };
+  struct Event {
+    enum class Kind : std::uint8_t { kConnected, kMessage, kClosed };
+    Kind kind;
+    std::shared_ptr<Socket> socket;
+    Message message;
+  };
+
+  [[nodiscard]] Socket* find_announced_socket(NodeId peer) const;
+  void close_socket(NodeId peer);
+  void report_disconnection(Node& node, MonotonicTime now, NodeId peer);
+
+  std::map<NodeId, std::shared_ptr<Socket>> sockets_;
+  std::set<NodeId> dialed_peers_;
+  // The dialed peers that have no socket, with the test bed time of the next attempt.
+  std::map<NodeId, Duration> pending_dials_;
+  std::deque<Event> events_;
+};
+
+// Connects endpoints and moves their messages, by reference, between two steps. A partition stalls a connection and
+// loses nothing, like TCP, so a close reaches the peer only after the partition has healed.
+class WiredFabric {
+ public:
+  // The endpoint lives as long as the fabric.
+  WiredEndpoint& add_endpoint(NodeId id) { return endpoints_[id]; }
+  void exchange_messages(Duration now);
+
+ private:
+  using SocketPointer = std::shared_ptr<WiredEndpoint::Socket>;
+
+  void complete_dials(NodeId id, WiredEndpoint& dialer, Duration now);
+  // Returns false once the connection has ended.
+  static bool transfer_messages(WiredEndpoint::Socket& sender, const SocketPointer& receiver);
+
+  std::map<NodeId, WiredEndpoint> endpoints_;
+  std::vector<std::pair<SocketPointer, SocketPointer>> connections_;
+};
+
+}  // namespace ridgeline
