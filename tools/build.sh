@@ -1,0 +1,68 @@
+# shellcheck shell=bash
+# Functions for ./run and .ci/run. They expect the repository root as the working directory.
+
+# Installs the missing packages of the given groups in debian-packages.txt.
+install_packages() {
+  # On other distributions, CMake names what is missing.
+  command -v dpkg-query > /dev/null || return 0
+  local installed group package missing=() privileged=()
+  installed=$(dpkg-query --show --showformat='${db:Status-Status} ${Package}\n')
+  while read -r group package; do
+    if [[ -n $package && " $* " == *" $group "* && $'\n'$installed$'\n' != *$'\n'"installed $package"$'\n'* ]]; then
+      missing+=("$package")
+    fi
+  done < tools/debian-packages.txt
+  ((${#missing[@]} > 0)) || return 0
+
+  echo "Installing ${missing[*]}"
+  if ((EUID != 0)); then
+    if ! command -v sudo > /dev/null; then
+      echo "sudo is not installed. As root, run: apt-get update && apt-get install ${missing[*]}"
+      return 1
+    fi
+    privileged=(sudo)
+  fi
+  "${privileged[@]}" apt-get update --quiet
+  "${privileged[@]}" env DEBIAN_FRONTEND=noninteractive \
+    apt-get install --quiet --yes --no-install-recommends --no-remove "${missing[@]}" < /dev/null
+}
+
+# Prints one job per core, but at most one per 1.5 GiB of available memory. RIDGELINE_JOBS overrides it.
+get_job_count() {
+  local memory_kib limit_bytes job_count core_count
+  memory_kib=$(awk '$1 == "MemAvailable:" {print $2}' /proc/meminfo)
+  # /proc/meminfo does not show a container's limit.
+  limit_bytes=$(cat /sys/fs/cgroup/memory.max 2> /dev/null || true)
+  if [[ $limit_bytes =~ ^[0-9]+$ ]] && ((limit_bytes / 1024 < memory_kib)); then memory_kib=$((limit_bytes / 1024)); fi
+  job_count=$((memory_kib / (1536 * 1024)))
+  core_count=$(nproc)
+  echo "${RIDGELINE_JOBS:-$((job_count < 1 ? 1 : job_count < core_count ? job_count : core_count))}"
+}
+
+# Usage: build_target DIRECTORY TARGET [NAME:TYPE=VALUE]...
+# Configures a release build unless DIRECTORY already has these CMake settings. Prints nothing if TARGET is up to date.
+build_target() (
+  local directory=$1 target=$2 setting
+  local settings=(CMAKE_BUILD_TYPE:STRING=Release "${@:3}")
+  mkdir -p "$directory"
+  # Several runs may start at once.
+  exec 9> "$directory/.lock"
+  flock 9
+  if [[ ! -f $directory/build.ninja ]]; then
+    cmake -S . -B "$directory" -G Ninja --log-level=WARNING -DRIDGELINE_BUILD_TESTS=OFF "${settings[@]/#/-D}"
+  fi
+  for setting in "${settings[@]}"; do
+    grep --quiet --line-regexp "$setting" "$directory/CMakeCache.txt" ||
+      cmake -S . -B "$directory" --log-level=WARNING "${settings[@]/#/-D}"
+  done
+  ninja -C "$directory" -j "$(get_job_count)" "$target" |
+    sed --unbuffered --regexp-extended '/^ninja: (Entering directory|no work to do)|Re-checking globbed directories/d'
+)
+
+# Usage: build_and_test DIRECTORY ON|OFF [CTEST_ARGUMENT]...
+# The second argument turns the sanitizers on or off.
+build_and_test() {
+  install_packages product test
+  build_target "$1" all RIDGELINE_BUILD_TESTS:BOOL=ON "RIDGELINE_SANITIZE:BOOL=$2"
+  ctest --test-dir "$1" --parallel "$(get_job_count)" --output-on-failure --no-tests=error --timeout 900 "${@:3}"
+}
