@@ -30,6 +30,8 @@ struct GatewayAddress {
 
 // Accepts http, https, ws and wss URLs without a path. Throws ConfigError otherwise, and for a URL that would carry
 // the token off loopback without TLS.
-GatewayAddress parse_gateway_url(std::string_view url);
+GatewayAddress parse_gateway_url(std::string_view text);
+
+bool is_loopback_host(const std::string& host);
 
 }  // namespace ridgeline

@@ -9,7 +9,7 @@
 namespace ridgeline {
 
 struct WebSocketOptions {
-  // Optional. Returns the rate to read at, for the test bed's slow viewers. Called after every message.
+  // Optional. Returns the rate to read at, for the test bed's slow viewers. Called for every message; 0 is no limit.
   std::function<DataRate()> get_read_rate_limit;
   // Optional. Says why dialing failed or a connection ended. `is_refused` means that the gateway rejected the token.
   std::function<void(GatewayId gateway, const std::string& message, bool is_refused)> on_error;

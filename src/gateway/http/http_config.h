@@ -29,8 +29,8 @@ struct UserAccount {
   std::string password_hash;
 };
 
-// Where a node stands, for the console's map. Every camera that the API serves needs one.
-struct Site {
+// Where a node stands, for the console's map.
+struct MapSite {
   NodeId id;
   std::string name;
   double latitude_deg = 0;
@@ -44,7 +44,7 @@ struct Site {
 struct HttpDirectory {
   std::vector<ApiToken> tokens;
   std::vector<UserAccount> users;
-  std::vector<Site> sites;
+  std::vector<MapSite> sites;
   // Every gateway's public URL, such as "https://north.example.org:8443". The console fails over among them, and
   // pages from these origins may call this gateway.
   std::vector<std::string> gateway_urls;

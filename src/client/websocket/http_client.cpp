@@ -1,0 +1,68 @@
+#include "client/websocket/http_client.h"
+
+#include <fmt/format.h>
+
+#include <boost/asio/co_spawn.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+
+namespace ridgeline {
+namespace {
+
+constexpr std::size_t kMaxResponseBytes = std::size_t{64} << 20;
+constexpr Duration kApiTimeout = 5s;
+
+Task<HttpResponse> exchange_messages(GatewayAddress address, asio::ssl::context& tls_context, HttpRequest request) {
+  ByteStream stream{ByteStream::Socket(co_await asio::this_coro::executor)};
+  co_await stream.connect(address, tls_context);
+  co_await http::async_write(stream, request, asio::use_awaitable);
+  boost::beast::flat_buffer buffer;
+  http::response_parser<http::string_body> parser;
+  parser.body_limit(kMaxResponseBytes);
+  co_await http::async_read(stream, buffer, parser, asio::use_awaitable);
+  co_return parser.release();
+}
+
+}  // namespace
+
+HttpResponse send_http_request(const Endpoints& endpoints, std::size_t gateway_index, HttpRequest request,
+                               Duration timeout) {
+  const GatewayAddress address = parse_gateway_url(endpoints.gateway_urls.at(gateway_index));
+  request.set(http::field::host, address.authority);
+  if (!endpoints.token.empty()) request.set(http::field::authorization, "Bearer " + endpoints.token);
+  request.prepare_payload();
+
+  asio::ssl::context tls_context = make_client_tls_context(endpoints);
+  asio::io_context io_context;
+  std::optional<HttpResponse> response;
+  asio::co_spawn(io_context, exchange_messages(address, tls_context, std::move(request)),
+                 [&](const std::exception_ptr& exception, HttpResponse result) {
+                   if (exception) std::rethrow_exception(exception);
+                   response = std::move(result);
+                 });
+  io_context.run_for(timeout);
+  if (!response) throw boost::system::system_error(asio::error::timed_out);
+  return *std::move(response);
+}
+
+ApiReply fetch_json(const Endpoints& endpoints, const std::string& target) {
+  std::vector<std::string> failures;
+  for (std::size_t index = 0; index < endpoints.gateway_urls.size(); ++index) {
+    const std::string& url = endpoints.gateway_urls[index];
+    try {
+      const HttpResponse response = send_http_request(endpoints, index, {http::verb::get, target, 11}, kApiTimeout);
+      auto body = nlohmann::ordered_json::parse(response.body(), nullptr, /*allow_exceptions=*/false);
+      if (response.result() == http::status::ok && body.is_object()) return {index, std::move(body)};
+      const std::string message = body.is_object() ? body.value("message", "") : "not a Ridgeline response";
+      failures.push_back(fmt::format("{}: {} (HTTP {})", url, message, response.result_int()));
+      if (http::to_status_class(response.result()) == http::status_class::client_error) {
+        throw ConfigError(failures.back());
+      }
+    } catch (const boost::system::system_error& error) {
+      failures.push_back(fmt::format("{}: {}", url, error.code().message()));
+    }
+  }
+  throw std::runtime_error(fmt::format("no gateway answered: {}", fmt::join(failures, "; ")));
+}
+
+}  // namespace ridgeline

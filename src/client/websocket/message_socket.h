@@ -1,0 +1,40 @@
+#pragma once
+
+#include <boost/beast/http/message.hpp>
+#include <boost/beast/http/string_body.hpp>
+#include <memory>
+
+#include "client/websocket/byte_stream.h"
+#include "core/wired_network.h"
+
+namespace ridgeline {
+
+namespace http = boost::beast::http;
+
+inline constexpr std::string_view kStreamPath = "/api/v1/stream";
+
+// Messages over a WebSocket, for both ends. At most one read and one write may be pending. Methods throw
+// boost::system::system_error once the connection has failed or the peer has broken the framing.
+class MessageSocket {
+ public:
+  // `stream` must outlive the socket.
+  MessageSocket(ByteStream& stream, std::size_t max_incoming_bytes);
+  ~MessageSocket();
+
+  // The client's side of the handshake. Returns the response's status, which is switching_protocols on success.
+  Task<http::status> request_upgrade(const GatewayAddress& address, const std::string& token);
+  // The server's side of the handshake.
+  Task<> accept_upgrade(const http::request<http::string_body>& request);
+
+  Task<Message> read_message();
+  // A server writes message.body to a plain socket without a copy.
+  Task<> write_message(const Message& message);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+inline std::size_t get_size_bytes(const Message& message) { return message.header.size() + message.body.size(); }
+
+}  // namespace ridgeline

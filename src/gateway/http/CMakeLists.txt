@@ -1,0 +1,3 @@
+pkg_check_modules(PROMETHEUS REQUIRED IMPORTED_TARGET prometheus-cpp-core)
+ridgeline_add_library(gateway_http ridgeline_gateway ridgeline_client ridgeline_client_websocket ridgeline_media_ffmpeg
+                      PkgConfig::PROMETHEUS spdlog::spdlog)

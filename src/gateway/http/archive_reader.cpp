@@ -1,0 +1,88 @@
+#include "gateway/http/archive_reader.h"
+
+namespace ridgeline {
+namespace {
+
+// How far before the range to look for its keyframe. With a longer GOP, footage starts at the next keyframe.
+constexpr Duration kKeyframeLookback = 15s;
+// Enough to outlast the failover from one gateway or archive node to another.
+constexpr int kMaxPageRetryCount = 3;
+constexpr Duration kPageRetryDelay = 500ms;
+
+}  // namespace
+
+ArchiveReader::ArchiveReader(ClientHost& host, CameraId camera, bool allows_incomplete)
+    : host_(host),
+      camera_(camera),
+      allows_incomplete_(allows_incomplete),
+      pages_(host.get_executor()),
+      timelines_(host.get_executor()) {
+  host.start(*this);
+}
+
+Task<TimelineReply> ArchiveReader::read_timeline(UtcTime begin, UtcTime end) {
+  const ArchiveQuery query{.camera = camera_, .begin = begin, .end = end};
+  host_.use_client([query](ViewerClient& client, MonotonicTime now) { client.read_timeline(now, query); });
+  return timelines_.pop();
+}
+
+void ArchiveReader::select_range(UtcTime begin, UtcTime end) {
+  begin_ = begin;
+  query_ = ArchiveQuery{.camera = camera_, .begin = begin - kKeyframeLookback, .end = end};
+  request_page();
+}
+
+Task<std::optional<Block>> ArchiveReader::read_block() {
+  while (ready_blocks_.empty()) {
+    if (!query_) co_return std::nullopt;
+    ArchivePage page = co_await wait_for_page();
+    query_ = page.next;
+    if (query_) request_page();
+    for (Block& block : page.blocks) add_block(std::move(block));
+  }
+  Block block = std::move(ready_blocks_.front());
+  ready_blocks_.pop_front();
+  co_return block;
+}
+
+void ArchiveReader::handle_archive_page(MonotonicTime /*now*/, RequestId /*request*/, const ArchivePage& page) {
+  pages_.get_sender().push(page);
+}
+
+void ArchiveReader::handle_timeline(MonotonicTime /*now*/, RequestId /*request*/, const TimelineReply& reply) {
+  timelines_.get_sender().push(reply);
+}
+
+void ArchiveReader::request_page() {
+  host_.use_client([this](ViewerClient& client, MonotonicTime now) { client.read_archive(now, *query_); });
+}
+
+Task<ArchivePage> ArchiveReader::wait_for_page() {
+  asio::steady_timer timer(host_.get_executor());
+  for (int retry_count = 0;; ++retry_count) {
+    ArchivePage page = co_await pages_.pop();
+    if (page.outcome == ArchiveOutcome::kComplete) co_return page;
+    if (allows_incomplete_) {
+      is_complete_ = false;
+      co_return page;
+    }
+    if (retry_count == kMaxPageRetryCount) {
+      throw ArchiveUnavailableError("too few archive nodes answered to confirm that the footage is complete");
+    }
+    co_await wait_for_timer(timer, kPageRetryDelay);
+    request_page();
+  }
+}
+
+void ArchiveReader::add_block(Block block) {
+  const bool is_decodable = filter_.admit_block(block.header);
+  if (!is_decodable || block.header.is_keyframe) leading_blocks_.clear();
+  if (!is_decodable) return;
+  const bool precedes_range = block.header.capture_utc + block.header.duration <= begin_;
+  leading_blocks_.push_back(std::move(block));
+  if (precedes_range) return;
+  std::ranges::move(leading_blocks_, std::back_inserter(ready_blocks_));
+  leading_blocks_.clear();
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "client/keyframe_filter.h"
+#include "gateway/http/client_host.h"
+#include "gateway/http/mailbox.h"
+
+namespace ridgeline {
+
+// Too few archive nodes answered to tell whether footage is complete.
+class ArchiveUnavailableError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// Reads one camera's footage block by block, one page ahead of its caller.
+class ArchiveReader final : private ViewerClient::Listener {
+ public:
+  // Starts `host`. Unless `allows_incomplete`, read_block() throws ArchiveUnavailableError where footage may be hidden.
+  ArchiveReader(ClientHost& host, CameraId camera, bool allows_incomplete);
+
+  Task<TimelineReply> read_timeline(UtcTime begin, UtcTime end);
+
+  // Call once, before read_block().
+  void select_range(UtcTime begin, UtcTime end);
+  // Returns the blocks that overlap the range and decode to correct pictures, preceded by the rest of the first one's
+  // GOP. Empty at the end.
+  Task<std::optional<Block>> read_block();
+
+  // False once any reply has been kUnavailable and was accepted.
+  [[nodiscard]] bool is_complete() const { return is_complete_; }
+
+ private:
+  void handle_archive_page(MonotonicTime now, RequestId request, const ArchivePage& page) override;
+  void handle_timeline(MonotonicTime now, RequestId request, const TimelineReply& reply) override;
+
+  void request_page();
+  Task<ArchivePage> wait_for_page();
+  void add_block(Block block);
+
+  ClientHost& host_;
+  CameraId camera_;
+  bool allows_incomplete_;
+  bool is_complete_ = true;
+  Mailbox<ArchivePage> pages_;
+  Mailbox<TimelineReply> timelines_;
+
+  UtcTime begin_;
+  // The page that has been requested. Empty after the last one.
+  std::optional<ArchiveQuery> query_;
+  KeyframeFilter filter_;
+  // The current GOP's blocks that precede the range.
+  std::vector<Block> leading_blocks_;
+  std::deque<Block> ready_blocks_;
+};
+
+}  // namespace ridgeline

@@ -1,0 +1,198 @@
+#include "gateway/http/connection.h"
+
+#include <fmt/format.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+
+#include <boost/asio/write.hpp>
+#include <boost/beast/http.hpp>
+#include <boost/url/parse.hpp>
+#include <sstream>
+
+namespace ridgeline {
+namespace {
+
+constexpr unsigned kHttp11 = 11;
+constexpr std::string_view kLineEnd = "\r\n";
+constexpr std::string_view kLastChunk = "0\r\n\r\n";
+
+[[noreturn]] void throw_read_error(const boost::system::error_code& error) {
+  if (error == http::error::header_limit) {
+    throw HttpError(http::status::request_header_fields_too_large, "too_large",
+                    fmt::format("the request header exceeds {} bytes", kMaxRequestHeaderBytes));
+  }
+  if (error == http::error::body_limit) {
+    throw HttpError(http::status::payload_too_large, "too_large",
+                    fmt::format("the request body exceeds {} bytes", kMaxRequestBodyBytes));
+  }
+  if (error.category() == make_error_code(http::error::bad_method).category() && error != http::error::end_of_stream) {
+    throw make_bad_request("malformed HTTP request: " + error.message());
+  }
+  throw boost::system::system_error(error);
+}
+
+void parse_target(Request& request) {
+  const auto target = boost::urls::parse_origin_form(request.message.target());
+  if (!target) throw make_bad_request("the request target is not a valid path and query");
+  for (const std::string& segment : target->segments()) request.path_segments.push_back(segment);
+  for (const auto& parameter : target->params()) request.parameters[parameter.key] = parameter.value;
+}
+
+}  // namespace
+
+HttpError make_bad_request(const std::string& message) { return {http::status::bad_request, "bad_request", message}; }
+
+std::string format_json(const Json& value) { return value.dump(-1, ' ', false, Json::error_handler_t::replace); }
+
+std::optional<std::string> Request::find_parameter(const std::string& name) const {
+  const auto entry = parameters.find(name);
+  return entry == parameters.end() ? std::nullopt : std::optional(entry->second);
+}
+
+Connection::Connection(ByteStream::Socket socket, Duration io_timeout)
+    : stream_(std::move(socket)), io_timeout_(io_timeout), read_buffer_(2 * kMaxRequestHeaderBytes) {
+  boost::system::error_code ignored_error;
+  stream_.next_layer().set_option(asio::ip::tcp::no_delay(true), ignored_error);
+}
+
+Task<> Connection::accept_tls(asio::ssl::context& tls_context) {
+  start_timeout();
+  co_await stream_.accept_tls(tls_context);
+}
+
+Task<> Connection::read_request() {
+  request_ = {};
+  response_header_ = {};
+  has_begun_response_ = false;
+  is_reusable_ = false;
+  set_header("Cache-Control", "no-store");
+  set_header("X-Content-Type-Options", "nosniff");
+
+  http::request_parser<http::string_body> parser;
+  parser.header_limit(kMaxRequestHeaderBytes);
+  parser.body_limit(kMaxRequestBodyBytes);
+  boost::system::error_code error;
+  start_timeout();
+  // Reading the header by itself makes Beast check Content-Length against the limit in every case.
+  co_await http::async_read_header(stream_, read_buffer_, parser, asio::redirect_error(asio::use_awaitable, error));
+  if (!error)
+    co_await http::async_read(stream_, read_buffer_, parser, asio::redirect_error(asio::use_awaitable, error));
+  stop_timeout();
+  if (error) throw_read_error(error);
+  request_.message = parser.release();
+  is_reusable_ = request_.message.keep_alive() && request_.message.version() == kHttp11;
+  parse_target(request_);
+}
+
+void Connection::set_header(std::string_view name, std::string value) {
+  std::ranges::replace_if(
+      value, [](char character) { return character == '\r' || character == '\n'; }, ' ');
+  response_header_.set(name, value);
+}
+
+Task<> Connection::send_response(http::status status, std::string_view content_type, std::string_view body) {
+  co_await write_header(status, content_type, body.size());
+  if (request_.message.method() == http::verb::head) co_return;
+  const std::array buffers{asio::const_buffer(asio::buffer(body))};
+  co_await write_buffers(buffers);
+}
+
+Task<> Connection::send_json(const Json& body, http::status status) {
+  const std::string text = format_json(body) + "\n";
+  co_await send_response(status, kJsonType, text);
+}
+
+Task<> Connection::send_error(const HttpError& error) {
+  if (has_begun_response_) co_return abort();
+  if (error.status == http::status::unauthorized) set_header("WWW-Authenticate", "Bearer");
+  response_header_.erase(http::field::content_disposition);
+  const Json body{{"error", error.code}, {"message", error.what()}};
+  co_await send_json(body, error.status);
+}
+
+Task<> Connection::begin_stream(std::string_view content_type) {
+  is_reusable_ = false;
+  co_await write_header(http::status::ok, content_type, std::nullopt);
+}
+
+Task<> Connection::write_chunk(ByteView bytes) {
+  if (bytes.empty()) co_return;
+  const std::string size_line = fmt::format("{:x}\r\n", bytes.size());
+  const std::array<asio::const_buffer, 3> buffers{asio::buffer(size_line), asio::buffer(bytes.data(), bytes.size()),
+                                                  asio::buffer(kLineEnd)};
+  const bool is_chunked = request_.message.version() == kHttp11;
+  co_await write_buffers(std::span(buffers).subspan(is_chunked ? 0 : 1, is_chunked ? 3 : 1));
+}
+
+Task<> Connection::end_stream() {
+  const std::array buffers{asio::const_buffer(asio::buffer(kLastChunk))};
+  if (request_.message.version() == kHttp11) co_await write_buffers(buffers);
+}
+
+Task<> Connection::wait_until_drained() {
+  // With this threshold, the socket is writable only while it holds no unsent byte.
+  const int threshold_bytes = 1;
+  ::setsockopt(stream_.next_layer().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &threshold_bytes, sizeof(int));
+  start_timeout();
+  co_await stream_.next_layer().async_wait(ByteStream::Socket::wait_write, asio::use_awaitable);
+  stop_timeout();
+}
+
+void Connection::check_client() {
+  pollfd descriptor{.fd = stream_.next_layer().native_handle(), .events = POLLRDHUP};
+  if (!stream_.next_layer().is_open() || ::poll(&descriptor, 1, 0) > 0) {
+    throw boost::system::system_error(asio::error::eof);
+  }
+}
+
+Task<std::unique_ptr<MessageSocket>> Connection::upgrade_to_websocket(std::size_t max_incoming_bytes) {
+  has_begun_response_ = true;
+  is_reusable_ = false;
+  auto socket = std::make_unique<MessageSocket>(stream_, max_incoming_bytes);
+  start_timeout();
+  co_await socket->accept_upgrade(request_.message);
+  co_return socket;
+}
+
+Task<> Connection::close_gracefully() {
+  start_timeout();
+  co_await stream_.shut_down_sending();
+  std::array<char, 4096> discarded;
+  boost::system::error_code error;
+  while (!error) {
+    co_await stream_.next_layer().async_read_some(asio::buffer(discarded),
+                                                  asio::redirect_error(asio::use_awaitable, error));
+  }
+  stream_.close();
+}
+
+void Connection::abort() {
+  boost::system::error_code ignored_error;
+  stream_.next_layer().set_option(asio::socket_base::linger(true, 0), ignored_error);
+  stream_.close();
+  is_reusable_ = false;
+}
+
+Task<> Connection::write_header(http::status status, std::string_view content_type,
+                                std::optional<std::size_t> content_length) {
+  has_begun_response_ = true;
+  response_header_.result(status);
+  set_header("Content-Type", std::string(content_type));
+  if (content_length && status != http::status::not_modified) {
+    set_header("Content-Length", std::to_string(*content_length));
+  }
+  if (!content_length && request_.message.version() == kHttp11) set_header("Transfer-Encoding", "chunked");
+  if (!is_reusable_) set_header("Connection", "close");
+  std::ostringstream text;
+  text << response_header_;
+  const std::array buffers{asio::const_buffer(asio::buffer(text.view()))};
+  co_await write_buffers(buffers);
+}
+
+Task<> Connection::write_buffers(std::span<const asio::const_buffer> buffers) {
+  start_timeout();
+  co_await asio::async_write(stream_, buffers, asio::use_awaitable);
+  stop_timeout();
+}
+
+}  // namespace ridgeline

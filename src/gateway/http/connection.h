@@ -1,0 +1,103 @@
+#pragma once
+
+#include <boost/beast/core/flat_buffer.hpp>
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "client/websocket/message_socket.h"
+#include "core/units.h"
+
+namespace ridgeline {
+
+using Json = nlohmann::ordered_json;
+
+inline constexpr std::string_view kJsonType = "application/json";
+inline constexpr std::size_t kMaxRequestHeaderBytes = 16 << 10;
+inline constexpr std::size_t kMaxRequestBodyBytes = 4 << 10;
+
+// Becomes the response {"error": code, "message": what()}.
+class HttpError : public std::runtime_error {
+ public:
+  HttpError(http::status response_status, const char* error_code, const std::string& message)
+      : std::runtime_error(message), status(response_status), code(error_code) {}
+
+  http::status status;
+  const char* code;
+};
+
+HttpError make_bad_request(const std::string& message);
+
+// Replaces invalid UTF-8, which a request or a configuration file may have supplied.
+std::string format_json(const Json& value);
+
+struct Request {
+  // Empty if the header is absent.
+  [[nodiscard]] std::string_view get_header(http::field name) const { return message[name]; }
+  [[nodiscard]] std::optional<std::string> find_parameter(const std::string& name) const;
+
+  http::request<http::string_body> message;
+  // Percent-decoded.
+  std::vector<std::string> path_segments;
+  std::map<std::string, std::string> parameters;
+};
+
+// The server's end of one HTTP/1.1 connection, used on one thread. Methods throw boost::system::system_error once the
+// connection has failed.
+class Connection {
+ public:
+  Connection(ByteStream::Socket socket, Duration io_timeout);
+
+  Task<> accept_tls(asio::ssl::context& tls_context);
+  // Throws HttpError for a malformed or oversized request.
+  Task<> read_request();
+  [[nodiscard]] const Request& get_request() const { return request_; }
+
+  // Applies to the next response. Line breaks in `value` are replaced.
+  void set_header(std::string_view name, std::string value);
+  Task<> send_response(http::status status, std::string_view content_type, std::string_view body);
+  Task<> send_json(const Json& body, http::status status = http::status::ok);
+  // If a response has begun, breaks the connection, so that the client cannot take a part for the whole.
+  Task<> send_error(const HttpError& error);
+
+  // A 200 response of unknown length.
+  Task<> begin_stream(std::string_view content_type);
+  Task<> write_chunk(ByteView bytes);
+  Task<> end_stream();
+  // Returns once the kernel has transmitted everything written so far.
+  Task<> wait_until_drained();
+  // For a stream that has had nothing to write: throws if the client has gone.
+  void check_client();
+
+  // Returns the socket that now carries this connection.
+  Task<std::unique_ptr<MessageSocket>> upgrade_to_websocket(std::size_t max_incoming_bytes);
+
+  // Whether another request may follow.
+  [[nodiscard]] bool is_reusable() const { return is_reusable_; }
+  [[nodiscard]] bool has_begun_response() const { return has_begun_response_; }
+  [[nodiscard]] asio::ip::address get_client_address() { return stream_.next_layer().remote_endpoint().address(); }
+  [[nodiscard]] asio::any_io_executor get_executor() { return stream_.get_executor(); }
+
+  // The owner closes the connection once is_overdue(). Each read and write above starts and stops the timeout.
+  void start_timeout() { deadline_ = std::chrono::steady_clock::now() + io_timeout_; }
+  void stop_timeout() { deadline_ = std::chrono::steady_clock::time_point::max(); }
+  [[nodiscard]] bool is_overdue() const { return std::chrono::steady_clock::now() >= deadline_; }
+  // Discards unread input before closing, which would otherwise reset the connection and lose the last response.
+  Task<> close_gracefully();
+  // Resets the connection.
+  void abort();
+
+ private:
+  Task<> write_header(http::status status, std::string_view content_type, std::optional<std::size_t> content_length);
+  Task<> write_buffers(std::span<const asio::const_buffer> buffers);
+
+  ByteStream stream_;
+  Duration io_timeout_;
+  std::chrono::steady_clock::time_point deadline_ = std::chrono::steady_clock::time_point::max();
+  boost::beast::flat_buffer read_buffer_;
+  Request request_;
+  http::response_header<> response_header_;
+  bool has_begun_response_ = false;
+  bool is_reusable_ = false;
+};
+
+}  // namespace ridgeline

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+
+#include "gateway/http/http_config.h"
+
+namespace ridgeline {
+
+struct Principal {
+  std::string name;
+  AccessRole role = AccessRole::kViewer;
+  // Empty for an API token.
+  std::optional<UtcTime> expiry;
+  bool operator==(const Principal&) const = default;
+};
+
+// A validated, indexed HttpDirectory. Immutable, so threads share it.
+class Directory {
+ public:
+  // Throws ConfigError.
+  Directory(HttpDirectory entries, const Key& session_key);
+
+  // `credential` is an API token or a session token.
+  [[nodiscard]] std::optional<Principal> authenticate(std::string_view credential, UtcTime now) const;
+  // Takes as long as hash_password(), for an unknown name too.
+  [[nodiscard]] bool verify_login(const std::string& name, std::string_view password) const;
+  // A session token holds no state on the server: it is valid on every gateway that has the same key and the same
+  // password hash for the user. Requires that `name` is a user.
+  [[nodiscard]] std::string make_session_token(const std::string& name, UtcTime expiry) const;
+
+  [[nodiscard]] const std::map<NodeId, MapSite>& get_sites() const { return sites_; }
+  // Falls back to "camera:N".
+  [[nodiscard]] std::string get_camera_name(CameraId camera) const;
+  // In the form that a browser sends as Origin.
+  [[nodiscard]] const std::vector<std::string>& get_gateway_origins() const { return gateway_origins_; }
+
+ private:
+  [[nodiscard]] std::optional<Principal> authenticate_session(std::string_view token, UtcTime now) const;
+
+  Key signing_key_{};
+  std::map<std::string, Principal> principals_by_token_hash_;
+  std::map<std::string, UserAccount> users_;
+  std::map<NodeId, MapSite> sites_;
+  std::vector<std::string> gateway_origins_;
+};
+
+}  // namespace ridgeline

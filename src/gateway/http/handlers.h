@@ -1,0 +1,56 @@
+// One function per operation in docs/openapi.yaml. Each sends one response or throws HttpError.
+#pragma once
+
+#include "gateway/http/connection.h"
+#include "gateway/http/server_state.h"
+
+namespace ridgeline {
+
+// One request, as the router has resolved it.
+struct Exchange {
+  ServerState& server;
+  Connection& connection;
+  std::shared_ptr<const Directory> directory;
+  // Set once the request is authenticated.
+  std::string credential;
+  std::optional<Principal> principal;
+  // The {id} in the path, which is a camera that the gateway has a key for.
+  CameraId camera = 0;
+};
+
+// Checks the request's origin, credentials and role, and runs its handler.
+Task<> route_request(Exchange& exchange);
+
+// Throws a 404 if the gateway does not know exchange.camera.
+Task<CameraSnapshot> read_camera(Exchange& exchange);
+
+HttpError make_busy_error(const SlotPool& pool);
+// Throws make_busy_error(pool) if `pool` is exhausted.
+SlotPool::Slot acquire_slot(SlotPool& pool);
+
+inline constexpr std::string_view kSessionCookieName = "ridgeline_session";
+
+Task<> handle_login(Exchange& exchange);
+Task<> handle_get_session(Exchange& exchange);
+Task<> handle_logout(Exchange& exchange);
+
+Task<> handle_stream(Exchange& exchange);
+Task<> handle_live_ts(Exchange& exchange);
+Task<> handle_snapshot(Exchange& exchange);
+Task<> handle_timeline(Exchange& exchange);
+Task<> handle_export_ts(Exchange& exchange);
+Task<> handle_export_mp4(Exchange& exchange);
+
+Task<> handle_list_cameras(Exchange& exchange);
+Task<> handle_get_camera(Exchange& exchange);
+Task<> handle_set_pin(Exchange& exchange);
+Task<> handle_list_relays(Exchange& exchange);
+Task<> handle_list_sites(Exchange& exchange);
+Task<> handle_status(Exchange& exchange);
+Task<> handle_liveness(Exchange& exchange);
+Task<> handle_readiness(Exchange& exchange);
+Task<> handle_metrics(Exchange& exchange);
+
+Task<> handle_static_file(Exchange& exchange);
+
+}  // namespace ridgeline

@@ -1,0 +1,116 @@
+#include <prometheus/text_serializer.h>
+
+#include "gateway/http/handlers.h"
+
+namespace ridgeline {
+namespace {
+
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+class MetricSet {
+ public:
+  // A name that ends in "_total" is a counter.
+  template <typename Number>
+  void add_sample(const std::string& name, std::string_view help, Number value, Labels labels = {}) {
+    prometheus::MetricFamily& family = families_[name];
+    family.name = "ridgeline_" + name;
+    family.help = help;
+    family.type = name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge;
+    const auto number = static_cast<double>(value);
+    family.metric.push_back({.label = std::move(labels), .counter = {number}, .gauge = {number}});
+  }
+
+  [[nodiscard]] std::string format_text() const {
+    std::vector<prometheus::MetricFamily> families;
+    families.reserve(families_.size());
+    for (const auto& [name, family] : families_) families.push_back(family);
+    const prometheus::Serializer& serializer = prometheus::TextSerializer();
+    return serializer.Serialize(families);
+  }
+
+ private:
+  std::map<std::string, prometheus::MetricFamily> families_;
+};
+
+// What the protocol thread copies out, so that another thread formats it.
+struct GatewayReading {
+  std::vector<std::pair<std::string, double>> node_metrics;
+  std::vector<CameraSnapshot> cameras;
+  HealthSnapshot health;
+};
+
+GatewayReading read_gateway(Gateway& gateway, MonotonicTime now) {
+  GatewayReading reading{.cameras = gateway.get_cameras(now), .health = gateway.get_health(now)};
+  gateway.visit_metrics([&](std::string_view name, double value) { reading.node_metrics.emplace_back(name, value); });
+  return reading;
+}
+
+void add_camera_metrics(const Directory& directory, const CameraSnapshot& camera, MetricSet& metrics) {
+  const prometheus::ClientMetric::Label id{"camera", std::to_string(camera.camera)};
+  metrics.add_sample("camera_info", "Carries the camera's name.", 1,
+                     {id, {"name", directory.get_camera_name(camera.camera)}});
+  metrics.add_sample("camera_live", "1 while the camera's video arrives.", !camera.stall_cause, {id});
+  if (camera.stall_cause) {
+    metrics.add_sample("camera_stalled", "Present while no video arrives, with the cause.", 1,
+                       {id, {"cause", std::string(to_string(*camera.stall_cause))}});
+  }
+  if (camera.last_picture_age) {
+    metrics.add_sample("camera_picture_age_seconds", "Time since the capture of the newest block.",
+                       to_seconds(*camera.last_picture_age), {id});
+  }
+  metrics.add_sample("camera_symbol_loss_ratio", "End-to-end symbol loss on the route.", camera.symbol_loss, {id});
+  metrics.add_sample("camera_route_relays", "Relays on the route.", camera.route.size(), {id});
+  metrics.add_sample("camera_unsaved_bytes", "Video that only the camera holds.", camera.unsaved_bytes, {id});
+  metrics.add_sample("camera_viewers", "Subscriptions on this gateway.", camera.viewer_count, {id});
+  metrics.add_sample("camera_pinned", "1 while an operator has pinned the camera.", camera.is_pinned, {id});
+}
+
+void add_health_metrics(const HealthSnapshot& health, MetricSet& metrics) {
+  metrics.add_sample("ready", "1 once the gateway answers camera handshakes.", health.is_ready);
+  metrics.add_sample("radio_working", "1 while radio neighbors answer.", health.is_radio_working);
+  metrics.add_sample("isolated", "1 while no peer and no archive node answers.", health.is_isolated);
+  for (const auto& peer : health.peers) {
+    metrics.add_sample("peer_up", "1 while the other gateway answers.", peer.is_up, {{"node", to_string(peer.node)}});
+  }
+  for (const auto& archive : health.archives) {
+    const Labels labels{{"node", to_string(archive.node)}};
+    metrics.add_sample("archive_up", "1 while the archive node answers.", archive.is_up, labels);
+  }
+}
+
+void add_server_metrics(const ServerState& server, MetricSet& metrics) {
+  for (const SlotPool* pool : {&server.connection_slots, &server.export_slots, &server.snapshot_slots}) {
+    const Labels labels{{"kind", pool->get_name()}};
+    metrics.add_sample("http_active", "Connections, exports or snapshots in progress.", pool->get_used_count(), labels);
+    metrics.add_sample("http_limit", "The limit on ridgeline_http_active.", pool->get_capacity(), labels);
+  }
+  const ServerCounters& counters = server.counters;
+  metrics.add_sample("http_client_errors_total", "4xx responses.", counters.client_error_count.load());
+  metrics.add_sample("http_server_errors_total", "5xx responses.", counters.server_error_count.load());
+  metrics.add_sample("http_refused_connections_total", "Connections beyond the limit.",
+                     counters.refused_connection_count.load());
+  metrics.add_sample("http_failed_logins_total", "Logins with a wrong name or password.",
+                     counters.failed_login_count.load());
+  metrics.add_sample("http_stream_sent_bytes_total", "Message bytes sent to WebSocket clients.",
+                     counters.stream_sent_bytes.load());
+}
+
+}  // namespace
+
+Task<> handle_metrics(Exchange& exchange) {
+  const GatewayReading reading = co_await exchange.server.call_gateway(read_gateway);
+  const auto format_metrics = [reading, directory = exchange.directory, &server = exchange.server] {
+    MetricSet metrics;
+    for (const auto& [name, value] : reading.node_metrics) {
+      metrics.add_sample("gateway_" + name, "Reported by the gateway's protocol code.", value);
+    }
+    for (const CameraSnapshot& camera : reading.cameras) add_camera_metrics(*directory, camera, metrics);
+    add_health_metrics(reading.health, metrics);
+    add_server_metrics(server, metrics);
+    return metrics.format_text();
+  };
+  const std::string body = co_await call_on(exchange.server.workers.get_executor(), format_metrics);
+  co_await exchange.connection.send_response(http::status::ok, "text/plain; version=0.0.4; charset=utf-8", body);
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,76 @@
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "gateway/http/credentials.h"
+#include "gateway/http/handlers.h"
+#include "gateway/http/utc_text.h"
+
+namespace ridgeline {
+namespace {
+
+void set_session_cookie(Exchange& exchange, Duration lifetime) {
+  exchange.connection.set_header(
+      "Set-Cookie", fmt::format("{}={}; Max-Age={}; Path=/; HttpOnly; SameSite=Strict{}", kSessionCookieName,
+                                exchange.credential, lifetime / 1s, exchange.server.uses_tls() ? "; Secure" : ""));
+}
+
+std::string get_login_field(const Json& body, const char* name) {
+  if (!body.is_object() || !body.contains(name) || !body[name].is_string()) {
+    throw make_bad_request(R"(the body must be {"name": "NAME", "password": "PASSWORD"})");
+  }
+  return body[name];
+}
+
+}  // namespace
+
+Task<> handle_login(Exchange& exchange) {
+  ServerState& server = exchange.server;
+  const Json body = Json::parse(exchange.connection.get_request().message.body(), nullptr, /*allow_exceptions=*/false);
+  const std::string name = get_login_field(body, "name");
+  const std::string password = get_login_field(body, "password");
+
+  const SlotPool::Slot slot = acquire_slot(server.login_slots);
+  const asio::ip::address address = exchange.connection.get_client_address();
+  if (!server.login_limiter.admit_attempt(server.get_now(), address)) {
+    exchange.connection.set_header("Retry-After", "60");
+    throw HttpError(http::status::too_many_requests, "too_many_logins",
+                    fmt::format("the limit is {} failed logins a minute from one address",
+                                server.config.limits.max_failed_logins_per_minute));
+  }
+  const auto verify = [directory = exchange.directory, name, password] {
+    return directory->verify_login(name, password);
+  };
+  const bool is_verified = co_await call_on(server.password_worker.get_executor(), verify);
+  if (!is_verified) {
+    ++server.counters.failed_login_count;
+    // The name is not logged, because users sometimes type the password there.
+    spdlog::warn("failed login from {}", address.to_string());
+    throw HttpError(http::status::unauthorized, "unauthorized", "the name or the password is wrong");
+  }
+  server.login_limiter.record_success(address);
+
+  const UtcTime now = server.get_utc();
+  exchange.credential = exchange.directory->make_session_token(name, now + server.config.limits.session_lifetime);
+  exchange.principal = exchange.directory->authenticate(exchange.credential, now);
+  set_session_cookie(exchange, server.config.limits.session_lifetime);
+  co_await handle_get_session(exchange);
+}
+
+Task<> handle_get_session(Exchange& exchange) {
+  const Principal& principal = exchange.principal.value();
+  // A cookie does not reach the other gateways, so the console presents the token to them.
+  const Json body{{"name", principal.name},
+                  {"role", to_string(principal.role)},
+                  {"token", exchange.credential},
+                  {"expires", principal.expiry ? Json(format_utc(*principal.expiry)) : Json()},
+                  {"gateways", exchange.directory->get_gateway_origins()}};
+  co_await exchange.connection.send_json(body);
+}
+
+Task<> handle_logout(Exchange& exchange) {
+  set_session_cookie(exchange, 0s);
+  const Json body = Json::object();
+  co_await exchange.connection.send_json(body);
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,144 @@
+#include <fmt/format.h>
+
+#include "gateway/http/handlers.h"
+#include "gateway/http/utc_text.h"
+
+namespace ridgeline {
+namespace {
+
+template <typename T, typename Convert = std::identity>
+Json convert_optional(const std::optional<T>& value, Convert convert = {}) {
+  return value ? Json(convert(*value)) : Json();
+}
+
+template <typename Range, typename Convert>
+Json convert_range(const Range& values, Convert convert) {
+  Json result = Json::array();
+  for (const auto& value : values) result.push_back(convert(value));
+  return result;
+}
+
+std::string format_node_id(NodeId id) { return to_string(id); }
+
+Json describe_camera(const Directory& directory, const CameraSnapshot& camera) {
+  return {{"id", camera.camera},
+          {"name", directory.get_camera_name(camera.camera)},
+          {"live", !camera.stall_cause},
+          {"stall_cause", convert_optional(camera.stall_cause, [](GapCause cause) { return to_string(cause); })},
+          {"last_picture", convert_optional(camera.last_picture_utc, format_utc)},
+          {"last_picture_age_ms", convert_optional(camera.last_picture_age, to_milliseconds)},
+          {"gateway", convert_optional(camera.gateway)},
+          {"route", convert_range(camera.route, format_node_id)},
+          {"symbol_loss", camera.symbol_loss},
+          {"gop_ms", to_milliseconds(camera.gop_duration)},
+          {"unsaved_bytes", camera.unsaved_bytes},
+          {"viewer_count", camera.viewer_count},
+          {"watched", camera.is_watched},
+          {"pinned", camera.is_pinned}};
+}
+
+Json describe_link(const LinkTelemetry& link) {
+  return {{"neighbor", to_string(link.neighbor)},
+          {"reception_rate", link.reception_rate},
+          {"traffic_share", link.traffic_share}};
+}
+
+Json describe_relay(const RelaySnapshot& relay) {
+  return {{"node", to_string(relay.telemetry.relay)},
+          {"age_ms", to_milliseconds(relay.age)},
+          {"utilization", relay.telemetry.utilization},
+          {"queue_delay_ms", relay.telemetry.queue_delay_ms},
+          {"links", convert_range(relay.telemetry.links, describe_link)}};
+}
+
+Json describe_site(const std::pair<const NodeId, MapSite>& entry) {
+  const MapSite& site = entry.second;
+  return {{"node", to_string(site.id)},
+          {"name", site.name},
+          {"latitude_deg", site.latitude_deg},
+          {"longitude_deg", site.longitude_deg},
+          {"bearing_deg", convert_optional(site.bearing_deg)},
+          {"field_of_view_deg", convert_optional(site.field_of_view_deg)}};
+}
+
+Json describe_peer(const WiredNodeSnapshot& peer) { return {{"node", to_string(peer.node)}, {"up", peer.is_up}}; }
+
+}  // namespace
+
+Task<CameraSnapshot> read_camera(Exchange& exchange) {
+  const auto get_camera = [id = exchange.camera](Gateway& gateway, MonotonicTime now) {
+    return gateway.get_camera(now, id);
+  };
+  const auto camera = co_await exchange.server.call_gateway(get_camera);
+  if (camera) co_return *camera;
+  throw HttpError(http::status::not_found, "unknown_camera", fmt::format("there is no camera {}", exchange.camera));
+}
+
+Task<> handle_list_cameras(Exchange& exchange) {
+  const auto cameras = co_await exchange.server.call_gateway(std::mem_fn(&Gateway::get_cameras));
+  const auto describe = [&](const CameraSnapshot& camera) { return describe_camera(*exchange.directory, camera); };
+  const Json body{{"cameras", convert_range(cameras, describe)}};
+  co_await exchange.connection.send_json(body);
+}
+
+Task<> handle_get_camera(Exchange& exchange) {
+  const CameraSnapshot camera = co_await read_camera(exchange);
+  const Json body = describe_camera(*exchange.directory, camera);
+  co_await exchange.connection.send_json(body);
+}
+
+Task<> handle_set_pin(Exchange& exchange) {
+  const bool is_pinned = exchange.connection.get_request().message.method() == http::verb::put;
+  const auto set_pinned = [id = exchange.camera, is_pinned, &loop = exchange.server.loop](Gateway& gateway,
+                                                                                          MonotonicTime now) {
+    loop.request_poll();
+    return gateway.set_pinned(now, id, is_pinned);
+  };
+  co_await exchange.server.call_gateway(set_pinned);
+  co_await handle_get_camera(exchange);
+}
+
+Task<> handle_list_relays(Exchange& exchange) {
+  const auto relays = co_await exchange.server.call_gateway(std::mem_fn(&Gateway::get_relays));
+  // Thousands of relays take milliseconds to format, which would delay the video on this thread.
+  const auto format_relays = [relays] { return format_json({{"relays", convert_range(relays, describe_relay)}}); };
+  const std::string body = co_await call_on(exchange.server.workers.get_executor(), format_relays);
+  co_await exchange.connection.send_response(http::status::ok, kJsonType, body);
+}
+
+Task<> handle_list_sites(Exchange& exchange) {
+  const auto format_sites = [directory = exchange.directory] {
+    return format_json({{"sites", convert_range(directory->get_sites(), describe_site)}});
+  };
+  const std::string body = co_await call_on(exchange.server.workers.get_executor(), format_sites);
+  co_await exchange.connection.send_response(http::status::ok, kJsonType, body);
+}
+
+Task<> handle_status(Exchange& exchange) {
+  const auto health = co_await exchange.server.call_gateway(std::mem_fn(&Gateway::get_health));
+  const Json body{{"time", format_utc(exchange.server.get_utc())},
+                  {"ready", health.is_ready},
+                  {"radio_working", health.is_radio_working},
+                  {"isolated", health.is_isolated},
+                  {"viewer_connection_count", health.viewer_connection_count},
+                  {"peers", convert_range(health.peers, describe_peer)},
+                  {"archives", convert_range(health.archives, describe_peer)}};
+  co_await exchange.connection.send_json(body);
+}
+
+Task<> handle_liveness(Exchange& exchange) {
+  // A hung protocol thread must fail this check, so the reply comes from it.
+  co_await exchange.server.call_gateway(std::mem_fn(&Gateway::get_health));
+  co_await exchange.connection.send_response(http::status::ok, "text/plain", "ok\n");
+}
+
+Task<> handle_readiness(Exchange& exchange) {
+  const auto health = co_await exchange.server.call_gateway(std::mem_fn(&Gateway::get_health));
+  if (!health.is_ready || health.is_isolated) {
+    throw HttpError(http::status::service_unavailable, "not_ready",
+                    health.is_ready ? "the gateway reaches no peer and no archive node" : "the gateway is starting");
+  }
+  co_await exchange.connection.send_response(http::status::ok, "text/plain", "ok\n");
+}
+
+}  // namespace ridgeline
