@@ -100,7 +100,7 @@ class EliminationSolver final : public Solver {
   // Exchanges `symbol` for an unknown column, unless it is linearly dependent on the earlier symbols.
   void eliminate_symbol(CodedSymbol& symbol) {
     const std::size_t row_size = (columns_.size() + kKernelVectorSize - 1) / kKernelVectorSize * kKernelVectorSize;
-    ScratchVector<std::uint8_t> row(row_size, boost::container::default_init);
+    ScratchVector<std::uint8_t> row(row_size);
     express_in_inputs(symbol.id, {row.data(), row_size});
 
     std::size_t column = 0;
@@ -119,17 +119,16 @@ class EliminationSolver final : public Solver {
   }
 
   // Writes the coefficients of `symbol_id` over the inputs, by substituting each pivot's row for its source symbol.
-  void express_in_inputs(std::uint32_t symbol_id, MutableByteView output) const {
-    ScratchVector<std::uint8_t> row(output.size());
-    generate_coefficients(shape_.kind, symbol_id, {row.data(), columns_.size()});
-    ScratchVector<std::uint8_t> factors{1};
-    ScratchVector<const std::uint8_t*> terms{row.data()};
+  void express_in_inputs(std::uint32_t symbol_id, MutableByteView row) const {
+    generate_coefficients(shape_.kind, symbol_id, row.first(columns_.size()));
+    ScratchVector<std::uint8_t> factors;
+    ScratchVector<const std::uint8_t*> terms;
     for (const Pivot& pivot : pivots_) {
       if (row[pivot.column] == 0) continue;
       factors.push_back(std::exchange(row[pivot.column], 0));
       terms.push_back(pivot.row.data());
     }
-    combine_vectors(make_span(factors), make_span(terms), output);
+    add_combination(make_span(factors), make_span(terms), row);
   }
 
   void substitute_into_rows(const Pivot& new_pivot) {

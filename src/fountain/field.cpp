@@ -98,6 +98,18 @@ void combine_vectors(ByteView coefficients, InputVectors inputs, MutableByteView
   multiply_matrix(std::array{coefficients.data()}, inputs, std::array{output.data()}, output.size());
 }
 
+void add_combination(ByteView coefficients, InputVectors inputs, MutableByteView output) {
+  // The kernel reads all its inputs in parallel; more than this many exceed the prefetcher and the TLB.
+  constexpr std::size_t kGroupSize = 16;
+  ScratchVector<std::uint8_t> group_sum(output.size(), boost::container::default_init);
+  for (std::size_t first = 0; first < inputs.size(); first += kGroupSize) {
+    const std::size_t count = std::min(kGroupSize, inputs.size() - first);
+    combine_vectors(coefficients.subspan(first, count), inputs.subspan(first, count),
+                    {group_sum.data(), output.size()});
+    add_multiples(std::array<std::uint8_t, 1>{1}, make_span(group_sum), std::array{output.data()});
+  }
+}
+
 void add_multiples(ByteView factors, ByteView input, OutputVectors outputs) {
   if (outputs.empty()) return;
   TableBuffer tables(factors.size());

@@ -34,6 +34,9 @@ void multiply_matrix(InputVectors rows, InputVectors inputs, OutputVectors outpu
 // Sets `output` to the sum over c of coefficients[c] * inputs[c], with the same requirements.
 void combine_vectors(ByteView coefficients, InputVectors inputs, MutableByteView output);
 
+// Adds the sum over c of coefficients[c] * inputs[c] to `output`. Stays fast with thousands of inputs.
+void add_combination(ByteView coefficients, InputVectors inputs, MutableByteView output);
+
 // Adds factors[r] * input to outputs[r].
 void add_multiples(ByteView factors, ByteView input, OutputVectors outputs);
 
