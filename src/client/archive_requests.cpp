@@ -58,7 +58,8 @@ void ArchiveRequests::poll(MonotonicTime now) {
 
 void ArchiveRequests::fail_request(MonotonicTime now, const ArchiveRequest& request) {
   if (request.is_timeline) {
-    handle_reply(now, TimelineReply{.request = request.request});
+    handle_reply(now, TimelineReply{.request = request.request,
+                                    .unavailable_spans = {{request.query.begin, request.query.end}}});
   } else {
     handle_reply(now, ArchivePageEnd{.request = request.request});
   }

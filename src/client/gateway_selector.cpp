@@ -111,7 +111,8 @@ void GatewaySelector::maintain_connections(MonotonicTime now) {
 
 bool GatewaySelector::is_reported_unreachable(MonotonicTime now, const Link& link) const {
   return std::ranges::any_of(links_, [&](const Link& other) {
-    return other.is_responsive(now) && std::ranges::count(other.heartbeat->unreachable_gateways, link.gateway.index) > 0;
+    return other.is_responsive(now) &&
+           std::ranges::count(other.heartbeat->unreachable_gateways, link.gateway.index) > 0;
   });
 }
 

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "archive/archive_client.h"
 #include "core/block.h"
 #include "wire/telemetry.h"
 
@@ -39,6 +40,8 @@ struct RelaySnapshot {
 struct WiredNodeSnapshot {
   NodeId node;
   bool is_up = false;
+  // Only for an archive node.
+  ArchiveHealth archive;
 };
 
 struct HealthSnapshot {

@@ -2,6 +2,7 @@
 // Reordering or adding a field therefore changes the wire format. docs/wired-protocol.md lists the field encodings.
 #pragma once
 
+#include <algorithm>
 #include <boost/mp11/algorithm.hpp>
 #include <boost/pfr/core.hpp>
 #include <cmath>
@@ -33,9 +34,10 @@ class FieldWriter {
     write_block_header(writer_, block.header);
     message_.body = block.media;
   }
+  // Clamps to the range that ByteReader accepts, so that min() and max() can stand for an open interval.
   template <typename Clock>
   void write(const std::chrono::time_point<Clock, Duration>& time) {
-    writer_.write_time(time);
+    write(std::clamp(time.time_since_epoch(), kDistantPast.time_since_epoch(), -kDistantPast.time_since_epoch()));
   }
   template <typename T>
   void write(const std::optional<T>& value) {

@@ -33,6 +33,10 @@ struct ArchiveQuery {
   UtcTime begin;
   UtcTime end;
   BlockId first_block;
+  // Extends the selection back to the preceding keyframe block.
+  bool start_at_keyframe = false;
+  // For time-lapse: only keyframe blocks, captured at least this far apart.
+  std::optional<Duration> keyframe_spacing;
   bool operator==(const ArchiveQuery&) const = default;
 };
 
@@ -127,6 +131,8 @@ struct TimelineReply {
   ArchiveOutcome outcome = ArchiveOutcome::kUnavailable;
   // Where footage exists, in time order.
   std::vector<FootageSpan> spans;
+  // Where too few archive nodes answered to tell. The rest of the range has no footage.
+  std::vector<FootageSpan> unavailable_spans;
 };
 
 // The index of an alternative is its message type on the wire, so new ones go last.

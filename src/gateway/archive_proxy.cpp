@@ -1,0 +1,67 @@
+#include "gateway/archive_proxy.h"
+
+namespace ridgeline {
+namespace {
+
+// A page delays the live blocks on its connection, so it is small.
+constexpr std::size_t kPageBytes = std::size_t{1} << 20;
+
+ReadQuery make_read_query(const ArchiveQuery& query) {
+  return {.camera = query.camera,
+          .first_block = query.first_block,
+          .start_utc = query.begin,
+          .end_utc = query.end,
+          .start_at_keyframe = query.start_at_keyframe,
+          .keyframes_only = query.keyframe_spacing.has_value(),
+          .keyframe_spacing = query.keyframe_spacing.value_or(Duration::zero()),
+          .page_bytes = kPageBytes};
+}
+
+}  // namespace
+
+ArchiveProxy::~ArchiveProxy() {
+  for (const auto& [request, archive_request] : open_requests_) archive_.cancel_request(archive_request);
+}
+
+void ArchiveProxy::handle_request(MonotonicTime now, const ArchiveRequest& request) {
+  if (open_requests_.contains(request.request)) return;
+  const ArchiveQuery& query = request.query;
+  const bool is_refused = open_requests_.size() >= kMaxOpenRequestCount || query.end <= query.begin;
+  if (is_refused && request.is_timeline) {
+    send_timeline(request.request, {{query.begin, query.end, FootageState::kUnavailable}});
+  } else if (is_refused) {
+    send_page(request, {});
+  } else if (request.is_timeline) {
+    open_requests_[request.request] = archive_.query_timeline(
+        now, query.camera, query.begin, query.end,
+        [this, id = request.request](MonotonicTime, const auto& ranges) { send_timeline(id, ranges); });
+  } else {
+    open_requests_[request.request] =
+        archive_.read_page(now, make_read_query(query),
+                           [this, request](MonotonicTime, const ReadPage& page) { send_page(request, page); });
+  }
+}
+
+void ArchiveProxy::send_page(const ArchiveRequest& request, const ReadPage& page) {
+  open_requests_.erase(request.request);
+  for (const Block& block : page.blocks) viewer_.send(ArchiveBlock{request.request, block});
+  ArchivePageEnd end{request.request, page.is_complete ? ArchiveOutcome::kComplete : ArchiveOutcome::kUnavailable};
+  if (page.next) {
+    end.next = ArchiveQuery{page.next->camera,      page.next->start_utc,         page.next->end_utc,
+                            page.next->first_block, page.next->start_at_keyframe, request.query.keyframe_spacing};
+  }
+  viewer_.send(end);
+}
+
+void ArchiveProxy::send_timeline(RequestId request, const std::vector<TimelineRange>& ranges) {
+  open_requests_.erase(request);
+  TimelineReply reply{.request = request};
+  for (const auto& [begin, end, state] : ranges) {
+    if (state == FootageState::kFootage) reply.spans.push_back({begin, end});
+    if (state == FootageState::kUnavailable) reply.unavailable_spans.push_back({begin, end});
+  }
+  reply.outcome = reply.unavailable_spans.empty() ? ArchiveOutcome::kComplete : ArchiveOutcome::kUnavailable;
+  viewer_.send(reply);
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "core/block.h"
+
+namespace ridgeline {
+
+// A block that has been released to subscribers. Times are on this gateway's clock.
+struct LiveBlock {
+  Block block;
+  // The first frame was captured between these two times.
+  MonotonicTime earliest_capture_time;
+  MonotonicTime decode_time;
+  // Why the blocks directly before this one, if any are absent, were lost.
+  GapCause gap_cause = GapCause::kRadioLoss;
+  // Decoded by this gateway, not by a peer.
+  bool is_local = false;
+};
+
+// One camera's recent blocks in capture order: enough to prime a new subscriber's decoder, and to replay to a
+// subscriber that fails over all that is still within kLiveDeadline.
+class BlockCache {
+ public:
+  static constexpr std::size_t kMaxBytes = std::size_t{8} << 20;
+  static constexpr std::size_t kMaxBlockCount = 256;
+
+  // Requires block.block.header.id >= get_next_block().
+  void add_block(MonotonicTime now, LiveBlock block);
+  void clear();
+
+  // The blocks from the last keyframe block that is certainly older than `lookback`; all if there is none.
+  [[nodiscard]] std::span<const LiveBlock> get_blocks(MonotonicTime now, Duration lookback) const;
+  // The successor of the newest block; {0, 0} if the cache is empty.
+  [[nodiscard]] BlockId get_next_block() const;
+
+ private:
+  std::vector<LiveBlock> blocks_;
+};
+
+}  // namespace ridgeline

@@ -1,0 +1,195 @@
+#include "gateway/connection_table.h"
+
+#include <algorithm>
+
+namespace ridgeline {
+namespace {
+
+// Redialing avoids TCP's retransmission backoff after a partition.
+constexpr Duration kPeerTimeout = 3s;
+constexpr Duration kViewerTimeout = 10s;
+// Reached only by a client that requests archive pages, or acks, without reading.
+constexpr std::size_t kMaxBacklogBytes = std::size_t{128} << 20;
+
+template <typename Iterator>
+struct IteratorRange {
+  Iterator first;
+  Iterator last;
+  [[nodiscard]] Iterator begin() const { return first; }
+  [[nodiscard]] Iterator end() const { return last; }
+};
+
+}  // namespace
+
+auto ConnectionTable::get_connections(Role role) {
+  using Iterator = decltype(connections_)::iterator;
+  return IteratorRange<Iterator>{connections_.lower_bound({role, 0}), connections_.upper_bound({role, UINT32_MAX})};
+}
+
+void ConnectionTable::open_connection(MonotonicTime now, NodeId node) {
+  remove_connection(now, node);
+  if (node.role != Role::kViewer && !services_.monitor.is_peer(node)) return;
+  Connection& connection = connections_.try_emplace(node, now, node, services_, counters_).first->second;
+  if (connection.subscriber.is_peer()) {
+    connection.ack_sender.send_heartbeat(now, services_.network, node);
+    services_.hub.add_peer(connection.subscriber);
+  } else {
+    connection.subscriber.send(services_.monitor.get_viewer_heartbeat());
+  }
+}
+
+void ConnectionTable::remove_connection(MonotonicTime now, NodeId node) {
+  const auto entry = connections_.find(node);
+  if (entry == connections_.end()) return;
+  if (entry->second.subscriber.is_peer()) services_.monitor.record_disconnection(node.index);
+  services_.hub.remove_subscriber(now, entry->second.subscriber);
+  connections_.erase(entry);
+}
+
+void ConnectionTable::handle_message(MonotonicTime now, NodeId node, const Message& message) {
+  const auto entry = connections_.find(node);
+  if (entry == connections_.end() || !dispatch_message(now, entry->second, message)) ++malformed_count_;
+}
+
+bool ConnectionTable::dispatch_message(MonotonicTime now, Connection& connection, const Message& message) {
+  const NodeId node = connection.subscriber.get_node();
+  if (connection.subscriber.is_peer()) {
+    services_.monitor.record_input(now, node);
+    connection.ack_sender.count_message(message);
+    if (const std::optional<PeerHeartbeat> heartbeat = parse_peer_heartbeat(message)) {
+      handle_peer_heartbeat(now, node.index, *heartbeat);
+      return true;
+    }
+  }
+  const std::optional<ViewerMessage> parsed = parse_viewer_message(message);
+  if (!parsed) return false;
+  const auto handle = [&](const auto& content) {
+    if constexpr (requires { this->handle_content(now, connection, content); }) {
+      return this->handle_content(now, connection, content);
+    } else {
+      return false;
+    }
+  };
+  return std::visit(handle, *parsed);
+}
+
+bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, const ClientHeartbeat& heartbeat) {
+  Subscriber& subscriber = connection.subscriber;
+  const bool is_first = !subscriber.has_clock();
+  if (!subscriber.handle_heartbeat(now, heartbeat)) return false;
+  if (is_first && subscriber.is_peer()) {
+    for (const DirectoryUpdate& update : services_.directory.make_initial_updates()) {
+      send_peer_heartbeat(now, subscriber, update);
+    }
+  }
+  return true;
+}
+
+bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, const Subscribe& request) {
+  Subscriber& subscriber = connection.subscriber;
+  if (!subscriber.has_clock()) return false;
+  const auto& subscriptions = subscriber.get_subscriptions();
+  if (subscriptions.size() < kMaxSubscriptionCount || subscriptions.contains(request.camera) || subscriber.is_peer()) {
+    services_.hub.subscribe(now, subscriber, request);
+  } else {
+    subscriber.send(StallNotice{request.camera, request.subscription, GapCause::kSlowConnection});
+  }
+  return true;
+}
+
+bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, const Unsubscribe& request) {
+  services_.hub.unsubscribe(now, connection.subscriber, request.camera);
+  return true;
+}
+
+bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, const ArchiveRequest& request) {
+  if (connection.subscriber.is_peer()) return false;
+  connection.archive_proxy.handle_request(now, request);
+  return true;
+}
+
+bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, const StreamBlock& message) {
+  if (!connection.subscriber.is_peer()) return false;
+  const BlockHeader& header = message.block.header;
+  if (!services_.hub.is_in_order(header)) return true;
+  const MonotonicTime decode_time = now - message.min_age;
+  services_.directory.merge_picture(
+      make_picture_report(header, connection.subscriber.get_node().index, decode_time, message.earliest_capture_time));
+  services_.hub.release_block(now, {message.block, message.earliest_capture_time, decode_time, message.gap_cause});
+  return true;
+}
+
+void ConnectionTable::handle_peer_heartbeat(MonotonicTime now, GatewayId peer, const PeerHeartbeat& heartbeat) {
+  services_.monitor.record_heartbeat(peer, heartbeat.is_radio_working);
+  const DirectoryUpdate& update = heartbeat.update;
+  services_.directory.merge_update(update, heartbeat.receiver_time - heartbeat.sender_time);
+  for (const PictureReport& picture : update.pictures) {
+    services_.receiver.observe_epoch(picture.camera, picture.block.epoch);
+    services_.hub.handle_remote_picture(picture.camera, picture.block);
+  }
+  for (const StatusReport& report : update.statuses) {
+    services_.receiver.observe_epoch(report.status.camera, report.status.next_block.epoch);
+  }
+  for (const PinReport& pin : update.pins) services_.hub.update_watched(now, pin.camera);
+}
+
+void ConnectionTable::send_peer_heartbeats(MonotonicTime now) {
+  const DirectoryUpdate update = services_.directory.take_update();
+  for (auto& [node, connection] : get_connections(Role::kGateway)) {
+    connection.ack_sender.send_heartbeat(now, services_.network, node);
+    if (connection.subscriber.has_clock()) send_peer_heartbeat(now, connection.subscriber, update);
+  }
+}
+
+void ConnectionTable::send_peer_heartbeat(MonotonicTime now, const Subscriber& peer, const DirectoryUpdate& update) {
+  services_.network.send(peer.get_node(), encode_peer_heartbeat({now, peer.convert_time(now),
+                                                                 services_.receiver.is_radio_working(now), update}));
+}
+
+void ConnectionTable::send_viewer_heartbeats() {
+  for (auto& [node, connection] : get_connections(Role::kViewer)) {
+    connection.subscriber.send(services_.monitor.get_viewer_heartbeat());
+  }
+}
+
+void ConnectionTable::send_acks(MonotonicTime now) {
+  for (auto& [node, connection] : get_connections(Role::kGateway)) {
+    if (connection.ack_sender.is_ack_due()) connection.ack_sender.send_heartbeat(now, services_.network, node);
+  }
+}
+
+void ConnectionTable::expire_connections(MonotonicTime now) {
+  std::vector<NodeId> expired;
+  for (auto& [node, connection] : connections_) {
+    Subscriber& subscriber = connection.subscriber;
+    subscriber.flush(now);
+    const Duration timeout = subscriber.is_peer() ? kPeerTimeout : kViewerTimeout;
+    const bool is_silent = now - subscriber.get_last_heartbeat_time() > timeout;
+    if ((is_silent && !services_.monitor.is_in_grace_period(now)) ||
+        services_.network.get_backlog_bytes(node) > kMaxBacklogBytes) {
+      expired.push_back(node);
+    }
+  }
+  for (const NodeId node : expired) {
+    ++timeout_count_;
+    remove_connection(now, node);
+    services_.network.disconnect(node);
+    if (node.role == Role::kGateway && node.index > self_) services_.network.connect(node);
+  }
+}
+
+int ConnectionTable::count_viewers() const {
+  return static_cast<int>(
+      std::ranges::count_if(connections_, [](const auto& entry) { return entry.first.role == Role::kViewer; }));
+}
+
+void ConnectionTable::visit_metrics(const MetricVisitor& visitor) const {
+  visitor("viewer_connections", count_viewers());
+  visitor("subscriber_blocks_sent_total", static_cast<double>(counters_.sent_block_count));
+  visitor("subscriber_blocks_skipped_total", static_cast<double>(counters_.skipped_block_count));
+  visitor("subscriber_bytes_sent_total", static_cast<double>(counters_.sent_bytes));
+  visitor("subscriber_messages_malformed_total", static_cast<double>(malformed_count_));
+  visitor("subscriber_timeouts_total", static_cast<double>(timeout_count_));
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,137 @@
+#include "gateway/directory.h"
+
+#include <algorithm>
+
+namespace ridgeline {
+namespace {
+
+constexpr Duration kPicturePublishInterval = 250ms;
+// A camera is stalled once the next block is kStallSlack late, but not before kMinStallTimeout.
+constexpr Duration kMinStallTimeout = 1s;
+constexpr Duration kStallSlack = 500ms;
+// A status sent just after the last block says nothing about a route that broke with that block.
+constexpr Duration kMinStatusDelay = 300ms;
+constexpr Duration kStatusTimeout = 2s;
+// A camera that has not reached another gateway after this long has no route.
+constexpr Duration kRerouteTimeout = 5s;
+
+}  // namespace
+
+void Directory::publish_picture(const PictureReport& picture) {
+  merge_picture(picture);
+  MonotonicTime& publish_time = cameras_[picture.camera].picture_publish_time;
+  if (picture.arrival_time - publish_time < kPicturePublishInterval) return;
+  publish_time = picture.arrival_time;
+  pending_.pictures.push_back(picture);
+}
+
+void Directory::publish_status(const StatusReport& status) {
+  merge_status(status);
+  pending_.statuses.push_back(status);
+}
+
+void Directory::publish_relay(const RelayReport& relay) {
+  merge_relay(relay);
+  pending_.relays.push_back(relay);
+}
+
+void Directory::set_pinned(CameraId camera, bool is_pinned) {
+  if (is_pinned != this->is_pinned(camera)) pending_.pins.push_back({camera, ++cameras_[camera].pin_change_count});
+}
+
+void Directory::merge_picture(const PictureReport& picture) {
+  std::optional<PictureReport>& known = cameras_[picture.camera].picture;
+  if (!known || picture.block > known->block) known = picture;
+}
+
+void Directory::merge_status(const StatusReport& status) {
+  std::optional<StatusReport>& known = cameras_[status.status.camera].status;
+  if (!known || status.arrival_time >= known->arrival_time) known = status;
+}
+
+void Directory::merge_relay(const RelayReport& relay) {
+  RelayReport& known = relays_.try_emplace(relay.telemetry.relay, relay).first->second;
+  if (relay.arrival_time >= known.arrival_time) known = relay;
+}
+
+void Directory::merge_update(const DirectoryUpdate& update, Duration clock_offset) {
+  for (PictureReport picture : update.pictures) {
+    picture.arrival_time += clock_offset;
+    picture.capture_time += clock_offset;
+    merge_picture(picture);
+  }
+  for (const StatusReport& status : update.statuses) {
+    merge_status({status.gateway, status.arrival_time + clock_offset, status.status});
+  }
+  for (const RelayReport& relay : update.relays) merge_relay({relay.arrival_time + clock_offset, relay.telemetry});
+  for (const PinReport& pin : update.pins) {
+    std::uint64_t& change_count = cameras_[pin.camera].pin_change_count;
+    change_count = std::max(change_count, pin.change_count);
+  }
+}
+
+std::vector<DirectoryUpdate> Directory::make_initial_updates() const {
+  std::vector<DirectoryUpdate> updates(1);
+  for (const auto& [id, camera] : cameras_) {
+    if (updates.back().count_reports() >= kMaxReportsPerUpdate) updates.emplace_back();
+    if (camera.picture) updates.back().pictures.push_back(*camera.picture);
+    if (camera.pin_change_count > 0) updates.back().pins.push_back({id, camera.pin_change_count});
+  }
+  return updates;
+}
+
+std::optional<GapCause> Directory::find_stall_cause(MonotonicTime now, CameraId camera) const {
+  const auto& [picture, status, pin_change_count, publish_time] = find_camera(camera);
+  const MonotonicTime quiet_since = picture ? picture->arrival_time : boot_time_;
+  const Duration timeout = std::max(kMinStallTimeout, picture ? picture->duration + kStallSlack : Duration::zero());
+  if (now - quiet_since < timeout) return std::nullopt;
+  if (status && status->arrival_time > quiet_since + kMinStatusDelay && now - status->arrival_time < kStatusTimeout) {
+    return status->status.pause_cause.value_or(GapCause::kRadioLoss);
+  }
+  const bool is_rerouting = picture && monitor_.has_failed(picture->gateway) && now - quiet_since < kRerouteTimeout;
+  return is_rerouting ? GapCause::kGatewayFailover : GapCause::kNoRoute;
+}
+
+GapCause Directory::find_loss_cause(CameraId camera) const {
+  const std::optional<PictureReport>& picture = find_camera(camera).picture;
+  if (!picture) return GapCause::kNoRoute;
+  return monitor_.has_failed(picture->gateway) ? GapCause::kGatewayFailover : GapCause::kRadioLoss;
+}
+
+bool Directory::is_pinned(CameraId camera) const { return find_camera(camera).pin_change_count % 2 == 1; }
+
+CameraSnapshot Directory::get_camera(MonotonicTime now, CameraId camera) const {
+  const auto& [picture, status, pin_change_count, publish_time] = find_camera(camera);
+  CameraSnapshot snapshot{
+      .camera = camera, .stall_cause = find_stall_cause(now, camera), .is_pinned = is_pinned(camera)};
+  if (picture) {
+    snapshot.gateway = picture->gateway;
+    snapshot.last_picture_utc = picture->capture_utc;
+    snapshot.last_picture_age = now - picture->capture_time;
+  } else if (!snapshot.stall_cause) {
+    snapshot.stall_cause = GapCause::kNoRoute;
+  }
+  if (status) {
+    if (!picture || status->arrival_time > picture->arrival_time) snapshot.gateway = status->gateway;
+    snapshot.route = status->status.route;
+    snapshot.symbol_loss = status->status.symbol_loss;
+    snapshot.gop_duration = status->status.gop_duration;
+    snapshot.unsaved_bytes = status->status.unsaved_bytes;
+  }
+  return snapshot;
+}
+
+std::vector<RelaySnapshot> Directory::get_relays(MonotonicTime now) const {
+  std::vector<RelaySnapshot> snapshots;
+  snapshots.reserve(relays_.size());
+  for (const auto& [id, relay] : relays_) snapshots.push_back({relay.telemetry, now - relay.arrival_time});
+  return snapshots;
+}
+
+const Directory::Camera& Directory::find_camera(CameraId camera) const {
+  static const Camera kUnknownCamera;
+  const auto entry = cameras_.find(camera);
+  return entry == cameras_.end() ? kUnknownCamera : entry->second;
+}
+
+}  // namespace ridgeline

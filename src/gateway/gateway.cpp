@@ -1,0 +1,217 @@
+#include "gateway/gateway.h"
+
+#include <algorithm>
+#include <set>
+
+#include "gateway/connection_table.h"
+
+namespace ridgeline {
+namespace {
+
+constexpr Duration kViewerTickInterval = 100ms;
+// Live video starts after this long even if a peer or an archive node has not reported its epochs.
+constexpr Duration kEpochTimeout = 1s;
+
+}  // namespace
+
+class Gateway::Implementation final : private CameraReceiver::Listener, private ArchiveClient::Listener {
+ public:
+  Implementation(const NodeContext& context, const GatewayConfig& config, const CameraReceiverFactory& make_receiver)
+      : receiver(make_receiver(context, config.mesh, *this)),
+        archive(make_archive_client(context, {.archive_count = config.archive_count}, *this)),
+        monitor(context, config.gateway_count, *receiver),
+        directory(context.boot_time, monitor),
+        hub(directory, *receiver),
+        connections(context.id.index, {*context.network, *receiver, *archive, monitor, directory, hub}),
+        context_(context),
+        gateway_count_(config.gateway_count) {}
+
+  MonotonicTime poll(MonotonicTime now) {
+    if (!std::exchange(has_dialed_, true)) dial_peers();
+    if (!is_ready) enable_epoch_grants_if_due(now);
+    if (monitor.poll(now)) connections.send_viewer_heartbeats();
+    if (now >= next_viewer_tick_time_) {
+      next_viewer_tick_time_ = now + kViewerTickInterval;
+      connections.send_viewer_heartbeats();
+      connections.expire_connections(now);
+      hub.report_stalls(now);
+    }
+    if (now >= next_peer_tick_time_) {
+      next_peer_tick_time_ = now + PeerMonitor::kInterval;
+      connections.send_peer_heartbeats(now);
+    }
+    connections.send_acks(now);
+    // The receiver may store blocks, so the archive client comes after it.
+    return std::min({receiver->poll(now), archive->poll(now), next_peer_tick_time_, next_viewer_tick_time_});
+  }
+
+  void visit_metrics(const MetricVisitor& visitor) const {
+    receiver->visit_metrics(visitor);
+    archive->visit_metrics(visitor);
+    connections.visit_metrics(visitor);
+    visitor("blocks_released_total", static_cast<double>(released_count_));
+    visitor("blocks_late_total", static_cast<double>(late_count_));
+    visitor("blocks_overtaken_total", static_cast<double>(overtaken_count_));
+  }
+
+  std::unique_ptr<CameraReceiver> receiver;
+  std::unique_ptr<ArchiveClient> archive;
+  PeerMonitor monitor;
+  Directory directory;
+  StreamHub hub;
+  ConnectionTable connections;
+  std::set<CameraId> cameras;
+  bool is_ready = false;
+
+ private:
+  void handle_block(MonotonicTime now, const Block& block, std::optional<MonotonicTime> capture_time) override {
+    if (capture_time) release_if_live(now, block, *capture_time);
+    archive->store_block(now, block);
+  }
+
+  void handle_camera_status(MonotonicTime now, const CameraStatus& status) override {
+    directory.publish_status({context_.id.index, now, status});
+    flush_full_update(now);
+  }
+
+  void handle_relay_telemetry(MonotonicTime now, const RelayTelemetry& telemetry) override {
+    directory.publish_relay({now, telemetry});
+    flush_full_update(now);
+  }
+
+  void handle_saved(MonotonicTime /*now*/, CameraId camera, BlockId block, int copy_count) override {
+    if (copy_count >= 2) context_.observer->on_saved(camera, block);
+    receiver->mark_saved(camera, block);
+  }
+
+  void handle_stored_epoch(MonotonicTime /*now*/, CameraId camera, std::uint32_t epoch) override {
+    receiver->observe_epoch(camera, epoch);
+  }
+
+  void release_if_live(MonotonicTime now, const Block& block, MonotonicTime capture_time) {
+    const BlockHeader& header = block.header;
+    if (now - capture_time > kLiveDeadline) {
+      ++late_count_;
+    } else if (!hub.is_in_order(header)) {
+      ++overtaken_count_;
+    } else {
+      ++released_count_;
+      context_.observer->on_released(header.camera, header.id);
+      hub.release_block(now, {block, capture_time, now, hub.find_gap_cause(header.camera), /*is_local=*/true});
+      directory.publish_picture(make_picture_report(header, context_.id.index, now, capture_time));
+      flush_full_update(now);
+    }
+  }
+
+  void flush_full_update(MonotonicTime now) {
+    if (directory.is_update_full()) connections.send_peer_heartbeats(now);
+  }
+
+  void dial_peers() const {
+    for (GatewayId peer = context_.id.index + 1; peer < gateway_count_; ++peer) {
+      context_.network->connect({Role::kGateway, peer});
+    }
+  }
+
+  void enable_epoch_grants_if_due(MonotonicTime now) {
+    is_ready =
+        (archive->has_learned_epochs() && monitor.has_heard_all_peers()) || now - context_.boot_time >= kEpochTimeout;
+    if (is_ready) receiver->enable_epoch_grants();
+  }
+
+  NodeContext context_;
+  std::uint32_t gateway_count_;
+  bool has_dialed_ = false;
+  MonotonicTime next_peer_tick_time_ = kDistantPast;
+  MonotonicTime next_viewer_tick_time_ = kDistantPast;
+  std::uint64_t released_count_ = 0;
+  std::uint64_t late_count_ = 0;
+  std::uint64_t overtaken_count_ = 0;
+};
+
+Gateway::Gateway(const NodeContext& context, const GatewayConfig& config, const CameraReceiverFactory& make_receiver)
+    : implementation_(std::make_unique<Implementation>(context, config, make_receiver)) {
+  set_camera_keys(context.boot_time, config.camera_keys);
+}
+
+Gateway::~Gateway() = default;
+
+void Gateway::handle_frame(MonotonicTime now, ByteView frame) { implementation_->receiver->handle_frame(now, frame); }
+
+void Gateway::handle_connected(MonotonicTime now, NodeId peer) {
+  if (peer.role == Role::kArchive) {
+    implementation_->archive->handle_connected(now, peer);
+  } else {
+    implementation_->connections.open_connection(now, peer);
+  }
+}
+
+void Gateway::handle_disconnected(MonotonicTime now, NodeId peer) {
+  if (peer.role == Role::kArchive) {
+    implementation_->archive->handle_disconnected(now, peer);
+  } else {
+    implementation_->connections.remove_connection(now, peer);
+  }
+}
+
+void Gateway::handle_message(MonotonicTime now, NodeId peer, const Message& message) {
+  if (peer.role == Role::kArchive) {
+    implementation_->monitor.record_input(now, peer);
+    implementation_->archive->handle_message(now, peer, message);
+  } else {
+    implementation_->connections.handle_message(now, peer, message);
+  }
+}
+
+MonotonicTime Gateway::poll(MonotonicTime now) { return implementation_->poll(now); }
+
+void Gateway::visit_metrics(const MetricVisitor& visitor) const { implementation_->visit_metrics(visitor); }
+
+void Gateway::set_camera_keys(MonotonicTime now, const std::map<CameraId, Key>& camera_keys) {
+  implementation_->receiver->set_camera_keys(camera_keys);
+  implementation_->cameras.clear();
+  for (const auto& [camera, key] : camera_keys) {
+    implementation_->cameras.insert(camera);
+    implementation_->hub.update_watched(now, camera);
+  }
+}
+
+bool Gateway::set_pinned(MonotonicTime now, CameraId camera, bool is_pinned) {
+  if (!implementation_->cameras.contains(camera)) return false;
+  implementation_->directory.set_pinned(camera, is_pinned);
+  implementation_->hub.update_watched(now, camera);
+  return true;
+}
+
+std::vector<CameraSnapshot> Gateway::get_cameras(MonotonicTime now) const {
+  std::vector<CameraSnapshot> snapshots;
+  snapshots.reserve(implementation_->cameras.size());
+  for (const CameraId camera : implementation_->cameras) snapshots.push_back(*get_camera(now, camera));
+  return snapshots;
+}
+
+std::optional<CameraSnapshot> Gateway::get_camera(MonotonicTime now, CameraId camera) const {
+  if (!implementation_->cameras.contains(camera)) return std::nullopt;
+  CameraSnapshot snapshot = implementation_->directory.get_camera(now, camera);
+  snapshot.viewer_count = implementation_->hub.count_demand(camera, /*includes_peers=*/false);
+  snapshot.is_watched = snapshot.is_pinned || implementation_->hub.count_demand(camera, /*includes_peers=*/true) > 0;
+  return snapshot;
+}
+
+std::vector<RelaySnapshot> Gateway::get_relays(MonotonicTime now) const {
+  return implementation_->directory.get_relays(now);
+}
+
+HealthSnapshot Gateway::get_health(MonotonicTime now) const {
+  HealthSnapshot health{.is_ready = implementation_->is_ready,
+                        .is_radio_working = implementation_->receiver->is_radio_working(now),
+                        .is_isolated = implementation_->monitor.get_viewer_heartbeat().is_isolated,
+                        .peers = implementation_->monitor.get_peers(),
+                        .viewer_connection_count = implementation_->connections.count_viewers()};
+  for (const ArchiveHealth& archive : implementation_->archive->get_health(now)) {
+    health.archives.push_back({archive.node, archive.is_reachable, archive});
+  }
+  return health;
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,71 @@
+// What gateways tell each other besides the viewer protocol; see docs/wired-protocol.md.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "gateway/radio/camera_receiver.h"
+
+namespace ridgeline {
+
+// A camera's newest block.
+struct PictureReport {
+  CameraId camera = 0;
+  // The gateway that decoded it, at `arrival_time`.
+  GatewayId gateway = 0;
+  MonotonicTime arrival_time;
+  BlockId block;
+  MonotonicTime capture_time;
+  UtcTime capture_utc;
+  Duration duration{};
+};
+
+inline PictureReport make_picture_report(const BlockHeader& header, GatewayId gateway, MonotonicTime arrival_time,
+                                         MonotonicTime capture_time) {
+  return {header.camera, gateway, arrival_time, header.id, capture_time, header.capture_utc, header.duration};
+}
+
+struct StatusReport {
+  GatewayId gateway = 0;
+  MonotonicTime arrival_time;
+  CameraStatus status;
+};
+
+// The greatest `change_count` wins, and an odd one means pinned.
+struct PinReport {
+  CameraId camera = 0;
+  std::uint64_t change_count = 0;
+};
+
+struct RelayReport {
+  MonotonicTime arrival_time;
+  RelayTelemetry telemetry;
+};
+
+struct DirectoryUpdate {
+  std::vector<PictureReport> pictures;
+  std::vector<StatusReport> statuses;
+  std::vector<PinReport> pins;
+  std::vector<RelayReport> relays;
+
+  [[nodiscard]] std::size_t count_reports() const {
+    return pictures.size() + statuses.size() + pins.size() + relays.size();
+  }
+};
+
+// Keeps a PeerHeartbeat within kMaxMessageHeaderBytes.
+inline constexpr std::size_t kMaxReportsPerUpdate = 1000;
+
+struct PeerHeartbeat {
+  // The send time on the sender's clock, which all times in `update` use, and a lower bound of it on the receiver's.
+  MonotonicTime sender_time;
+  MonotonicTime receiver_time;
+  bool is_radio_working = false;
+  DirectoryUpdate update;
+};
+
+Message encode_peer_heartbeat(PeerHeartbeat heartbeat);
+// Empty if `message` is malformed, or has another version or type.
+std::optional<PeerHeartbeat> parse_peer_heartbeat(const Message& message);
+
+}  // namespace ridgeline

@@ -1,0 +1,93 @@
+#include "gateway/peer_monitor.h"
+
+#include <algorithm>
+
+namespace ridgeline {
+namespace {
+
+constexpr Duration kSilenceTimeout = 300ms;
+// A longer interval between polls means that this process did not run.
+constexpr Duration kPauseThreshold = 200ms;
+// Long enough to redial the connections that others closed meanwhile.
+constexpr Duration kGracePeriod = 1s;
+// Input this much later than a peer's last message proves that the peer's link failed, not this gateway's.
+constexpr Duration kWitnessMargin = 150ms;
+
+}  // namespace
+
+PeerMonitor::PeerMonitor(const NodeContext& context, std::uint32_t gateway_count, CameraReceiver& receiver)
+    : self_(context.id.index), receiver_(receiver), peers_(gateway_count) {}
+
+void PeerMonitor::record_input(MonotonicTime now, NodeId node) {
+  last_input_time_ = now;
+  if (is_peer(node)) peers_[node.index].last_input_time = now;
+}
+
+void PeerMonitor::record_heartbeat(GatewayId gateway, bool is_radio_working) {
+  peers_[gateway].is_connected = true;
+  peers_[gateway].is_radio_working = is_radio_working;
+}
+
+void PeerMonitor::record_disconnection(GatewayId gateway) { peers_[gateway].is_connected = false; }
+
+bool PeerMonitor::poll(MonotonicTime now) {
+  if (now - std::exchange(last_poll_time_, now) > kPauseThreshold) grace_end_time_ = now + kGracePeriod;
+  if (peers_.size() <= 1) return false;
+
+  const bool was_isolated = viewer_heartbeat_.is_isolated;
+  update_isolation(now);
+  std::vector<GatewayId> unreachable;
+  for (GatewayId gateway = 0; gateway < peers_.size(); ++gateway) {
+    if (gateway == self_) continue;
+    update_peer(now, gateway);
+    if (peers_[gateway].is_unreachable) unreachable.push_back(gateway);
+  }
+  std::swap(unreachable, viewer_heartbeat_.unreachable_gateways);
+  return was_isolated != viewer_heartbeat_.is_isolated || unreachable != viewer_heartbeat_.unreachable_gateways;
+}
+
+void PeerMonitor::update_isolation(MonotonicTime now) {
+  const bool is_isolated = now - last_input_time_ >= kSilenceTimeout;
+  if (is_isolated == viewer_heartbeat_.is_isolated || (is_isolated && is_in_grace_period(now))) return;
+  viewer_heartbeat_.is_isolated = is_isolated;
+  if (!is_isolated) grace_end_time_ = now + kGracePeriod;
+  receiver_.set_last_resort(now, is_isolated);
+}
+
+void PeerMonitor::update_peer(MonotonicTime now, GatewayId gateway) {
+  Peer& peer = peers_[gateway];
+  const bool is_reachable = peer.is_connected && now - peer.last_input_time < kSilenceTimeout;
+  if (is_reachable) peer.is_unreachable = false;
+  if (is_reachable && peer.is_radio_working) {
+    peer.is_retracted = false;
+    return;
+  }
+  if (is_in_grace_period(now)) return;
+  peer.is_unreachable = !is_reachable;
+  const bool has_evidence =
+      is_reachable || !peer.is_connected || last_input_time_ - peer.last_input_time >= kWitnessMargin;
+  if (peer.is_retracted || !has_evidence || viewer_heartbeat_.is_isolated) return;
+  peer.is_retracted = true;
+  receiver_.retract_gateway(now, gateway);
+}
+
+bool PeerMonitor::is_peer(NodeId node) const {
+  return node.role == Role::kGateway && node.index < peers_.size() && node.index != self_;
+}
+
+bool PeerMonitor::has_failed(GatewayId gateway) const {
+  return is_peer({Role::kGateway, gateway}) && (peers_[gateway].is_unreachable || peers_[gateway].is_retracted);
+}
+
+bool PeerMonitor::has_heard_all_peers() const { return std::ranges::all_of(get_peers(), &WiredNodeSnapshot::is_up); }
+
+std::vector<WiredNodeSnapshot> PeerMonitor::get_peers() const {
+  std::vector<WiredNodeSnapshot> snapshots;
+  for (GatewayId gateway = 0; gateway < peers_.size(); ++gateway) {
+    const Peer& peer = peers_[gateway];
+    if (gateway != self_) snapshots.push_back({{Role::kGateway, gateway}, peer.is_connected && !peer.is_unreachable});
+  }
+  return snapshots;
+}
+
+}  // namespace ridgeline

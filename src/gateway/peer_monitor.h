@@ -1,0 +1,61 @@
+#pragma once
+
+#include <vector>
+
+#include "gateway/radio/camera_receiver.h"
+#include "gateway/snapshots.h"
+#include "wire/viewer_messages.h"
+
+namespace ridgeline {
+
+// The failure detector of the wired side. It retracts the routes to failed peers, and makes this gateway the last
+// resort while it is isolated. Silence counts against a peer only if this gateway was running and heard other nodes.
+class PeerMonitor {
+ public:
+  // poll() must be called at least this often, and peers send a heartbeat as often.
+  static constexpr Duration kInterval = 50ms;
+
+  PeerMonitor(const NodeContext& context, std::uint32_t gateway_count, CameraReceiver& receiver);
+
+  // For any message from a gateway or an archive node.
+  void record_input(MonotonicTime now, NodeId node);
+  void record_heartbeat(GatewayId gateway, bool is_radio_working);
+  void record_disconnection(GatewayId gateway);
+
+  // Returns true if get_viewer_heartbeat() has changed.
+  [[nodiscard]] bool poll(MonotonicTime now);
+
+  [[nodiscard]] const GatewayHeartbeat& get_viewer_heartbeat() const { return viewer_heartbeat_; }
+  // Whether this gateway has just started, resumed or regained its network, so that silence means nothing yet.
+  [[nodiscard]] bool is_in_grace_period(MonotonicTime now) const { return now < grace_end_time_; }
+  [[nodiscard]] bool is_peer(NodeId node) const;
+  // Whether `gateway` is a peer that is unreachable or has lost its radio.
+  [[nodiscard]] bool has_failed(GatewayId gateway) const;
+  [[nodiscard]] bool has_heard_all_peers() const;
+  [[nodiscard]] std::vector<WiredNodeSnapshot> get_peers() const;
+
+ private:
+  struct Peer {
+    MonotonicTime last_input_time = kDistantPast;
+    // A heartbeat has arrived on the current connection.
+    bool is_connected = false;
+    bool is_radio_working = false;
+    bool is_unreachable = false;
+    // Initially set: there is nothing to retract before a peer has worked.
+    bool is_retracted = true;
+  };
+
+  void update_isolation(MonotonicTime now);
+  void update_peer(MonotonicTime now, GatewayId gateway);
+
+  GatewayId self_;
+  CameraReceiver& receiver_;
+  // By gateway ID. The entry of this gateway is unused.
+  std::vector<Peer> peers_;
+  MonotonicTime last_poll_time_ = kDistantPast;
+  MonotonicTime last_input_time_ = kDistantPast;
+  MonotonicTime grace_end_time_ = kNever;
+  GatewayHeartbeat viewer_heartbeat_;
+};
+
+}  // namespace ridgeline

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "core/clock_bound.h"
+#include "gateway/block_cache.h"
+#include "wire/viewer_messages.h"
+
+namespace ridgeline {
+
+struct SubscriberCounters {
+  std::uint64_t sent_block_count = 0;
+  std::uint64_t sent_bytes = 0;
+  // Not sent because the subscriber read too slowly.
+  std::uint64_t skipped_block_count = 0;
+};
+
+// The sending side of a connection to a viewer or a peer. Unacked bytes are limited to what the subscriber has lately
+// read in a fraction of a second, and the rest waits here, where it can expire. That bounds the backlog by age,
+// whatever the socket buffers hold.
+class Subscriber {
+ public:
+  struct Subscription {
+    SubscriptionId id = 0;
+    SubscriptionOptions options;
+    BlockId next_block;
+    // A block has expired in the queue, so nothing before the next keyframe can be decoded.
+    bool is_skipping = false;
+  };
+
+  Subscriber(MonotonicTime now, NodeId node, WiredNetwork& network, SubscriberCounters& counters);
+
+  // Returns false if `heartbeat` acks more than was sent, or less than before.
+  [[nodiscard]] bool handle_heartbeat(MonotonicTime now, const ClientHeartbeat& heartbeat);
+  void set_subscription(const Subscribe& request);
+  void remove_subscription(CameraId camera) { subscriptions_.erase(camera); }
+
+  // These require a subscription to the camera and has_clock(). They send at once unless the window is full.
+  void offer_block(MonotonicTime now, const LiveBlock& block);
+  void offer_stall(MonotonicTime now, CameraId camera, GapCause cause);
+  // Sends what the window allows, and drops the blocks that have waited too long.
+  void flush(MonotonicTime now);
+  // Bypasses the queue.
+  void send(const ViewerMessage& message);
+
+  [[nodiscard]] NodeId get_node() const { return node_; }
+  [[nodiscard]] bool is_peer() const { return node_.role == Role::kGateway; }
+  [[nodiscard]] const std::map<CameraId, Subscription>& get_subscriptions() const { return subscriptions_; }
+  [[nodiscard]] MonotonicTime get_last_heartbeat_time() const { return last_heartbeat_time_; }
+  // Whether the first heartbeat has arrived.
+  [[nodiscard]] bool has_clock() const { return !ack_history_.empty(); }
+  // Returns a time on the subscriber's clock that is not later than `time`. Requires has_clock().
+  [[nodiscard]] MonotonicTime convert_time(MonotonicTime time) const;
+
+ private:
+  struct QueueEntry {
+    MonotonicTime enqueue_time;
+    CameraId camera = 0;
+    SubscriptionId subscription = 0;
+    std::variant<LiveBlock, GapCause> content;
+  };
+  struct AckSample {
+    MonotonicTime time;
+    std::uint64_t acked_bytes = 0;
+  };
+
+  [[nodiscard]] bool is_window_open() const;
+  void dispatch_entry(MonotonicTime now, QueueEntry& entry, bool is_expired);
+
+  NodeId node_;
+  WiredNetwork& network_;
+  SubscriberCounters& counters_;
+  // Here the subscriber's clock is the "local" one.
+  ClockBound clock_;
+  MonotonicTime last_heartbeat_time_;
+  std::map<CameraId, Subscription> subscriptions_;
+  std::deque<QueueEntry> queue_;
+  std::uint64_t sent_bytes_ = 0;
+  std::uint64_t acked_bytes_ = 0;
+  std::deque<AckSample> ack_history_;
+};
+
+}  // namespace ridgeline
