@@ -1,0 +1,1 @@
+ridgeline_add_test(analysis ridgeline_testbed_analysis)

@@ -1,0 +1,364 @@
+#include <fstream>
+
+#include "analysis/sample_history.h"
+
+namespace ridgeline {
+namespace {
+
+using Status = Verdict::Status;
+using testing::HasSubstr;
+using testing::Optional;
+
+class CheckerTest : public SampleHistoryTest {
+ protected:
+  // Expects exactly these nonzero counts in the report, and that `check` fails exactly their promises.
+  void expect_violations(const std::map<std::string, int>& expected_counts) {
+    const std::map<std::string, std::size_t> promise_numbers{
+        {"corrupt", 1},     {"unreported_missing", 1}, {"duplicate", 2},  {"out_of_order", 2},
+        {"late", 2},        {"held_back", 2},          {"saved_lost", 3}, {"saved_without_quorum", 3},
+        {"slow_reroute", 5}};
+    json expected_json;
+    std::array<Status, 5> expected_statuses{Status::kHolds, Status::kHolds, Status::kHolds, Status::kNotApplicable,
+                                            Status::kHolds};
+    for (const auto& [name, number] : promise_numbers) expected_json[name] = 0;
+    for (const auto& [name, count] : expected_counts) {
+      expected_json[name] = count;
+      expected_statuses[promise_numbers.at(name) - 1] = Status::kViolated;
+    }
+    EXPECT_EQ(make_report()["violations"], expected_json);
+
+    const CheckResult result = run_check();
+    SCOPED_TRACE(format_check_result(result));
+    EXPECT_EQ(result.is_passed(), expected_counts.empty());
+    for (std::size_t index = 0; index < 5; ++index) EXPECT_EQ(result.verdicts[index].status, expected_statuses[index]);
+  }
+
+  void set_time(const json& pattern, Duration time) { update_events(pattern, {{"time_us", to_us(time)}}); }
+  void set_reachable(Duration time, bool is_reachable) {
+    add_event("reachable", time, {{"camera", 0}, {"reachable", is_reachable}});
+  }
+};
+
+TEST_F(CheckerTest, PassesHealthyHistory) { expect_violations({}); }
+
+TEST_F(CheckerTest, JudgesHistoryWithoutOptionalFields) {
+  remove_optional_fields();
+  expect_violations({});
+  remove_events(match_block("read_back", 0, 27));
+  remove_events(match_delivery(kFirstRecorder, 1, 9));
+  expect_violations({{"saved_lost", 1}, {"unreported_missing", 1}});
+}
+
+TEST_F(CheckerTest, FindsCorruptDeliveryPrimingAndReadBack) {
+  update_events(match_delivery(kFirstRecorder, 0, 1), {{"digest", "other"}});
+  add_delivery(5, 0, 8, 9500ms, "primed");
+  update_events({{"event", "primed"}}, {{"digest", "other"}});
+  update_events(match_block("read_back", 1, 7), {{"digest", "other"}});
+  expect_violations({{"corrupt", 3}, {"saved_lost", 1}});
+}
+
+TEST_F(CheckerTest, FindsDeliveryOfBlockNeverCaptured) {
+  add_delivery(kFirstRecorder, 0, 40, 28500ms);
+  expect_violations({{"corrupt", 1}});
+}
+
+TEST_F(CheckerTest, PrintsEarliestCounterexample) {
+  update_events(match_delivery(kFirstRecorder, 0, 9), {{"digest", "other"}});
+  update_events(match_delivery(kSecondRecorder, 1, 6), {{"digest", "other"}});
+  EXPECT_THAT(format_check_result(run_check()),
+              HasSubstr("VIOLATED: 2 corrupt; first at time_us 7200000, camera 1: viewer 61 got block "
+                        "429496729600000006, which differs"));
+}
+
+TEST_F(CheckerTest, FindsDuplicateAlsoAcrossSubscriptions) {
+  add_delivery(kFirstRecorder, 0, 8, 9300ms);
+  add_subscription(5, 0, 7500ms, 8, 8);
+  add_event("unsubscribed", 9300ms, {{"viewer", 5}, {"camera", 0}});
+  add_subscription(5, 0, 9400ms, 9, 27);
+  add_delivery(5, 0, 8, 9500ms);
+  expect_violations({{"duplicate", 2}});
+}
+
+TEST_F(CheckerTest, FindsOutOfOrderDelivery) {
+  set_time(match_delivery(kFirstRecorder, 0, 8), 9900ms);
+  set_time(match_delivery(kFirstRecorder, 0, 9), 9800ms);
+  expect_violations({{"out_of_order", 1}});
+}
+
+TEST_F(CheckerTest, FindsReusedAndDecreasingBlockNumbers) {
+  json capture = R"({"camera": 0, "capture_us": 28000000, "duration_us": 1, "bytes": 1, "keyframe": true,
+                     "digest": "after a reboot", "block": 5})"_json;
+  add_event("captured", 29s, capture);
+  capture["block"] = get_block_number(3);
+  add_event("captured", 29s, capture);
+  expect_violations({{"out_of_order", 1}, {"duplicate", 1}});
+}
+
+TEST_F(CheckerTest, FindsLateDeliveryOnlyPastTwoSeconds) {
+  set_time(match_delivery(kFirstRecorder, 0, 8), 10s);
+  add_delivery(5, 0, 4, 20s, "primed");
+  expect_violations({});
+  set_time(match_delivery(kFirstRecorder, 0, 8), 10s + 1us);
+  expect_violations({{"late", 1}});
+}
+
+TEST_F(CheckerTest, FindsHeldBackBlockOnlyInSimulation) {
+  set_time(match_block("released", 0, 8), 9100ms + 1us);
+  expect_violations({{"held_back", 1}});
+  update_events({{"event", "interval"}}, {{"simulated", false}});
+  expect_violations({});
+}
+
+TEST_F(CheckerTest, AllowsReleaseAfterGatewayRestart) {
+  set_time(match_block("released", 0, 8), 9180ms);
+  add_fault(9110ms, "kill", "gateway:0");
+  add_fault(9150ms, "kill", "gateway:0", true);
+  expect_violations({});
+}
+
+TEST_F(CheckerTest, RequiresExactRangeBeforeLaterDelivery) {
+  remove_events(match_delivery(kFirstRecorder, 0, 8));
+  add_missing(kFirstRecorder, 0, 8, std::nullopt, 10s);
+  add_missing(kFirstRecorder, 0, 8, 8, 10200ms + 1us);
+  expect_violations({{"unreported_missing", 1}});
+  add_missing(kFirstRecorder, 0, 8, 8, 10200ms);
+  expect_violations({});
+}
+
+TEST_F(CheckerTest, RequiresRangeToCoverEveryLostBlock) {
+  lose_blocks(kFirstRecorder, 0, 8, 11);
+  update_events({{"last_block", get_block_number(11)}},
+                {{"first_block", get_block_number(9)}, {"last_block", get_block_number(10)}});
+  expect_violations({{"unreported_missing", 2}});
+}
+
+TEST_F(CheckerTest, AcceptsRangeThatSpansEpochs) {
+  lose_blocks(kFirstRecorder, 0, 8, 9);
+  update_events({{"last_block", get_block_number(9)}}, {{"first_block", 0}, {"last_block", UINT64_MAX}});
+  expect_violations({});
+}
+
+TEST_F(CheckerTest, RequiresNoticeWithinThreeSeconds) {
+  lose_blocks(kFirstRecorder, 0, 8, 11);
+  set_time({{"last_block", nullptr}}, 11s);
+  expect_violations({});
+  set_time({{"last_block", nullptr}}, 11s + 1us);
+  expect_violations({{"unreported_missing", 1}});
+}
+
+TEST_F(CheckerTest, DeliveryEndsStallNotice) {
+  add_subscription(5, 0, 7500ms, 8, 20);
+  add_missing(5, 0, 10, std::nullopt, 11s);
+  expect_violations({{"unreported_missing", 3}});
+  add_missing(5, 0, 21, std::nullopt, 23s);
+  expect_violations({});
+}
+
+TEST_F(CheckerTest, SubscriptionStartsAtFirstBlockCapturedOrDelivered) {
+  add_subscription(5, 0, 8100ms, 9, 27);
+  expect_violations({});
+  add_subscription(6, 0, 8s, 9, 27);
+  expect_violations({{"unreported_missing", 1}});
+  add_delivery(6, 0, 8, 9200ms, "primed");
+  expect_violations({});
+  add_delivery(5, 0, 7, 8200ms);
+  expect_violations({{"unreported_missing", 1}});
+}
+
+TEST_F(CheckerTest, SubscriptionEndsAtUnsubscribe) {
+  add_subscription(5, 0, 7500ms, 8, 9);
+  add_event("unsubscribed", 13s - 1us, {{"viewer", 5}, {"camera", 0}});
+  expect_violations({});
+  set_time({{"event", "unsubscribed"}}, 13s);
+  expect_violations({{"unreported_missing", 1}});
+}
+
+TEST_F(CheckerTest, RecordingViewerWithoutEventsFails) {
+  remove_events({{"viewer", kSecondRecorder}});
+  expect_violations({{"unreported_missing", 40}, {"slow_reroute", 2}});
+}
+
+TEST_F(CheckerTest, BlockWithoutEpochMustBeReportedMissing) {
+  remove_blocks(0, 8, 8);
+  add_event("captured_without_epoch", 9s, R"({"camera": 0, "capture_us": 8000000, "duration_us": 1000000,
+                                              "bytes": 1, "keyframe": true, "digest": "lost"})"_json);
+  expect_violations({{"unreported_missing", 2}});
+  for (const int viewer : {kFirstRecorder, kSecondRecorder}) add_missing(viewer, 0, 8, 8, 10s);
+  expect_violations({});
+}
+
+TEST_F(CheckerTest, FindsSavedBlockNotReadBack) {
+  remove_events(match_block("read_back", 0, 2));
+  expect_violations({{"saved_lost", 1}});
+}
+
+TEST_F(CheckerTest, AllowsLossOfBlocksSavedAfterDrainOrPastRetention) {
+  remove_events(match_block("read_back", 0, 27));
+  set_time(match_block("saved", 0, 27), 29s + 1us);
+  remove_events(match_block("read_back", 0, 2));
+  update_events({{"event", "finished"}}, {{"retention_start_us", to_us(3s)}});
+  expect_violations({});
+  remove_events(match_block("read_back", 0, 3));
+  expect_violations({{"saved_lost", 1}});
+}
+
+TEST_F(CheckerTest, AllowsLossOnlyWhileEveryCopyIsDown) {
+  remove_events(match_block("read_back", 0, 2));
+  add_fault(20s, "kill", "archive:0");
+  expect_violations({{"saved_lost", 1}});
+  add_fault(21s, "pause", "archive:1");
+  expect_violations({});
+  add_fault(22s, "pause", "archive:1", true);
+  expect_violations({{"saved_lost", 1}});
+}
+
+TEST_F(CheckerTest, FindsSavedBeforeTwoDifferentNodesAreDurable) {
+  set_time(match_block("saved", 0, 7), 8300ms);
+  expect_violations({});
+  set_time(match_block("saved", 0, 7), 8300ms - 1us);
+  update_events(match_block("durable", 0, 8), {{"archive", 0}});
+  remove_events(match_block("durable", 0, 9));
+  expect_violations({{"saved_without_quorum", 3}});
+}
+
+TEST_F(CheckerTest, FindsSlowRerouteOnlyPastFiveSeconds) {
+  lose_blocks(kSecondRecorder, 0, 8, 12);
+  expect_violations({});
+  lose_blocks(kSecondRecorder, 0, 13, 13);
+  expect_violations({{"slow_reroute", 1}});
+  lose_blocks(kFirstRecorder, 0, 8, 13);
+  expect_violations({{"slow_reroute", 1}});
+}
+
+TEST_F(CheckerTest, ShedBlocksShortenAGapWithoutSplittingIt) {
+  lose_blocks(kFirstRecorder, 0, 8, 14);
+  update_events(match_block("sent", 0, 11), {{"shed", true}});
+  expect_violations({{"slow_reroute", 1}});
+  update_events(match_block("sent", 0, 12), {{"shed", true}});
+  expect_violations({});
+}
+
+TEST_F(CheckerTest, RerouteTimeStartsWhenCameraIsReachableAgain) {
+  lose_blocks(kFirstRecorder, 0, 6, 19);
+  set_reachable(7s, false);
+  set_reachable(15s, true);
+  expect_violations({});
+  set_time({{"reachable", true}}, 15s - 1us);
+  expect_violations({{"slow_reroute", 1}});
+}
+
+TEST_F(CheckerTest, CameraThatStopsCapturingNeedsAFault) {
+  remove_blocks(0, 8, 27);
+  add_fault(8s, "throttle", "camera:0");
+  expect_violations({{"slow_reroute", 1}});
+  add_fault(8s, "kill", "camera:0");
+  add_fault(9s, "pause", "camera:0");
+  add_fault(10s, "kill", "camera:0", true);
+  expect_violations({});
+  add_fault(12s, "pause", "camera:0", true);
+  expect_violations({{"slow_reroute", 1}});
+}
+
+TEST_F(CheckerTest, CameraWithoutAnyEventFails) {
+  update_events({{"event", "interval"}}, {{"camera_count", 3}});
+  expect_violations({{"slow_reroute", 1}});
+}
+
+// 100 blocks are measured, without retransmission.
+class DecodePromiseTest : public CheckerTest {
+ protected:
+  DecodePromiseTest() {
+    for (int camera = 2; camera < 5; ++camera) add_camera(camera);
+    update_events({{"event", "interval"}}, {{"link_retry_limit", 0}});
+    update_events({{"event", "received"}}, {{"symbols", 70}});
+  }
+
+  void fail_decoding(int camera, int index) {
+    remove_events(match_block("decoded", camera, index));
+    for (const int viewer : {kFirstRecorder, kSecondRecorder}) lose_blocks(viewer, camera, index, index);
+  }
+  Verdict judge_promise() { return run_check().verdicts[3]; }
+};
+
+TEST_F(DecodePromiseTest, RequiresNinetyNinePercentAtThirtyPercentLoss) {
+  fail_decoding(1, 9);
+  EXPECT_TRUE(run_check().is_passed());
+  EXPECT_EQ(judge_promise().detail, "99 of 100 blocks decoded");
+  fail_decoding(2, 6);
+  EXPECT_FALSE(run_check().is_passed());
+  EXPECT_EQ(judge_promise().status, Status::kViolated);
+  EXPECT_THAT(judge_promise().detail, HasSubstr("camera 2: block 429496729600000006"));
+}
+
+TEST_F(DecodePromiseTest, IgnoresLossierCamerasAndShedBlocks) {
+  fail_decoding(1, 9);
+  update_events(match_block("received", 1, 9), {{"symbols", 69}});
+  fail_decoding(2, 6);
+  update_events(match_block("sent", 2, 6), {{"shed", true}});
+  EXPECT_EQ(judge_promise().detail, "79 of 79 blocks decoded");
+}
+
+TEST_F(DecodePromiseTest, MissingReceivedEventsExemptNoCamera) {
+  fail_decoding(1, 9);
+  for (int index = 10; index < 24; ++index) remove_events(match_block("received", 1, index));
+  EXPECT_EQ(judge_promise().detail, "99 of 100 blocks decoded");
+}
+
+TEST_F(DecodePromiseTest, DoesNotApplyWithEvents) {
+  add_fault(8s, "kill", "relay:3");
+  EXPECT_EQ(judge_promise().status, Status::kNotApplicable);
+}
+
+class BadHistoryTest : public SampleHistoryTest {
+ protected:
+  static void expect_history_error(const std::filesystem::path& output_directory, const std::string& expected_text) {
+    const CheckResult result = check_history(output_directory);
+    EXPECT_FALSE(result.is_passed());
+    EXPECT_THAT(result.history_error, Optional(HasSubstr(expected_text)));
+    EXPECT_THAT(format_check_result(result), testing::Not(HasSubstr("holds")));
+  }
+};
+
+TEST_F(BadHistoryTest, RejectsAbsentOrEmptyHistory) {
+  expect_history_error(write_history() / "absent", "cannot read");
+  remove_events(json::object());
+  expect_history_error(write_history(), "no \"interval\" event");
+}
+
+TEST_F(BadHistoryTest, RejectsHistoryWithoutMeasuredBlocks) {
+  remove_optional_fields();
+  for (const int camera : {0, 1}) remove_events({{"camera", camera}});
+  expect_history_error(write_history(), "no block was captured");
+}
+
+TEST_F(BadHistoryTest, RejectsUnfinishedRun) {
+  remove_events({{"event", "finished"}});
+  expect_history_error(write_history(), "no \"finished\" event");
+  EXPECT_TRUE(make_report()["history_error"].is_string());
+}
+
+TEST_F(BadHistoryTest, RejectsTruncatedGatewayFile) {
+  for (const char* event : {"decoded", "released", "saved"}) remove_events(match_block(event, 1, 27));
+  expect_history_error(write_history(), "camera 1 block 429496729600000027 was delivered");
+}
+
+TEST_F(BadHistoryTest, NamesFileLineAndFieldOfMalformedLine) {
+  const std::map<std::string, std::string> expected_errors{
+      {R"({"event":"saved","time_us":1,"came)", "the line is not a complete JSON object"},
+      {"[1]", "the line is not a complete JSON object"},
+      {R"({"event":"saved","time_us":1,"camera":0})", "\"block\" is missing"},
+      {R"({"event":"saved","time_us":1,"camera":0,"block":4.3e17})", "\"block\" is missing or has the wrong type"},
+      {R"({"event":"saved","time_us":9223372036854775807})", "\"time_us\" is out of range"},
+      {R"({"event":"fault","time_us":1,"action":"kill","undo":false,"nodes":["x"]})", "\"nodes\" has the invalid"},
+      {R"({"event":"interval","time_us":1,"start_us":0,"end_us":1,"recording_viewers":[1],"version":2})",
+       "\"version\" must be 1, got 2"}};
+  const std::filesystem::path& output_directory = write_history();
+  for (const auto& [line, expected_error] : expected_errors) {
+    std::ofstream(output_directory / "history/bad.jsonl") << "{\"event\":\"custom\",\"time_us\":0}  \r\n\n" << line;
+    expect_history_error(output_directory, "bad.jsonl:3: " + expected_error);
+  }
+  EXPECT_THROW(write_report(output_directory, {}), std::runtime_error);
+}
+
+}  // namespace
+}  // namespace ridgeline

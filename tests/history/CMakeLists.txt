@@ -1,0 +1,1 @@
+ridgeline_add_test(history ridgeline_testbed_history nlohmann_json::nlohmann_json)
