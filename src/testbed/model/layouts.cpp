@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "testbed/model/projection.h"
 #include "testbed/model/seeds.h"
-#include "testbed/model/site_file.h"
 
 namespace ridgeline {
 namespace {
@@ -191,14 +191,21 @@ std::vector<Site> generate_chain(const Scenario& scenario) {
 
 }  // namespace
 
-std::vector<Site> build_sites(const Scenario& scenario) {
-  const Layout layout = scenario.topology.layout;
-  std::vector<Site> sites = layout == Layout::kValley  ? generate_valley(scenario)
-                            : layout == Layout::kChain ? generate_chain(scenario)
-                                                       : read_site_file(scenario.topology.sites_file).sites;
-  std::ranges::sort(sites, {}, &Site::id);
-  link_sites(scenario, sites);
-  return sites;
+SiteList build_sites(const Scenario& scenario) {
+  const TopologySettings& settings = scenario.topology;
+  SiteList list;
+  if (settings.layout == Layout::kFile) {
+    list = read_site_file(settings.sites_file);
+  } else {
+    list.sites = settings.layout == Layout::kValley ? generate_valley(scenario) : generate_chain(scenario);
+    georeference_sites(list.sites);
+  }
+  if (list.archive_count == 0 || scenario.key_locations.contains("topology.archive_count")) {
+    list.archive_count = settings.archive_count;
+  }
+  std::ranges::sort(list.sites, {}, &Site::id);
+  link_sites(scenario, list.sites);
+  return list;
 }
 
 }  // namespace ridgeline

@@ -1,10 +1,10 @@
 #pragma once
 
-#include "testbed/model/topology.h"
+#include "testbed/model/site_file.h"
 
 namespace ridgeline {
 
 // Returns the sites of the scenario's layout with their links, ordered by NodeId. Throws ConfigError.
-std::vector<Site> build_sites(const Scenario& scenario);
+SiteList build_sites(const Scenario& scenario);
 
 }  // namespace ridgeline

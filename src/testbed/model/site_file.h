@@ -5,7 +5,8 @@
 namespace ridgeline {
 
 struct SiteList {
-  // Without links. Each role is indexed in file order. Positions count from the south-west corner of the sites.
+  // A site file gives no links, indexes each role in file order, and has positions that count from the south-west
+  // corner of the sites.
   std::vector<Site> sites;
   // Archive nodes have no radio, so only their number matters.
   std::uint32_t archive_count = 0;

@@ -101,7 +101,8 @@ std::uint32_t Topology::get_site_index(NodeId id) const {
 }
 
 Topology build_topology(const Scenario& scenario) {
-  Topology topology{.sites = build_sites(scenario)};
+  SiteList list = build_sites(scenario);
+  Topology topology{.sites = std::move(list.sites), .archive_count = list.archive_count};
   const auto count_sites = [&](Role role) {
     return static_cast<std::uint32_t>(
         std::ranges::count(topology.sites, role, [](const Site& site) { return site.id.role; }));
@@ -109,7 +110,6 @@ Topology build_topology(const Scenario& scenario) {
   topology.relay_count = count_sites(Role::kRelay);
   topology.camera_count = count_sites(Role::kCamera);
   topology.gateway_count = count_sites(Role::kGateway);
-  topology.archive_count = scenario.topology.archive_count;
   topology.camera_bitrates = draw_camera_bitrates(scenario, topology.camera_count);
   summarize_links(scenario, topology);
   topology.cost_floor = compute_cost_floor(scenario, topology);

@@ -17,9 +17,9 @@ struct GeographicPosition {
 struct Site {
   NodeId id;
   Position position;
-  // Only a site file supplies these.
+  GeographicPosition geographic_position;
+  // Only a site file supplies these three.
   std::string name;
-  std::optional<GeographicPosition> geographic_position;
   std::optional<double> bearing_degrees;
   std::optional<double> field_of_view_degrees;
   // Indices into Topology::sites, ascending. Links are symmetric.

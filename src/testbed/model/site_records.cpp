@@ -1,0 +1,163 @@
+#include "testbed/model/site_records.h"
+
+#include <csv.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/algorithm/string.hpp>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <span>
+
+#include "core/error.h"
+
+namespace ridgeline {
+namespace {
+
+constexpr std::array<std::string_view, 4> kRequiredColumns{"id", "role", "latitude", "longitude"};
+
+// Ignores case, spaces and punctuation. Returns "" for a column that the product does not use.
+std::string find_field_name(std::string heading) {
+  static const std::map<std::string, std::string> kFieldNames{
+      {"id", "id"},          {"role", "role"},           {"name", "name"},         {"latitude", "latitude"},
+      {"lat", "latitude"},   {"longitude", "longitude"}, {"lon", "longitude"},     {"lng", "longitude"},
+      {"long", "longitude"}, {"bearing", "bearing"},     {"fov", "field_of_view"}, {"fieldofview", "field_of_view"}};
+  std::erase_if(heading, [](unsigned char character) { return std::isalnum(character) == 0; });
+  boost::to_lower(heading);
+  for (const char* unit : {"degrees", "deg"}) boost::erase_last(heading, unit);
+  const auto found = kFieldNames.find(heading);
+  return found == kFieldNames.end() ? "" : found->second;
+}
+
+void add_field(SiteRecord& record, const std::string& name, std::string value) {
+  boost::replace_all(value, "\u00A0", " ");
+  boost::trim(value);
+  if (name.empty() || value.empty() || record.fields.emplace(name, value).second) return;
+  throw ConfigError(fmt::format("{}: {} is given twice", record.location, name));
+}
+
+struct CsvRow {
+  std::size_t line = 0;
+  std::vector<std::string> cells;
+};
+
+struct CsvTable {
+  std::vector<CsvRow> rows;
+  // Where parsing stopped at a misplaced quote, if it did.
+  std::optional<std::size_t> error_line;
+};
+
+CsvTable split_csv(std::string_view text, char separator) {
+  struct State {
+    CsvTable table;
+    CsvRow row{.line = 1};
+  } state;
+  const auto add_cell = [](void* cell, std::size_t size_bytes, void* context) {
+    static_cast<State*>(context)->row.cells.emplace_back(std::string_view(static_cast<char*>(cell), size_bytes));
+  };
+  const auto end_row = [](int /*terminator*/, void* context) {
+    auto& [table, row] = *static_cast<State*>(context);
+    table.rows.push_back({row.line, std::exchange(row.cells, {})});
+  };
+  csv_parser parser{};
+  csv_init(&parser, CSV_STRICT_FINI | CSV_STRICT);
+  const std::unique_ptr<csv_parser, decltype(&csv_free)> parser_owner(&parser, csv_free);
+  csv_set_delim(&parser, separator);
+  // One line at a time, to number the rows.
+  for (std::size_t line = 1; !text.empty() && !state.table.error_line; ++line) {
+    std::size_t length = std::min(text.find_first_of("\r\n"), text.size() - 1) + 1;
+    if (text.substr(length - 1).starts_with("\r\n")) ++length;
+    if (state.row.cells.empty()) state.row.line = line;
+    if (csv_parse(&parser, text.data(), length, add_cell, end_row, &state) != length) state.table.error_line = line;
+    text.remove_prefix(length);
+  }
+  if (!state.table.error_line && csv_fini(&parser, add_cell, end_row, &state) != 0)
+    state.table.error_line = state.row.line;
+  return std::move(state.table);
+}
+
+std::vector<std::string> find_field_names(const CsvRow& row) {
+  std::vector<std::string> names(row.cells.size());
+  std::ranges::transform(row.cells, names.begin(), find_field_name);
+  return names;
+}
+
+bool is_header(const CsvRow& row) {
+  const std::vector<std::string> names = find_field_names(row);
+  return std::ranges::all_of(kRequiredColumns, [&](auto column) { return std::ranges::count(names, column) > 0; });
+}
+
+// `rows` starts with the header.
+std::vector<SiteRecord> convert_csv_rows(std::span<const CsvRow> rows, const std::string& file_name) {
+  const std::vector<std::string> names = find_field_names(rows.front());
+  std::vector<SiteRecord> records;
+  for (const CsvRow& row : rows.subspan(1)) {
+    if (row.cells == rows.front().cells) continue;
+    SiteRecord record{.location = fmt::format("{}:{}", file_name, row.line)};
+    for (std::size_t column = 0; column < row.cells.size(); ++column) {
+      if (column < names.size()) {
+        add_field(record, names[column], row.cells[column]);
+      } else if (!row.cells[column].empty()) {
+        throw ConfigError(
+            fmt::format("{}: the row has {} cells, but the header has {}; quote values that contain the separator",
+                        record.location, row.cells.size(), names.size()));
+      }
+    }
+    if (!record.fields.empty()) records.push_back(std::move(record));
+  }
+  return records;
+}
+
+SiteRecord convert_feature(const nlohmann::json& feature, std::string location) {
+  SiteRecord record{.location = std::move(location)};
+  const auto add_value = [&](const std::string& name, const nlohmann::json& value) {
+    if (value.is_string() || value.is_number())
+      add_field(record, name, value.is_string() ? value.get<std::string>() : value.dump());
+  };
+  const nlohmann::json& geometry = feature.at("geometry");
+  for (const auto& [key, value] : feature.at("properties").items()) add_value(find_field_name(key), value);
+  if (!record.fields.contains("id") && feature.contains("id")) add_value("id", feature["id"]);
+  if (geometry.is_null()) return record;
+  if (geometry.at("type") != "Point")
+    throw ConfigError(fmt::format("{}: the geometry must be a Point", record.location));
+  record.fields.erase("longitude");
+  record.fields.erase("latitude");
+  add_value("longitude", geometry.at("coordinates").at(0));
+  add_value("latitude", geometry.at("coordinates").at(1));
+  return record;
+}
+
+}  // namespace
+
+// The separator is the one that yields a header row.
+std::vector<SiteRecord> parse_csv_sites(const std::string& text, const std::string& file_name) {
+  for (const char separator : {',', ';', '\t', '|'}) {
+    const CsvTable table = split_csv(text, separator);
+    const auto header = std::ranges::find_if(table.rows, is_header);
+    if (header == table.rows.end()) continue;
+    if (table.error_line) {
+      throw ConfigError(fmt::format("{}:{}: a quote is misplaced or not closed", file_name, *table.error_line));
+    }
+    return convert_csv_rows({header, table.rows.end()}, file_name);
+  }
+  throw ConfigError(fmt::format("{}: no row names the columns {}, separated by commas, semicolons or tabs", file_name,
+                                fmt::join(kRequiredColumns, ", ")));
+}
+
+std::vector<SiteRecord> parse_geojson_sites(const std::string& text, const std::string& file_name) {
+  std::vector<SiteRecord> records;
+  std::string location = file_name;
+  try {
+    const nlohmann::json document = nlohmann::json::parse(text);
+    for (const nlohmann::json& feature : document.at("features")) {
+      location = fmt::format("{}: feature {}", file_name, records.size() + 1);
+      records.push_back(convert_feature(feature, location));
+    }
+  } catch (const nlohmann::json::exception& error) {
+    throw ConfigError(fmt::format("{}: expected a GeoJSON FeatureCollection of Points: {}", location, error.what()));
+  }
+  return records;
+}
+
+}  // namespace ridgeline

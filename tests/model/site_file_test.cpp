@@ -1,0 +1,98 @@
+#include "testbed/model/site_file.h"
+
+#include <gmock/gmock.h>
+
+#include "core/error.h"
+#include "runtime/text_file.h"
+#include "support/temporary_directory.h"
+
+namespace ridgeline {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+SiteList read_sites(const std::string& text) {
+  const TemporaryDirectory directory;
+  write_text_file(directory.get_path() / "sites", text);
+  return read_site_file(directory.get_path() / "sites");
+}
+
+constexpr const char* kCleanFile =
+    "id,role,latitude,longitude,name,bearing,field_of_view\n"
+    "g1,gateway,45,-120,,,\n"
+    "r1,relay,45.02,-120,,,\n"
+    "c1,camera,45.02,-119.97,\"Butte, \"\"North\"\"\",270,62.5\n"
+    "a1,archive,,,,,\n";
+
+TEST(SiteFile, GivesTheSameSitesForEachWayOfSavingThem) {
+  const std::vector<std::string> texts{
+      kCleanFile,
+      "\xEF\xBB\xBFSite list;;;\r\n\r\nLon;Lat; ID ;Role;Notes;Name;Bearing (deg);FOV\r\n"
+      "-120;45;g1;Gateway;\"two\r\nlines\"\r\n;;;\r\n-120;45,02;r1; RELAY \r\n"
+      "\u2212119,97\u00B0;+45,02;c1;camera;;\"Butte, \"\"North\"\"\";270;62,5;;\r\n;;a1;archive",
+      "id\trole\tlatitude\tlongitude\tname\tbearing\tfield of view\rg1\tgateway\t45\t-120\rr1\trelay\t45.02\t-120\r"
+      "c1\tcamera\t45.02\t-119.97\t\"Butte, \"\"North\"\"\"\t270\t62.5\ra1\tarchive\r",
+      R"({"type": "FeatureCollection", "features": [
+        {"id": "g1", "properties": {"role": "gateway"}, "geometry": {"type": "Point", "coordinates": [-120, 45, 900]}},
+        {"properties": {"ID": "r1", "role": "relay", "name": null}, "geometry": {"type": "Point", "coordinates": [-120, 45.02]}},
+        {"properties": {"id": 1, "role": "camera", "name": "Butte, \"North\"", "bearing": 270, "fov": "62.5"},
+         "geometry": {"type": "Point", "coordinates": [-119.97, 45.02]}},
+        {"properties": {"id": "a1", "role": "archive"}, "geometry": null}]})"};
+  for (const std::string& text : texts) {
+    SCOPED_TRACE(text);
+    const SiteList list = read_sites(text);
+    ASSERT_EQ(list.sites.size(), 3);
+    EXPECT_EQ(list.archive_count, 1);
+    EXPECT_EQ(list.sites[1].name, "r1");
+    const Site& camera = list.sites[2];
+    EXPECT_EQ(camera.id, (NodeId{Role::kCamera, 0}));
+    EXPECT_EQ(camera.name, "Butte, \"North\"");
+    EXPECT_EQ(camera.bearing_degrees, 270);
+    EXPECT_EQ(camera.field_of_view_degrees, 62.5);
+    // At latitude 45 on WGS 84, a degree is 78.85 km to the east and 111.13 km to the north.
+    EXPECT_NEAR(camera.position.x_m, 0.03 * 78'850, 2);
+    EXPECT_NEAR(camera.position.y_m, 0.02 * 111'130, 2);
+  }
+}
+
+TEST(SiteFile, ProjectsAcrossTheAntimeridian) {
+  const SiteList list = read_sites("id,role,lat,lon\n1,gateway,0,179.99\n1,camera,0,-179.99");
+  EXPECT_NEAR(list.sites[1].position.x_m, 0.02 * 111'320, 1);
+}
+
+TEST(SiteFile, NamesTheCauseOfEachError) {
+  const std::string start = "id,role,lat,lon\ng,gateway,45,-120\n\n";
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {"", "no row names the columns id, role, latitude, longitude"},
+      {start, "no site has the role camera"},
+      {start + "c,tower,45,-120", "sites:4: role must be camera, relay, gateway or archive, got \"tower\""},
+      {start + "c,camera,-120,45", "sites:4: latitude must be in decimal degrees, in [-90, 90], got \"-120\""},
+      {start + "c,camera,45,120 W", "sites:4: longitude must be in decimal degrees"},
+      {start + "c,camera,45,120", "sites:4: the site is over 1000 km from the one at"},
+      {start + "c,camera,45", "sites:4: longitude is missing"},
+      {start + "c,camera,45,1,-120,1", "sites:4: the row has 6 cells, but the header has 4"},
+      {start + "g,gateway,45,-120", "sites:4: id \"g\" is already used at"},
+      {start + "\"c,camera,45,-120", "sites:4: a quote is misplaced or not closed"},
+      {start + "\xE9,camera,45,-120", "not UTF-8"},
+      {R"({"features": [{"properties": {}, "geometry": {"type": "Polygon"}}]})",
+       "feature 1: the geometry must be a Point"},
+      {R"({"type": "Point"})", "expected a GeoJSON FeatureCollection"},
+  };
+  for (const auto& test_case : cases) {
+    EXPECT_THAT([&] { read_sites(test_case.first); }, ThrowsMessage<ConfigError>(HasSubstr(test_case.second)));
+  }
+}
+
+TEST(SiteFile, IsFoundBesideTheScenarioAndLinkedByRange) {
+  const TemporaryDirectory directory;
+  write_text_file(directory.get_path() / "sites.csv", kCleanFile);
+  const Topology topology = build_topology(
+      parse_scenario("topology = {layout = 'file', sites_file = 'sites.csv'}", directory.get_path() / "scenario.toml"));
+  EXPECT_EQ(topology.archive_count, 1);
+  EXPECT_THAT(topology.get_site({Role::kCamera, 0}).neighbors, testing::ElementsAre(0));
+  EXPECT_THAT(topology.get_site({Role::kRelay, 0}).neighbors, testing::ElementsAre(1, 2));
+}
+
+}  // namespace
+}  // namespace ridgeline

@@ -1,0 +1,1 @@
+ridgeline_add_test(simulator ridgeline_testbed_simulator)
