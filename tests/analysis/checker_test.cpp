@@ -158,11 +158,10 @@ TEST_F(CheckerTest, SubscriptionStartsAtFirstBlockCapturedOrDelivered) {
   add_subscription(5, 0, 8100ms, 9, 27);
   expect_violations({});
   add_subscription(6, 0, 8s, 9, 27);
-  expect_violations({{"unreported_missing", 1}});
   add_delivery(6, 0, 8, 9200ms, "primed");
-  expect_violations({});
-  add_delivery(5, 0, 7, 8200ms);
   expect_violations({{"unreported_missing", 1}});
+  add_delivery(5, 0, 7, 8200ms);
+  expect_violations({{"unreported_missing", 2}});
 }
 
 TEST_F(CheckerTest, SubscriptionEndsAtUnsubscribe) {

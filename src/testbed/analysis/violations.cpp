@@ -32,13 +32,9 @@ std::vector<NoticeTimes> find_notice_times(const CameraHistory& camera, std::spa
       notice_time = std::min(notice_time, time);
     }
   };
-  const auto first_delivery = std::ranges::find(events, Kind::kDelivered, &ViewerEvent::kind);
   for (auto event = events.begin(); event != events.end(); ++event) {
     if (event->kind == Kind::kMissingRange) {
       mark_blocks(event->block, event->last_block, &NoticeTimes::range, event->time);
-    } else if (event->kind == Kind::kPrimed && event < first_delivery) {
-      // Priming tells a new subscriber that its live video starts after this block.
-      mark_blocks(0, event->block, &NoticeTimes::range, event->time);
     } else if (event->kind == Kind::kStallNotice) {
       const auto delivery = std::ranges::find(event, events.end(), Kind::kDelivered, &ViewerEvent::kind);
       const BlockNumber last = delivery == events.end() ? std::numeric_limits<BlockNumber>::max() : delivery->block;

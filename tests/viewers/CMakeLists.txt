@@ -1,0 +1,1 @@
+ridgeline_add_test(viewers ridgeline_testbed_viewers nlohmann_json::nlohmann_json)
