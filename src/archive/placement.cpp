@@ -2,7 +2,7 @@
 
 #include "core/random.h"
 
-namespace ridgeline {
+namespace ridgeline::archive {
 
 Replicas select_replicas(CameraId camera, std::uint32_t archive_count) {
   const auto compute_score = [seed = mix_seed(camera, 0)](ArchiveId node) { return mix_seed(seed, node); };
@@ -22,4 +22,4 @@ bool is_replica(ArchiveId node, CameraId camera, std::uint32_t archive_count) {
   return std::ranges::count(select_replicas(camera, archive_count), node) > 0;
 }
 
-}  // namespace ridgeline
+}  // namespace ridgeline::archive

@@ -5,7 +5,7 @@
 
 #include "core/ids.h"
 
-namespace ridgeline {
+namespace ridgeline::archive {
 
 inline constexpr std::size_t kMaxReplicaCount = 3;
 inline constexpr std::uint32_t kMaxArchiveCount = 1024;
@@ -21,4 +21,4 @@ bool is_replica(ArchiveId node, CameraId camera, std::uint32_t archive_count);
 // How many replicas must hold a block before it is released, and must agree that there is no footage.
 constexpr int get_quorum_size(std::uint32_t archive_count) { return archive_count <= 1 ? 1 : 2; }
 
-}  // namespace ridgeline
+}  // namespace ridgeline::archive

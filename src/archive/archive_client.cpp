@@ -1,0 +1,144 @@
+#include "archive/archive_client.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "archive/client_request.h"
+#include "archive/replicator.h"
+
+namespace ridgeline {
+namespace archive {
+namespace {
+
+constexpr std::size_t kMaxActiveRequests = 32;
+
+class Client final : public ArchiveClient {
+ public:
+  Client(const NodeContext& context, const ArchiveClientConfig& config, Listener& listener)
+      : listener_(listener),
+        links_(context, config.archive_count),
+        replicator_(links_, config.max_queue_bytes, listener) {}
+
+  void handle_connected(MonotonicTime now, NodeId peer) override {
+    if (links_.is_peer(peer)) links_.handle_connected(now, peer.index);
+  }
+
+  void handle_disconnected(MonotonicTime now, NodeId peer) override {
+    if (links_.is_peer(peer)) links_.handle_disconnected(now, peer.index);
+  }
+
+  void handle_message(MonotonicTime now, NodeId peer, const Message& message) override {
+    const std::optional<ArchiveMessage> parsed = parse_message(message.header);
+    if (!parsed || !links_.is_peer(peer) || !links_.get_link(peer.index).is_connected) {
+      ++malformed_message_count_;
+      return;
+    }
+    links_.handle_message(peer.index, *parsed);
+    if (const auto* reply = std::get_if<StoreReply>(&*parsed)) {
+      replicator_.handle_reply(now, peer.index, *reply);
+    } else if (const auto* report = std::get_if<EpochReport>(&*parsed)) {
+      nodes_with_epochs_.insert(peer.index);
+      for (const auto& [camera, epoch] : report->epochs) listener_.handle_stored_epoch(now, camera, epoch);
+    } else {
+      route_reply(peer.index, *parsed, message.body);
+    }
+  }
+
+  MonotonicTime poll(MonotonicTime now) override {
+    // Requests time out only through the links, whose heartbeat therefore suffices as their timer.
+    const MonotonicTime links_deadline = links_.poll(now);
+    advance_requests(now);
+    const RequestId last_advanced_request = last_request_;
+    const MonotonicTime replicator_deadline = replicator_.poll(now);
+    return last_request_ != last_advanced_request ? now : std::min(links_deadline, replicator_deadline);
+  }
+
+  void visit_metrics(const MetricVisitor& visitor) const override {
+    replicator_.visit_metrics(visitor);
+    visitor("archive_messages_malformed_total", static_cast<double>(malformed_message_count_));
+    visitor("archive_requests_pending", static_cast<double>(requests_.size()));
+    visitor("archive_nodes_reachable",
+            static_cast<double>(std::ranges::count(get_health({}), true, &ArchiveHealth::is_reachable)));
+  }
+
+  void store_block(MonotonicTime /*now*/, const Block& block) override { replicator_.add_block(block); }
+
+  RequestId read_page(MonotonicTime /*now*/, const ReadQuery& query, PageCallback callback) override {
+    const RequestId id = ++last_request_;
+    requests_[id] = make_page_request(links_, id, query, std::move(callback));
+    return id;
+  }
+
+  RequestId query_timeline(MonotonicTime /*now*/, CameraId camera, UtcTime start_utc, UtcTime end_utc,
+                           TimelineCallback callback) override {
+    const RequestId id = ++last_request_;
+    requests_[id] = make_timeline_request(links_, id, camera, {start_utc, end_utc}, std::move(callback));
+    return id;
+  }
+
+  void cancel_request(RequestId request) override { requests_.erase(request); }
+
+  [[nodiscard]] bool has_learned_epochs() const override {
+    return nodes_with_epochs_.size() == links_.get_archive_count();
+  }
+
+  [[nodiscard]] std::vector<ArchiveHealth> get_health(MonotonicTime /*now*/) const override {
+    std::vector<ArchiveHealth> health;
+    for (ArchiveId node = 0; node < links_.get_archive_count(); ++node) {
+      const ArchiveLinks::Link& link = links_.get_link(node);
+      const Pong pong = link.pong.value_or(Pong{});
+      health.push_back({to_node_id(node), link.is_responsive(), pong.is_writable, pong.is_reconciled,
+                        pong.is_retention_shortened, pong.used_bytes, pong.oldest_footage_age});
+    }
+    return health;
+  }
+
+ private:
+  void route_reply(ArchiveId node, const ArchiveMessage& message, const SharedBytes& body) {
+    std::visit(
+        [&](const auto& fields) {
+          if constexpr (requires { fields.exchange; }) {
+            const auto request = requests_.find(fields.exchange >> kRoundBits);
+            if (request != requests_.end()) request->second->handle_reply(node, message, body);
+          }
+        },
+        message);
+  }
+
+  // A callback may add and cancel requests, so the loop holds no iterator across it.
+  void advance_requests(MonotonicTime now) {
+    std::size_t active_count = 0;
+    for (auto next = requests_.begin(); next != requests_.end() && active_count < kMaxActiveRequests;) {
+      const RequestId id = next->first;
+      if (next->second->advance(now)) {
+        requests_.extract(next).mapped()->deliver_result(now);
+      } else {
+        ++active_count;
+      }
+      next = requests_.upper_bound(id);
+    }
+  }
+
+  Listener& listener_;
+  ArchiveLinks links_;
+  Replicator replicator_;
+  std::set<ArchiveId> nodes_with_epochs_;
+  std::map<RequestId, std::unique_ptr<ClientRequest>> requests_;
+  RequestId last_request_ = 0;
+  std::uint64_t malformed_message_count_ = 0;
+};
+
+}  // namespace
+}  // namespace archive
+
+std::unique_ptr<ArchiveClient> make_archive_client(const NodeContext& context, const ArchiveClientConfig& config,
+                                                   ArchiveClient::Listener& listener) {
+  if (config.archive_count > archive::kMaxArchiveCount) {
+    throw ConfigError(
+        fmt::format("archive_count must be in [0, {}], got {}", archive::kMaxArchiveCount, config.archive_count));
+  }
+  return std::make_unique<archive::Client>(context, config, listener);
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <vector>
+
+#include "archive/placement.h"
+#include "core/node.h"
+#include "wire/archive_messages.h"
+
+namespace ridgeline::archive {
+
+// A gateway counts a node's acks only for this long after sending a ping that the same boot answered. A restarted node
+// waits it out before it reconciles, so every block saved with an ack of its previous boot is on a peer by then.
+inline constexpr Duration kAckLease = 1s;
+
+constexpr NodeId to_node_id(ArchiveId node) { return {Role::kArchive, node}; }
+
+// The connections of a gateway or an archive node to the archive nodes, with heartbeats.
+class ArchiveLinks {
+ public:
+  struct Link {
+    bool is_connected = false;
+    // Changes whenever a connection opens or closes.
+    std::uint64_t generation = 0;
+    // The latest of this connection.
+    std::optional<Pong> pong;
+    int unanswered_ping_count = 0;
+    // When the link last stopped being established.
+    MonotonicTime down_time;
+
+    // The peer has answered on this connection.
+    [[nodiscard]] bool is_established() const { return pong.has_value(); }
+    [[nodiscard]] bool is_responsive() const { return is_established() && unanswered_ping_count <= 5; }
+    [[nodiscard]] bool has_ack_lease(MonotonicTime now) const { return pong && now < pong->ping_time + kAckLease; }
+  };
+
+  ArchiveLinks(const NodeContext& context, std::uint32_t archive_count);
+
+  // Whether `peer` is an archive node other than this one. The methods below require it.
+  [[nodiscard]] bool is_peer(NodeId peer) const;
+  void handle_connected(MonotonicTime now, ArchiveId node);
+  void handle_disconnected(MonotonicTime now, ArchiveId node);
+  void handle_message(ArchiveId node, const ArchiveMessage& message);
+  // Closes the connection, and dials again if this side dials.
+  void reset_connection(MonotonicTime now, ArchiveId node);
+  // Dials, sends heartbeats, and resets connections that have timed out. Returns when to call again.
+  MonotonicTime poll(MonotonicTime now);
+
+  void send_message(ArchiveId node, const ArchiveMessage& message, SharedBytes body = {});
+  [[nodiscard]] std::size_t get_backlog_bytes(ArchiveId node) const;
+  [[nodiscard]] const Link& get_link(ArchiveId node) const { return links_[node]; }
+  [[nodiscard]] std::uint32_t get_archive_count() const { return static_cast<std::uint32_t>(links_.size()); }
+
+ private:
+  void dial_peer(ArchiveId node);
+
+  WiredNetwork& network_;
+  NodeId self_;
+  std::vector<Link> links_;
+  std::optional<MonotonicTime> next_ping_time_;
+};
+
+}  // namespace ridgeline::archive

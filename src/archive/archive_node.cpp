@@ -1,0 +1,149 @@
+#include "archive/archive_node.h"
+
+#include <fmt/format.h>
+
+#include "archive/archive_server.h"
+
+namespace ridgeline {
+namespace archive {
+namespace {
+
+constexpr Duration kReopenDelay = 1s;
+constexpr std::uint64_t kMinSegmentBytes = 4096;
+constexpr Duration kMaxPeriod = 100 * 365 * 24h;
+
+void validate_config(NodeId id, const ArchiveConfig& config) {
+  const auto check_range = [](std::string_view name, auto value, auto minimum, auto maximum) {
+    if (value >= minimum && value <= maximum) return;
+    throw ConfigError(fmt::format("{} must be in [{}, {}], got {}", name, minimum, maximum, value));
+  };
+  constexpr std::uint64_t kMaxBytes = std::uint64_t{1} << 60;
+  check_range("archive_count", config.archive_count, 1U, kMaxArchiveCount);
+  check_range("the archive node's index", id.index, 0U, config.archive_count - 1);
+  check_range("retention in seconds", to_seconds(config.retention), 1.0, to_seconds(kMaxPeriod));
+  check_range("scrub_period in seconds", to_seconds(config.scrub_period), 0.1, to_seconds(kMaxPeriod));
+  check_range("commit_interval in milliseconds", to_milliseconds(config.commit_interval), 0.0, 500.0);
+  check_range("segment_bytes", config.segment_bytes, kMinSegmentBytes, kMaxBytes);
+  if (config.quota_bytes != 0)
+    check_range("a nonzero quota_bytes", config.quota_bytes, 8 * kMinSegmentBytes, kMaxBytes);
+}
+
+// Tracks the connections, and opens the storage: at boot, after a failed attempt, and after index corruption.
+class ArchiveNode final : public Node {
+ public:
+  ArchiveNode(const NodeContext& context, const ArchiveConfig& config)
+      : environment_{context, config, DataFiles(*context.file_system), ArchiveLinks(context, config.archive_count)},
+        last_poll_time_(context.boot_time) {
+    open_server(context.boot_time);
+  }
+
+  void handle_connected(MonotonicTime now, NodeId peer) override {
+    if (environment_.links.is_peer(peer)) {
+      environment_.links.handle_connected(now, peer.index);
+    } else if (peer.role == Role::kGateway) {
+      environment_.gateways.insert(peer);
+    } else {
+      environment_.context.network->disconnect(peer);
+      return;
+    }
+    use_server(now, [&] { server_->handle_connected(now, peer); });
+  }
+
+  void handle_disconnected(MonotonicTime now, NodeId peer) override {
+    if (environment_.links.is_peer(peer)) environment_.links.handle_disconnected(now, peer.index);
+    environment_.gateways.erase(peer);
+    if (server_) server_->handle_disconnected(peer);
+  }
+
+  void handle_message(MonotonicTime now, NodeId peer, const Message& message) override {
+    const std::optional<ArchiveMessage> parsed = parse_message(message.header);
+    const bool is_archive = environment_.links.is_peer(peer) && environment_.links.get_link(peer.index).is_connected;
+    if (!parsed || !(is_archive || environment_.gateways.contains(peer))) {
+      ++environment_.counters.malformed_messages;
+      return;
+    }
+    if (is_archive) environment_.links.handle_message(peer.index, *parsed);
+    use_server(now, [&] { server_->handle_message(now, peer, *parsed, message.body); });
+  }
+
+  MonotonicTime poll(MonotonicTime now) override {
+    last_poll_time_ = now;
+    if (!server_ && now >= reopen_time_) open_server(now);
+    MonotonicTime deadline = environment_.links.poll(now);
+    use_server(now, [&] { deadline = std::min(deadline, server_->poll(now)); });
+    return server_ ? deadline : std::min(deadline, reopen_time_);
+  }
+
+  void visit_metrics(const MetricVisitor& visitor) const override {
+    const auto visit = [&](std::string_view name, auto value) { visitor(name, static_cast<double>(value)); };
+    const Pong status = server_ ? server_->get_status(last_poll_time_) : Pong{};
+    visit("archive_writable", status.is_writable);
+    visit("archive_reconciled", status.is_reconciled);
+    visit("archive_retention_shortened", status.is_retention_shortened);
+    visit("archive_used_bytes", status.used_bytes);
+    visit("archive_oldest_footage_age_seconds", to_seconds(status.oldest_footage_age));
+    const ArchiveServer::Counters& counters = environment_.counters;
+    visit("archive_commits_total", counters.commits);
+    visit("archive_blocks_committed_total", counters.committed_blocks);
+    visit("archive_blocks_duplicate_total", counters.duplicate_blocks);
+    visit("archive_blocks_conflicting_total", counters.conflicting_blocks);
+    visit("archive_blocks_rejected_total", counters.rejected_blocks);
+    visit("archive_messages_malformed_total", counters.malformed_messages);
+    visit("archive_io_errors_total", counters.io_errors);
+    visit("archive_index_resets_total", counters.index_resets);
+    if (server_) server_->visit_metrics(visitor);
+  }
+
+ private:
+  void open_server(MonotonicTime now) {
+    try {
+      environment_.files.load_directory();
+      server_.emplace(now, environment_, is_index_corrupt_);
+    } catch (const CorruptIndexError& error) {
+      handle_corrupt_index(now, error);
+      return;
+    } catch (const std::system_error& error) {
+      environment_.report_error(error);
+      reopen_time_ = now + kReopenDelay;
+      return;
+    }
+    is_index_corrupt_ = false;
+    // Requests that arrived without a server were dropped.
+    for (const NodeId gateway : std::set(environment_.gateways)) environment_.reset_connection(now, gateway);
+    for (ArchiveId node = 0; node < environment_.config.archive_count; ++node) {
+      if (environment_.links.get_link(node).is_connected) environment_.reset_connection(now, to_node_id(node));
+    }
+  }
+
+  template <typename Operation>
+  void use_server(MonotonicTime now, const Operation& operation) {
+    try {
+      if (server_) operation();
+    } catch (const CorruptIndexError& error) {
+      server_.reset();
+      handle_corrupt_index(now, error);
+    }
+  }
+
+  void handle_corrupt_index(MonotonicTime now, const CorruptIndexError& error) {
+    environment_.report_error(error);
+    ++environment_.counters.index_resets;
+    reopen_time_ = std::exchange(is_index_corrupt_, true) ? now + kReopenDelay : now;
+  }
+
+  ArchiveServer::Environment environment_;
+  std::optional<ArchiveServer> server_;
+  bool is_index_corrupt_ = false;
+  MonotonicTime reopen_time_;
+  MonotonicTime last_poll_time_;
+};
+
+}  // namespace
+}  // namespace archive
+
+std::unique_ptr<Node> make_archive_node(const NodeContext& context, const ArchiveConfig& config) {
+  archive::validate_config(context.id, config);
+  return std::make_unique<archive::ArchiveNode>(context, config);
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,236 @@
+#include "archive/archive_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include "archive/queries.h"
+
+namespace ridgeline::archive {
+namespace {
+
+constexpr Duration kErrorRetryDelay = 500ms;
+constexpr std::size_t kMaxUncommittedBytes = std::size_t{128} << 20;
+constexpr std::size_t kMaxPendingAcks = 32768;
+
+}  // namespace
+
+void ArchiveServer::Environment::reset_connection(MonotonicTime now, NodeId peer) {
+  if (links.is_peer(peer)) {
+    links.reset_connection(now, peer.index);
+  } else {
+    context.network->disconnect(peer);
+    gateways.erase(peer);
+  }
+}
+
+void ArchiveServer::Environment::report_error(const std::exception& error) {
+  ++counters.io_errors;
+  if (std::exchange(last_error, error.what()) != error.what())
+    spdlog::error("{}: {}", to_string(context.id), last_error);
+}
+
+ArchiveServer::ArchiveServer(MonotonicTime now, Environment& environment, bool is_index_discarded)
+    : environment_(environment),
+      storage_(now, environment.files, environment.config, is_index_discarded,
+               static_cast<std::uint64_t>(environment.context.boot_id)),
+      reconciler_(now, environment.context.id.index, environment.links, storage_),
+      fetch_server_(*environment.context.network, storage_) {}
+
+bool ArchiveServer::try_io(const std::function<void()>& operation) {
+  try {
+    operation();
+    return true;
+  } catch (const std::system_error& error) {
+    environment_.report_error(error);
+    if (error.code() == std::errc::no_space_on_device || error.code().value() == EDQUOT) storage_.handle_disk_full();
+    return false;
+  }
+}
+
+void ArchiveServer::send_message(NodeId peer, const ArchiveMessage& message) {
+  environment_.context.network->send(peer, encode_message(message));
+}
+
+void ArchiveServer::reset_connection(MonotonicTime now, NodeId peer) {
+  environment_.reset_connection(now, peer);
+  handle_disconnected(peer);
+}
+
+void ArchiveServer::handle_connected(MonotonicTime now, NodeId peer) {
+  fetch_server_.remove_peer(peer);
+  if (peer.role == Role::kGateway && storage_.is_index_complete()) report_epochs(now, peer);
+}
+
+void ArchiveServer::report_epochs(MonotonicTime now, NodeId gateway) {
+  if (!try_io([&] { send_message(gateway, EpochReport{storage_.get_store().list_highest_epochs()}); })) {
+    reset_connection(now, gateway);
+  }
+}
+
+void ArchiveServer::handle_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message,
+                                   const SharedBytes& body) {
+  const bool has_succeeded = try_io([&] {
+    if (!dispatch_message(now, peer, message, body)) ++environment_.counters.malformed_messages;
+  });
+  if (!has_succeeded) reset_connection(now, peer);
+}
+
+bool ArchiveServer::dispatch_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message,
+                                     const SharedBytes& body) {
+  if (const auto* ping = std::get_if<Ping>(&message)) {
+    Pong pong = get_status(now);
+    pong.ping_time = ping->send_time;
+    send_message(peer, pong);
+    return true;
+  }
+  if (const auto* request = std::get_if<FetchRequest>(&message)) {
+    if (!fetch_server_.add_request(peer, *request)) reset_connection(now, peer);
+    return true;
+  }
+  return peer.role == Role::kGateway ? dispatch_gateway_message(now, peer, message, body)
+                                     : dispatch_peer_message(now, peer, message, body);
+}
+
+bool ArchiveServer::dispatch_gateway_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message,
+                                             const SharedBytes& body) {
+  const auto send_reply = [&](auto reply, CameraId camera) {
+    reply.is_reconciled = reconciler_.is_reconciled(camera);
+    send_message(peer, std::move(reply));
+    return true;
+  };
+  if (const auto* request = std::get_if<StoreRequest>(&message)) return store_block(now, peer, *request, body);
+  if (const auto* request = std::get_if<ListRequest>(&message)) {
+    return send_reply(list_blocks(storage_, *request), request->camera);
+  }
+  const auto* request = std::get_if<TimelineRequest>(&message);
+  return request != nullptr && send_reply(list_footage(storage_, *request), request->camera);
+}
+
+bool ArchiveServer::dispatch_peer_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message,
+                                          const SharedBytes& body) {
+  if (const auto* request = std::get_if<InventoryRequest>(&message)) {
+    send_message(peer, list_inventory(storage_, *request, peer.index, environment_.config.archive_count));
+    return true;
+  }
+  if (const auto* block = std::get_if<FetchedBlock>(&message)) {
+    if (reconciler_.handle_block(now, peer.index, *block, body)) return true;
+    // The fetch must not count as done.
+    reset_connection(now, peer);
+    return false;
+  }
+  return std::visit(
+      [&](const auto& fields) {
+        if constexpr (requires { reconciler_.handle_message(now, peer.index, fields); }) {
+          reconciler_.handle_message(now, peer.index, fields);
+          return true;
+        } else {
+          return std::holds_alternative<Pong>(message);
+        }
+      },
+      message);
+}
+
+bool ArchiveServer::store_block(MonotonicTime now, NodeId gateway, const StoreRequest& request,
+                                const SharedBytes& media) {
+  const BlockKey key = get_key(request.header);
+  if (key.camera > kMaxNodeIndex) return false;
+  SegmentLog& log = storage_.get_log();
+  const bool is_intact = is_media_intact(media.view(), request.checksum);
+  if (!is_intact || !is_writable_ || log.get_uncommitted_bytes() >= kMaxUncommittedBytes ||
+      pending_acks_[gateway].size() >= kMaxPendingAcks) {
+    ++environment_.counters.rejected_blocks;
+    send_message(gateway, StoreReply{.rejected = {key}});
+    return is_intact;
+  }
+
+  BlockStore& store = storage_.get_store();
+  std::optional<StoredBlock> existing = store.find_first_block(key.camera, {key.number, key.number + 1});
+  if (existing && !store.read_media(*existing)) existing.reset();
+  if (existing &&
+      (existing->entry.checksum != request.checksum || existing->entry.header.boot_id != request.header.boot_id)) {
+    // Stored blocks are immutable, so this one gets no ack.
+    ++environment_.counters.conflicting_blocks;
+    return true;
+  }
+  if (existing) ++environment_.counters.duplicate_blocks;
+  if (!existing || log.is_recovered(*existing)) {
+    log.add_block({request.header, static_cast<std::uint32_t>(media.size()), request.checksum, storage_.get_time(now)},
+                  media);
+  }
+  pending_acks_[gateway].push_back(key);
+  return true;
+}
+
+// Commits and background work take turns in separate polls, so that acks leave before the background work starts and
+// neither can starve the other.
+MonotonicTime ArchiveServer::poll(MonotonicTime now) {
+  if (!std::exchange(is_background_turn_, false) && now >= get_commit_deadline()) {
+    commit_blocks(now);
+    is_background_turn_ = true;
+    return now;
+  }
+  const MonotonicTime background_deadline = run_background_work(now);
+  return std::max(now, std::min(background_deadline, get_commit_deadline()));
+}
+
+MonotonicTime ArchiveServer::get_commit_deadline() {
+  return storage_.get_log().has_uncommitted_blocks() || !pending_acks_.empty() ? next_commit_time_ : kNever;
+}
+
+void ArchiveServer::commit_blocks(MonotonicTime now) {
+  std::vector<BlockKey> keys;
+  is_writable_ = try_io([&] { keys = storage_.commit_blocks(now); });
+  next_commit_time_ = now + (is_writable_ ? environment_.config.commit_interval : kErrorRetryDelay);
+  if (!is_writable_) return;
+
+  ++environment_.counters.commits;
+  environment_.counters.committed_blocks += keys.size();
+  const auto report_durable = [&](const BlockKey& key) {
+    environment_.context.observer->on_durable(key.camera, BlockId::from_number(key.number));
+  };
+  std::ranges::for_each(keys, report_durable);
+  for (auto& [gateway, acks] : std::exchange(pending_acks_, {})) {
+    for (const BlockKey& key : acks) {
+      if (!std::ranges::binary_search(keys, key)) report_durable(key);
+    }
+    if (!acks.empty()) send_message(gateway, StoreReply{.durable = std::move(acks)});
+  }
+  reconciler_.announce_blocks(keys);
+}
+
+MonotonicTime ArchiveServer::run_background_work(MonotonicTime now) {
+  MonotonicTime deadline = kNever;
+  for (const NodeId peer : fetch_server_.list_waiting_peers()) {
+    if (!try_io([&] { deadline = std::min(deadline, fetch_server_.serve_peer(now, peer)); })) {
+      reset_connection(now, peer);
+    }
+  }
+
+  const bool was_index_complete = storage_.is_index_complete();
+  if (now >= maintenance_retry_time_ &&
+      !try_io([&] { deadline = std::min(deadline, storage_.run_maintenance(now)); })) {
+    maintenance_retry_time_ = now + kErrorRetryDelay;
+  }
+  if (now < maintenance_retry_time_) deadline = std::min(deadline, maintenance_retry_time_);
+  if (!was_index_complete && storage_.is_index_complete()) {
+    for (const NodeId gateway : std::set(environment_.gateways)) report_epochs(now, gateway);
+  }
+
+  try_io([&] { deadline = std::min(deadline, reconciler_.poll(now)); });
+  return deadline;
+}
+
+Pong ArchiveServer::get_status(MonotonicTime now) const {
+  return {.is_writable = is_writable_,
+          .is_reconciled = reconciler_.is_reconciled_with_all(),
+          .is_retention_shortened = storage_.is_retention_shortened(),
+          .used_bytes = environment_.files.get_used_bytes(),
+          .oldest_footage_age = storage_.get_oldest_footage_age(now)};
+}
+
+void ArchiveServer::visit_metrics(const MetricVisitor& visitor) const {
+  storage_.visit_metrics(visitor);
+  visitor("archive_blocks_repaired_total", static_cast<double>(reconciler_.get_repaired_block_count()));
+  visitor("archive_bytes_served_total", static_cast<double>(fetch_server_.get_sent_bytes()));
+}
+
+}  // namespace ridgeline::archive

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <set>
+
+#include "archive/fetch_server.h"
+#include "archive/reconciler.h"
+
+namespace ridgeline::archive {
+
+// Serves one opened Storage. It contains I/O errors, and lets only CorruptIndexError escape.
+class ArchiveServer {
+ public:
+  struct Counters {
+    std::uint64_t committed_blocks = 0;
+    std::uint64_t commits = 0;
+    std::uint64_t duplicate_blocks = 0;
+    std::uint64_t conflicting_blocks = 0;
+    std::uint64_t rejected_blocks = 0;
+    std::uint64_t malformed_messages = 0;
+    std::uint64_t io_errors = 0;
+    std::uint64_t index_resets = 0;
+  };
+
+  // What the node keeps when it has to reopen its storage.
+  struct Environment {
+    NodeContext context;
+    ArchiveConfig config;
+    DataFiles files;
+    ArchiveLinks links;
+    std::set<NodeId> gateways;
+    Counters counters;
+    std::string last_error;
+
+    // Makes the peer repeat whatever it had outstanding.
+    void reset_connection(MonotonicTime now, NodeId peer);
+    void report_error(const std::exception& error);
+  };
+
+  // Throws std::system_error if the storage cannot be opened.
+  ArchiveServer(MonotonicTime now, Environment& environment, bool is_index_discarded);
+
+  void handle_connected(MonotonicTime now, NodeId peer);
+  void handle_disconnected(NodeId peer) { fetch_server_.remove_peer(peer); }
+  void handle_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message, const SharedBytes& body);
+  MonotonicTime poll(MonotonicTime now);
+
+  [[nodiscard]] Pong get_status(MonotonicTime now) const;
+  void visit_metrics(const MetricVisitor& visitor) const;
+
+ private:
+  // These return false if `message` is malformed or not allowed from `peer`.
+  bool dispatch_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message, const SharedBytes& body);
+  bool dispatch_gateway_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message, const SharedBytes& body);
+  bool dispatch_peer_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message, const SharedBytes& body);
+  bool store_block(MonotonicTime now, NodeId gateway, const StoreRequest& request, const SharedBytes& media);
+
+  [[nodiscard]] MonotonicTime get_commit_deadline();
+  void commit_blocks(MonotonicTime now);
+  MonotonicTime run_background_work(MonotonicTime now);
+  void report_epochs(MonotonicTime now, NodeId gateway);
+  void send_message(NodeId peer, const ArchiveMessage& message);
+  void reset_connection(MonotonicTime now, NodeId peer);
+  // Returns false if `operation` throws an I/O error.
+  bool try_io(const std::function<void()>& operation);
+
+  Environment& environment_;
+  Storage storage_;
+  Reconciler reconciler_;
+  FetchServer fetch_server_;
+  // The blocks to acknowledge after the next commit.
+  std::map<NodeId, std::vector<BlockKey>> pending_acks_;
+  MonotonicTime next_commit_time_ = kDistantPast;
+  MonotonicTime maintenance_retry_time_ = kDistantPast;
+  bool is_writable_ = true;
+  bool is_background_turn_ = false;
+};
+
+}  // namespace ridgeline::archive

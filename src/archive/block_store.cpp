@@ -1,0 +1,158 @@
+#include "archive/block_store.h"
+
+#include <algorithm>
+
+namespace ridgeline::archive {
+namespace {
+
+constexpr std::size_t kMaxCachedDirectories = 128;
+// Starting an index query costs about as much as stepping through this many rows.
+constexpr int kLookupCostRows = 8;
+
+}  // namespace
+
+std::optional<StoredBlock> BlockStore::find_first_block(CameraId camera, BlockRange blocks, TimeRange times) {
+  std::optional<StoredBlock> logged;
+  const auto candidate = log_.get_blocks().lower_bound({camera, blocks.begin});
+  if (candidate != log_.get_blocks().end() && candidate->first < BlockKey{camera, blocks.end}) {
+    logged = candidate->second;
+    blocks.end = candidate->first.number;
+  }
+  while (const std::optional<Extent> extent = find_first_extent(camera, blocks, times)) {
+    if (auto block = find_block_in_extent(*extent, std::max(blocks.begin, extent->blocks.begin))) return block;
+    blocks.begin = extent->blocks.end;
+  }
+  return logged;
+}
+
+std::optional<Extent> BlockStore::find_first_extent(CameraId camera, BlockRange blocks, TimeRange times) {
+  std::optional<Extent> first;
+  index_.visit_extents(camera, blocks, [&](const Extent& extent) {
+    if (times == TimeRange{} || extent.times.overlaps(times)) first = extent;
+    return !first;
+  });
+  return first;
+}
+
+std::optional<StoredBlock> BlockStore::find_block_in_extent(const Extent& extent, BlockNumber number) {
+  if (const Record* record = load_directory(extent)) {
+    const auto entry = std::ranges::lower_bound(record->entries, number, {}, &RecordEntry::get_number);
+    if (entry != record->entries.end() && get_key(entry->header) == BlockKey{extent.camera, number}) {
+      return StoredBlock{*entry, extent.file};
+    }
+  }
+  index_.replace_extent(extent, {});
+  report_loss(extent.camera, extent.blocks);
+  return std::nullopt;
+}
+
+const Record* BlockStore::load_directory(const Extent& extent) {
+  const std::pair location{extent.file, extent.record_offset};
+  if (const auto cached = directories_.find(location); cached != directories_.end()) return &cached->second;
+  ++directory_read_count_;
+  std::optional<Record> record = read_directory(files_.make_reader(extent.file), extent.record_offset);
+  if (!record) return nullptr;
+  if (directories_.size() >= kMaxCachedDirectories) directories_.clear();
+  return &directories_.emplace(location, std::move(*record)).first->second;
+}
+
+std::optional<SharedBytes> BlockStore::read_media(const StoredBlock& block) {
+  if (block.file == 0) return block.uncommitted_media;
+  SharedBytes media = files_.read_bytes(block.file, block.entry.media_offset, block.entry.media_size);
+  if (is_media_intact(media.view(), block.entry.checksum)) return media;
+  remove_damaged_block(block);
+  return std::nullopt;
+}
+
+void BlockStore::remove_damaged_block(const StoredBlock& block) {
+  const BlockKey key = get_key(block.entry.header);
+  const BlockRange damaged{key.number, key.number + 1};
+  log_.remove_block(block);
+  const std::optional<Extent> extent = find_first_extent(key.camera, damaged, {});
+  const Record* record = extent && extent->file == block.file ? load_directory(*extent) : nullptr;
+  if (record != nullptr) {
+    std::vector<Extent> intact;
+    for (const RecordEntry& entry : record->entries) {
+      const BlockNumber number = entry.get_number();
+      if (number < extent->blocks.begin || number >= extent->blocks.end || number == key.number) continue;
+      add_to_extents(intact, entry, extent->file, extent->record_offset);
+    }
+    index_.replace_extent(*extent, intact);
+  }
+  report_loss(key.camera, damaged);
+}
+
+void BlockStore::report_loss(CameraId camera, BlockRange blocks) {
+  damaged_block_count_ += blocks.end - blocks.begin;
+  lost_ranges_.push_back({camera, blocks});
+}
+
+std::optional<BlockRange> BlockStore::find_first_run(CameraId camera, BlockRange blocks, int& row_budget) {
+  row_budget -= kLookupCostRows;
+  std::optional<BlockRange> logged;
+  const SegmentLog::Blocks& log_blocks = log_.get_blocks();
+  for (auto position = log_blocks.lower_bound({camera, blocks.begin});
+       position != log_blocks.end() && position->first < BlockKey{camera, blocks.end}; ++position) {
+    const BlockNumber number = position->first.number;
+    if (logged && (logged->end != number || --row_budget <= 0)) break;
+    logged = {logged ? logged->begin : number, number + 1};
+  }
+  std::optional<BlockRange> indexed;
+  index_.visit_extents(camera, {blocks.begin, logged ? logged->begin : blocks.end}, [&](const Extent& extent) {
+    if (indexed && indexed->end != extent.blocks.begin) return false;
+    indexed = {indexed ? indexed->begin : std::max(blocks.begin, extent.blocks.begin),
+               std::min(blocks.end, extent.blocks.end)};
+    return --row_budget > 0;
+  });
+  return indexed ? indexed : logged;
+}
+
+BlockRange BlockStore::find_block_bounds(CameraId camera, TimeRange times) {
+  if (times == TimeRange{}) return {};
+  BlockRange bounds{kEndBlockNumber, 0};
+  const auto include_extent = [&](const Extent& extent) {
+    bounds = {std::min(bounds.begin, extent.blocks.begin), std::max(bounds.end, extent.blocks.end)};
+    return true;
+  };
+  index_.visit_extents(camera, times, include_extent);
+  for (const Extent& extent : list_log_extents(camera)) {
+    if (extent.times.overlaps(times)) include_extent(extent);
+  }
+  return bounds;
+}
+
+std::vector<Extent> BlockStore::list_log_extents(CameraId camera) const {
+  std::vector<Extent> extents;
+  const SegmentLog::Blocks& blocks = log_.get_blocks();
+  for (auto position = blocks.lower_bound({camera, 0}); position != blocks.end() && position->first.camera == camera;
+       ++position) {
+    add_to_extents(extents, position->second.entry, 0, 0);
+  }
+  return extents;
+}
+
+std::optional<CameraId> BlockStore::find_next_camera(CameraId camera) {
+  const std::optional<CameraId> indexed = index_.find_next_camera(camera);
+  const auto logged = log_.get_blocks().lower_bound({camera, 0});
+  if (logged == log_.get_blocks().end()) return indexed;
+  return std::min(logged->first.camera, indexed.value_or(logged->first.camera));
+}
+
+std::vector<CameraEpoch> BlockStore::list_highest_epochs() {
+  std::map<CameraId, std::uint32_t> highest;
+  for (const auto& [camera, epoch] : index_.list_expired_epochs()) highest[camera] = epoch;
+  for (auto camera = find_next_camera(0); camera && *camera <= kMaxNodeIndex; camera = find_next_camera(*camera + 1)) {
+    BlockNumber last = index_.find_last_block(*camera);
+    auto logged = log_.get_blocks().lower_bound({*camera, kEndBlockNumber});
+    if (logged != log_.get_blocks().begin() && (--logged)->first.camera == *camera) {
+      last = std::max(last, logged->first.number);
+    }
+    highest[*camera] = std::max(highest[*camera], BlockId::from_number(last).epoch);
+  }
+  std::vector<CameraEpoch> epochs;
+  epochs.reserve(highest.size());
+  for (const auto& [camera, epoch] : highest) epochs.push_back({camera, epoch});
+  return epochs;
+}
+
+}  // namespace ridgeline::archive

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "archive/extent_index.h"
+#include "archive/segment_log.h"
+
+namespace ridgeline::archive {
+
+// One node's blocks, whether in the segment log or in chunk files. A block that fails verification is forgotten and
+// reported by take_lost_ranges(). Methods throw like SqliteDatabase's.
+class BlockStore {
+ public:
+  BlockStore(DataFiles& files, SegmentLog& log, ExtentIndex& index) : files_(files), log_(log), index_(index) {}
+
+  // The first block in `blocks`. May skip blocks that do not overlap `times`.
+  std::optional<StoredBlock> find_first_block(CameraId camera, BlockRange blocks, TimeRange times = {});
+  // Looks only in the record of `extent`.
+  std::optional<StoredBlock> find_block_in_extent(const Extent& extent, BlockNumber number);
+  // Empty if the media is damaged.
+  std::optional<SharedBytes> read_media(const StoredBlock& block);
+  // Makes the next access read the directory from the disk.
+  void evict_directory(const Extent& extent) { directories_.erase({extent.file, extent.record_offset}); }
+
+  // The start of the first run of stored blocks in `blocks`; the run may continue. Reads no data file, and subtracts
+  // the cost of the lookup from `row_budget`.
+  std::optional<BlockRange> find_first_run(CameraId camera, BlockRange blocks, int& row_budget);
+  // A range that contains every block that overlaps `times`.
+  BlockRange find_block_bounds(CameraId camera, TimeRange times);
+  // The extents that the log's blocks of `camera` would form.
+  [[nodiscard]] std::vector<Extent> list_log_extents(CameraId camera) const;
+  // The lowest camera at or above `camera` that has blocks.
+  std::optional<CameraId> find_next_camera(CameraId camera);
+  std::vector<CameraEpoch> list_highest_epochs();
+
+  std::vector<CameraRange> take_lost_ranges() { return std::exchange(lost_ranges_, {}); }
+  [[nodiscard]] bool has_lost_ranges() const { return !lost_ranges_.empty(); }
+  [[nodiscard]] std::uint64_t get_damaged_block_count() const { return damaged_block_count_; }
+  [[nodiscard]] std::uint64_t get_directory_read_count() const { return directory_read_count_; }
+
+ private:
+  const Record* load_directory(const Extent& extent);
+  std::optional<Extent> find_first_extent(CameraId camera, BlockRange blocks, TimeRange times);
+  void remove_damaged_block(const StoredBlock& block);
+  void report_loss(CameraId camera, BlockRange blocks);
+
+  DataFiles& files_;
+  SegmentLog& log_;
+  ExtentIndex& index_;
+  std::map<std::pair<FileNumber, std::uint64_t>, Record> directories_;
+  std::vector<CameraRange> lost_ranges_;
+  std::uint64_t damaged_block_count_ = 0;
+  std::uint64_t directory_read_count_ = 0;
+};
+
+}  // namespace ridgeline::archive

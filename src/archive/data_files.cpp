@@ -1,0 +1,125 @@
+#include "archive/data_files.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <system_error>
+
+namespace ridgeline::archive {
+namespace {
+
+constexpr std::size_t kNumberDigits = 16;
+// By FileKind.
+constexpr std::array<std::string_view, 3> kSuffixes = {".v1.segment", ".v1.chunks", ".v1.partial"};
+constexpr std::size_t kMaxOpenFiles = 64;
+constexpr std::size_t kMaxReadErrorLocations = 4096;
+constexpr int kReadAttemptCount = 3;
+
+// Empty if `name` is not a data file.
+std::optional<std::pair<FileNumber, FileKind>> parse_file_name(std::string_view name) {
+  FileNumber number = 0;
+  const char* number_end = std::from_chars(name.begin(), name.end(), number).ptr;
+  if (number_end != name.begin() + kNumberDigits || number <= 0) return std::nullopt;
+  const std::string_view suffix = name.substr(kNumberDigits);
+  const auto* match = std::ranges::find(kSuffixes, suffix);
+  if (match != kSuffixes.end()) return std::pair{number, static_cast<FileKind>(match - kSuffixes.begin())};
+  if (!suffix.starts_with(".v") || suffix.starts_with(".v1.")) return std::nullopt;
+  throw ConfigError(fmt::format("archive file {} has an unsupported format version; this program reads v1", name));
+}
+
+}  // namespace
+
+std::string format_file_name(FileNumber number, FileKind kind) {
+  return fmt::format("{:0{}}{}", number, kNumberDigits, kSuffixes.at(static_cast<std::size_t>(kind)));
+}
+
+void DataFiles::load_directory() {
+  files_.clear();
+  open_files_.clear();
+  used_bytes_ = 0;
+  for (const std::string& name : file_system_.list_files()) {
+    const auto parsed = parse_file_name(name);
+    if (!parsed) continue;
+    files_.emplace(parsed->first, DataFile{.kind = parsed->second});
+    last_number_ = std::max(last_number_, parsed->first);
+  }
+}
+
+std::vector<FileNumber> DataFiles::list_files(FileKind kind) const {
+  std::vector<FileNumber> numbers;
+  for (const auto& [number, file] : files_) {
+    if (file.kind == kind) numbers.push_back(number);
+  }
+  return numbers;
+}
+
+void DataFiles::set_size(FileNumber number, std::uint64_t size_bytes) {
+  used_bytes_ += size_bytes - std::exchange(files_.at(number).size_bytes, size_bytes);
+}
+
+FileNumber DataFiles::allocate_file(FileKind kind, StorageTime now) {
+  last_number_ = std::max(last_number_ + 1, now.time_since_epoch().count());
+  files_.emplace(last_number_, DataFile{.kind = kind});
+  return last_number_;
+}
+
+void DataFiles::append_and_sync(FileNumber number, std::span<const SharedBytes> pieces) {
+  const bool is_new = get_size(number) == 0;
+  File& file = open_file(number);
+  file.append(pieces);
+  set_size(number, file.get_size());
+  file.sync();
+  if (is_new) file_system_.sync_directory();
+}
+
+void DataFiles::publish_file(FileNumber number) {
+  open_files_.erase(number);
+  file_system_.rename_file(format_file_name(number, FileKind::kPartial), format_file_name(number, FileKind::kChunks));
+  files_.at(number).kind = FileKind::kChunks;
+  file_system_.sync_directory();
+}
+
+void DataFiles::remove_file(FileNumber number) {
+  if (!has_file(number)) return;
+  open_files_.erase(number);
+  try {
+    file_system_.remove_file(format_file_name(number, files_.at(number).kind));
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::no_such_file_or_directory) throw;
+  }
+  set_size(number, 0);
+  files_.erase(number);
+}
+
+SharedBytes DataFiles::read_bytes(FileNumber number, std::uint64_t offset, std::size_t size_bytes) {
+  if (!has_file(number)) return {};
+  File& file = open_file(number);
+  try {
+    return file.read(offset, size_bytes);
+  } catch (const std::system_error&) {
+    if (read_error_counts_.size() >= kMaxReadErrorLocations) read_error_counts_.clear();
+    if (++read_error_counts_[{number, offset}] < kReadAttemptCount) throw;
+    return {};
+  }
+}
+
+ReadFunction DataFiles::make_reader(FileNumber number) {
+  return
+      [this, number](std::uint64_t offset, std::size_t size_bytes) { return read_bytes(number, offset, size_bytes); };
+}
+
+RecordScanner DataFiles::make_scanner(FileNumber number) {
+  set_size(number, open_file(number).get_size());
+  return {make_reader(number), get_size(number)};
+}
+
+File& DataFiles::open_file(FileNumber number) {
+  if (const auto found = open_files_.find(number); found != open_files_.end()) return *found->second;
+  if (open_files_.size() >= kMaxOpenFiles) open_files_.clear();
+  std::unique_ptr<File> file = file_system_.open_file(format_file_name(number, files_.at(number).kind));
+  return *open_files_.emplace(number, std::move(file)).first->second;
+}
+
+}  // namespace ridgeline::archive

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+
+#include "archive/record.h"
+#include "core/file_system.h"
+
+namespace ridgeline::archive {
+
+// The StorageTime of a file's creation, in microseconds. Unique and positive.
+using FileNumber = std::int64_t;
+
+enum class FileKind : std::uint8_t {
+  // Records of all cameras, in arrival order.
+  kSegment,
+  // Records of one camera each, sorted. Immutable.
+  kChunks,
+  // A chunk file that compaction is writing.
+  kPartial,
+};
+
+std::string format_file_name(FileNumber number, FileKind kind);
+
+// The archive's files by number: their names, sizes and open handles. Methods throw std::system_error on I/O errors.
+class DataFiles {
+ public:
+  explicit DataFiles(FileSystem& file_system) : file_system_(file_system) {}
+
+  // Lists the directory, forgetting all sizes. Throws ConfigError if it has data files of another format version.
+  void load_directory();
+
+  // In ascending order.
+  [[nodiscard]] std::vector<FileNumber> list_files(FileKind kind) const;
+  [[nodiscard]] bool has_file(FileNumber number) const { return files_.contains(number); }
+  [[nodiscard]] StorageTime get_last_creation_time() const { return StorageTime{Duration{last_number_}}; }
+  // Counts the files whose size has been measured or set.
+  [[nodiscard]] std::uint64_t get_used_bytes() const { return used_bytes_; }
+  [[nodiscard]] std::uint64_t get_size(FileNumber number) const { return files_.at(number).size_bytes; }
+  void set_size(FileNumber number, std::uint64_t size_bytes);
+
+  // The file is created by the first append.
+  FileNumber allocate_file(FileKind kind, StorageTime now);
+  void append_and_sync(FileNumber number, std::span<const SharedBytes> pieces);
+  // Durably renames a partial file to a chunk file.
+  void publish_file(FileNumber number);
+  // Does nothing if the file does not exist.
+  void remove_file(FileNumber number);
+
+  // Throws on the first two errors at one location. After that the bytes count as lost, and the result is empty.
+  SharedBytes read_bytes(FileNumber number, std::uint64_t offset, std::size_t size_bytes);
+  ReadFunction make_reader(FileNumber number);
+  // Also measures the file.
+  RecordScanner make_scanner(FileNumber number);
+
+ private:
+  struct DataFile {
+    FileKind kind = FileKind::kSegment;
+    std::uint64_t size_bytes = 0;
+  };
+
+  File& open_file(FileNumber number);
+
+  FileSystem& file_system_;
+  std::map<FileNumber, DataFile> files_;
+  std::map<FileNumber, std::unique_ptr<File>> open_files_;
+  std::map<std::pair<FileNumber, std::uint64_t>, int> read_error_counts_;
+  FileNumber last_number_ = 0;
+  std::uint64_t used_bytes_ = 0;
+};
+
+}  // namespace ridgeline::archive

@@ -1,0 +1,238 @@
+#include "archive/extent_index.h"
+
+namespace ridgeline::archive {
+namespace {
+
+using Row = SqliteDatabase::Row;
+
+constexpr std::int64_t kSchemaVersion = 1;
+// Consecutive blocks share an extent unless their times are further apart than this.
+constexpr Duration kMaxTimeGap = 1s;
+// Exceeds the longest block. It bounds how far past its end a time query has to scan.
+constexpr Duration kMaxExtentDuration = 2h;
+
+// SQLite's integers are signed, so block numbers are stored with the top bit inverted, which preserves their order.
+constexpr BlockNumber kTopBit = BlockNumber{1} << 63;
+std::int64_t to_column(BlockNumber number) { return static_cast<std::int64_t>(number ^ kTopBit); }
+BlockNumber to_block_number(std::int64_t column) { return static_cast<BlockNumber>(column) ^ kTopBit; }
+
+template <typename Clock>
+std::int64_t to_column(std::chrono::time_point<Clock, Duration> time) {
+  return time.time_since_epoch().count();
+}
+
+// Reads the columns that the time index covers.
+Extent parse_ranges(Row row) {
+  return {.camera = static_cast<CameraId>(row[0]),
+          .blocks = {to_block_number(row[1]), to_block_number(row[2])},
+          .times = {UtcTime{Duration{row[3]}}, UtcTime{Duration{row[4]}}}};
+}
+
+Extent parse_extent(Row row) {
+  Extent extent = parse_ranges(row);
+  extent.file = row[5];
+  extent.record_offset = static_cast<std::uint64_t>(row[6]);
+  if (extent.blocks.is_empty()) throw CorruptIndexError("the index has an extent without blocks");
+  return extent;
+}
+
+ChunkFile parse_file(Row row) { return {row[0], static_cast<std::uint64_t>(row[1]), StorageTime{Duration{row[2]}}}; }
+
+template <typename Parse>
+auto find_row(SqliteDatabase& database, const char* sql, std::initializer_list<std::int64_t> parameters,
+              const Parse& parse) {
+  std::optional<std::invoke_result_t<Parse, Row>> result;
+  database.execute(sql, parameters, [&](Row row) {
+    result = parse(row);
+    return false;
+  });
+  return result;
+}
+
+std::int64_t parse_integer(Row row) { return row[0]; }
+BlockNumber parse_block_number(Row row) { return to_block_number(row[0]); }
+
+}  // namespace
+
+void add_to_extents(std::vector<Extent>& extents, const RecordEntry& entry, FileNumber file,
+                    std::uint64_t record_offset) {
+  const BlockNumber number = entry.get_number();
+  const TimeRange times = entry.get_times();
+  if (!extents.empty()) {
+    Extent& last = extents.back();
+    const TimeRange merged{std::min(last.times.begin, times.begin), std::max(last.times.end, times.end)};
+    if (last.camera == entry.header.camera && last.record_offset == record_offset && last.blocks.end == number &&
+        entry.header.id.sequence != 0 && std::chrono::abs(times.begin - last.times.end) <= kMaxTimeGap &&
+        merged.end - merged.begin <= kMaxExtentDuration) {
+      ++last.blocks.end;
+      last.times = merged;
+      return;
+    }
+  }
+  extents.push_back({entry.header.camera, {number, number + 1}, times, file, record_offset});
+}
+
+ExtentIndex::ExtentIndex(const std::string& path, bool is_discarded) : database_(path) {
+  if (is_discarded || find_row(database_, "PRAGMA user_version", {}, parse_integer) != kSchemaVersion)
+    database_.reset();
+  create_schema();
+}
+
+void ExtentIndex::clear() {
+  database_.reset();
+  create_schema();
+}
+
+// A power loss may drop the last transactions, which is safe: a boot indexes the files that the index does not list.
+void ExtentIndex::create_schema() {
+  database_.execute_script(R"(
+      PRAGMA locking_mode = EXCLUSIVE;
+      PRAGMA journal_mode = WAL;
+      PRAGMA synchronous = NORMAL;
+      PRAGMA cache_size = -65536;
+      CREATE TABLE IF NOT EXISTS files (number INTEGER PRIMARY KEY, size_bytes INTEGER, newest_stored_at INTEGER);
+      CREATE INDEX IF NOT EXISTS files_by_age ON files (newest_stored_at);
+      CREATE TABLE IF NOT EXISTS extents (
+          camera INTEGER, begin_block INTEGER, end_block INTEGER, begin_utc INTEGER, end_utc INTEGER,
+          file INTEGER, record_offset INTEGER, PRIMARY KEY (camera, end_block)) WITHOUT ROWID;
+      CREATE INDEX IF NOT EXISTS extents_by_time ON extents (camera, end_utc, begin_utc, begin_block);
+      CREATE INDEX IF NOT EXISTS extents_by_file ON extents (file);
+      CREATE TABLE IF NOT EXISTS expired (
+          camera INTEGER, epoch INTEGER, end_block INTEGER, PRIMARY KEY (camera, epoch)) WITHOUT ROWID;)");
+  if (find_row(database_, "PRAGMA user_version", {}, parse_integer) == kSchemaVersion) return;
+  database_.execute_script(("PRAGMA user_version = " + std::to_string(kSchemaVersion)).c_str());
+}
+
+void ExtentIndex::add_file(const ChunkFile& file, std::span<const Extent> extents) {
+  database_.run_transaction([&] {
+    database_.execute("INSERT OR REPLACE INTO files VALUES (?, ?, ?)",
+                      {file.number, static_cast<std::int64_t>(file.size_bytes), to_column(file.newest_stored_at)});
+    for (const Extent& extent : extents) {
+      std::vector<Extent> overlapping;
+      visit_extents(extent.camera, extent.blocks, [&](const Extent& other) {
+        overlapping.push_back(other);
+        return true;
+      });
+      for (Extent& other : overlapping) {
+        delete_extent(other);
+        const BlockRange whole = other.blocks;
+        for (const BlockRange rest : {BlockRange{whole.begin, extent.blocks.begin}, {extent.blocks.end, whole.end}}) {
+          other.blocks = rest;
+          if (!rest.is_empty()) insert_extent(other);
+        }
+      }
+      insert_extent(extent);
+    }
+  });
+}
+
+void ExtentIndex::remove_file(FileNumber number) {
+  database_.run_transaction([&] { delete_file_rows(number); });
+}
+
+void ExtentIndex::expire_file(FileNumber number) {
+  database_.run_transaction([&] {
+    // The expression for `epoch` undoes the inverted top bit.
+    database_.execute(
+        "INSERT INTO expired SELECT camera, (begin_block >> 32) + 2147483648, end_block FROM extents WHERE file = ? "
+        "ON CONFLICT DO UPDATE SET end_block = max(end_block, excluded.end_block)",
+        {number});
+    delete_file_rows(number);
+  });
+}
+
+void ExtentIndex::replace_extent(const Extent& old_extent, std::span<const Extent> new_extents) {
+  database_.run_transaction([&] {
+    delete_extent(old_extent);
+    for (const Extent& extent : new_extents) insert_extent(extent);
+  });
+}
+
+std::vector<ChunkFile> ExtentIndex::list_files() {
+  std::vector<ChunkFile> files;
+  database_.execute("SELECT * FROM files ORDER BY number", {}, [&](Row row) {
+    files.push_back(parse_file(row));
+    return true;
+  });
+  return files;
+}
+
+std::optional<ChunkFile> ExtentIndex::find_oldest_file() {
+  return find_row(database_, "SELECT * FROM files ORDER BY newest_stored_at, number", {}, parse_file);
+}
+
+std::optional<FileNumber> ExtentIndex::find_next_file_cyclically(FileNumber number) {
+  constexpr const char* kSql = "SELECT number FROM files WHERE number > ? ORDER BY number";
+  const std::optional<FileNumber> next = find_row(database_, kSql, {number}, parse_integer);
+  return next ? next : find_row(database_, kSql, {0}, parse_integer);
+}
+
+std::optional<Extent> ExtentIndex::find_extent_in_file(FileNumber number, BlockKey key) {
+  return find_row(database_,
+                  "SELECT * FROM extents INDEXED BY extents_by_file WHERE file = ? AND (camera, end_block) > (?, ?) "
+                  "ORDER BY camera, end_block",
+                  {number, key.camera, to_column(key.number)}, parse_extent);
+}
+
+void ExtentIndex::visit_extents(CameraId camera, BlockRange blocks, const ExtentVisitor& visitor) {
+  if (blocks.is_empty()) return;
+  database_.execute("SELECT * FROM extents WHERE camera = ? AND end_block > ? ORDER BY end_block",
+                    {camera, to_column(blocks.begin)}, [&](Row row) {
+                      const Extent extent = parse_extent(row);
+                      return extent.blocks.begin < blocks.end && visitor(extent);
+                    });
+}
+
+void ExtentIndex::visit_extents(CameraId camera, TimeRange times, const ExtentVisitor& visitor) {
+  database_.execute(
+      "SELECT camera, begin_block, end_block, begin_utc, end_utc FROM extents INDEXED BY extents_by_time "
+      "WHERE camera = ? AND end_utc > ? AND end_utc < ? AND begin_utc < ? ORDER BY end_utc",
+      {camera, to_column(times.begin), to_column(times.end + kMaxExtentDuration), to_column(times.end)},
+      [&](Row row) { return visitor(parse_ranges(row)); });
+}
+
+std::optional<CameraId> ExtentIndex::find_next_camera(CameraId camera) {
+  return find_row(database_, "SELECT camera FROM extents WHERE camera >= ? ORDER BY camera", {camera},
+                  [](Row row) { return static_cast<CameraId>(row[0]); });
+}
+
+BlockNumber ExtentIndex::find_last_block(CameraId camera) {
+  const std::optional<BlockNumber> end =
+      find_row(database_, "SELECT end_block FROM extents WHERE camera = ? ORDER BY end_block DESC", {camera},
+               parse_block_number);
+  return end ? *end - 1 : 0;
+}
+
+BlockNumber ExtentIndex::find_expired_end(BlockKey key) {
+  return find_row(database_, "SELECT end_block FROM expired WHERE camera = ? AND epoch = ?",
+                  {key.camera, BlockId::from_number(key.number).epoch}, parse_block_number)
+      .value_or(0);
+}
+
+std::vector<CameraEpoch> ExtentIndex::list_expired_epochs() {
+  std::vector<CameraEpoch> epochs;
+  database_.execute("SELECT camera, max(epoch) FROM expired GROUP BY camera", {}, [&](Row row) {
+    epochs.push_back({static_cast<CameraId>(row[0]), static_cast<std::uint32_t>(row[1])});
+    return true;
+  });
+  return epochs;
+}
+
+void ExtentIndex::insert_extent(const Extent& extent) {
+  database_.execute(
+      "INSERT INTO extents VALUES (?, ?, ?, ?, ?, ?, ?)",
+      {extent.camera, to_column(extent.blocks.begin), to_column(extent.blocks.end), to_column(extent.times.begin),
+       to_column(extent.times.end), extent.file, static_cast<std::int64_t>(extent.record_offset)});
+}
+
+void ExtentIndex::delete_extent(const Extent& extent) {
+  database_.execute("DELETE FROM extents WHERE camera = ? AND end_block = ?",
+                    {extent.camera, to_column(extent.blocks.end)});
+}
+
+void ExtentIndex::delete_file_rows(FileNumber number) {
+  database_.execute("DELETE FROM extents WHERE file = ?", {number});
+  database_.execute("DELETE FROM files WHERE number = ?", {number});
+}
+
+}  // namespace ridgeline::archive

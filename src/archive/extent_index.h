@@ -1,0 +1,73 @@
+#pragma once
+
+#include "archive/data_files.h"
+#include "archive/sqlite_database.h"
+
+namespace ridgeline::archive {
+
+// Blocks of one camera that are consecutive in number and in time, inside one record of a chunk file.
+struct Extent {
+  CameraId camera = 0;
+  BlockRange blocks;
+  TimeRange times;
+  FileNumber file = 0;
+  std::uint64_t record_offset = 0;
+};
+
+// Extends the last of `extents` by `entry` if it continues it in the same record, or else appends an extent.
+void add_to_extents(std::vector<Extent>& extents, const RecordEntry& entry, FileNumber file,
+                    std::uint64_t record_offset);
+
+struct ChunkFile {
+  FileNumber number = 0;
+  std::uint64_t size_bytes = 0;
+  StorageTime newest_stored_at = StorageTime::min();
+};
+
+// Locates the blocks in chunk files. A camera's extents never overlap. Methods throw like SqliteDatabase's.
+class ExtentIndex {
+ public:
+  // Visitors return whether to continue, and must not use the index.
+  using ExtentVisitor = std::function<bool(const Extent&)>;
+
+  // Starts empty if `is_discarded`, or if the file at `path` has another schema version.
+  ExtentIndex(const std::string& path, bool is_discarded);
+
+  // Where `extents` overlap existing ones, they replace them.
+  void add_file(const ChunkFile& file, std::span<const Extent> extents);
+  void remove_file(FileNumber number);
+  // Removes the file, and records how far each camera's epochs have expired.
+  void expire_file(FileNumber number);
+  void replace_extent(const Extent& old_extent, std::span<const Extent> new_extents);
+  void clear();
+
+  std::vector<ChunkFile> list_files();
+  std::optional<ChunkFile> find_oldest_file();
+  // The first file with a number above `number`, or else the first of all.
+  std::optional<FileNumber> find_next_file_cyclically(FileNumber number);
+  // The file's first extent, in key order, with a block at or after `key`.
+  std::optional<Extent> find_extent_in_file(FileNumber number, BlockKey key);
+
+  // Visits the extents that overlap `blocks`, in block order.
+  void visit_extents(CameraId camera, BlockRange blocks, const ExtentVisitor& visitor);
+  // Visits the extents that overlap `times`, in order of their end times. Omits `file` and `record_offset`.
+  void visit_extents(CameraId camera, TimeRange times, const ExtentVisitor& visitor);
+  // The lowest camera at or above `camera` that has extents.
+  std::optional<CameraId> find_next_camera(CameraId camera);
+  // 0 if there is none.
+  BlockNumber find_last_block(CameraId camera);
+  // The end of the expired blocks in the epoch of `key`, or 0.
+  BlockNumber find_expired_end(BlockKey key);
+  // Per camera, the highest epoch that has expired blocks.
+  std::vector<CameraEpoch> list_expired_epochs();
+
+ private:
+  void create_schema();
+  void insert_extent(const Extent& extent);
+  void delete_extent(const Extent& extent);
+  void delete_file_rows(FileNumber number);
+
+  SqliteDatabase database_;
+};
+
+}  // namespace ridgeline::archive

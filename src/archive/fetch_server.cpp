@@ -1,0 +1,69 @@
+#include "archive/fetch_server.h"
+
+#include <algorithm>
+
+namespace ridgeline::archive {
+namespace {
+
+constexpr std::size_t kMaxQueuedRequests = 1024;
+constexpr std::size_t kMaxRequestRanges = 8192;
+// Acks and heartbeats wait behind this much.
+constexpr std::size_t kMaxBacklogBytes = std::size_t{4} << 20;
+constexpr std::size_t kStepBytes = std::size_t{4} << 20;
+constexpr std::size_t kMinBlockCostBytes = 4096;
+constexpr Duration kBacklogPollInterval = 1ms;
+
+}  // namespace
+
+bool FetchServer::add_request(NodeId peer, FetchRequest request) {
+  std::deque<FetchRequest>& queue = queues_[peer];
+  if (queue.size() >= kMaxQueuedRequests || request.ranges.size() > kMaxRequestRanges) return false;
+  std::ranges::reverse(request.ranges);
+  queue.push_back(std::move(request));
+  return true;
+}
+
+std::vector<NodeId> FetchServer::list_waiting_peers() const {
+  std::vector<NodeId> peers;
+  peers.reserve(queues_.size());
+  for (const auto& [peer, queue] : queues_) peers.push_back(peer);
+  return peers;
+}
+
+MonotonicTime FetchServer::serve_peer(MonotonicTime now, NodeId peer) {
+  std::deque<FetchRequest>& queue = queues_.at(peer);
+  for (std::size_t step_bytes = 0; !queue.empty();) {
+    if (network_.get_backlog_bytes(peer) >= kMaxBacklogBytes) return now + kBacklogPollInterval;
+    if (step_bytes >= kStepBytes) return now;
+    FetchRequest& request = queue.front();
+    if (request.ranges.empty()) {
+      network_.send(peer, encode_message(FetchEnd{request.exchange}));
+      queue.pop_front();
+    } else {
+      step_bytes += std::max(send_next_block(now, peer, request), kMinBlockCostBytes);
+    }
+  }
+  remove_peer(peer);
+  return kNever;
+}
+
+std::size_t FetchServer::send_next_block(MonotonicTime now, NodeId peer, FetchRequest& request) {
+  BlockStore& store = storage_.get_store();
+  const std::optional<StoredBlock> block = store.find_first_block(request.camera, request.ranges.back());
+  if (!block) {
+    request.ranges.pop_back();
+    return 0;
+  }
+  const RecordEntry& entry = block->entry;
+  // After damage the range is not advanced: a chunk file may hold another copy.
+  if (std::optional<SharedBytes> media = store.read_media(*block)) {
+    const Duration age = std::max(storage_.get_time(now) - entry.stored_at, Duration::zero());
+    network_.send(peer,
+                  encode_message(FetchedBlock{request.exchange, entry.header, entry.checksum, age}, std::move(*media)));
+    sent_bytes_ += entry.media_size;
+    request.ranges.back().begin = entry.get_number() + 1;
+  }
+  return entry.media_size;
+}
+
+}  // namespace ridgeline::archive

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <deque>
+
+#include "archive/storage.h"
+
+namespace ridgeline::archive {
+
+// Streams requested blocks to gateways and peers, no faster than each connection drains.
+class FetchServer {
+ public:
+  FetchServer(WiredNetwork& network, Storage& storage) : network_(network), storage_(storage) {}
+
+  // Returns false if `peer` has too many requests queued.
+  bool add_request(NodeId peer, FetchRequest request);
+  void remove_peer(NodeId peer) { queues_.erase(peer); }
+  [[nodiscard]] std::vector<NodeId> list_waiting_peers() const;
+  // Sends a bounded amount to `peer`. Returns when to call again.
+  MonotonicTime serve_peer(MonotonicTime now, NodeId peer);
+  [[nodiscard]] std::uint64_t get_sent_bytes() const { return sent_bytes_; }
+
+ private:
+  // Sends the next block of `request`, if there is one, and removes it from the ranges. Returns the bytes read.
+  std::size_t send_next_block(MonotonicTime now, NodeId peer, FetchRequest& request);
+
+  WiredNetwork& network_;
+  Storage& storage_;
+  // The ranges of a queued request are reversed, so that the next one is at the back.
+  std::map<NodeId, std::deque<FetchRequest>> queues_;
+  std::uint64_t sent_bytes_ = 0;
+};
+
+}  // namespace ridgeline::archive

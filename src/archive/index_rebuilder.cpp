@@ -1,0 +1,58 @@
+#include "archive/index_rebuilder.h"
+
+#include <algorithm>
+
+namespace ridgeline::archive {
+namespace {
+
+constexpr int kRecordsPerStep = 32;
+// With more absent files than this, the index belongs to another disk, and clearing it is quicker than deleting rows.
+constexpr std::ptrdiff_t kMaxAbsentFiles = 64;
+
+}  // namespace
+
+IndexRebuilder::IndexRebuilder(DataFiles& files, ExtentIndex& index) : files_(files), index_(index) {
+  for (const FileNumber number : files.list_files(FileKind::kPartial)) files.remove_file(number);
+  const std::vector<FileNumber> present = files.list_files(FileKind::kChunks);
+  const auto is_absent = [&](const ChunkFile& file) { return !std::ranges::binary_search(present, file.number); };
+  std::vector<ChunkFile> indexed = index.list_files();
+  if (std::ranges::count_if(indexed, is_absent) > kMaxAbsentFiles) {
+    index.clear();
+    indexed.clear();
+  }
+  for (const ChunkFile& file : indexed) {
+    if (is_absent(file)) {
+      index.remove_file(file.number);
+    } else {
+      files.set_size(file.number, file.size_bytes);
+    }
+  }
+  for (const FileNumber number : present) {
+    if (!std::ranges::binary_search(indexed, number, {}, &ChunkFile::number)) unindexed_files_.push_back(number);
+  }
+}
+
+void IndexRebuilder::run_step() {
+  const FileNumber number = unindexed_files_.front();
+  if (!scanner_) {
+    scanner_ = files_.make_scanner(number);
+    extents_.clear();
+    newest_stored_at_ = StorageTime::min();
+  }
+  for (int step = 0; step < kRecordsPerStep && !scanner_->is_finished(); ++step) {
+    const std::optional<Record> record = scanner_->scan_next();
+    if (!record) continue;
+    for (const RecordEntry& entry : record->entries) {
+      add_to_extents(extents_, entry, number, record->offset);
+      newest_stored_at_ = std::max(newest_stored_at_, entry.stored_at);
+    }
+  }
+  if (!scanner_->is_finished()) return;
+  // A file without a readable record is kept for the retention period, counted from its creation.
+  if (extents_.empty()) newest_stored_at_ = StorageTime{Duration{number}};
+  index_.add_file({number, files_.get_size(number), newest_stored_at_}, extents_);
+  unindexed_files_.pop_front();
+  scanner_.reset();
+}
+
+}  // namespace ridgeline::archive

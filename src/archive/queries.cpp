@@ -1,0 +1,85 @@
+#include "archive/queries.h"
+
+#include "archive/time_ranges.h"
+
+namespace ridgeline::archive {
+namespace {
+
+constexpr int kMaxExaminedBlocks = 2048;
+constexpr std::uint64_t kMaxDirectoryReads = 8;
+constexpr std::size_t kMaxTimelineRows = 32768;
+constexpr int kInventoryRows = 8192;
+
+}  // namespace
+
+ListReply list_blocks(Storage& storage, const ListRequest& request) {
+  BlockStore& store = storage.get_store();
+  ListReply reply{.exchange = request.exchange, .end = request.blocks.end};
+  const BlockRange bounds = store.find_block_bounds(request.camera, request.times);
+  BlockRange blocks{std::max(bounds.begin, request.blocks.begin), std::min(bounds.end, request.blocks.end)};
+  TimeRange times = request.times;
+  const std::uint64_t directory_read_limit = store.get_directory_read_count() + kMaxDirectoryReads;
+  std::size_t listed_bytes = 0;
+  int examined_count = 0;
+  while (const std::optional<StoredBlock> block = store.find_first_block(request.camera, blocks, times)) {
+    const RecordEntry& entry = block->entry;
+    const BlockHeader& header = entry.header;
+    if (entry.get_times().overlaps(times) &&
+        (!request.keyframes_only || (header.is_keyframe && header.capture_utc >= times.begin))) {
+      reply.blocks.push_back({entry.get_number(), header.capture_utc, entry.media_size, header.is_keyframe});
+      listed_bytes += entry.media_size;
+      if (request.keyframe_spacing > Duration::zero()) times.begin = header.capture_utc + request.keyframe_spacing;
+    }
+    blocks.begin = entry.get_number() + 1;
+    if (listed_bytes >= request.max_bytes || ++examined_count >= kMaxExaminedBlocks ||
+        store.get_directory_read_count() >= directory_read_limit) {
+      reply.end = blocks.begin;
+      break;
+    }
+  }
+  return reply;
+}
+
+TimelineReply list_footage(Storage& storage, const TimelineRequest& request) {
+  TimelineReply reply{.exchange = request.exchange, .end = request.times.end};
+  std::vector<TimeRange> footage;
+  storage.get_index().visit_extents(request.camera, request.times, [&](const Extent& extent) {
+    const bool is_full = footage.size() >= kMaxTimelineRows && footage.back().end < extent.times.end;
+    if (is_full) {
+      reply.end = std::min(reply.end, footage.back().end);
+    } else {
+      footage.push_back(extent.times);
+    }
+    return !is_full;
+  });
+  for (const Extent& extent : storage.get_store().list_log_extents(request.camera)) footage.push_back(extent.times);
+  reply.footage = merge_time_ranges(std::move(footage), request.times,
+                                    std::max(request.resolution, get_timeline_resolution(request.times)));
+  return reply;
+}
+
+InventoryReply list_inventory(Storage& storage, const InventoryRequest& request, ArchiveId requester,
+                              std::uint32_t archive_count) {
+  InventoryReply reply{.next = request.start};
+  if (!storage.is_index_complete()) return reply;
+  BlockStore& store = storage.get_store();
+  for (int row_budget = kInventoryRows; row_budget > 0; --row_budget) {
+    const CameraId camera = reply.next.camera;
+    const std::optional<BlockRange> run = is_replica(requester, camera, archive_count)
+                                              ? store.find_first_run(camera, {.begin = reply.next.number}, row_budget)
+                                              : std::nullopt;
+    if (run) {
+      reply.ranges.push_back({camera, *run});
+      reply.next.number = run->end;
+      continue;
+    }
+    const std::optional<CameraId> next_camera =
+        camera < kMaxNodeIndex ? store.find_next_camera(camera + 1) : std::nullopt;
+    reply.is_last = !next_camera;
+    if (reply.is_last) break;
+    reply.next = {*next_camera, 0};
+  }
+  return reply;
+}
+
+}  // namespace ridgeline::archive

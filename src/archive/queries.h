@@ -1,0 +1,15 @@
+// Answers to the requests for metadata. Each does a bounded amount of work and says where it stopped.
+#pragma once
+
+#include "archive/placement.h"
+#include "archive/storage.h"
+
+namespace ridgeline::archive {
+
+// These two leave `is_reconciled` to the caller.
+ListReply list_blocks(Storage& storage, const ListRequest& request);
+TimelineReply list_footage(Storage& storage, const TimelineRequest& request);
+InventoryReply list_inventory(Storage& storage, const InventoryRequest& request, ArchiveId requester,
+                              std::uint32_t archive_count);
+
+}  // namespace ridgeline::archive

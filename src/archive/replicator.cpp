@@ -1,0 +1,110 @@
+#include "archive/replicator.h"
+
+#include "archive/record.h"
+
+namespace ridgeline::archive {
+namespace {
+
+constexpr Duration kRetryInterval = 50ms;
+constexpr std::size_t kMaxBacklogBytes = std::size_t{16} << 20;
+
+std::size_t get_queued_size(const Block& block) {
+  constexpr std::size_t kEntryOverheadBytes = 384;
+  return block.media.size() + kEntryOverheadBytes;
+}
+
+}  // namespace
+
+void Replicator::add_block(const Block& block) {
+  const BlockKey key = get_key(block.header);
+  if (links_.get_archive_count() == 0 || positions_.contains(key)) return;
+  if (key.number == kEndBlockNumber || key.camera > kMaxNodeIndex || block.media.size() > kMaxBlockBytes) {
+    ++dropped_count_;
+    return;
+  }
+  Entry entry{block, compute_checksum(block.media.view())};
+  for (const ArchiveId node : select_replicas(key.camera, links_.get_archive_count())) entry.copies.push_back({node});
+  send_copies(entry);
+  positions_[key] = queue_.emplace_hint(queue_.end(), ++added_count_, std::move(entry));
+  queue_bytes_ += get_queued_size(block);
+  while (queue_bytes_ > max_queue_bytes_) {
+    remove_entry(queue_.begin());
+    ++dropped_count_;
+  }
+}
+
+void Replicator::send_copies(Entry& entry) {
+  for (Copy& copy : entry.copies) {
+    const ArchiveLinks::Link& link = links_.get_link(copy.node);
+    if (copy.sent_generation == link.generation || !link.is_responsive() || !link.pong->is_writable ||
+        links_.get_backlog_bytes(copy.node) >= kMaxBacklogBytes) {
+      continue;
+    }
+    links_.send_message(copy.node, StoreRequest{entry.block.header, entry.checksum}, entry.block.media);
+    copy.sent_generation = link.generation;
+  }
+}
+
+Replicator::Copy* Replicator::find_copy(const BlockKey& key, ArchiveId node) {
+  const auto position = positions_.find(key);
+  if (position == positions_.end()) return nullptr;
+  auto& copies = position->second->second.copies;
+  const auto copy = std::ranges::find(copies, node, &Copy::node);
+  return copy == copies.end() ? nullptr : &*copy;
+}
+
+void Replicator::handle_reply(MonotonicTime now, ArchiveId node, const StoreReply& reply) {
+  for (const BlockKey& key : reply.rejected) {
+    if (Copy* copy = find_copy(key, node)) copy->sent_generation.reset();
+  }
+  for (const BlockKey& key : reply.durable) {
+    if (Copy* copy = find_copy(key, node)) copy->acked_generation = links_.get_link(node).generation;
+    finish_if_saved(now, key);
+  }
+}
+
+int Replicator::count_valid_acks(MonotonicTime now, const Entry& entry) const {
+  return static_cast<int>(std::ranges::count_if(entry.copies, [&](const Copy& copy) {
+    const ArchiveLinks::Link& link = links_.get_link(copy.node);
+    return copy.acked_generation == link.generation && link.has_ack_lease(now);
+  }));
+}
+
+void Replicator::finish_if_saved(MonotonicTime now, const BlockKey& key) {
+  const auto position = positions_.find(key);
+  if (position == positions_.end()) return;
+  const int copy_count = count_valid_acks(now, position->second->second);
+  if (copy_count < get_quorum_size(links_.get_archive_count())) return;
+  remove_entry(position->second);
+  ++saved_count_;
+  listener_.handle_saved(now, key.camera, BlockId::from_number(key.number), copy_count);
+}
+
+void Replicator::remove_entry(Queue::iterator position) {
+  queue_bytes_ -= get_queued_size(position->second.block);
+  positions_.erase(get_key(position->second.block.header));
+  queue_.erase(position);
+}
+
+MonotonicTime Replicator::poll(MonotonicTime now) {
+  if (queue_.empty()) return kNever;
+  if (now < next_retry_time_) return next_retry_time_;
+  next_retry_time_ = now + kRetryInterval;
+  std::vector<BlockKey> saved_keys;
+  for (auto& [order, entry] : queue_) {
+    send_copies(entry);
+    if (count_valid_acks(now, entry) >= get_quorum_size(links_.get_archive_count())) {
+      saved_keys.push_back(get_key(entry.block.header));
+    }
+  }
+  for (const BlockKey& key : saved_keys) finish_if_saved(now, key);
+  return next_retry_time_;
+}
+
+void Replicator::visit_metrics(const MetricVisitor& visitor) const {
+  visitor("archive_blocks_saved_total", static_cast<double>(saved_count_));
+  visitor("archive_blocks_dropped_total", static_cast<double>(dropped_count_));
+  visitor("archive_queue_bytes", static_cast<double>(queue_bytes_));
+}
+
+}  // namespace ridgeline::archive

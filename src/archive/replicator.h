@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+
+#include "archive/archive_client.h"
+#include "archive/archive_links.h"
+
+namespace ridgeline::archive {
+
+// A gateway's queue of blocks that are not yet saved. Once two nodes have a block, anti-entropy completes the third.
+class Replicator {
+ public:
+  Replicator(ArchiveLinks& links, std::size_t max_queue_bytes, ArchiveClient::Listener& listener)
+      : links_(links), max_queue_bytes_(max_queue_bytes), listener_(listener) {}
+
+  void add_block(const Block& block);
+  void handle_reply(MonotonicTime now, ArchiveId node, const StoreReply& reply);
+  // Sends what could not be sent before, and counts acks whose lease has been renewed. Returns when to call again.
+  MonotonicTime poll(MonotonicTime now);
+  void visit_metrics(const MetricVisitor& visitor) const;
+
+ private:
+  // Both generations refer to the node's link. They lapse with the connection, since the node may have restarted.
+  struct Copy {
+    ArchiveId node = 0;
+    std::optional<std::uint64_t> sent_generation;
+    std::optional<std::uint64_t> acked_generation;
+  };
+  struct Entry {
+    Block block;
+    std::uint64_t checksum = 0;
+    boost::container::static_vector<Copy, kMaxReplicaCount> copies;
+  };
+  // In order of arrival.
+  using Queue = std::map<std::uint64_t, Entry>;
+
+  void send_copies(Entry& entry);
+  Copy* find_copy(const BlockKey& key, ArchiveId node);
+  [[nodiscard]] int count_valid_acks(MonotonicTime now, const Entry& entry) const;
+  void finish_if_saved(MonotonicTime now, const BlockKey& key);
+  void remove_entry(Queue::iterator position);
+
+  ArchiveLinks& links_;
+  std::size_t max_queue_bytes_;
+  ArchiveClient::Listener& listener_;
+  Queue queue_;
+  std::map<BlockKey, Queue::iterator> positions_;
+  std::uint64_t added_count_ = 0;
+  std::uint64_t saved_count_ = 0;
+  std::uint64_t dropped_count_ = 0;
+  std::size_t queue_bytes_ = 0;
+  MonotonicTime next_retry_time_ = kDistantPast;
+};
+
+}  // namespace ridgeline::archive

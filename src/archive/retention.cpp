@@ -1,0 +1,46 @@
+#include "archive/retention.h"
+
+namespace ridgeline::archive {
+namespace {
+
+// Kept free under the quota for what is written between two polls.
+constexpr std::uint64_t kMaxHeadroomBytes = std::uint64_t{64} << 20;
+
+}  // namespace
+
+StorageTime Retention::poll(StorageTime now) {
+  peak_bytes_ = std::max(peak_bytes_, files_.get_used_bytes());
+  const std::optional<ChunkFile> oldest = index_.find_oldest_file();
+  if (!oldest) {
+    oldest_time_.reset();
+    disk_full_target_bytes_.reset();
+    return StorageTime::max();
+  }
+  oldest_time_ = oldest->newest_stored_at;
+  const StorageTime expiry_time = oldest->newest_stored_at + limits_.max_age;
+  if (!is_over_size_limit() && now < expiry_time) return expiry_time;
+
+  is_shortened_ = now < expiry_time;
+  // The file goes first, because the index may need the space.
+  files_.remove_file(oldest->number);
+  index_.expire_file(oldest->number);
+  deleted_bytes_ += oldest->size_bytes;
+  return now;
+}
+
+bool Retention::is_over_size_limit() {
+  const std::uint64_t used_bytes = files_.get_used_bytes();
+  if (disk_full_target_bytes_ && used_bytes > *disk_full_target_bytes_) return true;
+  disk_full_target_bytes_.reset();
+  return limits_.quota_bytes != 0 &&
+         used_bytes + std::min(limits_.segment_bytes, kMaxHeadroomBytes) > limits_.quota_bytes;
+}
+
+void Retention::handle_disk_full() {
+  const std::uint64_t used_bytes = files_.get_used_bytes();
+  peak_bytes_ = std::max(peak_bytes_, used_bytes);
+  disk_full_target_bytes_ =
+      std::max(used_bytes - std::min(used_bytes, 2 * limits_.segment_bytes), peak_bytes_ / 10 * 9);
+}
+
+}  // namespace ridgeline::archive

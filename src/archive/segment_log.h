@@ -1,0 +1,70 @@
+#pragma once
+
+#include <deque>
+
+#include "archive/data_files.h"
+
+namespace ridgeline::archive {
+
+struct StoredBlock {
+  RecordEntry entry;
+  // 0 until the block is committed.
+  FileNumber file = 0;
+  SharedBytes uncommitted_media;
+};
+
+// A segment is sealed when it reaches either limit.
+struct SegmentLimits {
+  std::uint64_t size_bytes = 0;
+  Duration age{};
+};
+
+// The blocks that are not yet in chunk files: those waiting for the group commit, and those in segments.
+class SegmentLog {
+ public:
+  using Blocks = std::map<BlockKey, StoredBlock>;
+
+  // Scans and seals the existing segments. Their media is verified when it is read, at the latest by compaction.
+  SegmentLog(DataFiles& files, SegmentLimits limits);
+
+  // Replaces a committed copy of the block.
+  void add_block(const RecordEntry& entry, SharedBytes media);
+  // Makes the added blocks durable and returns their keys. After an error they remain, and the next call writes them to
+  // a new segment, because a sync that follows a failed one proves nothing.
+  std::vector<BlockKey> commit_blocks(StorageTime now);
+  // Does nothing if `block` has been replaced.
+  void remove_block(const StoredBlock& block);
+
+  // Seals the active segment if it has reached its age limit. Returns when to call again.
+  StorageTime seal_old_segment(StorageTime now);
+  // Requires that all its blocks have been removed.
+  void remove_oldest_sealed_segment();
+
+  [[nodiscard]] const Blocks& get_blocks() const { return blocks_; }
+  [[nodiscard]] const std::deque<FileNumber>& get_sealed_segments() const { return sealed_segments_; }
+  [[nodiscard]] bool has_uncommitted_blocks() const { return !uncommitted_keys_.empty(); }
+  [[nodiscard]] std::size_t get_uncommitted_bytes() const { return uncommitted_bytes_; }
+  // Whether an earlier boot wrote `block` to a segment, so that it may never have been synced.
+  [[nodiscard]] bool is_recovered(const StoredBlock& block) const;
+  // The latest time found in the files at boot.
+  [[nodiscard]] StorageTime get_recovered_time() const { return recovered_time_; }
+  // When the oldest segment was created.
+  [[nodiscard]] std::optional<StorageTime> find_start_time() const;
+
+ private:
+  void recover_segment(FileNumber number);
+  void seal_active_segment();
+
+  DataFiles& files_;
+  SegmentLimits limits_;
+  Blocks blocks_;
+  std::vector<BlockKey> uncommitted_keys_;
+  std::size_t uncommitted_bytes_ = 0;
+  std::optional<FileNumber> active_segment_;
+  std::size_t active_block_count_ = 0;
+  std::deque<FileNumber> sealed_segments_;
+  std::vector<FileNumber> recovered_segments_;
+  StorageTime recovered_time_;
+};
+
+}  // namespace ridgeline::archive

@@ -1,0 +1,66 @@
+#include "archive/storage.h"
+
+namespace ridgeline::archive {
+namespace {
+
+constexpr Duration kCompactionInterval = 10ms;
+constexpr std::size_t kMinCompactionStepBytes = std::size_t{1} << 20;
+
+std::uint64_t get_segment_bytes(const ArchiveConfig& config) {
+  return config.quota_bytes == 0 ? config.segment_bytes : std::min(config.segment_bytes, config.quota_bytes / 8);
+}
+
+// A file is deleted as a whole, so the ages in it should differ by a small share of the retention period.
+Duration get_max_age_spread(const ArchiveConfig& config) { return config.retention / 16; }
+
+}  // namespace
+
+Storage::Storage(MonotonicTime now, DataFiles& files, const ArchiveConfig& config, bool is_index_discarded,
+                 std::uint64_t seed)
+    : index_(config.index_path, is_index_discarded),
+      rebuilder_(files, index_),
+      log_(files, {get_segment_bytes(config), std::min<Duration>(1h, get_max_age_spread(config) / 2)}),
+      clock_origin_(now - log_.get_recovered_time().time_since_epoch()),
+      store_(files, log_, index_),
+      compactor_(files, log_, index_, store_, get_max_age_spread(config)),
+      retention_(files, index_, {config.retention, config.quota_bytes, get_segment_bytes(config)}),
+      scrubber_(files, index_, store_, config.scrub_period, get_time(now), seed) {}
+
+std::vector<BlockKey> Storage::commit_blocks(MonotonicTime now) {
+  const std::size_t size_bytes = log_.get_uncommitted_bytes();
+  std::vector<BlockKey> keys = log_.commit_blocks(get_time(now));
+  if (compactor_.has_work()) bytes_committed_since_compaction_ += size_bytes;
+  return keys;
+}
+
+MonotonicTime Storage::run_maintenance(MonotonicTime now) {
+  const StorageTime time = get_time(now);
+  StorageTime deadline = std::min(retention_.poll(time), log_.seal_old_segment(time));
+  if (rebuilder_.has_work()) {
+    rebuilder_.run_step();
+    deadline = time;
+  }
+  if (compactor_.has_work() && time >= next_compaction_time_) {
+    const std::size_t budget_bytes = std::exchange(bytes_committed_since_compaction_, 0) * 5 / 4;
+    compactor_.run_step(time, std::max(kMinCompactionStepBytes, budget_bytes));
+    next_compaction_time_ = time + kCompactionInterval;
+  }
+  if (compactor_.has_work()) deadline = std::min(deadline, next_compaction_time_);
+  return clock_origin_ + std::min(deadline, scrubber_.poll(time)).time_since_epoch();
+}
+
+Duration Storage::get_oldest_footage_age(MonotonicTime now) const {
+  const StorageTime time = get_time(now);
+  return time - std::min({time, retention_.get_oldest_time().value_or(time), log_.find_start_time().value_or(time)});
+}
+
+void Storage::visit_metrics(const MetricVisitor& visitor) const {
+  visitor("archive_blocks_damaged_total", static_cast<double>(store_.get_damaged_block_count()));
+  visitor("archive_bytes_compacted_total", static_cast<double>(compactor_.get_written_bytes()));
+  visitor("archive_bytes_scrubbed_total", static_cast<double>(scrubber_.get_verified_bytes()));
+  visitor("archive_bytes_expired_total", static_cast<double>(retention_.get_deleted_bytes()));
+  visitor("archive_sealed_segments", static_cast<double>(log_.get_sealed_segments().size()));
+  visitor("archive_unindexed_files", static_cast<double>(rebuilder_.get_remaining_file_count()));
+}
+
+}  // namespace ridgeline::archive

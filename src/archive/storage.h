@@ -1,0 +1,45 @@
+#pragma once
+
+#include "archive/archive_node.h"
+#include "archive/compactor.h"
+#include "archive/index_rebuilder.h"
+#include "archive/retention.h"
+#include "archive/scrubber.h"
+
+namespace ridgeline::archive {
+
+// Everything that one node keeps on its disk, and the background work on it. Throws like SqliteDatabase.
+class Storage {
+ public:
+  Storage(MonotonicTime now, DataFiles& files, const ArchiveConfig& config, bool is_index_discarded,
+          std::uint64_t seed);
+
+  // Commits the log, and entitles compaction to keep pace with it.
+  std::vector<BlockKey> commit_blocks(MonotonicTime now);
+  // Does one bounded step each of retention, index rebuild, compaction and scrub. Returns when to call again.
+  MonotonicTime run_maintenance(MonotonicTime now);
+  void handle_disk_full() { retention_.handle_disk_full(); }
+
+  [[nodiscard]] StorageTime get_time(MonotonicTime now) const { return StorageTime{now - clock_origin_}; }
+  SegmentLog& get_log() { return log_; }
+  ExtentIndex& get_index() { return index_; }
+  BlockStore& get_store() { return store_; }
+  [[nodiscard]] bool is_index_complete() const { return !rebuilder_.has_work(); }
+  [[nodiscard]] bool is_retention_shortened() const { return retention_.is_shortened(); }
+  [[nodiscard]] Duration get_oldest_footage_age(MonotonicTime now) const;
+  void visit_metrics(const MetricVisitor& visitor) const;
+
+ private:
+  ExtentIndex index_;
+  IndexRebuilder rebuilder_;
+  SegmentLog log_;
+  MonotonicTime clock_origin_;
+  BlockStore store_;
+  Compactor compactor_;
+  Retention retention_;
+  Scrubber scrubber_;
+  StorageTime next_compaction_time_;
+  std::size_t bytes_committed_since_compaction_ = 0;
+};
+
+}  // namespace ridgeline::archive

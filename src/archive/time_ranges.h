@@ -1,0 +1,31 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "wire/archive_messages.h"
+
+namespace ridgeline::archive {
+
+// Clips `ranges` to `bounds`, sorts them, and joins those that are less than `resolution` apart.
+inline std::vector<TimeRange> merge_time_ranges(std::vector<TimeRange> ranges, TimeRange bounds, Duration resolution) {
+  std::ranges::sort(ranges, {}, &TimeRange::begin);
+  std::vector<TimeRange> merged;
+  for (const TimeRange& range : ranges) {
+    if (!range.overlaps(bounds)) continue;
+    const TimeRange clipped{std::max(range.begin, bounds.begin), std::min(range.end, bounds.end)};
+    if (!merged.empty() && clipped.begin - merged.back().end < resolution) {
+      merged.back().end = std::max(merged.back().end, clipped.end);
+    } else {
+      merged.push_back(clipped);
+    }
+  }
+  return merged;
+}
+
+// Keeps a timeline to a few thousand ranges, and hides the jitter between consecutive blocks' times.
+inline Duration get_timeline_resolution(TimeRange times) {
+  return std::max<Duration>(100ms, (times.end - times.begin) / 4096);
+}
+
+}  // namespace ridgeline::archive
