@@ -8,6 +8,7 @@
 #include <mutex>
 #include <thread>
 
+#include "media/backlog_estimator.h"
 #include "media/ffmpeg/ingest.h"
 
 namespace ridgeline {
@@ -76,7 +77,7 @@ class RtspSource final : public VideoSource {
     std::optional<CapturedFrame> captured;
     if (!frames_.empty()) {
       captured = std::move(frames_.front().captured);
-      const auto age = std::chrono::duration_cast<Duration>(SteadyClock::now() - frames_.front().arrival_time);
+      const auto age = std::chrono::duration_cast<Duration>(SteadyClock::now() - frames_.front().capture_time);
       frames_.pop_front();
       queued_bytes_ -= captured->frame.data.size();
       last_capture_time_ = std::max(last_capture_time_, now - age);
@@ -95,7 +96,12 @@ class RtspSource final : public VideoSource {
  private:
   struct QueuedFrame {
     CapturedFrame captured;
+    SteadyClock::time_point capture_time;
+  };
+
+  struct FrameArrival {
     SteadyClock::time_point arrival_time;
+    std::int64_t decode_ticks;
   };
 
   void run_receiver(std::stop_token stop_token) {
@@ -149,8 +155,18 @@ class RtspSource final : public VideoSource {
       packet->timing.arrival_interval_ticks =
           to_ticks(std::chrono::duration_cast<Duration>(now - last_arrival_time_.value_or(now)));
       last_arrival_time_ = now;
-      if (std::optional<CapturedFrame> captured = ingest_.process_packet(*packet)) queue_frame({*captured, now});
+      if (std::optional<CapturedFrame> captured = ingest_.process_packet(*packet)) {
+        queue_frame({*captured, estimate_capture_time(captured->frame, now)});
+      }
     }
+  }
+
+  SteadyClock::time_point estimate_capture_time(const VideoFrame& frame, SteadyClock::time_point arrival_time) {
+    const auto previous = std::exchange(last_output_, FrameArrival{arrival_time, frame.decode_ticks});
+    if (!previous) return arrival_time;
+    return arrival_time -
+           backlog_.estimate_delay(std::chrono::duration_cast<Duration>(arrival_time - previous->arrival_time),
+                                   from_ticks(frame.decode_ticks - previous->decode_ticks));
   }
 
   [[nodiscard]] bool is_stalled() const { return SteadyClock::now() > stall_deadline_; }
@@ -184,6 +200,8 @@ class RtspSource final : public VideoSource {
   std::stop_token stop_token_;
   SteadyClock::time_point stall_deadline_;
   std::optional<SteadyClock::time_point> last_arrival_time_;
+  std::optional<FrameArrival> last_output_;
+  BacklogEstimator backlog_;
   Duration reconnect_delay_ = kMinReconnectDelay;
   std::string last_failure_;
 

@@ -1,0 +1,2 @@
+add_executable(media_bench media_bench.cpp)
+target_link_libraries(media_bench PRIVATE ridgeline_media_ffmpeg benchmark::benchmark)

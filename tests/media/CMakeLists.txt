@@ -1,0 +1,3 @@
+add_subdirectory(rtsp_server)
+ridgeline_add_test(media ridgeline_media_ffmpeg)
+add_dependencies(media_test test_rtsp_server)

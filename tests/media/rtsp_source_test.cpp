@@ -1,0 +1,274 @@
+// One test for each fault that real IP cameras are known for, against GStreamer's RTSP server.
+
+#include <fmt/format.h>
+
+#include <csignal>
+#include <thread>
+
+#include "media/video_fixture.h"
+
+namespace ridgeline {
+namespace {
+
+using testing::AllOf;
+using testing::Contains;
+using testing::Each;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+using testing::ThrowsMessage;
+
+// Long enough never to expire on a loaded machine.
+constexpr Duration kTestTimeout = 30s;
+const std::string kPassword = "p@ss#w+rd!/%41:";
+
+// GStreamer rounds timestamps to nanoseconds and back.
+auto is_near_ticks(std::int64_t expected) { return AllOf(testing::Ge(expected - 2), testing::Le(expected + 2)); }
+
+struct ServerOptions {
+  std::string payloader = "rtph264pay";
+  std::string fault = "none";
+  std::string other_tracks;
+  std::string login;
+};
+
+class RtspSourceTest : public VideoFixture {
+ protected:
+  ~RtspSourceTest() override { kill_server(); }
+
+  // Serves video.mp4. The small MTU makes every keyframe span several RTP packets.
+  void start_server(const ServerOptions& options = {}) {
+    const std::string command = fmt::format(
+        "echo $$; exec '{}/test_rtsp_server' '( filesrc location={} ! qtdemux ! {} name=pay0 mtu=400 {} )' {} {}",
+        RIDGELINE_BINARY_DIRECTORY, get_path("video.mp4"), options.payloader, options.other_tracks, options.fault,
+        options.login);
+    server_output_ = popen(command.c_str(), "r");
+    int port = 0;
+    RIDGELINE_CHECK(server_output_ != nullptr && std::fscanf(server_output_, "%d %d", &server_pid_, &port) == 2);
+    config = {.location = fmt::format("rtsp://127.0.0.1:{}/video", port), .stall_timeout = kTestTimeout};
+  }
+
+  void kill_server() {
+    if (server_output_ == nullptr) return;
+    kill(server_pid_, SIGKILL);
+    pclose(std::exchange(server_output_, nullptr));
+  }
+
+  // Reads from the source into `frames`, in real time.
+  void read_until(const std::function<bool()>& is_done) {
+    if (!source) source = open_source(config);
+    const auto get_now = [] {
+      return MonotonicTime{std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch())};
+    };
+    const MonotonicTime deadline = get_now() + kTestTimeout;
+    while (!is_done()) {
+      const MonotonicTime now = get_now();
+      if (now > deadline) {
+        throw std::runtime_error(fmt::format("timeout after {} frames: {}", frames.size(), fmt::join(warnings, "; ")));
+      }
+      if (std::optional<CapturedFrame> captured = source->read_frame(now)) {
+        EXPECT_LE(captured->capture_time, now);
+        frames.push_back(*captured);
+      }
+      std::this_thread::sleep_for(source->get_next_read_time(now) - now);
+    }
+  }
+  // A stream's last frame never arrives, because only the next frame shows that it is complete.
+  void receive_frames(std::size_t frame_count) {
+    read_until([&] { return frames.size() >= frame_count; });
+  }
+  void wait_for_warning(const std::string& text) {
+    read_until([&] { return testing::Matches(Contains(HasSubstr(text)))(warnings); });
+  }
+
+  // Requires a video.mp4 of more than 30 frames.
+  void expect_first_30_frames() {
+    receive_frames(30);
+    expect_pictures(pack_blocks(frames), slice(hash_pictures("video.mp4"), 0, 30));
+    EXPECT_THAT(find_damage_indexes(frames), IsEmpty());
+  }
+  void expect_start_at_second_keyframe() {
+    EXPECT_THAT(find_keyframe_indexes(frames), ElementsAre(0, 10, 20));
+    expect_pictures(pack_blocks(slice(frames, 10, 30)), slice(hash_pictures("video.mp4"), 10, 30));
+  }
+  void expect_loss_from_frame(const std::string& fault, std::ptrdiff_t first_dropped_index) {
+    encode_video("video.mp4", kH264, 31);
+    start_server({.fault = fault});
+    receive_frames(first_dropped_index + 10);
+    const Hashes hashes = hash_pictures("video.mp4");
+    expect_pictures(pack_blocks(frames), concatenate(slice(hashes, 0, first_dropped_index), slice(hashes, 20, 30)));
+    EXPECT_THAT(find_damage_indexes(frames), ElementsAre(first_dropped_index));
+    EXPECT_THAT(frames.back().frame.decode_ticks, is_near_ticks(29 * kFrameTicks));
+    EXPECT_THAT(warnings, ElementsAre(HasSubstr("lost data")));
+  }
+
+  VideoSourceConfig config;
+  std::unique_ptr<VideoSource> source;
+  Frames frames;
+
+ private:
+  FILE* server_output_ = nullptr;
+  pid_t server_pid_ = 0;
+};
+
+TEST_F(RtspSourceTest, TakesParameterSetsFromTheSdp) {
+  encode_video("video.mp4", kH264, 31);
+  start_server({.payloader = "rtph264pay config-interval=0"});
+  expect_first_30_frames();
+  expect_start_at_second_keyframe();
+  EXPECT_THAT(warnings, IsEmpty());
+}
+
+TEST_F(RtspSourceTest, TakesParameterSetsFromTheStream) {
+  encode_video("video.mp4", kH264, 31);
+  start_server({.payloader = "rtph264pay config-interval=3600", .fault = "omit_sdp_parameter_sets"});
+  expect_first_30_frames();
+  expect_start_at_second_keyframe();
+}
+
+TEST_F(RtspSourceTest, WarnsIfParameterSetsAreNowhere) {
+  encode_video("video.mp4", kH264, 31);
+  start_server({.payloader = "rtph264pay config-interval=0", .fault = "omit_sdp_parameter_sets"});
+  wait_for_warning("lacks parameter sets");
+  EXPECT_THAT(frames, IsEmpty());
+}
+
+TEST_F(RtspSourceTest, DropsAGopAfterLosingAMiddleFragment) { expect_loss_from_frame("drop_middle_fragment", 10); }
+
+TEST_F(RtspSourceTest, DropsAGopAfterLosingALastFragment) { expect_loss_from_frame("drop_last_fragment", 10); }
+
+// Frame 14 is lost. The lost packets could as well have been the end of frame 13.
+TEST_F(RtspSourceTest, DropsTheRestOfAGopAfterLosingAFrame) { expect_loss_from_frame("drop_frame", 13); }
+
+TEST_F(RtspSourceTest, ReconnectsWhenTheCameraGoesSilentInsideAKeyframe) {
+  encode_video("video.mp4", kH264, 31);
+  start_server({.fault = "go_silent"});
+  config.stall_timeout = 2s;
+  receive_frames(20);
+  const Hashes first_gop = slice(hash_pictures("video.mp4"), 0, 10);
+  expect_pictures(pack_blocks(frames), concatenate(first_gop, first_gop));
+  EXPECT_THAT(find_damage_indexes(frames), ElementsAre(10));
+  EXPECT_GE(from_ticks(frames[10].frame.decode_ticks - frames[9].frame.decode_ticks), 2s);
+  EXPECT_THAT(warnings, AllOf(Contains(HasSubstr("camera silent")), Contains(HasSubstr("resumed"))));
+}
+
+TEST_F(RtspSourceTest, DiscardsThePartialFrameWhenTheCameraDies) {
+  encode_video("video.mp4", kH264, 31);
+  start_server({.fault = "go_silent"});
+  receive_frames(10);
+  kill_server();
+  wait_for_warning("Connection refused");
+  EXPECT_EQ(frames.size(), 10);
+}
+
+TEST_F(RtspSourceTest, DestructionInterruptsABlockedRead) {
+  encode_video("video.mp4", kH264, 31);
+  start_server();
+  receive_frames(30);
+  const auto start_time = std::chrono::steady_clock::now();
+  source.reset();
+  EXPECT_LT(std::chrono::steady_clock::now() - start_time, kTestTimeout / 2);
+}
+
+TEST_F(RtspSourceTest, CarriesALongGopAndReportsItsDuration) {
+  encode_video("video.mp4", kH264 + " -g 240", 242);
+  start_server();
+  receive_frames(241);
+  EXPECT_THAT(find_keyframe_indexes(frames), ElementsAre(0, 240));
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("the GOP is 8.0 s long")));
+}
+
+TEST_F(RtspSourceTest, DoesNotStartAtRecoveryPoints) {
+  encode_video("video.mp4", kH264 + " -intra-refresh 1 -r 5", 60);
+  start_server();
+  receive_frames(59);
+  EXPECT_THAT(find_keyframe_indexes(frames), ElementsAre(0));
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("not IDRs"), HasSubstr("no IDR for 10 s")));
+}
+
+TEST_F(RtspSourceTest, UnwrapsTimestampsAndSequenceNumbers) {
+  encode_video("video.mp4", kH264, 31);
+  start_server({.payloader = "rtph264pay timestamp-offset=4294922296 seqnum-offset=65500"});
+  expect_first_30_frames();
+  EXPECT_THAT(compute_presentation_steps(frames), Each(is_near_ticks(kFrameTicks)));
+  EXPECT_THAT(warnings, IsEmpty());
+}
+
+TEST_F(RtspSourceTest, RepairsTimestampsThatJumpAndRepeat) {
+  encode_video("video.mp4", kH264, 31);
+  start_server({.fault = "step_timestamps"});
+  expect_first_30_frames();
+  EXPECT_THAT(frames.back().frame.presentation_ticks, is_near_ticks(29 * kFrameTicks));
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("timestamps jumped")));
+}
+
+TEST_F(RtspSourceTest, KeepsTheDisplayOrderOfBFrames) {
+  encode_video("video.mp4", kH264WithBFrames, 31);
+  start_server();
+  expect_first_30_frames();
+  EXPECT_THAT(compute_presentation_steps(frames), Each(is_near_ticks(kFrameTicks)));
+  EXPECT_THAT(warnings, IsEmpty());
+}
+
+TEST_F(RtspSourceTest, CarriesH265) {
+  encode_video("video.mp4", kH265WithCra + " -tag:v hvc1", 31);
+  start_server({.payloader = "rtph265pay"});
+  expect_first_30_frames();
+  expect_start_at_second_keyframe();
+  EXPECT_EQ(frames.front().frame.codec, Codec::kH265);
+}
+
+TEST_F(RtspSourceTest, FollowsAResolutionChange) {
+  encode_video("small.h264", kH264, 10);
+  encode_video("large.h264", kH264, 21, "320x192");
+  run_command("cat small.h264 large.h264 >both.h264 && ffmpeg -nostdin -r 30 -i both.h264 -c copy video.mp4");
+  start_server();
+  expect_first_30_frames();
+  expect_start_at_second_keyframe();
+}
+
+TEST_F(RtspSourceTest, IgnoresG711AudioAndSaysSoOnce) {
+  encode_video("video.mp4", kH264, 31);
+  start_server({.other_tracks = "audiotestsrc is-live=true ! alawenc ! rtppcmapay name=pay1"});
+  expect_first_30_frames();
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("audio")));
+}
+
+TEST_F(RtspSourceTest, LogsInWithSpecialCharactersInThePassword) {
+  encode_video("video.mp4", kH264, 31);
+  start_server({.login = fmt::format("operator '{}'", kPassword)});
+  config.user = "operator";
+  config.password = kPassword;
+  expect_first_30_frames();
+}
+
+TEST_F(RtspSourceTest, ReportsAWrongPasswordWithoutPrintingSecrets) {
+  encode_video("video.mp4", kH264, 1);
+  start_server({.login = fmt::format("operator '{}'", kPassword)});
+  config.location += "?token=secret";
+  config.user = "operator";
+  config.password = "secret";
+  testing::internal::CaptureStderr();
+  wait_for_warning("reconnecting");
+  EXPECT_EQ(testing::internal::GetCapturedStderr(), "");
+  EXPECT_THAT(warnings, ElementsAre(AllOf(HasSubstr("401"), Not(HasSubstr("secret")))));
+}
+
+// A source opens no connection before its first read_frame() call.
+TEST(RtspAddressTest, RejectsMalformedAddressesWithoutPrintingSecrets) {
+  const auto expect_error = [](const VideoSourceConfig& config, const std::string& expected_reason) {
+    EXPECT_THAT([&] { open_video_source(config); },
+                ThrowsMessage<ConfigError>(AllOf(HasSubstr(expected_reason), Not(HasSubstr("secret")))));
+  };
+  const std::string url = "RTSP://127.0.0.1/video";
+  expect_error({.location = "rtsp://operator:secret#1@127.0.0.1/video"}, "set user and password separately");
+  expect_error({.location = "http://operator:secret@127.0.0.1/video"}, "starts with rtsp://");
+  expect_error({.location = "rtsp:///video"}, "no host");
+  expect_error({.location = url, .password = "secret"}, "user is not");
+  expect_error({.location = url, .user = "operator:secret"}, "must not contain ':'");
+  expect_error({.location = url, .user = "operator", .password = "secret" + std::string(40, '#')}, "at most 126 bytes");
+}
+
+}  // namespace
+}  // namespace ridgeline

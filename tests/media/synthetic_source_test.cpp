@@ -1,0 +1,86 @@
+#include "media/synthetic_source.h"
+
+#include <cmath>
+
+#include "core/block.h"
+#include "media/video_fixture.h"
+
+namespace ridgeline {
+namespace {
+
+using testing::ElementsAre;
+
+Frames generate_frames(const SyntheticSourceConfig& config, std::size_t frame_count, double bitrate_factor = 1) {
+  SyntheticSource source(config);
+  source.set_bitrate_factor(bitrate_factor);
+  return read_frames(source, frame_count);
+}
+
+double sum_bytes(const Frames& frames) {
+  double total_bytes = 0;
+  for (const CapturedFrame& captured : frames) total_bytes += static_cast<double>(captured.frame.data.size());
+  return total_bytes;
+}
+
+TEST(SyntheticSourceTest, HasTheSpecifiedBitrateKeyframeShareAndSigma) {
+  constexpr int kSeconds = 4000;
+  Frames frames = generate_frames({.seed = 1, .bitrate = {100'000}}, 30 * kSeconds);
+  const double total_bytes = sum_bytes(frames);
+  EXPECT_NEAR(total_bytes * 8 / kSeconds, 100'000, 500);
+
+  std::erase_if(frames, [](const CapturedFrame& captured) { return captured.frame.is_keyframe; });
+  EXPECT_NEAR(sum_bytes(frames) / total_bytes, 0.75, 0.005);
+  double mean = 0;
+  double mean_square = 0;
+  for (const CapturedFrame& captured : frames) {
+    const double log_size = std::log(captured.frame.data.size());
+    mean += log_size / static_cast<double>(frames.size());
+    mean_square += log_size * log_size / static_cast<double>(frames.size());
+  }
+  EXPECT_NEAR(std::sqrt(mean_square - mean * mean), 0.3, 0.005);
+}
+
+TEST(SyntheticSourceTest, KeepsTheBitrateIfEveryFrameIsAKeyframe) {
+  const Frames frames = generate_frames({.bitrate = {8000}, .frame_rate = 1, .gop_duration = 1s}, 5000);
+  EXPECT_NEAR(sum_bytes(frames) / 5000, 1000, 20);
+}
+
+TEST(SyntheticSourceTest, PhaseShiftsEveryKeyframeButTheFirst) {
+  EXPECT_THAT(find_keyframe_indexes(generate_frames({}, 130)), ElementsAre(0, 60, 120));
+  EXPECT_THAT(find_keyframe_indexes(generate_frames({.keyframe_phase = 0.75}, 130)), ElementsAre(0, 15, 75));
+}
+
+TEST(SyntheticSourceTest, PacesFramesWithoutDrift) {
+  SyntheticSource source({.bitrate = {1000}});
+  const Frames frames = read_frames(source, 3001);
+  EXPECT_EQ(frames.back().capture_time - frames.front().capture_time, 100s);
+  EXPECT_THAT(compute_presentation_steps(frames), testing::Each(kFrameTicks));
+  EXPECT_FALSE(source.read_frame(frames.back().capture_time + frames.back().duration - 1us));
+}
+
+TEST(SyntheticSourceTest, FactorScalesFramesUpToTheSizeLimit) {
+  EXPECT_NEAR(sum_bytes(generate_frames({}, 60, 10)) / sum_bytes(generate_frames({}, 60)), 10, 0.01);
+  EXPECT_EQ(sum_bytes(generate_frames({}, 1, 1e6)), kMaxVideoFrameBytes);
+}
+
+TEST(SyntheticSourceTest, RejectsInvalidParameters) {
+  EXPECT_THROW(SyntheticSource({.bitrate = {0}}), ConfigError);
+  EXPECT_THROW(SyntheticSource({.frame_rate = std::nan("")}), ConfigError);
+  EXPECT_THROW(SyntheticSource({.gop_duration = 0s}), ConfigError);
+  EXPECT_THROW(SyntheticSource({.keyframe_phase = 1}), ConfigError);
+}
+
+using SyntheticContentTest = VideoFixture;
+
+TEST_F(SyntheticContentTest, IsSeededAndIncompressible) {
+  const auto generate_bytes = [](std::uint64_t seed) { return join_frame_data(generate_frames({.seed = seed}, 60)); };
+  const Bytes bytes = generate_bytes(1);
+  EXPECT_TRUE(bytes == generate_bytes(1));
+  EXPECT_FALSE(bytes == generate_bytes(2));
+  write_file("frames", bytes);
+  run_command("gzip -9 frames");
+  EXPECT_GE(read_file("frames.gz").size(), bytes.size());
+}
+
+}  // namespace
+}  // namespace ridgeline
