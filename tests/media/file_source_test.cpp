@@ -117,6 +117,13 @@ TEST_F(FileSourceTest, SkipsFramesBeforeTheFirstIdr) {
   expect_pictures(pack_blocks(read_file_frames("video.h264", 40)), concatenate(loop_hashes, loop_hashes));
 }
 
+TEST_F(FileSourceTest, RelabelsACraPictureSoThatItResetsTheDecoder) {
+  encode_video("video.h265", kH265WithCra, 11);
+  EXPECT_EQ(classify_nal_unit(Codec::kH265, split_annex_b(read_file("video.h265")).back()), NalKind::kOpenGopSlice);
+  const Frames frames = read_file_frames("video.h265", 11);
+  EXPECT_EQ(classify_nal_unit(Codec::kH265, split_annex_b(frames.back().frame.data.view()).back()), NalKind::kIdrSlice);
+}
+
 TEST_F(FileSourceTest, DoesNotStartAtAnOpenGopWithLeadingPictures) {
   encode_video("video.mp4", kH265 + ":bframes=3:b-adapt=0");
   const Frames frames = read_file_frames("video.mp4", 30);

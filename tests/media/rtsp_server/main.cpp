@@ -1,6 +1,6 @@
 // A stand-in IP camera: GStreamer's RTSP server on loopback, with faults injected into its RTP packets.
 // Usage: test_rtsp_server PIPELINE FAULT [USER PASSWORD]. Prints the port, and serves PIPELINE at /video.
-// Every session gets the whole pipeline's output from its start, as fast as the client reads.
+// Every session gets the whole pipeline's output from its start, in real time.
 
 #include <gst/rtp/rtp.h>
 #include <gst/rtsp-server/rtsp-server.h>
@@ -94,7 +94,6 @@ class FaultInjector {
 };
 
 void configure_media(GstRTSPMediaFactory* /*factory*/, GstRTSPMedia* media, gpointer fault) {
-  gst_rtsp_media_set_rate_control(media, FALSE);
   GstElement* bin = gst_rtsp_media_get_element(media);
   GstElement* payloader = gst_bin_get_by_name(GST_BIN(bin), "pay0");
   GstPad* pad = gst_element_get_static_pad(payloader, "src");
