@@ -1,0 +1,184 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "testbed/model/seeds.h"
+#include "testbed/simulator/campaign.h"
+
+namespace ridgeline {
+namespace {
+
+constexpr double kDurationS = 20;
+constexpr double kDrainS = 6;
+
+class ScenarioGenerator {
+ public:
+  explicit ScenarioGenerator(std::uint64_t seed) : random_(derive_seed(seed, SeedStream::kCampaign)) {
+    append("seed = {}\nduration_s = {}\nwarmup_s = 4\ndrain_s = {}\n", seed, kDurationS, kDrainS);
+    append_map();
+    append_workload();
+    for (int count = draw_integer(1, 4); count > 0; --count) append_mesh_fault();
+    for (int count = draw_integer(0, 3); count > 0; --count) append_camera_fault();
+    append_wired_faults();
+  }
+
+  std::string take_text() { return std::move(text_); }
+
+ private:
+  template <typename... Arguments>
+  void append(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    text_ += fmt::format(format, std::forward<Arguments>(arguments)...);
+  }
+
+  // Each call draws at most once, because the evaluation order of arguments is unspecified.
+  int draw_integer(int min, int max) { return min + static_cast<int>(random_.draw_index(max - min + 1)); }
+  template <typename Value>
+  Value choose(std::initializer_list<Value> values) {
+    return *(values.begin() + random_.draw_index(values.size()));
+  }
+  std::string draw_node(std::string_view role, int count) {
+    return fmt::format("{}:{}", role, draw_integer(0, count - 1));
+  }
+  std::array<double, 2> draw_position_km() {
+    return {random_.draw_uniform(0, width_km_), random_.draw_uniform(0, height_km_)};
+  }
+
+  void append_map() {
+    width_km_ = draw_integer(8, 13);
+    height_km_ = draw_integer(4, 6);
+    camera_count_ = draw_integer(2, 5);
+    gateway_count_ = choose({1, 2, 2, 2, 3});
+    archive_count_ = choose({3, 3, 3, 4, 5});
+    append("\n[topology]\nwidth_km = {}\nheight_km = {}\nrelay_count = {}\n", width_km_, height_km_,
+           width_km_ * height_km_ * 2 / 3);
+    append("camera_count = {}\narchive_count = {}\n", camera_count_, archive_count_);
+    // The gateways stand in the west, so that routes have several hops.
+    append("camera_hops = [2, 12]\ngateway_positions_km = [");
+    for (int gateway = 0; gateway < gateway_count_; ++gateway) {
+      append("[{:.1f}, {:.1f}], ", random_.draw_uniform(0, 3), height_km_ * (gateway + 0.5) / gateway_count_);
+    }
+    append("]\n");
+    if (random_.draw_bernoulli(0.5)) {
+      const double ridge_km = random_.draw_uniform(4.5, width_km_ - 2);
+      append("void = [{{polygon_km = [[{0:.1f}, -1], [{0:.1f}, {1:.1f}]]}}]\n", ridge_km, height_km_ * 0.6);
+    }
+    const bool has_retries = random_.draw_bernoulli(0.9);
+    append("\n[radio]\nloss = {}\n", has_retries ? "[0.05, 0.40]" : "[0.01, 0.03]");
+    append("rate_mbit_s = {}\n", choose({5, 20, 60}));
+    append("corruption_rate = {0}\nduplication_rate = {0}\n", choose({0.0001, 0.01}));
+    if (!has_retries) append("\n[protocol]\nlink_retry_limit = 0\n");
+  }
+
+  void append_workload() {
+    append("\n[video]\nbitrate_spread = 0.3\nbitrate_kbit_s = {}\n", draw_integer(50, 300));
+    append("frame_rate = {}\n", choose({10, 15, 30}));
+    append("gop_s = {}\n", choose({0.5, 1.0, 2.0}));
+    append("\n[viewers]\ncount = 2\ncameras_per_viewer = 2\nswitch_interval_s = 3\nslow_count = {}\n",
+           draw_integer(0, 1));
+    append("\n[archive]\nsegment_mib = {}\n", choose({0.05, 0.25, 1.0}));
+    if (random_.draw_bernoulli(0.15)) append("retention_s = {}\n", draw_integer(15, 25));
+    if (random_.draw_bernoulli(0.15)) append("quota_mib = {}\n", draw_integer(2, 4));
+  }
+
+  // A negative `duration_s` makes the fault permanent.
+  void append_event(std::string_view action, std::string_view target, double start_s, double duration_s) {
+    append("\n[[event]]\nat_s = {:.3f}\naction = \"{}\"\n", start_s, action);
+    if (!target.empty()) append("target = \"{}\"\n", target);
+    if (duration_s >= 0) append("duration_s = {:.3f}\n", duration_s);
+    if (action == "rollback") append("snapshot_at_s = {:.3f}\n", random_.draw_uniform(0, start_s));
+    if (action == "throttle") append("factor = {}\n", choose({0.1, 0.25, 0.5}));
+    if (action == "surge") append("factor = {}\n", choose({2, 5, 10}));
+    if (action == "clock_step") append("offset_s = {}\n", choose({-4e8, -3600.0, -3.0, 3.0, 3600.0, 4e8}));
+    if (action == "bit_rot") append("bit_count = {}\n", choose({1, 5, 50}));
+    if (action != "weather") return;
+    append("center_km = [{:.1f}]\nradius_km = 4\nvelocity_km_s = [0.5, 0]\n", fmt::join(draw_position_km(), ", "));
+    append("extra_loss = 0.25\nramp_s = {}\n", draw_integer(0, 2));
+  }
+
+  // The fault ends within the measured interval.
+  void append_transient_event(std::string_view action, std::string_view target) {
+    const double duration_s = choose({0.05, 0.5, 3.0, 8.0});
+    append_event(action, target, random_.draw_uniform(0, kDurationS - duration_s), duration_s);
+  }
+
+  void append_mesh_fault() {
+    const std::string_view action =
+        choose({"kill", "kill", "pause", "isolate", "one_way_links", "throttle", "weather", "clock_step"});
+    const std::string_view kind =
+        choose({"busiest_relays:", "busiest_relays:", "random_relays:", "gateway_neighbors:0:"});
+    std::string target = fmt::format("{}{}", kind, draw_integer(1, 6));
+    if (random_.draw_bernoulli(0.25)) target = fmt::format("area:{:.1f}:2", fmt::join(draw_position_km(), ":"));
+    append_transient_event(action, action == "weather" ? "" : target);
+  }
+
+  void append_camera_fault() {
+    const std::string_view action =
+        choose({"kill", "power_loss", "wipe", "rollback", "pause", "isolate", "one_way_links", "surge", "clock_step",
+                "focus", "disk_full", "fsync_failure", "bit_rot"});
+    append_transient_event(action, random_.draw_bernoulli(0.2) ? "all_cameras" : draw_node("camera", camera_count_));
+  }
+
+  void append_gateway_fault() {
+    const std::string_view action =
+        choose({"kill", "kill", "pause", "isolate", "isolate_wired", "isolate_radio", "clock_step"});
+    append_transient_event(action, draw_node("gateway", gateway_count_));
+  }
+
+  // Any archive node may fail in a way that keeps its synced data. Only one at a time may lose data.
+  void append_wired_faults() {
+    std::vector<std::string> archives;
+    archives.reserve(archive_count_);
+    for (int index = 0; index < archive_count_; ++index) archives.push_back(fmt::format("archive:{}", index));
+    std::ranges::shuffle(archives, random_);
+    for (int count = draw_integer(0, 2); count > 0; --count) append_gateway_fault();
+    const int pattern = draw_integer(0, 9);
+    if (pattern == 0) return append_successive_wipes(archives);
+    if (pattern == 1) return append_stale_read_back(archives);
+    if (pattern <= 3) append_site_power_loss(archives);
+    for (int count = draw_integer(0, 3); count > 0; --count) {
+      const std::string_view action =
+          choose({"kill", "power_loss", "pause", "isolate", "disk_full", "fsync_failure", "clock_step"});
+      append_transient_event(action, draw_node("archive", archive_count_));
+    }
+    for (int count = draw_integer(0, 2); count > 0; --count)
+      append_transient_event(choose({"wipe", "rollback", "bit_rot"}), archives[0]);
+    if (random_.draw_bernoulli(0.3))
+      append_event("kill", archives[0], random_.draw_uniform(0, kDurationS + kDrainS - 1), -1);
+  }
+
+  // Saved blocks survive only if each node restores its copies before the next one loses its own.
+  void append_successive_wipes(const std::vector<std::string>& archives) {
+    for (int index = 0; index < 3; ++index) append_event("wipe", archives[index], 2 + 10 * index, 0.5);
+  }
+
+  // The read-back starts with one stale node, one empty node, and the only complete node paused.
+  void append_stale_read_back(const std::vector<std::string>& archives) {
+    constexpr double kRestartS = kDurationS + kDrainS - 0.5;
+    const double start_s = random_.draw_uniform(0, kDurationS / 2);
+    append_event("kill", archives[0], start_s, kRestartS - start_s);
+    append_event("wipe", archives[1], kRestartS - 1, 1);
+    append_event("pause", archives[2], kRestartS - 0.5, 2.5);
+  }
+
+  // Only what was synced before its ack survives.
+  void append_site_power_loss(const std::vector<std::string>& archives) {
+    const double start_s = random_.draw_uniform(0, kDurationS - 2);
+    for (const std::string& archive : archives)
+      append_event("power_loss", archive, start_s, random_.draw_uniform(0.2, 2));
+  }
+
+  Random random_;
+  std::string text_;
+  int width_km_ = 0;
+  int height_km_ = 0;
+  int camera_count_ = 0;
+  int gateway_count_ = 0;
+  int archive_count_ = 0;
+};
+
+}  // namespace
+
+std::string generate_campaign_scenario(std::uint64_t seed) { return ScenarioGenerator(seed).take_text(); }
+
+}  // namespace ridgeline

@@ -1,0 +1,35 @@
+#include "testbed/simulator/campaign.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "support/temporary_directory.h"
+#include "testbed/model/fault_schedule.h"
+
+namespace ridgeline {
+namespace {
+
+TEST(CampaignScenario, IsValidForEverySeedAndCoversEveryAction) {
+  std::set<Action> actions;
+  for (std::uint64_t seed = 1; seed <= 2000; ++seed) {
+    const Scenario scenario = parse_scenario(generate_campaign_scenario(seed));
+    const Topology topology = build_topology(scenario);
+    const FaultSchedule schedule(scenario, topology);
+    for (const Event& event : scenario.events) actions.insert(event.action);
+  }
+  EXPECT_EQ(actions.size(), static_cast<std::size_t>(Action::kBitRot) + 1);
+}
+
+class Campaign : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(Campaign, KeepsThePromises) {
+  const TemporaryDirectory directory;
+  const std::optional<std::string> failure = run_campaign_seed(GetParam(), directory.get_path());
+  EXPECT_FALSE(failure) << failure.value_or("") << generate_campaign_scenario(GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(FirstSeeds, Campaign, testing::Range<std::uint64_t>(1, 25), testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace ridgeline
