@@ -110,4 +110,11 @@ std::optional<Record> RecordScanner::scan_next() {
   return std::nullopt;
 }
 
+RecordScanner make_memory_scanner(const SharedBytes& file) {
+  const auto read = [file](std::uint64_t offset, std::size_t size_bytes) {
+    return offset < file.size() ? file.slice(offset, std::min(size_bytes, file.size() - offset)) : SharedBytes();
+  };
+  return {read, file.size()};
+}
+
 }  // namespace ridgeline::archive

@@ -65,4 +65,7 @@ class RecordScanner {
   std::uint64_t offset_ = 0;
 };
 
+// Scans a file that is held in memory, for tests and fuzzing.
+RecordScanner make_memory_scanner(const SharedBytes& file);
+
 }  // namespace ridgeline::archive

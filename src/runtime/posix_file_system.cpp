@@ -11,6 +11,8 @@
 #include <future>
 #include <system_error>
 
+#include "runtime/file_descriptor.h"
+
 namespace ridgeline {
 namespace {
 
@@ -25,24 +27,14 @@ auto check_call(const char* operation, const std::filesystem::path& path, const 
   }
 }
 
-class Descriptor {
- public:
-  Descriptor(const std::filesystem::path& path, int flags)
-      : value_(check_call("open", path, [&] { return ::open(path.c_str(), flags | O_CLOEXEC, 0640); })) {}
-  Descriptor(const Descriptor&) = delete;
-  Descriptor& operator=(const Descriptor&) = delete;
-  ~Descriptor() { ::close(value_); }
-
-  [[nodiscard]] int get() const { return value_; }
-
- private:
-  int value_;
-};
+FileDescriptor open_path(const std::filesystem::path& path, int flags) {
+  return FileDescriptor(check_call("open", path, [&] { return ::open(path.c_str(), flags | O_CLOEXEC, 0640); }));
+}
 
 class PosixFile final : public File {
  public:
   explicit PosixFile(std::filesystem::path path)
-      : path_(std::move(path)), descriptor_(path_, O_RDWR | O_CREAT | O_APPEND) {}
+      : path_(std::move(path)), descriptor_(open_path(path_, O_RDWR | O_CREAT | O_APPEND)) {}
 
   void append(std::span<const SharedBytes> pieces) override {
     std::vector<iovec> buffers;
@@ -88,13 +80,13 @@ class PosixFile final : public File {
 
  private:
   std::filesystem::path path_;
-  Descriptor descriptor_;
+  FileDescriptor descriptor_;
 };
 
 class PosixFileSystem final : public FileSystem {
  public:
   explicit PosixFileSystem(std::filesystem::path directory)
-      : directory_(std::move(directory)), descriptor_(directory_, O_RDONLY | O_DIRECTORY) {
+      : directory_(std::move(directory)), descriptor_(open_path(directory_, O_RDONLY | O_DIRECTORY)) {
     check_call("another process uses the data directory; cannot lock", directory_,
                [&] { return ::flock(descriptor_.get(), LOCK_EX | LOCK_NB); });
   }
@@ -122,14 +114,14 @@ class PosixFileSystem final : public FileSystem {
     constexpr std::uintmax_t kLargeFileBytes = std::uintmax_t{64} << 20;
     const std::filesystem::path path = directory_ / name;
     const bool is_large = std::filesystem::file_size(path) >= kLargeFileBytes;
-    auto reference = std::make_unique<Descriptor>(path, O_PATH);
+    FileDescriptor reference = open_path(path, O_PATH);
     std::filesystem::remove(path);
     if (!is_large) return;
     std::erase_if(removals_, [](const std::future<void>& removal) {
       return removal.wait_for(std::chrono::seconds{0}) == std::future_status::ready;
     });
     if (removals_.size() >= kMaxBackgroundRemovals) return;
-    removals_.push_back(std::async(std::launch::async, [last = std::move(reference)]() mutable { last.reset(); }));
+    removals_.push_back(std::async(std::launch::async, [last = std::move(reference)]() mutable { last = {}; }));
   }
 
   void sync_directory() override {
@@ -140,7 +132,7 @@ class PosixFileSystem final : public FileSystem {
   static constexpr std::size_t kMaxBackgroundRemovals = 4;
 
   std::filesystem::path directory_;
-  Descriptor descriptor_;
+  FileDescriptor descriptor_;
   std::vector<std::future<void>> removals_;
 };
 
@@ -148,7 +140,7 @@ class PosixFileSystem final : public FileSystem {
 
 std::unique_ptr<FileSystem> make_posix_file_system(const std::filesystem::path& directory) {
   if (std::filesystem::create_directories(directory)) {
-    const Descriptor parent(directory / "..", O_RDONLY | O_DIRECTORY);
+    const FileDescriptor parent = open_path(directory / "..", O_RDONLY | O_DIRECTORY);
     check_call("sync", directory / "..", [&] { return ::fsync(parent.get()); });
   }
   return std::make_unique<PosixFileSystem>(directory);

@@ -1,0 +1,1 @@
+ridgeline_add_test(archive ridgeline_archive ridgeline_runtime ridgeline_testbed_simulator)

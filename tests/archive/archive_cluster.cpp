@@ -1,0 +1,253 @@
+#include "archive/archive_cluster.h"
+
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "testbed/simulator/step.h"
+
+namespace ridgeline::archive {
+namespace {
+
+constexpr GatewayId kGatewayCount = 2;
+
+// Adds read errors to a file system.
+class FailingFileSystem final : public FileSystem {
+ public:
+  FailingFileSystem(FileSystem& inner, int& failing_read_count)
+      : inner_(inner), failing_read_count_(failing_read_count) {}
+
+  std::unique_ptr<File> open_file(const std::string& name) override {
+    return std::make_unique<FailingFile>(inner_.open_file(name), failing_read_count_);
+  }
+  std::vector<std::string> list_files() override { return inner_.list_files(); }
+  void rename_file(const std::string& from, const std::string& to) override { inner_.rename_file(from, to); }
+  void remove_file(const std::string& name) override { inner_.remove_file(name); }
+  void sync_directory() override { inner_.sync_directory(); }
+
+ private:
+  struct FailingFile final : File {
+    FailingFile(std::unique_ptr<File> file, int& count) : inner(std::move(file)), failing_read_count(count) {}
+    void append(std::span<const SharedBytes> pieces) override { inner->append(pieces); }
+    SharedBytes read(std::uint64_t offset, std::size_t size_bytes) override {
+      if (failing_read_count == 0) return inner->read(offset, size_bytes);
+      --failing_read_count;
+      throw std::system_error(std::make_error_code(std::errc::io_error), "read");
+    }
+    void sync() override { inner->sync(); }
+    [[nodiscard]] std::uint64_t get_size() const override { return inner->get_size(); }
+
+    std::unique_ptr<File> inner;
+    int& failing_read_count;
+  };
+
+  FileSystem& inner_;
+  int& failing_read_count_;
+};
+
+double find_metric(const Node& node, std::string_view name) {
+  std::optional<double> result;
+  node.visit_metrics([&](std::string_view metric, double value) {
+    if (metric == name) result = value;
+  });
+  EXPECT_TRUE(result) << "no metric " << name;
+  return result.value_or(-1);
+}
+
+}  // namespace
+
+Block make_block(CameraId camera, std::uint32_t sequence, std::uint32_t epoch) {
+  const BlockId id{epoch, sequence};
+  Random random(mix_seed(id.to_number(), camera));
+  Bytes media;
+  ByteWriter writer(media);
+  for (auto word_count = 100 + random.draw_index(50); word_count > 0; --word_count) writer.write(random());
+  return {{.camera = camera,
+           .id = id,
+           .boot_id = BootId{epoch},
+           .capture_utc = get_capture_utc(sequence),
+           .duration = kBlockDuration,
+           .frame_count = 6,
+           .is_keyframe = sequence % kGopBlocks == 0},
+          SharedBytes(std::move(media))};
+}
+
+std::vector<std::uint32_t> make_sequences(std::uint32_t begin, std::uint32_t end, std::uint32_t step) {
+  std::vector<std::uint32_t> sequences;
+  for (std::uint32_t sequence = begin; sequence < end; sequence += step) sequences.push_back(sequence);
+  return sequences;
+}
+
+ArchiveCluster::ArchiveCluster(ArchiveConfig config, std::uint64_t seed, ArchiveClientConfig client_config)
+    : client_config_(client_config), random_(seed) {
+  spdlog::set_level(spdlog::level::off);
+  client_config_.archive_count = config.archive_count;
+  const auto make_host = [&](NodeId id) {
+    auto host = std::make_unique<Host>(Host{id, &fabric_.add_endpoint(id), config, SimulatedFileSystem(random_())});
+    host->file_system = std::make_unique<FailingFileSystem>(host->disk, host->failing_read_count);
+    return host;
+  };
+  for (std::uint32_t node = 0; node < config.archive_count; ++node) {
+    archives_.push_back(make_host({Role::kArchive, node}));
+    start_node(node);
+  }
+  for (GatewayId gateway = 0; gateway < kGatewayCount; ++gateway) {
+    gateways_.push_back(make_host({Role::kGateway, gateway}));
+    restart_gateway(gateway);
+  }
+  EXPECT_TRUE(run_until_reconciled());
+}
+
+NodeContext ArchiveCluster::prepare_boot(Host& host) {
+  host.endpoint->status.is_running = true;
+  host.deadline = now_;
+  return {.id = host.id,
+          .boot_id = BootId{random_()},
+          .boot_time = now_,
+          .network = host.endpoint,
+          .file_system = host.file_system.get(),
+          .observer = this};
+}
+
+void ArchiveCluster::start_node(std::uint32_t node) {
+  Host& host = *archives_[node];
+  host.node = make_archive_node(prepare_boot(host), host.config);
+}
+
+void ArchiveCluster::stop_node(std::uint32_t node) {
+  archives_[node]->node.reset();
+  archives_[node]->endpoint->reset();
+  archives_[node]->endpoint->status.is_running = false;
+}
+
+void ArchiveCluster::restart_node(std::uint32_t node) {
+  stop_node(node);
+  start_node(node);
+}
+
+void ArchiveCluster::restart_gateway(GatewayId gateway) {
+  Host& host = *gateways_[gateway];
+  host.endpoint->reset();
+  host.node = make_archive_client(prepare_boot(host), client_config_, *this);
+}
+
+void ArchiveCluster::run_host(Host& host) {
+  if (!host.endpoint->status.is_running) return;
+  // A test calls a client directly, so clients are polled at every step.
+  if (host.id.role == Role::kArchive && now_ < host.deadline && !host.endpoint->has_events()) return;
+  running_host_ = host.id;
+  try {
+    host.endpoint->dispatch_events(*host.node, now_);
+    host.deadline = host.node->poll(now_);
+  } catch (const PowerLossInterrupt&) {
+    stop_node(host.id.index);
+    host.disk.lose_power();
+  }
+}
+
+void ArchiveCluster::run_for(Duration duration) {
+  for (const MonotonicTime end = now_ + duration; now_ < end;) {
+    now_ += kStep;
+    if (step_hook) step_hook();
+    for (const auto& host : gateways_) run_host(*host);
+    for (const auto& host : archives_) run_host(*host);
+    fabric_.exchange_messages(now_.time_since_epoch());
+  }
+}
+
+bool ArchiveCluster::run_until(const std::function<bool()>& condition, Duration timeout) {
+  const MonotonicTime end = now_ + timeout;
+  while (!condition() && now_ < end) run_for(5ms);
+  return condition();
+}
+
+bool ArchiveCluster::run_until_reconciled() {
+  run_for(200ms);
+  return run_until([&] {
+    return std::ranges::all_of(get_client().get_health(now_),
+                               [](const ArchiveHealth& health) { return health.is_reachable && health.is_reconciled; });
+  });
+}
+
+double ArchiveCluster::get_metric(std::uint32_t node, std::string_view name) const {
+  return find_metric(*archives_[node]->node, name);
+}
+
+double ArchiveCluster::get_client_metric(std::string_view name) const { return find_metric(*gateways_[0]->node, name); }
+
+void ArchiveCluster::store_blocks(CameraId camera, std::uint32_t begin, std::uint32_t end, Duration interval) {
+  for (std::uint32_t sequence = begin; sequence < end; ++sequence) {
+    get_client().store_block(now_, make_block(camera, sequence));
+    run_for(interval);
+  }
+  run_for(50ms);
+}
+
+ReadResult ArchiveCluster::read_blocks(const ReadQuery& query, GatewayId gateway) {
+  ReadResult result;
+  for (std::optional<ReadQuery> next = query; next; ++result.page_count) {
+    std::optional<ReadPage> page;
+    const auto request =
+        get_client(gateway).read_page(now_, *next, [&](MonotonicTime, ReadPage answer) { page = std::move(answer); });
+    if (!run_until([&] { return page.has_value(); })) {
+      ADD_FAILURE() << "read_page did not finish";
+      get_client(gateway).cancel_request(request);
+      break;
+    }
+    for (const Block& block : page->blocks) {
+      const BlockId id = block.header.id;
+      EXPECT_TRUE(result.blocks.empty() || result.blocks.back().header.id < id);
+      EXPECT_TRUE(std::ranges::equal(block.media.view(), make_block(query.camera, id.sequence, id.epoch).media.view()));
+      result.sequences.push_back(id.sequence);
+      result.blocks.push_back(block);
+    }
+    result.is_complete = result.is_complete && page->is_complete;
+    next = page->next;
+  }
+  return result;
+}
+
+std::vector<TimelineRange> ArchiveCluster::query_timeline(CameraId camera, UtcTime start_utc, UtcTime end_utc) {
+  std::optional<std::vector<TimelineRange>> result;
+  get_client().query_timeline(now_, camera, start_utc, end_utc,
+                              [&](MonotonicTime, std::vector<TimelineRange> ranges) { result = std::move(ranges); });
+  EXPECT_TRUE(run_until([&] { return result.has_value(); }));
+  return result.value();
+}
+
+std::map<BlockKey, DiskCopy> ArchiveCluster::find_intact_copies(std::uint32_t node) {
+  DataFiles files(get_disk(node));
+  files.load_directory();
+  std::map<BlockKey, DiskCopy> copies;
+  for (const FileKind kind : {FileKind::kChunks, FileKind::kSegment}) {
+    for (const FileNumber number : files.list_files(kind)) {
+      for (RecordScanner scanner = files.make_scanner(number); !scanner.is_finished();) {
+        const Record record = scanner.scan_next().value_or(Record{});
+        for (const RecordEntry& entry : record.entries) {
+          if (!is_media_intact(files.read_bytes(number, entry.media_offset, entry.media_size).view(), entry.checksum)) {
+            continue;
+          }
+          copies[get_key(entry.header)] = {format_file_name(number, kind), record.offset, entry};
+        }
+      }
+    }
+  }
+  return copies;
+}
+
+void ArchiveCluster::on_durable(CameraId camera, BlockId block) {
+  durable_nodes_[{camera, block.to_number()}].insert(running_host_);
+}
+
+void ArchiveCluster::handle_saved(MonotonicTime /*now*/, CameraId camera, BlockId block, int copy_count) {
+  const BlockKey key{camera, block.to_number()};
+  EXPECT_GE(copy_count, std::min<int>(2, static_cast<int>(archives_.size())));
+  EXPECT_GE(std::ssize(durable_nodes_[key]), copy_count);
+  ++saved_counts[key];
+  last_copy_count = copy_count;
+}
+
+void ArchiveCluster::handle_stored_epoch(MonotonicTime /*now*/, CameraId camera, std::uint32_t epoch) {
+  stored_epochs[camera] = std::max(stored_epochs[camera], epoch);
+}
+
+}  // namespace ridgeline::archive

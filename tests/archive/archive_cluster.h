@@ -1,0 +1,116 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "archive/archive_client.h"
+#include "archive/archive_node.h"
+#include "archive/data_files.h"
+#include "core/byte_io.h"
+#include "testbed/simulator/simulated_file_system.h"
+#include "testbed/simulator/wired_fabric.h"
+
+namespace ridgeline::archive {
+
+inline constexpr UtcTime kStartUtc{1'800'000'000s};
+inline constexpr Duration kBlockDuration = 200ms;
+inline constexpr std::uint32_t kGopBlocks = 10;
+inline constexpr std::uint32_t kEpoch = 7;
+
+// The content depends only on the arguments. Every kGopBlocks-th block is a keyframe.
+Block make_block(CameraId camera, std::uint32_t sequence, std::uint32_t epoch = kEpoch);
+constexpr UtcTime get_capture_utc(std::uint32_t sequence) { return kStartUtc + sequence * kBlockDuration; }
+constexpr BlockKey make_key(CameraId camera, std::uint32_t sequence) {
+  return {camera, BlockId{kEpoch, sequence}.to_number()};
+}
+
+// A record entry and the file that holds it.
+struct DiskCopy {
+  std::string file_name;
+  std::uint64_t record_offset = 0;
+  RecordEntry entry;
+};
+
+struct ReadResult {
+  std::vector<std::uint32_t> sequences;
+  std::vector<Block> blocks;
+  bool is_complete = true;
+  int page_count = 0;
+};
+
+// Archive nodes and gateways' archive clients on the simulator's disks and network, in virtual time.
+class ArchiveCluster final : private Observer, private ArchiveClient::Listener {
+ public:
+  explicit ArchiveCluster(ArchiveConfig config = {}, std::uint64_t seed = 1, ArchiveClientConfig client_config = {});
+
+  void run_for(Duration duration);
+  // Returns false after `timeout`.
+  bool run_until(const std::function<bool()>& condition, Duration timeout = 20s);
+  bool run_until_reconciled();
+  [[nodiscard]] MonotonicTime get_time() const { return now_; }
+
+  void stop_node(std::uint32_t node);
+  void start_node(std::uint32_t node);
+  void restart_node(std::uint32_t node);
+  void restart_gateway(GatewayId gateway);
+  [[nodiscard]] bool is_node_up(std::uint32_t node) const { return archives_[node]->node != nullptr; }
+  SimulatedFileSystem& get_disk(std::uint32_t node) { return archives_[node]->disk; }
+  // Clearing `is_running` pauses the node.
+  WiredEndpoint::Status& get_status(std::uint32_t node) { return archives_[node]->endpoint->status; }
+  WiredEndpoint& get_gateway_endpoint(GatewayId gateway = 0) { return *gateways_[gateway]->endpoint; }
+  ArchiveClient& get_client(GatewayId gateway = 0) { return dynamic_cast<ArchiveClient&>(*gateways_[gateway]->node); }
+  // Applies to the node's next boot.
+  ArchiveConfig& get_config(std::uint32_t node) { return archives_[node]->config; }
+  // Makes the node's next `count` reads fail with EIO.
+  void fail_reads(std::uint32_t node, int count) { archives_[node]->failing_read_count = count; }
+  [[nodiscard]] double get_metric(std::uint32_t node, std::string_view name) const;
+  [[nodiscard]] double get_client_metric(std::string_view name) const;
+
+  // Stores the blocks [begin, end) of `camera`, one every `interval`.
+  void store_blocks(CameraId camera, std::uint32_t begin, std::uint32_t end, Duration interval = 2ms);
+  // Follows ReadPage::next to the end.
+  ReadResult read_blocks(const ReadQuery& query, GatewayId gateway = 0);
+  std::vector<TimelineRange> query_timeline(CameraId camera, UtcTime start_utc, UtcTime end_utc);
+  // Parses the node's files, without asking the node.
+  std::map<BlockKey, DiskCopy> find_intact_copies(std::uint32_t node);
+
+  // Called at every step.
+  std::function<void()> step_hook;
+  // The number of handle_saved() calls per block.
+  std::map<BlockKey, int> saved_counts;
+  int last_copy_count = 0;
+  std::map<CameraId, std::uint32_t> stored_epochs;
+
+ private:
+  struct Host {
+    NodeId id;
+    WiredEndpoint* endpoint = nullptr;
+    ArchiveConfig config;
+    SimulatedFileSystem disk;
+    int failing_read_count = 0;
+    std::unique_ptr<FileSystem> file_system;
+    std::unique_ptr<Node> node;
+    MonotonicTime deadline;
+  };
+
+  void on_durable(CameraId camera, BlockId block) override;
+  void handle_saved(MonotonicTime now, CameraId camera, BlockId block, int copy_count) override;
+  void handle_stored_epoch(MonotonicTime now, CameraId camera, std::uint32_t epoch) override;
+  NodeContext prepare_boot(Host& host);
+  void run_host(Host& host);
+
+  ArchiveClientConfig client_config_;
+  Random random_;
+  WiredFabric fabric_;
+  std::vector<std::unique_ptr<Host>> archives_;
+  std::vector<std::unique_ptr<Host>> gateways_;
+  MonotonicTime now_{1h};
+  NodeId running_host_;
+  std::map<BlockKey, std::set<NodeId>> durable_nodes_;
+};
+
+// [begin, end).
+std::vector<std::uint32_t> make_sequences(std::uint32_t begin, std::uint32_t end, std::uint32_t step = 1);
+
+}  // namespace ridgeline::archive

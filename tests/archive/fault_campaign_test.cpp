@@ -1,0 +1,162 @@
+// Random faults under continuous load, with reads throughout. RIDGELINE_ARCHIVE_SEEDS sets the number of seeds.
+#include <gmock/gmock.h>
+
+#include "archive/archive_cluster.h"
+#include "archive/placement.h"
+
+namespace ridgeline::archive {
+namespace {
+
+constexpr CameraId kCameraCount = 4;
+
+class FaultCampaign {
+ public:
+  explicit FaultCampaign(std::uint64_t seed)
+      : random_(seed),
+        archive_count_(seed % 4 == 3 ? 5 : 3),
+        cluster_({.archive_count = archive_count_,
+                  .segment_bytes = std::uint64_t{4096} << random_.draw_index(6),
+                  .scrub_period = 3s},
+                 seed) {
+    for (std::uint32_t node = 0; node < archive_count_; ++node) snapshots_.emplace_back();
+    cluster_.step_hook = [this] { generate_load(); };
+  }
+
+  // One node may lose data per round, while any nodes suffer faults that lose nothing durable.
+  void run_round() {
+    const std::uint32_t victim = draw_node();
+    const bool is_single_node_round = random_.draw_bernoulli(0.4);
+    for (auto fault_count = 1 + random_.draw_index(5); fault_count > 0; --fault_count) {
+      if (random_.draw_bernoulli(0.4)) {
+        apply_disk_fault(victim);
+      } else {
+        apply_availability_fault(is_single_node_round ? victim : draw_node());
+      }
+      cluster_.run_for(from_seconds(random_.draw_uniform(0, 1.5)));
+      check_read(is_single_node_round);
+    }
+    heal_and_check_copies();
+  }
+
+  [[nodiscard]] std::size_t get_saved_count() const { return cluster_.saved_counts.size(); }
+
+ private:
+  std::uint32_t draw_node() { return static_cast<std::uint32_t>(random_.draw_index(archive_count_)); }
+
+  // New blocks, gaps, and backfill of earlier blocks, through either gateway.
+  void generate_load() {
+    if (!is_loading_ || !random_.draw_bernoulli(0.05)) return;
+    const auto camera = static_cast<CameraId>(random_.draw_index(kCameraCount));
+    std::uint32_t& next_sequence = next_sequences_[camera];
+    next_sequence += random_.draw_bernoulli(0.1) ? 2 : 1;
+    const auto sequence =
+        static_cast<std::uint32_t>(random_.draw_bernoulli(0.15) ? random_.draw_index(next_sequence) : next_sequence);
+    cluster_.get_client(random_.draw_index(2)).store_block(cluster_.get_time(), make_block(camera, sequence));
+  }
+
+  void apply_disk_fault(std::uint32_t node) {
+    SimulatedFileSystem& disk = cluster_.get_disk(node);
+    const auto kind = random_.draw_index(3);
+    if (kind == 0) {
+      for (int flip_count = 0; flip_count < 5; ++flip_count) disk.flip_random_bit();
+      return;
+    }
+    cluster_.stop_node(node);
+    disk.restore_snapshot(kind == 1 ? snapshots_[node] : SimulatedFileSystem::Snapshot{});
+    if (random_.draw_bernoulli(0.7)) cluster_.start_node(node);
+  }
+
+  void apply_availability_fault(std::uint32_t node) {
+    if (!cluster_.is_node_up(node)) {
+      cluster_.start_node(node);
+      return;
+    }
+    WiredEndpoint::Status& status = cluster_.get_status(node);
+    switch (random_.draw_index(7)) {
+      case 0:
+        return cluster_.stop_node(node);
+      case 1:
+        return cluster_.restart_node(node);
+      case 2:
+        return cluster_.get_disk(node).arm_power_loss(random_.draw_index(12));
+      case 3:
+        status.is_running = !status.is_running;
+        return;
+      case 4:
+        status.is_isolated = !status.is_isolated;
+        return;
+      case 5:
+        return cluster_.get_disk(node).set_sync_failing(true);
+      default:
+        return cluster_.restart_gateway(random_.draw_index(2));
+    }
+  }
+
+  // A complete read has every block saved before it, and with one faulty node so does any read.
+  void check_read(bool has_one_faulty_node) {
+    const auto camera = static_cast<CameraId>(random_.draw_index(kCameraCount));
+    const std::map<BlockKey, int> saved = cluster_.saved_counts;
+    const ReadResult result =
+        cluster_.read_blocks({.camera = camera, .page_bytes = 40'000}, static_cast<GatewayId>(random_.draw_index(2)));
+    if (!result.is_complete && !has_one_faulty_node) return;
+    for (const auto& [key, count] : saved) {
+      const std::uint32_t sequence = BlockId::from_number(key.number).sequence;
+      ASSERT_TRUE(key.camera != camera || std::ranges::binary_search(result.sequences, sequence))
+          << "camera " << camera << " lacks saved block " << sequence << ", is_complete " << result.is_complete;
+    }
+  }
+
+  // Ends with a power loss on all nodes at once, which finds any ack that preceded its sync.
+  void heal_and_check_copies() {
+    for (std::uint32_t node = 0; node < archive_count_; ++node) {
+      cluster_.stop_node(node);
+      cluster_.get_disk(node).lose_power();
+      cluster_.get_disk(node).set_sync_failing(false);
+      cluster_.get_status(node).is_isolated = false;
+      cluster_.start_node(node);
+    }
+    cluster_.run_for(500ms);
+    is_loading_ = false;
+    ASSERT_TRUE(cluster_.run_until_reconciled());
+    for (int attempt = 0; attempt < 20 && count_missing_copies() > 0; ++attempt) cluster_.run_for(1s);
+    ASSERT_EQ(count_missing_copies(), 0);
+    const std::uint32_t node = draw_node();
+    snapshots_[node] = cluster_.get_disk(node).take_snapshot();
+    is_loading_ = true;
+    cluster_.run_for(from_seconds(random_.draw_uniform(0, 1)));
+  }
+
+  int count_missing_copies() {
+    int missing_count = 0;
+    for (std::uint32_t node = 0; node < archive_count_; ++node) {
+      const auto copies = cluster_.find_intact_copies(node);
+      for (const auto& [key, count] : cluster_.saved_counts) {
+        if (is_replica(node, key.camera, archive_count_) && !copies.contains(key)) ++missing_count;
+      }
+    }
+    return missing_count;
+  }
+
+  Random random_;
+  std::uint32_t archive_count_;
+  ArchiveCluster cluster_;
+  std::vector<SimulatedFileSystem::Snapshot> snapshots_;
+  std::map<CameraId, std::uint32_t> next_sequences_;
+  bool is_loading_ = true;
+};
+
+TEST(ArchiveFaultCampaign, KeepsEverySavedBlockAndRestoresThreeCopies) {
+  const char* setting = std::getenv("RIDGELINE_ARCHIVE_SEEDS");
+  const std::uint64_t seed_count = setting != nullptr ? std::stoull(setting) : 24;
+  for (std::uint64_t seed = 0; seed < seed_count; ++seed) {
+    FaultCampaign campaign(seed);
+    for (int round = 0; round < 5; ++round) {
+      campaign.run_round();
+      ASSERT_FALSE(HasFailure()) << "seed " << seed << ", round " << round;
+    }
+    EXPECT_GT(campaign.get_saved_count(), 200) << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace ridgeline::archive

@@ -1,0 +1,140 @@
+#include <gmock/gmock.h>
+
+#include "archive/archive_cluster.h"
+#include "archive/extent_index.h"
+
+namespace ridgeline::archive {
+namespace {
+
+// Appends a record of `block_count` blocks of `camera` to `file`.
+void append_record(Bytes& file, CameraId camera, std::uint32_t block_count) {
+  Record record{.offset = file.size()};
+  Bytes media;
+  for (std::uint32_t sequence = 0; sequence < block_count; ++sequence) {
+    const Block block = make_block(camera, sequence);
+    record.entries.push_back({block.header, static_cast<std::uint32_t>(block.media.size()),
+                              compute_checksum(block.media.view()), StorageTime{-5s}});
+    ByteWriter(media).write_bytes(block.media.view());
+  }
+  ByteWriter writer(file);
+  writer.write_bytes(encode_directory(record).view());
+  writer.write_bytes(media);
+}
+
+// Returns the camera of each intact block.
+std::vector<CameraId> scan_cameras(const Bytes& file) {
+  std::vector<CameraId> cameras;
+  for (RecordScanner scanner = make_memory_scanner(SharedBytes(file)); !scanner.is_finished();) {
+    for (const RecordEntry& entry : scanner.scan_next().value_or(Record{}).entries) {
+      EXPECT_EQ(entry.header, make_block(entry.header.camera, entry.header.id.sequence).header);
+      EXPECT_EQ(entry.stored_at, StorageTime{-5s});
+      if (is_media_intact(ByteView(file).subspan(entry.media_offset, entry.media_size), entry.checksum)) {
+        cameras.push_back(entry.header.camera);
+      }
+    }
+  }
+  return cameras;
+}
+
+TEST(ArchiveRecord, FlippedBitLosesOnlyItsOwnRecord) {
+  Bytes file;
+  append_record(file, 1, 1);
+  const std::size_t first_record_bytes = file.size();
+  append_record(file, 2, 2);
+  ASSERT_THAT(scan_cameras(file), testing::ElementsAre(1, 2, 2));
+  for (std::size_t offset = 0; offset < first_record_bytes; ++offset) {
+    Bytes damaged = file;
+    damaged[offset] ^= 1U << offset % 8;
+    ASSERT_THAT(scan_cameras(damaged), testing::ElementsAre(2, 2)) << "offset " << offset;
+  }
+}
+
+TEST(ArchiveRecord, TruncationKeepsWholeBlocks) {
+  Bytes file;
+  append_record(file, 1, 2);
+  const std::size_t first_block_end = file.size() - make_block(1, 1).media.size();
+  while (!file.empty()) {
+    file.pop_back();
+    ASSERT_EQ(scan_cameras(file).size(), file.size() >= first_block_end ? 1 : 0);
+  }
+}
+
+TEST(ArchiveRecord, IsValidOnlyAtItsOwnOffset) {
+  Bytes file;
+  append_record(file, 1, 1);
+  file.insert(file.begin(), 0);
+  EXPECT_THAT(scan_cameras(file), testing::IsEmpty());
+}
+
+TEST(ArchiveRecord, IsFoundAfterLongDamageAtAnyAlignment) {
+  for (std::size_t damaged_bytes = (256 << 10) - 8; damaged_bytes < (256 << 10) + 8; ++damaged_bytes) {
+    Bytes file(damaged_bytes);
+    append_record(file, 1, 1);
+    EXPECT_THAT(scan_cameras(file), testing::ElementsAre(1));
+  }
+}
+
+std::vector<ArchiveMessage> make_sample_messages() {
+  const BlockHeader header = make_block(3, 4).header;
+  const TimeRange times{kStartUtc, kStartUtc + 1h};
+  return {Ping{MonotonicTime{5s}},
+          Pong{MonotonicTime{5s}, true, false, true, 99, 1h},
+          EpochReport{{{1, 2}, {3, 4}}},
+          StoreRequest{header, 77},
+          StoreReply{{{1, 2}}, {{3, 4}}},
+          ListRequest{9, 0, {1, 2}, times, true, 1s, 1000},
+          ListReply{9, true, 5, {{4, kStartUtc, 100, true}}},
+          FetchRequest{9, 0, {{1, 2}, {5, 9}}},
+          FetchedBlock{9, header, 77, 3s},
+          FetchEnd{9},
+          TimelineRequest{9, 0, times, 1s},
+          TimelineReply{9, true, kStartUtc, {times}},
+          InventoryRequest{{1, 2}},
+          InventoryReply{true, {1, 2}, {{3, {4, 5}}}},
+          Announcement{{{3, {4, 5}}}}};
+}
+
+TEST(ArchiveMessages, RoundTripAndRejectTruncationAndOtherVersions) {
+  ASSERT_EQ(make_sample_messages().size(), std::variant_size_v<ArchiveMessage>);
+  for (const ArchiveMessage& message : make_sample_messages()) {
+    Bytes bytes = encode_message(message).header;
+    EXPECT_EQ(encode_message(parse_message(bytes).value()).header, bytes);
+    for (std::size_t size = 0; size < bytes.size(); ++size) EXPECT_FALSE(parse_message(ByteView(bytes).first(size)));
+    bytes[0] = 2;
+    EXPECT_FALSE(parse_message(bytes));
+  }
+  EXPECT_THAT(encode_message(StoreReply{.durable = {{1, 2}}}).header,
+              testing::ElementsAre(1, 4, 1, 0, 0, 0, 1, 0, 0, 0, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0));
+}
+
+TEST(ArchiveMessages, MutatedMessagesLeaveNodeAndClientWorking) {
+  ArchiveCluster cluster({.segment_bytes = 8192});
+  cluster.store_blocks(0, 0, 50);
+  Random random(3);
+  const std::vector<ArchiveMessage> samples = make_sample_messages();
+  for (int index = 0; index < 5000; ++index) {
+    Message message = encode_message(samples[random.draw_index(samples.size())]);
+    for (int count = 0; count < 2; ++count) message.header[random.draw_index(message.header.size())] = random();
+    cluster.get_client(1).handle_message(cluster.get_time(), {Role::kArchive, 0}, message);
+    cluster.get_gateway_endpoint(1).send({Role::kArchive, 0}, message);
+    cluster.run_for(1ms);
+  }
+  EXPECT_GT(cluster.get_metric(0, "archive_messages_malformed_total"), 1000);
+  EXPECT_EQ(cluster.read_blocks({}).sequences, make_sequences(0, 50));
+}
+
+TEST(ArchiveExtentIndex, NewerFileReplacesOverlappedBlocks) {
+  ExtentIndex index("", false);
+  index.add_file({.number = 1}, std::vector<Extent>{{.blocks = {10, 50}, .file = 1}});
+  index.add_file({.number = 2}, std::vector<Extent>{{.blocks = {20, 30}, .file = 2}, {.blocks = {45, 60}, .file = 2}});
+  std::vector<std::tuple<BlockNumber, BlockNumber, FileNumber>> extents;
+  index.visit_extents(0, BlockRange{}, [&](const Extent& extent) {
+    extents.emplace_back(extent.blocks.begin, extent.blocks.end, extent.file);
+    return true;
+  });
+  EXPECT_THAT(extents, testing::ElementsAre(std::tuple(10, 20, 1), std::tuple(20, 30, 2), std::tuple(30, 45, 1),
+                                            std::tuple(45, 60, 2)));
+}
+
+}  // namespace
+}  // namespace ridgeline::archive

@@ -1,0 +1,115 @@
+#include <gmock/gmock.h>
+
+#include "archive/archive_cluster.h"
+
+namespace ridgeline::archive {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+
+// Expects that `sequences` is the unbroken end of [0, end).
+void expect_newest_blocks(const std::vector<std::uint32_t>& sequences, std::uint32_t end) {
+  EXPECT_EQ(sequences, make_sequences(end - static_cast<std::uint32_t>(sequences.size()), end));
+}
+
+TEST(ArchiveRetention, DeletesByAgeWithoutAlarm) {
+  ArchiveCluster cluster({.retention = 16s});
+  cluster.store_blocks(0, 0, 150, kBlockDuration);
+  const ReadResult result = cluster.read_blocks({});
+  EXPECT_THAT(result.sequences, SizeIs(testing::AllOf(testing::Ge(79), testing::Le(85))));
+  expect_newest_blocks(result.sequences, 150);
+  EXPECT_EQ(cluster.get_metric(0, "archive_retention_shortened"), 0);
+  EXPECT_NEAR(cluster.get_metric(0, "archive_oldest_footage_age_seconds"), 16, 1);
+
+  cluster.run_for(17s);
+  EXPECT_THAT(cluster.get_disk(0).list_files(), IsEmpty());
+  cluster.restart_gateway(0);
+  cluster.run_for(50ms);
+  EXPECT_EQ(cluster.stored_epochs.at(0), kEpoch);
+}
+
+TEST(ArchiveRetention, QuotaDeletesOldestFirstAndRaisesAlarm) {
+  constexpr std::uint64_t kQuotaBytes = 200'000;
+  ArchiveCluster cluster({.quota_bytes = kQuotaBytes});
+  std::uint64_t peak_bytes = 0;
+  cluster.step_hook = [&] { peak_bytes = std::max(peak_bytes, cluster.get_disk(0).get_used_bytes()); };
+  cluster.store_blocks(0, 0, 100, 10ms);
+  EXPECT_EQ(cluster.get_metric(0, "archive_retention_shortened"), 0);
+  cluster.store_blocks(0, 100, 1000, 10ms);
+  cluster.run_for(1s);
+  EXPECT_THAT(cluster.saved_counts, SizeIs(1000));
+  EXPECT_LE(peak_bytes, kQuotaBytes);
+  const ReadResult result = cluster.read_blocks({});
+  EXPECT_THAT(result.sequences, SizeIs(testing::Gt(100)));
+  expect_newest_blocks(result.sequences, 1000);
+  EXPECT_TRUE(cluster.get_client().get_health(cluster.get_time())[0].is_retention_shortened);
+}
+
+TEST(ArchiveRetention, NodeWithSmallerQuotaDoesNotFetchWhatItDeleted) {
+  ArchiveCluster cluster;
+  cluster.get_config(0).quota_bytes = 100'000;
+  cluster.restart_node(0);
+  cluster.store_blocks(0, 0, 500, 10ms);
+  const double repaired_count = cluster.get_metric(0, "archive_blocks_repaired_total");
+  cluster.restart_node(1);
+  ASSERT_TRUE(cluster.run_until_reconciled());
+  EXPECT_EQ(cluster.get_metric(0, "archive_blocks_repaired_total"), repaired_count);
+}
+
+TEST(ArchiveRetention, IgnoresCaptureTimes) {
+  ArchiveCluster cluster({.retention = 16s});
+  for (std::uint32_t sequence = 0; sequence < 30; ++sequence) {
+    Block block = make_block(0, sequence);
+    block.header.capture_utc += (static_cast<int>(sequence % 3) - 1) * 50 * 365 * 24h;
+    cluster.get_client().store_block(cluster.get_time(), block);
+    cluster.run_for(100ms);
+  }
+  cluster.run_for(12s);
+  EXPECT_EQ(cluster.read_blocks({}).sequences, make_sequences(0, 30));
+  cluster.run_for(6s);
+  EXPECT_THAT(cluster.read_blocks({}).sequences, IsEmpty());
+}
+
+TEST(ArchiveRetention, AgeSurvivesRestartAndExcludesDowntime) {
+  ArchiveCluster cluster({.archive_count = 1, .retention = 16s});
+  cluster.store_blocks(0, 0, 1);
+  cluster.store_blocks(1, 0, 50, kBlockDuration);
+  cluster.stop_node(0);
+  cluster.run_for(30s);
+  cluster.start_node(0);
+  cluster.run_for(5s);
+  EXPECT_THAT(cluster.read_blocks({}).sequences, SizeIs(1));
+  cluster.run_for(2s);
+  EXPECT_THAT(cluster.read_blocks({}).sequences, IsEmpty());
+}
+
+TEST(ArchiveRetention, RepairedCopiesExpireWithTheOriginals) {
+  ArchiveCluster cluster({.retention = 16s});
+  cluster.store_blocks(0, 0, 20);
+  cluster.run_for(10s);
+  cluster.stop_node(0);
+  cluster.get_disk(0).wipe();
+  cluster.start_node(0);
+  cluster.store_blocks(1, 0, 40, 50ms);
+  EXPECT_THAT(cluster.find_intact_copies(0), SizeIs(60));
+  cluster.run_for(5s);
+  for (std::uint32_t node = 0; node < 3; ++node) EXPECT_THAT(cluster.find_intact_copies(node), SizeIs(40));
+}
+
+TEST(ArchiveRetention, FullDiskDeletesOldestFilesButNotAllOfThem) {
+  ArchiveCluster cluster({.archive_count = 1, .segment_bytes = 20'000});
+  cluster.store_blocks(0, 0, 1000);
+  cluster.get_disk(0).set_full(true);
+  cluster.store_blocks(0, 1000, 1001);
+  cluster.run_for(30s);
+  EXPECT_EQ(cluster.get_metric(0, "archive_retention_shortened"), 1);
+  cluster.get_disk(0).set_full(false);
+  cluster.run_for(1s);
+  const ReadResult result = cluster.read_blocks({});
+  EXPECT_THAT(result.sequences, SizeIs(testing::AllOf(testing::Gt(860), testing::Lt(1000))));
+  expect_newest_blocks(result.sequences, 1001);
+}
+
+}  // namespace
+}  // namespace ridgeline::archive
