@@ -1,5 +1,6 @@
 #include "testbed/model/radio_emulator.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -65,8 +66,7 @@ double compute_bad_share(double mean_loss) { return 0.7 * mean_loss / (0.95 - 0.
 
 TEST(RadioEmulator, RealizesTheMeanLoss) {
   for (const double mean_loss : {0.029, 0.15, 0.4, 0.95}) {
-    const std::string value = std::to_string(mean_loss);
-    Transmitter transmitter("[radio]\nburst_ms = [5, 5]\nloss = [" + value + ", " + value + "]");
+    Transmitter transmitter(fmt::format("[radio]\nburst_ms = [5, 5]\nloss = [{0}, {0}]", mean_loss));
     EXPECT_NEAR(transmitter.measure_loss(0s, 2000s, 10ms), mean_loss, 0.0035);
   }
 }
@@ -140,7 +140,7 @@ TEST(LinkModel, FadesBothDirectionsTogetherOnHalfOfThePairs) {
       EXPECT_NEAR(both_bad_count / bad_count, 0.3, 0.17);
     }
   }
-  EXPECT_NEAR(joint_pair_count, kPairCount / 2, 50);
+  EXPECT_NEAR(joint_pair_count, kPairCount / 2.0, 50);
 }
 
 TEST(LinkModel, DrawsLossAndBurstDurationFromTheStatedDistributions) {
@@ -161,8 +161,8 @@ TEST(LinkModel, DrawsLossAndBurstDurationFromTheStatedDistributions) {
     fast_change = std::max(fast_change, std::abs(compute_uniform(1s) - compute_uniform(0s)));
     ASSERT_EQ(compute_mean_loss(link, 0s, 0s), compute_mean_loss(link, 0s, 99s));
   }
-  for (const int count : loss_quartile_counts) EXPECT_NEAR(count, kLinkCount / 4, 250);
-  for (const int count : burst_quartile_counts) EXPECT_NEAR(count, kLinkCount / 4, 250);
+  for (const int count : loss_quartile_counts) EXPECT_NEAR(count, kLinkCount / 4.0, 250);
+  for (const int count : burst_quartile_counts) EXPECT_NEAR(count, kLinkCount / 4.0, 250);
   // Two independent uniform values differ by 1/3 on average.
   EXPECT_NEAR(slow_change, 1.0 / 3, 0.01);
   EXPECT_LE(fast_change, 1.0 / 20 + 1e-9);

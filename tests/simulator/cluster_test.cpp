@@ -143,17 +143,18 @@ TEST(Cluster, DeliversFramesAfterTheHopDelayAndMessagesInOrder) {
 }
 
 TEST(Cluster, GivesTheSameResultForAnyThreadCount) {
-  const auto compute_digests = [](const std::string& seed, std::size_t thread_count) {
+  static constexpr const char* kMap =
+      "\ntopology = {width_km = 20, height_km = 12, relay_count = 120, camera_count = 10, camera_hops = [1, 9]}";
+  const std::string first_seed = std::string("seed = 1") + kMap;
+  const auto compute_digests = [](const std::string& text, std::size_t thread_count) {
     std::vector<std::uint64_t> digests;
-    const std::string map =
-        "\ntopology = {width_km = 20, height_km = 12, relay_count = 120, camera_count = 10, camera_hops = [1, 9]}";
-    for (const auto& [id, log] : run_probes("seed = " + seed + map, thread_count)) digests.push_back(log.digest);
+    for (const auto& [id, log] : run_probes(text, thread_count)) digests.push_back(log.digest);
     return digests;
   };
-  const std::vector<std::uint64_t> expected = compute_digests("1", 1);
-  EXPECT_EQ(compute_digests("1", 2), expected);
-  EXPECT_EQ(compute_digests("1", 5), expected);
-  EXPECT_NE(compute_digests("2", 1), expected);
+  const std::vector<std::uint64_t> expected = compute_digests(first_seed, 1);
+  EXPECT_EQ(compute_digests(first_seed, 2), expected);
+  EXPECT_EQ(compute_digests(first_seed, 5), expected);
+  EXPECT_NE(compute_digests(std::string("seed = 2") + kMap, 1), expected);
 }
 
 TEST(Cluster, LimitsTheReadRateOfASlowPeer) {

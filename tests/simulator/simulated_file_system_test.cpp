@@ -11,7 +11,7 @@ namespace {
 using testing::ElementsAre;
 
 SharedBytes append_text(File& file, std::string_view text) {
-  const SharedBytes bytes(Bytes(text.begin(), text.end()));
+  SharedBytes bytes(Bytes(text.begin(), text.end()));
   file.append({&bytes, 1});
   return bytes;
 }

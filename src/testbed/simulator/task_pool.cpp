@@ -75,7 +75,8 @@ void TaskPool::claim_tasks(std::size_t thread, std::uint64_t round) {
       ++finished_count;
     }
   }
-  if (finished_count > 0 && (unfinished_count_ -= finished_count) == 0) unfinished_count_.notify_one();
+  if (finished_count > 0 && unfinished_count_.fetch_sub(finished_count) == finished_count)
+    unfinished_count_.notify_one();
 }
 
 }  // namespace ridgeline

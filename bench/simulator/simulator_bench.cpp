@@ -1,0 +1,74 @@
+// The test bed's own cost per frame, with no protocol above it.
+#include <benchmark/benchmark.h>
+
+#include "support/temporary_directory.h"
+#include "testbed/simulator/cluster.h"
+
+namespace ridgeline {
+namespace {
+
+constexpr std::size_t kFrameBytes = 1250;
+// With the valley's 2,402 radios, this makes 1.2 million frames a second.
+constexpr int kBatchFrameCount = 4;
+constexpr Duration kBatchInterval = 8ms;
+
+class DiscardingSink final : public RadioEmulator::Sink {
+  void deliver_frame(std::size_t /*link_index*/, Duration /*arrival_time*/, ByteView /*frame*/) override {}
+};
+
+// Sends batches to its neighbors in turn.
+class Sender final : public Node {
+ public:
+  Sender(Radio& radio, std::vector<LinkSpec> links) : radio_(radio), links_(std::move(links)) {}
+
+  MonotonicTime poll(MonotonicTime now) override {
+    if (now < deadline_) return deadline_;
+    const NodeId neighbor = links_[batch_count_++ % links_.size()].neighbor;
+    for (int index = 0; index < kBatchFrameCount; ++index) radio_.send(now, neighbor, frame_);
+    return deadline_ = now + kBatchInterval - 10us;
+  }
+
+ private:
+  Radio& radio_;
+  std::vector<LinkSpec> links_;
+  Bytes frame_ = Bytes(kFrameBytes);
+  std::size_t batch_count_ = 0;
+  MonotonicTime deadline_;
+};
+
+void measure_emulator(benchmark::State& state) {
+  const Scenario scenario = parse_scenario("");
+  const NodeClock clock(BootId{1}, UtcTime{});
+  DiscardingSink sink;
+  RadioEmulator radio(make_radio_spec(scenario, build_topology(scenario), {Role::kRelay, 1000}), BootId{1}, clock,
+                      sink);
+  Sender sender(radio, radio.get_spec().links);
+  MonotonicTime now = clock.to_monotonic(0us);
+  while (state.KeepRunningBatch(kBatchFrameCount)) now = sender.poll(now);
+  state.SetItemsProcessed(state.iterations());
+}
+BENCHMARK(measure_emulator);
+
+// An iteration is one step. The argument is the thread count.
+void measure_valley_step(benchmark::State& state) {
+  const Scenario scenario = parse_scenario("");
+  const Topology topology = build_topology(scenario);
+  const auto make_sender = [&](SimulatedHost& /*host*/, const NodeContext& context) {
+    return std::make_unique<Sender>(*context.radio, make_radio_spec(scenario, topology, context.id).links);
+  };
+  std::vector<Cluster::HostSpec> hosts;
+  hosts.reserve(topology.sites.size());
+  for (const Site& site : topology.sites)
+    hosts.push_back({site.id, make_sender, site.id.index * kStep % kBatchInterval});
+  const TemporaryDirectory directory;
+  Cluster cluster(scenario, topology, hosts, directory.get_path(), state.range(0));
+  while (cluster.get_time() < 100ms) cluster.run_step();
+  while (state.KeepRunning()) cluster.run_step();
+  state.SetItemsProcessed(state.iterations() * std::ssize(hosts) * kBatchFrameCount / (kBatchInterval / kStep));
+}
+BENCHMARK(measure_valley_step)->Arg(1)->Arg(2)->Arg(8)->UseRealTime()->Unit(benchmark::kMicrosecond);
+
+}  // namespace
+}  // namespace ridgeline
+
+BENCHMARK_MAIN();
