@@ -3,8 +3,6 @@
 namespace ridgeline {
 namespace {
 
-// How far before the range to look for its keyframe. With a longer GOP, footage starts at the next keyframe.
-constexpr Duration kKeyframeLookback = 15s;
 // Enough to outlast the failover from one gateway or archive node to another.
 constexpr int kMaxPageRetryCount = 3;
 constexpr Duration kPageRetryDelay = 500ms;
@@ -27,8 +25,7 @@ Task<TimelineReply> ArchiveReader::read_timeline(UtcTime begin, UtcTime end) {
 }
 
 void ArchiveReader::select_range(UtcTime begin, UtcTime end) {
-  begin_ = begin;
-  query_ = ArchiveQuery{.camera = camera_, .begin = begin - kKeyframeLookback, .end = end};
+  query_ = ArchiveQuery{.camera = camera_, .begin = begin, .end = end, .start_at_keyframe = true};
   request_page();
 }
 
@@ -38,7 +35,9 @@ Task<std::optional<Block>> ArchiveReader::read_block() {
     ArchivePage page = co_await wait_for_page();
     query_ = page.next;
     if (query_) request_page();
-    for (Block& block : page.blocks) add_block(std::move(block));
+    for (Block& block : page.blocks) {
+      if (filter_.admit_block(block.header)) ready_blocks_.push_back(std::move(block));
+    }
   }
   Block block = std::move(ready_blocks_.front());
   ready_blocks_.pop_front();
@@ -72,17 +71,6 @@ Task<ArchivePage> ArchiveReader::wait_for_page() {
     co_await wait_for_timer(timer, kPageRetryDelay);
     request_page();
   }
-}
-
-void ArchiveReader::add_block(Block block) {
-  const bool is_decodable = filter_.admit_block(block.header);
-  if (!is_decodable || block.header.is_keyframe) leading_blocks_.clear();
-  if (!is_decodable) return;
-  const bool precedes_range = block.header.capture_utc + block.header.duration <= begin_;
-  leading_blocks_.push_back(std::move(block));
-  if (precedes_range) return;
-  std::ranges::move(leading_blocks_, std::back_inserter(ready_blocks_));
-  leading_blocks_.clear();
 }
 
 }  // namespace ridgeline

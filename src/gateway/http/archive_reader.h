@@ -35,7 +35,6 @@ class ArchiveReader final : private ViewerClient::Listener {
 
   void request_page();
   Task<ArchivePage> wait_for_page();
-  void add_block(Block block);
 
   ClientHost& host_;
   CameraId camera_;
@@ -44,12 +43,9 @@ class ArchiveReader final : private ViewerClient::Listener {
   Mailbox<ArchivePage> pages_;
   Mailbox<TimelineReply> timelines_;
 
-  UtcTime begin_;
   // The page that has been requested. Empty after the last one.
   std::optional<ArchiveQuery> query_;
   KeyframeFilter filter_;
-  // The current GOP's blocks that precede the range.
-  std::vector<Block> leading_blocks_;
   std::deque<Block> ready_blocks_;
 };
 

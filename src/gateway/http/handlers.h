@@ -1,7 +1,7 @@
 // One function per operation in docs/openapi.yaml. Each sends one response or throws HttpError.
 #pragma once
 
-#include "gateway/http/connection.h"
+#include "gateway/http/http_connection.h"
 #include "gateway/http/server_state.h"
 
 namespace ridgeline {
@@ -9,8 +9,8 @@ namespace ridgeline {
 // One request, as the router has resolved it.
 struct Exchange {
   ServerState& server;
-  Connection& connection;
-  std::shared_ptr<const Directory> directory;
+  HttpConnection& connection;
+  std::shared_ptr<const DirectoryIndex> directory;
   // Set once the request is authenticated.
   std::string credential;
   std::optional<Principal> principal;

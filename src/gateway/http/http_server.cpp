@@ -131,7 +131,7 @@ class ConnectionSession {
   }
 
   ServerState& server_;
-  Connection connection_;
+  HttpConnection connection_;
   asio::steady_timer timer_;
   std::optional<Exchange> exchange_;
   bool is_finished_ = false;

@@ -45,7 +45,7 @@ GatewayReading read_gateway(Gateway& gateway, MonotonicTime now) {
   return reading;
 }
 
-void add_camera_metrics(const Directory& directory, const CameraSnapshot& camera, MetricSet& metrics) {
+void add_camera_metrics(const DirectoryIndex& directory, const CameraSnapshot& camera, MetricSet& metrics) {
   const prometheus::ClientMetric::Label id{"camera", std::to_string(camera.camera)};
   metrics.add_sample("camera_info", "Carries the camera's name.", 1,
                      {id, {"name", directory.get_camera_name(camera.camera)}});
@@ -75,6 +75,15 @@ void add_health_metrics(const HealthSnapshot& health, MetricSet& metrics) {
   for (const auto& archive : health.archives) {
     const Labels labels{{"node", to_string(archive.node)}};
     metrics.add_sample("archive_up", "1 while the archive node answers.", archive.is_up, labels);
+    if (!archive.is_up) continue;
+    const ArchiveHealth& state = archive.archive;
+    metrics.add_sample("archive_writable", "0 after a failed write or sync.", state.is_writable, labels);
+    metrics.add_sample("archive_reconciled", "1 once the node has caught up with all others.", state.is_reconciled, labels);
+    metrics.add_sample("archive_retention_shortened", "1 while lack of space deletes footage early.",
+                       state.is_retention_shortened, labels);
+    metrics.add_sample("archive_used_bytes", "Size of the node's data files.", state.used_bytes, labels);
+    metrics.add_sample("archive_oldest_footage_age_seconds", "How far back the node's footage reaches.",
+                       to_seconds(state.oldest_footage_age), labels);
   }
 }
 

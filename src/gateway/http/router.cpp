@@ -46,7 +46,7 @@ bool has_camera_segment(const std::vector<std::string>& segments) {
 }
 
 // Null if no route has the request's path.
-const Route* find_route(Connection& connection) {
+const Route* find_route(HttpConnection& connection) {
   std::vector<std::string> segments = connection.get_request().path_segments;
   if (std::ranges::any_of(segments, [](const std::string& text) { return text.find('/') != std::string::npos; })) {
     return nullptr;
@@ -69,7 +69,7 @@ const Route* find_route(Connection& connection) {
 // A browser sends Origin with every WebSocket handshake and every request that changes state, so this check keeps
 // other sites from using a dispatcher's cookie.
 void check_origin(Exchange& exchange) {
-  const Request& request = exchange.connection.get_request();
+  const ParsedRequest& request = exchange.connection.get_request();
   exchange.connection.set_header("Vary", "Origin");
   const std::string origin(request.get_header(http::field::origin));
   const char* scheme = exchange.server.uses_tls() ? "https" : "http";
@@ -88,7 +88,7 @@ Task<> handle_preflight(Exchange& exchange) {
   co_await exchange.connection.send_response(http::status::ok, "text/plain", "");
 }
 
-std::string find_credential(const Request& request) {
+std::string find_credential(const ParsedRequest& request) {
   constexpr std::string_view kBearerPrefix = "Bearer ";
   const std::string_view authorization = request.get_header(http::field::authorization);
   if (boost::istarts_with(authorization, kBearerPrefix)) return std::string(authorization.substr(kBearerPrefix.size()));
@@ -129,7 +129,7 @@ Task<> run_camera_handler(Exchange& exchange, const Route& route) {
 
 Task<> route_request(Exchange& exchange) {
   check_origin(exchange);
-  const Request& request = exchange.connection.get_request();
+  const ParsedRequest& request = exchange.connection.get_request();
   if (request.message.method() == http::verb::options) return handle_preflight(exchange);
   const Route* route = find_route(exchange.connection);
   if (route == nullptr) return handle_static_file(exchange);

@@ -3,7 +3,7 @@
 #include <boost/asio/thread_pool.hpp>
 
 #include "gateway/gateway.h"
-#include "gateway/http/directory.h"
+#include "gateway/http/directory_index.h"
 #include "gateway/http/login_limiter.h"
 #include "gateway/http/slot_pool.h"
 #include "gateway/http/viewer_peers.h"
@@ -28,11 +28,11 @@ class ServerState {
 
   // Throws ConfigError.
   void set_directory(HttpDirectory entries) {
-    auto directory = std::make_shared<const Directory>(std::move(entries), config.session_key);
+    auto directory = std::make_shared<const DirectoryIndex>(std::move(entries), config.session_key);
     const std::scoped_lock lock(directory_mutex_);
     directory_ = std::move(directory);
   }
-  [[nodiscard]] std::shared_ptr<const Directory> get_directory() const {
+  [[nodiscard]] std::shared_ptr<const DirectoryIndex> get_directory() const {
     const std::scoped_lock lock(directory_mutex_);
     return directory_;
   }
@@ -69,7 +69,7 @@ class ServerState {
   static constexpr std::size_t kMaxPendingLoginCount = 64;
 
   mutable std::mutex directory_mutex_;
-  std::shared_ptr<const Directory> directory_;
+  std::shared_ptr<const DirectoryIndex> directory_;
 };
 
 }  // namespace ridgeline

@@ -38,7 +38,7 @@ std::optional<fs::path> resolve_file(const fs::path& root, const std::vector<std
   return fs::is_regular_file(path, error) ? std::optional(path) : std::nullopt;
 }
 
-std::string make_content_security_policy(const Directory& directory) {
+std::string make_content_security_policy(const DirectoryIndex& directory) {
   std::string gateways;
   for (const std::string& origin : directory.get_gateway_origins()) {
     gateways += fmt::format(" {} ws{}", origin, origin.substr(std::string_view("http").size()));
@@ -52,8 +52,8 @@ std::string make_content_security_policy(const Directory& directory) {
 }  // namespace
 
 Task<> handle_static_file(Exchange& exchange) {
-  Connection& connection = exchange.connection;
-  const Request& request = connection.get_request();
+  HttpConnection& connection = exchange.connection;
+  const ParsedRequest& request = connection.get_request();
   const auto path = resolve_file(exchange.server.config.console_directory, request.path_segments);
   if (!path || (request.message.method() != http::verb::get && request.message.method() != http::verb::head)) {
     throw HttpError(http::status::not_found, "not_found", "there is no such path; the API is under /api/v1");

@@ -20,7 +20,7 @@ Json convert_range(const Range& values, Convert convert) {
 
 std::string format_node_id(NodeId id) { return to_string(id); }
 
-Json describe_camera(const Directory& directory, const CameraSnapshot& camera) {
+Json describe_camera(const DirectoryIndex& directory, const CameraSnapshot& camera) {
   return {{"id", camera.camera},
           {"name", directory.get_camera_name(camera.camera)},
           {"live", !camera.stall_cause},
@@ -62,6 +62,16 @@ Json describe_site(const std::pair<const NodeId, MapSite>& entry) {
 }
 
 Json describe_peer(const WiredNodeSnapshot& peer) { return {{"node", to_string(peer.node)}, {"up", peer.is_up}}; }
+
+Json describe_archive(const WiredNodeSnapshot& node) {
+  Json result = describe_peer(node);
+  result.update({{"writable", node.archive.is_writable},
+                 {"reconciled", node.archive.is_reconciled},
+                 {"retention_shortened", node.archive.is_retention_shortened},
+                 {"used_bytes", node.archive.used_bytes},
+                 {"oldest_footage_age_s", to_seconds(node.archive.oldest_footage_age)}});
+  return result;
+}
 
 }  // namespace
 
@@ -122,7 +132,7 @@ Task<> handle_status(Exchange& exchange) {
                   {"isolated", health.is_isolated},
                   {"viewer_connection_count", health.viewer_connection_count},
                   {"peers", convert_range(health.peers, describe_peer)},
-                  {"archives", convert_range(health.archives, describe_peer)}};
+                  {"archives", convert_range(health.archives, describe_archive)}};
   co_await exchange.connection.send_json(body);
 }
 

@@ -9,7 +9,7 @@ namespace {
 constexpr std::size_t kMaxClientMessageBytes = 4 << 10;
 
 // Returns when the connection has failed.
-Task<> forward_to_gateway(Connection& connection, MessageSocket& socket, ViewerLink& link) {
+Task<> forward_to_gateway(HttpConnection& connection, MessageSocket& socket, ViewerLink& link) {
   constexpr int kMaxUnhandledMessageCount = 32;
   try {
     for (std::uint64_t message_count = 1;; ++message_count) {

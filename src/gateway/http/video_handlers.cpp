@@ -18,19 +18,19 @@ constexpr Duration kSnapshotTimeout = 3s;
 constexpr int kDefaultSnapshotMaxAgeSeconds = 30;
 constexpr int kMaxSnapshotWidth = 8192;
 
-UtcTime get_utc_parameter(const Request& request, const std::string& name) {
+UtcTime get_utc_parameter(const ParsedRequest& request, const std::string& name) {
   const std::optional<UtcTime> time = parse_utc(request.find_parameter(name).value_or(""));
   if (!time) throw make_bad_request(fmt::format("{} must be {}", name, kUtcSyntax));
   return *time;
 }
 
-FootageSpan get_range_parameters(const Request& request) {
+FootageSpan get_range_parameters(const ParsedRequest& request) {
   const FootageSpan range{get_utc_parameter(request, "begin"), get_utc_parameter(request, "end")};
   if (range.end <= range.begin) throw make_bad_request("end must be after begin");
   return range;
 }
 
-int get_integer_parameter(const Request& request, const std::string& name, int default_value, int min, int max) {
+int get_integer_parameter(const ParsedRequest& request, const std::string& name, int default_value, int min, int max) {
   const std::optional<std::string> text = request.find_parameter(name);
   if (!text) return default_value;
   int value = 0;
@@ -41,7 +41,7 @@ int get_integer_parameter(const Request& request, const std::string& name, int d
   return value;
 }
 
-bool get_boolean_parameter(const Request& request, const std::string& name) {
+bool get_boolean_parameter(const ParsedRequest& request, const std::string& name) {
   const std::string text = request.find_parameter(name).value_or("false");
   if (text != "true" && text != "false") {
     throw make_bad_request(fmt::format("{} must be true or false, got {}", name, text));
@@ -84,7 +84,7 @@ Task<Block> read_archived_keyframe(Exchange& exchange) {
 }
 
 Task<> stream_export(Exchange& exchange, Container container) {
-  Connection& connection = exchange.connection;
+  HttpConnection& connection = exchange.connection;
   const FootageSpan range = get_range_parameters(connection.get_request());
   const ExportRequest request{exchange.camera, range.begin, range.end, container,
                               get_boolean_parameter(connection.get_request(), "allow_incomplete")};
@@ -111,7 +111,7 @@ Task<> stream_export(Exchange& exchange, Container container) {
 }  // namespace
 
 Task<> handle_live_ts(Exchange& exchange) {
-  Connection& connection = exchange.connection;
+  HttpConnection& connection = exchange.connection;
   LiveQueue queue(connection.get_executor(), kLiveDeadline);
   LocalClient host(exchange.server, connection.get_executor());
   start_subscription(host, queue, exchange.camera, {});
@@ -133,7 +133,7 @@ Task<> handle_live_ts(Exchange& exchange) {
 }
 
 Task<> handle_snapshot(Exchange& exchange) {
-  const Request& request = exchange.connection.get_request();
+  const ParsedRequest& request = exchange.connection.get_request();
   const int max_width = get_integer_parameter(request, "width", 0, 16, kMaxSnapshotWidth);
   const SlotPool::Slot slot = acquire_slot(exchange.server.snapshot_slots);
   const auto read_keyframe = request.find_parameter("at") ? read_archived_keyframe : read_latest_keyframe;
@@ -150,7 +150,7 @@ Task<> handle_timeline(Exchange& exchange) {
   LocalClient host(exchange.server, exchange.connection.get_executor());
   ArchiveReader reader(host, exchange.camera, /*allows_incomplete=*/true);
   const TimelineReply reply = co_await reader.read_timeline(range.begin, range.end);
-  const Json body{{"complete", reply.outcome == ArchiveOutcome::kComplete}, {"spans", describe_spans(reply.spans)}};
+  const Json body{{"complete", reply.outcome == ArchiveOutcome::kComplete}, {"spans", describe_spans(reply.spans)}, {"unavailable", describe_spans(reply.unavailable_spans)}};
   co_await exchange.connection.send_json(body);
 }
 

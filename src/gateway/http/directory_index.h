@@ -15,10 +15,10 @@ struct Principal {
 };
 
 // A validated, indexed HttpDirectory. Immutable, so threads share it.
-class Directory {
+class DirectoryIndex {
  public:
   // Throws ConfigError.
-  Directory(HttpDirectory entries, const Key& session_key);
+  DirectoryIndex(HttpDirectory entries, const Key& session_key);
 
   // `credential` is an API token or a session token.
   [[nodiscard]] std::optional<Principal> authenticate(std::string_view credential, UtcTime now) const;

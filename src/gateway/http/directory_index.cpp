@@ -1,4 +1,4 @@
-#include "gateway/http/directory.h"
+#include "gateway/http/directory_index.h"
 
 #include <fmt/format.h>
 #include <sodium.h>
@@ -30,7 +30,7 @@ std::string to_origin(const std::string& url) {
 
 }  // namespace
 
-Directory::Directory(HttpDirectory entries, const Key& session_key) {
+DirectoryIndex::DirectoryIndex(HttpDirectory entries, const Key& session_key) {
   RIDGELINE_CHECK(sodium_init() >= 0);
   if (!entries.users.empty() && session_key == Key{}) throw ConfigError("session_key must be set if there are users");
   crypto_kdf_derive_from_key(signing_key_.data(), signing_key_.size(), 0, "sessions", session_key.data());
@@ -58,21 +58,21 @@ Directory::Directory(HttpDirectory entries, const Key& session_key) {
   for (const std::string& url : entries.gateway_urls) gateway_origins_.push_back(to_origin(url));
 }
 
-std::optional<Principal> Directory::authenticate(std::string_view credential, UtcTime now) const {
+std::optional<Principal> DirectoryIndex::authenticate(std::string_view credential, UtcTime now) const {
   if (credential.empty()) return std::nullopt;
   // The lookup's timing reveals only the hash, which does not help to guess the token.
   const auto entry = principals_by_token_hash_.find(hash_api_token(credential));
   return entry != principals_by_token_hash_.end() ? entry->second : authenticate_session(credential, now);
 }
 
-bool Directory::verify_login(const std::string& name, std::string_view password) const {
+bool DirectoryIndex::verify_login(const std::string& name, std::string_view password) const {
   if (users_.empty()) return false;
   const auto entry = users_.find(name);
   const bool is_known = entry != users_.end();
   return verify_password((is_known ? entry : users_.begin())->second.password_hash, password) && is_known;
 }
 
-std::string Directory::make_session_token(const std::string& name, UtcTime expiry) const {
+std::string DirectoryIndex::make_session_token(const std::string& name, UtcTime expiry) const {
   Bytes payload;
   ByteWriter writer(payload);
   writer.write(kSessionVersion);
@@ -91,13 +91,13 @@ std::string Directory::make_session_token(const std::string& name, UtcTime expir
   return sodium_bin2base64(text.data(), text.size(), payload.data(), payload.size(), kBase64Variant);
 }
 
-std::string Directory::get_camera_name(CameraId camera) const {
+std::string DirectoryIndex::get_camera_name(CameraId camera) const {
   const NodeId id{Role::kCamera, camera};
   const auto site = sites_.find(id);
   return site == sites_.end() || site->second.name.empty() ? to_string(id) : site->second.name;
 }
 
-std::optional<Principal> Directory::authenticate_session(std::string_view token, UtcTime now) const {
+std::optional<Principal> DirectoryIndex::authenticate_session(std::string_view token, UtcTime now) const {
   Bytes payload(token.size());
   std::size_t payload_size = 0;
   if (sodium_base642bin(payload.data(), payload.size(), token.data(), token.size(), nullptr, &payload_size, nullptr,

@@ -1,4 +1,4 @@
-#include "gateway/http/connection.h"
+#include "gateway/http/http_connection.h"
 
 #include <fmt/format.h>
 #include <netinet/tcp.h>
@@ -31,7 +31,7 @@ constexpr std::string_view kLastChunk = "0\r\n\r\n";
   throw boost::system::system_error(error);
 }
 
-void parse_target(Request& request) {
+void parse_target(ParsedRequest& request) {
   const auto target = boost::urls::parse_origin_form(request.message.target());
   if (!target) throw make_bad_request("the request target is not a valid path and query");
   for (const std::string& segment : target->segments()) request.path_segments.push_back(segment);
@@ -44,23 +44,23 @@ HttpError make_bad_request(const std::string& message) { return {http::status::b
 
 std::string format_json(const Json& value) { return value.dump(-1, ' ', false, Json::error_handler_t::replace); }
 
-std::optional<std::string> Request::find_parameter(const std::string& name) const {
+std::optional<std::string> ParsedRequest::find_parameter(const std::string& name) const {
   const auto entry = parameters.find(name);
   return entry == parameters.end() ? std::nullopt : std::optional(entry->second);
 }
 
-Connection::Connection(ByteStream::Socket socket, Duration io_timeout)
+HttpConnection::HttpConnection(ByteStream::Socket socket, Duration io_timeout)
     : stream_(std::move(socket)), io_timeout_(io_timeout), read_buffer_(2 * kMaxRequestHeaderBytes) {
   boost::system::error_code ignored_error;
   stream_.next_layer().set_option(asio::ip::tcp::no_delay(true), ignored_error);
 }
 
-Task<> Connection::accept_tls(asio::ssl::context& tls_context) {
+Task<> HttpConnection::accept_tls(asio::ssl::context& tls_context) {
   start_timeout();
   co_await stream_.accept_tls(tls_context);
 }
 
-Task<> Connection::read_request() {
+Task<> HttpConnection::read_request() {
   request_ = {};
   response_header_ = {};
   has_begun_response_ = false;
@@ -84,25 +84,25 @@ Task<> Connection::read_request() {
   parse_target(request_);
 }
 
-void Connection::set_header(std::string_view name, std::string value) {
+void HttpConnection::set_header(std::string_view name, std::string value) {
   std::ranges::replace_if(
       value, [](char character) { return character == '\r' || character == '\n'; }, ' ');
   response_header_.set(name, value);
 }
 
-Task<> Connection::send_response(http::status status, std::string_view content_type, std::string_view body) {
+Task<> HttpConnection::send_response(http::status status, std::string_view content_type, std::string_view body) {
   co_await write_header(status, content_type, body.size());
   if (request_.message.method() == http::verb::head) co_return;
   const std::array buffers{asio::const_buffer(asio::buffer(body))};
   co_await write_buffers(buffers);
 }
 
-Task<> Connection::send_json(const Json& body, http::status status) {
+Task<> HttpConnection::send_json(const Json& body, http::status status) {
   const std::string text = format_json(body) + "\n";
   co_await send_response(status, kJsonType, text);
 }
 
-Task<> Connection::send_error(const HttpError& error) {
+Task<> HttpConnection::send_error(const HttpError& error) {
   if (has_begun_response_) co_return abort();
   if (error.status == http::status::unauthorized) set_header("WWW-Authenticate", "Bearer");
   response_header_.erase(http::field::content_disposition);
@@ -110,12 +110,12 @@ Task<> Connection::send_error(const HttpError& error) {
   co_await send_json(body, error.status);
 }
 
-Task<> Connection::begin_stream(std::string_view content_type) {
+Task<> HttpConnection::begin_stream(std::string_view content_type) {
   is_reusable_ = false;
   co_await write_header(http::status::ok, content_type, std::nullopt);
 }
 
-Task<> Connection::write_chunk(ByteView bytes) {
+Task<> HttpConnection::write_chunk(ByteView bytes) {
   if (bytes.empty()) co_return;
   const std::string size_line = fmt::format("{:x}\r\n", bytes.size());
   const std::array<asio::const_buffer, 3> buffers{asio::buffer(size_line), asio::buffer(bytes.data(), bytes.size()),
@@ -124,12 +124,12 @@ Task<> Connection::write_chunk(ByteView bytes) {
   co_await write_buffers(std::span(buffers).subspan(is_chunked ? 0 : 1, is_chunked ? 3 : 1));
 }
 
-Task<> Connection::end_stream() {
+Task<> HttpConnection::end_stream() {
   const std::array buffers{asio::const_buffer(asio::buffer(kLastChunk))};
   if (request_.message.version() == kHttp11) co_await write_buffers(buffers);
 }
 
-Task<> Connection::wait_until_drained() {
+Task<> HttpConnection::wait_until_drained() {
   // With this threshold, the socket is writable only while it holds no unsent byte.
   const int threshold_bytes = 1;
   ::setsockopt(stream_.next_layer().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &threshold_bytes, sizeof(int));
@@ -138,14 +138,14 @@ Task<> Connection::wait_until_drained() {
   stop_timeout();
 }
 
-void Connection::check_client() {
+void HttpConnection::check_client() {
   pollfd descriptor{.fd = stream_.next_layer().native_handle(), .events = POLLRDHUP};
   if (!stream_.next_layer().is_open() || ::poll(&descriptor, 1, 0) > 0) {
     throw boost::system::system_error(asio::error::eof);
   }
 }
 
-Task<std::unique_ptr<MessageSocket>> Connection::upgrade_to_websocket(std::size_t max_incoming_bytes) {
+Task<std::unique_ptr<MessageSocket>> HttpConnection::upgrade_to_websocket(std::size_t max_incoming_bytes) {
   has_begun_response_ = true;
   is_reusable_ = false;
   auto socket = std::make_unique<MessageSocket>(stream_, max_incoming_bytes);
@@ -154,7 +154,7 @@ Task<std::unique_ptr<MessageSocket>> Connection::upgrade_to_websocket(std::size_
   co_return socket;
 }
 
-Task<> Connection::close_gracefully() {
+Task<> HttpConnection::close_gracefully() {
   start_timeout();
   co_await stream_.shut_down_sending();
   std::array<char, 4096> discarded;
@@ -166,14 +166,14 @@ Task<> Connection::close_gracefully() {
   stream_.close();
 }
 
-void Connection::abort() {
+void HttpConnection::abort() {
   boost::system::error_code ignored_error;
   stream_.next_layer().set_option(asio::socket_base::linger(true, 0), ignored_error);
   stream_.close();
   is_reusable_ = false;
 }
 
-Task<> Connection::write_header(http::status status, std::string_view content_type,
+Task<> HttpConnection::write_header(http::status status, std::string_view content_type,
                                 std::optional<std::size_t> content_length) {
   has_begun_response_ = true;
   response_header_.result(status);
@@ -189,7 +189,7 @@ Task<> Connection::write_header(http::status status, std::string_view content_ty
   co_await write_buffers(buffers);
 }
 
-Task<> Connection::write_buffers(std::span<const asio::const_buffer> buffers) {
+Task<> HttpConnection::write_buffers(std::span<const asio::const_buffer> buffers) {
   start_timeout();
   co_await asio::async_write(stream_, buffers, asio::use_awaitable);
   stop_timeout();

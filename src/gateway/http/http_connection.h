@@ -30,7 +30,7 @@ HttpError make_bad_request(const std::string& message);
 // Replaces invalid UTF-8, which a request or a configuration file may have supplied.
 std::string format_json(const Json& value);
 
-struct Request {
+struct ParsedRequest {
   // Empty if the header is absent.
   [[nodiscard]] std::string_view get_header(http::field name) const { return message[name]; }
   [[nodiscard]] std::optional<std::string> find_parameter(const std::string& name) const;
@@ -43,14 +43,14 @@ struct Request {
 
 // The server's end of one HTTP/1.1 connection, used on one thread. Methods throw boost::system::system_error once the
 // connection has failed.
-class Connection {
+class HttpConnection {
  public:
-  Connection(ByteStream::Socket socket, Duration io_timeout);
+  HttpConnection(ByteStream::Socket socket, Duration io_timeout);
 
   Task<> accept_tls(asio::ssl::context& tls_context);
   // Throws HttpError for a malformed or oversized request.
   Task<> read_request();
-  [[nodiscard]] const Request& get_request() const { return request_; }
+  [[nodiscard]] const ParsedRequest& get_request() const { return request_; }
 
   // Applies to the next response. Line breaks in `value` are replaced.
   void set_header(std::string_view name, std::string value);
@@ -94,7 +94,7 @@ class Connection {
   Duration io_timeout_;
   std::chrono::steady_clock::time_point deadline_ = std::chrono::steady_clock::time_point::max();
   boost::beast::flat_buffer read_buffer_;
-  Request request_;
+  ParsedRequest request_;
   http::response_header<> response_header_;
   bool has_begun_response_ = false;
   bool is_reusable_ = false;
