@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/steady_timer.hpp>
 
 #include "core/node.h"
@@ -8,16 +9,19 @@
 
 namespace ridgeline {
 
+class RadioDevice;
+
 // Drives one Node on an io_context that one thread runs. Several loops may share an io_context. A transport calls
 // get_node().handle_...(get_now(), ...) and then request_poll(). Stop the io_context before destroying the loop.
 class EventLoop {
  public:
   // Both arguments must outlive the loop.
   EventLoop(boost::asio::io_context& io_context, const ProcessClock& clock)
-      : io_context_(io_context), clock_(clock), timer_(io_context) {}
+      : io_context_(io_context), clock_(clock), timer_(io_context), radio_socket_(io_context) {}
 
-  // Call before the io_context runs a handler of any transport. Requests the first poll.
-  void start(Node& node);
+  // Call before the io_context runs a handler of any transport. Requests the first poll. The loop also feeds the node
+  // from `radio`, if there is one.
+  void start(Node& node, RadioDevice* radio = nullptr);
   // Polls the node once, after the handlers that are ready now.
   void request_poll();
 
@@ -28,11 +32,14 @@ class EventLoop {
 
  private:
   void poll_node();
+  void wait_for_frames();
 
   boost::asio::io_context& io_context_;
   const ProcessClock& clock_;
   Node* node_ = nullptr;
   boost::asio::steady_timer timer_;
+  RadioDevice* radio_ = nullptr;
+  boost::asio::posix::stream_descriptor radio_socket_;
   MonotonicTime timer_deadline_ = kNever;
   bool is_poll_requested_ = false;
 };

@@ -11,4 +11,7 @@ inline constexpr int kExitBadInput = 2;
 // kExitFailure otherwise.
 int run_program(const char* program_name, const std::function<int()>& body) noexcept;
 
+// Raises the limit on open files to the hard limit.
+void raise_descriptor_limit();
+
 }  // namespace ridgeline

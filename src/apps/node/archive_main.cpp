@@ -1,0 +1,15 @@
+#include "apps/node/wired_runtime.h"
+#include "runtime/program.h"
+
+int main(int argument_count, char** arguments) {
+  using namespace ridgeline;
+  return run_node_program(Role::kArchive, argument_count, arguments, [](NodeProcess& process) {
+    raise_descriptor_limit();
+    WiredRuntime runtime(process);
+    NodeContext context = process.make_context();
+    context.network = &process.get_platform().wrap_network(runtime.get_network());
+    const std::unique_ptr<Node> node = make_archive_node(context, process.get_config().archive);
+    runtime.start_node(*node);
+    runtime.run_loop();
+  });
+}

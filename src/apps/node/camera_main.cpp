@@ -1,0 +1,34 @@
+#include "apps/node/node_process.h"
+#include "media/ffmpeg/open_source.h"
+
+namespace ridgeline {
+namespace {
+
+void run_camera(NodeProcess& process) {
+  const NodeConfig& config = process.get_config();
+  const NodeContext context = process.make_context();
+  std::unique_ptr<VideoSource> source;
+  std::function<void()> on_wakeup;
+  if (config.video.source == kSyntheticSourceName) {
+    SyntheticSourceConfig source_config = config.video.synthetic;
+    // A restarted camera must not repeat its frames.
+    source_config.seed = mix_seed(source_config.seed, static_cast<std::uint64_t>(context.boot_id));
+    auto synthetic_source = std::make_unique<SyntheticSource>(source_config);
+    on_wakeup = [&process, &target = *synthetic_source] {
+      target.set_bitrate_factor(process.get_platform().get_bitrate_factor());
+    };
+    source = std::move(synthetic_source);
+  } else {
+    source = open_video_source({config.video.source, config.video.user, config.video.password,
+                                [&process](const std::string& message) { process.log_message(message); }});
+  }
+  const CameraConfig camera_config{config.mesh, config.camera_key, config.spool_quota_bytes};
+  process.run_radio_node(*make_camera(context, camera_config, std::move(source)), on_wakeup);
+}
+
+}  // namespace
+}  // namespace ridgeline
+
+int main(int argument_count, char** arguments) {
+  return ridgeline::run_node_program(ridgeline::Role::kCamera, argument_count, arguments, ridgeline::run_camera);
+}

@@ -1,0 +1,33 @@
+#include "apps/node/wired_runtime.h"
+#include "gateway/gateway.h"
+#include "gateway/http/http_server.h"
+#include "runtime/program.h"
+
+namespace ridgeline {
+namespace {
+
+void run_gateway(NodeProcess& process) {
+  raise_descriptor_limit();
+  const NodeConfig& config = process.get_config();
+  WiredRuntime runtime(process);
+  const std::unique_ptr<HttpServer> server = make_http_server(runtime.get_loop(), runtime.get_network(), config.http);
+  NodeContext context = process.make_context();
+  context.network = &process.get_platform().wrap_network(*server);
+  Gateway gateway(context, {.mesh = config.mesh,
+                            .camera_keys = config.camera_keys,
+                            .gateway_count = config.count_wired_nodes(Role::kGateway),
+                            .archive_count = config.count_wired_nodes(Role::kArchive)});
+  runtime.start_node(gateway, [&](const NodeConfig& new_config) {
+    server->reload(new_config.http.directory);
+    gateway.set_camera_keys(runtime.get_loop().get_now(), new_config.camera_keys);
+  });
+  server->start(gateway);
+  runtime.run_loop();
+}
+
+}  // namespace
+}  // namespace ridgeline
+
+int main(int argument_count, char** arguments) {
+  return ridgeline::run_node_program(ridgeline::Role::kGateway, argument_count, arguments, ridgeline::run_gateway);
+}

@@ -1,0 +1,127 @@
+#include "apps/node/node_process.h"
+
+#include <fmt/format.h>
+#include <malloc.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "runtime/posix_file_system.h"
+#include "runtime/program.h"
+#include "runtime/radio_loop.h"
+#include "testbed/node/testbed_platform.h"
+
+namespace ridgeline {
+namespace {
+
+// One bit per signal number.
+std::atomic<std::uint32_t> pending_signals;
+
+void record_signal(int signal_number) { pending_signals |= 1U << signal_number; }
+
+struct Options {
+  std::string config_path;
+  bool is_check_only = false;
+  std::optional<std::size_t> testbed_slot;
+};
+
+// Returns an exit status if the program is already finished.
+std::optional<int> parse_options(const std::string& name, int argument_count, char** arguments, Options& options) {
+  CLI::App app("Runs one Ridgeline node. SIGHUP reloads its configuration and SIGUSR1 logs its metrics.", name);
+  app.set_version_flag("--version", RIDGELINE_VERSION);
+  app.add_option("CONFIG", options.config_path, "The node's configuration file")->required();
+  app.add_flag("--check", options.is_check_only, "Validate the configuration and exit");
+  app.add_option("--testbed-slot", options.testbed_slot, "Run under the test bed; set by `ridgeline up`");
+  try {
+    app.parse(argument_count, arguments);
+    return std::nullopt;
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kExitBadInput;
+  }
+}
+
+}  // namespace
+
+NodeProcess::NodeProcess(std::filesystem::path config_path, NodeConfig config, std::optional<std::size_t> testbed_slot)
+    : config_path_(std::move(config_path)), config_(std::move(config)) {
+  if (!config_.data_directory.empty()) file_system_ = make_posix_file_system(config_.data_directory);
+  if (has_radio(config_.id.role)) transport_.emplace(config_.radio.listen_address, config_.radio.neighbors);
+  platform_ = testbed_slot ? std::make_unique<TestbedPlatform>(config_.id, *testbed_slot, config_path_.parent_path(),
+                                                               make_recorder_name(config_.id))
+                           : std::make_unique<Platform>();
+  if (transport_) radio_ = platform_->make_radio(*transport_, config_.radio.rate);
+}
+
+NodeContext NodeProcess::make_context() const {
+  NodeContext context = platform_->make_context(config_.id);
+  context.radio = radio_.get();
+  context.file_system = file_system_.get();
+  return context;
+}
+
+void NodeProcess::log_message(std::string_view message) const {
+  std::fputs(fmt::format("{}: {}\n", to_string(config_.id), message).c_str(), stderr);
+}
+
+void NodeProcess::reload_config(const ReloadHandler& on_reload) try {
+  const NodeConfig config = load_node_config(config_path_);
+  const auto get_fixed_settings = [](const NodeConfig& value) {
+    return std::tuple(value.id, value.mesh.mesh_key, value.camera_key, value.wired.key, value.radio.listen_address,
+                      value.wired.listen_address, value.count_wired_nodes(Role::kGateway),
+                      value.count_wired_nodes(Role::kArchive));
+  };
+  if (get_fixed_settings(config) != get_fixed_settings(config_)) {
+    throw ConfigError("a change of the node's name, own keys, listen addresses or set of wired peers needs a restart");
+  }
+  if (on_reload) on_reload(config);
+  if (transport_) transport_->set_neighbors(config.radio.neighbors);
+  log_message("reloaded " + config_path_.string());
+} catch (const ConfigError& error) {
+  log_message(fmt::format("kept the previous configuration: {}", error.what()));
+}
+
+void NodeProcess::handle_signal(int signal_number, const Node& node, const ReloadHandler& on_reload) {
+  if (signal_number == SIGHUP) return reload_config(on_reload);
+  std::string line = "metrics";
+  const MetricVisitor append_metric = [&](std::string_view name, double value) {
+    line += fmt::format(" {}={}", name, value);
+  };
+  node.visit_metrics(append_metric);
+  if (transport_) transport_->visit_metrics(append_metric);
+  log_message(line);
+}
+
+void NodeProcess::run_radio_node(Node& node, const std::function<void()>& on_wakeup) {
+  RadioLoop loop(platform_->wrap_node(node), *radio_, platform_->get_clock());
+  // Returns the parsers' garbage to the kernel.
+  ::malloc_trim(0);
+  while (true) {
+    if (on_wakeup) on_wakeup();
+    loop.run_once();
+    const std::uint32_t signals = pending_signals.exchange(0);
+    for (const int signal_number : {SIGHUP, SIGUSR1}) {
+      if ((signals & 1U << signal_number) != 0) handle_signal(signal_number, node, {});
+    }
+  }
+}
+
+int run_node_program(Role role, int argument_count, char** arguments, void (*run_node)(NodeProcess& process)) {
+  const std::string name = fmt::format("ridgeline-{}", to_string(role));
+  return run_program(name.c_str(), [&] {
+    std::signal(SIGHUP, record_signal);
+    std::signal(SIGUSR1, record_signal);
+    Options options;
+    if (const std::optional<int> status = parse_options(name, argument_count, arguments, options)) return *status;
+    NodeConfig config = load_node_config(options.config_path);
+    if (config.id.role != role) {
+      throw ConfigError(fmt::format("{} configures {}; run it with ridgeline-{}", options.config_path,
+                                    to_string(config.id), to_string(config.id.role)));
+    }
+    if (options.is_check_only) return 0;
+    NodeProcess process(options.config_path, std::move(config), options.testbed_slot);
+    run_node(process);
+    return 0;
+  });
+}
+
+}  // namespace ridgeline

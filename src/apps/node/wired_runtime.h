@@ -1,0 +1,53 @@
+#pragma once
+
+#include <boost/asio/signal_set.hpp>
+
+#include "apps/node/node_process.h"
+#include "runtime/tcp/tcp_network.h"
+
+namespace ridgeline {
+
+// The event loop and the TCP network of a gateway or an archive node.
+class WiredRuntime {
+ public:
+  explicit WiredRuntime(NodeProcess& process)
+      : process_(process),
+        loop_(io_context_, process.get_platform().get_clock()),
+        network_(loop_, make_network_config(process.get_config())) {}
+
+  EventLoop& get_loop() { return loop_; }
+  WiredNetwork& get_network() { return network_; }
+
+  void start_node(Node& node, NodeProcess::ReloadHandler on_reload = {}) {
+    loop_.start(process_.get_platform().wrap_node(node), process_.get_radio());
+    wait_for_signal(node, [this, on_reload = std::move(on_reload)](const NodeConfig& config) {
+      if (on_reload) on_reload(config);
+      network_.set_peers(config.wired.peers);
+      loop_.request_poll();
+    });
+  }
+  // Runs until the process is killed.
+  void run_loop() { io_context_.run(); }
+
+ private:
+  static TcpNetworkConfig make_network_config(const NodeConfig& config) {
+    const WiredConfig& wired = config.wired;
+    return {config.id, wired.key, wired.listen_address, wired.peers, wired.always_encrypts};
+  }
+
+  void wait_for_signal(const Node& node, const NodeProcess::ReloadHandler& on_reload) {
+    signals_.async_wait([this, &node, on_reload](boost::system::error_code error, int signal_number) {
+      if (error) return;
+      process_.handle_signal(signal_number, node, on_reload);
+      wait_for_signal(node, on_reload);
+    });
+  }
+
+  NodeProcess& process_;
+  boost::asio::io_context io_context_{1};
+  boost::asio::signal_set signals_{io_context_, SIGHUP, SIGUSR1};
+  EventLoop loop_;
+  TcpNetwork network_;
+};
+
+}  // namespace ridgeline

@@ -1,0 +1,241 @@
+#include "config/node_config.h"
+
+#include <fmt/format.h>
+#include <sodium/utils.h>
+
+#include <algorithm>
+
+namespace ridgeline {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr double kMaxCoordinateMetres = 2e7;
+constexpr double kBytesPerMebibyte = 1 << 20;
+constexpr double kSecondsPerDay = 86'400;
+
+std::string get_string(const TomlTable& table, std::string_view key) { return table.require(key, table.find_string(key)); }
+
+double get_number(const TomlTable& table, std::string_view key, double min, double max) {
+  return table.require(key, table.find_number(key, min, max));
+}
+
+void read_mebibytes(const TomlTable& table, std::string_view key, double min, double max, std::uint64_t& size_bytes) {
+  if (const auto value = table.find_number(key, min, max)) size_bytes = std::llround(*value * kBytesPerMebibyte);
+}
+
+NodeId convert_node_id(const TomlTable& table, std::string_view key, std::string_view text) {
+  const std::optional<NodeId> id = parse_node_id(text);
+  if (!id || id->role == Role::kViewer || id->index > (id->role == Role::kGateway ? kMaxGatewayIndex : kMaxNodeIndex)) {
+    table.throw_error(key, fmt::format(R"(must name a node, such as "relay:17" or "gateway:0", got "{}")", text));
+  }
+  return *id;
+}
+
+SocketAddress read_address(const TomlTable& table, std::string_view key) {
+  const std::string text = get_string(table, key);
+  const std::optional<SocketAddress> address = SocketAddress::parse(text);
+  if (!address || address->get_port() == 0) {
+    table.throw_error(key, fmt::format(R"(must be an IP address and a port, such as "192.0.2.1:7400", got "{}")", text));
+  }
+  return *address;
+}
+
+AddressBook read_address_book(const TomlTable& table, NodeId own_id, std::initializer_list<Role> roles) {
+  AddressBook addresses;
+  for (const std::string& key : table.list_keys()) {
+    const NodeId id = convert_node_id(table, key, key);
+    if (id == own_id) table.throw_error(key, "is this node itself");
+    if (std::ranges::count(roles, id.role) == 0) table.throw_error(key, "has a role that is not on this network");
+    addresses[id] = read_address(table, key);
+  }
+  return addresses;
+}
+
+// The message never repeats the value, which is a secret.
+Key read_key(const TomlTable& table, std::string_view key) {
+  const std::string text = table.require(key, table.find_scalar_text(key));
+  Key bytes{};
+  if (text.size() != 2 * bytes.size() ||
+      sodium_hex2bin(bytes.data(), bytes.size(), text.data(), text.size(), nullptr, nullptr, nullptr) != 0) {
+    table.throw_error(key, "must be 64 hexadecimal digits");
+  }
+  return bytes;
+}
+
+TomlTable open_keys_file(const TomlTable& root) {
+  const fs::path path = root.find_path("keys_file").value_or(root.get_file_path().parent_path() / "keys.toml");
+  std::error_code error;
+  const fs::perms permissions = fs::status(path, error).permissions();
+  if (!error && (permissions & (fs::perms::group_all | fs::perms::others_all)) != fs::perms::none) {
+    throw ConfigError(fmt::format("{0}: other users have access to this keys file (mode {1:04o}); run: chmod 600 {0}",
+                                  path.string(), static_cast<unsigned>(permissions)));
+  }
+  return TomlTable::parse_file(path);
+}
+
+void read_radio(const TomlTable& root, const TomlTable& keys, NodeConfig& config) {
+  const TomlTable table = root.get_table("radio");
+  config.radio.listen_address = read_address(table, "listen");
+  config.radio.rate = {std::llround(get_number(table, "rate_mbit_s", 0.001, 100'000) * 1e6)};
+  const auto [x_m, y_m] =
+      table.require("position_m", table.find_pair("position_m", -kMaxCoordinateMetres, kMaxCoordinateMetres));
+  config.mesh = {{x_m, y_m}, read_key(keys, "mesh_key"), read_protocol_options(root.get_table("protocol"))};
+
+  const TomlTable neighbors = table.get_table("neighbors");
+  config.radio.neighbors = read_address_book(neighbors, config.id, {Role::kRelay, Role::kCamera, Role::kGateway});
+  for (const auto& [id, address] : config.radio.neighbors) {
+    if (address.get_family() == config.radio.listen_address.get_family()) continue;
+    neighbors.throw_error(to_string(id), "must have the same IP version as radio.listen");
+  }
+}
+
+void read_wired(const TomlTable& root, const TomlTable& keys, NodeConfig& config) {
+  const TomlTable table = root.get_table("wired");
+  const TomlTable peers = table.get_table("peers");
+  config.wired = {.listen_address = read_address(table, "listen"),
+                  .peers = read_address_book(peers, config.id, {Role::kGateway, Role::kArchive}),
+                  .key = read_key(keys, "wired_key"),
+                  .always_encrypts = table.find_bool("always_encrypt").value_or(false)};
+  for (const Role role : {Role::kGateway, Role::kArchive}) {
+    for (NodeId id{role, 0}; id.index < config.count_wired_nodes(role); ++id.index) {
+      if (id == config.id || config.wired.peers.contains(id)) continue;
+      peers.throw_error(to_string(id), "is required, because gateways and archive nodes are numbered from 0");
+    }
+  }
+}
+
+SyntheticSourceConfig read_synthetic_source(const TomlTable& table) {
+  SyntheticSourceConfig source;
+  source.seed = table.find_integer("seed", 0, std::numeric_limits<std::int64_t>::max()).value_or(0);
+  if (const auto rate = table.find_number("bitrate_kbit_s", 0.001, 1e7)) source.bitrate = {std::llround(*rate * 1e3)};
+  source.frame_rate = table.find_number("frame_rate", 0.1, 240).value_or(source.frame_rate);
+  if (const auto seconds = table.find_number("gop_s", 0.01, 600)) source.gop_duration = from_seconds(*seconds);
+  source.keyframe_phase = table.find_number("keyframe_phase", 0, 1).value_or(source.keyframe_phase);
+  return source;
+}
+
+void read_camera(const TomlTable& root, const TomlTable& keys, NodeConfig& config) {
+  config.camera_key = read_key(keys, "camera_key");
+  const TomlTable table = root.get_table("video");
+  read_mebibytes(table, "spool_quota_mib", 1, 1e9, config.spool_quota_bytes);
+  VideoConfig& video = config.video;
+  video.source = get_string(table, "source");
+  if (video.source == kSyntheticSourceName) {
+    video.synthetic = read_synthetic_source(table);
+  } else if (video.source.find("://") == std::string::npos) {
+    video.source = *table.find_path("source");
+  } else {
+    video.user = keys.find_scalar_text("video_user").value_or("");
+    video.password = keys.find_scalar_text("video_password").value_or("");
+  }
+}
+
+AccessRole read_access_role(const TomlTable& table) {
+  const std::string text = table.find_string("role").value_or("viewer");
+  if (text == "operator") return AccessRole::kOperator;
+  if (text != "viewer") table.throw_error("role", fmt::format(R"(must be "viewer" or "operator", got "{}")", text));
+  return AccessRole::kViewer;
+}
+
+HttpDirectory read_http_directory(const TomlTable& root, const TomlTable& keys) {
+  HttpDirectory directory;
+  directory.gateway_urls = root.get_table("http").find_strings("gateway_urls").value_or(directory.gateway_urls);
+  for (const TomlTable& table : keys.get_tables("token")) {
+    directory.tokens.push_back({get_string(table, "name"), read_access_role(table), get_string(table, "hash")});
+  }
+  for (const TomlTable& table : keys.get_tables("user")) {
+    directory.users.push_back({get_string(table, "name"), read_access_role(table), get_string(table, "password_hash")});
+  }
+  for (const TomlTable& table : root.get_tables("site")) {
+    const std::string node = get_string(table, "node");
+    directory.sites.push_back({.id = convert_node_id(table, "node", node),
+                               .name = table.find_string("name").value_or(node),
+                               .latitude_deg = get_number(table, "latitude", -90, 90),
+                               .longitude_deg = get_number(table, "longitude", -180, 180),
+                               .bearing_deg = table.find_number("bearing_deg", 0, 360),
+                               .field_of_view_deg = table.find_number("field_of_view_deg", 0, 360)});
+  }
+  return directory;
+}
+
+void read_gateway(const TomlTable& root, const TomlTable& keys, NodeConfig& config) {
+  HttpConfig& http = config.http;
+  const TomlTable table = root.get_table("http");
+  if (table.has_key("listen")) {
+    const SocketAddress address = read_address(table, "listen");
+    http.bind_address = address.format_host();
+    http.port = address.get_port();
+  }
+  http.tls_certificate_file = table.find_path("tls_certificate_file").value_or("");
+  http.tls_private_key_file = table.find_path("tls_private_key_file").value_or("");
+  http.console_directory = table.find_path("console_directory").value_or("");
+  http.io_thread_count = table.find_integer("thread_count", 1, 256).value_or(http.io_thread_count);
+  http.limits.max_connection_count =
+      table.find_integer("max_connection_count", 1, 1'000'000).value_or(http.limits.max_connection_count);
+  http.session_key = config.wired.key;
+  http.directory = read_http_directory(root, keys);
+
+  const TomlTable camera_keys = keys.get_table("camera_keys");
+  for (const std::string& key : camera_keys.list_keys()) {
+    const NodeId id = convert_node_id(camera_keys, key, key);
+    if (id.role != Role::kCamera) camera_keys.throw_error(key, "must name a camera");
+    config.camera_keys[id.index] = read_key(camera_keys, key);
+  }
+}
+
+void read_archive(const TomlTable& root, NodeConfig& config) {
+  ArchiveConfig& archive = config.archive;
+  const TomlTable table = root.get_table("archive");
+  if (const auto days = table.find_number("retention_days", 1e-5, 36'500)) {
+    archive.retention = from_seconds(*days * kSecondsPerDay);
+  }
+  read_mebibytes(table, "quota_mib", 0, 1e12, archive.quota_bytes);
+  read_mebibytes(table, "segment_mib", 0.001, 1e6, archive.segment_bytes);
+  archive.archive_count = config.count_wired_nodes(Role::kArchive);
+  archive.index_path = config.data_directory / kArchiveIndexFileName;
+}
+
+}  // namespace
+
+std::uint32_t NodeConfig::count_wired_nodes(Role role) const {
+  const auto has_role = [&](const auto& entry) { return entry.first.role == role; };
+  return std::ranges::count_if(wired.peers, has_role) + (id.role == role ? 1 : 0);
+}
+
+ProtocolOptions read_protocol_options(const TomlTable& table) {
+  ProtocolOptions options;
+  for (const std::string& key : table.list_keys()) {
+    if (key == "link_retry_limit") {
+      options.link_retry_limit = static_cast<int>(*table.find_integer(key, -1, 255));
+      continue;
+    }
+    const std::string& value = options.switches[key] = *table.find_scalar_text(key);
+    try {
+      validate_protocol_switch(key, value);
+    } catch (const ConfigError& error) {
+      throw ConfigError(fmt::format("{}: {}", table.describe_key(key), error.what()));
+    }
+  }
+  return options;
+}
+
+NodeConfig load_node_config(const fs::path& path) {
+  const TomlTable root = TomlTable::parse_file(path);
+  NodeConfig config{.id = convert_node_id(root, "node", get_string(root, "node"))};
+  const TomlTable keys = open_keys_file(root);
+  const Role role = config.id.role;
+  if (role == Role::kCamera || role == Role::kArchive) {
+    config.data_directory = root.require("data_directory", root.find_path("data_directory"));
+  }
+  if (role != Role::kArchive) read_radio(root, keys, config);
+  if (role == Role::kGateway || role == Role::kArchive) read_wired(root, keys, config);
+  if (role == Role::kCamera) read_camera(root, keys, config);
+  if (role == Role::kGateway) read_gateway(root, keys, config);
+  if (role == Role::kArchive) read_archive(root, config);
+  root.reject_unknown_keys();
+  keys.reject_unknown_keys();
+  return config;
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,79 @@
+// A node's configuration file and keys file. docs/configuration.md describes every key.
+#pragma once
+
+#include <filesystem>
+
+#include "archive/archive_node.h"
+#include "camera/camera.h"
+#include "gateway/http/http_config.h"
+#include "media/synthetic_source.h"
+#include "runtime/socket_address.h"
+#include "runtime/toml_table.h"
+
+namespace ridgeline {
+
+inline constexpr std::string_view kSyntheticSourceName = "synthetic";
+
+struct RadioConfig {
+  SocketAddress listen_address;
+  DataRate rate;
+  AddressBook neighbors;
+};
+
+struct WiredConfig {
+  SocketAddress listen_address;
+  // Every other gateway and archive node.
+  AddressBook peers;
+  Key key{};
+  // See TcpNetworkConfig.
+  bool always_encrypts = false;
+};
+
+struct VideoConfig {
+  // kSyntheticSourceName, the path of a file, or an RTSP URL.
+  std::string source;
+  std::string user;
+  std::string password;
+  SyntheticSourceConfig synthetic;
+};
+
+// The fields that the node's role does not use keep their defaults.
+struct NodeConfig {
+  NodeId id;
+
+  // Relays, cameras and gateways.
+  MeshConfig mesh;
+  RadioConfig radio;
+  // Cameras and archive nodes.
+  std::filesystem::path data_directory;
+  // Gateways and archive nodes.
+  WiredConfig wired;
+
+  // Cameras.
+  VideoConfig video;
+  Key camera_key{};
+  std::uint64_t spool_quota_bytes = CameraConfig{}.spool_quota_bytes;
+  // Gateways. The loader derives http.session_key.
+  std::map<CameraId, Key> camera_keys;
+  HttpConfig http;
+  // Archive nodes. The loader derives archive_count and index_path.
+  ArchiveConfig archive;
+
+  // Counts this node and its wired peers.
+  [[nodiscard]] std::uint32_t count_wired_nodes(Role role) const;
+};
+
+// The archive's index, inside the data directory. It is the only file there that is modified in place.
+inline constexpr std::string_view kArchiveIndexFileName = "index.sqlite";
+
+// Reads the file and the keys file that it names. Throws ConfigError, which names the file, line and key.
+NodeConfig load_node_config(const std::filesystem::path& path);
+
+// Writes DIRECTORY/node.toml and the owner-only DIRECTORY/keys.toml, and returns the path of the former. A relative
+// path in `config` is relative to `directory`. Throws std::system_error.
+std::filesystem::path write_node_config(const std::filesystem::path& directory, const NodeConfig& config);
+
+// Reads the [protocol] table of a configuration file or a scenario.
+ProtocolOptions read_protocol_options(const TomlTable& table);
+
+}  // namespace ridgeline

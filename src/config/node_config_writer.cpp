@@ -1,0 +1,146 @@
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include <sstream>
+
+#include "config/node_config.h"
+#include "runtime/text_file.h"
+
+namespace ridgeline {
+namespace {
+
+// The two documents that are being built.
+struct ConfigFiles {
+  toml::table root;
+  toml::table keys;
+};
+
+std::string format_key(const Key& key) { return fmt::format("{:02x}", fmt::join(key, "")); }
+
+double to_mebibytes(std::uint64_t size_bytes) { return static_cast<double>(size_bytes) / (1 << 20); }
+
+std::string format_table(const toml::table& table) {
+  std::ostringstream text;
+  text << toml::toml_formatter(table, toml::format_flags::allow_unicode_strings) << '\n';
+  return text.str();
+}
+
+toml::table make_address_table(const AddressBook& addresses) {
+  toml::table table;
+  for (const auto& [id, address] : addresses) table.insert(to_string(id), to_string(address));
+  return table;
+}
+
+void add_radio(const NodeConfig& config, ConfigFiles& files) {
+  files.root.insert("radio", toml::table{{"listen", to_string(config.radio.listen_address)},
+                                         {"rate_mbit_s", static_cast<double>(config.radio.rate.bits_per_second) / 1e6},
+                                         {"position_m", toml::array{config.mesh.position.x_m, config.mesh.position.y_m}},
+                                         {"neighbors", make_address_table(config.radio.neighbors)}});
+  toml::table protocol{{"link_retry_limit", config.mesh.protocol.link_retry_limit}};
+  for (const auto& [name, value] : config.mesh.protocol.switches) protocol.insert(name, value);
+  files.root.insert("protocol", std::move(protocol));
+  files.keys.insert("mesh_key", format_key(config.mesh.mesh_key));
+}
+
+void add_wired(const WiredConfig& wired, ConfigFiles& files) {
+  files.root.insert("wired", toml::table{{"listen", to_string(wired.listen_address)},
+                                         {"always_encrypt", wired.always_encrypts},
+                                         {"peers", make_address_table(wired.peers)}});
+  files.keys.insert("wired_key", format_key(wired.key));
+}
+
+void add_camera(const NodeConfig& config, ConfigFiles& files) {
+  const VideoConfig& video = config.video;
+  toml::table table{{"source", video.source}, {"spool_quota_mib", to_mebibytes(config.spool_quota_bytes)}};
+  if (video.source == kSyntheticSourceName) {
+    // TOML integers are signed.
+    table.insert("seed", static_cast<std::int64_t>(video.synthetic.seed & std::numeric_limits<std::int64_t>::max()));
+    table.insert("bitrate_kbit_s", static_cast<double>(video.synthetic.bitrate.bits_per_second) / 1e3);
+    table.insert("frame_rate", video.synthetic.frame_rate);
+    table.insert("gop_s", to_seconds(video.synthetic.gop_duration));
+    table.insert("keyframe_phase", video.synthetic.keyframe_phase);
+  }
+  files.root.insert("video", std::move(table));
+  files.keys.insert("camera_key", format_key(config.camera_key));
+  if (!video.user.empty()) files.keys.insert("video_user", video.user);
+  if (!video.password.empty()) files.keys.insert("video_password", video.password);
+}
+
+toml::table make_account_table(const std::string& name, AccessRole role, const char* hash_key, const std::string& hash) {
+  return toml::table{{"name", name}, {"role", role == AccessRole::kOperator ? "operator" : "viewer"}, {hash_key, hash}};
+}
+
+void append_table(toml::table& parent, std::string_view key, toml::table table) {
+  parent.emplace<toml::array>(key).first->second.as_array()->push_back(std::move(table));
+}
+
+void add_http_directory(const HttpDirectory& directory, ConfigFiles& files) {
+  for (const ApiToken& token : directory.tokens) {
+    append_table(files.keys, "token", make_account_table(token.name, token.role, "hash", token.token_hash));
+  }
+  for (const UserAccount& user : directory.users) {
+    append_table(files.keys, "user", make_account_table(user.name, user.role, "password_hash", user.password_hash));
+  }
+  for (const auto& site : directory.sites) {
+    toml::table table{{"node", to_string(site.id)},
+                      {"name", site.name},
+                      {"latitude", site.latitude_deg},
+                      {"longitude", site.longitude_deg}};
+    if (site.bearing_deg) table.insert("bearing_deg", *site.bearing_deg);
+    if (site.field_of_view_deg) table.insert("field_of_view_deg", *site.field_of_view_deg);
+    append_table(files.root, "site", std::move(table));
+  }
+}
+
+void add_gateway(const NodeConfig& config, ConfigFiles& files) {
+  const HttpConfig& http = config.http;
+  const bool is_ipv6 = http.bind_address.find(':') != std::string::npos;
+  toml::array urls;
+  for (const std::string& url : http.directory.gateway_urls) urls.push_back(url);
+  toml::table table{{"listen", fmt::format(fmt::runtime(is_ipv6 ? "[{}]:{}" : "{}:{}"), http.bind_address, http.port)},
+                    {"thread_count", static_cast<std::int64_t>(http.io_thread_count)},
+                    {"max_connection_count", static_cast<std::int64_t>(http.limits.max_connection_count)},
+                    {"gateway_urls", std::move(urls)}};
+  for (const auto& [key, path] : {std::pair{"tls_certificate_file", http.tls_certificate_file},
+                                  {"tls_private_key_file", http.tls_private_key_file},
+                                  {"console_directory", http.console_directory}}) {
+    if (!path.empty()) table.insert(key, path.string());
+  }
+  files.root.insert("http", std::move(table));
+  add_http_directory(http.directory, files);
+
+  toml::table camera_keys;
+  for (const auto& [camera, key] : config.camera_keys) {
+    camera_keys.insert(to_string(NodeId{Role::kCamera, camera}), format_key(key));
+  }
+  files.keys.insert("camera_keys", std::move(camera_keys));
+}
+
+void add_archive(const ArchiveConfig& archive, ConfigFiles& files) {
+  files.root.insert("archive", toml::table{{"retention_days", to_seconds(archive.retention) / to_seconds(24h)},
+                                           {"quota_mib", to_mebibytes(archive.quota_bytes)},
+                                           {"segment_mib", to_mebibytes(archive.segment_bytes)}});
+}
+
+}  // namespace
+
+std::filesystem::path write_node_config(const std::filesystem::path& directory, const NodeConfig& config) {
+  ConfigFiles files;
+  files.root.insert("node", to_string(config.id));
+  const Role role = config.id.role;
+  if (role == Role::kCamera || role == Role::kArchive) {
+    files.root.insert("data_directory", config.data_directory.string());
+  }
+  if (role != Role::kArchive) add_radio(config, files);
+  if (role == Role::kGateway || role == Role::kArchive) add_wired(config.wired, files);
+  if (role == Role::kCamera) add_camera(config, files);
+  if (role == Role::kGateway) add_gateway(config, files);
+  if (role == Role::kArchive) add_archive(config.archive, files);
+
+  std::filesystem::create_directories(directory);
+  write_secret_file(directory / "keys.toml", format_table(files.keys));
+  write_text_file(directory / "node.toml", format_table(files.root));
+  return directory / "node.toml";
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "runtime/process_clock.h"
+#include "runtime/radio_device.h"
+
+namespace ridgeline {
+
+// Drives a node whose only input is its radio: a relay or a camera. Its CPU time follows its wake-ups, so it wakes only
+// on ticks that are aligned across the host, and while frames keep arriving it does not also wait on the socket.
+// journal/runtime.md has the measurements.
+class RadioLoop {
+ public:
+  // Input and deadlines are handled up to this late.
+  static constexpr Duration kTickInterval = 2ms;
+
+  // The arguments must outlive the loop.
+  RadioLoop(Node& node, RadioDevice& radio, const ProcessClock& clock) : node_(node), radio_(radio), clock_(clock) {}
+
+  // Delivers input, polls the node, and sleeps until there may be more to do or a signal handler has run.
+  void run_once();
+
+ private:
+  Node& node_;
+  RadioDevice& radio_;
+  const ProcessClock& clock_;
+  int idle_tick_count_ = 0;
+};
+
+}  // namespace ridgeline

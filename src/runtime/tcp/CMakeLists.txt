@@ -1,0 +1,1 @@
+ridgeline_add_library(runtime_tcp ridgeline_runtime OpenSSL::SSL)

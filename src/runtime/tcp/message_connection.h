@@ -1,0 +1,92 @@
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <deque>
+
+#include "core/wired_network.h"
+#include "runtime/socket_address.h"
+#include "runtime/tcp/secure_stream.h"
+
+namespace ridgeline {
+
+// One authenticated TCP connection. Each message is a u32 header size, a u32 body size, the header and the body.
+// Pending operations keep it alive until close().
+class MessageConnection : public std::enable_shared_from_this<MessageConnection> {
+ public:
+  // Called only from handlers of the io_context, and never after close().
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void handle_open(MessageConnection& connection) = 0;
+    virtual void handle_message(MessageConnection& connection, const Message& message) = 0;
+    virtual void handle_failure(MessageConnection& connection) = 0;
+  };
+
+  // A peer whose backlog would exceed this is disconnected.
+  static constexpr std::size_t kMaxBacklogBytes = std::size_t{512} << 20;
+
+  MessageConnection(boost::asio::ip::tcp::socket socket, const WiredCredentials& credentials, bool always_encrypts,
+                    Listener& listener);
+
+  // Call one of these once.
+  void dial(NodeId peer, const SocketAddress& address);
+  void accept();
+
+  // Requires that handle_open() has been called.
+  void send(Message message);
+  void close();
+  // Empty on the accepting side until handle_open().
+  [[nodiscard]] std::optional<NodeId> get_peer() const { return peer_; }
+  [[nodiscard]] std::size_t get_backlog_bytes() const { return backlog_bytes_; }
+
+ private:
+  using Step = void (MessageConnection::*)();
+  using Sizes = std::array<std::uint32_t, 2>;
+
+  struct OutgoingMessage {
+    Sizes sizes;
+    Message message;
+  };
+
+  void start_timeout();
+  void start_handshake();
+  void continue_handshake();
+  void read_messages();
+  // Returns the part of the incoming message that is not yet filled, after passing on a message that is complete.
+  MutableByteView advance_input();
+  void write_messages();
+  void consume_output(std::size_t size_bytes);
+  // Runs `step` once the socket is ready for what `status` needs, or after other handlers if it is kDone.
+  void resume_step(SecureStream::Status status, Step step);
+  void fail();
+
+  boost::asio::ip::tcp::socket socket_;
+  boost::asio::steady_timer handshake_timer_;
+  const WiredCredentials& credentials_;
+  bool always_encrypts_;
+  // Null after close().
+  Listener* listener_;
+  std::optional<NodeId> peer_;
+  std::optional<SecureStream> stream_;
+
+  enum class Part : std::uint8_t { kSizes, kHeader, kBody };
+  Part input_part_ = Part::kSizes;
+  std::size_t input_offset_ = 0;
+  Sizes input_sizes_{};
+  Bytes input_header_;
+  Bytes input_body_;
+  // Lets one system call read several small messages. Larger parts are read directly into their final buffer.
+  std::array<std::uint8_t, 4096> read_buffer_{};
+  ByteView buffered_input_;
+
+  std::deque<OutgoingMessage> output_;
+  // Bytes of output_.front() that have been written.
+  std::size_t output_offset_ = 0;
+  std::size_t backlog_bytes_ = 0;
+  bool is_overflowed_ = false;
+};
+
+boost::asio::ip::tcp::endpoint to_tcp_endpoint(const SocketAddress& address);
+
+}  // namespace ridgeline

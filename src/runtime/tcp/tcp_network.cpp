@@ -1,0 +1,127 @@
+#include "runtime/tcp/tcp_network.h"
+
+namespace ridgeline {
+namespace {
+
+using boost::asio::ip::tcp;
+using boost::system::error_code;
+
+constexpr Duration kRetryInterval = 200ms;
+constexpr std::size_t kMaxPendingConnectionCount = 256;
+
+}  // namespace
+
+TcpNetwork::TcpNetwork(EventLoop& loop, TcpNetworkConfig config)
+    : loop_(loop),
+      config_(std::move(config)),
+      credentials_(config_.id, config_.wired_key),
+      acceptor_(loop.get_io_context()),
+      accept_timer_(loop.get_io_context()),
+      redial_timer_(loop.get_io_context()) {
+  redial_peers();
+  if (!config_.listen_address) return;
+  try {
+    acceptor_ = tcp::acceptor(loop.get_io_context(), to_tcp_endpoint(*config_.listen_address));
+  } catch (const boost::system::system_error& error) {
+    throw std::system_error(error.code(), "cannot listen on TCP address " + to_string(*config_.listen_address));
+  }
+  accept_connections();
+}
+
+TcpNetwork::~TcpNetwork() {
+  for (const ConnectionPointer& connection : pending_connections_) connection->close();
+  for (const auto& [peer, connection] : open_connections_) connection->close();
+}
+
+void TcpNetwork::connect(NodeId peer) {
+  if (dialed_peers_.insert(peer).second) dial_peer(peer);
+}
+
+void TcpNetwork::disconnect(NodeId peer) {
+  dialed_peers_.erase(peer);
+  if (const auto entry = open_connections_.extract(peer)) entry.mapped()->close();
+  std::erase_if(pending_connections_, [&](const ConnectionPointer& connection) {
+    if (connection->get_peer() == peer) connection->close();
+    return connection->get_peer() == peer;
+  });
+}
+
+void TcpNetwork::send(NodeId peer, Message message) {
+  const auto entry = open_connections_.find(peer);
+  if (entry != open_connections_.end()) entry->second->send(std::move(message));
+}
+
+std::size_t TcpNetwork::get_backlog_bytes(NodeId peer) const {
+  const auto entry = open_connections_.find(peer);
+  return entry == open_connections_.end() ? 0 : entry->second->get_backlog_bytes();
+}
+
+MessageConnection& TcpNetwork::add_pending_connection(tcp::socket socket) {
+  if (pending_connections_.size() == kMaxPendingConnectionCount) {
+    pending_connections_.front()->close();
+    pending_connections_.pop_front();
+  }
+  MessageConnection::Listener& listener = *this;
+  return *pending_connections_.emplace_back(
+      std::make_shared<MessageConnection>(std::move(socket), credentials_, config_.always_encrypts, listener));
+}
+
+void TcpNetwork::accept_connections() {
+  acceptor_.async_accept([this](error_code error, tcp::socket socket) {
+    if (error == boost::asio::error::operation_aborted) return;
+    if (!error) {
+      add_pending_connection(std::move(socket)).accept();
+      return accept_connections();
+    }
+    // An error such as EMFILE would repeat immediately.
+    accept_timer_.expires_after(kRetryInterval);
+    accept_timer_.async_wait([this](error_code timer_error) {
+      if (!timer_error) accept_connections();
+    });
+  });
+}
+
+void TcpNetwork::dial_peer(NodeId peer) {
+  const auto address = config_.peers.find(peer);
+  if (address == config_.peers.end() || open_connections_.contains(peer)) return;
+  const auto is_for_peer = [&](const ConnectionPointer& connection) { return connection->get_peer() == peer; };
+  if (std::ranges::any_of(pending_connections_, is_for_peer)) return;
+  add_pending_connection(tcp::socket(loop_.get_io_context())).dial(peer, address->second);
+}
+
+void TcpNetwork::redial_peers() {
+  for (const NodeId peer : dialed_peers_) dial_peer(peer);
+  redial_timer_.expires_after(kRetryInterval);
+  redial_timer_.async_wait([this](error_code error) {
+    if (!error) redial_peers();
+  });
+}
+
+void TcpNetwork::handle_open(MessageConnection& connection) {
+  const NodeId peer = *connection.get_peer();
+  // The peer dialed again, so it has given up the old connection.
+  if (const auto entry = open_connections_.extract(peer)) {
+    entry.mapped()->close();
+    loop_.get_node().handle_disconnected(loop_.get_now(), peer);
+  }
+  loop_.request_poll();
+  // The node may have called disconnect() just now.
+  if (std::erase(pending_connections_, connection.shared_from_this()) == 0) return;
+  open_connections_[peer] = connection.shared_from_this();
+  loop_.get_node().handle_connected(loop_.get_now(), peer);
+}
+
+void TcpNetwork::handle_message(MessageConnection& connection, const Message& message) {
+  loop_.get_node().handle_message(loop_.get_now(), *connection.get_peer(), message);
+  loop_.request_poll();
+}
+
+void TcpNetwork::handle_failure(MessageConnection& connection) {
+  if (std::erase(pending_connections_, connection.shared_from_this()) > 0) return;
+  const NodeId peer = *connection.get_peer();
+  open_connections_.erase(peer);
+  loop_.get_node().handle_disconnected(loop_.get_now(), peer);
+  loop_.request_poll();
+}
+
+}  // namespace ridgeline

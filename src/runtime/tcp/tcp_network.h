@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "runtime/event_loop.h"
+#include "runtime/tcp/message_connection.h"
+
+namespace ridgeline {
+
+struct TcpNetworkConfig {
+  NodeId id;
+  Key wired_key{};
+  // Empty for a node that only dials.
+  std::optional<SocketAddress> listen_address;
+  AddressBook peers;
+  // Encrypts on loopback too. Off because it costs a copy and the cipher, and the traffic does not leave the host; turn
+  // it on when a loopback address is the entrance of an unencrypted tunnel. See journal/runtime.md.
+  bool always_encrypts = false;
+};
+
+// The WiredNetwork of gateways and archive nodes, for the node that `loop` drives.
+class TcpNetwork final : public WiredNetwork, private MessageConnection::Listener {
+ public:
+  // Throws std::system_error if config.listen_address cannot be bound. Stop the io_context before destroying it.
+  TcpNetwork(EventLoop& loop, TcpNetworkConfig config);
+  ~TcpNetwork() override;
+
+  void connect(NodeId peer) override;
+  void disconnect(NodeId peer) override;
+  void send(NodeId peer, Message message) override;
+  [[nodiscard]] std::size_t get_backlog_bytes(NodeId peer) const override;
+
+  // Later dials use the new addresses. Open connections stay.
+  void set_peers(AddressBook peers) { config_.peers = std::move(peers); }
+  SocketAddress get_listen_address() { return get_local_address(acceptor_.native_handle()); }
+
+ private:
+  using ConnectionPointer = std::shared_ptr<MessageConnection>;
+
+  void handle_open(MessageConnection& connection) override;
+  void handle_message(MessageConnection& connection, const Message& message) override;
+  void handle_failure(MessageConnection& connection) override;
+
+  void accept_connections();
+  void dial_peer(NodeId peer);
+  // Dials every peer that needs it, now and then periodically.
+  void redial_peers();
+  MessageConnection& add_pending_connection(boost::asio::ip::tcp::socket socket);
+
+  EventLoop& loop_;
+  TcpNetworkConfig config_;
+  WiredCredentials credentials_;
+  boost::asio::ip::tcp::acceptor acceptor_;
+  boost::asio::steady_timer accept_timer_;
+  boost::asio::steady_timer redial_timer_;
+  std::set<NodeId> dialed_peers_;
+  // Before the end of their handshake, oldest first.
+  std::deque<ConnectionPointer> pending_connections_;
+  std::map<NodeId, ConnectionPointer> open_connections_;
+};
+
+}  // namespace ridgeline

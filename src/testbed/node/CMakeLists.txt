@@ -1,0 +1,1 @@
+ridgeline_add_library(testbed_node ridgeline_runtime ridgeline_testbed_model ridgeline_testbed_history)

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "runtime/radio_device.h"
+#include "testbed/model/radio_emulator.h"
+#include "testbed/node/testbed_clock.h"
+
+namespace ridgeline {
+
+// The radio emulator around a node's UDP socket. The sender decides each frame's fate and sends the survivors at once,
+// each behind its arrival time and the sender's ID. The receiver holds a frame until that time.
+class EmulatedRadio final : public RadioDevice, private RadioEmulator::Sink {
+ public:
+  // A frame that reaches the node this long after its arrival time shows that the host is overloaded.
+  static constexpr Duration kLateThreshold = 20ms;
+
+  // `transport`, `clock` and `slot` must outlive the radio.
+  EmulatedRadio(UdpTransport& transport, NodeId id, RadioSpec spec, BootId boot_id, const TestbedClock& clock,
+                const NodeSlot& slot);
+
+  void send(MonotonicTime now, NodeId neighbor, ByteView frame) override { emulator_.send(now, neighbor, frame); }
+  void broadcast(MonotonicTime now, ByteView frame) override { emulator_.broadcast(now, frame); }
+  [[nodiscard]] DataRate get_rate() const override { return emulator_.get_rate(); }
+  [[nodiscard]] Duration get_backlog(MonotonicTime now) const override { return emulator_.get_backlog(now); }
+
+  bool deliver_frames(MonotonicTime now, Node& node) override;
+  MonotonicTime flush(MonotonicTime now) override;
+
+  // The transport's metrics, and radio_{airtime_bytes,frames_{sent,lost,overflowed,received,late}}_total.
+  void visit_metrics(const MetricVisitor& visitor) const;
+
+ private:
+  struct Prefix {
+    Duration arrival_time;
+    NodeId sender;
+  };
+  struct HeldFrame {
+    Prefix prefix;
+    // Keeps frames with equal arrival times in order.
+    std::uint64_t sequence;
+    Bytes bytes;
+
+    bool operator>(const HeldFrame& other) const {
+      return std::pair(prefix.arrival_time, sequence) > std::pair(other.prefix.arrival_time, other.sequence);
+    }
+  };
+
+  void deliver_frame(std::size_t link_index, Duration arrival_time, ByteView frame) override;
+  void hold_datagram(Duration testbed_time, ByteView datagram);
+
+  NodeId id_;
+  const TestbedClock& clock_;
+  const NodeSlot& slot_;
+  NodeFaults faults_;
+  RadioEmulator emulator_;
+  Bytes encoded_prefix_;
+  // A min-heap.
+  std::vector<HeldFrame> held_frames_;
+  std::vector<Bytes> spare_buffers_;
+  std::uint64_t received_count_ = 0;
+  std::uint64_t late_count_ = 0;
+};
+
+}  // namespace ridgeline

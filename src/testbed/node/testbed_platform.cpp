@@ -1,0 +1,85 @@
+#include "testbed/node/testbed_platform.h"
+
+#include <fmt/format.h>
+
+#include "runtime/text_file.h"
+
+namespace ridgeline {
+namespace {
+
+// A node publishes when it is awake anyway, so its metrics can be older than this while it is idle.
+constexpr Duration kPublicationInterval = 100ms;
+
+NodeSlot& join_run(const ControlBlock& control, std::size_t slot_index) {
+  if (slot_index >= control.get_slots().size()) {
+    throw ConfigError(fmt::format("the test bed slot must be below {}, got {}", control.get_slots().size(), slot_index));
+  }
+  NodeSlot& slot = control.get_slots()[slot_index];
+  slot.state = NodeSlot::State::kWaitingForStart;
+  control.wait_for_start();
+  return slot;
+}
+
+}  // namespace
+
+TestbedPlatform::TestbedPlatform(NodeId id, std::size_t slot_index, std::filesystem::path node_directory,
+                                 std::string_view recorder_name)
+    : id_(id),
+      node_directory_(std::move(node_directory)),
+      control_(FileDescriptor(kControlBlockDescriptor)),
+      slot_(join_run(control_, slot_index)),
+      clock_(control_, slot_, get_boot_id()) {
+  const std::string_view output_directory = control_.get_header().output_directory.data();
+  if (output_directory.empty() || id.role == Role::kRelay) return;
+  history_writer_.emplace(output_directory, recorder_name, HistoryMode::kUnbuffered);
+  observer_.emplace(id, *history_writer_, clock_);
+}
+
+std::unique_ptr<RadioDevice> TestbedPlatform::make_radio(UdpTransport& transport, DataRate /*rate*/) {
+  const std::filesystem::path path = node_directory_ / kRadioSpecFileName;
+  const std::string bytes = read_text_file(path);
+  std::optional<RadioSpec> spec = parse_radio_spec(Bytes(bytes.begin(), bytes.end()));
+  if (!spec) throw ConfigError(path.string() + ": malformed link specification");
+  auto radio = std::make_unique<EmulatedRadio>(transport, id_, *std::move(spec), get_boot_id(), clock_, slot_);
+  radio_ = radio.get();
+  return radio;
+}
+
+Node& TestbedPlatform::wrap_node(Node& node) {
+  node_ = &node;
+  if (network_) network_->set_isolated(clock_.get_now(), slot_.get_faults().is_wired_isolated, node);
+  slot_.state = NodeSlot::State::kRunning;
+  return *this;
+}
+
+void TestbedPlatform::handle_connected(MonotonicTime now, NodeId peer) {
+  if (!network_ || network_->admit_connected(peer)) node_->handle_connected(now, peer);
+}
+
+void TestbedPlatform::handle_disconnected(MonotonicTime now, NodeId peer) {
+  if (!network_ || network_->admit_disconnected(peer)) node_->handle_disconnected(now, peer);
+}
+
+void TestbedPlatform::handle_message(MonotonicTime now, NodeId peer, const Message& message) {
+  if (!network_ || network_->admit_message(peer)) node_->handle_message(now, peer, message);
+}
+
+MonotonicTime TestbedPlatform::poll(MonotonicTime now) {
+  ++poll_count_;
+  if (network_) network_->set_isolated(now, slot_.get_faults().is_wired_isolated, *node_);
+  const MonotonicTime deadline = node_->poll(now);
+  if (now >= next_publication_time_) {
+    next_publication_time_ = now + kPublicationInterval;
+    visit_metrics([this](std::string_view name, double value) { slot_.metrics.set_metric(name, value); });
+  }
+  // An idle wired node must still notice that its isolation has ended.
+  return network_ ? std::min(deadline, next_publication_time_) : deadline;
+}
+
+void TestbedPlatform::visit_metrics(const MetricVisitor& visitor) const {
+  visitor("wakeups_total", static_cast<double>(poll_count_));
+  if (radio_ != nullptr) radio_->visit_metrics(visitor);
+  node_->visit_metrics(visitor);
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <filesystem>
+
+#include "runtime/platform.h"
+#include "testbed/history/history_observer.h"
+#include "testbed/node/emulated_radio.h"
+#include "testbed/node/isolating_network.h"
+
+namespace ridgeline {
+
+// Beside a node's configuration file: its links, as serialize_radio_spec() writes them.
+inline constexpr std::string_view kRadioSpecFileName = "emulated_links.bin";
+
+// The Platform of a process that `up` started. It adds the radio emulator, the faults and the history, and publishes
+// the node's metrics. It wraps at most one radio, one network and one node.
+class TestbedPlatform final : public Platform, private Node {
+ public:
+  // Blocks until the run starts. Throws ConfigError if the process did not inherit a control block with that slot.
+  TestbedPlatform(NodeId id, std::size_t slot_index, std::filesystem::path node_directory,
+                  std::string_view recorder_name);
+
+  [[nodiscard]] const TestbedClock& get_clock() const override { return clock_; }
+  Observer& get_observer() override { return observer_ ? *observer_ : Platform::get_observer(); }
+  std::unique_ptr<RadioDevice> make_radio(UdpTransport& transport, DataRate rate) override;
+  WiredNetwork& wrap_network(WiredNetwork& network) override { return network_.emplace(network); }
+  Node& wrap_node(Node& node) override;
+  double get_bitrate_factor() override { return slot_.get_faults().bitrate_factor; }
+
+  [[nodiscard]] const ControlBlock& get_control_block() const { return control_; }
+  // Requires a run that records a history.
+  HistoryWriter& get_history_writer() { return history_writer_.value(); }
+
+ private:
+  void handle_frame(MonotonicTime now, ByteView frame) override { node_->handle_frame(now, frame); }
+  void handle_connected(MonotonicTime now, NodeId peer) override;
+  void handle_disconnected(MonotonicTime now, NodeId peer) override;
+  void handle_message(MonotonicTime now, NodeId peer, const Message& message) override;
+  MonotonicTime poll(MonotonicTime now) override;
+  void visit_metrics(const MetricVisitor& visitor) const override;
+
+  NodeId id_;
+  std::filesystem::path node_directory_;
+  ControlBlock control_;
+  NodeSlot& slot_;
+  TestbedClock clock_;
+  std::optional<HistoryWriter> history_writer_;
+  std::optional<HistoryObserver> observer_;
+  std::optional<IsolatingNetwork> network_;
+  const EmulatedRadio* radio_ = nullptr;
+  Node* node_ = nullptr;
+  MonotonicTime next_publication_time_;
+  std::uint64_t poll_count_ = 0;
+};
+
+}  // namespace ridgeline
