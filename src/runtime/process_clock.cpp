@@ -16,7 +16,7 @@ MonotonicTime ProcessClock::get_now() const {
 }
 
 UtcTime ProcessClock::get_utc(MonotonicTime now) const {
-  return std::chrono::floor<Duration>(std::chrono::system_clock::now()) + (now - get_now());
+  return UtcTime{read_wall_clock()} + (now - get_now());
 }
 
 BootId draw_boot_id() {

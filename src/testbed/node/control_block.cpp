@@ -16,18 +16,27 @@ constexpr std::size_t compute_block_size(std::size_t slot_count) {
 
 }  // namespace
 
-void MetricTable::set_metric(std::string_view name, double value) {
+void MetricTable::add_metric(std::string_view name, double value) {
   const std::uint32_t count = entry_count_.load(std::memory_order_relaxed);
   for (std::uint32_t attempt = 0; attempt < count; ++attempt) {
     next_index_ %= count;
     Entry& entry = entries_[next_index_++];
-    if (entry.get_name() == name) return entry.value.store(value, std::memory_order_relaxed);
+    if (entry.get_name() != name) continue;
+    entry.next_value += value;
+    return;
   }
   if (count == entries_.size() || name.size() > entries_[count].name.size()) return;
-  entries_[count].value = value;
+  entries_[count].value = 0;
+  entries_[count].next_value = value;
   entries_[count].name_size = name.size();
   std::ranges::copy(name, entries_[count].name.begin());
   ++entry_count_;
+}
+
+void MetricTable::publish_metrics() {
+  for (Entry& entry : std::span(entries_).first(entry_count_)) {
+    entry.value.store(std::exchange(entry.next_value, 0), std::memory_order_relaxed);
+  }
 }
 
 void MetricTable::visit_metrics(const MetricVisitor& visitor) const {
@@ -55,7 +64,7 @@ ControlBlock::ControlBlock(FileDescriptor descriptor) : descriptor_(std::move(de
 
 ControlBlock::~ControlBlock() { ::munmap(header_, compute_block_size(slots_.size())); }
 
-void ControlBlock::announce_start(std::chrono::steady_clock::time_point start_time, UtcTime start_utc) const {
+void ControlBlock::announce_start(Duration start_time, UtcTime start_utc) const {
   header_->start_time = start_time;
   header_->start_utc = start_utc;
   header_->is_started = 1;
@@ -68,7 +77,7 @@ void ControlBlock::wait_for_start() const {
 }
 
 Duration ControlBlock::get_host_time() const {
-  return std::chrono::floor<Duration>(std::chrono::steady_clock::now() - header_->start_time);
+  return read_steady_clock() - header_->start_time;
 }
 
 }  // namespace ridgeline

@@ -8,6 +8,7 @@
 
 #include "core/node.h"
 #include "runtime/file_descriptor.h"
+#include "runtime/process_clock.h"
 #include "testbed/model/fault_schedule.h"
 
 namespace ridgeline {
@@ -18,8 +19,9 @@ inline constexpr int kControlBlockDescriptor = 3;
 // The metrics of one boot of one process. One process writes them and the supervisor reads them.
 class MetricTable {
  public:
-  // Ignores a metric that does not fit.
-  void set_metric(std::string_view name, double value);
+  // Adds `value` to what the next publish_metrics() makes visible. Ignores a metric that does not fit.
+  void add_metric(std::string_view name, double value);
+  void publish_metrics();
   void visit_metrics(const MetricVisitor& visitor) const;
   // Requires that the writer has exited.
   void clear() { entry_count_ = 0; }
@@ -27,6 +29,7 @@ class MetricTable {
  private:
   struct Entry {
     std::atomic<double> value;
+    double next_value;
     std::uint8_t name_size;
     std::array<char, 55> name;
 
@@ -34,7 +37,7 @@ class MetricTable {
   };
 
   std::atomic<std::uint32_t> entry_count_;
-  // Where set_metric() looks first: a node visits its metrics in the same order every time.
+  // Where add_metric() looks first: a node visits its metrics in the same order every time.
   std::uint32_t next_index_;
   std::array<Entry, 240> entries_;
 };
@@ -50,6 +53,8 @@ struct NodeSlot {
 
   std::atomic<std::uint32_t> fault_version;
   std::array<NodeFaults, 2> faults;
+  // The process waits for this host time before it boots its node.
+  Duration first_boot_time;
   std::atomic<State> state;
   MetricTable metrics;
 };
@@ -58,7 +63,7 @@ struct ControlHeader {
   // A futex. The two times below are valid once it is 1.
   std::atomic<std::uint32_t> is_started;
   // The start of the run, on this host's steady clock and in UTC.
-  std::chrono::steady_clock::time_point start_time;
+  Duration start_time;
   UtcTime start_utc;
   // The test bed's clock is the coordinating host's. This is how far it has drifted from this host's since the start.
   std::atomic<Duration> clock_correction;
@@ -84,7 +89,7 @@ class ControlBlock {
   [[nodiscard]] ControlHeader& get_header() const { return *header_; }
   [[nodiscard]] std::span<NodeSlot> get_slots() const { return slots_; }
 
-  void announce_start(std::chrono::steady_clock::time_point start_time, UtcTime start_utc) const;
+  void announce_start(Duration start_time, UtcTime start_utc) const;
   void wait_for_start() const;
   // The time since the start by this host's clock. Add ControlHeader::clock_correction for the test bed's time.
   [[nodiscard]] Duration get_host_time() const;

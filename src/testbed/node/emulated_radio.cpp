@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/byte_io.h"
+#include "testbed/model/run_outputs.h"
 
 namespace ridgeline {
 namespace {
@@ -76,11 +77,7 @@ MonotonicTime EmulatedRadio::flush(MonotonicTime /*now*/) {
 }
 
 void EmulatedRadio::visit_metrics(const MetricVisitor& visitor) const {
-  const RadioCounters& counters = emulator_.get_counters();
-  visitor("radio_airtime_bytes_total", static_cast<double>(counters.airtime_bytes));
-  visitor("radio_frames_sent_total", static_cast<double>(counters.frames_sent));
-  visitor("radio_frames_lost_total", static_cast<double>(counters.frames_lost));
-  visitor("radio_frames_overflowed_total", static_cast<double>(counters.frames_overflowed));
+  visit_radio_counters(emulator_.get_counters(), visitor);
   visitor("radio_frames_received_total", static_cast<double>(received_count_));
   visitor("radio_frames_late_total", static_cast<double>(late_count_));
   get_transport().visit_metrics(visitor);

@@ -25,7 +25,7 @@ class EmulatedRadio final : public RadioDevice, private RadioEmulator::Sink {
   bool deliver_frames(MonotonicTime now, Node& node) override;
   MonotonicTime flush(MonotonicTime now) override;
 
-  // The transport's metrics, and radio_{airtime_bytes,frames_{sent,lost,overflowed,received,late}}_total.
+  // The emulator's and the transport's metrics, and radio_frames_{received,late}_total.
   void visit_metrics(const MetricVisitor& visitor) const;
 
  private:

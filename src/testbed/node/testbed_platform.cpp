@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "runtime/text_file.h"
 
 namespace ridgeline {
@@ -17,6 +19,7 @@ NodeSlot& join_run(const ControlBlock& control, std::size_t slot_index) {
   NodeSlot& slot = control.get_slots()[slot_index];
   slot.state = NodeSlot::State::kWaitingForStart;
   control.wait_for_start();
+  std::this_thread::sleep_for(slot.first_boot_time - control.get_host_time());
   return slot;
 }
 
@@ -70,7 +73,8 @@ MonotonicTime TestbedPlatform::poll(MonotonicTime now) {
   const MonotonicTime deadline = node_->poll(now);
   if (now >= next_publication_time_) {
     next_publication_time_ = now + kPublicationInterval;
-    visit_metrics([this](std::string_view name, double value) { slot_.metrics.set_metric(name, value); });
+    visit_metrics([this](std::string_view name, double value) { slot_.metrics.add_metric(name, value); });
+    slot_.metrics.publish_metrics();
   }
   // An idle wired node must still notice that its isolation has ended.
   return network_ ? std::min(deadline, next_publication_time_) : deadline;

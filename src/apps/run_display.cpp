@@ -1,0 +1,54 @@
+#include "apps/run_display.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+namespace ridgeline {
+namespace {
+
+// Rates are averaged over this many one-second samples, which span whole GOPs.
+constexpr std::size_t kWindowSampleCount = 5;
+// When standard error is not a terminal.
+constexpr std::size_t kSamplesPerLogLine = 10;
+
+constexpr std::array<std::string_view, 7> kPhaseNames{"loading",      "warm-up",    "running", "draining",
+                                                      "reading back", "collecting", "finished"};
+
+double sum_metric(const RunProgress& progress, const std::string& name) { return sum_role_metric(progress.metrics, name); }
+
+}  // namespace
+
+UpOptions RunDisplay::make_options() {
+  return {.program_directory = std::filesystem::read_symlink("/proc/self/exe").parent_path(),
+          .on_warning =
+              [this](const std::string& message) {
+                clear_status_line();
+                fmt::print(stderr, "ridgeline: warning: {}\n", message);
+              },
+          .on_progress = [this](const RunProgress& progress) { show_progress(progress); }};
+}
+
+void RunDisplay::clear_status_line() {
+  if (std::exchange(has_status_line_, false)) std::fputs("\r\033[K", stderr);
+}
+
+void RunDisplay::show_progress(const RunProgress& progress) {
+  samples_.push_back(progress);
+  if (samples_.size() > kWindowSampleCount) samples_.pop_front();
+  const bool is_terminal = ::isatty(STDERR_FILENO) != 0;
+  if (sample_count_++ % (is_terminal ? 1 : kSamplesPerLogLine) != (is_terminal ? 0 : 4) || samples_.size() < 2) return;
+  const auto compute_rate = [&](const std::string& name) {
+    const RunProgress& first = samples_.front();
+    return (sum_metric(progress, name) - sum_metric(first, name)) / to_seconds(progress.time - first.time);
+  };
+  const std::string line = fmt::format(
+      "{:.0f} s {}: {:.1f} Mbit/s captured, {:.0f}% link loss, {:.1f} cores", to_seconds(progress.time),
+      kPhaseNames.at(static_cast<std::size_t>(progress.phase)), compute_rate("video_bytes_captured_total") * 8e-6,
+      100 * compute_rate("radio_frames_lost_total") / std::max(1.0, compute_rate("radio_frames_sent_total")),
+      compute_rate("cpu_seconds_total"));
+  clear_status_line();
+  has_status_line_ = is_terminal;
+  std::fputs((is_terminal ? line : line + "\n").c_str(), stderr);
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,218 @@
+#include "testbed/up/host_agent.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+
+#include "testbed/model/seeds.h"
+#include "testbed/up/host_capacity.h"
+
+namespace ridgeline {
+namespace {
+
+constexpr Duration kRefreshInterval = 500ms;
+// Real cameras do not share a frame clock, so their first boots are spread over this interval.
+constexpr Duration kCameraBootSpread = 500ms;
+constexpr std::size_t kMemorySamplesPerPoll = 16;
+constexpr std::size_t kLogTailLineCount = 40;
+
+std::string read_log_tail(const std::filesystem::path& path) {
+  std::ifstream file(path);
+  std::deque<std::string> lines;
+  for (std::string line; std::getline(file, line);) {
+    lines.push_back(line);
+    if (lines.size() > kLogTailLineCount) lines.pop_front();
+  }
+  return fmt::format("{}", fmt::join(lines, "\n"));
+}
+
+}  // namespace
+
+HostAgent::HostAgent(const RunPlan& plan, std::uint64_t run_id)
+    : plan_(plan),
+      files_(plan, run_id),
+      control_(ControlBlock::create(plan.placement.get_processes().size())),
+      log_path_(plan.options.output_directory / "nodes.log") {
+  const int flags = O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC | (files_.is_resumed() ? 0 : O_TRUNC);
+  log_ = FileDescriptor(check_system_call(::open(log_path_.c_str(), flags, 0666), "cannot write nodes.log"));
+  ControlHeader& header = control_.get_header();
+  header.first_camera_slot = plan.topology.relay_count;
+  if (plan.options.records_history) {
+    plan.options.output_directory.string().copy(header.output_directory.data(), header.output_directory.size() - 1);
+  }
+  const Scenario& scenario = plan.scenario;
+  const double spread_s = scenario.video.synchronized_keyframes ? 0 : to_seconds(std::min(kCameraBootSpread, scenario.warmup));
+  Random random(derive_seed(scenario.seed, SeedStream::kBoots));
+  for (std::size_t slot = 0; const PlacedProcess& placed : plan.placement.get_processes()) {
+    NodeSlot& node_slot = control_.get_slots()[slot++];
+    node_slot.set_faults({});
+    if (placed.id.role == Role::kCamera) node_slot.first_boot_time = from_seconds(random.draw_uniform(0, spread_s));
+    if (placed.host_index != plan.options.host_index) continue;
+    Process& process = processes_.emplace_back();
+    process.slot = slot - 1;
+    process.id = placed.id;
+    process.is_read_back = placed.viewer.kind == ViewerSpec::Kind::kReadBack;
+  }
+  status_.measurement.core_count = count_usable_cores();
+}
+
+HostAgent::~HostAgent() {
+  // Signaled first, so that they exit in parallel.
+  for (const Process& process : processes_) {
+    if (process.child) process.child->send_signal(SIGKILL);
+  }
+  processes_.clear();
+  if (!plan_.options.keeps_data) files_.remove_all();
+}
+
+void HostAgent::record_past_fault(const FaultOrder& order) {
+  for (const auto& [slot, faults] : order.faults) {
+    RIDGELINE_CHECK(slot < control_.get_slots().size());
+    control_.get_slots()[slot].set_faults(faults);
+  }
+  if (order.action == Action::kFocus) ++control_.get_header().focus_version;
+}
+
+void HostAgent::start_processes() {
+  for (Process& process : processes_) reconcile_process(process);
+}
+
+void HostAgent::apply_fault(const FaultOrder& order) {
+  record_past_fault(order);
+  for (Process& process : processes_) {
+    if (!order.faults.contains(process.slot)) continue;
+    reconcile_process(process);
+    apply_disk_action(process, order);
+  }
+}
+
+void HostAgent::apply_disk_action(Process& process, const FaultOrder& order) {
+  if (order.phase == FaultStep::Phase::kSnapshot) {
+    const bool is_running = process.child && !process.is_paused;
+    if (is_running) process.child->stop_and_wait();
+    files_.take_snapshot(process.id, order.event_index);
+    if (is_running) process.child->send_signal(SIGCONT);
+  }
+  if (order.phase != FaultStep::Phase::kApply) return;
+  if (order.action == Action::kWipe) files_.wipe_data(process.id);
+  if (order.action == Action::kRollback) files_.restore_snapshot(process.id, order.event_index);
+}
+
+void HostAgent::reconcile_process(Process& process) {
+  NodeSlot& slot = get_slot(process);
+  const NodeFaults faults = slot.get_faults();
+  const bool should_run = !faults.is_down && !process.is_finished && phase_ <= RunPhase::kReadingBack &&
+                          (!process.is_read_back || phase_ == RunPhase::kReadingBack);
+  if (process.child && !should_run) {
+    process.child->send_signal(SIGKILL);
+    retire_process(process);
+  }
+  if (!process.child && should_run) {
+    slot.state = NodeSlot::State::kLoading;
+    process.child.emplace(files_.make_command(process.slot), log_.get(), control_.get_descriptor());
+    process.is_paused = false;
+  }
+  if (process.child && std::exchange(process.is_paused, faults.is_paused) != faults.is_paused) {
+    process.child->send_signal(faults.is_paused ? SIGSTOP : SIGCONT);
+  }
+}
+
+std::string HostAgent::retire_process(Process& process) {
+  std::string outcome = process.child->wait_for_exit();
+  std::map<std::string, double>& counters = retired_counters_[process.id.role];
+  counters[kCpuSecondsMetric] += process.child->get_cpu_seconds();
+  get_slot(process).metrics.visit_metrics([&](std::string_view name, double value) {
+    if (name.ends_with("_total")) counters[std::string(name)] += value;
+  });
+  get_slot(process).metrics.clear();
+  process.child.reset();
+  return outcome;
+}
+
+void HostAgent::handle_exit(Process& process) {
+  const std::string outcome = retire_process(process);
+  process.is_finished = true;
+  if (process.is_read_back && outcome.empty()) return;
+  throw std::runtime_error(fmt::format("{} {} without a fault that calls for it. The end of {}:\n{}",
+                                       to_string(process.id), outcome.empty() ? "exited" : outcome, log_path_.string(),
+                                       read_log_tail(log_path_)));
+}
+
+void HostAgent::enter_phase(RunPhase phase) {
+  while (phase_ < phase) {
+    refresh_metrics();
+    phase_ = static_cast<RunPhase>(static_cast<int>(phase_) + 1);
+    if (phase_ == RunPhase::kMeasuring) {
+      baseline_ = status_.totals;
+      baseline_busy_core_seconds_ = read_busy_core_seconds();
+    }
+    if (phase_ == RunPhase::kReadingBack) sample_memory(processes_.size());
+    if (phase_ == RunPhase::kCollecting) {
+      // A crash in the last moment still fails the run.
+      poll();
+      for (const Process& process : processes_) {
+        if (process.child) process.child->send_signal(SIGKILL);
+      }
+    }
+    if (phase_ >= RunPhase::kReadingBack) start_processes();
+  }
+}
+
+bool HostAgent::have_reached_state(NodeSlot::State state) const {
+  return std::ranges::all_of(processes_, [&](const Process& process) {
+    return !process.child || process.is_paused || get_slot(process).state >= state;
+  });
+}
+
+void HostAgent::poll() {
+  while (const std::optional<pid_t> id = ChildProcess::find_exited_child()) {
+    const auto has_id = [&](const Process& process) { return process.child && process.child->get_id() == *id; };
+    const auto process = std::ranges::find_if(processes_, has_id);
+    RIDGELINE_CHECK(process != processes_.end());
+    handle_exit(*process);
+  }
+  status_.is_loaded = status_.is_loaded || have_reached_state(NodeSlot::State::kWaitingForStart);
+  status_.is_running = status_.is_running || (phase_ > RunPhase::kLoading && have_reached_state(NodeSlot::State::kRunning));
+  status_.is_read_back_finished =
+      phase_ >= RunPhase::kReadingBack &&
+      std::ranges::none_of(processes_, [](const Process& process) { return process.is_read_back && process.child; });
+  if (phase_ == RunPhase::kDraining) sample_memory(kMemorySamplesPerPoll);
+  if (read_steady_clock() < next_refresh_time_) return;
+  refresh_metrics();
+  require_free_disk_space(plan_);
+}
+
+void HostAgent::refresh_metrics() {
+  next_refresh_time_ = read_steady_clock() + kRefreshInterval;
+  status_.totals = retired_counters_;
+  status_.forwarded_counts.clear();
+  for (const Process& process : processes_) {
+    if (!process.child) continue;
+    std::map<std::string, double>& totals = status_.totals[process.id.role];
+    totals[kCpuSecondsMetric] += process.child->get_cpu_seconds();
+    get_slot(process).metrics.visit_metrics([&](std::string_view name, double value) {
+      totals[std::string(name)] += value;
+      if (process.id.role == Role::kRelay && name == "frames_forwarded_total") {
+        status_.forwarded_counts[process.id.index] = value;
+      }
+    });
+  }
+  if (phase_ != RunPhase::kMeasuring) return;
+  status_.measurement.metrics = status_.totals;
+  subtract_counters(status_.measurement.metrics, baseline_);
+  status_.measurement.busy_core_seconds = read_busy_core_seconds() - baseline_busy_core_seconds_;
+}
+
+// Spread over several polls, because reading the page tables of thousands of processes takes seconds.
+void HostAgent::sample_memory(std::size_t max_process_count) {
+  const std::size_t end_index = std::min(processes_.size(), memory_sample_count_ + max_process_count);
+  for (; memory_sample_count_ < end_index; ++memory_sample_count_) {
+    const Process& process = processes_[memory_sample_count_];
+    if (process.child) status_.measurement.metrics[process.id.role][kPssMetric] += process.child->measure_pss_mib();
+  }
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <deque>
+
+#include "testbed/node/control_block.h"
+#include "testbed/up/child_process.h"
+#include "testbed/up/host_messages.h"
+#include "testbed/up/node_files.h"
+
+namespace ridgeline {
+
+// Runs this host's processes, keeps them in the state that the faults call for, and measures them.
+class HostAgent {
+ public:
+  // `plan` must outlive the agent. Starts no process yet.
+  HostAgent(const RunPlan& plan, std::uint64_t run_id);
+  HostAgent(const HostAgent&) = delete;
+  HostAgent& operator=(const HostAgent&) = delete;
+  // Kills every process, and removes the nodes' files unless the options keep them.
+  ~HostAgent();
+
+  // For the faults that preceded this start of the agent. Call it before start_processes().
+  void record_past_fault(const FaultOrder& order);
+  // The processes load their configuration, and then wait for ControlBlock::announce_start().
+  void start_processes();
+  void apply_fault(const FaultOrder& order);
+  // Ignores a phase that is not later than the current one.
+  void enter_phase(RunPhase phase);
+  // Call it every few milliseconds. Throws std::runtime_error if a process has ended by itself or the disk is full.
+  void poll();
+
+  [[nodiscard]] const ControlBlock& get_control_block() const { return control_; }
+  // Without the fields that concern the link to the coordinator.
+  [[nodiscard]] const HostStatus& get_status() const { return status_; }
+
+ private:
+  struct Process {
+    std::size_t slot = 0;
+    NodeId id;
+    bool is_read_back = false;
+    std::optional<ChildProcess> child;
+    bool is_paused = false;
+    bool is_finished = false;
+  };
+
+  [[nodiscard]] NodeSlot& get_slot(const Process& process) const { return control_.get_slots()[process.slot]; }
+  // Starts, kills, stops or continues the process.
+  void reconcile_process(Process& process);
+  // Waits for the process, keeps its counters, and returns how it ended.
+  std::string retire_process(Process& process);
+  void apply_disk_action(Process& process, const FaultOrder& order);
+  void handle_exit(Process& process);
+  [[nodiscard]] bool have_reached_state(NodeSlot::State state) const;
+  void refresh_metrics();
+  void sample_memory(std::size_t max_process_count);
+
+  const RunPlan& plan_;
+  NodeFiles files_;
+  ControlBlock control_;
+  std::filesystem::path log_path_;
+  FileDescriptor log_;
+  std::deque<Process> processes_;
+  RunPhase phase_ = RunPhase::kLoading;
+  HostStatus status_;
+  Duration next_refresh_time_{};
+  // The counters of the boots that have ended.
+  RoleMetrics retired_counters_;
+  // At the start of the measured interval.
+  RoleMetrics baseline_;
+  double baseline_busy_core_seconds_ = 0;
+  std::size_t memory_sample_count_ = 0;
+};
+
+}  // namespace ridgeline

@@ -1,0 +1,147 @@
+#include "testbed/up/host_capacity.h"
+
+#include <fmt/format.h>
+#include <sched.h>
+
+#include <array>
+#include <fstream>
+
+#include "testbed/node/emulated_radio.h"
+#include "testbed/up/child_process.h"
+
+namespace ridgeline {
+namespace {
+
+// Rounded from the valley's figures in journal/runtime.md, by Role.
+constexpr std::array<double, 5> kMemoryMibPerProcess{1, 10, 500, 200, 10};
+constexpr double kCoresPerMbitHop = 0.002;
+constexpr double kHistoryBytesPerCameraSecond = 10e3;
+constexpr double kMinFreeDiskBytes = 128e6;
+constexpr double kMinSocketBufferBytes = 1 << 20;
+constexpr double kMaxLateFrameRatio = 0.01;
+
+double get_free_bytes(const std::filesystem::path& directory) {
+  return static_cast<double>(std::filesystem::space(directory).available);
+}
+
+double sum_metric(const RoleMetrics& metrics, const std::string& name) {
+  double sum = 0;
+  for (const auto& [role, values] : metrics) sum += values.contains(name) ? values.at(name) : 0;
+  return sum;
+}
+
+struct Demand {
+  double core_count = 0;
+  double memory_mib = 0;
+  double disk_bytes = 0;
+};
+
+Demand estimate_demand(const RunPlan& plan) {
+  const Topology& topology = plan.topology;
+  const Scenario& scenario = plan.scenario;
+  double bits_per_second = 0;
+  for (const DataRate bitrate : topology.camera_bitrates) bits_per_second += static_cast<double>(bitrate.bits_per_second);
+  // A run without an end is checked again as it goes.
+  const double seconds = to_seconds(scenario.get_drain_end());
+  const double copy_share = std::min(1.0, 3.0 / std::max(topology.archive_count, 1U));
+  double archive_bytes = bits_per_second / 8 * seconds * copy_share;
+  if (const auto quota_bytes = scenario.archive.quota_bytes) {
+    const auto quota = static_cast<double>(*quota_bytes);
+    archive_bytes = scenario.duration == 0us ? quota : std::min(archive_bytes, quota);
+  }
+  const double cores_per_node = kCoresPerMbitHop * bits_per_second / 1e6 * topology.cost_floor /
+                                static_cast<double>(plan.placement.get_processes().size());
+
+  Demand demand{.disk_bytes = kMinFreeDiskBytes + kHistoryBytesPerCameraSecond * topology.camera_count * seconds};
+  for (const PlacedProcess& process : plan.placement.get_processes()) {
+    if (process.host_index != plan.options.host_index) continue;
+    demand.core_count += cores_per_node;
+    // The wired nodes' buffers follow the traffic.
+    const bool is_wired = process.id.role == Role::kGateway || process.id.role == Role::kArchive;
+    demand.memory_mib += kMemoryMibPerProcess.at(static_cast<std::size_t>(process.id.role)) *
+                         (is_wired ? std::clamp(bits_per_second / 600e6, 0.1, 1.0) : 1);
+    if (process.id.role == Role::kArchive) demand.disk_bytes += archive_bytes;
+  }
+  return demand;
+}
+
+}  // namespace
+
+double count_usable_cores() {
+  cpu_set_t cores{};
+  check_system_call(::sched_getaffinity(0, sizeof(cores), &cores), "sched_getaffinity");
+  double quota = 0;
+  double period = 0;
+  const bool has_quota = static_cast<bool>(std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period);
+  return has_quota ? std::min<double>(CPU_COUNT(&cores), quota / period) : CPU_COUNT(&cores);
+}
+
+double read_busy_core_seconds() {
+  std::ifstream file("/proc/stat");
+  std::string label;
+  // User, nice, system, idle, I/O wait, interrupt, soft interrupt and steal time.
+  std::array<double, 8> ticks{};
+  file >> label;
+  for (double& tick_count : ticks) file >> tick_count;
+  return (ticks[0] + ticks[1] + ticks[2] + ticks[5] + ticks[6] + ticks[7]) / static_cast<double>(::sysconf(_SC_CLK_TCK));
+}
+
+void check_host_capacity(const RunPlan& plan) {
+  const Demand demand = estimate_demand(plan);
+  const double memory_mib = read_labeled_number("/proc/meminfo", "MemAvailable:") / 1024;
+  if (demand.memory_mib > memory_mib) {
+    throw std::runtime_error(fmt::format(
+        "this host is too small: its nodes need about {:.0f} MiB of memory, and {:.0f} MiB is available; use "
+        "`simulate`, or divide the nodes among hosts",
+        demand.memory_mib, memory_mib));
+  }
+  const double disk_bytes = get_free_bytes(plan.get_nodes_directory());
+  if (demand.disk_bytes > disk_bytes) {
+    throw std::runtime_error(fmt::format(
+        "this host's disk is too small: the run needs about {:.1f} GB in {}, and {:.1f} GB is free; shorten the run, "
+        "set archive.quota_mib or use --data-directory",
+        demand.disk_bytes / 1e9, plan.get_nodes_directory().string(), disk_bytes / 1e9));
+  }
+  if (demand.core_count > count_usable_cores()) {
+    plan.report_warning(fmt::format(
+        "this host is too small: its nodes need about {:.1f} cores, and it has {:g}. Lost video will be the host's "
+        "doing; use `simulate`, or divide the nodes among hosts",
+        demand.core_count, count_usable_cores()));
+  }
+  const double buffer_bytes = read_labeled_number("/proc/sys/net/core/rmem_max", "");
+  if (demand.core_count > 1 && buffer_bytes < kMinSocketBufferBytes) {
+    plan.report_warning(fmt::format(
+        "net.core.rmem_max is {:.0f}, so the kernel may drop frames; run: sysctl -w net.core.rmem_max=4194304",
+        buffer_bytes));
+  }
+}
+
+void require_free_disk_space(const RunPlan& plan) {
+  for (const std::filesystem::path& directory : {plan.get_nodes_directory(), plan.options.output_directory}) {
+    const double free_bytes = get_free_bytes(directory);
+    if (free_bytes >= kMinFreeDiskBytes) continue;
+    throw std::runtime_error(fmt::format("the disk of {} has only {:.0f} MB free; shorten the run or set archive.quota_mib",
+                                         directory.string(), free_bytes / 1e6));
+  }
+}
+
+nlohmann::ordered_json describe_host_load(const HostMeasurement& measurement, Duration interval) {
+  const double drop_count = sum_metric(measurement.metrics, "frames_dropped_kernel_total");
+  const double late_ratio = sum_metric(measurement.metrics, "radio_frames_late_total") /
+                            std::max(1.0, sum_metric(measurement.metrics, "radio_frames_received_total"));
+  const double busy_cores = measurement.busy_core_seconds / to_seconds(interval);
+  nlohmann::ordered_json entry{{"core_count", measurement.core_count},
+                               {"busy_cores", busy_cores},
+                               {"kernel_drops", drop_count},
+                               {"late_frame_ratio", late_ratio},
+                               {"overload", nullptr}};
+  if (drop_count > 0 || late_ratio > kMaxLateFrameRatio) {
+    entry["overload"] = fmt::format(
+        "its kernel dropped {:.0f} packets and {:.1f}% of the frames reached their node over {:g} ms late, with {:.1f} "
+        "of {:g} cores busy",
+        drop_count, 100 * late_ratio, to_milliseconds(EmulatedRadio::kLateThreshold), busy_cores, measurement.core_count);
+  }
+  return entry;
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,81 @@
+#include "testbed/up/node_config_builder.h"
+
+#include <algorithm>
+
+#include "gateway/http/credentials.h"
+#include "testbed/model/node_configs.h"
+
+namespace ridgeline {
+namespace {
+
+constexpr std::uint64_t kMinSpoolQuotaBytes = std::uint64_t{64} << 20;
+
+Key derive_camera_key(const RunPlan& plan, CameraId camera) {
+  return plan.secret.derive_key(to_string(NodeId{Role::kCamera, camera}));
+}
+
+void add_radio(const RunPlan& plan, const SocketAddress& listen_address, NodeConfig& config) {
+  config.mesh = make_mesh_config(plan.scenario, plan.topology, config.id);
+  config.mesh.mesh_key = plan.secret.derive_key("mesh");
+  config.radio = {listen_address, plan.topology.rate};
+  for (const std::uint32_t site_index : plan.topology.get_site(config.id).neighbors) {
+    const NodeId neighbor = plan.topology.sites[site_index].id;
+    config.radio.neighbors[neighbor] = plan.placement.get_process(neighbor).address;
+  }
+}
+
+void add_wired(const RunPlan& plan, const SocketAddress& listen_address, NodeConfig& config) {
+  config.wired = {.listen_address = listen_address, .key = plan.secret.derive_key("wired")};
+  for (const PlacedProcess& peer : plan.placement.get_processes()) {
+    const bool is_wired = peer.id.role == Role::kGateway || peer.id.role == Role::kArchive;
+    if (is_wired && peer.id != config.id) config.wired.peers[peer.id] = peer.address;
+  }
+}
+
+void add_gateway(const RunPlan& plan, NodeConfig& config) {
+  for (CameraId camera = 0; camera < plan.topology.camera_count; ++camera) {
+    config.camera_keys[camera] = derive_camera_key(plan, camera);
+  }
+  const Endpoints endpoints = plan.make_endpoints();
+  const SocketAddress address = plan.placement.get_listen_address(plan.placement.get_process(config.id).http_address);
+  HttpConfig& http = config.http;
+  http.bind_address = address.format_host();
+  http.port = address.get_port();
+  if (plan.placement.is_distributed()) {
+    http.tls_certificate_file = endpoints.certificate_authority_file;
+    http.tls_private_key_file = plan.get_nodes_directory() / kPrivateKeyFileName;
+  }
+  const std::filesystem::path console_directory = plan.options.program_directory / "../share/ridgeline/console";
+  if (std::filesystem::is_directory(console_directory)) http.console_directory = console_directory;
+  http.directory.gateway_urls = endpoints.gateway_urls;
+  http.directory.tokens = {{"testbed", AccessRole::kOperator, hash_api_token(endpoints.token)}};
+  for (const Site& site : plan.topology.sites) {
+    http.directory.sites.push_back({site.id, site.name.empty() ? to_string(site.id) : site.name,
+                                    site.geographic_position.latitude, site.geographic_position.longitude,
+                                    site.bearing_degrees, site.field_of_view_degrees});
+  }
+}
+
+}  // namespace
+
+NodeConfig build_node_config(const RunPlan& plan, NodeId id) {
+  NodeConfig config{.id = id, .data_directory = kDataDirectoryName};
+  const SocketAddress listen_address = plan.placement.get_listen_address(plan.placement.get_process(id).address);
+  if (has_radio(id.role)) add_radio(plan, listen_address, config);
+  if (id.role == Role::kGateway || id.role == Role::kArchive) add_wired(plan, listen_address, config);
+  if (id.role == Role::kGateway) add_gateway(plan, config);
+  if (id.role == Role::kArchive) config.archive = make_archive_config(plan.scenario, plan.topology);
+  if (id.role == Role::kCamera) {
+    config.camera_key = derive_camera_key(plan, id.index);
+    config.video.source = plan.scenario.video.source;
+    config.video.synthetic = make_synthetic_source_config(plan.scenario, plan.topology, id.index);
+    // A scenario that bounds the archive must bound the cameras' disks as well.
+    if (const auto quota_bytes = plan.scenario.archive.quota_bytes) {
+      config.spool_quota_bytes = std::clamp<std::uint64_t>(*quota_bytes / plan.topology.camera_count,
+                                                           kMinSpoolQuotaBytes, config.spool_quota_bytes);
+    }
+  }
+  return config;
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,222 @@
+#include "testbed/up/placement.h"
+
+#include <fmt/format.h>
+#include <netdb.h>
+#include <sys/un.h>
+
+#include <algorithm>
+#include <random>
+#include <regex>
+#include <sstream>
+
+#include "testbed/model/node_configs.h"
+#include "testbed/model/run_outputs.h"
+
+namespace ridgeline {
+namespace {
+
+// Below the ephemeral range, so that no outgoing connection takes the port of a node that is down.
+constexpr std::string_view kDefaultPort = "10000";
+constexpr std::uint32_t kCamerasPerRecordingProcess = 200;
+constexpr std::uint32_t kCamerasPerReadBackProcess = 50;
+
+std::uint32_t divide_rounding_up(std::uint32_t value, std::uint32_t divisor) { return (value + divisor - 1) / divisor; }
+
+// Returns false if the address is in use.
+bool try_bind(const FileDescriptor& socket, const sockaddr* address, socklen_t size) {
+  const int result = ::bind(socket.get(), address, size);
+  if (result < 0 && errno == EADDRINUSE) return false;
+  check_system_call(result, "bind");
+  return true;
+}
+
+// The result is closed if the address is in use. With `is_reusable`, a later listener may bind the same address.
+FileDescriptor bind_socket(const SocketAddress& address, int type, bool is_reusable) {
+  FileDescriptor socket(check_system_call(::socket(address.get_family(), type | SOCK_CLOEXEC, 0), "socket"));
+  const int value = is_reusable ? 1 : 0;
+  check_system_call(::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &value, sizeof(value)), "SO_REUSEADDR");
+  return try_bind(socket, address.data(), address.size()) ? std::move(socket) : FileDescriptor();
+}
+
+bool is_port_free(const SocketAddress& address) {
+  return bind_socket(address, SOCK_DGRAM, false).is_open() && bind_socket(address, SOCK_STREAM, false).is_open();
+}
+
+}  // namespace
+
+HostSpec parse_host_spec(const std::string& text) {
+  std::smatch match;
+  if (!std::regex_match(text, match, std::regex(R"(([\w.-]+)(?::([1-9]\d{0,4}))?(?:=(.+))?)")) ||
+      (match[2].matched && std::stoi(match[2]) > UINT16_MAX)) {
+    throw ConfigError(fmt::format(R"(--host must be ADDRESS[:PORT][=ROLES], got "{}")", text));
+  }
+  HostSpec host{.name = match[1]};
+  const std::string port = match[2].matched ? match[2].str() : std::string(kDefaultPort);
+  const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_STREAM};
+  addrinfo* results = nullptr;
+  if (const int error = ::getaddrinfo(host.name.c_str(), port.c_str(), &hints, &results)) {
+    throw ConfigError(fmt::format(R"(--host: cannot resolve "{}": {})", host.name, ::gai_strerror(error)));
+  }
+  host.address = SocketAddress(results->ai_addr, results->ai_addrlen);
+  ::freeaddrinfo(results);
+
+  std::istringstream items(match[3]);
+  for (std::string item; std::getline(items, item, ',');) {
+    if (const std::optional<Role> role = parse_role(item)) {
+      host.roles.insert(*role);
+    } else if (const std::optional<NodeId> id = parse_node_id(item)) {
+      host.nodes.insert(*id);
+    } else {
+      throw ConfigError(fmt::format(R"(--host: "{}" is not a role, such as relay, or a node, such as archive:0)", item));
+    }
+  }
+  return host;
+}
+
+Placement::Placement(const Scenario& scenario, const Topology& topology, std::vector<HostSpec> hosts, bool has_viewers)
+    : hosts_(std::move(hosts)) {
+  for (const Role role : {Role::kRelay, Role::kCamera, Role::kGateway, Role::kArchive}) {
+    for (NodeId id{role, 0}; id.index < topology.get_node_count(role); ++id.index) processes_.push_back({id});
+  }
+  if (has_viewers) add_viewers(scenario, topology);
+  if (hosts_.empty()) claim_loopback_address();
+
+  std::set<NodeId> named_nodes;
+  for (const HostSpec& host : hosts_) {
+    for (const NodeId id : host.nodes) {
+      if (id.index >= topology.get_node_count(id.role)) {
+        throw ConfigError(fmt::format("--host names {}, which is not a node of the scenario", to_string(id)));
+      }
+      if (!named_nodes.insert(id).second) throw ConfigError(fmt::format("--host names {} twice", to_string(id)));
+    }
+  }
+  for (const Role role : {Role::kRelay, Role::kCamera, Role::kGateway, Role::kArchive, Role::kViewer}) assign_hosts(role);
+  assign_ports();
+}
+
+void Placement::add_viewers(const Scenario& scenario, const Topology& topology) {
+  std::uint32_t index = 0;
+  const auto add_process = [&](const ViewerSpec& spec) { processes_.push_back({{Role::kViewer, index++}, spec}); };
+  const RunDescription run = make_run_description(scenario, topology, false);
+  for (ViewerId viewer = 0; viewer < scenario.viewers.count; ++viewer) {
+    ViewerSpec spec{ViewerSpec::Kind::kWorkload, viewer, make_workload_config(scenario, topology)};
+    if (std::ranges::count(run.slow_viewers, viewer) > 0) spec.read_rate = compute_slow_viewer_rate(scenario, topology);
+    add_process(spec);
+  }
+  RecorderConfig recorder{.gateway_count = topology.gateway_count, .camera_count = topology.camera_count};
+  recorder.part_count = divide_rounding_up(topology.camera_count, kCamerasPerRecordingProcess);
+  for (const ViewerId viewer : run.recording_viewers) {
+    recorder.first_gateway = viewer == run.recording_viewers.front() ? 0 : topology.gateway_count - 1;
+    for (recorder.part_index = 0; recorder.part_index < recorder.part_count; ++recorder.part_index) {
+      add_process({ViewerSpec::Kind::kRecording, viewer, {}, recorder});
+    }
+  }
+  recorder.part_count = divide_rounding_up(topology.camera_count, kCamerasPerReadBackProcess);
+  for (recorder.part_index = 0; recorder.part_index < recorder.part_count; ++recorder.part_index) {
+    recorder.first_gateway = recorder.part_index % topology.gateway_count;
+    add_process({ViewerSpec::Kind::kReadBack, run.recording_viewers.back() + 1, {}, recorder});
+  }
+}
+
+void Placement::claim_loopback_address() {
+  std::random_device random;
+  while (reserved_sockets_.empty()) {
+    const auto draw_byte = [&] { return 1 + random() % 254; };
+    const HostSpec host = parse_host_spec(fmt::format("127.{}.{}.{}", draw_byte(), draw_byte(), draw_byte()));
+    // A name in the abstract socket namespace is a lock that is shared by all users and freed on exit.
+    sockaddr_un name{AF_UNIX};
+    fmt::format_to(&name.sun_path[1], "ridgeline-up-{}", host.name);
+    FileDescriptor claim(check_system_call(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
+    if (!try_bind(claim, reinterpret_cast<const sockaddr*>(&name), sizeof(name))) continue;
+    hosts_.push_back(host);
+    reserved_sockets_.push_back(std::move(claim));
+  }
+}
+
+void Placement::assign_hosts(Role role) {
+  const auto list_hosts = [&](const auto& predicate) {
+    std::vector<std::size_t> indexes;
+    for (std::size_t index = 0; index < hosts_.size(); ++index) {
+      if (predicate(hosts_[index])) indexes.push_back(index);
+    }
+    return indexes;
+  };
+  std::vector<PlacedProcess*> unnamed_processes;
+  for (PlacedProcess& process : processes_) {
+    if (process.id.role != role) continue;
+    const auto named_hosts = list_hosts([&](const HostSpec& host) { return host.nodes.contains(process.id); });
+    if (named_hosts.empty()) unnamed_processes.push_back(&process);
+    if (!named_hosts.empty()) process.host_index = named_hosts.front();
+  }
+  auto hosts = list_hosts([&](const HostSpec& host) { return host.roles.contains(role); });
+  // Viewers record the outcome, so they stay on the host that must not fail.
+  if (hosts.empty() && role == Role::kViewer) hosts = {0};
+  if (hosts.empty()) hosts = list_hosts([](const HostSpec& host) { return host.roles.empty() && host.nodes.empty(); });
+  if (hosts.empty() && !unnamed_processes.empty()) {
+    throw ConfigError(fmt::format("no --host runs {}; name it or its role, or give a host without =ROLES",
+                                  to_string(unnamed_processes.front()->id)));
+  }
+  // Consecutive relays are neighbors, so most of their traffic stays on one host.
+  for (std::size_t index = 0; index < unnamed_processes.size(); ++index) {
+    unnamed_processes[index]->host_index = hosts[index * hosts.size() / unnamed_processes.size()];
+  }
+}
+
+void Placement::assign_ports() {
+  std::vector<std::uint32_t> used_port_counts(hosts_.size());
+  const auto take_address = [&](std::size_t host_index) {
+    const SocketAddress& first_address = hosts_[host_index].address;
+    while (true) {
+      const std::uint32_t port = first_address.get_port() + ++used_port_counts[host_index];
+      if (port > UINT16_MAX) {
+        throw ConfigError(fmt::format("the nodes of host {} need more ports than follow {}", host_index,
+                                      to_string(first_address)));
+      }
+      if (is_distributed() || is_port_free(first_address.replace_port(port))) return first_address.replace_port(port);
+    }
+  };
+  for (PlacedProcess& process : processes_) {
+    if (process.id.role != Role::kViewer) process.address = take_address(process.host_index);
+    if (process.id.role != Role::kGateway) continue;
+    if (is_distributed()) {
+      process.http_address = take_address(process.host_index);
+      continue;
+    }
+    // Stays bound, so that the port is still free when the gateway restarts.
+    reserved_sockets_.push_back(bind_socket(*SocketAddress::parse("127.0.0.1:0"), SOCK_STREAM, true));
+    process.http_address = get_local_address(reserved_sockets_.back().get());
+  }
+}
+
+std::size_t Placement::get_slot(NodeId id) const {
+  const auto position = std::ranges::lower_bound(processes_, id, {}, &PlacedProcess::id);
+  RIDGELINE_CHECK(position != processes_.end() && position->id == id);
+  return position - processes_.begin();
+}
+
+std::vector<NodeId> Placement::list_nodes(std::size_t host_index) const {
+  std::vector<NodeId> nodes;
+  for (const PlacedProcess& process : processes_) {
+    if (process.host_index == host_index && process.id.role != Role::kViewer) nodes.push_back(process.id);
+  }
+  return nodes;
+}
+
+SocketAddress Placement::get_listen_address(const SocketAddress& address) const {
+  // A host often resolves its own name to a loopback address that the other hosts cannot reach.
+  const bool is_local = std::ranges::all_of(hosts_, [](const HostSpec& host) { return host.address.is_loopback(); });
+  return is_local ? address : SocketAddress::parse("0.0.0.0:0")->replace_port(address.get_port());
+}
+
+std::vector<std::string> Placement::list_gateway_urls() const {
+  std::vector<std::string> urls;
+  for (const PlacedProcess& process : processes_) {
+    if (process.id.role != Role::kGateway) continue;
+    urls.push_back(is_distributed()
+                       ? fmt::format("https://{}:{}", hosts_[process.host_index].name, process.http_address.get_port())
+                       : "http://" + to_string(process.http_address));
+  }
+  return urls;
+}
+
+}  // namespace ridgeline
