@@ -14,8 +14,6 @@ constexpr std::size_t kSamplesPerLogLine = 10;
 constexpr std::array<std::string_view, 7> kPhaseNames{"loading",      "warm-up",    "running", "draining",
                                                       "reading back", "collecting", "finished"};
 
-double sum_metric(const RunProgress& progress, const std::string& name) { return sum_role_metric(progress.metrics, name); }
-
 }  // namespace
 
 UpOptions RunDisplay::make_options() {
@@ -39,7 +37,7 @@ void RunDisplay::show_progress(const RunProgress& progress) {
   if (sample_count_++ % (is_terminal ? 1 : kSamplesPerLogLine) != (is_terminal ? 0 : 4) || samples_.size() < 2) return;
   const auto compute_rate = [&](const std::string& name) {
     const RunProgress& first = samples_.front();
-    return (sum_metric(progress, name) - sum_metric(first, name)) / to_seconds(progress.time - first.time);
+    return (sum_role_metric(progress.metrics, name) - sum_role_metric(first.metrics, name)) / to_seconds(progress.time - first.time);
   };
   const std::string line = fmt::format(
       "{:.0f} s {}: {:.1f} Mbit/s captured, {:.0f}% link loss, {:.1f} cores", to_seconds(progress.time),

@@ -130,6 +130,11 @@ std::vector<NodeId> FaultSchedule::resolve_target(std::size_t event_index,
   return nodes;
 }
 
+void FaultSchedule::set_lost(const std::vector<NodeId>& nodes, bool is_lost) {
+  for (const NodeId id : nodes) lost_nodes_.erase(id);
+  if (is_lost) lost_nodes_.insert(nodes.begin(), nodes.end());
+}
+
 NodeFaults FaultSchedule::get_faults(NodeId id) const {
   NodeFaults faults;
   for (std::size_t index = 0; index < states_.size(); ++index) {
@@ -147,6 +152,7 @@ std::vector<bool> FaultSchedule::compute_reachability() const {
   std::vector<std::uint32_t> stack;
   const auto reach_site = [&](std::uint32_t index) {
     if (is_reached[index] || faults[index].is_down || faults[index].is_paused) return;
+    if (lost_nodes_.contains(sites[index].id)) return;
     is_reached[index] = true;
     if (sites[index].id.role != Role::kCamera) stack.push_back(index);
   };

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "testbed/model/topology.h"
@@ -58,6 +59,9 @@ class FaultSchedule {
   // Call until it returns nothing. It calls `get_forwarded` only for targets that rank relays by load.
   std::optional<FaultStep> take_due_step(Duration now, const ForwardedCounter& get_forwarded);
 
+  // For the nodes of a host that `up` has lost. They count as down in compute_reachability(), and only there.
+  void set_lost(const std::vector<NodeId>& nodes, bool is_lost);
+
   [[nodiscard]] NodeFaults get_faults(NodeId id) const;
   // By CameraId: whether the camera runs and has a path of two-way links, over running relays, to a running gateway
   // that has its wired side.
@@ -82,6 +86,7 @@ class FaultSchedule {
   const Topology& topology_;
   std::multimap<Duration, Entry> entries_;
   std::vector<EventState> states_;
+  std::set<NodeId> lost_nodes_;
 };
 
 }  // namespace ridgeline

@@ -42,6 +42,15 @@ SyntheticSourceConfig make_synthetic_source_config(const Scenario& scenario, con
           .keyframe_phase = scenario.video.synchronized_keyframes ? 0 : random.draw_unit()};
 }
 
+std::vector<Duration> draw_camera_boot_times(const Scenario& scenario, const Topology& topology) {
+  constexpr Duration kBootSpread = 500ms;
+  const Duration spread = scenario.video.synchronized_keyframes ? 0us : std::min(kBootSpread, scenario.warmup);
+  Random random(derive_seed(scenario.seed, SeedStream::kBoots));
+  std::vector<Duration> times(topology.camera_count);
+  for (Duration& time : times) time = from_seconds(random.draw_uniform(0, to_seconds(spread)));
+  return times;
+}
+
 GatewayConfig make_gateway_config(const Scenario& scenario, const Topology& topology, GatewayId gateway) {
   GatewayConfig config{.mesh = make_mesh_config(scenario, topology, {Role::kGateway, gateway}),
                        .gateway_count = topology.gateway_count,

@@ -66,6 +66,20 @@ void visit_radio_counters(const RadioCounters& counters, const MetricVisitor& vi
   visitor("frames_dropped_queue_total", static_cast<double>(counters.frames_overflowed));
 }
 
+void subtract_counters(RoleMetrics& metrics, const RoleMetrics& earlier_metrics) {
+  for (const auto& [role, values] : earlier_metrics) {
+    for (const auto& [name, value] : values) {
+      if (name.ends_with("_total")) metrics[role][name] -= value;
+    }
+  }
+}
+
+double sum_role_metric(const RoleMetrics& metrics, const std::string& name) {
+  double sum = 0;
+  for (const auto& [role, values] : metrics) sum += values.contains(name) ? values.at(name) : 0;
+  return sum;
+}
+
 ReportInputs make_report_inputs(const Scenario& scenario, const Topology& topology, const RoleMetrics& metrics) {
   ReportInputs inputs{.rate_mbit_s = to_mbit_s(topology.rate),
                       .capacity_bound_mbit_s = to_mbit_s(topology.capacity_bound),

@@ -18,10 +18,9 @@ class FaultRecorder {
   FaultRecorder(const FaultSchedule& schedule, HistoryWriter& writer);
   // Call it with each step that the schedule returns, before acting on it.
   void record_step(Duration now, const FaultStep& step);
-
- private:
   void record_reachability(Duration now);
 
+ private:
   const FaultSchedule& schedule_;
   HistoryWriter& writer_;
   std::vector<bool> is_reachable_;
@@ -36,6 +35,8 @@ void visit_radio_counters(const RadioCounters& counters, const MetricVisitor& vi
 // Each node's metrics and radio counters, summed per role: for a counter, its increase over the measured interval,
 // and for a gauge, its value at the end.
 using RoleMetrics = std::map<Role, std::map<std::string, double>>;
+void subtract_counters(RoleMetrics& metrics, const RoleMetrics& earlier_metrics);
+double sum_role_metric(const RoleMetrics& metrics, const std::string& name);
 ReportInputs make_report_inputs(const Scenario& scenario, const Topology& topology, const RoleMetrics& metrics);
 
 }  // namespace ridgeline

@@ -11,8 +11,6 @@
 namespace ridgeline {
 namespace {
 
-// Real cameras do not share a frame clock, so their first boots are spread over this interval.
-constexpr Duration kCameraBootSpread = 500ms;
 constexpr std::uint32_t kCamerasPerReadBackHost = 50;
 
 // Follows the surge events of its host.
@@ -88,12 +86,10 @@ std::vector<Cluster::HostSpec> make_host_specs(const Scenario& scenario, const T
     return specs.emplace_back(
         Cluster::HostSpec{id, std::bind_front(make_node, std::cref(scenario), std::cref(topology))});
   };
-  Random random(derive_seed(scenario.seed, SeedStream::kBoots));
+  const std::vector<Duration> camera_boot_times = draw_camera_boot_times(scenario, topology);
   for (const Site& site : topology.sites) {
     Cluster::HostSpec& spec = add_host(site.id);
-    if (site.id.role != Role::kCamera || scenario.video.synchronized_keyframes) continue;
-    spec.first_boot_time =
-        from_seconds(random.draw_uniform(0, to_seconds(std::min(kCameraBootSpread, scenario.warmup))));
+    if (site.id.role == Role::kCamera) spec.first_boot_time = camera_boot_times[site.id.index];
   }
   for (std::uint32_t archive = 0; archive < topology.archive_count; ++archive) add_host({Role::kArchive, archive});
 

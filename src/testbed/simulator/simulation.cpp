@@ -25,14 +25,6 @@ RoleMetrics collect_metrics(const Cluster& cluster) {
   return metrics;
 }
 
-void subtract_counters(RoleMetrics& metrics, const RoleMetrics& earlier_metrics) {
-  for (const auto& [role, values] : earlier_metrics) {
-    for (const auto& [name, value] : values) {
-      if (name.ends_with("_total")) metrics[role][name] -= value;
-    }
-  }
-}
-
 bool is_read_back_finished(Cluster& cluster, const std::vector<NodeId>& readers) {
   return std::ranges::all_of(readers, [&](NodeId id) {
     const auto* reader = dynamic_cast<const ArchiveReadBack*>(cluster.get_host(id).get_node());

@@ -7,15 +7,13 @@
 #include <csignal>
 #include <fstream>
 
-#include "testbed/model/seeds.h"
+#include "testbed/model/node_configs.h"
 #include "testbed/up/host_capacity.h"
 
 namespace ridgeline {
 namespace {
 
 constexpr Duration kRefreshInterval = 500ms;
-// Real cameras do not share a frame clock, so their first boots are spread over this interval.
-constexpr Duration kCameraBootSpread = 500ms;
 constexpr std::size_t kMemorySamplesPerPoll = 16;
 constexpr std::size_t kLogTailLineCount = 40;
 
@@ -43,13 +41,11 @@ HostAgent::HostAgent(const RunPlan& plan, std::uint64_t run_id)
   if (plan.options.records_history) {
     plan.options.output_directory.string().copy(header.output_directory.data(), header.output_directory.size() - 1);
   }
-  const Scenario& scenario = plan.scenario;
-  const double spread_s = scenario.video.synchronized_keyframes ? 0 : to_seconds(std::min(kCameraBootSpread, scenario.warmup));
-  Random random(derive_seed(scenario.seed, SeedStream::kBoots));
+  const std::vector<Duration> camera_boot_times = draw_camera_boot_times(plan.scenario, plan.topology);
   for (std::size_t slot = 0; const PlacedProcess& placed : plan.placement.get_processes()) {
     NodeSlot& node_slot = control_.get_slots()[slot++];
     node_slot.set_faults({});
-    if (placed.id.role == Role::kCamera) node_slot.first_boot_time = from_seconds(random.draw_uniform(0, spread_s));
+    if (placed.id.role == Role::kCamera) node_slot.first_boot_time = camera_boot_times[placed.id.index];
     if (placed.host_index != plan.options.host_index) continue;
     Process& process = processes_.emplace_back();
     process.slot = slot - 1;

@@ -24,12 +24,6 @@ double get_free_bytes(const std::filesystem::path& directory) {
   return static_cast<double>(std::filesystem::space(directory).available);
 }
 
-double sum_metric(const RoleMetrics& metrics, const std::string& name) {
-  double sum = 0;
-  for (const auto& [role, values] : metrics) sum += values.contains(name) ? values.at(name) : 0;
-  return sum;
-}
-
 struct Demand {
   double core_count = 0;
   double memory_mib = 0;
@@ -126,9 +120,9 @@ void require_free_disk_space(const RunPlan& plan) {
 }
 
 nlohmann::ordered_json describe_host_load(const HostMeasurement& measurement, Duration interval) {
-  const double drop_count = sum_metric(measurement.metrics, "frames_dropped_kernel_total");
-  const double late_ratio = sum_metric(measurement.metrics, "radio_frames_late_total") /
-                            std::max(1.0, sum_metric(measurement.metrics, "radio_frames_received_total"));
+  const double drop_count = sum_role_metric(measurement.metrics, "frames_dropped_kernel_total");
+  const double late_ratio = sum_role_metric(measurement.metrics, "radio_frames_late_total") /
+                            std::max(1.0, sum_role_metric(measurement.metrics, "radio_frames_received_total"));
   const double busy_cores = measurement.busy_core_seconds / to_seconds(interval);
   nlohmann::ordered_json entry{{"core_count", measurement.core_count},
                                {"busy_cores", busy_cores},
