@@ -29,7 +29,8 @@ int run_up(UpArguments& arguments) {
   arguments.display.clear_status_line();
   if (result.is_interrupted) return kExitInterrupted;
   if (result.report.is_null()) return 0;
-  fmt::print("Report: {}\n{}", (options.output_directory / "report.json").string(), format_report_summary(result.report));
+  fmt::print("Report: {}\n{}", (options.output_directory / "report.json").string(),
+             format_report_summary(result.report));
   return 0;
 }
 

@@ -37,7 +37,8 @@ void RunDisplay::show_progress(const RunProgress& progress) {
   if (sample_count_++ % (is_terminal ? 1 : kSamplesPerLogLine) != (is_terminal ? 0 : 4) || samples_.size() < 2) return;
   const auto compute_rate = [&](const std::string& name) {
     const RunProgress& first = samples_.front();
-    return (sum_role_metric(progress.metrics, name) - sum_role_metric(first.metrics, name)) / to_seconds(progress.time - first.time);
+    return (sum_role_metric(progress.metrics, name) - sum_role_metric(first.metrics, name)) /
+           to_seconds(progress.time - first.time);
   };
   const std::string line = fmt::format(
       "{:.0f} s {}: {:.1f} Mbit/s captured, {:.0f}% link loss, {:.1f} cores", to_seconds(progress.time),

@@ -14,7 +14,9 @@ constexpr double kMaxCoordinateMetres = 2e7;
 constexpr double kBytesPerMebibyte = 1 << 20;
 constexpr double kSecondsPerDay = 86'400;
 
-std::string get_string(const TomlTable& table, std::string_view key) { return table.require(key, table.find_string(key)); }
+std::string get_string(const TomlTable& table, std::string_view key) {
+  return table.require(key, table.find_string(key));
+}
 
 double get_number(const TomlTable& table, std::string_view key, double min, double max) {
   return table.require(key, table.find_number(key, min, max));
@@ -36,7 +38,8 @@ SocketAddress read_address(const TomlTable& table, std::string_view key) {
   const std::string text = get_string(table, key);
   const std::optional<SocketAddress> address = SocketAddress::parse(text);
   if (!address || address->get_port() == 0) {
-    table.throw_error(key, fmt::format(R"(must be an IP address and a port, such as "192.0.2.1:7400", got "{}")", text));
+    table.throw_error(key,
+                      fmt::format(R"(must be an IP address and a port, such as "192.0.2.1:7400", got "{}")", text));
   }
   return *address;
 }

@@ -32,10 +32,11 @@ toml::table make_address_table(const AddressBook& addresses) {
 }
 
 void add_radio(const NodeConfig& config, ConfigFiles& files) {
-  files.root.insert("radio", toml::table{{"listen", to_string(config.radio.listen_address)},
-                                         {"rate_mbit_s", static_cast<double>(config.radio.rate.bits_per_second) / 1e6},
-                                         {"position_m", toml::array{config.mesh.position.x_m, config.mesh.position.y_m}},
-                                         {"neighbors", make_address_table(config.radio.neighbors)}});
+  files.root.insert("radio",
+                    toml::table{{"listen", to_string(config.radio.listen_address)},
+                                {"rate_mbit_s", static_cast<double>(config.radio.rate.bits_per_second) / 1e6},
+                                {"position_m", toml::array{config.mesh.position.x_m, config.mesh.position.y_m}},
+                                {"neighbors", make_address_table(config.radio.neighbors)}});
   toml::table protocol{{"link_retry_limit", config.mesh.protocol.link_retry_limit}};
   for (const auto& [name, value] : config.mesh.protocol.switches) protocol.insert(name, value);
   files.root.insert("protocol", std::move(protocol));
@@ -66,7 +67,8 @@ void add_camera(const NodeConfig& config, ConfigFiles& files) {
   if (!video.password.empty()) files.keys.insert("video_password", video.password);
 }
 
-toml::table make_account_table(const std::string& name, AccessRole role, const char* hash_key, const std::string& hash) {
+toml::table make_account_table(const std::string& name, AccessRole role, const char* hash_key,
+                               const std::string& hash) {
   return toml::table{{"name", name}, {"role", role == AccessRole::kOperator ? "operator" : "viewer"}, {hash_key, hash}};
 }
 

@@ -15,9 +15,7 @@ MonotonicTime ProcessClock::get_now() const {
   return MonotonicTime{std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec / 1000}};
 }
 
-UtcTime ProcessClock::get_utc(MonotonicTime now) const {
-  return UtcTime{read_wall_clock()} + (now - get_now());
-}
+UtcTime ProcessClock::get_utc(MonotonicTime now) const { return UtcTime{read_wall_clock()} + (now - get_now()); }
 
 BootId draw_boot_id() {
   BootId boot_id{};

@@ -31,8 +31,8 @@ void RadioLoop::run_once() {
     return;
   }
   const auto wake_time = ((host_time + (std::max(deadline, now) - now)) / kTick + 1) * kTick;
-  const timespec timeout =
-      to_timespec(std::max<std::chrono::nanoseconds>(wake_time - std::chrono::steady_clock::now().time_since_epoch(), 0ns));
+  const timespec timeout = to_timespec(
+      std::max<std::chrono::nanoseconds>(wake_time - std::chrono::steady_clock::now().time_since_epoch(), 0ns));
   pollfd socket{radio_.get_transport().get_descriptor(), POLLIN, 0};
   ::ppoll(&socket, 1, &timeout, nullptr);
 }

@@ -25,14 +25,16 @@ ViewerSpec read_viewer_spec(const std::filesystem::path& path) {
 // Passes the changes in the cameras' focus faults to a viewer.
 class FocusTracker {
  public:
-  FocusTracker(const ControlBlock& control, std::uint32_t camera_count) : control_(control), is_focused_(camera_count) {}
+  FocusTracker(const ControlBlock& control, std::uint32_t camera_count)
+      : control_(control), is_focused_(camera_count) {}
 
   void update_viewer(EventLoop& loop, WorkloadViewer& viewer) {
     const ControlHeader& header = control_.get_header();
     const std::uint32_t version = header.focus_version;
     if (std::exchange(version_, version) == version) return;
     for (CameraId camera = 0; camera < is_focused_.size(); ++camera) {
-      if (control_.get_slots()[header.first_camera_slot + camera].get_faults().is_focused == is_focused_[camera]) continue;
+      if (control_.get_slots()[header.first_camera_slot + camera].get_faults().is_focused == is_focused_[camera])
+        continue;
       is_focused_[camera].flip();
       viewer.set_focus(loop.get_now(), {&camera, 1}, is_focused_[camera]);
     }

@@ -16,7 +16,8 @@ Endpoints read_endpoints_file(const std::filesystem::path& path) {
   try {
     const auto document = nlohmann::json::parse(text);
     return {.gateway_urls = document.at("gateways").get<std::vector<std::string>>(),
-            .token = document.at("token").get<std::string>()};
+            .token = document.at("token").get<std::string>(),
+            .certificate_authority_file = document.value("certificate_authority_file", "")};
   } catch (const nlohmann::json::exception&) {
     // The parser's message can quote the token.
     throw ConfigError(fmt::format(R"({}: expected {{"gateways": ["URL", ...], "token": "TOKEN"}})", path.string()));

@@ -16,7 +16,8 @@ constexpr std::string_view kProtocolName = "ridgeline-wired-1";
 
 // The handshake authenticates this PSK identity, so it needs no message of its own.
 std::string format_identity(NodeId client, NodeId server, bool is_plaintext) {
-  return fmt::format("{} {} {} {}", kProtocolName, to_string(client), to_string(server), is_plaintext ? "plain" : "tls");
+  return fmt::format("{} {} {} {}", kProtocolName, to_string(client), to_string(server),
+                     is_plaintext ? "plain" : "tls");
 }
 
 SecureStream& get_stream(SSL* session) { return *static_cast<SecureStream*>(SSL_get_app_data(session)); }

@@ -76,8 +76,6 @@ void ControlBlock::wait_for_start() const {
   while (header_->is_started == 0) ::syscall(SYS_futex, &header_->is_started, FUTEX_WAIT, 0, nullptr);
 }
 
-Duration ControlBlock::get_host_time() const {
-  return read_steady_clock() - header_->start_time;
-}
+Duration ControlBlock::get_host_time() const { return read_steady_clock() - header_->start_time; }
 
 }  // namespace ridgeline

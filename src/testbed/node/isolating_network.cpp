@@ -26,7 +26,9 @@ bool IsolatingNetwork::admit_connected(NodeId peer) {
   return admit_activity(peer) && connected_peers_.insert(peer).second;
 }
 
-bool IsolatingNetwork::admit_disconnected(NodeId peer) { return admit_activity(peer) && connected_peers_.erase(peer) > 0; }
+bool IsolatingNetwork::admit_disconnected(NodeId peer) {
+  return admit_activity(peer) && connected_peers_.erase(peer) > 0;
+}
 
 void IsolatingNetwork::set_isolated(MonotonicTime now, bool is_isolated, Node& node) {
   is_isolated_ = is_isolated;

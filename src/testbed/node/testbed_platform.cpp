@@ -14,7 +14,8 @@ constexpr Duration kPublicationInterval = 100ms;
 
 NodeSlot& join_run(const ControlBlock& control, std::size_t slot_index) {
   if (slot_index >= control.get_slots().size()) {
-    throw ConfigError(fmt::format("the test bed slot must be below {}, got {}", control.get_slots().size(), slot_index));
+    throw ConfigError(
+        fmt::format("the test bed slot must be below {}, got {}", control.get_slots().size(), slot_index));
   }
   NodeSlot& slot = control.get_slots()[slot_index];
   slot.state = NodeSlot::State::kWaitingForStart;

@@ -86,7 +86,8 @@ std::string ChildProcess::wait_for_exit() {
   rusage usage{};
   while (::wait4(id_, &status, 0, &usage) < 0 && errno == EINTR) continue;
   final_cpu_seconds_ = convert_to_seconds(usage.ru_utime) + convert_to_seconds(usage.ru_stime);
-  if (WIFSIGNALED(status)) return fmt::format("was ended by signal {} ({})", WTERMSIG(status), ::strsignal(WTERMSIG(status)));
+  if (WIFSIGNALED(status))
+    return fmt::format("was ended by signal {} ({})", WTERMSIG(status), ::strsignal(WTERMSIG(status)));
   return WEXITSTATUS(status) == 0 ? "" : fmt::format("exited with status {}", WEXITSTATUS(status));
 }
 

@@ -140,7 +140,8 @@ void Coordinator::detect_lost_hosts() {
     const bool is_silent = !host.status.is_collected && read_steady_clock() - host.last_status_time > kLostHostTimeout;
     const bool is_lost = is_silent || (host.has_run && !host.status.is_running);
     if (std::exchange(host.is_lost, is_lost) == is_lost || orders_.phase > RunPhase::kReadingBack) continue;
-    plan_.report_warning(fmt::format("host {} is {} at {:.1f} s", index, is_lost ? "lost" : "back", to_seconds(get_time())));
+    plan_.report_warning(
+        fmt::format("host {} is {} at {:.1f} s", index, is_lost ? "lost" : "back", to_seconds(get_time())));
     const Duration time = is_silent ? host.last_status_time - orders_.start_time : get_time();
     const std::vector<NodeId> nodes = plan_.placement.list_nodes(index);
     writer_.write_fault(time, "host_lost", nodes, !is_lost);
@@ -169,7 +170,8 @@ void Coordinator::report_progress() {
 void Coordinator::send_orders(std::size_t host_index) {
   RunOrders orders = orders_;
   orders.first_fault_index = std::exchange(hosts_[host_index].sent_fault_count, fault_orders_.size());
-  orders.faults.assign(fault_orders_.begin() + static_cast<std::ptrdiff_t>(orders.first_fault_index), fault_orders_.end());
+  orders.faults.assign(fault_orders_.begin() + static_cast<std::ptrdiff_t>(orders.first_fault_index),
+                       fault_orders_.end());
   channel_->send_orders(host_index, orders);
 }
 

@@ -171,7 +171,8 @@ void HostAgent::poll() {
     handle_exit(*process);
   }
   status_.is_loaded = status_.is_loaded || have_reached_state(NodeSlot::State::kWaitingForStart);
-  status_.is_running = status_.is_running || (phase_ > RunPhase::kLoading && have_reached_state(NodeSlot::State::kRunning));
+  status_.is_running =
+      status_.is_running || (phase_ > RunPhase::kLoading && have_reached_state(NodeSlot::State::kRunning));
   status_.is_read_back_finished =
       phase_ >= RunPhase::kReadingBack &&
       std::ranges::none_of(processes_, [](const Process& process) { return process.is_read_back && process.child; });

@@ -34,7 +34,8 @@ Demand estimate_demand(const RunPlan& plan) {
   const Topology& topology = plan.topology;
   const Scenario& scenario = plan.scenario;
   double bits_per_second = 0;
-  for (const DataRate bitrate : topology.camera_bitrates) bits_per_second += static_cast<double>(bitrate.bits_per_second);
+  for (const DataRate bitrate : topology.camera_bitrates)
+    bits_per_second += static_cast<double>(bitrate.bits_per_second);
   // A run without an end is checked again as it goes.
   const double seconds = to_seconds(scenario.get_drain_end());
   const double copy_share = std::min(1.0, 3.0 / std::max(topology.archive_count, 1U));
@@ -77,7 +78,8 @@ double read_busy_core_seconds() {
   std::array<double, 8> ticks{};
   file >> label;
   for (double& tick_count : ticks) file >> tick_count;
-  return (ticks[0] + ticks[1] + ticks[2] + ticks[5] + ticks[6] + ticks[7]) / static_cast<double>(::sysconf(_SC_CLK_TCK));
+  return (ticks[0] + ticks[1] + ticks[2] + ticks[5] + ticks[6] + ticks[7]) /
+         static_cast<double>(::sysconf(_SC_CLK_TCK));
 }
 
 void check_host_capacity(const RunPlan& plan) {
@@ -114,8 +116,9 @@ void require_free_disk_space(const RunPlan& plan) {
   for (const std::filesystem::path& directory : {plan.get_nodes_directory(), plan.options.output_directory}) {
     const double free_bytes = get_free_bytes(directory);
     if (free_bytes >= kMinFreeDiskBytes) continue;
-    throw std::runtime_error(fmt::format("the disk of {} has only {:.0f} MB free; shorten the run or set archive.quota_mib",
-                                         directory.string(), free_bytes / 1e6));
+    throw std::runtime_error(
+        fmt::format("the disk of {} has only {:.0f} MB free; shorten the run or set archive.quota_mib",
+                    directory.string(), free_bytes / 1e6));
   }
 }
 
@@ -133,7 +136,8 @@ nlohmann::ordered_json describe_host_load(const HostMeasurement& measurement, Du
     entry["overload"] = fmt::format(
         "its kernel dropped {:.0f} packets and {:.1f}% of the frames reached their node over {:g} ms late, with {:.1f} "
         "of {:g} cores busy",
-        drop_count, 100 * late_ratio, to_milliseconds(EmulatedRadio::kLateThreshold), busy_cores, measurement.core_count);
+        drop_count, 100 * late_ratio, to_milliseconds(EmulatedRadio::kLateThreshold), busy_cores,
+        measurement.core_count);
   }
   return entry;
 }

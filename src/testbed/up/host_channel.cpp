@@ -13,11 +13,10 @@ namespace ridgeline {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeFaults, is_down, is_paused, is_radio_isolated, is_wired_isolated,
                                    has_one_way_links, is_focused, rate_factor, bitrate_factor, clock_offset)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FaultOrder, phase, action, event_index, faults)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunOrders, run_id, phase, start_time, start_utc, first_fault_index, faults,
-                                   error)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunOrders, run_id, phase, start_time, start_utc, first_fault_index, faults, error)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostMeasurement, metrics, core_count, busy_core_seconds)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostStatus, boot_id, fingerprint, wall_clock_offset, clock_uncertainty,
-                                   is_loaded, is_running, is_read_back_finished, is_collected, forwarded_counts, totals,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostStatus, boot_id, fingerprint, wall_clock_offset, clock_uncertainty, is_loaded,
+                                   is_running, is_read_back_finished, is_collected, forwarded_counts, totals,
                                    measurement, error)
 
 namespace {

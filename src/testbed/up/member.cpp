@@ -24,8 +24,9 @@ Member::Member(boost::asio::io_context& io_context, const RunPlan& plan)
 bool Member::poll() {
   if (orders_ && orders_->phase == RunPhase::kFinished) return false;
   if (read_steady_clock() - last_orders_time_ > kHostTimeout) {
-    throw std::runtime_error(fmt::format("host 0 at {} has not answered for {:g} s; check that it runs with the same secret",
-                                         to_string(plan_.placement.get_hosts().front().address), to_seconds(kHostTimeout)));
+    throw std::runtime_error(
+        fmt::format("host 0 at {} has not answered for {:g} s; check that it runs with the same secret",
+                    to_string(plan_.placement.get_hosts().front().address), to_seconds(kHostTimeout)));
   }
   if (!agent_ && orders_ && clock_samples_.size() >= kMinClockSampleCount) join_run();
   if (agent_) follow_orders();
@@ -68,7 +69,8 @@ void Member::continue_upload() {
     const std::filesystem::path& path = upload_->remaining_files.back();
     std::ifstream file(path, std::ios::binary);
     Bytes part(kHistoryPartBytes);
-    file.seekg(static_cast<std::streamoff>(upload_->offset)).read(reinterpret_cast<char*>(part.data()), kHistoryPartBytes);
+    file.seekg(static_cast<std::streamoff>(upload_->offset))
+        .read(reinterpret_cast<char*>(part.data()), kHistoryPartBytes);
     const bool is_last_part = !file;
     if (is_last_part && !file.eof()) throw std::runtime_error("cannot read " + path.string());
     part.resize(file.gcount());

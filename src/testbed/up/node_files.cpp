@@ -85,7 +85,8 @@ std::vector<std::string> NodeFiles::make_command(std::size_t slot) const {
   const NodeId id = plan_.placement.get_processes()[slot].id;
   const fs::path program = plan_.options.program_directory / fmt::format("ridgeline-{}", to_string(id.role));
   if (id.role == Role::kViewer) {
-    return {program, get_node_directory(id) / kViewerSpecFileName, directory_ / kEndpointsFileName, fmt::to_string(slot)};
+    return {program, get_node_directory(id) / kViewerSpecFileName, directory_ / kEndpointsFileName,
+            fmt::to_string(slot)};
   }
   return {program, get_node_directory(id) / "node.toml", "--testbed-slot", fmt::to_string(slot)};
 }

@@ -67,7 +67,8 @@ HostSpec parse_host_spec(const std::string& text) {
     } else if (const std::optional<NodeId> id = parse_node_id(item)) {
       host.nodes.insert(*id);
     } else {
-      throw ConfigError(fmt::format(R"(--host: "{}" is not a role, such as relay, or a node, such as archive:0)", item));
+      throw ConfigError(
+          fmt::format(R"(--host: "{}" is not a role, such as relay, or a node, such as archive:0)", item));
     }
   }
   return host;
@@ -90,7 +91,8 @@ Placement::Placement(const Scenario& scenario, const Topology& topology, std::ve
       if (!named_nodes.insert(id).second) throw ConfigError(fmt::format("--host names {} twice", to_string(id)));
     }
   }
-  for (const Role role : {Role::kRelay, Role::kCamera, Role::kGateway, Role::kArchive, Role::kViewer}) assign_hosts(role);
+  for (const Role role : {Role::kRelay, Role::kCamera, Role::kGateway, Role::kArchive, Role::kViewer})
+    assign_hosts(role);
   assign_ports();
 }
 
@@ -169,8 +171,8 @@ void Placement::assign_ports() {
     while (true) {
       const std::uint32_t port = first_address.get_port() + ++used_port_counts[host_index];
       if (port > UINT16_MAX) {
-        throw ConfigError(fmt::format("the nodes of host {} need more ports than follow {}", host_index,
-                                      to_string(first_address)));
+        throw ConfigError(
+            fmt::format("the nodes of host {} need more ports than follow {}", host_index, to_string(first_address)));
       }
       if (is_distributed() || is_port_free(first_address.replace_port(port))) return first_address.replace_port(port);
     }

@@ -28,7 +28,7 @@ RunPlan::RunPlan(Scenario run_scenario, UpOptions run_options)
       topology(build_topology(scenario)),
       placement(scenario, topology, parse_hosts(options), options.records_history),
       secret(options.secret_file),
- fingerprint(compute_fingerprint()) {
+      fingerprint(compute_fingerprint()) {
   options.output_directory = std::filesystem::absolute(options.output_directory);
   for (const Event& event : scenario.events) {
     if (!is_simulation_only(event.action)) continue;
@@ -48,9 +48,9 @@ Endpoints RunPlan::make_endpoints() const {
 }
 
 std::uint64_t RunPlan::compute_fingerprint() const {
-  std::string text = fmt::format("{} {} {} {} {} {}", fmt::join(options.hosts, " "), scenario.seed,
-                                 scenario.get_drain_end().count(), scenario.events.size(),
-                                 placement.get_processes().size(), scenario.protocol.link_retry_limit);
+  std::string text =
+      fmt::format("{} {} {} {} {} {}", fmt::join(options.hosts, " "), scenario.seed, scenario.get_drain_end().count(),
+                  scenario.events.size(), placement.get_processes().size(), scenario.protocol.link_retry_limit);
   for (const auto& [name, value] : scenario.protocol.switches) text += name + value;
   for (const DataRate bitrate : topology.camera_bitrates) text += fmt::to_string(bitrate.bits_per_second);
   text += fmt::format(" {} {:.6f}", topology.rate.bits_per_second, topology.link_loss.mean);
