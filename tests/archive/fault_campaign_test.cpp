@@ -26,14 +26,16 @@ class FaultCampaign {
   void run_round() {
     const std::uint32_t victim = draw_node();
     const bool is_single_node_round = random_.draw_bernoulli(0.4);
-    for (auto fault_count = 1 + random_.draw_index(5); fault_count > 0; --fault_count) {
-      if (random_.draw_bernoulli(0.4)) {
+    for (auto fault_count = 1 + random_.draw_index(10); fault_count > 0; --fault_count) {
+      if (random_.draw_bernoulli(0.25)) {
         apply_disk_fault(victim);
       } else {
         apply_availability_fault(is_single_node_round ? victim : draw_node());
       }
-      cluster_.run_for(from_seconds(random_.draw_uniform(0, 1.5)));
+      // Faults that coincide leave no time to catch up between them.
+      if (random_.draw_bernoulli(0.5)) continue;
       check_read(is_single_node_round);
+      cluster_.run_for(from_seconds(random_.draw_uniform(0, 1.5)));
     }
     heal_and_check_copies();
   }
