@@ -29,7 +29,7 @@ class Client final : public ArchiveClient {
   }
 
   void handle_message(MonotonicTime now, NodeId peer, const Message& message) override {
-    const std::optional<ArchiveMessage> parsed = parse_message(message.header);
+    const std::optional<ArchiveMessage> parsed = parse_message(message);
     if (!parsed || !links_.is_peer(peer) || !links_.get_link(peer.index).is_connected) {
       ++malformed_message_count_;
       return;
@@ -41,7 +41,7 @@ class Client final : public ArchiveClient {
       nodes_with_epochs_.insert(peer.index);
       for (const auto& [camera, epoch] : report->epochs) listener_.handle_stored_epoch(now, camera, epoch);
     } else {
-      route_reply(peer.index, *parsed, message.body);
+      route_reply(peer.index, *parsed);
     }
   }
 
@@ -95,12 +95,12 @@ class Client final : public ArchiveClient {
   }
 
  private:
-  void route_reply(ArchiveId node, const ArchiveMessage& message, const SharedBytes& body) {
+  void route_reply(ArchiveId node, const ArchiveMessage& message) {
     std::visit(
         [&](const auto& fields) {
           if constexpr (requires { fields.exchange; }) {
             const auto request = requests_.find(fields.exchange >> kRoundBits);
-            if (request != requests_.end()) request->second->handle_reply(node, message, body);
+            if (request != requests_.end()) request->second->handle_reply(node, message);
           }
         },
         message);

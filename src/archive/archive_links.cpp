@@ -58,8 +58,8 @@ MonotonicTime ArchiveLinks::poll(MonotonicTime now) {
   return *next_ping_time_;
 }
 
-void ArchiveLinks::send_message(ArchiveId node, const ArchiveMessage& message, SharedBytes body) {
-  network_.send(to_node_id(node), encode_message(message, std::move(body)));
+void ArchiveLinks::send_message(ArchiveId node, const ArchiveMessage& message) {
+  network_.send(to_node_id(node), encode_message(message));
 }
 
 std::size_t ArchiveLinks::get_backlog_bytes(ArchiveId node) const {

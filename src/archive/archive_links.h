@@ -45,7 +45,7 @@ class ArchiveLinks {
   // Dials, sends heartbeats, and resets connections that have timed out. Returns when to call again.
   MonotonicTime poll(MonotonicTime now);
 
-  void send_message(ArchiveId node, const ArchiveMessage& message, SharedBytes body = {});
+  void send_message(ArchiveId node, const ArchiveMessage& message);
   [[nodiscard]] std::size_t get_backlog_bytes(ArchiveId node) const;
   [[nodiscard]] const Link& get_link(ArchiveId node) const { return links_[node]; }
   [[nodiscard]] std::uint32_t get_archive_count() const { return static_cast<std::uint32_t>(links_.size()); }

@@ -56,14 +56,14 @@ class ArchiveNode final : public Node {
   }
 
   void handle_message(MonotonicTime now, NodeId peer, const Message& message) override {
-    const std::optional<ArchiveMessage> parsed = parse_message(message.header);
+    const std::optional<ArchiveMessage> parsed = parse_message(message);
     const bool is_archive = environment_.links.is_peer(peer) && environment_.links.get_link(peer.index).is_connected;
     if (!parsed || !(is_archive || environment_.gateways.contains(peer))) {
       ++environment_.counters.malformed_messages;
       return;
     }
     if (is_archive) environment_.links.handle_message(peer.index, *parsed);
-    use_server(now, [&] { server_->handle_message(now, peer, *parsed, message.body); });
+    use_server(now, [&] { server_->handle_message(now, peer, *parsed); });
   }
 
   MonotonicTime poll(MonotonicTime now) override {

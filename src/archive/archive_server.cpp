@@ -66,16 +66,14 @@ void ArchiveServer::report_epochs(MonotonicTime now, NodeId gateway) {
   }
 }
 
-void ArchiveServer::handle_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message,
-                                   const SharedBytes& body) {
+void ArchiveServer::handle_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message) {
   const bool has_succeeded = try_io([&] {
-    if (!dispatch_message(now, peer, message, body)) ++environment_.counters.malformed_messages;
+    if (!dispatch_message(now, peer, message)) ++environment_.counters.malformed_messages;
   });
   if (!has_succeeded) reset_connection(now, peer);
 }
 
-bool ArchiveServer::dispatch_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message,
-                                     const SharedBytes& body) {
+bool ArchiveServer::dispatch_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message) {
   if (const auto* ping = std::get_if<Ping>(&message)) {
     Pong pong = get_status(now);
     pong.ping_time = ping->send_time;
@@ -86,18 +84,17 @@ bool ArchiveServer::dispatch_message(MonotonicTime now, NodeId peer, const Archi
     if (!fetch_server_.add_request(peer, *request)) reset_connection(now, peer);
     return true;
   }
-  return peer.role == Role::kGateway ? dispatch_gateway_message(now, peer, message, body)
-                                     : dispatch_peer_message(now, peer, message, body);
+  return peer.role == Role::kGateway ? dispatch_gateway_message(now, peer, message)
+                                     : dispatch_peer_message(now, peer, message);
 }
 
-bool ArchiveServer::dispatch_gateway_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message,
-                                             const SharedBytes& body) {
+bool ArchiveServer::dispatch_gateway_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message) {
   const auto send_reply = [&](auto reply, CameraId camera) {
     reply.is_reconciled = reconciler_.is_reconciled(camera);
     send_message(peer, std::move(reply));
     return true;
   };
-  if (const auto* request = std::get_if<StoreRequest>(&message)) return store_block(now, peer, *request, body);
+  if (const auto* request = std::get_if<StoreRequest>(&message)) return store_block(now, peer, *request);
   if (const auto* request = std::get_if<ListRequest>(&message)) {
     return send_reply(list_blocks(storage_, *request), request->camera);
   }
@@ -105,14 +102,13 @@ bool ArchiveServer::dispatch_gateway_message(MonotonicTime now, NodeId peer, con
   return request != nullptr && send_reply(list_footage(storage_, *request), request->camera);
 }
 
-bool ArchiveServer::dispatch_peer_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message,
-                                          const SharedBytes& body) {
+bool ArchiveServer::dispatch_peer_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message) {
   if (const auto* request = std::get_if<InventoryRequest>(&message)) {
     send_message(peer, list_inventory(storage_, *request, peer.index, environment_.config.archive_count));
     return true;
   }
   if (const auto* block = std::get_if<FetchedBlock>(&message)) {
-    if (reconciler_.handle_block(now, peer.index, *block, body)) return true;
+    if (reconciler_.handle_block(now, peer.index, *block)) return true;
     // The fetch must not count as done.
     reset_connection(now, peer);
     return false;
@@ -129,10 +125,10 @@ bool ArchiveServer::dispatch_peer_message(MonotonicTime now, NodeId peer, const 
       message);
 }
 
-bool ArchiveServer::store_block(MonotonicTime now, NodeId gateway, const StoreRequest& request,
-                                const SharedBytes& media) {
-  const BlockKey key = get_key(request.header);
-  if (key.camera > kMaxNodeIndex) return false;
+bool ArchiveServer::store_block(MonotonicTime now, NodeId gateway, const StoreRequest& request) {
+  const auto& [header, media] = request.block;
+  const BlockKey key = get_key(header);
+  if (key.camera > kMaxNodeIndex || key.number == kEndBlockNumber) return false;
   SegmentLog& log = storage_.get_log();
   const bool is_intact = is_media_intact(media.view(), request.checksum);
   if (!is_intact || !is_writable_ || log.get_uncommitted_bytes() >= kMaxUncommittedBytes ||
@@ -145,16 +141,14 @@ bool ArchiveServer::store_block(MonotonicTime now, NodeId gateway, const StoreRe
   BlockStore& store = storage_.get_store();
   std::optional<StoredBlock> existing = store.find_first_block(key.camera, {key.number, key.number + 1});
   if (existing && !store.read_media(*existing)) existing.reset();
-  if (existing &&
-      (existing->entry.checksum != request.checksum || existing->entry.header.boot_id != request.header.boot_id)) {
+  if (existing && (existing->entry.checksum != request.checksum || existing->entry.header.boot_id != header.boot_id)) {
     // Stored blocks are immutable, so this one gets no ack.
     ++environment_.counters.conflicting_blocks;
     return true;
   }
   if (existing) ++environment_.counters.duplicate_blocks;
   if (!existing || log.is_recovered(*existing)) {
-    log.add_block({request.header, static_cast<std::uint32_t>(media.size()), request.checksum, storage_.get_time(now)},
-                  media);
+    log.add_block({header, static_cast<std::uint32_t>(media.size()), request.checksum, storage_.get_time(now)}, media);
   }
   pending_acks_[gateway].push_back(key);
   return true;

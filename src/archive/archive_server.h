@@ -41,7 +41,7 @@ class ArchiveServer {
 
   void handle_connected(MonotonicTime now, NodeId peer);
   void handle_disconnected(NodeId peer) { fetch_server_.remove_peer(peer); }
-  void handle_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message, const SharedBytes& body);
+  void handle_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message);
   MonotonicTime poll(MonotonicTime now);
 
   [[nodiscard]] Pong get_status(MonotonicTime now) const;
@@ -49,10 +49,10 @@ class ArchiveServer {
 
  private:
   // These return false if `message` is malformed or not allowed from `peer`.
-  bool dispatch_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message, const SharedBytes& body);
-  bool dispatch_gateway_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message, const SharedBytes& body);
-  bool dispatch_peer_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message, const SharedBytes& body);
-  bool store_block(MonotonicTime now, NodeId gateway, const StoreRequest& request, const SharedBytes& media);
+  bool dispatch_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message);
+  bool dispatch_gateway_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message);
+  bool dispatch_peer_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message);
+  bool store_block(MonotonicTime now, NodeId gateway, const StoreRequest& request);
 
   [[nodiscard]] MonotonicTime get_commit_deadline();
   void commit_blocks(MonotonicTime now);

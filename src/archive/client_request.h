@@ -13,7 +13,7 @@ class ClientRequest {
  public:
   virtual ~ClientRequest() = default;
 
-  virtual void handle_reply(ArchiveId node, const ArchiveMessage& message, const SharedBytes& body) = 0;
+  virtual void handle_reply(ArchiveId node, const ArchiveMessage& message) = 0;
   // Sends what can be sent. Returns true when the result is ready.
   virtual bool advance(MonotonicTime now) = 0;
   virtual void deliver_result(MonotonicTime now) = 0;

@@ -58,8 +58,8 @@ std::size_t FetchServer::send_next_block(MonotonicTime now, NodeId peer, FetchRe
   // After damage the range is not advanced: a chunk file may hold another copy.
   if (std::optional<SharedBytes> media = store.read_media(*block)) {
     const Duration age = std::max(storage_.get_time(now) - entry.stored_at, Duration::zero());
-    network_.send(peer,
-                  encode_message(FetchedBlock{request.exchange, entry.header, entry.checksum, age}, std::move(*media)));
+    network_.send(
+        peer, encode_message(FetchedBlock{request.exchange, {entry.header, std::move(*media)}, entry.checksum, age}));
     sent_bytes_ += entry.media_size;
     request.ranges.back().begin = entry.get_number() + 1;
   }

@@ -66,16 +66,16 @@ class PageRequest final : public ClientRequest {
     }
   }
 
-  void handle_reply(ArchiveId node, const ArchiveMessage& message, const SharedBytes& body) override {
+  void handle_reply(ArchiveId node, const ArchiveMessage& message) override {
     if (phase_ != Phase::kFetching) {
       list_query_->handle_reply(node, message);
     } else if (const auto* end = std::get_if<FetchEnd>(&message)) {
       if (end->exchange == exchange_) fetch_generations_.erase(node);
     } else if (const auto* fetched = std::get_if<FetchedBlock>(&message)) {
-      const auto slot = page_.slots.find(fetched->header.id.to_number());
-      if (slot != page_.slots.end() && fetched->header.camera == query_.camera &&
-          is_media_intact(body.view(), fetched->checksum)) {
-        slot->second.block = {fetched->header, body};
+      const auto slot = page_.slots.find(fetched->block.header.id.to_number());
+      if (slot != page_.slots.end() && fetched->block.header.camera == query_.camera &&
+          is_media_intact(fetched->block.media.view(), fetched->checksum)) {
+        slot->second.block = fetched->block;
       }
     }
   }

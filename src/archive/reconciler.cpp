@@ -79,19 +79,20 @@ void Reconciler::handle_message(MonotonicTime /*now*/, ArchiveId peer, const Fet
   if (fetch != fetches_.end() && fetch->second.peer == peer) fetches_.erase(fetch);
 }
 
-bool Reconciler::handle_block(MonotonicTime now, ArchiveId peer, const FetchedBlock& block, const SharedBytes& media) {
-  const auto fetch = fetches_.find(block.exchange);
+bool Reconciler::handle_block(MonotonicTime now, ArchiveId peer, const FetchedBlock& fetched) {
+  const auto& [header, media] = fetched.block;
+  const auto fetch = fetches_.find(fetched.exchange);
   if (fetch == fetches_.end() || fetch->second.peer != peer) return false;
-  const BlockKey key = get_key(block.header);
+  const BlockKey key = get_key(header);
   const auto& [camera, blocks] = fetch->second.range;
   if (key.camera != camera || key.number < blocks.begin || key.number >= blocks.end ||
-      block.age > kMaxWireDuration / 2 || !is_media_intact(media.view(), block.checksum)) {
+      fetched.age > kMaxWireDuration / 2 || !is_media_intact(media.view(), fetched.checksum)) {
     return false;
   }
   // A copy that a gateway delivered meanwhile may already be acked, so it stays.
   if (storage_.get_log().get_blocks().contains(key)) return true;
   storage_.get_log().add_block(
-      {block.header, static_cast<std::uint32_t>(media.size()), block.checksum, storage_.get_time(now) - block.age},
+      {header, static_cast<std::uint32_t>(media.size()), fetched.checksum, storage_.get_time(now) - fetched.age},
       media);
   ++repaired_block_count_;
   return true;

@@ -19,7 +19,7 @@ class Reconciler {
   void handle_message(MonotonicTime now, ArchiveId peer, const InventoryReply& reply);
   void handle_message(MonotonicTime now, ArchiveId peer, const FetchEnd& end);
   // Returns false if the block was not requested or is damaged.
-  bool handle_block(MonotonicTime now, ArchiveId peer, const FetchedBlock& block, const SharedBytes& media);
+  bool handle_block(MonotonicTime now, ArchiveId peer, const FetchedBlock& fetched);
   // Returns when to call again if no message arrives and no commit happens meanwhile.
   MonotonicTime poll(MonotonicTime now);
 

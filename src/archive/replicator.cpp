@@ -40,7 +40,7 @@ void Replicator::send_copies(Entry& entry) {
         links_.get_backlog_bytes(copy.node) >= kMaxBacklogBytes) {
       continue;
     }
-    links_.send_message(copy.node, StoreRequest{entry.block.header, entry.checksum}, entry.block.media);
+    links_.send_message(copy.node, StoreRequest{entry.block, entry.checksum});
     copy.sent_generation = link.generation;
   }
 }

@@ -13,9 +13,7 @@ class TimelineRequestState final : public ClientRequest {
         callback_(std::move(callback)),
         query_(links, {id << kRoundBits, camera, times_, get_timeline_resolution(times_)}) {}
 
-  void handle_reply(ArchiveId node, const ArchiveMessage& message, const SharedBytes& /*body*/) override {
-    query_.handle_reply(node, message);
-  }
+  void handle_reply(ArchiveId node, const ArchiveMessage& message) override { query_.handle_reply(node, message); }
 
   bool advance(MonotonicTime now) override {
     while (query_.advance(now)) {

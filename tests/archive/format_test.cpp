@@ -75,17 +75,17 @@ TEST(ArchiveRecord, IsFoundAfterLongDamageAtAnyAlignment) {
 }
 
 std::vector<ArchiveMessage> make_sample_messages() {
-  const BlockHeader header = make_block(3, 4).header;
+  const Block block = make_block(3, 4);
   const TimeRange times{kStartUtc, kStartUtc + 1h};
   return {Ping{MonotonicTime{5s}},
           Pong{MonotonicTime{5s}, true, false, true, 99, 1h},
           EpochReport{{{1, 2}, {3, 4}}},
-          StoreRequest{header, 77},
+          StoreRequest{block, 77},
           StoreReply{{{1, 2}}, {{3, 4}}},
           ListRequest{9, 0, {1, 2}, times, true, 1s, 1000},
           ListReply{9, true, 5, {{4, kStartUtc, 100, true}}},
           FetchRequest{9, 0, {{1, 2}, {5, 9}}},
-          FetchedBlock{9, header, 77, 3s},
+          FetchedBlock{9, block, 77, 3s},
           FetchEnd{9},
           TimelineRequest{9, 0, times, 1s},
           TimelineReply{9, true, kStartUtc, {times}},
@@ -97,11 +97,14 @@ std::vector<ArchiveMessage> make_sample_messages() {
 TEST(ArchiveMessages, RoundTripAndRejectTruncationAndOtherVersions) {
   ASSERT_EQ(make_sample_messages().size(), std::variant_size_v<ArchiveMessage>);
   for (const ArchiveMessage& message : make_sample_messages()) {
-    Bytes bytes = encode_message(message).header;
-    EXPECT_EQ(encode_message(parse_message(bytes).value()).header, bytes);
-    for (std::size_t size = 0; size < bytes.size(); ++size) EXPECT_FALSE(parse_message(ByteView(bytes).first(size)));
-    bytes[0] = 2;
-    EXPECT_FALSE(parse_message(bytes));
+    Message encoded = encode_message(message);
+    EXPECT_EQ(encode_message(parse_message(encoded).value()).header, encoded.header);
+    for (Message truncated = encoded; !truncated.header.empty();) {
+      truncated.header.pop_back();
+      EXPECT_FALSE(parse_message(truncated));
+    }
+    encoded.header[0] = 2;
+    EXPECT_FALSE(parse_message(encoded));
   }
   EXPECT_THAT(encode_message(StoreReply{.durable = {{1, 2}}}).header,
               testing::ElementsAre(1, 4, 1, 0, 0, 0, 1, 0, 0, 0, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0));
