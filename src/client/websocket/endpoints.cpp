@@ -37,7 +37,7 @@ GatewayAddress parse_gateway_url(std::string_view text) {
   const bool uses_tls = scheme_id == scheme::https || scheme_id == scheme::wss;
   if ((!uses_tls && scheme_id != scheme::http && scheme_id != scheme::ws) || url->encoded_host().empty() ||
       url->has_userinfo() || url->has_query() || url->encoded_path().size() > 1 ||
-      (url->has_port() && url->port_number() == 0)) {
+      (url->has_port() && url->port() != std::to_string(url->port_number()))) {
     // The text is not quoted, because its query or user part can hold a secret.
     throw ConfigError("a gateway URL must be http://HOST[:PORT] or https://HOST[:PORT], with nothing after the port");
   }

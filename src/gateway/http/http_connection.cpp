@@ -174,7 +174,7 @@ void HttpConnection::abort() {
 }
 
 Task<> HttpConnection::write_header(http::status status, std::string_view content_type,
-                                std::optional<std::size_t> content_length) {
+                                    std::optional<std::size_t> content_length) {
   has_begun_response_ = true;
   response_header_.result(status);
   set_header("Content-Type", std::string(content_type));

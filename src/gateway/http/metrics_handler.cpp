@@ -78,7 +78,8 @@ void add_health_metrics(const HealthSnapshot& health, MetricSet& metrics) {
     if (!archive.is_up) continue;
     const ArchiveHealth& state = archive.archive;
     metrics.add_sample("archive_writable", "0 after a failed write or sync.", state.is_writable, labels);
-    metrics.add_sample("archive_reconciled", "1 once the node has caught up with all others.", state.is_reconciled, labels);
+    metrics.add_sample("archive_reconciled", "1 once the node has caught up with all others.", state.is_reconciled,
+                       labels);
     metrics.add_sample("archive_retention_shortened", "1 while lack of space deletes footage early.",
                        state.is_retention_shortened, labels);
     metrics.add_sample("archive_used_bytes", "Size of the node's data files.", state.used_bytes, labels);

@@ -15,6 +15,8 @@ namespace {
 constexpr std::string_view kMpegTsType = "video/mp2t";
 constexpr Duration kClientCheckInterval = 1s;
 constexpr Duration kSnapshotTimeout = 3s;
+// A gateway primes with two keyframes if the later one has only just arrived.
+constexpr Duration kNewerKeyframeTimeout = 20ms;
 constexpr int kDefaultSnapshotMaxAgeSeconds = 30;
 constexpr int kMaxSnapshotWidth = 8192;
 
@@ -60,16 +62,22 @@ Task<Block> read_latest_keyframe(Exchange& exchange) {
   LiveQueue queue(exchange.connection.get_executor(), max_age_s * 1s);
   LocalClient host(exchange.server, exchange.connection.get_executor());
   start_subscription(host, queue, exchange.camera, {.is_keyframes_only = true, .is_recording = true});
-  const MonotonicTime deadline = exchange.server.get_now() + kSnapshotTimeout;
-  for (MonotonicTime now = exchange.server.get_now(); now < deadline; now = exchange.server.get_now()) {
-    if (const auto entry = queue.try_pop(now)) {
-      exchange.connection.set_header("Ridgeline-Age-Ms", std::to_string((now - entry->capture_time) / 1ms));
-      co_return entry->block;
+  std::optional<LiveQueue::Entry> newest;
+  MonotonicTime now = exchange.server.get_now();
+  for (MonotonicTime deadline = now + kSnapshotTimeout; now < deadline; now = exchange.server.get_now()) {
+    if (auto entry = queue.try_pop(now)) {
+      newest = std::move(entry);
+      deadline = std::min(deadline, now + kNewerKeyframeTimeout);
+    } else {
+      co_await queue.wait_for_block(deadline - now);
     }
-    co_await queue.wait_for_block(deadline - now);
   }
-  throw HttpError(http::status::service_unavailable, "no_picture",
-                  fmt::format("camera {} has sent no keyframe in the last {} s", exchange.camera, max_age_s));
+  if (!newest) {
+    throw HttpError(http::status::service_unavailable, "no_picture",
+                    fmt::format("camera {} has sent no keyframe in the last {} s", exchange.camera, max_age_s));
+  }
+  exchange.connection.set_header("Ridgeline-Age-Ms", std::to_string((now - newest->capture_time) / 1ms));
+  co_return newest->block;
 }
 
 Task<Block> read_archived_keyframe(Exchange& exchange) {
@@ -150,7 +158,9 @@ Task<> handle_timeline(Exchange& exchange) {
   LocalClient host(exchange.server, exchange.connection.get_executor());
   ArchiveReader reader(host, exchange.camera, /*allows_incomplete=*/true);
   const TimelineReply reply = co_await reader.read_timeline(range.begin, range.end);
-  const Json body{{"complete", reply.outcome == ArchiveOutcome::kComplete}, {"spans", describe_spans(reply.spans)}, {"unavailable", describe_spans(reply.unavailable_spans)}};
+  const Json body{{"complete", reply.outcome == ArchiveOutcome::kComplete},
+                  {"spans", describe_spans(reply.spans)},
+                  {"unavailable", describe_spans(reply.unavailable_spans)}};
   co_await exchange.connection.send_json(body);
 }
 
