@@ -21,7 +21,12 @@ ArchiveReader::ArchiveReader(ClientHost& host, CameraId camera, bool allows_inco
 Task<TimelineReply> ArchiveReader::read_timeline(UtcTime begin, UtcTime end) {
   const ArchiveQuery query{.camera = camera_, .begin = begin, .end = end};
   host_.use_client([query](ViewerClient& client, MonotonicTime now) { client.read_timeline(now, query); });
-  return timelines_.pop();
+  TimelineReply reply = co_await timelines_.pop();
+  // A request that no gateway answered says nothing about any part of the range.
+  if (reply.outcome == ArchiveOutcome::kUnavailable && reply.spans.empty() && reply.unavailable_spans.empty()) {
+    reply.unavailable_spans = {{begin, end}};
+  }
+  co_return reply;
 }
 
 void ArchiveReader::select_range(UtcTime begin, UtcTime end) {

@@ -37,10 +37,10 @@ DirectoryIndex::DirectoryIndex(HttpDirectory entries, const Key& session_key) {
 
   for (const ApiToken& token : entries.tokens) {
     if (!is_token_hash(token.token_hash)) {
-      throw ConfigError(fmt::format("token_hash of token {} must be 64 lowercase hexadecimal digits", token.name));
+      throw ConfigError(fmt::format("the hash of token {} must be 64 lowercase hexadecimal digits", token.name));
     }
     if (!principals_by_token_hash_.emplace(token.token_hash, Principal{token.name, token.role}).second) {
-      throw ConfigError(fmt::format("token_hash of token {} repeats an earlier one", token.name));
+      throw ConfigError(fmt::format("the hash of token {} repeats an earlier one", token.name));
     }
   }
   for (const UserAccount& user : entries.users) {

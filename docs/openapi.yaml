@@ -1,0 +1,381 @@
+openapi: 3.0.3
+info:
+  title: Ridgeline gateway API
+  version: "1"
+  description: Any gateway serves any camera. See api.md for behavior, error codes and limits.
+servers:
+  - url: http://127.0.0.1:8080
+security:
+  - bearer: []
+  - query: []
+  - cookie: []
+
+paths:
+  /api/v1/session:
+    post:
+      operationId: logIn
+      summary: Log in, and set the session cookie
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, password]
+              properties:
+                name: {type: string}
+                password: {type: string, format: password}
+      responses:
+        "200": {$ref: "#/components/responses/Session"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: getSession
+      summary: Describe the caller
+      responses:
+        "200": {$ref: "#/components/responses/Session"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: logOut
+      summary: Clear the session cookie
+      security: []
+      responses:
+        "200": {description: An empty object}
+
+  /api/v1/stream:
+    get:
+      operationId: openStream
+      summary: Open a WebSocket for the viewer protocol in wired-protocol.md
+      responses:
+        "101": {description: The connection is now a WebSocket}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/cameras:
+    get:
+      operationId: listCameras
+      summary: List every camera, by id
+      responses:
+        "200":
+          description: The cameras
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  cameras: {type: array, items: {$ref: "#/components/schemas/Camera"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/cameras/{id}:
+    parameters: [$ref: "#/components/parameters/CameraId"]
+    get:
+      operationId: getCamera
+      summary: Describe one camera
+      responses:
+        "200": {$ref: "#/components/responses/Camera"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/cameras/{id}/pin:
+    parameters: [$ref: "#/components/parameters/CameraId"]
+    put:
+      operationId: pinCamera
+      summary: Give the camera priority in the mesh (operator role)
+      responses:
+        "200": {$ref: "#/components/responses/Camera"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: unpinCamera
+      summary: Remove the pin (operator role)
+      responses:
+        "200": {$ref: "#/components/responses/Camera"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/cameras/{id}/live.ts:
+    parameters: [$ref: "#/components/parameters/CameraId"]
+    get:
+      operationId: streamLive
+      summary: Stream live video
+      responses:
+        "200": {$ref: "#/components/responses/TransportStream"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/cameras/{id}/snapshot.jpg:
+    parameters: [$ref: "#/components/parameters/CameraId"]
+    get:
+      operationId: getSnapshot
+      summary: Get a keyframe as JPEG
+      parameters:
+        - name: width
+          in: query
+          description: Scales a wider picture down.
+          schema: {type: integer, minimum: 16, maximum: 8192}
+        - name: max_age_s
+          in: query
+          description: An older live picture gives 503 no_picture.
+          schema: {type: integer, minimum: 1, maximum: 86400, default: 30}
+        - name: at
+          in: query
+          description: Takes the keyframe of this moment's GOP from the archive.
+          schema: {$ref: "#/components/schemas/Time"}
+      responses:
+        "200":
+          description: The picture
+          headers:
+            Ridgeline-Capture-Time: {schema: {$ref: "#/components/schemas/Time"}}
+            Ridgeline-Age-Ms: {description: Absent with `at`., schema: {type: integer}}
+          content:
+            image/jpeg: {schema: {type: string, format: binary}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/cameras/{id}/timeline:
+    parameters:
+      - $ref: "#/components/parameters/CameraId"
+      - $ref: "#/components/parameters/Begin"
+      - $ref: "#/components/parameters/End"
+    get:
+      operationId: getTimeline
+      summary: List where the archive has footage
+      responses:
+        "200":
+          description: Whatever is in neither list has no footage.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  complete: {type: boolean, description: Enough archive nodes answered for the whole range.}
+                  spans: {type: array, items: {$ref: "#/components/schemas/Span"}}
+                  unavailable: {type: array, items: {$ref: "#/components/schemas/Span"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/cameras/{id}/export.ts:
+    parameters:
+      - $ref: "#/components/parameters/CameraId"
+      - $ref: "#/components/parameters/Begin"
+      - $ref: "#/components/parameters/End"
+      - $ref: "#/components/parameters/AllowIncomplete"
+    get:
+      operationId: exportTransportStream
+      summary: Export footage as MPEG-TS
+      responses:
+        "200": {$ref: "#/components/responses/TransportStream"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/cameras/{id}/export.mp4:
+    parameters:
+      - $ref: "#/components/parameters/CameraId"
+      - $ref: "#/components/parameters/Begin"
+      - $ref: "#/components/parameters/End"
+      - $ref: "#/components/parameters/AllowIncomplete"
+    get:
+      operationId: exportMp4
+      summary: Export footage as fragmented MP4
+      responses:
+        "200":
+          description: Chunked. A response without its final chunk has failed.
+          headers:
+            Ridgeline-Capture-Time: {description: Of the first frame., schema: {$ref: "#/components/schemas/Time"}}
+          content:
+            video/mp4: {schema: {type: string, format: binary}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/sites:
+    get:
+      operationId: listSites
+      summary: List where the nodes stand
+      responses:
+        "200":
+          description: The sites in the gateway's configuration
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  sites: {type: array, items: {$ref: "#/components/schemas/Site"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/relays:
+    get:
+      operationId: listRelays
+      summary: List each relay's latest telemetry
+      responses:
+        "200":
+          description: The relays that have reported
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  relays: {type: array, items: {$ref: "#/components/schemas/Relay"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/status:
+    get:
+      operationId: getStatus
+      summary: Describe this gateway, its peers and the archive nodes
+      responses:
+        "200":
+          description: The status
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Status"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Get Prometheus metrics
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /healthz:
+    get:
+      operationId: checkLiveness
+      summary: Check that the protocol thread answers
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+
+  /readyz:
+    get:
+      operationId: checkReadiness
+      summary: Check that the gateway has started and is not isolated
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+        "503": {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer, description: An API token or a session token.}
+    query: {type: apiKey, in: query, name: token}
+    cookie: {type: apiKey, in: cookie, name: ridgeline_session}
+
+  parameters:
+    CameraId: {name: id, in: path, required: true, schema: {type: integer, minimum: 0}}
+    Begin: {name: begin, in: query, required: true, schema: {$ref: "#/components/schemas/Time"}}
+    End: {name: end, in: query, required: true, description: Exclusive., schema: {$ref: "#/components/schemas/Time"}}
+    AllowIncomplete:
+      name: allow_incomplete
+      in: query
+      description: Exports what the reachable archive nodes hold, instead of failing with `unavailable`.
+      schema: {type: boolean, default: false}
+
+  responses:
+    Error:
+      description: A failure
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error, message]
+            properties:
+              error:
+                type: string
+                enum: [bad_request, too_large, unauthorized, forbidden, forbidden_origin, unknown_camera, not_found,
+                       no_footage, method_not_allowed, upgrade_required, unsupported_video, too_many_logins,
+                       unavailable, no_picture, busy, not_ready, internal_error]
+              message: {type: string}
+    Text:
+      description: Plain text
+      content:
+        text/plain: {schema: {type: string}}
+    TransportStream:
+      description: Chunked. A response without its final chunk has failed.
+      content:
+        video/mp2t: {schema: {type: string, format: binary}}
+    Camera:
+      description: The camera
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Camera"}}
+    Session:
+      description: The caller
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              name: {type: string}
+              role: {type: string, enum: [viewer, operator]}
+              token: {type: string, description: Accepted by every gateway.}
+              expires: {type: string, format: date-time, nullable: true, description: Null for an API token.}
+              gateways: {type: array, items: {type: string, format: uri}}
+
+  schemas:
+    Time: {type: string, format: date-time, example: "2027-01-08T07:30:00Z"}
+    Node: {type: string, pattern: "^(relay|camera|gateway|archive):[0-9]+$"}
+    Span:
+      type: object
+      properties:
+        begin: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+    Camera:
+      type: object
+      properties:
+        id: {type: integer}
+        name: {type: string}
+        live: {type: boolean}
+        stall_cause:
+          type: string
+          nullable: true
+          enum: [radio_loss, congestion, camera_silent, no_route, source_damaged, gateway_failover, null]
+        last_picture: {type: string, format: date-time, nullable: true}
+        last_picture_age_ms: {type: number, nullable: true}
+        gateway: {type: integer, nullable: true, description: The gateway that the camera last sent to.}
+        route: {type: array, items: {$ref: "#/components/schemas/Node"}, description: The last known relays from the camera on.}
+        symbol_loss: {type: number, minimum: 0, maximum: 1}
+        gop_ms: {type: number, description: 0 until it has been measured.}
+        unsaved_bytes: {type: integer, description: Video that only the camera holds.}
+        viewer_count: {type: integer, description: On this gateway.}
+        watched: {type: boolean, description: Has a viewer on any gateway or is pinned.}
+        pinned: {type: boolean}
+    Site:
+      type: object
+      properties:
+        node: {$ref: "#/components/schemas/Node"}
+        name: {type: string}
+        latitude_deg: {type: number}
+        longitude_deg: {type: number}
+        bearing_deg: {type: number, nullable: true, description: Clockwise from true north.}
+        field_of_view_deg: {type: number, nullable: true}
+    Relay:
+      type: object
+      properties:
+        node: {$ref: "#/components/schemas/Node"}
+        age_ms: {type: number, description: Of this report.}
+        utilization: {type: number, description: The share of time that the transmitter is busy.}
+        queue_delay_ms: {type: number}
+        links:
+          type: array
+          items:
+            type: object
+            properties:
+              neighbor: {$ref: "#/components/schemas/Node"}
+              reception_rate: {type: number}
+              traffic_share: {type: number, description: Of the frames that the relay forwards.}
+    Peer:
+      type: object
+      properties:
+        node: {$ref: "#/components/schemas/Node"}
+        up: {type: boolean}
+    Status:
+      type: object
+      properties:
+        time: {$ref: "#/components/schemas/Time"}
+        ready: {type: boolean}
+        radio_working: {type: boolean}
+        isolated: {type: boolean, description: No peer and no archive node answers.}
+        viewer_connection_count: {type: integer}
+        peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}
+        archives:
+          type: array
+          items:
+            allOf:
+              - $ref: "#/components/schemas/Peer"
+              - type: object
+                description: Out of date while `up` is false.
+                properties:
+                  writable: {type: boolean}
+                  reconciled: {type: boolean, description: Has caught up with every other archive node.}
+                  retention_shortened: {type: boolean, description: Lack of space deletes footage early.}
+                  used_bytes: {type: integer}
+                  oldest_footage_age_s: {type: number}
