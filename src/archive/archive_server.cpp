@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kErrorRetryDelay = 500ms;
 constexpr std::size_t kMaxUncommittedBytes = std::size_t{128} << 20;
+constexpr std::size_t kLargeInputBytes = std::size_t{256} << 10;
+constexpr std::size_t kLargeCommitBytes = std::size_t{16} << 20;
 constexpr std::size_t kMaxPendingAcks = 32768;
 
 }  // namespace
@@ -157,13 +159,25 @@ bool ArchiveServer::store_block(MonotonicTime now, NodeId gateway, const StoreRe
 // Commits and background work take turns in separate polls, so that acks leave before the background work starts and
 // neither can starve the other.
 MonotonicTime ArchiveServer::poll(MonotonicTime now) {
-  if (!std::exchange(is_background_turn_, false) && now >= get_commit_deadline()) {
+  const bool is_input_waiting = predict_waiting_input();
+  const bool is_background_turn = std::exchange(is_background_turn_, false);
+  MonotonicTime deadline = now;
+  if (is_background_turn || (!is_input_waiting && now < get_commit_deadline())) {
+    deadline = std::min(run_background_work(now), get_commit_deadline());
+  } else if (!is_input_waiting) {
     commit_blocks(now);
     is_background_turn_ = true;
-    return now;
   }
-  const MonotonicTime background_deadline = run_background_work(now);
-  return std::max(now, std::min(background_deadline, get_commit_deadline()));
+  try_io([&] { deadline = std::min(deadline, reconciler_.poll(now)); });
+  return std::max(now, deadline);
+}
+
+// A runtime passes input in bounded batches, so a large batch suggests that more is waiting. Blocking on the disk after
+// every batch would cap the throughput at one batch per sync.
+bool ArchiveServer::predict_waiting_input() {
+  const std::size_t uncommitted_bytes = storage_.get_log().get_uncommitted_bytes();
+  const std::size_t previous_bytes = std::exchange(uncommitted_bytes_at_last_poll_, uncommitted_bytes);
+  return uncommitted_bytes >= previous_bytes + kLargeInputBytes && uncommitted_bytes < kLargeCommitBytes;
 }
 
 MonotonicTime ArchiveServer::get_commit_deadline() {
@@ -176,6 +190,7 @@ void ArchiveServer::commit_blocks(MonotonicTime now) {
   next_commit_time_ = now + (is_writable_ ? environment_.config.commit_interval : kErrorRetryDelay);
   if (!is_writable_) return;
 
+  uncommitted_bytes_at_last_poll_ = 0;
   ++environment_.counters.commits;
   environment_.counters.committed_blocks += keys.size();
   const auto report_durable = [&](const BlockKey& key) {
@@ -208,8 +223,6 @@ MonotonicTime ArchiveServer::run_background_work(MonotonicTime now) {
   if (!was_index_complete && storage_.is_index_complete()) {
     for (const NodeId gateway : std::set(environment_.gateways)) report_epochs(now, gateway);
   }
-
-  try_io([&] { deadline = std::min(deadline, reconciler_.poll(now)); });
   return deadline;
 }
 

@@ -55,6 +55,7 @@ class ArchiveServer {
   bool store_block(MonotonicTime now, NodeId gateway, const StoreRequest& request);
 
   [[nodiscard]] MonotonicTime get_commit_deadline();
+  bool predict_waiting_input();
   void commit_blocks(MonotonicTime now);
   MonotonicTime run_background_work(MonotonicTime now);
   void report_epochs(MonotonicTime now, NodeId gateway);
@@ -71,6 +72,7 @@ class ArchiveServer {
   std::map<NodeId, std::vector<BlockKey>> pending_acks_;
   MonotonicTime next_commit_time_ = kDistantPast;
   MonotonicTime maintenance_retry_time_ = kDistantPast;
+  std::size_t uncommitted_bytes_at_last_poll_ = 0;
   bool is_writable_ = true;
   bool is_background_turn_ = false;
 };

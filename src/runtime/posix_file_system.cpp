@@ -1,7 +1,6 @@
 #include "runtime/posix_file_system.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -11,7 +10,7 @@
 #include <future>
 #include <system_error>
 
-#include "runtime/file_descriptor.h"
+#include "runtime/directory_lock.h"
 
 namespace ridgeline {
 namespace {
@@ -86,10 +85,7 @@ class PosixFile final : public File {
 class PosixFileSystem final : public FileSystem {
  public:
   explicit PosixFileSystem(std::filesystem::path directory)
-      : directory_(std::move(directory)), descriptor_(open_path(directory_, O_RDONLY | O_DIRECTORY)) {
-    check_call("another process uses the data directory; cannot lock", directory_,
-               [&] { return ::flock(descriptor_.get(), LOCK_EX | LOCK_NB); });
-  }
+      : directory_(std::move(directory)), descriptor_(lock_directory(directory_)) {}
 
   std::unique_ptr<File> open_file(const std::string& name) override {
     return std::make_unique<PosixFile>(directory_ / name);
@@ -139,11 +135,13 @@ class PosixFileSystem final : public FileSystem {
 }  // namespace
 
 std::unique_ptr<FileSystem> make_posix_file_system(const std::filesystem::path& directory) {
-  if (std::filesystem::create_directories(directory)) {
+  const bool is_new = !std::filesystem::exists(directory);
+  auto file_system = std::make_unique<PosixFileSystem>(directory);
+  if (is_new) {
     const FileDescriptor parent = open_path(directory / "..", O_RDONLY | O_DIRECTORY);
     check_call("sync", directory / "..", [&] { return ::fsync(parent.get()); });
   }
-  return std::make_unique<PosixFileSystem>(directory);
+  return file_system;
 }
 
 }  // namespace ridgeline

@@ -7,7 +7,7 @@
 
 namespace ridgeline {
 
-// Creates `directory` if necessary and locks it, so that two nodes cannot share it. Throws std::system_error.
+// Creates `directory` if necessary and locks it, so that two nodes cannot share it. Throws ConfigError if it cannot.
 std::unique_ptr<FileSystem> make_posix_file_system(const std::filesystem::path& directory);
 
 }  // namespace ridgeline

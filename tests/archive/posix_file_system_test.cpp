@@ -42,7 +42,7 @@ TEST(PosixFileSystem, RefusesDirectoryThatIsInUse) {
   const TemporaryDirectory directory;
   const auto file_system = make_posix_file_system(directory.get_path());
   EXPECT_THAT([&] { make_posix_file_system(directory.get_path()); },
-              testing::ThrowsMessage<std::system_error>(testing::HasSubstr("another process")));
+              testing::ThrowsMessage<ConfigError>(testing::HasSubstr("another process")));
 }
 
 }  // namespace

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <filesystem>
+
+#include "core/units.h"
+
+namespace ridgeline::archive {
+
+// The valley's load: 1.5 Mbit/s per camera in 200 ms blocks.
+inline constexpr std::uint32_t kCameraCount = 400;
+inline constexpr std::size_t kBlockBytes = 37'500;
+inline constexpr Duration kBlockDuration = 200ms;
+inline constexpr UtcTime kStartUtc{1'800'000'000s};
+
+struct ThroughputOptions {
+  std::uint32_t archive_count = 3;
+  double rate_mb_s = 75;
+  double duration_s = 20;
+  std::uint64_t segment_mib = 4096;
+  double commit_interval_ms = 10;
+  // Wipes node 0 at the end, and times its catch-up under the same load.
+  bool wipe = false;
+};
+
+// Each prints its results. Node i keeps its data in `directory`/i.
+void measure_throughput(const std::filesystem::path& directory, const ThroughputOptions& options);
+void generate_large_index(const std::filesystem::path& directory, int day_count);
+void measure_large_index(const std::filesystem::path& directory, int day_count, std::uint32_t archive_count);
+
+}  // namespace ridgeline::archive
