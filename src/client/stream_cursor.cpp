@@ -13,10 +13,15 @@ constexpr Duration kOverdueTimeout = 1700ms;
 }  // namespace
 
 StreamCursor::StreamCursor(MonotonicTime now, CameraId camera, SubscriptionId id, SubscriptionOptions options)
-    : camera_(camera), id_(id), options_(options), subscribe_time_(now), overdue_time_(now + kOverdueTimeout) {}
+    : camera_(camera),
+      id_(id),
+      options_(options),
+      subscribe_time_(now),
+      resume_time_(now),
+      overdue_time_(now + kOverdueTimeout) {}
 
 Subscribe StreamCursor::make_request(MonotonicTime now) const {
-  return {camera_, id_, options_, next_block_, std::min(now - subscribe_time_, kLiveDeadline)};
+  return {camera_, id_, options_, next_block_, std::clamp(now - resume_time_, Duration::zero(), kLiveDeadline)};
 }
 
 StreamCursor::Verdict StreamCursor::accept_block(MonotonicTime now, const StreamBlock& message) {
@@ -39,6 +44,7 @@ StreamCursor::Verdict StreamCursor::accept_block(MonotonicTime now, const Stream
     if (options_.is_keyframes_only) verdict.missing.clear();
     if (verdict.delivery == Delivery::kLive) is_failing_over_ = false;
     stall_cause_.reset();
+    resume_time_ = message.earliest_capture_time;
     const MonotonicTime next_deadline = message.earliest_capture_time + header.duration + kLiveDeadline;
     overdue_time_ = std::min(now + kOverdueTimeout, next_deadline);
   }

@@ -46,6 +46,8 @@ class StreamCursor {
   SubscriptionId id_;
   SubscriptionOptions options_;
   MonotonicTime subscribe_time_;
+  // Every block still to be delivered was captured after this time.
+  MonotonicTime resume_time_;
   MonotonicTime overdue_time_;
   BlockId next_block_;
   KeyframeFilter priming_filter_;

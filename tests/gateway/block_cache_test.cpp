@@ -1,0 +1,36 @@
+#include "gateway/block_cache.h"
+
+#include <gtest/gtest.h>
+
+#include "client/keyframe_filter.h"
+
+namespace ridgeline {
+namespace {
+
+TEST(BlockCache, KeepsTheKeyframeAndTheNewestBlocksOfAnOversizedGop) {
+  const SharedBytes media(Bytes(BlockCache::kMaxBytes / 8));
+  BlockCache cache;
+  MonotonicTime now;
+  for (std::uint32_t sequence = 0; sequence < 100; ++sequence) {
+    now += 100ms;
+    cache.add_block(now, {{{.id = {1, sequence}, .is_keyframe = sequence == 5}, media}, now, now});
+  }
+  const std::span<const LiveBlock> blocks = cache.get_blocks(now, 0s);
+  ASSERT_EQ(blocks.size(), 8);
+  EXPECT_EQ(blocks[0].block.header.id.sequence, 5);
+  EXPECT_EQ(blocks[1].block.header.id.sequence, 93);
+}
+
+TEST(KeyframeFilter, ResumesAtTheKeyframeAfterAGap) {
+  KeyframeFilter filter;
+  EXPECT_FALSE(filter.admit_block({.id = {1, 0}}));
+  EXPECT_TRUE(filter.admit_block({.id = {1, 1}, .is_keyframe = true}));
+  EXPECT_TRUE(filter.admit_block({.id = {1, 2}}));
+  EXPECT_FALSE(filter.admit_block({.id = {1, 4}}));
+  EXPECT_FALSE(filter.admit_block({.id = {1, 5}}));
+  EXPECT_TRUE(filter.admit_block({.id = {1, 6}, .is_keyframe = true}));
+  EXPECT_FALSE(filter.admit_block({.id = {2, 7}}));
+}
+
+}  // namespace
+}  // namespace ridgeline

@@ -1,0 +1,204 @@
+#include "gateway/test_cluster.h"
+
+namespace ridgeline {
+namespace {
+
+using Kind = ViewerRecord::Kind;
+using ::testing::Contains;
+using ::testing::IsEmpty;
+using ::testing::Not;
+
+// The camera sends to gateway 0. The parameter is the viewer's gateway, so every case also runs through a peer.
+class Delivery : public ::testing::TestWithParam<GatewayId> {
+ protected:
+  void start_watching(SubscriptionOptions options = {}) {
+    cluster.run_for(3s);
+    viewer.subscribe(0, options);
+    cluster.run_for(500ms);
+  }
+  void send_status(std::optional<GapCause> pause_cause) {
+    cluster.get_receiver(0).listener.handle_camera_status(cluster.get_time(0), {0, camera.next_block, pause_cause});
+  }
+  // Stops the camera's automatic blocks, for a test that decodes its own.
+  void stop_camera() {
+    camera.next_capture_time = Duration::max();
+    cluster.run_for(200ms);
+  }
+
+  TestCluster cluster{2};
+  TestCamera& camera = cluster.add_camera(0, 0);
+  TestViewer& viewer = cluster.add_viewer({GetParam()});
+};
+
+INSTANTIATE_TEST_SUITE_P(ViewerGateway, Delivery, ::testing::Values(0, 1));
+
+TEST_P(Delivery, PrimesFromTheLastKeyframeAndContinuesWithoutAGap) {
+  start_watching();
+  cluster.run_for(3s);
+
+  const ViewerRecord& first = viewer.records.at(0);
+  EXPECT_EQ(first.kind, Kind::kPriming);
+  EXPECT_EQ(first.first.sequence, 20);
+  EXPECT_LT(first.time - viewer.subscribe_times[0], 20ms);
+  for (std::size_t index = 0; index < viewer.records.size(); ++index) {
+    EXPECT_EQ(viewer.records[index].first.sequence, 20 + index);
+  }
+  for (const ViewerRecord& record : viewer.get_records(Kind::kLive)) {
+    EXPECT_LT(record.time - camera.capture_times[record.first], 160ms);
+  }
+  EXPECT_GE(viewer.get_records(Kind::kLive).size(), 34);
+  viewer.check_promises();
+}
+
+TEST_P(Delivery, OvertakenAndLateBlocksGoOnlyToTheArchive) {
+  start_watching();
+  stop_camera();
+  const Block overtaken = cluster.capture_block(0);
+  const Block overtaking = cluster.capture_block(0);
+  const Block late = cluster.capture_block(0);
+  cluster.decode_block(0, overtaking);
+  EXPECT_EQ(cluster.released_blocks.back(), overtaking.header.id);
+  cluster.decode_block(0, overtaken);
+  cluster.run_for(2s);
+  cluster.decode_block(0, late);
+  cluster.run_for(500ms);
+
+  EXPECT_EQ(cluster.released_blocks.back(), overtaking.header.id);
+  EXPECT_EQ(viewer.get_records(Kind::kLive).back().first, overtaking.header.id);
+  EXPECT_EQ(viewer.get_records(Kind::kMissing).at(0).first, overtaken.header.id);
+  EXPECT_EQ(viewer.get_records(Kind::kMissing).at(0).cause, GapCause::kRadioLoss);
+  EXPECT_THAT(cluster.get_receiver(0).saved, Contains(std::pair(0U, overtaken.header.id)));
+  EXPECT_THAT(cluster.get_receiver(0).saved, Contains(std::pair(0U, late.header.id)));
+}
+
+TEST_P(Delivery, SplitsAGapIntoLostAndShedBlocks) {
+  start_watching();
+  stop_camera();
+  const std::uint32_t first_lost = camera.next_block.sequence;
+  camera.next_block.sequence += 5;
+  Block block = cluster.capture_block(0);
+  block.header.skipped_count = 3;
+  block.header.skipped_cause = GapCause::kCongestion;
+  cluster.decode_block(0, block);
+  cluster.run_for(10ms);
+
+  const std::vector<ViewerRecord> ranges = viewer.get_records(Kind::kMissing);
+  ASSERT_EQ(ranges.size(), 2);
+  EXPECT_EQ(std::tuple(ranges[0].first.sequence, ranges[0].last.sequence, ranges[0].cause),
+            std::tuple(first_lost, first_lost + 1, GapCause::kRadioLoss));
+  EXPECT_EQ(std::tuple(ranges[1].first.sequence, ranges[1].last.sequence, ranges[1].cause),
+            std::tuple(first_lost + 2, first_lost + 4, GapCause::kCongestion));
+}
+
+TEST_P(Delivery, ReportsAStallThenItsExactRangeAcrossAReboot) {
+  start_watching();
+  camera.gateway.reset();
+  cluster.run_for(1300ms);
+  ASSERT_EQ(viewer.records.back().kind, Kind::kStall);
+  EXPECT_EQ(viewer.records.back().cause, GapCause::kNoRoute);
+
+  send_status(GapCause::kCameraSilent);
+  cluster.run_for(200ms);
+  EXPECT_EQ(viewer.records.back().cause, GapCause::kCameraSilent);
+  EXPECT_EQ(cluster.get_gateway(GetParam()).get_camera(cluster.get_time(GetParam()), 0)->stall_cause,
+            GapCause::kCameraSilent);
+
+  camera.next_block = {9, 0};
+  camera.gateway = 0;
+  cluster.run_for(3s);
+  ASSERT_EQ(viewer.get_records(Kind::kMissing).size(), 1);
+  EXPECT_EQ(viewer.get_records(Kind::kMissing)[0].cause, GapCause::kCameraSilent);
+  EXPECT_EQ(viewer.records.back().first.epoch, 9);
+  viewer.check_promises();
+}
+
+TEST_P(Delivery, ReportsACameraThatWasNeverHeard) {
+  camera.gateway.reset();
+  start_watching();
+  ASSERT_EQ(viewer.records.size(), 1);
+  EXPECT_EQ(viewer.records[0].kind, Kind::kStall);
+  EXPECT_EQ(viewer.records[0].cause, GapCause::kNoRoute);
+
+  camera.gateway = 0;
+  cluster.run_for(3s);
+  EXPECT_THAT(viewer.get_records(Kind::kLive), Not(IsEmpty()));
+  viewer.check_promises();
+}
+
+TEST_P(Delivery, LongBlocksOnARawRouteAreLiveAndDoNotStall) {
+  camera.block_duration = 1s;
+  camera.transit_time = 800ms;
+  camera.gop_block_count = 2;
+  start_watching();
+  cluster.run_for(10s);
+  EXPECT_GE(viewer.get_records(Kind::kLive).size(), 10);
+  EXPECT_THAT(viewer.get_records(Kind::kStall), IsEmpty());
+  EXPECT_THAT(viewer.get_records(Kind::kMissing), IsEmpty());
+}
+
+TEST_P(Delivery, KeyframesOnlySubscriptionGetsEveryKeyframeAndNothingElse) {
+  camera.gop_block_count = 25;
+  start_watching({.is_keyframes_only = true});
+  cluster.run_for(7s);
+  ASSERT_EQ(viewer.records.size(), 4);
+  for (std::size_t index = 0; index < viewer.records.size(); ++index) {
+    EXPECT_EQ(viewer.records[index].first.sequence, 25 * (index + 1));
+  }
+  EXPECT_EQ(get_metric(cluster.get_gateway(0), "subscriber_blocks_sent_total"), 4);
+
+  cluster.run_for(1s);
+  TestViewer& full_viewer = cluster.add_viewer({GetParam()});
+  full_viewer.subscribe(0);
+  cluster.run_for(4s);
+  EXPECT_EQ(full_viewer.records.at(0).first.sequence, 100);
+  EXPECT_THAT(full_viewer.get_records(Kind::kMissing), IsEmpty());
+  full_viewer.check_promises();
+}
+
+TEST_P(Delivery, ResubscribingPrimesFromCurrentVideo) {
+  start_watching();
+  viewer.get_client().unsubscribe(viewer.get_time(), 0);
+  viewer.records.clear();
+  cluster.run_for(5s);
+  EXPECT_THAT(viewer.records, IsEmpty());
+  viewer.subscribe(0);
+  cluster.run_for(100ms);
+  EXPECT_EQ(viewer.records.at(0).first.sequence, 80);
+}
+
+TEST_P(Delivery, PausedViewerGetsNoStaleBlockAsLive) {
+  start_watching();
+  viewer.host.endpoint->status.is_running = false;
+  cluster.run_for(4s);
+  viewer.host.endpoint->status.is_running = true;
+  cluster.run_for(3s);
+  EXPECT_EQ(viewer.get_records(Kind::kMissing).at(0).cause, GapCause::kSlowConnection);
+  EXPECT_EQ(viewer.records.back().kind, Kind::kLive);
+}
+
+TEST(SlowViewer, KeepsGettingLiveKeyframesAndDelaysNoOne) {
+  TestCluster cluster(2);
+  TestViewer& slow = cluster.add_viewer({0, 1});
+  TestViewer& fast = cluster.add_viewer({0, 1});
+  slow.host.endpoint->status.read_rate = {2'400'000};
+  for (CameraId camera = 0; camera < 16; ++camera) cluster.add_camera(camera, camera % 2).block_bytes = 18'750;
+  cluster.run_for(3s);
+  for (CameraId camera = 0; camera < 16; ++camera) {
+    slow.subscribe(camera);
+    fast.subscribe(camera);
+  }
+  cluster.run_for(15s);
+
+  slow.check_promises();
+  EXPECT_EQ(get_metric(slow.get_client(), "failovers_total"), 0);
+  EXPECT_EQ(slow.get_records(Kind::kMissing).back().cause, GapCause::kSlowConnection);
+  // The link carries 240 blocks in 15 s. At least half of it must be live video.
+  EXPECT_GT(slow.get_records(Kind::kLive).size(), 120);
+  EXPECT_THAT(fast.get_records(Kind::kMissing), IsEmpty());
+  for (const ViewerRecord& record : fast.get_records(Kind::kLive)) {
+    ASSERT_LT(record.time - cluster.cameras[record.camera].capture_times[record.first], 200ms);
+  }
+}
+
+}  // namespace
+}  // namespace ridgeline

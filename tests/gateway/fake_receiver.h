@@ -1,0 +1,35 @@
+#pragma once
+
+#include <set>
+
+#include "gateway/radio/camera_receiver.h"
+
+namespace ridgeline {
+
+// Records what a gateway tells its radio side.
+struct FakeReceiver final : CameraReceiver {
+  explicit FakeReceiver(Listener& gateway) : listener(gateway) {}
+
+  MonotonicTime poll(MonotonicTime /*now*/) override { return kNever; }
+  void set_camera_keys(const std::map<CameraId, Key>& /*camera_keys*/) override {}
+  void set_watched(MonotonicTime /*now*/, CameraId camera, bool is_watched) override { watched[camera] = is_watched; }
+  void mark_saved(CameraId camera, BlockId block) override { saved.emplace(camera, block); }
+  void observe_epoch(CameraId camera, std::uint32_t epoch) override {
+    epochs[camera] = std::max(epochs[camera], epoch);
+  }
+  void enable_epoch_grants() override { epochs_at_first_grant = epochs; }
+  void retract_gateway(MonotonicTime /*now*/, GatewayId gateway) override { retracted.push_back(gateway); }
+  void set_last_resort(MonotonicTime /*now*/, bool value) override { is_last_resort = value; }
+  [[nodiscard]] bool is_radio_working(MonotonicTime /*now*/) const override { return has_radio; }
+
+  Listener& listener;
+  bool has_radio = true;
+  bool is_last_resort = false;
+  std::map<CameraId, bool> watched;
+  std::set<std::pair<CameraId, BlockId>> saved;
+  std::map<CameraId, std::uint32_t> epochs;
+  std::optional<std::map<CameraId, std::uint32_t>> epochs_at_first_grant;
+  std::vector<GatewayId> retracted;
+};
+
+}  // namespace ridgeline

@@ -1,0 +1,198 @@
+#include "gateway/test_cluster.h"
+
+#include "archive/archive_node.h"
+#include "testbed/simulator/step.h"
+
+namespace ridgeline {
+namespace {
+
+using Kind = ViewerRecord::Kind;
+
+constexpr Duration kNoticeLimit = 3s;
+
+// Returns when the viewer was first told about `block`, and checks that nothing overtook a report of it.
+Duration find_notice_time(const std::vector<ViewerRecord>& records, CameraId camera, BlockId block) {
+  Duration notice_time = Duration::max();
+  for (const ViewerRecord& record : records) {
+    if (record.camera != camera) continue;
+    if (record.kind == Kind::kStall) {
+      if (record.first <= block) notice_time = std::min(notice_time, record.time);
+    } else if (record.last >= block) {
+      EXPECT_LE(record.first, block) << "camera " << camera << " skipped block " << block.sequence << " silently";
+      EXPECT_NE(record.kind, Kind::kPriming);
+      return std::min(notice_time, record.time);
+    } else if (record.kind == Kind::kLive) {
+      // A live block ends a stall.
+      notice_time = Duration::max();
+    }
+  }
+  return notice_time;
+}
+
+}  // namespace
+
+void TestViewer::subscribe(CameraId camera, SubscriptionOptions options) {
+  subscribe_times[camera] = cluster.get_time();
+  get_client().subscribe(get_time(), camera, options);
+}
+
+MonotonicTime TestViewer::get_time() const { return host.clock_origin + cluster.get_time(); }
+
+std::vector<ViewerRecord> TestViewer::get_records(Kind kind) const {
+  std::vector<ViewerRecord> selected = records;
+  std::erase_if(selected, [&](const ViewerRecord& record) { return record.kind != kind; });
+  return selected;
+}
+
+void TestViewer::check_promises() const {
+  std::map<CameraId, BlockId> last_blocks;
+  for (const ViewerRecord& record : records) {
+    if (record.kind == Kind::kStall) continue;
+    ASSERT_TRUE(!last_blocks.contains(record.camera) || record.first > last_blocks[record.camera]);
+    last_blocks[record.camera] = record.last;
+  }
+  for (const auto& [camera, subscribe_time] : subscribe_times) {
+    for (const auto& [block, capture_time] : cluster.cameras.at(camera).capture_times) {
+      if (capture_time < subscribe_time) continue;
+      const Duration notice_time = std::min(find_notice_time(records, camera, block), cluster.get_time());
+      ASSERT_LE(notice_time - capture_time, kNoticeLimit) << "camera " << camera << " block " << block.sequence;
+    }
+  }
+}
+
+void TestViewer::handle_live_block(MonotonicTime /*now*/, const Block& block, Duration age) {
+  const BlockHeader& header = block.header;
+  EXPECT_GE(age, cluster.get_time() - cluster.cameras.at(header.camera).capture_times.at(header.id));
+  EXPECT_LE(age, kLiveDeadline);
+  records.push_back({Kind::kLive, cluster.get_time(), header.camera, header.id, header.id});
+}
+
+void TestViewer::handle_priming_block(MonotonicTime /*now*/, const Block& block, Duration /*age*/) {
+  records.push_back({Kind::kPriming, cluster.get_time(), block.header.camera, block.header.id, block.header.id});
+}
+
+void TestViewer::handle_missing(MonotonicTime /*now*/, CameraId camera, BlockId first, BlockId last, GapCause cause) {
+  records.push_back({Kind::kMissing, cluster.get_time(), camera, first, last, cause});
+}
+
+void TestViewer::handle_stall(MonotonicTime /*now*/, CameraId camera, BlockId first, GapCause cause) {
+  records.push_back({Kind::kStall, cluster.get_time(), camera, first, first, cause});
+}
+
+void TestViewer::handle_archive_page(MonotonicTime /*now*/, RequestId request, const ArchivePage& page) {
+  EXPECT_TRUE(pages.emplace(request, page).second);
+}
+
+void TestViewer::handle_timeline(MonotonicTime /*now*/, RequestId request, const TimelineReply& reply) {
+  EXPECT_TRUE(timelines.emplace(request, reply).second);
+}
+
+TestCluster::TestCluster(std::uint32_t gateway_count, std::uint32_t archive_count)
+    : archive_count_(archive_count), receivers_(gateway_count) {
+  for (std::uint32_t index = 0; index < archive_count; ++index) {
+    TestHost& host = add_host({Role::kArchive, index});
+    host.node = make_archive_node(boot_host(host), {.archive_count = archive_count});
+  }
+  for (GatewayId index = 0; index < gateway_count; ++index) gateways_.push_back(&add_host({Role::kGateway, index}));
+  for (GatewayId index = 0; index < gateway_count; ++index) start_gateway(index);
+}
+
+TestCamera& TestCluster::add_camera(CameraId camera, GatewayId gateway) {
+  return cameras[camera] = {.gateway = gateway, .next_capture_time = time_ + camera * 3ms};
+}
+
+TestViewer& TestCluster::add_viewer(const std::vector<GatewayId>& gateways) {
+  TestHost& host = add_host({Role::kViewer, static_cast<std::uint32_t>(viewers_.size())});
+  TestViewer& viewer = viewers_.emplace_back(*this, host);
+  host.node = std::make_unique<ViewerClient>(boot_host(host), ViewerClientConfig{gateways}, viewer);
+  return viewer;
+}
+
+void TestCluster::run_for(Duration duration) {
+  for (const Duration end = time_ + duration; time_ < end; time_ += kStep) {
+    run_cameras();
+    for (TestHost& host : hosts_) {
+      if (!host.endpoint->status.is_running) continue;
+      host.endpoint->dispatch_events(*host.node, host.clock_origin + time_);
+      host.node->poll(host.clock_origin + time_);
+    }
+    fabric_.exchange_messages(time_);
+  }
+}
+
+void TestCluster::start_gateway(GatewayId gateway) {
+  GatewayConfig config{.gateway_count = static_cast<std::uint32_t>(gateways_.size()), .archive_count = archive_count_};
+  for (CameraId camera = 0; camera < kCameraCount; ++camera) config.camera_keys[camera] = {};
+  const auto make_receiver = [&](const NodeContext&, const MeshConfig&, CameraReceiver::Listener& listener) {
+    auto receiver = std::make_unique<FakeReceiver>(listener);
+    receivers_[gateway] = receiver.get();
+    return receiver;
+  };
+  gateways_[gateway]->node = std::make_unique<Gateway>(boot_host(*gateways_[gateway]), config, make_receiver);
+}
+
+void TestCluster::kill_gateway(GatewayId gateway) {
+  gateways_[gateway]->node.reset();
+  gateways_[gateway]->endpoint->reset();
+  get_status(gateway).is_running = false;
+}
+
+Block TestCluster::capture_block(CameraId camera_id) {
+  TestCamera& camera = cameras.at(camera_id);
+  const BlockId id = camera.next_block;
+  ++camera.next_block.sequence;
+  const Duration capture_time = camera.capture_times[id] = time_ - camera.block_duration;
+  return {{.camera = camera_id,
+           .id = id,
+           .capture_time = MonotonicTime{1h + capture_time},
+           .capture_utc = kStartUtc + capture_time,
+           .duration = camera.block_duration,
+           .frame_count = 3,
+           .is_keyframe = id.sequence % camera.gop_block_count == 0},
+          SharedBytes(Bytes(camera.block_bytes, static_cast<std::uint8_t>(id.sequence)))};
+}
+
+void TestCluster::decode_block(GatewayId gateway, const Block& block) {
+  if (!get_status(gateway).is_running) return;
+  const MonotonicTime capture_time = gateways_[gateway]->clock_origin + (block.header.capture_utc - kStartUtc);
+  receivers_[gateway]->listener.handle_block(get_time(gateway), block, capture_time);
+}
+
+TestHost& TestCluster::add_host(NodeId id) {
+  hosts_.push_back({.id = id, .endpoint = &fabric_.add_endpoint(id), .disk = SimulatedFileSystem()});
+  return hosts_.back();
+}
+
+NodeContext TestCluster::boot_host(TestHost& host) {
+  host.clock_origin = MonotonicTime{from_seconds(random_.draw_uniform(1, 1e6))};
+  host.endpoint->status.is_running = true;
+  return {.id = host.id,
+          .boot_id = BootId{random_()},
+          .boot_time = host.clock_origin + time_,
+          .network = host.endpoint,
+          .file_system = &host.disk,
+          .wall_clock = this,
+          .observer = this};
+}
+
+void TestCluster::run_cameras() {
+  for (auto& [id, camera] : cameras) {
+    if (time_ - camera.block_duration < camera.next_capture_time) continue;
+    camera.next_capture_time = time_;
+    const Block block = capture_block(id);
+    if (camera.gateway) in_transit_.insert({time_ + camera.transit_time, {*camera.gateway, block}});
+  }
+  for (; !in_transit_.empty() && in_transit_.begin()->first <= time_; in_transit_.erase(in_transit_.begin())) {
+    decode_block(in_transit_.begin()->second.gateway, in_transit_.begin()->second.block);
+  }
+}
+
+double get_metric(const Node& node, std::string_view name) {
+  std::optional<double> result;
+  node.visit_metrics([&](std::string_view visited_name, double value) {
+    if (visited_name == name) result = value;
+  });
+  return result.value();
+}
+
+}  // namespace ridgeline
