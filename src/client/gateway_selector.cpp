@@ -20,7 +20,7 @@ bool GatewaySelector::Link::is_responsive(MonotonicTime now) const {
 }
 
 GatewaySelector::GatewaySelector(WiredNetwork& network, MonotonicTime now, const std::vector<GatewayId>& gateways)
-    : network_(network), start_time_(now), last_active_input_time_(now) {
+    : network_(network), start_time_(now), last_poll_time_(now), last_active_input_time_(now) {
   for (const GatewayId gateway : gateways) links_.push_back({.gateway = {Role::kGateway, gateway}});
 }
 
@@ -55,6 +55,7 @@ void GatewaySelector::handle_heartbeat(MonotonicTime now, NodeId gateway, Gatewa
 }
 
 bool GatewaySelector::poll(MonotonicTime now) {
+  discount_own_pause(now);
   maintain_connections(now);
   Link* replacement = choose_replacement(now);
   if (replacement == nullptr) return false;
@@ -91,6 +92,14 @@ void GatewaySelector::close(Link& link) {
   if (&link == active_) active_ = nullptr;
   link = {.gateway = link.gateway};
   network_.disconnect(link.gateway);
+}
+
+// Time in which this process did not run is not a gateway's silence.
+void GatewaySelector::discount_own_pause(MonotonicTime now) {
+  const Duration pause = now - std::exchange(last_poll_time_, now);
+  if (pause < kResponseTimeout) return;
+  last_active_input_time_ = std::min(now, last_active_input_time_ + pause);
+  for (Link& link : links_) link.last_input_time = std::min(now, link.last_input_time + pause);
 }
 
 // Dials gateways in order of preference until kTargetLinkCount of them respond.

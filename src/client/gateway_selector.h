@@ -21,7 +21,8 @@ class GatewaySelector {
   void count_message(MonotonicTime now, NodeId gateway, const Message& message);
   void handle_heartbeat(MonotonicTime now, NodeId gateway, GatewayHeartbeat heartbeat);
 
-  // Returns true if a new connection became active, so that all subscriptions and requests must be sent again.
+  // Call at least every 100 ms. Returns true if a new connection became active, so that all subscriptions and
+  // requests must be sent again.
   [[nodiscard]] bool poll(MonotonicTime now);
 
   [[nodiscard]] std::optional<NodeId> get_active() const;
@@ -48,12 +49,14 @@ class GatewaySelector {
   Link* find_link(NodeId gateway);
   void dial(MonotonicTime now, Link& link);
   void close(Link& link);
+  void discount_own_pause(MonotonicTime now);
   void maintain_connections(MonotonicTime now);
   [[nodiscard]] bool is_reported_unreachable(MonotonicTime now, const Link& link) const;
   Link* choose_replacement(MonotonicTime now);
 
   WiredNetwork& network_;
   MonotonicTime start_time_;
+  MonotonicTime last_poll_time_;
   std::vector<Link> links_;
   Link* active_ = nullptr;
   MonotonicTime last_active_input_time_;
