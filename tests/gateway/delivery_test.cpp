@@ -181,7 +181,12 @@ TEST(SlowViewer, KeepsGettingLiveKeyframesAndDelaysNoOne) {
   TestViewer& slow = cluster.add_viewer({0, 1});
   TestViewer& fast = cluster.add_viewer({0, 1});
   slow.host.endpoint->status.read_rate = {2'400'000};
-  for (CameraId camera = 0; camera < 16; ++camera) cluster.add_camera(camera, camera % 2).block_bytes = 18'750;
+  for (CameraId camera = 0; camera < 16; ++camera) {
+    TestCamera& source = cluster.add_camera(camera, camera % 2);
+    source.block_bytes = 14'000;
+    source.extra_keyframe_bytes = 95'000;
+    source.next_block.sequence = camera;
+  }
   cluster.run_for(3s);
   for (CameraId camera = 0; camera < 16; ++camera) {
     slow.subscribe(camera);
@@ -192,8 +197,9 @@ TEST(SlowViewer, KeepsGettingLiveKeyframesAndDelaysNoOne) {
   slow.check_promises();
   EXPECT_EQ(get_metric(slow.get_client(), "failovers_total"), 0);
   EXPECT_EQ(slow.get_records(Kind::kMissing).back().cause, GapCause::kSlowConnection);
-  // The link carries 240 blocks in 15 s. At least half of it must be live video.
-  EXPECT_GT(slow.get_records(Kind::kLive).size(), 120);
+  // The link can carry 41 keyframe blocks in 15 s.
+  const auto is_keyframe = [](const ViewerRecord& record) { return record.first.sequence % 20 == 0; };
+  EXPECT_GT(std::ranges::count_if(slow.get_records(Kind::kLive), is_keyframe), 20);
   EXPECT_THAT(fast.get_records(Kind::kMissing), IsEmpty());
   for (const ViewerRecord& record : fast.get_records(Kind::kLive)) {
     ASSERT_LT(record.time - cluster.cameras[record.camera].capture_times[record.first], 200ms);

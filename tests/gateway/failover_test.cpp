@@ -126,6 +126,16 @@ TEST(PeerHealth, ViewerReachesTheLastOfFourGateways) {
   EXPECT_EQ(viewer.get_client().get_active_gateway(), 3);
 }
 
+TEST(PeerHealth, ViewerLeavesAGatewayThatReportsItselfIsolated) {
+  TestCluster cluster(2);
+  TestViewer& viewer = cluster.add_viewer({0, 1});
+  cluster.run_for(2s);
+  ViewerClient& client = viewer.get_client();
+  client.handle_message(viewer.get_time(), {Role::kGateway, 0}, encode_viewer_message(GatewayHeartbeat{true, {1}}));
+  client.poll(viewer.get_time());
+  EXPECT_EQ(client.get_active_gateway(), 1);
+}
+
 TEST(RandomFaults, EveryBlockIsDeliveredInOrderAndOnTimeOrReported) {
   constexpr std::uint32_t kGatewayCount = 3;
   constexpr CameraId kCameraCount = 4;

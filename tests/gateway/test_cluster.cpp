@@ -142,14 +142,16 @@ Block TestCluster::capture_block(CameraId camera_id) {
   const BlockId id = camera.next_block;
   ++camera.next_block.sequence;
   const Duration capture_time = camera.capture_times[id] = time_ - camera.block_duration;
+  const bool is_keyframe = id.sequence % camera.gop_block_count == 0;
+  const std::size_t size_bytes = camera.block_bytes + (is_keyframe ? camera.extra_keyframe_bytes : 0);
   return {{.camera = camera_id,
            .id = id,
            .capture_time = MonotonicTime{1h + capture_time},
            .capture_utc = kStartUtc + capture_time,
            .duration = camera.block_duration,
            .frame_count = 3,
-           .is_keyframe = id.sequence % camera.gop_block_count == 0},
-          SharedBytes(Bytes(camera.block_bytes, static_cast<std::uint8_t>(id.sequence)))};
+           .is_keyframe = is_keyframe},
+          SharedBytes(Bytes(size_bytes, static_cast<std::uint8_t>(id.sequence)))};
 }
 
 void TestCluster::decode_block(GatewayId gateway, const Block& block) {

@@ -28,6 +28,7 @@ struct TestCamera {
   // From the end of a block to its decoding.
   Duration transit_time = 50ms;
   std::size_t block_bytes = 2000;
+  std::size_t extra_keyframe_bytes = 0;
   std::uint32_t gop_block_count = 20;
   BlockId next_block{7, 0};
   Duration next_capture_time{};
