@@ -26,7 +26,7 @@ ArchiveProxy::~ArchiveProxy() {
 void ArchiveProxy::handle_request(MonotonicTime now, const ArchiveRequest& request) {
   if (open_requests_.contains(request.request)) return;
   const ArchiveQuery& query = request.query;
-  const bool is_refused = open_requests_.size() >= kMaxOpenRequestCount || query.end <= query.begin;
+  const bool is_refused = open_requests_.size() >= kMaxOpenRequestCount || query.end < query.begin;
   if (is_refused && request.is_timeline) {
     send_timeline(request.request, {{query.begin, query.end, FootageState::kUnavailable}});
   } else if (is_refused) {
