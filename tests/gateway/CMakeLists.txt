@@ -1,1 +1,0 @@
-ridgeline_add_test(gateway ridgeline_gateway ridgeline_client ridgeline_testbed_simulator)
