@@ -128,9 +128,9 @@ class PageRequest final : public ClientRequest {
                                     .max_bytes = static_cast<std::uint32_t>(query_.page_bytes)});
   }
 
-  void handle_listing(Listing listing) {
+  void handle_listing(const Listing& listing) {
     if (phase_ == Phase::kListing || (phase_ == Phase::kFindingFirstBlock && listing.slots.empty())) {
-      select_page(std::move(listing));
+      select_page(listing);
       return;
     }
     BlockRange unsearched{listing.end, list_query_->get_request().blocks.end};
@@ -160,11 +160,11 @@ class PageRequest final : public ClientRequest {
   }
 
   // The union can exceed the page size, and its keyframes can be closer together than each replica's.
-  void select_page(Listing listing) {
+  void select_page(const Listing& listing) {
     phase_ = Phase::kFetching;
     page_.end = listing.end;
     std::size_t page_bytes = 0;
-    for (auto& [number, slot] : listing.slots) {
+    for (const auto& [number, slot] : listing.slots) {
       if (page_bytes >= query_.page_bytes) {
         page_.end = number;
         break;
@@ -174,7 +174,7 @@ class PageRequest final : public ClientRequest {
         query_.start_utc = slot.listed.capture_utc + query_.keyframe_spacing;
       }
       page_bytes += slot.listed.media_size;
-      page_.slots.emplace_hint(page_.slots.end(), number, std::move(slot));
+      page_.slots.emplace_hint(page_.slots.end(), number, slot);
     }
   }
 
