@@ -1,6 +1,7 @@
 #include "testbed/simulator/campaign.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "runtime/text_file.h"
 #include "testbed/analysis/checker.h"
@@ -9,6 +10,8 @@
 namespace ridgeline {
 
 std::optional<std::string> run_campaign_seed(std::uint64_t seed, const std::filesystem::path& output_directory) {
+  // The nodes would log every injected I/O error.
+  spdlog::set_level(spdlog::level::off);
   const std::filesystem::path scenario_path = output_directory / "scenario.toml";
   std::filesystem::create_directories(output_directory);
   write_text_file(scenario_path, generate_campaign_scenario(seed));
