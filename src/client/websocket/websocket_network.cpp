@@ -59,6 +59,7 @@ class WebSocketNetwork final : public WiredNetwork {
     for (const std::string& url : endpoints.gateway_urls) addresses_.push_back(parse_gateway_url(url));
   }
 
+  // NOLINTNEXTLINE(bugprone-exception-escape): cancelling a timer cannot fail.
   ~WebSocketNetwork() override {
     while (!connections_.empty()) disconnect(connections_.begin()->first);
   }

@@ -157,7 +157,7 @@ Task<std::unique_ptr<MessageSocket>> HttpConnection::upgrade_to_websocket(std::s
 Task<> HttpConnection::close_gracefully() {
   start_timeout();
   co_await stream_.shut_down_sending();
-  std::array<char, 4096> discarded;
+  Bytes discarded(4096);
   boost::system::error_code error;
   while (!error) {
     co_await stream_.next_layer().async_read_some(asio::buffer(discarded),

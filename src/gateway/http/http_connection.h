@@ -30,6 +30,7 @@ HttpError make_bad_request(const std::string& message);
 // Replaces invalid UTF-8, which a request or a configuration file may have supplied.
 std::string format_json(const Json& value);
 
+// NOLINTNEXTLINE(bugprone-exception-escape): moving Beast's fields allocates only with unequal allocators.
 struct ParsedRequest {
   // Empty if the header is absent.
   [[nodiscard]] std::string_view get_header(http::field name) const { return message[name]; }

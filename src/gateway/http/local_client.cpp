@@ -73,6 +73,7 @@ struct LocalClient::Driver final : WiredNetwork {
 LocalClient::LocalClient(ServerState& server, const asio::any_io_executor& executor)
     : driver_(std::make_shared<Driver>(server, executor)) {}
 
+// NOLINTNEXTLINE(bugprone-exception-escape): posting fails only when memory is exhausted.
 LocalClient::~LocalClient() {
   driver_->client.reset();
   driver_->wake_up();

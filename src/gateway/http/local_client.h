@@ -10,7 +10,7 @@ namespace ridgeline {
 class LocalClient final : public ClientHost {
  public:
   LocalClient(ServerState& server, const asio::any_io_executor& executor);
-  ~LocalClient() override;
+  ~LocalClient() override;  // NOLINT(bugprone-exception-escape)
 
   void start(ViewerClient::Listener& listener) override;
   void use_client(const Action& action) override;

@@ -45,6 +45,7 @@ ViewerLink::ViewerLink(ViewerPeers& peers, const asio::any_io_executor& executor
   });
 }
 
+// NOLINTNEXTLINE(bugprone-exception-escape): posting fails only when memory is exhausted.
 ViewerLink::~ViewerLink() {
   asio::post(peers_.loop_.get_io_context(), [&peers = peers_, id = id_] {
     if (peers.peers_.erase(id) > 0) peers.report_disconnected(id);

@@ -38,7 +38,7 @@ class ViewerPeers {
 class ViewerLink {
  public:
   ViewerLink(ViewerPeers& peers, const asio::any_io_executor& executor);
-  ~ViewerLink();
+  ~ViewerLink();  // NOLINT(bugprone-exception-escape)
 
   // The gateway's messages. An empty item means that the connection has ended.
   Mailbox<std::optional<Message>>& get_mailbox() { return mailbox_; }
