@@ -1,0 +1,196 @@
+// Measures one gateway on loopback, without the radio side: live video to WebSocket viewers, or an archive export.
+#include <fmt/format.h>
+#include <pthread.h>
+
+#include <CLI/CLI.hpp>
+#include <fstream>
+
+#include "core/random.h"
+#include "gateway/http/credentials.h"
+#include "http/test_viewer.h"
+#include "media/frame_record.h"
+#include "media/synthetic_source.h"
+#include "runtime/program.h"
+#include "support/temporary_directory.h"
+
+namespace ridgeline {
+namespace {
+
+struct Workload {
+  CameraId camera_count = 400;
+  int viewer_count = 60;
+  CameraId tile_count = 16;
+  int recording_viewer_count = 2;
+  int block_ms = 200;
+  int duration_s = 10;
+  bool is_export = false;
+  HttpConfig http{.port = 0};
+};
+
+struct DeliveryCounter final : ViewerClient::Listener {
+  void handle_live_block(MonotonicTime now, const Block& block, Duration /*age*/) override {
+    received_bytes += block.media.size();
+    delays.push_back(now - block.header.capture_time);
+  }
+
+  std::size_t received_bytes = 0;
+  std::vector<Duration> delays;
+};
+
+// Sums the run time of this process's threads that are named `name`.
+double read_cpu_seconds(const std::string& name) {
+  double total_s = 0;
+  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+    std::string task_name;
+    double run_time_ns = 0;
+    std::ifstream(task.path() / "comm") >> task_name;
+    std::ifstream(task.path() / "schedstat") >> run_time_ns;
+    if (task_name == name) total_s += run_time_ns / 1e9;
+  }
+  return total_s;
+}
+
+// 1.5 Mbit/s, with a quarter of each 2 s GOP in its keyframe block, and the cameras' keyframes staggered.
+Block make_block(const Workload& workload, CameraId camera, std::uint32_t sequence, const SharedBytes& noise) {
+  constexpr std::size_t kGopBytes = 375'000;
+  const std::uint32_t gop_block_count = 2000 / workload.block_ms;
+  const bool is_keyframe = sequence == 0 || (sequence + camera) % gop_block_count == 0;
+  const std::size_t size_bytes = kGopBytes * 3 / 4 / gop_block_count + (is_keyframe ? kGopBytes / 4 : 0);
+  return {{.camera = camera,
+           .id = {1, sequence},
+           .duration = workload.block_ms * 1ms,
+           .frame_count = 1,
+           .is_keyframe = is_keyframe},
+          noise.slice((camera * 7919 + sequence) * 4096 % (noise.size() - size_bytes), size_bytes)};
+}
+
+// Spreads the cameras' blocks evenly over time. Returns the number of blocks per camera.
+std::uint32_t inject_blocks(const Workload& workload, TestGateway& gateway) {
+  // Larger than the processor's cache, as a gateway's blocks are.
+  const SharedBytes noise(Bytes(std::size_t{256} << 20, 0x5A));
+  const std::uint32_t block_count = workload.duration_s * 1000 / workload.block_ms;
+  const auto start_time = std::chrono::steady_clock::now();
+  for (std::uint32_t index = 0; index < block_count * workload.camera_count; ++index) {
+    std::this_thread::sleep_until(start_time + Duration{workload.block_ms * 1ms} * index / workload.camera_count);
+    Block block = make_block(workload, index % workload.camera_count, index / workload.camera_count, noise);
+    block.header.capture_time = gateway.clock.get_now();
+    gateway.inject_live_block(block);
+  }
+  return block_count;
+}
+
+// Stores workload.duration_s of camera 0's video from 1970 on.
+void fill_archive(const Workload& workload, TestGateway& gateway) {
+  constexpr std::uint32_t kMaxUnsavedCount = 1000;
+  const Duration block_duration = workload.block_ms * 1ms;
+  const std::uint32_t block_count = workload.duration_s * 1s / block_duration;
+  SyntheticSource source({});
+  for (std::uint32_t index = 0; index < block_count; ++index) {
+    BlockHeader header{.id = {1, index}, .capture_utc = UtcTime{index * block_duration}, .duration = block_duration};
+    header.capture_time = MonotonicTime{1s + index * block_duration};
+    Bytes media;
+    for (MonotonicTime now = header.capture_time; now < header.capture_time + block_duration;
+         now = source.get_next_read_time(now)) {
+      const std::optional<CapturedFrame> frame = source.read_frame(now);
+      if (!frame) continue;
+      if (header.frame_count++ == 0) header.is_keyframe = frame->frame.is_keyframe;
+      append_frame_record(frame->frame, media);
+    }
+    gateway.inject_backfill_block({header, SharedBytes(std::move(media))});
+    while (gateway.get_saved_count() + kMaxUnsavedCount < index) std::this_thread::sleep_for(1ms);
+  }
+  while (gateway.get_saved_count() < block_count) std::this_thread::sleep_for(1ms);
+}
+
+void measure_export(const Workload& workload, const std::string& token) {
+  const TemporaryDirectory directory;
+  AddressBook addresses;
+  std::deque<TestArchive> archives;
+  for (const std::uint32_t index : {2, 1, 0}) {
+    archives.emplace_back(index, directory.get_path() / std::to_string(index), addresses);
+  }
+  TestGateway gateway(0, {.camera_keys = {{0, {}}}, .archive_count = 3}, workload.http, addresses);
+  fill_archive(workload, gateway);
+  std::this_thread::sleep_for(3s);
+
+  const MonotonicTime start_time = gateway.clock.get_now();
+  using Tcp = boost::asio::ip::tcp;
+  boost::asio::io_context io_context;
+  Tcp::socket socket(io_context);
+  socket.connect(*Tcp::resolver(io_context).resolve("127.0.0.1", parse_gateway_url(gateway.server->get_url()).port));
+  socket.send(boost::asio::buffer(fmt::format(
+      "GET /api/v1/cameras/0/export.ts?begin=1970-01-01T00:00Z&end=1970-01-02T00:00Z&token={} HTTP/1.0\r\n\r\n",
+      token)));
+  Bytes buffer(std::size_t{1} << 20);
+  double size_mb = 0;
+  boost::system::error_code error;
+  while (!error) size_mb += static_cast<double>(socket.read_some(boost::asio::buffer(buffer), error)) / 1e6;
+  if (error != boost::asio::error::eof || size_mb < 0.1) throw std::runtime_error("the export failed");
+  const double elapsed_s = to_seconds(gateway.clock.get_now() - start_time);
+  fmt::print("{:.0f} MB in {:.2f} s: {:.0f} times real time\n", size_mb, elapsed_s, workload.duration_s / elapsed_s);
+}
+
+void measure_live_video(const Workload& workload, const std::string& token) {
+  GatewayConfig config;
+  for (CameraId camera = 0; camera < workload.camera_count; ++camera) config.camera_keys[camera] = {};
+  AddressBook addresses;
+  TestGateway gateway(0, config, workload.http, addresses);
+  gateway.call([](MonotonicTime /*now*/) { pthread_setname_np(pthread_self(), "protocol"); });
+
+  const Endpoints endpoints{{gateway.server->get_url()}, token, workload.http.tls_certificate_file};
+  std::deque<DeliveryCounter> counters(workload.viewer_count + workload.recording_viewer_count);
+  std::deque<TestViewer> viewers;
+  Random random(1);
+  std::size_t subscription_count = 0;
+  for (DeliveryCounter& counter : counters) {
+    const bool is_recording = std::ssize(viewers) >= workload.viewer_count;
+    const CameraId count = is_recording ? workload.camera_count : workload.tile_count;
+    const auto first = static_cast<CameraId>(random.draw_index(workload.camera_count));
+    TestViewer& viewer = viewers.emplace_back(endpoints, counter);
+    for (CameraId index = 0; index < count; ++index) viewer.subscribe((first + index) % workload.camera_count);
+    subscription_count += count;
+  }
+  std::this_thread::sleep_for(1s);
+
+  const double http_start_s = read_cpu_seconds("http");
+  const double protocol_start_s = read_cpu_seconds("protocol");
+  const std::size_t expected_count = inject_blocks(workload, gateway) * subscription_count;
+  const double http_cores = (read_cpu_seconds("http") - http_start_s) / workload.duration_s;
+  const double protocol_cores = (read_cpu_seconds("protocol") - protocol_start_s) / workload.duration_s;
+  std::this_thread::sleep_for(1s);
+  viewers.clear();
+
+  std::vector<Duration> delays;
+  double received_mb = 0;
+  for (const DeliveryCounter& counter : counters) {
+    delays.insert(delays.end(), counter.delays.begin(), counter.delays.end());
+    received_mb += static_cast<double>(counter.received_bytes) / 1e6;
+  }
+  if (delays.empty()) throw std::runtime_error("no block was delivered");
+  std::ranges::sort(delays);
+  fmt::print("{} of {} blocks, {:.0f} MB/s; cores: {:.2f} I/O + {:.2f} protocol; delay: p50 {:.2f} ms, p99 {:.2f} ms\n",
+             delays.size(), expected_count, received_mb / workload.duration_s, http_cores, protocol_cores,
+             to_milliseconds(delays[delays.size() / 2]), to_milliseconds(delays[delays.size() * 99 / 100]));
+}
+
+}  // namespace
+}  // namespace ridgeline
+
+int main(int argc, char** argv) {
+  return ridgeline::run_program("http_bench", [&] {
+    ridgeline::Workload workload;
+    CLI::App app("Live video from one gateway to WebSocket viewers");
+    app.add_option("--viewers", workload.viewer_count, "Viewers of 16 cameras each")->check(CLI::Range(0, 10'000));
+    app.add_option("--block-ms", workload.block_ms)->check(CLI::Range(10, 2000));
+    app.add_option("--duration-s", workload.duration_s)->check(CLI::Range(2, 3600));
+    app.add_flag("--export", workload.is_export, "Export --duration-s of one camera's footage instead");
+    app.add_option("--threads", workload.http.io_thread_count);
+    app.add_option("--certificate", workload.http.tls_certificate_file, "Self-signed, for IP address 127.0.0.1");
+    app.add_option("--private-key", workload.http.tls_private_key_file);
+    CLI11_PARSE(app, argc, argv);
+    const std::string token = ridgeline::generate_api_token();
+    workload.http.directory.tokens = {{.name = "bench", .token_hash = ridgeline::hash_api_token(token)}};
+    (workload.is_export ? ridgeline::measure_export : ridgeline::measure_live_video)(workload, token);
+    return 0;
+  });
+}

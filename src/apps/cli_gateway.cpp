@@ -1,0 +1,99 @@
+#include "apps/cli_gateway.h"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/trim.hpp>
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/signal_set.hpp>
+
+#include "client/websocket/http_client.h"
+#include "client/websocket/websocket_network.h"
+#include "runtime/file_descriptor.h"
+#include "runtime/text_file.h"
+
+namespace ridgeline {
+
+void GatewayOptions::add_options(CLI::App& app) {
+  app.add_option("--endpoints", endpoints_file_, "An endpoints.json, with the gateways and a token")
+      ->envname("RIDGELINE_ENDPOINTS");
+  app.add_option("--gateway", gateway_urls_, "Gateway URLs in order of preference, separated by commas")
+      ->envname("RIDGELINE_GATEWAY")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  app.add_option("--token-file", token_file_, "A file that holds the API token; or set RIDGELINE_TOKEN");
+  app.add_option("--ca-file", certificate_authority_file_, "PEM certificates to trust instead of the system's")
+      ->envname("RIDGELINE_CA_FILE");
+}
+
+Endpoints GatewayOptions::resolve_endpoints() const {
+  Endpoints endpoints = endpoints_file_.empty() ? Endpoints{} : read_endpoints_file(endpoints_file_);
+  if (!certificate_authority_file_.empty()) endpoints.certificate_authority_file = certificate_authority_file_;
+  if (!gateway_urls_.empty()) endpoints.gateway_urls = gateway_urls_;
+  if (!token_file_.empty()) endpoints.token = read_text_file(token_file_);
+  const char* environment_token = std::getenv("RIDGELINE_TOKEN");
+  if (endpoints.token.empty() && environment_token != nullptr) endpoints.token = environment_token;
+  boost::trim(endpoints.token);
+
+  if (endpoints.gateway_urls.empty()) throw ConfigError("no gateway: pass --endpoints FILE or --gateway URL");
+  if (endpoints.token.empty()) {
+    throw ConfigError("no token: pass --endpoints FILE or --token-file FILE, or set RIDGELINE_TOKEN");
+  }
+  if (!std::ranges::all_of(endpoints.token, [](unsigned char character) { return std::isgraph(character) != 0; })) {
+    throw ConfigError("the token must be one word of printable characters");
+  }
+  return endpoints;
+}
+
+RemoteClient::RemoteClient(const Endpoints& endpoints, const std::vector<CameraId>& cameras)
+    : network_(make_websocket_network(loop_, endpoints)) {
+  // The WebSocket client retries without end, so plain requests find the mistakes.
+  const ApiReply reply = fetch_json(endpoints, "/api/v1/cameras");
+  for (const CameraId camera : cameras) {
+    const auto& known = reply.body.at("cameras");
+    if (std::none_of(known.begin(), known.end(), [&](const auto& entry) { return entry.at("id") == camera; })) {
+      throw ConfigError("there is no camera " + std::to_string(camera));
+    }
+  }
+  for (std::size_t offset = 0; offset < endpoints.gateway_urls.size(); ++offset) {
+    config_.gateways.push_back(static_cast<GatewayId>((reply.gateway_index + offset) % endpoints.gateway_urls.size()));
+  }
+}
+
+void RemoteClient::start(ViewerClient::Listener& listener) {
+  const NodeContext context{.id = {Role::kViewer, 0},
+                            .boot_id = draw_boot_id(),
+                            .boot_time = clock_.get_now(),
+                            .network = network_.get(),
+                            .observer = &observer_};
+  loop_.start(client_.emplace(context, config_, listener));
+}
+
+void RemoteClient::use_client(const Action& action) {
+  action(*client_, loop_.get_now());
+  loop_.request_poll();
+}
+
+bool RemoteClient::run_task(Task<> task) {
+  bool is_finished = false;
+  asio::signal_set signals(io_context_, SIGINT, SIGTERM);
+  signals.async_wait([this](boost::system::error_code /*error*/, int /*signal*/) { io_context_.stop(); });
+  asio::co_spawn(io_context_, std::move(task), [&](const std::exception_ptr& exception) {
+    if (exception) std::rethrow_exception(exception);
+    is_finished = true;
+    io_context_.stop();
+  });
+  io_context_.run();
+  return is_finished;
+}
+
+void print_json(const nlohmann::ordered_json& value) {
+  fmt::print("{}\n", value.dump(2, ' ', false, nlohmann::ordered_json::error_handler_t::replace));
+}
+
+void write_all(int descriptor, ByteView bytes) {
+  while (!bytes.empty()) {
+    bytes = bytes.subspan(check_system_call(::write(descriptor, bytes.data(), bytes.size()), "cannot write the video"));
+  }
+}
+
+}  // namespace ridgeline

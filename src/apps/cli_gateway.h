@@ -1,0 +1,54 @@
+// What the subcommands that talk to a gateway share.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "apps/cli.h"
+#include "client/websocket/endpoints.h"
+#include "gateway/http/client_host.h"
+#include "runtime/event_loop.h"
+
+namespace ridgeline {
+
+// The token is never an argument, because every user of the host can read those.
+class GatewayOptions {
+ public:
+  void add_options(CLI::App& app);
+  // Throws ConfigError if there is no gateway or no token.
+  [[nodiscard]] Endpoints resolve_endpoints() const;
+
+ private:
+  std::string endpoints_file_;
+  std::vector<std::string> gateway_urls_;
+  std::string token_file_;
+  std::string certificate_authority_file_;
+};
+
+// A client of all of `endpoints`' gateways, for one camera or several.
+class RemoteClient final : public ClientHost {
+ public:
+  // Throws as fetch_json() does if the token is refused, one of `cameras` is unknown or no gateway answers.
+  RemoteClient(const Endpoints& endpoints, const std::vector<CameraId>& cameras);
+
+  void start(ViewerClient::Listener& listener) override;
+  void use_client(const Action& action) override;
+  asio::any_io_executor get_executor() override { return io_context_.get_executor(); }
+
+  // Returns true once `task` has returned, or false on SIGINT or SIGTERM. Rethrows its exception. Call once.
+  bool run_task(Task<> task);
+
+ private:
+  asio::io_context io_context_{1};
+  ProcessClock clock_;
+  EventLoop loop_{io_context_, clock_};
+  Observer observer_;
+  ViewerClientConfig config_;
+  std::unique_ptr<WiredNetwork> network_;
+  std::optional<ViewerClient> client_;
+};
+
+void print_json(const nlohmann::ordered_json& value);
+// Throws std::system_error.
+void write_all(int descriptor, ByteView bytes);
+
+}  // namespace ridgeline

@@ -1,0 +1,148 @@
+#include <fmt/format.h>
+
+#include <map>
+
+#include "apps/cli_gateway.h"
+#include "client/keyframe_filter.h"
+#include "gateway/http/utc_text.h"
+#include "media/ffmpeg/muxer.h"
+
+namespace ridgeline {
+namespace {
+
+constexpr Duration kReportInterval = 1s;
+
+struct WatchOptions {
+  GatewayOptions gateway;
+  std::vector<CameraId> cameras;
+  double duration_s = 0;
+  bool writes_video = false;
+  bool prints_json = false;
+};
+
+// Prints each camera's state once a second, and every gap as it is reported.
+class Watcher final : public ViewerClient::Listener {
+ public:
+  explicit Watcher(const WatchOptions& options)
+      : prints_json_(options.prints_json),
+        report_file_(options.writes_video ? stderr : stdout),
+        muxer_(options.writes_video ? make_muxer(Container::kMpegTs) : nullptr) {
+    for (const CameraId camera : options.cameras) cameras_[camera];
+  }
+
+  void handle_live_block(MonotonicTime now, const Block& block, Duration age) override {
+    CameraState& camera = cameras_[block.header.camera];
+    camera.stall_cause.reset();
+    camera.received_bytes += block.media.size();
+    camera.latency = std::max(camera.latency, age);
+    handle_priming_block(now, block, age);
+  }
+
+  void handle_priming_block(MonotonicTime now, const Block& block, Duration age) override {
+    CameraState& camera = cameras_[block.header.camera];
+    // A player would show an old priming block as live.
+    if (age > kLiveDeadline || !camera.filter.admit_block(block.header)) return;
+    camera.last_capture_time = now - age;
+    if (!muxer_) return;
+    Bytes output;
+    muxer_->write_block(block, output);
+    write_all(STDOUT_FILENO, output);
+  }
+
+  void handle_missing(MonotonicTime /*now*/, CameraId camera, BlockId first, BlockId last, GapCause cause) override {
+    // Block numbers exceed what JavaScript's numbers hold exactly.
+    print_event({{"event", "missing"},
+                 {"camera", camera},
+                 {"first_block", std::to_string(first.to_number())},
+                 {"last_block", std::to_string(last.to_number())},
+                 {"cause", to_string(cause)}},
+                fmt::format("camera {}: video missing ({})", camera, to_string(cause)));
+  }
+
+  void handle_stall(MonotonicTime /*now*/, CameraId camera, BlockId /*first*/, GapCause cause) override {
+    cameras_[camera].stall_cause = cause;
+  }
+
+  void report_cameras(MonotonicTime now, std::optional<GatewayId> gateway) {
+    for (auto& [id, camera] : cameras_) {
+      const double bitrate_kbit_s =
+          static_cast<double>(std::exchange(camera.received_bytes, 0)) * 8e-3 / to_seconds(kReportInterval);
+      const double latency_ms = to_milliseconds(std::exchange(camera.latency, {}));
+      const auto age = camera.last_capture_time ? std::optional(now - *camera.last_capture_time) : std::nullopt;
+      std::string_view state = age && *age <= kLiveDeadline ? "live" : "waiting_for_keyframe";
+      if (camera.stall_cause) state = to_string(*camera.stall_cause);
+      if (!gateway) state = "no_gateway";
+      print_event({{"event", "state"},
+                   {"camera", id},
+                   {"state", state},
+                   {"bitrate_kbit_s", bitrate_kbit_s},
+                   {"max_latency_ms", latency_ms},
+                   {"picture_age_ms", age ? nlohmann::ordered_json(to_milliseconds(*age)) : nullptr}},
+                  fmt::format("camera {}: {}, {:.0f} kbit/s, {}", id, state, bitrate_kbit_s,
+                              age ? fmt::format("picture {:.2f} s old", to_seconds(*age)) : "no picture yet"));
+    }
+  }
+
+ private:
+  struct CameraState {
+    KeyframeFilter filter;
+    std::optional<GapCause> stall_cause;
+    // Of the newest block that decodes.
+    std::optional<MonotonicTime> last_capture_time;
+    // The total and the maximum since the last report.
+    std::size_t received_bytes = 0;
+    Duration latency{};
+  };
+
+  void print_event(nlohmann::ordered_json event, const std::string& text) const {
+    const std::string time = format_utc(std::chrono::floor<Duration>(std::chrono::system_clock::now()));
+    event["time"] = time;
+    fmt::print(report_file_, "{}\n", prints_json_ ? event.dump() : fmt::format("{:.19}Z {}", time, text));
+    std::fflush(report_file_);
+  }
+
+  bool prints_json_;
+  std::FILE* report_file_;
+  std::unique_ptr<Muxer> muxer_;
+  std::map<CameraId, CameraState> cameras_;
+};
+
+Task<> report_periodically(RemoteClient& host, Watcher& watcher, Duration duration) {
+  const ClientHost::Action report = [&](ViewerClient& client, MonotonicTime now) {
+    watcher.report_cameras(now, client.get_active_gateway());
+  };
+  asio::steady_timer timer(host.get_executor());
+  for (Duration elapsed{}; duration == Duration::zero() || elapsed < duration; elapsed += kReportInterval) {
+    co_await wait_for_timer(timer, kReportInterval);
+    host.use_client(report);
+  }
+}
+
+int watch_cameras(const WatchOptions& options) {
+  if (options.writes_video && options.cameras.size() > 1) throw ConfigError("--video takes one CAMERA");
+  if (options.writes_video && ::isatty(STDOUT_FILENO) != 0) {
+    throw ConfigError("--video writes MPEG-TS to standard output; pipe it to a player, as in `| ffplay -`");
+  }
+  RemoteClient host(options.gateway.resolve_endpoints(), options.cameras);
+  Watcher watcher(options);
+  host.start(watcher);
+  host.use_client([&](ViewerClient& client, MonotonicTime now) {
+    for (const CameraId camera : options.cameras) client.subscribe(now, camera);
+  });
+  host.run_task(report_periodically(host, watcher, from_seconds(options.duration_s)));
+  return 0;
+}
+
+const Subcommand kWatch("watch", "Follow live cameras, failing over between gateways", [](CLI::App& app) {
+  auto options = std::make_shared<WatchOptions>();
+  app.add_option("CAMERA", options->cameras, "Camera ids")->required();
+  app.add_flag("--video", options->writes_video, "Write MPEG-TS to standard output, and reports to standard error");
+  app.add_option("--duration-s", options->duration_s, "Stop after this many seconds; 0 runs until Ctrl-C")
+      ->check(CLI::Range(0.0, 1e9));
+  app.add_flag("--json", options->prints_json, "Print one JSON object per line");
+  options->gateway.add_options(app);
+  return Subcommand::Action([options] { return watch_cameras(*options); });
+});
+
+}  // namespace
+}  // namespace ridgeline

@@ -1,0 +1,9 @@
+ridgeline_add_test(http ridgeline_gateway_http ridgeline_runtime_tcp)
+target_sources(http_test PRIVATE ../media/video_fixture.cpp)
+add_dependencies(http_test ridgeline)
+
+if(TARGET ridgeline-camera)
+  target_sources(http_test PRIVATE end_to_end/real_video_test.cpp)
+  target_link_libraries(http_test PRIVATE ridgeline_testbed_up)
+  add_dependencies(http_test ridgeline-archive ridgeline-camera ridgeline-gateway ridgeline-relay ridgeline-viewer)
+endif()

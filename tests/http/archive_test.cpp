@@ -1,0 +1,143 @@
+#include <fmt/format.h>
+
+#include "gateway/http/utc_text.h"
+#include "http/server_fixture.h"
+#include "runtime/text_file.h"
+
+namespace ridgeline {
+namespace {
+
+using testing::HasSubstr;
+
+std::string make_range_target(const char* name, Duration begin, Duration end) {
+  return fmt::format("{}/{}?begin={}&end={}", kCameraPath, name, format_utc(kFootageStart + begin),
+                     format_utc(kFootageStart + end));
+}
+
+// Two seconds of footage that lack frames 24 to 27, so that frames 28 and 29 do not decode.
+class ArchiveApiTest : public ServerFixture {
+ protected:
+  void SetUp() override {
+    config.limits.max_export_count = 1;
+    start_cluster(1, 3);
+    std::vector<Block> blocks = make_blocks(60);
+    blocks.erase(blocks.begin() + 7);
+    archive_blocks(blocks);
+    const Hashes source = hash_pictures("source.mp4");
+    playable_hashes = concatenate(slice(source, 0, 24), slice(source, 30, 60));
+    write_text_file(get_path("endpoints.json"), Json{{"gateways", {get_url()}}, {"token", kViewerToken}}.dump());
+  }
+
+  void stop_two_archive_nodes() {
+    archives[0].reset();
+    archives[1].reset();
+    ASSERT_TRUE(wait_until([&] { return parse_body(send_get("/api/v1/status"))["archives"][1]["up"] == false; }));
+  }
+
+  // Appends 20 MB from 10 s on, which is more than the socket buffers and the pages in transit hold.
+  void archive_large_footage() {
+    std::vector<Block> blocks(60, make_blocks(4, "640x360", kH264 + " -qp 0 -vf noise=alls=20")[0]);
+    for (std::uint32_t index = 0; index < blocks.size(); ++index) {
+      blocks[index].header.id = {2, index};
+      blocks[index].header.capture_utc += 10s + index * 200ms;
+    }
+    archive_blocks(blocks);
+  }
+
+  // Returns the output, followed by the exit status.
+  std::string run_ridgeline(const std::string& arguments) {
+    return run_command(fmt::format("{}/ridgeline {}; echo exit=$?", RIDGELINE_BINARY_DIRECTORY, arguments));
+  }
+
+  Hashes playable_hashes;
+};
+
+TEST_F(ArchiveApiTest, ExportHasExactlyThePlayableFrames) {
+  for (const char* name : {"export.ts", "export.mp4"}) {
+    EXPECT_TRUE(wait_until([&] { return parse_body(send_get("/api/v1/status"))["viewer_connection_count"] == 0; }));
+    EXPECT_EQ(hash_video(send_get(make_range_target(name, -1h, 1h)).body()), playable_hashes);
+  }
+}
+
+TEST_F(ArchiveApiTest, ExportStartsAtThePrecedingKeyframe) {
+  const HttpResponse response = send_get(make_range_target("export.mp4", 550ms, 660ms));
+  EXPECT_EQ(response[http::field::content_disposition], R"(attachment; filename="camera-3-20260101T000000Z.mp4")");
+  EXPECT_EQ(hash_video(response.body()), slice(playable_hashes, 10, 20));
+}
+
+TEST_F(ArchiveApiTest, TimelineShowsTheGap) {
+  const Json timeline = parse_body(send_get(make_range_target("timeline", -1s, 3s)));
+  EXPECT_EQ(timeline["complete"], true);
+  ASSERT_EQ(timeline["spans"].size(), 2);
+  EXPECT_NEAR(to_seconds(*parse_utc(timeline["spans"][0]["end"]) - kFootageStart), 0.8, 0.002);
+  EXPECT_NEAR(to_seconds(*parse_utc(timeline["spans"][1]["begin"]) - kFootageStart), 28 / 30.0, 0.002);
+}
+
+TEST_F(ArchiveApiTest, SnapshotOfThePast) {
+  const HttpResponse response = send_get(kCameraPath + "/snapshot.jpg?at=2026-01-01T00:00:01.2Z");
+  EXPECT_EQ(response[http::field::content_type], "image/jpeg");
+  EXPECT_NEAR(to_seconds(parse_utc(response["Ridgeline-Capture-Time"]).value() - kFootageStart), 1, 0.002);
+  EXPECT_EQ(parse_body(send_get(kCameraPath + "/snapshot.jpg?at=2025-01-01T00:00Z"))["error"], "no_footage");
+}
+
+TEST_F(ArchiveApiTest, NoFootageDiffersFromUnavailable) {
+  const std::string empty_range = make_range_target("export.ts", 1h, 2h);
+  const std::string full_range = make_range_target("export.ts", 0s, 1h);
+  EXPECT_EQ(parse_body(send_get(empty_range))["error"], "no_footage");
+  stop_two_archive_nodes();
+  EXPECT_EQ(parse_body(send_get(empty_range + "&allow_incomplete=true"))["error"], "unavailable");
+  EXPECT_EQ(parse_body(send_get(full_range))["error"], "unavailable");
+  EXPECT_EQ(hash_video(send_get(full_range + "&allow_incomplete=true").body()), playable_hashes);
+  const Json timeline = parse_body(send_get(make_range_target("timeline", 1h, 2h)));
+  EXPECT_EQ(timeline["complete"], false);
+  EXPECT_EQ(timeline["unavailable"].size(), 1);
+}
+
+TEST_F(ArchiveApiTest, ExportThatLosesTheArchiveIsNotTerminated) {
+  archive_large_footage();
+  RawConnection connection(get_url(), /*receive_buffer_bytes=*/65536);
+  connection.write_text(
+      fmt::format("GET {}&token={} HTTP/1.1\r\n\r\n", make_range_target("export.ts", 10s, 1h), kViewerToken));
+  EXPECT_THAT(connection.read_until([](const std::string& text) { return !text.empty(); }), HasSubstr("200 OK"));
+  EXPECT_EQ(parse_body(send_get(make_range_target("export.ts", 0s, 1s)))["error"], "busy");
+  stop_two_archive_nodes();
+  EXPECT_FALSE(connection.read_to_end().ends_with("\r\n0\r\n\r\n"));
+}
+
+TEST_F(ArchiveApiTest, CommandExportsAndReportsGaps) {
+  const std::string command =
+      "export 3 clip.mp4 --endpoints endpoints.json --begin 2026-01-01T00:00Z --end 2026-01-01T00:00:02Z";
+  EXPECT_EQ(run_ridgeline(command + " --json >summary.json"), "exit=0\n");
+  EXPECT_EQ(hash_pictures("clip.mp4"), playable_hashes);
+  const Json summary = Json::parse(read_text_file(get_path("summary.json")));
+  EXPECT_NEAR(summary["footage_s"].get<double>(), 1.8, 0.01);
+  EXPECT_EQ(summary["gaps"].size(), 1);
+  EXPECT_THAT(run_ridgeline(command), HasSubstr("pass --force to replace it\nexit=2"));
+
+  stop_two_archive_nodes();
+  EXPECT_THAT(run_ridgeline(command + " --force"), HasSubstr("--allow-incomplete exports what they have\nexit=1"));
+  EXPECT_EQ(run_command("ls clip*"), "clip.mp4\n");
+  EXPECT_EQ(hash_pictures("clip.mp4"), playable_hashes);
+}
+
+TEST_F(ArchiveApiTest, CommandsNameTheMistake) {
+  write_text_file(get_path("token"), "wrong\n");
+  EXPECT_THAT(run_ridgeline("status"), HasSubstr("no gateway"));
+  EXPECT_THAT(run_ridgeline("status --gateway " + get_url()), HasSubstr("no token"));
+  EXPECT_THAT(run_ridgeline("watch 3 --token-file token --gateway " + get_url()), HasSubstr("(HTTP 401)\nexit=2"));
+  EXPECT_THAT(run_ridgeline("watch 99 --endpoints endpoints.json"), HasSubstr("no camera 99\nexit=2"));
+  EXPECT_THAT(run_ridgeline("export 4 a.ts --last-s 5 --endpoints endpoints.json"), HasSubstr("no playable footage"));
+  EXPECT_THAT(run_ridgeline("export 3 a.avi --last-s 5 --endpoints endpoints.json"), HasSubstr(".mp4 or .ts"));
+}
+
+TEST_F(ArchiveApiTest, CommandsShowStatus) {
+  EXPECT_THAT(run_ridgeline("status --endpoints endpoints.json"),
+              testing::AllOf(HasSubstr("archive:2: up"), HasSubstr("Ridge \"N\" \\ <b> é"), HasSubstr("exit=0")));
+  const std::string command = fmt::format("RIDGELINE_TOKEN={} RIDGELINE_GATEWAY={} {}/ridgeline ", kViewerToken,
+                                          get_url(), RIDGELINE_BINARY_DIRECTORY);
+  EXPECT_EQ(Json::parse(run_command(command + "status --json"))["cameras"][0]["name"], kCameraName);
+  EXPECT_EQ(Json::parse(run_command(command + "watch 4 --json --duration-s 3 | tail -n 1"))["state"], "no_route");
+}
+
+}  // namespace
+}  // namespace ridgeline

@@ -1,0 +1,156 @@
+#include "gateway/http/live_queue.h"
+#include "http/server_fixture.h"
+#include "http/test_viewer.h"
+
+namespace ridgeline {
+namespace {
+
+struct BlockRecorder final : ViewerClient::Listener {
+  void handle_live_block(MonotonicTime /*now*/, const Block& block, Duration /*age*/) override {
+    blocks.push_back(block);
+    ++block_count;
+  }
+  void handle_priming_block(MonotonicTime now, const Block& block, Duration age) override {
+    handle_live_block(now, block, age);
+  }
+
+  // Read once the viewer has stopped.
+  std::vector<Block> blocks;
+  std::atomic<std::size_t> block_count = 0;
+};
+
+class LiveTest : public ServerFixture {
+ protected:
+  void enable_tls(const std::string& subject_name) {
+    run_command(
+        "openssl req -x509 -newkey ed25519 -nodes -keyout key.pem -out certificate.pem -subj /CN=test "
+        "-addext subjectAltName=" +
+        subject_name);
+    config.tls_certificate_file = get_path("certificate.pem");
+    config.tls_private_key_file = get_path("key.pem");
+  }
+
+  void expect_websocket_delivery() {
+    const std::vector<Block> blocks = make_blocks(30, "640x360");
+    BlockRecorder recorder;
+    TestViewer viewer(get_endpoints(), recorder);
+    viewer.subscribe(kCamera);
+    ASSERT_TRUE(wait_for_viewer_count(1));
+    for (const Block& block : blocks) gateways[0]->inject_live_block(block);
+    ASSERT_TRUE(wait_until([&] { return recorder.block_count == blocks.size(); }));
+    viewer.stop();
+    for (std::size_t index = 0; index < blocks.size(); ++index) {
+      EXPECT_EQ(recorder.blocks[index].header, blocks[index].header);
+      EXPECT_TRUE(std::ranges::equal(recorder.blocks[index].media.view(), blocks[index].media.view()));
+    }
+  }
+
+  // Returns the transport's first error.
+  std::pair<std::string, bool> wait_for_dial_error(const Endpoints& endpoints) {
+    BlockRecorder recorder;
+    std::optional<std::pair<std::string, bool>> error;
+    TestViewer viewer(endpoints, recorder, {.on_error = [&](GatewayId, const std::string& message, bool is_refused) {
+                        if (!error) error = {message, is_refused};
+                      }});
+    EXPECT_TRUE(wait_until([&] { return viewer.call([&](MonotonicTime) { return error.has_value(); }); }));
+    viewer.stop();
+    return error.value();
+  }
+};
+
+TEST_F(LiveTest, WebSocketDeliversBlocksBitExact) {
+  start_cluster();
+  expect_websocket_delivery();
+  EXPECT_TRUE(wait_for_viewer_count(0));
+  EXPECT_TRUE(wait_for_dial_error(get_endpoints("wrong")).second);
+}
+
+TEST_F(LiveTest, TlsNeedsATrustedCertificate) {
+  enable_tls("IP:127.0.0.1");
+  start_cluster();
+  expect_websocket_delivery();
+  Endpoints endpoints = get_endpoints();
+  endpoints.certificate_authority_file.clear();
+  EXPECT_THAT(wait_for_dial_error(endpoints).first, testing::HasSubstr("certificate verify failed"));
+}
+
+TEST_F(LiveTest, TlsNeedsTheRightName) {
+  enable_tls("DNS:north.test");
+  start_cluster();
+  EXPECT_THAT(wait_for_dial_error(get_endpoints()).first, testing::HasSubstr("certificate verify failed"));
+}
+
+TEST_F(LiveTest, WebSocketClientFailsOver) {
+  start_cluster(2);
+  BlockRecorder recorder;
+  TestViewer viewer(get_endpoints(), recorder);
+  viewer.subscribe(kCamera);
+  ASSERT_TRUE(wait_until([&] { return viewer.get_active_gateway() == 0U; }));
+  gateways.pop_front();
+  ASSERT_TRUE(wait_for_viewer_count(1));
+  gateways[0]->inject_live_block(make_blocks(10)[0]);
+  EXPECT_TRUE(wait_until([&] { return recorder.block_count == 1; }));
+}
+
+TEST_F(LiveTest, TransportStreamStartsAndResumesAtKeyframes) {
+  start_cluster();
+  const std::vector<Block> blocks = make_blocks(40);
+  RawConnection connection(get_url());
+  connection.start_stream(kCameraPath + "/live.ts");
+  ASSERT_TRUE(wait_for_viewer_count(1));
+  // The first GOP lacks its keyframe, and the third its middle block.
+  for (const int index : {1, 2, 3, 4, 5, 6, 8, 9, 10, 11}) gateways[0]->inject_live_block(blocks[index]);
+
+  const Bytes expected = mux_blocks(concatenate(slice(blocks, 3, 7), slice(blocks, 9, 12)), Container::kMpegTs);
+  const std::string video =
+      connection.read_until([&](const std::string& text) { return text.size() >= expected.size(); });
+  const Hashes source = hash_pictures("source.mp4");
+  EXPECT_EQ(hash_video(video), concatenate(slice(source, 10, 24), slice(source, 30, 40)));
+}
+
+TEST_F(LiveTest, StalledReaderSkipsToFreshVideo) {
+  start_cluster();
+  const std::vector<Block> blocks = make_blocks(110, "320x240", kH264 + " -qp 5");
+  RawConnection connection(get_url(), /*receive_buffer_bytes=*/4096);
+  connection.start_stream(kCameraPath + "/live.ts");
+  ASSERT_TRUE(wait_for_viewer_count(1));
+  for (const Block& block : slice(blocks, 0, 30)) gateways[0]->inject_live_block(block);
+  std::this_thread::sleep_for(kLiveDeadline + 200ms);
+  for (const Block& block : slice(blocks, 30, 33)) gateways[0]->inject_live_block(block);
+
+  // The kernel could hold all 30 old blocks, but gets only the one that was being written.
+  const std::vector<Block> expected_blocks = concatenate(slice(blocks, 0, 1), slice(blocks, 30, 33));
+  const Bytes expected = mux_blocks(expected_blocks, Container::kMpegTs);
+  const std::string video =
+      connection.read_until([&](const std::string& text) { return text.size() >= expected.size(); });
+  const Hashes source = hash_pictures("source.mp4");
+  EXPECT_EQ(hash_video(video), concatenate(slice(source, 0, 4), slice(source, 100, 110)));
+}
+
+TEST_F(LiveTest, SnapshotIsTheLatestKeyframe) {
+  start_cluster();
+  for (const Block& block : slice(make_blocks(20), 0, 5)) gateways[0]->inject_live_block(block);
+  const HttpResponse response = send_get(kCameraPath + "/snapshot.jpg?width=80");
+  EXPECT_THAT(std::string(response["Ridgeline-Capture-Time"]), testing::StartsWith("2026-01-01T00:00:00.333"));
+  write_file("picture.jpg", Bytes(response.body().begin(), response.body().end()));
+  EXPECT_EQ(run_command("ffprobe -v error -show_entries stream=codec_name,width -of csv=p=0 picture.jpg"),
+            "mjpeg,80\n");
+
+  std::this_thread::sleep_for(1s);
+  EXPECT_EQ(parse_body(send_get(kCameraPath + "/snapshot.jpg?max_age_s=1"))["error"], "no_picture");
+}
+
+TEST(LiveQueueTest, DropsExpiredBlocksAndTheRestOfTheirGop) {
+  asio::io_context io_context;
+  LiveQueue queue(io_context.get_executor(), 2s);
+  const MonotonicTime start{100s};
+  for (std::uint32_t index = 0; index < 6; ++index) {
+    queue.handle_live_block(start + index * 200ms, {{.id = {1, index}, .is_keyframe = index % 4 == 0}}, 100ms);
+  }
+  EXPECT_EQ(queue.try_pop(start + 1900ms)->block.header.id.sequence, 0);
+  EXPECT_EQ(queue.try_pop(start + 2101ms)->block.header.id.sequence, 4);
+  EXPECT_FALSE(queue.try_pop(start + 2901ms));
+}
+
+}  // namespace
+}  // namespace ridgeline

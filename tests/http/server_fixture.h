@@ -1,0 +1,69 @@
+#pragma once
+
+#include "client/websocket/http_client.h"
+#include "http/test_nodes.h"
+#include "media/video_fixture.h"
+
+namespace ridgeline {
+
+using Json = nlohmann::json;
+using Headers = std::map<std::string, std::string>;
+
+inline constexpr CameraId kCamera = 3;
+inline constexpr CameraId kDarkCamera = 4;
+inline const std::string kCameraPath = "/api/v1/cameras/3";
+inline const std::string kCameraName = "Ridge \"N\" \\ <b>\n\xC3\xA9";
+inline const std::string kViewerToken = "viewer-token";
+inline const std::string kOperatorToken = "operator-token";
+// 2026-01-01T00:00:00Z
+inline constexpr UtcTime kFootageStart{1'767'225'600s};
+// Only a failing test waits this long.
+inline constexpr Duration kTestTimeout = 30s;
+
+// Returns false if `condition` is still false after kTestTimeout.
+[[nodiscard]] bool wait_until(const std::function<bool()>& condition);
+Json parse_body(const HttpResponse& response);
+
+// A plain connection, for requests that are malformed, unfinished or read at the test's own pace.
+class RawConnection {
+ public:
+  explicit RawConnection(const std::string& url, int receive_buffer_bytes = 1 << 20);
+
+  void write_text(const std::string& text);
+  // Sends an HTTP/1.0 GET, whose response has no chunk framing, and consumes the response's header.
+  void start_stream(const std::string& target);
+  // Stops early if the connection ends, and fails the test after kTestTimeout.
+  std::string read_until(const std::function<bool(const std::string&)>& is_done);
+  std::string read_to_end();
+
+ private:
+  boost::asio::io_context io_context_;
+  boost::asio::ip::tcp::socket socket_{io_context_};
+};
+
+class ServerFixture : public VideoFixture {
+ protected:
+  ServerFixture();
+
+  // Starts gateways with `config`, and waits until they and the archive nodes are ready.
+  void start_cluster(std::uint32_t gateway_count = 1, std::uint32_t archive_count = 0);
+  [[nodiscard]] Endpoints get_endpoints(const std::string& token = kViewerToken) const;
+  [[nodiscard]] std::string get_url() const { return gateways.front()->server->get_url(); }
+
+  HttpResponse send_request(http::verb method, const std::string& target, const std::string& token,
+                            const Headers& headers = {}, const std::string& body = "", std::size_t gateway_index = 0);
+  HttpResponse send_get(const std::string& target, const std::string& token = kViewerToken);
+  [[nodiscard]] bool wait_for_viewer_count(int expected_count);
+
+  // Encodes source.mp4 with a GOP of 10 frames, which is 3 blocks, as kCamera's video from kFootageStart on.
+  std::vector<Block> make_blocks(int frame_count, const std::string& size = "160x96",
+                                 const std::string& options = kH264);
+  void archive_blocks(const std::vector<Block>& blocks);
+  Hashes hash_video(const std::string& contents);
+
+  HttpConfig config;
+  std::vector<std::unique_ptr<TestArchive>> archives;
+  std::deque<std::unique_ptr<TestGateway>> gateways;
+};
+
+}  // namespace ridgeline

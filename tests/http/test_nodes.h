@@ -1,0 +1,144 @@
+// Real gateways, archive nodes and clients on loopback, each on its own thread. Only the radio side is replaced.
+#pragma once
+
+#include <atomic>
+#include <boost/asio/post.hpp>
+#include <future>
+#include <thread>
+
+#include "archive/archive_node.h"
+#include "gateway/gateway.h"
+#include "gateway/http/http_server.h"
+#include "runtime/posix_file_system.h"
+#include "runtime/tcp/tcp_network.h"
+
+namespace ridgeline {
+
+inline constexpr Key kTestWiredKey{1, 2, 3};
+
+class SteppableClock final : public ProcessClock {
+ public:
+  [[nodiscard]] UtcTime get_utc(MonotonicTime now) const override {
+    return ProcessClock::get_utc(now) + utc_step.load();
+  }
+
+  std::atomic<Duration> utc_step{};
+};
+
+// A derived class calls stop() in its destructor.
+class NodeThread {
+ public:
+  // Runs function(now) on the node's thread, and waits for its result.
+  template <typename Function>
+  auto call(Function function) {
+    std::packaged_task<decltype(function(MonotonicTime{}))()> task([&] {
+      loop.request_poll();
+      return function(loop.get_now());
+    });
+    auto result = task.get_future();
+    boost::asio::post(io_context, std::move(task));
+    return result.get();
+  }
+
+  // Peers see a stopped node as hung.
+  void stop() {
+    io_context.stop();
+    if (thread_.joinable()) thread_.join();
+  }
+
+  SteppableClock clock;
+  boost::asio::io_context io_context{1};
+  EventLoop loop{io_context, clock};
+
+ protected:
+  NodeContext make_context(NodeId id, WiredNetwork& network, Observer& observer) {
+    return {.id = id,
+            .boot_id = draw_boot_id(),
+            .boot_time = clock.get_now(),
+            .network = &network,
+            .wall_clock = &clock,
+            .observer = &observer};
+  }
+  void start_thread() {
+    thread_ = std::thread([this] { io_context.run(); });
+  }
+
+ private:
+  std::thread thread_;
+};
+
+class TestArchive final : public NodeThread {
+ public:
+  // `addresses` has the archive nodes of higher index, and gains this one.
+  TestArchive(std::uint32_t index, const std::filesystem::path& directory, AddressBook& addresses)
+      : network_(loop, {{Role::kArchive, index}, kTestWiredKey, SocketAddress::parse("127.0.0.1:0"), addresses}),
+        file_system_(make_posix_file_system(directory)) {
+    NodeContext context = make_context({Role::kArchive, index}, network_, observer_);
+    context.file_system = file_system_.get();
+    addresses[context.id] = network_.get_listen_address();
+    node_ = make_archive_node(context, {});
+    loop.start(*node_);
+    start_thread();
+  }
+  ~TestArchive() { stop(); }
+
+ private:
+  TcpNetwork network_;
+  std::unique_ptr<FileSystem> file_system_;
+  Observer observer_;
+  std::unique_ptr<Node> node_;
+};
+
+class TestGateway final : public NodeThread, private Observer {
+ public:
+  // `addresses` has the archive nodes and the gateways of higher index, and gains this one.
+  TestGateway(GatewayId index, const GatewayConfig& config, const HttpConfig& http_config, AddressBook& addresses)
+      : network_(loop, {{Role::kGateway, index}, kTestWiredKey, SocketAddress::parse("127.0.0.1:0"), addresses}),
+        server(make_http_server(loop, network_, http_config)),
+        gateway(make_context({Role::kGateway, index}, *server, *this), config,
+                [this](const NodeContext&, const MeshConfig&, CameraReceiver::Listener& listener) {
+                  radio_listener = &listener;
+                  return std::make_unique<IdleReceiver>();
+                }) {
+    addresses[{Role::kGateway, index}] = network_.get_listen_address();
+    loop.start(gateway);
+    server->start(gateway);
+    start_thread();
+  }
+  ~TestGateway() override { stop(); }
+
+  // As if `block` had been captured and decoded just now.
+  void inject_live_block(const Block& block) {
+    call([&](MonotonicTime now) { radio_listener->handle_block(now, block, now); });
+  }
+  void inject_backfill_block(const Block& block) {
+    call([&](MonotonicTime now) { radio_listener->handle_block(now, block, std::nullopt); });
+  }
+  [[nodiscard]] std::size_t get_saved_count() const { return saved_count_; }
+
+ private:
+  struct IdleReceiver final : CameraReceiver {
+    MonotonicTime poll(MonotonicTime /*now*/) override { return kNever; }
+    void set_camera_keys(const std::map<CameraId, Key>& /*camera_keys*/) override {}
+    void set_watched(MonotonicTime /*now*/, CameraId /*camera*/, bool /*is_watched*/) override {}
+    void mark_saved(CameraId /*camera*/, BlockId /*block*/) override {}
+    void observe_epoch(CameraId /*camera*/, std::uint32_t /*epoch*/) override {}
+    void enable_epoch_grants() override {}
+    void retract_gateway(MonotonicTime /*now*/, GatewayId /*gateway*/) override {}
+    void set_last_resort(MonotonicTime /*now*/, bool /*is_last_resort*/) override {}
+    [[nodiscard]] bool is_radio_working(MonotonicTime /*now*/) const override { return true; }
+  };
+
+  void on_saved(CameraId /*camera*/, BlockId /*block*/) override { ++saved_count_; }
+
+  std::atomic<std::size_t> saved_count_ = 0;
+  TcpNetwork network_;
+
+ public:
+  // Used on the gateway's thread only.
+  CameraReceiver::Listener* radio_listener = nullptr;
+  std::unique_ptr<HttpServer> server;
+  Gateway gateway;
+};
+
+}  // namespace ridgeline
