@@ -37,13 +37,13 @@ ArchiveServer::ArchiveServer(MonotonicTime now, Environment& environment, bool i
       reconciler_(now, environment.context.id.index, environment.links, storage_),
       fetch_server_(*environment.context.network, storage_) {}
 
-bool ArchiveServer::try_io(const std::function<void()>& operation) {
+bool ArchiveServer::try_io(MonotonicTime now, const std::function<void()>& operation) {
   try {
     operation();
     return true;
   } catch (const std::system_error& error) {
     environment_.report_error(error);
-    if (error.code() == std::errc::no_space_on_device || error.code().value() == EDQUOT) storage_.handle_disk_full();
+    if (error.code() == std::errc::no_space_on_device || error.code().value() == EDQUOT) storage_.handle_disk_full(now);
     return false;
   }
 }
@@ -63,13 +63,13 @@ void ArchiveServer::handle_connected(MonotonicTime now, NodeId peer) {
 }
 
 void ArchiveServer::report_epochs(MonotonicTime now, NodeId gateway) {
-  if (!try_io([&] { send_message(gateway, EpochReport{storage_.get_store().list_highest_epochs()}); })) {
+  if (!try_io(now, [&] { send_message(gateway, EpochReport{storage_.get_store().list_highest_epochs()}); })) {
     reset_connection(now, gateway);
   }
 }
 
 void ArchiveServer::handle_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message) {
-  const bool has_succeeded = try_io([&] {
+  const bool has_succeeded = try_io(now, [&] {
     if (!dispatch_message(now, peer, message)) ++environment_.counters.malformed_messages;
   });
   if (!has_succeeded) reset_connection(now, peer);
@@ -168,7 +168,7 @@ MonotonicTime ArchiveServer::poll(MonotonicTime now) {
     commit_blocks(now);
     is_background_turn_ = true;
   }
-  try_io([&] { deadline = std::min(deadline, reconciler_.poll(now)); });
+  try_io(now, [&] { deadline = std::min(deadline, reconciler_.poll(now)); });
   return std::max(now, deadline);
 }
 
@@ -186,7 +186,7 @@ MonotonicTime ArchiveServer::get_commit_deadline() {
 
 void ArchiveServer::commit_blocks(MonotonicTime now) {
   std::vector<BlockKey> keys;
-  is_writable_ = try_io([&] { keys = storage_.commit_blocks(now); });
+  is_writable_ = try_io(now, [&] { keys = storage_.commit_blocks(now); });
   next_commit_time_ = now + (is_writable_ ? environment_.config.commit_interval : kErrorRetryDelay);
   if (!is_writable_) return;
 
@@ -209,14 +209,14 @@ void ArchiveServer::commit_blocks(MonotonicTime now) {
 MonotonicTime ArchiveServer::run_background_work(MonotonicTime now) {
   MonotonicTime deadline = kNever;
   for (const NodeId peer : fetch_server_.list_waiting_peers()) {
-    if (!try_io([&] { deadline = std::min(deadline, fetch_server_.serve_peer(now, peer)); })) {
+    if (!try_io(now, [&] { deadline = std::min(deadline, fetch_server_.serve_peer(now, peer)); })) {
       reset_connection(now, peer);
     }
   }
 
   const bool was_index_complete = storage_.is_index_complete();
   if (now >= maintenance_retry_time_ &&
-      !try_io([&] { deadline = std::min(deadline, storage_.run_maintenance(now)); })) {
+      !try_io(now, [&] { deadline = std::min(deadline, storage_.run_maintenance(now)); })) {
     maintenance_retry_time_ = now + kErrorRetryDelay;
   }
   if (now < maintenance_retry_time_) deadline = std::min(deadline, maintenance_retry_time_);

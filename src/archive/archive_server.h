@@ -62,7 +62,7 @@ class ArchiveServer {
   void send_message(NodeId peer, const ArchiveMessage& message);
   void reset_connection(MonotonicTime now, NodeId peer);
   // Returns false if `operation` throws an I/O error.
-  bool try_io(const std::function<void()>& operation);
+  bool try_io(MonotonicTime now, const std::function<void()>& operation);
 
   Environment& environment_;
   Storage storage_;

@@ -109,14 +109,9 @@ std::optional<BlockRange> BlockStore::find_first_run(CameraId camera, BlockRange
 
 BlockRange BlockStore::find_block_bounds(CameraId camera, TimeRange times) {
   if (times == TimeRange{}) return {};
-  BlockRange bounds{kEndBlockNumber, 0};
-  const auto include_extent = [&](const Extent& extent) {
-    bounds = {std::min(bounds.begin, extent.blocks.begin), std::max(bounds.end, extent.blocks.end)};
-    return true;
-  };
-  index_.visit_extents(camera, times, include_extent);
+  BlockRange bounds = index_.find_block_bounds(camera, times);
   for (const Extent& extent : list_log_extents(camera)) {
-    if (extent.times.overlaps(times)) include_extent(extent);
+    if (extent.times.overlaps(times)) bounds = compute_hull(bounds, extent.blocks);
   }
   return bounds;
 }

@@ -97,6 +97,8 @@ void ExtentIndex::create_schema() {
           file INTEGER, record_offset INTEGER, PRIMARY KEY (camera, end_block)) WITHOUT ROWID;
       CREATE INDEX IF NOT EXISTS extents_by_time ON extents (camera, end_utc, begin_utc, begin_block);
       CREATE INDEX IF NOT EXISTS extents_by_file ON extents (file);
+      CREATE TABLE IF NOT EXISTS reversals (
+          camera INTEGER, high_utc INTEGER, low_utc INTEGER, PRIMARY KEY (camera, high_utc, low_utc)) WITHOUT ROWID;
       CREATE TABLE IF NOT EXISTS expired (
           camera INTEGER, epoch INTEGER, end_block INTEGER, PRIMARY KEY (camera, epoch)) WITHOUT ROWID;)");
   if (find_row(database_, "PRAGMA user_version", {}, parse_integer) == kSchemaVersion) return;
@@ -191,6 +193,28 @@ void ExtentIndex::visit_extents(CameraId camera, TimeRange times, const ExtentVi
       [&](Row row) { return visitor(parse_ranges(row)); });
 }
 
+// Outside reversals, time order is block order, so the first and last extents in time give the bounds.
+BlockRange ExtentIndex::find_block_bounds(CameraId camera, TimeRange times) {
+  BlockRange bounds{kEndBlockNumber, 0};
+  const std::optional<Extent> last = find_row(
+      database_,
+      "SELECT camera, begin_block, end_block, begin_utc, end_utc FROM extents INDEXED BY extents_by_time "
+      "WHERE camera = ? AND end_utc > ? AND end_utc < ? AND begin_utc < ? ORDER BY end_utc DESC",
+      {camera, to_column(times.begin), to_column(times.end + kMaxExtentDuration), to_column(times.end)}, parse_ranges);
+  if (!last) return bounds;
+  std::optional<Extent> first;
+  visit_extents(camera, times, [&](const Extent& extent) {
+    first = extent;
+    return false;
+  });
+  if (first && !is_in_reversal(*first) && !is_in_reversal(*last)) return {first->blocks.begin, last->blocks.end};
+  visit_extents(camera, times, [&](const Extent& extent) {
+    bounds = compute_hull(bounds, extent.blocks);
+    return true;
+  });
+  return bounds;
+}
+
 std::optional<CameraId> ExtentIndex::find_next_camera(CameraId camera) {
   return find_row(database_, "SELECT camera FROM extents WHERE camera >= ? ORDER BY camera", {camera},
                   [](Row row) { return static_cast<CameraId>(row[0]); });
@@ -223,6 +247,29 @@ void ExtentIndex::insert_extent(const Extent& extent) {
       "INSERT INTO extents VALUES (?, ?, ?, ?, ?, ?, ?)",
       {extent.camera, to_column(extent.blocks.begin), to_column(extent.blocks.end), to_column(extent.times.begin),
        to_column(extent.times.end), extent.file, static_cast<std::int64_t>(extent.record_offset)});
+  record_reversals(extent);
+}
+
+// A reversal is the interval between the end times of two extents that are adjacent in block order, where the second
+// does not end later, as after a clock step.
+void ExtentIndex::record_reversals(const Extent& extent) {
+  const std::int64_t end_utc = to_column(extent.times.end);
+  const std::initializer_list<std::int64_t> key = {extent.camera, to_column(extent.blocks.end)};
+  const auto previous =
+      find_row(database_, "SELECT end_utc FROM extents WHERE camera = ? AND end_block < ? ORDER BY end_block DESC", key,
+               parse_integer);
+  const auto next =
+      find_row(database_, "SELECT end_utc FROM extents WHERE camera = ? AND end_block > ? ORDER BY end_block", key,
+               parse_integer);
+  constexpr const char* kInsert = "INSERT OR IGNORE INTO reversals VALUES (?, ?, ?)";
+  if (previous && *previous >= end_utc) database_.execute(kInsert, {extent.camera, *previous, end_utc});
+  if (next && end_utc >= *next) database_.execute(kInsert, {extent.camera, end_utc, *next});
+}
+
+bool ExtentIndex::is_in_reversal(const Extent& extent) {
+  return find_row(database_, "SELECT 1 FROM reversals WHERE camera = ?1 AND high_utc >= ?2 AND low_utc <= ?2",
+                  {extent.camera, to_column(extent.times.end)}, parse_integer)
+      .has_value();
 }
 
 void ExtentIndex::delete_extent(const Extent& extent) {

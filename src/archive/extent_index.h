@@ -14,6 +14,10 @@ struct Extent {
   std::uint64_t record_offset = 0;
 };
 
+constexpr BlockRange compute_hull(BlockRange first, BlockRange second) {
+  return {std::min(first.begin, second.begin), std::max(first.end, second.end)};
+}
+
 // Extends the last of `extents` by `entry` if it continues it in the same record, or else appends an extent.
 void add_to_extents(std::vector<Extent>& extents, const RecordEntry& entry, FileNumber file,
                     std::uint64_t record_offset);
@@ -52,6 +56,8 @@ class ExtentIndex {
   void visit_extents(CameraId camera, BlockRange blocks, const ExtentVisitor& visitor);
   // Visits the extents that overlap `times`, in order of their end times. Omits `file` and `record_offset`.
   void visit_extents(CameraId camera, TimeRange times, const ExtentVisitor& visitor);
+  // The least range that contains the extents that overlap `times`; {kEndBlockNumber, 0} if there are none.
+  BlockRange find_block_bounds(CameraId camera, TimeRange times);
   // The lowest camera at or above `camera` that has extents.
   std::optional<CameraId> find_next_camera(CameraId camera);
   // 0 if there is none.
@@ -64,6 +70,8 @@ class ExtentIndex {
  private:
   void create_schema();
   void insert_extent(const Extent& extent);
+  void record_reversals(const Extent& extent);
+  bool is_in_reversal(const Extent& extent);
   void delete_extent(const Extent& extent);
   void delete_file_rows(FileNumber number);
 

@@ -5,6 +5,9 @@ namespace {
 
 // Kept free under the quota for what is written between two polls.
 constexpr std::uint64_t kMaxHeadroomBytes = std::uint64_t{64} << 20;
+constexpr Duration kDiskFullGracePeriod = 30s;
+// A failing write is retried more often than this.
+constexpr Duration kMaxDiskFullErrorGap = 2s;
 
 }  // namespace
 
@@ -36,7 +39,10 @@ bool Retention::is_over_size_limit() {
          used_bytes + std::min(limits_.segment_bytes, kMaxHeadroomBytes) > limits_.quota_bytes;
 }
 
-void Retention::handle_disk_full() {
+void Retention::handle_disk_full(StorageTime now) {
+  if (!last_disk_full_time_ || now - *last_disk_full_time_ > kMaxDiskFullErrorGap) first_disk_full_time_ = now;
+  last_disk_full_time_ = now;
+  if (!is_shortened_ && now - first_disk_full_time_ < kDiskFullGracePeriod) return;
   const std::uint64_t used_bytes = files_.get_used_bytes();
   peak_bytes_ = std::max(peak_bytes_, used_bytes);
   disk_full_target_bytes_ =

@@ -19,8 +19,9 @@ class Retention {
 
   // Deletes at most one file. Returns when to call again if nothing is written meanwhile.
   StorageTime poll(StorageTime now);
-  // Frees room for two segments. It stops at 90% of the peak size, because the cause may be another program.
-  void handle_disk_full();
+  // Frees room for two segments. The cause may be transient or another program, so deletion starts only once the errors
+  // have persisted, and stops at 90% of the peak size.
+  void handle_disk_full(StorageTime now);
 
   // Whether the last file deleted was younger than `max_age`.
   [[nodiscard]] bool is_shortened() const { return is_shortened_; }
@@ -37,6 +38,9 @@ class Retention {
   std::uint64_t peak_bytes_ = 0;
   std::optional<std::uint64_t> disk_full_target_bytes_;
   std::optional<StorageTime> oldest_time_;
+  // The first and the latest of the current series of errors.
+  StorageTime first_disk_full_time_;
+  std::optional<StorageTime> last_disk_full_time_;
   bool is_shortened_ = false;
   std::uint64_t deleted_bytes_ = 0;
 };

@@ -18,7 +18,7 @@ class Storage {
   std::vector<BlockKey> commit_blocks(MonotonicTime now);
   // Does one bounded step each of retention, index rebuild, compaction and scrub. Returns when to call again.
   MonotonicTime run_maintenance(MonotonicTime now);
-  void handle_disk_full() { retention_.handle_disk_full(); }
+  void handle_disk_full(MonotonicTime now) { retention_.handle_disk_full(get_time(now)); }
 
   [[nodiscard]] StorageTime get_time(MonotonicTime now) const { return StorageTime{now - clock_origin_}; }
   SegmentLog& get_log() { return log_; }

@@ -126,6 +126,29 @@ TEST(ArchiveMessages, MutatedMessagesLeaveNodeAndClientWorking) {
   EXPECT_EQ(cluster.read_blocks({}).sequences, make_sequences(0, 50));
 }
 
+TEST(ArchiveExtentIndex, BlockBoundsAreExactDespiteClockStepsAndAnyInsertionOrder) {
+  Random random(5);
+  std::vector<Extent> extents;
+  UtcTime time = kStartUtc;
+  for (BlockNumber number = 0; number < 200; ++number, time += 10s) {
+    if (random.draw_bernoulli(0.05)) time += (static_cast<int>(random.draw_index(20)) - 10) * 10s;
+    extents.push_back({.blocks = {number, number + 1}, .times = {time, time + 10s}, .file = number % 3 == 0 ? 1 : 2});
+  }
+  std::ranges::shuffle(extents, random);
+  ExtentIndex index("", false);
+  index.add_file({.number = 1}, extents);
+  index.expire_file(1);
+  for (int query = 0; query < 2000; ++query) {
+    const UtcTime begin = kStartUtc + from_seconds(random.draw_uniform(-200, 2200));
+    const TimeRange times{begin, begin + from_seconds(random.draw_uniform(1, 300))};
+    BlockRange expected{kEndBlockNumber, 0};
+    for (const Extent& extent : extents) {
+      if (extent.file == 2 && extent.times.overlaps(times)) expected = compute_hull(expected, extent.blocks);
+    }
+    ASSERT_EQ(index.find_block_bounds(0, times), expected);
+  }
+}
+
 TEST(ArchiveExtentIndex, NewerFileReplacesOverlappedBlocks) {
   ExtentIndex index("", false);
   index.add_file({.number = 1}, std::vector<Extent>{{.blocks = {10, 50}, .file = 1}});

@@ -97,12 +97,14 @@ TEST(ArchiveRetention, RepairedCopiesExpireWithTheOriginals) {
   for (std::uint32_t node = 0; node < 3; ++node) EXPECT_THAT(cluster.find_intact_copies(node), SizeIs(40));
 }
 
-TEST(ArchiveRetention, FullDiskDeletesOldestFilesButNotAllOfThem) {
+TEST(ArchiveRetention, PersistentlyFullDiskDeletesOldestFilesButNotAllOfThem) {
   ArchiveCluster cluster({.archive_count = 1, .segment_bytes = 20'000});
   cluster.store_blocks(0, 0, 1000);
   cluster.get_disk(0).set_full(true);
   cluster.store_blocks(0, 1000, 1001);
-  cluster.run_for(30s);
+  cluster.run_for(25s);
+  EXPECT_EQ(cluster.get_metric(0, "archive_bytes_expired_total"), 0);
+  cluster.run_for(25s);
   EXPECT_EQ(cluster.get_metric(0, "archive_retention_shortened"), 1);
   cluster.get_disk(0).set_full(false);
   cluster.run_for(1s);
