@@ -145,7 +145,7 @@ HttpDirectory read_http_directory(const TomlTable& root, const TomlTable& keys) 
   HttpDirectory directory;
   directory.gateway_urls = root.get_table("http").find_strings("gateway_urls").value_or(directory.gateway_urls);
   for (const TomlTable& table : keys.get_tables("token")) {
-    directory.tokens.push_back({get_string(table, "name"), read_access_role(table), get_string(table, "hash")});
+    directory.tokens.push_back({get_string(table, "name"), read_access_role(table), get_string(table, "token_hash")});
   }
   for (const TomlTable& table : keys.get_tables("user")) {
     directory.users.push_back({get_string(table, "name"), read_access_role(table), get_string(table, "password_hash")});

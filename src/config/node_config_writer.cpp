@@ -78,7 +78,7 @@ void append_table(toml::table& parent, std::string_view key, toml::table table) 
 
 void add_http_directory(const HttpDirectory& directory, ConfigFiles& files) {
   for (const ApiToken& token : directory.tokens) {
-    append_table(files.keys, "token", make_account_table(token.name, token.role, "hash", token.token_hash));
+    append_table(files.keys, "token", make_account_table(token.name, token.role, "token_hash", token.token_hash));
   }
   for (const UserAccount& user : directory.users) {
     append_table(files.keys, "user", make_account_table(user.name, user.role, "password_hash", user.password_hash));

@@ -45,7 +45,7 @@ void add_gateway(const RunPlan& plan, NodeConfig& config) {
     http.tls_certificate_file = endpoints.certificate_authority_file;
     http.tls_private_key_file = plan.get_nodes_directory() / kPrivateKeyFileName;
   }
-  const std::filesystem::path console_directory = plan.options.program_directory / "../share/ridgeline/console";
+  const std::filesystem::path console_directory = plan.options.get_console_directory();
   if (std::filesystem::is_directory(console_directory)) http.console_directory = console_directory;
   http.directory.gateway_urls = endpoints.gateway_urls;
   http.directory.tokens = {{"testbed", AccessRole::kOperator, hash_api_token(endpoints.token)}};

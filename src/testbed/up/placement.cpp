@@ -188,6 +188,15 @@ void Placement::assign_ports() {
     reserved_sockets_.push_back(bind_socket(*SocketAddress::parse("127.0.0.1:0"), SOCK_STREAM, true));
     process.http_address = get_local_address(reserved_sockets_.back().get());
   }
+  for (std::size_t index = 0; index < hosts_.size(); ++index) {
+    const SocketAddress& address = hosts_[index].address;
+    for (const HostSpec& other : hosts_) {
+      const auto offset = static_cast<std::uint32_t>(other.address.get_port() - address.get_port());
+      if (&other == &hosts_[index] || offset > used_port_counts[index]) continue;
+      if (other.address.format_host() != address.format_host()) continue;
+      throw ConfigError(fmt::format("the ports of --host {} and {} overlap", to_string(address), to_string(other.address)));
+    }
+  }
 }
 
 std::size_t Placement::get_slot(NodeId id) const {

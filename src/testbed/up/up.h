@@ -37,6 +37,11 @@ struct UpOptions {
   std::function<void(const std::string& message)> on_warning;
   std::function<void(const Endpoints& endpoints)> on_ready;
   std::function<void(const RunProgress& progress)> on_progress;
+
+  // The gateways serve the web console if this directory exists.
+  [[nodiscard]] std::filesystem::path get_console_directory() const {
+    return program_directory / "../share/ridgeline/console";
+  }
 };
 
 struct UpResult {

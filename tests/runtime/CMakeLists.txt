@@ -1,0 +1,1 @@
+ridgeline_add_test(runtime ridgeline_runtime_tcp ridgeline_config ridgeline_testbed_node)

@@ -1,0 +1,157 @@
+#include "runtime/udp_radio.h"
+
+#include <thread>
+
+#include "runtime/event_loop.h"
+#include "runtime/radio_loop.h"
+#include "runtime/test_support.h"
+#include "testbed/node/emulated_radio.h"
+
+namespace ridgeline {
+namespace {
+
+constexpr NodeId kSenderId{Role::kRelay, 0};
+constexpr NodeId kReceiverId{Role::kRelay, 1};
+constexpr MonotonicTime kStart{1000s};
+constexpr DataRate kUnlimitedRate{1'000'000'000'000};
+
+TEST(SocketAddress, ParsesOnlyNumericAddressesWithPorts) {
+  for (const std::string text : {"192.0.2.1:7400", "[2001:db8::1]:1"}) EXPECT_EQ(to_string(*SocketAddress::parse(text)), text);
+  for (const char* text : {"192.0.2.1", "192.0.2.1:", "192.0.2.1:65536", "relay.example:1", "::1:5", "192.0.2.1:1x"}) {
+    EXPECT_FALSE(SocketAddress::parse(text)) << text;
+  }
+  for (const char* text : {"127.9.8.7:1", "[::1]:1", "[::ffff:127.0.0.1]:1"}) EXPECT_TRUE(SocketAddress::parse(text)->is_loopback());
+  for (const char* text : {"0.0.0.0:1", "[::]:1", "[::ffff:192.0.2.1]:1"}) EXPECT_FALSE(SocketAddress::parse(text)->is_loopback());
+}
+
+class UdpTest : public testing::Test {
+ protected:
+  bool receive_frames(RadioDevice& radio, std::size_t frame_count, MonotonicTime now = kStart) {
+    return repeat_until([&] { radio.deliver_frames(now, node); }, [&] { return node.frames.size() >= frame_count; });
+  }
+
+  UdpTransport receiving_transport{kAnyLoopbackPort, {}};
+  UdpTransport sending_transport{kAnyLoopbackPort, {{kReceiverId, get_local_address(receiving_transport.get_descriptor())}}};
+  UdpRadio receiver{receiving_transport, kUnlimitedRate};
+  UdpRadio sender{sending_transport, kUnlimitedRate};
+  RecordingNode node;
+};
+
+TEST_F(UdpTest, KeepsFrameBoundariesAndOrderAcrossSegmentedPackets) {
+  // Runs that exceed the segment and byte limits, a short last segment, and more runs than one batch holds.
+  std::vector<std::size_t> sizes(70, 20);
+  sizes.insert(sizes.end(), 50, kMaxFrameBytes);
+  sizes.insert(sizes.end(), {700, 700, 1, 700});
+  for (std::size_t size = 1; size <= 40; ++size) sizes.push_back(size);
+  std::vector<Bytes> expected;
+  for (const std::size_t size : sizes) sender.send(kStart, kReceiverId, expected.emplace_back(make_pattern(size, expected.size())));
+  EXPECT_EQ(sender.flush(kStart), kNever);
+  ASSERT_TRUE(receive_frames(receiver, expected.size()));
+  EXPECT_EQ(node.frames, expected);
+}
+
+TEST_F(UdpTest, PacesAtTheConfiguredRate) {
+  UdpRadio slow_sender(sending_transport, DataRate{1'000'000});
+  // 10 ms each.
+  for (int index = 0; index < 10; ++index) slow_sender.broadcast(kStart, Bytes(1250 - kFrameOverheadBytes));
+  EXPECT_EQ(slow_sender.get_backlog(kStart), 100ms);
+  EXPECT_EQ(slow_sender.flush(kStart + 50ms), kStart + 60ms - UdpRadio::kSendAhead / 2);
+  ASSERT_TRUE(receive_frames(receiver, 6));
+  EXPECT_EQ(node.frames.size(), 6);
+  EXPECT_EQ(slow_sender.flush(kStart + 90ms), kNever);
+  EXPECT_TRUE(receive_frames(receiver, 10));
+}
+
+TEST_F(UdpTest, CountsFramesForUnknownNeighborAndKernelDrops) {
+  sender.send(kStart, {Role::kRelay, 9}, Bytes(1));
+  EXPECT_EQ(get_metric(sending_transport, "frames_unsendable_total"), 1);
+  EXPECT_EQ(get_metric(receiving_transport, "frames_dropped_kernel_total"), 0);
+  EXPECT_TRUE(repeat_until([&] { sending_transport.queue_datagram(kReceiverId, {}, Bytes(kMaxFrameBytes)); },
+                           [&] { return get_metric(receiving_transport, "frames_dropped_kernel_total") > 0; }));
+}
+
+TEST_F(UdpTest, RadioLoopWakesForFramesAndDeadlines) {
+  const ProcessClock clock;
+  RadioLoop loop(node, receiver, clock);
+  node.deadline = clock.get_now() + 30ms;
+  sender.send(kStart, kReceiverId, Bytes(5));
+  sender.flush(kStart);
+  // The loop sleeps after the poll that meets the deadline, so this frame ends that sleep.
+  const std::jthread waker([&](const std::stop_token& stop_token) {
+    for (; !stop_token.stop_requested(); sender.flush(kStart)) {
+      std::this_thread::sleep_for(200ms);
+      sender.send(kStart, kReceiverId, Bytes(6));
+    }
+  });
+  int wakeup_count = 0;
+  ASSERT_TRUE(repeat_until([&] { loop.run_once(), ++wakeup_count; }, [&] { return node.last_poll_time >= node.deadline; }));
+  EXPECT_EQ(node.frames.at(0), Bytes(5));
+  EXPECT_LT(wakeup_count, 10) << "an idle node must not wake on every tick";
+}
+
+TEST_F(UdpTest, EventLoopWakesForFramesAndDeadlines) {
+  const ProcessClock clock;
+  boost::asio::io_context io_context;
+  EventLoop loop(io_context, clock);
+  node.deadline = clock.get_now() + 10ms;
+  loop.start(node, &receiver);
+  const auto run_loop = [&] { io_context.run_for(5ms); };
+  ASSERT_TRUE(repeat_until(run_loop, [&] { return node.last_poll_time >= node.deadline; }));
+  for (std::size_t count = 1; count <= 3; ++count) {
+    sender.send(kStart, kReceiverId, Bytes(5));
+    sender.flush(kStart);
+    ASSERT_TRUE(repeat_until(run_loop, [&] { return node.frames.size() == count; }));
+  }
+}
+
+// Two emulated radios whose clocks have different origins, on a lossless link with a delay of 2 ms.
+class EmulatedRadioTest : public UdpTest {
+ protected:
+  EmulatedRadioTest() {
+    for (NodeSlot& slot : control.get_slots()) slot.set_faults({});
+  }
+  static RadioSpec make_spec(NodeId neighbor) {
+    return {.rate = {1'000'000}, .hop_delay = 2ms, .links = {{.neighbor = neighbor, .mean_burst = 5ms}}};
+  }
+  // The frame takes 10 ms to transmit.
+  void send_frame(Duration time, std::uint8_t value) {
+    const MonotonicTime now = sender_clock.get_node_clock().to_monotonic(time);
+    emulated_sender.send(now, kReceiverId, Bytes(1250 - kFrameOverheadBytes, value));
+    emulated_sender.flush(now);
+  }
+  MonotonicTime to_receiver_time(Duration time) { return receiver_clock.get_node_clock().to_monotonic(time); }
+
+  ControlBlock control = ControlBlock::create(2);
+  TestbedClock sender_clock{control, control.get_slots()[0], BootId{1}};
+  TestbedClock receiver_clock{control, control.get_slots()[1], BootId{2}};
+  EmulatedRadio emulated_sender{sending_transport, kSenderId, make_spec(kReceiverId), BootId{1}, sender_clock, control.get_slots()[0]};
+  EmulatedRadio emulated_receiver{receiving_transport, kReceiverId, make_spec(kSenderId), BootId{2}, receiver_clock, control.get_slots()[1]};
+};
+
+TEST_F(EmulatedRadioTest, HoldsFrameUntilItsArrivalTime) {
+  send_frame(1s, 7);
+  const MonotonicTime early_time = to_receiver_time(1011ms);
+  ASSERT_TRUE(repeat_until([] {}, [&] { return emulated_receiver.deliver_frames(early_time, node); }));
+  EXPECT_TRUE(node.frames.empty());
+  const MonotonicTime deadline = emulated_receiver.flush(early_time);
+  EXPECT_LE(std::chrono::abs(deadline - to_receiver_time(1012ms)), 3us);
+  emulated_receiver.deliver_frames(deadline, node);
+  EXPECT_EQ(node.frames, std::vector<Bytes>{Bytes(1250 - kFrameOverheadBytes, 7)});
+  EXPECT_EQ(get_metric(emulated_receiver, "radio_frames_late_total"), 0);
+}
+
+TEST_F(EmulatedRadioTest, IsolationOfEitherEndDropsFramesAndLatenessIsCounted) {
+  for (NodeSlot& slot : control.get_slots()) {
+    slot.set_faults({.is_radio_isolated = true});
+    send_frame(1s, 1);
+    emulated_receiver.deliver_frames(to_receiver_time(1025ms), node);
+    slot.set_faults({});
+  }
+  send_frame(2s, 2);
+  ASSERT_TRUE(receive_frames(emulated_receiver, 1, to_receiver_time(3s)));
+  EXPECT_EQ(node.frames, std::vector<Bytes>{Bytes(1250 - kFrameOverheadBytes, 2)});
+  EXPECT_EQ(get_metric(emulated_receiver, "radio_frames_late_total"), 1);
+}
+
+}  // namespace
+}  // namespace ridgeline

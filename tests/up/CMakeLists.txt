@@ -1,0 +1,2 @@
+ridgeline_add_test(up ridgeline_testbed_up)
+add_dependencies(up_test ridgeline)

@@ -1,0 +1,53 @@
+#include "testbed/up/placement.h"
+
+#include "runtime/test_support.h"
+
+namespace ridgeline {
+namespace {
+
+class PlacementTest : public testing::Test {
+ protected:
+  [[nodiscard]] Placement make_placement(const std::vector<std::string>& texts) const {
+    std::vector<HostSpec> hosts(texts.size());
+    std::ranges::transform(texts, hosts.begin(), parse_host_spec);
+    return {scenario, topology, hosts, true};
+  }
+
+  Scenario scenario = parse_scenario("topology = { layout = 'chain', hop_count = 5, camera_count = 2 }");
+  Topology topology = build_topology(scenario);
+};
+
+TEST_F(PlacementTest, NamedNodesPrecedeRolesAndRolesPrecedeTheRest) {
+  const Placement placement =
+      make_placement({"127.0.0.1=gateway", "127.0.0.2:2000", "127.0.0.3", "127.0.0.4=archive", "127.0.0.5=archive:0,relay:3"});
+  const auto get_host = [&](const char* name) { return placement.get_process(*parse_node_id(name)).host_index; };
+  EXPECT_THAT((std::vector{get_host("relay:0"), get_host("relay:1"), get_host("relay:2"), get_host("relay:3")}),
+              testing::ElementsAre(1, 1, 2, 4));
+  EXPECT_THAT((std::vector{get_host("archive:0"), get_host("archive:1"), get_host("viewer:0")}), testing::ElementsAre(4, 3, 0));
+  EXPECT_EQ(to_string(placement.get_process({Role::kRelay, 1}).address), "127.0.0.2:2002");
+  EXPECT_THAT(placement.list_gateway_urls(), testing::ElementsAre("https://127.0.0.1:10002"));
+}
+
+TEST_F(PlacementTest, RunsOnOneMachineGetDifferentAddresses) {
+  const Placement first = make_placement({});
+  const Placement second = make_placement({});
+  EXPECT_NE(first.get_hosts()[0].name, second.get_hosts()[0].name);
+  EXPECT_NE(first.list_gateway_urls(), second.list_gateway_urls());
+  EXPECT_TRUE(first.get_listen_address(first.get_processes()[0].address).is_loopback());
+}
+
+TEST_F(PlacementTest, RejectsInvalidHostLists) {
+  for (const auto& test_case : std::vector<std::pair<std::vector<std::string>, std::string>>{
+           {{"127.0.0.1:70000"}, "must be ADDRESS[:PORT][=ROLES]"},
+           {{"127.0.0.1=relays"}, "\"relays\" is not a role"},
+           {{"127.0.0.1=relay"}, "no --host runs camera:0"},
+           {{"127.0.0.1", "127.0.0.2=gateway:1"}, "gateway:1, which is not a node"},
+           {{"127.0.0.1=relay:0", "127.0.0.2=relay:0"}, "relay:0 twice"},
+           {{"127.0.0.1:65530"}, "need more ports"},
+           {{"127.0.0.1", "127.0.0.1:10002"}, "overlap"}}) {
+    EXPECT_THAT([&] { (void)make_placement(test_case.first); }, throws_config_error(test_case.second));
+  }
+}
+
+}  // namespace
+}  // namespace ridgeline
