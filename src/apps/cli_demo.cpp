@@ -28,7 +28,8 @@ std::filesystem::path generate_video(const std::filesystem::path& directory) {
   std::filesystem::create_directories(directory);
   const std::string partial_path = path.string() + ".partial";
   std::vector<std::string> command = CLI::detail::split(
-      "ffmpeg -nostdin -v error -y -f lavfi -i testsrc2=size=1280x720:rate=30:duration=20 -c:v libx264 -preset veryfast "
+      "ffmpeg -nostdin -v error -y -f lavfi -i testsrc2=size=1280x720:rate=30:duration=20 -c:v libx264 -preset "
+      "veryfast "
       "-pix_fmt yuv420p -b:v 1500k -maxrate 2000k -bufsize 2000k -g 60 -sc_threshold 0 -bf 0 -f mp4",
       ' ');
   command.push_back(partial_path);
@@ -48,12 +49,14 @@ void print_instructions(const Scenario& scenario, const UpOptions& options, cons
   }
   fmt::print("  Watch:    ffplay '{}/api/v1/cameras/0/live.ts?token={}'\n", url, endpoints.token);
   fmt::print("  Status:   {} status --endpoints {}\n\nCtrl-C stops everything.\n",
-             (options.program_directory / "ridgeline").string(), (options.output_directory / "endpoints.json").string());
+             (options.program_directory / "ridgeline").string(),
+             (options.output_directory / "endpoints.json").string());
   std::fflush(stdout);
 }
 
 int run_demo(const DemoArguments& arguments) {
-  const int default_count = std::clamp(static_cast<int>(kCamerasPerCore * count_usable_cores()), 2, kMaxDefaultCameraCount);
+  const int default_count =
+      std::clamp(static_cast<int>(kCamerasPerCore * count_usable_cores()), 2, kMaxDefaultCameraCount);
   const int camera_count = arguments.camera_count > 0 ? arguments.camera_count : default_count;
   Scenario scenario =
       parse_scenario(kDemoScenarioText, "demo.toml", {fmt::format("topology.camera_count={}", camera_count)});
@@ -70,7 +73,8 @@ int run_demo(const DemoArguments& arguments) {
 
 Subcommand::Action define_demo(CLI::App& app) {
   auto arguments = std::make_shared<DemoArguments>();
-  app.add_option("--output", arguments->output_directory, "Where to keep the demo's files [out/demo]")->type_name("DIR");
+  app.add_option("--output", arguments->output_directory, "Where to keep the demo's files [out/demo]")
+      ->type_name("DIR");
   app.add_option("--cameras", arguments->camera_count, "Camera count [by core count]")->check(CLI::Range(1, 64));
   return [arguments] { return run_demo(*arguments); };
 }

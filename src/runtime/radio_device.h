@@ -10,8 +10,15 @@ class RadioDevice : public Radio {
  public:
   explicit RadioDevice(UdpTransport& transport) : transport_(transport) {}
 
-  // Passes the frames that have arrived to `node`. Returns whether the socket had any input.
-  virtual bool deliver_frames(MonotonicTime now, Node& node) = 0;
+  struct Input {
+    bool has_read_socket = false;
+    bool has_delivered_frame = false;
+  };
+
+  // Reads the socket, and passes the frames that have arrived to `node`.
+  virtual Input deliver_frames(MonotonicTime now, Node& node) = 0;
+  // The least time between a datagram's reaching the socket and its frame's arrival.
+  [[nodiscard]] virtual Duration get_lookahead() const { return Duration::zero(); }
   // Hands the frames that are due to the kernel. Returns when the device next has work, or kNever.
   virtual MonotonicTime flush(MonotonicTime now) = 0;
 

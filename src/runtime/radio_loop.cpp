@@ -2,14 +2,11 @@
 
 #include <poll.h>
 
-#include <cstdlib>
+#include <algorithm>
 
 namespace ridgeline {
 namespace {
 
-int knob(const char* name, int value) { return getenv(name) ? atoi(getenv(name)) : value; }
-const int kMaxIdleTickCount = knob("RL_IDLE", 2);
-const Duration kTick{knob("RL_TICK", 2000)};
 constexpr Duration kMaxSleep = 10s;
 
 timespec to_timespec(std::chrono::nanoseconds duration) {
@@ -20,19 +17,23 @@ timespec to_timespec(std::chrono::nanoseconds duration) {
 
 void RadioLoop::run_once() {
   const MonotonicTime now = clock_.get_now();
-  const std::chrono::nanoseconds host_time = std::chrono::steady_clock::now().time_since_epoch();
-  idle_tick_count_ = radio_.deliver_frames(now, node_) ? 0 : std::min(idle_tick_count_ + 1, kMaxIdleTickCount);
-  const MonotonicTime node_deadline = node_.poll(now);
-  const MonotonicTime deadline = std::min({node_deadline, radio_.flush(now), now + kMaxSleep});
+  const Duration host_time = read_steady_clock();
+  const RadioDevice::Input input = radio_.deliver_frames(now, node_);
+  if (input.has_delivered_frame || now >= node_deadline_) node_deadline_ = node_.poll(now);
+  const MonotonicTime deadline = std::clamp(std::min(node_deadline_, radio_.flush(now)), now, now + kMaxSleep);
 
-  if (idle_tick_count_ < kMaxIdleTickCount) {
-    const timespec next_tick = to_timespec((host_time / kTick + 1) * kTick);
-    ::clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &next_tick, nullptr);
+  const auto find_tick_after = [&](Duration delay) {
+    return ((host_time + delay) / kTickInterval + 1) * kTickInterval;
+  };
+  const Duration deadline_tick = find_tick_after(deadline - now);
+  // No frame that has yet to reach the socket is handled before this tick.
+  const Duration input_tick = find_tick_after(radio_.get_lookahead());
+  if (deadline_tick <= input_tick || input.has_read_socket) {
+    const timespec wake_time = to_timespec(std::min(deadline_tick, input_tick));
+    ::clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &wake_time, nullptr);
     return;
   }
-  const auto wake_time = ((host_time + (std::max(deadline, now) - now)) / kTick + 1) * kTick;
-  const timespec timeout = to_timespec(
-      std::max<std::chrono::nanoseconds>(wake_time - std::chrono::steady_clock::now().time_since_epoch(), 0ns));
+  const timespec timeout = to_timespec(std::max(deadline_tick - read_steady_clock(), Duration::zero()));
   pollfd socket{radio_.get_transport().get_descriptor(), POLLIN, 0};
   ::ppoll(&socket, 1, &timeout, nullptr);
 }

@@ -16,14 +16,15 @@ class RadioLoop {
   // The arguments must outlive the loop.
   RadioLoop(Node& node, RadioDevice& radio, const ProcessClock& clock) : node_(node), radio_(radio), clock_(clock) {}
 
-  // Delivers input, polls the node, and sleeps until there may be more to do or a signal handler has run.
+  // Delivers input, polls the node if it has work, and sleeps until there may be more to do or a signal handler has
+  // run.
   void run_once();
 
  private:
   Node& node_;
   RadioDevice& radio_;
   const ProcessClock& clock_;
-  int idle_tick_count_ = 0;
+  MonotonicTime node_deadline_ = kDistantPast;
 };
 
 }  // namespace ridgeline

@@ -22,8 +22,9 @@ Duration UdpRadio::get_backlog(MonotonicTime now) const {
   return std::max(std::chrono::ceil<Duration>(idle_time_) - now, Duration::zero());
 }
 
-bool UdpRadio::deliver_frames(MonotonicTime now, Node& node) {
-  return get_transport().receive_datagrams([&](ByteView frame) { node.handle_frame(now, frame); });
+RadioDevice::Input UdpRadio::deliver_frames(MonotonicTime now, Node& node) {
+  const bool has_input = get_transport().receive_datagrams([&](ByteView frame) { node.handle_frame(now, frame); });
+  return {has_input, has_input};
 }
 
 MonotonicTime UdpRadio::flush(MonotonicTime now) {

@@ -22,7 +22,7 @@ class UdpRadio final : public RadioDevice {
   [[nodiscard]] DataRate get_rate() const override { return rate_; }
   [[nodiscard]] Duration get_backlog(MonotonicTime now) const override;
 
-  bool deliver_frames(MonotonicTime now, Node& node) override;
+  Input deliver_frames(MonotonicTime now, Node& node) override;
   MonotonicTime flush(MonotonicTime now) override;
 
  private:

@@ -95,8 +95,8 @@ TEST_F(NodeConfigTest, ErrorsNameTheCauseAndNeverASecret) {
     const std::string original = read_text_file(path);
     edit_example(test_case.file, test_case.pattern, test_case.replacement);
     EXPECT_THAT([&] { load_node_config(path.parent_path() / "node.toml"); },
-                testing::ThrowsMessage<ConfigError>(
-                    testing::AllOf(testing::HasSubstr(test_case.expected), testing::Not(testing::HasSubstr("c0ffee")))));
+                testing::ThrowsMessage<ConfigError>(testing::AllOf(testing::HasSubstr(test_case.expected),
+                                                                   testing::Not(testing::HasSubstr("c0ffee")))));
     write_secret_file(path, original);
   }
 }

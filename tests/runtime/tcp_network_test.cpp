@@ -50,7 +50,8 @@ TEST_P(TcpNetworkTest, CarriesMessagesOfEverySizeInBothDirections) {
   Endpoint client = make_client();
   connect_client(client);
   std::vector<Message> expected;
-  for (const std::size_t body_size : std::initializer_list<std::size_t>{0, 1, 4088, 4096, 40'000, kMaxMessageBodyBytes}) {
+  for (const std::size_t body_size :
+       std::initializer_list<std::size_t>{0, 1, 4088, 4096, 40'000, kMaxMessageBodyBytes}) {
     for (const std::size_t header_size : std::initializer_list<std::size_t>{0, 30, kMaxMessageHeaderBytes}) {
       expected.push_back({make_pattern(header_size, body_size), SharedBytes(make_pattern(body_size, header_size))});
       client.network.send(kArchive, expected.back());

@@ -16,12 +16,15 @@ constexpr MonotonicTime kStart{1000s};
 constexpr DataRate kUnlimitedRate{1'000'000'000'000};
 
 TEST(SocketAddress, ParsesOnlyNumericAddressesWithPorts) {
-  for (const std::string text : {"192.0.2.1:7400", "[2001:db8::1]:1"}) EXPECT_EQ(to_string(*SocketAddress::parse(text)), text);
+  for (const std::string text : {"192.0.2.1:7400", "[2001:db8::1]:1"})
+    EXPECT_EQ(to_string(*SocketAddress::parse(text)), text);
   for (const char* text : {"192.0.2.1", "192.0.2.1:", "192.0.2.1:65536", "relay.example:1", "::1:5", "192.0.2.1:1x"}) {
     EXPECT_FALSE(SocketAddress::parse(text)) << text;
   }
-  for (const char* text : {"127.9.8.7:1", "[::1]:1", "[::ffff:127.0.0.1]:1"}) EXPECT_TRUE(SocketAddress::parse(text)->is_loopback());
-  for (const char* text : {"0.0.0.0:1", "[::]:1", "[::ffff:192.0.2.1]:1"}) EXPECT_FALSE(SocketAddress::parse(text)->is_loopback());
+  for (const char* text : {"127.9.8.7:1", "[::1]:1", "[::ffff:127.0.0.1]:1"})
+    EXPECT_TRUE(SocketAddress::parse(text)->is_loopback());
+  for (const char* text : {"0.0.0.0:1", "[::]:1", "[::ffff:192.0.2.1]:1"})
+    EXPECT_FALSE(SocketAddress::parse(text)->is_loopback());
 }
 
 class UdpTest : public testing::Test {
@@ -31,7 +34,8 @@ class UdpTest : public testing::Test {
   }
 
   UdpTransport receiving_transport{kAnyLoopbackPort, {}};
-  UdpTransport sending_transport{kAnyLoopbackPort, {{kReceiverId, get_local_address(receiving_transport.get_descriptor())}}};
+  UdpTransport sending_transport{kAnyLoopbackPort,
+                                 {{kReceiverId, get_local_address(receiving_transport.get_descriptor())}}};
   UdpRadio receiver{receiving_transport, kUnlimitedRate};
   UdpRadio sender{sending_transport, kUnlimitedRate};
   RecordingNode node;
@@ -44,7 +48,8 @@ TEST_F(UdpTest, KeepsFrameBoundariesAndOrderAcrossSegmentedPackets) {
   sizes.insert(sizes.end(), {700, 700, 1, 700});
   for (std::size_t size = 1; size <= 40; ++size) sizes.push_back(size);
   std::vector<Bytes> expected;
-  for (const std::size_t size : sizes) sender.send(kStart, kReceiverId, expected.emplace_back(make_pattern(size, expected.size())));
+  for (const std::size_t size : sizes)
+    sender.send(kStart, kReceiverId, expected.emplace_back(make_pattern(size, expected.size())));
   EXPECT_EQ(sender.flush(kStart), kNever);
   ASSERT_TRUE(receive_frames(receiver, expected.size()));
   EXPECT_EQ(node.frames, expected);
@@ -84,7 +89,8 @@ TEST_F(UdpTest, RadioLoopWakesForFramesAndDeadlines) {
     }
   });
   int wakeup_count = 0;
-  ASSERT_TRUE(repeat_until([&] { loop.run_once(), ++wakeup_count; }, [&] { return node.last_poll_time >= node.deadline; }));
+  ASSERT_TRUE(
+      repeat_until([&] { loop.run_once(), ++wakeup_count; }, [&] { return node.last_poll_time >= node.deadline; }));
   EXPECT_EQ(node.frames.at(0), Bytes(5));
   EXPECT_LT(wakeup_count, 10) << "an idle node must not wake on every tick";
 }
@@ -124,14 +130,16 @@ class EmulatedRadioTest : public UdpTest {
   ControlBlock control = ControlBlock::create(2);
   TestbedClock sender_clock{control, control.get_slots()[0], BootId{1}};
   TestbedClock receiver_clock{control, control.get_slots()[1], BootId{2}};
-  EmulatedRadio emulated_sender{sending_transport, kSenderId, make_spec(kReceiverId), BootId{1}, sender_clock, control.get_slots()[0]};
-  EmulatedRadio emulated_receiver{receiving_transport, kReceiverId, make_spec(kSenderId), BootId{2}, receiver_clock, control.get_slots()[1]};
+  EmulatedRadio emulated_sender{sending_transport, kSenderId,    make_spec(kReceiverId),
+                                BootId{1},         sender_clock, control.get_slots()[0]};
+  EmulatedRadio emulated_receiver{receiving_transport, kReceiverId,    make_spec(kSenderId),
+                                  BootId{2},           receiver_clock, control.get_slots()[1]};
 };
 
 TEST_F(EmulatedRadioTest, HoldsFrameUntilItsArrivalTime) {
   send_frame(1s, 7);
   const MonotonicTime early_time = to_receiver_time(1011ms);
-  ASSERT_TRUE(repeat_until([] {}, [&] { return emulated_receiver.deliver_frames(early_time, node); }));
+  ASSERT_TRUE(repeat_until([] {}, [&] { return emulated_receiver.deliver_frames(early_time, node).has_read_socket; }));
   EXPECT_TRUE(node.frames.empty());
   const MonotonicTime deadline = emulated_receiver.flush(early_time);
   EXPECT_LE(std::chrono::abs(deadline - to_receiver_time(1012ms)), 3us);

@@ -18,12 +18,13 @@ class PlacementTest : public testing::Test {
 };
 
 TEST_F(PlacementTest, NamedNodesPrecedeRolesAndRolesPrecedeTheRest) {
-  const Placement placement =
-      make_placement({"127.0.0.1=gateway", "127.0.0.2:2000", "127.0.0.3", "127.0.0.4=archive", "127.0.0.5=archive:0,relay:3"});
+  const Placement placement = make_placement(
+      {"127.0.0.1=gateway", "127.0.0.2:2000", "127.0.0.3", "127.0.0.4=archive", "127.0.0.5=archive:0,relay:3"});
   const auto get_host = [&](const char* name) { return placement.get_process(*parse_node_id(name)).host_index; };
   EXPECT_THAT((std::vector{get_host("relay:0"), get_host("relay:1"), get_host("relay:2"), get_host("relay:3")}),
               testing::ElementsAre(1, 1, 2, 4));
-  EXPECT_THAT((std::vector{get_host("archive:0"), get_host("archive:1"), get_host("viewer:0")}), testing::ElementsAre(4, 3, 0));
+  EXPECT_THAT((std::vector{get_host("archive:0"), get_host("archive:1"), get_host("viewer:0")}),
+              testing::ElementsAre(4, 3, 0));
   EXPECT_EQ(to_string(placement.get_process({Role::kRelay, 1}).address), "127.0.0.2:2002");
   EXPECT_THAT(placement.list_gateway_urls(), testing::ElementsAre("https://127.0.0.1:10002"));
 }

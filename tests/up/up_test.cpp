@@ -52,7 +52,8 @@ class UpTest : public testing::Test {
    public:
     Command(const UpTest& test, const std::string& name, std::vector<std::string> arguments)
         : output_(test.directory.get_path() / name), log_path_(output_.string() + ".log") {
-      arguments.insert(arguments.begin(), {RIDGELINE_BINARY_DIRECTORY "/ridgeline", "up", test.scenario_path, "--output", output_});
+      arguments.insert(arguments.begin(),
+                       {RIDGELINE_BINARY_DIRECTORY "/ridgeline", "up", test.scenario_path, "--output", output_});
       const FileDescriptor log(::open(log_path_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
       process_.emplace(arguments, log.get());
     }
@@ -131,7 +132,8 @@ TEST_F(UpTest, CarriesVideoThroughEveryFaultAndCleansUp) {
   EXPECT_EQ(run.list_events("viewer-0", "subscribed").size(), 2) << "focus adds the second camera";
 
   std::set<std::uint32_t> epochs;
-  for (const json& line : run.list_events("camera-0", "captured")) epochs.insert(BlockId::from_number(line["block"]).epoch);
+  for (const json& line : run.list_events("camera-0", "captured"))
+    epochs.insert(BlockId::from_number(line["block"]).epoch);
   EXPECT_EQ(epochs.size(), 2) << "the killed camera restarts with a new epoch";
   const json report = run.read_report();
   EXPECT_GT(report["captured_mbit_s"], 0.7) << "the surge raises 0.4 Mbit/s to 1";
@@ -204,14 +206,16 @@ TEST_F(UpTest, HostRejoinsOnItsOldDataAndHistoriesAreMerged) {
   Command coordinator(*this, "host-0", make_host_arguments(0, "0"));
   std::optional<Command> archive_host(std::in_place, *this, "host-1", make_host_arguments(1, "0"));
   ASSERT_TRUE(coordinator.wait_for_events("testbed", "fault", 1)) << coordinator.read_log();
-  ASSERT_TRUE(coordinator.wait_for_events("gateway-0", "saved", coordinator.list_events("gateway-0", "saved").size() + 10));
+  ASSERT_TRUE(
+      coordinator.wait_for_events("gateway-0", "saved", coordinator.list_events("gateway-0", "saved").size() + 10));
 
   // Only this host holds the latest saved blocks, so the read-back needs its old data.
   archive_host->get_process().send_signal(SIGKILL);
   ASSERT_TRUE(coordinator.wait_for_events("testbed", "fault", 2));
   archive_host.emplace(*this, "host-1", make_host_arguments(1, "0"));
   ASSERT_TRUE(coordinator.wait_for_events("testbed", "fault", 3)) << archive_host->read_log();
-  ASSERT_TRUE(coordinator.wait_for_events("gateway-0", "saved", coordinator.list_events("gateway-0", "saved").size() + 10));
+  ASSERT_TRUE(
+      coordinator.wait_for_events("gateway-0", "saved", coordinator.list_events("gateway-0", "saved").size() + 10));
 
   coordinator.get_process().send_signal(SIGINT);
   coordinator.expect_intact_video();
@@ -249,7 +253,9 @@ TEST_F(UpTest, KeptConfigurationRunsWithoutTheEmulatorAndReloads) {
     const fs::path video_path = directory.get_path() / "video.ts";
     const FileDescriptor video(::open(video_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
     ChildProcess({RIDGELINE_BINARY_DIRECTORY "/ridgeline", "watch", camera, "--video", "--duration-s=1", "--endpoints",
-                  run.get_output() / "endpoints.json"}, video.get()).wait_for_exit();
+                  run.get_output() / "endpoints.json"},
+                 video.get())
+        .wait_for_exit();
     return fs::file_size(video_path) > 10'000;
   };
   const auto reload_gateway = [&](const std::string& keys, const std::string& expected_message) {
@@ -263,7 +269,8 @@ TEST_F(UpTest, KeptConfigurationRunsWithoutTheEmulatorAndReloads) {
   EXPECT_TRUE(reload_gateway(all_keys, "gateway:0: reloaded"));
   EXPECT_TRUE(wait_until([&] { return receives_video("1"); }));
 
-  ChildProcess second_archive({RIDGELINE_BINARY_DIRECTORY "/ridgeline-archive", nodes / "archive-0/node.toml"}, log.get());
+  ChildProcess second_archive({RIDGELINE_BINARY_DIRECTORY "/ridgeline-archive", nodes / "archive-0/node.toml"},
+                              log.get());
   EXPECT_NE(second_archive.wait_for_exit(), "");
   EXPECT_THAT(read_text_file(log_path), HasSubstr("lock"));
 }

@@ -51,15 +51,16 @@ void EmulatedRadio::hold_datagram(Duration testbed_time, ByteView datagram) {
   std::ranges::push_heap(held_frames_, std::greater{});
 }
 
-bool EmulatedRadio::deliver_frames(MonotonicTime now, Node& node) {
+RadioDevice::Input EmulatedRadio::deliver_frames(MonotonicTime now, Node& node) {
   const NodeFaults faults = slot_.get_faults();
   if (faults.rate_factor != faults_.rate_factor) emulator_.set_rate_factor(faults.rate_factor);
   faults_ = faults;
 
   const Duration testbed_time = clock_.to_testbed_time(now);
-  const bool has_input =
-      get_transport().receive_datagrams([&](ByteView datagram) { hold_datagram(testbed_time, datagram); });
+  ++read_count_;
+  Input input{get_transport().receive_datagrams([&](ByteView datagram) { hold_datagram(testbed_time, datagram); })};
   while (!held_frames_.empty() && held_frames_.front().prefix.arrival_time <= testbed_time) {
+    input.has_delivered_frame = true;
     std::ranges::pop_heap(held_frames_, std::greater{});
     HeldFrame& frame = held_frames_.back();
     if (testbed_time - frame.prefix.arrival_time > kLateThreshold) ++late_count_;
@@ -67,7 +68,7 @@ bool EmulatedRadio::deliver_frames(MonotonicTime now, Node& node) {
     if (spare_buffers_.size() < kMaxSpareBufferCount) spare_buffers_.push_back(std::move(frame.bytes));
     held_frames_.pop_back();
   }
-  return has_input;
+  return input;
 }
 
 MonotonicTime EmulatedRadio::flush(MonotonicTime /*now*/) {
@@ -80,6 +81,7 @@ void EmulatedRadio::visit_metrics(const MetricVisitor& visitor) const {
   visit_radio_counters(emulator_.get_counters(), visitor);
   visitor("radio_frames_received_total", static_cast<double>(received_count_));
   visitor("radio_frames_late_total", static_cast<double>(late_count_));
+  visitor("wakeups_total", static_cast<double>(read_count_));
   get_transport().visit_metrics(visitor);
 }
 

@@ -22,10 +22,11 @@ class EmulatedRadio final : public RadioDevice, private RadioEmulator::Sink {
   [[nodiscard]] DataRate get_rate() const override { return emulator_.get_rate(); }
   [[nodiscard]] Duration get_backlog(MonotonicTime now) const override { return emulator_.get_backlog(now); }
 
-  bool deliver_frames(MonotonicTime now, Node& node) override;
+  Input deliver_frames(MonotonicTime now, Node& node) override;
+  [[nodiscard]] Duration get_lookahead() const override { return emulator_.get_spec().hop_delay; }
   MonotonicTime flush(MonotonicTime now) override;
 
-  // The emulator's and the transport's metrics, and radio_frames_{received,late}_total.
+  // The emulator's and the transport's metrics, radio_frames_{received,late}_total and wakeups_total.
   void visit_metrics(const MetricVisitor& visitor) const;
 
  private:
@@ -56,6 +57,7 @@ class EmulatedRadio final : public RadioDevice, private RadioEmulator::Sink {
   // A min-heap.
   std::vector<HeldFrame> held_frames_;
   std::vector<Bytes> spare_buffers_;
+  std::uint64_t read_count_ = 0;
   std::uint64_t received_count_ = 0;
   std::uint64_t late_count_ = 0;
 };

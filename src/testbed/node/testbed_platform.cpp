@@ -69,7 +69,6 @@ void TestbedPlatform::handle_message(MonotonicTime now, NodeId peer, const Messa
 }
 
 MonotonicTime TestbedPlatform::poll(MonotonicTime now) {
-  ++poll_count_;
   if (network_) network_->set_isolated(now, slot_.get_faults().is_wired_isolated, *node_);
   const MonotonicTime deadline = node_->poll(now);
   if (now >= next_publication_time_) {
@@ -82,7 +81,6 @@ MonotonicTime TestbedPlatform::poll(MonotonicTime now) {
 }
 
 void TestbedPlatform::visit_metrics(const MetricVisitor& visitor) const {
-  visitor("wakeups_total", static_cast<double>(poll_count_));
   if (radio_ != nullptr) radio_->visit_metrics(visitor);
   node_->visit_metrics(visitor);
 }

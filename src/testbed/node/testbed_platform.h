@@ -50,7 +50,6 @@ class TestbedPlatform final : public Platform, private Node {
   const EmulatedRadio* radio_ = nullptr;
   Node* node_ = nullptr;
   MonotonicTime next_publication_time_;
-  std::uint64_t poll_count_ = 0;
 };
 
 }  // namespace ridgeline

@@ -72,14 +72,15 @@ double count_usable_cores() {
 }
 
 double read_busy_core_seconds() {
-  std::ifstream file("/proc/stat");
+  // The kernel measures idle time exactly. It samples busy time on its timer tick, which beats against the nodes' tick.
   std::string label;
-  // User, nice, system, idle, I/O wait, interrupt, soft interrupt and steal time.
-  std::array<double, 8> ticks{};
-  file >> label;
-  for (double& tick_count : ticks) file >> tick_count;
-  return (ticks[0] + ticks[1] + ticks[2] + ticks[5] + ticks[6] + ticks[7]) /
-         static_cast<double>(::sysconf(_SC_CLK_TCK));
+  double ignored_ticks = 0;
+  double idle_ticks = 0;
+  double io_wait_ticks = 0;
+  std::ifstream("/proc/stat") >> label >> ignored_ticks >> ignored_ticks >> ignored_ticks >> idle_ticks >>
+      io_wait_ticks;
+  return to_seconds(read_steady_clock()) * static_cast<double>(::sysconf(_SC_NPROCESSORS_ONLN)) -
+         (idle_ticks + io_wait_ticks) / static_cast<double>(::sysconf(_SC_CLK_TCK));
 }
 
 void check_host_capacity(const RunPlan& plan) {

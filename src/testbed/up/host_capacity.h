@@ -8,7 +8,7 @@ namespace ridgeline {
 
 // The cores that the affinity mask and the control group's quota allow.
 double count_usable_cores();
-// The CPU time of all programs since the host booted.
+// The CPU time of all programs since an arbitrary origin.
 double read_busy_core_seconds();
 
 // Before the run. Throws std::runtime_error if this host lacks the memory or the disk space for its nodes, and warns

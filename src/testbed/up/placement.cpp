@@ -194,7 +194,8 @@ void Placement::assign_ports() {
       const auto offset = static_cast<std::uint32_t>(other.address.get_port() - address.get_port());
       if (&other == &hosts_[index] || offset > used_port_counts[index]) continue;
       if (other.address.format_host() != address.format_host()) continue;
-      throw ConfigError(fmt::format("the ports of --host {} and {} overlap", to_string(address), to_string(other.address)));
+      throw ConfigError(
+          fmt::format("the ports of --host {} and {} overlap", to_string(address), to_string(other.address)));
     }
   }
 }

@@ -69,7 +69,7 @@ RunSecret::Certificate RunSecret::derive_certificate(const std::vector<std::stri
   std::vector<std::string> entries;
   entries.reserve(host_names.size());
   for (const std::string& name : host_names)
-    entries.push_back((SocketAddress::parse(name + ":0") ? "IP:" : "DNS:") + name);
+    entries.push_back(fmt::format("{}:{}", SocketAddress::parse(name + ":0") ? "IP" : "DNS", name));
   const std::string alternative_names = fmt::format("{}", fmt::join(entries, ","));
   const auto extension = take_ownership(
       X509V3_EXT_conf_nid(nullptr, nullptr, NID_subject_alt_name, alternative_names.c_str()), X509_EXTENSION_free);
