@@ -69,6 +69,7 @@ class PosixFile final : public File {
 
   void sync() override {
     check_call("sync", path_, [&] { return ::fdatasync(descriptor_.get()); });
+    if (path_.extension() == ".partial") ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED);
   }
 
   [[nodiscard]] std::uint64_t get_size() const override {
