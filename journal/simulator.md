@@ -62,8 +62,7 @@ The first runs used the real archive, gateway, client and checker under a stand-
 The generator has a pattern aimed at each: every archive node loses power at once, and the read-back starts with one
 node stale, one empty and the third paused.
 
-One wrong guess: a full disk was first classed as a fault that keeps stored data, so it could hit several nodes. Seed
-1668 of 3,000 then lost 29 saved blocks. Two nodes had each deleted their oldest footage to make room, as designed, and
-the third was dead. A full disk now counts as data loss, which the campaign allows on one node at a time. The hazard
-remains for operators: half a second of ENOSPC costs a node up to a tenth of its footage, even if another program filled
-the disk.
+It also found one real defect. Seed 1668 of the first 3,000 lost 29 saved blocks: two archive nodes had each deleted their
+oldest footage on running out of space, one of them for only half a second, and the third was dead. The first response,
+classing a full disk as data loss so that it hit one node at a time, only hid that, and was reverted. The archive now
+deletes nothing for a short ENOSPC, and the campaign again fills any number of disks at once.

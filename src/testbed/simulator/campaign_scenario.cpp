@@ -125,8 +125,7 @@ class ScenarioGenerator {
     append_transient_event(action, draw_node("gateway", gateway_count_));
   }
 
-  // Any archive node may fail in a way that keeps its synced data. Only one at a time may lose data, which
-  // includes a full disk, since a node then deletes its oldest footage.
+  // Any archive node may fail in a way that keeps its synced data. Only one at a time may lose data.
   void append_wired_faults() {
     std::vector<std::string> archives;
     archives.reserve(archive_count_);
@@ -138,11 +137,12 @@ class ScenarioGenerator {
     if (pattern == 1) return append_stale_read_back(archives);
     if (pattern <= 3) append_site_power_loss(archives);
     for (int count = draw_integer(0, 3); count > 0; --count) {
-      const std::string_view action = choose({"kill", "power_loss", "pause", "isolate", "fsync_failure", "clock_step"});
+      const std::string_view action =
+          choose({"kill", "power_loss", "pause", "isolate", "disk_full", "fsync_failure", "clock_step"});
       append_transient_event(action, draw_node("archive", archive_count_));
     }
     for (int count = draw_integer(0, 2); count > 0; --count)
-      append_transient_event(choose({"wipe", "rollback", "bit_rot", "disk_full"}), archives[0]);
+      append_transient_event(choose({"wipe", "rollback", "bit_rot"}), archives[0]);
     if (random_.draw_bernoulli(0.3))
       append_event("kill", archives[0], random_.draw_uniform(0, kDurationS + kDrainS - 1), -1);
   }
