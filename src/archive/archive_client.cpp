@@ -62,7 +62,7 @@ class Client final : public ArchiveClient {
             static_cast<double>(std::ranges::count(get_health({}), true, &ArchiveHealth::is_reachable)));
   }
 
-  void store_block(MonotonicTime /*now*/, const Block& block) override { replicator_.add_block(block); }
+  void store_block(MonotonicTime now, const Block& block) override { replicator_.add_block(now, block); }
 
   RequestId read_page(MonotonicTime /*now*/, const ReadQuery& query, PageCallback callback) override {
     const RequestId id = ++last_request_;

@@ -13,7 +13,7 @@ namespace ridgeline {
 struct ArchiveClientConfig {
   // Must equal ArchiveConfig::archive_count. With 0, blocks are discarded and every read is incomplete.
   std::uint32_t archive_count = 3;
-  // Bounds the blocks that are not yet saved. Beyond it the oldest are dropped, and their cameras backfill them.
+  // Bounds the blocks that are not yet saved. Beyond it blocks are dropped, and their cameras backfill them.
   std::size_t max_queue_bytes = std::size_t{256} << 20;
 };
 

@@ -6,6 +6,7 @@ namespace ridgeline::archive {
 namespace {
 
 constexpr Duration kRetryInterval = 50ms;
+constexpr Duration kSaveTimeout = 5s;
 constexpr std::size_t kMaxBacklogBytes = std::size_t{16} << 20;
 
 std::size_t get_queued_size(const Block& block) {
@@ -15,22 +16,29 @@ std::size_t get_queued_size(const Block& block) {
 
 }  // namespace
 
-void Replicator::add_block(const Block& block) {
+void Replicator::add_block(MonotonicTime now, const Block& block) {
   const BlockKey key = get_key(block.header);
   if (links_.get_archive_count() == 0 || positions_.contains(key)) return;
-  if (key.number == kEndBlockNumber || key.camera > kMaxNodeIndex || block.media.size() > kMaxBlockBytes) {
+  if (key.number == kEndBlockNumber || key.camera > kMaxNodeIndex || block.media.size() > kMaxBlockBytes ||
+      !free_queue_space(now, get_queued_size(block))) {
     ++dropped_count_;
     return;
   }
-  Entry entry{block, compute_checksum(block.media.view())};
+  Entry entry{block, now, compute_checksum(block.media.view())};
   for (const ArchiveId node : select_replicas(key.camera, links_.get_archive_count())) entry.copies.push_back({node});
   send_copies(entry);
   positions_[key] = queue_.emplace_hint(queue_.end(), ++added_count_, std::move(entry));
   queue_bytes_ += get_queued_size(block);
-  while (queue_bytes_ > max_queue_bytes_) {
+}
+
+// Under overload the oldest blocks are the ones about to be acked, so they are dropped only once they have timed out.
+bool Replicator::free_queue_space(MonotonicTime now, std::size_t size_bytes) {
+  while (queue_bytes_ + size_bytes > max_queue_bytes_) {
+    if (queue_.empty() || now < queue_.begin()->second.arrival_time + kSaveTimeout) return false;
     remove_entry(queue_.begin());
     ++dropped_count_;
   }
+  return true;
 }
 
 void Replicator::send_copies(Entry& entry) {

@@ -13,7 +13,7 @@ class Replicator {
   Replicator(ArchiveLinks& links, std::size_t max_queue_bytes, ArchiveClient::Listener& listener)
       : links_(links), max_queue_bytes_(max_queue_bytes), listener_(listener) {}
 
-  void add_block(const Block& block);
+  void add_block(MonotonicTime now, const Block& block);
   void handle_reply(MonotonicTime now, ArchiveId node, const StoreReply& reply);
   // Sends what could not be sent before, and counts acks whose lease has been renewed. Returns when to call again.
   MonotonicTime poll(MonotonicTime now);
@@ -28,12 +28,14 @@ class Replicator {
   };
   struct Entry {
     Block block;
+    MonotonicTime arrival_time;
     std::uint64_t checksum = 0;
     boost::container::static_vector<Copy, kMaxReplicaCount> copies;
   };
   // In order of arrival.
   using Queue = std::map<std::uint64_t, Entry>;
 
+  bool free_queue_space(MonotonicTime now, std::size_t size_bytes);
   void send_copies(Entry& entry);
   Copy* find_copy(const BlockKey& key, ArchiveId node);
   [[nodiscard]] int count_valid_acks(MonotonicTime now, const Entry& entry) const;

@@ -86,16 +86,19 @@ TEST(ArchiveReplication, NeverOverwritesOrAcksConflictingBlock) {
   EXPECT_EQ(cluster.read_blocks({}).sequences, make_sequences(0, 1));
 }
 
-TEST(ArchiveReplication, FullQueueDropsOldestBlocks) {
+TEST(ArchiveReplication, FullQueueDropsNewBlocksUntilOldOnesTimeOut) {
   ArchiveCluster cluster({}, 1, {.max_queue_bytes = 20'000});
   cluster.stop_node(0);
   cluster.stop_node(1);
-  cluster.store_blocks(0, 0, 100);
+  cluster.store_blocks(0, 0, 99);
+  cluster.run_for(5s);
+  cluster.store_blocks(0, 99, 100);
   EXPECT_LE(cluster.get_client_metric("archive_queue_bytes"), 20'000);
   cluster.start_node(0);
   cluster.run_for(500ms);
   EXPECT_TRUE(cluster.saved_counts.contains(make_key(0, 99)));
-  EXPECT_FALSE(cluster.saved_counts.contains(make_key(0, 0)));
+  EXPECT_TRUE(cluster.saved_counts.contains(make_key(0, 5)));
+  EXPECT_FALSE(cluster.saved_counts.contains(make_key(0, 98)));
   EXPECT_EQ(cluster.get_client_metric("archive_blocks_dropped_total"), 100 - cluster.saved_counts.size());
 }
 

@@ -1,0 +1,72 @@
+# Archive: quorum writes, repair, index and retention
+
+The problem: 75 MB/s from 400 cameras, 5 billion blocks in 30 days, and no saved block lost when a node crashes or
+returns with an empty or old disk. Figures are from `archive_bench` on a shared 32-vCPU virtual machine, with load
+averages from 2 to 150, so single runs are noisy. Options without numbers were rejected on paper.
+
+## Format and index
+
+One record type serves both the log and the chunks: a directory of entries, then their media. A boot reads one directory
+per commit and no media, and a reader gets a chunk's headers in one read. The price is that a damaged directory loses a
+whole record on that node. Peers repair it.
+
+An index row is a run of consecutive blocks in one chunk. With 4 GiB segments that is 18 million rows (2.3 GB) instead
+of 5 billion; 1 GiB segments would give 72 million.
+
+**Seek.** Capture times can go backwards, so the first version scanned the time index over the whole requested range
+to find the lowest block number. For "from here to the end" on a cold index that took a median of 46 ms, at most 99 ms.
+Skipping the scan on later pages did not help the first one (median 35 to 43 ms, at most 301 ms) and was removed.
+Recording the few places where time reverses, and scanning only inside those, gave a median of 5 to 7 ms, at most 24 ms.
+
+## When an ack counts
+
+Voiding acks on disconnection is not enough. A gateway that is cut off from node A does not see it restart empty. A could
+reconcile with B, B could then ack the block, and the gateway would call it saved while both A and C claim to be complete
+without it. Passing boot IDs inside acks would close that, but boot IDs have no order. A lease is simpler: an ack counts
+only within 1 s of an answered ping, and a restarted node waits that long before its first inventory pass.
+
+## Repair
+
+A Merkle tree per camera would need updates on every compaction, expiry and loss. Block numbers are consecutive, so an
+inventory of ranges is already small, and it comes straight from the index. One pass per connection plus announcements
+needs no periodic work. Its cost is a full index scan after each restart: 84 s for 30 days, cold, during which the
+node serves blocks but cannot vouch for gaps.
+
+## Retention
+
+Any rule based on UTC lets one wrong clock delete footage, so age is running time, carried in records and file names.
+Two follow-on problems: a wiped node would give old footage a new 30 days and feed it back to its peers (so age travels
+with a block, and compaction separates ages), and a node would fetch what it had just deleted (so it records the end of
+each epoch's expired blocks).
+
+The first version deleted up to 10% of the data on any ENOSPC. The simulator's fault campaign lost saved blocks that
+way in 1 of 3,000 seeds: half a second of ENOSPC on two nodes, and the third dead. The error must now persist for 30 s.
+
+## Throughput: one node offered 225 MB/s, 1 GiB segments unless stated
+
+| change | MB/s saved | note |
+| --- | --- | --- |
+| First version | 200 | |
+| Drain large input before committing | 192 | Wrong guess at the bottleneck. Kept: the transport passes 2 MiB per turn, which would cap a slow-syncing disk. Median latency fell from 59 to 11 ms. |
+| Evict compaction output from the page cache | 194, 217, 211 against 187, 131, 119, run alternately | Kept. |
+| Also evict segments | 138 | Compaction then waits for one random read per block. Catch-up slowed from 8.8 to 14.5 s. Rejected. |
+| 4 GiB segments; a full queue drops its oldest block | 180 | 37,000 more blocks were on disk than were reported saved: the oldest are the ones in flight. |
+| 4 GiB segments; a full queue drops the new block | 217 | Kept. |
+| 256 MiB segments | 220 to 225 | Not the default: 16 times the index. |
+
+`strace` showed that syncs took a tenth of the time. `dd` found the cause: 225 MB/s buffered, nearly all system time,
+against 1.4 GB/s with `oflag=direct` and 1.5 GB/s with `oflag=nocache`. This machine is slow to supply pages that it has
+not used recently. Not tried: evicting segments and prefetching compaction's reads asynchronously, which should suit an
+SSD and hurt rotating disks.
+
+## Do the tests find bugs?
+
+The archive's own campaign passes 2,000 seeds. Each of these planted bugs failed the test suite:
+
+| planted bug | found by |
+| --- | --- |
+| No file sync before the ack | Campaign seed 0; power loss and write error tests |
+| No directory sync for a new segment | The same |
+| Always claim to be reconciled | Two read tests. The campaign missed it in 24 seeds; with coinciding faults, seed 53 found it. |
+| Acks survive a restart | Two replication tests; not the campaign's 24 seeds |
+| Append to a segment after a failed write | Two full-disk tests |
