@@ -5,6 +5,12 @@
 #include "runtime/radio_device.h"
 
 namespace ridgeline {
+namespace {
+
+// While frames keep arriving, the loop reads them in batches at this interval instead of waking for each packet.
+constexpr Duration kRadioInterval = 1ms;
+
+}  // namespace
 
 void EventLoop::start(Node& node, RadioDevice* radio) {
   node_ = &node;
@@ -12,14 +18,14 @@ void EventLoop::start(Node& node, RadioDevice* radio) {
   request_poll();
   if (radio == nullptr) return;
   radio_socket_.assign(check_system_call(::fcntl(radio->get_transport().get_descriptor(), F_DUPFD_CLOEXEC, 0), "dup"));
-  wait_for_frames();
 }
 
 void EventLoop::wait_for_frames() {
+  if (std::exchange(is_waiting_for_frames_, true)) return;
   radio_socket_.async_wait(boost::asio::posix::descriptor_base::wait_read, [this](boost::system::error_code error) {
     if (error) return;
-    poll_node();
-    wait_for_frames();
+    is_waiting_for_frames_ = false;
+    request_poll();
   });
 }
 
@@ -31,11 +37,18 @@ void EventLoop::request_poll() {
   });
 }
 
-void EventLoop::poll_node() {
-  if (radio_ != nullptr) radio_->deliver_frames(get_now(), *node_);
+MonotonicTime EventLoop::poll_node_with_radio() {
+  const bool is_radio_busy = radio_->deliver_frames(get_now(), *node_).has_read_socket;
   const MonotonicTime now = get_now();
-  MonotonicTime deadline = node_->poll(now);
-  if (radio_ != nullptr) deadline = std::min(deadline, radio_->flush(now));
+  const MonotonicTime node_deadline = node_->poll(now);
+  const MonotonicTime radio_deadline = std::max(radio_->flush(now), now + kRadioInterval);
+  if (!is_radio_busy) wait_for_frames();
+  return std::min(node_deadline, is_radio_busy ? now + kRadioInterval : radio_deadline);
+}
+
+void EventLoop::poll_node() {
+  const MonotonicTime now = get_now();
+  const MonotonicTime deadline = radio_ != nullptr ? poll_node_with_radio() : node_->poll(now);
   // An early poll is harmless, and costs less than moving the timer after every batch of input.
   if (deadline >= timer_deadline_) return;
   timer_deadline_ = deadline;

@@ -32,6 +32,8 @@ class EventLoop {
 
  private:
   void poll_node();
+  // Returns the next deadline.
+  MonotonicTime poll_node_with_radio();
   void wait_for_frames();
 
   boost::asio::io_context& io_context_;
@@ -42,6 +44,7 @@ class EventLoop {
   boost::asio::posix::stream_descriptor radio_socket_;
   MonotonicTime timer_deadline_ = kNever;
   bool is_poll_requested_ = false;
+  bool is_waiting_for_frames_ = false;
 };
 
 }  // namespace ridgeline

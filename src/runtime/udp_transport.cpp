@@ -156,7 +156,7 @@ void UdpTransport::visit_metrics(const MetricVisitor& visitor) const {
   std::array<std::uint32_t, SK_MEMINFO_VARS> memory_info{};
   socklen_t size = sizeof(memory_info);
   check_system_call(::getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, memory_info.data(), &size), "SO_MEMINFO");
-  visitor("frames_dropped_kernel_total", static_cast<double>(memory_info[SK_MEMINFO_DROPS] + send_overflow_count_));
+  visitor(kKernelDropMetric, static_cast<double>(memory_info[SK_MEMINFO_DROPS] + send_overflow_count_));
   visitor("frames_unsendable_total", static_cast<double>(unsendable_count_));
 }
 

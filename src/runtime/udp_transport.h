@@ -19,6 +19,8 @@ class UdpTransport {
  public:
   // Fits an MTU of 1,500 bytes under IPv6.
   static constexpr std::size_t kMaxDatagramBytes = 1452;
+  // A dropped packet of several datagrams counts once.
+  static constexpr const char* kKernelDropMetric = "frames_dropped_kernel_total";
 
   // Throws std::system_error if `address` cannot be bound.
   UdpTransport(const SocketAddress& address, const AddressBook& neighbors);
@@ -33,7 +35,7 @@ class UdpTransport {
   bool receive_datagrams(const std::function<void(ByteView datagram)>& handler);
 
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
-  // frames_dropped_kernel_total, in which a packet of several datagrams counts once, and frames_unsendable_total.
+  // kKernelDropMetric and frames_unsendable_total.
   void visit_metrics(const MetricVisitor& visitor) const;
 
  private:

@@ -161,5 +161,16 @@ TEST_F(EmulatedRadioTest, IsolationOfEitherEndDropsFramesAndLatenessIsCounted) {
   EXPECT_EQ(get_metric(emulated_receiver, "radio_frames_late_total"), 1);
 }
 
+TEST_F(EmulatedRadioTest, PauseFaultIsNotCountedAgainstTheHost) {
+  send_frame(1s, 1);
+  ASSERT_TRUE(repeat_until([&] { sending_transport.queue_datagram(kReceiverId, {}, Bytes(kMaxFrameBytes, 0xFF)); },
+                           [&] { return get_metric(receiving_transport, UdpTransport::kKernelDropMetric) > 0; }));
+  control.get_slots()[1].resume_time = 5s;
+  ASSERT_TRUE(receive_frames(emulated_receiver, 1, to_receiver_time(5001ms)));
+  EXPECT_EQ(get_metric(emulated_receiver, UdpTransport::kKernelDropMetric), 0);
+  EXPECT_EQ(get_metric(emulated_receiver, "radio_frames_late_total"), 0);
+  EXPECT_GT(get_metric(emulated_receiver, "radio_packets_dropped_while_paused_total"), 0);
+}
+
 }  // namespace
 }  // namespace ridgeline

@@ -55,6 +55,8 @@ struct NodeSlot {
   std::array<NodeFaults, 2> faults;
   // The process waits for this host time before it boots its node.
   Duration first_boot_time;
+  // The host time at which the last pause fault ended.
+  std::atomic<Duration> resume_time;
   std::atomic<State> state;
   MetricTable metrics;
 };

@@ -57,13 +57,14 @@ RadioDevice::Input EmulatedRadio::deliver_frames(MonotonicTime now, Node& node) 
   faults_ = faults;
 
   const Duration testbed_time = clock_.to_testbed_time(now);
+  const Duration resume_time = slot_.resume_time.load() + clock_.get_correction();
   ++read_count_;
   Input input{get_transport().receive_datagrams([&](ByteView datagram) { hold_datagram(testbed_time, datagram); })};
   while (!held_frames_.empty() && held_frames_.front().prefix.arrival_time <= testbed_time) {
     input.has_delivered_frame = true;
     std::ranges::pop_heap(held_frames_, std::greater{});
     HeldFrame& frame = held_frames_.back();
-    if (testbed_time - frame.prefix.arrival_time > kLateThreshold) ++late_count_;
+    if (testbed_time - std::max(frame.prefix.arrival_time, resume_time) > kLateThreshold) ++late_count_;
     if (!faults.blocks_frame(frame.prefix.sender, id_)) node.handle_frame(now, frame.bytes);
     if (spare_buffers_.size() < kMaxSpareBufferCount) spare_buffers_.push_back(std::move(frame.bytes));
     held_frames_.pop_back();
@@ -82,7 +83,15 @@ void EmulatedRadio::visit_metrics(const MetricVisitor& visitor) const {
   visitor("radio_frames_received_total", static_cast<double>(received_count_));
   visitor("radio_frames_late_total", static_cast<double>(late_count_));
   visitor("wakeups_total", static_cast<double>(read_count_));
-  get_transport().visit_metrics(visitor);
+  get_transport().visit_metrics([&](std::string_view name, double value) {
+    if (name != UdpTransport::kKernelDropMetric) return visitor(name, value);
+    // What overflowed the socket of a paused node is the fault's doing, not the host's.
+    const Duration resume_time = slot_.resume_time;
+    if (std::exchange(last_resume_time_, resume_time) != resume_time) paused_drop_count_ += value - last_drop_count_;
+    last_drop_count_ = value;
+    visitor(name, value - paused_drop_count_);
+    visitor("radio_packets_dropped_while_paused_total", paused_drop_count_);
+  });
 }
 
 }  // namespace ridgeline

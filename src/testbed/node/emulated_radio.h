@@ -60,6 +60,10 @@ class EmulatedRadio final : public RadioDevice, private RadioEmulator::Sink {
   std::uint64_t read_count_ = 0;
   std::uint64_t received_count_ = 0;
   std::uint64_t late_count_ = 0;
+  // As of the last visit_metrics().
+  mutable Duration last_resume_time_{};
+  mutable double last_drop_count_ = 0;
+  mutable double paused_drop_count_ = 0;
 };
 
 }  // namespace ridgeline

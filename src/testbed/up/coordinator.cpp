@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "runtime/udp_transport.h"
 #include "testbed/up/host_capacity.h"
 
 namespace ridgeline {
@@ -223,7 +224,7 @@ std::optional<ReportInputs> Coordinator::make_report_inputs() const {
     entry["has_history"] = index == 0 || host.status.is_collected;
   }
   ReportInputs inputs = ridgeline::make_report_inputs(plan_.scenario, plan_.topology, metrics);
-  inputs.kernel_drop_count = static_cast<std::uint64_t>(inputs.node_counters["frames_dropped_kernel_total"]);
+  inputs.kernel_drop_count = static_cast<std::uint64_t>(inputs.node_counters[UdpTransport::kKernelDropMetric]);
   for (const Role role : {Role::kCamera, Role::kRelay, Role::kGateway, Role::kArchive, Role::kViewer}) {
     inputs.cpu_cores[std::string(to_string(role))] = metrics[role][kCpuSecondsMetric] / to_seconds(interval);
     inputs.pss_mib[std::string(to_string(role))] = metrics[role][kPssMetric];

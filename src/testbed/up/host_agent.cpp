@@ -112,6 +112,7 @@ void HostAgent::reconcile_process(Process& process) {
     process.is_paused = false;
   }
   if (process.child && std::exchange(process.is_paused, faults.is_paused) != faults.is_paused) {
+    if (!faults.is_paused) slot.resume_time = control_.get_host_time();
     process.child->send_signal(faults.is_paused ? SIGSTOP : SIGCONT);
   }
 }

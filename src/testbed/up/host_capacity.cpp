@@ -124,7 +124,7 @@ void require_free_disk_space(const RunPlan& plan) {
 }
 
 nlohmann::ordered_json describe_host_load(const HostMeasurement& measurement, Duration interval) {
-  const double drop_count = sum_role_metric(measurement.metrics, "frames_dropped_kernel_total");
+  const double drop_count = sum_role_metric(measurement.metrics, UdpTransport::kKernelDropMetric);
   const double late_ratio = sum_role_metric(measurement.metrics, "radio_frames_late_total") /
                             std::max(1.0, sum_role_metric(measurement.metrics, "radio_frames_received_total"));
   const double busy_cores = measurement.busy_core_seconds / to_seconds(interval);
