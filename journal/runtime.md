@@ -3,7 +3,7 @@
 ## Problem
 
 The valley's 2,000 relay processes should fit in 12 cores, and 8 if possible, at 1 MiB each. They receive about 750,000
-frames a second, in about 430,000 packets: small batches of data, one ack for each, and probes. GSO and GRO cannot
+frames a second, in an estimated 430,000 packets: small batches of data, one ack for each, and probes. GSO and GRO cannot
 amortize much over so few frames, so the cost is in wake-ups.
 
 ## Method
@@ -12,7 +12,7 @@ amortize much over so few frames, so the cost is in wake-ups.
 32 vCPUs (AMD EPYC). The relays were the real ones. The camera and the gateway's receiver did not exist yet, so a
 throwaway camera fed 600 Mbit/s of uncoded packets into the mesh, unpaced, hence the higher radio rate. Other builds
 shared the machine: identical runs differ by about 1 core, and smaller differences below mean nothing. Each figure is
-one run. Three early runs on a saturated machine, and with a congested mesh, are left out.
+one run. Five early runs on a saturated machine, and with a congested mesh, are left out.
 
 ## Options
 
@@ -31,7 +31,7 @@ On top of the fourth row, which is the design that was kept, each by itself:
 | 1 ms grid | 13.2 | 427,000 | 54 ms | no |
 | 4 ms grid | 10.7 | 276,000 | 70 ms | no: acks would wait too long |
 | Wait on the socket after 0 or 3 empty reads instead of 1 | 13.7, 13.7 | 313,000, 325,000 | 66 ms | no |
-| Normal scheduling instead of `SCHED_BATCH`, which the other runs on a grid had | 12.5, 12.6 | 306,000 | 66 ms | yes: simpler |
+| Normal scheduling instead of `SCHED_BATCH`, which the other runs of this design had | 12.5, 12.6 | 306,000 | 66 ms | yes: simpler |
 | Pin each relay to a CPU | 13.0 | 309,000 | 67 ms | no |
 | 1 ms of timer slack | 13.3 | 291,000 | 70 ms | no |
 | No malloc fast bins | 12.7 | 306,000 | 69 ms | no |

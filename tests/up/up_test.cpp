@@ -21,6 +21,8 @@ using nlohmann::json;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
+const std::string kProgram = fs::path(RIDGELINE_BINARY_DIRECTORY) / "ridgeline";
+
 constexpr std::string_view kSmallScenario = R"(
 warmup_s = 2
 drain_s = 3
@@ -52,8 +54,7 @@ class UpTest : public testing::Test {
    public:
     Command(const UpTest& test, const std::string& name, std::vector<std::string> arguments)
         : output_(test.directory.get_path() / name), log_path_(output_.string() + ".log") {
-      arguments.insert(arguments.begin(),
-                       {RIDGELINE_BINARY_DIRECTORY "/ridgeline", "up", test.scenario_path, "--output", output_});
+      arguments.insert(arguments.begin(), {kProgram, "up", test.scenario_path, "--output", output_});
       const FileDescriptor log(::open(log_path_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
       process_.emplace(arguments, log.get());
     }
@@ -246,15 +247,15 @@ TEST_F(UpTest, KeptConfigurationRunsWithoutTheEmulatorAndReloads) {
   const FileDescriptor log(::open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
   std::map<std::string, ChildProcess> processes;
   for (const std::string name : {"relay-0", "relay-1", "camera-0", "camera-1", "gateway-0", "archive-0", "archive-1"}) {
-    const std::string program = RIDGELINE_BINARY_DIRECTORY "/ridgeline-" + name.substr(0, name.find('-'));
+    const std::string program = kProgram + "-" + name.substr(0, name.find('-'));
     processes.try_emplace(name, std::vector<std::string>{program, nodes / name / "node.toml"}, log.get());
   }
   const auto receives_video = [&](const std::string& camera) {
     const fs::path video_path = directory.get_path() / "video.ts";
     const FileDescriptor video(::open(video_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
-    ChildProcess({RIDGELINE_BINARY_DIRECTORY "/ridgeline", "watch", camera, "--video", "--duration-s=1", "--endpoints",
-                  run.get_output() / "endpoints.json"},
-                 video.get())
+    ChildProcess(
+        {kProgram, "watch", camera, "--video", "--duration-s=1", "--endpoints", run.get_output() / "endpoints.json"},
+        video.get())
         .wait_for_exit();
     return fs::file_size(video_path) > 10'000;
   };
@@ -269,8 +270,7 @@ TEST_F(UpTest, KeptConfigurationRunsWithoutTheEmulatorAndReloads) {
   EXPECT_TRUE(reload_gateway(all_keys, "gateway:0: reloaded"));
   EXPECT_TRUE(wait_until([&] { return receives_video("1"); }));
 
-  ChildProcess second_archive({RIDGELINE_BINARY_DIRECTORY "/ridgeline-archive", nodes / "archive-0/node.toml"},
-                              log.get());
+  ChildProcess second_archive({kProgram + "-archive", nodes / "archive-0/node.toml"}, log.get());
   EXPECT_NE(second_archive.wait_for_exit(), "");
   EXPECT_THAT(read_text_file(log_path), HasSubstr("lock"));
 }
