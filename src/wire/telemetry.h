@@ -1,7 +1,9 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
+#include "core/bytes.h"
 #include "core/ids.h"
 
 namespace ridgeline {
@@ -21,5 +23,9 @@ struct RelayTelemetry {
   double queue_delay_ms = 0;
   std::vector<LinkTelemetry> links;
 };
+
+// The payload of a telemetry packet. The packet's header names the relay.
+Bytes encode_relay_telemetry(const RelayTelemetry& telemetry);
+std::optional<RelayTelemetry> decode_relay_telemetry(NodeId relay, ByteView payload);
 
 }  // namespace ridgeline

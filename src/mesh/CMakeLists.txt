@@ -1,0 +1,1 @@
+ridgeline_add_library(mesh ridgeline_wire)

@@ -1,0 +1,122 @@
+#include "mesh/link_sender.h"
+
+#include <algorithm>
+
+namespace ridgeline {
+namespace {
+
+constexpr Duration kInitialAckTimeout = 20ms;
+constexpr Duration kMinAckTimeoutMargin = 2ms;
+// Several times the longest mean fade, and well inside the reroute time.
+constexpr Duration kLinkDownSilence = 600ms;
+// After this, only a frame from the neighbor restarts probing.
+constexpr Duration kMaxProbingDuration = 3s;
+// Bounds the delay that probing adds to a fade, as a fraction of the fade.
+constexpr int kInverseProbeBackoff = 6;
+constexpr Duration kMaxRetryWait = 300ms;
+constexpr Duration kLongSilence = 10ms;
+
+}  // namespace
+
+Duration LinkSender::get_ack_timeout() const {
+  if (smoothed_round_trip_ == 0us) return kInitialAckTimeout;
+  return smoothed_round_trip_ + std::max(kMinAckTimeoutMargin, 3 * round_trip_variation_);
+}
+
+void LinkSender::add_round_trip_sample(Duration sample) {
+  // One stalled neighbor or host must not disable fade detection for the next seconds.
+  sample = std::clamp(sample, Duration{100}, 2 * get_ack_timeout());
+  if (smoothed_round_trip_ == 0us) smoothed_round_trip_ = sample;
+  round_trip_variation_ += (std::chrono::abs(sample - smoothed_round_trip_) - round_trip_variation_) / 8;
+  smoothed_round_trip_ += (sample - smoothed_round_trip_) / 8;
+}
+
+AckRequest LinkSender::make_ack_request() const {
+  return {last_sequence_, static_cast<std::uint16_t>(std::max<std::size_t>(1, transmissions_.size()))};
+}
+
+AckRequest LinkSender::record_transmission(MonotonicTime departure_time, PacketPointer packet) {
+  RIDGELINE_CHECK(!is_window_full());
+  transmissions_.push_back({std::move(packet), departure_time});
+  ++last_sequence_;
+  unanswered_since_ = std::min(unanswered_since_, departure_time);
+  last_request_time_ = departure_time;
+  return make_ack_request();
+}
+
+AckRequest LinkSender::record_probe(MonotonicTime departure_time) {
+  last_request_time_ = departure_time;
+  last_probe_time_ = departure_time;
+  return make_ack_request();
+}
+
+void LinkSender::request_confirmation(MonotonicTime now) {
+  if (unanswered_since_ != kNever && now - unanswered_since_ < kLinkDownSilence) return;
+  unanswered_since_ = now;
+  last_request_time_ = kDistantPast;
+}
+
+MonotonicTime LinkSender::get_probe_time() const {
+  if (unanswered_since_ == kNever) return kNever;
+  if (last_request_time_ < unanswered_since_) return unanswered_since_;
+  return last_request_time_ +
+         std::max(get_ack_timeout(), (last_request_time_ - unanswered_since_) / kInverseProbeBackoff);
+}
+
+void LinkSender::handle_ack(MonotonicTime now, const AckFrame& ack, LinkEstimator& estimator,
+                            std::vector<PacketPointer>& unacked) {
+  const std::size_t newer_count = static_cast<std::uint16_t>(last_sequence_ - ack.range.sequence);
+  // The ack is a replay, or answers an earlier boot.
+  if (newer_count > transmissions_.size()) return;
+
+  const auto resolved_count = static_cast<int>(transmissions_.size() - newer_count);
+  if (resolved_count > 0 && get_silence(now) > kLongSilence) {
+    silent_delivery_rate_ += (double{ack.received[resolved_count - 1] ? 1.0 : 0.0} - silent_delivery_rate_) / 8;
+  }
+  int received_count = 0;
+  for (int age = resolved_count - 1; age >= 0; --age) {
+    Transmission& transmission = transmissions_.front();
+    if (age < ack.range.span && ack.received[age]) {
+      ++received_count;
+      transmission.packet->is_acked = true;
+      if (age == 0 && last_probe_time_ < transmission.departure_time) {
+        add_round_trip_sample(now - transmission.departure_time);
+      }
+    } else if (!transmission.is_timed_out) {
+      unacked.push_back(std::move(transmission.packet));
+    }
+    transmissions_.pop_front();
+  }
+  if (resolved_count > 0) estimator.add_data(now, received_count, resolved_count);
+  is_up_ = true;
+  unanswered_since_ = transmissions_.empty() ? kNever : transmissions_.front().departure_time;
+}
+
+MonotonicTime LinkSender::handle_timeout(MonotonicTime now, const RetryPolicy& policy,
+                                         std::vector<PacketPointer>& unacked) {
+  if (is_idle()) return kNever;
+  const Duration ack_timeout = get_ack_timeout();
+  if (now < unanswered_since_ + ack_timeout) return unanswered_since_ + ack_timeout;
+
+  const Duration silence = get_silence(now);
+  if (silence >= kLinkDownSilence) is_up_ = false;
+  MonotonicTime deadline = kNever;
+  for (Transmission& transmission : transmissions_) {
+    if (transmission.is_timed_out) continue;
+    const Duration slack = transmission.packet->due_time - transmission.departure_time;
+    Duration wait = std::max(std::chrono::duration_cast<Duration>(slack * policy.slack_share), policy.min_wait);
+    if (silent_delivery_rate_ < policy.certain_threshold) wait = std::min(wait, ack_timeout + kLongSilence);
+    const MonotonicTime retry_time = transmission.departure_time + std::max(ack_timeout, std::min(wait, kMaxRetryWait));
+    if (now < retry_time && silence < kLinkDownSilence) {
+      deadline = std::min(deadline, retry_time);
+    } else {
+      transmission.is_timed_out = true;
+      unacked.push_back(transmission.packet);
+    }
+  }
+  if (!is_up_ && silence >= kLinkDownSilence) transmissions_.clear();
+  if (silence >= kMaxProbingDuration) unanswered_since_ = kNever;
+  return deadline;
+}
+
+}  // namespace ridgeline

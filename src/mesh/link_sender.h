@@ -1,0 +1,75 @@
+#pragma once
+
+#include <boost/container/devector.hpp>
+#include <vector>
+
+#include "mesh/link_estimator.h"
+#include "mesh/packet.h"
+
+namespace ridgeline {
+
+struct RetryPolicy {
+  // A packet waits for a silent neighbor for this share of its remaining time to due.
+  double slack_share = 0.25;
+  Duration min_wait{};
+  double certain_threshold = 0;
+};
+
+// The sending half of a link: unacked frames, round-trip time, and whether the neighbor is answering.
+//
+// A missing ack is ambiguous, since the data or only the ack may have been lost. Sending the packet to another neighbor
+// in the second case duplicates it for the rest of its route. So the sender probes for evidence for as long as the
+// packet can afford to wait.
+class LinkSender {
+ public:
+  explicit LinkSender(std::uint16_t initial_sequence) : last_sequence_(initial_sequence) {}
+
+  [[nodiscard]] bool is_window_full() const { return transmissions_.size() >= kAckWindowSize; }
+  // `departure_time` is when the frame leaves the transmitter.
+  AckRequest record_transmission(MonotonicTime departure_time, PacketPointer packet);
+  AckRequest record_probe(MonotonicTime departure_time);
+
+  // Appends the packets that `ack` shows to be lost to `unacked`.
+  void handle_ack(MonotonicTime now, const AckFrame& ack, LinkEstimator& estimator,
+                  std::vector<PacketPointer>& unacked);
+  // Appends the packets that can wait no longer to `unacked`. Returns when to call again.
+  MonotonicTime handle_timeout(MonotonicTime now, const RetryPolicy& policy, std::vector<PacketPointer>& unacked);
+
+  // Probes until the neighbor answers, which confirms that the link works in both directions.
+  void request_confirmation(MonotonicTime now);
+  [[nodiscard]] MonotonicTime get_probe_time() const;
+
+  // The neighbor has acked, and has not since stayed silent for long.
+  [[nodiscard]] bool is_up() const { return is_up_; }
+  // How long an ack has been overdue; zero if none is.
+  [[nodiscard]] Duration get_silence(MonotonicTime now) const {
+    return unanswered_since_ == kNever ? 0us : std::max(0us, now - unanswered_since_ - get_ack_timeout());
+  }
+  [[nodiscard]] bool is_idle() const { return unanswered_since_ == kNever; }
+  [[nodiscard]] std::size_t get_unacked_count() const { return transmissions_.size(); }
+
+ private:
+  struct Transmission {
+    PacketPointer packet;
+    MonotonicTime departure_time;
+    bool is_timed_out = false;
+  };
+
+  [[nodiscard]] Duration get_ack_timeout() const;
+  [[nodiscard]] AckRequest make_ack_request() const;
+  void add_round_trip_sample(Duration sample);
+
+  // Consecutive sequence numbers, ending at last_sequence_.
+  boost::container::devector<Transmission> transmissions_;
+  std::uint16_t last_sequence_;
+  bool is_up_ = false;
+  MonotonicTime unanswered_since_ = kNever;
+  MonotonicTime last_request_time_ = kDistantPast;
+  MonotonicTime last_probe_time_ = kDistantPast;
+  Duration smoothed_round_trip_{};
+  Duration round_trip_variation_{};
+  // After a long silence, how often the first unacked frame turned out to have arrived.
+  double silent_delivery_rate_ = 0.4;
+};
+
+}  // namespace ridgeline

@@ -1,0 +1,449 @@
+#include "mesh/mesh_node.h"
+
+#include "core/byte_io.h"
+
+namespace ridgeline {
+namespace {
+
+constexpr std::size_t kMaxNeighborCount = 1024;
+constexpr Duration kNeighborTimeout = 120s;
+constexpr std::size_t kMaxFeedbackPackets = 1024;
+constexpr Duration kRescoreInterval = 200ms;
+constexpr Duration kSequenceRequestInterval = 200ms;
+constexpr Duration kSolicitationInterval = 150ms;
+constexpr Duration kGatewayIdleTimeout = 150ms;
+constexpr Duration kRadioFailureTimeout = 350ms;
+constexpr Duration kBlockedRecheckInterval = 10ms;
+constexpr Duration kBlockedPenalty = 20ms;
+constexpr Duration kCongestedQueueDelay = 150ms;
+constexpr Duration kCongestionMarkDuration = 500ms;
+constexpr std::uint32_t kAnnouncedDistanceChangeM = 400;
+constexpr float kAnnouncedPriceChange = 2;
+constexpr Duration kPriceBeaconInterval = 250ms;
+
+bool has_same_topology(const Advertisement& left, const Advertisement& right, std::uint32_t tolerance_m) {
+  return std::ranges::equal(left.routes, right.routes, [&](const auto& a, const auto& b) {
+    return a.gateway == b.gateway && a.sequence == b.sequence &&
+           std::max(a.distance_m, b.distance_m) - std::min(a.distance_m, b.distance_m) <= tolerance_m;
+  });
+}
+
+}  // namespace
+
+MeshNode::MeshNode(const NodeContext& context, const MeshConfig& config, PacketHandler packet_handler)
+    : self_(context.id),
+      radio_(*context.radio),
+      position_(config.position),
+      link_retry_limit_(config.protocol.link_retry_limit),
+      packet_handler_(std::move(packet_handler)),
+      random_(static_cast<std::uint64_t>(context.boot_id)),
+      codec_(context.id, config.mesh_key),
+      routing_table_(context.id),
+      selector_(parse_switches(config.protocol), random_()),
+      price_(context.boot_time, parse_switches(config.protocol)),
+      beacon_timer_(context.boot_time, random_()),
+      last_poll_time_(context.boot_time) {
+  const Switches s = parse_switches(config.protocol);
+  retry_policy_ = {s.knob("slack", 0.25), from_seconds(s.knob("minwait", 0)), s.knob("certain", 0)};
+  batch_size_ = static_cast<int>(s.knob("batch", 16));
+  max_backlog_ = from_seconds(s.knob("backlog", 0.004));
+  saturation_ = s.knob("sat", 0.7);
+  loaded_wait_ = s.knob("loadwait", 0.005);
+}
+
+Neighbor* MeshNode::find_neighbor(NodeId id) {
+  const auto match = std::ranges::find(neighbor_ids_, id);
+  return match == neighbor_ids_.end() ? nullptr : neighbors_[match - neighbor_ids_.begin()].get();
+}
+
+Neighbor* MeshNode::find_or_add_neighbor(NodeId id) {
+  if (Neighbor* const neighbor = find_neighbor(id)) return neighbor;
+  if (neighbors_.size() == kMaxNeighborCount) return nullptr;
+  neighbor_ids_.push_back(id);
+  return neighbors_.emplace_back(new Neighbor{id, LinkSender(static_cast<std::uint16_t>(random_()))}).get();
+}
+
+void MeshNode::activate(Neighbor& neighbor) {
+  if (!std::exchange(neighbor.is_active, true)) active_neighbors_.push_back(&neighbor);
+}
+
+void MeshNode::handle_frame(MonotonicTime now, ByteView frame) {
+  std::optional<RadioFrame> decoded = codec_.decode(frame);
+  if (!decoded) {
+    ++counters_.malformed;
+    return;
+  }
+  Neighbor* const neighbor = find_or_add_neighbor(decoded->sender);
+  if (!neighbor) return;
+  neighbor->last_heard_time = last_heard_time_ = now;
+  std::visit([&](auto& body) { handle_body(now, *neighbor, body); }, decoded->body);
+}
+
+void MeshNode::store_advertisement(MonotonicTime now, Neighbor& neighbor, const Advertisement& advertisement) {
+  is_routing_stale_ |= !has_same_topology(neighbor.advertisement, advertisement, 0);
+  neighbor.advertisement = advertisement;
+  neighbor.advertisement_time = now;
+}
+
+void MeshNode::handle_body(MonotonicTime now, Neighbor& neighbor, DataFrame& frame) {
+  neighbor.window.record(frame.request, true);
+  activate(neighbor);
+  if (duplicate_filter_.check_and_insert(now, frame)) {
+    ++counters_.duplicate;
+    return;
+  }
+  PacketHeader& header = frame.header;
+  if (header.hop_count >= kMaxHopCount) {
+    ++counters_.dropped_hop_limit;
+    return;
+  }
+  ++header.hop_count;
+
+  if (self_.role == Role::kRelay) {
+    if (header.kind == PacketKind::kStatus) header.route.push_back(self_);
+    enqueue(now, std::make_shared<Packet>(Packet{std::move(header), Bytes(frame.payload.begin(), frame.payload.end()),
+                                                 now + frame.time_to_due, frame.digest, neighbor.id}));
+  } else if (header.kind == PacketKind::kSequenceRequest && self_ == NodeId{Role::kGateway, header.gateway}) {
+    routing_table_.handle_sequence_request(now, ByteReader(frame.payload).read<std::uint32_t>());
+    is_routing_stale_ = true;
+  } else {
+    packet_handler_(now, frame);
+  }
+}
+
+void MeshNode::handle_body(MonotonicTime /*now*/, Neighbor& neighbor, const ProbeFrame& frame) {
+  neighbor.window.record(frame.request, false);
+  activate(neighbor);
+}
+
+void MeshNode::handle_body(MonotonicTime now, Neighbor& neighbor, const AckFrame& frame) {
+  const bool was_up = neighbor.sender.is_up();
+  neighbor.sender.handle_ack(now, frame, neighbor.estimator, unacked_);
+  is_routing_stale_ |= was_up != neighbor.sender.is_up();
+  store_advertisement(now, neighbor, frame.advertisement);
+}
+
+void MeshNode::handle_body(MonotonicTime now, Neighbor& neighbor, const BeaconFrame& frame) {
+  const double length_m = std::hypot(frame.x_m - position_.x_m, frame.y_m - position_.y_m);
+  const auto link_length_m = static_cast<std::uint32_t>(std::clamp<double>(std::ceil(length_m), 1, kInfiniteDistance));
+  is_routing_stale_ |= std::exchange(neighbor.link_length_m, link_length_m) != link_length_m;
+  neighbor.estimator.add_beacon(frame.sequence);
+  store_advertisement(now, neighbor, frame.advertisement);
+
+  if (frame.is_solicitation && !routing_table_.get_routes().empty()) beacon_timer_.request(now, kSolicitationInterval);
+  if (!neighbor.sender.is_up() && !frame.advertisement.routes.empty() && self_.role != Role::kGateway) {
+    neighbor.sender.request_confirmation(now);
+    activate(neighbor);
+  }
+}
+
+void MeshNode::send_packet(MonotonicTime now, PacketHeader header, Bytes payload, MonotonicTime due_time) {
+  const std::uint64_t digest = codec_.compute_digest(payload);
+  enqueue(now, std::make_shared<Packet>(Packet{std::move(header), std::move(payload), due_time, digest, self_}));
+}
+
+void MeshNode::enqueue(MonotonicTime now, PacketPointer packet) {
+  if (packet->header.kind == PacketKind::kFeedback) {
+    if (feedback_packets_.size() < kMaxFeedbackPackets) return feedback_packets_.push_back(std::move(packet));
+  } else if (queue_.push(now, std::move(packet), radio_.get_rate())) {
+    return;
+  }
+  ++counters_.dropped_queue;
+  last_drop_time_ = now;
+}
+
+void MeshNode::retry_unacked(MonotonicTime now) {
+  for (PacketPointer& packet : unacked_) {
+    if (link_retry_limit_ >= 0 && packet->transmission_count > link_retry_limit_) {
+      ++counters_.dropped_retry_limit;
+    } else {
+      enqueue(now, std::move(packet));
+    }
+  }
+  unacked_.clear();
+}
+
+MonotonicTime MeshNode::poll(MonotonicTime now) {
+  ++counters_.polls;
+  if (blocked_since_ != kNever) price_.add_busy_time(now - last_poll_time_);
+  last_poll_time_ = now;
+  MonotonicTime deadline = poll_link_timeouts(now);
+  retry_unacked(now);
+  deadline = std::min(deadline, poll_routing(now));
+  send_acks(now);
+  deadline = std::min(deadline, send_beacon(now));
+  deadline = std::min(deadline, send_feedback_packets(now));
+  deadline = std::min(deadline, send_queued_packets(now));
+  return std::min(deadline, send_probes(now));
+}
+
+MonotonicTime MeshNode::poll_link_timeouts(MonotonicTime now) {
+  RetryPolicy policy = retry_policy_;
+  if (const Route* route = routing_table_.find_nearest_route()) {
+    policy.min_wait += from_seconds(loaded_wait_ * std::clamp(route->price - 3.0, 0.0, 12.0));
+  }
+  MonotonicTime deadline = kNever;
+  const std::size_t lost_count = unacked_.size();
+  for (Neighbor* const neighbor : active_neighbors_) {
+    const bool was_up = neighbor->sender.is_up();
+    deadline = std::min(deadline, neighbor->sender.handle_timeout(now, policy, unacked_));
+    is_routing_stale_ |= was_up != neighbor->sender.is_up();
+  }
+  counters_.timed_out += unacked_.size() - lost_count;
+  return deadline;
+}
+
+MonotonicTime MeshNode::poll_routing(MonotonicTime now) {
+  const bool is_rescore_due = now >= next_rescore_time_;
+  if (is_rescore_due) {
+    next_rescore_time_ = now + kRescoreInterval;
+    const auto is_gone = [&](const auto& neighbor) {
+      return !neighbor->is_active && now - neighbor->last_heard_time > kNeighborTimeout;
+    };
+    if (std::erase_if(neighbors_, is_gone) > 0) {
+      neighbor_ids_.clear();
+      for (const auto& neighbor : neighbors_) neighbor_ids_.push_back(neighbor->id);
+      is_routing_stale_ = true;
+    }
+  }
+  const bool has_changed = std::exchange(is_routing_stale_, false);
+  if (has_changed) routing_table_.update(now, neighbors_);
+  if (self_.role != Role::kGateway) {
+    if (has_changed || is_rescore_due) selector_.update(now, routing_table_.get_routes(), neighbors_);
+    if (price_.update(now, get_queue_delay(now)) || has_changed) {
+      for (Route& route : routing_table_.get_routes()) {
+        route.price = static_cast<float>(price_.get_price() + selector_.compute_onward_price(route.gateway));
+      }
+    }
+  }
+  if (self_.role != Role::kCamera) {
+    const Advertisement advertisement = make_advertisement(now);
+    if (has_changed && !has_same_topology(advertisement, last_beacon_, kAnnouncedDistanceChangeM)) {
+      beacon_timer_.trigger(now);
+    } else if (!std::ranges::equal(advertisement.routes, last_beacon_.routes, [](const auto& a, const auto& b) {
+                 return std::abs(a.price - b.price) < kAnnouncedPriceChange;
+               })) {
+      beacon_timer_.request(now, kPriceBeaconInterval);
+    }
+  }
+
+  if (!std::ranges::any_of(routing_table_.get_routes(), &Route::needs_sequence)) return price_.get_deadline();
+  if (now >= next_sequence_request_time_) {
+    next_sequence_request_time_ = now + kSequenceRequestInterval;
+    for (const Route& route : routing_table_.get_routes()) {
+      if (!route.needs_sequence) continue;
+      Bytes payload;
+      ByteWriter writer(payload);
+      writer.write(route.sequence);
+      // Distinguishes this request from earlier ones in duplicate filters.
+      writer.write(random_(), 4);
+      ++counters_.sequence_requests;
+      send_packet(now, {.kind = PacketKind::kSequenceRequest, .gateway = route.gateway, .endpoint = self_},
+                  std::move(payload), now);
+    }
+  }
+  return std::min(price_.get_deadline(), next_sequence_request_time_);
+}
+
+Duration MeshNode::get_queue_delay(MonotonicTime /*now*/) const {
+  return std::chrono::duration_cast<Duration>(compute_transmission_time(queue_.get_airtime_bytes(), radio_.get_rate()));
+}
+
+Advertisement MeshNode::make_advertisement(MonotonicTime now) const {
+  if (self_.role == Role::kCamera) return {};
+  Advertisement advertisement{.queue_delay = get_queue_delay(now)};
+  if (blocked_since_ != kNever) advertisement.queue_delay += kBlockedPenalty + (now - blocked_since_);
+  for (const Route& route : routing_table_.get_routes()) advertisement.routes.push_back(route);
+  return advertisement;
+}
+
+void MeshNode::send_acks(MonotonicTime now) {
+  std::optional<Advertisement> advertisement;
+  for (Neighbor* const neighbor : active_neighbors_) {
+    if (!neighbor->window.is_ack_pending()) continue;
+    if (!advertisement) advertisement = make_advertisement(now);
+    ++counters_.acks;
+    transmit_frame(now, neighbor->id, neighbor->window.take_ack(*advertisement));
+  }
+}
+
+MonotonicTime MeshNode::send_probes(MonotonicTime now) {
+  MonotonicTime deadline = kNever;
+  std::erase_if(active_neighbors_, [&](Neighbor* neighbor) {
+    if (neighbor->sender.get_probe_time() <= now) {
+      ++counters_.probes;
+      transmit_frame(now, neighbor->id, ProbeFrame{neighbor->sender.record_probe(now + radio_.get_backlog(now))});
+    }
+    deadline = std::min(deadline, neighbor->sender.get_probe_time());
+    neighbor->is_active = !neighbor->sender.is_idle();
+    return !neighbor->is_active;
+  });
+  return deadline;
+}
+
+MonotonicTime MeshNode::send_beacon(MonotonicTime now) {
+  const bool is_gateway = self_.role == Role::kGateway;
+  const bool is_soliciting = is_gateway ? now - last_heard_time_ >= kGatewayIdleTimeout : !routing_table_.find_nearest_route();
+  soliciting_since_ = is_soliciting ? std::min(soliciting_since_, now) : kNever;
+  if (is_soliciting) {
+    beacon_timer_.request(now, is_gateway ? 50ms : std::clamp<Duration>((now - soliciting_since_) / 100, kSolicitationInterval, 2s));
+  } else if (self_.role == Role::kCamera) {
+    return kNever;
+  }
+  if (now >= beacon_timer_.get_deadline()) {
+    last_beacon_ = make_advertisement(now);
+    ++counters_.beacons;
+    transmit_frame(now, self_,
+                   BeaconFrame{beacon_sequence_++, is_soliciting, static_cast<std::int32_t>(position_.x_m),
+                               static_cast<std::int32_t>(position_.y_m), last_beacon_});
+    beacon_timer_.record_beacon(now);
+    if (is_soliciting) return std::min(beacon_timer_.get_deadline(), now + 50ms);
+  }
+  return is_gateway && !is_soliciting ? std::min(beacon_timer_.get_deadline(), last_heard_time_ + kGatewayIdleTimeout)
+                                      : beacon_timer_.get_deadline();
+}
+
+MonotonicTime MeshNode::send_feedback_packets(MonotonicTime now) {
+  std::erase_if(feedback_packets_, [&](PacketPointer& packet) {
+    if (packet->is_acked) return true;
+    // Takes the relay nearest the camera that answers, which also skips a fade or a dead relay.
+    std::vector<NodeId>& route = packet->header.route;
+    route.erase(std::ranges::find(route, self_), route.end());
+    for (std::size_t index = 0; index <= route.size(); ++index) {
+      Neighbor* const neighbor = find_neighbor(index == 0 ? packet->header.endpoint : route[index - 1]);
+      if (!neighbor || neighbor->sender.is_window_full()) continue;
+      const bool is_next_in_route = index == route.size();
+      if (neighbor->sender.get_silence(now) > 0us && !(is_next_in_route && link_retry_limit_ == 0)) continue;
+      if (!is_next_in_route && index > 0 && !neighbor->sender.is_up()) continue;
+      transmit_packet(now, *neighbor, std::move(packet));
+      return true;
+    }
+    counters_.dropped_no_route += packet->is_expired(now) ? 1 : 0;
+    return packet->is_expired(now);
+  });
+  return feedback_packets_.empty() ? kNever : now + kMaxPacketLateness;
+}
+
+MonotonicTime MeshNode::send_queued_packets(MonotonicTime now) {
+  bool has_sent = true;
+  while (has_sent && !queue_.empty() && radio_.get_backlog(now) < max_backlog_) {
+    has_sent = std::ranges::any_of(queue_.list_gateways(), [&](GatewayId gateway) { return send_batch(now, gateway); });
+  }
+  const bool is_blocked = !has_sent && !queue_.empty();
+  blocked_since_ = is_blocked ? std::min(blocked_since_, now) : kNever;
+  if (queue_.empty()) return kNever;
+  return is_blocked ? now + kBlockedRecheckInterval : now + radio_.get_backlog(now) - max_backlog_ / 2;
+}
+
+Packet* MeshNode::peek_live_packet(MonotonicTime now, GatewayId gateway) {
+  while (Packet* const packet = queue_.peek(gateway)) {
+    if (!packet->is_acked) {
+      if (!packet->is_expired(now)) return packet;
+      const Route* const route = routing_table_.find_route(gateway);
+      ++(route && route->is_reachable() ? counters_.dropped_expired : counters_.dropped_no_route);
+      last_drop_time_ = now;
+    }
+    queue_.pop(gateway);
+  }
+  return nullptr;
+}
+
+bool MeshNode::send_batch(MonotonicTime now, GatewayId gateway) {
+  Packet* packet = peek_live_packet(now, gateway);
+  if (!packet) return false;
+  const Route* const route = routing_table_.find_route(gateway);
+  if (!route || route->is_retracted()) {
+    const Route* const nearest = routing_table_.find_nearest_route();
+    if (!nearest) return false;
+    // Any gateway can decode video. The other kinds are meant for one gateway.
+    PacketPointer redirected = queue_.pop(gateway);
+    if (redirected->header.kind <= PacketKind::kBackfill) {
+      redirected->header.gateway = nearest->gateway;
+      redirected->header.detour_count = 0;
+      enqueue(now, std::move(redirected));
+    } else {
+      ++counters_.dropped_no_route;
+    }
+    return true;
+  }
+
+  const auto frame_time = std::chrono::duration_cast<Duration>(compute_transmission_time(kMaxFrameBytes, radio_.get_rate()));
+  const auto [neighbor, is_detour] = selector_.select(now, *route, *packet, neighbors_, price_.get_utilization() > saturation_, frame_time);
+  if (!neighbor) return false;
+  for (int count = 0; count < batch_size_ && packet && !neighbor->sender.is_window_full(); ++count) {
+    if (count > 0 && (is_detour || packet->header.detour_count > 0 || radio_.get_backlog(now) >= max_backlog_)) break;
+    packet->header.detour_count += is_detour ? 1 : 0;
+    counters_.detoured += is_detour ? 1 : 0;
+    transmit_packet(now, *neighbor, queue_.pop(gateway));
+    packet = peek_live_packet(now, gateway);
+  }
+  return true;
+}
+
+void MeshNode::transmit_packet(MonotonicTime now, Neighbor& neighbor, PacketPointer packet) {
+  ++(packet->transmission_count++ == 0 ? counters_.forwarded : counters_.retried);
+  ++neighbor.sent_count;
+  packet->header.is_congested |= now - last_drop_time_ < kCongestionMarkDuration || get_queue_delay(now) > kCongestedQueueDelay;
+  DataFrame frame{{}, packet->header, packet->due_time - now, packet->payload, packet->digest};
+  const MonotonicTime departure_time =
+      now + radio_.get_backlog(now) +
+      std::chrono::duration_cast<Duration>(compute_transmission_time(packet->get_airtime_bytes(), radio_.get_rate()));
+  frame.request = neighbor.sender.record_transmission(departure_time, std::move(packet));
+  activate(neighbor);
+  transmit_frame(now, neighbor.id, frame);
+}
+
+void MeshNode::transmit_frame(MonotonicTime now, NodeId receiver, const FrameBody& body) {
+  const ByteView frame = codec_.encode(receiver, body);
+  const std::size_t airtime_bytes = frame.size() + kFrameOverheadBytes;
+  price_.add_busy_time(compute_transmission_time(airtime_bytes, radio_.get_rate()));
+  const auto* const data = std::get_if<DataFrame>(&body);
+  (data && data->header.kind <= PacketKind::kBackfill ? counters_.data_airtime_bytes : counters_.control_airtime_bytes) += airtime_bytes;
+  if (std::holds_alternative<BeaconFrame>(body)) {
+    radio_.broadcast(now, frame);
+  } else {
+    radio_.send(now, receiver, frame);
+  }
+}
+
+void MeshNode::reset_link_counts() {
+  for (const auto& neighbor : neighbors_) neighbor->sent_count = 0;
+}
+
+void MeshNode::retract_gateway(GatewayId gateway) {
+  routing_table_.retract_gateway(gateway, neighbors_);
+  is_routing_stale_ = true;
+}
+
+void MeshNode::set_last_resort(bool is_last_resort) {
+  routing_table_.set_last_resort(is_last_resort);
+  is_routing_stale_ = true;
+}
+
+bool MeshNode::is_radio_working(MonotonicTime now) const {
+  return soliciting_since_ == kNever || last_heard_time_ >= soliciting_since_ || now - soliciting_since_ < kRadioFailureTimeout;
+}
+
+void MeshNode::visit_metrics(const MetricVisitor& visitor) const {
+  const auto visit = [&](std::string_view name, std::uint64_t count) { visitor(name, static_cast<double>(count)); };
+  visit("frames_forwarded_total", counters_.forwarded);
+  visit("frames_malformed_total", counters_.malformed);
+  visit("frames_duplicate_total", counters_.duplicate);
+  visit("frames_dropped_retry_limit_total", counters_.dropped_retry_limit);
+  visit("frames_dropped_queue_total", counters_.dropped_queue);
+  visit("frames_dropped_expired_total", counters_.dropped_expired);
+  visit("frames_dropped_no_route_total", counters_.dropped_no_route);
+  visit("frames_dropped_hop_limit_total", counters_.dropped_hop_limit);
+  visit("frames_retried_total", counters_.retried);
+  visit("frames_timed_out_total", counters_.timed_out);
+  visit("frames_detoured_total", counters_.detoured);
+  visit("acks_sent_total", counters_.acks);
+  visit("probes_sent_total", counters_.probes);
+  visit("beacons_sent_total", counters_.beacons);
+  visit("sequence_requests_total", counters_.sequence_requests);
+  visit("data_airtime_bytes_total", counters_.data_airtime_bytes);
+  visit("control_airtime_bytes_total", counters_.control_airtime_bytes);
+  visit("mesh_polls_total", counters_.polls);
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,147 @@
+#include "mesh/next_hop_selector.h"
+
+#include <boost/container/small_vector.hpp>
+
+namespace ridgeline {
+namespace {
+
+// An advertised queue drains in about this time unless it is advertised again.
+constexpr Duration kQueueDelayLifetime = 100ms;
+// A neighbor whose route is not this much shorter than the one through this node would send the packet back.
+constexpr std::uint32_t kMinDetourGainM = 20;
+
+bool is_available(MonotonicTime now, const Neighbor& neighbor) {
+  return neighbor.sender.get_silence(now) == 0us && !neighbor.sender.is_window_full();
+}
+
+Duration estimate_queue_delay(MonotonicTime now, const Neighbor& neighbor) {
+  const Duration age = now - neighbor.advertisement_time;
+  const Duration delay = neighbor.advertisement.queue_delay;
+  return std::max(0us, delay - age / 2 - std::max(0us, age - kQueueDelayLifetime) / 2);
+}
+
+// The nearest neighbor that has its own way to the gateway, feasible or not.
+Neighbor* find_detour(MonotonicTime now, const Route& route, const Packet& packet, const NeighborList& neighbors) {
+  constexpr double kMetresPerQueueSecond = 50'000;
+  Neighbor* best = nullptr;
+  double best_cost = kInfiniteDistance;
+  for (const auto& neighbor : neighbors) {
+    const RouteAdvertisement* const offer = neighbor->find_usable_route(route.gateway);
+    if (!offer || !is_available(now, *neighbor) || neighbor->id == packet.previous_hop ||
+        offer->distance_m + kMinDetourGainM > route.feasibility_distance_m + neighbor->link_length_m) {
+      continue;
+    }
+    const double cost = offer->distance_m + kMetresPerQueueSecond * to_seconds(estimate_queue_delay(now, *neighbor));
+    if (cost < best_cost) {
+      best = neighbor.get();
+      best_cost = cost;
+    }
+  }
+  return best;
+}
+
+}  // namespace
+
+NextHopSelector::NextHopSelector(const Switches& switches, std::uint64_t random_seed)
+    : switches_(switches), random_(random_seed), exponent_(switches.knob("exp", 12)),
+      queue_scale_s_(switches.knob("qtau", 0.01)), direct_wait_share_(switches.knob("dwait", 0.15)), inflight_(switches.knob("inflight", 1)),
+      detour_silence_(from_seconds(switches.knob("detour", 0.02))) {}
+
+void NextHopSelector::update(MonotonicTime now, const RoutingTable::Routes& routes, const NeighborList& neighbors) {
+  forward_sets_.resize(routes.size());
+  for (std::size_t index = 0; index < routes.size(); ++index) {
+    const Route& route = routes[index];
+    ForwardSet& set = forward_sets_[index];
+    set.gateway = route.gateway;
+    set.candidates.clear();
+    set.direct_link = nullptr;
+    for (const auto& neighbor : neighbors) {
+      const RouteAdvertisement* const offer = neighbor->find_usable_route(route.gateway);
+      if (!offer || !route.is_feasible(*offer) || offer->distance_m >= route.distance_m) continue;
+      const double reception_rate = switches_.link_estimator == Switches::LinkEstimator::kData
+                                        ? neighbor->estimator.get_reception_rate(now)
+                                        : neighbor->estimator.get_beacon_rate();
+      const double score = reception_rate * (route.distance_m - offer->distance_m);
+      set.candidates.push_back({neighbor.get(), static_cast<float>(exponent_ * std::log(score))});
+      if (neighbor->id.role == Role::kGateway) set.direct_link = neighbor.get();
+    }
+    std::ranges::stable_sort(set.candidates, std::greater{}, &Candidate::log_score);
+    const float best_log_score = set.candidates.empty() ? 0 : set.candidates.front().log_score;
+    for (Candidate& candidate : set.candidates) candidate.log_score -= best_log_score;
+  }
+}
+
+const NextHopSelector::ForwardSet& NextHopSelector::get_forward_set(GatewayId gateway) const {
+  const auto set = std::ranges::find(forward_sets_, gateway, &ForwardSet::gateway);
+  RIDGELINE_CHECK(set != forward_sets_.end());
+  return *set;
+}
+
+double NextHopSelector::compute_onward_price(GatewayId gateway) const {
+  const ForwardSet& set = get_forward_set(gateway);
+  if (set.direct_link || set.candidates.empty()) return 0;
+  double score_sum = 0;
+  double priced_sum = 0;
+  for (const Candidate& candidate : set.candidates) {
+    const RouteAdvertisement* const offer = candidate.neighbor->find_route(gateway);
+    score_sum += std::exp(candidate.log_score);
+    priced_sum += std::exp(double{candidate.log_score - offer->price});
+  }
+  return std::log(score_sum / priced_sum);
+}
+
+Neighbor* NextHopSelector::draw_candidate(MonotonicTime now, const ForwardSet& set, const Packet& packet,
+                                          Duration frame_time) {
+  struct Option {
+    Neighbor* neighbor;
+    double weight;
+  };
+  boost::container::small_vector<Option, 32> options;
+  for (const Candidate& candidate : set.candidates) {
+    Neighbor& neighbor = *candidate.neighbor;
+    if (!is_available(now, neighbor) || (packet.header.detour_count > 0 && neighbor.id == packet.previous_hop)) continue;
+    if (switches_.forwarding == Switches::Forwarding::kGreedy) return &neighbor;
+    const double queue_delay_s = to_seconds(estimate_queue_delay(now, neighbor)) +
+                                 inflight_ * to_seconds(frame_time) * static_cast<double>(neighbor.sender.get_unacked_count());
+    options.push_back(
+        {&neighbor, candidate.log_score - neighbor.find_route(set.gateway)->price - queue_delay_s / queue_scale_s_});
+  }
+  if (options.empty()) return nullptr;
+
+  const double best_log_weight = std::ranges::max_element(options, {}, &Option::weight)->weight;
+  double total_weight = 0;
+  for (Option& option : options) {
+    const auto log_weight = static_cast<float>(option.weight - best_log_weight);
+    option.weight = total_weight += log_weight < -8 ? 0 : std::exp(log_weight);
+  }
+  return std::ranges::upper_bound(options, random_.draw_unit() * total_weight, {}, &Option::weight)->neighbor;
+}
+
+NextHopSelector::Selection NextHopSelector::select(MonotonicTime now, const Route& route, const Packet& packet,
+                                                   const NeighborList& neighbors, bool is_saturated,
+                                                   Duration frame_time) {
+  const ForwardSet& set = get_forward_set(route.gateway);
+  // Every other path ends on another link into the gateway, and those links are the network's bottleneck.
+  if (Neighbor* const gateway = set.direct_link) {
+    const Duration silence = gateway->sender.get_silence(now);
+    if (to_seconds(silence) <= std::max(to_seconds(detour_silence_), direct_wait_share_ * to_seconds(packet.due_time - now))) {
+      return {(silence == 0us || is_saturated) && !gateway->sender.is_window_full() ? gateway : nullptr};
+    }
+  }
+  if (Neighbor* const neighbor = draw_candidate(now, set, packet, frame_time)) return {neighbor};
+
+  const bool is_blocked = std::ranges::all_of(set.candidates, [&](const Candidate& candidate) {
+    return candidate.neighbor->sender.get_silence(now) > detour_silence_ ||
+           candidate.neighbor->id == packet.previous_hop;
+  });
+  if (is_blocked && packet.header.detour_count < kMaxDetourCount) {
+    if (Neighbor* const neighbor = find_detour(now, route, packet, neighbors)) return {neighbor, true};
+  }
+  // The only way on may lead back through the node that sent this packet on a detour.
+  for (const Candidate& candidate : set.candidates) {
+    if (is_available(now, *candidate.neighbor)) return {candidate.neighbor};
+  }
+  return {};
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "core/random.h"
+#include "mesh/routing_table.h"
+#include "mesh/switches.h"
+
+namespace ridgeline {
+
+// Geographic forwarding. Among the feasible neighbors, traffic splits in proportion to
+//   (reception rate x progress)^kScoreExponent x exp(-price - queue delay / kQueueDelayScale).
+class NextHopSelector {
+ public:
+  NextHopSelector(const Switches& switches, std::uint64_t random_seed);
+
+  struct Selection {
+    // Null if the packet must wait.
+    Neighbor* neighbor = nullptr;
+    bool is_detour = false;
+  };
+
+  // Rescores the neighbors. Call after any change to `routes` or to the neighbor list, and as estimates change.
+  void update(MonotonicTime now, const RoutingTable::Routes& routes, const NeighborList& neighbors);
+
+  // `is_saturated` says that the transmitter has no time to spare for waiting out a silence.
+  Selection select(MonotonicTime now, const Route& route, const Packet& packet, const NeighborList& neighbors,
+                   bool is_saturated, Duration frame_time);
+
+  // The price of the rest of the route: the soft minimum over forward neighbors.
+  [[nodiscard]] double compute_onward_price(GatewayId gateway) const;
+
+ private:
+  struct Candidate {
+    Neighbor* neighbor = nullptr;
+    // Relative to the best candidate's.
+    float log_score = 0;
+  };
+  struct ForwardSet {
+    GatewayId gateway = 0;
+    std::vector<Candidate> candidates;
+    // The gateway itself, if it is a neighbor.
+    Neighbor* direct_link = nullptr;
+  };
+
+  [[nodiscard]] const ForwardSet& get_forward_set(GatewayId gateway) const;
+  Neighbor* draw_candidate(MonotonicTime now, const ForwardSet& set, const Packet& packet, Duration frame_time);
+
+  Switches switches_;
+  Random random_;
+  std::vector<ForwardSet> forward_sets_;
+  double exponent_, queue_scale_s_, direct_wait_share_, inflight_;
+  Duration detour_silence_;
+};
+
+}  // namespace ridgeline

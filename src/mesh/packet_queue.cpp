@@ -1,0 +1,72 @@
+#include "mesh/packet_queue.h"
+
+#include <algorithm>
+
+namespace ridgeline {
+namespace {
+
+constexpr int kInverseSourceShare = 4;
+constexpr Duration kMaxSharePenalty = 1s;
+constexpr Duration kWatchedAdvantage = 50ms;
+// Longer than any live packet's time to due, so that backfill takes only spare airtime.
+constexpr Duration kBackfillPenalty = 3s;
+
+}  // namespace
+
+MonotonicTime PacketQueue::compute_rank(MonotonicTime now, const Packet& packet, DataRate radio_rate) {
+  if (packet.header.kind == PacketKind::kBackfill) return packet.due_time + kBackfillPenalty;
+  if (packet.header.kind != PacketKind::kVideo) return packet.due_time - kMaxPacketLateness;
+
+  MonotonicTime& virtual_clock = virtual_clocks_[packet.header.endpoint.index % virtual_clocks_.size()];
+  virtual_clock = std::clamp(virtual_clock, now, now + kMaxSharePenalty);
+  const MonotonicTime rank = packet.due_time - (packet.header.is_watched ? kWatchedAdvantage : 0ms);
+  // A retry is older than the source's queued packets, and was charged on arrival.
+  if (packet.transmission_count > 0) return rank;
+  virtual_clock += std::chrono::duration_cast<Duration>(
+      compute_transmission_time(packet.get_airtime_bytes() * kInverseSourceShare, radio_rate));
+  return rank + (virtual_clock - now);
+}
+
+bool PacketQueue::push(MonotonicTime now, PacketPointer packet, DataRate radio_rate) {
+  ++packet_count_;
+  airtime_bytes_ += packet->get_airtime_bytes();
+  const MonotonicTime rank = compute_rank(now, *packet, radio_rate);
+  Subqueue& subqueue = subqueues_[packet->header.gateway];
+  subqueue.emplace(rank, std::move(packet));
+  if (packet_count_ <= kCapacity) return true;
+
+  Subqueue& lowest = std::ranges::max_element(subqueues_, {}, [](const auto& entry) {
+                       return entry.second.empty() ? kDistantPast : entry.second.rbegin()->first;
+                     })->second;
+  extract(lowest, std::prev(lowest.end()));
+  return false;
+}
+
+boost::container::small_vector<GatewayId, 4> PacketQueue::list_gateways() const {
+  boost::container::small_vector<GatewayId, 4> gateways;
+  for (const auto& [gateway, subqueue] : subqueues_) {
+    if (!subqueue.empty()) gateways.push_back(gateway);
+  }
+  std::ranges::sort(gateways, {}, [&](GatewayId gateway) { return subqueues_.at(gateway).begin()->first; });
+  return gateways;
+}
+
+Packet* PacketQueue::peek(GatewayId gateway) const {
+  const Subqueue& subqueue = subqueues_.at(gateway);
+  return subqueue.empty() ? nullptr : subqueue.begin()->second.get();
+}
+
+PacketPointer PacketQueue::pop(GatewayId gateway) {
+  Subqueue& subqueue = subqueues_.at(gateway);
+  return extract(subqueue, subqueue.begin());
+}
+
+PacketPointer PacketQueue::extract(Subqueue& subqueue, Subqueue::iterator position) {
+  PacketPointer packet = std::move(position->second);
+  subqueue.erase(position);
+  --packet_count_;
+  airtime_bytes_ -= packet->get_airtime_bytes();
+  return packet;
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,148 @@
+#include "mesh/routing_table.h"
+
+namespace ridgeline {
+namespace {
+
+// One more table entry remains for a retraction.
+constexpr std::size_t kMaxReachableRoutes = kMaxAdvertisedRoutes - 1;
+// A route this much longer is adopted for its newer sequence number, so that the number spreads past lost beacons.
+constexpr std::uint32_t kNewSequenceToleranceM = 200;
+// A gain that justifies a new sequence number, or replacing a gateway in the table.
+constexpr std::uint32_t kSignificantGainM = 1000;
+constexpr Duration kMinIssueInterval = 300ms;
+constexpr std::uint32_t kLastResortDistanceM = 300'000;
+
+struct Offer {
+  std::uint32_t sequence = 0;
+  std::uint32_t distance_m = kInfiniteDistance;
+};
+
+Offer make_offer(const Neighbor& neighbor, const RouteAdvertisement& route) {
+  return {route.sequence, std::min(route.distance_m + neighbor.link_length_m, kInfiniteDistance)};
+}
+
+std::uint32_t find_highest_sequence(GatewayId gateway, const NeighborList& neighbors) {
+  std::uint32_t sequence = 0;
+  for (const auto& neighbor : neighbors) {
+    if (const RouteAdvertisement* route = neighbor->find_route(gateway)) sequence = std::max(sequence, route->sequence);
+  }
+  return sequence;
+}
+
+}  // namespace
+
+RoutingTable::RoutingTable(NodeId self) : self_(self) {
+  if (self.role == Role::kGateway) routes_.push_back({{.gateway = self.index, .sequence = 2, .distance_m = 0}});
+}
+
+const Route* RoutingTable::find_route(GatewayId gateway) const {
+  const auto route = std::ranges::find(routes_, gateway, &Route::gateway);
+  return route == routes_.end() ? nullptr : &*route;
+}
+
+const Route* RoutingTable::find_nearest_route() const {
+  const auto route = std::ranges::min_element(routes_, {}, &Route::distance_m);
+  return route != routes_.end() && route->is_reachable() ? &*route : nullptr;
+}
+
+void RoutingTable::update(MonotonicTime /*now*/, const NeighborList& neighbors) {
+  if (self_.role == Role::kGateway) return update_own_route(neighbors);
+  for (Route& route : routes_) update_route(route, neighbors);
+  add_nearer_gateways(neighbors);
+}
+
+void RoutingTable::update_own_route(const NeighborList& neighbors) {
+  // A higher number is a retraction, or comes from an earlier boot.
+  Route& own_route = routes_.front();
+  const std::uint32_t highest_sequence = find_highest_sequence(self_.index, neighbors);
+  if (highest_sequence > own_route.sequence) own_route.sequence = (highest_sequence | 1) + 1;
+
+  const auto is_refuted = [&](const Route& route) {
+    return find_highest_sequence(route.gateway, neighbors) > route.sequence;
+  };
+  routes_.erase(std::remove_if(routes_.begin() + 1, routes_.end(), is_refuted), routes_.end());
+}
+
+void RoutingTable::update_route(Route& route, const NeighborList& neighbors) const {
+  const std::uint32_t highest_sequence = find_highest_sequence(route.gateway, neighbors);
+  if (highest_sequence % 2 == 1 && highest_sequence > route.sequence) route.sequence = highest_sequence;
+  // Nothing is routed through a camera, so it cannot be part of a loop.
+  if (self_.role == Role::kCamera || route.is_retracted()) route.feasibility_distance_m = kInfiniteDistance;
+
+  Offer shortest;
+  Offer newest;
+  std::uint32_t shortest_infeasible_m = kInfiniteDistance;
+  for (const auto& neighbor : neighbors) {
+    const RouteAdvertisement* const advertised = neighbor->find_usable_route(route.gateway);
+    if (!advertised) continue;
+    const Offer offer = make_offer(*neighbor, *advertised);
+    if (route.is_feasible(*advertised)) {
+      if (offer.distance_m < shortest.distance_m) shortest = offer;
+      if (offer.sequence == highest_sequence && offer.distance_m < newest.distance_m) newest = offer;
+    } else if (offer.sequence == route.sequence) {
+      shortest_infeasible_m = std::min(shortest_infeasible_m, offer.distance_m);
+    }
+  }
+
+  const bool prefers_newest =
+      newest.distance_m != kInfiniteDistance && newest.distance_m <= shortest.distance_m + kNewSequenceToleranceM;
+  const Offer selected = prefers_newest ? newest : shortest;
+  if (selected.sequence > route.sequence) {
+    route.sequence = selected.sequence;
+    route.feasibility_distance_m = kInfiniteDistance;
+  }
+  route.distance_m = selected.distance_m;
+  route.feasibility_distance_m = std::min(route.feasibility_distance_m, route.distance_m);
+  route.needs_sequence =
+      route.sequence >= highest_sequence && shortest_infeasible_m + kSignificantGainM < route.distance_m;
+}
+
+void RoutingTable::add_nearer_gateways(const NeighborList& neighbors) {
+  const auto count_reachable = [&] {
+    return static_cast<std::size_t>(std::ranges::count_if(routes_, &Route::is_reachable));
+  };
+  const auto find_farthest_reachable = [&] {
+    return std::ranges::max_element(routes_, {},
+                                    [](const Route& route) { return route.is_reachable() ? route.distance_m : 0; });
+  };
+  for (const auto& neighbor : neighbors) {
+    for (const RouteAdvertisement& advertised : neighbor->advertisement.routes) {
+      if (find_route(advertised.gateway) || !neighbor->find_usable_route(advertised.gateway)) continue;
+      if (count_reachable() >= kMaxReachableRoutes) {
+        const auto farthest = find_farthest_reachable();
+        if (make_offer(*neighbor, advertised).distance_m + kSignificantGainM > farthest->distance_m) continue;
+        routes_.erase(farthest);
+      } else if (routes_.size() == kMaxAdvertisedRoutes) {
+        routes_.erase(std::ranges::find(routes_, kInfiniteDistance, &Route::distance_m));
+      }
+      routes_.push_back({{.gateway = advertised.gateway}});
+      update_route(routes_.back(), neighbors);
+    }
+  }
+  // A retracted gateway has returned.
+  if (count_reachable() > kMaxReachableRoutes) routes_.erase(find_farthest_reachable());
+}
+
+void RoutingTable::handle_sequence_request(MonotonicTime now, std::uint32_t stale_sequence) {
+  if (stale_sequence < routes_.front().sequence || now - last_issue_time_ < kMinIssueInterval) return;
+  last_issue_time_ = now;
+  routes_.front().sequence += 2;
+}
+
+void RoutingTable::retract_gateway(GatewayId gateway, const NeighborList& neighbors) {
+  const std::uint32_t highest_sequence = find_highest_sequence(gateway, neighbors);
+  // The neighbors have no route to retract if that gateway is far away.
+  if (highest_sequence == 0 || find_route(gateway)) return;
+  if (routes_.size() == kMaxAdvertisedRoutes) routes_.erase(routes_.begin() + 1);
+  routes_.push_back({{.gateway = gateway, .sequence = highest_sequence | 1}});
+}
+
+void RoutingTable::set_last_resort(bool is_last_resort) {
+  Route& own_route = routes_.front();
+  const std::uint32_t distance_m = is_last_resort ? kLastResortDistanceM : 0;
+  if (own_route.distance_m == distance_m) return;
+  own_route.distance_m = distance_m;
+  own_route.sequence += 2;
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "mesh/neighbor.h"
+
+namespace ridgeline {
+
+struct Route : RouteAdvertisement {
+  // The least distance held under `sequence`. Forwarding only to nodes below it keeps routes free of loops.
+  std::uint32_t feasibility_distance_m = kInfiniteDistance;
+  // A neighbor offers a much better route, which only a new sequence number would make feasible.
+  bool needs_sequence = false;
+
+  [[nodiscard]] bool is_reachable() const { return distance_m != kInfiniteDistance; }
+  [[nodiscard]] bool is_retracted() const { return sequence % 2 == 1; }
+  // Babel's feasibility condition (RFC 8966, section 3.5.1).
+  [[nodiscard]] bool is_feasible(const RouteAdvertisement& offer) const {
+    return offer.sequence > sequence || (offer.sequence == sequence && offer.distance_m < feasibility_distance_m);
+  }
+};
+
+// Effective distances to the nearest gateways: metres along working links, so a void counts with its detour.
+class RoutingTable {
+ public:
+  using Routes = boost::container::static_vector<Route, kMaxAdvertisedRoutes>;
+
+  explicit RoutingTable(NodeId self);
+
+  // Recomputes every route from the neighbors' advertisements.
+  void update(MonotonicTime now, const NeighborList& neighbors);
+
+  [[nodiscard]] const Routes& get_routes() const { return routes_; }
+  [[nodiscard]] Routes& get_routes() { return routes_; }
+  [[nodiscard]] const Route* find_route(GatewayId gateway) const;
+  // Null if no gateway is reachable.
+  [[nodiscard]] const Route* find_nearest_route() const;
+
+  // The remaining methods are for gateways only.
+
+  // Issues a new sequence number, unless `stale_sequence` is already outdated or one was just issued.
+  void handle_sequence_request(MonotonicTime now, std::uint32_t stale_sequence);
+  void retract_gateway(GatewayId gateway, const NeighborList& neighbors);
+  void set_last_resort(bool is_last_resort);
+
+ private:
+  void update_own_route(const NeighborList& neighbors);
+  void update_route(Route& route, const NeighborList& neighbors) const;
+  void add_nearer_gateways(const NeighborList& neighbors);
+
+  NodeId self_;
+  Routes routes_;
+  MonotonicTime last_issue_time_ = kDistantPast;
+};
+
+}  // namespace ridgeline

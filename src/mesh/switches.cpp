@@ -1,0 +1,51 @@
+#include "mesh/switches.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "core/error.h"
+
+namespace ridgeline {
+namespace {
+
+// Sets `target` to the index of `value` in `choices`.
+template <typename T>
+void parse_choice(const std::string& name, const std::string& value, const std::vector<std::string>& choices,
+                  T& target) {
+  const auto match = std::ranges::find(choices, value);
+  if (match == choices.end()) {
+    throw ConfigError(fmt::format("{} must be one of {}, got \"{}\"", name, fmt::join(choices, ", "), value));
+  }
+  target = static_cast<T>(match - choices.begin());
+}
+
+void apply_switch(const std::string& name, const std::string& value, Switches& switches) {
+  if (name == "link_estimator") return parse_choice(name, value, {"data", "beacon"}, switches.link_estimator);
+  if (name == "forwarding") return parse_choice(name, value, {"priced", "greedy"}, switches.forwarding);
+  if (name == "redundancy") return parse_choice(name, value, {"radio_loss", "total_loss"}, switches.redundancy);
+  if (name == "fountain_code") {
+    return parse_choice(name, value, {"dense", "tapered", "robust_soliton", "tuned_binary"}, switches.fountain_code);
+  }
+  if (name.starts_with("x_")) {
+    switches.knobs[name.substr(2)] = std::stod(value);
+    return;
+  }
+  throw ConfigError(fmt::format("unknown key {}", name));
+}
+
+}  // namespace
+
+void validate_protocol_switch(const std::string& name, const std::string& value) {
+  Switches switches;
+  apply_switch(name, value, switches);
+}
+
+Switches parse_switches(const ProtocolOptions& options) {
+  Switches switches;
+  for (const auto& [name, value] : options.switches) apply_switch(name, value, switches);
+  return switches;
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,43 @@
+#include "wire/telemetry.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "wire/radio_node_id.h"
+
+namespace ridgeline {
+namespace {
+
+constexpr std::size_t kMaxLinkCount = 16;
+
+void write_fraction(ByteWriter& writer, double value) {
+  writer.write(std::lround(std::clamp(value, 0.0, 1.0) * 255), 1);
+}
+
+double read_fraction(ByteReader& reader) { return reader.read<std::uint8_t>() / 255.0; }
+
+}  // namespace
+
+Bytes encode_relay_telemetry(const RelayTelemetry& telemetry) {
+  Bytes payload;
+  ByteWriter writer(payload);
+  write_fraction(writer, telemetry.utilization);
+  writer.write(std::lround(std::min(telemetry.queue_delay_ms, 65535.0)), 2);
+  for (const LinkTelemetry& link : telemetry.links) {
+    write_radio_node_id(writer, link.neighbor);
+    write_fraction(writer, link.reception_rate);
+    write_fraction(writer, link.traffic_share);
+  }
+  return payload;
+}
+
+std::optional<RelayTelemetry> decode_relay_telemetry(NodeId relay, ByteView payload) {
+  ByteReader reader(payload);
+  RelayTelemetry telemetry{relay, read_fraction(reader), static_cast<double>(reader.read<std::uint16_t>()), {}};
+  while (reader.get_remaining_size() > 0 && telemetry.links.size() < kMaxLinkCount) {
+    telemetry.links.push_back({read_radio_node_id(reader), read_fraction(reader), read_fraction(reader)});
+  }
+  return reader.is_valid_and_complete() ? std::optional(std::move(telemetry)) : std::nullopt;
+}
+
+}  // namespace ridgeline
