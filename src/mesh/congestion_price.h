@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
-#include "mesh/switches.h"
 #include "core/units.h"
+#include "mesh/switches.h"
 
 namespace ridgeline {
 
@@ -15,8 +15,13 @@ class CongestionPrice {
   static constexpr Duration kUpdateInterval = 50ms;
 
   CongestionPrice(MonotonicTime now, const Switches& s)
-      : update_time_(now), target_(s.knob("target", 0.95)), gain_(s.knob("gain", 3)), delay_scale_(s.knob("qscale", 0.4)),
-        proportional_(s.knob("prop", 3)), delay_price_(s.knob("qprice", 0)), unwind_(s.knob("unwind", 2)) {}
+      : update_time_(now),
+        target_(s.knob("target", 0.95)),
+        gain_(s.knob("gain", 3)),
+        delay_scale_(s.knob("qscale", 0.4)),
+        proportional_(s.knob("prop", 3)),
+        delay_price_(s.knob("qprice", 0)),
+        unwind_(s.knob("unwind", 2)) {}
 
   void add_busy_time(std::chrono::nanoseconds duration) { busy_time_ += duration; }
 
@@ -39,7 +44,8 @@ class CongestionPrice {
   }
 
   [[nodiscard]] double get_price() const {
-    return proportional_ * std::pow(std::min(1.5, utilization_ + queue_delay_s_ / delay_scale_), 3) + integral_ + delay_price_ * queue_delay_s_;
+    return proportional_ * std::pow(std::min(1.5, utilization_ + queue_delay_s_ / delay_scale_), 3) + integral_ +
+           delay_price_ * queue_delay_s_;
   }
   [[nodiscard]] double get_utilization() const { return utilization_; }
   // kNever while the price is too low to matter, so that an idle node sleeps.

@@ -283,10 +283,12 @@ MonotonicTime MeshNode::send_probes(MonotonicTime now) {
 
 MonotonicTime MeshNode::send_beacon(MonotonicTime now) {
   const bool is_gateway = self_.role == Role::kGateway;
-  const bool is_soliciting = is_gateway ? now - last_heard_time_ >= kGatewayIdleTimeout : !routing_table_.find_nearest_route();
+  const bool is_soliciting =
+      is_gateway ? now - last_heard_time_ >= kGatewayIdleTimeout : !routing_table_.find_nearest_route();
   soliciting_since_ = is_soliciting ? std::min(soliciting_since_, now) : kNever;
   if (is_soliciting) {
-    beacon_timer_.request(now, is_gateway ? 50ms : std::clamp<Duration>((now - soliciting_since_) / 100, kSolicitationInterval, 2s));
+    beacon_timer_.request(
+        now, is_gateway ? 50ms : std::clamp<Duration>((now - soliciting_since_) / 100, kSolicitationInterval, 2s));
   } else if (self_.role == Role::kCamera) {
     return kNever;
   }
@@ -367,8 +369,10 @@ bool MeshNode::send_batch(MonotonicTime now, GatewayId gateway) {
     return true;
   }
 
-  const auto frame_time = std::chrono::duration_cast<Duration>(compute_transmission_time(kMaxFrameBytes, radio_.get_rate()));
-  const auto [neighbor, is_detour] = selector_.select(now, *route, *packet, neighbors_, price_.get_utilization() > saturation_, frame_time);
+  const auto frame_time =
+      std::chrono::duration_cast<Duration>(compute_transmission_time(kMaxFrameBytes, radio_.get_rate()));
+  const auto [neighbor, is_detour] =
+      selector_.select(now, *route, *packet, neighbors_, price_.get_utilization() > saturation_, frame_time);
   if (!neighbor) return false;
   for (int count = 0; count < batch_size_ && packet && !neighbor->sender.is_window_full(); ++count) {
     if (count > 0 && (is_detour || packet->header.detour_count > 0 || radio_.get_backlog(now) >= max_backlog_)) break;
@@ -383,7 +387,8 @@ bool MeshNode::send_batch(MonotonicTime now, GatewayId gateway) {
 void MeshNode::transmit_packet(MonotonicTime now, Neighbor& neighbor, PacketPointer packet) {
   ++(packet->transmission_count++ == 0 ? counters_.forwarded : counters_.retried);
   ++neighbor.sent_count;
-  packet->header.is_congested |= now - last_drop_time_ < kCongestionMarkDuration || get_queue_delay(now) > kCongestedQueueDelay;
+  packet->header.is_congested |=
+      now - last_drop_time_ < kCongestionMarkDuration || get_queue_delay(now) > kCongestedQueueDelay;
   DataFrame frame{{}, packet->header, packet->due_time - now, packet->payload, packet->digest};
   const MonotonicTime departure_time =
       now + radio_.get_backlog(now) +
@@ -398,7 +403,8 @@ void MeshNode::transmit_frame(MonotonicTime now, NodeId receiver, const FrameBod
   const std::size_t airtime_bytes = frame.size() + kFrameOverheadBytes;
   price_.add_busy_time(compute_transmission_time(airtime_bytes, radio_.get_rate()));
   const auto* const data = std::get_if<DataFrame>(&body);
-  (data && data->header.kind <= PacketKind::kBackfill ? counters_.data_airtime_bytes : counters_.control_airtime_bytes) += airtime_bytes;
+  (data && data->header.kind <= PacketKind::kBackfill ? counters_.data_airtime_bytes
+                                                      : counters_.control_airtime_bytes) += airtime_bytes;
   if (std::holds_alternative<BeaconFrame>(body)) {
     radio_.broadcast(now, frame);
   } else {
@@ -421,7 +427,8 @@ void MeshNode::set_last_resort(bool is_last_resort) {
 }
 
 bool MeshNode::is_radio_working(MonotonicTime now) const {
-  return soliciting_since_ == kNever || last_heard_time_ >= soliciting_since_ || now - soliciting_since_ < kRadioFailureTimeout;
+  return soliciting_since_ == kNever || last_heard_time_ >= soliciting_since_ ||
+         now - soliciting_since_ < kRadioFailureTimeout;
 }
 
 void MeshNode::visit_metrics(const MetricVisitor& visitor) const {

@@ -43,8 +43,12 @@ Neighbor* find_detour(MonotonicTime now, const Route& route, const Packet& packe
 }  // namespace
 
 NextHopSelector::NextHopSelector(const Switches& switches, std::uint64_t random_seed)
-    : switches_(switches), random_(random_seed), exponent_(switches.knob("exp", 12)),
-      queue_scale_s_(switches.knob("qtau", 0.01)), direct_wait_share_(switches.knob("dwait", 0.15)), inflight_(switches.knob("inflight", 1)),
+    : switches_(switches),
+      random_(random_seed),
+      exponent_(switches.knob("exp", 12)),
+      queue_scale_s_(switches.knob("qtau", 0.01)),
+      direct_wait_share_(switches.knob("dwait", 0.15)),
+      inflight_(switches.knob("inflight", 1)),
       detour_silence_(from_seconds(switches.knob("detour", 0.02))) {}
 
 void NextHopSelector::update(MonotonicTime now, const RoutingTable::Routes& routes, const NeighborList& neighbors) {
@@ -99,10 +103,12 @@ Neighbor* NextHopSelector::draw_candidate(MonotonicTime now, const ForwardSet& s
   boost::container::small_vector<Option, 32> options;
   for (const Candidate& candidate : set.candidates) {
     Neighbor& neighbor = *candidate.neighbor;
-    if (!is_available(now, neighbor) || (packet.header.detour_count > 0 && neighbor.id == packet.previous_hop)) continue;
+    if (!is_available(now, neighbor) || (packet.header.detour_count > 0 && neighbor.id == packet.previous_hop))
+      continue;
     if (switches_.forwarding == Switches::Forwarding::kGreedy) return &neighbor;
-    const double queue_delay_s = to_seconds(estimate_queue_delay(now, neighbor)) +
-                                 inflight_ * to_seconds(frame_time) * static_cast<double>(neighbor.sender.get_unacked_count());
+    const double queue_delay_s =
+        to_seconds(estimate_queue_delay(now, neighbor)) +
+        inflight_ * to_seconds(frame_time) * static_cast<double>(neighbor.sender.get_unacked_count());
     options.push_back(
         {&neighbor, candidate.log_score - neighbor.find_route(set.gateway)->price - queue_delay_s / queue_scale_s_});
   }
@@ -124,7 +130,8 @@ NextHopSelector::Selection NextHopSelector::select(MonotonicTime now, const Rout
   // Every other path ends on another link into the gateway, and those links are the network's bottleneck.
   if (Neighbor* const gateway = set.direct_link) {
     const Duration silence = gateway->sender.get_silence(now);
-    if (to_seconds(silence) <= std::max(to_seconds(detour_silence_), direct_wait_share_ * to_seconds(packet.due_time - now))) {
+    if (to_seconds(silence) <=
+        std::max(to_seconds(detour_silence_), direct_wait_share_ * to_seconds(packet.due_time - now))) {
       return {(silence == 0us || is_saturated) && !gateway->sender.is_window_full() ? gateway : nullptr};
     }
   }

@@ -15,8 +15,9 @@ class Relay final : public MeshNode {
   Relay(const NodeContext& context, const MeshConfig& config)
       : MeshNode(context, config, nullptr),
         id_(context.id),
-        telemetry_time_(context.boot_time + 2s +
-                        Duration{Random(~static_cast<std::uint64_t>(context.boot_id)).draw_index(kTelemetryInterval.count())}) {}
+        telemetry_time_(
+            context.boot_time + 2s +
+            Duration{Random(~static_cast<std::uint64_t>(context.boot_id)).draw_index(kTelemetryInterval.count())}) {}
 
   MonotonicTime poll(MonotonicTime now) override {
     if (now >= telemetry_time_) {
@@ -35,8 +36,8 @@ class Relay final : public MeshNode {
     for (const auto& neighbor : get_neighbors()) sent_count += neighbor->sent_count;
     for (const auto& neighbor : get_neighbors()) {
       if (!neighbor->sender.is_up()) continue;
-      telemetry.links.push_back(
-          {neighbor->id, neighbor->estimator.get_reception_rate(now), neighbor->sent_count / std::max(1.0, sent_count)});
+      telemetry.links.push_back({neighbor->id, neighbor->estimator.get_reception_rate(now),
+                                 neighbor->sent_count / std::max(1.0, sent_count)});
     }
     std::ranges::stable_sort(telemetry.links, std::greater{}, &LinkTelemetry::traffic_share);
     telemetry.links.resize(std::min(telemetry.links.size(), kMaxReportedLinks));

@@ -1,0 +1,69 @@
+#include "camera/block_builder.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "media/frame_record.h"
+
+namespace ridgeline {
+namespace {
+
+// Bounds the coding cost, which is quadratic in block size. A block's first frame may exceed it.
+constexpr std::size_t kMaxFilledBytes = std::size_t{1} << 20;
+constexpr int kMaxFrameCount = 1000;
+// Tolerates a source that delivers frames in bursts.
+constexpr Duration kCloseTolerance = 100ms;
+
+}  // namespace
+
+bool BlockBuilder::must_close_before(const CapturedFrame& frame) const {
+  return is_open() && (frame.frame.is_keyframe || media_.size() + frame.frame.data.size() > kMaxFilledBytes);
+}
+
+int BlockBuilder::plan_frame_count(Duration target_duration) const {
+  const double target_count =
+      std::clamp<double>(to_seconds(target_duration) / to_seconds(frame_duration_), 1, kMaxFrameCount);
+  const int remaining_count = gop_frame_count_ - frames_since_keyframe_;
+  if (remaining_count <= 0) return static_cast<int>(std::lround(target_count));
+  // Rounding down could make a block half as long again as the target, which a long target cannot afford.
+  const double block_count = std::max(1.0, std::ceil(remaining_count / target_count - 0.1));
+  return static_cast<int>(std::lround(remaining_count / block_count));
+}
+
+ByteView BlockBuilder::add_frame(const CapturedFrame& frame, Duration target_duration) {
+  frame_duration_ = std::clamp<Duration>(frame.duration, 1ms, 60s);
+  if (frame.frame.is_keyframe) {
+    if (!frame.follows_damage) gop_frame_count_ = frames_since_keyframe_;
+    frames_since_keyframe_ = 0;
+  } else {
+    mean_delta_frame_bytes_ += (static_cast<double>(frame.frame.data.size()) - mean_delta_frame_bytes_) / 16;
+  }
+  if (!is_open()) {
+    header_ = {.capture_time = frame.capture_time, .is_keyframe = frame.frame.is_keyframe};
+    planned_frame_count_ = plan_frame_count(target_duration);
+    media_.reserve(frame.frame.data.size() + estimate_final_size() * 5 / 4);
+  }
+  ++frames_since_keyframe_;
+  ++header_.frame_count;
+  header_.duration += frame_duration_;
+  const std::size_t previous_size = media_.size();
+  append_frame_record(frame.frame, media_);
+  return ByteView(media_).subspan(previous_size);
+}
+
+MonotonicTime BlockBuilder::get_planned_close_time() const {
+  return header_.capture_time + (planned_frame_count_ - 1) * frame_duration_;
+}
+
+MonotonicTime BlockBuilder::get_timeout() const {
+  return is_open() ? get_planned_close_time() + kCloseTolerance : kNever;
+}
+
+std::size_t BlockBuilder::estimate_final_size() const {
+  return media_.size() +
+         static_cast<std::size_t>(mean_delta_frame_bytes_ * (planned_frame_count_ - header_.frame_count));
+}
+
+Block BlockBuilder::close() { return {std::exchange(header_, {}), SharedBytes(std::exchange(media_, {}))}; }
+
+}  // namespace ridgeline

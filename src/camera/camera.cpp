@@ -1,0 +1,291 @@
+#include "camera/camera.h"
+
+#include <deque>
+
+#include "camera/admission_controller.h"
+#include "camera/block_builder.h"
+#include "camera/gateway_client.h"
+#include "camera/outgoing_block.h"
+#include "camera/redundancy_controller.h"
+#include "camera/spool.h"
+#include "camera/utc_anchor.h"
+
+namespace ridgeline {
+namespace {
+
+constexpr Duration kSourceSilenceTimeout = 1s;
+// About three minutes of video, held in memory because a block cannot be named on disk without an epoch.
+constexpr std::size_t kMaxBytesWithoutEpoch = std::size_t{32} << 20;
+// From the close of a block until the feedback that it is saved has certainly had time to arrive.
+constexpr Duration kSaveTimeout = 2500ms;
+// Backfill runs at up to this multiple of the video's rate, and stops as the price reaches kMaxBackfillPrice.
+constexpr double kBackfillRateFactor = 1.0;
+constexpr double kMinBackfillBytesPerSecond = 100'000;
+constexpr double kMaxBackfillPrice = 6;
+// While nothing is being saved, backfill only probes for the archive's return.
+constexpr Duration kBackfillProbeInterval = 5s;
+
+class Camera final : public Node {
+ public:
+  Camera(const NodeContext& context, const CameraConfig& config, std::unique_ptr<VideoSource> source)
+      : context_(context),
+        block_scope_{config.camera_key, context.id.index, SealPurpose::kBlock},
+        is_backfill_enabled_(config.mesh.protocol.link_retry_limit != 0),
+        source_(std::move(source)),
+        mesh_(context, config.mesh, [this](MonotonicTime now, const DataFrame& frame) { handle_packet(now, frame); }),
+        gateway_client_(context, config.camera_key, config.mesh.protocol, mesh_),
+        redundancy_(config.mesh.protocol),
+        admission_(mix_seed(static_cast<std::uint64_t>(context.boot_id), 2)),
+        spool_(*context.file_system, config.spool_quota_bytes),
+        frame_time_(context.boot_time) {
+    const Switches s = parse_switches(config.mesh.protocol);
+    admission_.price_scale = s.knob("shedscale", 6);
+    admission_.reference_price = s.knob("shedprice", 20);
+    admission_.watched_discount = s.knob("watched", 15);
+  }
+
+  void handle_frame(MonotonicTime now, ByteView frame) override { mesh_.handle_frame(now, frame); }
+
+  MonotonicTime poll(MonotonicTime now) override {
+    while (const std::optional<CapturedFrame> frame = source_->read_frame(now)) add_frame(now, *frame);
+    if (now >= builder_.get_timeout()) close_block(now);
+    spool_.flush(now);
+    const MonotonicTime deadline =
+        std::min({send_live_symbols(now), send_backfill(now), gateway_client_.send_statuses(now, make_status(now)),
+                  source_->get_next_read_time(now), builder_.get_timeout()});
+    return std::min(deadline, mesh_.poll(now));
+  }
+
+  void visit_metrics(const MetricVisitor& visitor) const override {
+    mesh_.visit_metrics(visitor);
+    visitor("symbol_bytes_sent_total", static_cast<double>(live_bytes_));
+    visitor("backfill_bytes_sent_total", static_cast<double>(backfill_bytes_));
+    visitor("video_bytes_captured_total", static_cast<double>(captured_bytes_));
+    visitor("spool_discarded_blocks_total", static_cast<double>(spool_.get_discarded_count()));
+    visitor("unsaved_bytes", static_cast<double>(spool_.get_size_bytes()));
+    visitor("route_price", gateway_client_.get_price());
+  }
+
+ private:
+  void handle_packet(MonotonicTime now, const DataFrame& frame) {
+    if (frame.header.kind != PacketKind::kFeedback) return;
+    const auto feedback = gateway_client_.open_feedback(now, frame.header.gateway, frame.payload);
+    if (!feedback) return;
+    utc_anchor_.add_sample(now, feedback->gateway_utc);
+    if (feedback->granted_epoch != 0 && (next_block_.epoch == 0 || feedback->has_clock_bound))
+      adopt_epoch(now, feedback->granted_epoch);
+    for (const ReceptionReport& report : feedback->reports) redundancy_.handle_report(report);
+    for (const SavedRange& range : feedback->saved_ranges) {
+      if (spool_.remove_saved(range)) save_time_ = now;
+    }
+  }
+
+  void adopt_epoch(MonotonicTime now, std::uint32_t epoch) {
+    if (epoch <= next_block_.epoch) return;
+    next_block_.epoch = epoch;
+    spool_.store_epoch(epoch);
+    gateway_client_.request_status();
+    for (Block& block : blocks_without_epoch_) {
+      block.header.id.epoch = epoch;
+      publish_block(block, now);
+    }
+    blocks_without_epoch_.clear();
+  }
+
+  [[nodiscard]] StatusMessage make_status(MonotonicTime now) const {
+    StatusMessage status{.has_epoch = next_block_.epoch != 0,
+                         .next_block = {spool_.get_epoch(), next_block_.sequence},
+                         .symbol_loss = redundancy_.get_symbol_loss(),
+                         .gop_duration = builder_.get_gop_duration(),
+                         .unsaved_bytes = spool_.get_size_bytes()};
+    if (admission_.is_shedding()) status.pause_cause = GapCause::kCongestion;
+    if (now - frame_time_ > kSourceSilenceTimeout) status.pause_cause = GapCause::kCameraSilent;
+    return status;
+  }
+
+  void add_frame(MonotonicTime now, const CapturedFrame& frame) {
+    if (builder_.must_close_before(frame)) close_block(now);
+    if (frame.follows_damage) {
+      // The unused sequence number makes viewers and the archive show the gap.
+      ++next_block_.sequence;
+      record_skipped_block(GapCause::kSourceDamaged);
+    }
+    frame_time_ = frame.capture_time + frame.duration;
+    const bool opens_block = !builder_.is_open();
+    if (opens_block) {
+      gateway_client_.select_primary(now, plan_.block_duration);
+      plan_ = redundancy_.make_plan(bytes_per_second_, gateway_client_.get_price());
+      // Keeps this block from overtaking a large one that is still queued here.
+      if (plan_.pacing_window == 0us) plan_.block_duration += std::min<Duration>(mesh_.get_queue_delay(now), 500ms);
+    }
+    const ByteView record = builder_.add_frame(frame, plan_.block_duration);
+    if (opens_block) start_sending(now, frame);
+    if (open_block_) open_block_->append(record, builder_.estimate_final_size());
+    if (builder_.is_full()) close_block(now);
+  }
+
+  void start_sending(MonotonicTime now, const CapturedFrame& first_frame) {
+    if (next_block_.epoch == 0 || !gateway_client_.get_primary()) return;
+    const bool is_keyframe = first_frame.frame.is_keyframe;
+    if (!admission_.admit(now, {is_keyframe, gateway_client_.is_watched(now), gateway_client_.get_price(),
+                                static_cast<double>(builder_.estimate_final_size()) * plan_.send_ratio,
+                                builder_.get_gop_duration()})) {
+      return;
+    }
+    open_block_.emplace(OutgoingBlock::Parameters{.id = next_block_,
+                                                  .is_keyframe = is_keyframe,
+                                                  .plan = plan_,
+                                                  .packet_header = make_packet_header(now, PacketKind::kVideo),
+                                                  .start_time = first_frame.capture_time,
+                                                  .due_time = builder_.get_planned_close_time() + plan_.block_duration},
+                        first_frame.frame.data.size(), block_scope_, make_nonce());
+  }
+
+  void close_block(MonotonicTime now) {
+    Block block = builder_.close();
+    block.header.camera = context_.id.index;
+    block.header.id = open_block_ ? open_block_->get_parameters().id : next_block_;
+    block.header.boot_id = context_.boot_id;
+    block.header.skipped_count = skipped_count_;
+    block.header.skipped_cause = skipped_cause_;
+    ++next_block_.sequence;
+    captured_bytes_ += block.media.size();
+    const double duration_s = to_seconds(block.header.duration);
+    bytes_per_second_ += (static_cast<double>(block.media.size()) - bytes_per_second_ * duration_s) / (8 + duration_s);
+
+    if (block.header.id.epoch == 0) return hold_without_epoch(block);
+    publish_block(block, open_block_ ? now + plan_.pacing_window + kSaveTimeout : now);
+    if (open_block_) {
+      skipped_count_ = 0;
+      open_block_->close(block.header);
+      closed_blocks_.push_back(*std::exchange(open_block_, std::nullopt));
+    } else if (admission_.is_shedding()) {
+      record_skipped_block(GapCause::kCongestion);
+      context_.observer->on_sent(
+          block.header.id, static_cast<int>(count_source_symbols(block.media.size(), plan_.symbol_size)), 0, true);
+    } else {
+      record_skipped_block(GapCause::kNoRoute);
+    }
+  }
+
+  void hold_without_epoch(const Block& block) {
+    context_.observer->on_captured_without_epoch(block);
+    record_skipped_block(GapCause::kNoRoute);
+    blocks_without_epoch_.push_back(block);
+    for (bytes_without_epoch_ += block.media.size(); bytes_without_epoch_ > kMaxBytesWithoutEpoch;
+         blocks_without_epoch_.pop_front()) {
+      bytes_without_epoch_ -= blocks_without_epoch_.front().media.size();
+    }
+  }
+
+  void publish_block(Block& block, MonotonicTime backfill_time) {
+    block.header.capture_utc = utc_anchor_.convert(block.header.capture_time);
+    context_.observer->on_captured(block);
+    if (is_backfill_enabled_) spool_.add(block, backfill_time);
+  }
+
+  void record_skipped_block(GapCause cause) {
+    skipped_count_ += skipped_count_ < 0xFFFF ? 1 : 0;
+    skipped_cause_ = cause;
+  }
+
+  MonotonicTime send_live_symbols(MonotonicTime now) {
+    MonotonicTime deadline = kNever;
+    std::erase_if(closed_blocks_, [&](OutgoingBlock& block) {
+      live_bytes_ += block.send_symbols(now, mesh_);
+      if (!block.is_finished()) {
+        deadline = std::min(deadline, block.get_deadline());
+        return false;
+      }
+      const OutgoingBlock::Parameters& parameters = block.get_parameters();
+      redundancy_.record_sent(parameters.id, block.get_sent_count(), parameters.plan);
+      context_.observer->on_sent(parameters.id, static_cast<int>(block.count_source_symbols()), block.get_sent_count(),
+                                 false);
+      return true;
+    });
+    if (!open_block_) return deadline;
+    live_bytes_ += open_block_->send_symbols(now, mesh_);
+    return std::min(deadline, open_block_->get_deadline());
+  }
+
+  MonotonicTime send_backfill(MonotonicTime now) {
+    if (spool_.get_size_bytes() == 0) return kNever;
+    if (now < backfill_time_) return backfill_time_;
+    backfill_time_ = now + 100ms;
+    const double spare_share = 1 - gateway_client_.get_price() / kMaxBackfillPrice;
+    const bool is_archive_saving = now - save_time_ < kSaveTimeout;
+    if (spare_share < 0.1 || !gateway_client_.is_connected() || (!is_archive_saving && now < backfill_probe_time_)) {
+      return backfill_time_;
+    }
+    const std::optional<Block> block = spool_.take_due_block(now, now + kSaveTimeout + 1s);
+    if (!block) return backfill_time_;
+
+    CodingPlan plan = plan_;
+    plan.pacing_window = 0us;
+    backfill_attempt_ = backfill_attempt_ % kMaxAttempt + 1;
+    OutgoingBlock outgoing({block->header.id, backfill_attempt_, false, plan,
+                            make_packet_header(now, PacketKind::kBackfill), now, now + 1s},
+                           block->media.size(), block_scope_, make_nonce());
+    outgoing.append(block->media.view(), block->media.size());
+    outgoing.close(block->header);
+    const std::size_t sent_bytes = outgoing.send_symbols(now, mesh_);
+    backfill_bytes_ += sent_bytes;
+    const double bytes_per_second =
+        spare_share * std::max(kBackfillRateFactor * bytes_per_second_, kMinBackfillBytesPerSecond);
+    backfill_time_ = now + from_seconds(static_cast<double>(sent_bytes) / bytes_per_second);
+    backfill_probe_time_ = now + kBackfillProbeInterval;
+    return backfill_time_;
+  }
+
+  [[nodiscard]] PacketHeader make_packet_header(MonotonicTime now, PacketKind kind) const {
+    return {.kind = kind,
+            .is_watched = gateway_client_.is_watched(now),
+            .gateway = *gateway_client_.get_primary(),
+            .endpoint = context_.id};
+  }
+
+  SealNonce make_nonce() { return {context_.boot_id, seal_counter_++}; }
+
+  NodeContext context_;
+  SealScope block_scope_;
+  bool is_backfill_enabled_;
+  std::unique_ptr<VideoSource> source_;
+  MeshNode mesh_;
+  GatewayClient gateway_client_;
+  RedundancyController redundancy_;
+  AdmissionController admission_;
+  Spool spool_;
+  UtcAnchor utc_anchor_;
+
+  BlockBuilder builder_;
+  CodingPlan plan_;
+  // The block that is filling, if it is being sent.
+  std::optional<OutgoingBlock> open_block_;
+  std::vector<OutgoingBlock> closed_blocks_;
+  std::deque<Block> blocks_without_epoch_;
+  std::size_t bytes_without_epoch_ = 0;
+  BlockId next_block_;
+  std::uint64_t seal_counter_ = 0;
+  std::uint16_t skipped_count_ = 0;
+  GapCause skipped_cause_ = GapCause::kNoRoute;
+  MonotonicTime frame_time_;
+  double bytes_per_second_ = 1.5e6 / 8;
+
+  MonotonicTime save_time_ = kDistantPast;
+  MonotonicTime backfill_time_ = kDistantPast;
+  MonotonicTime backfill_probe_time_ = kDistantPast;
+  std::uint8_t backfill_attempt_ = 0;
+
+  std::uint64_t live_bytes_ = 0;
+  std::uint64_t backfill_bytes_ = 0;
+  std::uint64_t captured_bytes_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Node> make_camera(const NodeContext& context, const CameraConfig& config,
+                                  std::unique_ptr<VideoSource> source) {
+  return std::make_unique<Camera>(context, config, std::move(source));
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,129 @@
+#include "camera/gateway_client.h"
+
+namespace ridgeline {
+namespace {
+
+constexpr Duration kHandshakeInterval = 200ms;
+constexpr Duration kPrimaryInterval = 500ms;
+constexpr Duration kStandbyInterval = 5s;
+// The previous gateway still has to report its last blocks as saved.
+constexpr Duration kPrimaryLinger = 2s;
+// Covers a gateway switch, after which the new gateway may not yet know the demand.
+constexpr Duration kWatchedLinger = 3s;
+constexpr std::uint32_t kMaxStatusLag = 64;
+constexpr double kSwitchMarginM = 1000;
+// A difference that prices cannot explain: the gateway has made itself a last resort.
+constexpr double kImmediateSwitchMarginM = 150'000;
+constexpr double kSilentGatewayPenaltyM = 1e6;
+
+}  // namespace
+
+GatewayClient::GatewayClient(const NodeContext& context, const Key& camera_key, const ProtocolOptions& options,
+                             MeshNode& mesh)
+    : self_(context.id),
+      boot_id_(context.boot_id),
+      status_scope_{camera_key, context.id.index, SealPurpose::kStatus},
+      feedback_scope_{camera_key, context.id.index, SealPurpose::kFeedback, context.boot_id},
+      // Without link retries, half of all exchanges fail on a working route.
+      max_unanswered_count_(options.link_retry_limit < 0 ? 4 : 16),
+      mesh_(mesh),
+      random_(mix_seed(static_cast<std::uint64_t>(context.boot_id), 1)) {
+  const Switches s = parse_switches(options);
+  metres_per_price_ = s.knob("gwprice", 2000);
+  switch_rate_ = s.knob("gwrate", 0.1);
+}
+
+std::optional<FeedbackMessage> GatewayClient::open_feedback(MonotonicTime now, GatewayId gateway, ByteView payload) {
+  const auto match = contacts_.find(gateway);
+  const std::optional<OpenedMessage> opened = open_message(feedback_scope_, Bytes(payload.begin(), payload.end()));
+  std::optional<FeedbackMessage> feedback = opened ? decode_feedback(opened->plaintext.view()) : std::nullopt;
+  if (!feedback || match == contacts_.end()) return std::nullopt;
+
+  Contact& contact = match->second;
+  const bool is_same_boot = contact.echo && contact.echo->gateway_boot_id == opened->nonce.sender_boot_id;
+  if ((is_same_boot && opened->nonce.counter <= contact.feedback_counter) ||
+      static_cast<std::uint32_t>(status_counter_) - feedback->status_counter > kMaxStatusLag) {
+    return std::nullopt;
+  }
+  contact.echo = {opened->nonce.sender_boot_id, feedback->gateway_time, now};
+  contact.feedback_counter = opened->nonce.counter;
+  contact.has_clock_bound = feedback->has_clock_bound;
+  contact.unanswered_count = 0;
+  if (!is_same_boot || (feedback->is_watched && !is_watched(now))) contact.status_time = kDistantPast;
+  if (feedback->is_watched) watched_until_ = now + kWatchedLinger;
+  return feedback;
+}
+
+bool GatewayClient::is_answering(const Contact& contact) const {
+  return contact.has_clock_bound && contact.unanswered_count <= max_unanswered_count_;
+}
+
+Duration GatewayClient::get_status_interval(MonotonicTime now, const Contact& contact) const {
+  const bool is_in_use = now - contact.primary_time < kPrimaryLinger;
+  if (!contact.has_clock_bound && contact.unanswered_count <= 4 * max_unanswered_count_) return kHandshakeInterval;
+  return is_in_use || contact.unanswered_count > 1 ? kPrimaryInterval : kStandbyInterval;
+}
+
+MonotonicTime GatewayClient::send_statuses(MonotonicTime now, StatusMessage status) {
+  if (!primary_) select_primary(now, 0us);
+  MonotonicTime deadline = kNever;
+  for (const Route& route : mesh_.get_routing_table().get_routes()) {
+    if (!route.is_reachable()) continue;
+    Contact& contact = contacts_[route.gateway];
+    status.is_primary = route.gateway == primary_;
+    if (status.is_primary) contact.primary_time = now;
+    if (now >= contact.status_time + get_status_interval(now, contact)) {
+      contact.status_time = now;
+      ++contact.unanswered_count;
+      status.is_watched = is_watched(now);
+      status.echo = contact.echo;
+      mesh_.send_packet(now, {.kind = PacketKind::kStatus, .gateway = route.gateway, .endpoint = self_},
+                        seal_message(status_scope_, {boot_id_, ++status_counter_}, encode_status(status)), now + 200ms);
+    }
+    deadline = std::min(deadline, contact.status_time + get_status_interval(now, contact));
+  }
+  return deadline;
+}
+
+void GatewayClient::request_status() {
+  if (primary_) contacts_[*primary_].status_time = kDistantPast;
+}
+
+void GatewayClient::select_primary(MonotonicTime now, Duration elapsed) {
+  const Route* best = nullptr;
+  double best_cost = std::numeric_limits<double>::max();
+  double primary_cost = std::numeric_limits<double>::max();
+  for (const Route& route : mesh_.get_routing_table().get_routes()) {
+    if (!route.is_reachable()) continue;
+    const double cost = route.distance_m + metres_per_price_ * route.price +
+                        (is_answering(contacts_[route.gateway]) ? 0 : kSilentGatewayPenaltyM);
+    if (route.gateway == primary_) primary_cost = cost;
+    if (cost < best_cost) {
+      best = &route;
+      best_cost = cost;
+    }
+  }
+  if (!best) return;
+  // Cameras move one by one, at a rate that grows with the gain, so that the prices can follow.
+  const double gain_m = primary_cost - best_cost;
+  const double switch_probability = switch_rate_ * to_seconds(elapsed) * (gain_m - kSwitchMarginM) / 5000;
+  if (gain_m > kImmediateSwitchMarginM || random_.draw_bernoulli(switch_probability) ||
+      (gain_m > kSwitchMarginM && best->price < 1 && elapsed > 0us && random_.draw_bernoulli(0.2) &&
+       status_counter_ < 16)) {
+    primary_ = best->gateway;
+    contacts_[*primary_].primary_time = now;
+    request_status();
+  }
+}
+
+bool GatewayClient::is_connected() const {
+  const Route* const route = primary_ ? mesh_.get_routing_table().find_route(*primary_) : nullptr;
+  return route && route->is_reachable() && is_answering(contacts_.at(*primary_));
+}
+
+double GatewayClient::get_price() const {
+  const Route* const route = primary_ ? mesh_.get_routing_table().find_route(*primary_) : nullptr;
+  return route ? route->price : 0;
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+
+#include "mesh/mesh_node.h"
+#include "wire/camera_messages.h"
+#include "wire/sealing.h"
+
+namespace ridgeline {
+
+// The camera's side of the status and feedback exchange, and its choice of gateway. It keeps a standby gateway's clock
+// bound fresh, so that a failover needs no handshake.
+class GatewayClient {
+ public:
+  GatewayClient(const NodeContext& context, const Key& camera_key, const ProtocolOptions& options, MeshNode& mesh);
+
+  // Empty if `payload` is not authentic and fresh feedback.
+  std::optional<FeedbackMessage> open_feedback(MonotonicTime now, GatewayId gateway, ByteView payload);
+  // Sends `status` to the gateways that are due one, and returns when to call again.
+  MonotonicTime send_statuses(MonotonicTime now, StatusMessage status);
+  // Makes the primary gateway due a status.
+  void request_status();
+
+  // Reconsiders the choice of gateway. `elapsed` is the time since the last call.
+  void select_primary(MonotonicTime now, Duration elapsed);
+  [[nodiscard]] std::optional<GatewayId> get_primary() const { return primary_; }
+  // The primary gateway is reachable and answers.
+  [[nodiscard]] bool is_connected() const;
+  // The primary route's price.
+  [[nodiscard]] double get_price() const;
+  [[nodiscard]] bool is_watched(MonotonicTime now) const { return now < watched_until_; }
+
+ private:
+  struct Contact {
+    std::optional<ClockEcho> echo;
+    std::uint64_t feedback_counter = 0;
+    bool has_clock_bound = false;
+    int unanswered_count = 0;
+    MonotonicTime status_time = kDistantPast;
+    MonotonicTime primary_time = kDistantPast;
+  };
+
+  [[nodiscard]] bool is_answering(const Contact& contact) const;
+  [[nodiscard]] Duration get_status_interval(MonotonicTime now, const Contact& contact) const;
+
+  NodeId self_;
+  BootId boot_id_;
+  SealScope status_scope_;
+  SealScope feedback_scope_;
+  int max_unanswered_count_;
+  MeshNode& mesh_;
+  Random random_;
+  std::map<GatewayId, Contact> contacts_;
+  std::optional<GatewayId> primary_;
+  std::uint64_t status_counter_ = 0;
+  MonotonicTime watched_until_ = kDistantPast;
+  double metres_per_price_, switch_rate_;
+};
+
+}  // namespace ridgeline

@@ -1,0 +1,96 @@
+#include "camera/outgoing_block.h"
+
+namespace ridgeline {
+namespace {
+
+// Short against the pacing window, and long enough that relays handle several frames per wake-up.
+constexpr Duration kPacingInterval = 33ms;
+// A paced block has no common due time.
+constexpr Duration kPacedTimeToDue = 200ms;
+
+// The reception overhead that 99% of blocks stay within.
+std::size_t count_overhead_symbols(CodeKind code, std::size_t source_count) {
+  if (code == CodeKind::kRobustSoliton) return static_cast<std::size_t>(9 * std::sqrt(source_count));
+  return code == CodeKind::kTunedBinary ? 7 : 0;
+}
+
+}  // namespace
+
+OutgoingBlock::OutgoingBlock(Parameters parameters, std::size_t first_frame_size, const SealScope& scope,
+                             SealNonce nonce)
+    : parameters_(std::move(parameters)), sealer_(scope, nonce) {
+  if (first_frame_size > parameters_.plan.symbol_size * kMaxSourceSymbolCount / 2) {
+    parameters_.plan.symbol_size = kMaxSymbolBytes;
+  }
+}
+
+void OutgoingBlock::append(ByteView media, std::size_t estimated_final_size) {
+  sealer_.append(media);
+  sealed_size_ = estimated_final_size;
+}
+
+void OutgoingBlock::close(const BlockHeader& header) {
+  sealer_.append(encode_block_trailer(header));
+  sealer_.finish();
+  sealed_size_ = sealer_.get_sealed().size();
+  is_closed_ = true;
+}
+
+std::size_t OutgoingBlock::count_source_symbols() const {
+  return ridgeline::count_source_symbols(sealed_size_, parameters_.plan.symbol_size);
+}
+
+std::size_t OutgoingBlock::count_symbols() const {
+  const CodingPlan& plan = parameters_.plan;
+  const std::size_t needed_count = count_source_symbols() + count_overhead_symbols(plan.code, count_source_symbols());
+  const double send_ratio = parameters_.is_keyframe ? plan.keyframe_send_ratio : plan.send_ratio;
+  const auto count = static_cast<std::size_t>(std::ceil(send_ratio * static_cast<double>(needed_count)));
+  return std::max(sent_count_, count + plan.extra_symbol_count);
+}
+
+std::size_t OutgoingBlock::count_due_symbols(MonotonicTime now) {
+  const CodingPlan& plan = parameters_.plan;
+  const std::size_t filled_count = is_systematic(plan.code) ? sealer_.get_sealed().size() / plan.symbol_size : 0;
+  const std::size_t available_count = (is_closed_ ? count_symbols() : filled_count) - sent_count_;
+  if (plan.pacing_window == 0us) return available_count;
+
+  if (deadline_ != kNever && now < deadline_) return 0;
+  deadline_ = now + kPacingInterval;
+  const auto interval_count = static_cast<std::size_t>(
+      std::max<std::int64_t>(1, (parameters_.start_time + plan.pacing_window - now) / kPacingInterval));
+  return std::min(available_count, (count_symbols() - sent_count_ + interval_count / 2) / interval_count);
+}
+
+std::size_t OutgoingBlock::send_symbols(MonotonicTime now, MeshNode& mesh) {
+  const CodingPlan& plan = parameters_.plan;
+  const ByteView sealed = sealer_.get_sealed();
+  const std::size_t end_id = sent_count_ + count_due_symbols(now);
+  std::size_t sent_bytes = 0;
+  const auto send = [&](ByteView data) {
+    const Symbol symbol{parameters_.id,
+                        parameters_.attempt,
+                        static_cast<std::uint8_t>(plan.code),
+                        static_cast<std::uint16_t>(sent_count_++),
+                        plan.symbol_size,
+                        is_closed_ ? sealed.size() : 0,
+                        data};
+    mesh.send_packet(now, parameters_.packet_header, encode_symbol(symbol),
+                     plan.pacing_window > 0us ? now + kPacedTimeToDue : parameters_.due_time);
+    sent_bytes += data.size();
+  };
+
+  while (is_systematic(plan.code) && sent_count_ < end_id && sent_count_ * plan.symbol_size < sealed.size()) {
+    const ByteView rest = sealed.subspan(sent_count_ * plan.symbol_size);
+    send(rest.first(std::min(rest.size(), plan.symbol_size)));
+  }
+  if (sent_count_ < end_id) {
+    Bytes repair((end_id - sent_count_) * plan.symbol_size);
+    encode_symbols(plan.code, sealed, plan.symbol_size, static_cast<std::uint32_t>(sent_count_), repair);
+    for (std::size_t offset = 0; offset < repair.size(); offset += plan.symbol_size) {
+      send(ByteView(repair).subspan(offset, plan.symbol_size));
+    }
+  }
+  return sent_bytes;
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,1 @@
+ridgeline_add_library(gateway_radio ridgeline_mesh ridgeline_fountain)

@@ -1,0 +1,61 @@
+#include "gateway/radio/block_assembler.h"
+
+#include <algorithm>
+
+namespace ridgeline {
+namespace {
+
+// Bounds the memory that forged symbols can take. A camera at 30 blocks a second needs 78.
+constexpr std::size_t kMaxAssemblyCount = 128;
+
+ReceptionReport make_report(BlockId block, const std::vector<bool>& is_received, bool is_congested) {
+  std::size_t isolated_loss_count = 0;
+  for (std::size_t id = 1; id + 1 < is_received.size(); ++id) {
+    isolated_loss_count += !is_received[id] && is_received[id - 1] && is_received[id + 1] ? 1 : 0;
+  }
+  return {static_cast<std::uint16_t>(block.sequence),
+          static_cast<std::uint16_t>(std::count(is_received.begin(), is_received.end(), true)),
+          static_cast<std::uint8_t>(std::min<std::size_t>(isolated_loss_count, 255)), is_congested};
+}
+
+}  // namespace
+
+BlockAssembler::Result BlockAssembler::add_symbol(MonotonicTime now, const Symbol& symbol, bool is_congested) {
+  const auto match = std::find_if(assemblies_.rbegin(), assemblies_.rend(), [&](const Assembly& assembly) {
+    return assembly.block == symbol.block && assembly.attempt == symbol.attempt;
+  });
+  const bool is_new = match == assemblies_.rend();
+  if (is_new) {
+    if (symbol.attempt == 0 && symbol.block <= last_expired_block_) return {Outcome::kDuplicate};
+    if (assemblies_.size() == kMaxAssemblyCount) return {Outcome::kRejected};
+    assemblies_.push_back({symbol.block, symbol.attempt, symbol.code, symbol.symbol_size, now + kAssemblyLifetime,
+                           FountainDecoder(static_cast<CodeKind>(symbol.code), symbol.symbol_size)});
+  }
+  Assembly& assembly = is_new ? assemblies_.back() : *match;
+  if (symbol.code != assembly.code || symbol.symbol_size != assembly.symbol_size) return {Outcome::kRejected};
+
+  if (symbol.id >= assembly.is_received.size()) assembly.is_received.resize(symbol.id + 1);
+  if (assembly.is_received[symbol.id]) return {Outcome::kDuplicate};
+  assembly.is_received[symbol.id] = true;
+  assembly.is_congested |= is_congested;
+  if (!assembly.decoder || !assembly.decoder->add_symbol(symbol.id, symbol.sealed_size, symbol.data)) return {};
+  return {Outcome::kAdded, std::exchange(assembly.decoder, std::nullopt)->take_block()};
+}
+
+void BlockAssembler::mark_verified(BlockId block) {
+  for (Assembly& assembly : assemblies_) assembly.is_verified |= assembly.block == block && assembly.attempt == 0;
+}
+
+std::vector<BlockAssembler::Summary> BlockAssembler::remove_expired(MonotonicTime now) {
+  std::vector<Summary> summaries;
+  auto assembly = assemblies_.begin();
+  for (; assembly != assemblies_.end() && assembly->expiry_time <= now; ++assembly) {
+    if (assembly->attempt != 0) continue;
+    summaries.push_back({assembly->block, make_report(assembly->block, assembly->is_received, assembly->is_congested)});
+    if (assembly->is_verified) last_expired_block_ = std::max(last_expired_block_, assembly->block);
+  }
+  assemblies_.erase(assemblies_.begin(), assembly);
+  return summaries;
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "fountain/code.h"
+#include "wire/camera_messages.h"
+
+namespace ridgeline {
+
+// Collects the symbols of one camera's blocks. It keeps counting a block's symbols after it has decoded, since the
+// camera sizes its redundancy from how many arrive.
+class BlockAssembler {
+ public:
+  // Longer than a block's pacing window plus its time in the mesh.
+  static constexpr Duration kAssemblyLifetime = 2600ms;
+
+  enum class Outcome { kAdded, kDuplicate, kRejected };
+  struct Result {
+    Outcome outcome = Outcome::kAdded;
+    // Set by the symbol that completes the block.
+    std::optional<Bytes> sealed_block;
+  };
+  Result add_symbol(MonotonicTime now, const Symbol& symbol, bool is_congested);
+
+  struct Summary {
+    BlockId block;
+    ReceptionReport report;
+  };
+  // Removes the expired assemblies, and returns the summaries of the live ones.
+  std::vector<Summary> remove_expired(MonotonicTime now);
+
+  // Symbols of this live block will be ignored once its assembly has expired. Call it only for a verified block.
+  void mark_verified(BlockId block);
+
+ private:
+  struct Assembly {
+    BlockId block;
+    std::uint8_t attempt = 0;
+    std::uint8_t code = 0;
+    std::size_t symbol_size = 0;
+    MonotonicTime expiry_time;
+    // Empty once decoded.
+    std::optional<FountainDecoder> decoder;
+    std::vector<bool> is_received;
+    bool is_congested = false;
+    bool is_verified = false;
+  };
+
+  // Oldest first.
+  std::vector<Assembly> assemblies_;
+  BlockId last_expired_block_;
+};
+
+}  // namespace ridgeline

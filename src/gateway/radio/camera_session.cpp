@@ -1,0 +1,96 @@
+#include "gateway/radio/camera_session.h"
+
+#include <algorithm>
+
+namespace ridgeline {
+namespace {
+
+constexpr std::size_t kMaxBootCount = 4;
+constexpr std::size_t kReportCount = 6;
+constexpr std::size_t kMaxPendingRanges = 64;
+// If all of these are lost, the camera backfills a block that is already saved, which is harmless.
+constexpr int kRangeRepeatCount = 4;
+
+// Epochs start from the time, so that they still increase when every node that knew the last one is down.
+std::uint32_t convert_to_epoch(UtcTime utc) {
+  constexpr std::chrono::sys_days kOrigin{std::chrono::January / 1 / 2026};
+  return static_cast<std::uint32_t>(std::clamp<std::int64_t>((utc - kOrigin) / 1s, 1, 0xF0000000));
+}
+
+}  // namespace
+
+bool CameraSession::accept_status(SealNonce nonce, const StatusMessage& status, BootId gateway_boot_id, UtcTime utc) {
+  const auto match = std::ranges::find(boots_, nonce.sender_boot_id, &Boot::id);
+  if (match == boots_.end()) {
+    if (boots_.size() == kMaxBootCount) boots_.erase(std::ranges::min_element(boots_, {}, &Boot::epoch));
+    boots_.push_front({nonce.sender_boot_id});
+  } else if (nonce.counter <= match->status_counter) {
+    return false;
+  } else {
+    std::rotate(boots_.begin(), match, match + 1);
+  }
+
+  Boot& boot = boots_.front();
+  boot.status_counter = nonce.counter;
+  boot.epoch = status.has_epoch ? status.next_block.epoch : 0;
+  if (status.echo && status.echo->gateway_boot_id == gateway_boot_id) {
+    boot.clock.add_sample(status.echo->gateway_time, status.echo->camera_time);
+  }
+  observe_epoch(status.next_block.epoch);
+
+  // A running boot has an outdated epoch only if it was granted without knowledge of an earlier one.
+  if (is_current_boot()) {
+    boot.granted_epoch = 0;
+  } else if (boot.granted_epoch <= highest_epoch_) {
+    boot.granted_epoch = highest_granted_epoch_ =
+        std::max(convert_to_epoch(utc), std::max(highest_epoch_, highest_granted_epoch_) + 1);
+  }
+  return true;
+}
+
+bool CameraSession::is_current_boot() const {
+  const std::uint32_t epoch = boots_.front().epoch;
+  return epoch != 0 && epoch == highest_epoch_ && std::ranges::count(boots_, epoch, &Boot::epoch) == 1;
+}
+
+FeedbackMessage CameraSession::make_feedback() {
+  const Boot& boot = boots_.front();
+  FeedbackMessage feedback{.status_counter = static_cast<std::uint32_t>(boot.status_counter),
+                           .granted_epoch = boot.granted_epoch,
+                           .has_clock_bound = boot.clock.compute_earliest_local_time({}).has_value(),
+                           .reports = {reports_.begin(), reports_.end()}};
+  for (PendingRange& pending : saved_ranges_) {
+    if (feedback.saved_ranges.size() == kMaxSavedRanges) break;
+    if (pending.report_count == kRangeRepeatCount) continue;
+    ++pending.report_count;
+    feedback.saved_ranges.push_back(pending.range);
+  }
+  return feedback;
+}
+
+void CameraSession::add_report(const ReceptionReport& report) {
+  reports_.push_back(report);
+  if (reports_.size() > kReportCount) reports_.pop_front();
+}
+
+void CameraSession::mark_saved(BlockId block) {
+  std::uint64_t first = block.to_number();
+  std::uint64_t end = first + 1;
+  std::erase_if(saved_ranges_, [&](const PendingRange& pending) {
+    const std::uint64_t other_first = pending.range.first.to_number();
+    const std::uint64_t other_end = other_first + pending.range.block_count;
+    if (other_end < first || other_first > end) return false;
+    first = std::min(first, other_first);
+    end = std::max(end, other_end);
+    return true;
+  });
+  saved_ranges_.push_front({{BlockId::from_number(first), static_cast<std::uint32_t>(end - first)}});
+  if (saved_ranges_.size() > kMaxPendingRanges) saved_ranges_.pop_back();
+}
+
+std::optional<MonotonicTime> CameraSession::compute_capture_time(const BlockHeader& header) const {
+  const auto boot = std::ranges::find(boots_, header.boot_id, &Boot::id);
+  return boot == boots_.end() ? std::nullopt : boot->clock.compute_earliest_local_time(header.capture_time);
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+
+#include "core/clock_bound.h"
+#include "wire/camera_messages.h"
+#include "wire/sealing.h"
+
+namespace ridgeline {
+
+// What a gateway knows about one camera's boots, and what it has to tell the camera. All of it is soft state.
+class CameraSession {
+ public:
+  // Returns false if `status` is a replay or has been overtaken. `gateway_boot_id` is this gateway's.
+  bool accept_status(SealNonce nonce, const StatusMessage& status, BootId gateway_boot_id, UtcTime utc);
+  // Whether the sender of the last accepted status has the newest epoch.
+  [[nodiscard]] bool is_current_boot() const;
+  // The sender of the last accepted status.
+  [[nodiscard]] BootId get_boot_id() const { return boots_.front().id; }
+
+  // Answers the last accepted status, except for the fields that describe the gateway.
+  FeedbackMessage make_feedback();
+
+  void observe_epoch(std::uint32_t epoch) { highest_epoch_ = std::max(highest_epoch_, epoch); }
+  void add_report(const ReceptionReport& report);
+  void mark_saved(BlockId block);
+  // On the gateway's clock, and never later than the truth.
+  [[nodiscard]] std::optional<MonotonicTime> compute_capture_time(const BlockHeader& header) const;
+
+ private:
+  struct Boot {
+    BootId id{};
+    std::uint64_t status_counter = 0;
+    // 0 until the camera confirms one.
+    std::uint32_t epoch = 0;
+    // An offer that the camera has not answered.
+    std::uint32_t granted_epoch = 0;
+    ClockBound clock;
+  };
+  struct PendingRange {
+    SavedRange range;
+    int report_count = 0;
+  };
+
+  // The most recently heard first. Several are kept so that a replayed status cannot displace the running boot.
+  std::deque<Boot> boots_;
+  std::uint32_t highest_epoch_ = 0;
+  std::uint32_t highest_granted_epoch_ = 0;
+  std::deque<ReceptionReport> reports_;
+  // The most recently extended first.
+  std::deque<PendingRange> saved_ranges_;
+};
+
+}  // namespace ridgeline
