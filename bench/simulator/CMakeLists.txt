@@ -1,6 +1,3 @@
-if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/camera/CMakeLists.txt)
-  return()
-endif()
 add_executable(simulator_bench simulator_bench.cpp)
 target_include_directories(simulator_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(simulator_bench PRIVATE ridgeline_testbed_simulator benchmark::benchmark)

@@ -1,14 +1,9 @@
 file(GLOB subcommand_sources CONFIGURE_DEPENDS cli_*.cpp)
-if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/camera/CMakeLists.txt)
-  list(FILTER subcommand_sources EXCLUDE REGEX "cli_(up|demo)")
-endif()
 add_executable(ridgeline ridgeline_main.cpp run_display.cpp ${subcommand_sources})
 target_compile_definitions(ridgeline PRIVATE RIDGELINE_VERSION="${PROJECT_VERSION}")
-target_link_libraries(ridgeline PRIVATE ridgeline_testbed_simulator ridgeline_client ridgeline_client_websocket ridgeline_media_ffmpeg CLI11::CLI11)
-if(EXISTS ${PROJECT_SOURCE_DIR}/src/camera/CMakeLists.txt)
-  target_link_libraries(ridgeline PRIVATE ridgeline_testbed_up)
-  add_subdirectory(node)
-endif()
+target_link_libraries(ridgeline PRIVATE ridgeline_testbed_simulator ridgeline_testbed_up ridgeline_client
+                                        ridgeline_client_websocket ridgeline_media_ffmpeg CLI11::CLI11)
+add_subdirectory(node)
 
 set(demo_scenario ${PROJECT_SOURCE_DIR}/scenarios/demo.toml)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${demo_scenario})

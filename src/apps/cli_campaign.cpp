@@ -1,4 +1,3 @@
-#ifdef RIDGELINE_HAS_ROLES
 #include <fmt/format.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -95,4 +94,3 @@ const Subcommand kCampaign("campaign", "Check the five promises under random fau
 
 }  // namespace
 }  // namespace ridgeline
-#endif

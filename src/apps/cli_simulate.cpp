@@ -1,4 +1,3 @@
-#ifdef RIDGELINE_HAS_ROLES
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -43,4 +42,3 @@ const Subcommand kSimulate("simulate", "Run a scenario in deterministic virtual 
 
 }  // namespace
 }  // namespace ridgeline
-#endif

@@ -206,8 +206,7 @@ std::uint32_t NodeConfig::count_wired_nodes(Role role) const {
   return std::ranges::count_if(wired.peers, has_role) + (id.role == role ? 1 : 0);
 }
 
-ProtocolOptions read_protocol_options(const TomlTable& table) {
-  ProtocolOptions options;
+ProtocolOptions read_protocol_options(const TomlTable& table, ProtocolOptions options) {
   for (const std::string& key : table.list_keys()) {
     if (key == "link_retry_limit") {
       options.link_retry_limit = static_cast<int>(*table.find_integer(key, -1, 255));

@@ -73,7 +73,7 @@ NodeConfig load_node_config(const std::filesystem::path& path);
 // path in `config` is relative to `directory`. Throws std::system_error.
 std::filesystem::path write_node_config(const std::filesystem::path& directory, const NodeConfig& config);
 
-// Reads the [protocol] table of a configuration file or a scenario.
-ProtocolOptions read_protocol_options(const TomlTable& table);
+// Reads the [protocol] table of a configuration file or a scenario. Absent keys keep their value in `options`.
+ProtocolOptions read_protocol_options(const TomlTable& table, ProtocolOptions options = {});
 
 }  // namespace ridgeline

@@ -1,4 +1,1 @@
-if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/camera/CMakeLists.txt)
-  return()
-endif()
 ridgeline_add_test(model ridgeline_testbed_model)

@@ -1,5 +1,2 @@
-if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/camera/CMakeLists.txt)
-  return()
-endif()
 ridgeline_add_test(up ridgeline_testbed_up)
 add_dependencies(up_test ridgeline)

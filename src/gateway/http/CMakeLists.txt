@@ -3,8 +3,3 @@ ridgeline_add_library(gateway_http ridgeline_gateway ridgeline_client ridgeline_
                       PkgConfig::PROMETHEUS spdlog::spdlog)
 # For the subcommands that export footage and make credentials.
 target_link_libraries(ridgeline PRIVATE ridgeline_gateway_http)
-
-# Lets programs that inject their own CameraReceiver link in a tree without the radio side.
-if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/gateway/radio/CMakeLists.txt AND NOT TARGET ridgeline_gateway_radio)
-  add_library(ridgeline_gateway_radio INTERFACE)
-endif()

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "config/node_config.h"
 #include "core/error.h"
 #include "runtime/text_file.h"
 #include "testbed/model/default_valley.h"
@@ -114,19 +115,6 @@ void read_radio(const TomlTable& table, RadioSettings& radio) {
   read_number(table, "duplication_rate", 0, 1, radio.duplication_rate);
 }
 
-void read_protocol(const TomlTable& table, ProtocolOptions& protocol) {
-  read_integer(table, "link_retry_limit", -1, 255, protocol.link_retry_limit);
-  for (const std::string& key : table.list_keys()) {
-    if (key == "link_retry_limit") continue;
-    const std::string& value = protocol.switches[key] = *table.find_scalar_text(key);
-    try {
-      validate_protocol_switch(key, value);
-    } catch (const ConfigError& error) {
-      throw ConfigError(fmt::format("{}: {}", table.describe_key(key), error.what()));
-    }
-  }
-}
-
 void read_video(const TomlTable& table, VideoSettings& video) {
   if (const std::optional<std::string> source = table.find_string("source")) {
     video.source = *source;
@@ -172,7 +160,7 @@ void read_document(const TomlTable& root, Scenario& scenario, std::optional<std:
   read_number(root, "drain_s", 0, kMaxScenarioSeconds, scenario.drain);
   read_topology(open_table("topology"), scenario.topology, gateway_count);
   read_radio(open_table("radio"), scenario.radio);
-  read_protocol(open_table("protocol"), scenario.protocol);
+  scenario.protocol = read_protocol_options(open_table("protocol"), scenario.protocol);
   read_video(open_table("video"), scenario.video);
   read_viewers(open_table("viewers"), scenario.viewers);
   read_archive(open_table("archive"), scenario.archive);
