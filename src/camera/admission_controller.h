@@ -24,8 +24,6 @@ class AdmissionController {
   bool admit(MonotonicTime now, const Request& request);
   [[nodiscard]] bool is_shedding() const { return is_shedding_; }
 
-  double price_scale = 6, reference_price = 20, watched_discount = 15;
-
  private:
   Random random_;
   bool is_shedding_ = false;

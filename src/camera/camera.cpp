@@ -37,12 +37,7 @@ class Camera final : public Node {
         redundancy_(config.mesh.protocol),
         admission_(mix_seed(static_cast<std::uint64_t>(context.boot_id), 2)),
         spool_(*context.file_system, config.spool_quota_bytes),
-        frame_time_(context.boot_time) {
-    const Switches s = parse_switches(config.mesh.protocol);
-    admission_.price_scale = s.knob("shedscale", 6);
-    admission_.reference_price = s.knob("shedprice", 20);
-    admission_.watched_discount = s.knob("watched", 15);
-  }
+        frame_time_(context.boot_time) {}
 
   void handle_frame(MonotonicTime now, ByteView frame) override { mesh_.handle_frame(now, frame); }
 
@@ -116,7 +111,7 @@ class Camera final : public Node {
       gateway_client_.select_primary(now, plan_.block_duration);
       plan_ = redundancy_.make_plan(bytes_per_second_, gateway_client_.get_price());
       // Keeps this block from overtaking a large one that is still queued here.
-      if (plan_.pacing_window == 0us) plan_.block_duration += std::min<Duration>(mesh_.get_queue_delay(now), 500ms);
+      if (plan_.pacing_window == 0us) plan_.block_duration += std::min<Duration>(mesh_.get_queue_delay(), 500ms);
     }
     const ByteView record = builder_.add_frame(frame, plan_.block_duration);
     if (opens_block) start_sending(now, frame);

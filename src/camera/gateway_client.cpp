@@ -11,7 +11,12 @@ constexpr Duration kPrimaryLinger = 2s;
 // Covers a gateway switch, after which the new gateway may not yet know the demand.
 constexpr Duration kWatchedLinger = 3s;
 constexpr std::uint32_t kMaxStatusLag = 64;
+constexpr double kMetresPerPrice = 2000;
 constexpr double kSwitchMarginM = 1000;
+// Switches per second, per metre of gain beyond the margin.
+constexpr double kSwitchRatePerMetre = 2e-5;
+// The first gateway to answer need not be the nearest, so a camera that has just started moves sooner.
+constexpr std::uint64_t kStartupStatusCount = 16;
 // A difference that prices cannot explain: the gateway has made itself a last resort.
 constexpr double kImmediateSwitchMarginM = 150'000;
 constexpr double kSilentGatewayPenaltyM = 1e6;
@@ -27,11 +32,7 @@ GatewayClient::GatewayClient(const NodeContext& context, const Key& camera_key, 
       // Without link retries, half of all exchanges fail on a working route.
       max_unanswered_count_(options.link_retry_limit < 0 ? 4 : 16),
       mesh_(mesh),
-      random_(mix_seed(static_cast<std::uint64_t>(context.boot_id), 1)) {
-  const Switches s = parse_switches(options);
-  metres_per_price_ = s.knob("gwprice", 2000);
-  switch_rate_ = s.knob("gwrate", 0.1);
-}
+      random_(mix_seed(static_cast<std::uint64_t>(context.boot_id), 1)) {}
 
 std::optional<FeedbackMessage> GatewayClient::open_feedback(MonotonicTime now, GatewayId gateway, ByteView payload) {
   const auto match = contacts_.find(gateway);
@@ -95,7 +96,7 @@ void GatewayClient::select_primary(MonotonicTime now, Duration elapsed) {
   double primary_cost = std::numeric_limits<double>::max();
   for (const Route& route : mesh_.get_routing_table().get_routes()) {
     if (!route.is_reachable()) continue;
-    const double cost = route.distance_m + metres_per_price_ * route.price +
+    const double cost = route.distance_m + kMetresPerPrice * route.price +
                         (is_answering(contacts_[route.gateway]) ? 0 : kSilentGatewayPenaltyM);
     if (route.gateway == primary_) primary_cost = cost;
     if (cost < best_cost) {
@@ -106,10 +107,10 @@ void GatewayClient::select_primary(MonotonicTime now, Duration elapsed) {
   if (!best) return;
   // Cameras move one by one, at a rate that grows with the gain, so that the prices can follow.
   const double gain_m = primary_cost - best_cost;
-  const double switch_probability = switch_rate_ * to_seconds(elapsed) * (gain_m - kSwitchMarginM) / 5000;
-  if (gain_m > kImmediateSwitchMarginM || random_.draw_bernoulli(switch_probability) ||
-      (gain_m > kSwitchMarginM && best->price < 1 && elapsed > 0us && random_.draw_bernoulli(0.2) &&
-       status_counter_ < 16)) {
+  const bool is_starting = status_counter_ < kStartupStatusCount && gain_m > kSwitchMarginM && best->price < 1;
+  const double switch_probability =
+      to_seconds(elapsed) * (is_starting ? 1 : kSwitchRatePerMetre * (gain_m - kSwitchMarginM));
+  if (gain_m > kImmediateSwitchMarginM || random_.draw_bernoulli(switch_probability)) {
     primary_ = best->gateway;
     contacts_[*primary_].primary_time = now;
     request_status();

@@ -54,7 +54,6 @@ class GatewayClient {
   std::optional<GatewayId> primary_;
   std::uint64_t status_counter_ = 0;
   MonotonicTime watched_until_ = kDistantPast;
-  double metres_per_price_, switch_rate_;
 };
 
 }  // namespace ridgeline

@@ -21,6 +21,10 @@ constexpr Duration kMaxPacingWindow = 1700ms;
 constexpr double kSendRatioPerSecond = 0.5;
 // With link retries, loss is normally a failed relay, which redundancy cannot repair. It counts only if it persists.
 constexpr int kMinLossyBlocksOf32 = 12;
+// On a loss-free route, blocks grow from 200 to 400 ms as the price goes from kLoadedPrice to twice that.
+constexpr Duration kBaseBlockDuration = 200ms;
+constexpr double kLoadedPrice = 4;
+constexpr double kBlockSecondsPerPrice = 0.05;
 constexpr std::size_t kMaxTrackedBlocks = 64;
 constexpr std::size_t kMinSymbolBytes = 528;
 
@@ -92,11 +96,9 @@ double RedundancyController::compute_send_ratio(Duration window, double source_s
 
 CodingPlan RedundancyController::make_plan(double bytes_per_second, double price) const {
   const Duration base_duration =
-      from_seconds(switches_.knob("block", 0.2) +
-                   std::clamp(price - switches_.knob("longprice", 4), 0.0, 4.0) * switches_.knob("longslope", 0.05));
-  CodingPlan plan{.code = static_cast<CodeKind>(switches_.fountain_code),
-                  .block_duration = base_duration,
-                  .extra_symbol_count = static_cast<int>(switches_.knob("repair", 1))};
+      kBaseBlockDuration + from_seconds(kBlockSecondsPerPrice * std::clamp(price - kLoadedPrice, 0.0, kLoadedPrice));
+  CodingPlan plan{
+      .code = static_cast<CodeKind>(switches_.fountain_code), .block_duration = base_duration, .extra_symbol_count = 1};
   if (loss_.get() < kNegligibleLoss) return plan;
 
   plan.symbol_size = choose_symbol_size();

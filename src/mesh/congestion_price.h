@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "core/units.h"
-#include "mesh/switches.h"
 
 namespace ridgeline {
 
@@ -14,14 +13,7 @@ class CongestionPrice {
  public:
   static constexpr Duration kUpdateInterval = 50ms;
 
-  CongestionPrice(MonotonicTime now, const Switches& s)
-      : update_time_(now),
-        target_(s.knob("target", 0.95)),
-        gain_(s.knob("gain", 3)),
-        delay_scale_(s.knob("qscale", 0.4)),
-        proportional_(s.knob("prop", 3)),
-        delay_price_(s.knob("qprice", 0)),
-        unwind_(s.knob("unwind", 2)) {}
+  explicit CongestionPrice(MonotonicTime now) : update_time_(now) {}
 
   void add_busy_time(std::chrono::nanoseconds duration) { busy_time_ += duration; }
 
@@ -36,16 +28,15 @@ class CongestionPrice {
     update_time_ = now;
     busy_time_ = {};
 
-    const double error = utilization_ + queue_delay_s_ / delay_scale_ - target_;
+    const double error = compute_load() - kTargetLoad;
     // A high price must fall within a second or two of an overload's end.
-    const double gain = gain_ * (1 + (error < -0.2 ? unwind_ * integral_ * (-0.2 - error) : 0));
+    const double gain = kGainPerSecond * (1 + kUnwindGain * integral_ * std::max(0.0, -kUnwindMargin - error));
     integral_ = std::clamp(integral_ + gain * error * elapsed_s, 0.0, kMaxIntegral);
     return true;
   }
 
   [[nodiscard]] double get_price() const {
-    return proportional_ * std::pow(std::min(1.5, utilization_ + queue_delay_s_ / delay_scale_), 3) + integral_ +
-           delay_price_ * queue_delay_s_;
+    return kProportionalGain * std::pow(std::min(kMaxProportionalLoad, compute_load()), 3) + integral_;
   }
   [[nodiscard]] double get_utilization() const { return utilization_; }
   // kNever while the price is too low to matter, so that an idle node sleeps.
@@ -56,9 +47,19 @@ class CongestionPrice {
  private:
   static constexpr double kSmoothingSeconds = 0.28;
   static constexpr double kMaxIntegral = 60;
+  static constexpr double kTargetLoad = 0.95;
+  static constexpr double kGainPerSecond = 3;
+  static constexpr double kProportionalGain = 3;
+  static constexpr double kMaxProportionalLoad = 1.5;
+  static constexpr double kUnwindGain = 2;
+  static constexpr double kUnwindMargin = 0.2;
+  static constexpr double kQueueSecondsPerLoad = 0.4;
+
+  // Utilization stops at 1, so the queue measures the load beyond it.
+  [[nodiscard]] double compute_load() const { return utilization_ + queue_delay_s_ / kQueueSecondsPerLoad; }
 
   MonotonicTime update_time_;
-  double target_, gain_, delay_scale_, proportional_, delay_price_, unwind_;
+
   std::chrono::nanoseconds busy_time_{};
   double utilization_ = 0;
   double queue_delay_s_ = 0;

@@ -14,7 +14,8 @@ constexpr Duration kMaxProbingDuration = 3s;
 // Bounds the delay that probing adds to a fade, as a fraction of the fade.
 constexpr int kInverseProbeBackoff = 6;
 constexpr Duration kMaxRetryWait = 300ms;
-constexpr Duration kLongSilence = 10ms;
+// A packet waits for a silent neighbor for this fraction of its remaining time to due.
+constexpr int kInverseSlackShare = 4;
 
 }  // namespace
 
@@ -70,9 +71,7 @@ void LinkSender::handle_ack(MonotonicTime now, const AckFrame& ack, LinkEstimato
   if (newer_count > transmissions_.size()) return;
 
   const auto resolved_count = static_cast<int>(transmissions_.size() - newer_count);
-  if (resolved_count > 0 && get_silence(now) > kLongSilence) {
-    silent_delivery_rate_ += (double{ack.received[resolved_count - 1] ? 1.0 : 0.0} - silent_delivery_rate_) / 8;
-  }
+
   int received_count = 0;
   for (int age = resolved_count - 1; age >= 0; --age) {
     Transmission& transmission = transmissions_.front();
@@ -92,8 +91,7 @@ void LinkSender::handle_ack(MonotonicTime now, const AckFrame& ack, LinkEstimato
   unanswered_since_ = transmissions_.empty() ? kNever : transmissions_.front().departure_time;
 }
 
-MonotonicTime LinkSender::handle_timeout(MonotonicTime now, const RetryPolicy& policy,
-                                         std::vector<PacketPointer>& unacked) {
+MonotonicTime LinkSender::handle_timeout(MonotonicTime now, Duration min_wait, std::vector<PacketPointer>& unacked) {
   if (is_idle()) return kNever;
   const Duration ack_timeout = get_ack_timeout();
   if (now < unanswered_since_ + ack_timeout) return unanswered_since_ + ack_timeout;
@@ -104,8 +102,7 @@ MonotonicTime LinkSender::handle_timeout(MonotonicTime now, const RetryPolicy& p
   for (Transmission& transmission : transmissions_) {
     if (transmission.is_timed_out) continue;
     const Duration slack = transmission.packet->due_time - transmission.departure_time;
-    Duration wait = std::max(std::chrono::duration_cast<Duration>(slack * policy.slack_share), policy.min_wait);
-    if (silent_delivery_rate_ < policy.certain_threshold) wait = std::min(wait, ack_timeout + kLongSilence);
+    const Duration wait = std::max(slack / kInverseSlackShare, min_wait);
     const MonotonicTime retry_time = transmission.departure_time + std::max(ack_timeout, std::min(wait, kMaxRetryWait));
     if (now < retry_time && silence < kLinkDownSilence) {
       deadline = std::min(deadline, retry_time);
@@ -114,7 +111,7 @@ MonotonicTime LinkSender::handle_timeout(MonotonicTime now, const RetryPolicy& p
       unacked.push_back(transmission.packet);
     }
   }
-  if (!is_up_ && silence >= kLinkDownSilence) transmissions_.clear();
+  if (silence >= kLinkDownSilence) transmissions_.clear();
   if (silence >= kMaxProbingDuration) unanswered_since_ = kNever;
   return deadline;
 }

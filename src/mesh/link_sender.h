@@ -8,13 +8,6 @@
 
 namespace ridgeline {
 
-struct RetryPolicy {
-  // A packet waits for a silent neighbor for this share of its remaining time to due.
-  double slack_share = 0.25;
-  Duration min_wait{};
-  double certain_threshold = 0;
-};
-
 // The sending half of a link: unacked frames, round-trip time, and whether the neighbor is answering.
 //
 // A missing ack is ambiguous, since the data or only the ack may have been lost. Sending the packet to another neighbor
@@ -32,8 +25,8 @@ class LinkSender {
   // Appends the packets that `ack` shows to be lost to `unacked`.
   void handle_ack(MonotonicTime now, const AckFrame& ack, LinkEstimator& estimator,
                   std::vector<PacketPointer>& unacked);
-  // Appends the packets that can wait no longer to `unacked`. Returns when to call again.
-  MonotonicTime handle_timeout(MonotonicTime now, const RetryPolicy& policy, std::vector<PacketPointer>& unacked);
+  // Appends the packets that can wait no longer, and have waited `min_wait`, to `unacked`. Returns when to call again.
+  MonotonicTime handle_timeout(MonotonicTime now, Duration min_wait, std::vector<PacketPointer>& unacked);
 
   // Probes until the neighbor answers, which confirms that the link works in both directions.
   void request_confirmation(MonotonicTime now);
@@ -68,8 +61,6 @@ class LinkSender {
   MonotonicTime last_probe_time_ = kDistantPast;
   Duration smoothed_round_trip_{};
   Duration round_trip_variation_{};
-  // After a long silence, how often the first unacked frame turned out to have arrived.
-  double silent_delivery_rate_ = 0.4;
 };
 
 }  // namespace ridgeline

@@ -6,6 +6,9 @@ namespace ridgeline {
 namespace {
 
 constexpr std::size_t kMaxNeighborCount = 1024;
+constexpr double kWaitSecondsPerPrice = 0.005;
+constexpr double kUnloadedPrice = 3;
+constexpr double kMaxWaitPrice = 12;
 constexpr Duration kNeighborTimeout = 120s;
 constexpr std::size_t kMaxFeedbackPackets = 1024;
 constexpr Duration kRescoreInterval = 200ms;
@@ -13,10 +16,9 @@ constexpr Duration kSequenceRequestInterval = 200ms;
 constexpr Duration kSolicitationInterval = 150ms;
 constexpr Duration kGatewayIdleTimeout = 150ms;
 constexpr Duration kRadioFailureTimeout = 350ms;
-constexpr Duration kBlockedRecheckInterval = 10ms;
+
 constexpr Duration kBlockedPenalty = 20ms;
-constexpr Duration kCongestedQueueDelay = 150ms;
-constexpr Duration kCongestionMarkDuration = 500ms;
+
 constexpr std::uint32_t kAnnouncedDistanceChangeM = 400;
 constexpr float kAnnouncedPriceChange = 2;
 constexpr Duration kPriceBeaconInterval = 250ms;
@@ -40,16 +42,9 @@ MeshNode::MeshNode(const NodeContext& context, const MeshConfig& config, PacketH
       codec_(context.id, config.mesh_key),
       routing_table_(context.id),
       selector_(parse_switches(config.protocol), random_()),
-      price_(context.boot_time, parse_switches(config.protocol)),
+      price_(context.boot_time),
       beacon_timer_(context.boot_time, random_()),
-      last_poll_time_(context.boot_time) {
-  const Switches s = parse_switches(config.protocol);
-  retry_policy_ = {s.knob("slack", 0.25), from_seconds(s.knob("minwait", 0)), s.knob("certain", 0)};
-  batch_size_ = static_cast<int>(s.knob("batch", 16));
-  max_backlog_ = from_seconds(s.knob("backlog", 0.004));
-  saturation_ = s.knob("sat", 0.7);
-  loaded_wait_ = s.knob("loadwait", 0.005);
-}
+      last_poll_time_(context.boot_time) {}
 
 Neighbor* MeshNode::find_neighbor(NodeId id) {
   const auto match = std::ranges::find(neighbor_ids_, id);
@@ -178,15 +173,15 @@ MonotonicTime MeshNode::poll(MonotonicTime now) {
 }
 
 MonotonicTime MeshNode::poll_link_timeouts(MonotonicTime now) {
-  RetryPolicy policy = retry_policy_;
-  if (const Route* route = routing_table_.find_nearest_route()) {
-    policy.min_wait += from_seconds(loaded_wait_ * std::clamp(route->price - 3.0, 0.0, 12.0));
-  }
+  // Duplicates add to congestion, so packets wait longer for evidence when the route is loaded.
+  const Route* const route = routing_table_.find_nearest_route();
+  const Duration min_wait =
+      route ? from_seconds(kWaitSecondsPerPrice * std::clamp(route->price - kUnloadedPrice, 0.0, kMaxWaitPrice)) : 0us;
   MonotonicTime deadline = kNever;
   const std::size_t lost_count = unacked_.size();
   for (Neighbor* const neighbor : active_neighbors_) {
     const bool was_up = neighbor->sender.is_up();
-    deadline = std::min(deadline, neighbor->sender.handle_timeout(now, policy, unacked_));
+    deadline = std::min(deadline, neighbor->sender.handle_timeout(now, min_wait, unacked_));
     is_routing_stale_ |= was_up != neighbor->sender.is_up();
   }
   counters_.timed_out += unacked_.size() - lost_count;
@@ -210,7 +205,7 @@ MonotonicTime MeshNode::poll_routing(MonotonicTime now) {
   if (has_changed) routing_table_.update(now, neighbors_);
   if (self_.role != Role::kGateway) {
     if (has_changed || is_rescore_due) selector_.update(now, routing_table_.get_routes(), neighbors_);
-    if (price_.update(now, get_queue_delay(now)) || has_changed) {
+    if (price_.update(now, get_queue_delay()) || has_changed) {
       for (Route& route : routing_table_.get_routes()) {
         route.price = static_cast<float>(price_.get_price() + selector_.compute_onward_price(route.gateway));
       }
@@ -245,13 +240,13 @@ MonotonicTime MeshNode::poll_routing(MonotonicTime now) {
   return std::min(price_.get_deadline(), next_sequence_request_time_);
 }
 
-Duration MeshNode::get_queue_delay(MonotonicTime /*now*/) const {
+Duration MeshNode::get_queue_delay() const {
   return std::chrono::duration_cast<Duration>(compute_transmission_time(queue_.get_airtime_bytes(), radio_.get_rate()));
 }
 
 Advertisement MeshNode::make_advertisement(MonotonicTime now) const {
   if (self_.role == Role::kCamera) return {};
-  Advertisement advertisement{.queue_delay = get_queue_delay(now)};
+  Advertisement advertisement{.queue_delay = get_queue_delay()};
   if (blocked_since_ != kNever) advertisement.queue_delay += kBlockedPenalty + (now - blocked_since_);
   for (const Route& route : routing_table_.get_routes()) advertisement.routes.push_back(route);
   return advertisement;
@@ -303,113 +298,6 @@ MonotonicTime MeshNode::send_beacon(MonotonicTime now) {
   }
   return is_gateway && !is_soliciting ? std::min(beacon_timer_.get_deadline(), last_heard_time_ + kGatewayIdleTimeout)
                                       : beacon_timer_.get_deadline();
-}
-
-MonotonicTime MeshNode::send_feedback_packets(MonotonicTime now) {
-  std::erase_if(feedback_packets_, [&](PacketPointer& packet) {
-    if (packet->is_acked) return true;
-    // Takes the relay nearest the camera that answers, which also skips a fade or a dead relay.
-    std::vector<NodeId>& route = packet->header.route;
-    route.erase(std::ranges::find(route, self_), route.end());
-    for (std::size_t index = 0; index <= route.size(); ++index) {
-      Neighbor* const neighbor = find_neighbor(index == 0 ? packet->header.endpoint : route[index - 1]);
-      if (!neighbor || neighbor->sender.is_window_full()) continue;
-      const bool is_next_in_route = index == route.size();
-      if (neighbor->sender.get_silence(now) > 0us && !(is_next_in_route && link_retry_limit_ == 0)) continue;
-      if (!is_next_in_route && index > 0 && !neighbor->sender.is_up()) continue;
-      transmit_packet(now, *neighbor, std::move(packet));
-      return true;
-    }
-    counters_.dropped_no_route += packet->is_expired(now) ? 1 : 0;
-    return packet->is_expired(now);
-  });
-  return feedback_packets_.empty() ? kNever : now + kMaxPacketLateness;
-}
-
-MonotonicTime MeshNode::send_queued_packets(MonotonicTime now) {
-  bool has_sent = true;
-  while (has_sent && !queue_.empty() && radio_.get_backlog(now) < max_backlog_) {
-    has_sent = std::ranges::any_of(queue_.list_gateways(), [&](GatewayId gateway) { return send_batch(now, gateway); });
-  }
-  const bool is_blocked = !has_sent && !queue_.empty();
-  blocked_since_ = is_blocked ? std::min(blocked_since_, now) : kNever;
-  if (queue_.empty()) return kNever;
-  return is_blocked ? now + kBlockedRecheckInterval : now + radio_.get_backlog(now) - max_backlog_ / 2;
-}
-
-Packet* MeshNode::peek_live_packet(MonotonicTime now, GatewayId gateway) {
-  while (Packet* const packet = queue_.peek(gateway)) {
-    if (!packet->is_acked) {
-      if (!packet->is_expired(now)) return packet;
-      const Route* const route = routing_table_.find_route(gateway);
-      ++(route && route->is_reachable() ? counters_.dropped_expired : counters_.dropped_no_route);
-      last_drop_time_ = now;
-    }
-    queue_.pop(gateway);
-  }
-  return nullptr;
-}
-
-bool MeshNode::send_batch(MonotonicTime now, GatewayId gateway) {
-  Packet* packet = peek_live_packet(now, gateway);
-  if (!packet) return false;
-  const Route* const route = routing_table_.find_route(gateway);
-  if (!route || route->is_retracted()) {
-    const Route* const nearest = routing_table_.find_nearest_route();
-    if (!nearest) return false;
-    // Any gateway can decode video. The other kinds are meant for one gateway.
-    PacketPointer redirected = queue_.pop(gateway);
-    if (redirected->header.kind <= PacketKind::kBackfill) {
-      redirected->header.gateway = nearest->gateway;
-      redirected->header.detour_count = 0;
-      enqueue(now, std::move(redirected));
-    } else {
-      ++counters_.dropped_no_route;
-    }
-    return true;
-  }
-
-  const auto frame_time =
-      std::chrono::duration_cast<Duration>(compute_transmission_time(kMaxFrameBytes, radio_.get_rate()));
-  const auto [neighbor, is_detour] =
-      selector_.select(now, *route, *packet, neighbors_, price_.get_utilization() > saturation_, frame_time);
-  if (!neighbor) return false;
-  for (int count = 0; count < batch_size_ && packet && !neighbor->sender.is_window_full(); ++count) {
-    if (count > 0 && (is_detour || packet->header.detour_count > 0 || radio_.get_backlog(now) >= max_backlog_)) break;
-    packet->header.detour_count += is_detour ? 1 : 0;
-    counters_.detoured += is_detour ? 1 : 0;
-    transmit_packet(now, *neighbor, queue_.pop(gateway));
-    packet = peek_live_packet(now, gateway);
-  }
-  return true;
-}
-
-void MeshNode::transmit_packet(MonotonicTime now, Neighbor& neighbor, PacketPointer packet) {
-  ++(packet->transmission_count++ == 0 ? counters_.forwarded : counters_.retried);
-  ++neighbor.sent_count;
-  packet->header.is_congested |=
-      now - last_drop_time_ < kCongestionMarkDuration || get_queue_delay(now) > kCongestedQueueDelay;
-  DataFrame frame{{}, packet->header, packet->due_time - now, packet->payload, packet->digest};
-  const MonotonicTime departure_time =
-      now + radio_.get_backlog(now) +
-      std::chrono::duration_cast<Duration>(compute_transmission_time(packet->get_airtime_bytes(), radio_.get_rate()));
-  frame.request = neighbor.sender.record_transmission(departure_time, std::move(packet));
-  activate(neighbor);
-  transmit_frame(now, neighbor.id, frame);
-}
-
-void MeshNode::transmit_frame(MonotonicTime now, NodeId receiver, const FrameBody& body) {
-  const ByteView frame = codec_.encode(receiver, body);
-  const std::size_t airtime_bytes = frame.size() + kFrameOverheadBytes;
-  price_.add_busy_time(compute_transmission_time(airtime_bytes, radio_.get_rate()));
-  const auto* const data = std::get_if<DataFrame>(&body);
-  (data && data->header.kind <= PacketKind::kBackfill ? counters_.data_airtime_bytes
-                                                      : counters_.control_airtime_bytes) += airtime_bytes;
-  if (std::holds_alternative<BeaconFrame>(body)) {
-    radio_.broadcast(now, frame);
-  } else {
-    radio_.send(now, receiver, frame);
-  }
 }
 
 void MeshNode::reset_link_counts() {

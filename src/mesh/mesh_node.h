@@ -27,7 +27,7 @@ class MeshNode : public Node {
   [[nodiscard]] const RoutingTable& get_routing_table() const { return routing_table_; }
   [[nodiscard]] const NeighborList& get_neighbors() const { return neighbors_; }
   [[nodiscard]] double get_utilization() const { return price_.get_utilization(); }
-  [[nodiscard]] Duration get_queue_delay(MonotonicTime now) const;
+  [[nodiscard]] Duration get_queue_delay() const;
   void reset_link_counts();
 
   // For gateways; see CameraReceiver.
@@ -109,10 +109,7 @@ class MeshNode : public Node {
   MonotonicTime blocked_since_ = kNever;
   MonotonicTime last_poll_time_;
   Counters counters_;
-  RetryPolicy retry_policy_;
-  int batch_size_;
-  Duration max_backlog_;
-  double saturation_, loaded_wait_;
+
   DuplicateFilter duplicate_filter_;
 };
 

@@ -5,6 +5,12 @@
 namespace ridgeline {
 namespace {
 
+constexpr double kScoreExponent = 12;
+constexpr double kQueueDelayScaleSeconds = 0.01;
+// Most fades end sooner than a detour would.
+constexpr Duration kDetourSilence = 20ms;
+// A packet waits for a silent gateway link for this share of its remaining time to due.
+constexpr double kDirectLinkSlackShare = 0.15;
 // An advertised queue drains in about this time unless it is advertised again.
 constexpr Duration kQueueDelayLifetime = 100ms;
 // A neighbor whose route is not this much shorter than the one through this node would send the packet back.
@@ -43,13 +49,7 @@ Neighbor* find_detour(MonotonicTime now, const Route& route, const Packet& packe
 }  // namespace
 
 NextHopSelector::NextHopSelector(const Switches& switches, std::uint64_t random_seed)
-    : switches_(switches),
-      random_(random_seed),
-      exponent_(switches.knob("exp", 12)),
-      queue_scale_s_(switches.knob("qtau", 0.01)),
-      direct_wait_share_(switches.knob("dwait", 0.15)),
-      inflight_(switches.knob("inflight", 1)),
-      detour_silence_(from_seconds(switches.knob("detour", 0.02))) {}
+    : switches_(switches), random_(random_seed) {}
 
 void NextHopSelector::update(MonotonicTime now, const RoutingTable::Routes& routes, const NeighborList& neighbors) {
   forward_sets_.resize(routes.size());
@@ -66,7 +66,7 @@ void NextHopSelector::update(MonotonicTime now, const RoutingTable::Routes& rout
                                         ? neighbor->estimator.get_reception_rate(now)
                                         : neighbor->estimator.get_beacon_rate();
       const double score = reception_rate * (route.distance_m - offer->distance_m);
-      set.candidates.push_back({neighbor.get(), static_cast<float>(exponent_ * std::log(score))});
+      set.candidates.push_back({neighbor.get(), static_cast<float>(kScoreExponent * std::log(score))});
       if (neighbor->id.role == Role::kGateway) set.direct_link = neighbor.get();
     }
     std::ranges::stable_sort(set.candidates, std::greater{}, &Candidate::log_score);
@@ -106,11 +106,10 @@ Neighbor* NextHopSelector::draw_candidate(MonotonicTime now, const ForwardSet& s
     if (!is_available(now, neighbor) || (packet.header.detour_count > 0 && neighbor.id == packet.previous_hop))
       continue;
     if (switches_.forwarding == Switches::Forwarding::kGreedy) return &neighbor;
-    const double queue_delay_s =
-        to_seconds(estimate_queue_delay(now, neighbor)) +
-        inflight_ * to_seconds(frame_time) * static_cast<double>(neighbor.sender.get_unacked_count());
-    options.push_back(
-        {&neighbor, candidate.log_score - neighbor.find_route(set.gateway)->price - queue_delay_s / queue_scale_s_});
+    const double queue_delay_s = to_seconds(estimate_queue_delay(now, neighbor)) +
+                                 to_seconds(frame_time) * static_cast<double>(neighbor.sender.get_unacked_count());
+    options.push_back({&neighbor, candidate.log_score - neighbor.find_route(set.gateway)->price -
+                                      queue_delay_s / kQueueDelayScaleSeconds});
   }
   if (options.empty()) return nullptr;
 
@@ -131,14 +130,14 @@ NextHopSelector::Selection NextHopSelector::select(MonotonicTime now, const Rout
   if (Neighbor* const gateway = set.direct_link) {
     const Duration silence = gateway->sender.get_silence(now);
     if (to_seconds(silence) <=
-        std::max(to_seconds(detour_silence_), direct_wait_share_ * to_seconds(packet.due_time - now))) {
+        std::max(to_seconds(kDetourSilence), kDirectLinkSlackShare * to_seconds(packet.due_time - now))) {
       return {(silence == 0us || is_saturated) && !gateway->sender.is_window_full() ? gateway : nullptr};
     }
   }
   if (Neighbor* const neighbor = draw_candidate(now, set, packet, frame_time)) return {neighbor};
 
   const bool is_blocked = std::ranges::all_of(set.candidates, [&](const Candidate& candidate) {
-    return candidate.neighbor->sender.get_silence(now) > detour_silence_ ||
+    return candidate.neighbor->sender.get_silence(now) > kDetourSilence ||
            candidate.neighbor->id == packet.previous_hop;
   });
   if (is_blocked && packet.header.detour_count < kMaxDetourCount) {

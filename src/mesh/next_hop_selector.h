@@ -7,7 +7,7 @@
 namespace ridgeline {
 
 // Geographic forwarding. Among the feasible neighbors, traffic splits in proportion to
-//   (reception rate x progress)^kScoreExponent x exp(-price - queue delay / kQueueDelayScale).
+//   (reception rate x progress)^kScoreExponent x exp(-price - queue delay / kQueueDelayScaleSeconds).
 class NextHopSelector {
  public:
   NextHopSelector(const Switches& switches, std::uint64_t random_seed);
@@ -47,8 +47,6 @@ class NextHopSelector {
   Switches switches_;
   Random random_;
   std::vector<ForwardSet> forward_sets_;
-  double exponent_, queue_scale_s_, direct_wait_share_, inflight_;
-  Duration detour_silence_;
 };
 
 }  // namespace ridgeline

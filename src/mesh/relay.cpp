@@ -31,7 +31,7 @@ class Relay final : public MeshNode {
   void send_telemetry(MonotonicTime now) {
     const Route* const route = get_routing_table().find_nearest_route();
     if (!route) return;
-    RelayTelemetry telemetry{id_, get_utilization(), to_milliseconds(get_queue_delay(now)), {}};
+    RelayTelemetry telemetry{id_, get_utilization(), to_milliseconds(get_queue_delay()), {}};
     double sent_count = 0;
     for (const auto& neighbor : get_neighbors()) sent_count += neighbor->sent_count;
     for (const auto& neighbor : get_neighbors()) {

@@ -28,10 +28,7 @@ void apply_switch(const std::string& name, const std::string& value, Switches& s
   if (name == "fountain_code") {
     return parse_choice(name, value, {"dense", "tapered", "robust_soliton", "tuned_binary"}, switches.fountain_code);
   }
-  if (name.starts_with("x_")) {
-    switches.knobs[name.substr(2)] = std::stod(value);
-    return;
-  }
+
   throw ConfigError(fmt::format("unknown key {}", name));
 }
 

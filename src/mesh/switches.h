@@ -4,22 +4,23 @@
 
 namespace ridgeline {
 
-// The [protocol] switches. Each default won a measurement; the alternatives stay so that it can be repeated.
+// The [protocol] switches, which select alternatives to the default design for comparison.
 struct Switches {
   enum class LinkEstimator { kData, kBeacon };
   enum class Forwarding { kPriced, kGreedy };
   enum class Redundancy { kRadioLoss, kTotalLoss };
 
+  // kBeacon ignores acks. It keeps no per-link data statistics, but follows weather more slowly; use it only to
+  // compare estimators (journal/mesh.md).
   LinkEstimator link_estimator = LinkEstimator::kData;
+  // kGreedy always takes the best-scoring neighbor that answers. It gives the shortest routes, but overloads the relays
+  // beside a gateway; use it only to reproduce that (journal/mesh.md).
   Forwarding forwarding = Forwarding::kPriced;
+  // kTotalLoss counts queue drops as loss too. It learns from every block, but adds load under congestion; use it only
+  // to study that feedback loop (journal/mesh.md).
   Redundancy redundancy = Redundancy::kRadioLoss;
-  // A CodeKind.
+  // A CodeKind. The other codes need less arithmetic and more airtime (journal/fountain-code.md).
   int fountain_code = 0;
-  std::map<std::string, double> knobs;
-  [[nodiscard]] double knob(const char* name, double fallback) const {
-    const auto match = knobs.find(name);
-    return match == knobs.end() ? fallback : match->second;
-  }
 };
 
 // Throws ConfigError on an invalid switch.
