@@ -1,6 +1,7 @@
 #include "testbed/node/testbed_platform.h"
 
 #include <fmt/format.h>
+#include <sys/resource.h>
 
 #include <thread>
 
@@ -11,6 +12,9 @@ namespace {
 
 // A node publishes when it is awake anyway, so its metrics can be older than this while it is idle.
 constexpr Duration kPublicationInterval = 100ms;
+// A deployed gateway has a machine to itself. Here its radio thread needs most of a core, which a fair share among
+// thousands of runnable relays and cameras does not give it (journal/mesh.md).
+constexpr int kFieldNodeNiceIncrement = 12;
 
 NodeSlot& join_run(const ControlBlock& control, std::size_t slot_index) {
   if (slot_index >= control.get_slots().size()) {
@@ -33,6 +37,10 @@ TestbedPlatform::TestbedPlatform(NodeId id, std::size_t slot_index, std::filesys
       control_(FileDescriptor(kControlBlockDescriptor)),
       slot_(join_run(control_, slot_index)),
       clock_(control_, slot_, get_boot_id()) {
+  if (id.role == Role::kRelay || id.role == Role::kCamera) {
+    check_system_call(::setpriority(PRIO_PROCESS, 0, ::getpriority(PRIO_PROCESS, 0) + kFieldNodeNiceIncrement),
+                      "setpriority");
+  }
   const std::string_view output_directory = control_.get_header().output_directory.data();
   if (output_directory.empty() || id.role == Role::kRelay) return;
   history_writer_.emplace(output_directory, recorder_name, HistoryMode::kUnbuffered);

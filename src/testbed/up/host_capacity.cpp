@@ -12,9 +12,9 @@
 namespace ridgeline {
 namespace {
 
-// Rounded from the valley's figures in journal/runtime.md, by Role.
+// Rounded from the valley's figures in docs/performance.md, by Role.
 constexpr std::array<double, 5> kMemoryMibPerProcess{1, 10, 500, 200, 10};
-constexpr double kCoresPerMbitHop = 0.002;
+constexpr double kCoresPerMbitHop = 0.003;
 constexpr double kHistoryBytesPerCameraSecond = 10e3;
 constexpr double kMinFreeDiskBytes = 128e6;
 constexpr double kMinSocketBufferBytes = 1 << 20;
