@@ -33,7 +33,7 @@ int create_token(const std::string& token_file) {
   if (std::filesystem::exists(token_file)) throw ConfigError(fmt::format("{} exists", token_file));
   const std::string token = generate_api_token();
   write_secret_file(token_file, token + "\n");
-  fmt::print("hash = \"{}\"\n", hash_api_token(token));
+  fmt::print("token_hash = \"{}\"\n", hash_api_token(token));
   return 0;
 }
 
