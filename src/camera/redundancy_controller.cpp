@@ -12,13 +12,14 @@ namespace {
 constexpr double kInitialLoss = 0.3;
 constexpr double kInitialBurstiness = 0.016;
 constexpr double kNegligibleLoss = 0.002;
-constexpr double kTargetFailureRate = 0.002;
-constexpr double kKeyframeTargetFailureRate = 0.001;
+// Far below the promised 1%, because long fades have a heavier tail than the beta model (journal/mesh.md).
+constexpr double kTargetFailureRate = 0.0003;
+constexpr double kKeyframeTargetFailureRate = 0.00015;
 constexpr double kMaxSendRatio = 8;
 // Leaves 300 ms of the live deadline for the route.
 constexpr Duration kMaxPacingWindow = 1700ms;
 // The send ratio that one more second of latency must save.
-constexpr double kSendRatioPerSecond = 0.5;
+constexpr double kSendRatioPerSecond = 0.25;
 // With link retries, loss is normally a failed relay, which redundancy cannot repair. It counts only if it persists.
 constexpr int kMinLossyBlocksOf32 = 12;
 // On a loss-free route, blocks grow from 200 to 400 ms as the price goes from kLoadedPrice to twice that.

@@ -57,6 +57,7 @@ struct RouteAdvertisement {
 };
 
 // A node's complete routing and congestion state, carried by every beacon and ack.
+// NOLINTNEXTLINE(bugprone-exception-escape): moving a static_vector into one of equal capacity cannot throw.
 struct Advertisement {
   Duration queue_delay{};
   boost::container::static_vector<RouteAdvertisement, kMaxAdvertisedRoutes> routes;
