@@ -13,8 +13,8 @@ constexpr double kInitialLoss = 0.3;
 constexpr double kInitialBurstiness = 0.016;
 constexpr double kNegligibleLoss = 0.002;
 // Far below the promised 1%, because long fades have a heavier tail than the beta model (journal/mesh.md).
-constexpr double kTargetFailureRate = 0.0003;
-constexpr double kKeyframeTargetFailureRate = 0.00015;
+constexpr double kTargetFailureRate = 0.0001;
+constexpr double kKeyframeTargetFailureRate = 0.00005;
 constexpr double kMaxSendRatio = 8;
 // Leaves 300 ms of the live deadline for the route.
 constexpr Duration kMaxPacingWindow = 1700ms;
@@ -26,6 +26,8 @@ constexpr int kMinLossyBlocksOf32 = 12;
 constexpr Duration kBaseBlockDuration = 200ms;
 constexpr double kLoadedPrice = 4;
 constexpr double kBlockSecondsPerPrice = 0.05;
+// Lets a block decode without its slowest symbols, before the next block overtakes it.
+constexpr int kExtraSymbolCount = 2;
 constexpr std::size_t kMaxTrackedBlocks = 64;
 constexpr std::size_t kMinSymbolBytes = 528;
 
@@ -98,8 +100,9 @@ double RedundancyController::compute_send_ratio(Duration window, double source_s
 CodingPlan RedundancyController::make_plan(double bytes_per_second, double price) const {
   const Duration base_duration =
       kBaseBlockDuration + from_seconds(kBlockSecondsPerPrice * std::clamp(price - kLoadedPrice, 0.0, kLoadedPrice));
-  CodingPlan plan{
-      .code = static_cast<CodeKind>(switches_.fountain_code), .block_duration = base_duration, .extra_symbol_count = 1};
+  CodingPlan plan{.code = static_cast<CodeKind>(switches_.fountain_code),
+                  .block_duration = base_duration,
+                  .extra_symbol_count = kExtraSymbolCount};
   if (loss_.get() < kNegligibleLoss) return plan;
 
   plan.symbol_size = choose_symbol_size();

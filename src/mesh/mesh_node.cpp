@@ -202,7 +202,7 @@ MonotonicTime MeshNode::poll_routing(MonotonicTime now) {
     }
   }
   const bool has_changed = std::exchange(is_routing_stale_, false);
-  if (has_changed) routing_table_.update(now, neighbors_);
+  if (has_changed) routing_table_.update(neighbors_);
   if (self_.role != Role::kGateway) {
     if (has_changed || is_rescore_due) selector_.update(now, routing_table_.get_routes(), neighbors_);
     if (price_.update(now, get_queue_delay()) || has_changed) {

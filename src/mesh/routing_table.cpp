@@ -45,7 +45,7 @@ const Route* RoutingTable::find_nearest_route() const {
   return route != routes_.end() && route->is_reachable() ? &*route : nullptr;
 }
 
-void RoutingTable::update(MonotonicTime /*now*/, const NeighborList& neighbors) {
+void RoutingTable::update(const NeighborList& neighbors) {
   if (self_.role == Role::kGateway) return update_own_route(neighbors);
   for (Route& route : routes_) update_route(route, neighbors);
   add_nearer_gateways(neighbors);

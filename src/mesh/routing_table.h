@@ -26,7 +26,7 @@ class RoutingTable {
   explicit RoutingTable(NodeId self);
 
   // Recomputes every route from the neighbors' advertisements.
-  void update(MonotonicTime now, const NeighborList& neighbors);
+  void update(const NeighborList& neighbors);
 
   [[nodiscard]] const Routes& get_routes() const { return routes_; }
   [[nodiscard]] Routes& get_routes() { return routes_; }

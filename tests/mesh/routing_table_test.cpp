@@ -21,7 +21,7 @@ class RoutingTableTest : public testing::Test {
 
   void advertise_route(std::size_t neighbor_index, const RouteAdvertisement& route) {
     neighbors[neighbor_index]->advertisement.routes = {route};
-    table->update(kNow, neighbors);
+    table->update(neighbors);
   }
 
   [[nodiscard]] Route get_route() const { return table->get_routes().at(0); }
