@@ -26,8 +26,8 @@ constexpr int kMinLossyBlocksOf32 = 12;
 constexpr Duration kBaseBlockDuration = 200ms;
 constexpr double kLoadedPrice = 4;
 constexpr double kBlockSecondsPerPrice = 0.05;
-// Lets a block decode without its slowest symbols, before the next block overtakes it.
-constexpr int kExtraSymbolCount = 2;
+// Lets a block decode without its slowest symbol. A second one costs more in congestion than it saves.
+constexpr int kExtraSymbolCount = 1;
 constexpr std::size_t kMaxTrackedBlocks = 64;
 constexpr std::size_t kMinSymbolBytes = 528;
 

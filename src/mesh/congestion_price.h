@@ -28,7 +28,7 @@ class CongestionPrice {
     update_time_ = now;
     busy_time_ = {};
 
-    const double error = compute_load() - kTargetLoad;
+    const double error = std::min(compute_load(), kMaxLoad) - kTargetLoad;
     // A high price must fall within a second or two of an overload's end.
     const double gain = kGainPerSecond * (1 + kUnwindGain * integral_ * std::max(0.0, -kUnwindMargin - error));
     integral_ = std::clamp(integral_ + gain * error * elapsed_s, 0.0, kMaxIntegral);
@@ -36,7 +36,8 @@ class CongestionPrice {
   }
 
   [[nodiscard]] double get_price() const {
-    return kProportionalGain * std::pow(std::min(kMaxProportionalLoad, compute_load()), 3) + integral_;
+    return kProportionalGain * std::pow(std::min(kMaxLoad, compute_load()), 3) + integral_ +
+           kPricePerQueueSecond * std::max(0.0, queue_delay_s_ - kToleratedQueueSeconds);
   }
   [[nodiscard]] double get_utilization() const { return utilization_; }
   // kNever while the price is too low to matter, so that an idle node sleeps.
@@ -50,9 +51,12 @@ class CongestionPrice {
   static constexpr double kTargetLoad = 0.95;
   static constexpr double kGainPerSecond = 3;
   static constexpr double kProportionalGain = 3;
-  static constexpr double kMaxProportionalLoad = 1.5;
-  static constexpr double kUnwindGain = 2;
-  static constexpr double kUnwindMargin = 0.2;
+  static constexpr double kMaxLoad = 1.5;
+  // The integral takes seconds to reach a shedding price, by which time a sudden overload has expired its packets.
+  static constexpr double kPricePerQueueSecond = 25;
+  static constexpr double kToleratedQueueSeconds = 0.1;
+  static constexpr double kUnwindGain = 5;
+  static constexpr double kUnwindMargin = 0.6;
   static constexpr double kQueueSecondsPerLoad = 0.4;
 
   // Utilization stops at 1, so the queue measures the load beyond it.

@@ -15,7 +15,7 @@ constexpr Duration kMaxProbingDuration = 3s;
 constexpr int kInverseProbeBackoff = 6;
 constexpr Duration kMaxRetryWait = 300ms;
 // A packet waits for a silent neighbor for this fraction of its remaining time to due.
-constexpr int kInverseSlackShare = 6;
+constexpr int kInverseSlackShare = 4;
 
 }  // namespace
 

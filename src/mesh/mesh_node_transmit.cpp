@@ -7,7 +7,7 @@ namespace {
 // Frames wait in the node's own queue, where they can be reordered and rerouted, and an ack waits behind at most this.
 constexpr Duration kMaxRadioBacklog = 4ms;
 constexpr int kMaxBatchSize = 16;
-constexpr double kSaturatedUtilization = 0.7;
+constexpr double kSaturatedUtilization = 0.35;
 constexpr Duration kBlockedRecheckInterval = 10ms;
 constexpr Duration kCongestedQueueDelay = 150ms;
 constexpr Duration kCongestionMarkDuration = 500ms;

@@ -10,7 +10,7 @@ constexpr double kQueueDelayScaleSeconds = 0.01;
 // Most fades end sooner than a detour would.
 constexpr Duration kDetourSilence = 20ms;
 // A packet waits for a silent gateway link for this share of its remaining time to due.
-constexpr double kDirectLinkSlackShare = 0.15;
+constexpr double kDirectLinkSlackShare = 0.25;
 // An advertised queue drains in about this time unless it is advertised again.
 constexpr Duration kQueueDelayLifetime = 100ms;
 // A neighbor whose route is not this much shorter than the one through this node would send the packet back.

@@ -10,14 +10,14 @@ struct Switches {
   enum class Forwarding { kPriced, kGreedy };
   enum class Redundancy { kRadioLoss, kTotalLoss };
 
-  // kBeacon ignores acks. It keeps no per-link data statistics, but follows weather more slowly; use it only to
+  // kBeacon ignores acks. It keeps no per-link data statistics, but costs about 1% more airtime; use it only to
   // compare estimators (journal/mesh.md).
   LinkEstimator link_estimator = LinkEstimator::kData;
   // kGreedy always takes the best-scoring neighbor that answers. It gives the shortest routes, but overloads the relays
   // beside a gateway; use it only to reproduce that (journal/mesh.md).
   Forwarding forwarding = Forwarding::kPriced;
-  // kTotalLoss counts queue drops as loss too. It learns from every block, but adds load under congestion; use it only
-  // to study that feedback loop (journal/mesh.md).
+  // kTotalLoss counts queue drops as loss too. It learns from every block, but can add load under congestion; use it
+  // only to study that feedback loop (journal/mesh.md).
   Redundancy redundancy = Redundancy::kRadioLoss;
   // A CodeKind. The other codes need less arithmetic and more airtime (journal/fountain-code.md).
   int fountain_code = 0;
