@@ -15,9 +15,10 @@ namespace ridgeline {
 // packet can afford to wait.
 class LinkSender {
  public:
-  explicit LinkSender(std::uint16_t initial_sequence) : last_sequence_(initial_sequence) {}
+  explicit LinkSender(std::uint16_t initial_sequence, bool has_retries = true)
+      : last_sequence_(initial_sequence), has_retries_(has_retries) {}
 
-  [[nodiscard]] bool is_window_full() const { return transmissions_.size() >= kAckWindowSize; }
+  [[nodiscard]] bool is_window_full() const { return transmissions_.size() >= window_size_; }
   // `departure_time` is when the frame leaves the transmitter.
   AckRequest record_transmission(MonotonicTime departure_time, PacketPointer packet);
   AckRequest record_probe(MonotonicTime departure_time);
@@ -55,6 +56,8 @@ class LinkSender {
   // Consecutive sequence numbers, ending at last_sequence_.
   boost::container::devector<Transmission> transmissions_;
   std::uint16_t last_sequence_;
+  bool has_retries_;
+  std::size_t window_size_ = kAckWindowSize;
   bool is_up_ = false;
   MonotonicTime unanswered_since_ = kNever;
   MonotonicTime last_request_time_ = kDistantPast;

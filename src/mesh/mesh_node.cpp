@@ -55,7 +55,9 @@ Neighbor* MeshNode::find_or_add_neighbor(NodeId id) {
   if (Neighbor* const neighbor = find_neighbor(id)) return neighbor;
   if (neighbors_.size() == kMaxNeighborCount) return nullptr;
   neighbor_ids_.push_back(id);
-  return neighbors_.emplace_back(new Neighbor{id, LinkSender(static_cast<std::uint16_t>(random_()))}).get();
+  return neighbors_
+      .emplace_back(new Neighbor{id, LinkSender(static_cast<std::uint16_t>(random_()), link_retry_limit_ != 0)})
+      .get();
 }
 
 void MeshNode::activate(Neighbor& neighbor) {
