@@ -54,7 +54,8 @@ The default delivered 0.99997 and 0.99987, with none. `redundancy = "total_loss"
 | Plus 60 per second of queue beyond 0.1 s | 0.305 | no violation; 1 s (35 s run) |
 | Plus 25 instead, with the integrator's input capped and fast unwinding only below 35% load (kept) | 0.388 | no violation; 2 s (35 s run) |
 
-The last row also had the rejected mostly-lost-batches rule. The target of 0.70 is far off. In the first row the
+The last row also had the rejected mostly-lost-batches rule. Over the full 60 s, the kept price gave 0.362, and
+`overload_recovery` still had one `slow_reroute`, of 6.3 s. The target of 0.70 is far off. In the first row the
 on-time ratio swings between 0.05 and 0.6 with a period of about 3.3 s, so the loop from price to shedding oscillates.
 Untried: smoothing the price at the camera, dropping overdue packets sooner, and strict priority for watched cameras.
 
