@@ -1,6 +1,7 @@
 # The baseline
 
-Later work is measured against the commit tagged `baseline`. Its code is that of `ffc9711`; only documents follow it.
+Later work is measured against the commit tagged `baseline`, `1f33acce767213f726814a6c4db617d639962172`.
+Its code is that of `ffc9711`; only documents follow it.
 The figures come from `7c823c6`, which differs from it only when `link_retry_limit = 0`.
 
 | `scenarios/valley.toml`, seed 1, 32 cores, one run each | `up` | `simulate` |
