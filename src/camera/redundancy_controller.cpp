@@ -1,7 +1,6 @@
 #include "camera/redundancy_controller.h"
 
 #include <algorithm>
-#include <bit>
 #include <boost/math/special_functions/beta.hpp>
 #include <cmath>
 
@@ -20,14 +19,6 @@ constexpr double kMaxSendRatio = 8;
 constexpr Duration kMaxPacingWindow = 1700ms;
 // The send ratio that one more second of latency must save.
 constexpr double kSendRatioPerSecond = 0.25;
-// With link retries, loss is normally a failed relay, which redundancy cannot repair. It counts only if it persists.
-constexpr int kMinLossyBlocksOf32 = 12;
-// On a loss-free route, blocks grow from 200 to 400 ms as the price goes from kLoadedPrice to twice that.
-constexpr Duration kBaseBlockDuration = 200ms;
-constexpr double kLoadedPrice = 4;
-constexpr double kBlockSecondsPerPrice = 0.05;
-// Lets a block decode without its slowest symbol. A second one costs more in congestion than it saves.
-constexpr int kExtraSymbolCount = 1;
 constexpr std::size_t kMaxTrackedBlocks = 64;
 constexpr std::size_t kMinSymbolBytes = 528;
 
@@ -60,8 +51,8 @@ void RedundancyController::handle_report(const ReceptionReport& report) {
   if (report.is_congested && switches_.redundancy == Switches::Redundancy::kRadioLoss) return;
 
   double loss = std::max(0.0, 1 - static_cast<double>(report.received_count) / block.symbol_count);
-  lossy_history_ = lossy_history_ << 1 | (loss > 0 ? 1 : 0);
-  if (has_link_retries_ && std::popcount(lossy_history_) < kMinLossyBlocksOf32) loss = 0;
+  link_retry_planner_.record_loss(loss);
+  if (has_link_retries_ && !link_retry_planner_.is_loss_persistent()) loss = 0;
 
   const double duration_s = to_seconds(block.plan.block_duration);
   const double window_s = to_seconds(std::max(block.plan.pacing_window, block.plan.block_duration));
@@ -98,11 +89,8 @@ double RedundancyController::compute_send_ratio(Duration window, double source_s
 }
 
 CodingPlan RedundancyController::make_plan(double bytes_per_second, double price) const {
-  const Duration base_duration =
-      kBaseBlockDuration + from_seconds(kBlockSecondsPerPrice * std::clamp(price - kLoadedPrice, 0.0, kLoadedPrice));
-  CodingPlan plan{.code = static_cast<CodeKind>(switches_.fountain_code),
-                  .block_duration = base_duration,
-                  .extra_symbol_count = kExtraSymbolCount};
+  CodingPlan plan = LinkRetryPlanner::make_plan(price);
+  plan.code = static_cast<CodeKind>(switches_.fountain_code);
   if (loss_.get() < kNegligibleLoss) return plan;
 
   plan.symbol_size = choose_symbol_size();

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "camera/coding_plan.h"
+#include "camera/link_retry_planner.h"
 #include "mesh/switches.h"
 
 namespace ridgeline {
@@ -54,8 +54,7 @@ class RedundancyController {
   Average burstiness_;
   // The probability per byte that a symbol is lost outside a fade.
   Average loss_per_byte_;
-  // One bit per recent report, set if the block lost a symbol.
-  std::uint32_t lossy_history_ = 0;
+  LinkRetryPlanner link_retry_planner_;
 };
 
 }  // namespace ridgeline
