@@ -20,12 +20,6 @@ std::size_t count_edges(const Polygon& polygon, Predicate predicate) {
 
 }  // namespace
 
-double compute_distance_m(Position from, Position to) {
-  const double east_m = to.x_m - from.x_m;
-  const double north_m = to.y_m - from.y_m;
-  return std::sqrt(east_m * east_m + north_m * north_m);
-}
-
 bool contains_position(const Circle& circle, Position position) {
   return compute_distance_m(circle.center, position) <= circle.radius_m;
 }

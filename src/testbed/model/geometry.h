@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "mesh/mesh_config.h"
+#include "sites/site.h"
 
 namespace ridgeline {
 
@@ -14,7 +14,6 @@ struct Circle {
 // Closed implicitly. Two vertices make a line, which blocks links and has no interior.
 using Polygon = std::vector<Position>;
 
-double compute_distance_m(Position from, Position to);
 bool contains_position(const Circle& circle, Position position);
 bool contains_position(const Polygon& polygon, Position position);
 // Whether the segment from `from` to `to` crosses an edge of `polygon`.

@@ -5,7 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
-#include "testbed/model/projection.h"
+#include "sites/projection.h"
+#include "sites/range_index.h"
 #include "testbed/model/seeds.h"
 
 namespace ridgeline {
@@ -14,46 +15,31 @@ namespace {
 constexpr int kUnreachable = 1 << 20;
 constexpr std::size_t kMaxNeighborCount = 1000;
 
-// Finds the sites to which a position has links, through a grid whose cells are one radio range wide.
+// Finds the sites to which a position has links.
 class LinkFinder {
  public:
-  LinkFinder(const Scenario& scenario, const std::vector<Site>& sites) : scenario_(scenario), sites_(sites) {
-    for (std::uint32_t index = 0; index < sites.size(); ++index)
-      cells_[get_cell(sites[index].position)].push_back(index);
+  LinkFinder(const Scenario& scenario, const std::vector<Site>& sites)
+      : scenario_(scenario), sites_(sites), range_index_(scenario.radio.range_m) {
+    for (std::uint32_t index = 0; index < sites.size(); ++index) range_index_.add_site(index, sites[index].position);
   }
 
   [[nodiscard]] std::vector<std::uint32_t> find_linked_sites(Position position) const {
-    std::vector<std::uint32_t> linked;
-    const auto [column, row] = get_cell(position);
-    for (int offset = 0; offset < 9; ++offset) {
-      const auto cell = cells_.find({column + offset % 3 - 1, row + offset / 3 - 1});
-      if (cell == cells_.end()) continue;
-      std::ranges::copy_if(cell->second, std::back_inserter(linked),
-                           [&](std::uint32_t index) { return has_link(position, sites_[index].position); });
-    }
-    std::ranges::sort(linked);
+    std::vector<std::uint32_t> linked = range_index_.find_sites_in_range(position);
+    std::erase_if(linked, [&](std::uint32_t index) { return crosses_void(position, sites_[index].position); });
     return linked;
   }
 
  private:
-  using Cell = std::pair<std::int64_t, std::int64_t>;
-
-  [[nodiscard]] Cell get_cell(Position position) const {
-    const double range_m = scenario_.radio.range_m;
-    return {std::llround(std::floor(position.x_m / range_m)), std::llround(std::floor(position.y_m / range_m))};
-  }
-
-  [[nodiscard]] bool has_link(Position from, Position to) const {
+  [[nodiscard]] bool crosses_void(Position from, Position to) const {
     // A fixed order of the ends keeps links symmetric under rounding.
     if (std::tie(from.x_m, from.y_m) > std::tie(to.x_m, to.y_m)) std::swap(from, to);
-    return compute_distance_m(from, to) <= scenario_.radio.range_m &&
-           std::ranges::none_of(scenario_.topology.voids,
-                                [&](const Polygon& polygon) { return crosses_polygon(polygon, from, to); });
+    return std::ranges::any_of(scenario_.topology.voids,
+                               [&](const Polygon& polygon) { return crosses_polygon(polygon, from, to); });
   }
 
   const Scenario& scenario_;
   const std::vector<Site>& sites_;
-  std::map<Cell, std::vector<std::uint32_t>> cells_;
+  RangeIndex range_index_;
 };
 
 void link_sites(const Scenario& scenario, std::vector<Site>& sites) {

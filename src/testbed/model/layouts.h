@@ -1,6 +1,7 @@
 #pragma once
 
-#include "testbed/model/site_file.h"
+#include "sites/site_file.h"
+#include "testbed/model/topology.h"
 
 namespace ridgeline {
 

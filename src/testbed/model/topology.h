@@ -4,27 +4,10 @@
 #include <string>
 #include <vector>
 
+#include "sites/site.h"
 #include "testbed/model/scenario.h"
 
 namespace ridgeline {
-
-struct GeographicPosition {
-  double latitude = 0;
-  double longitude = 0;
-};
-
-// A node with a radio.
-struct Site {
-  NodeId id;
-  Position position;
-  GeographicPosition geographic_position;
-  // Only a site file supplies these three.
-  std::string name;
-  std::optional<double> bearing_degrees;
-  std::optional<double> field_of_view_degrees;
-  // Indices into Topology::sites, ascending. Links are symmetric.
-  std::vector<std::uint32_t> neighbors;
-};
 
 struct Topology {
   // The relays, then the cameras, then the gateways, each in index order.
@@ -54,8 +37,6 @@ struct Topology {
   [[nodiscard]] std::uint32_t get_site_index(NodeId id) const;
   [[nodiscard]] const Site& get_site(NodeId id) const { return sites[get_site_index(id)]; }
 };
-
-constexpr bool has_radio(Role role) { return role == Role::kRelay || role == Role::kCamera || role == Role::kGateway; }
 
 // A function of the scenario alone. Throws ConfigError if the map cannot be built.
 Topology build_topology(const Scenario& scenario);

@@ -1,10 +1,11 @@
-#include "testbed/model/site_file.h"
+#include "sites/site_file.h"
 
 #include <gmock/gmock.h>
 
 #include "core/error.h"
 #include "runtime/text_file.h"
 #include "support/temporary_directory.h"
+#include "testbed/model/topology.h"
 
 namespace ridgeline {
 namespace {

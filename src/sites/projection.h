@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "testbed/model/topology.h"
+#include "sites/site.h"
 
 namespace ridgeline {
 

@@ -1,4 +1,4 @@
-#include "testbed/model/site_file.h"
+#include "sites/site_file.h"
 
 #include <fmt/format.h>
 #include <simdjson.h>
@@ -8,8 +8,8 @@
 
 #include "core/error.h"
 #include "runtime/text_file.h"
-#include "testbed/model/projection.h"
-#include "testbed/model/site_records.h"
+#include "sites/projection.h"
+#include "sites/site_records.h"
 
 namespace ridgeline {
 namespace {

@@ -1,6 +1,8 @@
 #pragma once
 
-#include "testbed/model/topology.h"
+#include <filesystem>
+
+#include "sites/site.h"
 
 namespace ridgeline {
 

@@ -1,4 +1,4 @@
-#include "testbed/model/projection.h"
+#include "sites/projection.h"
 
 #include <GeographicLib/AzimuthalEquidistant.hpp>
 

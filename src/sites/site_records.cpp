@@ -1,4 +1,4 @@
-#include "testbed/model/site_records.h"
+#include "sites/site_records.h"
 
 #include <csv.h>
 #include <fmt/format.h>

@@ -1,0 +1,1 @@
+ridgeline_add_test(sites ridgeline_sites ridgeline_testbed_model)
