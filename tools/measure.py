@@ -6,77 +6,14 @@ Exits with 0 if every run completed, passed `ridgeline check` and met its target
 
 import argparse
 import json
-import os
 import random
-import re
-import shlex
-import shutil
-import subprocess
 import sys
-import time
-from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
-from pathlib import Path
-from typing import Any
 
-ROOT = Path(__file__).resolve().parent.parent
+from measurement import (ROOT, Result, Run, add_run_options, build_default_program, describe_command, describe_hardware,
+                         execute_runs, format_table, parse_scenario_path)
+
 # By report field: {"min": x}, {"max": x}, or {} for a field that is only shown.
 Targets = dict[str, dict[str, float]]
-
-
-@dataclass(frozen=True)
-class Run:
-    scenario: Path
-    # None keeps the scenario's own seed.
-    seed: int | None
-
-    def get_name(self) -> str:
-        return f"{self.scenario.stem}-{'own' if self.seed is None else self.seed}"
-
-
-@dataclass(frozen=True)
-class Result:
-    run: Run
-    # Empty if the run failed.
-    report: dict[str, Any]
-    is_check_passed: bool
-
-
-def execute_run(run: Run, options: argparse.Namespace) -> Result:
-    """Leaves report.json and the commands' output in a directory of `options.output`."""
-    directory = options.output / run.get_name()
-    directory.mkdir(parents=True, exist_ok=True)
-    command = [options.program, options.runtime, run.scenario, "--output", directory]
-    if run.seed is not None:
-        command += ["--seed", str(run.seed)]
-    if options.duration_s is not None:
-        command += ["--duration-s", options.duration_s]
-    for override in options.set:
-        command += ["--set", override]
-
-    start_time = time.monotonic()
-    log_path = directory / "output.log"
-    with log_path.open("w") as log:
-        def run_command(arguments: list[Any]) -> bool:
-            return subprocess.run(arguments, stdin=subprocess.DEVNULL, stdout=log, stderr=log).returncode == 0
-
-        is_completed = run_command(command)
-        is_check_passed = is_completed and run_command([options.program, "check", directory])
-    if not options.keep_history and (directory / "history").is_dir():
-        shutil.rmtree(directory / "history")
-    status = "check passed" if is_check_passed else f"{'check' if is_completed else 'run'} FAILED, see {log_path}"
-    print(f"{run.get_name()}: {time.monotonic() - start_time:.0f} s, {status}", file=sys.stderr)
-    return Result(run, json.loads((directory / "report.json").read_text()) if is_completed else {}, is_check_passed)
-
-
-def get_figure(report: dict[str, Any], field: str) -> float | None:
-    """Returns the number at the dotted path `field`, or None. `violations` is the sum of all kinds."""
-    value: Any = report
-    for key in field.split("."):
-        value = value.get(key) if isinstance(value, dict) else None
-    if field == "violations" and isinstance(value, dict):
-        value = sum(value.values())
-    return float(value) if isinstance(value, (int, float)) else None
 
 
 def meets_target(figure: float | None, target: dict[str, float]) -> bool:
@@ -101,7 +38,7 @@ def evaluate_scenario(results: list[Result], targets: Targets) -> tuple[list[lis
     rows = []
     is_met = True
     for field, target in targets.items():
-        figures = [get_figure(result.report, field) for result in results]
+        figures = [result.get_figure(field) for result in results]
         miss_count = sum(not meets_target(figure, target) for figure in figures) if target else 0
         is_met &= miss_count == 0
         bounds = ", ".join(f"{'≥' if kind == 'min' else '≤'} {bound:g}" for kind, bound in target.items())
@@ -113,15 +50,10 @@ def evaluate_scenario(results: list[Result], targets: Targets) -> tuple[list[lis
     return rows, is_met and failure_count == 0
 
 
-def describe_hardware() -> str:
-    model = re.search(r"^model name\s*: (.*)$", Path("/proc/cpuinfo").read_text(), re.MULTILINE)
-    memory_gib = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / 2**30
-    return f"{model[1] if model else os.uname().machine}, {len(os.sched_getaffinity(0))} cores, {memory_gib:.0f} GiB"
-
-
 def parse_options(scenario_names: list[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenarios", nargs="*", metavar="SCENARIO", default=scenario_names,
+    parser.add_argument("scenarios", nargs="*", metavar="SCENARIO", type=parse_scenario_path,
+                        default=[parse_scenario_path(name) for name in scenario_names],
                         help="a name in scenarios/ or a .toml file (default: all that have targets)")
     parser.add_argument("--runtime", choices=["simulate", "up"], default="simulate")
     seeds = parser.add_mutually_exclusive_group()
@@ -129,24 +61,14 @@ def parse_options(scenario_names: list[str]) -> argparse.Namespace:
                        help="random seeds to run beside each scenario's own (default: 2)")
     seeds.add_argument("--seed", type=int, action="append", help="run this seed instead of random ones; repeatable")
     parser.add_argument("--duration-s", metavar="N", help="replace the measured interval's length")
-    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE",
-                        help="override a scenario key; repeatable")
     parser.add_argument("--show", action="append", default=[], metavar="FIELD",
                         help="also list this report field, such as latency_ms.p50; repeatable")
-    parser.add_argument("--jobs", type=int, default=1, metavar="COUNT", help="simultaneous runs (default: 1)")
-    parser.add_argument("--output", type=Path, default=ROOT / "out" / "measure", metavar="DIR",
-                        help="keeps each run's report and log (default: out/measure)")
     parser.add_argument("--keep-history", action="store_true", help="do not delete the runs' histories")
-    parser.add_argument("--program", type=Path, help="the ridgeline program to run (default: build it with ./run)")
+    add_run_options(parser, "measure", default_job_count=1)
     options = parser.parse_args()
 
-    if options.jobs < 1 or options.fresh_seeds < 0:
-        parser.error("--jobs must be at least 1, and --fresh-seeds at least 0")
-    options.scenarios = [Path(name) if name.endswith(".toml") else ROOT / "scenarios" / f"{name}.toml"
-                         for name in options.scenarios]
-    for path in options.scenarios + ([options.program] if options.program else []):
-        if not path.is_file():
-            parser.error(f"{path} does not exist")
+    if options.fresh_seeds < 0:
+        parser.error(f"--fresh-seeds must be at least 0, got {options.fresh_seeds}")
     if len({scenario.stem for scenario in options.scenarios}) < len(options.scenarios):
         parser.error("each SCENARIO must have a different file name")
     return options
@@ -155,18 +77,16 @@ def parse_options(scenario_names: list[str]) -> argparse.Namespace:
 def main() -> int:
     scenario_targets: dict[str, Targets] = json.loads((ROOT / "scenarios" / "targets.json").read_text())
     options = parse_options(list(scenario_targets))
-    if options.program is None:
-        if subprocess.run([ROOT / "run", "--version"], stdout=subprocess.DEVNULL).returncode != 0:
-            return 1
-        options.program = ROOT / "build" / "bin" / "ridgeline"
-    options.program = options.program.resolve()
+    build_default_program(options)
 
     seeds = list(dict.fromkeys(options.seed or random.sample(range(1000, 1_000_000), options.fresh_seeds)))
-    runs = [Run(scenario, seed) for scenario in options.scenarios for seed in [None, *seeds]]
-    with ThreadPoolExecutor(options.jobs) as executor:
-        results = list(executor.map(lambda run: execute_run(run, options), runs))
+    arguments = [] if options.duration_s is None else ["--duration-s", options.duration_s]
+    seed_arguments = {"own": [], **{str(seed): ["--seed", str(seed)] for seed in seeds}}
+    runs = [Run(scenario, f"{scenario.stem}-{name}", arguments + seed_argument, options.runtime)
+            for scenario in options.scenarios for name, seed_argument in seed_arguments.items()]
+    results = execute_runs(runs, options, options.keep_history)
 
-    table = [["scenario", "figure", "target", "measured", "result"], ["---"] * 5]
+    table = []
     is_all_met = True
     for scenario in options.scenarios:
         targets: Targets = {**scenario_targets.get(scenario.stem, {}), "violations": {"max": 0}}
@@ -178,8 +98,8 @@ def main() -> int:
         table += rows
         is_all_met &= is_met
 
-    print("\n".join(f"| {' | '.join(row)} |" for row in table))
-    print(f"\nCommand: `{shlex.join(['tools/measure.py', *sys.argv[1:]])}`. Runtime: `{options.runtime}`.")
+    print(format_table(["scenario", "figure", "target", "measured", "result"], table))
+    print(f"\nCommand: `{describe_command()}`. Runtime: `{options.runtime}`.")
     print(f"Seeds: {', '.join(['the default of each scenario', *map(str, seeds)])}. Hardware: {describe_hardware()}.")
     return 0 if is_all_met else 1
 
