@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "archive/archive_server.h"
+#include "wire/peer_tunnel.h"
 
 namespace ridgeline {
 namespace archive {
@@ -56,6 +57,7 @@ class ArchiveNode final : public Node {
   }
 
   void handle_message(MonotonicTime now, NodeId peer, const Message& message) override {
+    if (forward_tunnel_message(*environment_.context.network, peer, message)) return;
     const std::optional<ArchiveMessage> parsed = parse_message(message);
     const bool is_archive = environment_.links.is_peer(peer) && environment_.links.get_link(peer.index).is_connected;
     if (!parsed || !(is_archive || environment_.gateways.contains(peer))) {

@@ -16,7 +16,9 @@ bool is_keyframe(const LiveBlock& block) { return block.block.header.is_keyframe
 
 void BlockCache::add_block(MonotonicTime now, LiveBlock block) {
   blocks_.push_back(std::move(block));
-  blocks_.erase(blocks_.begin(), blocks_.end() - std::ssize(get_blocks(now, kLiveDeadline)));
+  const auto is_live = [&](const LiveBlock& cached) { return now - cached.earliest_capture_time <= kLiveDeadline; };
+  const auto first_priming_block = blocks_.end() - std::ssize(get_blocks(now, Duration::zero()));
+  blocks_.erase(blocks_.begin(), std::find_if(blocks_.begin(), first_priming_block, is_live));
   std::size_t size_bytes = std::transform_reduce(blocks_.begin(), blocks_.end(), std::size_t{0}, std::plus(),
                                                  [](const LiveBlock& cached) { return cached.block.media.size(); });
   while (blocks_.size() > 2 && (size_bytes > kMaxBytes || blocks_.size() > kMaxBlockCount)) {

@@ -38,10 +38,14 @@ void ConnectionTable::open_connection(MonotonicTime now, NodeId node) {
   }
 }
 
+void ConnectionTable::close_connection(MonotonicTime now, NodeId node) {
+  if (services_.monitor.is_peer(node)) services_.monitor.record_disconnection(node.index);
+  remove_connection(now, node);
+}
+
 void ConnectionTable::remove_connection(MonotonicTime now, NodeId node) {
   const auto entry = connections_.find(node);
   if (entry == connections_.end()) return;
-  if (entry->second.subscriber.is_peer()) services_.monitor.record_disconnection(node.index);
   services_.hub.remove_subscriber(now, entry->second.subscriber);
   connections_.erase(entry);
 }
@@ -110,6 +114,7 @@ bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, 
 
 bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, const StreamBlock& message) {
   if (!connection.subscriber.is_peer()) return false;
+  ++peer_block_count_;
   const BlockHeader& header = message.block.header;
   if (!services_.hub.is_in_order(header)) return true;
   const MonotonicTime decode_time = now - message.min_age;
@@ -172,7 +177,7 @@ void ConnectionTable::expire_connections(MonotonicTime now) {
   }
   for (const NodeId node : expired) {
     ++timeout_count_;
-    remove_connection(now, node);
+    close_connection(now, node);
     services_.network.disconnect(node);
     if (node.role == Role::kGateway && node.index > self_) services_.network.connect(node);
   }
@@ -185,6 +190,7 @@ int ConnectionTable::count_viewers() const {
 
 void ConnectionTable::visit_metrics(const MetricVisitor& visitor) const {
   visitor("viewer_connections", count_viewers());
+  visitor("peer_blocks_received_total", static_cast<double>(peer_block_count_));
   visitor("subscriber_blocks_sent_total", static_cast<double>(counters_.sent_block_count));
   visitor("subscriber_blocks_skipped_total", static_cast<double>(counters_.skipped_block_count));
   visitor("subscriber_bytes_sent_total", static_cast<double>(counters_.sent_bytes));

@@ -25,8 +25,9 @@ class ConnectionTable {
 
   ConnectionTable(GatewayId self, const Services& services) : self_(self), services_(services) {}
 
+  // Replaces any connection to `node`, which does not count as a failure of that node.
   void open_connection(MonotonicTime now, NodeId node);
-  void remove_connection(MonotonicTime now, NodeId node);
+  void close_connection(MonotonicTime now, NodeId node);
   void handle_message(MonotonicTime now, NodeId node, const Message& message);
 
   void send_peer_heartbeats(MonotonicTime now);
@@ -50,6 +51,7 @@ class ConnectionTable {
     AckSender ack_sender;
   };
 
+  void remove_connection(MonotonicTime now, NodeId node);
   // These return false if the message is not valid in the connection's state.
   bool dispatch_message(MonotonicTime now, Connection& connection, const Message& message);
   bool handle_content(MonotonicTime now, Connection& connection, const ClientHeartbeat& heartbeat);
@@ -66,6 +68,7 @@ class ConnectionTable {
   SubscriberCounters counters_;
   std::uint64_t malformed_count_ = 0;
   std::uint64_t timeout_count_ = 0;
+  std::uint64_t peer_block_count_ = 0;
   std::map<NodeId, Connection> connections_;
 };
 

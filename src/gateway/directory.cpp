@@ -12,8 +12,6 @@ constexpr Duration kStallSlack = 500ms;
 // A status sent just after the last block says nothing about a route that broke with that block.
 constexpr Duration kMinStatusDelay = 300ms;
 constexpr Duration kStatusTimeout = 2s;
-// A camera that has not reached another gateway after this long has no route.
-constexpr Duration kRerouteTimeout = 5s;
 
 }  // namespace
 
@@ -35,8 +33,12 @@ void Directory::publish_relay(const RelayReport& relay) {
   pending_.relays.push_back(relay);
 }
 
-void Directory::set_pinned(CameraId camera, bool is_pinned) {
-  if (is_pinned != this->is_pinned(camera)) pending_.pins.push_back({camera, ++cameras_[camera].pin_change_count});
+// The time orders this change after earlier ones that this gateway has missed, during a restart or a partition.
+void Directory::set_pinned(CameraId camera, bool is_pinned, UtcTime utc) {
+  std::uint64_t& version = cameras_[camera].pin_version;
+  const auto utc_us = static_cast<std::uint64_t>(std::max(utc.time_since_epoch(), Duration::zero()).count());
+  version = 2 * std::max(version / 2 + 1, utc_us) + (is_pinned ? 1 : 0);
+  pending_.pins.push_back({camera, version});
 }
 
 void Directory::merge_picture(const PictureReport& picture) {
@@ -65,8 +67,8 @@ void Directory::merge_update(const DirectoryUpdate& update, Duration clock_offse
   }
   for (const RelayReport& relay : update.relays) merge_relay({relay.arrival_time + clock_offset, relay.telemetry});
   for (const PinReport& pin : update.pins) {
-    std::uint64_t& change_count = cameras_[pin.camera].pin_change_count;
-    change_count = std::max(change_count, pin.change_count);
+    std::uint64_t& version = cameras_[pin.camera].pin_version;
+    version = std::max(version, pin.version);
   }
 }
 
@@ -75,21 +77,21 @@ std::vector<DirectoryUpdate> Directory::make_initial_updates() const {
   for (const auto& [id, camera] : cameras_) {
     if (updates.back().count_reports() >= kMaxReportsPerUpdate) updates.emplace_back();
     if (camera.picture) updates.back().pictures.push_back(*camera.picture);
-    if (camera.pin_change_count > 0) updates.back().pins.push_back({id, camera.pin_change_count});
+    if (camera.pin_version > 0) updates.back().pins.push_back({id, camera.pin_version});
   }
   return updates;
 }
 
 std::optional<GapCause> Directory::find_stall_cause(MonotonicTime now, CameraId camera) const {
-  const auto& [picture, status, pin_change_count, publish_time] = find_camera(camera);
+  const auto& [picture, status, pin_version, publish_time] = find_camera(camera);
   const MonotonicTime quiet_since = picture ? picture->arrival_time : boot_time_;
   const Duration timeout = std::max(kMinStallTimeout, picture ? picture->duration + kStallSlack : Duration::zero());
   if (now - quiet_since < timeout) return std::nullopt;
   if (status && status->arrival_time > quiet_since + kMinStatusDelay && now - status->arrival_time < kStatusTimeout) {
     return status->status.pause_cause.value_or(GapCause::kRadioLoss);
   }
-  const bool is_rerouting = picture && monitor_.has_failed(picture->gateway) && now - quiet_since < kRerouteTimeout;
-  return is_rerouting ? GapCause::kGatewayFailover : GapCause::kNoRoute;
+  // The camera may still be sending to that gateway, so nothing is known about its route.
+  return picture && monitor_.has_failed(picture->gateway) ? GapCause::kGatewayFailover : GapCause::kNoRoute;
 }
 
 GapCause Directory::find_loss_cause(CameraId camera) const {
@@ -98,10 +100,10 @@ GapCause Directory::find_loss_cause(CameraId camera) const {
   return monitor_.has_failed(picture->gateway) ? GapCause::kGatewayFailover : GapCause::kRadioLoss;
 }
 
-bool Directory::is_pinned(CameraId camera) const { return find_camera(camera).pin_change_count % 2 == 1; }
+bool Directory::is_pinned(CameraId camera) const { return find_camera(camera).pin_version % 2 == 1; }
 
 CameraSnapshot Directory::get_camera(MonotonicTime now, CameraId camera) const {
-  const auto& [picture, status, pin_change_count, publish_time] = find_camera(camera);
+  const auto& [picture, status, pin_version, publish_time] = find_camera(camera);
   CameraSnapshot snapshot{
       .camera = camera, .stall_cause = find_stall_cause(now, camera), .is_pinned = is_pinned(camera)};
   if (picture) {

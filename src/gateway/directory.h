@@ -17,7 +17,7 @@ class Directory {
   void publish_picture(const PictureReport& picture);
   void publish_status(const StatusReport& status);
   void publish_relay(const RelayReport& relay);
-  void set_pinned(CameraId camera, bool is_pinned);
+  void set_pinned(CameraId camera, bool is_pinned, UtcTime utc);
 
   // These record what a peer observed, unless something newer is known.
   void merge_picture(const PictureReport& picture);
@@ -42,7 +42,7 @@ class Directory {
   struct Camera {
     std::optional<PictureReport> picture;
     std::optional<StatusReport> status;
-    std::uint64_t pin_change_count = 0;
+    std::uint64_t pin_version = 0;
     MonotonicTime picture_publish_time = kDistantPast;
   };
 

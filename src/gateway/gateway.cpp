@@ -4,6 +4,7 @@
 #include <set>
 
 #include "gateway/connection_table.h"
+#include "gateway/peer_router.h"
 
 namespace ridgeline {
 namespace {
@@ -12,17 +13,25 @@ constexpr Duration kViewerTickInterval = 100ms;
 // Live video starts after this long even if a peer or an archive node has not reported its epochs.
 constexpr Duration kEpochTimeout = 1s;
 
+NodeContext replace_network(NodeContext context, WiredNetwork& network) {
+  context.network = &network;
+  return context;
+}
+
 }  // namespace
 
-class Gateway::Implementation final : private CameraReceiver::Listener, private ArchiveClient::Listener {
+class Gateway::Implementation final : private PeerRouter::Listener,
+                                      private CameraReceiver::Listener,
+                                      private ArchiveClient::Listener {
  public:
   Implementation(const NodeContext& context, const GatewayConfig& config, const CameraReceiverFactory& make_receiver)
-      : receiver(make_receiver(context, config.mesh, *this)),
-        archive(make_archive_client(context, {.archive_count = config.archive_count}, *this)),
-        monitor(context, config.gateway_count, *receiver),
+      : router(context, config.gateway_count, *this),
+        receiver(make_receiver(context, config.mesh, *this)),
+        archive(make_archive_client(replace_network(context, router), {.archive_count = config.archive_count}, *this)),
+        monitor(context, config.gateway_count, config.archive_count, *receiver),
         directory(context.boot_time, monitor),
         hub(directory, *receiver),
-        connections(context.id.index, {*context.network, *receiver, *archive, monitor, directory, hub}),
+        connections(context.id.index, {router, *receiver, *archive, monitor, directory, hub}),
         context_(context),
         gateway_count_(config.gateway_count) {}
 
@@ -39,6 +48,7 @@ class Gateway::Implementation final : private CameraReceiver::Listener, private 
     if (now >= next_peer_tick_time_) {
       next_peer_tick_time_ = now + PeerMonitor::kInterval;
       connections.send_peer_heartbeats(now);
+      router.send_probes(now);
     }
     connections.send_acks(now);
     // The receiver may store blocks, so the archive client comes after it.
@@ -49,11 +59,20 @@ class Gateway::Implementation final : private CameraReceiver::Listener, private 
     receiver->visit_metrics(visitor);
     archive->visit_metrics(visitor);
     connections.visit_metrics(visitor);
+    visitor("peer_tunnels", router.count_tunnels());
     visitor("blocks_released_total", static_cast<double>(released_count_));
     visitor("blocks_late_total", static_cast<double>(late_count_));
     visitor("blocks_overtaken_total", static_cast<double>(overtaken_count_));
   }
 
+  void set_pinned(MonotonicTime now, CameraId camera, bool is_pinned) {
+    directory.set_pinned(camera, is_pinned, context_.wall_clock->get_utc(now));
+    hub.update_watched(now, camera);
+    // The peers must know of the pin before the operator is told, in case this gateway fails.
+    connections.send_peer_heartbeats(now);
+  }
+
+  PeerRouter router;
   std::unique_ptr<CameraReceiver> receiver;
   std::unique_ptr<ArchiveClient> archive;
   PeerMonitor monitor;
@@ -64,6 +83,22 @@ class Gateway::Implementation final : private CameraReceiver::Listener, private 
   bool is_ready = false;
 
  private:
+  void handle_connected(MonotonicTime now, NodeId node) override {
+    if (node.role == Role::kArchive) return archive->handle_connected(now, node);
+    connections.open_connection(now, node);
+  }
+
+  void handle_disconnected(MonotonicTime now, NodeId node) override {
+    if (node.role == Role::kArchive) return archive->handle_disconnected(now, node);
+    connections.close_connection(now, node);
+  }
+
+  void handle_message(MonotonicTime now, NodeId node, const Message& message) override {
+    if (node.role != Role::kArchive) return connections.handle_message(now, node, message);
+    monitor.record_input(now, node);
+    archive->handle_message(now, node, message);
+  }
+
   void handle_block(MonotonicTime now, const Block& block, std::optional<MonotonicTime> capture_time) override {
     if (capture_time) release_if_live(now, block, *capture_time);
     archive->store_block(now, block);
@@ -107,9 +142,9 @@ class Gateway::Implementation final : private CameraReceiver::Listener, private 
     if (directory.is_update_full()) connections.send_peer_heartbeats(now);
   }
 
-  void dial_peers() const {
+  void dial_peers() {
     for (GatewayId peer = context_.id.index + 1; peer < gateway_count_; ++peer) {
-      context_.network->connect({Role::kGateway, peer});
+      router.connect({Role::kGateway, peer});
     }
   }
 
@@ -138,29 +173,14 @@ Gateway::~Gateway() = default;
 
 void Gateway::handle_frame(MonotonicTime now, ByteView frame) { implementation_->receiver->handle_frame(now, frame); }
 
-void Gateway::handle_connected(MonotonicTime now, NodeId peer) {
-  if (peer.role == Role::kArchive) {
-    implementation_->archive->handle_connected(now, peer);
-  } else {
-    implementation_->connections.open_connection(now, peer);
-  }
-}
+void Gateway::handle_connected(MonotonicTime now, NodeId peer) { implementation_->router.handle_connected(now, peer); }
 
 void Gateway::handle_disconnected(MonotonicTime now, NodeId peer) {
-  if (peer.role == Role::kArchive) {
-    implementation_->archive->handle_disconnected(now, peer);
-  } else {
-    implementation_->connections.remove_connection(now, peer);
-  }
+  implementation_->router.handle_disconnected(now, peer);
 }
 
 void Gateway::handle_message(MonotonicTime now, NodeId peer, const Message& message) {
-  if (peer.role == Role::kArchive) {
-    implementation_->monitor.record_input(now, peer);
-    implementation_->archive->handle_message(now, peer, message);
-  } else {
-    implementation_->connections.handle_message(now, peer, message);
-  }
+  implementation_->router.handle_message(now, peer, message);
 }
 
 MonotonicTime Gateway::poll(MonotonicTime now) { return implementation_->poll(now); }
@@ -178,8 +198,7 @@ void Gateway::set_camera_keys(MonotonicTime now, const std::map<CameraId, Key>& 
 
 bool Gateway::set_pinned(MonotonicTime now, CameraId camera, bool is_pinned) {
   if (!implementation_->cameras.contains(camera)) return false;
-  implementation_->directory.set_pinned(camera, is_pinned);
-  implementation_->hub.update_watched(now, camera);
+  implementation_->set_pinned(now, camera, is_pinned);
   return true;
 }
 

@@ -31,10 +31,10 @@ struct StatusReport {
   CameraStatus status;
 };
 
-// The greatest `change_count` wins, and an odd one means pinned.
+// The greatest `version` wins, and an odd one means pinned.
 struct PinReport {
   CameraId camera = 0;
-  std::uint64_t change_count = 0;
+  std::uint64_t version = 0;
 };
 
 struct RelayReport {

@@ -6,6 +6,8 @@ namespace ridgeline {
 namespace {
 
 constexpr Duration kSilenceTimeout = 300ms;
+// An archive node does not answer during a slow sync.
+constexpr Duration kArchiveSilenceTimeout = 1s;
 // A longer interval between polls means that this process did not run.
 constexpr Duration kPauseThreshold = 200ms;
 // Long enough to redial the connections that others closed meanwhile.
@@ -15,12 +17,21 @@ constexpr Duration kWitnessMargin = 150ms;
 
 }  // namespace
 
-PeerMonitor::PeerMonitor(const NodeContext& context, std::uint32_t gateway_count, CameraReceiver& receiver)
-    : self_(context.id.index), receiver_(receiver), peers_(gateway_count) {}
+bool PeerMonitor::Peer::is_reachable(MonotonicTime now) const {
+  return is_connected && now - last_input_time < kSilenceTimeout;
+}
+
+PeerMonitor::PeerMonitor(const NodeContext& context, std::uint32_t gateway_count, std::uint32_t archive_count,
+                         CameraReceiver& receiver)
+    : self_(context.id.index),
+      receiver_(receiver),
+      peers_(gateway_count),
+      archive_input_times_(archive_count, kDistantPast) {}
 
 void PeerMonitor::record_input(MonotonicTime now, NodeId node) {
   last_input_time_ = now;
   if (is_peer(node)) peers_[node.index].last_input_time = now;
+  if (node.role == Role::kArchive && node.index < archive_input_times_.size()) archive_input_times_[node.index] = now;
 }
 
 void PeerMonitor::record_heartbeat(GatewayId gateway, bool is_radio_working) {
@@ -46,17 +57,28 @@ bool PeerMonitor::poll(MonotonicTime now) {
   return was_isolated != viewer_heartbeat_.is_isolated || unreachable != viewer_heartbeat_.unreachable_gateways;
 }
 
+// Two gateways that both reach a majority of the archive nodes share one, through which PeerRouter connects them.
+bool PeerMonitor::is_in_minority(MonotonicTime now) const {
+  const auto peer_count = std::ranges::count_if(peers_, [&](const Peer& peer) { return peer.is_reachable(now); });
+  const auto archive_count = std::ranges::count_if(
+      archive_input_times_, [&](MonotonicTime input_time) { return now - input_time < kArchiveSilenceTimeout; });
+  return 2 * (peer_count + 1) <= std::ssize(peers_) && 2 * archive_count <= std::ssize(archive_input_times_);
+}
+
 void PeerMonitor::update_isolation(MonotonicTime now) {
-  const bool is_isolated = now - last_input_time_ >= kSilenceTimeout;
+  const bool is_silent = now - last_input_time_ >= kSilenceTimeout;
+  if (is_offline_ && !is_silent) grace_end_time_ = now + kGracePeriod;
+  is_offline_ = is_silent && (is_offline_ || !is_in_grace_period(now));
+
+  const bool is_isolated = is_offline_ || is_in_minority(now);
   if (is_isolated == viewer_heartbeat_.is_isolated || (is_isolated && is_in_grace_period(now))) return;
   viewer_heartbeat_.is_isolated = is_isolated;
-  if (!is_isolated) grace_end_time_ = now + kGracePeriod;
   receiver_.set_last_resort(now, is_isolated);
 }
 
 void PeerMonitor::update_peer(MonotonicTime now, GatewayId gateway) {
   Peer& peer = peers_[gateway];
-  const bool is_reachable = peer.is_connected && now - peer.last_input_time < kSilenceTimeout;
+  const bool is_reachable = peer.is_reachable(now);
   if (is_reachable) peer.is_unreachable = false;
   if (is_reachable && peer.is_radio_working) {
     peer.is_retracted = false;
@@ -66,7 +88,7 @@ void PeerMonitor::update_peer(MonotonicTime now, GatewayId gateway) {
   peer.is_unreachable = !is_reachable;
   const bool has_evidence =
       is_reachable || !peer.is_connected || last_input_time_ - peer.last_input_time >= kWitnessMargin;
-  if (peer.is_retracted || !has_evidence || viewer_heartbeat_.is_isolated) return;
+  if (peer.is_retracted || !has_evidence || is_offline_) return;
   peer.is_retracted = true;
   receiver_.retract_gateway(now, gateway);
 }

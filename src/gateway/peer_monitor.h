@@ -15,7 +15,8 @@ class PeerMonitor {
   // poll() must be called at least this often, and peers send a heartbeat as often.
   static constexpr Duration kInterval = 50ms;
 
-  PeerMonitor(const NodeContext& context, std::uint32_t gateway_count, CameraReceiver& receiver);
+  PeerMonitor(const NodeContext& context, std::uint32_t gateway_count, std::uint32_t archive_count,
+              CameraReceiver& receiver);
 
   // For any message from a gateway or an archive node.
   void record_input(MonotonicTime now, NodeId node);
@@ -43,8 +44,11 @@ class PeerMonitor {
     bool is_unreachable = false;
     // Initially set: there is nothing to retract before a peer has worked.
     bool is_retracted = true;
+
+    [[nodiscard]] bool is_reachable(MonotonicTime now) const;
   };
 
+  [[nodiscard]] bool is_in_minority(MonotonicTime now) const;
   void update_isolation(MonotonicTime now);
   void update_peer(MonotonicTime now, GatewayId gateway);
 
@@ -52,9 +56,13 @@ class PeerMonitor {
   CameraReceiver& receiver_;
   // By gateway ID. The entry of this gateway is unused.
   std::vector<Peer> peers_;
+  // By archive ID.
+  std::vector<MonotonicTime> archive_input_times_;
   MonotonicTime last_poll_time_ = kDistantPast;
   MonotonicTime last_input_time_ = kDistantPast;
   MonotonicTime grace_end_time_ = kNever;
+  // No wired node at all is heard.
+  bool is_offline_ = false;
   GatewayHeartbeat viewer_heartbeat_;
 };
 

@@ -48,7 +48,7 @@ struct HealthSnapshot {
   // Camera handshakes are answered.
   bool is_ready = false;
   bool is_radio_working = false;
-  // No peer and no archive node answers.
+  // As in GatewayHeartbeat.
   bool is_isolated = false;
   std::vector<WiredNodeSnapshot> peers;
   std::vector<WiredNodeSnapshot> archives;

@@ -93,7 +93,7 @@ struct ArchiveRequest {
 // Gateway to subscriber.
 
 struct GatewayHeartbeat {
-  // The gateway reaches no peer and no archive node.
+  // The gateway reaches neither a majority of the gateways nor a majority of the archive nodes.
   bool is_isolated = false;
   std::vector<GatewayId> unreachable_gateways;
 };

@@ -21,6 +21,21 @@ TEST(BlockCache, KeepsTheKeyframeAndTheNewestBlocksOfAnOversizedGop) {
   EXPECT_EQ(blocks[1].block.header.id.sequence, 93);
 }
 
+TEST(BlockCache, KeepsOnlyTheLiveBlocksAndTheLastGop) {
+  BlockCache cache;
+  MonotonicTime now;
+  const auto add_blocks_through = [&](std::uint32_t last_sequence) {
+    for (std::uint32_t sequence = cache.get_next_block().sequence; sequence <= last_sequence; ++sequence) {
+      now += 100ms;
+      cache.add_block(now, {{{.id = {1, sequence}, .is_keyframe = sequence % 40 == 0}}, now - 200ms, now});
+    }
+    return cache.get_blocks(now, kLiveDeadline).front().block.header.id.sequence;
+  };
+  EXPECT_EQ(add_blocks_through(39), 0);
+  EXPECT_EQ(add_blocks_through(45), 27);
+  EXPECT_EQ(add_blocks_through(70), 40);
+}
+
 TEST(KeyframeFilter, ResumesAtTheKeyframeAfterAGap) {
   KeyframeFilter filter;
   EXPECT_FALSE(filter.admit_block({.id = {1, 0}}));

@@ -139,10 +139,10 @@ TEST(PeerHealth, ViewerLeavesAGatewayThatReportsItselfIsolated) {
 TEST(RandomFaults, EveryBlockIsDeliveredInOrderAndOnTimeOrReported) {
   constexpr std::uint32_t kGatewayCount = 3;
   constexpr CameraId kCameraCount = 4;
-  for (std::uint64_t seed = 0; seed < 20 && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 0; seed < 30 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Random random(seed);
-    TestCluster cluster(kGatewayCount, seed % 2);
+    TestCluster cluster(kGatewayCount, std::array{0, 1, 3}[seed % 3]);
     std::vector<TestViewer*> viewers;
     for (CameraId camera = 0; camera < kCameraCount; ++camera) cluster.add_camera(camera, camera % kGatewayCount);
     std::map<GatewayId, Fault> faults;
@@ -151,6 +151,11 @@ TEST(RandomFaults, EveryBlockIsDeliveredInOrderAndOnTimeOrReported) {
       const auto [entry, is_new] = faults.emplace(gateway, static_cast<Fault>(random.draw_index(3)));
       set_fault(cluster, gateway, entry->second, is_new);
       if (!is_new) faults.erase(entry);
+
+      std::multiset<NodeId>& partitioned_peers = cluster.get_partitioned_peers(random.draw_index(kGatewayCount));
+      const Role role = random.draw_bernoulli(0.7) ? Role::kGateway : Role::kArchive;
+      const NodeId peer{role, static_cast<std::uint32_t>(random.draw_index(kGatewayCount))};
+      if (partitioned_peers.erase(peer) == 0) partitioned_peers.insert(peer);
 
       TestCamera& camera = cluster.cameras[random.draw_index(kCameraCount)];
       camera.gateway = static_cast<GatewayId>(random.draw_index(kGatewayCount));
@@ -164,6 +169,7 @@ TEST(RandomFaults, EveryBlockIsDeliveredInOrderAndOnTimeOrReported) {
       cluster.run_for(from_seconds(random.draw_uniform(0.01, 1.5)));
     }
     for (const auto& [gateway, fault] : faults) set_fault(cluster, gateway, fault, false);
+    for (GatewayId id = 0; id < kGatewayCount; ++id) cluster.get_partitioned_peers(id).clear();
     for (auto& [id, camera] : cluster.cameras) camera.transit_time = 50ms;
     cluster.run_for(8s);
     for (const TestViewer* viewer : viewers) {

@@ -50,6 +50,29 @@ TEST(Demand, PinSurvivesTheRestartOfTheGatewayThatSetIt) {
   EXPECT_FALSE(cluster.get_receiver(1).watched.at(3));
 }
 
+TEST(Demand, PinSurvivesACrashDirectlyAfterItWasSet) {
+  TestCluster cluster(2);
+  cluster.run_for(1010ms);
+  cluster.get_gateway(1).set_pinned(cluster.get_time(1), 3, true);
+  cluster.kill_gateway(1);
+  cluster.run_for(10ms);
+  EXPECT_TRUE(cluster.get_receiver(0).watched.at(3));
+}
+
+TEST(Demand, LatestPinChangeWinsEvenIfItsGatewayMissedEarlierOnes) {
+  for (const bool is_pinned : {true, false}) {
+    TestCluster cluster(2);
+    cluster.get_status(1).is_isolated = true;
+    for (const bool value : {true, false, !is_pinned}) cluster.get_gateway(0).set_pinned(cluster.get_time(0), 3, value);
+    cluster.run_for(1s);
+    cluster.get_gateway(1).set_pinned(cluster.get_time(1), 3, is_pinned);
+    cluster.get_status(1).is_isolated = false;
+    cluster.run_for(1s);
+    EXPECT_EQ(cluster.get_receiver(0).watched.at(3), is_pinned);
+    EXPECT_EQ(cluster.get_receiver(1).watched.at(3), is_pinned);
+  }
+}
+
 TEST(Peers, ForwardBlocksOnlyToGatewaysWithASubscriber) {
   TestCluster cluster(4);
   cluster.add_camera(0, 0);

@@ -90,6 +90,10 @@ class TestCluster final : private WallClock, private Observer {
   // For pausing and isolating.
   WiredEndpoint::Status& get_status(GatewayId gateway) { return gateways_[gateway]->endpoint->status; }
 
+  std::multiset<NodeId>& get_partitioned_peers(GatewayId gateway) {
+    return gateways_[gateway]->endpoint->partitioned_peers;
+  }
+
   // A block of `camera` that ends now, with the next sequence number.
   Block capture_block(CameraId camera);
   void decode_block(GatewayId gateway, const Block& block);

@@ -22,7 +22,7 @@ struct ActionTraits {
 };
 
 // Indexed by Action.
-constexpr std::array<ActionTraits, 17> kActions{{
+constexpr std::array<ActionTraits, 18> kActions{{
     {"kill", kAllRoles},
     {"power_loss", kAllRoles, true},
     {"wipe", kAllRoles},
@@ -40,6 +40,7 @@ constexpr std::array<ActionTraits, 17> kActions{{
     {"disk_full", kDiskRoles, true},
     {"fsync_failure", kDiskRoles, true},
     {"bit_rot", kDiskRoles, true},
+    {"partition", kWiredRoles, true},
 }};
 
 const ActionTraits& get_traits(Action action) { return kActions.at(static_cast<std::size_t>(action)); }
@@ -104,6 +105,15 @@ Target read_target(const TomlTable& table, const ActionTraits& action) {
   return *target;
 }
 
+NodeId read_peer(const TomlTable& table) {
+  const std::string text = table.require("peer", table.find_string("peer"));
+  const std::optional<NodeId> peer = parse_node_id(text);
+  if (!peer || (kWiredRoles & to_mask(peer->role)) == 0) {
+    table.throw_error("peer", fmt::format("must be gateway:INDEX or archive:INDEX, got \"{}\"", text));
+  }
+  return *peer;
+}
+
 void read_action_parameters(const TomlTable& table, Event& event) {
   const auto require_number = [&](std::string_view key, double min, double max) {
     return table.require(key, table.find_number(key, min, max));
@@ -121,6 +131,9 @@ void read_action_parameters(const TomlTable& table, Event& event) {
       break;
     case Action::kBitRot:
       event.flipped_bit_count = static_cast<std::uint32_t>(table.find_integer("bit_count", 1, 100'000).value_or(1));
+      break;
+    case Action::kPartition:
+      event.peer = read_peer(table);
       break;
     case Action::kWeather:
       event.weather_area = parse_circle(table);

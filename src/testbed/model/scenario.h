@@ -98,11 +98,12 @@ enum class Action : std::uint8_t {
   kDiskFull,
   kFsyncFailure,
   kBitRot,
+  kPartition,
 };
 
 // Returns the name used in scenarios and histories.
 std::string_view to_string(Action action);
-// True for the actions that need the simulated disk.
+// True for the actions that need the simulated disk or wired network.
 bool is_simulation_only(Action action);
 
 struct Target {
@@ -130,6 +131,8 @@ struct Event {
   double factor = 1;
   Duration clock_offset{};
   std::uint32_t flipped_bit_count = 1;
+  // The other end of the link that a partition cuts.
+  NodeId peer;
 
   Circle weather_area;
   // Metres per second.

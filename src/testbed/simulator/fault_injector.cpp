@@ -42,6 +42,7 @@ void FaultInjector::apply_step(const FaultStep& step, NodeId id) {
     power_loss_deadlines_[id] = cluster_.get_time() + kPowerLossWindow;
   }
   host.set_faults(schedule_.get_faults(id));
+  if (step.action == Action::kPartition) host.set_partitioned(scenario_.events[step.event_index].peer, is_start);
   if (!is_start) return;
   if (step.action == Action::kWipe) disk.wipe();
   if (step.action == Action::kRollback) disk.restore_snapshot(snapshots_.extract({step.event_index, id}).mapped());

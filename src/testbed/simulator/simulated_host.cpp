@@ -108,6 +108,14 @@ void SimulatedHost::apply_faults() {
   wired_->status.is_isolated = faults_.is_wired_isolated;
 }
 
+void SimulatedHost::set_partitioned(NodeId peer, bool is_partitioned) {
+  if (is_partitioned) {
+    wired_->partitioned_peers.insert(peer);
+  } else {
+    wired_->partitioned_peers.extract(peer);
+  }
+}
+
 void SimulatedHost::begin_power_loss() {
   has_lost_power_ = has_lost_power_ || !node_;
   is_losing_power_ = true;

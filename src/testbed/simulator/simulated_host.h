@@ -50,6 +50,8 @@ class SimulatedHost final : public HistoryClock, private RadioEmulator::Sink {
   // Kills, restarts, pauses or resumes the node as `faults` requires.
   void set_faults(const NodeFaults& faults);
   [[nodiscard]] const NodeFaults& get_faults() const { return faults_; }
+  // Starts or ends one partition of the wired link to `peer`.
+  void set_partitioned(NodeId peer, bool is_partitioned);
   // The node runs on until it dies in the middle of one of its next few disk operations, or finish_power_loss().
   void begin_power_loss();
   void finish_power_loss();

@@ -12,6 +12,10 @@ std::size_t get_wire_size(const Message& message) {
   return kMessageFramingBytes + message.header.size() + message.body.size();
 }
 
+bool is_partitioned(const WiredEndpoint& first, NodeId first_id, const WiredEndpoint& second, NodeId second_id) {
+  return first.partitioned_peers.contains(second_id) || second.partitioned_peers.contains(first_id);
+}
+
 }  // namespace
 
 // What the kernel has already accepted is still delivered.
@@ -88,6 +92,7 @@ void WiredFabric::exchange_messages(Duration now) {
     const auto& [first, second] = connection;
     if (first->is_closed && second->is_closed) return true;
     if (first->owner->status.is_isolated || second->owner->status.is_isolated) return false;
+    if (is_partitioned(*first->owner, second->peer, *second->owner, first->peer)) return false;
     return !transfer_messages(*first, second) || !transfer_messages(*second, first);
   });
   for (auto& [id, endpoint] : endpoints_) {
@@ -107,6 +112,7 @@ void WiredFabric::complete_dials(NodeId id, WiredEndpoint& dialer, Duration now)
     attempt_time = now + kRedialInterval;
     const auto listener = endpoints_.find(peer);
     if (listener == endpoints_.end() || !can_connect(dialer) || !can_connect(listener->second)) continue;
+    if (is_partitioned(dialer, id, listener->second, peer)) continue;
     dialer.sockets_[peer] = open_socket(dialer, peer);
     connections_.emplace_back(dialer.sockets_[peer], open_socket(listener->second, id));
   }

@@ -24,6 +24,8 @@ class WiredEndpoint final : public WiredNetwork {
     DataRate read_rate{10'000'000'000};
   };
   Status status;
+  // Nothing passes between this endpoint and these, in either direction. One entry per partition in force.
+  std::multiset<NodeId> partitioned_peers;
 
   void connect(NodeId peer) override;
   void disconnect(NodeId peer) override;

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "core/node.h"
+#include "wire/peer_tunnel.h"
+
+namespace ridgeline {
+
+// A gateway's view of the wired network. When the direct link to a peer gateway fails, it replaces that connection by
+// a tunnel through an archive node, and replaces the tunnel again once a redial succeeds. The listener sees each
+// replacement as a new connection. Everything else passes through.
+class PeerRouter final : public WiredNetwork {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+
+    // Replaces any connection to `node`.
+    virtual void handle_connected(MonotonicTime now, NodeId node) = 0;
+    virtual void handle_disconnected(MonotonicTime now, NodeId node) = 0;
+    virtual void handle_message(MonotonicTime now, NodeId node, const Message& message) = 0;
+  };
+
+  PeerRouter(const NodeContext& context, std::uint32_t gateway_count, Listener& listener);
+
+  void connect(NodeId node) override { transport_.connect(node); }
+  void disconnect(NodeId node) override;
+  void send(NodeId node, Message message) override;
+  [[nodiscard]] std::size_t get_backlog_bytes(NodeId node) const override;
+
+  // The transport's events.
+  void handle_connected(MonotonicTime now, NodeId node);
+  void handle_disconnected(MonotonicTime now, NodeId node);
+  void handle_message(MonotonicTime now, NodeId node, const Message& message);
+
+  // Looks for a tunnel to each silent peer that this gateway dials. Call it at the interval of peer heartbeats.
+  void send_probes(MonotonicTime now);
+  [[nodiscard]] int count_tunnels() const;
+
+ private:
+  struct Tunnel {
+    NodeId archive;
+    std::uint64_t id = 0;
+    std::uint64_t sent_count = 0;
+    std::uint64_t received_count = 0;
+  };
+  struct Peer {
+    MonotonicTime last_input_time;
+    // While it is set, the events of the previous direct connection are ignored.
+    std::optional<Tunnel> tunnel;
+  };
+
+  [[nodiscard]] bool is_peer(NodeId node) const;
+  [[nodiscard]] bool is_tunneled(NodeId node) const { return is_peer(node) && peers_[node.index].tunnel; }
+  [[nodiscard]] bool needs_tunnel(MonotonicTime now, GatewayId gateway) const;
+  void open_tunnel(MonotonicTime now, NodeId node, const Tunnel& tunnel);
+  void handle_tunnel_message(MonotonicTime now, NodeId archive, const TunnelMessage& message);
+  void handle_tunnel_data(MonotonicTime now, NodeId archive, const TunnelMessage& message);
+
+  GatewayId self_;
+  WiredNetwork& transport_;
+  Listener& listener_;
+  // By gateway ID. The entry of this gateway is unused.
+  std::vector<Peer> peers_;
+  std::set<NodeId> connected_archives_;
+  std::uint64_t next_tunnel_id_;
+};
+
+}  // namespace ridgeline

@@ -1,0 +1,108 @@
+#include "gateway/test_cluster.h"
+#include "wire/peer_tunnel.h"
+
+namespace ridgeline {
+namespace {
+
+using Kind = ViewerRecord::Kind;
+using ::testing::IsEmpty;
+
+constexpr NodeId to_archive(std::uint32_t index) { return {Role::kArchive, index}; }
+
+// Two gateways with a camera each, and a viewer at each who watches the other gateway's camera.
+class Partition : public ::testing::Test {
+ protected:
+  Partition() {
+    for (const GatewayId gateway : {0, 1}) {
+      cluster.add_camera(gateway, gateway);
+      viewers.push_back(&cluster.add_viewer({gateway, 1 - gateway}));
+    }
+    cluster.run_for(2s);
+    for (const GatewayId gateway : {0, 1}) viewers[gateway]->subscribe(1 - gateway);
+    cluster.run_for(1s);
+    cluster.get_partitioned_peers(0) = {{Role::kGateway, 1}};
+  }
+
+  void expect_tunnel_count(int expected_count) {
+    for (const GatewayId gateway : {0, 1}) {
+      EXPECT_EQ(get_metric(cluster.get_gateway(gateway), "peer_tunnels"), expected_count);
+    }
+  }
+
+  void expect_uninterrupted_video() {
+    for (const GatewayId gateway : {0, 1}) {
+      EXPECT_THAT(viewers[gateway]->get_records(Kind::kMissing), IsEmpty());
+      EXPECT_THAT(viewers[gateway]->get_records(Kind::kStall), IsEmpty());
+      EXPECT_THAT(cluster.get_receiver(gateway).retracted, IsEmpty());
+      EXPECT_FALSE(cluster.get_receiver(gateway).is_last_resort);
+      viewers[gateway]->check_promises();
+    }
+  }
+
+  TestCluster cluster{2};
+  std::vector<TestViewer*> viewers;
+};
+
+TEST_F(Partition, BlocksAndPinsCrossATunnelUntilTheLinkHeals) {
+  cluster.run_for(10s);
+  expect_tunnel_count(1);
+  cluster.get_gateway(1).set_pinned(cluster.get_time(1), 5, true);
+  cluster.run_for(10ms);
+  EXPECT_TRUE(cluster.get_receiver(0).watched.at(5));
+
+  cluster.get_partitioned_peers(0).clear();
+  cluster.run_for(200ms);
+  expect_tunnel_count(0);
+  cluster.run_for(4s);
+  expect_uninterrupted_video();
+}
+
+TEST_F(Partition, TunnelMovesToAnArchiveNodeThatBothGatewaysReach) {
+  cluster.run_for(1s);
+  cluster.get_partitioned_peers(0).insert(to_archive(0));
+  cluster.run_for(1s);
+  cluster.get_partitioned_peers(1).insert(to_archive(1));
+  cluster.run_for(5s);
+  expect_tunnel_count(1);
+  expect_uninterrupted_video();
+}
+
+TEST_F(Partition, PeerThatFailsBehindATunnelIsRetracted) {
+  cluster.run_for(1s);
+  cluster.kill_gateway(1);
+  cluster.run_for(400ms);
+  EXPECT_THAT(cluster.get_receiver(0).retracted, ::testing::ElementsAre(1));
+  cluster.run_for(1s);
+  cluster.start_gateway(1);
+  cluster.run_for(1s);
+  expect_tunnel_count(1);
+  EXPECT_EQ(viewers[0]->records.back().kind, Kind::kLive);
+  viewers[0]->check_promises();
+}
+
+TEST_F(Partition, WithoutACommonArchiveNodeTheMinorityIsIsolatedAndStallsNameTheGateway) {
+  cluster.get_partitioned_peers(0).insert(to_archive(0));
+  cluster.get_partitioned_peers(1) = {to_archive(1), to_archive(2)};
+  cluster.run_for(10s);
+  EXPECT_FALSE(cluster.get_receiver(0).is_last_resort);
+  EXPECT_TRUE(cluster.get_receiver(1).is_last_resort);
+  EXPECT_EQ(viewers[1]->get_client().get_active_gateway(), 0);
+  // The scripted camera 1 stays on the isolated gateway, as one without another route would.
+  EXPECT_EQ(viewers[0]->records.back().kind, Kind::kStall);
+  EXPECT_EQ(viewers[0]->records.back().cause, GapCause::kGatewayFailover);
+  EXPECT_EQ(viewers[1]->records.back().kind, Kind::kLive);
+}
+
+TEST(TunnelMessage, RoundTripsAndRejectsATruncatedHeader) {
+  Message encoded = encode_tunnel_message({TunnelMessageKind::kData, 3, 4, 5, {{6, 7}, SharedBytes(Bytes{8})}});
+  const TunnelMessage parsed = parse_tunnel_message(encoded).value();
+  EXPECT_EQ(std::tuple(parsed.kind, parsed.gateway, parsed.tunnel_id, parsed.sequence),
+            std::tuple(TunnelMessageKind::kData, 3, 4, 5));
+  EXPECT_EQ(parsed.payload.header, (Bytes{6, 7}));
+  EXPECT_EQ(parsed.payload.body.size(), 1);
+  encoded.header.resize(encoded.header.size() - 3);
+  EXPECT_FALSE(parse_tunnel_message(encoded));
+}
+
+}  // namespace
+}  // namespace ridgeline
