@@ -6,9 +6,11 @@ install_packages() {
   # On other distributions, CMake names what is missing.
   command -v dpkg-query > /dev/null || return 0
   local installed group package missing=() privileged=()
-  installed=$(dpkg-query --show --showformat='${db:Status-Status} ${Package}\n')
+  # A package counts as installed if another provides it, as some builds of nodejs provide npm.
+  installed=$(dpkg-query --show --showformat='${db:Status-Status} ${Package} ${Provides}\n' |
+    sed --quiet 's/^installed / /p' | tr ',\n' '  ')
   while read -r group package; do
-    if [[ -n $package && " $* " == *" $group "* && $'\n'$installed$'\n' != *$'\n'"installed $package"$'\n'* ]]; then
+    if [[ -n $package && " $* " == *" $group "* && $installed != *" $package "* ]]; then
       missing+=("$package")
     fi
   done < tools/debian-packages.txt
@@ -58,6 +60,27 @@ build_target() (
   ninja -C "$directory" -j "$(get_job_count)" "$target" |
     sed --unbuffered --regexp-extended '/^ninja: (Entering directory|no work to do)|Re-checking globbed directories/d'
 )
+
+# Installs the console's npm packages unless they match package-lock.json.
+install_npm_packages() (
+  cd web || return
+  exec 9< package.json
+  flock 9
+  [[ node_modules/.package-lock.json -nt package-lock.json ]] || npm ci --ignore-scripts --no-audit --no-fund
+)
+
+# Usage: build_console DIRECTORY
+# Bundles web/ into DIRECTORY/share/ridgeline/console, where the programs in DIRECTORY/bin look for it.
+build_console() {
+  local output_directory
+  output_directory=$(realpath --canonicalize-missing "$1/share/ridgeline/console")
+  if [[ -f $output_directory/licenses.txt ]] &&
+    [[ -z $(find web/src web/*.js* -newer "$output_directory/licenses.txt" -print -quit) ]]; then
+    return
+  fi
+  install_npm_packages
+  npm --prefix web run --silent build -- "$output_directory"
+}
 
 # Usage: build_and_test DIRECTORY ON|OFF [CTEST_ARGUMENT]...
 # The second argument turns the sanitizers on or off.
