@@ -5,6 +5,9 @@
 
 #include <algorithm>
 
+#include "config/config_fields.h"
+#include "runtime/text_file.h"
+
 namespace ridgeline {
 namespace {
 
@@ -55,26 +58,11 @@ AddressBook read_address_book(const TomlTable& table, NodeId own_id, std::initia
   return addresses;
 }
 
-// The message never repeats the value, which is a secret.
-Key read_key(const TomlTable& table, std::string_view key) {
-  const std::string text = table.require(key, table.find_scalar_text(key));
-  Key bytes{};
-  if (text.size() != 2 * bytes.size() ||
-      sodium_hex2bin(bytes.data(), bytes.size(), text.data(), text.size(), nullptr, nullptr, nullptr) != 0) {
-    table.throw_error(key, "must be 64 hexadecimal digits");
-  }
-  return bytes;
-}
-
-TomlTable open_keys_file(const TomlTable& root) {
-  const fs::path path = root.find_path("keys_file").value_or(root.get_file_path().parent_path() / "keys.toml");
-  std::error_code error;
-  const fs::perms permissions = fs::status(path, error).permissions();
-  if (!error && (permissions & (fs::perms::group_all | fs::perms::others_all)) != fs::perms::none) {
-    throw ConfigError(fmt::format("{0}: other users have access to this keys file (mode {1:04o}); run: chmod 600 {0}",
-                                  path.string(), static_cast<unsigned>(permissions)));
-  }
-  return TomlTable::parse_file(path);
+// Only a string will do: an unquoted 1.50 or 1_000 would be read as another text. The error omits the value.
+std::string read_credential(const TomlTable& keys, std::string_view key) try {
+  return keys.find_string(key).value_or("");
+} catch (const ConfigError&) {
+  keys.throw_error(key, "must be in quotes");
 }
 
 void read_radio(const TomlTable& root, const TomlTable& keys, NodeConfig& config) {
@@ -121,7 +109,7 @@ SyntheticSourceConfig read_synthetic_source(const TomlTable& table) {
 void read_camera(const TomlTable& root, const TomlTable& keys, NodeConfig& config) {
   config.camera_key = read_key(keys, "camera_key");
   const TomlTable table = root.get_table("video");
-  read_mebibytes(table, "spool_quota_mib", 1, 1e9, config.spool_quota_bytes);
+  read_spool_quota(table, config.spool_quota_bytes);
   VideoConfig& video = config.video;
   video.source = get_string(table, "source");
   if (video.source == kSyntheticSourceName) {
@@ -129,8 +117,8 @@ void read_camera(const TomlTable& root, const TomlTable& keys, NodeConfig& confi
   } else if (video.source.find("://") == std::string::npos) {
     video.source = *table.find_path("source");
   } else {
-    video.user = keys.find_scalar_text("video_user").value_or("");
-    video.password = keys.find_scalar_text("video_password").value_or("");
+    video.user = read_credential(keys, "video_user");
+    video.password = read_credential(keys, "video_password");
   }
 }
 
@@ -144,21 +132,8 @@ AccessRole read_access_role(const TomlTable& table) {
 HttpDirectory read_http_directory(const TomlTable& root, const TomlTable& keys) {
   HttpDirectory directory;
   directory.gateway_urls = root.get_table("http").find_strings("gateway_urls").value_or(directory.gateway_urls);
-  for (const TomlTable& table : keys.get_tables("token")) {
-    directory.tokens.push_back({get_string(table, "name"), read_access_role(table), get_string(table, "token_hash")});
-  }
-  for (const TomlTable& table : keys.get_tables("user")) {
-    directory.users.push_back({get_string(table, "name"), read_access_role(table), get_string(table, "password_hash")});
-  }
-  for (const TomlTable& table : root.get_tables("site")) {
-    const std::string node = get_string(table, "node");
-    directory.sites.push_back({.id = convert_node_id(table, "node", node),
-                               .name = table.find_string("name").value_or(node),
-                               .latitude_deg = get_number(table, "latitude", -90, 90),
-                               .longitude_deg = get_number(table, "longitude", -180, 180),
-                               .bearing_deg = table.find_number("bearing_deg", 0, 360),
-                               .field_of_view_deg = table.find_number("field_of_view_deg", 0, 360)});
-  }
+  read_accounts(keys, directory);
+  for (const TomlTable& table : root.get_tables("site")) directory.sites.push_back(read_map_site(table));
   return directory;
 }
 
@@ -173,9 +148,7 @@ void read_gateway(const TomlTable& root, const TomlTable& keys, NodeConfig& conf
   http.tls_certificate_file = table.find_path("tls_certificate_file").value_or("");
   http.tls_private_key_file = table.find_path("tls_private_key_file").value_or("");
   http.console_directory = table.find_path("console_directory").value_or("");
-  http.io_thread_count = table.find_integer("thread_count", 1, 256).value_or(http.io_thread_count);
-  http.limits.max_connection_count =
-      table.find_integer("max_connection_count", 1, 1'000'000).value_or(http.limits.max_connection_count);
+  read_http_settings(table, http);
   http.session_key = config.wired.key;
   http.directory = read_http_directory(root, keys);
 
@@ -189,17 +162,82 @@ void read_gateway(const TomlTable& root, const TomlTable& keys, NodeConfig& conf
 
 void read_archive(const TomlTable& root, NodeConfig& config) {
   ArchiveConfig& archive = config.archive;
-  const TomlTable table = root.get_table("archive");
-  if (const auto days = table.find_number("retention_days", 1e-5, 36'500)) {
-    archive.retention = from_seconds(*days * kSecondsPerDay);
-  }
-  read_mebibytes(table, "quota_mib", 0, 1e12, archive.quota_bytes);
-  read_mebibytes(table, "segment_mib", 0.001, 1e6, archive.segment_bytes);
+  read_archive_settings(root.get_table("archive"), archive);
   archive.archive_count = config.count_wired_nodes(Role::kArchive);
   archive.index_path = config.data_directory / kArchiveIndexFileName;
 }
 
 }  // namespace
+
+TomlTable parse_secret_file(const fs::path& path) {
+  std::error_code status_error;
+  const fs::perms permissions = fs::status(path, status_error).permissions();
+  if (!status_error && (permissions & (fs::perms::group_all | fs::perms::others_all)) != fs::perms::none) {
+    throw ConfigError(fmt::format("{0}: other users have access to this keys file (mode {1:04o}); run: chmod 600 {0}",
+                                  path.string(), static_cast<unsigned>(permissions)));
+  }
+  const std::string text = read_text_file(path);
+  try {
+    return TomlTable::parse_text(text, path);
+  } catch (const ConfigError& error) {
+    // The parser's description follows "FILE:LINE", and can quote a secret.
+    const std::string_view message = error.what();
+    throw ConfigError(fmt::format(R"({}: invalid TOML; expected KEY = "VALUE", with each KEY once)",
+                                  message.substr(0, message.find(": ", path.native().size()))));
+  }
+}
+
+Key read_key(const TomlTable& table, std::string_view key) {
+  if (!table.has_key(key)) table.throw_error(key, "is required");
+  const std::string text = read_credential(table, key);
+  Key bytes{};
+  if (text.size() != 2 * bytes.size() ||
+      sodium_hex2bin(bytes.data(), bytes.size(), text.data(), text.size(), nullptr, nullptr, nullptr) != 0) {
+    table.throw_error(key, "must be 64 hexadecimal digits");
+  }
+  return bytes;
+}
+
+NodeId read_node_id(const TomlTable& table, std::string_view key) {
+  return convert_node_id(table, key, get_string(table, key));
+}
+
+MapSite read_map_site(const TomlTable& table) {
+  const NodeId id = read_node_id(table, "node");
+  return {.id = id,
+          .name = table.find_string("name").value_or(to_string(id)),
+          .latitude_deg = get_number(table, "latitude", -90, 90),
+          .longitude_deg = get_number(table, "longitude", -180, 180),
+          .bearing_deg = table.find_number("bearing_deg", 0, 360),
+          .field_of_view_deg = table.find_number("field_of_view_deg", 0, 360)};
+}
+
+void read_accounts(const TomlTable& table, HttpDirectory& directory) {
+  for (const TomlTable& entry : table.get_tables("token")) {
+    directory.tokens.push_back({get_string(entry, "name"), read_access_role(entry), get_string(entry, "token_hash")});
+  }
+  for (const TomlTable& entry : table.get_tables("user")) {
+    directory.users.push_back({get_string(entry, "name"), read_access_role(entry), get_string(entry, "password_hash")});
+  }
+}
+
+void read_spool_quota(const TomlTable& table, std::uint64_t& quota_bytes) {
+  read_mebibytes(table, "spool_quota_mib", 1, 1e9, quota_bytes);
+}
+
+void read_http_settings(const TomlTable& table, HttpConfig& http) {
+  http.io_thread_count = table.find_integer("thread_count", 1, 256).value_or(http.io_thread_count);
+  http.limits.max_connection_count =
+      table.find_integer("max_connection_count", 1, 1'000'000).value_or(http.limits.max_connection_count);
+}
+
+void read_archive_settings(const TomlTable& table, ArchiveConfig& archive) {
+  if (const auto days = table.find_number("retention_days", 1e-5, 36'500)) {
+    archive.retention = from_seconds(*days * kSecondsPerDay);
+  }
+  read_mebibytes(table, "quota_mib", 0, 1e12, archive.quota_bytes);
+  read_mebibytes(table, "segment_mib", 0.001, 1e6, archive.segment_bytes);
+}
 
 std::uint32_t NodeConfig::count_wired_nodes(Role role) const {
   const auto has_role = [&](const auto& entry) { return entry.first.role == role; };
@@ -224,8 +262,8 @@ ProtocolOptions read_protocol_options(const TomlTable& table, ProtocolOptions op
 
 NodeConfig load_node_config(const fs::path& path) {
   const TomlTable root = TomlTable::parse_file(path);
-  NodeConfig config{.id = convert_node_id(root, "node", get_string(root, "node"))};
-  const TomlTable keys = open_keys_file(root);
+  NodeConfig config{.id = read_node_id(root, "node")};
+  const TomlTable keys = parse_secret_file(root.find_path("keys_file").value_or(path.parent_path() / "keys.toml"));
   const Role role = config.id.role;
   if (role == Role::kCamera || role == Role::kArchive) {
     config.data_directory = root.require("data_directory", root.find_path("data_directory"));

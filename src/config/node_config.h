@@ -69,6 +69,17 @@ inline constexpr std::string_view kArchiveIndexFileName = "index.sqlite";
 // Reads the file and the keys file that it names. Throws ConfigError, which names the file, line and key.
 NodeConfig load_node_config(const std::filesystem::path& path);
 
+// The contents of node.toml and keys.toml.
+struct NodeConfigText {
+  std::string node;
+  std::string keys;
+};
+
+NodeConfigText format_node_config(const NodeConfig& config);
+
+// Returns the changed keys that take effect only on a restart, such as "video.source". Invalid TOML gives "node".
+std::vector<std::string> list_restart_keys(const NodeConfigText& before, const NodeConfigText& after);
+
 // Writes DIRECTORY/node.toml and the owner-only DIRECTORY/keys.toml, and returns the path of the former. A relative
 // path in `config` is relative to `directory`. Throws std::system_error.
 std::filesystem::path write_node_config(const std::filesystem::path& directory, const NodeConfig& config);

@@ -1,9 +1,9 @@
 #include <fmt/format.h>
-#include <toml++/toml.h>
 
+#include <set>
 #include <sstream>
 
-#include "config/node_config.h"
+#include "config/config_fields.h"
 #include "runtime/text_file.h"
 
 namespace ridgeline {
@@ -15,15 +15,7 @@ struct ConfigFiles {
   toml::table keys;
 };
 
-std::string format_key(const Key& key) { return fmt::format("{:02x}", fmt::join(key, "")); }
-
 double to_mebibytes(std::uint64_t size_bytes) { return static_cast<double>(size_bytes) / (1 << 20); }
-
-std::string format_table(const toml::table& table) {
-  std::ostringstream text;
-  text << toml::toml_formatter(table, toml::format_flags::allow_unicode_strings) << '\n';
-  return text.str();
-}
 
 toml::table make_address_table(const AddressBook& addresses) {
   toml::table table;
@@ -52,7 +44,8 @@ void add_wired(const WiredConfig& wired, ConfigFiles& files) {
 
 void add_camera(const NodeConfig& config, ConfigFiles& files) {
   const VideoConfig& video = config.video;
-  toml::table table{{"source", video.source}, {"spool_quota_mib", to_mebibytes(config.spool_quota_bytes)}};
+  toml::table table{{"spool_quota_mib", to_mebibytes(config.spool_quota_bytes)}};
+  if (!video.source.empty()) table.insert("source", video.source);
   if (video.source == kSyntheticSourceName) {
     // TOML integers are signed.
     table.insert("seed", static_cast<std::int64_t>(video.synthetic.seed & std::numeric_limits<std::int64_t>::max()));
@@ -83,15 +76,7 @@ void add_http_directory(const HttpDirectory& directory, ConfigFiles& files) {
   for (const UserAccount& user : directory.users) {
     append_table(files.keys, "user", make_account_table(user.name, user.role, "password_hash", user.password_hash));
   }
-  for (const auto& site : directory.sites) {
-    toml::table table{{"node", to_string(site.id)},
-                      {"name", site.name},
-                      {"latitude", site.latitude_deg},
-                      {"longitude", site.longitude_deg}};
-    if (site.bearing_deg) table.insert("bearing_deg", *site.bearing_deg);
-    if (site.field_of_view_deg) table.insert("field_of_view_deg", *site.field_of_view_deg);
-    append_table(files.root, "site", std::move(table));
-  }
+  for (const MapSite& site : directory.sites) append_table(files.root, "site", make_map_site_table(site));
 }
 
 void add_gateway(const NodeConfig& config, ConfigFiles& files) {
@@ -124,9 +109,54 @@ void add_archive(const ArchiveConfig& archive, ConfigFiles& files) {
                                            {"segment_mib", to_mebibytes(archive.segment_bytes)}});
 }
 
+std::string format_value(toml::node_view<const toml::node> value) {
+  std::ostringstream text;
+  text << value;
+  return text.str();
+}
+
+// Adds the dotted name of each value that differs between the tables, and that SIGHUP does not apply.
+void collect_changed_keys(const toml::table& before, const toml::table& after, const std::string& prefix,
+                          std::set<std::string>& names) {
+  static const std::set<std::string> kReloadedKeys{"radio.neighbors",  "camera_keys", "token", "user", "site",
+                                                   "http.gateway_urls"};
+  for (const toml::table* table : {&before, &after}) {
+    for (const auto& [key, value] : *table) {
+      const std::string name = prefix + std::string(key.str());
+      if (kReloadedKeys.contains(name)) continue;
+      const auto old_value = before[key];
+      const auto new_value = after[key];
+      if (old_value.is_table() && new_value.is_table()) {
+        if (table == &before) collect_changed_keys(*old_value.as_table(), *new_value.as_table(), name + ".", names);
+      } else if (!old_value || !new_value ||
+                 (prefix != "wired.peers." && format_value(old_value) != format_value(new_value))) {
+        names.insert(name);
+      }
+    }
+  }
+}
+
 }  // namespace
 
-std::filesystem::path write_node_config(const std::filesystem::path& directory, const NodeConfig& config) {
+std::string format_key(const Key& key) { return fmt::format("{:02x}", fmt::join(key, "")); }
+
+toml::table make_map_site_table(const MapSite& site) {
+  toml::table table{{"node", to_string(site.id)},
+                    {"name", site.name},
+                    {"latitude", site.latitude_deg},
+                    {"longitude", site.longitude_deg}};
+  if (site.bearing_deg) table.insert("bearing_deg", *site.bearing_deg);
+  if (site.field_of_view_deg) table.insert("field_of_view_deg", *site.field_of_view_deg);
+  return table;
+}
+
+std::string format_table(const toml::table& table) {
+  std::ostringstream text;
+  text << toml::toml_formatter(table, toml::format_flags::allow_unicode_strings) << '\n';
+  return text.str();
+}
+
+NodeConfigText format_node_config(const NodeConfig& config) {
   ConfigFiles files;
   files.root.insert("node", to_string(config.id));
   const Role role = config.id.role;
@@ -138,10 +168,25 @@ std::filesystem::path write_node_config(const std::filesystem::path& directory, 
   if (role == Role::kCamera) add_camera(config, files);
   if (role == Role::kGateway) add_gateway(config, files);
   if (role == Role::kArchive) add_archive(config.archive, files);
+  return {format_table(files.root), format_table(files.keys)};
+}
 
+std::vector<std::string> list_restart_keys(const NodeConfigText& before, const NodeConfigText& after) {
+  std::set<std::string> names;
+  try {
+    collect_changed_keys(toml::parse(before.node), toml::parse(after.node), "", names);
+    collect_changed_keys(toml::parse(before.keys), toml::parse(after.keys), "", names);
+  } catch (const toml::parse_error&) {
+    names.insert("node");
+  }
+  return {names.begin(), names.end()};
+}
+
+std::filesystem::path write_node_config(const std::filesystem::path& directory, const NodeConfig& config) {
+  const NodeConfigText text = format_node_config(config);
   std::filesystem::create_directories(directory);
-  write_secret_file(directory / "keys.toml", format_table(files.keys));
-  write_text_file(directory / "node.toml", format_table(files.root));
+  write_secret_file(directory / "keys.toml", text.keys);
+  write_text_file(directory / "node.toml", text.node);
   return directory / "node.toml";
 }
 

@@ -17,24 +17,43 @@ namespace {
 
 constexpr std::array<std::string_view, 4> kRequiredColumns{"id", "role", "latitude", "longitude"};
 
-// Ignores case, spaces and punctuation. Returns "" for a column that the product does not use.
-std::string find_field_name(std::string heading) {
-  static const std::map<std::string, std::string> kFieldNames{
-      {"id", "id"},          {"role", "role"},           {"name", "name"},         {"latitude", "latitude"},
-      {"lat", "latitude"},   {"longitude", "longitude"}, {"lon", "longitude"},     {"lng", "longitude"},
-      {"long", "longitude"}, {"bearing", "bearing"},     {"fov", "field_of_view"}, {"fieldofview", "field_of_view"}};
+constexpr std::size_t kMaxSiteCount = 200'000;
+
+// Ignores case, spaces and punctuation.
+std::string normalize_heading(std::string heading) {
   std::erase_if(heading, [](unsigned char character) { return std::isalnum(character) == 0; });
   boost::to_lower(heading);
   for (const char* unit : {"degrees", "deg"}) boost::erase_last(heading, unit);
-  const auto found = kFieldNames.find(heading);
+  return heading;
+}
+
+// Returns "" for a column that the product does not use.
+std::string find_field_name(const std::string& heading) {
+  static const auto kFieldNames = [] {
+    std::map<std::string, std::string> names{{"siteid", "id"},     {"sitename", "name"},     {"lat", "latitude"},
+                                             {"lon", "longitude"}, {"lng", "longitude"},     {"long", "longitude"},
+                                             {"ip", "address"},    {"ipaddress", "address"}, {"fov", "field_of_view"}};
+    for (const char* name : {"id", "role", "latitude", "longitude", "name", "bearing", "field_of_view", "links",
+                             "address", "wired_address", "gateway_url", "rate_mbit_s", "bitrate_mbit_s", "video_source",
+                             "video_user", "video_password", "video_certificate_sha256"}) {
+      names[normalize_heading(name)] = name;
+    }
+    return names;
+  }();
+  const auto found = kFieldNames.find(normalize_heading(heading));
   return found == kFieldNames.end() ? "" : found->second;
+}
+
+void add_record(SiteRecords& table, SiteRecord record) {
+  if (table.records.size() == kMaxSiteCount) record.throw_error(fmt::format("the limit is {} sites", kMaxSiteCount));
+  table.records.push_back(std::move(record));
 }
 
 void add_field(SiteRecord& record, const std::string& name, std::string value) {
   boost::replace_all(value, "\u00A0", " ");
   boost::trim(value);
   if (name.empty() || value.empty() || record.fields.emplace(name, value).second) return;
-  throw ConfigError(fmt::format("{}: {} is given twice", record.location, name));
+  record.throw_error(name + " is given twice");
 }
 
 struct CsvRow {
@@ -89,9 +108,13 @@ bool is_header(const CsvRow& row) {
 }
 
 // `rows` starts with the header.
-std::vector<SiteRecord> convert_csv_rows(std::span<const CsvRow> rows, const std::string& file_name) {
+SiteRecords convert_csv_rows(std::span<const CsvRow> rows, const std::string& file_name) {
   const std::vector<std::string> names = find_field_names(rows.front());
-  std::vector<SiteRecord> records;
+  SiteRecords table;
+  for (std::size_t column = 0; column < names.size(); ++column) {
+    const std::string& heading = rows.front().cells[column];
+    if (names[column].empty() && !heading.empty()) table.ignored_headings.insert(heading);
+  }
   for (const CsvRow& row : rows.subspan(1)) {
     if (row.cells == rows.front().cells) continue;
     SiteRecord record{.location = fmt::format("{}:{}", file_name, row.line)};
@@ -104,19 +127,34 @@ std::vector<SiteRecord> convert_csv_rows(std::span<const CsvRow> rows, const std
                         record.location, row.cells.size(), names.size()));
       }
     }
-    if (!record.fields.empty()) records.push_back(std::move(record));
+    if (!record.fields.empty()) add_record(table, std::move(record));
   }
-  return records;
+  return table;
 }
 
-SiteRecord convert_feature(const nlohmann::json& feature, std::string location) {
+// Returns "" for anything but a string or a number.
+std::string format_scalar(const nlohmann::json& value) {
+  return value.is_string() ? value.get<std::string>() : value.is_number() ? value.dump() : "";
+}
+
+SiteRecord convert_feature(const nlohmann::json& feature, std::string location,
+                           std::set<std::string>& ignored_headings) {
   SiteRecord record{.location = std::move(location)};
   const auto add_value = [&](const std::string& name, const nlohmann::json& value) {
-    if (value.is_string() || value.is_number())
-      add_field(record, name, value.is_string() ? value.get<std::string>() : value.dump());
+    if (value.is_array()) {
+      std::vector<std::string> elements;
+      std::ranges::transform(value, std::back_inserter(elements), format_scalar);
+      add_field(record, name, boost::join(elements, ";"));
+    } else {
+      add_field(record, name, format_scalar(value));
+    }
   };
   const nlohmann::json& geometry = feature.at("geometry");
-  for (const auto& [key, value] : feature.at("properties").items()) add_value(find_field_name(key), value);
+  for (const auto& [key, value] : feature.at("properties").items()) {
+    const std::string name = find_field_name(key);
+    if (name.empty()) ignored_headings.insert(key);
+    add_value(name, value);
+  }
   if (!record.fields.contains("id") && feature.contains("id")) add_value("id", feature["id"]);
   if (geometry.is_null()) return record;
   if (geometry.at("type") != "Point")
@@ -131,7 +169,7 @@ SiteRecord convert_feature(const nlohmann::json& feature, std::string location) 
 }  // namespace
 
 // The separator is the one that yields a header row.
-std::vector<SiteRecord> parse_csv_sites(const std::string& text, const std::string& file_name) {
+SiteRecords parse_csv_sites(const std::string& text, const std::string& file_name) {
   for (const char separator : {',', ';', '\t', '|'}) {
     const CsvTable table = split_csv(text, separator);
     const auto header = std::ranges::find_if(table.rows, is_header);
@@ -145,19 +183,19 @@ std::vector<SiteRecord> parse_csv_sites(const std::string& text, const std::stri
                                 fmt::join(kRequiredColumns, ", ")));
 }
 
-std::vector<SiteRecord> parse_geojson_sites(const std::string& text, const std::string& file_name) {
-  std::vector<SiteRecord> records;
+SiteRecords parse_geojson_sites(const std::string& text, const std::string& file_name) {
+  SiteRecords table;
   std::string location = file_name;
   try {
     const nlohmann::json document = nlohmann::json::parse(text);
     for (const nlohmann::json& feature : document.at("features")) {
-      location = fmt::format("{}: feature {}", file_name, records.size() + 1);
-      records.push_back(convert_feature(feature, location));
+      location = fmt::format("{}: feature {}", file_name, table.records.size() + 1);
+      add_record(table, convert_feature(feature, location, table.ignored_headings));
     }
   } catch (const nlohmann::json::exception& error) {
     throw ConfigError(fmt::format("{}: expected a GeoJSON FeatureCollection of Points: {}", location, error.what()));
   }
-  return records;
+  return table;
 }
 
 }  // namespace ridgeline

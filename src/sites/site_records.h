@@ -2,20 +2,37 @@
 #pragma once
 
 #include <map>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 namespace ridgeline {
 
+// The methods throw ConfigError with the location.
 struct SiteRecord {
   // "FILE:LINE" or "FILE: feature N".
   std::string location;
-  // The nonempty values of id, role, latitude, longitude, name, bearing and field_of_view.
+  // The nonempty cells, by the column names of docs/deployment.md.
   std::map<std::string, std::string> fields;
+
+  [[nodiscard]] std::optional<std::string> find_field(const std::string& name) const;
+  [[nodiscard]] const std::string& require_field(const std::string& name) const;
+  // Accepts a decimal point or a decimal comma.
+  [[nodiscard]] std::optional<double> find_number(const std::string& name, double min, double max) const;
+  // Also accepts minutes, seconds and, for "latitude" and "longitude", a hemisphere letter.
+  [[nodiscard]] double require_degrees(const std::string& name, double min, double max) const;
+  [[noreturn]] void throw_error(const std::string& message) const;
+};
+
+struct SiteRecords {
+  std::vector<SiteRecord> records;
+  // The headings that name no column of the product.
+  std::set<std::string> ignored_headings;
 };
 
 // Both throw ConfigError.
-std::vector<SiteRecord> parse_csv_sites(const std::string& text, const std::string& file_name);
-std::vector<SiteRecord> parse_geojson_sites(const std::string& text, const std::string& file_name);
+SiteRecords parse_csv_sites(const std::string& text, const std::string& file_name);
+SiteRecords parse_geojson_sites(const std::string& text, const std::string& file_name);
 
 }  // namespace ridgeline

@@ -68,6 +68,21 @@ TEST_F(NodeConfigTest, WrittenFilesLoadAgainAndKeepSecretsInTheKeysFile) {
   }
 }
 
+TEST_F(NodeConfigTest, ListsTheChangesThatNeedARestart) {
+  NodeConfig config = load_example("gateway-0");
+  const NodeConfigText before = format_node_config(config);
+  config.radio.neighbors.clear();
+  config.camera_keys.clear();
+  config.http.directory = {};
+  config.wired.peers.at({Role::kArchive, 0}) = *SocketAddress::parse("192.0.2.1:7401");
+  EXPECT_THAT(list_restart_keys(before, format_node_config(config)), testing::IsEmpty());
+  config.wired.peers[{Role::kArchive, 3}] = *SocketAddress::parse("192.0.2.2:7401");
+  config.mesh.mesh_key = {};
+  config.mesh.position.x_m += 1;
+  EXPECT_THAT(list_restart_keys(before, format_node_config(config)),
+              testing::ElementsAre("mesh_key", "radio.position_m", "wired.peers.archive:3"));
+}
+
 TEST_F(NodeConfigTest, RefusesKeysFileThatOthersCanRead) {
   fs::permissions(directory.get_path() / "relay-17/keys.toml", fs::perms::group_read, fs::perm_options::add);
   EXPECT_THAT([&] { (void)load_example("relay-17"); }, throws_config_error("chmod 600"));
@@ -89,6 +104,9 @@ TEST_F(NodeConfigTest, ErrorsNameTheCauseAndNeverASecret) {
            {"relay-17/node.toml", "camera:3", "relay:17", "is this node itself"},
            {"relay-17/keys.toml", "= \"", "= \"c0ffee", "keys.toml:2: mesh_key must be 64 hexadecimal digits"},
            {"relay-17/keys.toml", "\n", "\nwired_key = 'c0ffee'\n", "wired_key is an unknown key"},
+           {"relay-17/keys.toml", "= \".*", "= 0xc0ffeec0ffeec0ffee", "keys.toml:2: invalid TOML"},
+           {"camera-3/keys.toml", "\"p@ss/word\"", "['c0ffee']", "video_password must be in quotes"},
+           {"camera-3/keys.toml", "\"p@ss/word\"", "1.50", "video_password must be in quotes"},
            {"archive-1/node.toml", "archive:2", "archive:3", "wired.peers.archive:2 is required"},
        }) {
     const fs::path path = directory.get_path() / test_case.file;

@@ -57,6 +57,15 @@ TEST(SiteFile, GivesTheSameSitesForEachWayOfSavingThem) {
   }
 }
 
+TEST(SiteFile, ReadsMinutesSecondsAndHemispheres) {
+  for (const std::string position : {"45.025 N,120.5 W", "N45 01.5,W120 30", "45\u00B0 1.5' N,120\u00B030'w",
+                                     "45\u00B001\u203230\u2033,-120 30 00"}) {
+    const SiteList list = read_sites("id,role,lat,lon\ng,gateway,45,-120\nc,camera," + position);
+    EXPECT_DOUBLE_EQ(list.sites[1].geographic_position.latitude, 45.025) << position;
+    EXPECT_DOUBLE_EQ(list.sites[1].geographic_position.longitude, -120.5) << position;
+  }
+}
+
 TEST(SiteFile, ProjectsAcrossTheAntimeridian) {
   const SiteList list = read_sites("id,role,lat,lon\n1,gateway,0,179.99\n1,camera,0,-179.99");
   EXPECT_NEAR(list.sites[1].position.x_m, 0.02 * 111'320, 1);
@@ -68,8 +77,11 @@ TEST(SiteFile, NamesTheCauseOfEachError) {
       {"", "no row names the columns id, role, latitude, longitude"},
       {start, "no site has the role camera"},
       {start + "c,tower,45,-120", "sites:4: role must be camera, relay, gateway or archive, got \"tower\""},
-      {start + "c,camera,-120,45", "sites:4: latitude must be in decimal degrees, in [-90, 90], got \"-120\""},
-      {start + "c,camera,45,120 W", "sites:4: longitude must be in decimal degrees"},
+      {start + "c,camera,-120,45", "sites:4: latitude must be in degrees, in [-90, 90], got \"-120\""},
+      {start + "c,camera,45,120 N", "sites:4: longitude must be in degrees"},
+      {start + "c,camera,45,-120 W", "sites:4: longitude must be in degrees"},
+      {start + "c,camera,45-01-30,-120", "sites:4: latitude must be in degrees"},
+      {start + "c,camera,nan,-120", "sites:4: latitude must be in degrees"},
       {start + "c,camera,45,120", "sites:4: the site is over 1000 km from the one at"},
       {start + "c,camera,45", "sites:4: longitude is missing"},
       {start + "c,camera,45,1,-120,1", "sites:4: the row has 6 cells, but the header has 4"},
