@@ -59,6 +59,7 @@ class Camera final : public Node {
     visitor("spool_discarded_blocks_total", static_cast<double>(spool_.get_discarded_count()));
     visitor("unsaved_bytes", static_cast<double>(spool_.get_size_bytes()));
     visitor("route_price", gateway_client_.get_price());
+    visitor("watched", gateway_client_.is_watched(frame_time_) ? 1 : 0);
   }
 
  private:

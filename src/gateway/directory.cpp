@@ -12,6 +12,10 @@ constexpr Duration kStallSlack = 500ms;
 // A status sent just after the last block says nothing about a route that broke with that block.
 constexpr Duration kMinStatusDelay = 300ms;
 constexpr Duration kStatusTimeout = 2s;
+// A viewer blames its own connection if it has no notice by the next block's deadline.
+constexpr Duration kStallNoticeLead = 100ms;
+// In overload a camera sheds in nearly every GOP, and queues delay or drop the blocks that it sends in between.
+constexpr Duration kCongestionMemory = 5s;
 
 }  // namespace
 
@@ -47,8 +51,10 @@ void Directory::merge_picture(const PictureReport& picture) {
 }
 
 void Directory::merge_status(const StatusReport& status) {
-  std::optional<StatusReport>& known = cameras_[status.status.camera].status;
-  if (!known || status.arrival_time >= known->arrival_time) known = status;
+  Camera& camera = cameras_[status.status.camera];
+  if (camera.status && status.arrival_time < camera.status->arrival_time) return;
+  camera.status = status;
+  if (status.status.pause_cause == GapCause::kCongestion) camera.congestion_time = status.arrival_time;
 }
 
 void Directory::merge_relay(const RelayReport& relay) {
@@ -83,27 +89,38 @@ std::vector<DirectoryUpdate> Directory::make_initial_updates() const {
 }
 
 std::optional<GapCause> Directory::find_stall_cause(MonotonicTime now, CameraId camera) const {
-  const auto& [picture, status, pin_version, publish_time] = find_camera(camera);
+  const Camera& entry = find_camera(camera);
+  const std::optional<PictureReport>& picture = entry.picture;
+  const std::optional<StatusReport>& status = entry.status;
   const MonotonicTime quiet_since = picture ? picture->arrival_time : boot_time_;
   const Duration timeout = std::max(kMinStallTimeout, picture ? picture->duration + kStallSlack : Duration::zero());
-  if (now - quiet_since < timeout) return std::nullopt;
+  if (now - quiet_since < timeout) {
+    const bool is_overdue =
+        picture && now >= picture->capture_time + picture->duration + kLiveDeadline - kStallNoticeLead;
+    return is_overdue ? std::optional(find_loss_cause(now, camera)) : std::nullopt;
+  }
   if (status && status->arrival_time > quiet_since + kMinStatusDelay && now - status->arrival_time < kStatusTimeout) {
-    return status->status.pause_cause.value_or(GapCause::kRadioLoss);
+    return status->status.pause_cause.value_or(entry.find_mesh_cause(now));
   }
   // The camera may still be sending to that gateway, so nothing is known about its route.
   return picture && monitor_.has_failed(picture->gateway) ? GapCause::kGatewayFailover : GapCause::kNoRoute;
 }
 
-GapCause Directory::find_loss_cause(CameraId camera) const {
-  const std::optional<PictureReport>& picture = find_camera(camera).picture;
-  if (!picture) return GapCause::kNoRoute;
-  return monitor_.has_failed(picture->gateway) ? GapCause::kGatewayFailover : GapCause::kRadioLoss;
+GapCause Directory::find_loss_cause(MonotonicTime now, CameraId camera) const {
+  const Camera& entry = find_camera(camera);
+  if (!entry.picture) return GapCause::kNoRoute;
+  return monitor_.has_failed(entry.picture->gateway) ? GapCause::kGatewayFailover : entry.find_mesh_cause(now);
+}
+
+GapCause Directory::Camera::find_mesh_cause(MonotonicTime now) const {
+  return now - congestion_time < kCongestionMemory ? GapCause::kCongestion : GapCause::kRadioLoss;
 }
 
 bool Directory::is_pinned(CameraId camera) const { return find_camera(camera).pin_version % 2 == 1; }
 
 CameraSnapshot Directory::get_camera(MonotonicTime now, CameraId camera) const {
-  const auto& [picture, status, pin_version, publish_time] = find_camera(camera);
+  const std::optional<PictureReport>& picture = find_camera(camera).picture;
+  const std::optional<StatusReport>& status = find_camera(camera).status;
   CameraSnapshot snapshot{
       .camera = camera, .stall_cause = find_stall_cause(now, camera), .is_pinned = is_pinned(camera)};
   if (picture) {

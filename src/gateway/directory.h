@@ -32,7 +32,7 @@ class Directory {
   // Empty while the camera's blocks arrive at some gateway.
   [[nodiscard]] std::optional<GapCause> find_stall_cause(MonotonicTime now, CameraId camera) const;
   // The most likely reason why a block of `camera` is lost now.
-  [[nodiscard]] GapCause find_loss_cause(CameraId camera) const;
+  [[nodiscard]] GapCause find_loss_cause(MonotonicTime now, CameraId camera) const;
   [[nodiscard]] bool is_pinned(CameraId camera) const;
   // Leaves out the fields on demand.
   [[nodiscard]] CameraSnapshot get_camera(MonotonicTime now, CameraId camera) const;
@@ -44,6 +44,11 @@ class Directory {
     std::optional<StatusReport> status;
     std::uint64_t pin_version = 0;
     MonotonicTime picture_publish_time = kDistantPast;
+    // When the camera last reported that it sheds video.
+    MonotonicTime congestion_time = kDistantPast;
+
+    // Why a block that the camera sent would not arrive in time.
+    [[nodiscard]] GapCause find_mesh_cause(MonotonicTime now) const;
   };
 
   [[nodiscard]] const Camera& find_camera(CameraId camera) const;

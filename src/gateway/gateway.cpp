@@ -10,6 +10,8 @@ namespace ridgeline {
 namespace {
 
 constexpr Duration kViewerTickInterval = 100ms;
+// A viewer would discard an older block, and blame its own connection.
+constexpr Duration kMaxReleaseAge = kLiveDeadline - 50ms;
 // Live video starts after this long even if a peer or an archive node has not reported its epochs.
 constexpr Duration kEpochTimeout = 1s;
 
@@ -125,14 +127,14 @@ class Gateway::Implementation final : private PeerRouter::Listener,
 
   void release_if_live(MonotonicTime now, const Block& block, MonotonicTime capture_time) {
     const BlockHeader& header = block.header;
-    if (now - capture_time > kLiveDeadline) {
+    if (now - capture_time > kMaxReleaseAge) {
       ++late_count_;
     } else if (!hub.is_in_order(header)) {
       ++overtaken_count_;
     } else {
       ++released_count_;
       context_.observer->on_released(header.camera, header.id);
-      hub.release_block(now, {block, capture_time, now, hub.find_gap_cause(header.camera), /*is_local=*/true});
+      hub.release_block(now, {block, capture_time, now, hub.find_gap_cause(now, header.camera), /*is_local=*/true});
       directory.publish_picture(make_picture_report(header, context_.id.index, now, capture_time));
       flush_full_update(now);
     }

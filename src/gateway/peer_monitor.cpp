@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kSilenceTimeout = 300ms;
 // An archive node does not answer during a slow sync.
-constexpr Duration kArchiveSilenceTimeout = 1s;
+constexpr Duration kArchiveSilenceTimeout = 600ms;
 // A longer interval between polls means that this process did not run.
 constexpr Duration kPauseThreshold = 200ms;
 // Long enough to redial the connections that others closed meanwhile.

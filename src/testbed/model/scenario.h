@@ -155,6 +155,8 @@ struct Scenario {
   VideoSettings video;
   ViewerSettings viewers;
   ArchiveSettings archive;
+  // HttpConfig::io_thread_count of each gateway in `up`.
+  std::optional<std::size_t> gateway_thread_count;
   std::vector<Event> events;
   // "FILE:LINE: TABLE.KEY" by "TABLE.KEY", for the keys that were given.
   std::map<std::string, std::string> key_locations;

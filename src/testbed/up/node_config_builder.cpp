@@ -41,6 +41,7 @@ void add_gateway(const RunPlan& plan, NodeConfig& config) {
   HttpConfig& http = config.http;
   http.bind_address = address.format_host();
   http.port = address.get_port();
+  http.io_thread_count = plan.scenario.gateway_thread_count.value_or(http.io_thread_count);
   if (plan.placement.is_distributed()) {
     http.tls_certificate_file = endpoints.certificate_authority_file;
     http.tls_private_key_file = plan.get_nodes_directory() / kPrivateKeyFileName;
