@@ -49,8 +49,8 @@ void measure_emulator(benchmark::State& state) {
 }
 BENCHMARK(measure_emulator);
 
-// An iteration is one step. The argument is the thread count.
-void measure_valley_step(benchmark::State& state) {
+// An iteration is kBatchInterval of virtual time. The argument is the thread count.
+void measure_valley_radio(benchmark::State& state) {
   const Scenario scenario = parse_scenario("");
   const Topology topology = build_topology(scenario);
   const auto make_sender = [&](SimulatedHost& /*host*/, const NodeContext& context) {
@@ -62,11 +62,11 @@ void measure_valley_step(benchmark::State& state) {
     hosts.push_back({site.id, make_sender, site.id.index * kStep % kBatchInterval});
   const TemporaryDirectory directory;
   Cluster cluster(scenario, topology, hosts, directory.get_path(), state.range(0));
-  while (cluster.get_time() < 100ms) cluster.run_step();
-  while (state.KeepRunning()) cluster.run_step();
-  state.SetItemsProcessed(state.iterations() * std::ssize(hosts) * kBatchFrameCount / (kBatchInterval / kStep));
+  cluster.run_until(100ms);
+  while (state.KeepRunning()) cluster.run_until(cluster.get_time() + kBatchInterval);
+  state.SetItemsProcessed(state.iterations() * std::ssize(hosts) * kBatchFrameCount);
 }
-BENCHMARK(measure_valley_step)->Arg(1)->Arg(2)->Arg(8)->UseRealTime()->Unit(benchmark::kMicrosecond);
+BENCHMARK(measure_valley_radio)->Arg(1)->Arg(2)->Arg(8)->UseRealTime()->Unit(benchmark::kMicrosecond);
 
 }  // namespace
 }  // namespace ridgeline

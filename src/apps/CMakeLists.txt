@@ -3,6 +3,12 @@ add_executable(ridgeline ridgeline_main.cpp run_display.cpp ${subcommand_sources
 target_compile_definitions(ridgeline PRIVATE RIDGELINE_VERSION="${PROJECT_VERSION}")
 target_link_libraries(ridgeline PRIVATE ridgeline_testbed_simulator ridgeline_testbed_up ridgeline_client
                                         ridgeline_client_websocket ridgeline_media_ffmpeg CLI11::CLI11)
+# Speeds up `simulate`; see journal/simulator.md. AddressSanitizer needs its own allocator.
+if(NOT RIDGELINE_SANITIZE)
+  find_package(mimalloc REQUIRED)
+  target_link_libraries(ridgeline PRIVATE mimalloc)
+  target_compile_definitions(ridgeline PRIVATE RIDGELINE_USES_MIMALLOC)
+endif()
 add_subdirectory(node)
 
 set(demo_scenario ${PROJECT_SOURCE_DIR}/scenarios/demo.toml)

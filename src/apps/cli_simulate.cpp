@@ -1,5 +1,8 @@
 #include <fmt/format.h>
 #include <unistd.h>
+#ifdef RIDGELINE_USES_MIMALLOC
+#include <mimalloc.h>
+#endif
 
 #include "apps/cli.h"
 #include "apps/scenario_options.h"
@@ -15,6 +18,10 @@ struct SimulateArguments {
 };
 
 int simulate_scenario(const SimulateArguments& arguments) {
+#ifdef RIDGELINE_USES_MIMALLOC
+  // The nodes' state spans far more 4 KiB pages than the TLB holds.
+  mi_option_enable(mi_option_large_os_pages);
+#endif
   const Scenario scenario = arguments.scenario.load();
   SimulationOptions options{arguments.scenario.get_output_directory(), arguments.thread_count};
   if (::isatty(STDERR_FILENO) != 0) {

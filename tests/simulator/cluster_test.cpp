@@ -113,10 +113,7 @@ ProbeLogs run_probes(const std::string& scenario_text, std::size_t thread_count 
   FaultSchedule schedule(scenario, topology);
   Cluster cluster(scenario, topology, hosts, directory.get_path(), thread_count);
   FaultInjector injector(scenario, schedule, cluster, writer);
-  while (cluster.get_time() < 999ms) {
-    cluster.run_step();
-    injector.apply_due_events();
-  }
+  injector.run_until(999ms);
   return logs;
 }
 

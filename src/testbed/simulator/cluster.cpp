@@ -5,11 +5,16 @@ namespace {
 
 constexpr std::size_t kViewersPerTask = 4;
 
+void prefetch_bytes(ByteView bytes) {
+  constexpr std::size_t kCacheLineBytes = 64;
+  for (std::size_t offset = 0; offset < bytes.size(); offset += kCacheLineBytes) __builtin_prefetch(&bytes[offset]);
+}
+
 }  // namespace
 
 Cluster::Cluster(const Scenario& scenario, const Topology& topology, const std::vector<HostSpec>& hosts,
                  const std::filesystem::path& output_directory, std::size_t thread_count)
-    : medium_(topology, kMaxRadioBacklog + scenario.radio.hop_delay) {
+    : medium_(topology, scenario.radio.hop_delay, kMaxRadioBacklog), gateway_count_(topology.gateway_count) {
   for (const HostSpec& spec : hosts) {
     SimulatedHost::Config config{spec.id, scenario.seed, output_directory, spec.make_node, spec.first_boot_time};
     if (has_radio(spec.id.role)) {
@@ -27,33 +32,75 @@ Cluster::Cluster(const Scenario& scenario, const Topology& topology, const std::
     site_ids_.push_back(site.id);
     site_hosts_.push_back(&get_host(site.id));
   }
-  for (std::size_t region = 0; region < medium_.get_region_count(); ++region) {
-    task_hosts_.emplace_back();
-    for (const std::uint32_t site : medium_.get_sites(region)) task_hosts_.back().push_back(site_hosts_[site]);
+  for (std::size_t region = gateway_count_; region < medium_.get_region_count(); ++region) {
+    radio_tasks_.push_back({.region = region});
   }
   std::size_t viewer_count = 0;
   for (const auto& [id, host] : hosts_) {
     if (has_radio(id.role)) continue;
-    if (id.role == Role::kArchive || viewer_count++ % kViewersPerTask == 0) task_hosts_.emplace_back();
-    task_hosts_.back().push_back(host.get());
+    if (id.role == Role::kArchive || viewer_count++ % kViewersPerTask == 0) wired_tasks_.emplace_back();
+    wired_tasks_.back().push_back(host.get());
   }
-  pool_.emplace(thread_count, task_hosts_.size(), [this](std::size_t task) { run_task(task); });
+  pool_.emplace(thread_count, gateway_count_ + wired_tasks_.size() + radio_tasks_.size(),
+                [this](std::size_t task) { run_task(task); });
 }
 
-void Cluster::run_step() {
-  // After the caller's changes between two steps, so that a fault applies to the messages in flight.
-  fabric_.exchange_messages(now_);
-  now_ += kStep;
-  pool_->run_round();
+void Cluster::run_until(Duration end_time) {
+  if (end_time <= now_) return;
+  end_time_ = round_up_to_step(end_time);
+  for (RadioTask& task : radio_tasks_) {
+    task.wake_times.clear();
+    for (const std::uint32_t site : medium_.get_sites(task.region)) {
+      task.wake_times.push_back(site_hosts_[site]->get_wake_time());
+    }
+  }
+  while (now_ < end_time_) {
+    // After the caller's changes between two steps, so that a fault applies to the messages in flight.
+    fabric_.exchange_messages(now_);
+    now_ += kStep;
+    pool_->run_round();
+  }
 }
 
 void Cluster::run_task(std::size_t task) {
-  if (task < medium_.get_region_count()) {
-    medium_.receive_frames(task, now_, [&](std::uint32_t sender, std::uint32_t receiver, ByteView frame) {
-      site_hosts_[receiver]->receive_frame(now_, site_ids_[sender], frame);
-    });
+  if (task < gateway_count_) {
+    run_site(*site_hosts_[medium_.get_sites(task).front()], medium_.receive_frames(task, now_, now_), now_);
+  } else if (task -= gateway_count_; task < wired_tasks_.size()) {
+    for (SimulatedHost* host : wired_tasks_[task]) host->run_step(now_);
+  } else {
+    run_radio_task(radio_tasks_[task - wired_tasks_.size()]);
   }
-  for (SimulatedHost* host : task_hosts_[task]) host->run_step(now_);
+}
+
+void Cluster::run_radio_task(RadioTask& task) {
+  if (task.next_step > now_) return;
+  // The regions' windows are staggered, so that every round has the same amount of work.
+  const Duration lookahead = medium_.get_lookahead();
+  const Duration phase = (now_ + static_cast<std::int64_t>(task.region) * kStep) % lookahead;
+  const Duration last_step = std::min(end_time_, now_ - phase + lookahead - kStep);
+  task.next_step = last_step + kStep;
+
+  const std::span arrivals = medium_.receive_frames(task.region, now_, last_step);
+  const std::vector<std::uint32_t>& sites = medium_.get_sites(task.region);
+  auto next = arrivals.begin();
+  for (std::size_t index = 0; index < sites.size(); ++index) {
+    const auto first = next;
+    for (; next != arrivals.end() && next->receiver == sites[index]; ++next) prefetch_bytes(next->frame);
+    if (first == next && task.wake_times[index] > last_step) continue;
+    SimulatedHost& host = *site_hosts_[sites[index]];
+    run_site(host, {first, next}, last_step);
+    task.wake_times[index] = host.get_wake_time();
+  }
+}
+
+void Cluster::run_site(SimulatedHost& host, std::span<const RadioMedium::Arrival> arrivals, Duration last_step) {
+  auto arrival = arrivals.begin();
+  for (Duration step = now_; step <= last_step; step += kStep) {
+    for (; arrival != arrivals.end() && arrival->time <= step; ++arrival) {
+      host.receive_frame(step, site_ids_[arrival->sender], arrival->frame);
+    }
+    host.run_step(step);
+  }
 }
 
 }  // namespace ridgeline

@@ -14,6 +14,15 @@ constexpr Duration kPowerLossWindow = 100ms;
 FaultInjector::FaultInjector(const Scenario& scenario, FaultSchedule& schedule, Cluster& cluster, HistoryWriter& writer)
     : scenario_(scenario), schedule_(schedule), cluster_(cluster), recorder_(schedule, writer) {}
 
+void FaultInjector::run_until(Duration end_time) {
+  while (cluster_.get_time() < end_time) {
+    Duration stop_time = std::min(end_time, schedule_.get_next_time());
+    for (const auto& [id, deadline] : power_loss_deadlines_) stop_time = std::min(stop_time, deadline);
+    cluster_.run_until(stop_time);
+    apply_due_events();
+  }
+}
+
 void FaultInjector::apply_due_events() {
   const Duration now = cluster_.get_time();
   std::erase_if(power_loss_deadlines_, [&](const auto& entry) {

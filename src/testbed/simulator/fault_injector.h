@@ -11,10 +11,11 @@ class FaultInjector {
   // Every argument must outlive the injector.
   FaultInjector(const Scenario& scenario, FaultSchedule& schedule, Cluster& cluster, HistoryWriter& writer);
 
-  // Call it after every step.
-  void apply_due_events();
+  // Runs the cluster like Cluster::run_until(), and applies each event after the step in which it is due.
+  void run_until(Duration end_time);
 
  private:
+  void apply_due_events();
   void apply_step(const FaultStep& step, NodeId id);
   void update_focus(const std::vector<NodeId>& cameras);
 

@@ -14,9 +14,10 @@ constexpr std::size_t kMaxRegionSiteCount = 20;
 
 }  // namespace
 
-RadioMedium::RadioMedium(const Topology& topology, Duration max_delay)
+RadioMedium::RadioMedium(const Topology& topology, Duration hop_delay, Duration max_backlog)
     : topology_(topology),
-      slot_mask_(std::bit_ceil<std::size_t>(max_delay / kStep + 4) - 1),
+      lookahead_((hop_delay / kStep + 1) * kStep),
+      slot_mask_(std::bit_ceil<std::size_t>((max_backlog + 2 * lookahead_) / kStep + 4) - 1),
       region_by_site_(topology.sites.size()) {
   std::vector<std::uint32_t> sites(topology.relay_count + topology.camera_count);
   std::iota(sites.begin(), sites.end(), 0);
@@ -41,6 +42,7 @@ RadioMedium::RadioMedium(const Topology& topology, Duration max_delay)
 // Halves the sites across their longer extent until each part is small enough.
 void RadioMedium::divide_into_regions(std::span<std::uint32_t> sites) {
   if (sites.size() <= kMaxRegionSiteCount) {
+    std::ranges::sort(sites);
     regions_.emplace_back().sites.assign(sites.begin(), sites.end());
     return;
   }
@@ -55,25 +57,53 @@ void RadioMedium::divide_into_regions(std::span<std::uint32_t> sites) {
   divide_into_regions(sites.subspan(sites.size() / 2));
 }
 
-void RadioMedium::begin_step(Region& region, Duration now) {
-  region.now = now;
-  std::unique_ptr<Batch>& previous = region.calendar[(get_slot(now) - 1) & slot_mask_];
-  if (!previous) return;
-  previous->entries.clear();
-  previous->bytes.clear();
-  region.spare_batches.push_back(std::move(previous));
+void RadioMedium::recycle_batches(Region& region, Duration end_step) {
+  for (; region.first_live_step < end_step; region.first_live_step += kStep) {
+    std::unique_ptr<Batch>& batch = region.calendar[get_slot(region.first_live_step)];
+    if (!batch) continue;
+    batch->entries.clear();
+    batch->bytes.clear();
+    region.spare_batches.push_back(std::move(batch));
+  }
 }
 
-void RadioMedium::send_frame(std::uint32_t sender, std::size_t link_index, Duration arrival_time, ByteView frame) {
+std::span<const RadioMedium::Arrival> RadioMedium::receive_frames(std::size_t region, Duration first_step,
+                                                                  Duration last_step) {
+  recycle_batches(regions_[region], first_step);
+  std::vector<Arrival>& arrivals = regions_[region].arrivals;
+  arrivals.clear();
+  for (const std::size_t source : regions_[region].sources) {
+    for (Duration step = first_step; step <= last_step; step += kStep) {
+      const Batch* batch = regions_[source].calendar[get_slot(step)].get();
+      if (batch == nullptr) continue;
+      for (const Entry& entry : batch->entries) {
+        if (entry.receiver_region != region) continue;
+        arrivals.push_back({entry.arrival_time, entry.sender, entry.receiver,
+                            ByteView(batch->bytes).subspan(entry.offset, entry.size_bytes)});
+      }
+    }
+  }
+  // One sender's frames of equal time are in one batch, where the address gives the order of sending.
+  std::ranges::sort(arrivals, {}, [](const Arrival& arrival) {
+    return std::tuple(arrival.receiver, arrival.time.count(), arrival.sender, arrival.frame.data());
+  });
+  return arrivals;
+}
+
+void RadioMedium::send_frame(Duration now, std::uint32_t sender, std::size_t link_index, Duration arrival_time,
+                             ByteView frame) {
+  // A node's clock has a resolution of 1 us, which can hide a shorter transmission time.
+  arrival_time = std::max(arrival_time, now + lookahead_ - kStep + 1us);
   Region& region = regions_[region_by_site_[sender]];
-  std::unique_ptr<Batch>& batch = region.calendar[get_slot(std::max(arrival_time, region.now + kStep))];
+  std::unique_ptr<Batch>& batch = region.calendar[get_slot(arrival_time)];
   if (!batch) {
     if (region.spare_batches.empty()) region.spare_batches.push_back(std::make_unique<Batch>());
     batch = std::move(region.spare_batches.back());
     region.spare_batches.pop_back();
   }
   const std::uint32_t receiver = topology_.sites[sender].neighbors[link_index];
-  batch->entries.push_back({.sender = sender,
+  batch->entries.push_back({.arrival_time = arrival_time,
+                            .sender = sender,
                             .receiver = receiver,
                             .offset = static_cast<std::uint32_t>(batch->bytes.size()),
                             .size_bytes = static_cast<std::uint16_t>(frame.size()),

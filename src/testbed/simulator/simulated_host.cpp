@@ -138,7 +138,7 @@ void SimulatedHost::call_node(Duration now, const std::function<void(Node&, Mono
 
 void SimulatedHost::deliver_frame(std::size_t link_index, Duration arrival_time, ByteView frame) {
   if (faults_.blocks_frame(config_.id, radio_->get_spec().links[link_index].neighbor)) return;
-  config_.medium->send_frame(config_.site_index, link_index, arrival_time, frame);
+  config_.medium->send_frame(now_, config_.site_index, link_index, arrival_time, frame);
 }
 
 void SimulatedHost::add_metrics(MetricMap& metrics) const {

@@ -47,6 +47,9 @@ class SimulatedHost final : public HistoryClock, private RadioEmulator::Sink {
     if (wake_time_ <= now || (wired_ != nullptr && wired_->has_events())) run_node(now);
   }
 
+  // Without input, run_step() does nothing before this time.
+  [[nodiscard]] Duration get_wake_time() const { return is_suspended_ ? Duration::max() : wake_time_; }
+
   // Kills, restarts, pauses or resumes the node as `faults` requires.
   void set_faults(const NodeFaults& faults);
   [[nodiscard]] const NodeFaults& get_faults() const { return faults_; }

@@ -11,6 +11,8 @@
 namespace ridgeline {
 namespace {
 
+constexpr Duration kReadBackPollInterval = 10ms;
+
 std::size_t choose_thread_count(const Topology& topology) {
   // With less work per thread, synchronizing every step costs more than it gains.
   constexpr std::size_t kCamerasPerThread = 25;
@@ -45,8 +47,8 @@ RoleMetrics record_history(const Scenario& scenario, const Topology& topology, c
 
   const auto run_until = [&](Duration end_time) {
     while (cluster.get_time() < end_time) {
-      cluster.run_step();
-      injector.apply_due_events();
+      injector.run_until(
+          std::min<Duration>(end_time, std::chrono::floor<std::chrono::seconds>(cluster.get_time()) + 1s));
       if (options.on_progress && cluster.get_time() % 1s == 0us) options.on_progress(cluster.get_time());
     }
   };
@@ -57,7 +59,7 @@ RoleMetrics record_history(const Scenario& scenario, const Topology& topology, c
   subtract_counters(metrics, warmup_metrics);
   run_until(scenario.get_drain_end());
   const std::vector<NodeId> readers = list_read_back_hosts(scenario, topology);
-  while (!is_read_back_finished(cluster, readers)) run_until(cluster.get_time() + kStep);
+  while (!is_read_back_finished(cluster, readers)) run_until(cluster.get_time() + kReadBackPollInterval);
   writer.write_finished(cluster.get_time(), scenario.get_drain_end(),
                         compute_retention_start(scenario, topology, cluster.get_time()));
   return metrics;
