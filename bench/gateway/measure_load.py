@@ -11,8 +11,8 @@ from collections import Counter
 from pathlib import Path
 
 SCENARIO_PATH = Path(__file__).with_name("load.toml")
-HEADER = ("| cameras | viewers | I/O threads | protocol thread | other threads | PSS, MiB | on time | watched, viewable "
-          "| saved | p99, ms | host cores |")
+HEADER = ("| cameras | viewers | I/O threads | protocol thread | other threads | PSS, MiB | on time "
+          "| watched, viewable | saved | p99, ms | host cores |")
 
 
 def find_gateway(parent_pid: int) -> Path:

@@ -18,8 +18,7 @@ class FountainDecoder::Implementation {
     if (solver_) {
       is_decoded_ = solver_->add_symbol(symbol_id, symbol);
     } else {
-      early_symbols_.push_back({symbol_id, Bytes(symbol.begin(), symbol.end())});
-      min_source_count_ = std::max<std::size_t>(min_source_count_, symbol_id + 1);
+      hold_early_symbol(symbol_id, symbol);
     }
     return is_decoded_;
   }
@@ -32,10 +31,15 @@ class FountainDecoder::Implementation {
   }
 
  private:
-  struct EarlySymbol {
-    std::uint32_t id;
-    Bytes payload;
-  };
+  // Covers the usual block, so that the early symbols take one allocation.
+  static constexpr std::size_t kEarlySymbolCapacity = 32;
+
+  void hold_early_symbol(std::uint32_t symbol_id, ByteView symbol) {
+    early_payloads_.reserve(kEarlySymbolCapacity * symbol_size_);
+    fountain::append_padded(symbol, symbol_size_, early_payloads_);
+    early_ids_.push_back(symbol_id);
+    min_source_count_ = std::max<std::size_t>(min_source_count_, symbol_id + 1);
+  }
 
   [[nodiscard]] bool is_valid_symbol(std::uint32_t symbol_id, std::size_t block_size, ByteView symbol) const {
     if (symbol_size_ == 0 || symbol_size_ > kMaxSymbolSize) return false;
@@ -60,8 +64,9 @@ class FountainDecoder::Implementation {
     block_size_ = block_size;
     const fountain::BlockShape shape{kind_, count_source_symbols(block_size, symbol_size_), symbol_size_};
     solver_ = kind_ == CodeKind::kRobustSoliton ? make_peeling_solver(shape) : make_elimination_solver(shape);
-    for (const EarlySymbol& symbol : std::exchange(early_symbols_, {})) {
-      is_decoded_ = solver_->add_symbol(symbol.id, symbol.payload);
+    const Bytes payloads = std::move(early_payloads_);
+    for (std::size_t index = 0; index < early_ids_.size(); ++index) {
+      is_decoded_ = solver_->add_symbol(early_ids_[index], {&payloads[index * symbol_size_], symbol_size_});
     }
   }
 
@@ -70,7 +75,8 @@ class FountainDecoder::Implementation {
   // 0 until a symbol states it.
   std::size_t block_size_ = 0;
   // Source symbols received while block_size_ was 0. Holding them apart lets the block be allocated once, at its size.
-  std::vector<EarlySymbol> early_symbols_;
+  fountain::ScratchVector<std::uint16_t, kEarlySymbolCapacity> early_ids_;
+  Bytes early_payloads_;
   std::size_t min_source_count_ = 0;
   // A bitmap, indexed by symbol id.
   fountain::ScratchVector<std::uint64_t, 8> received_ids_;

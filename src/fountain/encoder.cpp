@@ -26,10 +26,10 @@ void encode_sparse_symbol(ByteView row, InputVectors sources, MutableByteView ou
 
 void encode_coded_symbols(CodeKind kind, InputVectors sources, std::size_t symbol_size, std::uint32_t symbol_id,
                           MutableByteView output) {
-  ScratchVector<std::uint8_t, kKernelRowCount * 256> matrix(kKernelRowCount * sources.size(),
-                                                            boost::container::default_init);
-  ScratchVector<const std::uint8_t*, kKernelRowCount> batch_rows;
-  ScratchVector<std::uint8_t*, kKernelRowCount> batch_outputs;
+  ScratchVector<std::uint8_t, kMaxBatchRowCount * 256> matrix(kMaxBatchRowCount * sources.size(),
+                                                              boost::container::default_init);
+  ScratchVector<const std::uint8_t*, kMaxBatchRowCount> batch_rows;
+  ScratchVector<std::uint8_t*, kMaxBatchRowCount> batch_outputs;
   const auto flush_batch = [&] {
     multiply_matrix(make_span(batch_rows), sources, make_span(batch_outputs), symbol_size);
     batch_rows.clear();
@@ -44,7 +44,7 @@ void encode_coded_symbols(CodeKind kind, InputVectors sources, std::size_t symbo
     }
     batch_rows.push_back(row.data());
     batch_outputs.push_back(&output[offset]);
-    if (batch_rows.size() == kKernelRowCount) flush_batch();
+    if (batch_rows.size() == kMaxBatchRowCount) flush_batch();
   }
   flush_batch();
 }

@@ -9,11 +9,15 @@
 #include <cstring>
 #include <numeric>
 
+#include "fountain/gfni_kernel.h"
+
 namespace ridgeline::fountain {
 namespace {
 
 constexpr std::size_t kFieldSize = 256;
 constexpr std::size_t kMaxTableSize = 32;
+// The number of outputs of ISA-L's widest kernel.
+constexpr std::size_t kKernelRowCount = 6;
 
 // ISA-L's multiplication table for every field element. Copying from it is several times faster than ec_init_tables().
 class TableCache {
@@ -81,6 +85,13 @@ ByteView get_inverses() {
 }
 
 void multiply_matrix(InputVectors rows, InputVectors inputs, OutputVectors outputs, std::size_t vector_size) {
+#ifdef __x86_64__
+  if (is_gfni_kernel_usable(vector_size)) return multiply_matrix_with_gfni(rows, inputs, outputs, vector_size);
+#endif
+  multiply_matrix_with_isal(rows, inputs, outputs, vector_size);
+}
+
+void multiply_matrix_with_isal(InputVectors rows, InputVectors inputs, OutputVectors outputs, std::size_t vector_size) {
   const TableCache& cache = get_table_cache();
   TableBuffer tables(std::min(rows.size(), kKernelRowCount) * inputs.size());
   for (std::size_t first_row = 0; first_row < rows.size(); first_row += kKernelRowCount) {

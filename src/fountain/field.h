@@ -7,8 +7,8 @@
 // Vector arithmetic over GF(256) with the polynomial 0x11D, on ISA-L.
 namespace ridgeline::fountain {
 
-// The number of outputs that ISA-L's widest kernel computes in one pass over the inputs.
-inline constexpr std::size_t kKernelRowCount = 6;
+// The number of outputs that the widest kernel computes in one pass over the inputs; twice ISA-L's.
+inline constexpr std::size_t kMaxBatchRowCount = 12;
 // ISA-L uses scalar code for shorter vectors.
 inline constexpr std::size_t kKernelVectorSize = 64;
 
@@ -30,6 +30,9 @@ ByteView get_inverses();
 // Sets outputs[r] to the sum over c of rows[r][c] * inputs[c]. Every input and output has `vector_size` bytes.
 // Requires at least one input, and outputs that do not overlap the inputs.
 void multiply_matrix(InputVectors rows, InputVectors inputs, OutputVectors outputs, std::size_t vector_size);
+
+// The same on any processor. multiply_matrix() calls it unless it has a faster kernel.
+void multiply_matrix_with_isal(InputVectors rows, InputVectors inputs, OutputVectors outputs, std::size_t vector_size);
 
 // Sets `output` to the sum over c of coefficients[c] * inputs[c], with the same requirements.
 void combine_vectors(ByteView coefficients, InputVectors inputs, MutableByteView output);

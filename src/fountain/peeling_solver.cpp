@@ -22,7 +22,7 @@ class PeelingSolver final : public Solver {
     const bool is_full = equations_.size() >= 2 * shape_.source_count + 64;
     if (equation.unknown_count == 0 || (is_full && equation.unknown_count > 1)) return false;
 
-    equation.payload = make_padded_copy(symbol, shape_.symbol_size);
+    append_padded(symbol, shape_.symbol_size, equation.payload);
     for (const std::uint16_t column : equation.columns) {
       if (!columns_[column].is_known) columns_[column].equation_indices.push_back(equations_.size());
     }

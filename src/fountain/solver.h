@@ -33,11 +33,4 @@ inline void append_padded(ByteView symbol, std::size_t symbol_size, Bytes& outpu
   if (symbol.size() < symbol_size) output.resize(output.size() + symbol_size - symbol.size());
 }
 
-inline Bytes make_padded_copy(ByteView symbol, std::size_t symbol_size) {
-  Bytes result;
-  result.reserve(symbol_size);
-  append_padded(symbol, symbol_size, result);
-  return result;
-}
-
 }  // namespace ridgeline::fountain
