@@ -153,6 +153,7 @@ paths:
       - $ref: "#/components/parameters/Begin"
       - $ref: "#/components/parameters/End"
       - $ref: "#/components/parameters/AllowIncomplete"
+      - $ref: "#/components/parameters/TimeLapse"
     get:
       operationId: exportTransportStream
       summary: Export footage as MPEG-TS
@@ -166,6 +167,7 @@ paths:
       - $ref: "#/components/parameters/Begin"
       - $ref: "#/components/parameters/End"
       - $ref: "#/components/parameters/AllowIncomplete"
+      - $ref: "#/components/parameters/TimeLapse"
     get:
       operationId: exportMp4
       summary: Export footage as fragmented MP4
@@ -259,6 +261,11 @@ components:
       in: query
       description: Exports what the reachable archive nodes hold, instead of failing with `unavailable`.
       schema: {type: boolean, default: false}
+    TimeLapse:
+      name: time_lapse_s
+      in: query
+      description: Exports only keyframes that are at least this many seconds apart, to play at 10 a second.
+      schema: {type: integer, minimum: 1, maximum: 86400}
 
   responses:
     Error:
@@ -273,7 +280,7 @@ components:
                 type: string
                 enum: [bad_request, too_large, unauthorized, forbidden, forbidden_origin, unknown_camera, not_found,
                        no_footage, method_not_allowed, upgrade_required, unsupported_video, too_many_logins,
-                       unavailable, no_picture, busy, not_ready, internal_error]
+                       too_many_connections, unavailable, no_picture, busy, not_ready, internal_error]
               message: {type: string}
     Text:
       description: Plain text

@@ -26,6 +26,7 @@ struct ExportOptions {
   std::string begin;
   std::string end;
   double last_s = 0;
+  int time_lapse_s = 0;
   bool allows_incomplete = false;
   bool overwrites = false;
   bool prints_json = false;
@@ -71,6 +72,7 @@ ExportRequest make_request(const ExportOptions& options, const Endpoints& endpoi
   ExportRequest request{.camera = options.camera,
                         .container = extension == ".mp4" ? Container::kMp4 : Container::kMpegTs,
                         .allows_incomplete = options.allows_incomplete};
+  if (options.time_lapse_s > 0) request.time_lapse_spacing = options.time_lapse_s * 1s;
   if (options.last_s > 0) {
     // Footage carries the gateway's time, which this host's clock may not match.
     request.end = parse_utc(fetch_json(endpoints, "/api/v1/status").body.at("time")).value();
@@ -108,21 +110,29 @@ std::vector<FootageSpan> find_gaps(const ExportRequest& request, const std::vect
 
 void print_summary(const ExportOptions& options, const ExportRequest& request, const ArchiveExport& source,
                    std::uint64_t size_bytes, double elapsed_s) {
-  const std::vector<FootageSpan> gaps = find_gaps(request, source.get_spans());
-  Duration footage{};
-  for (const FootageSpan& span : source.get_spans()) footage += span.end - span.begin;
-  if (options.prints_json) {
-    return print_json({{"file", options.output_file},
-                       {"camera", request.camera},
-                       {"bytes", size_bytes},
-                       {"footage_s", to_seconds(footage)},
-                       {"elapsed_s", elapsed_s},
-                       {"complete", source.is_complete()},
-                       {"spans", describe_spans(source.get_spans())},
-                       {"gaps", describe_spans(gaps)}});
+  const std::vector<FootageSpan>& spans = source.get_spans();
+  nlohmann::ordered_json summary{{"file", options.output_file},
+                                 {"camera", request.camera},
+                                 {"bytes", size_bytes},
+                                 {"elapsed_s", elapsed_s},
+                                 {"complete", source.is_complete()}};
+  std::string contents;
+  std::vector<FootageSpan> gaps;
+  if (request.time_lapse_spacing) {
+    contents = fmt::format("{} pictures", spans.size());
+    for (const FootageSpan& span : spans) summary["picture_times"].push_back(format_utc(span.begin));
+  } else {
+    Duration footage{};
+    for (const FootageSpan& span : spans) footage += span.end - span.begin;
+    contents = fmt::format("{:.1f} s of footage", to_seconds(footage));
+    gaps = find_gaps(request, spans);
+    summary.update(
+        {{"footage_s", to_seconds(footage)}, {"spans", describe_spans(spans)}, {"gaps", describe_spans(gaps)}});
   }
-  fmt::print("{}: {:.1f} s of footage from {}, {:.1f} MB in {:.1f} s\n", options.output_file, to_seconds(footage),
-             format_utc(source.get_spans().front().begin), static_cast<double>(size_bytes) / 1e6, elapsed_s);
+  if (options.prints_json) return print_json(summary);
+
+  fmt::print("{}: {} from {}, {:.1f} MB in {:.1f} s\n", options.output_file, contents, format_utc(spans.front().begin),
+             static_cast<double>(size_bytes) / 1e6, elapsed_s);
   for (const FootageSpan& gap : gaps) {
     fmt::print("gap of {:.1f} s from {}\n", to_seconds(gap.end - gap.begin), format_utc(gap.begin));
   }
@@ -160,6 +170,8 @@ const Subcommand kExport("export", "Save a camera's archived footage as MP4 or M
   app.add_option("--last-s", options->last_s, "The range is this many seconds up to now")
       ->check(CLI::Range(0.001, 1e9))
       ->excludes(begin, end);
+  app.add_option("--time-lapse-s", options->time_lapse_s, "Keep one picture in this many seconds, and play 10 a second")
+      ->check(CLI::Range(1, kMaxTimeLapseSpacingSeconds));
   app.add_flag("--allow-incomplete", options->allows_incomplete, "Export even if archive nodes are unavailable");
   app.add_flag("--force", options->overwrites, "Replace FILE if it exists");
   app.add_flag("--json", options->prints_json, "Print the summary as JSON");

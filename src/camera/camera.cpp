@@ -95,7 +95,9 @@ class Camera final : public Node {
                          .gop_duration = builder_.get_gop_duration(),
                          .unsaved_bytes = spool_.get_size_bytes()};
     if (admission_.is_shedding()) status.pause_cause = GapCause::kCongestion;
-    if (now - frame_time_ > kSourceSilenceTimeout) status.pause_cause = GapCause::kCameraSilent;
+    if (now - frame_time_ > kSourceSilenceTimeout) {
+      status.pause_cause = source_->is_receiving() ? GapCause::kSourceDamaged : GapCause::kCameraSilent;
+    }
     return status;
   }
 

@@ -119,6 +119,7 @@ void read_camera(const TomlTable& root, const TomlTable& keys, NodeConfig& confi
   } else {
     video.user = read_credential(keys, "video_user");
     video.password = read_credential(keys, "video_password");
+    video.certificate_sha256 = table.find_string("certificate_sha256").value_or("");
   }
 }
 
@@ -229,6 +230,8 @@ void read_http_settings(const TomlTable& table, HttpConfig& http) {
   http.io_thread_count = table.find_integer("thread_count", 1, 256).value_or(http.io_thread_count);
   http.limits.max_connection_count =
       table.find_integer("max_connection_count", 1, 1'000'000).value_or(http.limits.max_connection_count);
+  http.limits.max_connections_per_address =
+      table.find_integer("max_connections_per_address", 1, 1'000'000).value_or(http.limits.max_connections_per_address);
 }
 
 void read_archive_settings(const TomlTable& table, ArchiveConfig& archive) {

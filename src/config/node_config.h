@@ -34,6 +34,7 @@ struct VideoConfig {
   std::string source;
   std::string user;
   std::string password;
+  std::string certificate_sha256;
   SyntheticSourceConfig synthetic;
 };
 

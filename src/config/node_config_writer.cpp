@@ -54,6 +54,7 @@ void add_camera(const NodeConfig& config, ConfigFiles& files) {
     table.insert("gop_s", to_seconds(video.synthetic.gop_duration));
     table.insert("keyframe_phase", video.synthetic.keyframe_phase);
   }
+  if (!video.certificate_sha256.empty()) table.insert("certificate_sha256", video.certificate_sha256);
   files.root.insert("video", std::move(table));
   files.keys.insert("camera_key", format_key(config.camera_key));
   if (!video.user.empty()) files.keys.insert("video_user", video.user);
@@ -87,6 +88,7 @@ void add_gateway(const NodeConfig& config, ConfigFiles& files) {
   toml::table table{{"listen", fmt::format(fmt::runtime(is_ipv6 ? "[{}]:{}" : "{}:{}"), http.bind_address, http.port)},
                     {"thread_count", static_cast<std::int64_t>(http.io_thread_count)},
                     {"max_connection_count", static_cast<std::int64_t>(http.limits.max_connection_count)},
+                    {"max_connections_per_address", static_cast<std::int64_t>(http.limits.max_connections_per_address)},
                     {"gateway_urls", std::move(urls)}};
   for (const auto& [key, path] : {std::pair{"tls_certificate_file", http.tls_certificate_file},
                                   {"tls_private_key_file", http.tls_private_key_file},

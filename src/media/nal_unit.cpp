@@ -3,14 +3,10 @@
 #include <array>
 #include <cstring>
 
-#include "core/byte_io.h"
-
 namespace ridgeline {
 namespace {
 
 constexpr std::array<std::uint8_t, 3> kStartCode = {0, 0, 1};
-
-std::size_t get_header_size(Codec codec) { return codec == Codec::kH264 ? 1 : 2; }
 
 // Reads a NAL unit's bits, without its emulation prevention bytes. A read past the end clears is_valid().
 class BitReader {
@@ -89,12 +85,6 @@ std::size_t find_start_code(ByteView stream) {
   return match ? static_cast<std::size_t>(static_cast<const std::uint8_t*>(match) - stream.data()) : stream.size();
 }
 
-std::size_t read_big_endian(ByteReader& reader, std::size_t size_bytes) {
-  std::size_t value = 0;
-  for (const std::uint8_t byte : reader.read_bytes(size_bytes)) value = value << 8 | byte;
-  return value;
-}
-
 void copy_prefixed_nal_units(ByteReader& reader, std::size_t count, std::size_t length_field_bytes, Bytes& stream) {
   for (; count > 0 && reader.is_valid(); --count) {
     append_nal_unit(reader.read_bytes(read_big_endian(reader, length_field_bytes)), stream);
@@ -102,6 +92,12 @@ void copy_prefixed_nal_units(ByteReader& reader, std::size_t count, std::size_t 
 }
 
 }  // namespace
+
+std::size_t read_big_endian(ByteReader& reader, std::size_t size_bytes) {
+  std::size_t value = 0;
+  for (const std::uint8_t byte : reader.read_bytes(size_bytes)) value = value << 8 | byte;
+  return value;
+}
 
 NalKind classify_nal_unit(Codec codec, ByteView nal_unit) {
   if (codec == Codec::kH264) return classify_h264_type(nal_unit[0] & 0x1FU);
@@ -111,14 +107,14 @@ NalKind classify_nal_unit(Codec codec, ByteView nal_unit) {
 
 bool is_first_slice(Codec codec, ByteView nal_unit) {
   // The first bit is set for first_mb_in_slice = 0 in H.264, and is first_slice_segment_in_pic_flag in H.265.
-  const std::size_t offset = get_header_size(codec);
+  const std::size_t offset = get_nal_header_size(codec);
   return nal_unit.size() > offset && (nal_unit[offset] & 0x80) != 0;
 }
 
 std::optional<unsigned> parse_parameter_set_id(Codec codec, ByteView nal_unit) {
   const NalKind kind = classify_nal_unit(codec, nal_unit);
   BitReader reader(nal_unit);
-  reader.read_bits(8 * get_header_size(codec));
+  reader.read_bits(8 * get_nal_header_size(codec));
   unsigned id_limit = codec == Codec::kH264 ? 256 : 64;
   if (kind == NalKind::kSequenceParameterSet && codec == Codec::kH264) {
     reader.read_bits(24);  // Profile, constraint flags and level.

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/byte_io.h"
 #include "media/video_source.h"
 
 namespace ridgeline {
@@ -24,6 +25,10 @@ enum class NalKind : std::uint8_t {
 };
 
 constexpr bool is_parameter_set(NalKind kind) { return kind <= NalKind::kPictureParameterSet; }
+constexpr bool is_slice(NalKind kind) { return kind >= NalKind::kIdrSlice && kind <= NalKind::kOtherSlice; }
+constexpr std::size_t get_nal_header_size(Codec codec) { return codec == Codec::kH264 ? 1 : 2; }
+
+std::size_t read_big_endian(ByteReader& reader, std::size_t size_bytes);
 
 // In this file a `nal_unit` is not empty and has no start code.
 NalKind classify_nal_unit(Codec codec, ByteView nal_unit);

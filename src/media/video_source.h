@@ -44,6 +44,8 @@ class VideoSource {
   virtual std::optional<CapturedFrame> read_frame(MonotonicTime now) = 0;
   // When read_frame() should next be called.
   [[nodiscard]] virtual MonotonicTime get_next_read_time(MonotonicTime now) const = 0;
+  // True while a camera sends frames, even if they are dropped because no keyframe precedes them.
+  [[nodiscard]] virtual bool is_receiving() const { return false; }
 };
 
 }  // namespace ridgeline

@@ -65,6 +65,45 @@ TEST_F(ArchiveApiTest, ExportStartsAtThePrecedingKeyframe) {
   EXPECT_EQ(hash_video(response.body()), slice(playable_hashes, 10, 20));
 }
 
+TEST_F(ArchiveApiTest, TimeLapseHasOneKeyframePerInterval) {
+  std::vector<Block> blocks = make_blocks(60, "160x96", kH264WithBFrames);
+  // Spreads the six GOPs over a minute, an hour after the others.
+  for (Block& block : blocks) {
+    block.header.id.epoch = 2;
+    block.header.capture_utc = kFootageStart + 1h + (block.header.capture_utc - kFootageStart) * 30;
+  }
+  archive_blocks(blocks);
+  const Hashes source = hash_pictures("source.mp4");
+  const Hashes expected{source[0], source[20], source[40]};
+  EXPECT_EQ(hash_video(send_get(make_range_target("export.ts", 1h, 2h) + "&time_lapse_s=15").body()), expected);
+
+  EXPECT_THAT(run_ridgeline("export 3 lapse.mp4 --endpoints endpoints.json --begin 2026-01-01T01:00Z "
+                            "--end 2026-01-01T02:00Z --time-lapse-s 15"),
+              HasSubstr("3 pictures from 2026-01-01T01:00:00"));
+  EXPECT_EQ(hash_pictures("lapse.mp4"), expected);
+  EXPECT_THAT(probe_presentation_ticks("lapse.mp4"), testing::ElementsAre(0, 9000, 18000));
+}
+
+// 01:30 occurs twice in Los Angeles on 1 November 2026.
+TEST_F(ArchiveApiTest, ExportsBothHoursWhenSummerTimeEnds) {
+  std::vector<Block> blocks = make_blocks(20);
+  for (std::size_t index = 0; index < blocks.size(); ++index) {
+    BlockHeader& header = blocks[index].header;
+    header.id.epoch = 2;
+    header.capture_utc += UtcTime{index < 3 ? 1'793'521'800s : 1'793'525'400s} - kFootageStart;
+  }
+  archive_blocks(blocks);
+  const Hashes source = hash_pictures("source.mp4");
+  const auto export_minute = [&](const std::string& offset) {
+    return send_get(
+        fmt::format("{0}/export.mp4?begin=2026-11-01T01:30{1}&end=2026-11-01T01:31{1}", kCameraPath, offset));
+  };
+  EXPECT_EQ(hash_video(export_minute("-07:00").body()), slice(source, 0, 10));
+  EXPECT_TRUE(wait_until([&] { return parse_body(send_get("/api/v1/status"))["viewer_connection_count"] == 0; }));
+  EXPECT_EQ(hash_video(export_minute("-08:00").body()), slice(source, 10, 20));
+  EXPECT_EQ(parse_body(export_minute(""))["error"], "bad_request");
+}
+
 TEST_F(ArchiveApiTest, TimelineShowsTheGap) {
   const Json timeline = parse_body(send_get(make_range_target("timeline", -1s, 3s)));
   EXPECT_EQ(timeline["complete"], true);

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "gateway/http/address_slots.h"
 #include "gateway/http/utc_text.h"
 #include "http/server_fixture.h"
 #include "runtime/text_file.h"
@@ -94,6 +95,32 @@ TEST_F(ServerTest, LimitsConnectionsAndFreesThoseOfDepartedClients) {
     EXPECT_EQ(parse_body(send_get("/healthz"))["error"], "busy");
   }
   EXPECT_TRUE(wait_until([&] { return send_get("/healthz").result_int() == 200; }));
+}
+
+TEST_F(ServerTest, LimitsTheConnectionsOfOneAddress) {
+  config.limits.max_connections_per_address = 1;
+  start_cluster();
+  {
+    RawConnection connection(get_url());
+    connection.start_stream(kCameraPath + "/live.ts");
+    EXPECT_EQ(parse_body(send_get("/healthz"))["error"], "too_many_connections");
+    EXPECT_EQ(run_command("curl -s --noproxy '*' --interface 127.0.0.2 " + get_url() + "/healthz"), "ok\n");
+  }
+  EXPECT_TRUE(wait_until([&] { return send_get("/healthz").result_int() == 200; }));
+}
+
+TEST(AddressSlotsTest, CountsAnIpv6NetworkAsOneAddress) {
+  AddressSlots slots(1);
+  std::vector<AddressSlots::Slot> held_slots;
+  const auto try_acquire = [&](const char* address) {
+    return held_slots.emplace_back(slots.try_acquire(asio::ip::make_address(address))) != nullptr;
+  };
+  EXPECT_TRUE(try_acquire("2001:db8::1"));
+  EXPECT_FALSE(try_acquire("2001:db8::2"));
+  EXPECT_TRUE(try_acquire("2001:db8:0:1::1"));
+  EXPECT_TRUE(try_acquire("::ffff:192.0.2.1"));
+  EXPECT_TRUE(try_acquire("::ffff:192.0.2.2"));
+  EXPECT_FALSE(try_acquire("192.0.2.1"));
 }
 
 TEST_F(ServerTest, ClosesAConnectionWhoseRequestNeverEnds) {

@@ -22,6 +22,7 @@ using testing::ThrowsMessage;
 // Long enough never to expire on a loaded machine.
 constexpr Duration kTestTimeout = 30s;
 const std::string kPassword = "p@ss#w+rd!/%41:";
+const std::string kLoginArguments = "--user operator --password '" + kPassword + "'";
 
 // GStreamer rounds timestamps to nanoseconds and back.
 auto is_near_ticks(std::int64_t expected) { return AllOf(testing::Ge(expected - 2), testing::Le(expected + 2)); }
@@ -30,24 +31,44 @@ struct ServerOptions {
   std::string payloader = "rtph264pay";
   std::string fault = "none";
   std::string other_tracks;
-  std::string login;
+  std::string arguments;
 };
 
 class RtspSourceTest : public VideoFixture {
  protected:
-  ~RtspSourceTest() override { kill_server(); }
+  ~RtspSourceTest() override {
+    kill_server();
+    unsetenv("SSL_CERT_FILE");
+  }
 
   // Serves video.mp4. The small MTU makes every keyframe span several RTP packets.
   void start_server(const ServerOptions& options = {}) {
     const std::string command = fmt::format(
         "echo $$; exec '{}/test_rtsp_server' '( filesrc location={} ! qtdemux ! {} name=pay0 mtu=400 {} )' {} {}",
         RIDGELINE_BINARY_DIRECTORY, get_path("video.mp4"), options.payloader, options.other_tracks, options.fault,
-        options.login);
+        options.arguments);
     server_output_ = popen(command.c_str(), "r");
     int port = 0;
     RIDGELINE_CHECK(server_output_ != nullptr && std::fscanf(server_output_, "%d %d", &server_pid_, &port) == 2);
-    config = {.location = fmt::format("rtsp://127.0.0.1:{}/video", port), .stall_timeout = kTestTimeout};
+    config = {.location = fmt::format("rtsp://127.0.0.1:{}/video", port),
+              .user = "operator",
+              .password = kPassword,
+              .stall_timeout = kTestTimeout};
   }
+
+  // Serves with a self-signed certificate.pem for `address`. Returns its fingerprint as OpenSSL prints it.
+  std::string start_tls_server(const std::string& address) {
+    encode_video("video.mp4", kH264, 31);
+    run_command(
+        fmt::format("openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=camera "
+                    "-addext subjectAltName=IP:{} -keyout key.pem -out certificate.pem && "
+                    "cat certificate.pem key.pem >server.pem",
+                    address));
+    start_server({.arguments = kLoginArguments + " --tls " + get_path("server.pem")});
+    config.location.replace(0, 4, "rtsps");
+    return run_command("openssl x509 -in certificate.pem -noout -fingerprint -sha256 | cut -d= -f2 | tr -d '\\n'");
+  }
+  void trust_certificate_as_authority() { setenv("SSL_CERT_FILE", get_path("certificate.pem").c_str(), 1); }
 
   void kill_server() {
     if (server_output_ == nullptr) return;
@@ -74,7 +95,6 @@ class RtspSourceTest : public VideoFixture {
       std::this_thread::sleep_for(source->get_next_read_time(now) - now);
     }
   }
-  // A stream's last frame never arrives, because only the next frame shows that it is complete.
   void receive_frames(std::size_t frame_count) {
     read_until([&] { return frames.size() >= frame_count; });
   }
@@ -131,6 +151,8 @@ TEST_F(RtspSourceTest, WarnsIfParameterSetsAreNowhere) {
   encode_video("video.mp4", kH264, 31);
   start_server({.payloader = "rtph264pay config-interval=0", .fault = "omit_sdp_parameter_sets"});
   wait_for_warning("lacks parameter sets");
+  read_until([&] { return source->is_receiving(); });
+  read_until([&] { return !source->is_receiving(); });
   EXPECT_THAT(frames, IsEmpty());
 }
 
@@ -138,8 +160,40 @@ TEST_F(RtspSourceTest, DropsAGopAfterLosingAMiddleFragment) { expect_loss_from_f
 
 TEST_F(RtspSourceTest, DropsAGopAfterLosingALastFragment) { expect_loss_from_frame("drop_last_fragment", 10); }
 
-// Frame 14 is lost. The lost packets could as well have been the end of frame 13.
-TEST_F(RtspSourceTest, DropsTheRestOfAGopAfterLosingAFrame) { expect_loss_from_frame("drop_frame", 13); }
+TEST_F(RtspSourceTest, DropsTheRestOfAGopAfterLosingAFrame) { expect_loss_from_frame("drop_frame", 14); }
+
+// libavformat takes sequence number 0 for "no packet yet", and misses this loss.
+TEST_F(RtspSourceTest, DetectsTheLossOfThePacketAfterSequenceNumber0) {
+  encode_video("video.mp4", kH264, 31);
+  start_server({.payloader = "rtph264pay seqnum-offset=65533", .fault = "drop_packet_1"});
+  receive_frames(20);
+  expect_pictures(pack_blocks(frames), slice(hash_pictures("video.mp4"), 10, 30));
+}
+
+TEST_F(RtspSourceTest, DeliversAFrameWithoutWaitingForTheNextOne) {
+  encode_video("video.mp4", kH264 + " -slices 3", 30);
+  start_server();
+  expect_first_30_frames();
+}
+
+TEST_F(RtspSourceTest, FindsFrameEndsWithoutMarkerBits) {
+  encode_video("video.mp4", kH264 + " -slices 3", 31);
+  start_server({.fault = "omit_markers"});
+  expect_first_30_frames();
+}
+
+TEST_F(RtspSourceTest, KeepsTheSlicesOfAFrameTogetherIfEachHasAMarkerBit) {
+  encode_video("video.mp4", kH264 + " -slices 3", 31);
+  start_server({.fault = "mark_every_packet"});
+  expect_first_30_frames();
+}
+
+TEST_F(RtspSourceTest, KeepsTheSessionAlive) {
+  encode_video("video.mp4", kH264, 180);
+  start_server({.arguments = kLoginArguments + " --session-timeout-s 4"});
+  receive_frames(180);
+  EXPECT_THAT(warnings, IsEmpty());
+}
 
 TEST_F(RtspSourceTest, ReconnectsWhenTheCameraGoesSilentInsideAKeyframe) {
   encode_video("video.mp4", kH264, 31);
@@ -219,6 +273,13 @@ TEST_F(RtspSourceTest, CarriesH265) {
   EXPECT_EQ(frames.front().frame.codec, Codec::kH265);
 }
 
+TEST_F(RtspSourceTest, CarriesH265ThatIsDeclaredAsH264) {
+  encode_video("video.mp4", kH265WithCra + " -tag:v hvc1", 31);
+  start_server({.payloader = "rtph265pay config-interval=-1", .fault = "declare_h264"});
+  expect_first_30_frames();
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("declares H.264 but sends H.265")));
+}
+
 TEST_F(RtspSourceTest, FollowsAResolutionChange) {
   encode_video("small.h264", kH264, 10);
   encode_video("large.h264", kH264, 21, "320x192");
@@ -237,17 +298,55 @@ TEST_F(RtspSourceTest, IgnoresG711AudioAndSaysSoOnce) {
 
 TEST_F(RtspSourceTest, LogsInWithSpecialCharactersInThePassword) {
   encode_video("video.mp4", kH264, 31);
-  start_server({.login = fmt::format("operator '{}'", kPassword)});
-  config.user = "operator";
-  config.password = kPassword;
+  start_server({.arguments = kLoginArguments});
   expect_first_30_frames();
+}
+
+TEST_F(RtspSourceTest, LogsInWithBasicAuthentication) {
+  encode_video("video.mp4", kH264, 31);
+  start_server({.arguments = kLoginArguments + " --basic"});
+  expect_first_30_frames();
+}
+
+TEST_F(RtspSourceTest, RefusesAnUntrustedCertificateAndReportsItsFingerprint) {
+  std::string fingerprint = start_tls_server("127.0.0.1");
+  wait_for_warning("not trusted");
+  std::erase(fingerprint, ':');
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr(fmt::format(R"(certificate_sha256 = "{}")", fingerprint))));
+  EXPECT_THAT(frames, IsEmpty());
+}
+
+TEST_F(RtspSourceTest, AcceptsThePinnedCertificateWhateverItsName) {
+  const std::string fingerprint = start_tls_server("127.0.0.2");
+  config.certificate_sha256 = fingerprint;
+  expect_first_30_frames();
+}
+
+TEST_F(RtspSourceTest, RefusesATrustedCertificateThatIsNotThePinnedOne) {
+  start_tls_server("127.0.0.1");
+  trust_certificate_as_authority();
+  config.certificate_sha256 = std::string(64, 'a');
+  wait_for_warning("not video.certificate_sha256");
+  EXPECT_THAT(frames, IsEmpty());
+}
+
+TEST_F(RtspSourceTest, AcceptsATrustedCertificate) {
+  start_tls_server("127.0.0.1");
+  trust_certificate_as_authority();
+  expect_first_30_frames();
+}
+
+TEST_F(RtspSourceTest, RefusesATrustedCertificateOfAnotherAddress) {
+  start_tls_server("127.0.0.2");
+  trust_certificate_as_authority();
+  wait_for_warning("IP address mismatch");
+  EXPECT_THAT(frames, IsEmpty());
 }
 
 TEST_F(RtspSourceTest, ReportsAWrongPasswordWithoutPrintingSecrets) {
   encode_video("video.mp4", kH264, 1);
-  start_server({.login = fmt::format("operator '{}'", kPassword)});
+  start_server({.arguments = kLoginArguments});
   config.location += "?token=secret";
-  config.user = "operator";
   config.password = "secret";
   testing::internal::CaptureStderr();
   wait_for_warning("reconnecting");
@@ -267,7 +366,10 @@ TEST(RtspAddressTest, RejectsMalformedAddressesWithoutPrintingSecrets) {
   expect_error({.location = "rtsp:///video"}, "no host");
   expect_error({.location = url, .password = "secret"}, "user is not");
   expect_error({.location = url, .user = "operator:secret"}, "must not contain ':'");
-  expect_error({.location = url, .user = "operator", .password = "secret" + std::string(40, '#')}, "at most 126 bytes");
+  expect_error({.location = "rtsp://127.0.0.1:secret/video"}, "port must be a number");
+  expect_error({.location = url + "\r\nSession: secret"}, "must be percent-encoded");
+  expect_error({.location = url, .certificate_sha256 = std::string(64, 'a')}, "does not start with rtsps://");
+  expect_error({.location = "rtsps://127.0.0.1", .certificate_sha256 = "AB:CD"}, "64 hexadecimal digits");
 }
 
 }  // namespace

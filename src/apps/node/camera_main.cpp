@@ -20,6 +20,7 @@ void run_camera(NodeProcess& process) {
     source = std::move(synthetic_source);
   } else {
     source = open_video_source({config.video.source, config.video.user, config.video.password,
+                                config.video.certificate_sha256,
                                 [&process](const std::string& message) { process.log_message(message); }});
   }
   const CameraConfig camera_config{config.mesh, config.camera_key, config.spool_quota_bytes};

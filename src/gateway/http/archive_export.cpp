@@ -1,12 +1,15 @@
 #include "gateway/http/archive_export.h"
 
 #include "gateway/http/utc_text.h"
+#include "media/time_lapse.h"
 
 namespace ridgeline {
 
 ArchiveExport::ArchiveExport(ClientHost& host, const ExportRequest& request)
-    : reader_(host, request.camera, request.allows_incomplete), muxer_(make_muxer(request.container)) {
-  reader_.select_range(request.begin, request.end);
+    : reader_(host, request.camera, request.allows_incomplete),
+      is_time_lapse_(request.time_lapse_spacing.has_value()),
+      muxer_(make_muxer(request.container)) {
+  reader_.select_range(request.begin, request.end, request.time_lapse_spacing);
 }
 
 Task<ByteView> ArchiveExport::read_bytes() {
@@ -25,9 +28,9 @@ Task<ByteView> ArchiveExport::read_bytes() {
 }
 
 void ArchiveExport::write_block(const Block& block) {
-  muxer_->write_block(block, output_);
+  muxer_->write_block(is_time_lapse_ ? make_time_lapse_block(block, std::ssize(spans_)) : block, output_);
   const BlockHeader& header = block.header;
-  if (spans_.empty() || header.id != next_block_) spans_.push_back({.begin = header.capture_utc});
+  if (is_time_lapse_ || spans_.empty() || header.id != next_block_) spans_.push_back({.begin = header.capture_utc});
   spans_.back().end = header.capture_utc + header.duration;
   next_block_ = {header.id.epoch, header.id.sequence + 1};
 }

@@ -12,6 +12,8 @@ class NoFootageError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+inline constexpr int kMaxTimeLapseSpacingSeconds = 24h / 1s;
+
 struct ExportRequest {
   CameraId camera = 0;
   UtcTime begin;
@@ -19,6 +21,8 @@ struct ExportRequest {
   Container container = Container::kMpegTs;
   // Exports what can be read even if unreachable archive nodes may hold more.
   bool allows_incomplete = false;
+  // Exports only keyframes that are at least this far apart, each for kTimeLapseFrameDuration.
+  std::optional<Duration> time_lapse_spacing;
 };
 
 // Produces a container file from a range of the archive, at the pace of its caller.
@@ -31,7 +35,8 @@ class ArchiveExport {
   // ArchiveUnavailableError or MediaError, and on the first call NoFootageError.
   Task<ByteView> read_bytes();
 
-  // The footage that has been exported so far, in order. A gap lies between each span and the next.
+  // The footage that has been exported so far, in order. A gap lies between each span and the next. In a time-lapse,
+  // each span is one picture.
   [[nodiscard]] const std::vector<FootageSpan>& get_spans() const { return spans_; }
   [[nodiscard]] bool is_complete() const { return reader_.is_complete(); }
 
@@ -39,6 +44,7 @@ class ArchiveExport {
   void write_block(const Block& block);
 
   ArchiveReader reader_;
+  bool is_time_lapse_;
   // Null once the file is whole.
   std::unique_ptr<Muxer> muxer_;
   Bytes output_;

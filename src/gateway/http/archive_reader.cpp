@@ -29,8 +29,9 @@ Task<TimelineReply> ArchiveReader::read_timeline(UtcTime begin, UtcTime end) {
   co_return reply;
 }
 
-void ArchiveReader::select_range(UtcTime begin, UtcTime end) {
-  query_ = ArchiveQuery{.camera = camera_, .begin = begin, .end = end, .start_at_keyframe = true};
+void ArchiveReader::select_range(UtcTime begin, UtcTime end, std::optional<Duration> keyframe_spacing) {
+  query_ = ArchiveQuery{
+      .camera = camera_, .begin = begin, .end = end, .start_at_keyframe = true, .keyframe_spacing = keyframe_spacing};
   request_page();
 }
 

@@ -20,8 +20,8 @@ class ArchiveReader final : private ViewerClient::Listener {
 
   Task<TimelineReply> read_timeline(UtcTime begin, UtcTime end);
 
-  // Call once, before read_block().
-  void select_range(UtcTime begin, UtcTime end);
+  // Call once, before read_block(). `keyframe_spacing` selects only keyframe blocks, at least that far apart.
+  void select_range(UtcTime begin, UtcTime end, std::optional<Duration> keyframe_spacing = std::nullopt);
   // Returns the blocks that overlap the range and decode to correct pictures, preceded by the rest of the first one's
   // GOP. Empty at the end.
   Task<std::optional<Block>> read_block();

@@ -52,6 +52,8 @@ struct HttpDirectory {
 
 struct HttpLimits {
   std::size_t max_connection_count = 2048;
+  // Enough for 60 browsers behind one NAT, with seven connections each. An IPv6 /64 counts as one address.
+  std::size_t max_connections_per_address = 512;
   // Exports and snapshots in progress.
   std::size_t max_export_count = 8;
   std::size_t max_snapshot_count = 32;

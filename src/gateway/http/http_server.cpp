@@ -56,6 +56,11 @@ Tcp::acceptor make_acceptor(asio::io_context& io_context, const HttpConfig& conf
   }
 }
 
+HttpError make_address_limit_error(const HttpLimits& limits) {
+  return {http::status::too_many_requests, "too_many_connections",
+          fmt::format("the limit is {} connections from one address", limits.max_connections_per_address)};
+}
+
 // Call in a catch block. Rethrows a failure of the connection.
 HttpError convert_current_exception() {
   try {
@@ -84,12 +89,13 @@ class ConnectionSession {
         connection_(std::move(socket), server.config.limits.io_timeout),
         timer_(connection_.get_executor()) {}
 
-  Task<> serve_requests(asio::ssl::context* tls_context, bool is_admitted) {
+  // Answers one request with `refusal`, if that is set.
+  Task<> serve_requests(asio::ssl::context* tls_context, const std::optional<HttpError>& refusal) {
     try {
       if (tls_context != nullptr) co_await connection_.accept_tls(*tls_context);
       do {
-        co_await serve_request(is_admitted);
-      } while (connection_.is_reusable() && is_admitted);
+        co_await serve_request(refusal);
+      } while (connection_.is_reusable() && !refusal);
       co_await connection_.close_gracefully();
     } catch (const boost::system::system_error&) {
       // Clients leave at any time.
@@ -106,11 +112,11 @@ class ConnectionSession {
   }
 
  private:
-  Task<> serve_request(bool is_admitted) {
+  Task<> serve_request(const std::optional<HttpError>& refusal) {
     std::optional<HttpError> error;
     try {
       co_await connection_.read_request();
-      if (!is_admitted) throw make_busy_error(server_.connection_slots);
+      if (refusal) throw HttpError(*refusal);
       exchange_.emplace(Exchange{server_, connection_, server_.get_directory()});
       co_await route_request(*exchange_);
     } catch (...) {
@@ -206,9 +212,12 @@ class Server final : public HttpServer {
   }
 
   Task<> serve_connection(Tcp::socket socket) {
-    SlotPool::Slot slot = state_.connection_slots.try_acquire();
-    const bool is_admitted = slot != nullptr;
-    if (!is_admitted) {
+    const AddressSlots::Slot address_slot = address_slots_.try_acquire(socket.remote_endpoint().address());
+    SlotPool::Slot slot = address_slot ? state_.connection_slots.try_acquire() : nullptr;
+    std::optional<HttpError> refusal;
+    if (!slot) {
+      refusal =
+          address_slot ? make_busy_error(state_.connection_slots) : make_address_limit_error(state_.config.limits);
       ++state_.counters.refused_connection_count;
       slot = refusal_slots_.try_acquire();
       if (!slot) co_return;
@@ -216,11 +225,12 @@ class Server final : public HttpServer {
     ConnectionSession session(state_, std::move(socket));
     asio::ssl::context* tls_context = tls_context_ ? &*tls_context_ : nullptr;
     using asio::experimental::awaitable_operators::operator&&;
-    co_await (session.serve_requests(tls_context, is_admitted) && session.supervise_connection());
+    co_await (session.serve_requests(tls_context, refusal) && session.supervise_connection());
   }
 
   WiredNetwork& backbone_;
   ServerState state_;
+  AddressSlots address_slots_{state_.config.limits.max_connections_per_address};
   SlotPool refusal_slots_{kMaxRefusalCount, "refusals"};
   std::optional<asio::ssl::context> tls_context_;
   std::string url_;

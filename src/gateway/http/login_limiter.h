@@ -1,10 +1,10 @@
 #pragma once
 
-#include <boost/asio/ip/address.hpp>
 #include <map>
 #include <mutex>
 
 #include "core/units.h"
+#include "gateway/http/address_slots.h"
 
 namespace ridgeline {
 
@@ -21,7 +21,7 @@ class LoginLimiter {
       window_start_ = now;
       failure_counts_.clear();
     }
-    int& failure_count = failure_counts_[address];
+    int& failure_count = failure_counts_[get_limited_address(address)];
     if (failure_count >= max_failure_count_) return false;
     ++failure_count;
     return true;
@@ -29,7 +29,7 @@ class LoginLimiter {
 
   void record_success(const boost::asio::ip::address& address) {
     const std::scoped_lock lock(mutex_);
-    int& failure_count = failure_counts_[address];
+    int& failure_count = failure_counts_[get_limited_address(address)];
     failure_count = std::max(failure_count - 1, 0);
   }
 

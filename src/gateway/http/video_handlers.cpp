@@ -94,8 +94,11 @@ Task<Block> read_archived_keyframe(Exchange& exchange) {
 Task<> stream_export(Exchange& exchange, Container container) {
   HttpConnection& connection = exchange.connection;
   const FootageSpan range = get_range_parameters(connection.get_request());
-  const ExportRequest request{exchange.camera, range.begin, range.end, container,
-                              get_boolean_parameter(connection.get_request(), "allow_incomplete")};
+  ExportRequest request{exchange.camera, range.begin, range.end, container,
+                        get_boolean_parameter(connection.get_request(), "allow_incomplete")};
+  const int spacing_s =
+      get_integer_parameter(connection.get_request(), "time_lapse_s", 0, 1, kMaxTimeLapseSpacingSeconds);
+  if (spacing_s > 0) request.time_lapse_spacing = spacing_s * 1s;
   const SlotPool::Slot slot = acquire_slot(exchange.server.export_slots);
   LocalClient host(exchange.server, connection.get_executor());
   ArchiveExport archive_export(host, request);

@@ -1,1 +1,1 @@
-ridgeline_add_library(media_ffmpeg ridgeline_media PkgConfig::FFMPEG Threads::Threads)
+ridgeline_add_library(media_ffmpeg ridgeline_media_rtsp PkgConfig::FFMPEG Threads::Threads)

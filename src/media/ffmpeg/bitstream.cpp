@@ -11,7 +11,7 @@ constexpr std::int64_t kMaxPixelCount = 8192 * 8192;
 PictureParser::PictureParser(Codec codec)
     : parser_(take_ownership(av_parser_init(to_codec_id(codec)))),
       context_(take_ownership(avcodec_alloc_context3(avcodec_find_decoder(to_codec_id(codec))))) {
-  redirect_libav_log();
+  silence_libav_log();
   parser_->flags |= PARSER_FLAG_COMPLETE_FRAMES;
   // H.264 timing counts fields. The parser relies on the decoder to have set this.
   if (codec == Codec::kH264) context_->ticks_per_frame = 2;
@@ -26,12 +26,13 @@ PictureHeader PictureParser::parse_access_unit(ByteView access_unit) {
   return {.width = parser_->width,
           .height = parser_->height,
           .order_count = parser_->output_picture_number,
+          .is_flagged_key = parser_->key_frame == 1,
           .frame_rate = context_->framerate};
 }
 
 DecodedKeyframe decode_keyframe(Codec codec, ByteView access_unit) {
   constexpr std::string_view kContext = "cannot decode the keyframe";
-  redirect_libav_log();
+  silence_libav_log();
   const auto decoder = take_ownership(avcodec_alloc_context3(avcodec_find_decoder(to_codec_id(codec))));
   decoder->max_pixels = kMaxPixelCount;
   check_result(avcodec_open2(decoder.get(), nullptr, nullptr), kContext);

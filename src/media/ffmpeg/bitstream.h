@@ -11,6 +11,8 @@ struct PictureHeader {
   int height = 0;
   // Increases in display order from one IDR to the next.
   int order_count = 0;
+  // Also set on recovery points.
+  bool is_flagged_key = false;
   // Optional in the bitstream.
   AVRational frame_rate{0, 1};
 };

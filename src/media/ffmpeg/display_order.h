@@ -3,7 +3,7 @@
 #include <deque>
 #include <map>
 
-#include "media/ffmpeg/demuxer.h"
+#include "media/ffmpeg/source_packet.h"
 
 namespace ridgeline {
 

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "media/ffmpeg/demuxer.h"
 #include "media/ffmpeg/display_order.h"
 #include "media/ffmpeg/ingest.h"
 

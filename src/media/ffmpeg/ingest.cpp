@@ -20,7 +20,7 @@ std::optional<NalKind> classify_picture(Codec codec, const std::vector<ByteView>
   std::optional<NalKind> picture_kind;
   for (const ByteView nal_unit : nal_units) {
     const NalKind kind = classify_nal_unit(codec, nal_unit);
-    if (kind < NalKind::kIdrSlice || kind > NalKind::kOtherSlice) continue;
+    if (!is_slice(kind)) continue;
     if (is_first_slice(codec, nal_unit)) return kind;
     picture_kind = NalKind::kOtherSlice;
   }

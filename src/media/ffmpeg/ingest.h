@@ -2,8 +2,8 @@
 
 #include <set>
 
-#include "media/ffmpeg/demuxer.h"
 #include "media/ffmpeg/open_source.h"
+#include "media/ffmpeg/source_packet.h"
 #include "media/parameter_set_store.h"
 
 namespace ridgeline {

@@ -4,23 +4,9 @@
 
 #include <algorithm>
 #include <array>
-#include <cstdio>
 #include <mutex>
 
 namespace ridgeline {
-namespace {
-
-// FFmpeg's log callback is process-wide and takes no user pointer.
-thread_local const std::function<void(std::string_view)>* thread_log_handler = nullptr;
-
-void handle_log_message(void* /*context*/, int level, const char* format, va_list arguments) {
-  if (thread_log_handler == nullptr || level > AV_LOG_VERBOSE) return;
-  std::array<char, 4096> message{};
-  std::vsnprintf(message.data(), message.size(), format, arguments);
-  (*thread_log_handler)(message.data());
-}
-
-}  // namespace
 
 void LibavDeleter::operator()(AVFormatContext* context) const {
   if (context->iformat != nullptr) {
@@ -58,16 +44,9 @@ LibavPointer<AVPacket> make_padded_packet(ByteView data) {
   return packet;
 }
 
-void redirect_libav_log() {
+void silence_libav_log() {
   static std::once_flag once;
-  std::call_once(once, av_log_set_callback, handle_log_message);
+  std::call_once(once, av_log_set_level, AV_LOG_QUIET);
 }
-
-ScopedLogHandler::ScopedLogHandler(std::function<void(std::string_view)> handler) : handler_(std::move(handler)) {
-  redirect_libav_log();
-  thread_log_handler = &handler_;
-}
-
-ScopedLogHandler::~ScopedLogHandler() { thread_log_handler = nullptr; }
 
 }  // namespace ridgeline

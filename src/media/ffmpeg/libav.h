@@ -7,14 +7,13 @@ extern "C" {
 #include <libswscale/swscale.h>
 }
 
-#include <functional>
 #include <initializer_list>
 #include <memory>
 #include <new>
 #include <string_view>
 #include <utility>
 
-#include "media/ffmpeg/media_error.h"
+#include "media/media_error.h"
 #include "media/video_source.h"
 
 namespace ridgeline {
@@ -62,19 +61,7 @@ AVCodecID to_codec_id(Codec codec);
 // Copies `data` into a packet with the padding that parsers and decoders read into.
 LibavPointer<AVPacket> make_padded_packet(ByteView data);
 
-// Keeps FFmpeg's log, which can hold URLs with credentials, off stderr for the rest of the process's life.
-void redirect_libav_log();
-
-// Passes the messages that FFmpeg logs on this thread to `handler`, until destroyed. Does not nest.
-class ScopedLogHandler {
- public:
-  explicit ScopedLogHandler(std::function<void(std::string_view message)> handler);
-  ScopedLogHandler(const ScopedLogHandler&) = delete;
-  ScopedLogHandler& operator=(const ScopedLogHandler&) = delete;
-  ~ScopedLogHandler();
-
- private:
-  std::function<void(std::string_view message)> handler_;
-};
+// Keeps FFmpeg's log off stderr for the rest of the process's life. Errors are reported by exceptions.
+void silence_libav_log();
 
 }  // namespace ridgeline

@@ -76,7 +76,7 @@ void describe_video_track(const VideoFrame& keyframe, AVCodecParameters& paramet
 // Every keyframe keeps its in-band parameter sets, which is how a resolution change reaches the player.
 class LibavMuxer final : public Muxer {
  public:
-  explicit LibavMuxer(Container container) : container_(container) { redirect_libav_log(); }
+  explicit LibavMuxer(Container container) : container_(container) { silence_libav_log(); }
 
   void write_block(const Block& block, Bytes& output) override {
     const std::optional<std::vector<VideoFrame>> frames = parse_frame_records(block.media);

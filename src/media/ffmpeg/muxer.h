@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "core/block.h"
-#include "media/ffmpeg/media_error.h"
+#include "media/media_error.h"
 
 namespace ridgeline {
 

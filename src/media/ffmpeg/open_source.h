@@ -17,6 +17,9 @@ struct VideoSourceConfig {
   // RTSP only. Any characters, not percent-encoded.
   std::string user;
   std::string password;
+  // rtsps:// only. The fingerprint of the one certificate to accept. If empty, the certificate must name the URL's host
+  // and be signed by an authority that the system trusts.
+  std::string certificate_sha256;
   // Optional. Called only inside open_video_source() and read_frame(), on the caller's thread.
   WarningHandler on_warning;
   // RTSP only. The source reconnects after this long without a frame.

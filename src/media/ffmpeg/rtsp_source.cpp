@@ -3,13 +3,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cctype>
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <thread>
 
 #include "media/backlog_estimator.h"
 #include "media/ffmpeg/ingest.h"
+#include "media/rtsp/rtp_depacketizer.h"
+#include "media/rtsp/rtsp_session.h"
 
 namespace ridgeline {
 namespace {
@@ -17,53 +19,30 @@ namespace {
 using SteadyClock = std::chrono::steady_clock;
 
 constexpr Duration kPollInterval = 10ms;
+constexpr Duration kMaxFrameInterval = 1s;
 constexpr Duration kMinReconnectDelay = 250ms;
 constexpr Duration kMaxReconnectDelay = 8s;
 constexpr std::size_t kMaxQueuedBytes = std::size_t{16} << 20;
 constexpr std::size_t kMaxQueuedFrameCount = 300;
 constexpr std::size_t kMaxQueuedWarningCount = 32;
-// libavformat silently truncates a longer "user:password".
-constexpr std::size_t kMaxEncodedCredentialBytes = 127;
 
-struct RtspAddress {
-  std::string url_with_credentials;
-  // Scheme, host and port, for messages. Some cameras take a password in the path.
-  std::string origin;
-};
-
-std::string encode_percent(std::string_view text) {
-  std::string encoded;
-  for (const unsigned char character : text) {
-    const bool is_safe = character < 0x80 && std::isalnum(character) != 0;
-    encoded += is_safe ? std::string(1, static_cast<char>(character)) : fmt::format("%{:02X}", character);
-  }
-  return encoded;
-}
-
-RtspAddress make_rtsp_address(const VideoSourceConfig& config) {
-  const std::size_t separator_index = config.location.find("://");
-  const std::string scheme = separator_index == 4 ? "rtsp://" : "rtsps://";
-  const std::string remainder = config.location.substr(scheme.size());
-  if (remainder.find('@') != std::string::npos) {
-    throw ConfigError("the RTSP URL must not contain '@': set user and password separately, or write %40 in a path");
-  }
-  const std::string authority = remainder.substr(0, remainder.find_first_of("/?#"));
-  if (authority.empty() || authority.starts_with(':')) throw ConfigError("the RTSP URL has no host");
+RtspCamera make_rtsp_camera(const VideoSourceConfig& config) {
+  RtspCamera camera{.url = parse_rtsp_url(config.location), .user = config.user, .password = config.password};
   if (config.user.empty() && !config.password.empty()) throw ConfigError("the RTSP password is set, but user is not");
-  if (config.user.find(':') != std::string::npos) throw ConfigError("the RTSP user must not contain ':'");
-
-  const std::string credentials = encode_percent(config.user) + ":" + encode_percent(config.password);
-  if (credentials.size() > kMaxEncodedCredentialBytes) {
-    throw ConfigError(fmt::format("the RTSP user and password must take at most {} bytes when percent-encoded",
-                                  kMaxEncodedCredentialBytes - 1));
+  if (config.user.find_first_of(":\"\r\n") != std::string::npos) {
+    throw ConfigError("the RTSP user must not contain ':', '\"' or a line break");
   }
-  return {scheme + (config.user.empty() ? "" : credentials + "@") + remainder, scheme + authority};
+  if (config.certificate_sha256.empty()) return camera;
+  if (!camera.url.uses_tls)
+    throw ConfigError("video.certificate_sha256 is set, but the URL does not start with rtsps://");
+  camera.certificate_sha256 = normalize_certificate_fingerprint(config.certificate_sha256);
+  return camera;
 }
 
 class RtspSource final : public VideoSource {
  public:
   explicit RtspSource(const VideoSourceConfig& config)
-      : address_(make_rtsp_address(config)),
+      : camera_(make_rtsp_camera(config)),
         stall_timeout_(config.stall_timeout),
         on_warning_(config.on_warning),
         ingest_([this](const std::string& message) { queue_warning(message); }) {}
@@ -84,7 +63,7 @@ class RtspSource final : public VideoSource {
       captured->capture_time = last_capture_time_;
     }
     lock.unlock();
-    for (const std::string& warning : warnings) on_warning_(fmt::format("camera {}: {}", address_.origin, warning));
+    for (const std::string& warning : warnings) on_warning_(fmt::format("camera {}: {}", camera_.url.origin, warning));
     return captured;
   }
 
@@ -92,6 +71,8 @@ class RtspSource final : public VideoSource {
     const std::scoped_lock lock(mutex_);
     return thread_.joinable() && frames_.empty() ? now + kPollInterval : now;
   }
+
+  [[nodiscard]] bool is_receiving() const override { return SteadyClock::now() < receiving_deadline_.load(); }
 
  private:
   struct QueuedFrame {
@@ -107,7 +88,7 @@ class RtspSource final : public VideoSource {
   void run_receiver(std::stop_token stop_token) {
     stop_token_ = std::move(stop_token);
     while (true) {
-      std::string failure = "the camera closed the stream";
+      std::string failure;
       try {
         receive_session();
       } catch (const MediaError& error) {
@@ -125,39 +106,42 @@ class RtspSource final : public VideoSource {
     }
   }
 
-  void receive_session() {
-    std::optional<Demuxer> demuxer;
-    // libavformat reports a gap in RTP sequence numbers only in its log, and only when it has a reorder queue.
-    const ScopedLogHandler log_handler([&](std::string_view message) {
-      const auto contains = [&](std::string_view text) { return message.find(text) != std::string_view::npos; };
-      if (demuxer && message.starts_with("RTP: ") && (contains("missed") || contains("bad cseq"))) {
-        demuxer->report_data_loss();
-      }
-      if (message.starts_with("SDP:") && contains("\nm=audio")) ingest_.report_ignored_tracks();
-    });
-    const auto should_interrupt = [](void* opaque) -> int {
-      const auto* source = static_cast<const RtspSource*>(opaque);
-      return source->stop_token_.stop_requested() || source->is_stalled();
-    };
+  // Ends only with a MediaError.
+  [[noreturn]] void receive_session() {
     stall_deadline_ = SteadyClock::now() + stall_timeout_;
-    // With a second track set up, libavformat would also derive timestamps from the camera's wall clock.
-    demuxer.emplace(Demuxer(address_.url_with_credentials,
-                            {{"rtsp_transport", "tcp"}, {"allowed_media_types", "video"}, {"reorder_queue_size", "2"}},
-                            {should_interrupt, this}));
-
-    for (bool is_first = true; std::optional<SourcePacket> packet = demuxer->read_packet(); is_first = false) {
-      // When the connection ends, libavformat returns the frame that it was assembling, complete or not.
-      if (demuxer->has_input_ended()) return;
-      // libavformat counts RTP time from 0, but loses the first frame's timestamp. B-frames are placed relative to it.
-      if (is_first && !packet->timing.presentation_ticks) packet->timing.presentation_ticks = 0;
-      const SteadyClock::time_point now = SteadyClock::now();
-      stall_deadline_ = now + stall_timeout_;
-      packet->timing.arrival_interval_ticks =
-          to_ticks(std::chrono::duration_cast<Duration>(now - last_arrival_time_.value_or(now)));
-      last_arrival_time_ = now;
-      if (std::optional<CapturedFrame> captured = ingest_.process_packet(*packet)) {
-        queue_frame({*captured, estimate_capture_time(captured->frame, now)});
+    RtspSession session(camera_, [this] { return stop_token_.stop_requested() || is_stalled(); });
+    const SessionDescription& description = session.get_description();
+    if (description.has_other_tracks) ingest_.report_ignored_tracks();
+    RtpDepacketizer depacketizer(description.codec, description.payload_type);
+    Bytes parameter_sets = description.parameter_sets;
+    PacketInspector inspector(description.codec);
+    while (true) {
+      depacketizer.push_packet(session.read_rtp_packet());
+      while (std::optional<AccessUnit> unit = depacketizer.pop_access_unit()) {
+        if (unit->codec != inspector.get_codec()) {
+          inspector = PacketInspector(unit->codec);
+          parameter_sets.clear();
+          queue_warning("the camera declares H.264 but sends H.265");
+        }
+        unit->data.insert(unit->data.begin(), parameter_sets.begin(), parameter_sets.end());
+        if (!unit->is_damaged) parameter_sets.clear();
+        SourcePacket packet = inspector.make_packet(std::move(unit->data));
+        packet.timing.presentation_ticks = unit->presentation_ticks;
+        packet.is_damaged = unit->is_damaged;
+        ingest_packet(packet);
       }
+    }
+  }
+
+  void ingest_packet(SourcePacket& packet) {
+    const SteadyClock::time_point now = SteadyClock::now();
+    stall_deadline_ = now + stall_timeout_;
+    receiving_deadline_ = now + kMaxFrameInterval;
+    packet.timing.arrival_interval_ticks =
+        to_ticks(std::chrono::duration_cast<Duration>(now - last_arrival_time_.value_or(now)));
+    last_arrival_time_ = now;
+    if (std::optional<CapturedFrame> captured = ingest_.process_packet(packet)) {
+      queue_frame({*captured, estimate_capture_time(captured->frame, now)});
     }
   }
 
@@ -188,7 +172,7 @@ class RtspSource final : public VideoSource {
     if (warnings_.size() < kMaxQueuedWarningCount) warnings_.push_back(message);
   }
 
-  const RtspAddress address_;
+  const RtspCamera camera_;
   const Duration stall_timeout_;
 
   // Used by the caller's thread.
@@ -204,6 +188,8 @@ class RtspSource final : public VideoSource {
   BacklogEstimator backlog_;
   Duration reconnect_delay_ = kMinReconnectDelay;
   std::string last_failure_;
+
+  std::atomic<SteadyClock::time_point> receiving_deadline_;
 
   // Guarded by mutex_.
   mutable std::mutex mutex_;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/block.h"
-#include "media/ffmpeg/media_error.h"
+#include "media/media_error.h"
 
 namespace ridgeline {
 

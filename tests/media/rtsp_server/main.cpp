@@ -1,11 +1,12 @@
 // A stand-in IP camera: GStreamer's RTSP server on loopback, with faults injected into its RTP packets.
-// Usage: test_rtsp_server PIPELINE FAULT [USER PASSWORD]. Prints the port, and serves PIPELINE at /video.
+// Usage: test_rtsp_server PIPELINE FAULT [OPTION...]. Prints the port, and serves PIPELINE at /video.
 // Every session gets the whole pipeline's output from its start, in real time.
 
 #include <gst/rtp/rtp.h>
 #include <gst/rtsp-server/rtsp-server.h>
 #include <sys/prctl.h>
 
+#include <array>
 #include <csignal>
 #include <cstdint>
 #include <cstdio>
@@ -49,9 +50,13 @@ class FaultInjector {
     gst_rtp_buffer_map(buffer, GST_MAP_READWRITE, &packet);
     gst_rtp_buffer_set_timestamp(&packet, gst_rtp_buffer_get_timestamp(&packet) + get_timestamp_shift());
     const bool is_frame_end = gst_rtp_buffer_get_marker(&packet) != 0;
+    if (fault_ == "omit_markers" || fault_ == "mark_every_packet") {
+      gst_rtp_buffer_set_marker(&packet, fault_ == "mark_every_packet");
+    }
+    const guint16 sequence_number = gst_rtp_buffer_get_seq(&packet);
     gst_rtp_buffer_unmap(&packet);
 
-    const bool is_dropped = should_drop_packet(is_frame_end);
+    const bool is_dropped = should_drop_packet(is_frame_end) || (fault_ == "drop_packet_1" && sequence_number == 1);
     packet_index_ = is_frame_end ? 0 : packet_index_ + 1;
     frame_index_ += is_frame_end ? 1 : 0;
     return !is_dropped;
@@ -74,11 +79,12 @@ class FaultInjector {
 
   bool filter_event(GstPadProbeInfo& info) const {
     GstEvent* event = GST_PAD_PROBE_INFO_EVENT(&info);
-    if (fault_ == "omit_sdp_parameter_sets" && GST_EVENT_TYPE(event) == GST_EVENT_CAPS) {
+    if ((fault_ == "omit_sdp_parameter_sets" || fault_ == "declare_h264") && GST_EVENT_TYPE(event) == GST_EVENT_CAPS) {
       GstCaps* caps = nullptr;
       gst_event_parse_caps(event, &caps);
       caps = gst_caps_copy(caps);
       gst_structure_remove_field(gst_caps_get_structure(caps, 0), "sprop-parameter-sets");
+      gst_caps_set_simple(caps, "encoding-name", G_TYPE_STRING, "H264", nullptr);
       info.data = gst_event_new_caps(caps);
       gst_caps_unref(caps);
       gst_event_unref(event);
@@ -105,11 +111,38 @@ void configure_media(GstRTSPMediaFactory* /*factory*/, GstRTSPMedia* media, gpoi
   gst_object_unref(bin);
 }
 
-void require_digest_login(GstRTSPServer* server, GstRTSPMediaFactory* factory, const char* user, const char* password) {
+struct ServerOptions {
+  char* user = nullptr;
+  char* password = nullptr;
+  gboolean uses_basic = FALSE;
+  // Requires a user.
+  char* pem_file = nullptr;
+  int session_timeout_s = 60;
+};
+
+// The stream stops unless the client sends a request within the session's timeout.
+void configure_session(GstRTSPClient* client, GstRTSPSession* session, const ServerOptions* options) {
+  g_object_set(session, "timeout", options->session_timeout_s, "extra-timeout", 0, nullptr);
+  const auto remove_expired_sessions = [](gpointer pool) -> gboolean {
+    gst_rtsp_session_pool_cleanup(static_cast<GstRTSPSessionPool*>(pool));
+    return G_SOURCE_CONTINUE;
+  };
+  g_timeout_add(100, remove_expired_sessions, gst_rtsp_client_get_session_pool(client));
+}
+
+void configure_client(GstRTSPServer* /*server*/, GstRTSPClient* client, gpointer options) {
+  g_signal_connect(client, "new-session", G_CALLBACK(configure_session), options);
+}
+
+void require_login(GstRTSPServer* server, GstRTSPMediaFactory* factory, const ServerOptions& options) {
   GstRTSPAuth* auth = gst_rtsp_auth_new();
-  gst_rtsp_auth_set_supported_methods(auth, GST_RTSP_AUTH_DIGEST);
-  gst_rtsp_auth_add_digest(auth, user, password,
-                           gst_rtsp_token_new(GST_RTSP_TOKEN_MEDIA_FACTORY_ROLE, G_TYPE_STRING, "viewer", nullptr));
+  GstRTSPToken* token = gst_rtsp_token_new(GST_RTSP_TOKEN_MEDIA_FACTORY_ROLE, G_TYPE_STRING, "viewer", nullptr);
+  gst_rtsp_auth_set_supported_methods(auth, options.uses_basic ? GST_RTSP_AUTH_BASIC : GST_RTSP_AUTH_DIGEST);
+  gst_rtsp_auth_add_digest(auth, options.user, options.password, token);
+  gst_rtsp_auth_add_basic(auth, gst_rtsp_auth_make_basic(options.user, options.password), token);
+  if (options.pem_file != nullptr) {
+    gst_rtsp_auth_set_tls_certificate(auth, g_tls_certificate_new_from_file(options.pem_file, nullptr));
+  }
   gst_rtsp_server_set_auth(server, auth);
   gst_rtsp_media_factory_add_role(factory, "viewer", GST_RTSP_PERM_MEDIA_FACTORY_ACCESS, G_TYPE_BOOLEAN, TRUE,
                                   GST_RTSP_PERM_MEDIA_FACTORY_CONSTRUCT, G_TYPE_BOOLEAN, TRUE, nullptr);
@@ -118,7 +151,17 @@ void require_digest_login(GstRTSPServer* server, GstRTSPMediaFactory* factory, c
 }  // namespace
 
 int main(int argc, char** argv) {
-  if (argc != 3 && argc != 5) return 2;
+  ServerOptions options;
+  const std::array<GOptionEntry, 6> entries{{
+      {"user", 0, 0, G_OPTION_ARG_STRING, &options.user, "Require a login"},
+      {"password", 0, 0, G_OPTION_ARG_STRING, &options.password},
+      {"basic", 0, 0, G_OPTION_ARG_NONE, &options.uses_basic, "Use Basic authentication, not Digest"},
+      {"tls", 0, 0, G_OPTION_ARG_STRING, &options.pem_file, "A PEM file with a certificate and its key"},
+      {"session-timeout-s", 0, 0, G_OPTION_ARG_INT, &options.session_timeout_s},
+  }};
+  GOptionContext* parser = g_option_context_new("PIPELINE FAULT");
+  g_option_context_add_main_entries(parser, entries.data(), nullptr);
+  if (!g_option_context_parse(parser, &argc, &argv, nullptr) || argc != 3) return 2;
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   gst_init(nullptr, nullptr);
 
@@ -129,7 +172,8 @@ int main(int argc, char** argv) {
   gst_rtsp_media_factory_set_launch(factory, argv[1]);
   gst_rtsp_media_factory_set_protocols(factory, GST_RTSP_LOWER_TRANS_TCP);
   g_signal_connect(factory, "media-configure", G_CALLBACK(configure_media), argv[2]);
-  if (argc == 5) require_digest_login(server, factory, argv[3], argv[4]);
+  if (options.user != nullptr) require_login(server, factory, options);
+  g_signal_connect(server, "client-connected", G_CALLBACK(configure_client), &options);
   gst_rtsp_mount_points_add_factory(gst_rtsp_server_get_mount_points(server), "/video", factory);
   if (gst_rtsp_server_attach(server, nullptr) == 0) return 1;
 

@@ -1,0 +1,158 @@
+#include "media/rtsp/rtsp_connection.h"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string.hpp>
+#include <boost/asio/connect.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/asio/write.hpp>
+
+#include "media/media_error.h"
+
+namespace ridgeline {
+namespace {
+
+namespace asio = boost::asio;
+using Tcp = asio::ip::tcp;
+
+constexpr Duration kInterruptCheckInterval = 50ms;
+constexpr std::size_t kSha256Bytes = 32;
+
+std::string compute_fingerprint(const X509* certificate) {
+  std::array<std::uint8_t, kSha256Bytes> digest{};
+  if (certificate == nullptr || X509_digest(certificate, EVP_sha256(), digest.data(), nullptr) != 1) {
+    throw MediaError("the camera presented no certificate");
+  }
+  return fmt::format("{:02X}", fmt::join(digest, ""));
+}
+
+// A pinned certificate needs no valid name or dates: cameras sign their own, and a solar node's clock may be wrong.
+void verify_certificate(const SSL* session, const std::string& expected_sha256) {
+  const std::string actual_sha256 = compute_fingerprint(SSL_get0_peer_certificate(session));
+  if (!expected_sha256.empty()) {
+    if (actual_sha256 == expected_sha256) return;
+    throw MediaError(
+        fmt::format("the certificate's SHA-256 fingerprint is {}, not video.certificate_sha256", actual_sha256));
+  }
+  const long result = SSL_get_verify_result(session);
+  if (result == X509_V_OK) return;
+  throw MediaError(fmt::format(
+      R"(the certificate is not trusted ({}); if the camera shows this fingerprint, set video.certificate_sha256 = "{}")",
+      X509_verify_cert_error_string(result), actual_sha256));
+}
+
+}  // namespace
+
+std::string normalize_certificate_fingerprint(const std::string& text) {
+  std::string digits = boost::to_upper_copy(text);
+  std::erase_if(digits, boost::is_any_of(": "));
+  if (digits.size() != 2 * kSha256Bytes || !boost::all(digits, boost::is_xdigit())) {
+    throw ConfigError(fmt::format(R"(video.certificate_sha256 must be 64 hexadecimal digits, got "{}")", text));
+  }
+  return digits;
+}
+
+// Asio's blocking calls cannot be interrupted, so each method waits for an asynchronous one.
+class RtspConnection::Socket {
+  auto make_handler() {
+    return [this](const boost::system::error_code& error, std::size_t size_bytes = 0) {
+      error_ = error;
+      transferred_bytes_ = size_bytes;
+    };
+  }
+
+ public:
+  explicit Socket(std::function<bool()> should_interrupt) : should_interrupt_(std::move(should_interrupt)) {}
+
+  void connect_to_host(const RtspUrl& url) {
+    Tcp::resolver resolver(io_context_);
+    resolver.async_resolve(url.host, url.port, [this](const boost::system::error_code& error, const auto& endpoints) {
+      if (error) return make_handler()(error);
+      asio::async_connect(socket_, endpoints, [this](const auto& result, const Tcp::endpoint&) { error_ = result; });
+    });
+    wait_for_completion("cannot connect");
+  }
+
+  // The caller must verify the certificate before it sends anything.
+  const SSL* start_tls(const std::string& host) {
+    asio::ssl::context context(asio::ssl::context::tls_client);
+    SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
+    SSL_CTX_set_default_verify_paths(context.native_handle());
+    SSL* session = tls_stream_.emplace(socket_, context).native_handle();
+    if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(session), host.c_str()) != 1) {
+      RIDGELINE_CHECK(SSL_set1_host(session, host.c_str()) == 1);
+      SSL_set_tlsext_host_name(session, host.c_str());
+    }
+    tls_stream_->async_handshake(asio::ssl::stream_base::client, make_handler());
+    wait_for_completion("the TLS handshake failed");
+    return session;
+  }
+
+  void start_write(const std::string& text) {
+    use_stream([&](auto& stream) { asio::async_write(stream, asio::buffer(text), make_handler()); });
+  }
+  void append_input(Bytes& output) {
+    use_stream([&](auto& stream) { stream.async_read_some(asio::buffer(input_), make_handler()); });
+    wait_for_completion("the connection ended");
+    output.insert(output.end(), input_.data(), input_.data() + transferred_bytes_);
+  }
+
+  void wait_for_completion(std::string_view context) {
+    error_.reset();
+    io_context_.restart();
+    while (!error_) {
+      if (should_interrupt_()) throw MediaError(fmt::format("{}: timeout", context));
+      io_context_.run_one_for(kInterruptCheckInterval);
+    }
+    if (*error_) throw MediaError(fmt::format("{}: {}", context, error_->message()));
+  }
+
+ private:
+  template <typename Function>
+  void use_stream(Function function) {
+    tls_stream_ ? function(*tls_stream_) : function(socket_);
+  }
+
+  std::function<bool()> should_interrupt_;
+  asio::io_context io_context_{1};
+  Tcp::socket socket_{io_context_};
+  std::optional<asio::ssl::stream<Tcp::socket&>> tls_stream_;
+  std::array<std::uint8_t, 16384> input_{};
+  // The result of the last operation.
+  std::optional<boost::system::error_code> error_;
+  std::size_t transferred_bytes_ = 0;
+};
+
+RtspConnection::RtspConnection(const RtspUrl& url, const std::string& certificate_sha256,
+                               std::function<bool()> should_interrupt)
+    : socket_(std::make_unique<Socket>(std::move(should_interrupt))) {
+  socket_->connect_to_host(url);
+  if (url.uses_tls) verify_certificate(socket_->start_tls(url.host), certificate_sha256);
+}
+
+RtspConnection::~RtspConnection() = default;
+
+void RtspConnection::write_text(const std::string& text) {
+  socket_->start_write(text);
+  socket_->wait_for_completion("cannot send a request");
+}
+
+// Asio attempts a write at once, and the handler never runs.
+void RtspConnection::write_final_text(const std::string& text) { socket_->start_write(text); }
+
+ByteView RtspConnection::peek_bytes(std::size_t size_bytes) {
+  while (buffer_.size() - read_offset_ < size_bytes) {
+    buffer_.erase(buffer_.begin(), buffer_.begin() + static_cast<std::ptrdiff_t>(std::exchange(read_offset_, 0)));
+    socket_->append_input(buffer_);
+  }
+  return ByteView(buffer_).subspan(read_offset_, size_bytes);
+}
+
+ByteView RtspConnection::read_bytes(std::size_t size_bytes) {
+  const ByteView bytes = peek_bytes(size_bytes);
+  read_offset_ += size_bytes;
+  return bytes;
+}
+
+}  // namespace ridgeline

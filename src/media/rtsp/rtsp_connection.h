@@ -1,0 +1,36 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "media/rtsp/rtsp_text.h"
+
+namespace ridgeline {
+
+// Returns the 64 hexadecimal digits of a SHA-256 fingerprint in upper case, without colons. Throws ConfigError.
+std::string normalize_certificate_fingerprint(const std::string& text);
+
+// A blocking, buffered TCP or TLS connection to a camera. Every method throws MediaError.
+class RtspConnection {
+ public:
+  // The camera's certificate must have the normalized `certificate_sha256`. If that is empty, it must name url.host and
+  // be signed by an authority that the system trusts. A blocked call fails soon after `should_interrupt` is true.
+  RtspConnection(const RtspUrl& url, const std::string& certificate_sha256, std::function<bool()> should_interrupt);
+  ~RtspConnection();
+
+  void write_text(const std::string& text);
+  // Sends `text` if that is possible without waiting, also after an interruption. Ignores errors.
+  void write_final_text(const std::string& text);
+  // The results are valid until the next call.
+  ByteView peek_bytes(std::size_t size_bytes);
+  ByteView read_bytes(std::size_t size_bytes);
+
+ private:
+  class Socket;
+
+  std::unique_ptr<Socket> socket_;
+  Bytes buffer_;
+  std::size_t read_offset_ = 0;
+};
+
+}  // namespace ridgeline

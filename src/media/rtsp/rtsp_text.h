@@ -1,0 +1,45 @@
+// The text formats of RTSP: URLs, parameter lists and session descriptions.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "media/video_source.h"
+
+namespace ridgeline {
+
+struct RtspUrl {
+  bool uses_tls = false;
+  // An IPv6 address has no brackets.
+  std::string host;
+  std::string port;
+  // Scheme, host and port, for messages. Some cameras take a password in the path.
+  std::string origin;
+  std::string text;
+};
+
+// Requires the scheme rtsp or rtsps, in any letter case. Throws ConfigError, whose message omits `url`.
+RtspUrl parse_rtsp_url(const std::string& url);
+
+using RtspParameters = std::map<std::string, std::string>;
+
+// Parses `NAME=VALUE` and `NAME="VALUE"` items between `separator` characters. Names are converted to lower case.
+RtspParameters parse_rtsp_parameters(std::string_view text, char separator);
+// Empty unless `text` starts with a decimal number.
+std::optional<unsigned> parse_leading_number(std::string_view text);
+
+struct SessionDescription {
+  // The first H.264 or H.265 track.
+  Codec codec = Codec::kH264;
+  unsigned payload_type = 0;
+  // Annex B. May be empty.
+  Bytes parameter_sets;
+  std::string track_url;
+  std::string session_url;
+  bool has_other_tracks = false;
+};
+
+// Throws MediaError if `sdp` has no H.264 or H.265 track that is sent in decode order.
+SessionDescription parse_session_description(const std::string& sdp, const std::string& base_url);
+
+}  // namespace ridgeline
