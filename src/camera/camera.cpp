@@ -1,7 +1,5 @@
 #include "camera/camera.h"
 
-#include <deque>
-
 #include "camera/admission_controller.h"
 #include "camera/block_builder.h"
 #include "camera/gateway_client.h"
@@ -14,8 +12,6 @@ namespace ridgeline {
 namespace {
 
 constexpr Duration kSourceSilenceTimeout = 1s;
-// About three minutes of video, held in memory because a block cannot be named on disk without an epoch.
-constexpr std::size_t kMaxBytesWithoutEpoch = std::size_t{32} << 20;
 // From the close of a block until the feedback that it is saved has certainly had time to arrive.
 constexpr Duration kSaveTimeout = 2500ms;
 // Backfill runs at up to this multiple of the video's rate, and stops as the price reaches kMaxBackfillPrice.
@@ -44,6 +40,7 @@ class Camera final : public Node {
   MonotonicTime poll(MonotonicTime now) override {
     while (const std::optional<CapturedFrame> frame = source_->read_frame(now)) add_frame(now, *frame);
     if (now >= builder_.get_timeout()) close_block(now);
+    publish_blocks_without_epoch(now);
     spool_.flush(now);
     const MonotonicTime deadline =
         std::min({send_live_symbols(now), send_backfill(now), gateway_client_.send_statuses(now, make_status(now)),
@@ -69,23 +66,19 @@ class Camera final : public Node {
     if (!feedback) return;
     utc_anchor_.add_sample(now, feedback->gateway_utc);
     if (feedback->granted_epoch != 0 && (next_block_.epoch == 0 || feedback->has_clock_bound))
-      adopt_epoch(now, feedback->granted_epoch);
+      adopt_epoch(feedback->granted_epoch);
     for (const ReceptionReport& report : feedback->reports) redundancy_.handle_report(report);
     for (const SavedRange& range : feedback->saved_ranges) {
       if (spool_.remove_saved(range)) save_time_ = now;
     }
   }
 
-  void adopt_epoch(MonotonicTime now, std::uint32_t epoch) {
+  void adopt_epoch(std::uint32_t epoch) {
     if (epoch <= next_block_.epoch) return;
+    if (next_block_.epoch == 0) first_epoch_ = epoch;
     next_block_.epoch = epoch;
     spool_.store_epoch(epoch);
     gateway_client_.request_status();
-    for (Block& block : blocks_without_epoch_) {
-      block.header.id.epoch = epoch;
-      publish_block(block, now);
-    }
-    blocks_without_epoch_.clear();
   }
 
   [[nodiscard]] StatusMessage make_status(MonotonicTime now) const {
@@ -151,7 +144,7 @@ class Camera final : public Node {
     const double duration_s = to_seconds(block.header.duration);
     bytes_per_second_ += (static_cast<double>(block.media.size()) - bytes_per_second_ * duration_s) / (8 + duration_s);
 
-    if (block.header.id.epoch == 0) return hold_without_epoch(block);
+    if (block.header.id.epoch == 0) return hold_without_epoch(now, block);
     publish_block(block, open_block_ ? now + plan_.pacing_window + kSaveTimeout : now);
     if (open_block_) {
       skipped_count_ = 0;
@@ -166,13 +159,19 @@ class Camera final : public Node {
     }
   }
 
-  void hold_without_epoch(const Block& block) {
+  void hold_without_epoch(MonotonicTime now, const Block& block) {
     context_.observer->on_captured_without_epoch(block);
     record_skipped_block(GapCause::kNoRoute);
-    blocks_without_epoch_.push_back(block);
-    for (bytes_without_epoch_ += block.media.size(); bytes_without_epoch_ > kMaxBytesWithoutEpoch;
-         blocks_without_epoch_.pop_front()) {
-      bytes_without_epoch_ -= blocks_without_epoch_.front().media.size();
+    spool_.add(block, now + kSaveTimeout);
+  }
+
+  // A few at a time, because hours of them may be on disk.
+  void publish_blocks_without_epoch(MonotonicTime now) {
+    for (int count = 0; count < 4 && first_epoch_ != 0; ++count) {
+      std::optional<Block> block = spool_.take_block_without_epoch();
+      if (!block) return;
+      block->header.id.epoch = first_epoch_;
+      publish_block(*block, now);
     }
   }
 
@@ -260,8 +259,7 @@ class Camera final : public Node {
   // The block that is filling, if it is being sent.
   std::optional<OutgoingBlock> open_block_;
   std::vector<OutgoingBlock> closed_blocks_;
-  std::deque<Block> blocks_without_epoch_;
-  std::size_t bytes_without_epoch_ = 0;
+  std::uint32_t first_epoch_ = 0;
   BlockId next_block_;
   std::uint64_t seal_counter_ = 0;
   std::uint16_t skipped_count_ = 0;

@@ -3,10 +3,12 @@
 #include <fmt/core.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <charconv>
 #include <system_error>
 
 #include "core/byte_io.h"
+#include "wire/block_header.h"
 
 namespace ridgeline {
 namespace {
@@ -15,10 +17,23 @@ constexpr std::uint8_t kSpoolFormatVersion = 1;
 constexpr std::size_t kFileTrailerBytes = 9;
 constexpr std::string_view kBlockSuffix = ".block";
 constexpr std::string_view kEpochSuffix = ".epoch";
+constexpr std::uint64_t kDiskBlockBytes = 4096;
+// About three minutes of video.
+constexpr std::uint64_t kMaxUnwrittenBytes = std::uint64_t{32} << 20;
+constexpr Duration kWriteRetryDelay = 1s;
+constexpr int kReadAttemptCount = 3;
+// Stands for the epoch 0 in keys and file names, so that those blocks sort as the newest.
+constexpr std::uint32_t kPendingEpoch = 0xFFFFFFFF;
+
+std::uint64_t compute_disk_usage(std::uint64_t file_bytes) {
+  return (std::max<std::uint64_t>(file_bytes, 1) + kDiskBlockBytes - 1) / kDiskBlockBytes * kDiskBlockBytes;
+}
 
 std::string make_file_name(std::uint64_t number, std::string_view suffix) {
   return fmt::format("{:016x}{}", number, suffix);
 }
+
+std::string make_block_file_name(BlockId key) { return make_file_name(key.to_number(), kBlockSuffix); }
 
 std::optional<std::uint64_t> parse_file_name(const std::string& name, std::string_view suffix) {
   std::uint64_t number = 0;
@@ -60,40 +75,53 @@ std::optional<Block> decode_block_file(const SharedBytes& content) {
 
 Spool::Spool(FileSystem& file_system, std::uint64_t quota_bytes)
     : file_system_(file_system), quota_bytes_(quota_bytes) {
+  std::vector<std::string> names;
+  try_io([&] { names = file_system_.list_files(); });
+  for (const std::string& name : names) {
+    if (const auto epoch = parse_file_name(name, kEpochSuffix)) {
+      epoch_ = std::max(epoch_, static_cast<std::uint32_t>(*epoch));
+    } else if (const auto number = parse_file_name(name, kBlockSuffix)) {
+      std::uint64_t file_bytes = 0;
+      try_io([&] { file_bytes = file_system_.open_file(name)->get_size(); });
+      const auto position =
+          entries_.emplace_hint(entries_.end(), BlockId::from_number(*number), Entry{compute_disk_usage(file_bytes)});
+      size_bytes_ += position->second.size_bytes;
+      if (position->first.epoch == kPendingEpoch) discard(position);
+    }
+  }
+  while (size_bytes_ > quota_bytes_) discard(entries_.begin());
+}
+
+void Spool::store_epoch(std::uint32_t epoch) {
+  const std::uint32_t previous_epoch = std::exchange(epoch_, epoch);
   try_io([&] {
-    for (const std::string& name : file_system_.list_files()) {
-      if (const auto epoch = parse_file_name(name, kEpochSuffix))
-        epoch_ = std::max(epoch_, static_cast<std::uint32_t>(*epoch));
-      if (const auto number = parse_file_name(name, kBlockSuffix)) {
-        size_bytes_ += entries_[BlockId::from_number(*number)].size_bytes = file_system_.open_file(name)->get_size();
-      }
+    const std::string name = make_file_name(epoch, kEpochSuffix);
+    file_system_.open_file(name);
+    file_system_.sync_file_in_background(name);
+    if (previous_epoch != 0 && previous_epoch != epoch) {
+      file_system_.remove_file(make_file_name(previous_epoch, kEpochSuffix));
     }
   });
 }
 
-void Spool::store_epoch(std::uint32_t epoch) {
-  try_io([&] {
-    file_system_.open_file(make_file_name(epoch, kEpochSuffix));
-    if (epoch_ != 0 && epoch_ != epoch) file_system_.remove_file(make_file_name(epoch_, kEpochSuffix));
-  });
-  epoch_ = epoch;
-}
-
 void Spool::add(const Block& block, MonotonicTime retry_time) {
-  if (!entries_.emplace(block.header.id, Entry{block.media.size(), retry_time, block}).second) return;
-  unwritten_.push_back(block.header.id);
-  size_bytes_ += block.media.size();
-  for (; size_bytes_ > quota_bytes_; ++discarded_count_) erase(entries_.begin());
+  const BlockId id = block.header.id;
+  const BlockId key{id.epoch == 0 ? kPendingEpoch : id.epoch, id.sequence};
+  const std::uint64_t size_bytes = compute_disk_usage(block.media.size() + kBlockHeaderBytes + kFileTrailerBytes);
+  if (!entries_.emplace(key, Entry{size_bytes, retry_time, block}).second) return;
+  unwritten_.insert(key);
+  unwritten_bytes_ += size_bytes;
+  size_bytes_ += size_bytes;
+  while (unwritten_bytes_ > kMaxUnwrittenBytes) discard(entries_.find(*unwritten_.begin()));
+  while (size_bytes_ > quota_bytes_) discard(entries_.begin());
 }
 
-Spool::Entries::iterator Spool::erase(Entries::iterator position) {
-  if (position->second.block) {
-    std::erase(unwritten_, position->first);
-  } else {
-    try_io([&] { file_system_.remove_file(make_file_name(position->first.to_number(), kBlockSuffix)); });
-  }
-  size_bytes_ -= position->second.size_bytes;
-  return entries_.erase(position);
+std::optional<Block> Spool::take_block_without_epoch() {
+  const auto position = entries_.lower_bound({kPendingEpoch, 0});
+  if (position == entries_.end()) return std::nullopt;
+  std::optional<Block> block = load_block(position);
+  if (block) erase(position);
+  return block;
 }
 
 bool Spool::remove_saved(const SavedRange& range) {
@@ -106,35 +134,75 @@ bool Spool::remove_saved(const SavedRange& range) {
 }
 
 void Spool::flush(MonotonicTime now) {
-  std::erase_if(unwritten_, [&](BlockId id) {
-    Entry& entry = entries_.at(id);
-    if (now < entry.retry_time) return false;
-    const SharedBytes content = encode_block_file(*std::exchange(entry.block, std::nullopt));
-    // After a failed write, take_due_block() finds the file invalid and counts the loss.
-    try_io([&] { file_system_.open_file(make_file_name(id.to_number(), kBlockSuffix))->append({&content, 1}); });
-    return true;
-  });
+  for (auto key = unwritten_.begin(); key != unwritten_.end() && now >= write_retry_time_;) {
+    const auto position = entries_.find(*key++);
+    if (now < position->second.retry_time) continue;
+    if (write_block(position->first, *position->second.block)) {
+      release_memory(position);
+    } else {
+      write_retry_time_ = now + kWriteRetryDelay;
+    }
+  }
 }
 
 std::optional<Block> Spool::take_due_block(MonotonicTime now, MonotonicTime retry_time) {
-  for (auto position = entries_.begin(); position != entries_.end(); ++position) {
-    Entry& entry = position->second;
-    if (now < entry.retry_time) continue;
-    entry.retry_time = retry_time;
-    std::optional<Block> block = entry.block;
-    if (!block) {
-      try_io([&] {
-        const auto file = file_system_.open_file(make_file_name(position->first.to_number(), kBlockSuffix));
-        block = decode_block_file(file->read(0, std::min<std::size_t>(file->get_size(), 2 * kMaxBlockBytes)));
-      });
-    }
-    if (!block) {
-      erase(position);
-      ++discarded_count_;
-    }
-    return block;
+  const auto position =
+      std::ranges::find_if(entries_, [&](const auto& entry) { return now >= entry.second.retry_time; });
+  if (position == entries_.end() || position->first.epoch == kPendingEpoch) return std::nullopt;
+  position->second.retry_time = retry_time;
+  return load_block(position);
+}
+
+// A blocking sync would stall live video.
+bool Spool::write_block(BlockId key, const Block& block) {
+  const std::string name = make_block_file_name(key);
+  const SharedBytes content = encode_block_file(block);
+  bool is_written = false;
+  try_io([&] {
+    const auto file = file_system_.open_file(name);
+    file->append({&content, 1});
+    file_system_.sync_file_in_background(name);
+    is_written = file->get_size() == content.size();
+  });
+  if (!is_written) try_io([&] { file_system_.remove_file(name); });
+  return is_written;
+}
+
+// Discards the entry if its file is invalid or stays unreadable.
+std::optional<Block> Spool::load_block(Entries::iterator position) {
+  Entry& entry = position->second;
+  std::optional<Block> block = entry.block;
+  if (block) return block;
+  const bool is_read = try_io([&] {
+    const auto file = file_system_.open_file(make_block_file_name(position->first));
+    block = decode_block_file(file->read(0, std::min<std::size_t>(file->get_size(), 2 * kMaxBlockBytes)));
+  });
+  const BlockId key = position->first;
+  // Feedback could never name a block that is stored under another ID.
+  if (block && block->header.id != BlockId{key.epoch == kPendingEpoch ? 0 : key.epoch, key.sequence}) block.reset();
+  if (!block && (is_read || ++entry.failed_read_count == kReadAttemptCount)) discard(position);
+  return block;
+}
+
+void Spool::release_memory(Entries::iterator position) {
+  position->second.block.reset();
+  unwritten_.erase(position->first);
+  unwritten_bytes_ -= position->second.size_bytes;
+}
+
+Spool::Entries::iterator Spool::erase(Entries::iterator position) {
+  if (position->second.block) {
+    release_memory(position);
+  } else {
+    try_io([&] { file_system_.remove_file(make_block_file_name(position->first)); });
   }
-  return std::nullopt;
+  size_bytes_ -= position->second.size_bytes;
+  return entries_.erase(position);
+}
+
+void Spool::discard(Entries::iterator position) {
+  erase(position);
+  ++discarded_count_;
 }
 
 }  // namespace ridgeline

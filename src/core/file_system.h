@@ -21,6 +21,10 @@ class File {
   // Makes all appended bytes durable. After an error, the bytes since the last successful call may be lost.
   virtual void sync() = 0;
   [[nodiscard]] virtual std::uint64_t get_size() const = 0;
+
+  // Hints for the page cache, which never fail: start reading a range, and drop the synced pages.
+  virtual void prefetch_range(std::uint64_t /*offset*/, std::size_t /*size_bytes*/) {}
+  virtual void evict_pages() {}
 };
 
 // A node's data directory. Every method blocks, and throws std::system_error on an I/O error.
@@ -37,6 +41,11 @@ class FileSystem {
   virtual void remove_file(const std::string& name) = 0;
   // Makes creations, renames and removals durable.
   virtual void sync_directory() = 0;
+  // Makes a file and its name durable soon. An implementation that does not block reports no errors.
+  virtual void sync_file_in_background(const std::string& name) {
+    open_file(name)->sync();
+    sync_directory();
+  }
 };
 
 }  // namespace ridgeline

@@ -6,8 +6,11 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
 #include <climits>
-#include <future>
+#include <optional>
 #include <system_error>
 
 #include "runtime/directory_lock.h"
@@ -69,8 +72,13 @@ class PosixFile final : public File {
 
   void sync() override {
     check_call("sync", path_, [&] { return ::fdatasync(descriptor_.get()); });
-    if (path_.extension() == ".partial") ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED);
   }
+
+  void prefetch_range(std::uint64_t offset, std::size_t size_bytes) override {
+    ::posix_fadvise(descriptor_.get(), static_cast<off_t>(offset), static_cast<off_t>(size_bytes), POSIX_FADV_WILLNEED);
+  }
+
+  void evict_pages() override { ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED); }
 
   [[nodiscard]] std::uint64_t get_size() const override {
     struct stat status {};
@@ -113,12 +121,14 @@ class PosixFileSystem final : public FileSystem {
     const bool is_large = std::filesystem::file_size(path) >= kLargeFileBytes;
     FileDescriptor reference = open_path(path, O_PATH);
     std::filesystem::remove(path);
-    if (!is_large) return;
-    std::erase_if(removals_, [](const std::future<void>& removal) {
-      return removal.wait_for(std::chrono::seconds{0}) == std::future_status::ready;
+    if (is_large) run_in_background([last = std::move(reference)]() mutable { last = {}; });
+  }
+
+  void sync_file_in_background(const std::string& name) override {
+    run_in_background([this, name] {
+      const FileDescriptor file(::openat(descriptor_.get(), name.c_str(), O_RDONLY | O_CLOEXEC));
+      if (file.get() >= 0 && ::fdatasync(file.get()) == 0) ::fsync(descriptor_.get());
     });
-    if (removals_.size() >= kMaxBackgroundRemovals) return;
-    removals_.push_back(std::async(std::launch::async, [last = std::move(reference)]() mutable { last = {}; }));
   }
 
   void sync_directory() override {
@@ -126,11 +136,23 @@ class PosixFileSystem final : public FileSystem {
   }
 
  private:
-  static constexpr std::size_t kMaxBackgroundRemovals = 4;
+  // Discards `task` if the disk is too far behind.
+  template <typename Task>
+  void run_in_background(Task task) {
+    constexpr int kMaxPendingTaskCount = 256;
+    if (pending_task_count_ >= kMaxPendingTaskCount) return;
+    if (!worker_) worker_.emplace(1);
+    ++pending_task_count_;
+    boost::asio::post(*worker_, [this, task = std::move(task)]() mutable {
+      task();
+      --pending_task_count_;
+    });
+  }
 
   std::filesystem::path directory_;
   FileDescriptor descriptor_;
-  std::vector<std::future<void>> removals_;
+  std::atomic<int> pending_task_count_ = 0;
+  std::optional<boost::asio::thread_pool> worker_;
 };
 
 }  // namespace

@@ -8,7 +8,6 @@
 namespace ridgeline {
 
 // Creates `directory` if necessary and locks it, so that two nodes cannot share it. Throws ConfigError if it cannot.
-// A file named *.partial is bulk output that is not read until it is complete, so a sync evicts it from the page cache.
 std::unique_ptr<FileSystem> make_posix_file_system(const std::filesystem::path& directory);
 
 }  // namespace ridgeline

@@ -11,7 +11,8 @@ namespace {
 constexpr MonotonicTime kNow{100s};
 constexpr std::uint32_t kEpoch = 7;
 constexpr std::size_t kMediaBytes = 100;
-constexpr std::uint64_t kQuotaBytes = 5 * kMediaBytes;
+constexpr std::uint64_t kDiskBlockBytes = 4096;
+constexpr std::uint64_t kQuotaBytes = 5 * kDiskBlockBytes;
 using Sequences = std::vector<std::uint32_t>;
 
 Block make_block(std::uint32_t sequence) {
@@ -72,13 +73,56 @@ TEST_F(SpoolTest, QuotaDiscardsTheOldestBlocks) {
   EXPECT_EQ(take_due_blocks(spool), (Sequences{2, 3, 4, 5, 6}));
 }
 
-TEST_F(SpoolTest, FullDiskCostsOnlyTheAffectedBlock) {
+TEST_F(SpoolTest, RecoveredBlocksCountLikeNewOnesAndObeyALoweredQuota) {
+  write_blocks(spool, {0, 1, 2, 3, 4});
+  EXPECT_EQ(Spool(file_system, kQuotaBytes).get_size_bytes(), spool.get_size_bytes());
+  Spool recovered(file_system, 2 * kDiskBlockBytes);
+  EXPECT_EQ(file_system.list_files().size(), 2U);
+  EXPECT_EQ(take_due_blocks(recovered), (Sequences{3, 4}));
+}
+
+TEST_F(SpoolTest, WrittenBlocksAndTheEpochSurviveAPowerLoss) {
+  spool.store_epoch(kEpoch);
+  write_blocks(spool, {0, 1, 2, 3, 4});
+  file_system.lose_power();
+  Spool recovered(file_system, kQuotaBytes);
+  EXPECT_EQ(recovered.get_epoch(), kEpoch);
+  EXPECT_EQ(take_due_blocks(recovered), (Sequences{0, 1, 2, 3, 4}));
+}
+
+TEST_F(SpoolTest, BlocksWaitInMemoryWhileTheDiskIsFull) {
   file_system.set_full(true);
-  write_blocks(spool, {0});
+  write_blocks(spool, {0, 1});
+  EXPECT_TRUE(file_system.list_files().empty());
+  EXPECT_EQ(spool.take_due_block(kNow, kNow).value().header, make_block(0).header);
   file_system.set_full(false);
-  write_blocks(spool, {1});
-  EXPECT_EQ(take_due_blocks(spool), Sequences{1});
-  EXPECT_EQ(spool.get_discarded_count(), 1U);
+  spool.flush(kNow + 1s);
+  Spool recovered(file_system, kQuotaBytes);
+  EXPECT_EQ(take_due_blocks(recovered), (Sequences{0, 1}));
+}
+
+TEST_F(SpoolTest, MemoryIsBoundedWhileTheDiskIsFull) {
+  Spool large_spool(file_system, std::uint64_t{1} << 30);
+  const SharedBytes media(Bytes(1 << 20));
+  file_system.set_full(true);
+  for (std::uint32_t sequence = 0; sequence < 100; ++sequence) {
+    large_spool.add({{.id = {kEpoch, sequence}}, media}, kNow);
+    large_spool.flush(kNow);
+  }
+  EXPECT_EQ(large_spool.get_discarded_count(), 69U);
+  EXPECT_EQ(large_spool.take_due_block(kNow, kNever).value().header.id.sequence, 69U);
+}
+
+TEST_F(SpoolTest, BlocksWithoutEpochGoToDiskButAreNotDueAndEndWithTheBoot) {
+  for (std::uint32_t sequence = 0; sequence < 3; ++sequence) spool.add({{.id = {0, sequence}}, {}}, kNow);
+  write_blocks(spool, {0});
+  EXPECT_EQ(file_system.list_files().size(), 4U);
+  EXPECT_EQ(take_due_blocks(spool), Sequences{0});
+  EXPECT_EQ(spool.take_block_without_epoch().value().header.id, (BlockId{0, 0}));
+  Spool recovered(file_system, kQuotaBytes);
+  EXPECT_FALSE(recovered.take_block_without_epoch());
+  EXPECT_EQ(recovered.get_discarded_count(), 2U);
+  EXPECT_EQ(take_due_blocks(recovered), Sequences{0});
 }
 
 TEST_F(SpoolTest, RecoveryDiscardsATornOrCorruptedFile) {
