@@ -195,9 +195,19 @@ TEST_F(CheckerTest, AllowsLossOfBlocksSavedAfterDrainOrPastRetention) {
   remove_events(match_block("read_back", 0, 27));
   set_time(match_block("saved", 0, 27), 29s + 1us);
   remove_events(match_block("read_back", 0, 2));
-  update_events({{"event", "finished"}}, {{"retention_start_us", to_us(3s)}});
+  update_events({{"event", "finished"}}, {{"retention_start_us", to_us(4300ms)}});
   expect_violations({});
   remove_events(match_block("read_back", 0, 3));
+  expect_violations({{"saved_lost", 1}});
+}
+
+TEST_F(CheckerTest, AllowsLossPastTheQuotaInOrderOfArrival) {
+  remove_events(match_block("read_back", 0, 2));
+  update_events({{"event", "finished"}}, {{"retention_bytes", (kBlockCount - 3) * 2 * 125'000}});
+  expect_violations({});
+  // As after a backfill.
+  set_time(match_block("durable", 0, 2), 20s);
+  set_time(match_block("saved", 0, 2), 21s);
   expect_violations({{"saved_lost", 1}});
 }
 

@@ -81,7 +81,7 @@ TEST_F(HistoryTest, WritesViewerAndTestbedEvents) {
   writer.write_missing(8us, 5, 3, {0, 18}, BlockId{0, 19}, GapCause::kRadioLoss);
   writer.write_unsubscribed(9us, 5, 3);
   writer.write_read_back(10us, make_block());
-  writer.write_finished(11us, 9us, 2us);
+  writer.write_finished(11us, 9us, {2us, 7});
   writer.flush();
 
   EXPECT_EQ(read_events(), R"([
@@ -96,7 +96,7 @@ TEST_F(HistoryTest, WritesViewerAndTestbedEvents) {
     {"event":"missing","time_us":8,"viewer":5,"camera":3,"first_block":18,"last_block":19,"cause":"radio_loss"},
     {"event":"unsubscribed","time_us":9,"viewer":5,"camera":3},
     {"event":"read_back","time_us":10,"camera":3,"block":429496729600000017,"digest":"78af5f94892f3950"},
-    {"event":"finished","time_us":11,"drain_end_us":9,"retention_start_us":2}])"_json);
+    {"event":"finished","time_us":11,"drain_end_us":9,"retention_start_us":2,"retention_bytes":7}])"_json);
 }
 
 TEST_F(HistoryTest, KilledRecorderLosesNothingAndRestartedOneAppends) {

@@ -125,7 +125,9 @@ struct History {
   // Until when viewers were running, and until when a saved block must be in the read-back.
   Time drain_end{};
   Time read_back_start{};
+  // Nor need a block that first became durable before this time, or before the last `retention_bytes` of media did.
   Time retention_start = -kEndOfTime;
+  std::optional<std::uint64_t> retention_bytes;
 
   // In time order.
   std::vector<Fault> faults;

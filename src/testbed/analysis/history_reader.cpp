@@ -219,6 +219,7 @@ class HistoryBuilder {
       history_.is_finished = true;
       history_.drain_end = history_.read_back_start = fields.get<Time>("drain_end_us");
       if (fields.has("retention_start_us")) history_.retention_start = fields.get<Time>("retention_start_us");
+      if (fields.has("retention_bytes")) history_.retention_bytes = fields.get<std::uint64_t>("retention_bytes");
     }
   }
 

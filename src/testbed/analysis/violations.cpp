@@ -51,11 +51,36 @@ Time find_quorum_time(const BlockHistory& block) {
   return second == block.durable.end() ? kEndOfTime : second->time;
 }
 
+Time get_arrival_time(const BlockHistory& block) {
+  return block.durable.empty() ? kEndOfTime : block.durable.front().time;
+}
+
+// Returns the earliest arrival time that neither the retention period nor the quota lets the archive delete.
+Time find_retention_start(const History& history) {
+  if (!history.retention_bytes) return history.retention_start;
+  std::map<Time, std::uint64_t, std::greater<>> arrived_bytes;
+  for (const auto& [camera_id, camera] : history.cameras) {
+    for (const BlockHistory& block : camera.captured) {
+      if (!block.durable.empty()) arrived_bytes[get_arrival_time(block)] += block.capture.size_bytes;
+    }
+  }
+  std::uint64_t total_bytes = 0;
+  for (const auto& [time, size_bytes] : arrived_bytes) {
+    total_bytes += size_bytes;
+    if (total_bytes > *history.retention_bytes) return std::max(history.retention_start, time + 1us);
+  }
+  return history.retention_start;
+}
+
 // Adds one camera's violations to `violations`.
 class CameraChecker {
  public:
-  CameraChecker(const History& history, CameraId camera_id, Violations& violations)
-      : history_(history), camera_id_(camera_id), camera_(history.cameras.at(camera_id)), violations_(violations) {}
+  CameraChecker(const History& history, CameraId camera_id, Time retention_start, Violations& violations)
+      : history_(history),
+        camera_id_(camera_id),
+        camera_(history.cameras.at(camera_id)),
+        retention_start_(retention_start),
+        violations_(violations) {}
 
   void check_all() {
     check_numbering();
@@ -181,8 +206,8 @@ class CameraChecker {
       add(Violation::kSavedWithoutQuorum, *block.saved_time,
           "block {} was saved before it was durable on two archive nodes", block.number);
     }
-    if (!is_read_back && *block.saved_time <= history_.read_back_start &&
-        block.capture.time >= history_.retention_start && !are_all_copies_down(block)) {
+    if (!is_read_back && *block.saved_time <= history_.read_back_start && get_arrival_time(block) >= retention_start_ &&
+        !are_all_copies_down(block)) {
       add(Violation::kSavedLost, *block.saved_time, "block {} was saved but not read back", block.number);
     }
   }
@@ -216,6 +241,7 @@ class CameraChecker {
   const History& history_;
   CameraId camera_id_;
   const CameraHistory& camera_;
+  Time retention_start_;
   Violations& violations_;
 };
 
@@ -234,7 +260,10 @@ std::optional<BlockNumber> find_delivery_without_gateway_events(const CameraHist
 
 Violations find_violations(const History& history) {
   Violations violations;
-  for (const auto& [camera_id, camera] : history.cameras) CameraChecker(history, camera_id, violations).check_all();
+  const Time retention_start = find_retention_start(history);
+  for (const auto& [camera_id, camera] : history.cameras) {
+    CameraChecker(history, camera_id, retention_start, violations).check_all();
+  }
   return violations;
 }
 

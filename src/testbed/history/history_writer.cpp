@@ -75,10 +75,11 @@ void HistoryWriter::write_fault(Duration time, std::string_view action, std::spa
   Line("fault", time).add_string("action", action).add_array("nodes", names).add("undo", is_undo).write_to(file_);
 }
 
-void HistoryWriter::write_finished(Duration time, Duration drain_end, std::optional<Duration> retention_start) {
+void HistoryWriter::write_finished(Duration time, Duration drain_end, const RetentionBounds& retention) {
   Line line("finished", time);
   line.add("drain_end_us", drain_end.count());
-  if (retention_start) line.add("retention_start_us", retention_start->count());
+  if (retention.start) line.add("retention_start_us", retention.start->count());
+  if (retention.size_bytes) line.add("retention_bytes", *retention.size_bytes);
   line.write_to(file_);
 }
 

@@ -10,6 +10,12 @@
 
 namespace ridgeline {
 
+// A saved block need not be read back if it reached the archive before `start`, or before the last `size_bytes` did.
+struct RetentionBounds {
+  std::optional<Duration> start;
+  std::optional<std::uint64_t> size_bytes;
+};
+
 inline constexpr int kHistoryVersion = 1;
 
 // The NodeId::index of a viewer.
@@ -52,9 +58,8 @@ class HistoryWriter {
   void write_reachable(Duration time, CameraId camera, bool is_reachable);
   // Write a fault before it is applied, and its undo before the node runs again.
   void write_fault(Duration time, std::string_view action, std::span<const NodeId> nodes, bool is_undo);
-  // Last, after the read-back; a history without it never passes. Saved blocks captured before `retention_start` need
-  // not be read back: set it only if the scenario's quota or retention period deletes footage.
-  void write_finished(Duration time, Duration drain_end, std::optional<Duration> retention_start = std::nullopt);
+  // Last, after the read-back; a history without it never passes.
+  void write_finished(Duration time, Duration drain_end, const RetentionBounds& retention = {});
 
   // Camera.
   void write_captured(Duration time, const Block& block, Duration capture_time);

@@ -45,18 +45,12 @@ void FaultRecorder::record_reachability(Duration now) {
   is_reachable_ = is_reachable;
 }
 
-std::optional<Duration> compute_retention_start(const Scenario& scenario, const Topology& topology, Duration now) {
-  Duration kept = scenario.archive.retention.value_or(Duration::max());
-  if (scenario.archive.quota_bytes) {
-    double bytes_per_second = static_cast<double>(scenario.video.bitrate.bits_per_second) * topology.camera_count / 8;
-    for (const Event& event : scenario.events) {
-      if (event.action == Action::kSurge) bytes_per_second *= std::max(1.0, event.factor);
-    }
-    // Deletion is by whole files, and compaction needs room, so only half of the quota is sure to hold footage.
-    const double seconds = static_cast<double>(*scenario.archive.quota_bytes) / 2 / bytes_per_second;
-    kept = std::min(kept, from_seconds(std::min(seconds, to_seconds(now))));
-  }
-  return kept < now ? std::optional(now - kept) : std::nullopt;
+RetentionBounds compute_retention_bounds(const Scenario& scenario, Duration now) {
+  RetentionBounds bounds;
+  if (scenario.archive.retention.value_or(now) < now) bounds.start = now - *scenario.archive.retention;
+  // Deletion is by whole files, and compaction needs room, so only half of the quota is sure to hold footage.
+  if (scenario.archive.quota_bytes) bounds.size_bytes = *scenario.archive.quota_bytes / 2;
+  return bounds;
 }
 
 void visit_radio_counters(const RadioCounters& counters, const MetricVisitor& visitor) {

@@ -26,8 +26,8 @@ class FaultRecorder {
   std::vector<bool> is_reachable_;
 };
 
-// The capture time before which the scenario's [archive] table lets footage have been deleted by `now`, if any.
-std::optional<Duration> compute_retention_start(const Scenario& scenario, const Topology& topology, Duration now);
+// What the scenario's [archive] table obliges the archive to hold at `now`.
+RetentionBounds compute_retention_bounds(const Scenario& scenario, Duration now);
 
 // Reports the counters under the names that make_report_inputs() reads.
 void visit_radio_counters(const RadioCounters& counters, const MetricVisitor& visitor);

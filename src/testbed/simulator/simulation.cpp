@@ -61,7 +61,7 @@ RoleMetrics record_history(const Scenario& scenario, const Topology& topology, c
   const std::vector<NodeId> readers = list_read_back_hosts(scenario, topology);
   while (!is_read_back_finished(cluster, readers)) run_until(cluster.get_time() + kReadBackPollInterval);
   writer.write_finished(cluster.get_time(), scenario.get_drain_end(),
-                        compute_retention_start(scenario, topology, cluster.get_time()));
+                        compute_retention_bounds(scenario, cluster.get_time()));
   return metrics;
 }
 

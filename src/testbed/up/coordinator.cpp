@@ -112,7 +112,7 @@ void Coordinator::enter_next_phase() {
   }
   if (orders_.phase == RunPhase::kFinished) {
     writer_.write_finished(get_time(), interval_end_ + plan_.scenario.drain,
-                           compute_retention_start(plan_.scenario, plan_.topology, get_time()));
+                           compute_retention_bounds(plan_.scenario, get_time()));
   }
   broadcast_orders();
   agent_.enter_phase(orders_.phase);
