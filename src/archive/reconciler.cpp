@@ -12,13 +12,15 @@ constexpr std::size_t kMaxOffers = 65536;
 constexpr std::size_t kMaxAnnouncedRanges = 16384;
 constexpr int kRowsPerPoll = 8192;
 // The fetch window, in blocks, with each request charged at least kMinFetchCost. Announced blocks may use twice as
-// much.
-constexpr std::uint64_t kWindowBlocks = 256;
+// much. Small segments get a smaller window, so that one commit does not overfill them.
+constexpr std::uint64_t kMaxWindowBlocks = 256;
+constexpr std::uint64_t kSegmentBytesPerWindowBlock = 64 << 10;
 constexpr std::uint64_t kMinFetchCost = 2;
 constexpr std::uint64_t kMaxFetchBlocks = 32;
-// Fetching pauses while the disk is behind by this much.
+// Fetching pauses while the disk is behind by this much. Segments cannot be deleted, so under a quota a longer backlog
+// would displace newer footage.
 constexpr std::size_t kMaxUncommittedBytes = std::size_t{16} << 20;
-constexpr std::size_t kMaxSealedSegments = 8;
+constexpr std::size_t kMaxSealedSegments = 2;
 
 }  // namespace
 
@@ -192,8 +194,11 @@ bool Reconciler::can_fetch(bool is_pass) const {
     window_cost += std::max(fetch.range.blocks.end - fetch.range.blocks.begin, kMinFetchCost);
   }
   const SegmentLog& log = storage_.get_log();
-  return window_cost < (is_pass ? kWindowBlocks : 2 * kWindowBlocks) &&
-         log.get_uncommitted_bytes() < kMaxUncommittedBytes && log.get_sealed_segments().size() < kMaxSealedSegments;
+  const std::uint64_t segment_bytes = log.get_limits().size_bytes;
+  const std::uint64_t window_blocks = std::min(kMaxWindowBlocks, 1 + segment_bytes / kSegmentBytesPerWindowBlock);
+  return window_cost < (is_pass ? window_blocks : 2 * window_blocks) &&
+         log.get_uncommitted_bytes() < std::min(kMaxUncommittedBytes, segment_bytes / 2) &&
+         log.get_sealed_segments().size() < kMaxSealedSegments;
 }
 
 bool Reconciler::is_reconciled_with(ArchiveId peer) const {

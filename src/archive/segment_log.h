@@ -40,6 +40,7 @@ class SegmentLog {
   // Requires that all its blocks have been removed.
   void remove_oldest_sealed_segment();
 
+  [[nodiscard]] const SegmentLimits& get_limits() const { return limits_; }
   [[nodiscard]] const Blocks& get_blocks() const { return blocks_; }
   [[nodiscard]] const std::deque<FileNumber>& get_sealed_segments() const { return sealed_segments_; }
   [[nodiscard]] bool has_uncommitted_blocks() const { return !uncommitted_keys_.empty(); }

@@ -57,6 +57,32 @@ TEST(ArchiveRetention, NodeWithSmallerQuotaDoesNotFetchWhatItDeleted) {
   EXPECT_EQ(cluster.get_metric(0, "archive_blocks_repaired_total"), repaired_count);
 }
 
+TEST(ArchiveRetention, CatchUpBeyondTheQuotaKeepsTheNewestFootage) {
+  constexpr CameraId kCameraCount = 4;
+  ArchiveCluster cluster({.segment_bytes = 1 << 20});
+  const auto store_blocks = [&](std::uint32_t begin, std::uint32_t end) {
+    for (std::uint32_t sequence = begin; sequence < end; ++sequence) {
+      for (CameraId camera = 0; camera < kCameraCount; ++camera) {
+        cluster.get_client().store_block(cluster.get_time(), make_block(camera, sequence));
+      }
+      cluster.run_for(20ms);
+    }
+  };
+  cluster.stop_node(0);
+  store_blocks(0, 1000);
+  // Holds about a quarter of the footage.
+  cluster.get_config(0).quota_bytes = 1 << 20;
+  cluster.start_node(0);
+  store_blocks(1000, 1070);
+  ASSERT_TRUE(cluster.run_until_reconciled());
+  const std::map<BlockKey, DiskCopy> copies = cluster.find_intact_copies(0);
+  for (CameraId camera = 0; camera < kCameraCount; ++camera) {
+    for (const std::uint32_t sequence : make_sequences(960, 1070)) {
+      ASSERT_TRUE(copies.contains(make_key(camera, sequence))) << "camera " << camera << ", block " << sequence;
+    }
+  }
+}
+
 TEST(ArchiveRetention, IgnoresCaptureTimes) {
   ArchiveCluster cluster({.retention = 16s});
   for (std::uint32_t sequence = 0; sequence < 30; ++sequence) {
