@@ -5,7 +5,12 @@
 #include <optional>
 #include <string>
 
+#include "core/units.h"
+
 namespace ridgeline {
+
+// A scenario with a drain this long must also recover fully from its faults.
+inline constexpr Duration kRecoveryDrain = 60s;
 
 // Returns the text of a scenario file.
 std::string generate_campaign_scenario(std::uint64_t seed);

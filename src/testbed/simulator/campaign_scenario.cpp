@@ -10,12 +10,14 @@ namespace ridgeline {
 namespace {
 
 constexpr double kDurationS = 20;
-constexpr double kDrainS = 6;
+constexpr double kShortDrainS = 6;
 
 class ScenarioGenerator {
  public:
-  explicit ScenarioGenerator(std::uint64_t seed) : random_(derive_seed(seed, SeedStream::kCampaign)) {
-    append("seed = {}\nduration_s = {}\nwarmup_s = 4\ndrain_s = {}\n", seed, kDurationS, kDrainS);
+  explicit ScenarioGenerator(std::uint64_t seed)
+      : random_(derive_seed(seed, SeedStream::kCampaign)),
+        drain_s_(seed % 3 == 0 ? to_seconds(kRecoveryDrain) : kShortDrainS) {
+    append("seed = {}\nduration_s = {}\nwarmup_s = 4\ndrain_s = {}\n", seed, kDurationS, drain_s_);
     append_map();
     append_workload();
     for (int count = draw_integer(1, 4); count > 0; --count) append_mesh_fault();
@@ -135,6 +137,7 @@ class ScenarioGenerator {
     const int pattern = draw_integer(0, 9);
     if (pattern == 0) return append_successive_wipes(archives);
     if (pattern == 1) return append_stale_read_back(archives);
+    if (pattern == 4 && random_.draw_bernoulli(0.5)) return append_epoch_loss();
     if (pattern <= 3) append_site_power_loss(archives);
     for (int count = draw_integer(0, 3); count > 0; --count) {
       const std::string_view action =
@@ -144,7 +147,7 @@ class ScenarioGenerator {
     for (int count = draw_integer(0, 2); count > 0; --count)
       append_transient_event(choose({"wipe", "rollback", "bit_rot"}), archives[0]);
     if (random_.draw_bernoulli(0.3))
-      append_event("kill", archives[0], random_.draw_uniform(0, kDurationS + kDrainS - 1), -1);
+      append_event("kill", archives[0], random_.draw_uniform(0, kDurationS + drain_s_ - 1), -1);
   }
 
   // Saved blocks survive only if each node restores its copies before the next one loses its own.
@@ -154,11 +157,23 @@ class ScenarioGenerator {
 
   // The read-back starts with one stale node, one empty node, and the only complete node paused.
   void append_stale_read_back(const std::vector<std::string>& archives) {
-    constexpr double kRestartS = kDurationS + kDrainS - 0.5;
+    const double restart_s = kDurationS + drain_s_ - 0.5;
     const double start_s = random_.draw_uniform(0, kDurationS / 2);
-    append_event("kill", archives[0], start_s, kRestartS - start_s);
-    append_event("wipe", archives[1], kRestartS - 1, 1);
-    append_event("pause", archives[2], kRestartS - 0.5, 2.5);
+    append_event("kill", archives[0], start_s, restart_s - start_s);
+    append_event("wipe", archives[1], restart_s - 1, 1);
+    append_event("pause", archives[2], restart_s - 0.5, 2.5);
+  }
+
+  // The cameras and gateways forget the epochs and the clocks go back, so only the archive can order the next boots.
+  void append_epoch_loss() {
+    const double start_s = random_.draw_uniform(0, kDurationS - 4);
+    append_event(choose({"wipe", "rollback"}), "all_cameras", start_s, 1);
+    for (int gateway = 0; gateway < gateway_count_; ++gateway) {
+      const std::string target = fmt::format("gateway:{}", gateway);
+      append_event("kill", target, start_s, random_.draw_uniform(0.1, 2));
+      append("\n[[event]]\nat_s = {:.3f}\naction = \"clock_step\"\ntarget = \"{}\"\noffset_s = -3600\n", start_s,
+             target);
+    }
   }
 
   // Only what was synced before its ack survives.
@@ -169,6 +184,7 @@ class ScenarioGenerator {
   }
 
   Random random_;
+  double drain_s_;
   std::string text_;
   int width_km_ = 0;
   int height_km_ = 0;
