@@ -4,8 +4,11 @@
 #include <algorithm>
 
 #include "apps/cli.h"
+#include "apps/demo_video.h"
 #include "apps/run_display.h"
+#include "config/node_config.h"
 #include "demo_scenario.h"
+#include "runtime/text_file.h"
 #include "testbed/up/child_process.h"
 #include "testbed/up/host_capacity.h"
 
@@ -14,30 +17,45 @@ namespace {
 
 constexpr double kCamerasPerCore = 3;
 constexpr int kMaxDefaultCameraCount = 24;
+// The golden angle, which spreads any number of bearings evenly.
+constexpr std::size_t kBearingStepDeg = 137;
+constexpr double kFieldOfViewDeg = 110;
 
 struct DemoArguments {
   std::filesystem::path output_directory = "out/demo";
   int camera_count = 0;
+  bool skips_browser = false;
 };
 
-// A 720p test pattern with a running timestamp, encoded as a lookout's camera would. Kept for later runs.
-std::filesystem::path generate_video(const std::filesystem::path& directory) {
-  std::filesystem::path path = std::filesystem::absolute(directory / "demo.mp4");
-  if (std::filesystem::exists(path)) return path;
-  fmt::print(stderr, "Generating the demo's video with ffmpeg...\n");
-  std::filesystem::create_directories(directory);
-  const std::string partial_path = path.string() + ".partial";
-  std::vector<std::string> command = CLI::detail::split(
-      "ffmpeg -nostdin -v error -y -f lavfi -i testsrc2=size=1280x720:rate=30:duration=20 -c:v libx264 -preset "
-      "veryfast "
-      "-pix_fmt yuv420p -b:v 1500k -maxrate 2000k -bufsize 2000k -g 60 -sc_threshold 0 -bf 0 -f mp4",
-      ' ');
-  command.push_back(partial_path);
-  const std::string failure = ChildProcess(command, STDERR_FILENO).wait_for_exit();
-  if (!failure.empty()) throw std::runtime_error("ffmpeg " + failure);
-  std::filesystem::rename(partial_path, path);
-  return path;
+// Names the cameras, aims them, and gives neighbors in the camera list different views.
+void decorate_node(const std::vector<std::filesystem::path>& videos, NodeConfig& config) {
+  static constexpr std::array kAdjectives{"Bald", "Cedar", "Eagle", "Granite", "Juniper", "Lone", "Signal", "Timber"};
+  static constexpr std::array kLandforms{"Butte", "Peak", "Ridge", "Knob", "Saddle", "Point", "Mesa", "Bluff"};
+  if (config.id.role == Role::kCamera) config.video.source = videos[config.id.index % videos.size()];
+  for (MapSite& site : config.http.directory.sites) {
+    if (site.id.role != Role::kCamera) continue;
+    const std::size_t index = site.id.index;
+    site.name = fmt::format("{} {}", kAdjectives[index % kAdjectives.size()],
+                            kLandforms[(index + index / kAdjectives.size()) % kLandforms.size()]);
+    site.bearing_deg = static_cast<double>(index * kBearingStepDeg % 360);
+    site.field_of_view_deg = kFieldOfViewDeg;
+  }
 }
+
+std::string make_console_url(const Endpoints& endpoints) {
+  return fmt::format("{}/#token={}", endpoints.gateway_urls.front(), endpoints.token);
+}
+
+// The browser gets a private page that redirects, because any user can read a process's arguments.
+void open_console(const std::filesystem::path& output_directory, const Endpoints& endpoints) {
+  const std::filesystem::path path = std::filesystem::absolute(output_directory / "console.html");
+  write_secret_file(path,
+                    fmt::format(R"(<meta http-equiv="refresh" content="0; url={}">)", make_console_url(endpoints)));
+  // setsid detaches the browser, which would otherwise end with the demo.
+  ChildProcess({"setsid", "--fork", "xdg-open", path}, STDERR_FILENO).wait_for_exit();
+}
+
+bool has_display() { return std::getenv("DISPLAY") != nullptr || std::getenv("WAYLAND_DISPLAY") != nullptr; }
 
 void print_instructions(const Scenario& scenario, const UpOptions& options, const Endpoints& endpoints) {
   const TopologySettings& topology = scenario.topology;
@@ -45,7 +63,7 @@ void print_instructions(const Scenario& scenario, const UpOptions& options, cons
              topology.camera_count, topology.relay_count, topology.gateway_positions.size(), topology.archive_count);
   const std::string& url = endpoints.gateway_urls.front();
   if (std::filesystem::is_directory(options.get_console_directory())) {
-    fmt::print("  Console:  {}/#token={}\n", url, endpoints.token);
+    fmt::print("  Console:  {}\n", make_console_url(endpoints));
   }
   fmt::print("  Watch:    ffplay '{}/api/v1/cameras/0/live.ts?token={}'\n", url, endpoints.token);
   fmt::print("  Status:   {} status --endpoints {}\n\nCtrl-C stops everything.\n",
@@ -60,13 +78,20 @@ int run_demo(const DemoArguments& arguments) {
   const int camera_count = arguments.camera_count > 0 ? arguments.camera_count : default_count;
   Scenario scenario =
       parse_scenario(kDemoScenarioText, "demo.toml", {fmt::format("topology.camera_count={}", camera_count)});
-  scenario.video.source = generate_video(arguments.output_directory);
+  const std::vector<std::filesystem::path> videos = generate_demo_videos(arguments.output_directory);
+  scenario.video.source = videos.front();
 
   RunDisplay display;
   UpOptions options = display.make_options();
   options.output_directory = arguments.output_directory;
   options.records_history = false;
-  options.on_ready = [&](const Endpoints& endpoints) { print_instructions(scenario, options, endpoints); };
+  options.adjust_node_config = [&](NodeConfig& config) { decorate_node(videos, config); };
+  options.on_ready = [&](const Endpoints& endpoints) {
+    print_instructions(scenario, options, endpoints);
+    if (!arguments.skips_browser && has_display() && std::filesystem::is_directory(options.get_console_directory())) {
+      open_console(options.output_directory, endpoints);
+    }
+  };
   run_scenario(scenario, options);
   return 0;
 }
@@ -76,6 +101,7 @@ Subcommand::Action define_demo(CLI::App& app) {
   app.add_option("--output", arguments->output_directory, "Where to keep the demo's files [out/demo]")
       ->type_name("DIR");
   app.add_option("--cameras", arguments->camera_count, "Camera count [by core count]")->check(CLI::Range(1, 64));
+  app.add_flag("--no-browser", arguments->skips_browser, "Do not open the console in a browser");
   return [arguments] { return run_demo(*arguments); };
 }
 

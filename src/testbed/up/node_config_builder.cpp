@@ -76,6 +76,7 @@ NodeConfig build_node_config(const RunPlan& plan, NodeId id) {
                                                            kMinSpoolQuotaBytes, config.spool_quota_bytes);
     }
   }
+  if (plan.options.adjust_node_config) plan.options.adjust_node_config(config);
   return config;
 }
 

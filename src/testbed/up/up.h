@@ -8,6 +8,8 @@
 
 namespace ridgeline {
 
+struct NodeConfig;
+
 enum class RunPhase : std::uint8_t { kLoading, kWarmup, kMeasuring, kDraining, kReadingBack, kCollecting, kFinished };
 
 struct RunProgress {
@@ -34,6 +36,7 @@ struct UpOptions {
   std::filesystem::path secret_file;
 
   // All are optional. The last two are called on host 0 only.
+  std::function<void(NodeConfig& config)> adjust_node_config;
   std::function<void(const std::string& message)> on_warning;
   std::function<void(const Endpoints& endpoints)> on_ready;
   std::function<void(const RunProgress& progress)> on_progress;

@@ -1,0 +1,104 @@
+// The HTTP API of docs/openapi.yaml.
+import type { WireCause } from "../stream/messages";
+
+const REQUEST_TIMEOUT_MS = 10_000;
+
+export interface Session {
+  name: string;
+  role: "viewer" | "operator";
+  token: string;
+  /** Null for an API token. */
+  expires: string | null;
+  gateways: string[];
+}
+
+export interface Camera {
+  id: number;
+  name: string;
+  stall_cause: WireCause | null;
+  last_picture_age_ms: number | null;
+  gateway: number | null;
+  route: string[];
+  symbol_loss: number;
+  gop_ms: number;
+  unsaved_bytes: number;
+  pinned: boolean;
+}
+
+export interface Site {
+  node: string;
+  name: string;
+  latitude_deg: number;
+  longitude_deg: number;
+  bearing_deg: number | null;
+  field_of_view_deg: number | null;
+}
+
+export interface Relay {
+  node: string;
+  age_ms: number;
+  utilization: number;
+  queue_delay_ms: number;
+  links: { neighbor: string; reception_rate: number; traffic_share: number }[];
+}
+
+export interface ArchiveNode {
+  node: string;
+  up: boolean;
+  writable: boolean;
+  reconciled: boolean;
+  retention_shortened: boolean;
+  oldest_footage_age_s: number;
+}
+
+export interface GatewayStatus {
+  time: string;
+  radio_working: boolean;
+  isolated: boolean;
+  peers: { node: string; up: boolean }[];
+  archives: ArchiveNode[];
+}
+
+export type TimelineReply = Record<"spans" | "unavailable", { begin: string; end: string }[]>;
+
+export class ApiError extends Error {
+  constructor(
+    readonly code: string,
+    message: string,
+  ) {
+    super(message);
+  }
+}
+
+export interface RequestOptions {
+  method?: "POST" | "PUT" | "DELETE";
+  body?: object;
+  /** Without one, the browser presents its session cookie. */
+  token?: string;
+}
+
+/** Throws ApiError unless the status is 2xx. */
+export async function sendRequest(url: string, { method, body, token }: RequestOptions = {}): Promise<Response> {
+  const response = await fetch(url, {
+    method,
+    body: body && JSON.stringify(body),
+    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    cache: "no-store",
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  }).catch(() => {
+    throw new ApiError("unreachable", "the gateway does not answer");
+  });
+  if (response.ok) return response;
+  const fallback = { error: "internal_error", message: `HTTP status ${response.status}` };
+  const { error, message } = (await response.json().catch(() => fallback)) as typeof fallback;
+  throw new ApiError(error, message);
+}
+
+export async function requestJson<T>(url: string, options?: RequestOptions): Promise<T> {
+  return (await (await sendRequest(url, options)).json()) as T;
+}
+
+export function describeError(error: unknown): string {
+  const message = error instanceof Error ? error.message : String(error);
+  return `${message.charAt(0).toUpperCase()}${message.slice(1)}.`;
+}

@@ -1,0 +1,153 @@
+import { computed, signal } from "@preact/signals";
+import { createContext } from "preact";
+import { useContext } from "preact/hooks";
+import { getNowMs } from "../stream/clock";
+import { ViewerClient } from "../stream/viewer_client";
+import { ThumbnailPoller } from "../video/thumbnail_poller";
+import { ApiError, type Camera, type GatewayStatus, type Relay, requestJson, type Session, type Site } from "./api";
+import type { RequestOptions } from "./api";
+import { endSession } from "./session";
+
+const TICK_INTERVAL_MS = 100;
+const STATUS_INTERVAL_MS = 2000;
+const RELAYS_INTERVAL_MS = 4000;
+const SITES_INTERVAL_MS = 60_000;
+const RETRY_INTERVAL_MS = 2000;
+const nameCollator = new Intl.Collator(undefined, { numeric: true });
+
+/** One session's connection to the gateways, and what they last reported. */
+export class Backend {
+  readonly client: ViewerClient;
+  readonly thumbnails: ThumbnailPoller;
+  /** Sorted by name; null until loaded. */
+  readonly cameras = signal<Camera[] | null>(null);
+  readonly camerasById = computed(() => new Map(this.cameras.value?.map((camera) => [camera.id, camera])));
+  readonly sites = signal<ReadonlyMap<string, Site>>(new Map());
+  readonly relays = signal<ReadonlyMap<string, Relay>>(new Map());
+  readonly status = signal<GatewayStatus | null>(null);
+  /** The origin of the gateway in use, or of the last one. */
+  readonly origin = signal(location.origin);
+  readonly isDisconnected = signal(false);
+  private utcOffsetMs = Date.now() - getNowMs();
+
+  constructor(readonly session: Session) {
+    const origins = [...new Set([location.origin, ...session.gateways])];
+    const addresses = origins.map((origin) => ({ origin, index: session.gateways.indexOf(origin) }));
+    this.client = new ViewerClient(addresses, { getNowMs, openSocket: (origin) => this.openSocket(origin) });
+    this.thumbnails = new ThumbnailPoller(this.client, getNowMs);
+  }
+
+  /** Returns a function that closes the connections. */
+  connect(): () => void {
+    this.tick();
+    const timer = setInterval(() => this.tick(), TICK_INTERVAL_MS);
+    const stops = [
+      this.startPolling(STATUS_INTERVAL_MS, () => this.loadStatus()),
+      this.startPolling(STATUS_INTERVAL_MS, () => this.loadCameras()),
+      this.startPolling(SITES_INTERVAL_MS, async () => {
+        this.sites.value = indexByNode((await this.request<{ sites: Site[] }>("sites")).sites);
+      }),
+    ];
+    return () => {
+      clearInterval(timer);
+      for (const stop of stops) stop();
+      this.client.selector.close();
+    };
+  }
+
+  /** The gateway's UTC, which dates the footage. This computer's may differ. */
+  getUtcMs(): number {
+    return getNowMs() + this.utcOffsetMs;
+  }
+
+  getNodeName(node: string): string {
+    return this.sites.value.get(node)?.name ?? node;
+  }
+
+  getCameraName(camera: number): string {
+    return this.camerasById.value.get(camera)?.name ?? `camera:${camera}`;
+  }
+
+  makeUrl(path: string): string {
+    return `${this.origin.peek()}/api/v1/${path}`;
+  }
+
+  async request<T>(path: string, options?: RequestOptions): Promise<T> {
+    try {
+      return await requestJson<T>(this.makeUrl(path), { ...options, token: this.session.token });
+    } catch (error) {
+      if (error instanceof ApiError && error.code === "unauthorized") endSession("The session has ended.");
+      throw error;
+    }
+  }
+
+  /** Calls `load` now, after each interval and after a failover. Returns a function that stops. */
+  startPolling(intervalMs: number, load: () => Promise<void>): () => void {
+    let timer: number | undefined;
+    let generation = 0;
+    const poll = async (): Promise<void> => {
+      clearTimeout(timer);
+      const ownGeneration = ++generation;
+      // The header reports an outage, so a failure needs no message.
+      const delayMs = await load().then(
+        () => intervalMs,
+        () => RETRY_INTERVAL_MS,
+      );
+      if (ownGeneration === generation) timer = setTimeout(() => void poll(), delayMs);
+    };
+    const unsubscribe = this.origin.subscribe(() => void poll());
+    return () => {
+      unsubscribe();
+      clearTimeout(timer);
+      ++generation;
+    };
+  }
+
+  startPollingRelays(): () => void {
+    return this.startPolling(RELAYS_INTERVAL_MS, async () => {
+      this.relays.value = indexByNode((await this.request<{ relays: Relay[] }>("relays")).relays);
+    });
+  }
+
+  async setPinned(camera: number, isPinned: boolean): Promise<void> {
+    await this.request(`cameras/${camera}/pin`, { method: isPinned ? "PUT" : "DELETE" });
+    await this.loadCameras();
+  }
+
+  private tick(): void {
+    this.client.selector.poll();
+    this.thumbnails.poll();
+    this.origin.value = this.client.selector.getActive()?.origin ?? this.origin.peek();
+    this.isDisconnected.value = this.client.isDisconnected;
+  }
+
+  private openSocket(origin: string): WebSocket {
+    const query = new URLSearchParams({ token: this.session.token });
+    const socket = new WebSocket(`${origin.replace(/^http/, "ws")}/api/v1/stream?${query}`);
+    socket.binaryType = "arraybuffer";
+    return socket;
+  }
+
+  private async loadCameras(): Promise<void> {
+    const { cameras } = await this.request<{ cameras: Camera[] }>("cameras");
+    this.cameras.value = cameras.sort((left, right) => nameCollator.compare(left.name, right.name));
+  }
+
+  private async loadStatus(): Promise<void> {
+    const status = await this.request<GatewayStatus>("status");
+    this.utcOffsetMs = Date.parse(status.time) - getNowMs();
+    this.status.value = status;
+  }
+}
+
+function indexByNode<T extends { node: string }>(items: T[]): Map<string, T> {
+  return new Map(items.map((item) => [item.node, item]));
+}
+
+export const BackendContext = createContext<Backend | null>(null);
+
+export function useBackend(): Backend {
+  const backend = useContext(BackendContext);
+  if (!backend) throw new Error("useBackend requires a BackendContext provider");
+  return backend;
+}

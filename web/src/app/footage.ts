@@ -1,0 +1,55 @@
+import type { TimelineReply } from "./api";
+import { DAY_MS, getZoneOffsetMs, HOUR_MS, MINUTE_MS, SECOND_MS } from "./time_text";
+
+/** Adjacent blocks' times differ by rounding and jitter. */
+const MIN_GAP_MS = 20;
+const TICK_STEPS_MS = [
+  ...[5, 15, 30].map((count) => count * SECOND_MS),
+  ...[1, 2, 5, 15, 30].map((count) => count * MINUTE_MS),
+  ...[1, 3, 6, 12].map((count) => count * HOUR_MS),
+  ...[1, 2, 7].map((count) => count * DAY_MS),
+];
+
+export interface Span {
+  beginUtcMs: number;
+  endUtcMs: number;
+}
+
+export interface Footage {
+  saved: Span[];
+  /** Too few archive nodes answered to tell. */
+  unavailable: Span[];
+  /** The archive has confirmed that it holds nothing. */
+  gaps: Span[];
+}
+
+export const getDurationMs = (span: Span): number => span.endUtcMs - span.beginUtcMs;
+
+export function formatSpanQuery(span: Span): string {
+  return `begin=${new Date(span.beginUtcMs).toISOString()}&end=${new Date(span.endUtcMs).toISOString()}`;
+}
+
+/** The gaps are the parts of `range` that `reply` does not list. */
+export function parseFootage(reply: TimelineReply, range: Span): Footage {
+  const parseSpans = (spans: TimelineReply["spans"]): Span[] =>
+    spans.map(({ begin, end }) => ({ beginUtcMs: Date.parse(begin), endUtcMs: Date.parse(end) }));
+  const footage: Footage = { saved: parseSpans(reply.spans), unavailable: parseSpans(reply.unavailable), gaps: [] };
+  const listed = [...footage.saved, ...footage.unavailable].sort((left, right) => left.beginUtcMs - right.beginUtcMs);
+  let beginUtcMs = range.beginUtcMs;
+  for (const span of [...listed, { beginUtcMs: Infinity, endUtcMs: Infinity }]) {
+    const endUtcMs = Math.min(span.beginUtcMs, range.endUtcMs);
+    if (endUtcMs - beginUtcMs >= MIN_GAP_MS) footage.gaps.push({ beginUtcMs, endUtcMs });
+    beginUtcMs = Math.max(beginUtcMs, span.endUtcMs);
+  }
+  return footage;
+}
+
+/** Returns at most `maxCount` + 1 round local times in `range`. */
+export function listTickTimes(range: Span, maxCount: number): number[] {
+  const stepMs = TICK_STEPS_MS.find((candidate) => getDurationMs(range) / candidate <= maxCount) ?? 30 * DAY_MS;
+  const offsetMs = getZoneOffsetMs(range.beginUtcMs);
+  const times: number[] = [];
+  let timeMs = Math.ceil((range.beginUtcMs + offsetMs) / stepMs) * stepMs - offsetMs;
+  for (; timeMs <= range.endUtcMs; timeMs += stepMs) times.push(timeMs);
+  return times;
+}

@@ -1,0 +1,74 @@
+import { signal } from "@preact/signals";
+import type { RefObject } from "preact";
+import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
+
+export const isPageVisible = signal(!document.hidden);
+document.addEventListener("visibilitychange", () => (isPageVisible.value = !document.hidden));
+
+const frameCallbacks = new Set<() => void>();
+
+function runFrameCallbacks(): void {
+  requestAnimationFrame(runFrameCallbacks);
+  for (const callback of frameCallbacks) callback();
+}
+requestAnimationFrame(runFrameCallbacks);
+
+/** Calls `callback` before every repaint. Returns a function that stops. */
+export function startFrameLoop(callback: () => void): () => void {
+  frameCallbacks.add(callback);
+  return () => frameCallbacks.delete(callback);
+}
+
+/** Returns a reference to the latest `value`, for callbacks that outlive a render. */
+export function useLatest<T>(value: T): { readonly current: T } {
+  const reference = useRef(value);
+  reference.current = value;
+  return reference;
+}
+
+/** Renders the component again after every interval. */
+export function useRenderInterval(intervalMs: number): void {
+  const [, setRenderCount] = useState(0);
+  useEffect(() => {
+    const timer = setInterval(() => setRenderCount((count) => count + 1), intervalMs);
+    return () => clearInterval(timer);
+  }, [intervalMs]);
+}
+
+export function useElementSize(element: RefObject<Element>): { width: number; height: number } {
+  const [size, setSize] = useState({ width: 0, height: 0 });
+  useLayoutEffect(() => {
+    const target = element.current;
+    if (!target) return;
+    const measure = (): void => setSize({ width: target.clientWidth, height: target.clientHeight });
+    const observer = new ResizeObserver(measure);
+    observer.observe(target);
+    measure();
+    return () => observer.disconnect();
+  }, [element]);
+  return size;
+}
+
+/** Binds KeyboardEvent.key values, with letters in lower case. Typing in a field and open dialogs take precedence. */
+export function useShortcuts(actions: Partial<Record<string, (event: KeyboardEvent) => void>>): void {
+  const latestActions = useLatest(actions);
+  useLayoutEffect(() => {
+    const handleKey = (event: KeyboardEvent): void => {
+      const target = event.target as Element;
+      // AltGr, which some layouts need for brackets, also sets ctrlKey and altKey.
+      const hasModifier = (event.ctrlKey || event.metaKey || event.altKey) && !event.getModifierState("AltGraph");
+      if (hasModifier || event.defaultPrevented || document.querySelector("dialog[open]")) return;
+      if (target.matches("input:not([type=checkbox]), select")) {
+        if (event.key === "Escape") (target as HTMLElement).blur();
+        return;
+      }
+      if (event.key === " " && target.matches(":is(button, input):focus-visible")) return;
+      const action = latestActions.current[event.key.length === 1 ? event.key.toLowerCase() : event.key];
+      if (!action) return;
+      event.preventDefault();
+      action(event);
+    };
+    document.addEventListener("keydown", handleKey);
+    return () => document.removeEventListener("keydown", handleKey);
+  }, [latestActions]);
+}

@@ -1,0 +1,79 @@
+import type { Camera, Relay } from "../app/api";
+
+/** A relay reports every 30 s. */
+const REPORT_TIMEOUT_MS = 35_000;
+/** One report may be lost. */
+export const MAX_REPORT_AGE_MS = 2 * REPORT_TIMEOUT_MS;
+/** A report that arrived this soon after the camera's last picture may predate the failure. */
+const REPORT_TRANSIT_MS = 1000;
+
+export interface Hop {
+  node: string;
+  /** Whether the node has been heard from since the camera went dark. */
+  state: "up" | "silent" | "unknown";
+  /** Of the link to the next hop, if either end has reported it. */
+  receptionRate: number | null;
+  utilization: number | null;
+}
+
+export interface Diagnosis {
+  /** From the camera to its gateway; empty if the camera has never reported a route. */
+  hops: Hop[];
+  /** Indices into `hops`, with first <= last. */
+  finding: { kind: "break" | "suspected_break" | "weakest_link" | "busiest_relay"; first: number; last: number } | null;
+}
+
+export function listRouteNodes(camera: Camera): string[] {
+  return camera.gateway === null ? [] : [`camera:${camera.id}`, ...camera.route, `gateway:${camera.gateway}`];
+}
+
+function findReceptionRate(relays: ReadonlyMap<string, Relay>, from: string, to: string): number | null {
+  const findRate = (relay: string, neighbor: string): number | undefined =>
+    relays.get(relay)?.links.find((link) => link.neighbor === neighbor)?.reception_rate;
+  const reverseRate = findRate(to, from);
+  // The far end of a broken link is the only one that can report it.
+  return reverseRate === 0 ? 0 : (findRate(from, to) ?? reverseRate ?? null);
+}
+
+function findMaxIndex(values: (number | null)[]): number {
+  return values.indexOf(Math.max(...values.filter((value) => value !== null)));
+}
+
+/** The route breaks just before the hop nearest to the camera that still reaches a gateway. */
+function locateBreak(hops: Hop[]): Diagnosis["finding"] {
+  const last = hops.findIndex((hop) => hop.state === "up");
+  const previous = hops[last - 1];
+  const isCertain = last === 1 || previous?.state === "silent" || previous?.receptionRate === 0;
+  return isCertain ? { kind: "break", first: last - 1, last } : { kind: "suspected_break", first: 0, last };
+}
+
+/** Combines a camera's last known route with the relays' reports and the routes of the cameras that are live. */
+export function diagnoseRoute(camera: Camera, cameras: Camera[], relays: ReadonlyMap<string, Relay>): Diagnosis {
+  const nodes = listRouteNodes(camera);
+  const darkMs = camera.last_picture_age_ms ?? Infinity;
+  const workingRelays = new Set(cameras.flatMap((other) => (other.stall_cause ? [] : other.route)));
+  const findState = (node: string, index: number): Hop["state"] => {
+    if (camera.stall_cause !== "no_route" || index === nodes.length - 1 || workingRelays.has(node)) return "up";
+    if (index === 0) return "silent";
+    const reportAgeMs = relays.get(node)?.age_ms ?? Infinity;
+    if (reportAgeMs < Math.min(darkMs - REPORT_TRANSIT_MS, MAX_REPORT_AGE_MS)) return "up";
+    return (relays.has(node) ? reportAgeMs : darkMs) > REPORT_TIMEOUT_MS ? "silent" : "unknown";
+  };
+  const hops = nodes.map((node, index) => ({
+    node,
+    state: findState(node, index),
+    receptionRate: findReceptionRate(relays, node, nodes[index + 1] ?? ""),
+    utilization: relays.get(node)?.utilization ?? null,
+  }));
+
+  if (camera.stall_cause === "no_route" && hops.length > 0) return { hops, finding: locateBreak(hops) };
+  if (camera.stall_cause === "congestion") {
+    const index = findMaxIndex(hops.map((hop) => hop.utilization));
+    if (index >= 0) return { hops, finding: { kind: "busiest_relay", first: index, last: index } };
+  }
+  if (camera.stall_cause === "radio_loss") {
+    const index = findMaxIndex(hops.map((hop) => (hop.receptionRate === null ? null : 1 - hop.receptionRate)));
+    if (index >= 0) return { hops, finding: { kind: "weakest_link", first: index, last: index + 1 } };
+  }
+  return { hops, finding: null };
+}

@@ -1,0 +1,286 @@
+// One canvas draws the whole mesh. Thousands of Leaflet layers would take long enough to update to stall the video.
+import type { Camera, Relay, Site } from "../app/api";
+import { type Diagnosis, listRouteNodes, MAX_REPORT_AGE_MS } from "./diagnosis";
+import { type GeoPoint, getPosition, moveNorth, parseCameraNode } from "./geometry";
+
+export const COLORS = {
+  good: "#4f9d84",
+  fair: "#d9a441",
+  poor: "#f0685c",
+  unknown: "#55616e",
+  route: "#6cb6e8",
+  camera: "#dbe3ea",
+  spot: "#ff9d5c",
+  grid: "#1b242e",
+  background: "#10151b",
+};
+/** Reception rates from which a link is good or fair, and utilizations from which a relay is fair or poor. */
+export const LINK_THRESHOLDS = { good: 0.75, fair: 0.55 };
+export const LOAD_THRESHOLDS = { fair: 0.6, poor: 0.85 };
+const MAX_LABEL_COUNT = 60;
+const GRID_STEPS_DEG = [0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 2, 5, 10];
+
+export interface Layers {
+  cones: boolean;
+  links: boolean;
+  routes: boolean;
+}
+
+export interface Scene {
+  sites: ReadonlyMap<string, Site>;
+  cameras: ReadonlyMap<number, Camera>;
+  relays: ReadonlyMap<string, Relay>;
+  layers: Layers;
+  rangeKm: number;
+  selectedNode?: string;
+  diagnosis?: Diagnosis;
+  spot?: GeoPoint;
+  /** The cameras that see `spot`. */
+  sightingNodes: string[];
+}
+
+export interface Point {
+  x: number;
+  y: number;
+}
+
+export interface Viewport {
+  width: number;
+  height: number;
+  southWest: GeoPoint;
+  northEast: GeoPoint;
+  project(point: GeoPoint): Point;
+}
+
+export function getLinkColor(receptionRate: number): string {
+  return receptionRate >= LINK_THRESHOLDS.good
+    ? COLORS.good
+    : receptionRate >= LINK_THRESHOLDS.fair
+      ? COLORS.fair
+      : COLORS.poor;
+}
+
+function getLoadColor(utilization: number): string {
+  return utilization >= LOAD_THRESHOLDS.poor
+    ? COLORS.poor
+    : utilization >= LOAD_THRESHOLDS.fair
+      ? COLORS.fair
+      : COLORS.good;
+}
+
+/** Paints one frame of the map. */
+export class MapPainter {
+  private readonly points = new Map<string, Point>();
+  private readonly pixelsPerKm: number;
+  private readonly labelBoxes: DOMRect[] = [];
+
+  constructor(
+    private readonly context: CanvasRenderingContext2D,
+    private readonly viewport: Viewport,
+    private readonly scene: Scene,
+  ) {
+    for (const site of scene.sites.values()) this.points.set(site.node, viewport.project(getPosition(site)));
+    const { southWest, northEast } = viewport;
+    const center = { lat: (southWest.lat + northEast.lat) / 2, lng: southWest.lng };
+    this.pixelsPerKm = viewport.project(center).y - viewport.project(moveNorth(center, 1)).y;
+  }
+
+  paint(): void {
+    const { context, scene } = this;
+    context.lineCap = context.lineJoin = "round";
+    context.font = "12px system-ui, sans-serif";
+    this.paintGrid();
+    this.paintCones();
+    // A selection stands out against a fainter mesh.
+    const emphasis = scene.diagnosis || scene.spot ? 0.45 : 1;
+    if (scene.layers.links) this.paintLinks(emphasis);
+    if (scene.layers.routes) this.paintRoutes(emphasis);
+    if (scene.diagnosis) this.paintDiagnosis(scene.diagnosis);
+    this.paintSites();
+    if (scene.spot) this.paintSpot(this.viewport.project(scene.spot));
+    this.paintLabels();
+  }
+
+  private strokeLines(lines: (Point | undefined)[][], color: string, width: number, alpha = 1): void {
+    const { context } = this;
+    Object.assign(context, { strokeStyle: color, lineWidth: width, globalAlpha: alpha });
+    for (const line of lines) {
+      context.beginPath();
+      for (const point of line) if (point) context.lineTo(point.x, point.y);
+      context.stroke();
+    }
+    context.globalAlpha = 1;
+  }
+
+  private paintCircle({ x, y }: Point, radius: number, fill: string | null, stroke: string | null = null): void {
+    const { context } = this;
+    context.beginPath();
+    context.arc(x, y, radius, 0, 2 * Math.PI);
+    Object.assign(context, { fillStyle: fill, strokeStyle: stroke, lineWidth: 1.5 });
+    if (fill) context.fill();
+    if (stroke) context.stroke();
+  }
+
+  private paintCross({ x, y }: Point, radius: number, color: string): void {
+    const lines = [1, -1].map((slope) => [-radius, radius].map((offset) => ({ x: x + offset, y: y + slope * offset })));
+    this.strokeLines(lines, COLORS.background, 6);
+    this.strokeLines(lines, color, 2.5);
+  }
+
+  private paintGrid(): void {
+    const { context, viewport } = this;
+    const { southWest, northEast, width, height } = viewport;
+    const stepDeg = GRID_STEPS_DEG.find((step) => (northEast.lng - southWest.lng) / step < width / 110) ?? 45;
+    const formatDegrees = (degrees: number): string => `${Number(degrees.toFixed(3))}°`;
+    context.fillStyle = COLORS.unknown;
+    for (let lng = Math.ceil(southWest.lng / stepDeg) * stepDeg; lng < northEast.lng; lng += stepDeg) {
+      const { x } = viewport.project({ lat: southWest.lat, lng });
+      this.strokeLines([[0, height].map((y) => ({ x, y }))], COLORS.grid, 1);
+      context.fillText(formatDegrees(lng), x + 4, 14);
+    }
+    for (let lat = Math.ceil(southWest.lat / stepDeg) * stepDeg; lat < northEast.lat; lat += stepDeg) {
+      const { y } = viewport.project({ lat, lng: southWest.lng });
+      this.strokeLines([[0, width].map((x) => ({ x, y }))], COLORS.grid, 1);
+      context.fillText(formatDegrees(lat), 4, y - 4);
+    }
+  }
+
+  /** Cones are short, except that of the selected camera, because hundreds at full range would cover the map. */
+  private paintCones(): void {
+    const { context, scene } = this;
+    const shortRadius = Math.min(Math.max(1.5 * this.pixelsPerKm, 16), 70);
+    for (const { node, bearing_deg, field_of_view_deg } of scene.sites.values()) {
+      const center = this.points.get(node);
+      const isSelected = node === scene.selectedNode;
+      const isSighting = scene.sightingNodes.includes(node);
+      if (!center || bearing_deg === null || field_of_view_deg === null) continue;
+      if (!scene.layers.cones && !isSelected && !isSighting) continue;
+      const toCanvasAngle = (offsetDeg: number): number => ((bearing_deg + offsetDeg - 90) * Math.PI) / 180;
+      const radius = isSelected ? scene.rangeKm * this.pixelsPerKm : shortRadius;
+      context.beginPath();
+      context.moveTo(center.x, center.y);
+      context.arc(
+        center.x,
+        center.y,
+        radius,
+        toCanvasAngle(-field_of_view_deg / 2),
+        toCanvasAngle(field_of_view_deg / 2),
+      );
+      context.fillStyle = isSighting ? COLORS.spot : COLORS.camera;
+      context.globalAlpha = isSighting ? 0.3 : isSelected ? 0.07 : 0.13;
+      context.fill();
+    }
+    context.globalAlpha = 1;
+  }
+
+  private paintLinks(emphasis: number): void {
+    for (const relay of this.scene.relays.values()) {
+      if (relay.age_ms > MAX_REPORT_AGE_MS) continue;
+      for (const { neighbor, reception_rate } of relay.links) {
+        const line = [this.points.get(relay.node), this.points.get(neighbor)];
+        this.strokeLines([line], getLinkColor(reception_rate), 1, 0.3 * emphasis);
+      }
+    }
+  }
+
+  /** A segment's width grows with the number of live cameras that use it. */
+  private paintRoutes(emphasis: number): void {
+    const useCounts = new Map<string, number>();
+    for (const camera of this.scene.cameras.values()) {
+      const nodes = camera.stall_cause ? [] : listRouteNodes(camera);
+      for (let index = 1; index < nodes.length; ++index) {
+        const segment = nodes.slice(index - 1, index + 1).join(" ");
+        useCounts.set(segment, (useCounts.get(segment) ?? 0) + 1);
+      }
+    }
+    for (const [segment, useCount] of useCounts) {
+      const line = segment.split(" ").map((node) => this.points.get(node));
+      this.strokeLines([line], COLORS.route, Math.min(Math.sqrt(useCount), 5), 0.5 * emphasis);
+    }
+  }
+
+  private paintDiagnosis({ hops, finding }: Diagnosis): void {
+    const points = hops.map((hop) => this.points.get(hop.node));
+    const isBroken = finding?.kind === "break" || finding?.kind === "suspected_break";
+    this.strokeLines([points.slice(isBroken ? finding.last : 0)], COLORS.route, 3.5);
+    if (!finding) return;
+    this.context.setLineDash(isBroken ? [2, 7] : []);
+    this.strokeLines([points.slice(isBroken ? 0 : finding.first, finding.last + 1)], COLORS.poor, 3.5);
+    this.context.setLineDash([]);
+    const [from, to] = [points[finding.first], points[finding.last]];
+    if (from && finding.kind === "busiest_relay") this.paintCircle(from, 10, null, COLORS.poor);
+    if (from && to && finding.kind === "break") {
+      this.paintCross({ x: (from.x + to.x) / 2, y: (from.y + to.y) / 2 }, 7, COLORS.poor);
+    }
+  }
+
+  private paintSites(): void {
+    const { context, scene } = this;
+    const relayRadius = Math.min(Math.max(this.pixelsPerKm / 12, 1.5), 4);
+    for (const [node, point] of this.points) {
+      if (!node.startsWith("relay:")) continue;
+      const report = scene.relays.get(node);
+      if (report && report.age_ms <= MAX_REPORT_AGE_MS) {
+        this.paintCircle(point, relayRadius * (1 + report.utilization), getLoadColor(report.utilization));
+      } else {
+        this.paintCircle(point, relayRadius + 0.5, COLORS.background, report ? COLORS.poor : COLORS.unknown);
+      }
+    }
+    for (const [node, point] of this.points) {
+      if (node.startsWith("gateway:")) {
+        context.fillStyle = COLORS.route;
+        context.fillRect(point.x - 7, point.y - 7, 14, 14);
+      } else if (this.isDark(node)) {
+        this.paintCross(point, relayRadius + 2, COLORS.poor);
+      } else if (node.startsWith("camera:")) {
+        this.paintCircle(point, relayRadius + 2.5, COLORS.camera, COLORS.background);
+      }
+      if (node === scene.selectedNode) this.paintCircle(point, 12, null, COLORS.camera);
+    }
+  }
+
+  private paintSpot(spot: Point): void {
+    const lines = this.scene.sightingNodes.map((node) => [this.points.get(node), spot]);
+    this.strokeLines(lines, COLORS.spot, 1.25, 0.75);
+    this.paintCircle(spot, 4, COLORS.spot);
+    this.paintCircle(spot, 11, null, COLORS.spot);
+  }
+
+  /** Labels sites in order of importance, and skips those that would overlap. */
+  private paintLabels(): void {
+    const { scene, viewport } = this;
+    const isVisible = ({ x, y }: Point): boolean => x > 0 && y > 0 && x < viewport.width && y < viewport.height;
+    const visible = [...this.points].filter(([, point]) => isVisible(point)).map(([node]) => node);
+    const cameras = visible.filter((node) => node.startsWith("camera:"));
+    const { hops = [], finding } = scene.diagnosis ?? {};
+    const nodes = new Set([
+      scene.selectedNode,
+      ...(finding ? [hops[finding.first]?.node, hops[finding.last]?.node] : []),
+      ...visible.filter((node) => node.startsWith("gateway:")),
+      ...scene.sightingNodes,
+      ...cameras.filter((node) => this.isDark(node)),
+      ...(cameras.length <= MAX_LABEL_COUNT ? cameras : []),
+      ...(visible.length <= MAX_LABEL_COUNT ? visible : []),
+    ]);
+    for (const node of nodes) if (node) this.paintLabel(node);
+  }
+
+  private paintLabel(node: string): void {
+    const { context, labelBoxes } = this;
+    const [point, site] = [this.points.get(node), this.scene.sites.get(node)];
+    if (!point || !site || labelBoxes.length >= MAX_LABEL_COUNT) return;
+    const box = new DOMRect(point.x + 13, point.y - 8, context.measureText(site.name).width, 16);
+    const overlaps = (other: DOMRect): boolean =>
+      box.left < other.right && other.left < box.right && box.top < other.bottom && other.top < box.bottom;
+    if (labelBoxes.some(overlaps)) return;
+    labelBoxes.push(box);
+    const fillStyle = this.isDark(node) ? COLORS.poor : COLORS.camera;
+    Object.assign(context, { fillStyle, strokeStyle: COLORS.background, lineWidth: 4 });
+    context.strokeText(site.name, box.left, point.y + 4);
+    context.fillText(site.name, box.left, point.y + 4);
+  }
+
+  private isDark(node: string): boolean {
+    return Boolean(this.scene.cameras.get(parseCameraNode(node) ?? -1)?.stall_cause);
+  }
+}

@@ -1,0 +1,91 @@
+import * as leaflet from "leaflet";
+import { type GeoPoint, getPosition } from "./geometry";
+import { MapPainter, type Scene } from "./map_painter";
+
+/** A click selects a site within this distance, and otherwise a spot. Relays are dense, so theirs is smaller. */
+const CAMERA_HIT_RADIUS_PX = 10;
+const RELAY_HIT_RADIUS_PX = 4;
+
+export type MapTarget = { node: string } | { spot: GeoPoint };
+
+/** Lets the map reopen where it was left. */
+let lastView: { center: GeoPoint; zoom: number } | null = null;
+
+/** Leaflet supplies the projection, gestures and controls, and MapPainter the picture. */
+export class MeshMap {
+  private readonly map: leaflet.Map;
+  private readonly canvas = document.createElement("canvas");
+  private readonly resizeObserver = new ResizeObserver(() => this.map.invalidateSize());
+  private scene: Scene | null = null;
+  private hasView = false;
+
+  constructor(container: HTMLElement, handleClick: (target: MapTarget) => void) {
+    container.append(this.canvas);
+    this.map = leaflet.map(container, {
+      attributionControl: false,
+      zoomControl: false,
+      zoomAnimation: false,
+      doubleClickZoom: false,
+      zoomSnap: 0.25,
+      wheelPxPerZoomLevel: 120,
+      minZoom: 4,
+      maxZoom: 17,
+    });
+    leaflet.control.zoom({ position: "topright" }).addTo(this.map);
+    leaflet.control.scale({ position: "bottomright" }).addTo(this.map);
+    this.map.on("move resize", () => this.paint());
+    this.map.on("click", (event) => handleClick(this.findTarget(event)));
+    this.map.on("mousemove", (event) => {
+      const target = this.findTarget(event);
+      container.style.cursor = "node" in target ? "pointer" : "crosshair";
+      container.title = "node" in target ? (this.scene?.sites.get(target.node)?.name ?? "") : "";
+    });
+    this.resizeObserver.observe(container);
+  }
+
+  setScene(scene: Scene): void {
+    this.scene = scene;
+    if (!this.hasView && scene.sites.size > 0) {
+      this.hasView = true;
+      const bounds = leaflet.latLngBounds([...scene.sites.values()].map(getPosition));
+      if (lastView) this.map.setView(lastView.center, lastView.zoom);
+      else this.map.fitBounds(bounds, { padding: [48, 48], maxZoom: 14 });
+    }
+    this.paint();
+  }
+
+  revealPoint(point: GeoPoint): void {
+    if (this.hasView && !this.map.getBounds().contains(point)) this.map.panTo(point, { animate: false });
+  }
+
+  close(): void {
+    if (this.hasView) lastView = { center: this.map.getCenter(), zoom: this.map.getZoom() };
+    this.resizeObserver.disconnect();
+    this.map.remove();
+    this.canvas.width = 0;
+  }
+
+  private findTarget({ containerPoint, latlng }: leaflet.LeafletMouseEvent): MapTarget {
+    let target: MapTarget = { spot: latlng.wrap() };
+    let bestRatio = 1;
+    for (const site of this.scene?.sites.values() ?? []) {
+      const distancePx = this.map.latLngToContainerPoint(getPosition(site)).distanceTo(containerPoint);
+      const ratio = distancePx / (site.node.startsWith("relay:") ? RELAY_HIT_RADIUS_PX : CAMERA_HIT_RADIUS_PX);
+      if (ratio < bestRatio) [target, bestRatio] = [{ node: site.node }, ratio];
+    }
+    return target;
+  }
+
+  private paint(): void {
+    const { map, canvas, scene } = this;
+    const context = canvas.getContext("2d");
+    if (!context || !scene || !this.hasView) return;
+    const { x: width, y: height } = map.getSize();
+    Object.assign(canvas, { width: width * devicePixelRatio, height: height * devicePixelRatio });
+    context.scale(devicePixelRatio, devicePixelRatio);
+    const bounds = map.getBounds();
+    const project = (point: GeoPoint): leaflet.Point => map.latLngToContainerPoint(point);
+    const viewport = { width, height, southWest: bounds.getSouthWest(), northEast: bounds.getNorthEast(), project };
+    new MapPainter(context, viewport, scene).paint();
+  }
+}

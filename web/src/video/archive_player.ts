@@ -1,0 +1,164 @@
+import type { ArchiveQuery, Block } from "../stream/messages";
+import type { ArchivePage, ViewerClient } from "../stream/viewer_client";
+import { Decoder, type DecoderProblem } from "./decoder";
+import { type Frame, KeyframeFilter } from "./frames";
+import type { Surface } from "./surface";
+
+/** From this speed on, only keyframes are read. */
+export const MIN_TIME_LAPSE_SPEED = 10;
+/** The durations below are in real time, whatever the speed. */
+const TIME_LAPSE_FRAME_INTERVAL_MS = 100;
+const READ_AHEAD_MS = 2000;
+const GAP_DISPLAY_MS = 1200;
+const RETRY_DELAY_MS = 1000;
+/** Limits the advance after an interval without animation frames. */
+const MAX_STEP_MS = 250;
+/** Longer intervals between frames count as missing footage even if no block is missing. */
+const MAX_FRAME_INTERVAL_MS = 2000;
+/** In time-lapse, keyframes are a GOP apart even without a gap. */
+const MAX_GOP_MS = 15_000;
+
+export type PlaybackStatus = {
+  positionUtcMs: number;
+  pictureUtcMs: number | null;
+  /** Too few archive nodes answered to rule out other footage. */
+  isIncomplete: boolean;
+} & (
+  | { state: "loading" | "playing" | "ended" | "decode_error" }
+  | { state: "gap"; resumeUtcMs: number }
+  | { state: "unsupported"; problem: DecoderProblem }
+);
+
+interface QueuedFrame extends Frame {
+  /** Where the missing footage before this frame begins. */
+  gapBeginUtcMs?: number;
+}
+
+/** Plays one camera's archive from one position at one speed. A gap is announced and then skipped. */
+export class ArchivePlayer {
+  isPaused = false;
+  private readonly decoder: Decoder;
+  private readonly filter = new KeyframeFilter();
+  private readonly isTimeLapse: boolean;
+  private readonly queue: QueuedFrame[] = [];
+  private query: ArchiveQuery;
+  private cancelRequest: (() => void) | null = null;
+  private retryTimeMs = 0;
+  private isAtEnd = false;
+  private isIncomplete = false;
+  private admittedEndUtcMs: number;
+  /** The block that continues the admitted ones; null before the first. */
+  private nextBlock: bigint | null = null;
+  private lastRenderTimeMs: number;
+  private gapElapsedMs = 0;
+
+  constructor(
+    private readonly client: ViewerClient,
+    camera: number,
+    private positionUtcMs: number,
+    private readonly speed: number,
+    private readonly surface: Surface,
+    private readonly getNowMs: () => number,
+  ) {
+    this.isTimeLapse = speed >= MIN_TIME_LAPSE_SPEED;
+    this.admittedEndUtcMs = positionUtcMs;
+    this.lastRenderTimeMs = getNowMs();
+    this.decoder = new Decoder(surface.offerPicture, this.feedDecoder);
+    this.query = {
+      camera,
+      beginUtcMs: positionUtcMs,
+      endUtcMs: Date.UTC(2200, 0),
+      firstBlock: 0n,
+      startsAtKeyframe: !this.isTimeLapse,
+      keyframeSpacingMs: this.isTimeLapse ? speed * TIME_LAPSE_FRAME_INTERVAL_MS : null,
+    };
+  }
+
+  /** Call once per animation frame. */
+  renderFrame(): PlaybackStatus {
+    const nowMs = this.getNowMs();
+    if (!this.isPaused) this.advancePosition(Math.min(nowMs - this.lastRenderTimeMs, MAX_STEP_MS));
+    this.lastRenderTimeMs = nowMs;
+    this.requestPage(nowMs);
+    this.feedDecoder();
+    this.surface.paint();
+    return this.getStatus();
+  }
+
+  close(): void {
+    this.cancelRequest?.();
+    this.decoder.close();
+    this.surface.clear();
+  }
+
+  /** Returns the frame that ends the gap in which the position lies. */
+  private findGapEnd(): QueuedFrame | undefined {
+    const next = this.queue[0];
+    const isInGap = next && this.positionUtcMs >= (next.gapBeginUtcMs ?? Infinity);
+    return isInGap && this.positionUtcMs < next.decodeTimeMs ? next : undefined;
+  }
+
+  private advancePosition(elapsedMs: number): void {
+    const gapEnd = this.findGapEnd();
+    this.gapElapsedMs = gapEnd ? this.gapElapsedMs + elapsedMs : 0;
+    const next = this.queue[0];
+    // The position waits for the archive and for the decoder.
+    if (!next || next.decodeTimeMs <= this.positionUtcMs) return;
+    this.positionUtcMs += elapsedMs * this.speed;
+    if (gapEnd && this.gapElapsedMs >= GAP_DISPLAY_MS) this.positionUtcMs = gapEnd.decodeTimeMs;
+  }
+
+  private requestPage(nowMs: number): void {
+    const hasEnough = this.queue.length > 1 && this.admittedEndUtcMs - this.positionUtcMs > READ_AHEAD_MS * this.speed;
+    if (hasEnough || this.cancelRequest || nowMs < this.retryTimeMs) return;
+    this.cancelRequest = this.client.readArchivePage(this.query, this.handlePage);
+  }
+
+  private readonly handlePage = ({ blocks, isComplete, next }: ArchivePage): void => {
+    this.cancelRequest = null;
+    this.isIncomplete = !isComplete;
+    this.isAtEnd = next === null;
+    if (this.isAtEnd) this.retryTimeMs = this.getNowMs() + RETRY_DELAY_MS;
+    for (const block of blocks) {
+      const spacingMs = this.query.keyframeSpacingMs;
+      this.query = { ...this.query, firstBlock: block.id + 1n, startsAtKeyframe: false };
+      if (spacingMs !== null) this.query.beginUtcMs = block.captureUtcMs + spacingMs;
+      this.enqueueBlock(block);
+    }
+    if (next) this.query = next;
+  };
+
+  private enqueueBlock(block: Block): void {
+    const [first, ...rest] = this.filter.admitBlock(block, block.captureUtcMs) ?? [];
+    if (!first) return;
+    const spacingMs = this.query.keyframeSpacingMs;
+    const isContiguous = block.id === (this.nextBlock ?? block.id);
+    const toleranceMs = spacingMs !== null ? spacingMs + MAX_GOP_MS : isContiguous ? MAX_FRAME_INTERVAL_MS : 0;
+    const followsGap = first.decodeTimeMs - this.admittedEndUtcMs > toleranceMs;
+    this.queue.push(followsGap ? { ...first, gapBeginUtcMs: this.admittedEndUtcMs } : first);
+    if (!this.isTimeLapse) this.queue.push(...rest);
+    this.admittedEndUtcMs = block.captureUtcMs + block.durationMs;
+    // A paused player must get a picture even if the first one is just after the position.
+    if (this.nextBlock === null && !followsGap) this.positionUtcMs = Math.max(this.positionUtcMs, first.decodeTimeMs);
+    this.nextBlock = block.id + 1n;
+  }
+
+  private readonly feedDecoder = (): void => {
+    for (let frame; (frame = this.queue[0]) && frame.decodeTimeMs <= this.positionUtcMs && !this.decoder.isBusy;) {
+      this.queue.shift();
+      this.decoder.decodeFrame(frame);
+      if (this.isTimeLapse) void this.decoder.flush();
+    }
+  };
+
+  private getStatus(): PlaybackStatus {
+    const { positionUtcMs, isIncomplete, decoder } = this;
+    const common = { positionUtcMs, isIncomplete, pictureUtcMs: this.surface.pictureTimeMs };
+    const gapEnd = this.findGapEnd();
+    if (gapEnd) return { ...common, state: "gap", resumeUtcMs: gapEnd.decodeTimeMs };
+    if (decoder.problem) return { ...common, state: "unsupported", problem: decoder.problem };
+    if (decoder.hasFailed) return { ...common, state: "decode_error" };
+    if (this.queue.length === 0) return { ...common, state: this.isAtEnd ? "ended" : "loading" };
+    return { ...common, state: "playing" };
+  }
+}

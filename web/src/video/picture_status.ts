@@ -1,0 +1,54 @@
+import type { WireCause } from "../stream/messages";
+import type { DecoderProblem } from "./decoder";
+
+/** The wire's causes, and two that arise in the browser. */
+export type Cause = WireCause | "slow_computer" | "decode_error";
+
+/** What a tile says about its picture. Only the state "live" presents it as current. */
+export type PictureStatus = { ageMs: number | null } & (
+  | { state: "live"; recentGap: { cause: Cause; durationMs: number } | null }
+  | { state: "still" | "starting" | "waiting_for_keyframe" }
+  | { state: "gap" | "stalled"; cause: Cause }
+  | { state: "unsupported"; problem: DecoderProblem }
+);
+
+export const STARTING_STATUS: PictureStatus = { state: "starting", ageMs: null };
+
+export const CAUSE_TEXTS: Record<Cause, { title: string; explanation: string }> = {
+  radio_loss: {
+    title: "Radio loss",
+    explanation: "The camera is reachable, but its route loses too many packets for video to decode in time.",
+  },
+  congestion: {
+    title: "Congestion",
+    explanation: "The mesh is overloaded, so the camera withholds video. It uploads that video to the archive later.",
+  },
+  camera_silent: {
+    title: "Camera silent",
+    explanation: "The radio at the site works, but the camera sends it no video. Check the camera's power and cable.",
+  },
+  no_route: {
+    title: "No route",
+    explanation: "Nothing arrives from the site. It has lost power, or no radio path leads to a gateway.",
+  },
+  slow_connection: {
+    title: "Slow connection",
+    explanation: "Video does not get from the gateway to this computer in time. Watch fewer cameras.",
+  },
+  source_damaged: {
+    title: "Damaged at the camera",
+    explanation: "Frames were damaged between the camera and its radio. Check the camera's cable.",
+  },
+  gateway_failover: {
+    title: "Gateway failover",
+    explanation: "A gateway has stopped answering. Video resumes through another one, if there is one.",
+  },
+  slow_computer: {
+    title: "Computer too slow",
+    explanation: "This computer does not decode the video in time. Watch fewer cameras.",
+  },
+  decode_error: {
+    title: "Decoder error",
+    explanation: "The browser refused a frame. Video resumes at the next keyframe.",
+  },
+};

@@ -1,0 +1,139 @@
+import type { StreamCursor, Verdict } from "../stream/cursor";
+import type { StreamBlock, WireCause } from "../stream/messages";
+import type { ViewerClient } from "../stream/viewer_client";
+import { Decoder, type DecoderProblem } from "./decoder";
+import { type Frame, parseFrames } from "./frames";
+import type { PictureStatus } from "./picture_status";
+import type { Surface } from "./surface";
+
+const OPTIONS = { isKeyframesOnly: true, isRecording: true };
+/** No block has this ID or a later one, so such a subscription delivers only stall notices. */
+const NO_BLOCKS = 2n ** 64n - 1n;
+/** Bounds the bandwidth and decoding of an overview, however many thumbnails are visible. */
+const MAX_REFRESHES_PER_S = 40;
+const MIN_REFRESH_INTERVAL_MS = 2000;
+/** Requests that await a keyframe or the decoder. A slow link or computer thus lowers the rate and queues nothing. */
+const MAX_PENDING_COUNT = 6;
+/** A request that takes longer is waiting for the camera's next keyframe, and no longer counts as pending. */
+const PENDING_TIMEOUT_MS = 500;
+/** In overload, a camera still delivers a keyframe every 10 s. */
+const MAX_KEYFRAME_AGE_MS = 15_000;
+
+export class Thumbnail {
+  cursor: StreamCursor | null = null;
+  nextBlock = 0n;
+  requestTimeMs = -Infinity;
+  isRequested = false;
+  /** Outlasts the subscription that reported it, until a keyframe proves otherwise. */
+  stallCause: WireCause | null = null;
+  problem: DecoderProblem | null = null;
+  hasFailed = false;
+
+  constructor(
+    readonly camera: number,
+    readonly surface: Surface,
+  ) {}
+}
+
+/**
+ * Refreshes any number of thumbnails in turn, with one decoder. Between its turns a thumbnail subscribes to stall
+ * notices only, since every keyframe of 400 cameras would take about 150 Mbit/s.
+ */
+export class ThumbnailPoller {
+  private readonly thumbnails = new Set<Thumbnail>();
+  private readonly decodeQueue: { thumbnail: Thumbnail; keyframe: Frame }[] = [];
+  private readonly decoder = new Decoder((picture) => this.handlePicture(picture));
+
+  constructor(
+    private readonly client: ViewerClient,
+    private readonly getNowMs: () => number,
+  ) {}
+
+  get refreshIntervalMs(): number {
+    return Math.max(MIN_REFRESH_INTERVAL_MS, (1000 * this.thumbnails.size) / MAX_REFRESHES_PER_S);
+  }
+
+  addThumbnail(camera: number, surface: Surface): Thumbnail {
+    const thumbnail = new Thumbnail(camera, surface);
+    this.thumbnails.add(thumbnail);
+    return thumbnail;
+  }
+
+  removeThumbnail(thumbnail: Thumbnail): void {
+    this.thumbnails.delete(thumbnail);
+    if (thumbnail.cursor) this.client.unsubscribe(thumbnail.cursor);
+    thumbnail.surface.clear();
+    if (this.thumbnails.size === 0) this.decoder.close();
+  }
+
+  /** Starts the requests that are due. Call at least ten times a second. */
+  poll(): void {
+    const nowMs = this.getNowMs();
+    const due: Thumbnail[] = [];
+    let pendingCount = this.decodeQueue.length;
+    for (const thumbnail of this.thumbnails) {
+      const elapsedMs = nowMs - thumbnail.requestTimeMs;
+      const stallCause = thumbnail.cursor?.stallCause ?? null;
+      thumbnail.stallCause = stallCause ?? thumbnail.stallCause;
+      if (thumbnail.isRequested) pendingCount += Number(elapsedMs < PENDING_TIMEOUT_MS && !stallCause);
+      // Only a keyframe can show that a stall has ended.
+      else if (stallCause) this.requestKeyframe(nowMs, thumbnail);
+      else if (elapsedMs >= this.refreshIntervalMs) due.push(thumbnail);
+    }
+    due.sort((left, right) => left.requestTimeMs - right.requestTimeMs || 0);
+    for (const thumbnail of due.slice(0, Math.max(0, MAX_PENDING_COUNT - pendingCount))) {
+      this.requestKeyframe(nowMs, thumbnail);
+    }
+  }
+
+  getStatus(thumbnail: Thumbnail): PictureStatus {
+    const { pictureTimeMs } = thumbnail.surface;
+    const ageMs = pictureTimeMs === null ? null : Math.max(0, this.getNowMs() - pictureTimeMs);
+    const stallCause = this.client.isDisconnected ? "gateway_failover" : thumbnail.stallCause;
+    if (stallCause) return { state: "stalled", cause: stallCause, ageMs };
+    if (thumbnail.problem) return { state: "unsupported", problem: thumbnail.problem, ageMs: null };
+    if (thumbnail.hasFailed) return { state: "gap", cause: "decode_error", ageMs };
+    if (ageMs === null) return { state: "starting", ageMs };
+    return { state: ageMs > this.refreshIntervalMs + MAX_KEYFRAME_AGE_MS ? "waiting_for_keyframe" : "still", ageMs };
+  }
+
+  private requestKeyframe(nowMs: number, thumbnail: Thumbnail): void {
+    thumbnail.isRequested = true;
+    thumbnail.requestTimeMs = nowMs;
+    const handleBlock = (message: StreamBlock, verdict: Verdict): void => this.handleBlock(thumbnail, message, verdict);
+    thumbnail.cursor = this.client.subscribe(thumbnail.camera, OPTIONS, handleBlock, thumbnail.nextBlock);
+  }
+
+  private handleBlock(thumbnail: Thumbnail, { block, earliestCaptureTimeMs }: StreamBlock, verdict: Verdict): void {
+    if (verdict.delivery !== "priming") thumbnail.stallCause = null;
+    thumbnail.nextBlock = block.id + 1n;
+    // A stalled camera's subscription stays open for the keyframe that ends the stall.
+    if (!thumbnail.stallCause) {
+      thumbnail.isRequested = false;
+      thumbnail.cursor = this.client.subscribe(thumbnail.camera, OPTIONS, () => undefined, NO_BLOCKS);
+    }
+    const keyframe = parseFrames(block.media, earliestCaptureTimeMs)?.[0];
+    if (keyframe && this.decodeQueue.push({ thumbnail, keyframe }) === 1) void this.decodeKeyframes();
+  }
+
+  private async decodeKeyframes(): Promise<void> {
+    for (let entry; (entry = this.decodeQueue[0]); this.decodeQueue.shift()) {
+      if (!this.thumbnails.has(entry.thumbnail)) continue;
+      this.decoder.decodeFrame(entry.keyframe);
+      await this.decoder.flush();
+      entry.thumbnail.problem = this.decoder.problem;
+      entry.thumbnail.hasFailed = this.decoder.hasFailed;
+      this.poll();
+    }
+  }
+
+  private handlePicture(picture: VideoFrame): void {
+    const thumbnail = this.decodeQueue[0]?.thumbnail;
+    if (thumbnail && this.thumbnails.has(thumbnail)) {
+      thumbnail.surface.offerPicture(picture);
+      thumbnail.surface.paint();
+    } else {
+      picture.close();
+    }
+  }
+}

@@ -1,0 +1,96 @@
+import type { JSX } from "preact";
+import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
+import type { Session } from "../app/api";
+import { Backend, BackendContext } from "../app/backend";
+import { startFrameLoop, useShortcuts } from "../app/hooks";
+import { navigateTo, route } from "../app/navigation";
+import { formatRoute } from "../app/route";
+import { session } from "../app/session";
+import { toast } from "../app/toast";
+import { CameraView } from "./camera_view";
+import { Header } from "./header";
+import { HelpDialog } from "./help_dialog";
+import { LoginView } from "./login_view";
+import { MapView } from "./map_view";
+import { OverviewView } from "./overview_view";
+import { WallView } from "./wall_view";
+
+const WATCHDOG_TIMEOUT_MS = 1500;
+const WATCHDOG_RESET_INTERVAL_MS = 100;
+
+export function App(): JSX.Element | null {
+  if (session.value === undefined) return null;
+  return session.value ? <Console key={session.value.token} session={session.value} /> : <LoginView />;
+}
+
+function Console({ session }: { session: Session }): JSX.Element {
+  const backend = useMemo(() => new Backend(session), [session]);
+  useLayoutEffect(() => backend.connect(), [backend]);
+  const [isHelpOpen, setHelpOpen] = useState(false);
+  useShortcuts({
+    w: () => navigateTo({ view: "wall" }),
+    o: () => navigateTo({ view: "overview" }),
+    m: () => navigateTo({ view: "map" }),
+    f: () =>
+      void (document.fullscreenElement ? document.exitFullscreen() : document.documentElement.requestFullscreen()),
+    "/": () => document.querySelector<HTMLInputElement>("input[type=search]")?.select(),
+    "?": () => setHelpOpen(true),
+  });
+  return (
+    <BackendContext.Provider value={backend}>
+      <Header onHelp={() => setHelpOpen(true)} />
+      <CurrentView />
+      <ToastBar />
+      <Watchdog />
+      {isHelpOpen && <HelpDialog onClose={() => setHelpOpen(false)} />}
+    </BackendContext.Provider>
+  );
+}
+
+function CurrentView(): JSX.Element {
+  const current = route.value;
+  switch (current.view) {
+    case "wall":
+      return <WallView />;
+    case "overview":
+      return <OverviewView />;
+    case "map":
+      return <MapView node={current.node} spot={current.spot} />;
+    case "camera":
+      return <CameraView key={formatRoute(current)} camera={current.camera} atUtcMs={current.atUtcMs} />;
+  }
+}
+
+function ToastBar(): JSX.Element {
+  const { text, undo } = toast.value ?? {};
+  const handleUndo = (): void => {
+    undo?.();
+    toast.value = null;
+  };
+  return (
+    <div class="toast" role="status">
+      {text}
+      {undo && <button onClick={handleUndo}>Undo</button>}
+    </div>
+  );
+}
+
+/**
+ * Covers the page unless its script keeps restarting the animation. The browser runs an opacity animation on another
+ * thread, so a hung page cannot leave its last pictures labeled as live.
+ */
+function Watchdog(): JSX.Element {
+  const cover = useRef<HTMLDivElement>(null);
+  useLayoutEffect(() => {
+    const timing = { duration: WATCHDOG_TIMEOUT_MS, easing: "step-end", fill: "forwards" } as const;
+    const animation = cover.current?.animate({ opacity: [0, 1] }, timing);
+    return startFrameLoop(() => {
+      if (animation && Number(animation.currentTime) > WATCHDOG_RESET_INTERVAL_MS) animation.currentTime = 0;
+    });
+  }, []);
+  return (
+    <div class="watchdog" ref={cover} aria-hidden>
+      The console is not responding. Nothing here is live.
+    </div>
+  );
+}

@@ -1,0 +1,96 @@
+import type { JSX } from "preact";
+import { useEffect, useState } from "preact/hooks";
+import { ApiError, describeError, sendRequest } from "../app/api";
+import { type Backend, useBackend } from "../app/backend";
+import { type Footage, formatSpanQuery, getDurationMs, type Span } from "../app/footage";
+import { formatDuration, formatTime, parseTime } from "../app/time_text";
+import { showToast } from "../app/toast";
+import { Dialog } from "./dialog";
+import { loadFootage } from "./timeline";
+
+function parseRange(beginText: string, endText: string): Span | Error {
+  const [beginUtcMs, endUtcMs] = [parseTime(beginText), parseTime(endText)];
+  if (beginUtcMs instanceof Error) return beginUtcMs;
+  if (endUtcMs instanceof Error) return endUtcMs;
+  return endUtcMs > beginUtcMs ? { beginUtcMs, endUtcMs } : new Error("the end must be after the start");
+}
+
+function describeFootage({ saved, gaps, unavailable }: Footage): string {
+  const formatTotal = (spans: Span[]): string =>
+    formatDuration(spans.reduce((sum, span) => sum + getDurationMs(span), 0));
+  return [
+    saved.length > 0 ? `${formatTotal(saved)} of footage.` : "No footage.",
+    gaps.length > 0 ? `${formatTotal(gaps)} missing in ${gaps.length} ${gaps.length === 1 ? "gap" : "gaps"}.` : "",
+    unavailable.length > 0 ? `The archive cannot confirm ${formatTotal(unavailable)}.` : "",
+  ].join(" ");
+}
+
+/** The browser's download manager streams the file to disk, so its size is not limited by memory. */
+async function startDownload(backend: Backend, camera: number, range: Span, allowsIncomplete: boolean): Promise<void> {
+  const { token, expires } = backend.session;
+  const url = new URL(backend.makeUrl(`cameras/${camera}/export.mp4?${formatSpanQuery(range)}`));
+  if (allowsIncomplete) url.searchParams.set("allow_incomplete", "true");
+  // A download cannot report an error's message, so a first request checks the status.
+  await (await sendRequest(url.href, { token })).body?.cancel();
+  const hasCookie = expires !== null && url.origin === location.origin;
+  if (!hasCookie) url.searchParams.set("token", token);
+  // A link to another gateway is a navigation, which must not replace the console.
+  const target = url.origin === location.origin ? "" : "_blank";
+  Object.assign(document.createElement("a"), { href: url.href, download: "", target }).click();
+}
+
+export function ExportDialog(props: { camera: number; range: Span; onClose: () => void }): JSX.Element {
+  const { camera, onClose } = props;
+  const backend = useBackend();
+  const [beginText, setBeginText] = useState(formatTime(props.range.beginUtcMs));
+  const [endText, setEndText] = useState(formatTime(Math.ceil(props.range.endUtcMs / 1000) * 1000));
+  const [summary, setSummary] = useState("");
+  const [failure, setFailure] = useState<unknown>(null);
+  const [isBusy, setBusy] = useState(false);
+  useEffect(() => {
+    setSummary("");
+    setFailure(null);
+    const range = parseRange(beginText, endText);
+    if (range instanceof Error) return;
+    let isCurrent = true;
+    void loadFootage(backend, camera, range)
+      .then(describeFootage, describeError)
+      .then((text) => isCurrent && setSummary(text));
+    return () => (isCurrent = false);
+  }, [backend, camera, beginText, endText]);
+
+  const isArchiveIncomplete = failure instanceof ApiError && failure.code === "unavailable";
+  const handleSubmit = (event: Event): void => {
+    event.preventDefault();
+    const range = parseRange(beginText, endText);
+    if (range instanceof Error) {
+      setFailure(range);
+      return;
+    }
+    setBusy(true);
+    startDownload(backend, camera, range, isArchiveIncomplete)
+      .then(() => {
+        showToast("The download has started.");
+        onClose();
+      }, setFailure)
+      .finally(() => setBusy(false));
+  };
+  return (
+    <Dialog title={`Export ${backend.getCameraName(camera)}`} onClose={onClose}>
+      <form class="stack" onSubmit={handleSubmit}>
+        <label>
+          Start <input value={beginText} onInput={(event) => setBeginText(event.currentTarget.value)} />
+        </label>
+        <label>
+          End <input value={endText} onInput={(event) => setEndText(event.currentTarget.value)} />
+        </label>
+        <p class={failure ? "error" : "muted"} role="status">
+          {failure ? describeError(failure) : summary}
+        </p>
+        <button class="primary" disabled={isBusy}>
+          {isArchiveIncomplete ? "Download what is available" : "Download MP4"}
+        </button>
+      </form>
+    </Dialog>
+  );
+}

@@ -1,0 +1,110 @@
+import type { JSX } from "preact";
+import type { ArchiveNode, GatewayStatus } from "../app/api";
+import { useBackend } from "../app/backend";
+import { useRenderInterval } from "../app/hooks";
+import { route } from "../app/navigation";
+import { formatRoute } from "../app/route";
+import { logOut } from "../app/session";
+import { formatClock, formatZoneOffset } from "../app/time_text";
+
+const TABS = [
+  ["wall", "Wall"],
+  ["overview", "Overview"],
+  ["map", "Map"],
+] as const;
+
+export function Header({ onHelp }: { onHelp: () => void }): JSX.Element {
+  const { session, isDisconnected } = useBackend();
+  return (
+    <header class="header">
+      <span class="brand">
+        <img src="icon.svg" alt="" /> Ridgeline
+      </span>
+      <nav>
+        {TABS.map(([view, title]) => (
+          <a key={view} href={formatRoute({ view })} aria-current={route.value.view === view ? "page" : undefined}>
+            {title}
+          </a>
+        ))}
+      </nav>
+      {isDisconnected.value ? (
+        <div class="outage" role="alert">
+          No gateway answers. Nothing here is live. Reconnecting…
+        </div>
+      ) : (
+        <Health />
+      )}
+      <Clock />
+      <button class="quiet" onClick={onHelp} title="Keyboard shortcuts (?)">
+        Keys
+      </button>
+      <span class="user muted" title={`Role: ${session.role}`}>
+        {session.name}
+      </span>
+      <button class="quiet" onClick={() => void logOut()}>
+        Log out
+      </button>
+    </header>
+  );
+}
+
+function Clock(): JSX.Element {
+  const utcMs = useBackend().getUtcMs();
+  useRenderInterval(250);
+  return (
+    <time class="clock">
+      {formatClock(utcMs)} <span class="muted">{formatZoneOffset(utcMs)}</span>
+    </time>
+  );
+}
+
+function describeArchiveNode(node: ArchiveNode): string | null {
+  if (!node.up) return "down";
+  if (!node.writable) return "cannot write";
+  if (!node.reconciled) return "catching up";
+  return node.retention_shortened ? "full, so it deletes the oldest footage early" : null;
+}
+
+function listGatewayProblems(status: GatewayStatus): string[] {
+  return [
+    ...status.peers.filter((peer) => !peer.up).map((peer) => `${peer.node} is down`),
+    ...(status.radio_working ? [] : ["This gateway's radio is down"]),
+    ...(status.isolated ? ["This gateway reaches no peer and no archive node"] : []),
+  ];
+}
+
+function Health(): JSX.Element {
+  const backend = useBackend();
+  const [cameras, status] = [backend.cameras.value, backend.status.value];
+  if (!cameras || !status) return <div class="health" />;
+  const darkCount = cameras.filter((camera) => camera.stall_cause).length;
+  const gatewayProblems = listGatewayProblems(status);
+  const upGatewayCount = status.peers.filter((peer) => peer.up).length + 1;
+  const archiveProblems = status.archives.flatMap((node) => {
+    const problem = describeArchiveNode(node);
+    return problem ? [`${node.node}: ${problem}`] : [];
+  });
+  const savingCount = status.archives.filter((node) => node.up && node.writable).length;
+  return (
+    <div class="health">
+      <a href={formatRoute({ view: "map" })} class="indicator" data-level={darkCount > 0 ? "poor" : "good"}>
+        {darkCount > 0 ? `${darkCount} of ${cameras.length} cameras dark` : `${cameras.length} cameras live`}
+      </a>
+      <span
+        class="indicator"
+        data-level={gatewayProblems.length > 0 ? "fair" : "good"}
+        title={[`Connected to ${backend.origin.value}`, ...gatewayProblems].join("\n")}
+      >
+        Gateways {upGatewayCount}/{status.peers.length + 1}
+      </span>
+      <span
+        class="indicator"
+        data-level={savingCount < 2 ? "poor" : archiveProblems.length > 0 ? "fair" : "good"}
+        title={archiveProblems.join("\n")}
+      >
+        Archive {savingCount}/{status.archives.length}
+        {savingCount < 2 && ": not saving"}
+      </span>
+    </div>
+  );
+}

@@ -1,0 +1,52 @@
+import type { JSX } from "preact";
+import { Dialog } from "./dialog";
+
+const SHORTCUTS: Record<string, [keys: string, action: string][]> = {
+  Anywhere: [
+    ["W O M", "Wall, overview, map"],
+    ["/", "Search, or type coordinates on the map"],
+    ["F", "Full screen"],
+  ],
+  "Wall and overview": [
+    ["← ↑ → ↓", "Move between tiles"],
+    ["Enter", "Open the camera"],
+    ["A", "Add it to the wall, or remove it"],
+    ["Shift ← →", "Move it on the wall"],
+    ["1 … 9", "Show a saved group"],
+    ["S", "Hide or show the sidebar"],
+  ],
+  Camera: [
+    ["Space", "Pause or play"],
+    ["← →", "10 s back or forward; a minute with Shift"],
+    ["↑ ↓", "Faster or slower"],
+    ["L", "Live"],
+    ["[ ]", "Start or end the export range here"],
+    ["E C", "Export, copy a link"],
+    ["A P", "Add to the wall, pin"],
+    ["Esc", "Back"],
+  ],
+};
+
+export function HelpDialog({ onClose }: { onClose: () => void }): JSX.Element {
+  return (
+    <Dialog title="Keyboard shortcuts" onClose={onClose}>
+      {Object.entries(SHORTCUTS).map(([section, shortcuts]) => (
+        <section key={section}>
+          <h3>{section}</h3>
+          <dl class="facts shortcuts">
+            {shortcuts.map(([keys, action]) => (
+              <div key={keys}>
+                <dt>
+                  {keys.split(" ").map((key) => (
+                    <kbd key={key}>{key}</kbd>
+                  ))}
+                </dt>
+                <dd>{action}</dd>
+              </div>
+            ))}
+          </dl>
+        </section>
+      ))}
+    </Dialog>
+  );
+}

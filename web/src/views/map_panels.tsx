@@ -1,0 +1,164 @@
+import { signal } from "@preact/signals";
+import type { JSX } from "preact";
+import { useLayoutEffect, useState } from "preact/hooks";
+import type { Camera } from "../app/api";
+import { useBackend } from "../app/backend";
+import { navigateTo } from "../app/navigation";
+import { formatRoute, MAX_WALL_SIZE } from "../app/route";
+import { searchCameras } from "../app/search";
+import { formatDuration } from "../app/time_text";
+import { listRouteNodes } from "../map/diagnosis";
+import { formatGeoPoint, type GeoPoint, getPosition, parseGeoPoint, type Sighting } from "../map/geometry";
+import { CAUSE_TEXTS } from "../video/picture_status";
+import { CameraDetails, Facts, formatPercent } from "./camera_details";
+import { LivePicture, ThumbnailPicture } from "./picture";
+import { Tile } from "./tile";
+
+const RANGES_KM = [5, 10, 20, 40, 80];
+/** How far a camera is taken to see. */
+export const rangeKm = signal(20);
+
+export function SpotForm({ spot }: { spot?: GeoPoint }): JSX.Element {
+  const { cameras } = useBackend();
+  const [text, setText] = useState("");
+  const [isInvalid, setInvalid] = useState(false);
+  useLayoutEffect(() => setText(spot ? formatGeoPoint(spot) : ""), [spot]);
+  const handleSubmit = (event: Event): void => {
+    event.preventDefault();
+    const point = parseGeoPoint(text);
+    const camera = text.trim() ? searchCameras(cameras.value ?? [], text)[0] : undefined;
+    setInvalid(!point && !camera);
+    if (point) navigateTo({ view: "map", spot: point });
+    else if (camera) navigateTo({ view: "map", node: `camera:${camera.id}` });
+  };
+  return (
+    <form onSubmit={handleSubmit}>
+      <input
+        type="search"
+        aria-label="Coordinates or camera"
+        placeholder="Coordinates or camera  ( / )"
+        value={text}
+        onInput={(event) => {
+          setText(event.currentTarget.value);
+          setInvalid(false);
+        }}
+      />
+      {isInvalid && <p class="error">No camera matches. Write coordinates as 45.02, -119.97 or 45°01'N 119°58'W.</p>}
+    </form>
+  );
+}
+
+export function SpotPanel({ sightings }: { sightings: Sighting[] }): JSX.Element {
+  const nearest = sightings.slice(0, MAX_WALL_SIZE).map((sighting) => sighting.camera);
+  return (
+    <>
+      <h2>
+        {sightings.length} {sightings.length === 1 ? "camera faces" : "cameras face"} this spot
+      </h2>
+      <div class="actions">
+        <button
+          class="primary"
+          disabled={nearest.length === 0}
+          onClick={() => navigateTo({ view: "wall", cameras: nearest })}
+        >
+          {sightings.length > MAX_WALL_SIZE ? `Watch the nearest ${MAX_WALL_SIZE}` : "Watch on the wall"}
+        </button>
+        <select
+          aria-label="Range"
+          value={rangeKm.value}
+          onChange={(event) => (rangeKm.value = Number(event.currentTarget.value))}
+        >
+          {RANGES_KM.map((range) => (
+            <option key={range} value={range}>
+              Within {range} km
+            </option>
+          ))}
+        </select>
+      </div>
+      <p class="muted">Terrain may hide the spot from some of them.</p>
+      <div class="sightings">
+        {sightings.map(({ camera, distanceKm, bearingDeg, isDirectionUnknown }) => (
+          <div key={camera}>
+            <Tile camera={camera}>
+              <ThumbnailPicture camera={camera} />
+            </Tile>
+            <span class="muted">
+              {distanceKm.toFixed(1)} km, bearing {Math.round(bearingDeg)}°
+              {isDirectionUnknown && "; may face elsewhere"}
+            </span>
+          </div>
+        ))}
+      </div>
+    </>
+  );
+}
+
+export function CameraPanel({ camera }: { camera: Camera }): JSX.Element {
+  return (
+    <>
+      <h2>{camera.name}</h2>
+      <Tile camera={camera.id}>
+        <LivePicture camera={camera.id} />
+      </Tile>
+      <CameraDetails camera={camera} />
+    </>
+  );
+}
+
+function CameraLinks({ cameras }: { cameras: Camera[] }): JSX.Element {
+  return (
+    <div class="rows">
+      {cameras.map(({ id, name, stall_cause: cause, last_picture_age_ms: ageMs }) => (
+        <a key={id} class="row" href={formatRoute({ view: "map", node: `camera:${id}` })}>
+          <span class="name">{name}</span>
+          {cause && <span class="error">{CAUSE_TEXTS[cause].title}</span>}
+          {cause && ageMs !== null && <span class="muted">{formatDuration(ageMs)}</span>}
+        </a>
+      ))}
+    </div>
+  );
+}
+
+/** A relay or a gateway. */
+export function NodePanel({ node }: { node: string }): JSX.Element {
+  const backend = useBackend();
+  const [site, report] = [backend.sites.value.get(node), backend.relays.value.get(node)];
+  const cameras = backend.cameras.value?.filter((camera) => listRouteNodes(camera).includes(node)) ?? [];
+  return (
+    <>
+      <h2>{backend.getNodeName(node)}</h2>
+      {site && <a href={formatRoute({ view: "map", spot: getPosition(site) })}>Find the cameras that face this site</a>}
+      <Facts
+        facts={{
+          "Last report": report ? `${formatDuration(report.age_ms)} ago` : node.startsWith("relay:") && "none",
+          Load: report ? formatPercent(report.utilization) : false,
+          "Queue delay": report ? `${Math.round(report.queue_delay_ms)} ms` : false,
+        }}
+      />
+      {report && <h3>Busiest links</h3>}
+      <div class="rows">
+        {report?.links.map(({ neighbor, reception_rate, traffic_share }) => (
+          <a key={neighbor} class="row" href={formatRoute({ view: "map", node: neighbor })}>
+            <span class="name">{backend.getNodeName(neighbor)}</span>
+            <span class="muted">
+              reception {formatPercent(reception_rate)}, traffic {formatPercent(traffic_share)}
+            </span>
+          </a>
+        ))}
+      </div>
+      <h3>Cameras routed through it: {cameras.length}</h3>
+      <CameraLinks cameras={cameras} />
+    </>
+  );
+}
+
+export function DarkCameraPanel(): JSX.Element {
+  const darkCameras = useBackend().cameras.value?.filter((camera) => camera.stall_cause) ?? [];
+  return (
+    <>
+      <p class="muted">Click a spot to find the cameras that face it, or a camera or relay to see its state.</p>
+      <h3>Dark cameras: {darkCameras.length}</h3>
+      <CameraLinks cameras={darkCameras} />
+    </>
+  );
+}

@@ -1,0 +1,117 @@
+import { signal } from "@preact/signals";
+import type { JSX } from "preact";
+import { useEffect, useLayoutEffect, useRef } from "preact/hooks";
+import { useBackend } from "../app/backend";
+import { useLatest, useShortcuts } from "../app/hooks";
+import { navigateTo } from "../app/navigation";
+import { diagnoseRoute } from "../map/diagnosis";
+import { findSightings, type GeoPoint, getPosition, parseCameraNode } from "../map/geometry";
+import { COLORS, type Layers, LINK_THRESHOLDS, LOAD_THRESHOLDS, type Scene } from "../map/map_painter";
+import { MeshMap } from "../map/mesh_map";
+import { formatPercent } from "./camera_details";
+import { CameraPanel, DarkCameraPanel, NodePanel, rangeKm, SpotForm, SpotPanel } from "./map_panels";
+
+const LAYER_LABELS: Record<keyof Layers, string> = { cones: "View cones", links: "Links", routes: "Live routes" };
+const layers = signal<Layers>({ cones: true, links: true, routes: true });
+
+export function MapView({ node, spot }: { node?: string; spot?: GeoPoint }): JSX.Element {
+  const backend = useBackend();
+  const [sites, cameras, relays] = [backend.sites.value, backend.camerasById.value, backend.relays.value];
+  const camera = cameras.get(parseCameraNode(node ?? "") ?? -1);
+  const hasCamera = camera !== undefined;
+  // CameraDetails polls the relays while it is shown.
+  useEffect(() => (hasCamera ? undefined : backend.startPollingRelays()), [backend, hasCamera]);
+  useShortcuts({ Escape: () => navigateTo({ view: "map" }) });
+
+  const sightings = spot ? findSightings(sites.values(), spot, rangeKm.value) : [];
+  const scene: Scene = {
+    ...{ sites, cameras, relays, spot, selectedNode: node, layers: layers.value, rangeKm: rangeKm.value },
+    diagnosis: camera && diagnoseRoute(camera, [...cameras.values()], relays),
+    sightingNodes: sightings.map((sighting) => `camera:${sighting.camera}`),
+  };
+  return (
+    <main class="split">
+      <div class="map-area">
+        <MapCanvas scene={scene} />
+        {sites.size === 0 && <p class="empty">The gateway's configuration lists no sites.</p>}
+        <Legend />
+      </div>
+      <aside class="panel">
+        <SpotForm spot={spot} />
+        {spot && <SpotPanel sightings={sightings} />}
+        {camera && <CameraPanel key={camera.id} camera={camera} />}
+        {node && !camera && <NodePanel node={node} />}
+        {!spot && !node && <DarkCameraPanel />}
+      </aside>
+    </main>
+  );
+}
+
+function MapCanvas({ scene }: { scene: Scene }): JSX.Element {
+  const container = useRef<HTMLDivElement>(null);
+  const map = useRef<MeshMap | null>(null);
+  useLayoutEffect(() => {
+    if (container.current)
+      map.current = new MeshMap(container.current, (target) => navigateTo({ view: "map", ...target }));
+    return () => map.current?.close();
+  }, []);
+  useLayoutEffect(() => map.current?.setScene(scene), [scene]);
+
+  const site = scene.sites.get(scene.selectedNode ?? "");
+  const focus = useLatest(scene.spot ?? (site && getPosition(site)));
+  const hasSites = scene.sites.size > 0;
+  useLayoutEffect(() => {
+    if (focus.current) map.current?.revealPoint(focus.current);
+  }, [focus, hasSites, scene.spot, scene.selectedNode]);
+  return <div class="map" ref={container} aria-label="Map" />;
+}
+
+function Legend(): JSX.Element {
+  const [good, fair] = [LINK_THRESHOLDS.good, LINK_THRESHOLDS.fair].map(formatPercent);
+  const [busy, full] = [LOAD_THRESHOLDS.fair, LOAD_THRESHOLDS.poor].map(formatPercent);
+  const rows: Record<string, [symbol: string, color: string, text: string][]> = {
+    Sites: [
+      ["●", COLORS.camera, "camera"],
+      ["✕", COLORS.poor, "dark camera"],
+      ["■", COLORS.route, "gateway"],
+    ],
+    "Relay load": [
+      ["●", COLORS.good, "low"],
+      ["●", COLORS.fair, `over ${busy ?? ""}`],
+      ["●", COLORS.poor, `over ${full ?? ""}`],
+      ["○", COLORS.poor, "silent"],
+      ["○", COLORS.unknown, "no report"],
+    ],
+    Reception: [
+      ["━", COLORS.good, "good"],
+      ["━", COLORS.fair, `under ${good ?? ""}`],
+      ["━", COLORS.poor, `under ${fair ?? ""}`],
+      ["━", COLORS.route, "live route"],
+    ],
+  };
+  return (
+    <div class="legend">
+      <div class="segments" role="group" aria-label="Layers">
+        {(Object.keys(LAYER_LABELS) as (keyof Layers)[]).map((layer) => (
+          <button
+            key={layer}
+            aria-pressed={layers.value[layer]}
+            onClick={() => (layers.value = { ...layers.value, [layer]: !layers.value[layer] })}
+          >
+            {LAYER_LABELS[layer]}
+          </button>
+        ))}
+      </div>
+      {Object.entries(rows).map(([title, entries]) => (
+        <p key={title}>
+          <span class="muted">{title}</span>
+          {entries.map(([symbol, color, text]) => (
+            <span key={text}>
+              <span style={{ color }}>{symbol}</span> {text}
+            </span>
+          ))}
+        </p>
+      ))}
+    </div>
+  );
+}

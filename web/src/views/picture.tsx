@@ -1,0 +1,148 @@
+import type { JSX, RefObject } from "preact";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import { useBackend } from "../app/backend";
+import { isPageVisible, startFrameLoop, useElementSize, useLatest } from "../app/hooks";
+import { formatDuration } from "../app/time_text";
+import { getNowMs } from "../stream/clock";
+import { LivePlayer } from "../video/live_player";
+import { CAUSE_TEXTS, type PictureStatus, STARTING_STATUS } from "../video/picture_status";
+import { Surface } from "../video/surface";
+
+const LIVE_LABEL_INTERVAL_MS = 500;
+const THUMBNAIL_LABEL_INTERVAL_MS = 1000;
+const THUMBNAIL_CHECK_INTERVAL_MS = 100;
+
+/** Returns a function that passes on a new state or cause at once, and anything else once per interval. */
+export function throttleStatus<T extends { state: string; cause?: string }>(
+  intervalMs: number,
+  setStatus: (status: T) => void,
+): (status: T) => void {
+  let last: { status: T; timeMs: number } | null = null;
+  return (status) => {
+    const timeMs = getNowMs();
+    const isSame = last?.status.state === status.state && last.status.cause === status.cause;
+    if (isSame && last && timeMs - last.timeMs < intervalMs) return;
+    last = { status, timeMs };
+    setStatus(status);
+  };
+}
+
+/** Returns a stable function that gives the element's width in device pixels without forcing a layout. */
+function useDeviceWidth(element: RefObject<Element>): () => number {
+  const size = useLatest(useElementSize(element));
+  return useRef(() => size.current.width * devicePixelRatio).current;
+}
+
+export function Notice({ title, detail }: { title: string; detail?: string }): JSX.Element {
+  return (
+    <div class="notice">
+      <strong>{title}</strong>
+      {detail && <span>{detail}</span>}
+    </div>
+  );
+}
+
+function StatusNotice({ status }: { status: PictureStatus }): JSX.Element | null {
+  const lastPicture = status.ageMs === null ? "No picture yet" : `Last picture ${formatDuration(status.ageMs)} ago`;
+  switch (status.state) {
+    case "gap":
+    case "stalled":
+      return <Notice title={CAUSE_TEXTS[status.cause].title} detail={lastPicture} />;
+    case "waiting_for_keyframe":
+      return <Notice title="Waiting for a keyframe" detail={lastPicture} />;
+    case "unsupported":
+      return <Notice title={status.problem.title} detail={status.problem.advice} />;
+    default:
+      return null;
+  }
+}
+
+const STATE_LABELS: Record<PictureStatus["state"], string> = {
+  live: "Live",
+  still: "Still",
+  starting: "Starting",
+  waiting_for_keyframe: "Not live",
+  gap: "Gap",
+  stalled: "No video",
+  unsupported: "No picture",
+};
+
+function Picture(props: { camera: number; status: PictureStatus; canvas: RefObject<HTMLCanvasElement> }): JSX.Element {
+  const { camera, status } = props;
+  const backend = useBackend();
+  const recentGap = status.state === "live" && status.recentGap;
+  return (
+    <div class="picture" data-camera={camera} data-state={status.state}>
+      <canvas ref={props.canvas} />
+      <StatusNotice status={status} />
+      {recentGap && (
+        <span class="recent-gap">
+          {formatDuration(recentGap.durationMs)} gap: {CAUSE_TEXTS[recentGap.cause].title.toLowerCase()}
+        </span>
+      )}
+      <div class="caption">
+        <span class="name">{backend.getCameraName(camera)}</span>
+        {backend.camerasById.value.get(camera)?.pinned && <span class="tag">Pinned</span>}
+        <span class="state">{STATE_LABELS[status.state]}</span>
+        {status.ageMs !== null && (
+          <span class="age" title="Time since this picture was captured">
+            {formatDuration(status.ageMs)}
+          </span>
+        )}
+      </div>
+    </div>
+  );
+}
+
+/** A hidden page holds no subscription, decoder or picture, so nothing old is there when it returns. */
+export function LivePicture({ camera, isFullSize = false }: { camera: number; isFullSize?: boolean }): JSX.Element {
+  const { client } = useBackend();
+  const canvas = useRef<HTMLCanvasElement>(null);
+  const getDeviceWidth = useDeviceWidth(canvas);
+  const [status, setStatus] = useState(STARTING_STATUS);
+  const isVisible = isPageVisible.value;
+  useLayoutEffect(() => {
+    setStatus(STARTING_STATUS);
+    if (!canvas.current || !isVisible) return;
+    const surface = new Surface(canvas.current, isFullSize ? undefined : getDeviceWidth);
+    const player = new LivePlayer(client, camera, surface, getNowMs);
+    const publishStatus = throttleStatus<PictureStatus>(LIVE_LABEL_INTERVAL_MS, setStatus);
+    const stopLoop = startFrameLoop(() => publishStatus(player.renderFrame()));
+    return () => {
+      stopLoop();
+      player.close();
+    };
+  }, [client, camera, isVisible, isFullSize, getDeviceWidth]);
+  return <Picture camera={camera} status={status} canvas={canvas} />;
+}
+
+function useIsOnScreen(element: RefObject<Element>): boolean {
+  const [isOnScreen, setOnScreen] = useState(false);
+  useLayoutEffect(() => {
+    const observer = new IntersectionObserver((entries) => setOnScreen(entries.at(-1)?.isIntersecting ?? false));
+    if (element.current) observer.observe(element.current);
+    return () => observer.disconnect();
+  }, [element]);
+  return isOnScreen;
+}
+
+/** A keyframe that is refreshed every few seconds while it is on the screen. */
+export function ThumbnailPicture({ camera }: { camera: number }): JSX.Element {
+  const { thumbnails } = useBackend();
+  const canvas = useRef<HTMLCanvasElement>(null);
+  const getDeviceWidth = useDeviceWidth(canvas);
+  const [status, setStatus] = useState(STARTING_STATUS);
+  const isVisible = useIsOnScreen(canvas) && isPageVisible.value;
+  useLayoutEffect(() => {
+    setStatus(STARTING_STATUS);
+    if (!canvas.current || !isVisible) return;
+    const thumbnail = thumbnails.addThumbnail(camera, new Surface(canvas.current, getDeviceWidth));
+    const publishStatus = throttleStatus<PictureStatus>(THUMBNAIL_LABEL_INTERVAL_MS, setStatus);
+    const timer = setInterval(() => publishStatus(thumbnails.getStatus(thumbnail)), THUMBNAIL_CHECK_INTERVAL_MS);
+    return () => {
+      clearInterval(timer);
+      thumbnails.removeThumbnail(thumbnail);
+    };
+  }, [thumbnails, camera, isVisible, getDeviceWidth]);
+  return <Picture camera={camera} status={status} canvas={canvas} />;
+}

@@ -1,0 +1,88 @@
+import type { Signal } from "@preact/signals";
+import type { JSX } from "preact";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import { useBackend } from "../app/backend";
+import { isPageVisible, startFrameLoop, useLatest } from "../app/hooks";
+import { formatDuration, formatTime } from "../app/time_text";
+import { getNowMs } from "../stream/clock";
+import { ArchivePlayer, MIN_TIME_LAPSE_SPEED, type PlaybackStatus } from "../video/archive_player";
+import { CAUSE_TEXTS } from "../video/picture_status";
+import { Surface } from "../video/surface";
+import { Notice, throttleStatus } from "./picture";
+
+const LABEL_INTERVAL_MS = 100;
+
+interface Props {
+  camera: number;
+  /** The position to start from. The player advances it; a change of `seekCount` makes it restart there. */
+  positionUtcMs: Signal<number | null>;
+  seekCount: number;
+  speed: number;
+  isPaused: boolean;
+  /** Called when playback faster than real time runs out of footage. */
+  onEnd: () => void;
+}
+
+function PlaybackNotice({ status }: { status: PlaybackStatus }): JSX.Element | null {
+  const title = status.isIncomplete ? "Archive unavailable" : "No footage";
+  switch (status.state) {
+    case "gap":
+      return <Notice title={title} detail={`Footage resumes at ${formatTime(status.resumeUtcMs)}`} />;
+    case "ended":
+      return (
+        <Notice
+          title={title}
+          detail={status.isIncomplete ? "Too few archive nodes answer" : "Nothing later is saved yet"}
+        />
+      );
+    case "decode_error":
+      return <Notice title={CAUSE_TEXTS.decode_error.title} detail={CAUSE_TEXTS.decode_error.explanation} />;
+    case "unsupported":
+      return <Notice title={status.problem.title} detail={status.problem.advice} />;
+    default:
+      return null;
+  }
+}
+
+export function PlaybackPicture(props: Props): JSX.Element {
+  const { camera, positionUtcMs, seekCount, speed, isPaused } = props;
+  const backend = useBackend();
+  const canvas = useRef<HTMLCanvasElement>(null);
+  const latest = useLatest(props);
+  const [status, setStatus] = useState<PlaybackStatus | null>(null);
+  const isVisible = isPageVisible.value;
+  useLayoutEffect(() => {
+    setStatus(null);
+    const startUtcMs = positionUtcMs.peek();
+    if (!canvas.current || !isVisible || startUtcMs === null) return;
+    const player = new ArchivePlayer(backend.client, camera, startUtcMs, speed, new Surface(canvas.current), getNowMs);
+    const publishStatus = throttleStatus<PlaybackStatus>(LABEL_INTERVAL_MS, setStatus);
+    const stopLoop = startFrameLoop(() => {
+      player.isPaused = latest.current.isPaused;
+      const next = player.renderFrame();
+      positionUtcMs.value = next.positionUtcMs;
+      publishStatus(next);
+      if (next.state === "ended" && speed > 1 && !next.isIncomplete && !player.isPaused) latest.current.onEnd();
+    });
+    return () => {
+      stopLoop();
+      player.close();
+    };
+  }, [backend, camera, positionUtcMs, seekCount, speed, isVisible, latest]);
+
+  const pictureUtcMs = status?.pictureUtcMs ?? null;
+  const mode = isPaused ? "Paused" : speed >= MIN_TIME_LAPSE_SPEED ? `Time-lapse ${speed}×` : `Playback ${speed}×`;
+  return (
+    <div class="picture recorded" data-camera={camera} data-state={status?.state ?? "loading"}>
+      <canvas ref={canvas} />
+      {status && <PlaybackNotice status={status} />}
+      <span class="recorded-time">Recorded {pictureUtcMs !== null && formatTime(pictureUtcMs)}</span>
+      {status?.isIncomplete && <span class="recent-gap">Too few archive nodes answer; footage may be left out</span>}
+      <div class="caption">
+        <span class="name">{backend.getCameraName(camera)}</span>
+        <span class="state">{!status || status.state === "loading" ? "Loading" : mode}</span>
+        {pictureUtcMs !== null && <span class="age">{formatDuration(backend.getUtcMs() - pictureUtcMs)} ago</span>}
+      </div>
+    </div>
+  );
+}

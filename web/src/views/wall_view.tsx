@@ -1,0 +1,101 @@
+import type { JSX } from "preact";
+import { useEffect, useRef, useState } from "preact/hooks";
+import { useBackend } from "../app/backend";
+import { useElementSize, useShortcuts } from "../app/hooks";
+import { setWall, toggleWallCamera, wall } from "../app/navigation";
+import { MAX_WALL_SIZE } from "../app/route";
+import { searchCameras } from "../app/search";
+import { chooseLayout } from "../app/tile_layout";
+import { showToast } from "../app/toast";
+import { CAUSE_TEXTS } from "../video/picture_status";
+import { GroupList } from "./group_list";
+import { LivePicture } from "./picture";
+import { Tile, useTileShortcuts } from "./tile";
+
+const FIRST_WALL_SIZE = 9;
+
+function moveTile(camera: number, offset: number): void {
+  const cameras = wall.value ?? [];
+  const index = cameras.indexOf(camera);
+  const other = cameras[index + offset];
+  if (other !== undefined) setWall(cameras.with(index, other).with(index + offset, camera));
+}
+
+export function WallView(): JSX.Element {
+  const allCameras = useBackend().cameras.value;
+  const area = useRef<HTMLDivElement>(null);
+  const { width, height } = useElementSize(area);
+  const [hasSidebar, setHasSidebar] = useState(true);
+  useShortcuts({ s: () => setHasSidebar(!hasSidebar) });
+  useTileShortcuts(moveTile);
+  useEffect(() => {
+    if (!wall.value && allCameras) setWall(allCameras.slice(0, FIRST_WALL_SIZE).map((camera) => camera.id));
+  }, [allCameras]);
+
+  const cameras = wall.value ?? [];
+  const { columnCount, tileWidth } = chooseLayout(cameras.length, width, height);
+  return (
+    <main class="split">
+      <aside class="sidebar" hidden={!hasSidebar}>
+        <GroupList />
+        <CameraList />
+      </aside>
+      <div class="wall" ref={area} style={{ gridTemplateColumns: `repeat(${columnCount}, ${tileWidth || width}px)` }}>
+        {cameras.map((camera) => (
+          <Tile key={camera} camera={camera}>
+            <LivePicture camera={camera} />
+          </Tile>
+        ))}
+        {wall.value?.length === 0 && <p class="empty">The wall is empty. Choose cameras in the list or on the map.</p>}
+      </div>
+    </main>
+  );
+}
+
+function CameraList(): JSX.Element {
+  const [query, setQuery] = useState("");
+  const matches = searchCameras(useBackend().cameras.value ?? [], query);
+  const cameras = wall.value ?? [];
+  const replaceWall = (next: number[], message: string): void => {
+    setWall(next);
+    showToast(message, () => setWall(cameras));
+  };
+  const handleSearchKey = (event: KeyboardEvent): void => {
+    if (event.key !== "Enter" || !matches[0]) return;
+    const ids = matches.slice(0, MAX_WALL_SIZE).map((camera) => camera.id);
+    if (event.shiftKey) replaceWall(ids, `The wall shows ${ids.length} of ${matches.length} matches.`);
+    else if (!cameras.includes(matches[0].id)) toggleWallCamera(matches[0].id);
+    setQuery("");
+  };
+  return (
+    <section class="camera-list">
+      <h3>
+        Cameras
+        <span class="count">
+          {cameras.length}/{MAX_WALL_SIZE}
+        </span>
+        <button class="quiet" disabled={cameras.length === 0} onClick={() => replaceWall([], "The wall is cleared.")}>
+          Clear
+        </button>
+      </h3>
+      <input
+        type="search"
+        aria-label="Search cameras"
+        placeholder="Search  ( / )"
+        title="Enter adds the first match. Shift+Enter shows all matches."
+        value={query}
+        onInput={(event) => setQuery(event.currentTarget.value)}
+        onKeyDown={handleSearchKey}
+      />
+      <div class="rows">
+        {matches.map(({ id, name, stall_cause }) => (
+          <button key={id} class="row" aria-pressed={cameras.includes(id)} onClick={() => toggleWallCamera(id)}>
+            <span class="name">{name}</span>
+            {stall_cause && <span class="error">{CAUSE_TEXTS[stall_cause].title}</span>}
+          </button>
+        ))}
+        {query && matches.length === 0 && <p class="muted">No camera matches.</p>}
+      </div>
+    </section>
+  );
+}
