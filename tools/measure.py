@@ -81,7 +81,8 @@ def main() -> int:
 
     seeds = list(dict.fromkeys(options.seed or random.sample(range(1000, 1_000_000), options.fresh_seeds)))
     arguments = [] if options.duration_s is None else ["--duration-s", options.duration_s]
-    seed_arguments = {"own": [], **{str(seed): ["--seed", str(seed)] for seed in seeds}}
+    seed_arguments: dict[str, list[str]] = {"own": []}
+    seed_arguments.update((str(seed), ["--seed", str(seed)]) for seed in seeds)
     runs = [Run(scenario, f"{scenario.stem}-{name}", arguments + seed_argument, options.runtime)
             for scenario in options.scenarios for name, seed_argument in seed_arguments.items()]
     results = execute_runs(runs, options, options.keep_history)

@@ -49,11 +49,16 @@ class Result:
         if not self.report:
             sys.exit(f"run {self.run.name} failed; see {self.directory / 'output.log'}")
 
-    def read_events(self, file_pattern: str) -> Iterable[dict[str, Any]]:
-        """Yields the events of the history files that match `file_pattern`. Requires a history that was kept."""
-        for path in sorted((self.directory / "history").glob(file_pattern)):
-            with path.open() as lines:
-                yield from map(json.loads, lines)
+    def read_events(self, file_pattern: str, name: str) -> list[dict[str, Any]]:
+        """Returns the `name` events of the history files that match `file_pattern`. Requires a kept history."""
+        return [event for path in sorted((self.directory / "history").glob(file_pattern))
+                for event in map(json.loads, path.read_text().splitlines()) if event["event"] == name]
+
+    def read_measured_blocks(self) -> list[dict[str, Any]]:
+        """Returns the `captured` events of the measured interval."""
+        interval = self.read_events("testbed*", "interval")[0]
+        return [block for block in self.read_events("camera-*", "captured")
+                if interval["start_us"] <= block["capture_us"] < interval["end_us"]]
 
     def delete_history(self) -> None:
         shutil.rmtree(self.directory / "history", ignore_errors=True)

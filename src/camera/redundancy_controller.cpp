@@ -1,117 +1,124 @@
 #include "camera/redundancy_controller.h"
 
 #include <algorithm>
-#include <boost/math/special_functions/beta.hpp>
+#include <array>
 #include <cmath>
 
 namespace ridgeline {
 namespace {
 
-// Before any feedback, a route without link retries is assumed to be at the limit of promise 4, with 60 ms fades.
-constexpr double kInitialLoss = 0.3;
-constexpr double kInitialBurstiness = 0.016;
-constexpr double kNegligibleLoss = 0.002;
-// Far below the promised 1%, because long fades have a heavier tail than the beta model (journal/mesh.md).
-constexpr double kTargetFailureRate = 0.0001;
-constexpr double kKeyframeTargetFailureRate = 0.00005;
-constexpr double kMaxSendRatio = 8;
-// Leaves 300 ms of the live deadline for the route.
-constexpr Duration kMaxPacingWindow = 1700ms;
-// The send ratio that one more second of latency must save.
+using Adaptation = Switches::Adaptation;
+
+struct Schedule {
+  Duration block_duration;
+  Duration window;
+};
+// The longest leaves 600 ms of the live deadline for the route, on which relays hold frames during fades.
+constexpr std::array<Schedule, 3> kSchedules{{{200ms, 400ms}, {400ms, 800ms}, {667ms, 1400ms}}};
+// The send ratio that one more second of window must save.
 constexpr double kSendRatioPerSecond = 0.25;
-constexpr std::size_t kMaxTrackedBlocks = 64;
+// A shorter block can overtake its predecessor, so a change of schedule must save this much more.
+constexpr double kScheduleChangeCost = 0.03;
+
+// About 0.1% of blocks then fail, a tenth of what promise 4 allows (docs/loss-sweep.md).
+constexpr double kDeviationCount = 3.4;
+constexpr double kKeyframeDeviationCount = 3.55;
+constexpr double kMaxSendRatio = 8;
+// Protects a block that is far smaller than planned.
+constexpr int kExtraSymbolCount = 1;
 constexpr std::size_t kMinSymbolBytes = 528;
+constexpr std::size_t kMaxTrackedBlocks = 256;
+
+// Queues take their share of the live deadline, so the same symbols leave sooner on a loaded route.
+Duration shorten_window(Duration window, double price) {
+  constexpr double kIdlePrice = 2;
+  constexpr double kLoadedPrice = 8;
+  constexpr double kMaxCut = 0.4;
+  const double load = std::clamp((price - kIdlePrice) / (kLoadedPrice - kIdlePrice), 0.0, 1.0);
+  return from_seconds(to_seconds(window) * (1 - kMaxCut * load));
+}
 
 }  // namespace
-
-void RedundancyController::Average::add(double value, double duration_s) {
-  const double decay = std::exp(-duration_s / time_constant_s_);
-  sum_ = sum_ * decay + value;
-  weight_ = weight_ * decay + 1;
-  prior_weight_ *= 0.8;
-}
 
 RedundancyController::RedundancyController(const ProtocolOptions& options)
     : switches_(parse_switches(options)),
       has_link_retries_(options.link_retry_limit != 0),
-      loss_(has_link_retries_ ? 0 : kInitialLoss, 20),
-      burstiness_(has_link_retries_ ? 0 : kInitialBurstiness, 60),
-      loss_per_byte_(0, 30) {}
+      estimator_(has_link_retries_ ? LossModel{} : kPromiseLimit) {}
 
 void RedundancyController::record_sent(BlockId block, int symbol_count, const CodingPlan& plan) {
-  sent_blocks_.push_back({static_cast<std::uint16_t>(block.sequence), symbol_count, plan});
+  sent_blocks_.push_back({static_cast<std::uint16_t>(block.sequence), {.sent_count = symbol_count, .plan = plan}});
+  last_block_duration_ = plan.block_duration;
   if (sent_blocks_.size() > kMaxTrackedBlocks) sent_blocks_.pop_front();
 }
 
 void RedundancyController::handle_report(const ReceptionReport& report) {
   const auto match = std::ranges::find(sent_blocks_, report.sequence, &SentBlock::sequence);
   if (match == sent_blocks_.end()) return;
-  const SentBlock block = *match;
+  LossEstimator::Sample sample = match->sample;
   sent_blocks_.erase(match);
-  if (report.is_congested && switches_.redundancy == Switches::Redundancy::kRadioLoss) return;
+  sample.received_count = report.received_count;
+  sample.isolated_loss_count = report.isolated_loss_count;
+  is_congested_ = report.is_congested && switches_.redundancy == Switches::Redundancy::kRadioLoss;
+  if (is_congested_) return add_congested_sample(sample);
 
-  double loss = std::max(0.0, 1 - static_cast<double>(report.received_count) / block.symbol_count);
-  link_retry_planner_.record_loss(loss);
-  if (has_link_retries_ && !link_retry_planner_.is_loss_persistent()) loss = 0;
+  link_retry_planner_.record_loss(1 - static_cast<double>(sample.received_count) / sample.sent_count);
+  if (has_link_retries_ && !link_retry_planner_.is_loss_persistent()) sample.received_count = sample.sent_count;
+  estimator_.add_sample(sample);
+}
 
-  const double duration_s = to_seconds(block.plan.block_duration);
-  const double window_s = to_seconds(std::max(block.plan.pacing_window, block.plan.block_duration));
-  loss_.add(loss, duration_s);
-  const double mean = loss_.get();
-  burstiness_.add((std::pow(loss - mean, 2) - mean * (1 - mean) / block.symbol_count) * window_s, duration_s);
-  loss_per_byte_.add(report.isolated_loss_count / std::max(1.0, 1.0 * report.received_count) /
-                         static_cast<double>(block.plan.symbol_size),
-                     duration_s);
+// A congested block's loss is an upper bound on the radio's, so it may lower the prior. Otherwise cameras that start
+// together would stay at the prior's send ratio, and keep the route congested with it. Later, taking only the samples
+// that lower the estimate would bias it.
+void RedundancyController::add_congested_sample(const LossEstimator::Sample& sample) {
+  if (has_link_retries_ || !estimator_.is_starting()) return;
+  LossEstimator candidate = estimator_;
+  candidate.add_sample(sample);
+  const LossModel current = estimator_.get_model();
+  const LossModel updated = candidate.get_model();
+  if (updated.mean_log_loss <= current.mean_log_loss && updated.fade_s <= current.fade_s) estimator_ = candidate;
+}
+
+double RedundancyController::get_symbol_loss() const { return -std::expm1(-estimator_.get_model().mean_log_loss); }
+
+CodingPlan RedundancyController::make_plan(double bytes_per_second, double price) const {
+  const bool is_loss_repaired = has_link_retries_ && !link_retry_planner_.is_loss_persistent();
+  CodingPlan plan = is_loss_repaired ? LinkRetryPlanner::make_plan(price) : make_coded_plan(bytes_per_second, price);
+  plan.code = static_cast<CodeKind>(switches_.fountain_code);
+  return plan;
+}
+
+CodingPlan RedundancyController::make_coded_plan(double bytes_per_second, double price) const {
+  LossModel model = is_enabled(Adaptation::kRepairCount) ? estimator_.get_model() : kPromiseLimit;
+  if (!is_enabled(Adaptation::kBurstiness)) model.fade_s = 0;
+  const std::size_t symbol_size = is_enabled(Adaptation::kSymbolSize) ? choose_symbol_size() : kMaxSymbolBytes;
+  const auto compute_send_ratio = [&](const Schedule& schedule, double deviation_count) {
+    const double symbol_count =
+        bytes_per_second * to_seconds(schedule.block_duration) / static_cast<double>(symbol_size);
+    const Duration window = is_enabled(Adaptation::kPacing) ? schedule.window : schedule.block_duration;
+    return model.compute_send_ratio(window, symbol_count, deviation_count);
+  };
+  // A shorter schedule has a higher send ratio, so it waits for the end of congestion.
+  const double change_cost = is_congested_ ? kMaxSendRatio : kScheduleChangeCost;
+  const auto compute_cost = [&](const Schedule& schedule) {
+    return compute_send_ratio(schedule, kDeviationCount) + kSendRatioPerSecond * to_seconds(schedule.window) +
+           (schedule.block_duration == last_block_duration_ ? 0 : change_cost);
+  };
+  const Schedule schedule =
+      is_enabled(Adaptation::kBlockDuration) ? std::ranges::min(kSchedules, {}, compute_cost) : kSchedules[0];
+  return {.block_duration = schedule.block_duration,
+          .symbol_size = symbol_size,
+          .send_ratio = std::min(kMaxSendRatio, compute_send_ratio(schedule, kDeviationCount)),
+          .keyframe_send_ratio = std::min(kMaxSendRatio, compute_send_ratio(schedule, kKeyframeDeviationCount)),
+          .extra_symbol_count = kExtraSymbolCount,
+          .pacing_window = is_enabled(Adaptation::kPacing) ? shorten_window(schedule.window, price) : 0us};
 }
 
 // Maximizes size / (size + overhead) x exp(-loss_per_byte x size), and ignores gains too small to pay for more frames.
 std::size_t RedundancyController::choose_symbol_size() const {
   constexpr double kOverheadBytes = 2.0 * (kSymbolHeaderBytes + kDataFrameOverheadBytes + kFrameOverheadBytes);
-  const double size = std::sqrt(kOverheadBytes / std::max(1e-9, loss_per_byte_.get()));
+  const double size = std::sqrt(kOverheadBytes / std::max(1e-9, estimator_.get_loss_per_byte()));
   return static_cast<std::size_t>(std::clamp<double>(size, kMinSymbolBytes, kMaxSymbolBytes)) / kSymbolSizeUnit *
          kSymbolSizeUnit;
-}
-
-// Models the share of a block's symbols that arrives as beta-distributed, with the measured mean and variance.
-double RedundancyController::compute_send_ratio(Duration window, double source_symbol_count,
-                                                double failure_rate) const {
-  const double delivery = std::clamp(1 - loss_.get(), 0.05, 1 - kNegligibleLoss);
-  const double max_variance = delivery * (1 - delivery);
-  const double estimation_margin = 1 + 4 / (4 + burstiness_.get_sample_count());
-  const double variance = estimation_margin * (std::max(0.0, burstiness_.get()) / to_seconds(window) +
-                                               max_variance * delivery / std::max(1.0, source_symbol_count));
-  const double concentration = std::max(1.0, max_variance / variance - 1);
-  using Policy =
-      boost::math::policies::policy<boost::math::policies::digits10<4>, boost::math::policies::promote_double<false>>;
-  const double quantile =
-      boost::math::ibeta_inv(delivery * concentration, (1 - delivery) * concentration, failure_rate, Policy());
-  return 1 / std::max(quantile, 1 / kMaxSendRatio);
-}
-
-CodingPlan RedundancyController::make_plan(double bytes_per_second, double price) const {
-  CodingPlan plan = LinkRetryPlanner::make_plan(price);
-  plan.code = static_cast<CodeKind>(switches_.fountain_code);
-  if (loss_.get() < kNegligibleLoss) return plan;
-
-  plan.symbol_size = choose_symbol_size();
-  const auto count_symbols = [&](Duration duration) {
-    return bytes_per_second * to_seconds(duration) / static_cast<double>(plan.symbol_size);
-  };
-  double least_cost = std::numeric_limits<double>::max();
-  for (const Duration duration : std::initializer_list<Duration>{200ms, 400ms, 667ms, 1s}) {
-    const Duration window = std::min(2 * duration, kMaxPacingWindow);
-    const double send_ratio = compute_send_ratio(window, count_symbols(duration), kTargetFailureRate);
-    // Among plans at the ratio's cap, the longest loses least.
-    const double cost = send_ratio + (send_ratio < kMaxSendRatio ? kSendRatioPerSecond * to_seconds(window) : 1);
-    if (cost > least_cost) continue;
-    least_cost = cost;
-    plan.block_duration = duration;
-    plan.pacing_window = window;
-    plan.send_ratio = send_ratio;
-  }
-  plan.keyframe_send_ratio =
-      compute_send_ratio(plan.pacing_window, count_symbols(plan.block_duration), kKeyframeTargetFailureRate);
-  return plan;
 }
 
 }  // namespace ridgeline

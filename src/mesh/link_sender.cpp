@@ -13,7 +13,6 @@ constexpr Duration kLinkDownSilence = 600ms;
 constexpr Duration kMaxProbingDuration = 3s;
 // Bounds the delay that probing adds to a fade, as a fraction of the fade.
 constexpr int kInverseProbeBackoff = 6;
-constexpr Duration kWindowRestartSilence = 100ms;
 constexpr std::size_t kRestartWindowSize = 4;
 constexpr Duration kMaxRetryWait = 300ms;
 // A packet waits for a silent neighbor for this fraction of its remaining time to due.
@@ -90,8 +89,8 @@ void LinkSender::handle_ack(MonotonicTime now, const AckFrame& ack, LinkEstimato
   }
   if (resolved_count > 0) estimator.add_data(now, received_count, resolved_count);
   // A fade lets a few probes through. Without retries, the backlog sent on such an answer would be lost for good, so
-  // after a long silence the window restarts small and doubles with each round of acked data.
-  const bool restarts_window = !has_retries_ && get_silence(now) > kWindowRestartSilence;
+  // after a silence in which data was lost, the window restarts small and doubles with each round of acked data.
+  const bool restarts_window = !has_retries_ && get_silence(now) > 0us && received_count < resolved_count;
   window_size_ = restarts_window ? kRestartWindowSize : std::min(kAckWindowSize, window_size_ + received_count);
   is_up_ = true;
   unanswered_since_ = transmissions_.empty() ? kNever : transmissions_.front().departure_time;

@@ -80,8 +80,9 @@ bool MeshNode::send_batch(MonotonicTime now, GatewayId gateway) {
 
   const auto frame_time =
       std::chrono::duration_cast<Duration>(compute_transmission_time(kMaxFrameBytes, radio_.get_rate()));
-  const auto [neighbor, is_detour] =
-      selector_.select(now, *route, *packet, neighbors_, price_.get_utilization() > kSaturatedUtilization, frame_time);
+  // Without retries, whatever is sent into a fade is lost for good.
+  const bool is_saturated = link_retry_limit_ != 0 && price_.get_utilization() > kSaturatedUtilization;
+  const auto [neighbor, is_detour] = selector_.select(now, *route, *packet, neighbors_, is_saturated, frame_time);
   if (!neighbor) return false;
   for (int count = 0; count < kMaxBatchSize && packet && !neighbor->sender.is_window_full(); ++count) {
     if (count > 0 && (is_detour || packet->header.detour_count > 0 || radio_.get_backlog(now) >= kMaxRadioBacklog))

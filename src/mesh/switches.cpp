@@ -25,6 +25,10 @@ void apply_switch(const std::string& name, const std::string& value, Switches& s
   if (name == "link_estimator") return parse_choice(name, value, {"data", "beacon"}, switches.link_estimator);
   if (name == "forwarding") return parse_choice(name, value, {"priced", "greedy"}, switches.forwarding);
   if (name == "redundancy") return parse_choice(name, value, {"radio_loss", "total_loss"}, switches.redundancy);
+  if (name == "disabled_adaptation") {
+    return parse_choice(name, value, {"none", "block_duration", "symbol_size", "repair_count", "burstiness", "pacing"},
+                        switches.disabled_adaptation);
+  }
   if (name == "fountain_code") {
     return parse_choice(name, value, {"dense", "tapered", "robust_soliton", "tuned_binary"}, switches.fountain_code);
   }

@@ -9,6 +9,7 @@ struct Switches {
   enum class LinkEstimator { kData, kBeacon };
   enum class Forwarding { kPriced, kGreedy };
   enum class Redundancy { kRadioLoss, kTotalLoss };
+  enum class Adaptation { kNone, kBlockDuration, kSymbolSize, kRepairCount, kBurstiness, kPacing };
 
   // kBeacon ignores acks. It keeps no per-link data statistics, but costs about 1% more airtime; use it only to
   // compare estimators (journal/mesh.md).
@@ -19,6 +20,9 @@ struct Switches {
   // kTotalLoss counts queue drops as loss too. It learns from every block, but can add load under congestion; use it
   // only to study that feedback loop (journal/mesh.md).
   Redundancy redundancy = Redundancy::kRadioLoss;
+  // Turns off one way in which a camera without link retries adapts to loss. kBlockDuration and kPacing cut latency,
+  // but each value costs airtime or blocks; use them only to measure an adaptation's gain (journal/redundancy.md).
+  Adaptation disabled_adaptation = Adaptation::kNone;
   // A CodeKind. The other codes need less arithmetic and more airtime (journal/fountain-code.md).
   int fountain_code = 0;
 };

@@ -103,25 +103,6 @@ TEST(Durability, WithTwoArchiveNodesDownVideoIsLiveAndNotSaved) {
   EXPECT_EQ(run.get_figure("/saved_ratio"), 0);
 }
 
-TEST(Coding, DecodesAtThirtyPercentSymbolLossWithoutRetransmission) {
-  // A sender pauses during a fade, so longer bursts need a higher link loss for the same symbol loss on the route.
-  const std::vector<std::pair<int, double>> cases{{5, 0.028}, {25, 0.04}, {100, 0.045}, {100, 0.055}};
-  for (const auto& [burst_ms, link_loss] : cases) {
-    const std::string radio =
-        fmt::format("radio={{burst_ms = [{0}, {0}], loss = [{1}, {1}], drift_period_s = 0}}", burst_ms, link_loss);
-    SCOPED_TRACE(radio);
-    const ScenarioRun run(R"(
-      duration_s = 100
-      topology = {layout = "chain", hop_count = 12, camera_count = 3}
-      protocol.link_retry_limit = 0
-      video.bitrate_kbit_s = 500
-      viewers.count = 0)",
-                          {radio});
-    EXPECT_EQ(run.get_check_result().verdicts[3].status, Verdict::Status::kHolds);
-    EXPECT_GE(run.get_figure("/route_symbol_loss/p50"), 0.2);
-  }
-}
-
 TEST(Rerouting, AvoidsFailedRelaysWithoutLoops) {
   for (const char* action : {"kill", "isolate", "one_way_links"}) {
     SCOPED_TRACE(action);

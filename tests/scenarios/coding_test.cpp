@@ -1,0 +1,55 @@
+// Promise 4 and the coding switches, on a 12-hop chain without retransmission.
+#include <fmt/format.h>
+
+#include "scenarios/scenario_run.h"
+
+namespace ridgeline {
+namespace {
+
+constexpr const char* kChain = R"(
+duration_s = 30
+topology = {layout = "chain", hop_count = 12, camera_count = 3}
+protocol.link_retry_limit = 0
+video.bitrate_kbit_s = 500
+viewers.count = 0
+)";
+
+std::string format_links(int burst_ms, double link_loss) {
+  return fmt::format("radio={{burst_ms = [{0}, {0}], loss = [{1}, {1}], drift_period_s = 0}}", burst_ms, link_loss);
+}
+
+TEST(Coding, DecodesAtThirtyPercentSymbolLossWithoutRetransmission) {
+  // A sender pauses during a fade, so longer bursts need a higher link loss for the same symbol loss on the route.
+  for (const auto& [burst_ms, link_loss] : {std::pair{5, 0.028}, {25, 0.046}, {100, 0.078}}) {
+    SCOPED_TRACE(burst_ms);
+    const ScenarioRun run(kChain, {format_links(burst_ms, link_loss), "duration_s=200"});
+    EXPECT_EQ(run.get_check_result().verdicts[3].status, Verdict::Status::kHolds);
+    EXPECT_GE(run.get_figure("/route_symbol_loss/p50"), 0.26);
+    EXPECT_LE(run.get_figure("/camera_send_ratio"), 2.6);
+  }
+}
+
+TEST(Coding, SpendsLittleOnACleanRoute) {
+  const ScenarioRun run(kChain, {format_links(25, 0.001), "video.bitrate_kbit_s=1500", "warmup_s=20"});
+  EXPECT_GE(run.get_figure("/on_time_ratio"), 0.99);
+  EXPECT_LE(run.get_figure("/camera_send_ratio"), 1.3);
+}
+
+TEST(Coding, EveryFountainCodeDeliversWithAndWithoutLinkRetries) {
+  for (const char* code : {"tapered", "robust_soliton", "tuned_binary"}) {
+    for (const int link_retry_limit : {-1, 0}) {
+      SCOPED_TRACE(fmt::format("{}, link_retry_limit {}", code, link_retry_limit));
+      const ScenarioRun run(kChain, {format_links(25, 0.02), fmt::format("protocol.fountain_code={}", code),
+                                     fmt::format("protocol.link_retry_limit={}", link_retry_limit)});
+      EXPECT_GE(run.get_figure("/on_time_ratio"), 0.97);
+    }
+  }
+}
+
+TEST(Coding, LossDrivenRedundancyDelivers) {
+  const ScenarioRun run(kChain, {format_links(25, 0.04), "protocol.redundancy=total_loss"});
+  EXPECT_GE(run.get_figure("/on_time_ratio"), 0.99);
+}
+
+}  // namespace
+}  // namespace ridgeline
