@@ -1,0 +1,110 @@
+#include <nlohmann/json.hpp>
+
+#include "apps/cli.h"
+#include "planning/plan_check.h"
+#include "planning/provision.h"
+#include "planning/report_text.h"
+#include "runtime/program.h"
+
+namespace ridgeline {
+namespace {
+
+constexpr std::size_t kMaxListedNodeCount = 30;
+
+struct PlanOptions {
+  std::filesystem::path sites_path;
+  std::filesystem::path settings_path;
+  bool prints_json = false;
+
+  void add_options(CLI::App& app) {
+    app.add_option("SITES", sites_path, "The site list, as CSV or GeoJSON")->required()->type_name("FILE");
+    app.add_option("--settings", settings_path, "Radio, video and archive settings [settings.toml beside SITES]")
+        ->type_name("FILE");
+    app.add_flag("--json", prints_json, "Print the result as JSON");
+  }
+};
+
+int run_check_plan(const PlanOptions& options, bool is_strict) {
+  const Plan plan = load_plan(options.sites_path, options.settings_path);
+  const PlanCheck check = check_plan(plan);
+  fmt::print("{}",
+             options.prints_json ? make_plan_check_json(plan, check).dump(2) + "\n" : format_plan_check(plan, check));
+  return check.errors.empty() && (!is_strict || check.warnings.empty()) ? 0 : kExitFailure;
+}
+
+void print_actions(const ProvisionResult& result, const std::filesystem::path& output_directory) {
+  std::map<NodeAction, std::vector<std::string>> names_by_action;
+  for (const ProvisionedNode& node : result.nodes) {
+    if (node.action == NodeAction::kNone) continue;
+    names_by_action[node.action].push_back(fmt::format("{} ({})", make_directory_name(node.id), node.label));
+  }
+  fmt::print("Output:   {}\n\n", (output_directory / "nodes").string());
+  if (names_by_action.empty()) fmt::print("No node's files changed.\n");
+  for (const auto& [action, names] : names_by_action) {
+    fmt::print("To {}, {}: {}\n", to_string(action), format_count(names.size(), "node"),
+               format_list(names, kMaxListedNodeCount));
+  }
+  for (const std::string& warning : result.warnings) fmt::print("warning: {}\n", warning);
+}
+
+nlohmann::ordered_json make_actions_json(const ProvisionResult& result) {
+  nlohmann::ordered_json document{{"warnings", result.warnings}};
+  for (const ProvisionedNode& node : result.nodes) {
+    document["nodes"].push_back({{"id", node.label},
+                                 {"node", to_string(node.id)},
+                                 {"directory", make_directory_name(node.id)},
+                                 {"action", to_string(node.action)}});
+  }
+  return document;
+}
+
+struct ProvisionOptions : PlanOptions {
+  std::filesystem::path output_directory;
+  RegistryChanges changes;
+};
+
+int run_provision(const ProvisionOptions& options) {
+  Plan plan = load_plan(options.sites_path, options.settings_path);
+  const std::string inputs = describe_inputs(plan);
+  const ProvisionResult result = provision_nodes(std::move(plan), options.output_directory, options.changes);
+  if (options.prints_json) {
+    fmt::print("{}\n", make_actions_json(result).dump(2));
+  } else {
+    fmt::print("{}", inputs);
+    print_actions(result, options.output_directory);
+  }
+  return 0;
+}
+
+Subcommand::Action define_check_plan(CLI::App& app) {
+  auto options = std::make_shared<PlanOptions>();
+  options->add_options(app);
+  auto is_strict = std::make_shared<bool>(false);
+  app.add_flag("--strict", *is_strict, "Exit with status 1 on a warning too");
+  return [options, is_strict] { return run_check_plan(*options, *is_strict); };
+}
+
+Subcommand::Action define_provision(CLI::App& app) {
+  auto options = std::make_shared<ProvisionOptions>();
+  RegistryChanges& changes = options->changes;
+  options->add_options(app);
+  app.add_option("OUTPUT", options->output_directory, "Created if absent. Use the same one for every run")
+      ->required()
+      ->type_name("DIR");
+  app.add_option("--remove", changes.removed_labels, "Confirm that this site's row was deleted; revokes a camera's key")
+      ->type_name("ID")
+      ->allow_extra_args(false);
+  app.add_option("--new-camera-key", changes.rekeyed_camera_labels, "Replace this camera's key")
+      ->type_name("ID")
+      ->allow_extra_args(false);
+  app.add_flag("--new-mesh-key", changes.replaces_mesh_key, "Replace the key of the cameras, relays and gateways");
+  app.add_flag("--new-wired-key", changes.replaces_wired_key, "Replace the key of the gateways and archive nodes");
+  app.add_flag("--new-keys", changes.replaces_all_keys, "Replace every node's keys and certificates");
+  return [options] { return run_provision(*options); };
+}
+
+const Subcommand kCheckPlan("check-plan", "Check a site list for reach, redundancy and headroom", define_check_plan);
+const Subcommand kProvision("provision", "Write each node's configuration and keys from a site list", define_provision);
+
+}  // namespace
+}  // namespace ridgeline

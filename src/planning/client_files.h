@@ -1,0 +1,16 @@
+// The provisioned files that are not a node's: accounts, the node list, and what the command line and Prometheus read.
+#pragma once
+
+#include "planning/network_map.h"
+
+namespace ridgeline {
+
+// Returns the entries of accounts.toml and the two generated tokens. Creates each of these files that is absent.
+// Throws ConfigError.
+HttpDirectory prepare_accounts(const std::filesystem::path& output_directory);
+
+// Requires prepare_accounts(). `certificates` is empty unless the gateways' certificates are self-signed.
+void write_client_files(const std::filesystem::path& output_directory, const Plan& plan, const NetworkMap& network,
+                        const std::string& certificates);
+
+}  // namespace ridgeline

@@ -1,0 +1,110 @@
+#include "planning/plan.h"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string.hpp>
+
+#include "planning/addresses.h"
+#include "sites/projection.h"
+#include "sites/range_index.h"
+
+namespace ridgeline {
+namespace {
+
+// Below the size of a node's neighbor table.
+constexpr std::size_t kMaxNeighborCount = 1000;
+
+PlannedSite convert_row(SiteRow row, const PlanSettings& settings) {
+  PlannedSite site{std::move(row.site), row.record.require_field("id"), std::move(row.record)};
+  const SiteRecord& record = site.record;
+  site.rate_mbit_s =
+      record.find_number("rate_mbit_s", kMinRateMbitS, kMaxRadioRateMbitS).value_or(settings.rate_mbit_s);
+  if (site.id.role != Role::kCamera) return site;
+  site.bitrate_mbit_s =
+      record.find_number("bitrate_mbit_s", kMinRateMbitS, kMaxVideoRateMbitS).value_or(settings.bitrate_mbit_s);
+  site.video = {.source = record.find_field("video_source").value_or(settings.video_source),
+                .user = record.find_field("video_user").value_or(""),
+                .password = record.find_field("video_password").value_or("")};
+  if (boost::iequals(site.video.source, kSyntheticSourceName)) site.video.source = kSyntheticSourceName;
+  if (const auto problem = find_video_source_problem(site.video.source)) record.throw_error("video_source " + *problem);
+  return site;
+}
+
+void project_plan(Plan& plan) {
+  std::vector<GeographicPosition> positions;
+  for (const PlannedSite& site : plan.sites) {
+    if (has_radio(site.id.role)) positions.push_back(site.geographic_position);
+  }
+  plan.center = find_center(positions);
+  for (PlannedSite& site : plan.sites) {
+    if (has_radio(site.id.role)) site.position = project_position(plan.center, site.geographic_position);
+  }
+}
+
+// Only relays forward, so a link between two cameras or two gateways carries nothing.
+void add_link(std::vector<PlannedSite>& sites, std::uint32_t first, std::uint32_t second) {
+  const Role role = sites[first].id.role;
+  if (first == second || (role == sites[second].id.role && role != Role::kRelay)) return;
+  for (const auto& [from, to] : {std::pair(first, second), std::pair(second, first)}) {
+    std::vector<std::uint32_t>& neighbors = sites[from].neighbors;
+    const auto position = std::ranges::lower_bound(neighbors, to);
+    if (position == neighbors.end() || *position != to) neighbors.insert(position, to);
+    if (neighbors.size() <= kMaxNeighborCount) continue;
+    sites[from].record.throw_error(
+        fmt::format("the site has more than {} neighbors; lower radio.range_km", kMaxNeighborCount));
+  }
+}
+
+void add_listed_links(std::vector<PlannedSite>& sites) {
+  std::multimap<std::string_view, std::uint32_t> indices_by_label;
+  for (std::uint32_t index = 0; index < sites.size(); ++index) {
+    if (has_radio(sites[index].id.role)) indices_by_label.emplace(sites[index].label, index);
+  }
+  for (std::uint32_t index = 0; index < sites.size(); ++index) {
+    const SiteRecord& record = sites[index].record;
+    if (!has_radio(sites[index].id.role) || !record.fields.contains("links")) continue;
+    std::vector<std::string> labels;
+    for (std::string& label : boost::split(labels, record.fields.at("links"), boost::is_any_of(",;|\n"))) {
+      boost::trim(label);
+      if (label.empty()) continue;
+      if (const std::size_t match_count = indices_by_label.count(label); match_count != 1) {
+        record.throw_error(
+            fmt::format(R"(links names "{}", which is the id of {} radio sites; expected 1)", label, match_count));
+      }
+      add_link(sites, index, indices_by_label.find(label)->second);
+    }
+  }
+}
+
+// A site that lists its links has no others by range.
+void add_links_by_range(std::vector<PlannedSite>& sites, double range_m) {
+  RangeIndex range_index(range_m);
+  for (std::uint32_t index = 0; index < sites.size(); ++index) {
+    const PlannedSite& site = sites[index];
+    if (!has_radio(site.id.role) || site.record.fields.contains("links")) continue;
+    for (const std::uint32_t neighbor : range_index.find_sites_in_range(site.position))
+      add_link(sites, index, neighbor);
+    range_index.add_site(index, site.position);
+  }
+}
+
+}  // namespace
+
+std::size_t Plan::count_sites(Role role) const {
+  return std::ranges::count(sites, role, [](const PlannedSite& site) { return site.id.role; });
+}
+
+Plan load_plan(const std::filesystem::path& sites_path, std::filesystem::path settings_path) {
+  const std::filesystem::path default_path = sites_path.parent_path() / "settings.toml";
+  if (settings_path.empty() && std::filesystem::exists(default_path)) settings_path = default_path;
+  SiteTable table = read_site_table(sites_path);
+  Plan plan{.settings = settings_path.empty() ? PlanSettings{} : load_plan_settings(settings_path),
+            .ignored_headings = std::move(table.ignored_headings)};
+  for (SiteRow& row : table.rows) plan.sites.push_back(convert_row(std::move(row), plan.settings));
+  project_plan(plan);
+  add_listed_links(plan.sites);
+  add_links_by_range(plan.sites, plan.settings.range_m);
+  return plan;
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,114 @@
+#include "planning/plan_check.h"
+
+#include <boost/geometry.hpp>
+
+#include "archive/placement.h"
+#include "planning/report_text.h"
+
+namespace ridgeline {
+namespace {
+
+namespace geometry = boost::geometry;
+
+void find_unreachable_sites(const Plan& plan, const Routes& routes, PlanCheck& check) {
+  using Point = geometry::model::point<double, 2, geometry::cs::cartesian>;
+  const auto get_point = [&](std::uint32_t index) {
+    return Point(plan.sites[index].position.x_m, plan.sites[index].position.y_m);
+  };
+  std::vector<std::pair<Point, std::uint32_t>> entries;
+  for (const std::uint32_t index : routes.order) {
+    if (plan.sites[index].id.role != Role::kCamera) entries.emplace_back(get_point(index), index);
+  }
+  const geometry::index::rtree<std::pair<Point, std::uint32_t>, geometry::index::linear<16>> connected_sites(entries);
+  for (std::uint32_t index = 0; index < plan.sites.size(); ++index) {
+    const PlannedSite& site = plan.sites[index];
+    if (routes.hop_counts[index] || !has_radio(site.id.role)) continue;
+    const std::uint32_t nearest = connected_sites.qbegin(geometry::index::nearest(get_point(index), 1))->second;
+    (site.id.role == Role::kCamera ? check.unreachable_cameras : check.unreachable_relays)
+        .push_back({index, nearest, compute_distance_m(site.position, plan.sites[nearest].position)});
+  }
+}
+
+std::vector<SinglePoint> find_single_points(const Plan& plan, const Routes& routes) {
+  const std::vector<std::uint32_t> dominators = find_dominators(plan, routes);
+  std::vector<SinglePoint> points(plan.sites.size());
+  for (std::uint32_t camera = 0; camera < plan.sites.size(); ++camera) {
+    if (plan.sites[camera].id.role != Role::kCamera) continue;
+    for (std::uint32_t site = dominators[camera]; site != kNoSite; site = dominators[site]) {
+      points[site].site = site;
+      points[site].cameras.push_back(camera);
+    }
+  }
+  std::erase_if(points, [](const SinglePoint& point) { return point.cameras.empty(); });
+  std::ranges::stable_sort(points, std::greater{}, [](const SinglePoint& point) { return point.cameras.size(); });
+  return points;
+}
+
+std::size_t count_cameras(const Plan& plan, const Routes& routes) {
+  return std::ranges::count(routes.order, Role::kCamera,
+                            [&](std::uint32_t index) { return plan.sites[index].id.role; });
+}
+
+std::vector<LoadCase> compute_load_cases(const Plan& plan, const Routes& routes) {
+  std::vector<LoadCase> cases{{.bottleneck = find_bottleneck(plan, routes)}};
+  for (const std::uint32_t gateway : std::span(routes.order).first(plan.count_sites(Role::kGateway))) {
+    const Routes remaining_routes = find_routes(plan, gateway);
+    cases.push_back({gateway, count_cameras(plan, routes) - count_cameras(plan, remaining_routes),
+                     find_bottleneck(plan, remaining_routes)});
+  }
+  return cases;
+}
+
+double compute_archive_bytes(const Plan& plan) {
+  double video_mbit_s = 0;
+  for (const PlannedSite& site : plan.sites) video_mbit_s += site.bitrate_mbit_s;
+  const std::size_t node_count = std::max(plan.count_sites(Role::kArchive), archive::kMaxReplicaCount);
+  return video_mbit_s * 1e6 / 8 * to_seconds(plan.settings.archive.retention) * archive::kMaxReplicaCount / node_count;
+}
+
+void add_findings(const Plan& plan, PlanCheck& check) {
+  if (const std::size_t count = check.unreachable_cameras.size()) {
+    check.errors.push_back(format_count(count, "camera") + " without a route to a gateway");
+  }
+  if (const std::size_t count = check.unreachable_relays.size()) {
+    check.warnings.push_back(format_count(count, "relay") + " without a route to a gateway");
+  }
+  if (const std::size_t count = check.single_points.size()) {
+    check.warnings.push_back(format_count(count, "single point") + " of failure");
+  }
+  const auto is_overloaded = [&](const LoadCase& entry) {
+    return entry.bottleneck.get_load() > plan.settings.max_load;
+  };
+  if (is_overloaded(check.load_cases.front())) {
+    check.errors.emplace_back("the mesh is overloaded with every gateway up");
+  } else if (const std::size_t count = std::ranges::count_if(check.load_cases, is_overloaded)) {
+    check.warnings.push_back(format_count(count, "gateway") + " whose failure overloads the mesh");
+  }
+  const std::size_t archive_count = plan.count_sites(Role::kArchive);
+  if (archive_count < archive::kMaxReplicaCount) {
+    check.warnings.push_back(fmt::format("{}; saving video through the failure of one takes {}",
+                                         format_count(archive_count, "archive node"), archive::kMaxReplicaCount));
+  }
+  const std::uint64_t quota_bytes = plan.settings.archive.quota_bytes;
+  if (quota_bytes != 0 && static_cast<double>(quota_bytes) < check.archive_bytes) {
+    check.warnings.push_back(fmt::format("archive.quota_mib holds {:.0f}% of archive.retention_days",
+                                         std::floor(100.0 * quota_bytes / check.archive_bytes)));
+  }
+}
+
+}  // namespace
+
+PlanCheck check_plan(const Plan& plan) {
+  const Routes routes = find_routes(plan);
+  PlanCheck check{.single_points = find_single_points(plan, routes),
+                  .load_cases = compute_load_cases(plan, routes),
+                  .archive_bytes = compute_archive_bytes(plan)};
+  for (const std::uint32_t index : routes.order) {
+    if (plan.sites[index].id.role == Role::kCamera) check.max_hop_count = *routes.hop_counts[index];
+  }
+  find_unreachable_sites(plan, routes, check);
+  add_findings(plan, check);
+  return check;
+}
+
+}  // namespace ridgeline

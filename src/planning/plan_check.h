@@ -1,0 +1,53 @@
+// What `ridgeline check-plan` finds. Every site is given by its index in Plan::sites.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "planning/capacity.h"
+
+namespace ridgeline {
+
+struct UnreachableSite {
+  std::uint32_t site = 0;
+  // The closest relay or gateway that has a route.
+  std::uint32_t nearest_site = 0;
+  double distance_m = 0;
+};
+
+// A relay or gateway that all routes of `cameras` cross.
+struct SinglePoint {
+  std::uint32_t site = 0;
+  std::vector<std::uint32_t> cameras;
+};
+
+struct LoadCase {
+  // kNoSite if every gateway is up.
+  std::uint32_t failed_gateway = kNoSite;
+  // Those that have a route only while the gateway is up.
+  std::size_t disconnected_camera_count = 0;
+  Bottleneck bottleneck;
+};
+
+struct PlanCheck {
+  std::vector<UnreachableSite> unreachable_cameras;
+  std::vector<UnreachableSite> unreachable_relays;
+  std::uint32_t max_hop_count = 0;
+  // By descending camera count.
+  std::vector<SinglePoint> single_points;
+  // The first has every gateway up.
+  std::vector<LoadCase> load_cases;
+  // The mean for one archive node over the retention period.
+  double archive_bytes = 0;
+
+  // An error loses video while every node works. A warning needs a failure first, or is no loss of live video.
+  std::vector<std::string> errors;
+  std::vector<std::string> warnings;
+};
+
+PlanCheck check_plan(const Plan& plan);
+
+// Long lists are cut short in the text, and complete in the JSON.
+std::string format_plan_check(const Plan& plan, const PlanCheck& check);
+nlohmann::ordered_json make_plan_check_json(const Plan& plan, const PlanCheck& check);
+
+}  // namespace ridgeline

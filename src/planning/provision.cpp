@@ -1,0 +1,181 @@
+#include "planning/provision.h"
+
+#include "planning/certificate.h"
+#include "planning/client_files.h"
+#include "planning/generated_file.h"
+#include "planning/report_text.h"
+#include "runtime/directory_lock.h"
+#include "sites/projection.h"
+
+namespace ridgeline {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kCertificateFileName = "certificate.pem";
+constexpr const char* kPrivateKeyFileName = "private_key.pem";
+constexpr const char* kGeneratedNotice = "# Written by `ridgeline provision`, which overwrites changes.\n";
+
+DataRate convert_megabits(double rate_mbit_s) { return {std::llround(rate_mbit_s * 1e6)}; }
+
+class NodeWriter {
+ public:
+  NodeWriter(const Plan& plan, const Registry& registry, const NetworkMap& network, HttpDirectory accounts)
+      : plan_(plan), registry_(registry), network_(network), http_directory_(std::move(accounts)) {
+    for (const auto& [id, entry] : registry.entries) {
+      if (entry.camera_key) camera_keys_[id.index] = *entry.camera_key;
+      // The API serves a removed camera's footage for as long as it has a site.
+      const bool has_site = id.role == Role::kCamera || (has_radio(id.role) && !entry.is_removed);
+      if (has_site) http_directory_.sites.push_back(entry.site);
+    }
+    for (const auto& [id, gateway] : network.gateways) http_directory_.gateway_urls.push_back(gateway.url);
+  }
+
+  [[nodiscard]] NodeAction write_node(const PlannedSite& site, const fs::path& directory) const {
+    NodeConfigText text = format_node_config(make_config(site));
+    text.node.insert(0, kGeneratedNotice);
+    const NodeConfigText previous{read_generated_file(directory / "node.toml"),
+                                  read_generated_file(directory / "keys.toml")};
+    if (previous.node == text.node && previous.keys == text.keys) return NodeAction::kNone;
+    write_generated_file(directory / "keys.toml", text.keys, FileAccess::kOwner);
+    write_generated_file(directory / "node.toml", text.node, FileAccess::kAll);
+    if (previous.node.empty()) return NodeAction::kInstall;
+    return list_restart_keys(previous, text).empty() ? NodeAction::kReload : NodeAction::kRestart;
+  }
+
+ private:
+  [[nodiscard]] NodeConfig make_config(const PlannedSite& site) const {
+    const PlanSettings& settings = plan_.settings;
+    NodeConfig config{.id = site.id, .data_directory = settings.data_directory / make_directory_name(site.id)};
+    if (has_radio(site.id.role)) add_radio(site, config);
+    if (network_.wired.contains(site.id)) {
+      config.wired = {network_.wired.at(site.id), network_.wired, registry_.wired_key};
+      config.wired.peers.erase(site.id);
+    }
+    if (site.id.role == Role::kGateway) add_gateway(config);
+    if (site.id.role == Role::kArchive) config.archive = settings.archive;
+    if (site.id.role == Role::kCamera) {
+      config.video = site.video;
+      config.video.synthetic.bitrate = convert_megabits(site.bitrate_mbit_s);
+      config.camera_key = camera_keys_.at(site.id.index);
+      config.spool_quota_bytes = settings.spool_quota_bytes;
+    }
+    return config;
+  }
+
+  void add_radio(const PlannedSite& site, NodeConfig& config) const {
+    // Whole metres, so that another machine's rounding changes no file.
+    const auto [x_m, y_m] = project_position(registry_.origin, site.geographic_position);
+    config.mesh = {{std::floor(x_m + 0.5), std::floor(y_m + 0.5)}, registry_.mesh_key, plan_.settings.protocol};
+    config.radio = {network_.radio.at(site.id), convert_megabits(site.rate_mbit_s)};
+    for (const std::uint32_t index : site.neighbors) {
+      const NodeId neighbor = plan_.sites[index].id;
+      config.radio.neighbors[neighbor] = network_.radio.at(neighbor);
+    }
+  }
+
+  void add_gateway(NodeConfig& config) const {
+    const SocketAddress& address = network_.gateways.at(config.id).listen_address;
+    HttpConfig& http = config.http = plan_.settings.http;
+    http.bind_address = address.format_host();
+    http.port = address.get_port();
+    if (http.tls_certificate_file.empty()) {
+      http.tls_certificate_file = kCertificateFileName;
+      http.tls_private_key_file = kPrivateKeyFileName;
+    }
+    http.directory = http_directory_;
+    config.camera_keys = camera_keys_;
+  }
+
+  const Plan& plan_;
+  const Registry& registry_;
+  const NetworkMap& network_;
+  HttpDirectory http_directory_;
+  std::map<CameraId, Key> camera_keys_;
+};
+
+Registry open_registry(const fs::path& path, const fs::path& nodes_directory, GeographicPosition center) {
+  if (fs::exists(path)) return load_registry(path);
+  if (!fs::exists(nodes_directory) || fs::is_empty(nodes_directory)) return make_registry(center);
+  throw ConfigError(fmt::format("{} is missing, but {} is not empty; restore it, or every node gets a new ID and key",
+                                path.string(), nodes_directory.string()));
+}
+
+// Returns the certificates of all gateways.
+std::string write_certificates(const NetworkMap& network, const fs::path& nodes_directory, bool replaces_all,
+                               std::map<NodeId, NodeAction>& actions) {
+  std::string certificates;
+  for (const auto& [id, gateway] : network.gateways) {
+    const fs::path directory = nodes_directory / make_directory_name(id);
+    const std::set<std::string> hosts{gateway.host, network.wired.at(id).format_host()};
+    ServerCertificate server{read_generated_file(directory / kCertificateFileName),
+                             read_generated_file(directory / kPrivateKeyFileName)};
+    if (replaces_all || !is_certificate_usable(server, hosts)) {
+      server = generate_certificate("Ridgeline " + to_string(id), hosts);
+      write_generated_file(directory / kPrivateKeyFileName, server.private_key, FileAccess::kOwner);
+      write_generated_file(directory / kCertificateFileName, server.certificate, FileAccess::kAll);
+      if (actions[id] != NodeAction::kInstall) actions[id] = NodeAction::kRestart;
+    }
+    certificates += server.certificate;
+  }
+  return certificates;
+}
+
+std::vector<std::string> list_warnings(const Plan& plan) {
+  std::vector<std::string> sourceless_cameras;
+  std::vector<std::string> isolated_sites;
+  for (const PlannedSite& site : plan.sites) {
+    if (site.id.role == Role::kCamera && site.video.source.empty()) sourceless_cameras.push_back(site.label);
+    if (has_radio(site.id.role) && site.neighbors.empty()) isolated_sites.push_back(site.label);
+  }
+  std::vector<std::string> warnings;
+  if (!sourceless_cameras.empty()) {
+    warnings.push_back("these cameras will not start without a video_source column, or video.source in the settings: " +
+                       format_list(sourceless_cameras, 10));
+  }
+  if (!isolated_sites.empty()) {
+    warnings.push_back("these sites have no radio link; see `ridgeline check-plan`: " +
+                       format_list(isolated_sites, 10));
+  }
+  if (plan.count_sites(Role::kArchive) == 0)
+    warnings.emplace_back("no site has the role archive, so no video is saved");
+  return warnings;
+}
+
+}  // namespace
+
+std::string_view to_string(NodeAction action) {
+  return std::array{"none", "install", "reload", "restart", "remove"}.at(static_cast<std::size_t>(action));
+}
+
+std::string make_directory_name(NodeId id) { return fmt::format("{}-{}", to_string(id.role), id.index); }
+
+ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, const RegistryChanges& changes) {
+  const FileDescriptor lock = lock_directory(output_directory);
+  const fs::path registry_path = output_directory / "registry.toml";
+  const fs::path nodes_directory = output_directory / "nodes";
+  Registry registry = open_registry(registry_path, nodes_directory, plan.center);
+  update_registry(registry, plan, changes);
+  const NetworkMap network = build_network_map(plan);
+  const NodeWriter writer(plan, registry, network, prepare_accounts(output_directory));
+  // No node file may hold a key or an ID that a later run would not know.
+  save_registry(registry_path, registry);
+
+  std::map<NodeId, NodeAction> actions;
+  for (const PlannedSite& site : plan.sites) {
+    actions[site.id] = writer.write_node(site, nodes_directory / make_directory_name(site.id));
+  }
+  const bool is_self_signed = plan.settings.http.tls_certificate_file.empty();
+  const std::string certificates =
+      is_self_signed ? write_certificates(network, nodes_directory, changes.replaces_all_keys, actions) : "";
+  write_client_files(output_directory, plan, network, certificates);
+
+  ProvisionResult result{.warnings = list_warnings(plan)};
+  for (const auto& [id, entry] : registry.entries) {
+    if (entry.is_removed && fs::remove_all(nodes_directory / make_directory_name(id)) == 0) continue;
+    result.nodes.push_back({id, entry.label, entry.is_removed ? NodeAction::kRemove : actions.at(id)});
+  }
+  return result;
+}
+
+}  // namespace ridgeline

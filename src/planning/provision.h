@@ -1,0 +1,33 @@
+// Writes the files of every node of a plan. docs/deployment.md describes the output directory.
+#pragma once
+
+#include "planning/registry.h"
+
+namespace ridgeline {
+
+// What the operator must do on a node after a run.
+enum class NodeAction : std::uint8_t { kNone, kInstall, kReload, kRestart, kRemove };
+
+std::string_view to_string(NodeAction action);
+
+struct ProvisionedNode {
+  NodeId id;
+  std::string label;
+  NodeAction action = NodeAction::kNone;
+};
+
+struct ProvisionResult {
+  // Sorted by ID.
+  std::vector<ProvisionedNode> nodes;
+  std::vector<std::string> warnings;
+};
+
+// "relay-17": the name of a node's configuration directory and of its data directory.
+std::string make_directory_name(NodeId id);
+
+// Keeps the identities and keys of an earlier run in `output_directory`, and writes only the files that change.
+// Throws ConfigError, before it changes any existing file, or std::system_error.
+ProvisionResult provision_nodes(Plan plan, const std::filesystem::path& output_directory,
+                                const RegistryChanges& changes = {});
+
+}  // namespace ridgeline

@@ -1,0 +1,140 @@
+#include "planning/registry.h"
+
+#include <fcntl.h>
+#include <sodium.h>
+
+#include "config/config_fields.h"
+#include "planning/report_text.h"
+#include "runtime/file_descriptor.h"
+#include "runtime/text_file.h"
+
+namespace ridgeline {
+namespace {
+
+constexpr std::int64_t kFormatVersion = 1;
+
+Key generate_key() {
+  RIDGELINE_CHECK(sodium_init() >= 0);
+  Key key{};
+  randombytes_buf(key.data(), key.size());
+  return key;
+}
+
+void sync_path(const std::filesystem::path& path) {
+  const std::string operation = "cannot sync " + path.string();
+  const FileDescriptor file(check_system_call(::open(path.c_str(), O_RDONLY | O_CLOEXEC), operation));
+  check_system_call(::fsync(file.get()), operation);
+}
+
+// Returns the IDs of the plan's sites.
+std::set<NodeId> register_sites(Registry& registry, Plan& plan) {
+  std::map<std::pair<Role, std::string>, NodeId> ids_by_label;
+  std::map<Role, std::uint32_t> next_indices;
+  for (const auto& [id, entry] : registry.entries) {
+    ids_by_label[{id.role, entry.label}] = id;
+    next_indices[id.role] = id.index + 1;
+  }
+  std::set<NodeId> listed_ids;
+  for (PlannedSite& site : plan.sites) {
+    const Role role = site.id.role;
+    const auto known = ids_by_label.find({role, site.label});
+    site.id = known != ids_by_label.end() ? known->second : NodeId{role, next_indices[role]++};
+    listed_ids.insert(site.id);
+    RegistryEntry& entry = registry.entries[site.id];
+    const auto [latitude, longitude] = site.geographic_position;
+    entry = {.label = site.label,
+             .site = {site.id, site.name, latitude, longitude, site.bearing_degrees, site.field_of_view_degrees},
+             .camera_key = entry.camera_key};
+    if (role == Role::kCamera && !entry.camera_key) entry.camera_key = generate_key();
+  }
+  return listed_ids;
+}
+
+// A mistyped id or a filtered spreadsheet must not revoke cameras, so each removal is confirmed by name.
+void remove_sites(Registry& registry, const std::set<NodeId>& listed_ids, const std::vector<std::string>& labels) {
+  const std::set<std::string> confirmed_labels(labels.begin(), labels.end());
+  std::set<std::string> unmatched_labels = confirmed_labels;
+  std::vector<std::string> missing_sites;
+  for (auto& [id, entry] : registry.entries) {
+    if (listed_ids.contains(id)) continue;
+    unmatched_labels.erase(entry.label);
+    const std::string description = fmt::format(R"({} "{}")", to_string(id.role), entry.label);
+    if (id.role == Role::kGateway || id.role == Role::kArchive) {
+      throw ConfigError(
+          fmt::format("{} is not in the site list. Gateways and archive nodes cannot be removed; restore "
+                      "the row, and give its id to the replacement",
+                      description));
+    }
+    if (!entry.is_removed && !confirmed_labels.contains(entry.label)) missing_sites.push_back(description);
+    entry.is_removed = true;
+    entry.camera_key.reset();
+  }
+  if (!unmatched_labels.empty()) {
+    throw ConfigError(fmt::format(R"(--remove "{}": expected the id of a provisioned site whose row is deleted)",
+                                  *unmatched_labels.begin()));
+  }
+  if (missing_sites.empty()) return;
+  throw ConfigError(fmt::format("provisioned but not in the site list: {}. Restore each row, or pass --remove ID",
+                                format_list(missing_sites, 10)));
+}
+
+void replace_keys(Registry& registry, const RegistryChanges& changes) {
+  if (changes.replaces_mesh_key || changes.replaces_all_keys) registry.mesh_key = generate_key();
+  if (changes.replaces_wired_key || changes.replaces_all_keys) registry.wired_key = generate_key();
+  std::set<std::string> labels(changes.rekeyed_camera_labels.begin(), changes.rekeyed_camera_labels.end());
+  for (auto& [id, entry] : registry.entries) {
+    if (!entry.camera_key) continue;
+    if (labels.erase(entry.label) > 0 || changes.replaces_all_keys) entry.camera_key = generate_key();
+  }
+  if (labels.empty()) return;
+  throw ConfigError(fmt::format(R"(--new-camera-key "{}": no camera in the site list has this id)", *labels.begin()));
+}
+
+}  // namespace
+
+Registry make_registry(GeographicPosition origin) { return {origin, generate_key(), generate_key()}; }
+
+Registry load_registry(const std::filesystem::path& path) {
+  const TomlTable root = parse_secret_file(path);
+  root.require("version", root.find_integer("version", kFormatVersion, kFormatVersion));
+  const auto [latitude, longitude] = root.require("origin", root.find_pair("origin", -180, 180));
+  Registry registry{{latitude, longitude}, read_key(root, "mesh_key"), read_key(root, "wired_key")};
+  for (const TomlTable& table : root.get_tables("site")) {
+    RegistryEntry entry{.label = table.require("id", table.find_string("id")),
+                        .is_removed = table.find_bool("removed").value_or(false),
+                        .site = read_map_site(table)};
+    if (entry.site.id.role == Role::kCamera && !entry.is_removed) entry.camera_key = read_key(table, "camera_key");
+    if (!registry.entries.emplace(entry.site.id, entry).second) table.throw_error("node", "is listed twice");
+  }
+  root.reject_unknown_keys();
+  return registry;
+}
+
+void save_registry(const std::filesystem::path& path, const Registry& registry) {
+  toml::array sites;
+  for (const auto& [id, entry] : registry.entries) {
+    toml::table table = make_map_site_table(entry.site);
+    table.insert("id", entry.label);
+    if (entry.is_removed) table.insert("removed", true);
+    if (entry.camera_key) table.insert("camera_key", format_key(*entry.camera_key));
+    sites.push_back(std::move(table));
+  }
+  const toml::table root{{"version", kFormatVersion},
+                         {"origin", toml::array{registry.origin.latitude, registry.origin.longitude}},
+                         {"mesh_key", format_key(registry.mesh_key)},
+                         {"wired_key", format_key(registry.wired_key)},
+                         {"site", std::move(sites)}};
+  const std::filesystem::path next_path = path.string() + ".next";
+  write_secret_file(next_path,
+                    "# Every node's identity and keys. Keep it secret, and back it up.\n" + format_table(root));
+  sync_path(next_path);
+  std::filesystem::rename(next_path, path);
+  sync_path(path.parent_path());
+}
+
+void update_registry(Registry& registry, Plan& plan, const RegistryChanges& changes) {
+  remove_sites(registry, register_sites(registry, plan), changes.removed_labels);
+  replace_keys(registry, changes);
+}
+
+}  // namespace ridgeline

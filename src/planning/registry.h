@@ -1,0 +1,46 @@
+// The identities and keys of an installation. Everything else that `provision` writes can be written again from these.
+#pragma once
+
+#include "planning/plan.h"
+
+namespace ridgeline {
+
+struct RegistryEntry {
+  // The site list's id column.
+  std::string label;
+  // A removed node keeps its entry, so that no other site gets its ID and a camera's footage keeps its name.
+  bool is_removed = false;
+  MapSite site;
+  // For a camera that is not removed.
+  std::optional<Key> camera_key;
+};
+
+struct Registry {
+  // Of every position_m. It never moves, since a node reads its position only at its start.
+  GeographicPosition origin;
+  Key mesh_key{};
+  Key wired_key{};
+  std::map<NodeId, RegistryEntry> entries;
+};
+
+struct RegistryChanges {
+  // The labels of the sites that were deleted from the site list on purpose.
+  std::vector<std::string> removed_labels;
+  std::vector<std::string> rekeyed_camera_labels;
+  bool replaces_mesh_key = false;
+  bool replaces_wired_key = false;
+  // The mesh key, the wired key, every camera's key and every self-signed certificate.
+  bool replaces_all_keys = false;
+};
+
+Registry make_registry(GeographicPosition origin);
+// Throws ConfigError.
+Registry load_registry(const std::filesystem::path& path);
+// Replaces the file atomically and durably. Throws std::system_error.
+void save_registry(const std::filesystem::path& path, const Registry& registry);
+
+// Registers the new sites of `plan`, and replaces each site's ID with its permanent one. Throws ConfigError if a
+// registered site is missing from the plan and not named in `changes`.
+void update_registry(Registry& registry, Plan& plan, const RegistryChanges& changes);
+
+}  // namespace ridgeline

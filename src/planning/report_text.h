@@ -1,0 +1,37 @@
+// Phrases that the reports of `check-plan` and `provision` share.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <span>
+
+#include "planning/plan.h"
+
+namespace ridgeline {
+
+// "1 camera" or "2 cameras".
+inline std::string format_count(std::size_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
+// "a, b and 7 more".
+inline std::string format_list(std::span<const std::string> items, std::size_t max_count) {
+  if (items.size() <= max_count) return fmt::format("{}", fmt::join(items, ", "));
+  return fmt::format("{} and {} more", fmt::join(items.first(max_count), ", "), items.size() - max_count);
+}
+
+// The lines that say what was read, so that a misnamed column or settings file is noticed.
+inline std::string describe_inputs(const Plan& plan) {
+  const PlanSettings& settings = plan.settings;
+  std::string text = fmt::format(
+      "Sites:    {}, {}, {}, {}\nSettings: {}: range {:g} km, radios {:g} Mbit/s, video {:g} Mbit/s\n",
+      format_count(plan.count_sites(Role::kCamera), "camera"), format_count(plan.count_sites(Role::kRelay), "relay"),
+      format_count(plan.count_sites(Role::kGateway), "gateway"),
+      format_count(plan.count_sites(Role::kArchive), "archive node"),
+      settings.path.empty() ? "defaults (no settings.toml)" : settings.path.string(), settings.range_m / 1000,
+      settings.rate_mbit_s, settings.bitrate_mbit_s);
+  if (plan.ignored_headings.empty()) return text;
+  return text + fmt::format("Ignored columns: {}\n", fmt::join(plan.ignored_headings, ", "));
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,65 @@
+#include "planning/settings.h"
+
+#include "config/config_fields.h"
+#include "planning/addresses.h"
+
+namespace ridgeline {
+namespace {
+
+// The path is resolved on the node, so the settings file's directory does not apply.
+void read_node_path(const TomlTable& table, std::string_view key, std::filesystem::path& path) {
+  const std::optional<std::string> text = table.find_string(key);
+  if (!text) return;
+  if (!text->starts_with('/')) table.throw_error(key, "must be an absolute path on the node");
+  path = *text;
+}
+
+void read_radio(const TomlTable& table, PlanSettings& settings) {
+  if (const auto range_km = table.find_number("range_km", 0.001, 1000)) settings.range_m = *range_km * 1000;
+  settings.rate_mbit_s =
+      table.find_number("rate_mbit_s", kMinRateMbitS, kMaxRadioRateMbitS).value_or(settings.rate_mbit_s);
+  settings.max_load = table.find_number("max_load", 0.01, 1).value_or(settings.max_load);
+  if (const auto loss = table.find_pair("loss", 0, 0.95)) {
+    if (loss->front() > loss->back()) table.throw_error("loss", "must be [minimum, maximum]");
+    std::tie(settings.min_loss, settings.max_loss) = std::pair(loss->front(), loss->back());
+  }
+}
+
+void read_video(const TomlTable& table, PlanSettings& settings) {
+  settings.bitrate_mbit_s =
+      table.find_number("bitrate_mbit_s", kMinRateMbitS, kMaxVideoRateMbitS).value_or(settings.bitrate_mbit_s);
+  settings.video_source = table.find_string("source").value_or("");
+  if (const auto problem = find_video_source_problem(settings.video_source)) table.throw_error("source", *problem);
+  read_spool_quota(table, settings.spool_quota_bytes);
+}
+
+void read_http(const TomlTable& table, HttpConfig& http) {
+  read_http_settings(table, http);
+  if (const auto text = table.find_string("bind_address")) {
+    const std::optional<SocketAddress> address = parse_address(*text, 1);
+    if (!address || address->get_port() != 1) table.throw_error("bind_address", "must be an IP address, with no port");
+    http.bind_address = address->format_host();
+  }
+  read_node_path(table, "console_directory", http.console_directory);
+  read_node_path(table, "tls_certificate_file", http.tls_certificate_file);
+  read_node_path(table, "tls_private_key_file", http.tls_private_key_file);
+  if (http.tls_certificate_file.empty() != http.tls_private_key_file.empty()) {
+    table.throw_error("tls_certificate_file", "and tls_private_key_file must be set together");
+  }
+}
+
+}  // namespace
+
+PlanSettings load_plan_settings(const std::filesystem::path& path) {
+  const TomlTable root = TomlTable::parse_file(path);
+  PlanSettings settings{.path = path, .protocol = read_protocol_options(root.get_table("protocol"))};
+  read_node_path(root, "data_directory", settings.data_directory);
+  read_radio(root.get_table("radio"), settings);
+  read_video(root.get_table("video"), settings);
+  read_http(root.get_table("http"), settings.http);
+  read_archive_settings(root.get_table("archive"), settings.archive);
+  root.reject_unknown_keys();
+  return settings;
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,38 @@
+// The settings that all sites of an installation share. docs/deployment.md describes every key.
+#pragma once
+
+#include "config/node_config.h"
+
+namespace ridgeline {
+
+inline constexpr double kMinRateMbitS = 0.001;
+inline constexpr double kMaxRadioRateMbitS = 100'000;
+inline constexpr double kMaxVideoRateMbitS = 100;
+
+struct PlanSettings {
+  // Empty if there is no settings file.
+  std::filesystem::path path;
+
+  double range_m = 3200;
+  double rate_mbit_s = 60;
+  // A link's mean loss at length 0 and at `range_m`.
+  double min_loss = 0.05;
+  double max_loss = 0.40;
+  // The share of the capacity bound that video may take.
+  double max_load = 0.6;
+  double bitrate_mbit_s = 1.5;
+
+  ProtocolOptions protocol;
+  std::string video_source;
+  std::uint64_t spool_quota_bytes = CameraConfig{}.spool_quota_bytes;
+  // Without TLS files, each gateway gets a self-signed certificate. An empty bind_address is the wired address.
+  HttpConfig http{.bind_address = "", .console_directory = "/usr/share/ridgeline/console"};
+  ArchiveConfig archive;
+  // Holds a directory for each camera and archive node.
+  std::filesystem::path data_directory = "/var/lib/ridgeline";
+};
+
+// Throws ConfigError.
+PlanSettings load_plan_settings(const std::filesystem::path& path);
+
+}  // namespace ridgeline

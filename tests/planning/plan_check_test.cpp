@@ -1,0 +1,153 @@
+#include "planning/plan_check.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+#include <random>
+
+#include "planning/plan_fixture.h"
+
+namespace ridgeline {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using Json = nlohmann::ordered_json;
+
+const std::filesystem::path kExamples = std::filesystem::path(RIDGELINE_SOURCE_DIRECTORY) / "examples";
+constexpr const char* kLosslessRadios = "radio = {loss = [0, 0], rate_mbit_s = 10}";
+
+class PlanCheckTest : public PlanFixture {
+ protected:
+  [[nodiscard]] Json check_sites(const std::string& sites, const std::string& settings = "") const {
+    const Plan plan = make_plan(sites, settings);
+    return make_plan_check_json(plan, check_plan(plan));
+  }
+
+  // Sparse enough for dead ends and single routes.
+  [[nodiscard]] Plan make_random_plan(std::uint32_t seed, int relay_count, int camera_count, double side_deg) const {
+    std::mt19937 random(seed);
+    std::uniform_real_distribution<double> coordinate(0, side_deg);
+    std::string sites = "id,role,lat,lon\n";
+    for (int index = 0; index < 2 + relay_count + camera_count; ++index) {
+      const char* role = index < 2 ? "gateway" : index < 2 + relay_count ? "relay" : "camera";
+      const double latitude = coordinate(random);
+      sites += fmt::format("{},{},{},{}\n", index, role, latitude, coordinate(random));
+    }
+    return make_plan(sites, kLosslessRadios);
+  }
+};
+
+TEST_F(PlanCheckTest, TheManualShowsTheExamplesReport) {
+  Plan plan = load_plan(kExamples / "sites.csv");
+  plan.settings.path = "settings.toml";
+  EXPECT_THAT(read_text_file(kExamples / "../docs/deployment.md"),
+              HasSubstr(format_plan_check(plan, check_plan(plan))));
+}
+
+TEST_F(PlanCheckTest, TheExampleSettingsAreTheDefaults) {
+  const auto get_values = [](const PlanSettings& settings) {
+    return std::tuple(settings.range_m, settings.rate_mbit_s, settings.min_loss, settings.max_loss, settings.max_load,
+                      settings.bitrate_mbit_s, settings.spool_quota_bytes, settings.archive.retention,
+                      settings.archive.quota_bytes);
+  };
+  EXPECT_EQ(get_values(load_plan_settings(kExamples / "settings.toml")), get_values({}));
+}
+
+TEST_F(PlanCheckTest, ACameraDoesNotRelayForAnother) {
+  const Json result = check_sites("id,role,lat,lon\ng,gateway,0,0\nnear,camera,0,0.02\nfar,camera,0,0.04");
+  EXPECT_EQ(result["unreachable_cameras"],
+            Json::parse(R"([{"id": "far", "nearest_connected_id": "g", "distance_m": 4453}])"));
+  EXPECT_THAT(result["errors"], ElementsAre("1 camera without a route to a gateway"));
+}
+
+TEST_F(PlanCheckTest, ARouteBeyondTheHopLimitIsNoRoute) {
+  std::string sites = "id,role,lat,lon\ng,gateway,0,0\nlast,camera,0.02,1.9\nbeyond,camera,0.02,1.94\n";
+  for (int hop = 1; hop <= 100; ++hop) sites += fmt::format("{},relay,0,{}\n", hop, hop * 0.02);
+  const Json result = check_sites(sites, "radio.range_km = 3");
+  EXPECT_EQ(result["max_hop_count"], 96);
+  ASSERT_EQ(result["unreachable_cameras"].size(), 1);
+  EXPECT_EQ(result["unreachable_cameras"][0]["id"], "beyond");
+}
+
+TEST_F(PlanCheckTest, ListedLinksReplaceThoseByRange) {
+  const Json result = check_sites(
+      "id,role,lat,lon,links\ng,gateway,0,0\nr,relay,0,0.01\ndistant,camera,0,0.5,r\n"
+      "hidden,camera,0,0.01,valley\nvalley,relay,0,0.02,hidden");
+  EXPECT_EQ(result["single_points_of_failure"][1]["cameras"], Json{"distant"});
+  EXPECT_EQ(result["unreachable_cameras"][0]["id"], "hidden");
+  EXPECT_EQ(result["unreachable_relays"][0]["id"], "valley");
+}
+
+TEST_F(PlanCheckTest, SinglePointsAreExactlyTheSitesWhoseFailureDisconnectsACamera) {
+  std::size_t point_count = 0;
+  for (std::uint32_t seed = 0; seed < 40; ++seed) {
+    const Plan plan = make_random_plan(seed, 70, 30, 0.18);
+    const Routes routes = find_routes(plan);
+    std::map<std::uint32_t, std::vector<std::uint32_t>> expected;
+    for (std::uint32_t failed = 0; failed < 72; ++failed) {
+      const Routes remaining = find_routes(plan, failed);
+      for (std::uint32_t camera = 72; camera < plan.sites.size(); ++camera) {
+        if (routes.hop_counts[camera] && !remaining.hop_counts[camera]) expected[failed].push_back(camera);
+      }
+    }
+    std::map<std::uint32_t, std::vector<std::uint32_t>> actual;
+    for (const SinglePoint& point : check_plan(plan).single_points) actual[point.site] = point.cameras;
+    EXPECT_EQ(actual, expected) << "seed " << seed;
+    point_count += expected.size();
+  }
+  EXPECT_GT(point_count, 100);
+}
+
+// With lossless links, a set of transmitters is a cut, and it carries 10 Mbit/s for each of them.
+TEST_F(PlanCheckTest, TheBottleneckIsTheTightestOfAllCuts) {
+  for (std::uint32_t seed = 0; seed < 30; ++seed) {
+    const Plan plan = make_random_plan(seed, 8, 20, 0.07);
+    const Routes routes = find_routes(plan);
+    double expected_load = 0;
+    for (std::uint32_t relay_set = 0; relay_set < 256; ++relay_set) {
+      Plan cut_plan = plan;
+      for (std::uint32_t relay = 0; relay < 8; ++relay) {
+        if ((relay_set >> relay & 1) != 0) cut_plan.sites[2 + relay].neighbors.clear();
+      }
+      const Routes remaining = find_routes(cut_plan);
+      double video_mbit_s = 0;
+      for (std::uint32_t camera = 10; camera < plan.sites.size(); ++camera) {
+        if (routes.hop_counts[camera]) expected_load = std::max(expected_load, 0.15);
+        if (routes.hop_counts[camera] && !remaining.hop_counts[camera]) video_mbit_s += 1.5;
+      }
+      if (relay_set != 0) expected_load = std::max(expected_load, video_mbit_s / 10 / std::popcount(relay_set));
+    }
+    EXPECT_NEAR(find_bottleneck(plan, routes).get_load(), expected_load, 1e-6) << "seed " << seed;
+  }
+}
+
+TEST_F(PlanCheckTest, ReportsAGatewayWhoseFailureOverloadsTheRest) {
+  const Json result = check_sites(
+      "id,role,lat,lon,links,bitrate_mbit_s,rate_mbit_s\ng1,gateway,0,0,r1\ng2,gateway,0,0,r2\n"
+      "r1,relay,0,0,c1;c2,,20\nr2,relay,0,0,c1;c2\nc1,camera,0,0,r1,\"4,5\"\nc2,camera,0,0,r1,3.5",
+      kLosslessRadios);
+  EXPECT_DOUBLE_EQ(result["load_cases"][0]["load"], 0.45);
+  const Json& outage = result["load_cases"][1];
+  EXPECT_EQ(outage["gateway_down"], "g1");
+  EXPECT_DOUBLE_EQ(outage["load"], 0.8);
+  EXPECT_DOUBLE_EQ(outage["headroom"], -0.25);
+  EXPECT_EQ(outage["bottleneck"]["senders"], Json{"r2"});
+  EXPECT_THAT(result["errors"], testing::IsEmpty());
+  EXPECT_THAT(result["warnings"], Contains("1 gateway whose failure overloads the mesh"));
+}
+
+TEST_F(PlanCheckTest, ALongLinkCarriesLessAndOverloadIsAnError) {
+  const Json result = check_sites("id,role,lat,lon,links\ng,gateway,0,0\nc,camera,0,0.1,g\na,archive",
+                                  "radio.rate_mbit_s = 4\narchive.quota_mib = 231_743");
+  EXPECT_DOUBLE_EQ(result["load_cases"][0]["bottleneck"]["capacity_mbit_s"], 2.4);
+  EXPECT_EQ(result["load_cases"][1]["disconnected_camera_count"], 1);
+  EXPECT_THAT(result["errors"], ElementsAre(HasSubstr("overloaded")));
+  EXPECT_EQ(result["archive_bytes_per_node"], 486'000'000'000);
+  EXPECT_THAT(result["warnings"], ElementsAre("1 single point of failure", HasSubstr("1 archive node;"),
+                                              "archive.quota_mib holds 50% of archive.retention_days"));
+}
+
+}  // namespace
+}  // namespace ridgeline

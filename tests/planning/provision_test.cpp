@@ -1,0 +1,206 @@
+#include "planning/provision.h"
+
+#include <fmt/format.h>
+
+#include <regex>
+
+#include "gateway/http/credentials.h"
+#include "planning/certificate.h"
+#include "planning/plan_fixture.h"
+
+namespace ridgeline {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+const std::string kHeader = "id,role,lat,lon,video_user,video_password\n";
+const std::string kFirstCamera = "c1,camera,0,0.04,lookout,\"p@ss\"\"word\"\n";
+const std::string kOtherSites =
+    "g1,gateway,0,0\nr1,relay,0,0.02\nc2,camera,0.02,0.02\na1,archive\na2,archive\na3,archive\n";
+const std::string kSites = kHeader + kFirstCamera + kOtherSites;
+const std::string kSettings = "video.source = 'rtsp://192.0.2.1/stream'\n";
+
+auto throws_config_error(const std::string& text) { return testing::ThrowsMessage<ConfigError>(HasSubstr(text)); }
+
+class ProvisionTest : public PlanFixture {
+ protected:
+  // Returns the actions, such as "reload relay-0".
+  std::vector<std::string> provision_sites(const std::string& sites, const RegistryChanges& changes = {},
+                                           const std::string& settings = kSettings) {
+    std::vector<std::string> actions;
+    for (const ProvisionedNode& node : provision_nodes(make_plan(sites, settings), output_directory, changes).nodes) {
+      if (node.action == NodeAction::kNone) continue;
+      actions.push_back(fmt::format("{} {}", to_string(node.action), make_directory_name(node.id)));
+    }
+    return actions;
+  }
+  [[nodiscard]] NodeConfig load_node(const std::string& name) const {
+    return load_node_config(output_directory / "nodes" / name / "node.toml");
+  }
+  [[nodiscard]] std::map<fs::path, std::string> read_files() const {
+    std::map<fs::path, std::string> files;
+    for (const fs::directory_entry& entry : fs::recursive_directory_iterator(output_directory)) {
+      if (entry.is_regular_file()) files[entry.path()] = read_text_file(entry.path());
+    }
+    return files;
+  }
+
+  fs::path output_directory = directory.get_path() / "output";
+};
+
+TEST_F(ProvisionTest, WritesFilesThatAgreeWithEachOther) {
+  EXPECT_EQ(provision_sites(kSites).size(), 7);
+  const NodeConfig camera = load_node("camera-0");
+  const NodeConfig relay = load_node("relay-0");
+  const NodeConfig gateway = load_node("gateway-0");
+  const NodeConfig archive = load_node("archive-2");
+  EXPECT_EQ(camera.radio.neighbors, (AddressBook{{relay.id, relay.radio.listen_address}}));
+  EXPECT_EQ(relay.radio.neighbors.at(camera.id), camera.radio.listen_address);
+  EXPECT_NEAR(compute_distance_m(camera.mesh.position, gateway.mesh.position), 4453, 1);
+  EXPECT_EQ(camera.video.password, "p@ss\"word");
+  EXPECT_EQ(camera.mesh.mesh_key, gateway.mesh.mesh_key);
+  EXPECT_EQ(camera.camera_key, gateway.camera_keys.at(0));
+  EXPECT_EQ(archive.wired.key, gateway.wired.key);
+  EXPECT_EQ(gateway.wired.peers.at(archive.id), archive.wired.listen_address);
+  EXPECT_EQ((std::set{camera.camera_key, gateway.camera_keys.at(1), relay.mesh.mesh_key, archive.wired.key}).size(), 4);
+  EXPECT_THAT(gateway.http.directory.users, IsEmpty());
+  EXPECT_THAT(gateway.http.directory.gateway_urls, ElementsAre("https://10.80.0.1:8443"));
+}
+
+TEST_F(ProvisionTest, OnlyTheOwnerCanReadASecret) {
+  provision_sites(kSites);
+  const std::string token = read_text_file(output_directory / "operator.token").substr(0, 40);
+  const std::regex secret("[0-9a-f]{64}|p@ss|PRIVATE KEY|" + token);
+  int secret_file_count = 0;
+  for (const auto& [path, text] : read_files()) {
+    if (!std::regex_search(text, secret)) continue;
+    ++secret_file_count;
+    EXPECT_EQ(fs::status(path).permissions(), fs::perms::owner_read | fs::perms::owner_write) << path;
+  }
+  EXPECT_GE(secret_file_count, 11);
+}
+
+TEST_F(ProvisionTest, AnotherInstallationSharesNoKey) {
+  provision_sites(kSites);
+  const NodeConfig first = load_node("gateway-0");
+  output_directory += "-2";
+  provision_sites(kSites);
+  const NodeConfig second = load_node("gateway-0");
+  EXPECT_NE(first.mesh.mesh_key, second.mesh.mesh_key);
+  EXPECT_NE(first.http.directory.tokens.at(0).token_hash, second.http.directory.tokens.at(0).token_hash);
+}
+
+TEST_F(ProvisionTest, SortingTheRowsChangesNoNode) {
+  provision_sites(kSites);
+  const auto files = read_files();
+  EXPECT_THAT(provision_sites(kSites), IsEmpty());
+  EXPECT_EQ(read_files(), files);
+  EXPECT_THAT(provision_sites(kHeader + kOtherSites + kFirstCamera), IsEmpty());
+}
+
+TEST_F(ProvisionTest, NewSitesKeepTheOthersIdentitiesKeysAndPositions) {
+  provision_sites(kSites);
+  const Key first_key = load_node("camera-0").camera_key;
+  EXPECT_THAT(
+      provision_sites(kHeader + "c0,camera,-0.04,0.02\nr0,relay,-0.02,0.02\n" + kFirstCamera + kOtherSites),
+      ElementsAre("reload relay-0", "install relay-1", "reload camera-0", "install camera-2", "reload gateway-0"));
+  EXPECT_EQ(load_node("camera-0").camera_key, first_key);
+  EXPECT_EQ(load_node("gateway-0").camera_keys.at(2), load_node("camera-2").camera_key);
+}
+
+TEST_F(ProvisionTest, ARemovedCameraLosesItsKeyAndKeepsItsIdAndSite) {
+  provision_sites(kSites);
+  const Key revoked_key = load_node("camera-0").camera_key;
+  const auto files = read_files();
+  EXPECT_THAT([&] { provision_sites(kHeader + kOtherSites); }, throws_config_error(R"(camera "c1". Restore each row)"));
+  EXPECT_EQ(read_files(), files);
+
+  EXPECT_THAT(provision_sites(kHeader + kOtherSites, {.removed_labels = {"c1"}}),
+              ElementsAre("reload relay-0", "remove camera-0", "reload gateway-0"));
+  const NodeConfig gateway = load_node("gateway-0");
+  EXPECT_FALSE(gateway.camera_keys.contains(0));
+  EXPECT_THAT(gateway.http.directory.sites, testing::Contains(testing::Field(&MapSite::name, "c1")));
+
+  EXPECT_THAT(provision_sites(kHeader + kOtherSites + "c3,camera,0,0.04\n"), testing::Contains("install camera-2"));
+  EXPECT_THAT(provision_sites(kSites + "c3,camera,0,0.04\n"), testing::Contains("install camera-0"));
+  EXPECT_NE(load_node("camera-0").camera_key, revoked_key);
+}
+
+TEST_F(ProvisionTest, ANewKeyRestartsOnlyItsHolders) {
+  provision_sites(kSites);
+  EXPECT_THAT(provision_sites(kSites, {.rekeyed_camera_labels = {"c2"}}),
+              ElementsAre("restart camera-1", "reload gateway-0"));
+  EXPECT_THAT(provision_sites(kSites, {.replaces_mesh_key = true}),
+              ElementsAre("restart relay-0", "restart camera-0", "restart camera-1", "restart gateway-0"));
+  EXPECT_THAT(provision_sites(kSites, {.replaces_wired_key = true}),
+              ElementsAre("restart gateway-0", "restart archive-0", "restart archive-1", "restart archive-2"));
+  const Key camera_key = load_node("camera-0").camera_key;
+  const std::string certificates = read_text_file(output_directory / "gateways.pem");
+  EXPECT_EQ(provision_sites(kSites, {.replaces_all_keys = true}).size(), 7);
+  EXPECT_NE(load_node("camera-0").camera_key, camera_key);
+  EXPECT_NE(read_text_file(output_directory / "gateways.pem"), certificates);
+}
+
+TEST_F(ProvisionTest, RefusesChangesThatWouldLoseAnIdentity) {
+  provision_sites(kSites + "g2,gateway,0.01,0\n");
+  EXPECT_THAT([&] { provision_sites(kSites, {.removed_labels = {"g2"}}); }, throws_config_error("cannot be removed"));
+  const std::string sites = kSites + "g2,gateway,0.01,0\n";
+  EXPECT_THAT([&] { provision_sites(sites, {.removed_labels = {"c1"}}); }, throws_config_error("whose row is deleted"));
+  EXPECT_THAT([&] { provision_sites(sites, {.rekeyed_camera_labels = {"r1"}}); }, throws_config_error("no camera"));
+  fs::remove(output_directory / "registry.toml");
+  EXPECT_THAT([&] { provision_sites(sites); }, throws_config_error("registry.toml is missing"));
+}
+
+TEST_F(ProvisionTest, PassesValidAccountsToTheGateways) {
+  provision_sites(kSites);
+  const fs::path path = output_directory / "accounts.toml";
+  write_secret_file(path, "[[user]]\nname = 'a'\npassword_hash = 'plain text'");
+  EXPECT_THAT([&] { provision_sites(kSites); }, throws_config_error("not an Argon2 hash"));
+  write_secret_file(path, fmt::format("[[token]]\nname = 'a'\ntoken_hash = '{}'", hash_api_token("a")));
+  EXPECT_THAT(provision_sites(kSites), ElementsAre("reload gateway-0"));
+  EXPECT_EQ(load_node("gateway-0").http.directory.tokens.back().role, AccessRole::kViewer);
+}
+
+TEST_F(ProvisionTest, TheCertificateFollowsTheGatewaysUrl) {
+  const auto make_sites = [](const std::string& url) {
+    return "id,role,lat,lon,IP address,Wired address,Gateway URL\ng,gateway,0,0,2001:db8::1,192.0.2.1," + url +
+           "\nc,camera,0,0,[2001:db8::2]:9\na,archive,,,192.0.2.2";
+  };
+  provision_sites(make_sites("https://old.example"));
+  EXPECT_THAT(provision_sites(make_sites("https://New.example")), ElementsAre("restart gateway-0"));
+  const NodeConfig gateway = load_node("gateway-0");
+  EXPECT_EQ(gateway.http.port, 443);
+  EXPECT_EQ(to_string(gateway.radio.neighbors.begin()->second), "[2001:db8::2]:9");
+  EXPECT_EQ(to_string(gateway.wired.peers.begin()->second), "192.0.2.2:7401");
+  const ServerCertificate server{read_text_file(gateway.http.tls_certificate_file),
+                                 read_text_file(gateway.http.tls_private_key_file)};
+  EXPECT_TRUE(is_certificate_usable(server, {"new.example", "192.0.2.1"}));
+  EXPECT_FALSE(is_certificate_usable(server, {"old.example"}));
+}
+
+TEST_F(ProvisionTest, ErrorsNameTheRowAndNeverASecret) {
+  const std::vector<std::array<std::string, 3>> cases{
+      {"address", "192.0.2.1", "sites.csv:2: address is missing"},
+      {"video_source", "rtsp://user:c0ffee@192.0.2.1/", "sites.csv:3: video_source must not contain '@'"},
+      {"video_source", "192.0.2.1", "video_source must be an RTSP URL"},
+      {"links", "g;r9", R"(links names "r9", which is the id of 0 radio sites)"},
+      {"rate_mbit_s", "\"1,200\"", R"("1,200" is ambiguous; write 1.2 or 1200)"},
+      {"bitrate_mbit_s", "1500", "bitrate_mbit_s must be a number in [0.001, 100]"}};
+  for (const auto& test_case : cases) {
+    const std::string sites =
+        fmt::format("id,role,lat,lon,{}\ng,gateway,0,0\nc,camera,0,0,{}", test_case[0], test_case[1]);
+    EXPECT_THAT([&] { provision_sites(sites); },
+                testing::ThrowsMessage<ConfigError>(AllOf(HasSubstr(test_case[2]), Not(HasSubstr("c0ffee")))));
+  }
+  EXPECT_THAT([&] { provision_sites("id,role,lat,lon,ip\ng,gateway,0,0,192.0.2.1\nc,camera,0,0,192.0.2.1:7400"); },
+              throws_config_error("address 192.0.2.1:7400 is already used at"));
+  EXPECT_THAT([&] { provision_sites("id,role,lat,lon,gateway_url\ng,gateway,0,0,http://127.0.0.1\nc,camera,0,0"); },
+              throws_config_error("sites.csv:2: gateway_url must be https://"));
+  EXPECT_THAT([&] { provision_sites(kSites, {}, "radio.range_m = 1"); }, throws_config_error("is an unknown key"));
+}
+
+}  // namespace
+}  // namespace ridgeline
