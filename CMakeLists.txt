@@ -18,6 +18,7 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 ridgeline_add_subdirectories(src)
+add_subdirectory(packaging)
 if(RIDGELINE_BUILD_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)

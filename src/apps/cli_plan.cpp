@@ -53,7 +53,8 @@ nlohmann::ordered_json make_actions_json(const ProvisionResult& result) {
     document["nodes"].push_back({{"id", node.label},
                                  {"node", to_string(node.id)},
                                  {"directory", make_directory_name(node.id)},
-                                 {"action", to_string(node.action)}});
+                                 {"host", node.host},
+{"action", to_string(node.action)}});
   }
   return document;
 }

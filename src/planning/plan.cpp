@@ -24,7 +24,8 @@ PlannedSite convert_row(SiteRow row, const PlanSettings& settings) {
       record.find_number("bitrate_mbit_s", kMinRateMbitS, kMaxVideoRateMbitS).value_or(settings.bitrate_mbit_s);
   site.video = {.source = record.find_field("video_source").value_or(settings.video_source),
                 .user = record.find_field("video_user").value_or(""),
-                .password = record.find_field("video_password").value_or("")};
+                .password = record.find_field("video_password").value_or(""),
+.certificate_sha256 = record.find_field("video_certificate_sha256").value_or("")};
   if (boost::iequals(site.video.source, kSyntheticSourceName)) site.video.source = kSyntheticSourceName;
   if (const auto problem = find_video_source_problem(site.video.source)) record.throw_error("video_source " + *problem);
   return site;
@@ -99,7 +100,7 @@ Plan load_plan(const std::filesystem::path& sites_path, std::filesystem::path se
   if (settings_path.empty() && std::filesystem::exists(default_path)) settings_path = default_path;
   SiteTable table = read_site_table(sites_path);
   Plan plan{.settings = settings_path.empty() ? PlanSettings{} : load_plan_settings(settings_path),
-            .ignored_headings = std::move(table.ignored_headings)};
+            .ignored = std::move(table.ignored)};
   for (SiteRow& row : table.rows) plan.sites.push_back(convert_row(std::move(row), plan.settings));
   project_plan(plan);
   add_listed_links(plan.sites);

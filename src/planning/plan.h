@@ -23,7 +23,7 @@ struct Plan {
   std::vector<PlannedSite> sites;
   // The origin of the sites' positions.
   GeographicPosition center;
-  std::set<std::string> ignored_headings;
+  IgnoredInput ignored;
 
   [[nodiscard]] std::size_t count_sites(Role role) const;
 };

@@ -172,8 +172,12 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
 
   ProvisionResult result{.warnings = list_warnings(plan)};
   for (const auto& [id, entry] : registry.entries) {
-    if (entry.is_removed && fs::remove_all(nodes_directory / make_directory_name(id)) == 0) continue;
-    result.nodes.push_back({id, entry.label, entry.is_removed ? NodeAction::kRemove : actions.at(id)});
+    if (!entry.is_removed) {
+      const AddressBook& addresses = network.wired.contains(id) ? network.wired : network.radio;
+      result.nodes.push_back({id, entry.label, actions.at(id), addresses.at(id).format_host()});
+    } else if (fs::remove_all(nodes_directory / make_directory_name(id)) > 0) {
+      result.nodes.push_back({id, entry.label, NodeAction::kRemove});
+    }
   }
   return result;
 }

@@ -14,6 +14,8 @@ struct ProvisionedNode {
   NodeId id;
   std::string label;
   NodeAction action = NodeAction::kNone;
+  // Its wired address if it has one, and otherwise its radio address. Empty for kRemove.
+  std::string host;
 };
 
 struct ProvisionResult {

@@ -30,8 +30,10 @@ inline std::string describe_inputs(const Plan& plan) {
       format_count(plan.count_sites(Role::kArchive), "archive node"),
       settings.path.empty() ? "defaults (no settings.toml)" : settings.path.string(), settings.range_m / 1000,
       settings.rate_mbit_s, settings.bitrate_mbit_s);
-  if (plan.ignored_headings.empty()) return text;
-  return text + fmt::format("Ignored columns: {}\n", fmt::join(plan.ignored_headings, ", "));
+  const auto& [headings, rows] = plan.ignored;
+  if (!headings.empty()) text += fmt::format("Ignored columns: {}\n", fmt::join(headings, ", "));
+  if (!rows.empty()) text += fmt::format("Ignored rows, which have no role: {}\n", format_list(rows, 10));
+  return text;
 }
 
 }  // namespace ridgeline

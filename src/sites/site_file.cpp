@@ -61,8 +61,8 @@ SiteRecords read_records(const std::filesystem::path& path) {
 }  // namespace
 
 SiteTable read_site_table(const std::filesystem::path& path) {
-  auto [records, ignored_headings] = read_records(path);
-  SiteTable table{.ignored_headings = std::move(ignored_headings)};
+  auto [records, ignored] = read_records(path);
+  SiteTable table{.ignored = std::move(ignored)};
   std::map<Role, std::map<std::string, std::string>> locations_by_id;
   for (SiteRecord& record : records) {
     const Role role = require_role(record);

@@ -15,7 +15,7 @@ struct SiteRow {
 
 struct SiteTable {
   std::vector<SiteRow> rows;
-  std::set<std::string> ignored_headings;
+  IgnoredInput ignored;
 };
 
 // Reads CSV or GeoJSON; docs/deployment.md describes both. Throws ConfigError, which names the line or the feature.

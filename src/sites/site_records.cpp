@@ -44,15 +44,37 @@ std::string find_field_name(const std::string& heading) {
   return found == kFieldNames.end() ? "" : found->second;
 }
 
+// A row of units, totals or notes has no role, and either no coordinates or a sum in their place.
+bool is_annotation(const SiteRecord& record) {
+  const auto has_digit = [&](const char* name) {
+    return record.find_field(name).value_or("").find_first_of("0123456789") != std::string::npos;
+  };
+  const auto is_total = [](const auto& field) { return boost::istarts_with(field.second, "total"); };
+  return !record.fields.contains("role") &&
+         ((!has_digit("latitude") && !has_digit("longitude")) || std::ranges::any_of(record.fields, is_total));
+}
+
 void add_record(SiteRecords& table, SiteRecord record) {
-  if (table.records.size() == kMaxSiteCount) record.throw_error(fmt::format("the limit is {} sites", kMaxSiteCount));
-  table.records.push_back(std::move(record));
+  if (table.records.size() + table.ignored.rows.size() == kMaxSiteCount) {
+    record.throw_error(fmt::format("the limit is {} sites", kMaxSiteCount));
+  }
+  if (is_annotation(record)) {
+    table.ignored.rows.push_back(std::move(record.location));
+  } else {
+    table.records.push_back(std::move(record));
+  }
+}
+
+// Free text is taken as it is.
+bool is_placeholder(const std::string& name, const std::string& value) {
+  const bool is_free_text = name == "id" || name == "name" || name == "video_user" || name == "video_password";
+  return !is_free_text && (value == "-" || boost::iequals(value, "n/a"));
 }
 
 void add_field(SiteRecord& record, const std::string& name, std::string value) {
   boost::replace_all(value, "\u00A0", " ");
   boost::trim(value);
-  if (name.empty() || value.empty() || record.fields.emplace(name, value).second) return;
+  if (name.empty() || value.empty() || is_placeholder(name, value) || record.fields.emplace(name, value).second) return;
   record.throw_error(name + " is given twice");
 }
 
@@ -113,7 +135,7 @@ SiteRecords convert_csv_rows(std::span<const CsvRow> rows, const std::string& fi
   SiteRecords table;
   for (std::size_t column = 0; column < names.size(); ++column) {
     const std::string& heading = rows.front().cells[column];
-    if (names[column].empty() && !heading.empty()) table.ignored_headings.insert(heading);
+    if (names[column].empty() && !heading.empty()) table.ignored.headings.insert(heading);
   }
   for (const CsvRow& row : rows.subspan(1)) {
     if (row.cells == rows.front().cells) continue;
@@ -189,8 +211,8 @@ SiteRecords parse_geojson_sites(const std::string& text, const std::string& file
   try {
     const nlohmann::json document = nlohmann::json::parse(text);
     for (const nlohmann::json& feature : document.at("features")) {
-      location = fmt::format("{}: feature {}", file_name, table.records.size() + 1);
-      add_record(table, convert_feature(feature, location, table.ignored_headings));
+      location = fmt::format("{}: feature {}", file_name, table.records.size() + table.ignored.rows.size() + 1);
+      add_record(table, convert_feature(feature, location, table.ignored.headings));
     }
   } catch (const nlohmann::json::exception& error) {
     throw ConfigError(fmt::format("{}: expected a GeoJSON FeatureCollection of Points: {}", location, error.what()));

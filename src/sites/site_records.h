@@ -25,10 +25,16 @@ struct SiteRecord {
   [[noreturn]] void throw_error(const std::string& message) const;
 };
 
+// The parts of a site file that were skipped, for the operator to confirm.
+struct IgnoredInput {
+  std::set<std::string> headings;
+  // As in SiteRecord::location.
+  std::vector<std::string> rows;
+};
+
 struct SiteRecords {
   std::vector<SiteRecord> records;
-  // The headings that name no column of the product.
-  std::set<std::string> ignored_headings;
+  IgnoredInput ignored;
 };
 
 // Both throw ConfigError.

@@ -66,6 +66,20 @@ TEST(SiteFile, ReadsMinutesSecondsAndHemispheres) {
   }
 }
 
+TEST(SiteFile, ListsTheColumnsAndRowsThatItIgnores) {
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_path() / "sites";
+  write_text_file(path,
+                  "id,role,lat,lon,bearing,Height\n,,deg,deg,deg,m\ng,gateway,45,-120,N/A,9\n-,camera,45,-120,-,9\n"
+                  "Total,,90,-240,,18\nSurveyed on 3 May");
+  const SiteTable table = read_site_table(path);
+  ASSERT_EQ(table.rows.size(), 2);
+  EXPECT_EQ(table.rows[0].site.bearing_degrees, std::nullopt);
+  EXPECT_EQ(table.rows[1].site.name, "-");
+  EXPECT_THAT(table.ignored.headings, testing::ElementsAre("Height"));
+  EXPECT_THAT(table.ignored.rows, testing::ElementsAre(path + ":2", path + ":5", path + ":6"));
+}
+
 TEST(SiteFile, ProjectsAcrossTheAntimeridian) {
   const SiteList list = read_sites("id,role,lat,lon\n1,gateway,0,179.99\n1,camera,0,-179.99");
   EXPECT_NEAR(list.sites[1].position.x_m, 0.02 * 111'320, 1);
@@ -83,6 +97,7 @@ TEST(SiteFile, NamesTheCauseOfEachError) {
       {start + "c,camera,45-01-30,-120", "sites:4: latitude must be in degrees"},
       {start + "c,camera,nan,-120", "sites:4: latitude must be in degrees"},
       {start + "c,camera,45,120", "sites:4: the site is over 1000 km from the one at"},
+      {start + "c,,45,-120", "sites:4: role is missing"},
       {start + "c,camera,45", "sites:4: longitude is missing"},
       {start + "c,camera,45,1,-120,1", "sites:4: the row has 6 cells, but the header has 4"},
       {start + "g,gateway,45,-120", "sites:4: id \"g\" is already used at"},

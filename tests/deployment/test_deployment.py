@@ -1,0 +1,236 @@
+"""Operates an installation as docs/deployment.md and docs/monitoring.md describe."""
+
+import contextlib
+import datetime
+import json
+import re
+import socket
+import tempfile
+import time
+import unittest
+import urllib.parse
+import urllib.request
+from pathlib import Path
+
+from installation import BINARY_DIRECTORY, MAX_CONNECTION_COUNT, Installation, create_networks, run_command, wait_until
+
+ALERTS_PATH = Path(__file__).parents[2] / "packaging/prometheus/alerts.yml"
+PASSWORDS = {"viewer": "viewer-s3cret", "operator": "operator-s3cret"}
+VIDEO_PASSWORD = "camera-s3cret"
+ALL_PROTOCOLS = 3
+
+
+def format_current_time():
+    return datetime.datetime.now(datetime.timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+
+
+def query_prometheus(expression):
+    url = "http://127.0.0.1:9090/api/v1/query?" + urllib.parse.urlencode({"query": expression})
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url) as response:
+        return [sample["metric"] for sample in json.load(response)["data"]["result"]]
+
+
+class DeploymentTest(unittest.TestCase):
+    """The tests share one installation, whose cameras C1 and C2 each test leaves live."""
+
+    @classmethod
+    def setUpClass(cls):
+        create_networks()
+        cls.installation = Installation(Path(cls.enterClassContext(tempfile.TemporaryDirectory())))
+        cls.addClassCleanup(lambda: [cls.installation.stop_process(name) for name in list(cls.installation.processes)])
+        cls.installation.deploy_sites()
+
+    def setUp(self):
+        self.installation.wait_until_live("C1", "C2")
+
+    def tearDown(self):
+        for name, process in self.installation.processes.items():
+            self.assertIsNone(process.poll(), self.installation.get_log_path(name).read_text())
+
+    @contextlib.contextmanager
+    def assert_uninterrupted(self, *sites):
+        """Fails if a viewer of `sites` misses a block or sees a stall."""
+        installation = self.installation
+        log_path = installation.get_log_path("watch")
+        log_path.write_text("")
+
+        def read_events():
+            return [json.loads(line) for line in log_path.read_text().split("\n")[:-1]]
+
+        def are_all_live():
+            return [event.get("state") for event in read_events()[-len(sites):]] == ["live"] * len(sites)
+
+        installation.start_process("watch", BINARY_DIRECTORY / "ridgeline", "watch", "--json", "--endpoints",
+                                   installation.output_directory / "endpoints.json",
+                                   *map(installation.get_index, sites))
+        self.addCleanup(installation.stop_process, "watch")
+        wait_until(are_all_live, "the viewer has pictures")
+        first_index = len(read_events())
+        yield
+        # A gap is reported within 2 s, and each camera's state once a second.
+        expected_count = len(read_events()) + 3 * len(sites)
+        wait_until(lambda: len(read_events()) >= expected_count, "the viewer has reported three more seconds")
+        self.assertEqual([event for event in read_events()[first_index:] if event.get("state") != "live"], [])
+
+    def add_camera(self, site):
+        self.installation.sites[site] = "camera,45.050,-120.03"
+        self.installation.deploy_sites()
+        self.installation.wait_until_live(site)
+
+    def wait_until_saved(self, site):
+        """Returns the query string of a range of footage that starts now."""
+        begin = format_current_time()
+        time.sleep(2)
+        query = f"begin={begin}&end={format_current_time()}"
+        path = f"/cameras/{self.installation.get_index(site)}/timeline?begin={format_current_time()}"
+        time.sleep(1)
+        wait_until(lambda: self.installation.get_json(f"{path}&end={format_current_time()}").get("spans"),
+                   f"the archive has later footage of {site}")
+        return query
+
+    def export_footage(self, site, query, gateway):
+        path = f"/api/v1/cameras/{self.installation.get_index(site)}/export.mp4?{query}"
+
+        def try_export():
+            status, body = self.installation.send_request(path, self.installation.get_operator_token(), gateway)
+            return status == 200 and body
+        return wait_until(try_export, f"{gateway} exports the footage of {site}")
+
+    def log_in(self, name, password):
+        body = json.dumps({"name": name, "password": password}).encode()
+        status, reply = self.installation.send_request("/api/v1/session", method="POST", body=body,
+                                                       headers={"Content-Type": "application/json"})
+        return status, json.loads(reply).get("token")
+
+    def test_adding_a_relay_and_a_camera_interrupts_no_stream(self):
+        installation = self.installation
+        with self.assert_uninterrupted("C1", "C2"):
+            new_sites = {"C-NEW": "camera,45.055,-119.94", "R-NEW": "relay,45.050,-119.97"}
+            installation.sites = new_sites | installation.sites
+            actions = installation.deploy_sites()
+            installation.wait_until_live("C-NEW")
+        self.assertEqual(actions, {"R-NEW": "install", "C-NEW": "install", "R3": "reload", "G1": "reload",
+                                   "G2": "reload"})
+        route = wait_until(lambda: installation.get_camera("C-NEW")["route"], "the route is known")
+        self.assertEqual(route[:2], [f"relay:{installation.get_index(site)}" for site in ("R-NEW", "R3")])
+
+    def test_replacing_a_camera_key_shuts_out_the_old_one_and_interrupts_no_stream(self):
+        installation = self.installation
+        self.add_camera("C-KEY")
+        with self.assert_uninterrupted("C1", "C2"):
+            actions = installation.deploy_sites("--new-camera-key", "C-KEY", skipped_site="C-KEY")
+            wait_until(lambda: not installation.get_camera("C-KEY")["live"], "the old key is refused")
+            installation.apply_action("C-KEY", "restart")
+            installation.wait_until_live("C-KEY")
+        self.assertEqual(actions, {"C-KEY": "restart", "G1": "reload", "G2": "reload"})
+
+    def test_a_new_mesh_key_shuts_out_a_relay_that_is_still_listed(self):
+        installation = self.installation
+        installation.sites |= {"R-OLD": "relay,45.040,-120.05", "C-FAR": "camera,45.040,-120.08"}
+        installation.deploy_sites()
+        installation.wait_until_live("C-FAR")
+        installation.deploy_sites("--new-mesh-key", skipped_site="R-OLD")
+        installation.wait_until_live("C1")
+        outage_query = self.wait_until_saved("C1")
+        self.assertFalse(installation.get_camera("C-FAR")["live"])
+        installation.apply_action("R-OLD", "restart")
+        installation.wait_until_live("C-FAR")
+        timeline_path = f"/cameras/{installation.get_index('C-FAR')}/timeline?{outage_query}"
+        wait_until(lambda: installation.get_json(timeline_path).get("spans"), "the video of the outage is saved")
+
+    def test_no_network_carries_video_in_the_clear(self):
+        video = self.installation.video_path.read_bytes()
+        marker = video[video.index(b"mdat") + 2000:][:16]
+        packets = {"radio": b"", "wired": b""}
+        with socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(ALL_PROTOCOLS)) as capture:
+            deadline = time.monotonic() + 5
+            while time.monotonic() < deadline:
+                packet, (interface, *_) = capture.recvfrom(1 << 17)
+                if (network := interface.rpartition("-")[2]) in packets:
+                    packets[network] += packet
+        for network, captured_bytes in packets.items():
+            self.assertGreater(len(captured_bytes), 2 * len(video), network)
+            self.assertEqual(captured_bytes.count(marker), 0, network)
+        stored_paths = (self.installation.directory / "data/archive-0").rglob("*")
+        self.assertTrue(any(marker in path.read_bytes() for path in stored_paths if path.is_file()))
+
+        with self.installation.open_connection() as connection, contextlib.suppress(ConnectionResetError):
+            connection.sendall(b"GET /healthz HTTP/1.1\r\nHost: gateway\r\n\r\n")
+            self.assertNotIn(b" 200 ", connection.recv(100))
+
+    def test_roles_tokens_and_secrets(self):
+        installation = self.installation
+        self.assertEqual([self.log_in(name, "admin")[0] for name in ("admin", "operator")], [401, 401])
+        for path in ("/api/v1/cameras", "/api/v1/cameras/0/live.ts", "/api/v1/sites", "/metrics"):
+            self.assertEqual(installation.send_request(path)[0], 401, path)
+
+        token_path = installation.directory / "detector.token"
+        accounts = "[[token]]\nname = 'detector'\n" + installation.run_ridgeline("create-token", token_path)
+        for role, password in PASSWORDS.items():
+            accounts += f"[[user]]\nname = '{role}'\nrole = '{role}'\n"
+            accounts += installation.run_ridgeline("hash-password", input=password)
+        (installation.output_directory / "accounts.toml").write_text(accounts)
+        # Nothing listens on this port of the camera's own host, so the node logs its attempts.
+        installation.sites["C-RTSP"] = f"camera,45.050,-120.03,rtsp://127.0.0.1:554/stream,lookout,{VIDEO_PASSWORD}"
+        installation.deploy_sites()
+        tokens = {role: self.log_in(role, password)[1] for role, password in PASSWORDS.items()}
+        tokens["detector"] = token_path.read_text().strip()
+        for name, token in tokens.items():
+            self.assertEqual(installation.send_request(f"/api/v1/cameras?token={token}", gateway="G2")[0], 200)
+            status = installation.send_request("/api/v1/cameras/0/pin", token, method="DELETE")[0]
+            self.assertEqual(status // 100 == 2, name == "operator", f"{name} got {status}")
+
+        (installation.output_directory / "accounts.toml").write_text("")
+        installation.deploy_sites()
+        for token in tokens.values():
+            self.assertEqual(installation.send_request("/api/v1/cameras", token)[0], 401)
+
+        wait_until(lambda: "rtsp://127.0.0.1" in installation.get_log_path("C-RTSP").read_text(), "the camera logs")
+        keys = re.findall("[0-9a-f]{64}", (installation.output_directory / "registry.toml").read_text())
+        for path in [*installation.directory.glob("*.log"), *Path("/proc").glob("[0-9]*/cmdline")]:
+            for secret in [*keys, *tokens.values(), *PASSWORDS.values(), VIDEO_PASSWORD]:
+                self.assertNotIn(secret.encode(), path.read_bytes(), path)
+
+    def test_limits_refuse_a_client_and_interrupt_no_stream(self):
+        installation = self.installation
+        with self.assert_uninterrupted("C1", "C2"):
+            self.assertEqual(installation.send_request("/healthz", headers={"X-Padding": "x" * 17_000})[0], 431)
+            self.assertEqual(installation.send_request("/api/v1/session", method="POST", body=b"x" * 5000)[0], 413)
+            with contextlib.ExitStack() as connections:
+                for _ in range(MAX_CONNECTION_COUNT):
+                    connections.enter_context(installation.open_connection())
+                wait_until(lambda: installation.send_request("/healthz")[0] == 503, "the gateway refuses a client")
+            wait_until(lambda: installation.send_request("/healthz")[0] == 200, "the gateway accepts clients again")
+
+    def test_prometheus_scrapes_the_gateways_and_raises_alerts(self):
+        installation = self.installation
+        for path in ("/healthz", "/readyz"):
+            self.assertEqual(installation.send_request(path)[0], 200)
+        metrics = installation.send_request("/metrics", installation.get_operator_token())[1].decode()
+        run_command("promtool", "check", "metrics", input=metrics)
+        for name in re.findall(r"ridgeline_\w+", ALERTS_PATH.read_text()):
+            self.assertIn(f"# TYPE {name} ", metrics)
+
+        # The generated file, with the repository's rules and without the delays.
+        config_path = installation.output_directory / "prometheus/test.yml"
+        config_path.with_name("alerts.yml").write_text(re.sub(r"for: \w+", "for: 1s", ALERTS_PATH.read_text()))
+        config = config_path.with_name("prometheus.yml").read_text()
+        config_path.write_text(config.replace("/usr/share/ridgeline/prometheus/", "").replace("15s", "1s"))
+        run_command("promtool", "check", "config", config_path)
+        installation.start_process("prometheus", "prometheus", f"--config.file={config_path}",
+                                   f"--storage.tsdb.path={installation.directory}/prometheus",
+                                   "--web.listen-address=127.0.0.1:9090")
+        self.addCleanup(installation.stop_process, "prometheus")
+
+        def get_alerts():
+            samples = query_prometheus('ALERTS{alertstate="firing", name=~"|C1|C2", alertname!~".*Reconciled"}')
+            return {(labels["alertname"], labels.get("name") or labels.get("node")) for labels in samples}
+
+        wait_until(lambda: len(query_prometheus("up == 1")) == 2 and not get_alerts(), "both gateways are scraped")
+        for site in ("C2", "A3"):
+            installation.stop_process(site)
+        expected = {("RidgelineCameraDark", "C2"), ("RidgelineWiredNodeUnreachable", "archive:2")}
+        wait_until(lambda: get_alerts() == expected, f"the alerts are {expected}")
+        for site in ("C2", "A3"):
+            installation.start_node(site)
+        wait_until(lambda: not get_alerts(), "the alerts have ended")
