@@ -1,6 +1,7 @@
 // Little-endian serialization shared by every wire and disk format.
 #pragma once
 
+#include <array>
 #include <bit>
 #include <cstring>
 #include <type_traits>
@@ -23,7 +24,9 @@ class ByteWriter {
   // Writes the low `size_bytes` bytes of `value`.
   template <WireScalar T>
   void write(T value, std::size_t size_bytes = sizeof(T)) {
-    write_bytes({reinterpret_cast<const std::uint8_t*>(&value), size_bytes});
+    // Several times faster than a call to insert() for so few bytes.
+    const auto bytes = std::bit_cast<std::array<std::uint8_t, sizeof(T)>>(value);
+    for (std::size_t index = 0; index < size_bytes; ++index) output_.push_back(bytes[index]);
   }
   template <typename Clock>
   void write_time(std::chrono::time_point<Clock, Duration> time) {

@@ -41,7 +41,12 @@ void RadioEmulator::broadcast(MonotonicTime now, ByteView frame) {
 }
 
 Duration RadioEmulator::get_backlog(MonotonicTime now) const {
-  return std::max(0us, std::chrono::ceil<Duration>(busy_until_) - std::max(0us, clock_.to_testbed(now)));
+  return std::max(0us, std::chrono::ceil<Duration>(busy_until_) - to_testbed_time(now));
+}
+
+Duration RadioEmulator::to_testbed_time(MonotonicTime now) const {
+  if (now != last_conversion_.first) last_conversion_ = {now, std::max(0us, clock_.to_testbed(now))};
+  return last_conversion_.second;
 }
 
 void RadioEmulator::set_rate_factor(double factor) {
@@ -50,7 +55,7 @@ void RadioEmulator::set_rate_factor(double factor) {
 
 std::optional<Duration> RadioEmulator::reserve_airtime(MonotonicTime now, std::size_t size_bytes) {
   RIDGELINE_CHECK(size_bytes > 0 && size_bytes <= kMaxFrameBytes);
-  const std::chrono::nanoseconds queue_time = std::max(0us, clock_.to_testbed(now));
+  const std::chrono::nanoseconds queue_time = to_testbed_time(now);
   const std::size_t airtime_bytes = size_bytes + kFrameOverheadBytes;
   const auto end_time = std::max(busy_until_, queue_time) + compute_transmission_time(airtime_bytes, rate_);
   if (end_time - queue_time > kMaxRadioBacklog) {

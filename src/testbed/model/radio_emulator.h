@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "core/prefetch.h"
 #include "core/radio.h"
 #include "core/random.h"
 #include "testbed/model/link_model.h"
@@ -63,6 +64,11 @@ class RadioEmulator final : public Radio {
   // From NodeFaults::rate_factor. The runtime applies NodeFaults::blocks_frame() itself, at both ends of a link.
   void set_rate_factor(double factor);
 
+  void prefetch_links() const {
+    prefetch_elements(neighbors_);
+    prefetch_elements(links_);
+  }
+  [[nodiscard]] NodeId get_neighbor(std::size_t link_index) const { return neighbors_[link_index]; }
   [[nodiscard]] const RadioSpec& get_spec() const { return spec_; }
   [[nodiscard]] const RadioCounters& get_counters() const { return counters_; }
 
@@ -75,6 +81,7 @@ class RadioEmulator final : public Radio {
     double good_log_survival_per_byte = 0;
   };
 
+  [[nodiscard]] Duration to_testbed_time(MonotonicTime now) const;
   // Returns the time at which the transmission ends, or nothing if the backlog is full.
   std::optional<Duration> reserve_airtime(MonotonicTime now, std::size_t size_bytes);
   void refresh_link(std::size_t link_index, Duration time);
@@ -86,6 +93,8 @@ class RadioEmulator final : public Radio {
   Random random_;
   DataRate rate_;
   std::chrono::nanoseconds busy_until_{};
+  // A node makes many calls with the same `now`.
+  mutable std::pair<MonotonicTime, Duration> last_conversion_{kNever, Duration::max()};
   // A compact copy of LinkSpec::neighbor, for the search in send().
   std::vector<NodeId> neighbors_;
   std::vector<LinkState> links_;

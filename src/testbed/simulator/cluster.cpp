@@ -1,25 +1,21 @@
 #include "testbed/simulator/cluster.h"
 
+#include <boost/container/static_vector.hpp>
+
 namespace ridgeline {
 namespace {
 
 constexpr std::size_t kViewersPerTask = 4;
 
-void prefetch_bytes(ByteView bytes) {
-  constexpr std::size_t kCacheLineBytes = 64;
-  for (std::size_t offset = 0; offset < bytes.size(); offset += kCacheLineBytes) __builtin_prefetch(&bytes[offset]);
-}
-
 }  // namespace
 
 Cluster::Cluster(const Scenario& scenario, const Topology& topology, const std::vector<HostSpec>& hosts,
                  const std::filesystem::path& output_directory, std::size_t thread_count)
-    : medium_(topology, scenario.radio.hop_delay, kMaxRadioBacklog), gateway_count_(topology.gateway_count) {
+    : medium_(topology, scenario.radio.hop_delay), gateway_count_(topology.gateway_count) {
   for (const HostSpec& spec : hosts) {
     SimulatedHost::Config config{spec.id, scenario.seed, output_directory, spec.make_node, spec.first_boot_time};
     if (has_radio(spec.id.role)) {
       config.medium = &medium_;
-      config.site_index = topology.get_site_index(spec.id);
       config.radio_spec = make_radio_spec(scenario, topology, spec.id);
     }
     if (spec.id.role != Role::kRelay && spec.id.role != Role::kCamera) {
@@ -29,7 +25,6 @@ Cluster::Cluster(const Scenario& scenario, const Topology& topology, const std::
     hosts_[spec.id] = std::make_unique<SimulatedHost>(std::move(config));
   }
   for (const Site& site : topology.sites) {
-    site_ids_.push_back(site.id);
     site_hosts_.push_back(&get_host(site.id));
   }
   for (std::size_t region = gateway_count_; region < medium_.get_region_count(); ++region) {
@@ -64,7 +59,7 @@ void Cluster::run_until(Duration end_time) {
 
 void Cluster::run_task(std::size_t task) {
   if (task < gateway_count_) {
-    run_site(*site_hosts_[medium_.get_sites(task).front()], medium_.receive_frames(task, now_, now_), now_);
+    run_site(*site_hosts_[medium_.get_sites(task).front()], medium_.receive_frames(task, now_), now_);
   } else if (task -= gateway_count_; task < wired_tasks_.size()) {
     for (SimulatedHost* host : wired_tasks_[task]) host->run_step(now_);
   } else {
@@ -80,24 +75,41 @@ void Cluster::run_radio_task(RadioTask& task) {
   const Duration last_step = std::min(end_time_, now_ - phase + lookahead - kStep);
   task.next_step = last_step + kStep;
 
-  const std::span arrivals = medium_.receive_frames(task.region, now_, last_step);
+  const std::span arrivals = medium_.receive_frames(task.region, last_step);
   const std::vector<std::uint32_t>& sites = medium_.get_sites(task.region);
+  struct DueSite {
+    SimulatedHost& host;
+    Duration& wake_time;
+    std::span<RadioMedium::Arrival> arrivals;
+  };
+  boost::container::static_vector<DueSite, RadioMedium::kMaxRegionSiteCount> due_sites;
   auto next = arrivals.begin();
   for (std::size_t index = 0; index < sites.size(); ++index) {
     const auto first = next;
-    for (; next != arrivals.end() && next->receiver == sites[index]; ++next) prefetch_bytes(next->frame);
+    while (next != arrivals.end() && next->receiver == sites[index]) ++next;
     if (first == next && task.wake_times[index] > last_step) continue;
-    SimulatedHost& host = *site_hosts_[sites[index]];
-    run_site(host, {first, next}, last_step);
-    task.wake_times[index] = host.get_wake_time();
+    due_sites.push_back({*site_hosts_[sites[index]], task.wake_times[index], {first, next}});
+    due_sites.back().host.prefetch_host();
+  }
+  // Each site's state loads while the site before it runs.
+  for (std::size_t index = 0; index <= due_sites.size(); ++index) {
+    if (index < due_sites.size()) {
+      due_sites[index].host.prefetch_node();
+      for (const RadioMedium::Arrival& arrival : due_sites[index].arrivals) prefetch_elements(arrival.frame.view());
+    }
+    if (index == 0) continue;
+    const DueSite& site = due_sites[index - 1];
+    run_site(site.host, site.arrivals, last_step);
+    site.wake_time = site.host.get_wake_time();
   }
 }
 
-void Cluster::run_site(SimulatedHost& host, std::span<const RadioMedium::Arrival> arrivals, Duration last_step) {
+void Cluster::run_site(SimulatedHost& host, std::span<RadioMedium::Arrival> arrivals, Duration last_step) {
   auto arrival = arrivals.begin();
   for (Duration step = now_; step <= last_step; step += kStep) {
     for (; arrival != arrivals.end() && arrival->time <= step; ++arrival) {
-      host.receive_frame(step, site_ids_[arrival->sender], arrival->frame);
+      host.receive_frame(step, arrival->sender, arrival->frame.view());
+      arrival->frame.release_buffer();
     }
     host.run_step(step);
   }

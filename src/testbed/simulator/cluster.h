@@ -42,7 +42,7 @@ class Cluster {
   void run_task(std::size_t task);
   void run_radio_task(RadioTask& task);
   // Runs the steps from now_ to `last_step`. `arrivals` are the site's own.
-  void run_site(SimulatedHost& host, std::span<const RadioMedium::Arrival> arrivals, Duration last_step);
+  void run_site(SimulatedHost& host, std::span<RadioMedium::Arrival> arrivals, Duration last_step);
 
   Duration now_ = -kStep;
   Duration end_time_{};
@@ -50,7 +50,6 @@ class Cluster {
   WiredFabric fabric_;
   std::map<NodeId, std::unique_ptr<SimulatedHost>> hosts_;
   // Indexed like Topology::sites.
-  std::vector<NodeId> site_ids_;
   std::vector<SimulatedHost*> site_hosts_;
   // The tasks are the gateways, then these groups of hosts without a radio, then the radio tasks.
   std::size_t gateway_count_;

@@ -10,12 +10,16 @@ namespace {
 
 constexpr std::size_t kMaxBufferedFrameCount = 2048;
 constexpr std::uint64_t kMaxOperationsBeforePowerLoss = 6;
+// A relay is larger, but the fields that every frame touches come first.
+constexpr std::size_t kNodePrefetchBytes = 1536;
 
 }  // namespace
 
 SimulatedHost::SimulatedHost(Config config)
     : wake_time_(config.first_boot_time),
       wired_(config.wired),
+      medium_(config.medium),
+      id_(config.id),
       config_(std::move(config)),
       random_(derive_seed(derive_seed(config_.seed, SeedStream::kBoots), config_.id)),
       file_system_(derive_seed(derive_seed(config_.seed, SeedStream::kDisks), config_.id)),
@@ -40,7 +44,7 @@ void SimulatedHost::guard_call(Duration now, Call call) {
 }
 
 void SimulatedHost::receive_frame(Duration now, NodeId sender, ByteView frame) {
-  if (!node_ || faults_.blocks_frame(sender, config_.id)) return;
+  if (!node_ || faults_.blocks_frame(sender, id_)) return;
   if (is_suspended_ || !buffered_frames_.empty()) {
     if (buffered_frames_.size() < kMaxBufferedFrameCount) buffered_frames_.emplace_back(frame.begin(), frame.end());
     return;
@@ -63,7 +67,7 @@ void SimulatedHost::run_node(Duration now) {
 void SimulatedHost::boot_node() {
   const BootId boot_id{random_()};
   clock_.emplace(boot_id, kSimulationStartUtc);
-  if (config_.medium != nullptr) radio_.emplace(config_.radio_spec, boot_id, *clock_, static_cast<Sink&>(*this));
+  if (medium_ != nullptr) radio_.emplace(config_.radio_spec, boot_id, *clock_, static_cast<Sink&>(*this));
   apply_faults();
   node_ = config_.make_node(*this, {.id = config_.id,
                                     .boot_id = boot_id,
@@ -85,12 +89,12 @@ void SimulatedHost::kill_node() {
   clock_.reset();
   buffered_frames_.clear();
   if (wired_ != nullptr) wired_->reset();
-  if (config_.medium != nullptr) config_.medium->cancel_frames(config_.site_index);
+  if (medium_ != nullptr) medium_->cancel_frames(id_);
   wake_time_ = 0us;
 }
 
 void SimulatedHost::set_faults(const NodeFaults& faults) {
-  if (faults.is_radio_isolated && config_.medium != nullptr) config_.medium->cancel_frames(config_.site_index);
+  if (faults.is_radio_isolated && medium_ != nullptr) medium_->cancel_frames(id_);
   faults_ = faults;
   if (faults.is_down && !is_losing_power_) kill_node();
   if (!buffered_frames_.empty()) wake_time_ = 0us;
@@ -137,8 +141,14 @@ void SimulatedHost::call_node(Duration now, const std::function<void(Node&, Mono
 }
 
 void SimulatedHost::deliver_frame(std::size_t link_index, Duration arrival_time, ByteView frame) {
-  if (faults_.blocks_frame(config_.id, radio_->get_spec().links[link_index].neighbor)) return;
-  config_.medium->send_frame(now_, config_.site_index, link_index, arrival_time, frame);
+  const NodeId receiver = radio_->get_neighbor(link_index);
+  if (!faults_.blocks_frame(id_, receiver)) medium_->send_frame(now_, id_, receiver, arrival_time, frame);
+}
+
+void SimulatedHost::prefetch_node() const {
+  if (!node_ || !radio_) return;
+  prefetch_bytes(node_.get(), kNodePrefetchBytes);
+  radio_->prefetch_links();
 }
 
 void SimulatedHost::add_metrics(MetricMap& metrics) const {

@@ -33,7 +33,6 @@ class SimulatedHost final : public HistoryClock, private RadioEmulator::Sink {
     // Null for a node without that interface.
     WiredEndpoint* wired = nullptr;
     RadioMedium* medium = nullptr;
-    std::uint32_t site_index = 0;
     RadioSpec radio_spec;
   };
 
@@ -49,6 +48,12 @@ class SimulatedHost final : public HistoryClock, private RadioEmulator::Sink {
 
   // Without input, run_step() does nothing before this time.
   [[nodiscard]] Duration get_wake_time() const { return is_suspended_ ? Duration::max() : wake_time_; }
+
+  // Hints, in this order, that the host will run soon.
+  void prefetch_host() const {
+    prefetch_bytes(this, reinterpret_cast<const char*>(&config_) - reinterpret_cast<const char*>(this));
+  }
+  void prefetch_node() const;
 
   // Kills, restarts, pauses or resumes the node as `faults` requires.
   void set_faults(const NodeFaults& faults);
@@ -87,6 +92,8 @@ class SimulatedHost final : public HistoryClock, private RadioEmulator::Sink {
   // The fields that every step reads come first.
   Duration wake_time_;
   WiredEndpoint* wired_;
+  RadioMedium* medium_;
+  NodeId id_;
   std::unique_ptr<Node> node_;
   Duration now_{};
   // Down, paused, or stopped by a power loss.
