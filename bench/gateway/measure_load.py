@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs load.toml in `up` for each given load, and prints the gateway's CPU use by thread as a Markdown table."""
+"""Runs load.toml in `up` for each given load, and prints the cores of the gateway's threads as a Markdown table."""
 
 import argparse
 import json
@@ -11,8 +11,9 @@ from collections import Counter
 from pathlib import Path
 
 SCENARIO_PATH = Path(__file__).with_name("load.toml")
-HEADER = ("| cameras | viewers | I/O threads | protocol thread | other threads | PSS, MiB | on time "
-          "| watched, viewable | saved | p99, ms | host cores |")
+HEADER = ("| cameras | viewers | HTTP threads | protocol | decoder | HTTP | other | PSS, MiB | on time | saved "
+          "| p99, ms |")
+THREAD_GROUPS = ("protocol", "decoder", "http", "other")
 
 
 def find_gateway(parent_pid: int) -> Path:
@@ -23,11 +24,12 @@ def find_gateway(parent_pid: int) -> Path:
     raise SystemExit(f"process {parent_pid} has no ridgeline-gateway child")
 
 
-def read_cpu_nanoseconds(process_directory: Path) -> Counter[bool]:
-    """Returns CPU time, keyed by whether the thread is the protocol thread."""
-    nanoseconds: Counter[bool] = Counter()
+def read_cpu_nanoseconds(process_directory: Path) -> Counter[str]:
+    """Returns the CPU time of each of THREAD_GROUPS."""
+    nanoseconds: Counter[str] = Counter()
     for task in (process_directory / "task").iterdir():
-        nanoseconds[task.name == process_directory.name] += int((task / "schedstat").read_text().split()[0])
+        name = "protocol" if task.name == process_directory.name else (task / "comm").read_text().strip()
+        nanoseconds[name if name in THREAD_GROUPS else "other"] += int((task / "schedstat").read_text().split()[0])
     return nanoseconds
 
 
@@ -45,13 +47,11 @@ def measure_load(options: argparse.Namespace, load: str, output_directory: Path)
         time.sleep(scenario["warmup_s"])
         before = read_cpu_nanoseconds(gateway)
         time.sleep(scenario["duration_s"])
-        cores = {key: (value - before[key]) / 1e9 / scenario["duration_s"]
-                 for key, value in read_cpu_nanoseconds(gateway).items()}
+        nanoseconds = read_cpu_nanoseconds(gateway) - before
+    cores = " | ".join(f"{nanoseconds[group] / 1e9 / scenario['duration_s']:.2f}" for group in THREAD_GROUPS)
     report = json.loads((output_directory / "report.json").read_text())
-    return (f"| {camera_count} | {viewer_count} | {thread_count} | {cores[True]:.2f} | {cores[False]:.2f} "
-            f"| {report['pss_mib']['gateway']:.0f} | {report['on_time_ratio']:.4f} "
-            f"| {report['watched_viewable_ratio']:.4f} | {report['saved_ratio']:.4f} "
-            f"| {report['latency_ms']['p99']:.0f} | {sum(report['cpu_cores'].values()):.0f} |")
+    return (f"| {camera_count} | {viewer_count} | {thread_count} | {cores} | {report['pss_mib']['gateway']:.0f} "
+            f"| {report['on_time_ratio']:.4f} | {report['saved_ratio']:.4f} | {report['latency_ms']['p99']:.0f} |")
 
 
 def main() -> None:

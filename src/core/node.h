@@ -16,6 +16,9 @@ class WallClock {
   [[nodiscard]] virtual UtcTime get_utc(MonotonicTime now) const = 0;
 };
 
+// Runs `task` on another thread.
+using BackgroundRunner = std::function<void(std::function<void()> task)>;
+
 // What a runtime lends to one boot of a node. The pointers outlive the node; those that its role does not use may be
 // null, except `observer`.
 struct NodeContext {
@@ -28,6 +31,8 @@ struct NodeContext {
   FileSystem* file_system = nullptr;
   const WallClock* wall_clock = nullptr;
   Observer* observer = nullptr;
+  // For a gateway's decoding. The simulator leaves it empty, and the node then does that work itself.
+  BackgroundRunner run_in_background;
 };
 
 // Names are snake_case. A name that ends in "_total" counts up from boot; any other is a gauge.

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "camera/camera.h"
 #include "gateway/radio/camera_receiver.h"
 #include "media/frame_record.h"
@@ -62,7 +64,8 @@ class RadioPathTest : public testing::Test, public CameraReceiver::Listener, pub
   }
 
   NodeContext make_context(std::size_t index) {
-    return {kNodeIds[index], BootId{index + 1}, kStartTime, &radios[index], nullptr, &file_system, this, &observer};
+    return {kNodeIds[index], BootId{index + 1}, kStartTime, &radios[index], nullptr, &file_system, this,
+            &observer,       run_in_background};
   }
 
   void run_network(const Key& key_at_gateway, double loss_rate) {
@@ -75,6 +78,7 @@ class RadioPathTest : public testing::Test, public CameraReceiver::Listener, pub
     const std::array<Node*, 3> nodes = {camera.get(), relay.get(), receiver.get()};
     Random random(1);
     for (MonotonicTime now = kStartTime; now < kStartTime + 8s; now += 500us) {
+      if (background_task && random.draw_bernoulli(0.2)) std::thread(std::exchange(background_task, {})).join();
       for (std::size_t sender = 0; sender < nodes.size(); ++sender) {
         nodes[sender]->poll(now);
         while (const auto transmission = radios[sender].take_transmission(now)) {
@@ -85,6 +89,7 @@ class RadioPathTest : public testing::Test, public CameraReceiver::Listener, pub
         }
       }
     }
+    if (background_task) background_task();
   }
 
   void expect_live_delivery() {
@@ -98,6 +103,9 @@ class RadioPathTest : public testing::Test, public CameraReceiver::Listener, pub
   std::array<FakeRadio, 3> radios;
   SimulatedFileSystem file_system;
   Observer observer;
+  BackgroundRunner run_in_background;
+  // Runs between two steps of the network, while the receiver waits for it.
+  std::function<void()> background_task;
   std::unique_ptr<CameraReceiver> receiver;
   int block_count = 0;
   // By frame index.
@@ -113,6 +121,15 @@ TEST_F(RadioPathTest, LargestFrameArrivesLiveAndBitExact) {
 TEST_F(RadioPathTest, LargestFrameArrivesLiveAndBitExactOverLossyLinks) {
   run_network(kCameraKey, 0.1);
   expect_live_delivery();
+}
+
+TEST_F(RadioPathTest, BlocksDecodedInTheBackgroundArriveLiveAndBitExact) {
+  run_in_background = [&](std::function<void()> task) {
+    EXPECT_FALSE(std::exchange(background_task, std::move(task)));
+  };
+  run_network(kCameraKey, 0.1);
+  expect_live_delivery();
+  EXPECT_GT(get_metric(*receiver, "symbols_delivered_hops_2_total"), 1000);
 }
 
 TEST_F(RadioPathTest, GatewayWithAnotherCameraKeyAcceptsNothing) {

@@ -1,3 +1,6 @@
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+
 #include "apps/node/wired_runtime.h"
 #include "gateway/gateway.h"
 #include "gateway/http/http_server.h"
@@ -13,6 +16,10 @@ void run_gateway(NodeProcess& process) {
   const std::unique_ptr<HttpServer> server = make_http_server(runtime.get_loop(), runtime.get_network(), config.http);
   NodeContext context = process.make_context();
   context.network = &process.get_platform().wrap_network(*server);
+  // One is enough: the protocol thread saturates first (journal/gateway.md).
+  boost::asio::thread_pool decoder_thread(1);
+  boost::asio::post(decoder_thread, [] { ::pthread_setname_np(::pthread_self(), "decoder"); });
+  context.run_in_background = [&](std::function<void()> task) { boost::asio::post(decoder_thread, std::move(task)); };
   Gateway gateway(context, {.mesh = config.mesh,
                             .camera_keys = config.camera_keys,
                             .gateway_count = config.count_wired_nodes(Role::kGateway),

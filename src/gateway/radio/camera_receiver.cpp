@@ -1,8 +1,6 @@
 #include "gateway/radio/camera_receiver.h"
 
-#include <fmt/core.h>
-
-#include "gateway/radio/block_assembler.h"
+#include "gateway/radio/block_decoder.h"
 #include "gateway/radio/camera_session.h"
 #include "mesh/mesh_node.h"
 
@@ -13,37 +11,34 @@ constexpr Duration kSweepInterval = 200ms;
 // A route recorded longer ago is not used for unrequested feedback.
 constexpr Duration kRouteLifetime = 2s;
 
-class MeshCameraReceiver final : public CameraReceiver {
+class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Listener {
  public:
-  MeshCameraReceiver(const NodeContext& context, const MeshConfig& config, Listener& listener)
+  MeshCameraReceiver(const NodeContext& context, const MeshConfig& config, CameraReceiver::Listener& listener)
       : context_(context),
         listener_(listener),
-        mesh_(context, config, [this](MonotonicTime now, const DataFrame& frame) { handle_packet(now, frame); }) {}
+        mesh_(context, config, [this](MonotonicTime now, const DataFrame& frame) { handle_packet(now, frame); }),
+        decoder_(context, *this) {}
 
   void handle_frame(MonotonicTime now, ByteView frame) override { mesh_.handle_frame(now, frame); }
 
   MonotonicTime poll(MonotonicTime now) override {
     if (now >= sweep_time_) {
       sweep_time_ = now + kSweepInterval;
-      for (auto& [id, camera] : cameras_) sweep_camera(now, id, camera);
+      for (auto& [id, camera] : cameras_) promote_camera(now, id, camera);
     }
-    return std::min(mesh_.poll(now), sweep_time_);
+    return std::min({decoder_.poll(now), mesh_.poll(now), sweep_time_});
   }
 
   void visit_metrics(const MetricVisitor& visitor) const override {
     mesh_.visit_metrics(visitor);
-    visitor("packets_rejected_total", static_cast<double>(rejected_count_));
-    visitor("symbols_duplicate_total", static_cast<double>(duplicate_count_));
-    for (std::size_t hop_count = 0; hop_count < symbols_by_hop_count_.size(); ++hop_count) {
-      if (symbols_by_hop_count_[hop_count] == 0) continue;
-      visitor(fmt::format("symbols_delivered_hops_{}_total", hop_count),
-              static_cast<double>(symbols_by_hop_count_[hop_count]));
-    }
+    decoder_.visit_metrics(visitor);
+    visitor("packets_rejected_total", static_cast<double>(rejected_count_ + decoder_.get_rejected_count()));
   }
 
   void set_camera_keys(const std::map<CameraId, Key>& camera_keys) override {
     std::erase_if(cameras_, [&](const auto& entry) { return !camera_keys.contains(entry.first); });
     for (const auto& [id, key] : camera_keys) cameras_[id].key = key;
+    decoder_.set_camera_keys(camera_keys);
   }
 
   void set_watched(MonotonicTime now, CameraId id, bool is_watched) override {
@@ -68,7 +63,6 @@ class MeshCameraReceiver final : public CameraReceiver {
   struct Camera {
     Key key{};
     CameraSession session;
-    BlockAssembler assembler;
     bool is_watched = false;
     // From the last status.
     bool knows_it_is_watched = false;
@@ -92,33 +86,23 @@ class MeshCameraReceiver final : public CameraReceiver {
     } else if (camera && header.kind == PacketKind::kStatus) {
       is_valid = handle_status(now, *camera, frame);
     } else if (camera && header.kind <= PacketKind::kBackfill) {
-      is_valid = handle_symbol(now, *camera, frame);
+      decoder_.add_symbol(now, frame);
+      is_valid = true;
     }
     rejected_count_ += is_valid ? 0 : 1;
   }
 
-  bool handle_symbol(MonotonicTime now, Camera& camera, const DataFrame& frame) {
-    const std::optional<Symbol> symbol = decode_symbol(frame.payload);
-    if (!symbol) return false;
-    BlockAssembler::Result result = camera.assembler.add_symbol(now, *symbol, frame.header.is_congested);
-    if (result.outcome == BlockAssembler::Outcome::kRejected) return false;
-    ++(result.outcome == BlockAssembler::Outcome::kDuplicate ? duplicate_count_
-                                                             : symbols_by_hop_count_[frame.header.hop_count]);
-    if (!result.sealed_block) return true;
+  void handle_block(MonotonicTime now, const Block& block, bool is_live) override {
+    Camera* const camera = find_camera(block.header.camera);
+    if (!camera) return;
+    camera->session.observe_epoch(block.header.id.epoch);
+    if (is_live) context_.observer->on_decoded(block.header.camera, block.header.id);
+    listener_.handle_block(now, block, is_live ? camera->session.compute_capture_time(block.header) : std::nullopt);
+  }
 
-    const CameraId id = frame.header.endpoint.index;
-    const auto opened = open_message({camera.key, id, SealPurpose::kBlock}, std::move(*result.sealed_block));
-    const std::optional<Block> block = opened ? decode_block(opened->plaintext) : std::nullopt;
-    if (!block || block->header.camera != id || block->header.id != symbol->block) return false;
-
-    camera.session.observe_epoch(block->header.id.epoch);
-    const bool is_live = symbol->attempt == 0;
-    if (is_live) {
-      camera.assembler.mark_verified(block->header.id);
-      context_.observer->on_decoded(id, block->header.id);
-    }
-    listener_.handle_block(now, *block, is_live ? camera.session.compute_capture_time(block->header) : std::nullopt);
-    return true;
+  void handle_summary(CameraId id, const BlockAssembler::Summary& summary) override {
+    context_.observer->on_received(id, summary.block, summary.report.received_count);
+    if (Camera* const camera = find_camera(id)) camera->session.add_report(summary.report);
   }
 
   bool handle_status(MonotonicTime now, Camera& camera, const DataFrame& frame) {
@@ -164,24 +148,15 @@ class MeshCameraReceiver final : public CameraReceiver {
     }
   }
 
-  void sweep_camera(MonotonicTime now, CameraId id, Camera& camera) {
-    for (const BlockAssembler::Summary& summary : camera.assembler.remove_expired(now)) {
-      context_.observer->on_received(id, summary.block, summary.report.received_count);
-      camera.session.add_report(summary.report);
-    }
-    promote_camera(now, id, camera);
-  }
-
   NodeContext context_;
-  Listener& listener_;
+  CameraReceiver::Listener& listener_;
   MeshNode mesh_;
+  BlockDecoder decoder_;
   std::map<CameraId, Camera> cameras_;
   bool are_grants_enabled_ = false;
   std::uint64_t feedback_counter_ = 0;
   MonotonicTime sweep_time_ = kDistantPast;
   std::uint64_t rejected_count_ = 0;
-  std::uint64_t duplicate_count_ = 0;
-  std::array<std::uint64_t, kMaxHopCount + 1> symbols_by_hop_count_{};
 };
 
 }  // namespace
