@@ -376,13 +376,13 @@ components:
         archives:
           type: array
           items:
-            allOf:
-              - $ref: "#/components/schemas/Peer"
-              - type: object
-                description: Out of date while `up` is false.
-                properties:
-                  writable: {type: boolean}
-                  reconciled: {type: boolean, description: Has caught up with every other archive node.}
-                  retention_shortened: {type: boolean, description: Lack of space deletes footage early.}
-                  used_bytes: {type: integer}
-                  oldest_footage_age_s: {type: number}
+            type: object
+            description: While `up` is false, the properties after it are out of date.
+            properties:
+              node: {$ref: "#/components/schemas/Node"}
+              up: {type: boolean}
+              writable: {type: boolean}
+              reconciled: {type: boolean, description: Has caught up with every other archive node.}
+              retention_shortened: {type: boolean, description: Lack of space deletes footage early.}
+              used_bytes: {type: integer}
+              oldest_footage_age_s: {type: number}

@@ -1,4 +1,5 @@
 // Measures one gateway on loopback, without the radio side: live video to WebSocket viewers, or an archive export.
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <pthread.h>
 
@@ -8,8 +9,9 @@
 #include "core/random.h"
 #include "gateway/http/credentials.h"
 #include "http/test_viewer.h"
+#include "media/ffmpeg/open_source.h"
 #include "media/frame_record.h"
-#include "media/synthetic_source.h"
+#include "runtime/file_descriptor.h"
 #include "runtime/program.h"
 #include "support/temporary_directory.h"
 
@@ -23,7 +25,8 @@ struct Workload {
   int recording_viewer_count = 2;
   int block_ms = 200;
   int duration_s = 10;
-  bool is_export = false;
+  std::string export_video_file;
+  CameraId export_camera_count = 1;
   HttpConfig http{.port = 0};
 };
 
@@ -79,55 +82,78 @@ std::uint32_t inject_blocks(const Workload& workload, TestGateway& gateway) {
   return block_count;
 }
 
-// Stores workload.duration_s of camera 0's video from 1970 on.
+// Stores workload.duration_s of each camera's video from 1970 on.
 void fill_archive(const Workload& workload, TestGateway& gateway) {
   constexpr std::uint32_t kMaxUnsavedCount = 1000;
   const Duration block_duration = workload.block_ms * 1ms;
   const std::uint32_t block_count = workload.duration_s * 1s / block_duration;
-  SyntheticSource source({});
+  const auto source = open_video_source({.location = workload.export_video_file});
+  std::size_t injected_count = 0;
   for (std::uint32_t index = 0; index < block_count; ++index) {
     BlockHeader header{.id = {1, index}, .capture_utc = UtcTime{index * block_duration}, .duration = block_duration};
     header.capture_time = MonotonicTime{1s + index * block_duration};
     Bytes media;
     for (MonotonicTime now = header.capture_time; now < header.capture_time + block_duration;
-         now = source.get_next_read_time(now)) {
-      const std::optional<CapturedFrame> frame = source.read_frame(now);
+         now = source->get_next_read_time(now)) {
+      const std::optional<CapturedFrame> frame = source->read_frame(now);
       if (!frame) continue;
       if (header.frame_count++ == 0) header.is_keyframe = frame->frame.is_keyframe;
       append_frame_record(frame->frame, media);
     }
-    gateway.inject_backfill_block({header, SharedBytes(std::move(media))});
-    while (gateway.get_saved_count() + kMaxUnsavedCount < index) std::this_thread::sleep_for(1ms);
+    Block block{header, SharedBytes(std::move(media))};
+    for (; block.header.camera < workload.export_camera_count; ++block.header.camera) {
+      gateway.inject_backfill_block(block);
+      ++injected_count;
+    }
+    while (gateway.get_saved_count() + kMaxUnsavedCount < injected_count) std::this_thread::sleep_for(1ms);
   }
-  while (gateway.get_saved_count() < block_count) std::this_thread::sleep_for(1ms);
+  while (gateway.get_saved_count() < injected_count) std::this_thread::sleep_for(1ms);
 }
 
-void measure_export(const Workload& workload, const std::string& token) {
+void evict_from_page_cache(const std::filesystem::path& directory) {
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
+    const FileDescriptor file(::open(entry.path().c_str(), O_RDONLY | O_CLOEXEC));
+    ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+}
+
+void measure_export(const Workload& workload, TestGateway& gateway, const char* target, const std::string& token) {
+  const MonotonicTime start_time = gateway.clock.get_now();
+  using Tcp = boost::asio::ip::tcp;
+  boost::asio::io_context io_context;
+  Tcp::socket socket(io_context);
+  socket.connect(*Tcp::resolver(io_context).resolve("127.0.0.1", parse_gateway_url(gateway.server->get_url()).port));
+  socket.send(boost::asio::buffer(
+      fmt::format("GET /api/v1/cameras/0/{}begin=1970-01-01T00:00Z&end=1970-01-02T00:00Z&token={} HTTP/1.0\r\n\r\n",
+                  target, token)));
+  Bytes buffer(std::size_t{1} << 20);
+  double size_mb = 0;
+  boost::system::error_code error;
+  while (!error) size_mb += static_cast<double>(socket.read_some(boost::asio::buffer(buffer), error)) / 1e6;
+  if (error != boost::asio::error::eof || size_mb < 0.01) throw std::runtime_error("the export failed");
+  const double elapsed_s = to_seconds(gateway.clock.get_now() - start_time);
+  fmt::print("{} {:.0f} MB in {:.2f} s: {:.0f} times real time\n", target, size_mb, elapsed_s,
+             workload.duration_s / elapsed_s);
+}
+
+void measure_exports(const Workload& workload, const std::string& token) {
   const TemporaryDirectory directory;
   AddressBook addresses;
   std::deque<TestArchive> archives;
   for (const std::uint32_t index : {2, 1, 0}) {
     archives.emplace_back(index, directory.get_path() / std::to_string(index), addresses);
   }
-  TestGateway gateway(0, {.camera_keys = {{0, {}}}, .archive_count = 3}, workload.http, addresses);
+  GatewayConfig config{.archive_count = 3};
+  for (CameraId camera = 0; camera < workload.export_camera_count; ++camera) config.camera_keys[camera] = {};
+  TestGateway gateway(0, config, workload.http, addresses);
   fill_archive(workload, gateway);
   std::this_thread::sleep_for(3s);
-
-  const MonotonicTime start_time = gateway.clock.get_now();
-  using Tcp = boost::asio::ip::tcp;
-  boost::asio::io_context io_context;
-  Tcp::socket socket(io_context);
-  socket.connect(*Tcp::resolver(io_context).resolve("127.0.0.1", parse_gateway_url(gateway.server->get_url()).port));
-  socket.send(boost::asio::buffer(fmt::format(
-      "GET /api/v1/cameras/0/export.ts?begin=1970-01-01T00:00Z&end=1970-01-02T00:00Z&token={} HTTP/1.0\r\n\r\n",
-      token)));
-  Bytes buffer(std::size_t{1} << 20);
-  double size_mb = 0;
-  boost::system::error_code error;
-  while (!error) size_mb += static_cast<double>(socket.read_some(boost::asio::buffer(buffer), error)) / 1e6;
-  if (error != boost::asio::error::eof || size_mb < 0.1) throw std::runtime_error("the export failed");
-  const double elapsed_s = to_seconds(gateway.clock.get_now() - start_time);
-  fmt::print("{:.0f} MB in {:.2f} s: {:.0f} times real time\n", size_mb, elapsed_s, workload.duration_s / elapsed_s);
+  for (int run_index = 0; run_index < 3; ++run_index) {
+    for (const char* target : {"export.ts?", "export.mp4?", "export.mp4?time_lapse_s=10&"}) {
+      evict_from_page_cache(directory.get_path());
+      measure_export(workload, gateway, target, token);
+    }
+  }
 }
 
 void measure_live_video(const Workload& workload, const std::string& token) {
@@ -183,14 +209,17 @@ int main(int argc, char** argv) {
     app.add_option("--viewers", workload.viewer_count, "Viewers of 16 cameras each")->check(CLI::Range(0, 10'000));
     app.add_option("--block-ms", workload.block_ms)->check(CLI::Range(10, 2000));
     app.add_option("--duration-s", workload.duration_s)->check(CLI::Range(2, 3600));
-    app.add_flag("--export", workload.is_export, "Export --duration-s of one camera's footage instead");
+    app.add_option("--export", workload.export_video_file,
+                   "Archive and export --duration-s of this video file instead");
+    app.add_option("--export-cameras", workload.export_camera_count, "Cameras in the archive")
+        ->check(CLI::Range(1, 400));
     app.add_option("--threads", workload.http.io_thread_count);
     app.add_option("--certificate", workload.http.tls_certificate_file, "Self-signed, for IP address 127.0.0.1");
     app.add_option("--private-key", workload.http.tls_private_key_file);
     CLI11_PARSE(app, argc, argv);
     const std::string token = ridgeline::generate_api_token();
     workload.http.directory.tokens = {{.name = "bench", .token_hash = ridgeline::hash_api_token(token)}};
-    (workload.is_export ? ridgeline::measure_export : ridgeline::measure_live_video)(workload, token);
+    (workload.export_video_file.empty() ? ridgeline::measure_live_video : ridgeline::measure_exports)(workload, token);
     return 0;
   });
 }

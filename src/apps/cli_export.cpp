@@ -21,7 +21,7 @@ constexpr Duration kProgressInterval = 200ms;
 
 struct ExportOptions {
   GatewayOptions gateway;
-  CameraId camera = 0;
+  std::string camera;
   std::string output_file;
   std::string begin;
   std::string end;
@@ -69,8 +69,7 @@ ExportRequest make_request(const ExportOptions& options, const Endpoints& endpoi
   if (extension != ".mp4" && extension != ".ts") {
     throw ConfigError(fmt::format("FILE must end in .mp4 or .ts, got {}", options.output_file));
   }
-  ExportRequest request{.camera = options.camera,
-                        .container = extension == ".mp4" ? Container::kMp4 : Container::kMpegTs,
+  ExportRequest request{.container = extension == ".mp4" ? Container::kMp4 : Container::kMpegTs,
                         .allows_incomplete = options.allows_incomplete};
   if (options.time_lapse_s > 0) request.time_lapse_spacing = options.time_lapse_s * 1s;
   if (options.last_s > 0) {
@@ -141,12 +140,13 @@ void print_summary(const ExportOptions& options, const ExportRequest& request, c
 
 int export_footage(const ExportOptions& options) {
   const Endpoints endpoints = options.gateway.resolve_endpoints();
-  const ExportRequest request = make_request(options, endpoints);
+  ExportRequest request = make_request(options, endpoints);
   if (!options.overwrites && fs::exists(options.output_file)) {
     throw ConfigError(fmt::format("{} exists; pass --force to replace it", options.output_file));
   }
   const Clock::time_point start_time = Clock::now();
-  RemoteClient client(endpoints, {request.camera});
+  RemoteClient client(endpoints);
+  request.camera = client.resolve_camera(options.camera);
   ArchiveExport source(client, request);
   OutputFile file(options.output_file);
   try {
@@ -163,7 +163,7 @@ int export_footage(const ExportOptions& options) {
 
 const Subcommand kExport("export", "Save a camera's archived footage as MP4 or MPEG-TS", [](CLI::App& app) {
   auto options = std::make_shared<ExportOptions>();
-  app.add_option("CAMERA", options->camera, "The camera's id")->required();
+  app.add_option("CAMERA", options->camera, "The camera's id or name")->required();
   app.add_option("FILE", options->output_file, "The output, ending in .mp4 or .ts")->required();
   auto* begin = app.add_option("--begin", options->begin, "The range's start, such as 2027-01-08T07:30:00Z");
   auto* end = app.add_option("--end", options->end, "The range's end");

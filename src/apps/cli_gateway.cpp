@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/signal_set.hpp>
@@ -44,19 +45,35 @@ Endpoints GatewayOptions::resolve_endpoints() const {
   return endpoints;
 }
 
-RemoteClient::RemoteClient(const Endpoints& endpoints, const std::vector<CameraId>& cameras)
-    : network_(make_websocket_network(loop_, endpoints)) {
+RemoteClient::RemoteClient(const Endpoints& endpoints) : network_(make_websocket_network(loop_, endpoints)) {
   // The WebSocket client retries without end, so plain requests find the mistakes.
   const ApiReply reply = fetch_json(endpoints, "/api/v1/cameras");
-  for (const CameraId camera : cameras) {
-    const auto& known = reply.body.at("cameras");
-    if (std::none_of(known.begin(), known.end(), [&](const auto& entry) { return entry.at("id") == camera; })) {
-      throw ConfigError("there is no camera " + std::to_string(camera));
-    }
+  for (const auto& camera : reply.body.at("cameras")) camera_names_[camera.at("id")] = camera.at("name");
+  // A camera whose key is revoked has only its site.
+  Endpoints responsive_endpoint = endpoints;
+  responsive_endpoint.gateway_urls = {endpoints.gateway_urls[reply.gateway_index]};
+  const ApiReply sites = fetch_json(responsive_endpoint, "/api/v1/sites");
+  for (const auto& site : sites.body.at("sites")) {
+    const std::optional<NodeId> id = parse_node_id(site.at("node").get<std::string>());
+    if (id && id->role == Role::kCamera) camera_names_[id->index] = site.at("name");
   }
   for (std::size_t offset = 0; offset < endpoints.gateway_urls.size(); ++offset) {
     config_.gateways.push_back(static_cast<GatewayId>((reply.gateway_index + offset) % endpoints.gateway_urls.size()));
   }
+}
+
+CameraId RemoteClient::resolve_camera(const std::string& text) const {
+  const std::optional<NodeId> id = parse_node_id("camera:" + text);
+  if (id && camera_names_.contains(id->index)) return id->index;
+  std::vector<CameraId> matches;
+  for (const auto& [camera, name] : camera_names_) {
+    if (boost::iequals(name, text)) matches.push_back(camera);
+  }
+  if (matches.empty()) throw ConfigError("there is no camera " + text);
+  if (matches.size() > 1) {
+    throw ConfigError(fmt::format("cameras {} are all named {}; pass an id", fmt::join(matches, ", "), text));
+  }
+  return matches.front();
 }
 
 void RemoteClient::start(ViewerClient::Listener& listener) {

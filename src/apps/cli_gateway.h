@@ -24,11 +24,14 @@ class GatewayOptions {
   std::string certificate_authority_file_;
 };
 
-// A client of all of `endpoints`' gateways, for one camera or several.
+// A client of all of `endpoints`' gateways.
 class RemoteClient final : public ClientHost {
  public:
-  // Throws as fetch_json() does if the token is refused, one of `cameras` is unknown or no gateway answers.
-  RemoteClient(const Endpoints& endpoints, const std::vector<CameraId>& cameras);
+  // Throws as fetch_json() does if the token is refused or no gateway answers.
+  explicit RemoteClient(const Endpoints& endpoints);
+
+  // Takes an id or a name. Throws ConfigError unless it denotes exactly one camera.
+  [[nodiscard]] CameraId resolve_camera(const std::string& text) const;
 
   void start(ViewerClient::Listener& listener) override;
   void use_client(const Action& action) override;
@@ -43,6 +46,7 @@ class RemoteClient final : public ClientHost {
   EventLoop loop_{io_context_, clock_};
   Observer observer_;
   ViewerClientConfig config_;
+  std::map<CameraId, std::string> camera_names_;
   std::unique_ptr<WiredNetwork> network_;
   std::optional<ViewerClient> client_;
 };

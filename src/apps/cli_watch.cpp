@@ -14,7 +14,7 @@ constexpr Duration kReportInterval = 1s;
 
 struct WatchOptions {
   GatewayOptions gateway;
-  std::vector<CameraId> cameras;
+  std::vector<std::string> cameras;
   double duration_s = 0;
   bool writes_video = false;
   bool prints_json = false;
@@ -23,11 +23,11 @@ struct WatchOptions {
 // Prints each camera's state once a second, and every gap as it is reported.
 class Watcher final : public ViewerClient::Listener {
  public:
-  explicit Watcher(const WatchOptions& options)
+  Watcher(const WatchOptions& options, const std::vector<CameraId>& cameras)
       : prints_json_(options.prints_json),
         report_file_(options.writes_video ? stderr : stdout),
         muxer_(options.writes_video ? make_muxer(Container::kMpegTs) : nullptr) {
-    for (const CameraId camera : options.cameras) cameras_[camera];
+    for (const CameraId camera : cameras) cameras_[camera];
   }
 
   void handle_live_block(MonotonicTime now, const Block& block, Duration age) override {
@@ -75,7 +75,7 @@ class Watcher final : public ViewerClient::Listener {
       print_event({{"event", "state"},
                    {"camera", id},
                    {"state", state},
-                   {"bitrate_kbit_s", bitrate_kbit_s},
+                   {"bitrate_kbit_s", std::lround(bitrate_kbit_s)},
                    {"max_latency_ms", latency_ms},
                    {"picture_age_ms", age ? nlohmann::ordered_json(to_milliseconds(*age)) : nullptr}},
                   fmt::format("camera {}: {}, {:.0f} kbit/s, {}", id, state, bitrate_kbit_s,
@@ -121,13 +121,16 @@ Task<> report_periodically(RemoteClient& host, Watcher& watcher, Duration durati
 int watch_cameras(const WatchOptions& options) {
   if (options.writes_video && options.cameras.size() > 1) throw ConfigError("--video takes one CAMERA");
   if (options.writes_video && ::isatty(STDOUT_FILENO) != 0) {
-    throw ConfigError("--video writes MPEG-TS to standard output; pipe it to a player, as in `| ffplay -`");
+    throw ConfigError("--video writes MPEG-TS to standard output; pipe it to a player, as in `| vlc -`");
   }
-  RemoteClient host(options.gateway.resolve_endpoints(), options.cameras);
-  Watcher watcher(options);
+  RemoteClient host(options.gateway.resolve_endpoints());
+  std::vector<CameraId> cameras;
+  cameras.reserve(options.cameras.size());
+  for (const std::string& text : options.cameras) cameras.push_back(host.resolve_camera(text));
+  Watcher watcher(options, cameras);
   host.start(watcher);
   host.use_client([&](ViewerClient& client, MonotonicTime now) {
-    for (const CameraId camera : options.cameras) client.subscribe(now, camera);
+    for (const CameraId camera : cameras) client.subscribe(now, camera);
   });
   host.run_task(report_periodically(host, watcher, from_seconds(options.duration_s)));
   return 0;
@@ -135,7 +138,7 @@ int watch_cameras(const WatchOptions& options) {
 
 const Subcommand kWatch("watch", "Follow live cameras, failing over between gateways", [](CLI::App& app) {
   auto options = std::make_shared<WatchOptions>();
-  app.add_option("CAMERA", options->cameras, "Camera ids")->required();
+  app.add_option("CAMERA", options->cameras, "Camera ids or names")->required();
   app.add_flag("--video", options->writes_video, "Write MPEG-TS to standard output, and reports to standard error");
   app.add_option("--duration-s", options->duration_s, "Stop after this many seconds; 0 runs until Ctrl-C")
       ->check(CLI::Range(0.0, 1e9));

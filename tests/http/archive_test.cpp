@@ -119,6 +119,29 @@ TEST_F(ArchiveApiTest, SnapshotOfThePast) {
   EXPECT_EQ(parse_body(send_get(kCameraPath + "/snapshot.jpg?at=2025-01-01T00:00Z"))["error"], "no_footage");
 }
 
+TEST_F(ArchiveApiTest, FootageOfARevokedCameraStaysReadable) {
+  gateways[0]->call([&](MonotonicTime now) { gateways[0]->gateway.set_camera_keys(now, {{kDarkCamera, {}}}); });
+  EXPECT_EQ(hash_video(send_get(make_range_target("export.ts", 0s, 1h)).body()), playable_hashes);
+  EXPECT_EQ(parse_body(send_get(make_range_target("timeline", 0s, 3s)))["spans"].size(), 2);
+  EXPECT_EQ(send_get(kCameraPath + "/snapshot.jpg?at=2026-01-01T00:00Z").result_int(), 200);
+  EXPECT_THAT(
+      run_ridgeline("export 3 a.ts --endpoints endpoints.json --begin 2026-01-01T00:00Z --end 2026-01-02T00:00Z"),
+      HasSubstr("exit=0"));
+  for (const char* path : {"", "/live.ts", "/snapshot.jpg"}) {
+    EXPECT_EQ(parse_body(send_get(kCameraPath + path))["error"], "unknown_camera");
+  }
+}
+
+TEST_F(ArchiveApiTest, CommandsFindCamerasByName) {
+  config.directory.sites = {{{Role::kCamera, 3}, "Bald Peak"},
+                            {{Role::kCamera, 4}, "Twin"},
+                            {{Role::kCamera, 5}, "twin"},
+                            {{Role::kRelay, 7}, "Bald Peak"}};
+  gateways[0]->call([&](MonotonicTime /*now*/) { gateways[0]->server->reload(config.directory); });
+  EXPECT_THAT(run_ridgeline("watch 'bald peak' --duration-s 1 --endpoints endpoints.json"), HasSubstr("camera 3:"));
+  EXPECT_THAT(run_ridgeline("watch twin --endpoints endpoints.json"), HasSubstr("cameras 4, 5 are all named twin"));
+}
+
 TEST_F(ArchiveApiTest, NoFootageDiffersFromUnavailable) {
   const std::string empty_range = make_range_target("export.ts", 1h, 2h);
   const std::string full_range = make_range_target("export.ts", 0s, 1h);

@@ -74,6 +74,21 @@ TEST_F(LiveTest, TlsNeedsATrustedCertificate) {
   EXPECT_THAT(wait_for_dial_error(endpoints).first, testing::HasSubstr("certificate verify failed"));
 }
 
+TEST_F(LiveTest, ReloadReplacesTheCertificateUnlessItIsInvalid) {
+  enable_tls("IP:127.0.0.1");
+  start_cluster();
+  const auto reload = [&] { gateways[0]->call([&](MonotonicTime) { gateways[0]->server->reload(config.directory); }); };
+  run_command("openssl genpkey -algorithm ed448 -out key.pem");
+  EXPECT_THROW(reload(), ConfigError);
+  EXPECT_EQ(send_get("/healthz").body(), "ok\n");
+
+  // The client now trusts only the new certificate, which is valid for 30 days.
+  enable_tls("IP:127.0.0.1");
+  EXPECT_ANY_THROW(send_get("/healthz"));
+  reload();
+  EXPECT_THAT(send_get("/metrics").body(), testing::HasSubstr("\nridgeline_tls_certificate_expiry_seconds 259"));
+}
+
 TEST_F(LiveTest, TlsNeedsTheRightName) {
   enable_tls("DNS:north.test");
   start_cluster();

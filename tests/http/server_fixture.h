@@ -1,12 +1,12 @@
 #pragma once
 
 #include "client/websocket/http_client.h"
+#include "gateway/http/http_connection.h"
 #include "http/test_nodes.h"
 #include "media/video_fixture.h"
 
 namespace ridgeline {
 
-using Json = nlohmann::json;
 using Headers = std::map<std::string, std::string>;
 
 inline constexpr CameraId kCamera = 3;

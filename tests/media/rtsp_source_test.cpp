@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
-#include <csignal>
 #include <thread>
 
+#include "media/rtsp_server_process.h"
 #include "media/video_fixture.h"
 
 namespace ridgeline {
@@ -27,33 +27,13 @@ const std::string kLoginArguments = "--user operator --password '" + kPassword +
 // GStreamer rounds timestamps to nanoseconds and back.
 auto is_near_ticks(std::int64_t expected) { return AllOf(testing::Ge(expected - 2), testing::Le(expected + 2)); }
 
-struct ServerOptions {
-  std::string payloader = "rtph264pay";
-  std::string fault = "none";
-  std::string other_tracks;
-  std::string arguments;
-};
-
 class RtspSourceTest : public VideoFixture {
  protected:
-  ~RtspSourceTest() override {
-    kill_server();
-    unsetenv("SSL_CERT_FILE");
-  }
+  ~RtspSourceTest() override { unsetenv("SSL_CERT_FILE"); }
 
-  // Serves video.mp4. The small MTU makes every keyframe span several RTP packets.
-  void start_server(const ServerOptions& options = {}) {
-    const std::string command = fmt::format(
-        "echo $$; exec '{}/test_rtsp_server' '( filesrc location={} ! qtdemux ! {} name=pay0 mtu=400 {} )' {} {}",
-        RIDGELINE_BINARY_DIRECTORY, get_path("video.mp4"), options.payloader, options.other_tracks, options.fault,
-        options.arguments);
-    server_output_ = popen(command.c_str(), "r");
-    int port = 0;
-    RIDGELINE_CHECK(server_output_ != nullptr && std::fscanf(server_output_, "%d %d", &server_pid_, &port) == 2);
-    config = {.location = fmt::format("rtsp://127.0.0.1:{}/video", port),
-              .user = "operator",
-              .password = kPassword,
-              .stall_timeout = kTestTimeout};
+  void start_server(const RtspServerOptions& options = {}) {
+    server.emplace(get_path("video.mp4"), options);
+    config = {.location = server->get_url(), .user = "operator", .password = kPassword, .stall_timeout = kTestTimeout};
   }
 
   // Serves with a self-signed certificate.pem for `address`. Returns its fingerprint as OpenSSL prints it.
@@ -69,12 +49,6 @@ class RtspSourceTest : public VideoFixture {
     return run_command("openssl x509 -in certificate.pem -noout -fingerprint -sha256 | cut -d= -f2 | tr -d '\\n'");
   }
   void trust_certificate_as_authority() { setenv("SSL_CERT_FILE", get_path("certificate.pem").c_str(), 1); }
-
-  void kill_server() {
-    if (server_output_ == nullptr) return;
-    kill(server_pid_, SIGKILL);
-    pclose(std::exchange(server_output_, nullptr));
-  }
 
   // Reads from the source into `frames`, in real time.
   void read_until(const std::function<bool()>& is_done) {
@@ -123,13 +97,10 @@ class RtspSourceTest : public VideoFixture {
     EXPECT_THAT(warnings, ElementsAre(HasSubstr("lost data")));
   }
 
+  std::optional<RtspServerProcess> server;
   VideoSourceConfig config;
   std::unique_ptr<VideoSource> source;
   Frames frames;
-
- private:
-  FILE* server_output_ = nullptr;
-  pid_t server_pid_ = 0;
 };
 
 TEST_F(RtspSourceTest, TakesParameterSetsFromTheSdp) {
@@ -211,7 +182,7 @@ TEST_F(RtspSourceTest, DiscardsThePartialFrameWhenTheCameraDies) {
   encode_video("video.mp4", kH264, 31);
   start_server({.fault = "go_silent"});
   receive_frames(10);
-  kill_server();
+  server.reset();
   wait_for_warning("Connection refused");
   EXPECT_EQ(frames.size(), 10);
 }

@@ -14,14 +14,24 @@ struct Exchange {
   // Set once the request is authenticated.
   std::string credential;
   std::optional<Principal> principal;
-  // The {id} in the path, which is a camera that the gateway has a key for.
+  // The {id} in the path, which is a camera that the gateway has a key or a site for.
   CameraId camera = 0;
 };
+
+struct Route {
+  http::verb method;
+  std::string_view path;
+  // Empty if the route needs no credentials.
+  std::optional<AccessRole> required_role;
+  Task<> (*handler)(Exchange&);
+};
+
+std::span<const Route> get_routes();
 
 // Checks the request's origin, credentials and role, and runs its handler.
 Task<> route_request(Exchange& exchange);
 
-// Throws a 404 if the gateway does not know exchange.camera.
+// Throws a 404 if the gateway has no key for exchange.camera.
 Task<CameraSnapshot> read_camera(Exchange& exchange);
 
 HttpError make_busy_error(const SlotPool& pool);

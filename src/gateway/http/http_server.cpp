@@ -23,24 +23,6 @@ constexpr Duration kSupervisionInterval = 500ms;
 // Connections beyond the limit get a 503, up to this many at a time. Any further ones are closed at once.
 constexpr std::size_t kMaxRefusalCount = 64;
 
-std::optional<asio::ssl::context> make_tls_context(const HttpConfig& config) {
-  if (config.tls_certificate_file.empty() != config.tls_private_key_file.empty()) {
-    throw ConfigError("tls_certificate_file and tls_private_key_file must be set together");
-  }
-  if (config.tls_certificate_file.empty()) return std::nullopt;
-  asio::ssl::context context(asio::ssl::context::tls_server);
-  SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
-  try {
-    context.use_certificate_chain_file(config.tls_certificate_file);
-    context.use_private_key_file(config.tls_private_key_file, asio::ssl::context::pem);
-  } catch (const boost::system::system_error& error) {
-    throw ConfigError(fmt::format("cannot use tls_certificate_file {} with tls_private_key_file {}: {}",
-                                  config.tls_certificate_file.string(), config.tls_private_key_file.string(),
-                                  error.code().message()));
-  }
-  return context;
-}
-
 Tcp::acceptor make_acceptor(asio::io_context& io_context, const HttpConfig& config) {
   try {
     const auto address = asio::ip::make_address(config.bind_address);
@@ -146,7 +128,7 @@ class ConnectionSession {
 class Server final : public HttpServer {
  public:
   Server(EventLoop& loop, WiredNetwork& backbone, const HttpConfig& config)
-      : backbone_(backbone), state_(loop, config), tls_context_(make_tls_context(config)) {
+      : backbone_(backbone), state_(loop, config) {
     if (config.io_thread_count == 0) throw ConfigError("io_thread_count must be at least 1");
     if (!config.console_directory.empty() && !std::filesystem::is_directory(config.console_directory)) {
       throw ConfigError(fmt::format("console_directory {} is not a directory", config.console_directory.string()));
@@ -179,7 +161,7 @@ class Server final : public HttpServer {
     }
   }
 
-  void reload(HttpDirectory directory) override { state_.set_directory(std::move(directory)); }
+  void reload(HttpDirectory directory) override { state_.reload(std::move(directory)); }
   [[nodiscard]] std::string get_url() const override { return url_; }
 
   void connect(NodeId peer) override { backbone_.connect(peer); }
@@ -223,7 +205,8 @@ class Server final : public HttpServer {
       if (!slot) co_return;
     }
     ConnectionSession session(state_, std::move(socket));
-    asio::ssl::context* tls_context = tls_context_ ? &*tls_context_ : nullptr;
+    const std::shared_ptr<TlsIdentity> tls_identity = state_.get_tls_identity();
+    asio::ssl::context* tls_context = tls_identity ? &tls_identity->context : nullptr;
     using asio::experimental::awaitable_operators::operator&&;
     co_await (session.serve_requests(tls_context, refusal) && session.supervise_connection());
   }
@@ -232,7 +215,6 @@ class Server final : public HttpServer {
   ServerState state_;
   AddressSlots address_slots_{state_.config.limits.max_connections_per_address};
   SlotPool refusal_slots_{kMaxRefusalCount, "refusals"};
-  std::optional<asio::ssl::context> tls_context_;
   std::string url_;
   // One thread each, so a connection needs no strand.
   std::deque<asio::io_context> io_contexts_;

@@ -16,8 +16,8 @@ class HttpServer : public WiredNetwork {
  public:
   // Accepts connections from now on. Call once, after loop.start(). `gateway` must outlive every run of the loop.
   virtual void start(Gateway& gateway) = 0;
-  // Closes the connections whose credentials `directory` no longer accepts. Throws ConfigError and changes nothing
-  // if `directory` is invalid.
+  // Closes the connections whose credentials `directory` no longer accepts, and reads the TLS files again for new
+  // connections. Throws ConfigError and changes nothing if `directory` or those files are invalid.
   virtual void reload(HttpDirectory directory) = 0;
   // "http://127.0.0.1:PORT", with the port that was bound.
   [[nodiscard]] virtual std::string get_url() const = 0;

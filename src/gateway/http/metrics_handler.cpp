@@ -94,6 +94,10 @@ void add_server_metrics(const ServerState& server, MetricSet& metrics) {
     metrics.add_sample("http_active", "Connections, exports or snapshots in progress.", pool->get_used_count(), labels);
     metrics.add_sample("http_limit", "The limit on ridgeline_http_active.", pool->get_capacity(), labels);
   }
+  if (const auto identity = server.get_tls_identity()) {
+    metrics.add_sample("tls_certificate_expiry_seconds", "Time until the gateway's certificate expires.",
+                       to_seconds(identity->expiry - server.get_utc()));
+  }
   const ServerCounters& counters = server.counters;
   metrics.add_sample("http_client_errors_total", "4xx responses.", counters.client_error_count.load());
   metrics.add_sample("http_server_errors_total", "5xx responses.", counters.server_error_count.load());

@@ -8,14 +8,6 @@
 namespace ridgeline {
 namespace {
 
-struct Route {
-  http::verb method;
-  std::string_view path;
-  // Empty if the route needs no credentials.
-  std::optional<AccessRole> required_role;
-  Task<> (*handler)(Exchange&);
-};
-
 constexpr auto kGet = http::verb::get;
 constexpr auto kViewer = AccessRole::kViewer;
 constexpr std::array<Route, 19> kRoutes{{
@@ -121,11 +113,14 @@ Task<> run_camera_handler(Exchange& exchange, const Route& route) {
   const std::optional<NodeId> id = parse_node_id("camera:" + text);
   if (!id) throw make_bad_request(fmt::format("the camera id must be a number, got {}", text));
   exchange.camera = id->index;
-  co_await read_camera(exchange);
+  // A camera whose key is revoked keeps its site, and its footage stays readable.
+  if (!exchange.directory->get_sites().contains(*id)) co_await read_camera(exchange);
   co_await route.handler(exchange);
 }
 
 }  // namespace
+
+std::span<const Route> get_routes() { return kRoutes; }
 
 Task<> route_request(Exchange& exchange) {
   check_origin(exchange);

@@ -6,6 +6,7 @@
 #include "gateway/http/directory_index.h"
 #include "gateway/http/login_limiter.h"
 #include "gateway/http/slot_pool.h"
+#include "gateway/http/tls_identity.h"
 #include "gateway/http/viewer_peers.h"
 
 namespace ridgeline {
@@ -23,18 +24,25 @@ class ServerState {
  public:
   ServerState(EventLoop& event_loop, const HttpConfig& http_config)
       : loop(event_loop), config(http_config), viewer_peers(event_loop) {
-    set_directory(config.directory);
+    reload(config.directory);
   }
 
-  // Throws ConfigError.
-  void set_directory(HttpDirectory entries) {
+  // Also reads the TLS files. Throws ConfigError, and then changes nothing.
+  void reload(HttpDirectory entries) {
     auto directory = std::make_shared<const DirectoryIndex>(std::move(entries), config.session_key);
-    const std::scoped_lock lock(directory_mutex_);
+    std::shared_ptr<TlsIdentity> tls_identity = load_tls_identity(config);
+    const std::scoped_lock lock(reload_mutex_);
     directory_ = std::move(directory);
+    tls_identity_ = std::move(tls_identity);
   }
   [[nodiscard]] std::shared_ptr<const DirectoryIndex> get_directory() const {
-    const std::scoped_lock lock(directory_mutex_);
+    const std::scoped_lock lock(reload_mutex_);
     return directory_;
+  }
+  // Null without TLS.
+  [[nodiscard]] std::shared_ptr<TlsIdentity> get_tls_identity() const {
+    const std::scoped_lock lock(reload_mutex_);
+    return tls_identity_;
   }
 
   [[nodiscard]] bool uses_tls() const { return !config.tls_certificate_file.empty(); }
@@ -68,8 +76,9 @@ class ServerState {
  private:
   static constexpr std::size_t kMaxPendingLoginCount = 64;
 
-  mutable std::mutex directory_mutex_;
+  mutable std::mutex reload_mutex_;
   std::shared_ptr<const DirectoryIndex> directory_;
+  std::shared_ptr<TlsIdentity> tls_identity_;
 };
 
 }  // namespace ridgeline

@@ -48,6 +48,7 @@ Task<> handle_login(Exchange& exchange) {
     throw HttpError(http::status::unauthorized, "unauthorized", "the name or the password is wrong");
   }
   server.login_limiter.record_success(address);
+  spdlog::info("{} logged in from {}", name, address.to_string());
 
   const UtcTime now = server.get_utc();
   exchange.credential = exchange.directory->make_session_token(name, now + server.config.limits.session_lifetime);

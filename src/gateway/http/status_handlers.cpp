@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "gateway/http/handlers.h"
 #include "gateway/http/utc_text.h"
@@ -104,7 +105,10 @@ Task<> handle_set_pin(Exchange& exchange) {
     loop.request_poll();
     return gateway.set_pinned(now, id, is_pinned);
   };
+  co_await read_camera(exchange);
   co_await exchange.server.call_gateway(set_pinned);
+  spdlog::info("{} {} camera {} from {}", exchange.principal->name, is_pinned ? "pinned" : "unpinned", exchange.camera,
+               exchange.connection.get_client_address().to_string());
   co_await handle_get_camera(exchange);
 }
 

@@ -59,6 +59,7 @@ void start_subscription(LocalClient& host, LiveQueue& queue, CameraId camera, Su
 Task<Block> read_latest_keyframe(Exchange& exchange) {
   const int max_age_s =
       get_integer_parameter(exchange.connection.get_request(), "max_age_s", kDefaultSnapshotMaxAgeSeconds, 1, 24h / 1s);
+  co_await read_camera(exchange);
   LiveQueue queue(exchange.connection.get_executor(), max_age_s * 1s);
   LocalClient host(exchange.server, exchange.connection.get_executor());
   start_subscription(host, queue, exchange.camera, {.is_keyframes_only = true, .is_recording = true});
@@ -123,6 +124,7 @@ Task<> stream_export(Exchange& exchange, Container container) {
 
 Task<> handle_live_ts(Exchange& exchange) {
   HttpConnection& connection = exchange.connection;
+  co_await read_camera(exchange);
   LiveQueue queue(connection.get_executor(), kLiveDeadline);
   LocalClient host(exchange.server, connection.get_executor());
   start_subscription(host, queue, exchange.camera, {});

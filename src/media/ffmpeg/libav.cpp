@@ -40,7 +40,7 @@ AVCodecID to_codec_id(Codec codec) {
 LibavPointer<AVPacket> make_padded_packet(ByteView data) {
   auto packet = take_ownership(av_packet_alloc());
   check_result(av_new_packet(packet.get(), static_cast<int>(data.size())), "cannot allocate a packet");
-  std::ranges::copy(data, packet->data);
+  std::copy(data.begin(), data.end(), packet->data);
   return packet;
 }
 

@@ -5,6 +5,7 @@
 
 #include "gateway/http/utc_text.h"
 #include "http/server_fixture.h"
+#include "media/rtsp_server_process.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/text_file.h"
 #include "testbed/up/child_process.h"
@@ -24,7 +25,7 @@ gateway_count = 1
 [radio]
 loss = [0.05, 0.20]
 [video]
-source = "source.mp4"
+source = "{}"
 [viewers]
 count = 0
 )";
@@ -46,7 +47,29 @@ std::size_t count_missing_frames(const Hashes& hashes, const Hashes& source) {
   return missing_count;
 }
 
-using EndToEndTest = VideoFixture;
+class EndToEndTest : public VideoFixture {
+ protected:
+  void start_up(const std::string& video_source) {
+    write_text_file(get_path("scenario.toml"), fmt::format(kScenario, video_source));
+    up_ =
+        start_ridgeline({"up", get_path("scenario.toml"), "--output", get_path("out"), "--duration-s", "0"}, "up.log");
+    ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(get_path("out/endpoints.json")); }))
+        << read_text_file(get_path("up.log"));
+  }
+  void stop_up() {
+    up_->send_signal(SIGINT);
+    EXPECT_EQ(up_->wait_for_exit(), "") << read_text_file(get_path("up.log"));
+  }
+
+  std::unique_ptr<ChildProcess> start_ridgeline(std::vector<std::string> arguments, const std::string& log_name) {
+    arguments.insert(arguments.begin(), RIDGELINE_BINARY_DIRECTORY "/ridgeline");
+    const FileDescriptor log(::creat(get_path(log_name).c_str(), 0600));
+    return std::make_unique<ChildProcess>(arguments, log.get());
+  }
+
+ private:
+  std::unique_ptr<ChildProcess> up_;
+};
 
 TEST_F(EndToEndTest, LiveAndArchivedFramesMatchTheSourceAcrossEightLossyHops) {
   encode_video(
@@ -54,16 +77,8 @@ TEST_F(EndToEndTest, LiveAndArchivedFramesMatchTheSourceAcrossEightLossyHops) {
       fmt::format("-c:v libx264 -preset veryfast -tune zerolatency -b:v 1500k -g {} -sc_threshold 0", kGopFrameCount),
       kSourceFrameCount, "1280x720");
   const Hashes source = hash_pictures("source.mp4");
-  write_text_file(get_path("scenario.toml"), kScenario);
-
-  const std::string program = RIDGELINE_BINARY_DIRECTORY "/ridgeline";
-  const FileDescriptor log(::creat(get_path("up.log").c_str(), 0600));
-  ChildProcess up({program, "up", get_path("scenario.toml"), "--output", get_path("out"), "--duration-s", "0"},
-                  log.get());
-  const std::string endpoints_file = get_path("out/endpoints.json");
-  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(endpoints_file); }))
-      << read_text_file(get_path("up.log"));
-  const Endpoints endpoints = read_endpoints_file(endpoints_file);
+  ASSERT_NO_FATAL_FAILURE(start_up("source.mp4"));
+  const Endpoints endpoints = read_endpoints_file(get_path("out/endpoints.json"));
 
   run_command(
       fmt::format("timeout 60 ffmpeg -nostdin -v error -i '{}/api/v1/cameras/0/live.ts?token={}' -c copy "
@@ -87,8 +102,22 @@ TEST_F(EndToEndTest, LiveAndArchivedFramesMatchTheSourceAcrossEightLossyHops) {
     return count_missing_frames(archived, source) == 0 && archived.size() >= 6 * kGopFrameCount;
   }));
 
-  up.send_signal(SIGINT);
-  EXPECT_EQ(up.wait_for_exit(), "") << read_text_file(get_path("up.log"));
+  stop_up();
+}
+
+// Each RTSP session loses a packet of its second keyframe, has no other one for 4 s, and then falls silent.
+TEST_F(EndToEndTest, ViewerLearnsWhetherTheIpCameraIsDamagedOrSilent) {
+  encode_video("source.mp4", kH264 + " -g 1000 -force_key_frames 'expr:eq(n,10)+eq(n,130)' -forced-idr 1", 150);
+  const RtspServerProcess server(get_path("source.mp4"), {.fault = "drop_middle_fragment"});
+  ASSERT_NO_FATAL_FAILURE(start_up(server.get_url()));
+  const auto watch = start_ridgeline({"watch", "0", "--endpoints", get_path("out/endpoints.json")}, "watch.log");
+  for (const char* text : {"camera 0: source_damaged", "video missing (source_damaged)", "camera 0: camera_silent"}) {
+    EXPECT_TRUE(wait_until([&] { return read_text_file(get_path("watch.log")).find(text) != std::string::npos; }))
+        << text << " is not in\n"
+        << read_text_file(get_path("watch.log"));
+  }
+  EXPECT_THAT(read_text_file(get_path("out/nodes.log")), testing::HasSubstr("the source lost data"));
+  stop_up();
 }
 
 }  // namespace

@@ -1,0 +1,40 @@
+#include <fmt/format.h>
+
+#include <boost/algorithm/string.hpp>
+
+#include "gateway/http/credentials.h"
+#include "gateway/http/handlers.h"
+#include "http/server_fixture.h"
+
+namespace ridgeline {
+namespace {
+
+using OpenApiTest = ServerFixture;
+
+TEST_F(OpenApiTest, DescriptionIsValidAndMatchesEveryRouteAndResponse) {
+  config.directory.users = {{"dispatcher", AccessRole::kViewer, hash_password("password")}};
+  start_cluster(2, 3);
+  std::vector<Block> blocks = make_blocks(20);
+  archive_blocks(slice(blocks, 0, 3));
+  gateways[0]->inject_live_block(blocks[3]);
+  gateways[0]->call([&](MonotonicTime now) {
+    gateways[0]->radio_listener->handle_relay_telemetry(now,
+                                                        {{Role::kRelay, 7}, 0.5, 3, {{{Role::kGateway, 0}, 1, 1}}});
+  });
+
+  // Debian's interpreter has the validator's packages.
+  const std::string output =
+      run_command(fmt::format("/usr/bin/python3 {0}/tests/http/check_openapi.py {0}/docs/openapi.yaml {1} {2}",
+                              RIDGELINE_SOURCE_DIRECTORY, get_url(), kOperatorToken));
+  std::vector<std::string> operations;
+  boost::split(operations, boost::trim_copy(output), boost::is_any_of("\n"));
+  std::vector<std::string> routes;
+  for (const Route& route : get_routes()) {
+    routes.push_back(fmt::format("{} {} {}", std::string(http::to_string(route.method)), route.path,
+                                 route.required_role ? "protected" : "public"));
+  }
+  EXPECT_THAT(operations, testing::UnorderedElementsAreArray(routes));
+}
+
+}  // namespace
+}  // namespace ridgeline
