@@ -41,6 +41,9 @@ void add_gateway(const RunPlan& plan, NodeConfig& config) {
   HttpConfig& http = config.http;
   http.bind_address = address.format_host();
   http.port = address.get_port();
+  // The viewers share an address.
+  http.limits.max_connection_count += plan.scenario.viewers.count;
+  http.limits.max_connections_per_address += plan.scenario.viewers.count;
   http.io_thread_count = plan.scenario.gateway_thread_count.value_or(http.io_thread_count);
   if (plan.placement.is_distributed()) {
     http.tls_certificate_file = endpoints.certificate_authority_file;
