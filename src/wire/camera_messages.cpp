@@ -133,6 +133,7 @@ std::optional<FeedbackMessage> decode_feedback(ByteView plaintext) {
                            .is_watched = test_flag(flags, 0),
                            .has_clock_bound = test_flag(flags, 1)};
   const auto counts = reader.read<std::uint8_t>();
+  reader.require((counts & 15U) <= kMaxReceptionReports && counts >> 4U <= int{kMaxSavedRanges});
   feedback.reports.resize(counts & 15);
   for (ReceptionReport& report : feedback.reports) {
     report.sequence = reader.read<std::uint16_t>();

@@ -1,0 +1,69 @@
+// Boots an archive node's storage from mutated segment and chunk files, then indexes, compacts, scrubs and reads them.
+#include "archive/queries.h"
+#include "fuzz/support.h"
+#include "testbed/simulator/simulated_file_system.h"
+
+namespace ridgeline {
+namespace {
+
+using namespace archive;
+
+constexpr CameraId kCameraCount = 2;
+constexpr std::uint32_t kSequenceCount = 10;
+const ArchiveConfig kConfig{.segment_bytes = 600, .scrub_period = 100ms};
+
+// The last segments stay uncompacted.
+SimulatedFileSystem::Snapshot write_files() {
+  SimulatedFileSystem disk;
+  DataFiles files(disk);
+  Storage storage(kFuzzStartTime, files, kConfig, false, 0);
+  for (std::uint32_t sequence = 0; sequence < kSequenceCount; ++sequence) {
+    const MonotonicTime now = kFuzzStartTime + sequence * 200ms;
+    for (CameraId camera = 0; camera < kCameraCount; ++camera) {
+      const auto [header, media] = make_fuzz_block(camera, sequence, now);
+      storage.get_log().add_block(
+          {header, static_cast<std::uint32_t>(media.size()), compute_checksum(media.view()), storage.get_time(now)},
+          media);
+    }
+    storage.commit_blocks(now);
+    if (sequence < 6) storage.run_maintenance(now);
+  }
+  return disk.take_snapshot();
+}
+
+// Returns the number of blocks that can be read.
+std::size_t read_all_blocks(Storage& storage) {
+  std::size_t block_count = 0;
+  for (const auto& [camera, blocks] : list_inventory(storage, {}, 1, kConfig.archive_count).ranges) {
+    list_footage(storage, {.camera = camera});
+    const ListRequest request{.camera = camera, .blocks = blocks, .times = {.begin = UtcTime{}}, .max_bytes = 1 << 20};
+    for (const ListedBlock& listed : list_blocks(storage, request).blocks) {
+      const auto block = storage.get_store().find_first_block(camera, {listed.number, listed.number + 1});
+      block_count += block && storage.get_store().read_media(*block) ? 1 : 0;
+    }
+  }
+  storage.get_store().list_highest_epochs();
+  return block_count;
+}
+
+}  // namespace
+
+void run_fuzz_input(ByteView input) {
+  static const SimulatedFileSystem::Snapshot original_files = write_files();
+  SimulatedFileSystem disk;
+  disk.restore_snapshot(original_files);
+  Mutator mutator(input);
+  mutate_files(disk, mutator);
+
+  DataFiles files(disk);
+  files.load_directory();
+  Storage storage(kFuzzStartTime, files, kConfig, false, 0);
+  std::size_t block_count = 0;
+  for (int step = 0; step <= 12; ++step) {
+    storage.run_maintenance(kFuzzStartTime + step * 20ms);
+    if (step % 12 == 0) block_count = read_all_blocks(storage);
+  }
+  RIDGELINE_CHECK(mutator.has_edits() || block_count == kCameraCount * kSequenceCount);
+}
+
+}  // namespace ridgeline
