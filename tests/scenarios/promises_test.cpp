@@ -8,10 +8,6 @@
 namespace ridgeline {
 namespace {
 
-std::string make_event(std::string_view action, std::string_view target, double start_s, std::string_view keys = "") {
-  return fmt::format("[[event]]\nat_s = {}\naction = '{}'\ntarget = '{}'\n{}\n", start_s, action, target, keys);
-}
-
 std::map<std::string, std::string> read_outputs(const ScenarioRun& run) {
   std::map<std::string, std::string> files;
   for (const auto& entry : std::filesystem::recursive_directory_iterator(run.get_directory())) {

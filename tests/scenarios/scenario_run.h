@@ -1,5 +1,6 @@
 #pragma once
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "support/temporary_directory.h"
@@ -27,6 +28,11 @@ count = 3
 cameras_per_viewer = 2
 switch_interval_s = 3
 )";
+
+inline std::string make_event(std::string_view action, std::string_view target, double start_s,
+                              std::string_view keys = "") {
+  return fmt::format("[[event]]\nat_s = {}\naction = '{}'\ntarget = '{}'\n{}\n", start_s, action, target, keys);
+}
 
 // Simulates a scenario, and fails the test unless every promise holds.
 class ScenarioRun {

@@ -22,7 +22,7 @@ class ScenarioGenerator {
     append_workload();
     for (int count = draw_integer(1, 4); count > 0; --count) append_mesh_fault();
     for (int count = draw_integer(0, 3); count > 0; --count) append_camera_fault();
-    append_wired_faults();
+    seed % 20 == 7 ? append_epoch_loss() : append_wired_faults();
   }
 
   std::string take_text() { return std::move(text_); }
@@ -137,7 +137,6 @@ class ScenarioGenerator {
     const int pattern = draw_integer(0, 9);
     if (pattern == 0) return append_successive_wipes(archives);
     if (pattern == 1) return append_stale_read_back(archives);
-    if (pattern == 4 && random_.draw_bernoulli(0.5)) return append_epoch_loss();
     if (pattern <= 3) append_site_power_loss(archives);
     for (int count = draw_integer(0, 3); count > 0; --count) {
       const std::string_view action =
@@ -165,6 +164,7 @@ class ScenarioGenerator {
   }
 
   // The cameras and gateways forget the epochs and the clocks go back, so only the archive can order the next boots.
+  // It must therefore be reachable, which rules out other wired faults.
   void append_epoch_loss() {
     const double start_s = random_.draw_uniform(0, kDurationS - 4);
     append_event(choose({"wipe", "rollback"}), "all_cameras", start_s, 1);

@@ -1,0 +1,102 @@
+// Reboots, backfill and wall-clock steps. ScenarioRun checks that no block is reordered, repeated, altered or lost.
+#include <sodium.h>
+
+#include <set>
+
+#include "core/key.h"
+#include "scenarios/scenario_run.h"
+
+namespace {
+
+using KeyAndNonce = std::pair<ridgeline::Key, std::array<std::uint8_t, crypto_stream_chacha20_ietf_NONCEBYTES>>;
+// Set only during a run on one thread.
+std::vector<KeyAndNonce>* recorded_seals = nullptr;
+
+}  // namespace
+
+// Every seal calls this once, for its one-time key. CMakeLists.txt makes the linker redirect the call.
+// NOLINTBEGIN(bugprone-reserved-identifier, readability-identifier-naming)
+extern "C" decltype(crypto_stream_chacha20_ietf) __real_crypto_stream_chacha20_ietf;
+extern "C" int __wrap_crypto_stream_chacha20_ietf(std::uint8_t* stream, unsigned long long size_bytes,
+                                                  const std::uint8_t* nonce, const std::uint8_t* key) {
+  if (recorded_seals != nullptr) {
+    KeyAndNonce& seal = recorded_seals->emplace_back();
+    std::copy_n(key, seal.first.size(), seal.first.begin());
+    std::copy_n(nonce, seal.second.size(), seal.second.begin());
+  }
+  return __real_crypto_stream_chacha20_ietf(stream, size_bytes, nonce, key);
+}
+// NOLINTEND(bugprone-reserved-identifier, readability-identifier-naming)
+
+namespace ridgeline {
+namespace {
+
+TEST(Reboots, NeverReuseANonceWhateverTheDiskAndTheClock) {
+  std::vector<KeyAndNonce> seals;
+  recorded_seals = &seals;
+  const ScenarioRun run(kSmallValley + make_event("isolate", "all_cameras", 0, "duration_s = 4") +
+                        make_event("kill", "all_cameras", 3, "duration_s = 0.1") +
+                        make_event("clock_step", "gateway:0", 4, "offset_s = -9") +
+                        make_event("kill", "gateway:0", 5, "duration_s = 0.1") +
+                        make_event("rollback", "all_cameras", 7, "duration_s = 0.1\nsnapshot_at_s = 3.5") +
+                        make_event("wipe", "all_cameras", 10, "duration_s = 0.1"));
+  recorded_seals = nullptr;
+  EXPECT_GT(run.get_figure("/node_counters/backfill_bytes_sent_total"), 0);
+  EXPECT_GT(seals.size(), run.get_figure("/blocks_captured"));
+  EXPECT_EQ(std::set(seals.begin(), seals.end()).size(), seals.size());
+}
+
+TEST(Reboots, PowerLossDuringAnOutageCostsOnlyTheBlocksInMemory) {
+  const ScenarioRun run(kSmallValley + make_event("isolate", "all_cameras", 0, "duration_s = 18") +
+                            make_event("power_loss", "all_cameras", 15, "duration_s = 1"),
+                        {"duration_s=20", "drain_s=30"});
+  EXPECT_GE(run.get_figure("/saved_ratio"), 16.0 / 19);
+}
+
+TEST(Reboots, CameraThatStartsWithoutARouteSpoolsMoreThanFitsInMemory) {
+  // 40 MB, against the 32 MiB that a spool holds in memory.
+  const ScenarioRun run(R"(
+      duration_s = 41
+      drain_s = 90
+      topology = {layout = "chain", hop_count = 1, camera_count = 1}
+      radio.loss = [0.05, 0.05]
+      video.bitrate_kbit_s = 8000
+      viewers.count = 0
+      )" + make_event("isolate", "camera:0", 0, "duration_s = 40") +
+                        make_event("wipe", "camera:0", 0, "duration_s = 0.1"));
+  EXPECT_LE(run.get_figure("/on_time_ratio"), 0.05);
+  EXPECT_EQ(run.get_figure("/saved_ratio"), 1);
+}
+
+TEST(Backfill, LeavesLiveVideoOnTimeOnALinkThatCannotCarryBothAtFullRate) {
+  // Live video alone takes about two thirds of the relay's airtime.
+  const ScenarioRun run(R"(
+      duration_s = 40
+      drain_s = 60
+      topology = {layout = "chain", hop_count = 3, camera_count = 4}
+      radio = {loss = [0.05, 0.05], rate_mbit_s = 11}
+      viewers.count = 0
+      )" + make_event("isolate", "all_cameras", 0, "duration_s = 10"));
+  EXPECT_GE(run.get_figure("/on_time_ratio"), 28.0 / 40);
+  EXPECT_EQ(run.get_figure("/saved_ratio"), 1);
+}
+
+TEST(ClockSteps, OnAnyNodeCostNoLiveVideoAndDeleteNoFootage) {
+  for (const char* offset : {"offset_s = 4e8", "offset_s = -4e8"}) {
+    SCOPED_TRACE(offset);
+    std::string text = kSmallValley;
+    for (const char* target :
+         {"all_cameras", "all_relays", "gateway:0", "gateway:1", "archive:0", "archive:1", "archive:2"}) {
+      text += make_event("clock_step", target, 3, offset);
+    }
+    // The restarted nodes meet their old files under the new clock.
+    for (const char* target : {"archive:0", "archive:1", "archive:2"})
+      text += make_event("kill", target, 6, "duration_s = 0.1");
+    const ScenarioRun run(text, {"archive.segment_mib=0.25", "archive.retention_s=3600"});
+    EXPECT_GE(run.get_figure("/on_time_ratio"), 0.99);
+    EXPECT_EQ(run.get_figure("/saved_ratio"), 1);
+  }
+}
+
+}  // namespace
+}  // namespace ridgeline
