@@ -74,7 +74,8 @@ void RoutingTable::update_route(Route& route, const NeighborList& neighbors) con
   std::uint32_t shortest_infeasible_m = kInfiniteDistance;
   for (const auto& neighbor : neighbors) {
     const RouteAdvertisement* const advertised = neighbor->find_usable_route(route.gateway);
-    if (!advertised) continue;
+    // A retraction is no offer, whatever distance it states.
+    if (!advertised || advertised->sequence % 2 == 1) continue;
     const Offer offer = make_offer(*neighbor, *advertised);
     if (route.is_feasible(*advertised)) {
       if (offer.distance_m < shortest.distance_m) shortest = offer;

@@ -58,6 +58,11 @@ TEST_F(RoutingTableTest, CameraIgnoresTheFeasibilityDistance) {
   EXPECT_EQ(get_route().distance_m, 5000 + kLinkLengthM);
 }
 
+TEST_F(RoutingTableTest, RetractionWithAFiniteDistanceIsNoRoute) {
+  advertise_route(0, {0, 3, 500});
+  EXPECT_EQ(table->find_nearest_route(), nullptr);
+}
+
 TEST_F(RoutingTableTest, RetractionOverridesOlderOffersUntilItIsRefuted) {
   advertise_route(0, {0, 2, 500});
   advertise_route(1, {0, 3, kInfiniteDistance});
