@@ -25,7 +25,20 @@ TEST(Coding, DecodesAtThirtyPercentSymbolLossWithoutRetransmission) {
     const ScenarioRun run(kChain, {format_links(burst_ms, link_loss), "duration_s=200"});
     EXPECT_EQ(run.get_check_result().verdicts[3].status, Verdict::Status::kHolds);
     EXPECT_GE(run.get_figure("/route_symbol_loss/p50"), 0.26);
+    // The verdict leaves out any camera with a higher loss.
+    EXPECT_LE(run.get_figure("/route_symbol_loss/p99"), 0.3);
     EXPECT_LE(run.get_figure("/camera_send_ratio"), 2.6);
+  }
+}
+
+// A camera sends less repair here, so the cases above do not imply these.
+TEST(Coding, DecodesAtLowerSymbolLossWithoutRetransmission) {
+  for (const int burst_ms : {5, 25, 100}) {
+    SCOPED_TRACE(burst_ms);
+    const ScenarioRun run(kChain, {format_links(burst_ms, 0.025), "duration_s=100"});
+    EXPECT_EQ(run.get_check_result().verdicts[3].status, Verdict::Status::kHolds);
+    EXPECT_GE(run.get_figure("/route_symbol_loss/p50"), 0.1);
+    EXPECT_LE(run.get_figure("/route_symbol_loss/p99"), 0.3);
   }
 }
 
