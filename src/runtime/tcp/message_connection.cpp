@@ -1,5 +1,7 @@
 #include "runtime/tcp/message_connection.h"
 
+#include <netinet/tcp.h>
+
 #include <boost/asio/post.hpp>
 
 #include "core/units.h"
@@ -13,8 +15,12 @@ using boost::system::error_code;
 using Status = SecureStream::Status;
 
 constexpr Duration kHandshakeTimeout = 3s;
+// Ends a connection whose data stays unacknowledged. TCP's backoff would otherwise delay it after a long partition.
+constexpr int kUnacknowledgedTimeoutMs = 5000;
 // How much one connection transfers before other handlers run.
-constexpr std::size_t kMaxBytesPerTurn = std::size_t{2} << 20;
+constexpr std::size_t kMaxBytesPerTurn = std::size_t{256} << 10;
+// Reading stops at this much input that the listener has not handled.
+constexpr std::size_t kMaxUndeliveredBytes = std::size_t{2} << 20;
 constexpr std::size_t kMaxPiecesPerWrite = 96;
 
 }  // namespace
@@ -23,65 +29,91 @@ tcp::endpoint to_tcp_endpoint(const SocketAddress& address) {
   return {asio::ip::make_address(address.format_host()), address.get_port()};
 }
 
-MessageConnection::MessageConnection(tcp::socket socket, const WiredCredentials& credentials, bool always_encrypts,
-                                     Listener& listener)
-    : socket_(std::move(socket)),
-      handshake_timer_(socket_.get_executor()),
+MessageConnection::MessageConnection(tcp::socket socket, asio::io_context& socket_context,
+                                     const WiredCredentials& credentials, bool always_encrypts,
+                                     asio::io_context& owner_context, Listener& listener)
+    : owner_context_(owner_context),
+      socket_context_(socket_context),
+      listener_(&listener),
+      io_(IoObjects{std::move(socket)}),
       credentials_(credentials),
-      always_encrypts_(always_encrypts),
-      listener_(&listener) {}
+      always_encrypts_(always_encrypts) {}
+
+template <typename Function>
+void MessageConnection::post_to_socket(Function function) {
+  asio::post(socket_context_, [self = shared_from_this(), function = std::move(function)]() mutable {
+    if (self->io_) function();
+  });
+}
+
+template <typename Function>
+void MessageConnection::post_to_owner(Function function) {
+  asio::post(owner_context_, [self = shared_from_this(), function = std::move(function)] {
+    if (self->listener_ != nullptr) function();
+  });
+}
 
 void MessageConnection::dial(NodeId peer, const SocketAddress& address) {
-  peer_ = peer;
-  start_timeout();
-  socket_.async_connect(to_tcp_endpoint(address), [self = shared_from_this()](error_code error) {
-    error || self->listener_ == nullptr ? self->fail() : self->start_handshake();
+  peer_ = dialed_peer_ = peer;
+  post_to_socket([this, address] {
+    start_timeout();
+    io_->socket.async_connect(to_tcp_endpoint(address), [self = shared_from_this()](error_code error) {
+      error || !self->io_ ? self->fail() : self->start_handshake();
+    });
   });
 }
 
 void MessageConnection::accept() {
-  start_timeout();
-  resume_step(Status::kDone, &MessageConnection::start_handshake);
+  post_to_socket([this] {
+    start_timeout();
+    start_handshake();
+  });
 }
 
 void MessageConnection::start_timeout() {
-  handshake_timer_.expires_after(kHandshakeTimeout);
-  handshake_timer_.async_wait([self = shared_from_this()](error_code error) {
+  io_->handshake_timer.expires_after(kHandshakeTimeout);
+  io_->handshake_timer.async_wait([self = shared_from_this()](error_code error) {
     if (!error) self->fail();
   });
 }
 
 void MessageConnection::start_handshake() {
+  tcp::socket& socket = io_->socket;
   error_code error;
-  const tcp::endpoint remote = socket_.remote_endpoint(error);
-  if (!error) socket_.non_blocking(true, error);
-  if (!error) socket_.set_option(tcp::no_delay(true), error);
-  if (error) return fail();
+  const tcp::endpoint remote = socket.remote_endpoint(error);
+  if (!error) socket.non_blocking(true, error);
+  if (!error) socket.set_option(tcp::no_delay(true), error);
+  if (error || ::setsockopt(socket.native_handle(), SOL_TCP, TCP_USER_TIMEOUT, &kUnacknowledgedTimeoutMs,
+                            sizeof(kUnacknowledgedTimeoutMs)) != 0) {
+    return fail();
+  }
   const bool is_loopback = SocketAddress(remote.data(), remote.size()).is_loopback();
-  stream_.emplace(credentials_, socket_.native_handle(), is_loopback && !always_encrypts_, peer_);
+  stream_.emplace(credentials_, socket.native_handle(), is_loopback && !always_encrypts_, dialed_peer_);
   continue_handshake();
 }
 
 void MessageConnection::continue_handshake() {
   const Status status = stream_->continue_handshake();
   if (status != Status::kDone) return resume_step(status, &MessageConnection::continue_handshake);
-  handshake_timer_.cancel();
-  peer_ = stream_->get_peer();
-  resume_step(Status::kDone, &MessageConnection::read_messages);
-  listener_->handle_open(*this);
+  io_->handshake_timer.cancel();
+  post_to_owner([this, peer = stream_->get_peer()] {
+    peer_ = peer;
+    listener_->handle_open(*this);
+  });
+  read_messages();
 }
 
 void MessageConnection::resume_step(Status status, Step step) {
   auto run_step = [self = shared_from_this(), step](error_code error = {}) {
-    error || self->listener_ == nullptr ? self->fail() : ((*self).*step)();
+    error || !self->io_ ? self->fail() : ((*self).*step)();
   };
   switch (status) {
     case Status::kDone:
-      return asio::post(socket_.get_executor(), std::move(run_step));
+      return asio::post(socket_context_, std::move(run_step));
     case Status::kNeedsRead:
-      return socket_.async_wait(tcp::socket::wait_read, std::move(run_step));
+      return io_->socket.async_wait(tcp::socket::wait_read, std::move(run_step));
     case Status::kNeedsWrite:
-      return socket_.async_wait(tcp::socket::wait_write, std::move(run_step));
+      return io_->socket.async_wait(tcp::socket::wait_write, std::move(run_step));
     case Status::kFailed:
       return fail();
   }
@@ -95,10 +127,7 @@ MutableByteView MessageConnection::advance_input() {
   if (input_part_ == Part::kSizes) {
     const MutableByteView sizes(reinterpret_cast<std::uint8_t*>(input_sizes_.data()), sizeof(Sizes));
     if (input_offset_ < sizes.size()) return sizes.subspan(input_offset_);
-    if (input_sizes_[0] > kMaxMessageHeaderBytes || input_sizes_[1] > kMaxMessageBodyBytes) {
-      fail();
-      return {};
-    }
+    if (input_sizes_[0] > kMaxMessageHeaderBytes || input_sizes_[1] > kMaxMessageBodyBytes) return {};
     input_header_.resize(input_sizes_[0]);
     input_body_.resize(input_sizes_[1]);
     start_part(Part::kHeader);
@@ -110,14 +139,14 @@ MutableByteView MessageConnection::advance_input() {
   if (input_offset_ < input_body_.size()) return MutableByteView(input_body_).subspan(input_offset_);
   start_part(Part::kSizes);
   SharedBytes body = input_body_.empty() ? SharedBytes() : SharedBytes(std::exchange(input_body_, {}));
-  listener_->handle_message(*this, {std::exchange(input_header_, {}), std::move(body)});
+  input_messages_.push_back({std::exchange(input_header_, {}), std::move(body)});
   return advance_input();
 }
 
-void MessageConnection::read_messages() {
+Status MessageConnection::read_batch() {
   for (std::size_t turn_bytes = 0;;) {
     const MutableByteView target = advance_input();
-    if (listener_ == nullptr) return;
+    if (target.empty()) return Status::kFailed;
     if (!buffered_input_.empty()) {
       const std::size_t size = std::min(target.size(), buffered_input_.size());
       std::memcpy(target.data(), buffered_input_.data(), size);
@@ -125,10 +154,10 @@ void MessageConnection::read_messages() {
       input_offset_ += size;
       continue;
     }
-    if (turn_bytes >= kMaxBytesPerTurn) return resume_step(Status::kDone, &MessageConnection::read_messages);
+    if (turn_bytes >= kMaxBytesPerTurn) return Status::kDone;
     const bool is_direct = target.size() >= read_buffer_.size();
     const auto [status, size] = stream_->read_some(is_direct ? target : read_buffer_);
-    if (status != Status::kDone) return resume_step(status, &MessageConnection::read_messages);
+    if (status != Status::kDone) return status;
     turn_bytes += size;
     if (is_direct) {
       input_offset_ += size;
@@ -138,16 +167,47 @@ void MessageConnection::read_messages() {
   }
 }
 
+void MessageConnection::read_messages() {
+  const Status status = read_batch();
+  if (!input_messages_.empty()) {
+    std::size_t size_bytes = 0;
+    for (const Message& message : input_messages_)
+      size_bytes += sizeof(message) + message.header.size() + message.body.size();
+    const bool is_full = (undelivered_bytes_ += size_bytes) >= kMaxUndeliveredBytes;
+    post_to_owner([this, messages = std::exchange(input_messages_, {}), size_bytes, is_full] {
+      deliver_input(messages, size_bytes);
+      if (is_full && listener_ != nullptr) post_to_socket([this] { read_messages(); });
+    });
+    if (is_full && status != Status::kFailed) return;
+  }
+  resume_step(status, &MessageConnection::read_messages);
+}
+
+void MessageConnection::deliver_input(const std::vector<Message>& messages, std::size_t size_bytes) {
+  undelivered_bytes_ -= size_bytes;
+  for (const Message& message : messages) {
+    if (listener_ != nullptr) listener_->handle_message(*this, message);
+  }
+}
+
 void MessageConnection::send(Message message) {
   RIDGELINE_CHECK(message.header.size() <= kMaxMessageHeaderBytes && message.body.size() <= kMaxMessageBodyBytes);
   const Sizes sizes{static_cast<std::uint32_t>(message.header.size()), static_cast<std::uint32_t>(message.body.size())};
   // Stays set, so that no later message follows a dropped one.
   is_overflowed_ = is_overflowed_ || backlog_bytes_ > kMaxBacklogBytes;
-  if (is_overflowed_) return resume_step(Status::kDone, &MessageConnection::fail);
-  // Deferred, so that one system call carries all that the node sends in this turn.
-  if (output_.empty()) resume_step(Status::kDone, &MessageConnection::write_messages);
+  if (is_overflowed_) return post_to_socket([this] { fail(); });
+  // Deferred, so that one wake-up and one system call carry all that the node sends in this turn.
+  if (unflushed_output_.empty()) post_to_owner([this] { flush_output(); });
   backlog_bytes_ += sizeof(sizes) + sizes[0] + sizes[1];
-  output_.push_back({sizes, std::move(message)});
+  unflushed_output_.push_back({sizes, std::move(message)});
+}
+
+void MessageConnection::flush_output() {
+  post_to_socket([this, messages = std::exchange(unflushed_output_, {})]() mutable {
+    const bool is_writing = !output_.empty();
+    std::ranges::move(messages, std::back_inserter(output_));
+    if (!is_writing) write_messages();
+  });
 }
 
 void MessageConnection::write_messages() {
@@ -182,15 +242,13 @@ void MessageConnection::consume_output(std::size_t size_bytes) {
 
 void MessageConnection::close() {
   listener_ = nullptr;
-  handshake_timer_.cancel();
-  error_code ignored_error;
-  socket_.close(ignored_error);
+  post_to_socket([this] { io_.reset(); });
 }
 
 void MessageConnection::fail() {
-  Listener* listener = listener_;
-  close();
-  if (listener != nullptr) listener->handle_failure(*this);
+  if (!io_) return;
+  io_.reset();
+  post_to_owner([this] { std::exchange(listener_, nullptr)->handle_failure(*this); });
 }
 
 }  // namespace ridgeline

@@ -42,6 +42,8 @@ WiredCredentials::WiredCredentials(NodeId id, const Key& wired_key)
   // A session ticket would be mistaken for data on loopback.
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_mode(context, SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER | SSL_MODE_ENABLE_PARTIAL_WRITE);
+  // Once the handshake has enabled read-ahead, one system call reads several records.
+  SSL_CTX_set_default_read_buffer_len(context, std::size_t{128} << 10);
   SSL_CTX_set_psk_client_callback(context, SecureStream::provide_client_key);
   SSL_CTX_set_psk_server_callback(context, SecureStream::provide_server_key);
 }
@@ -91,6 +93,7 @@ SecureStream::Status SecureStream::convert_tls_result(int result) const {
 SecureStream::Status SecureStream::continue_handshake() {
   ERR_clear_error();
   const Status status = convert_tls_result(SSL_do_handshake(session_.get()));
+  if (status == Status::kDone && !is_plaintext_) SSL_set_read_ahead(session_.get(), 1);
   // A server that presented a certificate instead of using the PSK has not proved that it holds the key.
   return status == Status::kDone && SSL_session_reused(session_.get()) != 1 ? Status::kFailed : status;
 }

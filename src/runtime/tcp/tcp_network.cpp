@@ -18,19 +18,27 @@ TcpNetwork::TcpNetwork(EventLoop& loop, TcpNetworkConfig config)
       acceptor_(loop.get_io_context()),
       accept_timer_(loop.get_io_context()),
       redial_timer_(loop.get_io_context()) {
+  if (config_.listen_address) listen_for_connections(*config_.listen_address);
   redial_peers();
-  if (!config_.listen_address) return;
-  try {
-    acceptor_ = tcp::acceptor(loop.get_io_context(), to_tcp_endpoint(*config_.listen_address));
-  } catch (const boost::system::system_error& error) {
-    throw std::system_error(error.code(), "cannot listen on TCP address " + to_string(*config_.listen_address));
-  }
-  accept_connections();
+  socket_thread_ = std::thread([this] {
+    ::pthread_setname_np(::pthread_self(), "wired");
+    socket_context_.run();
+  });
 }
 
 TcpNetwork::~TcpNetwork() {
   for (const ConnectionPointer& connection : pending_connections_) connection->close();
   for (const auto& [peer, connection] : open_connections_) connection->close();
+  socket_work_.reset();
+  socket_thread_.join();
+}
+
+void TcpNetwork::listen_for_connections(const SocketAddress& address) try {
+  acceptor_ = tcp::acceptor(loop_.get_io_context(), to_tcp_endpoint(address));
+  acceptor_.non_blocking(true);
+  accept_connections();
+} catch (const boost::system::system_error& error) {
+  throw std::system_error(error.code(), "cannot listen on TCP address " + to_string(address));
 }
 
 void TcpNetwork::connect(NodeId peer) {
@@ -62,17 +70,18 @@ MessageConnection& TcpNetwork::add_pending_connection(tcp::socket socket) {
     pending_connections_.pop_front();
   }
   MessageConnection::Listener& listener = *this;
-  return *pending_connections_.emplace_back(
-      std::make_shared<MessageConnection>(std::move(socket), credentials_, config_.always_encrypts, listener));
+  return *pending_connections_.emplace_back(std::make_shared<MessageConnection>(
+      std::move(socket), socket_context_, credentials_, config_.always_encrypts, loop_.get_io_context(), listener));
 }
 
 void TcpNetwork::accept_connections() {
-  acceptor_.async_accept([this](error_code error, tcp::socket socket) {
+  // A pending async_accept() would hold a socket of `socket_context_`, which it may outlive.
+  acceptor_.async_wait(tcp::acceptor::wait_read, [this](error_code error) {
     if (error == boost::asio::error::operation_aborted) return;
-    if (!error) {
-      add_pending_connection(std::move(socket)).accept();
-      return accept_connections();
-    }
+    tcp::socket socket(socket_context_);
+    acceptor_.accept(socket, error);
+    if (!error) add_pending_connection(std::move(socket)).accept();
+    if (!error || error == boost::asio::error::would_block) return accept_connections();
     // An error such as EMFILE would repeat immediately.
     accept_timer_.expires_after(kRetryInterval);
     accept_timer_.async_wait([this](error_code timer_error) {
@@ -86,7 +95,7 @@ void TcpNetwork::dial_peer(NodeId peer) {
   if (address == config_.peers.end() || open_connections_.contains(peer)) return;
   const auto is_for_peer = [&](const ConnectionPointer& connection) { return connection->get_peer() == peer; };
   if (std::ranges::any_of(pending_connections_, is_for_peer)) return;
-  add_pending_connection(tcp::socket(loop_.get_io_context())).dial(peer, address->second);
+  add_pending_connection(tcp::socket(socket_context_)).dial(peer, address->second);
 }
 
 void TcpNetwork::redial_peers() {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <thread>
 
 #include "runtime/event_loop.h"
 #include "runtime/tcp/message_connection.h"
@@ -19,7 +20,8 @@ struct TcpNetworkConfig {
   bool always_encrypts = false;
 };
 
-// The WiredNetwork of gateways and archive nodes, for the node that `loop` drives.
+// The WiredNetwork of gateways and archive nodes, for the node that `loop` drives. A thread of its own does the
+// system calls and TLS, which would take a quarter of a gateway's protocol thread (journal/runtime.md).
 class TcpNetwork final : public WiredNetwork, private MessageConnection::Listener {
  public:
   // Throws std::system_error if config.listen_address cannot be bound. Stop the io_context before destroying it.
@@ -42,6 +44,7 @@ class TcpNetwork final : public WiredNetwork, private MessageConnection::Listene
   void handle_message(MessageConnection& connection, const Message& message) override;
   void handle_failure(MessageConnection& connection) override;
 
+  void listen_for_connections(const SocketAddress& address);
   void accept_connections();
   void dial_peer(NodeId peer);
   // Dials every peer that needs it, now and then periodically.
@@ -51,6 +54,8 @@ class TcpNetwork final : public WiredNetwork, private MessageConnection::Listene
   EventLoop& loop_;
   TcpNetworkConfig config_;
   WiredCredentials credentials_;
+  boost::asio::io_context socket_context_{1};
+  boost::asio::executor_work_guard<boost::asio::io_context::executor_type> socket_work_{socket_context_.get_executor()};
   boost::asio::ip::tcp::acceptor acceptor_;
   boost::asio::steady_timer accept_timer_;
   boost::asio::steady_timer redial_timer_;
@@ -58,6 +63,7 @@ class TcpNetwork final : public WiredNetwork, private MessageConnection::Listene
   // Before the end of their handshake, oldest first.
   std::deque<ConnectionPointer> pending_connections_;
   std::map<NodeId, ConnectionPointer> open_connections_;
+  std::thread socket_thread_;
 };
 
 }  // namespace ridgeline

@@ -100,8 +100,10 @@ void HostAgent::apply_disk_action(Process& process, const FaultOrder& order) {
 void HostAgent::reconcile_process(Process& process) {
   NodeSlot& slot = get_slot(process);
   const NodeFaults faults = slot.get_faults();
-  const bool should_run = !faults.is_down && !process.is_finished && phase_ <= RunPhase::kReadingBack &&
-                          (!process.is_read_back || phase_ == RunPhase::kReadingBack);
+  // With cameras running, a read-back over a slow network would never reach the end of the footage.
+  const RunPhase last_phase = process.id.role == Role::kCamera ? RunPhase::kDraining : RunPhase::kReadingBack;
+  const RunPhase first_phase = process.is_read_back ? RunPhase::kReadingBack : RunPhase::kLoading;
+  const bool should_run = !faults.is_down && !process.is_finished && phase_ >= first_phase && phase_ <= last_phase;
   if (process.child && !should_run) {
     process.child->send_signal(SIGKILL);
     retire_process(process);

@@ -162,6 +162,12 @@ void Placement::assign_hosts(Role role) {
   for (std::size_t index = 0; index < unnamed_processes.size(); ++index) {
     unnamed_processes[index]->host_index = hosts[index * hosts.size() / unnamed_processes.size()];
   }
+  // A recording viewer takes all of the video from one gateway, so it runs on that gateway's host if it may.
+  for (PlacedProcess* process : unnamed_processes) {
+    if (role != Role::kViewer || process->viewer.kind == ViewerSpec::Kind::kWorkload) continue;
+    const std::size_t host_index = get_process({Role::kGateway, process->viewer.recorder.first_gateway}).host_index;
+    if (std::ranges::count(hosts, host_index) > 0) process->host_index = host_index;
+  }
 }
 
 void Placement::assign_ports() {
