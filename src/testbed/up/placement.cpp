@@ -5,6 +5,7 @@
 #include <sys/un.h>
 
 #include <algorithm>
+#include <cmath>
 #include <random>
 #include <regex>
 #include <sstream>
@@ -40,6 +41,19 @@ FileDescriptor bind_socket(const SocketAddress& address, int type, bool is_reusa
 
 bool is_port_free(const SocketAddress& address) {
   return bind_socket(address, SOCK_DGRAM, false).is_open() && bind_socket(address, SOCK_STREAM, false).is_open();
+}
+
+// The nearest gateway and the bearing from it. Video flows along that bearing, so a range of these values is a sector
+// that few frames leave, and sectors with equal node counts carry similar loads.
+std::pair<GatewayId, double> find_sector(const Topology& topology, NodeId id) {
+  const Position position = topology.get_site(id).position;
+  const auto get_position = [&](GatewayId gateway) { return topology.get_site({Role::kGateway, gateway}).position; };
+  GatewayId nearest = 0;
+  for (GatewayId gateway = 1; gateway < topology.gateway_count; ++gateway) {
+    if (compute_distance_m(position, get_position(gateway)) < compute_distance_m(position, get_position(nearest)))
+      nearest = gateway;
+  }
+  return {nearest, std::atan2(position.y_m - get_position(nearest).y_m, position.x_m - get_position(nearest).x_m)};
 }
 
 }  // namespace
@@ -91,8 +105,7 @@ Placement::Placement(const Scenario& scenario, const Topology& topology, std::ve
       if (!named_nodes.insert(id).second) throw ConfigError(fmt::format("--host names {} twice", to_string(id)));
     }
   }
-  for (const Role role : {Role::kRelay, Role::kCamera, Role::kGateway, Role::kArchive, Role::kViewer})
-    assign_hosts(role);
+  assign_hosts(topology);
   assign_ports();
 }
 
@@ -135,7 +148,7 @@ void Placement::claim_loopback_address() {
   }
 }
 
-void Placement::assign_hosts(Role role) {
+std::vector<std::size_t> Placement::list_candidate_hosts(NodeId id) const {
   const auto list_hosts = [&](const auto& predicate) {
     std::vector<std::size_t> indexes;
     for (std::size_t index = 0; index < hosts_.size(); ++index) {
@@ -143,30 +156,38 @@ void Placement::assign_hosts(Role role) {
     }
     return indexes;
   };
-  std::vector<PlacedProcess*> unnamed_processes;
-  for (PlacedProcess& process : processes_) {
-    if (process.id.role != role) continue;
-    const auto named_hosts = list_hosts([&](const HostSpec& host) { return host.nodes.contains(process.id); });
-    if (named_hosts.empty()) unnamed_processes.push_back(&process);
-    if (!named_hosts.empty()) process.host_index = named_hosts.front();
-  }
-  auto hosts = list_hosts([&](const HostSpec& host) { return host.roles.contains(role); });
+  auto hosts = list_hosts([&](const HostSpec& host) { return host.nodes.contains(id); });
+  if (hosts.empty()) hosts = list_hosts([&](const HostSpec& host) { return host.roles.contains(id.role); });
   // Viewers record the outcome, so they stay on the host that must not fail.
-  if (hosts.empty() && role == Role::kViewer) hosts = {0};
+  if (hosts.empty() && id.role == Role::kViewer) hosts = {0};
   if (hosts.empty()) hosts = list_hosts([](const HostSpec& host) { return host.roles.empty() && host.nodes.empty(); });
-  if (hosts.empty() && !unnamed_processes.empty()) {
-    throw ConfigError(fmt::format("no --host runs {}; name it or its role, or give a host without =ROLES",
-                                  to_string(unnamed_processes.front()->id)));
+  if (!hosts.empty()) return hosts;
+  throw ConfigError(
+      fmt::format("no --host runs {}; name it or its role, or give a host without =ROLES", to_string(id)));
+}
+
+void Placement::assign_hosts(const Topology& topology) {
+  // By candidate hosts, and then by role. Relays and cameras form one group, so that they are divided along one line.
+  std::map<std::pair<std::vector<std::size_t>, Role>, std::vector<PlacedProcess*>> groups;
+  for (PlacedProcess& process : processes_) {
+    const Role role = process.id.role == Role::kCamera ? Role::kRelay : process.id.role;
+    groups[{list_candidate_hosts(process.id), role}].push_back(&process);
   }
-  // Consecutive relays are neighbors, so most of their traffic stays on one host.
-  for (std::size_t index = 0; index < unnamed_processes.size(); ++index) {
-    unnamed_processes[index]->host_index = hosts[index * hosts.size() / unnamed_processes.size()];
+  for (auto& [key, members] : groups) {
+    const auto& [hosts, role] = key;
+    if (role == Role::kRelay && hosts.size() > 1) {
+      std::ranges::stable_sort(members, {},
+                               [&](const PlacedProcess* process) { return find_sector(topology, process->id); });
+    }
+    for (std::size_t index = 0; index < members.size(); ++index) {
+      members[index]->host_index = hosts[index * hosts.size() / members.size()];
+    }
   }
   // A recording viewer takes all of the video from one gateway, so it runs on that gateway's host if it may.
-  for (PlacedProcess* process : unnamed_processes) {
-    if (role != Role::kViewer || process->viewer.kind == ViewerSpec::Kind::kWorkload) continue;
-    const std::size_t host_index = get_process({Role::kGateway, process->viewer.recorder.first_gateway}).host_index;
-    if (std::ranges::count(hosts, host_index) > 0) process->host_index = host_index;
+  for (PlacedProcess& process : processes_) {
+    if (process.id.role != Role::kViewer || process.viewer.kind == ViewerSpec::Kind::kWorkload) continue;
+    const std::size_t host_index = get_process({Role::kGateway, process.viewer.recorder.first_gateway}).host_index;
+    if (hosts_[host_index].roles.contains(Role::kViewer)) process.host_index = host_index;
   }
 }
 

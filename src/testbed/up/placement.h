@@ -55,7 +55,8 @@ class Placement {
  private:
   void add_viewers(const Scenario& scenario, const Topology& topology);
   void claim_loopback_address();
-  void assign_hosts(Role role);
+  [[nodiscard]] std::vector<std::size_t> list_candidate_hosts(NodeId id) const;
+  void assign_hosts(const Topology& topology);
   void assign_ports();
 
   std::vector<HostSpec> hosts_;
