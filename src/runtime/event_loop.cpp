@@ -25,6 +25,7 @@ void EventLoop::wait_for_frames() {
   radio_socket_.async_wait(boost::asio::posix::descriptor_base::wait_read, [this](boost::system::error_code error) {
     if (error) return;
     is_waiting_for_frames_ = false;
+    is_radio_busy_ = true;
     request_poll();
   });
 }
@@ -38,12 +39,16 @@ void EventLoop::request_poll() {
 }
 
 MonotonicTime EventLoop::poll_node_with_radio() {
-  const bool is_radio_busy = radio_->deliver_frames(get_now(), *node_).has_read_socket;
+  // Wired input polls the node far more often than this. Frames that are read together share one ack.
+  if (get_now() >= next_radio_read_time_) {
+    next_radio_read_time_ = get_now() + kRadioInterval;
+    is_radio_busy_ = radio_->deliver_frames(get_now(), *node_).has_read_socket;
+    if (!is_radio_busy_) wait_for_frames();
+  }
   const MonotonicTime now = get_now();
   const MonotonicTime node_deadline = node_->poll(now);
-  const MonotonicTime radio_deadline = std::max(radio_->flush(now), now + kRadioInterval);
-  if (!is_radio_busy) wait_for_frames();
-  return std::min(node_deadline, is_radio_busy ? now + kRadioInterval : radio_deadline);
+  const MonotonicTime radio_deadline = std::max(radio_->flush(now), next_radio_read_time_);
+  return std::min(node_deadline, is_radio_busy_ ? next_radio_read_time_ : radio_deadline);
 }
 
 void EventLoop::poll_node() {

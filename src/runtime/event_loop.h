@@ -43,6 +43,8 @@ class EventLoop {
   RadioDevice* radio_ = nullptr;
   boost::asio::posix::stream_descriptor radio_socket_;
   MonotonicTime timer_deadline_ = kNever;
+  MonotonicTime next_radio_read_time_ = kDistantPast;
+  bool is_radio_busy_ = false;
   bool is_poll_requested_ = false;
   bool is_waiting_for_frames_ = false;
 };

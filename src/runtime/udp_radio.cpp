@@ -8,7 +8,7 @@ void UdpRadio::send(MonotonicTime now, NodeId neighbor, ByteView frame) {
   idle_time_ = std::max<decltype(idle_time_)>(idle_time_, now) +
                compute_transmission_time(frame.size() + kFrameOverheadBytes, rate_);
   if (queue_.empty() && backlog <= kSendAhead) {
-    get_transport().queue_datagram(neighbor, {}, frame);
+    get_transport().queue_datagram(neighbor, frame);
   } else {
     queue_.push_back({now + backlog, neighbor, Bytes(frame.begin(), frame.end())});
   }
@@ -29,7 +29,7 @@ RadioDevice::Input UdpRadio::deliver_frames(MonotonicTime now, Node& node) {
 
 MonotonicTime UdpRadio::flush(MonotonicTime now) {
   for (; !queue_.empty() && queue_.front().transmit_time <= now + kSendAhead; queue_.pop_front()) {
-    get_transport().queue_datagram(queue_.front().neighbor, {}, queue_.front().bytes);
+    get_transport().queue_datagram(queue_.front().neighbor, queue_.front().bytes);
   }
   get_transport().flush();
   return queue_.empty() ? kNever : queue_.front().transmit_time - kSendAhead / 2;

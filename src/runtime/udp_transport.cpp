@@ -77,12 +77,13 @@ void UdpTransport::set_neighbors(const AddressBook& neighbors) {
 bool UdpTransport::can_extend_last_run(std::size_t neighbor_index, std::size_t datagram_size) const {
   if (runs_.empty() || !is_segmentation_supported_) return false;
   const Run& run = runs_.back();
-  return run.neighbor_index == neighbor_index && datagram_size <= run.segment_size &&
-         run.size_bytes % run.segment_size == 0 && run.size_bytes < kMaxSegmentCount * run.segment_size;
+  return run.neighbor_index == neighbor_index && run.segment_size <= kMaxFrameBytes &&
+         datagram_size <= run.segment_size && run.size_bytes % run.segment_size == 0 &&
+         run.size_bytes < kMaxSegmentCount * run.segment_size;
 }
 
-void UdpTransport::queue_datagram(NodeId neighbor, ByteView prefix, ByteView payload) {
-  const std::size_t size = prefix.size() + payload.size();
+void UdpTransport::queue_datagram(NodeId neighbor, ByteView datagram) {
+  const std::size_t size = datagram.size();
   RIDGELINE_CHECK(size > 0 && size <= kMaxDatagramBytes);
   const auto position = std::ranges::lower_bound(neighbors_, neighbor);
   if (position == neighbors_.end() || *position != neighbor) {
@@ -93,8 +94,7 @@ void UdpTransport::queue_datagram(NodeId neighbor, ByteView prefix, ByteView pay
   const auto neighbor_index = static_cast<std::size_t>(position - neighbors_.begin());
   if (!can_extend_last_run(neighbor_index, size)) runs_.push_back({neighbor_index, send_buffer_.size(), 0, size});
   runs_.back().size_bytes += size;
-  send_buffer_.insert(send_buffer_.end(), prefix.begin(), prefix.end());
-  send_buffer_.insert(send_buffer_.end(), payload.begin(), payload.end());
+  send_buffer_.insert(send_buffer_.end(), datagram.begin(), datagram.end());
 }
 
 void UdpTransport::flush() {

@@ -17,8 +17,7 @@ namespace ridgeline {
 // size to one neighbor cross the kernel as a single packet (GSO and GRO), and the packets are batched.
 class UdpTransport {
  public:
-  // Fits an MTU of 1,500 bytes under IPv6.
-  static constexpr std::size_t kMaxDatagramBytes = 1452;
+  static constexpr std::size_t kMaxDatagramBytes = std::size_t{32} << 10;
   // A dropped packet of several datagrams counts once.
   static constexpr const char* kKernelDropMetric = "frames_dropped_kernel_total";
 
@@ -28,8 +27,8 @@ class UdpTransport {
   void set_neighbors(const AddressBook& neighbors);
   [[nodiscard]] const std::vector<NodeId>& get_neighbors() const { return neighbors_; }
 
-  // Queues a datagram that consists of `prefix` and `payload`. Counts and drops it if `neighbor` has no address.
-  void queue_datagram(NodeId neighbor, ByteView prefix, ByteView payload);
+  // Counts and drops `datagram` if `neighbor` has no address.
+  void queue_datagram(NodeId neighbor, ByteView datagram);
   void flush();
   // Passes waiting datagrams, up to a bound, to `handler`, which may queue datagrams. Returns whether there were any.
   bool receive_datagrams(const std::function<void(ByteView datagram)>& handler);

@@ -71,7 +71,7 @@ TEST_F(UdpTest, CountsFramesForUnknownNeighborAndKernelDrops) {
   sender.send(kStart, {Role::kRelay, 9}, Bytes(1));
   EXPECT_EQ(get_metric(sending_transport, "frames_unsendable_total"), 1);
   EXPECT_EQ(get_metric(receiving_transport, "frames_dropped_kernel_total"), 0);
-  EXPECT_TRUE(repeat_until([&] { sending_transport.queue_datagram(kReceiverId, {}, Bytes(kMaxFrameBytes)); },
+  EXPECT_TRUE(repeat_until([&] { sending_transport.queue_datagram(kReceiverId, Bytes(kMaxFrameBytes)); },
                            [&] { return get_metric(receiving_transport, "frames_dropped_kernel_total") > 0; }));
 }
 
@@ -163,7 +163,7 @@ TEST_F(EmulatedRadioTest, IsolationOfEitherEndDropsFramesAndLatenessIsCounted) {
 
 TEST_F(EmulatedRadioTest, PauseFaultIsNotCountedAgainstTheHost) {
   send_frame(1s, 1);
-  ASSERT_TRUE(repeat_until([&] { sending_transport.queue_datagram(kReceiverId, {}, Bytes(kMaxFrameBytes, 0xFF)); },
+  ASSERT_TRUE(repeat_until([&] { sending_transport.queue_datagram(kReceiverId, Bytes(kMaxFrameBytes, 0xFF)); },
                            [&] { return get_metric(receiving_transport, UdpTransport::kKernelDropMetric) > 0; }));
   control.get_slots()[1].resume_time = 5s;
   ASSERT_TRUE(receive_frames(emulated_receiver, 1, to_receiver_time(5001ms)));

@@ -8,10 +8,10 @@
 namespace ridgeline {
 namespace {
 
-constexpr std::size_t kIndexBytes = 3;
-constexpr std::size_t kMaxSpareBufferCount = 32;
+constexpr std::size_t kMaxSpareBufferCount = 8;
 // No emulator produces this many; the limit only guards against stray datagrams.
-constexpr std::size_t kMaxHeldFrameCount = 1 << 20;
+constexpr std::size_t kMaxHeldDatagramCount = 1 << 16;
+constexpr std::size_t kFramePrefixBytes = sizeof(Duration) + sizeof(std::uint16_t);
 
 }  // namespace
 
@@ -23,32 +23,58 @@ EmulatedRadio::EmulatedRadio(UdpTransport& transport, NodeId id, RadioSpec spec,
       slot_(slot),
       emulator_(std::move(spec), boot_id, clock.get_node_clock(), *this) {}
 
+Bytes EmulatedRadio::take_spare_buffer() {
+  if (spare_buffers_.empty()) return {};
+  Bytes bytes = std::move(spare_buffers_.back());
+  spare_buffers_.pop_back();
+  bytes.clear();
+  return bytes;
+}
+
+void EmulatedRadio::recycle_buffer(Bytes bytes) {
+  if (spare_buffers_.size() < kMaxSpareBufferCount) spare_buffers_.push_back(std::move(bytes));
+}
+
 void EmulatedRadio::deliver_frame(std::size_t link_index, Duration arrival_time, ByteView frame) {
   const NodeId neighbor = emulator_.get_spec().links[link_index].neighbor;
   if (slot_.get_faults().blocks_frame(id_, neighbor)) return;
-  encoded_prefix_.clear();
-  ByteWriter writer(encoded_prefix_);
+  auto datagram = std::ranges::find_if(outgoing_datagrams_, [&](const OutgoingDatagram& candidate) {
+    return candidate.neighbor == neighbor &&
+           candidate.bytes.size() + kFramePrefixBytes + kMaxFrameBytes <= UdpTransport::kMaxDatagramBytes;
+  });
+  if (datagram == outgoing_datagrams_.end()) {
+    datagram = outgoing_datagrams_.insert(datagram, {neighbor, take_spare_buffer()});
+    ByteWriter writer(datagram->bytes);
+    writer.write(id_.role);
+    writer.write(id_.index);
+  }
+  ByteWriter writer(datagram->bytes);
   writer.write((arrival_time + clock_.get_correction()).count());
-  writer.write(id_.role);
-  writer.write(id_.index, kIndexBytes);
-  get_transport().queue_datagram(neighbor, encoded_prefix_, frame);
+  writer.write(static_cast<std::uint16_t>(frame.size()));
+  datagram->bytes.insert(datagram->bytes.end(), frame.begin(), frame.end());
 }
 
 void EmulatedRadio::hold_datagram(Duration testbed_time, ByteView datagram) {
   ByteReader reader(datagram);
-  const Prefix prefix{reader.read_time<Duration>(),
-                      {reader.read_enum(Role::kGateway), reader.read<std::uint32_t>(kIndexBytes)}};
+  const NodeId sender{reader.read_enum(Role::kGateway), reader.read<std::uint32_t>()};
+  const auto arrival_time = reader.read_time<Duration>();
   const Duration max_arrival_time = testbed_time + 2 * kMaxRadioBacklog + emulator_.get_spec().hop_delay;
-  if (!reader.is_valid() || prefix.arrival_time > max_arrival_time || held_frames_.size() == kMaxHeldFrameCount) return;
-  Bytes bytes;
-  if (!spare_buffers_.empty()) {
-    bytes = std::move(spare_buffers_.back());
-    spare_buffers_.pop_back();
-  }
-  const ByteView frame = reader.read_remaining();
-  bytes.assign(frame.begin(), frame.end());
-  held_frames_.push_back({prefix, received_count_++, std::move(bytes)});
-  std::ranges::push_heap(held_frames_, std::greater{});
+  if (!reader.is_valid() || arrival_time > max_arrival_time || held_datagrams_.size() == kMaxHeldDatagramCount) return;
+  const ByteView rest = reader.read_remaining();
+  held_datagrams_.push_back({arrival_time, datagram_count_++, sender, 0, take_spare_buffer()});
+  held_datagrams_.back().bytes.assign(rest.begin(), rest.end());
+  std::ranges::push_heap(held_datagrams_, std::greater{});
+}
+
+bool EmulatedRadio::release_frame(MonotonicTime now, HeldDatagram& datagram, Node& node) {
+  ByteReader reader(ByteView(datagram.bytes).subspan(datagram.offset));
+  const ByteView frame = reader.read_bytes(reader.read<std::uint16_t>());
+  if (!reader.is_valid()) return false;
+  ++received_count_;
+  if (!faults_.blocks_frame(datagram.sender, id_)) node.handle_frame(now, frame);
+  datagram.arrival_time = reader.read_time<Duration>();
+  datagram.offset += kFramePrefixBytes + frame.size();
+  return reader.is_valid();
 }
 
 RadioDevice::Input EmulatedRadio::deliver_frames(MonotonicTime now, Node& node) {
@@ -60,22 +86,30 @@ RadioDevice::Input EmulatedRadio::deliver_frames(MonotonicTime now, Node& node) 
   const Duration resume_time = slot_.resume_time.load() + clock_.get_correction();
   ++read_count_;
   Input input{get_transport().receive_datagrams([&](ByteView datagram) { hold_datagram(testbed_time, datagram); })};
-  while (!held_frames_.empty() && held_frames_.front().prefix.arrival_time <= testbed_time) {
+  while (!held_datagrams_.empty() && held_datagrams_.front().arrival_time <= testbed_time) {
     input.has_delivered_frame = true;
-    std::ranges::pop_heap(held_frames_, std::greater{});
-    HeldFrame& frame = held_frames_.back();
-    if (testbed_time - std::max(frame.prefix.arrival_time, resume_time) > kLateThreshold) ++late_count_;
-    if (!faults.blocks_frame(frame.prefix.sender, id_)) node.handle_frame(now, frame.bytes);
-    if (spare_buffers_.size() < kMaxSpareBufferCount) spare_buffers_.push_back(std::move(frame.bytes));
-    held_frames_.pop_back();
+    std::ranges::pop_heap(held_datagrams_, std::greater{});
+    HeldDatagram& datagram = held_datagrams_.back();
+    if (testbed_time - std::max(datagram.arrival_time, resume_time) > kLateThreshold) ++late_count_;
+    if (release_frame(now, datagram, node)) {
+      std::ranges::push_heap(held_datagrams_, std::greater{});
+    } else {
+      recycle_buffer(std::move(datagram.bytes));
+      held_datagrams_.pop_back();
+    }
   }
   return input;
 }
 
 MonotonicTime EmulatedRadio::flush(MonotonicTime /*now*/) {
+  for (OutgoingDatagram& datagram : outgoing_datagrams_) {
+    get_transport().queue_datagram(datagram.neighbor, datagram.bytes);
+    recycle_buffer(std::move(datagram.bytes));
+  }
+  outgoing_datagrams_.clear();
   get_transport().flush();
-  if (held_frames_.empty()) return kNever;
-  return clock_.get_node_clock().to_monotonic(held_frames_.front().prefix.arrival_time - clock_.get_correction());
+  if (held_datagrams_.empty()) return kNever;
+  return clock_.get_node_clock().to_monotonic(held_datagrams_.front().arrival_time - clock_.get_correction());
 }
 
 void EmulatedRadio::visit_metrics(const MetricVisitor& visitor) const {

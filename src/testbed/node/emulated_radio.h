@@ -7,7 +7,10 @@
 namespace ridgeline {
 
 // The radio emulator around a node's UDP socket. The sender decides each frame's fate and sends the survivors at once,
-// each behind its arrival time and the sender's ID. The receiver holds a frame until that time.
+// each with its arrival time. The receiver holds a frame until that time.
+//
+// What one turn of the event loop sends to one neighbor shares a datagram, which the kernel fragments if it must: the
+// sender's ID, and then each frame's arrival time, size and bytes.
 class EmulatedRadio final : public RadioDevice, private RadioEmulator::Sink {
  public:
   // A frame that reaches the node this long after its arrival time shows that the host is overloaded.
@@ -30,34 +33,42 @@ class EmulatedRadio final : public RadioDevice, private RadioEmulator::Sink {
   void visit_metrics(const MetricVisitor& visitor) const;
 
  private:
-  struct Prefix {
+  struct HeldDatagram {
+    // Of the first frame that has not been delivered, whose size is at `offset`.
     Duration arrival_time;
-    NodeId sender;
-  };
-  struct HeldFrame {
-    Prefix prefix;
     // Keeps frames with equal arrival times in order.
     std::uint64_t sequence;
+    NodeId sender;
+    std::size_t offset;
     Bytes bytes;
 
-    bool operator>(const HeldFrame& other) const {
-      return std::pair(prefix.arrival_time, sequence) > std::pair(other.prefix.arrival_time, other.sequence);
+    bool operator>(const HeldDatagram& other) const {
+      return std::pair(arrival_time, sequence) > std::pair(other.arrival_time, other.sequence);
     }
+  };
+  struct OutgoingDatagram {
+    NodeId neighbor;
+    Bytes bytes;
   };
 
   void deliver_frame(std::size_t link_index, Duration arrival_time, ByteView frame) override;
   void hold_datagram(Duration testbed_time, ByteView datagram);
+  // Passes the first frame of `datagram` to `node`. Returns whether another follows.
+  bool release_frame(MonotonicTime now, HeldDatagram& datagram, Node& node);
+  Bytes take_spare_buffer();
+  void recycle_buffer(Bytes bytes);
 
   NodeId id_;
   const TestbedClock& clock_;
   const NodeSlot& slot_;
   NodeFaults faults_;
   RadioEmulator emulator_;
-  Bytes encoded_prefix_;
+  std::vector<OutgoingDatagram> outgoing_datagrams_;
   // A min-heap.
-  std::vector<HeldFrame> held_frames_;
+  std::vector<HeldDatagram> held_datagrams_;
   std::vector<Bytes> spare_buffers_;
   std::uint64_t read_count_ = 0;
+  std::uint64_t datagram_count_ = 0;
   std::uint64_t received_count_ = 0;
   std::uint64_t late_count_ = 0;
   // As of the last visit_metrics().
