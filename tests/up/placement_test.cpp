@@ -21,12 +21,34 @@ TEST_F(PlacementTest, NamedNodesPrecedeRolesAndRolesPrecedeTheRest) {
   const Placement placement = make_placement(
       {"127.0.0.1=gateway", "127.0.0.2:2000", "127.0.0.3", "127.0.0.4=archive", "127.0.0.5=archive:0,relay:3"});
   const auto get_host = [&](const char* name) { return placement.get_process(*parse_node_id(name)).host_index; };
-  EXPECT_THAT((std::vector{get_host("relay:0"), get_host("relay:1"), get_host("relay:2"), get_host("relay:3")}),
-              testing::ElementsAre(1, 1, 2, 4));
+  EXPECT_THAT((std::vector{get_host("relay:0"), get_host("relay:1"), get_host("relay:2"), get_host("camera:0"),
+                           get_host("camera:1")}),
+              testing::AllOf(testing::Contains(1).Times(3), testing::Contains(2).Times(2)));
+  EXPECT_EQ(get_host("relay:3"), 4);
   EXPECT_THAT((std::vector{get_host("archive:0"), get_host("archive:1"), get_host("viewer:0")}),
               testing::ElementsAre(4, 3, 0));
-  EXPECT_EQ(to_string(placement.get_process({Role::kRelay, 1}).address), "127.0.0.2:2002");
+  EXPECT_EQ(to_string(placement.get_process({Role::kRelay, 3}).address), "127.0.0.5:10001");
   EXPECT_THAT(placement.list_gateway_urls(), testing::ElementsAre("https://127.0.0.1:10002"));
+}
+
+TEST_F(PlacementTest, FewLinksCrossHostsAndViewersRunBesideTheirGateway) {
+  scenario = parse_scenario("");
+  topology = build_topology(scenario);
+  const Placement placement =
+      make_placement({"127.0.0.1=viewer,archive", "127.0.0.2=gateway:0,viewer", "127.0.0.3=gateway:1", "127.0.0.4",
+                      "127.0.0.5", "127.0.0.6", "127.0.0.7"});
+  double link_count = 0;
+  double crossing_count = 0;
+  for (const Site& site : topology.sites) {
+    for (const std::uint32_t neighbor : site.neighbors) {
+      ++link_count;
+      crossing_count +=
+          placement.get_process(site.id).host_index != placement.get_process(topology.sites[neighbor].id).host_index;
+    }
+  }
+  EXPECT_LT(crossing_count / link_count, 0.08);
+  for (const ViewerId viewer : {0, 2, 58}) EXPECT_EQ(placement.get_process({Role::kViewer, viewer}).host_index, 1);
+  EXPECT_EQ(placement.get_process({Role::kViewer, 1}).host_index, 0);
 }
 
 TEST_F(PlacementTest, RunsOnOneMachineGetDifferentAddresses) {

@@ -183,10 +183,13 @@ void Placement::assign_hosts(const Topology& topology) {
       members[index]->host_index = hosts[index * hosts.size() / members.size()];
     }
   }
-  // A recording viewer takes all of the video from one gateway, so it runs on that gateway's host if it may.
+  // A viewer that may run on its first gateway's host does, which keeps its video off the network.
   for (PlacedProcess& process : processes_) {
-    if (process.id.role != Role::kViewer || process.viewer.kind == ViewerSpec::Kind::kWorkload) continue;
-    const std::size_t host_index = get_process({Role::kGateway, process.viewer.recorder.first_gateway}).host_index;
+    if (process.id.role != Role::kViewer) continue;
+    const ViewerSpec& spec = process.viewer;
+    const GatewayId gateway =
+        spec.kind == ViewerSpec::Kind::kWorkload ? spec.viewer % topology.gateway_count : spec.recorder.first_gateway;
+    const std::size_t host_index = get_process({Role::kGateway, gateway}).host_index;
     if (hosts_[host_index].roles.contains(Role::kViewer)) process.host_index = host_index;
   }
 }
