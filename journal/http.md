@@ -32,7 +32,30 @@ The WebSocket needs none of this, since the viewer protocol has acks.
 
 The status line waits for the first muxed bytes, so that "no footage", "unavailable" and a wrong codec are ordinary errors.
 A later failure can only be signalled by a missing final chunk. The alternative, a temporary file, would delay the first
-byte and cost 675 MB of disk per hour. An hour took 1.72, 1.80 and 2.25 s from a warm page cache.
+byte and cost 675 MB of disk per hour. An hour took 1.72, 1.80 and 2.25 s from a warm page cache on a quiet
+host, and 5.9 to 8.0 s from a cold one on a host with twice as many runnable threads as cores. With 40 cameras interleaved in
+the archive's log, 200 s of one took 0.39 s (MPEG-TS) and 0.47 s (MP4), so the rate is about the same. The target is 36 s.
+Replacing the muxer's byte-by-byte `std::ranges::copy` with a block copy made no measurable difference (12.5 s of CPU
+against 12.3 s for the whole benchmark). The largest profile entry is the archive's walk over its log index, at 14%.
+
+## Players
+
+Each displayed picture was identified by its checksum, and its time compared with that of a reader without a buffer, during
+a 4 s outage, a camera reboot and a 15 s outage.
+
+| Player | Added delay |
+| --- | --- |
+| `ffplay` | 4.6 to 5.0 s. It probes MPEG-TS for the full 5 s, whatever the stream holds, and plays from the start of that. |
+| `-fflags nobuffer -flags low_delay` | Under 0.3 s, but the first picture comes after 5.7 s. |
+| `-probesize 32` | 1.1 s. Its decoder threads hold about 15 frames through a gap, and show them afterwards. |
+| `-analyzeduration 1`, one decoder thread | Up to 1.0 and 1.2 s in two runs. Chosen for the docs. |
+| the same with `-sync video` | 4.4 s after the first gap, because it waits out the gap a second time. |
+| `vlc` | 1.0 s; 0.8 s with `--network-caching=300`. |
+
+## Connections per address
+
+The default of 512 lets a dispatch room of 60 browsers share one NAT address, and leaves three quarters of the server's
+connections to others. Loopback is not exempt, so a reverse proxy needs the setting raised.
 
 ## Sessions
 

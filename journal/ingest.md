@@ -13,20 +13,27 @@ the presentation time of each decoded picture.
 | --- | --- |
 | `AV_PKT_FLAG_CORRUPT` | Never set for RTP. Used for MPEG-TS files. |
 | Decode every frame | Not built. It costs a solar node the CPU that passing video through is meant to save. |
-| An RTSP client of our own | Not built. It would see sequence numbers and marker bits, but lose libavformat's handling of odd cameras. |
-| A reorder queue of 2, and its `RTP: missed` log message | Chosen. |
+| A loopback proxy in front of libavformat | Not built. It could check sequence numbers and certificates, but would have to rewrite the URLs that Digest authentication signs. |
+| A reorder queue of 2, and its `RTP: missed` log message | Used in 0.1.0, then replaced. |
+| An RTSP client of our own | Chosen. |
 
-The log callback is process-wide, so it dispatches through a thread-local pointer. It also keeps URLs with passwords off
-stderr. The message comes while libavformat looks for the end of a frame, so the loss may be in that frame or the next,
-and both are dropped. A loss in a GOP's last frame therefore costs the next GOP too.
+libavformat had three faults that no option fixes:
 
-A sweep of 41 initial sequence numbers, with the same fragment dropped each time, found one miss: libavformat takes
-sequence number 0 for "no packet yet" and accepts the next packet unchecked. No public API exposes the gap. Closing it
-needs our own RTP reader, which would also remove the one-frame wait for the next frame's start. That is the next step
-if either matters.
+- A sweep of 41 initial sequence numbers, with the same fragment dropped each time, found one miss: it takes sequence
+  number 0 for "no packet yet" and accepts the next packet unchecked. So one loss in 65,536 became a smeared picture.
+- With 5.1, `rtsps://` did not verify certificates.
+- It finds the end of a frame by the start of the next. That delays every frame by one interval (33 ms at 30 frames a
+  second), and a loss had to condemn the frames on both sides.
 
-When a connection ends, `av_read_frame` returns the half-assembled frame with a success code. It closes the stream's
-parser at that moment, which is how the frame is recognized and discarded.
+The client in `src/media/rtsp` is about 900 lines. The sweep now covers all 65,536 numbers, with no miss. The price is
+libavformat's years of exposure to odd cameras, so the oddities that we know of have tests: wrong or absent marker bits,
+start codes inside a NAL unit, video ahead of the reply to PLAY, an expiring nonce, and H.265 declared as H.264.
+
+The marker bit is trusted only after a keyframe has ended exactly at its first marker. A camera that marks every slice
+would otherwise have part of a picture delivered as a whole one.
+
+A fingerprint was chosen over a certificate file for `rtsps://`. A file still needs a matching name and a correct date,
+and neither a camera's own certificate nor a freshly booted solar node can be relied on for those.
 
 ## Start points
 
@@ -43,10 +50,8 @@ depth before the first B-frame. Learning it on the way misplaces a frame for eac
 decoding one keyframe per SPS, which also proves that the parameter sets are present, and files are surveyed for 120
 frames. Learning remains for H.264 cameras that reorder without declaring it.
 
-Wrong guesses, found by the RTSP tests:
+A wrong guess, found by the RTSP tests:
 
-- The first RTP frame was expected to have a timestamp. libavformat loses it, and the first B-frames came out at 6000,
-  3002, 3001 ticks. Assuming 0, libavformat's origin, fixed that.
 - A repeated timestamp was expected to be exactly equal. GStreamer's rounding makes it differ by a tick, the repeat was
   treated as a jump, and the timeline grew by a frame. Any step back of under half a frame now counts as a repeat.
 
@@ -71,7 +76,8 @@ times were evenly spaced.
 | openh264 `MPS_MW_A.264` | 300 | every 30 | two PPS, each sent once |
 | ex_nvr `video-30-10s.h265` | 600 | every 60 | |
 
-Joining a running stream on MediaMTX in real time gave 120 of 120 matching pictures for each of H.264 with parameter sets
+Joining a running stream on MediaMTX in real time gave 240 of 240 matching pictures, over both `rtsp://` and
+`rtsps://` with a login, for each of H.264 with parameter sets
 only in the SDP, B-frames, H.265 with CRA pictures, and H.264 with G.711 audio. No physical camera has been tried.
 
 GStreamer's server sent no video when a separate audio source that was not live was left without a SETUP; with a live

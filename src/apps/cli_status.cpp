@@ -23,8 +23,10 @@ std::string replace_control_characters(std::string text) {
 
 std::string describe_archive(const Json& node) {
   if (!node.at("up")) return "DOWN";
-  return fmt::format("{}, {:.1f} GB, {:.1f} h of footage{}{}", node.at("writable") ? "up" : "CANNOT WRITE",
-                     node.at("used_bytes").get<double>() / 1e9, node.at("oldest_footage_age_s").get<double>() / 3600,
+  const double hours = node.at("oldest_footage_age_s").get<double>() / 3600;
+  return fmt::format("{}, {:.1f} GB, {} of footage{}{}", node.at("writable") ? "up" : "CANNOT WRITE",
+                     node.at("used_bytes").get<double>() / 1e9,
+                     hours < 48 ? fmt::format("{:.1f} h", hours) : fmt::format("{:.1f} days", hours / 24),
                      node.at("reconciled") ? "" : ", catching up",
                      node.at("retention_shortened") ? ", RETENTION SHORTENED" : "");
 }

@@ -132,7 +132,12 @@ int watch_cameras(const WatchOptions& options) {
   host.use_client([&](ViewerClient& client, MonotonicTime now) {
     for (const CameraId camera : cameras) client.subscribe(now, camera);
   });
-  host.run_task(report_periodically(host, watcher, from_seconds(options.duration_s)));
+  try {
+    host.run_task(report_periodically(host, watcher, from_seconds(options.duration_s)));
+  } catch (const std::system_error& error) {
+    // Closing the player is the usual way to stop.
+    if (error.code() != std::errc::broken_pipe) throw;
+  }
   return 0;
 }
 

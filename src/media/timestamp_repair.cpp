@@ -30,6 +30,7 @@ FrameTimestamps TimestampRepair::repair_frame(const SourceTiming& timing) {
     if (offset_ticks_) *offset_ticks_ += interval_ticks_;
   }
 
+  const std::optional<std::int64_t> previous_offset_ticks = offset_ticks_;
   const std::int64_t presentation_ticks = map_presentation_ticks(timing);
   pending_ticks_.insert(presentation_ticks);
   std::int64_t decode_ticks = last_decode_ticks_ + 1;
@@ -41,7 +42,8 @@ FrameTimestamps TimestampRepair::repair_frame(const SourceTiming& timing) {
   }
   last_decode_ticks_ = decode_ticks;
   max_presentation_ticks_ = std::max({max_presentation_ticks_, presentation_ticks, decode_ticks});
-  return {decode_ticks, std::max(presentation_ticks, decode_ticks)};
+  return {decode_ticks, std::max(presentation_ticks, decode_ticks),
+          previous_offset_ticks ? *previous_offset_ticks - *offset_ticks_ : 0};
 }
 
 std::int64_t TimestampRepair::map_presentation_ticks(const SourceTiming& timing) {

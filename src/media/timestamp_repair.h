@@ -25,6 +25,8 @@ struct SourceTiming {
 struct FrameTimestamps {
   std::int64_t decode_ticks = 0;
   std::int64_t presentation_ticks = 0;
+  // How far the source's timestamps jumped at this frame; 0 if they did not.
+  std::int64_t jump_ticks = 0;
 };
 
 // Maps a source's presentation timestamps, given in decode order, to one continuous timeline that starts at 0, and

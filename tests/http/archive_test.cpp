@@ -65,6 +65,16 @@ TEST_F(ArchiveApiTest, ExportStartsAtThePrecedingKeyframe) {
   EXPECT_EQ(hash_video(response.body()), slice(playable_hashes, 10, 20));
 }
 
+TEST_F(ArchiveApiTest, ExportFromTheEndOfAMinuteLongGopPlays) {
+  std::vector<Block> blocks = make_blocks(1800, "64x64", kH264 + " -g 1800");
+  for (Block& block : blocks) {
+    block.header.id.epoch = 2;
+    block.header.capture_utc += 1h;
+  }
+  archive_blocks(blocks);
+  EXPECT_EQ(hash_video(send_get(make_range_target("export.mp4", 1h + 59s, 2h)).body()), hash_pictures("source.mp4"));
+}
+
 TEST_F(ArchiveApiTest, TimeLapseHasOneKeyframePerInterval) {
   std::vector<Block> blocks = make_blocks(60, "160x96", kH264WithBFrames);
   // Spreads the six GOPs over a minute, an hour after the others.

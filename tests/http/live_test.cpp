@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "gateway/http/live_queue.h"
 #include "http/server_fixture.h"
 #include "http/test_viewer.h"
@@ -121,6 +123,22 @@ TEST_F(LiveTest, TransportStreamStartsAndResumesAtKeyframes) {
       connection.read_until([&](const std::string& text) { return text.size() >= expected.size(); });
   const Hashes source = hash_pictures("source.mp4");
   EXPECT_EQ(hash_video(video), concatenate(slice(source, 10, 24), slice(source, 30, 40)));
+}
+
+TEST_F(LiveTest, WatchCommandWritesVideoUntilThePlayerExits) {
+  start_cluster();
+  const std::vector<Block> blocks = make_blocks(10);
+  const std::jthread camera([&](const std::stop_token& stop_token) {
+    for (Block block = blocks[0]; !stop_token.stop_requested(); ++block.header.id.sequence) {
+      gateways[0]->inject_live_block(block);
+      std::this_thread::sleep_for(50ms);
+    }
+  });
+  run_command(
+      fmt::format("RIDGELINE_TOKEN={} bash -o pipefail -c '{}/ridgeline watch 3 --video --gateway {} | "
+                  "ffmpeg -i - -c copy -frames:v 4 live.ts'",
+                  kViewerToken, RIDGELINE_BINARY_DIRECTORY, get_url()));
+  EXPECT_EQ(hash_pictures("live.ts"), slice(hash_pictures("source.mp4"), 0, 4));
 }
 
 TEST_F(LiveTest, StalledReaderSkipsToFreshVideo) {

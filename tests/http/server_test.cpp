@@ -48,6 +48,14 @@ TEST_F(ServerTest, MetricsShowDarkCamerasAndLostArchiveNodes) {
   }
 }
 
+TEST_F(ServerTest, MetricsShowAClockStep) {
+  start_cluster();
+  gateways[0]->clock.utc_step = -1h;
+  constexpr std::string_view kPrefix = "\nridgeline_clock_seconds ";
+  const std::string metrics = send_get("/metrics").body();
+  EXPECT_NEAR(std::stod(metrics.substr(metrics.find(kPrefix) + kPrefix.size())), std::time(nullptr) - 3600, 60);
+}
+
 TEST_F(ServerTest, BadRequestsGetErrorsThatNameTheCause) {
   start_cluster();
   const std::vector<std::tuple<std::string, unsigned, std::string>> cases{

@@ -225,7 +225,7 @@ TEST_F(RtspSourceTest, RepairsTimestampsThatJumpAndRepeat) {
   start_server({.fault = "step_timestamps"});
   expect_first_30_frames();
   EXPECT_THAT(frames.back().frame.presentation_ticks, is_near_ticks(29 * kFrameTicks));
-  EXPECT_THAT(warnings, ElementsAre(HasSubstr("timestamps jumped")));
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("timestamps jumped by -3600.0 s")));
 }
 
 TEST_F(RtspSourceTest, KeepsTheDisplayOrderOfBFrames) {

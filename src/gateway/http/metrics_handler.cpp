@@ -94,6 +94,8 @@ void add_server_metrics(const ServerState& server, MetricSet& metrics) {
     metrics.add_sample("http_active", "Connections, exports or snapshots in progress.", pool->get_used_count(), labels);
     metrics.add_sample("http_limit", "The limit on ridgeline_http_active.", pool->get_capacity(), labels);
   }
+  metrics.add_sample("clock_seconds", "The gateway's wall clock, which dates the footage, as Unix time.",
+                     to_seconds(server.get_utc().time_since_epoch()));
   if (const auto identity = server.get_tls_identity()) {
     metrics.add_sample("tls_certificate_expiry_seconds", "Time until the gateway's certificate expires.",
                        to_seconds(identity->expiry - server.get_utc()));

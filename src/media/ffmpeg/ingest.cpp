@@ -11,7 +11,7 @@ namespace {
 
 constexpr Duration kLongGopDuration = 5s;
 constexpr Duration kKeyframeTimeout = 10s;
-constexpr Duration kDamageWarningInterval = 60s;
+constexpr Duration kWarningInterval = 60s;
 constexpr std::string_view kEncoderAdvice =
     "set a closed GOP of 1 to 2 s, and turn off smart codec and intra refresh modes";
 
@@ -39,9 +39,7 @@ std::optional<CapturedFrame> Ingest::process_packet(const SourcePacket& packet) 
 
   // Dropped frames take up time too.
   const FrameTimestamps timestamps = timestamps_.repair_frame(packet.timing);
-  if (timestamps_.get_repair_count() > 0) {
-    warn_once(Warning::kTimestamps, "the source's timestamps jumped, repeated or were absent, and were repaired");
-  }
+  report_timestamp_repair(timestamps);
   check_keyframe_interval(timestamps.decode_ticks, frame && frame->is_keyframe);
   if (!frame) {
     report_damage(timestamps.decode_ticks);
@@ -149,11 +147,23 @@ void Ingest::check_keyframe_interval(std::int64_t decode_ticks, bool is_keyframe
   if (is_keyframe) last_keyframe_ticks_ = decode_ticks;
 }
 
+void Ingest::report_timestamp_repair(const FrameTimestamps& timestamps) {
+  if (timestamps_.get_repair_count() == 0) return;
+  if (std::abs(timestamps.jump_ticks) < kTicksPerSecond) {
+    if (next_jump_warning_ticks_ == 0)
+      warn_once(Warning::kTimestamps, "the source's timestamps were irregular or absent, and were repaired");
+  } else if (timestamps.decode_ticks >= next_jump_warning_ticks_) {
+    next_jump_warning_ticks_ = timestamps.decode_ticks + to_ticks(kWarningInterval);
+    on_warning_(fmt::format("the source's timestamps jumped by {:+.1f} s, and were repaired",
+                            static_cast<double>(timestamps.jump_ticks) / kTicksPerSecond));
+  }
+}
+
 void Ingest::report_damage(std::int64_t decode_ticks) {
   drop_until_keyframe();
   ++damage_count_;
   if (decode_ticks < next_damage_warning_ticks_) return;
-  next_damage_warning_ticks_ = decode_ticks + to_ticks(kDamageWarningInterval);
+  next_damage_warning_ticks_ = decode_ticks + to_ticks(kWarningInterval);
   on_warning_(fmt::format("the source lost data; dropping frames up to the next IDR (damaged frames so far: {})",
                           damage_count_));
 }

@@ -39,6 +39,7 @@ class Ingest {
   Bytes assemble_access_unit(Codec codec, const std::vector<ByteView>& nal_units, bool is_keyframe) const;
   bool probe_sequence(Codec codec, const std::vector<ByteView>& nal_units);
   void check_keyframe_interval(std::int64_t decode_ticks, bool is_keyframe);
+  void report_timestamp_repair(const FrameTimestamps& timestamps);
   void report_damage(std::int64_t decode_ticks);
   void warn_once(Warning warning, const std::string& message);
 
@@ -52,6 +53,7 @@ class Ingest {
   std::optional<std::int64_t> last_keyframe_ticks_;
   std::optional<std::int64_t> stream_start_ticks_;
   std::int64_t next_damage_warning_ticks_ = 0;
+  std::int64_t next_jump_warning_ticks_ = 0;
   std::uint64_t damage_count_ = 0;
   std::set<Warning> issued_warnings_;
 };

@@ -98,7 +98,8 @@ RtspSession::Reply RtspSession::exchange_request(std::string_view method, const 
     connection_.write_text(format_request(method, url, headers));
     Reply reply;
     while (reply.status == 0) {
-      // Some cameras send packets ahead of their reply to PLAY. Video then starts at the next keyframe.
+      // Some cameras send the first keyframe ahead of their reply to PLAY, which read_rtp_packet() then skips.
+      if (method == "PLAY" && is_packet_next()) return reply;
       while (is_packet_next()) read_interleaved_packet();
       reply = read_reply();
     }
