@@ -47,7 +47,7 @@ class Probe final : public Node {
 
   void handle_frame(MonotonicTime /*now*/, ByteView frame) override {
     log_.frame_times.push_back(host_.get_testbed_time());
-    log_.digest = mix_seed(log_.digest, ByteReader(frame).read<std::uint64_t>());
+    log_.digest = mix_seed(log_.digest, ByteReader(frame).read<std::uint64_t>() + host_.get_testbed_time().count());
   }
   void handle_connected(MonotonicTime /*now*/, NodeId /*peer*/) override {
     log_.connect_times.push_back(host_.get_testbed_time());
@@ -96,7 +96,7 @@ class Probe final : public Node {
 using ProbeLogs = std::map<NodeId, ProbeLog>;
 
 ProbeLogs run_probes(const std::string& scenario_text, std::size_t thread_count = 1,
-                     std::optional<DataRate> archive_read_rate = {}) {
+                     std::optional<DataRate> archive_read_rate = {}, Duration stop_interval = 1s) {
   const Scenario scenario = parse_scenario("warmup_s = 0\n" + scenario_text);
   const Topology topology = build_topology(scenario);
   ProbeLogs logs;
@@ -113,7 +113,7 @@ ProbeLogs run_probes(const std::string& scenario_text, std::size_t thread_count 
   FaultSchedule schedule(scenario, topology);
   Cluster cluster(scenario, topology, hosts, directory.get_path(), thread_count);
   FaultInjector injector(scenario, schedule, cluster, writer);
-  injector.run_until(999ms);
+  while (cluster.get_time() < 999ms) injector.run_until(std::min<Duration>(999ms, cluster.get_time() + stop_interval));
   return logs;
 }
 
@@ -139,19 +139,29 @@ TEST(Cluster, DeliversFramesAfterTheHopDelayAndMessagesInOrder) {
   EXPECT_EQ(logs[kGateway].max_backlog_bytes, 0);
 }
 
-TEST(Cluster, GivesTheSameResultForAnyThreadCount) {
-  static constexpr const char* kMap =
+std::vector<std::uint64_t> compute_digests(const std::string& settings, std::size_t thread_count,
+                                           Duration stop_interval = 1s) {
+  constexpr const char* kMap =
       "\ntopology = {width_km = 20, height_km = 12, relay_count = 120, camera_count = 10, camera_hops = [1, 9]}";
-  const std::string first_seed = std::string("seed = 1") + kMap;
-  const auto compute_digests = [](const std::string& text, std::size_t thread_count) {
-    std::vector<std::uint64_t> digests;
-    for (const auto& [id, log] : run_probes(text, thread_count)) digests.push_back(log.digest);
-    return digests;
-  };
-  const std::vector<std::uint64_t> expected = compute_digests(first_seed, 1);
-  EXPECT_EQ(compute_digests(first_seed, 2), expected);
-  EXPECT_EQ(compute_digests(first_seed, 5), expected);
-  EXPECT_NE(compute_digests(std::string("seed = 2") + kMap, 1), expected);
+  std::vector<std::uint64_t> digests;
+  for (const auto& [id, log] : run_probes(settings + kMap, thread_count, {}, stop_interval)) {
+    digests.push_back(log.digest);
+  }
+  return digests;
+}
+
+TEST(Cluster, GivesTheSameResultForAnyThreadCount) {
+  const std::vector<std::uint64_t> expected = compute_digests("seed = 1", 1);
+  EXPECT_EQ(compute_digests("seed = 1", 2), expected);
+  EXPECT_EQ(compute_digests("seed = 1", 5), expected);
+  EXPECT_NE(compute_digests("seed = 2", 1), expected);
+}
+
+TEST(Cluster, GivesTheSameResultWithLookaheadAsStepByStep) {
+  for (const char* hop_delay_ms : {"0", "2", "2.5", "20"}) {
+    const std::string settings = std::string("radio.hop_delay_ms = ") + hop_delay_ms;
+    EXPECT_EQ(compute_digests(settings, 3), compute_digests(settings, 1, kStep)) << settings;
+  }
 }
 
 TEST(Cluster, LimitsTheReadRateOfASlowPeer) {

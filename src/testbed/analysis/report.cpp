@@ -110,6 +110,8 @@ Json summarize_radio(const History& history, std::span<const RecordingFigures> r
   const double viewable_bytes = find_worse(recordings, [](const auto& each) { return each.totals.viewable_bytes; });
   const double on_time_bytes = find_worse(recordings, [](const auto& each) { return each.totals.on_time_bytes; });
   const double radio_cost = compute_ratio(static_cast<double>(inputs.airtime_bytes), on_time_bytes);
+  const double symbol_bytes =
+      get_counter(inputs, "symbol_bytes_sent_total") + get_counter(inputs, "backfill_bytes_sent_total");
   const double realized_loss =
       compute_ratio(static_cast<double>(inputs.lost_frame_count), static_cast<double>(inputs.sent_frame_count));
   return {{"rate_mbit_s", inputs.rate_mbit_s},
@@ -118,8 +120,7 @@ Json summarize_radio(const History& history, std::span<const RecordingFigures> r
           {"radio_bytes_per_video_byte", radio_cost},
           {"cost_floor", inputs.cost_floor},
           {"radio_cost_over_floor", compute_ratio(radio_cost, inputs.cost_floor)},
-          {"camera_send_ratio",
-           compute_ratio(get_counter(inputs, "symbol_bytes_sent_total"), recordings.front().totals.size_bytes)},
+          {"camera_send_ratio", compute_ratio(symbol_bytes, recordings.front().totals.size_bytes)},
           {"link_loss",
            {{"min", inputs.link_loss.min},
             {"mean", inputs.link_loss.mean},
