@@ -89,3 +89,13 @@ build_and_test() {
   build_target "$1" all RIDGELINE_BUILD_TESTS:BOOL=ON "RIDGELINE_SANITIZE:BOOL=$2"
   ctest --test-dir "$1" --parallel "$(get_job_count)" --output-on-failure --no-tests=error --timeout 900 "${@:3}"
 }
+
+# Runs the console's linters, its unit tests, and its tests in Chromium against the programs in build/.
+test_console() {
+  install_packages product test
+  build_target build src/apps/all RIDGELINE_SANITIZE:BOOL=OFF
+  install_npm_packages
+  build_console build
+  local script
+  for script in lint test test:browser; do npm --prefix web run --silent "$script"; done
+}

@@ -65,7 +65,7 @@ export class Backend {
   }
 
   getCameraName(camera: number): string {
-    return this.camerasById.value.get(camera)?.name ?? `camera:${camera}`;
+    return this.camerasById.value.get(camera)?.name ?? this.getNodeName(`camera:${camera}`);
   }
 
   makeUrl(path: string): string {

@@ -5,17 +5,32 @@ import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 export const isPageVisible = signal(!document.hidden);
 document.addEventListener("visibilitychange", () => (isPageVisible.value = !document.hidden));
 
+const MAX_FRAME_PAUSE_MS = 80;
 const frameCallbacks = new Set<() => void>();
+let nextFrameTimeMs = 0;
+let isFrameRequested = false;
 
 function runFrameCallbacks(): void {
-  requestAnimationFrame(runFrameCallbacks);
+  isFrameRequested = false;
+  requestFrame();
+  const startTimeMs = performance.now();
+  if (startTimeMs < nextFrameTimeMs) return;
   for (const callback of frameCallbacks) callback();
+  // Decoders need the main thread between frames, so slow painting must lower the frame rate instead of starving them.
+  const endTimeMs = performance.now();
+  nextFrameTimeMs = endTimeMs + Math.min(2 * (endTimeMs - startTimeMs), MAX_FRAME_PAUSE_MS);
 }
-requestAnimationFrame(runFrameCallbacks);
 
-/** Calls `callback` before every repaint. Returns a function that stops. */
+function requestFrame(): void {
+  if (isFrameRequested || frameCallbacks.size === 0) return;
+  isFrameRequested = true;
+  requestAnimationFrame(runFrameCallbacks);
+}
+
+/** Calls `callback` before repaints. Returns a function that stops. */
 export function startFrameLoop(callback: () => void): () => void {
   frameCallbacks.add(callback);
+  requestFrame();
   return () => frameCallbacks.delete(callback);
 }
 

@@ -5,6 +5,15 @@ import { MapPainter, type Scene } from "./map_painter";
 /** A click selects a site within this distance, and otherwise a spot. Relays are dense, so theirs is smaller. */
 const CAMERA_HIT_RADIUS_PX = 10;
 const RELAY_HIT_RADIUS_PX = 4;
+const MAX_ZOOM = 17;
+
+/** The optional tiles/metadata.json, with the keys of MBTiles metadata. */
+export interface BaseMap {
+  format?: string;
+  minzoom?: number | string;
+  maxzoom?: number | string;
+  attribution?: string;
+}
 
 export type MapTarget = { node: string } | { spot: GeoPoint };
 
@@ -29,7 +38,7 @@ export class MeshMap {
       zoomSnap: 0.25,
       wheelPxPerZoomLevel: 120,
       minZoom: 4,
-      maxZoom: 17,
+      maxZoom: MAX_ZOOM,
     });
     leaflet.control.zoom({ position: "topright" }).addTo(this.map);
     leaflet.control.scale({ position: "bottomright" }).addTo(this.map);
@@ -52,6 +61,11 @@ export class MeshMap {
       else this.map.fitBounds(bounds, { padding: [48, 48], maxZoom: 14 });
     }
     this.paint();
+  }
+
+  addBaseMap({ format = "png", minzoom = 0, maxzoom = MAX_ZOOM }: BaseMap): void {
+    const options = { minNativeZoom: Number(minzoom), maxNativeZoom: Number(maxzoom), minZoom: Number(minzoom) - 2 };
+    leaflet.tileLayer(`tiles/{z}/{x}/{y}.${encodeURIComponent(format)}`, options).addTo(this.map);
   }
 
   revealPoint(point: GeoPoint): void {

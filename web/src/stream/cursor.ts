@@ -55,13 +55,13 @@ export class StreamCursor {
     const missingCount = this.nextBlock === 0n ? 0n : block.id - this.nextBlock;
     this.nextBlock = block.id + 1n;
 
+    this.isPriming &&= nowMs - message.minAgeMs < this.subscribeTimeMs;
+    if (this.isPriming) return { delivery: "priming", gapCause: null };
+
     let gapCause: WireCause | null = null;
     if (missingCount > BigInt(block.skippedCount))
       gapCause = this.isFailingOver ? "gateway_failover" : message.gapCause;
     else if (missingCount > 0n) gapCause = block.skippedCause;
-
-    this.isPriming &&= nowMs - message.minAgeMs < this.subscribeTimeMs;
-    if (this.isPriming) return { delivery: "priming", gapCause };
 
     this.resumeTimeMs = message.earliestCaptureTimeMs;
     this.overdueTimeMs = nowMs + OVERDUE_TIMEOUT_MS;

@@ -10,7 +10,7 @@ export const MIN_TIME_LAPSE_SPEED = 10;
 const TIME_LAPSE_FRAME_INTERVAL_MS = 100;
 const READ_AHEAD_MS = 2000;
 const GAP_DISPLAY_MS = 1200;
-const RETRY_DELAY_MS = 1000;
+const RETRY_DELAY_MS = 400;
 /** Limits the advance after an interval without animation frames. */
 const MAX_STEP_MS = 250;
 /** Longer intervals between frames count as missing footage even if no block is missing. */
@@ -88,7 +88,7 @@ export class ArchivePlayer {
   close(): void {
     this.cancelRequest?.();
     this.decoder.close();
-    this.surface.clear();
+    this.surface.close();
   }
 
   /** Returns the frame that ends the gap in which the position lies. */
@@ -101,9 +101,8 @@ export class ArchivePlayer {
   private advancePosition(elapsedMs: number): void {
     const gapEnd = this.findGapEnd();
     this.gapElapsedMs = gapEnd ? this.gapElapsedMs + elapsedMs : 0;
-    const next = this.queue[0];
     // The position waits for the archive and for the decoder.
-    if (!next || next.decodeTimeMs <= this.positionUtcMs) return;
+    if (this.queue.length === 0 || this.decoder.isBusy) return;
     this.positionUtcMs += elapsedMs * this.speed;
     if (gapEnd && this.gapElapsedMs >= GAP_DISPLAY_MS) this.positionUtcMs = gapEnd.decodeTimeMs;
   }

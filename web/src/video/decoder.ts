@@ -23,7 +23,7 @@ const SYNTHETIC_SOURCE: DecoderProblem = {
 };
 
 function describeUnsupportedCodec(frame: Frame, codecString: string): DecoderProblem {
-  const advice = "Set the camera to 8-bit 4:2:0 H.264, or use another browser. Recording and export still work.";
+  const advice = "Set the camera to H.264, or use another browser. Recording and export still work.";
   return { title: `This browser cannot decode ${frame.codec}`, advice: `The stream is ${codecString}. ${advice}` };
 }
 
@@ -35,6 +35,7 @@ export class Decoder {
   hasFailed = false;
   private decoder: VideoDecoder | null = null;
   private codecString: string | null = null;
+  private errorHandling: Promise<void> | null = null;
 
   /** `handlePicture` must close the picture, whose timestamp is its frame's presentation time. */
   constructor(
@@ -54,8 +55,7 @@ export class Decoder {
       const type = frame.isKeyframe ? "key" : "delta";
       this.decoder.decode(new EncodedVideoChunk({ type, timestamp, data: frame.data }));
     } catch {
-      this.close();
-      this.hasFailed = true;
+      this.handleFailure();
     }
   }
 
@@ -63,6 +63,7 @@ export class Decoder {
   async flush(): Promise<void> {
     // The error callback reports a failure.
     await this.decoder?.flush().catch(() => undefined);
+    await this.errorHandling;
   }
 
   /** Discards all pending pictures. The next keyframe opens a new VideoDecoder. */
@@ -84,18 +85,23 @@ export class Decoder {
     this.codecString = codecString;
     const decoder = new VideoDecoder({
       output: this.handlePicture,
-      error: (error) => {
-        if (this.decoder !== decoder) return;
-        if (error.name === "NotSupportedError") {
-          this.problem = describeUnsupportedCodec(keyframe, codecString);
-        } else {
-          this.close();
-          this.hasFailed = true;
-        }
-      },
+      error: () => void (this.errorHandling = this.handleError(decoder, keyframe, codecString)),
     });
     decoder.ondequeue = this.handleDequeue;
     decoder.configure({ codec: codecString, optimizeForLatency: true });
     this.decoder = decoder;
+  }
+
+  /** Browsers disagree on the error that an unsupported codec causes, so this asks. */
+  private async handleError(decoder: VideoDecoder, keyframe: Frame, codecString: string): Promise<void> {
+    const { supported } = await VideoDecoder.isConfigSupported({ codec: codecString });
+    if (this.decoder !== decoder) return;
+    if (supported) this.handleFailure();
+    else this.problem = describeUnsupportedCodec(keyframe, codecString);
+  }
+
+  private handleFailure(): void {
+    this.close();
+    this.hasFailed = true;
   }
 }

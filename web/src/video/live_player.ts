@@ -10,7 +10,9 @@ import type { Surface } from "./surface";
 const MAX_LIVE_AGE_MS = LIVE_DEADLINE_MS - 100;
 const MAX_PLAYOUT_DELAY_MS = 1400;
 /** Playback runs this much faster than real time while blocks arrive earlier than the playout delay requires. */
-const PLAYOUT_DELAY_DECAY = 0.02;
+const PLAYOUT_DELAY_DECAY = 0.05;
+/** A decoder that is further behind skips to the newest keyframe. */
+const MAX_BACKLOG_MS = 300;
 const MAX_QUEUED_FRAME_COUNT = 2000;
 /** A short gap stays on the tile for this long after its end. */
 const RECENT_GAP_DISPLAY_MS = 15_000;
@@ -35,6 +37,7 @@ export class LivePlayer {
   private playoutDelayMs = 0;
   private admittedEndTimeMs: number | null = null;
   private hasLiveBlock = false;
+  private isWaitingForKeyframe = false;
   private gap: Gap | null = null;
 
   constructor(
@@ -60,7 +63,7 @@ export class LivePlayer {
   close(): void {
     this.client.unsubscribe(this.cursor);
     this.decoder.close();
-    this.surface.clear();
+    this.surface.close();
   }
 
   private readonly handleBlock = ({ block, earliestCaptureTimeMs }: StreamBlock, verdict: Verdict): void => {
@@ -71,13 +74,14 @@ export class LivePlayer {
       this.filter.reset();
       return;
     }
-    const isBacklogged = nowMs - (this.queue[0]?.decodeTimeMs ?? nowMs) > LIVE_DEADLINE_MS;
+    const isBacklogged = nowMs - this.playoutDelayMs - (this.queue[0]?.decodeTimeMs ?? nowMs) > MAX_BACKLOG_MS;
     if ((isBacklogged && block.isKeyframe) || this.queue.length > MAX_QUEUED_FRAME_COUNT) {
       this.queue = [];
       this.filter.reset();
       if (!block.isKeyframe) this.openGap("slow_computer");
     }
     const frames = this.filter.admitBlock(block, earliestCaptureTimeMs);
+    this.isWaitingForKeyframe = !frames;
     if (!frames) return;
     if (this.gap?.endTimeMs === Infinity) this.gap.endTimeMs = earliestCaptureTimeMs;
     this.admittedEndTimeMs = earliestCaptureTimeMs + block.durationMs;
@@ -115,7 +119,7 @@ export class LivePlayer {
     if (decoder.hasFailed) return { state: "gap", cause: "decode_error", ageMs };
     // The tolerance covers the rounding of a picture's timestamp.
     if (gap && (pictureTimeMs ?? -Infinity) < gap.endTimeMs - 1) return { state: "gap", cause: gap.cause, ageMs };
-    if (this.hasLiveBlock && this.admittedEndTimeMs === null) return { state: "waiting_for_keyframe", ageMs };
+    if (this.hasLiveBlock && this.isWaitingForKeyframe) return { state: "waiting_for_keyframe", ageMs };
     if (!this.hasLiveBlock || ageMs === null) return { state: "starting", ageMs };
     if (ageMs > MAX_LIVE_AGE_MS) return this.explainOldPicture(nowMs, ageMs);
 

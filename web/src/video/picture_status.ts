@@ -1,8 +1,8 @@
 import type { WireCause } from "../stream/messages";
 import type { DecoderProblem } from "./decoder";
 
-/** The wire's causes, and two that arise in the browser. */
-export type Cause = WireCause | "slow_computer" | "decode_error";
+/** The wire's causes, and those that arise in the browser. */
+export type Cause = WireCause | "slow_computer" | "slow_refresh" | "decode_error";
 
 /** What a tile says about its picture. Only the state "live" presents it as current. */
 export type PictureStatus = { ageMs: number | null } & (
@@ -37,7 +37,8 @@ export const CAUSE_TEXTS: Record<Cause, { title: string; explanation: string }> 
   },
   source_damaged: {
     title: "Damaged at the camera",
-    explanation: "Frames were damaged between the camera and its radio. Check the camera's cable.",
+    explanation:
+      "Frames were lost between the camera and its radio. Video resumes at the next keyframe. If this recurs, check the camera's cable.",
   },
   gateway_failover: {
     title: "Gateway failover",
@@ -46,6 +47,10 @@ export const CAUSE_TEXTS: Record<Cause, { title: string; explanation: string }> 
   slow_computer: {
     title: "Computer too slow",
     explanation: "This computer does not decode the video in time. Watch fewer cameras.",
+  },
+  slow_refresh: {
+    title: "Slow refresh",
+    explanation: "This computer or its connection cannot keep so many stills current. Show fewer cameras.",
   },
   decode_error: {
     title: "Decoder error",

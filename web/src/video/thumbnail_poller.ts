@@ -14,6 +14,8 @@ const MAX_REFRESHES_PER_S = 40;
 const MIN_REFRESH_INTERVAL_MS = 2000;
 /** Requests that await a keyframe or the decoder. A slow link or computer thus lowers the rate and queues nothing. */
 const MAX_PENDING_COUNT = 6;
+/** Each keyframe takes several round trips between threads, which these overlap. */
+const DECODER_COUNT = 6;
 /** A request that takes longer is waiting for the camera's next keyframe, and no longer counts as pending. */
 const PENDING_TIMEOUT_MS = 500;
 /** In overload, a camera still delivers a keyframe every 10 s. */
@@ -32,17 +34,24 @@ export class Thumbnail {
   constructor(
     readonly camera: number,
     readonly surface: Surface,
+    readonly handleStatus: (status: PictureStatus) => void,
   ) {}
 }
 
+interface DecodeWorker {
+  decoder: Decoder;
+  /** The owner of the keyframe that is being decoded. */
+  thumbnail: Thumbnail | null;
+}
+
 /**
- * Refreshes any number of thumbnails in turn, with one decoder. Between its turns a thumbnail subscribes to stall
+ * Refreshes any number of thumbnails in turn, with a few decoders. Between its turns a thumbnail subscribes to stall
  * notices only, since every keyframe of 400 cameras would take about 150 Mbit/s.
  */
 export class ThumbnailPoller {
   private readonly thumbnails = new Set<Thumbnail>();
   private readonly decodeQueue: { thumbnail: Thumbnail; keyframe: Frame }[] = [];
-  private readonly decoder = new Decoder((picture) => this.handlePicture(picture));
+  private readonly workers = Array.from({ length: DECODER_COUNT }, () => this.createWorker());
 
   constructor(
     private readonly client: ViewerClient,
@@ -53,8 +62,8 @@ export class ThumbnailPoller {
     return Math.max(MIN_REFRESH_INTERVAL_MS, (1000 * this.thumbnails.size) / MAX_REFRESHES_PER_S);
   }
 
-  addThumbnail(camera: number, surface: Surface): Thumbnail {
-    const thumbnail = new Thumbnail(camera, surface);
+  addThumbnail(camera: number, surface: Surface, handleStatus: Thumbnail["handleStatus"]): Thumbnail {
+    const thumbnail = new Thumbnail(camera, surface, handleStatus);
     this.thumbnails.add(thumbnail);
     return thumbnail;
   }
@@ -62,12 +71,17 @@ export class ThumbnailPoller {
   removeThumbnail(thumbnail: Thumbnail): void {
     this.thumbnails.delete(thumbnail);
     if (thumbnail.cursor) this.client.unsubscribe(thumbnail.cursor);
-    thumbnail.surface.clear();
-    if (this.thumbnails.size === 0) this.decoder.close();
+    thumbnail.surface.close();
+    if (this.thumbnails.size === 0) for (const { decoder } of this.workers) decoder.close();
   }
 
-  /** Starts the requests that are due. Call at least ten times a second. */
+  /** Call ten times a second. Reporting all statuses at once lets the page repaint them together. */
   poll(): void {
+    this.requestDueKeyframes();
+    for (const thumbnail of this.thumbnails) thumbnail.handleStatus(this.getStatus(thumbnail));
+  }
+
+  private requestDueKeyframes(): void {
     const nowMs = this.getNowMs();
     const due: Thumbnail[] = [];
     let pendingCount = this.decodeQueue.length;
@@ -86,7 +100,7 @@ export class ThumbnailPoller {
     }
   }
 
-  getStatus(thumbnail: Thumbnail): PictureStatus {
+  private getStatus(thumbnail: Thumbnail): PictureStatus {
     const { pictureTimeMs } = thumbnail.surface;
     const ageMs = pictureTimeMs === null ? null : Math.max(0, this.getNowMs() - pictureTimeMs);
     const stallCause = this.client.isDisconnected ? "gateway_failover" : thumbnail.stallCause;
@@ -94,7 +108,11 @@ export class ThumbnailPoller {
     if (thumbnail.problem) return { state: "unsupported", problem: thumbnail.problem, ageMs: null };
     if (thumbnail.hasFailed) return { state: "gap", cause: "decode_error", ageMs };
     if (ageMs === null) return { state: "starting", ageMs };
-    return { state: ageMs > this.refreshIntervalMs + MAX_KEYFRAME_AGE_MS ? "waiting_for_keyframe" : "still", ageMs };
+    if (ageMs <= this.refreshIntervalMs + MAX_KEYFRAME_AGE_MS) return { state: "still", ageMs };
+    // A thumbnail that is still waiting for its turn is not the camera's fault.
+    return thumbnail.isRequested
+      ? { state: "waiting_for_keyframe", ageMs }
+      : { state: "gap", cause: "slow_refresh", ageMs };
   }
 
   private requestKeyframe(nowMs: number, thumbnail: Thumbnail): void {
@@ -113,27 +131,34 @@ export class ThumbnailPoller {
       thumbnail.cursor = this.client.subscribe(thumbnail.camera, OPTIONS, () => undefined, NO_BLOCKS);
     }
     const keyframe = parseFrames(block.media, earliestCaptureTimeMs)?.[0];
-    if (keyframe && this.decodeQueue.push({ thumbnail, keyframe }) === 1) void this.decodeKeyframes();
+    if (!keyframe) return;
+    this.decodeQueue.push({ thumbnail, keyframe });
+    const worker = this.workers.find((candidate) => !candidate.thumbnail);
+    if (worker) void this.decodeKeyframes(worker);
   }
 
-  private async decodeKeyframes(): Promise<void> {
-    for (let entry; (entry = this.decodeQueue[0]); this.decodeQueue.shift()) {
+  private async decodeKeyframes(worker: DecodeWorker): Promise<void> {
+    for (let entry; (entry = this.decodeQueue.shift()); worker.thumbnail = null) {
       if (!this.thumbnails.has(entry.thumbnail)) continue;
-      this.decoder.decodeFrame(entry.keyframe);
-      await this.decoder.flush();
-      entry.thumbnail.problem = this.decoder.problem;
-      entry.thumbnail.hasFailed = this.decoder.hasFailed;
-      this.poll();
+      worker.thumbnail = entry.thumbnail;
+      worker.decoder.decodeFrame(entry.keyframe);
+      await worker.decoder.flush();
+      entry.thumbnail.problem = worker.decoder.problem;
+      entry.thumbnail.hasFailed = worker.decoder.hasFailed;
+      this.requestDueKeyframes();
     }
   }
 
-  private handlePicture(picture: VideoFrame): void {
-    const thumbnail = this.decodeQueue[0]?.thumbnail;
-    if (thumbnail && this.thumbnails.has(thumbnail)) {
-      thumbnail.surface.offerPicture(picture);
-      thumbnail.surface.paint();
-    } else {
-      picture.close();
-    }
+  private createWorker(): DecodeWorker {
+    const handlePicture = (picture: VideoFrame): void => {
+      if (worker.thumbnail && this.thumbnails.has(worker.thumbnail)) {
+        worker.thumbnail.surface.offerPicture(picture);
+        worker.thumbnail.surface.paint();
+      } else {
+        picture.close();
+      }
+    };
+    const worker: DecodeWorker = { decoder: new Decoder(handlePicture), thumbnail: null };
+    return worker;
   }
 }

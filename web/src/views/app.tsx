@@ -2,7 +2,7 @@ import type { JSX } from "preact";
 import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import type { Session } from "../app/api";
 import { Backend, BackendContext } from "../app/backend";
-import { startFrameLoop, useShortcuts } from "../app/hooks";
+import { isPageVisible, useShortcuts } from "../app/hooks";
 import { navigateTo, route } from "../app/navigation";
 import { formatRoute } from "../app/route";
 import { session } from "../app/session";
@@ -16,7 +16,7 @@ import { OverviewView } from "./overview_view";
 import { WallView } from "./wall_view";
 
 const WATCHDOG_TIMEOUT_MS = 1500;
-const WATCHDOG_RESET_INTERVAL_MS = 100;
+const WATCHDOG_RESET_INTERVAL_MS = 250;
 
 export function App(): JSX.Element | null {
   if (session.value === undefined) return null;
@@ -84,9 +84,15 @@ function Watchdog(): JSX.Element {
   useLayoutEffect(() => {
     const timing = { duration: WATCHDOG_TIMEOUT_MS, easing: "step-end", fill: "forwards" } as const;
     const animation = cover.current?.animate({ opacity: [0, 1] }, timing);
-    return startFrameLoop(() => {
-      if (animation && Number(animation.currentTime) > WATCHDOG_RESET_INTERVAL_MS) animation.currentTime = 0;
-    });
+    const restartAnimation = (): void => {
+      if (animation) animation.currentTime = 0;
+    };
+    const timer = setInterval(restartAnimation, WATCHDOG_RESET_INTERVAL_MS);
+    const unsubscribe = isPageVisible.subscribe(restartAnimation);
+    return () => {
+      clearInterval(timer);
+      unsubscribe();
+    };
   }, []);
   return (
     <div class="watchdog" ref={cover} aria-hidden>

@@ -22,6 +22,11 @@ const ARCHIVE_DELAY_MS = 1500;
 /** A speed chosen while live replays as much footage as it shows in this time. */
 const REPLAY_DURATION_MS = 15 * SECOND_MS;
 
+/** After a click on a button, Space must still pause instead of pressing that button again. */
+function preventButtonFocus(event: MouseEvent): void {
+  if (event.target instanceof HTMLButtonElement) event.preventDefault();
+}
+
 /** A link to a moment opens paused. */
 export function CameraView({ camera, atUtcMs }: { camera: number; atUtcMs?: number }): JSX.Element {
   const backend = useBackend();
@@ -61,7 +66,7 @@ export function CameraView({ camera, atUtcMs }: { camera: number; atUtcMs?: numb
   const copyLink = (): void => {
     const link = new URL(
       formatRoute({ view: "camera", camera, atUtcMs: positionUtcMs.peek() ?? undefined }),
-      location.href,
+      backend.origin.peek(),
     );
     // The clipboard is missing on an insecure page, and may refuse.
     Promise.resolve()
@@ -85,10 +90,9 @@ export function CameraView({ camera, atUtcMs }: { camera: number; atUtcMs?: numb
   });
 
   const details = backend.camerasById.value.get(camera);
-  if (backend.cameras.value && !details) return <p class="empty">There is no camera {camera}.</p>;
   return (
     <main class="split">
-      <div class="player">
+      <div class="player" onMouseDown={preventButtonFocus}>
         <ZoomArea>
           {isLive ? (
             <LivePicture camera={camera} isFullSize />
@@ -126,6 +130,11 @@ export function CameraView({ camera, atUtcMs }: { camera: number; atUtcMs?: numb
         <h2>{backend.getCameraName(camera)}</h2>
         <a href={formatRoute({ view: "map", node: `camera:${camera}` })}>Show on the map</a>
         {details && <CameraDetails camera={details} />}
+        {!details && backend.cameras.value && (
+          <p class="error">
+            The gateway accepts no camera {camera}. If it was revoked, its footage is still available.
+          </p>
+        )}
       </aside>
       {exportRange && <ExportDialog camera={camera} range={exportRange} onClose={() => setExportRange(null)} />}
     </main>

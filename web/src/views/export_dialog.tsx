@@ -8,6 +8,8 @@ import { showToast } from "../app/toast";
 import { Dialog } from "./dialog";
 import { loadFootage } from "./timeline";
 
+const TIME_LAPSE_INTERVALS_S = [2, 10, 60];
+
 function parseRange(beginText: string, endText: string): Span | Error {
   const [beginUtcMs, endUtcMs] = [parseTime(beginText), parseTime(endText)];
   if (beginUtcMs instanceof Error) return beginUtcMs;
@@ -26,10 +28,15 @@ function describeFootage({ saved, gaps, unavailable }: Footage): string {
 }
 
 /** The browser's download manager streams the file to disk, so its size is not limited by memory. */
-async function startDownload(backend: Backend, camera: number, range: Span, allowsIncomplete: boolean): Promise<void> {
+async function startDownload(
+  backend: Backend,
+  camera: number,
+  range: Span,
+  parameters: Record<string, string | false>,
+): Promise<void> {
   const { token, expires } = backend.session;
   const url = new URL(backend.makeUrl(`cameras/${camera}/export.mp4?${formatSpanQuery(range)}`));
-  if (allowsIncomplete) url.searchParams.set("allow_incomplete", "true");
+  for (const [name, value] of Object.entries(parameters)) if (value) url.searchParams.set(name, value);
   // A download cannot report an error's message, so a first request checks the status.
   await (await sendRequest(url.href, { token })).body?.cancel();
   const hasCookie = expires !== null && url.origin === location.origin;
@@ -44,6 +51,7 @@ export function ExportDialog(props: { camera: number; range: Span; onClose: () =
   const backend = useBackend();
   const [beginText, setBeginText] = useState(formatTime(props.range.beginUtcMs));
   const [endText, setEndText] = useState(formatTime(Math.ceil(props.range.endUtcMs / 1000) * 1000));
+  const [timeLapseSeconds, setTimeLapseSeconds] = useState("");
   const [summary, setSummary] = useState("");
   const [failure, setFailure] = useState<unknown>(null);
   const [isBusy, setBusy] = useState(false);
@@ -68,7 +76,10 @@ export function ExportDialog(props: { camera: number; range: Span; onClose: () =
       return;
     }
     setBusy(true);
-    startDownload(backend, camera, range, isArchiveIncomplete)
+    startDownload(backend, camera, range, {
+      allow_incomplete: isArchiveIncomplete && "true",
+      time_lapse_s: timeLapseSeconds,
+    })
       .then(() => {
         showToast("The download has started.");
         onClose();
@@ -83,6 +94,17 @@ export function ExportDialog(props: { camera: number; range: Span; onClose: () =
         </label>
         <label>
           End <input value={endText} onInput={(event) => setEndText(event.currentTarget.value)} />
+        </label>
+        <label>
+          Pictures
+          <select value={timeLapseSeconds} onChange={(event) => setTimeLapseSeconds(event.currentTarget.value)}>
+            <option value="">All, at normal speed</option>
+            {TIME_LAPSE_INTERVALS_S.map((seconds) => (
+              <option key={seconds} value={seconds}>
+                Time-lapse: one every {seconds} s
+              </option>
+            ))}
+          </select>
         </label>
         <p class={failure ? "error" : "muted"} role="status">
           {failure ? describeError(failure) : summary}

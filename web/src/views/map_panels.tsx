@@ -8,7 +8,14 @@ import { formatRoute, MAX_WALL_SIZE } from "../app/route";
 import { searchCameras } from "../app/search";
 import { formatDuration } from "../app/time_text";
 import { listRouteNodes } from "../map/diagnosis";
-import { formatGeoPoint, type GeoPoint, getPosition, parseGeoPoint, type Sighting } from "../map/geometry";
+import {
+  formatGeoPoint,
+  type GeoPoint,
+  getPosition,
+  parseCameraNode,
+  parseGeoPoint,
+  type Sighting,
+} from "../map/geometry";
 import { CAUSE_TEXTS } from "../video/picture_status";
 import { CameraDetails, Facts, formatPercent } from "./camera_details";
 import { LivePicture, ThumbnailPicture } from "./picture";
@@ -119,15 +126,19 @@ function CameraLinks({ cameras }: { cameras: Camera[] }): JSX.Element {
   );
 }
 
-/** A relay or a gateway. */
+/** A relay, a gateway or a revoked camera. */
 export function NodePanel({ node }: { node: string }): JSX.Element {
   const backend = useBackend();
   const [site, report] = [backend.sites.value.get(node), backend.relays.value.get(node)];
+  const revokedCamera = parseCameraNode(node);
   const cameras = backend.cameras.value?.filter((camera) => listRouteNodes(camera).includes(node)) ?? [];
   return (
     <>
       <h2>{backend.getNodeName(node)}</h2>
       {site && <a href={formatRoute({ view: "map", spot: getPosition(site) })}>Find the cameras that face this site</a>}
+      {revokedCamera !== undefined && (
+        <a href={formatRoute({ view: "camera", camera: revokedCamera })}>Open its footage</a>
+      )}
       <Facts
         facts={{
           "Last report": report ? `${formatDuration(report.age_ms)} ago` : node.startsWith("relay:") && "none",

@@ -1,13 +1,14 @@
 import { signal } from "@preact/signals";
 import type { JSX } from "preact";
-import { useEffect, useLayoutEffect, useRef } from "preact/hooks";
+import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { requestJson } from "../app/api";
 import { useBackend } from "../app/backend";
 import { useLatest, useShortcuts } from "../app/hooks";
 import { navigateTo } from "../app/navigation";
 import { diagnoseRoute } from "../map/diagnosis";
 import { findSightings, type GeoPoint, getPosition, parseCameraNode } from "../map/geometry";
 import { COLORS, type Layers, LINK_THRESHOLDS, LOAD_THRESHOLDS, type Scene } from "../map/map_painter";
-import { MeshMap } from "../map/mesh_map";
+import { type BaseMap, MeshMap } from "../map/mesh_map";
 import { formatPercent } from "./camera_details";
 import { CameraPanel, DarkCameraPanel, NodePanel, rangeKm, SpotForm, SpotPanel } from "./map_panels";
 
@@ -57,13 +58,25 @@ function MapCanvas({ scene }: { scene: Scene }): JSX.Element {
   }, []);
   useLayoutEffect(() => map.current?.setScene(scene), [scene]);
 
+  const [baseMap, setBaseMap] = useState<BaseMap | null>(null);
+  // Most installations have no tiles.
+  useEffect(() => void requestJson<BaseMap>("tiles/metadata.json").then(setBaseMap, () => undefined), []);
+  useLayoutEffect(() => {
+    if (baseMap) map.current?.addBaseMap(baseMap);
+  }, [baseMap]);
+
   const site = scene.sites.get(scene.selectedNode ?? "");
   const focus = useLatest(scene.spot ?? (site && getPosition(site)));
   const hasSites = scene.sites.size > 0;
   useLayoutEffect(() => {
     if (focus.current) map.current?.revealPoint(focus.current);
   }, [focus, hasSites, scene.spot, scene.selectedNode]);
-  return <div class="map" ref={container} aria-label="Map" />;
+  return (
+    <>
+      <div class="map" ref={container} aria-label="Map" />
+      <span class="attribution muted">{baseMap?.attribution}</span>
+    </>
+  );
 }
 
 function Legend(): JSX.Element {

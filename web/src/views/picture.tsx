@@ -6,24 +6,22 @@ import { formatDuration } from "../app/time_text";
 import { getNowMs } from "../stream/clock";
 import { LivePlayer } from "../video/live_player";
 import { CAUSE_TEXTS, type PictureStatus, STARTING_STATUS } from "../video/picture_status";
-import { Surface } from "../video/surface";
+import { CanvasSurface, createLiveSurface } from "../video/surface";
 
 const LIVE_LABEL_INTERVAL_MS = 500;
 const THUMBNAIL_LABEL_INTERVAL_MS = 1000;
-const THUMBNAIL_CHECK_INTERVAL_MS = 100;
 
-/** Returns a function that passes on a new state or cause at once, and anything else once per interval. */
-export function throttleStatus<T extends { state: string; cause?: string }>(
+/** Returns a function that passes on a change of state, cause or first picture at once, and else one per interval. */
+export function throttleStatus<T extends { state: string; cause?: string; ageMs?: number | null }>(
   intervalMs: number,
   setStatus: (status: T) => void,
 ): (status: T) => void {
-  let last: { status: T; timeMs: number } | null = null;
+  let lastKey = "";
   return (status) => {
-    const timeMs = getNowMs();
-    const isSame = last?.status.state === status.state && last.status.cause === status.cause;
-    if (isSame && last && timeMs - last.timeMs < intervalMs) return;
-    last = { status, timeMs };
-    setStatus(status);
+    // All tiles share the interval boundaries, so their labels change in one repaint.
+    const key = [status.state, status.cause, status.ageMs === null, Math.floor(getNowMs() / intervalMs)].join();
+    if (key !== lastKey) setStatus(status);
+    lastKey = key;
   };
 }
 
@@ -67,13 +65,13 @@ const STATE_LABELS: Record<PictureStatus["state"], string> = {
   unsupported: "No picture",
 };
 
-function Picture(props: { camera: number; status: PictureStatus; canvas: RefObject<HTMLCanvasElement> }): JSX.Element {
+function Picture(props: { camera: number; status: PictureStatus; screen: RefObject<HTMLDivElement> }): JSX.Element {
   const { camera, status } = props;
   const backend = useBackend();
   const recentGap = status.state === "live" && status.recentGap;
   return (
     <div class="picture" data-camera={camera} data-state={status.state}>
-      <canvas ref={props.canvas} />
+      <div class="screen" ref={props.screen} />
       <StatusNotice status={status} />
       {recentGap && (
         <span class="recent-gap">
@@ -97,14 +95,14 @@ function Picture(props: { camera: number; status: PictureStatus; canvas: RefObje
 /** A hidden page holds no subscription, decoder or picture, so nothing old is there when it returns. */
 export function LivePicture({ camera, isFullSize = false }: { camera: number; isFullSize?: boolean }): JSX.Element {
   const { client } = useBackend();
-  const canvas = useRef<HTMLCanvasElement>(null);
-  const getDeviceWidth = useDeviceWidth(canvas);
+  const screen = useRef<HTMLDivElement>(null);
+  const getDeviceWidth = useDeviceWidth(screen);
   const [status, setStatus] = useState(STARTING_STATUS);
   const isVisible = isPageVisible.value;
   useLayoutEffect(() => {
     setStatus(STARTING_STATUS);
-    if (!canvas.current || !isVisible) return;
-    const surface = new Surface(canvas.current, isFullSize ? undefined : getDeviceWidth);
+    if (!screen.current || !isVisible) return;
+    const surface = createLiveSurface(screen.current, isFullSize ? undefined : getDeviceWidth);
     const player = new LivePlayer(client, camera, surface, getNowMs);
     const publishStatus = throttleStatus<PictureStatus>(LIVE_LABEL_INTERVAL_MS, setStatus);
     const stopLoop = startFrameLoop(() => publishStatus(player.renderFrame()));
@@ -113,7 +111,7 @@ export function LivePicture({ camera, isFullSize = false }: { camera: number; is
       player.close();
     };
   }, [client, camera, isVisible, isFullSize, getDeviceWidth]);
-  return <Picture camera={camera} status={status} canvas={canvas} />;
+  return <Picture camera={camera} status={status} screen={screen} />;
 }
 
 function useIsOnScreen(element: RefObject<Element>): boolean {
@@ -129,20 +127,16 @@ function useIsOnScreen(element: RefObject<Element>): boolean {
 /** A keyframe that is refreshed every few seconds while it is on the screen. */
 export function ThumbnailPicture({ camera }: { camera: number }): JSX.Element {
   const { thumbnails } = useBackend();
-  const canvas = useRef<HTMLCanvasElement>(null);
-  const getDeviceWidth = useDeviceWidth(canvas);
+  const screen = useRef<HTMLDivElement>(null);
+  const getDeviceWidth = useDeviceWidth(screen);
   const [status, setStatus] = useState(STARTING_STATUS);
-  const isVisible = useIsOnScreen(canvas) && isPageVisible.value;
+  const isVisible = useIsOnScreen(screen) && isPageVisible.value;
   useLayoutEffect(() => {
     setStatus(STARTING_STATUS);
-    if (!canvas.current || !isVisible) return;
-    const thumbnail = thumbnails.addThumbnail(camera, new Surface(canvas.current, getDeviceWidth));
+    if (!screen.current || !isVisible) return;
     const publishStatus = throttleStatus<PictureStatus>(THUMBNAIL_LABEL_INTERVAL_MS, setStatus);
-    const timer = setInterval(() => publishStatus(thumbnails.getStatus(thumbnail)), THUMBNAIL_CHECK_INTERVAL_MS);
-    return () => {
-      clearInterval(timer);
-      thumbnails.removeThumbnail(thumbnail);
-    };
+    const thumbnail = thumbnails.addThumbnail(camera, new CanvasSurface(screen.current, getDeviceWidth), publishStatus);
+    return () => thumbnails.removeThumbnail(thumbnail);
   }, [thumbnails, camera, isVisible, getDeviceWidth]);
-  return <Picture camera={camera} status={status} canvas={canvas} />;
+  return <Picture camera={camera} status={status} screen={screen} />;
 }

@@ -7,7 +7,7 @@ import { formatDuration, formatTime } from "../app/time_text";
 import { getNowMs } from "../stream/clock";
 import { ArchivePlayer, MIN_TIME_LAPSE_SPEED, type PlaybackStatus } from "../video/archive_player";
 import { CAUSE_TEXTS } from "../video/picture_status";
-import { Surface } from "../video/surface";
+import { CanvasSurface } from "../video/surface";
 import { Notice, throttleStatus } from "./picture";
 
 const LABEL_INTERVAL_MS = 100;
@@ -47,15 +47,22 @@ function PlaybackNotice({ status }: { status: PlaybackStatus }): JSX.Element | n
 export function PlaybackPicture(props: Props): JSX.Element {
   const { camera, positionUtcMs, seekCount, speed, isPaused } = props;
   const backend = useBackend();
-  const canvas = useRef<HTMLCanvasElement>(null);
+  const screen = useRef<HTMLDivElement>(null);
   const latest = useLatest(props);
   const [status, setStatus] = useState<PlaybackStatus | null>(null);
   const isVisible = isPageVisible.value;
   useLayoutEffect(() => {
     setStatus(null);
     const startUtcMs = positionUtcMs.peek();
-    if (!canvas.current || !isVisible || startUtcMs === null) return;
-    const player = new ArchivePlayer(backend.client, camera, startUtcMs, speed, new Surface(canvas.current), getNowMs);
+    if (!screen.current || !isVisible || startUtcMs === null) return;
+    const player = new ArchivePlayer(
+      backend.client,
+      camera,
+      startUtcMs,
+      speed,
+      new CanvasSurface(screen.current),
+      getNowMs,
+    );
     const publishStatus = throttleStatus<PlaybackStatus>(LABEL_INTERVAL_MS, setStatus);
     const stopLoop = startFrameLoop(() => {
       player.isPaused = latest.current.isPaused;
@@ -74,7 +81,7 @@ export function PlaybackPicture(props: Props): JSX.Element {
   const mode = isPaused ? "Paused" : speed >= MIN_TIME_LAPSE_SPEED ? `Time-lapse ${speed}×` : `Playback ${speed}×`;
   return (
     <div class="picture recorded" data-camera={camera} data-state={status?.state ?? "loading"}>
-      <canvas ref={canvas} />
+      <div class="screen" ref={screen} />
       {status && <PlaybackNotice status={status} />}
       <span class="recorded-time">Recorded {pictureUtcMs !== null && formatTime(pictureUtcMs)}</span>
       {status?.isIncomplete && <span class="recent-gap">Too few archive nodes answer; footage may be left out</span>}

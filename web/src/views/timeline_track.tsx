@@ -2,7 +2,7 @@ import type { JSX } from "preact";
 import { useRef, useState } from "preact/hooks";
 import { type Footage, getDurationMs, listTickTimes, type Span } from "../app/footage";
 import { useElementSize } from "../app/hooks";
-import { formatClock, formatDate, formatDuration, formatTime } from "../app/time_text";
+import { formatClock, formatDate, formatDuration, formatTime, MINUTE_MS } from "../app/time_text";
 
 const MIN_DRAG_PX = 5;
 const MIN_GAP_WIDTH_PX = 2;
@@ -72,8 +72,10 @@ export function TimelineTrack({
   const hoveredGap = footage?.gaps.find(
     (gap) => hoverUtcMs !== null && hoverUtcMs >= gap.beginUtcMs - slackMs && hoverUtcMs <= gap.endUtcMs + slackMs,
   );
+  const tickTimes = listTickTimes(range, width / 110);
+  const hasSeconds = tickTimes.some((utcMs) => utcMs % MINUTE_MS !== 0);
   const formatTick = (utcMs: number): string =>
-    formatClock(utcMs) === "00:00:00" ? formatDate(utcMs) : formatClock(utcMs).replace(/:00$/, "");
+    formatClock(utcMs) === "00:00:00" ? formatDate(utcMs) : formatClock(utcMs).slice(0, hasSeconds ? 8 : 5);
   return (
     <div
       class="track"
@@ -90,7 +92,7 @@ export function TimelineTrack({
         <path class="unavailable" d={formatPath(footage?.unavailable, MIN_GAP_WIDTH_PX)} />
         <path class="gaps" d={formatPath(footage?.gaps, MIN_GAP_WIDTH_PX)} />
         <path class="selection" d={formatPath(selection ? [selection] : [], 1)} />
-        {listTickTimes(range, width / 110).map((utcMs) => (
+        {tickTimes.map((utcMs) => (
           <g key={utcMs} class="tick" transform={`translate(${getX(utcMs)} ${TRACK_HEIGHT_PX})`}>
             <line y2={16} />
             <text x={5} y={16}>

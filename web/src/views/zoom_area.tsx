@@ -5,7 +5,7 @@ const MAX_SCALE = 8;
 const SCALE_PER_WHEEL_PIXEL = 1.002;
 const NO_ZOOM = { scale: 1, x: 0, y: 0 };
 
-/** Magnifies the canvas inside with the wheel, and pans it by dragging. `x` and `y` are fractions of the area's size. */
+/** Magnifies the picture inside with the wheel, and pans it by dragging. `x` and `y` are fractions of the area's size. */
 export function ZoomArea({ children }: { children: ComponentChildren }): JSX.Element {
   const [zoom, setZoom] = useState(NO_ZOOM);
   const applyZoom = (scale: number, x: number, y: number): void => {

@@ -1,0 +1,134 @@
+// Usage: npm run bench -- [SOAK_SECONDS]
+// Measures the console in headless Chromium against the demo, with 16 cameras of 720p at 1.5 Mbit/s.
+import { setTimeout as sleep } from "node:timers/promises";
+import { launchChromium } from "../tests/support/browser";
+import { Cluster } from "../tests/support/cluster";
+
+const CAMERA_COUNT = 16;
+const soakSeconds = Number(process.argv[2] ?? 60);
+const allCameras = [...Array(CAMERA_COUNT).keys()];
+
+function printDistribution(name: string, values: number[]) {
+  const sorted = [...values].sort((left, right) => left - right);
+  const format = (quantile: number) => sorted[Math.ceil(quantile * sorted.length) - 1]!.toFixed(0);
+  console.log(`${name}: median ${format(0.5)}, p95 ${format(0.95)}, max ${format(1)} (n = ${values.length})`);
+}
+
+const cluster = new Cluster();
+await cluster.start("demo", "--no-browser", "--cameras", String(CAMERA_COUNT));
+const browser = await launchChromium();
+const page = await browser.newPage({ viewport: { width: 1920, height: 1080 } });
+const [browserSession, pageSession] = [await browser.newBrowserCDPSession(), await page.context().newCDPSession(page)];
+
+/** Returns the milliseconds from the change of address until each selector has matched. */
+function measureNavigation(hash: string, selectors: string[]): Promise<number[]> {
+  return page.evaluate(
+    async ([hash, selectors]) => {
+      const startTimeMs = performance.now();
+      location.hash = hash;
+      return Promise.all(
+        selectors.map(async (selector) => {
+          while (!document.querySelector(selector)) await new Promise(requestAnimationFrame);
+          return performance.now() - startTimeMs;
+        }),
+      );
+    },
+    [hash, selectors] as const,
+  );
+}
+
+/** A tile has an age once its picture is on the screen. */
+const openWall = (cameras: number[], addedCameras = cameras) =>
+  measureNavigation(
+    `#/wall?cameras=${cameras}`,
+    addedCameras.map((camera) => `[data-camera="${camera}"] .age`),
+  );
+
+async function measureFirstPicture(name: string, existing: number[], added: number[][]) {
+  const times: number[] = [];
+  for (const cameras of added) {
+    await openWall(existing);
+    await sleep(500 + 500 * Math.random());
+    times.push(...(await openWall([...existing, ...cameras], cameras)));
+  }
+  printDistribution(`First picture, ${name}, ms`, times);
+}
+
+async function measureFullWall() {
+  const readCpuSeconds = async () =>
+    (await browserSession.send("SystemInfo.getProcessInfo")).processInfo.reduce((sum, { cpuTime }) => sum + cpuTime, 0);
+  await openWall(allCameras);
+  await sleep(4000);
+  const [startTimeMs, startCpuSeconds] = [performance.now(), await readCpuSeconds()];
+  const samples: { isLive: boolean; ageMs: number }[] = [];
+  for (let index = 0; index < 40; ++index) {
+    await sleep(500);
+    const readTiles = (tiles: HTMLElement[]) =>
+      tiles.map((tile) => ({
+        isLive: tile.dataset.state === "live",
+        ageMs: 1000 * parseFloat(tile.querySelector(".age")!.textContent),
+      }));
+    samples.push(...(await page.$$eval(".picture", readTiles)));
+  }
+  const cores = (1000 * ((await readCpuSeconds()) - startCpuSeconds)) / (performance.now() - startTimeMs);
+  const livePercent = (100 * samples.filter((sample) => sample.isLive).length) / samples.length;
+  console.log(`16 tiles: ${cores.toFixed(2)} cores, ${livePercent.toFixed(1)}% of samples live`);
+  printDistribution(
+    "16 tiles, picture age, ms",
+    samples.map((sample) => sample.ageMs),
+  );
+}
+
+async function measureStallNotice() {
+  const times: number[] = [];
+  for (const camera of allCameras.slice(0, 10)) {
+    await openWall([camera]);
+    await page.waitForSelector("[data-state=live]");
+    cluster.pauseNodes(`camera:${camera}`);
+    times.push(...(await measureNavigation(`#/wall?cameras=${camera}`, [".notice"])));
+    cluster.resumeNodes();
+  }
+  printDistribution("From a camera's stop to the notice, ms", times);
+}
+
+async function measureMemory() {
+  const printMemory = async (switchCount: number) => {
+    await openWall([]);
+    await sleep(2000);
+    await pageSession.send("HeapProfiler.collectGarbage");
+    const { usedSize } = await pageSession.send("Runtime.getHeapUsage");
+    const { nodes, jsEventListeners } = await pageSession.send("Memory.getDOMCounters");
+    console.log(
+      `After ${switchCount} views: heap ${(usedSize / 1e6).toFixed(1)} MB, ${nodes} DOM nodes, ${jsEventListeners} listeners`,
+    );
+  };
+  let switchCount = 0;
+  for (let round = 0; round < 3; ++round) {
+    for (const endTimeMs = Date.now() + (1000 * soakSeconds) / 3; Date.now() < endTimeMs; switchCount += 4) {
+      await openWall(allCameras);
+      await measureNavigation("#/map?node=camera:1", [".panel .age"]);
+      await measureNavigation("#/overview", [".thumbnails .age"]);
+      await measureNavigation(`#/camera/2?at=${new Date(Date.now() - 5000).toISOString()}`, [".recorded .age"]);
+    }
+    await printMemory(switchCount);
+  }
+}
+
+try {
+  await page.goto(`${cluster.gateways[0]}/#token=${cluster.token}`);
+  await page.waitForSelector("text=16 cameras live");
+  await sleep(5000);
+  await measureFirstPicture(
+    "one tile",
+    [],
+    [...allCameras, ...allCameras].map((camera) => [camera]),
+  );
+  await measureFirstPicture("a 16th tile", allCameras.slice(1), Array(16).fill([0]));
+  await measureFirstPicture("16 tiles at once", [], Array(5).fill(allCameras));
+  await measureFullWall();
+  await measureStallNotice();
+  await measureMemory();
+} finally {
+  await browser.close();
+  await cluster.stop();
+}

@@ -1,0 +1,133 @@
+import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import type { TestContext } from "node:test";
+import { fileURLToPath } from "node:url";
+import type { Browser, Page } from "playwright-core";
+import { launchChromium } from "./browser";
+import { Cluster, TIMEOUT_MS, waitUntil } from "./cluster";
+import { FRAME_RATE, generatePatternVideo, LOOP_MS, readFrameIndex } from "./pattern";
+
+const getSupportPath = (name: string) => fileURLToPath(new URL(name, import.meta.url));
+
+/** A browser, and a cluster of sites.csv in which camera 0 depends on relay 1. */
+export class Fixture {
+  readonly cluster = new Cluster();
+  private browser?: Browser;
+
+  async start(encoderOptions?: string, durationMs?: number) {
+    generatePatternVideo(join(this.cluster.directory, "pattern.mp4"), encoderOptions, durationMs);
+    const scenarioPath = join(this.cluster.directory, "scenario.toml");
+    writeFileSync(
+      scenarioPath,
+      `duration_s = 0
+       warmup_s = 0
+       topology = { layout = "file", sites_file = ${JSON.stringify(getSupportPath("sites.csv"))} }
+       radio.loss = [0.02, 0.05]
+       video = { source = "pattern.mp4", bitrate_kbit_s = 100 }
+       viewers.count = 0
+       archive.quota_mib = 256`,
+    );
+    await this.cluster.start("up", scenarioPath);
+    this.browser = await launchChromium();
+  }
+
+  async stop() {
+    await this.browser?.close();
+    await this.cluster.stop();
+  }
+
+  /** Opens a page in a new profile. `test` fails if the page throws or contacts anything but the gateways. */
+  async openPage(test: TestContext, prepare?: (page: Page) => Promise<unknown>) {
+    const context = await this.browser!.newContext({
+      viewport: { width: 1200, height: 700 },
+      timezoneId: "America/Los_Angeles",
+      permissions: ["clipboard-read", "clipboard-write"],
+    });
+    context.setDefaultTimeout(TIMEOUT_MS);
+    const page = await context.newPage();
+    const problems: string[] = [];
+    page.on("pageerror", (error) => problems.push(String(error.stack)));
+    page.on("console", (message) => {
+      if (/Content Security Policy|garbage collected/.test(message.text())) problems.push(message.text());
+    });
+    page.on("request", (request) => {
+      if (!this.cluster.gateways.includes(new URL(request.url()).origin)) problems.push(request.url());
+    });
+    test.after(async () => {
+      this.cluster.resumeNodes();
+      await context.close();
+      assert.deepEqual(problems, []);
+    });
+    await page.addInitScript({ path: getSupportPath("pixel_probe.js") });
+    await prepare?.(page);
+    return page;
+  }
+
+  async openConsole(test: TestContext, hash: string, prepare?: (page: Page) => Promise<unknown>) {
+    const page = await this.openPage(test, prepare);
+    await page.goto(`${this.cluster.gateways[0]}/#token=${this.cluster.token}`);
+    await page.waitForSelector("[data-camera]");
+    await page.goto(`${this.cluster.gateways[0]}/${hash}`);
+    return page;
+  }
+}
+
+interface Sample {
+  camera: number;
+  state: string;
+  notice?: string;
+  cells: number[];
+  labelTimeMs: number;
+  pixelTimeMs: number;
+}
+
+/** Collects what pixel_probe.js has seen of one camera. */
+export class PixelLog {
+  readonly samples: (Sample & { frameIndex: number | null })[] = [];
+
+  constructor(
+    private readonly page: Page,
+    private readonly camera: number,
+  ) {}
+
+  /** Waits until the tile has shown `frameCount` different pictures in `state` since this call, and returns them. */
+  async waitForPictures(state: string, frameCount = 10, notice?: string) {
+    await this.collectSamples();
+    const startIndex = this.samples.length;
+    return waitUntil(`camera ${this.camera} shows ${frameCount} pictures in the state ${state}`, async () => {
+      await this.collectSamples();
+      const matches = this.samples
+        .slice(startIndex)
+        .filter((sample) => sample.state === state && (!notice || sample.notice === notice));
+      const frameIndices = [...new Set(matches.map((sample) => sample.frameIndex))];
+      return frameIndices.length >= frameCount ? frameIndices : null;
+    });
+  }
+
+  assertPicturesCorrect() {
+    assert.deepEqual(
+      this.samples.find((sample) => sample.frameIndex === null),
+      undefined,
+      "a picture is garbled",
+    );
+  }
+
+  /** Dates each picture by its frame index, independently of the console's clock. The fastest one counts as age 0. */
+  assertLivePicturesRecent() {
+    const live = this.samples.filter((sample) => sample.state === "live");
+    const getOffset = (timeMs: number, frameIndex: number | null) => timeMs - (1000 * frameIndex!) / FRAME_RATE;
+    const referenceMs = getOffset(live[0]!.pixelTimeMs, live[0]!.frameIndex);
+    const unwrap = (offsetMs: number) => offsetMs - LOOP_MS * Math.round((offsetMs - referenceMs) / LOOP_MS);
+    const minOffsetMs = Math.min(...live.map((sample) => unwrap(getOffset(sample.pixelTimeMs, sample.frameIndex))));
+    const ages = live.map((sample) => unwrap(getOffset(sample.labelTimeMs, sample.frameIndex)) - minOffsetMs);
+    assert.ok(Math.max(...ages) <= 2000, `a picture was labeled live at an age of at least ${Math.max(...ages)} ms`);
+  }
+
+  async collectSamples() {
+    const samples: Sample[] = JSON.parse(await this.page.evaluate("JSON.stringify(pixelSamples.splice(0))"));
+    for (const sample of samples) {
+      if (sample.camera === this.camera) this.samples.push({ ...sample, frameIndex: readFrameIndex(sample.cells) });
+    }
+  }
+}

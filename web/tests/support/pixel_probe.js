@@ -1,0 +1,25 @@
+// Runs in the page. Records the pixels and the label of every picture at every repaint.
+const { document, requestAnimationFrame, performance } = globalThis;
+const context = new globalThis.OffscreenCanvas(16, 9).getContext("2d", { willReadFrequently: true });
+context.imageSmoothingEnabled = false;
+globalThis.pixelSamples = [];
+
+function samplePictures(labelTimeMs) {
+  for (const picture of document.querySelectorAll(".picture:has(.age)")) {
+    const source = picture.querySelector("video, canvas");
+    if (!source) continue;
+    context.drawImage(source, 0, 0, 16, 9);
+    globalThis.pixelSamples.push({
+      camera: Number(picture.dataset.camera),
+      state: picture.dataset.state,
+      notice: picture.querySelector(".notice strong")?.textContent,
+      cells: [...context.getImageData(0, 0, 16, 9).data.filter((_, index) => index % 4 === 1)],
+      labelTimeMs,
+      pixelTimeMs: performance.now(),
+    });
+  }
+  // This callback precedes the console's, so the next one sees labels that were computed after this moment.
+  const nowMs = performance.now();
+  requestAnimationFrame(() => samplePictures(nowMs));
+}
+samplePictures(0);

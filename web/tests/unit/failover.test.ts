@@ -1,0 +1,95 @@
+import assert from "node:assert/strict";
+import { it } from "node:test";
+import { getNowMs } from "../../src/stream/clock";
+import { FakeNetwork, FIRST_ID } from "../support/fake_gateway";
+
+function startStream() {
+  const network = new FakeNetwork();
+  const received: bigint[] = [];
+  network.client.subscribe(7, { isKeyframesOnly: false, isRecording: false }, ({ block }) =>
+    received.push(block.id - FIRST_ID),
+  );
+  network.runUntil(500);
+  network.socket.sendBlock(0);
+  network.socket.sendBlock(1);
+  const [first, second] = network.gateways;
+  return {
+    network,
+    received,
+    first: first!,
+    second: second!,
+    getActiveIndex: () => network.client.selector.getActive()?.index,
+  };
+}
+
+it("resumes at the cursor, without duplicates, when the connection closes", () => {
+  const { network, received, first, second } = startStream();
+  assert.deepEqual(second.socket.listSubscriptions(), []);
+  first.socket.onclose!();
+  assert.equal(second.socket.listSubscriptions()[0]?.firstBlock, FIRST_ID + 2n);
+  network.socket.sendBlock(1);
+  network.socket.sendBlock(2);
+  assert.deepEqual(received, [0n, 1n, 2n]);
+});
+
+it("leaves a silent gateway after 300 ms if the standby confirms, and otherwise after 3 s", () => {
+  for (const [unreachable, timeoutMs] of [
+    [[0], 300],
+    [[], 3000],
+  ] as const) {
+    const { network, first, second, getActiveIndex } = startStream();
+    first.isUp = false;
+    second.unreachable = [...unreachable];
+    network.runUntil(500 + timeoutMs - 50);
+    assert.equal(getActiveIndex(), 0);
+    network.runUntil(500 + timeoutMs);
+    assert.equal(getActiveIndex(), 1);
+  }
+});
+
+it("leaves an isolated gateway only for one that is not", () => {
+  const { network, first, second, getActiveIndex } = startStream();
+  first.isIsolated = second.isIsolated = true;
+  network.runUntil(550);
+  const isolatedIndex = getActiveIndex()!;
+  network.runUntil(5000);
+  assert.equal(getActiveIndex(), isolatedIndex);
+  network.gateways[1 - isolatedIndex]!.isIsolated = false;
+  network.runUntil(5050);
+  assert.equal(getActiveIndex(), 1 - isolatedIndex);
+});
+
+it("does not blame a gateway for the page's own pause", () => {
+  const { network, first } = startStream();
+  const socket = first.socket;
+  network.nowMs += 5000;
+  network.client.selector.poll();
+  assert.equal(socket.isClosed, false);
+});
+
+it("repeats an archive request at the next gateway", () => {
+  const { network, first } = startStream();
+  const pageSizes: number[] = [];
+  const query = {
+    camera: 7,
+    beginUtcMs: 0,
+    endUtcMs: 1,
+    firstBlock: 0n,
+    startsAtKeyframe: true,
+    keyframeSpacingMs: null,
+  };
+  network.client.readArchivePage(query, (page) => pageSizes.push(page.blocks.length));
+  first.socket.onclose!();
+  network.socket.sendPage([0, 1]);
+  assert.deepEqual(pageSizes, [2]);
+});
+
+it("counts a suspension as elapsed time, and never runs backward", (test) => {
+  const [startMs, readWallClock] = [getNowMs(), Date.now];
+  let stepMs = 3600_000;
+  test.mock.method(Date, "now", () => readWallClock() + stepMs);
+  const resumeMs = getNowMs();
+  assert.ok(resumeMs - startMs > 3599_000);
+  stepMs = -3600_000;
+  assert.ok(getNowMs() >= resumeMs);
+});

@@ -1,0 +1,81 @@
+import assert from "node:assert/strict";
+import { it } from "node:test";
+import type { Camera, Relay } from "../../src/app/api";
+import { diagnoseRoute } from "../../src/map/diagnosis";
+import { computeCourse, findSightings, parseGeoPoint } from "../../src/map/geometry";
+
+it("computes the course from Land's End to John o' Groats", () => {
+  const { distanceKm, bearingDeg } = computeCourse({ lat: 50.0664, lng: -5.7147 }, { lat: 58.6439, lng: -3.07 });
+  assert.deepEqual([distanceKm.toFixed(1), bearingDeg.toFixed(1)], ["968.9", "9.1"]);
+});
+
+it("finds the cameras that face a spot, across north, with those of unknown direction last", () => {
+  const makeSite = (
+    node: string,
+    latitude_deg: number,
+    bearing_deg: number | null,
+    field_of_view_deg: number | null,
+  ) => ({ node, name: "", latitude_deg, longitude_deg: 0, bearing_deg, field_of_view_deg });
+  const sites = [
+    makeSite("camera:0", 44.99, null, null),
+    makeSite("camera:1", 44.9, 340, 60),
+    makeSite("camera:2", 44.95, 320, 60),
+    makeSite("camera:3", 45.05, null, 360),
+    makeSite("camera:4", 44.5, 0, 60),
+    makeSite("relay:5", 44.99, null, null),
+  ];
+  assert.deepEqual(
+    findSightings(sites, { lat: 45, lng: 0 }, 20).map(({ camera }) => camera),
+    [3, 1, 0],
+  );
+});
+
+it("parses coordinates as callers give them", () => {
+  for (const text of [
+    "45.5, -119.25",
+    " 45.5 -119.25 ",
+    "45.5N 119.25w",
+    "45°30'N, 119°15'W",
+    `45° 30′ 0″ N 119° 15′ 0″ W`,
+  ]) {
+    assert.deepEqual(parseGeoPoint(text), { lat: 45.5, lng: -119.25 }, text);
+  }
+  for (const text of ["", "45.5", "-119.25, 45.5", "45°70'N 119°W", "45,5 119,25"])
+    assert.equal(parseGeoPoint(text), undefined, text);
+});
+
+const ROUTE = ["relay:1", "relay:2", "relay:3"];
+
+function findFault(changes: Partial<Camera>, reports: Partial<Relay>[], otherRoute: string[] = []) {
+  const camera = {
+    id: 0,
+    gateway: 0,
+    route: ROUTE,
+    stall_cause: "no_route",
+    last_picture_age_ms: 10_000,
+    ...changes,
+  } as Camera;
+  const relays = reports.map(
+    (report, index) => ({ node: ROUTE[index], age_ms: 20_000, utilization: 0.1, links: [], ...report }) as Relay,
+  );
+  const cameras = [camera, { ...camera, id: 1, stall_cause: null, route: otherRoute }];
+  const { hops, finding } = diagnoseRoute(camera, cameras, new Map(relays.map((relay) => [relay.node, relay])));
+  return finding && `${finding.kind} ${hops[finding.first]!.node} ${hops[finding.last]!.node}`;
+}
+const makeLinks = (neighbor: string, reception_rate: number) => [{ neighbor, reception_rate, traffic_share: 1 }];
+
+it("locates a break only as exactly as the evidence allows", () => {
+  assert.equal(findFault({}, [{}, {}, {}]), "suspected_break camera:0 gateway:0");
+  assert.equal(findFault({}, [{}, {}, {}], ["relay:3"]), "suspected_break camera:0 relay:3");
+  assert.equal(findFault({}, [{}, {}, { age_ms: 1000, links: makeLinks("relay:2", 0) }]), "break relay:2 relay:3");
+  assert.equal(findFault({ last_picture_age_ms: 40_000 }, [{ age_ms: 45_000 }, {}, {}]), "break relay:1 relay:2");
+  assert.equal(findFault({}, [{ age_ms: 1000 }, { age_ms: 90_000 }, {}]), "break camera:0 relay:1");
+  assert.equal(findFault({ gateway: null, route: [] }, []), null);
+});
+
+it("names the weakest link for radio loss, and the busiest relay for congestion", () => {
+  const reports = [{ links: makeLinks("relay:2", 0.9) }, { links: makeLinks("relay:3", 0.3) }, { utilization: 0.95 }];
+  assert.equal(findFault({ stall_cause: "radio_loss" }, reports), "weakest_link relay:2 relay:3");
+  assert.equal(findFault({ stall_cause: "congestion" }, reports), "busiest_relay relay:3 relay:3");
+  assert.equal(findFault({ stall_cause: "camera_silent" }, reports), null);
+});
