@@ -68,6 +68,8 @@ export class Decoder {
 
   /** Discards all pending pictures. The next keyframe opens a new VideoDecoder. */
   close(): void {
+    // Closing fires a dequeue event, in which a player that has been closed would open another decoder.
+    if (this.decoder) this.decoder.ondequeue = null;
     if (this.decoder?.state === "configured") this.decoder.close();
     this.decoder = this.codecString = null;
   }
