@@ -114,6 +114,30 @@ class DeploymentTest(unittest.TestCase):
         route = wait_until(lambda: installation.get_camera("C-NEW")["route"], "the route is known")
         self.assertEqual(route[:2], [f"relay:{installation.get_index(site)}" for site in ("R-NEW", "R3")])
 
+    def test_revoking_a_camera_interrupts_no_stream_and_keeps_its_footage(self):
+        installation = self.installation
+        self.add_camera("C-GONE")
+        query = self.wait_until_saved("C-GONE")
+        footage = self.export_footage("C-GONE", query, "G1")
+        with self.assert_uninterrupted("C1", "C2"):
+            del installation.sites["C-GONE"]
+            actions = installation.deploy_sites("--remove", "C-GONE")
+            time.sleep(1)
+            revocation_time = format_current_time()
+        self.assertEqual(set(actions.values()), {"reload", "remove"})
+        timeline = installation.get_json(f"/cameras/{installation.get_index('C-GONE')}/timeline"
+                                         f"?begin={revocation_time}&end={format_current_time()}")
+        self.assertEqual(timeline["spans"], [])
+        self.assertEqual(self.export_footage("C-GONE", query, "G2"), footage)
+
+        # This restarts every node, and none has a key from the time of the footage.
+        installation.deploy_sites("--new-keys")
+        self.assertEqual(self.export_footage("C-GONE", query, "G1"), footage)
+        path = installation.directory / "footage.mp4"
+        path.write_bytes(footage)
+        checksums = run_command("ffmpeg", "-v", "error", "-xerror", "-i", path, "-f", "framecrc", "-")
+        self.assertGreaterEqual(checksums.count("0x"), 30)
+
     def test_replacing_a_camera_key_shuts_out_the_old_one_and_interrupts_no_stream(self):
         installation = self.installation
         self.add_camera("C-KEY")

@@ -1,0 +1,71 @@
+# From a site list to running nodes
+
+## The problem
+
+An installation needed 2,405 hand-written pairs of files, with every link listed at both ends and every camera key on
+every gateway. The only generator was the test bed's, which numbers nodes in file order and derives keys from a run's
+secret. Nothing had run outside the test bed's supervisor.
+
+## Identities and keys
+
+| option | result |
+| --- | --- |
+| Number nodes in file order, as the test bed does | Rejected. Sorting the spreadsheet would give one camera's number, and so its footage, to another. |
+| Hash the site's id into a number | Rejected. The frame format has 22 bits: among 20,000 relays, 48 collisions are expected. Gateways must also be numbered without gaps. |
+| Derive every key from one master secret | Rejected. Replacing one camera's key needs a stored generation per camera anyway. |
+| **A registry from id to number, with random keys** | Chosen. It is the one file to back up, and is synced before any node file is written. |
+
+Three consequences were found while writing the tests:
+
+- The projection's origin is in the registry too. The test bed counts from the south-west corner of the sites, so one new
+  western site would have changed every `position_m`, and restarted the whole mesh.
+- A missing row is an error until `--remove` names it. Otherwise a filter left on in the spreadsheet revokes cameras.
+- Whether a node needs a reload or a restart is computed from its old and new files, not from the kind of edit. A key
+  added later then defaults to the safe answer, a restart.
+
+Each gateway gets a self-signed leaf certificate, not one from a generated authority. An authority is easier to import
+into browsers, but its key, lying on a workstation, could then impersonate any site to every dispatcher.
+
+## The plan check
+
+**Single points of failure.** Articulation points of the link graph are wrong here, since cameras and gateways do not
+forward. Removing each relay in turn is quadratic, so it serves as the test's reference. The product computes the
+dominator tree from a root above the gateways. Boost's Lengauer-Tarjan recurses as deep as its search, so the iterative
+algorithm on breadth-first order is used: the hop limit bounds its depth.
+
+**Headroom.** The test bed's capacity bound counts only the links into the gateways, and so misses a single relay that
+carries a side valley. The check finds the tightest of all cuts: a maximum flow with a capacity per transmitter, inside
+Dinkelbach's iteration. A brute-force test over all relay subsets agrees on 30 random maps.
+
+@COMPARISON@
+
+## Site lists
+
+68 variants of a CSV list, 48 of a GeoJSON one and 73 of the TOML files (separators, line ends, title rows, number forms)
+produced no silent misreading. Two forms that spreadsheets really have were refused, and are now skipped and listed: a
+row of units, and a row of totals. `n/a` in an optional cell was refused too.
+
+Forest services write coordinates in degrees and decimal minutes, so GeographicLib's parser was added. It reads
+`44-05-01` as 44 minus 5 minus 1, and `-121 W` as east; both are refused before it sees them.
+
+A review of the errors found two faults in the keys file: a TOML syntax error could quote part of a secret, and an
+unquoted password `1.50` was read as `1.5`.
+
+## What running it found
+
+The documentation said that a revoked camera's footage stays readable. In the first run in network namespaces, its
+timeline and exports answered 404, because the API knew only the cameras that have keys. It now serves any camera that
+has a site. The test compares an export byte for byte before the revocation, after it, and after replacing every key.
+
+## Packaging
+
+CPack makes the package from the same install rules as `cmake --install`, so the two cannot drift; a `debian/` directory
+would add a second description of the build. Template units (`ridgeline-relay@17`) let a gateway and an archive node share
+a host. The sandbox was tried under a real systemd in a virtual machine, since `systemd-analyze` cannot tell whether a
+program survives its system call filter.
+
+## Not done
+
+- A node accepts one mesh key, so replacing it interrupts live video until every node on a route has restarted. Accepting
+  the old and the new key for a while would remove that, at a second MAC check on each rejected frame.
+- The plan check knows no terrain. An elevation model would replace the `links` column.
