@@ -37,8 +37,6 @@ algorithm on breadth-first order is used: the hop limit bounds its depth.
 carries a side valley. The check finds the tightest of all cuts: a maximum flow with a capacity per transmitter, inside
 Dinkelbach's iteration. A brute-force test over all relay subsets agrees on 30 random maps.
 
-@COMPARISON@
-
 ## Site lists
 
 68 variants of a CSV list, 48 of a GeoJSON one and 73 of the TOML files (separators, line ends, title rows, number forms)
@@ -56,6 +54,10 @@ unquoted password `1.50` was read as `1.5`.
 The documentation said that a revoked camera's footage stays readable. In the first run in network namespaces, its
 timeline and exports answered 404, because the API knew only the cameras that have keys. It now serves any camera that
 has a site. The test compares an export byte for byte before the revocation, after it, and after replacing every key.
+
+A reload had two faults. It logged "reloaded" while it ignored a changed key such as `video.source`; it now names those
+keys. And a gateway parsed its file, which lists every site, on the protocol thread: 20 to 70 ms of CPU for the valley and
+0.35 s at ten times that, against a socket buffer that holds about 50 ms. Another thread parses it now.
 
 ## Packaging
 

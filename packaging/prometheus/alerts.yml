@@ -37,6 +37,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "No radio neighbor answers gateway {{ $labels.instance }}."
+      - alert: RidgelineCertificateExpiring
+        expr: ridgeline_tls_certificate_expiry_seconds < 21 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of gateway {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
       - alert: RidgelineWiredNodeUnreachable
         expr: min by (node) (ridgeline_peer_up or ridgeline_archive_up) == 0
         for: 1m

@@ -114,7 +114,7 @@ std::string write_certificates(const NetworkMap& network, const fs::path& nodes_
       server = generate_certificate("Ridgeline " + to_string(id), hosts);
       write_generated_file(directory / kPrivateKeyFileName, server.private_key, FileAccess::kOwner);
       write_generated_file(directory / kCertificateFileName, server.certificate, FileAccess::kAll);
-      if (actions[id] != NodeAction::kInstall) actions[id] = NodeAction::kRestart;
+      if (actions[id] == NodeAction::kNone) actions[id] = NodeAction::kReload;
     }
     certificates += server.certificate;
   }

@@ -160,3 +160,18 @@ tests:
           - exp_labels: {severity: warning, node: "archive:0"}
             exp_annotations:
               summary: "archive:0 reaches back only 20d 0h 0m 0s; that is over 10% less than before."
+
+  - name: A certificate nears its end
+    interval: 1m
+    input_series:
+      - {series: 'ridgeline_tls_certificate_expiry_seconds{instance="a"}', values: 1900800 1728000}
+    alert_rule_test:
+      - eval_time: 0m
+        alertname: RidgelineCertificateExpiring
+        exp_alerts: []
+      - eval_time: 1m
+        alertname: RidgelineCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: "The certificate of gateway a expires in 20d 0h 0m 0s."

@@ -5,6 +5,7 @@ import datetime
 import json
 import re
 import socket
+import subprocess
 import tempfile
 import time
 import unittest
@@ -214,6 +215,27 @@ class DeploymentTest(unittest.TestCase):
         for path in [*installation.directory.glob("*.log"), *Path("/proc").glob("[0-9]*/cmdline")]:
             for secret in [*keys, *tokens.values(), *PASSWORDS.values(), VIDEO_PASSWORD]:
                 self.assertNotIn(secret.encode(), path.read_bytes(), path)
+
+    def test_a_reload_names_the_changes_that_need_a_restart(self):
+        path = self.installation.directory / "hosts/C1/node.toml"
+        text = path.read_text()
+        self.addCleanup(path.write_text, text)
+        path.write_text(text.replace("spool_quota_mib = 1024", "spool_quota_mib = 512"))
+        self.installation.reload_node("C1")
+        wait_until(lambda: "restart to apply the change of video.spool_quota_mib\n"
+                   in self.installation.get_log_path("C1").read_text(), "the camera has logged the key")
+
+    def test_check_finds_errors_outside_the_configurations_syntax(self):
+        for site, role, old_text, new_text, expected in [
+                ("G1", "gateway", "private_key.pem", "absent.pem", "cannot use tls_certificate_file"),
+                ("C1", "camera", str(self.installation.video_path), "rtsp://a:s3cret@127.0.0.1/", "must not contain")]:
+            path = self.installation.directory / "hosts" / site / "edited.toml"
+            path.write_text(path.with_name("node.toml").read_text().replace(old_text, new_text))
+            result = subprocess.run([BINARY_DIRECTORY / f"ridgeline-{role}", path, "--check"], capture_output=True,
+                                    text=True)
+            self.assertEqual(result.returncode, 2)
+            self.assertIn(expected, result.stderr)
+            self.assertNotIn("s3cret", result.stderr)
 
     def test_limits_refuse_a_client_and_interrupt_no_stream(self):
         installation = self.installation

@@ -1,8 +1,18 @@
 #include "apps/node/node_process.h"
 #include "media/ffmpeg/open_source.h"
+#include "media/rtsp/rtsp_text.h"
 
 namespace ridgeline {
 namespace {
+
+void check_camera(const NodeConfig& config) {
+  const std::string& source = config.video.source;
+  if (is_rtsp_url(source)) {
+    parse_rtsp_url(source);
+  } else if (source != kSyntheticSourceName) {
+    open_video_source({source});
+  }
+}
 
 void run_camera(NodeProcess& process) {
   const NodeConfig& config = process.get_config();
@@ -31,5 +41,6 @@ void run_camera(NodeProcess& process) {
 }  // namespace ridgeline
 
 int main(int argument_count, char** arguments) {
-  return ridgeline::run_node_program(ridgeline::Role::kCamera, argument_count, arguments, ridgeline::run_camera);
+  using namespace ridgeline;
+  return run_node_program(Role::kCamera, argument_count, arguments, run_camera, check_camera);
 }

@@ -3,11 +3,18 @@
 
 #include "apps/node/wired_runtime.h"
 #include "gateway/gateway.h"
+#include "gateway/http/directory_index.h"
 #include "gateway/http/http_server.h"
+#include "gateway/http/tls_identity.h"
 #include "runtime/program.h"
 
 namespace ridgeline {
 namespace {
+
+void check_gateway(const NodeConfig& config) {
+  load_tls_identity(config.http);
+  const DirectoryIndex directory(config.http.directory, config.http.session_key);
+}
 
 void run_gateway(NodeProcess& process) {
   raise_descriptor_limit();
@@ -36,5 +43,6 @@ void run_gateway(NodeProcess& process) {
 }  // namespace ridgeline
 
 int main(int argument_count, char** arguments) {
-  return ridgeline::run_node_program(ridgeline::Role::kGateway, argument_count, arguments, ridgeline::run_gateway);
+  using namespace ridgeline;
+  return run_node_program(Role::kGateway, argument_count, arguments, run_gateway, check_gateway);
 }

@@ -63,8 +63,12 @@ void NodeProcess::log_message(std::string_view message) const {
   std::fputs(fmt::format("{}: {}\n", to_string(config_.id), message).c_str(), stderr);
 }
 
-void NodeProcess::reload_config(const ReloadHandler& on_reload) try {
-  const NodeConfig config = load_node_config(config_path_);
+void NodeProcess::log_refusal(const ConfigError& error) const {
+  log_message(fmt::format("kept the previous configuration: {}", error.what()));
+}
+
+std::optional<NodeConfig> NodeProcess::read_new_config() const try {
+  NodeConfig config = load_node_config(config_path_);
   const auto get_fixed_settings = [](const NodeConfig& value) {
     return std::tuple(value.id, value.mesh.mesh_key, value.camera_key, value.wired.key, value.radio.listen_address,
                       value.wired.listen_address, value.count_wired_nodes(Role::kGateway),
@@ -73,15 +77,23 @@ void NodeProcess::reload_config(const ReloadHandler& on_reload) try {
   if (get_fixed_settings(config) != get_fixed_settings(config_)) {
     throw ConfigError("a change of the node's name, own keys, listen addresses or set of wired peers needs a restart");
   }
+  const std::vector<std::string> keys = list_restart_keys(format_node_config(config_), format_node_config(config));
+  if (!keys.empty()) log_message(fmt::format("restart to apply the change of {}", fmt::join(keys, ", ")));
+  return config;
+} catch (const ConfigError& error) {
+  log_refusal(error);
+  return std::nullopt;
+}
+
+void NodeProcess::apply_config(const NodeConfig& config, const ReloadHandler& on_reload) try {
   if (on_reload) on_reload(config);
   if (transport_) transport_->set_neighbors(config.radio.neighbors);
   log_message("reloaded " + config_path_.string());
 } catch (const ConfigError& error) {
-  log_message(fmt::format("kept the previous configuration: {}", error.what()));
+  log_refusal(error);
 }
 
-void NodeProcess::handle_signal(int signal_number, const Node& node, const ReloadHandler& on_reload) {
-  if (signal_number == SIGHUP) return reload_config(on_reload);
+void NodeProcess::log_metrics(const Node& node) const {
   std::string line = "metrics";
   const MetricVisitor append_metric = [&](std::string_view name, double value) {
     line += fmt::format(" {}={}", name, value);
@@ -99,13 +111,14 @@ void NodeProcess::run_radio_node(Node& node, const std::function<void()>& on_wak
     if (on_wakeup) on_wakeup();
     loop.run_once();
     const std::uint32_t signals = pending_signals.exchange(0);
-    for (const int signal_number : {SIGHUP, SIGUSR1}) {
-      if ((signals & 1U << signal_number) != 0) handle_signal(signal_number, node, {});
-    }
+    if ((signals & 1U << SIGUSR1) != 0) log_metrics(node);
+    if ((signals & 1U << SIGHUP) == 0) continue;
+    if (const std::optional<NodeConfig> config = read_new_config()) apply_config(*config);
   }
 }
 
-int run_node_program(Role role, int argument_count, char** arguments, void (*run_node)(NodeProcess& process)) {
+int run_node_program(Role role, int argument_count, char** arguments, void (*run_node)(NodeProcess& process),
+                     void (*check_config)(const NodeConfig& config)) {
   const std::string name = fmt::format("ridgeline-{}", to_string(role));
   return run_program(name.c_str(), [&] {
     std::signal(SIGHUP, record_signal);
@@ -117,8 +130,14 @@ int run_node_program(Role role, int argument_count, char** arguments, void (*run
       throw ConfigError(fmt::format("{} configures {}; run it with ridgeline-{}", options.config_path,
                                     to_string(config.id), to_string(config.id.role)));
     }
-    if (options.is_check_only) return 0;
+    if (options.is_check_only) {
+      if (check_config != nullptr) check_config(config);
+      return 0;
+    }
     NodeProcess process(options.config_path, std::move(config), options.testbed_slot);
+    // Thousands of these lines would hide a crash in the test bed's log.
+    if (!options.testbed_slot)
+      process.log_message("starting version " RIDGELINE_VERSION " from " + options.config_path);
     run_node(process);
     return 0;
   });

@@ -25,13 +25,16 @@ class NodeProcess {
 
   // Writes a line to standard error.
   void log_message(std::string_view message) const;
-  // SIGHUP reads the configuration again, and keeps the old one if it is invalid. SIGUSR1 logs the metrics of `node`.
-  void handle_signal(int signal_number, const Node& node, const ReloadHandler& on_reload);
+  // For SIGHUP. The first may run on any thread. Each logs why it keeps the previous configuration, if it does.
+  [[nodiscard]] std::optional<NodeConfig> read_new_config() const;
+  void apply_config(const NodeConfig& config, const ReloadHandler& on_reload = {});
+  // For SIGUSR1.
+  void log_metrics(const Node& node) const;
   // Runs a relay or a camera until the process is killed. `on_wakeup` is optional.
   [[noreturn]] void run_radio_node(Node& node, const std::function<void()>& on_wakeup = {});
 
  private:
-  void reload_config(const ReloadHandler& on_reload);
+  void log_refusal(const ConfigError& error) const;
 
   std::filesystem::path config_path_;
   NodeConfig config_;
@@ -42,6 +45,8 @@ class NodeProcess {
 };
 
 // The main() of a node program. A node is stopped by any fatal signal: it has no shutdown procedure to skip.
-int run_node_program(Role role, int argument_count, char** arguments, void (*run_node)(NodeProcess& process));
+// For --check, `check_config` throws the ConfigErrors of `run_node` that it can find without opening a socket.
+int run_node_program(Role role, int argument_count, char** arguments, void (*run_node)(NodeProcess& process),
+                     void (*check_config)(const NodeConfig& config) = nullptr);
 
 }  // namespace ridgeline

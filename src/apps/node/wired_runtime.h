@@ -1,6 +1,8 @@
 #pragma once
 
+#include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
+#include <boost/asio/thread_pool.hpp>
 
 #include "apps/node/node_process.h"
 #include "runtime/tcp/tcp_network.h"
@@ -38,8 +40,22 @@ class WiredRuntime {
   void wait_for_signal(const Node& node, const NodeProcess::ReloadHandler& on_reload) {
     signals_.async_wait([this, &node, on_reload](boost::system::error_code error, int signal_number) {
       if (error) return;
-      process_.handle_signal(signal_number, node, on_reload);
+      if (signal_number == SIGHUP) {
+        reload_config(on_reload);
+      } else {
+        process_.log_metrics(node);
+      }
       wait_for_signal(node, on_reload);
+    });
+  }
+
+  // A gateway's file lists every site. Parsing it on the protocol thread would stall all streams.
+  void reload_config(const NodeProcess::ReloadHandler& on_reload) {
+    boost::asio::post(reload_thread_, [this, on_reload] {
+      std::optional<NodeConfig> config = process_.read_new_config();
+      if (!config) return;
+      boost::asio::post(io_context_,
+                        [this, on_reload, config = *std::move(config)] { process_.apply_config(config, on_reload); });
     });
   }
 
@@ -48,6 +64,7 @@ class WiredRuntime {
   boost::asio::signal_set signals_{io_context_, SIGHUP, SIGUSR1};
   EventLoop loop_;
   TcpNetwork network_;
+  boost::asio::thread_pool reload_thread_{1};
 };
 
 }  // namespace ridgeline
