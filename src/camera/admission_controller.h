@@ -2,6 +2,7 @@
 
 #include "core/random.h"
 #include "core/units.h"
+#include "wire/radio_frame.h"
 
 namespace ridgeline {
 
@@ -20,15 +21,20 @@ class AdmissionController {
     Duration gop_duration{};
   };
 
-  // Called when a block opens. Returns whether to send it.
-  bool admit(MonotonicTime now, const Request& request);
+  // Called when a block opens. Returns the block's priority, or nothing if it is shed.
+  std::optional<Priority> admit(MonotonicTime now, const Request& request);
+  // The rest of the GOP is shed. If the last block was admitted nevertheless, it must end with its keyframe.
   [[nodiscard]] bool is_shedding() const { return is_shedding_; }
 
  private:
+  bool is_within_budget(MonotonicTime now, const Request& request);
+  bool take_essential_keyframe(MonotonicTime now, Duration gop_duration);
+
   Random random_;
   bool is_shedding_ = false;
   double gop_bytes_ = 0;
   MonotonicTime keyframe_time_ = kDistantPast;
+  std::optional<MonotonicTime> essential_keyframe_time_;
 };
 
 }  // namespace ridgeline

@@ -16,6 +16,8 @@ class BlockBuilder {
   // Returns the bytes that `frame` added to the block. `target_duration` applies if the frame opens a block.
   ByteView add_frame(const CapturedFrame& frame, Duration target_duration);
   [[nodiscard]] bool is_full() const { return header_.frame_count >= planned_frame_count_; }
+  // Makes the open block full.
+  void end_block() { planned_frame_count_ = header_.frame_count; }
   // When to close the block although frames are missing.
   [[nodiscard]] MonotonicTime get_timeout() const;
   // Sets the header's fields that describe the media.
@@ -24,6 +26,8 @@ class BlockBuilder {
   // The planned capture time of the open block's last frame.
   [[nodiscard]] MonotonicTime get_planned_close_time() const;
   [[nodiscard]] std::size_t estimate_final_size() const;
+  // The share of its GOP that depends on a block that `frame` opens. 1 while the GOP's length is unknown.
+  [[nodiscard]] double compute_dependent_share(const CapturedFrame& frame) const;
   // 0 until two keyframes have been seen.
   [[nodiscard]] Duration get_gop_duration() const { return gop_frame_count_ * frame_duration_; }
 

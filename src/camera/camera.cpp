@@ -1,6 +1,7 @@
 #include "camera/camera.h"
 
 #include "camera/admission_controller.h"
+#include "camera/backfill_scheduler.h"
 #include "camera/block_builder.h"
 #include "camera/gateway_client.h"
 #include "camera/outgoing_block.h"
@@ -12,14 +13,9 @@ namespace ridgeline {
 namespace {
 
 constexpr Duration kSourceSilenceTimeout = 1s;
-// From the close of a block until the feedback that it is saved has certainly had time to arrive.
-constexpr Duration kSaveTimeout = 2500ms;
-// Backfill runs at up to this multiple of the video's rate, and stops as the price reaches kMaxBackfillPrice.
-constexpr double kBackfillRateFactor = 1.0;
-constexpr double kMinBackfillBytesPerSecond = 100'000;
-constexpr double kMaxBackfillPrice = 6;
-// While nothing is being saved, backfill only probes for the archive's return.
-constexpr Duration kBackfillProbeInterval = 5s;
+// Above this price a relay on the route is saturated, so queues rather than the radio explain a missing block.
+constexpr double kCongestedPrice = 10;
+constexpr Duration kSaveTimeout = BackfillScheduler::kSaveTimeout;
 
 class Camera final : public Node {
  public:
@@ -69,7 +65,7 @@ class Camera final : public Node {
       adopt_epoch(feedback->granted_epoch);
     for (const ReceptionReport& report : feedback->reports) redundancy_.handle_report(report);
     for (const SavedRange& range : feedback->saved_ranges) {
-      if (spool_.remove_saved(range)) save_time_ = now;
+      if (spool_.remove_saved(range)) backfill_.record_saved(now);
     }
   }
 
@@ -87,7 +83,8 @@ class Camera final : public Node {
                          .symbol_loss = redundancy_.get_symbol_loss(),
                          .gop_duration = builder_.get_gop_duration(),
                          .unsaved_bytes = spool_.get_size_bytes()};
-    if (admission_.is_shedding()) status.pause_cause = GapCause::kCongestion;
+    if (admission_.is_shedding() || gateway_client_.get_price() > kCongestedPrice)
+      status.pause_cause = GapCause::kCongestion;
     if (now - frame_time_ > kSourceSilenceTimeout) {
       status.pause_cause = source_->is_receiving() ? GapCause::kSourceDamaged : GapCause::kCameraSilent;
     }
@@ -103,30 +100,33 @@ class Camera final : public Node {
     }
     frame_time_ = frame.capture_time + frame.duration;
     const bool opens_block = !builder_.is_open();
-    if (opens_block) {
-      gateway_client_.select_primary(now, plan_.block_duration);
-      plan_ = redundancy_.make_plan(bytes_per_second_, gateway_client_.get_price());
-      // Keeps this block from overtaking a large one that is still queued here.
-      if (plan_.pacing_window == 0us) plan_.block_duration += std::min<Duration>(mesh_.get_queue_delay(), 500ms);
-    }
+    if (opens_block) plan_block(now, frame);
     const ByteView record = builder_.add_frame(frame, plan_.block_duration);
     if (opens_block) start_sending(now, frame);
     if (open_block_) open_block_->append(record, builder_.estimate_final_size());
     if (builder_.is_full()) close_block(now);
   }
 
+  void plan_block(MonotonicTime now, const CapturedFrame& first_frame) {
+    gateway_client_.select_primary(now, plan_.block_duration);
+    held_price_ = LinkRetryPlanner::hold_price(held_price_, gateway_client_.get_price(), plan_.block_duration);
+    plan_ = redundancy_.make_plan(bytes_per_second_, held_price_, builder_.compute_dependent_share(first_frame));
+    // Keeps this block from overtaking a large one that is still queued here.
+    if (plan_.pacing_window == 0us) plan_.block_duration += std::min<Duration>(mesh_.get_queue_delay(), 500ms);
+  }
+
   void start_sending(MonotonicTime now, const CapturedFrame& first_frame) {
     if (next_block_.epoch == 0 || !gateway_client_.get_primary()) return;
     const bool is_keyframe = first_frame.frame.is_keyframe;
-    if (!admission_.admit(now, {is_keyframe, gateway_client_.is_watched(now), gateway_client_.get_price(),
-                                static_cast<double>(builder_.estimate_final_size()) * plan_.send_ratio,
-                                builder_.get_gop_duration()})) {
-      return;
-    }
+    const std::optional<Priority> priority = admission_.admit(
+        now, {is_keyframe, gateway_client_.is_watched(now), gateway_client_.get_price(),
+              static_cast<double>(builder_.estimate_final_size()) * plan_.send_ratio, builder_.get_gop_duration()});
+    if (!priority) return;
+    if (admission_.is_shedding()) builder_.end_block();
     open_block_.emplace(OutgoingBlock::Parameters{.id = next_block_,
                                                   .is_keyframe = is_keyframe,
                                                   .plan = plan_,
-                                                  .packet_header = make_packet_header(now, PacketKind::kVideo),
+                                                  .packet_header = make_packet_header(PacketKind::kVideo, *priority),
                                                   .start_time = first_frame.capture_time,
                                                   .due_time = builder_.get_planned_close_time() + plan_.block_duration},
                         first_frame.frame.data.size(), block_scope_, make_nonce());
@@ -207,38 +207,27 @@ class Camera final : public Node {
 
   MonotonicTime send_backfill(MonotonicTime now) {
     if (spool_.get_size_bytes() == 0) return kNever;
-    if (now < backfill_time_) return backfill_time_;
-    backfill_time_ = now + 100ms;
-    const double spare_share = 1 - gateway_client_.get_price() / kMaxBackfillPrice;
-    const bool is_archive_saving = now - save_time_ < kSaveTimeout;
-    if (spare_share < 0.1 || !gateway_client_.is_connected() || (!is_archive_saving && now < backfill_probe_time_)) {
-      return backfill_time_;
-    }
+    if (!backfill_.poll(now, gateway_client_.get_price(), gateway_client_.is_connected()))
+      return backfill_.get_deadline();
     const std::optional<Block> block = spool_.take_due_block(now, now + kSaveTimeout + 1s);
-    if (!block) return backfill_time_;
+    if (!block) return backfill_.get_deadline();
 
     CodingPlan plan = plan_;
     plan.pacing_window = 0us;
     backfill_attempt_ = backfill_attempt_ % kMaxAttempt + 1;
     OutgoingBlock outgoing({block->header.id, backfill_attempt_, false, plan,
-                            make_packet_header(now, PacketKind::kBackfill), now, now + 1s},
+                            make_packet_header(PacketKind::kBackfill, Priority::kNormal), now, now + 1s},
                            block->media.size(), block_scope_, make_nonce());
     outgoing.append(block->media.view(), block->media.size());
     outgoing.close(block->header);
     const std::size_t sent_bytes = outgoing.send_symbols(now, mesh_);
     backfill_bytes_ += sent_bytes;
-    const double bytes_per_second =
-        spare_share * std::max(kBackfillRateFactor * bytes_per_second_, kMinBackfillBytesPerSecond);
-    backfill_time_ = now + from_seconds(static_cast<double>(sent_bytes) / bytes_per_second);
-    backfill_probe_time_ = now + kBackfillProbeInterval;
-    return backfill_time_;
+    backfill_.record_sent(now, sent_bytes, gateway_client_.get_price(), bytes_per_second_);
+    return backfill_.get_deadline();
   }
 
-  [[nodiscard]] PacketHeader make_packet_header(MonotonicTime now, PacketKind kind) const {
-    return {.kind = kind,
-            .is_watched = gateway_client_.is_watched(now),
-            .gateway = *gateway_client_.get_primary(),
-            .endpoint = context_.id};
+  [[nodiscard]] PacketHeader make_packet_header(PacketKind kind, Priority priority) const {
+    return {.kind = kind, .priority = priority, .gateway = *gateway_client_.get_primary(), .endpoint = context_.id};
   }
 
   SealNonce make_nonce() { return {context_.boot_id, seal_counter_++}; }
@@ -256,6 +245,7 @@ class Camera final : public Node {
 
   BlockBuilder builder_;
   CodingPlan plan_;
+  double held_price_ = 0;
   // The block that is filling, if it is being sent.
   std::optional<OutgoingBlock> open_block_;
   std::vector<OutgoingBlock> closed_blocks_;
@@ -267,9 +257,7 @@ class Camera final : public Node {
   MonotonicTime frame_time_;
   double bytes_per_second_ = 1.5e6 / 8;
 
-  MonotonicTime save_time_ = kDistantPast;
-  MonotonicTime backfill_time_ = kDistantPast;
-  MonotonicTime backfill_probe_time_ = kDistantPast;
+  BackfillScheduler backfill_;
   std::uint8_t backfill_attempt_ = 0;
 
   std::uint64_t live_bytes_ = 0;

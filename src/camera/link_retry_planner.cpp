@@ -7,12 +7,15 @@ namespace ridgeline {
 namespace {
 
 constexpr int kMinLossyBlocksOf32 = 12;
-// Blocks grow from 200 to 400 ms as the price goes from kLoadedPrice to twice that.
-constexpr Duration kBaseBlockDuration = 200ms;
-constexpr double kLoadedPrice = 4;
-constexpr double kBlockSecondsPerPrice = 0.05;
-// Lets a block decode without its slowest symbol. A second one costs more in congestion than it saves.
+// As the price goes from kIdlePrice to kLoadedPrice, blocks grow to kLoadedBlockDuration and spare repair ends.
+constexpr double kIdlePrice = 4;
+constexpr double kLoadedPrice = 8;
+constexpr double kPriceDecayPerSecond = 1;
+constexpr Duration kLoadedBlockDuration = 400ms;
+// Lets a block decode without its slowest symbol.
 constexpr int kExtraSymbolCount = 1;
+// Covers most of the symbols that a relay holds when it fails (journal/mesh.md).
+constexpr double kSpareRepairRatio = 0.07;
 
 }  // namespace
 
@@ -20,9 +23,18 @@ void LinkRetryPlanner::record_loss(double loss) { lossy_history_ = lossy_history
 
 bool LinkRetryPlanner::is_loss_persistent() const { return std::popcount(lossy_history_) >= kMinLossyBlocksOf32; }
 
-CodingPlan LinkRetryPlanner::make_plan(double price) {
-  const double added_s = kBlockSecondsPerPrice * std::clamp(price - kLoadedPrice, 0.0, kLoadedPrice);
-  return {.block_duration = kBaseBlockDuration + from_seconds(added_s), .extra_symbol_count = kExtraSymbolCount};
+double LinkRetryPlanner::hold_price(double held_price, double price, Duration elapsed) {
+  return std::max(std::min(price, kLoadedPrice), held_price - kPriceDecayPerSecond * to_seconds(elapsed));
+}
+
+CodingPlan LinkRetryPlanner::make_plan(const Switches& switches, double price, double dependent_share) {
+  const double load = std::clamp((price - kIdlePrice) / (kLoadedPrice - kIdlePrice), 0.0, 1.0);
+  const double send_ratio = 1 + (switches.has_spare_repair ? kSpareRepairRatio * dependent_share * (1 - load) : 0);
+  const Duration idle_duration = switches.idle_block_duration;
+  return {.block_duration = idle_duration + from_seconds(load * to_seconds(kLoadedBlockDuration - idle_duration)),
+          .send_ratio = send_ratio,
+          .keyframe_send_ratio = send_ratio,
+          .extra_symbol_count = kExtraSymbolCount};
 }
 
 }  // namespace ridgeline

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "camera/coding_plan.h"
+#include "mesh/switches.h"
 
 namespace ridgeline {
 
@@ -8,11 +9,16 @@ namespace ridgeline {
 class LinkRetryPlanner {
  public:
   void record_loss(double loss);
-  // With link retries, loss is normally a failed relay, which redundancy cannot repair. It counts only if it persists.
+  // With link retries, loss is normally a failed relay, and is over before a report of it arrives. It counts only if it
+  // persists.
   [[nodiscard]] bool is_loss_persistent() const;
 
-  // A high `price` lengthens blocks, which tolerate longer queues.
-  [[nodiscard]] static CodingPlan make_plan(double price);
+  // The price to plan with, `elapsed` after it was `held_price`. It falls slowly, because a block that is much shorter
+  // than its predecessor overtakes it.
+  [[nodiscard]] static double hold_price(double held_price, double price, Duration elapsed);
+  // A high `price` lengthens blocks, which tolerate longer queues, and ends spare repair. `dependent_share` is the
+  // share of its GOP that is not viewable without this block.
+  [[nodiscard]] static CodingPlan make_plan(const Switches& switches, double price, double dependent_share);
 
  private:
   // One bit per recent report, set if the block lost a symbol.

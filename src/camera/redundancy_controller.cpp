@@ -80,9 +80,10 @@ void RedundancyController::add_congested_sample(const LossEstimator::Sample& sam
 
 double RedundancyController::get_symbol_loss() const { return -std::expm1(-estimator_.get_model().mean_log_loss); }
 
-CodingPlan RedundancyController::make_plan(double bytes_per_second, double price) const {
+CodingPlan RedundancyController::make_plan(double bytes_per_second, double price, double dependent_share) const {
   const bool is_loss_repaired = has_link_retries_ && !link_retry_planner_.is_loss_persistent();
-  CodingPlan plan = is_loss_repaired ? LinkRetryPlanner::make_plan(price) : make_coded_plan(bytes_per_second, price);
+  CodingPlan plan = is_loss_repaired ? LinkRetryPlanner::make_plan(switches_, price, dependent_share)
+                                     : make_coded_plan(bytes_per_second, price);
   plan.code = static_cast<CodeKind>(switches_.fountain_code);
   return plan;
 }

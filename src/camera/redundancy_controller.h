@@ -18,7 +18,7 @@ class RedundancyController {
   void handle_report(const ReceptionReport& report);
 
   // `bytes_per_second` is the video's mean rate. Without link retries, `price` affects only the pacing.
-  [[nodiscard]] CodingPlan make_plan(double bytes_per_second, double price) const;
+  [[nodiscard]] CodingPlan make_plan(double bytes_per_second, double price, double dependent_share = 1) const;
   [[nodiscard]] double get_symbol_loss() const;
 
  private:

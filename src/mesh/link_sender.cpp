@@ -1,6 +1,7 @@
 #include "mesh/link_sender.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace ridgeline {
 namespace {
@@ -17,6 +18,11 @@ constexpr std::size_t kRestartWindowSize = 4;
 constexpr Duration kMaxRetryWait = 300ms;
 // A packet waits for a silent neighbor for this fraction of its remaining time to due.
 constexpr int kInverseSlackShare = 4;
+
+// A fade lets 1 frame in 20 through: the newest frame arrived, and at most one of the five before it.
+bool is_fade_in_progress(std::uint32_t reception_history) {
+  return (reception_history & 1) != 0 && std::popcount(reception_history & 0b111110) <= 1;
+}
 
 }  // namespace
 
@@ -76,7 +82,9 @@ void LinkSender::handle_ack(MonotonicTime now, const AckFrame& ack, LinkEstimato
   int received_count = 0;
   for (int age = resolved_count - 1; age >= 0; --age) {
     Transmission& transmission = transmissions_.front();
-    if (age < ack.range.span && ack.received[age]) {
+    const bool is_received = age < ack.range.span && ack.received[age];
+    reception_history_ = reception_history_ << 1 | (is_received ? 1 : 0);
+    if (is_received) {
       ++received_count;
       transmission.packet->is_acked = true;
       if (age == 0 && last_probe_time_ < transmission.departure_time) {
@@ -93,6 +101,8 @@ void LinkSender::handle_ack(MonotonicTime now, const AckFrame& ack, LinkEstimato
   const bool restarts_window = !has_retries_ && get_silence(now) > 0us && received_count < resolved_count;
   window_size_ = restarts_window ? kRestartWindowSize : std::min(kAckWindowSize, window_size_ + received_count);
   is_up_ = true;
+  // The link stays silent, or packets would be sent into the same fade again and again.
+  if (received_count > 0 && is_fade_in_progress(reception_history_)) return;
   unanswered_since_ = transmissions_.empty() ? kNever : transmissions_.front().departure_time;
 }
 

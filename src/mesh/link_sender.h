@@ -35,7 +35,7 @@ class LinkSender {
 
   // The neighbor has acked, and has not since stayed silent for long.
   [[nodiscard]] bool is_up() const { return is_up_; }
-  // How long an ack has been overdue; zero if none is.
+  // How long an ack has been overdue, or acks have shown only a fade; zero if neither.
   [[nodiscard]] Duration get_silence(MonotonicTime now) const {
     return unanswered_since_ == kNever ? 0us : std::max(0us, now - unanswered_since_ - get_ack_timeout());
   }
@@ -59,6 +59,8 @@ class LinkSender {
   bool has_retries_;
   std::size_t window_size_ = kAckWindowSize;
   bool is_up_ = false;
+  // One bit per resolved frame, the newest lowest; set if it was received.
+  std::uint32_t reception_history_ = ~0U;
   MonotonicTime unanswered_since_ = kNever;
   MonotonicTime last_request_time_ = kDistantPast;
   MonotonicTime last_probe_time_ = kDistantPast;

@@ -13,22 +13,8 @@ constexpr Duration kNeighborTimeout = 120s;
 constexpr std::size_t kMaxFeedbackPackets = 1024;
 constexpr Duration kRescoreInterval = 200ms;
 constexpr Duration kSequenceRequestInterval = 200ms;
-constexpr Duration kSolicitationInterval = 150ms;
-constexpr Duration kGatewayIdleTimeout = 150ms;
-constexpr Duration kRadioFailureTimeout = 350ms;
-
+// Added to the advertised queue delay, with the time so far, while packets cannot leave or the gateway link is silent.
 constexpr Duration kBlockedPenalty = 20ms;
-
-constexpr std::uint32_t kAnnouncedDistanceChangeM = 400;
-constexpr float kAnnouncedPriceChange = 2;
-constexpr Duration kPriceBeaconInterval = 250ms;
-
-bool has_same_topology(const Advertisement& left, const Advertisement& right, std::uint32_t tolerance_m) {
-  return std::ranges::equal(left.routes, right.routes, [&](const auto& a, const auto& b) {
-    return a.gateway == b.gateway && a.sequence == b.sequence &&
-           std::max(a.distance_m, b.distance_m) - std::min(a.distance_m, b.distance_m) <= tolerance_m;
-  });
-}
 
 }  // namespace
 
@@ -43,7 +29,7 @@ MeshNode::MeshNode(const NodeContext& context, const MeshConfig& config, PacketH
       routing_table_(context.id),
       selector_(parse_switches(config.protocol), random_()),
       price_(context.boot_time),
-      beacon_timer_(context.boot_time, random_()),
+      beacon_scheduler_(context.id.role, context.boot_time, random_()),
       last_poll_time_(context.boot_time) {}
 
 Neighbor* MeshNode::find_neighbor(NodeId id) {
@@ -72,18 +58,19 @@ void MeshNode::handle_frame(MonotonicTime now, ByteView frame) {
   }
   Neighbor* const neighbor = find_or_add_neighbor(decoded->sender);
   if (!neighbor) return;
-  neighbor->last_heard_time = last_heard_time_ = now;
+  neighbor->last_heard_time = now;
+  beacon_scheduler_.record_reception(now);
   std::visit([&](auto& body) { handle_body(now, *neighbor, body); }, decoded->body);
 }
 
 void MeshNode::store_advertisement(MonotonicTime now, Neighbor& neighbor, const Advertisement& advertisement) {
-  is_routing_stale_ |= !has_same_topology(neighbor.advertisement, advertisement, 0);
+  is_routing_stale_ |= !has_same_topology(neighbor.advertisement.routes, advertisement.routes, 0);
   neighbor.advertisement = advertisement;
   neighbor.advertisement_time = now;
 }
 
 void MeshNode::handle_body(MonotonicTime now, Neighbor& neighbor, DataFrame& frame) {
-  neighbor.window.record(frame.request, true);
+  neighbor.window.record(now, frame.request, true);
   activate(neighbor);
   if (duplicate_filter_.check_and_insert(now, frame)) {
     ++counters_.duplicate;
@@ -98,8 +85,9 @@ void MeshNode::handle_body(MonotonicTime now, Neighbor& neighbor, DataFrame& fra
 
   if (self_.role == Role::kRelay) {
     if (header.kind == PacketKind::kStatus) header.route.push_back(self_);
-    enqueue(now, std::make_shared<Packet>(Packet{std::move(header), Bytes(frame.payload.begin(), frame.payload.end()),
-                                                 now + frame.time_to_due, frame.digest, neighbor.id}));
+    forward_packet(now,
+                   std::make_shared<Packet>(Packet{std::move(header), Bytes(frame.payload.begin(), frame.payload.end()),
+                                                   now + frame.time_to_due, frame.digest, neighbor.id}));
   } else if (header.kind == PacketKind::kSequenceRequest && self_ == NodeId{Role::kGateway, header.gateway}) {
     routing_table_.handle_sequence_request(now, ByteReader(frame.payload).read<std::uint32_t>());
     is_routing_stale_ = true;
@@ -108,8 +96,8 @@ void MeshNode::handle_body(MonotonicTime now, Neighbor& neighbor, DataFrame& fra
   }
 }
 
-void MeshNode::handle_body(MonotonicTime /*now*/, Neighbor& neighbor, const ProbeFrame& frame) {
-  neighbor.window.record(frame.request, false);
+void MeshNode::handle_body(MonotonicTime now, Neighbor& neighbor, const ProbeFrame& frame) {
+  neighbor.window.record(now, frame.request, false);
   activate(neighbor);
 }
 
@@ -127,7 +115,7 @@ void MeshNode::handle_body(MonotonicTime now, Neighbor& neighbor, const BeaconFr
   neighbor.estimator.add_beacon(frame.sequence);
   store_advertisement(now, neighbor, frame.advertisement);
 
-  if (frame.is_solicitation && !routing_table_.get_routes().empty()) beacon_timer_.request(now, kSolicitationInterval);
+  if (frame.is_solicitation && !routing_table_.get_routes().empty()) beacon_scheduler_.answer_solicitation(now);
   if (!neighbor.sender.is_up() && !frame.advertisement.routes.empty() && self_.role != Role::kGateway) {
     neighbor.sender.request_confirmation(now);
     activate(neighbor);
@@ -137,6 +125,20 @@ void MeshNode::handle_body(MonotonicTime now, Neighbor& neighbor, const BeaconFr
 void MeshNode::send_packet(MonotonicTime now, PacketHeader header, Bytes payload, MonotonicTime due_time) {
   const std::uint64_t digest = codec_.compute_digest(payload);
   enqueue(now, std::make_shared<Packet>(Packet{std::move(header), std::move(payload), due_time, digest, self_}));
+}
+
+void MeshNode::forward_packet(MonotonicTime now, PacketPointer packet) {
+  if (!queue_.empty() && get_queue_delay() > PacketQueue::get_max_delay(now, *packet)) {
+    ++counters_.dropped_queue;
+    last_drop_time_ = now;
+    price_.add_dropped_time(compute_airtime(packet->get_airtime_bytes()));
+    if (packet->header.kind != PacketKind::kVideo) return;
+    // Without the notice, the camera would take the drop for radio loss and add repair.
+    packet->header.kind = PacketKind::kDropNotice;
+    packet->payload.resize(std::min(packet->payload.size(), kDropNoticeBytes));
+    packet->digest = codec_.compute_digest(packet->payload);
+  }
+  enqueue(now, std::move(packet));
 }
 
 void MeshNode::enqueue(MonotonicTime now, PacketPointer packet) {
@@ -166,7 +168,8 @@ MonotonicTime MeshNode::poll(MonotonicTime now) {
   last_poll_time_ = now;
   MonotonicTime deadline = poll_link_timeouts(now);
   retry_unacked(now);
-  deadline = std::min(deadline, poll_routing(now));
+  update_routes(now);
+  deadline = std::min({deadline, request_sequences(now), price_.get_deadline()});
   send_acks(now);
   deadline = std::min(deadline, send_beacon(now));
   deadline = std::min(deadline, send_feedback_packets(now));
@@ -184,122 +187,83 @@ MonotonicTime MeshNode::poll_link_timeouts(MonotonicTime now) {
   for (Neighbor* const neighbor : active_neighbors_) {
     const bool was_up = neighbor->sender.is_up();
     deadline = std::min(deadline, neighbor->sender.handle_timeout(now, min_wait, unacked_));
-    is_routing_stale_ |= was_up != neighbor->sender.is_up();
+    if (was_up == neighbor->sender.is_up()) continue;
+    is_routing_stale_ = true;
+    counters_.link_failures += neighbor->sent_count > 0 ? 1 : 0;
   }
   counters_.timed_out += unacked_.size() - lost_count;
   return deadline;
 }
 
-MonotonicTime MeshNode::poll_routing(MonotonicTime now) {
+void MeshNode::remove_departed_neighbors(MonotonicTime now) {
+  const auto is_gone = [&](const auto& neighbor) {
+    return !neighbor->is_active && now - neighbor->last_heard_time > kNeighborTimeout;
+  };
+  if (std::erase_if(neighbors_, is_gone) == 0) return;
+  neighbor_ids_.clear();
+  for (const auto& neighbor : neighbors_) neighbor_ids_.push_back(neighbor->id);
+  is_routing_stale_ = true;
+}
+
+void MeshNode::update_routes(MonotonicTime now) {
   const bool is_rescore_due = now >= next_rescore_time_;
   if (is_rescore_due) {
     next_rescore_time_ = now + kRescoreInterval;
-    const auto is_gone = [&](const auto& neighbor) {
-      return !neighbor->is_active && now - neighbor->last_heard_time > kNeighborTimeout;
-    };
-    if (std::erase_if(neighbors_, is_gone) > 0) {
-      neighbor_ids_.clear();
-      for (const auto& neighbor : neighbors_) neighbor_ids_.push_back(neighbor->id);
-      is_routing_stale_ = true;
-    }
+    remove_departed_neighbors(now);
   }
   const bool has_changed = std::exchange(is_routing_stale_, false);
   if (has_changed) routing_table_.update(neighbors_);
-  if (self_.role != Role::kGateway) {
-    if (has_changed || is_rescore_due) selector_.update(now, routing_table_.get_routes(), neighbors_);
-    if (price_.update(now, get_queue_delay()) || has_changed) {
-      for (Route& route : routing_table_.get_routes()) {
-        route.price = static_cast<float>(price_.get_price() + selector_.compute_onward_price(route.gateway));
-      }
-    }
+  const bool is_price_due = self_.role != Role::kGateway && price_.is_update_due(now);
+  if (is_price_due) price_.update(now, get_queue_delay());
+  if (self_.role != Role::kGateway && (has_changed || is_rescore_due)) {
+    selector_.update(now, routing_table_.get_routes(), neighbors_);
   }
-  if (self_.role != Role::kCamera) {
-    const Advertisement advertisement = make_advertisement(now);
-    if (has_changed && !has_same_topology(advertisement, last_beacon_, kAnnouncedDistanceChangeM)) {
-      beacon_timer_.trigger(now);
-    } else if (!std::ranges::equal(advertisement.routes, last_beacon_.routes, [](const auto& a, const auto& b) {
-                 return std::abs(a.price - b.price) < kAnnouncedPriceChange;
-               })) {
-      beacon_timer_.request(now, kPriceBeaconInterval);
-    }
-  }
+  if (!has_changed && !is_price_due) return;
 
-  if (!std::ranges::any_of(routing_table_.get_routes(), &Route::needs_sequence)) return price_.get_deadline();
-  if (now >= next_sequence_request_time_) {
-    next_sequence_request_time_ = now + kSequenceRequestInterval;
-    for (const Route& route : routing_table_.get_routes()) {
-      if (!route.needs_sequence) continue;
-      Bytes payload;
-      ByteWriter writer(payload);
-      writer.write(route.sequence);
-      // Distinguishes this request from earlier ones in duplicate filters.
-      writer.write(random_(), 4);
-      ++counters_.sequence_requests;
-      send_packet(now, {.kind = PacketKind::kSequenceRequest, .gateway = route.gateway, .endpoint = self_},
-                  std::move(payload), now);
-    }
+  for (Route& route : routing_table_.get_routes()) {
+    if (self_.role == Role::kGateway) break;
+    route.price = static_cast<float>(price_.get_price() + selector_.compute_onward_price(route.gateway));
+    route.is_last_hop = selector_.find_direct_link(route.gateway) != nullptr;
   }
-  return std::min(price_.get_deadline(), next_sequence_request_time_);
+  beacon_scheduler_.announce_changes(now, routing_table_.get_routes());
 }
 
-Duration MeshNode::get_queue_delay() const {
-  return std::chrono::duration_cast<Duration>(compute_transmission_time(queue_.get_airtime_bytes(), radio_.get_rate()));
+MonotonicTime MeshNode::request_sequences(MonotonicTime now) {
+  if (!std::ranges::any_of(routing_table_.get_routes(), &Route::needs_sequence)) return kNever;
+  if (now < next_sequence_request_time_) return next_sequence_request_time_;
+  for (const Route& route : routing_table_.get_routes()) {
+    if (!route.needs_sequence) continue;
+    Bytes payload;
+    ByteWriter writer(payload);
+    writer.write(route.sequence);
+    // Distinguishes this request from earlier ones in duplicate filters.
+    writer.write(random_(), 4);
+    ++counters_.sequence_requests;
+    send_packet(now, {.kind = PacketKind::kSequenceRequest, .gateway = route.gateway, .endpoint = self_},
+                std::move(payload), now);
+  }
+  next_sequence_request_time_ = now + kSequenceRequestInterval;
+  return next_sequence_request_time_;
 }
+
+Duration MeshNode::compute_airtime(std::size_t airtime_bytes) const {
+  return std::chrono::duration_cast<Duration>(compute_transmission_time(airtime_bytes, radio_.get_rate()));
+}
+
+Duration MeshNode::get_queue_delay() const { return compute_airtime(queue_.get_airtime_bytes()); }
 
 Advertisement MeshNode::make_advertisement(MonotonicTime now) const {
   if (self_.role == Role::kCamera) return {};
   Advertisement advertisement{.queue_delay = get_queue_delay()};
   if (blocked_since_ != kNever) advertisement.queue_delay += kBlockedPenalty + (now - blocked_since_);
-  for (const Route& route : routing_table_.get_routes()) advertisement.routes.push_back(route);
+  for (const Route& route : routing_table_.get_routes()) {
+    advertisement.routes.push_back(route);
+    // Packets that are sent into the gateway link's fade leave the queue, but make no progress.
+    const Duration silence =
+        route.is_last_hop ? selector_.find_direct_link(route.gateway)->sender.get_silence(now) : 0us;
+    if (silence > 0us) advertisement.queue_delay += kBlockedPenalty + silence;
+  }
   return advertisement;
-}
-
-void MeshNode::send_acks(MonotonicTime now) {
-  std::optional<Advertisement> advertisement;
-  for (Neighbor* const neighbor : active_neighbors_) {
-    if (!neighbor->window.is_ack_pending()) continue;
-    if (!advertisement) advertisement = make_advertisement(now);
-    ++counters_.acks;
-    transmit_frame(now, neighbor->id, neighbor->window.take_ack(*advertisement));
-  }
-}
-
-MonotonicTime MeshNode::send_probes(MonotonicTime now) {
-  MonotonicTime deadline = kNever;
-  std::erase_if(active_neighbors_, [&](Neighbor* neighbor) {
-    if (neighbor->sender.get_probe_time() <= now) {
-      ++counters_.probes;
-      transmit_frame(now, neighbor->id, ProbeFrame{neighbor->sender.record_probe(now + radio_.get_backlog(now))});
-    }
-    deadline = std::min(deadline, neighbor->sender.get_probe_time());
-    neighbor->is_active = !neighbor->sender.is_idle();
-    return !neighbor->is_active;
-  });
-  return deadline;
-}
-
-MonotonicTime MeshNode::send_beacon(MonotonicTime now) {
-  const bool is_gateway = self_.role == Role::kGateway;
-  const bool is_soliciting =
-      is_gateway ? now - last_heard_time_ >= kGatewayIdleTimeout : !routing_table_.find_nearest_route();
-  soliciting_since_ = is_soliciting ? std::min(soliciting_since_, now) : kNever;
-  if (is_soliciting) {
-    beacon_timer_.request(
-        now, is_gateway ? 50ms : std::clamp<Duration>((now - soliciting_since_) / 100, kSolicitationInterval, 2s));
-  } else if (self_.role == Role::kCamera) {
-    return kNever;
-  }
-  if (now >= beacon_timer_.get_deadline()) {
-    last_beacon_ = make_advertisement(now);
-    ++counters_.beacons;
-    transmit_frame(now, self_,
-                   BeaconFrame{beacon_sequence_++, is_soliciting, static_cast<std::int32_t>(position_.x_m),
-                               static_cast<std::int32_t>(position_.y_m), last_beacon_});
-    beacon_timer_.record_beacon(now);
-    if (is_soliciting) return std::min(beacon_timer_.get_deadline(), now + 50ms);
-  }
-  return is_gateway && !is_soliciting ? std::min(beacon_timer_.get_deadline(), last_heard_time_ + kGatewayIdleTimeout)
-                                      : beacon_timer_.get_deadline();
 }
 
 void MeshNode::reset_link_counts() {
@@ -316,11 +280,6 @@ void MeshNode::set_last_resort(bool is_last_resort) {
   is_routing_stale_ = true;
 }
 
-bool MeshNode::is_radio_working(MonotonicTime now) const {
-  return soliciting_since_ == kNever || last_heard_time_ >= soliciting_since_ ||
-         now - soliciting_since_ < kRadioFailureTimeout;
-}
-
 void MeshNode::visit_metrics(const MetricVisitor& visitor) const {
   const auto visit = [&](std::string_view name, std::uint64_t count) { visitor(name, static_cast<double>(count)); };
   visit("frames_forwarded_total", counters_.forwarded);
@@ -334,6 +293,7 @@ void MeshNode::visit_metrics(const MetricVisitor& visitor) const {
   visit("frames_retried_total", counters_.retried);
   visit("frames_timed_out_total", counters_.timed_out);
   visit("frames_detoured_total", counters_.detoured);
+  visit("link_failures_total", counters_.link_failures);
   visit("acks_sent_total", counters_.acks);
   visit("probes_sent_total", counters_.probes);
   visit("beacons_sent_total", counters_.beacons);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/node.h"
-#include "mesh/beacon_timer.h"
+#include "mesh/beacon_scheduler.h"
 #include "mesh/congestion_price.h"
 #include "mesh/duplicate_filter.h"
 #include "mesh/next_hop_selector.h"
@@ -28,12 +28,14 @@ class MeshNode : public Node {
   [[nodiscard]] const NeighborList& get_neighbors() const { return neighbors_; }
   [[nodiscard]] double get_utilization() const { return price_.get_utilization(); }
   [[nodiscard]] Duration get_queue_delay() const;
+  // How often a link has gone down that carried packets since the last reset_link_counts().
+  [[nodiscard]] std::uint64_t get_link_failure_count() const { return counters_.link_failures; }
   void reset_link_counts();
 
   // For gateways; see CameraReceiver.
   void retract_gateway(GatewayId gateway);
   void set_last_resort(bool is_last_resort);
-  [[nodiscard]] bool is_radio_working(MonotonicTime now) const;
+  [[nodiscard]] bool is_radio_working(MonotonicTime now) const { return beacon_scheduler_.is_radio_working(now); }
 
  private:
   struct Counters {
@@ -48,6 +50,7 @@ class MeshNode : public Node {
     std::uint64_t retried = 0;
     std::uint64_t timed_out = 0;
     std::uint64_t detoured = 0;
+    std::uint64_t link_failures = 0;
     std::uint64_t acks = 0;
     std::uint64_t probes = 0;
     std::uint64_t beacons = 0;
@@ -66,10 +69,13 @@ class MeshNode : public Node {
   void handle_body(MonotonicTime now, Neighbor& neighbor, const AckFrame& frame);
   void handle_body(MonotonicTime now, Neighbor& neighbor, const BeaconFrame& frame);
 
+  void forward_packet(MonotonicTime now, PacketPointer packet);
   void enqueue(MonotonicTime now, PacketPointer packet);
   void retry_unacked(MonotonicTime now);
   MonotonicTime poll_link_timeouts(MonotonicTime now);
-  MonotonicTime poll_routing(MonotonicTime now);
+  void remove_departed_neighbors(MonotonicTime now);
+  void update_routes(MonotonicTime now);
+  MonotonicTime request_sequences(MonotonicTime now);
   void send_acks(MonotonicTime now);
   MonotonicTime send_probes(MonotonicTime now);
   MonotonicTime send_beacon(MonotonicTime now);
@@ -78,7 +84,8 @@ class MeshNode : public Node {
   bool send_batch(MonotonicTime now, GatewayId gateway);
   Packet* peek_live_packet(MonotonicTime now, GatewayId gateway);
   void transmit_packet(MonotonicTime now, Neighbor& neighbor, PacketPointer packet);
-  void transmit_frame(MonotonicTime now, NodeId receiver, const FrameBody& body);
+  void transmit_frame(MonotonicTime now, NodeId receiver, const FrameBody& body, int copy_count = 0);
+  [[nodiscard]] Duration compute_airtime(std::size_t airtime_bytes) const;
   [[nodiscard]] Advertisement make_advertisement(MonotonicTime now) const;
 
   NodeId self_;
@@ -94,18 +101,15 @@ class MeshNode : public Node {
   RoutingTable routing_table_;
   NextHopSelector selector_;
   CongestionPrice price_;
-  BeaconTimer beacon_timer_;
+  BeaconScheduler beacon_scheduler_;
   PacketQueue queue_;
   std::vector<PacketPointer> feedback_packets_;
   std::vector<PacketPointer> unacked_;
-  Advertisement last_beacon_;
   std::uint8_t beacon_sequence_ = 0;
   bool is_routing_stale_ = true;
-  MonotonicTime last_heard_time_ = kDistantPast;
   MonotonicTime last_drop_time_ = kDistantPast;
   MonotonicTime next_sequence_request_time_ = kDistantPast;
   MonotonicTime next_rescore_time_ = kDistantPast;
-  MonotonicTime soliciting_since_ = kNever;
   MonotonicTime blocked_since_ = kNever;
   MonotonicTime last_poll_time_;
   Counters counters_;

@@ -1,4 +1,4 @@
-// The part of MeshNode that moves queued packets to the radio.
+// The part of MeshNode that hands frames to the radio.
 #include "mesh/mesh_node.h"
 
 namespace ridgeline {
@@ -12,7 +12,54 @@ constexpr Duration kBlockedRecheckInterval = 10ms;
 constexpr Duration kCongestedQueueDelay = 150ms;
 constexpr Duration kCongestionMarkDuration = 500ms;
 
+// A fade passes each frame with a small probability, so one of many copies of an ack usually arrives. That keeps a fade
+// of the reverse direction from stalling the link or duplicating its packets. Copies take only spare airtime.
+constexpr int kRelayAckCopyCount = 12;
+constexpr int kGatewayAckCopyCount = 40;
+constexpr double kMaxAckCopyUtilization = 0.7;
+constexpr Duration kMaxAckCopyBacklog = 1500us;
+
 }  // namespace
+
+void MeshNode::send_acks(MonotonicTime now) {
+  std::optional<Advertisement> advertisement;
+  for (Neighbor* const neighbor : active_neighbors_) {
+    if (!neighbor->window.is_ack_pending()) continue;
+    if (!advertisement) advertisement = make_advertisement(now);
+    int copy_count = 0;
+    if (price_.get_utilization() < kMaxAckCopyUtilization && neighbor->window.take_copy_request(now)) {
+      copy_count = self_.role == Role::kGateway ? kGatewayAckCopyCount : kRelayAckCopyCount;
+    }
+    ++counters_.acks;
+    transmit_frame(now, neighbor->id, neighbor->window.take_ack(*advertisement), copy_count);
+  }
+}
+
+MonotonicTime MeshNode::send_probes(MonotonicTime now) {
+  MonotonicTime deadline = kNever;
+  std::erase_if(active_neighbors_, [&](Neighbor* neighbor) {
+    if (neighbor->sender.get_probe_time() <= now) {
+      ++counters_.probes;
+      transmit_frame(now, neighbor->id, ProbeFrame{neighbor->sender.record_probe(now + radio_.get_backlog(now))});
+    }
+    deadline = std::min(deadline, neighbor->sender.get_probe_time());
+    neighbor->is_active = !neighbor->sender.is_idle();
+    return !neighbor->is_active;
+  });
+  return deadline;
+}
+
+MonotonicTime MeshNode::send_beacon(MonotonicTime now) {
+  if (beacon_scheduler_.poll(now, routing_table_.find_nearest_route() != nullptr)) {
+    ++counters_.beacons;
+    transmit_frame(
+        now, self_,
+        BeaconFrame{beacon_sequence_++, beacon_scheduler_.is_soliciting(), static_cast<std::int32_t>(position_.x_m),
+                    static_cast<std::int32_t>(position_.y_m), make_advertisement(now)});
+    beacon_scheduler_.record_beacon(now, routing_table_.get_routes());
+  }
+  return beacon_scheduler_.get_deadline(now);
+}
 
 MonotonicTime MeshNode::send_feedback_packets(MonotonicTime now) {
   std::erase_if(feedback_packets_, [&](PacketPointer& packet) {
@@ -78,8 +125,7 @@ bool MeshNode::send_batch(MonotonicTime now, GatewayId gateway) {
     return true;
   }
 
-  const auto frame_time =
-      std::chrono::duration_cast<Duration>(compute_transmission_time(kMaxFrameBytes, radio_.get_rate()));
+  const Duration frame_time = compute_airtime(kMaxFrameBytes);
   // Without retries, whatever is sent into a fade is lost for good.
   const bool is_saturated = link_retry_limit_ != 0 && price_.get_utilization() > kSaturatedUtilization;
   const auto [neighbor, is_detour] = selector_.select(now, *route, *packet, neighbors_, is_saturated, frame_time);
@@ -101,25 +147,25 @@ void MeshNode::transmit_packet(MonotonicTime now, Neighbor& neighbor, PacketPoin
   packet->header.is_congested |=
       now - last_drop_time_ < kCongestionMarkDuration || get_queue_delay() > kCongestedQueueDelay;
   DataFrame frame{{}, packet->header, packet->due_time - now, packet->payload, packet->digest};
-  const MonotonicTime departure_time =
-      now + radio_.get_backlog(now) +
-      std::chrono::duration_cast<Duration>(compute_transmission_time(packet->get_airtime_bytes(), radio_.get_rate()));
+  const MonotonicTime departure_time = now + radio_.get_backlog(now) + compute_airtime(packet->get_airtime_bytes());
   frame.request = neighbor.sender.record_transmission(departure_time, std::move(packet));
   activate(neighbor);
   transmit_frame(now, neighbor.id, frame);
 }
 
-void MeshNode::transmit_frame(MonotonicTime now, NodeId receiver, const FrameBody& body) {
+void MeshNode::transmit_frame(MonotonicTime now, NodeId receiver, const FrameBody& body, int copy_count) {
   const ByteView frame = codec_.encode(receiver, body);
   const std::size_t airtime_bytes = frame.size() + kFrameOverheadBytes;
-  price_.add_busy_time(compute_transmission_time(airtime_bytes, radio_.get_rate()));
   const auto* const data = std::get_if<DataFrame>(&body);
-  (data && data->header.kind <= PacketKind::kBackfill ? counters_.data_airtime_bytes
-                                                      : counters_.control_airtime_bytes) += airtime_bytes;
-  if (std::holds_alternative<BeaconFrame>(body)) {
-    radio_.broadcast(now, frame);
-  } else {
-    radio_.send(now, receiver, frame);
+  const bool is_video = data && data->header.kind <= PacketKind::kBackfill;
+  for (int index = 0; index == 0 || (index <= copy_count && radio_.get_backlog(now) < kMaxAckCopyBacklog); ++index) {
+    price_.add_busy_time(compute_transmission_time(airtime_bytes, radio_.get_rate()));
+    (is_video ? counters_.data_airtime_bytes : counters_.control_airtime_bytes) += airtime_bytes;
+    if (std::holds_alternative<BeaconFrame>(body)) {
+      radio_.broadcast(now, frame);
+    } else {
+      radio_.send(now, receiver, frame);
+    }
   }
 }
 

@@ -6,7 +6,12 @@ namespace ridgeline {
 namespace {
 
 constexpr double kScoreExponent = 12;
-constexpr double kQueueDelayScaleSeconds = 0.01;
+constexpr double kQueueDelayScaleSeconds = 0.005;
+// Any neighbor of the gateway is one hop from it, so its own distance hardly matters. Counting it in full sends
+// everything through the few relays nearest the gateway.
+constexpr double kLastHopDistanceWeight = 0.2;
+// The progress that a step from one of the gateway's neighbors to another is credited with.
+constexpr double kSidewaysProgressM = 2500;
 // Most fades end sooner than a detour would.
 constexpr Duration kDetourSilence = 20ms;
 // A packet waits for a silent gateway link for this share of its remaining time to due.
@@ -24,6 +29,11 @@ Duration estimate_queue_delay(MonotonicTime now, const Neighbor& neighbor) {
   const Duration age = now - neighbor.advertisement_time;
   const Duration delay = neighbor.advertisement.queue_delay;
   return std::max(0us, delay - age / 2 - std::max(0us, age - kQueueDelayLifetime) / 2);
+}
+
+double compute_progress_m(const Route& route, const RouteAdvertisement& offer, bool is_sideways) {
+  const double remaining_m = (offer.is_last_hop ? kLastHopDistanceWeight : 1) * offer.distance_m;
+  return std::max(1.0, route.distance_m - remaining_m + (is_sideways ? kSidewaysProgressM : 0));
 }
 
 // The nearest neighbor that has its own way to the gateway, feasible or not.
@@ -54,25 +64,39 @@ NextHopSelector::NextHopSelector(const Switches& switches, std::uint64_t random_
 void NextHopSelector::update(MonotonicTime now, const RoutingTable::Routes& routes, const NeighborList& neighbors) {
   forward_sets_.resize(routes.size());
   for (std::size_t index = 0; index < routes.size(); ++index) {
-    const Route& route = routes[index];
-    ForwardSet& set = forward_sets_[index];
-    set.gateway = route.gateway;
-    set.candidates.clear();
-    set.direct_link = nullptr;
-    for (const auto& neighbor : neighbors) {
-      const RouteAdvertisement* const offer = neighbor->find_usable_route(route.gateway);
-      if (!offer || !route.is_feasible(*offer) || offer->distance_m >= route.distance_m) continue;
-      const double reception_rate = switches_.link_estimator == Switches::LinkEstimator::kData
-                                        ? neighbor->estimator.get_reception_rate(now)
-                                        : neighbor->estimator.get_beacon_rate();
-      const double score = reception_rate * (route.distance_m - offer->distance_m);
-      set.candidates.push_back({neighbor.get(), static_cast<float>(kScoreExponent * std::log(score))});
-      if (neighbor->id.role == Role::kGateway) set.direct_link = neighbor.get();
-    }
-    std::ranges::stable_sort(set.candidates, std::greater{}, &Candidate::log_score);
-    const float best_log_score = set.candidates.empty() ? 0 : set.candidates.front().log_score;
-    for (Candidate& candidate : set.candidates) candidate.log_score -= best_log_score;
+    update_forward_set(now, routes[index], neighbors, forward_sets_[index]);
   }
+}
+
+void NextHopSelector::update_forward_set(MonotonicTime now, const Route& route, const NeighborList& neighbors,
+                                         ForwardSet& set) const {
+  const auto is_forward = [&](const RouteAdvertisement* offer) {
+    return offer && route.is_feasible(*offer) && offer->distance_m < route.distance_m;
+  };
+  const auto direct_link = std::ranges::find_if(neighbors, [&](const auto& neighbor) {
+    return neighbor->id.role == Role::kGateway && is_forward(neighbor->find_usable_route(route.gateway));
+  });
+  set.gateway = route.gateway;
+  set.direct_link = direct_link == neighbors.end() ? nullptr : direct_link->get();
+  set.candidates.clear();
+  for (const auto& neighbor : neighbors) {
+    const RouteAdvertisement* const offer = neighbor->find_usable_route(route.gateway);
+    const bool is_sideways = offer && offer->is_last_hop && set.direct_link;
+    if (!is_sideways && !is_forward(offer)) continue;
+    const double reception_rate = switches_.link_estimator == Switches::LinkEstimator::kData
+                                      ? neighbor->estimator.get_reception_rate(now)
+                                      : neighbor->estimator.get_beacon_rate();
+    // Greedy forwarding is the textbook rule, without the adjustments beside a gateway.
+    const double progress_m = switches_.forwarding == Switches::Forwarding::kGreedy
+                                  ? std::max(1.0, 1.0 * route.distance_m - offer->distance_m)
+                                  : compute_progress_m(route, *offer, is_sideways);
+    set.candidates.push_back({neighbor.get(),
+                              static_cast<float>(kScoreExponent * std::log(reception_rate * progress_m)),
+                              !is_forward(offer)});
+  }
+  std::ranges::stable_sort(set.candidates, std::greater{}, &Candidate::log_score);
+  const float best_log_score = set.candidates.empty() ? 0 : set.candidates.front().log_score;
+  for (Candidate& candidate : set.candidates) candidate.log_score -= best_log_score;
 }
 
 const NextHopSelector::ForwardSet& NextHopSelector::get_forward_set(GatewayId gateway) const {
@@ -94,10 +118,10 @@ double NextHopSelector::compute_onward_price(GatewayId gateway) const {
   return std::log(score_sum / priced_sum);
 }
 
-Neighbor* NextHopSelector::draw_candidate(MonotonicTime now, const ForwardSet& set, const Packet& packet,
-                                          Duration frame_time) {
+NextHopSelector::Selection NextHopSelector::draw_candidate(MonotonicTime now, const ForwardSet& set,
+                                                           const Packet& packet, Duration frame_time) {
   struct Option {
-    Neighbor* neighbor;
+    const Candidate* candidate;
     double weight;
   };
   boost::container::small_vector<Option, 32> options;
@@ -105,13 +129,14 @@ Neighbor* NextHopSelector::draw_candidate(MonotonicTime now, const ForwardSet& s
     Neighbor& neighbor = *candidate.neighbor;
     if (!is_available(now, neighbor) || (packet.header.detour_count > 0 && neighbor.id == packet.previous_hop))
       continue;
-    if (switches_.forwarding == Switches::Forwarding::kGreedy) return &neighbor;
+    if (candidate.is_detour && packet.header.detour_count == kMaxDetourCount) continue;
+    if (switches_.forwarding == Switches::Forwarding::kGreedy) return {&neighbor, candidate.is_detour};
     const double queue_delay_s = to_seconds(estimate_queue_delay(now, neighbor)) +
                                  to_seconds(frame_time) * static_cast<double>(neighbor.sender.get_unacked_count());
-    options.push_back({&neighbor, candidate.log_score - neighbor.find_route(set.gateway)->price -
-                                      queue_delay_s / kQueueDelayScaleSeconds});
+    options.push_back({&candidate, candidate.log_score - neighbor.find_route(set.gateway)->price -
+                                       queue_delay_s / kQueueDelayScaleSeconds});
   }
-  if (options.empty()) return nullptr;
+  if (options.empty()) return {};
 
   const double best_log_weight = std::ranges::max_element(options, {}, &Option::weight)->weight;
   double total_weight = 0;
@@ -119,7 +144,9 @@ Neighbor* NextHopSelector::draw_candidate(MonotonicTime now, const ForwardSet& s
     const auto log_weight = static_cast<float>(option.weight - best_log_weight);
     option.weight = total_weight += log_weight < -8 ? 0 : std::exp(log_weight);
   }
-  return std::ranges::upper_bound(options, random_.draw_unit() * total_weight, {}, &Option::weight)->neighbor;
+  const Candidate& drawn =
+      *std::ranges::upper_bound(options, random_.draw_unit() * total_weight, {}, &Option::weight)->candidate;
+  return {drawn.neighbor, drawn.is_detour};
 }
 
 NextHopSelector::Selection NextHopSelector::select(MonotonicTime now, const Route& route, const Packet& packet,
@@ -134,7 +161,7 @@ NextHopSelector::Selection NextHopSelector::select(MonotonicTime now, const Rout
       return {(silence == 0us || is_saturated) && !gateway->sender.is_window_full() ? gateway : nullptr};
     }
   }
-  if (Neighbor* const neighbor = draw_candidate(now, set, packet, frame_time)) return {neighbor};
+  if (const Selection drawn = draw_candidate(now, set, packet, frame_time); drawn.neighbor) return drawn;
 
   const bool is_blocked = std::ranges::all_of(set.candidates, [&](const Candidate& candidate) {
     return candidate.neighbor->sender.get_silence(now) > kDetourSilence ||
@@ -145,7 +172,7 @@ NextHopSelector::Selection NextHopSelector::select(MonotonicTime now, const Rout
   }
   // The only way on may lead back through the node that sent this packet on a detour.
   for (const Candidate& candidate : set.candidates) {
-    if (is_available(now, *candidate.neighbor)) return {candidate.neighbor};
+    if (!candidate.is_detour && is_available(now, *candidate.neighbor)) return {candidate.neighbor};
   }
   return {};
 }

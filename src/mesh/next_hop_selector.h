@@ -25,6 +25,10 @@ class NextHopSelector {
   Selection select(MonotonicTime now, const Route& route, const Packet& packet, const NeighborList& neighbors,
                    bool is_saturated, Duration frame_time);
 
+  // Null unless `gateway` is a neighbor.
+  [[nodiscard]] const Neighbor* find_direct_link(GatewayId gateway) const {
+    return get_forward_set(gateway).direct_link;
+  }
   // The price of the rest of the route: the soft minimum over forward neighbors.
   [[nodiscard]] double compute_onward_price(GatewayId gateway) const;
 
@@ -33,6 +37,8 @@ class NextHopSelector {
     Neighbor* neighbor = nullptr;
     // Relative to the best candidate's.
     float log_score = 0;
+    // A neighbor of the gateway that is no nearer to it than this node is.
+    bool is_detour = false;
   };
   struct ForwardSet {
     GatewayId gateway = 0;
@@ -42,7 +48,8 @@ class NextHopSelector {
   };
 
   [[nodiscard]] const ForwardSet& get_forward_set(GatewayId gateway) const;
-  Neighbor* draw_candidate(MonotonicTime now, const ForwardSet& set, const Packet& packet, Duration frame_time);
+  void update_forward_set(MonotonicTime now, const Route& route, const NeighborList& neighbors, ForwardSet& set) const;
+  Selection draw_candidate(MonotonicTime now, const ForwardSet& set, const Packet& packet, Duration frame_time);
 
   Switches switches_;
   Random random_;

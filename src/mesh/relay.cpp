@@ -8,6 +8,8 @@ namespace {
 
 // With kMaxReportedLinks, this fixes the telemetry budget at under 3 bytes per second per relay and hop.
 constexpr Duration kTelemetryInterval = 30s;
+// A link's failure is reported early, so that dispatchers see where a dark camera's route ends.
+constexpr Duration kMinTelemetryInterval = 5s;
 constexpr std::size_t kMaxReportedLinks = 4;
 
 class Relay final : public MeshNode {
@@ -15,19 +17,28 @@ class Relay final : public MeshNode {
   Relay(const NodeContext& context, const MeshConfig& config)
       : MeshNode(context, config, nullptr),
         id_(context.id),
-        telemetry_time_(
-            context.boot_time + 2s +
-            Duration{Random(~static_cast<std::uint64_t>(context.boot_id)).draw_index(kTelemetryInterval.count())}) {}
+        random_(~static_cast<std::uint64_t>(context.boot_id)),
+        telemetry_time_(context.boot_time + 2s + draw_duration(kMinTelemetryInterval)) {}
 
   MonotonicTime poll(MonotonicTime now) override {
     if (now >= telemetry_time_) {
-      telemetry_time_ = now + kTelemetryInterval;
+      // The first interval is random, or relays that start together would always report together.
+      telemetry_time_ = now + (report_time_ == kDistantPast ? kMinTelemetryInterval + draw_duration(kTelemetryInterval)
+                                                            : kTelemetryInterval);
+      report_time_ = now;
+      reported_failure_count_ = get_link_failure_count();
       send_telemetry(now);
     }
-    return std::min(MeshNode::poll(now), telemetry_time_);
+    const MonotonicTime deadline = MeshNode::poll(now);
+    if (get_link_failure_count() != reported_failure_count_) {
+      telemetry_time_ = std::min(telemetry_time_, std::max(now, report_time_ + kMinTelemetryInterval));
+    }
+    return std::min(deadline, telemetry_time_);
   }
 
  private:
+  Duration draw_duration(Duration bound) { return Duration{random_.draw_index(bound.count())}; }
+
   void send_telemetry(MonotonicTime now) {
     const Route* const route = get_routing_table().find_nearest_route();
     if (!route) return;
@@ -35,8 +46,9 @@ class Relay final : public MeshNode {
     double sent_count = 0;
     for (const auto& neighbor : get_neighbors()) sent_count += neighbor->sent_count;
     for (const auto& neighbor : get_neighbors()) {
-      if (!neighbor->sender.is_up()) continue;
-      telemetry.links.push_back({neighbor->id, neighbor->estimator.get_reception_rate(now),
+      const bool is_up = neighbor->sender.is_up();
+      if (!is_up && neighbor->sent_count == 0) continue;
+      telemetry.links.push_back({neighbor->id, is_up ? neighbor->estimator.get_reception_rate(now) : 0,
                                  neighbor->sent_count / std::max(1.0, sent_count)});
     }
     std::ranges::stable_sort(telemetry.links, std::greater{}, &LinkTelemetry::traffic_share);
@@ -47,7 +59,10 @@ class Relay final : public MeshNode {
   }
 
   NodeId id_;
+  Random random_;
   MonotonicTime telemetry_time_;
+  MonotonicTime report_time_ = kDistantPast;
+  std::uint64_t reported_failure_count_ = 0;
 };
 
 }  // namespace

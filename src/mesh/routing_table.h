@@ -18,6 +18,15 @@ struct Route : RouteAdvertisement {
   }
 };
 
+// Whether two lists of routes differ only in their prices, and in distances by at most `tolerance_m`.
+template <typename Routes>
+bool has_same_topology(const Routes& left, const Routes& right, std::uint32_t tolerance_m) {
+  return std::ranges::equal(left, right, [&](const RouteAdvertisement& a, const RouteAdvertisement& b) {
+    return a.gateway == b.gateway && a.sequence == b.sequence && a.is_last_hop == b.is_last_hop &&
+           std::max(a.distance_m, b.distance_m) - std::min(a.distance_m, b.distance_m) <= tolerance_m;
+  });
+}
+
 // Effective distances to the nearest gateways: metres along working links, so a void counts with its detour.
 class RoutingTable {
  public:

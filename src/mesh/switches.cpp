@@ -29,6 +29,13 @@ void apply_switch(const std::string& name, const std::string& value, Switches& s
     return parse_choice(name, value, {"none", "block_duration", "symbol_size", "repair_count", "burstiness", "pacing"},
                         switches.disabled_adaptation);
   }
+  if (name == "spare_repair") return parse_choice(name, value, {"off", "on"}, switches.has_spare_repair);
+  if (name == "idle_block_ms") {
+    int index = 0;
+    parse_choice(name, value, {"200", "133", "100", "67", "33"}, index);
+    switches.idle_block_duration = std::stoi(value) * 1ms;
+    return;
+  }
   if (name == "fountain_code") {
     return parse_choice(name, value, {"dense", "tapered", "robust_soliton", "tuned_binary"}, switches.fountain_code);
   }

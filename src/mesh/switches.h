@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/units.h"
 #include "mesh/mesh_config.h"
 
 namespace ridgeline {
@@ -23,6 +24,12 @@ struct Switches {
   // Turns off one way in which a camera without link retries adapts to loss. kBlockDuration and kPacing cut latency,
   // but each value costs airtime or blocks; use them only to measure an adaptation's gain (journal/redundancy.md).
   Adaptation disabled_adaptation = Adaptation::kNone;
+  // False saves about 6% of a lightly loaded mesh's airtime, but a relay's failure then costs four times the video. Use
+  // it where power is scarcer than that (journal/mesh.md).
+  bool has_spare_repair = true;
+  // Shorter blocks cut latency by the difference, but cost airtime and overtake each other more often. Use them on
+  // short, clean routes (journal/mesh.md).
+  Duration idle_block_duration = 200ms;
   // A CodeKind. The other codes need less arithmetic and more airtime (journal/fountain-code.md).
   int fountain_code = 0;
 };

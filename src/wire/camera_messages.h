@@ -10,6 +10,7 @@
 namespace ridgeline {
 
 inline constexpr std::size_t kSymbolHeaderBytes = 15;
+static_assert(kDropNoticeBytes > kSymbolHeaderBytes);
 inline constexpr std::size_t kSymbolSizeUnit = 16;
 inline constexpr std::size_t kMaxSymbolBytes =
     (kMaxPacketPayloadBytes - kSymbolHeaderBytes) / kSymbolSizeUnit * kSymbolSizeUnit;

@@ -11,7 +11,7 @@ namespace ridgeline {
 namespace {
 
 constexpr std::size_t kTagBytes = crypto_shorthash_BYTES;
-constexpr float kPriceScale = 256;
+constexpr float kPriceScale = 128;
 
 std::uint64_t compute_siphash(ByteView input, const std::uint8_t* key) {
   std::uint64_t hash = 0;
@@ -40,7 +40,8 @@ void write_advertisement(ByteWriter& writer, const Advertisement& advertisement)
     writer.write(route.gateway, 1);
     writer.write(route.sequence);
     writer.write(route.distance_m, 3);
-    writer.write(static_cast<std::uint16_t>(std::clamp(route.price * kPriceScale, 0.0F, 65535.0F)));
+    const auto price = static_cast<unsigned>(std::clamp(route.price * kPriceScale, 0.0F, 32767.0F));
+    writer.write(price << 1 | unsigned{route.is_last_hop}, 2);
   }
 }
 
@@ -48,10 +49,13 @@ void write_advertisement(ByteWriter& writer, const Advertisement& advertisement)
 Advertisement read_advertisement(ByteReader& reader) {
   Advertisement advertisement{.queue_delay = reader.read<std::uint8_t>() * 2ms};
   while (reader.get_remaining_size() > 0 && advertisement.routes.size() < kMaxAdvertisedRoutes) {
-    advertisement.routes.push_back({.gateway = reader.read<std::uint8_t>(),
-                                    .sequence = reader.read<std::uint32_t>(),
-                                    .distance_m = reader.read<std::uint32_t>(3),
-                                    .price = static_cast<float>(reader.read<std::uint16_t>()) / kPriceScale});
+    RouteAdvertisement route{.gateway = reader.read<std::uint8_t>(),
+                             .sequence = reader.read<std::uint32_t>(),
+                             .distance_m = reader.read<std::uint32_t>(3)};
+    const auto price_and_flag = reader.read<std::uint16_t>();
+    route.price = static_cast<float>(price_and_flag >> 1) / kPriceScale;
+    route.is_last_hop = (price_and_flag & 1) != 0;
+    advertisement.routes.push_back(route);
   }
   return advertisement;
 }
@@ -60,9 +64,9 @@ Advertisement read_advertisement(ByteReader& reader) {
 void write_fields(ByteWriter& writer, const DataFrame& frame) {
   const PacketHeader& header = frame.header;
   write_ack_request(writer, frame.request);
-  writer.write(static_cast<std::uint8_t>(static_cast<int>(header.kind) | int{header.is_watched} << 3 |
-                                         int{header.is_congested} << 4 | header.detour_count << 5));
-  writer.write(header.hop_count);
+  writer.write(static_cast<std::uint8_t>(static_cast<int>(header.kind) | static_cast<int>(header.priority) << 3 |
+                                         header.detour_count << 5));
+  writer.write(static_cast<std::uint8_t>(header.hop_count | int{header.is_congested} << 7));
   writer.write(header.gateway, 1);
   write_radio_node_id(writer, header.endpoint);
   writer.write(to_clamped_milliseconds<std::int16_t>(frame.time_to_due));
@@ -96,10 +100,11 @@ DataFrame read_data_frame(ByteReader& reader) {
   PacketHeader& header = frame.header;
   const auto flags = reader.read<std::uint8_t>();
   header.kind = static_cast<PacketKind>(flags & 7);
-  header.is_watched = (flags & 8) != 0;
-  header.is_congested = (flags & 16) != 0;
+  header.priority = static_cast<Priority>(flags >> 3 & 3);
   header.detour_count = flags >> 5;
-  header.hop_count = reader.read<std::uint8_t>();
+  const auto hop_count_and_flag = reader.read<std::uint8_t>();
+  header.hop_count = hop_count_and_flag & 127;
+  header.is_congested = hop_count_and_flag >> 7 != 0;
   header.gateway = reader.read<std::uint8_t>();
   header.endpoint = read_radio_node_id(reader);
   frame.time_to_due = reader.read<std::int16_t>() * 1ms;
@@ -109,7 +114,7 @@ DataFrame read_data_frame(ByteReader& reader) {
     // Leaves room in the frame for the relays that have yet to add themselves.
     reader.require(reader.get_remaining_size() <= kMaxRoutedPayloadBytes && header.route.size() <= kMaxHopCount);
   }
-  reader.require(header.kind <= PacketKind::kSequenceRequest && header.detour_count <= kMaxDetourCount);
+  reader.require(header.kind <= PacketKind::kSequenceRequest && header.priority <= Priority::kEssential);
   frame.payload = reader.read_remaining();
   return frame;
 }

@@ -14,7 +14,7 @@
 
 namespace ridgeline {
 
-inline constexpr std::uint8_t kRadioFormatVersion = 1;
+inline constexpr std::uint8_t kRadioFormatVersion = 2;
 // A data frame's header and tag, without a route.
 inline constexpr std::size_t kDataFrameOverheadBytes = 23;
 inline constexpr std::size_t kMaxPacketPayloadBytes = kMaxFrameBytes - kDataFrameOverheadBytes;
@@ -23,18 +23,33 @@ inline constexpr std::size_t kMaxHopCount = 96;
 inline constexpr std::size_t kMaxRoutedPayloadBytes = kMaxPacketPayloadBytes - 1 - 3 * (kMaxHopCount + 1);
 inline constexpr std::size_t kMaxAdvertisedRoutes = 4;
 inline constexpr std::size_t kAckWindowSize = 256;
-inline constexpr std::uint8_t kMaxDetourCount = 3;
+inline constexpr std::uint8_t kMaxDetourCount = 7;
 inline constexpr std::uint32_t kInfiniteDistance = 0xFFFFFF;
 
-enum class PacketKind : std::uint8_t { kVideo, kBackfill, kStatus, kFeedback, kTelemetry, kSequenceRequest };
+// A drop notice's payload: a symbol's header, and enough of its data to make the digest unique.
+inline constexpr std::size_t kDropNoticeBytes = 19;
+
+// A kDropNotice is the first bytes of a video packet that a congested relay has dropped.
+enum class PacketKind : std::uint8_t {
+  kVideo,
+  kBackfill,
+  kDropNotice,
+  kStatus,
+  kFeedback,
+  kTelemetry,
+  kSequenceRequest
+};
 
 // A status records the relays that it crosses, and feedback follows that record in reverse.
 constexpr bool carries_route(PacketKind kind) { return kind == PacketKind::kStatus || kind == PacketKind::kFeedback; }
 
+// Decides which video a congested relay drops first. kEssential is the keyframe that every camera gets through.
+enum class Priority : std::uint8_t { kNormal, kWatched, kEssential };
+
 // The part of a packet that relays read and update.
 struct PacketHeader {
   PacketKind kind = PacketKind::kVideo;
-  bool is_watched = false;
+  Priority priority = Priority::kNormal;
   // Set by a relay that is dropping packets or has a long queue.
   bool is_congested = false;
   // Hops taken that made no progress.
@@ -54,6 +69,8 @@ struct RouteAdvertisement {
   std::uint32_t sequence = 0;
   std::uint32_t distance_m = kInfiniteDistance;
   float price = 0;
+  // The gateway is a neighbor of the advertising node.
+  bool is_last_hop = false;
 };
 
 // A node's complete routing and congestion state, carried by every beacon and ack.

@@ -10,6 +10,7 @@ namespace ridgeline {
 
 struct LinkTelemetry {
   NodeId neighbor;
+  // 0 if the link has gone down.
   double reception_rate = 0;
   // Share of the relay's forwarded frames that took this link.
   double traffic_share = 0;

@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 
 #include "camera/admission_controller.h"
+#include "camera/backfill_scheduler.h"
+#include "camera/link_retry_planner.h"
 
 namespace ridgeline {
 namespace {
@@ -16,7 +18,7 @@ int count_admitted_blocks(double price, bool is_watched) {
   for (int index = 0; index < kGopCount * kBlocksPerGop; ++index) {
     const bool is_keyframe = index % kBlocksPerGop == 0;
     const bool is_admitted =
-        controller.admit(MonotonicTime{100s} + index * 200ms, {is_keyframe, is_watched, price, 50'000, 1s});
+        controller.admit(MonotonicTime{100s} + index * 200ms, {is_keyframe, is_watched, price, 50'000, 1s}).has_value();
     EXPECT_TRUE(!is_admitted || is_keyframe || was_admitted) << "block " << index << " follows a shed block";
     was_admitted = is_admitted;
     admitted_count += is_admitted ? 1 : 0;
@@ -42,6 +44,49 @@ TEST(AdmissionControllerTest, ShedsLongerGopTailsAsThePriceRises) {
 
 TEST(AdmissionControllerTest, AdmitsOneKeyframeEveryFiveSecondsAtAnyPrice) {
   EXPECT_EQ(count_admitted_blocks(1000, false), kGopCount / 5);
+}
+
+TEST(LinkRetryPlannerTest, SpareRepairFallsTowardTheGopTailAndEndsUnderLoad) {
+  const auto get_send_ratio = [](double price, double dependent_share, const Switches& switches = {}) {
+    return LinkRetryPlanner::make_plan(switches, price, dependent_share).send_ratio;
+  };
+  EXPECT_GT(get_send_ratio(0, 1), get_send_ratio(0, 0.1));
+  EXPECT_GT(get_send_ratio(0, 0.1), 1);
+  EXPECT_EQ(get_send_ratio(20, 1), 1);
+  EXPECT_EQ(get_send_ratio(0, 1, {.has_spare_repair = false}), 1);
+}
+
+TEST(LinkRetryPlannerTest, BlocksLengthenAtOnceAndShortenGradually) {
+  double price = LinkRetryPlanner::hold_price(0, 50, 200ms);
+  Duration duration = LinkRetryPlanner::make_plan({}, price, 1).block_duration;
+  EXPECT_EQ(duration, 400ms);
+  for (int count = 0; count < 20; ++count) {
+    price = LinkRetryPlanner::hold_price(price, 0, duration);
+    const Duration previous = std::exchange(duration, LinkRetryPlanner::make_plan({}, price, 1).block_duration);
+    EXPECT_GT(duration, previous * 9 / 10);
+  }
+  EXPECT_EQ(duration, 200ms);
+}
+
+// Returns how many 50 kB blocks of a 200 kB/s camera are backfilled in 20 s.
+int count_backfilled_blocks(double price, bool is_saving, bool is_connected = true) {
+  BackfillScheduler scheduler;
+  int count = 0;
+  for (MonotonicTime now{100s}; now < MonotonicTime{120s}; now += 10ms) {
+    if (is_saving) scheduler.record_saved(now);
+    if (!scheduler.poll(now, price, is_connected)) continue;
+    scheduler.record_sent(now, 50'000, price, 200'000);
+    ++count;
+  }
+  return count;
+}
+
+TEST(BackfillSchedulerTest, UsesOnlySpareAirtimeAndProbesWhileNothingIsSaved) {
+  EXPECT_EQ(count_backfilled_blocks(0, true), 80);
+  EXPECT_EQ(count_backfilled_blocks(3.5, true), 40);
+  EXPECT_EQ(count_backfilled_blocks(7, true), 0);
+  EXPECT_EQ(count_backfilled_blocks(0, false), 4);
+  EXPECT_EQ(count_backfilled_blocks(0, true, false), 0);
 }
 
 }  // namespace

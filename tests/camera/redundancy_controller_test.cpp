@@ -114,9 +114,11 @@ TEST(RedundancyControllerTest, TheTotalLossSwitchLetsCongestionRaiseTheSendRatio
 
 TEST(RedundancyControllerTest, WithLinkRetriesOnlyPersistentLossCounts) {
   FeedbackLoop loop({.link_retry_limit = -1});
-  EXPECT_EQ(loop.send_blocks(3, 0.5).send_ratio, 1);
+  const double clean_ratio = loop.send_blocks(1, 0).send_ratio;
+  EXPECT_LT(clean_ratio, 1.1);
+  EXPECT_EQ(loop.send_blocks(3, 0.5).send_ratio, clean_ratio);
   EXPECT_GT(loop.send_blocks(200, 0.5).send_ratio, 2);
-  EXPECT_EQ(loop.send_blocks(200, 0).send_ratio, 1);
+  EXPECT_EQ(loop.send_blocks(200, 0).send_ratio, clean_ratio);
 }
 
 TEST(RedundancyControllerTest, IgnoresMissingRepeatedAndUnknownReports) {

@@ -147,9 +147,7 @@ class EndToEndDemand : public ::testing::Test {
     run_for(kWarmup);
   }
 
-  void run_for(Duration duration) {
-    for (const Duration end = cluster_->get_time() + duration; cluster_->get_time() < end;) cluster_->run_step();
-  }
+  void run_for(Duration duration) { cluster_->run_until(cluster_->get_time() + duration); }
 
   template <typename NodeType, typename Action>
   void call_node(NodeId id, const Action& action) {

@@ -1,6 +1,10 @@
 #include <gtest/gtest.h>
 
+#include <bit>
+
+#include "mesh/congestion_price.h"
 #include "mesh/duplicate_filter.h"
+#include "mesh/link_sender.h"
 #include "mesh/packet_queue.h"
 #include "mesh/receive_window.h"
 
@@ -15,9 +19,9 @@ PacketPointer make_packet(PacketHeader header, Duration time_to_due) {
 }
 
 TEST(PacketQueueTest, OrdersControlThenVideoByDueTimeThenBackfill) {
-  const std::vector<PacketPointer> expected = {make_packet({.kind = PacketKind::kStatus}, 200ms),
-                                               make_packet({.is_watched = true}, 110ms), make_packet({}, 100ms),
-                                               make_packet({}, 1s), make_packet({.kind = PacketKind::kBackfill}, 0ms)};
+  const std::vector<PacketPointer> expected = {
+      make_packet({.kind = PacketKind::kStatus}, 200ms), make_packet({.priority = Priority::kWatched}, 110ms),
+      make_packet({}, 100ms), make_packet({}, 1s), make_packet({.kind = PacketKind::kBackfill}, 0ms)};
   PacketQueue queue;
   for (const std::size_t index : {4, 2, 3, 0, 1}) queue.push(kNow, expected[index], kRate);
   for (const PacketPointer& packet : expected) EXPECT_EQ(queue.pop(0), packet);
@@ -48,6 +52,54 @@ TEST(PacketQueueTest, FullQueueDropsFromTheSourceThatExceedsItsShare) {
   EXPECT_EQ(queue.pop(0), other);
 }
 
+TEST(PacketQueueTest, LimitsTheDelayByPriorityAndLateness) {
+  const auto get_max_delay = [](PacketHeader header, Duration time_to_due) {
+    return PacketQueue::get_max_delay(kNow, *make_packet(std::move(header), time_to_due));
+  };
+  EXPECT_LT(get_max_delay({.priority = Priority::kWatched}, -1ms), get_max_delay({}, 1ms));
+  EXPECT_LT(get_max_delay({}, 1ms), get_max_delay({.priority = Priority::kWatched}, 1ms));
+  EXPECT_EQ(get_max_delay({.priority = Priority::kEssential}, -1ms), Duration::max());
+  EXPECT_EQ(get_max_delay({.kind = PacketKind::kStatus}, -1ms), Duration::max());
+}
+
+TEST(CongestionPriceTest, RisesFasterWithDropsAndFallsSoonAfterTheLoadEnds) {
+  const auto run_for = [](CongestionPrice& price, MonotonicTime& now, Duration duration, Duration busy,
+                          Duration dropped) {
+    for (const MonotonicTime end_time = now + duration; now < end_time;) {
+      price.add_busy_time(busy);
+      price.add_dropped_time(dropped);
+      price.update(now += 50ms, 0ms);
+    }
+    return price.get_price();
+  };
+  std::array<MonotonicTime, 2> times{kNow, kNow};
+  CongestionPrice saturated(kNow);
+  CongestionPrice dropping(kNow);
+  const double saturated_price = run_for(saturated, times[0], 10s, 50ms, 0ms);
+  EXPECT_GT(saturated_price, 5);
+  EXPECT_GT(run_for(dropping, times[1], 10s, 50ms, 25ms), saturated_price + 20);
+  EXPECT_LT(run_for(dropping, times[1], 2s, 5ms, 0ms), 1);
+}
+
+// Sends eight frames, and returns the sender's silence after an ack with `received` bits.
+Duration get_silence_after_ack(unsigned received) {
+  LinkSender sender(0);
+  AckRequest request;
+  for (int count = 0; count < 8; ++count) request = sender.record_transmission(kNow, make_packet({}, 200ms));
+  LinkEstimator estimator;
+  std::vector<PacketPointer> unacked;
+  sender.handle_ack(kNow + 5ms, {request, received}, estimator, unacked);
+  EXPECT_EQ(unacked.size(), 8U - std::popcount(received));
+  return sender.get_silence(kNow + 30ms);
+}
+
+TEST(LinkSenderTest, StaysSilentWhileAcksShowAFade) {
+  EXPECT_GT(get_silence_after_ack(0b0000'0001), 0us);
+  EXPECT_EQ(get_silence_after_ack(0b0000'0111), 0us);
+  // Only a probe can have caused this ack, and it arrived.
+  EXPECT_EQ(get_silence_after_ack(0b0000'0000), 0us);
+}
+
 DataFrame make_frame(std::uint8_t hop_count, std::uint8_t detour_count = 0) {
   return {.header = {.detour_count = detour_count, .hop_count = hop_count}, .digest = 0x123456789ABCDEF0};
 }
@@ -72,8 +124,8 @@ TEST(DuplicateFilterTest, PassesAReturningPacketAndAnIndexCollision) {
 
 TEST(ReceiveWindowTest, RecordsLossAndReorderingAcrossSequenceWraparound) {
   ReceiveWindow window;
-  window.record({60'000, 1}, false);
-  for (const std::uint16_t sequence : {65534, 2, 65535}) window.record({sequence, 5}, true);
+  window.record(kNow, {60'000, 1}, false);
+  for (const std::uint16_t sequence : {65534, 2, 65535}) window.record(kNow, {sequence, 5}, true);
   EXPECT_TRUE(window.is_ack_pending());
   const AckFrame ack = window.take_ack({});
   EXPECT_EQ(ack.range.sequence, 2);
@@ -83,16 +135,28 @@ TEST(ReceiveWindowTest, RecordsLossAndReorderingAcrossSequenceWraparound) {
 
 TEST(ReceiveWindowTest, ProbeNeitherSetsNorClearsABit) {
   ReceiveWindow window;
-  window.record({10, 1}, true);
-  window.record({10, 1}, false);
-  window.record({11, 2}, false);
+  window.record(kNow, {10, 1}, true);
+  window.record(kNow, {10, 1}, false);
+  window.record(kNow, {11, 2}, false);
   EXPECT_EQ(window.take_ack({}).received, 0b10);
+}
+
+TEST(ReceiveWindowTest, RequestsAckCopiesOnlyWhileItsAcksAreLost) {
+  ReceiveWindow window;
+  window.record(kNow, {10, 1}, true);
+  window.record(kNow + 5ms, {11, 2}, true);
+  EXPECT_FALSE(window.take_copy_request(kNow + 5ms));
+  window.record(kNow + 12ms, {11, 2}, false);
+  EXPECT_TRUE(window.take_copy_request(kNow + 12ms));
+  EXPECT_FALSE(window.take_copy_request(kNow + 13ms));
+  window.record(kNow + 30ms, {12, 1}, true);
+  EXPECT_FALSE(window.take_copy_request(kNow + 30ms));
 }
 
 TEST(ReceiveWindowTest, SenderRestartClearsTheWindow) {
   ReceiveWindow window;
-  window.record({1000, 1}, true);
-  window.record({900, 1}, false);
+  window.record(kNow, {1000, 1}, true);
+  window.record(kNow, {900, 1}, false);
   const AckFrame ack = window.take_ack({});
   EXPECT_EQ(ack.range.sequence, 900);
   EXPECT_TRUE(ack.received.none());

@@ -34,9 +34,9 @@ class RelayTest : public testing::Test {
 
   void receive_at_gateway(ByteView frame) {
     const FrameBody body = gateway_codec.decode(frame).value().body;
-    if (const auto* const probe = std::get_if<ProbeFrame>(&body)) window.record(probe->request, false);
+    if (const auto* const probe = std::get_if<ProbeFrame>(&body)) window.record(now, probe->request, false);
     if (const auto* const data = std::get_if<DataFrame>(&body)) {
-      window.record(data->request, true);
+      window.record(now, data->request, true);
       if (data->header.endpoint == kCamera) {
         forwarded_payloads.push_back(copy_bytes(data->payload));
         forwarded_header = data->header;

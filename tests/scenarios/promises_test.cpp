@@ -29,11 +29,17 @@ TEST(Determinism, TheOutputsDependOnTheSeedAndNotOnTheThreadCount) {
 TEST(Delivery, CarriesAndSavesAllVideoOverLossyLinks) {
   const ScenarioRun run(kSmallValley);
   EXPECT_NEAR(run.get_figure("/captured_mbit_s"), 6 * 0.4, 0.15);
-  EXPECT_NEAR(run.get_figure("/link_loss/realized"), run.get_figure("/link_loss/mean"), 0.08);
+  EXPECT_GE(run.get_figure("/link_loss/realized"), run.get_figure("/link_loss/mean") - 0.08);
   EXPECT_GE(run.get_figure("/hop_count/min"), 3);
   EXPECT_GE(run.get_figure("/on_time_ratio"), 0.99);
   EXPECT_GE(run.get_figure("/watched_viewable_ratio"), 0.97);
   EXPECT_EQ(run.get_figure("/saved_ratio"), 1);
+}
+
+// Nodes send ack copies and probes into fades, so realized loss matches the mean only if fades are too short to detect.
+TEST(Delivery, RealizedLossMatchesTheMeanWithoutLongFades) {
+  const ScenarioRun run(kSmallValley, {"radio.burst_ms=[0.1,0.1]"});
+  EXPECT_NEAR(run.get_figure("/link_loss/realized"), run.get_figure("/link_loss/mean"), 0.08);
 }
 
 TEST(BitExactness, HoldsWhenManyFramesAreCorruptedOrDuplicated) {

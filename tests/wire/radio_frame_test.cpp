@@ -37,12 +37,12 @@ class RadioFrameTest : public testing::Test {
 
 TEST_F(RadioFrameTest, DataFrameRoundTrips) {
   const std::vector<NodeId> route = {{Role::kRelay, 9}, {Role::kRelay, 70'000}};
-  const DataFrame frame = round_trip_frame(
-      make_data_frame({PacketKind::kFeedback, true, true, kMaxDetourCount, 17, 254, kSender, route}, payload));
+  const DataFrame frame = round_trip_frame(make_data_frame(
+      {PacketKind::kFeedback, Priority::kEssential, true, kMaxDetourCount, 17, 254, kSender, route}, payload));
   EXPECT_EQ(frame.request.sequence, 65535);
   EXPECT_EQ(frame.request.span, 256);
   EXPECT_EQ(frame.header.kind, PacketKind::kFeedback);
-  EXPECT_TRUE(frame.header.is_watched);
+  EXPECT_EQ(frame.header.priority, Priority::kEssential);
   EXPECT_TRUE(frame.header.is_congested);
   EXPECT_EQ(frame.header.detour_count, kMaxDetourCount);
   EXPECT_EQ(frame.header.hop_count, 17);
@@ -109,7 +109,7 @@ TEST_F(RadioFrameTest, RejectsWrongKeyWrongReceiverAndOwnFrames) {
 TEST_F(RadioFrameTest, RejectsAuthenticFramesWithFieldsOutOfRange) {
   for (const PacketHeader& header :
        std::vector<PacketHeader>{{.kind = static_cast<PacketKind>(7)},
-                                 {.detour_count = kMaxDetourCount + 1},
+                                 {.priority = static_cast<Priority>(3)},
                                  {.endpoint = {Role::kArchive, 0}},
                                  {.kind = PacketKind::kStatus, .route = std::vector<NodeId>(kMaxHopCount + 1)}}) {
     EXPECT_FALSE(decoder.decode(encoder.encode(kReceiver, make_data_frame(header, payload))));

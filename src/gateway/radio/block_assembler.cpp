@@ -37,9 +37,14 @@ BlockAssembler::Result BlockAssembler::add_symbol(MonotonicTime now, const Symbo
   if (symbol.id >= assembly.is_received.size()) assembly.is_received.resize(symbol.id + 1);
   if (assembly.is_received[symbol.id]) return {Outcome::kDuplicate};
   assembly.is_received[symbol.id] = true;
-  assembly.is_congested |= is_congested;
+  assembly.is_congested |= is_congested || symbol.block == last_congested_block_;
   if (!assembly.decoder || !assembly.decoder->add_symbol(symbol.id, symbol.sealed_size, symbol.data)) return {};
   return {Outcome::kAdded, std::exchange(assembly.decoder, std::nullopt)->take_block()};
+}
+
+void BlockAssembler::mark_congested(BlockId block) {
+  last_congested_block_ = block;
+  for (Assembly& assembly : assemblies_) assembly.is_congested |= assembly.block == block;
 }
 
 void BlockAssembler::mark_verified(BlockId block) {

@@ -23,6 +23,9 @@ class BlockAssembler {
   };
   Result add_symbol(MonotonicTime now, const Symbol& symbol, bool is_congested);
 
+  // A queue has dropped a symbol of this live block.
+  void mark_congested(BlockId block);
+
   struct Summary {
     BlockId block;
     ReceptionReport report;
@@ -50,6 +53,8 @@ class BlockAssembler {
   // Oldest first.
   std::vector<Assembly> assemblies_;
   BlockId last_expired_block_;
+  // A drop notice can arrive before its block's first symbol.
+  std::optional<BlockId> last_congested_block_;
 };
 
 }  // namespace ridgeline

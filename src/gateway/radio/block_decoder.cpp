@@ -23,7 +23,12 @@ void BlockDecoder::set_camera_keys(const std::map<CameraId, Key>& camera_keys) {
 
 void BlockDecoder::add_symbol(MonotonicTime now, const DataFrame& frame) {
   const PacketHeader& header = frame.header;
-  const Arrival arrival{now, header.endpoint.index, header.hop_count, header.is_congested, frame.payload.size()};
+  const Arrival arrival{now,
+                        header.endpoint.index,
+                        header.hop_count,
+                        header.is_congested,
+                        header.kind == PacketKind::kDropNotice,
+                        frame.payload.size()};
   if (!run_in_background_) {
     if (!worker_.add_symbol(arrival, frame.payload)) ++worker_.counters.rejected_count;
     report_results(now);
@@ -94,6 +99,10 @@ bool BlockDecoder::Worker::add_symbol(const Arrival& arrival, ByteView payload) 
   const std::optional<Symbol> symbol = decode_symbol(payload);
   if (entry == cameras.end() || !symbol) return false;
   auto& [key, assembler] = entry->second;
+  if (arrival.is_drop_notice) {
+    assembler.mark_congested(symbol->block);
+    return true;
+  }
   BlockAssembler::Result result = assembler.add_symbol(arrival.time, *symbol, arrival.is_congested);
   if (result.outcome == BlockAssembler::Outcome::kRejected) return false;
   const bool is_duplicate = result.outcome == BlockAssembler::Outcome::kDuplicate;

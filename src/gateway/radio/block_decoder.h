@@ -27,7 +27,7 @@ class BlockDecoder {
   ~BlockDecoder() { wait_for_batch(); }
 
   void set_camera_keys(const std::map<CameraId, Key>& camera_keys);
-  // `frame` is a video or backfill packet from a camera.
+  // `frame` is a video packet, a backfill packet or a drop notice from a camera.
   void add_symbol(MonotonicTime now, const DataFrame& frame);
   // Returns when to call again.
   MonotonicTime poll(MonotonicTime now);
@@ -41,6 +41,7 @@ class BlockDecoder {
     CameraId camera = 0;
     std::size_t hop_count = 0;
     bool is_congested = false;
+    bool is_drop_notice = false;
     std::size_t payload_size = 0;
   };
   struct Batch {

@@ -85,7 +85,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
       if (is_valid) listener_.handle_relay_telemetry(now, *telemetry);
     } else if (camera && header.kind == PacketKind::kStatus) {
       is_valid = handle_status(now, *camera, frame);
-    } else if (camera && header.kind <= PacketKind::kBackfill) {
+    } else if (camera && header.kind <= PacketKind::kDropNotice) {
       decoder_.add_symbol(now, frame);
       is_valid = true;
     }

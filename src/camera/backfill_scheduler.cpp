@@ -1,0 +1,34 @@
+#include "camera/backfill_scheduler.h"
+
+#include <algorithm>
+
+namespace ridgeline {
+namespace {
+
+constexpr Duration kRecheckInterval = 100ms;
+// Backfill runs at the video's rate, or at least this, times the spare share.
+constexpr double kMinBytesPerSecond = 100'000;
+constexpr double kMaxPrice = 7;
+constexpr double kMinSpareShare = 0.1;
+// While nothing is being saved, backfill only probes for the archive's return.
+constexpr Duration kProbeInterval = 5s;
+
+double compute_spare_share(double price) { return 1 - price / kMaxPrice; }
+
+}  // namespace
+
+bool BackfillScheduler::poll(MonotonicTime now, double price, bool is_connected) {
+  if (now < deadline_) return false;
+  deadline_ = now + kRecheckInterval;
+  return is_connected && compute_spare_share(price) >= kMinSpareShare &&
+         (now - save_time_ < kSaveTimeout || now - send_time_ >= kProbeInterval);
+}
+
+void BackfillScheduler::record_sent(MonotonicTime now, std::size_t sent_bytes, double price,
+                                    double video_bytes_per_second) {
+  const double bytes_per_second = compute_spare_share(price) * std::max(video_bytes_per_second, kMinBytesPerSecond);
+  deadline_ = now + from_seconds(static_cast<double>(sent_bytes) / bytes_per_second);
+  send_time_ = now;
+}
+
+}  // namespace ridgeline

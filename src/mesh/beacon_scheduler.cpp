@@ -1,0 +1,91 @@
+#include "mesh/beacon_scheduler.h"
+
+#include <algorithm>
+
+namespace ridgeline {
+namespace {
+
+constexpr Duration kTriggerDelay = 6ms;
+constexpr Duration kMinInterval = 30ms;
+constexpr Duration kFirstRepeatInterval = 40ms;
+constexpr Duration kMaxInterval = 5s;
+
+constexpr std::uint32_t kAnnouncedDistanceChangeM = 400;
+constexpr float kAnnouncedPriceChange = 2;
+constexpr Duration kPriceInterval = 250ms;
+
+// A node without a route solicits at 1 / kInverseSolicitationBackoff of the time that it has lacked one.
+constexpr Duration kMinSolicitationInterval = 150ms;
+constexpr Duration kMaxSolicitationInterval = 2s;
+constexpr int kInverseSolicitationBackoff = 100;
+constexpr Duration kGatewayIdleTimeout = 150ms;
+constexpr Duration kGatewaySolicitationInterval = 50ms;
+constexpr Duration kRadioFailureTimeout = 350ms;
+
+}  // namespace
+
+BeaconScheduler::BeaconScheduler(Role role, MonotonicTime now, std::uint64_t random_seed)
+    : role_(role), random_(random_seed) {
+  trigger(now);
+}
+
+Duration BeaconScheduler::add_jitter(Duration duration) {
+  return std::chrono::duration_cast<Duration>(duration * random_.draw_uniform(0.75, 1.25));
+}
+
+void BeaconScheduler::trigger(MonotonicTime now) {
+  interval_ = kFirstRepeatInterval;
+  deadline_ = std::min(deadline_, std::max(now + add_jitter(kTriggerDelay), beacon_time_ + kMinInterval));
+}
+
+void BeaconScheduler::request(MonotonicTime now, Duration min_interval) {
+  deadline_ = std::min(deadline_, std::max(now + kTriggerDelay, beacon_time_ + min_interval));
+}
+
+void BeaconScheduler::answer_solicitation(MonotonicTime now) { request(now, kMinSolicitationInterval); }
+
+void BeaconScheduler::announce_changes(MonotonicTime now, const RoutingTable::Routes& routes) {
+  if (role_ == Role::kCamera) return;
+  const auto has_same_price = [](const Route& left, const Route& right) {
+    return std::abs(left.price - right.price) < kAnnouncedPriceChange;
+  };
+  if (!has_same_topology(routes, announced_routes_, kAnnouncedDistanceChangeM)) {
+    trigger(now);
+  } else if (!std::ranges::equal(routes, announced_routes_, has_same_price)) {
+    request(now, kPriceInterval);
+  }
+}
+
+bool BeaconScheduler::poll(MonotonicTime now, bool has_route) {
+  const bool is_gateway = role_ == Role::kGateway;
+  if (is_gateway ? now - reception_time_ < kGatewayIdleTimeout : has_route) {
+    soliciting_since_ = kNever;
+    // Nothing is routed through a camera.
+    if (role_ == Role::kCamera) deadline_ = kNever;
+  } else {
+    soliciting_since_ = std::min(soliciting_since_, now);
+    request(now, is_gateway ? kGatewaySolicitationInterval
+                            : std::clamp<Duration>((now - soliciting_since_) / kInverseSolicitationBackoff,
+                                                   kMinSolicitationInterval, kMaxSolicitationInterval));
+  }
+  return now >= deadline_;
+}
+
+void BeaconScheduler::record_beacon(MonotonicTime now, const RoutingTable::Routes& routes) {
+  announced_routes_ = routes;
+  beacon_time_ = now;
+  deadline_ = now + add_jitter(interval_);
+  interval_ = std::min(interval_ * 3, kMaxInterval);
+}
+
+MonotonicTime BeaconScheduler::get_deadline(MonotonicTime now) const {
+  // The next solicitation is requested by the poll that follows this beacon.
+  if (is_soliciting()) return beacon_time_ == now ? std::min(deadline_, now + kGatewaySolicitationInterval) : deadline_;
+  return role_ == Role::kGateway ? std::min(deadline_, reception_time_ + kGatewayIdleTimeout) : deadline_;
+}
+
+bool BeaconScheduler::is_radio_working(MonotonicTime now) const {
+  return !is_soliciting() || reception_time_ >= soliciting_since_ || now - soliciting_since_ < kRadioFailureTimeout;
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,49 @@
+#include "mesh/congestion_price.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace ridgeline {
+namespace {
+
+constexpr double kSmoothingSeconds = 0.28;
+constexpr double kMaxLoad = 1.1;
+
+constexpr double kProportionalGain = 5;
+constexpr double kProportionalQueueSeconds = 0.4;
+
+constexpr double kTargetLoad = 0.95;
+constexpr double kGainPerSecond = 3;
+constexpr double kIntegralQueueSeconds = 2;
+constexpr double kDroppedLoadWeight = 2;
+constexpr double kMaxOfferedLoad = 4;
+constexpr double kMaxIntegral = 80;
+// Below kUnwindLoad the integral falls in proportion to its size, so that shedding ends soon after an overload does.
+constexpr double kUnwindLoad = 0.35;
+constexpr double kUnwindGain = 5;
+
+}  // namespace
+
+void CongestionPrice::update(MonotonicTime now, Duration queue_delay) {
+  const double elapsed_s = to_seconds(now - std::exchange(update_time_, now));
+  const auto take_share = [&](std::chrono::nanoseconds& duration) {
+    return std::chrono::duration<double>(std::exchange(duration, {})).count() / elapsed_s;
+  };
+  const double smoothing = 1 - std::exp(-elapsed_s / kSmoothingSeconds);
+  utilization_ += smoothing * (std::min(kMaxLoad, take_share(busy_time_)) - utilization_);
+  dropped_load_ += smoothing * (take_share(dropped_time_) - dropped_load_);
+  queue_delay_s_ += smoothing * (to_seconds(queue_delay) - queue_delay_s_);
+
+  const double offered_load = std::min(
+      kMaxOfferedLoad, utilization_ + queue_delay_s_ / kIntegralQueueSeconds + kDroppedLoadWeight * dropped_load_);
+  const double gain = kGainPerSecond * (1 + kUnwindGain * integral_ * std::max(0.0, kUnwindLoad - offered_load));
+  integral_ = std::clamp(integral_ + gain * (offered_load - kTargetLoad) * elapsed_s, 0.0, kMaxIntegral);
+}
+
+double CongestionPrice::get_price() const {
+  const double load = std::min(kMaxLoad, utilization_ + queue_delay_s_ / kProportionalQueueSeconds);
+  return kProportionalGain * load * load * load + integral_;
+}
+
+}  // namespace ridgeline
