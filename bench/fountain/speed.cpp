@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include <chrono>
+#include <ctime>
 
 #include "fountain/tables.h"
 #include "fountain/workloads.h"
@@ -17,14 +18,21 @@ struct Timing {
   double decode_us;
 };
 
+// Unlike wall time, it leaves out the time in which other processes had the core.
+std::chrono::nanoseconds read_cpu_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds{time.tv_sec} + std::chrono::nanoseconds{time.tv_nsec};
+}
+
 double measure_call_us(const std::function<void()>& function) {
-  const auto start = std::chrono::steady_clock::now();
+  const auto start = read_cpu_time();
   std::chrono::duration<double, std::micro> elapsed{};
   std::size_t call_count = 0;
   // Doubling keeps the cost of reading the clock out of sub-microsecond results.
   for (std::size_t target_count = 1; elapsed < kMinRoundDuration; target_count *= 2) {
     for (; call_count < target_count; ++call_count) function();
-    elapsed = std::chrono::steady_clock::now() - start;
+    elapsed = read_cpu_time() - start;
   }
   return elapsed.count() / call_count;
 }
