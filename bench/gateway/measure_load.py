@@ -11,9 +11,9 @@ from collections import Counter
 from pathlib import Path
 
 SCENARIO_PATH = Path(__file__).with_name("load.toml")
-HEADER = ("| cameras | viewers | HTTP threads | protocol | decoder | HTTP | other | PSS, MiB | on time | saved "
+HEADER = ("| cameras | viewers | HTTP threads | protocol | decoder | wired | HTTP | PSS, MiB | on time | saved "
           "| p99, ms |")
-THREAD_GROUPS = ("protocol", "decoder", "http", "other")
+THREAD_GROUPS = ("protocol", "decoder", "wired", "http")
 
 
 def find_gateway(parent_pid: int) -> Path:
@@ -25,11 +25,11 @@ def find_gateway(parent_pid: int) -> Path:
 
 
 def read_cpu_nanoseconds(process_directory: Path) -> Counter[str]:
-    """Returns the CPU time of each of THREAD_GROUPS."""
+    """Returns the CPU time by thread name."""
     nanoseconds: Counter[str] = Counter()
     for task in (process_directory / "task").iterdir():
         name = "protocol" if task.name == process_directory.name else (task / "comm").read_text().strip()
-        nanoseconds[name if name in THREAD_GROUPS else "other"] += int((task / "schedstat").read_text().split()[0])
+        nanoseconds[name] += int((task / "schedstat").read_text().split()[0])
     return nanoseconds
 
 
