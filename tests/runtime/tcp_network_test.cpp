@@ -66,7 +66,7 @@ TEST_P(TcpNetworkTest, CarriesMessagesOfEverySizeInBothDirections) {
       EXPECT_TRUE(std::ranges::equal(receiver->node.messages[index].body.view(), expected[index].body.view())) << index;
     }
   }
-  EXPECT_EQ(client.network.get_backlog_bytes(kArchive), 0);
+  EXPECT_TRUE(run_until([&] { return client.network.get_backlog_bytes(kArchive) == 0; }));
 }
 
 TEST_P(TcpNetworkTest, RedialsAfterThePeerDisconnects) {
@@ -115,6 +115,19 @@ TEST_P(TcpNetworkTest, DisconnectsPeerWhoseBacklogExceedsTheLimit) {
   }
   ASSERT_TRUE(run_until([&] { return client.node.events.size() >= 2; }));
   EXPECT_EQ(client.node.events[1], "-archive:1");
+}
+
+TEST_P(TcpNetworkTest, StopsReadingWhileTheNodeIsBusy) {
+  Endpoint client = make_client();
+  connect_client(client);
+  const SharedBytes body{Bytes(std::size_t{1} << 20)};
+  constexpr std::size_t kMessageCount = 200;
+  for (std::size_t index = 0; index < kMessageCount; ++index) client.network.send(kArchive, {{}, body});
+  const auto has_sent = [&] { return client.network.get_backlog_bytes(kArchive) < kMessageCount * body.size(); };
+  ASSERT_TRUE(repeat_until([&] { io_context.poll_one(); }, has_sent));
+  std::this_thread::sleep_for(500ms);
+  EXPECT_GT(client.network.get_backlog_bytes(kArchive), kMessageCount / 2 * body.size());
+  EXPECT_TRUE(run_until([&] { return server.node.messages.size() == kMessageCount; }));
 }
 
 TEST_P(TcpNetworkTest, IsolationDropsMessagesSilentlyAndThenResetsTheConnection) {

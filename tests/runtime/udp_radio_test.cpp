@@ -148,6 +148,28 @@ TEST_F(EmulatedRadioTest, HoldsFrameUntilItsArrivalTime) {
   EXPECT_EQ(get_metric(emulated_receiver, "radio_frames_late_total"), 0);
 }
 
+TEST_F(EmulatedRadioTest, FramesThatShareDatagramsKeepTheirOwnArrivalTimes) {
+  // More than one datagram holds. Frame i arrives at 1012 + 10 i ms.
+  const MonotonicTime now = sender_clock.get_node_clock().to_monotonic(1s);
+  std::vector<Bytes> expected;
+  for (int index = 0; index < 60; ++index) {
+    emulated_sender.send(now, kReceiverId, expected.emplace_back(make_pattern(1250 - kFrameOverheadBytes, index)));
+  }
+  emulated_sender.flush(now);
+  ASSERT_TRUE(receive_frames(emulated_receiver, 4, to_receiver_time(1045ms)));
+  EXPECT_EQ(node.frames.size(), 4);
+  ASSERT_TRUE(receive_frames(emulated_receiver, expected.size(), to_receiver_time(2s)));
+  EXPECT_EQ(node.frames, expected);
+}
+
+TEST_F(EmulatedRadioTest, ClockStepMovesOnlyTheWallClock) {
+  const MonotonicTime now = to_receiver_time(1s);
+  const UtcTime utc = receiver_clock.get_utc(now);
+  control.get_slots()[1].set_faults({.clock_offset = -1h});
+  EXPECT_EQ(receiver_clock.get_utc(now), utc - 1h);
+  EXPECT_EQ(receiver_clock.to_testbed_time(now), 1s);
+}
+
 TEST_F(EmulatedRadioTest, IsolationOfEitherEndDropsFramesAndLatenessIsCounted) {
   for (NodeSlot& slot : control.get_slots()) {
     slot.set_faults({.is_radio_isolated = true});

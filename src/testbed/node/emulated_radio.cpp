@@ -8,7 +8,7 @@
 namespace ridgeline {
 namespace {
 
-constexpr std::size_t kMaxSpareBufferCount = 8;
+constexpr std::size_t kMinSpareBufferLimit = 8;
 // No emulator produces this many; the limit only guards against stray datagrams.
 constexpr std::size_t kMaxHeldDatagramCount = 1 << 16;
 constexpr std::size_t kFramePrefixBytes = sizeof(Duration) + sizeof(std::uint16_t);
@@ -32,7 +32,8 @@ Bytes EmulatedRadio::take_spare_buffer() {
 }
 
 void EmulatedRadio::recycle_buffer(Bytes bytes) {
-  if (spare_buffers_.size() < kMaxSpareBufferCount) spare_buffers_.push_back(std::move(bytes));
+  if (spare_buffers_.size() < std::max(kMinSpareBufferLimit, held_datagrams_.size()))
+    spare_buffers_.push_back(std::move(bytes));
 }
 
 void EmulatedRadio::deliver_frame(std::size_t link_index, Duration arrival_time, ByteView frame) {
