@@ -37,7 +37,7 @@ Coordinator::Coordinator(boost::asio::io_context& io_context, const RunPlan& pla
       interval_end_(plan.scenario.duration > 0us ? plan.scenario.get_interval_end() : Duration::max()) {
   check_host_capacity(plan);
   if (hosts_.size() > 1) channel_.emplace(io_context, plan, static_cast<HostChannel::Listener&>(*this));
-  agent_.start_processes();
+  agent_.reconcile_processes();
 }
 
 bool Coordinator::poll() {

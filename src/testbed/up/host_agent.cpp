@@ -72,16 +72,19 @@ void HostAgent::record_past_fault(const FaultOrder& order) {
   if (order.action == Action::kFocus) ++control_.get_header().focus_version;
 }
 
-void HostAgent::start_processes() {
+void HostAgent::reconcile_processes() {
+  // Signaled first, so that they stop together and exit in parallel.
+  for (const Process& process : processes_) {
+    if (process.child && !should_run(process)) process.child->send_signal(SIGKILL);
+  }
   for (Process& process : processes_) reconcile_process(process);
 }
 
 void HostAgent::apply_fault(const FaultOrder& order) {
   record_past_fault(order);
+  reconcile_processes();
   for (Process& process : processes_) {
-    if (!order.faults.contains(process.slot)) continue;
-    reconcile_process(process);
-    apply_disk_action(process, order);
+    if (order.faults.contains(process.slot)) apply_disk_action(process, order);
   }
 }
 
@@ -97,18 +100,19 @@ void HostAgent::apply_disk_action(Process& process, const FaultOrder& order) {
   if (order.action == Action::kRollback) files_.restore_snapshot(process.id, order.event_index);
 }
 
-void HostAgent::reconcile_process(Process& process) {
-  NodeSlot& slot = get_slot(process);
-  const NodeFaults faults = slot.get_faults();
+bool HostAgent::should_run(const Process& process) const {
   // With cameras running, a read-back over a slow network would never reach the end of the footage.
   const RunPhase last_phase = process.id.role == Role::kCamera ? RunPhase::kDraining : RunPhase::kReadingBack;
   const RunPhase first_phase = process.is_read_back ? RunPhase::kReadingBack : RunPhase::kLoading;
-  const bool should_run = !faults.is_down && !process.is_finished && phase_ >= first_phase && phase_ <= last_phase;
-  if (process.child && !should_run) {
-    process.child->send_signal(SIGKILL);
-    retire_process(process);
-  }
-  if (!process.child && should_run) {
+  return !get_slot(process).get_faults().is_down && !process.is_finished && phase_ >= first_phase &&
+         phase_ <= last_phase;
+}
+
+void HostAgent::reconcile_process(Process& process) {
+  NodeSlot& slot = get_slot(process);
+  const NodeFaults faults = slot.get_faults();
+  if (process.child && !should_run(process)) retire_process(process);
+  if (!process.child && should_run(process)) {
     slot.state = NodeSlot::State::kLoading;
     process.child.emplace(files_.make_command(process.slot), log_.get(), control_.get_descriptor());
     process.is_paused = false;
@@ -149,14 +153,9 @@ void HostAgent::enter_phase(RunPhase phase) {
       baseline_busy_core_seconds_ = read_busy_core_seconds();
     }
     if (phase_ == RunPhase::kReadingBack) sample_memory(processes_.size());
-    if (phase_ == RunPhase::kCollecting) {
-      // A crash in the last moment still fails the run.
-      poll();
-      for (const Process& process : processes_) {
-        if (process.child) process.child->send_signal(SIGKILL);
-      }
-    }
-    if (phase_ >= RunPhase::kReadingBack) start_processes();
+    // A crash in the last moment still fails the run.
+    if (phase_ == RunPhase::kCollecting) poll();
+    if (phase_ >= RunPhase::kReadingBack) reconcile_processes();
   }
 }
 

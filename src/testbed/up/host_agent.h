@@ -19,10 +19,11 @@ class HostAgent {
   // Kills every process, and removes the nodes' files unless the options keep them.
   ~HostAgent();
 
-  // For the faults that preceded this start of the agent. Call it before start_processes().
+  // For the faults that preceded this start of the agent. Call it before reconcile_processes().
   void record_past_fault(const FaultOrder& order);
-  // The processes load their configuration, and then wait for ControlBlock::announce_start().
-  void start_processes();
+  // Starts and kills processes as the faults and the phase require. New ones load their configuration, and then wait
+  // for ControlBlock::announce_start().
+  void reconcile_processes();
   void apply_fault(const FaultOrder& order);
   // Ignores a phase that is not later than the current one.
   void enter_phase(RunPhase phase);
@@ -44,7 +45,8 @@ class HostAgent {
   };
 
   [[nodiscard]] NodeSlot& get_slot(const Process& process) const { return control_.get_slots()[process.slot]; }
-  // Starts, kills, stops or continues the process.
+  [[nodiscard]] bool should_run(const Process& process) const;
+  // Starts, stops or continues the process, or waits for it if it was killed.
   void reconcile_process(Process& process);
   // Waits for the process, keeps its counters, and returns how it ended.
   std::string retire_process(Process& process);

@@ -44,7 +44,7 @@ void Member::join_run() {
   // A host that rejoins already holds much of the disk space that it needs.
   if (orders_->phase == RunPhase::kLoading) check_host_capacity(plan_);
   for (const FaultOrder& order : std::exchange(orders_->faults, {})) agent_->record_past_fault(order);
-  agent_->start_processes();
+  agent_->reconcile_processes();
 }
 
 void Member::follow_orders() {
