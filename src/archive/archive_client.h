@@ -59,7 +59,7 @@ struct ArchiveHealth {
   NodeId node;
   // Connected and answering heartbeats. If false, the other fields are out of date.
   bool is_reachable = false;
-  // False after a failed write or sync, until one succeeds.
+  // False after a failed write or sync, until one succeeds, and while compaction is far behind.
   bool is_writable = false;
   // Has reconciled with every other archive node since its boot and since it last found damage.
   bool is_reconciled = false;

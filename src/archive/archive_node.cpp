@@ -106,7 +106,7 @@ class ArchiveNode final : public Node {
       handle_corrupt_index(now, error);
       return;
     } catch (const std::system_error& error) {
-      environment_.report_error(error);
+      environment_.report_error(now, error);
       reopen_time_ = now + kReopenDelay;
       return;
     }
@@ -129,7 +129,7 @@ class ArchiveNode final : public Node {
   }
 
   void handle_corrupt_index(MonotonicTime now, const CorruptIndexError& error) {
-    environment_.report_error(error);
+    environment_.report_error(now, error);
     ++environment_.counters.index_resets;
     reopen_time_ = std::exchange(is_index_corrupt_, true) ? now + kReopenDelay : now;
   }

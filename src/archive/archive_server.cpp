@@ -8,7 +8,8 @@ namespace ridgeline::archive {
 namespace {
 
 constexpr Duration kErrorRetryDelay = 500ms;
-constexpr std::size_t kMaxUncommittedBytes = std::size_t{128} << 20;
+constexpr Duration kErrorLogInterval = 10s;
+constexpr std::uint64_t kMaxUncommittedBytes = std::uint64_t{128} << 20;
 constexpr std::size_t kLargeInputBytes = std::size_t{256} << 10;
 constexpr std::size_t kLargeCommitBytes = std::size_t{16} << 20;
 constexpr std::size_t kMaxPendingAcks = 32768;
@@ -24,10 +25,11 @@ void ArchiveServer::Environment::reset_connection(MonotonicTime now, NodeId peer
   }
 }
 
-void ArchiveServer::Environment::report_error(const std::exception& error) {
+void ArchiveServer::Environment::report_error(MonotonicTime now, const std::exception& error) {
   ++counters.io_errors;
-  if (std::exchange(last_error, error.what()) != error.what())
-    spdlog::error("{}: {}", to_string(context.id), last_error);
+  if (now < next_log_time) return;
+  next_log_time = now + kErrorLogInterval;
+  spdlog::error("{}: {}", to_string(context.id), error.what());
 }
 
 ArchiveServer::ArchiveServer(MonotonicTime now, Environment& environment, bool is_index_discarded)
@@ -42,7 +44,7 @@ bool ArchiveServer::try_io(MonotonicTime now, const std::function<void()>& opera
     operation();
     return true;
   } catch (const std::system_error& error) {
-    environment_.report_error(error);
+    environment_.report_error(now, error);
     if (error.code() == std::errc::no_space_on_device || error.code().value() == EDQUOT) storage_.handle_disk_full(now);
     return false;
   }
@@ -133,7 +135,8 @@ bool ArchiveServer::store_block(MonotonicTime now, NodeId gateway, const StoreRe
   if (key.camera > kMaxNodeIndex || key.number == kEndBlockNumber) return false;
   SegmentLog& log = storage_.get_log();
   const bool is_intact = is_media_intact(media.view(), request.checksum);
-  if (!is_intact || !is_writable_ || log.get_uncommitted_bytes() >= kMaxUncommittedBytes ||
+  if (!is_intact || !is_writable() ||
+      log.get_uncommitted_bytes() >= std::min(kMaxUncommittedBytes, log.get_limits().size_bytes) ||
       pending_acks_[gateway].size() >= kMaxPendingAcks) {
     ++environment_.counters.rejected_blocks;
     send_message(gateway, StoreReply{.rejected = {key}});
@@ -186,9 +189,9 @@ MonotonicTime ArchiveServer::get_commit_deadline() {
 
 void ArchiveServer::commit_blocks(MonotonicTime now) {
   std::vector<BlockKey> keys;
-  is_writable_ = try_io(now, [&] { keys = storage_.commit_blocks(now); });
-  next_commit_time_ = now + (is_writable_ ? environment_.config.commit_interval : kErrorRetryDelay);
-  if (!is_writable_) return;
+  can_commit_ = try_io(now, [&] { keys = storage_.commit_blocks(now); });
+  next_commit_time_ = now + (can_commit_ ? environment_.config.commit_interval : kErrorRetryDelay);
+  if (!can_commit_) return;
 
   uncommitted_bytes_at_last_poll_ = 0;
   ++environment_.counters.commits;
@@ -227,7 +230,7 @@ MonotonicTime ArchiveServer::run_background_work(MonotonicTime now) {
 }
 
 Pong ArchiveServer::get_status(MonotonicTime now) const {
-  return {.is_writable = is_writable_,
+  return {.is_writable = is_writable(),
           .is_reconciled = reconciler_.is_reconciled_with_all(),
           .is_retention_shortened = storage_.is_retention_shortened(),
           .used_bytes = environment_.files.get_used_bytes(),

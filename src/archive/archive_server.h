@@ -29,11 +29,11 @@ class ArchiveServer {
     ArchiveLinks links;
     std::set<NodeId> gateways;
     Counters counters;
-    std::string last_error;
+    MonotonicTime next_log_time = kDistantPast;
 
     // Makes the peer repeat whatever it had outstanding.
     void reset_connection(MonotonicTime now, NodeId peer);
-    void report_error(const std::exception& error);
+    void report_error(MonotonicTime now, const std::exception& error);
   };
 
   // Throws std::system_error if the storage cannot be opened.
@@ -54,6 +54,7 @@ class ArchiveServer {
   bool dispatch_peer_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message);
   bool store_block(MonotonicTime now, NodeId gateway, const StoreRequest& request);
 
+  [[nodiscard]] bool is_writable() const { return can_commit_ && !storage_.get_log().is_backlog_full(); }
   [[nodiscard]] MonotonicTime get_commit_deadline();
   bool predict_waiting_input();
   void commit_blocks(MonotonicTime now);
@@ -73,7 +74,7 @@ class ArchiveServer {
   MonotonicTime next_commit_time_ = kDistantPast;
   MonotonicTime maintenance_retry_time_ = kDistantPast;
   std::size_t uncommitted_bytes_at_last_poll_ = 0;
-  bool is_writable_ = true;
+  bool can_commit_ = true;
   bool is_background_turn_ = false;
 };
 

@@ -68,7 +68,12 @@ FileNumber DataFiles::allocate_file(FileKind kind, StorageTime now) {
 void DataFiles::append_and_sync(FileNumber number, std::span<const SharedBytes> pieces) {
   const bool is_new = get_size(number) == 0;
   File& file = open_file(number);
-  file.append(pieces);
+  try {
+    file.append(pieces);
+  } catch (const std::system_error&) {
+    set_size(number, file.get_size());
+    throw;
+  }
   set_size(number, file.get_size());
   file.sync();
   if (is_new) file_system_.sync_directory();

@@ -9,6 +9,8 @@ constexpr Duration kDiskFullGracePeriod = 30s;
 // A failing write is retried more often than this.
 constexpr Duration kMaxDiskFullErrorGap = 2s;
 
+std::uint64_t subtract_saturating(std::uint64_t value, std::uint64_t amount) { return value - std::min(value, amount); }
+
 }  // namespace
 
 StorageTime Retention::poll(StorageTime now) {
@@ -45,8 +47,10 @@ void Retention::handle_disk_full(StorageTime now) {
   if (!is_shortened_ && now - first_disk_full_time_ < kDiskFullGracePeriod) return;
   const std::uint64_t used_bytes = files_.get_used_bytes();
   peak_bytes_ = std::max(peak_bytes_, used_bytes);
-  disk_full_target_bytes_ =
-      std::max(used_bytes - std::min(used_bytes, 2 * limits_.segment_bytes), peak_bytes_ / 10 * 9);
+  // The last commit can double a segment's size, and compaction needs room for a copy of that beside a retried commit.
+  const std::uint64_t max_deleted_bytes = std::max(peak_bytes_ / 10, 4 * limits_.segment_bytes);
+  disk_full_target_bytes_ = std::max(subtract_saturating(used_bytes, 2 * limits_.segment_bytes),
+                                     subtract_saturating(peak_bytes_, max_deleted_bytes));
 }
 
 }  // namespace ridgeline::archive

@@ -20,7 +20,7 @@ class Retention {
   // Deletes at most one file. Returns when to call again if nothing is written meanwhile.
   StorageTime poll(StorageTime now);
   // Frees room for two segments. The cause may be transient or another program, so deletion starts only once the errors
-  // have persisted, and stops at 90% of the peak size.
+  // have persisted, and stops a tenth or four segments below the peak size, whichever is more.
   void handle_disk_full(StorageTime now);
 
   // Whether the last file deleted was younger than `max_age`.

@@ -7,6 +7,7 @@ namespace {
 
 // Bounds the memory of one segment's entries when blocks are small.
 constexpr std::size_t kMaxSegmentBlocks = 200'000;
+constexpr std::uint64_t kMaxBacklogSegments = 3;
 
 }  // namespace
 
@@ -61,8 +62,14 @@ std::vector<BlockKey> SegmentLog::commit_blocks(StorageTime now) {
   }
   try {
     files_.append_and_sync(*active_segment_, pieces);
-  } catch (...) {
+  } catch (const std::system_error&) {
+    const bool has_blocks = active_block_count_ > 0;
     seal_active_segment();
+    // On a full disk, each retry would leave another file, and take the space that compaction needs to remove them.
+    if (!has_blocks) {
+      files_.remove_file(sealed_segments_.back());
+      sealed_segments_.pop_back();
+    }
     throw;
   }
 
@@ -96,6 +103,13 @@ void SegmentLog::seal_active_segment() {
 void SegmentLog::remove_oldest_sealed_segment() {
   files_.remove_file(sealed_segments_.front());
   sealed_segments_.pop_front();
+}
+
+bool SegmentLog::is_backlog_full() const {
+  std::uint64_t size_bytes = 0;
+  for (const FileNumber number : sealed_segments_) size_bytes += files_.get_size(number);
+  return size_bytes >= kMaxBacklogSegments * limits_.size_bytes ||
+         blocks_.size() >= (kMaxBacklogSegments + 1) * kMaxSegmentBlocks;
 }
 
 bool SegmentLog::is_recovered(const StoredBlock& block) const {

@@ -45,6 +45,9 @@ class SegmentLog {
   [[nodiscard]] const std::deque<FileNumber>& get_sealed_segments() const { return sealed_segments_; }
   [[nodiscard]] bool has_uncommitted_blocks() const { return !uncommitted_keys_.empty(); }
   [[nodiscard]] std::size_t get_uncommitted_bytes() const { return uncommitted_bytes_; }
+  // Whether compaction is so far behind that new blocks must wait. Segments cannot be deleted, so without this limit
+  // they could fill the disk and leave compaction no room.
+  [[nodiscard]] bool is_backlog_full() const;
   // Whether an earlier boot wrote `block` to a segment, so that it may never have been synced.
   [[nodiscard]] bool is_recovered(const StoredBlock& block) const;
   // The latest time found in the files at boot.

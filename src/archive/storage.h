@@ -22,6 +22,7 @@ class Storage {
 
   [[nodiscard]] StorageTime get_time(MonotonicTime now) const { return StorageTime{now - clock_origin_}; }
   SegmentLog& get_log() { return log_; }
+  [[nodiscard]] const SegmentLog& get_log() const { return log_; }
   ExtentIndex& get_index() { return index_; }
   BlockStore& get_store() { return store_; }
   [[nodiscard]] bool is_index_complete() const { return !rebuilder_.has_work(); }

@@ -10,14 +10,13 @@ namespace {
 
 constexpr GatewayId kGatewayCount = 2;
 
-// Adds read errors to a file system.
+// Adds read errors and a capacity to a file system.
 class FailingFileSystem final : public FileSystem {
  public:
-  FailingFileSystem(FileSystem& inner, int& failing_read_count)
-      : inner_(inner), failing_read_count_(failing_read_count) {}
+  FailingFileSystem(SimulatedFileSystem& inner, DiskLimits& limits) : inner_(inner), limits_(limits) {}
 
   std::unique_ptr<File> open_file(const std::string& name) override {
-    return std::make_unique<FailingFile>(inner_.open_file(name), failing_read_count_);
+    return std::make_unique<FailingFile>(inner_.open_file(name), *this);
   }
   std::vector<std::string> list_files() override { return inner_.list_files(); }
   void rename_file(const std::string& from, const std::string& to) override { inner_.rename_file(from, to); }
@@ -26,22 +25,32 @@ class FailingFileSystem final : public FileSystem {
 
  private:
   struct FailingFile final : File {
-    FailingFile(std::unique_ptr<File> file, int& count) : inner(std::move(file)), failing_read_count(count) {}
-    void append(std::span<const SharedBytes> pieces) override { inner->append(pieces); }
+    FailingFile(std::unique_ptr<File> file, FailingFileSystem& file_system)
+        : inner(std::move(file)), owner(file_system) {}
+    void append(std::span<const SharedBytes> pieces) override {
+      if (!owner.limits_.capacity_bytes) return inner->append(pieces);
+      for (const SharedBytes& piece : pieces) {
+        const std::uint64_t free_bytes = *owner.limits_.capacity_bytes - owner.inner_.get_used_bytes();
+        const SharedBytes prefix = piece.slice(0, std::min(piece.size(), free_bytes));
+        inner->append({&prefix, 1});
+        if (prefix.size() < piece.size())
+          throw std::system_error(std::make_error_code(std::errc::no_space_on_device), "append");
+      }
+    }
     SharedBytes read(std::uint64_t offset, std::size_t size_bytes) override {
-      if (failing_read_count == 0) return inner->read(offset, size_bytes);
-      --failing_read_count;
+      if (owner.limits_.failing_read_count == 0) return inner->read(offset, size_bytes);
+      --owner.limits_.failing_read_count;
       throw std::system_error(std::make_error_code(std::errc::io_error), "read");
     }
     void sync() override { inner->sync(); }
     [[nodiscard]] std::uint64_t get_size() const override { return inner->get_size(); }
 
     std::unique_ptr<File> inner;
-    int& failing_read_count;
+    FailingFileSystem& owner;
   };
 
-  FileSystem& inner_;
-  int& failing_read_count_;
+  SimulatedFileSystem& inner_;
+  DiskLimits& limits_;
 };
 
 double find_metric(const Node& node, std::string_view name) {
@@ -83,7 +92,7 @@ ArchiveCluster::ArchiveCluster(ArchiveConfig config, std::uint64_t seed, Archive
   client_config_.archive_count = config.archive_count;
   const auto make_host = [&](NodeId id) {
     auto host = std::make_unique<Host>(Host{id, &fabric_.add_endpoint(id), config, SimulatedFileSystem(random_())});
-    host->file_system = std::make_unique<FailingFileSystem>(host->disk, host->failing_read_count);
+    host->file_system = std::make_unique<FailingFileSystem>(host->disk, host->limits);
     return host;
   };
   for (std::uint32_t node = 0; node < config.archive_count; ++node) {

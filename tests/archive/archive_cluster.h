@@ -32,6 +32,11 @@ struct DiskCopy {
   RecordEntry entry;
 };
 
+struct DiskLimits {
+  int failing_read_count = 0;
+  std::optional<std::uint64_t> capacity_bytes;
+};
+
 struct ReadResult {
   std::vector<std::uint32_t> sequences;
   std::vector<Block> blocks;
@@ -63,7 +68,10 @@ class ArchiveCluster final : private Observer, private ArchiveClient::Listener {
   // Applies to the node's next boot.
   ArchiveConfig& get_config(std::uint32_t node) { return archives_[node]->config; }
   // Makes the node's next `count` reads fail with EIO.
-  void fail_reads(std::uint32_t node, int count) { archives_[node]->failing_read_count = count; }
+  void fail_reads(std::uint32_t node, int count) { archives_[node]->limits.failing_read_count = count; }
+  void set_disk_capacity(std::uint32_t node, std::uint64_t size_bytes) {
+    archives_[node]->limits.capacity_bytes = size_bytes;
+  }
   [[nodiscard]] double get_metric(std::uint32_t node, std::string_view name) const;
   [[nodiscard]] double get_client_metric(std::string_view name) const;
 
@@ -88,7 +96,7 @@ class ArchiveCluster final : private Observer, private ArchiveClient::Listener {
     WiredEndpoint* endpoint = nullptr;
     ArchiveConfig config;
     SimulatedFileSystem disk;
-    int failing_read_count = 0;
+    DiskLimits limits;
     std::unique_ptr<FileSystem> file_system;
     std::unique_ptr<Node> node;
     MonotonicTime deadline;

@@ -139,5 +139,30 @@ TEST(ArchiveRetention, PersistentlyFullDiskDeletesOldestFilesButNotAllOfThem) {
   expect_newest_blocks(result.sequences, 1001);
 }
 
+TEST(ArchiveRetention, KeepsRecordingOnADiskThatIsTooSmallForTheRetentionPeriod) {
+  constexpr std::uint64_t kSegmentBytes = 100'000;
+  ArchiveCluster cluster({.archive_count = 1, .segment_bytes = kSegmentBytes}, 1,
+                         {.max_queue_bytes = kSegmentBytes / 2});
+  cluster.set_disk_capacity(0, 16 * kSegmentBytes);
+  std::size_t peak_file_count = 0;
+  cluster.step_hook = [&] { peak_file_count = std::max(peak_file_count, cluster.get_disk(0).list_files().size()); };
+  // Ten times the disk.
+  cluster.store_blocks(0, 0, 15'000, 20ms);
+  cluster.run_for(5s);
+  EXPECT_LE(peak_file_count, 30);
+  EXPECT_GE(cluster.saved_counts.size(), 12'000);
+  EXPECT_THAT(cluster.read_blocks({.first_block = {kEpoch, 14'000}}).sequences, SizeIs(testing::Gt(950)));
+  EXPECT_EQ(cluster.get_metric(0, "archive_retention_shortened"), 1);
+}
+
+TEST(ArchiveRetention, BurstOnAFullDiskLeavesRoomForCompaction) {
+  constexpr std::uint64_t kSegmentBytes = 100'000;
+  ArchiveCluster cluster({.archive_count = 1, .segment_bytes = kSegmentBytes});
+  cluster.set_disk_capacity(0, 16 * kSegmentBytes);
+  // The gateway queues three times the disk before the node starts to delete.
+  cluster.store_blocks(0, 0, 6000, 5ms);
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.saved_counts.size() == 6000; }, 120s));
+}
+
 }  // namespace
 }  // namespace ridgeline::archive
