@@ -60,14 +60,19 @@ std::optional<std::string> run_campaign_seed(std::uint64_t seed, const std::file
   const Scenario scenario = load_scenario(scenario_path);
   const nlohmann::ordered_json report = run_simulation(scenario, {output_directory, 1});
 
-  const CheckResult result = check_history(output_directory);
+  CheckResult result = check_history(output_directory);
+  // Without retries, weather loses over half of a route's symbols. That is a gap although no relay has failed.
+  const bool has_retries = scenario.protocol.link_retry_limit != 0;
+  if (!has_retries && std::ranges::count(scenario.events, Action::kWeather, &Event::action) > 0) {
+    result.verdicts[4] = {Verdict::Status::kNotApplicable, "weather without link retries"};
+  }
   if (!result.is_passed()) return format_check_result(result);
   if (const double drop_count = report["frame_drops"]["hop_limit"]; drop_count > 0) {
     return fmt::format("{} frames reached the hop limit, so a route had a loop\n", drop_count);
   }
   // A system that saves nothing would keep promise 3.
   if (report["saved_ratio"] == 0) return "no block was saved\n";
-  if (scenario.drain < kRecoveryDrain || scenario.protocol.link_retry_limit == 0) return std::nullopt;
+  if (scenario.drain < kRecoveryDrain || !has_retries) return std::nullopt;
   return check_recovery(analysis::read_history(output_directory));
 }
 

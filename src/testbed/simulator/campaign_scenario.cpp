@@ -21,8 +21,12 @@ class ScenarioGenerator {
     append_map();
     append_workload();
     for (int count = draw_integer(1, 4); count > 0; --count) append_mesh_fault();
+    if (seed % 20 == 7) {
+      append_epoch_loss();
+      return;
+    }
     for (int count = draw_integer(0, 3); count > 0; --count) append_camera_fault();
-    seed % 20 == 7 ? append_epoch_loss() : append_wired_faults();
+    append_wired_faults();
   }
 
   std::string take_text() { return std::move(text_); }
@@ -164,7 +168,7 @@ class ScenarioGenerator {
   }
 
   // The cameras and gateways forget the epochs and the clocks go back, so only the archive can order the next boots.
-  // It must therefore be reachable, which rules out other wired faults.
+  // It must therefore be reachable and know the latest epochs, which rules out other wired faults and earlier reboots.
   void append_epoch_loss() {
     const double start_s = random_.draw_uniform(0, kDurationS - 4);
     append_event(choose({"wipe", "rollback"}), "all_cameras", start_s, 1);
