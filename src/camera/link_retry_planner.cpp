@@ -1,12 +1,15 @@
 #include "camera/link_retry_planner.h"
 
 #include <algorithm>
-#include <bit>
+#include <cmath>
 
 namespace ridgeline {
 namespace {
 
-constexpr int kMinLossyBlocksOf32 = 12;
+// Loss becomes persistent after 2.4 s in which every block has some, and stops being so at a lower share.
+constexpr double kLossyShareTimeConstantSeconds = 5;
+constexpr double kEnterLossyShare = 0.38;
+constexpr double kLeaveLossyShare = 0.2;
 // As the price goes from kIdlePrice to kLoadedPrice, blocks grow to kLoadedBlockDuration and spare repair ends.
 constexpr double kIdlePrice = 4;
 constexpr double kLoadedPrice = 8;
@@ -19,9 +22,11 @@ constexpr double kSpareRepairRatio = 0.07;
 
 }  // namespace
 
-void LinkRetryPlanner::record_loss(double loss) { lossy_history_ = lossy_history_ << 1 | (loss > 0 ? 1 : 0); }
-
-bool LinkRetryPlanner::is_loss_persistent() const { return std::popcount(lossy_history_) >= kMinLossyBlocksOf32; }
+void LinkRetryPlanner::record_block(bool has_loss, Duration duration) {
+  lossy_share_ =
+      std::lerp(has_loss ? 1.0 : 0.0, lossy_share_, std::exp(-to_seconds(duration) / kLossyShareTimeConstantSeconds));
+  is_loss_persistent_ = lossy_share_ > (is_loss_persistent_ ? kLeaveLossyShare : kEnterLossyShare);
+}
 
 double LinkRetryPlanner::hold_price(double held_price, double price, Duration elapsed) {
   return std::max(std::min(price, kLoadedPrice), held_price - kPriceDecayPerSecond * to_seconds(elapsed));

@@ -8,10 +8,10 @@ namespace ridgeline {
 // Plans blocks for a route whose link retries repair the radio's loss.
 class LinkRetryPlanner {
  public:
-  void record_loss(double loss);
+  void record_block(bool has_loss, Duration duration);
   // With link retries, loss is normally a failed relay, and is over before a report of it arrives. It counts only if it
   // persists.
-  [[nodiscard]] bool is_loss_persistent() const;
+  [[nodiscard]] bool is_loss_persistent() const { return is_loss_persistent_; }
 
   // The price to plan with, `elapsed` after it was `held_price`. It falls slowly, because a block that is much shorter
   // than its predecessor overtakes it.
@@ -21,8 +21,9 @@ class LinkRetryPlanner {
   [[nodiscard]] static CodingPlan make_plan(const Switches& switches, double price, double dependent_share);
 
  private:
-  // One bit per recent report, set if the block lost a symbol.
-  std::uint32_t lossy_history_ = 0;
+  // The share of recent video whose block lost a symbol.
+  double lossy_share_ = 0;
+  bool is_loss_persistent_ = false;
 };
 
 }  // namespace ridgeline

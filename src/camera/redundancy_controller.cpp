@@ -13,16 +13,16 @@ struct Schedule {
   Duration block_duration;
   Duration window;
 };
-// The longest leaves 600 ms of the live deadline for the route, on which relays hold frames during fades.
-constexpr std::array<Schedule, 3> kSchedules{{{200ms, 400ms}, {400ms, 800ms}, {667ms, 1400ms}}};
+// The longer leaves 800 ms of the live deadline for the route, on which relays hold frames during fades.
+constexpr std::array<Schedule, 2> kSchedules{{{400ms, 700ms}, {667ms, 1200ms}}};
 // The send ratio that one more second of window must save.
 constexpr double kSendRatioPerSecond = 0.25;
 // A shorter block can overtake its predecessor, so a change of schedule must save this much more.
 constexpr double kScheduleChangeCost = 0.03;
 
 // About 0.1% of blocks then fail, a tenth of what promise 4 allows (docs/loss-sweep.md).
-constexpr double kDeviationCount = 3.4;
-constexpr double kKeyframeDeviationCount = 3.55;
+constexpr double kDeviationCount = 3.5;
+constexpr double kKeyframeDeviationCount = 3.65;
 constexpr double kMaxSendRatio = 8;
 // Protects a block that is far smaller than planned.
 constexpr int kExtraSymbolCount = 1;
@@ -61,7 +61,7 @@ void RedundancyController::handle_report(const ReceptionReport& report) {
   is_congested_ = report.is_congested && switches_.redundancy == Switches::Redundancy::kRadioLoss;
   if (is_congested_) return add_congested_sample(sample);
 
-  link_retry_planner_.record_loss(1 - static_cast<double>(sample.received_count) / sample.sent_count);
+  link_retry_planner_.record_block(sample.received_count < sample.sent_count, sample.plan.block_duration);
   if (has_link_retries_ && !link_retry_planner_.is_loss_persistent()) sample.received_count = sample.sent_count;
   estimator_.add_sample(sample);
 }

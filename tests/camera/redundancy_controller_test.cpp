@@ -49,7 +49,7 @@ TEST(RedundancyControllerTest, StartsSafeAndThenSpendsLittleOnACleanRoute) {
   EXPECT_LT(FeedbackLoop().send_blocks(30, 0).send_ratio, 1.25);
   const CodingPlan plan = FeedbackLoop().send_blocks(600, 0);
   EXPECT_LT(plan.send_ratio, 1.15);
-  EXPECT_EQ(plan.block_duration, 200ms);
+  EXPECT_EQ(plan.block_duration, 400ms);
 }
 
 TEST(RedundancyControllerTest, LossAndBurstinessEachRaiseTheSendRatioAndLengthenBlocks) {
@@ -119,6 +119,12 @@ TEST(RedundancyControllerTest, WithLinkRetriesOnlyPersistentLossCounts) {
   EXPECT_EQ(loop.send_blocks(3, 0.5).send_ratio, clean_ratio);
   EXPECT_GT(loop.send_blocks(200, 0.5).send_ratio, 2);
   EXPECT_EQ(loop.send_blocks(200, 0).send_ratio, clean_ratio);
+}
+
+TEST(RedundancyControllerTest, LossPersistsByTimeAndNotByBlockCount) {
+  FeedbackLoop loop({.link_retry_limit = -1, .switches = {{"idle_block_ms", "33"}}});
+  EXPECT_EQ(loop.send_blocks(45, 0.5).pacing_window, 0us);
+  EXPECT_GT(loop.send_blocks(45, 0.5).pacing_window, 0us);
 }
 
 TEST(RedundancyControllerTest, IgnoresMissingRepeatedAndUnknownReports) {
