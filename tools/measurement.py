@@ -144,7 +144,11 @@ def describe_hardware() -> str:
 
 
 def describe_command() -> str:
-    return shlex.join([os.path.relpath(sys.argv[0], ROOT), *sys.argv[1:]])
+    """Omits the options that do not affect a figure."""
+    parser = argparse.ArgumentParser(add_help=False, allow_abbrev=False)
+    for option in ("--jobs", "--output", "--page", "--plot", "--program"):
+        parser.add_argument(option)
+    return shlex.join([os.path.relpath(sys.argv[0], ROOT), *parser.parse_known_args()[1]])
 
 
 def format_table(header: Sequence[str], rows: Iterable[Sequence[str]]) -> str:

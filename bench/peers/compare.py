@@ -1,0 +1,248 @@
+#!/usr/bin/env python3
+"""Runs SRT, RIST and Ridgeline over the same emulated chain in real time, and rewrites the tables in docs/peers.md."""
+
+import argparse
+import itertools
+import json
+import math
+import random
+import shutil
+import socket
+import subprocess
+import sys
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tools"))
+from measurement import (ROOT, Run, add_run_options, build_default_program, describe_command,  # noqa: E402
+                         describe_hardware, execute_run, format_overrides, format_table, parse_file_path,
+                         parse_positive_integer, replace_section)
+
+SCENARIO = ROOT / "scenarios" / "chain_86_percent.toml"
+HOP_COUNT = tomllib.loads(SCENARIO.read_text())["topology"]["hop_count"]
+FRAMES_PER_BLOCK = 6
+DEADLINE_MS = 2000
+TARGET_COMPLETE_RATIO = 0.99
+# 31 settings, 12% apart, which a bisection covers in five runs. The last one leaves the path's delay to the deadline.
+LATENCY_SETTINGS_MS = [round(60 * (1880 / 60) ** (index / 30)) for index in range(31)]
+# The values of protocol.idle_block_ms, from the default down.
+BLOCK_DURATIONS_MS = [200, 133, 100, 67, 33]
+# Below the ephemeral range, so that no client socket takes a port before its listener starts.
+PORTS = itertools.count(random.randrange(10000, 28000))
+
+
+@dataclass(frozen=True)
+class Peer:
+    # The URL scheme.
+    protocol: str
+    name: str
+    # URL parameters for both ends. `{latency}` marks the setting that is searched.
+    parameters: str
+
+    def make_commands(self, latency_ms: int, ports: dict[str, int]) -> list[list[str]]:
+        """Returns the commands of the receiver and the sender."""
+        address = {name: f"127.0.0.1:{port}" for name, port in ports.items()}
+        query = self.parameters.format(latency=latency_ms)
+        if self.protocol == "rist":
+            query += "&session-timeout=60000"
+            return [["ristreceiver", "-S", "0", "-v", "3", "-i", f"rist://@{address['receiver']}?{query}",
+                     "-o", f"udp://{address['output']}"],
+                    ["ristsender", "-S", "0", "-v", "3", "-i", f"udp://@{address['input']}",
+                     "-o", f"rist://{address['chain']}?{query}"]]
+        query += "&peeridletimeo=60000&payloadsize=1316"
+        program = ["srt-live-transmit", "-loglevel:fatal", "-chunk:1316"]
+        return [[*program, f"srt://{address['receiver']}?mode=listener&{query}", f"udp://{address['output']}"],
+                [*program, f"udp://{address['input']}?rcvbuf=4000000", f"srt://{address['chain']}?{query}"]]
+
+
+def make_rist_peer(request_interval_ms: int) -> Peer:
+    # RIST repeats a request once per round trip, so a low `rtt-max` repeats it sooner, at a cost in airtime.
+    return Peer("rist", f"RIST, `rtt-max={request_interval_ms}`", "buffer={latency}&congestion-control=0&"
+                f"max-retries=100&reorder-buffer=1&rtt-min=3&rtt-max={request_interval_ms}")
+
+
+# journal/peers.md lists the settings that these beat.
+SRT = Peer("srt", "SRT", "latency={latency}&retransmitalgo=0")
+SRT_FEC = Peer("srt", "SRT, FEC", SRT.parameters + "&packetfilter=fec,cols:10,rows:5,layout:staircase,arq:always")
+SRT_UNBUFFERED = Peer("srt", "SRT, unbuffered", "tsbpdmode=0&tlpktdrop=0&retransmitalgo=0")
+RAW_PEERS = [SRT, SRT_FEC, SRT_UNBUFFERED, make_rist_peer(20), make_rist_peer(5)]
+RETRY_PEERS = [SRT, SRT_UNBUFFERED, make_rist_peer(5)]
+# By link retry limit. 7 is 802.11's default, and 100 outlasts every fade.
+PEERS = {0: RAW_PEERS, 7: RETRY_PEERS, 100: RETRY_PEERS}
+
+
+@dataclass(frozen=True)
+class Outcome:
+    name: str
+    complete_ratio: float
+    # Over the frames that met the deadline; infinite without any.
+    p99_latency_ms: float
+    # Bytes on the air per video byte and hop.
+    airtime_ratio: float
+
+    def is_complete(self) -> bool:
+        return self.complete_ratio >= TARGET_COMPLETE_RATIO
+
+    def get_rank(self) -> tuple[float, float]:
+        """Lower is better: delivery up to the target, then latency."""
+        return -min(self.complete_ratio, TARGET_COMPLETE_RATIO), self.p99_latency_ms
+
+    def format_figures(self) -> list[str]:
+        latency = f"{self.p99_latency_ms:.0f}" if math.isfinite(self.p99_latency_ms) else "-"
+        return [f"{self.complete_ratio:.1%}", latency, f"{self.airtime_ratio:.2f}"]
+
+
+def make_outcome(name: str, frame_latencies_ms: list[float | None], airtime_bytes: int, video_bytes: int) -> Outcome:
+    """The one definition of the figures, for every transport. A lost frame's latency is None."""
+    latencies = [math.inf if latency is None else latency for latency in frame_latencies_ms]
+    blocks = [latencies[index:index + FRAMES_PER_BLOCK] for index in range(0, len(latencies), FRAMES_PER_BLOCK)]
+    on_time = sorted(latency for latency in latencies if latency <= DEADLINE_MS) or [math.inf]
+    return Outcome(name, sum(max(block) <= DEADLINE_MS for block in blocks) / len(blocks),
+                   on_time[math.ceil(0.99 * len(on_time)) - 1], airtime_bytes / video_bytes / HOP_COUNT)
+
+
+def make_overrides(loss_percent: int, options: argparse.Namespace) -> list[str]:
+    link_loss = 1 - (1 - loss_percent / 100) ** (1 / HOP_COUNT)
+    return [f"radio.loss=[{link_loss}, {link_loss}]", f"duration_s={options.duration_s}", "warmup_s=6", "drain_s=3"]
+
+
+def get_chain_program(options: argparse.Namespace) -> Path:
+    return Path(options.program).with_name("peer_chain")
+
+
+def find_free_port() -> int:
+    while True:
+        with socket.socket(type=socket.SOCK_DGRAM) as probe:
+            try:
+                probe.bind(("127.0.0.1", port := next(PORTS)))
+                return port
+            except OSError:
+                continue
+
+
+def measure_peer(peer: Peer, latency_ms: int, retry_limit: int, loss_percent: int,
+                 options: argparse.Namespace) -> Outcome:
+    ports = {name: find_free_port() for name in ("input", "chain", "receiver", "output")}
+    with ExitStack() as stack:
+        processes = []
+        for command in peer.make_commands(latency_ms, ports):
+            processes.append(stack.enter_context(subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)))
+            stack.callback(processes[-1].kill)
+        report = json.loads(subprocess.check_output(
+            [get_chain_program(options), SCENARIO, f"--retry-limit={retry_limit}",
+             *(f"--{name}-port={port}" for name, port in ports.items()),
+             *format_overrides(make_overrides(loss_percent, options) + options.set)]))
+        for process in processes:
+            if process.poll() is not None:
+                raise RuntimeError(f"{process.args!r} exited early with status {process.returncode}")
+    name = f"{peer.name}, {latency_ms} ms" if "{latency}" in peer.parameters else peer.name
+    outcome = make_outcome(name + (f", {retry_limit} retries" if retry_limit else ""), **report)
+    sys.stderr.write(f"{loss_percent}% loss, {outcome.name}: {', '.join(outcome.format_figures())}\n")
+    return outcome
+
+
+def search_latency(peer: Peer, retry_limit: int, loss_percent: int, options: argparse.Namespace) -> Outcome:
+    """Bisects for the lowest latency setting that delivers the target, and returns the best run."""
+    settings = LATENCY_SETTINGS_MS if "{latency}" in peer.parameters else [0]
+    outcomes = []
+    while settings:
+        middle = len(settings) // 2
+        outcomes.append(measure_peer(peer, settings[middle], retry_limit, loss_percent, options))
+        settings = settings[:middle] if outcomes[-1].is_complete() else settings[middle + 1:]
+    return min(outcomes, key=Outcome.get_rank)
+
+
+def measure_ridgeline(name: str, switch: str, loss_percent: int, options: argparse.Namespace) -> Outcome:
+    overrides = [*make_overrides(loss_percent, options), f"protocol.{switch}"]
+    run = Run(SCENARIO, f"{loss_percent}-{switch}", format_overrides(overrides), "up")
+    result = execute_run(run, options, keeps_history=True)
+    result.require_completion()
+    delivery_times_us = {(event["block"], event["digest"]): event["time_us"]
+                         for event in result.read_events("viewer-0.jsonl", "delivered")}
+    latencies_ms: list[float | None] = []
+    video_bytes = 0
+    for block in result.read_measured_blocks():
+        video_bytes += block["bytes"]
+        delivery_time_us = delivery_times_us.get((block["block"], block["digest"]))
+        for index in range(block["frames"]):
+            capture_time_us = block["capture_us"] + block["duration_us"] * index / block["frames"]
+            latencies_ms.append(None if delivery_time_us is None else (delivery_time_us - capture_time_us) / 1000)
+    result.delete_history()
+    airtime_bytes = result.report["node_counters"]["radio_airtime_bytes_total"]
+    return make_outcome(f"**Ridgeline**, {name}", latencies_ms, airtime_bytes, video_bytes)
+
+
+def measure_ridgeline_modes(loss_percent: int, options: argparse.Namespace) -> dict[str, Outcome]:
+    with ThreadPoolExecutor(2) as executor:
+        no_retries = executor.submit(measure_ridgeline, "no retries", "link_retry_limit=0", loss_percent, options)
+        outcomes = list(executor.map(lambda duration_ms: measure_ridgeline(
+            f"{duration_ms} ms blocks", f"idle_block_ms={duration_ms}", loss_percent, options), BLOCK_DURATIONS_MS))
+    return {"defaults": replace(outcomes[0], name="**Ridgeline**, defaults"),
+            "best block length": min(outcomes, key=Outcome.get_rank), "no retries": no_retries.result()}
+
+
+def format_verdict(ridgeline: Outcome, peer: Outcome) -> str:
+    has_fewer_blocks = ridgeline.complete_ratio < peer.complete_ratio
+    if not (ridgeline.is_complete() and peer.is_complete()):
+        return f"{'**loses**' if has_fewer_blocks else 'wins'} on delivery"
+    ratio = ridgeline.p99_latency_ms / peer.p99_latency_ms
+    verdict = "**loses**" if ratio > 1.1 else "mixed" if has_fewer_blocks else "wins" if ratio < 0.9 else "ties"
+    return f"{ratio:.2f}, {verdict}"
+
+
+def write_tables(ridgeline: dict[int, dict[str, Outcome]], peers: dict[tuple[int, int, Peer], Outcome],
+                 options: argparse.Namespace) -> None:
+    def find_best(loss_percent: int, retry_limit: int, protocols: tuple[str, ...] = ("srt", "rist")) -> Outcome:
+        return min((peers[loss_percent, retry_limit, peer] for peer in PEERS[retry_limit]
+                    if peer.protocol in protocols), key=Outcome.get_rank)
+
+    cases = [(mode, limit) for mode in ("defaults", "best block length") for limit in PEERS] + [("no retries", 0)]
+    replace_section(options.page, "verdicts", format_table(
+        ["Ridgeline with", "best peer with", *(f"{loss}% loss" for loss in options.loss)],
+        ([mode, f"{limit} link retries" if limit else "raw links",
+          *(format_verdict(ridgeline[loss][mode], find_best(loss, limit)) for loss in options.loss)]
+         for mode, limit in cases)))
+
+    rows = []
+    for loss in options.loss:
+        best = [find_best(loss, limit, (protocol,)) for limit in PEERS for protocol in ("srt", "rist")]
+        rows += [["" if index else f"{loss}%", outcome.name, *outcome.format_figures()]
+                 for index, outcome in enumerate([*ridgeline[loss].values(), *best])]
+    table = format_table(["loss", "transport and best setting", "complete blocks", "p99 latency, ms", "airtime"], rows)
+    replace_section(options.page, "figures", f"{table}\n\nCommand: `{describe_command()}`. One run of "
+                    f"{options.duration_s} s per row. Hardware: {describe_hardware()}.")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--loss", type=int, choices=range(100), nargs="+", default=[10, 30, 46, 86], metavar="PERCENT",
+                        help="end-to-end loss of the raw links (default: 10 30 46 86)")
+    parser.add_argument("--duration-s", type=parse_positive_integer, default=40, metavar="N",
+                        help="measured length of each run (default: 40)")
+    parser.add_argument("--page", type=parse_file_path, default=ROOT / "docs" / "peers.md", metavar="FILE",
+                        help="the page to rewrite (default: docs/peers.md)")
+    add_run_options(parser, "peers", default_job_count=None)
+    options = parser.parse_args()
+    if options.program is None:
+        subprocess.run(["bash", "-ec", "source tools/build.sh; install_packages product test; "
+                        "build_target build peer_chain RIDGELINE_BUILD_TESTS:BOOL=ON"], cwd=ROOT, check=True)
+    build_default_program(options)
+    for program in ("srt-live-transmit", "ristsender", str(get_chain_program(options))):
+        if not shutil.which(program):
+            parser.error(f"{program} is missing; run without --program to install and build it")
+
+    peer_cases = [(loss, limit, peer) for loss in options.loss for limit in PEERS for peer in PEERS[limit]]
+    with ThreadPoolExecutor(len(options.loss) + len(peer_cases)) as executor:
+        ridgeline = {loss: executor.submit(measure_ridgeline_modes, loss, options) for loss in options.loss}
+        peers = {(loss, limit, peer): executor.submit(search_latency, peer, limit, loss, options)
+                 for loss, limit, peer in peer_cases}
+    write_tables({case: future.result() for case, future in ridgeline.items()},
+                 {case: future.result() for case, future in peers.items()}, options)
+
+
+if __name__ == "__main__":
+    main()
