@@ -201,6 +201,15 @@ TEST_F(CheckerTest, AllowsLossOfBlocksSavedAfterDrainOrPastRetention) {
   expect_violations({{"saved_lost", 1}});
 }
 
+TEST_F(CheckerTest, AllowsEarlySavedOnlyWithinTheHostsClockError) {
+  set_time(match_block("durable", 0, 2), 20s);
+  set_time(match_block("saved", 0, 2), 20s - 2ms);
+  update_events({{"event", "finished"}}, {{"clock_error_us", 2000}});
+  expect_violations({});
+  update_events({{"event", "finished"}}, {{"clock_error_us", 1999}});
+  expect_violations({{"saved_without_quorum", 1}});
+}
+
 TEST_F(CheckerTest, AllowsLossPastTheQuotaInOrderOfArrival) {
   remove_events(match_block("read_back", 0, 2));
   update_events({{"event", "finished"}}, {{"retention_bytes", (kBlockCount - 3) * 2 * 125'000}});

@@ -128,6 +128,8 @@ struct History {
   // Nor need a block that first became durable before this time, or before the last `retention_bytes` of media did.
   Time retention_start = -kEndOfTime;
   std::optional<std::uint64_t> retention_bytes;
+  // The most by which the clocks of two hosts can have differed. 0 on one host.
+  Duration clock_error{};
 
   // In time order.
   std::vector<Fault> faults;

@@ -220,6 +220,7 @@ class HistoryBuilder {
       history_.drain_end = history_.read_back_start = fields.get<Time>("drain_end_us");
       if (fields.has("retention_start_us")) history_.retention_start = fields.get<Time>("retention_start_us");
       if (fields.has("retention_bytes")) history_.retention_bytes = fields.get<std::uint64_t>("retention_bytes");
+      if (fields.has("clock_error_us")) history_.clock_error = fields.get<Time>("clock_error_us");
     }
   }
 

@@ -202,7 +202,7 @@ class CameraChecker {
       }
     }
     if (!block.saved_time) return;
-    if (*block.saved_time < find_quorum_time(block)) {
+    if (*block.saved_time + history_.clock_error < find_quorum_time(block)) {
       add(Violation::kSavedWithoutQuorum, *block.saved_time,
           "block {} was saved before it was durable on two archive nodes", block.number);
     }

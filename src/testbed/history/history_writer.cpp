@@ -75,11 +75,13 @@ void HistoryWriter::write_fault(Duration time, std::string_view action, std::spa
   Line("fault", time).add_string("action", action).add_array("nodes", names).add("undo", is_undo).write_to(file_);
 }
 
-void HistoryWriter::write_finished(Duration time, Duration drain_end, const RetentionBounds& retention) {
+void HistoryWriter::write_finished(Duration time, Duration drain_end, const RetentionBounds& retention,
+                                   Duration clock_error) {
   Line line("finished", time);
   line.add("drain_end_us", drain_end.count());
   if (retention.start) line.add("retention_start_us", retention.start->count());
   if (retention.size_bytes) line.add("retention_bytes", *retention.size_bytes);
+  if (clock_error > 0us) line.add("clock_error_us", clock_error.count());
   line.write_to(file_);
 }
 

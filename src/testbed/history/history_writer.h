@@ -59,7 +59,8 @@ class HistoryWriter {
   // Write a fault before it is applied, and its undo before the node runs again.
   void write_fault(Duration time, std::string_view action, std::span<const NodeId> nodes, bool is_undo);
   // Last, after the read-back; a history without it never passes.
-  void write_finished(Duration time, Duration drain_end, const RetentionBounds& retention = {});
+  void write_finished(Duration time, Duration drain_end, const RetentionBounds& retention = {},
+                      Duration clock_error = {});
 
   // Camera.
   void write_captured(Duration time, const Block& block, Duration capture_time);

@@ -111,8 +111,10 @@ void Coordinator::enter_next_phase() {
     writer_.write_interval(get_time(), run);
   }
   if (orders_.phase == RunPhase::kFinished) {
+    const Duration clock_uncertainty =
+        std::ranges::max_element(hosts_, {}, &Host::clock_uncertainty)->clock_uncertainty;
     writer_.write_finished(get_time(), interval_end_ + plan_.scenario.drain,
-                           compute_retention_bounds(plan_.scenario, get_time()));
+                           compute_retention_bounds(plan_.scenario, get_time()), 2 * clock_uncertainty);
   }
   broadcast_orders();
   agent_.enter_phase(orders_.phase);
@@ -195,6 +197,9 @@ void Coordinator::handle_status(std::size_t host_index, HostStatus&& status) {
     add_metrics(host.earlier_measurement.metrics, host.status.measurement.metrics, false);
     host.earlier_measurement.busy_core_seconds += host.status.measurement.busy_core_seconds;
   }
+  if (status.is_loaded && orders_.phase > RunPhase::kLoading && orders_.phase <= RunPhase::kReadingBack) {
+    host.clock_uncertainty = std::max(host.clock_uncertainty, status.clock_uncertainty);
+  }
   host.status = std::move(status);
 }
 
@@ -220,7 +225,7 @@ std::optional<ReportInputs> Coordinator::make_report_inputs() const {
 
     nlohmann::ordered_json& entry = host_entries[index] = describe_host_load(measurement, interval);
     entry["wall_clock_offset_us"] = host.status.wall_clock_offset.count();
-    entry["clock_uncertainty_us"] = host.status.clock_uncertainty.count();
+    entry["clock_uncertainty_us"] = host.clock_uncertainty.count();
     entry["has_history"] = index == 0 || host.status.is_collected;
   }
   ReportInputs inputs = ridgeline::make_report_inputs(plan_.scenario, plan_.topology, metrics);

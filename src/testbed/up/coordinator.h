@@ -23,6 +23,8 @@ class Coordinator final : public Supervisor, private HostChannel::Listener {
     // On the steady clock.
     Duration last_status_time{};
     std::size_t sent_fault_count = 0;
+    // The largest while the host's nodes ran.
+    Duration clock_uncertainty{};
     bool has_run = false;
     bool is_lost = false;
     // The counters of the host's earlier boots.
