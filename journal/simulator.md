@@ -32,16 +32,49 @@ A frame's fate costs 63 ns with a warm cache (`simulator_bench`), or 0.08 cores 
 A global event queue is exact but serial, and was not built. With fixed 1 ms steps, nothing sent in a step arrives in
 it, so a step's nodes are independent. The cost is up to 1 ms more per hop, which errs against the product.
 
-- Order is fixed by regions of at most 20 sites, which depend on the map and not on the thread count.
-- A region writes frames into its own calendar of future steps, and its neighbors read them there. That is one copy,
-  and no lock or allocation per frame.
+- A node's frames are ordered by arrival time, sender and sequence, which do not depend on the thread count.
 - A barrier of all threads would stall whenever one is preempted. A round instead counts finished tasks, and threads
   steal, so only a thread preempted inside a task delays it.
 - Wired messages are few, about 25 per step, so they are moved serially between steps.
 
-With nodes that only send (1.2 million frames of 1,250 bytes per virtual second), a step takes 643 us on one thread, 322
-on two and 79 on eight. That is eight times the emulator's warm cost. The profile is flat, with its samples on the first
-access to each node's state, so the rest looks like cache misses over 2,400 nodes.
+## Cheaper runs
+
+**Problem.** The valley cost 6 to 7 CPU seconds per virtual second, for 1.13 million frames: 6 us a frame. The goal was a
+third of that. **The result is 0.59, a miss.**
+
+**Method.** Other jobs kept the machine's L3 cache full. A dependent load took 160 to 200 ns in any working set above
+4 MiB, against 10 ns for independent loads. Runs of one binary on different cores differed by 20%, which twice made a
+gain look like a loss. The figures below are from running all variants at once on the *same* core, on three cores: 2.5 s
+of the valley from boot, user plus system seconds. Time slicing evicts the cache more often than a normal run does. Side
+by side on separate cores, the second row gained 18%, not 32%.
+
+| Variant, cumulative | Three runs | Ratio |
+| --- | --- | --- |
+| Before | 26.4, 27.6, 29.2 | 1 |
+| mimalloc with huge pages, and three steps at a time | 17.8, 18.2, 19.1 | 0.66 |
+| Frames in recycled buffers, and prefetching | 16.3, 16.4, 17.3 | 0.60 |
+| `ByteWriter` without `insert`, and a cached clock conversion | 16.0, 16.1, 17.1 | 0.59 |
+| The same with jemalloc and huge pages instead (rejected) | 17.5, 17.8, 18.8 | 0.65 |
+
+The allocators by themselves, one run each on separate cores: glibc 38.4 s, glibc with huge pages 37.5, mimalloc 34.8,
+jemalloc with huge pages 35.6, mimalloc with huge pages 30.9.
+
+- **Three steps at a time.** No frame arrives in less than the hop delay, so a node without a wired side can run that far
+  while its state is in the cache. I expected the largest gain here, and by itself it gave none that I could measure
+  (32.3 s against 31.3 s). The average relay is polled every 4 ms, so a window rarely holds two polls. It stays because
+  it gives each node's frames in one list, which prefetching needs. The regions' windows are staggered, so the wired
+  nodes still run every step beside an even load. A longer window is not possible: gateways all over the map are 1 ms apart.
+- **Recycled buffers.** Each region used to append frames to a calendar of batches, which a dozen neighbors scanned: every
+  write and most reads were cache misses. A frame now goes to its receiver's region under a mutex, in the buffer that
+  the thread released last.
+- **Two traps in GCC 12.** It deleted the calls to a function that only prefetched, and it compiled `std::ranges::copy`
+  of a byte span to a loop over single bytes. Both showed only in `perf annotate`.
+- **Not built: an arena per node**, prefetched whole. On paper, loading 12 KB per activation costs half of what the
+  misses do, so it gains about 10% for a custom allocator.
+
+What remains is flat. SipHash of the payload is 10%, first-touch misses in the mesh's neighbors and packets about 25%,
+the allocator 7%, copies 5%, and the kernel's zeroing of new pages for the archive's footage 5%. All but the last are the
+product's own work per frame, which the simulator must not skip.
 
 ## Power loss inside an operation
 
