@@ -45,7 +45,8 @@ AckRequest LinkSender::make_ack_request() const {
 
 AckRequest LinkSender::record_transmission(MonotonicTime departure_time, PacketPointer packet) {
   RIDGELINE_CHECK(!is_window_full());
-  transmissions_.push_back({std::move(packet), departure_time});
+  const Duration slack = packet->due_time - departure_time;
+  transmissions_.push_back({std::move(packet), departure_time, slack});
   ++last_sequence_;
   unanswered_since_ = std::min(unanswered_since_, departure_time);
   last_request_time_ = departure_time;
@@ -116,7 +117,7 @@ MonotonicTime LinkSender::handle_timeout(MonotonicTime now, Duration min_wait, s
   MonotonicTime deadline = kNever;
   for (Transmission& transmission : transmissions_) {
     if (transmission.is_timed_out) continue;
-    const Duration slack = transmission.packet->due_time - transmission.departure_time;
+    const Duration slack = transmission.slack;
     const Duration wait = std::max(slack / kInverseSlackShare, min_wait);
     const MonotonicTime retry_time = transmission.departure_time + std::max(ack_timeout, std::min(wait, kMaxRetryWait));
     if (now < retry_time && silence < kLinkDownSilence) {

@@ -46,6 +46,8 @@ class LinkSender {
   struct Transmission {
     PacketPointer packet;
     MonotonicTime departure_time;
+    // The packet's time to due at its departure. A copy, so that a timeout check does not load the packet.
+    Duration slack;
     bool is_timed_out = false;
   };
 

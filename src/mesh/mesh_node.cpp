@@ -1,6 +1,7 @@
 #include "mesh/mesh_node.h"
 
 #include "core/byte_io.h"
+#include "core/prefetch.h"
 
 namespace ridgeline {
 namespace {
@@ -51,6 +52,9 @@ void MeshNode::activate(Neighbor& neighbor) {
 }
 
 void MeshNode::handle_frame(MonotonicTime now, ByteView frame) {
+  // A relay wakes with a cold cache. These load while the frame is hashed.
+  prefetch_elements(neighbor_ids_);
+  prefetch_elements(neighbors_);
   std::optional<RadioFrame> decoded = codec_.decode(frame);
   if (!decoded) {
     ++counters_.malformed;
@@ -58,6 +62,7 @@ void MeshNode::handle_frame(MonotonicTime now, ByteView frame) {
   }
   Neighbor* const neighbor = find_or_add_neighbor(decoded->sender);
   if (!neighbor) return;
+  prefetch_bytes(neighbor, sizeof *neighbor);
   neighbor->last_heard_time = now;
   beacon_scheduler_.record_reception(now);
   std::visit([&](auto& body) { handle_body(now, *neighbor, body); }, decoded->body);
@@ -86,8 +91,7 @@ void MeshNode::handle_body(MonotonicTime now, Neighbor& neighbor, DataFrame& fra
   if (self_.role == Role::kRelay) {
     if (header.kind == PacketKind::kStatus) header.route.push_back(self_);
     forward_packet(now,
-                   std::make_shared<Packet>(Packet{std::move(header), Bytes(frame.payload.begin(), frame.payload.end()),
-                                                   now + frame.time_to_due, frame.digest, neighbor.id}));
+                   make_packet(std::move(header), frame.payload, now + frame.time_to_due, frame.digest, neighbor.id));
   } else if (header.kind == PacketKind::kSequenceRequest && self_ == NodeId{Role::kGateway, header.gateway}) {
     routing_table_.handle_sequence_request(now, ByteReader(frame.payload).read<std::uint32_t>());
     is_routing_stale_ = true;
@@ -122,9 +126,9 @@ void MeshNode::handle_body(MonotonicTime now, Neighbor& neighbor, const BeaconFr
   }
 }
 
-void MeshNode::send_packet(MonotonicTime now, PacketHeader header, Bytes payload, MonotonicTime due_time) {
+void MeshNode::send_packet(MonotonicTime now, PacketHeader header, ByteView payload, MonotonicTime due_time) {
   const std::uint64_t digest = codec_.compute_digest(payload);
-  enqueue(now, std::make_shared<Packet>(Packet{std::move(header), std::move(payload), due_time, digest, self_}));
+  enqueue(now, make_packet(std::move(header), payload, due_time, digest, self_));
 }
 
 void MeshNode::forward_packet(MonotonicTime now, PacketPointer packet) {
@@ -136,7 +140,7 @@ void MeshNode::forward_packet(MonotonicTime now, PacketPointer packet) {
     // Without the notice, the camera would take the drop for radio loss and add repair.
     packet->header.kind = PacketKind::kDropNotice;
     packet->payload.resize(std::min(packet->payload.size(), kDropNoticeBytes));
-    packet->digest = codec_.compute_digest(packet->payload);
+    packet->digest = codec_.compute_digest(packet->get_payload());
   }
   enqueue(now, std::move(packet));
 }
@@ -239,8 +243,7 @@ MonotonicTime MeshNode::request_sequences(MonotonicTime now) {
     // Distinguishes this request from earlier ones in duplicate filters.
     writer.write(random_(), 4);
     ++counters_.sequence_requests;
-    send_packet(now, {.kind = PacketKind::kSequenceRequest, .gateway = route.gateway, .endpoint = self_},
-                std::move(payload), now);
+    send_packet(now, {.kind = PacketKind::kSequenceRequest, .gateway = route.gateway, .endpoint = self_}, payload, now);
   }
   next_sequence_request_time_ = now + kSequenceRequestInterval;
   return next_sequence_request_time_;

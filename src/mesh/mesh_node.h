@@ -22,7 +22,7 @@ class MeshNode : public Node {
   void visit_metrics(const MetricVisitor& visitor) const override;
 
   // Queues a packet that starts at this node. poll() must follow.
-  void send_packet(MonotonicTime now, PacketHeader header, Bytes payload, MonotonicTime due_time);
+  void send_packet(MonotonicTime now, PacketHeader header, ByteView payload, MonotonicTime due_time);
 
   [[nodiscard]] const RoutingTable& get_routing_table() const { return routing_table_; }
   [[nodiscard]] const NeighborList& get_neighbors() const { return neighbors_; }

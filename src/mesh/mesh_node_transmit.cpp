@@ -146,7 +146,7 @@ void MeshNode::transmit_packet(MonotonicTime now, Neighbor& neighbor, PacketPoin
   ++neighbor.sent_count;
   packet->header.is_congested |=
       now - last_drop_time_ < kCongestionMarkDuration || get_queue_delay() > kCongestedQueueDelay;
-  DataFrame frame{{}, packet->header, packet->due_time - now, packet->payload, packet->digest};
+  DataFrame frame{{}, packet->header, packet->due_time - now, packet->get_payload(), packet->digest};
   const MonotonicTime departure_time = now + radio_.get_backlog(now) + compute_airtime(packet->get_airtime_bytes());
   frame.request = neighbor.sender.record_transmission(departure_time, std::move(packet));
   activate(neighbor);

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "core/prefetch.h"
 #include "mesh/link_estimator.h"
 #include "mesh/link_sender.h"
 #include "mesh/receive_window.h"
@@ -24,6 +25,11 @@ struct Neighbor {
   std::uint32_t sent_count = 0;
   // The link has an ack to send or awaits one.
   bool is_active = false;
+
+  // Loads the fields that choosing a next hop reads, which come first.
+  void prefetch_route_state() const {
+    prefetch_bytes(this, reinterpret_cast<const char*>(&estimator) - reinterpret_cast<const char*>(this));
+  }
 
   [[nodiscard]] const RouteAdvertisement* find_route(GatewayId gateway) const {
     const auto route = std::ranges::find(advertisement.routes, gateway, &RouteAdvertisement::gateway);

@@ -108,6 +108,7 @@ const NextHopSelector::ForwardSet& NextHopSelector::get_forward_set(GatewayId ga
 double NextHopSelector::compute_onward_price(GatewayId gateway) const {
   const ForwardSet& set = get_forward_set(gateway);
   if (set.direct_link || set.candidates.empty()) return 0;
+  for (const Candidate& candidate : set.candidates) candidate.neighbor->prefetch_route_state();
   double score_sum = 0;
   double priced_sum = 0;
   for (const Candidate& candidate : set.candidates) {
@@ -125,6 +126,7 @@ NextHopSelector::Selection NextHopSelector::draw_candidate(MonotonicTime now, co
     double weight;
   };
   boost::container::small_vector<Option, 32> options;
+  for (const Candidate& candidate : set.candidates) candidate.neighbor->prefetch_route_state();
   for (const Candidate& candidate : set.candidates) {
     Neighbor& neighbor = *candidate.neighbor;
     if (!is_available(now, neighbor) || (packet.header.detour_count > 0 && neighbor.id == packet.previous_hop))

@@ -42,11 +42,11 @@ bool PacketQueue::push(MonotonicTime now, PacketPointer packet, DataRate radio_r
   airtime_bytes_ += packet->get_airtime_bytes();
   const MonotonicTime rank = compute_rank(now, *packet, radio_rate);
   Subqueue& subqueue = subqueues_[packet->header.gateway];
-  subqueue.emplace(rank, std::move(packet));
+  subqueue.insert(std::ranges::upper_bound(subqueue, rank, {}, &Entry::rank), {rank, std::move(packet)});
   if (packet_count_ <= kCapacity) return true;
 
   Subqueue& lowest = std::ranges::max_element(subqueues_, {}, [](const auto& entry) {
-                       return entry.second.empty() ? kDistantPast : entry.second.rbegin()->first;
+                       return entry.second.empty() ? kDistantPast : entry.second.back().rank;
                      })->second;
   extract(lowest, std::prev(lowest.end()));
   return false;
@@ -57,13 +57,13 @@ boost::container::small_vector<GatewayId, 4> PacketQueue::list_gateways() const 
   for (const auto& [gateway, subqueue] : subqueues_) {
     if (!subqueue.empty()) gateways.push_back(gateway);
   }
-  std::ranges::sort(gateways, {}, [&](GatewayId gateway) { return subqueues_.at(gateway).begin()->first; });
+  std::ranges::sort(gateways, {}, [&](GatewayId gateway) { return subqueues_.at(gateway).front().rank; });
   return gateways;
 }
 
 Packet* PacketQueue::peek(GatewayId gateway) const {
   const Subqueue& subqueue = subqueues_.at(gateway);
-  return subqueue.empty() ? nullptr : subqueue.begin()->second.get();
+  return subqueue.empty() ? nullptr : subqueue.front().packet.get();
 }
 
 PacketPointer PacketQueue::pop(GatewayId gateway) {
@@ -72,7 +72,7 @@ PacketPointer PacketQueue::pop(GatewayId gateway) {
 }
 
 PacketPointer PacketQueue::extract(Subqueue& subqueue, Subqueue::iterator position) {
-  PacketPointer packet = std::move(position->second);
+  PacketPointer packet = std::move(position->packet);
   subqueue.erase(position);
   --packet_count_;
   airtime_bytes_ -= packet->get_airtime_bytes();

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <array>
+#include <boost/container/devector.hpp>
 #include <boost/container/flat_map.hpp>
 #include <boost/container/small_vector.hpp>
-#include <map>
 
 #include "mesh/packet.h"
 
@@ -33,7 +33,12 @@ class PacketQueue {
   [[nodiscard]] std::size_t get_airtime_bytes() const { return airtime_bytes_; }
 
  private:
-  using Subqueue = std::multimap<MonotonicTime, PacketPointer>;
+  struct Entry {
+    MonotonicTime rank;
+    PacketPointer packet;
+  };
+  // Sorted by rank, and then by arrival. Most packets join at or near one end.
+  using Subqueue = boost::container::devector<Entry>;
 
   MonotonicTime compute_rank(MonotonicTime now, const Packet& packet, DataRate radio_rate);
   PacketPointer extract(Subqueue& subqueue, Subqueue::iterator position);

@@ -166,7 +166,7 @@ std::uint64_t FrameCodec::compute_tag(ByteView header, NodeId receiver, const Fr
       data ? data->digest : 0};
   std::array<std::uint8_t, sizeof(prefix) + kMaxFrameBytes> input;
   std::memcpy(input.data(), prefix.data(), sizeof(prefix));
-  std::ranges::copy(header, input.begin() + sizeof(prefix));
+  std::memcpy(input.data() + sizeof(prefix), header.data(), header.size());
   return compute_siphash({input.data(), sizeof(prefix) + header.size()}, tag_key_.data());
 }
 

@@ -15,7 +15,7 @@ constexpr MonotonicTime kNow{100s};
 constexpr DataRate kRate{60'000'000};
 
 PacketPointer make_packet(PacketHeader header, Duration time_to_due) {
-  return std::make_shared<Packet>(Packet{std::move(header), Bytes(1000), kNow + time_to_due});
+  return ridgeline::make_packet(std::move(header), Bytes(1000), kNow + time_to_due, 0, {});
 }
 
 TEST(PacketQueueTest, OrdersControlThenVideoByDueTimeThenBackfill) {
