@@ -27,7 +27,7 @@ struct Workload {
   int duration_s = 10;
   std::string export_video_file;
   CameraId export_camera_count = 1;
-  HttpConfig http{.port = 0};
+  HttpConfig http{.port = 0, .limits = {.max_connection_count = 16384, .max_connections_per_address = 16384}};
 };
 
 struct DeliveryCounter final : ViewerClient::Listener {

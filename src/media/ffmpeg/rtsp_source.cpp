@@ -91,7 +91,7 @@ class RtspSource final : public VideoSource {
       std::string failure;
       try {
         receive_session();
-      } catch (const MediaError& error) {
+      } catch (const std::runtime_error& error) {
         failure = error.what();
       }
       if (stop_token_.stop_requested()) return;
@@ -106,7 +106,7 @@ class RtspSource final : public VideoSource {
     }
   }
 
-  // Ends only with a MediaError.
+  // Throws MediaError, or a system error if descriptors are exhausted.
   [[noreturn]] void receive_session() {
     stall_deadline_ = SteadyClock::now() + stall_timeout_;
     RtspSession session(camera_, [this] { return stop_token_.stop_requested() || is_stalled(); });
