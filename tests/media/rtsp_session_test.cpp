@@ -77,13 +77,14 @@ TEST(RtspSessionTest, ReadsTheCamerasChannelAmongOtherMessages) {
                           testing::AllOf(StartsWith("TEARDOWN"), HasSubstr("Session: 7\r\n"))));
 }
 
-TEST(RtspSessionTest, RenewsANonceThatExpiresWhilePlaying) {
+TEST(RtspSessionTest, KeepsTheSessionAliveAndRenewsAnExpiredNonce) {
   const auto make_challenge = [](const char* nonce) {
     return fmt::format("RTSP/1.0 401 Unauthorized\r\nWWW-Authenticate: Digest realm=\"r\", nonce=\"{}\"\r\n\r\n",
                        nonce);
   };
-  ScriptedCamera camera({make_challenge("old"), kOk, kDescription, "RTSP/1.0 200 OK\r\nSession: 7;timeout=1\r\n\r\n",
-                         kOk, make_challenge("new") + make_packet(0, 'a'), kOk + make_packet(0, 'b')});
+  ScriptedCamera camera({make_challenge("old"), "RTSP/1.0 200 OK\r\nPublic: PLAY, GET_PARAMETER\r\n\r\n", kDescription,
+                         "RTSP/1.0 200 OK\r\nSession: 7;timeout=1\r\n\r\n", kOk,
+                         make_challenge("new") + make_packet(0, 'a'), kOk + make_packet(0, 'b')});
   {
     RtspSession session = camera.open_session();
     for (const char expected : {'a', 'b'}) {
@@ -91,7 +92,8 @@ TEST(RtspSessionTest, RenewsANonceThatExpiresWhilePlaying) {
       EXPECT_EQ(session.read_rtp_packet()[0], expected);
     }
   }
-  EXPECT_THAT(camera.collect_requests().at(6), HasSubstr(R"(nonce="new")"));
+  EXPECT_THAT(camera.collect_requests().at(6),
+              testing::AllOf(StartsWith("GET_PARAMETER"), HasSubstr(R"(nonce="new")")));
 }
 
 TEST(RtspSessionTest, NamesWhatIsWrongWithAReply) {

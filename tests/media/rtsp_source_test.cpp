@@ -159,13 +159,6 @@ TEST_F(RtspSourceTest, KeepsTheSlicesOfAFrameTogetherIfEachHasAMarkerBit) {
   expect_first_30_frames();
 }
 
-TEST_F(RtspSourceTest, KeepsTheSessionAlive) {
-  encode_video("video.mp4", kH264, 180);
-  start_server({.arguments = kLoginArguments + " --session-timeout-s 4"});
-  receive_frames(180);
-  EXPECT_THAT(warnings, IsEmpty());
-}
-
 TEST_F(RtspSourceTest, ReconnectsWhenTheCameraGoesSilentInsideAKeyframe) {
   encode_video("video.mp4", kH264, 31);
   start_server({.fault = "go_silent"});

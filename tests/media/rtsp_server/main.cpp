@@ -117,22 +117,7 @@ struct ServerOptions {
   gboolean uses_basic = FALSE;
   // Requires a user.
   char* pem_file = nullptr;
-  int session_timeout_s = 60;
 };
-
-// The stream stops unless the client sends a request within the session's timeout.
-void configure_session(GstRTSPClient* client, GstRTSPSession* session, const ServerOptions* options) {
-  g_object_set(session, "timeout", options->session_timeout_s, "extra-timeout", 0, nullptr);
-  const auto remove_expired_sessions = [](gpointer pool) -> gboolean {
-    gst_rtsp_session_pool_cleanup(static_cast<GstRTSPSessionPool*>(pool));
-    return G_SOURCE_CONTINUE;
-  };
-  g_timeout_add(100, remove_expired_sessions, gst_rtsp_client_get_session_pool(client));
-}
-
-void configure_client(GstRTSPServer* /*server*/, GstRTSPClient* client, gpointer options) {
-  g_signal_connect(client, "new-session", G_CALLBACK(configure_session), options);
-}
 
 void require_login(GstRTSPServer* server, GstRTSPMediaFactory* factory, const ServerOptions& options) {
   GstRTSPAuth* auth = gst_rtsp_auth_new();
@@ -152,12 +137,11 @@ void require_login(GstRTSPServer* server, GstRTSPMediaFactory* factory, const Se
 
 int main(int argc, char** argv) {
   ServerOptions options;
-  const std::array<GOptionEntry, 6> entries{{
+  const std::array<GOptionEntry, 5> entries{{
       {"user", 0, 0, G_OPTION_ARG_STRING, &options.user, "Require a login"},
       {"password", 0, 0, G_OPTION_ARG_STRING, &options.password},
       {"basic", 0, 0, G_OPTION_ARG_NONE, &options.uses_basic, "Use Basic authentication, not Digest"},
       {"tls", 0, 0, G_OPTION_ARG_STRING, &options.pem_file, "A PEM file with a certificate and its key"},
-      {"session-timeout-s", 0, 0, G_OPTION_ARG_INT, &options.session_timeout_s},
   }};
   GOptionContext* parser = g_option_context_new("PIPELINE FAULT");
   g_option_context_add_main_entries(parser, entries.data(), nullptr);
@@ -173,7 +157,6 @@ int main(int argc, char** argv) {
   gst_rtsp_media_factory_set_protocols(factory, GST_RTSP_LOWER_TRANS_TCP);
   g_signal_connect(factory, "media-configure", G_CALLBACK(configure_media), argv[2]);
   if (options.user != nullptr) require_login(server, factory, options);
-  g_signal_connect(server, "client-connected", G_CALLBACK(configure_client), &options);
   gst_rtsp_mount_points_add_factory(gst_rtsp_server_get_mount_points(server), "/video", factory);
   if (gst_rtsp_server_attach(server, nullptr) == 0) return 1;
 
