@@ -37,6 +37,18 @@ algorithm on breadth-first order is used: the hop limit bounds its depth.
 carries a side valley. The check finds the tightest of all cuts: a maximum flow with a capacity per transmitter, inside
 Dinkelbach's iteration. A brute-force test over all relay subsets agrees on 30 random maps.
 
+On a map whose 30 cameras lie behind a pass three relays wide, the check names those three relays. `simulate` ran it for
+15 s, one seed, with the radio rate chosen for each load:
+
+| load at the check's bottleneck | load at the gateways' links | viewable |
+| --- | --- | --- |
+| 0.5 | 0.06 | 100% |
+| 0.6 | 0.07 | 100% |
+| 0.8 | 0.10 | 86% |
+| 1.0 | 0.12 | 61% |
+
+The gateways' bound would have passed all four. `radio.max_load` defaults to 0.6, the highest of these that lost nothing.
+
 ## Site lists
 
 68 variants of a CSV list, 48 of a GeoJSON one and 73 of the TOML files (separators, line ends, title rows, number forms)

@@ -51,7 +51,7 @@ scrape_configs:
 )";
 
 std::string obtain_token(const fs::path& path) {
-  const std::string token = boost::trim_copy(read_generated_file(path));
+  std::string token = boost::trim_copy(read_generated_file(path));
   if (!token.empty()) return token;
   std::string new_token = generate_api_token();
   write_generated_file(path, new_token + "\n", FileAccess::kOwner);

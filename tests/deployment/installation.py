@@ -155,6 +155,15 @@ class Installation:
         host, port = self.nodes[gateway]["gateway_url"].removeprefix("https://").split(":")
         return socket.create_connection((host, int(port)), timeout=TIMEOUT_S)
 
+    def open_websocket(self):
+        connection = self.open_connection()
+        connection = self.make_tls_context().wrap_socket(connection, server_hostname=connection.getpeername()[0])
+        connection.sendall(f"GET /api/v1/stream?token={self.get_operator_token()} HTTP/1.1\r\nHost: gateway\r\n"
+                           "Connection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n"
+                           "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n".encode())
+        assert connection.recv(12) == b"HTTP/1.1 101"
+        return connection
+
     def send_request(self, path, token=None, gateway="G1", method="GET", body=None, headers=None):
         """Returns the status and the body."""
         headers = (headers or {}) | ({"Authorization": f"Bearer {token}"} if token else {})

@@ -5,6 +5,7 @@ import datetime
 import json
 import re
 import socket
+import struct
 import subprocess
 import tempfile
 import time
@@ -18,11 +19,17 @@ from installation import BINARY_DIRECTORY, MAX_CONNECTION_COUNT, Installation, c
 ALERTS_PATH = Path(__file__).parents[2] / "packaging/prometheus/alerts.yml"
 PASSWORDS = {"viewer": "viewer-s3cret", "operator": "operator-s3cret"}
 VIDEO_PASSWORD = "camera-s3cret"
+MAX_SUBSCRIPTION_COUNT = 16_384
 ALL_PROTOCOLS = 3
 
 
 def format_current_time():
     return datetime.datetime.now(datetime.timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+
+
+def make_websocket_frame(header):
+    """A short binary frame whose mask is zero."""
+    return struct.pack("<BBII", 0x82, 0x80 | 4 + len(header), 0, len(header)) + header
 
 
 def query_prometheus(expression):
@@ -247,6 +254,19 @@ class DeploymentTest(unittest.TestCase):
                     connections.enter_context(installation.open_connection())
                 wait_until(lambda: installation.send_request("/healthz")[0] == 503, "the gateway refuses a client")
             wait_until(lambda: installation.send_request("/healthz")[0] == 200, "the gateway accepts clients again")
+
+    def test_a_connection_gets_only_the_stated_number_of_subscriptions(self):
+        # Type 0 is ClientHeartbeat, 1 is Subscribe and 6 is StallNotice, whose cause 4 is slow_connection.
+        messages = [struct.pack("<BBqQ", 1, 0, 0, 0)]
+        messages += [struct.pack("<BBII??Qq", 1, 1, 1000 + index, index, False, False, 0, 0)
+                     for index in range(MAX_SUBSCRIPTION_COUNT + 1)]
+        with self.installation.open_websocket() as connection:
+            connection.sendall(b"".join(map(make_websocket_frame, messages)))
+            received_bytes = b""
+            while not (refusal := re.search(rb"\x0b\0\0\0\x01\x06....(....)\x04", received_bytes, re.DOTALL)):
+                self.assertTrue(chunk := connection.recv(1 << 16), "the gateway closed the connection")
+                received_bytes = received_bytes[-16:] + chunk
+        self.assertEqual(int.from_bytes(refusal[1], "little"), MAX_SUBSCRIPTION_COUNT)
 
     def test_prometheus_scrapes_the_gateways_and_raises_alerts(self):
         installation = self.installation
