@@ -8,7 +8,7 @@ same arithmetic. The full tables and their commands are in [docs/fountain-code.m
 
 ## Decision: the dense systematic GF(256) code
 
-At K = 64, 30% loss, ISA-L 2.30:
+At K = 64, 30% loss, with ISA-L 2.30 as the kernel:
 
 | code | mean overhead | in bursts of 32 | encode / decode, µs | decode without loss, µs |
 | --- | --- | --- | --- | --- |
@@ -61,15 +61,35 @@ should be faster at large K, but it cannot lower the overhead, so it was not bui
   parallel. Grouping took the worst case (K = 4,096, no source symbol) from 9.4 s to 3.8 s, in one run each. It changed
   nothing measurable at K = 256 or 1,600.
 
+## Reaching 1.3 times the kernel
+
+Decoding took 1.3 to 4 times ISA-L's kernel. It cannot reach 1.3 on top of that kernel, because it must also copy the
+symbols and invert the system, so the kernel itself had to get faster.
+
+**Roofline.** K = 64 with 20 missing symbols of 1,360 bytes is 28,160 64-byte products. A loop of `GF2P8AFFINEQB` and
+`VPTERNLOGQ` on registers does 6.8 products per ns on this core, so the bound is 4.1 µs. ISA-L 2.30 has no GFNI kernel and
+takes 19 µs. ISA-L 2.32.1 takes 8.5 µs.
+
+| change, against ISA-L 2.32.1 | K = 16 | K = 32 | K = 64 | K = 128 | K = 256 |
+| --- | --- | --- | --- | --- | --- |
+| before: decode / kernel at 30% loss | 3.72 | 2.53 | 1.82 | 1.72 | 1.62 |
+| own GFNI kernel | 3.11 | 2.00 | 1.43 | 1.26 | 1.06 |
+| and one allocation each for all repair symbols and all rows | 2.66 | 1.60 | 1.21 | 1.08 | 1.11 |
+
+These are medians of three runs in wall time, on a busy shared host.
+
+- The kernel takes two inputs per step, so one three-way XOR serves two products, and holds 12 rows by 128 bytes in
+  registers. Encoding with it takes 5.9 µs, coefficients included, which is 70% of the roofline.
+- The allocation change is the only one that helps without GFNI: 1.83 to 1.68 at K = 16, 1.25 to 1.19 at K = 64.
+- A vectorized Cauchy inverse was not built. It is about a sixth of decoding at K = 32, and would be a second
+  implementation of the same formula.
+
 ## What still misses
 
-Overhead meets its target, and so does encoding, apart from sub-microsecond blocks with GFNI (1.32 to 1.37). Decoding
-takes 1.3 to 2.6 times the kernel at 30% loss with Debian's ISA-L, and 1.5 to 4 times with GFNI. With one missing symbol
-the bare kernel is not a reachable bound: it reads the block once, and the decoder must also copy it once. Against
-kernel plus copy, the usual block costs 1.35 to 1.6 times, and K = 5 pays about 0.5 µs of fixed cost.
-
-Work stopped there because K = 64 with one missing symbol decodes at over 12 GB/s in a warm cache, so the valley's
-75 MB/s needs under 1% of a core. Untried: one allocation for all repair symbols, and a vectorized Cauchy inverse.
+With one missing symbol the bare kernel is not a reachable bound: it reads the block once, and the decoder must also copy
+it once. Against kernel plus copy, such a block of 32 symbols or more costs 0.9 to 1.4 times. K = 5 pays about 0.3 µs of
+fixed cost. Work stopped there because K = 64 with one missing symbol decodes at over 25 GB/s in a warm cache. In a real
+gateway the symbols of 400 cameras interleave, and cache misses cost more than the arithmetic.
 
 `Bytes` is a `std::vector`, which can neither grow uninitialized nor shrink in place. Gaps are therefore zero-filled,
 and symbols that precede the block size are copied twice. Reserving a guessed size would save that copy, but retained

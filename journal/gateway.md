@@ -55,8 +55,66 @@ A first version counted a viewer's own pause as the gateway's silence, redialed,
 - **A failover looks back only to the last block received.** Always asking for 2 s would make a restarted gateway fetch 2
   to 4 s of all 400 streams from its peer, ahead of live blocks.
 
+## A partition between two gateways
+
+Two gateways that lost only their link to each other each served just their own cameras, and after 5 s called the others
+`no_route`, which was false. The options were compared by reasoning, and only the last was built.
+
+| option | why not |
+| --- | --- |
+| The higher-numbered gateway yields its cameras | It cannot tell a partition from a dead peer. It halves the funnel's capacity for a fault that touches no radio. |
+| Clients subscribe at both gateways | Every client needs that logic, and a player on `live.ts` cannot have it. |
+| **Tunnel through an archive node; a gateway that reaches no majority yields** | Chosen. It is about 200 lines, and carries demand, pins and epochs too. |
+
+In the end-to-end test a 7 s partition now costs no block and no failover. The tunnel opens after 150 ms of silence, ahead
+of the retraction at 300 ms. Two details matter: replacing a connection must not count as the peer's failure, and the
+direct connection is closed only after the peer has answered through the tunnel, or its close would look like a crash.
+
+With 1 s of archive silence as the evidence for a minority, the longest gap was 1.6 s. With 600 ms it is within 1.5 s.
+
+## Causes in overload
+
+60 cameras at a load factor of 1.2, with the notices of one recording viewer over 7 s:
+
+| | `congestion` | `radio_loss` | `slow_connection` |
+| --- | --- | --- | --- |
+| before | 318 | 104 | 62 |
+| after | 329 | 4 | 0 |
+
+Shed blocks had the right cause all along. The wrong ones were stalls while an admitted keyframe sat in a queue, and
+blocks so late that the viewer's own deadline fired before the gateway's stall timeout. Three changes, measured only
+together: remember congestion for 5 s, send the notice ahead of the viewer's deadline, and release no block that the
+viewer would discard. The figures are for a lead of 200 ms, which made 1 s blocks on a slow route stall between blocks;
+it is now 100 ms.
+
+## Pins
+
+A change counter lost a pin that was set on a gateway that had just restarted or was partitioned, since its peer's
+counter was higher. The version now starts from UTC. A pin also waited up to 50 ms for the next heartbeat, and a crash in
+that time lost it; it is now sent at once.
+
+## Memory
+
+A gateway's PSS was 291 MiB in the valley because the recording viewers make it cache all 400 cameras, from the last
+keyframe older than 2 s: 3 s on average, or 215 MiB. Failover needs only the blocks that are still live, and priming only
+the last GOP. Keeping the longer of those two is about 1.8 s. With one gateway and 400 cameras, PSS fell from 349 to
+192 MiB; the first figure is from an overloaded host, and the decoder's allocations changed in between.
+
 ## CPU
 
 `gateway_bench` runs one second of 400 cameras and 1,000 polls, without sockets, decoding or the archive. One run on a
 shared 32-core host: 1.4 ms with no viewer, 6.2 ms with 60 x 16 tiles, 67 ms with 600 x 16. The logic thus takes under
 1% of a core, and the 2-core budget goes to the kernel and the radio side.
+
+Through real sockets, with `measure_load.py` and 60 viewers on an idle host, one run each:
+
+| | protocol thread, 400 cameras | all threads | protocol thread, 800 cameras | on time, 800 cameras |
+| --- | --- | --- | --- | --- |
+| one thread for everything but HTTP | 0.67 | 1.14 | 0.99 | 0.866 |
+| a decoder thread | 0.50 | 1.14 | 0.77 | 0.9999 |
+| and a wired thread, with a new mesh and emulator | 0.43 | 1.30 | 0.63 | 1.0000 |
+
+The second variant also carried 1,000 cameras (0.88 cores, 0.9999 on time). The decoder thread is not sharded, since it
+takes 0.22 cores per 400 cameras and the protocol thread 0.2 on top of a fixed 0.2. It never wakes the protocol thread,
+which is awake every millisecond anyway; a wake-up per batch would shrink the radio's batches. The next step would be to
+verify frame MACs there too. At 1,000 viewers and 12 HTTP threads the host was overloaded, with the protocol thread at 0.70.
