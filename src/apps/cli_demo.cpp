@@ -28,7 +28,7 @@ struct DemoArguments {
 };
 
 // Names the cameras, aims them, and gives neighbors in the camera list different views.
-void decorate_node(const std::vector<std::filesystem::path>& videos, NodeConfig& config) {
+void customize_node(const std::vector<std::filesystem::path>& videos, NodeConfig& config) {
   static constexpr std::array kAdjectives{"Bald", "Cedar", "Eagle", "Granite", "Juniper", "Lone", "Signal", "Timber"};
   static constexpr std::array kLandforms{"Butte", "Peak", "Ridge", "Knob", "Saddle", "Point", "Mesa", "Bluff"};
   if (config.id.role == Role::kCamera) config.video.source = videos[config.id.index % videos.size()];
@@ -85,7 +85,7 @@ int run_demo(const DemoArguments& arguments) {
   UpOptions options = display.make_options();
   options.output_directory = arguments.output_directory;
   options.records_history = false;
-  options.adjust_node_config = [&](NodeConfig& config) { decorate_node(videos, config); };
+  options.adjust_node_config = [&](NodeConfig& config) { customize_node(videos, config); };
   options.on_ready = [&](const Endpoints& endpoints) {
     print_instructions(scenario, options, endpoints);
     if (!arguments.skips_browser && has_display() && std::filesystem::is_directory(options.get_console_directory())) {

@@ -4,11 +4,19 @@ import { useContext } from "preact/hooks";
 import { getNowMs } from "../stream/clock";
 import { ViewerClient } from "../stream/viewer_client";
 import { ThumbnailPoller } from "../video/thumbnail_poller";
-import { ApiError, type Camera, type GatewayStatus, type Relay, requestJson, type Session, type Site } from "./api";
-import type { RequestOptions } from "./api";
+import {
+  ApiError,
+  type Camera,
+  type GatewayStatus,
+  type Relay,
+  type RequestOptions,
+  requestJson,
+  type Session,
+  type Site,
+} from "./api";
 import { endSession } from "./session";
 
-const TICK_INTERVAL_MS = 100;
+const CONNECTION_POLL_INTERVAL_MS = 100;
 const STATUS_INTERVAL_MS = 2000;
 const RELAYS_INTERVAL_MS = 4000;
 const SITES_INTERVAL_MS = 60_000;
@@ -39,13 +47,13 @@ export class Backend {
 
   /** Returns a function that closes the connections. */
   connect(): () => void {
-    this.tick();
-    const timer = setInterval(() => this.tick(), TICK_INTERVAL_MS);
+    this.pollConnections();
+    const timer = setInterval(() => this.pollConnections(), CONNECTION_POLL_INTERVAL_MS);
     const stops = [
       this.startPolling(STATUS_INTERVAL_MS, () => this.loadStatus()),
       this.startPolling(STATUS_INTERVAL_MS, () => this.loadCameras()),
       this.startPolling(SITES_INTERVAL_MS, async () => {
-        this.sites.value = indexByNode((await this.request<{ sites: Site[] }>("sites")).sites);
+        this.sites.value = indexByNode((await this.callApi<{ sites: Site[] }>("sites")).sites);
       }),
     ];
     return () => {
@@ -72,7 +80,7 @@ export class Backend {
     return `${this.origin.peek()}/api/v1/${path}`;
   }
 
-  async request<T>(path: string, options?: RequestOptions): Promise<T> {
+  async callApi<T>(path: string, options?: RequestOptions): Promise<T> {
     try {
       return await requestJson<T>(this.makeUrl(path), { ...options, token: this.session.token });
     } catch (error) {
@@ -105,16 +113,16 @@ export class Backend {
 
   startPollingRelays(): () => void {
     return this.startPolling(RELAYS_INTERVAL_MS, async () => {
-      this.relays.value = indexByNode((await this.request<{ relays: Relay[] }>("relays")).relays);
+      this.relays.value = indexByNode((await this.callApi<{ relays: Relay[] }>("relays")).relays);
     });
   }
 
   async setPinned(camera: number, isPinned: boolean): Promise<void> {
-    await this.request(`cameras/${camera}/pin`, { method: isPinned ? "PUT" : "DELETE" });
+    await this.callApi(`cameras/${camera}/pin`, { method: isPinned ? "PUT" : "DELETE" });
     await this.loadCameras();
   }
 
-  private tick(): void {
+  private pollConnections(): void {
     this.client.selector.poll();
     this.thumbnails.poll();
     this.origin.value = this.client.selector.getActive()?.origin ?? this.origin.peek();
@@ -129,12 +137,12 @@ export class Backend {
   }
 
   private async loadCameras(): Promise<void> {
-    const { cameras } = await this.request<{ cameras: Camera[] }>("cameras");
+    const { cameras } = await this.callApi<{ cameras: Camera[] }>("cameras");
     this.cameras.value = cameras.sort((left, right) => nameCollator.compare(left.name, right.name));
   }
 
   private async loadStatus(): Promise<void> {
-    const status = await this.request<GatewayStatus>("status");
+    const status = await this.callApi<GatewayStatus>("status");
     this.utcOffsetMs = Date.parse(status.time) - getNowMs();
     this.status.value = status;
   }

@@ -4,6 +4,8 @@ import type { StreamBlock, Subscribe, SubscriptionOptions, WireCause } from "./m
 export const LIVE_DEADLINE_MS = 2000;
 /** Longer than the gateway's stall timeout, since the gateway knows the cause. */
 const OVERDUE_TIMEOUT_MS = 1700;
+/** Video that is still missing this long after a failover has another cause. */
+const FAILOVER_TIMEOUT_MS = 5000;
 
 export interface Verdict {
   /** A priming block predates the subscription. A late block missed LIVE_DEADLINE_MS. */
@@ -16,7 +18,7 @@ export interface Verdict {
 export class StreamCursor {
   stallCause: WireCause | null = null;
   private isPriming = true;
-  private isFailingOver = false;
+  private failoverTimeMs = -Infinity;
   private resumeTimeMs: number;
   private overdueTimeMs: number;
 
@@ -38,8 +40,8 @@ export class StreamCursor {
     return { type: "subscribe", camera, subscription, ...options, firstBlock: nextBlock, lookbackMs };
   }
 
-  markFailover(): void {
-    this.isFailingOver = true;
+  markFailover(nowMs: number): void {
+    this.failoverTimeMs = nowMs;
     // The new gateway repeats a stall that still applies.
     if (this.options.isKeyframesOnly) this.stallCause = null;
   }
@@ -58,18 +60,18 @@ export class StreamCursor {
     this.isPriming &&= nowMs - message.minAgeMs < this.subscribeTimeMs;
     if (this.isPriming) return { delivery: "priming", gapCause: null };
 
+    const isFailingOver = nowMs - this.failoverTimeMs < FAILOVER_TIMEOUT_MS;
     let gapCause: WireCause | null = null;
-    if (missingCount > BigInt(block.skippedCount))
-      gapCause = this.isFailingOver ? "gateway_failover" : message.gapCause;
+    if (missingCount > BigInt(block.skippedCount)) gapCause = isFailingOver ? "gateway_failover" : message.gapCause;
     else if (missingCount > 0n) gapCause = block.skippedCause;
 
     this.resumeTimeMs = message.earliestCaptureTimeMs;
     this.overdueTimeMs = nowMs + OVERDUE_TIMEOUT_MS;
     this.stallCause = null;
     if (nowMs - message.earliestCaptureTimeMs > LIVE_DEADLINE_MS) {
-      return { delivery: "late", gapCause: this.isFailingOver ? "gateway_failover" : "slow_connection" };
+      return { delivery: "late", gapCause: isFailingOver ? "gateway_failover" : "slow_connection" };
     }
-    this.isFailingOver = false;
+    this.failoverTimeMs = -Infinity;
     return { delivery: "live", gapCause };
   }
 }

@@ -182,8 +182,8 @@ export class GatewaySelector {
   }
 
   private isConfirmedDown(nowMs: number, link: Link): boolean {
-    const isWitness = (other: Link): boolean =>
+    const reportsUnreachable = (other: Link): boolean =>
       other.isResponsive(nowMs) && other.heartbeat?.unreachableGateways.includes(link.address.index) === true;
-    return !link.isResponsive(nowMs) && this.links.some(isWitness);
+    return !link.isResponsive(nowMs) && this.links.some(reportsUnreachable);
   }
 }

@@ -71,9 +71,10 @@ export class ViewerClient implements SelectorListener {
   }
 
   handleActivation(): void {
+    const nowMs = this.transport.getNowMs();
     for (const { cursor } of this.subscriptions.values()) {
-      if (this.hasConnected) cursor.markFailover();
-      this.selector.send(cursor.makeRequest(this.transport.getNowMs()));
+      if (this.hasConnected) cursor.markFailover(nowMs);
+      this.selector.send(cursor.makeRequest(nowMs));
     }
     for (const [request, entry] of this.requests) {
       entry.blocks = [];

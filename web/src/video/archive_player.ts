@@ -45,7 +45,8 @@ export class ArchivePlayer {
   private cancelRequest: (() => void) | null = null;
   private retryTimeMs = 0;
   private isAtEnd = false;
-  private isIncomplete = false;
+  /** Pages are read ahead, so a complete one must not vouch for the gaps before it. */
+  private incompleteUntilUtcMs = -Infinity;
   private admittedEndUtcMs: number;
   /** The block that continues the admitted ones; null before the first. */
   private nextBlock: bigint | null = null;
@@ -115,7 +116,10 @@ export class ArchivePlayer {
 
   private readonly handlePage = ({ blocks, isComplete, next }: ArchivePage): void => {
     this.cancelRequest = null;
-    this.isIncomplete = !isComplete;
+    if (!isComplete) this.incompleteUntilUtcMs = Infinity;
+    else if (this.incompleteUntilUtcMs === Infinity) {
+      this.incompleteUntilUtcMs = blocks[0]?.captureUtcMs ?? this.queue.at(-1)?.decodeTimeMs ?? -Infinity;
+    }
     this.isAtEnd = next === null;
     if (this.isAtEnd) this.retryTimeMs = this.getNowMs() + RETRY_DELAY_MS;
     for (const block of blocks) {
@@ -151,7 +155,8 @@ export class ArchivePlayer {
   };
 
   private getStatus(): PlaybackStatus {
-    const { positionUtcMs, isIncomplete, decoder } = this;
+    const { positionUtcMs, decoder } = this;
+    const isIncomplete = positionUtcMs < this.incompleteUntilUtcMs;
     const common = { positionUtcMs, isIncomplete, pictureUtcMs: this.surface.pictureTimeMs };
     const gapEnd = this.findGapEnd();
     if (gapEnd) return { ...common, state: "gap", resumeUtcMs: gapEnd.decodeTimeMs };

@@ -71,6 +71,7 @@ export class LivePlayer {
     if (verdict.gapCause) this.openGap(verdict.gapCause);
     if (verdict.delivery === "live") this.hasLiveBlock = true;
     if (verdict.delivery === "late") {
+      if (this.gap && verdict.gapCause) this.gap.cause = verdict.gapCause;
       this.filter.reset();
       return;
     }

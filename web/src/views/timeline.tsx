@@ -35,7 +35,7 @@ function getRange({ durationMs, endUtcMs }: View, nowUtcMs: number): Span {
 
 export async function loadFootage(backend: Backend, camera: number, range: Span, gapRange = range): Promise<Footage> {
   return parseFootage(
-    await backend.request<TimelineReply>(`cameras/${camera}/timeline?${formatSpanQuery(range)}`),
+    await backend.callApi<TimelineReply>(`cameras/${camera}/timeline?${formatSpanQuery(range)}`),
     gapRange,
   );
 }

@@ -36,16 +36,16 @@ describe("live video", () => {
   before(() => fixture.start());
   after(() => fixture.stop());
 
-  /** Runs `disturb` between two periods of live video from camera 0, and then checks every picture. */
+  /** Runs `injectFault` between two periods of live video from camera 0, and then checks every picture. */
   async function checkPictures(
     test: TestContext,
-    disturb: (page: Page, log: PixelLog) => Promise<void>,
+    injectFault: (page: Page, log: PixelLog) => Promise<void>,
     prepare?: (page: Page) => Promise<unknown>,
   ) {
     const page = await fixture.openConsole(test, "#/wall?cameras=0", prepare);
     const log = new PixelLog(page, 0);
     await log.waitForPictures("live");
-    await disturb(page, log);
+    await injectFault(page, log);
     await log.waitForPictures("live", 30);
     log.assertPicturesCorrect();
     log.assertLivePicturesRecent();
@@ -132,7 +132,7 @@ describe("live video", () => {
                        document.dispatchEvent(new Event("visibilitychange"))`);
       await setHidden(true);
       assert.equal(await page.locator("video, canvas, [data-state=live]").count(), 0);
-      await waitUntil("camera 0 is not watched", async () => !(await cluster.request("cameras/0")).watched);
+      await waitUntil("camera 0 is not watched", async () => !(await cluster.callApi("cameras/0")).watched);
       await sleep(2000);
       await setHidden(false);
     }));

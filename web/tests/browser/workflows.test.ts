@@ -27,7 +27,7 @@ describe("workflows", () => {
   function waitForFootage(camera: number, durationMs: number) {
     return waitUntil(`camera ${camera} has ${durationMs} ms of footage`, async () => {
       const query = `begin=${new Date(Date.now() - 3600_000).toISOString()}&end=${new Date().toISOString()}`;
-      const { spans } = await cluster.request(`cameras/${camera}/timeline?${query}`);
+      const { spans } = await cluster.callApi(`cameras/${camera}/timeline?${query}`);
       const span = spans?.find(
         ({ begin, end }: Record<string, string>) => Date.parse(end!) - Date.parse(begin!) > durationMs + 3000,
       );
@@ -102,7 +102,7 @@ describe("workflows", () => {
     const page = await fixture.openConsole(test, "#/overview");
     const log = new PixelLog(page, 0);
     await log.waitForPictures("still", 2);
-    await waitUntil("camera 0 is not watched", async () => !(await cluster.request("cameras/0")).watched);
+    await waitUntil("camera 0 is not watched", async () => !(await cluster.callApi("cameras/0")).watched);
     cluster.pauseNodes("relay:1");
     await log.waitForPictures("stalled", 1, "No route");
     await page.click("text=Dark only");
@@ -140,7 +140,7 @@ describe("workflows", () => {
 
   it("explains a dark camera and locates the failure on its route", async (test) => {
     const page = await fixture.openConsole(test, "#/map");
-    await waitUntil("camera 0 has a route", async () => (await cluster.request("cameras/0")).route.length === 2);
+    await waitUntil("camera 0 has a route", async () => (await cluster.callApi("cameras/0")).route.length === 2);
     cluster.pauseNodes("relay:1");
     await page.click(`.panel .row:has-text("Cañon Butte"):has-text("No route")`);
     await page.waitForSelector("text=The route fails between Far Relay and Near Relay.");
@@ -150,9 +150,9 @@ describe("workflows", () => {
     const page = await fixture.openConsole(test, "#/camera/1");
     await page.getByRole("button", { name: "Pin" }).click();
     await page.waitForSelector(".caption >> text=Pinned");
-    assert.equal((await cluster.request("cameras/1")).pinned, true);
+    assert.equal((await cluster.callApi("cameras/1")).pinned, true);
     await page.keyboard.press("p");
-    await waitUntil("camera 1 is not pinned", async () => !(await cluster.request("cameras/1")).pinned);
+    await waitUntil("camera 1 is not pinned", async () => !(await cluster.callApi("cameras/1")).pinned);
   });
 
   it("links to the paused picture, plays on from it, and shows a time-lapse", async (test) => {
@@ -173,11 +173,15 @@ describe("workflows", () => {
       return linkedLog.samples.at(-1)?.frameIndex === log.samples.at(-1)!.frameIndex;
     });
 
+    const pausedIndex = log.samples.at(-1)!.frameIndex;
+    const firstSampleIndex = log.samples.length;
     await page.getByRole("button", { name: "20×" }).click();
     await page.waitForSelector("[data-state=live]");
     await log.collectSamples();
-    const keyframes = log.samples.filter((sample) => sample.state === "playing" && sample.frameIndex! % 60 === 0);
-    assert.ok(new Set(keyframes.map((sample) => sample.frameIndex)).size > 1);
+    const timeLapse = log.samples
+      .slice(firstSampleIndex)
+      .filter(({ state, frameIndex }) => state === "playing" && frameIndex !== pausedIndex);
+    assert.deepEqual([...new Set(timeLapse.map(({ frameIndex }) => frameIndex! % 60))], [0], "only keyframes");
     log.assertPicturesCorrect();
     linkedLog.assertPicturesCorrect();
   });

@@ -47,7 +47,7 @@ export class Cluster {
     rmSync(this.directory, { recursive: true, maxRetries: 10 });
   }
 
-  async request(path: string) {
+  async callApi(path: string) {
     const response = await fetch(`${this.gateways[0]}/api/v1/${path}`, {
       headers: { Authorization: `Bearer ${this.token}` },
     });

@@ -59,7 +59,7 @@ it("leaves an isolated gateway only for one that is not", () => {
   assert.equal(getActiveIndex(), 1 - isolatedIndex);
 });
 
-it("does not blame a gateway for the page's own pause", () => {
+it("does not count the page's own pause as a gateway's silence", () => {
   const { network, first } = startStream();
   const socket = first.socket;
   network.nowMs += 5000;

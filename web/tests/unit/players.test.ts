@@ -96,7 +96,7 @@ describe("LivePlayer", () => {
     assert.deepEqual([describeStatus(), surface.pictureTimes], ["gap slow_connection", [0, 100]]);
   });
 
-  it("blames a slow decoder, and then skips its backlog", () => {
+  it("reports a slow decoder, and then skips its backlog", () => {
     const { network, surface, playBlocks, describeStatus } = startPlayer();
     playBlocks([0]);
     network.isDecoderBusy = true;
@@ -114,7 +114,7 @@ describe("ArchivePlayer", () => {
     assert.equal(player.renderFrame().state, "loading");
     network.socket.sendPage(indices, isComplete);
     const runUntil = (timeMs: number) => network.runUntil(timeMs, () => player.renderFrame());
-    return { surface, player, runUntil };
+    return { network, surface, player, runUntil };
   }
 
   it("stops at the position while paused", () => {
@@ -145,7 +145,13 @@ describe("ArchivePlayer", () => {
   });
 
   it("does not take an unavailable archive for an empty one", () => {
-    assert.equal(startPlayer(0, 1, [], false).player.renderFrame().isIncomplete, true);
+    const { network, player, runUntil } = startPlayer(0, 1, [0], false);
+    runUntil(500);
+    network.socket.sendPage([1000, 1001]);
+    runUntil(1000);
+    assert.deepEqual([player.renderFrame().state, player.renderFrame().isIncomplete], ["gap", true]);
+    runUntil(2000);
+    assert.equal(player.renderFrame().isIncomplete, false);
   });
 });
 
