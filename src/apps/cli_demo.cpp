@@ -65,7 +65,8 @@ void print_instructions(const Scenario& scenario, const UpOptions& options, cons
   if (std::filesystem::is_directory(options.get_console_directory())) {
     fmt::print("  Console:  {}\n", make_console_url(endpoints));
   }
-  fmt::print("  Watch:    ffplay -analyzeduration 1 -threads 1 '{}/api/v1/cameras/0/live.ts?token={}'\n", url, endpoints.token);
+  fmt::print("  Watch:    ffplay -analyzeduration 1 -threads 1 '{}/api/v1/cameras/0/live.ts?token={}'\n", url,
+             endpoints.token);
   fmt::print("  Status:   {} status --endpoints {}\n\nCtrl-C stops everything.\n",
              (options.program_directory / "ridgeline").string(),
              (options.output_directory / "endpoints.json").string());

@@ -1,12 +1,12 @@
-// Usage: npm run bench -- [SOAK_SECONDS]
-// Measures the console in headless Chromium against the demo, with 16 cameras of 720p at 1.5 Mbit/s.
+// Usage: npm run bench -- [CAMERA_COUNT [SOAK_SECONDS]]
+// Measures the console in headless Chromium against the demo, with cameras of 720p at 1.5 Mbit/s.
 import { setTimeout as sleep } from "node:timers/promises";
 import { launchChromium } from "../tests/support/browser";
 import { Cluster } from "../tests/support/cluster";
 
-const CAMERA_COUNT = 16;
-const soakSeconds = Number(process.argv[2] ?? 60);
-const allCameras = [...Array(CAMERA_COUNT).keys()];
+const cameraCount = Number(process.argv[2] ?? 16);
+const soakSeconds = Number(process.argv[3] ?? 60);
+const allCameras = [...Array(cameraCount).keys()];
 
 function printDistribution(name: string, values: number[]) {
   const sorted = [...values].sort((left, right) => left - right);
@@ -15,7 +15,7 @@ function printDistribution(name: string, values: number[]) {
 }
 
 const cluster = new Cluster();
-await cluster.start("demo", "--no-browser", "--cameras", String(CAMERA_COUNT));
+await cluster.start("demo", "--no-browser", "--cameras", String(cameraCount));
 const browser = await launchChromium();
 const page = await browser.newPage({ viewport: { width: 1920, height: 1080 } });
 const [browserSession, pageSession] = [await browser.newBrowserCDPSession(), await page.context().newCDPSession(page)];
@@ -72,9 +72,9 @@ async function measureFullWall() {
   }
   const cores = (1000 * ((await readCpuSeconds()) - startCpuSeconds)) / (performance.now() - startTimeMs);
   const livePercent = (100 * samples.filter((sample) => sample.isLive).length) / samples.length;
-  console.log(`16 tiles: ${cores.toFixed(2)} cores, ${livePercent.toFixed(1)}% of samples live`);
+  console.log(`Full wall: ${cores.toFixed(2)} cores, ${livePercent.toFixed(1)}% of samples live`);
   printDistribution(
-    "16 tiles, picture age, ms",
+    "Full wall, picture age, ms",
     samples.map((sample) => sample.ageMs),
   );
 }
@@ -116,15 +116,15 @@ async function measureMemory() {
 
 try {
   await page.goto(`${cluster.gateways[0]}/#token=${cluster.token}`);
-  await page.waitForSelector("text=16 cameras live");
+  await page.waitForSelector(`text=${cameraCount} cameras live`);
   await sleep(5000);
   await measureFirstPicture(
     "one tile",
     [],
     [...allCameras, ...allCameras].map((camera) => [camera]),
   );
-  await measureFirstPicture("a 16th tile", allCameras.slice(1), Array(16).fill([0]));
-  await measureFirstPicture("16 tiles at once", [], Array(5).fill(allCameras));
+  await measureFirstPicture("the last tile of a full wall", allCameras.slice(1), Array(16).fill([0]));
+  await measureFirstPicture("a full wall at once", [], Array(5).fill(allCameras));
   await measureFullWall();
   await measureStallNotice();
   await measureMemory();

@@ -39,7 +39,7 @@ it("a source with an unsupported codec", (suite) =>
         await page.keyboard.press("o");
         await page.waitForSelector(`.thumbnails .notice:has-text("cannot decode H.265")`);
       });
-      await suite.test("gets another on a page without WebCodecs", async (test) => {
+      await suite.test("asks for HTTPS on a page without WebCodecs", async (test) => {
         const script =
           "delete globalThis.VideoDecoder; Object.defineProperty(globalThis, 'isSecureContext', { value: false })";
         const page = await fixture.openConsole(test, "#/wall?cameras=1", (page) => page.addInitScript(script));

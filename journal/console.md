@@ -1,0 +1,78 @@
+# The console
+
+All figures are from headless Chromium 156 without a GPU, on a shared host whose load average was 50 or more. CPU times
+are therefore more reliable than rates.
+
+## How pictures reach the screen
+
+**Problem.** The first version drew every `VideoFrame` on a 2D canvas. With nine 720p tiles, every tile reported "Computer
+too slow". A decoder needs the main thread between frames, so slow painting also starved decoding.
+
+Nine tiles of 440 px, 270 frames a second offered, two alternating runs:
+
+| Method | Main thread, cores | Decoded per s | Painted per s |
+| --- | --- | --- | --- |
+| Decode only | 0.07, 0.08 | 268, 271 | |
+| `drawImage` at tile size | 0.53, 0.53 | 71, 76 | 72, 77 |
+| The same without smoothing | 0.58, 0.41 | 122, 88 | 110, 87 |
+| `drawImage` at full size, scaled by CSS | 0.45, 0.53 | 87, 101 | 89, 100 |
+| `createImageBitmap` with resizing | 0.51, 0.51 | 50, 46 | 52, 42 |
+| `MediaStreamTrackGenerator` into `<video>` | 0.09, 0.08 | 275, 269 | 261, 228 |
+
+**Decision.** Live tiles use the track generator. A canvas remains for Firefox, which lacks it, and for stills and
+playback. The frame loop pauses for twice the time that painting took, to leave the decoders their share; that was not
+measured by itself. A tile's age comes from `requestVideoFrameCallback`, so it dates what was presented, not what was
+submitted. MSE was not built: it needs a remuxer and seeks over every gap, and its buffer hides delay.
+
+Frames wait for their playout time in encoded form, because hardware decoders have few output buffers.
+
+## First picture
+
+One tile takes about 100 ms: roughly 30 ms each to mount, to get the cached keyframe, to decode and to present.
+
+A wall of 16 opened at once takes about 500 ms. The guess was that the tiles' catch-up frames delay each other's
+keyframes. Holding back a tile's other frames until its first picture was presented gained nothing: medians of 513, 563
+and 515 ms without, and 482, 511 and 564 ms with it, alternating. It was not kept. The four cores were saturated in those
+runs, and the cause was not isolated further.
+
+## The overview
+
+Every keyframe of 400 cameras is about 150 Mbit/s and 200 decodes a second (arithmetic, at 90 kB and a 2 s GOP). The
+gateway's JPEG snapshots would move that decoding to the gateway, once per dispatcher. So stills take turns: a thumbnail
+subscribes, takes the cached keyframe, and resubscribes with a first block that never comes, which leaves it only stall
+notices. At most six requests are pending, so a slow link lowers the rate and builds no queue.
+
+Against a mock gateway with 400 cameras, all on one 1080p screen:
+
+| Version | Time to fill |
+| --- | --- |
+| One decoder, a timer per tile, a permanent animation-frame loop | 62 s |
+| Six decoders, labels changed in one repaint, no idle loop, no `:has()` or CSS filter | 16 s |
+
+These changes were made together. The slow version also showed that an old still was attributed to the camera ("Waiting
+for a keyframe") when it was only waiting for its turn; that now reads "Slow refresh".
+
+## The map
+
+One canvas draws the mesh, and Leaflet supplies only the projection, gestures and tiles. With 2,000 relays and 8,000
+links, a repaint takes about 60 ms of CPU time and the idle map 0.08 cores. Leaflet's own vector layers were not tried.
+
+Telemetry every 30 s located a broken route only after 35 s of silence. Relays now report a failed link within 5 s, and
+any relay on a live camera's route counts as working at once.
+
+## Old pictures
+
+- `performance.now()` stops during a suspension on most systems. The console's clock adds forward jumps of the wall
+  clock, which can only overstate an age.
+- No script can relabel tiles while the script hangs. An opacity animation runs on the compositor thread, and covers the
+  page unless a timer keeps restarting it.
+
+## What the tests found
+
+- The pixel checks detect planted bugs. Without the keyframe filter: "a picture is garbled". With a 20 s live deadline:
+  "labeled live at an age of at least 2214 ms".
+- Closing a `VideoDecoder` fires `dequeue`. A closed player then fed its next keyframe to a new decoder, which leaked.
+- Chromium reports an unsupported codec as `OperationError`, not the specification's `NotSupportedError`. H.265 therefore
+  showed as a decoder error, until the console asked `isConfigSupported` instead.
+- Six tiles for 13 minutes, with one replaced every 10 s: the renderer stayed at 87 to 95 MiB of anonymous memory,
+  and the JavaScript heap at 3.0 to 3.2 MB. A whole shift has not been run.
