@@ -42,6 +42,17 @@ each epoch's expired blocks).
 The first version deleted up to 10% of the data on any ENOSPC. The simulator's fault campaign lost saved blocks that
 way in 1 of 3,000 seeds: half a second of ENOSPC on two nodes, and the third dead. The error must now persist for 30 s.
 
+**A real full disk.** The tests only switched ENOSPC on and off. On a 200 MB tmpfs with 8 MiB segments, offered 20 MB/s,
+the node stopped for good: each retry left another partly written segment (78 of them), and those took the space that
+deletion freed. Removing them at once moved the deadlock: the gateway's backlog then filled the disk with valid segments,
+which cannot be deleted and had no room to be compacted (11,915 of 32,008 blocks saved). With the backlog limited to three
+segments and a commit to one, the node saved 22,717; the rest timed out in the gateway during the 30 s grace period.
+
+**Catch-up under a quota** (campaign seed 6749 of the first 8,000). Up to eight segments of copied footage counted against the
+quota, so retention deleted every chunk file, the newest included. Copies also shared files with live blocks, since their
+ages differed by less than a sixteenth of 30 days. Catch-up now pauses at two segments, and a file's spread of ages is at
+most a quarter of its age.
+
 ## Throughput: one node offered 225 MB/s, 1 GiB segments unless stated
 
 | change | MB/s saved | note |

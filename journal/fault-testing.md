@@ -1,0 +1,40 @@
+# Fault campaign, planted bugs, fuzzing and the spool
+
+The problem: scripted tests find the failures that someone expected. The campaign had run 60 seeds on the real mesh.
+
+## What the campaign found
+
+The first 8,000 seeds gave three failures. The recovery check and a new fault combination added four.
+
+| seed | symptom | cause | change |
+| --- | --- | --- | --- |
+| 6749 | `saved_lost` under a quota | Catch-up displaced the newest footage; see [archive.md](archive.md). | The archive |
+| 6654 | `saved_lost` under a quota | The checker assumed expiry by capture time. Backfill arrived later and rightly displaced the block. | The checker now counts the bytes that arrived after a block. With a surge, that is stricter than the old estimate. |
+| 1519, 1270 | A gap of 5 to 6.5 s | Weather without link retries: 55 to 65% route loss. Faster statuses cut the mean gap only from 3.7 to 3.6 s. | Promise 5 is not judged in those seeds. |
+| 1725, 2375, 1167 | `out_of_order` | The new combination also cut off the archive, or let the camera reboot just before, so no node knew the last epoch. | A stated condition of promise 2; the combination excludes those faults. |
+
+The last case has no fix while live video must start without the archive. Adding a margin to an epoch that comes from a
+wrong clock was rejected on paper: two such grants collide again, and 32 bits allow few of them.
+
+The safety checks pass a system that never recovers, so a third of the seeds run on for 60 s and must save everything.
+
+## Planted bugs
+
+A compile-time switch would put the bugs in the product's sources. A patch file breaks on any nearby edit, and needs a
+second build of everything. CMake instead inserts statements at the start of a named function, in a copy of one file,
+and links that ahead of the library. When written, the three were caught at seeds 6, 18 and 4, within 3 s.
+
+## Fuzzing
+
+Recomputing tags in the harness would repeat each format. With `--wrap` on five library functions, the targets needed no
+change when the radio format did. Parser targets found one mismatch: the feedback decoder accepted 15 reports, and the encoder 8.
+Mutating traffic between running nodes is a thousand times slower, but found the serious bug in under 10,000 executions: a
+retraction with a finite distance made a route both retracted and reachable, and a node then redirected one packet to the
+same gateway for ever.
+
+## Syncing the spool
+
+Unsynced files lose up to the kernel's write-back delay, about 30 s, and a solar camera loses power just when it has been cut off.
+These were weighed on paper. A blocking sync of each file stalls live video whenever blocks are being shed. One shared
+log would need fewer syncs, but a second format. `syncfs` flushes other programs' data too. A background thread that syncs
+each file keeps format 1, at the price of not seeing errors; the checksum catches those later.
