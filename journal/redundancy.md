@@ -59,9 +59,15 @@ A long window averages more fades, but pauses then push blocks past 2 s. At 30% 
 | 667 and 1,400 (four seeds of 800 s) | 98.0 to 99.0% | 0.09% | 1.92 to 2.01 |
 | 667 and 1,200 (the same seeds; kept) | 99.2 to 99.5% | 0.17% | 1.96 to 2.08 |
 
-The margin then went from 3.4 to 3.5 deviations. In overload the queues take part of the deadline too. Shortening the
-window by up to 30% with the price, at the same send ratio, raised goodput on an 80-camera map from 0.31 to 0.36 of the
-bound, and by 45% gained a further 0.02. The cut is 40%.
+The margin then went from 3.4 to 3.5 deviations. While queues in overload were unbounded, shortening the window with the
+price raised goodput on an 80-camera map from 0.31 to 0.36 of the bound. Once relays bounded their queues, it only did
+harm: pauses raise the price too. The same bound dropped paced packets that a fade had made overdue. Three seeds of 500 s:
+
+| | blocks lost of 6,750, at 30% in 100 ms bursts | goodput at a load of 0.9 |
+| --- | --- | --- |
+| Window cut by up to 40%; a packet is due after 200 ms | 27 | 0.59 |
+| No cut | 15 | 0.57 |
+| No cut; due after 500 ms (kept) | 5 | 0.61 |
 
 ## Congestion
 

@@ -5,8 +5,8 @@ namespace {
 
 // Short against the pacing window, and long enough that relays handle several frames per wake-up.
 constexpr Duration kPacingInterval = 33ms;
-// A paced block has no common due time.
-constexpr Duration kPacedTimeToDue = 200ms;
+// A paced block has no common due time. This outlasts most pauses in fades, since relays drop overdue packets first.
+constexpr Duration kPacedTimeToDue = 500ms;
 
 // The reception overhead that 99% of blocks stay within.
 std::size_t count_overhead_symbols(CodeKind code, std::size_t source_count) {

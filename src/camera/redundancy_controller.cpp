@@ -29,15 +29,6 @@ constexpr int kExtraSymbolCount = 1;
 constexpr std::size_t kMinSymbolBytes = 528;
 constexpr std::size_t kMaxTrackedBlocks = 256;
 
-// Queues take their share of the live deadline, so the same symbols leave sooner on a loaded route.
-Duration shorten_window(Duration window, double price) {
-  constexpr double kIdlePrice = 2;
-  constexpr double kLoadedPrice = 8;
-  constexpr double kMaxCut = 0.4;
-  const double load = std::clamp((price - kIdlePrice) / (kLoadedPrice - kIdlePrice), 0.0, 1.0);
-  return from_seconds(to_seconds(window) * (1 - kMaxCut * load));
-}
-
 }  // namespace
 
 RedundancyController::RedundancyController(const ProtocolOptions& options)
@@ -83,12 +74,12 @@ double RedundancyController::get_symbol_loss() const { return -std::expm1(-estim
 CodingPlan RedundancyController::make_plan(double bytes_per_second, double price, double dependent_share) const {
   const bool is_loss_repaired = has_link_retries_ && !link_retry_planner_.is_loss_persistent();
   CodingPlan plan = is_loss_repaired ? LinkRetryPlanner::make_plan(switches_, price, dependent_share)
-                                     : make_coded_plan(bytes_per_second, price);
+                                     : make_coded_plan(bytes_per_second);
   plan.code = static_cast<CodeKind>(switches_.fountain_code);
   return plan;
 }
 
-CodingPlan RedundancyController::make_coded_plan(double bytes_per_second, double price) const {
+CodingPlan RedundancyController::make_coded_plan(double bytes_per_second) const {
   LossModel model = is_enabled(Adaptation::kRepairCount) ? estimator_.get_model() : kPromiseLimit;
   if (!is_enabled(Adaptation::kBurstiness)) model.fade_s = 0;
   const std::size_t symbol_size = is_enabled(Adaptation::kSymbolSize) ? choose_symbol_size() : kMaxSymbolBytes;
@@ -111,7 +102,7 @@ CodingPlan RedundancyController::make_coded_plan(double bytes_per_second, double
           .send_ratio = std::min(kMaxSendRatio, compute_send_ratio(schedule, kDeviationCount)),
           .keyframe_send_ratio = std::min(kMaxSendRatio, compute_send_ratio(schedule, kKeyframeDeviationCount)),
           .extra_symbol_count = kExtraSymbolCount,
-          .pacing_window = is_enabled(Adaptation::kPacing) ? shorten_window(schedule.window, price) : 0us};
+          .pacing_window = is_enabled(Adaptation::kPacing) ? schedule.window : 0us};
 }
 
 // Maximizes size / (size + overhead) x exp(-loss_per_byte x size), and ignores gains too small to pay for more frames.

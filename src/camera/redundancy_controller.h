@@ -17,7 +17,7 @@ class RedundancyController {
   void record_sent(BlockId block, int symbol_count, const CodingPlan& plan);
   void handle_report(const ReceptionReport& report);
 
-  // `bytes_per_second` is the video's mean rate. Without link retries, `price` affects only the pacing.
+  // `bytes_per_second` is the video's mean rate. The rest is for LinkRetryPlanner.
   [[nodiscard]] CodingPlan make_plan(double bytes_per_second, double price, double dependent_share = 1) const;
   [[nodiscard]] double get_symbol_loss() const;
 
@@ -31,7 +31,7 @@ class RedundancyController {
   [[nodiscard]] bool is_enabled(Switches::Adaptation adaptation) const {
     return switches_.disabled_adaptation != adaptation;
   }
-  [[nodiscard]] CodingPlan make_coded_plan(double bytes_per_second, double price) const;
+  [[nodiscard]] CodingPlan make_coded_plan(double bytes_per_second) const;
   [[nodiscard]] std::size_t choose_symbol_size() const;
 
   Switches switches_;
