@@ -11,9 +11,10 @@ namespace ridgeline {
 namespace {
 
 constexpr Duration kMessageInterval = 50ms;
-// Enough that one sample met an idle network, and recent enough that the clocks have not drifted since.
+// Enough that one sample met an idle network.
 constexpr std::size_t kMinClockSampleCount = 5;
-constexpr std::size_t kMaxClockSampleCount = 30;
+// Two hosts' clocks drift apart by at most 1 part in this many.
+constexpr int kInverseClockDrift = 20'000;
 constexpr std::size_t kHistoryPartBytes = std::size_t{1} << 20;
 
 }  // namespace
@@ -28,7 +29,7 @@ bool Member::poll() {
         fmt::format("host 0 at {} has not answered for {:g} s; check that it runs with the same secret",
                     to_string(plan_.placement.get_hosts().front().address), to_seconds(kHostTimeout)));
   }
-  if (!agent_ && orders_ && clock_samples_.size() >= kMinClockSampleCount) join_run();
+  if (!agent_ && orders_ && clock_sample_count_ >= kMinClockSampleCount) join_run();
   if (agent_) follow_orders();
   if (read_steady_clock() >= next_message_time_ && channel_.can_send_more()) {
     next_message_time_ = read_steady_clock() + kMessageInterval;
@@ -85,7 +86,7 @@ HostStatus Member::make_status() const {
   status.boot_id = static_cast<std::uint64_t>(boot_id_);
   status.fingerprint = plan_.fingerprint;
   status.wall_clock_offset = -clock_.wall_offset;
-  status.clock_uncertainty = clock_.uncertainty;
+  status.clock_uncertainty = get_clock_uncertainty();
   status.is_collected = upload_ && upload_->remaining_files.empty();
   return status;
 }
@@ -113,9 +114,14 @@ void Member::handle_orders(const RunOrders& orders) {
 }
 
 void Member::handle_clock_sample(const ClockSample& sample) {
-  clock_samples_.push_back(sample);
-  if (clock_samples_.size() > kMaxClockSampleCount) clock_samples_.pop_front();
-  clock_ = *std::ranges::min_element(clock_samples_, {}, &ClockSample::uncertainty);
+  // Under load, queues can make every round trip slow for minutes, so an old sample is often the best one.
+  if (clock_sample_count_++ > 0 && sample.uncertainty > get_clock_uncertainty()) return;
+  clock_ = sample;
+  clock_sample_time_ = read_steady_clock();
+}
+
+Duration Member::get_clock_uncertainty() const {
+  return clock_.uncertainty + (read_steady_clock() - clock_sample_time_) / kInverseClockDrift;
 }
 
 }  // namespace ridgeline

@@ -30,6 +30,7 @@ class Member final : public Supervisor, private HostChannel::Listener {
   void join_run();
   void follow_orders();
   void continue_upload();
+  [[nodiscard]] Duration get_clock_uncertainty() const;
   [[nodiscard]] HostStatus make_status() const;
 
   const RunPlan& plan_;
@@ -39,9 +40,10 @@ class Member final : public Supervisor, private HostChannel::Listener {
   std::optional<RunOrders> orders_;
   std::size_t received_fault_count_ = 0;
   std::optional<HostAgent> agent_;
-  std::deque<ClockSample> clock_samples_;
-  // The most precise of `clock_samples_`.
+  std::size_t clock_sample_count_ = 0;
+  // The most precise sample, given the drift since then, and its time on the steady clock.
   ClockSample clock_;
+  Duration clock_sample_time_ = read_steady_clock();
   std::optional<Upload> upload_;
   // On the steady clock.
   Duration last_orders_time_ = read_steady_clock();
