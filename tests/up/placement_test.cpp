@@ -35,8 +35,8 @@ TEST_F(PlacementTest, FewLinksCrossHostsAndViewersRunBesideTheirGateway) {
   scenario = parse_scenario("");
   topology = build_topology(scenario);
   const Placement placement =
-      make_placement({"127.0.0.1=viewer,archive", "127.0.0.2=gateway:0,viewer", "127.0.0.3=gateway:1", "127.0.0.4",
-                      "127.0.0.5", "127.0.0.6", "127.0.0.7"});
+      make_placement({"127.0.0.1=viewer,archive", "127.0.0.2=gateway:0,viewer", "127.0.0.3=gateway:1,viewer",
+                      "127.0.0.4", "127.0.0.5", "127.0.0.6", "127.0.0.7"});
   double link_count = 0;
   double crossing_count = 0;
   for (const Site& site : topology.sites) {
@@ -48,7 +48,7 @@ TEST_F(PlacementTest, FewLinksCrossHostsAndViewersRunBesideTheirGateway) {
   }
   EXPECT_LT(crossing_count / link_count, 0.08);
   for (const ViewerId viewer : {0, 2, 58}) EXPECT_EQ(placement.get_process({Role::kViewer, viewer}).host_index, 1);
-  EXPECT_EQ(placement.get_process({Role::kViewer, 1}).host_index, 0);
+  EXPECT_EQ(placement.get_process({Role::kViewer, 1}).host_index, 2);
 }
 
 TEST_F(PlacementTest, RunsOnOneMachineGetDifferentAddresses) {

@@ -18,8 +18,8 @@ namespace {
 
 // Below the ephemeral range, so that no outgoing connection takes the port of a node that is down.
 constexpr std::string_view kDefaultPort = "10000";
-constexpr std::uint32_t kCamerasPerRecordingProcess = 200;
-constexpr std::uint32_t kCamerasPerReadBackProcess = 50;
+// Small enough that recording viewers and the read-back spread over the hosts and their links.
+constexpr std::uint32_t kCamerasPerViewerProcess = 50;
 
 std::uint32_t divide_rounding_up(std::uint32_t value, std::uint32_t divisor) { return (value + divisor - 1) / divisor; }
 
@@ -119,14 +119,13 @@ void Placement::add_viewers(const Scenario& scenario, const Topology& topology) 
     add_process(spec);
   }
   RecorderConfig recorder{.gateway_count = topology.gateway_count, .camera_count = topology.camera_count};
-  recorder.part_count = divide_rounding_up(topology.camera_count, kCamerasPerRecordingProcess);
+  recorder.part_count = divide_rounding_up(topology.camera_count, kCamerasPerViewerProcess);
   for (const ViewerId viewer : run.recording_viewers) {
     recorder.first_gateway = viewer == run.recording_viewers.front() ? 0 : topology.gateway_count - 1;
     for (recorder.part_index = 0; recorder.part_index < recorder.part_count; ++recorder.part_index) {
       add_process({ViewerSpec::Kind::kRecording, viewer, {}, recorder});
     }
   }
-  recorder.part_count = divide_rounding_up(topology.camera_count, kCamerasPerReadBackProcess);
   for (recorder.part_index = 0; recorder.part_index < recorder.part_count; ++recorder.part_index) {
     recorder.first_gateway = recorder.part_index % topology.gateway_count;
     add_process({ViewerSpec::Kind::kReadBack, run.recording_viewers.back() + 1, {}, recorder});
@@ -180,7 +179,8 @@ void Placement::assign_hosts(const Topology& topology) {
                                [&](const PlacedProcess* process) { return find_sector(topology, process->id); });
     }
     for (std::size_t index = 0; index < members.size(); ++index) {
-      members[index]->host_index = hosts[index * hosts.size() / members.size()];
+      members[index]->host_index =
+          hosts[role == Role::kViewer ? index % hosts.size() : index * hosts.size() / members.size()];
     }
   }
   // A viewer that may run on its first gateway's host does, which keeps its video off the network.
