@@ -211,6 +211,18 @@ TEST(Faults, PauseAndWiredIsolationStallAConnectionWithoutLoss) {
   }
 }
 
+TEST(Faults, WeatherLosesFramesUntilItClears) {
+  ProbeLogs logs = run_probes(kPair + std::string("event = [{at_s = 0.305, duration_s = 0.3, action = 'weather', "
+                                                  "center_km = [0, 0], radius_km = 1, extra_loss = 0.95}]"));
+  for (const NodeId receiver : {kCamera, kGateway}) {
+    const std::vector<Duration>& times = logs[receiver].frame_times;
+    const auto weather_count = std::ranges::count_if(times, [](Duration time) { return time > 305ms && time < 605ms; });
+    // 30 frames are sent in the weather, and 70 outside it.
+    EXPECT_LE(weather_count, 6);
+    EXPECT_EQ(std::ssize(times) - weather_count, 70);
+  }
+}
+
 TEST(Faults, IsolationAffectsOnlyTheNamedSide) {
   for (const std::string action : {"isolate", "isolate_radio", "isolate_wired"}) {
     ProbeLogs logs = run_with_fault(action, kGateway);

@@ -52,18 +52,6 @@ TEST(Targets, EachSelectsItsNodesAndKeepsThemForTheUndo) {
   }
 }
 
-TEST(Actions, WeatherAddsToTheRealizedLossUntilItClears) {
-  const auto measure_loss = [](double duration_s) {
-    return run_with_events(fmt::format("{{at_s = 0, duration_s = {}, action = 'weather', center_km = [7, 4], "
-                                       "radius_km = 100, extra_loss = 0.3}}",
-                                       duration_s))
-        .get_figure("/link_loss/realized");
-  };
-  const double clear_loss = measure_loss(0);
-  EXPECT_NEAR(measure_loss(6) - clear_loss, 0.3, 0.08);
-  EXPECT_NEAR(measure_loss(3) - clear_loss, 0.17, 0.07);
-}
-
 TEST(Actions, FocusSubscribesEveryViewerUntilTheUndo) {
   const ScenarioRun run = run_with_events("{at_s = 1, duration_s = 2, action = 'focus', target = 'all_cameras'}");
   for (const char* viewer : {"viewer-0", "viewer-1", "viewer-2"}) {
