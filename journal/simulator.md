@@ -40,7 +40,7 @@ it, so a step's nodes are independent. The cost is up to 1 ms more per hop, whic
 ## Cheaper runs
 
 **Problem.** The valley cost 6 to 7 CPU seconds per virtual second, for 1.13 million frames: 6 us a frame. The goal was a
-third of that. **The result is 0.59, a miss.**
+third of that. **The result is 0.56, a miss.**
 
 **Method.** Other jobs kept the machine's L3 cache full. A dependent load took 160 to 200 ns in any working set above
 4 MiB, against 10 ns for independent loads. Runs of one binary on different cores differed by 20%, which twice made a
@@ -72,9 +72,25 @@ jemalloc with huge pages 35.6, mimalloc with huge pages 30.9.
 - **Not built: an arena per node**, prefetched whole. On paper, loading 12 KB per activation costs half of what the
   misses do, so it gains about 10% for a custom allocator.
 
-What remains is flat. SipHash of the payload is 10%, first-touch misses in the mesh's neighbors and packets about 25%,
-the allocator 7%, copies 5%, and the kernel's zeroing of new pages for the archive's footage 5%. All but the last are the
+**In the mesh**, a packet became one allocation instead of three, the queue a sorted array, and neighbors are prefetched.
+The outputs were identical. By the same method, after the protocol had changed: 17.4 and 17.7 s before, 16.3 and 16.5 s
+after, so 0.94. I did not measure these changes one by one.
+
+What remains is flat. SipHash of the payload is 10%, first-touch misses in the mesh's neighbors and packets about 20%,
+the allocator 4%, copies 4%, and the kernel's zeroing of new pages for the archive's footage 5%. All but the last are the
 product's own work per frame, which the simulator must not skip.
+
+## The region
+
+It needed no change: 21 GiB, and 1,140 to 1,230 CPU seconds for 45 s. With the first radio format it missed its headline
+target, with `viewable_ratio_p1` 0.933. All of its 146 lost blocks had been overtaken by a later one. With the second
+format it lost none, and a relay's control airtime rose from 13 to 23 kB/s in both the valley and the region.
+
+## Audit against the test bed's contract
+
+- `camera_send_ratio` left out backfill symbols, which flattered runs with an outage. It now counts them.
+- A test judged weather by `link_loss.realized`, and failed once nodes began to send ack copies into fades: that figure
+  is weighted by frames, so it depends on the protocol. The test now uses probe nodes that send at fixed times.
 
 ## Power loss inside an operation
 
