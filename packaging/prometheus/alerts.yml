@@ -37,6 +37,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "No radio neighbor answers gateway {{ $labels.instance }}."
+      - alert: RidgelineGatewayClockWrong
+        expr: abs(ridgeline_clock_seconds - timestamp(ridgeline_clock_seconds)) > 5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of gateway {{ $labels.instance }} differs from Prometheus's by {{ $value }} s."
       - alert: RidgelineCertificateExpiring
         expr: ridgeline_tls_certificate_expiry_seconds < 21 * 86400
         labels: {severity: warning}

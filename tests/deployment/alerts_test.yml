@@ -175,3 +175,19 @@ tests:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations:
               summary: "The certificate of gateway a expires in 20d 0h 0m 0s."
+
+  - name: One gateway's clock steps by an hour
+    interval: 1m
+    input_series:
+      - {series: 'ridgeline_clock_seconds{instance="a"}', values: 0 3660+60x10}
+      - {series: 'ridgeline_clock_seconds{instance="b"}', values: 1+60x11}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: RidgelineGatewayClockWrong
+        exp_alerts: []
+      - eval_time: 6m
+        alertname: RidgelineGatewayClockWrong
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: "The clock of gateway a differs from Prometheus's by 3600 s."
