@@ -44,10 +44,11 @@ On a map whose 30 cameras lie behind a pass three relays wide, the check names t
 | --- | --- | --- |
 | 0.5 | 0.06 | 100% |
 | 0.6 | 0.07 | 100% |
-| 0.8 | 0.10 | 86% |
-| 1.0 | 0.12 | 61% |
+| 0.7 | 0.09 | 100% |
+| 0.8 | 0.10 | 55% |
+| 1.0 | 0.12 | 50% |
 
-The gateways' bound would have passed all four. `radio.max_load` defaults to 0.6, the highest of these that lost nothing.
+The gateways' bound would have passed all five. Delivery falls steeply above 0.7, so `radio.max_load` defaults to 0.6.
 
 ## Site lists
 

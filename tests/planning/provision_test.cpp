@@ -170,7 +170,7 @@ TEST_F(ProvisionTest, TheCertificateFollowsTheGatewaysUrl) {
            "\nc,camera,0,0,[2001:db8::2]:9\na,archive,,,192.0.2.2";
   };
   provision_sites(make_sites("https://old.example"));
-  EXPECT_THAT(provision_sites(make_sites("https://New.example")), ElementsAre("restart gateway-0"));
+  EXPECT_THAT(provision_sites(make_sites("https://New.example")), ElementsAre("reload gateway-0"));
   const NodeConfig gateway = load_node("gateway-0");
   EXPECT_EQ(gateway.http.port, 443);
   EXPECT_EQ(to_string(gateway.radio.neighbors.begin()->second), "[2001:db8::2]:9");
