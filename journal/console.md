@@ -74,5 +74,5 @@ any relay on a live camera's route counts as working at once.
 - Closing a `VideoDecoder` fires `dequeue`. A closed player then fed its next keyframe to a new decoder, which leaked.
 - Chromium reports an unsupported codec as `OperationError`, not the specification's `NotSupportedError`. H.265 therefore
   showed as a decoder error, until the console asked `isConfigSupported` instead.
-- Six tiles for 13 minutes, with one replaced every 10 s: the renderer stayed at 87 to 95 MiB of anonymous memory,
+- Six tiles for 14 minutes, with one replaced every 10 s: the renderer stayed at 87 to 100 MiB of anonymous memory,
   and the JavaScript heap at 3.0 to 3.2 MB. A whole shift has not been run.
