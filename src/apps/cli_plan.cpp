@@ -54,7 +54,7 @@ nlohmann::ordered_json make_actions_json(const ProvisionResult& result) {
                                  {"node", to_string(node.id)},
                                  {"directory", make_directory_name(node.id)},
                                  {"host", node.host},
-{"action", to_string(node.action)}});
+                                 {"action", to_string(node.action)}});
   }
   return document;
 }

@@ -25,7 +25,7 @@ PlannedSite convert_row(SiteRow row, const PlanSettings& settings) {
   site.video = {.source = record.find_field("video_source").value_or(settings.video_source),
                 .user = record.find_field("video_user").value_or(""),
                 .password = record.find_field("video_password").value_or(""),
-.certificate_sha256 = record.find_field("video_certificate_sha256").value_or("")};
+                .certificate_sha256 = record.find_field("video_certificate_sha256").value_or("")};
   if (boost::iequals(site.video.source, kSyntheticSourceName)) site.video.source = kSyntheticSourceName;
   if (const auto problem = find_video_source_problem(site.video.source)) record.throw_error("video_source " + *problem);
   return site;

@@ -128,7 +128,7 @@ Json make_plan_check_json(const Plan& plan, const PlanCheck& check) {
           {"warnings", check.warnings},
           {"site_counts", site_counts},
           {"ignored_columns", plan.ignored.headings},
-{"ignored_rows", plan.ignored.rows},
+          {"ignored_rows", plan.ignored.rows},
           {"max_hop_count", check.max_hop_count},
           {"archive_bytes_per_node", std::llround(check.archive_bytes)},
           {"unreachable_cameras", convert_entries(plan, check.unreachable_cameras)},
