@@ -54,6 +54,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A gateway cannot reach {{ $labels.node }}."
+      - alert: RidgelineGatewaysPartitioned
+        expr: ridgeline_gateway_peer_tunnels > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} reaches a peer only through an archive node."
       - alert: RidgelineArchiveNotWritable
         expr: min by (node) (ridgeline_archive_writable) == 0
         for: 1m

@@ -191,3 +191,18 @@ tests:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations:
               summary: "The clock of gateway a differs from Prometheus's by 3600 s."
+
+  - name: A gateway tunnels to its peer
+    interval: 1m
+    input_series:
+      - {series: 'ridgeline_gateway_peer_tunnels{instance="a"}', values: 0 0 1 1}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: RidgelineGatewaysPartitioned
+        exp_alerts: []
+      - eval_time: 3m
+        alertname: RidgelineGatewaysPartitioned
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: "Gateway a reaches a peer only through an archive node."
