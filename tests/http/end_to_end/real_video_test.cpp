@@ -112,9 +112,9 @@ TEST_F(EndToEndTest, ViewerLearnsWhetherTheIpCameraIsDamagedOrSilent) {
   ASSERT_NO_FATAL_FAILURE(start_up(server.get_url()));
   const auto watch = start_ridgeline({"watch", "0", "--endpoints", get_path("out/endpoints.json")}, "watch.log");
   for (const char* text : {"camera 0: source_damaged", "video missing (source_damaged)", "camera 0: camera_silent"}) {
-    EXPECT_TRUE(wait_until([&] { return read_text_file(get_path("watch.log")).find(text) != std::string::npos; }))
+    ASSERT_TRUE(wait_until([&] { return read_text_file(get_path("watch.log")).find(text) != std::string::npos; }))
         << text << " is not in\n"
-        << read_text_file(get_path("watch.log"));
+        << run_command("tail watch.log up.log out/nodes.log");
   }
   EXPECT_THAT(read_text_file(get_path("out/nodes.log")), testing::HasSubstr("the source lost data"));
   stop_up();
