@@ -40,7 +40,9 @@ it, so a step's nodes are independent. The cost is up to 1 ms more per hop, whic
 ## Cheaper runs
 
 **Problem.** The valley cost 6 to 7 CPU seconds per virtual second, for 1.13 million frames: 6 us a frame. The goal was a
-third of that. **The result is 0.56, a miss.**
+third of that. **That is missed.** The gains below multiply to 0.56. A whole valley run on two threads of the busy machine
+now takes 234 s, 412 CPU seconds and 6.9 GiB, where about 600 CPU seconds had been recorded before. That is 0.7, but the
+protocol changed in between, and now sends ack copies and more repair.
 
 **Method.** Other jobs kept the machine's L3 cache full. A dependent load took 160 to 200 ns in any working set above
 4 MiB, against 10 ns for independent loads. Runs of one binary on different cores differed by 20%, which twice made a
