@@ -30,10 +30,10 @@ Frames wait for their playout time in encoded form, because hardware decoders ha
 
 One tile takes about 100 ms: roughly 30 ms each to mount, to get the cached keyframe, to decode and to present.
 
-A wall of 16 opened at once takes about 500 ms. The guess was that the tiles' catch-up frames delay each other's
+A wall of 16 opened at once takes about 500 ms on four cores. The guess was that the tiles' catch-up frames delay each other's
 keyframes. Holding back a tile's other frames until its first picture was presented gained nothing: medians of 513, 563
 and 515 ms without, and 482, 511 and 564 ms with it, alternating. It was not kept. The four cores were saturated in those
-runs, and the cause was not isolated further.
+runs; with more idle cores the median was 201 ms.
 
 ## The overview
 
