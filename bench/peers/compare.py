@@ -171,6 +171,8 @@ def measure_ridgeline(name: str, switch: str, loss_percent: int, options: argpar
         for index in range(block["frames"]):
             capture_time_us = block["capture_us"] + block["duration_us"] * index / block["frames"]
             latencies_ms.append(None if delivery_time_us is None else (delivery_time_us - capture_time_us) / 1000)
+    if not latencies_ms:
+        sys.exit(f"run {run.name}: the camera never connected; see {result.directory}")
     result.delete_history()
     airtime_bytes = result.report["node_counters"]["radio_airtime_bytes_total"]
     return make_outcome(f"**Ridgeline**, {name}", latencies_ms, airtime_bytes, video_bytes)
