@@ -8,6 +8,8 @@ namespace ridgeline {
 namespace {
 
 constexpr Duration kMaxSleep = 10s;
+// Input after a longer silence is probably a lone beacon, which does not justify a second wake-up to look for more.
+constexpr Duration kIdleDuration = 30ms;
 
 timespec to_timespec(std::chrono::nanoseconds duration) {
   return {duration.count() / std::nano::den, duration.count() % std::nano::den};
@@ -28,7 +30,8 @@ void RadioLoop::run_once() {
   const Duration deadline_tick = find_tick_after(deadline - now);
   // No frame that has yet to reach the socket is handled before this tick.
   const Duration input_tick = find_tick_after(radio_.get_lookahead());
-  if (deadline_tick <= input_tick || input.has_read_socket) {
+  const bool is_busy = input.has_read_socket && now < std::exchange(idle_time_, now + kIdleDuration);
+  if (deadline_tick <= input_tick || is_busy) {
     const timespec wake_time = to_timespec(std::min(deadline_tick, input_tick));
     ::clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &wake_time, nullptr);
     return;

@@ -25,6 +25,7 @@ class RadioLoop {
   RadioDevice& radio_;
   const ProcessClock& clock_;
   MonotonicTime node_deadline_ = kDistantPast;
+  MonotonicTime idle_time_ = kDistantPast;
 };
 
 }  // namespace ridgeline

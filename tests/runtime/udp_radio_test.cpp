@@ -95,6 +95,24 @@ TEST_F(UdpTest, RadioLoopWakesForFramesAndDeadlines) {
   EXPECT_LT(wakeup_count, 10) << "an idle node must not wake on every tick";
 }
 
+TEST_F(UdpTest, IdleRadioLoopWakesOnceForALoneFrame) {
+  const ProcessClock clock;
+  RadioLoop loop(node, receiver, clock);
+  const auto send_frame = [&] {
+    sender.send(kStart, kReceiverId, Bytes(5));
+    sender.flush(kStart);
+  };
+  send_frame();
+  const std::jthread waker([&] {
+    std::this_thread::sleep_for(100ms);
+    send_frame();
+  });
+  node.deadline = clock.get_now() + 1s;
+  loop.run_once();
+  loop.run_once();
+  EXPECT_EQ(node.frames.size(), 2) << "the first call must sleep until the second frame";
+}
+
 TEST_F(UdpTest, EventLoopWakesForFramesAndDeadlines) {
   const ProcessClock clock;
   boost::asio::io_context io_context;
