@@ -59,19 +59,58 @@ receiver holds it. So a relay that has just read its socket knows every frame th
 `hop_delay`, and can sleep until then without being any later. That removed a third of the wake-ups. A real radio has
 no lookahead, and the same loop then reads on each tick while frames keep coming.
 
-## What is left
+## Second round: what is left is the protocol's packets
 
-Of 307,000 wake-ups, 224,000 have work to do. Letting the sender arm the receiver's timer would remove the rest, for
-perhaps a tenth of the CPU, but only inside the test bed and only on one host, so it was not built. Reaching 8 cores
-needs fewer packets from the protocol (acks and probes are half of them), or fewer pages touched per packet: the
-profile has `malloc`, `free` and tree nodes at about 8%.
+The first round's machine was too noisy for small gains. This one used `bench/relay/quarter_valley.toml` on 8-core guests
+that ran nothing else, each variant once on each of three to six hosts, in rotating order. A host's own stalls still
+spoiled about one run in five. The relays took 3.4 to 4.3 cores for 110,000 wake-ups and 120,000 packets a second: 58,000
+data batches of 3 frames on average, as many acks, and 19,000 probes. `sendmmsg` had 23% of the time, sleeping and waking
+20%, `recvmmsg` 9%, SipHash 5%, and allocation 5%. A wake-up makes three system calls.
+
+| change, by itself | relay CPU | kept |
+| --- | --- | --- |
+| The code in one huge page (`MADV_COLLAPSE` works once the text is aligned to 2 MiB) | -4% | no: it helps only a host with thousands of relays |
+| A size-class free list in place of `malloc` | -2%, and +0.05 MiB | no |
+| Pin each relay to a CPU; with `SCHED_BATCH`; `SCHED_BATCH` alone | +2%; 0; 0 | no |
+| Poll for two more ticks before waiting on the socket | -3%, but cameras +6% | no |
+| One datagram per neighbor and wake-up, in place of GSO | 5% fewer packets, +0.13 MiB; CPU within the noise | yes, for runs across hosts |
+| 3 ms grid | -7%, p50 +12 ms, airtime +2% | as `tick_ms` |
+| 4 ms grid for input, 2 ms for timers | -11%, p50 +11 ms, airtime +2% | no: on the same curve |
+| 4 ms grid | -17%, p50 +17 ms, airtime +2% | as `tick_ms`; as the default it would miss the latency and airtime targets |
+| No second wake-up after a lone frame | halves an idle real radio's wake-ups; not measured under load by itself | yes |
+
+The guess that TLB misses in code dominate was wrong: the huge page bounds them at 4%. io_uring was not tried, because
+entering and leaving system calls is under 2% of the profile; the time is inside them. No runtime change reaches 12 cores
+at the same latency. That needs about a quarter fewer packets: larger batches, or fewer acks and probes.
+
+## Across real machines
+
+`up` had run several hosts only on loopback. On real ones, the valley without any fault collapsed. In the order found:
+
+| problem | evidence | fix and its effect |
+| --- | --- | --- |
+| The read-back chased live footage | not finished after 170 s | Cameras stop after the drain. It takes about 20 s. |
+| TLS ran on the gateway's protocol thread | with TCP's system calls, a quarter of that thread's profile | A `wired` thread, which takes 0.3 to 0.4 cores. Delivery did not recover: this was not yet the limit. |
+| Hosts held rows of relays, and video crossed rows at most hops | 60% of the gateways' frames over 20 ms late; 0.27 on time | Sectors around each gateway: 0.86 on time, 0 to 11% late, and relays 18 cores instead of 21. |
+| GSO does not survive a tunnel, so each frame was a packet | 4 to 9% of the gateways' frames late | One datagram per neighbor, made together with one radio read per millisecond and mimalloc in gateways: 0.1% late. |
+| Some pairs of hosts carry under 300 Mbit/s | `slow_connection`, with no host overloaded | Viewers beside their gateway, or spread in parts of 50 cameras. The power-loss run went from 0.56 to 0.994 on time, on other hosts. |
+| `saved` preceded `durable` by 73 µs | one block in 160,000; clocks known to 1 ms | The checker allows the measured clock error, which is 0 on one host. |
+| Under load, all of the last 30 clock samples were slow | uncertainty of 31 ms | Keep the best sample and age it by 50 ppm: 2 ms. |
+| Killing 400 cameras one by one | their host counted as lost for 4 s | Signal all, then wait. |
+
+Two wrong guesses cost time. `top -H` shows the whole process on its first thread's line, so the gateway looked saturated
+when it was not. And the missing video was blamed on the mesh's reaction to a longer round trip, until the counters showed
+every block decoded and a quarter of them skipped on the link between the gateways.
+
+The full-rate `gateway_failure` and `region` runs still fail there: one host must send 4.4 Gbit/s, or receive 2.7, through a
+tunnel on its own 8 cores.
 
 ## Other decisions
 
 - **Wired authentication is one mechanism.** TLS 1.3 with the wired key as PSK needs no certificates. On loopback the
   data leaves TLS after the handshake, so bodies go from the decoder's buffer to the kernel without a copy. This works
   because OpenSSL is driven directly on the socket and never reads ahead; Asio's TLS stream does.
-  `wired.always_encrypt` keeps TLS on; its cost has not been measured.
+  `wired.always_encrypt` keeps TLS on.
 - **Each run takes a random loopback address** instead of passing bound sockets to its nodes. Nodes then bind as they do
   in the field, a killed node's socket does not collect frames, and one host is just the simplest case of several.
 - **Busy time in `/proc/stat` was wrong**: it showed 9 cores while the processes' own clocks showed 19, because the

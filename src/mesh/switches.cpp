@@ -21,6 +21,13 @@ void parse_choice(const std::string& name, const std::string& value, const std::
   target = static_cast<T>(match - choices.begin());
 }
 
+void parse_milliseconds(const std::string& name, const std::string& value, const std::vector<std::string>& choices,
+                        Duration& target) {
+  int index = 0;
+  parse_choice(name, value, choices, index);
+  target = std::stoi(value) * 1ms;
+}
+
 void apply_switch(const std::string& name, const std::string& value, Switches& switches) {
   if (name == "link_estimator") return parse_choice(name, value, {"data", "beacon"}, switches.link_estimator);
   if (name == "forwarding") return parse_choice(name, value, {"priced", "greedy"}, switches.forwarding);
@@ -30,12 +37,9 @@ void apply_switch(const std::string& name, const std::string& value, Switches& s
                         switches.disabled_adaptation);
   }
   if (name == "spare_repair") return parse_choice(name, value, {"off", "on"}, switches.has_spare_repair);
-  if (name == "idle_block_ms") {
-    int index = 0;
-    parse_choice(name, value, {"200", "133", "100", "67", "33"}, index);
-    switches.idle_block_duration = std::stoi(value) * 1ms;
-    return;
-  }
+  if (name == "idle_block_ms")
+    return parse_milliseconds(name, value, {"200", "133", "100", "67", "33"}, switches.idle_block_duration);
+  if (name == "tick_ms") return parse_milliseconds(name, value, {"2", "3", "4"}, switches.tick_interval);
   if (name == "fountain_code") {
     return parse_choice(name, value, {"dense", "tapered", "robust_soliton", "tuned_binary"}, switches.fountain_code);
   }

@@ -25,7 +25,7 @@ void RadioLoop::run_once() {
   const MonotonicTime deadline = std::clamp(std::min(node_deadline_, radio_.flush(now)), now, now + kMaxSleep);
 
   const auto find_tick_after = [&](Duration delay) {
-    return ((host_time + delay) / kTickInterval + 1) * kTickInterval;
+    return ((host_time + delay) / tick_interval_ + 1) * tick_interval_;
   };
   const Duration deadline_tick = find_tick_after(deadline - now);
   // No frame that has yet to reach the socket is handled before this tick.

@@ -10,11 +10,9 @@ namespace ridgeline {
 // journal/runtime.md has the measurements.
 class RadioLoop {
  public:
-  // Input and deadlines are handled up to this late.
-  static constexpr Duration kTickInterval = 2ms;
-
-  // The arguments must outlive the loop.
-  RadioLoop(Node& node, RadioDevice& radio, const ProcessClock& clock) : node_(node), radio_(radio), clock_(clock) {}
+  // The references must outlive the loop. Input and deadlines are handled up to `tick_interval` late.
+  RadioLoop(Node& node, RadioDevice& radio, const ProcessClock& clock, Duration tick_interval)
+      : node_(node), radio_(radio), clock_(clock), tick_interval_(tick_interval) {}
 
   // Delivers input, polls the node if it has work, and sleeps until there may be more to do or a signal handler has
   // run.
@@ -24,6 +22,7 @@ class RadioLoop {
   Node& node_;
   RadioDevice& radio_;
   const ProcessClock& clock_;
+  Duration tick_interval_;
   MonotonicTime node_deadline_ = kDistantPast;
   MonotonicTime idle_time_ = kDistantPast;
 };

@@ -77,7 +77,7 @@ TEST_F(UdpTest, CountsFramesForUnknownNeighborAndKernelDrops) {
 
 TEST_F(UdpTest, RadioLoopWakesForFramesAndDeadlines) {
   const ProcessClock clock;
-  RadioLoop loop(node, receiver, clock);
+  RadioLoop loop(node, receiver, clock, 2ms);
   node.deadline = clock.get_now() + 30ms;
   sender.send(kStart, kReceiverId, Bytes(5));
   sender.flush(kStart);
@@ -97,7 +97,7 @@ TEST_F(UdpTest, RadioLoopWakesForFramesAndDeadlines) {
 
 TEST_F(UdpTest, IdleRadioLoopWakesOnceForALoneFrame) {
   const ProcessClock clock;
-  RadioLoop loop(node, receiver, clock);
+  RadioLoop loop(node, receiver, clock, 2ms);
   const auto send_frame = [&] {
     sender.send(kStart, kReceiverId, Bytes(5));
     sender.flush(kStart);

@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "mesh/switches.h"
 #include "runtime/posix_file_system.h"
 #include "runtime/program.h"
 #include "runtime/radio_loop.h"
@@ -104,7 +105,8 @@ void NodeProcess::log_metrics(const Node& node) const {
 }
 
 void NodeProcess::run_radio_node(Node& node, const std::function<void()>& on_wakeup) {
-  RadioLoop loop(platform_->wrap_node(node), *radio_, platform_->get_clock());
+  RadioLoop loop(platform_->wrap_node(node), *radio_, platform_->get_clock(),
+                 parse_switches(config_.mesh.protocol).tick_interval);
   // Returns the parsers' garbage to the kernel.
   ::malloc_trim(0);
   while (true) {
