@@ -76,8 +76,8 @@ data batches of 3 frames on average, as many acks, and 19,000 probes. `sendmmsg`
 | One datagram per neighbor and wake-up, in place of GSO | 5% fewer packets, +0.13 MiB; CPU within the noise | yes, for runs across hosts |
 | 3 ms grid | -7%, p50 +12 ms, airtime +2% | as `tick_ms` |
 | 4 ms grid for input, 2 ms for timers | -11%, p50 +11 ms, airtime +2% | no: on the same curve |
-| 4 ms grid | -17%, p50 +17 ms, airtime +2% | as `tick_ms`; as the default it would miss the latency and airtime targets |
-| No second wake-up after a lone frame | halves an idle real radio's wake-ups; not measured under load by itself | yes |
+| 4 ms grid | -17% in one series and -12% in another, p50 +20 ms, airtime +3% | as `tick_ms`; as the default it would miss the latency and airtime targets |
+| No second wake-up after a lone frame | one wake-up per beacon instead of two on a real radio, by a unit test; no change under the emulator | yes |
 
 The guess that TLB misses in code dominate was wrong: the huge page bounds them at 4%. io_uring was not tried, because
 entering and leaving system calls is under 2% of the profile; the time is inside them. No runtime change reaches 12 cores
@@ -103,7 +103,7 @@ when it was not. And the missing video was blamed on the mesh's reaction to a lo
 every block decoded and a quarter of them skipped on the link between the gateways.
 
 The full-rate `gateway_failure` and `region` runs still fail there: one host must send 4.4 Gbit/s, or receive 2.7, through a
-tunnel on its own 8 cores.
+tunnel on its own 8 cores. That is the likely cause; a gateway's own limit at those rates was not measured separately.
 
 ## Other decisions
 

@@ -30,8 +30,8 @@ struct Switches {
   // Shorter blocks cut latency by the difference, but cost airtime and overtake each other more often. Use them on
   // short, clean routes (journal/mesh.md).
   Duration idle_block_duration = 200ms;
-  // The grid on which a relay's or camera's process wakes. 4 ms saves 17% of its CPU time, but adds 20 ms of latency
-  // and 2% of airtime. Use it on a slow processor or a host with too few cores (journal/runtime.md).
+  // The grid on which a relay or camera wakes. 4 ms saves 12 to 17% of a relay's CPU time, but adds 20 ms of latency
+  // and 3% of airtime. Use it on a slow processor or a host with too few cores (journal/runtime.md).
   Duration tick_interval = 2ms;
   // A CodeKind. The other codes need less arithmetic and more airtime (journal/fountain-code.md).
   int fountain_code = 0;
