@@ -37,3 +37,7 @@ Reorder tolerance (`lossmaxttl`) was expected to help over retrying links; it sa
 With 200 ms blocks, Ridgeline's p99 was 288, 303, 338 and 497 ms at 10, 30, 46 and 86% loss. SRT over links with 100
 retries had 129, 165, 191 and 267 ms. The gap at low loss is the 167 ms for which a block's first frame waits. The path
 alone takes 60 ms and a keyframe about 15 ms more, so no design can halve SRT's 129 ms.
+
+One-frame blocks were expected to close the gap. In `simulate` they gave a p99 of 128, 199 and 322 ms at 10, 46 and 86%
+loss, but only 99.9, 98.1 and 90.8% of the video was on time. The likely cause is that a retried frame arrives after later
+ones, so its block is overtaken. Keeping one link's frames in order is untried.
