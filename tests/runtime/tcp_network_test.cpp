@@ -146,7 +146,7 @@ TEST_P(TcpNetworkTest, IsolationDropsMessagesSilentlyAndThenResetsTheConnection)
 
   network.set_isolated({}, false, isolated_node);
   EXPECT_THAT(isolated_node.events, ElementsAre("-archive:1"));
-  ASSERT_TRUE(run_until([&] { return server.node.events.size() == 3; }));
+  ASSERT_TRUE(run_until([&] { return server.node.events.size() == 3 && client.node.events.size() == 2; }));
   network.send(kArchive, {{2}, {}});
   ASSERT_TRUE(run_until([&] { return !server.node.messages.empty(); }));
   EXPECT_THAT(server.node.messages.front().header, ElementsAre(2));
