@@ -51,11 +51,6 @@ ByteView BlockBuilder::add_frame(const CapturedFrame& frame, Duration target_dur
   return ByteView(media_).subspan(previous_size);
 }
 
-double BlockBuilder::compute_dependent_share(const CapturedFrame& frame) const {
-  if (frame.frame.is_keyframe || frames_since_keyframe_ >= gop_frame_count_) return 1;
-  return 1 - static_cast<double>(frames_since_keyframe_) / gop_frame_count_;
-}
-
 MonotonicTime BlockBuilder::get_planned_close_time() const {
   return header_.capture_time + (planned_frame_count_ - 1) * frame_duration_;
 }

@@ -26,8 +26,6 @@ class BlockBuilder {
   // The planned capture time of the open block's last frame.
   [[nodiscard]] MonotonicTime get_planned_close_time() const;
   [[nodiscard]] std::size_t estimate_final_size() const;
-  // The share of its GOP that depends on a block that `frame` opens. 1 while the GOP's length is unknown.
-  [[nodiscard]] double compute_dependent_share(const CapturedFrame& frame) const;
   // 0 until two keyframes have been seen.
   [[nodiscard]] Duration get_gop_duration() const { return gop_frame_count_ * frame_duration_; }
 

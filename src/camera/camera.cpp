@@ -100,17 +100,17 @@ class Camera final : public Node {
     }
     frame_time_ = frame.capture_time + frame.duration;
     const bool opens_block = !builder_.is_open();
-    if (opens_block) plan_block(now, frame);
+    if (opens_block) plan_block(now);
     const ByteView record = builder_.add_frame(frame, plan_.block_duration);
     if (opens_block) start_sending(now, frame);
     if (open_block_) open_block_->append(record, builder_.estimate_final_size());
     if (builder_.is_full()) close_block(now);
   }
 
-  void plan_block(MonotonicTime now, const CapturedFrame& first_frame) {
+  void plan_block(MonotonicTime now) {
     gateway_client_.select_primary(now, plan_.block_duration);
     held_price_ = LinkRetryPlanner::hold_price(held_price_, gateway_client_.get_price(), plan_.block_duration);
-    plan_ = redundancy_.make_plan(bytes_per_second_, held_price_, builder_.compute_dependent_share(first_frame));
+    plan_ = redundancy_.make_plan(bytes_per_second_, held_price_);
     // Keeps this block from overtaking a large one that is still queued here.
     if (plan_.pacing_window == 0us) plan_.block_duration += std::min<Duration>(mesh_.get_queue_delay(), 500ms);
   }
@@ -128,7 +128,8 @@ class Camera final : public Node {
                                                   .plan = plan_,
                                                   .packet_header = make_packet_header(PacketKind::kVideo, *priority),
                                                   .start_time = first_frame.capture_time,
-                                                  .due_time = builder_.get_planned_close_time() + plan_.block_duration},
+                                                  .due_time = builder_.get_planned_close_time() + plan_.block_duration,
+                                                  .close_time = builder_.get_planned_close_time()},
                         first_frame.frame.data.size(), block_scope_, make_nonce());
   }
 

@@ -10,15 +10,15 @@ namespace {
 constexpr double kLossyShareTimeConstantSeconds = 5;
 constexpr double kEnterLossyShare = 0.38;
 constexpr double kLeaveLossyShare = 0.2;
-// As the price goes from kIdlePrice to kLoadedPrice, blocks grow to kLoadedBlockDuration and spare repair ends.
+// As the price goes from kIdlePrice to kLoadedPrice, blocks grow to kLoadedBlockDuration.
 constexpr double kIdlePrice = 4;
 constexpr double kLoadedPrice = 8;
 constexpr double kPriceDecayPerSecond = 1;
 constexpr Duration kLoadedBlockDuration = 400ms;
-// Lets a block decode without its slowest symbol.
-constexpr int kExtraSymbolCount = 1;
-// Covers most of the symbols that a relay holds when it fails (journal/mesh.md).
-constexpr double kSpareRepairRatio = 0.07;
+// An overdue block lengthens the next ones by kOverdueStep, which wears off in kInverseOverdueDecay times that.
+constexpr Duration kOverdueStep = 70ms;
+constexpr int kInverseOverdueDecay = 400;
+constexpr Duration kMaxAddedDuration = 200ms;
 
 }  // namespace
 
@@ -28,18 +28,21 @@ void LinkRetryPlanner::record_block(bool has_loss, Duration duration) {
   is_loss_persistent_ = lossy_share_ > (is_loss_persistent_ ? kLeaveLossyShare : kEnterLossyShare);
 }
 
+void LinkRetryPlanner::record_delay(bool is_overdue, Duration duration) {
+  const Duration change = is_overdue ? kOverdueStep : -duration / kInverseOverdueDecay;
+  added_duration_ = std::clamp(added_duration_ + change, Duration::zero(), kMaxAddedDuration);
+}
+
 double LinkRetryPlanner::hold_price(double held_price, double price, Duration elapsed) {
   return std::max(std::min(price, kLoadedPrice), held_price - kPriceDecayPerSecond * to_seconds(elapsed));
 }
 
-CodingPlan LinkRetryPlanner::make_plan(const Switches& switches, double price, double dependent_share) {
+CodingPlan LinkRetryPlanner::make_plan(const Switches& switches, double price) const {
   const double load = std::clamp((price - kIdlePrice) / (kLoadedPrice - kIdlePrice), 0.0, 1.0);
-  const double send_ratio = 1 + (switches.has_spare_repair ? kSpareRepairRatio * dependent_share * (1 - load) : 0);
-  const Duration idle_duration = switches.idle_block_duration;
+  const Duration idle_duration = switches.idle_block_duration + added_duration_;
+  // One repair symbol lets a block decode without its slowest symbol. A second is worth only spare airtime.
   return {.block_duration = idle_duration + from_seconds(load * to_seconds(kLoadedBlockDuration - idle_duration)),
-          .send_ratio = send_ratio,
-          .keyframe_send_ratio = send_ratio,
-          .extra_symbol_count = kExtraSymbolCount};
+          .extra_symbol_count = switches.has_spare_repair && load < 1 ? 2 : 1};
 }
 
 }  // namespace ridgeline

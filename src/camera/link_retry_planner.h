@@ -9,6 +9,8 @@ namespace ridgeline {
 class LinkRetryPlanner {
  public:
   void record_block(bool has_loss, Duration duration);
+  // Lengthens blocks for a while after an overdue one.
+  void record_delay(bool is_overdue, Duration duration);
   // With link retries, loss is normally a failed relay, and is over before a report of it arrives. It counts only if it
   // persists.
   [[nodiscard]] bool is_loss_persistent() const { return is_loss_persistent_; }
@@ -16,14 +18,14 @@ class LinkRetryPlanner {
   // The price to plan with, `elapsed` after it was `held_price`. It falls slowly, because a block that is much shorter
   // than its predecessor overtakes it.
   [[nodiscard]] static double hold_price(double held_price, double price, Duration elapsed);
-  // A high `price` lengthens blocks, which tolerate longer queues, and ends spare repair. `dependent_share` is the
-  // share of its GOP that is not viewable without this block.
-  [[nodiscard]] static CodingPlan make_plan(const Switches& switches, double price, double dependent_share);
+  // A high `price` lengthens blocks, which tolerate longer queues, and ends spare repair.
+  [[nodiscard]] CodingPlan make_plan(const Switches& switches, double price) const;
 
  private:
   // The share of recent video whose block lost a symbol.
   double lossy_share_ = 0;
   bool is_loss_persistent_ = false;
+  Duration added_duration_{};
 };
 
 }  // namespace ridgeline

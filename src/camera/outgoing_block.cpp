@@ -5,7 +5,10 @@ namespace {
 
 // Short against the pacing window, and long enough that relays handle several frames per wake-up.
 constexpr Duration kPacingInterval = 33ms;
-// A paced block has no common due time. This outlasts most pauses in fades, since relays drop overdue packets first.
+// Just under a frame interval at 30 frames a second, so that a frame never waits for the previous one's burst.
+constexpr Duration kBurstInterval = 30ms;
+constexpr std::size_t kMinBurstLimit = 8;
+// A paced block has no common due time. This outlasts most pauses in fades.
 constexpr Duration kPacedTimeToDue = 500ms;
 
 // The reception overhead that 99% of blocks stay within.
@@ -48,11 +51,23 @@ std::size_t OutgoingBlock::count_symbols() const {
   return std::max(sent_count_, count + plan.extra_symbol_count);
 }
 
+// Spreads a large frame over the time in which the block fills. That costs no latency, keeps relays' queues short, and
+// puts fewer of the block's symbols into any one fade.
+std::size_t OutgoingBlock::limit_burst(MonotonicTime now, std::size_t available_count) {
+  if (deadline_ != kNever && now < deadline_) return 0;
+  const auto interval_count =
+      static_cast<std::size_t>(std::max<std::int64_t>(1, (parameters_.close_time - now) / kBurstInterval));
+  const std::size_t remaining_count = std::max(sent_count_, count_source_symbols()) - sent_count_;
+  const std::size_t count = std::min(available_count, std::max(kMinBurstLimit, remaining_count / interval_count));
+  deadline_ = count < available_count ? now + kBurstInterval : kNever;
+  return count;
+}
+
 std::size_t OutgoingBlock::count_due_symbols(MonotonicTime now) {
   const CodingPlan& plan = parameters_.plan;
   const std::size_t filled_count = is_systematic(plan.code) ? sealer_.get_sealed().size() / plan.symbol_size : 0;
   const std::size_t available_count = (is_closed_ ? count_symbols() : filled_count) - sent_count_;
-  if (plan.pacing_window == 0us) return available_count;
+  if (plan.pacing_window == 0us) return is_closed_ ? available_count : limit_burst(now, available_count);
 
   if (deadline_ != kNever && now < deadline_) return 0;
   deadline_ = now + kPacingInterval;

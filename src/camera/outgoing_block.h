@@ -18,6 +18,8 @@ class OutgoingBlock {
     PacketHeader packet_header;
     MonotonicTime start_time;
     MonotonicTime due_time;
+    // When the block's last frame is expected.
+    MonotonicTime close_time;
   };
 
   // `first_frame_size` may force a larger symbol size than planned.
@@ -38,6 +40,7 @@ class OutgoingBlock {
 
  private:
   [[nodiscard]] std::size_t count_symbols() const;
+  std::size_t limit_burst(MonotonicTime now, std::size_t available_count);
   std::size_t count_due_symbols(MonotonicTime now);
 
   Parameters parameters_;

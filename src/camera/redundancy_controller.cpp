@@ -49,6 +49,7 @@ void RedundancyController::handle_report(const ReceptionReport& report) {
   sent_blocks_.erase(match);
   sample.received_count = report.received_count;
   sample.isolated_loss_count = report.isolated_loss_count;
+  link_retry_planner_.record_delay(report.is_overdue, sample.plan.block_duration);
   is_congested_ = report.is_congested && switches_.redundancy == Switches::Redundancy::kRadioLoss;
   if (is_congested_) return add_congested_sample(sample);
 
@@ -71,10 +72,10 @@ void RedundancyController::add_congested_sample(const LossEstimator::Sample& sam
 
 double RedundancyController::get_symbol_loss() const { return -std::expm1(-estimator_.get_model().mean_log_loss); }
 
-CodingPlan RedundancyController::make_plan(double bytes_per_second, double price, double dependent_share) const {
+CodingPlan RedundancyController::make_plan(double bytes_per_second, double price) const {
   const bool is_loss_repaired = has_link_retries_ && !link_retry_planner_.is_loss_persistent();
-  CodingPlan plan = is_loss_repaired ? LinkRetryPlanner::make_plan(switches_, price, dependent_share)
-                                     : make_coded_plan(bytes_per_second);
+  CodingPlan plan =
+      is_loss_repaired ? link_retry_planner_.make_plan(switches_, price) : make_coded_plan(bytes_per_second);
   plan.code = static_cast<CodeKind>(switches_.fountain_code);
   return plan;
 }

@@ -17,8 +17,8 @@ class RedundancyController {
   void record_sent(BlockId block, int symbol_count, const CodingPlan& plan);
   void handle_report(const ReceptionReport& report);
 
-  // `bytes_per_second` is the video's mean rate. The rest is for LinkRetryPlanner.
-  [[nodiscard]] CodingPlan make_plan(double bytes_per_second, double price, double dependent_share = 1) const;
+  // `bytes_per_second` is the video's mean rate. `price` matters only with link retries.
+  [[nodiscard]] CodingPlan make_plan(double bytes_per_second, double price) const;
   [[nodiscard]] double get_symbol_loss() const;
 
  private:

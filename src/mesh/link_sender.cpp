@@ -18,6 +18,9 @@ constexpr std::size_t kRestartWindowSize = 4;
 constexpr Duration kMaxRetryWait = 300ms;
 // A packet waits for a silent neighbor for this fraction of its remaining time to due.
 constexpr int kInverseSlackShare = 4;
+// Times without any ack. The second leaves a resent packet time to arrive before the next block does.
+constexpr Duration kProbeCopyDelay = 55ms;
+constexpr Duration kReclaimDelay = 100ms;
 
 // A fade lets 1 frame in 20 through: the newest frame arrived, and at most one of the five before it.
 bool is_fade_in_progress(std::uint32_t reception_history) {
@@ -29,6 +32,10 @@ bool is_fade_in_progress(std::uint32_t reception_history) {
 Duration LinkSender::get_ack_timeout() const {
   if (smoothed_round_trip_ == 0us) return kInitialAckTimeout;
   return smoothed_round_trip_ + std::max(kMinAckTimeoutMargin, 3 * round_trip_variation_);
+}
+
+Duration LinkSender::get_time_without_ack(MonotonicTime now) const {
+  return is_idle() ? 0us : now - std::max(last_ack_time_, unanswered_since_);
 }
 
 void LinkSender::add_round_trip_sample(Duration sample) {
@@ -48,6 +55,7 @@ AckRequest LinkSender::record_transmission(MonotonicTime departure_time, PacketP
   const Duration slack = packet->due_time - departure_time;
   transmissions_.push_back({std::move(packet), departure_time, slack});
   ++last_sequence_;
+  needs_probe_copies_ = false;
   unanswered_since_ = std::min(unanswered_since_, departure_time);
   last_request_time_ = departure_time;
   return make_ack_request();
@@ -56,6 +64,8 @@ AckRequest LinkSender::record_transmission(MonotonicTime departure_time, PacketP
 AckRequest LinkSender::record_probe(MonotonicTime departure_time) {
   last_request_time_ = departure_time;
   last_probe_time_ = departure_time;
+  needs_probe_copies_ =
+      get_time_without_ack(departure_time) >= kProbeCopyDelay && retained_.has_timely_packet(departure_time);
   return make_ack_request();
 }
 
@@ -79,6 +89,9 @@ void LinkSender::handle_ack(MonotonicTime now, const AckFrame& ack, LinkEstimato
   if (newer_count > transmissions_.size()) return;
 
   const auto resolved_count = static_cast<int>(transmissions_.size() - newer_count);
+  const Duration hold_time = has_retries_ ? RetainedPackets::estimate_hold_time(ack.advertisement) : 0us;
+  last_ack_time_ = now;
+  retained_.release(now, hold_time);
 
   int received_count = 0;
   for (int age = resolved_count - 1; age >= 0; --age) {
@@ -91,6 +104,7 @@ void LinkSender::handle_ack(MonotonicTime now, const AckFrame& ack, LinkEstimato
       if (age == 0 && last_probe_time_ < transmission.departure_time) {
         add_round_trip_sample(now - transmission.departure_time);
       }
+      if (hold_time > 0us && !transmission.is_timed_out) retained_.add(now, std::move(transmission.packet));
     } else if (!transmission.is_timed_out) {
       unacked.push_back(std::move(transmission.packet));
     }
@@ -102,8 +116,9 @@ void LinkSender::handle_ack(MonotonicTime now, const AckFrame& ack, LinkEstimato
   const bool restarts_window = !has_retries_ && get_silence(now) > 0us && received_count < resolved_count;
   window_size_ = restarts_window ? kRestartWindowSize : std::min(kAckWindowSize, window_size_ + received_count);
   is_up_ = true;
-  // The link stays silent, or packets would be sent into the same fade again and again.
-  if (received_count > 0 && is_fade_in_progress(reception_history_)) return;
+  // A stray frame, or one of many probes, does not show that the fade is over. The link stays silent, or packets would
+  // be sent into it again and again.
+  if (received_count > 0 ? is_fade_in_progress(reception_history_) : needs_probe_copies_) return;
   unanswered_since_ = transmissions_.empty() ? kNever : transmissions_.front().departure_time;
 }
 
@@ -114,6 +129,7 @@ MonotonicTime LinkSender::handle_timeout(MonotonicTime now, Duration min_wait, s
 
   const Duration silence = get_silence(now);
   if (silence >= kLinkDownSilence) is_up_ = false;
+  if (get_time_without_ack(now) >= kReclaimDelay) retained_.reclaim(now, unacked);
   MonotonicTime deadline = kNever;
   for (Transmission& transmission : transmissions_) {
     if (transmission.is_timed_out) continue;

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "mesh/link_estimator.h"
-#include "mesh/packet.h"
+#include "mesh/retained_packets.h"
 
 namespace ridgeline {
 
@@ -12,7 +12,8 @@ namespace ridgeline {
 //
 // A missing ack is ambiguous, since the data or only the ack may have been lost. Sending the packet to another neighbor
 // in the second case duplicates it for the rest of its route. So the sender probes for evidence for as long as the
-// packet can afford to wait.
+// packet can afford to wait. If no ack at all arrives, not even for many copies of a probe, the neighbor has probably
+// failed, and the packets that it still held are resent too.
 class LinkSender {
  public:
   explicit LinkSender(std::uint16_t initial_sequence, bool has_retries = true)
@@ -32,6 +33,8 @@ class LinkSender {
   // Probes until the neighbor answers, which confirms that the link works in both directions.
   void request_confirmation(MonotonicTime now);
   [[nodiscard]] MonotonicTime get_probe_time() const;
+  // The last probe should be sent many times, to tell a fade from a failure before retained packets are resent.
+  [[nodiscard]] bool needs_probe_copies() const { return needs_probe_copies_; }
 
   // The neighbor has acked, and has not since stayed silent for long.
   [[nodiscard]] bool is_up() const { return is_up_; }
@@ -52,6 +55,8 @@ class LinkSender {
   };
 
   [[nodiscard]] Duration get_ack_timeout() const;
+  // How long no ack of any kind has arrived, although one is expected.
+  [[nodiscard]] Duration get_time_without_ack(MonotonicTime now) const;
   [[nodiscard]] AckRequest make_ack_request() const;
   void add_round_trip_sample(Duration sample);
 
@@ -66,6 +71,9 @@ class LinkSender {
   MonotonicTime unanswered_since_ = kNever;
   MonotonicTime last_request_time_ = kDistantPast;
   MonotonicTime last_probe_time_ = kDistantPast;
+  MonotonicTime last_ack_time_ = kDistantPast;
+  RetainedPackets retained_;
+  bool needs_probe_copies_ = false;
   Duration smoothed_round_trip_{};
   Duration round_trip_variation_{};
 };

@@ -132,7 +132,7 @@ void MeshNode::send_packet(MonotonicTime now, PacketHeader header, ByteView payl
 }
 
 void MeshNode::forward_packet(MonotonicTime now, PacketPointer packet) {
-  if (!queue_.empty() && get_queue_delay() > PacketQueue::get_max_delay(now, *packet)) {
+  if (!queue_.empty() && get_queue_delay() > PacketQueue::get_max_delay(*packet)) {
     ++counters_.dropped_queue;
     last_drop_time_ = now;
     price_.add_dropped_time(compute_airtime(packet->get_airtime_bytes()));

@@ -16,8 +16,9 @@ constexpr Duration kCongestionMarkDuration = 500ms;
 // of the reverse direction from stalling the link or duplicating its packets. Copies take only spare airtime.
 constexpr int kRelayAckCopyCount = 12;
 constexpr int kGatewayAckCopyCount = 40;
+constexpr int kProbeCopyCount = 48;
 constexpr double kMaxAckCopyUtilization = 0.7;
-constexpr Duration kMaxAckCopyBacklog = 1500us;
+constexpr Duration kMaxCopyBacklog = 1500us;
 
 }  // namespace
 
@@ -40,7 +41,8 @@ MonotonicTime MeshNode::send_probes(MonotonicTime now) {
   std::erase_if(active_neighbors_, [&](Neighbor* neighbor) {
     if (neighbor->sender.get_probe_time() <= now) {
       ++counters_.probes;
-      transmit_frame(now, neighbor->id, ProbeFrame{neighbor->sender.record_probe(now + radio_.get_backlog(now))});
+      const ProbeFrame probe{neighbor->sender.record_probe(now + radio_.get_backlog(now))};
+      transmit_frame(now, neighbor->id, probe, neighbor->sender.needs_probe_copies() ? kProbeCopyCount : 0);
     }
     deadline = std::min(deadline, neighbor->sender.get_probe_time());
     neighbor->is_active = !neighbor->sender.is_idle();
@@ -158,7 +160,7 @@ void MeshNode::transmit_frame(MonotonicTime now, NodeId receiver, const FrameBod
   const std::size_t airtime_bytes = frame.size() + kFrameOverheadBytes;
   const auto* const data = std::get_if<DataFrame>(&body);
   const bool is_video = data && data->header.kind <= PacketKind::kBackfill;
-  for (int index = 0; index == 0 || (index <= copy_count && radio_.get_backlog(now) < kMaxAckCopyBacklog); ++index) {
+  for (int index = 0; index == 0 || (index <= copy_count && radio_.get_backlog(now) < kMaxCopyBacklog); ++index) {
     price_.add_busy_time(compute_transmission_time(airtime_bytes, radio_.get_rate()));
     (is_video ? counters_.data_airtime_bytes : counters_.control_airtime_bytes) += airtime_bytes;
     if (std::holds_alternative<BeaconFrame>(body)) {

@@ -7,19 +7,17 @@ namespace {
 
 constexpr int kInverseSourceShare = 4;
 constexpr Duration kMaxSharePenalty = 1s;
+// Less than a block's duration, or an essential keyframe would overtake the block before it.
+constexpr Duration kPriorityAdvantage = 50ms;
 // By Priority.
-constexpr std::array<Duration, 3> kRankAdvantages{0ms, 50ms, 300ms};
 constexpr std::array<Duration, 3> kMaxQueueDelays{200ms, 300ms, Duration::max()};
-// An overdue packet is probably useless already.
-constexpr Duration kMaxOverdueQueueDelay = 100ms;
 // Longer than any live packet's time to due, so that backfill takes only spare airtime.
 constexpr Duration kBackfillPenalty = 3s;
 
 }  // namespace
 
-Duration PacketQueue::get_max_delay(MonotonicTime now, const Packet& packet) {
+Duration PacketQueue::get_max_delay(const Packet& packet) {
   if (packet.header.kind > PacketKind::kBackfill) return Duration::max();
-  if (now > packet.due_time && packet.header.priority != Priority::kEssential) return kMaxOverdueQueueDelay;
   return kMaxQueueDelays[static_cast<std::size_t>(packet.header.priority)];
 }
 
@@ -29,7 +27,7 @@ MonotonicTime PacketQueue::compute_rank(MonotonicTime now, const Packet& packet,
 
   MonotonicTime& virtual_clock = virtual_clocks_[packet.header.endpoint.index % virtual_clocks_.size()];
   virtual_clock = std::clamp(virtual_clock, now, now + kMaxSharePenalty);
-  const MonotonicTime rank = packet.due_time - kRankAdvantages[static_cast<std::size_t>(packet.header.priority)];
+  const MonotonicTime rank = packet.due_time - (packet.header.priority == Priority::kNormal ? 0ms : kPriorityAdvantage);
   // A retry is older than the source's queued packets, and was charged on arrival.
   if (packet.transmission_count > 0) return rank;
   virtual_clock += std::chrono::duration_cast<Duration>(

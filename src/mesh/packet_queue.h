@@ -18,7 +18,7 @@ class PacketQueue {
 
   // The longest queue that an arriving packet may join. The limits keep the queue short for the video that matters
   // most.
-  [[nodiscard]] static Duration get_max_delay(MonotonicTime now, const Packet& packet);
+  [[nodiscard]] static Duration get_max_delay(const Packet& packet);
 
   // Returns false if the queue was full, in which case the lowest-ranked packet has been dropped.
   bool push(MonotonicTime now, PacketPointer packet, DataRate radio_rate);

@@ -20,6 +20,11 @@ class ReceiveWindow {
     const auto advance = static_cast<std::int16_t>(request.sequence - range_.sequence);
     if (advance < 0 && advance >= -kMaxReordering) {
       received_[-advance] = received_[-advance] || is_data;
+      // A sender that starts just behind this window accepts only an ack of its own number, and sends no data before.
+      if (!is_data) {
+        received_ >>= -advance;
+        range_ = request;
+      }
     } else {
       // A longer step back means that the sender restarted. It shifts everything out.
       received_ <<= static_cast<std::uint16_t>(advance);

@@ -24,8 +24,8 @@ struct Switches {
   // Turns off one way in which a camera without link retries adapts to loss. kBlockDuration and kPacing cut latency,
   // but each value costs airtime or blocks; use them only to measure an adaptation's gain (journal/redundancy.md).
   Adaptation disabled_adaptation = Adaptation::kNone;
-  // False saves about 6% of a lightly loaded mesh's airtime, but a relay's failure then costs four times the video. Use
-  // it where power is scarcer than that (journal/mesh.md).
+  // False sends one repair symbol per block instead of two. That saves 4% of a lightly loaded mesh's airtime, but about
+  // one block in 80,000 is then overtaken. Use it where power is scarcer than that (journal/mesh.md).
   bool has_spare_repair = true;
   // Shorter blocks cut latency by the difference, but cost airtime and overtake each other more often. Use them on
   // short, clean routes (journal/mesh.md).

@@ -46,23 +46,29 @@ TEST(AdmissionControllerTest, AdmitsOneKeyframeEveryFiveSecondsAtAnyPrice) {
   EXPECT_EQ(count_admitted_blocks(1000, false), kGopCount / 5);
 }
 
-TEST(LinkRetryPlannerTest, SpareRepairFallsTowardTheGopTailAndEndsUnderLoad) {
-  const auto get_send_ratio = [](double price, double dependent_share, const Switches& switches = {}) {
-    return LinkRetryPlanner::make_plan(switches, price, dependent_share).send_ratio;
-  };
-  EXPECT_GT(get_send_ratio(0, 1), get_send_ratio(0, 0.1));
-  EXPECT_GT(get_send_ratio(0, 0.1), 1);
-  EXPECT_EQ(get_send_ratio(20, 1), 1);
-  EXPECT_EQ(get_send_ratio(0, 1, {.has_spare_repair = false}), 1);
+TEST(LinkRetryPlannerTest, SpareRepairEndsUnderLoad) {
+  const LinkRetryPlanner planner;
+  EXPECT_EQ(planner.make_plan({}, 0).extra_symbol_count, 2);
+  EXPECT_EQ(planner.make_plan({}, 20).extra_symbol_count, 1);
+  EXPECT_EQ(planner.make_plan({.has_spare_repair = false}, 0).extra_symbol_count, 1);
+}
+
+TEST(LinkRetryPlannerTest, AnOverdueBlockLengthensBlocksForHalfAMinute) {
+  LinkRetryPlanner planner;
+  planner.record_delay(true, 200ms);
+  for (int count = 0; count < 50; ++count) planner.record_delay(false, 200ms);
+  EXPECT_GT(planner.make_plan({}, 0).block_duration, 233ms);
+  for (int count = 0; count < 100; ++count) planner.record_delay(false, 200ms);
+  EXPECT_EQ(planner.make_plan({}, 0).block_duration, 200ms);
 }
 
 TEST(LinkRetryPlannerTest, BlocksLengthenAtOnceAndShortenGradually) {
   double price = LinkRetryPlanner::hold_price(0, 50, 200ms);
-  Duration duration = LinkRetryPlanner::make_plan({}, price, 1).block_duration;
+  Duration duration = LinkRetryPlanner().make_plan({}, price).block_duration;
   EXPECT_EQ(duration, 400ms);
   for (int count = 0; count < 20; ++count) {
     price = LinkRetryPlanner::hold_price(price, 0, duration);
-    const Duration previous = std::exchange(duration, LinkRetryPlanner::make_plan({}, price, 1).block_duration);
+    const Duration previous = std::exchange(duration, LinkRetryPlanner().make_plan({}, price).block_duration);
     EXPECT_GT(duration, previous * 9 / 10);
   }
   EXPECT_EQ(duration, 200ms);

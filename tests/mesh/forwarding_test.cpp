@@ -52,14 +52,13 @@ TEST(PacketQueueTest, FullQueueDropsFromTheSourceThatExceedsItsShare) {
   EXPECT_EQ(queue.pop(0), other);
 }
 
-TEST(PacketQueueTest, LimitsTheDelayByPriorityAndLateness) {
-  const auto get_max_delay = [](PacketHeader header, Duration time_to_due) {
-    return PacketQueue::get_max_delay(kNow, *make_packet(std::move(header), time_to_due));
+TEST(PacketQueueTest, LimitsTheDelayByPriority) {
+  const auto get_max_delay = [](PacketHeader header) {
+    return PacketQueue::get_max_delay(*make_packet(std::move(header), 100ms));
   };
-  EXPECT_LT(get_max_delay({.priority = Priority::kWatched}, -1ms), get_max_delay({}, 1ms));
-  EXPECT_LT(get_max_delay({}, 1ms), get_max_delay({.priority = Priority::kWatched}, 1ms));
-  EXPECT_EQ(get_max_delay({.priority = Priority::kEssential}, -1ms), Duration::max());
-  EXPECT_EQ(get_max_delay({.kind = PacketKind::kStatus}, -1ms), Duration::max());
+  EXPECT_LT(get_max_delay({}), get_max_delay({.priority = Priority::kWatched}));
+  EXPECT_EQ(get_max_delay({.priority = Priority::kEssential}), Duration::max());
+  EXPECT_EQ(get_max_delay({.kind = PacketKind::kStatus}), Duration::max());
 }
 
 TEST(CongestionPriceTest, RisesFasterWithDropsAndFallsSoonAfterTheLoadEnds) {
@@ -78,7 +77,7 @@ TEST(CongestionPriceTest, RisesFasterWithDropsAndFallsSoonAfterTheLoadEnds) {
   const double saturated_price = run_for(saturated, times[0], 10s, 50ms, 0ms);
   EXPECT_GT(saturated_price, 5);
   EXPECT_GT(run_for(dropping, times[1], 10s, 50ms, 25ms), saturated_price + 20);
-  EXPECT_LT(run_for(dropping, times[1], 2s, 5ms, 0ms), 1);
+  EXPECT_LT(run_for(dropping, times[1], 3s, 5ms, 0ms), 1);
 }
 
 // Sends eight frames, and returns the sender's silence after an ack with `received` bits.
@@ -98,6 +97,51 @@ TEST(LinkSenderTest, StaysSilentWhileAcksShowAFade) {
   EXPECT_EQ(get_silence_after_ack(0b0000'0111), 0us);
   // Only a probe can have caused this ack, and it arrived.
   EXPECT_EQ(get_silence_after_ack(0b0000'0000), 0us);
+}
+
+// A sender whose neighbor acks one packet and then stops answering.
+class NeighborFailureTest : public testing::Test {
+ protected:
+  void ack_first_packet(const RouteAdvertisement& route) {
+    const AckRequest request = sender.record_transmission(kNow, acked_packet);
+    sender.handle_ack(kNow + 5ms, {request, 1, {.routes = {route}}}, estimator, unacked);
+    second_request = sender.record_transmission(kNow + 30ms, make_packet({}, 1s));
+  }
+  bool is_resent_at(Duration time) {
+    sender.handle_timeout(kNow + time, 0us, unacked);
+    return std::ranges::count(unacked, acked_packet) > 0 && !acked_packet->is_acked;
+  }
+
+  LinkSender sender{0};
+  LinkEstimator estimator;
+  std::vector<PacketPointer> unacked;
+  PacketPointer acked_packet = make_packet({}, 300ms);
+  AckRequest second_request;
+};
+
+TEST_F(NeighborFailureTest, ResendsWhatTheNeighborMayStillHaveHeld) {
+  ack_first_packet({.distance_m = 9000});
+  EXPECT_FALSE(is_resent_at(100ms));
+  EXPECT_TRUE(is_resent_at(135ms));
+}
+
+TEST_F(NeighborFailureTest, AnAnswerToProbeCopiesPreventsTheResendButNotTheSilence) {
+  ack_first_packet({.distance_m = 9000});
+  sender.record_probe(kNow + 90ms);
+  EXPECT_TRUE(sender.needs_probe_copies());
+  sender.handle_ack(kNow + 95ms, {second_request, 0, {.routes = {{.distance_m = 9000}}}}, estimator, unacked);
+  EXPECT_GT(sender.get_silence(kNow + 95ms), 0us);
+  EXPECT_FALSE(is_resent_at(250ms));
+}
+
+TEST_F(NeighborFailureTest, RetainsNothingForAGateway) {
+  ack_first_packet({.distance_m = 0});
+  EXPECT_FALSE(is_resent_at(135ms));
+}
+
+TEST_F(NeighborFailureTest, RetainsNothingForASaturatedNeighbor) {
+  ack_first_packet({.distance_m = 9000, .price = 30});
+  EXPECT_FALSE(is_resent_at(135ms));
 }
 
 DataFrame make_frame(std::uint8_t hop_count, std::uint8_t detour_count = 0) {

@@ -21,7 +21,8 @@ class BlockAssembler {
     // Set by the symbol that completes the block.
     std::optional<Bytes> sealed_block;
   };
-  Result add_symbol(MonotonicTime now, const Symbol& symbol, bool is_congested);
+  // `time_to_due` is that of the symbol's packet.
+  Result add_symbol(MonotonicTime now, const Symbol& symbol, bool is_congested, Duration time_to_due);
 
   // A queue has dropped a symbol of this live block.
   void mark_congested(BlockId block);
@@ -47,6 +48,7 @@ class BlockAssembler {
     std::optional<FountainDecoder> decoder;
     std::vector<bool> is_received;
     bool is_congested = false;
+    bool is_overdue = false;
     bool is_verified = false;
   };
 

@@ -28,6 +28,7 @@ void BlockDecoder::add_symbol(MonotonicTime now, const DataFrame& frame) {
                         header.hop_count,
                         header.is_congested,
                         header.kind == PacketKind::kDropNotice,
+                        frame.time_to_due,
                         frame.payload.size()};
   if (!run_in_background_) {
     if (!worker_.add_symbol(arrival, frame.payload)) ++worker_.counters.rejected_count;
@@ -103,7 +104,8 @@ bool BlockDecoder::Worker::add_symbol(const Arrival& arrival, ByteView payload) 
     assembler.mark_congested(symbol->block);
     return true;
   }
-  BlockAssembler::Result result = assembler.add_symbol(arrival.time, *symbol, arrival.is_congested);
+  BlockAssembler::Result result =
+      assembler.add_symbol(arrival.time, *symbol, arrival.is_congested, arrival.time_to_due);
   if (result.outcome == BlockAssembler::Outcome::kRejected) return false;
   const bool is_duplicate = result.outcome == BlockAssembler::Outcome::kDuplicate;
   ++(is_duplicate ? counters.duplicate_count : counters.symbols_by_hop_count[arrival.hop_count]);
