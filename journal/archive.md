@@ -67,8 +67,21 @@ most a quarter of its age.
 
 `strace` showed that syncs took a tenth of the time. `dd` found the cause: 225 MB/s buffered, nearly all system time,
 against 1.4 GB/s with `oflag=direct` and 1.5 GB/s with `oflag=nocache`. This machine is slow to supply pages that it has
-not used recently. Not tried: evicting segments and prefetching compaction's reads asynchronously, which should suit an
-SSD and hurt rotating disks.
+not used recently. `perf` agrees: 64% of the node's thread is the kernel clearing new pages.
+
+A second attempt kept nothing. The host's load average was 15 to 200 and its disk was shared, and the 256 MiB control,
+225 MB/s before, fell to 130 at the worst, so only a large gain could have shown.
+
+| change, with 4 GiB segments | MB/s saved | load average |
+| --- | --- | --- |
+| None | 197, 167, 214; 140 | 14, 46, 39; 148 |
+| Evict segments, and prefetch each compaction step's blocks. Clearing pages fell to 1% in one profile and 42% in another, but the hints took up to 35%. | 191, 205, 209 | 28, 51, 33 |
+| The same, with `O_DIRECT` for the aligned part of each write | 165 | 52 |
+| `O_DIRECT` for compaction's output only | 153 | 107 |
+| Compaction runs at 17/16 of the input rate, not 5/4 | 139 | 209 |
+
+Still to try: overwriting an old segment in place of a new file, which needs no new pages but a new format, and
+compaction on a second thread.
 
 ## Do the tests find bugs?
 

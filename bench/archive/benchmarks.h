@@ -19,7 +19,6 @@ struct ThroughputOptions {
   std::uint64_t segment_mib = 4096;
   double commit_interval_ms = 10;
   // Wipes node 0 at the end, and times its catch-up under the same load.
-  bool evict_segments = false;
   bool wipe = false;
 };
 

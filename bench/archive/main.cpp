@@ -16,7 +16,6 @@ int main(int argc, char** argv) try {
   throughput->add_option("--duration-s", options.duration_s)->check(CLI::PositiveNumber);
   throughput->add_option("--segment-mib", options.segment_mib);
   throughput->add_option("--commit-interval-ms", options.commit_interval_ms);
-  throughput->add_flag("--evict-segments", options.evict_segments, "Keep segments out of the page cache");
   throughput->add_flag("--wipe", options.wipe, "Also time the catch-up of a wiped node under load");
   throughput->callback([&] { measure_throughput(directory, options); });
 

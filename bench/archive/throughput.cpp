@@ -76,7 +76,6 @@ void measure_throughput(const std::filesystem::path& directory, const Throughput
   if (std::filesystem::exists(directory / "0")) throw ConfigError(directory.string() + " already has data");
   LoopbackCluster cluster(directory, {.archive_count = options.archive_count,
                                       .segment_bytes = options.segment_mib << 20,
-                                      .evict_segments = options.evict_segments,
                                       .commit_interval = from_seconds(options.commit_interval_ms / 1e3)});
   cluster.run_until_reconciled();
 

@@ -33,8 +33,7 @@ void validate_config(NodeId id, const ArchiveConfig& config) {
 class ArchiveNode final : public Node {
  public:
   ArchiveNode(const NodeContext& context, const ArchiveConfig& config)
-      : environment_{context, config, DataFiles(*context.file_system, config.evict_segments),
-                     ArchiveLinks(context, config.archive_count)},
+      : environment_{context, config, DataFiles(*context.file_system), ArchiveLinks(context, config.archive_count)},
         last_poll_time_(context.boot_time) {
     open_server(context.boot_time);
   }

@@ -18,10 +18,6 @@ struct ArchiveConfig {
   std::uint64_t quota_bytes = 0;
   // A segment is compacted into per-camera chunks at this size, or at an eighth of `quota_bytes` if that is less.
   std::uint64_t segment_bytes = std::uint64_t{4} << 30;
-  // Keeps segments out of the page cache. That frees the RAM of two segments and raises the throughput where new pages
-  // are slow to get. Off because compaction then reads each block from the disk, which rotating disks cannot sustain.
-  // Turn it on for an SSD. See journal/archive.md.
-  bool evict_segments = false;
   // The least time between two group commits.
   Duration commit_interval = 10ms;
   // The time in which the background scrub verifies all stored blocks once.

@@ -6,11 +6,9 @@ void Compactor::run_step(StorageTime now, std::size_t budget_bytes) {
   if (!job_) start_job(now);
   if (!job_) return;
   const std::uint64_t written_size = files_.get_size(job_->file.number);
-  prefetch_blocks(budget_bytes);
   while (job_->copied_count < job_->blocks.size() && job_->file.size_bytes < written_size + budget_bytes) {
     copy_next_block();
   }
-  files_.evict_pages(log_.get_sealed_segments().front());
   try {
     // Syncing every step keeps the last sync, and those of the group commits beside it, short.
     files_.append_and_sync(job_->file.number, std::exchange(job_->unwritten_pieces, {}));
@@ -44,16 +42,6 @@ void Compactor::start_job(StorageTime now) {
   job.file.number = files_.allocate_file(FileKind::kPartial, now);
   unfinished_file_ = job.file.number;
   job_ = std::move(job);
-}
-
-// One camera's blocks are scattered over the segment. If it is not cached, this lets the disk read them in parallel.
-void Compactor::prefetch_blocks(std::size_t budget_bytes) {
-  std::size_t size_bytes = 0;
-  for (const StoredBlock& block : std::span(job_->blocks).subspan(job_->copied_count)) {
-    if (size_bytes >= budget_bytes) break;
-    files_.prefetch_media(block.file, block.entry);
-    size_bytes += block.entry.media_size;
-  }
 }
 
 void Compactor::start_record() {

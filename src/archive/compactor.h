@@ -32,7 +32,6 @@ class Compactor {
   };
 
   void start_job(StorageTime now);
-  void prefetch_blocks(std::size_t budget_bytes);
   void start_record();
   void copy_next_block();
   void finish_job();

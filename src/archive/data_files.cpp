@@ -77,7 +77,8 @@ void DataFiles::append_and_sync(FileNumber number, std::span<const SharedBytes> 
   set_size(number, file.get_size());
   file.sync();
   if (is_new) file_system_.sync_directory();
-  evict_pages(number);
+  // Compaction reads a segment soon, but its output is rarely read.
+  if (files_.at(number).kind != FileKind::kSegment) file.evict_pages();
 }
 
 void DataFiles::publish_file(FileNumber number) {
@@ -109,14 +110,6 @@ SharedBytes DataFiles::read_bytes(FileNumber number, std::uint64_t offset, std::
     if (++read_error_counts_[{number, offset}] < kReadAttemptCount) throw;
     return {};
   }
-}
-
-void DataFiles::prefetch_media(FileNumber number, const RecordEntry& entry) {
-  open_file(number).prefetch_range(entry.media_offset, entry.media_size);
-}
-
-void DataFiles::evict_pages(FileNumber number) {
-  if (evict_segments_ || files_.at(number).kind != FileKind::kSegment) open_file(number).evict_pages();
 }
 
 ReadFunction DataFiles::make_reader(FileNumber number) {

@@ -24,9 +24,7 @@ std::string format_file_name(FileNumber number, FileKind kind);
 // The archive's files by number: their names, sizes and open handles. Methods throw std::system_error on I/O errors.
 class DataFiles {
  public:
-  // See ArchiveConfig::evict_segments.
-  explicit DataFiles(FileSystem& file_system, bool evict_segments = false)
-      : file_system_(file_system), evict_segments_(evict_segments) {}
+  explicit DataFiles(FileSystem& file_system) : file_system_(file_system) {}
 
   // Lists the directory, forgetting all sizes. Throws ConfigError if it has data files of another format version.
   void load_directory();
@@ -50,9 +48,6 @@ class DataFiles {
 
   // Throws on the first two errors at one location. After that the bytes count as lost, and the result is empty.
   SharedBytes read_bytes(FileNumber number, std::uint64_t offset, std::size_t size_bytes);
-  void prefetch_media(FileNumber number, const RecordEntry& entry);
-  // Drops the file from the page cache, unless it is a segment that should stay there until it is compacted.
-  void evict_pages(FileNumber number);
   ReadFunction make_reader(FileNumber number);
   // Also measures the file.
   RecordScanner make_scanner(FileNumber number);
@@ -66,7 +61,6 @@ class DataFiles {
   File& open_file(FileNumber number);
 
   FileSystem& file_system_;
-  bool evict_segments_;
   std::map<FileNumber, DataFile> files_;
   std::map<FileNumber, std::unique_ptr<File>> open_files_;
   std::map<std::pair<FileNumber, std::uint64_t>, int> read_error_counts_;

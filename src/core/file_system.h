@@ -22,8 +22,7 @@ class File {
   virtual void sync() = 0;
   [[nodiscard]] virtual std::uint64_t get_size() const = 0;
 
-  // Hints for the page cache, which never fail: start reading a range, and drop the synced pages.
-  virtual void prefetch_range(std::uint64_t /*offset*/, std::size_t /*size_bytes*/) {}
+  // Drops the synced pages from the page cache. Only a hint, so it never fails.
   virtual void evict_pages() {}
 };
 

@@ -74,10 +74,6 @@ class PosixFile final : public File {
     check_call("sync", path_, [&] { return ::fdatasync(descriptor_.get()); });
   }
 
-  void prefetch_range(std::uint64_t offset, std::size_t size_bytes) override {
-    ::posix_fadvise(descriptor_.get(), static_cast<off_t>(offset), static_cast<off_t>(size_bytes), POSIX_FADV_WILLNEED);
-  }
-
   void evict_pages() override { ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED); }
 
   [[nodiscard]] std::uint64_t get_size() const override {
