@@ -1,4 +1,5 @@
 // Tests the simulated machines and faults with probe nodes in place of the product's.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "core/byte_io.h"
@@ -221,6 +222,27 @@ TEST(Faults, WeatherLosesFramesUntilItClears) {
     EXPECT_LE(weather_count, 6);
     EXPECT_EQ(std::ssize(times) - weather_count, 70);
   }
+}
+
+// Probes send at fixed times. The product's nodes react to fades, which biases the loss that they realize.
+TEST(Faults, AMapLosesItsMeanLossPlusThatOfTheWeather) {
+  const auto count_frames = [](double mean_loss, double weather_s) {
+    const std::string scenario = fmt::format(
+        "topology = {{width_km = 8, height_km = 8, relay_count = 60, camera_count = 2, camera_hops = [1, 9]}}\n"
+        "radio.loss = [{0}, {0}]\n"
+        "[[event]]\nat_s = 0\nduration_s = {1}\naction = 'weather'\ncenter_km = [4, 4]\nradius_km = 9\nextra_loss = "
+        "0.3",
+        mean_loss, weather_s);
+    double frame_count = 0;
+    for (const auto& [id, log] : run_probes(scenario)) frame_count += static_cast<double>(log.frame_times.size());
+    return frame_count;
+  };
+  // A probe's 8-byte frame is lost almost only in the bad state, whose share of time follows from the mean.
+  const auto compute_rate = [](double mean_loss) { return 1 - 0.95 * 0.7 * mean_loss / (0.95 - 0.3 * mean_loss); };
+  const double sent_count = count_frames(0, 0);
+  EXPECT_NEAR(count_frames(0.2, 0) / sent_count, compute_rate(0.2), 0.02);
+  EXPECT_NEAR(count_frames(0.2, 1) / sent_count, compute_rate(0.5), 0.02);
+  EXPECT_NEAR(count_frames(0.2, 0.5) / sent_count, (compute_rate(0.2) + compute_rate(0.5)) / 2, 0.02);
 }
 
 TEST(Faults, IsolationAffectsOnlyTheNamedSide) {
