@@ -1,0 +1,79 @@
+"""The audit's scenarios. Faults are drawn independently of each other, so they overlap."""
+
+import json
+import random
+from dataclasses import dataclass
+
+from rtsp_camera import BITRATE_KBIT_S
+
+WARMUP_S = 8
+# At load_factor 0.12 a radio carries 7 cameras, and the busiest relays saturate at about 0.2.
+VALLEY = """
+radio.load_factor = 0.12
+[topology]
+width_km = 16.0
+height_km = 8.0
+relay_count = 84
+camera_count = 24
+gateway_positions_km = [[2, 2], [2, 6]]
+camera_hops = [3, 7]
+"""
+CHAIN = """
+topology = {layout = "chain", hop_count = 12, camera_count = 8}
+radio = {loss = [0.036, 0.036], burst_ms = [5, 25], drift_period_s = 0}
+protocol.link_retry_limit = 0
+"""
+PROFILES = ["mesh", "storage", "overload", "coding"]
+Event = dict[str, str | float | list[float]]
+
+
+@dataclass
+class FaultDrawer:
+    generator: random.Random
+    duration_s: float
+
+    def draw_event(self, actions: str, targets: list[str]) -> Event:
+        action = self.generator.choice(actions.split())
+        duration_s = self.generator.choice([0.2, 0.5, 1, 2.5, 4, 8, 12]) * self.generator.uniform(0.7, 1.3)
+        start_s = self.generator.uniform(1, self.duration_s - duration_s)
+        event: Event = {"at_s": round(start_s, 2), "duration_s": round(duration_s, 2), "action": action,
+                        "target": self.generator.choice(targets)}
+        if action == "rollback":
+            event["snapshot_at_s"] = round(self.generator.uniform(0, start_s - 0.5), 2)
+        elif action == "clock_step":
+            event["offset_s"] = self.generator.choice([-1, 1]) * self.generator.choice([3, 3600, 3e8])
+        elif action == "throttle":
+            event["factor"] = round(self.generator.uniform(0.2, 0.5), 2)
+        return event
+
+    def draw_mesh_events(self) -> list[Event]:
+        targets = ["busiest_relays:3", "random_relays:8", "gateway_neighbors:0:3", "gateway_neighbors:1:3",
+                   "area:7:4:2"]
+        weather: Event = {"at_s": 10, "duration_s": 25, "action": "weather", "center_km": [3, 4], "radius_km": 3,
+                          "velocity_km_s": [0.4, 0], "extra_loss": 0.25, "ramp_s": 2}
+        return [weather] + [self.draw_event("kill pause isolate one_way_links clock_step", targets) for _ in range(14)]
+
+    def draw_storage_events(self) -> list[Event]:
+        archives = [f"archive:{index}" for index in range(3)]
+        # Promise 3 covers the loss of one disk.
+        unreliable_archive = [self.generator.choice(archives)]
+        groups = [(6, "kill pause isolate clock_step", archives), (3, "wipe rollback", unreliable_archive),
+                  (6, "kill pause isolate isolate_radio isolate_wired wipe clock_step", ["gateway:0", "gateway:1"]),
+                  (10, "kill pause isolate wipe rollback clock_step", ["random_cameras:3", "camera:0", "camera:1"])]
+        return [self.draw_event(actions, targets) for count, actions, targets in groups for _ in range(count)]
+
+    def draw_overload_events(self) -> list[Event]:
+        return [self.draw_event("throttle", ["all_relays", "all_relays", "random_cameras:6"]) for _ in range(7)]
+
+
+def format_scenario(profile: str, seed: int, duration_s: float, source_url: str) -> str:
+    drawer = FaultDrawer(random.Random(f"{profile} {seed}"), duration_s)
+    events = drawer.draw_mesh_events() if profile in ("mesh", "overload") else []
+    events += drawer.draw_storage_events() if profile in ("storage", "overload") else []
+    events += drawer.draw_overload_events() if profile == "overload" else []
+    text = (f"seed = {seed}\nwarmup_s = {WARMUP_S}\nduration_s = 0\ndrain_s = 3\nviewers.count = 0\n"
+            f'video = {{source = "{source_url}", bitrate_kbit_s = {BITRATE_KBIT_S}}}')
+    text += CHAIN if profile == "coding" else VALLEY
+    for event in sorted(events, key=lambda event: event["at_s"]):
+        text += "\n[[event]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in event.items())
+    return text

@@ -1,0 +1,278 @@
+"""Checks the clients' record against the promises.
+
+Content, order and capture times come from the RTSP source. The run's history supplies only what no client can see: when
+faults were applied, which cameras had a radio path, and which blocks a gateway confirmed as saved.
+"""
+
+import json
+import math
+import statistics
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from itertools import pairwise
+from pathlib import Path
+from typing import Any
+
+from api_clients import CAUSE_CONGESTION, CAUSE_SLOW_CONNECTION, ArchiveRead, Block, LiveEvent, Record
+from rtsp_camera import GOP_FRAME_COUNT, FrameId
+
+# Allows for scheduling delays between the source's write and the camera node's read, and in the audit's clients.
+TOLERANCE_S = 0.3
+STOPPING_ACTIONS = ("kill", "wipe", "rollback", "pause")
+Period = tuple[float, float]
+
+
+def read_history(output_directory: Path) -> dict[str, list[dict[str, Any]]]:
+    events = defaultdict(list)
+    for path in sorted((output_directory / "history").glob("*.jsonl")):
+        for line in path.read_text().splitlines():
+            event = json.loads(line)
+            events[event["event"]].append(event)
+    return events
+
+
+def subtract_periods(window: Period, periods: Iterable[Period]) -> Iterator[Period]:
+    start, end = window
+    for period in sorted([*periods, (end, end)]):
+        if min(period[0], end) > start:
+            yield start, min(period[0], end)
+        start = max(start, period[1])
+
+
+def is_successor(previous: FrameId | None, frame: FrameId | None) -> bool:
+    return previous is not None and frame == (previous.session, previous.number + 1)
+
+
+class RecordChecker:
+    def __init__(self, record: Record, output_directory: Path, window: Period, utc_offset_s: float) -> None:
+        """`window` is the monotonic period of the faults, and `utc_offset_s` is UTC minus monotonic time."""
+        self.record = record
+        self.window = window
+        self.utc_offset_s = utc_offset_s
+        self.history = read_history(output_directory)
+        self.findings: dict[str, list[str]] = defaultdict(list)
+        self.figures: dict[str, float] = {}
+        self.blocks: dict[int, dict[int, Block]] = defaultdict(dict)
+        self.session_cameras: dict[int, int] = {}
+        self.check_blocks()
+        self.history_offset_s: float = statistics.median(
+            self.get_capture_time(self.blocks[event["camera"]][event["block"]]) - event["capture_us"] / 1e6
+            for event in self.history["captured"] if event["block"] in self.blocks[event["camera"]])
+        self.saved_times: dict[int, dict[int, float]] = defaultdict(dict)
+        for event in sorted(self.history["saved"], key=self.get_event_time, reverse=True):
+            self.saved_times[event["camera"]][event["block"]] = self.get_event_time(event)
+
+    def report(self, kind: str, time: float, camera: int, detail: str) -> None:
+        self.findings[kind].append(f"at {time - self.window[0]:.2f} s, camera {camera}: {detail}")
+
+    def get_event_time(self, event: dict[str, Any]) -> float:
+        return float(event["time_us"]) / 1e6 + self.history_offset_s
+
+    def get_capture_time(self, block: Block, frame_index: int = 0) -> float:
+        frame = block.frames[frame_index]
+        return self.record.source.get_send_time(frame) if frame else math.nan
+
+    def follows_own_stall(self, time: float) -> bool:
+        return any(start < time < end + TOLERANCE_S for start, end in self.record.own_stalls)
+
+    def find_fault_periods(self, node_prefix: str, actions: Iterable[str]) -> list[Period]:
+        """`node_prefix` is a node followed by a space, or a role followed by a colon."""
+        faults = [event for event in self.history["fault"]
+                  if event["action"] in actions and any(f"{node} ".startswith(node_prefix) for node in event["nodes"])]
+        return list(zip((self.get_event_time(event) for event in faults if not event["undo"]),
+                        (self.get_event_time(event) for event in faults if event["undo"])))
+
+    def check_blocks(self) -> None:
+        """Promises 1 and 2: every block holds the source's frames, and its ID follows capture order."""
+        observations = [(event.time, event.block) for connection in self.record.connections
+                        for event in connection.events if event.block]
+        observations += [(read.time, block) for read in self.record.reads + self.record.final_reads
+                         for block in read.blocks]
+        self.figures["blocks_checked"] = len(observations)
+        for time, block in observations:
+            first = block.frames[0]
+            if (not first or len(block.frames) != block.frame_count or
+                    not all(is_successor(*pair) for pair in pairwise(block.frames)) or
+                    block.is_keyframe != (first.number % GOP_FRAME_COUNT == 0) or
+                    self.session_cameras.setdefault(first.session, block.camera) != block.camera):
+                self.report("corrupt", time, block.camera, f"{block} differs from the source")
+            elif (known := self.blocks[block.camera].setdefault(block.id, block)).frames != block.frames:
+                self.report("mutable_block", time, block.camera, f"{block} was {known} earlier")
+        for camera, blocks in self.blocks.items():
+            for previous, block in pairwise(blocks[block_id] for block_id in sorted(blocks)):
+                time = self.get_capture_time(block)
+                if time <= self.get_capture_time(previous, -1):
+                    self.report("out_of_order", time, camera, f"block {block.id} was captured before {previous.id}")
+                elif block.id == previous.id + 1 and not is_successor(previous.frames[-1], block.frames[0]):
+                    self.report("unreported_missing", time, camera,
+                                f"block {block.id} has {block.frames[0]} after {previous.frames[-1]}")
+
+    def check_connections(self) -> None:
+        """Promises 1 and 2 on each WebSocket: the cursor, the bound on a block's age, and stall notices."""
+        for connection in self.record.connections:
+            label = f"viewer {connection.viewer} on gateway {connection.gateway}"
+            cursors = list(connection.cursors)
+            for event in connection.events:
+                if not event.block:
+                    continue
+                if event.block.id < cursors[event.camera]:
+                    self.report("out_of_order", event.time, event.camera, f"{label} got old block {event.block.id}")
+                cursors[event.camera] = event.block.id + 1
+                age_s = event.time - self.get_capture_time(event.block)
+                if event.time - event.earliest_capture_time <= 2 < age_s - TOLERANCE_S:
+                    self.report("late", event.time, event.camera,
+                                f"{label} got block {event.block.id} as live at an age of {age_s:.2f} s")
+            if connection.viewer == "slow" or not connection.heartbeat_times:
+                continue
+            # The client reports the stall itself while the gateway is silent.
+            silences = [pair for pair in pairwise([connection.start_time, *connection.heartbeat_times])
+                        if pair[1] - pair[0] > 1]
+            for camera in range(len(cursors)):
+                events = [event for event in connection.events if event.camera == camera]
+                times = [connection.start_time, *(event.time for event in events), connection.heartbeat_times[-1]]
+                # The client also reports the stall itself if the gateway drops blocks for its slow connection.
+                for period, previous, following in zip(pairwise(times), [None, *events], [*events, None]):
+                    if (previous and not previous.block) or (following and following.cause == CAUSE_SLOW_CONNECTION):
+                        continue
+                    for start, end in subtract_periods(period, silences):
+                        if end - start > 3:
+                            self.report("unreported_stall", start, camera, f"{label}: nothing for {end - start:.1f} s")
+
+    def check_frame_sequence(self, kind: str, time: float, camera: int, frames: list[FrameId | None]) -> None:
+        """A video output is in capture order, and starts and resumes only at a keyframe."""
+        get_send_time = self.record.source.get_send_time
+        for previous, frame in pairwise([None, *frames]):
+            if not frame or self.session_cameras.get(frame.session, camera) != camera:
+                self.report("corrupt", time, camera, f"{kind} has a foreign frame after {previous}")
+            elif previous and get_send_time(frame) <= get_send_time(previous):
+                self.report("out_of_order", get_send_time(previous), camera, f"{kind} has {frame} after {previous}")
+            elif frame.number % GOP_FRAME_COUNT and not is_successor(previous, frame):
+                self.report("undecodable", get_send_time(frame), camera, f"{kind} has {frame} after {previous}")
+
+    def check_streams(self) -> None:
+        self.figures["stream_frames_checked"] = sum(len(stream.frames) for stream in self.record.streams)
+        pauses = self.find_fault_periods("gateway:", ["pause"])
+        for stream in self.record.streams:
+            self.check_frame_sequence(stream.kind, self.window[0], stream.camera, stream.frames)
+            for frame, time in zip(stream.frames, stream.times):
+                age_s = time - self.record.source.get_send_time(frame) if frame else 0
+                # live.ts has no client that could discard a block whose write a pause has interrupted.
+                is_exempt = stream.kind == "live.ts" and any(abs(time - end) < TOLERANCE_S for _, end in pauses)
+                if age_s > 2 + TOLERANCE_S and not is_exempt and not self.follows_own_stall(time):
+                    self.report("late", time, stream.camera, f"{stream.kind} has {frame} at an age of {age_s:.2f} s")
+
+    def check_snapshots(self) -> None:
+        """A snapshot is at least as young as its header says."""
+        self.figures["snapshots_checked"] = len(self.record.snapshots)
+        for snapshot in self.record.snapshots:
+            for block in self.blocks[snapshot.camera].values():
+                age_s = snapshot.request_time - self.get_capture_time(block)
+                if abs(block.capture_utc - snapshot.capture_utc) < 0.002 and age_s > snapshot.age_s + TOLERANCE_S:
+                    self.report("stale_snapshot", snapshot.request_time, snapshot.camera,
+                                f"its age is {age_s:.2f} s, not {snapshot.age_s:.2f} s")
+
+    def check_read(self, read: ArchiveRead) -> None:
+        """Promise 3: an answer that claims to be complete has every block that was saved before the request."""
+        self.check_frame_sequence(read.kind, read.time, read.camera, read.frames)
+        block_ids = [block.id for block in read.blocks]
+        if block_ids != sorted(set(block_ids)):
+            self.report("out_of_order", read.time, read.camera, "archive pages repeat or reorder blocks")
+        frames = set(read.frames)
+        blocks = self.blocks[read.camera]
+        for block_id, saved_time in self.saved_times[read.camera].items():
+            if not read.is_complete or saved_time > read.time - TOLERANCE_S or block_id in block_ids:
+                continue
+            block = blocks.get(block_id)
+            if not block:
+                is_omitted = read.begin_utc == 0
+            elif not read.begin_utc <= block.capture_utc < read.end_utc - 0.01:
+                is_omitted = False
+            elif read.kind == "timeline":
+                is_omitted = not any(begin - 0.01 <= block.capture_utc < end for begin, end in read.spans)
+            else:
+                is_omitted = read.kind == "pages" or (not frames.issuperset(block.frames) and
+                                                      self.is_decodable(block, read.time - TOLERANCE_S))
+            if is_omitted:
+                self.report("saved_omitted", read.time, read.camera, f"{read.kind} lacks saved block {block_id}")
+
+    def is_decodable(self, block: Block | None, time: float) -> bool:
+        """Whether `block` and all blocks back to its keyframe were saved by `time`."""
+        while block and self.saved_times[block.camera].get(block.id, math.inf) < time:
+            if block.is_keyframe:
+                return True
+            block = self.blocks[block.camera].get(block.id - 1)
+        return False
+
+    def check_archive(self) -> None:
+        self.figures["complete_reads"] = sum(read.is_complete for read in self.record.reads)
+        self.figures["incomplete_reads"] = sum(not read.is_complete for read in self.record.reads)
+        for read in self.record.reads + self.record.final_reads:
+            self.check_read(read)
+        for read in self.record.final_reads:
+            if not read.is_complete or not read.blocks:
+                self.report("unavailable", read.time, read.camera, "the archive is unavailable or empty at the end")
+
+    def check_dates(self) -> None:
+        """Footage is dated correctly, unless a gateway's clock was wrong when the camera node booted."""
+        steps = self.find_fault_periods("gateway:", ["clock_step"])
+        boot_times: dict[int, float] = {}
+        for camera, blocks in self.blocks.items():
+            for _, block in sorted(blocks.items()):
+                time = self.get_capture_time(block)
+                error_s = block.capture_utc - self.utc_offset_s - time
+                boot_time = boot_times.setdefault(block.boot_id, time)
+                is_exempt = any(start - 15 < boot_time < end + 1 for start, end in steps)
+                if abs(error_s) > 2 and not is_exempt and not self.follows_own_stall(time):
+                    self.report("wrong_date", time, camera, f"block {block.id} is dated {error_s:+.1f} s off")
+
+    def check_backfill(self) -> None:
+        """The archive has every frame in the end, but for those that a fault of the camera node itself destroyed."""
+        archived = {frame for read in self.record.final_reads for block in read.blocks for frame in block.frames}
+        for session, camera in self.session_cameras.items():
+            node = f"camera:{camera} "
+            exempt = [(start - 4, end) for start, end in self.find_fault_periods(node, STOPPING_ACTIONS)]
+            exempt += [(0, end) for _, end in self.find_fault_periods(node, ["wipe", "rollback"])]
+            lost_times = [time for number, time in enumerate(self.record.source.send_times[session])
+                          if self.window[0] < time < self.window[1] and (session, number) not in archived and
+                          not any(start < time < end + TOLERANCE_S for start, end in exempt)]
+            if lost_times:
+                kind = "slow_backfill" if camera in self.record.backfilling_cameras else "footage_lost"
+                self.report(kind, lost_times[0], camera, f"{len(lost_times)} frames are not in the archive")
+
+    def check_gaps(self) -> None:
+        """Promise 5, for the viewer that fails over. Video that a camera shed does not count."""
+        events: dict[int, list[LiveEvent]] = defaultdict(list)
+        for connection in self.record.connections:
+            for event in connection.events if connection.viewer == "failover" else []:
+                events[event.camera].append(event)
+        gaps_s, live_s = [0.0], 0.0
+        for camera in range(len(self.record.final_reads)):
+            live = [(self.get_capture_time(event.block), self.get_capture_time(event.block, -1) + 0.08)
+                    for event in events[camera] if event.block and event.time - event.earliest_capture_time <= 2]
+            live_s += self.window[1] - self.window[0] - sum(
+                end - start for start, end in subtract_periods(self.window, live))
+            exempt = self.find_fault_periods(f"camera:{camera} ", STOPPING_ACTIONS)
+            exempt += [(self.get_event_time(event), self.get_event_time(following)) for event, following in
+                       pairwise(event for event in self.history["reachable"] if event["camera"] == camera)
+                       if not event["reachable"]]
+            for start, end in subtract_periods(self.window, live + exempt):
+                if any(start < event.time < end + 2 and
+                       CAUSE_CONGESTION in (event.cause, event.block and event.block.skipped_cause)
+                       for event in events[camera]):
+                    continue
+                gaps_s.append(end - start)
+                if end - start > 5:
+                    self.report("slow_reroute", start, camera, f"no live video for {end - start:.1f} s")
+        self.figures["longest_gap_s"] = max(gaps_s)
+        self.figures["live_ratio"] = live_s / (self.window[1] - self.window[0]) / len(self.record.final_reads)
+
+    def check_decoding(self) -> None:
+        """Promise 4. Without retransmission, the archive holds exactly the blocks that were decoded."""
+        decoded_count = sent_count = 0
+        for read in self.record.final_reads:
+            block_ids = [block.id for block in read.blocks if self.get_capture_time(block) > self.window[0]]
+            decoded_count += len(block_ids)
+            sent_count += block_ids[-1] - block_ids[0] + 1 if block_ids else 0
+        self.figures["decoded_ratio"] = decoded_count / max(sent_count, 1)
+        if self.figures["decoded_ratio"] < 0.99:
+            self.findings["undecoded"].append(f"{decoded_count} of {sent_count} blocks were decoded")

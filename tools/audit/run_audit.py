@@ -1,0 +1,152 @@
+#!/usr/bin/python3
+"""Audits the promises from outside: runs clusters under random faults, and checks what real clients get.
+
+Exits with status 1 on a finding, and keeps that run's output directory.
+"""
+
+import argparse
+import asyncio
+import json
+import pickle
+import random
+import shutil
+import signal
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import aiohttp
+
+from api_clients import Clients, Record
+from doctored_histories import find_undetected_edits
+from fault_schedules import PROFILES, WARMUP_S, format_scenario
+from record_checker import RecordChecker
+from rtsp_camera import BITRATE_KBIT_S, RtspCamera, encode_clip
+
+ROOT = Path(__file__).resolve().parents[2]
+FAULT_DURATION_S = 45
+BACKFILL_TIMEOUT_S = 120
+
+
+async def wait_for_backfill(clients: Clients) -> None:
+    """Waits until every camera has reported under 1 s of unsaved video, or until BACKFILL_TIMEOUT_S."""
+    deadline = time.monotonic() + BACKFILL_TIMEOUT_S
+    pending_cameras = clients.record.backfilling_cameras
+    pending_cameras.update(range(clients.camera_count))
+    await asyncio.sleep(4)
+    while pending_cameras and time.monotonic() < deadline:
+        await asyncio.sleep(0.5)
+        for camera, size_bytes in enumerate(await clients.fetch_camera_field("unsaved_bytes")):
+            if size_bytes < BITRATE_KBIT_S * 125:
+                pending_cameras.discard(camera)
+    await asyncio.sleep(3)
+
+
+async def run_clients(options: argparse.Namespace, profile: str, endpoints_path: Path, record: Record) -> float:
+    """Returns the cameras' median symbol loss."""
+    endpoints = json.loads(endpoints_path.read_text())
+    async with aiohttp.ClientSession(headers={"Authorization": f"Bearer {endpoints['token']}"},
+                                     timeout=aiohttp.ClientTimeout()) as session:
+        clients = Clients(session, endpoints["gateways"], 0, record)
+        clients.camera_count = len(await clients.fetch_camera_field("id"))
+        coroutines = [clients.record_own_stalls(), clients.watch_cameras("failover", 0, gateway_step=1),
+                      clients.watch_cameras("slow", 0, block_delay_s=0.05)]
+        for gateway in range(len(clients.gateways)):
+            coroutines += [clients.watch_cameras("fixed", gateway), clients.watch_live_ts(gateway, gateway),
+                           clients.watch_with_command(options.program, endpoints_path, gateway),
+                           clients.read_random_ranges(random.Random(options.seed + gateway)),
+                           clients.fetch_snapshots(gateway)]
+        async with asyncio.TaskGroup() as group:
+            tasks = [group.create_task(coroutine) for coroutine in coroutines]
+            await asyncio.sleep(WARMUP_S + FAULT_DURATION_S)
+            if profile != "coding":
+                await wait_for_backfill(clients)
+            # aiohttp loses a cancellation that coincides with one of its timeouts.
+            while any([task.cancel() for task in tasks]):
+                await asyncio.sleep(0.5)
+        await clients.read_whole_archive()
+        return statistics.median(await clients.fetch_camera_field("symbol_loss"))
+
+
+async def audit_profile(options: argparse.Namespace, profile: str, source: RtspCamera,
+                        directory: Path) -> RecordChecker:
+    server = await asyncio.start_server(source.serve_connection, "127.0.0.1", 0)
+    source_url = f"rtsp://127.0.0.1:{server.sockets[0].getsockname()[1]}/camera"
+    (directory / "scenario.toml").write_text(format_scenario(profile, options.seed, FAULT_DURATION_S, source_url))
+    with (directory / "up.log").open("w") as log:
+        cluster = await asyncio.create_subprocess_exec(options.program, "up", directory / "scenario.toml", "--output",
+                                                       directory, stdout=log, stderr=log)
+    record = Record(source)
+    try:
+        while not (directory / "endpoints.json").exists():
+            if cluster.returncode is not None:
+                raise RuntimeError(f"ridgeline up exited with status {cluster.returncode}; see {log.name}")
+            await asyncio.sleep(0.05)
+        start_time = time.monotonic() + WARMUP_S
+        symbol_loss = await run_clients(options, profile, directory / "endpoints.json", record)
+    finally:
+        if cluster.returncode is None:
+            cluster.send_signal(signal.SIGINT)
+        await cluster.wait()
+        server.close()
+
+    arguments = (record, directory, (start_time, start_time + FAULT_DURATION_S), time.time() - time.monotonic())
+    (directory / "record.pickle").write_bytes(pickle.dumps(arguments))
+    checker = RecordChecker(*arguments)
+    checker.figures["symbol_loss"] = symbol_loss
+    for check in (checker.check_connections, checker.check_streams, checker.check_snapshots, checker.check_archive,
+                  checker.check_dates, checker.check_gaps,
+                  checker.check_decoding if profile == "coding" else checker.check_backfill):
+        check()
+    if cluster.returncode != 0:
+        checker.findings["cluster"].append(f"ridgeline up exited with status {cluster.returncode}; see {log.name}")
+    verdicts = subprocess.run([options.program, "check", directory], capture_output=True, text=True)
+    if verdicts.returncode != 0:
+        checker.findings["ridgeline check"] += [line for line in verdicts.stdout.splitlines()
+                                                if "VIOLATED" in line or "cannot pass" in line] or [verdicts.stderr]
+    overload = json.loads((directory / "report.json").read_text())["hosts"][0]["overload"]
+    if overload:
+        print(f"warning: the host was overloaded, which can cause findings about time: {overload}", flush=True)
+    return checker
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="default: random")
+    parser.add_argument("--profile", action="append", choices=PROFILES, help="repeatable; default: all")
+    parser.add_argument("--program", type=Path, default=ROOT / "build" / "bin" / "ridgeline")
+    parser.add_argument("--output", type=Path, default=ROOT / "out" / "audit", help="output directory")
+    options = parser.parse_args()
+    if not options.program.is_file():
+        parser.error(f"--program {options.program} does not exist; ./run --help builds it")
+
+    options.output.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(dir=options.output) as temporary_directory:
+        undetected_edits = find_undetected_edits(options.program, Path(temporary_directory), options.seed)
+    for edit in undetected_edits:
+        print(f"FINDING doctored history: {edit}", flush=True)
+
+    clip = encode_clip()
+    has_finding = bool(undetected_edits)
+    for profile in options.profile or PROFILES:
+        directory = options.output / f"{profile}-{options.seed}"
+        shutil.rmtree(directory, ignore_errors=True)
+        directory.mkdir(parents=True)
+        checker = asyncio.run(audit_profile(options, profile, RtspCamera(clip), directory))
+        figures = ", ".join(f"{name} {value:.5g}" for name, value in checker.figures.items())
+        print(f"--profile {profile} --seed {options.seed}: {figures}", flush=True)
+        for kind, details in checker.findings.items():
+            print(f"  FINDING {kind} ({len(details)}): {details[0]}", flush=True)
+        if checker.findings:
+            has_finding = True
+            (directory / "findings.json").write_text(json.dumps(checker.findings, indent=1))
+        else:
+            shutil.rmtree(directory)
+    return int(has_finding)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
