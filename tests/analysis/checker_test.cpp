@@ -132,6 +132,14 @@ TEST_F(CheckerTest, RequiresRangeToCoverEveryLostBlock) {
   expect_violations({{"unreported_missing", 2}});
 }
 
+TEST_F(CheckerTest, IgnoresRangeThatPrecedesTheCapture) {
+  remove_events(match_delivery(kFirstRecorder, 0, 8));
+  add_missing(kFirstRecorder, 0, 8, 8, 8s - 1us);
+  expect_violations({{"unreported_missing", 1}});
+  add_missing(kFirstRecorder, 0, 8, 8, 8s);
+  expect_violations({});
+}
+
 TEST_F(CheckerTest, AcceptsRangeThatSpansEpochs) {
   lose_blocks(kFirstRecorder, 0, 8, 9);
   update_events({{"last_block", get_block_number(9)}}, {{"first_block", 0}, {"last_block", UINT64_MAX}});

@@ -16,9 +16,9 @@ import aiohttp
 from rtsp_camera import FrameId, RtspCamera
 
 CONNECTION_ERRORS = (aiohttp.ClientError, asyncio.TimeoutError, ConnectionError)
-BLOCK_HEADER = struct.Struct("<IQQqqIH?HB")
+BLOCK_HEADER = struct.Struct("<IQQ8xq4xH?3x")
 HEARTBEAT, STREAM_BLOCK, STALL_NOTICE, ARCHIVE_BLOCK, ARCHIVE_PAGE_END = 4, 5, 6, 7, 8
-CAUSE_CONGESTION, CAUSE_SLOW_CONNECTION = 1, 4
+CAUSE_SLOW_CONNECTION = 4
 TS_PACKET_BYTES = 188
 
 
@@ -30,7 +30,6 @@ class Block:
     capture_utc: float
     frame_count: int
     is_keyframe: bool
-    skipped_cause: int | None
     # None stands for bytes that the source did not send.
     frames: tuple[FrameId | None, ...]
 
@@ -166,16 +165,14 @@ class Clients:
     record: Record
 
     def parse_block(self, header: bytes, body: bytes) -> Block:
-        camera, block_id, boot_id, _, utc_us, _, frame_count, is_keyframe, skipped_count, cause = (
-            BLOCK_HEADER.unpack(header))
+        camera, block_id, boot_id, utc_us, frame_count, is_keyframe = BLOCK_HEADER.unpack(header)
         frames = []
         offset = 0
         while offset < len(body):
             start = offset + (14 if body[offset] & 2 else 10)
             offset = start + int.from_bytes(body[offset + 1:offset + 4], "little")
             frames.append(self.record.source.identify_frame(body[start:offset]))
-        return Block(camera, block_id, boot_id, utc_us / 1e6, frame_count, is_keyframe,
-                     cause if skipped_count else None, tuple(frames))
+        return Block(camera, block_id, boot_id, utc_us / 1e6, frame_count, is_keyframe, tuple(frames))
 
     async def open_socket(self, gateway: int) -> aiohttp.ClientWebSocketResponse:
         url = f"{self.gateways[gateway]}/api/v1/stream"

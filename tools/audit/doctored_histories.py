@@ -56,6 +56,8 @@ def build_edits(delivery: Event) -> dict[str, tuple[str, Callable[[Event], list[
         "silent gap": ("unreported_missing", replace_delivery()),
         "stall notice without a range": ("unreported_missing", replace_delivery(
             {"event": "missing", "first_block": delivery["block"], "last_block": None})),
+        "range of all future blocks": ("unreported_missing", replace_delivery(
+            {"event": "missing", "time_us": 3_000_000, "first_block": 0, "last_block": 2**63})),
         "live block called priming": ("unreported_missing", replace_delivery({"event": "primed"})),
         "second delivery": ("duplicate", replace_delivery({}, {})),
         "reused block number": ("duplicate", replace_events("captured", {}, digest)),

@@ -1,7 +1,7 @@
 """Checks the clients' record against the promises.
 
 Content, order and capture times come from the RTSP source. The run's history supplies only what no client can see: when
-faults were applied, which cameras had a radio path, and which blocks a gateway confirmed as saved.
+faults were applied, which cameras had a radio path, and which blocks were shed or confirmed as saved.
 """
 
 import json
@@ -13,7 +13,7 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
-from api_clients import CAUSE_CONGESTION, CAUSE_SLOW_CONNECTION, ArchiveRead, Block, LiveEvent, Record
+from api_clients import CAUSE_SLOW_CONNECTION, ArchiveRead, Block, LiveEvent, Record
 from rtsp_camera import GOP_FRAME_COUNT, FrameId
 
 # Allows for scheduling delays between the source's write and the camera node's read, and in the audit's clients.
@@ -37,6 +37,10 @@ def subtract_periods(window: Period, periods: Iterable[Period]) -> Iterator[Peri
         if min(period[0], end) > start:
             yield start, min(period[0], end)
         start = max(start, period[1])
+
+
+def measure_uncovered_time(window: Period, periods: Iterable[Period]) -> float:
+    return sum(end - start for start, end in subtract_periods(window, periods))
 
 
 def is_successor(previous: FrameId | None, frame: FrameId | None) -> bool:
@@ -239,6 +243,12 @@ class RecordChecker:
                 kind = "slow_backfill" if camera in self.record.backfilling_cameras else "footage_lost"
                 self.report(kind, lost_times[0], camera, f"{len(lost_times)} frames are not in the archive")
 
+    def find_shed_periods(self, camera: int) -> list[Period]:
+        block_ids = {event["block"] for event in self.history["sent"] if event["camera"] == camera and event["shed"]}
+        return [(event["capture_us"] / 1e6 + self.history_offset_s,
+                 (event["capture_us"] + event["duration_us"]) / 1e6 + self.history_offset_s)
+                for event in self.history["captured"] if event["camera"] == camera and event["block"] in block_ids]
+
     def check_gaps(self) -> None:
         """Promise 5, for the viewer that fails over. Video that a camera shed does not count."""
         events: dict[int, list[LiveEvent]] = defaultdict(list)
@@ -249,20 +259,16 @@ class RecordChecker:
         for camera in range(len(self.record.final_reads)):
             live = [(self.get_capture_time(event.block), self.get_capture_time(event.block, -1) + 0.08)
                     for event in events[camera] if event.block and event.time - event.earliest_capture_time <= 2]
-            live_s += self.window[1] - self.window[0] - sum(
-                end - start for start, end in subtract_periods(self.window, live))
+            live_s += self.window[1] - self.window[0] - measure_uncovered_time(self.window, live)
             exempt = self.find_fault_periods(f"camera:{camera} ", STOPPING_ACTIONS)
             exempt += [(self.get_event_time(event), self.get_event_time(following)) for event, following in
                        pairwise(event for event in self.history["reachable"] if event["camera"] == camera)
                        if not event["reachable"]]
-            for start, end in subtract_periods(self.window, live + exempt):
-                if any(start < event.time < end + 2 and
-                       CAUSE_CONGESTION in (event.cause, event.block and event.block.skipped_cause)
-                       for event in events[camera]):
-                    continue
-                gaps_s.append(end - start)
-                if end - start > 5:
-                    self.report("slow_reroute", start, camera, f"no live video for {end - start:.1f} s")
+            shed_periods = self.find_shed_periods(camera)
+            for gap in subtract_periods(self.window, live + exempt):
+                gaps_s.append(measure_uncovered_time(gap, shed_periods))
+                if gaps_s[-1] > 5:
+                    self.report("slow_reroute", gap[0], camera, f"no live video for {gaps_s[-1]:.1f} s")
         self.figures["longest_gap_s"] = max(gaps_s)
         self.figures["live_ratio"] = live_s / (self.window[1] - self.window[0]) / len(self.record.final_reads)
 

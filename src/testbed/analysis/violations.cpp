@@ -28,6 +28,8 @@ std::vector<NoticeTimes> find_notice_times(const CameraHistory& camera, std::spa
   const auto mark_blocks = [&](BlockNumber first, BlockNumber last, Time NoticeTimes::*field, Time time) {
     const auto first_block = std::ranges::lower_bound(camera.captured, first, {}, &BlockHistory::number);
     for (auto block = first_block; block != camera.captured.end() && block->number <= last; ++block) {
+      // Otherwise one wide range at the start would excuse every later gap.
+      if (field == &NoticeTimes::range && time < block->capture.time) continue;
       Time& notice_time = times[static_cast<std::size_t>(block - camera.captured.begin())].*field;
       notice_time = std::min(notice_time, time);
     }
