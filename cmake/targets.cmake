@@ -23,5 +23,6 @@ function(ridgeline_add_test name)
   target_compile_definitions(${name}_test PRIVATE RIDGELINE_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}"
                                                   RIDGELINE_BINARY_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
   target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
-  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${name})
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
+                       PROPERTIES LABELS ${name})
 endfunction()

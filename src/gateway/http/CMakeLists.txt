@@ -1,5 +1,3 @@
 pkg_check_modules(PROMETHEUS REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 ridgeline_add_library(gateway_http ridgeline_gateway ridgeline_client ridgeline_client_websocket ridgeline_media_ffmpeg
                       PkgConfig::PROMETHEUS spdlog::spdlog)
-# For the subcommands that export footage and make credentials.
-target_link_libraries(ridgeline PRIVATE ridgeline_gateway_http)
