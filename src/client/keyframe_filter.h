@@ -13,7 +13,7 @@ class KeyframeFilter {
   // Returns whether the block is a keyframe block, or directly follows an admitted one.
   [[nodiscard]] bool admit_block(const BlockHeader& header) {
     if (!header.is_keyframe && header.id != next_block_) return false;
-    next_block_ = BlockId{header.id.epoch, header.id.sequence + 1};
+    next_block_ = header.id.get_successor();
     return true;
   }
 

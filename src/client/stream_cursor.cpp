@@ -48,7 +48,7 @@ StreamCursor::Verdict StreamCursor::accept_block(MonotonicTime now, const Stream
     const MonotonicTime next_deadline = message.earliest_capture_time + header.duration + kLiveDeadline;
     overdue_time_ = std::min(now + kOverdueTimeout, next_deadline);
   }
-  next_block_ = BlockId::from_number(header.id.to_number() + 1);
+  next_block_ = header.id.get_successor();
   return verdict;
 }
 

@@ -272,7 +272,7 @@ NodeConfig load_node_config(const fs::path& path) {
     config.data_directory = root.require("data_directory", root.find_path("data_directory"));
   }
   if (role != Role::kArchive) read_radio(root, keys, config);
-  if (role == Role::kGateway || role == Role::kArchive) read_wired(root, keys, config);
+  if (is_wired(role)) read_wired(root, keys, config);
   if (role == Role::kCamera) read_camera(root, keys, config);
   if (role == Role::kGateway) read_gateway(root, keys, config);
   if (role == Role::kArchive) read_archive(root, config);

@@ -166,7 +166,7 @@ NodeConfigText format_node_config(const NodeConfig& config) {
     files.root.insert("data_directory", config.data_directory.string());
   }
   if (role != Role::kArchive) add_radio(config, files);
-  if (role == Role::kGateway || role == Role::kArchive) add_wired(config.wired, files);
+  if (is_wired(role)) add_wired(config.wired, files);
   if (role == Role::kCamera) add_camera(config, files);
   if (role == Role::kGateway) add_gateway(config, files);
   if (role == Role::kArchive) add_archive(config.archive, files);

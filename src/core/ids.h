@@ -11,6 +11,10 @@ namespace ridgeline {
 
 enum class Role : std::uint8_t { kRelay, kCamera, kGateway, kArchive, kViewer };
 
+constexpr bool has_radio(Role role) { return role == Role::kRelay || role == Role::kCamera || role == Role::kGateway; }
+// Whether nodes of this role hold the wired key.
+constexpr bool is_wired(Role role) { return role == Role::kGateway || role == Role::kArchive; }
+
 struct NodeId {
   Role role = Role::kRelay;
   std::uint32_t index = 0;
@@ -34,6 +38,9 @@ struct BlockId {
   std::uint32_t epoch = 0;
   std::uint32_t sequence = 0;
   auto operator<=>(const BlockId&) const = default;
+
+  // The least greater ID. The next block has it unless that block starts an epoch.
+  [[nodiscard]] constexpr BlockId get_successor() const { return from_number(to_number() + 1); }
 
   // The order-preserving integer form, used in histories and on the wire.
   [[nodiscard]] constexpr std::uint64_t to_number() const { return std::uint64_t{epoch} << 32 | sequence; }

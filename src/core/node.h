@@ -35,8 +35,10 @@ struct NodeContext {
   BackgroundRunner run_in_background;
 };
 
-// Names are snake_case. A name that ends in "_total" counts up from boot; any other is a gauge.
+// Names are snake_case.
 using MetricVisitor = std::function<void(std::string_view name, double value)>;
+// A counter counts up from boot. Any other metric is a gauge.
+constexpr bool is_counter(std::string_view metric_name) { return metric_name.ends_with("_total"); }
 
 // A protocol state machine. It opens no socket, reads no clock and starts no thread, so that the same class runs as a
 // process and in the simulator. Not thread-safe. `now` never decreases. Malformed input is counted and dropped.

@@ -28,6 +28,12 @@ constexpr Duration from_seconds(double seconds) {
   return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
 }
 
+// Metres east and north of an origin that all nodes share.
+struct Position {
+  double x_m = 0;
+  double y_m = 0;
+};
+
 struct DataRate {
   std::int64_t bits_per_second = 0;
   auto operator<=>(const DataRate&) const = default;

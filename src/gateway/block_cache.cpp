@@ -40,7 +40,7 @@ std::span<const LiveBlock> BlockCache::get_blocks(MonotonicTime now, Duration lo
 }
 
 BlockId BlockCache::get_next_block() const {
-  return blocks_.empty() ? BlockId{} : BlockId::from_number(blocks_.back().block.header.id.to_number() + 1);
+  return blocks_.empty() ? BlockId{} : blocks_.back().block.header.id.get_successor();
 }
 
 }  // namespace ridgeline

@@ -38,7 +38,7 @@ void Subscriber::offer_block(MonotonicTime now, const LiveBlock& block) {
   const BlockHeader& header = block.block.header;
   Subscription& subscription = subscriptions_.at(header.camera);
   if (header.id < subscription.next_block || (subscription.options.is_keyframes_only && !header.is_keyframe)) return;
-  subscription.next_block = BlockId::from_number(header.id.to_number() + 1);
+  subscription.next_block = header.id.get_successor();
   queue_.push_back({now, header.camera, subscription.id, block});
   flush(now);
 }

@@ -4,14 +4,9 @@
 #include <string>
 
 #include "core/key.h"
+#include "core/units.h"
 
 namespace ridgeline {
-
-// Metres east and north of an origin that all nodes share.
-struct Position {
-  double x_m = 0;
-  double y_m = 0;
-};
 
 // The [protocol] table of a scenario or of a node's configuration.
 struct ProtocolOptions {

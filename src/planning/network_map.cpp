@@ -17,8 +17,6 @@ struct AddressColumn {
   SocketAddress (*make_default)(NodeId id);
 };
 
-bool is_wired(Role role) { return role == Role::kGateway || role == Role::kArchive; }
-
 // An archive node has one network, so either column may hold its address.
 std::optional<std::string> find_address_text(const PlannedSite& site, const AddressColumn& column) {
   std::optional<std::string> text = site.record.find_field(column.name);

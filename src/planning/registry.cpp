@@ -59,7 +59,7 @@ void remove_sites(Registry& registry, const std::set<NodeId>& listed_ids, const 
     if (listed_ids.contains(id)) continue;
     unmatched_labels.erase(entry.label);
     const std::string description = fmt::format(R"({} "{}")", to_string(id.role), entry.label);
-    if (id.role == Role::kGateway || id.role == Role::kArchive) {
+    if (is_wired(id.role)) {
       throw ConfigError(
           fmt::format("{} is not in the site list. Gateways and archive nodes cannot be removed; restore "
                       "the row, and give its id to the replacement",

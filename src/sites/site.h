@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "core/ids.h"
-#include "mesh/mesh_config.h"
+#include "core/units.h"
 
 namespace ridgeline {
 
@@ -28,8 +28,6 @@ struct Site {
   // Indices into the list that holds this site, ascending. Links are symmetric.
   std::vector<std::uint32_t> neighbors;
 };
-
-constexpr bool has_radio(Role role) { return role == Role::kRelay || role == Role::kCamera || role == Role::kGateway; }
 
 inline double compute_distance_m(Position from, Position to) {
   const double east_m = to.x_m - from.x_m;

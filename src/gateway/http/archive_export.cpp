@@ -32,7 +32,7 @@ void ArchiveExport::write_block(const Block& block) {
   const BlockHeader& header = block.header;
   if (is_time_lapse_ || spans_.empty() || header.id != next_block_) spans_.push_back({.begin = header.capture_utc});
   spans_.back().end = header.capture_utc + header.duration;
-  next_block_ = {header.id.epoch, header.id.sequence + 1};
+  next_block_ = header.id.get_successor();
 }
 
 nlohmann::ordered_json describe_spans(const std::vector<FootageSpan>& spans) {

@@ -9,13 +9,12 @@ using Labels = std::vector<prometheus::ClientMetric::Label>;
 
 class MetricSet {
  public:
-  // A name that ends in "_total" is a counter.
   template <typename Number>
   void add_sample(const std::string& name, std::string_view help, Number value, Labels labels = {}) {
     prometheus::MetricFamily& family = families_[name];
     family.name = "ridgeline_" + name;
     family.help = help;
-    family.type = name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge;
+    family.type = is_counter(name) ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge;
     const auto number = static_cast<double>(value);
     family.metric.push_back({.label = std::move(labels), .counter = {number}, .gauge = {number}});
   }

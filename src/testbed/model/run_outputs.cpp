@@ -63,7 +63,7 @@ void visit_radio_counters(const RadioCounters& counters, const MetricVisitor& vi
 void subtract_counters(RoleMetrics& metrics, const RoleMetrics& earlier_metrics) {
   for (const auto& [role, values] : earlier_metrics) {
     for (const auto& [name, value] : values) {
-      if (name.ends_with("_total")) metrics[role][name] -= value;
+      if (is_counter(name)) metrics[role][name] -= value;
     }
   }
 }
@@ -83,7 +83,7 @@ ReportInputs make_report_inputs(const Scenario& scenario, const Topology& topolo
   for (const auto& [role, values] : metrics) {
     inputs.extra_fields["role_metrics"][std::string(to_string(role))] = values;
     for (const auto& [name, value] : values) {
-      if (name.ends_with("_total")) inputs.node_counters[name] += value;
+      if (is_counter(name)) inputs.node_counters[name] += value;
     }
   }
   inputs.airtime_bytes = static_cast<std::uint64_t>(inputs.node_counters[kAirtimeCounter]);

@@ -82,7 +82,7 @@ void SimulatedHost::boot_node() {
 void SimulatedHost::kill_node() {
   MetricMap metrics;
   add_metrics(metrics);
-  std::erase_if(metrics, [](const auto& metric) { return !metric.first.ends_with("_total"); });
+  std::erase_if(metrics, [](const auto& metric) { return !is_counter(metric.first); });
   earlier_boot_counters_ = std::move(metrics);
   node_.reset();
   radio_.reset();
