@@ -9,8 +9,6 @@
 
 namespace ridgeline {
 
-inline constexpr std::size_t kMaxFrameRecordHeaderBytes = 14;
-
 // Requires decode_ticks in [0, 2^48) and presentation_ticks - decode_ticks in the range of int32_t.
 void append_frame_record(const VideoFrame& frame, Bytes& media);
 

@@ -49,11 +49,4 @@ bool verify_password(const std::string& password_hash, std::string_view password
 
 std::string_view to_string(AccessRole role) { return role == AccessRole::kOperator ? "operator" : "viewer"; }
 
-std::optional<AccessRole> parse_access_role(std::string_view text) {
-  for (const AccessRole role : {AccessRole::kViewer, AccessRole::kOperator}) {
-    if (text == to_string(role)) return role;
-  }
-  return std::nullopt;
-}
-
 }  // namespace ridgeline

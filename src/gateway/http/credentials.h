@@ -20,6 +20,5 @@ bool is_password_hash(const std::string& text);
 bool verify_password(const std::string& password_hash, std::string_view password);
 
 std::string_view to_string(AccessRole role);
-std::optional<AccessRole> parse_access_role(std::string_view text);
 
 }  // namespace ridgeline

@@ -16,8 +16,6 @@ Key derive_key(const Scenario& scenario, NodeId owner) {
 
 Key derive_mesh_key(const Scenario& scenario) { return derive_key(scenario, {Role::kRelay, 0}); }
 
-Key derive_wired_key(const Scenario& scenario) { return derive_key(scenario, {Role::kArchive, 0}); }
-
 Key derive_camera_key(const Scenario& scenario, CameraId camera) {
   return derive_key(scenario, {Role::kCamera, camera});
 }

@@ -11,7 +11,6 @@
 namespace ridgeline {
 
 Key derive_mesh_key(const Scenario& scenario);
-Key derive_wired_key(const Scenario& scenario);
 Key derive_camera_key(const Scenario& scenario, CameraId camera);
 
 // Requires has_radio(id.role).

@@ -88,7 +88,6 @@ class SimulatedFileSystem::OpenFile final : public File {
   }
 
   SharedBytes read(std::uint64_t offset, std::size_t size_bytes) override {
-    ++owner_.read_count_;
     if (offset >= inode_->size) return {};
     size_bytes = std::min<std::uint64_t>(size_bytes, inode_->size - offset);
     const Inode::Piece& first = *inode_->find_piece(offset);

@@ -51,7 +51,6 @@ class SimulatedFileSystem final : public FileSystem {
   void flip_bit(const std::string& name, std::uint64_t offset);
 
   [[nodiscard]] std::uint64_t get_used_bytes() const;
-  [[nodiscard]] std::uint64_t get_read_count() const { return read_count_; }
   [[nodiscard]] std::uint64_t get_sync_count() const { return sync_count_; }
 
  private:
@@ -76,7 +75,6 @@ class SimulatedFileSystem final : public FileSystem {
   std::optional<std::uint64_t> operations_until_power_loss_;
   bool is_full_ = false;
   bool is_sync_failing_ = false;
-  std::uint64_t read_count_ = 0;
   std::uint64_t sync_count_ = 0;
 };
 
