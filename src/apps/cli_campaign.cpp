@@ -4,11 +4,11 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <cmath>
 #include <csignal>
 #include <cstring>
 #include <map>
 #include <set>
-#include <thread>
 
 #include "apps/cli.h"
 #include "runtime/program.h"
@@ -23,7 +23,7 @@ constexpr rlim_t kSeedCpuLimitS = 120;
 struct CampaignArguments {
   std::uint32_t first_seed = 1;
   std::uint32_t seed_count = 100;
-  std::size_t job_count = std::max(1U, std::thread::hardware_concurrency());
+  std::size_t job_count = static_cast<std::size_t>(std::ceil(count_usable_cores()));
   std::filesystem::path output_directory = "out/campaign";
 
   [[nodiscard]] std::filesystem::path get_seed_directory(std::uint64_t seed) const {

@@ -8,9 +8,9 @@
 #include "apps/run_display.h"
 #include "config/node_config.h"
 #include "demo_scenario.h"
+#include "runtime/program.h"
 #include "runtime/text_file.h"
 #include "testbed/up/child_process.h"
-#include "testbed/up/host_capacity.h"
 
 namespace ridgeline {
 namespace {

@@ -1,9 +1,12 @@
 #include "runtime/program.h"
 
+#include <sched.h>
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstdio>
+#include <fstream>
 
 #include "core/error.h"
 #include "runtime/file_descriptor.h"
@@ -25,6 +28,15 @@ void raise_descriptor_limit() {
   check_system_call(::getrlimit(RLIMIT_NOFILE, &limit), "getrlimit");
   limit.rlim_cur = limit.rlim_max;
   check_system_call(::setrlimit(RLIMIT_NOFILE, &limit), "setrlimit");
+}
+
+double count_usable_cores() {
+  cpu_set_t cores{};
+  check_system_call(::sched_getaffinity(0, sizeof(cores), &cores), "sched_getaffinity");
+  double quota = 0;
+  double period = 0;
+  const bool has_quota = static_cast<bool>(std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period);
+  return has_quota ? std::min<double>(CPU_COUNT(&cores), quota / period) : CPU_COUNT(&cores);
 }
 
 }  // namespace ridgeline

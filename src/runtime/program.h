@@ -14,4 +14,7 @@ int run_program(const char* program_name, const std::function<int()>& body) noex
 // Raises the limit on open files to the hard limit.
 void raise_descriptor_limit();
 
+// The cores that the affinity mask and the control group's quota allow.
+double count_usable_cores();
+
 }  // namespace ridgeline

@@ -1,9 +1,9 @@
 #include "testbed/simulator/simulation.h"
 
-#include <sched.h>
-
 #include <algorithm>
+#include <cmath>
 
+#include "runtime/program.h"
 #include "testbed/simulator/fault_injector.h"
 #include "testbed/simulator/host_specs.h"
 #include "testbed/viewers/viewers.h"
@@ -16,9 +16,8 @@ constexpr Duration kReadBackPollInterval = 10ms;
 std::size_t choose_thread_count(const Topology& topology) {
   // With less work per thread, synchronizing every step costs more than it gains.
   constexpr std::size_t kCamerasPerThread = 25;
-  cpu_set_t cores{};
-  RIDGELINE_CHECK(sched_getaffinity(0, sizeof cores, &cores) == 0);
-  return std::clamp<std::size_t>(topology.camera_count / kCamerasPerThread, 1, CPU_COUNT(&cores));
+  const auto core_count = static_cast<std::size_t>(std::ceil(count_usable_cores()));
+  return std::clamp<std::size_t>(topology.camera_count / kCamerasPerThread, 1, core_count);
 }
 
 RoleMetrics collect_metrics(const Cluster& cluster) {

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "runtime/program.h"
 #include "testbed/model/node_configs.h"
 #include "testbed/up/host_capacity.h"
 

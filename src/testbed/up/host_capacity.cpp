@@ -1,11 +1,11 @@
 #include "testbed/up/host_capacity.h"
 
 #include <fmt/format.h>
-#include <sched.h>
 
 #include <array>
 #include <fstream>
 
+#include "runtime/program.h"
 #include "testbed/node/emulated_radio.h"
 #include "testbed/up/child_process.h"
 
@@ -61,15 +61,6 @@ Demand estimate_demand(const RunPlan& plan) {
 }
 
 }  // namespace
-
-double count_usable_cores() {
-  cpu_set_t cores{};
-  check_system_call(::sched_getaffinity(0, sizeof(cores), &cores), "sched_getaffinity");
-  double quota = 0;
-  double period = 0;
-  const bool has_quota = static_cast<bool>(std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period);
-  return has_quota ? std::min<double>(CPU_COUNT(&cores), quota / period) : CPU_COUNT(&cores);
-}
 
 double read_busy_core_seconds() {
   // The kernel measures idle time exactly. It samples busy time on its timer tick, which beats against the nodes' tick.

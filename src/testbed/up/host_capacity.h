@@ -6,8 +6,6 @@
 
 namespace ridgeline {
 
-// The cores that the affinity mask and the control group's quota allow.
-double count_usable_cores();
 // The CPU time of all programs since an arbitrary origin.
 double read_busy_core_seconds();
 
