@@ -5,6 +5,7 @@
 #include <boost/algorithm/string.hpp>
 #include <nlohmann/json.hpp>
 
+#include "client/websocket/endpoints.h"
 #include "config/config_fields.h"
 #include "gateway/http/credentials.h"
 #include "gateway/http/directory_index.h"
@@ -100,20 +101,20 @@ HttpDirectory prepare_accounts(const fs::path& output_directory) {
 
 void write_client_files(const fs::path& output_directory, const Plan& plan, const NetworkMap& network,
                         const std::string& certificates) {
-  nlohmann::json endpoints{{"token", obtain_token(output_directory / kOperatorTokenFile)}};
+  Endpoints endpoints{.token = obtain_token(output_directory / kOperatorTokenFile)};
   nlohmann::json targets;
   for (const auto& [id, gateway] : network.gateways) {
-    endpoints["gateways"].push_back(gateway.url);
+    endpoints.gateway_urls.push_back(gateway.url);
     targets.push_back(boost::erase_first_copy(gateway.url, "https://"));
   }
   std::string tls_config;
   if (!certificates.empty()) {
     write_generated_file(output_directory / "gateways.pem", certificates, FileAccess::kAll);
     write_generated_file(output_directory / "prometheus/ridgeline.pem", certificates, FileAccess::kAll);
-    endpoints["certificate_authority_file"] = fs::canonical(output_directory / "gateways.pem").string();
+    endpoints.certificate_authority_file = fs::canonical(output_directory / "gateways.pem");
     tls_config = "    tls_config:\n      ca_file: ridgeline.pem\n";
   }
-  write_generated_file(output_directory / "endpoints.json", endpoints.dump(2) + "\n", FileAccess::kOwner);
+  write_generated_file(output_directory / "endpoints.json", format_endpoints(endpoints), FileAccess::kOwner);
   write_generated_file(output_directory / "prometheus/prometheus.yml",
                        fmt::format(kPrometheusTemplate, tls_config, targets.dump()), FileAccess::kAll);
   write_generated_file(output_directory / "nodes.csv", format_node_list(plan, network), FileAccess::kAll);

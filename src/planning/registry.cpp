@@ -1,11 +1,9 @@
 #include "planning/registry.h"
 
-#include <fcntl.h>
 #include <sodium.h>
 
 #include "config/config_fields.h"
 #include "planning/report_text.h"
-#include "runtime/file_descriptor.h"
 #include "runtime/text_file.h"
 
 namespace ridgeline {
@@ -18,12 +16,6 @@ Key generate_key() {
   Key key{};
   randombytes_buf(key.data(), key.size());
   return key;
-}
-
-void sync_path(const std::filesystem::path& path) {
-  const std::string operation = "cannot sync " + path.string();
-  const FileDescriptor file(check_system_call(::open(path.c_str(), O_RDONLY | O_CLOEXEC), operation));
-  check_system_call(::fsync(file.get()), operation);
 }
 
 // Returns the IDs of the plan's sites.

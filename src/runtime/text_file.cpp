@@ -45,4 +45,10 @@ void write_text_file(const std::filesystem::path& path, std::string_view text) {
 
 void write_secret_file(const std::filesystem::path& path, std::string_view text) { replace_file(path, text, 0600); }
 
+void sync_path(const std::filesystem::path& path) {
+  const std::string operation = "cannot sync " + path.string();
+  const FileDescriptor file(check_system_call(::open(path.c_str(), O_RDONLY | O_CLOEXEC), operation));
+  check_system_call(::fsync(file.get()), operation);
+}
+
 }  // namespace ridgeline

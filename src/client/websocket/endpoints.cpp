@@ -24,6 +24,14 @@ Endpoints read_endpoints_file(const std::filesystem::path& path) {
   }
 }
 
+std::string format_endpoints(const Endpoints& endpoints) {
+  nlohmann::ordered_json document{{"gateways", endpoints.gateway_urls}, {"token", endpoints.token}};
+  if (!endpoints.certificate_authority_file.empty()) {
+    document["certificate_authority_file"] = endpoints.certificate_authority_file;
+  }
+  return document.dump(2) + "\n";
+}
+
 bool is_loopback_host(const std::string& host) {
   boost::system::error_code error;
   const auto address = boost::asio::ip::make_address(host, error);

@@ -18,6 +18,8 @@ struct Endpoints {
 
 // Reads {"gateways": [URL, ...], "token": TOKEN}, as `ridgeline up` writes it. Throws ConfigError.
 Endpoints read_endpoints_file(const std::filesystem::path& path);
+// Returns the text of such a file, which holds a secret.
+std::string format_endpoints(const Endpoints& endpoints);
 
 struct GatewayAddress {
   bool uses_tls = false;

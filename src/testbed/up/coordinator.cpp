@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "runtime/text_file.h"
 #include "runtime/udp_transport.h"
 #include "testbed/up/host_capacity.h"
 
@@ -19,7 +20,7 @@ constexpr Duration kProgressInterval = 1s;
 void add_metrics(RoleMetrics& sum, const RoleMetrics& metrics, bool includes_gauges) {
   for (const auto& [role, values] : metrics) {
     for (const auto& [name, value] : values) {
-      if (includes_gauges || name.ends_with("_total")) sum[role][name] += value;
+      if (includes_gauges || is_counter(name)) sum[role][name] += value;
     }
   }
 }
@@ -157,7 +158,7 @@ void Coordinator::report_progress() {
   const UpOptions& options = plan_.options;
   if (!is_ready_ && holds_on_hosts(&HostStatus::is_running)) {
     is_ready_ = true;
-    write_endpoints_file(options.output_directory / "endpoints.json", plan_.make_endpoints());
+    write_secret_file(options.output_directory / "endpoints.json", format_endpoints(plan_.make_endpoints()));
     if (options.on_ready) options.on_ready(plan_.make_endpoints());
   }
   if (!is_ready_ || !options.on_progress || get_time() < next_progress_time_) return;

@@ -129,7 +129,7 @@ std::string HostAgent::retire_process(Process& process) {
   std::map<std::string, double>& counters = retired_counters_[process.id.role];
   counters[kCpuSecondsMetric] += process.child->get_cpu_seconds();
   get_slot(process).metrics.visit_metrics([&](std::string_view name, double value) {
-    if (name.ends_with("_total")) counters[std::string(name)] += value;
+    if (is_counter(name)) counters[std::string(name)] += value;
   });
   get_slot(process).metrics.clear();
   process.child.reset();

@@ -52,9 +52,8 @@ Demand estimate_demand(const RunPlan& plan) {
     if (process.host_index != plan.options.host_index) continue;
     demand.core_count += cores_per_node;
     // The wired nodes' buffers follow the traffic.
-    const bool is_wired = process.id.role == Role::kGateway || process.id.role == Role::kArchive;
     demand.memory_mib += kMemoryMibPerProcess.at(static_cast<std::size_t>(process.id.role)) *
-                         (is_wired ? std::clamp(bits_per_second / 600e6, 0.1, 1.0) : 1);
+                         (is_wired(process.id.role) ? std::clamp(bits_per_second / 600e6, 0.1, 1.0) : 1);
     if (process.id.role == Role::kArchive) demand.disk_bytes += archive_bytes;
   }
   return demand;

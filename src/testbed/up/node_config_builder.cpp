@@ -27,8 +27,7 @@ void add_radio(const RunPlan& plan, const SocketAddress& listen_address, NodeCon
 void add_wired(const RunPlan& plan, const SocketAddress& listen_address, NodeConfig& config) {
   config.wired = {.listen_address = listen_address, .key = plan.secret.derive_key("wired")};
   for (const PlacedProcess& peer : plan.placement.get_processes()) {
-    const bool is_wired = peer.id.role == Role::kGateway || peer.id.role == Role::kArchive;
-    if (is_wired && peer.id != config.id) config.wired.peers[peer.id] = peer.address;
+    if (is_wired(peer.id.role) && peer.id != config.id) config.wired.peers[peer.id] = peer.address;
   }
 }
 
@@ -66,7 +65,7 @@ NodeConfig build_node_config(const RunPlan& plan, NodeId id) {
   NodeConfig config{.id = id, .data_directory = kDataDirectoryName};
   const SocketAddress listen_address = plan.placement.get_listen_address(plan.placement.get_process(id).address);
   if (has_radio(id.role)) add_radio(plan, listen_address, config);
-  if (id.role == Role::kGateway || id.role == Role::kArchive) add_wired(plan, listen_address, config);
+  if (is_wired(id.role)) add_wired(plan, listen_address, config);
   if (id.role == Role::kGateway) add_gateway(plan, config);
   if (id.role == Role::kArchive) config.archive = make_archive_config(plan.scenario, plan.topology);
   if (id.role == Role::kCamera) {

@@ -1,6 +1,5 @@
 #include "testbed/up/node_files.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -26,11 +25,6 @@ std::vector<fs::path> list_directory(const fs::path& directory) {
   return {fs::directory_iterator(directory), fs::directory_iterator()};
 }
 
-void sync_file(const fs::path& path) {
-  const FileDescriptor file(check_system_call(::open(path.c_str(), O_RDONLY | O_CLOEXEC), "open"));
-  check_system_call(::fsync(file.get()), "fsync");
-}
-
 }  // namespace
 
 NodeFiles::NodeFiles(const RunPlan& plan, std::uint64_t run_id)
@@ -47,10 +41,10 @@ NodeFiles::NodeFiles(const RunPlan& plan, std::uint64_t run_id)
     }
     write_text_file(run_id_path, fmt::to_string(run_id));
     // After a power loss, a missing run ID would discard the archive.
-    for (const fs::path& path : {run_id_path, directory_, directory_.parent_path()}) sync_file(path);
+    for (const fs::path& path : {run_id_path, directory_, directory_.parent_path()}) sync_path(path);
   }
   const Endpoints endpoints = plan.make_endpoints();
-  write_endpoints_file(directory_ / kEndpointsFileName, endpoints);
+  write_secret_file(directory_ / kEndpointsFileName, format_endpoints(endpoints));
   if (plan.placement.is_distributed()) {
     std::vector<std::string> host_names;
     for (const HostSpec& host : plan.placement.get_hosts()) host_names.push_back(host.name);
@@ -135,14 +129,6 @@ void NodeFiles::remove_all() const {
     if (path.filename() != kRunIdFileName) fs::remove_all(path, ignored_error);
   }
   fs::remove_all(directory_, ignored_error);
-}
-
-void write_endpoints_file(const fs::path& path, const Endpoints& endpoints) {
-  nlohmann::ordered_json document{{"gateways", endpoints.gateway_urls}, {"token", endpoints.token}};
-  if (!endpoints.certificate_authority_file.empty()) {
-    document["certificate_authority_file"] = endpoints.certificate_authority_file;
-  }
-  write_secret_file(path, document.dump(2) + "\n");
 }
 
 }  // namespace ridgeline

@@ -37,7 +37,4 @@ class NodeFiles {
   std::map<std::filesystem::path, std::uintmax_t> snapshot_sizes_;
 };
 
-// Writes `endpoints` in the form that read_endpoints_file() accepts.
-void write_endpoints_file(const std::filesystem::path& path, const Endpoints& endpoints);
-
 }  // namespace ridgeline

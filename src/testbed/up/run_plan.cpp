@@ -32,8 +32,8 @@ RunPlan::RunPlan(Scenario run_scenario, UpOptions run_options)
   options.output_directory = std::filesystem::absolute(options.output_directory);
   for (const Event& event : scenario.events) {
     if (!is_simulation_only(event.action)) continue;
-    throw ConfigError(fmt::format("{}: the action {} needs a simulated disk; use `simulate`", event.target_location,
-                                  to_string(event.action)));
+    throw ConfigError(fmt::format("{}: the action {} needs a simulated disk or network; use `simulate`",
+                                  event.target_location, to_string(event.action)));
   }
 }
 
