@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "planning/certificate.h"
 #include "runtime/directory_lock.h"
 #include "runtime/text_file.h"
 #include "testbed/node/testbed_platform.h"
@@ -46,11 +47,12 @@ NodeFiles::NodeFiles(const RunPlan& plan, std::uint64_t run_id)
   const Endpoints endpoints = plan.make_endpoints();
   write_secret_file(directory_ / kEndpointsFileName, format_endpoints(endpoints));
   if (plan.placement.is_distributed()) {
-    std::vector<std::string> host_names;
-    for (const HostSpec& host : plan.placement.get_hosts()) host_names.push_back(host.name);
-    const RunSecret::Certificate certificate = plan.secret.derive_certificate(host_names);
-    write_text_file(endpoints.certificate_authority_file, certificate.certificate_pem);
-    write_secret_file(directory_ / kPrivateKeyFileName, certificate.private_key_pem);
+    std::set<std::string> host_names;
+    for (const HostSpec& host : plan.placement.get_hosts()) host_names.insert(host.name);
+    const ServerCertificate server =
+        derive_certificate("Ridgeline test bed", host_names, plan.secret.derive_key("tls"));
+    write_text_file(endpoints.certificate_authority_file, server.certificate);
+    write_secret_file(directory_ / kPrivateKeyFileName, server.private_key);
   }
   for (const PlacedProcess& process : plan.placement.get_processes()) {
     if (process.host_index == plan.options.host_index) write_node_files(process);
