@@ -22,7 +22,7 @@ class SteppableClock final : public ProcessClock {
     return ProcessClock::get_utc(now) + utc_step.load();
   }
 
-  std::atomic<Duration> utc_step{};
+  std::atomic<Duration> utc_step = 0us;
 };
 
 // A derived class calls stop() in its destructor.
