@@ -24,13 +24,13 @@ class FaultCampaign {
 
   // One node may lose data per round, while any nodes suffer faults that lose nothing durable.
   void run_round() {
-    const std::uint32_t victim = draw_node();
+    const std::uint32_t data_loss_node = draw_node();
     const bool is_single_node_round = random_.draw_bernoulli(0.4);
     for (auto fault_count = 1 + random_.draw_index(10); fault_count > 0; --fault_count) {
       if (random_.draw_bernoulli(0.25)) {
-        apply_disk_fault(victim);
+        apply_disk_fault(data_loss_node);
       } else {
-        apply_availability_fault(is_single_node_round ? victim : draw_node());
+        apply_availability_fault(is_single_node_round ? data_loss_node : draw_node());
       }
       // Faults that coincide leave no time to catch up between them.
       if (random_.draw_bernoulli(0.5)) continue;

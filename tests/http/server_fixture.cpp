@@ -9,15 +9,6 @@
 
 namespace ridgeline {
 
-bool wait_until(const std::function<bool()>& condition) {
-  const auto deadline = std::chrono::steady_clock::now() + kTestTimeout;
-  while (!condition()) {
-    if (std::chrono::steady_clock::now() > deadline) return false;
-    std::this_thread::sleep_for(10ms);
-  }
-  return true;
-}
-
 Json parse_body(const HttpResponse& response) { return Json::parse(response.body()); }
 
 RawConnection::RawConnection(const std::string& url, int receive_buffer_bytes) {

@@ -4,6 +4,7 @@
 #include "gateway/http/http_connection.h"
 #include "http/test_nodes.h"
 #include "media/video_fixture.h"
+#include "support/wait.h"
 
 namespace ridgeline {
 
@@ -17,11 +18,7 @@ inline const std::string kViewerToken = "viewer-token";
 inline const std::string kOperatorToken = "operator-token";
 // 2026-01-01T00:00:00Z
 inline constexpr UtcTime kFootageStart{1'767'225'600s};
-// Only a failing test waits this long.
-inline constexpr Duration kTestTimeout = 30s;
 
-// Returns false if `condition` is still false after kTestTimeout.
-[[nodiscard]] bool wait_until(const std::function<bool()>& condition);
 Json parse_body(const HttpResponse& response);
 
 // A plain connection, for requests that are malformed, unfinished or read at the test's own pace.

@@ -6,6 +6,7 @@
 
 #include "media/rtsp_server_process.h"
 #include "media/video_fixture.h"
+#include "support/wait.h"
 
 namespace ridgeline {
 namespace {
@@ -19,8 +20,6 @@ using testing::IsEmpty;
 using testing::Not;
 using testing::ThrowsMessage;
 
-// Long enough never to expire on a loaded machine.
-constexpr Duration kTestTimeout = 30s;
 const std::string kPassword = "p@ss#w+rd!/%41:";
 const std::string kLoginArguments = "--user operator --password '" + kPassword + "'";
 

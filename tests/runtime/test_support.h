@@ -8,22 +8,11 @@
 #include "core/node.h"
 #include "runtime/process_clock.h"
 #include "runtime/socket_address.h"
+#include "support/wait.h"
 
 namespace ridgeline {
 
 inline const SocketAddress kAnyLoopbackPort = *SocketAddress::parse("127.0.0.1:0");
-
-// Far above what any step needs, so that only a real failure reaches it.
-inline constexpr Duration kTestTimeout = 30s;
-
-// Calls `step` until `condition` holds, and returns false at the timeout.
-inline bool repeat_until(const std::function<void()>& step, const std::function<bool()>& condition) {
-  const Duration deadline = read_steady_clock() + kTestTimeout;
-  for (; !condition(); step()) {
-    if (read_steady_clock() > deadline) return false;
-  }
-  return true;
-}
 
 inline Bytes make_pattern(std::size_t size_bytes, std::size_t seed) {
   Bytes bytes(size_bytes);

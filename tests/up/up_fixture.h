@@ -12,6 +12,7 @@
 #include "runtime/text_file.h"
 #include "support/json_lines.h"
 #include "support/temporary_directory.h"
+#include "support/wait.h"
 #include "testbed/up/child_process.h"
 #include "testbed/up/placement.h"
 
@@ -32,10 +33,6 @@ radio = { loss = [0.05, 0.1], burst_ms = [5, 10] }
 video = { bitrate_kbit_s = 200, gop_s = 0.5 }
 viewers = { count = 1, cameras_per_viewer = 1 }
 )";
-
-inline bool wait_until(const std::function<bool()>& condition) {
-  return repeat_until([] { std::this_thread::sleep_for(20ms); }, condition);
-}
 
 // The IDs of the processes whose command line contains `text`.
 inline std::vector<pid_t> find_processes(const std::string& text) {
