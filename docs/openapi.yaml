@@ -370,7 +370,7 @@ components:
         time: {$ref: "#/components/schemas/Time"}
         ready: {type: boolean}
         radio_working: {type: boolean}
-        isolated: {type: boolean, description: No peer and no archive node answers.}
+        isolated: {type: boolean, description: The gateway reaches no majority of the gateways or of the archive nodes.}
         viewer_connection_count: {type: integer}
         peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}
         archives:

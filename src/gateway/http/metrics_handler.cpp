@@ -67,7 +67,8 @@ void add_camera_metrics(const DirectoryIndex& directory, const CameraSnapshot& c
 void add_health_metrics(const HealthSnapshot& health, MetricSet& metrics) {
   metrics.add_sample("ready", "1 once the gateway answers camera handshakes.", health.is_ready);
   metrics.add_sample("radio_working", "1 while radio neighbors answer.", health.is_radio_working);
-  metrics.add_sample("isolated", "1 while no peer and no archive node answers.", health.is_isolated);
+  metrics.add_sample("isolated", "1 while the gateway reaches no majority of the gateways or of the archive nodes.",
+                     health.is_isolated);
   for (const auto& peer : health.peers) {
     metrics.add_sample("peer_up", "1 while the other gateway answers.", peer.is_up, {{"node", to_string(peer.node)}});
   }

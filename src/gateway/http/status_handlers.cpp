@@ -150,7 +150,8 @@ Task<> handle_readiness(Exchange& exchange) {
   const auto health = co_await exchange.server.call_gateway(std::mem_fn(&Gateway::get_health));
   if (!health.is_ready || health.is_isolated) {
     throw HttpError(http::status::service_unavailable, "not_ready",
-                    health.is_ready ? "the gateway reaches no peer and no archive node" : "the gateway is starting");
+                    health.is_ready ? "the gateway reaches no majority of the gateways or of the archive nodes"
+                                    : "the gateway is starting");
   }
   co_await exchange.connection.send_response(http::status::ok, "text/plain", "ok\n");
 }

@@ -69,7 +69,7 @@ function listGatewayProblems(status: GatewayStatus): string[] {
   return [
     ...status.peers.filter((peer) => !peer.up).map((peer) => `${peer.node} is down`),
     ...(status.radio_working ? [] : ["This gateway's radio is down"]),
-    ...(status.isolated ? ["This gateway reaches no peer and no archive node"] : []),
+    ...(status.isolated ? ["This gateway is cut off from most gateways and archive nodes"] : []),
   ];
 }
 
