@@ -11,6 +11,8 @@ constexpr double kReferenceBytesPerSecond = 4e6 / 8;
 constexpr double kReferencePrice = 22;
 constexpr double kPriceScale = 6;
 constexpr double kWatchedDiscount = 15;
+// Leaves half of the live deadline for the rest of the route. A price would take many seconds to show a slow radio.
+constexpr Duration kMaxSendDuration = 1s;
 // Half of the longest gap allowed, so that one lost keyframe does not exceed it.
 constexpr Duration kMaxKeyframeInterval = 5s;
 
@@ -21,6 +23,7 @@ Duration get_gop_duration(const AdmissionController::Request& request) {
 }  // namespace
 
 bool AdmissionController::is_within_budget(MonotonicTime now, const Request& request) {
+  if (request.send_duration > kMaxSendDuration) return false;
   const double price = request.price - (request.is_watched ? kWatchedDiscount : 0);
   const double bytes_per_second = kReferenceBytesPerSecond * std::exp((kReferencePrice - price) / kPriceScale);
   const Duration duration = std::max(get_gop_duration(request), now - keyframe_time_);

@@ -19,6 +19,8 @@ class AdmissionController {
     // Repair symbols included.
     double estimated_bytes = 0;
     Duration gop_duration{};
+    // How long the camera's own radio needs for its queue and this block.
+    Duration send_duration{};
   };
 
   // Called when a block opens. Returns the block's priority, or nothing if it is shed.

@@ -118,9 +118,17 @@ class Camera final : public Node {
   void start_sending(MonotonicTime now, const CapturedFrame& first_frame) {
     if (next_block_.epoch == 0 || !gateway_client_.get_primary()) return;
     const bool is_keyframe = first_frame.frame.is_keyframe;
+    const double estimated_bytes = static_cast<double>(builder_.estimate_final_size()) * plan_.send_ratio;
     const std::optional<Priority> priority = admission_.admit(
-        now, {is_keyframe, gateway_client_.is_watched(now), gateway_client_.get_price(),
-              static_cast<double>(builder_.estimate_final_size()) * plan_.send_ratio, builder_.get_gop_duration()});
+        now,
+        {
+            .is_keyframe = is_keyframe,
+            .is_watched = gateway_client_.is_watched(now),
+            .price = gateway_client_.get_price(),
+            .estimated_bytes = estimated_bytes,
+            .gop_duration = builder_.get_gop_duration(),
+            .send_duration = mesh_.get_queue_delay() + mesh_.compute_airtime(static_cast<std::size_t>(estimated_bytes)),
+        });
     if (!priority) return;
     if (admission_.is_shedding()) builder_.end_block();
     open_block_.emplace(OutgoingBlock::Parameters{.id = next_block_,

@@ -28,6 +28,7 @@ class MeshNode : public Node {
   [[nodiscard]] const NeighborList& get_neighbors() const { return neighbors_; }
   [[nodiscard]] double get_utilization() const { return price_.get_utilization(); }
   [[nodiscard]] Duration get_queue_delay() const;
+  [[nodiscard]] Duration compute_airtime(std::size_t airtime_bytes) const;
   // How often a link has gone down that carried packets since the last reset_link_counts().
   [[nodiscard]] std::uint64_t get_link_failure_count() const { return counters_.link_failures; }
   void reset_link_counts();
@@ -85,7 +86,6 @@ class MeshNode : public Node {
   Packet* peek_live_packet(MonotonicTime now, GatewayId gateway);
   void transmit_packet(MonotonicTime now, Neighbor& neighbor, PacketPointer packet);
   void transmit_frame(MonotonicTime now, NodeId receiver, const FrameBody& body, int copy_count = 0);
-  [[nodiscard]] Duration compute_airtime(std::size_t airtime_bytes) const;
   [[nodiscard]] Advertisement make_advertisement(MonotonicTime now) const;
 
   NodeId self_;

@@ -46,6 +46,14 @@ TEST(AdmissionControllerTest, AdmitsOneKeyframeEveryFiveSecondsAtAnyPrice) {
   EXPECT_EQ(count_admitted_blocks(1000, false), kGopCount / 5);
 }
 
+TEST(AdmissionControllerTest, ShedsWhatTheCamerasOwnRadioCannotSendInTime) {
+  AdmissionController controller(1);
+  const MonotonicTime now{100s};
+  EXPECT_TRUE(controller.admit(now, {.is_keyframe = true, .send_duration = 900ms}));
+  EXPECT_FALSE(controller.is_shedding());
+  EXPECT_FALSE(controller.admit(now + 200ms, {.send_duration = 1100ms}));
+}
+
 TEST(LinkRetryPlannerTest, SpareRepairEndsUnderLoad) {
   const LinkRetryPlanner planner;
   EXPECT_EQ(planner.make_plan({}, 0).extra_symbol_count, 2);
