@@ -11,8 +11,8 @@ constexpr double kReferenceBytesPerSecond = 4e6 / 8;
 constexpr double kReferencePrice = 22;
 constexpr double kPriceScale = 6;
 constexpr double kWatchedDiscount = 15;
-// Leaves half of the live deadline for the rest of the route. A price would take many seconds to show a slow radio.
-constexpr Duration kMaxSendDuration = 1s;
+// Leaves 600 ms of the live deadline for the rest of the route. A price would take many seconds to show a slow radio.
+constexpr Duration kMaxSendDuration = 1400ms;
 // Half of the longest gap allowed, so that one lost keyframe does not exceed it.
 constexpr Duration kMaxKeyframeInterval = 5s;
 

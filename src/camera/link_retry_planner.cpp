@@ -12,7 +12,8 @@ constexpr double kEnterLossyShare = 0.38;
 constexpr double kLeaveLossyShare = 0.2;
 // As the price goes from kIdlePrice to kLoadedPrice, blocks grow to kLoadedBlockDuration.
 constexpr double kIdlePrice = 4;
-constexpr double kLoadedPrice = 8;
+constexpr double kLoadedPrice = 6.5;
+constexpr double kMaxHeldPrice = 8;
 constexpr double kPriceDecayPerSecond = 1;
 constexpr Duration kLoadedBlockDuration = 400ms;
 // An overdue block lengthens the next ones by kOverdueStep, which wears off in kInverseOverdueDecay times that.
@@ -34,7 +35,7 @@ void LinkRetryPlanner::record_delay(bool is_overdue, Duration duration) {
 }
 
 double LinkRetryPlanner::hold_price(double held_price, double price, Duration elapsed) {
-  return std::max(std::min(price, kLoadedPrice), held_price - kPriceDecayPerSecond * to_seconds(elapsed));
+  return std::max(std::min(price, kMaxHeldPrice), held_price - kPriceDecayPerSecond * to_seconds(elapsed));
 }
 
 CodingPlan LinkRetryPlanner::make_plan(const Switches& switches, double price) const {
@@ -42,7 +43,7 @@ CodingPlan LinkRetryPlanner::make_plan(const Switches& switches, double price) c
   const Duration idle_duration = switches.idle_block_duration + added_duration_;
   // One repair symbol lets a block decode without its slowest symbol. A second is worth only spare airtime.
   return {.block_duration = idle_duration + from_seconds(load * to_seconds(kLoadedBlockDuration - idle_duration)),
-          .extra_symbol_count = switches.has_spare_repair && load < 1 ? 2 : 1};
+          .extra_symbol_count = switches.has_spare_repair && load < 0.5 ? 2 : 1};
 }
 
 }  // namespace ridgeline

@@ -8,18 +8,19 @@ namespace {
 
 constexpr Duration kInitialAckTimeout = 20ms;
 constexpr Duration kMinAckTimeoutMargin = 2ms;
+constexpr int kMaxAmbiguousAckCount = 4;
 // Several times the longest mean fade, and well inside the reroute time.
 constexpr Duration kLinkDownSilence = 600ms;
 // After this, only a frame from the neighbor restarts probing.
 constexpr Duration kMaxProbingDuration = 3s;
 // Bounds the delay that probing adds to a fade, as a fraction of the fade.
-constexpr int kInverseProbeBackoff = 6;
+constexpr int kInverseProbeBackoff = 10;
 constexpr std::size_t kRestartWindowSize = 4;
 constexpr Duration kMaxRetryWait = 300ms;
 // A packet waits for a silent neighbor for this fraction of its remaining time to due.
 constexpr int kInverseSlackShare = 4;
 // Times without any ack. The second leaves a resent packet time to arrive before the next block does.
-constexpr Duration kProbeCopyDelay = 55ms;
+constexpr Duration kProbeCopyDelay = 45ms;
 constexpr Duration kReclaimDelay = 100ms;
 
 // A fade lets 1 frame in 20 through: the newest frame arrived, and at most one of the five before it.
@@ -38,9 +39,13 @@ Duration LinkSender::get_time_without_ack(MonotonicTime now) const {
   return is_idle() ? 0us : now - std::max(last_ack_time_, unanswered_since_);
 }
 
-void LinkSender::add_round_trip_sample(Duration sample) {
+void LinkSender::add_round_trip_sample(MonotonicTime now, MonotonicTime departure_time) {
+  // The ack may answer a later probe. If that is so every time, the timeout is shorter than the round trip.
+  ambiguous_ack_count_ =
+      last_probe_time_ < departure_time ? 0 : std::min(ambiguous_ack_count_ + 1, kMaxAmbiguousAckCount);
+  if (ambiguous_ack_count_ > 0 && ambiguous_ack_count_ < kMaxAmbiguousAckCount) return;
   // One stalled neighbor or host must not disable fade detection for the next seconds.
-  sample = std::clamp(sample, Duration{100}, 2 * get_ack_timeout());
+  const Duration sample = std::clamp(now - departure_time, Duration{100}, 2 * get_ack_timeout());
   if (smoothed_round_trip_ == 0us) smoothed_round_trip_ = sample;
   round_trip_variation_ += (std::chrono::abs(sample - smoothed_round_trip_) - round_trip_variation_) / 8;
   smoothed_round_trip_ += (sample - smoothed_round_trip_) / 8;
@@ -101,9 +106,7 @@ void LinkSender::handle_ack(MonotonicTime now, const AckFrame& ack, LinkEstimato
     if (is_received) {
       ++received_count;
       transmission.packet->is_acked = true;
-      if (age == 0 && last_probe_time_ < transmission.departure_time) {
-        add_round_trip_sample(now - transmission.departure_time);
-      }
+      if (age == 0) add_round_trip_sample(now, transmission.departure_time);
       if (hold_time > 0us && !transmission.is_timed_out) retained_.add(now, std::move(transmission.packet));
     } else if (!transmission.is_timed_out) {
       unacked.push_back(std::move(transmission.packet));
@@ -112,9 +115,12 @@ void LinkSender::handle_ack(MonotonicTime now, const AckFrame& ack, LinkEstimato
   }
   if (resolved_count > 0) estimator.add_data(now, received_count, resolved_count);
   // A fade lets a few probes through. Without retries, the backlog sent on such an answer would be lost for good, so
-  // after a silence in which data was lost, the window restarts small and doubles with each round of acked data.
-  const bool restarts_window = !has_retries_ && get_silence(now) > 0us && received_count < resolved_count;
-  window_size_ = restarts_window ? kRestartWindowSize : std::min(kAckWindowSize, window_size_ + received_count);
+  // after a silence in which data was lost, the window is small until three frames in a row have arrived.
+  if ((reception_history_ & 0b111) == 0b111) {
+    window_size_ = kAckWindowSize;
+  } else if (!has_retries_ && get_silence(now) > 0us && received_count < resolved_count) {
+    window_size_ = kRestartWindowSize;
+  }
   is_up_ = true;
   // A stray frame, or one of many probes, does not show that the fade is over. The link stays silent, or packets would
   // be sent into it again and again.

@@ -58,7 +58,7 @@ class LinkSender {
   // How long no ack of any kind has arrived, although one is expected.
   [[nodiscard]] Duration get_time_without_ack(MonotonicTime now) const;
   [[nodiscard]] AckRequest make_ack_request() const;
-  void add_round_trip_sample(Duration sample);
+  void add_round_trip_sample(MonotonicTime now, MonotonicTime departure_time);
 
   // Consecutive sequence numbers, ending at last_sequence_.
   boost::container::devector<Transmission> transmissions_;
@@ -74,6 +74,7 @@ class LinkSender {
   MonotonicTime last_ack_time_ = kDistantPast;
   RetainedPackets retained_;
   bool needs_probe_copies_ = false;
+  int ambiguous_ack_count_ = 0;
   Duration smoothed_round_trip_{};
   Duration round_trip_variation_{};
 };

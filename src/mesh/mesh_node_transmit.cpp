@@ -14,7 +14,7 @@ constexpr Duration kCongestionMarkDuration = 500ms;
 
 // A fade passes each frame with a small probability, so one of many copies of an ack usually arrives. That keeps a fade
 // of the reverse direction from stalling the link or duplicating its packets. Copies take only spare airtime.
-constexpr int kRelayAckCopyCount = 12;
+constexpr int kRelayAckCopyCount = 24;
 constexpr int kGatewayAckCopyCount = 40;
 constexpr int kProbeCopyCount = 48;
 constexpr double kMaxAckCopyUtilization = 0.7;

@@ -10,7 +10,7 @@ constexpr Duration kHoldTime = 80ms;
 constexpr Duration kLastHopHoldTime = 50ms;
 constexpr Duration kMaxHoldTime = 250ms;
 // A saturated neighbor has no airtime to show that it is alive, and the duplicates would cost a tenth of its capacity.
-constexpr float kMaxPrice = 8;
+constexpr float kMaxPrice = 12;
 
 }  // namespace
 

@@ -51,7 +51,7 @@ TEST(AdmissionControllerTest, ShedsWhatTheCamerasOwnRadioCannotSendInTime) {
   const MonotonicTime now{100s};
   EXPECT_TRUE(controller.admit(now, {.is_keyframe = true, .send_duration = 900ms}));
   EXPECT_FALSE(controller.is_shedding());
-  EXPECT_FALSE(controller.admit(now + 200ms, {.send_duration = 1100ms}));
+  EXPECT_FALSE(controller.admit(now + 200ms, {.send_duration = 1500ms}));
 }
 
 TEST(LinkRetryPlannerTest, SpareRepairEndsUnderLoad) {

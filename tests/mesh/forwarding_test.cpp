@@ -99,6 +99,20 @@ TEST(LinkSenderTest, StaysSilentWhileAcksShowAFade) {
   EXPECT_EQ(get_silence_after_ack(0b0000'0000), 0us);
 }
 
+TEST(LinkSenderTest, LearnsARoundTripThatExceedsItsInitialTimeout) {
+  LinkSender sender(0);
+  LinkEstimator estimator;
+  std::vector<PacketPointer> unacked;
+  bool is_overdue = true;
+  for (MonotonicTime now = kNow; now < kNow + 1s; now += 100ms) {
+    const AckRequest request = sender.record_transmission(now, make_packet({}, 2s));
+    if (sender.get_probe_time() < now + 60ms) sender.record_probe(sender.get_probe_time());
+    is_overdue = sender.get_silence(now + 60ms) > 0us;
+    sender.handle_ack(now + 60ms, {request, 1}, estimator, unacked);
+  }
+  EXPECT_FALSE(is_overdue);
+}
+
 // A sender whose neighbor acks one packet and then stops answering.
 class NeighborFailureTest : public testing::Test {
  protected:
