@@ -9,8 +9,8 @@ import json
 import random
 import sys
 
-from measurement import (ROOT, Result, Run, add_run_options, build_default_program, describe_command, describe_hardware,
-                         execute_runs, format_table, parse_scenario_path)
+from measurement import (ROOT, Result, Run, add_run_options, build_default_program, count_cores, describe_command,
+                         describe_hardware, execute_runs, format_table, parse_scenario_path)
 
 # By report field: {"min": x}, {"max": x}, or {} for a field that is only shown.
 Targets = dict[str, dict[str, float]]
@@ -81,6 +81,8 @@ def main() -> int:
 
     seeds = list(dict.fromkeys(options.seed or random.sample(range(1000, 1_000_000), options.fresh_seeds)))
     arguments = [] if options.duration_s is None else ["--duration-s", options.duration_s]
+    if options.runtime == "simulate":
+        arguments += ["--threads", str(max(1, count_cores() // options.jobs))]
     seed_arguments: dict[str, list[str]] = {"own": []}
     seed_arguments.update((str(seed), ["--seed", str(seed)]) for seed in seeds)
     runs = [Run(scenario, f"{scenario.stem}-{name}", arguments + seed_argument, options.runtime)

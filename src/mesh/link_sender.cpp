@@ -16,6 +16,8 @@ constexpr Duration kMaxProbingDuration = 3s;
 // Bounds the delay that probing adds to a fade, as a fraction of the fade.
 constexpr int kInverseProbeBackoff = 10;
 constexpr std::size_t kRestartWindowSize = 4;
+// Mere doubling per round trip limits the throughput of a link with a long one.
+constexpr std::size_t kWindowGrowthPerFrame = 4;
 constexpr Duration kMaxRetryWait = 300ms;
 // A packet waits for a silent neighbor for this fraction of its remaining time to due.
 constexpr int kInverseSlackShare = 4;
@@ -115,12 +117,10 @@ void LinkSender::handle_ack(MonotonicTime now, const AckFrame& ack, LinkEstimato
   }
   if (resolved_count > 0) estimator.add_data(now, received_count, resolved_count);
   // A fade lets a few probes through. Without retries, the backlog sent on such an answer would be lost for good, so
-  // after a silence in which data was lost, the window is small until three frames in a row have arrived.
-  if ((reception_history_ & 0b111) == 0b111) {
-    window_size_ = kAckWindowSize;
-  } else if (!has_retries_ && get_silence(now) > 0us && received_count < resolved_count) {
-    window_size_ = kRestartWindowSize;
-  }
+  // after a silence in which data was lost, the window restarts small and grows with each acked frame.
+  const bool restarts_window = !has_retries_ && get_silence(now) > 0us && received_count < resolved_count;
+  window_size_ = restarts_window ? kRestartWindowSize
+                                 : std::min(kAckWindowSize, window_size_ + kWindowGrowthPerFrame * received_count);
   is_up_ = true;
   // A stray frame, or one of many probes, does not show that the fade is over. The link stays silent, or packets would
   // be sent into it again and again.
