@@ -25,8 +25,81 @@ Attempts to remove the rest:
 
 The wrong guess was that fades hide behind the 5% of frames that they let through, so that packets should leave such a
 link sooner. Every change that moved traffic off a gateway link sooner, or added traffic, made things worse, most
-clearly in `weather`. That suggests that the episodes are local congestion beside a gateway, but they have not been
-traced. Tracing one is the next step toward the `valley` and `weather` targets.
+clearly in `weather`. That suggested local congestion beside a gateway.
+
+## Tracing the overtaken blocks
+
+A trace of every packet that left a relay with under 10 ms to its due time showed two things. Relays beside a gateway sent
+the same packet 10 to 30 times with no silence at all, because each stray frame that crossed a fade drew an ack. And the
+few relays nearest each gateway ran at 80 to 100% while the valley's load was a third of the bound, because progress to
+the twelfth power prefers them although every neighbor of a gateway is one hop from it.
+
+Each mechanism by itself, on 12 s of rain over one gateway of the full valley (one seed, 24,000 blocks):
+
+| change | blocks overtaken | p99 ms | airtime |
+| --- | --- | --- | --- |
+| None | 247 | 698 | 1.339 |
+| Stray frames count as silence | 487 | 766 | 1.361 |
+| Copies of an ack that the sender keeps asking for | 9 | 616 | 1.287 |
+| A fifth of the last hop's distance, and steps to any neighbor of the gateway | 59 | 686 | 1.332 |
+| The gateway link's silence is advertised as queue delay | 52 | 718 | 1.328 |
+| All four | 24 | 600 | 1.295 |
+| All four, with twice the proportional price | 5 | 580 | 1.311 |
+
+So the earlier guess was half right. Detecting hidden fades hurts by itself, since the traffic then converges on the one
+nearest relay. With the rest in place it helps: on two seeds, 5 blocks were overtaken with it and 12 without. Ack copies
+matter most, because a fade of the reverse direction alone used to idle a working link into the gateway and duplicate its
+packets.
+
+Unlimited copies collapsed the mesh: at 20 Mbit/s they filled the gateway's transmitter, and load 0.7 gave 0.19 viewable.
+They now stop at 1.5 ms of backlog. On half a valley with 3.3 ms hops, a relay's 0, 6, 12 and 24 copies gave 1.377, 1.283,
+1.253 and 1.242 of the cost floor: they cost less than the duplicates that they prevent. They do raise `link_loss.realized`
+above the mean, since they are sent into fades on purpose.
+
+## Packets that die with a relay
+
+`relay_failures` then stood at 0.990. Every lost block lacked symbols that a failed relay had acked and not passed on.
+Half a valley, six failures in 16 s, mean of four seeds:
+
+| design | video lost, 1/10,000 | airtime |
+| --- | --- | --- |
+| 10% repair, weighted toward the start of the GOP | 42 | 1.255 |
+| The same, leaving a silent gateway link sooner | 43 | 1.256 |
+| The same, and senders retain acked packets beside a gateway only | 22 | 1.263 |
+| The same, retaining everywhere | 5 | 1.336 |
+| One repair symbol, retaining everywhere | 21 | 1.236 |
+| The same, with copies of probes before a resend | 26 | 1.189 |
+| The same, with 48 copies and a longer retention | 8 | 1.197 |
+
+Repair alone bought about a quarter less loss per 2% of airtime, and left the full scenario at 0.994 to 0.998. Shorter
+waits and smaller batches bought no more. Retention is cheap only with probe copies, which tell a 100 ms fade from a dead
+neighbor. It must end under load: in `overload` it cut goodput from 0.82 to 0.75, so it stops at a price of 12.
+
+Spreading a keyframe over its block cut the loss at a failure by 20 to 40% in two noisy comparisons, at no cost in latency.
+
+A second repair symbol stayed, for the ordering rule rather than for failures. With one, two valleys lost 2 and 1 blocks of
+120,000, and the first missed 0.9999; with about two it lost none, and p99 fell by 9 ms, for 4% of airtime.
+
+## Block duration
+
+Once overtaking by congestion was gone, the last overtaken blocks followed a change of duration, such as 366 ms and then
+200 ms. The price that sets the duration now falls slowly. Reaching 400 ms at a price of 6.5 rather than 8 cut the loss at
+the onset of rain from 9 to 3 parts in 10,000 (four seeds, with a lower score exponent in the second), and cost the most
+loaded valley 13 ms of p99.
+
+On `chain_86_percent` a long fade bunches two blocks, and a later fade lets the second pass. Keeping a link's frames in
+order would fix that and allow one-frame blocks, but it holds a later block back for an earlier one, which promise 2 rules
+out. Instead a block that decodes overdue lengthens the next ones: over 32 seeds, 1.0 blocks of 600 were lost per run
+without that and 0.1 with it, for 60 ms of p99. A 300 ms queue advantage for essential keyframes had made them overtake the
+block before; it is now 50 ms.
+
+## Two defects that only slow links showed
+
+- A link whose round trip exceeded the initial 20 ms timeout probed before every ack, so every sample was ambiguous and the
+  timeout never grew. Twelve hops of 20 ms without retries delivered 0.17 on time; taking the fourth ambiguous sample in a
+  row, and growing a restarted window by 4 per acked frame, gives 0.98.
+- A camera whose own radio was slower than its video queued everything, and delivered nothing for 10 s until the price
+  caught up. It now sheds on its own backlog.
 
 ## Link estimator
 
@@ -44,24 +117,11 @@ They have not been compared in `weather`.
 ## Splitting by price
 
 `valley`, 15 s: `forwarding = "greedy"` delivered 0.538 of the video on time and 0.146 viewable, with 180,000 queue drops.
-The default delivered 0.99997 and 0.99987, with none. `redundancy = "total_loss"` has not been measured.
-
-## Overload
-
-| price | `overload`, 12 s: goodput over bound | `overload_recovery` |
-| --- | --- | --- |
-| Integral and cubic terms only | 0.329 | 29 `slow_reroute`; recovery 2 s |
-| Plus 60 per second of queue beyond 0.1 s | 0.305 | no violation; 1 s (35 s run) |
-| Plus 25 instead, with the integrator's input capped and fast unwinding only below 35% load (kept) | 0.388 | no violation; 2 s (35 s run) |
-
-The last row also had the rejected mostly-lost-batches rule. Over the full 60 s, the kept price gave 0.362, and
-`overload_recovery` still had one `slow_reroute`, of 6.3 s. The target of 0.70 is far off. In the first row the
-on-time ratio swings between 0.05 and 0.6 with a period of about 3.3 s, so the loop from price to shedding oscillates.
-Untried: smoothing the price at the camera, dropping overdue packets sooner, and strict priority for watched cameras.
+The default delivered 0.99997 and 0.99987, with none. [congestion.md](congestion.md) has the rest.
 
 ## Redundancy without link retries
 
-The camera fits a beta distribution to the share of each block that arrives. Its tail is too thin for 100 ms fades,
+This first model was later [replaced](redundancy.md). The camera fitted a beta distribution to the share of each block that arrives. Its tail is too thin for 100 ms fades,
 where one fade costs several blocks. On a 12-hop chain with 100 ms bursts, three cameras and 100 s runs:
 
 | modeled failure rate | runs that violate promise 4 |
