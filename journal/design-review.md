@@ -1,0 +1,61 @@
+# Design review and the first run of CI on a fresh machine
+
+The review covered `core`, `runtime`, `wire`, `camera`, `gateway`, `client`, `config`, `apps`, most of `testbed` and of
+`gateway/http`, and the start-up path of `mesh`, by reading. `archive`, `fountain`, `media`, `planning`, `sites` and
+`testbed/analysis` got only the mechanical checks: the include graph, repeated lines, function lengths, unused
+declarations, vocabulary, and the links, paths and identifiers that the docs name. `web/` got those for repeated lines
+and vocabulary.
+
+## Findings
+
+No include pointed up the module list, and the scan found no function outside the test cases longer than 45 lines. The
+search for repeated runs of six lines found almost only lists of constants. Every real duplicate below was found by
+reading, because each is too short or differently worded.
+
+| finding | change |
+| --- | --- |
+| Three ways to count cores. `simulate` ignored a container's quota, and `campaign` the affinity mask too. | `count_usable_cores()` in `runtime` |
+| `up` and `provision` each had an X.509 builder, a writer of `endpoints.json` and an fsync helper | One of each. `testbed` now depends on `planning`. |
+| "A gateway or an archive node", "a metric that is a counter" and "the next block ID" were each written out five times or more | `is_wired()`, `is_counter()`, `BlockId::get_successor()` |
+| Two libraries linked themselves to the `ridgeline` target above them | Moved to `src/apps` |
+| `sites` included `mesh` for `Position` | Moved to `core` |
+| The tests had three timeouts and two polling loops | `tests/support/wait.h` |
+| `/readyz`, a metric, the OpenAPI file and the console gave an outdated definition of an isolated gateway | Reworded |
+| Four unused declarations | Removed |
+
+Left as they are:
+
+- The console implements the viewer's cursor and failover again in TypeScript. Compiling `client` to WebAssembly would
+  remove that, at the price of another toolchain. A change of the protocol must be made in both.
+- `gateway/http` also holds the export logic that the command line uses, and `config` includes its settings. Splitting
+  it would move code and remove none.
+- `up` and `simulate` each assign viewer IDs and first gateways to the recording and read-back viewers.
+- The production programs contain the test bed's platform behind `--testbed-slot`, so that `up` tests what is shipped.
+
+## CI
+
+A machine that had built the project for hours hid one failure. GStreamer's pkg-config files require `libunwind.pc`.
+Where LLVM's `libunwind-14-dev` is installed, apt accepts it in place of GNU's and that file is absent, so CMake could
+not configure the tests. An empty Debian root did not show this either: it appeared from comparing the installed
+packages with those of a new machine. The tests now find GStreamer's headers directly.
+
+`clang-tidy-16` matched its checks against every system header, which was most of its time. Version 22 does not:
+
+| file | 16, with check profiling | 22 |
+| --- | --- | --- |
+| `tests/gateway/failover_test.cpp` | 11.4 s | 3.3 s |
+| `src/apps/cli_check.cpp` | 26.6 s | 5.6 s |
+| `src/archive/compactor.cpp` | 36.9 s | 7.1 s |
+
+These are user CPU times on a shared host. All 341 files take 27 CPU minutes with 22. Every check of 16 stays on. Of the
+45 new ones, 12 reported only intended code or a matter of style, and are off.
+
+## The camera that never found a route
+
+One real-time test once reported `no_route` for its whole run. A link whose random first sequence number was up to 8
+behind the receiver's window had its probes taken for reordered frames, and never came up: 1 link in 8,192, whatever
+the load. That is very likely the cause, but the failed run's logs were lost. Reading link confirmation, solicitation,
+the handshake, port selection and the emulator showed no second way to stall for good.
+
+After the fix, an 8-hop chain was started with 1 to 10 random pauses and kills of up to 3.5 s, all over by 5 s. In 1,912
+simulated runs and 52 real-time runs on an overloaded host, a block decoded within 1 s after that every time.
