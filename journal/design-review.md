@@ -8,7 +8,7 @@ and vocabulary.
 
 ## Findings
 
-No include pointed up the module list, and the scan found no function outside the test cases longer than 45 lines. The
+No include pointed up the module list, and the scan found no C++ function outside the test cases longer than 45 lines. The
 search for repeated runs of six lines found almost only lists of constants. Every real duplicate below was found by
 reading, because each is too short or differently worded.
 
@@ -48,7 +48,7 @@ packages with those of a new machine. The tests now find GStreamer's headers dir
 | `src/archive/compactor.cpp` | 36.9 s | 7.1 s |
 
 These are user CPU times on a shared host. All 341 files take 27 CPU minutes with 22. Every check of 16 stays on. Of the
-45 new ones, 12 reported only intended code or a matter of style, and are off.
+45 new ones, 11 reported only intended code or a matter of style, and are off.
 
 ## The camera that never found a route
 
