@@ -324,7 +324,7 @@ components:
         stall_cause:
           type: string
           nullable: true
-          enum: [radio_loss, congestion, camera_silent, no_route, source_damaged, gateway_failover, null]
+          enum: [radio_loss, congestion, camera_silent, no_route, source_damaged, gateway_failover, waiting_for_keyframe, null]
         last_picture: {type: string, format: date-time, nullable: true}
         last_picture_age_ms: {type: number, nullable: true}
         gateway: {type: integer, nullable: true, description: The gateway that the camera last sent to.}

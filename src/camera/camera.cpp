@@ -85,9 +85,7 @@ class Camera final : public Node {
                          .unsaved_bytes = spool_.get_size_bytes()};
     if (admission_.is_shedding() || gateway_client_.get_price() > kCongestedPrice)
       status.pause_cause = GapCause::kCongestion;
-    if (now - frame_time_ > kSourceSilenceTimeout) {
-      status.pause_cause = source_->is_receiving() ? GapCause::kSourceDamaged : GapCause::kCameraSilent;
-    }
+    if (now - frame_time_ > kSourceSilenceTimeout) status.pause_cause = source_->get_pause_cause();
     return status;
   }
 

@@ -24,8 +24,10 @@ enum class GapCause : std::uint8_t {
   // Frames were damaged between the IP camera and ingest.
   kSourceDamaged,
   kGatewayFailover,
+  // The IP camera sends undamaged frames, but has sent no keyframe since ingest connected. Only stalls have this cause.
+  kWaitingForKeyframe,
 };
-inline constexpr GapCause kLastGapCause = GapCause::kGatewayFailover;
+inline constexpr GapCause kLastGapCause = GapCause::kWaitingForKeyframe;
 
 // Returns the snake_case name used in the API.
 std::string_view to_string(GapCause cause);

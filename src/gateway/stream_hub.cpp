@@ -92,8 +92,9 @@ void StreamHub::report_stalls(MonotonicTime now) {
   for (auto& [camera, stream] : streams_) {
     const std::optional<GapCause> cause = directory_.find_stall_cause(now, camera);
     if (std::exchange(stream.stall_cause, cause) == cause) continue;
-    // A route that has just recovered looks like radio loss until its first block arrives.
-    if (cause != GapCause::kRadioLoss) stream.gap_cause = cause;
+    // A route that has just recovered looks like radio loss until its first block arrives, and a source that has just
+    // reconnected waits for a keyframe. Neither caused the gap.
+    if (cause != GapCause::kRadioLoss && cause != GapCause::kWaitingForKeyframe) stream.gap_cause = cause;
     for (Subscriber* subscriber : stream.subscribers) {
       if (cause && !subscriber->is_peer()) subscriber->offer_stall(now, camera, *cause);
     }

@@ -39,21 +39,22 @@ void Subscriber::offer_block(MonotonicTime now, const LiveBlock& block) {
   Subscription& subscription = subscriptions_.at(header.camera);
   if (header.id < subscription.next_block || (subscription.options.is_keyframes_only && !header.is_keyframe)) return;
   subscription.next_block = header.id.get_successor();
-  queue_.push_back({now, header.camera, subscription.id, block});
+  // A peer reuses its subscription ID, so queue_ may hold earlier blocks of this camera for it.
+  const bool is_first_picture = !std::exchange(subscription.has_queued_entry, true) && header.is_keyframe && !is_peer();
+  (is_first_picture ? first_picture_queue_ : queue_).push_back({now, header.camera, subscription.id, block});
   flush(now);
 }
 
 void Subscriber::offer_stall(MonotonicTime now, CameraId camera, GapCause cause) {
-  queue_.push_back({now, camera, subscriptions_.at(camera).id, cause});
+  Subscription& subscription = subscriptions_.at(camera);
+  subscription.has_queued_entry = true;
+  queue_.push_back({now, camera, subscription.id, cause});
   flush(now);
 }
 
 void Subscriber::flush(MonotonicTime now) {
-  for (; !queue_.empty(); queue_.pop_front()) {
-    const bool is_expired = now - queue_.front().enqueue_time > kMaxQueueDelay;
-    if (!is_expired && !is_window_open()) return;
-    dispatch_entry(now, queue_.front(), is_expired);
-  }
+  flush_queue(now, first_picture_queue_);
+  flush_queue(now, queue_);
 }
 
 void Subscriber::send(const ViewerMessage& message) {
@@ -67,6 +68,14 @@ MonotonicTime Subscriber::convert_time(MonotonicTime time) const { return *clock
 
 bool Subscriber::is_window_open() const {
   return sent_bytes_ - acked_bytes_ < std::max(kMinWindowBytes, acked_bytes_ - ack_history_.front().acked_bytes);
+}
+
+void Subscriber::flush_queue(MonotonicTime now, std::deque<QueueEntry>& queue) {
+  for (; !queue.empty(); queue.pop_front()) {
+    const bool is_expired = now - queue.front().enqueue_time > kMaxQueueDelay;
+    if (!is_expired && !is_window_open()) return;
+    dispatch_entry(now, queue.front(), is_expired);
+  }
 }
 
 void Subscriber::dispatch_entry(MonotonicTime now, QueueEntry& entry, bool is_expired) {

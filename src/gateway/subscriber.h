@@ -27,6 +27,7 @@ class Subscriber {
     BlockId next_block;
     // A block has expired in the queue, so nothing before the next keyframe can be decoded.
     bool is_skipping = false;
+    bool has_queued_entry = false;
   };
 
   Subscriber(MonotonicTime now, NodeId node, WiredNetwork& network, SubscriberCounters& counters);
@@ -66,6 +67,7 @@ class Subscriber {
   };
 
   [[nodiscard]] bool is_window_open() const;
+  void flush_queue(MonotonicTime now, std::deque<QueueEntry>& queue);
   void dispatch_entry(MonotonicTime now, QueueEntry& entry, bool is_expired);
 
   NodeId node_;
@@ -75,6 +77,8 @@ class Subscriber {
   ClockBound clock_;
   MonotonicTime last_heartbeat_time_;
   std::map<CameraId, Subscription> subscriptions_;
+  // A keyframe that starts a subscription is its first picture, so it overtakes the other cameras' blocks.
+  std::deque<QueueEntry> first_picture_queue_;
   std::deque<QueueEntry> queue_;
   std::uint64_t sent_bytes_ = 0;
   std::uint64_t acked_bytes_ = 0;

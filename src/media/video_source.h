@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "core/block.h"
 #include "core/bytes.h"
 #include "core/units.h"
 
@@ -44,8 +45,8 @@ class VideoSource {
   virtual std::optional<CapturedFrame> read_frame(MonotonicTime now) = 0;
   // When read_frame() should next be called.
   [[nodiscard]] virtual MonotonicTime get_next_read_time(MonotonicTime now) const = 0;
-  // True while a camera sends frames, even if they are dropped because no keyframe precedes them.
-  [[nodiscard]] virtual bool is_receiving() const { return false; }
+  // Why read_frame() returns nothing. Meaningful only once that has lasted longer than a frame interval.
+  [[nodiscard]] virtual GapCause get_pause_cause() const { return GapCause::kCameraSilent; }
 };
 
 }  // namespace ridgeline

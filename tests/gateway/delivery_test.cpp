@@ -102,6 +102,9 @@ TEST_P(Delivery, ReportsAStallThenItsExactRangeAcrossAReboot) {
   EXPECT_EQ(viewer.records.back().cause, GapCause::kCameraSilent);
   EXPECT_EQ(cluster.get_gateway(GetParam()).get_camera(cluster.get_time(GetParam()), 0)->stall_cause,
             GapCause::kCameraSilent);
+  send_status(GapCause::kWaitingForKeyframe);
+  cluster.run_for(200ms);
+  EXPECT_EQ(viewer.records.back().cause, GapCause::kWaitingForKeyframe);
 
   camera.next_block = {9, 0};
   camera.gateway = 0;
@@ -174,6 +177,26 @@ TEST_P(Delivery, PausedViewerGetsNoStaleBlockAsLive) {
   cluster.run_for(3s);
   EXPECT_EQ(viewer.get_records(Kind::kMissing).at(0).cause, GapCause::kSlowConnection);
   EXPECT_EQ(viewer.records.back().kind, Kind::kLive);
+}
+
+// The cached GOPs take 1.1 s on this link, and their keyframes 0.17 s.
+TEST(SlowViewer, GetsEveryFirstPictureOfAWallBeforeTheRestOfTheGops) {
+  TestCluster cluster(1);
+  TestViewer& viewer = cluster.add_viewer({0});
+  viewer.host.endpoint->status.read_rate = {50'000'000};
+  for (CameraId camera = 0; camera < 16; ++camera) {
+    TestCamera& source = cluster.add_camera(camera, 0);
+    source.block_bytes = 20'000;
+    source.extra_keyframe_bytes = 45'000;
+  }
+  cluster.run_for(3900ms);
+  for (CameraId camera = 0; camera < 16; ++camera) viewer.subscribe(camera);
+  cluster.run_for(300ms);
+
+  const auto is_keyframe = [](const ViewerRecord& record) { return record.first.sequence == 20; };
+  EXPECT_EQ(std::ranges::count_if(viewer.get_records(Kind::kPriming), is_keyframe), 16);
+  cluster.run_for(4s);
+  viewer.check_promises();
 }
 
 TEST(SlowViewer, KeepsGettingLiveKeyframesAndDelaysNoOne) {

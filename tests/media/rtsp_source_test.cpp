@@ -71,6 +71,9 @@ class RtspSourceTest : public VideoFixture {
   void receive_frames(std::size_t frame_count) {
     read_until([&] { return frames.size() >= frame_count; });
   }
+  void wait_for_pause_cause(GapCause cause) {
+    read_until([&] { return source->get_pause_cause() == cause; });
+  }
   void wait_for_warning(const std::string& text) {
     read_until([&] { return testing::Matches(Contains(HasSubstr(text)))(warnings); });
   }
@@ -121,9 +124,21 @@ TEST_F(RtspSourceTest, WarnsIfParameterSetsAreNowhere) {
   encode_video("video.mp4", kH264, 31);
   start_server({.payloader = "rtph264pay config-interval=0", .fault = "omit_sdp_parameter_sets"});
   wait_for_warning("lacks parameter sets");
-  read_until([&] { return source->is_receiving(); });
-  read_until([&] { return !source->is_receiving(); });
+  wait_for_pause_cause(GapCause::kSourceDamaged);
+  wait_for_pause_cause(GapCause::kCameraSilent);
   EXPECT_THAT(frames, IsEmpty());
+}
+
+TEST_F(RtspSourceTest, JoiningALongGopIsNotDamage) {
+  encode_video("video.mp4", kH264 + " -g 60", 62);
+  start_server({.fault = "join_late"});
+  wait_for_pause_cause(GapCause::kWaitingForKeyframe);
+  read_until([&] {
+    EXPECT_NE(source->get_pause_cause(), GapCause::kSourceDamaged);
+    return !frames.empty();
+  });
+  expect_pictures(pack_blocks(frames), slice(hash_pictures("video.mp4"), 60, 61));
+  EXPECT_THAT(warnings, IsEmpty());
 }
 
 TEST_F(RtspSourceTest, DropsAGopAfterLosingAMiddleFragment) { expect_loss_from_frame("drop_middle_fragment", 10); }

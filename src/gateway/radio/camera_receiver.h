@@ -16,7 +16,7 @@ struct CameraStatus {
   CameraId camera = 0;
   // The block that is filling. Every earlier one has been captured.
   BlockId next_block;
-  // Set while the camera sends no video: kCongestion, kCameraSilent or kSourceDamaged.
+  // Set while the camera sends no video: kCongestion, or VideoSource::get_pause_cause().
   std::optional<GapCause> pause_cause;
   // The relays that this status crossed, starting at the camera.
   std::vector<NodeId> route;

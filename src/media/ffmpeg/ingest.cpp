@@ -64,6 +64,7 @@ std::optional<CapturedFrame> Ingest::process_packet(const SourcePacket& packet) 
 
 void Ingest::restart_stream() {
   if (state_ == State::kRunning) state_ = State::kStarting;
+  has_stream_damage_ = false;
   timestamps_.restart();
   // A new stream that sends no parameter sets must not be decoded with the old ones.
   parameter_sets_ = {};
@@ -73,6 +74,7 @@ void Ingest::restart_stream() {
 }
 
 void Ingest::drop_until_keyframe() {
+  has_stream_damage_ = true;
   if (has_output_) state_ = State::kDamaged;
 }
 

@@ -22,6 +22,8 @@ class Ingest {
   // Drops frames up to the next keyframe, which then has follows_damage.
   void drop_until_keyframe();
   void report_ignored_tracks();
+  // Whether the current stream has had a damaged or unusable frame. Frames before its first keyframe are not damage.
+  [[nodiscard]] bool has_stream_damage() const { return has_stream_damage_; }
 
  private:
   enum class State : std::uint8_t { kStarting, kRunning, kDamaged };
@@ -48,6 +50,7 @@ class Ingest {
   TimestampRepair timestamps_;
   State state_ = State::kStarting;
   bool has_output_ = false;
+  bool has_stream_damage_ = false;
   // What the current sequence parameter sets declare. Empty until a keyframe has been decoded with them.
   std::optional<std::size_t> declared_reorder_depth_;
   std::optional<std::int64_t> last_keyframe_ticks_;

@@ -72,7 +72,10 @@ class RtspSource final : public VideoSource {
     return thread_.joinable() && frames_.empty() ? now + kPollInterval : now;
   }
 
-  [[nodiscard]] bool is_receiving() const override { return SteadyClock::now() < receiving_deadline_.load(); }
+  [[nodiscard]] GapCause get_pause_cause() const override {
+    if (SteadyClock::now() >= receiving_deadline_.load()) return GapCause::kCameraSilent;
+    return has_stream_damage_ ? GapCause::kSourceDamaged : GapCause::kWaitingForKeyframe;
+  }
 
  private:
   struct QueuedFrame {
@@ -115,9 +118,12 @@ class RtspSource final : public VideoSource {
     RtpDepacketizer depacketizer(description.codec, description.payload_type);
     Bytes parameter_sets = description.parameter_sets;
     PacketInspector inspector(description.codec);
+    bool is_first_unit = true;
     while (true) {
       depacketizer.push_packet(session.read_rtp_packet());
       while (std::optional<AccessUnit> unit = depacketizer.pop_access_unit()) {
+        // A session that joins a running stream can start inside a frame.
+        if (std::exchange(is_first_unit, false) && unit->is_damaged) continue;
         if (unit->codec != inspector.get_codec()) {
           inspector = PacketInspector(unit->codec);
           parameter_sets.clear();
@@ -136,13 +142,14 @@ class RtspSource final : public VideoSource {
   void ingest_packet(SourcePacket& packet) {
     const SteadyClock::time_point now = SteadyClock::now();
     stall_deadline_ = now + stall_timeout_;
-    receiving_deadline_ = now + kMaxFrameInterval;
     packet.timing.arrival_interval_ticks =
         to_ticks(std::chrono::duration_cast<Duration>(now - last_arrival_time_.value_or(now)));
     last_arrival_time_ = now;
     if (std::optional<CapturedFrame> captured = ingest_.process_packet(packet)) {
       queue_frame({*captured, estimate_capture_time(captured->frame, now)});
     }
+    has_stream_damage_ = ingest_.has_stream_damage();
+    receiving_deadline_ = now + kMaxFrameInterval;
   }
 
   SteadyClock::time_point estimate_capture_time(const VideoFrame& frame, SteadyClock::time_point arrival_time) {
@@ -190,6 +197,7 @@ class RtspSource final : public VideoSource {
   std::string last_failure_;
 
   std::atomic<SteadyClock::time_point> receiving_deadline_;
+  std::atomic<bool> has_stream_damage_ = false;
 
   // Guarded by mutex_.
   mutable std::mutex mutex_;

@@ -67,6 +67,7 @@ class FaultInjector {
     is_silent_ |= fault_ == "go_silent" && is_middle_of_fault_frame;
     return is_silent_ || (fault_ == "drop_middle_fragment" && is_middle_of_fault_frame) ||
            (fault_ == "drop_last_fragment" && frame_index_ == kFaultFrameIndex && is_frame_end) ||
+           (fault_ == "join_late" && frame_index_ == 0 && packet_index_ < 4) ||
            (fault_ == "drop_frame" && frame_index_ == kFaultFrameIndex + 4);
   }
 

@@ -13,6 +13,7 @@ export const WIRE_CAUSES = [
   "slow_connection",
   "source_damaged",
   "gateway_failover",
+  "waiting_for_keyframe",
 ] as const;
 export type WireCause = (typeof WIRE_CAUSES)[number];
 

@@ -44,6 +44,11 @@ export const CAUSE_TEXTS: Record<Cause, { title: string; explanation: string }> 
     title: "Gateway failover",
     explanation: "A gateway has stopped answering. Video resumes through another one, if there is one.",
   },
+  waiting_for_keyframe: {
+    title: "Waiting for a keyframe",
+    explanation:
+      "The camera has just connected, and video starts at its next keyframe. If this lasts, set its keyframe interval to 1 or 2 s.",
+  },
   slow_computer: {
     title: "Computer too slow",
     explanation: "This computer does not decode the video in time. Watch fewer cameras.",

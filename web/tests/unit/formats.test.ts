@@ -28,7 +28,7 @@ it("drops malformed messages", () => {
     ...truncated,
     [...stall, 0],
     [2, ...stall.slice(1)],
-    [...stall.slice(0, -1), 7],
+    [...stall.slice(0, -1), 8],
     [1, 4, 0, 255, 255, 255, 255],
   ]) {
     assert.equal(parseMessage(encodeFrame(header)), null, `header [${header}]`);
