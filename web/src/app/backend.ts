@@ -1,4 +1,4 @@
-import { computed, signal } from "@preact/signals";
+import { batch, computed, signal } from "@preact/signals";
 import { createContext } from "preact";
 import { useContext } from "preact/hooks";
 import { getNowMs } from "../stream/clock";
@@ -31,7 +31,14 @@ export class Backend {
   readonly cameras = signal<Camera[] | null>(null);
   readonly camerasById = computed(() => new Map(this.cameras.value?.map((camera) => [camera.id, camera])));
   readonly sites = signal<ReadonlyMap<string, Site>>(new Map());
-  readonly relays = signal<ReadonlyMap<string, Relay>>(new Map());
+  private readonly camerasLoadTimeMs = signal(0);
+  private readonly relayReports = signal({ relays: [] as Relay[], loadTimeMs: 0 });
+  /** Their ages count from the same moment as those in `cameras`, although the two are polled separately. */
+  readonly relays = computed<ReadonlyMap<string, Relay>>(() => {
+    const { relays, loadTimeMs } = this.relayReports.value;
+    const offsetMs = this.camerasLoadTimeMs.value - loadTimeMs;
+    return indexByNode(relays.map((relay) => ({ ...relay, age_ms: Math.max(0, relay.age_ms + offsetMs) })));
+  });
   readonly status = signal<GatewayStatus | null>(null);
   /** The origin of the gateway in use, or of the last one. */
   readonly origin = signal(location.origin);
@@ -113,7 +120,8 @@ export class Backend {
 
   startPollingRelays(): () => void {
     return this.startPolling(RELAYS_INTERVAL_MS, async () => {
-      this.relays.value = indexByNode((await this.callApi<{ relays: Relay[] }>("relays")).relays);
+      const { relays } = await this.callApi<{ relays: Relay[] }>("relays");
+      this.relayReports.value = { relays, loadTimeMs: getNowMs() };
     });
   }
 
@@ -138,7 +146,10 @@ export class Backend {
 
   private async loadCameras(): Promise<void> {
     const { cameras } = await this.callApi<{ cameras: Camera[] }>("cameras");
-    this.cameras.value = cameras.sort((left, right) => nameCollator.compare(left.name, right.name));
+    batch(() => {
+      this.cameras.value = cameras.sort((left, right) => nameCollator.compare(left.name, right.name));
+      this.camerasLoadTimeMs.value = getNowMs();
+    });
   }
 
   private async loadStatus(): Promise<void> {

@@ -1,7 +1,7 @@
 import type { Camera, Relay } from "../app/api";
 
-/** A relay reports every 30 s. */
-const REPORT_TIMEOUT_MS = 35_000;
+/** A relay reports every 30 s, with one interval of up to 35 s after its boot, and within 5 s of a link's failure. */
+const REPORT_TIMEOUT_MS = 37_000;
 /** One report may be lost. */
 export const MAX_REPORT_AGE_MS = 2 * REPORT_TIMEOUT_MS;
 /** A report that arrived this soon after the camera's last picture may predate the failure. */
@@ -27,12 +27,10 @@ export function listRouteNodes(camera: Camera): string[] {
   return camera.gateway === null ? [] : [`camera:${camera.id}`, ...camera.route, `gateway:${camera.gateway}`];
 }
 
-function findReceptionRate(relays: ReadonlyMap<string, Relay>, from: string, to: string): number | null {
-  const findRate = (relay: string, neighbor: string): number | undefined =>
-    relays.get(relay)?.links.find((link) => link.neighbor === neighbor)?.reception_rate;
-  const reverseRate = findRate(to, from);
-  // The far end of a broken link is the only one that can report it.
-  return reverseRate === 0 ? 0 : (findRate(from, to) ?? reverseRate ?? null);
+/** A rate of 0 means that the link has failed. Recovery is not reported early, so a later picture overrides it. */
+function findReportedRate(report: Relay | undefined, neighbor: string | undefined, darkMs: number): number | undefined {
+  const rate = report?.links.find((link) => link.neighbor === neighbor)?.reception_rate;
+  return report && rate === 0 && report.age_ms > darkMs ? undefined : rate;
 }
 
 function findMaxIndex(values: (number | null)[]): number {
@@ -47,22 +45,33 @@ function locateBreak(hops: Hop[]): Diagnosis["finding"] {
   return isCertain ? { kind: "break", first: last - 1, last } : { kind: "suspected_break", first: 0, last };
 }
 
-/** Combines a camera's last known route with the relays' reports and the routes of the cameras that are live. */
+/**
+ * Combines a camera's last known route with the relays' reports and the routes of the cameras that are live. The ages
+ * in `camera` and `relays` must count from the same moment.
+ */
 export function diagnoseRoute(camera: Camera, cameras: Camera[], relays: ReadonlyMap<string, Relay>): Diagnosis {
   const nodes = listRouteNodes(camera);
   const darkMs = camera.last_picture_age_ms ?? Infinity;
   const workingRelays = new Set(cameras.flatMap((other) => (other.stall_cause ? [] : other.route)));
+  const findRate = (index: number, neighborIndex: number): number | undefined =>
+    findReportedRate(relays.get(nodes[index] ?? ""), nodes[neighborIndex], camera.stall_cause ? darkMs : -1);
+  const findReceptionRate = (index: number): number | null => {
+    const reverseRate = findRate(index + 1, index);
+    // The far end of a broken link is the only one that can report it.
+    return reverseRate === 0 ? 0 : (findRate(index, index + 1) ?? reverseRate ?? null);
+  };
   const findState = (node: string, index: number): Hop["state"] => {
     if (camera.stall_cause !== "no_route" || index === nodes.length - 1 || workingRelays.has(node)) return "up";
     if (index === 0) return "silent";
     const reportAgeMs = relays.get(node)?.age_ms ?? Infinity;
-    if (reportAgeMs < Math.min(darkMs - REPORT_TRANSIT_MS, MAX_REPORT_AGE_MS)) return "up";
+    const followsFailure = reportAgeMs < darkMs - REPORT_TRANSIT_MS || findRate(index, index - 1) === 0;
+    if (followsFailure && reportAgeMs < MAX_REPORT_AGE_MS) return "up";
     return (relays.has(node) ? reportAgeMs : darkMs) > REPORT_TIMEOUT_MS ? "silent" : "unknown";
   };
   const hops = nodes.map((node, index) => ({
     node,
     state: findState(node, index),
-    receptionRate: findReceptionRate(relays, node, nodes[index + 1] ?? ""),
+    receptionRate: findReceptionRate(index),
     utilization: relays.get(node)?.utilization ?? null,
   }));
 

@@ -69,10 +69,18 @@ function Picture(props: { camera: number; status: PictureStatus; screen: RefObje
   const { camera, status } = props;
   const backend = useBackend();
   const recentGap = status.state === "live" && status.recentGap;
+  const isUnlisted = backend.cameras.value !== null && !backend.camerasById.value.has(camera);
   return (
     <div class="picture" data-camera={camera} data-state={status.state}>
       <div class="screen" ref={props.screen} />
-      <StatusNotice status={status} />
+      {isUnlisted && status.state === "stalled" ? (
+        <Notice
+          title="Not in service"
+          detail="The gateway has no key for this camera. Saved footage stays available."
+        />
+      ) : (
+        <StatusNotice status={status} />
+      )}
       {recentGap && (
         <span class="recent-gap">
           {formatDuration(recentGap.durationMs)} gap: {CAUSE_TEXTS[recentGap.cause].title.toLowerCase()}

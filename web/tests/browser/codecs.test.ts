@@ -1,17 +1,40 @@
 import assert from "node:assert/strict";
 import { it } from "node:test";
+import { waitUntil } from "../support/cluster";
 import { Fixture, PixelLog } from "../support/fixture";
-import { H264_OPTIONS } from "../support/pattern";
+import { generatePatternVideo, generateResolutionChanges, H264_OPTIONS } from "../support/pattern";
 
-async function runWithVideo(encoderOptions: string, run: (fixture: Fixture) => Promise<unknown>) {
+type FixtureTest = (fixture: Fixture) => Promise<unknown>;
+
+async function runWithSource(source: Parameters<Fixture["start"]>, run: FixtureTest) {
   const fixture = new Fixture();
   try {
-    await fixture.start(encoderOptions, 10_000);
+    await fixture.start(...source);
     await run(fixture);
   } finally {
     await fixture.stop();
   }
 }
+
+const runWithVideo = (encoderOptions: string, run: FixtureTest) =>
+  runWithSource([(path) => generatePatternVideo(path, encoderOptions, 10_000)], run);
+
+// The level is constant, so the codec string does not change and one decoder must follow the parameter sets.
+it("follows a resolution change in live and recorded video", (test) =>
+  runWithSource([generateResolutionChanges, "pattern.h264"], async (fixture) => {
+    const page = await fixture.openConsole(test, "#/camera/1");
+    for (const state of ["live", "playing"]) {
+      const log = new PixelLog(page, 1);
+      await waitUntil(`every resolution has been ${state}`, async () => {
+        await log.collectSamples();
+        const widths = new Set(log.samples.filter((sample) => sample.state === state).map((sample) => sample.width));
+        return [320, 640, 256].every((width) => widths.has(width));
+      });
+      log.assertPicturesCorrect();
+      assert.ok(!log.samples.some((sample) => sample.notice === "Decoder error"));
+      await page.keyboard.press("ArrowLeft");
+    }
+  }));
 
 it("a source with B-frames", (suite) =>
   runWithVideo(`${H264_OPTIONS} -bf 3 -b_strategy 0`, async (fixture) => {

@@ -146,6 +146,11 @@ describe("workflows", () => {
     await page.waitForSelector("text=The route fails between Far Relay and Near Relay.");
   });
 
+  it("does not blame the route for a camera that the gateway has no key for", async (test) => {
+    const page = await fixture.openConsole(test, "#/wall?cameras=99");
+    await page.waitForSelector(`[data-camera="99"] .notice:has-text("Not in service")`);
+  });
+
   it("lets an operator pin a camera", async (test) => {
     const page = await fixture.openConsole(test, "#/camera/1");
     await page.getByRole("button", { name: "Pin" }).click();

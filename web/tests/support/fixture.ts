@@ -15,8 +15,8 @@ export class Fixture {
   readonly cluster = new Cluster();
   private browser?: Browser;
 
-  async start(encoderOptions?: string, durationMs?: number) {
-    generatePatternVideo(join(this.cluster.directory, "pattern.mp4"), encoderOptions, durationMs);
+  async start(generateVideo: (path: string) => void = generatePatternVideo, videoName = "pattern.mp4") {
+    generateVideo(join(this.cluster.directory, videoName));
     const scenarioPath = join(this.cluster.directory, "scenario.toml");
     writeFileSync(
       scenarioPath,
@@ -24,7 +24,7 @@ export class Fixture {
        warmup_s = 0
        topology = { layout = "file", sites_file = ${JSON.stringify(getSupportPath("sites.csv"))} }
        radio.loss = [0.02, 0.05]
-       video = { source = "pattern.mp4", bitrate_kbit_s = 100 }
+       video = { source = "${videoName}", bitrate_kbit_s = 100 }
        viewers.count = 0
        archive.quota_mib = 256`,
     );
@@ -78,6 +78,7 @@ interface Sample {
   state: string;
   notice?: string;
   cells: number[];
+  width: number;
   labelTimeMs: number;
   pixelTimeMs: number;
 }

@@ -14,6 +14,7 @@ function samplePictures(labelTimeMs) {
       state: picture.dataset.state,
       notice: picture.querySelector(".notice strong")?.textContent,
       cells: [...context.getImageData(0, 0, 16, 9).data.filter((_, index) => index % 4 === 1)],
+      width: source.videoWidth ?? source.width,
       labelTimeMs,
       pixelTimeMs: performance.now(),
     });

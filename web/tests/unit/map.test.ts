@@ -73,6 +73,15 @@ it("locates a break only as exactly as the evidence allows", () => {
   assert.equal(findFault({ gateway: null, route: [] }, []), null);
 });
 
+it("takes an early report of a failed link as evidence, unless a picture has crossed that link since", () => {
+  const links = makeLinks("relay:2", 0);
+  assert.equal(findFault({}, [{}, {}, { age_ms: 9500, links }]), "break relay:2 relay:3");
+  assert.equal(findFault({}, [{}, {}, { age_ms: 9500 }]), "suspected_break camera:0 gateway:0");
+  assert.equal(findFault({}, [{}, {}, { age_ms: 12_000, links }], ["relay:3"]), "suspected_break camera:0 relay:3");
+  const reports = [{ links }, { links: makeLinks("relay:3", 0.3) }];
+  assert.equal(findFault({ stall_cause: "radio_loss" }, reports), "weakest_link relay:2 relay:3");
+});
+
 it("names the weakest link for radio loss, and the busiest relay for congestion", () => {
   const reports = [{ links: makeLinks("relay:2", 0.9) }, { links: makeLinks("relay:3", 0.3) }, { utilization: 0.95 }];
   assert.equal(findFault({ stall_cause: "radio_loss" }, reports), "weakest_link relay:2 relay:3");
