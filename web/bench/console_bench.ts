@@ -123,8 +123,8 @@ try {
     [],
     [...allCameras, ...allCameras].map((camera) => [camera]),
   );
-  await measureFirstPicture("the last tile of a full wall", allCameras.slice(1), Array(16).fill([0]));
-  await measureFirstPicture("a full wall at once", [], Array(5).fill(allCameras));
+  await measureFirstPicture("the last tile of a full wall", allCameras.slice(1), Array(40).fill([0]));
+  await measureFirstPicture("a full wall at once", [], Array(10).fill(allCameras));
   await measureFullWall();
   await measureStallNotice();
   await measureMemory();

@@ -16,6 +16,13 @@ const MAX_BACKLOG_MS = 300;
 const MAX_QUEUED_FRAME_COUNT = 2000;
 /** A short gap stays on the tile for this long after its end. */
 const RECENT_GAP_DISPLAY_MS = 15_000;
+/** A tile is new for this long. Its cached GOP waits until the new tiles show their keyframes, or until then. */
+const FIRST_PICTURE_TIMEOUT_MS = 400;
+/** A decoder that outputs nothing for this long reorders frames, and needs more than the keyframe. */
+const KEYFRAME_OUTPUT_TIMEOUT_MS = 60;
+
+/** The open players of each page, which compete for its processors. */
+const playersByClient = new WeakMap<ViewerClient, Set<LivePlayer>>();
 
 interface Gap {
   cause: Cause;
@@ -33,10 +40,13 @@ export class LivePlayer {
   private readonly cursor: StreamCursor;
   private readonly decoder: Decoder;
   private readonly filter = new KeyframeFilter();
+  private readonly players: Set<LivePlayer>;
   private queue: Frame[] = [];
   private playoutDelayMs = 0;
   private admittedEndTimeMs: number | null = null;
   private hasLiveBlock = false;
+  private firstDecodeTimeMs: number | null = null;
+  private hasDecodedPicture = false;
   private isWaitingForKeyframe = false;
   private gap: Gap | null = null;
 
@@ -46,8 +56,10 @@ export class LivePlayer {
     private readonly surface: Surface,
     private readonly getNowMs: () => number,
   ) {
-    this.decoder = new Decoder(surface.offerPicture, this.feedDecoder);
+    this.decoder = new Decoder(this.handlePicture, this.feedDecoder);
     this.cursor = client.subscribe(camera, { isKeyframesOnly: false, isRecording: false }, this.handleBlock);
+    this.players = (playersByClient.get(client) ?? new Set<LivePlayer>()).add(this);
+    playersByClient.set(client, this.players);
   }
 
   /** Call once per animation frame. */
@@ -61,6 +73,7 @@ export class LivePlayer {
   }
 
   close(): void {
+    this.players.delete(this);
     this.client.unsubscribe(this.cursor);
     this.decoder.close();
     this.surface.close();
@@ -105,10 +118,27 @@ export class LivePlayer {
   private readonly feedDecoder = (): void => {
     const playoutTimeMs = this.getNowMs() - this.playoutDelayMs;
     for (let frame; (frame = this.queue[0]) && frame.decodeTimeMs <= playoutTimeMs && !this.decoder.isBusy;) {
+      if (this.mustWaitForFirstPictures()) return;
       this.queue.shift();
+      this.firstDecodeTimeMs ??= this.getNowMs();
       this.decoder.decodeFrame(frame);
     }
   };
+
+  private readonly handlePicture = (picture: VideoFrame): void => {
+    this.hasDecodedPicture = true;
+    this.surface.offerPicture(picture);
+  };
+
+  private mustWaitForFirstPictures(): boolean {
+    const nowMs = this.getNowMs();
+    const isNew = ({ cursor }: LivePlayer): boolean => nowMs - cursor.subscribeTimeMs < FIRST_PICTURE_TIMEOUT_MS;
+    if (!isNew(this) || this.firstDecodeTimeMs === null) return false;
+    if (!this.hasDecodedPicture && nowMs - this.firstDecodeTimeMs >= KEYFRAME_OUTPUT_TIMEOUT_MS) return false;
+    return [...this.players].some(
+      (player) => isNew(player) && player.surface.pictureTimeMs === null && !player.cursor.stallCause,
+    );
+  }
 
   private getStatus(stallCause: Cause | null): PictureStatus {
     const { gap, decoder } = this;

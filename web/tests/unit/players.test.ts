@@ -64,6 +64,24 @@ describe("LivePlayer", () => {
     assert.equal(describeStatus(), "live");
   });
 
+  it("decodes only its keyframe while another new tile has no picture, for at most 400 ms", () => {
+    const { network, surface, runUntil } = startPlayer(500);
+    for (const index of [0, 1]) network.socket.sendBlock(index, { minAgeMs: 10 });
+    assert.deepEqual(surface.pictureTimes, [0, 100, 200, 300]);
+
+    const { client, getNowMs } = network;
+    const newSurface = new FakeSurface();
+    new LivePlayer(client, 8, new FakeSurface(), getNowMs);
+    const newPlayer = new LivePlayer(client, 7, newSurface, getNowMs);
+    for (const index of [0, 1]) network.socket.sendBlock(index, { minAgeMs: 10 });
+    runUntil(850);
+    newPlayer.renderFrame();
+    assert.deepEqual(newSurface.pictureTimes, [0]);
+    runUntil(900);
+    newPlayer.renderFrame();
+    assert.deepEqual(newSurface.pictureTimes, [0, 100, 200, 300]);
+  });
+
   it("waits for a keyframe when it joins in the middle of a GOP", () => {
     const { surface, playBlocks, describeStatus } = startPlayer();
     playBlocks([1, 2]);
