@@ -35,6 +35,23 @@ keyframes. Holding back a tile's other frames until its first picture was presen
 and 515 ms without, and 482, 511 and 564 ms with it, alternating. It was not kept. The four cores were saturated in those
 runs; with more idle cores the median was 201 ms.
 
+The gateway sent the cached GOPs in subscription order, so the sixteenth keyframe came after fifteen whole GOPs. Loopback
+hides that, but on a 50 Mbit/s link it is up to 1.1 s. A subscription's first keyframe now overtakes the queue, and in virtual
+time all 16 arrive within 300 ms on that link (`GetsEveryFirstPictureOfAWallBeforeTheRestOfTheGops`).
+
+The hold-back was then tried again, across tiles: for its first 400 ms, a tile decodes only its keyframe while any new
+tile has no picture. Alternating in one page, 16 times each, at a load average of 90 (median and maximum, ms):
+
+| | Without | With |
+| --- | --- | --- |
+| The tile that fills the wall | 401, 1,057 | 244, 722 |
+| The last of 16 opened at once | 494, 774 | 469, 1,311 |
+
+It is kept for the first row, which a second run of six confirmed (751 to 397 ms). A trace of 16 first pictures shows 0.6 s
+of CPU time: 0.15 s decoding, 0.11 to 0.18 s on the main thread, and 0.18 s in two compositor threads. On a saturated
+host no order of that work meets 300 ms. The benchmark's "95th percentile" of 16 samples was their maximum, and
+its first sample falls into the other tiles' catch-up; it now takes 40.
+
 ## The overview
 
 Every keyframe of 400 cameras is about 150 Mbit/s and 200 decodes a second (arithmetic, at 90 kB and a 2 s GOP). The
@@ -58,7 +75,13 @@ One canvas draws the mesh, and Leaflet supplies only the projection, gestures an
 links, a repaint takes about 60 ms of CPU time and the idle map 0.08 cores. Leaflet's own vector layers were not tried.
 
 Telemetry every 30 s located a broken route only after 35 s of silence. Relays now report a failed link within 5 s, and
-any relay on a live camera's route counts as working at once.
+any relay on a live camera's route counts as working at once. The early report was at first discarded, because it arrives
+too soon after the last picture to prove by its time that the relay outlived the failure; its rate of 0 proves that. A relay
+notices a failed link only by sending on it. In a trial where the next relay reported no such link, locating the break took 29 s.
+
+Real clusters of 400 cameras, and of 2,000 relays, showed what the mock had not. By their areas, the sites' hit targets would take a
+fifth of the clicks meant for a spot on the whole valley. Hundreds of sight lines hid the map. A failed link that had
+recovered stayed at 0% on a live route until the next report.
 
 ## Old pictures
 

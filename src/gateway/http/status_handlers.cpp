@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <cmath>
+
 #include "gateway/http/handlers.h"
 #include "gateway/http/utc_text.h"
 
@@ -38,16 +40,19 @@ Json describe_camera(const DirectoryIndex& directory, const CameraSnapshot& came
           {"pinned", camera.is_pinned}};
 }
 
+// Telemetry has 8 bits of precision. All 17 digits would make the list of relays a third larger.
+double round_ratio(double ratio) { return std::round(ratio * 1000) / 1000; }
+
 Json describe_link(const LinkTelemetry& link) {
   return {{"neighbor", to_string(link.neighbor)},
-          {"reception_rate", link.reception_rate},
-          {"traffic_share", link.traffic_share}};
+          {"reception_rate", round_ratio(link.reception_rate)},
+          {"traffic_share", round_ratio(link.traffic_share)}};
 }
 
 Json describe_relay(const RelaySnapshot& relay) {
   return {{"node", to_string(relay.telemetry.relay)},
           {"age_ms", to_milliseconds(relay.age)},
-          {"utilization", relay.telemetry.utilization},
+          {"utilization", round_ratio(relay.telemetry.utilization)},
           {"queue_delay_ms", relay.telemetry.queue_delay_ms},
           {"links", convert_range(relay.telemetry.links, describe_link)}};
 }

@@ -3,8 +3,10 @@ import { type GeoPoint, getPosition } from "./geometry";
 import { MapPainter, type Scene } from "./map_painter";
 
 /** A click selects a site within this distance, and otherwise a spot. Relays are dense, so theirs is smaller. */
-const CAMERA_HIT_RADIUS_PX = 10;
+const CAMERA_HIT_RADIUS_PX = 7;
 const RELAY_HIT_RADIUS_PX = 4;
+/** With more sites in view, relays would take too many of the clicks that are meant for a spot. */
+const MAX_SITE_COUNT_FOR_RELAY_HITS = 400;
 const MAX_ZOOM = 17;
 
 /** The optional tiles/metadata.json, with the keys of MBTiles metadata. */
@@ -82,9 +84,12 @@ export class MeshMap {
   private findTarget({ containerPoint, latlng }: leaflet.LeafletMouseEvent): MapTarget {
     let target: MapTarget = { spot: latlng.wrap() };
     let bestRatio = 1;
-    for (const site of this.scene?.sites.values() ?? []) {
+    const bounds = this.map.getBounds();
+    const sites = [...(this.scene?.sites.values() ?? [])].filter((site) => bounds.contains(getPosition(site)));
+    const relayRadiusPx = sites.length > MAX_SITE_COUNT_FOR_RELAY_HITS ? 0 : RELAY_HIT_RADIUS_PX;
+    for (const site of sites) {
       const distancePx = this.map.latLngToContainerPoint(getPosition(site)).distanceTo(containerPoint);
-      const ratio = distancePx / (site.node.startsWith("relay:") ? RELAY_HIT_RADIUS_PX : CAMERA_HIT_RADIUS_PX);
+      const ratio = distancePx / (site.node.startsWith("relay:") ? relayRadiusPx : CAMERA_HIT_RADIUS_PX);
       if (ratio < bestRatio) [target, bestRatio] = [{ node: site.node }, ratio];
     }
     return target;

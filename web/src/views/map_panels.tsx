@@ -57,10 +57,12 @@ export function SpotForm({ spot }: { spot?: GeoPoint }): JSX.Element {
 
 export function SpotPanel({ sightings }: { sightings: Sighting[] }): JSX.Element {
   const nearest = sightings.slice(0, MAX_WALL_SIZE).map((sighting) => sighting.camera);
+  const isUncertain = sightings.some((sighting) => sighting.isDirectionUnknown);
+  const [subject, verb] = sightings.length === 1 ? ["camera", "faces"] : ["cameras", "face"];
   return (
     <>
       <h2>
-        {sightings.length} {sightings.length === 1 ? "camera faces" : "cameras face"} this spot
+        {sightings.length} {subject} {isUncertain ? "may face" : verb} this spot
       </h2>
       <div class="actions">
         <button

@@ -5,6 +5,7 @@ import { requestJson } from "../app/api";
 import { useBackend } from "../app/backend";
 import { useLatest, useShortcuts } from "../app/hooks";
 import { navigateTo } from "../app/navigation";
+import { MAX_WALL_SIZE } from "../app/route";
 import { diagnoseRoute } from "../map/diagnosis";
 import { findSightings, type GeoPoint, getPosition, parseCameraNode } from "../map/geometry";
 import { COLORS, type Layers, LINK_THRESHOLDS, LOAD_THRESHOLDS, type Scene } from "../map/map_painter";
@@ -28,7 +29,7 @@ export function MapView({ node, spot }: { node?: string; spot?: GeoPoint }): JSX
   const scene: Scene = {
     ...{ sites, cameras, relays, spot, selectedNode: node, layers: layers.value, rangeKm: rangeKm.value },
     diagnosis: camera && diagnoseRoute(camera, [...cameras.values()], relays),
-    sightingNodes: sightings.map((sighting) => `camera:${sighting.camera}`),
+    sightingNodes: sightings.slice(0, MAX_WALL_SIZE).map((sighting) => `camera:${sighting.camera}`),
   };
   return (
     <main class="split">

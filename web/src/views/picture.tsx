@@ -69,6 +69,7 @@ function Picture(props: { camera: number; status: PictureStatus; screen: RefObje
   const { camera, status } = props;
   const backend = useBackend();
   const recentGap = status.state === "live" && status.recentGap;
+  const name = backend.getCameraName(camera);
   const isUnlisted = backend.cameras.value !== null && !backend.camerasById.value.has(camera);
   return (
     <div class="picture" data-camera={camera} data-state={status.state}>
@@ -87,7 +88,9 @@ function Picture(props: { camera: number; status: PictureStatus; screen: RefObje
         </span>
       )}
       <div class="caption">
-        <span class="name">{backend.getCameraName(camera)}</span>
+        <span class="name" title={name}>
+          {name}
+        </span>
         {backend.camerasById.value.get(camera)?.pinned && <span class="tag">Pinned</span>}
         <span class="state">{STATE_LABELS[status.state]}</span>
         {status.ageMs !== null && (
