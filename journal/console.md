@@ -77,7 +77,8 @@ links, a repaint takes about 60 ms of CPU time and the idle map 0.08 cores. Leaf
 Telemetry every 30 s located a broken route only after 35 s of silence. Relays now report a failed link within 5 s, and
 any relay on a live camera's route counts as working at once. The early report was at first discarded, because it arrives
 too soon after the last picture to prove by its time that the relay outlived the failure; its rate of 0 proves that. A relay
-notices a failed link only by sending on it. In a trial where the next relay reported no such link, locating the break took 29 s.
+notices a failed link only by sending on it. In two trials that killed or paused the upstream relay, locating the break still took
+about 30 s. The fix would be a probe from a relay whose upstream neighbor stops sending; it was not built.
 
 Real clusters of 400 cameras, and of 2,000 relays, showed what the mock had not. By their areas, the sites' hit targets would take a
 fifth of the clicks meant for a spot on the whole valley. Hundreds of sight lines hid the map. A failed link that had
