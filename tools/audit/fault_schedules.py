@@ -42,8 +42,6 @@ class FaultDrawer:
             event["snapshot_at_s"] = round(self.generator.uniform(0, start_s - 0.5), 2)
         elif action == "clock_step":
             event["offset_s"] = self.generator.choice([-1, 1]) * self.generator.choice([3, 3600, 3e8])
-        elif action == "throttle":
-            event["factor"] = round(self.generator.uniform(0.2, 0.5), 2)
         return event
 
     def draw_mesh_events(self) -> list[Event]:
@@ -63,7 +61,10 @@ class FaultDrawer:
         return [self.draw_event(actions, targets) for count, actions, targets in groups for _ in range(count)]
 
     def draw_overload_events(self) -> list[Event]:
-        return [self.draw_event("throttle", ["all_relays", "all_relays", "random_cameras:6"]) for _ in range(7)]
+        # One throttle per node. Stacked ones leave a radio too slow to carry a keyframe within 2 s.
+        return [{"at_s": round(self.generator.uniform(1, self.duration_s - 15), 2), "duration_s": 15,
+                 "action": "throttle", "target": target, "factor": round(self.generator.uniform(0.35, 0.5), 2)}
+                for target in ("all_relays", "random_cameras:6")]
 
 
 def format_scenario(profile: str, seed: int, duration_s: float, source_url: str) -> str:

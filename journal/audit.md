@@ -1,0 +1,77 @@
+# Auditing the promises from outside
+
+## Problem
+
+`ridgeline check` believes the history, and the nodes write the history. A camera node that stamps a late frame as fresh,
+or a remuxer that drops a frame, passes it. The audit (`tools/audit`) was written from the documents, apart from the
+product, and shares no code with it.
+
+## Ground truth
+
+| option | result |
+| --- | --- |
+| A looped media file | Rejected. Every camera sends the same frames, so swapped cameras and a repeated loop are invisible, and the capture time is still the node's own. |
+| An RTSP server in the audit, with a session and frame number in each frame's SEI | Chosen. It gives bytes, order across reboots, and a capture time on the client's own clock. |
+
+The history supplies only fault times, radio reachability, and which blocks were shed or confirmed as saved.
+
+## Promises and checks
+
+| promise | source | finding |
+| --- | --- | --- |
+| Blocks and frames are bit-exact, from the right camera, on every output | promise 1 | `corrupt` |
+| A block ID always means the same bytes | archive.md | `mutable_block` |
+| Frames lost at ingest skip an ID; a stall is announced within 3 s | promise 1 | `unreported_missing`, `unreported_stall` |
+| IDs follow capture order across reboots, wipes, rollbacks and clock steps; the cursor holds across failover | promise 2 | `out_of_order` |
+| The age bound is an upper bound; `live.ts` and `watch` are at most 2 s old | promise 2, api.md | `late` |
+| Video outputs start and resume at a keyframe | api.md | `undecodable` |
+| A complete page, export, timeline or `no_footage` omits no block that was saved before the request, during faults too | promise 3 | `saved_omitted` |
+| An outage leaves no hole, unless the camera node itself failed | radio-protocol.md | `footage_lost`, `slow_backfill` |
+| Footage has the right UTC; a snapshot states its age | api.md | `wrong_date`, `stale_snapshot` |
+| 99% decode without retransmission | promise 4 | `undecoded` |
+| No gap over 5 s | promise 5 | `slow_reroute` |
+
+Not covered: `held_back`, power loss and disk errors (only `simulate` has them), retention, authentication, the console.
+
+Ten falsifications of a real record, such as a changed frame, a deleted saved block and an emptied timeline, were each
+found by the audit's checker.
+
+## Results
+
+RESULTS
+
+The same schedules were also simulated, about 60 times, because a simulated failure is free of the host's noise.
+
+| finding | evidence | state |
+| --- | --- | --- |
+| After relays fail, cameras keep sending into a bottleneck that drops part of every block | `slow_reroute` in 4 of 8 simulated seeds with relay faults, and 27 s in `up` with 1.45 Mbit/s radios. The send limit is absolute, so a 0.5 Mbit/s camera sheds only from a price of 34. | Those seeds pass since "Resend what a failed relay held". It remains in 2 of 16 new `overload` seeds (963, 966), and in 1 of 2 `mesh` seeds with a 20 ms hop delay. A third of the send limit makes those three pass, but only by calling the video shed: their gaps stay as long. Not adopted. |
+| Without link retries, a chain collapses when the hop delay is long | 24 cameras of 0.5 Mbit/s on 100 Mbit/s radios: on time 1.0 at 10 ms, 0.19 at 20 ms. First seen in `up` on a starved host, where the send ratio rose from 2.5 to 4.7 and nothing was shed. | Open. The first guess, that waiting for the window does not raise the price, was wrong. |
+| `ridgeline check` accepted one `missing` range of all block numbers as an excuse for every later gap | 1 of 20 doctored histories | Fixed: a range covers only blocks that were captured by then. |
+| After a stall of the IP camera, the burst of old frames becomes blocks of one frame, which overtake each other | A block's timeout counts from its backdated capture time. | Left: the gap is reported, and the blocks are saved. |
+
+The emulator was read line by line against the model in testbed.md, and no deviation was found. The model itself passes
+5% of the frames in a fade independently, and the mesh relies on that when it sends up to 40 copies of an ack. A real fade
+may pass none.
+
+## Mistakes in the audit itself
+
+- `load_factor = 0.3` gave 1.45 Mbit/s radios on this small map, and at most 56% of the video arrived without any
+  fault. Single relays saturate long before the gateways' links do. The profiles use 0.12.
+- Seven overlapping throttles left radios at 0.2 Mbit/s, where one keyframe takes 2 s per hop. No protocol can keep
+  promise 5 there, so it now states that condition, and each node is throttled once, to 35 to 50%.
+- On a host at a load of 200, the audit's own process stalled for up to 2.4 s, which looked like late video and wrong
+  dates. It now records its stalls. A starved host can still cause `slow_backfill` and `slow_reroute`; the audit warns of
+  that, and fails all the same.
+- The first gap check excused any gap near the cause `congestion`, and reported 0.08 s for a run that lost 3% of its
+  video. It now subtracts only the video that was shed.
+
+## Three replaced tests
+
+| test | verdict |
+| --- | --- |
+| Promise 4 | Stricter: 26 to 30% loss instead of over 20%, twice as long, and no camera can be exempt. The four old cases still hold the promise, as do 11 runs with new seeds. |
+| Realized link loss | Weaker. Ack copies raise the realized loss, so the remaining lower bound tolerates a softer emulator than before, and the two-sided test has no long fades. |
+| Weather | Weaker. One link at the 0.95 cap does not show the amount that weather adds. |
+
+`Faults.AMapLosesItsMeanLossPlusThatOfTheWeather` restores both, within 0.02 instead of 0.08, with probes and the default
+fades. It fails if weather adds 80% of its `extra_loss`.
