@@ -50,7 +50,8 @@ was shared, at a load of 55 to 250. The last whole audit (seed 20271, 5 min 27 s
 
 Earlier runs did fail. `overload` seed 981 had a gap of 5.6 s, on which the audit and `ridgeline check` agreed. Seed 941,
 with stacked throttles, missed the 120 s backfill timeout: one camera backfilled steadily, but at about a quarter of real
-time. Seven runs at a host load of about 200 had findings about time; those that were traced came from stalls of the host.
+time. Seven runs at a host load of about 200 had findings about time. Two led to the defects below, and the
+others that were traced came from stalls of the host.
 
 The same schedules were also simulated (synthetic source, 15 frames a second, `duration_s = 55`), because a simulated
 failure is free of the host's noise.
