@@ -44,6 +44,9 @@ They were not measured one at a time. One change at a time from that point:
 Every slower or weaker setting gains a little in the steady state and loses in a sudden overload. With shedding off, the
 same map carried a load of 0.84 without losing a block. Headers, acks and one repair symbol leave about 0.89.
 
+Over 24 s, the 126 unwatched cameras that shed got 0.41 to 1.48 Mbit/s, with a Jain index of 0.93. The quarter with the
+longest delay got 15% less than the quarter with the shortest, since a route's price includes every hop's.
+
 ## Sudden overload
 
 Dropping 5% of the packets spoils about 40% of the blocks, yet raised the price by under 1 per second. At a pass of three

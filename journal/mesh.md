@@ -93,6 +93,12 @@ out. Instead a block that decodes overdue lengthens the next ones: over 32 seeds
 without that and 0.1 with it, for 60 ms of p99. A 300 ms queue advantage for essential keyframes had made them overtake the
 block before; it is now 50 ms.
 
+## Larger bursts from the camera
+
+To save relays' wake-ups, a camera held a block's early frames until it had 12 or 24 symbols. Polls per forwarded frame
+fell only from 0.95 to 0.90 and 0.88, for 8 ms of p99. A radio sends five frames per millisecond, so a burst spreads over
+several ticks anyway, and retries split it further. It was not kept.
+
 ## Two defects that only slow links showed
 
 - A link whose round trip exceeded the initial 20 ms timeout probed before every ack, so every sample was ambiguous and the
