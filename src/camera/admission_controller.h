@@ -25,15 +25,23 @@ class AdmissionController {
 
   // Called when a block opens. Returns the block's priority, or nothing if it is shed.
   std::optional<Priority> admit(MonotonicTime now, const Request& request);
+  // Relays are dropping this camera's packets. The price can take many seconds to reach a low-rate or watched camera's
+  // limit, so the camera also caps its own rate, starting from the `offered_bytes_per_second` of its whole video.
+  void record_drops(MonotonicTime now, double offered_bytes_per_second);
   // The rest of the GOP is shed. If the last block was admitted nevertheless, it must end with its keyframe.
   [[nodiscard]] bool is_shedding() const { return is_shedding_; }
 
  private:
+  [[nodiscard]] double get_cap(MonotonicTime now) const;
   bool is_within_budget(MonotonicTime now, const Request& request);
   bool take_essential_keyframe(MonotonicTime now, Duration gop_duration);
 
   Random random_;
   bool is_shedding_ = false;
+  // Both in bytes per second. The cap is as of cap_time_, and grows from then.
+  double price_limit_ = 0;
+  std::optional<double> cap_;
+  MonotonicTime cap_time_ = kDistantPast;
   double gop_bytes_ = 0;
   MonotonicTime keyframe_time_ = kDistantPast;
   std::optional<MonotonicTime> essential_keyframe_time_;

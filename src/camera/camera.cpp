@@ -63,6 +63,7 @@ class Camera final : public Node {
     utc_anchor_.add_sample(now, feedback->gateway_utc);
     if (feedback->granted_epoch != 0 && (next_block_.epoch == 0 || feedback->has_clock_bound))
       adopt_epoch(feedback->granted_epoch);
+    if (feedback->has_drops) admission_.record_drops(now, bytes_per_second_ * plan_.send_ratio);
     for (const ReceptionReport& report : feedback->reports) redundancy_.handle_report(report);
     for (const SavedRange& range : feedback->saved_ranges) {
       if (spool_.remove_saved(range)) backfill_.record_saved(now);

@@ -16,12 +16,11 @@ constexpr double kProportionalQueueSeconds = 0.4;
 constexpr double kTargetLoad = 0.95;
 constexpr double kGainPerSecond = 3;
 constexpr double kIntegralQueueSeconds = 2;
-// Applies to the square root, because dropping a few percent of the packets already spoils many blocks.
-constexpr double kDroppedLoadWeight = 5;
+constexpr double kDroppedLoadWeight = 2;
 constexpr double kMaxOfferedLoad = 4;
 constexpr double kMaxIntegral = 80;
 // Below kUnwindLoad the integral falls in proportion to its size, so that shedding ends soon after an overload does.
-constexpr double kUnwindLoad = 0.55;
+constexpr double kUnwindLoad = 0.45;
 constexpr double kUnwindGain = 5;
 
 }  // namespace
@@ -36,8 +35,8 @@ void CongestionPrice::update(MonotonicTime now, Duration queue_delay) {
   dropped_load_ += smoothing * (take_share(dropped_time_) - dropped_load_);
   queue_delay_s_ += smoothing * (to_seconds(queue_delay) - queue_delay_s_);
 
-  const double offered_load = std::min(kMaxOfferedLoad, utilization_ + queue_delay_s_ / kIntegralQueueSeconds +
-                                                            kDroppedLoadWeight * std::sqrt(dropped_load_));
+  const double offered_load = std::min(
+      kMaxOfferedLoad, utilization_ + queue_delay_s_ / kIntegralQueueSeconds + kDroppedLoadWeight * dropped_load_);
   const double gain = kGainPerSecond * (1 + kUnwindGain * integral_ * std::max(0.0, kUnwindLoad - offered_load));
   integral_ = std::clamp(integral_ + gain * (offered_load - kTargetLoad) * elapsed_s, 0.0, kMaxIntegral);
 }

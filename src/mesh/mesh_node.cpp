@@ -14,9 +14,6 @@ constexpr Duration kNeighborTimeout = 120s;
 constexpr std::size_t kMaxFeedbackPackets = 1024;
 constexpr Duration kRescoreInterval = 200ms;
 constexpr Duration kSequenceRequestInterval = 200ms;
-// Until the price shows a sustained overload, a long queue probably follows a fade or a failure, and will drain.
-constexpr double kSustainedOverloadPrice = 10;
-constexpr Duration kTransientQueueTolerance = 120ms;
 // Added to the advertised queue delay, with the time so far, while packets cannot leave or the gateway link is silent.
 constexpr Duration kBlockedPenalty = 20ms;
 
@@ -135,8 +132,7 @@ void MeshNode::send_packet(MonotonicTime now, PacketHeader header, ByteView payl
 }
 
 void MeshNode::forward_packet(MonotonicTime now, PacketPointer packet) {
-  const Duration tolerance = price_.get_price() < kSustainedOverloadPrice ? kTransientQueueTolerance : 0ms;
-  if (!queue_.empty() && get_queue_delay() - tolerance > PacketQueue::get_max_delay(*packet)) {
+  if (!queue_.empty() && drop_policy_.must_drop(now, packet->header, get_queue_delay())) {
     ++counters_.dropped_queue;
     last_drop_time_ = now;
     price_.add_dropped_time(compute_airtime(packet->get_airtime_bytes()));

@@ -3,6 +3,7 @@
 #include "core/node.h"
 #include "mesh/beacon_scheduler.h"
 #include "mesh/congestion_price.h"
+#include "mesh/drop_policy.h"
 #include "mesh/duplicate_filter.h"
 #include "mesh/next_hop_selector.h"
 #include "mesh/packet_queue.h"
@@ -103,6 +104,7 @@ class MeshNode : public Node {
   CongestionPrice price_;
   BeaconScheduler beacon_scheduler_;
   PacketQueue queue_;
+  DropPolicy drop_policy_;
   std::vector<PacketPointer> feedback_packets_;
   std::vector<PacketPointer> unacked_;
   std::uint8_t beacon_sequence_ = 0;

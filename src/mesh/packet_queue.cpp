@@ -7,18 +7,20 @@ namespace {
 
 constexpr int kInverseSourceShare = 4;
 constexpr Duration kMaxSharePenalty = 1s;
-// Less than a block's duration, or an essential keyframe would overtake the block before it.
+// Each is less than a block's duration, or an essential keyframe would overtake the block before it. Blocks are longer
+// where queues are.
 constexpr Duration kPriorityAdvantage = 50ms;
-// By Priority.
-constexpr std::array<Duration, 3> kMaxQueueDelays{200ms, 300ms, Duration::max()};
+constexpr Duration kCongestedEssentialAdvantage = 300ms;
+constexpr Duration kCongestedDelay = 100ms;
 // Longer than any live packet's time to due, so that backfill takes only spare airtime.
 constexpr Duration kBackfillPenalty = 3s;
 
 }  // namespace
 
-Duration PacketQueue::get_max_delay(const Packet& packet) {
-  if (packet.header.kind > PacketKind::kBackfill) return Duration::max();
-  return kMaxQueueDelays[static_cast<std::size_t>(packet.header.priority)];
+Duration PacketQueue::get_advantage(Priority priority, DataRate radio_rate) const {
+  if (priority == Priority::kNormal) return 0ms;
+  const bool is_congested = compute_transmission_time(airtime_bytes_, radio_rate) > kCongestedDelay;
+  return priority == Priority::kEssential && is_congested ? kCongestedEssentialAdvantage : kPriorityAdvantage;
 }
 
 MonotonicTime PacketQueue::compute_rank(MonotonicTime now, const Packet& packet, DataRate radio_rate) {
@@ -27,7 +29,7 @@ MonotonicTime PacketQueue::compute_rank(MonotonicTime now, const Packet& packet,
 
   MonotonicTime& virtual_clock = virtual_clocks_[packet.header.endpoint.index % virtual_clocks_.size()];
   virtual_clock = std::clamp(virtual_clock, now, now + kMaxSharePenalty);
-  const MonotonicTime rank = packet.due_time - (packet.header.priority == Priority::kNormal ? 0ms : kPriorityAdvantage);
+  const MonotonicTime rank = packet.due_time - get_advantage(packet.header.priority, radio_rate);
   // A retry is older than the source's queued packets, and was charged on arrival.
   if (packet.transmission_count > 0) return rank;
   virtual_clock += std::chrono::duration_cast<Duration>(

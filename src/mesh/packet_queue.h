@@ -16,10 +16,6 @@ class PacketQueue {
   // Holds a 2 MB frame at the camera, or about 0.8 s at 60 Mbit/s.
   static constexpr std::size_t kCapacity = 4096;
 
-  // The longest queue that an arriving packet may join. The limits keep the queue short for the video that matters
-  // most.
-  [[nodiscard]] static Duration get_max_delay(const Packet& packet);
-
   // Returns false if the queue was full, in which case the lowest-ranked packet has been dropped.
   bool push(MonotonicTime now, PacketPointer packet, DataRate radio_rate);
 
@@ -40,6 +36,7 @@ class PacketQueue {
   // Sorted by rank, and then by arrival. Most packets join at or near one end.
   using Subqueue = boost::container::devector<Entry>;
 
+  [[nodiscard]] Duration get_advantage(Priority priority, DataRate radio_rate) const;
   MonotonicTime compute_rank(MonotonicTime now, const Packet& packet, DataRate radio_rate);
   PacketPointer extract(Subqueue& subqueue, Subqueue::iterator position);
 

@@ -105,7 +105,7 @@ Bytes encode_feedback(const FeedbackMessage& feedback) {
   RIDGELINE_CHECK(feedback.reports.size() <= kMaxReceptionReports && feedback.saved_ranges.size() <= kMaxSavedRanges);
   Bytes plaintext;
   ByteWriter writer(plaintext);
-  writer.write(pack_flags(feedback.is_watched, feedback.has_clock_bound));
+  writer.write(pack_flags(feedback.is_watched, feedback.has_clock_bound, feedback.has_drops));
   writer.write(feedback.status_counter);
   writer.write(feedback.granted_epoch);
   writer.write_time(feedback.gateway_time);
@@ -133,7 +133,8 @@ std::optional<FeedbackMessage> decode_feedback(ByteView plaintext) {
                            .gateway_time = reader.read_time<MonotonicTime>(),
                            .gateway_utc = reader.read_time<UtcTime>(),
                            .is_watched = test_flag(flags, 0),
-                           .has_clock_bound = test_flag(flags, 1)};
+                           .has_clock_bound = test_flag(flags, 1),
+                           .has_drops = test_flag(flags, 2)};
   const auto counts = reader.read<std::uint8_t>();
   reader.require((counts & 15U) <= kMaxReceptionReports && counts >> 4U <= int{kMaxSavedRanges});
   feedback.reports.resize(counts & 15);

@@ -46,6 +46,25 @@ TEST(AdmissionControllerTest, AdmitsOneKeyframeEveryFiveSecondsAtAnyPrice) {
   EXPECT_EQ(count_admitted_blocks(1000, false), kGopCount / 5);
 }
 
+// Reports drops to a 100 kB/s camera at `drop_price`, and returns whether it then admits a whole GOP at `price`.
+bool is_gop_admitted_after_drops(double drop_price, double price) {
+  AdmissionController controller(1);
+  MonotonicTime now{100s};
+  controller.admit(now, {.is_keyframe = true, .price = drop_price});
+  controller.record_drops(now, 100'000);
+  bool is_admitted = true;
+  for (int index = 0; index < 10; ++index) {
+    is_admitted = controller.admit(now + 1s + index * 100ms, {index == 0, false, price, 10'000, 1s}).has_value();
+  }
+  return is_admitted;
+}
+
+TEST(AdmissionControllerTest, DropsCapACameraOnlyWhileThePriceIsHighButFarFromItsLimit) {
+  EXPECT_FALSE(is_gop_admitted_after_drops(12, 12));
+  EXPECT_TRUE(is_gop_admitted_after_drops(12, 2));
+  EXPECT_TRUE(is_gop_admitted_after_drops(25, 25));
+}
+
 TEST(AdmissionControllerTest, ShedsWhatTheCamerasOwnRadioCannotSendInTime) {
   AdmissionController controller(1);
   const MonotonicTime now{100s};

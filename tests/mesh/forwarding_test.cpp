@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "mesh/congestion_price.h"
+#include "mesh/drop_policy.h"
 #include "mesh/duplicate_filter.h"
 #include "mesh/link_sender.h"
 #include "mesh/packet_queue.h"
@@ -52,13 +53,17 @@ TEST(PacketQueueTest, FullQueueDropsFromTheSourceThatExceedsItsShare) {
   EXPECT_EQ(queue.pop(0), other);
 }
 
-TEST(PacketQueueTest, LimitsTheDelayByPriority) {
-  const auto get_max_delay = [](PacketHeader header) {
-    return PacketQueue::get_max_delay(*make_packet(std::move(header), 100ms));
-  };
-  EXPECT_LT(get_max_delay({}), get_max_delay({.priority = Priority::kWatched}));
-  EXPECT_EQ(get_max_delay({.priority = Priority::kEssential}), Duration::max());
-  EXPECT_EQ(get_max_delay({.kind = PacketKind::kStatus}), Duration::max());
+TEST(DropPolicyTest, ToleratesALongQueueBrieflyAndThenDropsByPriority) {
+  DropPolicy policy;
+  EXPECT_FALSE(policy.must_drop(kNow, {}, 250ms));
+  EXPECT_TRUE(policy.must_drop(kNow + 300ms, {}, 400ms));
+  const MonotonicTime now = kNow + 600ms;
+  EXPECT_TRUE(policy.must_drop(now, {}, 250ms));
+  EXPECT_FALSE(policy.must_drop(now, {.priority = Priority::kWatched}, 250ms));
+  EXPECT_TRUE(policy.must_drop(now, {.priority = Priority::kWatched}, 350ms));
+  EXPECT_FALSE(policy.must_drop(now, {.priority = Priority::kEssential}, 1s));
+  EXPECT_FALSE(policy.must_drop(now, {.kind = PacketKind::kStatus}, 1s));
+  EXPECT_FALSE(policy.must_drop(now + 1s, {}, 250ms));
 }
 
 TEST(CongestionPriceTest, RisesFasterWithDropsAndFallsSoonAfterTheLoadEnds) {

@@ -69,8 +69,8 @@ TEST(StatusTest, RoundTripsAndRejectsEveryOtherLength) {
 }
 
 TEST(FeedbackTest, RoundTripsAndRejectsEveryOtherLength) {
-  const Bytes plaintext = encode_feedback({1, 2, MonotonicTime{3s}, UtcTime{4s}, false, true,
-                                           std::vector<ReceptionReport>(kMaxReceptionReports, {5, 6000, 7, true}),
+  const Bytes plaintext = encode_feedback({1, 2, MonotonicTime{3s}, UtcTime{4s}, false, true, true,
+                                           std::vector<ReceptionReport>(kMaxReceptionReports, {5, 6000, 7, true, true}),
                                            std::vector<SavedRange>(kMaxSavedRanges, {kBlockId, 9})});
   const FeedbackMessage feedback = decode_feedback(plaintext).value();
   EXPECT_EQ(feedback.status_counter, 1U);
@@ -79,11 +79,13 @@ TEST(FeedbackTest, RoundTripsAndRejectsEveryOtherLength) {
   EXPECT_EQ(feedback.gateway_utc, UtcTime{4s});
   EXPECT_FALSE(feedback.is_watched);
   EXPECT_TRUE(feedback.has_clock_bound);
+  EXPECT_TRUE(feedback.has_drops);
   ASSERT_EQ(feedback.reports.size(), kMaxReceptionReports);
   EXPECT_EQ(feedback.reports.back().sequence, 5);
   EXPECT_EQ(feedback.reports.back().received_count, 6000);
   EXPECT_EQ(feedback.reports.back().isolated_loss_count, 7);
   EXPECT_TRUE(feedback.reports.back().is_congested);
+  EXPECT_TRUE(feedback.reports.back().is_overdue);
   ASSERT_EQ(feedback.saved_ranges.size(), kMaxSavedRanges);
   EXPECT_EQ(feedback.saved_ranges.back().first, kBlockId);
   EXPECT_EQ(feedback.saved_ranges.back().block_count, 9U);

@@ -64,6 +64,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     Key key{};
     CameraSession session;
     bool is_watched = false;
+    bool has_drops = false;
     // From the last status.
     bool knows_it_is_watched = false;
     std::vector<NodeId> route;
@@ -86,6 +87,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     } else if (camera && header.kind == PacketKind::kStatus) {
       is_valid = handle_status(now, *camera, frame);
     } else if (camera && header.kind <= PacketKind::kDropNotice) {
+      camera->has_drops |= header.kind == PacketKind::kDropNotice;
       decoder_.add_symbol(now, frame);
       is_valid = true;
     }
@@ -131,6 +133,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     feedback.gateway_time = now;
     feedback.gateway_utc = context_.wall_clock->get_utc(now);
     feedback.is_watched = camera.is_watched;
+    feedback.has_drops = std::exchange(camera.has_drops, false);
     const SealScope scope{camera.key, id, SealPurpose::kFeedback, camera.session.get_boot_id()};
     mesh_.send_packet(now,
                       {.kind = PacketKind::kFeedback,
