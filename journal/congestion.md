@@ -59,13 +59,25 @@ relays, at 0.8 of its capacity and with every camera watched:
 | 6 × √share | 0.84 | 9 | 0.805 |
 | 10 × √share | 0.81 | 17 | 0.787 |
 
-The weight is 5. Queue limits of 450 and 650 ms made `overload_recovery` fail with 302 violations, because the delays of
-several queues add up to more than 2 s. Limits of 200 and 300 ms dropped packets after a relay failure that would have
-drained (13 blocks never decoded, against 1 with 100 ms more), so they are 120 ms higher at a low price. Dropping overdue packets at 100 ms
-gained nothing, and was removed.
+A weight of 5 on the square root looked safe on this map. On the full `overload` it started a 3 s cycle on one seed of three,
+and goodput fell to 0.47. So half a valley was not a sufficient test: two gateways add a loop. The weight is linear again.
+
+The real trouble at the pass is that a watched camera sheds only from a price of 43. Three more attempts:
+
+| design | pass, viewable | full `overload`, goodput |
+| --- | --- | --- |
+| Linear weight | 0.73 | 0.84 |
+| The integral speeds up after 1 s of continuous drops | 0.73: drops there are intermittent | 0.84 |
+| Every camera cuts its own rate on a drop notice | 0.83 | 0.69: the cuts keep the price low, and take over as a sawtooth |
+| Only cameras whose price limit is over five times their rate do (kept) | 0.87 | 0.85 |
+
+Queue limits of 450 and 650 ms made `overload_recovery` fail with 302 violations, because the delays of several queues add
+up to more than 2 s. Limits of 200 and 300 ms dropped packets after a relay failure that would have drained (13 blocks never
+decoded, against 1 with 100 ms more). Tolerating 120 ms more while the price was low kept it low, as the
+[audit](audit.md) found, so the tolerance now lasts 500 ms. Dropping overdue packets at 100 ms gained nothing, and was removed.
 
 Unwinding the integral from a load of 0.7 with a gain of 6 recovered from a throttle in 2 s every time, but set off a cycle
-in steady overload (0.757). From 0.55, recovery takes 2 or 3 s; a camera that has shed must wait for its next keyframe anyway.
+in steady overload (0.757). From 0.45, recovery takes 2 or 3 s; a camera that has shed must wait for its next keyframe anyway.
 
 ## Without retries
 

@@ -91,7 +91,7 @@ On `chain_86_percent` a long fade bunches two blocks, and a later fade lets the 
 order would fix that and allow one-frame blocks, but it holds a later block back for an earlier one, which promise 2 rules
 out. Instead a block that decodes overdue lengthens the next ones: over 32 seeds, 1.0 blocks of 600 were lost per run
 without that and 0.1 with it, for 60 ms of p99. A 300 ms queue advantage for essential keyframes had made them overtake the
-block before; it is now 50 ms.
+block before; it is now 50 ms, except in a long queue.
 
 ## Larger bursts from the camera
 

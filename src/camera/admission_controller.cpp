@@ -20,7 +20,8 @@ constexpr Duration kMaxKeyframeInterval = 5s;
 // Once the price's limit is within this factor of the video's rate, drops are left to the price. A cap would relieve
 // them, keep the price from rising, and cost a sixth of the goodput (journal/congestion.md).
 constexpr double kDistantLimitFactor = 5;
-constexpr double kCapFactor = 0.65;
+// Deep, because a camera whose blocks are all thinned delivers nothing until the drops end.
+constexpr double kCapFactor = 0.3;
 constexpr double kMinCapShare = 0.1;
 constexpr double kCapGrowthPerSecond = 0.15;
 constexpr double kCapReleasePrice = 8;

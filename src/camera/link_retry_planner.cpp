@@ -16,6 +16,8 @@ constexpr double kLoadedPrice = 6.5;
 constexpr double kMaxHeldPrice = 8;
 constexpr double kPriceDecayPerSecond = 1;
 constexpr Duration kLoadedBlockDuration = 400ms;
+// A keyframe block has three times the symbols that can be delayed, and its loss costs the whole GOP.
+constexpr double kKeyframeSendRatio = 1.025;
 // An overdue block lengthens the next ones by kOverdueStep, which wears off in kInverseOverdueDecay times that.
 constexpr Duration kOverdueStep = 70ms;
 constexpr int kInverseOverdueDecay = 400;
@@ -41,9 +43,11 @@ double LinkRetryPlanner::hold_price(double held_price, double price, Duration el
 CodingPlan LinkRetryPlanner::make_plan(const Switches& switches, double price) const {
   const double load = std::clamp((price - kIdlePrice) / (kLoadedPrice - kIdlePrice), 0.0, 1.0);
   const Duration idle_duration = switches.idle_block_duration + added_duration_;
-  // One repair symbol lets a block decode without its slowest symbol. A second is worth only spare airtime.
+  // One repair symbol lets a block decode without its slowest symbol. More are worth only spare airtime.
+  const bool has_spare_repair = switches.has_spare_repair && load < 0.5;
   return {.block_duration = idle_duration + from_seconds(load * to_seconds(kLoadedBlockDuration - idle_duration)),
-          .extra_symbol_count = switches.has_spare_repair && load < 0.5 ? 2 : 1};
+          .keyframe_send_ratio = has_spare_repair ? kKeyframeSendRatio : 1,
+          .extra_symbol_count = has_spare_repair ? 2 : 1};
 }
 
 }  // namespace ridgeline

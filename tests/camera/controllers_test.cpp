@@ -76,6 +76,8 @@ TEST(AdmissionControllerTest, ShedsWhatTheCamerasOwnRadioCannotSendInTime) {
 TEST(LinkRetryPlannerTest, SpareRepairEndsUnderLoad) {
   const LinkRetryPlanner planner;
   EXPECT_EQ(planner.make_plan({}, 0).extra_symbol_count, 2);
+  EXPECT_GT(planner.make_plan({}, 0).keyframe_send_ratio, 1);
+  EXPECT_EQ(planner.make_plan({}, 20).keyframe_send_ratio, 1);
   EXPECT_EQ(planner.make_plan({}, 20).extra_symbol_count, 1);
   EXPECT_EQ(planner.make_plan({.has_spare_repair = false}, 0).extra_symbol_count, 1);
 }
