@@ -59,7 +59,7 @@ failure is free of the host's noise.
 | finding | evidence | state |
 | --- | --- | --- |
 | After relays fail, cameras keep sending into a bottleneck that drops part of every block | `slow_reroute` in 4 of 8 simulated seeds with relay faults, and 27 s in `up` with 1.45 Mbit/s radios. The send limit is absolute, so a 0.5 Mbit/s camera sheds only from a price of 34. | Those seeds pass since "Resend what a failed relay held". It remains in 2 of 16 new `overload` seeds (963, 966), and in 1 of 2 `mesh` seeds with a 20 ms hop delay. A third of the send limit makes those three pass, but only by calling the video shed: their gaps stay as long. Not adopted. |
-| `kTransientQueueTolerance` made that worse | `overload` seeds 961 to 976 and 1001 to 1020: 15 of 36 fail. On the last 20 there are 28 violations, against 6 without the tolerance; reverting the round trip sampling or `kMaxPrice` leaves 29. Tolerated packets are not dropped, so the price that ends the tolerance rises slowly. | Open. Ending the tolerance after 500 ms of a long queue leaves 5 of 36; its cost on the valley was not measured. |
+| `kTransientQueueTolerance` made that worse | `overload` seeds 961 to 976 and 1001 to 1020: 15 of 36 fail. On the last 20 there are 28 violations, against 6 without the tolerance; reverting the round trip sampling or `kMaxPrice` leaves 29. Tolerated packets are not dropped, so the price that ends the tolerance rises slowly. | The tolerance now ends after 500 ms, which left 5 of 36. Later changes to the price and to shedding ([congestion.md](congestion.md)) leave 2 of 36: seeds 963 and 1011. |
 | Without link retries, a chain collapses when the hop delay is long | 24 cameras of 0.5 Mbit/s on 100 Mbit/s radios: on time 1.0 at 10 ms, 0.19 at 20 ms. First seen in `up` on a starved host, where the send ratio rose from 2.5 to 4.7 and nothing was shed. | Fixed, 0.988 at 20 ms: a link never learned a round trip above its initial timeout. The first guess, that waiting for the window does not raise the price, was wrong. |
 | `ridgeline check` accepted one `missing` range of all block numbers as an excuse for every later gap | 1 of 20 doctored histories | Fixed: a range covers only blocks that were captured by then. |
 | After a stall of the IP camera, the burst of old frames becomes blocks of one frame, which overtake each other | A block's timeout counts from its backdated capture time. | Left: the gap is reported, and the blocks are saved. |

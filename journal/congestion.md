@@ -71,6 +71,12 @@ The real trouble at the pass is that a watched camera sheds only from a price of
 | Every camera cuts its own rate on a drop notice | 0.83 | 0.69: the cuts keep the price low, and take over as a sawtooth |
 | Only cameras whose price limit is over five times their rate do (kept) | 0.87 | 0.85 |
 
+The depth of that cut decides promise 5 when failures overload slow radios. Of the audit's 36 `overload` schedules, 14 had a
+`slow_reroute` with a cut to 65%, and 2 with a cut to 30%; those 36 were also used to choose it. Part of that gain is that
+the video is now shed, and reported so, instead of being sent and thinned. The table's last row is for 65%; a cut to 45% gave
+0.78 at the pass, and 30% was not run there. Making every admitted keyframe essential after a drop, or halving the interval
+between essential ones, gained nothing.
+
 Queue limits of 450 and 650 ms made `overload_recovery` fail with 302 violations, because the delays of several queues add
 up to more than 2 s. Limits of 200 and 300 ms dropped packets after a relay failure that would have drained (13 blocks never
 decoded, against 1 with 100 ms more). Tolerating 120 ms more while the price was low kept it low, as the

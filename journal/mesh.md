@@ -78,7 +78,8 @@ neighbor. It must end under load: in `overload` it cut goodput from 0.82 to 0.75
 Spreading a keyframe over its block cut the loss at a failure by 20 to 40% in two noisy comparisons, at no cost in latency.
 
 A second repair symbol stayed, for the ordering rule rather than for failures. With one, two valleys lost 2 and 1 blocks of
-120,000, and the first missed 0.9999; with about two it lost none, and p99 fell by 9 ms, for 4% of airtime.
+120,000, and the first missed 0.9999; with about two it lost none, and p99 fell by 9 ms, for 4% of airtime. Two of four fresh seeds
+still missed 0.9999, by two and three blocks, so keyframe blocks, whose loss costs a whole GOP, got 2.5% more.
 
 ## Block duration
 
