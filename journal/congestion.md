@@ -77,6 +77,10 @@ the video is now shed, and reported so, instead of being sent and thinned. The t
 0.78 at the pass, and 30% was not run there. Making every admitted keyframe essential after a drop, or halving the interval
 between essential ones, gained nothing.
 
+The deep cut has a cost. On seed 440990 of `relay_failures`, the failures overload one gateway for 3 s; unwatched cameras shed
+188 blocks, and the run misses its targets. Waiting for a second report of drops saved few of them, and raised the audit's
+failures to 4 of 36. Moving cameras to the other gateway faster is untried.
+
 Queue limits of 450 and 650 ms made `overload_recovery` fail with 302 violations, because the delays of several queues add
 up to more than 2 s. Limits of 200 and 300 ms dropped packets after a relay failure that would have drained (13 blocks never
 decoded, against 1 with 100 ms more). Tolerating 120 ms more while the price was low kept it low, as the
