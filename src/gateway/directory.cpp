@@ -12,6 +12,7 @@ constexpr Duration kStallSlack = 500ms;
 // A status sent just after the last block says nothing about a route that broke with that block.
 constexpr Duration kMinStatusDelay = 300ms;
 constexpr Duration kStatusTimeout = 2s;
+constexpr Duration kMaxFailoverDuration = 3s;
 // A viewer blames its own connection if it has no notice by the next block's deadline.
 constexpr Duration kStallNoticeLead = 100ms;
 // In overload a camera sheds in nearly every GOP, and queues delay or drop the blocks that it sends in between.
@@ -99,11 +100,15 @@ std::optional<GapCause> Directory::find_stall_cause(MonotonicTime now, CameraId 
         picture && now >= picture->capture_time + picture->duration + kLiveDeadline - kStallNoticeLead;
     return is_overdue ? std::optional(find_loss_cause(now, camera)) : std::nullopt;
   }
+  const bool has_gateway_failed = picture && monitor_.has_failed(picture->gateway);
   if (status && status->arrival_time > quiet_since + kMinStatusDelay && now - status->arrival_time < kStatusTimeout) {
-    return status->status.pause_cause.value_or(entry.find_mesh_cause(now));
+    // A camera's status reaches its new gateway before its first block does.
+    const bool is_failing_over = has_gateway_failed && now - quiet_since < kMaxFailoverDuration;
+    return status->status.pause_cause.value_or(is_failing_over ? GapCause::kGatewayFailover
+                                                               : entry.find_mesh_cause(now));
   }
   // The camera may still be sending to that gateway, so nothing is known about its route.
-  return picture && monitor_.has_failed(picture->gateway) ? GapCause::kGatewayFailover : GapCause::kNoRoute;
+  return has_gateway_failed ? GapCause::kGatewayFailover : GapCause::kNoRoute;
 }
 
 GapCause Directory::find_loss_cause(MonotonicTime now, CameraId camera) const {

@@ -66,6 +66,8 @@ struct GatewayFault {
   int expected_failover_count = 4;
 };
 
+std::ostream& operator<<(std::ostream& stream, const GatewayFault& fault) { return stream << fault.name; }
+
 class GatewayFailure : public ::testing::TestWithParam<GatewayFault> {};
 
 INSTANTIATE_TEST_SUITE_P(EndToEnd, GatewayFailure,
