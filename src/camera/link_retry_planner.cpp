@@ -21,6 +21,8 @@ constexpr double kKeyframeSendRatio = 1.025;
 // An overdue block lengthens the next ones by kOverdueStep, which wears off in kInverseOverdueDecay times that.
 constexpr Duration kOverdueStep = 70ms;
 constexpr int kInverseOverdueDecay = 400;
+// One stall makes several blocks overdue.
+constexpr Duration kOverdueHoldoff = 1s;
 constexpr Duration kMaxAddedDuration = 200ms;
 
 }  // namespace
@@ -32,7 +34,10 @@ void LinkRetryPlanner::record_block(bool has_loss, Duration duration) {
 }
 
 void LinkRetryPlanner::record_delay(bool is_overdue, Duration duration) {
-  const Duration change = is_overdue ? kOverdueStep : -duration / kInverseOverdueDecay;
+  holdoff_ = std::max(Duration::zero(), holdoff_ - duration);
+  const bool is_step = is_overdue && holdoff_ == 0us;
+  if (is_step) holdoff_ = kOverdueHoldoff;
+  const Duration change = is_step ? kOverdueStep : -duration / kInverseOverdueDecay;
   added_duration_ = std::clamp(added_duration_ + change, Duration::zero(), kMaxAddedDuration);
 }
 

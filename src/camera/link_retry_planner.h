@@ -26,6 +26,8 @@ class LinkRetryPlanner {
   double lossy_share_ = 0;
   bool is_loss_persistent_ = false;
   Duration added_duration_{};
+  // The video to be reported before an overdue block counts. The first seconds are slow while routes and prices settle.
+  Duration holdoff_ = 5s;
 };
 
 }  // namespace ridgeline

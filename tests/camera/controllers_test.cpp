@@ -84,7 +84,9 @@ TEST(LinkRetryPlannerTest, SpareRepairEndsUnderLoad) {
 
 TEST(LinkRetryPlannerTest, AnOverdueBlockLengthensBlocksForHalfAMinute) {
   LinkRetryPlanner planner;
-  planner.record_delay(true, 200ms);
+  for (int count = 0; count < 24; ++count) planner.record_delay(true, 200ms);
+  EXPECT_EQ(planner.make_plan({}, 0).block_duration, 200ms) << "the first 5 s do not count";
+  for (int count = 0; count < 3; ++count) planner.record_delay(true, 200ms);
   for (int count = 0; count < 50; ++count) planner.record_delay(false, 200ms);
   EXPECT_GT(planner.make_plan({}, 0).block_duration, 233ms);
   for (int count = 0; count < 100; ++count) planner.record_delay(false, 200ms);
