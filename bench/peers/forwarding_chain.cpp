@@ -68,6 +68,9 @@ ForwardingChain::~ForwardingChain() = default;
 
 void ForwardingChain::send(Duration time, Direction direction, ByteView datagram) {
   advance(time);
+  // The links do not fragment. Video is sized to fit, so this can only be an unusually long control message.
+  const std::size_t header_bytes = retry_limit_ == 0 ? 0 : sizeof(FrameType) + sizeof(std::uint32_t);
+  if (datagram.empty() || datagram.size() + header_bytes > kMaxFrameBytes) return;
   forward(time, direction == kToGateway ? *stations_.front() : *stations_.back(), direction, datagram);
 }
 
