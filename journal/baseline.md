@@ -16,3 +16,26 @@ The figures come from `7c823c6`, which differs from it only when `link_retry_lim
 | Violations, kernel drops | 0, 0 | 0, 0 |
 
 An earlier `up` run, at `3c95b3e` and with builds on the same host, gave 0.99939 on time and 0.99598 viewable.
+
+## Against the reworked mesh
+
+`up`, alternating with `21c132a` on an idle 32-core host. A range covers each scenario's own seed, 52711 and 90437.
+
+| | baseline | `21c132a` |
+| --- | --- | --- |
+| `valley`: viewable | 0.9947 to 0.9980 | 1 |
+| `valley`: worst 1% | 0.937 to 0.967 | 1 |
+| `valley`: p99 ms | 396 to 407 | 429 to 538 |
+| `valley`: airtime over the floor | 1.21 to 1.22 | 1.22 to 1.27 |
+| `valley`: relay cores | 14.6 to 15.5 | 13.9 to 14.5 |
+| `valley`: relay PSS, MiB in all | 865 to 910 | 1,507 to 1,571 |
+| `weather`: viewable | 0.972 to 0.986 | 0.9998 to 0.9999 |
+| `weather`: worst 1% | 0.887 to 0.930 | 0.99 to 1 |
+| `relay_failures`: viewable | 0.974 to 0.987 | 0.9994 to 0.9997 |
+| `relay_failures`: p99 ms | 459 to 494 | 544 to 553 |
+
+The valley's p99 was a regression that `simulate` did not show. Stalls while 2,400 processes started made blocks overdue, and
+most cameras then kept 300 ms blocks for the whole run. Ignoring the first 5 s and counting one overdue block per second gave
+395 ms in one run, in which 3 blocks were overtaken. It also raised the share of `chain_86_percent` seeds that lose a block
+from 2 to 5 of 32. So delivery is better than the baseline's and latency equal, but airtime is about 5% higher, and relays
+use more memory, probably for retained packets.
