@@ -81,6 +81,9 @@ The deep cut has a cost. On seed 440990 of `relay_failures`, the failures overlo
 188 blocks, and the run misses its targets. Waiting for a second report of drops saved few of them, and raised the audit's
 failures to 4 of 36. Moving cameras to the other gateway faster is untried.
 
+It has a second cost, found last. The goodput plot gave 0.85 at a load of 1.0 before the cap existed, and gives 0.70 now. In so
+mild an overload the price probably stalls under 18, where ordinary cameras still cap themselves. That is not traced or fixed.
+
 Queue limits of 450 and 650 ms made `overload_recovery` fail with 302 violations, because the delays of several queues add
 up to more than 2 s. Limits of 200 and 300 ms dropped packets after a relay failure that would have drained (13 blocks never
 decoded, against 1 with 100 ms more). Tolerating 120 ms more while the price was low kept it low, as the
