@@ -90,3 +90,14 @@ may pass none.
 
 `Faults.AMapLosesItsMeanLossPlusThatOfTheWeather` restores both, within 0.02 instead of 0.08, with probes and the default
 fades. It fails if weather adds 80% of its `extra_loss`.
+
+## Repeat after the last fixes
+
+`run_audit.py --seed 220760` on `2eefcf8`, beside the peers' benchmark. None of these findings has been diagnosed.
+
+| profile | findings |
+| --- | --- |
+| `mesh` | `wrong_date`: 5,575 of 27,380 blocks, the first 21.5 s off and captured before any fault. It may be the product or the audit's clock. |
+| `storage` | `wrong_date`: 5,494 blocks, the first 77.4 s off. Also 22 `footage_lost` (the first of 2 frames), 24 `slow_reroute` and 22 `unreported_missing`, on a host that `up` reported as overloaded. |
+| `overload` | None |
+| `coding` | No result |
