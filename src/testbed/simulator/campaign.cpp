@@ -6,6 +6,7 @@
 #include "runtime/text_file.h"
 #include "testbed/analysis/checker.h"
 #include "testbed/analysis/delivery.h"
+#include "testbed/analysis/violations.h"
 #include "testbed/simulator/simulation.h"
 
 namespace ridgeline {
@@ -24,6 +25,27 @@ bool is_lost_with_camera(const History& history, CameraId camera, const BlockHis
     return age >= 0s && std::ranges::count(fault.nodes, NodeId{Role::kCamera, camera}) > 0 &&
            (kDiskActions.contains(fault.action) || (kStopActions.contains(fault.action) && age < kMaxTimeInMemory));
   });
+}
+
+bool has_weather(const History& history, analysis::Time time) {
+  int active_count = 0;
+  for (const analysis::Fault& fault : history.faults) {
+    if (fault.action == "weather" && fault.time <= time) active_count += fault.is_undo ? -1 : 1;
+  }
+  return active_count > 0;
+}
+
+// Without link retries, promise 5 needs a route that loses at most 30% of the symbols. So a block is exempt, like a shed
+// one, if its route worked but lost more in weather. A block of which nothing arrived may have had no route, and counts.
+bool has_gap_apart_from_weather_loss(History history) {
+  for (auto& [id, camera] : history.cameras) {
+    for (BlockHistory& block : camera.captured) {
+      const std::uint64_t received_count = block.received_symbol_count.value_or(0);
+      block.is_shed |= received_count > 0 && received_count * 100 < block.sent_symbol_count * 70 &&
+                       has_weather(history, block.capture.get_period().end);
+    }
+  }
+  return find_violations(history)[static_cast<std::size_t>(analysis::Violation::kSlowReroute)].count > 0;
 }
 
 // The promises forbid wrong answers. This adds that, once the faults have ended, video is live again and the archive
@@ -61,10 +83,11 @@ std::optional<std::string> run_campaign_seed(std::uint64_t seed, const std::file
   const nlohmann::ordered_json report = run_simulation(scenario, {output_directory, 1});
 
   CheckResult result = check_history(output_directory);
-  // Without retries, weather loses over half of a route's symbols. That is a gap although no relay has failed.
   const bool has_retries = scenario.protocol.link_retry_limit != 0;
-  if (!has_retries && std::ranges::count(scenario.events, Action::kWeather, &Event::action) > 0) {
-    result.verdicts[4] = {Verdict::Status::kNotApplicable, "weather without link retries"};
+  Verdict& rerouting = result.verdicts[4];
+  if (!has_retries && rerouting.status == Verdict::Status::kViolated &&
+      !has_gap_apart_from_weather_loss(analysis::read_history(output_directory))) {
+    rerouting = {Verdict::Status::kNotApplicable, "weather without link retries"};
   }
   if (!result.is_passed()) return format_check_result(result);
   if (const double drop_count = report["frame_drops"]["hop_limit"]; drop_count > 0) {

@@ -168,7 +168,8 @@ class ScenarioGenerator {
   }
 
   // The cameras and gateways forget the epochs and the clocks go back, so only the archive can order the next boots.
-  // It must therefore be reachable and know the latest epochs, which rules out other wired faults and earlier reboots.
+  // Promise 2 then needs every gateway to reach an archive node that has the latest epochs. That rules out another
+  // reboot of a camera, the isolation of a gateway's wired side, and a fault of a second archive node.
   void append_epoch_loss() {
     const double start_s = random_.draw_uniform(0, kDurationS - 4);
     append_event(choose({"wipe", "rollback"}), "all_cameras", start_s, 1);
@@ -177,6 +178,16 @@ class ScenarioGenerator {
       append_event("kill", target, start_s, random_.draw_uniform(0.1, 2));
       append("\n[[event]]\nat_s = {:.3f}\naction = \"clock_step\"\ntarget = \"{}\"\noffset_s = -3600\n", start_s,
              target);
+    }
+    const std::string_view archive_action = choose({"kill", "power_loss", "pause", "isolate", "wipe", "rollback"});
+    append_event(archive_action, draw_node("archive", archive_count_), start_s, 4);
+    for (int count = draw_integer(0, 3); count > 0; --count) {
+      const std::string_view action = choose({"pause", "isolate", "one_way_links", "clock_step", "fsync_failure"});
+      append_transient_event(action, draw_node("camera", camera_count_));
+    }
+    for (int count = draw_integer(0, 2); count > 0; --count) {
+      const std::string_view action = choose({"kill", "pause", "isolate_radio"});
+      append_transient_event(action, draw_node("gateway", gateway_count_));
     }
   }
 
