@@ -63,15 +63,18 @@ RemoteClient::RemoteClient(const Endpoints& endpoints) : network_(make_websocket
 }
 
 CameraId RemoteClient::resolve_camera(const std::string& text) const {
+  const std::optional<NodeId> node = parse_node_id(text);
+  if (node && node->role == Role::kCamera && camera_names_.contains(node->index)) return node->index;
+  // A site list that numbers its cameras from 1 gives camera 6 the name "7".
   const std::optional<NodeId> id = parse_node_id("camera:" + text);
-  if (id && camera_names_.contains(id->index)) return id->index;
   std::vector<CameraId> matches;
   for (const auto& [camera, name] : camera_names_) {
-    if (boost::iequals(name, text)) matches.push_back(camera);
+    if (boost::iequals(name, text) || (id && id->index == camera)) matches.push_back(camera);
   }
   if (matches.empty()) throw ConfigError("there is no camera " + text);
   if (matches.size() > 1) {
-    throw ConfigError(fmt::format("cameras {} are all named {}; pass an id", fmt::join(matches, ", "), text));
+    throw ConfigError(
+        fmt::format(R"("{}" is the id or the name of cameras {}; write camera:ID)", text, fmt::join(matches, ", ")));
   }
   return matches.front();
 }

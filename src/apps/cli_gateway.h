@@ -30,7 +30,7 @@ class RemoteClient final : public ClientHost {
   // Throws as fetch_json() does if the token is refused or no gateway answers.
   explicit RemoteClient(const Endpoints& endpoints);
 
-  // Takes an id or a name. Throws ConfigError unless it denotes exactly one camera.
+  // Takes an id, "camera:ID" or a name. Throws ConfigError unless it denotes exactly one camera.
   [[nodiscard]] CameraId resolve_camera(const std::string& text) const;
 
   void start(ViewerClient::Listener& listener) override;

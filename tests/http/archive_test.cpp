@@ -146,10 +146,13 @@ TEST_F(ArchiveApiTest, CommandsFindCamerasByName) {
   config.directory.sites = {{{Role::kCamera, 3}, "Bald Peak"},
                             {{Role::kCamera, 4}, "Twin"},
                             {{Role::kCamera, 5}, "twin"},
+                            {{Role::kCamera, 6}, "3"},
                             {{Role::kRelay, 7}, "Bald Peak"}};
   gateways[0]->call([&](MonotonicTime /*now*/) { gateways[0]->server->reload(config.directory); });
   EXPECT_THAT(run_ridgeline("watch 'bald peak' --duration-s 1 --endpoints endpoints.json"), HasSubstr("camera 3:"));
-  EXPECT_THAT(run_ridgeline("watch twin --endpoints endpoints.json"), HasSubstr("cameras 4, 5 are all named twin"));
+  EXPECT_THAT(run_ridgeline("watch twin --endpoints endpoints.json"), HasSubstr("the name of cameras 4, 5;"));
+  EXPECT_THAT(run_ridgeline("watch 3 --endpoints endpoints.json"), HasSubstr("the name of cameras 3, 6;"));
+  EXPECT_THAT(run_ridgeline("watch camera:3 --duration-s 1 --endpoints endpoints.json"), HasSubstr("camera 3:"));
 }
 
 TEST_F(ArchiveApiTest, NoFootageDiffersFromUnavailable) {
