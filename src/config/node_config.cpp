@@ -116,11 +116,11 @@ void read_camera(const TomlTable& root, const TomlTable& keys, NodeConfig& confi
     video.synthetic = read_synthetic_source(table);
   } else if (video.source.find("://") == std::string::npos) {
     video.source = *table.find_path("source");
-  } else {
-    video.user = read_credential(keys, "video_user");
-    video.password = read_credential(keys, "video_password");
-    video.certificate_sha256 = table.find_string("certificate_sha256").value_or("");
   }
+  // Only RTSP uses these, but a trial with another source must not require their removal.
+  video.user = read_credential(keys, "video_user");
+  video.password = read_credential(keys, "video_password");
+  video.certificate_sha256 = table.find_string("certificate_sha256").value_or("");
 }
 
 AccessRole read_access_role(const TomlTable& table) {

@@ -70,6 +70,13 @@ TEST_F(ProvisionTest, WritesFilesThatAgreeWithEachOther) {
   EXPECT_THAT(gateway.http.directory.gateway_urls, ElementsAre("https://10.80.0.1:8443"));
 }
 
+TEST_F(ProvisionTest, CameraWithALoginLoadsWithATrialSource) {
+  for (const std::string source : {"synthetic", "/srv/trial.mp4"}) {
+    provision_sites(kSites, {}, fmt::format("video.source = '{}'", source));
+    EXPECT_EQ(load_node("camera-0").video.source, source);
+  }
+}
+
 TEST_F(ProvisionTest, OnlyTheOwnerCanReadASecret) {
   provision_sites(kSites);
   const std::string token = read_text_file(output_directory / "operator.token").substr(0, 40);
