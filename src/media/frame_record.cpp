@@ -4,6 +4,7 @@
 
 #include "core/block.h"
 #include "core/byte_io.h"
+#include "media/media_error.h"
 
 namespace ridgeline {
 namespace {
@@ -55,6 +56,12 @@ std::optional<std::vector<VideoFrame>> parse_frame_records(const SharedBytes& me
     frame.data = media.slice(offset, size_bytes);
   }
   return frames;
+}
+
+VideoFrame parse_leading_keyframe(const SharedBytes& media) {
+  const std::optional<std::vector<VideoFrame>> frames = parse_frame_records(media);
+  if (frames && !frames->empty() && frames->front().is_keyframe) return frames->front();
+  throw MediaError("the block does not start with a keyframe");
 }
 
 }  // namespace ridgeline

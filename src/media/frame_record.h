@@ -14,5 +14,7 @@ void append_frame_record(const VideoFrame& frame, Bytes& media);
 
 // The frames share `media`'s storage. Empty if `media` is malformed.
 std::optional<std::vector<VideoFrame>> parse_frame_records(const SharedBytes& media);
+// Returns the first frame of `media`. Throws MediaError unless `media` is well formed and starts with a keyframe.
+VideoFrame parse_leading_keyframe(const SharedBytes& media);
 
 }  // namespace ridgeline

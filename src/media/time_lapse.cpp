@@ -1,17 +1,12 @@
 #include "media/time_lapse.h"
 
 #include "media/frame_record.h"
-#include "media/media_error.h"
 
 namespace ridgeline {
 
 Block make_time_lapse_block(const Block& keyframe_block, std::int64_t frame_index) {
-  const std::optional<std::vector<VideoFrame>> frames = parse_frame_records(keyframe_block.media);
-  if (!frames || frames->empty() || !frames->front().is_keyframe) {
-    throw MediaError("a time-lapse needs blocks that start with a keyframe");
-  }
   const Duration time = frame_index * kTimeLapseFrameDuration;
-  VideoFrame frame = frames->front();
+  VideoFrame frame = parse_leading_keyframe(keyframe_block.media);
   frame.decode_ticks = frame.presentation_ticks = to_ticks(time);
   Bytes media;
   append_frame_record(frame, media);

@@ -52,11 +52,7 @@ Bytes encode_jpeg(AVFrame& picture) {
 }  // namespace
 
 Bytes make_jpeg_snapshot(const Block& block, int max_width) {
-  const std::optional<std::vector<VideoFrame>> frames = parse_frame_records(block.media);
-  if (!frames || frames->empty() || !frames->front().is_keyframe) {
-    throw MediaError("a snapshot needs a block that starts with a keyframe");
-  }
-  const VideoFrame& keyframe = frames->front();
+  const VideoFrame keyframe = parse_leading_keyframe(block.media);
   if (keyframe.codec == Codec::kSynthetic) throw MediaError("the synthetic source's frames hold no picture");
   const DecodedKeyframe decoded = decode_keyframe(keyframe.codec, keyframe.data.view());
   return encode_jpeg(*convert_to_jpeg_format(*decoded.picture, max_width));
