@@ -2,10 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <boost/algorithm/string/predicate.hpp>
-
-#include "config/node_config.h"
-
 namespace ridgeline {
 namespace {
 
@@ -34,15 +30,6 @@ SocketAddress make_default_radio_address(NodeId id) {
 
 SocketAddress make_default_wired_address(NodeId id) {
   return make_address(id.role == Role::kGateway ? 80 : 84, id, kWiredPort);
-}
-
-std::optional<std::string> find_video_source_problem(std::string_view source) {
-  if (source.empty() || source == kSyntheticSourceName || source.starts_with('/')) return std::nullopt;
-  if (!boost::istarts_with(source, "rtsp://") && !boost::istarts_with(source, "rtsps://")) {
-    return R"(must be an RTSP URL, the absolute path of a file on the node, or "synthetic")";
-  }
-  if (source.find('@') == std::string_view::npos) return std::nullopt;
-  return "must not contain '@'; put the credentials in the columns video_user and video_password";
 }
 
 }  // namespace ridgeline

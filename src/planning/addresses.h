@@ -1,4 +1,4 @@
-// Where the nodes of a plan listen, and where their video comes from.
+// Where the nodes of a plan listen.
 #pragma once
 
 #include "runtime/socket_address.h"
@@ -15,8 +15,5 @@ std::optional<SocketAddress> parse_address(const std::string& text, std::uint16_
 // For a site list without addresses. These lie in 10.64.0.0/12 and 10.80.0.0/12, and depend on `id` alone.
 SocketAddress make_default_radio_address(NodeId id);
 SocketAddress make_default_wired_address(NodeId id);
-
-// Returns the end of an error message, which does not quote `source`, if it is invalid. An empty source is valid.
-std::optional<std::string> find_video_source_problem(std::string_view source);
 
 }  // namespace ridgeline

@@ -4,7 +4,6 @@
 
 #include <boost/algorithm/string.hpp>
 
-#include "planning/addresses.h"
 #include "sites/projection.h"
 #include "sites/range_index.h"
 
@@ -27,7 +26,7 @@ PlannedSite convert_row(SiteRow row, const PlanSettings& settings) {
                 .password = record.find_field("video_password").value_or(""),
                 .certificate_sha256 = record.find_field("video_certificate_sha256").value_or("")};
   if (boost::iequals(site.video.source, kSyntheticSourceName)) site.video.source = kSyntheticSourceName;
-  if (const auto problem = find_video_source_problem(site.video.source)) record.throw_error("video_source " + *problem);
+  if (const auto problem = find_video_problem(site.video)) record.throw_error(*problem);
   return site;
 }
 

@@ -1,6 +1,7 @@
 #include "planning/settings.h"
 
 #include "config/config_fields.h"
+#include "media/rtsp/rtsp_camera.h"
 #include "planning/addresses.h"
 
 namespace ridgeline {
@@ -29,7 +30,8 @@ void read_video(const TomlTable& table, PlanSettings& settings) {
   settings.bitrate_mbit_s =
       table.find_number("bitrate_mbit_s", kMinRateMbitS, kMaxVideoRateMbitS).value_or(settings.bitrate_mbit_s);
   settings.video_source = table.find_string("source").value_or("");
-  if (const auto problem = find_video_source_problem(settings.video_source)) table.throw_error("source", *problem);
+  if (const auto problem = find_video_problem({settings.video_source}))
+    table.throw_error("source", "is invalid: " + *problem);
   read_spool_quota(table, settings.spool_quota_bytes);
 }
 
@@ -49,6 +51,18 @@ void read_http(const TomlTable& table, HttpConfig& http) {
 }
 
 }  // namespace
+
+std::optional<std::string> find_video_problem(const VideoConfig& video) try {
+  if (video.source.empty() || video.source == kSyntheticSourceName || video.source.starts_with('/'))
+    return std::nullopt;
+  if (!is_rtsp_url(video.source)) {
+    return R"(the video source must be an RTSP URL, the absolute path of a file on the node, or "synthetic")";
+  }
+  make_rtsp_camera(video.source, video.user, video.password, video.certificate_sha256);
+  return std::nullopt;
+} catch (const ConfigError& error) {
+  return error.what();
+}
 
 PlanSettings load_plan_settings(const std::filesystem::path& path) {
   const TomlTable root = TomlTable::parse_file(path);

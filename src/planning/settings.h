@@ -32,6 +32,9 @@ struct PlanSettings {
   std::filesystem::path data_directory = "/var/lib/ridgeline";
 };
 
+// Returns why a camera node would refuse `video`, without quoting a secret. An empty source is valid.
+std::optional<std::string> find_video_problem(const VideoConfig& video);
+
 // Throws ConfigError.
 PlanSettings load_plan_settings(const std::filesystem::path& path);
 

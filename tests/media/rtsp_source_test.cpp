@@ -339,7 +339,7 @@ TEST(RtspAddressTest, RejectsMalformedAddressesWithoutPrintingSecrets) {
                 ThrowsMessage<ConfigError>(AllOf(HasSubstr(expected_reason), Not(HasSubstr("secret")))));
   };
   const std::string url = "RTSP://127.0.0.1/video";
-  expect_error({.location = "rtsp://operator:secret#1@127.0.0.1/video"}, "set user and password separately");
+  expect_error({.location = "rtsp://operator:secret#1@127.0.0.1/video"}, "set video_user and video_password");
   expect_error({.location = "http://operator:secret@127.0.0.1/video"}, "starts with rtsp://");
   expect_error({.location = "rtsp:///video"}, "no host");
   expect_error({.location = url, .password = "secret"}, "user is not");

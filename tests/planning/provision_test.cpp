@@ -191,8 +191,11 @@ TEST_F(ProvisionTest, TheCertificateFollowsTheGatewaysUrl) {
 TEST_F(ProvisionTest, ErrorsNameTheRowAndNeverASecret) {
   const std::vector<std::array<std::string, 3>> cases{
       {"address", "192.0.2.1", "sites.csv:2: address is missing"},
-      {"video_source", "rtsp://user:c0ffee@192.0.2.1/", "sites.csv:3: video_source must not contain '@'"},
-      {"video_source", "192.0.2.1", "video_source must be an RTSP URL"},
+      {"video_source", "rtsp://user:c0ffee@192.0.2.1/", "sites.csv:3: the RTSP URL must not contain '@'"},
+      {"video_source", "192.0.2.1", "the video source must be an RTSP URL"},
+      {"video_source", "rtsp://192.0.2.1:c0ffee/", "sites.csv:3: the RTSP URL's port must be a number"},
+      {"video_password", "c0ffee", "sites.csv:3: video_password is set, but video_user is not"},
+      {"video_certificate_sha256", "AB:CD", "sites.csv:3: video.certificate_sha256 is set"},
       {"links", "g;r9", R"(links names "r9", which is the id of 0 radio sites)"},
       {"rate_mbit_s", "\"1,200\"", R"("1,200" is ambiguous; write 1.2 or 1200)"},
       {"bitrate_mbit_s", "1500", "bitrate_mbit_s must be a number in [0.001, 100]"}};

@@ -1,17 +1,16 @@
 #include "apps/node/node_process.h"
 #include "media/ffmpeg/open_source.h"
-#include "media/rtsp/rtsp_text.h"
 
 namespace ridgeline {
 namespace {
 
+std::unique_ptr<VideoSource> open_configured_source(const VideoConfig& video, WarningHandler on_warning = {}) {
+  return open_video_source({video.source, video.user, video.password, video.certificate_sha256, std::move(on_warning)});
+}
+
+// An RTSP source opens no connection until it is read.
 void check_camera(const NodeConfig& config) {
-  const std::string& source = config.video.source;
-  if (is_rtsp_url(source)) {
-    parse_rtsp_url(source);
-  } else if (source != kSyntheticSourceName) {
-    open_video_source({source});
-  }
+  if (config.video.source != kSyntheticSourceName) open_configured_source(config.video);
 }
 
 void run_camera(NodeProcess& process) {
@@ -29,9 +28,8 @@ void run_camera(NodeProcess& process) {
     };
     source = std::move(synthetic_source);
   } else {
-    source = open_video_source({config.video.source, config.video.user, config.video.password,
-                                config.video.certificate_sha256,
-                                [&process](const std::string& message) { process.log_message(message); }});
+    source =
+        open_configured_source(config.video, [&process](const std::string& message) { process.log_message(message); });
   }
   const CameraConfig camera_config{config.mesh, config.camera_key, config.spool_quota_bytes};
   process.run_radio_node(*make_camera(context, camera_config, std::move(source)), on_wakeup);

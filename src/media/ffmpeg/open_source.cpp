@@ -1,9 +1,8 @@
 #include "media/ffmpeg/open_source.h"
 
-#include <strings.h>
-
 #include "media/ffmpeg/file_source.h"
 #include "media/ffmpeg/rtsp_source.h"
+#include "media/rtsp/rtsp_text.h"
 
 namespace ridgeline {
 
@@ -16,10 +15,6 @@ std::unique_ptr<VideoSource> open_video_source(const VideoSourceConfig& config) 
     throw ConfigError("the video source must be a file path, or a URL that starts with rtsp:// or rtsps://");
   }
   return open_file_source(config.location, complete_config.on_warning);
-}
-
-bool is_rtsp_url(const std::string& location) {
-  return strncasecmp(location.c_str(), "rtsp://", 7) == 0 || strncasecmp(location.c_str(), "rtsps://", 8) == 0;
 }
 
 }  // namespace ridgeline

@@ -32,6 +32,4 @@ struct VideoSourceConfig {
 // Throws ConfigError for a malformed URL, and for a file that is missing, empty or without usable video.
 std::unique_ptr<VideoSource> open_video_source(const VideoSourceConfig& config);
 
-bool is_rtsp_url(const std::string& location);
-
 }  // namespace ridgeline

@@ -26,23 +26,10 @@ constexpr std::size_t kMaxQueuedBytes = std::size_t{16} << 20;
 constexpr std::size_t kMaxQueuedFrameCount = 300;
 constexpr std::size_t kMaxQueuedWarningCount = 32;
 
-RtspCamera make_rtsp_camera(const VideoSourceConfig& config) {
-  RtspCamera camera{.url = parse_rtsp_url(config.location), .user = config.user, .password = config.password};
-  if (config.user.empty() && !config.password.empty()) throw ConfigError("the RTSP password is set, but user is not");
-  if (config.user.find_first_of(":\"\r\n") != std::string::npos) {
-    throw ConfigError("the RTSP user must not contain ':', '\"' or a line break");
-  }
-  if (config.certificate_sha256.empty()) return camera;
-  if (!camera.url.uses_tls)
-    throw ConfigError("video.certificate_sha256 is set, but the URL does not start with rtsps://");
-  camera.certificate_sha256 = normalize_certificate_fingerprint(config.certificate_sha256);
-  return camera;
-}
-
 class RtspSource final : public VideoSource {
  public:
   explicit RtspSource(const VideoSourceConfig& config)
-      : camera_(make_rtsp_camera(config)),
+      : camera_(make_rtsp_camera(config.location, config.user, config.password, config.certificate_sha256)),
         stall_timeout_(config.stall_timeout),
         on_warning_(config.on_warning),
         ingest_([this](const std::string& message) { queue_warning(message); }) {}

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <boost/algorithm/string.hpp>
 #include <boost/asio/connect.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl.hpp>
@@ -43,15 +42,6 @@ void verify_certificate(const SSL* session, const std::string& expected_sha256) 
 }
 
 }  // namespace
-
-std::string normalize_certificate_fingerprint(const std::string& text) {
-  std::string digits = boost::to_upper_copy(text);
-  std::erase_if(digits, boost::is_any_of(": "));
-  if (digits.size() != 2 * kSha256Bytes || !boost::all(digits, boost::is_xdigit())) {
-    throw ConfigError(fmt::format(R"(video.certificate_sha256 must be 64 hexadecimal digits, got "{}")", text));
-  }
-  return digits;
-}
 
 // Asio's blocking calls cannot be interrupted, so each method waits for an asynchronous one.
 class RtspConnection::Socket {

@@ -7,9 +7,6 @@
 
 namespace ridgeline {
 
-// Returns the 64 hexadecimal digits of a SHA-256 fingerprint in upper case, without colons. Throws ConfigError.
-std::string normalize_certificate_fingerprint(const std::string& text);
-
 // A blocking, buffered TCP or TLS connection to a camera. Every method throws MediaError.
 class RtspConnection {
  public:

@@ -1,17 +1,10 @@
 #pragma once
 
 #include "media/rtsp/rtsp_authenticator.h"
+#include "media/rtsp/rtsp_camera.h"
 #include "media/rtsp/rtsp_connection.h"
 
 namespace ridgeline {
-
-struct RtspCamera {
-  RtspUrl url;
-  std::string user;
-  std::string password;
-  // See RtspConnection.
-  std::string certificate_sha256;
-};
 
 // Plays a camera's video track, with RTP interleaved in the RTSP 1.0 connection (RFC 2326). Blocks. Throws MediaError.
 class RtspSession {

@@ -32,7 +32,7 @@ std::string find_line(const SdpSection& section, const std::string& prefix) {
 std::string make_control_url(const SdpSection& section, const std::string& base_url) {
   std::string control = find_line(section, "a=control:");
   if (control.empty() || control == "*") return base_url;
-  if (boost::istarts_with(control, "rtsp://") || boost::istarts_with(control, "rtsps://")) return control;
+  if (is_rtsp_url(control)) return control;
   return base_url + (base_url.ends_with('/') ? "" : "/") + control;
 }
 
@@ -74,12 +74,16 @@ std::optional<SessionDescription> read_video_track(const SdpSection& section) {
 
 }  // namespace
 
+bool is_rtsp_url(std::string_view location) {
+  return boost::istarts_with(location, "rtsp://") || boost::istarts_with(location, "rtsps://");
+}
+
 RtspUrl parse_rtsp_url(const std::string& url) {
   const bool uses_tls = boost::istarts_with(url, "rtsps://");
   const std::string scheme = uses_tls ? "rtsps://" : "rtsp://";
   const std::string remainder = url.substr(scheme.size());
   if (remainder.find('@') != std::string::npos) {
-    throw ConfigError("the RTSP URL must not contain '@': set user and password separately, or write %40 in a path");
+    throw ConfigError("the RTSP URL must not contain '@': set video_user and video_password, or write %40 in a path");
   }
   if (std::ranges::any_of(remainder, [](unsigned char character) { return character <= ' ' || character == '"'; })) {
     throw ConfigError("spaces, quotes and control characters in the RTSP URL must be percent-encoded");

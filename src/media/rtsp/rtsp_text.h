@@ -18,7 +18,9 @@ struct RtspUrl {
   std::string text;
 };
 
-// Requires the scheme rtsp or rtsps, in any letter case. Throws ConfigError, whose message omits `url`.
+// Whether the scheme is rtsp or rtsps, in any letter case.
+bool is_rtsp_url(std::string_view location);
+// Requires is_rtsp_url(url). Throws ConfigError, whose message omits `url`.
 RtspUrl parse_rtsp_url(const std::string& url);
 
 using RtspParameters = std::map<std::string, std::string>;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "media/ffmpeg/open_source.h"
+#include "media/rtsp/rtsp_text.h"
 #include "mesh/relay.h"
 #include "testbed/model/node_configs.h"
 #include "testbed/model/run_outputs.h"
