@@ -13,20 +13,25 @@ class BacklogEstimator {
   // Takes the time since the previous frame by the receiver's clock and by the source's timestamps.
   Duration estimate_delay(Duration arrival_interval, Duration timestamp_interval) {
     const Duration excess = arrival_interval - timestamp_interval;
-    time_since_stall_ = excess >= kMinStall ? 0s : time_since_stall_ + arrival_interval;
+    if (excess >= kMinStall) {
+      time_without_progress_ = 0s;
+    } else if (time_without_progress_ < kProgressTimeout) {
+      // Does not grow while the burst arrives at twice real time or faster, however long that lasts.
+      time_without_progress_ = std::max<Duration>(time_without_progress_ + arrival_interval + excess, 0s);
+    }
     // The upper limit keeps the delay from accumulating if the source's timestamps run far too slowly.
     delay_ = std::clamp<Duration>(delay_ + excess, 0s, std::max(delay_, arrival_interval));
-    if (time_since_stall_ >= kMaxBurstDuration) delay_ = 0s;
+    if (time_without_progress_ >= kProgressTimeout) delay_ = 0s;
     return delay_;
   }
 
  private:
   static constexpr Duration kMinStall = 250ms;
-  // A delay that outlasts this is an error in the source's timestamps, and must not make all later video late.
-  static constexpr Duration kMaxBurstDuration = 1s;
+  // A delay that does not shrink is an error in the source's timestamps, and must not make all later video late.
+  static constexpr Duration kProgressTimeout = 1s;
 
   Duration delay_{};
-  Duration time_since_stall_ = kMaxBurstDuration;
+  Duration time_without_progress_ = kProgressTimeout;
 };
 
 }  // namespace ridgeline

@@ -15,6 +15,14 @@ TEST(BacklogEstimatorTest, BackdatesTheBurstAfterAStall) {
   EXPECT_EQ(estimator.estimate_delay(40ms, 40ms), 0s);
 }
 
+TEST(BacklogEstimatorTest, BackdatesABurstThatTakesSecondsToArrive) {
+  BacklogEstimator estimator;
+  EXPECT_EQ(estimator.estimate_delay(12040ms, 40ms), 12s);
+  for (Duration expected = 11970ms; expected >= 0s; expected -= 30ms) {
+    ASSERT_EQ(estimator.estimate_delay(10ms, 40ms), expected);
+  }
+}
+
 TEST(BacklogEstimatorTest, ForgetsADelayThatNoBurstClears) {
   BacklogEstimator estimator;
   EXPECT_EQ(estimator.estimate_delay(3500ms, 500ms), 3s);

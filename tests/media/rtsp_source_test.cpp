@@ -185,6 +185,27 @@ TEST_F(RtspSourceTest, ReconnectsWhenTheCameraGoesSilentInsideAKeyframe) {
   EXPECT_THAT(warnings, AllOf(Contains(HasSubstr("camera silent")), Contains(HasSubstr("resumed"))));
 }
 
+TEST_F(RtspSourceTest, KeepsTheConnectionAcrossAPauseOfItsOwnProcess) {
+  encode_video("video.mp4", kH264, 31);
+  start_server({.fault = "go_silent"});
+  config.stall_timeout = 3s;
+  receive_frames(10);
+  run_command(fmt::format("kill -STOP {0}; sleep 4; kill -CONT {0}", getpid()));
+  const auto resume_time = std::chrono::steady_clock::now();
+  wait_for_warning("camera silent");
+  // A slow host can only lengthen this.
+  EXPECT_GE(std::chrono::steady_clock::now() - resume_time, 1s);
+}
+
+TEST_F(RtspSourceTest, LosesNoFrameWhileItsQueueIsFull) {
+  encode_video("video.mp4", kH264 + " -r 240", 401);
+  start_server();
+  receive_frames(1);
+  std::this_thread::sleep_for(2s);
+  receive_frames(400);
+  EXPECT_THAT(find_damage_indexes(frames), IsEmpty());
+}
+
 TEST_F(RtspSourceTest, DiscardsThePartialFrameWhenTheCameraDies) {
   encode_video("video.mp4", kH264, 31);
   start_server({.fault = "go_silent"});

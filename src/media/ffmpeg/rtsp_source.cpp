@@ -20,6 +20,8 @@ using SteadyClock = std::chrono::steady_clock;
 
 constexpr Duration kPollInterval = 10ms;
 constexpr Duration kMaxFrameInterval = 1s;
+// A longer interval between two checks of the stall deadline means that the receiver thread did not run.
+constexpr Duration kPauseThreshold = 1s;
 constexpr Duration kMinReconnectDelay = 250ms;
 constexpr Duration kMaxReconnectDelay = 8s;
 constexpr std::size_t kMaxQueuedBytes = std::size_t{16} << 20;
@@ -46,6 +48,7 @@ class RtspSource final : public VideoSource {
       const auto age = std::chrono::duration_cast<Duration>(SteadyClock::now() - frames_.front().capture_time);
       frames_.pop_front();
       queued_bytes_ -= captured->frame.data.size();
+      queue_condition_.notify_one();
       last_capture_time_ = std::max(last_capture_time_, now - age);
       captured->capture_time = last_capture_time_;
     }
@@ -85,7 +88,8 @@ class RtspSource final : public VideoSource {
         failure = error.what();
       }
       if (stop_token_.stop_requested()) return;
-      if (is_stalled()) failure = fmt::format("camera silent: no video for {} s", to_seconds(stall_timeout_));
+      if (SteadyClock::now() > stall_deadline_)
+        failure = fmt::format("camera silent: no video for {} s", to_seconds(stall_timeout_));
       if (std::exchange(last_failure_, failure) != failure) queue_warning(failure + "; reconnecting");
       ingest_.drop_until_keyframe();
       ingest_.restart_stream();
@@ -99,7 +103,7 @@ class RtspSource final : public VideoSource {
   // Throws MediaError, or a system error if descriptors are exhausted.
   [[noreturn]] void receive_session() {
     stall_deadline_ = SteadyClock::now() + stall_timeout_;
-    RtspSession session(camera_, [this] { return stop_token_.stop_requested() || is_stalled(); });
+    RtspSession session(camera_, [this] { return stop_token_.stop_requested() || check_stall(); });
     const SessionDescription& description = session.get_description();
     if (description.has_other_tracks) ingest_.report_ignored_tracks();
     RtpDepacketizer depacketizer(description.codec, description.payload_type);
@@ -147,16 +151,20 @@ class RtspSource final : public VideoSource {
                                    from_ticks(frame.decode_ticks - previous->decode_ticks));
   }
 
-  [[nodiscard]] bool is_stalled() const { return SteadyClock::now() > stall_deadline_; }
+  // A pause of this process restarts the timeout: closing the connection would discard the frames that it has buffered.
+  bool check_stall() {
+    const SteadyClock::time_point now = SteadyClock::now();
+    if (now - std::exchange(stall_check_time_, now) > kPauseThreshold) stall_deadline_ = now + stall_timeout_;
+    return now > stall_deadline_;
+  }
 
   void queue_frame(QueuedFrame frame) {
     reconnect_delay_ = kMinReconnectDelay;
     if (!std::exchange(last_failure_, {}).empty()) queue_warning("video has resumed");
-    const std::scoped_lock lock(mutex_);
-    if (queued_bytes_ >= kMaxQueuedBytes || frames_.size() >= kMaxQueuedFrameCount) {
-      ingest_.drop_until_keyframe();
-      return;
-    }
+    std::unique_lock lock(mutex_);
+    // Meanwhile TCP holds the next frames. If the camera drops any, the RTP sequence numbers show it.
+    queue_condition_.wait(lock, stop_token_,
+                          [&] { return queued_bytes_ < kMaxQueuedBytes && frames_.size() < kMaxQueuedFrameCount; });
     queued_bytes_ += frame.captured.frame.data.size();
     frames_.push_back(std::move(frame));
   }
@@ -177,6 +185,7 @@ class RtspSource final : public VideoSource {
   Ingest ingest_;
   std::stop_token stop_token_;
   SteadyClock::time_point stall_deadline_;
+  SteadyClock::time_point stall_check_time_;
   std::optional<SteadyClock::time_point> last_arrival_time_;
   std::optional<FrameArrival> last_output_;
   BacklogEstimator backlog_;
@@ -188,6 +197,7 @@ class RtspSource final : public VideoSource {
 
   // Guarded by mutex_.
   mutable std::mutex mutex_;
+  std::condition_variable_any queue_condition_;
   std::deque<QueuedFrame> frames_;
   std::size_t queued_bytes_ = 0;
   std::vector<std::string> warnings_;
