@@ -88,6 +88,8 @@ class Snapshot:
 @dataclass
 class Record:
     source: RtspCamera
+    # UTC minus monotonic time when the cluster started. Its nodes ignore later steps of the host's wall clock.
+    utc_offset_s: float
     connections: list[LiveConnection] = field(default_factory=list)
     reads: list[ArchiveRead] = field(default_factory=list)
     final_reads: list[ArchiveRead] = field(default_factory=list)
@@ -280,9 +282,9 @@ class Clients:
             read.is_complete = True
 
     async def read_random_ranges(self, generator: random.Random) -> None:
-        start_utc = time.time()
+        start_time = time.monotonic()
         while True:
-            begin_utc = generator.uniform(start_utc, time.time())
+            begin_utc = generator.uniform(start_time, time.monotonic()) + self.record.utc_offset_s
             read = ArchiveRead(generator.choice(["pages", "export.ts", "export.mp4", "timeline"]),
                                generator.randrange(self.camera_count), begin_utc, begin_utc + generator.uniform(1, 25))
             self.record.reads.append(read)

@@ -48,11 +48,10 @@ def is_successor(previous: FrameId | None, frame: FrameId | None) -> bool:
 
 
 class RecordChecker:
-    def __init__(self, record: Record, output_directory: Path, window: Period, utc_offset_s: float) -> None:
-        """`window` is the monotonic period of the faults, and `utc_offset_s` is UTC minus monotonic time."""
+    def __init__(self, record: Record, output_directory: Path, window: Period) -> None:
+        """`window` is the monotonic period of the faults."""
         self.record = record
         self.window = window
-        self.utc_offset_s = utc_offset_s
         self.history = read_history(output_directory)
         self.findings: dict[str, list[str]] = defaultdict(list)
         self.figures: dict[str, float] = {}
@@ -223,7 +222,7 @@ class RecordChecker:
         for camera, blocks in self.blocks.items():
             for _, block in sorted(blocks.items()):
                 time = self.get_capture_time(block)
-                error_s = block.capture_utc - self.utc_offset_s - time
+                error_s = block.capture_utc - self.record.utc_offset_s - time
                 boot_time = boot_times.setdefault(block.boot_id, time)
                 is_exempt = any(start - 15 < boot_time < end + 1 for start, end in steps)
                 if abs(error_s) > 2 and not is_exempt and not self.follows_own_stall(time):

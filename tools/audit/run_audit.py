@@ -79,12 +79,12 @@ async def audit_profile(options: argparse.Namespace, profile: str, source: RtspC
     with (directory / "up.log").open("w") as log:
         cluster = await asyncio.create_subprocess_exec(options.program, "up", directory / "scenario.toml", "--output",
                                                        directory, stdout=log, stderr=log)
-    record = Record(source)
     try:
         while not (directory / "endpoints.json").exists():
             if cluster.returncode is not None:
                 raise RuntimeError(f"ridgeline up exited with status {cluster.returncode}; see {log.name}")
             await asyncio.sleep(0.05)
+        record = Record(source, utc_offset_s=time.time() - time.monotonic())
         start_time = time.monotonic() + WARMUP_S
         symbol_loss = await run_clients(options, profile, directory / "endpoints.json", record)
     finally:
@@ -93,7 +93,7 @@ async def audit_profile(options: argparse.Namespace, profile: str, source: RtspC
         await cluster.wait()
         server.close()
 
-    arguments = (record, directory, (start_time, start_time + FAULT_DURATION_S), time.time() - time.monotonic())
+    arguments = (record, directory, (start_time, start_time + FAULT_DURATION_S))
     (directory / "record.pickle").write_bytes(pickle.dumps(arguments))
     checker = RecordChecker(*arguments)
     checker.figures["symbol_loss"] = symbol_loss
@@ -110,6 +110,8 @@ async def audit_profile(options: argparse.Namespace, profile: str, source: RtspC
     overload = json.loads((directory / "report.json").read_text())["hosts"][0]["overload"]
     if overload:
         print(f"warning: the host was overloaded, which can cause findings about time: {overload}", flush=True)
+    if (stall_s := max((end - start for start, end in record.own_stalls), default=0)) > 1:
+        print(f"warning: the audit, and with it every video source, did not run for {stall_s:.1f} s", flush=True)
     return checker
 
 
