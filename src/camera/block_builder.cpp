@@ -30,7 +30,7 @@ int BlockBuilder::plan_frame_count(Duration target_duration) const {
   return static_cast<int>(std::lround(remaining_count / block_count));
 }
 
-ByteView BlockBuilder::add_frame(const CapturedFrame& frame, Duration target_duration) {
+ByteView BlockBuilder::add_frame(MonotonicTime now, const CapturedFrame& frame, Duration target_duration) {
   frame_duration_ = std::clamp<Duration>(frame.duration, 1ms, 60s);
   if (frame.frame.is_keyframe) {
     if (!frame.follows_damage) gop_frame_count_ = frames_since_keyframe_;
@@ -40,6 +40,7 @@ ByteView BlockBuilder::add_frame(const CapturedFrame& frame, Duration target_dur
   }
   if (!is_open()) {
     header_ = {.capture_time = frame.capture_time, .is_keyframe = frame.frame.is_keyframe};
+    open_time_ = now;
     planned_frame_count_ = plan_frame_count(target_duration);
     media_.reserve(frame.frame.data.size() + estimate_final_size() * 5 / 4);
   }
@@ -52,11 +53,11 @@ ByteView BlockBuilder::add_frame(const CapturedFrame& frame, Duration target_dur
 }
 
 MonotonicTime BlockBuilder::get_planned_close_time() const {
-  return header_.capture_time + (planned_frame_count_ - 1) * frame_duration_;
+  return std::max(open_time_, header_.capture_time + (planned_frame_count_ - 1) * frame_duration_);
 }
 
 MonotonicTime BlockBuilder::get_timeout() const {
-  return is_open() ? get_planned_close_time() + kCloseTolerance : kNever;
+  return is_open() ? open_time_ + (planned_frame_count_ - 1) * frame_duration_ + kCloseTolerance : kNever;
 }
 
 std::size_t BlockBuilder::estimate_final_size() const {

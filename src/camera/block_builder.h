@@ -14,7 +14,7 @@ class BlockBuilder {
   [[nodiscard]] bool must_close_before(const CapturedFrame& frame) const;
 
   // Returns the bytes that `frame` added to the block. `target_duration` applies if the frame opens a block.
-  ByteView add_frame(const CapturedFrame& frame, Duration target_duration);
+  ByteView add_frame(MonotonicTime now, const CapturedFrame& frame, Duration target_duration);
   [[nodiscard]] bool is_full() const { return header_.frame_count >= planned_frame_count_; }
   // Makes the open block full.
   void end_block() { planned_frame_count_ = header_.frame_count; }
@@ -23,7 +23,7 @@ class BlockBuilder {
   // Sets the header's fields that describe the media.
   Block close();
 
-  // The planned capture time of the open block's last frame.
+  // When the open block's last frame is expected.
   [[nodiscard]] MonotonicTime get_planned_close_time() const;
   [[nodiscard]] std::size_t estimate_final_size() const;
   // 0 until two keyframes have been seen.
@@ -34,6 +34,8 @@ class BlockBuilder {
 
   BlockHeader header_;
   Bytes media_;
+  // Later than the capture time if the source has stalled.
+  MonotonicTime open_time_;
   int planned_frame_count_ = 0;
   int frames_since_keyframe_ = 0;
   int gop_frame_count_ = 0;

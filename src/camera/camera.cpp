@@ -15,6 +15,7 @@ namespace {
 constexpr Duration kSourceSilenceTimeout = 1s;
 // Above this price a relay on the route is saturated, so queues rather than the radio explain a missing block.
 constexpr double kCongestedPrice = 10;
+constexpr Duration kMaxBacklogBlockDuration = 1s;
 constexpr Duration kSaveTimeout = BackfillScheduler::kSaveTimeout;
 
 class Camera final : public Node {
@@ -60,7 +61,7 @@ class Camera final : public Node {
     if (frame.header.kind != PacketKind::kFeedback) return;
     const auto feedback = gateway_client_.open_feedback(now, frame.header.gateway, frame.payload);
     if (!feedback) return;
-    utc_anchor_.add_sample(now, feedback->gateway_utc);
+    utc_anchor_.add_sample(now, frame.header.gateway, feedback->gateway_utc);
     if (feedback->granted_epoch != 0 && (next_block_.epoch == 0 || feedback->has_clock_bound))
       adopt_epoch(feedback->granted_epoch);
     if (feedback->has_drops) admission_.record_drops(now, bytes_per_second_ * plan_.send_ratio);
@@ -100,8 +101,13 @@ class Camera final : public Node {
     frame_time_ = frame.capture_time + frame.duration;
     const bool opens_block = !builder_.is_open();
     if (opens_block) plan_block(now);
-    const ByteView record = builder_.add_frame(frame, plan_.block_duration);
-    if (opens_block) start_sending(now, frame);
+    // After a stall, frames that cannot arrive in time are left to backfill, which is paced. The others share a block,
+    // because blocks that are sent together overtake each other.
+    const Duration age = now - frame.capture_time;
+    if (opens_block) is_block_expired_ = is_backfill_enabled_ && age >= kLiveDeadline;
+    const Duration backlog = is_block_expired_ ? 0s : std::min(age, kMaxBacklogBlockDuration);
+    const ByteView record = builder_.add_frame(now, frame, std::max(plan_.block_duration, backlog));
+    if (opens_block && !is_block_expired_) start_sending(now, frame);
     if (open_block_) open_block_->append(record, builder_.estimate_final_size());
     if (builder_.is_full()) close_block(now);
   }
@@ -158,6 +164,8 @@ class Camera final : public Node {
       skipped_count_ = 0;
       open_block_->close(block.header);
       closed_blocks_.push_back(*std::exchange(open_block_, std::nullopt));
+    } else if (is_block_expired_) {
+      record_skipped_block(GapCause::kCameraSilent);
     } else if (admission_.is_shedding()) {
       record_skipped_block(GapCause::kCongestion);
       context_.observer->on_sent(
@@ -256,6 +264,7 @@ class Camera final : public Node {
   double held_price_ = 0;
   // The block that is filling, if it is being sent.
   std::optional<OutgoingBlock> open_block_;
+  bool is_block_expired_ = false;
   std::vector<OutgoingBlock> closed_blocks_;
   std::uint32_t first_epoch_ = 0;
   BlockId next_block_;

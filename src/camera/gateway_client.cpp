@@ -10,7 +10,8 @@ constexpr Duration kStandbyInterval = 5s;
 constexpr Duration kPrimaryLinger = 2s;
 // Covers a gateway switch, after which the new gateway may not yet know the demand.
 constexpr Duration kWatchedLinger = 3s;
-constexpr std::uint32_t kMaxStatusLag = 64;
+// A gateway's first feedback can date a boot's footage, so it must not have waited in a paused node.
+constexpr Duration kMaxFirstRoundTrip = 2s;
 constexpr double kMetresPerPrice = 2000;
 constexpr double kSwitchMarginM = 1000;
 // Switches per second, per metre of gain beyond the margin.
@@ -43,7 +44,8 @@ std::optional<FeedbackMessage> GatewayClient::open_feedback(MonotonicTime now, G
   Contact& contact = match->second;
   const bool is_same_boot = contact.echo && contact.echo->gateway_boot_id == opened->nonce.sender_boot_id;
   if ((is_same_boot && opened->nonce.counter <= contact.feedback_counter) ||
-      static_cast<std::uint32_t>(status_counter_) - feedback->status_counter > kMaxStatusLag) {
+      static_cast<std::uint32_t>(status_counter_) - feedback->status_counter >= status_times_.size() ||
+      (!contact.echo && now - status_times_[feedback->status_counter % status_times_.size()] > kMaxFirstRoundTrip)) {
     return std::nullopt;
   }
   contact.echo = {opened->nonce.sender_boot_id, feedback->gateway_time, now};
@@ -78,8 +80,9 @@ MonotonicTime GatewayClient::send_statuses(MonotonicTime now, StatusMessage stat
       ++contact.unanswered_count;
       status.is_watched = is_watched(now);
       status.echo = contact.echo;
+      status_times_[++status_counter_ % status_times_.size()] = now;
       mesh_.send_packet(now, {.kind = PacketKind::kStatus, .gateway = route.gateway, .endpoint = self_},
-                        seal_message(status_scope_, {boot_id_, ++status_counter_}, encode_status(status)), now + 200ms);
+                        seal_message(status_scope_, {boot_id_, status_counter_}, encode_status(status)), now + 200ms);
     }
     deadline = std::min(deadline, contact.status_time + get_status_interval(now, contact));
   }

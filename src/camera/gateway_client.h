@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "mesh/mesh_node.h"
@@ -53,6 +54,8 @@ class GatewayClient {
   std::map<GatewayId, Contact> contacts_;
   std::optional<GatewayId> primary_;
   std::uint64_t status_counter_ = 0;
+  // The send times of the statuses that feedback may answer, by counter.
+  std::array<MonotonicTime, 64> status_times_{};
   MonotonicTime watched_until_ = kDistantPast;
 };
 

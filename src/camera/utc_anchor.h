@@ -1,40 +1,36 @@
 #pragma once
 
-#include <algorithm>
+#include <map>
 #include <optional>
 
+#include "core/ids.h"
 #include "core/units.h"
 
 namespace ridgeline {
 
-// Maps the camera's monotonic clock to the gateways' UTC. It slews to follow drift, and steps only for an offset that
-// persists, so that a brief wrong clock at a gateway does not mislabel footage.
+// Maps the camera's monotonic clock to the gateways' UTC. It slews toward the gateways that agree with it. It steps
+// only if none does and another time has persisted, so that one wrong clock does not mislabel footage.
 class UtcAnchor {
  public:
-  void add_sample(MonotonicTime now, UtcTime gateway_utc) {
-    const Duration sampled_offset = gateway_utc.time_since_epoch() - now.time_since_epoch();
-    const Duration error = sampled_offset - offset_.value_or(sampled_offset);
-    const Duration max_slew = (now - std::exchange(sample_time_, now)) / kInverseSlewRate;
-    if (std::chrono::abs(error) < kStepThreshold) agreement_time_ = now;
-    if (!offset_ || now - agreement_time_ > kStepDelay) {
-      offset_ = sampled_offset;
-      agreement_time_ = now;
-    } else {
-      *offset_ += std::clamp(error, -max_slew, max_slew);
-    }
-  }
-
+  void add_sample(MonotonicTime now, GatewayId gateway, UtcTime gateway_utc);
   // Requires a sample.
   [[nodiscard]] UtcTime convert(MonotonicTime time) const { return UtcTime{time.time_since_epoch() + *offset_}; }
 
  private:
-  static constexpr int kInverseSlewRate = 1000;
-  static constexpr Duration kStepThreshold = 5s;
-  static constexpr Duration kStepDelay = 60s;
+  // Its times are values of contact_time_.
+  struct GatewayClock {
+    Duration offset{};
+    Duration sample_time{};
+    Duration step_time{};
+  };
+
+  [[nodiscard]] bool agrees_with_any_gateway() const;
 
   std::optional<Duration> offset_;
-  MonotonicTime sample_time_;
-  MonotonicTime agreement_time_;
+  std::map<GatewayId, GatewayClock> clocks_;
+  MonotonicTime sample_time_ = kDistantPast;
+  // Stops during an outage, in which no gateway's time is seen to persist.
+  Duration contact_time_{};
 };
 
 }  // namespace ridgeline

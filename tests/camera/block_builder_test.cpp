@@ -22,7 +22,8 @@ TEST(BlockBuilderTest, BlockHoldsItsFramesAndClosesOnTheLastOne) {
   Bytes streamed;
   for (int index = 0; index < 5; ++index) {
     EXPECT_FALSE(builder.is_open() && builder.is_full());
-    std::ranges::copy(builder.add_frame(make_frame(index), 200ms), std::back_inserter(streamed));
+    std::ranges::copy(builder.add_frame(make_frame(index).capture_time, make_frame(index), 200ms),
+                      std::back_inserter(streamed));
   }
   EXPECT_TRUE(builder.is_full());
   const Block block = builder.close();
@@ -39,7 +40,7 @@ TEST(BlockBuilderTest, DividesAKnownGopEvenly) {
   for (int index = 0; index < 2 * kGopFrameCount; ++index) {
     if (builder.must_close_before(make_frame(index))) builder.close();
     if (index == kGopFrameCount) frame_counts.clear();
-    builder.add_frame(make_frame(index), 200ms);
+    builder.add_frame(make_frame(index).capture_time, make_frame(index), 200ms);
     if (builder.is_full()) frame_counts.push_back(builder.close().header.frame_count);
   }
   EXPECT_FALSE(builder.is_open());
@@ -51,12 +52,20 @@ TEST(BlockBuilderTest, DividesAKnownGopEvenly) {
 TEST(BlockBuilderTest, ClosesBeforeAKeyframeOrALargeFrameOrOnTimeout) {
   BlockBuilder builder;
   EXPECT_EQ(builder.get_timeout(), kNever);
-  builder.add_frame(make_frame(0), 200ms);
+  builder.add_frame(make_frame(0).capture_time, make_frame(0), 200ms);
   EXPECT_FALSE(builder.must_close_before(make_frame(1)));
   EXPECT_TRUE(builder.must_close_before(make_frame(kGopFrameCount)));
   EXPECT_TRUE(builder.must_close_before(make_frame(1, kMaxVideoFrameBytes)));
   EXPECT_GT(builder.get_timeout(), make_frame(4).capture_time);
   EXPECT_LT(builder.get_timeout(), make_frame(10).capture_time);
+}
+
+TEST(BlockBuilderTest, TimeoutCountsFromTheArrivalOfABackdatedFrame) {
+  BlockBuilder builder;
+  const MonotonicTime now = make_frame(0).capture_time + 3s;
+  builder.add_frame(now, make_frame(0), 200ms);
+  EXPECT_EQ(builder.get_planned_close_time(), now);
+  EXPECT_GT(builder.get_timeout(), now + 4 * kFrameDuration);
 }
 
 }  // namespace
