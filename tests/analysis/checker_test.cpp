@@ -194,6 +194,21 @@ TEST_F(CheckerTest, BlockWithoutEpochMustBeReportedMissing) {
   expect_violations({});
 }
 
+TEST_F(CheckerTest, BlockWithoutEpochMayBeRecordedAgainButOnlyUnderOneNumber) {
+  json capture = R"({"camera": 0, "capture_us": 90000000, "duration_us": 1000000, "bytes": 1, "keyframe": true,
+                     "digest": "pending"})"_json;
+  capture["block"] = get_block_number(100);
+  add_event("captured", 92s, capture);
+  add_event("captured", 93s, capture);
+  expect_violations({{"duplicate", 1}});
+  add_event("captured_without_epoch", 91s, capture);
+  expect_violations({});
+  remove_events({{"event", "captured"}, {"time_us", to_us(93s)}});
+  capture["block"] = get_block_number(200);
+  add_event("captured", 94s, capture);
+  expect_violations({{"duplicate", 1}});
+}
+
 TEST_F(CheckerTest, FindsSavedBlockNotReadBack) {
   remove_events(match_block("read_back", 0, 2));
   expect_violations({{"saved_lost", 1}});

@@ -100,7 +100,7 @@ TEST_F(ReportTest, BlockWithoutEpochIsLostUnlessItGetsOne) {
                {"duration_us", to_us(1s)},
                {"bytes", 125'000},
                {"keyframe", false},
-               {"digest", "any"}});
+               {"digest", capture_time == 12s ? "0/12" : "lost"}});
   }
   expect_fields({{"blocks_captured", 40}, {"on_time_ratio", 39.0 / 40}, {"saved_ratio", 39.0 / 40}});
 }

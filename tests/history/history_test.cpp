@@ -17,7 +17,9 @@ constexpr BlockId kBlockId{100'000'000, 17};
 // The node's clock is 500 s ahead of the test bed's, which reads 9 s.
 class OffsetClock : public HistoryClock {
   [[nodiscard]] Duration get_testbed_time() const override { return 9s; }
-  [[nodiscard]] Duration to_testbed_time(MonotonicTime time) const override { return time - MonotonicTime{500s}; }
+  [[nodiscard]] Duration to_testbed_time(BootId /*boot_id*/, MonotonicTime time) const override {
+    return time - MonotonicTime{500s};
+  }
 };
 
 Block make_block() {

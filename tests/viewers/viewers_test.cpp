@@ -63,8 +63,10 @@ class MockGateways : public WiredNetwork, public HistoryClock {
     if (const auto* request = std::get_if<ArchiveRequest>(&parsed)) answer_request(*request);
   }
   [[nodiscard]] std::size_t get_backlog_bytes(NodeId /*peer*/) const override { return 0; }
-  [[nodiscard]] Duration get_testbed_time() const override { return to_testbed_time(now); }
-  [[nodiscard]] Duration to_testbed_time(MonotonicTime time) const override { return time - kBootTime; }
+  [[nodiscard]] Duration get_testbed_time() const override { return to_testbed_time({}, now); }
+  [[nodiscard]] Duration to_testbed_time(BootId /*boot_id*/, MonotonicTime time) const override {
+    return time - kBootTime;
+  }
 
  private:
   TemporaryDirectory directory_;

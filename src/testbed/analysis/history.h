@@ -43,6 +43,7 @@ struct Capture {
   Digest digest = 0;
 
   [[nodiscard]] Period get_period() const { return {time, time + duration}; }
+  bool operator==(const Capture&) const = default;
 };
 
 // An event on the gateway or archive node with this index.
@@ -64,6 +65,8 @@ struct BlockHistory {
   // The first `captured` event, and how many there were.
   Capture capture;
   int capture_count = 0;
+  // How many of the later ones had the first one's digest.
+  int repeat_count = 0;
 
   std::uint64_t sent_symbol_count = 0;
   bool is_shed = false;

@@ -66,7 +66,7 @@ struct ReachabilityChange {
 // One camera's events in the order they were read.
 struct CameraEvents {
   std::unordered_map<BlockNumber, BlockHistory> blocks;
-  std::vector<Capture> captures_without_epoch;
+  std::multimap<Digest, Capture> captures_without_epoch;
   std::vector<ReachabilityChange> reachability_changes;
   std::map<std::uint32_t, std::vector<ViewerEvent>> viewer_events;
 };
@@ -119,17 +119,28 @@ std::vector<Period> find_unreachable_periods(std::vector<ReachabilityChange> cha
   return periods;
 }
 
+// Removes the `captured_without_epoch` event of `capture`, if it has one.
+bool remove_capture_without_epoch(CameraEvents& events, const Capture& capture) {
+  // A host's clock correction may change between the two events.
+  constexpr Duration kTolerance = 10ms;
+  const auto [first, last] = events.captures_without_epoch.equal_range(capture.digest);
+  const auto match = std::find_if(
+      first, last, [&](const auto& entry) { return std::chrono::abs(entry.second.time - capture.time) < kTolerance; });
+  if (match == last) return false;
+  events.captures_without_epoch.erase(match);
+  return true;
+}
+
 // Sorts the blocks into `camera.captured` and `camera.uncaptured`, and indexes them.
 void arrange_blocks(CameraEvents& events, CameraHistory& camera) {
-  std::set<Time> capture_times;
   for (auto& [number, block] : events.blocks) {
     block.number = number;
     for (auto* node_events : {&block.decoded, &block.released, &block.durable}) sort_by_time(*node_events);
-    if (block.capture_count > 0) capture_times.insert(block.capture.time);
+    // Each boot that backfills such a block records it.
+    if (remove_capture_without_epoch(events, block.capture)) block.capture_count -= block.repeat_count;
     (block.capture_count > 0 ? camera.captured : camera.uncaptured).push_back(std::move(block));
   }
-  for (const Capture& capture : events.captures_without_epoch) {
-    if (capture_times.contains(capture.time)) continue;
+  for (const auto& [digest, capture] : events.captures_without_epoch) {
     camera.captured.push_back({.has_epoch = false, .capture = capture, .capture_count = 1});
   }
   std::ranges::sort(camera.uncaptured, {}, &BlockHistory::number);
@@ -185,7 +196,11 @@ class HistoryBuilder {
       get_block(fields).decoded.push_back({time, fields.get<std::uint32_t>("gateway")});
     } else if (event == "captured") {
       BlockHistory& block = get_block(fields);
-      if (block.capture_count++ == 0) block.capture = parse_capture(fields);
+      if (block.capture_count++ == 0) {
+        block.capture = parse_capture(fields);
+      } else if (fields.get_digest() == block.capture.digest) {
+        ++block.repeat_count;
+      }
     } else if (event == "sent") {
       BlockHistory& block = get_block(fields);
       block.sent_symbol_count += fields.get<std::uint64_t>("symbols");
@@ -208,7 +223,7 @@ class HistoryBuilder {
   // Ignores unknown events, since recorders may add their own.
   void add_run_event(std::string_view event, const Fields& fields, Time time) {
     if (event == "captured_without_epoch") {
-      get_camera(fields).captures_without_epoch.push_back(parse_capture(fields));
+      get_camera(fields).captures_without_epoch.emplace(fields.get_digest(), parse_capture(fields));
     } else if (event == "reachable") {
       get_camera(fields).reachability_changes.push_back({time, fields.get<bool>("reachable")});
     } else if (event == "fault") {

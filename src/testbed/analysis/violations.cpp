@@ -119,6 +119,9 @@ class CameraChecker {
         add(Violation::kDuplicate, block.capture.time, "{} captured blocks have the number {}", block.capture_count,
             block.number);
       }
+      if (previous && block.capture == previous->capture) {
+        add(Violation::kDuplicate, block.capture.time, "block {} repeats block {}", block.number, previous->number);
+      }
       if (previous && block.number < previous->number) {
         add(Violation::kOutOfOrder, block.capture.time, "block {} was captured after block {}", block.number,
             previous->number);

@@ -12,11 +12,9 @@ class HistoryObserver : public Observer {
       : index_(id.index), writer_(writer), clock_(clock) {}
 
   void on_captured_without_epoch(const Block& block) override {
-    writer_.write_captured_without_epoch(get_time(), block, clock_.to_testbed_time(block.header.capture_time));
+    writer_.write_captured_without_epoch(get_time(), block, get_capture_time(block));
   }
-  void on_captured(const Block& block) override {
-    writer_.write_captured(get_time(), block, clock_.to_testbed_time(block.header.capture_time));
-  }
+  void on_captured(const Block& block) override { writer_.write_captured(get_time(), block, get_capture_time(block)); }
   void on_sent(BlockId block, int source_symbol_count, int symbol_count, bool is_shed) override {
     writer_.write_sent(get_time(), index_, block, source_symbol_count, symbol_count, is_shed);
   }
@@ -32,6 +30,9 @@ class HistoryObserver : public Observer {
 
  private:
   [[nodiscard]] Duration get_time() const { return clock_.get_testbed_time(); }
+  [[nodiscard]] Duration get_capture_time(const Block& block) const {
+    return clock_.to_testbed_time(block.header.boot_id, block.header.capture_time);
+  }
 
   std::uint32_t index_;
   HistoryWriter& writer_;

@@ -26,8 +26,8 @@ class HistoryClock {
  public:
   virtual ~HistoryClock() = default;
   [[nodiscard]] virtual Duration get_testbed_time() const = 0;
-  // Removes the node's origin and drift from `node_time`.
-  [[nodiscard]] virtual Duration to_testbed_time(MonotonicTime node_time) const = 0;
+  // Removes from `node_time` the origin and drift that the node's clock had in the boot `boot_id`.
+  [[nodiscard]] virtual Duration to_testbed_time(BootId boot_id, MonotonicTime node_time) const = 0;
 };
 
 struct RunDescription {

@@ -24,7 +24,10 @@ class TestbedClock final : public ProcessClock, public HistoryClock {
     last_testbed_time_ = std::max(last_testbed_time_, control_.get_host_time() + get_correction());
     return last_testbed_time_;
   }
-  [[nodiscard]] Duration to_testbed_time(MonotonicTime node_time) const override {
+  [[nodiscard]] Duration to_testbed_time(BootId boot_id, MonotonicTime node_time) const override {
+    return NodeClock(boot_id, {}).to_testbed(node_time) + get_correction();
+  }
+  [[nodiscard]] Duration to_testbed_time(MonotonicTime node_time) const {
     return node_clock_.to_testbed(node_time) + get_correction();
   }
 

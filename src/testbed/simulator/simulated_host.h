@@ -76,8 +76,8 @@ class SimulatedHost final : public HistoryClock, private RadioEmulator::Sink {
   SimulatedFileSystem& get_file_system() { return file_system_; }
   HistoryWriter& get_history() { return history_; }
   [[nodiscard]] Duration get_testbed_time() const override { return now_; }
-  [[nodiscard]] Duration to_testbed_time(MonotonicTime node_time) const override {
-    return clock_->to_testbed(node_time);
+  [[nodiscard]] Duration to_testbed_time(BootId boot_id, MonotonicTime node_time) const override {
+    return NodeClock(boot_id, {}).to_testbed(node_time);
   }
 
  private:
