@@ -93,6 +93,10 @@ A change counter lost a pin that was set on a gateway that had just restarted or
 counter was higher. The version now starts from UTC. A pin also waited up to 50 ms for the next heartbeat, and a crash in
 that time lost it; it is now sent at once.
 
+A single gateway lost its pins at every restart. A file would give gateways a data directory, and a record in the archive
+would add a mutable value to a store of immutable blocks. Instead the camera echoes its pin, in three spare flag bits, so
+the state stays soft and costs no airtime. A restored pin has the lowest version, so any operator's change overrides it.
+
 ## Memory
 
 A gateway's PSS was 291 MiB in the valley because the recording viewers make it cache all 400 cameras, from the last

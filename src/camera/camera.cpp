@@ -17,6 +17,17 @@ constexpr Duration kSourceSilenceTimeout = 1s;
 constexpr double kCongestedPrice = 10;
 constexpr Duration kMaxBacklogBlockDuration = 1s;
 constexpr Duration kSaveTimeout = BackfillScheduler::kSaveTimeout;
+// A longer time between two boots is taken for a wall clock that has been set.
+constexpr Duration kMaxDowntime = 30 * 24h;
+
+// Provisional time dates pending blocks relative to each other, across reboots. It is the node's wall clock, of which
+// only differences matter. If that clock has not kept running, the boot continues where the last pending block ends.
+Duration compute_provisional_offset(const NodeContext& context, std::optional<UtcTime> pending_end_time) {
+  UtcTime time = context.wall_clock->get_utc(context.boot_time);
+  if (pending_end_time && (time < *pending_end_time || time > *pending_end_time + kMaxDowntime))
+    time = *pending_end_time;
+  return time.time_since_epoch() - context.boot_time.time_since_epoch();
+}
 
 class Camera final : public Node {
  public:
@@ -29,7 +40,10 @@ class Camera final : public Node {
         gateway_client_(context, config.camera_key, config.mesh.protocol, mesh_),
         redundancy_(config.mesh.protocol),
         admission_(mix_seed(static_cast<std::uint64_t>(context.boot_id), 2)),
-        spool_(*context.file_system, config.spool_quota_bytes),
+        spool_(*context.file_system, config.spool_quota_bytes,
+               std::bind_front(&Observer::on_captured, context.observer)),
+        provisional_offset_(compute_provisional_offset(context, spool_.find_pending_end_time())),
+        next_block_{0, spool_.get_first_sequence()},
         frame_time_(context.boot_time) {}
 
   void handle_frame(MonotonicTime now, ByteView frame) override { mesh_.handle_frame(now, frame); }
@@ -37,7 +51,6 @@ class Camera final : public Node {
   MonotonicTime poll(MonotonicTime now) override {
     while (const std::optional<CapturedFrame> frame = source_->read_frame(now)) add_frame(now, *frame);
     if (now >= builder_.get_timeout()) close_block(now);
-    publish_blocks_without_epoch(now);
     spool_.flush(now);
     const MonotonicTime deadline =
         std::min({send_live_symbols(now), send_backfill(now), gateway_client_.send_statuses(now, make_status(now)),
@@ -63,7 +76,8 @@ class Camera final : public Node {
     if (!feedback) return;
     utc_anchor_.add_sample(now, frame.header.gateway, feedback->gateway_utc);
     if (feedback->granted_epoch != 0 && (next_block_.epoch == 0 || feedback->has_clock_bound))
-      adopt_epoch(feedback->granted_epoch);
+      adopt_epoch(now, *feedback);
+    is_pinned_ = feedback->is_pinned.value_or(is_pinned_);
     if (feedback->has_drops) admission_.record_drops(now, bytes_per_second_ * plan_.send_ratio);
     for (const ReceptionReport& report : feedback->reports) redundancy_.handle_report(report);
     for (const SavedRange& range : feedback->saved_ranges) {
@@ -71,11 +85,17 @@ class Camera final : public Node {
     }
   }
 
-  void adopt_epoch(std::uint32_t epoch) {
+  void adopt_epoch(MonotonicTime now, const FeedbackMessage& feedback) {
+    const std::uint32_t epoch = feedback.granted_epoch;
     if (epoch <= next_block_.epoch) return;
-    if (next_block_.epoch == 0) first_epoch_ = epoch;
+    if (next_block_.epoch == 0) {
+      // A boot that this disk does not recall may have archived the same blocks, or later ones.
+      if (feedback.is_disk_outdated) spool_.discard_pending_blocks_of_earlier_boots();
+      spool_.assign_epoch(epoch, utc_anchor_.convert(now) - get_provisional_time(now));
+    } else {
+      spool_.store_epoch(epoch);
+    }
     next_block_.epoch = epoch;
-    spool_.store_epoch(epoch);
     gateway_client_.request_status();
   }
 
@@ -84,7 +104,8 @@ class Camera final : public Node {
                          .next_block = {spool_.get_epoch(), next_block_.sequence},
                          .symbol_loss = redundancy_.get_symbol_loss(),
                          .gop_duration = builder_.get_gop_duration(),
-                         .unsaved_bytes = spool_.get_size_bytes()};
+                         .unsaved_bytes = spool_.get_size_bytes(),
+                         .is_pinned = is_pinned_};
     if (admission_.is_shedding() || gateway_client_.get_price() > kCongestedPrice)
       status.pause_cause = GapCause::kCongestion;
     if (now - frame_time_ > kSourceSilenceTimeout) status.pause_cause = source_->get_pause_cause();
@@ -175,20 +196,15 @@ class Camera final : public Node {
     }
   }
 
-  void hold_without_epoch(MonotonicTime now, const Block& block) {
+  void hold_without_epoch(MonotonicTime now, Block& block) {
+    block.header.capture_utc = get_provisional_time(block.header.capture_time);
     context_.observer->on_captured_without_epoch(block);
     record_skipped_block(GapCause::kNoRoute);
-    spool_.add(block, now + kSaveTimeout);
+    if (is_backfill_enabled_) spool_.add(block, now + kSaveTimeout);
   }
 
-  // A few at a time, because hours of them may be on disk.
-  void publish_blocks_without_epoch(MonotonicTime now) {
-    for (int count = 0; count < 4 && first_epoch_ != 0; ++count) {
-      std::optional<Block> block = spool_.take_block_without_epoch();
-      if (!block) return;
-      block->header.id.epoch = first_epoch_;
-      publish_block(*block, now);
-    }
+  [[nodiscard]] UtcTime get_provisional_time(MonotonicTime time) const {
+    return UtcTime{time.time_since_epoch() + provisional_offset_};
   }
 
   void publish_block(Block& block, MonotonicTime backfill_time) {
@@ -257,7 +273,10 @@ class Camera final : public Node {
   RedundancyController redundancy_;
   AdmissionController admission_;
   Spool spool_;
+  Duration provisional_offset_;
   UtcAnchor utc_anchor_;
+  // Held for the gateways, which learn it back after they have all restarted.
+  bool is_pinned_ = false;
 
   BlockBuilder builder_;
   CodingPlan plan_;
@@ -266,7 +285,6 @@ class Camera final : public Node {
   std::optional<OutgoingBlock> open_block_;
   bool is_block_expired_ = false;
   std::vector<OutgoingBlock> closed_blocks_;
-  std::uint32_t first_epoch_ = 0;
   BlockId next_block_;
   std::uint64_t seal_counter_ = 0;
   std::uint16_t skipped_count_ = 0;

@@ -15,8 +15,8 @@ struct CameraConfig {
   std::uint64_t spool_quota_bytes = std::uint64_t{1} << 30;
 };
 
-// Uses context.radio and context.file_system. Reports a relay's metrics, and symbol_bytes_sent_total (live symbols),
-// backfill_bytes_sent_total and video_bytes_captured_total.
+// Uses context.radio, context.file_system and context.wall_clock. Reports a relay's metrics, and
+// symbol_bytes_sent_total (live symbols), backfill_bytes_sent_total and video_bytes_captured_total.
 std::unique_ptr<Node> make_camera(const NodeContext& context, const CameraConfig& config,
                                   std::unique_ptr<VideoSource> source);
 

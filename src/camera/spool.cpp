@@ -17,6 +17,10 @@ constexpr std::uint8_t kSpoolFormatVersion = 1;
 constexpr std::size_t kFileTrailerBytes = 9;
 constexpr std::string_view kBlockSuffix = ".block";
 constexpr std::string_view kEpochSuffix = ".epoch";
+constexpr std::string_view kGrantSuffix = ".grant";
+constexpr std::size_t kNumberDigitCount = 16;
+// Keeps the sum with a block's time from overflowing.
+constexpr Duration kMaxUtcOffset{std::int64_t{1} << 60};
 constexpr std::uint64_t kDiskBlockBytes = 4096;
 // About three minutes of video.
 constexpr std::uint64_t kMaxUnwrittenBytes = std::uint64_t{32} << 20;
@@ -33,12 +37,16 @@ std::string make_file_name(std::uint64_t number, std::string_view suffix) {
   return fmt::format("{:016x}{}", number, suffix);
 }
 
-std::string make_block_file_name(BlockId key) { return make_file_name(key.to_number(), kBlockSuffix); }
+std::string make_grant_file_name(BlockId end, Duration utc_offset) {
+  return make_file_name(end.to_number(), make_file_name(static_cast<std::uint64_t>(utc_offset.count()), kGrantSuffix));
+}
 
-std::optional<std::uint64_t> parse_file_name(const std::string& name, std::string_view suffix) {
+// Returns 0 if `name` has no number at `offset`.
+std::uint64_t parse_number(std::string_view name, std::size_t offset = 0) {
+  const std::string_view digits = name.substr(std::min(offset, name.size()), kNumberDigitCount);
   std::uint64_t number = 0;
-  std::from_chars(name.data(), name.data() + name.size(), number, 16);
-  return name == make_file_name(number, suffix) ? std::optional(number) : std::nullopt;
+  std::from_chars(digits.data(), digits.data() + digits.size(), number, 16);
+  return number;
 }
 
 // Returns false on an I/O error.
@@ -73,28 +81,57 @@ std::optional<Block> decode_block_file(const SharedBytes& content) {
 
 }  // namespace
 
-Spool::Spool(FileSystem& file_system, std::uint64_t quota_bytes)
-    : file_system_(file_system), quota_bytes_(quota_bytes) {
+Spool::Spool(FileSystem& file_system, std::uint64_t quota_bytes, BlockHandler on_numbered)
+    : file_system_(file_system), quota_bytes_(quota_bytes), on_numbered_(std::move(on_numbered)) {
+  recover_files();
+  for (const auto& grant : grants_) apply_grant(grant);
+  while (size_bytes_ > quota_bytes_) discard(entries_.begin());
+
+  std::erase_if(grants_, [&](const auto& item) {
+    const auto& [epoch, grant] = item;
+    const bool is_used = entries_.lower_bound({epoch, 0}) != entries_.lower_bound({epoch, grant.end_sequence});
+    const std::string name = make_grant_file_name({epoch, grant.end_sequence}, grant.utc_offset);
+    return !is_used && try_io([&] { file_system_.remove_file(name); });
+  });
+  for (const auto& [epoch, grant] : grants_) first_sequence_ = std::max(first_sequence_, grant.end_sequence);
+  // The unused sequence number makes viewers and the archive show the reboot as a gap.
+  if (const auto last = entries_.rbegin(); last != entries_.rend() && last->first.epoch == kPendingEpoch) {
+    first_sequence_ = last->first.sequence + 2;
+  }
+}
+
+void Spool::recover_files() {
   std::vector<std::string> names;
   try_io([&] { names = file_system_.list_files(); });
   for (const std::string& name : names) {
-    if (const auto epoch = parse_file_name(name, kEpochSuffix)) {
-      epoch_ = std::max(epoch_, static_cast<std::uint32_t>(*epoch));
-    } else if (const auto number = parse_file_name(name, kBlockSuffix)) {
+    const std::uint64_t number = parse_number(name);
+    const BlockId id = BlockId::from_number(number);
+    const Duration utc_offset{static_cast<std::int64_t>(parse_number(name, kNumberDigitCount))};
+    if (name == make_file_name(number, kEpochSuffix)) {
+      epoch_ = std::max(epoch_, id.sequence);
+    } else if (name == make_grant_file_name(id, utc_offset) && id.epoch != kPendingEpoch) {
+      grants_[id.epoch] = {id.sequence, std::clamp(utc_offset, -kMaxUtcOffset, kMaxUtcOffset)};
+      epoch_ = std::max(epoch_, id.epoch);
+    } else if (name == make_file_name(number, kBlockSuffix)) {
+      if (id.epoch != kPendingEpoch) epoch_ = std::max(epoch_, id.epoch);
       std::uint64_t file_bytes = 0;
       try_io([&] { file_bytes = file_system_.open_file(name)->get_size(); });
-      const auto position =
-          entries_.emplace_hint(entries_.end(), BlockId::from_number(*number), Entry{compute_disk_usage(file_bytes)});
-      size_bytes_ += position->second.size_bytes;
-      if (position->first.epoch == kPendingEpoch) discard(position);
+      size_bytes_ +=
+          entries_.emplace_hint(entries_.end(), id, Entry{compute_disk_usage(file_bytes)})->second.size_bytes;
     }
   }
-  while (size_bytes_ > quota_bytes_) discard(entries_.begin());
 }
 
+// A disk that recalled the epoch but not the grant would give the same blocks another epoch in the next boot.
 void Spool::store_epoch(std::uint32_t epoch) {
   const std::uint32_t previous_epoch = std::exchange(epoch_, epoch);
-  try_io([&] {
+  is_epoch_stored_ = try_io([&] {
+    if (!unwritten_grant_name_.empty()) {
+      file_system_.open_file(unwritten_grant_name_);
+      // This blocks only after an outage, and before the boot's live video starts.
+      if (entries_.size() > unwritten_.size()) file_system_.sync_directory();
+      unwritten_grant_name_.clear();
+    }
     const std::string name = make_file_name(epoch, kEpochSuffix);
     file_system_.open_file(name);
     file_system_.sync_file_in_background(name);
@@ -102,6 +139,55 @@ void Spool::store_epoch(std::uint32_t epoch) {
       file_system_.remove_file(make_file_name(previous_epoch, kEpochSuffix));
     }
   });
+}
+
+std::optional<UtcTime> Spool::find_pending_end_time() {
+  for (auto end = entries_.end(); end != entries_.begin() && std::prev(end)->first.epoch == kPendingEpoch;) {
+    const BlockId key = std::prev(end)->first;
+    if (const auto block = load_block(std::prev(end))) return block->header.capture_utc + block->header.duration;
+    end = entries_.lower_bound(key);
+  }
+  return std::nullopt;
+}
+
+void Spool::discard_pending_blocks_of_earlier_boots() {
+  auto position = entries_.lower_bound({kPendingEpoch, 0});
+  if (position == entries_.end() || position->first.sequence >= first_sequence_) return;
+  while (position != entries_.end() && position->first.sequence < first_sequence_) discard(position++);
+  // Otherwise a power loss could bring the files back under the next grant.
+  try_io([&] { file_system_.sync_directory(); });
+}
+
+void Spool::assign_epoch(std::uint32_t epoch, Duration utc_offset) {
+  if (const auto last = entries_.rbegin(); last != entries_.rend() && last->first.epoch == kPendingEpoch) {
+    const Grant grant{last->first.sequence + 1, utc_offset};
+    unwritten_grant_name_ = make_grant_file_name({epoch, grant.end_sequence}, utc_offset);
+    apply_grant(*grants_.emplace(epoch, grant).first);
+  }
+  store_epoch(epoch);
+}
+
+void Spool::apply_grant(const Grants::value_type& grant) {
+  auto position = entries_.lower_bound({kPendingEpoch, 0});
+  while (position != entries_.end() && position->first.sequence < grant.second.end_sequence) {
+    auto node = entries_.extract(position++);
+    const BlockId key{grant.first, node.key().sequence};
+    if (unwritten_.erase(node.key()) > 0) unwritten_.insert(key);
+    node.key() = key;
+    node.mapped().retry_time = kDistantPast;
+    // Only a foreign file can have the same key.
+    if (const auto result = entries_.insert(std::move(node)); !result.inserted)
+      size_bytes_ -= result.node.mapped().size_bytes;
+  }
+}
+
+const Spool::Grant* Spool::find_grant(BlockId key) const {
+  const auto match = grants_.find(key.epoch);
+  return match != grants_.end() && key.sequence < match->second.end_sequence ? &match->second : nullptr;
+}
+
+std::string Spool::make_block_file_name(BlockId key) const {
+  return make_file_name(BlockId{find_grant(key) ? kPendingEpoch : key.epoch, key.sequence}.to_number(), kBlockSuffix);
 }
 
 void Spool::add(const Block& block, MonotonicTime retry_time) {
@@ -114,14 +200,6 @@ void Spool::add(const Block& block, MonotonicTime retry_time) {
   size_bytes_ += size_bytes;
   while (unwritten_bytes_ > kMaxUnwrittenBytes) discard(entries_.find(*unwritten_.begin()));
   while (size_bytes_ > quota_bytes_) discard(entries_.begin());
-}
-
-std::optional<Block> Spool::take_block_without_epoch() {
-  const auto position = entries_.lower_bound({kPendingEpoch, 0});
-  if (position == entries_.end()) return std::nullopt;
-  std::optional<Block> block = load_block(position);
-  if (block) erase(position);
-  return block;
 }
 
 bool Spool::remove_saved(const SavedRange& range) {
@@ -139,6 +217,7 @@ void Spool::flush(MonotonicTime now) {
     if (now < position->second.retry_time) continue;
     if (write_block(position->first, *position->second.block)) {
       release_memory(position);
+      if (!is_epoch_stored_) store_epoch(epoch_);
     } else {
       write_retry_time_ = now + kWriteRetryDelay;
     }
@@ -150,7 +229,13 @@ std::optional<Block> Spool::take_due_block(MonotonicTime now, MonotonicTime retr
       std::ranges::find_if(entries_, [&](const auto& entry) { return now >= entry.second.retry_time; });
   if (position == entries_.end() || position->first.epoch == kPendingEpoch) return std::nullopt;
   position->second.retry_time = retry_time;
-  return load_block(position);
+  std::optional<Block> block = load_block(position);
+  const Grant* const grant = block ? find_grant(position->first) : nullptr;
+  if (!grant) return block;
+  block->header.id = position->first;
+  block->header.capture_utc += grant->utc_offset;
+  if (!std::exchange(position->second.was_taken, true) && on_numbered_) on_numbered_(*block);
+  return block;
 }
 
 // A blocking sync would stall live video.
@@ -179,7 +264,12 @@ std::optional<Block> Spool::load_block(Entries::iterator position) {
   });
   const BlockId key = position->first;
   // Feedback could never name a block that is stored under another ID.
-  if (block && block->header.id != BlockId{key.epoch == kPendingEpoch ? 0 : key.epoch, key.sequence}) block.reset();
+  const bool lacks_epoch = key.epoch == kPendingEpoch || find_grant(key);
+  if (block && block->header.id != BlockId{lacks_epoch ? 0 : key.epoch, key.sequence}) block.reset();
+  // Version 0.1.0 wrote no provisional time.
+  if (block && lacks_epoch && block->header.capture_utc == UtcTime{}) {
+    block->header.capture_utc += block->header.capture_time.time_since_epoch();
+  }
   if (!block && (is_read || ++entry.failed_read_count == kReadAttemptCount)) discard(position);
   return block;
 }

@@ -9,7 +9,7 @@ class Observer {
  public:
   virtual ~Observer() = default;
 
-  // Camera. A block captured before this boot has an epoch; on_captured() follows if the handshake completes.
+  // Camera. A block captured before this boot has an epoch. on_captured() follows once in each boot that backfills it.
   virtual void on_captured_without_epoch(const Block& /*block*/) {}
   virtual void on_captured(const Block& /*block*/) {}
   // Once per live block, after its last symbol. `symbol_count` includes the source symbols.

@@ -46,6 +46,12 @@ void Directory::set_pinned(CameraId camera, bool is_pinned, UtcTime utc) {
   pending_.pins.push_back({camera, version});
 }
 
+void Directory::restore_pin(CameraId camera) {
+  std::uint64_t& version = cameras_[camera].pin_version;
+  version = std::max<std::uint64_t>(version, 1);
+  pending_.pins.push_back({camera, version});
+}
+
 void Directory::merge_picture(const PictureReport& picture) {
   std::optional<PictureReport>& known = cameras_[picture.camera].picture;
   if (!known || picture.block > known->block) known = picture;
@@ -121,13 +127,16 @@ GapCause Directory::Camera::find_mesh_cause(MonotonicTime now) const {
   return now - congestion_time < kCongestionMemory ? GapCause::kCongestion : GapCause::kRadioLoss;
 }
 
-bool Directory::is_pinned(CameraId camera) const { return find_camera(camera).pin_version % 2 == 1; }
+std::optional<bool> Directory::find_pin(CameraId camera) const {
+  const std::uint64_t version = find_camera(camera).pin_version;
+  return version == 0 ? std::nullopt : std::optional(version % 2 == 1);
+}
 
 CameraSnapshot Directory::get_camera(MonotonicTime now, CameraId camera) const {
   const std::optional<PictureReport>& picture = find_camera(camera).picture;
   const std::optional<StatusReport>& status = find_camera(camera).status;
   CameraSnapshot snapshot{
-      .camera = camera, .stall_cause = find_stall_cause(now, camera), .is_pinned = is_pinned(camera)};
+      .camera = camera, .stall_cause = find_stall_cause(now, camera), .is_pinned = find_pin(camera).value_or(false)};
   if (picture) {
     snapshot.gateway = picture->gateway;
     snapshot.last_picture_utc = picture->capture_utc;

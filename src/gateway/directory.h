@@ -18,6 +18,8 @@ class Directory {
   void publish_status(const StatusReport& status);
   void publish_relay(const RelayReport& relay);
   void set_pinned(CameraId camera, bool is_pinned, UtcTime utc);
+  // Pins `camera`, unless any change by an operator is or becomes known.
+  void restore_pin(CameraId camera);
 
   // These record what a peer observed, unless something newer is known.
   void merge_picture(const PictureReport& picture);
@@ -33,7 +35,8 @@ class Directory {
   [[nodiscard]] std::optional<GapCause> find_stall_cause(MonotonicTime now, CameraId camera) const;
   // The most likely reason why a block of `camera` is lost now.
   [[nodiscard]] GapCause find_loss_cause(MonotonicTime now, CameraId camera) const;
-  [[nodiscard]] bool is_pinned(CameraId camera) const;
+  // Empty if no change to the pin is known.
+  [[nodiscard]] std::optional<bool> find_pin(CameraId camera) const;
   // Leaves out the fields on demand.
   [[nodiscard]] CameraSnapshot get_camera(MonotonicTime now, CameraId camera) const;
   [[nodiscard]] std::vector<RelaySnapshot> get_relays(MonotonicTime now) const;

@@ -111,6 +111,11 @@ class Gateway::Implementation final : private PeerRouter::Listener,
     flush_full_update(now);
   }
 
+  void handle_recalled_pin(MonotonicTime now, CameraId camera) override {
+    directory.restore_pin(camera);
+    hub.update_watched(now, camera);
+  }
+
   void handle_relay_telemetry(MonotonicTime now, const RelayTelemetry& telemetry) override {
     directory.publish_relay({now, telemetry});
     flush_full_update(now);

@@ -85,7 +85,9 @@ void StreamHub::handle_remote_picture(CameraId camera, BlockId block) {
 }
 
 void StreamHub::update_watched(MonotonicTime now, CameraId camera) {
-  receiver_.set_watched(now, camera, directory_.is_pinned(camera) || count_demand(camera, /*includes_peers=*/true) > 0);
+  const std::optional<bool> is_pinned = directory_.find_pin(camera);
+  if (is_pinned.has_value()) receiver_.set_pinned(camera, *is_pinned);
+  receiver_.set_watched(now, camera, is_pinned.value_or(false) || count_demand(camera, /*includes_peers=*/true) > 0);
 }
 
 void StreamHub::report_stalls(MonotonicTime now) {

@@ -70,7 +70,7 @@ Bytes encode_status(const StatusMessage& status) {
   Bytes plaintext;
   ByteWriter writer(plaintext);
   writer.write(pack_flags(status.has_epoch, status.is_primary, status.is_watched, status.pause_cause.has_value(),
-                          status.echo.has_value()));
+                          status.echo.has_value(), status.is_pinned));
   writer.write(status.next_block.to_number());
   writer.write(std::lround(std::clamp(status.symbol_loss, 0.0, 1.0) * 255), 1);
   writer.write(std::min<std::int64_t>(status.gop_duration / 10ms, 0xFFFF), 2);
@@ -93,7 +93,8 @@ std::optional<StatusMessage> decode_status(ByteView plaintext) {
                        .next_block = BlockId::from_number(reader.read<std::uint64_t>()),
                        .symbol_loss = reader.read<std::uint8_t>() / 255.0,
                        .gop_duration = reader.read<std::uint16_t>() * 10ms,
-                       .unsaved_bytes = reader.read<std::uint64_t>(4) << 10};
+                       .unsaved_bytes = reader.read<std::uint64_t>(4) << 10,
+                       .is_pinned = test_flag(flags, 5)};
   if (test_flag(flags, 3)) status.pause_cause = reader.read_enum(kLastGapCause);
   if (test_flag(flags, 4)) {
     status.echo = {reader.read<BootId>(), reader.read_time<MonotonicTime>(), reader.read_time<MonotonicTime>()};
@@ -105,7 +106,8 @@ Bytes encode_feedback(const FeedbackMessage& feedback) {
   RIDGELINE_CHECK(feedback.reports.size() <= kMaxReceptionReports && feedback.saved_ranges.size() <= kMaxSavedRanges);
   Bytes plaintext;
   ByteWriter writer(plaintext);
-  writer.write(pack_flags(feedback.is_watched, feedback.has_clock_bound, feedback.has_drops));
+  writer.write(pack_flags(feedback.is_watched, feedback.has_clock_bound, feedback.has_drops, feedback.is_disk_outdated,
+                          feedback.is_pinned.has_value(), feedback.is_pinned.value_or(false)));
   writer.write(feedback.status_counter);
   writer.write(feedback.granted_epoch);
   writer.write_time(feedback.gateway_time);
@@ -134,7 +136,9 @@ std::optional<FeedbackMessage> decode_feedback(ByteView plaintext) {
                            .gateway_utc = reader.read_time<UtcTime>(),
                            .is_watched = test_flag(flags, 0),
                            .has_clock_bound = test_flag(flags, 1),
-                           .has_drops = test_flag(flags, 2)};
+                           .has_drops = test_flag(flags, 2),
+                           .is_disk_outdated = test_flag(flags, 3)};
+  if (test_flag(flags, 4)) feedback.is_pinned = test_flag(flags, 5);
   const auto counts = reader.read<std::uint8_t>();
   reader.require((counts & 15U) <= kMaxReceptionReports && counts >> 4U <= int{kMaxSavedRanges});
   feedback.reports.resize(counts & 15);

@@ -59,6 +59,8 @@ struct StatusMessage {
   Duration gop_duration{};
   std::uint64_t unsaved_bytes = 0;
   std::optional<ClockEcho> echo;
+  // The last FeedbackMessage::is_pinned of this boot.
+  bool is_pinned = false;
 };
 
 Bytes encode_status(const StatusMessage& status);
@@ -100,6 +102,10 @@ struct FeedbackMessage {
   bool has_drops = false;
   std::vector<ReceptionReport> reports;
   std::vector<SavedRange> saved_ranges;
+  // The gateway knows a later epoch than the one that the status recalled from the camera's disk.
+  bool is_disk_outdated = false;
+  // Empty if the gateway knows of no change to the pin.
+  std::optional<bool> is_pinned;
 };
 
 Bytes encode_feedback(const FeedbackMessage& feedback);

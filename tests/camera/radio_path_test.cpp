@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <thread>
 
 #include "camera/camera.h"
@@ -9,6 +10,7 @@
 #include "mesh/relay.h"
 #include "testbed/simulator/simulated_file_system.h"
 #include "wire/byte_mutations.h"
+#include "wire/radio_frame.h"
 
 namespace ridgeline {
 namespace {
@@ -26,30 +28,54 @@ Bytes make_frame_data(std::int64_t index) {
   return make_random_bytes(index == kLargeFrameIndex ? kMaxVideoFrameBytes : 2000, index);
 }
 
-// decode_ticks is the frame's index.
+bool is_feedback(ByteView bytes) {
+  const std::optional<RadioFrame> frame = FrameCodec(kNodeIds[0], kMeshKey).decode(bytes);
+  const DataFrame* const data = frame ? std::get_if<DataFrame>(&frame->body) : nullptr;
+  return data != nullptr && data->header.kind == PacketKind::kFeedback;
+}
+
+struct Period {
+  MonotonicTime start = kNever;
+  MonotonicTime end = kNever;
+
+  [[nodiscard]] bool contains(MonotonicTime time) const { return start <= time && time < end; }
+};
+
+// decode_ticks is the frame's index. The frames of `stall` arrive after it, at 20 times real time.
 class ScriptedSource final : public VideoSource {
  public:
+  ScriptedSource(MonotonicTime start_time, Period stall)
+      : frame_count_((start_time - kStartTime) / kFrameDuration), stall_(stall) {}
+
   std::optional<CapturedFrame> read_frame(MonotonicTime now) override {
-    const MonotonicTime capture_time = get_next_read_time(now);
-    if (now < capture_time) return std::nullopt;
+    if (now < get_next_read_time(now)) return std::nullopt;
     const std::int64_t index = frame_count_++;
     return CapturedFrame{
         {Codec::kSynthetic, index % kGopFrameCount == 0, index, index, SharedBytes(make_frame_data(index))},
-        capture_time,
+        kStartTime + index * kFrameDuration,
         kFrameDuration};
   }
   [[nodiscard]] MonotonicTime get_next_read_time(MonotonicTime /*now*/) const override {
-    return kStartTime + frame_count_ * kFrameDuration;
+    const MonotonicTime time = kStartTime + frame_count_ * kFrameDuration;
+    return time < stall_.start ? time : std::max(time, stall_.end + (time - stall_.start) / 20);
   }
 
  private:
-  std::int64_t frame_count_ = 0;
+  std::int64_t frame_count_;
+  Period stall_;
 };
 
-class RadioPathTest : public testing::Test, public CameraReceiver::Listener, public WallClock {
+struct OffsetWallClock final : WallClock {
+  [[nodiscard]] UtcTime get_utc(MonotonicTime now) const override {
+    return std::chrono::sys_days{std::chrono::June / 1 / 2027} + now.time_since_epoch() + error;
+  }
+  Duration error{};
+};
+
+class RadioPathTest : public testing::Test, public CameraReceiver::Listener {
  protected:
   void handle_block(MonotonicTime now, const Block& block, std::optional<MonotonicTime> capture_time) override {
-    ++block_count;
+    headers[block.header.id] = block.header;
     const std::vector<VideoFrame> frames = parse_frame_records(block.media).value();
     for (const VideoFrame& frame : frames) {
       EXPECT_TRUE(std::ranges::equal(frame.data.view(), make_frame_data(frame.decode_ticks))) << frame.decode_ticks;
@@ -59,37 +85,75 @@ class RadioPathTest : public testing::Test, public CameraReceiver::Listener, pub
   }
   void handle_camera_status(MonotonicTime /*now*/, const CameraStatus& status) override { route = status.route; }
   void handle_relay_telemetry(MonotonicTime /*now*/, const RelayTelemetry& /*telemetry*/) override {}
-  [[nodiscard]] UtcTime get_utc(MonotonicTime now) const override {
-    return std::chrono::sys_days{std::chrono::June / 1 / 2027} + now.time_since_epoch();
-  }
 
   NodeContext make_context(std::size_t index) {
-    return {kNodeIds[index], BootId{index + 1}, kStartTime, &radios[index], nullptr, &file_system, this,
-            &observer,       run_in_background};
+    return {kNodeIds[index], BootId{++boot_count}, time,      &radios[index],   nullptr,
+            &file_system,    &wall_clocks[index],  &observer, run_in_background};
   }
 
-  void run_network(const Key& key_at_gateway, double loss_rate) {
-    const auto camera =
-        make_camera(make_context(0), {{{0, 0}, kMeshKey}, kCameraKey}, std::make_unique<ScriptedSource>());
-    const auto relay = make_relay(make_context(1), {{500, 0}, kMeshKey});
+  void boot_camera(Period stall = {}) {
+    camera =
+        make_camera(make_context(0), {{{0, 0}, kMeshKey}, kCameraKey}, std::make_unique<ScriptedSource>(time, stall));
+  }
+
+  void start_network(const Key& key_at_gateway = kCameraKey) {
+    boot_camera();
+    relay = make_relay(make_context(1), {{500, 0}, kMeshKey});
     receiver = make_camera_receiver(make_context(2), {{1000, 0}, kMeshKey}, *this);
     receiver->set_camera_keys({{kNodeIds[0].index, key_at_gateway}});
     receiver->enable_epoch_grants();
+  }
+
+  void run_network(const Key& key_at_gateway, double loss_rate) {
+    start_network(key_at_gateway);
+    run_for(8s, loss_rate);
+  }
+
+  void run_for(Duration duration, double loss_rate = 0) {
     const std::array<Node*, 3> nodes = {camera.get(), relay.get(), receiver.get()};
-    Random random(1);
-    for (MonotonicTime now = kStartTime; now < kStartTime + 8s; now += 500us) {
+    for (const MonotonicTime end_time = time + duration; time < end_time; time += 500us) {
       if (background_task && random.draw_bernoulli(0.2)) std::thread(std::exchange(background_task, {})).join();
       for (std::size_t sender = 0; sender < nodes.size(); ++sender) {
-        nodes[sender]->poll(now);
-        while (const auto transmission = radios[sender].take_transmission(now)) {
+        nodes[sender]->poll(time);
+        while (const auto transmission = radios[sender].take_transmission(time)) {
           for (const std::size_t index : {sender - 1, sender + 1}) {
             if (index >= nodes.size() || transmission->receiver.value_or(kNodeIds[index]) != kNodeIds[index]) continue;
-            if (!random.draw_bernoulli(loss_rate)) nodes[index]->handle_frame(now, transmission->frame);
+            if (index == 0 && is_feedback(transmission->frame)) time += std::exchange(pause_on_first_feedback, 0s);
+            if (!random.draw_bernoulli(loss_rate)) nodes[index]->handle_frame(time, transmission->frame);
           }
         }
       }
     }
-    if (background_task) background_task();
+    if (background_task) std::exchange(background_task, {})();
+  }
+
+  // Captures for 8 s without a route and is off for 2 s, twice. Returns each boot's date error in seconds.
+  std::vector<int> run_reboots_without_a_route(const std::array<Duration, 2>& wall_clock_steps) {
+    wall_clocks[0].error = -1000h;
+    start_network();
+    for (const Duration step : wall_clock_steps) {
+      run_for(8s, 1);
+      time += 2s;
+      wall_clocks[0].error += step;
+      boot_camera();
+    }
+    run_for(30s);
+    std::vector<int> errors_s;
+    const BlockHeader* previous = nullptr;
+    for (const auto& [id, header] : headers) {
+      if (previous) {
+        EXPECT_GE(header.capture_time, previous->capture_time + previous->duration);
+        EXPECT_EQ(id.to_number() == previous->id.to_number() + 1, header.boot_id == previous->boot_id);
+      }
+      if (!previous || header.boot_id != previous->boot_id) errors_s.push_back(compute_date_error_s(header));
+      EXPECT_EQ(compute_date_error_s(header), errors_s.back());
+      previous = &header;
+    }
+    return errors_s;
+  }
+
+  [[nodiscard]] int compute_date_error_s(const BlockHeader& header) const {
+    return static_cast<int>(std::lround(to_seconds(header.capture_utc - wall_clocks[2].get_utc(header.capture_time))));
   }
 
   void expect_live_delivery() {
@@ -100,14 +164,21 @@ class RadioPathTest : public testing::Test, public CameraReceiver::Listener, pub
     EXPECT_EQ(route, std::vector<NodeId>{kNodeIds[1]});
   }
 
+  MonotonicTime time = kStartTime;
+  Duration pause_on_first_feedback{};
+  Random random{1};
+  std::uint64_t boot_count = 0;
   std::array<FakeRadio, 3> radios;
+  std::array<OffsetWallClock, 3> wall_clocks;
   SimulatedFileSystem file_system;
   Observer observer;
   BackgroundRunner run_in_background;
   // Runs between two steps of the network, while the receiver waits for it.
   std::function<void()> background_task;
+  std::unique_ptr<Node> camera;
+  std::unique_ptr<Node> relay;
   std::unique_ptr<CameraReceiver> receiver;
-  int block_count = 0;
+  std::map<BlockId, BlockHeader> headers;
   // By frame index.
   std::map<std::int64_t, Duration> live_latencies;
   std::vector<NodeId> route;
@@ -134,9 +205,48 @@ TEST_F(RadioPathTest, BlocksDecodedInTheBackgroundArriveLiveAndBitExact) {
 
 TEST_F(RadioPathTest, GatewayWithAnotherCameraKeyAcceptsNothing) {
   run_network(Key{3}, 0);
-  EXPECT_EQ(block_count, 0);
+  EXPECT_TRUE(headers.empty());
   EXPECT_TRUE(route.empty());
   EXPECT_GT(get_metric(*receiver, "packets_rejected_total"), 0);
+}
+
+TEST_F(RadioPathTest, BootsWithoutAHandshakeAreDatedByAWallClockThatIsWrongButKeepsRunning) {
+  EXPECT_EQ(run_reboots_without_a_route({0s, 0s}), (std::vector{0, 0, 0}));
+}
+
+TEST_F(RadioPathTest, BootsWithoutAHandshakeAreDatedBackToBackIfTheWallClockIsResetOrSet) {
+  // Each reboot takes 2 s, and loses the last 2.6 s of video.
+  EXPECT_EQ(run_reboots_without_a_route({-10s, 24h * 365 * 50}), (std::vector{9, 5, 0}));
+}
+
+TEST_F(RadioPathTest, FeedbackThatWaitedForAPausedCameraDoesNotDateFootage) {
+  pause_on_first_feedback = 5s;
+  start_network();
+  run_for(15s);
+  EXPECT_EQ(pause_on_first_feedback, 0s);
+  ASSERT_FALSE(headers.empty());
+  for (const auto& [id, header] : headers) ASSERT_EQ(compute_date_error_s(header), 0);
+}
+
+TEST_F(RadioPathTest, BurstAfterAStallFormsWholeBlocksAndExpiredOnesAreBackfilled) {
+  const Period stall{kStartTime + 8s, kStartTime + 11500ms};
+  start_network();
+  boot_camera(stall);
+  run_for(20s);
+  int frame_count = 0;
+  for (const auto& [id, header] : headers) {
+    if (!stall.contains(header.capture_time)) continue;
+    frame_count += header.frame_count;
+    EXPECT_GE(header.frame_count, 4);
+    const std::int64_t index = (header.capture_time - kStartTime) / kFrameDuration;
+    if (stall.end - header.capture_time >= kLiveDeadline) {
+      EXPECT_FALSE(live_latencies.contains(index));
+    }
+    if (stall.end - header.capture_time <= 1500ms) {
+      EXPECT_LT(live_latencies.at(index), kLiveDeadline);
+    }
+  }
+  EXPECT_GE(frame_count * kFrameDuration, stall.end - stall.start);
 }
 
 }  // namespace

@@ -13,6 +13,7 @@ constexpr std::uint32_t kEpoch = 7;
 constexpr std::size_t kMediaBytes = 100;
 constexpr std::uint64_t kDiskBlockBytes = 4096;
 constexpr std::uint64_t kQuotaBytes = 5 * kDiskBlockBytes;
+using DatedIds = std::vector<std::pair<BlockId, UtcTime>>;
 using Sequences = std::vector<std::uint32_t>;
 
 Block make_block(std::uint32_t sequence) {
@@ -36,6 +37,18 @@ Sequences take_due_blocks(Spool& spool) {
     EXPECT_EQ(copy_bytes(block->media.view()), copy_bytes(expected.media.view()));
   }
   return sequences;
+}
+
+void write_pending_block(Spool& spool, UtcTime provisional_time) {
+  spool.add({{.id = {0, spool.get_first_sequence()}, .capture_utc = provisional_time, .duration = 1s}, {}}, kNow);
+  spool.flush(kNow);
+}
+
+DatedIds take_due_headers(Spool& spool) {
+  DatedIds headers;
+  while (const auto block = spool.take_due_block(kNow, kNever))
+    headers.emplace_back(block->header.id, block->header.capture_utc);
+  return headers;
 }
 
 class SpoolTest : public testing::Test {
@@ -113,16 +126,57 @@ TEST_F(SpoolTest, MemoryIsBoundedWhileTheDiskIsFull) {
   EXPECT_EQ(large_spool.take_due_block(kNow, kNever).value().header.id.sequence, 69U);
 }
 
-TEST_F(SpoolTest, BlocksWithoutEpochGoToDiskButAreNotDueAndEndWithTheBoot) {
-  for (std::uint32_t sequence = 0; sequence < 3; ++sequence) spool.add({{.id = {0, sequence}}, {}}, kNow);
-  write_blocks(spool, {0});
-  EXPECT_EQ(file_system.list_files().size(), 4U);
-  EXPECT_EQ(take_due_blocks(spool), Sequences{0});
-  EXPECT_EQ(spool.take_block_without_epoch().value().header.id, (BlockId{0, 0}));
+TEST_F(SpoolTest, PendingBlocksSurviveRebootsAndKeepTheirFirstEpochAndDate) {
+  write_pending_block(spool, UtcTime{10s});
+  EXPECT_TRUE(take_due_headers(spool).empty());
+  for (const std::uint32_t epoch : {0U, kEpoch, 0U, kEpoch + 1}) {
+    file_system.lose_power();
+    Spool recovered(file_system, kQuotaBytes);
+    write_pending_block(recovered, recovered.find_pending_end_time().value_or(UtcTime{20s}));
+    if (epoch != 0) recovered.assign_epoch(epoch, epoch * 100s);
+  }
+  file_system.lose_power();
   Spool recovered(file_system, kQuotaBytes);
-  EXPECT_FALSE(recovered.take_block_without_epoch());
-  EXPECT_EQ(recovered.get_discarded_count(), 2U);
-  EXPECT_EQ(take_due_blocks(recovered), Sequences{0});
+  EXPECT_EQ(recovered.get_epoch(), kEpoch + 1);
+  EXPECT_EQ(take_due_headers(recovered), (DatedIds{{{kEpoch, 0}, UtcTime{710s}},
+                                                   {{kEpoch, 2}, UtcTime{711s}},
+                                                   {{kEpoch, 4}, UtcTime{712s}},
+                                                   {{kEpoch + 1, 5}, UtcTime{820s}},
+                                                   {{kEpoch + 1, 7}, UtcTime{821s}}}));
+  for (const std::uint32_t epoch : {kEpoch, kEpoch + 1}) recovered.remove_saved({{epoch, 0}, 8});
+  EXPECT_EQ(Spool(file_system, kQuotaBytes).get_first_sequence(), 0U);
+  EXPECT_EQ(file_system.list_files(), std::vector<std::string>{"0000000000000008.epoch"});
+}
+
+TEST_F(SpoolTest, DiskNeverRecallsAnEpochWithoutItsGrant) {
+  write_pending_block(spool, UtcTime{10s});
+  file_system.set_full(true);
+  spool.assign_epoch(kEpoch, 100s);
+  file_system.set_full(false);
+  write_blocks(spool, {1});
+  file_system.lose_power();
+  Spool recovered(file_system, kQuotaBytes);
+  EXPECT_EQ(take_due_headers(recovered), (DatedIds{{{kEpoch, 0}, UtcTime{110s}}, {{kEpoch, 1}, UtcTime{}}}));
+}
+
+TEST_F(SpoolTest, DiscardsOnlyThePendingBlocksOfEarlierBoots) {
+  write_pending_block(spool, UtcTime{10s});
+  Spool recovered(file_system, kQuotaBytes);
+  write_pending_block(recovered, UtcTime{20s});
+  recovered.discard_pending_blocks_of_earlier_boots();
+  recovered.assign_epoch(kEpoch, 0s);
+  EXPECT_EQ(recovered.get_discarded_count(), 1U);
+  EXPECT_EQ(take_due_headers(recovered), (DatedIds{{{kEpoch, 2}, UtcTime{20s}}}));
+}
+
+TEST_F(SpoolTest, DatesAPendingBlockOfTheReleasedVersionByItsMonotonicTime) {
+  spool.add({{.capture_time = kNow, .duration = 1s}, {}}, kNow);
+  spool.flush(kNow);
+  EXPECT_EQ(file_system.list_files(), std::vector<std::string>{"ffffffff00000000.block"});
+  Spool recovered(file_system, kQuotaBytes);
+  EXPECT_EQ(recovered.find_pending_end_time(), UtcTime{101s});
+  recovered.assign_epoch(kEpoch, 1000s);
+  EXPECT_EQ(take_due_headers(recovered), (DatedIds{{{kEpoch, 0}, UtcTime{1100s}}}));
 }
 
 TEST_F(SpoolTest, RecoveryDiscardsATornOrCorruptedFile) {

@@ -212,5 +212,19 @@ TEST_F(EndToEndDemand, PinReachesEveryCameraWithinASecondAndSurvivesEachGateways
   EXPECT_EQ(count_watched_cameras(), 0);
 }
 
+TEST_F(EndToEndDemand, CamerasRestoreThePinsAfterAllGatewaysHaveRestarted) {
+  for (const CameraId camera : kCameras) set_pinned(1, camera, true);
+  run_for(1s);
+  for (const int expected_count : {8, 7, 6}) {
+    for (const bool is_down : {true, false}) {
+      for (const GatewayId gateway : {0, 1}) set_down(gateway, is_down);
+      run_for(8s);
+    }
+    EXPECT_EQ(count_watched_cameras(), expected_count);
+    set_pinned(0, kCameras[expected_count - 1], false);
+    run_for(1s);
+  }
+}
+
 }  // namespace
 }  // namespace ridgeline

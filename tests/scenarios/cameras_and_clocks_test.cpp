@@ -68,6 +68,38 @@ TEST(Reboots, CameraThatStartsWithoutARouteSpoolsMoreThanFitsInMemory) {
   EXPECT_EQ(run.get_figure("/saved_ratio"), 1);
 }
 
+// The cameras have no route from 0 to 40 s, and boot at 0.1, 15.5 and 30.5 s.
+std::string make_outage_with_reboots() {
+  return kSmallValley + make_event("isolate", "all_cameras", 0, "duration_s = 40") +
+         make_event("kill", "all_cameras", 0, "duration_s = 0.1") +
+         make_event("power_loss", "all_cameras", 15, "duration_s = 0.5") +
+         make_event("power_loss", "all_cameras", 30, "duration_s = 0.5");
+}
+
+TEST(Reboots, BeforeAHandshakeCostOnlyTheBlocksInMemory) {
+  const ScenarioRun run(make_outage_with_reboots() + make_event("power_loss", "all_cameras", 47, "duration_s = 0.5"),
+                        {"duration_s=42", "drain_s=45"});
+  EXPECT_GE(run.get_figure("/saved_ratio"), 35.0 / 41);
+}
+
+TEST(Reboots, OnAnOldDiskDoNotArchiveItsPendingBlocksAgain) {
+  const ScenarioRun run(
+      make_outage_with_reboots() + make_event("rollback", "all_cameras", 70, "duration_s = 0.5\nsnapshot_at_s = 35"),
+      {"duration_s=42", "drain_s=45"});
+  EXPECT_GE(run.get_figure("/saved_ratio"), 35.0 / 41);
+  EXPECT_GT(run.get_figure("/node_counters/spool_discarded_blocks_total"), 0);
+}
+
+TEST(Reboots, TakeTheirEpochFromTheGatewayThatReachesTheArchive) {
+  std::string text = kSmallValley + make_event("wipe", "all_cameras", 3, "duration_s = 3") +
+                     make_event("isolate_wired", "gateway:0", 2, "duration_s = 8");
+  for (const char* gateway : {"gateway:0", "gateway:1"}) {
+    text +=
+        make_event("kill", gateway, 3, "duration_s = 0.5") + make_event("clock_step", gateway, 3, "offset_s = -3600");
+  }
+  EXPECT_GT(ScenarioRun(text).get_figure("/on_time_ratio"), 0.5);
+}
+
 TEST(Backfill, LeavesLiveVideoOnTimeOnALinkThatCannotCarryBothAtFullRate) {
   // Live video alone takes about two thirds of the relay's airtime.
   const ScenarioRun run(R"(

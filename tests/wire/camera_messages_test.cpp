@@ -50,11 +50,12 @@ TEST(BlockTrailerTest, RoundTripsAndBoundsTheMediaSize) {
 
 TEST(StatusTest, RoundTripsAndRejectsEveryOtherLength) {
   const Bytes plaintext = encode_status({true, false, true, kBlockId, GapCause::kCongestion, 0.2, 2s, 5 << 20,
-                                         ClockEcho{BootId{1}, MonotonicTime{2s}, MonotonicTime{3s}}});
+                                         ClockEcho{BootId{1}, MonotonicTime{2s}, MonotonicTime{3s}}, true});
   const StatusMessage status = decode_status(plaintext).value();
   EXPECT_TRUE(status.has_epoch);
   EXPECT_FALSE(status.is_primary);
   EXPECT_TRUE(status.is_watched);
+  EXPECT_TRUE(status.is_pinned);
   EXPECT_EQ(status.next_block, kBlockId);
   EXPECT_EQ(status.pause_cause, GapCause::kCongestion);
   EXPECT_DOUBLE_EQ(status.symbol_loss, 0.2);
@@ -71,7 +72,7 @@ TEST(StatusTest, RoundTripsAndRejectsEveryOtherLength) {
 TEST(FeedbackTest, RoundTripsAndRejectsEveryOtherLength) {
   const Bytes plaintext = encode_feedback({1, 2, MonotonicTime{3s}, UtcTime{4s}, false, true, true,
                                            std::vector<ReceptionReport>(kMaxReceptionReports, {5, 6000, 7, true, true}),
-                                           std::vector<SavedRange>(kMaxSavedRanges, {kBlockId, 9})});
+                                           std::vector<SavedRange>(kMaxSavedRanges, {kBlockId, 9}), true, false});
   const FeedbackMessage feedback = decode_feedback(plaintext).value();
   EXPECT_EQ(feedback.status_counter, 1U);
   EXPECT_EQ(feedback.granted_epoch, 2U);
@@ -80,6 +81,9 @@ TEST(FeedbackTest, RoundTripsAndRejectsEveryOtherLength) {
   EXPECT_FALSE(feedback.is_watched);
   EXPECT_TRUE(feedback.has_clock_bound);
   EXPECT_TRUE(feedback.has_drops);
+  EXPECT_TRUE(feedback.is_disk_outdated);
+  EXPECT_EQ(feedback.is_pinned, std::optional(false));
+  EXPECT_EQ(decode_feedback(encode_feedback({})).value().is_pinned, std::nullopt);
   ASSERT_EQ(feedback.reports.size(), kMaxReceptionReports);
   EXPECT_EQ(feedback.reports.back().sequence, 5);
   EXPECT_EQ(feedback.reports.back().received_count, 6000);

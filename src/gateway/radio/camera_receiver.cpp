@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kSweepInterval = 200ms;
 // A route recorded longer ago is not used for unrequested feedback.
 constexpr Duration kRouteLifetime = 2s;
+// A gateway of last resort may have missed epochs, so it lets the others answer a new boot first.
+constexpr Duration kLastResortGrantDelay = 2s;
 
 class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Listener {
  public:
@@ -46,6 +48,10 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     if (camera && std::exchange(camera->is_watched, is_watched) != is_watched) promote_camera(now, id, *camera);
   }
 
+  void set_pinned(CameraId id, bool is_pinned) override {
+    if (Camera* const camera = find_camera(id)) camera->is_pinned = is_pinned;
+  }
+
   void mark_saved(CameraId id, BlockId block) override {
     if (Camera* const camera = find_camera(id)) camera->session.mark_saved(block);
   }
@@ -56,7 +62,10 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
 
   void enable_epoch_grants() override { are_grants_enabled_ = true; }
   void retract_gateway(MonotonicTime /*now*/, GatewayId gateway) override { mesh_.retract_gateway(gateway); }
-  void set_last_resort(MonotonicTime /*now*/, bool is_last_resort) override { mesh_.set_last_resort(is_last_resort); }
+  void set_last_resort(MonotonicTime /*now*/, bool is_last_resort) override {
+    is_last_resort_ = is_last_resort;
+    mesh_.set_last_resort(is_last_resort);
+  }
   [[nodiscard]] bool is_radio_working(MonotonicTime now) const override { return mesh_.is_radio_working(now); }
 
  private:
@@ -64,11 +73,15 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     Key key{};
     CameraSession session;
     bool is_watched = false;
+    std::optional<bool> is_pinned;
     bool has_drops = false;
     // From the last status.
     bool knows_it_is_watched = false;
     std::vector<NodeId> route;
     MonotonicTime status_time = kDistantPast;
+    // The last boot that has requested an epoch, and when it first did.
+    BootId requesting_boot{};
+    MonotonicTime request_time = kDistantPast;
   };
 
   Camera* find_camera(CameraId id) {
@@ -107,19 +120,25 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     if (Camera* const camera = find_camera(id)) camera->session.add_report(summary.report);
   }
 
+  bool may_grant_epoch(MonotonicTime now, Camera& camera, BootId boot) const {
+    if (std::exchange(camera.requesting_boot, boot) != boot) camera.request_time = now;
+    return are_grants_enabled_ && (!is_last_resort_ || now - camera.request_time >= kLastResortGrantDelay);
+  }
+
   bool handle_status(MonotonicTime now, Camera& camera, const DataFrame& frame) {
     const CameraId id = frame.header.endpoint.index;
     const auto opened =
         open_message({camera.key, id, SealPurpose::kStatus}, Bytes(frame.payload.begin(), frame.payload.end()));
     const std::optional<StatusMessage> status = opened ? decode_status(opened->plaintext.view()) : std::nullopt;
     if (!status) return false;
-    if ((!status->has_epoch && !are_grants_enabled_) ||
+    if ((!status->has_epoch && !may_grant_epoch(now, camera, opened->nonce.sender_boot_id)) ||
         !camera.session.accept_status(opened->nonce, *status, context_.boot_id, context_.wall_clock->get_utc(now))) {
       return true;
     }
     camera.knows_it_is_watched = status->is_watched;
     camera.route = frame.header.route;
     camera.status_time = now;
+    if (status->is_pinned && !camera.is_pinned.has_value()) listener_.handle_recalled_pin(now, id);
     send_feedback(now, id, camera);
     if (status->is_primary && camera.session.is_current_boot()) {
       listener_.handle_camera_status(now, {id, status->next_block, status->pause_cause, camera.route,
@@ -133,6 +152,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     feedback.gateway_time = now;
     feedback.gateway_utc = context_.wall_clock->get_utc(now);
     feedback.is_watched = camera.is_watched;
+    feedback.is_pinned = camera.is_pinned;
     feedback.has_drops = std::exchange(camera.has_drops, false);
     const SealScope scope{camera.key, id, SealPurpose::kFeedback, camera.session.get_boot_id()};
     mesh_.send_packet(now,
@@ -157,6 +177,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
   BlockDecoder decoder_;
   std::map<CameraId, Camera> cameras_;
   bool are_grants_enabled_ = false;
+  bool is_last_resort_ = false;
   std::uint64_t feedback_counter_ = 0;
   MonotonicTime sweep_time_ = kDistantPast;
   std::uint64_t rejected_count_ = 0;

@@ -38,6 +38,8 @@ class CameraReceiver : public Node {
     // later than the truth. It is empty for backfill and for blocks of unknown age, which go only to the archive.
     virtual void handle_block(MonotonicTime now, const Block& block, std::optional<MonotonicTime> capture_time) = 0;
     virtual void handle_camera_status(MonotonicTime now, const CameraStatus& status) = 0;
+    // The camera recalls being pinned, and set_pinned() has not been called for it.
+    virtual void handle_recalled_pin(MonotonicTime /*now*/, CameraId /*camera*/) {}
     virtual void handle_relay_telemetry(MonotonicTime now, const RelayTelemetry& telemetry) = 0;
   };
 
@@ -45,6 +47,8 @@ class CameraReceiver : public Node {
   virtual void set_camera_keys(const std::map<CameraId, Key>& camera_keys) = 0;
   // Whether a dispatcher watches `camera` through any gateway, or an operator has pinned it.
   virtual void set_watched(MonotonicTime now, CameraId camera, bool is_watched) = 0;
+  // The camera recalls this for Listener::handle_recalled_pin(). It has no effect on priority.
+  virtual void set_pinned(CameraId camera, bool is_pinned) = 0;
   // Two archive nodes hold the block, so the camera may delete its copy.
   virtual void mark_saved(CameraId camera, BlockId block) = 0;
   // Another gateway or the archive has seen `epoch`. Later grants exceed it.

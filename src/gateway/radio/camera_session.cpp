@@ -36,6 +36,7 @@ bool CameraSession::accept_status(SealNonce nonce, const StatusMessage& status, 
   if (status.echo && status.echo->gateway_boot_id == gateway_boot_id) {
     boot.clock.add_sample(status.echo->gateway_time, status.echo->camera_time);
   }
+  boot.is_disk_outdated = !status.has_epoch && status.next_block.epoch < highest_epoch_;
   observe_epoch(status.next_block.epoch);
 
   // A running boot has an outdated epoch only if it was granted without knowledge of an earlier one.
@@ -58,7 +59,8 @@ FeedbackMessage CameraSession::make_feedback() {
   FeedbackMessage feedback{.status_counter = static_cast<std::uint32_t>(boot.status_counter),
                            .granted_epoch = boot.granted_epoch,
                            .has_clock_bound = boot.clock.compute_earliest_local_time({}).has_value(),
-                           .reports = {reports_.begin(), reports_.end()}};
+                           .reports = {reports_.begin(), reports_.end()},
+                           .is_disk_outdated = boot.is_disk_outdated};
   for (PendingRange& pending : saved_ranges_) {
     if (feedback.saved_ranges.size() == kMaxSavedRanges) break;
     if (pending.report_count == kRangeRepeatCount) continue;

@@ -36,6 +36,7 @@ class CameraSession {
     // An offer that the camera has not answered.
     std::uint32_t granted_epoch = 0;
     ClockBound clock;
+    bool is_disk_outdated = false;
   };
   struct PendingRange {
     SavedRange range;
