@@ -16,13 +16,15 @@ using analysis::BlockHistory;
 using analysis::History;
 
 // Whether the block's only copy may have been in the camera's memory when it stopped, or on its disk when that failed.
+// A block without an epoch is also discarded if an earlier fault has left that disk outdated.
 bool is_lost_with_camera(const History& history, CameraId camera, const BlockHistory& block) {
   constexpr Duration kMaxTimeInMemory = 5s;
   static const std::set<std::string> kStopActions{"kill", "power_loss", "pause"};
   static const std::set<std::string> kDiskActions{"wipe", "rollback", "bit_rot", "disk_full", "fsync_failure"};
-  return !block.has_epoch || std::ranges::any_of(history.faults, [&](const analysis::Fault& fault) {
+  return std::ranges::any_of(history.faults, [&](const analysis::Fault& fault) {
     const Duration age = fault.time - block.capture.time;
-    return age >= 0s && std::ranges::count(fault.nodes, NodeId{Role::kCamera, camera}) > 0 &&
+    return (age >= 0s || (!block.has_epoch && kDiskActions.contains(fault.action))) &&
+           std::ranges::count(fault.nodes, NodeId{Role::kCamera, camera}) > 0 &&
            (kDiskActions.contains(fault.action) || (kStopActions.contains(fault.action) && age < kMaxTimeInMemory));
   });
 }
@@ -35,8 +37,9 @@ bool has_weather(const History& history, analysis::Time time) {
   return active_count > 0;
 }
 
-// Without link retries, promise 5 needs a route that loses at most 30% of the symbols. So a block is exempt, like a shed
-// one, if its route worked but lost more in weather. A block of which nothing arrived may have had no route, and counts.
+// Without link retries, promise 5 needs a route that loses at most 30% of the symbols. So a block is exempt, like a
+// shed one, if its route worked but lost more in weather. A block of which nothing arrived may have had no route, and
+// counts.
 bool has_gap_apart_from_weather_loss(History history) {
   for (auto& [id, camera] : history.cameras) {
     for (BlockHistory& block : camera.captured) {

@@ -27,6 +27,8 @@ class ScenarioGenerator {
     }
     for (int count = draw_integer(0, 3); count > 0; --count) append_camera_fault();
     append_wired_faults();
+    for (int count = choose({0, 0, 1, 3}); count > 0; --count) append_partition();
+    if (seed % 10 == 3) append_reboots_without_a_route();
   }
 
   std::string take_text() { return std::move(text_); }
@@ -129,6 +131,27 @@ class ScenarioGenerator {
     const std::string_view action =
         choose({"kill", "kill", "pause", "isolate", "isolate_wired", "isolate_radio", "clock_step"});
     append_transient_event(action, draw_node("gateway", gateway_count_));
+  }
+
+  // Cuts the wired link between any two of the gateways and archive nodes.
+  void append_partition() {
+    const int node_count = gateway_count_ + archive_count_;
+    const auto format_node = [&](int index) {
+      return index < gateway_count_ ? fmt::format("gateway:{}", index)
+                                    : fmt::format("archive:{}", index - gateway_count_);
+    };
+    const int index = draw_integer(0, node_count - 1);
+    append_transient_event("partition", format_node(index));
+    append("peer = \"{}\"\n", format_node((index + draw_integer(1, node_count - 1)) % node_count));
+  }
+
+  // The second boot ends without a handshake. The third reboot may come before or after the next one.
+  void append_reboots_without_a_route() {
+    const std::string camera = draw_node("camera", camera_count_);
+    append_event("isolate", camera, 0, 12);
+    for (const double start_s : {0.0, 8.0, random_.draw_uniform(10, kDurationS - 1)}) {
+      append_event(choose({"kill", "power_loss"}), camera, start_s, 0.2);
+    }
   }
 
   // Any archive node may fail in a way that keeps its synced data. Only one at a time may lose data.
