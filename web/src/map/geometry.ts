@@ -25,6 +25,12 @@ export function parseCameraNode(node: string): number | undefined {
   return /^camera:\d+$/.test(node) ? Number(node.slice("camera:".length)) : undefined;
 }
 
+/** A removed camera keeps its site, for its footage. `cameras` is empty until it has been loaded. */
+export function isRemovedCamera(node: string, cameras: ReadonlyMap<number, unknown>): boolean {
+  const camera = parseCameraNode(node);
+  return camera !== undefined && cameras.size > 0 && !cameras.has(camera);
+}
+
 export function computeCourse(from: GeoPoint, to: GeoPoint): { distanceKm: number; bearingDeg: number } {
   const fromLat = from.lat * RADIANS_PER_DEGREE;
   const toLat = to.lat * RADIANS_PER_DEGREE;
@@ -71,9 +77,22 @@ function parseAngle([degrees = "", minutes = "0", seconds = "0", hemisphere = ""
   return degrees.startsWith("-") || /[SW]/i.test(hemisphere) ? -magnitude : magnitude;
 }
 
-/** Accepts latitude and longitude as `45.02, -119.97` or as `45°01'12"N 119°58.2'W`. */
+/** Moves leading hemisphere letters to the end, and gives minutes and seconds their ASCII marks. */
+function normalizeGeoPoint(text: string): string {
+  const addMarks = (_: string, degrees: string, minutes: string, seconds?: string): string =>
+    `${degrees}°${minutes}'${seconds ? `${seconds}"` : ""}`;
+  return text
+    .replace(/^\s*([NS])(.+?)[\s,;]*([EW])(.+)$/i, "$2$1 $4$3")
+    .replace(/(?<![\d.])(\d+)°? +(\d+(?:\.\d+)?)(?: +(\d+(?:\.\d+)?))? *(?=[NSEW])/gi, addMarks)
+    .replace(/''|”/g, '"')
+    .replaceAll("’", "'")
+    .replaceAll("º", "°")
+    .replaceAll("−", "-");
+}
+
+/** Accepts latitude and longitude as `45.02, -119.97`, `45°01'12"N 119°58.2'W` or `N 45 01.2 W 119 58.2`. */
 export function parseGeoPoint(text: string): GeoPoint | undefined {
-  const match = text.length <= 80 && POINT_PATTERN.exec(text);
+  const match = text.length <= 80 && POINT_PATTERN.exec(normalizeGeoPoint(text));
   if (!match) return undefined;
   const point = { lat: parseAngle(match.slice(1, 5)), lng: parseAngle(match.slice(5)) };
   return Math.abs(point.lat) <= 90 && Math.abs(point.lng) <= 180 ? point : undefined;

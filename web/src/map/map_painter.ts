@@ -1,7 +1,7 @@
 // One canvas draws the whole mesh. Thousands of Leaflet layers would take long enough to update to stall the video.
 import type { Camera, Relay, Site } from "../app/api";
 import { type Diagnosis, listRouteNodes, MAX_REPORT_AGE_MS } from "./diagnosis";
-import { type GeoPoint, getPosition, moveNorth, parseCameraNode } from "./geometry";
+import { type GeoPoint, getPosition, moveNorth, isRemovedCamera, parseCameraNode } from "./geometry";
 
 export const COLORS = {
   good: "#4f9d84",
@@ -153,7 +153,8 @@ export class MapPainter {
       const center = this.points.get(node);
       const isSelected = node === scene.selectedNode;
       const isSighting = scene.sightingNodes.includes(node);
-      if (!center || bearing_deg === null || field_of_view_deg === null) continue;
+      if (!center || bearing_deg === null || field_of_view_deg === null || isRemovedCamera(node, scene.cameras))
+        continue;
       if (!scene.layers.cones && !isSelected && !isSighting) continue;
       const toCanvasAngle = (offsetDeg: number): number => ((bearing_deg + offsetDeg - 90) * Math.PI) / 180;
       const radius = isSelected ? scene.rangeKm * this.pixelsPerKm : shortRadius;
@@ -233,7 +234,8 @@ export class MapPainter {
       } else if (this.isDark(node)) {
         this.paintCross(point, relayRadius + 2, COLORS.poor);
       } else if (node.startsWith("camera:")) {
-        this.paintCircle(point, relayRadius + 2.5, COLORS.camera, COLORS.background);
+        const color = isRemovedCamera(node, scene.cameras) ? COLORS.unknown : COLORS.camera;
+        this.paintCircle(point, relayRadius + 2.5, color, COLORS.background);
       }
       if (node === scene.selectedNode) this.paintCircle(point, 12, null, COLORS.camera);
     }

@@ -85,6 +85,7 @@ function Health(): JSX.Element {
     return problem ? [`${node.node}: ${problem}`] : [];
   });
   const savingCount = status.archives.filter((node) => node.up && node.writable).length;
+  const hasQuorum = savingCount >= (status.archives.length === 1 ? 1 : 2);
   return (
     <div class="health">
       <a href={formatRoute({ view: "map" })} class="indicator" data-level={darkCount > 0 ? "poor" : "good"}>
@@ -99,11 +100,11 @@ function Health(): JSX.Element {
       </span>
       <span
         class="indicator"
-        data-level={savingCount < 2 ? "poor" : archiveProblems.length > 0 ? "fair" : "good"}
+        data-level={!hasQuorum ? "poor" : archiveProblems.length > 0 ? "fair" : "good"}
         title={archiveProblems.join("\n")}
       >
         Archive {savingCount}/{status.archives.length}
-        {savingCount < 2 && ": not saving"}
+        {!hasQuorum && ": not saving"}
       </span>
     </div>
   );

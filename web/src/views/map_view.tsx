@@ -7,7 +7,7 @@ import { useLatest, useShortcuts } from "../app/hooks";
 import { navigateTo } from "../app/navigation";
 import { MAX_WALL_SIZE } from "../app/route";
 import { diagnoseRoute } from "../map/diagnosis";
-import { findSightings, type GeoPoint, getPosition, parseCameraNode } from "../map/geometry";
+import { findSightings, type GeoPoint, getPosition, isRemovedCamera, parseCameraNode } from "../map/geometry";
 import { COLORS, type Layers, LINK_THRESHOLDS, LOAD_THRESHOLDS, type Scene } from "../map/map_painter";
 import { type BaseMap, MeshMap } from "../map/mesh_map";
 import { formatPercent } from "./camera_details";
@@ -25,7 +25,8 @@ export function MapView({ node, spot }: { node?: string; spot?: GeoPoint }): JSX
   useEffect(() => (hasCamera ? undefined : backend.startPollingRelays()), [backend, hasCamera]);
   useShortcuts({ Escape: () => navigateTo({ view: "map" }) });
 
-  const sightings = spot ? findSightings(sites.values(), spot, rangeKm.value) : [];
+  const sitesInService = [...sites.values()].filter((site) => !isRemovedCamera(site.node, cameras));
+  const sightings = spot ? findSightings(sitesInService, spot, rangeKm.value) : [];
   const scene: Scene = {
     ...{ sites, cameras, relays, spot, selectedNode: node, layers: layers.value, rangeKm: rangeKm.value },
     diagnosis: camera && diagnoseRoute(camera, [...cameras.values()], relays),
@@ -87,6 +88,7 @@ function Legend(): JSX.Element {
     Sites: [
       ["●", COLORS.camera, "camera"],
       ["✕", COLORS.poor, "dark camera"],
+      ["●", COLORS.unknown, "not in service"],
       ["■", COLORS.route, "gateway"],
     ],
     "Relay load": [

@@ -126,6 +126,15 @@ describe("workflows", () => {
     await page.waitForSelector(`.wall [data-camera="0"][data-state=live]`);
   });
 
+  it("does not list a removed camera as facing a spot", async (test) => {
+    const removeCamera = async (page: Page) => {
+      const { cameras } = await cluster.callApi("cameras");
+      const json = { cameras: cameras.filter(({ id }: { id: number }) => id !== 1) };
+      await page.route("**/api/v1/cameras", (route) => route.fulfill({ json }));
+    };
+    await waitForTiles(await fixture.openConsole(test, "#/map?spot=45.005,-119.98", removeCamera), [0]);
+  });
+
   it("draws the operator's map tiles", async (test) => {
     const serveTiles = async (page: Page) => {
       const json = { format: "svg", minzoom: "8", maxzoom: "10", attribution: MARKUP_NAME };

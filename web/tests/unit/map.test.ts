@@ -37,10 +37,17 @@ it("parses coordinates as callers give them", () => {
     "45.5N 119.25w",
     "45°30'N, 119°15'W",
     `45° 30′ 0″ N 119° 15′ 0″ W`,
+    "45º30’00”N 119º15’00''W",
+    "45.5, −119.25",
+    "N 45 30.000 W 119 15.000",
+    "N45°30' W119°15'",
+    "n45.5, w119.25",
+    "45 30 00 N 119 15 00 W",
+    "45.5 119.25W",
   ]) {
     assert.deepEqual(parseGeoPoint(text), { lat: 45.5, lng: -119.25 }, text);
   }
-  for (const text of ["", "45.5", "-119.25, 45.5", "45°70'N 119°W", "45,5 119,25"])
+  for (const text of ["", "45.5", "-119.25, 45.5", "45°70'N 119°W", "45,5 119,25", "45 30 119 15", "45 19.25W"])
     assert.equal(parseGeoPoint(text), undefined, text);
 });
 
