@@ -78,7 +78,7 @@ ExportRequest make_request(const ExportOptions& options, const Endpoints& endpoi
     request.begin = request.end - from_seconds(options.last_s);
     return request;
   }
-  if (options.begin.empty() && options.end.empty()) throw ConfigError("pass --begin and --end, or --last-s");
+  if (options.begin.empty() || options.end.empty()) throw ConfigError("pass --begin and --end, or --last-s");
   request.begin = parse_time_option("--begin", options.begin);
   request.end = parse_time_option("--end", options.end);
   if (request.end <= request.begin) throw ConfigError("--end must be after --begin");
