@@ -78,7 +78,10 @@ Telemetry every 30 s located a broken route only after 35 s of silence. Relays n
 any relay on a live camera's route counts as working at once. The early report was at first discarded, because it arrives
 too soon after the last picture to prove by its time that the relay outlived the failure; its rate of 0 proves that. A relay
 notices a failed link only by sending on it. In two trials that killed or paused the upstream relay, locating the break still took
-about 30 s. The fix would be a probe from a relay whose upstream neighbor stops sending; it was not built.
+about 30 s. A probe from every relay whose upstream neighbor stops sending would fire whenever a split route shifts. The
+gateway instead sends one packet along a silent camera's last route. On an 8-hop chain in `up`, with six faults of a
+relay or the camera node, the dead link was reported 1.5 to 3.7 s after the last picture; without the probe, in one of the
+six. The console's poll adds up to 4 s. A gateway sends no telemetry, so its own dead neighbor still takes 37 s.
 
 Real clusters of 400 cameras, and of 2,000 relays, showed what the mock had not. By their areas, the sites' hit targets would take a
 fifth of the clicks meant for a spot on the whole valley. Hundreds of sight lines hid the map. A failed link that had

@@ -51,7 +51,10 @@ class Relay final : public MeshNode {
       telemetry.links.push_back({neighbor->id, is_up ? neighbor->estimator.get_reception_rate(now) : 0,
                                  neighbor->sent_count / std::max(1.0, sent_count)});
     }
-    std::ranges::stable_sort(telemetry.links, std::greater{}, &LinkTelemetry::traffic_share);
+    // A failed link may have carried only one packet, and must not be cut off.
+    std::ranges::stable_sort(telemetry.links, std::greater{}, [](const LinkTelemetry& link) {
+      return std::pair(link.reception_rate == 0, link.traffic_share);
+    });
     telemetry.links.resize(std::min(telemetry.links.size(), kMaxReportedLinks));
     reset_link_counts();
     send_packet(now, {.kind = PacketKind::kTelemetry, .gateway = route->gateway, .endpoint = id_},

@@ -1,5 +1,6 @@
 #include "gateway/radio/camera_receiver.h"
 
+#include "core/byte_io.h"
 #include "gateway/radio/block_decoder.h"
 #include "gateway/radio/camera_session.h"
 #include "mesh/mesh_node.h"
@@ -26,7 +27,10 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
   MonotonicTime poll(MonotonicTime now) override {
     if (now >= sweep_time_) {
       sweep_time_ = now + kSweepInterval;
-      for (auto& [id, camera] : cameras_) promote_camera(now, id, camera);
+      for (auto& [id, camera] : cameras_) {
+        promote_camera(now, id, camera);
+        probe_silent_route(now, id, camera);
+      }
     }
     return std::min({decoder_.poll(now), mesh_.poll(now), sweep_time_});
   }
@@ -77,6 +81,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     bool has_drops = false;
     // From the last status.
     bool knows_it_is_watched = false;
+    bool is_status_expected = false;
     std::vector<NodeId> route;
     MonotonicTime status_time = kDistantPast;
     // The last boot that has requested an epoch, and when it first did.
@@ -136,6 +141,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
       return true;
     }
     camera.knows_it_is_watched = status->is_watched;
+    camera.is_status_expected = status->is_primary;
     camera.route = frame.header.route;
     camera.status_time = now;
     if (status->is_pinned && !camera.is_pinned.has_value()) listener_.handle_recalled_pin(now, id);
@@ -155,13 +161,26 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     feedback.is_pinned = camera.is_pinned;
     feedback.has_drops = std::exchange(camera.has_drops, false);
     const SealScope scope{camera.key, id, SealPurpose::kFeedback, camera.session.get_boot_id()};
+    send_to_camera(now, id, camera,
+                   seal_message(scope, {context_.boot_id, ++feedback_counter_}, encode_feedback(feedback)));
+  }
+
+  void send_to_camera(MonotonicTime now, CameraId id, const Camera& camera, ByteView payload) {
     mesh_.send_packet(now,
                       {.kind = PacketKind::kFeedback,
                        .gateway = context_.id.index,
                        .endpoint = {Role::kCamera, id},
                        .route = camera.route},
-                      seal_message(scope, {context_.boot_id, ++feedback_counter_}, encode_feedback(feedback)),
-                      now + 200ms);
+                      payload, now + 200ms);
+  }
+
+  // A relay notices a dead link only by sending on it, and then reports it. So one packet follows a silent camera's
+  // last route. The camera ignores its payload, which only makes it unique for duplicate filters.
+  void probe_silent_route(MonotonicTime now, CameraId id, Camera& camera) {
+    if (now - camera.status_time < kRouteLifetime || !std::exchange(camera.is_status_expected, false)) return;
+    Bytes payload;
+    ByteWriter(payload).write(++feedback_counter_);
+    send_to_camera(now, id, camera, payload);
   }
 
   // Tells a newly watched camera without waiting for its next status.

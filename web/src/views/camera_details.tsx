@@ -41,7 +41,7 @@ function describeFinding(backend: Backend, { hops, finding }: Diagnosis): string
         ? `The route works from ${last} on, so the fault is at the camera's site or on its own link.`
         : `The route fails between ${first} and ${last}. It works from ${last} on.`;
     case "suspected_break":
-      return `The route fails somewhere before ${last}. The relays' next reports will narrow it down, in at most 40 s.`;
+      return `The route fails somewhere before ${last}. The relays' reports will narrow it down in 5 to 40 s.`;
     case "weakest_link":
       return `The weakest reported link is from ${first} to ${last}.`;
     case "busiest_relay":
