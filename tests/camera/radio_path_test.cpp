@@ -228,6 +228,15 @@ TEST_F(RadioPathTest, FeedbackThatWaitedForAPausedCameraDoesNotDateFootage) {
   for (const auto& [id, header] : headers) ASSERT_EQ(compute_date_error_s(header), 0);
 }
 
+TEST_F(RadioPathTest, GatewayWhoseClockWasResetLeavesTimeForAnotherToAnswerFirst) {
+  wall_clocks[2].error = -24h * 365 * 50;
+  start_network();
+  run_for(2s);
+  EXPECT_TRUE(headers.empty());
+  run_for(2s);
+  EXPECT_FALSE(live_latencies.empty());
+}
+
 TEST_F(RadioPathTest, BurstAfterAStallFormsWholeBlocksAndExpiredOnesAreBackfilled) {
   const Period stall{kStartTime + 8s, kStartTime + 11500ms};
   start_network();

@@ -11,8 +11,8 @@ namespace {
 constexpr Duration kSweepInterval = 200ms;
 // A route recorded longer ago is not used for unrequested feedback.
 constexpr Duration kRouteLifetime = 2s;
-// A gateway of last resort may have missed epochs, so it lets the others answer a new boot first.
-constexpr Duration kLastResortGrantDelay = 2s;
+// A gateway that may have missed epochs, or whose wall clock has been reset, lets the others answer a new boot first.
+constexpr Duration kUnreliableGrantDelay = 2s;
 
 class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Listener {
  public:
@@ -127,7 +127,8 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
 
   bool may_grant_epoch(MonotonicTime now, Camera& camera, BootId boot) const {
     if (std::exchange(camera.requesting_boot, boot) != boot) camera.request_time = now;
-    return are_grants_enabled_ && (!is_last_resort_ || now - camera.request_time >= kLastResortGrantDelay);
+    const bool is_reliable = !is_last_resort_ && context_.wall_clock->get_utc(now) >= kEpochOrigin;
+    return are_grants_enabled_ && (is_reliable || now - camera.request_time >= kUnreliableGrantDelay);
   }
 
   bool handle_status(MonotonicTime now, Camera& camera, const DataFrame& frame) {

@@ -13,8 +13,7 @@ constexpr int kRangeRepeatCount = 4;
 
 // Epochs start from the time, so that they still increase when every node that knew the last one is down.
 std::uint32_t convert_to_epoch(UtcTime utc) {
-  constexpr std::chrono::sys_days kOrigin{std::chrono::January / 1 / 2026};
-  return static_cast<std::uint32_t>(std::clamp<std::int64_t>((utc - kOrigin) / 1s, 1, 0xF0000000));
+  return static_cast<std::uint32_t>(std::clamp<std::int64_t>((utc - kEpochOrigin) / 1s, 1, 0xF0000000));
 }
 
 }  // namespace

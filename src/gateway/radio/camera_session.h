@@ -8,6 +8,9 @@
 
 namespace ridgeline {
 
+// Precedes every release, so an earlier wall clock is wrong.
+inline constexpr std::chrono::sys_days kEpochOrigin{std::chrono::January / 1 / 2026};
+
 // What a gateway knows about one camera's boots, and what it has to tell the camera. All of it is soft state.
 class CameraSession {
  public:
