@@ -216,16 +216,18 @@ class RecordChecker:
                 self.report("unavailable", read.time, read.camera, "the archive is unavailable or empty at the end")
 
     def check_dates(self) -> None:
-        """Footage is dated correctly, unless a gateway's clock was wrong when the camera node booted."""
+        """A block is dated between its scheduled and actual sending, unless a gateway's clock was wrong at boot."""
         steps = self.find_fault_periods("gateway:", ["clock_step"])
         boot_times: dict[int, float] = {}
         for camera, blocks in self.blocks.items():
             for _, block in sorted(blocks.items()):
                 time = self.get_capture_time(block)
-                error_s = block.capture_utc - self.record.utc_offset_s - time
+                scheduled_time = self.record.source.get_scheduled_time(block.frames[0]) if block.frames[0] else time
+                date = block.capture_utc - self.record.utc_offset_s
+                error_s = date - min(max(date, scheduled_time), time)
                 boot_time = boot_times.setdefault(block.boot_id, time)
                 is_exempt = any(start - 15 < boot_time < end + 1 for start, end in steps)
-                if abs(error_s) > 2 and not is_exempt and not self.follows_own_stall(time):
+                if abs(error_s) > 2 and not is_exempt:
                     self.report("wrong_date", time, camera, f"block {block.id} is dated {error_s:+.1f} s off")
 
     def check_backfill(self) -> None:

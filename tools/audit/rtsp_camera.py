@@ -58,6 +58,8 @@ class RtspCamera:
     clip: list[list[bytes]]
     # The monotonic time at which each frame was sent, by session and frame number.
     send_times: list[list[float]] = field(default_factory=list)
+    # By session, the monotonic time for which its first frame was scheduled.
+    start_times: list[float] = field(default_factory=list)
 
     def build_frame(self, frame: FrameId) -> list[bytes]:
         """Returns the frame's NAL units. An SEI message with its ID makes every frame unique."""
@@ -75,6 +77,10 @@ class RtspCamera:
 
     def get_send_time(self, frame: FrameId) -> float:
         return self.send_times[frame.session][frame.number]
+
+    def get_scheduled_time(self, frame: FrameId) -> float:
+        """The time that the frame's RTP timestamp stands for. After a stall of the audit, it is sent later."""
+        return self.start_times[frame.session] + frame.number / FRAME_RATE
 
     async def serve_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         sender = None
@@ -100,12 +106,12 @@ class RtspCamera:
         times: list[float] = []
         self.send_times.append(times)
         # The delay staggers the cameras' keyframes.
-        start_time = time.monotonic() + session * 0.618 % 1 * GOP_FRAME_COUNT / FRAME_RATE
+        self.start_times.append(time.monotonic() + session * 0.618 % 1 * GOP_FRAME_COUNT / FRAME_RATE)
         sequence = 0
         while True:
-            await asyncio.sleep(start_time + len(times) / FRAME_RATE - time.monotonic())
-            payloads = [payload for unit in self.build_frame(FrameId(session, len(times)))
-                        for payload in packetize_unit(unit)]
+            frame = FrameId(session, len(times))
+            await asyncio.sleep(self.get_scheduled_time(frame) - time.monotonic())
+            payloads = [payload for unit in self.build_frame(frame) for payload in packetize_unit(unit)]
             data = b""
             for index, payload in enumerate(payloads):
                 is_last = index == len(payloads) - 1
