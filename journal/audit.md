@@ -62,7 +62,7 @@ failure is free of the host's noise.
 | `kTransientQueueTolerance` made that worse | `overload` seeds 961 to 976 and 1001 to 1020: 15 of 36 fail. On the last 20 there are 28 violations, against 6 without the tolerance; reverting the round trip sampling or `kMaxPrice` leaves 29. Tolerated packets are not dropped, so the price that ends the tolerance rises slowly. | The tolerance now ends after 500 ms, which left 5 of 36. Later changes to the price and to shedding ([congestion.md](congestion.md)) leave 2 of 36: seeds 963 and 1011. |
 | Without link retries, a chain collapses when the hop delay is long | 24 cameras of 0.5 Mbit/s on 100 Mbit/s radios: on time 1.0 at 10 ms, 0.19 at 20 ms. First seen in `up` on a starved host, where the send ratio rose from 2.5 to 4.7 and nothing was shed. | Fixed, 0.988 at 20 ms: a link never learned a round trip above its initial timeout. The first guess, that waiting for the window does not raise the price, was wrong. |
 | `ridgeline check` accepted one `missing` range of all block numbers as an excuse for every later gap | 1 of 20 doctored histories | Fixed: a range covers only blocks that were captured by then. |
-| After a stall of the IP camera, the burst of old frames becomes blocks of one frame, which overtake each other | A block's timeout counts from its backdated capture time. | Left: the gap is reported, and the blocks are saved. |
+| After a stall of the IP camera, the burst of old frames becomes blocks of one frame, which overtake each other | A block's timeout counts from its backdated capture time. | Fixed: it counts from the first frame's arrival. Frames that are 2 s old go to backfill, and younger ones share blocks of up to 1 s. After a 12 s stall, 1 of 1,182 blocks had one frame. |
 
 The emulator was read line by line against the model in testbed.md, and no deviation was found. The model itself passes
 5% of the frames in a fade independently, and the mesh relies on that when it sends up to 40 copies of an ack. A real fade
@@ -91,13 +91,25 @@ may pass none.
 `Faults.AMapLosesItsMeanLossPlusThatOfTheWeather` restores both, within 0.02 instead of 0.08, with probes and the default
 fades. It fails if weather adds 80% of its `extra_loss`.
 
-## Repeat after the last fixes
+## Seed 220760: a suspended host
 
-`run_audit.py --seed 220760` on `2eefcf8`, beside the peers' benchmark. None of these findings has been diagnosed.
+On `2eefcf8` this seed gave `wrong_date` for 5,575 blocks of `mesh` (21.5 s off) and 5,494 of `storage` (77.4 s off).
+`storage` also had 22 `footage_lost`, 24 `slow_reroute` and 22 `unreported_missing`, and `coding` gave no result. That
+run's files were not kept, so the causes come from reproducing its findings.
 
-| profile | findings |
-| --- | --- |
-| `mesh` | `wrong_date`: 5,575 of 27,380 blocks, the first 21.5 s off and captured before any fault. It may be the product or the audit's clock. |
-| `storage` | `wrong_date`: 5,494 blocks, the first 77.4 s off. Also 22 `footage_lost` (the first of 2 frames), 24 `slow_reroute` and 22 `unreported_missing`, on a host that `up` reported as overloaded. |
-| `overload` | None |
-| `coding` | No result |
+| finding | cause | evidence |
+| --- | --- | --- |
+| `wrong_date` | The audit. `up` dates a run by the wall clock at its start, and the audit sampled that clock at the end. The virtual machine's wall clock had stepped in between. | The first guess, "a fifth of the blocks", compared distinct blocks with observations: it was all of them. Adding 77.4 s to the audit's offset flags 5,131 of 5,133 blocks, from -8.5 s as in the report. The host's wall clock had gained 121 s on its monotonic clock since boot. |
+| `footage_lost` | The product. A camera node that had not run for 5 s took that for a silent IP camera, and closed a connection that held frames. | Stopping all processes for 12 s gave the same 22 findings, of 3 to 181 frames. With the fix, none. |
+| `slow_reroute`, `unreported_missing` | Time. A stopped viewer gets neither video within 5 s nor a notice within 3 s. | The same stop gives both. All 148 skipped blocks, and all 2,916 after the fix, were in a missing range before the next delivery. |
+| No result for `coding` | Unknown | It did not recur. |
+
+The date check was replaced. It samples the wall clock when the cluster starts, and accepts 2 s around the period from a
+frame's scheduled to its actual sending. The old one exempted every block sent within 0.3 s of the audit's own stall, yet
+flagged 43 later blocks of the same burst. The product had dated all 9,009 blocks of that run within 0.13 s of their
+schedule. Shifting them by 2.5 s flags all 9,009 in one direction, and in the other the 7,827 that were not sent late.
+
+If the audit's process alone stalls for over 5 s, its sources are silent and the nodes rightly reconnect. Frames that it
+then writes to the closed connections still count as `footage_lost`, so it warns of such a stall.
+
+Reading the code for the wrong dates found real ways to get one, which [dates.md](dates.md) describes.

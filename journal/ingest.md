@@ -56,7 +56,11 @@ A wrong guess, found by the RTSP tests:
   treated as a jump, and the timeline grew by a frame. Any step back of under half a frame now counts as a repeat.
 
 Stamping live frames on arrival would let the burst after a 3 s stall pass as live. Trusting the camera's timestamps
-instead would make all video late if they run slowly. Frames are backdated only for 1 s after a stall.
+instead would make all video late if they run slowly. Frames are backdated only after a stall, until the backlog has
+stopped shrinking for about 1 s. A fixed 1 s misdated the end of a long burst.
+
+A full frame queue used to drop frames up to the next keyframe, and a pause of the node itself counted as the camera's
+silence ([audit.md](audit.md#seed-220760-a-suspended-host)). Both now leave the frames in the TCP connection.
 
 ## Frame records
 
