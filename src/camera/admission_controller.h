@@ -6,8 +6,8 @@
 
 namespace ridgeline {
 
-// Sheds whole blocks, from the end of each GOP, when the route's price is high. Every camera turns a price into the
-// same rate limit, so cameras share fairly whatever their bitrate and hop count.
+// Sheds whole blocks, from the end of each GOP, when the route's price is high. Every camera turns a rate into the same
+// bid, so cameras share fairly whatever their bitrate and hop count.
 class AdmissionController {
  public:
   explicit AdmissionController(std::uint64_t random_seed) : random_(random_seed) {}
@@ -23,25 +23,23 @@ class AdmissionController {
     Duration send_duration{};
   };
 
-  // Called when a block opens. Returns the block's priority, or nothing if it is shed.
-  std::optional<Priority> admit(MonotonicTime now, const Request& request);
-  // Relays are dropping this camera's packets. The price can take many seconds to reach a low-rate or watched camera's
-  // limit, so the camera also caps its own rate, starting from the `offered_bytes_per_second` of its whole video.
-  void record_drops(MonotonicTime now, double offered_bytes_per_second);
+  struct Admission {
+    Priority priority = Priority::kNormal;
+    Bid bid = 0;
+  };
+
+  // Called when a block opens. Empty if the block is shed.
+  std::optional<Admission> admit(MonotonicTime now, const Request& request);
   // The rest of the GOP is shed. If the last block was admitted nevertheless, it must end with its keyframe.
   [[nodiscard]] bool is_shedding() const { return is_shedding_; }
 
  private:
-  [[nodiscard]] double get_cap(MonotonicTime now) const;
-  bool is_within_budget(MonotonicTime now, const Request& request);
+  // The price at which this block, with the earlier ones of its GOP, reaches the rate limit.
+  double draw_max_price(MonotonicTime now, const Request& request);
   bool take_essential_keyframe(MonotonicTime now, Duration gop_duration);
 
   Random random_;
   bool is_shedding_ = false;
-  // Both in bytes per second. The cap is as of cap_time_, and grows from then.
-  double price_limit_ = 0;
-  std::optional<double> cap_;
-  MonotonicTime cap_time_ = kDistantPast;
   double gop_bytes_ = 0;
   MonotonicTime keyframe_time_ = kDistantPast;
   std::optional<MonotonicTime> essential_keyframe_time_;

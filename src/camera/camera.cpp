@@ -78,7 +78,6 @@ class Camera final : public Node {
     if (feedback->granted_epoch != 0 && (next_block_.epoch == 0 || feedback->has_clock_bound))
       adopt_epoch(now, *feedback);
     is_pinned_ = feedback->is_pinned.value_or(is_pinned_);
-    if (feedback->has_drops) admission_.record_drops(now, bytes_per_second_ * plan_.send_ratio);
     for (const ReceptionReport& report : feedback->reports) redundancy_.handle_report(report);
     for (const SavedRange& range : feedback->saved_ranges) {
       if (spool_.remove_saved(range)) backfill_.record_saved(now);
@@ -145,7 +144,7 @@ class Camera final : public Node {
     if (next_block_.epoch == 0 || !gateway_client_.get_primary()) return;
     const bool is_keyframe = first_frame.frame.is_keyframe;
     const double estimated_bytes = static_cast<double>(builder_.estimate_final_size()) * plan_.send_ratio;
-    const std::optional<Priority> priority = admission_.admit(
+    const std::optional<AdmissionController::Admission> admission = admission_.admit(
         now,
         {
             .is_keyframe = is_keyframe,
@@ -155,12 +154,12 @@ class Camera final : public Node {
             .gop_duration = builder_.get_gop_duration(),
             .send_duration = mesh_.get_queue_delay() + mesh_.compute_airtime(static_cast<std::size_t>(estimated_bytes)),
         });
-    if (!priority) return;
+    if (!admission) return;
     if (admission_.is_shedding()) builder_.end_block();
     open_block_.emplace(OutgoingBlock::Parameters{.id = next_block_,
                                                   .is_keyframe = is_keyframe,
                                                   .plan = plan_,
-                                                  .packet_header = make_packet_header(PacketKind::kVideo, *priority),
+                                                  .packet_header = make_packet_header(PacketKind::kVideo, *admission),
                                                   .start_time = first_frame.capture_time,
                                                   .due_time = builder_.get_planned_close_time() + plan_.block_duration,
                                                   .close_time = builder_.get_planned_close_time()},
@@ -248,7 +247,7 @@ class Camera final : public Node {
     plan.pacing_window = 0us;
     backfill_attempt_ = backfill_attempt_ % kMaxAttempt + 1;
     OutgoingBlock outgoing({block->header.id, backfill_attempt_, false, plan,
-                            make_packet_header(PacketKind::kBackfill, Priority::kNormal), now, now + 1s},
+                            make_packet_header(PacketKind::kBackfill, {}), now, now + 1s},
                            block->media.size(), block_scope_, make_nonce());
     outgoing.append(block->media.view(), block->media.size());
     outgoing.close(block->header);
@@ -258,8 +257,12 @@ class Camera final : public Node {
     return backfill_.get_deadline();
   }
 
-  [[nodiscard]] PacketHeader make_packet_header(PacketKind kind, Priority priority) const {
-    return {.kind = kind, .priority = priority, .gateway = *gateway_client_.get_primary(), .endpoint = context_.id};
+  [[nodiscard]] PacketHeader make_packet_header(PacketKind kind, AdmissionController::Admission admission) const {
+    return {.kind = kind,
+            .priority = admission.priority,
+            .bid = admission.bid,
+            .gateway = *gateway_client_.get_primary(),
+            .endpoint = context_.id};
   }
 
   SealNonce make_nonce() { return {context_.boot_id, seal_counter_++}; }

@@ -14,8 +14,11 @@ constexpr Duration kWatchedLinger = 3s;
 constexpr Duration kMaxFirstRoundTrip = 2s;
 constexpr double kMetresPerPrice = 2000;
 constexpr double kSwitchMarginM = 1000;
-// Switches per second, per metre of gain beyond the margin.
-constexpr double kSwitchRatePerMetre = 2e-5;
+// Switches per second, per metre of gain beyond the margin. Between two loaded gateways, six times the first rate makes
+// the cameras oscillate. The second is added toward an idle gateway, and falls by a factor of e per kIdlePriceScale.
+constexpr double kLoadedSwitchRate = 1e-5;
+constexpr double kIdleSwitchRate = 2.5e-4;
+constexpr double kIdlePriceScale = 3;
 // The first gateway to answer need not be the nearest, so a camera that has just started moves sooner.
 constexpr std::uint64_t kStartupStatusCount = 16;
 // A difference that prices cannot explain: the gateway has made itself a last resort.
@@ -68,7 +71,8 @@ Duration GatewayClient::get_status_interval(MonotonicTime now, const Contact& co
 }
 
 MonotonicTime GatewayClient::send_statuses(MonotonicTime now, StatusMessage status) {
-  if (!primary_) select_primary(now, 0us);
+  // Leaves a failed gateway even while the source is silent and no block is planned.
+  select_primary(now, 0us);
   MonotonicTime deadline = kNever;
   for (const Route& route : mesh_.get_routing_table().get_routes()) {
     if (!route.is_reachable()) continue;
@@ -111,8 +115,9 @@ void GatewayClient::select_primary(MonotonicTime now, Duration elapsed) {
   // Cameras move one by one, at a rate that grows with the gain, so that the prices can follow.
   const double gain_m = primary_cost - best_cost;
   const bool is_starting = status_counter_ < kStartupStatusCount && gain_m > kSwitchMarginM && best->price < 1;
+  const double rate_per_metre = kLoadedSwitchRate + kIdleSwitchRate * std::exp(-best->price / kIdlePriceScale);
   const double switch_probability =
-      to_seconds(elapsed) * (is_starting ? 1 : kSwitchRatePerMetre * (gain_m - kSwitchMarginM));
+      to_seconds(elapsed) * (is_starting ? 1 : rate_per_metre * (gain_m - kSwitchMarginM));
   if (gain_m > kImmediateSwitchMarginM || random_.draw_bernoulli(switch_probability)) {
     primary_ = best->gateway;
     contacts_[*primary_].primary_time = now;

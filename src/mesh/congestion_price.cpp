@@ -22,8 +22,18 @@ constexpr double kMaxIntegral = 80;
 // Below kUnwindLoad the integral falls in proportion to its size, so that shedding ends soon after an overload does.
 constexpr double kUnwindLoad = 0.45;
 constexpr double kUnwindGain = 5;
+// Far below the bids, a price sheds nothing, so it rises in proportion to its distance from the bids being dropped.
+// The last kIgnoredBidSurplus is left to the slower gain above, which keeps the loop through the cameras stable.
+constexpr double kBidSurplusGainPerSecond = 1.5;
+constexpr double kIgnoredBidSurplus = 2;
 
 }  // namespace
+
+void CongestionPrice::add_drop(std::chrono::nanoseconds airtime, double bid_surplus) {
+  dropped_time_ += airtime;
+  bid_surplus_sum_ += bid_surplus;
+  ++drop_count_;
+}
 
 void CongestionPrice::update(MonotonicTime now, Duration queue_delay) {
   const double elapsed_s = to_seconds(now - std::exchange(update_time_, now));
@@ -38,7 +48,10 @@ void CongestionPrice::update(MonotonicTime now, Duration queue_delay) {
   const double offered_load = std::min(
       kMaxOfferedLoad, utilization_ + queue_delay_s_ / kIntegralQueueSeconds + kDroppedLoadWeight * dropped_load_);
   const double gain = kGainPerSecond * (1 + kUnwindGain * integral_ * std::max(0.0, kUnwindLoad - offered_load));
-  integral_ = std::clamp(integral_ + gain * (offered_load - kTargetLoad) * elapsed_s, 0.0, kMaxIntegral);
+  const double bid_surplus = std::exchange(bid_surplus_sum_, 0) / std::max(1, std::exchange(drop_count_, 0));
+  const double change_per_second =
+      gain * (offered_load - kTargetLoad) + kBidSurplusGainPerSecond * std::max(0.0, bid_surplus - kIgnoredBidSurplus);
+  integral_ = std::clamp(integral_ + change_per_second * elapsed_s, 0.0, kMaxIntegral);
 }
 
 double CongestionPrice::get_price() const {

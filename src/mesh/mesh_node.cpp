@@ -132,17 +132,25 @@ void MeshNode::send_packet(MonotonicTime now, PacketHeader header, ByteView payl
 }
 
 void MeshNode::forward_packet(MonotonicTime now, PacketPointer packet) {
-  if (!queue_.empty() && drop_policy_.must_drop(now, packet->header, get_queue_delay())) {
-    ++counters_.dropped_queue;
-    last_drop_time_ = now;
-    price_.add_dropped_time(compute_airtime(packet->get_airtime_bytes()));
-    if (packet->header.kind != PacketKind::kVideo) return;
-    // Without the notice, the camera would take the drop for radio loss and add repair.
-    packet->header.kind = PacketKind::kDropNotice;
-    packet->payload.resize(std::min(packet->payload.size(), kDropNoticeBytes));
-    packet->digest = codec_.compute_digest(packet->get_payload());
-  }
+  const Duration queue_delay = queue_.empty() ? 0us : get_queue_delay();
   enqueue(now, std::move(packet));
+  const PacketPointer dropped = drop_policy_.take_excess_packet(now, queue_, queue_delay);
+  if (!dropped || dropped->is_acked) return;
+  ++counters_.dropped_queue;
+  record_drop(now, *dropped);
+  if (dropped->header.kind != PacketKind::kVideo) return;
+  // Without the notice, the camera would take the drop for radio loss and add repair.
+  PacketHeader header = dropped->header;
+  header.kind = PacketKind::kDropNotice;
+  const ByteView payload = dropped->get_payload();
+  send_packet(now, std::move(header), payload.first(std::min(payload.size(), kDropNoticeBytes)), dropped->due_time);
+}
+
+void MeshNode::record_drop(MonotonicTime now, const Packet& packet) {
+  last_drop_time_ = now;
+  const Route* const route = routing_table_.find_route(packet.header.gateway);
+  if (packet.header.kind > PacketKind::kBackfill || !route || !route->is_reachable()) return;
+  price_.add_drop(compute_airtime(packet.get_airtime_bytes()), packet.header.bid * kPricePerBid - route->price);
 }
 
 void MeshNode::enqueue(MonotonicTime now, PacketPointer packet) {
@@ -217,19 +225,21 @@ void MeshNode::update_routes(MonotonicTime now) {
   }
   const bool has_changed = std::exchange(is_routing_stale_, false);
   if (has_changed) routing_table_.update(neighbors_);
-  const bool is_price_due = self_.role != Role::kGateway && price_.is_update_due(now);
-  if (is_price_due) price_.update(now, get_queue_delay());
-  if (self_.role != Role::kGateway && (has_changed || is_rescore_due)) {
-    selector_.update(now, routing_table_.get_routes(), neighbors_);
-  }
-  if (!has_changed && !is_price_due) return;
+  // A gateway forwards nothing, so it has no next hops and no price.
+  const bool has_new_prices = self_.role != Role::kGateway && update_prices(now, has_changed, is_rescore_due);
+  if (has_changed || has_new_prices) beacon_scheduler_.announce_changes(now, routing_table_.get_routes());
+}
 
+bool MeshNode::update_prices(MonotonicTime now, bool have_routes_changed, bool is_rescore_due) {
+  const bool is_price_due = price_.is_update_due(now);
+  if (is_price_due) price_.update(now, get_queue_delay());
+  if (have_routes_changed || is_rescore_due) selector_.update(now, routing_table_.get_routes(), neighbors_);
+  if (!have_routes_changed && !is_price_due) return false;
   for (Route& route : routing_table_.get_routes()) {
-    if (self_.role == Role::kGateway) break;
     route.price = static_cast<float>(price_.get_price() + selector_.compute_onward_price(route.gateway));
     route.is_last_hop = selector_.find_direct_link(route.gateway) != nullptr;
   }
-  beacon_scheduler_.announce_changes(now, routing_table_.get_routes());
+  return true;
 }
 
 MonotonicTime MeshNode::request_sequences(MonotonicTime now) {

@@ -72,11 +72,14 @@ class MeshNode : public Node {
   void handle_body(MonotonicTime now, Neighbor& neighbor, const BeaconFrame& frame);
 
   void forward_packet(MonotonicTime now, PacketPointer packet);
+  void record_drop(MonotonicTime now, const Packet& packet);
   void enqueue(MonotonicTime now, PacketPointer packet);
   void retry_unacked(MonotonicTime now);
   MonotonicTime poll_link_timeouts(MonotonicTime now);
   void remove_departed_neighbors(MonotonicTime now);
   void update_routes(MonotonicTime now);
+  // Returns false if no route's price was due an update.
+  bool update_prices(MonotonicTime now, bool have_routes_changed, bool is_rescore_due);
   MonotonicTime request_sequences(MonotonicTime now);
   void send_acks(MonotonicTime now);
   MonotonicTime send_probes(MonotonicTime now);

@@ -27,9 +27,11 @@ void MeshNode::send_acks(MonotonicTime now) {
   for (Neighbor* const neighbor : active_neighbors_) {
     if (!neighbor->window.is_ack_pending()) continue;
     if (!advertisement) advertisement = make_advertisement(now);
+    const bool is_gateway = self_.role == Role::kGateway;
+    const bool has_spare_airtime = is_gateway || price_.get_utilization() < kMaxAckCopyUtilization;
     int copy_count = 0;
-    if (price_.get_utilization() < kMaxAckCopyUtilization && neighbor->window.take_copy_request(now)) {
-      copy_count = self_.role == Role::kGateway ? kGatewayAckCopyCount : kRelayAckCopyCount;
+    if (has_spare_airtime && neighbor->window.take_copy_request(now)) {
+      copy_count = is_gateway ? kGatewayAckCopyCount : kRelayAckCopyCount;
     }
     ++counters_.acks;
     transmit_frame(now, neighbor->id, neighbor->window.take_ack(*advertisement), copy_count);
@@ -101,7 +103,7 @@ Packet* MeshNode::peek_live_packet(MonotonicTime now, GatewayId gateway) {
       if (!packet->is_expired(now)) return packet;
       const Route* const route = routing_table_.find_route(gateway);
       ++(route && route->is_reachable() ? counters_.dropped_expired : counters_.dropped_no_route);
-      last_drop_time_ = now;
+      record_drop(now, *packet);
     }
     queue_.pop(gateway);
   }

@@ -111,12 +111,19 @@ double NextHopSelector::compute_onward_price(GatewayId gateway) const {
   for (const Candidate& candidate : set.candidates) candidate.neighbor->prefetch_route_state();
   double score_sum = 0;
   double priced_sum = 0;
+  double weight_sum = std::numeric_limits<double>::min();
+  double weighted_price_sum = 0;
   for (const Candidate& candidate : set.candidates) {
-    const RouteAdvertisement* const offer = candidate.neighbor->find_route(gateway);
+    const double price = candidate.neighbor->find_route(gateway)->price;
+    const double queue_delay_s = to_seconds(candidate.neighbor->advertisement.queue_delay);
+    const double weight = std::exp(candidate.log_score - price - queue_delay_s / kQueueDelayScaleSeconds);
     score_sum += std::exp(candidate.log_score);
-    priced_sum += std::exp(double{candidate.log_score - offer->price});
+    priced_sum += std::exp(candidate.log_score - price);
+    weight_sum += weight;
+    weighted_price_sum += weight * price;
   }
-  return std::log(score_sum / priced_sum);
+  // A cheap neighbor with a long queue gets no packets, and must not hide the price of those that do.
+  return std::max(std::log(score_sum / priced_sum), weighted_price_sum / weight_sum);
 }
 
 NextHopSelector::Selection NextHopSelector::draw_candidate(MonotonicTime now, const ForwardSet& set,

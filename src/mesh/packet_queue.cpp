@@ -71,7 +71,26 @@ PacketPointer PacketQueue::pop(GatewayId gateway) {
   return extract(subqueue, subqueue.begin());
 }
 
-PacketPointer PacketQueue::extract(Subqueue& subqueue, Subqueue::iterator position) {
+const Packet* PacketQueue::find_lowest_bid() const {
+  // All relays break ties alike, so that their drops fall on the same blocks.
+  const auto get_order = [](const PacketHeader& header) { return std::pair{header.bid, header.endpoint.index}; };
+  const Packet* lowest = nullptr;
+  for (const auto& [gateway, subqueue] : subqueues_) {
+    for (const auto& [rank, packet] : subqueue) {
+      const PacketHeader& header = packet->header;
+      if (header.kind > PacketKind::kBackfill || header.priority == Priority::kEssential) continue;
+      if (!lowest || get_order(header) <= get_order(lowest->header)) lowest = packet.get();
+    }
+  }
+  return lowest;
+}
+
+PacketPointer PacketQueue::remove(const Packet& packet) {
+  Subqueue& subqueue = subqueues_.at(packet.header.gateway);
+  return extract(subqueue, std::ranges::find(subqueue, &packet, [](const Entry& entry) { return entry.packet.get(); }));
+}
+
+PacketPointer PacketQueue::extract(Subqueue& subqueue, const Subqueue::iterator& position) {
   PacketPointer packet = std::move(position->packet);
   subqueue.erase(position);
   --packet_count_;

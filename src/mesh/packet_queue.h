@@ -1,9 +1,9 @@
 #pragma once
 
 #include <array>
-#include <boost/container/devector.hpp>
 #include <boost/container/flat_map.hpp>
 #include <boost/container/small_vector.hpp>
+#include <deque>
 
 #include "mesh/packet.h"
 
@@ -24,6 +24,10 @@ class PacketQueue {
   // Null if `gateway` has no packet.
   [[nodiscard]] Packet* peek(GatewayId gateway) const;
   PacketPointer pop(GatewayId gateway);
+  // The video or backfill packet with the lowest bid, essential ones aside, or null. Takes linear time.
+  [[nodiscard]] const Packet* find_lowest_bid() const;
+  // `packet` must be queued.
+  PacketPointer remove(const Packet& packet);
 
   [[nodiscard]] bool empty() const { return packet_count_ == 0; }
   [[nodiscard]] std::size_t get_airtime_bytes() const { return airtime_bytes_; }
@@ -33,12 +37,13 @@ class PacketQueue {
     MonotonicTime rank;
     PacketPointer packet;
   };
-  // Sorted by rank, and then by arrival. Most packets join at or near one end.
-  using Subqueue = boost::container::devector<Entry>;
+  // Sorted by rank, and then by arrival. Most packets join at or near one end. Boost 1.81's devector would abort on
+  // some insertions before its only element.
+  using Subqueue = std::deque<Entry>;
 
   [[nodiscard]] Duration get_advantage(Priority priority, DataRate radio_rate) const;
   MonotonicTime compute_rank(MonotonicTime now, const Packet& packet, DataRate radio_rate);
-  PacketPointer extract(Subqueue& subqueue, Subqueue::iterator position);
+  PacketPointer extract(Subqueue& subqueue, const Subqueue::iterator& position);
 
   boost::container::flat_map<GatewayId, Subqueue> subqueues_;
   // Per source, hashed: when it would finish sending at its share of the transmitter.

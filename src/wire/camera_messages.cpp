@@ -106,7 +106,7 @@ Bytes encode_feedback(const FeedbackMessage& feedback) {
   RIDGELINE_CHECK(feedback.reports.size() <= kMaxReceptionReports && feedback.saved_ranges.size() <= kMaxSavedRanges);
   Bytes plaintext;
   ByteWriter writer(plaintext);
-  writer.write(pack_flags(feedback.is_watched, feedback.has_clock_bound, feedback.has_drops, feedback.is_disk_outdated,
+  writer.write(pack_flags(feedback.is_watched, feedback.has_clock_bound, feedback.is_disk_outdated,
                           feedback.is_pinned.has_value(), feedback.is_pinned.value_or(false)));
   writer.write(feedback.status_counter);
   writer.write(feedback.granted_epoch);
@@ -136,9 +136,8 @@ std::optional<FeedbackMessage> decode_feedback(ByteView plaintext) {
                            .gateway_utc = reader.read_time<UtcTime>(),
                            .is_watched = test_flag(flags, 0),
                            .has_clock_bound = test_flag(flags, 1),
-                           .has_drops = test_flag(flags, 2),
-                           .is_disk_outdated = test_flag(flags, 3)};
-  if (test_flag(flags, 4)) feedback.is_pinned = test_flag(flags, 5);
+                           .is_disk_outdated = test_flag(flags, 2)};
+  if (test_flag(flags, 3)) feedback.is_pinned = test_flag(flags, 4);
   const auto counts = reader.read<std::uint8_t>();
   reader.require((counts & 15U) <= kMaxReceptionReports && counts >> 4U <= int{kMaxSavedRanges});
   feedback.reports.resize(counts & 15);

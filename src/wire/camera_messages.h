@@ -98,8 +98,6 @@ struct FeedbackMessage {
   bool is_watched = false;
   // The gateway has a ClockEcho of this boot, so it can judge the age of its blocks.
   bool has_clock_bound = false;
-  // A drop notice has arrived since the last feedback.
-  bool has_drops = false;
   std::vector<ReceptionReport> reports;
   std::vector<SavedRange> saved_ranges;
   // The gateway knows a later epoch than the one that the status recalled from the camera's disk.

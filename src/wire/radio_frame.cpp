@@ -66,6 +66,7 @@ void write_fields(ByteWriter& writer, const DataFrame& frame) {
   write_ack_request(writer, frame.request);
   writer.write(static_cast<std::uint8_t>(static_cast<int>(header.kind) | static_cast<int>(header.priority) << 3 |
                                          header.detour_count << 5));
+  writer.write(header.bid);
   writer.write(static_cast<std::uint8_t>(header.hop_count | int{header.is_congested} << 7));
   writer.write(header.gateway, 1);
   write_radio_node_id(writer, header.endpoint);
@@ -102,6 +103,7 @@ DataFrame read_data_frame(ByteReader& reader) {
   header.kind = static_cast<PacketKind>(flags & 7);
   header.priority = static_cast<Priority>(flags >> 3 & 3);
   header.detour_count = flags >> 5;
+  header.bid = reader.read<Bid>();
   const auto hop_count_and_flag = reader.read<std::uint8_t>();
   header.hop_count = hop_count_and_flag & 127;
   header.is_congested = hop_count_and_flag >> 7 != 0;

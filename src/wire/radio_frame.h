@@ -14,9 +14,9 @@
 
 namespace ridgeline {
 
-inline constexpr std::uint8_t kRadioFormatVersion = 2;
+inline constexpr std::uint8_t kRadioFormatVersion = 3;
 // A data frame's header and tag, without a route.
-inline constexpr std::size_t kDataFrameOverheadBytes = 23;
+inline constexpr std::size_t kDataFrameOverheadBytes = 24;
 inline constexpr std::size_t kMaxPacketPayloadBytes = kMaxFrameBytes - kDataFrameOverheadBytes;
 inline constexpr std::size_t kMaxHopCount = 96;
 // The payload limit of a packet that carries a route.
@@ -43,13 +43,19 @@ enum class PacketKind : std::uint8_t {
 // A status records the relays that it crosses, and feedback follows that record in reverse.
 constexpr bool carries_route(PacketKind kind) { return kind == PacketKind::kStatus || kind == PacketKind::kFeedback; }
 
-// Decides which video a congested relay drops first. kEssential is the keyframe that every camera gets through.
+// Decides which video a relay sends first. kEssential is the keyframe that every camera gets through.
 enum class Priority : std::uint8_t { kNormal, kWatched, kEssential };
+
+// A bid is the highest route price at which a camera would send a block, in units of kPricePerBid.
+using Bid = std::uint8_t;
+inline constexpr double kPricePerBid = 0.25;
 
 // The part of a packet that relays read and update.
 struct PacketHeader {
   PacketKind kind = PacketKind::kVideo;
   Priority priority = Priority::kNormal;
+  // A congested relay drops the video with the lowest bid first.
+  Bid bid = 0;
   // Set by a relay that is dropping packets or has a long queue.
   bool is_congested = false;
   // Hops taken that made no progress.

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "camera/admission_controller.h"
 #include "camera/backfill_scheduler.h"
 #include "camera/link_retry_planner.h"
@@ -46,23 +48,33 @@ TEST(AdmissionControllerTest, AdmitsOneKeyframeEveryFiveSecondsAtAnyPrice) {
   EXPECT_EQ(count_admitted_blocks(1000, false), kGopCount / 5);
 }
 
-// Reports drops to a 100 kB/s camera at `drop_price`, and returns whether it then admits a whole GOP at `price`.
-bool is_gop_admitted_after_drops(double drop_price, double price) {
+// Returns the bids of one GOP of 50 kB blocks at a price of 0.
+std::vector<Bid> list_bids(bool is_watched) {
   AdmissionController controller(1);
-  MonotonicTime now{100s};
-  controller.admit(now, {.is_keyframe = true, .price = drop_price});
-  controller.record_drops(now, 100'000);
-  bool is_admitted = true;
-  for (int index = 0; index < 10; ++index) {
-    is_admitted = controller.admit(now + 1s + index * 100ms, {index == 0, false, price, 10'000, 1s}).has_value();
+  std::vector<Bid> bids;
+  for (int index = 0; index < kBlocksPerGop; ++index) {
+    bids.push_back(
+        controller.admit(MonotonicTime{100s} + index * 200ms, {index == 0, is_watched, 0, 50'000, 1s}).value().bid);
   }
-  return is_admitted;
+  return bids;
 }
 
-TEST(AdmissionControllerTest, DropsCapACameraOnlyWhileThePriceIsHighButFarFromItsLimit) {
-  EXPECT_FALSE(is_gop_admitted_after_drops(12, 12));
-  EXPECT_TRUE(is_gop_admitted_after_drops(12, 2));
-  EXPECT_TRUE(is_gop_admitted_after_drops(25, 25));
+TEST(AdmissionControllerTest, BidsLessForLaterBlocksAndMoreWhenWatched) {
+  const std::vector<Bid> bids = list_bids(false);
+  EXPECT_TRUE(std::ranges::is_sorted(bids, std::greater{}));
+  EXPECT_GT(bids.front(), bids.back());
+  EXPECT_GT(list_bids(true).back(), bids[1]);
+}
+
+TEST(AdmissionControllerTest, ShedsABlockFromThePriceThatItBids) {
+  const double bid_price = list_bids(false).back() * kPricePerBid;
+  for (const double price : {bid_price, bid_price + kPricePerBid}) {
+    AdmissionController controller(1);
+    for (int index = 0; index < kBlocksPerGop; ++index) {
+      controller.admit(MonotonicTime{100s} + index * 200ms, {index == 0, false, price, 50'000, 1s});
+    }
+    EXPECT_EQ(controller.is_shedding(), price > bid_price);
+  }
 }
 
 TEST(AdmissionControllerTest, ShedsWhatTheCamerasOwnRadioCannotSendInTime) {

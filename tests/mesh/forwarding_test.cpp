@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "core/random.h"
 #include "mesh/congestion_price.h"
 #include "mesh/drop_policy.h"
 #include "mesh/duplicate_filter.h"
@@ -53,36 +54,73 @@ TEST(PacketQueueTest, FullQueueDropsFromTheSourceThatExceedsItsShare) {
   EXPECT_EQ(queue.pop(0), other);
 }
 
-TEST(DropPolicyTest, ToleratesALongQueueBrieflyAndThenDropsByPriority) {
-  DropPolicy policy;
-  EXPECT_FALSE(policy.must_drop(kNow, {}, 250ms));
-  EXPECT_TRUE(policy.must_drop(kNow + 300ms, {}, 400ms));
-  const MonotonicTime now = kNow + 600ms;
-  EXPECT_TRUE(policy.must_drop(now, {}, 250ms));
-  EXPECT_FALSE(policy.must_drop(now, {.priority = Priority::kWatched}, 250ms));
-  EXPECT_TRUE(policy.must_drop(now, {.priority = Priority::kWatched}, 350ms));
-  EXPECT_FALSE(policy.must_drop(now, {.priority = Priority::kEssential}, 1s));
-  EXPECT_FALSE(policy.must_drop(now, {.kind = PacketKind::kStatus}, 1s));
-  EXPECT_FALSE(policy.must_drop(now + 1s, {}, 250ms));
+TEST(PacketQueueTest, InsertsBeforeItsOnlyPacketAfterAnyHistory) {
+  Random random(1);
+  PacketQueue queue;
+  for (int round = 0; round < 1000; ++round) {
+    const PacketPointer earlier = make_packet({}, 0ms);
+    const PacketPointer later = make_packet({.endpoint = {Role::kCamera, 1}}, 2s);
+    queue.push(kNow, later, kRate);
+    queue.push(kNow, earlier, kRate);
+    ASSERT_EQ(queue.peek(0), earlier.get());
+    queue.remove(random.draw_bernoulli(0.5) ? *earlier : *later);
+    queue.pop(0);
+  }
+  EXPECT_TRUE(queue.empty());
 }
 
-TEST(CongestionPriceTest, RisesFasterWithDropsAndFallsSoonAfterTheLoadEnds) {
-  const auto run_for = [](CongestionPrice& price, MonotonicTime& now, Duration duration, Duration busy,
-                          Duration dropped) {
-    for (const MonotonicTime end_time = now + duration; now < end_time;) {
-      price.add_busy_time(busy);
-      price.add_dropped_time(dropped);
-      price.update(now += 50ms, 0ms);
+TEST(DropPolicyTest, ToleratesALongQueueBrieflyAndThenDropsTheLowestBids) {
+  const std::vector<PacketPointer> expected = {make_packet({.kind = PacketKind::kBackfill}, 0ms),
+                                               make_packet({.bid = 90, .gateway = 1}, 10ms),
+                                               make_packet({.bid = 100, .endpoint = {Role::kCamera, 1}}, 300ms),
+                                               make_packet({.bid = 100, .endpoint = {Role::kCamera, 2}}, 200ms),
+                                               make_packet({.priority = Priority::kWatched, .bid = 150}, 400ms)};
+  PacketQueue queue;
+  for (const std::size_t index : {4, 2, 0, 3, 1}) queue.push(kNow, expected[index], kRate);
+  queue.push(kNow, make_packet({.priority = Priority::kEssential}, 0ms), kRate);
+  queue.push(kNow, make_packet({.kind = PacketKind::kStatus}, 0ms), kRate);
+
+  DropPolicy policy;
+  EXPECT_FALSE(policy.take_excess_packet(kNow, queue, 250ms));
+  EXPECT_EQ(policy.take_excess_packet(kNow + 300ms, queue, 400ms), expected[0]);
+  const MonotonicTime now = kNow + 600ms;
+  EXPECT_FALSE(policy.take_excess_packet(now, queue, 150ms));
+  for (const std::size_t index : {1, 2, 3}) EXPECT_EQ(policy.take_excess_packet(now, queue, 250ms), expected[index]);
+  EXPECT_FALSE(policy.take_excess_packet(now, queue, 250ms));
+  EXPECT_EQ(policy.take_excess_packet(now, queue, 350ms), expected[4]);
+  EXPECT_FALSE(policy.take_excess_packet(now, queue, 1s));
+  queue.push(kNow, expected[1], kRate);
+  EXPECT_FALSE(policy.take_excess_packet(now + 1s, queue, 250ms));
+}
+
+class CongestionPriceTest : public testing::Test {
+ protected:
+  // `busy` and `dropped` are airtime per 50 ms. The dropped packets all have `bid`.
+  double run_for(Duration duration, Duration busy, Duration dropped = 0ms, double bid = 0) {
+    for (const MonotonicTime end_time = now_ + duration; now_ < end_time;) {
+      price_.add_busy_time(busy);
+      if (dropped > 0ms) price_.add_drop(dropped, bid - price_.get_price());
+      price_.update(now_ += 50ms, 0ms);
     }
-    return price.get_price();
-  };
-  std::array<MonotonicTime, 2> times{kNow, kNow};
-  CongestionPrice saturated(kNow);
-  CongestionPrice dropping(kNow);
-  const double saturated_price = run_for(saturated, times[0], 10s, 50ms, 0ms);
+    return price_.get_price();
+  }
+
+ private:
+  MonotonicTime now_ = kNow;
+  CongestionPrice price_{kNow};
+};
+
+TEST_F(CongestionPriceTest, RisesFasterWithDropsAndFallsSoonAfterTheLoadEnds) {
+  const double saturated_price = run_for(10s, 50ms);
   EXPECT_GT(saturated_price, 5);
-  EXPECT_GT(run_for(dropping, times[1], 10s, 50ms, 25ms), saturated_price + 20);
-  EXPECT_LT(run_for(dropping, times[1], 3s, 5ms, 0ms), 1);
+  EXPECT_LT(saturated_price, 8);
+  EXPECT_GT(run_for(10s, 50ms, 25ms), saturated_price + 20);
+  EXPECT_LT(run_for(3s, 5ms), 1);
+}
+
+TEST_F(CongestionPriceTest, ReachesTheBidsThatAreDroppedWithinTwoSeconds) {
+  EXPECT_NEAR(run_for(2s, 50ms, 1ms, 45), 43, 3);
+  EXPECT_NEAR(run_for(3s, 50ms, 1ms, 45), 44, 2);
 }
 
 // Sends eight frames, and returns the sender's silence after an ack with `received` bits.

@@ -25,8 +25,8 @@ TEST(Coding, DecodesAtThirtyPercentSymbolLossWithoutRetransmission) {
     const ScenarioRun run(kChain, {format_links(burst_ms, link_loss), "duration_s=200"});
     EXPECT_EQ(run.get_check_result().verdicts[3].status, Verdict::Status::kHolds);
     EXPECT_GE(run.get_figure("/route_symbol_loss/p50"), 0.26);
-    // The verdict leaves out any camera with a higher loss.
-    EXPECT_LE(run.get_figure("/route_symbol_loss/p99"), 0.3);
+    // The verdict leaves out any camera whose loss exceeds 30%. This ratio covers them all.
+    EXPECT_GE(run.get_figure("/on_time_ratio"), 0.99);
     EXPECT_LE(run.get_figure("/camera_send_ratio"), 2.6);
   }
 }

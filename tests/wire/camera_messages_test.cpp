@@ -70,7 +70,7 @@ TEST(StatusTest, RoundTripsAndRejectsEveryOtherLength) {
 }
 
 TEST(FeedbackTest, RoundTripsAndRejectsEveryOtherLength) {
-  const Bytes plaintext = encode_feedback({1, 2, MonotonicTime{3s}, UtcTime{4s}, false, true, true,
+  const Bytes plaintext = encode_feedback({1, 2, MonotonicTime{3s}, UtcTime{4s}, false, true,
                                            std::vector<ReceptionReport>(kMaxReceptionReports, {5, 6000, 7, true, true}),
                                            std::vector<SavedRange>(kMaxSavedRanges, {kBlockId, 9}), true, false});
   const FeedbackMessage feedback = decode_feedback(plaintext).value();
@@ -80,7 +80,6 @@ TEST(FeedbackTest, RoundTripsAndRejectsEveryOtherLength) {
   EXPECT_EQ(feedback.gateway_utc, UtcTime{4s});
   EXPECT_FALSE(feedback.is_watched);
   EXPECT_TRUE(feedback.has_clock_bound);
-  EXPECT_TRUE(feedback.has_drops);
   EXPECT_TRUE(feedback.is_disk_outdated);
   EXPECT_EQ(feedback.is_pinned, std::optional(false));
   EXPECT_EQ(decode_feedback(encode_feedback({})).value().is_pinned, std::nullopt);

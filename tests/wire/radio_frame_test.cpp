@@ -38,11 +38,12 @@ class RadioFrameTest : public testing::Test {
 TEST_F(RadioFrameTest, DataFrameRoundTrips) {
   const std::vector<NodeId> route = {{Role::kRelay, 9}, {Role::kRelay, 70'000}};
   const DataFrame frame = round_trip_frame(make_data_frame(
-      {PacketKind::kFeedback, Priority::kEssential, true, kMaxDetourCount, 17, 254, kSender, route}, payload));
+      {PacketKind::kFeedback, Priority::kEssential, 201, true, kMaxDetourCount, 17, 254, kSender, route}, payload));
   EXPECT_EQ(frame.request.sequence, 65535);
   EXPECT_EQ(frame.request.span, 256);
   EXPECT_EQ(frame.header.kind, PacketKind::kFeedback);
   EXPECT_EQ(frame.header.priority, Priority::kEssential);
+  EXPECT_EQ(frame.header.bid, 201);
   EXPECT_TRUE(frame.header.is_congested);
   EXPECT_EQ(frame.header.detour_count, kMaxDetourCount);
   EXPECT_EQ(frame.header.hop_count, 17);

@@ -78,7 +78,6 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     CameraSession session;
     bool is_watched = false;
     std::optional<bool> is_pinned;
-    bool has_drops = false;
     // From the last status.
     bool knows_it_is_watched = false;
     bool is_status_expected = false;
@@ -105,7 +104,6 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     } else if (camera && header.kind == PacketKind::kStatus) {
       is_valid = handle_status(now, *camera, frame);
     } else if (camera && header.kind <= PacketKind::kDropNotice) {
-      camera->has_drops |= header.kind == PacketKind::kDropNotice;
       decoder_.add_symbol(now, frame);
       is_valid = true;
     }
@@ -160,7 +158,6 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     feedback.gateway_utc = context_.wall_clock->get_utc(now);
     feedback.is_watched = camera.is_watched;
     feedback.is_pinned = camera.is_pinned;
-    feedback.has_drops = std::exchange(camera.has_drops, false);
     const SealScope scope{camera.key, id, SealPurpose::kFeedback, camera.session.get_boot_id()};
     send_to_camera(now, id, camera,
                    seal_message(scope, {context_.boot_id, ++feedback_counter_}, encode_feedback(feedback)));
