@@ -73,7 +73,7 @@ may pass none.
 - `load_factor = 0.3` gave 1.45 Mbit/s radios on this small map, and at most 56% of the video arrived without any
   fault. Single relays saturate long before the gateways' links do. The profiles use 0.12.
 - Seven overlapping throttles left radios at 0.2 Mbit/s, where one keyframe takes 2 s per hop. No protocol can keep
-  promise 5 there, so it now states that condition, and each node is throttled once, to 35 to 50%.
+  promise 5 there, so it now states that condition, and each node is throttled once; see [test-waivers.md](test-waivers.md).
 - On a host at a load of 200, the audit's own process stalled for up to 2.4 s, which looked like late video and wrong
   dates. It now records its stalls. A starved host can still cause `slow_backfill` and `slow_reroute`; the audit warns of
   that, and fails all the same.

@@ -32,6 +32,26 @@ Left as they are:
 - `up` and `simulate` each assign viewer IDs and first gateways to the recording and read-back viewers.
 - The production programs contain the test bed's platform behind `--testbed-slot`, so that `up` tests what is shipped.
 
+## The second reading
+
+`media`, `planning`, `sites`, `config`, `gateway/http`, the command line and `web/` were then read in full, but for the
+console's styles and a few small views. The mesh's forwarding and routing and most of `camera` were read for defects only.
+
+| finding | change |
+| --- | --- |
+| With sites numbered from 1, `ridgeline export 7` saved the footage of the site named 8 | An ambiguous CAMERA is refused; `camera:ID` is exact. |
+| A camera with a login and a trial source was provisioned with keys that its node refused as unknown | The node accepts them. |
+| Planning, `--check` and the node each validated RTSP settings, and only the node completely | `make_rtsp_camera()` serves all three. |
+| The map drew a removed camera as healthy, and offered it for a smoke report | It is gray, and in no list. |
+| The header said "not saving" with a single archive node | Fixed |
+| Snapshots and time-lapses each extracted a block's keyframe | `parse_leading_keyframe()` |
+| After an outage, one sample from a gateway with a wrong clock stepped a camera's dates | Fixed in `UtcAnchor` |
+| A camera node whose IP camera was silent never left a dead gateway | Reported to the mesh's design |
+
+263 variants of site lists, settings and node files, as spreadsheets and editors save them, gave the same result or an
+error that names the cause, apart from deliberate changes to a name. The RTSP client stays hand-written, for the reasons
+in [ingest.md](ingest.md).
+
 ## CI
 
 A machine that had built the project for hours hid one failure. GStreamer's pkg-config files require `libunwind.pc`.

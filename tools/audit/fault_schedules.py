@@ -7,7 +7,8 @@ from dataclasses import dataclass
 from rtsp_camera import BITRATE_KBIT_S
 
 WARMUP_S = 8
-# At load_factor 0.12 a radio carries 7 cameras, and the busiest relays saturate at about 0.2.
+# At load_factor 0.12 a radio carries 7 cameras. The busiest relays saturate at about 0.2, which leaves no airtime for
+# backfill, so `overload` goes beyond that only while its throttles last.
 VALLEY = """
 radio.load_factor = 0.12
 [topology]
@@ -63,7 +64,7 @@ class FaultDrawer:
     def draw_overload_events(self) -> list[Event]:
         # One throttle per node. Stacked ones leave a radio too slow to carry a keyframe within 2 s.
         return [{"at_s": round(self.generator.uniform(1, self.duration_s - 15), 2), "duration_s": 15,
-                 "action": "throttle", "target": target, "factor": round(self.generator.uniform(0.35, 0.5), 2)}
+                 "action": "throttle", "target": target, "factor": round(self.generator.uniform(0.2, 0.5), 2)}
                 for target in ("all_relays", "random_cameras:6")]
 
 

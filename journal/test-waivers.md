@@ -1,0 +1,64 @@
+# Relaxed fault tests, checked by a second reader
+
+## Problem
+
+Four fault tests had been relaxed after they failed, each by its own author. For each, the relaxation was undone and the
+failures were read block by block. All runs are in `simulate`, at the code of `a2a2ce7`, unless they say otherwise.
+
+| relaxation | was the test wrong? | wider than its reason? | hid a defect? |
+| --- | --- | --- | --- |
+| The campaign did not judge promise 5 where weather met links without retries | Yes | Yes | No |
+| The campaign's epoch loss ran with no other camera or wired fault | In part | Yes | Yes |
+| The audit's load went from 0.3 to 0.12 | For backfill only | Yes | Yes |
+| Promise 5 requires a path that carries a keyframe in 2 s | Yes | The condition is not; the throttles were | The same one |
+
+## Weather without link retries
+
+With weather forced into 1,200 seeds without retries, 15 had a gap, of 5 to 7.3 s. In each, symbols kept arriving but 55
+to 90% were lost. The route worked, and was far outside promise 4. The camera is slow to add repair there, because
+feedback crosses the same route twice and missing feedback must not raise the rate.
+
+The waiver covered the whole seed, so 50 ms of weather anywhere excused a dead route 15 s later. It now exempts single
+blocks: those sent in weather that lost over 30% of their symbols, but not all. The 15 seeds pass. Exempting every lossy
+block was rejected, since a black hole loses 100%.
+
+## Epoch loss with a clock step back
+
+| other faults allowed | seeds | failed |
+| --- | --- | --- |
+| Camera faults other than reboots; one archive node down, wiped or rolled back at that moment | 500 | 0 |
+| All of the campaign's | 500 | 6 |
+
+In two of the six, only the camera had ever known the lost epoch, and no viewer or archive node held a block of it. That
+is the stated condition. In four, a gateway without its wired side granted a low epoch; in three of them another gateway
+that knew the right one answered 0.2 s later. Between 3 and 12 blocks were archived before older footage. The
+condition said "a node that knows the epoch is reachable", which was true there, so this was a defect. An isolated
+gateway now grants later.
+
+The combination now always has a failed archive node, and draws camera and gateway faults too. Only a second reboot,
+wired isolation and a second archive node's fault stay excluded. 1,000 such seeds pass.
+
+## The audit's load and throttles
+
+The audit's schedules were simulated with the synthetic source at 15 frames a second, for 55 s.
+
+| profile | setting | on time | seeds with `slow_reroute` |
+| --- | --- | --- | --- |
+| No faults | load 0.12 and 0.2 | 1 | 0 of 8 |
+| No faults | load 0.3 | 0.79 | 0 of 4 |
+| `mesh` | load 0.12 | 0.93 | 0 of 20 |
+| `mesh` | load 0.2 | 0.71 | 0 of 20 |
+| `mesh` | load 0.3 | 0.47 | 5 of 20 |
+| `overload` | throttle 0.4 | 0.67 | 0 of 12 |
+| `overload` | throttle 0.25 | 0.62 | 6 of 12 |
+| `overload` | throttle 0.15 | 0.60 | 9 of 12 |
+
+A load of 0.3 is a valid test of promise 5, which already excuses shed video. It is not a valid test of backfill, which
+needs spare airtime. Nor is 0.2: in `up`, on a busy host, 13 and 21 of 24 cameras had not caught up after 120 s. So the
+base load stays 0.12.
+
+No protocol can deliver over a radio that needs 2 s for a keyframe, so the condition on promise 5 is right, and so was
+the end of stacked throttles. But the same change raised the least factor from 0.2 to 0.35. At 0.25 a keyframe takes a
+quarter of a second, well inside the condition, and gaps lasted up to 15 s. The camera kept sending, every block lost
+part of its symbols in a queue, and keyframes often missed by one to three symbols. The range is 0.2 to 0.5 again,
+which is a load of 0.24 to 0.6, and so covers what the lighter base load gave up.
