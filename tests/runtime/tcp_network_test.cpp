@@ -69,6 +69,20 @@ TEST_P(TcpNetworkTest, CarriesMessagesOfEverySizeInBothDirections) {
   EXPECT_TRUE(run_until([&] { return client.network.get_backlog_bytes(kArchive) == 0; }));
 }
 
+TEST_P(TcpNetworkTest, SendsTheEndOfALargeMessageAtOnce) {
+  Endpoint client = make_client();
+  connect_client(client);
+  // The kernel holds a corked socket's partial segment for 200 ms. The fastest attempt is unaffected by host load.
+  auto min_delay = std::chrono::steady_clock::duration::max();
+  for (std::size_t count = 1; count <= 10; ++count) {
+    const auto start_time = std::chrono::steady_clock::now();
+    client.network.send(kArchive, {{}, SharedBytes(make_pattern(20'000, count))});
+    ASSERT_TRUE(run_until([&] { return server.node.messages.size() == count; }));
+    min_delay = std::min(min_delay, std::chrono::steady_clock::now() - start_time);
+  }
+  EXPECT_LT(min_delay, 150ms);
+}
+
 TEST_P(TcpNetworkTest, RedialsAfterThePeerDisconnects) {
   Endpoint client = make_client();
   connect_client(client);

@@ -5,6 +5,7 @@
 #include <boost/asio/connect.hpp>
 
 #include "core/error.h"
+#include "runtime/tcp_cork.h"
 
 namespace ridgeline {
 
@@ -37,6 +38,10 @@ void ByteStream::close() {
   is_closed_ = true;
   boost::system::error_code ignored_error;
   socket_.close(ignored_error);
+}
+
+void ByteStream::set_corked(bool is_corked) {
+  if (tls_) set_tcp_cork(socket_.native_handle(), is_corked);
 }
 
 asio::ssl::context make_client_tls_context(const Endpoints& endpoints) {

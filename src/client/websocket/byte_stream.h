@@ -26,6 +26,8 @@ class ByteStream {
   Task<> shut_down_sending();
   // Fails every pending and later operation.
   void close();
+  // While `is_corked`, consecutive TLS records share packets. Has no effect without TLS.
+  void set_corked(bool is_corked);
 
   executor_type get_executor() { return socket_.get_executor(); }
   // Beast finds the socket through this name.

@@ -67,7 +67,12 @@ Task<> MessageSocket::write_message(const Message& message) {
   const std::array<asio::const_buffer, 3> buffers{asio::buffer(&header_size, sizeof header_size),
                                                   asio::buffer(message.header),
                                                   asio::buffer(message.body.data(), message.body.size())};
+  // A message without a body fits one TLS record.
+  ByteStream& stream = state_->socket.next_layer();
+  const bool has_body = message.body.size() > 0;
+  if (has_body) stream.set_corked(true);
   co_await state_->socket.async_write(buffers, asio::use_awaitable);
+  if (has_body) stream.set_corked(false);
 }
 
 }  // namespace ridgeline

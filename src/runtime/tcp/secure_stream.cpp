@@ -8,6 +8,9 @@
 #include <algorithm>
 #include <cstring>
 #include <sstream>
+#include <utility>
+
+#include "runtime/tcp_cork.h"
 
 namespace ridgeline {
 namespace {
@@ -113,13 +116,17 @@ SecureStream::Result SecureStream::write_some(std::span<iovec> pieces) {
   // Gathered, so that small pieces do not each become a TLS record and a system call.
   std::array<std::uint8_t, SSL3_RT_MAX_PLAIN_LENGTH> record;
   std::size_t record_size = 0;
+  bool has_more = false;
   for (const iovec& piece : pieces) {
     const std::size_t size = std::min(piece.iov_len, record.size() - record_size);
     std::memcpy(record.data() + record_size, piece.iov_base, size);
     record_size += size;
+    has_more = has_more || size < piece.iov_len;
   }
+  if (has_more && !std::exchange(is_corked_, true)) set_tcp_cork(socket_, true);
   std::size_t size = 0;
   const Status status = convert_tls_result(SSL_write_ex(session_.get(), record.data(), record_size, &size));
+  if (!has_more && status == Status::kDone && std::exchange(is_corked_, false)) set_tcp_cork(socket_, false);
   return {status, size};
 }
 

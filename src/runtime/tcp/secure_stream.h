@@ -48,7 +48,8 @@ class SecureStream {
   [[nodiscard]] NodeId get_peer() const { return peer_; }
 
   Result read_some(MutableByteView output);
-  // After kNeedsWrite, the next call must start with the same bytes.
+  // After kNeedsWrite, the next call must start with the same bytes. The kernel may hold back the written bytes until
+  // a call has written all of its `pieces`.
   Result write_some(std::span<iovec> pieces);
 
  private:
@@ -62,6 +63,7 @@ class SecureStream {
   const WiredCredentials& credentials_;
   int socket_;
   bool is_plaintext_;
+  bool is_corked_ = false;
   NodeId peer_;
   std::unique_ptr<ssl_st, void (*)(ssl_st*)> session_;
 };
