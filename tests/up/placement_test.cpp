@@ -10,9 +10,10 @@ class PlacementTest : public testing::Test {
   [[nodiscard]] Placement make_placement(const std::vector<std::string>& texts) const {
     std::vector<HostSpec> hosts(texts.size());
     std::ranges::transform(texts, hosts.begin(), parse_host_spec);
-    return {scenario, topology, hosts, true};
+    return {scenario, topology, hosts, viewer_layout};
   }
 
+  ViewerLayout viewer_layout = ViewerLayout::kStandard;
   Scenario scenario = parse_scenario("topology = { layout = 'chain', hop_count = 5, camera_count = 2 }");
   Topology topology = build_topology(scenario);
 };
@@ -23,7 +24,7 @@ TEST_F(PlacementTest, NamedNodesPrecedeRolesAndRolesPrecedeTheRest) {
   const auto get_host = [&](const char* name) { return placement.get_process(*parse_node_id(name)).host_index; };
   EXPECT_THAT((std::vector{get_host("relay:0"), get_host("relay:1"), get_host("relay:2"), get_host("camera:0"),
                            get_host("camera:1")}),
-              testing::AllOf(testing::Contains(1).Times(3), testing::Contains(2).Times(2)));
+              testing::AllOf(testing::IsSupersetOf({1, 2}), testing::Each(testing::AnyOf(1, 2))));
   EXPECT_EQ(get_host("relay:3"), 4);
   EXPECT_THAT((std::vector{get_host("archive:0"), get_host("archive:1"), get_host("viewer:0")}),
               testing::ElementsAre(4, 3, 0));
@@ -49,6 +50,34 @@ TEST_F(PlacementTest, FewLinksCrossHostsAndViewersRunBesideTheirGateway) {
   EXPECT_LT(crossing_count / link_count, 0.08);
   for (const ViewerId viewer : {0, 2, 58}) EXPECT_EQ(placement.get_process({Role::kViewer, viewer}).host_index, 1);
   EXPECT_EQ(placement.get_process({Role::kViewer, 1}).host_index, 2);
+}
+
+TEST_F(PlacementTest, SectorsCarrySimilarVideoWhereCamerasCluster) {
+  scenario = parse_scenario("[[topology.camera_cluster]]\ncenter_km = [8, 30]\nradius_km = 6.0\nshare = 0.6");
+  topology = build_topology(scenario);
+  const Placement placement = make_placement({"127.0.0.1", "127.0.0.2", "127.0.0.3", "127.0.0.4"});
+  std::vector<int> camera_counts(4);
+  for (const PlacedProcess& process : placement.get_processes()) {
+    if (process.id.role == Role::kCamera) ++camera_counts[process.host_index];
+  }
+  EXPECT_THAT(camera_counts, testing::Each(testing::AllOf(testing::Gt(60), testing::Lt(140))));
+}
+
+TEST_F(PlacementTest, RecordingViewersStartOnTheFirstAndLastGatewayUnlessSpread) {
+  scenario = parse_scenario("topology = { gateway_count = 3, camera_count = 200, camera_hops = [1, 15] }");
+  topology = build_topology(scenario);
+  const auto list_first_gateways = [&] {
+    const Placement placement = make_placement({"127.0.0.1"});
+    std::vector<GatewayId> gateways;
+    for (const PlacedProcess& process : placement.get_processes()) {
+      if (process.viewer.kind != ViewerSpec::Kind::kRecording) continue;
+      gateways.push_back(process.viewer.recorder.first_gateway);
+    }
+    return gateways;
+  };
+  EXPECT_THAT(list_first_gateways(), testing::ElementsAre(0, 0, 0, 0, 2, 2, 2, 2));
+  viewer_layout = ViewerLayout::kSpreadRecorders;
+  EXPECT_THAT(list_first_gateways(), testing::ElementsAre(0, 1, 2, 0, 2, 0, 1, 2));
 }
 
 TEST_F(PlacementTest, RunsOnOneMachineGetDifferentAddresses) {

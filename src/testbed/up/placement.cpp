@@ -43,17 +43,47 @@ bool is_port_free(const SocketAddress& address) {
   return bind_socket(address, SOCK_DGRAM, false).is_open() && bind_socket(address, SOCK_STREAM, false).is_open();
 }
 
-// The nearest gateway and the bearing from it. Video flows along that bearing, so a range of these values is a sector
-// that few frames leave, and sectors with equal node counts carry similar loads.
-std::pair<GatewayId, double> find_sector(const Topology& topology, NodeId id) {
+// A radio node's position relative to its nearest gateway. Video flows along the bearing, so a range of these values is
+// a sector that few frames leave.
+struct PolarPosition {
+  GatewayId gateway = 0;
+  double bearing = 0;
+  double distance_m = HUGE_VAL;
+  auto operator<=>(const PolarPosition&) const = default;
+};
+
+PolarPosition find_polar_position(const Topology& topology, NodeId id) {
   const Position position = topology.get_site(id).position;
-  const auto get_position = [&](GatewayId gateway) { return topology.get_site({Role::kGateway, gateway}).position; };
-  GatewayId nearest = 0;
-  for (GatewayId gateway = 1; gateway < topology.gateway_count; ++gateway) {
-    if (compute_distance_m(position, get_position(gateway)) < compute_distance_m(position, get_position(nearest)))
-      nearest = gateway;
+  PolarPosition nearest;
+  for (GatewayId gateway = 0; gateway < topology.gateway_count; ++gateway) {
+    const Position center = topology.get_site({Role::kGateway, gateway}).position;
+    const double distance_m = compute_distance_m(position, center);
+    if (distance_m >= nearest.distance_m) continue;
+    nearest = {gateway, std::atan2(position.y_m - center.y_m, position.x_m - center.x_m), distance_m};
   }
-  return {nearest, std::atan2(position.y_m - get_position(nearest).y_m, position.x_m - get_position(nearest).x_m)};
+  return nearest;
+}
+
+// Divides relays and cameras into one sector per host, of about equal load. A sector's relays forward its own cameras'
+// video, so each camera is charged for its whole route, and a relay only for its process.
+void assign_sectors(const Topology& topology, const std::vector<std::size_t>& hosts,
+                    std::vector<PlacedProcess*>& members) {
+  // In bits per second times meters: 4% of a typical camera's. It spreads relays that have no camera in their sector.
+  constexpr double kProcessLoad = 1e9;
+  const auto get_position = [&](const PlacedProcess* process) { return find_polar_position(topology, process->id); };
+  const auto estimate_load = [&](const PlacedProcess* process) {
+    if (process->id.role != Role::kCamera) return kProcessLoad;
+    const auto bitrate = static_cast<double>(topology.camera_bitrates[process->id.index].bits_per_second);
+    return kProcessLoad + bitrate * get_position(process).distance_m;
+  };
+  std::ranges::stable_sort(members, {}, get_position);
+  double total_load = 0;
+  for (const PlacedProcess* process : members) total_load += estimate_load(process);
+  double load = 0;
+  for (PlacedProcess* process : members) {
+    process->host_index = hosts[static_cast<std::size_t>(load / total_load * static_cast<double>(hosts.size()))];
+    load += estimate_load(process);
+  }
 }
 
 }  // namespace
@@ -88,12 +118,13 @@ HostSpec parse_host_spec(const std::string& text) {
   return host;
 }
 
-Placement::Placement(const Scenario& scenario, const Topology& topology, std::vector<HostSpec> hosts, bool has_viewers)
+Placement::Placement(const Scenario& scenario, const Topology& topology, std::vector<HostSpec> hosts,
+                     ViewerLayout viewer_layout)
     : hosts_(std::move(hosts)) {
   for (const Role role : {Role::kRelay, Role::kCamera, Role::kGateway, Role::kArchive}) {
     for (NodeId id{role, 0}; id.index < topology.get_node_count(role); ++id.index) processes_.push_back({id});
   }
-  if (has_viewers) add_viewers(scenario, topology);
+  if (viewer_layout != ViewerLayout::kNone) add_viewers(scenario, topology, viewer_layout);
   if (hosts_.empty()) claim_loopback_address();
 
   std::set<NodeId> named_nodes;
@@ -109,7 +140,7 @@ Placement::Placement(const Scenario& scenario, const Topology& topology, std::ve
   assign_ports();
 }
 
-void Placement::add_viewers(const Scenario& scenario, const Topology& topology) {
+void Placement::add_viewers(const Scenario& scenario, const Topology& topology, ViewerLayout layout) {
   std::uint32_t index = 0;
   const auto add_process = [&](const ViewerSpec& spec) { processes_.push_back({{Role::kViewer, index++}, spec}); };
   const RunDescription run = make_run_description(scenario, topology, false);
@@ -121,8 +152,10 @@ void Placement::add_viewers(const Scenario& scenario, const Topology& topology) 
   RecorderConfig recorder{.gateway_count = topology.gateway_count, .camera_count = topology.camera_count};
   recorder.part_count = divide_rounding_up(topology.camera_count, kCamerasPerViewerProcess);
   for (const ViewerId viewer : run.recording_viewers) {
-    recorder.first_gateway = viewer == run.recording_viewers.front() ? 0 : topology.gateway_count - 1;
+    const GatewayId first_gateway = viewer == run.recording_viewers.front() ? 0 : topology.gateway_count - 1;
     for (recorder.part_index = 0; recorder.part_index < recorder.part_count; ++recorder.part_index) {
+      const std::uint32_t offset = layout == ViewerLayout::kSpreadRecorders ? recorder.part_index : 0;
+      recorder.first_gateway = (first_gateway + offset) % topology.gateway_count;
       add_process({ViewerSpec::Kind::kRecording, viewer, {}, recorder});
     }
   }
@@ -175,8 +208,8 @@ void Placement::assign_hosts(const Topology& topology) {
   for (auto& [key, members] : groups) {
     const auto& [hosts, role] = key;
     if (role == Role::kRelay && hosts.size() > 1) {
-      std::ranges::stable_sort(members, {},
-                               [&](const PlacedProcess* process) { return find_sector(topology, process->id); });
+      assign_sectors(topology, hosts, members);
+      continue;
     }
     for (std::size_t index = 0; index < members.size(); ++index) {
       members[index]->host_index =
