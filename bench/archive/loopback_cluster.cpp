@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <boost/asio/packaged_task.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
 #include <thread>
 
 #include "runtime/posix_file_system.h"
@@ -15,13 +18,16 @@ class LoopbackCluster::Host final : public Node {
       : file_system_(make_posix_file_system(directory)), network_(loop_, network_config) {
     address = network_.get_listen_address();
     config.index_path = directory / "index.sqlite";
-    node_ = make_archive_node({.id = network_config.id,
-                               .boot_id = draw_boot_id(),
-                               .boot_time = clock_.get_now(),
-                               .network = &network_,
-                               .file_system = file_system_.get(),
-                               .observer = &observer_},
-                              config);
+    node_ = make_archive_node(
+        {.id = network_config.id,
+         .boot_id = draw_boot_id(),
+         .boot_time = clock_.get_now(),
+         .network = &network_,
+         .file_system = file_system_.get(),
+         .observer = &observer_,
+         .run_in_background =
+             [this](std::function<void()> task) { boost::asio::post(compactor_thread_, std::move(task)); }},
+        config);
     loop_.start(*this);
     thread_ = std::jthread([this] { io_context_.run(); });
   }
@@ -38,6 +44,15 @@ class LoopbackCluster::Host final : public Node {
     return deadline;
   }
 
+  double read_metric(std::string_view name) {
+    std::packaged_task<double()> task([&] {
+      double result = 0;
+      node_->visit_metrics([&](std::string_view metric, double value) { result = metric == name ? value : result; });
+      return result;
+    });
+    return boost::asio::post(io_context_, std::move(task)).get();
+  }
+
   SocketAddress address;
   std::atomic<Duration> longest_poll;
 
@@ -48,6 +63,7 @@ class LoopbackCluster::Host final : public Node {
   EventLoop loop_{io_context_, clock_};
   std::unique_ptr<FileSystem> file_system_;
   TcpNetwork network_;
+  boost::asio::thread_pool compactor_thread_{1};
   std::unique_ptr<Node> node_;
   std::jthread thread_;
 };
@@ -97,6 +113,10 @@ Duration LoopbackCluster::get_longest_poll() const {
   Duration longest{};
   for (const auto& host : hosts_) longest = std::max(longest, host->longest_poll.load());
   return longest;
+}
+
+double LoopbackCluster::read_metric(std::uint32_t node, std::string_view name) {
+  return hosts_[node]->read_metric(name);
 }
 
 void LoopbackCluster::handle_saved(MonotonicTime /*now*/, CameraId camera, BlockId block, int /*copy_count*/) {

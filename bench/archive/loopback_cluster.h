@@ -25,6 +25,8 @@ class LoopbackCluster final : private ArchiveClient::Listener {
   ArchiveClient& get_client() { return *client_; }
   // The longest poll() of any running node.
   [[nodiscard]] Duration get_longest_poll() const;
+  // Waits for the node's thread.
+  double read_metric(std::uint32_t node, std::string_view name);
 
   std::function<void(CameraId camera, BlockId block)> saved_callback;
 

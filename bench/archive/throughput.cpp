@@ -89,6 +89,10 @@ void measure_throughput(const std::filesystem::path& directory, const Throughput
   fmt::print("saved {:.1f} MB/s; longest poll {:.0f} ms\n",
              static_cast<double>(saved_count * kBlockBytes) / options.duration_s / 1e6,
              to_milliseconds(cluster.get_longest_poll()));
+  // More than one sealed segment means that compaction did not keep up, so the rate cannot be sustained.
+  fmt::print("node 0: {:.0f} MB compacted, {} sealed segments\n",
+             cluster.read_metric(0, "archive_bytes_compacted_total") / 1e6,
+             cluster.read_metric(0, "archive_sealed_segments"));
   print_latencies("decoded to saved", std::exchange(load.latencies, {}));
 
   if (options.wipe) {

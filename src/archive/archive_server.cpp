@@ -34,8 +34,7 @@ void ArchiveServer::Environment::report_error(MonotonicTime now, const std::exce
 
 ArchiveServer::ArchiveServer(MonotonicTime now, Environment& environment, bool is_index_discarded)
     : environment_(environment),
-      storage_(now, environment.files, environment.config, is_index_discarded,
-               static_cast<std::uint64_t>(environment.context.boot_id)),
+      storage_(now, environment.files, environment.config, is_index_discarded, environment.context),
       reconciler_(now, environment.context.id.index, environment.links, storage_),
       fetch_server_(*environment.context.network, storage_) {}
 

@@ -1,81 +1,107 @@
 #include "archive/compactor.h"
 
-namespace ridgeline::archive {
+#include <algorithm>
 
-void Compactor::run_step(StorageTime now, std::size_t budget_bytes) {
-  if (!job_) start_job(now);
-  if (!job_) return;
-  const std::uint64_t written_size = files_.get_size(job_->file.number);
-  while (job_->copied_count < job_->blocks.size() && job_->file.size_bytes < written_size + budget_bytes) {
-    copy_next_block();
+namespace ridgeline::archive {
+namespace {
+
+constexpr Duration kStepInterval = 10ms;
+constexpr std::size_t kMinStepBytes = std::size_t{1} << 20;
+constexpr std::size_t kMaxStepBytes = std::size_t{128} << 20;
+// A write is about twice the buffer size divided by the number of cameras: 650 KB for 400.
+constexpr std::uint64_t kMaxBufferBytes = std::uint64_t{128} << 20;
+
+}  // namespace
+
+void Compactor::handle_commit(std::size_t size_bytes) {
+  if (has_work()) budget_bytes_ += size_bytes * 5 / 4;
+}
+
+StorageTime Compactor::poll(StorageTime now) {
+  if (has_work() && now >= next_step_time_) {
+    complete_step();
+    if (!writer_) {
+      start_file(now);
+      // The first step allocates the file, so retention must run before it.
+      return now;
+    }
+    if (!step_result_.valid()) start_step();
+    complete_step();
+    next_step_time_ = now + kStepInterval;
   }
+  return has_work() ? next_step_time_ : StorageTime::max();
+}
+
+std::vector<StoredBlock> Compactor::select_blocks(StorageTime now) const {
+  const FileNumber segment = log_.get_sealed_segments().front();
+  std::vector<StoredBlock> blocks;
+  StorageTime oldest = StorageTime::max();
+  for (const auto& [key, block] : log_.get_blocks()) {
+    if (block.file != segment) continue;
+    blocks.push_back(block);
+    oldest = std::min(oldest, block.entry.stored_at);
+  }
+  if (blocks.empty()) return {};
+  // A quota may keep far less than the retention period, so the limit also shrinks with the age. It always exceeds the
+  // spread of the blocks that came live.
+  const Duration segment_age = now - get_creation_time(segment);
+  const Duration spread = std::min(max_age_spread_, std::max(2 * segment_age, (now - oldest) / 4));
+  std::erase_if(blocks, [&](const StoredBlock& block) { return block.entry.stored_at - oldest > spread; });
+  return blocks;
+}
+
+void Compactor::start_file(StorageTime now) {
+  if (unfinished_file_) abandon_file();
+  const std::vector<StoredBlock> blocks = select_blocks(now);
+  if (blocks.empty()) {
+    log_.remove_oldest_sealed_segment();
+    return;
+  }
+  ChunkFile& file = unfinished_file_.emplace(ChunkFile{.number = files_.allocate_file(FileKind::kPartial, now)});
+  for (const StoredBlock& block : blocks)
+    file.newest_stored_at = std::max(file.newest_stored_at, block.entry.stored_at);
+  std::unique_ptr<File> segment = files_.open_unshared_file(blocks.front().file);
+  writer_ = std::make_shared<ChunkWriter>(blocks, std::move(segment), files_.open_unshared_file(file.number),
+                                          std::min(kMaxBufferBytes, log_.get_limits().size_bytes / 4));
+  file.size_bytes = writer_->get_output_size();
+  files_.set_size(file.number, file.size_bytes);
+}
+
+void Compactor::start_step() {
+  writer_->retry_failed_reads([&](const StoredBlock& block) { return store_.read_media(block); });
+  const std::size_t step_bytes = std::clamp(std::exchange(budget_bytes_, 0), kMinStepBytes, kMaxStepBytes);
+  step_result_ = start_task(run_in_background_, [writer = writer_, step_bytes] { writer->run_step(step_bytes); });
+}
+
+void Compactor::complete_step() {
+  if (!step_result_.valid() || step_result_.wait_for(0s) != std::future_status::ready) return;
   try {
-    // Syncing every step keeps the last sync, and those of the group commits beside it, short.
-    files_.append_and_sync(job_->file.number, std::exchange(job_->unwritten_pieces, {}));
-    written_bytes_ += job_->file.size_bytes - written_size;
-    if (job_->copied_count == job_->blocks.size()) finish_job();
+    std::exchange(step_result_, {}).get();
+    if (writer_->is_finished()) publish_file();
   } catch (const std::system_error&) {
-    job_.reset();
-    files_.remove_file(*unfinished_file_);
+    abandon_file();
     throw;
   }
 }
 
-void Compactor::start_job(StorageTime now) {
-  if (unfinished_file_) files_.remove_file(*unfinished_file_);
-  Job job;
-  StorageTime oldest = StorageTime::max();
-  for (const auto& [key, block] : log_.get_blocks()) {
-    if (block.file != log_.get_sealed_segments().front()) continue;
-    job.blocks.push_back(block);
-    oldest = std::min(oldest, block.entry.stored_at);
-  }
-  if (job.blocks.empty()) {
-    log_.remove_oldest_sealed_segment();
-    return;
-  }
-  // A quota may keep far less than the retention period, so the limit also shrinks with the age. It always exceeds the
-  // spread of the blocks that came live.
-  const Duration segment_age = now - StorageTime{Duration{log_.get_sealed_segments().front()}};
-  const Duration spread = std::min(max_age_spread_, std::max(2 * segment_age, (now - oldest) / 4));
-  std::erase_if(job.blocks, [&](const StoredBlock& block) { return block.entry.stored_at - oldest > spread; });
-  job.file.number = files_.allocate_file(FileKind::kPartial, now);
-  unfinished_file_ = job.file.number;
-  job_ = std::move(job);
-}
-
-void Compactor::start_record() {
-  Job& job = *job_;
-  job.record = {.offset = job.file.size_bytes};
-  job.record_position = 0;
-  const CameraId camera = job.blocks[job.copied_count].entry.header.camera;
-  for (const StoredBlock& block : std::span(job.blocks).subspan(job.copied_count)) {
-    if (block.entry.header.camera != camera || job.record.entries.size() == kMaxRecordEntries) break;
-    job.record.entries.push_back(block.entry);
-  }
-  job.unwritten_pieces.push_back(encode_directory(job.record));
-}
-
-void Compactor::copy_next_block() {
-  Job& job = *job_;
-  if (job.record_position == job.record.entries.size()) start_record();
-  const RecordEntry& entry = job.record.entries[job.record_position];
-  const std::optional<SharedBytes> media = store_.read_media(job.blocks[job.copied_count]);
-  // The directory is already written, so a damaged block keeps its space and is only left out of the index.
-  job.unwritten_pieces.push_back(media ? *media : SharedBytes(Bytes(entry.media_size)));
-  if (media) add_to_extents(job.extents, entry, job.file.number, job.record.offset);
-  job.file.size_bytes = entry.get_media_end();
-  job.file.newest_stored_at = std::max(job.file.newest_stored_at, entry.stored_at);
-  ++job.record_position;
-  ++job.copied_count;
-}
-
-void Compactor::finish_job() {
-  files_.publish_file(job_->file.number);
-  index_.add_file(job_->file, job_->extents);
-  for (const StoredBlock& block : job_->blocks) log_.remove_block(block);
+void Compactor::abandon_file() {
+  writer_.reset();
+  files_.remove_file(unfinished_file_->number);
   unfinished_file_.reset();
-  job_.reset();
+}
+
+void Compactor::publish_file() {
+  const ChunkFile& file = *unfinished_file_;
+  std::vector<Extent> extents;
+  for (const ChunkWriter::BlockCopy& copy : writer_->get_copies()) {
+    if (copy.is_intact) add_to_extents(extents, copy.source.entry, file.number, copy.record_offset);
+  }
+  files_.publish_file(file.number);
+  index_.add_file(file, extents);
+  for (const ChunkWriter::BlockCopy& copy : writer_->get_copies()) log_.remove_block(copy.source);
+  written_bytes_ += file.size_bytes;
+  unfinished_file_.reset();
+  writer_.reset();
 }
 
 }  // namespace ridgeline::archive

@@ -66,7 +66,7 @@ FileNumber DataFiles::allocate_file(FileKind kind, StorageTime now) {
 }
 
 void DataFiles::append_and_sync(FileNumber number, std::span<const SharedBytes> pieces) {
-  const bool is_new = get_size(number) == 0;
+  const std::uint64_t offset = get_size(number);
   File& file = open_file(number);
   try {
     file.append(pieces);
@@ -76,13 +76,18 @@ void DataFiles::append_and_sync(FileNumber number, std::span<const SharedBytes> 
   }
   set_size(number, file.get_size());
   file.sync();
-  if (is_new) file_system_.sync_directory();
-  // Compaction reads a segment soon, but its output is rarely read.
-  if (files_.at(number).kind != FileKind::kSegment) file.evict_pages();
+  if (offset == 0) file_system_.sync_directory();
+  // The next append completes the last page, and would have to read it back.
+  file.evict_pages(offset);
+}
+
+std::unique_ptr<File> DataFiles::open_unshared_file(FileNumber number) {
+  std::unique_ptr<File> file = file_system_.open_file(format_file_name(number, files_.at(number).kind));
+  file->enable_direct_writes();
+  return file;
 }
 
 void DataFiles::publish_file(FileNumber number) {
-  open_files_.erase(number);
   file_system_.rename_file(format_file_name(number, FileKind::kPartial), format_file_name(number, FileKind::kChunks));
   files_.at(number).kind = FileKind::kChunks;
   file_system_.sync_directory();
@@ -125,8 +130,7 @@ RecordScanner DataFiles::make_scanner(FileNumber number) {
 File& DataFiles::open_file(FileNumber number) {
   if (const auto found = open_files_.find(number); found != open_files_.end()) return *found->second;
   if (open_files_.size() >= kMaxOpenFiles) open_files_.clear();
-  std::unique_ptr<File> file = file_system_.open_file(format_file_name(number, files_.at(number).kind));
-  return *open_files_.emplace(number, std::move(file)).first->second;
+  return *open_files_.emplace(number, open_unshared_file(number)).first->second;
 }
 
 }  // namespace ridgeline::archive

@@ -10,6 +10,8 @@ namespace ridgeline::archive {
 // The StorageTime of a file's creation, in microseconds. Unique and positive.
 using FileNumber = std::int64_t;
 
+constexpr StorageTime get_creation_time(FileNumber number) { return StorageTime{Duration{number}}; }
+
 enum class FileKind : std::uint8_t {
   // Records of all cameras, in arrival order.
   kSegment,
@@ -32,15 +34,17 @@ class DataFiles {
   // In ascending order.
   [[nodiscard]] std::vector<FileNumber> list_files(FileKind kind) const;
   [[nodiscard]] bool has_file(FileNumber number) const { return files_.contains(number); }
-  [[nodiscard]] StorageTime get_last_creation_time() const { return StorageTime{Duration{last_number_}}; }
+  [[nodiscard]] StorageTime get_last_creation_time() const { return get_creation_time(last_number_); }
   // Counts the files whose size has been measured or set.
   [[nodiscard]] std::uint64_t get_used_bytes() const { return used_bytes_; }
   [[nodiscard]] std::uint64_t get_size(FileNumber number) const { return files_.at(number).size_bytes; }
   void set_size(FileNumber number, std::uint64_t size_bytes);
 
-  // The file is created by the first append.
+  // The file is created when it is first opened or appended to.
   FileNumber allocate_file(FileKind kind, StorageTime now);
   void append_and_sync(FileNumber number, std::span<const SharedBytes> pieces);
+  // A handle of the caller's own, for use on another thread. The caller reports any growth through set_size().
+  std::unique_ptr<File> open_unshared_file(FileNumber number);
   // Durably renames a partial file to a chunk file.
   void publish_file(FileNumber number);
   // Does nothing if the file does not exist.

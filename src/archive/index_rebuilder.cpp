@@ -49,7 +49,7 @@ void IndexRebuilder::run_step() {
   }
   if (!scanner_->is_finished()) return;
   // A file without a readable record is kept for the retention period, counted from its creation.
-  if (extents_.empty()) newest_stored_at_ = StorageTime{Duration{number}};
+  if (extents_.empty()) newest_stored_at_ = get_creation_time(number);
   index_.add_file({number, files_.get_size(number), newest_stored_at_}, extents_);
   unindexed_files_.pop_front();
   scanner_.reset();

@@ -13,7 +13,7 @@ std::uint64_t subtract_saturating(std::uint64_t value, std::uint64_t amount) { r
 
 }  // namespace
 
-StorageTime Retention::poll(StorageTime now) {
+StorageTime Retention::poll(StorageTime now, const std::optional<ChunkFile>& unfinished_file) {
   peak_bytes_ = std::max(peak_bytes_, files_.get_used_bytes());
   const std::optional<ChunkFile> oldest = index_.find_oldest_file();
   if (!oldest) {
@@ -23,7 +23,9 @@ StorageTime Retention::poll(StorageTime now) {
   }
   oldest_time_ = oldest->newest_stored_at;
   const StorageTime expiry_time = oldest->newest_stored_at + limits_.max_age;
-  if (!is_over_size_limit() && now < expiry_time) return expiry_time;
+  // Old footage copied from a peer is the next to be deleted, so it takes the headroom before it displaces newer files.
+  const bool needs_headroom = !unfinished_file || unfinished_file->newest_stored_at >= oldest->newest_stored_at;
+  if (!is_over_size_limit(needs_headroom) && now < expiry_time) return expiry_time;
 
   is_shortened_ = now < expiry_time;
   // The file goes first, because the index may need the space.
@@ -33,12 +35,12 @@ StorageTime Retention::poll(StorageTime now) {
   return now;
 }
 
-bool Retention::is_over_size_limit() {
+bool Retention::is_over_size_limit(bool needs_headroom) {
   const std::uint64_t used_bytes = files_.get_used_bytes();
   if (disk_full_target_bytes_ && used_bytes > *disk_full_target_bytes_) return true;
   disk_full_target_bytes_.reset();
-  return limits_.quota_bytes != 0 &&
-         used_bytes + std::min(limits_.segment_bytes, kMaxHeadroomBytes) > limits_.quota_bytes;
+  const std::uint64_t headroom_bytes = needs_headroom ? std::min(limits_.segment_bytes, kMaxHeadroomBytes) : 0;
+  return limits_.quota_bytes != 0 && used_bytes + headroom_bytes > limits_.quota_bytes;
 }
 
 void Retention::handle_disk_full(StorageTime now) {

@@ -17,8 +17,9 @@ class Retention {
   Retention(DataFiles& files, ExtentIndex& index, RetentionLimits limits)
       : files_(files), index_(index), limits_(limits) {}
 
-  // Deletes at most one file. Returns when to call again if nothing is written meanwhile.
-  StorageTime poll(StorageTime now);
+  // Deletes at most one file. Returns when to call again if nothing is written meanwhile. `unfinished_file` is the
+  // output of the running compaction.
+  StorageTime poll(StorageTime now, const std::optional<ChunkFile>& unfinished_file);
   // Frees room for two segments. The cause may be transient or another program, so deletion starts only once the errors
   // have persisted, and stops a tenth or four segments below the peak size, whichever is more.
   void handle_disk_full(StorageTime now);
@@ -30,7 +31,7 @@ class Retention {
   [[nodiscard]] std::uint64_t get_deleted_bytes() const { return deleted_bytes_; }
 
  private:
-  bool is_over_size_limit();
+  bool is_over_size_limit(bool needs_headroom);
 
   DataFiles& files_;
   ExtentIndex& index_;

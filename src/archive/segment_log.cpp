@@ -89,7 +89,7 @@ void SegmentLog::remove_block(const StoredBlock& block) {
 
 StorageTime SegmentLog::seal_old_segment(StorageTime now) {
   if (!active_segment_) return StorageTime::max();
-  const StorageTime deadline = StorageTime{Duration{*active_segment_}} + limits_.age;
+  const StorageTime deadline = get_creation_time(*active_segment_) + limits_.age;
   if (now < deadline) return deadline;
   seal_active_segment();
   return StorageTime::max();
@@ -119,7 +119,7 @@ bool SegmentLog::is_recovered(const StoredBlock& block) const {
 std::optional<StorageTime> SegmentLog::find_start_time() const {
   const std::optional<FileNumber> oldest = sealed_segments_.empty() ? active_segment_ : sealed_segments_.front();
   if (!oldest) return std::nullopt;
-  return StorageTime{Duration{*oldest}};
+  return get_creation_time(*oldest);
 }
 
 }  // namespace ridgeline::archive

@@ -3,9 +3,6 @@
 namespace ridgeline::archive {
 namespace {
 
-constexpr Duration kCompactionInterval = 10ms;
-constexpr std::size_t kMinCompactionStepBytes = std::size_t{1} << 20;
-
 std::uint64_t get_segment_bytes(const ArchiveConfig& config) {
   return config.quota_bytes == 0 ? config.segment_bytes : std::min(config.segment_bytes, config.quota_bytes / 8);
 }
@@ -16,36 +13,34 @@ Duration get_max_age_spread(const ArchiveConfig& config) { return config.retenti
 }  // namespace
 
 Storage::Storage(MonotonicTime now, DataFiles& files, const ArchiveConfig& config, bool is_index_discarded,
-                 std::uint64_t seed)
+                 const NodeContext& context)
     : index_(config.index_path, is_index_discarded),
       rebuilder_(files, index_),
       log_(files, {get_segment_bytes(config), std::min<Duration>(1h, get_max_age_spread(config) / 2)}),
       clock_origin_(now - log_.get_recovered_time().time_since_epoch()),
       store_(files, log_, index_),
-      compactor_(files, log_, index_, store_, get_max_age_spread(config)),
+      compactor_(files, log_, index_, store_, get_max_age_spread(config), context.run_in_background),
       retention_(files, index_, {config.retention, config.quota_bytes, get_segment_bytes(config)}),
-      scrubber_(files, index_, store_, config.scrub_period, get_time(now), seed) {}
+      scrubber_(files, index_, store_, config.scrub_period, get_time(now),
+                static_cast<std::uint64_t>(context.boot_id)) {}
 
 std::vector<BlockKey> Storage::commit_blocks(MonotonicTime now) {
   const std::size_t size_bytes = log_.get_uncommitted_bytes();
   std::vector<BlockKey> keys = log_.commit_blocks(get_time(now));
-  if (compactor_.has_work()) bytes_committed_since_compaction_ += size_bytes;
+  compactor_.handle_commit(size_bytes);
   return keys;
 }
 
 MonotonicTime Storage::run_maintenance(MonotonicTime now) {
   const StorageTime time = get_time(now);
-  StorageTime deadline = std::min(retention_.poll(time), log_.seal_old_segment(time));
+  const StorageTime retention_deadline = retention_.poll(time, compactor_.get_unfinished_file());
+  StorageTime deadline = std::min(retention_deadline, log_.seal_old_segment(time));
   if (rebuilder_.has_work()) {
     rebuilder_.run_step();
     deadline = time;
   }
-  if (compactor_.has_work() && time >= next_compaction_time_) {
-    const std::size_t budget_bytes = std::exchange(bytes_committed_since_compaction_, 0) * 5 / 4;
-    compactor_.run_step(time, std::max(kMinCompactionStepBytes, budget_bytes));
-    next_compaction_time_ = time + kCompactionInterval;
-  }
-  if (compactor_.has_work()) deadline = std::min(deadline, next_compaction_time_);
+  // Compaction waits until retention has made room for its output.
+  if (retention_deadline > time) deadline = std::min(deadline, compactor_.poll(time));
   return clock_origin_ + std::min(deadline, scrubber_.poll(time)).time_since_epoch();
 }
 

@@ -12,9 +12,9 @@ namespace ridgeline::archive {
 class Storage {
  public:
   Storage(MonotonicTime now, DataFiles& files, const ArchiveConfig& config, bool is_index_discarded,
-          std::uint64_t seed);
+          const NodeContext& context);
 
-  // Commits the log, and entitles compaction to keep pace with it.
+  // Commits the log, and raises the budget of compaction accordingly.
   std::vector<BlockKey> commit_blocks(MonotonicTime now);
   // Does one bounded step each of retention, index rebuild, compaction and scrub. Returns when to call again.
   MonotonicTime run_maintenance(MonotonicTime now);
@@ -39,8 +39,6 @@ class Storage {
   Compactor compactor_;
   Retention retention_;
   Scrubber scrubber_;
-  StorageTime next_compaction_time_;
-  std::size_t bytes_committed_since_compaction_ = 0;
 };
 
 }  // namespace ridgeline::archive

@@ -9,21 +9,28 @@
 
 namespace ridgeline {
 
-// An append-only file. Every method blocks, and throws std::system_error on an I/O error.
+// A file whose bytes are each written once. Every method blocks, and throws std::system_error on an I/O error.
 class File {
  public:
   virtual ~File() = default;
 
   // After an error, any prefix of `pieces` may have been appended.
   virtual void append(std::span<const SharedBytes> pieces) = 0;
+  // Appends `size_bytes` zeros and reserves disk space for them. After an error, any number may have been appended.
+  virtual void allocate(std::uint64_t size_bytes) = 0;
+  // Requires a range that allocate() added and that is still unwritten. After an error, any part may have been written.
+  virtual void write_at(std::uint64_t offset, std::span<const SharedBytes> pieces) = 0;
   // Returns fewer than `size_bytes` only at the end of the file.
   virtual SharedBytes read(std::uint64_t offset, std::size_t size_bytes) = 0;
-  // Makes all appended bytes durable. After an error, the bytes since the last successful call may be lost.
+  // Makes all written bytes durable. After an error, the bytes since the last successful call may be lost.
   virtual void sync() = 0;
   [[nodiscard]] virtual std::uint64_t get_size() const = 0;
 
-  // Drops the synced pages from the page cache. Only a hint, so it never fails.
-  virtual void evict_pages() {}
+  // Makes large writes wait for the disk, and skip the page cache. Suits a file that is synced at once and rarely read.
+  // Only a hint, so it never fails.
+  virtual void enable_direct_writes() {}
+  // Drops the synced pages below `end_offset` from the page cache. Only a hint, so it never fails.
+  virtual void evict_pages(std::uint64_t /*end_offset*/) {}
 };
 
 // A node's data directory. Every method blocks, and throws std::system_error on an I/O error.

@@ -31,7 +31,7 @@ struct NodeContext {
   FileSystem* file_system = nullptr;
   const WallClock* wall_clock = nullptr;
   Observer* observer = nullptr;
-  // For a gateway's decoding. The simulator leaves it empty, and the node then does that work itself.
+  // For decoding and compaction. The simulator leaves it empty, and the node then does that work itself.
   BackgroundRunner run_in_background;
 };
 

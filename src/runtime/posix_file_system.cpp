@@ -6,7 +6,10 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
+#include <boost/align/align_down.hpp>
+#include <boost/align/align_up.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <climits>
@@ -33,26 +36,42 @@ FileDescriptor open_path(const std::filesystem::path& path, int flags) {
   return FileDescriptor(check_call("open", path, [&] { return ::open(path.c_str(), flags | O_CLOEXEC, 0640); }));
 }
 
+// Sets O_DIRECT for its lifetime, if the file system supports it.
+class DirectMode {
+ public:
+  explicit DirectMode(int descriptor) : descriptor_(descriptor) { ::fcntl(descriptor_, F_SETFL, O_DIRECT); }
+  DirectMode(const DirectMode&) = delete;
+  DirectMode& operator=(const DirectMode&) = delete;
+  ~DirectMode() { ::fcntl(descriptor_, F_SETFL, 0); }
+
+ private:
+  int descriptor_;
+};
+
 class PosixFile final : public File {
  public:
   explicit PosixFile(std::filesystem::path path)
-      : path_(std::move(path)), descriptor_(open_path(path_, O_RDWR | O_CREAT | O_APPEND)) {}
+      : path_(std::move(path)), descriptor_(open_path(path_, O_RDWR | O_CREAT)) {}
 
-  void append(std::span<const SharedBytes> pieces) override {
+  void append(std::span<const SharedBytes> pieces) override { write_at(get_size(), pieces); }
+
+  void allocate(std::uint64_t size_bytes) override {
+    const auto offset = static_cast<off_t>(get_size());
+    check_call("allocate", path_, [&] {
+      errno = ::posix_fallocate(descriptor_.get(), offset, static_cast<off_t>(size_bytes));
+      return errno == 0 ? 0 : -1;
+    });
+  }
+
+  void write_at(std::uint64_t offset, std::span<const SharedBytes> pieces) override {
     std::vector<iovec> buffers;
+    std::size_t size_bytes = 0;
     for (const SharedBytes& piece : pieces) {
       if (!piece.empty()) buffers.push_back({const_cast<std::uint8_t*>(piece.data()), piece.size()});
+      size_bytes += piece.size();
     }
-    for (std::span<iovec> rest = buffers; !rest.empty();) {
-      const auto buffer_count = static_cast<int>(std::min<std::size_t>(rest.size(), IOV_MAX));
-      auto written_bytes = static_cast<std::size_t>(
-          check_call("write", path_, [&] { return ::writev(descriptor_.get(), rest.data(), buffer_count); }));
-      for (; !rest.empty() && written_bytes >= rest[0].iov_len; rest = rest.subspan(1)) {
-        written_bytes -= rest[0].iov_len;
-      }
-      if (written_bytes == 0) continue;
-      rest[0] = {static_cast<std::uint8_t*>(rest[0].iov_base) + written_bytes, rest[0].iov_len - written_bytes};
-    }
+    if (has_direct_writes_ && size_bytes >= kMinDirectWriteBytes) return write_staged(offset, pieces);
+    write_buffers(offset, buffers);
   }
 
   SharedBytes read(std::uint64_t offset, std::size_t size_bytes) override {
@@ -74,7 +93,12 @@ class PosixFile final : public File {
     check_call("sync", path_, [&] { return ::fdatasync(descriptor_.get()); });
   }
 
-  void evict_pages() override { ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED); }
+  void enable_direct_writes() override { has_direct_writes_ = true; }
+
+  void evict_pages(std::uint64_t end_offset) override {
+    // A length of 0 would mean the whole file.
+    if (end_offset > 0) ::posix_fadvise(descriptor_.get(), 0, static_cast<off_t>(end_offset), POSIX_FADV_DONTNEED);
+  }
 
   [[nodiscard]] std::uint64_t get_size() const override {
     struct stat status {};
@@ -83,8 +107,66 @@ class PosixFile final : public File {
   }
 
  private:
+  static constexpr std::size_t kSectorBytes = 4096;
+  static constexpr std::size_t kMinDirectWriteBytes = std::size_t{64} << 10;
+  struct alignas(kSectorBytes) StagingBuffer : std::array<std::uint8_t, std::size_t{4} << 20> {};
+
+  void write_buffers(std::uint64_t offset, std::span<iovec> buffers) {
+    while (!buffers.empty()) {
+      const auto buffer_count = static_cast<int>(std::min<std::size_t>(buffers.size(), IOV_MAX));
+      auto written_bytes = static_cast<std::size_t>(check_call("write", path_, [&] {
+        return ::pwritev(descriptor_.get(), buffers.data(), buffer_count, static_cast<off_t>(offset));
+      }));
+      offset += written_bytes;
+      for (; !buffers.empty() && written_bytes >= buffers[0].iov_len; buffers = buffers.subspan(1)) {
+        written_bytes -= buffers[0].iov_len;
+      }
+      if (written_bytes == 0) continue;
+      buffers[0] = {static_cast<std::uint8_t*>(buffers[0].iov_base) + written_bytes,
+                    buffers[0].iov_len - written_bytes};
+    }
+  }
+
+  // O_DIRECT needs aligned memory, so this copies the pieces to addresses that are congruent to their file offsets.
+  void write_staged(std::uint64_t offset, std::span<const SharedBytes> pieces) {
+    if (!staging_) staging_ = std::make_unique_for_overwrite<StagingBuffer>();
+    std::size_t begin = offset % kSectorBytes;
+    std::size_t end = begin;
+    offset -= begin;
+    for (const SharedBytes& piece : pieces) {
+      for (ByteView rest = piece.view(); !rest.empty();) {
+        if (end == staging_->size()) {
+          flush_staging(offset, std::exchange(begin, 0), end);
+          offset += std::exchange(end, 0);
+        }
+        const std::size_t size_bytes = std::min(rest.size(), staging_->size() - end);
+        std::copy_n(rest.begin(), size_bytes, staging_->begin() + end);
+        end += size_bytes;
+        rest = rest.subspan(size_bytes);
+      }
+    }
+    flush_staging(offset, begin, end);
+  }
+
+  // Writes the range [begin, end) of a staging buffer that starts at the file offset `origin`. Partial sectors go
+  // through the page cache, and so does everything on a file system that refuses O_DIRECT.
+  void flush_staging(std::uint64_t origin, std::size_t begin, std::size_t end) {
+    const auto write_until = [&](std::size_t part_end) {
+      iovec buffer{staging_->data() + begin, part_end - begin};
+      if (buffer.iov_len > 0) write_buffers(origin + std::exchange(begin, part_end), {&buffer, 1});
+    };
+    write_until(boost::alignment::align_up(begin, kSectorBytes));
+    {
+      const DirectMode direct_mode(descriptor_.get());
+      write_until(boost::alignment::align_down(end, kSectorBytes));
+    }
+    write_until(end);
+  }
+
   std::filesystem::path path_;
   FileDescriptor descriptor_;
+  bool has_direct_writes_ = false;
+  std::unique_ptr<StagingBuffer> staging_;
 };
 
 class PosixFileSystem final : public FileSystem {

@@ -37,6 +37,16 @@ class FailingFileSystem final : public FileSystem {
           throw std::system_error(std::make_error_code(std::errc::no_space_on_device), "append");
       }
     }
+    void allocate(std::uint64_t size_bytes) override {
+      const std::optional<std::uint64_t> capacity_bytes = owner.limits_.capacity_bytes;
+      if (capacity_bytes && owner.inner_.get_used_bytes() + size_bytes > *capacity_bytes) {
+        throw std::system_error(std::make_error_code(std::errc::no_space_on_device), "allocate");
+      }
+      inner->allocate(size_bytes);
+    }
+    void write_at(std::uint64_t offset, std::span<const SharedBytes> pieces) override {
+      inner->write_at(offset, pieces);
+    }
     SharedBytes read(std::uint64_t offset, std::size_t size_bytes) override {
       if (owner.limits_.failing_read_count == 0) return inner->read(offset, size_bytes);
       --owner.limits_.failing_read_count;
@@ -109,12 +119,14 @@ ArchiveCluster::ArchiveCluster(ArchiveConfig config, std::uint64_t seed, Archive
 NodeContext ArchiveCluster::prepare_boot(Host& host) {
   host.endpoint->status.is_running = true;
   host.deadline = now_;
-  return {.id = host.id,
-          .boot_id = BootId{random_()},
-          .boot_time = now_,
-          .network = host.endpoint,
-          .file_system = host.file_system.get(),
-          .observer = this};
+  return {
+      .id = host.id,
+      .boot_id = BootId{random_()},
+      .boot_time = now_,
+      .network = host.endpoint,
+      .file_system = host.file_system.get(),
+      .observer = this,
+      .run_in_background = [&host](std::function<void()> task) { host.background_tasks.push_back(std::move(task)); }};
 }
 
 void ArchiveCluster::start_node(std::uint32_t node) {
@@ -124,6 +136,7 @@ void ArchiveCluster::start_node(std::uint32_t node) {
 
 void ArchiveCluster::stop_node(std::uint32_t node) {
   archives_[node]->node.reset();
+  archives_[node]->background_tasks.clear();
   archives_[node]->endpoint->reset();
   archives_[node]->endpoint->status.is_running = false;
 }
@@ -139,8 +152,14 @@ void ArchiveCluster::restart_gateway(GatewayId gateway) {
   host.node = make_archive_client(prepare_boot(host), client_config_, *this);
 }
 
+void ArchiveCluster::run_background_tasks(Host& host) {
+  if (host.background_tasks.empty() || !random_.draw_bernoulli(0.25)) return;
+  for (const auto& task : std::exchange(host.background_tasks, {})) task();
+}
+
 void ArchiveCluster::run_host(Host& host) {
   if (!host.endpoint->status.is_running) return;
+  run_background_tasks(host);
   // A test calls a client directly, so clients are polled at every step.
   if (host.id.role == Role::kArchive && now_ < host.deadline && !host.endpoint->has_events()) return;
   running_host_ = host.id;

@@ -100,12 +100,15 @@ class ArchiveCluster final : private Observer, private ArchiveClient::Listener {
     std::unique_ptr<FileSystem> file_system;
     std::unique_ptr<Node> node;
     MonotonicTime deadline;
+    // Each runs after a random delay, as on another thread.
+    std::vector<std::function<void()>> background_tasks;
   };
 
   void on_durable(CameraId camera, BlockId block) override;
   void handle_saved(MonotonicTime now, CameraId camera, BlockId block, int copy_count) override;
   void handle_stored_epoch(MonotonicTime now, CameraId camera, std::uint32_t epoch) override;
   NodeContext prepare_boot(Host& host);
+  void run_background_tasks(Host& host);
   void run_host(Host& host);
 
   ArchiveClientConfig client_config_;

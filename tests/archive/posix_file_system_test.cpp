@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "core/random.h"
 #include "support/temporary_directory.h"
 
 namespace ridgeline {
@@ -24,6 +25,32 @@ TEST(PosixFileSystem, AppendsMorePiecesThanOneSystemCallTakes) {
   const SharedBytes content = file->read(0, expected.size() + 10);
   EXPECT_TRUE(std::ranges::equal(content.view(), expected));
   EXPECT_TRUE(file->read(expected.size(), 10).empty());
+}
+
+TEST(PosixFileSystem, MixesDirectAndCachedWritesAtAnyOffset) {
+  const TemporaryDirectory directory;
+  const auto file_system = make_posix_file_system(directory.get_path());
+  Bytes bytes(11'000'000);
+  std::ranges::generate(bytes, Random(1));
+  const SharedBytes expected(std::move(bytes));
+  const auto make_pieces = [&](std::size_t begin, std::size_t end) {
+    const std::size_t middle = (begin + end) / 2;
+    return std::array{expected.slice(begin, middle - begin), SharedBytes(), expected.slice(middle, end - middle)};
+  };
+  const auto file = file_system->open_file("a");
+  file->enable_direct_writes();
+  // Small, unaligned, ending on a sector boundary, aligned, and larger than two staging buffers.
+  for (const std::size_t end : {100, 70'001, 262'144, 524'288, 10'000'001})
+    file->append(make_pieces(file->get_size(), end));
+  file->allocate(999'999);
+  EXPECT_THAT(file->read(10'999'990, 100).view(), testing::AllOf(testing::SizeIs(10), testing::Each(0)));
+  file->write_at(10'500'003, make_pieces(10'500'003, 11'000'000));
+  file->write_at(10'000'001, make_pieces(10'000'001, 10'500'000));
+  file->write_at(10'500'000, make_pieces(10'500'000, 10'500'003));
+  EXPECT_TRUE(std::ranges::equal(file->read(0, expected.size() + 1).view(), expected.view()));
+  file->sync();
+  file->evict_pages(expected.size());
+  EXPECT_TRUE(std::ranges::equal(file->read(0, expected.size() + 1).view(), expected.view()));
 }
 
 TEST(PosixFileSystem, RenamesAndRemovesFiles) {

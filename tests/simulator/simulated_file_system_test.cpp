@@ -53,6 +53,24 @@ TEST(SimulatedFileSystem, KeepsSyncedBytesAndDropsOrTearsTheRest) {
   EXPECT_THAT(tails, testing::IsSupersetOf(std::vector<std::string>{"", "x", "xy", {'\0', 'y'}}));
 }
 
+TEST(SimulatedFileSystem, MayLoseUnsyncedWritesToAllocatedSpace) {
+  const SharedBytes piece(Bytes{'x', 'y'});
+  std::set<std::string> contents;
+  for (std::uint64_t seed = 0; seed < 50; ++seed) {
+    SimulatedFileSystem disk(seed);
+    const std::unique_ptr<File> file = create_durable_file(disk, "a", "a");
+    file->allocate(5);
+    file->write_at(4, {&piece, 1});
+    file->sync();
+    file->write_at(1, {&piece, 1});
+    disk.lose_power();
+    std::string text = read_text(disk, "a");
+    std::ranges::replace(text, '\0', '.');
+    contents.insert(text);
+  }
+  EXPECT_THAT(contents, ElementsAre("a...xy", "ax..xy", "axy.xy"));
+}
+
 TEST(SimulatedFileSystem, MayLoseUnsyncedDirectoryChangesButRenamesAtomically) {
   std::set<std::string> contents;
   std::set<std::size_t> file_counts;

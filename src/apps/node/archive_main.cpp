@@ -1,3 +1,6 @@
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+
 #include "apps/node/wired_runtime.h"
 #include "runtime/program.h"
 
@@ -8,6 +11,10 @@ int main(int argument_count, char** arguments) {
     WiredRuntime runtime(process);
     NodeContext context = process.make_context();
     context.network = &process.get_platform().wrap_network(runtime.get_network());
+    boost::asio::thread_pool compactor_thread(1);
+    context.run_in_background = [&](std::function<void()> task) {
+      boost::asio::post(compactor_thread, std::move(task));
+    };
     const std::unique_ptr<Node> node = make_archive_node(context, process.get_config().archive);
     runtime.start_node(*node);
     runtime.run_loop();

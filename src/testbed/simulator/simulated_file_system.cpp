@@ -13,37 +13,54 @@ namespace {
 }  // namespace
 
 struct SimulatedFileSystem::Inode {
-  struct Piece {
-    std::uint64_t offset;
-    SharedBytes bytes;
-  };
   struct Range {
     std::uint64_t begin;
     std::uint64_t end;
   };
 
-  std::vector<Piece> pieces;
+  // By offset, without gaps.
+  std::map<std::uint64_t, SharedBytes> pieces;
   std::uint64_t size = 0;
   std::uint64_t synced_size = 0;
+  // Written by write_at() since the last sync.
+  std::vector<Range> unsynced_ranges;
   // Covered by a failed sync: readable, but not on the disk.
   std::vector<Range> unwritten_ranges;
 
   void append(SharedBytes bytes) {
     if (bytes.empty()) return;
     const std::uint64_t offset = std::exchange(size, size + bytes.size());
-    pieces.push_back({offset, std::move(bytes)});
+    pieces.emplace_hint(pieces.end(), offset, std::move(bytes));
   }
 
   // Requires offset < size.
-  auto find_piece(std::uint64_t offset) { return std::ranges::upper_bound(pieces, offset, {}, &Piece::offset) - 1; }
+  auto find_piece(std::uint64_t offset) { return std::prev(pieces.upper_bound(offset)); }
+
+  // Returns the piece that starts at `offset`, or the end if offset == size.
+  auto split_piece(std::uint64_t offset) {
+    if (offset == size) return pieces.end();
+    const auto piece = find_piece(offset);
+    const std::size_t head_size = offset - piece->first;
+    if (head_size == 0) return piece;
+    const SharedBytes whole = std::exchange(piece->second, piece->second.slice(0, head_size));
+    return pieces.emplace(offset, whole.slice(head_size, whole.size() - head_size)).first;
+  }
+
+  void replace(std::uint64_t offset, const SharedBytes& bytes) {
+    if (bytes.empty()) return;
+    RIDGELINE_CHECK(offset + bytes.size() <= size);
+    const auto first = split_piece(offset);
+    pieces.erase(std::next(first), split_piece(offset + bytes.size()));
+    first->second = bytes;
+  }
 
   // Calls `visit` with each piece that overlaps `range`, and the offset and size of the overlap in that piece.
   template <typename Visit>
   void visit_range(Range range, Visit visit) {
     if (range.begin >= range.end) return;
     for (auto piece = find_piece(range.begin); range.begin < range.end; ++piece) {
-      const std::uint64_t overlap_end = std::min(range.end, piece->offset + piece->bytes.size());
-      visit(piece->bytes, range.begin - piece->offset, overlap_end - range.begin);
+      const std::uint64_t overlap_end = std::min(range.end, piece->first + piece->second.size());
+      visit(piece->second, range.begin - piece->first, overlap_end - range.begin);
       range.begin = overlap_end;
     }
   }
@@ -63,12 +80,8 @@ struct SimulatedFileSystem::Inode {
   }
 
   void truncate(std::uint64_t new_size) {
-    if (new_size == size) return;
-    const auto piece = find_piece(new_size);
-    SharedBytes head = piece->bytes.slice(0, new_size - piece->offset);
-    size = piece->offset;
-    pieces.erase(piece, pieces.end());
-    append(std::move(head));
+    pieces.erase(split_piece(new_size), pieces.end());
+    size = new_size;
   }
 };
 
@@ -87,13 +100,29 @@ class SimulatedFileSystem::OpenFile final : public File {
     }
   }
 
+  void allocate(std::uint64_t size_bytes) override {
+    owner_.begin_operation();
+    if (owner_.is_full_) throw_io_error(std::errc::no_space_on_device, "allocate");
+    const SharedBytes zeros(Bytes(std::min<std::uint64_t>(size_bytes, 1 << 20)));
+    for (const std::uint64_t end = inode_->size + size_bytes; inode_->size < end;) {
+      inode_->append(zeros.slice(0, std::min<std::uint64_t>(zeros.size(), end - inode_->size)));
+    }
+  }
+
+  void write_at(std::uint64_t offset, std::span<const SharedBytes> pieces) override {
+    owner_.begin_operation();
+    // As on a copy-on-write file system.
+    if (owner_.is_full_) throw_io_error(std::errc::no_space_on_device, "write_at");
+    Inode::Range range{offset, offset};
+    for (const SharedBytes& piece : pieces) inode_->replace(std::exchange(range.end, range.end + piece.size()), piece);
+    inode_->unsynced_ranges.push_back(range);
+  }
+
   SharedBytes read(std::uint64_t offset, std::size_t size_bytes) override {
     if (offset >= inode_->size) return {};
     size_bytes = std::min<std::uint64_t>(size_bytes, inode_->size - offset);
-    const Inode::Piece& first = *inode_->find_piece(offset);
-    if (offset + size_bytes <= first.offset + first.bytes.size()) {
-      return first.bytes.slice(offset - first.offset, size_bytes);
-    }
+    const auto& [first_offset, first] = *inode_->find_piece(offset);
+    if (offset + size_bytes <= first_offset + first.size()) return first.slice(offset - first_offset, size_bytes);
     Bytes result;
     result.reserve(size_bytes);
     inode_->visit_range({offset, offset + size_bytes}, [&](SharedBytes& bytes, std::size_t begin, std::size_t count) {
@@ -105,12 +134,15 @@ class SimulatedFileSystem::OpenFile final : public File {
   void sync() override {
     owner_.begin_operation();
     ++owner_.sync_count_;
-    const Inode::Range range{std::exchange(inode_->synced_size, inode_->size), inode_->size};
+    std::vector<Inode::Range> ranges = std::exchange(inode_->unsynced_ranges, {});
+    ranges.push_back({std::exchange(inode_->synced_size, inode_->size), inode_->size});
     if (!owner_.is_sync_failing_) return;
-    if (owner_.random_.draw_bernoulli(0.5)) {
-      inode_->zero_range(range);
-    } else {
-      inode_->unwritten_ranges.push_back(range);
+    for (const Inode::Range range : ranges) {
+      if (owner_.random_.draw_bernoulli(0.5)) {
+        inode_->zero_range(range);
+      } else {
+        inode_->unwritten_ranges.push_back(range);
+      }
     }
     throw_io_error(std::errc::io_error, "sync");
   }
@@ -159,6 +191,9 @@ void SimulatedFileSystem::lose_power() {
 
 void SimulatedFileSystem::tear_unsynced_bytes(Inode& inode) {
   for (const Inode::Range range : std::exchange(inode.unwritten_ranges, {})) inode.zero_range(range);
+  for (const Inode::Range range : std::exchange(inode.unsynced_ranges, {})) {
+    inode.zero_range({range.begin + random_.draw_index(range.end - range.begin + 1), range.end});
+  }
   const auto draw_unsynced_offset = [&] {
     return inode.synced_size + random_.draw_index(inode.size - inode.synced_size + 1);
   };

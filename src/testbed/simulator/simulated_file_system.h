@@ -40,7 +40,7 @@ class SimulatedFileSystem final : public FileSystem {
   // Lets `operation_count` more writes, syncs and directory changes succeed. The next one throws PowerLossInterrupt
   // and has no effect; call lose_power() then.
   void arm_power_loss(std::uint64_t operation_count) { operations_until_power_loss_ = operation_count; }
-  // While set, append() writes a random prefix of its first piece and fails with ENOSPC.
+  // While set, writes and allocations fail with ENOSPC; append() first writes a random prefix of its first piece.
   void set_full(bool is_full) { is_full_ = is_full; }
   // While set, syncs fail with EIO. As on Linux, a later sync succeeds without writing the bytes that a failed one
   // covered: they turn to zeros, at once or at the next power loss.
