@@ -46,7 +46,7 @@ console's styles and a few small views. The mesh's forwarding and routing and mo
 | The header said "not saving" with a single archive node | Fixed |
 | Snapshots and time-lapses each extracted a block's keyframe | `parse_leading_keyframe()` |
 | After an outage, one sample from a gateway with a wrong clock stepped a camera's dates | Fixed in `UtcAnchor` |
-| A camera node whose IP camera was silent never left a dead gateway | Reported to the mesh's design |
+| A camera node whose IP camera was silent never left a dead gateway | It now moves, and goes on backfilling. |
 
 263 variants of site lists, settings and node files, as spreadsheets and editors save them, gave the same result or an
 error that names the cause, apart from deliberate changes to a name. The RTSP client stays hand-written, for the reasons

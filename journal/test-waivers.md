@@ -62,3 +62,22 @@ the end of stacked throttles. But the same change raised the least factor from 0
 quarter of a second, well inside the condition, and gaps lasted up to 15 s. The camera kept sending, every block lost
 part of its symbols in a queue, and keyframes often missed by one to three symbols. The range is 0.2 to 0.5 again,
 which is a load of 0.24 to 0.6, and so covers what the lighter base load gave up.
+
+Dropping by bid at congested relays ([congestion.md](congestion.md)) fixed the ten failing schedules that it was tried
+on. Seeds that it had not seen, at `86aa6cd`:
+
+| profile | setting | seeds with `slow_reroute` |
+| --- | --- | --- |
+| `mesh` | load 0.3 | 0 of 12 |
+| `overload` | throttle 0.25 | 3 of 12 |
+| `overload` | throttle 0.2 to 0.5, as committed | 5 of 36 |
+
+In three of the eight, keyframes decode but are late. In five they still lose symbols in a queue, for 11 to 18 s.
+
+## Later changes
+
+| change | verdict |
+| --- | --- |
+| The audit takes its UTC offset at the start, and accepts a date between a frame's scheduled and actual sending | As strict. The two times differ only when the audit itself stalls, which used to exempt the block. |
+| The check accepts a repeated `captured` event for a block without an epoch | As strict: the digest must match, and one capture under two numbers is now a duplicate. |
+| The coding test asks for 99% on time from all cameras, in place of a route loss of at most 30% | Stricter. The old bound only kept a camera from being exempt, and now none is. |
