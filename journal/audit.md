@@ -39,14 +39,15 @@ found by the audit's checker.
 ## Results
 
 No run found a wrong byte, a duplicate, a reordering, an undecodable frame or an omitted saved block. The 32-core host
-was shared, at a load of 55 to 250. The last whole audit (seed 20271, 5 min 27 s) had no finding:
+was shared, at a load of 30 to 250. Seed 220760 had no finding in two whole audits after [its fixes](#seed-220760-a-suspended-host),
+at `load_factor = 0.12` and throttles of 35 to 50%. The second:
 
 | profile | blocks checked | complete archive reads | live ratio | longest gap, shed video aside |
 | --- | --- | --- | --- | --- |
-| `mesh` | 23,398 | 543 | 0.973 | 2.4 s |
-| `storage` | 23,936 | 409 | 0.950 | 1.8 s |
-| `overload` | 36,207 | 832 | 0.680 | 3.6 s |
-| `coding` | 3,114 | 251 | 0.991; all decoded at 31% symbol loss | 0.7 s |
+| `mesh` | 25,667 | 534 | 0.958 | 1.6 s |
+| `storage` | 27,904 | 393 | 0.954 | 1.8 s |
+| `overload` | 32,563 | 710 | 0.611 | 4.1 s |
+| `coding` | 3,172 | 242 | 0.980; all decoded at 29% symbol loss | 0.9 s |
 
 Earlier runs did fail. `overload` seed 981 had a gap of 5.6 s, on which the audit and `ridgeline check` agreed. Seed 941,
 with stacked throttles, missed the 120 s backfill timeout: one camera backfilled steadily, but at about a quarter of real

@@ -27,7 +27,7 @@ and need NTP there too, for a fault that `GatewayClockWrong` already reports.
 
 | option | verdict |
 | --- | --- |
-| Rewrite each file with its epoch, a few per poll | Used in 0.1.0. A reboot halfway would give the rest a later epoch than newer footage, and each file is deleted before its copy is durable. |
+| Rewrite each file with its epoch, a few per poll | Used up to 0.2.0. A reboot halfway would give the rest a later epoch than newer footage, and each file is deleted before its copy is durable. |
 | File them under the disk's last epoch, with high sequence numbers | Rejected. After a rollback, two boots would use the same numbers. |
 | One empty grant file, applied when a block is read | Chosen. It is atomic, spares the flash, and gives the same number and date on a disk that was rolled back to any time after it. |
 

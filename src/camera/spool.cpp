@@ -266,7 +266,7 @@ std::optional<Block> Spool::load_block(Entries::iterator position) {
   // Feedback could never name a block that is stored under another ID.
   const bool lacks_epoch = key.epoch == kPendingEpoch || find_grant(key);
   if (block && block->header.id != BlockId{lacks_epoch ? 0 : key.epoch, key.sequence}) block.reset();
-  // Version 0.1.0 wrote no provisional time.
+  // Versions up to 0.2.0 wrote no provisional time.
   if (block && lacks_epoch && block->header.capture_utc == UtcTime{}) {
     block->header.capture_utc += block->header.capture_time.time_since_epoch();
   }

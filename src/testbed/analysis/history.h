@@ -65,7 +65,7 @@ struct BlockHistory {
   // The first `captured` event, and how many there were.
   Capture capture;
   int capture_count = 0;
-  // How many of the later ones had the first one's digest.
+  // How many of the later ones had the first one's time and digest.
   int repeat_count = 0;
 
   std::uint64_t sent_symbol_count = 0;

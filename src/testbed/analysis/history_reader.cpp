@@ -119,13 +119,17 @@ std::vector<Period> find_unreachable_periods(std::vector<ReachabilityChange> cha
   return periods;
 }
 
+bool is_same_capture(const Capture& first, const Capture& second) {
+  // A host's clock correction may change between two events.
+  constexpr Duration kTolerance = 10ms;
+  return first.digest == second.digest && std::chrono::abs(first.time - second.time) < kTolerance;
+}
+
 // Removes the `captured_without_epoch` event of `capture`, if it has one.
 bool remove_capture_without_epoch(CameraEvents& events, const Capture& capture) {
-  // A host's clock correction may change between the two events.
-  constexpr Duration kTolerance = 10ms;
   const auto [first, last] = events.captures_without_epoch.equal_range(capture.digest);
-  const auto match = std::find_if(
-      first, last, [&](const auto& entry) { return std::chrono::abs(entry.second.time - capture.time) < kTolerance; });
+  const auto match =
+      std::find_if(first, last, [&](const auto& entry) { return is_same_capture(entry.second, capture); });
   if (match == last) return false;
   events.captures_without_epoch.erase(match);
   return true;
@@ -198,7 +202,7 @@ class HistoryBuilder {
       BlockHistory& block = get_block(fields);
       if (block.capture_count++ == 0) {
         block.capture = parse_capture(fields);
-      } else if (fields.get_digest() == block.capture.digest) {
+      } else if (is_same_capture(parse_capture(fields), block.capture)) {
         ++block.repeat_count;
       }
     } else if (event == "sent") {
