@@ -10,21 +10,22 @@
 namespace ridgeline {
 namespace {
 
-// Sets `target` to the index of `value` in `choices`.
-template <typename T>
-void parse_choice(const std::string& name, const std::string& value, const std::vector<std::string>& choices,
-                  T& target) {
-  const auto match = std::ranges::find(choices, value);
-  if (match == choices.end()) {
-    throw ConfigError(fmt::format("{} must be one of {}, got \"{}\"", name, fmt::join(choices, ", "), value));
-  }
-  target = static_cast<T>(match - choices.begin());
+using Choices = std::vector<std::string>;
+
+void validate_choice(const std::string& name, const std::string& value, const Choices& choices) {
+  if (std::ranges::find(choices, value) != choices.end()) return;
+  throw ConfigError(fmt::format("{} must be one of {}, got \"{}\"", name, fmt::join(choices, ", "), value));
 }
 
-void parse_milliseconds(const std::string& name, const std::string& value, const std::vector<std::string>& choices,
-                        Duration& target) {
-  int index = 0;
-  parse_choice(name, value, choices, index);
+// Sets `target` to the index of `value` in `choices`.
+template <typename T>
+void parse_choice(const std::string& name, const std::string& value, const Choices& choices, T& target) {
+  validate_choice(name, value, choices);
+  target = static_cast<T>(std::ranges::find(choices, value) - choices.begin());
+}
+
+void parse_milliseconds(const std::string& name, const std::string& value, const Choices& choices, Duration& target) {
+  validate_choice(name, value, choices);
   target = std::stoi(value) * 1ms;
 }
 
