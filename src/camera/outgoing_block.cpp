@@ -3,11 +3,15 @@
 namespace ridgeline {
 namespace {
 
+struct Pacing {
+  Duration interval;
+  // This many available symbols leave in an interval, however few the even share is.
+  std::size_t min_burst_count;
+};
 // Short against the pacing window, and long enough that relays handle several frames per wake-up.
-constexpr Duration kPacingInterval = 33ms;
+constexpr Pacing kWindowPacing{33ms, 0};
 // Just under a frame interval at 30 frames a second, so that a frame never waits for the previous one's burst.
-constexpr Duration kBurstInterval = 30ms;
-constexpr std::size_t kMinBurstLimit = 8;
+constexpr Pacing kFillPacing{30ms, 8};
 // A paced block has no common due time. This outlasts most pauses in fades.
 constexpr Duration kPacedTimeToDue = 500ms;
 
@@ -51,29 +55,23 @@ std::size_t OutgoingBlock::count_symbols() const {
   return std::max(sent_count_, count + plan.extra_symbol_count);
 }
 
-// Spreads a large frame over the time in which the block fills. That costs no latency, keeps relays' queues short, and
-// puts fewer of the block's symbols into any one fade.
-std::size_t OutgoingBlock::limit_burst(MonotonicTime now, std::size_t available_count) {
-  if (deadline_ != kNever && now < deadline_) return 0;
-  const auto interval_count =
-      static_cast<std::size_t>(std::max<std::int64_t>(1, (parameters_.close_time - now) / kBurstInterval));
-  const std::size_t remaining_count = std::max(sent_count_, count_source_symbols()) - sent_count_;
-  const std::size_t count = std::min(available_count, std::max(kMinBurstLimit, remaining_count / interval_count));
-  deadline_ = count < available_count ? now + kBurstInterval : kNever;
-  return count;
-}
-
+// Spreads the unsent symbols evenly up to an end time, so that one fade hits few of them. Without a pacing window that
+// is the block's close, which costs no latency and keeps a large frame out of relays' queues.
 std::size_t OutgoingBlock::count_due_symbols(MonotonicTime now) {
   const CodingPlan& plan = parameters_.plan;
+  const bool has_window = plan.pacing_window > 0us;
   const std::size_t filled_count = is_systematic(plan.code) ? sealer_.get_sealed().size() / plan.symbol_size : 0;
   const std::size_t available_count = (is_closed_ ? count_symbols() : filled_count) - sent_count_;
-  if (plan.pacing_window == 0us) return is_closed_ ? available_count : limit_burst(now, available_count);
-
+  if (is_closed_ && !has_window) return available_count;
   if (deadline_ != kNever && now < deadline_) return 0;
-  deadline_ = now + kPacingInterval;
-  const auto interval_count = static_cast<std::size_t>(
-      std::max<std::int64_t>(1, (parameters_.start_time + plan.pacing_window - now) / kPacingInterval));
-  return std::min(available_count, (count_symbols() - sent_count_ + interval_count / 2) / interval_count);
+
+  const Pacing& pacing = has_window ? kWindowPacing : kFillPacing;
+  const MonotonicTime end_time = has_window ? parameters_.start_time + plan.pacing_window : parameters_.close_time;
+  const auto interval_count = static_cast<std::size_t>(std::max<std::int64_t>(1, (end_time - now) / pacing.interval));
+  const std::size_t even_count = (count_symbols() - sent_count_ + interval_count / 2) / interval_count;
+  const std::size_t count = std::min(available_count, std::max(pacing.min_burst_count, even_count));
+  deadline_ = has_window || count < available_count ? now + pacing.interval : kNever;
+  return count;
 }
 
 std::size_t OutgoingBlock::send_symbols(MonotonicTime now, MeshNode& mesh) {

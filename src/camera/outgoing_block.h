@@ -40,7 +40,6 @@ class OutgoingBlock {
 
  private:
   [[nodiscard]] std::size_t count_symbols() const;
-  std::size_t limit_burst(MonotonicTime now, std::size_t available_count);
   std::size_t count_due_symbols(MonotonicTime now);
 
   Parameters parameters_;
