@@ -8,6 +8,7 @@ import math
 import random
 import shutil
 import socket
+import statistics
 import subprocess
 import sys
 import tomllib
@@ -30,6 +31,8 @@ TARGET_COMPLETE_RATIO = 0.99
 LATENCY_SETTINGS_MS = [round(60 * (1880 / 60) ** (index / 30)) for index in range(31)]
 # The values of protocol.idle_block_ms, from the default down.
 BLOCK_DURATIONS_MS = [200, 133, 100, 67, 33]
+# ristreceiver 0.2.7 corrupts its heap and aborts in about one run in a hundred. Such a run is repeated.
+MAX_ATTEMPT_COUNT = 3
 # Below the ephemeral range, so that no client socket takes a port before its listener starts.
 PORTS = itertools.count(random.randrange(10000, 28000))
 
@@ -82,6 +85,8 @@ class Outcome:
     p99_latency_ms: float
     # Bytes on the air per video byte and hop.
     airtime_ratio: float
+    # The longest time for which the host did not run `peer_chain`.
+    max_stall_ms: float = 0
 
     def is_complete(self) -> bool:
         return self.complete_ratio >= TARGET_COMPLETE_RATIO
@@ -95,13 +100,14 @@ class Outcome:
         return [f"{self.complete_ratio:.1%}", latency, f"{self.airtime_ratio:.2f}"]
 
 
-def make_outcome(name: str, frame_latencies_ms: list[float | None], airtime_bytes: int, video_bytes: int) -> Outcome:
+def make_outcome(name: str, frame_latencies_ms: list[float | None], airtime_bytes: int, video_bytes: int,
+                 max_stall_ms: float = 0) -> Outcome:
     """The one definition of the figures, for every transport. A lost frame's latency is None."""
     latencies = [math.inf if latency is None else latency for latency in frame_latencies_ms]
     blocks = [latencies[index:index + FRAMES_PER_BLOCK] for index in range(0, len(latencies), FRAMES_PER_BLOCK)]
     on_time = sorted(latency for latency in latencies if latency <= DEADLINE_MS) or [math.inf]
     return Outcome(name, sum(max(block) <= DEADLINE_MS for block in blocks) / len(blocks),
-                   on_time[math.ceil(0.99 * len(on_time)) - 1], airtime_bytes / video_bytes / HOP_COUNT)
+                   on_time[math.ceil(0.99 * len(on_time)) - 1], airtime_bytes / video_bytes / HOP_COUNT, max_stall_ms)
 
 
 def make_overrides(loss_percent: int, options: argparse.Namespace) -> list[str]:
@@ -123,8 +129,8 @@ def find_free_port() -> int:
                 continue
 
 
-def measure_peer(peer: Peer, latency_ms: int, retry_limit: int, loss_percent: int,
-                 options: argparse.Namespace) -> Outcome:
+def measure_peer(peer: Peer, latency_ms: int, retry_limit: int, loss_percent: int, options: argparse.Namespace,
+                 attempt_count: int = 1) -> Outcome:
     ports = {name: find_free_port() for name in ("input", "chain", "receiver", "output")}
     with ExitStack() as stack:
         processes = []
@@ -136,9 +142,13 @@ def measure_peer(peer: Peer, latency_ms: int, retry_limit: int, loss_percent: in
             [get_chain_program(options), SCENARIO, f"--retry-limit={retry_limit}",
              *(f"--{name}-port={port}" for name, port in ports.items()),
              *format_overrides(make_overrides(loss_percent, options) + options.set)]))
-        for process in processes:
-            if process.poll() is not None:
-                raise RuntimeError(f"{process.args!r} exited early with status {process.returncode}")
+        errors = [f"{process.args!r} exited early with status {process.returncode}"
+                  for process in processes if process.poll() is not None]
+    if errors:
+        if attempt_count == MAX_ATTEMPT_COUNT:
+            raise RuntimeError(f"{errors[0]} on attempt {attempt_count}")
+        sys.stderr.write(f"{errors[0]}; repeating the run\n")
+        return measure_peer(peer, latency_ms, retry_limit, loss_percent, options, attempt_count + 1)
     name = f"{peer.name}, {latency_ms} ms" if "{latency}" in peer.parameters else peer.name
     outcome = make_outcome(name + (f", {retry_limit} retries" if retry_limit else ""), **report)
     sys.stderr.write(f"{loss_percent}% loss, {outcome.name}: {', '.join(outcome.format_figures())}\n")
@@ -215,8 +225,11 @@ def write_tables(ridgeline: dict[int, dict[str, Outcome]], peers: dict[tuple[int
         rows += [["" if index else f"{loss}%", outcome.name, *outcome.format_figures()]
                  for index, outcome in enumerate([*ridgeline[loss].values(), *best])]
     table = format_table(["loss", "transport and best setting", "complete blocks", "p99 latency, ms", "airtime"], rows)
+    stalls_ms = [outcome.max_stall_ms for outcome in peers.values()]
     replace_section(options.page, "figures", f"{table}\n\nCommand: `{describe_command()}`. One run of "
-                    f"{options.duration_s} s per row. Hardware: {describe_hardware()}.")
+                    f"{options.duration_s} s per row. Hardware: {describe_hardware()}.\n"
+                    f"The host's longest stall in a peer's run was {statistics.median(stalls_ms):.0f} ms in the median "
+                    f"run and {max(stalls_ms):.0f} ms in the worst.")
 
 
 def main() -> None:

@@ -74,7 +74,10 @@ nlohmann::json measure_peer(const Options& options) {
   const Duration start_time = read_steady_clock();
   std::uint64_t warmup_airtime_bytes = 0;
   std::uint64_t airtime_bytes = 0;
+  Duration previous_time{};
+  Duration max_stall{};
   for (Duration time{}; time < scenario.get_drain_end(); time = read_steady_clock() - start_time) {
+    max_stall = std::max(max_stall, time - std::exchange(previous_time, time) - kPollInterval);
     // The first half of the warm-up is for the handshake, and the second lets the peers adapt to the loss.
     const auto send = time < scenario.warmup / 2 ? &ForwardingChain::send_without_loss : &ForwardingChain::send;
     while (const auto datagram = camera_end.receive()) (chain.*send)(time, ForwardingChain::kToGateway, *datagram);
@@ -91,6 +94,7 @@ nlohmann::json measure_peer(const Options& options) {
   }
   nlohmann::json report = probe.make_report();
   report["airtime_bytes"] = airtime_bytes;
+  report["max_stall_ms"] = to_seconds(max_stall) * 1000;
   return report;
 }
 
