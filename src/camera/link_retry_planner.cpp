@@ -18,12 +18,10 @@ constexpr double kPriceDecayPerSecond = 1;
 constexpr Duration kLoadedBlockDuration = 400ms;
 // A keyframe block has three times the symbols that can be delayed, and its loss costs the whole GOP.
 constexpr double kKeyframeSendRatio = 1.025;
-// An overdue block lengthens the next ones by kOverdueStep, which wears off in kInverseOverdueDecay times that.
-constexpr Duration kOverdueStep = 70ms;
-constexpr int kInverseOverdueDecay = 400;
-// One stall makes several blocks overdue.
-constexpr Duration kOverdueHoldoff = 1s;
-constexpr Duration kMaxAddedDuration = 200ms;
+// Blocks last this many times the longest recent wait on sole links, since a longer one follows sooner or later.
+constexpr double kDurationPerWait = 1.4;
+// That minimum duration falls by 1 ms per this many ms of video: over minutes, because long fades are rare.
+constexpr int kInverseDurationDecay = 1500;
 
 }  // namespace
 
@@ -33,12 +31,9 @@ void LinkRetryPlanner::record_block(bool has_loss, Duration duration) {
   is_loss_persistent_ = lossy_share_ > (is_loss_persistent_ ? kLeaveLossyShare : kEnterLossyShare);
 }
 
-void LinkRetryPlanner::record_delay(bool is_overdue, Duration duration) {
-  holdoff_ = std::max(Duration::zero(), holdoff_ - duration);
-  const bool is_step = is_overdue && holdoff_ == 0us;
-  if (is_step) holdoff_ = kOverdueHoldoff;
-  const Duration change = is_step ? kOverdueStep : -duration / kInverseOverdueDecay;
-  added_duration_ = std::clamp(added_duration_ + change, Duration::zero(), kMaxAddedDuration);
+void LinkRetryPlanner::record_sole_link_wait(Duration wait, Duration duration) {
+  const Duration required_duration = std::min(kLoadedBlockDuration, from_seconds(kDurationPerWait * to_seconds(wait)));
+  min_duration_ = std::max(required_duration, min_duration_ - duration / kInverseDurationDecay);
 }
 
 double LinkRetryPlanner::hold_price(double held_price, double price, Duration elapsed) {
@@ -47,12 +42,13 @@ double LinkRetryPlanner::hold_price(double held_price, double price, Duration el
 
 CodingPlan LinkRetryPlanner::make_plan(const Switches& switches, double price) const {
   const double load = std::clamp((price - kIdlePrice) / (kLoadedPrice - kIdlePrice), 0.0, 1.0);
-  const Duration idle_duration = switches.idle_block_duration + added_duration_;
+  const Duration idle_duration = switches.idle_block_duration;
+  const Duration duration = idle_duration + from_seconds(load * to_seconds(kLoadedBlockDuration - idle_duration));
   // One repair symbol lets a block decode without its slowest symbol. More are worth only spare airtime.
   const bool has_spare_repair = switches.has_spare_repair && load < 0.5;
-  return {.block_duration = idle_duration + from_seconds(load * to_seconds(kLoadedBlockDuration - idle_duration)),
+  return {.block_duration = std::max(duration, min_duration_),
           .keyframe_send_ratio = has_spare_repair ? kKeyframeSendRatio : 1,
-          .extra_symbol_count = has_spare_repair ? 2 : 1};
+          .extra_symbol_count = 1};
 }
 
 }  // namespace ridgeline

@@ -9,8 +9,9 @@ namespace ridgeline {
 class LinkRetryPlanner {
  public:
   void record_block(bool has_loss, Duration duration);
-  // Lengthens blocks for a while after an overdue one.
-  void record_delay(bool is_overdue, Duration duration);
+  // A block that waits out fades for longer than its `duration` is overtaken, so a long `wait` lengthens the next ones.
+  // Other waits are no reason to: relays end them before the packet is due.
+  void record_sole_link_wait(Duration wait, Duration duration);
   // With link retries, loss is normally a failed relay, and is over before a report of it arrives. It counts only if it
   // persists.
   [[nodiscard]] bool is_loss_persistent() const { return is_loss_persistent_; }
@@ -25,9 +26,7 @@ class LinkRetryPlanner {
   // The share of recent video whose block lost a symbol.
   double lossy_share_ = 0;
   bool is_loss_persistent_ = false;
-  Duration added_duration_{};
-  // The video to be reported before an overdue block counts. The first seconds are slow while routes and prices settle.
-  Duration holdoff_ = 5s;
+  Duration min_duration_{};
 };
 
 }  // namespace ridgeline

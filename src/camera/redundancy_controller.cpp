@@ -49,10 +49,10 @@ void RedundancyController::handle_report(const ReceptionReport& report) {
   sent_blocks_.erase(match);
   sample.received_count = report.received_count;
   sample.isolated_loss_count = report.isolated_loss_count;
-  link_retry_planner_.record_delay(report.is_overdue, sample.plan.block_duration);
   is_congested_ = report.is_congested && switches_.redundancy == Switches::Redundancy::kRadioLoss;
   if (is_congested_) return add_congested_sample(sample);
 
+  link_retry_planner_.record_sole_link_wait(report.sole_link_wait, sample.plan.block_duration);
   link_retry_planner_.record_block(sample.received_count < sample.sent_count, sample.plan.block_duration);
   if (has_link_retries_ && !link_retry_planner_.is_loss_persistent()) sample.received_count = sample.sent_count;
   estimator_.add_sample(sample);

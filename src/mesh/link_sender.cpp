@@ -19,8 +19,6 @@ constexpr std::size_t kRestartWindowSize = 4;
 // Mere doubling per round trip limits the throughput of a link with a long one.
 constexpr std::size_t kWindowGrowthPerFrame = 4;
 constexpr Duration kMaxRetryWait = 300ms;
-// A packet waits for a silent neighbor for this fraction of its remaining time to due.
-constexpr int kInverseSlackShare = 4;
 // Times without any ack. The second leaves a resent packet time to arrive before the next block does.
 constexpr Duration kProbeCopyDelay = 45ms;
 constexpr Duration kReclaimDelay = 100ms;
@@ -139,8 +137,7 @@ MonotonicTime LinkSender::handle_timeout(MonotonicTime now, Duration min_wait, s
   MonotonicTime deadline = kNever;
   for (Transmission& transmission : transmissions_) {
     if (transmission.is_timed_out) continue;
-    const Duration slack = transmission.slack;
-    const Duration wait = std::max(slack / kInverseSlackShare, min_wait);
+    const Duration wait = std::max(compute_max_wait(transmission.slack), min_wait);
     const MonotonicTime retry_time = transmission.departure_time + std::max(ack_timeout, std::min(wait, kMaxRetryWait));
     if (now < retry_time && silence < kLinkDownSilence) {
       deadline = std::min(deadline, retry_time);

@@ -8,6 +8,13 @@
 
 namespace ridgeline {
 
+// How long a packet may wait for a silent neighbor: half of its time to due beyond a reserve. The reserve is for the
+// rest of the route, where each loss costs a round trip however little time is left. Can be negative.
+constexpr Duration compute_max_wait(Duration time_to_due) {
+  constexpr Duration kReserve = 100ms;
+  return (time_to_due - kReserve) / 2;
+}
+
 // The sending half of a link: unacked frames, round-trip time, and whether the neighbor is answering.
 //
 // A missing ack is ambiguous, since the data or only the ack may have been lost. Sending the packet to another neighbor

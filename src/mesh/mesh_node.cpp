@@ -14,7 +14,7 @@ constexpr Duration kNeighborTimeout = 120s;
 constexpr std::size_t kMaxFeedbackPackets = 1024;
 constexpr Duration kRescoreInterval = 200ms;
 constexpr Duration kSequenceRequestInterval = 200ms;
-// Added to the advertised queue delay, with the time so far, while packets cannot leave or the gateway link is silent.
+// Added to the advertised queue delay, with the time so far, while packets cannot leave or the exit link is silent.
 constexpr Duration kBlockedPenalty = 20ms;
 
 }  // namespace
@@ -28,7 +28,7 @@ MeshNode::MeshNode(const NodeContext& context, const MeshConfig& config, PacketH
       random_(static_cast<std::uint64_t>(context.boot_id)),
       codec_(context.id, config.mesh_key),
       routing_table_(context.id),
-      selector_(parse_switches(config.protocol), random_()),
+      selector_(config.protocol, random_()),
       price_(context.boot_time),
       beacon_scheduler_(context.id.role, context.boot_time, random_()),
       last_poll_time_(context.boot_time) {}
@@ -154,6 +154,7 @@ void MeshNode::record_drop(MonotonicTime now, const Packet& packet) {
 }
 
 void MeshNode::enqueue(MonotonicTime now, PacketPointer packet) {
+  if (packet->transmission_count == 0) packet->wait_start_time = now;
   if (packet->header.kind == PacketKind::kFeedback) {
     if (feedback_packets_.size() < kMaxFeedbackPackets) return feedback_packets_.push_back(std::move(packet));
   } else if (queue_.push(now, std::move(packet), radio_.get_rate())) {
@@ -271,9 +272,8 @@ Advertisement MeshNode::make_advertisement(MonotonicTime now) const {
   if (blocked_since_ != kNever) advertisement.queue_delay += kBlockedPenalty + (now - blocked_since_);
   for (const Route& route : routing_table_.get_routes()) {
     advertisement.routes.push_back(route);
-    // Packets that are sent into the gateway link's fade leave the queue, but make no progress.
-    const Duration silence =
-        route.is_last_hop ? selector_.find_direct_link(route.gateway)->sender.get_silence(now) : 0us;
+    // Packets that are sent into a fade leave the queue, but make no progress.
+    const Duration silence = self_.role == Role::kRelay ? selector_.get_exit_silence(now, route.gateway) : 0us;
     if (silence > 0us) advertisement.queue_delay += kBlockedPenalty + silence;
   }
   return advertisement;

@@ -134,11 +134,13 @@ bool MeshNode::send_batch(MonotonicTime now, GatewayId gateway) {
   const bool is_saturated = link_retry_limit_ != 0 && price_.get_utilization() > kSaturatedUtilization;
   const auto [neighbor, is_detour] = selector_.select(now, *route, *packet, neighbors_, is_saturated, frame_time);
   if (!neighbor) return false;
+  const bool is_sole_link = selector_.has_sole_link(gateway);
   for (int count = 0; count < kMaxBatchSize && packet && !neighbor->sender.is_window_full(); ++count) {
     if (count > 0 && (is_detour || packet->header.detour_count > 0 || radio_.get_backlog(now) >= kMaxRadioBacklog))
       break;
     packet->header.detour_count += is_detour ? 1 : 0;
     counters_.detoured += is_detour ? 1 : 0;
+    if (is_sole_link) packet->add_sole_link_wait(now);
     transmit_packet(now, *neighbor, queue_.pop(gateway));
     packet = peek_live_packet(now, gateway);
   }

@@ -14,8 +14,6 @@ constexpr double kLastHopDistanceWeight = 0.2;
 constexpr double kSidewaysProgressM = 2500;
 // Most fades end sooner than a detour would.
 constexpr Duration kDetourSilence = 20ms;
-// A packet waits for a silent gateway link for this share of its remaining time to due.
-constexpr double kDirectLinkSlackShare = 0.25;
 // An advertised queue drains in about this time unless it is advertised again.
 constexpr Duration kQueueDelayLifetime = 100ms;
 // A neighbor whose route is not this much shorter than the one through this node would send the packet back.
@@ -36,18 +34,21 @@ double compute_progress_m(const Route& route, const RouteAdvertisement& offer, b
   return std::max(1.0, route.distance_m - remaining_m + (is_sideways ? kSidewaysProgressM : 0));
 }
 
+bool has_own_path(const Route& route, const Neighbor& neighbor) {
+  const RouteAdvertisement* const offer = neighbor.find_usable_route(route.gateway);
+  return offer && offer->distance_m + kMinDetourGainM <= route.feasibility_distance_m + neighbor.link_length_m;
+}
+
 // The nearest neighbor that has its own way to the gateway, feasible or not.
 Neighbor* find_detour(MonotonicTime now, const Route& route, const Packet& packet, const NeighborList& neighbors) {
   constexpr double kMetresPerQueueSecond = 50'000;
   Neighbor* best = nullptr;
   double best_cost = kInfiniteDistance;
   for (const auto& neighbor : neighbors) {
-    const RouteAdvertisement* const offer = neighbor->find_usable_route(route.gateway);
-    if (!offer || !is_available(now, *neighbor) || neighbor->id == packet.previous_hop ||
-        offer->distance_m + kMinDetourGainM > route.feasibility_distance_m + neighbor->link_length_m) {
+    if (!has_own_path(route, *neighbor) || !is_available(now, *neighbor) || neighbor->id == packet.previous_hop)
       continue;
-    }
-    const double cost = offer->distance_m + kMetresPerQueueSecond * to_seconds(estimate_queue_delay(now, *neighbor));
+    const double cost = neighbor->find_route(route.gateway)->distance_m +
+                        kMetresPerQueueSecond * to_seconds(estimate_queue_delay(now, *neighbor));
     if (cost < best_cost) {
       best = neighbor.get();
       best_cost = cost;
@@ -58,8 +59,8 @@ Neighbor* find_detour(MonotonicTime now, const Route& route, const Packet& packe
 
 }  // namespace
 
-NextHopSelector::NextHopSelector(const Switches& switches, std::uint64_t random_seed)
-    : switches_(switches), random_(random_seed) {}
+NextHopSelector::NextHopSelector(const ProtocolOptions& options, std::uint64_t random_seed)
+    : switches_(parse_switches(options)), has_unlimited_retries_(options.link_retry_limit < 0), random_(random_seed) {}
 
 void NextHopSelector::update(MonotonicTime now, const RoutingTable::Routes& routes, const NeighborList& neighbors) {
   forward_sets_.resize(routes.size());
@@ -97,12 +98,23 @@ void NextHopSelector::update_forward_set(MonotonicTime now, const Route& route, 
   std::ranges::stable_sort(set.candidates, std::greater{}, &Candidate::log_score);
   const float best_log_score = set.candidates.empty() ? 0 : set.candidates.front().log_score;
   for (Candidate& candidate : set.candidates) candidate.log_score -= best_log_score;
+  const bool has_alternative =
+      set.candidates.size() != 1 || std::ranges::any_of(neighbors, [&](const auto& neighbor) {
+        return neighbor.get() != set.candidates.front().neighbor && has_own_path(route, *neighbor);
+      });
+  set.sole_link = has_alternative ? nullptr : set.candidates.front().neighbor;
 }
 
 const NextHopSelector::ForwardSet& NextHopSelector::get_forward_set(GatewayId gateway) const {
   const auto set = std::ranges::find(forward_sets_, gateway, &ForwardSet::gateway);
   RIDGELINE_CHECK(set != forward_sets_.end());
   return *set;
+}
+
+Duration NextHopSelector::get_exit_silence(MonotonicTime now, GatewayId gateway) const {
+  const ForwardSet& set = get_forward_set(gateway);
+  const Neighbor* const exit_link = set.direct_link ? set.direct_link : set.sole_link;
+  return exit_link ? exit_link->sender.get_silence(now) : 0us;
 }
 
 double NextHopSelector::compute_onward_price(GatewayId gateway) const {
@@ -162,11 +174,14 @@ NextHopSelector::Selection NextHopSelector::select(MonotonicTime now, const Rout
                                                    const NeighborList& neighbors, bool is_saturated,
                                                    Duration frame_time) {
   const ForwardSet& set = get_forward_set(route.gateway);
+  // Sending into a silence then duplicates nothing, and saves the round trip in which a probe would find its end.
+  // It takes spare airtime.
+  if (set.sole_link && has_unlimited_retries_ && !is_saturated)
+    return {set.sole_link->sender.is_window_full() ? nullptr : set.sole_link};
   // Every other path ends on another link into the gateway, and those links are the network's bottleneck.
   if (Neighbor* const gateway = set.direct_link) {
     const Duration silence = gateway->sender.get_silence(now);
-    if (to_seconds(silence) <=
-        std::max(to_seconds(kDetourSilence), kDirectLinkSlackShare * to_seconds(packet.due_time - now))) {
+    if (silence <= std::max(kDetourSilence, compute_max_wait(packet.due_time - now))) {
       return {(silence == 0us || is_saturated) && !gateway->sender.is_window_full() ? gateway : nullptr};
     }
   }

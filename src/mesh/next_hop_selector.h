@@ -10,7 +10,7 @@ namespace ridgeline {
 //   (reception rate x progress)^kScoreExponent x exp(-price - queue delay / kQueueDelayScaleSeconds).
 class NextHopSelector {
  public:
-  NextHopSelector(const Switches& switches, std::uint64_t random_seed);
+  NextHopSelector(const ProtocolOptions& options, std::uint64_t random_seed);
 
   struct Selection {
     // Null if the packet must wait.
@@ -29,6 +29,10 @@ class NextHopSelector {
   [[nodiscard]] const Neighbor* find_direct_link(GatewayId gateway) const {
     return get_forward_set(gateway).direct_link;
   }
+  // Whether there is only one possible next hop, whose fades packets must wait out.
+  [[nodiscard]] bool has_sole_link(GatewayId gateway) const { return get_forward_set(gateway).sole_link != nullptr; }
+  // The silence of the link that this node's packets wait for: the one to `gateway`, or its only next hop.
+  [[nodiscard]] Duration get_exit_silence(MonotonicTime now, GatewayId gateway) const;
   // The price of the rest of the route: the soft minimum over forward neighbors.
   [[nodiscard]] double compute_onward_price(GatewayId gateway) const;
 
@@ -45,6 +49,8 @@ class NextHopSelector {
     std::vector<Candidate> candidates;
     // The gateway itself, if it is a neighbor.
     Neighbor* direct_link = nullptr;
+    // The only candidate, if there is no detour either.
+    Neighbor* sole_link = nullptr;
   };
 
   [[nodiscard]] const ForwardSet& get_forward_set(GatewayId gateway) const;
@@ -52,6 +58,7 @@ class NextHopSelector {
   Selection draw_candidate(MonotonicTime now, const ForwardSet& set, const Packet& packet, Duration frame_time);
 
   Switches switches_;
+  bool has_unlimited_retries_;
   Random random_;
   std::vector<ForwardSet> forward_sets_;
 };

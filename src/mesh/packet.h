@@ -22,8 +22,14 @@ struct Packet : boost::intrusive_ref_counter<Packet, boost::thread_unsafe_counte
   MonotonicTime due_time;
   std::uint64_t digest = 0;
   NodeId previous_hop;
+  // header.sole_link_wait leaves out the time since then.
+  MonotonicTime wait_start_time;
   boost::container::static_vector<std::uint8_t, kMaxFrameBytes> payload;
 
+  void add_sole_link_wait(MonotonicTime now) {
+    const Duration wait = header.sole_link_wait + (now - std::exchange(wait_start_time, now));
+    header.sole_link_wait = SoleLinkWait(std::min<Duration>(wait, SoleLinkWait::max()) / SoleLinkWait{1});
+  }
   [[nodiscard]] ByteView get_payload() const { return {payload.data(), payload.size()}; }
   [[nodiscard]] bool is_expired(MonotonicTime now) const { return now > due_time + kMaxPacketLateness; }
   [[nodiscard]] std::size_t get_airtime_bytes() const {

@@ -24,11 +24,11 @@ struct Switches {
   // Turns off one way in which a camera without link retries adapts to loss. kBlockDuration and kPacing cut latency,
   // but each value costs airtime or blocks; use them only to measure an adaptation's gain (journal/redundancy.md).
   Adaptation disabled_adaptation = Adaptation::kNone;
-  // False sends one repair symbol per block instead of two. That saves 4% of a lightly loaded mesh's airtime, but about
-  // one block in 80,000 is then overtaken. Use it where power is scarcer than that (journal/mesh.md).
+  // False gives a keyframe block no more repair than any other. That saves about 1% of a lightly loaded mesh's airtime,
+  // but a GOP is then lost more easily. Use it where power is scarcer than that (journal/mesh.md).
   bool has_spare_repair = true;
   // Shorter blocks cut latency by the difference, but cost airtime and overtake each other more often. Use them on
-  // short, clean routes (journal/mesh.md).
+  // short, clean routes (journal/peers.md).
   Duration idle_block_duration = 200ms;
   // The grid on which a relay or camera wakes. 4 ms saves 12 to 17% of a relay's CPU time, but adds 20 ms of latency
   // and 3% of airtime. Use it on a slow processor or a host with too few cores (journal/runtime.md).

@@ -115,10 +115,9 @@ Bytes encode_feedback(const FeedbackMessage& feedback) {
   writer.write(feedback.saved_ranges.size() << 4 | feedback.reports.size(), 1);
   for (const ReceptionReport& report : feedback.reports) {
     writer.write(report.sequence);
-    writer.write(
-        int{report.is_congested} << 15 | int{report.is_overdue} << 14 | std::min<int>(report.received_count, 0x3FFF),
-        2);
+    writer.write(int{report.is_congested} << 15 | std::min<int>(report.received_count, 0x7FFF), 2);
     writer.write(report.isolated_loss_count);
+    writer.write(report.sole_link_wait.count());
   }
   for (const SavedRange& range : feedback.saved_ranges) {
     writer.write(range.first.to_number());
@@ -143,11 +142,11 @@ std::optional<FeedbackMessage> decode_feedback(ByteView plaintext) {
   feedback.reports.resize(counts & 15);
   for (ReceptionReport& report : feedback.reports) {
     report.sequence = reader.read<std::uint16_t>();
-    const auto count_and_flags = reader.read<std::uint16_t>();
-    report.received_count = count_and_flags & 0x3FFF;
-    report.is_overdue = (count_and_flags >> 14 & 1) != 0;
-    report.is_congested = count_and_flags >> 15 != 0;
+    const auto count_and_flag = reader.read<std::uint16_t>();
+    report.received_count = count_and_flag & 0x7FFF;
+    report.is_congested = count_and_flag >> 15 != 0;
     report.isolated_loss_count = reader.read<std::uint8_t>();
+    report.sole_link_wait = SoleLinkWait{reader.read<std::uint8_t>()};
   }
   feedback.saved_ranges.resize(counts >> 4);
   for (SavedRange& range : feedback.saved_ranges) {

@@ -75,8 +75,8 @@ struct ReceptionReport {
   std::uint8_t isolated_loss_count = 0;
   // A symbol crossed a congested relay, so the block's losses may be queue drops.
   bool is_congested = false;
-  // The block decoded so late that its successor could have overtaken it.
-  bool is_overdue = false;
+  // That of the symbol that completed the block.
+  SoleLinkWait sole_link_wait{};
 };
 
 struct SavedRange {

@@ -71,6 +71,7 @@ void write_fields(ByteWriter& writer, const DataFrame& frame) {
   writer.write(header.gateway, 1);
   write_radio_node_id(writer, header.endpoint);
   writer.write(to_clamped_milliseconds<std::int16_t>(frame.time_to_due));
+  writer.write(header.sole_link_wait.count());
   if (!carries_route(header.kind)) return;
   writer.write(header.route.size(), 1);
   for (const NodeId id : header.route) write_radio_node_id(writer, id);
@@ -110,6 +111,7 @@ DataFrame read_data_frame(ByteReader& reader) {
   header.gateway = reader.read<std::uint8_t>();
   header.endpoint = read_radio_node_id(reader);
   frame.time_to_due = reader.read<std::int16_t>() * 1ms;
+  header.sole_link_wait = SoleLinkWait{reader.read<std::uint8_t>()};
   if (carries_route(header.kind)) {
     header.route.resize(reader.read<std::uint8_t>());
     for (NodeId& id : header.route) id = read_radio_node_id(reader);

@@ -16,7 +16,7 @@ namespace ridgeline {
 
 inline constexpr std::uint8_t kRadioFormatVersion = 3;
 // A data frame's header and tag, without a route.
-inline constexpr std::size_t kDataFrameOverheadBytes = 24;
+inline constexpr std::size_t kDataFrameOverheadBytes = 25;
 inline constexpr std::size_t kMaxPacketPayloadBytes = kMaxFrameBytes - kDataFrameOverheadBytes;
 inline constexpr std::size_t kMaxHopCount = 96;
 // The payload limit of a packet that carries a route.
@@ -50,6 +50,9 @@ enum class Priority : std::uint8_t { kNormal, kWatched, kEssential };
 using Bid = std::uint8_t;
 inline constexpr double kPricePerBid = 0.25;
 
+// How long a packet has waited at nodes that had only one possible next hop, in units of 2 ms. It saturates.
+using SoleLinkWait = std::chrono::duration<std::uint8_t, std::ratio<1, 500>>;
+
 // The part of a packet that relays read and update.
 struct PacketHeader {
   PacketKind kind = PacketKind::kVideo;
@@ -61,6 +64,7 @@ struct PacketHeader {
   // Hops taken that made no progress.
   std::uint8_t detour_count = 0;
   std::uint8_t hop_count = 0;
+  SoleLinkWait sole_link_wait{};
   // The destination; for feedback, the source.
   GatewayId gateway = 0;
   // The source; for feedback, the destination.

@@ -22,12 +22,11 @@ class BlockAssemblerTest : public testing::Test {
     encode_symbols(CodeKind::kDense, sealed_block, data.size(), symbol.id, data);
     symbol.sealed_size = sealed_block.size();
     symbol.data = data;
-    return assembler.add_symbol(kNow, symbol, is_congested, time_to_due);
+    return assembler.add_symbol(kNow, symbol, is_congested, SoleLinkWait(symbol.id));
   }
 
   Bytes sealed_block = make_random_bytes(120);
   BlockAssembler assembler;
-  Duration time_to_due = 100ms;
 };
 
 TEST_F(BlockAssemblerTest, DecodesOnceAndReportsEveryDistinctSymbol) {
@@ -41,15 +40,13 @@ TEST_F(BlockAssemblerTest, DecodesOnceAndReportsEveryDistinctSymbol) {
   EXPECT_EQ(report.received_count, 5);
   EXPECT_EQ(report.isolated_loss_count, 1);
   EXPECT_TRUE(report.is_congested);
-  EXPECT_FALSE(report.is_overdue);
+  EXPECT_EQ(report.sole_link_wait, SoleLinkWait{4});
 }
 
-TEST_F(BlockAssemblerTest, ReportsAnOverdueBlockAndADropNoticeThatCameFirst) {
+TEST_F(BlockAssemblerTest, ReportsADropNoticeThatCameFirst) {
   assembler.mark_congested(kBlockId);
-  time_to_due = -100ms;
   for (const std::uint16_t id : {0, 1, 2, 3}) add_symbol({.id = id});
   const ReceptionReport report = assembler.remove_expired(kNow + BlockAssembler::kAssemblyLifetime).at(0).report;
-  EXPECT_TRUE(report.is_overdue);
   EXPECT_TRUE(report.is_congested);
 }
 

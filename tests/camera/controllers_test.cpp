@@ -87,22 +87,22 @@ TEST(AdmissionControllerTest, ShedsWhatTheCamerasOwnRadioCannotSendInTime) {
 
 TEST(LinkRetryPlannerTest, SpareRepairEndsUnderLoad) {
   const LinkRetryPlanner planner;
-  EXPECT_EQ(planner.make_plan({}, 0).extra_symbol_count, 2);
   EXPECT_GT(planner.make_plan({}, 0).keyframe_send_ratio, 1);
   EXPECT_EQ(planner.make_plan({}, 20).keyframe_send_ratio, 1);
-  EXPECT_EQ(planner.make_plan({}, 20).extra_symbol_count, 1);
-  EXPECT_EQ(planner.make_plan({.has_spare_repair = false}, 0).extra_symbol_count, 1);
+  EXPECT_EQ(planner.make_plan({.has_spare_repair = false}, 0).keyframe_send_ratio, 1);
 }
 
-TEST(LinkRetryPlannerTest, AnOverdueBlockLengthensBlocksForHalfAMinute) {
+TEST(LinkRetryPlannerTest, AWaitOnSoleLinksLengthensBlocksForMinutes) {
   LinkRetryPlanner planner;
-  for (int count = 0; count < 24; ++count) planner.record_delay(true, 200ms);
-  EXPECT_EQ(planner.make_plan({}, 0).block_duration, 200ms) << "the first 5 s do not count";
-  for (int count = 0; count < 3; ++count) planner.record_delay(true, 200ms);
-  for (int count = 0; count < 50; ++count) planner.record_delay(false, 200ms);
-  EXPECT_GT(planner.make_plan({}, 0).block_duration, 233ms);
-  for (int count = 0; count < 100; ++count) planner.record_delay(false, 200ms);
-  EXPECT_EQ(planner.make_plan({}, 0).block_duration, 200ms);
+  const auto record_blocks = [&](int block_count, Duration wait) {
+    for (int count = 0; count < block_count; ++count) planner.record_sole_link_wait(wait, 200ms);
+    return std::chrono::round<std::chrono::milliseconds>(planner.make_plan({}, 0).block_duration);
+  };
+  EXPECT_EQ(record_blocks(100, 140ms), 200ms);
+  EXPECT_EQ(record_blocks(5, 200ms), 280ms) << "the blocks of one fade do not add up";
+  EXPECT_EQ(record_blocks(1, 510ms), 400ms);
+  EXPECT_GT(record_blocks(300, 0ms), 350ms);
+  EXPECT_EQ(record_blocks(1500, 0ms), 200ms);
 }
 
 TEST(LinkRetryPlannerTest, BlocksLengthenAtOnceAndShortenGradually) {

@@ -20,6 +20,16 @@ PacketPointer make_packet(PacketHeader header, Duration time_to_due) {
   return ridgeline::make_packet(std::move(header), Bytes(1000), kNow + time_to_due, 0, {});
 }
 
+TEST(PacketTest, SoleLinkWaitAddsUpAndSaturates) {
+  const PacketPointer packet = make_packet({.sole_link_wait = SoleLinkWait{10}}, 200ms);
+  packet->wait_start_time = kNow;
+  packet->add_sole_link_wait(kNow + 30ms);
+  packet->add_sole_link_wait(kNow + 40ms);
+  EXPECT_EQ(packet->header.sole_link_wait, 60ms);
+  packet->add_sole_link_wait(kNow + 1s);
+  EXPECT_EQ(packet->header.sole_link_wait, 510ms);
+}
+
 TEST(PacketQueueTest, OrdersControlThenVideoByDueTimeThenBackfill) {
   const std::vector<PacketPointer> expected = {
       make_packet({.kind = PacketKind::kStatus}, 200ms), make_packet({.priority = Priority::kWatched}, 110ms),
@@ -154,6 +164,19 @@ TEST(LinkSenderTest, LearnsARoundTripThatExceedsItsInitialTimeout) {
     sender.handle_ack(now + 60ms, {request, 1}, estimator, unacked);
   }
   EXPECT_FALSE(is_overdue);
+}
+
+TEST(LinkSenderTest, WaitsForASilentNeighborOnlyWithSlackBeyondTheReserve) {
+  const auto get_retry_time = [](Duration time_to_due) {
+    LinkSender sender(0);
+    sender.record_transmission(kNow, make_packet({}, time_to_due));
+    std::vector<PacketPointer> unacked;
+    Duration time{};
+    while (unacked.empty()) sender.handle_timeout(kNow + (time += 1ms), 0us, unacked);
+    return time;
+  };
+  EXPECT_EQ(get_retry_time(300ms), 100ms);
+  EXPECT_EQ(get_retry_time(110ms), 20ms) << "the initial ack timeout";
 }
 
 // A sender whose neighbor acks one packet and then stops answering.

@@ -37,6 +37,20 @@ TEST(Delivery, CarriesAndSavesAllVideoOverLossyLinks) {
 }
 
 // Nodes send ack copies and probes into fades, so realized loss matches the mean only if fades are too short to detect.
+TEST(Delivery, BlocksLengthenOnASinglePathOnlyIfItFades) {
+  const std::string chain = R"(
+      duration_s = 60
+      topology = {layout = "chain", hop_count = 12, camera_count = 1}
+      video.bitrate_kbit_s = 500
+      viewers.count = 0
+      )";
+  const ScenarioRun clean_run(chain, {"radio={loss = [0.002, 0.002], burst_ms = [20, 20]}"});
+  EXPECT_EQ(clean_run.get_figure("/blocks_captured"), 300);
+  const ScenarioRun fading_run(chain, {"radio={loss = [0.2, 0.2], burst_ms = [25, 25]}"});
+  EXPECT_LT(fading_run.get_figure("/blocks_captured"), 200);
+  EXPECT_EQ(fading_run.get_figure("/on_time_ratio"), 1);
+}
+
 TEST(Delivery, RealizedLossMatchesTheMeanWithoutLongFades) {
   const ScenarioRun run(kSmallValley, {"radio.burst_ms=[0.1,0.1]"});
   EXPECT_NEAR(run.get_figure("/link_loss/realized"), run.get_figure("/link_loss/mean"), 0.08);

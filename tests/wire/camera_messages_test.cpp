@@ -70,9 +70,10 @@ TEST(StatusTest, RoundTripsAndRejectsEveryOtherLength) {
 }
 
 TEST(FeedbackTest, RoundTripsAndRejectsEveryOtherLength) {
-  const Bytes plaintext = encode_feedback({1, 2, MonotonicTime{3s}, UtcTime{4s}, false, true,
-                                           std::vector<ReceptionReport>(kMaxReceptionReports, {5, 6000, 7, true, true}),
-                                           std::vector<SavedRange>(kMaxSavedRanges, {kBlockId, 9}), true, false});
+  const Bytes plaintext =
+      encode_feedback({1, 2, MonotonicTime{3s}, UtcTime{4s}, false, true,
+                       std::vector<ReceptionReport>(kMaxReceptionReports, {5, 6000, 7, true, SoleLinkWait{200}}),
+                       std::vector<SavedRange>(kMaxSavedRanges, {kBlockId, 9}), true, false});
   const FeedbackMessage feedback = decode_feedback(plaintext).value();
   EXPECT_EQ(feedback.status_counter, 1U);
   EXPECT_EQ(feedback.granted_epoch, 2U);
@@ -88,7 +89,7 @@ TEST(FeedbackTest, RoundTripsAndRejectsEveryOtherLength) {
   EXPECT_EQ(feedback.reports.back().received_count, 6000);
   EXPECT_EQ(feedback.reports.back().isolated_loss_count, 7);
   EXPECT_TRUE(feedback.reports.back().is_congested);
-  EXPECT_TRUE(feedback.reports.back().is_overdue);
+  EXPECT_EQ(feedback.reports.back().sole_link_wait, 400ms);
   ASSERT_EQ(feedback.saved_ranges.size(), kMaxSavedRanges);
   EXPECT_EQ(feedback.saved_ranges.back().first, kBlockId);
   EXPECT_EQ(feedback.saved_ranges.back().block_count, 9U);

@@ -37,8 +37,10 @@ class RadioFrameTest : public testing::Test {
 
 TEST_F(RadioFrameTest, DataFrameRoundTrips) {
   const std::vector<NodeId> route = {{Role::kRelay, 9}, {Role::kRelay, 70'000}};
-  const DataFrame frame = round_trip_frame(make_data_frame(
-      {PacketKind::kFeedback, Priority::kEssential, 201, true, kMaxDetourCount, 17, 254, kSender, route}, payload));
+  const DataFrame frame =
+      round_trip_frame(make_data_frame({PacketKind::kFeedback, Priority::kEssential, 201, true, kMaxDetourCount, 17,
+                                        SoleLinkWait{200}, 254, kSender, route},
+                                       payload));
   EXPECT_EQ(frame.request.sequence, 65535);
   EXPECT_EQ(frame.request.span, 256);
   EXPECT_EQ(frame.header.kind, PacketKind::kFeedback);
@@ -47,6 +49,7 @@ TEST_F(RadioFrameTest, DataFrameRoundTrips) {
   EXPECT_TRUE(frame.header.is_congested);
   EXPECT_EQ(frame.header.detour_count, kMaxDetourCount);
   EXPECT_EQ(frame.header.hop_count, 17);
+  EXPECT_EQ(frame.header.sole_link_wait, 400ms);
   EXPECT_EQ(frame.header.gateway, 254U);
   EXPECT_EQ(frame.header.endpoint, kSender);
   EXPECT_EQ(frame.header.route, route);

@@ -7,23 +7,22 @@ namespace {
 
 // Bounds the memory that forged symbols can take. A camera at 30 blocks a second needs 78.
 constexpr std::size_t kMaxAssemblyCount = 128;
-// The next block needs at least this long to cross the mesh.
-constexpr Duration kOverdueTolerance = 50ms;
 
-ReceptionReport make_report(BlockId block, const std::vector<bool>& is_received, bool is_congested, bool is_overdue) {
+ReceptionReport make_report(BlockId block, const std::vector<bool>& is_received, bool is_congested,
+                            SoleLinkWait sole_link_wait) {
   std::size_t isolated_loss_count = 0;
   for (std::size_t id = 1; id + 1 < is_received.size(); ++id) {
     isolated_loss_count += !is_received[id] && is_received[id - 1] && is_received[id + 1] ? 1 : 0;
   }
   return {static_cast<std::uint16_t>(block.sequence),
           static_cast<std::uint16_t>(std::count(is_received.begin(), is_received.end(), true)),
-          static_cast<std::uint8_t>(std::min<std::size_t>(isolated_loss_count, 255)), is_congested, is_overdue};
+          static_cast<std::uint8_t>(std::min<std::size_t>(isolated_loss_count, 255)), is_congested, sole_link_wait};
 }
 
 }  // namespace
 
 BlockAssembler::Result BlockAssembler::add_symbol(MonotonicTime now, const Symbol& symbol, bool is_congested,
-                                                  Duration time_to_due) {
+                                                  SoleLinkWait sole_link_wait) {
   const auto match = std::find_if(assemblies_.rbegin(), assemblies_.rend(), [&](const Assembly& assembly) {
     return assembly.block == symbol.block && assembly.attempt == symbol.attempt;
   });
@@ -42,7 +41,7 @@ BlockAssembler::Result BlockAssembler::add_symbol(MonotonicTime now, const Symbo
   assembly.is_received[symbol.id] = true;
   assembly.is_congested |= is_congested || symbol.block == last_congested_block_;
   if (!assembly.decoder || !assembly.decoder->add_symbol(symbol.id, symbol.sealed_size, symbol.data)) return {};
-  assembly.is_overdue = -time_to_due > kOverdueTolerance;
+  assembly.sole_link_wait = sole_link_wait;
   return {Outcome::kAdded, std::exchange(assembly.decoder, std::nullopt)->take_block()};
 }
 
@@ -61,7 +60,7 @@ std::vector<BlockAssembler::Summary> BlockAssembler::remove_expired(MonotonicTim
   for (; assembly != assemblies_.end() && assembly->expiry_time <= now; ++assembly) {
     if (assembly->attempt != 0) continue;
     summaries.push_back({assembly->block, make_report(assembly->block, assembly->is_received, assembly->is_congested,
-                                                      assembly->is_overdue)});
+                                                      assembly->sole_link_wait)});
     if (assembly->is_verified) last_expired_block_ = std::max(last_expired_block_, assembly->block);
   }
   assemblies_.erase(assemblies_.begin(), assembly);

@@ -21,8 +21,8 @@ class BlockAssembler {
     // Set by the symbol that completes the block.
     std::optional<Bytes> sealed_block;
   };
-  // `time_to_due` is that of the symbol's packet.
-  Result add_symbol(MonotonicTime now, const Symbol& symbol, bool is_congested, Duration time_to_due);
+  // `is_congested` and `sole_link_wait` are those of the symbol's packet.
+  Result add_symbol(MonotonicTime now, const Symbol& symbol, bool is_congested, SoleLinkWait sole_link_wait);
 
   // A queue has dropped a symbol of this live block.
   void mark_congested(BlockId block);
@@ -48,7 +48,7 @@ class BlockAssembler {
     std::optional<FountainDecoder> decoder;
     std::vector<bool> is_received;
     bool is_congested = false;
-    bool is_overdue = false;
+    SoleLinkWait sole_link_wait{};
     bool is_verified = false;
   };
 

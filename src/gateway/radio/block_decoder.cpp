@@ -28,7 +28,7 @@ void BlockDecoder::add_symbol(MonotonicTime now, const DataFrame& frame) {
                         header.hop_count,
                         header.is_congested,
                         header.kind == PacketKind::kDropNotice,
-                        frame.time_to_due,
+                        header.sole_link_wait,
                         frame.payload.size()};
   if (!run_in_background_) {
     if (!worker_.add_symbol(arrival, frame.payload)) ++worker_.counters.rejected_count;
@@ -105,7 +105,7 @@ bool BlockDecoder::Worker::add_symbol(const Arrival& arrival, ByteView payload) 
     return true;
   }
   BlockAssembler::Result result =
-      assembler.add_symbol(arrival.time, *symbol, arrival.is_congested, arrival.time_to_due);
+      assembler.add_symbol(arrival.time, *symbol, arrival.is_congested, arrival.sole_link_wait);
   if (result.outcome == BlockAssembler::Outcome::kRejected) return false;
   const bool is_duplicate = result.outcome == BlockAssembler::Outcome::kDuplicate;
   ++(is_duplicate ? counters.duplicate_count : counters.symbols_by_hop_count[arrival.hop_count]);

@@ -42,7 +42,7 @@ class BlockDecoder {
     std::size_t hop_count = 0;
     bool is_congested = false;
     bool is_drop_notice = false;
-    Duration time_to_due{};
+    SoleLinkWait sole_link_wait{};
     std::size_t payload_size = 0;
   };
   struct Batch {
