@@ -8,6 +8,7 @@ int main(int argc, char** argv) try {
   using namespace ridgeline;
   SourceCounts source_counts{1, 2, 4, 8, 16, 32, 64, 128, 256};
   Channel channel;
+  TransferOptions transfer;
   std::size_t trial_count = 5000;
 
   CLI::App app("Measures the fountain codes on one core");
@@ -16,6 +17,10 @@ int main(int argc, char** argv) try {
       ->delimiter(',')
       ->check(CLI::Range(std::size_t{1}, kMaxSourceSymbolCount));
   app.add_option("--loss", channel.loss_ratio, "Share of symbols lost")->check(CLI::Range(0.0, 0.9));
+  app.add_option("--symbol-size", transfer.symbol_size, "Bytes per symbol in the timed tables")
+      ->check(CLI::Range(std::size_t{64}, kMaxSymbolSize));
+  app.add_flag("--late-size", transfer.is_block_size_late, "State the block size only from the last source symbol on");
+  app.parse_complete_callback([&] { transfer.loss_ratio = channel.loss_ratio; });
 
   CLI::App* overhead = app.add_subcommand("overhead", "Symbols needed beyond K, for each code");
   overhead->add_option("--burst", channel.burst_length, "Mean burst length in symbols; 0 for independent loss")
@@ -23,13 +28,13 @@ int main(int argc, char** argv) try {
   overhead->add_option("--trials", trial_count, "Blocks per cell")->check(CLI::PositiveNumber);
   overhead->callback([&] { print_overhead_table(source_counts, channel, trial_count); });
   app.add_subcommand("speed", "Encode and decode time of each code")->callback([&] {
-    print_code_speed_table(source_counts, channel.loss_ratio);
+    print_code_speed_table(source_counts, transfer);
   });
   app.add_subcommand("kernel", "The dense code beside ISA-L's bare kernel")->callback([&] {
-    print_kernel_ratio_table(source_counts, channel.loss_ratio);
+    print_kernel_ratio_table(source_counts, transfer);
   });
   app.add_subcommand("peers", "The dense code beside ISA-L Reed-Solomon and lcrq")->callback([&] {
-    print_peer_speed_table(source_counts, channel.loss_ratio);
+    print_peer_speed_table(source_counts, transfer);
   });
   CLI11_PARSE(app, argc, argv);
   return 0;

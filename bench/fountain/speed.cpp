@@ -70,7 +70,7 @@ void print_timing_row(const Transfer& transfer, const std::vector<Workload>& wor
 
 }  // namespace
 
-void print_code_speed_table(const SourceCounts& source_counts, double loss_ratio) {
+void print_code_speed_table(const SourceCounts& source_counts, const TransferOptions& options) {
   fmt::print("Encode / decode, in microseconds per block\n\n| K | lost |");
   for (const CodeKind kind : kAllCodeKinds) fmt::print(" {} |", get_code_name(kind));
   fmt::print("\n| --- | --- | --- | --- | --- | --- |\n");
@@ -80,34 +80,35 @@ void print_code_speed_table(const SourceCounts& source_counts, double loss_ratio
     transfers.reserve(kAllCodeKinds.size());
     workloads.reserve(kAllCodeKinds.size());
     for (const CodeKind kind : kAllCodeKinds) {
-      workloads.push_back(make_fountain_workload(transfers.emplace_back(kind, source_count, loss_ratio)));
+      workloads.push_back(make_fountain_workload(transfers.emplace_back(kind, source_count, options)));
     }
     print_timing_row(transfers.front(), workloads);
   }
 }
 
-void print_kernel_ratio_table(const SourceCounts& source_counts, double loss_ratio) {
+void print_kernel_ratio_table(const SourceCounts& source_counts, const TransferOptions& options) {
   fmt::print(
       "| K | lost | kernel, us | encode, us | decode, us | encode / kernel | decode / kernel | "
-      "decode / (kernel + copy) |\n| --- | --- | --- | --- | --- | --- | --- | --- |\n");
+      "decode / (kernel + copy) | copy / kernel |\n| --- | --- | --- | --- | --- | --- | --- | --- | --- |\n");
   for (const std::size_t source_count : source_counts) {
-    const Transfer transfer(CodeKind::kDense, source_count, loss_ratio);
-    const auto timings = measure_workloads({make_kernel_workload(transfer), make_fountain_workload(transfer)});
+    const Transfer transfer(CodeKind::kDense, source_count, options);
+    const auto timings = measure_workloads(
+        {make_kernel_workload(transfer), make_fountain_workload(transfer), make_copy_workload(transfer)});
     const Timing kernel = timings[0];
     const Timing dense = timings[1];
-    fmt::print("| {} | {} | {:.2f} | {:.2f} | {:.2f} | {:.2f} | {:.2f} | {:.2f} |\n", source_count,
+    fmt::print("| {} | {} | {:.2f} | {:.2f} | {:.2f} | {:.2f} | {:.2f} | {:.2f} | {:.2f} |\n", source_count,
                transfer.lost_ids.size(), kernel.encode_us, dense.encode_us, dense.decode_us,
                dense.encode_us / kernel.encode_us, dense.decode_us / kernel.encode_us,
-               dense.decode_us / kernel.decode_us);
+               dense.decode_us / kernel.decode_us, timings[2].decode_us / kernel.encode_us);
   }
 }
 
-void print_peer_speed_table(const SourceCounts& source_counts, double loss_ratio) {
+void print_peer_speed_table(const SourceCounts& source_counts, const TransferOptions& options) {
   fmt::print(
       "Encode / decode, in microseconds per block\n\n| K | lost | Dense | lcrq | Reed-Solomon |\n"
       "| --- | --- | --- | --- | --- |\n");
   for (const std::size_t source_count : source_counts) {
-    const Transfer transfer(CodeKind::kDense, source_count, loss_ratio);
+    const Transfer transfer(CodeKind::kDense, source_count, options);
     std::vector workloads{make_fountain_workload(transfer), make_lcrq_workload(transfer)};
     if (source_count + transfer.lost_ids.size() <= 256) workloads.push_back(make_reed_solomon_workload(transfer));
     print_timing_row(transfer, workloads);

@@ -14,9 +14,16 @@ struct Channel {
   double burst_length = 0;
 };
 
+struct TransferOptions {
+  double loss_ratio = 0;
+  std::size_t symbol_size = 1360;
+  // As in live video, only the last source symbol and the repair symbols state the block size.
+  bool is_block_size_late = false;
+};
+
 void print_overhead_table(const SourceCounts& source_counts, Channel channel, std::size_t trial_count);
-void print_code_speed_table(const SourceCounts& source_counts, double loss_ratio);
-void print_kernel_ratio_table(const SourceCounts& source_counts, double loss_ratio);
-void print_peer_speed_table(const SourceCounts& source_counts, double loss_ratio);
+void print_code_speed_table(const SourceCounts& source_counts, const TransferOptions& options);
+void print_kernel_ratio_table(const SourceCounts& source_counts, const TransferOptions& options);
+void print_peer_speed_table(const SourceCounts& source_counts, const TransferOptions& options);
 
 }  // namespace ridgeline

@@ -14,15 +14,16 @@ extern "C" {
 namespace ridgeline {
 namespace {
 
-constexpr int kSymbolSize = 1360;
 constexpr std::size_t kTableSize = 32;
 
 // Contiguous symbols, with the pointer array that ISA-L takes.
 struct SymbolBuffer {
-  explicit SymbolBuffer(Bytes initial_bytes) : bytes(std::move(initial_bytes)) {
-    for (std::size_t offset = 0; offset < bytes.size(); offset += kSymbolSize) symbols.push_back(&bytes[offset]);
+  SymbolBuffer(Bytes initial_bytes, std::size_t symbol_size) : bytes(std::move(initial_bytes)) {
+    for (std::size_t offset = 0; offset < bytes.size(); offset += symbol_size) symbols.push_back(&bytes[offset]);
   }
-  explicit SymbolBuffer(std::size_t symbol_count) : SymbolBuffer(Bytes(symbol_count * kSymbolSize)) {}
+  explicit SymbolBuffer(const TestBlock& block) : SymbolBuffer(block.bytes, block.symbol_size) {}
+  SymbolBuffer(const TestBlock& block, std::size_t symbol_count)
+      : SymbolBuffer(Bytes(symbol_count * block.symbol_size), block.symbol_size) {}
 
   Bytes bytes;
   std::vector<std::uint8_t*> symbols;
@@ -31,7 +32,10 @@ struct SymbolBuffer {
 class FountainCodec {
  public:
   explicit FountainCodec(const Transfer& transfer)
-      : block_(transfer.block), repair_(transfer.lost_ids.size()), ids_(transfer.received_ids) {
+      : block_(transfer.block),
+        first_sized_id_(transfer.is_block_size_late && is_systematic(block_.kind) ? block_.source_count - 1 : 0),
+        repair_(block_, transfer.lost_ids.size()),
+        ids_(transfer.received_ids) {
     FountainDecoder decoder = block_.make_decoder();
     bool is_decoded = false;
     for (const std::uint32_t id : ids_) is_decoded = block_.send_symbol(id, decoder);
@@ -43,18 +47,21 @@ class FountainCodec {
     RIDGELINE_CHECK(decode_block() == block_.bytes);
   }
 
-  void encode_block() { encode_symbols(block_.kind, block_.bytes, kSymbolSize, block_.source_count, repair_.bytes); }
+  void encode_block() {
+    encode_symbols(block_.kind, block_.bytes, block_.symbol_size, block_.source_count, repair_.bytes);
+  }
 
   Bytes decode_block() {
     FountainDecoder decoder = block_.make_decoder();
     for (std::size_t index = 0; index < ids_.size(); ++index) {
-      decoder.add_symbol(ids_[index], block_.bytes.size(), received_[index]);
+      decoder.add_symbol(ids_[index], ids_[index] < first_sized_id_ ? 0 : block_.bytes.size(), received_[index]);
     }
     return decoder.take_block();
   }
 
  private:
   const TestBlock& block_;
+  std::uint32_t first_sized_id_;
   SymbolBuffer repair_;
   std::vector<std::uint32_t> ids_;
   std::vector<Bytes> received_;
@@ -66,9 +73,10 @@ class KernelCodec {
   explicit KernelCodec(const Transfer& transfer)
       : source_count_(static_cast<int>(transfer.block.source_count)),
         lost_count_(static_cast<int>(transfer.lost_ids.size())),
-        source_(transfer.block.bytes),
-        copy_(source_count_),
-        repair_(lost_count_),
+        symbol_size_(static_cast<int>(transfer.block.symbol_size)),
+        source_(transfer.block),
+        copy_(transfer.block, source_count_),
+        repair_(transfer.block, lost_count_),
         tables_(kTableSize * source_count_ * lost_count_) {
     Bytes matrix(tables_.size() / kTableSize);
     std::ranges::generate(matrix, Random(1));
@@ -77,22 +85,27 @@ class KernelCodec {
 
   void encode_block() { multiply_symbols(source_); }
 
+  std::uint8_t* copy_block() {
+    for (int index = 0; index < source_count_; ++index)
+      std::copy_n(source_.symbols[index], symbol_size_, copy_.symbols[index]);
+    return copy_.bytes.data();
+  }
+
   std::uint8_t* decode_block() {
-    for (int index = 0; index < source_count_; ++index) {
-      std::copy_n(source_.symbols[index], source_.bytes.size() / source_count_, copy_.symbols[index]);
-    }
+    copy_block();
     multiply_symbols(copy_);
     return copy_.bytes.data();
   }
 
  private:
   void multiply_symbols(SymbolBuffer& input) {
-    ec_encode_data(kSymbolSize, source_count_, lost_count_, tables_.data(), input.symbols.data(),
+    ec_encode_data(symbol_size_, source_count_, lost_count_, tables_.data(), input.symbols.data(),
                    repair_.symbols.data());
   }
 
   int source_count_;
   int lost_count_;
+  int symbol_size_;
   SymbolBuffer source_;
   SymbolBuffer copy_;
   SymbolBuffer repair_;
@@ -105,8 +118,9 @@ class ReedSolomonCodec {
       : transfer_(transfer),
         source_count_(static_cast<int>(transfer.block.source_count)),
         lost_count_(static_cast<int>(transfer.lost_ids.size())),
-        source_(transfer.block.bytes),
-        repair_(lost_count_),
+        symbol_size_(static_cast<int>(transfer.block.symbol_size)),
+        source_(transfer.block),
+        repair_(transfer.block, lost_count_),
         generator_((source_count_ + lost_count_) * source_count_),
         encode_tables_(kTableSize * source_count_ * lost_count_),
         decode_tables_(encode_tables_.size()) {
@@ -118,18 +132,18 @@ class ReedSolomonCodec {
   }
 
   void encode_block() {
-    ec_encode_data(kSymbolSize, source_count_, lost_count_, encode_tables_.data(), source_.symbols.data(),
+    ec_encode_data(symbol_size_, source_count_, lost_count_, encode_tables_.data(), source_.symbols.data(),
                    repair_.symbols.data());
   }
 
   Bytes decode_block() {
-    SymbolBuffer output(source_count_);
+    SymbolBuffer output(transfer_.block, source_count_);
     Bytes matrix;
     std::vector<std::uint8_t*> inputs;
     for (const std::uint32_t id : transfer_.received_ids) {
       append_row(generator_, id, matrix);
       inputs.push_back(output.symbols[id]);
-      std::copy_n(source_.symbols[id], kSymbolSize, output.symbols[id]);
+      std::copy_n(source_.symbols[id], symbol_size_, output.symbols[id]);
     }
     for (int index = 0; index < lost_count_; ++index) append_row(generator_, source_count_ + index, matrix);
     inputs.insert(inputs.end(), repair_.symbols.begin(), repair_.symbols.end());
@@ -143,7 +157,7 @@ class ReedSolomonCodec {
       outputs.push_back(output.symbols[id]);
     }
     ec_init_tables(source_count_, lost_count_, matrix.data(), decode_tables_.data());
-    ec_encode_data(kSymbolSize, source_count_, lost_count_, decode_tables_.data(), inputs.data(), outputs.data());
+    ec_encode_data(symbol_size_, source_count_, lost_count_, decode_tables_.data(), inputs.data(), outputs.data());
     return std::move(output.bytes);
   }
 
@@ -156,6 +170,7 @@ class ReedSolomonCodec {
   const Transfer& transfer_;
   int source_count_;
   int lost_count_;
+  int symbol_size_;
   SymbolBuffer source_;
   SymbolBuffer repair_;
   Bytes generator_;
@@ -167,15 +182,18 @@ class ReedSolomonCodec {
 class LcrqCodec {
  public:
   explicit LcrqCodec(const Transfer& transfer)
-      : source_(transfer.block.bytes), repair_(transfer.lost_ids.size()), ids_(transfer.received_ids) {
+      : symbol_size_(transfer.block.symbol_size),
+        source_(transfer.block.bytes),
+        repair_(transfer.block, transfer.lost_ids.size()),
+        ids_(transfer.received_ids) {
     const Context context = make_encoder();
     // Two spare symbols make a decoding failure improbable.
     for (std::uint32_t id = rq_KP(context.get()); ids_.size() < transfer.block.source_count + 2; ++id) {
       ids_.push_back(id);
     }
-    received_.resize(ids_.size() * kSymbolSize);
+    received_.resize(ids_.size() * symbol_size_);
     for (std::size_t index = 0; index < ids_.size(); ++index) {
-      write_symbol(context, ids_[index], &received_[index * kSymbolSize]);
+      write_symbol(context, ids_[index], &received_[index * symbol_size_]);
     }
     RIDGELINE_CHECK(decode_block() == source_);
   }
@@ -188,7 +206,7 @@ class LcrqCodec {
 
   Bytes decode_block() {
     const Context context = make_context();
-    Bytes output(std::size_t{rq_KP(context.get())} * kSymbolSize);
+    Bytes output(std::size_t{rq_KP(context.get())} * symbol_size_);
     RIDGELINE_CHECK(rq_decode(context.get(), output.data(), received_.data(), ids_.data(), ids_.size()) == 0);
     output.resize(source_.size());
     return output;
@@ -197,7 +215,7 @@ class LcrqCodec {
  private:
   using Context = std::unique_ptr<rq_t, decltype(&rq_free)>;
 
-  [[nodiscard]] Context make_context() const { return {rq_init(source_.size(), kSymbolSize), rq_free}; }
+  [[nodiscard]] Context make_context() const { return {rq_init(source_.size(), symbol_size_), rq_free}; }
 
   Context make_encoder() {
     Context context = make_context();
@@ -210,6 +228,7 @@ class LcrqCodec {
     rq_symbol(context.get(), &payload_id, output, 0);
   }
 
+  std::size_t symbol_size_;
   Bytes source_;
   SymbolBuffer repair_;
   std::vector<std::uint32_t> ids_;
@@ -224,11 +243,12 @@ Workload make_workload(const Transfer& transfer) {
 
 }  // namespace
 
-Transfer::Transfer(CodeKind kind, std::size_t source_count, double loss_ratio)
-    : block(kind, source_count * kSymbolSize, kSymbolSize) {
+Transfer::Transfer(CodeKind kind, std::size_t source_count, const TransferOptions& options)
+    : block(kind, source_count * options.symbol_size, options.symbol_size),
+      is_block_size_late(options.is_block_size_late) {
   std::vector<std::uint32_t> ids(source_count);
   std::iota(ids.begin(), ids.end(), 0);
-  const auto lost_count = static_cast<std::ptrdiff_t>(std::ceil(loss_ratio * source_count));
+  const auto lost_count = static_cast<std::ptrdiff_t>(std::ceil(options.loss_ratio * source_count));
   std::ranges::sample(ids, std::back_inserter(lost_ids), lost_count, Random(source_count));
   std::ranges::set_difference(ids, lost_ids, std::back_inserter(received_ids));
 }
@@ -237,5 +257,12 @@ Workload make_fountain_workload(const Transfer& transfer) { return make_workload
 Workload make_reed_solomon_workload(const Transfer& transfer) { return make_workload<ReedSolomonCodec>(transfer); }
 Workload make_lcrq_workload(const Transfer& transfer) { return make_workload<LcrqCodec>(transfer); }
 Workload make_kernel_workload(const Transfer& transfer) { return make_workload<KernelCodec>(transfer); }
+
+Workload make_copy_workload(const Transfer& transfer) {
+  const auto copy = [codec = std::make_shared<KernelCodec>(transfer)] {
+    benchmark::DoNotOptimize(codec->copy_block());
+  };
+  return {copy, copy};
+}
 
 }  // namespace ridgeline

@@ -2,16 +2,18 @@
 
 #include <functional>
 
+#include "fountain/tables.h"
 #include "fountain/test_block.h"
 
 namespace ridgeline {
 
-// One block of 1,360-byte symbols, and the source symbols that the channel loses.
+// One block of symbols, and the source symbols that the channel loses.
 struct Transfer {
   // Loses loss_ratio * K source symbols, rounded up, at seeded positions.
-  Transfer(CodeKind kind, std::size_t source_count, double loss_ratio);
+  Transfer(CodeKind kind, std::size_t source_count, const TransferOptions& options);
 
   TestBlock block;
+  bool is_block_size_late;
   std::vector<std::uint32_t> lost_ids;
   std::vector<std::uint32_t> received_ids;
 };
@@ -29,5 +31,7 @@ Workload make_reed_solomon_workload(const Transfer& transfer);
 Workload make_lcrq_workload(const Transfer& transfer);
 // `encode` is one ec_encode_data() call on prepared tables. `decode` first copies the K symbols to a reused buffer.
 Workload make_kernel_workload(const Transfer& transfer);
+// Both functions only copy the K symbols to a reused buffer, which no decoder of transient packets can avoid.
+Workload make_copy_workload(const Transfer& transfer);
 
 }  // namespace ridgeline

@@ -1,66 +1,79 @@
 #include "fountain/cauchy.h"
 
-#include <isa-l/erasure_code.h>
-
-#include <array>
-#include <numeric>
+#include <algorithm>
+#include <bit>
 
 namespace ridgeline::fountain {
 namespace {
 
-// The order of the field's multiplicative group, which 2 generates.
-constexpr std::size_t kGroupOrder = 255;
+// The logarithms for kLaneCount consecutive symbol ids, in one register. Both 0 and 255 stand for 0 modulo 255, so the
+// bitwise complement is the negation.
+constexpr std::size_t kLaneCount = 16;
+using Logarithms = std::uint8_t __attribute__((vector_size(kLaneCount)));
 
-struct LogarithmTables {
-  LogarithmTables() {
-    powers[0] = 1;
-    for (std::size_t exponent = 1; exponent < powers.size(); ++exponent) {
-      powers[exponent] = gf_mul(powers[exponent - 1], 2);
+// Modulo 255, by end-around carry.
+Logarithms add_logarithms(Logarithms first, Logarithms second) {
+  const Logarithms sum = first + second;
+  return sum - std::bit_cast<Logarithms>(sum < first);
+}
+
+// Returns log(term + id) for the ids from group * kLaneCount on.
+Logarithms load_logarithms(std::uint8_t term, std::size_t group) {
+  using Lanes = std::array<std::uint8_t, kLaneCount>;
+  alignas(kLaneCount) static constexpr auto kTable = [] {
+    std::array<Lanes, kFieldSize> table{};
+    for (std::size_t element = 0; element < kFieldSize; ++element) {
+      for (std::size_t lane = 0; lane < kLaneCount; ++lane) table[element][lane] = kLogarithms[element ^ lane];
     }
-    for (std::size_t exponent = 0; exponent < kGroupOrder; ++exponent) logarithms[powers[exponent]] = exponent;
+    return table;
+  }();
+  return std::bit_cast<Logarithms>(kTable[term ^ group * kLaneCount]);
+}
+
+// One logarithm per symbol id.
+struct LogarithmsById {
+  [[nodiscard]] std::uint8_t get_logarithm(std::size_t id) const {
+    return reinterpret_cast<const std::uint8_t*>(groups.data())[id];
   }
 
-  // Three periods, so that a sum of three logarithms needs no reduction.
-  std::array<std::uint8_t, 3 * kGroupOrder> powers{};
-  // logarithms[0] is 0, which omits a zero factor from a product.
-  std::array<std::uint8_t, kCauchyIdBound> logarithms{};
+  std::array<Logarithms, kCauchyIdBound / kLaneCount> groups;
 };
 
 }  // namespace
 
 void fill_cauchy_row(std::uint32_t symbol_id, MutableByteView row) {
-  const ByteView inverses = get_inverses();
-  for (std::size_t column = 0; column < row.size(); ++column) row[column] = inverses[symbol_id ^ column];
+  for (std::size_t column = 0; column < row.size(); ++column) row[column] = kInverses[symbol_id ^ column];
 }
 
 // Lagrange interpolation. With w(z) = product of (z + missing id) / product of (z + repair id), zero factors omitted,
 // received symbol z contributes to missing symbol u with the coefficient w(z) / (w(u) * (u + z)).
 void fill_cauchy_decoding_rows(std::size_t source_count, ByteView missing_ids, ByteView repair_ids,
                                OutputVectors rows) {
-  static const LogarithmTables tables;
-  const auto compute_log_weight = [&](std::uint8_t id) {
-    std::size_t sum = kGroupOrder * missing_ids.size();
+  const std::size_t group_count = std::ranges::max(repair_ids) / kLaneCount + 1;
+  LogarithmsById weights;
+  for (std::size_t group = 0; group < group_count; ++group) {
+    Logarithms weight{};
     for (std::size_t index = 0; index < missing_ids.size(); ++index) {
-      sum += tables.logarithms[id ^ missing_ids[index]];
-      sum -= tables.logarithms[id ^ repair_ids[index]];
+      weight = add_logarithms(weight, add_logarithms(load_logarithms(missing_ids[index], group),
+                                                     ~load_logarithms(repair_ids[index], group)));
     }
-    return sum % kGroupOrder;
-  };
-
-  std::array<std::uint8_t, kCauchyIdBound> input_ids;
-  std::iota(input_ids.begin(), input_ids.end(), 0);
-  for (std::size_t index = 0; index < missing_ids.size(); ++index) input_ids[missing_ids[index]] = repair_ids[index];
-  std::array<std::uint8_t, kCauchyIdBound> log_weights;
-  for (std::size_t column = 0; column < source_count; ++column) {
-    log_weights[column] = compute_log_weight(input_ids[column]);
+    weights.groups[group] = weight;
   }
 
-  for (std::size_t index = 0; index < missing_ids.size(); ++index) {
-    const std::uint8_t missing_id = missing_ids[index];
-    const std::size_t offset = 2 * kGroupOrder - compute_log_weight(missing_id);
-    std::uint8_t* const row = rows[index];
-    for (std::size_t column = 0; column < source_count; ++column) {
-      row[column] = tables.powers[offset + log_weights[column] - tables.logarithms[missing_id ^ input_ids[column]]];
+  for (std::size_t row_index = 0; row_index < missing_ids.size(); ++row_index) {
+    const std::uint8_t missing_id = missing_ids[row_index];
+    const Logarithms missing_weight = Logarithms{} + weights.get_logarithm(missing_id);
+    LogarithmsById coefficients;
+    for (std::size_t group = 0; group < group_count; ++group) {
+      const Logarithms divisor = add_logarithms(missing_weight, load_logarithms(missing_id, group));
+      coefficients.groups[group] = add_logarithms(weights.groups[group], ~divisor);
+    }
+    std::uint8_t* const row = rows[row_index];
+#pragma GCC unroll 4
+    for (std::size_t column = 0; column < source_count; ++column)
+      row[column] = kPowers[coefficients.get_logarithm(column)];
+    for (std::size_t index = 0; index < missing_ids.size(); ++index) {
+      row[missing_ids[index]] = kPowers[coefficients.get_logarithm(repair_ids[index])];
     }
   }
 }

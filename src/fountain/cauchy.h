@@ -6,7 +6,7 @@
 // 1 / (r + c). Any K distinct symbols with such ids decode, and the decoding matrix has a closed form.
 namespace ridgeline::fountain {
 
-inline constexpr std::size_t kCauchyIdBound = 256;
+inline constexpr std::size_t kCauchyIdBound = kFieldSize;
 
 // Requires row.size() <= symbol_id < kCauchyIdBound.
 void fill_cauchy_row(std::uint32_t symbol_id, MutableByteView row);

@@ -31,12 +31,12 @@ class FountainDecoder::Implementation {
   }
 
  private:
-  // Covers the usual block, so that the early symbols take one allocation.
-  static constexpr std::size_t kEarlySymbolCapacity = 32;
+  // One batch covers the usual block. A single growing buffer would copy the symbols again whenever it doubles.
+  static constexpr std::size_t kEarlyBatchSize = 32;
 
   void hold_early_symbol(std::uint32_t symbol_id, ByteView symbol) {
-    early_payloads_.reserve(kEarlySymbolCapacity * symbol_size_);
-    fountain::append_padded(symbol, symbol_size_, early_payloads_);
+    if (early_ids_.size() % kEarlyBatchSize == 0) early_batches_.emplace_back().reserve(kEarlyBatchSize * symbol_size_);
+    fountain::append_padded(symbol, symbol_size_, early_batches_.back());
     early_ids_.push_back(symbol_id);
     min_source_count_ = std::max<std::size_t>(min_source_count_, symbol_id + 1);
   }
@@ -64,10 +64,12 @@ class FountainDecoder::Implementation {
     block_size_ = block_size;
     const fountain::BlockShape shape{kind_, count_source_symbols(block_size, symbol_size_), symbol_size_};
     solver_ = kind_ == CodeKind::kRobustSoliton ? make_peeling_solver(shape) : make_elimination_solver(shape);
-    const Bytes payloads = std::move(early_payloads_);
     for (std::size_t index = 0; index < early_ids_.size(); ++index) {
-      is_decoded_ = solver_->add_symbol(early_ids_[index], {&payloads[index * symbol_size_], symbol_size_});
+      const ByteView batch = early_batches_[index / kEarlyBatchSize];
+      is_decoded_ =
+          solver_->add_symbol(early_ids_[index], batch.subspan(index % kEarlyBatchSize * symbol_size_, symbol_size_));
     }
+    early_batches_.clear();
   }
 
   CodeKind kind_;
@@ -75,8 +77,8 @@ class FountainDecoder::Implementation {
   // 0 until a symbol states it.
   std::size_t block_size_ = 0;
   // Source symbols received while block_size_ was 0. Holding them apart lets the block be allocated once, at its size.
-  fountain::ScratchVector<std::uint16_t, kEarlySymbolCapacity> early_ids_;
-  Bytes early_payloads_;
+  fountain::ScratchVector<std::uint16_t, kEarlyBatchSize> early_ids_;
+  fountain::ScratchVector<Bytes, 4> early_batches_;
   std::size_t min_source_count_ = 0;
   // A bitmap, indexed by symbol id.
   fountain::ScratchVector<std::uint64_t, 8> received_ids_;

@@ -118,7 +118,7 @@ class EliminationSolver final : public Solver {
 
     // Solves the equation for `column`, whose input becomes the symbol.
     const MutableByteView pivot_row(get_row(pivot_columns_.size()), row_size_);
-    const std::uint8_t inverse = get_inverses()[std::exchange(row[column], 1)];
+    const std::uint8_t inverse = kInverses[std::exchange(row[column], 1)];
     combine_vectors(std::array{inverse}, std::array{std::as_const(row).data()}, pivot_row);
     substitute_into_rows(column, pivot_row);
     pivot_columns_.push_back(column);

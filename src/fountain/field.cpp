@@ -14,7 +14,6 @@
 namespace ridgeline::fountain {
 namespace {
 
-constexpr std::size_t kFieldSize = 256;
 constexpr std::size_t kMaxTableSize = 32;
 // The number of outputs of ISA-L's widest kernel.
 constexpr std::size_t kKernelRowCount = 6;
@@ -74,15 +73,6 @@ class TableBuffer {
 std::uint8_t** remove_const(const std::uint8_t* const* pointers) { return const_cast<std::uint8_t**>(pointers); }
 
 }  // namespace
-
-ByteView get_inverses() {
-  static const auto inverses = [] {
-    std::array<std::uint8_t, kFieldSize> result{};
-    for (std::size_t element = 1; element < kFieldSize; ++element) result[element] = gf_inv(element);
-    return result;
-  }();
-  return inverses;
-}
 
 void multiply_matrix(InputVectors rows, InputVectors inputs, OutputVectors outputs, std::size_t vector_size) {
 #ifdef __x86_64__

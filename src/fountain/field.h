@@ -3,8 +3,9 @@
 #include <boost/container/small_vector.hpp>
 
 #include "core/bytes.h"
+#include "fountain/field_tables.h"
 
-// Vector arithmetic over GF(256) with the polynomial 0x11D, on ISA-L.
+// Vector arithmetic over GF(256).
 namespace ridgeline::fountain {
 
 // The number of outputs that the widest kernel computes in one pass over the inputs; twice ISA-L's.
@@ -23,9 +24,6 @@ template <typename Element, std::size_t kInlineCount>
 std::span<const Element> make_span(const ScratchVector<Element, kInlineCount>& elements) {
   return {elements.data(), elements.size()};
 }
-
-// Element i is the inverse of i, for i > 0.
-ByteView get_inverses();
 
 // Sets outputs[r] to the sum over c of rows[r][c] * inputs[c]. Every input and output has `vector_size` bytes.
 // Requires at least one input, and outputs that do not overlap the inputs.

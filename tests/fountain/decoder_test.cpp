@@ -78,6 +78,15 @@ TEST_F(FountainDecoderTest, IgnoresEverySymbolIfSymbolSizeIsInvalid) {
 }
 
 // Sends every coded symbol that omits source symbol 0, then the remaining ones until the block decodes.
+TEST(FountainDecoder, HoldsManySymbolsThatPrecedeTheBlockSize) {
+  const TestBlock block(CodeKind::kDense, 200 * 100 - 1, 100);
+  FountainDecoder decoder = block.make_decoder();
+  for (std::uint32_t id = block.source_count; id-- > 1;)
+    ASSERT_FALSE(decoder.add_symbol(id, 0, block.encode_range(id, 1)));
+  ASSERT_TRUE(block.send_symbol(block.source_count, decoder));
+  EXPECT_EQ(decoder.take_block(), block.bytes);
+}
+
 TEST(FountainDecoder, DecodesAfterThousandsOfDependentSymbols) {
   for (const CodeKind kind : {CodeKind::kTapered, CodeKind::kRobustSoliton, CodeKind::kTunedBinary}) {
     SCOPED_TRACE(get_code_name(kind));
