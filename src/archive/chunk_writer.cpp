@@ -16,11 +16,9 @@ CameraId get_camera(const StoredBlock& block) { return block.entry.header.camera
 }  // namespace
 
 ChunkWriter::ChunkWriter(std::span<const StoredBlock> blocks, std::unique_ptr<File> segment,
-                         std::unique_ptr<File> output, std::size_t buffer_bytes)
-    : segment_(std::move(segment)),
-      output_(std::move(output)),
-      buffer_bytes_(buffer_bytes),
-      unread_indices_(blocks.size()) {
+                         std::unique_ptr<File> output, Options options)
+    : segment_(std::move(segment)), output_(std::move(output)), options_(options), unread_indices_(blocks.size()) {
+  output_->set_direct_writes(true);
   copies_.reserve(blocks.size());
   while (!blocks.empty()) {
     const auto candidates = blocks.first(std::min(blocks.size(), kMaxRecordEntries));
@@ -47,7 +45,7 @@ void ChunkWriter::run_step(std::size_t budget_bytes) {
   if (output_->get_size() == 0) output_->allocate(output_size_);
   // Each byte is moved twice: into the buffer and out of it.
   for (std::size_t moved_bytes = 0; moved_bytes < 2 * budget_bytes;) {
-    if (!unread_indices_.empty() && buffer_.get_size() < buffer_bytes_) {
+    if (!unread_indices_.empty() && buffer_.get_size() < options_.buffer_bytes) {
       moved_bytes += read_next_block();
     } else if (buffer_.get_size() > 0) {
       moved_bytes += write_next_run();
@@ -103,7 +101,8 @@ void ChunkWriter::sync_output() {
   output_->sync();
   unsynced_bytes_ = 0;
   output_->evict_pages(output_size_);
-  if (!unread_indices_.empty()) segment_->evict_pages(copies_[unread_indices_.back()].source.entry.media_offset);
+  if (!options_.evicts_segment || unread_indices_.empty()) return;
+  segment_->evict_pages(copies_[unread_indices_.back()].source.entry.media_offset);
 }
 
 }  // namespace ridgeline::archive

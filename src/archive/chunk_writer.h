@@ -19,9 +19,16 @@ class ChunkWriter {
     bool is_intact = false;
   };
 
-  // Requires at least one block, in key order, and an empty `output`. Holds about `buffer_bytes` of media.
+  struct Options {
+    // About this much media is held in memory.
+    std::size_t buffer_bytes = 0;
+    // Whether to drop the segment's pages from the page cache once they have been read.
+    bool evicts_segment = false;
+  };
+
+  // Requires at least one block, in key order, and an empty `output`.
   ChunkWriter(std::span<const StoredBlock> blocks, std::unique_ptr<File> segment, std::unique_ptr<File> output,
-              std::size_t buffer_bytes);
+              Options options);
 
   // Copies about `budget_bytes`. Throws std::system_error if a write fails, after which the output is unusable.
   void run_step(std::size_t budget_bytes);
@@ -43,7 +50,7 @@ class ChunkWriter {
 
   std::unique_ptr<File> segment_;
   std::unique_ptr<File> output_;
-  std::size_t buffer_bytes_;
+  Options options_;
   std::vector<BlockCopy> copies_;
   std::uint64_t output_size_ = 0;
   // Both index `copies_`. The first is sorted by descending offset in the segment.

@@ -60,9 +60,10 @@ void Compactor::start_file(StorageTime now) {
   ChunkFile& file = unfinished_file_.emplace(ChunkFile{.number = files_.allocate_file(FileKind::kPartial, now)});
   for (const StoredBlock& block : blocks)
     file.newest_stored_at = std::max(file.newest_stored_at, block.entry.stored_at);
+  const ChunkWriter::Options options{.buffer_bytes = std::min(kMaxBufferBytes, log_.get_limits().size_bytes / 4),
+                                     .evicts_segment = files_.is_uncached(blocks.front().file)};
   std::unique_ptr<File> segment = files_.open_unshared_file(blocks.front().file);
-  writer_ = std::make_shared<ChunkWriter>(blocks, std::move(segment), files_.open_unshared_file(file.number),
-                                          std::min(kMaxBufferBytes, log_.get_limits().size_bytes / 4));
+  writer_ = std::make_shared<ChunkWriter>(blocks, std::move(segment), files_.open_unshared_file(file.number), options);
   file.size_bytes = writer_->get_output_size();
   files_.set_size(file.number, file.size_bytes);
 }

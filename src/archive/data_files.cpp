@@ -16,6 +16,9 @@ constexpr std::array<std::string_view, 3> kSuffixes = {".v1.segment", ".v1.chunk
 constexpr std::size_t kMaxOpenFiles = 64;
 constexpr std::size_t kMaxReadErrorLocations = 4096;
 constexpr int kReadAttemptCount = 3;
+// Twice a commit of 400 cameras. Smaller commits stay in the page cache, where replays of the last minutes find them
+// without a seek per block. Larger ones show heavy load, under which filling the cache is the bottleneck.
+constexpr std::size_t kMinDirectAppendBytes = 1'500'000;
 
 // Empty if `name` is not a data file.
 std::optional<std::pair<FileNumber, FileKind>> parse_file_name(std::string_view name) {
@@ -66,8 +69,13 @@ FileNumber DataFiles::allocate_file(FileKind kind, StorageTime now) {
 }
 
 void DataFiles::append_and_sync(FileNumber number, std::span<const SharedBytes> pieces) {
-  const std::uint64_t offset = get_size(number);
+  const bool is_new = get_size(number) == 0;
+  std::size_t size_bytes = 0;
+  for (const SharedBytes& piece : pieces) size_bytes += piece.size();
+  const bool is_direct = size_bytes >= kMinDirectAppendBytes;
+  if (is_direct) files_.at(number).direct_bytes += size_bytes;
   File& file = open_file(number);
+  file.set_direct_writes(is_direct);
   try {
     file.append(pieces);
   } catch (const std::system_error&) {
@@ -76,15 +84,11 @@ void DataFiles::append_and_sync(FileNumber number, std::span<const SharedBytes> 
   }
   set_size(number, file.get_size());
   file.sync();
-  if (offset == 0) file_system_.sync_directory();
-  // The next append completes the last page, and would have to read it back.
-  file.evict_pages(offset);
+  if (is_new) file_system_.sync_directory();
 }
 
 std::unique_ptr<File> DataFiles::open_unshared_file(FileNumber number) {
-  std::unique_ptr<File> file = file_system_.open_file(format_file_name(number, files_.at(number).kind));
-  file->enable_direct_writes();
-  return file;
+  return file_system_.open_file(format_file_name(number, files_.at(number).kind));
 }
 
 void DataFiles::publish_file(FileNumber number) {

@@ -38,6 +38,10 @@ class DataFiles {
   // Counts the files whose size has been measured or set.
   [[nodiscard]] std::uint64_t get_used_bytes() const { return used_bytes_; }
   [[nodiscard]] std::uint64_t get_size(FileNumber number) const { return files_.at(number).size_bytes; }
+  // Whether most of the file was appended past the page cache.
+  [[nodiscard]] bool is_uncached(FileNumber number) const {
+    return 2 * files_.at(number).direct_bytes > get_size(number);
+  }
   void set_size(FileNumber number, std::uint64_t size_bytes);
 
   // The file is created when it is first opened or appended to.
@@ -60,6 +64,7 @@ class DataFiles {
   struct DataFile {
     FileKind kind = FileKind::kSegment;
     std::uint64_t size_bytes = 0;
+    std::uint64_t direct_bytes = 0;
   };
 
   File& open_file(FileNumber number);

@@ -26,9 +26,9 @@ class File {
   virtual void sync() = 0;
   [[nodiscard]] virtual std::uint64_t get_size() const = 0;
 
-  // Makes large writes wait for the disk, and skip the page cache. Suits a file that is synced at once and rarely read.
+  // Makes large writes wait for the disk, and skip the page cache. Suits bytes that are synced at once.
   // Only a hint, so it never fails.
-  virtual void enable_direct_writes() {}
+  virtual void set_direct_writes(bool /*is_enabled*/) {}
   // Drops the synced pages below `end_offset` from the page cache. Only a hint, so it never fails.
   virtual void evict_pages(std::uint64_t /*end_offset*/) {}
 };

@@ -93,7 +93,7 @@ class PosixFile final : public File {
     check_call("sync", path_, [&] { return ::fdatasync(descriptor_.get()); });
   }
 
-  void enable_direct_writes() override { has_direct_writes_ = true; }
+  void set_direct_writes(bool is_enabled) override { has_direct_writes_ = is_enabled; }
 
   void evict_pages(std::uint64_t end_offset) override {
     // A length of 0 would mean the whole file.

@@ -62,7 +62,8 @@ class ChunkWriting : public testing::Test {
     }
     std::ranges::sort(blocks, {}, [](const StoredBlock& block) { return get_key(block.entry.header); });
     writer.emplace(blocks, std::make_unique<LoggingFile>(disk.open_file("segment"), log),
-                   std::make_unique<LoggingFile>(disk.open_file("chunks"), log), kBufferBytes);
+                   std::make_unique<LoggingFile>(disk.open_file("chunks"), log),
+                   ChunkWriter::Options{.buffer_bytes = kBufferBytes});
     disk.sync_directory();
   }
 

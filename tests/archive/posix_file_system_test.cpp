@@ -38,7 +38,7 @@ TEST(PosixFileSystem, MixesDirectAndCachedWritesAtAnyOffset) {
     return std::array{expected.slice(begin, middle - begin), SharedBytes(), expected.slice(middle, end - middle)};
   };
   const auto file = file_system->open_file("a");
-  file->enable_direct_writes();
+  file->set_direct_writes(true);
   // Small, unaligned, ending on a sector boundary, aligned, and larger than two staging buffers.
   for (const std::size_t end : {100, 70'001, 262'144, 524'288, 10'000'001})
     file->append(make_pieces(file->get_size(), end));
