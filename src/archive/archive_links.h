@@ -18,6 +18,8 @@ constexpr NodeId to_node_id(ArchiveId node) { return {Role::kArchive, node}; }
 class ArchiveLinks {
  public:
   struct Link {
+    static constexpr int kMaxResponsivePingCount = 5;
+
     bool is_connected = false;
     // Changes whenever a connection opens or closes.
     std::uint64_t generation = 0;
@@ -29,7 +31,9 @@ class ArchiveLinks {
 
     // The peer has answered on this connection.
     [[nodiscard]] bool is_established() const { return pong.has_value(); }
-    [[nodiscard]] bool is_responsive() const { return is_established() && unanswered_ping_count <= 5; }
+    [[nodiscard]] bool is_responsive() const {
+      return is_established() && unanswered_ping_count <= kMaxResponsivePingCount;
+    }
     [[nodiscard]] bool has_ack_lease(MonotonicTime now) const { return pong && now < pong->ping_time + kAckLease; }
   };
 

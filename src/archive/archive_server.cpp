@@ -182,7 +182,7 @@ bool ArchiveServer::predict_waiting_input() {
   return uncommitted_bytes >= previous_bytes + kLargeInputBytes && uncommitted_bytes < kLargeCommitBytes;
 }
 
-MonotonicTime ArchiveServer::get_commit_deadline() {
+MonotonicTime ArchiveServer::get_commit_deadline() const {
   return storage_.get_log().has_uncommitted_blocks() || !pending_acks_.empty() ? next_commit_time_ : kNever;
 }
 

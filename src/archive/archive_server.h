@@ -55,7 +55,7 @@ class ArchiveServer {
   bool store_block(MonotonicTime now, NodeId gateway, const StoreRequest& request);
 
   [[nodiscard]] bool is_writable() const { return can_commit_ && !storage_.get_log().is_backlog_full(); }
-  [[nodiscard]] MonotonicTime get_commit_deadline();
+  [[nodiscard]] MonotonicTime get_commit_deadline() const;
   bool predict_waiting_input();
   void commit_blocks(MonotonicTime now);
   MonotonicTime run_background_work(MonotonicTime now);

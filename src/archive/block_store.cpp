@@ -57,7 +57,7 @@ const Record* BlockStore::load_directory(const Extent& extent) {
 }
 
 std::optional<SharedBytes> BlockStore::read_media(const StoredBlock& block) {
-  if (block.file == 0) return block.uncommitted_media;
+  if (!block.is_committed()) return block.uncommitted_media;
   SharedBytes media = files_.read_bytes(block.file, block.entry.media_offset, block.entry.media_size);
   if (is_media_intact(media.view(), block.entry.checksum)) return media;
   remove_damaged_block(block);

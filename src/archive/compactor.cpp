@@ -57,7 +57,7 @@ void Compactor::start_file(StorageTime now) {
     log_.remove_oldest_sealed_segment();
     return;
   }
-  ChunkFile& file = unfinished_file_.emplace(ChunkFile{.number = files_.allocate_file(FileKind::kPartial, now)});
+  ChunkFile& file = unfinished_file_.emplace(ChunkFile{.number = files_.add_file(FileKind::kPartial, now)});
   for (const StoredBlock& block : blocks)
     file.newest_stored_at = std::max(file.newest_stored_at, block.entry.stored_at);
   const ChunkWriter::Options options{.buffer_bytes = std::min(kMaxBufferBytes, log_.get_limits().size_bytes / 4),

@@ -62,7 +62,7 @@ void DataFiles::set_size(FileNumber number, std::uint64_t size_bytes) {
   used_bytes_ += size_bytes - std::exchange(files_.at(number).size_bytes, size_bytes);
 }
 
-FileNumber DataFiles::allocate_file(FileKind kind, StorageTime now) {
+FileNumber DataFiles::add_file(FileKind kind, StorageTime now) {
   last_number_ = std::max(last_number_ + 1, now.time_since_epoch().count());
   files_.emplace(last_number_, DataFile{.kind = kind});
   return last_number_;

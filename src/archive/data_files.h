@@ -45,7 +45,7 @@ class DataFiles {
   void set_size(FileNumber number, std::uint64_t size_bytes);
 
   // The file is created when it is first opened or appended to.
-  FileNumber allocate_file(FileKind kind, StorageTime now);
+  FileNumber add_file(FileKind kind, StorageTime now);
   void append_and_sync(FileNumber number, std::span<const SharedBytes> pieces);
   // A handle of the caller's own, for use on another thread. The caller reports any growth through set_size().
   std::unique_ptr<File> open_unshared_file(FileNumber number);

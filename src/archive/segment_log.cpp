@@ -38,7 +38,7 @@ void SegmentLog::recover_segment(FileNumber number) {
 
 void SegmentLog::add_block(const RecordEntry& entry, SharedBytes media) {
   const auto [position, is_new] = blocks_.try_emplace(get_key(entry.header));
-  if (!is_new && position->second.file == 0) return;
+  if (!is_new && !position->second.is_committed()) return;
   uncommitted_keys_.push_back(position->first);
   uncommitted_bytes_ += media.size() + sizeof(StoredBlock);
   position->second = {entry, 0, std::move(media)};
@@ -46,7 +46,7 @@ void SegmentLog::add_block(const RecordEntry& entry, SharedBytes media) {
 
 std::vector<BlockKey> SegmentLog::commit_blocks(StorageTime now) {
   if (uncommitted_keys_.empty()) return {};
-  if (!active_segment_) active_segment_ = files_.allocate_file(FileKind::kSegment, now);
+  if (!active_segment_) active_segment_ = files_.add_file(FileKind::kSegment, now);
   std::ranges::sort(uncommitted_keys_);
 
   std::vector<SharedBytes> pieces;

@@ -11,6 +11,8 @@ struct StoredBlock {
   // 0 until the block is committed.
   FileNumber file = 0;
   SharedBytes uncommitted_media;
+
+  [[nodiscard]] bool is_committed() const { return file != 0; }
 };
 
 // A segment is sealed when it reaches either limit.
