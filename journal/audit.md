@@ -39,15 +39,15 @@ found by the audit's checker.
 ## Results
 
 No run found a wrong byte, a duplicate, a reordering, an undecodable frame or an omitted saved block. The 32-core host
-was shared, at a load of 30 to 250. Seed 220760 had no finding in two whole audits after [its fixes](#seed-220760-a-suspended-host),
-at `load_factor = 0.12` and throttles of 35 to 50%. The second:
+was shared, at a load of 30 to 250. Seed 220760 had no finding in three whole audits after
+[its fixes](#seed-220760-a-suspended-host). The last ran on `e021704`, with the restored throttle range:
 
 | profile | blocks checked | complete archive reads | live ratio | longest gap, shed video aside |
 | --- | --- | --- | --- | --- |
-| `mesh` | 25,667 | 534 | 0.958 | 1.6 s |
-| `storage` | 27,904 | 393 | 0.954 | 1.8 s |
-| `overload` | 32,563 | 710 | 0.611 | 4.1 s |
-| `coding` | 3,172 | 242 | 0.980; all decoded at 29% symbol loss | 0.9 s |
+| `mesh` | 25,542 | 528 | 0.993 | 0.8 s |
+| `storage` | 25,370 | 345 | 0.902 | 2.4 s |
+| `overload` | 35,313 | 729 | 0.577 | 3.0 s |
+| `coding` | 3,155 | 237 | 0.987; all decoded at 29% symbol loss | 0.8 s |
 
 Earlier runs did fail. `overload` seed 981 had a gap of 5.6 s, on which the audit and `ridgeline check` agreed. Seed 941,
 with stacked throttles, missed the 120 s backfill timeout: one camera backfilled steadily, but at about a quarter of real
