@@ -50,13 +50,14 @@ std::optional<AdmissionController::Admission> AdmissionController::admit(Monoton
     return std::nullopt;
   }
   const double max_price = draw_max_price(now, request);
-  is_shedding_ = request.price > max_price || request.send_duration > kMaxSendDuration;
+  const bool is_affordable = request.price <= max_price && request.send_duration <= kMaxSendDuration;
+  is_shedding_ = !is_affordable || request.is_route_failing;
   gop_bytes_ += request.estimated_bytes;
   const auto bid = static_cast<Bid>(std::clamp<double>(max_price / kPricePerBid, 1, std::numeric_limits<Bid>::max()));
   if (request.is_keyframe && take_essential_keyframe(now, get_gop_duration(request))) {
     return Admission{Priority::kEssential, bid};
   }
-  if (is_shedding_) return std::nullopt;
+  if (!is_affordable || (is_shedding_ && !request.is_keyframe)) return std::nullopt;
   return Admission{request.is_watched ? Priority::kWatched : Priority::kNormal, bid};
 }
 

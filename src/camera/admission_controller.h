@@ -21,6 +21,8 @@ class AdmissionController {
     Duration gop_duration{};
     // How long the camera's own radio needs for its queue and this block.
     Duration send_duration{};
+    // Recent blocks were all lost to congestion, so only keyframes are worth sending.
+    bool is_route_failing = false;
   };
 
   struct Admission {

@@ -3,6 +3,7 @@
 #include "camera/admission_controller.h"
 #include "camera/backfill_scheduler.h"
 #include "camera/block_builder.h"
+#include "camera/circuit_breaker.h"
 #include "camera/gateway_client.h"
 #include "camera/outgoing_block.h"
 #include "camera/redundancy_controller.h"
@@ -78,6 +79,9 @@ class Camera final : public Node {
     if (feedback->granted_epoch != 0 && (next_block_.epoch == 0 || feedback->has_clock_bound))
       adopt_epoch(now, *feedback);
     is_pinned_ = feedback->is_pinned.value_or(is_pinned_);
+    if (frame.header.gateway == gateway_client_.get_primary()) {
+      circuit_breaker_.record_feedback(now, feedback->delivered_sequence);
+    }
     for (const ReceptionReport& report : feedback->reports) redundancy_.handle_report(report);
     for (const SavedRange& range : feedback->saved_ranges) {
       if (spool_.remove_saved(range)) backfill_.record_saved(now);
@@ -153,6 +157,7 @@ class Camera final : public Node {
             .estimated_bytes = estimated_bytes,
             .gop_duration = builder_.get_gop_duration(),
             .send_duration = mesh_.get_queue_delay() + mesh_.compute_airtime(static_cast<std::size_t>(estimated_bytes)),
+            .is_route_failing = gateway_client_.get_price() > kCongestedPrice && circuit_breaker_.is_open(),
         });
     if (!admission) return;
     if (admission_.is_shedding()) builder_.end_block();
@@ -183,6 +188,7 @@ class Camera final : public Node {
     if (open_block_) {
       skipped_count_ = 0;
       open_block_->close(block.header);
+      circuit_breaker_.record_sent(block.header);
       closed_blocks_.push_back(*std::exchange(open_block_, std::nullopt));
     } else if (is_block_expired_) {
       record_skipped_block(GapCause::kCameraSilent);
@@ -275,6 +281,7 @@ class Camera final : public Node {
   GatewayClient gateway_client_;
   RedundancyController redundancy_;
   AdmissionController admission_;
+  CircuitBreaker circuit_breaker_;
   Spool spool_;
   Duration provisional_offset_;
   UtcAnchor utc_anchor_;

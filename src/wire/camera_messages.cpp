@@ -112,6 +112,7 @@ Bytes encode_feedback(const FeedbackMessage& feedback) {
   writer.write(feedback.granted_epoch);
   writer.write_time(feedback.gateway_time);
   writer.write_time(feedback.gateway_utc);
+  writer.write(feedback.delivered_sequence);
   writer.write(feedback.saved_ranges.size() << 4 | feedback.reports.size(), 1);
   for (const ReceptionReport& report : feedback.reports) {
     writer.write(report.sequence);
@@ -137,6 +138,7 @@ std::optional<FeedbackMessage> decode_feedback(ByteView plaintext) {
                            .has_clock_bound = test_flag(flags, 1),
                            .is_disk_outdated = test_flag(flags, 2)};
   if (test_flag(flags, 3)) feedback.is_pinned = test_flag(flags, 4);
+  feedback.delivered_sequence = reader.read<std::uint16_t>();
   const auto counts = reader.read<std::uint8_t>();
   reader.require((counts & 15U) <= kMaxReceptionReports && counts >> 4U <= int{kMaxSavedRanges});
   feedback.reports.resize(counts & 15);

@@ -104,6 +104,8 @@ struct FeedbackMessage {
   bool is_disk_outdated = false;
   // Empty if the gateway knows of no change to the pin.
   std::optional<bool> is_pinned;
+  // The low bits of the sequence number of the last block that this gateway decoded in time for viewers.
+  std::uint16_t delivered_sequence = 0;
 };
 
 Bytes encode_feedback(const FeedbackMessage& feedback);

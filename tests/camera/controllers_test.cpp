@@ -4,6 +4,7 @@
 
 #include "camera/admission_controller.h"
 #include "camera/backfill_scheduler.h"
+#include "camera/circuit_breaker.h"
 #include "camera/link_retry_planner.h"
 
 namespace ridgeline {
@@ -83,6 +84,32 @@ TEST(AdmissionControllerTest, ShedsWhatTheCamerasOwnRadioCannotSendInTime) {
   EXPECT_TRUE(controller.admit(now, {.is_keyframe = true, .send_duration = 900ms}));
   EXPECT_FALSE(controller.is_shedding());
   EXPECT_FALSE(controller.admit(now + 200ms, {.send_duration = 1500ms}));
+}
+
+TEST(AdmissionControllerTest, SendsOnlyKeyframesWhileTheRouteFails) {
+  AdmissionController controller(1);
+  for (int index = 0; index < 3 * kBlocksPerGop; ++index) {
+    const bool is_keyframe = index % kBlocksPerGop == 0;
+    const auto admission =
+        controller.admit(MonotonicTime{100s} + index * 200ms, {.is_keyframe = is_keyframe, .is_route_failing = true});
+    EXPECT_EQ(admission.has_value(), is_keyframe) << "block " << index;
+    EXPECT_TRUE(controller.is_shedding());
+  }
+}
+
+TEST(CircuitBreakerTest, OpensOnConsecutiveLateBlocksAndClosesOnADelivery) {
+  constexpr MonotonicTime kStart{100s};
+  CircuitBreaker breaker;
+  // The sequence numbers wrap in feedback's 16 bits.
+  for (std::uint32_t index = 0; index < 10; ++index) {
+    breaker.record_sent({.id = {1, 0xFFFE + index}, .capture_time = kStart + index * 400ms, .duration = 400ms});
+  }
+  breaker.record_feedback(kStart + 2500ms, 0xFFFE);
+  EXPECT_FALSE(breaker.is_open());
+  breaker.record_feedback(kStart + 2900ms, 0xFFFE);
+  EXPECT_TRUE(breaker.is_open());
+  breaker.record_feedback(kStart + 4s, 4);
+  EXPECT_FALSE(breaker.is_open());
 }
 
 TEST(LinkRetryPlannerTest, SpareRepairEndsUnderLoad) {

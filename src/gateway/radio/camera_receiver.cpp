@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kSweepInterval = 200ms;
 // A route recorded longer ago is not used for unrequested feedback.
 constexpr Duration kRouteLifetime = 2s;
+// An older block would not reach a viewer by its deadline.
+constexpr Duration kMaxDeliveryAge = kLiveDeadline - 100ms;
 // A gateway that may have missed epochs, or whose wall clock has been reset, lets the others answer a new boot first.
 constexpr Duration kUnreliableGrantDelay = 2s;
 
@@ -78,6 +80,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     CameraSession session;
     bool is_watched = false;
     std::optional<bool> is_pinned;
+    std::uint16_t delivered_sequence = 0;
     // From the last status.
     bool knows_it_is_watched = false;
     bool is_status_expected = false;
@@ -115,7 +118,11 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     if (!camera) return;
     camera->session.observe_epoch(block.header.id.epoch);
     if (is_live) context_.observer->on_decoded(block.header.camera, block.header.id);
-    listener_.handle_block(now, block, is_live ? camera->session.compute_capture_time(block.header) : std::nullopt);
+    const auto capture_time = is_live ? camera->session.compute_capture_time(block.header) : std::nullopt;
+    if (capture_time && now - *capture_time < kMaxDeliveryAge) {
+      camera->delivered_sequence = static_cast<std::uint16_t>(block.header.id.sequence);
+    }
+    listener_.handle_block(now, block, capture_time);
   }
 
   void handle_summary(CameraId id, const BlockAssembler::Summary& summary) override {
@@ -158,6 +165,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     feedback.gateway_utc = context_.wall_clock->get_utc(now);
     feedback.is_watched = camera.is_watched;
     feedback.is_pinned = camera.is_pinned;
+    feedback.delivered_sequence = camera.delivered_sequence;
     const SealScope scope{camera.key, id, SealPurpose::kFeedback, camera.session.get_boot_id()};
     send_to_camera(now, id, camera,
                    seal_message(scope, {context_.boot_id, ++feedback_counter_}, encode_feedback(feedback)));
