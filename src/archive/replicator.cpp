@@ -26,8 +26,10 @@ void Replicator::add_block(MonotonicTime now, const Block& block) {
   }
   Entry entry{block, now, compute_checksum(block.media.view())};
   for (const ArchiveId node : select_replicas(key.camera, links_.get_archive_count())) entry.copies.push_back({node});
-  send_copies(entry);
-  positions_[key] = queue_.emplace_hint(queue_.end(), ++added_count_, std::move(entry));
+  for (const Copy& copy : entry.copies) resume_sending(copy.node);
+  const auto position = queue_.emplace_hint(queue_.end(), ++added_count_, std::move(entry));
+  positions_[key] = position;
+  send_copies(*position);
   queue_bytes_ += get_queued_size(block);
 }
 
@@ -41,15 +43,29 @@ bool Replicator::free_queue_space(MonotonicTime now, std::size_t size_bytes) {
   return true;
 }
 
-void Replicator::send_copies(Entry& entry) {
+void Replicator::send_copies(Queue::value_type& item) {
+  auto& [order, entry] = item;
   for (Copy& copy : entry.copies) {
     const ArchiveLinks::Link& link = links_.get_link(copy.node);
     if (copy.sent_generation == link.generation || !link.is_responsive() || !link.pong->is_writable ||
-        links_.get_backlog_bytes(copy.node) >= kMaxBacklogBytes) {
+        first_waiting_.contains(copy.node)) {
+      continue;
+    }
+    if (links_.get_backlog_bytes(copy.node) >= kMaxBacklogBytes) {
+      first_waiting_[copy.node] = order;
       continue;
     }
     links_.send_message(copy.node, StoreRequest{entry.block, entry.checksum});
     copy.sent_generation = link.generation;
+  }
+}
+
+void Replicator::resume_sending(ArchiveId node) {
+  const auto waiting = first_waiting_.extract(node);
+  if (!waiting) return;
+  for (auto item = queue_.lower_bound(waiting.mapped()); item != queue_.end() && !first_waiting_.contains(node);
+       ++item) {
+    send_copies(*item);
   }
 }
 
@@ -69,6 +85,7 @@ void Replicator::handle_reply(MonotonicTime now, ArchiveId node, const StoreRepl
     if (Copy* copy = find_copy(key, node)) copy->acked_generation = links_.get_link(node).generation;
     finish_if_saved(now, key);
   }
+  resume_sending(node);
 }
 
 int Replicator::count_valid_acks(MonotonicTime now, const Entry& entry) const {
@@ -99,8 +116,10 @@ MonotonicTime Replicator::poll(MonotonicTime now) {
   if (now < next_retry_time_) return next_retry_time_;
   next_retry_time_ = now + kRetryInterval;
   std::vector<BlockKey> saved_keys;
-  for (auto& [order, entry] : queue_) {
-    send_copies(entry);
+  first_waiting_.clear();
+  for (auto& item : queue_) {
+    send_copies(item);
+    const Entry& entry = item.second;
     if (count_valid_acks(now, entry) >= get_quorum_size(links_.get_archive_count())) {
       saved_keys.push_back(get_key(entry.block.header));
     }

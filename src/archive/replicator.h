@@ -36,7 +36,8 @@ class Replicator {
   using Queue = std::map<std::uint64_t, Entry>;
 
   bool free_queue_space(MonotonicTime now, std::size_t size_bytes);
-  void send_copies(Entry& entry);
+  void send_copies(Queue::value_type& item);
+  void resume_sending(ArchiveId node);
   Copy* find_copy(const BlockKey& key, ArchiveId node);
   [[nodiscard]] int count_valid_acks(MonotonicTime now, const Entry& entry) const;
   void finish_if_saved(MonotonicTime now, const BlockKey& key);
@@ -47,6 +48,9 @@ class Replicator {
   ArchiveClient::Listener& listener_;
   Queue queue_;
   std::map<BlockKey, Queue::iterator> positions_;
+  // Per node whose connection is full, the first block that waits for it. Later blocks must not overtake that one:
+  // blocks out of order make the node's compaction write in small pieces.
+  std::map<ArchiveId, Queue::key_type> first_waiting_;
   std::uint64_t added_count_ = 0;
   std::uint64_t saved_count_ = 0;
   std::uint64_t dropped_count_ = 0;

@@ -102,6 +102,22 @@ TEST(ArchiveReplication, FullQueueDropsNewBlocksUntilOldOnesTimeOut) {
   EXPECT_EQ(cluster.get_client_metric("archive_blocks_dropped_total"), 100 - cluster.saved_counts.size());
 }
 
+TEST(ArchiveReplication, SlowNodeReceivesBlocksInOrder) {
+  constexpr std::uint32_t kBlockCount = 600;
+  ArchiveCluster cluster({.archive_count = 1});
+  cluster.get_status(0).read_rate = DataRate{800'000'000};
+  const SharedBytes media(Bytes(200'000));
+  // Twice the rate at which the node reads.
+  for (std::uint32_t sequence = 0; sequence < kBlockCount; ++sequence) {
+    cluster.get_client().store_block(cluster.get_time(), {make_block(0, sequence).header, media});
+    cluster.run_for(1ms);
+  }
+  EXPECT_LT(cluster.saved_counts.size(), kBlockCount * 2 / 3);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.saved_counts.size() == kBlockCount; }));
+  EXPECT_TRUE(std::ranges::is_sorted(cluster.find_intact_copies(0), {},
+                                     [](const auto& copy) { return copy.second.entry.media_offset; }));
+}
+
 TEST(ArchiveReplication, RestoresThirdCopyAfterDowntimeWipeAndRollback) {
   ArchiveCluster cluster({.segment_bytes = 32768});
   cluster.store_blocks(0, 0, 100);
