@@ -81,16 +81,66 @@ These are medians of three runs in wall time, on a busy shared host.
 - The kernel takes two inputs per step, so one three-way XOR serves two products, and holds 12 rows by 128 bytes in
   registers. Encoding with it takes 5.9 µs, coefficients included, which is 70% of the roofline.
 - The allocation change is the only one that helps without GFNI: 1.83 to 1.68 at K = 16, 1.25 to 1.19 at K = 64.
-- A vectorized Cauchy inverse was not built. It is about a sixth of decoding at K = 32, and would be a second
-  implementation of the same formula.
+
+## One or two lost symbols
+
+These are the valley's common case, and took 1.6 to 4.9 times the kernel to decode and, at K = 5, 1.45 times to encode.
+Ratios to ISA-L 2.32.1, as the mean of two runs on a busy host; each row adds to the one above:
+
+| change | encode, K = 5, 1 lost | encode, 64, 1 | decode, 64, 1 | decode, 32, 10 | decode, 64, 20 |
+| --- | --- | --- | --- | --- | --- |
+| before | 1.48 | 0.92 | 2.94 | 1.75 | 1.23 |
+| Cauchy inverse on 16 logarithms at a time, and constant field tables | 1.40 | 0.92 | 2.78 | 1.54 | 1.09 |
+| Kernel tiles up to 12 registers wide where rows are few (10 in this run) | 1.22 | 0.73 | 2.62 | 1.50 | 1.08 |
+
+- The inverse adds logarithms modulo 255 with an end-around carry, in the compiler's portable vectors. It replaced the
+  scalar formula, so there is still one implementation.
+- **Failed:** one tile of 22 registers for a single row. GCC spilled the sums, and encoding at K = 5 went back to 1.5.
+- **Failed:** inlining the path of a source symbol and moving the rest out of line. The gain was within noise, although
+  callgrind counts about 170 instructions per symbol beside the copy.
+- **The benchmark hid the live case.** It stated the block size from the first symbol, which a camera cannot do. With
+  `--late-size`, the buffer of early symbols was copied again at each doubling. Batches of 32 took K = 150 from 18.6 to
+  14.7 µs and left K = 64 at 6 µs, with heap trimming off. With glibc's defaults they took K = 40 from 17.5 to 4.2 µs
+  and K = 150 from 358 to 183 µs, nearly all of it page faults; whether K = 64 faults depends on the heap's history.
 
 ## What still misses
 
-With one missing symbol the bare kernel is not a reachable bound: it reads the block once, and the decoder must also copy
-it once. Against kernel plus copy, such a block of 32 symbols or more costs 0.9 to 1.4 times. K = 5 pays about 0.3 µs of
-fixed cost. Work stopped there because K = 64 with one missing symbol decodes at over 25 GB/s in a warm cache. In a real
-gateway the symbols of 400 cameras interleave, and cache misses cost more than the arithmetic.
+The bare kernel reads the block once. A decoder must also copy it out of transient packets. Prototypes without any
+bookkeeping give the floor, for one lost symbol and K = 32 to 150:
+
+| prototype | against ISA-L 2.30 | against 2.32.1 |
+| --- | --- | --- |
+| Copy only | 0.66 to 0.81 | 1.05 to 1.31 |
+| Allocate, copy, then multiply, as the decoder does | 0.95 to 1.05 | 1.50 to 1.75 |
+| The same in groups of 8 symbols, for the L1 cache | 0.92 to 0.99 | 1.49 to 1.70 |
+| Copy and multiply in one pass, into a zero-filled `Bytes` | 0.96 to 1.02 | 1.48 to 1.87 |
+| Copy and multiply in one pass, into uninitialized memory | 0.63 to 0.66 | 0.98 to 1.16 |
+
+Only the last could reach 1.3 against GFNI, and it needs the coefficients when each symbol is copied. They depend on K,
+which a live block states last. The decoder could instead borrow the symbols until then, but the gateway would have to
+copy them to keep them alive, which moves the cost out of the benchmark and not out of the product. Against 2.30 the
+floor is below the target, and the decoder's validation and bookkeeping are the rest of its 1.35 to 1.6.
+
+Work stopped because a block of 32 symbols decodes in 2 to 4 µs, so 2,000 blocks a second take under 1% of a core in a
+warm cache.
 
 `Bytes` is a `std::vector`, which can neither grow uninitialized nor shrink in place. Gaps are therefore zero-filled,
 and symbols that precede the block size are copied twice. Reserving a guessed size would save that copy, but retained
 blocks would keep the unused capacity.
+
+## Without GFNI
+
+Measured before the changes for one or two lost symbols. ISA-L 2.30 on an idle 2.45 GHz AMD EPYC without GFNI, where Ridgeline uses ISA-L's kernel too. Wall time:
+
+| K | lost | encode, µs | decode, µs | encode / kernel | decode / kernel | decode / (kernel + copy) |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5 | 1 | 0.44 | 0.98 | 1.63 (1.66) | 3.66 (3.68) | 2.65 (2.70) |
+| 32 | 1 | 2.26 | 4.6 | 1.12 (1.15) | 2.23 (2.28) | 1.38 (1.43) |
+| 64 | 1 | 3.28 | 6.25 | 1.05 (1.05) | 2.00 (2.04) | 1.23 (1.30) |
+| 150 | 2 | 13.28 | 22.12 | 1.06 (1.09) | 1.75 (1.81) | 1.22 (1.24) |
+| 16 | 5 | 2.67 | 3.98 | 1.12 (1.13) | 1.68 (1.69) | 1.38 (1.41) |
+| 32 | 10 | 10.75 | 13.2 | 1.08 (1.11) | 1.32 (1.44) | 1.21 (1.31) |
+| 64 | 20 | 42.24 | 47.83 | 1.05 (1.06) | 1.19 (1.20) | 1.14 (1.15) |
+| 128 | 39 | 175 | 188 | 1.03 (1.03) | 1.11 (1.12) | 1.08 (1.09) |
+| 256 | 77 | 759 | 928 | 1.01 (1.03) | 1.26 (1.30) | 1.24 (1.25) |
+| 1600 | 480 | 37396 | 56323 | 1.03 (1.05) | 1.54 (1.58) | 1.57 (1.59) |

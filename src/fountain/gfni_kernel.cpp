@@ -49,10 +49,10 @@ template <std::size_t kRowCount, std::size_t kPairCount>
                                                     OutputVectors outputs, std::size_t offset,
                                                     std::size_t vector_size) {
   constexpr std::size_t kWidth = 2 * kPairCount;
-  const std::ptrdiff_t last_pair_offset =
-      std::min<std::ptrdiff_t>(kPairCount * kPairBytes, vector_size - offset) - kPairBytes;
-  const auto get_offset = [=](std::size_t column) -> std::ptrdiff_t {
-    return column + 2 < kWidth ? column * kRegisterBytes : last_pair_offset + column % 2 * kRegisterBytes;
+  const std::size_t last_pair_offset = std::min(offset + (kPairCount - 1) * kPairBytes, vector_size - kPairBytes);
+  const auto get_address = [=](auto* vector, std::size_t column) {
+    return column + 2 < kWidth ? vector + offset + column * kRegisterBytes
+                               : vector + last_pair_offset + column % 2 * kRegisterBytes;
   };
   // std::array would drop the alignment attribute of __m512i.
   __m512i sums[kRowCount][kWidth];
@@ -60,8 +60,8 @@ template <std::size_t kRowCount, std::size_t kPairCount>
   for (std::size_t index = 0; index < kRowCount * kWidth; ++index)
     sums[index / kWidth][index % kWidth] = _mm512_setzero_si512();
   for (std::size_t index = 0; index < inputs.size(); index += 2, factors += 2 * kRowCount) {
-    const std::uint8_t* const first = inputs[index] + offset;
-    const std::uint8_t* const second = inputs[std::min(index + 1, inputs.size() - 1)] + offset;
+    const std::uint8_t* const first = inputs[index];
+    const std::uint8_t* const second = inputs[std::min(index + 1, inputs.size() - 1)];
 #pragma GCC unroll 32
     for (std::size_t row = 0; row < kRowCount; ++row) {
       const __m512i first_factor = _mm512_set1_epi64(static_cast<std::int64_t>(factors[row]));
@@ -69,17 +69,17 @@ template <std::size_t kRowCount, std::size_t kPairCount>
 #pragma GCC unroll 32
       for (std::size_t column = 0; column < kWidth; ++column) {
         sums[row][column] =
-            add_products(sums[row][column], first_factor, _mm512_loadu_si512(first + get_offset(column)), second_factor,
-                         _mm512_loadu_si512(second + get_offset(column)));
+            add_products(sums[row][column], first_factor, _mm512_loadu_si512(get_address(first, column)), second_factor,
+                         _mm512_loadu_si512(get_address(second, column)));
       }
     }
   }
 #pragma GCC unroll 32
   for (std::size_t row = 0; row < kRowCount; ++row) {
-    std::uint8_t* const output = outputs[row] + offset;
+    std::uint8_t* const output = outputs[row];
 #pragma GCC unroll 32
     for (std::size_t column = 0; column < kWidth; ++column)
-      _mm512_storeu_si512(output + get_offset(column), sums[row][column]);
+      _mm512_storeu_si512(get_address(output, column), sums[row][column]);
   }
 }
 
