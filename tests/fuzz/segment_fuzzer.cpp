@@ -16,7 +16,7 @@ const ArchiveConfig kConfig{.segment_bytes = 600, .scrub_period = 100ms};
 SimulatedFileSystem::Snapshot write_files() {
   SimulatedFileSystem disk;
   DataFiles files(disk);
-  Storage storage(kFuzzStartTime, files, kConfig, false, 0);
+  Storage storage(kFuzzStartTime, files, kConfig, false, NodeContext{});
   for (std::uint32_t sequence = 0; sequence < kSequenceCount; ++sequence) {
     const MonotonicTime now = kFuzzStartTime + sequence * 200ms;
     for (CameraId camera = 0; camera < kCameraCount; ++camera) {
@@ -57,7 +57,7 @@ void run_fuzz_input(ByteView input) {
 
   DataFiles files(disk);
   files.load_directory();
-  Storage storage(kFuzzStartTime, files, kConfig, false, 0);
+  Storage storage(kFuzzStartTime, files, kConfig, false, NodeContext{});
   std::size_t block_count = 0;
   for (int step = 0; step <= 12; ++step) {
     storage.run_maintenance(kFuzzStartTime + step * 20ms);
