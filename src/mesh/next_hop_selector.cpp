@@ -14,6 +14,9 @@ constexpr double kLastHopDistanceWeight = 0.2;
 constexpr double kSidewaysProgressM = 2500;
 // Most fades end sooner than a detour would.
 constexpr Duration kDetourSilence = 20ms;
+// Below this price, a packet that is short of time leaves a silent gateway link at once. Above it, that would add to
+// the congestion that made it late.
+constexpr float kMaxPromptDetourPrice = 3;
 // An advertised queue drains in about this time unless it is advertised again.
 constexpr Duration kQueueDelayLifetime = 100ms;
 // A neighbor whose route is not this much shorter than the one through this node would send the packet back.
@@ -181,7 +184,8 @@ NextHopSelector::Selection NextHopSelector::select(MonotonicTime now, const Rout
   // Every other path ends on another link into the gateway, and those links are the network's bottleneck.
   if (Neighbor* const gateway = set.direct_link) {
     const Duration silence = gateway->sender.get_silence(now);
-    if (silence <= std::max(kDetourSilence, compute_max_wait(packet.due_time - now))) {
+    const Duration min_wait = route.price < kMaxPromptDetourPrice ? 0us : kDetourSilence;
+    if (silence <= std::max(min_wait, compute_max_wait(packet.due_time - now))) {
       return {(silence == 0us || is_saturated) && !gateway->sender.is_window_full() ? gateway : nullptr};
     }
   }

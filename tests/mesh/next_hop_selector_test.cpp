@@ -8,46 +8,68 @@ namespace {
 constexpr MonotonicTime kNow{100s};
 constexpr std::uint32_t kLinkLengthM = 1000;
 
-// A relay 6 km from the gateway, whose only forward neighbor has been silent for 30 ms.
+// A relay whose first neighbor does not ack. The ack timeout is 20 ms.
 class SilentNextHopTest : public testing::Test {
  protected:
-  Neighbor* add_neighbor(std::uint32_t distance_m) {
-    const NodeId id{Role::kRelay, static_cast<std::uint32_t>(neighbors.size())};
+  struct Conditions {
+    Duration silence = 30ms;
+    Duration time_to_due = 150ms;
+    int link_retry_limit = -1;
+    bool is_saturated = false;
+    float price = 0;
+  };
+
+  Neighbor* add_neighbor(RouteAdvertisement route) {
+    const NodeId id{route.distance_m == 0 ? Role::kGateway : Role::kRelay,
+                    static_cast<std::uint32_t>(neighbors.size())};
     Neighbor& neighbor = *neighbors.emplace_back(new Neighbor{id, LinkSender(0), kLinkLengthM});
     std::vector<PacketPointer> unacked;
     neighbor.sender.request_confirmation(kNow);
     neighbor.sender.handle_ack(kNow, {neighbor.sender.record_probe(kNow)}, neighbor.estimator, unacked);
-    neighbor.advertisement.routes = {{.sequence = 2, .distance_m = distance_m}};
+    route.sequence = 2;
+    neighbor.advertisement.routes = {route};
     return &neighbor;
   }
 
-  Neighbor* select_next_hop(int link_retry_limit, bool is_saturated = false) {
-    const PacketPointer packet = make_packet({}, Bytes(100), kNow + 200ms, 0, {Role::kCamera, 0});
-    forward_neighbor->sender.record_transmission(kNow, packet);
+  Neighbor* select_next_hop(const Conditions& conditions) {
+    const MonotonicTime now = kNow + 20ms + conditions.silence;
+    const PacketPointer packet = make_packet({}, Bytes(100), now + conditions.time_to_due, 0, {Role::kCamera, 0});
+    neighbors.front()->sender.record_transmission(kNow, packet);
     RoutingTable table({Role::kRelay, 9});
     table.update(neighbors);
-    NextHopSelector selector({.link_retry_limit = link_retry_limit}, 1);
+    Route& route = table.get_routes().at(0);
+    route.price = conditions.price;
+    NextHopSelector selector({.link_retry_limit = conditions.link_retry_limit}, 1);
     selector.update(kNow, table.get_routes(), neighbors);
-    return selector.select(kNow + 50ms, table.get_routes().at(0), *packet, neighbors, is_saturated, 200us).neighbor;
+    return selector.select(now, route, *packet, neighbors, conditions.is_saturated, 200us).neighbor;
   }
 
   NeighborList neighbors;
-  Neighbor* forward_neighbor = add_neighbor(5000);
-  // Its only path leads back through the relay.
-  Neighbor* upstream_neighbor = add_neighbor(7000);
 };
 
-TEST_F(SilentNextHopTest, KeepsSendingIfThereIsNoOtherPath) { EXPECT_EQ(select_next_hop(-1), forward_neighbor); }
-
-TEST_F(SilentNextHopTest, WaitsIfRetriesOrAirtimeAreLimited) {
-  EXPECT_EQ(select_next_hop(-1, true), nullptr);
-  EXPECT_EQ(select_next_hop(0), nullptr);
-  EXPECT_EQ(select_next_hop(7), nullptr);
+TEST_F(SilentNextHopTest, KeepsSendingOnASoleLinkUnlessRetriesOrAirtimeAreLimited) {
+  Neighbor* const forward_neighbor = add_neighbor({.distance_m = 5000});
+  // Its only path leads back through the relay.
+  add_neighbor({.distance_m = 7000});
+  EXPECT_EQ(select_next_hop({}), forward_neighbor);
+  EXPECT_EQ(select_next_hop({.link_retry_limit = 0}), nullptr);
+  EXPECT_EQ(select_next_hop({.link_retry_limit = 7}), nullptr);
+  EXPECT_EQ(select_next_hop({.is_saturated = true}), nullptr);
 }
 
 TEST_F(SilentNextHopTest, TakesADetourIfThereIsOne) {
-  Neighbor* const detour_neighbor = add_neighbor(6500);
-  EXPECT_EQ(select_next_hop(-1), detour_neighbor);
+  add_neighbor({.distance_m = 5000});
+  Neighbor* const detour_neighbor = add_neighbor({.distance_m = 6500});
+  EXPECT_EQ(select_next_hop({}), detour_neighbor);
+}
+
+TEST_F(SilentNextHopTest, LeavesAGatewayLinkAtOnceOnlyWithoutSlackOrLoad) {
+  add_neighbor({.distance_m = 0});
+  Neighbor* const sideways_neighbor = add_neighbor({.distance_m = 1500, .is_last_hop = true});
+  EXPECT_EQ(select_next_hop({.silence = 1ms, .time_to_due = 90ms}), sideways_neighbor);
+  EXPECT_EQ(select_next_hop({.silence = 1ms, .time_to_due = 150ms}), nullptr);
+  EXPECT_EQ(select_next_hop({.silence = 1ms, .time_to_due = 90ms, .price = 4}), nullptr);
+  EXPECT_EQ(select_next_hop({.silence = 30ms, .time_to_due = 150ms, .price = 4}), sideways_neighbor);
 }
 
 }  // namespace
