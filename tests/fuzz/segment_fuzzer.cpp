@@ -12,6 +12,12 @@ constexpr CameraId kCameraCount = 2;
 constexpr std::uint32_t kSequenceCount = 10;
 const ArchiveConfig kConfig{.segment_bytes = 600, .scrub_period = 100ms};
 
+// One call starts a chunk file, and the next writes it.
+void run_compaction_step(Storage& storage, MonotonicTime now) {
+  storage.run_maintenance(now);
+  storage.run_maintenance(now);
+}
+
 // The last segments stay uncompacted.
 SimulatedFileSystem::Snapshot write_files() {
   SimulatedFileSystem disk;
@@ -26,7 +32,7 @@ SimulatedFileSystem::Snapshot write_files() {
           media);
     }
     storage.commit_blocks(now);
-    if (sequence < 6) storage.run_maintenance(now);
+    if (sequence < 6) run_compaction_step(storage, now);
   }
   return disk.take_snapshot();
 }
@@ -60,7 +66,7 @@ void run_fuzz_input(ByteView input) {
   Storage storage(kFuzzStartTime, files, kConfig, false, NodeContext{});
   std::size_t block_count = 0;
   for (int step = 0; step <= 12; ++step) {
-    storage.run_maintenance(kFuzzStartTime + step * 20ms);
+    run_compaction_step(storage, kFuzzStartTime + step * 20ms);
     if (step % 12 == 0) block_count = read_all_blocks(storage);
   }
   RIDGELINE_CHECK(mutator.has_edits() || block_count == kCameraCount * kSequenceCount);
