@@ -5,6 +5,7 @@
 
 #include "core/file_system.h"
 #include "core/observer.h"
+#include "core/prefetch.h"
 #include "core/radio.h"
 #include "core/wired_network.h"
 
@@ -55,6 +56,8 @@ class Node {
   // after every batch of input, and at or after the returned deadline.
   virtual MonotonicTime poll(MonotonicTime now) = 0;
 
+  // Adds the memory that the next input or poll() will probably use. A hint, with no effect on behavior.
+  virtual void list_working_set(WorkingSet& /*set*/) const {}
   virtual void visit_metrics(const MetricVisitor& /*visitor*/) const {}
 };
 

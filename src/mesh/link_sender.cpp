@@ -151,4 +151,12 @@ MonotonicTime LinkSender::handle_timeout(MonotonicTime now, Duration min_wait, s
   return deadline;
 }
 
+void LinkSender::list_working_set(WorkingSet& set) const {
+  // A typical ack resolves the oldest few.
+  constexpr std::size_t kListedPacketCount = 6;
+  const std::span oldest(transmissions_.data(), std::min(kListedPacketCount, transmissions_.size()));
+  set.add_elements(oldest);
+  for (const Transmission& transmission : oldest) set.add_address(transmission.packet.get());
+}
+
 }  // namespace ridgeline

@@ -3,6 +3,7 @@
 #include <boost/container/devector.hpp>
 #include <vector>
 
+#include "core/prefetch.h"
 #include "mesh/link_estimator.h"
 #include "mesh/retained_packets.h"
 
@@ -51,6 +52,8 @@ class LinkSender {
   }
   [[nodiscard]] bool is_idle() const { return unanswered_since_ == kNever; }
   [[nodiscard]] std::size_t get_unacked_count() const { return transmissions_.size(); }
+
+  void list_working_set(WorkingSet& set) const;
 
  private:
   struct Transmission {

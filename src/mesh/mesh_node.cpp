@@ -293,6 +293,20 @@ void MeshNode::set_last_resort(bool is_last_resort) {
   is_routing_stale_ = true;
 }
 
+void MeshNode::list_working_set(WorkingSet& set) const {
+  set.add_bytes(this, reinterpret_cast<const char*>(&duplicate_filter_) - reinterpret_cast<const char*>(this));
+  set.add_elements(neighbor_ids_);
+  set.add_elements(neighbors_);
+  set.add_address(active_neighbors_.data());
+  codec_.list_working_set(set);
+  selector_.list_working_set(set);
+  queue_.list_working_set(set);
+  for (const Neighbor* const neighbor : active_neighbors_) {
+    set.add_object(*neighbor);
+    neighbor->sender.list_working_set(set);
+  }
+}
+
 void MeshNode::visit_metrics(const MetricVisitor& visitor) const {
   const auto visit = [&](std::string_view name, std::uint64_t count) { visitor(name, static_cast<double>(count)); };
   visit("frames_forwarded_total", counters_.forwarded);

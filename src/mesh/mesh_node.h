@@ -20,6 +20,7 @@ class MeshNode : public Node {
 
   void handle_frame(MonotonicTime now, ByteView frame) override;
   MonotonicTime poll(MonotonicTime now) override;
+  void list_working_set(WorkingSet& set) const override;
   void visit_metrics(const MetricVisitor& visitor) const override;
 
   // Queues a packet that starts at this node. poll() must follow.
@@ -119,6 +120,7 @@ class MeshNode : public Node {
   MonotonicTime last_poll_time_;
   Counters counters_;
 
+  // Last, so that list_working_set() can leave it out.
   DuplicateFilter duplicate_filter_;
 };
 

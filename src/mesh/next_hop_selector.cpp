@@ -205,4 +205,9 @@ NextHopSelector::Selection NextHopSelector::select(MonotonicTime now, const Rout
   return {};
 }
 
+void NextHopSelector::list_working_set(WorkingSet& set) const {
+  set.add_elements(forward_sets_);
+  for (const ForwardSet& forward_set : forward_sets_) set.add_elements(forward_set.candidates);
+}
+
 }  // namespace ridgeline

@@ -36,6 +36,8 @@ class NextHopSelector {
   // The price of the rest of the route: the soft minimum over forward neighbors.
   [[nodiscard]] double compute_onward_price(GatewayId gateway) const;
 
+  void list_working_set(WorkingSet& set) const;
+
  private:
   struct Candidate {
     Neighbor* neighbor = nullptr;

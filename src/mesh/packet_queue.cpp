@@ -98,4 +98,8 @@ PacketPointer PacketQueue::extract(Subqueue& subqueue, const Subqueue::iterator&
   return packet;
 }
 
+void PacketQueue::list_working_set(WorkingSet& set) const {
+  for (const auto& entry : subqueues_) set.add_object(entry);
+}
+
 }  // namespace ridgeline

@@ -5,6 +5,7 @@
 #include <boost/container/small_vector.hpp>
 #include <deque>
 
+#include "core/prefetch.h"
 #include "mesh/packet.h"
 
 namespace ridgeline {
@@ -31,6 +32,8 @@ class PacketQueue {
 
   [[nodiscard]] bool empty() const { return packet_count_ == 0; }
   [[nodiscard]] std::size_t get_airtime_bytes() const { return airtime_bytes_; }
+
+  void list_working_set(WorkingSet& set) const;
 
  private:
   struct Entry {

@@ -22,6 +22,9 @@ class RadioDevice : public Radio {
   // Hands the frames that are due to the kernel. Returns when the device next has work, or kNever.
   virtual MonotonicTime flush(MonotonicTime now) = 0;
 
+  // As Node::list_working_set().
+  virtual void list_working_set(WorkingSet& set) const { transport_.list_working_set(set); }
+
   [[nodiscard]] UdpTransport& get_transport() const { return transport_; }
 
  private:

@@ -18,11 +18,15 @@ timespec to_timespec(std::chrono::nanoseconds duration) {
 }  // namespace
 
 void RadioLoop::run_once() {
+  working_set_.prefetch_ranges();
   const MonotonicTime now = clock_.get_now();
   const Duration host_time = read_steady_clock();
   const RadioDevice::Input input = radio_.deliver_frames(now, node_);
   if (input.has_delivered_frame || now >= node_deadline_) node_deadline_ = node_.poll(now);
   const MonotonicTime deadline = std::clamp(std::min(node_deadline_, radio_.flush(now)), now, now + kMaxSleep);
+  working_set_.clear();
+  radio_.list_working_set(working_set_);
+  node_.list_working_set(working_set_);
 
   const auto find_tick_after = [&](Duration delay) {
     return ((host_time + delay) / tick_interval_ + 1) * tick_interval_;

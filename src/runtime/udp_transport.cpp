@@ -13,20 +13,19 @@ namespace {
 constexpr std::size_t kMaxSegmentCount = 64;
 constexpr std::size_t kSendBufferBytes = 65'000;
 constexpr std::size_t kMaxPacketBytes = 65'536;
-constexpr std::size_t kReceiveBatchSize = 8;
 // Keeps a flood from starving the node's timers.
-constexpr int kMaxReceiveBatchCount = 64;
+constexpr int kMaxReceivedPacketCount = 512;
 // The kernel caps this at net.core.rmem_max and net.core.wmem_max.
 constexpr int kSocketBufferBytes = 4 << 20;
 
-// One packet's share of a sendmmsg() or recvmmsg() call.
+// One packet's buffers for sendmmsg() or recvmsg().
 struct PacketSlot {
   iovec data;
   alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(int))> control;
 
-  mmsghdr make_header(std::uint8_t* bytes, std::size_t size_bytes) {
+  msghdr make_header(std::uint8_t* bytes, std::size_t size_bytes) {
     data = {bytes, size_bytes};
-    return {{.msg_iov = &data, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()}};
+    return {.msg_iov = &data, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
   }
 };
 
@@ -40,10 +39,10 @@ void set_segment_size(msghdr& header, std::uint16_t segment_size) {
   std::memcpy(CMSG_DATA(control), &segment_size, sizeof(segment_size));
 }
 
-std::size_t get_segment_size(const mmsghdr& header) {
+std::size_t get_segment_size(const msghdr& header) {
   // UDP_GRO is the only control message that the socket receives.
-  const cmsghdr* control = CMSG_FIRSTHDR(&header.msg_hdr);
-  if (control == nullptr) return header.msg_len;
+  const cmsghdr* control = CMSG_FIRSTHDR(&header);
+  if (control == nullptr) return kMaxPacketBytes;
   int segment_size = 0;
   std::memcpy(&segment_size, CMSG_DATA(control), sizeof(segment_size));
   return segment_size;
@@ -54,13 +53,12 @@ std::size_t get_segment_size(const mmsghdr& header) {
 UdpTransport::UdpTransport(const SocketAddress& address, const AddressBook& neighbors)
     : socket_(
           check_system_call(::socket(address.get_family(), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket")),
-      receive_buffer_(std::make_unique_for_overwrite<std::uint8_t[]>(kReceiveBatchSize * kMaxPacketBytes)) {
+      receive_buffer_(std::make_unique_for_overwrite<std::uint8_t[]>(kMaxPacketBytes)) {
   set_option(socket_.get(), SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
   set_option(socket_.get(), SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
   set_option(socket_.get(), SOL_UDP, UDP_GRO, 1);
   const std::string operation = "cannot bind UDP address " + to_string(address);
   check_system_call(::bind(socket_.get(), address.data(), address.size()), operation);
-  send_buffer_.reserve(kSendBufferBytes);
   set_neighbors(neighbors);
 }
 
@@ -74,25 +72,27 @@ void UdpTransport::set_neighbors(const AddressBook& neighbors) {
   }
 }
 
-bool UdpTransport::can_extend_last_run(std::size_t neighbor_index, std::size_t datagram_size) const {
+const SocketAddress* UdpTransport::find_address(NodeId neighbor) {
+  const auto position = std::ranges::lower_bound(neighbors_, neighbor);
+  if (position != neighbors_.end() && *position == neighbor) return &addresses_[position - neighbors_.begin()];
+  ++unsendable_count_;
+  return nullptr;
+}
+
+bool UdpTransport::can_extend_last_run(const SocketAddress* address, std::size_t datagram_size) const {
   if (runs_.empty() || !is_segmentation_supported_) return false;
   const Run& run = runs_.back();
-  return run.neighbor_index == neighbor_index && run.segment_size <= kMaxFrameBytes &&
-         datagram_size <= run.segment_size && run.size_bytes % run.segment_size == 0 &&
+  return run.address == address && datagram_size <= run.segment_size && run.size_bytes % run.segment_size == 0 &&
          run.size_bytes < kMaxSegmentCount * run.segment_size;
 }
 
 void UdpTransport::queue_datagram(NodeId neighbor, ByteView datagram) {
   const std::size_t size = datagram.size();
-  RIDGELINE_CHECK(size > 0 && size <= kMaxDatagramBytes);
-  const auto position = std::ranges::lower_bound(neighbors_, neighbor);
-  if (position == neighbors_.end() || *position != neighbor) {
-    ++unsendable_count_;
-    return;
-  }
+  RIDGELINE_CHECK(size > 0 && size <= kMaxFrameBytes);
+  const SocketAddress* const address = find_address(neighbor);
+  if (address == nullptr) return;
   if (send_buffer_.size() + size > kSendBufferBytes || runs_.size() == kMaxRunCount) flush();
-  const auto neighbor_index = static_cast<std::size_t>(position - neighbors_.begin());
-  if (!can_extend_last_run(neighbor_index, size)) runs_.push_back({neighbor_index, send_buffer_.size(), 0, size});
+  if (!can_extend_last_run(address, size)) runs_.push_back({address, send_buffer_.size(), 0, size});
   runs_.back().size_bytes += size;
   send_buffer_.insert(send_buffer_.end(), datagram.begin(), datagram.end());
 }
@@ -102,10 +102,10 @@ void UdpTransport::flush() {
   std::array<mmsghdr, kMaxRunCount> headers;
   for (std::size_t index = 0; index < runs_.size(); ++index) {
     const Run& run = runs_[index];
-    headers[index] = slots[index].make_header(&send_buffer_[run.offset], run.size_bytes);
     msghdr& header = headers[index].msg_hdr;
-    header.msg_name = const_cast<sockaddr*>(addresses_[run.neighbor_index].data());
-    header.msg_namelen = addresses_[run.neighbor_index].size();
+    header = slots[index].make_header(&send_buffer_[run.offset], run.size_bytes);
+    header.msg_name = const_cast<sockaddr*>(run.address->data());
+    header.msg_namelen = run.address->size();
     if (run.size_bytes > run.segment_size) {
       set_segment_size(header, run.segment_size);
     } else {
@@ -114,42 +114,51 @@ void UdpTransport::flush() {
   }
   for (std::size_t index = 0; index < runs_.size();) {
     const int sent_count = ::sendmmsg(socket_.get(), &headers[index], runs_.size() - index, 0);
-    if (sent_count < 0) count_send_error(runs_[index]);
+    const Run& run = runs_[index];
+    if (sent_count < 0) count_send_error((run.size_bytes + run.segment_size - 1) / run.segment_size);
     index += std::max(sent_count, 1);
   }
   runs_.clear();
   send_buffer_.clear();
 }
 
-void UdpTransport::count_send_error(const Run& run) {
-  const std::size_t datagram_count = (run.size_bytes + run.segment_size - 1) / run.segment_size;
+void UdpTransport::send_datagram(NodeId neighbor, ByteView datagram) {
+  const SocketAddress* const address = find_address(neighbor);
+  if (address == nullptr) return;
+  if (::sendto(socket_.get(), datagram.data(), datagram.size(), 0, address->data(), address->size()) < 0) {
+    count_send_error(1);
+  }
+}
+
+void UdpTransport::count_send_error(std::size_t datagram_count) {
   const bool is_overflow = errno == EAGAIN || errno == ENOBUFS || errno == ENOMEM;
   (is_overflow ? send_overflow_count_ : unsendable_count_) += datagram_count;
   // The kernel cannot segment for an interface without checksum offload, or with an MTU below the segment size.
   if (datagram_count > 1 && (errno == EIO || errno == EINVAL || errno == EMSGSIZE)) is_segmentation_supported_ = false;
 }
 
+// Reads one packet per system call. That is cheaper than recvmmsg(), whose every buffer starts outside the cache.
 bool UdpTransport::receive_datagrams(const std::function<void(ByteView datagram)>& handler) {
-  std::array<PacketSlot, kReceiveBatchSize> slots;
-  std::array<mmsghdr, kReceiveBatchSize> headers;
-  for (int batch_index = 0; batch_index < kMaxReceiveBatchCount; ++batch_index) {
-    for (std::size_t index = 0; index < kReceiveBatchSize; ++index) {
-      headers[index] = slots[index].make_header(&receive_buffer_[index * kMaxPacketBytes], kMaxPacketBytes);
+  PacketSlot slot;
+  for (int packet_count = 0; packet_count < kMaxReceivedPacketCount; ++packet_count) {
+    msghdr header = slot.make_header(receive_buffer_.get(), kMaxPacketBytes);
+    const ssize_t packet_size = ::recvmsg(socket_.get(), &header, 0);
+    if (packet_size < 0) return packet_count > 0;
+    const std::size_t segment_size = get_segment_size(header);
+    for (ByteView packet(receive_buffer_.get(), packet_size); !packet.empty();) {
+      const std::size_t size = std::min(segment_size, packet.size());
+      handler(packet.first(size));
+      packet = packet.subspan(size);
     }
-    const int packet_count = ::recvmmsg(socket_.get(), headers.data(), headers.size(), 0, nullptr);
-    if (packet_count <= 0) return batch_index > 0;
-    for (int index = 0; index < packet_count; ++index) {
-      const std::size_t segment_size = get_segment_size(headers[index]);
-      ByteView packet(&receive_buffer_[index * kMaxPacketBytes], headers[index].msg_len);
-      while (!packet.empty()) {
-        const std::size_t size = std::min(segment_size, packet.size());
-        handler(packet.first(size));
-        packet = packet.subspan(size);
-      }
-    }
-    if (packet_count < static_cast<int>(kReceiveBatchSize)) break;
   }
   return true;
+}
+
+void UdpTransport::list_working_set(WorkingSet& set) const {
+  set.add_object(*this);
+  set.add_elements(neighbors_);
+  set.add_address(addresses_.data());
+  set.add_address(receive_buffer_.get());
 }
 
 void UdpTransport::visit_metrics(const MetricVisitor& visitor) const {

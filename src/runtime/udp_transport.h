@@ -14,10 +14,9 @@
 namespace ridgeline {
 
 // A non-blocking UDP socket that exchanges datagrams with neighbors in few system calls. Consecutive datagrams of one
-// size to one neighbor cross the kernel as a single packet (GSO and GRO), and the packets are batched.
+// size to one neighbor cross the kernel as a single packet (GSO and GRO), and queued packets are batched.
 class UdpTransport {
  public:
-  static constexpr std::size_t kMaxDatagramBytes = std::size_t{32} << 10;
   // A dropped packet of several datagrams counts once.
   static constexpr const char* kKernelDropMetric = "frames_dropped_kernel_total";
 
@@ -27,12 +26,15 @@ class UdpTransport {
   void set_neighbors(const AddressBook& neighbors);
   [[nodiscard]] const std::vector<NodeId>& get_neighbors() const { return neighbors_; }
 
-  // Counts and drops `datagram` if `neighbor` has no address.
+  // Counts and drops `datagram` if `neighbor` has no address. Requires at most kMaxFrameBytes.
   void queue_datagram(NodeId neighbor, ByteView datagram);
   void flush();
+  // Sends a datagram of any size that UDP allows at once, ahead of those that are queued.
+  void send_datagram(NodeId neighbor, ByteView datagram);
   // Passes waiting datagrams, up to a bound, to `handler`, which may queue datagrams. Returns whether there were any.
   bool receive_datagrams(const std::function<void(ByteView datagram)>& handler);
 
+  void list_working_set(WorkingSet& set) const;
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
   // kKernelDropMetric and frames_unsendable_total.
   void visit_metrics(const MetricVisitor& visitor) const;
@@ -42,14 +44,16 @@ class UdpTransport {
 
   // Datagrams of `segment_size` bytes, except that the last one may be shorter.
   struct Run {
-    std::size_t neighbor_index = 0;
+    const SocketAddress* address = nullptr;
     std::size_t offset = 0;
     std::size_t size_bytes = 0;
     std::size_t segment_size = 0;
   };
 
-  [[nodiscard]] bool can_extend_last_run(std::size_t neighbor_index, std::size_t datagram_size) const;
-  void count_send_error(const Run& run);
+  // Counts an unsendable datagram and returns null if `neighbor` has no address.
+  const SocketAddress* find_address(NodeId neighbor);
+  [[nodiscard]] bool can_extend_last_run(const SocketAddress* address, std::size_t datagram_size) const;
+  void count_send_error(std::size_t datagram_count);
 
   FileDescriptor socket_;
   // Sorted, with the addresses at the same indexes.

@@ -10,6 +10,7 @@
 #include "core/bytes.h"
 #include "core/ids.h"
 #include "core/key.h"
+#include "core/prefetch.h"
 #include "core/radio.h"
 
 namespace ridgeline {
@@ -144,6 +145,8 @@ class FrameCodec {
   ByteView encode(NodeId receiver, const FrameBody& body);
   // Empty if `frame` is malformed, fails authentication or was meant for another node. Refers to `frame`.
   [[nodiscard]] std::optional<RadioFrame> decode(ByteView frame) const;
+
+  void list_working_set(WorkingSet& set) const { set.add_address(buffer_.data()); }
 
  private:
   using HashKey = std::array<std::uint8_t, 16>;

@@ -180,6 +180,16 @@ TEST_F(EmulatedRadioTest, FramesThatShareDatagramsKeepTheirOwnArrivalTimes) {
   EXPECT_EQ(node.frames, expected);
 }
 
+TEST_F(EmulatedRadioTest, HeldFramePrecedesALaterOneFromTheSocket) {
+  send_frame(1s, 1);
+  ASSERT_TRUE(repeat_until(
+      [] {}, [&] { return emulated_receiver.deliver_frames(to_receiver_time(1s), node).has_read_socket; }));
+  send_frame(1s, 2);
+  ASSERT_TRUE(receive_frames(emulated_receiver, 2, to_receiver_time(2s)));
+  EXPECT_EQ(node.frames.at(0).front(), 1);
+  EXPECT_EQ(node.frames.at(1).front(), 2);
+}
+
 TEST_F(EmulatedRadioTest, ClockStepMovesOnlyTheWallClock) {
   const MonotonicTime now = to_receiver_time(1s);
   const UtcTime utc = receiver_clock.get_utc(now);

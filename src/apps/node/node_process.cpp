@@ -112,6 +112,8 @@ void NodeProcess::run_radio_node(Node& node, const std::function<void()>& on_wak
   while (true) {
     if (on_wakeup) on_wakeup();
     loop.run_once();
+    // An exchange would wait for all pending stores.
+    if (pending_signals == 0) continue;
     const std::uint32_t signals = pending_signals.exchange(0);
     if ((signals & 1U << SIGUSR1) != 0) log_metrics(node);
     if ((signals & 1U << SIGHUP) == 0) continue;

@@ -64,6 +64,11 @@ class RadioEmulator final : public Radio {
   // From NodeFaults::rate_factor. The runtime applies NodeFaults::blocks_frame() itself, at both ends of a link.
   void set_rate_factor(double factor);
 
+  void list_working_set(WorkingSet& set) const {
+    set.add_elements(neighbors_);
+    set.add_address(links_.data());
+    set.add_address(spec_.links.data());
+  }
   void prefetch_links() const {
     prefetch_elements(neighbors_);
     prefetch_elements(links_);

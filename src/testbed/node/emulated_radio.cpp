@@ -8,6 +8,7 @@
 namespace ridgeline {
 namespace {
 
+constexpr std::size_t kMaxDatagramBytes = std::size_t{32} << 10;
 constexpr std::size_t kMinSpareBufferLimit = 8;
 // No emulator produces this many; the limit only guards against stray datagrams.
 constexpr std::size_t kMaxHeldDatagramCount = 1 << 16;
@@ -37,80 +38,105 @@ void EmulatedRadio::recycle_buffer(Bytes bytes) {
 }
 
 void EmulatedRadio::deliver_frame(std::size_t link_index, Duration arrival_time, ByteView frame) {
-  const NodeId neighbor = emulator_.get_spec().links[link_index].neighbor;
+  const NodeId neighbor = emulator_.get_neighbor(link_index);
   if (slot_.get_faults().blocks_frame(id_, neighbor)) return;
-  auto datagram = std::ranges::find_if(outgoing_datagrams_, [&](const OutgoingDatagram& candidate) {
-    return candidate.neighbor == neighbor &&
-           candidate.bytes.size() + kFramePrefixBytes + kMaxFrameBytes <= UdpTransport::kMaxDatagramBytes;
-  });
-  if (datagram == outgoing_datagrams_.end()) {
-    datagram = outgoing_datagrams_.insert(datagram, {neighbor, take_spare_buffer()});
-    ByteWriter writer(datagram->bytes);
+  if (neighbor != open_neighbor_ || open_datagram_.size() + kFramePrefixBytes + frame.size() > kMaxDatagramBytes) {
+    send_open_datagram();
+  }
+  ByteWriter writer(open_datagram_);
+  if (open_datagram_.empty()) {
+    open_neighbor_ = neighbor;
+    open_datagram_ = take_spare_buffer();
     writer.write(id_.role);
     writer.write(id_.index);
   }
-  ByteWriter writer(datagram->bytes);
   writer.write((arrival_time + clock_.get_correction()).count());
   writer.write(static_cast<std::uint16_t>(frame.size()));
-  datagram->bytes.insert(datagram->bytes.end(), frame.begin(), frame.end());
+  writer.write_bytes(frame);
 }
 
-void EmulatedRadio::hold_datagram(Duration testbed_time, ByteView datagram) {
-  ByteReader reader(datagram);
-  const NodeId sender{reader.read_enum(Role::kGateway), reader.read<std::uint32_t>()};
-  const auto arrival_time = reader.read_time<Duration>();
-  const Duration max_arrival_time = testbed_time + 2 * kMaxRadioBacklog + emulator_.get_spec().hop_delay;
-  if (!reader.is_valid() || arrival_time > max_arrival_time || held_datagrams_.size() == kMaxHeldDatagramCount) return;
-  const ByteView rest = reader.read_remaining();
-  held_datagrams_.push_back({arrival_time, datagram_count_++, sender, 0, take_spare_buffer()});
-  held_datagrams_.back().bytes.assign(rest.begin(), rest.end());
-  std::ranges::push_heap(held_datagrams_, std::greater{});
+void EmulatedRadio::send_open_datagram() {
+  if (open_datagram_.empty()) return;
+  get_transport().send_datagram(open_neighbor_, open_datagram_);
+  recycle_buffer(std::exchange(open_datagram_, {}));
 }
 
-bool EmulatedRadio::release_frame(MonotonicTime now, HeldDatagram& datagram, Node& node) {
-  ByteReader reader(ByteView(datagram.bytes).subspan(datagram.offset));
-  const ByteView frame = reader.read_bytes(reader.read<std::uint16_t>());
-  if (!reader.is_valid()) return false;
-  ++received_count_;
-  if (!faults_.blocks_frame(datagram.sender, id_)) node.handle_frame(now, frame);
-  datagram.arrival_time = reader.read_time<Duration>();
-  datagram.offset += kFramePrefixBytes + frame.size();
-  return reader.is_valid();
-}
-
-RadioDevice::Input EmulatedRadio::deliver_frames(MonotonicTime now, Node& node) {
-  const NodeFaults faults = slot_.get_faults();
-  if (faults.rate_factor != faults_.rate_factor) emulator_.set_rate_factor(faults.rate_factor);
-  faults_ = faults;
-
-  const Duration testbed_time = clock_.to_testbed_time(now);
+std::optional<Duration> EmulatedRadio::release_frames(MonotonicTime now, NodeId sender, ByteView& frames, Node& node) {
   const Duration resume_time = slot_.resume_time.load() + clock_.get_correction();
-  ++read_count_;
-  Input input{get_transport().receive_datagrams([&](ByteView datagram) { hold_datagram(testbed_time, datagram); })};
-  while (!held_datagrams_.empty() && held_datagrams_.front().arrival_time <= testbed_time) {
-    input.has_delivered_frame = true;
+  while (true) {
+    ByteReader reader(frames);
+    const auto arrival_time = reader.read_time<Duration>();
+    const ByteView frame = reader.read_bytes(reader.read<std::uint16_t>());
+    if (!reader.is_valid()) return std::nullopt;
+    if (arrival_time > read_time_) return arrival_time;
+    frames = reader.read_remaining();
+    ++received_count_;
+    if (read_time_ - std::max(arrival_time, resume_time) > kLateThreshold) ++late_count_;
+    if (!faults_.blocks_frame(sender, id_)) node.handle_frame(now, frame);
+  }
+}
+
+void EmulatedRadio::release_held_frames(MonotonicTime now, Node& node) {
+  while (!held_datagrams_.empty() && held_datagrams_.front().arrival_time <= read_time_) {
     std::ranges::pop_heap(held_datagrams_, std::greater{});
     HeldDatagram& datagram = held_datagrams_.back();
-    if (testbed_time - std::max(datagram.arrival_time, resume_time) > kLateThreshold) ++late_count_;
-    if (release_frame(now, datagram, node)) {
+    ByteView frames = ByteView(datagram.bytes).subspan(datagram.offset);
+    if (const std::optional<Duration> arrival_time = release_frames(now, datagram.sender, frames, node)) {
+      datagram.arrival_time = *arrival_time;
+      datagram.offset = datagram.bytes.size() - frames.size();
       std::ranges::push_heap(held_datagrams_, std::greater{});
     } else {
       recycle_buffer(std::move(datagram.bytes));
       held_datagrams_.pop_back();
     }
   }
-  return input;
+}
+
+void EmulatedRadio::receive_datagram(MonotonicTime now, ByteView datagram, Node& node) {
+  ByteReader reader(datagram);
+  const NodeId sender{reader.read_enum(Role::kGateway), reader.read<std::uint32_t>()};
+  if (!reader.is_valid()) return;
+  ByteView frames = reader.read_remaining();
+  const std::optional<Duration> arrival_time = release_frames(now, sender, frames, node);
+  const Duration max_arrival_time = read_time_ + 2 * kMaxRadioBacklog + get_lookahead();
+  if (!arrival_time || arrival_time > max_arrival_time || held_datagrams_.size() == kMaxHeldDatagramCount) return;
+  held_datagrams_.push_back({*arrival_time, datagram_count_++, sender, 0, take_spare_buffer()});
+  held_datagrams_.back().bytes.assign(frames.begin(), frames.end());
+  std::ranges::push_heap(held_datagrams_, std::greater{});
+}
+
+RadioDevice::Input EmulatedRadio::deliver_frames(MonotonicTime now, Node& node) {
+  const NodeFaults faults = slot_.get_faults();
+  if (faults.rate_factor != faults_.rate_factor) emulator_.set_rate_factor(faults.rate_factor);
+  faults_ = faults;
+  read_time_ = clock_.to_testbed_time(now);
+  ++read_count_;
+
+  const std::uint64_t old_received_count = received_count_;
+  // A link's held frames precede those that are still in the socket.
+  release_held_frames(now, node);
+  const bool has_read_socket =
+      get_transport().receive_datagrams([&](ByteView datagram) { receive_datagram(now, datagram, node); });
+  return {has_read_socket, received_count_ != old_received_count};
 }
 
 MonotonicTime EmulatedRadio::flush(MonotonicTime /*now*/) {
-  for (OutgoingDatagram& datagram : outgoing_datagrams_) {
-    get_transport().queue_datagram(datagram.neighbor, datagram.bytes);
-    recycle_buffer(std::move(datagram.bytes));
-  }
-  outgoing_datagrams_.clear();
-  get_transport().flush();
+  send_open_datagram();
   if (held_datagrams_.empty()) return kNever;
   return clock_.get_node_clock().to_monotonic(held_datagrams_.front().arrival_time - clock_.get_correction());
+}
+
+void EmulatedRadio::list_working_set(WorkingSet& set) const {
+  set.add_object(*this);
+  set.add_object(slot_.faults);
+  set.add_elements(held_datagrams_);
+  if (!held_datagrams_.empty()) set.add_address(&held_datagrams_.front().bytes[held_datagrams_.front().offset]);
+  if (!spare_buffers_.empty()) {
+    set.add_object(spare_buffers_.back());
+    set.add_address(spare_buffers_.back().data());
+  }
+  RadioDevice::list_working_set(set);
+  emulator_.list_working_set(set);
 }
 
 void EmulatedRadio::visit_metrics(const MetricVisitor& visitor) const {

@@ -9,7 +9,7 @@ namespace ridgeline {
 // The radio emulator around a node's UDP socket. The sender decides each frame's fate and sends the survivors at once,
 // each with its arrival time. The receiver holds a frame until that time.
 //
-// What one turn of the event loop sends to one neighbor shares a datagram, which the kernel fragments if it must: the
+// Consecutive frames to one neighbor, up to a flush(), share a datagram, which the kernel fragments if it must: the
 // sender's ID, and then each frame's arrival time, size and bytes.
 class EmulatedRadio final : public RadioDevice, private RadioEmulator::Sink {
  public:
@@ -28,13 +28,15 @@ class EmulatedRadio final : public RadioDevice, private RadioEmulator::Sink {
   Input deliver_frames(MonotonicTime now, Node& node) override;
   [[nodiscard]] Duration get_lookahead() const override { return emulator_.get_spec().hop_delay; }
   MonotonicTime flush(MonotonicTime now) override;
+  void list_working_set(WorkingSet& set) const override;
 
   // The emulator's and the transport's metrics, radio_frames_{received,late}_total and wakeups_total.
   void visit_metrics(const MetricVisitor& visitor) const;
 
  private:
+  // The frames of a datagram that have yet to arrive.
   struct HeldDatagram {
-    // Of the first frame that has not been delivered, whose size is at `offset`.
+    // Of the frame at `offset`.
     Duration arrival_time;
     // Keeps frames with equal arrival times in order.
     std::uint64_t sequence;
@@ -46,15 +48,14 @@ class EmulatedRadio final : public RadioDevice, private RadioEmulator::Sink {
       return std::pair(arrival_time, sequence) > std::pair(other.arrival_time, other.sequence);
     }
   };
-  struct OutgoingDatagram {
-    NodeId neighbor;
-    Bytes bytes;
-  };
 
   void deliver_frame(std::size_t link_index, Duration arrival_time, ByteView frame) override;
-  void hold_datagram(Duration testbed_time, ByteView datagram);
-  // Passes the first frame of `datagram` to `node`. Returns whether another follows.
-  bool release_frame(MonotonicTime now, HeldDatagram& datagram, Node& node);
+  void send_open_datagram();
+  // Passes the frames that have arrived to `node`, and removes them from `frames`. Returns the next one's arrival time,
+  // or nothing if there is none.
+  std::optional<Duration> release_frames(MonotonicTime now, NodeId sender, ByteView& frames, Node& node);
+  void release_held_frames(MonotonicTime now, Node& node);
+  void receive_datagram(MonotonicTime now, ByteView datagram, Node& node);
   Bytes take_spare_buffer();
   void recycle_buffer(Bytes bytes);
 
@@ -63,7 +64,11 @@ class EmulatedRadio final : public RadioDevice, private RadioEmulator::Sink {
   const NodeSlot& slot_;
   NodeFaults faults_;
   RadioEmulator emulator_;
-  std::vector<OutgoingDatagram> outgoing_datagrams_;
+  // The test bed's time at the last deliver_frames().
+  Duration read_time_{};
+  // The datagram that is being filled, if not empty, and its receiver.
+  Bytes open_datagram_;
+  NodeId open_neighbor_;
   // A min-heap.
   std::vector<HeldDatagram> held_datagrams_;
   std::vector<Bytes> spare_buffers_;
