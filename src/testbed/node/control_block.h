@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <climits>
+#include <optional>
 #include <span>
 
 #include "core/node.h"
@@ -55,6 +56,8 @@ struct NodeSlot {
   std::array<NodeFaults, 2> faults;
   // The process waits for this host time before it boots its node.
   Duration first_boot_time;
+  // PlacedProcess::sector_offset, if the process is to keep to one CPU.
+  std::optional<double> sector_offset;
   // The host time at which the last pause fault ended.
   std::atomic<Duration> resume_time;
   std::atomic<State> state;

@@ -71,7 +71,9 @@ std::optional<Duration> EmulatedRadio::release_frames(MonotonicTime now, NodeId 
     if (arrival_time > read_time_) return arrival_time;
     frames = reader.read_remaining();
     ++received_count_;
-    if (read_time_ - std::max(arrival_time, resume_time) > kLateThreshold) ++late_count_;
+    const Duration delay = read_time_ - std::max(arrival_time, resume_time);
+    max_frame_delay_ = std::max(max_frame_delay_, delay);
+    if (delay > kLateThreshold) ++late_count_;
     if (!faults_.blocks_frame(sender, id_)) node.handle_frame(now, frame);
   }
 }
@@ -110,6 +112,7 @@ RadioDevice::Input EmulatedRadio::deliver_frames(MonotonicTime now, Node& node) 
   if (faults.rate_factor != faults_.rate_factor) emulator_.set_rate_factor(faults.rate_factor);
   faults_ = faults;
   read_time_ = clock_.to_testbed_time(now);
+  max_frame_delay_ = Duration::zero();
   ++read_count_;
 
   const std::uint64_t old_received_count = received_count_;

@@ -30,6 +30,8 @@ class EmulatedRadio final : public RadioDevice, private RadioEmulator::Sink {
   MonotonicTime flush(MonotonicTime now) override;
   void list_working_set(WorkingSet& set) const override;
 
+  // The longest that a frame of the last deliver_frames() had waited since its arrival.
+  [[nodiscard]] Duration get_max_frame_delay() const { return max_frame_delay_; }
   // The emulator's and the transport's metrics, radio_frames_{received,late}_total and wakeups_total.
   void visit_metrics(const MetricVisitor& visitor) const;
 
@@ -66,6 +68,7 @@ class EmulatedRadio final : public RadioDevice, private RadioEmulator::Sink {
   RadioEmulator emulator_;
   // The test bed's time at the last deliver_frames().
   Duration read_time_{};
+  Duration max_frame_delay_{};
   // The datagram that is being filled, if not empty, and its receiver.
   Bytes open_datagram_;
   NodeId open_neighbor_;

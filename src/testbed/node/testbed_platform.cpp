@@ -54,6 +54,7 @@ std::unique_ptr<RadioDevice> TestbedPlatform::make_radio(UdpTransport& transport
   if (!spec) throw ConfigError(path.string() + ": malformed link specification");
   auto radio = std::make_unique<EmulatedRadio>(transport, id_, *std::move(spec), get_boot_id(), clock_, slot_);
   radio_ = radio.get();
+  if (slot_.sector_offset) affinity_.emplace(*slot_.sector_offset);
   return radio;
 }
 
@@ -79,6 +80,7 @@ void TestbedPlatform::handle_message(MonotonicTime now, NodeId peer, const Messa
 MonotonicTime TestbedPlatform::poll(MonotonicTime now) {
   if (network_) network_->set_isolated(now, slot_.get_faults().is_wired_isolated, *node_);
   const MonotonicTime deadline = node_->poll(now);
+  if (affinity_) affinity_->update(now, radio_->get_max_frame_delay());
   if (now >= next_publication_time_) {
     next_publication_time_ = now + kPublicationInterval;
     visit_metrics([this](std::string_view name, double value) { slot_.metrics.add_metric(name, value); });

@@ -4,6 +4,7 @@
 
 #include "runtime/platform.h"
 #include "testbed/history/history_observer.h"
+#include "testbed/node/cpu_affinity.h"
 #include "testbed/node/emulated_radio.h"
 #include "testbed/node/isolating_network.h"
 
@@ -51,6 +52,7 @@ class TestbedPlatform final : public Platform, private Node {
   const EmulatedRadio* radio_ = nullptr;
   Node* node_ = nullptr;
   MonotonicTime next_publication_time_;
+  std::optional<CpuAffinity> affinity_;
 };
 
 }  // namespace ridgeline

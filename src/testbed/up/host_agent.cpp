@@ -16,6 +16,8 @@ namespace {
 
 constexpr Duration kRefreshInterval = 500ms;
 constexpr std::size_t kMemorySamplesPerPoll = 16;
+// With fewer, a sector is too narrow to contain its routes, and the host has CPU time to spare.
+constexpr double kMinPinnedProcessesPerCore = 32;
 constexpr std::size_t kLogTailLineCount = 40;
 
 std::string read_log_tail(const std::filesystem::path& path) {
@@ -54,6 +56,10 @@ HostAgent::HostAgent(const RunPlan& plan, std::uint64_t run_id)
     process.is_read_back = placed.viewer.kind == ViewerSpec::Kind::kReadBack;
   }
   status_.measurement.core_count = count_usable_cores();
+  if (static_cast<double>(processes_.size()) < kMinPinnedProcessesPerCore * status_.measurement.core_count) return;
+  for (const Process& process : processes_) {
+    get_slot(process).sector_offset = plan.placement.get_processes()[process.slot].sector_offset;
+  }
 }
 
 HostAgent::~HostAgent() {

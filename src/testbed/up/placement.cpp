@@ -81,7 +81,9 @@ void assign_sectors(const Topology& topology, const std::vector<std::size_t>& ho
   for (const PlacedProcess* process : members) total_load += estimate_load(process);
   double load = 0;
   for (PlacedProcess* process : members) {
-    process->host_index = hosts[static_cast<std::size_t>(load / total_load * static_cast<double>(hosts.size()))];
+    double sector_index = 0;
+    process->sector_offset = std::modf(load / total_load * static_cast<double>(hosts.size()), &sector_index);
+    process->host_index = hosts[static_cast<std::size_t>(sector_index)];
     load += estimate_load(process);
   }
 }
@@ -207,7 +209,7 @@ void Placement::assign_hosts(const Topology& topology) {
   }
   for (auto& [key, members] : groups) {
     const auto& [hosts, role] = key;
-    if (role == Role::kRelay && hosts.size() > 1) {
+    if (role == Role::kRelay) {
       assign_sectors(topology, hosts, members);
       continue;
     }

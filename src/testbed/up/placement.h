@@ -28,6 +28,8 @@ struct PlacedProcess {
   // For Role::kViewer.
   ViewerSpec viewer;
   std::size_t host_index = 0;
+  // For a relay or camera: the share of its host's load that lies at lower bearings, in [0, 1).
+  std::optional<double> sector_offset;
   // For UDP and for the wired network.
   SocketAddress address;
   // For a gateway.
