@@ -40,7 +40,7 @@ void apply_switch(const std::string& name, const std::string& value, Switches& s
   if (name == "spare_repair") return parse_choice(name, value, {"off", "on"}, switches.has_spare_repair);
   if (name == "idle_block_ms")
     return parse_milliseconds(name, value, {"200", "133", "100", "67", "33"}, switches.idle_block_duration);
-  if (name == "tick_ms") return parse_milliseconds(name, value, {"2", "3", "4"}, switches.tick_interval);
+  if (name == "tick_ms") return parse_milliseconds(name, value, {"2", "1", "3", "4"}, switches.tick_interval);
   if (name == "fountain_code") {
     return parse_choice(name, value, {"dense", "tapered", "robust_soliton", "tuned_binary"}, switches.fountain_code);
   }

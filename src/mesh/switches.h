@@ -30,8 +30,9 @@ struct Switches {
   // Shorter blocks cut latency by the difference, but cost airtime and overtake each other more often. Use them on
   // short, clean routes (journal/peers.md).
   Duration idle_block_duration = 200ms;
-  // The grid on which a relay or camera wakes. 4 ms saves 12 to 17% of a relay's CPU time, but adds 20 ms of latency
-  // and 3% of airtime. Use it on a slow processor or a host with too few cores (journal/runtime.md).
+  // The grid on which a relay or camera wakes. 1 ms cuts latency by 18 ms and airtime by 2%, for a fifth more CPU time;
+  // use it where power is plentiful. 4 ms saves 14% of the CPU time, but adds 25 ms and 4%; use it on a slow processor
+  // or a host with too few cores (journal/runtime.md).
   Duration tick_interval = 2ms;
   // A CodeKind. The other codes need less arithmetic and more airtime (journal/fountain-code.md).
   int fountain_code = 0;
