@@ -152,3 +152,38 @@ The first `up` of the valley delivered 37% on time with idle cores to spare. Rel
 radio thread polled only 34 times a second: it needs over half a core, and had a fair share among hundreds of runnable
 relays. Its late acks looked like fades on every link into it. Running relays and cameras at a lower priority, and
 nothing else, gave 100% over 5 s.
+
+## A reserve of slack
+
+In the valley, a block that was nearly overtaken had usually taken about 200 ms, and its successor 30. Waiting a quarter
+of the slack at each silence spends it all, and the losses that follow cost a round trip each whatever is left. Lost
+blocks are too rare to tune on, so the measure here is how many blocks decode less than 75 or 100 ms before their successor.
+
+128 relays, 24 cameras and 12,000 blocks, each change by itself. Airtime varies by about 0.01 between runs.
+
+| change | within 100 ms | p99 ms | airtime |
+| --- | --- | --- | --- |
+| None: wait a quarter of the slack | 122 | 330 | 1.264 |
+| Wait a sixth | 34 | 305 | 1.287 |
+| Wait half of the slack beyond 80 ms | 54 | 316 | 1.261 |
+| Wait half of the slack beyond 100 ms (kept) | 14 | 301 | 1.269 |
+| Wait half of the slack beyond 120 ms | 3 | 287 | 1.287 |
+| A retry avoids the neighbor that lost it | 96 | 330 | 1.295 |
+| With under 100 ms of slack, send on a silent link | 98 | 329 | 1.265 |
+| Detour after 2 ms of silence, not 20 | 113 | 329 | 1.265 |
+
+The full valley, 120,000 blocks, each row adding to the one before:
+
+| change | within 50 ms | within 75 ms | p99 ms | airtime | relays' frames, millions |
+| --- | --- | --- | --- | --- | --- |
+| None | 19 | 159 | 359 | 1.243 | 112.7 |
+| The 100 ms reserve | 0 | 19 | 334 | 1.263 | 114.9 |
+| One repair symbol instead of two | 10 | 42 | 337 | 1.220 | 111.9 |
+| Below a price of 3, no 20 ms minimum on a silent gateway link | 1 | 8 | 336 | 1.215 | 110.3 |
+
+The last row also has the relays' bids. It came from tracing the slowest symbols that were left: nearly all had lost
+their time on the last hop. `weather` had no lost block with the first two changes, and `funnel` none with all three.
+The cost is in `funnel`, whose 400 ms blocks now wait longer: its p99 was 705 ms, against 655 to 676.
+
+Left: when the target duration changes within a GOP, its last blocks can have only 4 or 5 frames. They were four of the five
+nearest misses. [peers.md](peers.md) has the rule that replaced the lengthening after an overdue block.

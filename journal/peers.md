@@ -41,3 +41,73 @@ alone takes 60 ms and a keyframe about 15 ms more, so no design can halve SRT's 
 One-frame blocks were expected to close the gap. In `simulate` they gave a p99 of 128, 199 and 322 ms at 10, 46 and 86%
 loss, but only 99.9, 98.1 and 90.8% of the video was on time. The likely cause is that a retried frame arrives after later
 ones, so its block is overtaken. Keeping one link's frames in order is untried.
+
+## Where the latency goes
+
+Both sides count each frame from its own capture. The floor for any transport is 62 ms of path, plus the rest of each
+fade that a frame meets; its p99 is from 200,000 draws of the radio model. Ridgeline's figures are means of 24 or more
+seeds in `simulate`, after the changes below.
+
+| p99 in ms | 10% loss | 30% | 46% | 86% |
+| --- | --- | --- | --- | --- |
+| Floor | 104 | 132 | 149 | 203 |
+| Half of SRT's with 100 retries | 65 | 84 | 94 | 135 |
+| Ridgeline, from a block's last frame | 129 | 166 | 188 | 308 |
+| Ridgeline, per frame | 269 | 306 | 350 | 565 |
+
+So the aim is below the floor wherever radios retry. From its last frame, a block is about as fast as SRT's frames, although
+the millisecond grid adds 10 ms over 12 hops. Pacing adds nothing, since a block's last frame is never paced. The rest is
+the block's filling, and only shorter blocks remove it.
+
+## Finding the end of a fade
+
+A silent link used to carry only probes, so each fade cost one more round trip, and a fade of the acks alone stalled it.
+Ten seeds with fixed 100 ms blocks, each change by itself; cells are p99 per frame, airtime, and blocks lost of 12,000.
+
+| change | 46% loss | 86% loss |
+| --- | --- | --- |
+| None | 256, 1.31, 7 | 373, 1.49, 176 |
+| Keep sending on a sole link (kept) | 225, 1.36, 20 | 296, 1.66, 95 |
+| Probe every 3 ms, which takes 43 to 91% more frames | 251, 1.35, 14 | 356, 1.59, 135 |
+| A stray frame ends the silence | 250, 1.31, 10 | 359, 1.50, 162 |
+| Send overdue packets twice | 258, 1.32, 13 | 374, 1.57, 62 |
+
+With 133 ms blocks and 64 seeds at 46%, sending on a sole link lost 20 blocks of 57,600 and waiting lost 22.
+
+## The blocks lost on `chain_86_percent`
+
+Eight of 64 seeds lost a block. Each time, blocks were at or near 200 ms, fades held one for 200 ms longer than the next,
+and the next then won by one retry, mostly 2 to 10 ms. The rule that lengthened blocks acted only after a block was 50 ms
+overdue, which is hardly more frequent than the loss itself, and wore off in 28 s.
+
+| rule | seeds that lose a block | valley p99, ms |
+| --- | --- | --- |
+| Lengthen after an overdue block | 8 of 64 | 359 |
+| Report each block's slack, and lengthen by three times any shortfall from 60 ms | 0 of 160 | 420 |
+| Blocks last 1.4 times the longest wait on sole links (kept) | 0 of 200 fresh ones | 337 |
+
+The last two rows also send on a sole link, and have [the reserve](mesh.md#a-reserve-of-slack). Slack was the wrong signal:
+in a mesh, relays spend it on purpose, and longer blocks make them wait longer. With 5 ms hops it ran away to a p99 of
+532 ms, against 384. The wait on sole links is zero in a mesh and does not depend on the block's duration. It costs a byte
+per frame. The chain's p99 from a block's first frame went from 556 to 633 ms.
+
+## Shorter blocks by default: not kept
+
+| design | p99 per frame at 10, 30 and 46% loss | cost |
+| --- | --- | --- |
+| Fixed 100 ms blocks | 172, 201, 225 | 1.4, 5 and 17 blocks lost in 10,000 |
+| At least 100 ms, and 1.4 times the wait | 208, 284, 340 | 3 blocks lost in 58,000; with 200 ms, none in 42,000 |
+| One-frame blocks; a relay holds a block until the one before is acked | 130, not run, 214 | Airtime of 1.6 to 1.9; 457 ms at 86% |
+
+Fixed 100 ms blocks meet the aim on raw links, but a lost block spoils its GOP, so even the first figure is about ten
+times the valley's allowance. A fade's length has no memory, so a quiet minute does not show that a short block is safe.
+In an idle mesh, 100 ms blocks also took 28% more airtime. The second row is what `idle_block_ms = 100` now does.
+
+Holding blocks in order lost next to none, but only drew level with SRT, helps only on a single path, and holds a later
+block back for a late one, which promise 2 forbids.
+
+## RIST's crashes
+
+`ristreceiver` 0.2.7 aborted with `munmap_chunk(): invalid pointer` in one of about 75 runs, and `ristsender` once exited
+by itself with status 0. Such a run is repeated, so that it does not count against RIST. On a busy host, relays at their
+lower priority added 125 to 225 ms to Ridgeline's p99 while the peers hardly changed, so the comparison runs under `chrt`.

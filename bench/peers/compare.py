@@ -31,7 +31,7 @@ TARGET_COMPLETE_RATIO = 0.99
 LATENCY_SETTINGS_MS = [round(60 * (1880 / 60) ** (index / 30)) for index in range(31)]
 # The values of protocol.idle_block_ms, from the default down.
 BLOCK_DURATIONS_MS = [200, 133, 100, 67, 33]
-# ristreceiver 0.2.7 corrupts its heap and aborts in about one run in a hundred. Such a run is repeated.
+# RIST 0.2.7's tools exit early in about one run in a hundred, as from a corrupted heap. Such a run is repeated.
 MAX_ATTEMPT_COUNT = 3
 # Below the ephemeral range, so that no client socket takes a port before its listener starts.
 PORTS = itertools.count(random.randrange(10000, 28000))
