@@ -123,6 +123,14 @@ GapCause Directory::find_loss_cause(MonotonicTime now, CameraId camera) const {
   return monitor_.has_failed(entry.picture->gateway) ? GapCause::kGatewayFailover : entry.find_mesh_cause(now);
 }
 
+GapCause Directory::find_gap_cause(MonotonicTime now, CameraId camera, GatewayId gateway) const {
+  const GapCause cause = find_loss_cause(now, camera);
+  const std::optional<PictureReport>& picture = find_camera(camera).picture;
+  // A camera can leave a failed gateway before that gateway's peers know of the failure.
+  const bool has_moved = picture && picture->gateway != gateway;
+  return cause == GapCause::kRadioLoss && has_moved ? GapCause::kGatewayFailover : cause;
+}
+
 GapCause Directory::Camera::find_mesh_cause(MonotonicTime now) const {
   return now - congestion_time < kCongestionMemory ? GapCause::kCongestion : GapCause::kRadioLoss;
 }

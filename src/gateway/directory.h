@@ -33,8 +33,8 @@ class Directory {
 
   // Empty while the camera's blocks arrive at some gateway.
   [[nodiscard]] std::optional<GapCause> find_stall_cause(MonotonicTime now, CameraId camera) const;
-  // The most likely reason why a block of `camera` is lost now.
-  [[nodiscard]] GapCause find_loss_cause(MonotonicTime now, CameraId camera) const;
+  // The most likely reason for a gap before the block of `camera` that `gateway` has just decoded.
+  [[nodiscard]] GapCause find_gap_cause(MonotonicTime now, CameraId camera, GatewayId gateway) const;
   // Empty if no change to the pin is known.
   [[nodiscard]] std::optional<bool> find_pin(CameraId camera) const;
   // Leaves out the fields on demand.
@@ -54,6 +54,8 @@ class Directory {
     [[nodiscard]] GapCause find_mesh_cause(MonotonicTime now) const;
   };
 
+  // The most likely reason why a block of `camera` is lost now.
+  [[nodiscard]] GapCause find_loss_cause(MonotonicTime now, CameraId camera) const;
   [[nodiscard]] const Camera& find_camera(CameraId camera) const;
   void merge_status(const StatusReport& status);
   void merge_relay(const RelayReport& relay);

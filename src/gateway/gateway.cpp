@@ -139,7 +139,8 @@ class Gateway::Implementation final : private PeerRouter::Listener,
     } else {
       ++released_count_;
       context_.observer->on_released(header.camera, header.id);
-      hub.release_block(now, {block, capture_time, now, hub.find_gap_cause(now, header.camera), /*is_local=*/true});
+      const GapCause gap_cause = hub.find_gap_cause(now, header.camera, context_.id.index);
+      hub.release_block(now, {block, capture_time, now, gap_cause, /*is_local=*/true});
       directory.publish_picture(make_picture_report(header, context_.id.index, now, capture_time));
       flush_full_update(now);
     }

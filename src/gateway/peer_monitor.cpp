@@ -70,10 +70,12 @@ void PeerMonitor::update_isolation(MonotonicTime now) {
   if (is_offline_ && !is_silent) grace_end_time_ = now + kGracePeriod;
   is_offline_ = is_silent && (is_offline_ || !is_in_grace_period(now));
 
-  const bool is_isolated = is_offline_ || is_in_minority(now);
-  if (is_isolated == viewer_heartbeat_.is_isolated || (is_isolated && is_in_grace_period(now))) return;
-  viewer_heartbeat_.is_isolated = is_isolated;
-  receiver_.set_last_resort(now, is_isolated);
+  Isolation isolation = is_in_minority(now) ? Isolation::kMinority : Isolation::kNone;
+  if (is_offline_) isolation = Isolation::kOffline;
+  if (isolation == isolation_ || (isolation_ == Isolation::kNone && is_in_grace_period(now))) return;
+  isolation_ = isolation;
+  viewer_heartbeat_.is_isolated = isolation != Isolation::kNone;
+  receiver_.set_isolation(now, isolation);
 }
 
 void PeerMonitor::update_peer(MonotonicTime now, GatewayId gateway) {

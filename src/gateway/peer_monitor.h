@@ -63,6 +63,7 @@ class PeerMonitor {
   MonotonicTime grace_end_time_ = kNever;
   // No wired node at all is heard.
   bool is_offline_ = false;
+  Isolation isolation_ = Isolation::kNone;
   GatewayHeartbeat viewer_heartbeat_;
 };
 

@@ -61,10 +61,10 @@ bool StreamHub::is_in_order(const BlockHeader& header) const {
   return entry == streams_.end() || header.id >= entry->second.cache.get_next_block();
 }
 
-GapCause StreamHub::find_gap_cause(MonotonicTime now, CameraId camera) const {
+GapCause StreamHub::find_gap_cause(MonotonicTime now, CameraId camera, GatewayId gateway) const {
   const auto entry = streams_.find(camera);
   if (entry != streams_.end() && entry->second.gap_cause) return *entry->second.gap_cause;
-  return directory_.find_loss_cause(now, camera);
+  return directory_.find_gap_cause(now, camera, gateway);
 }
 
 void StreamHub::release_block(MonotonicTime now, LiveBlock block) {

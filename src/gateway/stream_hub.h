@@ -22,8 +22,8 @@ class StreamHub {
 
   // Whether neither this block nor a later one has been released.
   [[nodiscard]] bool is_in_order(const BlockHeader& header) const;
-  // Why the blocks before the next one from `camera` would be missing.
-  [[nodiscard]] GapCause find_gap_cause(MonotonicTime now, CameraId camera) const;
+  // Why the blocks before the one from `camera` that `gateway` has just decoded would be missing.
+  [[nodiscard]] GapCause find_gap_cause(MonotonicTime now, CameraId camera, GatewayId gateway) const;
   // Requires is_in_order().
   void release_block(MonotonicTime now, LiveBlock block);
   // A peer has decoded `block`. Discards a cache that no subscription keeps current.

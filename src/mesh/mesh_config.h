@@ -8,6 +8,9 @@
 
 namespace ridgeline {
 
+// How much of the wired network a gateway has lost. Cameras use the least isolated gateway that they reach.
+enum class Isolation : std::uint8_t { kNone, kMinority, kOffline };
+
 // The [protocol] table of a scenario or of a node's configuration.
 struct ProtocolOptions {
   // -1 retries until the frame's deadline. 0 disables every retransmission, backfill included.

@@ -288,8 +288,8 @@ void MeshNode::retract_gateway(GatewayId gateway) {
   is_routing_stale_ = true;
 }
 
-void MeshNode::set_last_resort(bool is_last_resort) {
-  routing_table_.set_last_resort(is_last_resort);
+void MeshNode::set_isolation(Isolation isolation) {
+  routing_table_.set_isolation(isolation);
   is_routing_stale_ = true;
 }
 

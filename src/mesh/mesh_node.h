@@ -37,7 +37,7 @@ class MeshNode : public Node {
 
   // For gateways; see CameraReceiver.
   void retract_gateway(GatewayId gateway);
-  void set_last_resort(bool is_last_resort);
+  void set_isolation(Isolation isolation);
   [[nodiscard]] bool is_radio_working(MonotonicTime now) const { return beacon_scheduler_.is_radio_working(now); }
 
  private:

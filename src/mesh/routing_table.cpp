@@ -10,7 +10,7 @@ constexpr std::uint32_t kNewSequenceToleranceM = 200;
 // A gain that justifies a new sequence number, or replacing a gateway in the table.
 constexpr std::uint32_t kSignificantGainM = 1000;
 constexpr Duration kMinIssueInterval = 300ms;
-constexpr std::uint32_t kLastResortDistanceM = 300'000;
+constexpr std::uint32_t kDistancePerIsolationM = 300'000;
 
 struct Offer {
   std::uint32_t sequence = 0;
@@ -138,9 +138,9 @@ void RoutingTable::retract_gateway(GatewayId gateway, const NeighborList& neighb
   routes_.push_back({{.gateway = gateway, .sequence = highest_sequence | 1}});
 }
 
-void RoutingTable::set_last_resort(bool is_last_resort) {
+void RoutingTable::set_isolation(Isolation isolation) {
   Route& own_route = routes_.front();
-  const std::uint32_t distance_m = is_last_resort ? kLastResortDistanceM : 0;
+  const std::uint32_t distance_m = static_cast<std::uint32_t>(isolation) * kDistancePerIsolationM;
   if (own_route.distance_m == distance_m) return;
   own_route.distance_m = distance_m;
   own_route.sequence += 2;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "mesh/mesh_config.h"
 #include "mesh/neighbor.h"
 
 namespace ridgeline {
@@ -48,7 +49,7 @@ class RoutingTable {
   // Issues a new sequence number, unless `stale_sequence` is already outdated or one was just issued.
   void handle_sequence_request(MonotonicTime now, std::uint32_t stale_sequence);
   void retract_gateway(GatewayId gateway, const NeighborList& neighbors);
-  void set_last_resort(bool is_last_resort);
+  void set_isolation(Isolation isolation);
 
  private:
   void update_own_route(const NeighborList& neighbors);

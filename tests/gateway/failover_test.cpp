@@ -38,7 +38,7 @@ TEST_P(Failover, ViewerMovesAndReturnsWithoutLosingASurvivingStream) {
   EXPECT_THAT(cluster.get_receiver(survivor).retracted, ElementsAre(failing));
   cluster.run_for(6s);
   if (fault == Fault::kIsolate) {
-    EXPECT_TRUE(cluster.get_receiver(failing).is_last_resort);
+    EXPECT_EQ(cluster.get_receiver(failing).isolation, Isolation::kOffline);
   }
 
   set_fault(cluster, failing, fault, false);
@@ -49,8 +49,8 @@ TEST_P(Failover, ViewerMovesAndReturnsWithoutLosingASurvivingStream) {
   EXPECT_THAT(viewer.get_records(Kind::kStall), IsEmpty());
   EXPECT_THAT(cluster.get_receiver(survivor).retracted, ElementsAre(failing));
   EXPECT_THAT(cluster.get_receiver(failing).retracted, IsEmpty());
-  EXPECT_FALSE(cluster.get_receiver(failing).is_last_resort);
-  EXPECT_FALSE(cluster.get_receiver(survivor).is_last_resort);
+  EXPECT_EQ(cluster.get_receiver(failing).isolation, Isolation::kNone);
+  EXPECT_EQ(cluster.get_receiver(survivor).isolation, Isolation::kNone);
   viewer.check_promises();
 }
 

@@ -20,12 +20,12 @@ struct FakeReceiver final : CameraReceiver {
   }
   void enable_epoch_grants() override { epochs_at_first_grant = epochs; }
   void retract_gateway(MonotonicTime /*now*/, GatewayId gateway) override { retracted.push_back(gateway); }
-  void set_last_resort(MonotonicTime /*now*/, bool value) override { is_last_resort = value; }
+  void set_isolation(MonotonicTime /*now*/, Isolation value) override { isolation = value; }
   [[nodiscard]] bool is_radio_working(MonotonicTime /*now*/) const override { return has_radio; }
 
   Listener& listener;
   bool has_radio = true;
-  bool is_last_resort = false;
+  Isolation isolation = Isolation::kNone;
   std::map<CameraId, bool> watched;
   std::set<std::pair<CameraId, BlockId>> saved;
   std::map<CameraId, std::uint32_t> epochs;

@@ -34,7 +34,7 @@ class Partition : public ::testing::Test {
       EXPECT_THAT(viewers[gateway]->get_records(Kind::kMissing), IsEmpty());
       EXPECT_THAT(viewers[gateway]->get_records(Kind::kStall), IsEmpty());
       EXPECT_THAT(cluster.get_receiver(gateway).retracted, IsEmpty());
-      EXPECT_FALSE(cluster.get_receiver(gateway).is_last_resort);
+      EXPECT_EQ(cluster.get_receiver(gateway).isolation, Isolation::kNone);
       viewers[gateway]->check_promises();
     }
   }
@@ -84,8 +84,8 @@ TEST_F(Partition, WithoutACommonArchiveNodeTheMinorityIsIsolatedAndStallsNameThe
   cluster.get_partitioned_peers(0).insert(to_archive(0));
   cluster.get_partitioned_peers(1) = {to_archive(1), to_archive(2)};
   cluster.run_for(10s);
-  EXPECT_FALSE(cluster.get_receiver(0).is_last_resort);
-  EXPECT_TRUE(cluster.get_receiver(1).is_last_resort);
+  EXPECT_EQ(cluster.get_receiver(0).isolation, Isolation::kNone);
+  EXPECT_EQ(cluster.get_receiver(1).isolation, Isolation::kMinority);
   EXPECT_EQ(viewers[1]->get_client().get_active_gateway(), 0);
   // The scripted camera 1 stays on the isolated gateway, as one without another route would.
   EXPECT_EQ(viewers[0]->records.back().kind, Kind::kStall);

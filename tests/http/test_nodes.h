@@ -126,7 +126,7 @@ class TestGateway final : public NodeThread, private Observer {
     void observe_epoch(CameraId /*camera*/, std::uint32_t /*epoch*/) override {}
     void enable_epoch_grants() override {}
     void retract_gateway(MonotonicTime /*now*/, GatewayId /*gateway*/) override {}
-    void set_last_resort(MonotonicTime /*now*/, bool /*is_last_resort*/) override {}
+    void set_isolation(MonotonicTime /*now*/, Isolation /*isolation*/) override {}
     [[nodiscard]] bool is_radio_working(MonotonicTime /*now*/) const override { return true; }
   };
 

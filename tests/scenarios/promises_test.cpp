@@ -91,6 +91,13 @@ TEST(Ordering, HoldsAcrossGatewayFailover) {
   }
 }
 
+TEST(Ordering, CamerasPreferAGatewayInTheMinorityToAnOfflineOne) {
+  const ScenarioRun run(kSmallValley + make_event("kill", "archive:0", 0, "duration_s = 9") +
+                        make_event("kill", "archive:1", 0, "duration_s = 9") +
+                        make_event("isolate_wired", "gateway:0", 1, "duration_s = 8"));
+  EXPECT_GE(run.get_figure("/on_time_ratio"), 0.8);
+}
+
 TEST(Ordering, ASlowViewerDelaysNoOneElse) {
   const ScenarioRun run(kSmallValley,
                         {"viewers.slow_count=1", "viewers.cameras_per_viewer=6", "video.bitrate_kbit_s=1500"});

@@ -68,9 +68,9 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
 
   void enable_epoch_grants() override { are_grants_enabled_ = true; }
   void retract_gateway(MonotonicTime /*now*/, GatewayId gateway) override { mesh_.retract_gateway(gateway); }
-  void set_last_resort(MonotonicTime /*now*/, bool is_last_resort) override {
-    is_last_resort_ = is_last_resort;
-    mesh_.set_last_resort(is_last_resort);
+  void set_isolation(MonotonicTime /*now*/, Isolation isolation) override {
+    isolation_ = isolation;
+    mesh_.set_isolation(isolation);
   }
   [[nodiscard]] bool is_radio_working(MonotonicTime now) const override { return mesh_.is_radio_working(now); }
 
@@ -132,7 +132,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
 
   bool may_grant_epoch(MonotonicTime now, Camera& camera, BootId boot) const {
     if (std::exchange(camera.requesting_boot, boot) != boot) camera.request_time = now;
-    const bool is_reliable = !is_last_resort_ && context_.wall_clock->get_utc(now) >= kEpochOrigin;
+    const bool is_reliable = isolation_ == Isolation::kNone && context_.wall_clock->get_utc(now) >= kEpochOrigin;
     return are_grants_enabled_ && (is_reliable || now - camera.request_time >= kUnreliableGrantDelay);
   }
 
@@ -202,7 +202,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
   BlockDecoder decoder_;
   std::map<CameraId, Camera> cameras_;
   bool are_grants_enabled_ = false;
-  bool is_last_resort_ = false;
+  Isolation isolation_ = Isolation::kNone;
   std::uint64_t feedback_counter_ = 0;
   MonotonicTime sweep_time_ = kDistantPast;
   std::uint64_t rejected_count_ = 0;

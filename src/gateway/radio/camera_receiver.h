@@ -58,8 +58,7 @@ class CameraReceiver : public Node {
 
   // Retracts the routes to a gateway that is down or has lost its radio. A gateway that still works refutes it.
   virtual void retract_gateway(MonotonicTime now, GatewayId gateway) = 0;
-  // While set, cameras use this gateway only if they reach no other.
-  virtual void set_last_resort(MonotonicTime now, bool is_last_resort) = 0;
+  virtual void set_isolation(MonotonicTime now, Isolation isolation) = 0;
   // False once the neighbors have stopped answering.
   [[nodiscard]] virtual bool is_radio_working(MonotonicTime now) const = 0;
 };
