@@ -12,6 +12,8 @@ constexpr Duration kPrimaryLinger = 2s;
 constexpr Duration kWatchedLinger = 3s;
 // A gateway's first feedback can date a boot's footage, so it must not have waited in a paused node.
 constexpr Duration kMaxFirstRoundTrip = 2s;
+// After this long without any route, blocks are only spooled. Queued, they would flood the route when it returns.
+constexpr Duration kRouteTimeout = 1s;
 constexpr double kMetresPerPrice = 2000;
 constexpr double kSwitchMarginM = 1000;
 // Switches per second, per metre of gain beyond the margin. Between two loaded gateways, six times the first rate makes
@@ -111,7 +113,11 @@ void GatewayClient::select_primary(MonotonicTime now, Duration elapsed) {
       best_cost = cost;
     }
   }
-  if (!best) return;
+  if (!best) {
+    if (now - route_time_ > kRouteTimeout) primary_.reset();
+    return;
+  }
+  route_time_ = now;
   // Cameras move one by one, at a rate that grows with the gain, so that the prices can follow.
   const double gain_m = primary_cost - best_cost;
   const bool is_starting = status_counter_ < kStartupStatusCount && gain_m > kSwitchMarginM && best->price < 1;

@@ -24,6 +24,7 @@ class GatewayClient {
 
   // Reconsiders the choice of gateway. `elapsed` is the time since the last call.
   void select_primary(MonotonicTime now, Duration elapsed);
+  // Empty during an outage.
   [[nodiscard]] std::optional<GatewayId> get_primary() const { return primary_; }
   // The primary gateway is reachable and answers.
   [[nodiscard]] bool is_connected() const;
@@ -53,6 +54,8 @@ class GatewayClient {
   Random random_;
   std::map<GatewayId, Contact> contacts_;
   std::optional<GatewayId> primary_;
+  // When a gateway was last reachable.
+  MonotonicTime route_time_ = kDistantPast;
   std::uint64_t status_counter_ = 0;
   // The send times of the statuses that feedback may answer, by counter.
   std::array<MonotonicTime, 64> status_times_{};
