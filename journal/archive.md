@@ -80,8 +80,44 @@ A second attempt kept nothing. The host's load average was 15 to 200 and its dis
 | `O_DIRECT` for compaction's output only | 153 | 107 |
 | Compaction runs at 17/16 of the input rate, not 5/4 | 139 | 209 |
 
-Still to try: overwriting an old segment in place of a new file, which needs no new pages but a new format, and
-compaction on a second thread.
+## Throughput: sequential compaction, a second thread and direct writes
+
+**The disk's limit.** `fio` with 4 MiB writes and a sync after each gave 0.55 to 2.3 GB/s with `O_DIRECT`, falling as the
+host's cores filled, and 0.10 to 0.33 GB/s through the page cache. Sequential direct reads gave 1.3 GB/s, and random
+40 KiB reads 0.27 GB/s. The checksums did not show in the profile; clearing new pages was 59% of it.
+
+The old compaction needed two segments in the page cache, because it read in the order of its output. That was also a
+flaw on real hardware: after a reboot the cache is cold, and a 4 GiB segment is 114,000 seeks. It now lays out the chunk
+file first, reads the segment sequentially into a 128 MiB buffer, and writes each camera's run in a cyclic sweep. The
+format is unchanged, and preallocation keeps a 1 GiB file in 9 to 26 extents.
+
+One node, 1 GiB segments, single runs of 15 to 17 s at raised priority, with load averages of 22 to 54. Each row adds to
+the one above. The host's noise is about ±30%, so the time per thread is given where it was traced.
+
+| change | offered, MB/s | saved, MB/s | note |
+| --- | --- | --- | --- |
+| None | 400 | 111 | 76 and 238 in two runs at normal priority |
+| Sequential compaction, and evict segments after each commit | 400 | 147 | A sync per step took a fifth of the thread. |
+| Sync the output every 16 MiB, with `sync_file_range` between | 400, 300 | 227; 152 to 235 | The thread's reads, writes and syncs add up to 7 ms per MB. |
+| Compaction on a second thread | 300 | 295 | Writes to the page cache still took 0.4 to 2.2 ms per MB. |
+| `O_DIRECT` for the aligned part of large writes, instead of `sync_file_range` | 400 | 379 | A steady 1 ms per MB, and commit syncs fell from 2.4 to 1.1 ms or more. Compaction reached 250 to 345. |
+| End each run on a sector boundary | 400 | 388 | Half the write calls, and no read of the boundary sector. Compaction reached 310 to 340. |
+| Keep commits below 1.5 MB in the page cache | 225 | no change | See below. |
+| Send to a slow node in order | 300 | 231, from 211 | With the disk at 0.7 to 0.8 GB/s. Twice as much was compacted, and p99 fell from 4.9 to 1.4 s. |
+
+- The earlier trials of eviction and of `O_DIRECT` failed because each left random reads, or the single thread, as the
+  next bottleneck.
+- **The trade-off.** A segment that is not cached costs a seek per block to replay, and the last minutes are what
+  dispatchers replay. Ordinary commits therefore stay cached, and only heavy load bypasses the cache. No setting is
+  needed: if caching is too slow, commits grow and cross the threshold.
+- **Overload fed itself.** New blocks overtook those that waited in the gateway, so a camera's blocks lay up to 5 s
+  apart in the segment, beyond the buffer, and runs shrank to a quarter of their size or less.
+- **Preallocation and the quota.** The output now counts in full before it is written. During a catch-up beyond the
+  quota, a file of old footage then displaced newer files, only to be deleted next; a test caught it. Such a file may now
+  use the quota's headroom.
+- **Inconclusive:** a commit interval of 30 ms under heavy load gave 306, 198 and 108 MB/s against 214, 267 and 87.
+- **The remaining limit** is a third of the disk's rate: two writes and a read per byte. Avoiding the read would take a
+  whole segment in memory.
 
 ## Do the tests find bugs?
 

@@ -52,6 +52,19 @@ console's styles and a few small views. The mesh's forwarding and routing and mo
 error that names the cause, apart from deliberate changes to a name. The RTSP client stays hand-written, for the reasons
 in [ingest.md](ingest.md).
 
+## The archive and the fountain code
+
+Both were then read in full. Their includes reach only `core` and `wire`.
+
+| finding | change |
+| --- | --- |
+| Compaction's pacing was in `Storage`, and its layout, copying and publishing in one class | `Compactor` paces and publishes; `ChunkWriter` and `WriteBuffer` copy. |
+| New blocks overtook queued ones on the way to a slow node | Sent in order ([archive.md](archive.md)) |
+| The field's tables were built three times at run time, through ISA-L | Constants in `field_tables.h` |
+| Unnamed values: file 0 for "uncommitted", 5 pings, and a file number as a time in five places | `is_committed()`, a constant, `get_creation_time()` |
+
+Left as it is: `archive` is one library of over 40 files, with both the gateway's client and the node's storage.
+
 ## CI
 
 A machine that had built the project for hours hid one failure. GStreamer's pkg-config files require `libunwind.pc`.
