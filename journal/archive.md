@@ -105,6 +105,11 @@ the one above. The host's noise is about ±30%, so the time per thread is given 
 | Keep commits below 1.5 MB in the page cache | 225 | no change | See below. |
 | Send to a slow node in order | 300 | 231, from 211 | With the disk at 0.7 to 0.8 GB/s. Twice as much was compacted, and p99 fell from 4.9 to 1.4 s. |
 
+On an idle host, with the disk at 0.87 to 0.93 GB/s and 350 MB/s offered, the old code saved 95 MB/s and the new 299, in
+one run each. Compaction fell behind at that rate, and kept pace at 225 with its thread 75% busy. Three nodes at
+75 MB/s with 512 MiB segments had a p99 of 138 ms before, 135 and 176 ms after, and 116 ms with every commit written
+directly. Single polls of 140 to 190 ms occur in all three; their cause is not known.
+
 - The earlier trials of eviction and of `O_DIRECT` failed because each left random reads, or the single thread, as the
   next bottleneck.
 - **The trade-off.** A segment that is not cached costs a seek per block to replay, and the last minutes are what
@@ -116,7 +121,7 @@ the one above. The host's noise is about ±30%, so the time per thread is given 
   quota, a file of old footage then displaced newer files, only to be deleted next; a test caught it. Such a file may now
   use the quota's headroom.
 - **Inconclusive:** a commit interval of 30 ms under heavy load gave 306, 198 and 108 MB/s against 214, 267 and 87.
-- **The remaining limit** is a third of the disk's rate: two writes and a read per byte. Avoiding the read would take a
+- **The remaining limit** is a quarter to a third of the disk's rate: two writes and a read per byte, and the syncs. Avoiding the read would take a
   whole segment in memory.
 
 ## Do the tests find bugs?
