@@ -69,7 +69,7 @@ Task<> MessageSocket::write_message(const Message& message) {
                                                   asio::buffer(message.body.data(), message.body.size())};
   // A message without a body fits one TLS record.
   ByteStream& stream = state_->socket.next_layer();
-  const bool has_body = message.body.size() > 0;
+  const bool has_body = !message.body.empty();
   if (has_body) stream.set_corked(true);
   co_await state_->socket.async_write(buffers, asio::use_awaitable);
   if (has_body) stream.set_corked(false);
