@@ -56,6 +56,8 @@ HostAgent::HostAgent(const RunPlan& plan, std::uint64_t run_id)
     process.is_read_back = placed.viewer.kind == ViewerSpec::Kind::kReadBack;
   }
   status_.measurement.core_count = count_usable_cores();
+  // Across hosts, pinning overloads the relays' hosts: see "The region across machines" in journal/runtime.md.
+  if (plan.placement.is_distributed()) return;
   if (static_cast<double>(processes_.size()) < kMinPinnedProcessesPerCore * status_.measurement.core_count) return;
   for (const Process& process : processes_) {
     get_slot(process).sector_offset = plan.placement.get_processes()[process.slot].sector_offset;
