@@ -102,8 +102,52 @@ Two wrong guesses cost time. `top -H` shows the whole process on its first threa
 when it was not. And the missing video was blamed on the mesh's reaction to a longer round trip, until the counters showed
 every block decoded and a quarter of them skipped on the link between the gateways.
 
-The full-rate `gateway_failure` and `region` runs still fail there: one host must send 4.4 Gbit/s, or receive 2.7, through a
-tunnel on its own 8 cores. That is the likely cause; a gateway's own limit at those rates was not measured separately.
+## The region across machines
+
+At full rate `region` failed promise 5, with a third of the video missing at the recording viewers. The guess was that the
+tunnel cannot bring 3 Gbit/s to one host. Bare TCP confirmed it, and showed two more things:
+
+- Nine senders get 2.8 to 4.6 Gbit/s into one host. The tunnel's cost is largely per packet: 1.6 Gbit/s takes 51 to 61% of
+  its thread in 16 KiB writes, and 35 to 42% in 40 KiB writes. OpenSSL made every write 16 KiB.
+- The hosts fall into two groups. One stream gets 800 to 2,000 Mbit/s inside a group and 300 to 550 between them, although
+  the round trips differ by only 0.6 ms. Two gateways exchange up to 430. A few hosts get under 200 to anyone.
+
+Every run follows, in order; an empty first cell means that only the hosts or their roles changed. Cells are
+viewable, its worst 1%, and p99 in ms; `*` marks a violation of promise 5. A host's speed changes within minutes, so single
+runs show only large gains.
+
+| change | standard recording viewers | spread over the gateways |
+| --- | --- | --- |
+| Start, with the gateways on the fastest hosts | 0.817, 0.20, 1,328 `*` | 0.975, 0.63, 1,001 (15 s) |
+| `TCP_CORK` around a message's TLS records; other hosts | 0.776, 0.20, 1,325 `*` (15 s) | 0.992, 0.79, 638 (15 s) |
+| Sectors of equal video load, not node count | | 0.9993, 0.97, 423 |
+| Nodes at nice 5, below the tunnel; other hosts | 0.928, 0.50, 1,196 (12 s) | 0.9999, 1.0, 415 |
+| Cameras no longer lengthen blocks after a late one | 0.841, 0.34, 1,249 `*` | 0.988, 0.73, 565 |
+| | 0.983, 0.80, 1,075 | |
+| Seven slow hosts dropped; gateways in one group | 0.976, 0.85, 1,139 | 0.997, 0.91, 439 |
+| | 0.858, 0.47, 1,259 `*` | **0.9998, 1.0, 348** |
+| The same hosts again | | 0.9993, 0.97, 362 |
+| Relays pinned to cores, and a 1 ms grid; other hosts | | 0.930, 0.55, 1,038 `*` |
+| Pinned, 2 ms grid | | 0.922, 0.51, 988 `*` |
+| Not pinned, 1 ms grid | | 0.994, 0.84, 403 |
+| | | 0.984, 0.77, 523 |
+
+- **The cork** by itself, in two alternating pairs of valley runs: a gateway's host sent 11,000 to 15,000 packets a second
+  instead of 14,000 to 22,000, and received 9,000 instead of 12,000 to 14,000. Viewers took 1.8 to 1.9 cores instead of 2.1
+  to 2.2. Latency stayed within the noise (p99 465 and 563 ms, against 447 and 596).
+- **Sectors by load** lowered the busiest relay host from 4.8 to 4.0 cores, which is within the hosts' variation.
+- **Longer blocks** outlived their cause. After a disturbance of 3 s, one gateway's cameras kept blocks of up to 400 ms for the
+  whole run, and their p99 was 507 ms. Without that rule the mesh's p99 fell from about 400 to 345 ms.
+- **Pinning** overloaded 6 and 10 relay hosts, against 1 and 0 without it. It now applies only to a run on one host.
+- **Spreading is an option, not the default**, because it no longer shows that one gateway can serve every camera. Placing
+  each part on its cameras' own gateway would load the network least, and was rejected: no recorded block would cross
+  between gateways. Chaining the archive's three copies would halve a gateway's output, but not the input that is the limit.
+
+The valley's gateway failure collapsed twice with relays on seven hosts (0.82 and 0.44 viewable over the run). The first
+guess was the survivor's tunnel, but it carried under 0.5 Gbit/s each way at the time of the second. One relay host was
+overloaded in both, probably by the other gateway's video. With 16 relay hosts, and faster shedding and gateway moves, the
+same failures gave 0.984 and overloaded no host. In the second run all viewers also sat beside one gateway, and the single
+link from the other lost almost half of their video before any fault.
 
 ## Other decisions
 
