@@ -83,6 +83,61 @@ The guess that TLB misses in code dominate was wrong: the huge page bounds them 
 entering and leaving system calls is under 2% of the profile; the time is inside them. No runtime change reaches 12 cores
 at the same latency. That needs about a quarter fewer packets: larger batches, or fewer acks and probes.
 
+## Third round: cold memory and placement
+
+**The limit.** The valley's relays wake 360,000 times a second and handle 220,000 acks and as many batches or probes. The
+kernel's part of that is half of 14 cores, so 8 cores would leave almost nothing for the protocol and the emulator. At the
+same packet count, about 10 is the realistic floor. 12 cores is 33 µs per wake-up.
+
+**Method.** Four quarter valleys ran at once on an idle 32-core guest, each on 8 cores, three runs per variant in rotating
+order. Identical runs differ by up to 10%. Small gains were measured on a busy host instead, by giving each relay of one run
+one of the variants and rotating the assignment, which cancels the host's noise to about 2% ("mixed" below).
+
+| change, by itself | relay CPU | kept |
+| --- | --- | --- |
+| `recvmsg` into one buffer, not `recvmmsg` into eight | -1% mixed | yes |
+| `sendto` at once, without the queue's copy | -2% mixed | yes |
+| Both, and frames that are due skip the hold buffer | -3% idle, -6% mixed; PSS -23% | yes |
+| List the working set before sleeping, and prefetch it on waking | -1% and -4% idle, -4% and -7% mixed | yes |
+| Pin each sector around the gateway to a CPU; to a pair of CPUs | -10%; -5% | yes, the first |
+| Pin relays by index; `SCHED_BATCH` | -4%; -3% idle, +1% mixed | no |
+| A free list of packets, prefetched | -1%, PSS +7% | no |
+| The code in a huge page; link-time optimization; no heap trimming | within the noise | no |
+
+The earlier rounds found no gain in pinning. The gain here comes with neighbors sharing a CPU, presumably because a packet
+stays in one cache and waking its receiver needs no interrupt. SipHash is 4% of the profile and route lookups 2%, so another
+MAC and connected sockets were not tried.
+
+In 8 s runs of the full valley, the old code took 16.4 and 16.5 cores, the new code without pinning 14.2 and 15.4, and with
+sectors on 75% of the CPUs 11.4 and 12.2; on 85%, 13.5; on all, 12.5. The new code includes a shorter wait for silent links,
+with 8% fewer acks. Runs that the host's other tenants disturbed are left out, as is one on all CPUs that overloaded (0.94
+viewable) without such evidence. Fixed sectors would saturate a CPU when load moves, so a node whose frames are late
+leaves its CPU for a while; 95% were pinned at a time. That did not suffice for the region across 8-core hosts, which fell
+from 0.98 to 0.93 viewable, so runs on several hosts do not pin.
+
+Full 60 s runs, alternating with `a2a2ce7`, on a host that starved the first three of six. Seed 90437: 14.4 cores, p99 398 ms
+and 0.75 MiB before; 11.9 cores, 402 ms and 0.59 MiB after. Seed 52711, after: 13.0 cores and 457 ms.
+
+**No wake-up policy beat the grid.** These deliver a neighbor's frames of up to 2 ms together, so that batches stay whole.
+All have the cheaper wake-ups, with which the 2 ms grid takes about 3.5 cores at a p99 of 386 ms.
+
+| policy | cores, quarter valley | p99 ms |
+| --- | --- | --- |
+| 2 ms grid | 3.51 | 403 |
+| 1 ms grid | 4.08 | 385 |
+| 1 ms grid, at least 3 ms between wake-ups; 4 ms | 3.60; 3.36 | 394; 408 |
+| 1 ms grid, 5 ms of sleep after sending data | 3.43 | 409 |
+| 0.25 ms grid, at least 3 ms between wake-ups | 4.23 | 395 |
+| The 3 ms policy with camera bursts of 8 to 12 symbols | 3.48 | 401 |
+| The 3 ms policy with 15 ms between probes; with 4 ms of ack margin | 3.69; 3.71 | 397; 400 |
+
+Each 1% of CPU time costs about 2 ms, whichever way it is saved.
+
+**Why `up` is slower than `simulate`.** A frame arrives just over 2 ms after its sender's tick, so it waits for the second
+tick: 4 ms per hop and 8 ms per retry, against 3 and 6. On the quarter valley that is 21 ms of p99, of which a 1 ms grid
+removes 19. In the full valley, the longest 1% of blocks also last 233 to 300 ms instead of 200, and p99 rises with them from
+380 to 457 ms. The likely cause is that retries raise the price near a gateway past the one at which cameras lengthen blocks.
+
 ## Across real machines
 
 `up` had run several hosts only on loopback. On real ones, the valley without any fault collapsed. In the order found:
