@@ -69,7 +69,7 @@ The real trouble at the pass is that a watched camera sheds only from a price of
 | Linear weight | 0.73 | 0.84 |
 | The integral speeds up after 1 s of continuous drops | 0.73: drops there are intermittent | 0.84 |
 | Every camera cuts its own rate on a drop notice | 0.83 | 0.69: the cuts keep the price low, and take over as a sawtooth |
-| Only cameras whose price limit is over five times their rate do (kept) | 0.87 | 0.85 |
+| Only cameras whose price limit is over five times their rate do | 0.87 | 0.85 |
 
 The depth of that cut decides promise 5 when failures overload slow radios. Of the audit's 36 `overload` schedules, 14 had a
 `slow_reroute` with a cut to 65%, and 2 with a cut to 30%; those 36 were also used to choose it. Part of that gain is that
@@ -79,10 +79,10 @@ between essential ones, gained nothing.
 
 The deep cut has a cost. On seed 440990 of `relay_failures`, the failures overload one gateway for 3 s; unwatched cameras shed
 188 blocks, and the run misses its targets. Waiting for a second report of drops saved few of them, and raised the audit's
-failures to 4 of 36. Moving cameras to the other gateway faster is untried.
+failures to 4 of 36.
 
 It has a second cost, found last. The goodput plot gave 0.85 at a load of 1.0 before the cap existed, and gives 0.70 now. In so
-mild an overload the price probably stalls under 18, where ordinary cameras still cap themselves. That is not traced or fixed.
+mild an overload the price probably stalls under 18, where ordinary cameras still cap themselves. [Bids](#bids) replaced the cap.
 
 Queue limits of 450 and 650 ms made `overload_recovery` fail with 302 violations, because the delays of several queues add
 up to more than 2 s. Limits of 200 and 300 ms dropped packets after a relay failure that would have drained (13 blocks never
@@ -91,6 +91,77 @@ decoded, against 1 with 100 ms more). Tolerating 120 ms more while the price was
 
 Unwinding the integral from a load of 0.7 with a gain of 6 recovered from a throttle in 2 s every time, but set off a cycle
 in steady overload (0.757). From 0.45, recovery takes 2 or 3 s; a camera that has shed must wait for its next keyframe anyway.
+
+## Bids
+
+The cap treated two symptoms of one design fault. A relay did not know which packets mattered, so its drops spoiled every
+block. And it did not know how high its price had to go, so it crept through the 20 to 35 units in which no camera sheds.
+
+Both are known at the camera: each block has a price above which it would be shed. Packets now carry that bid. A relay drops
+the lowest bid in its queue, and raises its price in proportion to the distance from the bids that it drops.
+
+"Schedules" below are the audit's `overload` profile, simulated, and a failure is a run with a `slow_reroute`.
+
+| design | goodput at load 1.0 | failed schedules of 36 |
+| --- | --- | --- |
+| The cap | 0.700 | 2 |
+| No cap; the lowest bid is dropped | 0.846 | 17 of the 28 that finished |
+| And the price rises by 0.5 × the distance per second | 0.841 | 5 |
+| 1.5 × | 0.837 | 2 |
+| 3 × | | 2 |
+
+The other runs of the second row aborted. Boost 1.81's `devector` has a wrong assertion on inserting before a single element,
+which removal from the middle made frequent. The released queue could hit it too.
+
+**The onward price.** The soft minimum ignored queues, but forwarding does not, so a cheap neighbor with a long queue hid the
+price of the neighbors in use. Taking the mean under the real weights, where higher, cut failures from 4 to 2 of 64, which is
+within the noise, and blocks that never decoded in `overload_recovery` from 1,028 to 793.
+
+**Moving between gateways.** `relay_failures`, seed 440990, first 22 s, with bids:
+
+| switches per second and km of gain | viewable | `overload`, goodput |
+| --- | --- | --- |
+| 0.02 | 0.9968 | 0.83 |
+| 0.06 | 0.9984 to 0.9994 | 0.38: the cameras oscillate between the gateways |
+| 0.01, plus 0.25 × exp(-the other's price / 3) (kept) | 0.9997; 1.0 with the onward price | 0.83 |
+
+**The circuit breaker.** With the audit's throttles [restored](test-waivers.md) to as little as a fifth, 11 of 96 schedules
+failed. In the traces the camera's price stayed at 15 to 20 for seconds while every block lost symbols: a block is spread over
+several paths, the price is their mean, and a relay that has priced itself out unwinds within 0.3 s and is flooded again. Only
+the gateway knows that nothing arrives, so feedback now says which block was last delivered. On 52 schedules:
+
+| when blocks stop arriving | failures | mean of the longest gap, shed video included | viewable |
+| --- | --- | --- | --- |
+| Nothing | 7 | 7.2 s | 0.692 |
+| Only essential keyframes | 0 | 7.4 s | 0.683 |
+| Every keyframe, alone | 0 | 6.9 s | 0.684 |
+| The same, but only on the evidence of feedback (kept) | 0 | 7.0 s | 0.688 |
+
+So the breaker barely shortens the gaps in which even keyframes do not fit. It stops the camera from spending airtime on blocks
+that cannot arrive, and reports them as shed. Of 151 fresh schedules one failed, for another reason: with two archive nodes
+down, the connected gateway and the one without a wire advertised the same distance.
+
+These gained nothing measurable, on 48 to 64 schedules each: dropping essential keyframes from a queue of 900 ms, limiting how
+fast the camera's price falls, and ending the transient tolerance after 250 ms.
+
+**Stability.** With all of this merged, `overload_no_retry` fell from 0.60 to 0.37: the price swung between 10 and 45 every 5 s.
+Pacing adds 0.6 s to that loop. Turning off any one of the fast moves, the breaker, the rise toward the bids or the fast unwinding
+ended the cycle, so the margin was small. My first guess, that the proportional terms were too strong, was wrong: smoothing the
+price at the camera made every variant worse. That added lag then served as a test of the margin:
+
+| dropped airtime counts as load | goodput | with 1.5 s of added lag |
+| --- | --- | --- |
+| Twice | 0.36 | 0.34 |
+| Twice, but only for bids 2 above the price | 0.55 | 0.34 |
+| Not at all (kept) | 0.55 to 0.57 | 0.51 to 0.54 |
+
+These are the first 6 s after warm-up, when the ratio is still settling. Dropped airtime kept raising the price for as long as
+cameras took to respond, far past the bids. The bids already say how large the overload is, so the term is gone. The unwinding gain
+went from 5 to 3, which left recovery at 2 s.
+
+**After an outage.** A camera kept queueing while it had no route, and on its return sent 1.5 s of stale blocks, whose bids were
+as high as fresh ones'. Four cameras behind a link that was two thirds full lost 3 to 4 s more. Spooling only, from 1 s without
+a route, cut that to 0 to 2 s on 12 seeds.
 
 ## Without retries
 

@@ -16,37 +16,31 @@ constexpr double kProportionalQueueSeconds = 0.4;
 constexpr double kTargetLoad = 0.95;
 constexpr double kGainPerSecond = 3;
 constexpr double kIntegralQueueSeconds = 2;
-constexpr double kDroppedLoadWeight = 2;
 constexpr double kMaxOfferedLoad = 4;
 constexpr double kMaxIntegral = 80;
 // Below kUnwindLoad the integral falls in proportion to its size, so that shedding ends soon after an overload does.
 constexpr double kUnwindLoad = 0.45;
-constexpr double kUnwindGain = 5;
+constexpr double kUnwindGain = 3;
 // Far below the bids, a price sheds nothing, so it rises in proportion to its distance from the bids being dropped.
 // The last kIgnoredBidSurplus is left to the slower gain above, which keeps the loop through the cameras stable.
-constexpr double kBidSurplusGainPerSecond = 1.5;
-constexpr double kIgnoredBidSurplus = 2;
+constexpr double kBidSurplusGainPerSecond = 1.25;
+constexpr double kIgnoredBidSurplus = 4;
 
 }  // namespace
 
-void CongestionPrice::add_drop(std::chrono::nanoseconds airtime, double bid_surplus) {
-  dropped_time_ += airtime;
+void CongestionPrice::add_drop(double bid_surplus) {
   bid_surplus_sum_ += bid_surplus;
   ++drop_count_;
 }
 
 void CongestionPrice::update(MonotonicTime now, Duration queue_delay) {
   const double elapsed_s = to_seconds(now - std::exchange(update_time_, now));
-  const auto take_share = [&](std::chrono::nanoseconds& duration) {
-    return std::chrono::duration<double>(std::exchange(duration, {})).count() / elapsed_s;
-  };
+  const double busy_share = std::chrono::duration<double>(std::exchange(busy_time_, {})).count() / elapsed_s;
   const double smoothing = 1 - std::exp(-elapsed_s / kSmoothingSeconds);
-  utilization_ += smoothing * (std::min(kMaxLoad, take_share(busy_time_)) - utilization_);
-  dropped_load_ += smoothing * (take_share(dropped_time_) - dropped_load_);
+  utilization_ += smoothing * (std::min(kMaxLoad, busy_share) - utilization_);
   queue_delay_s_ += smoothing * (to_seconds(queue_delay) - queue_delay_s_);
 
-  const double offered_load = std::min(
-      kMaxOfferedLoad, utilization_ + queue_delay_s_ / kIntegralQueueSeconds + kDroppedLoadWeight * dropped_load_);
+  const double offered_load = std::min(kMaxOfferedLoad, utilization_ + queue_delay_s_ / kIntegralQueueSeconds);
   const double gain = kGainPerSecond * (1 + kUnwindGain * integral_ * std::max(0.0, kUnwindLoad - offered_load));
   const double bid_surplus = std::exchange(bid_surplus_sum_, 0) / std::max(1, std::exchange(drop_count_, 0));
   const double change_per_second =

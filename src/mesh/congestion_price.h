@@ -16,9 +16,9 @@ class CongestionPrice {
   explicit CongestionPrice(MonotonicTime now) : update_time_(now) {}
 
   void add_busy_time(std::chrono::nanoseconds duration) { busy_time_ += duration; }
-  // A packet was dropped for congestion. Its `airtime` is load that utilization cannot show. `bid_surplus` is its bid
-  // minus the route's price: how far that price must rise before the camera sheds such a block.
-  void add_drop(std::chrono::nanoseconds airtime, double bid_surplus);
+  // A packet was dropped for congestion. `bid_surplus` is its bid minus the route's price: how far that price must rise
+  // before the camera sheds such a block.
+  void add_drop(double bid_surplus);
 
   [[nodiscard]] bool is_update_due(MonotonicTime now) const { return now - update_time_ >= kUpdateInterval; }
   void update(MonotonicTime now, Duration queue_delay);
@@ -33,11 +33,9 @@ class CongestionPrice {
  private:
   MonotonicTime update_time_;
   std::chrono::nanoseconds busy_time_{};
-  std::chrono::nanoseconds dropped_time_{};
   double bid_surplus_sum_ = 0;
   int drop_count_ = 0;
   double utilization_ = 0;
-  double dropped_load_ = 0;
   double queue_delay_s_ = 0;
   double integral_ = 0;
 };

@@ -150,7 +150,7 @@ void MeshNode::record_drop(MonotonicTime now, const Packet& packet) {
   last_drop_time_ = now;
   const Route* const route = routing_table_.find_route(packet.header.gateway);
   if (packet.header.kind > PacketKind::kBackfill || !route || !route->is_reachable()) return;
-  price_.add_drop(compute_airtime(packet.get_airtime_bytes()), packet.header.bid * kPricePerBid - route->price);
+  price_.add_drop(packet.header.bid * kPricePerBid - route->price);
 }
 
 void MeshNode::enqueue(MonotonicTime now, PacketPointer packet) {

@@ -53,6 +53,7 @@ TEST(AdmissionControllerTest, AdmitsOneKeyframeEveryFiveSecondsAtAnyPrice) {
 std::vector<Bid> list_bids(bool is_watched) {
   AdmissionController controller(1);
   std::vector<Bid> bids;
+  bids.reserve(kBlocksPerGop);
   for (int index = 0; index < kBlocksPerGop; ++index) {
     bids.push_back(
         controller.admit(MonotonicTime{100s} + index * 200ms, {index == 0, is_watched, 0, 50'000, 1s}).value().bid);

@@ -105,11 +105,11 @@ TEST(DropPolicyTest, ToleratesALongQueueBrieflyAndThenDropsTheLowestBids) {
 
 class CongestionPriceTest : public testing::Test {
  protected:
-  // `busy` and `dropped` are airtime per 50 ms. The dropped packets all have `bid`.
-  double run_for(Duration duration, Duration busy, Duration dropped = 0ms, double bid = 0) {
+  // `busy` is the airtime per 50 ms.
+  double run_for(Duration duration, Duration busy, std::optional<double> dropped_bid = std::nullopt) {
     for (const MonotonicTime end_time = now_ + duration; now_ < end_time;) {
       price_.add_busy_time(busy);
-      if (dropped > 0ms) price_.add_drop(dropped, bid - price_.get_price());
+      if (dropped_bid) price_.add_drop(*dropped_bid - price_.get_price());
       price_.update(now_ += 50ms, 0ms);
     }
     return price_.get_price();
@@ -124,13 +124,13 @@ TEST_F(CongestionPriceTest, RisesFasterWithDropsAndFallsSoonAfterTheLoadEnds) {
   const double saturated_price = run_for(10s, 50ms);
   EXPECT_GT(saturated_price, 5);
   EXPECT_LT(saturated_price, 8);
-  EXPECT_GT(run_for(10s, 50ms, 25ms), saturated_price + 20);
+  EXPECT_GT(run_for(10s, 50ms, 35), saturated_price + 20);
   EXPECT_LT(run_for(3s, 5ms), 1);
 }
 
-TEST_F(CongestionPriceTest, ReachesTheBidsThatAreDroppedWithinTwoSeconds) {
-  EXPECT_NEAR(run_for(2s, 50ms, 1ms, 45), 43, 3);
-  EXPECT_NEAR(run_for(3s, 50ms, 1ms, 45), 44, 2);
+TEST_F(CongestionPriceTest, ApproachesTheBidsThatAreDroppedQuicklyAndDoesNotPassThem) {
+  EXPECT_GT(run_for(2s, 50ms, 45), 37);
+  EXPECT_NEAR(run_for(3s, 50ms, 45), 42, 2);
 }
 
 // Sends eight frames, and returns the sender's silence after an ack with `received` bits.

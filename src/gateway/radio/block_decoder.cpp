@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "core/background_task.h"
 #include "wire/sealing.h"
 
 namespace ridgeline {
@@ -57,9 +58,7 @@ MonotonicTime BlockDecoder::poll(MonotonicTime now) {
   if (now >= batch_start_time_ + kBatchInterval) {
     batch_start_time_ = now;
     std::swap(next_batch_, worker_.batch);
-    const auto task = std::make_shared<std::packaged_task<void()>>([this] { worker_.decode_batch(); });
-    batch_result_ = task->get_future();
-    run_in_background_([task] { (*task)(); });
+    batch_result_ = start_task(run_in_background_, [this] { worker_.decode_batch(); });
   }
   return batch_start_time_ + kBatchInterval;
 }
