@@ -21,6 +21,7 @@ constexpr double kSwitchMarginM = 1000;
 constexpr double kLoadedSwitchRate = 1e-5;
 constexpr double kIdleSwitchRate = 2.5e-4;
 constexpr double kIdlePriceScale = 3;
+constexpr double kPeakPriceDecaySeconds = 8;
 // The first gateway to answer need not be the nearest, so a camera that has just started moves sooner.
 constexpr std::uint64_t kStartupStatusCount = 16;
 // A difference that prices cannot explain: the gateway has made itself a last resort.
@@ -100,13 +101,16 @@ void GatewayClient::request_status() {
 }
 
 void GatewayClient::select_primary(MonotonicTime now, Duration elapsed) {
+  const double peak_decay = std::exp(-to_seconds(elapsed) / kPeakPriceDecaySeconds);
   const Route* best = nullptr;
   double best_cost = std::numeric_limits<double>::max();
   double primary_cost = std::numeric_limits<double>::max();
   for (const Route& route : mesh_.get_routing_table().get_routes()) {
     if (!route.is_reachable()) continue;
-    const double cost = route.distance_m + kMetresPerPrice * route.price +
-                        (is_answering(contacts_[route.gateway]) ? 0 : kSilentGatewayPenaltyM);
+    Contact& contact = contacts_[route.gateway];
+    contact.peak_price = std::max<double>(route.price, contact.peak_price * peak_decay);
+    const double cost =
+        route.distance_m + kMetresPerPrice * route.price + (is_answering(contact) ? 0 : kSilentGatewayPenaltyM);
     if (route.gateway == primary_) primary_cost = cost;
     if (cost < best_cost) {
       best = &route;
@@ -121,7 +125,8 @@ void GatewayClient::select_primary(MonotonicTime now, Duration elapsed) {
   // Cameras move one by one, at a rate that grows with the gain, so that the prices can follow.
   const double gain_m = primary_cost - best_cost;
   const bool is_starting = status_counter_ < kStartupStatusCount && gain_m > kSwitchMarginM && best->price < 1;
-  const double rate_per_metre = kLoadedSwitchRate + kIdleSwitchRate * std::exp(-best->price / kIdlePriceScale);
+  const double rate_per_metre =
+      kLoadedSwitchRate + kIdleSwitchRate * std::exp(-contacts_[best->gateway].peak_price / kIdlePriceScale);
   const double switch_probability =
       to_seconds(elapsed) * (is_starting ? 1 : rate_per_metre * (gain_m - kSwitchMarginM));
   if (gain_m > kImmediateSwitchMarginM || random_.draw_bernoulli(switch_probability)) {

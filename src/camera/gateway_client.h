@@ -38,6 +38,8 @@ class GatewayClient {
     std::uint64_t feedback_counter = 0;
     bool has_clock_bound = false;
     int unanswered_count = 0;
+    // The route's recent peak price. A loaded gateway looks idle between bursts of synchronized keyframes.
+    double peak_price = 0;
     MonotonicTime status_time = kDistantPast;
     MonotonicTime primary_time = kDistantPast;
   };
