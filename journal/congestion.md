@@ -125,6 +125,10 @@ within the noise, and blocks that never decoded in `overload_recovery` from 1,02
 | 0.06 | 0.9984 to 0.9994 | 0.38: the cameras oscillate between the gateways |
 | 0.01, plus 0.25 × exp(-the other's price / 3) (kept) | 0.9997; 1.0 with the onward price | 0.83 |
 
+That rule broke `funnel` with synchronized keyframes (0.85 viewable; 1.0 before). Between bursts the price dips, each gateway
+looked idle in turn, and the cameras swung between them every 5 s. I first suspected the queue limit, but 280 ms more changed
+nothing. The rule now uses the other gateway's peak price of the last seconds, which gave 0.9995 to 0.9999 on three seeds.
+
 **The circuit breaker.** With the audit's throttles [restored](test-waivers.md) to as little as a fifth, 11 of 96 schedules
 failed. In the traces the camera's price stayed at 15 to 20 for seconds while every block lost symbols: a block is spread over
 several paths, the price is their mean, and a relay that has priced itself out unwinds within 0.3 s and is flooded again. Only

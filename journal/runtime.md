@@ -137,6 +137,19 @@ Each 1% of CPU time costs about 2 ms, whichever way it is saved.
 tick: 4 ms per hop and 8 ms per retry, against 3 and 6. On the quarter valley that is 21 ms of p99, of which a 1 ms grid
 removes 19. In the full valley, the longest 1% of blocks also last 233 to 300 ms instead of 200, and p99 rises with them from
 380 to 457 ms. The likely cause is that retries raise the price near a gateway past the one at which cameras lengthen blocks.
+Raising that price confirmed it. The full valley for 30 s, in alternating runs on an idle host, on seeds 1, 52711 and 90437:
+
+| code | relay cores | p99, ms | airtime over the floor | MiB per relay |
+| --- | --- | --- | --- | --- |
+| 0.2.0 | 14.9, 14.2, 14.6 | 397, 428, 396 | 1.28 | 0.75 |
+| This round, with blocks lengthening from a price of 4 | 12.3, 11.5, 10.9 | 384, 473, 396 | 1.25 | 0.59 |
+| From 5.5 | 11.3, 12.8, 11.3 | 351, 375, 349 | 1.26 | 0.60 |
+
+The cost is in sudden failures. In the first 24 s of `relay_failures` on a hard seed (32), 32 blocks were overtaken with 4,
+20 to 33 with 5, and 48 to 61 with 5.5. The default is 5.25. A second threshold on a smoothed price gained little (43).
+
+The hosts matter as much. On a day when the development host was slow, 0.2.0 collapsed there (0.74 viewable), and this code took
+17 cores for relays and delivered 0.99995 to 1.0.
 
 ## Across real machines
 

@@ -1,0 +1,68 @@
+#include "camera/gateway_client.h"
+
+#include <gtest/gtest.h>
+
+#include "mesh/fake_radio.h"
+
+namespace ridgeline {
+namespace {
+
+// A camera between two gateways, of which gateway 0 is nearer. It plans no block, as when its source is silent.
+class GatewayClientTest : public testing::Test {
+ protected:
+  void run_for(Duration duration, std::array<bool, 2> are_gateways_running) {
+    const std::array<bool, 3> is_running{are_gateways_running[0], are_gateways_running[1], true};
+    for (const MonotonicTime end_time = time_ + duration; time_ < end_time; time_ += 1ms) {
+      client.send_statuses(time_, {});
+      for (std::size_t sender = 0; sender < nodes_.size(); ++sender) {
+        if (!is_running[sender]) continue;
+        nodes_[sender].poll(time_);
+        while (const auto transmission = radios_[sender].take_transmission(time_)) {
+          for (std::size_t index = 0; index < nodes_.size(); ++index) {
+            const bool is_in_range = (sender == kCameraIndex) != (index == kCameraIndex);
+            if (is_in_range && is_running[index]) nodes_[index].handle_frame(time_, transmission->frame);
+          }
+        }
+      }
+    }
+  }
+
+ private:
+  static constexpr std::size_t kCameraIndex = 2;
+
+  NodeContext make_context(std::size_t index) {
+    const NodeId id{index == kCameraIndex ? Role::kCamera : Role::kGateway, static_cast<std::uint32_t>(index)};
+    return {id, BootId{index + 1}, time_, &radios_[index]};
+  }
+
+  MeshNode make_node(std::size_t index, double x_m) {
+    return {make_context(index), {{x_m, 0}, Key{1}}, [](MonotonicTime, const DataFrame&) {}};
+  }
+
+  MonotonicTime time_{100s};
+  std::array<FakeRadio, 3> radios_;
+  std::array<MeshNode, 3> nodes_{make_node(0, -500), make_node(1, 2000), make_node(kCameraIndex, 0)};
+
+ protected:
+  GatewayClient client{make_context(kCameraIndex), Key{2}, {}, nodes_[kCameraIndex]};
+};
+
+TEST_F(GatewayClientTest, LeavesAFailedGatewayWhileNoBlockIsPlanned) {
+  run_for(1s, {true, false});
+  run_for(1s, {true, true});
+  ASSERT_EQ(client.get_primary(), 0U);
+  run_for(10s, {false, true});
+  EXPECT_EQ(client.get_primary(), 1U);
+}
+
+TEST_F(GatewayClientTest, HasNoPrimaryDuringAnOutage) {
+  run_for(1s, {true, false});
+  ASSERT_EQ(client.get_primary(), 0U);
+  run_for(3s, {false, false});
+  EXPECT_EQ(client.get_primary(), std::nullopt);
+  run_for(1s, {true, false});
+  EXPECT_EQ(client.get_primary(), 0U);
+}
+
+}  // namespace
+}  // namespace ridgeline

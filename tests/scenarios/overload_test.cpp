@@ -1,0 +1,32 @@
+#include "scenarios/scenario_run.h"
+
+namespace ridgeline {
+namespace {
+
+// 24 cameras on radios that each carry about seven of them.
+const std::vector<std::string> kSlowRadios = {"topology.camera_count=24", "video.bitrate_kbit_s=500",
+                                              "radio.load_factor=0.12", "viewers.count=0", "duration_s=24"};
+
+TEST(Overload, CostsTheEndsOfGopsAndLeavesTheRestViewable) {
+  const ScenarioRun run(kSmallValley + make_event("throttle", "all_relays", 0, "factor = 0.42"), kSlowRadios);
+  EXPECT_GT(run.get_figure("/diagnosis/undelivered_blocks/shed"), 100);
+  EXPECT_GE(run.get_figure("/viewable_ratio"), 0.68);
+  EXPECT_GE(run.get_figure("/viewable_ratio"), 0.9 * run.get_figure("/on_time_ratio"));
+}
+
+TEST(Overload, AfterRelayFailuresLeavesNoLongGapThatIsNotShed) {
+  for (const char* seed : {"seed=1", "seed=2", "seed=3"}) {
+    SCOPED_TRACE(seed);
+    std::vector<std::string> overrides = kSlowRadios;
+    overrides.emplace_back(seed);
+    const ScenarioRun run(kSmallValley + make_event("throttle", "all_relays", 2, "factor = 0.25") +
+                              make_event("kill", "gateway_neighbors:0:3", 3) +
+                              make_event("isolate_radio", "gateway:1", 4),
+                          overrides);
+    EXPECT_GT(run.get_figure("/diagnosis/undelivered_blocks/shed"), 100);
+    EXPECT_GT(run.get_figure("/on_time_ratio"), 0.1);
+  }
+}
+
+}  // namespace
+}  // namespace ridgeline
