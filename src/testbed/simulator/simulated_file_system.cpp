@@ -50,7 +50,9 @@ struct SimulatedFileSystem::Inode {
     if (bytes.empty()) return;
     RIDGELINE_CHECK(offset + bytes.size() <= size);
     const auto first = split_piece(offset);
-    pieces.erase(std::next(first), split_piece(offset + bytes.size()));
+    // This split may add the successor of `first`, so it must precede std::next().
+    const auto end = split_piece(offset + bytes.size());
+    pieces.erase(std::next(first), end);
     first->second = bytes;
   }
 
