@@ -256,7 +256,7 @@ class RecordChecker:
         for connection in self.record.connections:
             for event in connection.events if connection.viewer == "failover" else []:
                 events[event.camera].append(event)
-        gaps_s, live_s = [0.0], 0.0
+        gaps_s, whole_gaps_s, live_s = [0.0], [0.0], 0.0
         for camera in range(len(self.record.final_reads)):
             live = [(self.get_capture_time(event.block), self.get_capture_time(event.block, -1) + 0.08)
                     for event in events[camera] if event.block and event.time - event.earliest_capture_time <= 2]
@@ -267,10 +267,12 @@ class RecordChecker:
                        if not event["reachable"]]
             shed_periods = self.find_shed_periods(camera)
             for gap in subtract_periods(self.window, live + exempt):
+                whole_gaps_s.append(gap[1] - gap[0])
                 gaps_s.append(measure_uncovered_time(gap, shed_periods))
                 if gaps_s[-1] > 5:
                     self.report("slow_reroute", gap[0], camera, f"no live video for {gaps_s[-1]:.1f} s")
         self.figures["longest_gap_s"] = max(gaps_s)
+        self.figures["longest_gap_with_shed_s"] = max(whole_gaps_s)
         self.figures["live_ratio"] = live_s / (self.window[1] - self.window[0]) / len(self.record.final_reads)
 
     def check_decoding(self) -> None:
