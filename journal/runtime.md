@@ -146,7 +146,9 @@ Raising that price confirmed it. The full valley for 30 s, in alternating runs o
 | From 5.5 | 11.3, 12.8, 11.3 | 351, 375, 349 | 1.26 | 0.60 |
 
 The cost is in sudden failures. In the first 24 s of `relay_failures` on a hard seed (32), 32 blocks were overtaken with 4,
-20 to 33 with 5, and 48 to 61 with 5.5. The default is 5.25. A second threshold on a smoothed price gained little (43).
+20 to 33 with 5, and 48 to 61 with 5.5. With 5.25, `weather` missed its targets on one fresh seed of three (60130: 0.9981,
+from one pile-up in the rain), and met them there with 4.6 and with 4. Delivery comes first, so the default is 4.6. A second
+threshold on a smoothed price cannot separate the cases: a far camera's price in the valley is steady, being a sum over its hops.
 
 The hosts matter as much. On a day when the development host was slow, 0.2.0 collapsed there (0.74 viewable), and this code took
 17 cores for relays and delivered 0.99995 to 1.0.

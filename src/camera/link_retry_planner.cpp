@@ -11,7 +11,7 @@ constexpr double kLossyShareTimeConstantSeconds = 5;
 constexpr double kEnterLossyShare = 0.38;
 constexpr double kLeaveLossyShare = 0.2;
 // As the price goes from kIdlePrice to kLoadedPrice, blocks grow to kLoadedBlockDuration.
-constexpr double kIdlePrice = 5.25;
+constexpr double kIdlePrice = 4.6;
 constexpr double kLoadedPrice = 6.5;
 constexpr double kMaxHeldPrice = 8;
 constexpr double kPriceDecayPerSecond = 1;
