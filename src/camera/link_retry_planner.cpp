@@ -14,7 +14,8 @@ constexpr double kLeaveLossyShare = 0.2;
 constexpr double kIdlePrice = 4.6;
 constexpr double kLoadedPrice = 6.5;
 constexpr double kMaxHeldPrice = 8;
-constexpr double kPriceDecayPerSecond = 1;
+// Shortens each block by under a tenth of the one before.
+constexpr double kPriceDecayPerSecond = 0.75;
 constexpr Duration kLoadedBlockDuration = 400ms;
 // A keyframe block has three times the symbols that can be delayed, and its loss costs the whole GOP.
 constexpr double kKeyframeSendRatio = 1.025;
