@@ -114,3 +114,62 @@ If the audit's process alone stalls for over 5 s, its sources are silent and the
 then writes to the closed connections still count as `footage_lost`, so it warns of such a stall.
 
 Reading the code for the wrong dates found real ways to get one, which [dates.md](dates.md) describes.
+
+## The audit of 0.3.0
+
+A model that wrote none of the product or of the audit repeated it on `86314f0`, after the last changes to the protocol.
+The two seeds were new and ran once, side by side on 8 cores of a shared host. Neither had a finding or a warning, and
+`ridgeline check` rejected all 20 falsified histories of each.
+
+| profile | seed | blocks checked | complete archive reads | live ratio | longest gap, s | with shed video, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `mesh` | 604913 | 34,562 | 785 | 0.867 | 2.7 | 3.6 |
+| `mesh` | 377052 | 30,316 | 675 | 0.850 | 3.2 | 6.7 |
+| `storage` | 604913 | 31,955 | 578 | 0.906 | 1.9 | 1.9 |
+| `storage` | 377052 | 25,637 | 480 | 0.834 | 1.7 | 2.1 |
+| `overload` | 604913 | 51,675 | 1,163 | 0.625 | 3.0 | 7.6 |
+| `overload` | 377052 | 40,293 | 838 | 0.647 | 3.2 | 7.1 |
+| `coding` | 604913 | 3,374 | 249 | 0.989; all decoded at 28% symbol loss | 0.8 | 0.8 |
+| `coding` | 377052 | 3,085 | 250 | 0.988; all decoded at 30% | 0.8 | 0.8 |
+
+The `mesh` ratios are below seed 220760's because of their schedules: the same code simulates those three seeds at 0.895,
+0.873 and 0.996.
+
+### What is not checked from outside
+
+Each of the five promises has a check in [the table above](#promises-and-checks). These parts have none:
+
+| part | covered by |
+| --- | --- |
+| A later block is never held back | `held_back` in `simulate`. A client cannot see when a block decoded. |
+| "Saved" means two synced copies | The audit takes `saved` from the history, and `ridgeline check` compares it with `durable`. A kill keeps the page cache, so only `simulate` tests the sync. |
+| Which video was shed | The camera's own events. The audit now also prints the longest gap without that exemption. |
+| Live video is never resent | Nothing directly. A resent block that reached a viewer twice or after 2 s would be a finding. |
+
+### Promise 5 in overload
+
+`overload` seeds 9001 to 9100 were simulated with the synthetic source at 15 frames a second, `duration_s = 55` and
+`drain_s = 15`. The gaps are each run's `longest_gap_ms`, which includes shed video.
+
+| code | runs that fail `check` | median gap, s | over 5 s | over 10 s | longest, s | median on time |
+| --- | --- | --- | --- | --- | --- | --- |
+| `e6e733a`, with a circuit breaker that never opens | 20, all `slow_reroute` | 6.8 | 74 | 17 | 13.9 | 0.722 |
+| `e6e733a` | 0 | 5.7 | 68 | 6 | 14.2 | 0.716 |
+| `86314f0` | 0 | 5.9 | 75 | 6 | 13.6 | 0.717 |
+
+So the breaker does remove most gaps over 10 s, but the fall from 20 failures to none overstates it: it sheds blocks that
+would have been lost, and shed video is exempt. The six longest gaps of each version with the breaker were read block by
+block. Of their 12 to 14 s, 8 to 11 were shed. The camera sent a keyframe about every 2 s, with one or two repair symbols,
+and nearly all lost more than that. Two decoded after 1.9 and 2.1 s, and three while a gateway was cut off from the wired
+network. At `86314f0`, all 31 runs with relays throttled to under 30% had a gap over 5 s, and 21 of the 36 at 40% or more.
+Whether more repair for those keyframes would help was not tried.
+
+### Fuzzing
+
+Each target ran for 60 s.
+
+| target | executions | result |
+| --- | --- | --- |
+| `radio_frame` | 6,231,675 | No finding |
+| `spool`, extended to pending blocks, grants and names | 116,083 | No finding |
+| `segment` | 12,117 | It crashed at once, in the simulated disk ([design-review.md](design-review.md#the-changes-since-020)). No finding after the fix. |

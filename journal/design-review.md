@@ -65,6 +65,40 @@ Both were then read in full. Their includes reach only `core` and `wire`.
 
 Left as it is: `archive` is one library of over 40 files, with both the gateway's client and the node's storage.
 
+## The changes since 0.2.0
+
+The changes to `src` from `a2a2ce7` to `e6e733a` were read for defects: closely in `archive`, `camera`, `gateway/radio`,
+the mesh's queue and prices, `runtime` and the test bed's placement and affinity, and once through in `fountain` and
+`media`. Those to `planning`, the command line and the fault campaign were not read. The reading found no defect in the
+product. The one crash below came from running a fuzz target.
+
+| finding | change |
+| --- | --- |
+| The simulated disk's `write_at` depended on the order in which two arguments are evaluated. Built with Clang it erased an invalid range, so the segment fuzzer crashed on its empty input. GCC builds were right. | Sequenced |
+| The spool fuzzer wrote no pending block and no grant, and changed no file name, although a grant is a name | It does all three. |
+
+| checked | why it holds |
+| --- | --- |
+| Compaction's thread | A step owns its writer and both descriptors, and the node touches the writer only after the step's future is ready. A step that outlives its node's storage writes to an unlinked file. ThreadSanitizer reported nothing for three archive nodes in `up` that compacted 177 MB under a quota, a pause, a kill and a wipe. |
+| Durability order | Sync the chunk file, rename it, sync the directory, index it, and only then remove the segment. `fdatasync` also covers direct writes and the conversion of allocated extents. |
+| Error paths | A failed write, rename or index update removes the output and keeps the segment. A failed read is repeated on the node's thread, which alone reports damage. |
+| Pending blocks | A grant is durable before the epoch file. Sequence numbers start above every pending file and grant, so no name is used twice. |
+| Corking | The write that takes a batch's last byte removes the cork, and a failed write ends the connection. |
+| CPU affinity | It is only in the test bed, on one host with at least 32 processes per core, and within the inherited mask. |
+
+Left as they are:
+
+- A blank disk counts as outdated. A camera that gets a new disk, and then reboots before its first handshake, discards
+  the first boot's footage, which no archive node can have. The gateway cannot tell that disk from a backup that was
+  taken before any handshake. Comparing the pending blocks' dates with the archive's last block could.
+- The [circuit breaker](congestion.md) turns lost video into shed video, which promise 5 does not count. While it is open,
+  only keyframes count toward a gap, so `slow_reroute` can hardly occur. `longest_gap_ms` still shows such a gap; see
+  [audit.md](audit.md#the-audit-of-030).
+- A dropped backfill packet has the bid 0, and lowers the mean surplus of the video that was dropped in the same interval.
+  The price then rises more slowly. The effect was not measured.
+- Direct writes assume that 4 KiB alignment suffices. A file system that accepts `O_DIRECT` and needs more would fail every
+  compaction, and every commit of 1.5 MB or more. None was at hand to try.
+
 ## CI
 
 A machine that had built the project for hours hid one failure. GStreamer's pkg-config files require `libunwind.pc`.
