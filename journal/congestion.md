@@ -129,6 +129,21 @@ That rule broke `funnel` with synchronized keyframes (0.85 viewable; 1.0 before)
 looked idle in turn, and the cameras swung between them every 5 s. I first suspected the queue limit, but 280 ms more changed
 nothing. The rule now uses the other gateway's peak price of the last seconds, which gave 0.9995 to 0.9999 on three seeds.
 
+**A long queue after a failure.** `relay_failures` then missed on a fresh seed (348620, 0.9937), all in the second after the
+busiest relays died. Their upstream neighbors each had one candidate left, often the same one, and kept sending into its queue of
+400 ms. A detour was allowed only when every candidate was silent. Blocks lost in the first 8 or 9 s:
+
+| change | seed 348620 | seed 32 |
+| --- | --- | --- |
+| None | 239 | 20 to 41, in 24 s of similar builds |
+| Silent candidates no longer lower the onward price | 131 | 6 |
+| And queues raise that price | 70 | 6 |
+| Instead, a detour around a queue of over 80 ms | 7 | 0 |
+| Over 40 ms | 1 | 0 |
+
+The price is too slow for this: it takes half a second to reach a camera. The detour is kept, from 60 ms. Lengthening blocks from
+a price of 4 also seemed to help (21), but probably because it changes which relays are the busiest, and so which ones die.
+
 **The circuit breaker.** With the audit's throttles [restored](test-waivers.md) to as little as a fifth, 11 of 96 schedules
 failed. In the traces the camera's price stayed at 15 to 20 for seconds while every block lost symbols: a block is spread over
 several paths, the price is their mean, and a relay that has priced itself out unwinds within 0.3 s and is flooded again. Only

@@ -21,6 +21,11 @@ constexpr float kMaxPromptDetourPrice = 3;
 constexpr Duration kQueueDelayLifetime = 100ms;
 // A neighbor whose route is not this much shorter than the one through this node would send the packet back.
 constexpr std::uint32_t kMinDetourGainM = 20;
+// A detour avoids a longer queue than this, if its own is kBypassDelayRatio times shorter. In overload none is.
+constexpr Duration kMinBypassedDelay = 60ms;
+constexpr int kBypassDelayRatio = 4;
+// Leaves most of a packet's detours for failures.
+constexpr int kMaxBypassCount = 2;
 
 bool is_available(MonotonicTime now, const Neighbor& neighbor) {
   return neighbor.sender.get_silence(now) == 0us && !neighbor.sender.is_window_full();
@@ -58,6 +63,15 @@ Neighbor* find_detour(MonotonicTime now, const Route& route, const Packet& packe
     }
   }
   return best;
+}
+
+// When its other candidates fail, a node has only the `next_hop` that all its neighbors have turned to as well.
+Neighbor* find_queue_bypass(MonotonicTime now, const Route& route, const Packet& packet, const NeighborList& neighbors,
+                            const Neighbor& next_hop) {
+  const Duration queue_delay = estimate_queue_delay(now, next_hop);
+  if (queue_delay <= kMinBypassedDelay || packet.header.detour_count >= kMaxBypassCount) return nullptr;
+  Neighbor* const detour = find_detour(now, route, packet, neighbors);
+  return detour && estimate_queue_delay(now, *detour) * kBypassDelayRatio < queue_delay ? detour : nullptr;
 }
 
 }  // namespace
@@ -189,7 +203,11 @@ NextHopSelector::Selection NextHopSelector::select(MonotonicTime now, const Rout
       return {(silence == 0us || is_saturated) && !gateway->sender.is_window_full() ? gateway : nullptr};
     }
   }
-  if (const Selection drawn = draw_candidate(now, set, packet, frame_time); drawn.neighbor) return drawn;
+  if (const Selection drawn = draw_candidate(now, set, packet, frame_time); drawn.neighbor) {
+    const bool is_greedy = switches_.forwarding == Switches::Forwarding::kGreedy;
+    Neighbor* const bypass = is_greedy ? nullptr : find_queue_bypass(now, route, packet, neighbors, *drawn.neighbor);
+    return bypass ? Selection{bypass, true} : drawn;
+  }
 
   const bool is_blocked = std::ranges::all_of(set.candidates, [&](const Candidate& candidate) {
     return candidate.neighbor->sender.get_silence(now) > kDetourSilence ||

@@ -63,6 +63,21 @@ TEST_F(SilentNextHopTest, TakesADetourIfThereIsOne) {
   EXPECT_EQ(select_next_hop({}), detour_neighbor);
 }
 
+TEST_F(SilentNextHopTest, BypassesTheRemainingCandidateOnlyIfItsQueueIsLongAndADetoursIsNot) {
+  add_neighbor({.distance_m = 5000});
+  Neighbor* const remaining_neighbor = add_neighbor({.distance_m = 5500});
+  Neighbor* const detour_neighbor = add_neighbor({.distance_m = 6500});
+  const auto select_with_queues = [&](Duration remaining_delay, Duration detour_delay) {
+    remaining_neighbor->advertisement.queue_delay = remaining_delay;
+    detour_neighbor->advertisement.queue_delay = detour_delay;
+    remaining_neighbor->advertisement_time = detour_neighbor->advertisement_time = kNow + 50ms;
+    return select_next_hop({});
+  };
+  EXPECT_EQ(select_with_queues(50ms, 0ms), remaining_neighbor);
+  EXPECT_EQ(select_with_queues(200ms, 10ms), detour_neighbor);
+  EXPECT_EQ(select_with_queues(200ms, 100ms), remaining_neighbor);
+}
+
 TEST_F(SilentNextHopTest, LeavesAGatewayLinkAtOnceOnlyWithoutSlackOrLoad) {
   add_neighbor({.distance_m = 0});
   Neighbor* const sideways_neighbor = add_neighbor({.distance_m = 1500, .is_last_hop = true});
