@@ -90,7 +90,7 @@ Left as they are:
 
 - A blank disk counts as outdated. A camera that gets a new disk, and then reboots before its first handshake, discards
   the first boot's footage, which no archive node can have. The gateway cannot tell that disk from a backup that was
-  taken before any handshake. Comparing the pending blocks' dates with the archive's last block could.
+  taken before any handshake. Since changed: such a disk counts as new, because a repeat is better than a loss.
 - The [circuit breaker](congestion.md) turns lost video into shed video, which promise 5 does not count. While it is open,
   only keyframes count toward a gap, so `slow_reroute` can hardly occur. `longest_gap_ms` still shows such a gap; see
   [audit.md](audit.md#the-audit-of-030).

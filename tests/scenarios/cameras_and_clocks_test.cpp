@@ -82,6 +82,13 @@ TEST(Reboots, BeforeAHandshakeCostOnlyTheBlocksInMemory) {
   EXPECT_GE(run.get_figure("/saved_ratio"), 35.0 / 41);
 }
 
+TEST(Reboots, OnANewDiskKeepItsPendingBlocks) {
+  const ScenarioRun run(make_outage_with_reboots() + make_event("wipe", "all_cameras", 1, "duration_s = 0.1"),
+                        {"duration_s=42", "drain_s=45"});
+  EXPECT_GE(run.get_figure("/saved_ratio"), 34.0 / 41);
+  EXPECT_EQ(run.get_figure("/node_counters/spool_discarded_blocks_total"), 0);
+}
+
 TEST(Reboots, OnAnOldDiskDoNotArchiveItsPendingBlocksAgain) {
   const ScenarioRun run(
       make_outage_with_reboots() + make_event("rollback", "all_cameras", 70, "duration_s = 0.5\nsnapshot_at_s = 35"),

@@ -35,7 +35,8 @@ bool CameraSession::accept_status(SealNonce nonce, const StatusMessage& status, 
   if (status.echo && status.echo->gateway_boot_id == gateway_boot_id) {
     boot.clock.add_sample(status.echo->gateway_time, status.echo->camera_time);
   }
-  boot.is_disk_outdated = !status.has_epoch && status.next_block.epoch < highest_epoch_;
+  // A disk without any epoch is new, and so is the footage on it.
+  boot.is_disk_outdated = !status.has_epoch && status.next_block.epoch != 0 && status.next_block.epoch < highest_epoch_;
   observe_epoch(status.next_block.epoch);
 
   // A running boot has an outdated epoch only if it was granted without knowledge of an earlier one.
