@@ -141,7 +141,8 @@ busiest relays died. Their upstream neighbors each had one candidate left, often
 | Instead, a detour around a queue of over 80 ms | 7 | 0 |
 | Over 40 ms | 1 | 0 |
 
-The price is too slow for this: it takes half a second to reach a camera. The detour is kept, from 60 ms. Lengthening blocks from
+The price is too slow for this: it takes half a second to reach a camera. The detour is kept, from 60 ms. In `overload` it
+turns 4 to 5% of hops into detours, which costs 4% more airtime and about 30 ms of p99, but no goodput on its own seed. Lengthening blocks from
 a price of 4 also seemed to help (21), but probably because it changes which relays are the busiest, and so which ones die.
 
 **The circuit breaker.** With the audit's throttles [restored](test-waivers.md) to as little as a fifth, 11 of 96 schedules

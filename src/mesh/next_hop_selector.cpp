@@ -21,7 +21,7 @@ constexpr float kMaxPromptDetourPrice = 3;
 constexpr Duration kQueueDelayLifetime = 100ms;
 // A neighbor whose route is not this much shorter than the one through this node would send the packet back.
 constexpr std::uint32_t kMinDetourGainM = 20;
-// A detour avoids a longer queue than this, if its own is kBypassDelayRatio times shorter. In overload none is.
+// A detour avoids a longer queue than this, if its own is kBypassDelayRatio times shorter. In overload few are.
 constexpr Duration kMinBypassedDelay = 60ms;
 constexpr int kBypassDelayRatio = 4;
 // Leaves most of a packet's detours for failures.
