@@ -290,7 +290,7 @@ TEST_F(RtspSourceTest, FollowsAResolutionChange) {
 
 TEST_F(RtspSourceTest, IgnoresG711AudioAndSaysSoOnce) {
   encode_video("video.mp4", kH264, 31);
-  start_server({.other_tracks = "audiotestsrc ! alawenc ! rtppcmapay name=pay1"});
+  start_server({.other_tracks = "audiotestsrc is-live=true ! alawenc ! rtppcmapay name=pay1"});
   expect_first_30_frames();
   EXPECT_THAT(warnings, ElementsAre(HasSubstr("audio")));
 }
