@@ -39,3 +39,26 @@ most cameras then kept 300 ms blocks for the whole run. Ignoring the first 5 s a
 395 ms in one run, in which 3 blocks were overtaken. It also raised the share of `chain_86_percent` seeds that lose a block
 from 2 to 5 of 32. So delivery is better than the baseline's and latency equal, but airtime is about 5% higher, and relays
 use more memory, probably for retained packets.
+
+## Against version 0.3.0
+
+`up`, alternating with `e6e733a` on an idle 32-core host, on each scenario's own seed, 618203 and 274459. The host was disturbed
+during the first seed: its CPUs waited 645 s in all during the baseline's five runs, and 102 s during the others.
+
+| | baseline | `e6e733a` |
+| --- | --- | --- |
+| `valley`: viewable | 0.426, 0.9997, 0.9973 | 0.99999, 1, 1 |
+| `valley`: p99 ms | 1,854, 393, 411 | 362, 349, 355 |
+| `valley`: airtime over the floor | 2.97, 1.200, 1.209 | 1.256, 1.244, 1.257 |
+| `valley`: relay cores | 19.0, 14.0, 14.6 | 13.3, 10.6, 11.0 |
+| `valley`: relay PSS, MiB in all | 1,923, 853, 872 | 1,239, 1,125, 1,186 |
+| `weather`: viewable | 0.940, 0.987, 0.979 | 0.9963, 0.9998, 0.9996 |
+| `relay_failures`: viewable | 0.942, 0.984, 0.982 | 0.9994, 0.9992, 0.9986 |
+| `relay_failures`: p99 ms | 661, 523, 473 | 531, 554, 523 |
+| `gateway_failure`: viewable | 0.843, 0.979, 0.965 | 0.976, 0.980, 0.982 |
+| `gateway_failure`: p99 ms | 1,701, 624, 801 | 839, 705, 714 |
+| `funnel`: viewable | 0.295, 0.9994, 0.9997 | 1, 1, 0.99997 |
+| `funnel`: p99 ms | 1,884, 672, 682 | 734, 724, 721 |
+
+On the undisturbed seeds the valley's p99 is 12% lower and its relays take a quarter less CPU time. Airtime is still 4% higher
+than the baseline's, which is the cost of the retries, probes and ack copies that raised delivery.
