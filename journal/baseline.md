@@ -47,7 +47,7 @@ during the first seed: its CPUs waited 645 s in all during the baseline's five r
 
 | | baseline | `e6e733a` |
 | --- | --- | --- |
-| `valley`: viewable | 0.426, 0.9997, 0.9973 | 0.99999, 1, 1 |
+| `valley`: viewable | 0.426, 0.9997, 0.9973 | 0.99998, 1, 1 |
 | `valley`: p99 ms | 1,854, 393, 411 | 362, 349, 355 |
 | `valley`: airtime over the floor | 2.97, 1.200, 1.209 | 1.256, 1.244, 1.257 |
 | `valley`: relay cores | 19.0, 14.0, 14.6 | 13.3, 10.6, 11.0 |
