@@ -173,3 +173,9 @@ Each target ran for 60 s.
 | `radio_frame` | 6,231,675 | No finding |
 | `spool`, extended to pending blocks, grants and names | 116,083 | No finding |
 | `segment` | 12,117 | It crashed at once, in the simulated disk ([design-review.md](design-review.md#the-changes-since-020)). No finding after the fix. |
+
+## After the last fixes
+
+Two changes followed that audit: the detour around long queues, and keeping the pending footage on a new disk. With both,
+`run_audit.py --seed 815322` had no finding in any profile, and 40 simulated `overload` schedules had no violation. The `overload`
+profile's longest gap was 3.2 s, or 7.9 s with shed video.
