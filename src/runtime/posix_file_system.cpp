@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -12,9 +13,12 @@
 #include <boost/align/align_up.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <chrono>
 #include <climits>
 #include <optional>
 #include <system_error>
+#include <thread>
+#include <utility>
 
 #include "runtime/directory_lock.h"
 
@@ -149,18 +153,26 @@ class PosixFile final : public File {
   }
 
   // Writes the range [begin, end) of a staging buffer that starts at the file offset `origin`. Partial sectors go
-  // through the page cache, and so does everything on a file system that refuses O_DIRECT.
+  // through the page cache, and so does whatever the direct write leaves.
   void flush_staging(std::uint64_t origin, std::size_t begin, std::size_t end) {
-    const auto write_until = [&](std::size_t part_end) {
+    const auto write_cached_until = [&](std::size_t part_end) {
       iovec buffer{staging_->data() + begin, part_end - begin};
       if (buffer.iov_len > 0) write_buffers(origin + std::exchange(begin, part_end), {&buffer, 1});
     };
-    write_until(boost::alignment::align_up(begin, kSectorBytes));
-    {
-      const DirectMode direct_mode(descriptor_.get());
-      write_until(boost::alignment::align_down(end, kSectorBytes));
-    }
-    write_until(end);
+    write_cached_until(boost::alignment::align_up(begin, kSectorBytes));
+    const std::size_t aligned_end = boost::alignment::align_down(end, kSectorBytes);
+    begin += write_direct(origin + begin, {staging_->data() + begin, aligned_end - begin});
+    write_cached_until(end);
+  }
+
+  // Returns the number of bytes written. That is 0 if the file system needs a larger alignment than kSectorBytes, which
+  // open(2) says it reports as EINVAL. statx(2) cannot tell in advance, since only some file systems support DIOALIGN.
+  std::size_t write_direct(std::uint64_t offset, ByteView bytes) {
+    const DirectMode direct_mode(descriptor_.get());
+    return static_cast<std::size_t>(check_call("write", path_, [&] {
+      const ssize_t result = ::pwrite(descriptor_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+      return result < 0 && errno == EINVAL ? 0 : result;
+    }));
   }
 
   std::filesystem::path path_;
@@ -192,14 +204,14 @@ class PosixFileSystem final : public FileSystem {
   }
 
   // The kernel frees a file's pages and extents when its last reference closes, which blocks for a time proportional
-  // to its size. For a large file, a background thread closes that reference.
+  // to its size. For a large file, a background thread holds that reference.
   void remove_file(const std::string& name) override {
     constexpr std::uintmax_t kLargeFileBytes = std::uintmax_t{64} << 20;
     const std::filesystem::path path = directory_ / name;
     const bool is_large = std::filesystem::file_size(path) >= kLargeFileBytes;
-    FileDescriptor reference = open_path(path, O_PATH);
+    FileDescriptor file(is_large ? ::open(path.c_str(), O_WRONLY | O_CLOEXEC) : -1);
     std::filesystem::remove(path);
-    if (is_large) run_in_background([last = std::move(reference)]() mutable { last = {}; });
+    if (file.get() >= 0) run_in_background([this, file = std::move(file)] { truncate_in_steps(file.get()); });
   }
 
   void sync_file_in_background(const std::string& name) override {
@@ -214,6 +226,26 @@ class PosixFileSystem final : public FileSystem {
   }
 
  private:
+  // With the mount option `discard`, freeing a whole file in one call stalls the disk's syncs for up to 1 ms per
+  // MB; see journal/archive.md. Whatever remains of `file` on return is freed when it closes.
+  void truncate_in_steps(int file) const {
+    constexpr off_t kStepBytes = off_t{8} << 20;
+    struct stat status {};
+    // Another hard link, such as a backup's, must keep its content.
+    if (::fstat(file, &status) != 0 || status.st_nlink > 0) return;
+    // Without this, a power loss could restore the name of a truncated file.
+    if (::fsync(descriptor_.get()) != 0) return;
+    for (off_t size_bytes = status.st_size - kStepBytes; size_bytes > 0; size_bytes -= kStepBytes) {
+      // While the disk is full, retention deletes more footage, so the space must not be withheld.
+      struct statvfs disk {};
+      if (::fstatvfs(file, &disk) != 0 || std::cmp_less(disk.f_bavail * disk.f_frsize, status.st_size)) return;
+      const auto start_time = std::chrono::steady_clock::now();
+      if (::ftruncate(file, size_bytes) != 0) return;
+      // Leaves at least half of the disk's time to commits.
+      std::this_thread::sleep_for(std::chrono::steady_clock::now() - start_time);
+    }
+  }
+
   // Discards `task` if the disk is too far behind.
   template <typename Task>
   void run_in_background(Task task) {

@@ -1,8 +1,14 @@
 #include "runtime/posix_file_system.h"
 
 #include <gmock/gmock.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <thread>
 
 #include "core/random.h"
+#include "core/units.h"
 #include "support/temporary_directory.h"
 
 namespace ridgeline {
@@ -51,6 +57,45 @@ TEST(PosixFileSystem, MixesDirectAndCachedWritesAtAnyOffset) {
   file->sync();
   file->evict_pages(expected.size());
   EXPECT_TRUE(std::ranges::equal(file->read(0, expected.size() + 1).view(), expected.view()));
+}
+
+// The file size limit shortens a direct write to an unaligned length. ext4 and XFS reject that with EINVAL, as they do
+// every direct write on a disk whose sectors exceed 4 KiB.
+TEST(PosixFileSystem, WritesThroughPageCacheIfDirectWriteIsMisaligned) {
+  constexpr std::size_t kLimitBytes = 100'001;
+  const TemporaryDirectory directory;
+  const auto file_system = make_posix_file_system(directory.get_path());
+  const auto file = file_system->open_file("a");
+  file->set_direct_writes(true);
+  const auto append_beyond_limit = [&] {
+    const rlimit limit{kLimitBytes, kLimitBytes};
+    ::setrlimit(RLIMIT_FSIZE, &limit);
+    // SIGXFSZ would dump core.
+    ::prctl(PR_SET_DUMPABLE, 0);
+    file->append(std::array{SharedBytes(Bytes(2 * kLimitBytes, 7))});
+  };
+  EXPECT_EXIT(append_beyond_limit(), testing::KilledBySignal(SIGXFSZ), "");
+  EXPECT_TRUE(std::ranges::equal(file->read(0, 2 * kLimitBytes).view(), Bytes(kLimitBytes, 7)));
+}
+
+TEST(PosixFileSystem, TruncatesRemovedLargeFileUnlessItHasAnotherHardLink) {
+  constexpr std::uintmax_t kSizeBytes = std::uintmax_t{128} << 20;
+  const TemporaryDirectory directory;
+  const auto file_system = make_posix_file_system(directory.get_path());
+  const auto linked = file_system->open_file("linked");
+  const auto unlinked = file_system->open_file("unlinked");
+  std::filesystem::create_hard_link(directory.get_path() / "linked", directory.get_path() / "backup");
+  for (const char* name : {"linked", "unlinked"}) {
+    std::filesystem::resize_file(directory.get_path() / name, kSizeBytes);
+    file_system->remove_file(name);
+  }
+  // One thread handles the files in order.
+  const auto deadline = std::chrono::steady_clock::now() + 60s;
+  while (unlinked->get_size() == kSizeBytes && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(1ms);
+  }
+  EXPECT_LT(unlinked->get_size(), kSizeBytes);
+  EXPECT_EQ(linked->get_size(), kSizeBytes);
 }
 
 TEST(PosixFileSystem, RenamesAndRemovesFiles) {
