@@ -20,6 +20,8 @@ int main(int argc, char** argv) try {
   app.add_option("--symbol-size", transfer.symbol_size, "Bytes per symbol in the timed tables")
       ->check(CLI::Range(std::size_t{64}, kMaxSymbolSize));
   app.add_flag("--late-size", transfer.is_block_size_late, "State the block size only from the last source symbol on");
+  app.add_option("--expected-size", transfer.expected_size_ratio, "Predicted block size, relative to the real one")
+      ->check(CLI::Range(0.0, 100.0));
   app.parse_complete_callback([&] { transfer.loss_ratio = channel.loss_ratio; });
 
   CLI::App* overhead = app.add_subcommand("overhead", "Symbols needed beyond K, for each code");
@@ -30,9 +32,9 @@ int main(int argc, char** argv) try {
   app.add_subcommand("speed", "Encode and decode time of each code")->callback([&] {
     print_code_speed_table(source_counts, transfer);
   });
-  app.add_subcommand("kernel", "The dense code beside ISA-L's bare kernel")->callback([&] {
-    print_kernel_ratio_table(source_counts, transfer);
-  });
+  CLI::App* kernel = app.add_subcommand("kernel", "The dense code beside ISA-L's bare kernel");
+  kernel->add_flag("--irregular", transfer.is_irregular, "Halve the last source symbol; reorder one symbol in eight");
+  kernel->callback([&] { print_kernel_ratio_table(source_counts, transfer); });
   app.add_subcommand("peers", "The dense code beside ISA-L Reed-Solomon and lcrq")->callback([&] {
     print_peer_speed_table(source_counts, transfer);
   });

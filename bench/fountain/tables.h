@@ -19,6 +19,10 @@ struct TransferOptions {
   std::size_t symbol_size = 1360;
   // As in live video, only the last source symbol and the repair symbols state the block size.
   bool is_block_size_late = false;
+  // As in real traffic, the last source symbol is partial, and every eighth one is overtaken by its successor.
+  bool is_irregular = false;
+  // The decoder's expected_block_size, relative to the block's size.
+  double expected_size_ratio = 1;
 };
 
 void print_overhead_table(const SourceCounts& source_counts, Channel channel, std::size_t trial_count);

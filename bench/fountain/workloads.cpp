@@ -19,6 +19,7 @@ constexpr std::size_t kTableSize = 32;
 // Contiguous symbols, with the pointer array that ISA-L takes.
 struct SymbolBuffer {
   SymbolBuffer(Bytes initial_bytes, std::size_t symbol_size) : bytes(std::move(initial_bytes)) {
+    bytes.resize(count_source_symbols(bytes.size(), symbol_size) * symbol_size);
     for (std::size_t offset = 0; offset < bytes.size(); offset += symbol_size) symbols.push_back(&bytes[offset]);
   }
   explicit SymbolBuffer(const TestBlock& block) : SymbolBuffer(block.bytes, block.symbol_size) {}
@@ -34,6 +35,7 @@ class FountainCodec {
   explicit FountainCodec(const Transfer& transfer)
       : block_(transfer.block),
         first_sized_id_(transfer.is_block_size_late && is_systematic(block_.kind) ? block_.source_count - 1 : 0),
+        expected_block_size_(transfer.expected_block_size),
         repair_(block_, transfer.lost_ids.size()),
         ids_(transfer.received_ids) {
     FountainDecoder decoder = block_.make_decoder();
@@ -52,7 +54,7 @@ class FountainCodec {
   }
 
   Bytes decode_block() {
-    FountainDecoder decoder = block_.make_decoder();
+    FountainDecoder decoder(block_.kind, block_.symbol_size, expected_block_size_);
     for (std::size_t index = 0; index < ids_.size(); ++index) {
       decoder.add_symbol(ids_[index], ids_[index] < first_sized_id_ ? 0 : block_.bytes.size(), received_[index]);
     }
@@ -62,6 +64,7 @@ class FountainCodec {
  private:
   const TestBlock& block_;
   std::uint32_t first_sized_id_;
+  std::size_t expected_block_size_;
   SymbolBuffer repair_;
   std::vector<std::uint32_t> ids_;
   std::vector<Bytes> received_;
@@ -244,13 +247,18 @@ Workload make_workload(const Transfer& transfer) {
 }  // namespace
 
 Transfer::Transfer(CodeKind kind, std::size_t source_count, const TransferOptions& options)
-    : block(kind, source_count * options.symbol_size, options.symbol_size),
-      is_block_size_late(options.is_block_size_late) {
+    : block(kind, source_count * options.symbol_size - (options.is_irregular ? options.symbol_size / 2 : 0),
+            options.symbol_size),
+      is_block_size_late(options.is_block_size_late),
+      expected_block_size(static_cast<std::size_t>(options.expected_size_ratio * block.bytes.size())) {
   std::vector<std::uint32_t> ids(source_count);
   std::iota(ids.begin(), ids.end(), 0);
   const auto lost_count = static_cast<std::ptrdiff_t>(std::ceil(options.loss_ratio * source_count));
   std::ranges::sample(ids, std::back_inserter(lost_ids), lost_count, Random(source_count));
   std::ranges::set_difference(ids, lost_ids, std::back_inserter(received_ids));
+  for (std::size_t index = 1; options.is_irregular && index < received_ids.size(); index += 8) {
+    std::swap(received_ids[index - 1], received_ids[index]);
+  }
 }
 
 Workload make_fountain_workload(const Transfer& transfer) { return make_workload<FountainCodec>(transfer); }

@@ -14,6 +14,7 @@ struct Transfer {
 
   TestBlock block;
   bool is_block_size_late;
+  std::size_t expected_block_size;
   std::vector<std::uint32_t> lost_ids;
   std::vector<std::uint32_t> received_ids;
 };

@@ -47,8 +47,8 @@ void fill_cauchy_row(std::uint32_t symbol_id, MutableByteView row) {
 
 // Lagrange interpolation. With w(z) = product of (z + missing id) / product of (z + repair id), zero factors omitted,
 // received symbol z contributes to missing symbol u with the coefficient w(z) / (w(u) * (u + z)).
-void fill_cauchy_decoding_rows(std::size_t source_count, ByteView missing_ids, ByteView repair_ids,
-                               OutputVectors rows) {
+void fill_cauchy_decoding_rows(std::size_t source_count, SymbolIds missing_ids, SymbolIds repair_ids,
+                               std::uint8_t* rows) {
   const std::size_t group_count = std::ranges::max(repair_ids) / kLaneCount + 1;
   LogarithmsById weights;
   for (std::size_t group = 0; group < group_count; ++group) {
@@ -68,7 +68,7 @@ void fill_cauchy_decoding_rows(std::size_t source_count, ByteView missing_ids, B
       const Logarithms divisor = add_logarithms(missing_weight, load_logarithms(missing_id, group));
       coefficients.groups[group] = add_logarithms(weights.groups[group], ~divisor);
     }
-    std::uint8_t* const row = rows[row_index];
+    std::uint8_t* const row = rows + row_index * source_count;
 #pragma GCC unroll 4
     for (std::size_t column = 0; column < source_count; ++column)
       row[column] = kPowers[coefficients.get_logarithm(column)];

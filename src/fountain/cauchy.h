@@ -11,8 +11,9 @@ inline constexpr std::size_t kCauchyIdBound = kFieldSize;
 // Requires row.size() <= symbol_id < kCauchyIdBound.
 void fill_cauchy_row(std::uint32_t symbol_id, MutableByteView row);
 
-// Writes to rows[i] the K = source_count coefficients that give source symbol missing_ids[i], in O(K) time per row.
+// Writes consecutive rows of source_count coefficients, in linear time. Row i gives source symbol missing_ids[i].
 // Column missing_ids[j] of each row applies to the symbol repair_ids[j]; other columns apply to their source symbols.
-void fill_cauchy_decoding_rows(std::size_t source_count, ByteView missing_ids, ByteView repair_ids, OutputVectors rows);
+void fill_cauchy_decoding_rows(std::size_t source_count, SymbolIds missing_ids, SymbolIds repair_ids,
+                               std::uint8_t* rows);
 
 }  // namespace ridgeline::fountain

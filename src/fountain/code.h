@@ -44,7 +44,9 @@ void encode_symbols(CodeKind kind, ByteView block, std::size_t symbol_size, std:
 // Decodes one block from symbols in any order. It does not detect corrupted symbols.
 class FountainDecoder {
  public:
-  FountainDecoder(CodeKind kind, std::size_t symbol_size);
+  // `expected_block_size` affects only speed. Source symbols that precede the block size are copied once if the block
+  // is within about a fifth of it and has at most 256 symbols, and otherwise twice.
+  FountainDecoder(CodeKind kind, std::size_t symbol_size, std::size_t expected_block_size = 0);
   FountainDecoder(FountainDecoder&&) noexcept;
   FountainDecoder& operator=(FountainDecoder&&) noexcept;
   ~FountainDecoder();
@@ -52,9 +54,8 @@ class FountainDecoder {
   // Adds a symbol and returns whether the block is now decoded. `block_size` is 0 if the sender did not know it yet,
   // which is valid only for source symbols of a systematic code. A `symbol` shorter than symbol_size is padded with
   // zeros. Duplicates, and symbols that contradict earlier ones or exceed the limits above, are ignored.
-  // A source symbol is copied once if the block size is known by then, and otherwise twice.
   bool add_symbol(std::uint32_t symbol_id, std::size_t block_size, ByteView symbol);
-  // Requires that add_symbol() returned true. Call once. The result has less than symbol_size of spare capacity.
+  // Requires that add_symbol() returned true. Call once. The result's capacity is at most 1.5 times K symbols.
   Bytes take_block();
 
  private:

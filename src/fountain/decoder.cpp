@@ -1,93 +1,238 @@
 #include <algorithm>
+#include <bit>
+#include <numeric>
 
+#include "fountain/cauchy.h"
 #include "fountain/code.h"
-#include "fountain/field.h"
-#include "fountain/solver.h"
+#include "fountain/elimination.h"
+#include "fountain/peeling_solver.h"
 
 namespace ridgeline {
 
-// Validates and deduplicates symbols, and holds them until the block size allows a Solver to be created.
+using boost::container::default_init;
+using fountain::copy_padded;
+using fountain::make_span;
+using fountain::ScratchVector;
+using fountain::SymbolIds;
+
+// Copies each source symbol to its offset in the block, and holds coded symbols apart. Once the symbols have rank K,
+// one matrix multiplication writes the missing source symbols.
 class FountainDecoder::Implementation {
  public:
-  Implementation(CodeKind kind, std::size_t symbol_size) : kind_(kind), symbol_size_(symbol_size) {}
+  Implementation(CodeKind kind, std::size_t symbol_size, std::size_t expected_block_size)
+      : kind_(kind),
+        // With 0, no symbol is valid.
+        symbol_size_(symbol_size <= kMaxSymbolSize ? symbol_size : 0),
+        expected_block_size_(expected_block_size),
+        source_id_bound_(is_systematic(kind) && symbol_size_ != 0 ? kMaxSourceSymbolCount : 0) {}
 
   bool add_symbol(std::uint32_t symbol_id, std::size_t block_size, ByteView symbol) {
     if (is_decoded_ || !is_valid_symbol(symbol_id, block_size, symbol)) return is_decoded_;
-    if (block_size_ == 0 && block_size != 0) create_solver(block_size);
-    if (is_decoded_ || !insert_symbol_id(symbol_id)) return is_decoded_;
-    if (solver_) {
-      is_decoded_ = solver_->add_symbol(symbol_id, symbol);
-    } else {
-      hold_early_symbol(symbol_id, symbol);
+    if (block_size != 0 && block_size_ == 0) {
+      set_block_size(block_size);
+      if (symbol_count_ == source_count_) return try_to_solve();
+    } else if (block_size_ == 0 && symbol_count_ == 0) {
+      reserve_expected_slots();
     }
-    return is_decoded_;
+    if (!insert_symbol_id(symbol_id)) return false;
+    if (peeling_solver_) return is_decoded_ = peeling_solver_->add_symbol(symbol_id, symbol);
+    if (symbol_id < slot_count_) {
+      store_source_symbol(symbol_id, symbol);
+    } else {
+      hold_symbol(symbol_id, symbol);
+    }
+    return ++symbol_count_ == source_count_ && try_to_solve();
   }
 
   Bytes take_block() {
-    RIDGELINE_CHECK(is_decoded_ && solver_);
-    Bytes block = std::exchange(solver_, nullptr)->take_source_symbols();
-    block.resize(block_size_);
-    return block;
+    RIDGELINE_CHECK(is_decoded_ && block_size_ != 0);
+    if (peeling_solver_) block_ = peeling_solver_->take_source_symbols();
+    block_.resize(source_count_ * symbol_size_);
+    if (elimination_) {
+      compute_missing_symbols(elimination_->get_pivot_columns(), elimination_->get_rows(),
+                              elimination_->get_row_size());
+    } else if (!held_ids_.empty()) {
+      solve_cauchy_system();
+    }
+    block_.resize(std::exchange(block_size_, 0));
+    return std::move(block_);
   }
 
  private:
-  // One batch covers the usual block. A single growing buffer would copy the symbols again whenever it doubles.
-  static constexpr std::size_t kEarlyBatchSize = 32;
+  using IdVector = ScratchVector<std::uint16_t, 32>;
 
-  void hold_early_symbol(std::uint32_t symbol_id, ByteView symbol) {
-    if (early_ids_.size() % kEarlyBatchSize == 0) early_batches_.emplace_back().reserve(kEarlyBatchSize * symbol_size_);
-    fountain::append_padded(symbol, symbol_size_, early_batches_.back());
-    early_ids_.push_back(symbol_id);
-    min_source_count_ = std::max<std::size_t>(min_source_count_, symbol_id + 1);
+  // Bounds the memory that expected_block_size_ can reserve.
+  static constexpr std::size_t kMaxExpectedSourceCount = 256;
+  // Held symbols per allocation. A single growing buffer would copy them again whenever it doubles.
+  static constexpr std::size_t kBatchSize = 16;
+
+  MutableByteView get_held_symbol(std::size_t index) {
+    return {&held_batches_[index / kBatchSize][index % kBatchSize * symbol_size_], symbol_size_};
   }
 
   [[nodiscard]] bool is_valid_symbol(std::uint32_t symbol_id, std::size_t block_size, ByteView symbol) const {
-    if (symbol_size_ == 0 || symbol_size_ > kMaxSymbolSize) return false;
     if (symbol.size() > symbol_size_ || symbol_id > kMaxSymbolId) return false;
-    const std::size_t max_block_size = kMaxSourceSymbolCount * symbol_size_;
-    if (block_size == 0) {
-      return is_systematic(kind_) && symbol_id * symbol_size_ < (block_size_ == 0 ? max_block_size : block_size_);
-    }
+    if (block_size == 0) return symbol_id < source_id_bound_;
     if (block_size_ != 0) return block_size == block_size_;
-    return block_size <= max_block_size && count_source_symbols(block_size, symbol_size_) >= min_source_count_;
+    return block_size <= kMaxSourceSymbolCount * symbol_size_ &&
+           find_id_bound() * symbol_size_ < block_size + symbol_size_;
+  }
+
+  // Returns the highest received id plus 1, or 0.
+  [[nodiscard]] std::size_t find_id_bound() const {
+    return 64 * received_ids_.size() - std::countl_zero(received_ids_.back());
   }
 
   // Returns false if `symbol_id` is a duplicate.
   bool insert_symbol_id(std::uint32_t symbol_id) {
-    const std::size_t word_index = symbol_id / 64;
+    if (symbol_id / 64 >= received_ids_.size()) received_ids_.resize(symbol_id / 64 + 1);
+    std::uint64_t& word = received_ids_[symbol_id / 64];
     const std::uint64_t mask = std::uint64_t{1} << symbol_id % 64;
-    if (word_index >= received_ids_.size()) received_ids_.resize(word_index + 1);
-    return (std::exchange(received_ids_[word_index], received_ids_[word_index] | mask) & mask) == 0;
+    return (std::exchange(word, word | mask) & mask) == 0;
   }
 
-  void create_solver(std::size_t block_size) {
+  void reserve_slots(std::size_t slot_count) {
+    block_.reserve(slot_count * symbol_size_);
+    slot_count_ = std::min(slot_count, source_id_bound_);
+  }
+
+  // With a margin of a quarter, which set_block_size() accepts for a block within about a fifth of the expected size.
+  void reserve_expected_slots() {
+    const std::size_t expected_count = std::min(expected_block_size_ / symbol_size_, kMaxExpectedSourceCount);
+    reserve_slots(expected_count + expected_count / 4 + 1);
+  }
+
+  void set_block_size(std::size_t block_size) {
     block_size_ = block_size;
-    const fountain::BlockShape shape{kind_, count_source_symbols(block_size, symbol_size_), symbol_size_};
-    solver_ = kind_ == CodeKind::kRobustSoliton ? make_peeling_solver(shape) : make_elimination_solver(shape);
-    for (std::size_t index = 0; index < early_ids_.size(); ++index) {
-      const ByteView batch = early_batches_[index / kEarlyBatchSize];
-      is_decoded_ =
-          solver_->add_symbol(early_ids_[index], batch.subspan(index % kEarlyBatchSize * symbol_size_, symbol_size_));
+    source_count_ = count_source_symbols(block_size, symbol_size_);
+    if (is_systematic(kind_)) source_id_bound_ = source_count_;
+    if (kind_ == CodeKind::kRobustSoliton) {
+      peeling_solver_ = std::make_unique<fountain::PeelingSolver>(kind_, source_count_, symbol_size_);
+      return;
     }
-    early_batches_.clear();
+    // Callers retain the block, so a buffer that exceeds 1.5 times its size is replaced.
+    const Bytes oversized = 2 * slot_count_ > 3 * source_count_ ? std::exchange(block_, Bytes()) : Bytes();
+    reserve_slots(source_count_);
+    block_.insert(block_.end(), oversized.begin(), oversized.end());
+    for (std::size_t index = 0; index < held_ids_.size(); ++index) {
+      store_source_symbol(held_ids_[index], get_held_symbol(index));
+    }
+    held_ids_.clear();
+    held_batches_.clear();
+  }
+
+  // Symbols that arrive in order are appended, so only the gaps between them are ever zero-filled. Flattening
+  // reduces insert() to its case of an append.
+  [[gnu::flatten]] void store_source_symbol(std::size_t symbol_id, ByteView symbol) {
+    const std::size_t offset = symbol_id * symbol_size_;
+    if (offset < block_.size()) return copy_padded(symbol, {&block_[offset], symbol_size_});
+    if (offset > block_.size()) block_.resize(offset);
+    block_.insert(block_.end(), symbol.begin(), symbol.end());
+    if (symbol.size() < symbol_size_) block_.resize(offset + symbol_size_);
+  }
+
+  void hold_symbol(std::uint32_t symbol_id, ByteView symbol) {
+    if (held_ids_.size() == kBatchSize * held_batches_.size()) {
+      held_batches_.push_back(std::make_unique_for_overwrite<std::uint8_t[]>(kBatchSize * symbol_size_));
+    }
+    copy_padded(symbol, get_held_symbol(held_ids_.size()));
+    held_ids_.push_back(symbol_id);
+  }
+
+  // Called at K symbols and no earlier, since source symbols that arrive meanwhile reduce the work.
+  bool try_to_solve() {
+    slot_count_ = 0;
+    return is_decoded_ = held_ids_.empty() || is_cauchy_system() || eliminate_held_symbols();
+  }
+
+  // Requires K symbols, of which at least one is held.
+  [[nodiscard]] IdVector find_missing_ids() const {
+    IdVector ids(held_ids_.size(), default_init);
+    if (!is_systematic(kind_)) {
+      std::iota(ids.begin(), ids.end(), 0);
+      return ids;
+    }
+    auto id = ids.begin();
+    for (std::size_t word_index = 0; id != ids.end(); ++word_index) {
+      for (std::uint64_t bits = ~received_ids_[word_index]; bits != 0 && id != ids.end(); bits &= bits - 1) {
+        *id++ = 64 * word_index + std::countr_zero(bits);
+      }
+    }
+    return ids;
+  }
+
+  [[nodiscard]] bool is_cauchy_system() const {
+    return kind_ == CodeKind::kDense && find_id_bound() <= fountain::kCauchyIdBound;
+  }
+
+  void solve_cauchy_system() {
+    const IdVector missing_ids = find_missing_ids();
+    // K + missing_ids.size() <= kCauchyIdBound, which bounds their product.
+    std::array<std::uint8_t, fountain::kCauchyIdBound * fountain::kCauchyIdBound / 4> rows;
+    fountain::fill_cauchy_decoding_rows(source_count_, make_span(missing_ids), make_span(held_ids_), rows.data());
+    compute_missing_symbols(make_span(missing_ids), rows.data(), source_count_);
+  }
+
+  // Discards the held symbols that are linearly dependent. Returns whether the rank is K.
+  bool eliminate_held_symbols() {
+    if (!elimination_) {
+      elimination_ = std::make_unique<fountain::Elimination>(kind_, source_count_, make_span(find_missing_ids()));
+    }
+    std::size_t pivot_count = elimination_->get_pivot_columns().size();
+    for (std::size_t index = pivot_count; index < held_ids_.size(); ++index) {
+      if (!elimination_->add_symbol(held_ids_[index])) continue;
+      if (pivot_count != index) copy_padded(get_held_symbol(index), get_held_symbol(pivot_count));
+      held_ids_[pivot_count++] = held_ids_[index];
+    }
+    symbol_count_ -= held_ids_.size() - pivot_count;
+    held_ids_.resize(pivot_count);
+    return symbol_count_ == source_count_;
+  }
+
+  // Row i of `matrix` gives source symbol missing_ids[i], and column missing_ids[i] applies to held symbol i.
+  void compute_missing_symbols(SymbolIds missing_ids, const std::uint8_t* matrix, std::size_t row_size) {
+    ScratchVector<const std::uint8_t*> inputs(source_count_, default_init);
+    const std::uint8_t* source_symbol = block_.data();
+    for (const std::uint8_t*& input : inputs) input = std::exchange(source_symbol, source_symbol + symbol_size_);
+    ScratchVector<const std::uint8_t*> rows(missing_ids.size(), default_init);
+    ScratchVector<std::uint8_t*> outputs(missing_ids.size(), default_init);
+    for (std::size_t index = 0; index < missing_ids.size(); ++index) {
+      inputs[missing_ids[index]] = get_held_symbol(index).data();
+      rows[index] = matrix + index * row_size;
+      outputs[index] = &block_[missing_ids[index] * symbol_size_];
+    }
+    fountain::multiply_matrix(make_span(rows), make_span(inputs), make_span(outputs), symbol_size_);
   }
 
   CodeKind kind_;
   std::size_t symbol_size_;
-  // 0 until a symbol states it.
+  std::size_t expected_block_size_;
+  // Both are 0 until a symbol states the block size.
   std::size_t block_size_ = 0;
-  // Source symbols received while block_size_ was 0. Holding them apart lets the block be allocated once, at its size.
-  fountain::ScratchVector<std::uint16_t, kEarlyBatchSize> early_ids_;
-  fountain::ScratchVector<Bytes, 4> early_batches_;
-  std::size_t min_source_count_ = 0;
-  // A bitmap, indexed by symbol id.
-  fountain::ScratchVector<std::uint64_t, 8> received_ids_;
-  std::unique_ptr<fountain::Solver> solver_;
+  std::size_t source_count_ = 0;
+  // Lower ids are source symbols.
+  std::size_t source_id_bound_;
+  // Lower ids are copied into block_. 0 from the K-th symbol on.
+  std::size_t slot_count_ = 0;
+  // Stored in block_ or held.
+  std::size_t symbol_count_ = 0;
   bool is_decoded_ = false;
+  // A bitmap, indexed by symbol id. It ends with the word of the highest id.
+  ScratchVector<std::uint64_t, 8> received_ids_{0};
+  // A slot is the capacity for one source symbol, at its offset.
+  Bytes block_;
+  // At most one coded symbol per missing source symbol. While the block size is unknown, the source symbols that had
+  // no slot.
+  IdVector held_ids_;
+  ScratchVector<std::unique_ptr<std::uint8_t[]>, 16> held_batches_;
+  // Created at the K-th symbol, unless the system has a closed form. Later source symbols are held like coded ones.
+  std::unique_ptr<fountain::Elimination> elimination_;
+  // Replaces all of the above storage for kRobustSoliton.
+  std::unique_ptr<fountain::PeelingSolver> peeling_solver_;
 };
 
-FountainDecoder::FountainDecoder(CodeKind kind, std::size_t symbol_size)
-    : implementation_(std::make_unique<Implementation>(kind, symbol_size)) {}
+FountainDecoder::FountainDecoder(CodeKind kind, std::size_t symbol_size, std::size_t expected_block_size)
+    : implementation_(std::make_unique<Implementation>(kind, symbol_size, expected_block_size)) {}
 FountainDecoder::FountainDecoder(FountainDecoder&&) noexcept = default;
 FountainDecoder& FountainDecoder::operator=(FountainDecoder&&) noexcept = default;
 FountainDecoder::~FountainDecoder() = default;

@@ -8,11 +8,6 @@ namespace ridgeline {
 namespace fountain {
 namespace {
 
-// Copies `input` to the start of `output` and zeroes the remainder.
-void copy_padded(ByteView input, MutableByteView output) {
-  std::fill(std::ranges::copy(input, output.begin()).out, output.end(), 0);
-}
-
 void encode_sparse_symbol(ByteView row, InputVectors sources, MutableByteView output) {
   ScratchVector<std::uint8_t> coefficients;
   ScratchVector<const std::uint8_t*> inputs;

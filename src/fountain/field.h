@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/container/small_vector.hpp>
 
 #include "core/bytes.h"
@@ -17,12 +18,19 @@ inline constexpr std::size_t kKernelVectorSize = 64;
 template <typename Element, std::size_t kInlineCount = 256>
 using ScratchVector = boost::container::small_vector<Element, kInlineCount>;
 
+using SymbolIds = std::span<const std::uint16_t>;
 using InputVectors = std::span<const std::uint8_t* const>;
 using OutputVectors = std::span<std::uint8_t* const>;
 
 template <typename Element, std::size_t kInlineCount>
 std::span<const Element> make_span(const ScratchVector<Element, kInlineCount>& elements) {
   return {elements.data(), elements.size()};
+}
+
+// Copies `input` to the start of `output` and zeroes the remainder. GCC 12 compiles std::ranges::copy() from a const
+// range to a loop over single bytes.
+inline void copy_padded(ByteView input, MutableByteView output) {
+  std::fill(std::copy_n(input.data(), input.size(), output.data()), output.data() + output.size(), 0);
 }
 
 // Sets outputs[r] to the sum over c of rows[r][c] * inputs[c]. Every input and output has `vector_size` bytes.

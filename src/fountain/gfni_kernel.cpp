@@ -16,7 +16,7 @@ constexpr std::size_t kPairBytes = 2 * kRegisterBytes;
 
 // A wide tile spreads the loads of factors and pointers over more products. Each column takes a register per row for
 // its sums, and two for its operands, which a single row can read from memory instead.
-constexpr std::size_t get_max_pair_count(std::size_t row_count) { return row_count == 1 ? 6 : 14 / (row_count + 2); }
+constexpr std::size_t get_max_pair_count(std::size_t row_count) { return row_count == 1 ? 11 : 14 / (row_count + 2); }
 static_assert(get_max_pair_count(kMaxBatchRowCount) == 1);
 
 // Multiplication by a field element, as the 8 x 8 bit matrix that GF2P8AFFINEQB takes.
@@ -49,10 +49,12 @@ template <std::size_t kRowCount, std::size_t kPairCount>
                                                     OutputVectors outputs, std::size_t offset,
                                                     std::size_t vector_size) {
   constexpr std::size_t kWidth = 2 * kPairCount;
-  const std::size_t last_pair_offset = std::min(offset + (kPairCount - 1) * kPairBytes, vector_size - kPairBytes);
-  const auto get_address = [=](auto* vector, std::size_t column) {
-    return column + 2 < kWidth ? vector + offset + column * kRegisterBytes
-                               : vector + last_pair_offset + column % 2 * kRegisterBytes;
+  // Relative to the tile, and negative if less than a pair remains. With addresses relative to the vector, GCC
+  // keeps an offset per column and runs out of registers.
+  const auto last_pair_offset =
+      std::min<std::ptrdiff_t>((kPairCount - 1) * kPairBytes, vector_size - kPairBytes - offset);
+  const auto get_address = [=](auto* tile, std::size_t column) {
+    return column + 2 < kWidth ? tile + column * kRegisterBytes : tile + last_pair_offset + column % 2 * kRegisterBytes;
   };
   // std::array would drop the alignment attribute of __m512i.
   __m512i sums[kRowCount][kWidth];
@@ -60,8 +62,8 @@ template <std::size_t kRowCount, std::size_t kPairCount>
   for (std::size_t index = 0; index < kRowCount * kWidth; ++index)
     sums[index / kWidth][index % kWidth] = _mm512_setzero_si512();
   for (std::size_t index = 0; index < inputs.size(); index += 2, factors += 2 * kRowCount) {
-    const std::uint8_t* const first = inputs[index];
-    const std::uint8_t* const second = inputs[std::min(index + 1, inputs.size() - 1)];
+    const std::uint8_t* const first = inputs[index] + offset;
+    const std::uint8_t* const second = inputs[std::min(index + 1, inputs.size() - 1)] + offset;
 #pragma GCC unroll 32
     for (std::size_t row = 0; row < kRowCount; ++row) {
       const __m512i first_factor = _mm512_set1_epi64(static_cast<std::int64_t>(factors[row]));
@@ -76,7 +78,7 @@ template <std::size_t kRowCount, std::size_t kPairCount>
   }
 #pragma GCC unroll 32
   for (std::size_t row = 0; row < kRowCount; ++row) {
-    std::uint8_t* const output = outputs[row];
+    std::uint8_t* const output = outputs[row] + offset;
 #pragma GCC unroll 32
     for (std::size_t column = 0; column < kWidth; ++column)
       _mm512_storeu_si512(get_address(output, column), sums[row][column]);

@@ -20,12 +20,13 @@ class BlockAssemblerTest : public testing::Test {
     if (symbol.symbol_size == 0) symbol.symbol_size = 32;
     Bytes data(symbol.symbol_size);
     encode_symbols(CodeKind::kDense, sealed_block, data.size(), symbol.id, data);
-    symbol.sealed_size = sealed_block.size();
+    symbol.sealed_size = symbol.id < first_sized_id ? 0 : sealed_block.size();
     symbol.data = data;
     return assembler.add_symbol(kNow, symbol, is_congested, SoleLinkWait(symbol.id));
   }
 
   Bytes sealed_block = make_random_bytes(120);
+  std::size_t first_sized_id = 0;
   BlockAssembler assembler;
 };
 
@@ -41,6 +42,22 @@ TEST_F(BlockAssemblerTest, DecodesOnceAndReportsEveryDistinctSymbol) {
   EXPECT_EQ(report.isolated_loss_count, 1);
   EXPECT_TRUE(report.is_congested);
   EXPECT_EQ(report.sole_link_wait, SoleLinkWait{4});
+}
+
+TEST_F(BlockAssemblerTest, PredictsTheBlockSizeDespiteAKeyframe) {
+  std::optional<Bytes> decoded;
+  BlockId block = kBlockId;
+  for (const std::size_t source_count : {20, 20, 90, 22}) {
+    ++block.sequence;
+    sealed_block = make_random_bytes(source_count * 32);
+    first_sized_id = source_count - 1;
+    for (std::size_t id = 0; id < source_count; ++id) {
+      decoded = add_symbol({.block = block, .id = static_cast<std::uint16_t>(id)}).sealed_block;
+    }
+    ASSERT_EQ(decoded, sealed_block);
+  }
+  // The buffer that was reserved for 20 symbols. After a misprediction, it would have exactly 22.
+  EXPECT_EQ(decoded.value().capacity(), 26 * 32);
 }
 
 TEST_F(BlockAssemblerTest, ReportsADropNoticeThatCameFirst) {

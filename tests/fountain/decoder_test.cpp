@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <limits>
+#include <numeric>
 
 #include "fountain/coefficients.h"
 #include "fountain/test_block.h"
@@ -63,12 +64,18 @@ TEST_F(FountainDecoderTest, IgnoresSymbolsAfterDecoding) {
   EXPECT_TRUE(decoder.add_symbol(9, 350, invalid_payload));
 }
 
-TEST_F(FountainDecoderTest, ReturnsLessThanOneSymbolOfSpareCapacity) {
-  for (const std::uint32_t symbol_id : {0, 2, 3}) send_unsized_symbol(symbol_id);
+TEST_F(FountainDecoderTest, DecodesWhenARepairSymbolStatesTheSizeOfACompleteBlock) {
+  for (const std::uint32_t symbol_id : {0, 1, 2, 3}) EXPECT_FALSE(send_unsized_symbol(symbol_id));
   ASSERT_TRUE(block.send_symbol(4, decoder));
-  const Bytes decoded = decoder.take_block();
-  EXPECT_EQ(decoded, block.bytes);
-  EXPECT_LT(decoded.capacity(), decoded.size() + block.symbol_size);
+  EXPECT_TRUE(send_unsized_symbol(0));
+  EXPECT_EQ(decoder.take_block(), block.bytes);
+}
+
+TEST_F(FountainDecoderTest, IgnoresUnsizedSymbolsBeyondTheBlockEvenIfTheBufferHasSlotsForThem) {
+  send_unsized_symbol(0);
+  block.send_symbol(1, decoder);
+  for (const std::uint32_t symbol_id : {4, 5}) EXPECT_FALSE(decoder.add_symbol(symbol_id, 0, invalid_payload));
+  expect_decoding_from_source_symbols();
 }
 
 TEST_F(FountainDecoderTest, IgnoresEverySymbolIfSymbolSizeIsInvalid) {
@@ -77,7 +84,6 @@ TEST_F(FountainDecoderTest, IgnoresEverySymbolIfSymbolSizeIsInvalid) {
   }
 }
 
-// Sends every coded symbol that omits source symbol 0, then the remaining ones until the block decodes.
 TEST(FountainDecoder, HoldsManySymbolsThatPrecedeTheBlockSize) {
   const TestBlock block(CodeKind::kDense, 200 * 100 - 1, 100);
   FountainDecoder decoder = block.make_decoder();
@@ -87,6 +93,43 @@ TEST(FountainDecoder, HoldsManySymbolsThatPrecedeTheBlockSize) {
   EXPECT_EQ(decoder.take_block(), block.bytes);
 }
 
+// Sends the source symbols without the block size, in `symbol_ids` order, and then repair symbols.
+Bytes decode_live_block(const TestBlock& block, const std::vector<std::uint32_t>& symbol_ids,
+                        std::size_t expected_block_size) {
+  FountainDecoder decoder(block.kind, block.symbol_size, expected_block_size);
+  for (const std::uint32_t id : symbol_ids) EXPECT_FALSE(decoder.add_symbol(id, 0, block.encode_range(id, 1)));
+  for (std::uint32_t id = block.source_count; !block.send_symbol(id, decoder);) ++id;
+  return decoder.take_block();
+}
+
+TEST(FountainDecoder, DecodesLiveBlocksWhateverTheExpectedBlockSize) {
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    Random random(seed);
+    const TestBlock block(kAllCodeKinds[seed % 2], 1 + random.draw_index(400 * 64), 64, seed);
+    const double loss_ratio = std::array{0.0, 0.02, 0.3, 0.9}[random.draw_index(4)];
+    std::vector<std::uint32_t> ids;
+    for (std::uint32_t id = 0; id < block.source_count; ++id) {
+      if (random.draw_bernoulli(loss_ratio)) continue;
+      ids.insert(ids.end() - random.draw_index(std::min<std::size_t>(ids.size(), 40) + 1), id);
+    }
+    const std::size_t expected_block_size = seed % 3 == 0 ? random() : random.draw_index(2 * block.bytes.size());
+    ASSERT_EQ(decode_live_block(block, ids, expected_block_size), block.bytes) << "seed " << seed;
+  }
+}
+
+TEST(FountainDecoder, KeepsThePredictedBufferOnlyIfAtMostAThirdOfItIsSpare) {
+  const TestBlock block(CodeKind::kDense, 40 * 100, 100);
+  std::vector<std::uint32_t> ids(block.source_count - 1);
+  std::iota(ids.begin(), ids.end(), 0);
+  EXPECT_EQ(decode_live_block(block, ids, 4000).capacity(), 5100);
+  for (std::size_t expected_block_size = 0; expected_block_size < 10'000; expected_block_size += 100) {
+    const Bytes decoded = decode_live_block(block, ids, expected_block_size);
+    EXPECT_EQ(decoded, block.bytes);
+    EXPECT_LE(decoded.capacity(), expected_block_size < 3200 || expected_block_size > 4800 ? 4000 : 6000);
+  }
+}
+
+// Sends every coded symbol that omits source symbol 0, then the remaining ones until the block decodes.
 TEST(FountainDecoder, DecodesAfterThousandsOfDependentSymbols) {
   for (const CodeKind kind : {CodeKind::kTapered, CodeKind::kRobustSoliton, CodeKind::kTunedBinary}) {
     SCOPED_TRACE(get_code_name(kind));

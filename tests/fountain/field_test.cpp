@@ -27,7 +27,7 @@ struct RandomVectors {
 TEST(MultiplyMatrix, BothKernelsAgreeWithScalarArithmetic) {
   Random random(1);
   for (std::size_t row_count = 1; row_count <= 2 * kMaxBatchRowCount + 1; ++row_count) {
-    for (const std::size_t vector_size : {1, 127, 128, 129, 256, 385, 700, 769, 1360, 1537}) {
+    for (const std::size_t vector_size : {1, 127, 128, 129, 256, 385, 700, 769, 1360, 1409, 1537, 2900}) {
       const std::size_t input_count = 1 + random.draw_index(9);
       const RandomVectors rows(row_count, input_count, random);
       const RandomVectors inputs(input_count, vector_size, random);

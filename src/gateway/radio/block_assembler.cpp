@@ -30,8 +30,9 @@ BlockAssembler::Result BlockAssembler::add_symbol(MonotonicTime now, const Symbo
   if (is_new) {
     if (symbol.attempt == 0 && symbol.block <= last_expired_block_) return {Outcome::kDuplicate};
     if (assemblies_.size() == kMaxAssemblyCount) return {Outcome::kRejected};
-    assemblies_.push_back({symbol.block, symbol.attempt, symbol.code, symbol.symbol_size, now + kAssemblyLifetime,
-                           FountainDecoder(static_cast<CodeKind>(symbol.code), symbol.symbol_size)});
+    assemblies_.push_back(
+        {symbol.block, symbol.attempt, symbol.code, symbol.symbol_size, now + kAssemblyLifetime,
+         FountainDecoder(static_cast<CodeKind>(symbol.code), symbol.symbol_size, predict_block_size())});
   }
   Assembly& assembly = is_new ? assemblies_.back() : *match;
   if (symbol.code != assembly.code || symbol.symbol_size != assembly.symbol_size) return {Outcome::kRejected};
@@ -42,7 +43,15 @@ BlockAssembler::Result BlockAssembler::add_symbol(MonotonicTime now, const Symbo
   assembly.is_congested |= is_congested || symbol.block == last_congested_block_;
   if (!assembly.decoder || !assembly.decoder->add_symbol(symbol.id, symbol.sealed_size, symbol.data)) return {};
   assembly.sole_link_wait = sole_link_wait;
-  return {Outcome::kAdded, std::exchange(assembly.decoder, std::nullopt)->take_block()};
+  Bytes sealed_block = std::exchange(assembly.decoder, std::nullopt)->take_block();
+  if (symbol.attempt == 0) recent_block_sizes_ = {sealed_block.size(), recent_block_sizes_[0], recent_block_sizes_[1]};
+  return {Outcome::kAdded, std::move(sealed_block)};
+}
+
+// The median, which ignores a keyframe.
+std::size_t BlockAssembler::predict_block_size() const {
+  const auto [first, second, third] = recent_block_sizes_;
+  return std::clamp(third, std::min(first, second), std::max(first, second));
 }
 
 void BlockAssembler::mark_congested(BlockId block) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -52,9 +53,13 @@ class BlockAssembler {
     bool is_verified = false;
   };
 
+  [[nodiscard]] std::size_t predict_block_size() const;
+
   // Oldest first.
   std::vector<Assembly> assemblies_;
   BlockId last_expired_block_;
+  // Of the last live blocks that decoded, newest first.
+  std::array<std::size_t, 3> recent_block_sizes_{};
   // A drop notice can arrive before its block's first symbol.
   std::optional<BlockId> last_congested_block_;
 };
