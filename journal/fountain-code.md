@@ -103,30 +103,97 @@ Ratios to ISA-L 2.32.1, as the mean of two runs on a busy host; each row adds to
   14.7 µs and left K = 64 at 6 µs, with heap trimming off. With glibc's defaults they took K = 40 from 17.5 to 4.2 µs
   and K = 150 from 358 to 183 µs, nearly all of it page faults; whether K = 64 faults depends on the heap's history.
 
+## The live path
+
+A live block states its size last, so its symbols were copied twice. The figures below are multiples of ISA-L 2.30's
+kernel, for 1,360-byte symbols with mimalloc. Variants were loaded into one process and timed alternately, as the median
+of 601 rounds on a shared host. The host's load moves all of them together, so compare only within a pair of rows.
+
+| case | version | K = 5, 1 lost | 16, 1 | 32, 1 | 64, 1 | 150, 2 | 16, 5 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Live, size predicted | before | 2.93 | 2.77 | 2.14 | 2.23 | 1.79 | 1.01 |
+| | after | 1.97 | 1.64 | 1.31 | 1.31 | 1.02 | 0.77 |
+| Live, mispredicted | before | 2.85 | 2.58 | 2.16 | 2.15 | 1.73 | 0.93 |
+| | after | 2.50 | 2.22 | 1.90 | 1.80 | 1.51 | 0.84 |
+| Size known | before | 2.63 | 1.87 | 1.54 | 1.43 | 1.34 | 1.04 |
+| | after | 2.11 | 1.61 | 1.34 | 1.24 | 1.20 | 0.92 |
+| Live, predicted, one symbol in eight reordered | before | 8.74 | 6.56 | 5.83 | 4.98 | 5.40 | 3.19 |
+| | after | 2.73 | 2.19 | 2.05 | 1.61 | 1.39 | 1.20 |
+| Encoding with a partial last symbol | before | 4.63 | 1.72 | 1.00 | 0.72 | 0.40 | 0.70 |
+| | after | 0.59 | 0.36 | 0.37 | 0.35 | 0.32 | 0.34 |
+
+What each change gained:
+
+- **A byte loop that the benchmark hid.** GCC 12 compiles `std::ranges::copy` from a const range to a loop over single
+  bytes. It copied every reordered source symbol, and the encoder's last symbol in nearly every real block. The benchmark
+  used whole symbols in order; `--irregular` now covers both. This is the largest gain, in the last two pairs of rows.
+- **A predicted size** saves the second copy: the difference between the first two "after" rows.
+- **No solver object for a Cauchy system.** The decoder owns the symbols, elimination handles coefficients only, and the
+  closed form uses the stack. With the next two changes, this is the "size known" pair.
+- **Inlining `vector::insert`** with `gnu::flatten`: 2 to 8% with one lost symbol.
+- **One tile of 22 registers for a single row:** 2 to 6% of decoding and 7 to 11% of encoding. The earlier attempt had
+  failed on the addresses, not the sums: GCC kept an offset per column and ran out of general registers.
+- **mimalloc in the benchmark.** The gateway links it, so glibc's heap trimming had been a cost of the benchmark only:
+  48 µs against 7 for a live K = 64.
+
+The prediction, replayed on the frame sizes of five clips and of a model of the synthetic source, in blocks of five frames:
+
+| predictor | blocks predicted | bytes predicted | retained capacity / K symbols |
+| --- | --- | --- | --- |
+| The previous block | 29 to 96% (synthetic 63%) | 23 to 96% (48%) | 1.06 to 1.13 |
+| **The median of three** | 43 to 100% (synthetic 74%) | 36 to 100% (57%) | 1.07 to 1.13 |
+
+### A variant that only the benchmark liked
+
+An uninitialized buffer of twice the previous block, growing when needed, was the fastest in the benchmark: up to 10%
+ahead of the final code when predicted, and about 40% when not. To keep its spare capacity out of the block
+cache, decryption would have written into a new buffer instead of in place, which costs nothing in a warm cache.
+
+A model of a gateway reversed the result. It interleaves 400 cameras, decodes and decrypts, and retains 12 blocks of each,
+at 47 to 76 µs a block, most of it decryption. Differences are paired medians, in three runs:
+
+| variant | µs per block | resident memory, MB |
+| --- | --- | --- |
+| Before | | 192 |
+| Large buffer, decrypted into a new one | +1.9 to +6.2 | 228 |
+| The same with the output prefetched | +0.7 to +4.9 | 226 |
+| Large buffer, retained | −1.5 to −2.0 | 274 |
+| **Predicted buffer, retained if at most a third is spare** | −1.9 to −2.9 | 207 |
+
+The second copy is expensive because it writes cold memory, and decrypting into a new buffer writes the same cold memory.
+So the prediction buys about 5% of the model's time for 8% more memory.
+
+Also rejected:
+
+| attempt | result |
+| --- | --- |
+| A scalar formula for one lost symbol, 10 lines | 7% at K = 5, at most 1% from K = 16 |
+| A separate fast path for source symbols | 1% once `insert` was inlined |
+| One allocation per held symbol | A mispredicted block took up to 17% longer than with batches of 16. |
+| An AVX-512 copy instead of `memcpy` | 3 to 11% of the prototype below. It needs an uninitialized buffer. |
+| Prefetching the next symbol in the kernel | No gain |
+
 ## What still misses
 
 The bare kernel reads the block once. A decoder must also copy it out of transient packets. Prototypes without any
-bookkeeping give the floor, for one lost symbol and K = 32 to 150:
+bookkeeping give the floor, for one lost symbol and K = 23 to 128. Each cell has one run on a busy host and one on a
+quiet host, where the kernel is twice as fast and the copy is not:
 
 | prototype | against ISA-L 2.30 | against 2.32.1 |
 | --- | --- | --- |
-| Copy only | 0.66 to 0.81 | 1.05 to 1.31 |
-| Allocate, copy, then multiply, as the decoder does | 0.95 to 1.05 | 1.50 to 1.75 |
-| The same in groups of 8 symbols, for the L1 cache | 0.92 to 0.99 | 1.49 to 1.70 |
-| Copy and multiply in one pass, into a zero-filled `Bytes` | 0.96 to 1.02 | 1.48 to 1.87 |
-| Copy and multiply in one pass, into uninitialized memory | 0.63 to 0.66 | 0.98 to 1.16 |
+| Allocate and copy | 0.68 to 0.76; 1.05 to 1.29 | 1.17 to 1.28; 1.57 to 2.06 |
+| Allocate, copy, then multiply, as the decoder does | 1.06 to 1.13; 1.61 to 1.87 | 1.72 to 2.00; 2.39 to 2.98 |
+| Copy and multiply in one pass, into uninitialized memory | 0.85 to 0.92; 0.98 to 1.24 | 1.48 to 1.70; 1.43 to 1.97 |
 
-Only the last could reach 1.3 against GFNI, and it needs the coefficients when each symbol is copied. They depend on K,
-which a live block states last. The decoder could instead borrow the symbols until then, but the gateway would have to
-copy them to keep them alive, which moves the cost out of the benchmark and not out of the product. Against 2.30 the
-floor is below the target, and the decoder's validation and bookkeeping are the rest of its 1.35 to 1.6.
+In the quiet run, the decoder with a predicted size took 12 to 25% longer than the second row. Working in groups of 8
+symbols, for the L1 cache, had gained under 5% earlier.
 
-Work stopped because a block of 32 symbols decodes in 2 to 4 µs, so 2,000 blocks a second take under 1% of a core in a
-warm cache.
+The last row needs the coefficients when each symbol is copied. They depend on the repair symbol's id, which is at least
+K, and a live block states K last. A guess would have to be exact, and would multiply blocks that lose nothing. The decoder
+could instead borrow the symbols, but the gateway would have to copy them to keep them alive, which moves the cost out of
+the benchmark and not out of the product.
 
-`Bytes` is a `std::vector`, which can neither grow uninitialized nor shrink in place. Gaps are therefore zero-filled,
-and symbols that precede the block size are copied twice. Reserving a guessed size would save that copy, but retained
-blocks would keep the unused capacity.
+Work stopped because decrypting a block of 23 symbols takes 35 µs, and decoding it 1 to 2 µs in a warm cache.
 
 ## Without GFNI
 
