@@ -51,8 +51,8 @@ template <std::size_t kRowCount, std::size_t kPairCount>
   constexpr std::size_t kWidth = 2 * kPairCount;
   // Relative to the tile, and negative if less than a pair remains. With addresses relative to the vector, GCC
   // keeps an offset per column and runs out of registers.
-  const auto last_pair_offset =
-      std::min<std::ptrdiff_t>((kPairCount - 1) * kPairBytes, vector_size - kPairBytes - offset);
+  const auto last_pair_offset = std::min<std::ptrdiff_t>(
+      (kPairCount - 1) * kPairBytes, static_cast<std::ptrdiff_t>(vector_size - kPairBytes - offset));
   const auto get_address = [=](auto* tile, std::size_t column) {
     return column + 2 < kWidth ? tile + column * kRegisterBytes : tile + last_pair_offset + column % 2 * kRegisterBytes;
   };

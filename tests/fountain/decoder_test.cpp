@@ -110,7 +110,8 @@ TEST(FountainDecoder, DecodesLiveBlocksWhateverTheExpectedBlockSize) {
     std::vector<std::uint32_t> ids;
     for (std::uint32_t id = 0; id < block.source_count; ++id) {
       if (random.draw_bernoulli(loss_ratio)) continue;
-      ids.insert(ids.end() - random.draw_index(std::min<std::size_t>(ids.size(), 40) + 1), id);
+      const std::size_t overtaken_count = random.draw_index(std::min<std::size_t>(ids.size(), 40) + 1);
+      ids.insert(ids.end() - static_cast<std::ptrdiff_t>(overtaken_count), id);
     }
     const std::size_t expected_block_size = seed % 3 == 0 ? random() : random.draw_index(2 * block.bytes.size());
     ASSERT_EQ(decode_live_block(block, ids, expected_block_size), block.bytes) << "seed " << seed;
