@@ -185,6 +185,7 @@ class PosixFileSystem final : public FileSystem {
  public:
   explicit PosixFileSystem(std::filesystem::path directory)
       : directory_(std::move(directory)), descriptor_(lock_directory(directory_)) {}
+  ~PosixFileSystem() override { is_closing_ = true; }
 
   std::unique_ptr<File> open_file(const std::string& name) override {
     return std::make_unique<PosixFile>(directory_ / name);
@@ -230,20 +231,25 @@ class PosixFileSystem final : public FileSystem {
   // MB; see journal/archive.md. Whatever remains of `file` on return is freed when it closes.
   void truncate_in_steps(int file) const {
     constexpr off_t kStepBytes = off_t{8} << 20;
+    constexpr std::chrono::milliseconds kStepInterval{10};
     struct stat status {};
     // Another hard link, such as a backup's, must keep its content.
     if (::fstat(file, &status) != 0 || status.st_nlink > 0) return;
     // Without this, a power loss could restore the name of a truncated file.
     if (::fsync(descriptor_.get()) != 0) return;
     for (off_t size_bytes = status.st_size - kStepBytes; size_bytes > 0; size_bytes -= kStepBytes) {
-      // While the disk is full, retention deletes more footage, so the space must not be withheld.
-      struct statvfs disk {};
-      if (::fstatvfs(file, &disk) != 0 || std::cmp_less(disk.f_bavail * disk.f_frsize, status.st_size)) return;
-      const auto start_time = std::chrono::steady_clock::now();
-      if (::ftruncate(file, size_bytes) != 0) return;
-      // Leaves at least half of the disk's time to commits.
-      std::this_thread::sleep_for(std::chrono::steady_clock::now() - start_time);
+      if (must_free_at_once(status.st_size) || ::ftruncate(file, size_bytes) != 0) return;
+      std::this_thread::sleep_for(kStepInterval);
     }
+  }
+
+  // Steps must not delay the exit, let removed files accumulate, or prolong a full disk, which makes retention delete
+  // more footage.
+  [[nodiscard]] bool must_free_at_once(off_t file_size_bytes) const {
+    constexpr int kMaxBacklogFileCount = 3;
+    struct statvfs disk {};
+    return is_closing_ || pending_task_count_ > kMaxBacklogFileCount || ::fstatvfs(descriptor_.get(), &disk) != 0 ||
+           std::cmp_less(disk.f_bavail * disk.f_frsize, file_size_bytes);
   }
 
   // Discards `task` if the disk is too far behind.
@@ -262,6 +268,7 @@ class PosixFileSystem final : public FileSystem {
   std::filesystem::path directory_;
   FileDescriptor descriptor_;
   std::atomic<int> pending_task_count_ = 0;
+  std::atomic<bool> is_closing_ = false;
   std::optional<boost::asio::thread_pool> worker_;
 };
 
