@@ -108,7 +108,7 @@ the one above. The host's noise is about ±30%, so the time per thread is given 
 On an idle host, with the disk at 0.87 to 0.93 GB/s and 350 MB/s offered, the old code saved 95 MB/s and the new 299, in
 one run each. Compaction fell behind at that rate, and kept pace at 225 with its thread 75% busy. Three nodes at
 75 MB/s with 512 MiB segments had a p99 of 138 ms before, 135 and 176 ms after, and 116 ms with every commit written
-directly. Single polls of 140 to 190 ms occur in all three; their cause is not known.
+directly. Single polls of 140 to 190 ms occur in all three; the next section has their cause.
 
 - The earlier trials of eviction and of `O_DIRECT` failed because each left random reads, or the single thread, as the
   next bottleneck.
@@ -123,6 +123,68 @@ directly. Single polls of 140 to 190 ms occur in all three; their cause is not k
 - **Inconclusive:** a commit interval of 30 ms under heavy load gave 306, 198 and 108 MB/s against 214, 267 and 87.
 - **The remaining limit** is a quarter to a third of the disk's rate: two writes and a read per byte, and the syncs. Avoiding the read would take a
   whole segment in memory.
+
+## Latency: freeing a segment stalled the commits
+
+With three nodes on one disk and 512 MiB segments, p99 from decoded to saved was 135 to 176 ms against a target of 100.
+The suspects were compaction's direct writes, its syncs, SQLite, and the removal of the segment. The figures below are
+from 8-vCPU virtual machines with shared storage at 0.7 to 2.5 GB/s, and ext4 without a journal, mounted with `discard`.
+
+**Diagnosis.** A preloaded library timed every file system call. On those machines, the commits' calls that took over
+50 ms came while a background thread was in the `close` of an unlinked segment, which took 0.2 to 0.3 s for 512 MiB and
+0.7 s for 2 GiB. That call discards the extents, and the disk's other requests wait behind it. The nodes seal their
+segments together, so the quorum hides nothing. Compaction's syncs took at most 19 ms, and SQLite's under 20 ms in all.
+As a control, never closing the file brought the longest `fdatasync` from 108 to 190 ms down to 10 to 13 ms, so pacing
+compaction would have gained nothing. The earlier 26 and 35 ms with default segments came from runs of 80 s, which end
+before the first segment is removed. The 32-vCPU machine showed the same stalls, up to 290 ms. At a load average of 200
+it also had some of up to 150 ms outside any removal, which were not explained.
+
+| how the segment is freed | p99, ms: median and worst of 12 runs | p99 with a journal, ms |
+| --- | --- | --- |
+| One `close` | 289 and 402 (in other series, of 20 s) | 58, 46, 54 |
+| `ftruncate` by 8 MiB, no pause | 29 and 293 | |
+| The same, pausing as long as each call took | 20 and 33 | 34, 43, 33 |
+| By 2 MiB, pausing as long as each call took | 18 and 28 | |
+| By 8 MiB, pausing 10 ms (kept) | 19 and 29 | 19, 26, 17 |
+
+The runs last 15 s and alternate. The last column is ext4 on a loop device, at half the rate and segment size. Steps of
+32 MiB with 20 ms pauses doubled the longest sync, to 17 to 28 ms.
+
+- **No pause** looked sufficient in the first three runs (15 to 19 ms), and needs no exceptions. On a busier disk the
+  discards left the commits too little time, and a backlog grew.
+- **A proportional pause** costs nothing where freeing is cheap. But a journaling file system discards after the call
+  has returned, so the call's duration says little there.
+- **A fixed pause** limits freeing to 840 MB/s, so it is skipped on exit, with a backlog, and on a nearly full disk,
+  where each further ENOSPC makes retention delete two more segments' worth.
+- **Reusing segments** was rejected on paper: stale records would need a format change, and expiry frees as many bytes.
+
+| old and new code, p99 in ms | old | new |
+| --- | --- | --- |
+| 3 nodes, 512 MiB segments, alternating | 292, 334, 296, 240, 250, 287 | 28, 23, 26, 24, 31, 28 |
+| 3 nodes, 2 GiB segments, alternating | 215, 125, 41 | 20, 17, 19 |
+| 1 node, 4 GiB segments, consecutive series | 23, 47, 45 | 19, 19, 17 |
+| 1 node at 225 MB/s, 4 GiB segments, consecutive series | 469, 296, 497 | 97, 69, 83 |
+
+Three nodes with 4 GiB segments need 36 GB, more than those machines have. On the loaded 32-vCPU machine, one run each
+of 104 s gave 136 ms for the old code and 45 ms for steps without pauses; the final code did not run there.
+
+**No gain in throughput.** Offered 650 MB/s, a node saved 336 and 379 MB/s with the CPUs 80% idle. In 20 s its threads
+spent 15 s in direct writes, 4 s in reads, 2 s in syncs and 2 s in discards, so only fewer bytes on the disk would help.
+
+**Left.** The node's own thread selects and lays out a 4 GiB segment's 114,000 blocks (about 100 ms), and later erases
+them from its map (about 50 ms). The longest polls, up to 325 ms in untraced runs, are probably these. They delay under
+1% of the blocks. Moving the layout to the second thread needs another state, since the quota needs the output's size
+before the first step.
+
+## Alignment of direct writes
+
+The code assumed that 4 KiB suits every file system that accepts `O_DIRECT`. open(2) promises no alignment, and says that
+a misaligned write either fails with EINVAL or is buffered. On ext4 over a loop device with 16 KiB sectors, every
+compaction failed that way, so the node would have become unwritable after three segments. `STATX_DIOALIGN` reports the
+alignment, but statx(2) lists only ext4, f2fs and XFS, since Linux 6.1, so others would still need a rule. A direct write
+is now one attempt, and whatever it leaves, after EINVAL or a short write, goes through the page cache. The benchmark
+then compacts and reads back every block on that device, and on tmpfs, ramfs and overlayfs, where the old code worked
+too. ZFS was not tested.
 
 ## Do the tests find bugs?
 
