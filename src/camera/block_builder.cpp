@@ -23,7 +23,7 @@ bool BlockBuilder::must_close_before(const CapturedFrame& frame) const {
 int BlockBuilder::plan_frame_count(Duration target_duration) const {
   const double target_count =
       std::clamp<double>(to_seconds(target_duration) / to_seconds(frame_duration_), 1, kMaxFrameCount);
-  const int remaining_count = gop_frame_count_ - frames_since_keyframe_;
+  const int remaining_count = gop_frame_count_ - (frames_since_keyframe_ - header_.frame_count);
   if (remaining_count <= 0) return static_cast<int>(std::lround(target_count));
   // Rounding down could make a block half as long again as the target, which a long target cannot afford.
   const double block_count = std::max(1.0, std::ceil(remaining_count / target_count - 0.1));
@@ -50,6 +50,10 @@ ByteView BlockBuilder::add_frame(MonotonicTime now, const CapturedFrame& frame, 
   const std::size_t previous_size = media_.size();
   append_frame_record(frame.frame, media_);
   return ByteView(media_).subspan(previous_size);
+}
+
+void BlockBuilder::extend_block(Duration target_duration) {
+  planned_frame_count_ = std::max(planned_frame_count_, plan_frame_count(target_duration));
 }
 
 MonotonicTime BlockBuilder::get_planned_close_time() const {

@@ -16,6 +16,8 @@ namespace {
 constexpr Duration kSourceSilenceTimeout = 1s;
 // Above this price a relay on the route is saturated, so queues rather than the radio explain a missing block.
 constexpr double kCongestedPrice = 10;
+// A smaller rise of the target duration waits for the next block.
+constexpr double kMinExtensionRatio = 1.25;
 constexpr Duration kMaxBacklogBlockDuration = 1s;
 constexpr Duration kSaveTimeout = BackfillScheduler::kSaveTimeout;
 // A longer time between two boots is taken for a wall clock that has been set.
@@ -78,6 +80,7 @@ class Camera final : public Node {
     utc_anchor_.add_sample(now, frame.header.gateway, feedback->gateway_utc);
     if (feedback->granted_epoch != 0 && (next_block_.epoch == 0 || feedback->has_clock_bound))
       adopt_epoch(now, *feedback);
+    if (feedback->is_video_late) held_price_ = LinkRetryPlanner::raise_price_for_late_video(held_price_);
     is_pinned_ = feedback->is_pinned.value_or(is_pinned_);
     if (frame.header.gateway == gateway_client_.get_primary()) {
       circuit_breaker_.record_feedback(now, feedback->delivered_sequence);
@@ -125,6 +128,7 @@ class Camera final : public Node {
     frame_time_ = frame.capture_time + frame.duration;
     const bool opens_block = !builder_.is_open();
     if (opens_block) plan_block(now);
+    if (open_block_) extend_block();
     // After a stall, frames that cannot arrive in time are left to backfill, which is paced. The others share a block,
     // because blocks that are sent together overtake each other.
     const Duration age = now - frame.capture_time;
@@ -143,6 +147,20 @@ class Camera final : public Node {
     // Keeps this block from overtaking a large one that is still queued here.
     if (plan_.pacing_window == 0us) plan_.block_duration += std::min<Duration>(mesh_.get_queue_delay(), 500ms);
   }
+
+  // When the route's delay jumps, the block that is filling is the first that could overtake another.
+  void extend_block() {
+    if (plan_.pacing_window > 0us) return;
+    held_price_ = LinkRetryPlanner::hold_price(held_price_, gateway_client_.get_price(), 0us);
+    const CodingPlan plan = redundancy_.make_plan(bytes_per_second_, held_price_);
+    if (plan.pacing_window > 0us || plan.block_duration <= kMinExtensionRatio * plan_.block_duration) return;
+    plan_.block_duration = plan.block_duration;
+    builder_.extend_block(plan.block_duration);
+    open_block_->reschedule(builder_.get_planned_close_time(), get_due_time());
+  }
+
+  // When the next block will close, if it is as long as the open one.
+  [[nodiscard]] MonotonicTime get_due_time() const { return builder_.get_planned_close_time() + plan_.block_duration; }
 
   void start_sending(MonotonicTime now, const CapturedFrame& first_frame) {
     if (next_block_.epoch == 0 || !gateway_client_.get_primary()) return;
@@ -166,7 +184,7 @@ class Camera final : public Node {
                                                   .plan = plan_,
                                                   .packet_header = make_packet_header(PacketKind::kVideo, *admission),
                                                   .start_time = first_frame.capture_time,
-                                                  .due_time = builder_.get_planned_close_time() + plan_.block_duration,
+                                                  .due_time = get_due_time(),
                                                   .close_time = builder_.get_planned_close_time()},
                         first_frame.frame.data.size(), block_scope_, make_nonce());
   }

@@ -11,9 +11,11 @@ constexpr double kLossyShareTimeConstantSeconds = 5;
 constexpr double kEnterLossyShare = 0.38;
 constexpr double kLeaveLossyShare = 0.2;
 // As the price goes from kIdlePrice to kLoadedPrice, blocks grow to kLoadedBlockDuration.
-constexpr double kIdlePrice = 4.6;
-constexpr double kLoadedPrice = 6.5;
-constexpr double kMaxHeldPrice = 8;
+constexpr double kIdlePrice = 7;
+constexpr double kLoadedPrice = 9;
+constexpr double kMaxHeldPrice = 12;
+// Keeps blocks at their longest until the gateway could repeat its warning.
+constexpr double kLateVideoPrice = 9.5;
 // Shortens each block by under a tenth of the one before.
 constexpr double kPriceDecayPerSecond = 0.75;
 constexpr Duration kLoadedBlockDuration = 400ms;
@@ -40,6 +42,8 @@ void LinkRetryPlanner::record_sole_link_wait(Duration wait, Duration duration) {
 double LinkRetryPlanner::hold_price(double held_price, double price, Duration elapsed) {
   return std::max(std::min(price, kMaxHeldPrice), held_price - kPriceDecayPerSecond * to_seconds(elapsed));
 }
+
+double LinkRetryPlanner::raise_price_for_late_video(double held_price) { return std::max(held_price, kLateVideoPrice); }
 
 CodingPlan LinkRetryPlanner::make_plan(const Switches& switches, double price) const {
   const double load = std::clamp((price - kIdlePrice) / (kLoadedPrice - kIdlePrice), 0.0, 1.0);

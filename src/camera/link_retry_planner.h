@@ -19,6 +19,8 @@ class LinkRetryPlanner {
   // The price to plan with, `elapsed` after it was `held_price`. It falls slowly, because a block that is much shorter
   // than its predecessor overtakes it.
   [[nodiscard]] static double hold_price(double held_price, double price, Duration elapsed);
+  // The price to plan with after a gateway has warned that symbols arrive late.
+  [[nodiscard]] static double raise_price_for_late_video(double held_price);
   // A high `price` lengthens blocks, which tolerate longer queues, and ends spare repair.
   [[nodiscard]] CodingPlan make_plan(const Switches& switches, double price) const;
 

@@ -36,6 +36,11 @@ void OutgoingBlock::append(ByteView media, std::size_t estimated_final_size) {
   sealed_size_ = estimated_final_size;
 }
 
+void OutgoingBlock::reschedule(MonotonicTime close_time, MonotonicTime due_time) {
+  parameters_.close_time = close_time;
+  parameters_.due_time = due_time;
+}
+
 void OutgoingBlock::close(const BlockHeader& header) {
   sealer_.append(encode_block_trailer(header));
   sealer_.finish();

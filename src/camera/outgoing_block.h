@@ -26,6 +26,8 @@ class OutgoingBlock {
   OutgoingBlock(Parameters parameters, std::size_t first_frame_size, const SealScope& scope, SealNonce nonce);
 
   void append(ByteView media, std::size_t estimated_final_size);
+  // The block will close later than planned. Symbols that have been sent keep their due time.
+  void reschedule(MonotonicTime close_time, MonotonicTime due_time);
   void close(const BlockHeader& header);
 
   // Sends the symbols that are due, and returns their size in bytes.

@@ -10,6 +10,8 @@ namespace ridgeline {
 
 // A block older than this, counted from the capture of its first frame, is never shown as live.
 inline constexpr Duration kLiveDeadline = 2s;
+// A gateway releases no older block. A viewer would discard it, and blame its own connection.
+inline constexpr Duration kMaxReleaseAge = kLiveDeadline - 50ms;
 inline constexpr std::size_t kMaxVideoFrameBytes = std::size_t{2} << 20;
 inline constexpr std::size_t kMaxBlockBytes = std::size_t{3} << 20;
 

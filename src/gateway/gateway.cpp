@@ -10,8 +10,6 @@ namespace ridgeline {
 namespace {
 
 constexpr Duration kViewerTickInterval = 100ms;
-// A viewer would discard an older block, and blame its own connection.
-constexpr Duration kMaxReleaseAge = kLiveDeadline - 50ms;
 // Live video starts after this long even if a peer or an archive node has not reported its epochs.
 constexpr Duration kEpochTimeout = 1s;
 

@@ -11,6 +11,12 @@ constexpr Duration kMinAckTimeoutMargin = 2ms;
 constexpr int kMaxAmbiguousAckCount = 4;
 // Several times the longest mean fade, and well inside the reroute time.
 constexpr Duration kLinkDownSilence = 600ms;
+// A failure is suspected after this long without any ack. The probe count excludes a stall of this node, and a round
+// trip that is nearly as long.
+constexpr Duration kSuspicionDelay = 250ms;
+constexpr int kSuspicionProbeCount = 10;
+// From this time without any ack, copies of each probe get through a fade, which is then not taken for a failure.
+constexpr Duration kSuspicionCopyDelay = 150ms;
 // After this, only a frame from the neighbor restarts probing.
 constexpr Duration kMaxProbingDuration = 3s;
 // Bounds the delay that probing adds to a fade, as a fraction of the fade.
@@ -37,6 +43,11 @@ Duration LinkSender::get_ack_timeout() const {
 
 Duration LinkSender::get_time_without_ack(MonotonicTime now) const {
   return is_idle() ? 0us : now - std::max(last_ack_time_, unanswered_since_);
+}
+
+bool LinkSender::is_failure_suspected(MonotonicTime now) const {
+  return has_retries_ && unanswered_probe_count_ >= kSuspicionProbeCount &&
+         get_time_without_ack(now) >= kSuspicionDelay;
 }
 
 void LinkSender::add_round_trip_sample(MonotonicTime now, MonotonicTime departure_time) {
@@ -69,8 +80,10 @@ AckRequest LinkSender::record_transmission(MonotonicTime departure_time, PacketP
 AckRequest LinkSender::record_probe(MonotonicTime departure_time) {
   last_request_time_ = departure_time;
   last_probe_time_ = departure_time;
-  needs_probe_copies_ =
-      get_time_without_ack(departure_time) >= kProbeCopyDelay && retained_.has_timely_packet(departure_time);
+  unanswered_probe_count_ = std::min(unanswered_probe_count_ + 1, kSuspicionProbeCount);
+  const Duration time_without_ack = get_time_without_ack(departure_time);
+  needs_probe_copies_ = (time_without_ack >= kProbeCopyDelay && retained_.has_timely_packet(departure_time)) ||
+                        (time_without_ack >= kSuspicionCopyDelay && has_retries_ && is_up_);
   return make_ack_request();
 }
 
@@ -96,6 +109,7 @@ void LinkSender::handle_ack(MonotonicTime now, const AckFrame& ack, LinkEstimato
   const auto resolved_count = static_cast<int>(transmissions_.size() - newer_count);
   const Duration hold_time = has_retries_ ? RetainedPackets::estimate_hold_time(ack.advertisement) : 0us;
   last_ack_time_ = now;
+  unanswered_probe_count_ = 0;
   retained_.release(now, hold_time);
 
   int received_count = 0;

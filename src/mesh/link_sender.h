@@ -41,11 +41,13 @@ class LinkSender {
   // Probes until the neighbor answers, which confirms that the link works in both directions.
   void request_confirmation(MonotonicTime now);
   [[nodiscard]] MonotonicTime get_probe_time() const;
-  // The last probe should be sent many times, to tell a fade from a failure before retained packets are resent.
+  // The last probe should be sent many times, to tell a fade from a failure.
   [[nodiscard]] bool needs_probe_copies() const { return needs_probe_copies_; }
 
   // The neighbor has acked, and has not since stayed silent for long.
   [[nodiscard]] bool is_up() const { return is_up_; }
+  // No ack has answered many probes, so the neighbor has probably failed, although the link may still be up.
+  [[nodiscard]] bool is_failure_suspected(MonotonicTime now) const;
   // How long an ack has been overdue, or acks have shown only a fade; zero if neither.
   [[nodiscard]] Duration get_silence(MonotonicTime now) const {
     return unanswered_since_ == kNever ? 0us : std::max(0us, now - unanswered_since_ - get_ack_timeout());
@@ -84,6 +86,7 @@ class LinkSender {
   MonotonicTime last_ack_time_ = kDistantPast;
   RetainedPackets retained_;
   bool needs_probe_copies_ = false;
+  int unanswered_probe_count_ = 0;
   int ambiguous_ack_count_ = 0;
   Duration smoothed_round_trip_{};
   Duration round_trip_variation_{};

@@ -108,7 +108,7 @@ void MeshNode::handle_body(MonotonicTime now, Neighbor& neighbor, const ProbeFra
 void MeshNode::handle_body(MonotonicTime now, Neighbor& neighbor, const AckFrame& frame) {
   const bool was_up = neighbor.sender.is_up();
   neighbor.sender.handle_ack(now, frame, neighbor.estimator, unacked_);
-  is_routing_stale_ |= was_up != neighbor.sender.is_up();
+  update_link_state(now, neighbor, was_up);
   store_advertisement(now, neighbor, frame.advertisement);
 }
 
@@ -149,7 +149,7 @@ void MeshNode::forward_packet(MonotonicTime now, PacketPointer packet) {
 void MeshNode::record_drop(MonotonicTime now, const Packet& packet) {
   last_drop_time_ = now;
   const Route* const route = routing_table_.find_route(packet.header.gateway);
-  if (packet.header.kind > PacketKind::kBackfill || !route || !route->is_reachable()) return;
+  if (packet.header.kind != PacketKind::kVideo || !route || !route->is_reachable()) return;
   price_.add_drop(packet.header.bid * kPricePerBid - route->price);
 }
 
@@ -200,12 +200,20 @@ MonotonicTime MeshNode::poll_link_timeouts(MonotonicTime now) {
   for (Neighbor* const neighbor : active_neighbors_) {
     const bool was_up = neighbor->sender.is_up();
     deadline = std::min(deadline, neighbor->sender.handle_timeout(now, min_wait, unacked_));
-    if (was_up == neighbor->sender.is_up()) continue;
-    is_routing_stale_ = true;
-    counters_.link_failures += neighbor->sent_count > 0 ? 1 : 0;
+    update_link_state(now, *neighbor, was_up);
   }
   counters_.timed_out += unacked_.size() - lost_count;
   return deadline;
+}
+
+// Until routes avoid a failed relay, packets collect in front of it, and later ones overtake them. So a suspicion
+// suffices, except on a sole link, whose fades must be waited out. A failed gateway's routes are retracted instead.
+void MeshNode::update_link_state(MonotonicTime now, Neighbor& neighbor, bool was_up) {
+  const bool is_up = neighbor.sender.is_up();
+  const bool is_avoided = neighbor.id.role == Role::kRelay && neighbor.sender.is_failure_suspected(now) &&
+                          (neighbor.is_avoided || !selector_.is_sole_link(neighbor));
+  is_routing_stale_ |= std::exchange(neighbor.is_avoided, is_avoided) != is_avoided || was_up != is_up;
+  counters_.link_failures += was_up && !is_up && neighbor.sent_count > 0 ? 1 : 0;
 }
 
 void MeshNode::remove_departed_neighbors(MonotonicTime now) {

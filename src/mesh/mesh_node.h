@@ -77,6 +77,7 @@ class MeshNode : public Node {
   void enqueue(MonotonicTime now, PacketPointer packet);
   void retry_unacked(MonotonicTime now);
   MonotonicTime poll_link_timeouts(MonotonicTime now);
+  void update_link_state(MonotonicTime now, Neighbor& neighbor, bool was_up);
   void remove_departed_neighbors(MonotonicTime now);
   void update_routes(MonotonicTime now);
   // Returns false if no route's price was due an update.

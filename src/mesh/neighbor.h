@@ -16,6 +16,8 @@ struct Neighbor {
   LinkSender sender;
   // 0 until a beacon has given the neighbor's position.
   std::uint32_t link_length_m = 0;
+  // Routes avoid the link although it may still be up, because the neighbor has probably failed.
+  bool is_avoided = false;
   MonotonicTime last_heard_time;
   Advertisement advertisement;
   MonotonicTime advertisement_time;
@@ -36,9 +38,10 @@ struct Neighbor {
     return route == advertisement.routes.end() ? nullptr : &*route;
   }
 
-  // Null unless the link is up and the neighbor reaches `gateway`.
+  // Null unless the link is up and not avoided, and the neighbor reaches `gateway`.
   [[nodiscard]] const RouteAdvertisement* find_usable_route(GatewayId gateway) const {
-    const RouteAdvertisement* const route = sender.is_up() && link_length_m > 0 ? find_route(gateway) : nullptr;
+    const RouteAdvertisement* const route =
+        sender.is_up() && !is_avoided && link_length_m > 0 ? find_route(gateway) : nullptr;
     return route && route->distance_m != kInfiniteDistance ? route : nullptr;
   }
 };

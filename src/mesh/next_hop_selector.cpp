@@ -21,9 +21,11 @@ constexpr float kMaxPromptDetourPrice = 3;
 constexpr Duration kQueueDelayLifetime = 100ms;
 // A neighbor whose route is not this much shorter than the one through this node would send the packet back.
 constexpr std::uint32_t kMinDetourGainM = 20;
-// A detour avoids a longer queue than this, if its own is kBypassDelayRatio times shorter. In overload few are.
+// A detour avoids a longer queue than this, if its own is kBypassDelayRatio times shorter.
 constexpr Duration kMinBypassedDelay = 60ms;
 constexpr int kBypassDelayRatio = 4;
+// Above this price the route is overloaded, and a detour takes airtime from the relays around it.
+constexpr float kMaxBypassPrice = 10;
 // Leaves most of a packet's detours for failures.
 constexpr int kMaxBypassCount = 2;
 
@@ -69,7 +71,9 @@ Neighbor* find_detour(MonotonicTime now, const Route& route, const Packet& packe
 Neighbor* find_queue_bypass(MonotonicTime now, const Route& route, const Packet& packet, const NeighborList& neighbors,
                             const Neighbor& next_hop) {
   const Duration queue_delay = estimate_queue_delay(now, next_hop);
-  if (queue_delay <= kMinBypassedDelay || packet.header.detour_count >= kMaxBypassCount) return nullptr;
+  if (queue_delay <= kMinBypassedDelay || route.price > kMaxBypassPrice ||
+      packet.header.detour_count >= kMaxBypassCount)
+    return nullptr;
   Neighbor* const detour = find_detour(now, route, packet, neighbors);
   return detour && estimate_queue_delay(now, *detour) * kBypassDelayRatio < queue_delay ? detour : nullptr;
 }

@@ -31,6 +31,10 @@ class NextHopSelector {
   }
   // Whether there is only one possible next hop, whose fades packets must wait out.
   [[nodiscard]] bool has_sole_link(GatewayId gateway) const { return get_forward_set(gateway).sole_link != nullptr; }
+  // Whether `neighbor` is that next hop toward any gateway.
+  [[nodiscard]] bool is_sole_link(const Neighbor& neighbor) const {
+    return std::ranges::find(forward_sets_, &neighbor, &ForwardSet::sole_link) != forward_sets_.end();
+  }
   // The silence of the link that this node's packets wait for: the one to `gateway`, or its only next hop.
   [[nodiscard]] Duration get_exit_silence(MonotonicTime now, GatewayId gateway) const;
   // The price of the rest of the route: the soft minimum over forward neighbors.

@@ -107,7 +107,7 @@ Bytes encode_feedback(const FeedbackMessage& feedback) {
   Bytes plaintext;
   ByteWriter writer(plaintext);
   writer.write(pack_flags(feedback.is_watched, feedback.has_clock_bound, feedback.is_disk_outdated,
-                          feedback.is_pinned.has_value(), feedback.is_pinned.value_or(false)));
+                          feedback.is_pinned.has_value(), feedback.is_pinned.value_or(false), feedback.is_video_late));
   writer.write(feedback.status_counter);
   writer.write(feedback.granted_epoch);
   writer.write_time(feedback.gateway_time);
@@ -138,6 +138,7 @@ std::optional<FeedbackMessage> decode_feedback(ByteView plaintext) {
                            .has_clock_bound = test_flag(flags, 1),
                            .is_disk_outdated = test_flag(flags, 2)};
   if (test_flag(flags, 3)) feedback.is_pinned = test_flag(flags, 4);
+  feedback.is_video_late = test_flag(flags, 5);
   feedback.delivered_sequence = reader.read<std::uint16_t>();
   const auto counts = reader.read<std::uint8_t>();
   reader.require((counts & 15U) <= kMaxReceptionReports && counts >> 4U <= int{kMaxSavedRanges});

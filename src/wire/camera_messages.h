@@ -106,6 +106,8 @@ struct FeedbackMessage {
   std::optional<bool> is_pinned;
   // The low bits of the sequence number of the last block that this gateway decoded in time for viewers.
   std::uint16_t delivered_sequence = 0;
+  // Live symbols have just arrived past their due time, so the camera should lengthen its blocks.
+  bool is_video_late = false;
 };
 
 Bytes encode_feedback(const FeedbackMessage& feedback);

@@ -6,6 +6,7 @@
 #include "camera/backfill_scheduler.h"
 #include "camera/circuit_breaker.h"
 #include "camera/link_retry_planner.h"
+#include "gateway/radio/lateness_detector.h"
 
 namespace ridgeline {
 namespace {
@@ -145,6 +146,29 @@ TEST(LinkRetryPlannerTest, BlocksLengthenAtOnceAndShortenGradually) {
   EXPECT_EQ(duration, 200ms);
 }
 
+TEST(LinkRetryPlannerTest, LateVideoLengthensBlocksAtAnyPriceForAFewSeconds) {
+  const auto get_duration_after = [](Duration elapsed) {
+    const double price = LinkRetryPlanner::hold_price(LinkRetryPlanner::raise_price_for_late_video(1), 1, elapsed);
+    return LinkRetryPlanner().make_plan({}, price).block_duration;
+  };
+  EXPECT_EQ(get_duration_after(LatenessDetector::kWarningInterval), 400ms);
+  EXPECT_EQ(get_duration_after(4s), 200ms);
+}
+
+TEST(LatenessDetectorTest, WarnsOfSeveralLateSymbolsInQuickSuccessionAndNotTooOften) {
+  const auto count_warnings = [](Duration interval, Duration time_to_due) {
+    LatenessDetector detector;
+    int warning_count = 0;
+    for (MonotonicTime now{100s}; now < MonotonicTime{102s}; now += interval) {
+      warning_count += detector.add_symbol(now, time_to_due) ? 1 : 0;
+    }
+    return warning_count;
+  };
+  EXPECT_EQ(count_warnings(5ms, -50ms), 4);
+  EXPECT_EQ(count_warnings(5ms, -10ms), 0);
+  EXPECT_EQ(count_warnings(150ms, -50ms), 0);
+}
+
 // Returns how many 50 kB blocks of a 200 kB/s camera are backfilled in 20 s.
 int count_backfilled_blocks(double price, bool is_saving, bool is_connected = true) {
   BackfillScheduler scheduler;
@@ -160,8 +184,9 @@ int count_backfilled_blocks(double price, bool is_saving, bool is_connected = tr
 
 TEST(BackfillSchedulerTest, UsesOnlySpareAirtimeAndProbesWhileNothingIsSaved) {
   EXPECT_EQ(count_backfilled_blocks(0, true), 80);
-  EXPECT_EQ(count_backfilled_blocks(3.5, true), 40);
-  EXPECT_EQ(count_backfilled_blocks(7, true), 0);
+  EXPECT_EQ(count_backfilled_blocks(3.1, true), 40);
+  EXPECT_EQ(count_backfilled_blocks(6.2, true), 20) << "a long route without a saturated relay";
+  EXPECT_EQ(count_backfilled_blocks(8.1, true), 0);
   EXPECT_EQ(count_backfilled_blocks(0, false), 4);
   EXPECT_EQ(count_backfilled_blocks(0, true, false), 0);
 }

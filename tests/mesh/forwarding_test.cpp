@@ -179,6 +179,23 @@ TEST(LinkSenderTest, WaitsForASilentNeighborOnlyWithSlackBeyondTheReserve) {
   EXPECT_EQ(get_retry_time(110ms), 20ms) << "the initial ack timeout";
 }
 
+// Probes a neighbor that never answers, and returns after how long its failure is suspected, or 1 s.
+Duration get_suspicion_delay(bool has_retries, Duration poll_interval) {
+  LinkSender sender(0, has_retries);
+  sender.record_transmission(kNow, make_packet({}, 200ms));
+  Duration time{};
+  for (; time < 1s && !sender.is_failure_suspected(kNow + time); time += poll_interval) {
+    if (sender.get_probe_time() <= kNow + time) sender.record_probe(kNow + time);
+  }
+  return time;
+}
+
+TEST(LinkSenderTest, SuspectsAFailureOnlyAfterManyProbesThatCouldPassAFade) {
+  EXPECT_EQ(get_suspicion_delay(true, 1ms), 250ms);
+  EXPECT_EQ(get_suspicion_delay(true, 500ms), 1s) << "this node has stalled";
+  EXPECT_EQ(get_suspicion_delay(false, 1ms), 1s) << "probes have no copies";
+}
+
 // A sender whose neighbor acks one packet and then stops answering.
 class NeighborFailureTest : public testing::Test {
  protected:
@@ -212,6 +229,18 @@ TEST_F(NeighborFailureTest, AnAnswerToProbeCopiesPreventsTheResendButNotTheSilen
   sender.handle_ack(kNow + 95ms, {second_request, 0, {.routes = {{.distance_m = 9000}}}}, estimator, unacked);
   EXPECT_GT(sender.get_silence(kNow + 95ms), 0us);
   EXPECT_FALSE(is_resent_at(250ms));
+}
+
+TEST_F(NeighborFailureTest, ProbesHaveCopiesBeforeASuspicionAndNotOnceTheLinkIsDown) {
+  ack_first_packet({.distance_m = 0});
+  const auto has_copies_at = [&](Duration time) {
+    sender.handle_timeout(kNow + time, 0us, unacked);
+    sender.record_probe(kNow + time);
+    return sender.needs_probe_copies();
+  };
+  EXPECT_FALSE(has_copies_at(100ms));
+  EXPECT_TRUE(has_copies_at(200ms));
+  EXPECT_FALSE(has_copies_at(700ms));
 }
 
 TEST_F(NeighborFailureTest, RetainsNothingForAGateway) {

@@ -67,15 +67,16 @@ TEST_F(SilentNextHopTest, BypassesTheRemainingCandidateOnlyIfItsQueueIsLongAndAD
   add_neighbor({.distance_m = 5000});
   Neighbor* const remaining_neighbor = add_neighbor({.distance_m = 5500});
   Neighbor* const detour_neighbor = add_neighbor({.distance_m = 6500});
-  const auto select_with_queues = [&](Duration remaining_delay, Duration detour_delay) {
+  const auto select_with_queues = [&](Duration remaining_delay, Duration detour_delay, float price = 0) {
     remaining_neighbor->advertisement.queue_delay = remaining_delay;
     detour_neighbor->advertisement.queue_delay = detour_delay;
     remaining_neighbor->advertisement_time = detour_neighbor->advertisement_time = kNow + 50ms;
-    return select_next_hop({});
+    return select_next_hop({.price = price});
   };
   EXPECT_EQ(select_with_queues(50ms, 0ms), remaining_neighbor);
   EXPECT_EQ(select_with_queues(200ms, 10ms), detour_neighbor);
   EXPECT_EQ(select_with_queues(200ms, 100ms), remaining_neighbor);
+  EXPECT_EQ(select_with_queues(200ms, 10ms, 15), remaining_neighbor) << "the route is overloaded";
 }
 
 TEST_F(SilentNextHopTest, LeavesAGatewayLinkAtOnceOnlyWithoutSlackOrLoad) {

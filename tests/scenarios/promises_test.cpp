@@ -36,7 +36,6 @@ TEST(Delivery, CarriesAndSavesAllVideoOverLossyLinks) {
   EXPECT_EQ(run.get_figure("/saved_ratio"), 1);
 }
 
-// Nodes send ack copies and probes into fades, so realized loss matches the mean only if fades are too short to detect.
 TEST(Delivery, BlocksLengthenOnASinglePathOnlyIfItFades) {
   const std::string chain = R"(
       duration_s = 60
@@ -51,6 +50,14 @@ TEST(Delivery, BlocksLengthenOnASinglePathOnlyIfItFades) {
   EXPECT_EQ(fading_run.get_figure("/on_time_ratio"), 1);
 }
 
+TEST(Delivery, BlocksLengthenAtALowPriceOnlyIfSymbolsArriveLate) {
+  const ScenarioRun fast_run(kSmallValley);
+  EXPECT_LT(fast_run.get_figure("/diagnosis/block_duration_ms/p50"), 210);
+  const ScenarioRun slow_run(kSmallValley, {"radio.hop_delay_ms=40"});
+  EXPECT_GT(slow_run.get_figure("/diagnosis/block_duration_ms/p50"), 250);
+}
+
+// Nodes send ack copies and probes into fades, so realized loss matches the mean only if fades are too short to detect.
 TEST(Delivery, RealizedLossMatchesTheMeanWithoutLongFades) {
   const ScenarioRun run(kSmallValley, {"radio.burst_ms=[0.1,0.1]"});
   EXPECT_NEAR(run.get_figure("/link_loss/realized"), run.get_figure("/link_loss/mean"), 0.08);

@@ -73,7 +73,7 @@ TEST(FeedbackTest, RoundTripsAndRejectsEveryOtherLength) {
   const Bytes plaintext =
       encode_feedback({1, 2, MonotonicTime{3s}, UtcTime{4s}, false, true,
                        std::vector<ReceptionReport>(kMaxReceptionReports, {5, 6000, 7, true, SoleLinkWait{200}}),
-                       std::vector<SavedRange>(kMaxSavedRanges, {kBlockId, 9}), true, false, 65'000});
+                       std::vector<SavedRange>(kMaxSavedRanges, {kBlockId, 9}), true, false, 65'000, true});
   const FeedbackMessage feedback = decode_feedback(plaintext).value();
   EXPECT_EQ(feedback.status_counter, 1U);
   EXPECT_EQ(feedback.granted_epoch, 2U);
@@ -83,6 +83,7 @@ TEST(FeedbackTest, RoundTripsAndRejectsEveryOtherLength) {
   EXPECT_TRUE(feedback.has_clock_bound);
   EXPECT_TRUE(feedback.is_disk_outdated);
   EXPECT_EQ(feedback.delivered_sequence, 65'000);
+  EXPECT_TRUE(feedback.is_video_late);
   EXPECT_EQ(feedback.is_pinned, std::optional(false));
   EXPECT_EQ(decode_feedback(encode_feedback({})).value().is_pinned, std::nullopt);
   ASSERT_EQ(feedback.reports.size(), kMaxReceptionReports);

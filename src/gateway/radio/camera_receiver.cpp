@@ -3,6 +3,7 @@
 #include "core/byte_io.h"
 #include "gateway/radio/block_decoder.h"
 #include "gateway/radio/camera_session.h"
+#include "gateway/radio/lateness_detector.h"
 #include "mesh/mesh_node.h"
 
 namespace ridgeline {
@@ -11,8 +12,6 @@ namespace {
 constexpr Duration kSweepInterval = 200ms;
 // A route recorded longer ago is not used for unrequested feedback.
 constexpr Duration kRouteLifetime = 2s;
-// An older block would not reach a viewer by its deadline.
-constexpr Duration kMaxDeliveryAge = kLiveDeadline - 100ms;
 // A gateway that may have missed epochs, or whose wall clock has been reset, lets the others answer a new boot first.
 constexpr Duration kUnreliableGrantDelay = 2s;
 
@@ -78,6 +77,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
   struct Camera {
     Key key{};
     CameraSession session;
+    LatenessDetector lateness_detector;
     bool is_watched = false;
     std::optional<bool> is_pinned;
     std::uint16_t delivered_sequence = 0;
@@ -108,6 +108,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
       is_valid = handle_status(now, *camera, frame);
     } else if (camera && header.kind <= PacketKind::kDropNotice) {
       decoder_.add_symbol(now, frame);
+      if (header.kind == PacketKind::kVideo) warn_if_late(now, header.endpoint.index, *camera, frame.time_to_due);
       is_valid = true;
     }
     rejected_count_ += is_valid ? 0 : 1;
@@ -119,7 +120,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     camera->session.observe_epoch(block.header.id.epoch);
     if (is_live) context_.observer->on_decoded(block.header.camera, block.header.id);
     const auto capture_time = is_live ? camera->session.compute_capture_time(block.header) : std::nullopt;
-    if (capture_time && now - *capture_time < kMaxDeliveryAge) {
+    if (capture_time && now - *capture_time <= kMaxReleaseAge) {
       camera->delivered_sequence = static_cast<std::uint16_t>(block.header.id.sequence);
     }
     listener_.handle_block(now, block, capture_time);
@@ -159,13 +160,14 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     return true;
   }
 
-  void send_feedback(MonotonicTime now, CameraId id, Camera& camera) {
+  void send_feedback(MonotonicTime now, CameraId id, Camera& camera, bool is_video_late = false) {
     FeedbackMessage feedback = camera.session.make_feedback();
     feedback.gateway_time = now;
     feedback.gateway_utc = context_.wall_clock->get_utc(now);
     feedback.is_watched = camera.is_watched;
     feedback.is_pinned = camera.is_pinned;
     feedback.delivered_sequence = camera.delivered_sequence;
+    feedback.is_video_late = is_video_late;
     const SealScope scope{camera.key, id, SealPurpose::kFeedback, camera.session.get_boot_id()};
     send_to_camera(now, id, camera,
                    seal_message(scope, {context_.boot_id, ++feedback_counter_}, encode_feedback(feedback)));
@@ -193,6 +195,12 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
   void promote_camera(MonotonicTime now, CameraId id, Camera& camera) {
     if (camera.is_watched && !camera.knows_it_is_watched && now - camera.status_time < kRouteLifetime) {
       send_feedback(now, id, camera);
+    }
+  }
+
+  void warn_if_late(MonotonicTime now, CameraId id, Camera& camera, Duration time_to_due) {
+    if (camera.lateness_detector.add_symbol(now, time_to_due) && now - camera.status_time < kRouteLifetime) {
+      send_feedback(now, id, camera, /*is_video_late=*/true);
     }
   }
 
