@@ -25,7 +25,7 @@ constexpr std::uint32_t kMinDetourGainM = 20;
 constexpr Duration kMinBypassedDelay = 60ms;
 constexpr int kBypassDelayRatio = 4;
 // Above this price the route is overloaded, and a detour takes airtime from the relays around it.
-constexpr float kMaxBypassPrice = 10;
+constexpr float kMaxBypassPrice = 14;
 // Leaves most of a packet's detours for failures.
 constexpr int kMaxBypassCount = 2;
 

@@ -76,7 +76,7 @@ TEST_F(SilentNextHopTest, BypassesTheRemainingCandidateOnlyIfItsQueueIsLongAndAD
   EXPECT_EQ(select_with_queues(50ms, 0ms), remaining_neighbor);
   EXPECT_EQ(select_with_queues(200ms, 10ms), detour_neighbor);
   EXPECT_EQ(select_with_queues(200ms, 100ms), remaining_neighbor);
-  EXPECT_EQ(select_with_queues(200ms, 10ms, 15), remaining_neighbor) << "the route is overloaded";
+  EXPECT_EQ(select_with_queues(200ms, 10ms, 20), remaining_neighbor) << "the route is overloaded";
 }
 
 TEST_F(SilentNextHopTest, LeavesAGatewayLinkAtOnceOnlyWithoutSlackOrLoad) {
