@@ -126,3 +126,30 @@ the handshake, port selection and the emulator showed no second way to stall for
 
 After the fix, an 8-hop chain was started with 1 to 10 random pauses and kills of up to 3.5 s, all over by 5 s. In 1,912
 simulated runs and 52 real-time runs on an overloaded host, a block decoded within 1 s after that every time.
+
+## Version 0.4.0
+
+The changes to `src` and `tests` from `10c5293` to `9901dab` were read for defects, except for `bench` and small parts of
+`fountain`. None was found that loses or corrupts footage.
+
+| finding | change |
+| --- | --- |
+| A relay that suspects both of its next hops in one poll avoids both, because neither is yet a sole link. It then announces an infinite distance before either link is down. A scripted relay with two silent neighbors and 40 packets showed this. | Proposed: start to avoid a link only while routes are not stale. |
+| Only the manual said that a removed file shrinks under an open handle. | `posix_file_system.h` says so too. |
+
+| checked | why it holds |
+| --- | --- |
+| Readers of a truncated file | `DataFiles` closes its handle before the removal and reads by file number. Compaction releases its segment first. Spool files are below the 64 MiB threshold. Hard links and the targets of symbolic links keep their content. |
+| A crash during truncation | The directory is synced before the first step, and a segment is removed only after its chunk file is durable. |
+| Refused and short direct writes | The remainder goes through the page cache, and the same `fdatasync` precedes the ack. |
+| The decoder | 15,201 random blocks of all four codes ran under AddressSanitizer and UBSan, with random order, symbol sizes and predictions. Half had contradictory ids, sizes and lengths. The 7,033 consistent ones that decoded were exact, and no result exceeded 1.5 times K symbols of capacity. |
+| Block extension | It never shortens a block, stays within the GOP and the byte limit, and cannot undo shedding, whose block closes at its first frame. |
+| The lateness flag | A 0.3.0 camera ignores the bit. |
+| Changed tests | The backfill test keeps each assertion at the new law's prices and adds one. The decoder's capacity bound is unchanged without a prediction. |
+
+Left as they are:
+
+- The thread that truncates syncs the directory through the same descriptor as `sync_directory()`. Linux reports a
+  writeback error once per open file, so that thread could consume one. This was not reproduced.
+- `PredictsTheBlockSizeDespiteAKeyframe` and one decoder test assert the exact capacity of a vector, which the C++
+  standard does not promise.
