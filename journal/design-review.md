@@ -134,8 +134,9 @@ The changes to `src` and `tests` from `10c5293` to `9901dab` were read for defec
 
 | finding | change |
 | --- | --- |
-| A relay that suspects both of its next hops in one poll avoids both, because neither is yet a sole link. It then announces an infinite distance before either link is down. A scripted relay with two silent neighbors and 40 packets showed this. | Proposed: start to avoid a link only while routes are not stale. |
+| A relay that suspects both of its next hops in one poll avoids both, because neither is yet a sole link. It then announces an infinite distance before either link is down. A scripted relay with two silent neighbors and 40 packets showed this. | Kept, with a test. Both links have then left several probes of 48 copies unanswered, which two fades almost never do, and a relay that is cut off should stop attracting packets. One ack restores the route. |
 | Only the manual said that a removed file shrinks under an open handle. | `posix_file_system.h` says so too. |
+| The thread that truncates synced the directory through the descriptor of `sync_directory()`. Linux reports a writeback error once per open file, so it could have consumed one. This was not reproduced. | It opens its own. |
 
 | checked | why it holds |
 | --- | --- |
@@ -149,7 +150,5 @@ The changes to `src` and `tests` from `10c5293` to `9901dab` were read for defec
 
 Left as they are:
 
-- The thread that truncates syncs the directory through the same descriptor as `sync_directory()`. Linux reports a
-  writeback error once per open file, so that thread could consume one. This was not reproduced.
 - `PredictsTheBlockSizeDespiteAKeyframe` and one decoder test assert the exact capacity of a vector, which the C++
   standard does not promise.

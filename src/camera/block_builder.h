@@ -16,7 +16,7 @@ class BlockBuilder {
   // Returns the bytes that `frame` added to the block. `target_duration` applies if the frame opens a block.
   ByteView add_frame(MonotonicTime now, const CapturedFrame& frame, Duration target_duration);
   [[nodiscard]] bool is_full() const { return header_.frame_count >= planned_frame_count_; }
-  // Plans the open block anew, if `target_duration` makes it longer.
+  // Replans the open block, if `target_duration` makes it longer.
   void extend_block(Duration target_duration);
   // Makes the open block full.
   void end_block() { planned_frame_count_ = header_.frame_count; }

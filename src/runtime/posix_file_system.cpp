@@ -235,8 +235,10 @@ class PosixFileSystem final : public FileSystem {
     struct stat status {};
     // Another hard link, such as a backup's, must keep its content.
     if (::fstat(file, &status) != 0 || status.st_nlink > 0) return;
-    // Without this, a power loss could restore the name of a truncated file.
-    if (::fsync(descriptor_.get()) != 0) return;
+    // Without this, a power loss could restore the name of a truncated file. Linux reports a writeback error once
+    // per descriptor, so using descriptor_ could hide one from sync_directory().
+    const FileDescriptor directory(::open(directory_.c_str(), O_RDONLY | O_CLOEXEC));
+    if (::fsync(directory.get()) != 0) return;
     for (off_t size_bytes = status.st_size - kStepBytes; size_bytes > 0; size_bytes -= kStepBytes) {
       if (must_free_at_once(status.st_size) || ::ftruncate(file, size_bytes) != 0) return;
       std::this_thread::sleep_for(kStepInterval);

@@ -35,6 +35,15 @@ class LinkFailureTest : public testing::Test {
     receive_frame(kCamera, DataFrame{{1, 1}, {.endpoint = kCamera}, 200ms, payload, digest});
   }
 
+  void fail_all_neighbors_and_send_packets(std::uint8_t packet_count) {
+    neighbors_.clear();
+    for (std::uint8_t index = 1; index <= packet_count; ++index) {
+      const Bytes payload(60, index);
+      const std::uint64_t digest = FrameCodec(kCamera, kMeshKey).compute_digest(payload);
+      receive_frame(kCamera, DataFrame{{index, 1}, {.endpoint = kCamera}, 200ms, payload, digest});
+    }
+  }
+
   // Returns the last distance that the relay has announced.
   std::uint32_t run_for(Duration duration) {
     for (const MonotonicTime end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
@@ -95,6 +104,15 @@ TEST_F(LinkFailureTest, RoutesKeepASoleLinkUntilItIsDown) {
   fail_neighbor_and_send_packet(kNearRelay);
   EXPECT_EQ(run_for(550ms), 2000U + kLinkLengthM);
   EXPECT_EQ(run_for(150ms), kInfiniteDistance);
+}
+
+// Two links rarely fade together, so this is a failure, and the relay must stop attracting packets.
+TEST_F(LinkFailureTest, ARelayWithdrawsItsRouteWhenItSuspectsAllNextHopsAtOnce) {
+  add_neighbor(kNearRelay, 2000);
+  add_neighbor(kFarRelay, 2000);
+  fail_all_neighbors_and_send_packets(40);
+  EXPECT_EQ(run_for(200ms), 2000U + kLinkLengthM);
+  EXPECT_EQ(run_for(100ms), kInfiniteDistance);
 }
 
 TEST_F(LinkFailureTest, RoutesKeepALinkToAGatewayUntilItIsDown) {
