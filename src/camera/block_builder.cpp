@@ -13,6 +13,7 @@ constexpr std::size_t kMaxFilledBytes = std::size_t{1} << 20;
 constexpr int kMaxFrameCount = 1000;
 // Tolerates a source that delivers frames in bursts.
 constexpr Duration kCloseTolerance = 100ms;
+constexpr Duration kMaxShortTarget = 450ms;
 
 }  // namespace
 
@@ -25,8 +26,10 @@ int BlockBuilder::plan_frame_count(Duration target_duration) const {
       std::clamp<double>(to_seconds(target_duration) / to_seconds(frame_duration_), 1, kMaxFrameCount);
   const int remaining_count = gop_frame_count_ - (frames_since_keyframe_ - header_.frame_count);
   if (remaining_count <= 0) return static_cast<int>(std::lround(target_count));
-  // Rounding down could make a block half as long again as the target, which a long target cannot afford.
-  const double block_count = std::max(1.0, std::ceil(remaining_count / target_count - 0.1));
+  // A block below its target is more likely to overtake another, but a long target cannot afford to be exceeded by
+  // much.
+  const double max_excess = target_duration <= kMaxShortTarget ? 0.3 : 0.1;
+  const double block_count = std::max(1.0, std::ceil(remaining_count / target_count - max_excess));
   return static_cast<int>(std::lround(remaining_count / block_count));
 }
 

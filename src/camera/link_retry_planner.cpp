@@ -14,10 +14,10 @@ constexpr double kLeaveLossyShare = 0.2;
 constexpr double kIdlePrice = 7;
 constexpr double kLoadedPrice = 9;
 constexpr double kMaxHeldPrice = 12;
-// Keeps blocks at their longest until the gateway could repeat its warning.
-constexpr double kLateVideoPrice = 9.5;
+// Keeps blocks at their longest for 2 s, a typical GOP, after a warning.
+constexpr double kLateVideoPrice = 10;
 // Shortens each block by under a tenth of the one before.
-constexpr double kPriceDecayPerSecond = 0.75;
+constexpr double kPriceDecayPerSecond = 0.5;
 constexpr Duration kLoadedBlockDuration = 400ms;
 // A keyframe block has three times the symbols that can be delayed, and its loss costs the whole GOP.
 constexpr double kKeyframeSendRatio = 1.025;

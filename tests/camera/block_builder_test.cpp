@@ -46,7 +46,7 @@ TEST(BlockBuilderTest, DividesAKnownGopEvenly) {
   EXPECT_FALSE(builder.is_open());
   EXPECT_EQ(builder.get_gop_duration(), kGopFrameCount * kFrameDuration);
   std::ranges::sort(frame_counts);
-  EXPECT_EQ(frame_counts, (std::vector<int>{4, 4, 4, 4, 5}));
+  EXPECT_EQ(frame_counts, (std::vector<int>{5, 5, 5, 6}));
 }
 
 TEST(BlockBuilderTest, ExtendsAnOpenBlockToAnEvenShareOfItsGopAndNeverShortensIt) {

@@ -138,7 +138,7 @@ TEST(LinkRetryPlannerTest, BlocksLengthenAtOnceAndShortenGradually) {
   double price = LinkRetryPlanner::hold_price(0, 50, 200ms);
   Duration duration = LinkRetryPlanner().make_plan({}, price).block_duration;
   EXPECT_EQ(duration, 400ms);
-  for (int count = 0; count < 20; ++count) {
+  for (int count = 0; count < 32; ++count) {
     price = LinkRetryPlanner::hold_price(price, 0, duration);
     const Duration previous = std::exchange(duration, LinkRetryPlanner().make_plan({}, price).block_duration);
     EXPECT_GT(duration, previous * 9 / 10);
@@ -151,8 +151,8 @@ TEST(LinkRetryPlannerTest, LateVideoLengthensBlocksAtAnyPriceForAFewSeconds) {
     const double price = LinkRetryPlanner::hold_price(LinkRetryPlanner::raise_price_for_late_video(1), 1, elapsed);
     return LinkRetryPlanner().make_plan({}, price).block_duration;
   };
-  EXPECT_EQ(get_duration_after(LatenessDetector::kWarningInterval), 400ms);
-  EXPECT_EQ(get_duration_after(4s), 200ms);
+  EXPECT_EQ(get_duration_after(2s), 400ms);
+  EXPECT_EQ(get_duration_after(6s), 200ms);
 }
 
 TEST(LatenessDetectorTest, WarnsOfSeveralLateSymbolsInQuickSuccessionAndNotTooOften) {
