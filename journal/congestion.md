@@ -145,6 +145,11 @@ The price is too slow for this: it takes half a second to reach a camera. The de
 turns 4 to 5% of hops into detours, which costs 4% more airtime and about 30 ms of p99, but no goodput on its own seed. Lengthening blocks from
 a price of 4 also seemed to help (21), but probably because it changes which relays are the busiest, and so which ones die.
 
+On slow radios the detour did harm. In `Overload.CostsTheEndsOfGops`, 60 ms is ten packets, and 18% of all hops were detours.
+Mean viewable over 96 seeds was 0.773, and 0.844 or 0.828 with no detour above a route price of 10 or 16. But a failure's
+transient reaches prices over 10: on one of ten seeds of `relay_failures`, 59 blocks were overtaken with a limit of 10, and 6
+with 14. The limit is 14. With a limit of 10, `overload`'s detours fell from 3.6% to none, and its airtime from 1.34 to 1.29.
+
 **The circuit breaker.** With the audit's throttles [restored](test-waivers.md) to as little as a fifth, 11 of 96 schedules
 failed. In the traces the camera's price stayed at 15 to 20 for seconds while every block lost symbols: a block is spread over
 several paths, the price is their mean, and a relay that has priced itself out unwinds within 0.3 s and is flooded again. Only

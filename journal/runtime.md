@@ -153,6 +153,25 @@ threshold on a smoothed price cannot separate the cases: a far camera's price in
 The hosts matter as much. On a day when the development host was slow, 0.2.0 collapsed there (0.74 viewable), and this code took
 17 cores for relays and delivered 0.99995 to 1.0.
 
+The [lateness warning](block-length.md) later replaced that threshold.
+
+## Fourth round: the wake-up that only holds a frame
+
+On a slow host (57 to 70 µs per wake-up, against 33) the valley collapses with or without pinning. A quarter valley there
+wakes 96,000 times a second: 39,000 for data, 19,000 for acks, 8,000 for probes, 9,000 for timers, and 19,000 only because a
+datagram has reached the socket before its frame's arrival time. The guess was that this last kind could be made cheap.
+Measured by giving half of the relays each variant, and then swapping the halves:
+
+| change, by itself | relay CPU |
+| --- | --- |
+| No prefetch on such a wake-up | +1% |
+| Sleep on to the next input tick without reading the socket; the same, and then keep polling | -1.5%; -0.6% |
+| No prefetch at all, as a control | +5% |
+
+So the cost is the context switch itself, and none was kept. Removing the wake-up would take a timer that the sender can
+arm in the receiver, which no real radio has. A second socket for acks that show no loss would remove about a tenth of the
+wake-ups, the cheapest ones, and was not built.
+
 ## Across real machines
 
 `up` had run several hosts only on loopback. On real ones, the valley without any fault collapsed. In the order found:
