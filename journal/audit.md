@@ -179,3 +179,67 @@ Each target ran for 60 s.
 Two changes followed that audit: the detour around long queues, and keeping the pending footage on a new disk. With both,
 `run_audit.py --seed 815322` had no finding in any profile, and 40 simulated `overload` schedules had no violation. The `overload`
 profile's longest gap was 3.2 s, or 7.9 s with shed video.
+
+## The audit of 0.4.0
+
+A model that wrote none of the product or of the audit repeated it on `ae8ec91`. The two seeds were new and ran once, side
+by side on 5 cores of a shared host at a load of about 35. Neither had a finding or a warning, and `ridgeline check`
+rejected all 20 falsified histories of each.
+
+| profile | seed | blocks checked | complete archive reads | live ratio | longest gap, s | with shed video, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `mesh` | 913515 | 24,682 | 531 | 0.895 | 2.8 | 4.0 |
+| `mesh` | 493941 | 28,482 | 589 | 0.893 | 2.9 | 4.8 |
+| `storage` | 913515 | 25,552 | 385 | 0.883 | 2.0 | 2.0 |
+| `storage` | 493941 | 30,469 | 485 | 0.872 | 2.0 | 2.0 |
+| `overload` | 913515 | 38,219 | 771 | 0.696 | 2.8 | 5.6 |
+| `overload` | 493941 | 32,078 | 667 | 0.656 | 3.4 | 6.5 |
+| `coding` | 913515 | 3,261 | 248 | 0.990; all decoded at 31% symbol loss | 0.8 | 0.8 |
+| `coding` | 493941 | 3,104 | 250 | 0.988; all decoded at 29% | 0.8 | 0.8 |
+
+Seeds 1 to 2,000 of the fault campaign passed. It reported the planted bugs at seeds 40 (ack before sync), 18 (answer
+before catch-up) and 4 (no feasibility check). Each of the eight fuzz targets ran for 60 s without a finding.
+
+### Coverage of the changes since 0.3.0
+
+The promises are unchanged, and so are their [checks](#promises-and-checks) and the
+[parts without one](#what-is-not-checked-from-outside).
+
+| change | could break | checked by |
+| --- | --- | --- |
+| The decoder predicts a block's size | Promises 1 and 4 | `corrupt`, `undecoded` |
+| A lateness warning lengthens blocks, the open one included | Promises 1 and 2 | `corrupt`, `late`, `out_of_order`. The audit does not record whether a warning was sent. |
+| Routes avoid a suspected relay after 250 ms | Promise 5 | `slow_reroute`, and the campaign's hop limit check |
+| Backfill runs up to a price of 8 | Promise 5, and backfill itself | `slow_reroute`, `footage_lost`, `slow_backfill` |
+| A removed archive file is truncated in steps | Promise 3 | No profile: the audit never fills a 4 GiB segment, and `simulate` has its own file system. |
+| A refused direct write goes through the page cache | Promise 3 | Only the `PosixFileSystem` tests |
+
+Only files of 64 MiB or more are truncated in steps. So `storage` seed 913515 ran twice more, with
+`archive.segment_mib = 66` and `FAULT_DURATION_S = 150`. In the first run each node wrote three chunk files. The runs
+checked 91,589 and 86,407 blocks, with 1,422 and 1,451 complete archive reads, and had no finding.
+
+### The overload simulations
+
+The [100 simulations](#promise-5-in-overload) were repeated, on 0.3.0 as released too. Its published figures were those
+of `86314f0`, which preceded its last two changes.
+
+| code | runs with `slow_reroute` | other runs that fail `check` | median gap, s | over 5 s | over 10 s | longest, s | median on time |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `10c5293` (0.3.0) | 0 | 1 | 6.6 | 81 | 8 | 15.6 | 0.717 |
+| `ae8ec91` | 0 | 1 | 5.9 | 73 | 6 | 12.8 | 0.714 |
+
+Seed 9026 fails on both versions. On `ae8ec91` it has 1 `duplicate`, 1 `out_of_order` and 76 `unreported_missing`:
+
+| time, s | camera 1 |
+| --- | --- |
+| 17.1 | It boots on a wiped disk, while no gateway is reachable. |
+| 20.1 | The backup is taken. It has two pending blocks and no epoch. |
+| 22.8 | It gets an epoch, and backfills the first pending block, which never reaches the archive. |
+| 28.8 | It boots on the backup, and gets a higher epoch. |
+| 34.5 | It backfills both pending blocks under that epoch, so they sort after footage that was captured later. |
+
+That is the cost of counting a disk without an epoch as new, which promise 2's conditions exclude. They named only the
+repeat, and now name the order too. The `unreported_missing` count follows from those two numbers: without the two
+blocks' events the history passes, and so does the scenario with the backup taken at 24 s. Both viewers got their blocks
+in order, and a missing range for every other block. The audit's schedules can draw this case and do not exempt it, so
+`storage` and `overload` can fail on it; it occurred in 1 of these 100 schedules.
