@@ -25,7 +25,8 @@ of a gateway's neighbors" tested it, with the victims fixed so that every varian
 Faster signals gained nothing, so the guess was wrong. Tracing single packets showed why: they sat for 400 ms in a relay whose
 five forward neighbors had died, behind a packet with no detour left, until the links were declared down. Delays of 130, 180
 and 350 ms did about as well as 250. These cases were chosen because the old code failed on them, so the table overstates the
-gain. On twelve other harsh cases old and new were within the noise; see below for the scenario itself.
+gain. On twelve such cases, these included, 0.3.0 lost 57 of 10,000 and a first version with a threshold of 7 lost 71, which is
+within the noise; it had more queue drops. The scenario itself is compared below.
 
 A fade also lasts 250 ms, about 44 times a second in the valley. So probes have copies from 150 ms, the link counts as failed
 for telemetry only at 600 ms as before, and sole links are exempt. Links to gateways are exempt too: with them included, a
@@ -71,7 +72,7 @@ design was therefore compared with 0.3.0 on other seeds:
 | `valley` p99, ms | 2 | 352, 495 | 355, 372 |
 | `valley` airtime over the floor | 2 | 1.255 | 1.258 |
 
-The cost is in the valley's p99.9, since a warning lengthens that camera's blocks for about 5 s.
+The cost is in the valley's p99.9, since a warning lengthens that camera's blocks for 6 s.
 
 ## Backfill
 
