@@ -24,7 +24,8 @@ constexpr std::uint32_t kMinDetourGainM = 20;
 // A detour avoids a longer queue than this, if its own is kBypassDelayRatio times shorter.
 constexpr Duration kMinBypassedDelay = 60ms;
 constexpr int kBypassDelayRatio = 4;
-// Above this price the route is overloaded, and a detour takes airtime from the relays around it.
+// Above this price the route is overloaded, and a detour takes airtime from the relays around it. Without
+// link retries, the drops that it prevents cost more.
 constexpr float kMaxBypassPrice = 14;
 // Leaves most of a packet's detours for failures.
 constexpr int kMaxBypassCount = 2;
@@ -71,9 +72,7 @@ Neighbor* find_detour(MonotonicTime now, const Route& route, const Packet& packe
 Neighbor* find_queue_bypass(MonotonicTime now, const Route& route, const Packet& packet, const NeighborList& neighbors,
                             const Neighbor& next_hop) {
   const Duration queue_delay = estimate_queue_delay(now, next_hop);
-  if (queue_delay <= kMinBypassedDelay || route.price > kMaxBypassPrice ||
-      packet.header.detour_count >= kMaxBypassCount)
-    return nullptr;
+  if (queue_delay <= kMinBypassedDelay || packet.header.detour_count >= kMaxBypassCount) return nullptr;
   Neighbor* const detour = find_detour(now, route, packet, neighbors);
   return detour && estimate_queue_delay(now, *detour) * kBypassDelayRatio < queue_delay ? detour : nullptr;
 }
@@ -209,7 +208,9 @@ NextHopSelector::Selection NextHopSelector::select(MonotonicTime now, const Rout
   }
   if (const Selection drawn = draw_candidate(now, set, packet, frame_time); drawn.neighbor) {
     const bool is_greedy = switches_.forwarding == Switches::Forwarding::kGreedy;
-    Neighbor* const bypass = is_greedy ? nullptr : find_queue_bypass(now, route, packet, neighbors, *drawn.neighbor);
+    const bool is_overloaded = has_unlimited_retries_ && route.price > kMaxBypassPrice;
+    Neighbor* const bypass =
+        is_greedy || is_overloaded ? nullptr : find_queue_bypass(now, route, packet, neighbors, *drawn.neighbor);
     return bypass ? Selection{bypass, true} : drawn;
   }
 

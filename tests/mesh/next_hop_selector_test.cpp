@@ -77,6 +77,7 @@ TEST_F(SilentNextHopTest, BypassesTheRemainingCandidateOnlyIfItsQueueIsLongAndAD
   EXPECT_EQ(select_with_queues(200ms, 10ms), detour_neighbor);
   EXPECT_EQ(select_with_queues(200ms, 100ms), remaining_neighbor);
   EXPECT_EQ(select_with_queues(200ms, 10ms, 20), remaining_neighbor) << "the route is overloaded";
+  EXPECT_EQ(select_next_hop({.link_retry_limit = 0, .price = 20}), detour_neighbor);
 }
 
 TEST_F(SilentNextHopTest, LeavesAGatewayLinkAtOnceOnlyWithoutSlackOrLoad) {
