@@ -62,3 +62,16 @@ during the first seed: its CPUs waited 645 s in all during the baseline's five r
 
 On the undisturbed seeds the valley's p99 is 12% lower and its relays take a quarter less CPU time. Airtime is still 4% higher
 than the baseline's, which is the cost of the retries, probes and ack copies that raised delivery.
+
+## Against version 0.4.0
+
+The valley in `up`, alternating with `55f4306` on seeds 1, 502117 and 860443. That commit precedes the
+[longer hold](block-length.md#the-threshold) of long blocks. The host was disturbed except on the second seed.
+
+| | baseline | `55f4306` |
+| --- | --- | --- |
+| Viewable | 0.9982, 0.9967, 0.9939 | 1, 1, 1 |
+| p99 ms | 402, 395, 391 | 362, 352, 359 |
+| p99.9 ms | 461, 468, 474 | 545, 507, 555 |
+| Airtime over the floor | 1.209, 1.207, 1.213 | 1.253, 1.255, 1.258 |
+| Relay cores | 15.2, 14.7, 14.3 | 14.0, 11.9, 11.6 |

@@ -78,3 +78,9 @@ The cost is in the valley's p99.9, since a warning lengthens that camera's block
 
 Its share of the video's rate was 1 - price / 7, which is 0.14 at a price of 6. It is now exp(-price / 4.5), which is about
 the same below 4 and 0.26 at 6. `camera_outage` then saved everything on seed 731904, and `overload_recovery` still took 2 s.
+
+## In `up`
+
+The kept design gave `weather` 0.99994 to 0.99997 on three seeds, and the valley a p99 of 419, 370 and 369 ms. The first is
+the scenario's own seed, which had 362 ms before the longer hold, and 365 ms in 0.3.0. So the hold trades the valley's margin
+for delivery in rain. Not tried: a short hold after a lone warning, and a long one only when warnings repeat.

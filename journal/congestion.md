@@ -149,6 +149,9 @@ On slow radios the detour did harm. In `Overload.CostsTheEndsOfGops`, 60 ms is t
 Mean viewable over 96 seeds was 0.773, and 0.844 or 0.828 with no detour above a route price of 10 or 16. But a failure's
 transient reaches prices over 10: on one of ten seeds of `relay_failures`, 59 blocks were overtaken with a limit of 10, and 6
 with 14. The limit is 14. With a limit of 10, `overload`'s detours fell from 3.6% to none, and its airtime from 1.34 to 1.29.
+With the limit, `overload_no_retry` across machines failed promise 4 in three runs of four (97.7 to 98.98% decoded, with 24,000 to
+36,000 queue drops). Without it, on other machines, three runs passed (99.03 to 99.98%, 0 to 19,000 drops), so the limit applies
+only with unlimited retries. `simulate` shows no such drops either way, so the cause is not proved.
 
 **The circuit breaker.** With the audit's throttles [restored](test-waivers.md) to as little as a fifth, 11 of 96 schedules
 failed. In the traces the camera's price stayed at 15 to 20 for seconds while every block lost symbols: a block is spread over
