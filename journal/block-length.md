@@ -81,6 +81,6 @@ the same below 4 and 0.26 at 6. `camera_outage` then saved everything on seed 73
 
 ## In `up`
 
-The kept design gave `weather` 0.99994 to 0.99997 on three seeds, and the valley a p99 of 419, 370 and 369 ms. The first is
-the scenario's own seed, which had 362 ms before the longer hold, and 365 ms in 0.3.0. So the hold trades the valley's margin
+The kept design gave `weather` 0.99994 to 0.99997 on three seeds, and the valley a p99 of 419, 370 and 369 ms. On a
+slower host it was 407, 372 and 407 ms. The first is the scenario's own seed, which had 362 ms before the longer hold, and 365 ms in 0.3.0. So the hold trades the valley's margin
 for delivery in rain. Not tried: a short hold after a lone warning, and a long one only when warnings repeat.
