@@ -30,18 +30,12 @@ class LinkFailureTest : public testing::Test {
   // A relay notices a failure only on a link that it sends on.
   void fail_neighbor_and_send_packet(NodeId id) {
     neighbors_.erase(id);
-    const Bytes payload(60);
-    const std::uint64_t digest = FrameCodec(kCamera, kMeshKey).compute_digest(payload);
-    receive_frame(kCamera, DataFrame{{1, 1}, {.endpoint = kCamera}, 200ms, payload, digest});
+    send_packet(1);
   }
 
   void fail_all_neighbors_and_send_packets(std::uint8_t packet_count) {
     neighbors_.clear();
-    for (std::uint8_t index = 1; index <= packet_count; ++index) {
-      const Bytes payload(60, index);
-      const std::uint64_t digest = FrameCodec(kCamera, kMeshKey).compute_digest(payload);
-      receive_frame(kCamera, DataFrame{{index, 1}, {.endpoint = kCamera}, 200ms, payload, digest});
-    }
+    for (std::uint8_t sequence = 1; sequence <= packet_count; ++sequence) send_packet(sequence);
   }
 
   // Returns the last distance that the relay has announced.
@@ -63,6 +57,12 @@ class LinkFailureTest : public testing::Test {
 
   void receive_frame(NodeId sender, const FrameBody& body) {
     relay_->handle_frame(now_, FrameCodec(sender, kMeshKey).encode(kRelay, body));
+  }
+
+  void send_packet(std::uint8_t sequence) {
+    const Bytes payload(60, sequence);
+    const std::uint64_t digest = FrameCodec(kCamera, kMeshKey).compute_digest(payload);
+    receive_frame(kCamera, DataFrame{{sequence, 1}, {.endpoint = kCamera}, 200ms, payload, digest});
   }
 
   void handle_transmission(const FakeRadio::Transmission& transmission) {
