@@ -39,7 +39,9 @@ class MeasuredNode final : public Node {
     heap_kib_ = static_cast<double>(freed_bytes) / 1024;
   }
 
-  void handle_frame(MonotonicTime now, ByteView frame) override { node_->handle_frame(now, frame); }
+  void handle_frame(MonotonicTime now, MonotonicTime arrival_time, ByteView frame) override {
+    node_->handle_frame(now, arrival_time, frame);
+  }
   MonotonicTime poll(MonotonicTime now) override { return node_->poll(now); }
   void visit_metrics(const MetricVisitor& visitor) const override { node_->visit_metrics(visitor); }
 

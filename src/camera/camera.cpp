@@ -49,7 +49,9 @@ class Camera final : public Node {
         next_block_{0, spool_.get_first_sequence()},
         frame_time_(context.boot_time) {}
 
-  void handle_frame(MonotonicTime now, ByteView frame) override { mesh_.handle_frame(now, frame); }
+  void handle_frame(MonotonicTime now, MonotonicTime arrival_time, ByteView frame) override {
+    mesh_.handle_frame(now, arrival_time, frame);
+  }
 
   MonotonicTime poll(MonotonicTime now) override {
     while (const std::optional<CapturedFrame> frame = source_->read_frame(now)) add_frame(now, *frame);
@@ -331,7 +333,8 @@ class Camera final : public Node {
 }  // namespace
 
 std::unique_ptr<Node> make_camera(const NodeContext& context, const CameraConfig& config,
-                                  std::unique_ptr<VideoSource> source) {
+                                  std::unique_ptr<VideoSource> source,
+                                  std::unique_ptr<VideoSource> /*substream_source*/) {
   return std::make_unique<Camera>(context, config, std::move(source));
 }
 

@@ -26,6 +26,16 @@ class ViewerClient final : public Node {
 
     // `age` counts from the capture of the first frame, and is never underestimated.
     virtual void handle_live_block(MonotonicTime /*now*/, const Block& /*block*/, Duration /*age*/) {}
+    // Only with SubscriptionOptions::has_early_frames. The block follows whole, in handle_live_block(), or is reported
+    // missing. `age` is that of the block's first frame.
+    virtual void handle_early_frame(MonotonicTime /*now*/, const EarlyFrame& /*frame*/, Duration /*age*/) {}
+    // Only with SubscriptionOptions::has_recovered_blocks. The block has been reported missing. It is for the decoder
+    // only, and must not be shown as live.
+    virtual void handle_recovered_block(MonotonicTime /*now*/, const Block& /*block*/, Duration /*age*/) {}
+    // As handle_missing(), for the substream. Its blocks and frames reach the other callbacks, with
+    // BlockHeader::stream.
+    virtual void handle_missing_substream(MonotonicTime /*now*/, CameraId /*camera*/, BlockId /*first*/,
+                                          BlockId /*last*/, GapCause /*cause*/) {}
     // A block captured before the subscription, of any age. These come first and start at a keyframe, so that a
     // decoder has a picture at once.
     virtual void handle_priming_block(MonotonicTime /*now*/, const Block& /*block*/, Duration /*age*/) {}

@@ -34,6 +34,10 @@ inline constexpr GapCause kLastGapCause = GapCause::kWaitingForKeyframe;
 // Returns the snake_case name used in the API.
 std::string_view to_string(GapCause cause);
 
+// The substream is the IP camera's second, low-rate stream. It shares the main stream's epochs, has sequence numbers of
+// its own, and is live only.
+enum class StreamKind : std::uint8_t { kMain, kSubstream };
+
 struct BlockHeader {
   CameraId camera = 0;
   BlockId id;
@@ -48,6 +52,8 @@ struct BlockHeader {
   // How many blocks immediately before this one the camera did not send live, and why.
   std::uint16_t skipped_count = 0;
   GapCause skipped_cause = GapCause::kRadioLoss;
+  // Not part of the 46-byte encoding. A format that carries both streams stores it beside the header.
+  StreamKind stream = StreamKind::kMain;
 
   bool operator==(const BlockHeader&) const = default;
 };
@@ -57,6 +63,18 @@ struct Block {
   BlockHeader header;
   // Frame records; see media/frame_record.h.
   SharedBytes media;
+};
+
+// One authenticated frame of a block that is not complete yet.
+struct EarlyFrame {
+  // The block's final header, except that `frame_count` and `duration` cover only the frames up to this one.
+  BlockHeader header;
+  // This frame's record. The block's media starts with the records of its early frames.
+  SharedBytes record;
+  // From the capture of the block's first frame to that of this one.
+  Duration capture_offset{};
+
+  [[nodiscard]] int get_index() const { return header.frame_count - 1; }
 };
 
 }  // namespace ridgeline

@@ -47,7 +47,8 @@ class Node {
  public:
   virtual ~Node() = default;
 
-  virtual void handle_frame(MonotonicTime /*now*/, ByteView /*frame*/) {}
+  // `arrival_time` is when the frame reached the node's socket, and is not after `now`.
+  virtual void handle_frame(MonotonicTime /*now*/, MonotonicTime /*arrival_time*/, ByteView /*frame*/) {}
   virtual void handle_connected(MonotonicTime /*now*/, NodeId /*peer*/) {}
   virtual void handle_disconnected(MonotonicTime /*now*/, NodeId /*peer*/) {}
   virtual void handle_message(MonotonicTime /*now*/, NodeId /*peer*/, const Message& /*message*/) {}

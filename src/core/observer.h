@@ -11,6 +11,7 @@ class Observer {
 
   // Camera. A block captured before this boot has an epoch. on_captured() follows once in each boot that backfills it.
   virtual void on_captured_without_epoch(const Block& /*block*/) {}
+  // For both streams. The other events concern the main stream only.
   virtual void on_captured(const Block& /*block*/) {}
   // Once per live block, after its last symbol. `symbol_count` includes the source symbols.
   virtual void on_sent(BlockId /*block*/, int /*source_symbol_count*/, int /*symbol_count*/, bool /*is_shed*/) {}

@@ -177,7 +177,9 @@ Gateway::Gateway(const NodeContext& context, const GatewayConfig& config, const 
 
 Gateway::~Gateway() = default;
 
-void Gateway::handle_frame(MonotonicTime now, ByteView frame) { implementation_->receiver->handle_frame(now, frame); }
+void Gateway::handle_frame(MonotonicTime now, MonotonicTime arrival_time, ByteView frame) {
+  implementation_->receiver->handle_frame(now, arrival_time, frame);
+}
 
 void Gateway::handle_connected(MonotonicTime now, NodeId peer) { implementation_->router.handle_connected(now, peer); }
 

@@ -30,7 +30,7 @@ class Gateway final : public Node {
           const CameraReceiverFactory& make_receiver = make_camera_receiver);
   ~Gateway() override;
 
-  void handle_frame(MonotonicTime now, ByteView frame) override;
+  void handle_frame(MonotonicTime now, MonotonicTime arrival_time, ByteView frame) override;
   void handle_connected(MonotonicTime now, NodeId peer) override;
   void handle_disconnected(MonotonicTime now, NodeId peer) override;
   void handle_message(MonotonicTime now, NodeId peer, const Message& message) override;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "core/key.h"
@@ -27,6 +28,8 @@ struct MeshConfig {
   // Authenticates radio frames. Shared by every radio node.
   Key mesh_key{};
   ProtocolOptions protocol;
+  // An upper limit on what the node sends. The mesh measures the real capacity.
+  std::optional<DataRate> max_rate;
 };
 
 }  // namespace ridgeline

@@ -51,7 +51,7 @@ void MeshNode::activate(Neighbor& neighbor) {
   if (!std::exchange(neighbor.is_active, true)) active_neighbors_.push_back(&neighbor);
 }
 
-void MeshNode::handle_frame(MonotonicTime now, ByteView frame) {
+void MeshNode::handle_frame(MonotonicTime now, MonotonicTime /*arrival_time*/, ByteView frame) {
   // A relay wakes with a cold cache. These load while the frame is hashed.
   prefetch_elements(neighbor_ids_);
   prefetch_elements(neighbors_);

@@ -18,7 +18,7 @@ class MeshNode : public Node {
 
   MeshNode(const NodeContext& context, const MeshConfig& config, PacketHandler packet_handler);
 
-  void handle_frame(MonotonicTime now, ByteView frame) override;
+  void handle_frame(MonotonicTime now, MonotonicTime arrival_time, ByteView frame) override;
   MonotonicTime poll(MonotonicTime now) override;
   void list_working_set(WorkingSet& set) const override;
   void visit_metrics(const MetricVisitor& visitor) const override;

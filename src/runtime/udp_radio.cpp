@@ -23,7 +23,7 @@ Duration UdpRadio::get_backlog(MonotonicTime now) const {
 }
 
 RadioDevice::Input UdpRadio::deliver_frames(MonotonicTime now, Node& node) {
-  const bool has_input = get_transport().receive_datagrams([&](ByteView frame) { node.handle_frame(now, frame); });
+  const bool has_input = get_transport().receive_datagrams([&](ByteView frame) { node.handle_frame(now, now, frame); });
   return {has_input, has_input};
 }
 

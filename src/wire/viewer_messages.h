@@ -24,6 +24,10 @@ struct SubscriptionOptions {
   bool is_keyframes_only = false;
   // Does not count as demand for the camera.
   bool is_recording = false;
+  bool has_early_frames = false;
+  bool has_recovered_blocks = false;
+  bool has_main_stream = true;
+  bool has_substream = false;
   bool operator==(const SubscriptionOptions&) const = default;
 };
 

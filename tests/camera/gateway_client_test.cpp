@@ -20,7 +20,7 @@ class GatewayClientTest : public testing::Test {
         while (const auto transmission = radios_[sender].take_transmission(time_)) {
           for (std::size_t index = 0; index < nodes_.size(); ++index) {
             const bool is_in_range = (sender == kCameraIndex) != (index == kCameraIndex);
-            if (is_in_range && is_running[index]) nodes_[index].handle_frame(time_, transmission->frame);
+            if (is_in_range && is_running[index]) nodes_[index].handle_frame(time_, time_, transmission->frame);
           }
         }
       }

@@ -119,7 +119,7 @@ class RadioPathTest : public testing::Test, public CameraReceiver::Listener {
           for (const std::size_t index : {sender - 1, sender + 1}) {
             if (index >= nodes.size() || transmission->receiver.value_or(kNodeIds[index]) != kNodeIds[index]) continue;
             if (index == 0 && is_feedback(transmission->frame)) time += std::exchange(pause_on_first_feedback, 0s);
-            if (!random.draw_bernoulli(loss_rate)) nodes[index]->handle_frame(time, transmission->frame);
+            if (!random.draw_bernoulli(loss_rate)) nodes[index]->handle_frame(time, time, transmission->frame);
           }
         }
       }

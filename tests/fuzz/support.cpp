@@ -14,7 +14,7 @@ ByteView delivered_frame;
 
 void deliver_frame(Node& node, MonotonicTime now, ByteView frame) {
   delivered_frame = frame;
-  node.handle_frame(now, frame);
+  node.handle_frame(now, now, frame);
   delivered_frame = {};
 }
 

@@ -56,7 +56,7 @@ class LinkFailureTest : public testing::Test {
   };
 
   void receive_frame(NodeId sender, const FrameBody& body) {
-    relay_->handle_frame(now_, FrameCodec(sender, kMeshKey).encode(kRelay, body));
+    relay_->handle_frame(now_, now_, FrameCodec(sender, kMeshKey).encode(kRelay, body));
   }
 
   void send_packet(std::uint8_t sequence) {

@@ -18,7 +18,8 @@ constexpr Key kMeshKey{1};
 class RelayTest : public testing::Test {
  protected:
   void connect_gateway() {
-    relay->handle_frame(now, gateway_codec.encode(kRelay, BeaconFrame{.x_m = 500, .advertisement = advertisement}));
+    relay->handle_frame(now, now,
+                        gateway_codec.encode(kRelay, BeaconFrame{.x_m = 500, .advertisement = advertisement}));
     run_for(500ms);
   }
 
@@ -42,7 +43,8 @@ class RelayTest : public testing::Test {
         forwarded_header = data->header;
       }
     }
-    if (window.is_ack_pending()) relay->handle_frame(now, gateway_codec.encode(kRelay, window.take_ack(advertisement)));
+    if (window.is_ack_pending())
+      relay->handle_frame(now, now, gateway_codec.encode(kRelay, window.take_ack(advertisement)));
   }
 
   Bytes encode_packet(PacketHeader header = {}) {
@@ -69,7 +71,7 @@ class RelayTest : public testing::Test {
 
 TEST_F(RelayTest, ForwardsAStatusAndRecordsItselfInTheRoute) {
   connect_gateway();
-  relay->handle_frame(now, encode_packet({.kind = PacketKind::kStatus}));
+  relay->handle_frame(now, now, encode_packet({.kind = PacketKind::kStatus}));
   run_for(100ms);
   EXPECT_EQ(forwarded_payloads, std::vector<Bytes>{payload});
   EXPECT_EQ(forwarded_header.route, std::vector<NodeId>{kRelay});
@@ -80,13 +82,13 @@ TEST_F(RelayTest, CountsAndDropsTruncatedCorruptedAndRandomDatagrams) {
   connect_gateway();
   std::vector<Bytes> datagrams = list_mutations(encode_packet());
   for (std::size_t size = 0; size < 2 * kMaxFrameBytes; ++size) datagrams.push_back(make_random_bytes(size, size));
-  for (const Bytes& datagram : datagrams) relay->handle_frame(now, datagram);
+  for (const Bytes& datagram : datagrams) relay->handle_frame(now, now, datagram);
   run_for(100ms);
   EXPECT_EQ(get_metric(*relay, "frames_malformed_total"), datagrams.size());
   EXPECT_TRUE(forwarded_payloads.empty());
   EXPECT_EQ(camera_frame_count, 0);
 
-  relay->handle_frame(now, encode_packet());
+  relay->handle_frame(now, now, encode_packet());
   run_for(100ms);
   EXPECT_EQ(forwarded_payloads, std::vector<Bytes>{payload});
 }
@@ -94,7 +96,7 @@ TEST_F(RelayTest, CountsAndDropsTruncatedCorruptedAndRandomDatagrams) {
 TEST_F(RelayTest, AcksEveryDuplicateAndForwardsOneCopy) {
   connect_gateway();
   for (int copy = 0; copy < 3; ++copy) {
-    relay->handle_frame(now, encode_packet());
+    relay->handle_frame(now, now, encode_packet());
     run_for(50ms);
   }
   EXPECT_EQ(get_metric(*relay, "frames_duplicate_total"), 2);
@@ -104,14 +106,14 @@ TEST_F(RelayTest, AcksEveryDuplicateAndForwardsOneCopy) {
 
 TEST_F(RelayTest, DropsAPacketAtTheHopLimit) {
   connect_gateway();
-  relay->handle_frame(now, encode_packet({.hop_count = kMaxHopCount}));
+  relay->handle_frame(now, now, encode_packet({.hop_count = kMaxHopCount}));
   run_for(100ms);
   EXPECT_EQ(get_metric(*relay, "frames_dropped_hop_limit_total"), 1);
   EXPECT_TRUE(forwarded_payloads.empty());
 }
 
 TEST_F(RelayTest, DropsAPacketThatExpiresWithoutARoute) {
-  relay->handle_frame(now, encode_packet());
+  relay->handle_frame(now, now, encode_packet());
   run_for(3s);
   connect_gateway();
   EXPECT_EQ(get_metric(*relay, "frames_dropped_no_route_total"), 1);

@@ -25,7 +25,7 @@ inline auto throws_config_error(const std::string& text) {
 }
 
 struct RecordingNode : Node {
-  void handle_frame(MonotonicTime now, ByteView frame) override {
+  void handle_frame(MonotonicTime now, MonotonicTime /*arrival_time*/, ByteView frame) override {
     frames.emplace_back(frame.begin(), frame.end());
     frame_times.push_back(now);
   }

@@ -46,7 +46,7 @@ class Probe final : public Node {
     if (context.id == kGateway) context.network->connect(kArchive);
   }
 
-  void handle_frame(MonotonicTime /*now*/, ByteView frame) override {
+  void handle_frame(MonotonicTime /*now*/, MonotonicTime /*arrival_time*/, ByteView frame) override {
     log_.frame_times.push_back(host_.get_testbed_time());
     log_.digest = mix_seed(log_.digest, ByteReader(frame).read<std::uint64_t>() + host_.get_testbed_time().count());
   }

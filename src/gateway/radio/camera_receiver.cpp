@@ -23,7 +23,9 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
         mesh_(context, config, [this](MonotonicTime now, const DataFrame& frame) { handle_packet(now, frame); }),
         decoder_(context, *this) {}
 
-  void handle_frame(MonotonicTime now, ByteView frame) override { mesh_.handle_frame(now, frame); }
+  void handle_frame(MonotonicTime now, MonotonicTime arrival_time, ByteView frame) override {
+    mesh_.handle_frame(now, arrival_time, frame);
+  }
 
   MonotonicTime poll(MonotonicTime now) override {
     if (now >= sweep_time_) {

@@ -24,6 +24,11 @@ struct CameraStatus {
   // The measured keyframe interval; 0 until two keyframes have been captured.
   Duration gop_duration{};
   std::uint64_t unsaved_bytes = 0;
+  // Footage that the spool has discarded or failed to write in this boot.
+  std::uint64_t lost_block_count = 0;
+  bool has_substream = false;
+  // The expected interval between frames of the main stream; 0 until a frame has been captured.
+  Duration frame_interval{};
 };
 
 // A gateway's radio side: the mesh endpoint, camera handshakes, decoding, verification and feedback.
@@ -34,9 +39,15 @@ class CameraReceiver : public Node {
    public:
     virtual ~Listener() = default;
 
-    // A verified block, in decode order. Backfill may repeat one. `capture_time` is on this gateway's clock and never
-    // later than the truth. It is empty for backfill and for blocks of unknown age, which go only to the archive.
+    // A verified block of either stream, in decode order. Backfill may repeat one. `capture_time` is on this gateway's
+    // clock and never later than the truth. It is empty for backfill and for blocks of unknown age, which go only to
+    // the archive.
     virtual void handle_block(MonotonicTime now, const Block& block, std::optional<MonotonicTime> capture_time) = 0;
+    // A verified frame of a live block of either stream that has not decoded yet. A block's early frames come in order
+    // from its first, without gaps or repeats, but may interleave with those of other blocks. `capture_time` is that of
+    // the block's first frame, as in handle_block(). Only watched cameras need to produce them.
+    virtual void handle_early_frame(MonotonicTime /*now*/, const EarlyFrame& /*frame*/,
+                                    MonotonicTime /*capture_time*/) {}
     virtual void handle_camera_status(MonotonicTime now, const CameraStatus& status) = 0;
     // The camera recalls being pinned, and set_pinned() has not been called for it.
     virtual void handle_recalled_pin(MonotonicTime /*now*/, CameraId /*camera*/) {}

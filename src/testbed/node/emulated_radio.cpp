@@ -74,7 +74,7 @@ std::optional<Duration> EmulatedRadio::release_frames(MonotonicTime now, NodeId 
     const Duration delay = read_time_ - std::max(arrival_time, resume_time);
     max_frame_delay_ = std::max(max_frame_delay_, delay);
     if (delay > kLateThreshold) ++late_count_;
-    if (!faults_.blocks_frame(sender, id_)) node.handle_frame(now, frame);
+    if (!faults_.blocks_frame(sender, id_)) node.handle_frame(now, now, frame);
   }
 }
 

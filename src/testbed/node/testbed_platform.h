@@ -33,7 +33,9 @@ class TestbedPlatform final : public Platform, private Node {
   HistoryWriter& get_history_writer() { return history_writer_.value(); }
 
  private:
-  void handle_frame(MonotonicTime now, ByteView frame) override { node_->handle_frame(now, frame); }
+  void handle_frame(MonotonicTime now, MonotonicTime arrival_time, ByteView frame) override {
+    node_->handle_frame(now, arrival_time, frame);
+  }
   void handle_connected(MonotonicTime now, NodeId peer) override;
   void handle_disconnected(MonotonicTime now, NodeId peer) override;
   void handle_message(MonotonicTime now, NodeId peer, const Message& message) override;

@@ -50,7 +50,7 @@ void SimulatedHost::receive_frame(Duration now, NodeId sender, ByteView frame) {
     return;
   }
   wake_time_ = now;
-  guard_call(now, [&] { node_->handle_frame(clock_->to_monotonic(now), frame); });
+  guard_call(now, [&] { node_->handle_frame(clock_->to_monotonic(now), clock_->to_monotonic(now), frame); });
 }
 
 void SimulatedHost::run_node(Duration now) {
@@ -58,7 +58,7 @@ void SimulatedHost::run_node(Duration now) {
   guard_call(now, [&] {
     if (!node_) boot_node();
     const MonotonicTime node_time = clock_->to_monotonic(now);
-    for (const Bytes& frame : std::exchange(buffered_frames_, {})) node_->handle_frame(node_time, frame);
+    for (const Bytes& frame : std::exchange(buffered_frames_, {})) node_->handle_frame(node_time, node_time, frame);
     if (wired_ != nullptr) wired_->dispatch_events(*node_, node_time);
     wake_time_ = clock_->to_testbed(node_->poll(node_time));
   });
