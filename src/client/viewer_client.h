@@ -36,6 +36,8 @@ class ViewerClient final : public Node {
     // BlockHeader::stream.
     virtual void handle_missing_substream(MonotonicTime /*now*/, CameraId /*camera*/, BlockId /*first*/,
                                           BlockId /*last*/, GapCause /*cause*/) {}
+    // As handle_stall(), for the substream, but no fault: a camera sends it only while the main stream falls short.
+    virtual void handle_idle_substream(MonotonicTime /*now*/, CameraId /*camera*/, BlockId /*first*/) {}
     // A block captured before the subscription, of any age. These come first and start at a keyframe, so that a
     // decoder has a picture at once.
     virtual void handle_priming_block(MonotonicTime /*now*/, const Block& /*block*/, Duration /*age*/) {}

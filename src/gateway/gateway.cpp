@@ -100,6 +100,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   }
 
   void handle_block(MonotonicTime now, const Block& block, std::optional<MonotonicTime> capture_time) override {
+    if (block.header.stream != StreamKind::kMain) return;
     if (capture_time) release_if_live(now, block, *capture_time);
     archive->store_block(now, block);
   }
