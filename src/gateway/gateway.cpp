@@ -80,12 +80,14 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   StreamHub hub;
   ConnectionTable connections;
   std::set<CameraId> cameras;
+  PeerExtension* peer_extension = nullptr;
   bool is_ready = false;
 
  private:
   void handle_connected(MonotonicTime now, NodeId node) override {
     if (node.role == Role::kArchive) return archive->handle_connected(now, node);
     connections.open_connection(now, node);
+    if (peer_extension != nullptr && monitor.is_peer(node)) peer_extension->handle_peer_connected(node);
   }
 
   void handle_disconnected(MonotonicTime now, NodeId node) override {
@@ -94,6 +96,8 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   }
 
   void handle_message(MonotonicTime now, NodeId node, const Message& message) override {
+    if (peer_extension != nullptr && monitor.is_peer(node) && peer_extension->handle_peer_message(node, message))
+      return;
     if (node.role != Role::kArchive) return connections.handle_message(now, node, message);
     monitor.record_input(now, node);
     archive->handle_message(now, node, message);
@@ -210,6 +214,10 @@ bool Gateway::set_pinned(MonotonicTime now, CameraId camera, bool is_pinned) {
   implementation_->set_pinned(now, camera, is_pinned);
   return true;
 }
+
+void Gateway::set_peer_extension(PeerExtension& extension) { implementation_->peer_extension = &extension; }
+
+void Gateway::send_to_peer(NodeId peer, Message message) { implementation_->router.send(peer, std::move(message)); }
 
 std::vector<CameraSnapshot> Gateway::get_cameras(MonotonicTime now) const {
   std::vector<CameraSnapshot> snapshots;

@@ -22,6 +22,17 @@ struct GatewayConfig {
 using CameraReceiverFactory =
     std::function<std::unique_ptr<CameraReceiver>(const NodeContext&, const MeshConfig&, CameraReceiver::Listener&)>;
 
+// Lets another layer exchange its own messages with the peer gateways. They have no body.
+class PeerExtension {
+ public:
+  virtual ~PeerExtension() = default;
+
+  // Earlier messages to and from `peer` may have been lost.
+  virtual void handle_peer_connected(NodeId peer) = 0;
+  // Returns false if `message` is not one of the extension's.
+  virtual bool handle_peer_message(NodeId peer, const Message& message) = 0;
+};
+
 // Joins the radio side to the archive, the peer gateways and the viewers. Holds only soft state.
 // Uses context.radio, context.network and context.wall_clock. Call poll() after any set_ method.
 class Gateway final : public Node {
@@ -41,6 +52,10 @@ class Gateway final : public Node {
   void set_camera_keys(MonotonicTime now, const std::map<CameraId, Key>& camera_keys);
   // A pinned camera counts as watched, on every gateway. Returns false if `camera` is unknown.
   bool set_pinned(MonotonicTime now, CameraId camera, bool is_pinned);
+
+  // Call before any peer connects. `extension` must exist whenever the gateway runs.
+  void set_peer_extension(PeerExtension& extension);
+  void send_to_peer(NodeId peer, Message message);
 
   // Sorted by camera.
   [[nodiscard]] std::vector<CameraSnapshot> get_cameras(MonotonicTime now) const;
