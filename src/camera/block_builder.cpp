@@ -18,7 +18,9 @@ constexpr Duration kMaxShortTarget = 450ms;
 }  // namespace
 
 bool BlockBuilder::must_close_before(const CapturedFrame& frame) const {
-  return is_open() && (frame.frame.is_keyframe || media_.size() + frame.frame.data.size() > kMaxFilledBytes);
+  const bool follows_hole = frame.capture_time - (header_.capture_time + header_.duration) >= kMinHoleDuration;
+  return is_open() &&
+         (frame.frame.is_keyframe || follows_hole || media_.size() + frame.frame.data.size() > kMaxFilledBytes);
 }
 
 int BlockBuilder::plan_frame_count(Duration target_duration) const {
@@ -49,7 +51,7 @@ ByteView BlockBuilder::add_frame(MonotonicTime now, const CapturedFrame& frame, 
   }
   ++frames_since_keyframe_;
   ++header_.frame_count;
-  header_.duration += frame_duration_;
+  header_.duration = frame.capture_time + frame_duration_ - header_.capture_time;
   const std::size_t previous_size = media_.size();
   append_frame_record(frame.frame, media_);
   return ByteView(media_).subspan(previous_size);

@@ -12,6 +12,8 @@ namespace ridgeline {
 inline constexpr Duration kLiveDeadline = 2s;
 // A gateway releases no older block. A viewer would discard it, and blame its own connection.
 inline constexpr Duration kMaxReleaseAge = kLiveDeadline - 50ms;
+// An interval without video of at least this duration is a hole, and no block spans one. A shorter one is jitter.
+inline constexpr Duration kMinHoleDuration = 100ms;
 inline constexpr std::size_t kMaxVideoFrameBytes = std::size_t{2} << 20;
 inline constexpr std::size_t kMaxBlockBytes = std::size_t{3} << 20;
 
@@ -28,8 +30,12 @@ enum class GapCause : std::uint8_t {
   kGatewayFailover,
   // The IP camera sends undamaged frames, but has sent no keyframe since ingest connected. Only stalls have this cause.
   kWaitingForKeyframe,
+  // The IP camera rejects the configured user or password. Only stalls have this cause.
+  kLoginRejected,
+  // The IP camera's frames reach the camera node too late to be live. Only stalls have this cause.
+  kSourceLate,
 };
-inline constexpr GapCause kLastGapCause = GapCause::kWaitingForKeyframe;
+inline constexpr GapCause kLastGapCause = GapCause::kSourceLate;
 
 // Returns the snake_case name used in the API.
 std::string_view to_string(GapCause cause);
@@ -45,6 +51,7 @@ struct BlockHeader {
   // The first frame's capture time on the camera's monotonic clock, and in UTC by the anchor from a gateway.
   MonotonicTime capture_time;
   UtcTime capture_utc;
+  // From the first frame's capture to the expected capture of the frame after the last.
   Duration duration{};
   std::uint16_t frame_count = 0;
   // The first frame is an IDR with its parameter sets, so decoding can start here.

@@ -70,9 +70,16 @@ TEST(BlockBuilderTest, ClosesBeforeAKeyframeOrALargeFrameOrOnTimeout) {
   builder.add_frame(make_frame(0).capture_time, make_frame(0), 200ms);
   EXPECT_FALSE(builder.must_close_before(make_frame(1)));
   EXPECT_TRUE(builder.must_close_before(make_frame(kGopFrameCount)));
+  EXPECT_TRUE(builder.must_close_before(make_frame(4))) << "a hole of 120 ms";
   EXPECT_TRUE(builder.must_close_before(make_frame(1, kMaxVideoFrameBytes)));
   EXPECT_GT(builder.get_timeout(), make_frame(4).capture_time);
   EXPECT_LT(builder.get_timeout(), make_frame(10).capture_time);
+}
+
+TEST(BlockBuilderTest, DurationFollowsTheCaptureTimes) {
+  BlockBuilder builder;
+  for (const int index : {0, 1, 3}) builder.add_frame(make_frame(index).capture_time, make_frame(index), 200ms);
+  EXPECT_EQ(builder.close().header.duration, 4 * kFrameDuration);
 }
 
 TEST(BlockBuilderTest, TimeoutCountsFromTheArrivalOfABackdatedFrame) {
