@@ -271,11 +271,93 @@ TEST_F(CheckerTest, FindsSlowRerouteOnlyPastFiveSeconds) {
   expect_violations({{"slow_reroute", 1}});
 }
 
-TEST_F(CheckerTest, ShedBlocksShortenAGapWithoutSplittingIt) {
-  lose_blocks(kFirstRecorder, 0, 8, 14);
-  update_events(match_block("sent", 0, 11), {{"shed", true}});
+TEST_F(CheckerTest, ShedVideoExcusesAtMostOneGopAndOnlyWithoutSubstream) {
+  lose_blocks(kFirstRecorder, 0, 8, 16);
+  for (const int index : {8, 9, 10}) update_events(match_block("sent", 0, index), {{"shed", true}});
   expect_violations({{"slow_reroute", 1}});
-  update_events(match_block("sent", 0, 12), {{"shed", true}});
+  for (const int index : {11, 12, 13}) update_events(match_block("sent", 0, index), {{"shed", true}});
+  expect_violations({});
+  lose_blocks(kSecondRecorder, 0, 8, 17);
+  expect_violations({{"slow_reroute", 1}});
+  add_delivery(kSecondRecorder, 0, 17, 18150ms);
+  set_time({{"viewer", kSecondRecorder}, {"last_block", get_block_number(17)}}, 18s);
+  expect_violations({});
+  add_substream(0);
+  expect_violations({{"slow_reroute", 1}});
+  for (const int viewer : {kFirstRecorder, kSecondRecorder}) add_substream_deliveries(viewer, 0, 12, 12);
+  expect_violations({});
+}
+
+TEST_F(CheckerTest, JudgesSubstreamByItsOwnBlocks) {
+  add_substream(0);
+  add_substream_deliveries(kFirstRecorder, 0, 8, 10);
+  expect_violations({});
+  add_substream_deliveries(kFirstRecorder, 0, 12, 13);
+  expect_violations({{"unreported_missing", 1}});
+  add_event("missing_substream", 13s,
+            {{"viewer", kFirstRecorder},
+             {"camera", 0},
+             {"first_block", get_block_number(11)},
+             {"last_block", get_block_number(11)}});
+  expect_violations({});
+  add_delivery(kFirstRecorder, 0, 13, 15501ms, "delivered_substream");
+  update_events(match_block("captured_substream", 0, 9), {{"digest", "other"}});
+  expect_violations({{"corrupt", 1}, {"duplicate", 1}, {"late", 1}});
+}
+
+TEST_F(CheckerTest, RecoveredBlockMustBeExactNewAndReportedMissing) {
+  lose_blocks(kFirstRecorder, 0, 9, 9);
+  add_delivery(kFirstRecorder, 0, 9, 12500ms, "recovered");
+  expect_violations({});
+  add_delivery(kFirstRecorder, 0, 10, 12600ms, "recovered");
+  expect_violations({{"duplicate", 1}});
+  update_events(match_block("recovered", 0, 9), {{"digest", "other"}});
+  remove_events({{"event", "missing"}});
+  expect_violations({{"duplicate", 1}, {"corrupt", 1}, {"unreported_missing", 1}});
+}
+
+TEST_F(CheckerTest, VerifiesBytesAndAgeOfEarlyFrames) {
+  lose_blocks(kFirstRecorder, 0, 9, 10);
+  add_early_frames(kFirstRecorder, 0, 9, 0, 2, 200ms);
+  add_early_frames(kFirstRecorder, 0, 9, 2, 1, 1400ms);
+  expect_violations({});
+  add_early_frames(kFirstRecorder, 0, 9, 3, 1, 1150ms + 1us);
+  expect_violations({{"late", 1}});
+  update_events({{"event", "early_frames"}, {"first_frame", 0}}, {{"frame_digests", {36, 0}}});
+  expect_violations({{"late", 1}, {"corrupt", 1}});
+}
+
+TEST_F(CheckerTest, FindsRepeatedEarlyFrames) {
+  add_early_frames(kFirstRecorder, 0, 9, 0, 2, 200ms);
+  add_early_frames(kFirstRecorder, 0, 9, 1, 2, 300ms);
+  expect_violations({{"duplicate", 1}});
+  add_early_frames(kFirstRecorder, 0, 9, 3, 1, 400ms);
+  expect_violations({{"duplicate", 2}});
+}
+
+TEST_F(CheckerTest, FindsEarlyFramesOutOfOrder) {
+  add_early_frames(kFirstRecorder, 0, 9, 1, 2);
+  expect_violations({{"out_of_order", 1}});
+  // Before the delivery of block 11.
+  add_early_frames(kFirstRecorder, 0, 12, 0, 1);
+  expect_violations({{"out_of_order", 2}});
+  add_early_frames(kFirstRecorder, 0, 11, 0, 1, 1050ms);
+  expect_violations({{"out_of_order", 3}});
+}
+
+TEST_F(CheckerTest, BlockWithEarlyFramesMustBeDeliveredOrReported) {
+  add_subscription(5, 0, 9050ms, 10, 27);
+  expect_violations({});
+  add_early_frames(5, 0, 9, 0, 2);
+  expect_violations({{"unreported_missing", 1}});
+}
+
+TEST_F(CheckerTest, EarlyFramesOfUnrecordedBlockNeedACameraFault) {
+  remove_blocks(0, 9, 9);
+  add_early_frames(kFirstRecorder, 0, 9, 0, 2, 200ms);
+  expect_violations({{"corrupt", 1}});
+  add_fault(9400ms, "kill", "camera:0");
+  add_fault(10s, "kill", "camera:0", true);
   expect_violations({});
 }
 

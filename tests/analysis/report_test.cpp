@@ -133,6 +133,49 @@ TEST_F(ReportTest, LatencyCoversAllButSlowViewers) {
   expect_fields(R"({"latency_ms": {"p50": 1200, "p99": 1500, "p999": 1700, "max": 1700}})"_json);
 }
 
+TEST_F(ReportTest, FrameLatencyCountsFromEachFramesCapture) {
+  expect_fields(R"({"frame_latency_ms": {"p50": null}})"_json);
+  add_subscription(5, 0, 7500ms, 8, 8);
+  add_subscription(9, 0, 7500ms, 8, 8);
+  expect_fields(R"({"frame_latency_ms": {"p50": 700, "max": 1200}})"_json);
+  update_events(match_delivery(5, 0, 8), {{"frame_times_us", {8'090'000, 8'360'000, 8'620'000, 9'200'000}}});
+  expect_fields(R"({"frame_latency_ms": {"p50": 110, "p99": 450, "p999": 450, "max": 450}})"_json);
+}
+
+TEST_F(ReportTest, RecoveredBlockShortensFreezeButIsNotShown) {
+  lose_blocks(kFirstRecorder, 0, 9, 9);
+  expect_fields({{"live_ratio", 37.0 / 40}, {"live_ratio_p1", 17.0 / 20}, {"longest_freeze_ms", 3000}});
+  add_delivery(kFirstRecorder, 0, 9, 12s + 1us, "recovered");
+  expect_fields({{"live_ratio", 38.0 / 40}, {"longest_freeze_ms", 2000}});
+  update_events(match_block("recovered", 0, 9), {{"time_us", to_us(12s)}});
+  expect_fields({{"live_ratio", 39.0 / 40}, {"longest_freeze_ms", 1000}, {"viewable_ratio", 37.0 / 40}});
+  update_events(match_block("recovered", 0, 9), {{"digest", "other"}});
+  expect_fields({{"live_ratio", 37.0 / 40}});
+}
+
+TEST_F(ReportTest, SubstreamCoversShedVideo) {
+  add_substream(0);
+  add_subscription(5, 0, 3500ms, 4, 27);
+  for (int index = 9; index <= 14; ++index) update_events(match_block("sent", 0, index), {{"shed", true}});
+  for (const int viewer : {5, kFirstRecorder}) {
+    lose_blocks(viewer, 0, 9, 14);
+    add_substream_deliveries(viewer, 0, 9, 13);
+  }
+  // The substream covers 9.5 s to 14.5 s, and the main stream resumes at 16 s.
+  expect_fields(R"({"live_ratio": 0.95, "live_ratio_p1": 0.9, "watched_live_ratio": 0.9, "longest_freeze_ms": 1500,
+      "viewable_ratio": 0.825, "longest_gap_ms": 6000, "shed_ratio": 0.15, "diagnosis": {
+        "worst_live_cameras": [{"camera": 0, "viewer": 60, "live_ratio": 0.9, "longest_freeze_at_s": 10.5}],
+        "longest_freezes": [{"camera": 0, "longest_freeze_ms": 1500}],
+        "live_ratio_per_second": [1, 1, 1, 1, 1, 0.75, 1], "viewable_ratio_per_second": [1, 1, 1, 1, 1, 0.5, 0.5],
+        "shed_ratio_per_second": [0, 0, 0, 0, 0, 0.5, 0.5]}})"_json);
+}
+
+TEST_F(ReportTest, EarlyKeyframeIsAFirstPicture) {
+  add_subscription(5, 0, 7900ms, 8, 27);
+  add_early_frames(5, 0, 8, 0, 3);
+  expect_fields(R"({"first_picture_ms": {"p99": 200}})"_json);
+}
+
 TEST_F(ReportTest, FirstPictureNeedsAKeyframe) {
   add_subscription(4, 0, 9500ms, 9, 27);
   add_delivery(4, 0, 8, 9540ms, "primed");

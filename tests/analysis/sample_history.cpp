@@ -36,7 +36,9 @@ void SampleHistoryTest::add_camera(int camera) {
                     {{"capture_us", to_us(capture_time)},
                      {"duration_us", to_us(1s)},
                      {"bytes", 125'000},
-                     {"frames", 30},
+                     {"frames", 4},
+                     {"frame_offsets_us", {0, 250'000, 500'000, 750'000}},
+                     {"frame_digests", {index * 4, index * 4 + 1, index * 4 + 2, index * 4 + 3}},
                      {"keyframe", index % 4 == 0},
                      {"digest", digest}});
     add_block_event("sent", 1s, {{"source_symbols", 60}, {"symbols", 100}, {"shed", false}});
@@ -80,6 +82,37 @@ void SampleHistoryTest::add_missing(int viewer, int camera, int first_index, std
 void SampleHistoryTest::add_subscription(int viewer, int camera, Duration start, int first_index, int last_index) {
   add_event("subscribed", start, {{"viewer", viewer}, {"camera", camera}});
   for (int index = first_index; index <= last_index; ++index) add_delivery(viewer, camera, index, index * 1s + 1200ms);
+}
+
+void SampleHistoryTest::add_substream(int camera) {
+  for (int index = 0; index < kBlockCount; ++index) {
+    json fields = match_block("captured_substream", camera, index);
+    fields.update({{"capture_us", to_us(index * 1s + 500ms)},
+                   {"duration_us", to_us(1s)},
+                   {"bytes", 12'500},
+                   {"keyframe", true},
+                   {"digest", make_digest(camera, index)}});
+    add_event("captured_substream", index * 1s + 1500ms, fields);
+  }
+}
+
+void SampleHistoryTest::add_substream_deliveries(int viewer, int camera, int first_index, int last_index) {
+  for (int index = first_index; index <= last_index; ++index) {
+    add_delivery(viewer, camera, index, index * 1s + 1700ms, "delivered_substream");
+  }
+}
+
+void SampleHistoryTest::add_early_frames(int viewer, int camera, int index, int first_frame, int frame_count,
+                                         Duration delay) {
+  json fields = match_delivery(viewer, camera, index);
+  fields["first_frame"] = first_frame;
+  Duration time{};
+  for (int frame = first_frame; frame < first_frame + frame_count; ++frame) {
+    time = index * 1s + frame * 250ms + 100ms + delay;
+    fields["frame_times_us"].push_back(to_us(time));
+    fields["frame_digests"].push_back(index * 4 + frame);
+  }
+  add_event("early_frames", time, fields);
 }
 
 void SampleHistoryTest::remove_events(const json& pattern) {

@@ -22,9 +22,9 @@ constexpr std::int64_t to_us(Duration time) { return time.count(); }
 
 // Starts as a history without violations, which tests then edit. It does not use the product's writer.
 //
-// Each of two cameras captures 28 blocks of 1 s and 125,000 bytes, and every fourth is a keyframe. The measured
-// interval has blocks 4 to 23, and the drain ends at 29 s. Counted from its capture, a block is decoded at 1.1 s,
-// delivered to both recording viewers at 1.2 s, durable on archive nodes 0 and 1 at 1.3 s and saved at 1.4 s.
+// Each of two cameras captures 28 blocks of 1 s, 4 frames and 125,000 bytes, and every fourth is a keyframe. The
+// measured interval has blocks 4 to 23, and the drain ends at 29 s. Counted from its capture, a block is decoded at 1.1
+// s, delivered to both recording viewers at 1.2 s, durable on archive nodes 0 and 1 at 1.3 s and saved at 1.4 s.
 class SampleHistoryTest : public testing::Test {
  protected:
   static constexpr int kBlockCount = 28;
@@ -39,6 +39,13 @@ class SampleHistoryTest : public testing::Test {
   void add_missing(int viewer, int camera, int first_index, std::optional<int> last_index, Duration time);
   // Subscribes at `start`, and delivers blocks `first_index` to `last_index` at 1.2 s.
   void add_subscription(int viewer, int camera, Duration start, int first_index, int last_index);
+
+  // Gives `camera` a substream with one keyframe block per second, captured at `index` + 0.5 s.
+  void add_substream(int camera);
+  // Delivers these substream blocks 1.2 s after their capture.
+  void add_substream_deliveries(int viewer, int camera, int first_index, int last_index);
+  // Each frame arrives 100 ms after its capture, plus `delay`.
+  void add_early_frames(int viewer, int camera, int index, int first_frame, int frame_count, Duration delay = {});
 
   // Both require that some event has all the fields of `pattern`.
   void remove_events(const json& pattern);

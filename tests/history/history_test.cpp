@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "media/frame_record.h"
 #include "support/json_lines.h"
 #include "support/temporary_directory.h"
 #include "testbed/history/history_observer.h"
@@ -71,6 +72,22 @@ TEST_F(HistoryTest, ObserverRecordsEveryNodeEventInTestbedTime) {
     {"event":"saved","time_us":9000000,"camera":4,"block":1}])"_json);
 }
 
+TEST_F(HistoryTest, CaptureHasEachFramesOffsetAndDigest) {
+  std::array<Bytes, 2> records;
+  append_frame_record({.decode_ticks = 90'000, .data = SharedBytes(Bytes{1, 2})}, records[0]);
+  append_frame_record({.decode_ticks = 99'000, .data = SharedBytes(Bytes{3})}, records[1]);
+  Bytes media = records[0];
+  media.insert(media.end(), records[1].begin(), records[1].end());
+  Block block{make_block().header, SharedBytes(std::move(media))};
+  block.header.stream = StreamKind::kSubstream;
+  make_writer(HistoryMode::kBuffered).write_captured(1s, block, 0s);
+
+  const json event = read_events().at(0);
+  EXPECT_EQ(event["event"], "captured_substream");
+  EXPECT_EQ(event["frame_offsets_us"], json({0, 100'000}));
+  EXPECT_EQ(event["frame_digests"], json({compute_frame_digest(records[0]), compute_frame_digest(records[1])}));
+}
+
 TEST_F(HistoryTest, WritesViewerAndTestbedEvents) {
   HistoryWriter writer = make_writer(HistoryMode::kBuffered);
   writer.write_interval(1us, {10us, 70us, {60, 61}, {59}, 400, true, 0});
@@ -126,7 +143,7 @@ TEST_F(HistoryTest, NoUnbufferedLineCrossesAPageBoundary) {
   std::ifstream file(get_path());
   std::size_t offset = 0;
   for (std::string line; std::getline(file, line); offset += line.size() + 1) {
-    ASSERT_EQ(offset / 4096, (offset + line.size()) / 4096) << line;
+    ASSERT_EQ((offset + line.find('{')) / 4096, (offset + line.size()) / 4096) << line;
   }
   EXPECT_EQ(read_events().size(), 20 * 37);
 }

@@ -41,7 +41,7 @@ Verdict judge_decoding(const History& history) {
   std::uint64_t undecoded_count = 0;
   std::tuple<Time, CameraId, BlockNumber> first_undecoded{kEndOfTime, 0, 0};
   for (const auto& [camera_id, camera] : history.cameras) {
-    const SymbolStatistics statistics = compute_symbol_statistics(history, camera);
+    const SymbolStatistics statistics = compute_symbol_statistics(history, camera.main);
     if (statistics.lost_symbol_count * 100 > statistics.sent_symbol_count * 30) continue;
     sent_count += statistics.sent_block_count;
     undecoded_count += statistics.undecoded_blocks.size();

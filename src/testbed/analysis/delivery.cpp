@@ -11,13 +11,13 @@ bool stops_node(std::string_view action) {
   return action == "kill" || action == "power_loss" || action == "wipe" || action == "rollback" || action == "pause";
 }
 
-std::size_t find_first_index(const CameraHistory& camera, const Subscription& subscription) {
-  const auto first_block = std::ranges::lower_bound(camera.captured, subscription.period.start, {},
+std::size_t find_first_index(const StreamHistory& stream, const Subscription& subscription) {
+  const auto first_block = std::ranges::lower_bound(stream.captured, subscription.period.start, {},
                                                     [](const BlockHistory& block) { return block.capture.time; });
-  const auto index = static_cast<std::size_t>(first_block - camera.captured.begin());
-  const auto delivery = std::ranges::find(subscription.events, Kind::kDelivered, &ViewerEvent::kind);
+  const auto index = static_cast<std::size_t>(first_block - stream.captured.begin());
+  const auto delivery = std::ranges::find_if(subscription.events, &ViewerEvent::is_live);
   if (delivery == subscription.events.end()) return index;
-  return std::min(index, camera.find_index(delivery->block).value_or(index));
+  return std::min(index, stream.find_index(delivery->block).value_or(index));
 }
 
 // Returns the parts of `window` outside all of `periods`, in time order.
@@ -33,26 +33,85 @@ std::vector<Period> subtract_periods(Period window, std::vector<Period> periods)
   return parts;
 }
 
+// `periods` are disjoint and in time order.
+Duration measure_overlap(Period window, std::span<const Period> periods) {
+  Duration overlap{};
+  for (auto period = std::ranges::upper_bound(periods, window.start, {}, &Period::end);
+       period != periods.end() && period->start < window.end; ++period) {
+    overlap += window.intersect(*period).get_length();
+  }
+  return overlap;
+}
+
 }  // namespace
 
-std::vector<Outcome> compute_outcomes(const CameraHistory& camera, std::span<const ViewerEvent> events) {
-  std::vector<Outcome> outcomes(camera.captured.size());
+std::vector<Outcome> compute_outcomes(const StreamHistory& stream, std::span<const ViewerEvent> events) {
+  std::vector<Outcome> outcomes(stream.captured.size());
+  // When the decoder first had each block's true bytes.
+  std::vector<Time> arrival_times(outcomes.size(), kEndOfTime);
   for (const ViewerEvent& event : events) {
-    const auto index = event.kind == Kind::kDelivered ? camera.find_index(event.block) : std::nullopt;
+    if (event.kind != Kind::kDelivered && event.kind != Kind::kRecovered) continue;
+    const auto index = stream.find_index(event.block);
     if (!index) continue;
-    const BlockHistory& block = camera.captured[*index];
+    const BlockHistory& block = stream.captured[*index];
+    if (block.matches(event.digest)) arrival_times[*index] = std::min(arrival_times[*index], event.time);
+    if (event.kind == Kind::kRecovered) continue;
     outcomes[*index].is_delivered = true;
     outcomes[*index].is_on_time |= block.matches(event.digest) && event.time - block.capture.time <= kDeliveryLimit;
   }
   bool is_decodable = false;
+  Time gop_arrival_time = kEndOfTime;
   for (std::size_t index = 0; index < outcomes.size(); ++index) {
-    is_decodable = outcomes[index].is_on_time && (is_decodable || camera.captured[index].capture.is_keyframe);
-    outcomes[index].is_viewable = is_decodable;
+    const Capture& capture = stream.captured[index].capture;
+    Outcome& outcome = outcomes[index];
+    is_decodable = outcome.is_on_time && (is_decodable || capture.is_keyframe);
+    outcome.is_viewable = is_decodable;
+    gop_arrival_time = capture.is_keyframe ? arrival_times[index] : std::max(gop_arrival_time, arrival_times[index]);
+    outcome.is_shown = outcome.is_on_time && gop_arrival_time - capture.time <= kDeliveryLimit;
   }
   return outcomes;
 }
 
-std::vector<Subscription> find_subscriptions(const History& history, const CameraHistory& camera,
+std::vector<Period> list_periods(const StreamHistory& stream, std::span<const Outcome> outcomes,
+                                 bool Outcome::*property) {
+  // A duration is on the camera's clock, so drift leaves microseconds between consecutive blocks.
+  constexpr Duration kDriftTolerance = 1ms;
+  std::vector<Period> periods;
+  for (std::size_t index = 0; index < outcomes.size(); ++index) {
+    if (!(outcomes[index].*property)) continue;
+    const Period period = stream.captured[index].capture.get_period();
+    if (!periods.empty() && period.start < periods.back().end + kDriftTolerance) {
+      periods.back().end = std::max(periods.back().end, period.end);
+    } else {
+      periods.push_back(period);
+    }
+  }
+  return periods;
+}
+
+Reception compute_reception(const CameraHistory& camera, std::span<const ViewerEvent> main_events,
+                            std::span<const ViewerEvent> substream_events) {
+  const std::vector<Outcome> substream_outcomes = compute_outcomes(camera.substream, substream_events);
+  Reception reception{.outcomes = compute_outcomes(camera.main, main_events),
+                      .delivered_periods = list_periods(camera.substream, substream_outcomes, &Outcome::is_delivered),
+                      .shown_periods = list_periods(camera.substream, substream_outcomes, &Outcome::is_shown)};
+  for (std::size_t index = 0; index < reception.outcomes.size(); ++index) {
+    const Period period = camera.main.captured[index].capture.get_period();
+    reception.live_durations.push_back(
+        reception.outcomes[index].is_shown ? period.get_length() : measure_overlap(period, reception.shown_periods));
+  }
+  std::ranges::copy(list_periods(camera.main, reception.outcomes, &Outcome::is_delivered),
+                    std::back_inserter(reception.delivered_periods));
+  std::ranges::copy(list_periods(camera.main, reception.outcomes, &Outcome::is_shown),
+                    std::back_inserter(reception.shown_periods));
+  return reception;
+}
+
+Reception compute_reception(const CameraHistory& camera, std::uint32_t viewer) {
+  return compute_reception(camera, camera.main.viewer_events.at(viewer), camera.substream.viewer_events.at(viewer));
+}
+
+std::vector<Subscription> find_subscriptions(const History& history, const StreamHistory& stream,
                                              std::span<const ViewerEvent> events) {
   std::vector<Subscription> subscriptions;
   auto first = events.begin();
@@ -60,7 +119,7 @@ std::vector<Subscription> find_subscriptions(const History& history, const Camer
     const auto last = std::ranges::find(first, events.end(), Kind::kUnsubscribed, &ViewerEvent::kind);
     const Time end = std::min(last == events.end() ? kEndOfTime : last->time, history.drain_end);
     Subscription& subscription = subscriptions.emplace_back(Subscription{{first->time, end}, {first, last}});
-    subscription.first_index = find_first_index(camera, subscription);
+    subscription.first_index = find_first_index(stream, subscription);
     first = last;
   }
   return subscriptions;
@@ -80,29 +139,29 @@ std::vector<Period> find_down_periods(const History& history, NodeId node) {
   return periods;
 }
 
-std::vector<Gap> find_gaps(const History& history, CameraId camera_id, std::span<const Outcome> outcomes) {
+std::vector<Gap> find_gaps(const History& history, CameraId camera_id, std::vector<Period> covered_periods) {
   const CameraHistory& camera = history.cameras.at(camera_id);
+  const StreamHistory& stream = camera.main;
   Period window = history.interval;
   // Only a versioned history says which cameras were expected to capture throughout.
   if (!history.is_versioned) {
-    if (camera.captured.empty()) return {};
-    window = window.intersect({camera.captured.front().capture.time, camera.captured.back().capture.get_period().end});
+    if (stream.captured.empty()) return {};
+    window = window.intersect({stream.captured.front().capture.time, stream.captured.back().capture.get_period().end});
   }
-  std::vector<Period> excluded = find_down_periods(history, {Role::kCamera, camera_id});
-  excluded.insert(excluded.end(), camera.unreachable_periods.begin(), camera.unreachable_periods.end());
-  for (std::size_t index = 0; index < outcomes.size(); ++index) {
-    if (outcomes[index].is_delivered) excluded.push_back(camera.captured[index].capture.get_period());
-  }
+  std::vector<Period> excluded = std::move(covered_periods);
+  std::ranges::copy(find_down_periods(history, {Role::kCamera, camera_id}), std::back_inserter(excluded));
+  std::ranges::copy(camera.unreachable_periods, std::back_inserter(excluded));
 
   std::vector<Gap> gaps;
-  auto first_block = camera.captured.begin();
+  auto first_block = stream.captured.begin();
   for (const Period period : subtract_periods(window, std::move(excluded))) {
     Gap& gap = gaps.emplace_back(Gap{period});
-    while (first_block != camera.captured.end() && first_block->capture.get_period().end <= period.start) ++first_block;
-    for (auto block = first_block; block != camera.captured.end() && block->capture.time < period.end; ++block) {
+    while (first_block != stream.captured.end() && first_block->capture.get_period().end <= period.start) ++first_block;
+    for (auto block = first_block; block != stream.captured.end() && block->capture.time < period.end; ++block) {
       const Duration overlap = period.intersect(block->capture.get_period()).get_length();
       gap.video_duration += overlap;
       if (block->is_shed) gap.shed_duration += overlap;
+      if (block->is_exempt) gap.exempt_duration += overlap;
     }
   }
   return gaps;
@@ -113,9 +172,9 @@ std::optional<double> SymbolStatistics::compute_loss() const {
   return static_cast<double>(lost_symbol_count) / static_cast<double>(sent_symbol_count);
 }
 
-SymbolStatistics compute_symbol_statistics(const History& history, const CameraHistory& camera) {
+SymbolStatistics compute_symbol_statistics(const History& history, const StreamHistory& stream) {
   SymbolStatistics statistics;
-  for (const BlockHistory& block : camera.captured) {
+  for (const BlockHistory& block : stream.captured) {
     if (!history.is_measured(block) || block.is_shed || block.sent_symbol_count == 0) continue;
     ++statistics.sent_block_count;
     if (block.decoded.empty()) statistics.undecoded_blocks.push_back(&block);

@@ -14,34 +14,56 @@ struct Outcome {
   bool is_delivered = false;
   bool is_on_time = false;
   bool is_viewable = false;
+  // On time, and every earlier block of its GOP was delivered or recovered within kDeliveryLimit of its capture.
+  bool is_shown = false;
 };
 
-// Returns one outcome for each block of `camera.captured`, given one viewer's events.
-std::vector<Outcome> compute_outcomes(const CameraHistory& camera, std::span<const ViewerEvent> events);
+// Returns one outcome for each block of `stream.captured`, given one viewer's events.
+std::vector<Outcome> compute_outcomes(const StreamHistory& stream, std::span<const ViewerEvent> events);
+
+// What one viewer got of both streams of a camera.
+struct Reception {
+  // For each captured block of the main stream: its outcome, and how much of it a shown block of either stream covers.
+  std::vector<Outcome> outcomes;
+  std::vector<Duration> live_durations;
+  // The capture periods of the blocks of both streams.
+  std::vector<Period> delivered_periods;
+  std::vector<Period> shown_periods;
+};
+
+Reception compute_reception(const CameraHistory& camera, std::span<const ViewerEvent> main_events,
+                            std::span<const ViewerEvent> substream_events);
+// Over all of `viewer`'s events.
+Reception compute_reception(const CameraHistory& camera, std::uint32_t viewer);
 
 struct Subscription {
   // Ends at the end of the drain at the latest.
   Period period;
   std::span<const ViewerEvent> events;
-  // In `captured`: the first block captured after subscribing or, if it is earlier, the first one delivered.
+  // In `captured`: the first block captured after subscribing or, if it is earlier, the first one shown live.
   std::size_t first_index = 0;
 };
 
-std::vector<Subscription> find_subscriptions(const History& history, const CameraHistory& camera,
+std::vector<Subscription> find_subscriptions(const History& history, const StreamHistory& stream,
                                              std::span<const ViewerEvent> events);
 
 // Returns when `node` was killed or paused by a fault, in time order.
 std::vector<Period> find_down_periods(const History& history, NodeId node);
 
-// A part of the measured interval in which a running, reachable camera had nothing delivered to a viewer.
+// A part of the measured interval in which a viewer had no video of a running, reachable camera.
 struct Gap {
   Period period;
-  // Captured video within `period`, and the part of it that the camera shed.
+  // Captured video within `period`, and the parts of it that are shed and exempt.
   Duration video_duration{};
   Duration shed_duration{};
+  Duration exempt_duration{};
 };
 
-std::vector<Gap> find_gaps(const History& history, CameraId camera_id, std::span<const Outcome> outcomes);
+// Returns the capture periods of the blocks whose outcome has `property`, merged and in time order.
+std::vector<Period> list_periods(const StreamHistory& stream, std::span<const Outcome> outcomes,
+                                 bool Outcome::*property);
+
+std::vector<Gap> find_gaps(const History& history, CameraId camera_id, std::vector<Period> covered_periods);
 
 // Over the blocks that a camera captured in the measured interval and sent.
 struct SymbolStatistics {
@@ -54,6 +76,6 @@ struct SymbolStatistics {
   [[nodiscard]] std::optional<double> compute_loss() const;
 };
 
-SymbolStatistics compute_symbol_statistics(const History& history, const CameraHistory& camera);
+SymbolStatistics compute_symbol_statistics(const History& history, const StreamHistory& stream);
 
 }  // namespace ridgeline::analysis

@@ -22,6 +22,7 @@ inline constexpr Time kEndOfTime{std::int64_t{1} << 60};
 using BlockNumber = std::uint64_t;
 // A hash of the `digest` string.
 using Digest = std::size_t;
+using FrameDigest = std::uint64_t;
 
 // Excludes `end`.
 struct Period {
@@ -41,6 +42,9 @@ struct Capture {
   std::uint64_t size_bytes = 0;
   bool is_keyframe = false;
   Digest digest = 0;
+  // Of each frame: the time from `time` to its capture, and its digest if the history has them.
+  std::vector<Duration> frame_offsets;
+  std::vector<FrameDigest> frame_digests;
 
   [[nodiscard]] Period get_period() const { return {time, time + duration}; }
   bool operator==(const Capture&) const = default;
@@ -70,6 +74,8 @@ struct BlockHistory {
 
   std::uint64_t sent_symbol_count = 0;
   bool is_shed = false;
+  // Does not count toward a slow reroute. No event sets it: a fault campaign does, where promise 5 does not apply.
+  bool is_exempt = false;
   std::optional<std::uint64_t> received_symbol_count;
   std::vector<NodeEvent> decoded;
   std::vector<NodeEvent> released;
@@ -81,7 +87,16 @@ struct BlockHistory {
 };
 
 struct ViewerEvent {
-  enum class Kind : std::uint8_t { kSubscribed, kUnsubscribed, kPrimed, kDelivered, kMissingRange, kStallNotice };
+  enum class Kind : std::uint8_t {
+    kSubscribed,
+    kUnsubscribed,
+    kPrimed,
+    kEarlyFrames,
+    kDelivered,
+    kRecovered,
+    kMissingRange,
+    kStallNotice
+  };
 
   Kind kind = Kind::kSubscribed;
   Time time{};
@@ -89,23 +104,36 @@ struct ViewerEvent {
   // Of a missing range, which starts at `block`.
   BlockNumber last_block = 0;
   Digest digest = 0;
+  // When the application got each frame, from `first_frame` on. May be empty for a delivery.
+  std::vector<Time> frame_times;
+  // Of early frames, one for each of `frame_times`.
+  std::vector<FrameDigest> frame_digests;
+  std::size_t first_frame = 0;
+
+  [[nodiscard]] bool is_live() const { return kind == Kind::kEarlyFrames || kind == Kind::kDelivered; }
 };
 
-struct CameraHistory {
+// One stream of one camera.
+struct StreamHistory {
   // In capture order.
   std::vector<BlockHistory> captured;
   // Blocks that other events name but that the camera never recorded.
   std::vector<BlockHistory> uncaptured;
-  // By viewer, in time order. Has an entry for every recording viewer.
+  // By viewer, in time order. Has an entry for every recording viewer. Both streams have each subscription.
   std::map<std::uint32_t, std::vector<ViewerEvent>> viewer_events;
-  // Without a radio path to a running gateway.
-  std::vector<Period> unreachable_periods;
   // Block numbers with their indices in `captured`, sorted.
   std::vector<std::pair<BlockNumber, std::size_t>> index_by_number;
 
   [[nodiscard]] std::optional<std::size_t> find_index(BlockNumber number) const;
   // Null if the block was never captured.
   [[nodiscard]] const BlockHistory* find_block(BlockNumber number) const;
+};
+
+struct CameraHistory {
+  StreamHistory main;
+  StreamHistory substream;
+  // Without a radio path to a running gateway.
+  std::vector<Period> unreachable_periods;
 };
 
 struct Fault {

@@ -12,6 +12,8 @@ namespace {
 using Kind = ViewerEvent::Kind;
 
 constexpr std::uint64_t kSupportedVersion = 1;
+constexpr std::int64_t kMaxFrameCount = 65'535;
+constexpr std::string_view kSubstreamSuffix = "_substream";
 
 // Typed access to one line's fields. Errors name the field.
 class Fields {
@@ -63,12 +65,17 @@ struct ReachabilityChange {
   bool is_reachable = true;
 };
 
-// One camera's events in the order they were read.
-struct CameraEvents {
+// One stream's events in the order they were read.
+struct StreamEvents {
   std::unordered_map<BlockNumber, BlockHistory> blocks;
   std::multimap<Digest, Capture> captures_without_epoch;
-  std::vector<ReachabilityChange> reachability_changes;
   std::map<std::uint32_t, std::vector<ViewerEvent>> viewer_events;
+};
+
+struct CameraEvents {
+  StreamEvents main;
+  StreamEvents substream;
+  std::vector<ReachabilityChange> reachability_changes;
 };
 
 // Events with equal times keep the order of their file.
@@ -78,9 +85,19 @@ void sort_by_time(std::vector<Event>& events) {
 }
 
 Capture parse_capture(const Fields& fields) {
-  const Capture capture{fields.get<Time>("capture_us"), fields.get<Time>("duration_us"),
-                        fields.get<std::uint64_t>("bytes"), fields.get<bool>("keyframe"), fields.get_digest()};
+  Capture capture{fields.get<Time>("capture_us"), fields.get<Time>("duration_us"), fields.get<std::uint64_t>("bytes"),
+                  fields.get<bool>("keyframe"), fields.get_digest()};
   if (capture.duration < Duration{}) throw HistoryError("\"duration_us\" is negative");
+  if (fields.has("frame_offsets_us")) {
+    capture.frame_offsets = fields.get_array<Time>("frame_offsets_us");
+  } else if (fields.has("frames")) {
+    const auto frame_count = fields.get<std::int64_t>("frames");
+    if (frame_count > kMaxFrameCount) throw HistoryError("\"frames\" is out of range");
+    for (std::int64_t index = 0; index < frame_count; ++index) {
+      capture.frame_offsets.push_back(capture.duration / frame_count * index);
+    }
+  }
+  if (fields.has("frame_digests")) capture.frame_digests = fields.get_array<FrameDigest>("frame_digests");
   return capture;
 }
 
@@ -94,11 +111,30 @@ Fault parse_fault(const Fields& fields, Time time) {
   return fault;
 }
 
-std::optional<ViewerEvent> parse_viewer_event(std::string_view event, const Fields& fields, Time time) {
-  if (event == "delivered" || event == "primed") {
-    return ViewerEvent{event == "primed" ? Kind::kPrimed : Kind::kDelivered, time, fields.get<BlockNumber>("block"), 0,
-                       fields.get_digest()};
+ViewerEvent parse_block_receipt(Kind kind, const Fields& fields, Time time) {
+  ViewerEvent event{kind, time, fields.get<BlockNumber>("block"), 0, fields.get_digest()};
+  if (fields.has("frame_times_us")) event.frame_times = fields.get_array<Time>("frame_times_us");
+  return event;
+}
+
+ViewerEvent parse_early_frames(const Fields& fields, Time time) {
+  ViewerEvent event{.kind = Kind::kEarlyFrames,
+                    .time = time,
+                    .block = fields.get<BlockNumber>("block"),
+                    .frame_times = fields.get_array<Time>("frame_times_us"),
+                    .frame_digests = fields.get_array<FrameDigest>("frame_digests"),
+                    .first_frame = fields.get<std::uint32_t>("first_frame")};
+  if (event.frame_times.empty() || event.frame_times.size() != event.frame_digests.size()) {
+    throw HistoryError(R"("frame_times_us" and "frame_digests" must have the same nonzero length)");
   }
+  return event;
+}
+
+std::optional<ViewerEvent> parse_viewer_event(std::string_view event, const Fields& fields, Time time) {
+  if (event == "delivered") return parse_block_receipt(Kind::kDelivered, fields, time);
+  if (event == "early_frames") return parse_early_frames(fields, time);
+  if (event == "recovered") return parse_block_receipt(Kind::kRecovered, fields, time);
+  if (event == "primed") return parse_block_receipt(Kind::kPrimed, fields, time);
   if (event == "subscribed") return ViewerEvent{Kind::kSubscribed, time};
   if (event == "unsubscribed") return ViewerEvent{Kind::kUnsubscribed, time};
   if (event != "missing") return std::nullopt;
@@ -125,8 +161,16 @@ bool is_same_capture(const Capture& first, const Capture& second) {
   return first.digest == second.digest && std::chrono::abs(first.time - second.time) < kTolerance;
 }
 
+void add_capture(BlockHistory& block, Capture capture) {
+  if (block.capture_count++ == 0) {
+    block.capture = std::move(capture);
+  } else if (is_same_capture(capture, block.capture)) {
+    ++block.repeat_count;
+  }
+}
+
 // Removes the `captured_without_epoch` event of `capture`, if it has one.
-bool remove_capture_without_epoch(CameraEvents& events, const Capture& capture) {
+bool remove_capture_without_epoch(StreamEvents& events, const Capture& capture) {
   const auto [first, last] = events.captures_without_epoch.equal_range(capture.digest);
   const auto match =
       std::find_if(first, last, [&](const auto& entry) { return is_same_capture(entry.second, capture); });
@@ -135,43 +179,55 @@ bool remove_capture_without_epoch(CameraEvents& events, const Capture& capture) 
   return true;
 }
 
-// Sorts the blocks into `camera.captured` and `camera.uncaptured`, and indexes them.
-void arrange_blocks(CameraEvents& events, CameraHistory& camera) {
+// Sorts the blocks into `stream.captured` and `stream.uncaptured`, and indexes them.
+void arrange_blocks(StreamEvents& events, StreamHistory& stream) {
   for (auto& [number, block] : events.blocks) {
     block.number = number;
     for (auto* node_events : {&block.decoded, &block.released, &block.durable}) sort_by_time(*node_events);
     // Each boot that backfills such a block records it.
     if (remove_capture_without_epoch(events, block.capture)) block.capture_count -= block.repeat_count;
-    (block.capture_count > 0 ? camera.captured : camera.uncaptured).push_back(std::move(block));
+    (block.capture_count > 0 ? stream.captured : stream.uncaptured).push_back(std::move(block));
   }
   for (const auto& [digest, capture] : events.captures_without_epoch) {
-    camera.captured.push_back({.has_epoch = false, .capture = capture, .capture_count = 1});
+    stream.captured.push_back({.has_epoch = false, .capture = capture, .capture_count = 1});
   }
-  std::ranges::sort(camera.uncaptured, {}, &BlockHistory::number);
-  std::ranges::sort(camera.captured, {}, [](const auto& block) { return std::pair(block.capture.time, block.number); });
+  std::ranges::sort(stream.uncaptured, {}, &BlockHistory::number);
+  std::ranges::sort(stream.captured, {}, [](const auto& block) { return std::pair(block.capture.time, block.number); });
 
   BlockNumber next_number = 0;
-  for (std::size_t index = 0; index < camera.captured.size(); ++index) {
-    BlockHistory& block = camera.captured[index];
+  for (std::size_t index = 0; index < stream.captured.size(); ++index) {
+    BlockHistory& block = stream.captured[index];
     if (block.has_epoch) {
-      camera.index_by_number.emplace_back(block.number, index);
+      stream.index_by_number.emplace_back(block.number, index);
       next_number = block.number + 1;
     } else {
       block.number = next_number;
     }
   }
-  std::ranges::sort(camera.index_by_number);
+  std::ranges::sort(stream.index_by_number);
 }
 
 class HistoryBuilder {
  public:
   void add_line(const Fields& fields) {
-    const auto event = fields.get<std::string_view>("event");
+    auto event = fields.get<std::string_view>("event");
     const auto time = fields.get<Time>("time_us");
     last_time_ = std::max(last_time_, time);
-    if (const std::optional<ViewerEvent> viewer_event = parse_viewer_event(event, fields, time)) {
-      get_camera(fields).viewer_events[fields.get<std::uint32_t>("viewer")].push_back(*viewer_event);
-    } else if (!add_block_event(event, fields, time)) {
+    const bool is_substream = event.ends_with(kSubstreamSuffix);
+    if (is_substream) event.remove_suffix(kSubstreamSuffix.size());
+    const auto get_stream = [&]() -> StreamEvents& {
+      return is_substream ? get_camera(fields).substream : get_camera(fields).main;
+    };
+
+    if (std::optional<ViewerEvent> viewer_event = parse_viewer_event(event, fields, time)) {
+      const auto viewer = fields.get<std::uint32_t>("viewer");
+      if (viewer_event->kind == Kind::kSubscribed || viewer_event->kind == Kind::kUnsubscribed) {
+        get_camera(fields).substream.viewer_events[viewer].push_back(*viewer_event);
+      }
+      get_stream().viewer_events[viewer].push_back(std::move(*viewer_event));
+    } else if (event == "captured") {
+      add_capture(get_stream().blocks[fields.get<BlockNumber>("block")], parse_capture(fields));
+    } else if (!is_substream && !add_block_event(event, fields, time)) {
       add_run_event(event, fields, time);
     }
   }
@@ -183,13 +239,18 @@ class HistoryBuilder {
       history_.read_back_start = first_read_back_time_;
     }
     sort_by_time(history_.faults);
-    for (auto& [camera_id, events] : cameras_) history_.cameras[camera_id] = build_camera(events);
+    for (auto& [camera_id, events] : cameras_) {
+      history_.cameras[camera_id] = {build_stream(events.main), build_stream(events.substream),
+                                     find_unreachable_periods(std::move(events.reachability_changes))};
+    }
     return std::move(history_);
   }
 
  private:
   CameraEvents& get_camera(const Fields& fields) { return cameras_[fields.get<CameraId>("camera")]; }
-  BlockHistory& get_block(const Fields& fields) { return get_camera(fields).blocks[fields.get<BlockNumber>("block")]; }
+  BlockHistory& get_block(const Fields& fields) {
+    return get_camera(fields).main.blocks[fields.get<BlockNumber>("block")];
+  }
 
   bool add_block_event(std::string_view event, const Fields& fields, Time time) {
     if (event == "durable") {
@@ -198,13 +259,6 @@ class HistoryBuilder {
       get_block(fields).released.push_back({time, fields.get<std::uint32_t>("gateway")});
     } else if (event == "decoded") {
       get_block(fields).decoded.push_back({time, fields.get<std::uint32_t>("gateway")});
-    } else if (event == "captured") {
-      BlockHistory& block = get_block(fields);
-      if (block.capture_count++ == 0) {
-        block.capture = parse_capture(fields);
-      } else if (is_same_capture(parse_capture(fields), block.capture)) {
-        ++block.repeat_count;
-      }
     } else if (event == "sent") {
       BlockHistory& block = get_block(fields);
       block.sent_symbol_count += fields.get<std::uint64_t>("symbols");
@@ -227,7 +281,7 @@ class HistoryBuilder {
   // Ignores unknown events, since recorders may add their own.
   void add_run_event(std::string_view event, const Fields& fields, Time time) {
     if (event == "captured_without_epoch") {
-      get_camera(fields).captures_without_epoch.emplace(fields.get_digest(), parse_capture(fields));
+      get_camera(fields).main.captures_without_epoch.emplace(fields.get_digest(), parse_capture(fields));
     } else if (event == "reachable") {
       get_camera(fields).reachability_changes.push_back({time, fields.get<bool>("reachable")});
     } else if (event == "fault") {
@@ -263,19 +317,18 @@ class HistoryBuilder {
     for (CameraId camera = 0; camera < camera_count; ++camera) cameras_.try_emplace(camera);
   }
 
-  CameraHistory build_camera(CameraEvents& events) const {
-    CameraHistory camera{.viewer_events = std::move(events.viewer_events),
-                         .unreachable_periods = find_unreachable_periods(std::move(events.reachability_changes))};
-    arrange_blocks(events, camera);
-    for (auto& [viewer, viewer_events] : camera.viewer_events) sort_by_time(viewer_events);
+  StreamHistory build_stream(StreamEvents& events) const {
+    StreamHistory stream{.viewer_events = std::move(events.viewer_events)};
+    arrange_blocks(events, stream);
+    for (auto& [viewer, viewer_events] : stream.viewer_events) sort_by_time(viewer_events);
     // A recording viewer answers for every camera, even if it recorded no subscription.
     for (const std::uint32_t viewer : history_.recording_viewers) {
-      std::vector<ViewerEvent>& viewer_events = camera.viewer_events[viewer];
+      std::vector<ViewerEvent>& viewer_events = stream.viewer_events[viewer];
       if (std::ranges::find(viewer_events, Kind::kSubscribed, &ViewerEvent::kind) == viewer_events.end()) {
         viewer_events.insert(viewer_events.begin(), {Kind::kSubscribed, -kEndOfTime});
       }
     }
-    return camera;
+    return stream;
   }
 
   History history_;
@@ -311,13 +364,13 @@ void read_file(const std::filesystem::path& path, HistoryBuilder& builder) {
 
 }  // namespace
 
-std::optional<std::size_t> CameraHistory::find_index(BlockNumber number) const {
+std::optional<std::size_t> StreamHistory::find_index(BlockNumber number) const {
   const auto entry = std::ranges::lower_bound(index_by_number, std::pair<BlockNumber, std::size_t>(number, 0));
   if (entry == index_by_number.end() || entry->first != number) return std::nullopt;
   return entry->second;
 }
 
-const BlockHistory* CameraHistory::find_block(BlockNumber number) const {
+const BlockHistory* StreamHistory::find_block(BlockNumber number) const {
   const std::optional<std::size_t> index = find_index(number);
   return index ? &captured[*index] : nullptr;
 }

@@ -27,9 +27,15 @@ double find_worse(std::span<const RecordingFigures> recordings, const Figure& fi
   return worse;
 }
 
-// `rank` 1 is the worst camera.
-double get_camera_viewable_ratio(const RecordingFigures& recording, std::size_t rank) {
-  return recording.cameras.empty() ? std::nan("") : recording.cameras[rank - 1].viewable_ratio;
+// Returns the nearest-rank percentile of the cameras' `ratio`. `fraction` 0 is the worst camera.
+double compute_camera_percentile(const RecordingFigures& recording, double CameraFigures::*ratio, double fraction) {
+  std::vector<double> ratios;
+  for (const CameraFigures& camera : recording.cameras) ratios.push_back(camera.*ratio);
+  return select_percentile(ratios, fraction);
+}
+
+Json summarize_latencies(std::vector<double> latencies_ms) {
+  return compute_percentiles(std::move(latencies_ms), {{"p50", 0.5}, {"p99", 0.99}, {"p999", 0.999}, {"max", 1}});
 }
 
 double compute_mbit_s(double size_bytes, const History& history) {
@@ -38,29 +44,39 @@ double compute_mbit_s(double size_bytes, const History& history) {
 
 Json summarize_delivery(const History& history, std::span<const RecordingFigures> recordings) {
   Duration longest_gap{};
+  Duration longest_freeze{};
   for (const RecordingFigures& recording : recordings) {
-    for (const CameraFigures& camera : recording.cameras) longest_gap = std::max(longest_gap, camera.longest_gap);
+    for (const CameraFigures& camera : recording.cameras) {
+      longest_gap = std::max(longest_gap, camera.longest_gap);
+      longest_freeze = std::max(longest_freeze, camera.longest_freeze.video_duration);
+    }
   }
   const VideoTotals& totals = recordings.front().totals;
-  const std::size_t p1_rank = (recordings.front().cameras.size() + 99) / 100;
+  const VideoTotals watched_totals = compute_watched_totals(history);
   const auto find_worse_ratio = [&](auto getter) {
     return find_worse(recordings, [&](const auto& recording) { return (recording.totals.*getter)(); });
   };
-  const auto find_worse_camera = [&](std::size_t rank) {
-    return find_worse(recordings, [&](const auto& recording) { return get_camera_viewable_ratio(recording, rank); });
+  const auto find_worse_camera = [&](double CameraFigures::*ratio, double fraction) {
+    return find_worse(recordings,
+                      [&](const auto& recording) { return compute_camera_percentile(recording, ratio, fraction); });
   };
   return {
       {"blocks_captured", totals.block_count},
       {"captured_mbit_s", compute_mbit_s(totals.size_bytes, history)},
       {"on_time_ratio", find_worse_ratio(&VideoTotals::get_on_time_ratio)},
       {"viewable_ratio", find_worse_ratio(&VideoTotals::get_viewable_ratio)},
-      {"viewable_ratio_p1", find_worse_camera(p1_rank)},
-      {"viewable_ratio_min", find_worse_camera(1)},
-      {"watched_viewable_ratio", compute_watched_viewable_ratio(history)},
-      {"latency_ms",
-       compute_percentiles(collect_latencies_ms(history), {{"p50", 0.5}, {"p99", 0.99}, {"p999", 0.999}, {"max", 1}})},
+      {"viewable_ratio_p1", find_worse_camera(&CameraFigures::viewable_ratio, 0.01)},
+      {"viewable_ratio_min", find_worse_camera(&CameraFigures::viewable_ratio, 0)},
+      {"watched_viewable_ratio", watched_totals.get_viewable_ratio()},
+      {"live_ratio", find_worse_ratio(&VideoTotals::get_live_ratio)},
+      {"live_ratio_p1", find_worse_camera(&CameraFigures::live_ratio, 0.01)},
+      {"watched_live_ratio", watched_totals.get_live_ratio()},
+      {"shed_ratio", totals.get_shed_ratio()},
+      {"latency_ms", summarize_latencies(collect_latencies_ms(history))},
+      {"frame_latency_ms", summarize_latencies(collect_frame_latencies_ms(history))},
       {"first_picture_ms", compute_percentiles(collect_first_picture_times_ms(history), {{"p50", 0.5}, {"p99", 0.99}})},
       {"longest_gap_ms", to_milliseconds(longest_gap)},
+      {"longest_freeze_ms", to_milliseconds(longest_freeze)},
       {"recovery_ms", compute_recovery_ms(history, recordings)},
       {"saved_ratio", compute_ratio(totals.saved_duration, totals.duration)}};
 }
@@ -169,12 +185,17 @@ std::string format_report_summary(const Json& report) {
   std::string text = fmt::format(
       "captured    {} blocks, {} Mbit/s\n"
       "viewable    {} (worst 1% of cameras {}, watched {}); on time {}; saved {}\n"
+      "live        {} (worst 1% of cameras {}, watched {}); longest freeze {} ms\n"
       "latency     p50 {} ms, p99 {} ms, max {} ms; longest gap {} ms\n"
+      "per frame   p50 {} ms, p99 {} ms, max {} ms\n"
       "airtime     {} of the cost floor; camera send ratio {}; goodput {} of the capacity bound\n",
       format_field("/blocks_captured", 0), format_field("/captured_mbit_s", 1), format_field("/viewable_ratio", 5),
       format_field("/viewable_ratio_p1", 5), format_field("/watched_viewable_ratio", 5),
-      format_field("/on_time_ratio", 5), format_field("/saved_ratio", 5), format_field("/latency_ms/p50", 0),
-      format_field("/latency_ms/p99", 0), format_field("/latency_ms/max", 0), format_field("/longest_gap_ms", 0),
+      format_field("/on_time_ratio", 5), format_field("/saved_ratio", 5), format_field("/live_ratio", 5),
+      format_field("/live_ratio_p1", 5), format_field("/watched_live_ratio", 5), format_field("/longest_freeze_ms", 0),
+      format_field("/latency_ms/p50", 0), format_field("/latency_ms/p99", 0), format_field("/latency_ms/max", 0),
+      format_field("/longest_gap_ms", 0), format_field("/frame_latency_ms/p50", 0),
+      format_field("/frame_latency_ms/p99", 0), format_field("/frame_latency_ms/max", 0),
       format_field("/radio_cost_over_floor", 3), format_field("/camera_send_ratio", 3),
       format_field("/goodput_over_bound", 3));
   if (report.at("first_violations").empty()) text += "violations  none\n";

@@ -22,15 +22,15 @@ struct NoticeTimes {
   Time stall = kEndOfTime;
 };
 
-// Returns one entry for each block of `camera.captured`.
-std::vector<NoticeTimes> find_notice_times(const CameraHistory& camera, std::span<const ViewerEvent> events) {
-  std::vector<NoticeTimes> times(camera.captured.size());
+// Returns one entry for each block of `stream.captured`.
+std::vector<NoticeTimes> find_notice_times(const StreamHistory& stream, std::span<const ViewerEvent> events) {
+  std::vector<NoticeTimes> times(stream.captured.size());
   const auto mark_blocks = [&](BlockNumber first, BlockNumber last, Time NoticeTimes::*field, Time time) {
-    const auto first_block = std::ranges::lower_bound(camera.captured, first, {}, &BlockHistory::number);
-    for (auto block = first_block; block != camera.captured.end() && block->number <= last; ++block) {
+    const auto first_block = std::ranges::lower_bound(stream.captured, first, {}, &BlockHistory::number);
+    for (auto block = first_block; block != stream.captured.end() && block->number <= last; ++block) {
       // Otherwise one wide range at the start would excuse every later gap.
       if (field == &NoticeTimes::range && time < block->capture.time) continue;
-      Time& notice_time = times[static_cast<std::size_t>(block - camera.captured.begin())].*field;
+      Time& notice_time = times[static_cast<std::size_t>(block - stream.captured.begin())].*field;
       notice_time = std::min(notice_time, time);
     }
   };
@@ -62,7 +62,7 @@ Time find_retention_start(const History& history) {
   if (!history.retention_bytes) return history.retention_start;
   std::map<Time, std::uint64_t, std::greater<>> arrived_bytes;
   for (const auto& [camera_id, camera] : history.cameras) {
-    for (const BlockHistory& block : camera.captured) {
+    for (const BlockHistory& block : camera.main.captured) {
       if (!block.durable.empty()) arrived_bytes[get_arrival_time(block)] += block.capture.size_bytes;
     }
   }
@@ -74,28 +74,44 @@ Time find_retention_start(const History& history) {
   return history.retention_start;
 }
 
-// Adds one camera's violations to `violations`.
-class CameraChecker {
+// Returns the most video from one keyframe to the next.
+Duration find_longest_gop(const StreamHistory& stream) {
+  Duration longest_gop{};
+  Duration gop{};
+  for (const BlockHistory& block : stream.captured) {
+    gop = (block.capture.is_keyframe ? Duration{} : gop) + block.capture.duration;
+    longest_gop = std::max(longest_gop, gop);
+  }
+  return longest_gop;
+}
+
+// Adds the violations of one stream of one camera to `violations`.
+class StreamChecker {
  public:
-  CameraChecker(const History& history, CameraId camera_id, Time retention_start, Violations& violations)
+  StreamChecker(const History& history, CameraId camera_id, bool is_substream, Time retention_start,
+                Violations& violations)
       : history_(history),
         camera_id_(camera_id),
         camera_(history.cameras.at(camera_id)),
+        is_substream_(is_substream),
+        stream_(is_substream ? camera_.substream : camera_.main),
         retention_start_(retention_start),
         violations_(violations) {}
 
   void check_all() {
     check_numbering();
-    for (const auto* blocks : {&camera_.captured, &camera_.uncaptured}) {
+    for (const auto& [viewer, events] : stream_.viewer_events) {
+      check_deliveries(viewer, events);
+      for (const Subscription& subscription : find_subscriptions(history_, stream_, events)) {
+        check_early_frames(viewer, subscription.events);
+        check_notices(viewer, subscription);
+      }
+    }
+    if (is_substream_) return;
+    for (const auto* blocks : {&stream_.captured, &stream_.uncaptured}) {
       for (const BlockHistory& block : *blocks) {
         check_release(block);
         check_archive(block);
-      }
-    }
-    for (const auto& [viewer, events] : camera_.viewer_events) {
-      check_deliveries(viewer, events);
-      for (const Subscription& subscription : find_subscriptions(history_, camera_, events)) {
-        check_notices(viewer, subscription);
       }
     }
     check_gaps();
@@ -107,13 +123,14 @@ class CameraChecker {
     ViolationTally& tally = violations_[static_cast<std::size_t>(violation)];
     if (tally.count++ > 0 && time >= tally.first_time) return;
     tally.first_time = time;
-    tally.first_description = fmt::format("time_us {}, camera {}: {}", time.count(), camera_id_,
-                                          fmt::format(format, std::forward<Arguments>(arguments)...));
+    tally.first_description =
+        fmt::format("time_us {}, camera {}{}: {}", time.count(), camera_id_, is_substream_ ? " substream" : "",
+                    fmt::format(format, std::forward<Arguments>(arguments)...));
   }
 
   void check_numbering() {
     const BlockHistory* previous = nullptr;
-    for (const BlockHistory& block : camera_.captured) {
+    for (const BlockHistory& block : stream_.captured) {
       if (!block.has_epoch) continue;
       if (block.capture_count > 1) {
         add(Violation::kDuplicate, block.capture.time, "{} captured blocks have the number {}", block.capture_count,
@@ -134,8 +151,8 @@ class CameraChecker {
     std::unordered_set<BlockNumber> delivered;
     BlockNumber highest = 0;
     for (const ViewerEvent& event : events) {
-      if (event.kind != Kind::kDelivered && event.kind != Kind::kPrimed) continue;
-      const BlockHistory* block = camera_.find_block(event.block);
+      if (event.kind != Kind::kDelivered && event.kind != Kind::kPrimed && event.kind != Kind::kRecovered) continue;
+      const BlockHistory* block = stream_.find_block(event.block);
       if (!block || !block->matches(event.digest)) {
         add(Violation::kCorrupt, event.time, "viewer {} got block {}, which {}", viewer, event.block,
             block ? "differs from the captured one" : "was never captured");
@@ -144,9 +161,10 @@ class CameraChecker {
 
       if (!delivered.insert(event.block).second) {
         add(Violation::kDuplicate, event.time, "viewer {} got block {} again", viewer, event.block);
-      } else if (event.block < highest) {
+      } else if (event.kind == Kind::kDelivered && event.block < highest) {
         add(Violation::kOutOfOrder, event.time, "viewer {} got block {} after block {}", viewer, event.block, highest);
       }
+      if (event.kind == Kind::kRecovered) continue;
       highest = std::max(highest, event.block);
       if (block && event.time - block->capture.time > kDeliveryLimit) {
         add(Violation::kLate, event.time, "viewer {} got block {} {:.3f} ms after its capture", viewer, event.block,
@@ -155,13 +173,82 @@ class CameraChecker {
     }
   }
 
+  // A camera records a block when it closes it, which a fault or the end of the run prevents.
+  [[nodiscard]] bool may_be_unclosed(const ViewerEvent& early_frames) const {
+    const Period window{early_frames.time - kDeliveryLimit, early_frames.time + kDeliveryLimit};
+    return window.end >= history_.drain_end ||
+           std::ranges::any_of(find_down_periods(history_, {Role::kCamera, camera_id_}),
+                               [&](Period period) { return window.contains(period.start); });
+  }
+
+  void check_early_frame_contents(std::uint32_t viewer, const ViewerEvent& event) {
+    const BlockHistory* block = stream_.find_block(event.block);
+    if (!block) {
+      if (!may_be_unclosed(event)) {
+        add(Violation::kCorrupt, event.time, "viewer {} got early frames of block {}, which was never captured", viewer,
+            event.block);
+      }
+      return;
+    }
+    for (std::size_t offset = 0; offset < event.frame_digests.size(); ++offset) {
+      const std::size_t frame = event.first_frame + offset;
+      const Time time = event.frame_times[offset];
+      const std::vector<FrameDigest>& digests = block->capture.frame_digests;
+      if (frame >= digests.size() || digests[frame] != event.frame_digests[offset]) {
+        add(Violation::kCorrupt, time, "viewer {} got early frame {} of block {}, which differs from the captured one",
+            viewer, frame, event.block);
+      }
+      if (time - block->capture.time > kDeliveryLimit) {
+        add(Violation::kLate, time, "viewer {} got early frame {} of block {} {:.3f} ms after the block's capture",
+            viewer, frame, event.block, to_milliseconds(time - block->capture.time));
+      }
+    }
+  }
+
+  // Within a subscription, each block's early frames are a prefix of it, and precede it and everything later.
+  void check_early_frames(std::uint32_t viewer, std::span<const ViewerEvent> events) {
+    constexpr std::size_t kWholeBlock = std::numeric_limits<std::size_t>::max();
+    // The latest block, and how many of its frames the application has.
+    std::pair<BlockNumber, std::size_t> position{0, 0};
+    for (const ViewerEvent& event : events) {
+      if (!event.is_live()) continue;
+      const auto [latest_block, frame_count] = position;
+      if (event.kind == Kind::kDelivered) {
+        if (event.block < latest_block && frame_count != kWholeBlock) {
+          add(Violation::kOutOfOrder, event.time, "viewer {} got block {} after an early frame of block {}", viewer,
+              event.block, latest_block);
+        }
+        position = std::max(position, {event.block, kWholeBlock});
+        continue;
+      }
+      check_early_frame_contents(viewer, event);
+      const Time time = event.frame_times.front();
+      const std::size_t expected_frame = event.block == latest_block ? frame_count : 0;
+      if (event.block < latest_block) {
+        add(Violation::kOutOfOrder, time, "viewer {} got an early frame of block {} after block {}", viewer,
+            event.block, latest_block);
+      } else if (event.first_frame < expected_frame) {
+        add(Violation::kDuplicate, time, "viewer {} got frame {} of block {} again", viewer, event.first_frame,
+            event.block);
+      } else if (event.first_frame > expected_frame) {
+        add(Violation::kOutOfOrder, time, "viewer {} got early frame {} of block {} before frame {}", viewer,
+            event.first_frame, event.block, expected_frame);
+      }
+      position = std::max(position, {event.block, event.first_frame + event.frame_times.size()});
+    }
+  }
+
+  // The substream is sent only when it is needed, so its notices are due only between two deliveries.
   void check_notices(std::uint32_t viewer, const Subscription& subscription) {
-    const std::vector<Outcome> outcomes = compute_outcomes(camera_, subscription.events);
-    const std::vector<NoticeTimes> notice_times = find_notice_times(camera_, subscription.events);
+    const std::vector<Outcome> outcomes = compute_outcomes(stream_, subscription.events);
+    const std::vector<NoticeTimes> notice_times = find_notice_times(stream_, subscription.events);
     auto later_delivery = subscription.events.begin();
+    const auto first_live = std::ranges::find_if(subscription.events, &ViewerEvent::is_live);
+    if (is_substream_ && first_live == subscription.events.end()) return;
     for (std::size_t index = subscription.first_index; index < outcomes.size(); ++index) {
-      const BlockHistory& block = camera_.captured[index];
+      const BlockHistory& block = stream_.captured[index];
       if (outcomes[index].is_delivered || !history_.is_measured(block)) continue;
+      if (is_substream_ && block.number < first_live->block) continue;
       later_delivery = std::find_if(later_delivery, subscription.events.end(), [&](const ViewerEvent& event) {
         return event.kind == Kind::kDelivered && event.block >= block.number;
       });
@@ -171,7 +258,7 @@ class CameraChecker {
         add(Violation::kUnreportedMissing, later_delivery->time,
             "viewer {} got block {} before a missing range covered block {}", viewer, later_delivery->block,
             block.number);
-      } else if (deadline <= subscription.period.end && std::min(range_time, stall_time) > deadline) {
+      } else if (!is_substream_ && deadline <= subscription.period.end && std::min(range_time, stall_time) > deadline) {
         add(Violation::kUnreportedMissing, deadline,
             "viewer {} had no missing range or stall notice for block {} 3 s after its capture", viewer, block.number);
       }
@@ -229,9 +316,14 @@ class CameraChecker {
   void check_gaps() {
     std::vector<Gap> worst_gaps;
     std::uint32_t worst_viewer = 0;
+    // Without a substream, a camera that sheds can resume only at a keyframe.
+    const Duration max_excused_duration = camera_.substream.captured.empty() ? find_longest_gop(stream_) : Duration{};
     for (const std::uint32_t viewer : history_.recording_viewers) {
-      auto gaps = find_gaps(history_, camera_id_, compute_outcomes(camera_, camera_.viewer_events.at(viewer)));
-      std::erase_if(gaps, [](const Gap& gap) { return gap.period.get_length() - gap.shed_duration <= kRerouteLimit; });
+      auto gaps = find_gaps(history_, camera_id_, compute_reception(camera_, viewer).delivered_periods);
+      std::erase_if(gaps, [&](const Gap& gap) {
+        return gap.period.get_length() - gap.exempt_duration - std::min(gap.shed_duration, max_excused_duration) <=
+               kRerouteLimit;
+      });
       if (gaps.size() <= worst_gaps.size()) continue;
       worst_gaps = std::move(gaps);
       worst_viewer = viewer;
@@ -246,15 +338,17 @@ class CameraChecker {
   const History& history_;
   CameraId camera_id_;
   const CameraHistory& camera_;
+  bool is_substream_;
+  const StreamHistory& stream_;
   Time retention_start_;
   Violations& violations_;
 };
 
 // A gateway's file that lacks lines hides `saved` events, and no violation would reveal that.
 std::optional<BlockNumber> find_delivery_without_gateway_events(const CameraHistory& camera) {
-  for (const auto& [viewer, events] : camera.viewer_events) {
+  for (const auto& [viewer, events] : camera.main.viewer_events) {
     for (const ViewerEvent& event : events) {
-      const BlockHistory* block = event.kind == Kind::kDelivered ? camera.find_block(event.block) : nullptr;
+      const BlockHistory* block = event.kind == Kind::kDelivered ? camera.main.find_block(event.block) : nullptr;
       if (block && (block->decoded.empty() || block->released.empty())) return event.block;
     }
   }
@@ -267,7 +361,9 @@ Violations find_violations(const History& history) {
   Violations violations;
   const Time retention_start = find_retention_start(history);
   for (const auto& [camera_id, camera] : history.cameras) {
-    CameraChecker(history, camera_id, retention_start, violations).check_all();
+    for (const bool is_substream : {false, true}) {
+      StreamChecker(history, camera_id, is_substream, retention_start, violations).check_all();
+    }
   }
   return violations;
 }
@@ -276,8 +372,8 @@ std::optional<std::string> find_incompleteness(const History& history) {
   if (history.is_versioned && !history.is_finished) return "there is no \"finished\" event";
   bool has_measured_block = false;
   for (const auto& [camera_id, camera] : history.cameras) {
-    has_measured_block |=
-        std::ranges::any_of(camera.captured, [&](const BlockHistory& block) { return history.is_measured(block); });
+    has_measured_block |= std::ranges::any_of(camera.main.captured,
+                                              [&](const BlockHistory& block) { return history.is_measured(block); });
     if (const auto block = history.is_versioned ? find_delivery_without_gateway_events(camera) : std::nullopt) {
       return fmt::format("camera {} block {} was delivered, but has no \"decoded\" or no \"released\" event", camera_id,
                          *block);

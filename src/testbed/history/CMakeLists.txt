@@ -1,1 +1,1 @@
-ridgeline_add_library(testbed_history ridgeline_core PkgConfig::XXHASH)
+ridgeline_add_library(testbed_history ridgeline_media PkgConfig::XXHASH)

@@ -14,8 +14,6 @@ namespace {
 
 constexpr std::size_t kFlushThresholdBytes = std::size_t{64} << 10;
 constexpr std::size_t kPageBytes = 4096;
-// No line that a node or a viewer records is longer.
-constexpr std::size_t kMaxNodeLineBytes = 256;
 
 [[noreturn]] void throw_file_error(const std::filesystem::path& path) {
   throw std::system_error(errno, std::generic_category(), "cannot write " + path.string());
@@ -47,12 +45,12 @@ HistoryFile::~HistoryFile() {
 }
 
 void HistoryFile::append_line(std::string_view line) {
-  buffer_ += line;
   if (mode_ == HistoryMode::kUnbuffered) {
-    // Linux can abandon a write for SIGKILL only between two pages. Trailing spaces keep the next line in one page.
-    const std::size_t page_remainder_bytes = kPageBytes - 1 - (size_bytes_ + buffer_.size()) % kPageBytes;
-    if (page_remainder_bytes < kMaxNodeLineBytes) buffer_.append(page_remainder_bytes, ' ');
+    // Linux can abandon a write for SIGKILL only between two pages. Leading spaces keep the line in one page.
+    const std::size_t page_remainder_bytes = kPageBytes - size_bytes_ % kPageBytes;
+    if (line.size() >= page_remainder_bytes) buffer_.append(page_remainder_bytes % kPageBytes, ' ');
   }
+  buffer_ += line;
   buffer_ += '\n';
   if (mode_ == HistoryMode::kUnbuffered || buffer_.size() >= kFlushThresholdBytes) flush();
 }

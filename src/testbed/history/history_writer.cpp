@@ -3,14 +3,17 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include "media/frame_record.h"
+
 namespace ridgeline {
 namespace {
 
 // One JSON object. Keys and string values must need no escaping.
 class Line {
  public:
-  Line(std::string_view event, Duration time) {
-    fmt::format_to(fmt::appender(text_), R"({{"event":"{}","time_us":{})", event, time.count());
+  Line(std::string_view event, Duration time, StreamKind stream = StreamKind::kMain) {
+    fmt::format_to(fmt::appender(text_), R"({{"event":"{}{}","time_us":{})", event,
+                   stream == StreamKind::kSubstream ? "_substream" : "", time.count());
   }
 
   template <typename Value>
@@ -23,6 +26,11 @@ class Line {
   Line& add_array(std::string_view key, const std::vector<Value>& values) {
     return add(key, fmt::format("[{}]", fmt::join(values, ",")));
   }
+  Line& add_times(std::string_view key, std::span<const Duration> times) {
+    std::vector<Duration::rep> times_us;
+    for (const Duration time : times) times_us.push_back(time.count());
+    return add_array(key, times_us);
+  }
   Line& add_block(CameraId camera, BlockId block) { return add("camera", camera).add("block", block.to_number()); }
   Line& add_block(const Block& block) { return add_block(block.header.camera, block.header.id); }
   Line& add_digest(const Block& block) {
@@ -33,6 +41,21 @@ class Line {
     add("capture_us", capture_time.count()).add("duration_us", block.header.duration.count());
     add("bytes", block.media.size()).add("frames", block.header.frame_count);
     return add("keyframe", block.header.is_keyframe).add_digest(block);
+  }
+  // The offsets follow from the timestamps that the source gave the frames.
+  Line& add_frames(const Block& block) {
+    const std::optional<std::vector<VideoFrame>> frames = parse_frame_records(block.media);
+    if (!frames) return *this;
+    std::vector<Duration> offsets;
+    std::vector<std::uint32_t> digests;
+    const std::uint8_t* record_start = block.media.data();
+    for (const VideoFrame& frame : *frames) {
+      offsets.push_back(from_ticks(frame.decode_ticks - frames->front().decode_ticks));
+      const std::uint8_t* const record_end = frame.data.data() + frame.data.size();
+      digests.push_back(compute_frame_digest({record_start, record_end}));
+      record_start = record_end;
+    }
+    return add_times("frame_offsets_us", offsets).add_array("frame_digests", digests);
   }
 
   void write_to(HistoryFile& file) {
@@ -45,6 +68,10 @@ class Line {
 };
 
 }  // namespace
+
+std::uint32_t compute_frame_digest(ByteView frame_record) {
+  return static_cast<std::uint32_t>(XXH3_64bits(frame_record.data(), frame_record.size()));
+}
 
 std::string make_recorder_name(NodeId id) { return fmt::format("{}-{}", to_string(id.role), id.index); }
 
@@ -86,11 +113,15 @@ void HistoryWriter::write_finished(Duration time, Duration drain_end, const Rete
 }
 
 void HistoryWriter::write_captured(Duration time, const Block& block, Duration capture_time) {
-  Line("captured", time).add_block(block).add_capture(block, capture_time).write_to(file_);
+  Line("captured", time, block.header.stream)
+      .add_block(block)
+      .add_capture(block, capture_time)
+      .add_frames(block)
+      .write_to(file_);
 }
 
 void HistoryWriter::write_captured_without_epoch(Duration time, const Block& block, Duration capture_time) {
-  Line("captured_without_epoch", time)
+  Line("captured_without_epoch", time, block.header.stream)
       .add("camera", block.header.camera)
       .add_capture(block, capture_time)
       .write_to(file_);
@@ -135,16 +166,34 @@ void HistoryWriter::write_unsubscribed(Duration time, ViewerId viewer, CameraId 
 }
 
 void HistoryWriter::write_primed(Duration time, ViewerId viewer, const Block& block) {
-  Line("primed", time).add("viewer", viewer).add_block(block).add_digest(block).write_to(file_);
+  Line("primed", time, block.header.stream).add("viewer", viewer).add_block(block).add_digest(block).write_to(file_);
 }
 
-void HistoryWriter::write_delivered(Duration time, ViewerId viewer, const Block& block) {
-  Line("delivered", time).add("viewer", viewer).add_block(block).add_digest(block).write_to(file_);
+void HistoryWriter::write_delivered(Duration time, ViewerId viewer, const Block& block,
+                                    std::span<const Duration> frame_times) {
+  Line line("delivered", time, block.header.stream);
+  line.add("viewer", viewer).add_block(block).add_digest(block);
+  if (!frame_times.empty()) line.add_times("frame_times_us", frame_times);
+  line.write_to(file_);
+}
+
+void HistoryWriter::write_recovered(Duration time, ViewerId viewer, const Block& block) {
+  Line("recovered", time, block.header.stream).add("viewer", viewer).add_block(block).add_digest(block).write_to(file_);
+}
+
+void HistoryWriter::write_early_frames(ViewerId viewer, const EarlyFrameRun& run) {
+  Line("early_frames", run.times.back(), run.stream)
+      .add("viewer", viewer)
+      .add_block(run.camera, run.block)
+      .add("first_frame", run.first_index)
+      .add_times("frame_times_us", run.times)
+      .add_array("frame_digests", run.digests)
+      .write_to(file_);
 }
 
 void HistoryWriter::write_missing(Duration time, ViewerId viewer, CameraId camera, BlockId first_block,
-                                  std::optional<BlockId> last_block, GapCause cause) {
-  Line("missing", time)
+                                  std::optional<BlockId> last_block, GapCause cause, StreamKind stream) {
+  Line("missing", time, stream)
       .add("viewer", viewer)
       .add("camera", camera)
       .add("first_block", first_block.to_number())

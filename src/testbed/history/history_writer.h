@@ -43,6 +43,18 @@ struct RunDescription {
   int link_retry_limit = -1;
 };
 
+// Consecutive early frames of one block, as a viewer's application got them.
+struct EarlyFrameRun {
+  CameraId camera = 0;
+  StreamKind stream = StreamKind::kMain;
+  BlockId block;
+  int first_index = 0;
+  std::vector<Duration> times;
+  std::vector<std::uint32_t> digests;
+};
+
+std::uint32_t compute_frame_digest(ByteView frame_record);
+
 // Returns "gateway-0" for gateway:0. A recording viewer that is divided among processes appends "-PART".
 std::string make_recorder_name(NodeId id);
 
@@ -79,10 +91,14 @@ class HistoryWriter {
   void write_subscribed(Duration time, ViewerId viewer, CameraId camera);
   void write_unsubscribed(Duration time, ViewerId viewer, CameraId camera);
   void write_primed(Duration time, ViewerId viewer, const Block& block);
-  void write_delivered(Duration time, ViewerId viewer, const Block& block);
+  // `frame_times` has one time for each frame, or is empty for a viewer without early frames.
+  void write_delivered(Duration time, ViewerId viewer, const Block& block, std::span<const Duration> frame_times = {});
+  void write_recovered(Duration time, ViewerId viewer, const Block& block);
+  // The event has the time of the last frame. Requires at least one.
+  void write_early_frames(ViewerId viewer, const EarlyFrameRun& run);
   // An empty `last_block` makes it a stall notice.
   void write_missing(Duration time, ViewerId viewer, CameraId camera, BlockId first_block,
-                     std::optional<BlockId> last_block, GapCause cause);
+                     std::optional<BlockId> last_block, GapCause cause, StreamKind stream = StreamKind::kMain);
   void write_read_back(Duration time, const Block& block);
 
   void flush() { file_.flush(); }

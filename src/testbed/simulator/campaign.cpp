@@ -37,15 +37,15 @@ bool has_weather(const History& history, analysis::Time time) {
   return active_count > 0;
 }
 
-// Without link retries, promise 5 needs a route that loses at most 30% of the symbols. So a block is exempt, like a
-// shed one, if its route worked but lost more in weather. A block of which nothing arrived may have had no route, and
+// Without link retries, promise 5 needs a route that loses at most 30% of the symbols. So a block is exempt
+// if its route worked but lost more in weather. A block of which nothing arrived may have had no route, and
 // counts.
 bool has_gap_apart_from_weather_loss(History history) {
   for (auto& [id, camera] : history.cameras) {
-    for (BlockHistory& block : camera.captured) {
+    for (BlockHistory& block : camera.main.captured) {
       const std::uint64_t received_count = block.received_symbol_count.value_or(0);
-      block.is_shed |= received_count > 0 && received_count * 100 < block.sent_symbol_count * 70 &&
-                       has_weather(history, block.capture.get_period().end);
+      block.is_exempt = received_count > 0 && received_count * 100 < block.sent_symbol_count * 70 &&
+                        has_weather(history, block.capture.get_period().end);
     }
   }
   return find_violations(history)[static_cast<std::size_t>(analysis::Violation::kSlowReroute)].count > 0;
@@ -56,10 +56,11 @@ bool has_gap_apart_from_weather_loss(History history) {
 std::optional<std::string> check_recovery(const History& history) {
   const analysis::Period last_period{history.drain_end - 15s, history.drain_end - 5s};
   for (const auto& [id, camera] : history.cameras) {
-    const auto outcomes = compute_outcomes(camera, camera.viewer_events.at(history.recording_viewers.front()));
+    const auto outcomes =
+        compute_outcomes(camera.main, camera.main.viewer_events.at(history.recording_viewers.front()));
     Duration live_duration{};
     for (std::size_t index = 0; index < outcomes.size(); ++index) {
-      const BlockHistory& block = camera.captured[index];
+      const BlockHistory& block = camera.main.captured[index];
       if (outcomes[index].is_on_time) live_duration += last_period.intersect(block.capture.get_period()).get_length();
       if (history.is_measured(block) && !block.saved_time && !is_lost_with_camera(history, id, block)) {
         return fmt::format("camera {}: block {}, captured at time_us {}, was never saved\n", id, block.number,

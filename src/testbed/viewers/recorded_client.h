@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/viewer_client.h"
+#include "testbed/viewers/viewer_recorder.h"
 #include "testbed/viewers/viewers.h"
 
 namespace ridgeline {
@@ -14,26 +15,28 @@ class RecordedClient : public Interface, protected ViewerClient::Listener {
   void handle_message(MonotonicTime now, NodeId peer, const Message& message) override {
     client_.handle_message(now, peer, message);
   }
-  MonotonicTime poll(MonotonicTime now) override { return client_.poll(now); }
+  MonotonicTime poll(MonotonicTime now) override {
+    recorder_.flush_stalled_frames();
+    return client_.poll(now);
+  }
   void visit_metrics(const MetricVisitor& visitor) const override { client_.visit_metrics(visitor); }
 
  protected:
   RecordedClient(const NodeContext& context, ViewerId viewer, GatewayId first_gateway, std::uint32_t gateway_count,
                  HistoryWriter& writer, const HistoryClock& clock)
-      : viewer_(viewer),
-        writer_(writer),
-        clock_(clock),
-        client_(context, make_config(first_gateway, gateway_count), *this) {}
+      : recorder_(viewer, writer, clock), client_(context, make_config(first_gateway, gateway_count), *this) {}
 
-  void subscribe(MonotonicTime now, CameraId camera, SubscriptionOptions options = {}) {
-    writer_.write_subscribed(clock_.get_testbed_time(), viewer_, camera);
+  // Adds recovered blocks and the substream to `options`.
+  void subscribe(MonotonicTime now, CameraId camera, SubscriptionOptions options) {
+    options.has_recovered_blocks = options.has_substream = true;
+    recorder_.record_subscribed(camera, options.has_early_frames);
     client_.subscribe(now, camera, options);
   }
   void unsubscribe(MonotonicTime now, CameraId camera) {
-    writer_.write_unsubscribed(clock_.get_testbed_time(), viewer_, camera);
+    recorder_.record_unsubscribed(camera);
     client_.unsubscribe(now, camera);
   }
-  void record_read_back(const Block& block) { writer_.write_read_back(clock_.get_testbed_time(), block); }
+  void record_read_back(const Block& block) { recorder_.record_read_back(block); }
   ViewerClient& get_client() { return client_; }
 
  private:
@@ -46,22 +49,33 @@ class RecordedClient : public Interface, protected ViewerClient::Listener {
     return config;
   }
 
+  void handle_early_frame(MonotonicTime /*now*/, const EarlyFrame& frame, Duration /*age*/) override {
+    recorder_.record_early_frame(frame);
+  }
   void handle_live_block(MonotonicTime /*now*/, const Block& block, Duration /*age*/) override {
-    writer_.write_delivered(clock_.get_testbed_time(), viewer_, block);
+    recorder_.record_delivered(block);
+  }
+  void handle_recovered_block(MonotonicTime /*now*/, const Block& block, Duration /*age*/) override {
+    recorder_.record_recovered(block);
   }
   void handle_priming_block(MonotonicTime /*now*/, const Block& block, Duration /*age*/) override {
-    writer_.write_primed(clock_.get_testbed_time(), viewer_, block);
+    recorder_.record_primed(block);
   }
   void handle_missing(MonotonicTime /*now*/, CameraId camera, BlockId first, BlockId last, GapCause cause) override {
-    writer_.write_missing(clock_.get_testbed_time(), viewer_, camera, first, last, cause);
+    recorder_.record_missing(camera, StreamKind::kMain, first, last, cause);
+  }
+  void handle_missing_substream(MonotonicTime /*now*/, CameraId camera, BlockId first, BlockId last,
+                                GapCause cause) override {
+    recorder_.record_missing(camera, StreamKind::kSubstream, first, last, cause);
+  }
+  void handle_idle_substream(MonotonicTime /*now*/, CameraId camera, BlockId first) override {
+    recorder_.record_missing(camera, StreamKind::kSubstream, first, std::nullopt, GapCause::kCameraSilent);
   }
   void handle_stall(MonotonicTime /*now*/, CameraId camera, BlockId first, GapCause cause) override {
-    writer_.write_missing(clock_.get_testbed_time(), viewer_, camera, first, std::nullopt, cause);
+    recorder_.record_missing(camera, StreamKind::kMain, first, std::nullopt, cause);
   }
 
-  ViewerId viewer_;
-  HistoryWriter& writer_;
-  const HistoryClock& clock_;
+  ViewerRecorder recorder_;
   ViewerClient client_;
 };
 

@@ -65,7 +65,7 @@ class ZipfViewer final : public RecordedClient<WorkloadViewer> {
   }
 
   void add_reference(MonotonicTime now, CameraId camera) {
-    if (reference_counts_.at(camera)++ == 0) subscribe(now, camera);
+    if (reference_counts_.at(camera)++ == 0) subscribe(now, camera, {.has_early_frames = true});
   }
   void remove_reference(MonotonicTime now, CameraId camera) {
     RIDGELINE_CHECK(reference_counts_.at(camera) > 0);

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+
+#include "testbed/history/history_writer.h"
+
+namespace ridgeline {
+
+// Records what one viewer's application gets. Consecutive early frames share a line, which is written before the next
+// event of their stream. `writer` and `clock` must outlive the recorder.
+class ViewerRecorder {
+ public:
+  ViewerRecorder(ViewerId viewer, HistoryWriter& writer, const HistoryClock& clock)
+      : viewer_(viewer), writer_(writer), clock_(clock) {}
+
+  void record_subscribed(CameraId camera, bool has_early_frames);
+  void record_unsubscribed(CameraId camera);
+  void record_early_frame(const EarlyFrame& frame);
+  void record_delivered(const Block& block);
+  void record_recovered(const Block& block);
+  void record_primed(const Block& block);
+  // An empty `last` makes it a stall notice.
+  void record_missing(CameraId camera, StreamKind stream, BlockId first, std::optional<BlockId> last, GapCause cause);
+  void record_read_back(const Block& block) { writer_.write_read_back(clock_.get_testbed_time(), block); }
+
+  // Writes the early frames that no event has followed for kLiveDeadline.
+  void flush_stalled_frames();
+
+ private:
+  using StreamKey = std::pair<CameraId, StreamKind>;
+
+  struct OpenBlock {
+    EarlyFrameRun unwritten;
+    // When each of the first frames of `unwritten.block` first arrived.
+    std::vector<Duration> frame_times;
+  };
+
+  void flush_frames(EarlyFrameRun& run);
+  // Writes the stream's pending early frames, and returns the time of the event that follows them.
+  Duration begin_event(CameraId camera, StreamKind stream);
+
+  ViewerId viewer_;
+  HistoryWriter& writer_;
+  const HistoryClock& clock_;
+  bool has_frame_times_ = false;
+  std::map<StreamKey, OpenBlock> open_blocks_;
+  Duration next_flush_time_{};
+};
+
+}  // namespace ridgeline
