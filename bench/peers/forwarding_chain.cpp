@@ -21,14 +21,17 @@ ForwardingChain::Direction reverse_direction(ForwardingChain::Direction directio
 
 struct ForwardingChain::Station final : RadioEmulator::Sink {
   Station(ForwardingChain& owner, NodeId node_id, RadioSpec spec, BootId boot_id)
-      : chain(owner), id(node_id), radio(std::move(spec), boot_id, owner.clock_, *this) {}
+      : chain(owner), id(node_id), radio(std::move(spec), boot_id, *this) {}
 
-  void deliver_frame(std::size_t link_index, Duration arrival_time, ByteView frame) override {
-    const bool is_to_gateway = next[kToGateway] && next[kToGateway]->id == radio.get_spec().links[link_index].neighbor;
+  void deliver_frame(const RadioEmulator::Delivery& delivery) override {
+    const ByteView frame = delivery.frame;
+    const bool is_to_gateway = next[kToGateway] && next[kToGateway]->id == delivery.receiver;
     const Direction direction = is_to_gateway ? kToGateway : kToCamera;
     // A real radio's checksum drops the frames that the emulator has corrupted.
     if (!std::ranges::equal(frame, frame_in_transmission)) return;
-    chain.events_.emplace(arrival_time, [this, direction, bytes = Bytes(frame.begin(), frame.end())](Duration time) {
+    chain.events_.emplace(delivery.arrival_time, [this, direction, airtime = delivery.airtime,
+                                                  bytes = Bytes(frame.begin(), frame.end())](Duration time) {
+      next[direction]->radio.add_reception(time, airtime);
       chain.handle_frame(time, *next[direction], direction, bytes);
     });
   }
@@ -44,10 +47,7 @@ struct ForwardingChain::Station final : RadioEmulator::Sink {
 };
 
 ForwardingChain::ForwardingChain(const Scenario& scenario, int retry_limit, Receiver receiver)
-    : retry_limit_(retry_limit),
-      hop_delay_(scenario.radio.hop_delay),
-      receiver_(std::move(receiver)),
-      clock_(BootId{}, UtcTime{}) {
+    : retry_limit_(retry_limit), hop_delay_(scenario.radio.hop_delay), receiver_(std::move(receiver)) {
   if (scenario.topology.layout != Layout::kChain) scenario.throw_error("topology.layout", "must be \"chain\"");
   const Topology topology = build_topology(scenario);
   const auto add_station = [&](NodeId id) {
@@ -76,7 +76,7 @@ void ForwardingChain::send(Duration time, Direction direction, ByteView datagram
 
 void ForwardingChain::send_without_loss(Duration time, Direction direction, ByteView datagram) {
   events_.emplace(
-      time + hop_delay_ * static_cast<int>(stations_.size() - 1),
+      time + hop_delay_[0] * static_cast<int>(stations_.size() - 1),
       [this, direction, bytes = Bytes(datagram.begin(), datagram.end())](Duration) { receiver_(direction, bytes); });
 }
 
@@ -109,7 +109,7 @@ void ForwardingChain::forward(Duration time, Station& station, Direction directi
 
 void ForwardingChain::transmit(Duration time, Station& station, Direction direction, ByteView frame) {
   station.frame_in_transmission = frame;
-  station.radio.send(clock_.to_monotonic(time), station.next[direction]->id, frame);
+  station.radio.transmit(time, {&station.next[direction]->id, 1}, frame);
 }
 
 void ForwardingChain::transmit_until_acked(Duration time, Station& station, Direction direction, std::uint32_t sequence,
@@ -117,8 +117,8 @@ void ForwardingChain::transmit_until_acked(Duration time, Station& station, Dire
   if (station.is_acked[direction][sequence]) return;
   transmit(time, station, direction, frame);
   if (retry_count == retry_limit_) return;
-  const Duration timeout = station.radio.get_backlog(clock_.to_monotonic(time)) + 2 * hop_delay_ + kAckTimeoutMargin;
-  events_.emplace(time + timeout, [=, this, &station, frame = std::move(frame)](Duration retry_time) mutable {
+  const Duration deadline = std::max(time, station.radio.get_idle_time()) + 2 * hop_delay_[1] + kAckTimeoutMargin;
+  events_.emplace(deadline, [=, this, &station, frame = std::move(frame)](Duration retry_time) mutable {
     transmit_until_acked(retry_time, station, direction, sequence, std::move(frame), retry_count + 1);
   });
 }

@@ -39,9 +39,8 @@ class ForwardingChain {
   void handle_frame(Duration time, Station& station, Direction direction, ByteView frame);
 
   int retry_limit_;
-  Duration hop_delay_;
+  std::array<Duration, 2> hop_delay_;
   Receiver receiver_;
-  NodeClock clock_;
   // From the camera to the gateway.
   std::vector<std::unique_ptr<Station>> stations_;
   std::multimap<Duration, std::function<void(Duration time)>> events_;

@@ -13,7 +13,7 @@ constexpr int kBatchFrameCount = 4;
 constexpr Duration kBatchInterval = 8ms;
 
 class DiscardingSink final : public RadioEmulator::Sink {
-  void deliver_frame(std::size_t /*link_index*/, Duration /*arrival_time*/, ByteView /*frame*/) override {}
+  void deliver_frame(const RadioEmulator::Delivery& /*delivery*/) override {}
 };
 
 // Sends batches to its neighbors in turn.
@@ -38,13 +38,13 @@ class Sender final : public Node {
 
 void measure_emulator(benchmark::State& state) {
   const Scenario scenario = parse_scenario("");
-  const NodeClock clock(BootId{1}, UtcTime{});
   DiscardingSink sink;
-  RadioEmulator radio(make_radio_spec(scenario, build_topology(scenario), {Role::kRelay, 1000}), BootId{1}, clock,
-                      sink);
-  Sender sender(radio, radio.get_spec().links);
-  MonotonicTime now = clock.to_monotonic(0us);
-  while (state.KeepRunningBatch(kBatchFrameCount)) now = sender.poll(now);
+  RadioEmulator radio(make_radio_spec(scenario, build_topology(scenario), {Role::kRelay, 1000}), BootId{1}, sink);
+  const Bytes frame(kFrameBytes);
+  for (int batch = 0; state.KeepRunningBatch(kBatchFrameCount); ++batch) {
+    const std::span receiver = radio.get_neighbors().subspan(batch % radio.get_neighbors().size(), 1);
+    for (int index = 0; index < kBatchFrameCount; ++index) radio.transmit(batch * kBatchInterval, receiver, frame);
+  }
   state.SetItemsProcessed(state.iterations());
 }
 BENCHMARK(measure_emulator);

@@ -68,10 +68,11 @@ std::string read_credential(const TomlTable& keys, std::string_view key) try {
 void read_radio(const TomlTable& root, const TomlTable& keys, NodeConfig& config) {
   const TomlTable table = root.get_table("radio");
   config.radio.listen_address = read_address(table, "listen");
-  config.radio.rate = {std::llround(get_number(table, "rate_mbit_s", 0.001, 100'000) * 1e6)};
   const auto [x_m, y_m] =
       table.require("position_m", table.find_pair("position_m", -kMaxCoordinateMetres, kMaxCoordinateMetres));
   config.mesh = {{x_m, y_m}, read_key(keys, "mesh_key"), read_protocol_options(root.get_table("protocol"))};
+  if (const auto rate = table.find_number("rate_mbit_s", 0.001, 1e7))
+    config.mesh.max_rate = {std::llround(*rate * 1e6)};
 
   const TomlTable neighbors = table.get_table("neighbors");
   config.radio.neighbors = read_address_book(neighbors, config.id, {Role::kRelay, Role::kCamera, Role::kGateway});
@@ -114,6 +115,7 @@ void read_camera(const TomlTable& root, const TomlTable& keys, NodeConfig& confi
   video.source = get_string(table, "source");
   if (video.source == kSyntheticSourceName) {
     video.synthetic = read_synthetic_source(table);
+    video.synthetic_substream_ratio = table.find_number("substream_ratio", 0, 1).value_or(0);
   } else if (video.source.find("://") == std::string::npos) {
     video.source = *table.find_path("source");
   }

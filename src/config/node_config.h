@@ -16,7 +16,6 @@ inline constexpr std::string_view kSyntheticSourceName = "synthetic";
 
 struct RadioConfig {
   SocketAddress listen_address;
-  DataRate rate;
   AddressBook neighbors;
 };
 
@@ -36,6 +35,8 @@ struct VideoConfig {
   std::string password;
   std::string certificate_sha256;
   SyntheticSourceConfig synthetic;
+  // The bitrate of the synthetic source's substream over that of its main stream. 0 for no substream.
+  double synthetic_substream_ratio = 0;
 };
 
 // The fields that the node's role does not use keep their defaults.

@@ -24,11 +24,12 @@ toml::table make_address_table(const AddressBook& addresses) {
 }
 
 void add_radio(const NodeConfig& config, ConfigFiles& files) {
-  files.root.insert("radio",
-                    toml::table{{"listen", to_string(config.radio.listen_address)},
-                                {"rate_mbit_s", static_cast<double>(config.radio.rate.bits_per_second) / 1e6},
-                                {"position_m", toml::array{config.mesh.position.x_m, config.mesh.position.y_m}},
-                                {"neighbors", make_address_table(config.radio.neighbors)}});
+  toml::table radio{{"listen", to_string(config.radio.listen_address)},
+                    {"position_m", toml::array{config.mesh.position.x_m, config.mesh.position.y_m}},
+                    {"neighbors", make_address_table(config.radio.neighbors)}};
+  if (const auto rate = config.mesh.max_rate)
+    radio.insert("rate_mbit_s", static_cast<double>(rate->bits_per_second) / 1e6);
+  files.root.insert("radio", std::move(radio));
   toml::table protocol{{"link_retry_limit", config.mesh.protocol.link_retry_limit}};
   for (const auto& [name, value] : config.mesh.protocol.switches) protocol.insert(name, value);
   files.root.insert("protocol", std::move(protocol));
@@ -53,6 +54,7 @@ void add_camera(const NodeConfig& config, ConfigFiles& files) {
     table.insert("frame_rate", video.synthetic.frame_rate);
     table.insert("gop_s", to_seconds(video.synthetic.gop_duration));
     table.insert("keyframe_phase", video.synthetic.keyframe_phase);
+    table.insert("substream_ratio", video.synthetic_substream_ratio);
   }
   if (!video.certificate_sha256.empty()) table.insert("certificate_sha256", video.certificate_sha256);
   files.root.insert("video", std::move(table));

@@ -10,16 +10,14 @@ inline constexpr std::size_t kMaxFrameBytes = 1400;
 // Airtime that every frame costs on top of its size.
 inline constexpr std::size_t kFrameOverheadBytes = 28;
 
-// One transmitter with a FIFO queue. Frames may be lost, duplicated or corrupted. `frame` is copied during the call.
+// One transmitter with a FIFO queue, whose rate, backlog and drops are unknown to the node. Frames may be lost,
+// duplicated or corrupted. `frame` is copied during the call.
 class Radio {
  public:
   virtual ~Radio() = default;
 
   virtual void send(MonotonicTime now, NodeId neighbor, ByteView frame) = 0;
   virtual void broadcast(MonotonicTime now, ByteView frame) = 0;
-  [[nodiscard]] virtual DataRate get_rate() const = 0;
-  // How long the transmitter needs for the frames it has already accepted.
-  [[nodiscard]] virtual Duration get_backlog(MonotonicTime now) const = 0;
 };
 
 }  // namespace ridgeline

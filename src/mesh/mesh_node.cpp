@@ -21,7 +21,7 @@ constexpr Duration kBlockedPenalty = 20ms;
 
 MeshNode::MeshNode(const NodeContext& context, const MeshConfig& config, PacketHandler packet_handler)
     : self_(context.id),
-      radio_(*context.radio),
+      radio_(*context.radio, config.max_rate),
       position_(config.position),
       link_retry_limit_(config.protocol.link_retry_limit),
       packet_handler_(std::move(packet_handler)),

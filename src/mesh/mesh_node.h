@@ -6,6 +6,7 @@
 #include "mesh/drop_policy.h"
 #include "mesh/duplicate_filter.h"
 #include "mesh/next_hop_selector.h"
+#include "mesh/nominal_radio.h"
 #include "mesh/packet_queue.h"
 
 namespace ridgeline {
@@ -95,7 +96,7 @@ class MeshNode : public Node {
   [[nodiscard]] Advertisement make_advertisement(MonotonicTime now) const;
 
   NodeId self_;
-  Radio& radio_;
+  NominalRadio radio_;
   Position position_;
   int link_retry_limit_;
   PacketHandler packet_handler_;

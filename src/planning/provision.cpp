@@ -67,7 +67,8 @@ class NodeWriter {
     // Whole metres, so that another machine's rounding changes no file.
     const auto [x_m, y_m] = project_position(registry_.origin, site.geographic_position);
     config.mesh = {{std::floor(x_m + 0.5), std::floor(y_m + 0.5)}, registry_.mesh_key, plan_.settings.protocol};
-    config.radio = {network_.radio.at(site.id), convert_megabits(site.rate_mbit_s)};
+    config.radio = {network_.radio.at(site.id)};
+    config.mesh.max_rate = convert_megabits(site.rate_mbit_s);
     for (const std::uint32_t index : site.neighbors) {
       const NodeId neighbor = plan_.sites[index].id;
       config.radio.neighbors[neighbor] = network_.radio.at(neighbor);

@@ -2,7 +2,7 @@
 
 #include <boost/asio/post.hpp>
 
-#include "runtime/radio_device.h"
+#include "runtime/udp_radio_device.h"
 
 namespace ridgeline {
 namespace {
@@ -12,7 +12,7 @@ constexpr Duration kRadioInterval = 1ms;
 
 }  // namespace
 
-void EventLoop::start(Node& node, RadioDevice* radio) {
+void EventLoop::start(Node& node, UdpRadioDevice* radio) {
   node_ = &node;
   radio_ = radio;
   request_poll();
@@ -40,14 +40,15 @@ void EventLoop::request_poll() {
 
 MonotonicTime EventLoop::poll_node_with_radio() {
   // Wired input polls the node far more often than this. Frames that are read together share one ack.
-  if (get_now() >= next_radio_read_time_) {
+  if (get_now() >= next_radio_read_time_ || radio_->get_radio().is_backlogged()) {
     next_radio_read_time_ = get_now() + kRadioInterval;
-    is_radio_busy_ = radio_->deliver_frames(get_now(), *node_).has_read_socket;
+    is_radio_busy_ = radio_->deliver_batch(clock_, *node_).has_read_socket;
+    if (radio_->get_radio().is_backlogged()) request_poll();
     if (!is_radio_busy_) wait_for_frames();
   }
   const MonotonicTime now = get_now();
   const MonotonicTime node_deadline = node_->poll(now);
-  const MonotonicTime radio_deadline = std::max(radio_->flush(now), next_radio_read_time_);
+  const MonotonicTime radio_deadline = std::max(radio_->flush(), next_radio_read_time_);
   return std::min(node_deadline, is_radio_busy_ ? next_radio_read_time_ : radio_deadline);
 }
 

@@ -9,7 +9,7 @@
 
 namespace ridgeline {
 
-class RadioDevice;
+class UdpRadioDevice;
 
 // Drives one Node on an io_context that one thread runs. Several loops may share an io_context. A transport calls
 // get_node().handle_...(get_now(), ...) and then request_poll(). Stop the io_context before destroying the loop.
@@ -21,7 +21,7 @@ class EventLoop {
 
   // Call before the io_context runs a handler of any transport. Requests the first poll. The loop also feeds the node
   // from `radio`, if there is one.
-  void start(Node& node, RadioDevice* radio = nullptr);
+  void start(Node& node, UdpRadioDevice* radio = nullptr);
   // Polls the node once, after the handlers that are ready now.
   void request_poll();
 
@@ -40,7 +40,7 @@ class EventLoop {
   const ProcessClock& clock_;
   Node* node_ = nullptr;
   boost::asio::steady_timer timer_;
-  RadioDevice* radio_ = nullptr;
+  UdpRadioDevice* radio_ = nullptr;
   boost::asio::posix::stream_descriptor radio_socket_;
   MonotonicTime timer_deadline_ = kNever;
   MonotonicTime next_radio_read_time_ = kDistantPast;

@@ -1,11 +1,9 @@
 #include "runtime/platform.h"
 
-#include "runtime/udp_radio.h"
-
 namespace ridgeline {
 
-std::unique_ptr<RadioDevice> Platform::make_radio(UdpTransport& transport, DataRate rate) {
-  return std::make_unique<UdpRadio>(transport, rate);
+std::unique_ptr<UdpRadioDevice> Platform::make_radio_device(UdpTransport& transport) {
+  return std::make_unique<UdpRadioDevice>(transport);
 }
 
 NodeContext Platform::make_context(NodeId id) {

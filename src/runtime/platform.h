@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "runtime/process_clock.h"
-#include "runtime/radio_device.h"
+#include "runtime/udp_radio_device.h"
 
 namespace ridgeline {
 
@@ -15,7 +15,7 @@ class Platform {
   [[nodiscard]] BootId get_boot_id() const { return boot_id_; }
   [[nodiscard]] virtual const ProcessClock& get_clock() const { return clock_; }
   virtual Observer& get_observer() { return observer_; }
-  virtual std::unique_ptr<RadioDevice> make_radio(UdpTransport& transport, DataRate rate);
+  virtual std::unique_ptr<UdpRadioDevice> make_radio_device(UdpTransport& transport);
   // Return what the node and the event loop use in place of the argument, which must outlive that use.
   virtual WiredNetwork& wrap_network(WiredNetwork& network) { return network; }
   virtual Node& wrap_node(Node& node) { return node; }

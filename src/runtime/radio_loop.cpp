@@ -19,13 +19,14 @@ timespec to_timespec(std::chrono::nanoseconds duration) {
 
 void RadioLoop::run_once() {
   working_set_.prefetch_ranges();
+  const UdpRadioDevice::Batch batch = device_.deliver_batch(clock_, node_);
   const MonotonicTime now = clock_.get_now();
   const Duration host_time = read_steady_clock();
-  const RadioDevice::Input input = radio_.deliver_frames(now, node_);
-  if (input.has_delivered_frame || now >= node_deadline_) node_deadline_ = node_.poll(now);
-  const MonotonicTime deadline = std::clamp(std::min(node_deadline_, radio_.flush(now)), now, now + kMaxSleep);
+  if (batch.has_delivered_frame || now >= node_deadline_) node_deadline_ = node_.poll(now);
+  const MonotonicTime deadline = std::clamp(std::min(node_deadline_, device_.flush()), now, now + kMaxSleep);
+  if (device_.get_radio().is_backlogged()) return;
   working_set_.clear();
-  radio_.list_working_set(working_set_);
+  device_.list_working_set(working_set_);
   node_.list_working_set(working_set_);
 
   const auto find_tick_after = [&](Duration delay) {
@@ -33,15 +34,15 @@ void RadioLoop::run_once() {
   };
   const Duration deadline_tick = find_tick_after(deadline - now);
   // No frame that has yet to reach the socket is handled before this tick.
-  const Duration input_tick = find_tick_after(radio_.get_lookahead());
-  const bool is_busy = input.has_read_socket && now < std::exchange(idle_time_, now + kIdleDuration);
+  const Duration input_tick = find_tick_after(device_.get_lookahead());
+  const bool is_busy = batch.has_read_socket && now < std::exchange(idle_time_, now + kIdleDuration);
   if (deadline_tick <= input_tick || is_busy) {
     const timespec wake_time = to_timespec(std::min(deadline_tick, input_tick));
     ::clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &wake_time, nullptr);
     return;
   }
   const timespec timeout = to_timespec(std::max(deadline_tick - read_steady_clock(), Duration::zero()));
-  pollfd socket{radio_.get_transport().get_descriptor(), POLLIN, 0};
+  pollfd socket{device_.get_transport().get_descriptor(), POLLIN, 0};
   ::ppoll(&socket, 1, &timeout, nullptr);
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "runtime/process_clock.h"
-#include "runtime/radio_device.h"
+#include "runtime/udp_radio_device.h"
 
 namespace ridgeline {
 
@@ -11,8 +11,8 @@ namespace ridgeline {
 class RadioLoop {
  public:
   // The references must outlive the loop. Input and deadlines are handled up to `tick_interval` late.
-  RadioLoop(Node& node, RadioDevice& radio, const ProcessClock& clock, Duration tick_interval)
-      : node_(node), radio_(radio), clock_(clock), tick_interval_(tick_interval) {}
+  RadioLoop(Node& node, UdpRadioDevice& device, const ProcessClock& clock, Duration tick_interval)
+      : node_(node), device_(device), clock_(clock), tick_interval_(tick_interval) {}
 
   // Delivers input, polls the node if it has work, and sleeps until there may be more to do or a signal handler has
   // run.
@@ -20,7 +20,7 @@ class RadioLoop {
 
  private:
   Node& node_;
-  RadioDevice& radio_;
+  UdpRadioDevice& device_;
   const ProcessClock& clock_;
   Duration tick_interval_;
   MonotonicTime node_deadline_ = kDistantPast;

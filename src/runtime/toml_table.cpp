@@ -98,6 +98,8 @@ TomlTable TomlTable::parse_text(std::string_view text, const std::filesystem::pa
 
 bool TomlTable::has_key(std::string_view key) const { return state_->table->contains(key); }
 
+bool TomlTable::has_array(std::string_view key) const { return (*state_->table)[key].is_array(); }
+
 std::vector<std::string> TomlTable::list_keys() const {
   std::vector<std::string> keys;
   for (const auto& [key, node] : *state_->table) keys.emplace_back(key.str());

@@ -22,6 +22,7 @@ class TomlTable {
   static TomlTable parse_text(std::string_view text, const std::filesystem::path& path);
 
   [[nodiscard]] bool has_key(std::string_view key) const;
+  [[nodiscard]] bool has_array(std::string_view key) const;
   // Sorted.
   [[nodiscard]] std::vector<std::string> list_keys() const;
 

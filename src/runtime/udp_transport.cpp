@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "runtime/process_clock.h"
+
 namespace ridgeline {
 namespace {
 
@@ -13,15 +15,13 @@ namespace {
 constexpr std::size_t kMaxSegmentCount = 64;
 constexpr std::size_t kSendBufferBytes = 65'000;
 constexpr std::size_t kMaxPacketBytes = 65'536;
-// Keeps a flood from starving the node's timers.
-constexpr int kMaxReceivedPacketCount = 512;
 // The kernel caps this at net.core.rmem_max and net.core.wmem_max.
 constexpr int kSocketBufferBytes = 4 << 20;
 
 // One packet's buffers for sendmmsg() or recvmsg().
 struct PacketSlot {
   iovec data;
-  alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(int))> control;
+  alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timeval))> control;
 
   msghdr make_header(std::uint8_t* bytes, std::size_t size_bytes) {
     data = {bytes, size_bytes};
@@ -34,18 +34,21 @@ void set_option(int socket, int level, int name, int value) {
 }
 
 void set_segment_size(msghdr& header, std::uint16_t segment_size) {
+  header.msg_controllen = CMSG_SPACE(sizeof(segment_size));
   cmsghdr* control = CMSG_FIRSTHDR(&header);
   *control = {.cmsg_len = CMSG_LEN(sizeof(segment_size)), .cmsg_level = SOL_UDP, .cmsg_type = UDP_SEGMENT};
   std::memcpy(CMSG_DATA(control), &segment_size, sizeof(segment_size));
 }
 
-std::size_t get_segment_size(const msghdr& header) {
-  // UDP_GRO is the only control message that the socket receives.
-  const cmsghdr* control = CMSG_FIRSTHDR(&header);
-  if (control == nullptr) return kMaxPacketBytes;
-  int segment_size = 0;
-  std::memcpy(&segment_size, CMSG_DATA(control), sizeof(segment_size));
-  return segment_size;
+template <typename Value>
+std::optional<Value> find_control_message(msghdr& header, int level, int type) {
+  for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr; control = CMSG_NXTHDR(&header, control)) {
+    if (control->cmsg_level != level || control->cmsg_type != type) continue;
+    Value value;
+    std::memcpy(&value, CMSG_DATA(control), sizeof(value));
+    return value;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -57,6 +60,7 @@ UdpTransport::UdpTransport(const SocketAddress& address, const AddressBook& neig
   set_option(socket_.get(), SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
   set_option(socket_.get(), SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
   set_option(socket_.get(), SOL_UDP, UDP_GRO, 1);
+  set_option(socket_.get(), SOL_SOCKET, SO_TIMESTAMP, 1);
   const std::string operation = "cannot bind UDP address " + to_string(address);
   check_system_call(::bind(socket_.get(), address.data(), address.size()), operation);
   set_neighbors(neighbors);
@@ -138,20 +142,32 @@ void UdpTransport::count_send_error(std::size_t datagram_count) {
 }
 
 // Reads one packet per system call. That is cheaper than recvmmsg(), whose every buffer starts outside the cache.
-bool UdpTransport::receive_datagrams(const std::function<void(ByteView datagram)>& handler) {
+bool UdpTransport::receive_packet(MonotonicTime now) {
+  const Duration wall_time = read_wall_clock();
   PacketSlot slot;
-  for (int packet_count = 0; packet_count < kMaxReceivedPacketCount; ++packet_count) {
-    msghdr header = slot.make_header(receive_buffer_.get(), kMaxPacketBytes);
-    const ssize_t packet_size = ::recvmsg(socket_.get(), &header, 0);
-    if (packet_size < 0) return packet_count > 0;
-    const std::size_t segment_size = get_segment_size(header);
-    for (ByteView packet(receive_buffer_.get(), packet_size); !packet.empty();) {
-      const std::size_t size = std::min(segment_size, packet.size());
-      handler(packet.first(size));
-      packet = packet.subspan(size);
-    }
+  msghdr header = slot.make_header(receive_buffer_.get(), kMaxPacketBytes);
+  const ssize_t packet_size = ::recvmsg(socket_.get(), &header, 0);
+  if (packet_size < 0) {
+    arrival_time_ = now;
+    return false;
   }
+  ++received_packet_count_;
+  received_bytes_ = ByteView(receive_buffer_.get(), packet_size);
+  received_segment_size_ = find_control_message<int>(header, SOL_UDP, UDP_GRO).value_or(kMaxPacketBytes);
+  const auto timestamp = find_control_message<timeval>(header, SOL_SOCKET, SCM_TIMESTAMP);
+  const Duration age =
+      timestamp ? wall_time - std::chrono::seconds{timestamp->tv_sec} - Duration{timestamp->tv_usec} : 0us;
+  // The timestamp is on the wall clock, so the bounds limit the error from a step of that clock.
+  arrival_time_ = std::min(now, std::max(arrival_time_, now - age));
   return true;
+}
+
+std::optional<ReceivedFrame> UdpTransport::read_datagram(MonotonicTime now) {
+  // An empty datagram is returned like any other, so that it counts toward the caller's batch.
+  if (received_bytes_.empty() && !receive_packet(now)) return std::nullopt;
+  const ByteView datagram = received_bytes_.first(std::min(received_segment_size_, received_bytes_.size()));
+  received_bytes_ = received_bytes_.subspan(datagram.size());
+  return ReceivedFrame{arrival_time_, datagram};
 }
 
 void UdpTransport::list_working_set(WorkingSet& set) const {

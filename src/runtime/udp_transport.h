@@ -3,12 +3,12 @@
 #include <sys/socket.h>
 
 #include <array>
-#include <functional>
 #include <memory>
 #include <vector>
 
 #include "core/node.h"
 #include "runtime/file_descriptor.h"
+#include "runtime/ip_radio.h"
 #include "runtime/socket_address.h"
 
 namespace ridgeline {
@@ -31,8 +31,9 @@ class UdpTransport {
   void flush();
   // Sends a datagram of any size that UDP allows at once, ahead of those that are queued.
   void send_datagram(NodeId neighbor, ByteView datagram);
-  // Passes waiting datagrams, up to a bound, to `handler`, which may queue datagrams. Returns whether there were any.
-  bool receive_datagrams(const std::function<void(ByteView datagram)>& handler);
+  // The arrival time is the kernel's timestamp, on the clock of which `now` is a fresh reading.
+  std::optional<ReceivedFrame> read_datagram(MonotonicTime now);
+  [[nodiscard]] std::uint64_t get_received_packet_count() const { return received_packet_count_; }
 
   void list_working_set(WorkingSet& set) const;
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
@@ -54,6 +55,7 @@ class UdpTransport {
   const SocketAddress* find_address(NodeId neighbor);
   [[nodiscard]] bool can_extend_last_run(const SocketAddress* address, std::size_t datagram_size) const;
   void count_send_error(std::size_t datagram_count);
+  bool receive_packet(MonotonicTime now);
 
   FileDescriptor socket_;
   // Sorted, with the addresses at the same indexes.
@@ -63,6 +65,12 @@ class UdpTransport {
   Bytes send_buffer_;
   // Left uninitialized, so that only the pages that the kernel writes become resident.
   std::unique_ptr<std::uint8_t[]> receive_buffer_;
+  // The unread datagrams of the last packet.
+  ByteView received_bytes_;
+  std::size_t received_segment_size_ = 0;
+  // Of the last packet, or when the socket was last empty. No later packet arrived before it.
+  MonotonicTime arrival_time_ = kDistantPast;
+  std::uint64_t received_packet_count_ = 0;
   bool is_segmentation_supported_ = true;
   std::uint64_t send_overflow_count_ = 0;
   std::uint64_t unsendable_count_ = 0;

@@ -20,8 +20,6 @@ class FakeRadio final : public Radio {
 
   void send(MonotonicTime now, NodeId neighbor, ByteView frame) override { enqueue_frame(now, neighbor, frame); }
   void broadcast(MonotonicTime now, ByteView frame) override { enqueue_frame(now, std::nullopt, frame); }
-  [[nodiscard]] DataRate get_rate() const override { return {60'000'000}; }
-  [[nodiscard]] Duration get_backlog(MonotonicTime now) const override { return std::max(0us, idle_time_ - now); }
 
   std::optional<Transmission> take_transmission(MonotonicTime now) {
     if (queue_.empty() || queue_.front().end_time > now) return std::nullopt;
@@ -32,8 +30,8 @@ class FakeRadio final : public Radio {
 
  private:
   void enqueue_frame(MonotonicTime now, std::optional<NodeId> receiver, ByteView frame) {
-    idle_time_ = std::max(idle_time_, now) +
-                 std::chrono::ceil<Duration>(compute_transmission_time(frame.size() + kFrameOverheadBytes, get_rate()));
+    idle_time_ = std::max(idle_time_, now) + std::chrono::ceil<Duration>(compute_transmission_time(
+                                                 frame.size() + kFrameOverheadBytes, {60'000'000}));
     queue_.push_back({idle_time_, receiver, Bytes(frame.begin(), frame.end())});
   }
 

@@ -1,14 +1,18 @@
 #include "testbed/model/radio_emulator.h"
 
 #include <fmt/format.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <algorithm>
 #include <cmath>
 #include <numeric>
 
+#include "testbed/model/node_clock.h"
+
 namespace ridgeline {
 namespace {
+
+using testing::ElementsAre;
 
 constexpr NodeId kCamera{Role::kCamera, 0};
 constexpr NodeId kGateway{Role::kGateway, 0};
@@ -18,17 +22,23 @@ constexpr NodeId kFirstRelay{Role::kRelay, 0};
 class Transmitter final : private RadioEmulator::Sink {
  public:
   struct Arrival {
-    std::size_t link_index;
     Duration time;
+    RadioEmulator::Airtime airtime;
     Bytes frame;
   };
 
   explicit Transmitter(const std::string& tables, NodeId id = kCamera, int hop_count = 1)
       : scenario_(parse_scenario("warmup_s = 0\ntopology = {layout = 'chain', camera_count = 1, hop_count = " +
                                  std::to_string(hop_count) + "}\n" + tables)),
-        radio(make_radio_spec(scenario_, build_topology(scenario_), id), BootId{7}, clock_, *this) {}
+        radio(make_radio_spec(scenario_, build_topology(scenario_), id), BootId{7}, *this) {}
 
-  MonotonicTime get_node_time(Duration time) const { return clock_.to_monotonic(time); }
+  void send(Duration time, NodeId receiver, const Bytes& frame) { radio.transmit(time, {&receiver, 1}, frame); }
+  void broadcast(Duration time, const Bytes& frame) { radio.transmit(time, radio.get_neighbors(), frame); }
+  [[nodiscard]] std::vector<Duration> list_arrival_times() const {
+    std::vector<Duration> times(arrivals.size());
+    std::ranges::transform(arrivals, times.begin(), &Arrival::time);
+    return times;
+  }
 
   // Sends one frame per `interval` of [start, end) on the first link. Returns whether each was lost.
   std::vector<bool> send_frames(Duration start, Duration end, Duration interval, std::size_t size_bytes = 1250) {
@@ -36,7 +46,7 @@ class Transmitter final : private RadioEmulator::Sink {
     std::vector<bool> losses;
     for (Duration time = start; time < end; time += interval) {
       arrivals.clear();
-      radio.send(get_node_time(time), radio.get_spec().links[0].neighbor, frame);
+      send(time, radio.get_spec().links[0].neighbor, frame);
       losses.push_back(arrivals.empty());
     }
     return losses;
@@ -48,12 +58,11 @@ class Transmitter final : private RadioEmulator::Sink {
   }
 
  private:
-  void deliver_frame(std::size_t link_index, Duration time, ByteView frame) override {
-    arrivals.push_back({link_index, time, Bytes(frame.begin(), frame.end())});
+  void deliver_frame(const RadioEmulator::Delivery& delivery) override {
+    arrivals.push_back({delivery.arrival_time, delivery.airtime, Bytes(delivery.frame.begin(), delivery.frame.end())});
   }
 
   Scenario scenario_;
-  NodeClock clock_{BootId{7}, UtcTime{}};
 
  public:
   RadioEmulator radio;
@@ -62,7 +71,7 @@ class Transmitter final : private RadioEmulator::Sink {
 
 constexpr const char* kPerfectRadio = "[radio]\nloss = [0, 0]\ncorruption_rate = 0\nduplication_rate = 0\n";
 
-double compute_bad_share(double mean_loss) { return 0.7 * mean_loss / (0.95 - 0.3 * mean_loss); }
+double compute_bad_share(double mean_loss) { return 0.7 * mean_loss / (1 - 0.3 * mean_loss); }
 
 TEST(RadioEmulator, RealizesTheMeanLoss) {
   for (const double mean_loss : {0.029, 0.15, 0.4, 0.95}) {
@@ -74,7 +83,7 @@ TEST(RadioEmulator, RealizesTheMeanLoss) {
 TEST(RadioEmulator, ScalesOnlyTheGoodStateLossWithFrameSize) {
   Transmitter transmitter("[radio]\nburst_ms = [5, 5]\nloss = [0.4, 0.4]");
   const double bad_share = compute_bad_share(0.4);
-  const double expected = bad_share * 0.95 + (1 - bad_share) * (1 - std::pow(1 - 0.12, 50 / 1250.0));
+  const double expected = bad_share + (1 - bad_share) * (1 - std::pow(1 - 0.12, 50 / 1250.0));
   EXPECT_NEAR(transmitter.measure_loss(0s, 2000s, 10ms, 50), expected, 0.0035);
 }
 
@@ -87,7 +96,7 @@ TEST(RadioEmulator, CorrelatesLossesOverTheBurstDuration) {
     for (std::size_t index = lag; index < losses.size(); ++index)
       both_lost_count += losses[index] && losses[index - lag];
     const double state_correlation = std::exp(-2.0 * double(lag) / 20 / (1 - bad_share));
-    const double expected = 0.2 * 0.2 + std::pow(0.95 - 0.06, 2) * bad_share * (1 - bad_share) * state_correlation;
+    const double expected = 0.2 * 0.2 + std::pow(1 - 0.06, 2) * bad_share * (1 - bad_share) * state_correlation;
     EXPECT_NEAR(both_lost_count / double(losses.size()), expected, 0.005) << "lag " << lag;
   }
 }
@@ -195,25 +204,85 @@ TEST(RadioEmulator, AddsWeatherWhileAnEndIsInsideTheMovingCell) {
 
 TEST(RadioEmulator, SerializesFramesAtItsRate) {
   Transmitter transmitter(std::string(kPerfectRadio) + "rate_mbit_s = 8\nhop_delay_ms = 3");
-  const MonotonicTime now = transmitter.get_node_time(1s);
-  for (int count = 0; count < 100; ++count) transmitter.radio.send(now, kGateway, Bytes(972));
-  EXPECT_EQ(transmitter.radio.get_backlog(now), 100ms);
+  const Duration now = 1s;
+  for (int count = 0; count < 100; ++count) transmitter.send(now, kGateway, Bytes(972));
   EXPECT_EQ(transmitter.arrivals.front().time, 1s + 1ms + 3ms);
   EXPECT_EQ(transmitter.arrivals.back().time, 1s + 100ms + 3ms);
 
-  transmitter.radio.set_rate_factor(0.25);
-  transmitter.radio.send(now, kGateway, Bytes(972));
+  transmitter.radio.set_throttle(0.25, Duration::max());
+  transmitter.send(now, kGateway, Bytes(972));
   EXPECT_EQ(transmitter.arrivals.back().time, 1s + 104ms + 3ms);
   EXPECT_EQ(transmitter.radio.get_counters().airtime_bytes, 101'000);
-  EXPECT_EQ(transmitter.radio.get_backlog(transmitter.get_node_time(2s)), 0us);
 }
 
 TEST(RadioEmulator, BoundsItsBacklog) {
   Transmitter transmitter(std::string(kPerfectRadio) + "rate_mbit_s = 8");
-  for (int count = 0; count < 1500; ++count)
-    transmitter.radio.send(transmitter.get_node_time(0s), kGateway, Bytes(972));
-  EXPECT_EQ(transmitter.arrivals.size(), 1000);
-  EXPECT_EQ(transmitter.radio.get_counters().frames_overflowed, 500);
+  for (int count = 0; count < 1500; ++count) transmitter.send(0s, kGateway, Bytes(972));
+  EXPECT_EQ(transmitter.arrivals.size(), 256);
+  EXPECT_EQ(transmitter.radio.get_counters().frames_overflowed, 1500 - 256);
+  for (int count = 0; count < 20; ++count) transmitter.send(10ms, kGateway, Bytes(972));
+  EXPECT_EQ(transmitter.arrivals.size(), 266);
+}
+
+TEST(RadioEmulator, FinishesItsQueueAtTheFullRateAfterAThrottle) {
+  Transmitter transmitter(std::string(kPerfectRadio) + "rate_mbit_s = 8\nhop_delay_ms = 0");
+  transmitter.radio.set_throttle(0.01, 150ms);
+  for (int count = 0; count < 3; ++count) transmitter.send(0s, kGateway, Bytes(972));
+  EXPECT_THAT(transmitter.list_arrival_times(), ElementsAre(100ms, 150'500us, 151'500us));
+}
+
+TEST(RadioEmulator, ChargesTheAccessOverheadOncePerAggregate) {
+  Transmitter transmitter(std::string(kPerfectRadio) + "rate_mbit_s = 8\naccess_overhead_us = 200", kFirstRelay, 2);
+  const auto count_aggregates = [&](Duration time, const std::vector<NodeId>& receivers) {
+    for (const NodeId receiver : receivers) transmitter.send(time, receiver, Bytes(972));
+    return (transmitter.radio.get_idle_time() - time - std::ssize(receivers) * 1ms) / 200us;
+  };
+  EXPECT_EQ(count_aggregates(0s, std::vector(32, kGateway)), 1);
+  EXPECT_EQ(count_aggregates(1s, std::vector(33, kGateway)), 2);
+  EXPECT_EQ(count_aggregates(2s, {kGateway, kCamera, kCamera, kGateway}), 3);
+  EXPECT_EQ(count_aggregates(transmitter.radio.get_idle_time(), {kGateway}), 1);
+  transmitter.broadcast(3s, Bytes(972));
+  EXPECT_EQ(transmitter.radio.get_idle_time(), 3s + 2 * 1200us);
+  EXPECT_EQ(transmitter.radio.get_counters().airtime_bytes, 72 * 1000 + 9 * 200);
+}
+
+TEST(RadioEmulator, DrawsADelayPerAggregateAndKeepsTheOrder) {
+  Transmitter transmitter(std::string(kPerfectRadio) + "rate_mbit_s = 8\nhop_delay_ms = [2, 8]");
+  double total_delay_ms = 0;
+  for (Duration time{}; time < 1000s; time += 1s) {
+    transmitter.arrivals.clear();
+    for (int count = 0; count < 2; ++count) transmitter.send(time, kGateway, Bytes(972));
+    const Duration delay = transmitter.arrivals[0].time - time - 1ms;
+    ASSERT_TRUE(delay >= 2ms && delay <= 8ms);
+    ASSERT_EQ(transmitter.arrivals[1].time, transmitter.arrivals[0].time + 1ms);
+    total_delay_ms += to_milliseconds(delay);
+  }
+  EXPECT_NEAR(total_delay_ms / 1000, 5, 0.2);
+  for (Duration time = 1000s; time < 1001s; time += 2ms) transmitter.send(time, kGateway, Bytes(972));
+  EXPECT_TRUE(std::ranges::is_sorted(transmitter.list_arrival_times()));
+}
+
+TEST(RadioEmulator, RetriesCostAirtimeAndCannotCrossALongFade) {
+  const std::string radio = "[radio]\nloss = [0.3, 0.3]\nmac_retry_limit = 7\nduplication_rate = 0\nburst_ms = ";
+  Transmitter short_fades(radio + "[0.01, 0.01]");
+  EXPECT_LT(short_fades.measure_loss(0s, 100s, 5ms), 0.001);
+  const RadioCounters& counters = short_fades.radio.get_counters();
+  EXPECT_NEAR(double(counters.frames_sent) / 20'000, 1 / 0.7, 0.02);
+  EXPECT_EQ(counters.airtime_bytes, counters.frames_sent * (1250 + 28));
+  // The share of time in the bad state.
+  EXPECT_NEAR(Transmitter(radio + "[100, 100]").measure_loss(0s, 1000s, 10ms), 0.21 / 0.91, 0.02);
+}
+
+TEST(RadioEmulator, ReceptionOccupiesAHalfDuplexRadioExceptAtAGateway) {
+  const std::string radio =
+      std::string(kPerfectRadio) + "rate_mbit_s = 8\nhalf_duplex = true\naccess_overhead_us = 200";
+  Transmitter camera(radio);
+  for (int count = 0; count < 3; ++count) camera.send(0s, kGateway, Bytes(972));
+  for (const auto& [id, expected_time] : {std::pair{kFirstRelay, 3200us}, {kGateway, 0us}}) {
+    Transmitter receiver(radio, id, 2);
+    for (const auto& arrival : camera.arrivals) receiver.radio.add_reception(0s, arrival.airtime);
+    EXPECT_EQ(receiver.radio.get_idle_time(), expected_time);
+  }
 }
 
 TEST(RadioEmulator, ChargesABroadcastOnceAndLosesItIndependently) {
@@ -222,7 +291,7 @@ TEST(RadioEmulator, ChargesABroadcastOnceAndLosesItIndependently) {
   int both_received_count = 0;
   for (int index = 0; index < kCount; ++index) {
     transmitter.arrivals.clear();
-    transmitter.radio.broadcast(transmitter.get_node_time(index * 10ms), Bytes(1250));
+    transmitter.broadcast(index * 10ms, Bytes(1250));
     both_received_count += transmitter.arrivals.size() == 2 ? 1 : 0;
   }
   EXPECT_NEAR(both_received_count / double{kCount}, 0.6 * 0.6, 0.012);
@@ -232,7 +301,7 @@ TEST(RadioEmulator, ChargesABroadcastOnceAndLosesItIndependently) {
 
 TEST(RadioEmulator, ReachesOnlyNeighbors) {
   Transmitter transmitter(kPerfectRadio, kCamera, 2);
-  transmitter.radio.send(transmitter.get_node_time(0s), kGateway, Bytes(100));
+  transmitter.send(0s, kGateway, Bytes(100));
   EXPECT_TRUE(transmitter.arrivals.empty());
   EXPECT_EQ(transmitter.radio.get_counters().airtime_bytes, 128);
 }
@@ -240,8 +309,7 @@ TEST(RadioEmulator, ReachesOnlyNeighbors) {
 TEST(RadioEmulator, CorruptsAndDuplicatesAtTheStatedRates) {
   Transmitter transmitter("radio = {loss = [0, 0], corruption_rate = 0.1, duplication_rate = 0.2}");
   const Bytes frame(4, 0x5A);
-  for (int index = 0; index < 50'000; ++index)
-    transmitter.radio.send(transmitter.get_node_time(index * 1ms), kGateway, frame);
+  for (int index = 0; index < 50'000; ++index) transmitter.send(index * 1ms, kGateway, frame);
   const auto corrupted_count =
       std::ranges::count_if(transmitter.arrivals, [&](const auto& arrival) { return arrival.frame != frame; });
   EXPECT_NEAR(double(transmitter.arrivals.size()), 60'000, 300);

@@ -62,7 +62,7 @@ TEST(Scenario, ConvertsEveryKeyToItsUnit) {
   EXPECT_EQ(scenario.topology.camera_clusters.at(0).area.radius_m, 1000);
   EXPECT_EQ(scenario.radio.range_m, 2000);
   EXPECT_EQ(scenario.radio.rate, DataRate{1'500'000});
-  EXPECT_EQ(scenario.radio.hop_delay, 500us);
+  EXPECT_EQ(scenario.radio.hop_delay, (std::array{500us, 500us}));
   EXPECT_EQ(scenario.radio.drift_period, 7s);
   EXPECT_EQ(scenario.protocol.link_retry_limit, 0);
   EXPECT_EQ(scenario.video.bitrate, DataRate{200'000});
@@ -97,7 +97,7 @@ TEST(Scenario, AppliesOverridesAfterTheFile) {
                      {"seed=5", "radio.rate_mbit_s=10", "radio.loss=[0.1, 0.2]", "topology.layout=chain"});
   EXPECT_EQ(scenario.seed, 5);
   EXPECT_FALSE(scenario.radio.load_factor);
-  EXPECT_EQ(scenario.radio.hop_delay, 4ms);
+  EXPECT_EQ(scenario.radio.hop_delay[1], 4ms);
   EXPECT_EQ(scenario.radio.loss[1], 0.2);
   EXPECT_EQ(scenario.topology.layout, Layout::kChain);
   EXPECT_THAT([] { parse_scenario("", "scenario.toml", {"radio.rat=1"}); },

@@ -39,7 +39,7 @@ class NodeConfigTest : public testing::Test {
 TEST_F(NodeConfigTest, ReadsTheManualsExamples) {
   const NodeConfig relay = load_example("relay-17");
   EXPECT_EQ(relay.id, (NodeId{Role::kRelay, 17}));
-  EXPECT_EQ(relay.radio.rate, DataRate{60'000'000});
+  EXPECT_EQ(relay.mesh.max_rate, DataRate{60'000'000});
   EXPECT_EQ(to_string(relay.radio.neighbors.at({Role::kCamera, 3})), "10.1.1.3:7400");
   const NodeConfig camera = load_example("camera-3");
   EXPECT_EQ(camera.video.password, "p@ss/word");
@@ -97,7 +97,7 @@ TEST_F(NodeConfigTest, ErrorsNameTheCauseAndNeverASecret) {
   };
   for (const Case& test_case : std::vector<Case>{
            {"relay-17/node.toml", "relay:17", "tower:17", "node.toml:2: node must name a node"},
-           {"relay-17/node.toml", "rate_mbit_s", "rate_mbits", "radio.rate_mbit_s is required"},
+           {"relay-17/node.toml", "rate_mbit_s", "rate_mbits", "radio.rate_mbits"},
            {"relay-17/node.toml", "\\[radio\\]", "[radio]\nport = 1", "node.toml:5: radio.port is an unknown key"},
            {"relay-17/node.toml", "10.1.1.3", "cam3.local", "radio.neighbors.camera:3 must be an IP address"},
            {"relay-17/node.toml", "10.1.1.3", "[2001:db8::3]", "same IP version"},

@@ -25,9 +25,10 @@ inline auto throws_config_error(const std::string& text) {
 }
 
 struct RecordingNode : Node {
-  void handle_frame(MonotonicTime now, MonotonicTime /*arrival_time*/, ByteView frame) override {
+  void handle_frame(MonotonicTime now, MonotonicTime arrival_time, ByteView frame) override {
     frames.emplace_back(frame.begin(), frame.end());
     frame_times.push_back(now);
+    arrival_times.push_back(arrival_time);
   }
   void handle_connected(MonotonicTime /*now*/, NodeId peer) override { events.push_back("+" + to_string(peer)); }
   void handle_disconnected(MonotonicTime /*now*/, NodeId peer) override { events.push_back("-" + to_string(peer)); }
@@ -41,6 +42,7 @@ struct RecordingNode : Node {
 
   std::vector<Bytes> frames;
   std::vector<MonotonicTime> frame_times;
+  std::vector<MonotonicTime> arrival_times;
   std::vector<std::string> events;
   std::vector<Message> messages;
   MonotonicTime deadline;

@@ -1,5 +1,3 @@
-#include "runtime/udp_radio.h"
-
 #include <thread>
 
 #include "runtime/event_loop.h"
@@ -13,7 +11,12 @@ namespace {
 constexpr NodeId kSenderId{Role::kRelay, 0};
 constexpr NodeId kReceiverId{Role::kRelay, 1};
 constexpr MonotonicTime kStart{1000s};
-constexpr DataRate kUnlimitedRate{1'000'000'000'000};
+
+struct StoppedClock final : ProcessClock {
+  explicit StoppedClock(MonotonicTime time) : now(time) {}
+  [[nodiscard]] MonotonicTime get_now() const override { return now; }
+  MonotonicTime now;
+};
 
 TEST(SocketAddress, ParsesOnlyNumericAddressesWithPorts) {
   for (const std::string text : {"192.0.2.1:7400", "[2001:db8::1]:1"})
@@ -29,15 +32,16 @@ TEST(SocketAddress, ParsesOnlyNumericAddressesWithPorts) {
 
 class UdpTest : public testing::Test {
  protected:
-  bool receive_frames(RadioDevice& radio, std::size_t frame_count, MonotonicTime now = kStart) {
-    return repeat_until([&] { radio.deliver_frames(now, node); }, [&] { return node.frames.size() >= frame_count; });
+  bool receive_frames(UdpRadioDevice& radio, std::size_t frame_count, MonotonicTime now = kStart) {
+    return repeat_until([&] { radio.deliver_batch(StoppedClock(now), node); },
+                        [&] { return node.frames.size() >= frame_count; });
   }
 
   UdpTransport receiving_transport{kAnyLoopbackPort, {}};
   UdpTransport sending_transport{kAnyLoopbackPort,
                                  {{kReceiverId, get_local_address(receiving_transport.get_descriptor())}}};
-  UdpRadio receiver{receiving_transport, kUnlimitedRate};
-  UdpRadio sender{sending_transport, kUnlimitedRate};
+  UdpRadioDevice receiver{receiving_transport};
+  UdpRadioDevice sender{sending_transport};
   RecordingNode node;
 };
 
@@ -49,26 +53,36 @@ TEST_F(UdpTest, KeepsFrameBoundariesAndOrderAcrossSegmentedPackets) {
   for (std::size_t size = 1; size <= 40; ++size) sizes.push_back(size);
   std::vector<Bytes> expected;
   for (const std::size_t size : sizes)
-    sender.send(kStart, kReceiverId, expected.emplace_back(make_pattern(size, expected.size())));
-  EXPECT_EQ(sender.flush(kStart), kNever);
+    sender.get_radio().send(kStart, kReceiverId, expected.emplace_back(make_pattern(size, expected.size())));
+  EXPECT_EQ(sender.flush(), kNever);
   ASSERT_TRUE(receive_frames(receiver, expected.size()));
   EXPECT_EQ(node.frames, expected);
 }
 
-TEST_F(UdpTest, PacesAtTheConfiguredRate) {
-  UdpRadio slow_sender(sending_transport, DataRate{1'000'000});
-  // 10 ms each.
-  for (int index = 0; index < 10; ++index) slow_sender.broadcast(kStart, Bytes(1250 - kFrameOverheadBytes));
-  EXPECT_EQ(slow_sender.get_backlog(kStart), 100ms);
-  EXPECT_EQ(slow_sender.flush(kStart + 50ms), kStart + 60ms - UdpRadio::kSendAhead / 2);
-  ASSERT_TRUE(receive_frames(receiver, 6));
-  EXPECT_EQ(node.frames.size(), 6);
-  EXPECT_EQ(slow_sender.flush(kStart + 90ms), kNever);
-  EXPECT_TRUE(receive_frames(receiver, 10));
+TEST_F(UdpTest, StampsFramesWithTheirArrivalAndDeliversThemInBoundedBatches) {
+  const ProcessClock clock;
+  // The kernel enables timestamps asynchronously, and stamps a packet when it is read until then.
+  const auto send_and_read_later = [&] {
+    for (int index = 0; index < 100; ++index) sender.get_radio().broadcast(kStart, Bytes(10));
+    sender.flush();
+    std::this_thread::sleep_for(50ms);
+    node = {};
+    receiver.deliver_batch(clock, node);
+    EXPECT_EQ(node.frames.size(), IpRadio::kMaxBatchFrameCount);
+    EXPECT_TRUE(receiver.get_radio().is_backlogged());
+    receiver.deliver_batch(clock, node);
+    EXPECT_EQ(node.frames.size(), 100);
+    EXPECT_FALSE(receiver.get_radio().is_backlogged());
+  };
+  const MonotonicTime start_time = clock.get_now();
+  ASSERT_TRUE(repeat_until(send_and_read_later, [&] {
+    return !node.frames.empty() && node.frame_times.back() - node.arrival_times.back() >= 49ms;
+  }));
+  EXPECT_GE(node.arrival_times.back(), start_time - 1s);
 }
 
 TEST_F(UdpTest, CountsFramesForUnknownNeighborAndKernelDrops) {
-  sender.send(kStart, {Role::kRelay, 9}, Bytes(1));
+  sender.get_radio().send(kStart, {Role::kRelay, 9}, Bytes(1));
   EXPECT_EQ(get_metric(sending_transport, "frames_unsendable_total"), 1);
   EXPECT_EQ(get_metric(receiving_transport, "frames_dropped_kernel_total"), 0);
   EXPECT_TRUE(repeat_until([&] { sending_transport.queue_datagram(kReceiverId, Bytes(kMaxFrameBytes)); },
@@ -79,13 +93,13 @@ TEST_F(UdpTest, RadioLoopWakesForFramesAndDeadlines) {
   const ProcessClock clock;
   RadioLoop loop(node, receiver, clock, 2ms);
   node.deadline = clock.get_now() + 30ms;
-  sender.send(kStart, kReceiverId, Bytes(5));
-  sender.flush(kStart);
+  sender.get_radio().send(kStart, kReceiverId, Bytes(5));
+  sender.flush();
   // The loop sleeps after the poll that meets the deadline, so this frame ends that sleep.
   const std::jthread waker([&](const std::stop_token& stop_token) {
-    for (; !stop_token.stop_requested(); sender.flush(kStart)) {
+    for (; !stop_token.stop_requested(); sender.flush()) {
       std::this_thread::sleep_for(200ms);
-      sender.send(kStart, kReceiverId, Bytes(6));
+      sender.get_radio().send(kStart, kReceiverId, Bytes(6));
     }
   });
   int wakeup_count = 0;
@@ -99,8 +113,8 @@ TEST_F(UdpTest, IdleRadioLoopWakesOnceForALoneFrame) {
   const ProcessClock clock;
   RadioLoop loop(node, receiver, clock, 2ms);
   const auto send_frame = [&] {
-    sender.send(kStart, kReceiverId, Bytes(5));
-    sender.flush(kStart);
+    sender.get_radio().send(kStart, kReceiverId, Bytes(5));
+    sender.flush();
   };
   send_frame();
   const std::jthread waker([&] {
@@ -122,8 +136,8 @@ TEST_F(UdpTest, EventLoopWakesForFramesAndDeadlines) {
   const auto run_loop = [&] { io_context.run_for(5ms); };
   ASSERT_TRUE(repeat_until(run_loop, [&] { return node.last_poll_time >= node.deadline; }));
   for (std::size_t count = 1; count <= 3; ++count) {
-    sender.send(kStart, kReceiverId, Bytes(5));
-    sender.flush(kStart);
+    sender.get_radio().send(kStart, kReceiverId, Bytes(5));
+    sender.flush();
     ASSERT_TRUE(repeat_until(run_loop, [&] { return node.frames.size() == count; }));
   }
 }
@@ -135,13 +149,14 @@ class EmulatedRadioTest : public UdpTest {
     for (NodeSlot& slot : control.get_slots()) slot.set_faults({});
   }
   static RadioSpec make_spec(NodeId neighbor) {
-    return {.rate = {1'000'000}, .hop_delay = 2ms, .links = {{.neighbor = neighbor, .mean_burst = 5ms}}};
+    return {.settings = {.rate = {1'000'000}, .corruption_rate = 0, .duplication_rate = 0},
+            .links = {{.neighbor = neighbor, .mean_burst = 5ms}}};
   }
   // The frame takes 10 ms to transmit.
   void send_frame(Duration time, std::uint8_t value) {
     const MonotonicTime now = sender_clock.get_node_clock().to_monotonic(time);
-    emulated_sender.send(now, kReceiverId, Bytes(1250 - kFrameOverheadBytes, value));
-    emulated_sender.flush(now);
+    emulated_sender.get_radio().send(now, kReceiverId, Bytes(1250 - kFrameOverheadBytes, value));
+    emulated_sender.flush();
   }
   MonotonicTime to_receiver_time(Duration time) { return receiver_clock.get_node_clock().to_monotonic(time); }
 
@@ -157,11 +172,12 @@ class EmulatedRadioTest : public UdpTest {
 TEST_F(EmulatedRadioTest, HoldsFrameUntilItsArrivalTime) {
   send_frame(1s, 7);
   const MonotonicTime early_time = to_receiver_time(1011ms);
-  ASSERT_TRUE(repeat_until([] {}, [&] { return emulated_receiver.deliver_frames(early_time, node).has_read_socket; }));
+  ASSERT_TRUE(repeat_until(
+      [] {}, [&] { return emulated_receiver.deliver_batch(StoppedClock(early_time), node).has_read_socket; }));
   EXPECT_TRUE(node.frames.empty());
-  const MonotonicTime deadline = emulated_receiver.flush(early_time);
+  const MonotonicTime deadline = emulated_receiver.flush();
   EXPECT_LE(std::chrono::abs(deadline - to_receiver_time(1012ms)), 3us);
-  emulated_receiver.deliver_frames(deadline, node);
+  emulated_receiver.deliver_batch(StoppedClock(deadline), node);
   EXPECT_EQ(node.frames, std::vector<Bytes>{Bytes(1250 - kFrameOverheadBytes, 7)});
   EXPECT_EQ(get_metric(emulated_receiver, "radio_frames_late_total"), 0);
 }
@@ -171,9 +187,10 @@ TEST_F(EmulatedRadioTest, FramesThatShareDatagramsKeepTheirOwnArrivalTimes) {
   const MonotonicTime now = sender_clock.get_node_clock().to_monotonic(1s);
   std::vector<Bytes> expected;
   for (int index = 0; index < 60; ++index) {
-    emulated_sender.send(now, kReceiverId, expected.emplace_back(make_pattern(1250 - kFrameOverheadBytes, index)));
+    emulated_sender.get_radio().send(now, kReceiverId,
+                                     expected.emplace_back(make_pattern(1250 - kFrameOverheadBytes, index)));
   }
-  emulated_sender.flush(now);
+  emulated_sender.flush();
   ASSERT_TRUE(receive_frames(emulated_receiver, 4, to_receiver_time(1045ms)));
   EXPECT_EQ(node.frames.size(), 4);
   ASSERT_TRUE(receive_frames(emulated_receiver, expected.size(), to_receiver_time(2s)));
@@ -183,7 +200,8 @@ TEST_F(EmulatedRadioTest, FramesThatShareDatagramsKeepTheirOwnArrivalTimes) {
 TEST_F(EmulatedRadioTest, HeldFramePrecedesALaterOneFromTheSocket) {
   send_frame(1s, 1);
   ASSERT_TRUE(repeat_until(
-      [] {}, [&] { return emulated_receiver.deliver_frames(to_receiver_time(1s), node).has_read_socket; }));
+      [] {},
+      [&] { return emulated_receiver.deliver_batch(StoppedClock(to_receiver_time(1s)), node).has_read_socket; }));
   send_frame(1s, 2);
   ASSERT_TRUE(receive_frames(emulated_receiver, 2, to_receiver_time(2s)));
   EXPECT_EQ(node.frames.at(0).front(), 1);
@@ -202,7 +220,7 @@ TEST_F(EmulatedRadioTest, IsolationOfEitherEndDropsFramesAndLatenessIsCounted) {
   for (NodeSlot& slot : control.get_slots()) {
     slot.set_faults({.is_radio_isolated = true});
     send_frame(1s, 1);
-    emulated_receiver.deliver_frames(to_receiver_time(1025ms), node);
+    emulated_receiver.deliver_batch(StoppedClock(to_receiver_time(1025ms)), node);
     slot.set_faults({});
   }
   send_frame(2s, 2);

@@ -26,7 +26,7 @@ struct ProbeLog {
   std::vector<std::uint32_t> message_numbers;
   std::size_t max_backlog_bytes = 0;
   Duration wall_clock_error{};
-  DataRate radio_rate;
+  std::vector<Duration> frame_ages;
   int io_error_count = 0;
   // Of everything received, in order.
   std::uint64_t digest = 0;
@@ -46,7 +46,8 @@ class Probe final : public Node {
     if (context.id == kGateway) context.network->connect(kArchive);
   }
 
-  void handle_frame(MonotonicTime /*now*/, MonotonicTime /*arrival_time*/, ByteView frame) override {
+  void handle_frame(MonotonicTime now, MonotonicTime arrival_time, ByteView frame) override {
+    log_.frame_ages.push_back(now - arrival_time);
     log_.frame_times.push_back(host_.get_testbed_time());
     log_.digest = mix_seed(log_.digest, ByteReader(frame).read<std::uint64_t>() + host_.get_testbed_time().count());
   }
@@ -68,7 +69,6 @@ class Probe final : public Node {
     Bytes bytes;
     ByteWriter(bytes).write(context_.id == kGateway ? interval_count_++ : log_.digest + context_.id.index);
     if (context_.radio != nullptr) {
-      log_.radio_rate = context_.radio->get_rate();
       context_.radio->broadcast(now, bytes);
     }
     if (context_.id == kGateway) {
@@ -200,7 +200,21 @@ TEST(Faults, PauseBuffersFramesUntilTheResume) {
   ProbeLogs logs = run_with_fault("pause", kGateway);
   EXPECT_EQ(logs[kGateway].frame_times.size(), 100);
   EXPECT_EQ(std::ranges::count(logs[kGateway].frame_times, 606ms), 30);
+  EXPECT_NEAR(to_milliseconds(std::ranges::max(logs[kGateway].frame_ages)), 606 - 312, 0.1);
   EXPECT_TRUE(logs[kArchive].disconnect_times.empty());
+}
+
+TEST(Faults, SlowCpuDelaysInputAndOutputByItsCosts) {
+  // The camera's poll at 310 ms starts after the wake-up, and its frame leaves 3 ms after that.
+  ProbeLogs logs = run_with_fault("slow_cpu", kCamera, "wakeup_us = 1500\nframe_us = 3000");
+  EXPECT_EQ(logs[kGateway].frame_times.at(31), 317ms);
+
+  // A frame arrives every 10 ms and takes 20 ms, so the batch that starts at 313 ms lasts beyond the fault.
+  logs = run_with_fault("slow_cpu", kGateway, "frame_us = 20000");
+  const std::vector<Duration>& times = logs[kGateway].frame_times;
+  EXPECT_EQ(times.size(), 100);
+  EXPECT_EQ(times.at(41) - times.at(31), 200ms);
+  EXPECT_NEAR(to_milliseconds(logs[kGateway].frame_ages.at(41) - logs[kGateway].frame_ages.at(31)), 100, 0.1);
 }
 
 TEST(Faults, PauseAndWiredIsolationStallAConnectionWithoutLoss) {
@@ -238,7 +252,7 @@ TEST(Faults, AMapLosesItsMeanLossPlusThatOfTheWeather) {
     return frame_count;
   };
   // A probe's 8-byte frame is lost almost only in the bad state, whose share of time follows from the mean.
-  const auto compute_rate = [](double mean_loss) { return 1 - 0.95 * 0.7 * mean_loss / (0.95 - 0.3 * mean_loss); };
+  const auto compute_rate = [](double mean_loss) { return 1 - 0.7 * mean_loss / (1 - 0.3 * mean_loss); };
   const double sent_count = count_frames(0, 0);
   EXPECT_NEAR(count_frames(0.2, 0) / sent_count, compute_rate(0.2), 0.02);
   EXPECT_NEAR(count_frames(0.2, 1) / sent_count, compute_rate(0.5), 0.02);
@@ -270,10 +284,11 @@ TEST(Faults, DiskFaultsLastUntilTheUndo) {
 
 TEST(Faults, ThrottleAndClockStepOutlastARestart) {
   ProbeLogs logs = run_probes(kPair + std::string(R"(event = [
-    {at_s = 0.1, action = "throttle", target = "camera:0", factor = 0.5},
+    {at_s = 0.1, action = "throttle", target = "camera:0", factor = 0.001},
     {at_s = 0.1, action = "clock_step", target = "camera:0", offset_s = -60},
     {at_s = 0.2, action = "kill", target = "camera:0", duration_s = 0.1}])"));
-  EXPECT_EQ(logs[kCamera].radio_rate, DataRate{30'000'000});
+  // The camera boots at 301 ms and sends every 10 ms. 36 bytes take 4.8 ms at 60 kbit/s, and the hop delay is 2 ms.
+  EXPECT_EQ(logs[kGateway].frame_times.back(), 998ms);
   EXPECT_NEAR(to_seconds(logs[kCamera].wall_clock_error), -60, 1e-5);
   EXPECT_NEAR(to_seconds(logs[kGateway].wall_clock_error), 0, 1e-5);
 }

@@ -1,5 +1,6 @@
 #include "apps/node/node_process.h"
 #include "media/ffmpeg/open_source.h"
+#include "media/synthetic_camera.h"
 
 namespace ridgeline {
 namespace {
@@ -17,22 +18,19 @@ void run_camera(NodeProcess& process) {
   const NodeConfig& config = process.get_config();
   const NodeContext context = process.make_context();
   std::unique_ptr<VideoSource> source;
-  std::function<void()> on_wakeup;
+  std::unique_ptr<VideoSource> substream_source;
   if (config.video.source == kSyntheticSourceName) {
-    SyntheticSourceConfig source_config = config.video.synthetic;
-    // A restarted camera must not repeat its frames.
-    source_config.seed = mix_seed(source_config.seed, static_cast<std::uint64_t>(context.boot_id));
-    auto synthetic_source = std::make_unique<SyntheticSource>(source_config);
-    on_wakeup = [&process, &target = *synthetic_source] {
-      target.set_bitrate_factor(process.get_platform().get_bitrate_factor());
-    };
-    source = std::move(synthetic_source);
+    SyntheticCamera camera =
+        make_synthetic_camera(config.video.synthetic, config.video.synthetic_substream_ratio, context.boot_id,
+                              [&process] { return process.get_platform().get_bitrate_factor(); });
+    source = std::move(camera.main_stream);
+    substream_source = std::move(camera.substream);
   } else {
     source =
         open_configured_source(config.video, [&process](const std::string& message) { process.log_message(message); });
   }
   const CameraConfig camera_config{config.mesh, config.camera_key, config.spool_quota_bytes};
-  process.run_radio_node(*make_camera(context, camera_config, std::move(source)), on_wakeup);
+  process.run_radio_node(*make_camera(context, camera_config, std::move(source), std::move(substream_source)));
 }
 
 }  // namespace

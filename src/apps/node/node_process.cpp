@@ -50,12 +50,12 @@ NodeProcess::NodeProcess(std::filesystem::path config_path, NodeConfig config, s
   platform_ = testbed_slot ? std::make_unique<TestbedPlatform>(config_.id, *testbed_slot, config_path_.parent_path(),
                                                                make_recorder_name(config_.id))
                            : std::make_unique<Platform>();
-  if (transport_) radio_ = platform_->make_radio(*transport_, config_.radio.rate);
+  if (transport_) radio_ = platform_->make_radio_device(*transport_);
 }
 
 NodeContext NodeProcess::make_context() const {
   NodeContext context = platform_->make_context(config_.id);
-  context.radio = radio_.get();
+  if (radio_) context.radio = &radio_->get_radio();
   context.file_system = file_system_.get();
   return context;
 }
@@ -104,13 +104,12 @@ void NodeProcess::log_metrics(const Node& node) const {
   log_message(line);
 }
 
-void NodeProcess::run_radio_node(Node& node, const std::function<void()>& on_wakeup) {
+void NodeProcess::run_radio_node(Node& node) {
   RadioLoop loop(platform_->wrap_node(node), *radio_, platform_->get_clock(),
                  parse_switches(config_.mesh.protocol).tick_interval);
   // Returns the parsers' garbage to the kernel.
   ::malloc_trim(0);
   while (true) {
-    if (on_wakeup) on_wakeup();
     loop.run_once();
     // An exchange would wait for all pending stores.
     if (pending_signals == 0) continue;

@@ -19,7 +19,7 @@ class NodeProcess {
   [[nodiscard]] const NodeConfig& get_config() const { return config_; }
   [[nodiscard]] Platform& get_platform() const { return *platform_; }
   // Null for an archive node.
-  [[nodiscard]] RadioDevice* get_radio() const { return radio_.get(); }
+  [[nodiscard]] UdpRadioDevice* get_radio() const { return radio_.get(); }
   // With the radio and the data directory, if the role has them.
   [[nodiscard]] NodeContext make_context() const;
 
@@ -30,8 +30,8 @@ class NodeProcess {
   void apply_config(const NodeConfig& config, const ReloadHandler& on_reload = {});
   // For SIGUSR1.
   void log_metrics(const Node& node) const;
-  // Runs a relay or a camera until the process is killed. `on_wakeup` is optional.
-  [[noreturn]] void run_radio_node(Node& node, const std::function<void()>& on_wakeup = {});
+  // Runs a relay or a camera until the process is killed.
+  [[noreturn]] void run_radio_node(Node& node);
 
  private:
   void log_refusal(const ConfigError& error) const;
@@ -41,7 +41,7 @@ class NodeProcess {
   std::unique_ptr<Platform> platform_;
   std::unique_ptr<FileSystem> file_system_;
   std::optional<UdpTransport> transport_;
-  std::unique_ptr<RadioDevice> radio_;
+  std::unique_ptr<UdpRadioDevice> radio_;
 };
 
 // The main() of a node program. A node is stopped by any fatal signal: it has no shutdown procedure to skip.

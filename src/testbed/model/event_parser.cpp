@@ -22,7 +22,7 @@ struct ActionTraits {
 };
 
 // Indexed by Action.
-constexpr std::array<ActionTraits, 18> kActions{{
+constexpr std::array<ActionTraits, 19> kActions{{
     {"kill", kAllRoles},
     {"power_loss", kAllRoles, true},
     {"wipe", kAllRoles},
@@ -41,6 +41,7 @@ constexpr std::array<ActionTraits, 18> kActions{{
     {"fsync_failure", kDiskRoles, true},
     {"bit_rot", kDiskRoles, true},
     {"partition", kWiredRoles, true},
+    {"slow_cpu", kAllRoles, true},
 }};
 
 const ActionTraits& get_traits(Action action) { return kActions.at(static_cast<std::size_t>(action)); }
@@ -134,6 +135,12 @@ void read_action_parameters(const TomlTable& table, Event& event) {
       break;
     case Action::kPartition:
       event.peer = read_peer(table);
+      break;
+    case Action::kSlowCpu:
+      event.wakeup_cost = from_seconds(table.find_number("wakeup_us", 0, 1e7).value_or(0) / 1e6);
+      event.frame_cost = from_seconds(table.find_number("frame_us", 0, 1e6).value_or(0) / 1e6);
+      if (!table.has_key("wakeup_us") && !table.has_key("frame_us"))
+        table.throw_error("frame_us", "or wakeup_us is required");
       break;
     case Action::kWeather:
       event.weather_area = parse_circle(table);

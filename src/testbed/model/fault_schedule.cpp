@@ -40,7 +40,7 @@ bool is_candidate(const Target& target, const Topology& topology, NodeId id) {
                                     topology.get_site_index({Role::kGateway, target.index}));
 }
 
-void add_effect(const Event& event, NodeFaults& faults) {
+void add_effect(const Event& event, Duration warmup, NodeFaults& faults) {
   const Action action = event.action;
   faults.is_down |=
       action == Action::kKill || action == Action::kPowerLoss || action == Action::kWipe || action == Action::kRollback;
@@ -51,7 +51,13 @@ void add_effect(const Event& event, NodeFaults& faults) {
   faults.is_disk_full |= action == Action::kDiskFull;
   faults.is_fsync_failing |= action == Action::kFsyncFailure;
   faults.is_focused |= action == Action::kFocus;
-  if (action == Action::kThrottle) faults.rate_factor *= event.factor;
+  if (action == Action::kThrottle) {
+    faults.rate_factor *= event.factor;
+    faults.throttle_end_time =
+        std::max(faults.throttle_end_time, event.duration ? warmup + event.time + *event.duration : Duration::max());
+  }
+  faults.wakeup_cost += event.wakeup_cost;
+  faults.frame_cost += event.frame_cost;
   if (action == Action::kSurge) faults.bitrate_factor *= event.factor;
   if (action == Action::kClockStep) faults.clock_offset += event.clock_offset;
 }
@@ -140,7 +146,8 @@ NodeFaults FaultSchedule::get_faults(NodeId id) const {
   NodeFaults faults;
   for (std::size_t index = 0; index < states_.size(); ++index) {
     const EventState& state = states_[index];
-    if (state.is_active && std::ranges::binary_search(state.nodes, id)) add_effect(scenario_.events[index], faults);
+    if (state.is_active && std::ranges::binary_search(state.nodes, id))
+      add_effect(scenario_.events[index], scenario_.warmup, faults);
   }
   return faults;
 }

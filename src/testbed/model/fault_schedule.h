@@ -22,6 +22,11 @@ struct NodeFaults {
   // A camera to which every viewer also subscribes.
   bool is_focused = false;
   double rate_factor = 1;
+  // The test bed time at which the last throttle in force ends.
+  Duration throttle_end_time{};
+  // CPU time per wake-up, and per radio frame received or sent.
+  Duration wakeup_cost{};
+  Duration frame_cost{};
   double bitrate_factor = 1;
   Duration clock_offset{};
 

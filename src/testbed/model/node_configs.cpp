@@ -1,5 +1,7 @@
 #include "testbed/model/node_configs.h"
 
+#include <cmath>
+
 #include "testbed/model/seeds.h"
 
 namespace ridgeline {
@@ -21,8 +23,12 @@ Key derive_camera_key(const Scenario& scenario, CameraId camera) {
 }
 
 MeshConfig make_mesh_config(const Scenario& scenario, const Topology& topology, NodeId id) {
-  return {
+  MeshConfig config{
       .position = topology.get_site(id).position, .mesh_key = derive_mesh_key(scenario), .protocol = scenario.protocol};
+  if (const double factor = scenario.radio.configured_rate_factor; factor > 0) {
+    config.max_rate = {std::llround(factor * static_cast<double>(topology.rate.bits_per_second))};
+  }
+  return config;
 }
 
 CameraConfig make_camera_config(const Scenario& scenario, const Topology& topology, CameraId camera) {

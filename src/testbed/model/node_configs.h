@@ -16,7 +16,6 @@ Key derive_camera_key(const Scenario& scenario, CameraId camera);
 // Requires has_radio(id.role).
 MeshConfig make_mesh_config(const Scenario& scenario, const Topology& topology, NodeId id);
 CameraConfig make_camera_config(const Scenario& scenario, const Topology& topology, CameraId camera);
-// Mix the boot ID into the result's seed, so that a restarted camera does not repeat its frames.
 SyntheticSourceConfig make_synthetic_source_config(const Scenario& scenario, const Topology& topology, CameraId camera);
 // By CameraId. Real cameras do not share a frame clock, so their first boots are spread over the start of the warm-up.
 std::vector<Duration> draw_camera_boot_times(const Scenario& scenario, const Topology& topology);

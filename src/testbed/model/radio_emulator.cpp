@@ -6,21 +6,21 @@
 namespace ridgeline {
 namespace {
 
-constexpr double kBadStateLoss = 0.95;
+constexpr double kMaxMeanLoss = 0.95;
 constexpr double kGoodStateLossFactor = 0.3;
 constexpr double kReferenceFrameBytes = 1250;
 // Drift and weather are evaluated on this grid, which is the same in every process.
 constexpr Duration kMeanLossInterval = 10ms;
 constexpr std::uint64_t kMaxFlippedBits = 8;
 
+double count_bytes(RadioEmulator::Airtime airtime, DataRate rate) {
+  return std::chrono::duration<double>(airtime).count() * static_cast<double>(rate.bits_per_second) / 8;
+}
+
 }  // namespace
 
-RadioEmulator::RadioEmulator(RadioSpec spec, BootId boot_id, const NodeClock& clock, Sink& sink)
-    : spec_(std::move(spec)),
-      clock_(clock),
-      sink_(sink),
-      random_(mix_seed(static_cast<std::uint64_t>(boot_id), 0xE417)),
-      rate_(spec_.rate) {
+RadioEmulator::RadioEmulator(RadioSpec spec, BootId boot_id, Sink& sink)
+    : spec_(std::move(spec)), sink_(sink), random_(mix_seed(static_cast<std::uint64_t>(boot_id), 0xE417)) {
   neighbors_.reserve(spec_.links.size());
   links_.reserve(spec_.links.size());
   for (const LinkSpec& link : spec_.links) {
@@ -29,80 +29,124 @@ RadioEmulator::RadioEmulator(RadioSpec spec, BootId boot_id, const NodeClock& cl
   }
 }
 
-void RadioEmulator::send(MonotonicTime now, NodeId neighbor, ByteView frame) {
-  const std::optional<Duration> time = reserve_airtime(now, frame.size());
-  const auto found = std::ranges::find(neighbors_, neighbor);
-  if (time && found != neighbors_.end()) transmit_on_link(found - neighbors_.begin(), *time, frame);
+void RadioEmulator::transmit(Duration time, std::span<const NodeId> receivers, ByteView frame) {
+  RIDGELINE_CHECK(!frame.empty() && frame.size() <= kMaxFrameBytes);
+  if (receivers.size() > 1 && has_broadcast()) return transmit_broadcast(time, receivers, frame);
+  for (const NodeId receiver : receivers) transmit_unicast(time, receiver, frame);
 }
 
-void RadioEmulator::broadcast(MonotonicTime now, ByteView frame) {
-  const std::optional<Duration> time = reserve_airtime(now, frame.size());
-  for (std::size_t index = 0; time && index < links_.size(); ++index) transmit_on_link(index, *time, frame);
+void RadioEmulator::add_reception(Duration arrival_time, Airtime airtime) {
+  if (!spec_.settings.is_half_duplex) return;
+  busy_until_ = std::max<Airtime>(busy_until_, arrival_time);
+  spend_airtime(airtime);
 }
 
-Duration RadioEmulator::get_backlog(MonotonicTime now) const {
-  return std::max(0us, std::chrono::ceil<Duration>(busy_until_) - to_testbed_time(now));
+void RadioEmulator::set_throttle(double rate_factor, Duration end_time) {
+  throttled_rate_ = {
+      std::max(1LL, std::llround(static_cast<double>(spec_.settings.rate.bits_per_second) * rate_factor))};
+  throttle_end_time_ = std::min(end_time, std::chrono::floor<Duration>(Airtime::max()));
 }
 
-Duration RadioEmulator::to_testbed_time(MonotonicTime now) const {
-  if (now != last_conversion_.first) last_conversion_ = {now, std::max(0us, clock_.to_testbed(now))};
-  return last_conversion_.second;
-}
-
-void RadioEmulator::set_rate_factor(double factor) {
-  rate_.bits_per_second = std::max(1LL, std::llround(static_cast<double>(spec_.rate.bits_per_second) * factor));
-}
-
-std::optional<Duration> RadioEmulator::reserve_airtime(MonotonicTime now, std::size_t size_bytes) {
-  RIDGELINE_CHECK(size_bytes > 0 && size_bytes <= kMaxFrameBytes);
-  const std::chrono::nanoseconds queue_time = to_testbed_time(now);
-  const std::size_t airtime_bytes = size_bytes + kFrameOverheadBytes;
-  const auto end_time = std::max(busy_until_, queue_time) + compute_transmission_time(airtime_bytes, rate_);
-  if (end_time - queue_time > kMaxRadioBacklog) {
-    ++counters_.frames_overflowed;
-    return std::nullopt;
+void RadioEmulator::transmit_unicast(Duration time, NodeId receiver, ByteView frame) {
+  if (!admit_frame(time, receiver)) return;
+  for (int retry_count = 0; retry_count <= spec_.settings.mac_retry_limit; ++retry_count) {
+    if (attempt_delivery(receiver, spend_frame_airtime(frame.size()), frame)) break;
   }
-  busy_until_ = end_time;
+  end_times_.push_back(busy_until_);
+}
+
+void RadioEmulator::transmit_broadcast(Duration time, std::span<const NodeId> receivers, ByteView frame) {
+  if (!admit_frame(time, std::nullopt)) return;
+  const Airtime airtime = spend_frame_airtime(frame.size());
+  for (const NodeId receiver : receivers) attempt_delivery(receiver, airtime, frame);
+  end_times_.push_back(busy_until_);
+}
+
+bool RadioEmulator::admit_frame(Duration time, std::optional<NodeId> receiver) {
+  const RadioSettings& settings = spec_.settings;
+  while (!end_times_.empty() && end_times_.front() <= time) end_times_.pop_front();
+  if (end_times_.size() >= settings.queue_frame_count) {
+    ++counters_.frames_overflowed;
+    return false;
+  }
+  busy_until_ = std::max<Airtime>(busy_until_, time);
+  if (end_times_.empty() || !receiver || receiver != aggregate_.receiver ||
+      aggregate_.frame_count == kMaxAggregateFrameCount) {
+    const auto [min_delay, max_delay] = settings.hop_delay;
+    const Duration extra_delay(min_delay == max_delay ? 0 : random_.draw_index((max_delay - min_delay).count() + 1));
+    aggregate_ = {receiver, 0, min_delay + extra_delay, settings.access_overhead};
+    if (settings.access_overhead > 0us) spend_airtime(settings.access_overhead);
+  }
+  ++aggregate_.frame_count;
+  return true;
+}
+
+RadioEmulator::Airtime RadioEmulator::spend_frame_airtime(std::size_t size_bytes) {
+  const std::size_t airtime_bytes = size_bytes + kFrameOverheadBytes;
+  Airtime airtime = compute_transmission_time(airtime_bytes, get_current_rate());
+  // A frame that outlasts a throttle finishes at the full rate.
+  if (const Airtime slow_time = throttle_end_time_ - busy_until_; slow_time > 0ns && slow_time < airtime) {
+    const auto slow_bytes = std::min(airtime_bytes, static_cast<std::size_t>(count_bytes(slow_time, throttled_rate_)));
+    airtime = slow_time + compute_transmission_time(airtime_bytes - slow_bytes, spec_.settings.rate);
+  }
+  busy_until_ += airtime;
   counters_.airtime_bytes += airtime_bytes;
-  return std::chrono::ceil<Duration>(end_time);
+  return airtime;
 }
 
-void RadioEmulator::refresh_link(std::size_t link_index, Duration time) {
-  const LinkSpec& spec = spec_.links[link_index];
-  const Duration grid_time = time - time % kMeanLossInterval;
-  const double weather_loss = compute_weather_loss(spec_.weather, spec_.position, spec.neighbor_position, grid_time);
-  const double mean_loss =
-      std::min(kBadStateLoss, compute_mean_loss(spec, spec_.drift_period, grid_time) + weather_loss);
-  const double good_loss = kGoodStateLossFactor * mean_loss;
-  LinkState& link = links_[link_index];
-  link.valid_until = grid_time + kMeanLossInterval;
-  link.bad_share = (mean_loss - good_loss) / (kBadStateLoss - good_loss);
-  link.good_log_survival_per_byte = std::log(1 - good_loss) / kReferenceFrameBytes;
+void RadioEmulator::spend_airtime(Airtime airtime) {
+  counters_.airtime_bytes += std::llround(count_bytes(airtime, get_current_rate()));
+  busy_until_ += airtime;
 }
 
-void RadioEmulator::transmit_on_link(std::size_t link_index, Duration time, ByteView frame) {
+bool RadioEmulator::attempt_delivery(NodeId receiver, Airtime airtime, ByteView frame) {
+  const std::size_t link_index = std::ranges::find(neighbors_, receiver) - neighbors_.begin();
+  if (link_index == links_.size()) return false;
   LinkState& link = links_[link_index];
+  const Duration time = get_idle_time();
   if (time >= link.valid_until) refresh_link(link_index, time);
   const double loss = link.fade.is_bad(time, link.bad_share)
-                          ? kBadStateLoss
+                          ? spec_.settings.fade_loss
                           : 1 - std::exp(link.good_log_survival_per_byte * static_cast<double>(frame.size()));
   ++counters_.frames_sent;
   if (random_.draw_bernoulli(loss)) {
     ++counters_.frames_lost;
-    return;
+    return false;
   }
+  link.last_arrival_time = std::max(link.last_arrival_time, time + aggregate_.hop_delay);
+  deliver_copies(
+      {receiver, link.last_arrival_time, airtime + std::exchange(aggregate_.unreceived_overhead, {}), frame});
+  return true;
+}
+
+void RadioEmulator::refresh_link(std::size_t link_index, Duration time) {
+  const LinkSpec& spec = spec_.links[link_index];
+  const double fade_loss = spec_.settings.fade_loss;
+  const Duration grid_time = time - time % kMeanLossInterval;
+  const double weather_loss = compute_weather_loss(spec_.weather, spec_.position, spec.neighbor_position, grid_time);
+  const double mean_loss = std::min(
+      {kMaxMeanLoss, fade_loss, compute_mean_loss(spec, spec_.settings.drift_period, grid_time) + weather_loss});
+  const double good_loss = kGoodStateLossFactor * mean_loss;
+  LinkState& link = links_[link_index];
+  link.valid_until = grid_time + kMeanLossInterval;
+  link.bad_share = (mean_loss - good_loss) / (fade_loss - good_loss);
+  link.good_log_survival_per_byte = std::log(1 - good_loss) / kReferenceFrameBytes;
+}
+
+void RadioEmulator::deliver_copies(Delivery delivery) {
   Bytes corrupted;
-  if (random_.draw_bernoulli(spec_.corruption_rate)) {
-    corrupted.assign(frame.begin(), frame.end());
+  if (random_.draw_bernoulli(spec_.settings.corruption_rate)) {
+    corrupted.assign(delivery.frame.begin(), delivery.frame.end());
     // An odd number of flips cannot cancel out.
     for (std::uint64_t count = random_.draw_index(kMaxFlippedBits) | 1; count > 0; --count) {
       corrupted[random_.draw_index(corrupted.size())] ^= 1U << random_.draw_index(8);
     }
-    frame = corrupted;
+    delivery.frame = corrupted;
   }
-  const Duration arrival_time = time + spec_.hop_delay;
-  sink_.deliver_frame(link_index, arrival_time, frame);
-  if (random_.draw_bernoulli(spec_.duplication_rate)) sink_.deliver_frame(link_index, arrival_time, frame);
+  sink_.deliver_frame(delivery);
+  if (!random_.draw_bernoulli(spec_.settings.duplication_rate)) return;
+  delivery.airtime = {};
+  sink_.deliver_frame(delivery);
 }
 
 }  // namespace ridgeline

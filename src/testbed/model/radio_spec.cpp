@@ -4,13 +4,14 @@
 namespace ridgeline {
 namespace {
 
-constexpr std::uint8_t kFormatVersion = 1;
+constexpr std::uint8_t kFormatVersion = 2;
 
 // Calls `visit` on every scalar of `spec`, and `resize` on each list before its elements.
 template <typename Spec, typename Visit, typename Resize>
 void visit_fields(Spec& spec, Visit visit_field, Resize resize) {
   const auto visit = [&](auto&... fields) { (visit_field(fields), ...); };
-  visit(spec.position, spec.rate, spec.drift_period, spec.hop_delay, spec.corruption_rate, spec.duplication_rate);
+  static_assert(std::is_trivially_copyable_v<RadioSettings>);
+  visit(spec.position, spec.settings);
   resize(spec.links);
   for (auto& link : spec.links) {
     visit(link.neighbor.role, link.neighbor.index, link.neighbor_position, link.base_loss, link.loss_span,
@@ -24,12 +25,10 @@ void visit_fields(Spec& spec, Visit visit_field, Resize resize) {
 
 RadioSpec make_radio_spec(const Scenario& scenario, const Topology& topology, NodeId id) {
   const Site& site = topology.get_site(id);
-  RadioSpec spec{.position = site.position,
-                 .rate = topology.rate,
-                 .drift_period = scenario.radio.drift_period,
-                 .hop_delay = scenario.radio.hop_delay,
-                 .corruption_rate = scenario.radio.corruption_rate,
-                 .duplication_rate = scenario.radio.duplication_rate};
+  RadioSpec spec{.position = site.position, .settings = scenario.radio};
+  spec.settings.rate = topology.rate;
+  // A gateway has a receiver per sector.
+  if (id.role == Role::kGateway) spec.settings.is_half_duplex = false;
   for (const std::uint32_t neighbor : site.neighbors) {
     spec.links.push_back(make_link_spec(scenario, site, topology.sites[neighbor]));
   }

@@ -1,6 +1,7 @@
 // What both runtimes put in the history and the report.
 #pragma once
 
+#include "core/node.h"
 #include "testbed/analysis/report.h"
 #include "testbed/history/history_writer.h"
 #include "testbed/model/fault_schedule.h"

@@ -99,6 +99,16 @@ void read_topology(const TomlTable& table, TopologySettings& topology, std::opti
   }
 }
 
+void read_hop_delay(const TomlTable& table, std::array<Duration, 2>& delay) {
+  std::array<double, 2> range_ms{to_milliseconds(delay[0]), to_milliseconds(delay[1])};
+  if (table.has_array("hop_delay_ms")) {
+    read_range(table, "hop_delay_ms", 0, 1000, range_ms);
+  } else if (const auto delay_ms = table.find_number("hop_delay_ms", 0, 1000)) {
+    range_ms.fill(*delay_ms);
+  }
+  delay = {from_seconds(range_ms[0] / 1000), from_seconds(range_ms[1] / 1000)};
+}
+
 void read_radio(const TomlTable& table, RadioSettings& radio) {
   if (table.has_key("rate_mbit_s") && table.has_key("load_factor")) {
     table.throw_error("load_factor", "replaces rate_mbit_s; give only one of them");
@@ -110,7 +120,13 @@ void read_radio(const TomlTable& table, RadioSettings& radio) {
   read_range(table, "loss", 0, 0.95, radio.loss);
   read_range(table, "burst_ms", 0.01, 1e6, radio.burst_ms);
   read_number(table, "drift_period_s", 0, kMaxScenarioSeconds, radio.drift_period);
-  read_number(table, "hop_delay_ms", 0, 1000, radio.hop_delay, 1e-3);
+  read_hop_delay(table, radio.hop_delay);
+  read_number(table, "fade_loss", 0.01, 1, radio.fade_loss);
+  read_integer(table, "queue_frames", 1, 100'000, radio.queue_frame_count);
+  read_number(table, "access_overhead_us", 0, 1e5, radio.access_overhead, 1e-6);
+  radio.is_half_duplex = table.find_bool("half_duplex").value_or(radio.is_half_duplex);
+  read_integer(table, "mac_retry_limit", 0, 100, radio.mac_retry_limit);
+  read_number(table, "configured_rate_factor", 0, 100, radio.configured_rate_factor);
   read_number(table, "corruption_rate", 0, 1, radio.corruption_rate);
   read_number(table, "duplication_rate", 0, 1, radio.duplication_rate);
 }
@@ -130,6 +146,7 @@ void read_video(const TomlTable& table, VideoSettings& video) {
   read_number(table, "frame_rate", 0.1, 240, video.frame_rate);
   read_number(table, "gop_s", 0.01, 600, video.gop_duration);
   read_number(table, "bitrate_spread", 0, 3, video.bitrate_spread);
+  read_number(table, "substream_ratio", 0, 1, video.substream_ratio);
   video.synchronized_keyframes = table.find_bool("synchronized_keyframes").value_or(video.synchronized_keyframes);
 }
 
@@ -211,6 +228,10 @@ void validate_combinations(const Scenario& scenario, std::optional<std::size_t> 
   }
   if (topology.sites_file.empty() == (topology.layout == Layout::kFile)) {
     scenario.throw_error("topology.sites_file", "must be given if and only if layout is \"file\"");
+  }
+  if (scenario.radio.fade_loss < scenario.radio.loss[1]) {
+    scenario.throw_error("radio.fade_loss", fmt::format("must be at least the upper end of radio.loss ({}), got {}",
+                                                        scenario.radio.loss[1], scenario.radio.fade_loss));
   }
   if (scenario.viewers.slow_count > scenario.viewers.count) {
     scenario.throw_error("viewers.slow_count", fmt::format("must be at most viewers.count ({}), got {}",

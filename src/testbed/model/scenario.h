@@ -48,7 +48,15 @@ struct RadioSettings {
   std::array<double, 2> loss{0.05, 0.40};
   std::array<double, 2> burst_ms{5, 100};
   Duration drift_period = 20s;
-  Duration hop_delay = 2ms;
+  // The range from which each aggregate's delay is drawn.
+  std::array<Duration, 2> hop_delay{2ms, 2ms};
+  double fade_loss = 1;
+  std::uint32_t queue_frame_count = 256;
+  Duration access_overhead{};
+  bool is_half_duplex = false;
+  int mac_retry_limit = 0;
+  // The nodes' radio.rate_mbit_s over the true rate. 0 leaves that key out.
+  double configured_rate_factor = 1;
   double corruption_rate = 0.0001;
   double duplication_rate = 0.0001;
 };
@@ -61,6 +69,7 @@ struct VideoSettings {
   Duration gop_duration = 2s;
   double bitrate_spread = 0;
   bool synchronized_keyframes = false;
+  double substream_ratio = 0.1;
 
   [[nodiscard]] bool is_synthetic() const { return source == "synthetic"; }
 };
@@ -99,11 +108,12 @@ enum class Action : std::uint8_t {
   kFsyncFailure,
   kBitRot,
   kPartition,
+  kSlowCpu,
 };
 
 // Returns the name used in scenarios and histories.
 std::string_view to_string(Action action);
-// True for the actions that need the simulated disk or wired network.
+// True for the actions that need the simulated CPU, disk or wired network.
 bool is_simulation_only(Action action);
 
 struct Target {
@@ -133,6 +143,9 @@ struct Event {
   std::uint32_t flipped_bit_count = 1;
   // The other end of the link that a partition cuts.
   NodeId peer;
+  // What a slow CPU needs per wake-up, and per radio frame.
+  Duration wakeup_cost{};
+  Duration frame_cost{};
 
   Circle weather_area;
   // Metres per second.

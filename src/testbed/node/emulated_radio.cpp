@@ -12,17 +12,22 @@ constexpr std::size_t kMaxDatagramBytes = std::size_t{32} << 10;
 constexpr std::size_t kMinSpareBufferLimit = 8;
 // No emulator produces this many; the limit only guards against stray datagrams.
 constexpr std::size_t kMaxHeldDatagramCount = 1 << 16;
-constexpr std::size_t kFramePrefixBytes = sizeof(Duration) + sizeof(std::uint16_t);
+constexpr std::size_t kFramePrefixBytes = sizeof(Duration) + sizeof(RadioEmulator::Airtime) + sizeof(std::uint16_t);
+
+// Returns nothing unless `bytes` starts with a whole frame.
+std::optional<RadioEmulator::Delivery> parse_delivery(ByteView bytes) {
+  ByteReader reader(bytes);
+  const RadioEmulator::Delivery delivery{.arrival_time = reader.read_time<Duration>(),
+                                         .airtime = RadioEmulator::Airtime{reader.read<std::int64_t>()},
+                                         .frame = reader.read_bytes(reader.read<std::uint16_t>())};
+  return reader.is_valid() ? std::optional(delivery) : std::nullopt;
+}
 
 }  // namespace
 
 EmulatedRadio::EmulatedRadio(UdpTransport& transport, NodeId id, RadioSpec spec, BootId boot_id,
                              const TestbedClock& clock, const NodeSlot& slot)
-    : RadioDevice(transport),
-      id_(id),
-      clock_(clock),
-      slot_(slot),
-      emulator_(std::move(spec), boot_id, clock.get_node_clock(), *this) {}
+    : UdpRadioDevice(transport), id_(id), clock_(clock), slot_(slot), emulator_(std::move(spec), boot_id, *this) {}
 
 Bytes EmulatedRadio::take_spare_buffer() {
   if (spare_buffers_.empty()) return {};
@@ -37,8 +42,14 @@ void EmulatedRadio::recycle_buffer(Bytes bytes) {
     spare_buffers_.push_back(std::move(bytes));
 }
 
-void EmulatedRadio::deliver_frame(std::size_t link_index, Duration arrival_time, ByteView frame) {
-  const NodeId neighbor = emulator_.get_neighbor(link_index);
+void EmulatedRadio::write_frame(MonotonicTime now, std::span<const NodeId> receivers, ByteView frame) {
+  const NodeFaults faults = slot_.get_faults();
+  emulator_.set_throttle(faults.rate_factor, faults.throttle_end_time);
+  emulator_.transmit(clock_.get_node_clock().to_testbed(now), receivers, frame);
+}
+
+void EmulatedRadio::deliver_frame(const RadioEmulator::Delivery& delivery) {
+  const auto& [neighbor, arrival_time, airtime, frame] = delivery;
   if (slot_.get_faults().blocks_frame(id_, neighbor)) return;
   if (neighbor != open_neighbor_ || open_datagram_.size() + kFramePrefixBytes + frame.size() > kMaxDatagramBytes) {
     send_open_datagram();
@@ -51,6 +62,7 @@ void EmulatedRadio::deliver_frame(std::size_t link_index, Duration arrival_time,
     writer.write(id_.index);
   }
   writer.write((arrival_time + clock_.get_correction()).count());
+  writer.write(airtime.count());
   writer.write(static_cast<std::uint16_t>(frame.size()));
   writer.write_bytes(frame);
 }
@@ -61,69 +73,61 @@ void EmulatedRadio::send_open_datagram() {
   recycle_buffer(std::exchange(open_datagram_, {}));
 }
 
-std::optional<Duration> EmulatedRadio::release_frames(MonotonicTime now, NodeId sender, ByteView& frames, Node& node) {
-  const Duration resume_time = slot_.resume_time.load() + clock_.get_correction();
+std::optional<ReceivedFrame> EmulatedRadio::read_frame(MonotonicTime now) {
+  const Duration time = clock_.to_testbed_time(now);
   while (true) {
-    ByteReader reader(frames);
-    const auto arrival_time = reader.read_time<Duration>();
-    const ByteView frame = reader.read_bytes(reader.read<std::uint16_t>());
-    if (!reader.is_valid()) return std::nullopt;
-    if (arrival_time > read_time_) return arrival_time;
-    frames = reader.read_remaining();
-    ++received_count_;
-    const Duration delay = read_time_ - std::max(arrival_time, resume_time);
-    max_frame_delay_ = std::max(max_frame_delay_, delay);
-    if (delay > kLateThreshold) ++late_count_;
-    if (!faults_.blocks_frame(sender, id_)) node.handle_frame(now, now, frame);
-  }
-}
-
-void EmulatedRadio::release_held_frames(MonotonicTime now, Node& node) {
-  while (!held_datagrams_.empty() && held_datagrams_.front().arrival_time <= read_time_) {
-    std::ranges::pop_heap(held_datagrams_, std::greater{});
-    HeldDatagram& datagram = held_datagrams_.back();
-    ByteView frames = ByteView(datagram.bytes).subspan(datagram.offset);
-    if (const std::optional<Duration> arrival_time = release_frames(now, datagram.sender, frames, node)) {
-      datagram.arrival_time = *arrival_time;
-      datagram.offset = datagram.bytes.size() - frames.size();
-      std::ranges::push_heap(held_datagrams_, std::greater{});
+    // A link's held frames precede those that are still in the socket.
+    if (!held_datagrams_.empty() && held_datagrams_.front().arrival_time <= time) {
+      if (const auto frame = release_frame(time))
+        return ReceivedFrame{std::min(frame->arrival_time, now), frame->bytes};
+    } else if (const std::optional<ReceivedFrame> datagram = get_transport().read_datagram(now)) {
+      hold_datagram(*datagram);
     } else {
-      recycle_buffer(std::move(datagram.bytes));
-      held_datagrams_.pop_back();
+      return std::nullopt;
     }
   }
 }
 
-void EmulatedRadio::receive_datagram(MonotonicTime now, ByteView datagram, Node& node) {
-  ByteReader reader(datagram);
+void EmulatedRadio::hold_datagram(const ReceivedFrame& datagram) {
+  ByteReader reader(datagram.bytes);
   const NodeId sender{reader.read_enum(Role::kGateway), reader.read<std::uint32_t>()};
   if (!reader.is_valid()) return;
-  ByteView frames = reader.read_remaining();
-  const std::optional<Duration> arrival_time = release_frames(now, sender, frames, node);
-  const Duration max_arrival_time = read_time_ + 2 * kMaxRadioBacklog + get_lookahead();
-  if (!arrival_time || arrival_time > max_arrival_time || held_datagrams_.size() == kMaxHeldDatagramCount) return;
-  held_datagrams_.push_back({*arrival_time, datagram_count_++, sender, 0, take_spare_buffer()});
+  const ByteView frames = reader.read_remaining();
+  const std::optional<RadioEmulator::Delivery> first = parse_delivery(frames);
+  if (!first || held_datagrams_.size() == kMaxHeldDatagramCount) return;
+  held_datagrams_.push_back(
+      {first->arrival_time, datagram_count_++, sender, datagram.arrival_time, 0, take_spare_buffer()});
   held_datagrams_.back().bytes.assign(frames.begin(), frames.end());
   std::ranges::push_heap(held_datagrams_, std::greater{});
 }
 
-RadioDevice::Input EmulatedRadio::deliver_frames(MonotonicTime now, Node& node) {
-  const NodeFaults faults = slot_.get_faults();
-  if (faults.rate_factor != faults_.rate_factor) emulator_.set_rate_factor(faults.rate_factor);
-  faults_ = faults;
-  read_time_ = clock_.to_testbed_time(now);
-  max_frame_delay_ = Duration::zero();
-  ++read_count_;
+std::optional<ReceivedFrame> EmulatedRadio::release_frame(Duration time) {
+  std::ranges::pop_heap(held_datagrams_, std::greater{});
+  HeldDatagram& datagram = held_datagrams_.back();
+  const bool is_blocked = slot_.get_faults().blocks_frame(datagram.sender, id_);
+  const MonotonicTime socket_time = datagram.socket_time;
+  const RadioEmulator::Delivery delivery = parse_delivery(ByteView(datagram.bytes).subspan(datagram.offset)).value();
+  datagram.offset += kFramePrefixBytes + delivery.frame.size();
+  if (const auto next = parse_delivery(ByteView(datagram.bytes).subspan(datagram.offset))) {
+    datagram.arrival_time = next->arrival_time;
+    std::ranges::push_heap(held_datagrams_, std::greater{});
+  } else {
+    recycle_buffer(std::exchange(released_datagram_, std::move(datagram.bytes)));
+    held_datagrams_.pop_back();
+  }
 
-  const std::uint64_t old_received_count = received_count_;
-  // A link's held frames precede those that are still in the socket.
-  release_held_frames(now, node);
-  const bool has_read_socket =
-      get_transport().receive_datagrams([&](ByteView datagram) { receive_datagram(now, datagram, node); });
-  return {has_read_socket, received_count_ != old_received_count};
+  ++received_count_;
+  const Duration delay = time - std::max(delivery.arrival_time, slot_.resume_time.load() + clock_.get_correction());
+  max_frame_delay_ = std::max(max_frame_delay_, delay);
+  if (delay > kLateThreshold) ++late_count_;
+  if (is_blocked) return std::nullopt;
+  const Duration host_arrival_time = delivery.arrival_time - clock_.get_correction();
+  emulator_.add_reception(host_arrival_time, delivery.airtime);
+  return ReceivedFrame{std::max(socket_time, clock_.get_node_clock().to_monotonic(host_arrival_time)), delivery.frame};
 }
 
-MonotonicTime EmulatedRadio::flush(MonotonicTime /*now*/) {
+MonotonicTime EmulatedRadio::flush() {
+  ++flush_count_;
   send_open_datagram();
   if (held_datagrams_.empty()) return kNever;
   return clock_.get_node_clock().to_monotonic(held_datagrams_.front().arrival_time - clock_.get_correction());
@@ -138,7 +142,7 @@ void EmulatedRadio::list_working_set(WorkingSet& set) const {
     set.add_object(spare_buffers_.back());
     set.add_address(spare_buffers_.back().data());
   }
-  RadioDevice::list_working_set(set);
+  UdpRadioDevice::list_working_set(set);
   emulator_.list_working_set(set);
 }
 
@@ -146,7 +150,7 @@ void EmulatedRadio::visit_metrics(const MetricVisitor& visitor) const {
   visit_radio_counters(emulator_.get_counters(), visitor);
   visitor("radio_frames_received_total", static_cast<double>(received_count_));
   visitor("radio_frames_late_total", static_cast<double>(late_count_));
-  visitor("wakeups_total", static_cast<double>(read_count_));
+  visitor("wakeups_total", static_cast<double>(flush_count_));
   get_transport().visit_metrics([&](std::string_view name, double value) {
     if (name != UdpTransport::kKernelDropMetric) return visitor(name, value);
     // What overflowed the socket of a paused node is the fault's doing, not the host's.

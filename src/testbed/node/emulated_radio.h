@@ -1,6 +1,6 @@
 #pragma once
 
-#include "runtime/radio_device.h"
+#include "runtime/udp_radio_device.h"
 #include "testbed/model/radio_emulator.h"
 #include "testbed/node/testbed_clock.h"
 
@@ -10,8 +10,8 @@ namespace ridgeline {
 // each with its arrival time. The receiver holds a frame until that time.
 //
 // Consecutive frames to one neighbor, up to a flush(), share a datagram, which the kernel fragments if it must: the
-// sender's ID, and then each frame's arrival time, size and bytes.
-class EmulatedRadio final : public RadioDevice, private RadioEmulator::Sink {
+// sender's ID, and then each frame's arrival time, airtime, size and bytes.
+class EmulatedRadio final : public UdpRadioDevice, private RadioEmulator::Sink {
  public:
   // A frame that reaches the node this long after its arrival time shows that the host is overloaded.
   static constexpr Duration kLateThreshold = 20ms;
@@ -20,18 +20,15 @@ class EmulatedRadio final : public RadioDevice, private RadioEmulator::Sink {
   EmulatedRadio(UdpTransport& transport, NodeId id, RadioSpec spec, BootId boot_id, const TestbedClock& clock,
                 const NodeSlot& slot);
 
-  void send(MonotonicTime now, NodeId neighbor, ByteView frame) override { emulator_.send(now, neighbor, frame); }
-  void broadcast(MonotonicTime now, ByteView frame) override { emulator_.broadcast(now, frame); }
-  [[nodiscard]] DataRate get_rate() const override { return emulator_.get_rate(); }
-  [[nodiscard]] Duration get_backlog(MonotonicTime now) const override { return emulator_.get_backlog(now); }
-
-  Input deliver_frames(MonotonicTime now, Node& node) override;
-  [[nodiscard]] Duration get_lookahead() const override { return emulator_.get_spec().hop_delay; }
-  MonotonicTime flush(MonotonicTime now) override;
+  [[nodiscard]] std::span<const NodeId> get_neighbors() const override { return emulator_.get_neighbors(); }
+  void write_frame(MonotonicTime now, std::span<const NodeId> receivers, ByteView frame) override;
+  std::optional<ReceivedFrame> read_frame(MonotonicTime now) override;
+  [[nodiscard]] Duration get_lookahead() const override { return emulator_.get_spec().settings.hop_delay[0]; }
+  MonotonicTime flush() override;
   void list_working_set(WorkingSet& set) const override;
 
-  // The longest that a frame of the last deliver_frames() had waited since its arrival.
-  [[nodiscard]] Duration get_max_frame_delay() const { return max_frame_delay_; }
+  // The longest that a frame has waited after its arrival, since the last call.
+  Duration take_max_frame_delay() { return std::exchange(max_frame_delay_, {}); }
   // The emulator's and the transport's metrics, radio_frames_{received,late}_total and wakeups_total.
   void visit_metrics(const MetricVisitor& visitor) const;
 
@@ -43,6 +40,8 @@ class EmulatedRadio final : public RadioDevice, private RadioEmulator::Sink {
     // Keeps frames with equal arrival times in order.
     std::uint64_t sequence;
     NodeId sender;
+    // When the datagram reached the socket, which is after its frames' arrival times if the sender ran late.
+    MonotonicTime socket_time;
     std::size_t offset;
     Bytes bytes;
 
@@ -51,31 +50,28 @@ class EmulatedRadio final : public RadioDevice, private RadioEmulator::Sink {
     }
   };
 
-  void deliver_frame(std::size_t link_index, Duration arrival_time, ByteView frame) override;
+  void deliver_frame(const RadioEmulator::Delivery& delivery) override;
   void send_open_datagram();
-  // Passes the frames that have arrived to `node`, and removes them from `frames`. Returns the next one's arrival time,
-  // or nothing if there is none.
-  std::optional<Duration> release_frames(MonotonicTime now, NodeId sender, ByteView& frames, Node& node);
-  void release_held_frames(MonotonicTime now, Node& node);
-  void receive_datagram(MonotonicTime now, ByteView datagram, Node& node);
+  void hold_datagram(const ReceivedFrame& datagram);
+  // Removes the first frame of the first held datagram. Returns nothing if a fault blocks it.
+  std::optional<ReceivedFrame> release_frame(Duration time);
   Bytes take_spare_buffer();
   void recycle_buffer(Bytes bytes);
 
   NodeId id_;
   const TestbedClock& clock_;
   const NodeSlot& slot_;
-  NodeFaults faults_;
   RadioEmulator emulator_;
-  // The test bed's time at the last deliver_frames().
-  Duration read_time_{};
   Duration max_frame_delay_{};
   // The datagram that is being filled, if not empty, and its receiver.
   Bytes open_datagram_;
   NodeId open_neighbor_;
   // A min-heap.
   std::vector<HeldDatagram> held_datagrams_;
+  // The last datagram that was used up, to which read_frame()'s result may refer.
+  Bytes released_datagram_;
   std::vector<Bytes> spare_buffers_;
-  std::uint64_t read_count_ = 0;
+  std::uint64_t flush_count_ = 0;
   std::uint64_t datagram_count_ = 0;
   std::uint64_t received_count_ = 0;
   std::uint64_t late_count_ = 0;

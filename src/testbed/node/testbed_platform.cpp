@@ -47,7 +47,7 @@ TestbedPlatform::TestbedPlatform(NodeId id, std::size_t slot_index, std::filesys
   observer_.emplace(id, *history_writer_, clock_);
 }
 
-std::unique_ptr<RadioDevice> TestbedPlatform::make_radio(UdpTransport& transport, DataRate /*rate*/) {
+std::unique_ptr<UdpRadioDevice> TestbedPlatform::make_radio_device(UdpTransport& transport) {
   const std::filesystem::path path = node_directory_ / kRadioSpecFileName;
   const std::string bytes = read_text_file(path);
   std::optional<RadioSpec> spec = parse_radio_spec(Bytes(bytes.begin(), bytes.end()));
@@ -80,7 +80,7 @@ void TestbedPlatform::handle_message(MonotonicTime now, NodeId peer, const Messa
 MonotonicTime TestbedPlatform::poll(MonotonicTime now) {
   if (network_) network_->set_isolated(now, slot_.get_faults().is_wired_isolated, *node_);
   const MonotonicTime deadline = node_->poll(now);
-  if (affinity_) affinity_->update(now, radio_->get_max_frame_delay());
+  if (affinity_) affinity_->update(now, radio_->take_max_frame_delay());
   if (now >= next_publication_time_) {
     next_publication_time_ = now + kPublicationInterval;
     visit_metrics([this](std::string_view name, double value) { slot_.metrics.add_metric(name, value); });

@@ -23,7 +23,7 @@ class TestbedPlatform final : public Platform, private Node {
 
   [[nodiscard]] const TestbedClock& get_clock() const override { return clock_; }
   Observer& get_observer() override { return observer_ ? *observer_ : Platform::get_observer(); }
-  std::unique_ptr<RadioDevice> make_radio(UdpTransport& transport, DataRate rate) override;
+  std::unique_ptr<UdpRadioDevice> make_radio_device(UdpTransport& transport) override;
   WiredNetwork& wrap_network(WiredNetwork& network) override { return network_.emplace(network); }
   Node& wrap_node(Node& node) override;
   double get_bitrate_factor() override { return slot_.get_faults().bitrate_factor; }
@@ -51,7 +51,7 @@ class TestbedPlatform final : public Platform, private Node {
   std::optional<HistoryWriter> history_writer_;
   std::optional<HistoryObserver> observer_;
   std::optional<IsolatingNetwork> network_;
-  const EmulatedRadio* radio_ = nullptr;
+  EmulatedRadio* radio_ = nullptr;
   Node* node_ = nullptr;
   MonotonicTime next_publication_time_;
   std::optional<CpuAffinity> affinity_;

@@ -11,7 +11,7 @@ constexpr std::size_t kViewersPerTask = 4;
 
 Cluster::Cluster(const Scenario& scenario, const Topology& topology, const std::vector<HostSpec>& hosts,
                  const std::filesystem::path& output_directory, std::size_t thread_count)
-    : medium_(topology, scenario.radio.hop_delay), gateway_count_(topology.gateway_count) {
+    : medium_(topology, scenario.radio.hop_delay[0]), gateway_count_(topology.gateway_count) {
   for (const HostSpec& spec : hosts) {
     SimulatedHost::Config config{spec.id, scenario.seed, output_directory, spec.make_node, spec.first_boot_time};
     if (has_radio(spec.id.role)) {
@@ -108,8 +108,7 @@ void Cluster::run_site(SimulatedHost& host, std::span<RadioMedium::Arrival> arri
   auto arrival = arrivals.begin();
   for (Duration step = now_; step <= last_step; step += kStep) {
     for (; arrival != arrivals.end() && arrival->time <= step; ++arrival) {
-      host.receive_frame(step, arrival->sender, arrival->frame.view());
-      arrival->frame.release_buffer();
+      host.receive_frame(*arrival);
     }
     host.run_step(step);
   }

@@ -4,40 +4,26 @@
 
 #include "media/ffmpeg/open_source.h"
 #include "media/rtsp/rtsp_text.h"
+#include "media/synthetic_camera.h"
 #include "mesh/relay.h"
 #include "testbed/model/node_configs.h"
 #include "testbed/model/run_outputs.h"
-#include "testbed/model/seeds.h"
 
 namespace ridgeline {
 namespace {
 
 constexpr std::uint32_t kCamerasPerReadBackHost = 50;
 
-// Follows the surge events of its host.
-class SurgingSource final : public VideoSource {
- public:
-  SurgingSource(const SyntheticSourceConfig& config, const SimulatedHost& host) : source_(config), host_(host) {}
-
-  std::optional<CapturedFrame> read_frame(MonotonicTime now) override {
-    source_.set_bitrate_factor(host_.get_faults().bitrate_factor);
-    return source_.read_frame(now);
+std::unique_ptr<Node> make_simulated_camera(const Scenario& scenario, const Topology& topology,
+                                            const SimulatedHost& host, const NodeContext& context) {
+  const CameraConfig config = make_camera_config(scenario, topology, context.id.index);
+  if (!scenario.video.is_synthetic()) {
+    return make_camera(context, config, open_video_source({.location = scenario.video.source}));
   }
-  [[nodiscard]] MonotonicTime get_next_read_time(MonotonicTime now) const override {
-    return source_.get_next_read_time(now);
-  }
-
- private:
-  SyntheticSource source_;
-  const SimulatedHost& host_;
-};
-
-std::unique_ptr<VideoSource> make_video_source(const Scenario& scenario, const Topology& topology,
-                                               const SimulatedHost& host, const NodeContext& context) {
-  if (!scenario.video.is_synthetic()) return open_video_source({.location = scenario.video.source});
-  SyntheticSourceConfig config = make_synthetic_source_config(scenario, topology, context.id.index);
-  config.seed = mix_seed(config.seed, static_cast<std::uint64_t>(context.boot_id));
-  return std::make_unique<SurgingSource>(config, host);
+  SyntheticCamera camera = make_synthetic_camera(make_synthetic_source_config(scenario, topology, context.id.index),
+                                                 scenario.video.substream_ratio, context.boot_id,
+                                                 [&host] { return host.get_faults().bitrate_factor; });
+  return make_camera(context, config, std::move(camera.main_stream), std::move(camera.substream));
 }
 
 std::unique_ptr<Node> make_viewer(const Scenario& scenario, const Topology& topology, SimulatedHost& host,
@@ -64,8 +50,7 @@ std::unique_ptr<Node> make_node(const Scenario& scenario, const Topology& topolo
     case Role::kRelay:
       return make_relay(context, make_mesh_config(scenario, topology, context.id));
     case Role::kCamera:
-      return make_camera(context, make_camera_config(scenario, topology, context.id.index),
-                         make_video_source(scenario, topology, host, context));
+      return make_simulated_camera(scenario, topology, host, context);
     case Role::kGateway:
       return std::make_unique<Gateway>(context, make_gateway_config(scenario, topology, context.id.index));
     case Role::kArchive:

@@ -76,13 +76,13 @@ std::span<RadioMedium::Arrival> RadioMedium::receive_frames(std::size_t region, 
   return arrivals;
 }
 
-void RadioMedium::send_frame(Duration now, NodeId sender, NodeId receiver, Duration arrival_time, ByteView frame) {
-  // A node's clock has a resolution of 1 us, which can hide a shorter transmission time.
-  Arrival arrival{.time = std::max(arrival_time, now + lookahead_ - kStep + 1us),
+void RadioMedium::send_frame(NodeId sender, const RadioEmulator::Delivery& delivery) {
+  Arrival arrival{.time = delivery.arrival_time,
                   .sender = sender,
-                  .receiver = topology_.get_site_index(receiver),
+                  .receiver = topology_.get_site_index(delivery.receiver),
                   .sequence = region_by_site_[topology_.get_site_index(sender)]->sent_count++,
-                  .frame = FrameCopy(frame)};
+                  .airtime = delivery.airtime,
+                  .frame = FrameCopy(delivery.frame)};
   Inbox& inbox = region_by_site_[arrival.receiver]->inbox;
   const std::scoped_lock lock(inbox.mutex);
   inbox.frames.push_back(std::move(arrival));

@@ -8,7 +8,7 @@
 
 #include "core/prefetch.h"
 #include "core/radio.h"
-#include "testbed/model/topology.h"
+#include "testbed/model/radio_emulator.h"
 #include "testbed/simulator/step.h"
 
 namespace ridgeline {
@@ -43,6 +43,7 @@ class RadioMedium {
     std::uint32_t receiver;
     // Orders the frames of one sender that arrive at the same time.
     std::uint64_t sequence;
+    RadioEmulator::Airtime airtime;
     FrameCopy frame;
   };
 
@@ -60,7 +61,7 @@ class RadioMedium {
   // have run the step at `last_step` - get_lookahead(). The result is valid until the next call for the region.
   std::span<Arrival> receive_frames(std::size_t region, Duration last_step);
 
-  void send_frame(Duration now, NodeId sender, NodeId receiver, Duration arrival_time, ByteView frame);
+  void send_frame(NodeId sender, const RadioEmulator::Delivery& delivery);
   // Discards the frames of `sender` that have not arrived. Call it between steps.
   void cancel_frames(NodeId sender);
 

@@ -29,7 +29,7 @@ SimulatedHost::SimulatedHost(Config config)
 // An exception that would end a node's process ends the simulation, since no scenario should cause one.
 template <typename Call>
 void SimulatedHost::guard_call(Duration now, Call call) {
-  now_ = now;
+  now_ = cpu_time_ = std::max(cpu_time_, now);
   try {
     call();
   } catch (const PowerLossInterrupt&) {
@@ -43,31 +43,69 @@ void SimulatedHost::guard_call(Duration now, Call call) {
   }
 }
 
-void SimulatedHost::receive_frame(Duration now, NodeId sender, ByteView frame) {
-  if (!node_ || faults_.blocks_frame(sender, id_)) return;
-  if (is_suspended_ || !buffered_frames_.empty()) {
-    if (buffered_frames_.size() < kMaxBufferedFrameCount) buffered_frames_.emplace_back(frame.begin(), frame.end());
-    return;
+void SimulatedHost::receive_frame(RadioMedium::Arrival& arrival) {
+  if (node_ && !faults_.blocks_frame(arrival.sender, id_)) {
+    emulator_->add_reception(arrival.time, arrival.airtime);
+    if (buffered_frames_.size() < kMaxBufferedFrameCount) {
+      buffered_frames_.push_back({arrival.time, std::move(arrival.frame)});
+      wake_time_ = 0us;
+      return;
+    }
+    ++overflow_count_;
   }
-  wake_time_ = now;
-  guard_call(now, [&] { node_->handle_frame(clock_->to_monotonic(now), clock_->to_monotonic(now), frame); });
+  arrival.frame.release_buffer();
 }
 
-void SimulatedHost::run_node(Duration now) {
-  if (is_suspended_) return;
-  guard_call(now, [&] {
-    if (!node_) boot_node();
-    const MonotonicTime node_time = clock_->to_monotonic(now);
-    for (const Bytes& frame : std::exchange(buffered_frames_, {})) node_->handle_frame(node_time, node_time, frame);
-    if (wired_ != nullptr) wired_->dispatch_events(*node_, node_time);
-    wake_time_ = clock_->to_testbed(node_->poll(node_time));
-  });
+// A call starts only within its step, so that a wired message never arrives before the time at which it was sent.
+void SimulatedHost::run_node(Duration step) {
+  bool is_busy = true;
+  while (is_busy && !is_suspended_ && cpu_time_ < step + kStep) {
+    guard_call(step, [&] { is_busy = advance_event_loop(step); });
+  }
+  wake_time_ = is_busy ? step : deadline_;
+}
+
+bool SimulatedHost::advance_event_loop(Duration step) {
+  if (!node_) boot_node();
+  if (!std::exchange(is_awake_, true)) {
+    is_awake_ = deadline_ <= step || !buffered_frames_.empty() || (wired_ != nullptr && wired_->has_events());
+    if (is_awake_) cpu_time_ += faults_.wakeup_cost;
+    return is_awake_;
+  }
+  const MonotonicTime now = clock_->to_monotonic(now_);
+  if (radio_ && radio_->deliver_frame(now, *node_)) return true;
+  if (wired_ != nullptr) wired_->dispatch_events(*node_, now);
+  deadline_ = std::max(step + 1us, clock_->to_testbed(node_->poll(now)));
+  is_awake_ = false;
+  return !buffered_frames_.empty();
+}
+
+std::optional<ReceivedFrame> SimulatedHost::read_frame(MonotonicTime /*now*/) {
+  if (current_frame_) current_frame_->release_buffer();
+  current_frame_.reset();
+  if (buffered_frames_.empty()) return std::nullopt;
+  const Duration arrival_time = buffered_frames_.front().arrival_time;
+  current_frame_ = std::move(buffered_frames_.front().frame);
+  buffered_frames_.pop_front();
+  cpu_time_ += faults_.frame_cost;
+  return ReceivedFrame{clock_->to_monotonic(arrival_time), current_frame_->view()};
+}
+
+void SimulatedHost::write_frame(MonotonicTime /*now*/, std::span<const NodeId> receivers, ByteView frame) {
+  const std::size_t receivers_per_frame = emulator_->has_broadcast() ? receivers.size() : 1;
+  for (; !receivers.empty(); receivers = receivers.subspan(receivers_per_frame)) {
+    cpu_time_ += faults_.frame_cost;
+    emulator_->transmit(cpu_time_, receivers.first(receivers_per_frame), frame);
+  }
 }
 
 void SimulatedHost::boot_node() {
   const BootId boot_id{random_()};
   clock_.emplace(boot_id, kSimulationStartUtc);
-  if (medium_ != nullptr) radio_.emplace(config_.radio_spec, boot_id, *clock_, static_cast<Sink&>(*this));
+  if (medium_ != nullptr) {
+    emulator_.emplace(config_.radio_spec, boot_id, static_cast<Sink&>(*this));
+    radio_.emplace(static_cast<RadioDevice&>(*this));
+  }
   apply_faults();
   node_ = config_.make_node(*this, {.id = config_.id,
                                     .boot_id = boot_id,
@@ -86,18 +124,20 @@ void SimulatedHost::kill_node() {
   earlier_boot_counters_ = std::move(metrics);
   node_.reset();
   radio_.reset();
+  emulator_.reset();
+  overflow_count_ = 0;
+  is_awake_ = false;
   clock_.reset();
   buffered_frames_.clear();
   if (wired_ != nullptr) wired_->reset();
   if (medium_ != nullptr) medium_->cancel_frames(id_);
-  wake_time_ = 0us;
+  wake_time_ = deadline_ = 0us;
 }
 
 void SimulatedHost::set_faults(const NodeFaults& faults) {
   if (faults.is_radio_isolated && medium_ != nullptr) medium_->cancel_frames(id_);
   faults_ = faults;
   if (faults.is_down && !is_losing_power_) kill_node();
-  if (!buffered_frames_.empty()) wake_time_ = 0us;
   apply_faults();
 }
 
@@ -106,7 +146,7 @@ void SimulatedHost::apply_faults() {
   file_system_.set_full(faults_.is_disk_full);
   file_system_.set_sync_failing(faults_.is_fsync_failing);
   if (clock_) clock_->set_wall_clock_offset(faults_.clock_offset);
-  if (radio_) radio_->set_rate_factor(faults_.rate_factor);
+  if (emulator_) emulator_->set_throttle(faults_.rate_factor, faults_.throttle_end_time);
   if (wired_ == nullptr) return;
   wired_->status.is_running = clock_ && !is_suspended_;
   wired_->status.is_isolated = faults_.is_wired_isolated;
@@ -136,26 +176,28 @@ void SimulatedHost::finish_power_loss() {
 
 void SimulatedHost::call_node(Duration now, const std::function<void(Node&, MonotonicTime)>& action) {
   if (!node_) return;
-  guard_call(now, [&] { action(*node_, clock_->to_monotonic(now)); });
-  wake_time_ = now;
+  guard_call(now, [&] { action(*node_, clock_->to_monotonic(now_)); });
+  wake_time_ = deadline_ = now;
 }
 
-void SimulatedHost::deliver_frame(std::size_t link_index, Duration arrival_time, ByteView frame) {
-  const NodeId receiver = radio_->get_neighbor(link_index);
-  if (!faults_.blocks_frame(id_, receiver)) medium_->send_frame(now_, id_, receiver, arrival_time, frame);
+void SimulatedHost::deliver_frame(const RadioEmulator::Delivery& delivery) {
+  if (!faults_.blocks_frame(id_, delivery.receiver)) medium_->send_frame(id_, delivery);
 }
 
 void SimulatedHost::prefetch_node() const {
   if (!node_ || !radio_) return;
   prefetch_bytes(node_.get(), kNodePrefetchBytes);
-  radio_->prefetch_links();
+  emulator_->prefetch_links();
 }
 
 void SimulatedHost::add_metrics(MetricMap& metrics) const {
   const MetricVisitor add_metric = [&](std::string_view name, double value) { metrics[std::string(name)] += value; };
   for (const auto& [name, value] : earlier_boot_counters_) add_metric(name, value);
   if (node_) node_->visit_metrics(add_metric);
-  if (radio_) visit_radio_counters(radio_->get_counters(), add_metric);
+  if (!emulator_) return;
+  RadioCounters counters = emulator_->get_counters();
+  counters.frames_overflowed += overflow_count_;
+  visit_radio_counters(counters, add_metric);
 }
 
 double SimulatedHost::get_metric(std::string_view name) const {

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
 
+#include "runtime/ip_radio.h"
 #include "testbed/history/history_observer.h"
 #include "testbed/model/fault_schedule.h"
+#include "testbed/model/node_clock.h"
 #include "testbed/model/radio_emulator.h"
 #include "testbed/simulator/radio_medium.h"
 #include "testbed/simulator/simulated_file_system.h"
@@ -18,9 +21,9 @@ using MetricMap = std::map<std::string, double>;
 // The true time at the start of every simulation: 2027-01-01T00:00:00Z.
 inline constexpr UtcTime kSimulationStartUtc{1'798'761'600s};
 
-// The machine of one node: its clocks, disk, radio and wired endpoint, across boots.
+// The machine of one node: its CPU, clocks, disk, radio and wired endpoint, across boots.
 // receive_frame() and run_step() are called during a step, and every other method between steps.
-class SimulatedHost final : public HistoryClock, private RadioEmulator::Sink {
+class SimulatedHost final : public HistoryClock, private RadioDevice, private RadioEmulator::Sink {
  public:
   using NodeFactory = std::function<std::unique_ptr<Node>(SimulatedHost& host, const NodeContext& context)>;
 
@@ -40,7 +43,8 @@ class SimulatedHost final : public HistoryClock, private RadioEmulator::Sink {
   // The node refers to the other members, so it is destroyed first.
   ~SimulatedHost() override { node_.reset(); }
 
-  void receive_frame(Duration now, NodeId sender, ByteView frame);
+  // Takes the frame out of `arrival`, for the next run_step().
+  void receive_frame(RadioMedium::Arrival& arrival);
   // Boots the node, or hands it its input and polls it, if any of that is due.
   void run_step(Duration now) {
     if (wake_time_ <= now || (wired_ != nullptr && wired_->has_events())) run_node(now);
@@ -81,10 +85,20 @@ class SimulatedHost final : public HistoryClock, private RadioEmulator::Sink {
   }
 
  private:
-  void deliver_frame(std::size_t link_index, Duration arrival_time, ByteView frame) override;
+  struct BufferedFrame {
+    Duration arrival_time;
+    FrameCopy frame;
+  };
+
+  [[nodiscard]] std::span<const NodeId> get_neighbors() const override { return emulator_->get_neighbors(); }
+  void write_frame(MonotonicTime now, std::span<const NodeId> receivers, ByteView frame) override;
+  std::optional<ReceivedFrame> read_frame(MonotonicTime now) override;
+  void deliver_frame(const RadioEmulator::Delivery& delivery) override;
   template <typename Call>
   void guard_call(Duration now, Call call);
-  void run_node(Duration now);
+  void run_node(Duration step);
+  // Does the next thing that the node's event loop would. Returns false if the loop would sleep.
+  bool advance_event_loop(Duration step);
   void boot_node();
   void kill_node();
   void apply_faults();
@@ -95,16 +109,25 @@ class SimulatedHost final : public HistoryClock, private RadioEmulator::Sink {
   RadioMedium* medium_;
   NodeId id_;
   std::unique_ptr<Node> node_;
+  // When the current call of the node began, and when the CPU has finished all that it has been charged for.
   Duration now_{};
+  Duration cpu_time_{};
+  // What the last poll() returned.
+  Duration deadline_{};
+  // Between a wake-up and the poll() that ends it.
+  bool is_awake_ = false;
   // Down, paused, or stopped by a power loss.
   bool is_suspended_ = false;
   bool is_losing_power_ = false;
   bool has_lost_power_ = false;
   NodeFaults faults_;
   std::optional<NodeClock> clock_;
-  std::optional<RadioEmulator> radio_;
-  // What a paused node's socket buffer holds.
-  std::vector<Bytes> buffered_frames_;
+  std::optional<RadioEmulator> emulator_;
+  std::optional<IpRadio> radio_;
+  // The socket's buffer, and the frame that was last read from it.
+  std::deque<BufferedFrame> buffered_frames_;
+  std::optional<FrameCopy> current_frame_;
+  std::uint64_t overflow_count_ = 0;
 
   Config config_;
   Random random_;

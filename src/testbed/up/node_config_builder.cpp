@@ -17,7 +17,7 @@ Key derive_camera_key(const RunPlan& plan, CameraId camera) {
 void add_radio(const RunPlan& plan, const SocketAddress& listen_address, NodeConfig& config) {
   config.mesh = make_mesh_config(plan.scenario, plan.topology, config.id);
   config.mesh.mesh_key = plan.secret.derive_key("mesh");
-  config.radio = {listen_address, plan.topology.rate};
+  config.radio = {listen_address};
   for (const std::uint32_t site_index : plan.topology.get_site(config.id).neighbors) {
     const NodeId neighbor = plan.topology.sites[site_index].id;
     config.radio.neighbors[neighbor] = plan.placement.get_process(neighbor).address;
@@ -72,6 +72,7 @@ NodeConfig build_node_config(const RunPlan& plan, NodeId id) {
     config.camera_key = derive_camera_key(plan, id.index);
     config.video.source = plan.scenario.video.source;
     config.video.synthetic = make_synthetic_source_config(plan.scenario, plan.topology, id.index);
+    config.video.synthetic_substream_ratio = plan.scenario.video.substream_ratio;
     // A scenario that bounds the archive must bound the cameras' disks as well.
     if (const auto quota_bytes = plan.scenario.archive.quota_bytes) {
       config.spool_quota_bytes = std::clamp<std::uint64_t>(*quota_bytes / plan.topology.camera_count,

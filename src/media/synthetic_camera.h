@@ -1,0 +1,22 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "core/ids.h"
+#include "media/synthetic_source.h"
+
+namespace ridgeline {
+
+struct SyntheticCamera {
+  std::unique_ptr<VideoSource> main_stream;
+  // Null without a substream.
+  std::unique_ptr<VideoSource> substream;
+};
+
+// The substream has `substream_ratio` times the bitrate, half the frame rate, and a 1 s GOP at a phase of its own. With
+// a ratio of 0 there is none. Each boot has other frames. Every read multiplies the bitrate by `get_bitrate_factor()`.
+SyntheticCamera make_synthetic_camera(const SyntheticSourceConfig& config, double substream_ratio, BootId boot_id,
+                                      const std::function<double()>& get_bitrate_factor);
+
+}  // namespace ridgeline
