@@ -226,6 +226,15 @@ TEST(Faults, PauseAndWiredIsolationStallAConnectionWithoutLoss) {
   }
 }
 
+TEST(Faults, ThrottleWiredLimitsEitherEndUntilTheUndo) {
+  for (const NodeId target : {kGateway, kArchive}) {
+    // Half of what the gateway sends.
+    ProbeLogs logs = run_with_fault("throttle_wired", target, "rate_mbit_s = 40");
+    EXPECT_NEAR(double(logs[kGateway].max_backlog_bytes), 15 * kProbeMessageBytes - kSocketBufferBytes, 1.1e5);
+    EXPECT_EQ(logs[kArchive].message_numbers.size(), 99);
+  }
+}
+
 TEST(Faults, WeatherLosesFramesUntilItClears) {
   ProbeLogs logs = run_probes(kPair + std::string("event = [{at_s = 0.305, duration_s = 0.3, action = 'weather', "
                                                   "center_km = [0, 0], radius_km = 1, extra_loss = 0.95}]"));

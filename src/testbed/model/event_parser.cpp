@@ -22,7 +22,7 @@ struct ActionTraits {
 };
 
 // Indexed by Action.
-constexpr std::array<ActionTraits, 19> kActions{{
+constexpr std::array<ActionTraits, 20> kActions{{
     {"kill", kAllRoles},
     {"power_loss", kAllRoles, true},
     {"wipe", kAllRoles},
@@ -42,6 +42,7 @@ constexpr std::array<ActionTraits, 19> kActions{{
     {"bit_rot", kDiskRoles, true},
     {"partition", kWiredRoles, true},
     {"slow_cpu", kAllRoles, true},
+    {"throttle_wired", kWiredRoles, true},
 }};
 
 const ActionTraits& get_traits(Action action) { return kActions.at(static_cast<std::size_t>(action)); }
@@ -135,6 +136,9 @@ void read_action_parameters(const TomlTable& table, Event& event) {
       break;
     case Action::kPartition:
       event.peer = read_peer(table);
+      break;
+    case Action::kThrottleWired:
+      event.wired_rate = {std::llround(require_number("rate_mbit_s", 0.008, 1e6) * 1e6)};
       break;
     case Action::kSlowCpu:
       event.wakeup_cost = from_seconds(table.find_number("wakeup_us", 0, 1e7).value_or(0) / 1e6);

@@ -56,6 +56,7 @@ void add_effect(const Event& event, Duration warmup, NodeFaults& faults) {
     faults.throttle_end_time =
         std::max(faults.throttle_end_time, event.duration ? warmup + event.time + *event.duration : Duration::max());
   }
+  if (event.wired_rate) faults.wired_rate = std::min(*event.wired_rate, faults.wired_rate.value_or(*event.wired_rate));
   faults.wakeup_cost += event.wakeup_cost;
   faults.frame_cost += event.frame_cost;
   if (action == Action::kSurge) faults.bitrate_factor *= event.factor;

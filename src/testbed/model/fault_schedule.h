@@ -27,6 +27,7 @@ struct NodeFaults {
   // CPU time per wake-up, and per radio frame received or sent.
   Duration wakeup_cost{};
   Duration frame_cost{};
+  std::optional<DataRate> wired_rate;
   double bitrate_factor = 1;
   Duration clock_offset{};
 

@@ -109,6 +109,7 @@ enum class Action : std::uint8_t {
   kBitRot,
   kPartition,
   kSlowCpu,
+  kThrottleWired,
 };
 
 // Returns the name used in scenarios and histories.
@@ -146,6 +147,7 @@ struct Event {
   // What a slow CPU needs per wake-up, and per radio frame.
   Duration wakeup_cost{};
   Duration frame_cost{};
+  std::optional<DataRate> wired_rate;
 
   Circle weather_area;
   // Metres per second.

@@ -150,6 +150,7 @@ void SimulatedHost::apply_faults() {
   if (wired_ == nullptr) return;
   wired_->status.is_running = clock_ && !is_suspended_;
   wired_->status.is_isolated = faults_.is_wired_isolated;
+  wired_->status.link_rate = faults_.wired_rate;
 }
 
 void SimulatedHost::set_partitioned(NodeId peer, bool is_partitioned) {

@@ -1,5 +1,7 @@
 #include "testbed/simulator/wired_fabric.h"
 
+#include <algorithm>
+
 #include "testbed/simulator/step.h"
 
 namespace ridgeline {
@@ -10,6 +12,10 @@ constexpr std::size_t kMessageFramingBytes = 8;
 
 std::size_t get_wire_size(const Message& message) {
   return kMessageFramingBytes + message.header.size() + message.body.size();
+}
+
+std::size_t count_bytes_per_step(DataRate rate) {
+  return std::max<std::int64_t>(1, rate.bits_per_second / 8 / (1s / kStep));
 }
 
 bool is_partitioned(const WiredEndpoint& first, NodeId first_id, const WiredEndpoint& second, NodeId second_id) {
@@ -90,11 +96,22 @@ void WiredEndpoint::report_disconnection(Node& node, MonotonicTime now, NodeId p
 void WiredFabric::exchange_messages(Duration now) {
   std::erase_if(connections_, [](const auto& connection) {
     const auto& [first, second] = connection;
-    if (first->is_closed && second->is_closed) return true;
-    if (first->owner->status.is_isolated || second->owner->status.is_isolated) return false;
-    if (is_partitioned(*first->owner, second->peer, *second->owner, first->peer)) return false;
-    return !transfer_messages(*first, second) || !transfer_messages(*second, first);
+    return (first->is_closed && second->is_closed) || first->is_finished || second->is_finished;
   });
+  for (auto& [id, endpoint] : endpoints_) {
+    const std::optional<DataRate> rate = endpoint.status.link_rate;
+    endpoint.send_budget_ = endpoint.receive_budget_ = {rate ? count_bytes_per_step(*rate) : SIZE_MAX};
+  }
+  flows_.clear();
+  for (const auto& [first, second] : connections_) {
+    if (first->owner->status.is_isolated || second->owner->status.is_isolated) continue;
+    if (is_partitioned(*first->owner, second->peer, *second->owner, first->peer)) continue;
+    add_flow(*first, second);
+    add_flow(*second, first);
+  }
+  // What a small flow leaves of its share goes to the larger ones.
+  std::ranges::stable_sort(flows_, {}, &Flow::demand_bytes);
+  for (const Flow& flow : flows_) transfer_messages(flow);
   for (auto& [id, endpoint] : endpoints_) {
     if (!endpoint.pending_dials_.empty()) complete_dials(id, endpoint, now);
   }
@@ -119,22 +136,38 @@ void WiredFabric::complete_dials(NodeId id, WiredEndpoint& dialer, Duration now)
   std::erase_if(dialer.pending_dials_, [&](const auto& dial) { return dialer.sockets_.contains(dial.first); });
 }
 
-bool WiredFabric::transfer_messages(WiredEndpoint::Socket& sender, const SocketPointer& receiver) {
-  using Kind = WiredEndpoint::Event::Kind;
-  if (sender.outgoing.empty() && !sender.is_closed) return true;
+void WiredFabric::add_flow(WiredEndpoint::Socket& sender, const SocketPointer& receiver) {
+  if (sender.outgoing.empty() && !sender.is_closed) return;
   WiredEndpoint& endpoint = *receiver->owner;
-  if (receiver->is_closed || !endpoint.status.is_running) return true;
-  sender.transferred_bytes += std::max<std::int64_t>(1, endpoint.status.read_rate.bits_per_second / 8 / (1s / kStep));
+  if (receiver->is_closed || !endpoint.status.is_running) return;
+  if (sender.outgoing.empty()) sender.transferred_bytes = 0;
+  flows_.push_back(
+      {&sender, &receiver,
+       std::min(sender.outgoing_bytes - sender.transferred_bytes, count_bytes_per_step(endpoint.status.read_rate))});
+  ++sender.owner->send_budget_.flow_count;
+  ++endpoint.receive_budget_.flow_count;
+}
+
+void WiredFabric::transfer_messages(const Flow& flow) {
+  using Kind = WiredEndpoint::Event::Kind;
+  WiredEndpoint::Socket& sender = *flow.sender;
+  const SocketPointer& receiver = *flow.receiver;
+  WiredEndpoint& endpoint = *receiver->owner;
+  const std::array budgets{&sender.owner->send_budget_, &endpoint.receive_budget_};
+  std::size_t share_bytes = flow.demand_bytes;
+  for (auto* budget : budgets) share_bytes = std::min(share_bytes, budget->size_bytes / budget->flow_count--);
+  for (auto* budget : budgets) budget->size_bytes -= share_bytes;
+
+  sender.transferred_bytes += share_bytes;
   for (; !sender.outgoing.empty(); sender.outgoing.pop_front()) {
     const std::size_t size_bytes = get_wire_size(sender.outgoing.front());
-    if (sender.transferred_bytes < size_bytes) return true;
+    if (sender.transferred_bytes < size_bytes) return;
     sender.transferred_bytes -= size_bytes;
     sender.outgoing_bytes -= size_bytes;
     endpoint.events_.push_back({Kind::kMessage, receiver, std::move(sender.outgoing.front())});
   }
-  sender.transferred_bytes = 0;
+  sender.is_finished = sender.is_closed;
   if (sender.is_closed) endpoint.events_.push_back({Kind::kClosed, receiver});
-  return !sender.is_closed;
 }
 
 }  // namespace ridgeline

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -22,6 +23,8 @@ class WiredEndpoint final : public WiredNetwork {
     bool is_isolated = false;
     // Per connection.
     DataRate read_rate{10'000'000'000};
+    // Of the node's network interface, in each direction. Its connections share it fairly.
+    std::optional<DataRate> link_rate;
   };
   Status status;
   // Nothing passes between this endpoint and these, in either direction. One entry per partition in force.
@@ -46,6 +49,8 @@ class WiredEndpoint final : public WiredNetwork {
     // The node has seen handle_connected().
     bool is_announced = false;
     bool is_closed = false;
+    // The peer has been told of the close.
+    bool is_finished = false;
     std::deque<Message> outgoing;
     std::size_t outgoing_bytes = 0;
     // How much of the first outgoing message the peer has read.
@@ -60,6 +65,12 @@ class WiredEndpoint final : public WiredNetwork {
     Message message;
   };
 
+  // What one direction of the interface has yet to divide in this step.
+  struct Budget {
+    std::size_t size_bytes = 0;
+    std::size_t flow_count = 0;
+  };
+
   [[nodiscard]] Socket* find_announced_socket(NodeId peer) const;
   void close_socket(NodeId peer);
   void report_disconnection(Node& node, MonotonicTime now, NodeId peer);
@@ -69,6 +80,8 @@ class WiredEndpoint final : public WiredNetwork {
   // The dialed peers that have no socket, with the test bed time of the next attempt.
   std::map<NodeId, Duration> pending_dials_;
   std::deque<Event> events_;
+  Budget send_budget_;
+  Budget receive_budget_;
 };
 
 // Connects endpoints and moves their messages, by reference, between two steps. A partition stalls a connection and
@@ -82,12 +95,20 @@ class WiredFabric {
  private:
   using SocketPointer = std::shared_ptr<WiredEndpoint::Socket>;
 
+  // One direction of a connection that has something to transfer.
+  struct Flow {
+    WiredEndpoint::Socket* sender;
+    const SocketPointer* receiver;
+    std::size_t demand_bytes;
+  };
+
   void complete_dials(NodeId id, WiredEndpoint& dialer, Duration now);
-  // Returns false once the connection has ended.
-  static bool transfer_messages(WiredEndpoint::Socket& sender, const SocketPointer& receiver);
+  void add_flow(WiredEndpoint::Socket& sender, const SocketPointer& receiver);
+  static void transfer_messages(const Flow& flow);
 
   std::map<NodeId, WiredEndpoint> endpoints_;
   std::vector<std::pair<SocketPointer, SocketPointer>> connections_;
+  std::vector<Flow> flows_;
 };
 
 }  // namespace ridgeline
