@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
+#include <algorithm>
 #include <unordered_set>
 
 #include "core/error.h"
@@ -58,6 +59,32 @@ std::string format_node(const toml::node& node) {
   return fmt::format("[{}]", fmt::join(elements, ", "));
 }
 
+// Returns the index of the last character of the string or comment that starts at `start`.
+std::size_t skip_string_or_comment(std::string_view text, std::size_t start) {
+  const char quote = text[start];
+  if (quote == '#') return std::min(text.find('\n', start), text.size()) - 1;
+  const std::string delimiter(text.substr(start).starts_with(std::string(3, quote)) ? 3 : 1, quote);
+  std::size_t index = start + delimiter.size();
+  while (index < text.size() && !text.substr(index).starts_with(delimiter))
+    index += quote == '"' && text[index] == '\\' ? 2 : 1;
+  // A multi-line string may end in quotes of its own.
+  return delimiter.size() == 1 ? index : std::min(text.find_first_not_of(quote, index), text.size()) - 1;
+}
+
+// toml++ limits the nesting of values but not that of dotted keys, over which it recurses.
+void check_key_depth(std::string_view text, const std::filesystem::path& path) {
+  constexpr int kMaxKeyDotCount = 16;
+  int dot_count = 0;
+  for (std::size_t index = 0; index < text.size(); ++index) {
+    const char character = text[index];
+    if (character == '"' || character == '\'' || character == '#') index = skip_string_or_comment(text, index);
+    if (character == '\n' || character == ',' || character == '=') dot_count = 0;
+    if (character != '.' || ++dot_count <= kMaxKeyDotCount) continue;
+    throw ConfigError(fmt::format("{}:{}: a key or unquoted value has more than {} dots", path.string(),
+                                  1 + std::ranges::count(text.substr(0, index), '\n'), kMaxKeyDotCount));
+  }
+}
+
 }  // namespace
 
 struct TomlTable::State {
@@ -86,6 +113,7 @@ struct TomlTable::State {
 TomlTable TomlTable::parse_file(const std::filesystem::path& path) { return parse_text(read_text_file(path), path); }
 
 TomlTable TomlTable::parse_text(std::string_view text, const std::filesystem::path& path) {
+  check_key_depth(text, path);
   auto document = std::make_shared<Document>();
   document->path = path;
   try {

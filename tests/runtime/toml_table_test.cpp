@@ -42,5 +42,21 @@ TEST(TomlTable, ReportsSyntaxErrorAndUnreadableFile) {
   EXPECT_THAT([] { TomlTable::parse_file(RIDGELINE_SOURCE_DIRECTORY); }, throws_config_error("Is a directory"));
 }
 
+TEST(TomlTable, RejectsDeeplyDottedKeysButNotDotsElsewhere) {
+  const std::string dots(100, '.');
+  std::string prefix = "# it's " + dots + "\na = \"\\\"" + dots + "\"\nb = '''it's\n" + dots + "\\''''\nc = [";
+  for (int index = 0; index < 100; ++index) prefix += "[0.5, 0.5], ";
+  prefix += "]\n";
+  EXPECT_TRUE(TomlTable::parse_text(prefix + "d.e.f = 0.5", "a.toml").has_key("d"));
+  for (const char* part : {"x.", "'='.", "\",\" . "}) {
+    std::string key;
+    for (int index = 0; index < 100'000; ++index) key += part;
+    for (const std::string& line : {key + "x = 1", "[" + key + "x]", "y = {" + key + "x = 1}"}) {
+      EXPECT_THAT([&] { TomlTable::parse_text(prefix + line, "a.toml"); },
+                  throws_config_error("a.toml:6: a key or unquoted value has more than 16 dots"));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace ridgeline
