@@ -6,6 +6,7 @@
 
 #include "archive/client_request.h"
 #include "archive/replicator.h"
+#include "core/random.h"
 
 namespace ridgeline {
 namespace archive {
@@ -17,6 +18,7 @@ class Client final : public ArchiveClient {
  public:
   Client(const NodeContext& context, const ArchiveClientConfig& config, Listener& listener)
       : listener_(listener),
+        random_(mix_seed(static_cast<std::uint64_t>(context.boot_id), context.id.index)),
         links_(context, config.archive_count),
         replicator_(links_, config.max_queue_bytes, listener) {}
 
@@ -34,7 +36,7 @@ class Client final : public ArchiveClient {
       ++malformed_message_count_;
       return;
     }
-    links_.handle_message(peer.index, *parsed);
+    links_.handle_message(now, peer.index, *parsed);
     if (const auto* reply = std::get_if<StoreReply>(&*parsed)) {
       replicator_.handle_reply(now, peer.index, *reply);
     } else if (const auto* report = std::get_if<EpochReport>(&*parsed)) {
@@ -77,24 +79,45 @@ class Client final : public ArchiveClient {
     return id;
   }
 
+  RequestId add_hold(MonotonicTime /*now*/, Hold hold, HoldCallback callback) override {
+    RIDGELINE_CHECK(!find_hold_error(hold));
+    hold.id = random_();
+    return start_hold_request(HoldRecord{.hold = std::move(hold)}, std::move(callback));
+  }
+
+  RequestId release_hold(MonotonicTime /*now*/, std::uint64_t hold_id, HoldCallback callback) override {
+    return start_hold_request(HoldRecord{.hold = {.id = hold_id}, .is_released = true}, std::move(callback));
+  }
+
+  RequestId list_holds(MonotonicTime /*now*/, HoldCallback callback) override {
+    return start_hold_request(std::nullopt, std::move(callback));
+  }
+
   void cancel_request(RequestId request) override { requests_.erase(request); }
 
   [[nodiscard]] bool has_learned_epochs() const override {
     return nodes_with_epochs_.size() == links_.get_archive_count();
   }
 
-  [[nodiscard]] std::vector<ArchiveHealth> get_health(MonotonicTime /*now*/) const override {
+  [[nodiscard]] std::vector<ArchiveHealth> get_health(MonotonicTime now) const override {
     std::vector<ArchiveHealth> health;
     for (ArchiveId node = 0; node < links_.get_archive_count(); ++node) {
       const ArchiveLinks::Link& link = links_.get_link(node);
       const Pong pong = link.pong.value_or(Pong{});
       health.push_back({to_node_id(node), link.is_responsive(), pong.is_writable, pong.is_reconciled,
                         pong.is_retention_shortened, pong.used_bytes, pong.oldest_footage_age});
+      if (link.is_responsive() && pong.utc) health.back().utc = *pong.utc + (now - link.pong_time);
     }
     return health;
   }
 
  private:
+  RequestId start_hold_request(std::optional<HoldRecord> change, HoldCallback callback) {
+    const RequestId id = ++last_request_;
+    requests_[id] = make_hold_request(links_, id, std::move(change), std::move(callback));
+    return id;
+  }
+
   void route_reply(ArchiveId node, const ArchiveMessage& message) {
     std::visit(
         [&](const auto& fields) {
@@ -121,6 +144,7 @@ class Client final : public ArchiveClient {
   }
 
   Listener& listener_;
+  Random random_;
   ArchiveLinks links_;
   Replicator replicator_;
   std::set<ArchiveId> nodes_with_epochs_;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/node.h"
+#include "wire/archive_messages.h"
 
 namespace ridgeline {
 
@@ -67,6 +68,30 @@ struct ArchiveHealth {
   bool is_retention_shortened = false;
   std::uint64_t used_bytes = 0;
   Duration oldest_footage_age{};
+  // The node's wall clock at the time of the call, within half a round trip. Empty unless the node is reachable.
+  std::optional<UtcTime> utc;
+};
+
+using archive::Hold;
+
+inline constexpr std::size_t kMaxHoldCount = 10'000;
+
+// Names the first invalid field of `hold`, if any.
+std::optional<std::string> find_hold_error(const Hold& hold);
+
+enum class HoldStatus : std::uint8_t {
+  kOk,
+  // Too few archive nodes answered. A list may lack holds, and a change may or may not take effect.
+  kUnavailable,
+  kNotFound,
+  // kMaxHoldCount holds exist.
+  kTooMany,
+};
+
+struct HoldResult {
+  HoldStatus status = HoldStatus::kUnavailable;
+  // The hold that was added or released, or all holds in order of `created_utc`.
+  std::vector<Hold> holds;
 };
 
 // A gateway's side of the archive. The gateway forwards the connection events and messages of peers with
@@ -88,6 +113,7 @@ class ArchiveClient : public Node {
   using RequestId = std::uint64_t;
   using PageCallback = std::function<void(MonotonicTime now, ReadPage page)>;
   using TimelineCallback = std::function<void(MonotonicTime now, std::vector<TimelineRange> ranges)>;
+  using HoldCallback = std::function<void(MonotonicTime now, HoldResult result)>;
 
   // Sends `block` to its camera's archive nodes, and retries until it is saved. Idempotent.
   virtual void store_block(MonotonicTime now, const Block& block) = 0;
@@ -99,6 +125,11 @@ class ArchiveClient : public Node {
   // shorter than 100 ms, or than 1/4096 of the interval, count as footage.
   virtual RequestId query_timeline(MonotonicTime now, CameraId camera, UtcTime start_utc, UtcTime end_utc,
                                    TimelineCallback callback) = 0;
+  // Each calls `callback` exactly once, unless cancelled. kOk for a change means that it is durable on a quorum of each
+  // camera's nodes. add_hold() assigns `hold.id`, and requires that find_hold_error() finds nothing.
+  virtual RequestId add_hold(MonotonicTime now, Hold hold, HoldCallback callback) = 0;
+  virtual RequestId release_hold(MonotonicTime now, std::uint64_t hold_id, HoldCallback callback) = 0;
+  virtual RequestId list_holds(MonotonicTime now, HoldCallback callback) = 0;
   // Does nothing if the request has finished.
   virtual void cancel_request(RequestId request) = 0;
 

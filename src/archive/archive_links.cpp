@@ -27,9 +27,13 @@ void ArchiveLinks::handle_disconnected(MonotonicTime now, ArchiveId node) {
   link = {.generation = link.generation + 1, .down_time = link.is_established() ? now : link.down_time};
 }
 
-void ArchiveLinks::handle_message(ArchiveId node, const ArchiveMessage& message) {
-  links_[node].unanswered_ping_count = 0;
-  if (const auto* pong = std::get_if<Pong>(&message)) links_[node].pong = *pong;
+void ArchiveLinks::handle_message(MonotonicTime now, ArchiveId node, const ArchiveMessage& message) {
+  Link& link = links_[node];
+  link.unanswered_ping_count = 0;
+  if (const auto* pong = std::get_if<Pong>(&message)) {
+    link.pong = *pong;
+    link.pong_time = now;
+  }
 }
 
 void ArchiveLinks::reset_connection(MonotonicTime now, ArchiveId node) {

@@ -25,6 +25,8 @@ class ArchiveLinks {
     std::uint64_t generation = 0;
     // The latest of this connection.
     std::optional<Pong> pong;
+    // When `pong` arrived.
+    MonotonicTime pong_time;
     int unanswered_ping_count = 0;
     // When the link last stopped being established.
     MonotonicTime down_time;
@@ -43,7 +45,7 @@ class ArchiveLinks {
   [[nodiscard]] bool is_peer(NodeId peer) const;
   void handle_connected(MonotonicTime now, ArchiveId node);
   void handle_disconnected(MonotonicTime now, ArchiveId node);
-  void handle_message(ArchiveId node, const ArchiveMessage& message);
+  void handle_message(MonotonicTime now, ArchiveId node, const ArchiveMessage& message);
   // Closes the connection, and dials again if this side dials.
   void reset_connection(MonotonicTime now, ArchiveId node);
   // Dials, sends heartbeats, and resets connections that have timed out. Returns when to call again.

@@ -64,7 +64,7 @@ class ArchiveNode final : public Node {
       ++environment_.counters.malformed_messages;
       return;
     }
-    if (is_archive) environment_.links.handle_message(peer.index, *parsed);
+    if (is_archive) environment_.links.handle_message(now, peer.index, *parsed);
     use_server(now, [&] { server_->handle_message(now, peer, *parsed); });
   }
 

@@ -35,6 +35,7 @@ void ArchiveServer::Environment::report_error(MonotonicTime now, const std::exce
 ArchiveServer::ArchiveServer(MonotonicTime now, Environment& environment, bool is_index_discarded)
     : environment_(environment),
       storage_(now, environment.files, environment.config, is_index_discarded, environment.context),
+      hold_server_(environment.context, environment.links, storage_.get_holds()),
       reconciler_(now, environment.context.id.index, environment.links, storage_),
       fetch_server_(*environment.context.network, storage_) {}
 
@@ -60,6 +61,7 @@ void ArchiveServer::reset_connection(MonotonicTime now, NodeId peer) {
 
 void ArchiveServer::handle_connected(MonotonicTime now, NodeId peer) {
   fetch_server_.remove_peer(peer);
+  if (peer.role == Role::kArchive) hold_server_.send_holds(peer, 0);
   if (peer.role == Role::kGateway && storage_.is_index_complete()) report_epochs(now, peer);
 }
 
@@ -80,9 +82,11 @@ bool ArchiveServer::dispatch_message(MonotonicTime now, NodeId peer, const Archi
   if (const auto* ping = std::get_if<Ping>(&message)) {
     Pong pong = get_status(now);
     pong.ping_time = ping->send_time;
+    if (const WallClock* clock = environment_.context.wall_clock) pong.utc = clock->get_utc(now);
     send_message(peer, pong);
     return true;
   }
+  if (hold_server_.handle_message(peer, message)) return true;
   if (const auto* request = std::get_if<FetchRequest>(&message)) {
     if (!fetch_server_.add_request(peer, *request)) reset_connection(now, peer);
     return true;
@@ -215,6 +219,11 @@ MonotonicTime ArchiveServer::run_background_work(MonotonicTime now) {
       reset_connection(now, peer);
     }
   }
+
+  if (now >= hold_retry_time_ && !try_io(now, [&] { hold_server_.commit_changes(); })) {
+    hold_retry_time_ = now + kErrorRetryDelay;
+  }
+  if (now < hold_retry_time_) deadline = std::min(deadline, hold_retry_time_);
 
   const bool was_index_complete = storage_.is_index_complete();
   if (now >= maintenance_retry_time_ &&

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "archive/fetch_server.h"
+#include "archive/hold_server.h"
 #include "archive/reconciler.h"
 
 namespace ridgeline::archive {
@@ -67,12 +68,14 @@ class ArchiveServer {
 
   Environment& environment_;
   Storage storage_;
+  HoldServer hold_server_;
   Reconciler reconciler_;
   FetchServer fetch_server_;
   // The blocks to acknowledge after the next commit.
   std::map<NodeId, std::vector<BlockKey>> pending_acks_;
   MonotonicTime next_commit_time_ = kDistantPast;
   MonotonicTime maintenance_retry_time_ = kDistantPast;
+  MonotonicTime hold_retry_time_ = kDistantPast;
   std::size_t uncommitted_bytes_at_last_poll_ = 0;
   bool can_commit_ = true;
   bool is_background_turn_ = false;

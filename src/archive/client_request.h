@@ -8,7 +8,7 @@ namespace ridgeline::archive {
 // An exchange number is the RequestId, followed by this many bits that count the request's rounds.
 inline constexpr int kRoundBits = 20;
 
-// A read or a timeline query in progress.
+// A read, a timeline query or a hold request in progress.
 class ClientRequest {
  public:
   virtual ~ClientRequest() = default;
@@ -23,6 +23,10 @@ std::unique_ptr<ClientRequest> make_page_request(ArchiveLinks& links, ArchiveCli
                                                  const ReadQuery& query, ArchiveClient::PageCallback callback);
 std::unique_ptr<ClientRequest> make_timeline_request(ArchiveLinks& links, ArchiveClient::RequestId id, CameraId camera,
                                                      TimeRange times, ArchiveClient::TimelineCallback callback);
+// Without `change`, lists the holds.
+std::unique_ptr<ClientRequest> make_hold_request(ArchiveLinks& links, ArchiveClient::RequestId id,
+                                                 std::optional<HoldRecord> change,
+                                                 ArchiveClient::HoldCallback callback);
 
 // Restricts `times` to what the wire format can carry.
 inline TimeRange clamp_times(TimeRange times) {
@@ -30,10 +34,9 @@ inline TimeRange clamp_times(TimeRange times) {
   return {std::clamp(times.begin, kAll.begin, kAll.end), std::clamp(times.end, kAll.begin, kAll.end)};
 }
 
-// Asks a camera's replicas one question. Any two reconciled replicas hold every saved block between them, so their
-// replies end it. Otherwise it waits for every replica that is up.
+// Sends one request to several nodes, again after each reconnection, and collects their replies.
 template <typename Request, typename Reply>
-class QuorumQuery {
+class NodeQuery {
  public:
   struct Member {
     ArchiveId node = 0;
@@ -42,8 +45,9 @@ class QuorumQuery {
     std::optional<Reply> reply;
   };
 
-  QuorumQuery(ArchiveLinks& links, const Request& request) : links_(&links), request_(request) {
-    for (const ArchiveId node : select_replicas(request.camera, links.get_archive_count())) members_.push_back({node});
+  template <typename Nodes>
+  NodeQuery(ArchiveLinks& links, Request request, const Nodes& nodes) : links_(&links), request_(std::move(request)) {
+    for (const ArchiveId node : nodes) members_.push_back({node});
   }
 
   void handle_reply(ArchiveId node, const ArchiveMessage& message) {
@@ -52,21 +56,16 @@ class QuorumQuery {
     if (reply != nullptr && reply->exchange == request_.exchange && member != members_.end()) member->reply = *reply;
   }
 
-  // Returns true when no more replies are needed or expected.
-  bool advance(MonotonicTime now) {
-    if (is_complete()) return true;
+  // Returns whether a reply is still expected from a node that is up.
+  bool ask_members(MonotonicTime now) {
     bool is_waiting = false;
     for (Member& member : members_) is_waiting = ask_member(now, member) || is_waiting;
-    return !is_waiting;
+    return is_waiting;
   }
 
-  [[nodiscard]] bool is_complete() const {
-    return std::ranges::count_if(members_, [](const Member& member) {
-             return member.reply && member.reply->is_reconciled;
-           }) >= get_quorum_size(links_->get_archive_count());
-  }
+  [[nodiscard]] const ArchiveLinks& get_links() const { return *links_; }
   [[nodiscard]] const Request& get_request() const { return request_; }
-  [[nodiscard]] const auto& get_members() const { return members_; }
+  [[nodiscard]] const std::vector<Member>& get_members() const { return members_; }
 
  private:
   static constexpr int kMaxAttempts = 3;
@@ -89,6 +88,24 @@ class QuorumQuery {
   ArchiveLinks* links_;
   Request request_;
   std::vector<Member> members_;
+};
+
+// Asks a camera's replicas one question. Any two reconciled replicas hold every saved block between them, so their
+// replies end it. Otherwise it waits for every replica that is up.
+template <typename Request, typename Reply>
+class QuorumQuery : public NodeQuery<Request, Reply> {
+ public:
+  QuorumQuery(ArchiveLinks& links, const Request& request)
+      : NodeQuery<Request, Reply>(links, request, select_replicas(request.camera, links.get_archive_count())) {}
+
+  // Returns true when no more replies are needed or expected.
+  bool advance(MonotonicTime now) { return is_complete() || !this->ask_members(now); }
+
+  [[nodiscard]] bool is_complete() const {
+    return std::ranges::count_if(this->get_members(), [](const auto& member) {
+             return member.reply && member.reply->is_reconciled;
+           }) >= get_quorum_size(this->get_links().get_archive_count());
+  }
 };
 
 }  // namespace ridgeline::archive

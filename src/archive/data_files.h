@@ -31,6 +31,7 @@ class DataFiles {
   // Lists the directory, forgetting all sizes. Throws ConfigError if it has data files of another format version.
   void load_directory();
 
+  FileSystem& get_file_system() { return file_system_; }
   // In ascending order.
   [[nodiscard]] std::vector<FileNumber> list_files(FileKind kind) const;
   [[nodiscard]] bool has_file(FileNumber number) const { return files_.contains(number); }

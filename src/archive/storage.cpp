@@ -14,7 +14,8 @@ Duration get_max_age_spread(const ArchiveConfig& config) { return config.retenti
 
 Storage::Storage(MonotonicTime now, DataFiles& files, const ArchiveConfig& config, bool is_index_discarded,
                  const NodeContext& context)
-    : index_(config.index_path, is_index_discarded),
+    : holds_(files.get_file_system()),
+      index_(config.index_path, is_index_discarded),
       rebuilder_(files, index_),
       log_(files, {get_segment_bytes(config), std::min<Duration>(1h, get_max_age_spread(config) / 2)}),
       clock_origin_(now - log_.get_recovered_time().time_since_epoch()),

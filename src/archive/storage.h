@@ -2,6 +2,7 @@
 
 #include "archive/archive_node.h"
 #include "archive/compactor.h"
+#include "archive/hold_store.h"
 #include "archive/index_rebuilder.h"
 #include "archive/retention.h"
 #include "archive/scrubber.h"
@@ -24,6 +25,7 @@ class Storage {
   SegmentLog& get_log() { return log_; }
   [[nodiscard]] const SegmentLog& get_log() const { return log_; }
   ExtentIndex& get_index() { return index_; }
+  HoldStore& get_holds() { return holds_; }
   BlockStore& get_store() { return store_; }
   [[nodiscard]] bool is_index_complete() const { return !rebuilder_.has_work(); }
   [[nodiscard]] bool is_retention_shortened() const { return retention_.is_shortened(); }
@@ -31,6 +33,7 @@ class Storage {
   void visit_metrics(const MetricVisitor& visitor) const;
 
  private:
+  HoldStore holds_;
   ExtentIndex index_;
   IndexRebuilder rebuilder_;
   SegmentLog log_;

@@ -4,6 +4,7 @@
 
 #include <limits>
 #include <optional>
+#include <string>
 #include <variant>
 #include <vector>
 
@@ -57,6 +58,8 @@ struct Pong {
   bool is_retention_shortened = false;
   std::uint64_t used_bytes = 0;
   Duration oldest_footage_age{};
+  // The sender's wall clock.
+  std::optional<UtcTime> utc;
 };
 
 struct CameraEpoch {
@@ -155,10 +158,42 @@ struct Announcement {
   std::vector<CameraRange> ranges;
 };
 
+// Keeps the footage of `cameras` that overlaps [start_utc, end_utc) beyond retention and quota. Immutable.
+struct Hold {
+  std::uint64_t id = 0;
+  std::string name;
+  std::string created_by;
+  UtcTime created_utc;
+  std::vector<CameraId> cameras;
+  UtcTime start_utc;
+  UtcTime end_utc;
+  bool operator==(const Hold&) const = default;
+};
+
+// The state of one hold. A release is final, so the states of two nodes merge in any order.
+struct HoldRecord {
+  std::uint64_t exchange = 0;
+  Hold hold;
+  bool is_released = false;
+};
+
+// Answered by one HoldRecord per hold, and then a HoldsEnd.
+struct HoldListRequest {
+  std::uint64_t exchange = 0;
+};
+
+// Ends a list, or tells a gateway that its HoldRecord is durable.
+struct HoldsEnd {
+  std::uint64_t exchange = 0;
+  // The sender has merged the holds of every peer since its boot.
+  bool is_reconciled = false;
+};
+
 // A message's type byte is its index here.
 using ArchiveMessage =
     std::variant<Ping, Pong, EpochReport, StoreRequest, StoreReply, ListRequest, ListReply, FetchRequest, FetchedBlock,
-                 FetchEnd, TimelineRequest, TimelineReply, InventoryRequest, InventoryReply, Announcement>;
+                 FetchEnd, TimelineRequest, TimelineReply, InventoryRequest, InventoryReply, Announcement, HoldRecord,
+                 HoldListRequest, HoldsEnd>;
 
 Message encode_message(const ArchiveMessage& message);
 // Empty if `message` is malformed or of another version.

@@ -7,6 +7,7 @@
 #include <boost/pfr/core.hpp>
 #include <cmath>
 #include <optional>
+#include <string>
 #include <variant>
 
 #include "core/wired_network.h"
@@ -30,6 +31,7 @@ class FieldWriter {
   void write(double value) { writer_.write(std::bit_cast<std::uint64_t>(value)); }
   void write(Duration value) { writer_.write<std::int64_t>(value.count()); }
   void write(BlockId value) { writer_.write(value.to_number()); }
+  void write(const std::string& text) { write(Bytes(text.begin(), text.end())); }
   void write(const Block& block) {
     write_block_header(writer_, block.header);
     message_.body = block.media;
@@ -77,6 +79,10 @@ class FieldReader {
     reader_.require(value >= Duration::zero());
   }
   void read(BlockId& value) { value = BlockId::from_number(reader_.read<std::uint64_t>()); }
+  void read(std::string& text) {
+    const ByteView bytes = reader_.read_bytes(reader_.read<std::uint32_t>());
+    text.assign(bytes.begin(), bytes.end());
+  }
   void read(Block& block) {
     block = {read_block_header(reader_), message_.body};
     is_body_read_ = true;

@@ -125,6 +125,7 @@ NodeContext ArchiveCluster::prepare_boot(Host& host) {
       .boot_time = now_,
       .network = host.endpoint,
       .file_system = host.file_system.get(),
+      .wall_clock = &host.wall_clock,
       .observer = this,
       .run_in_background = [&host](std::function<void()> task) { host.background_tasks.push_back(std::move(task)); }};
 }

@@ -67,6 +67,7 @@ class ArchiveCluster final : private Observer, private ArchiveClient::Listener {
   ArchiveClient& get_client(GatewayId gateway = 0) { return dynamic_cast<ArchiveClient&>(*gateways_[gateway]->node); }
   // Applies to the node's next boot.
   ArchiveConfig& get_config(std::uint32_t node) { return archives_[node]->config; }
+  void step_wall_clock(std::uint32_t node, Duration step) { archives_[node]->wall_clock.offset += step; }
   // Makes the node's next `count` reads fail with EIO.
   void fail_reads(std::uint32_t node, int count) { archives_[node]->limits.failing_read_count = count; }
   void set_disk_capacity(std::uint32_t node, std::uint64_t size_bytes) {
@@ -91,6 +92,12 @@ class ArchiveCluster final : private Observer, private ArchiveClient::Listener {
   std::map<CameraId, std::uint32_t> stored_epochs;
 
  private:
+  struct OffsetClock final : WallClock {
+    [[nodiscard]] UtcTime get_utc(MonotonicTime now) const override {
+      return kStartUtc + now.time_since_epoch() + offset;
+    }
+    Duration offset{};
+  };
   struct Host {
     NodeId id;
     WiredEndpoint* endpoint = nullptr;
@@ -100,6 +107,7 @@ class ArchiveCluster final : private Observer, private ArchiveClient::Listener {
     std::unique_ptr<FileSystem> file_system;
     std::unique_ptr<Node> node;
     MonotonicTime deadline;
+    OffsetClock wall_clock;
     // Each runs after a random delay, as on another thread.
     std::vector<std::function<void()>> background_tasks;
   };

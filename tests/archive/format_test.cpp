@@ -91,7 +91,10 @@ std::vector<ArchiveMessage> make_sample_messages() {
           TimelineReply{9, true, kStartUtc, {times}},
           InventoryRequest{{1, 2}},
           InventoryReply{true, {1, 2}, {{3, {4, 5}}}},
-          Announcement{{{3, {4, 5}}}}};
+          Announcement{{{3, {4, 5}}}},
+          HoldRecord{9, {5, "Fire", "ann", kStartUtc, {1, 2}, times.begin, times.end}},
+          HoldListRequest{9},
+          HoldsEnd{9, true}};
 }
 
 TEST(ArchiveMessages, RoundTripAndRejectTruncationAndOtherVersions) {
@@ -103,11 +106,11 @@ TEST(ArchiveMessages, RoundTripAndRejectTruncationAndOtherVersions) {
       truncated.header.pop_back();
       EXPECT_FALSE(parse_message(truncated));
     }
-    encoded.header[0] = 2;
+    encoded.header[0] = 1;
     EXPECT_FALSE(parse_message(encoded));
   }
   EXPECT_THAT(encode_message(StoreReply{.durable = {{1, 2}}}).header,
-              testing::ElementsAre(1, 4, 1, 0, 0, 0, 1, 0, 0, 0, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0));
+              testing::ElementsAre(2, 4, 1, 0, 0, 0, 1, 0, 0, 0, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0));
 }
 
 TEST(ArchiveMessages, MutatedMessagesLeaveNodeAndClientWorking) {

@@ -165,6 +165,18 @@ TEST(ArchiveReplication, ReportsHighestEpochsAndHealth) {
   EXPECT_FALSE(health[2].is_reachable);
 }
 
+TEST(ArchiveReplication, ReportsTheWallClocksOfReachableNodes) {
+  ArchiveCluster cluster;
+  cluster.step_wall_clock(1, 2h);
+  cluster.stop_node(2);
+  cluster.run_for(250ms);
+  const std::vector<ArchiveHealth> health = cluster.get_client().get_health(cluster.get_time());
+  const UtcTime true_utc = kStartUtc + cluster.get_time().time_since_epoch();
+  EXPECT_NEAR(to_seconds(health[0].utc.value() - true_utc), 0, 0.005);
+  EXPECT_NEAR(to_seconds(health[1].utc.value() - true_utc), 7200, 0.005);
+  EXPECT_FALSE(health[2].utc);
+}
+
 TEST(ArchiveReplication, SmallClustersUseAllTheirNodes) {
   for (const std::uint32_t archive_count : {1, 2}) {
     ArchiveCluster cluster({.archive_count = archive_count});

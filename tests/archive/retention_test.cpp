@@ -83,7 +83,7 @@ TEST(ArchiveRetention, CatchUpBeyondTheQuotaKeepsTheNewestFootage) {
   }
 }
 
-TEST(ArchiveRetention, IgnoresCaptureTimes) {
+TEST(ArchiveRetention, IgnoresCaptureTimesAndWallClocks) {
   ArchiveCluster cluster({.retention = 16s});
   for (std::uint32_t sequence = 0; sequence < 30; ++sequence) {
     Block block = make_block(0, sequence);
@@ -91,6 +91,8 @@ TEST(ArchiveRetention, IgnoresCaptureTimes) {
     cluster.get_client().store_block(cluster.get_time(), block);
     cluster.run_for(100ms);
   }
+  for (std::uint32_t node = 0; node < 3; ++node) cluster.step_wall_clock(node, 365 * 24h);
+  cluster.restart_node(0);
   cluster.run_for(12s);
   EXPECT_EQ(cluster.read_blocks({}).sequences, make_sequences(0, 30));
   cluster.run_for(6s);

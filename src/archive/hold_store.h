@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+
+#include "core/file_system.h"
+#include "wire/archive_messages.h"
+
+namespace ridgeline::archive {
+
+inline constexpr std::string_view kHoldFileName = "holds";
+
+// One node's copy of all holds, released ones included. Methods throw std::system_error on I/O errors.
+class HoldStore {
+ public:
+  // Throws ConfigError if the file has another format version.
+  explicit HoldStore(FileSystem& file_system);
+
+  // Returns whether `record` is new, or releases a hold.
+  bool merge_record(const HoldRecord& record);
+  // Records that a peer's complete list has been merged, which replaces a damaged file.
+  void mark_restored();
+  // Makes the changes durable. Does nothing while the file is damaged.
+  void save_changes();
+
+  [[nodiscard]] const std::map<std::uint64_t, HoldRecord>& get_records() const { return records_; }
+  // The held times of `camera`, extended back so that they include the preceding keyframe. They may overlap.
+  [[nodiscard]] std::vector<TimeRange> list_held_times(CameraId camera) const;
+  // If so, any footage may be held.
+  [[nodiscard]] bool is_damaged() const { return is_damaged_; }
+  [[nodiscard]] bool has_holds() const { return !held_times_.empty(); }
+  // Counts since boot.
+  [[nodiscard]] std::uint64_t get_release_count() const { return release_count_; }
+
+ private:
+  // Returns false if `content` is damaged.
+  bool load_records(ByteView content);
+
+  FileSystem& file_system_;
+  std::map<std::uint64_t, HoldRecord> records_;
+  // By camera and Hold::id.
+  std::map<std::pair<CameraId, std::uint64_t>, TimeRange> held_times_;
+  std::uint64_t release_count_ = 0;
+  bool has_changes_ = false;
+  bool is_damaged_ = false;
+};
+
+}  // namespace ridgeline::archive
