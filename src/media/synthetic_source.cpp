@@ -8,12 +8,15 @@
 #include <numbers>
 
 #include "core/block.h"
+#include "core/byte_io.h"
 
 namespace ridgeline {
 namespace {
 
 constexpr double kKeyframeShare = 0.25;
 constexpr double kFrameSizeSigma = 0.3;
+// Each frame starts with its true capture time.
+constexpr std::size_t kCaptureTimeBytes = sizeof(MonotonicTime);
 
 const SyntheticSourceConfig& validate_config(const SyntheticSourceConfig& config) {
   if (config.bitrate.bits_per_second <= 0) {
@@ -52,6 +55,11 @@ Bytes generate_random_bytes(std::uint64_t seed, std::size_t size_bytes) {
 
 }  // namespace
 
+std::optional<MonotonicTime> read_true_capture_time(const VideoFrame& frame) {
+  if (frame.codec != Codec::kSynthetic || frame.data.size() < kCaptureTimeBytes) return std::nullopt;
+  return MonotonicTime{Duration{ByteReader(frame.data.view()).read<std::int64_t>()}};
+}
+
 SyntheticSource::SyntheticSource(const SyntheticSourceConfig& config)
     : config_(validate_config(config)),
       gop_frame_count_(std::max<std::int64_t>(1, std::llround(to_seconds(config.gop_duration) * config.frame_rate))),
@@ -60,22 +68,61 @@ SyntheticSource::SyntheticSource(const SyntheticSourceConfig& config)
 
 std::optional<CapturedFrame> SyntheticSource::read_frame(MonotonicTime now) {
   if (!start_time_) start_time_ = now;
-  const Duration offset = compute_frame_offset(frame_index_);
-  if (*start_time_ + offset > now) return std::nullopt;
-
-  const bool is_keyframe = frame_index_ == 0 || (frame_index_ + phase_frame_count_) % gop_frame_count_ == 0;
-  const std::size_t size_bytes = draw_frame_size(is_keyframe);
-  ++frame_index_;
-  return CapturedFrame{.frame = {.is_keyframe = is_keyframe,
-                                 .decode_ticks = to_ticks(offset),
-                                 .presentation_ticks = to_ticks(offset),
-                                 .data = SharedBytes(generate_random_bytes(random_(), size_bytes))},
-                       .capture_time = *start_time_ + offset,
-                       .duration = compute_frame_offset(frame_index_) - offset};
+  if (connection_ != next_connection_) {
+    if (connection_.speed <= 0) connection_free_time_ = now;
+    connection_ = next_connection_;
+  }
+  while (get_next_capture_time() <= now && get_next_capture_time() < get_next_arrival_time()) capture_frame();
+  if (get_next_arrival_time() > now) return std::nullopt;
+  return deliver_frame();
 }
 
 MonotonicTime SyntheticSource::get_next_read_time(MonotonicTime now) const {
-  return start_time_.value_or(now) + compute_frame_offset(frame_index_);
+  return start_time_ ? std::min(get_next_capture_time(), get_next_arrival_time()) : now;
+}
+
+GapCause SyntheticSource::get_pause_cause() const {
+  return connection_.speed > 0 && !queue_.empty() ? GapCause::kSourceLate : GapCause::kCameraSilent;
+}
+
+// A frame that does not fit is dropped before the encoder, so the others still decode.
+void SyntheticSource::capture_frame() {
+  const MonotonicTime capture_time = get_next_capture_time();
+  is_keyframe_due_ |= (frame_index_ + phase_frame_count_) % gop_frame_count_ == 0;
+  ++frame_index_;
+  const bool must_wait = connection_.speed <= 0 || !queue_.empty();
+  if (must_wait && compute_frame_offset(std::ssize(queue_)) >= connection_.buffer_duration) return;
+
+  const bool is_keyframe = std::exchange(is_keyframe_due_, false);
+  const std::size_t size_bytes = draw_frame_size(is_keyframe);
+  Bytes data = generate_random_bytes(random_(), size_bytes);
+  std::memcpy(data.data(), &capture_time, kCaptureTimeBytes);
+  queue_.push_back({{.is_keyframe = is_keyframe, .data = SharedBytes(std::move(data))}, capture_time});
+}
+
+CapturedFrame SyntheticSource::deliver_frame() {
+  const MonotonicTime arrival_time = get_next_arrival_time();
+  connection_free_time_ = arrival_time + from_seconds(1 / (config_.frame_rate * connection_.speed));
+  QueuedFrame queued = std::move(queue_.front());
+  queue_.pop_front();
+  const FrameTimes times = clock_.date_frame({.presentation_ticks = to_ticks(queued.capture_time - *start_time_),
+                                              .nominal_interval_ticks = to_ticks(compute_frame_offset(1)),
+                                              .arrival_time = arrival_time});
+  queued.frame.decode_ticks = times.timestamps.decode_ticks;
+  queued.frame.presentation_ticks = times.timestamps.presentation_ticks;
+  const bool follows_damage = std::exchange(has_reconnected_, clock_.needs_reconnection());
+  if (has_reconnected_) {
+    queue_.clear();
+    clock_.restart();
+    connection_free_time_ = kDistantPast;
+    is_keyframe_due_ = true;
+  }
+  return {std::move(queued.frame), times.capture_time, times.duration, follows_damage};
+}
+
+MonotonicTime SyntheticSource::get_next_arrival_time() const {
+  return queue_.empty() || connection_.speed <= 0 ? kNever
+                                                  : std::max(queue_.front().capture_time, connection_free_time_);
 }
 
 Duration SyntheticSource::compute_frame_offset(std::int64_t frame_index) const {
@@ -91,7 +138,7 @@ std::size_t SyntheticSource::draw_frame_size(bool is_keyframe) {
   // The term -sigma^2 / 2 gives the log-normal factor a mean of 1.
   const double variation = std::exp(kFrameSizeSigma * (draw_standard_normal(random_) - kFrameSizeSigma / 2));
   return static_cast<std::size_t>(
-      std::clamp(std::round(gop_bytes * share * variation), 1.0, 1.0 * kMaxVideoFrameBytes));
+      std::clamp(std::round(gop_bytes * share * variation), 1.0 * kCaptureTimeBytes, 1.0 * kMaxVideoFrameBytes));
 }
 
 }  // namespace ridgeline

@@ -20,7 +20,8 @@ struct VideoFrame {
   Codec codec = Codec::kSynthetic;
   // An IDR, preceded in `data` by every parameter set that it and the rest of its GOP need.
   bool is_keyframe = false;
-  // In 90 kHz ticks. decode_ticks increases strictly within a boot, whatever the source's timestamps do.
+  // In 90 kHz ticks. decode_ticks increases strictly within a boot, and follows the capture time whatever the source's
+  // timestamps do.
   std::int64_t decode_ticks = 0;
   std::int64_t presentation_ticks = 0;
   // Annex B. At most kMaxVideoFrameBytes.
@@ -29,6 +30,7 @@ struct VideoFrame {
 
 struct CapturedFrame {
   VideoFrame frame;
+  // Increases strictly. Seconds in the past if the frame has waited in the IP camera or its connection.
   MonotonicTime capture_time;
   // The expected interval to the next frame.
   Duration duration{};
@@ -45,7 +47,7 @@ class VideoSource {
   virtual std::optional<CapturedFrame> read_frame(MonotonicTime now) = 0;
   // When read_frame() should next be called.
   [[nodiscard]] virtual MonotonicTime get_next_read_time(MonotonicTime now) const = 0;
-  // Why read_frame() returns nothing. Meaningful only once that has lasted longer than a frame interval.
+  // Why read_frame() returns no recent frame. Meaningful only once that has lasted longer than a frame interval.
   [[nodiscard]] virtual GapCause get_pause_cause() const { return GapCause::kCameraSilent; }
 };
 

@@ -63,6 +63,48 @@ TEST(SyntheticSourceTest, FactorScalesFramesUpToTheSizeLimit) {
   EXPECT_EQ(sum_bytes(generate_frames({}, 1, 1e6)), kMaxVideoFrameBytes);
 }
 
+// Applies each connection for 5 s, checks every frame's date against the truth, and returns the frames.
+Frames read_through_connections(const std::vector<SourceConnection>& connections, Duration& max_age) {
+  SyntheticSource source({.bitrate = {10'000}});
+  Frames frames;
+  MonotonicTime now{1000s};
+  for (const SourceConnection& connection : connections) {
+    source.set_connection(connection);
+    for (const MonotonicTime end_time = now + 5s; now < end_time; now = source.get_next_read_time(now)) {
+      while (const std::optional<CapturedFrame> captured = source.read_frame(now)) {
+        EXPECT_LE(std::chrono::abs(captured->capture_time - read_true_capture_time(captured->frame).value()), 5ms);
+        EXPECT_TRUE(captured->frame.is_keyframe || !captured->follows_damage);
+        max_age = std::max(max_age, now - captured->capture_time);
+        frames.push_back(*captured);
+      }
+    }
+  }
+  return frames;
+}
+
+TEST(SyntheticSourceTest, StallsAndCatchesUpWithoutLosingAFrame) {
+  Duration max_age{};
+  const Frames frames = read_through_connections({{}, {.speed = 0}, {.speed = 1.5}, {.speed = 1.5}, {}}, max_age);
+  EXPECT_NEAR(to_seconds(max_age), 5, 0.05);
+  EXPECT_NEAR(frames.size(), 25 * 30, 1);
+}
+
+TEST(SyntheticSourceTest, DropsTheFramesThatExceedTheBuffer) {
+  for (const Duration buffer_duration : {0s, 1s}) {
+    Duration max_age{};
+    const Frames frames = read_through_connections({{}, {0, buffer_duration}, {}}, max_age);
+    EXPECT_NEAR(from_ticks(std::ranges::max(compute_presentation_steps(frames))) / 1ms, (5s - buffer_duration) / 1ms,
+                70);
+  }
+}
+
+TEST(SyntheticSourceTest, ReconnectsIfTheConnectionStaysTooSlow) {
+  Duration max_age{};
+  const Frames frames = read_through_connections(std::vector<SourceConnection>(8, {.speed = 0.9}), max_age);
+  EXPECT_LT(max_age, kLiveDeadline);
+  EXPECT_EQ(find_damage_indexes(frames).size(), 2);
+}
+
 TEST(SyntheticSourceTest, RejectsInvalidParameters) {
   EXPECT_THROW(SyntheticSource({.bitrate = {0}}), ConfigError);
   EXPECT_THROW(SyntheticSource({.frame_rate = std::nan("")}), ConfigError);

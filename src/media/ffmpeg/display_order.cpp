@@ -10,7 +10,8 @@ constexpr std::size_t kMaxQueuedPacketCount = 256;
 
 void DisplayOrderQueue::push_packet(SourcePacket packet) {
   // H.264 can also reset the order count without an IDR, by memory management control operation 5.
-  if (packet.is_idr || packet.order_count < last_stamped_order_count_ || packets_.size() >= kMaxQueuedPacketCount) {
+  if (packet.timing.is_idr || packet.order_count < last_stamped_order_count_ ||
+      packets_.size() >= kMaxQueuedPacketCount) {
     flush();
   }
   packet.timing.presentation_ticks.reset();

@@ -56,12 +56,18 @@ class FileSource final : public VideoSource {
     if (!next_frame_) load_next_frame(now);
     if (!next_frame_) return std::nullopt;
     if (!origin_) origin_ = now - from_ticks(next_frame_->frame.decode_ticks);
+    if (!first_origin_) first_origin_ = origin_;
 
     const MonotonicTime capture_time = get_next_read_time(now);
     CapturedFrame captured = *std::exchange(next_frame_, std::nullopt);
     captured.capture_time = capture_time;
+    const std::int64_t outage_ticks = to_ticks(*origin_ - *first_origin_);
+    captured.frame.decode_ticks += outage_ticks;
+    captured.frame.presentation_ticks += outage_ticks;
     load_next_frame(now);
-    if (next_frame_ && !next_frame_->follows_damage) captured.duration = get_next_read_time(now) - capture_time;
+    if (!next_frame_ || next_frame_->follows_damage) return captured;
+    const Duration step = get_next_read_time(now) - capture_time;
+    if (step - captured.duration < kMinHoleDuration) captured.duration = step;
     return captured;
   }
 
@@ -124,8 +130,9 @@ class FileSource final : public VideoSource {
   std::optional<Demuxer> demuxer_;
   DisplayOrderQueue display_order_;
   std::optional<CapturedFrame> next_frame_;
-  // The capture time of tick 0.
+  // The capture time of ingest's tick 0. It moves by the time for which the file could not be read.
   std::optional<MonotonicTime> origin_;
+  std::optional<MonotonicTime> first_origin_;
   MonotonicTime reopen_time_;
   bool is_failing_ = false;
 };

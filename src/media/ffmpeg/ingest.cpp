@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kLongGopDuration = 5s;
 constexpr Duration kKeyframeTimeout = 10s;
+constexpr Duration kMinReportedDelay = 1s;
 constexpr Duration kWarningInterval = 60s;
 constexpr std::string_view kEncoderAdvice =
     "set a closed GOP of 1 to 2 s, and turn off smart codec and intra refresh modes";
@@ -30,7 +31,7 @@ std::optional<NalKind> classify_picture(Codec codec, const std::vector<ByteView>
 }  // namespace
 
 Ingest::Ingest(WarningHandler on_warning, std::size_t reorder_depth) : on_warning_(std::move(on_warning)) {
-  timestamps_.reserve_reorder_depth(reorder_depth);
+  clock_.reserve_reorder_depth(reorder_depth);
 }
 
 std::optional<CapturedFrame> Ingest::process_packet(const SourcePacket& packet) {
@@ -38,7 +39,9 @@ std::optional<CapturedFrame> Ingest::process_packet(const SourcePacket& packet) 
   if (!frame && !packet.is_damaged) return std::nullopt;
 
   // Dropped frames take up time too.
-  const FrameTimestamps timestamps = timestamps_.repair_frame(packet.timing);
+  const FrameTimes times = clock_.date_frame(packet.timing);
+  const FrameTimestamps& timestamps = times.timestamps;
+  report_delay(timestamps.decode_ticks);
   report_timestamp_repair(timestamps);
   check_keyframe_interval(timestamps.decode_ticks, frame && frame->is_keyframe);
   if (!frame) {
@@ -58,14 +61,15 @@ std::optional<CapturedFrame> Ingest::process_packet(const SourcePacket& packet) 
   frame->presentation_ticks = timestamps.presentation_ticks;
   has_output_ = true;
   return CapturedFrame{.frame = std::move(*frame),
-                       .duration = from_ticks(timestamps_.get_frame_interval_ticks()),
+                       .capture_time = times.capture_time,
+                       .duration = times.duration,
                        .follows_damage = std::exchange(state_, State::kRunning) == State::kDamaged};
 }
 
 void Ingest::restart_stream() {
   if (state_ == State::kRunning) state_ = State::kStarting;
   has_stream_damage_ = false;
-  timestamps_.restart();
+  clock_.restart();
   // A new stream that sends no parameter sets must not be decoded with the old ones.
   parameter_sets_ = {};
   declared_reorder_depth_.reset();
@@ -94,7 +98,7 @@ std::optional<VideoFrame> Ingest::build_frame(const SourcePacket& packet) {
     // Without reordering there are no leading pictures, so an open-GOP picture is as good as an IDR.
     is_keyframe = kind == NalKind::kIdrSlice || declared_reorder_depth_ == 0U;
   }
-  if (packet.is_flagged_key && !packet.is_idr && !is_keyframe) {
+  if (packet.is_flagged_key && !packet.timing.is_idr && !is_keyframe) {
     warn_once(
         Warning::kFalseKeyframe,
         fmt::format("the source has keyframes that are not IDRs, where viewers cannot start; {}", kEncoderAdvice));
@@ -130,7 +134,7 @@ bool Ingest::probe_sequence(Codec codec, const std::vector<ByteView>& nal_units)
     drop_until_keyframe();
     return false;
   }
-  timestamps_.reserve_reorder_depth(*declared_reorder_depth_);
+  clock_.reserve_reorder_depth(*declared_reorder_depth_);
   return true;
 }
 
@@ -150,7 +154,7 @@ void Ingest::check_keyframe_interval(std::int64_t decode_ticks, bool is_keyframe
 }
 
 void Ingest::report_timestamp_repair(const FrameTimestamps& timestamps) {
-  if (timestamps_.get_repair_count() == 0) return;
+  if (clock_.get_repair_count() == 0) return;
   if (std::abs(timestamps.jump_ticks) < kTicksPerSecond) {
     if (next_jump_warning_ticks_ == 0)
       warn_once(Warning::kTimestamps, "the source's timestamps were irregular or absent, and were repaired");
@@ -159,6 +163,18 @@ void Ingest::report_timestamp_repair(const FrameTimestamps& timestamps) {
     on_warning_(fmt::format("the source's timestamps jumped by {:+.1f} s, and were repaired",
                             static_cast<double>(timestamps.jump_ticks) / kTicksPerSecond));
   }
+}
+
+void Ingest::report_delay(std::int64_t decode_ticks) {
+  if (clock_.get_scale() != 1) {
+    warn_once(Warning::kTimestampScale,
+              fmt::format("the source's timestamps run too {}; frames are dated by their measured rate instead",
+                          clock_.get_scale() > 1 ? "slowly" : "fast"));
+  }
+  if (clock_.get_delay() < kMinReportedDelay || decode_ticks < next_delay_warning_ticks_) return;
+  next_delay_warning_ticks_ = decode_ticks + to_ticks(kWarningInterval);
+  on_warning_(fmt::format("video arrives {:.1f} s late; check the camera's cable, or lower its bitrate",
+                          to_seconds(clock_.get_delay())));
 }
 
 void Ingest::report_damage(std::int64_t decode_ticks) {

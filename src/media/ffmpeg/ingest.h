@@ -5,23 +5,25 @@
 #include "media/ffmpeg/open_source.h"
 #include "media/ffmpeg/source_packet.h"
 #include "media/parameter_set_store.h"
+#include "media/source_clock.h"
 
 namespace ridgeline {
 
 // Turns a source's packets into frames that keep the promises of VideoFrame and CapturedFrame: it finds the start
-// points, completes them with parameter sets, drops what cannot be decoded and repairs timestamps. Reads no clock.
+// points, completes them with parameter sets, drops what cannot be decoded and dates the rest. Reads no clock.
 class Ingest {
  public:
   // `reorder_depth` is a lower bound, for streams that do not declare theirs.
   explicit Ingest(WarningHandler on_warning, std::size_t reorder_depth = 0);
 
-  // Empty if the packet is dropped. The caller sets capture_time.
+  // Empty if the packet is dropped.
   std::optional<CapturedFrame> process_packet(const SourcePacket& packet);
   // The next packet starts a new stream, because of a loop or a reconnection.
   void restart_stream();
   // Drops frames up to the next keyframe, which then has follows_damage.
   void drop_until_keyframe();
   void report_ignored_tracks();
+  SourceClock& get_clock() { return clock_; }
   // Whether the current stream has had a damaged or unusable frame. Frames before its first keyframe are not damage.
   [[nodiscard]] bool has_stream_damage() const { return has_stream_damage_; }
 
@@ -35,6 +37,7 @@ class Ingest {
     kUndecodableKeyframe,
     kOversizedFrame,
     kTimestamps,
+    kTimestampScale,
   };
 
   std::optional<VideoFrame> build_frame(const SourcePacket& packet);
@@ -42,12 +45,13 @@ class Ingest {
   bool probe_sequence(Codec codec, const std::vector<ByteView>& nal_units);
   void check_keyframe_interval(std::int64_t decode_ticks, bool is_keyframe);
   void report_timestamp_repair(const FrameTimestamps& timestamps);
+  void report_delay(std::int64_t decode_ticks);
   void report_damage(std::int64_t decode_ticks);
   void warn_once(Warning warning, const std::string& message);
 
   WarningHandler on_warning_;
   ParameterSetStore parameter_sets_;
-  TimestampRepair timestamps_;
+  SourceClock clock_;
   State state_ = State::kStarting;
   bool has_output_ = false;
   bool has_stream_damage_ = false;
@@ -57,6 +61,7 @@ class Ingest {
   std::optional<std::int64_t> stream_start_ticks_;
   std::int64_t next_damage_warning_ticks_ = 0;
   std::int64_t next_jump_warning_ticks_ = 0;
+  std::int64_t next_delay_warning_ticks_ = 0;
   std::uint64_t damage_count_ = 0;
   std::set<Warning> issued_warnings_;
 };

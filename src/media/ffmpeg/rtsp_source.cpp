@@ -8,7 +8,6 @@
 #include <mutex>
 #include <thread>
 
-#include "media/backlog_estimator.h"
 #include "media/ffmpeg/ingest.h"
 #include "media/rtsp/rtp_depacketizer.h"
 #include "media/rtsp/rtsp_session.h"
@@ -73,11 +72,6 @@ class RtspSource final : public VideoSource {
     SteadyClock::time_point capture_time;
   };
 
-  struct FrameArrival {
-    SteadyClock::time_point arrival_time;
-    std::int64_t decode_ticks;
-  };
-
   void run_receiver(std::stop_token stop_token) {
     stop_token_ = std::move(stop_token);
     while (true) {
@@ -133,22 +127,13 @@ class RtspSource final : public VideoSource {
   void ingest_packet(SourcePacket& packet) {
     const SteadyClock::time_point now = SteadyClock::now();
     stall_deadline_ = now + stall_timeout_;
-    packet.timing.arrival_interval_ticks =
-        to_ticks(std::chrono::duration_cast<Duration>(now - last_arrival_time_.value_or(now)));
-    last_arrival_time_ = now;
+    packet.timing.arrival_time = MonotonicTime{std::chrono::duration_cast<Duration>(now.time_since_epoch())};
     if (std::optional<CapturedFrame> captured = ingest_.process_packet(packet)) {
-      queue_frame({*captured, estimate_capture_time(captured->frame, now)});
+      queue_frame({*captured, SteadyClock::time_point{captured->capture_time.time_since_epoch()}});
     }
+    if (ingest_.get_clock().needs_reconnection()) throw MediaError("the video is late and does not catch up");
     has_stream_damage_ = ingest_.has_stream_damage();
     receiving_deadline_ = now + kMaxFrameInterval;
-  }
-
-  SteadyClock::time_point estimate_capture_time(const VideoFrame& frame, SteadyClock::time_point arrival_time) {
-    const auto previous = std::exchange(last_output_, FrameArrival{arrival_time, frame.decode_ticks});
-    if (!previous) return arrival_time;
-    return arrival_time -
-           backlog_.estimate_delay(std::chrono::duration_cast<Duration>(arrival_time - previous->arrival_time),
-                                   from_ticks(frame.decode_ticks - previous->decode_ticks));
   }
 
   // A pause of this process restarts the timeout: closing the connection would discard the frames that it has buffered.
@@ -186,9 +171,6 @@ class RtspSource final : public VideoSource {
   std::stop_token stop_token_;
   SteadyClock::time_point stall_deadline_;
   SteadyClock::time_point stall_check_time_;
-  std::optional<SteadyClock::time_point> last_arrival_time_;
-  std::optional<FrameArrival> last_output_;
-  BacklogEstimator backlog_;
   Duration reconnect_delay_ = kMinReconnectDelay;
   std::string last_failure_;
 

@@ -23,7 +23,7 @@ SourcePacket PacketInspector::make_packet(Bytes data) {
                       .data = std::move(data),
                       .order_count = header.order_count,
                       .is_flagged_key = header.is_flagged_key};
-  packet.is_idr = std::ranges::any_of(split_annex_b(packet.data), [this](ByteView nal_unit) {
+  packet.timing.is_idr = std::ranges::any_of(split_annex_b(packet.data), [this](ByteView nal_unit) {
     return classify_nal_unit(codec_, nal_unit) == NalKind::kIdrSlice;
   });
   packet.timing.reorder_depth = measure_reorder_depth(packet);
@@ -35,7 +35,7 @@ SourcePacket PacketInspector::make_packet(Bytes data) {
 }
 
 std::size_t PacketInspector::measure_reorder_depth(const SourcePacket& packet) {
-  if (packet.is_idr) recent_order_counts_.clear();
+  if (packet.timing.is_idr) recent_order_counts_.clear();
   const auto depth = std::ranges::count_if(recent_order_counts_, [&](int count) { return count > packet.order_count; });
   if (recent_order_counts_.size() == kMaxReorderDepth) recent_order_counts_.pop_front();
   recent_order_counts_.push_back(packet.order_count);

@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "media/ffmpeg/bitstream.h"
-#include "media/timestamp_repair.h"
+#include "media/source_timeline.h"
 
 namespace ridgeline {
 
@@ -13,9 +13,8 @@ struct SourcePacket {
   // Annex B. Out-of-band parameter sets are prepended to the first undamaged packet that they apply to.
   Bytes data;
   SourceTiming timing;
-  // Increases in display order, and restarts in a packet with is_idr.
+  // Increases in display order, and restarts in a packet with timing.is_idr.
   int order_count = 0;
-  bool is_idr = false;
   // FFmpeg's keyframe flag, which it also sets on recovery points.
   bool is_flagged_key = false;
   bool is_damaged = false;

@@ -5,6 +5,8 @@
 #include <optional>
 #include <set>
 
+#include "core/units.h"
+
 namespace ridgeline {
 
 // The most frames that H.264 and H.265 allow to precede a frame in decode order and follow it in display order.
@@ -18,8 +20,10 @@ struct SourceTiming {
   std::int64_t nominal_interval_ticks = 0;
   // How many earlier frames are displayed after this one, according to the bitstream.
   std::size_t reorder_depth = 0;
-  // Live sources only: the time since the previous frame arrived.
-  std::optional<std::int64_t> arrival_interval_ticks;
+  // No frame before this one is displayed after it, or the reverse.
+  bool is_idr = false;
+  // Live sources only.
+  std::optional<MonotonicTime> arrival_time;
 };
 
 struct FrameTimestamps {
@@ -29,25 +33,28 @@ struct FrameTimestamps {
   std::int64_t jump_ticks = 0;
 };
 
-// Maps a source's presentation timestamps, given in decode order, to one continuous timeline that starts at 0, and
-// derives the decode timestamps. decode_ticks increases strictly and never exceeds presentation_ticks.
-class TimestampRepair {
+// Maps a source's presentation timestamps, given in decode order, to one continuous timeline that starts at 0 and runs
+// at the source's own rate, and derives the decode timestamps. A part of SourceClock.
+// decode_ticks increases strictly and never exceeds presentation_ticks.
+class SourceTimeline {
  public:
-  FrameTimestamps repair_frame(const SourceTiming& timing);
+  // A step forward of up to `max_step_ticks` is time that has passed. Any other is a jump, and is bridged.
+  FrameTimestamps append_frame(const SourceTiming& timing, std::int64_t max_step_ticks);
   // The next frame's timestamp is unrelated to the earlier ones, because of a loop or a reconnection.
   void restart() { offset_ticks_.reset(); }
   // Announces how many frames the stream may reorder, before a keyframe. Without it, the depth is learned from the
   // first reordered frame, whose presentation time is then too late.
   void reserve_reorder_depth(std::size_t depth);
 
-  // Valid after the first frame.
+  // The expected interval to the next frame. Valid after the first frame.
   [[nodiscard]] std::int64_t get_frame_interval_ticks() const { return interval_ticks_; }
   // Counts timestamps that were absent, repeated or jumped.
   [[nodiscard]] std::uint64_t get_repair_count() const { return repair_count_; }
 
  private:
-  std::int64_t map_presentation_ticks(const SourceTiming& timing);
-  std::int64_t rebase(const SourceTiming& timing, std::int64_t step_ticks);
+  std::int64_t map_presentation_ticks(const SourceTiming& timing, std::int64_t max_step_ticks);
+  void postpone_pending_ticks(std::int64_t hole_ticks);
+  std::int64_t rebase(const SourceTiming& timing);
   void measure_interval(std::int64_t step_ticks);
 
   // Output minus source timestamps.

@@ -1,4 +1,4 @@
-#include "media/timestamp_repair.h"
+#include "media/source_timeline.h"
 
 #include <gmock/gmock.h>
 
@@ -8,42 +8,43 @@ namespace {
 using testing::ElementsAre;
 
 constexpr std::int64_t kIntervalTicks = 100;
+constexpr std::int64_t kMaxStepTicks = 900'000;
 
 std::vector<std::int64_t> repair_ticks(const std::vector<std::optional<std::int64_t>>& source_ticks) {
-  TimestampRepair repair;
+  SourceTimeline timeline;
   std::vector<std::int64_t> repaired_ticks;
   for (const auto& ticks : source_ticks) {
-    const FrameTimestamps timestamps = repair.repair_frame({ticks, kIntervalTicks});
+    const FrameTimestamps timestamps = timeline.append_frame({ticks, kIntervalTicks}, kMaxStepTicks);
     EXPECT_EQ(timestamps.decode_ticks, timestamps.presentation_ticks);
     repaired_ticks.push_back(timestamps.presentation_ticks);
   }
   return repaired_ticks;
 }
 
-TEST(TimestampRepairTest, KeepsAVariableFrameRate) {
+TEST(SourceTimelineTest, KeepsAVariableFrameRate) {
   EXPECT_THAT(repair_ticks({-50, 40, 150, 90'000}), ElementsAre(0, 90, 200, 90'050));
 }
 
-TEST(TimestampRepairTest, BridgesAJumpWithTheMeasuredInterval) {
+TEST(SourceTimelineTest, BridgesAJumpWithTheMeasuredInterval) {
   EXPECT_THAT(repair_ticks({0, 70, 140, 9'000'000, 9'000'070, 5}), ElementsAre(0, 70, 140, 210, 280, 350));
 }
 
-TEST(TimestampRepairTest, FillsInAbsentAndStuckTimestamps) {
+TEST(SourceTimelineTest, FillsInAbsentAndStuckTimestamps) {
   EXPECT_THAT(repair_ticks({std::nullopt, 500, std::nullopt, 700}), ElementsAre(0, 100, 200, 300));
   EXPECT_THAT(repair_ticks({7, 7, 7, 7}), ElementsAre(0, 100, 200, 300));
 }
 
-TEST(TimestampRepairTest, AnIsolatedRepeatDoesNotStretchTheTimeline) {
+TEST(SourceTimelineTest, AnIsolatedRepeatDoesNotStretchTheTimeline) {
   EXPECT_THAT(repair_ticks({0, 100, 100, 300}), ElementsAre(0, 100, 150, 300));
 }
 
-TEST(TimestampRepairTest, LearnsAnUndeclaredReorderDepth) {
-  TimestampRepair repair;
+TEST(SourceTimelineTest, LearnsAnUndeclaredReorderDepth) {
+  SourceTimeline timeline;
   std::int64_t last_decode_ticks = -1;
   std::vector<std::int64_t> presentation_ticks;
   for (const std::int64_t display_index : {0, 2, 1, 4, 3, 6, 5}) {
-    const FrameTimestamps timestamps = repair.repair_frame(
-        {display_index * kIntervalTicks, kIntervalTicks, static_cast<std::size_t>(display_index % 2)});
+    const FrameTimestamps timestamps = timeline.append_frame(
+        {display_index * kIntervalTicks, kIntervalTicks, static_cast<std::size_t>(display_index % 2)}, kMaxStepTicks);
     EXPECT_GT(timestamps.decode_ticks, std::exchange(last_decode_ticks, timestamps.decode_ticks));
     EXPECT_GE(timestamps.presentation_ticks, timestamps.decode_ticks);
     presentation_ticks.push_back(timestamps.presentation_ticks);

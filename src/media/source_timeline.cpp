@@ -1,26 +1,23 @@
-#include "media/timestamp_repair.h"
+#include "media/source_timeline.h"
 
 #include <algorithm>
-#include <vector>
+#include <array>
 
 #include "media/video_source.h"
 
 namespace ridgeline {
 namespace {
 
-// A larger step between two frames of a file is a jump of the recorder's clock.
-constexpr std::int64_t kMaxFileStepTicks = 10 * kTicksPerSecond;
-// How far a live source's step may exceed the time between the frames' arrivals.
-constexpr std::int64_t kLiveStepToleranceTicks = kTicksPerSecond;
-constexpr std::size_t kIntervalSampleCount = 9;
+constexpr std::int64_t kMaxReorderTicks = 10 * kTicksPerSecond;
+constexpr std::size_t kIntervalSampleCount = 5;
 
 }  // namespace
 
-void TimestampRepair::reserve_reorder_depth(std::size_t depth) {
+void SourceTimeline::reserve_reorder_depth(std::size_t depth) {
   reorder_depth_ = std::clamp(depth, reorder_depth_, kMaxReorderDepth);
 }
 
-FrameTimestamps TimestampRepair::repair_frame(const SourceTiming& timing) {
+FrameTimestamps SourceTimeline::append_frame(const SourceTiming& timing, std::int64_t max_step_ticks) {
   if (recent_steps_.empty()) interval_ticks_ = timing.nominal_interval_ticks;
   if (last_decode_ticks_ < 0) max_presentation_ticks_ = -interval_ticks_;
   // Each frame of added reorder depth delays presentation by one interval.
@@ -31,7 +28,8 @@ FrameTimestamps TimestampRepair::repair_frame(const SourceTiming& timing) {
   }
 
   const std::optional<std::int64_t> previous_offset_ticks = offset_ticks_;
-  const std::int64_t presentation_ticks = map_presentation_ticks(timing);
+  const std::int64_t presentation_ticks = map_presentation_ticks(timing, max_step_ticks);
+  if (timing.is_idr) postpone_pending_ticks(presentation_ticks - max_presentation_ticks_ - interval_ticks_);
   pending_ticks_.insert(presentation_ticks);
   std::int64_t decode_ticks = last_decode_ticks_ + 1;
   if (presentation_ticks < decode_ticks && timing.reorder_depth > reorder_depth_) {
@@ -46,16 +44,20 @@ FrameTimestamps TimestampRepair::repair_frame(const SourceTiming& timing) {
           previous_offset_ticks ? *previous_offset_ticks - *offset_ticks_ : 0};
 }
 
-std::int64_t TimestampRepair::map_presentation_ticks(const SourceTiming& timing) {
-  if (!offset_ticks_) return rebase(timing, std::max(interval_ticks_, timing.arrival_interval_ticks.value_or(0)));
+// Otherwise the first frames after a hole would be decoded, and so dated, before it.
+void SourceTimeline::postpone_pending_ticks(std::int64_t hole_ticks) {
+  if (hole_ticks < to_ticks(kMinHoleDuration)) return;
+  for (const std::int64_t ticks : std::exchange(pending_ticks_, {})) pending_ticks_.insert(ticks + hole_ticks);
+}
+
+std::int64_t SourceTimeline::map_presentation_ticks(const SourceTiming& timing, std::int64_t max_step_ticks) {
+  if (!offset_ticks_) return rebase(timing);
 
   if (timing.presentation_ticks) {
     const std::int64_t ticks = *timing.presentation_ticks + *offset_ticks_;
     const std::int64_t step_ticks = ticks - max_presentation_ticks_;
-    const std::int64_t max_step_ticks =
-        timing.arrival_interval_ticks ? *timing.arrival_interval_ticks + kLiveStepToleranceTicks : kMaxFileStepTicks;
     const std::int64_t reorder_ticks = reorder_depth_ > 0 ? interval_ticks_ * std::int64_t{kMaxReorderDepth} : 0;
-    if (step_ticks > 0 && step_ticks <= max_step_ticks + std::min(reorder_ticks, kMaxFileStepTicks)) return ticks;
+    if (step_ticks > 0 && step_ticks <= max_step_ticks + std::min(reorder_ticks, kMaxReorderTicks)) return ticks;
     if (step_ticks < 0 && timing.reorder_depth > 0) return ticks;
     // An isolated repeat keeps the offset; otherwise every repeat would stretch the timeline by a frame.
     if (step_ticks <= 0 && step_ticks > -interval_ticks_ / 2 && frames_since_rebase_ > 1) {
@@ -65,23 +67,24 @@ std::int64_t TimestampRepair::map_presentation_ticks(const SourceTiming& timing)
     }
   }
   ++repair_count_;
-  return rebase(timing, interval_ticks_);
+  return rebase(timing);
 }
 
-std::int64_t TimestampRepair::rebase(const SourceTiming& timing, std::int64_t step_ticks) {
-  const std::int64_t ticks = max_presentation_ticks_ + step_ticks;
+std::int64_t SourceTimeline::rebase(const SourceTiming& timing) {
+  const std::int64_t ticks = max_presentation_ticks_ + interval_ticks_;
   if (timing.presentation_ticks) offset_ticks_ = ticks - *timing.presentation_ticks;
   frames_since_rebase_ = 0;
   return ticks;
 }
 
-// The median ignores jitter and the steps across lost frames.
-void TimestampRepair::measure_interval(std::int64_t step_ticks) {
+// The median ignores jitter and holes. The limit follows a rise of the frame rate at once, so that blocks do not
+// overlap.
+void SourceTimeline::measure_interval(std::int64_t step_ticks) {
   if (recent_steps_.size() == kIntervalSampleCount) recent_steps_.pop_front();
   recent_steps_.push_back(step_ticks);
-  std::vector<std::int64_t> steps(recent_steps_.begin(), recent_steps_.end());
-  std::ranges::sort(steps);
-  interval_ticks_ = steps[steps.size() / 2];
+  std::array<std::int64_t, kIntervalSampleCount> steps{};
+  std::ranges::partial_sort_copy(recent_steps_, steps);
+  interval_ticks_ = std::min(steps.at((recent_steps_.size() - 1) / 2), step_ticks + to_ticks(kMinHoleDuration) / 2);
 }
 
 }  // namespace ridgeline

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <deque>
+
+#include "media/source_timeline.h"
+
+namespace ridgeline {
+
+struct FrameTimes {
+  // A file's frames are dated from MonotonicTime{}.
+  MonotonicTime capture_time;
+  // The expected interval to the next frame.
+  Duration duration{};
+  // decode_ticks counts the capture time from that of the first frame.
+  FrameTimestamps timestamps;
+};
+
+// Ingest's one model of time. A frame's age, date and timestamps, and the holes between frames, all follow from the
+// capture time that it returns. Reads no clock.
+//
+// The source's timestamps give the intervals between captures, and the frame that arrived soonest ties them to the
+// receiver's clock. Any later arrival is a delay, which is kept until frames catch up or there is evidence that the
+// timestamps are wrong. So an error makes frames older, not younger. docs/video-sources.md has the rules.
+class SourceClock {
+ public:
+  // Takes every frame of the source, in decode order.
+  FrameTimes date_frame(const SourceTiming& timing);
+  // The next frame starts a new stream, because of a loop or a reconnection.
+  void restart();
+  // See SourceTimeline.
+  void reserve_reorder_depth(std::size_t depth) { timeline_.reserve_reorder_depth(depth); }
+
+  // An RTCP sender report: the source's timestamp was `source_ticks` when its own clock read `sender_time`.
+  void add_sender_report(std::int64_t source_ticks, Duration sender_time);
+  // The source has answered a request on the video's connection, behind any video that was queued there.
+  void add_round_trip(Duration round_trip_time);
+
+  // Whether add_round_trip() could explain the current delay.
+  [[nodiscard]] bool needs_round_trip() const;
+  // Whether the delay is large, unexplained and not shrinking, so that only a new connection can give live video.
+  [[nodiscard]] bool needs_reconnection() const { return stream_.needs_reconnection; }
+  // From the last frame's capture to its arrival.
+  [[nodiscard]] Duration get_delay() const { return stream_.samples.empty() ? 0s : stream_.samples.back().delay; }
+  // Real seconds per second of the source's timestamps.
+  [[nodiscard]] double get_scale() const { return stream_.scale; }
+  [[nodiscard]] std::uint64_t get_repair_count() const { return timeline_.get_repair_count(); }
+
+ private:
+  struct Sample {
+    MonotonicTime arrival_time;
+    // On timeline_.
+    Duration source_time{};
+    Duration delay{};
+  };
+
+  struct SenderReport {
+    Duration source_time{};
+    Duration sender_time{};
+    // The source time that has been dated without the evidence of a pair of reports.
+    Duration unverified_duration{};
+  };
+
+  // What a new connection invalidates.
+  struct Stream {
+    // The frames of the last few seconds.
+    std::deque<Sample> samples;
+    Duration start_source_time{};
+    // Ticks of timeline_ minus those of the source.
+    std::int64_t source_offset_ticks = 0;
+    double scale = 1;
+    std::optional<SenderReport> last_report;
+    MonotonicTime prompt_reply_time = kDistantPast;
+    // The last frame at which a large delay began or shrank.
+    std::optional<Sample> progress;
+    bool needs_reconnection = false;
+  };
+
+  [[nodiscard]] std::int64_t compute_max_step_ticks(MonotonicTime arrival_time) const;
+  void add_sample(MonotonicTime arrival_time, Duration source_time);
+  [[nodiscard]] double measure_steady_scale() const;
+  void update_scale();
+  void reduce_delay(Duration excess);
+  void check_progress();
+  MonotonicTime advance_capture_time(std::optional<Duration> source_step);
+
+  SourceTimeline timeline_;
+  Stream stream_;
+  bool has_sender_reports_ = false;
+  std::optional<MonotonicTime> origin_;
+  MonotonicTime capture_time_ = kDistantPast;
+};
+
+}  // namespace ridgeline

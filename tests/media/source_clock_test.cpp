@@ -1,0 +1,234 @@
+#include "media/source_clock.h"
+
+#include <gmock/gmock.h>
+
+#include "core/random.h"
+#include "media/video_source.h"
+
+namespace ridgeline {
+namespace {
+
+constexpr Duration kInterval = 40ms;
+constexpr Duration kTolerance = 20ms;
+
+// A camera and its connection in virtual time, which records how far the clock's dates are from the truth.
+struct SimulatedCamera {
+  // Captures frames for `duration`, or until the clock asks for a new connection.
+  void send_frames(Duration duration) {
+    for (const MonotonicTime end_time = capture_time + duration; capture_time < end_time;) {
+      if (clock.needs_reconnection()) return;
+      send_frame();
+      skip_frames(interval);
+    }
+  }
+  void skip_frames(Duration duration) {
+    capture_time += duration;
+    source_time += std::chrono::round<Duration>(duration / scale);
+  }
+  void stall(Duration duration) { free_time = capture_time + duration; }
+  void reset_errors() { max_understatement = max_overstatement = 0s; }
+
+  void send_frame() {
+    const MonotonicTime send_time = std::max(capture_time, free_time);
+    free_time = send_time + std::chrono::round<Duration>(interval / speed);
+    arrival_time = std::max(arrival_time, send_time + std::chrono::round<Duration>(jitter * random.draw_unit()));
+    const FrameTimes previous = std::exchange(times, clock.date_frame({.presentation_ticks = to_ticks(source_time),
+                                                                       .nominal_interval_ticks = to_ticks(kInterval),
+                                                                       .arrival_time = arrival_time}));
+    max_understatement = std::max(max_understatement, times.capture_time - capture_time);
+    max_overstatement = std::max(max_overstatement, capture_time - times.capture_time);
+    if (previous.duration > 0s) {
+      EXPECT_GT(times.timestamps.decode_ticks, previous.timestamps.decode_ticks);
+      EXPECT_NEAR(times.timestamps.decode_ticks - previous.timestamps.decode_ticks,
+                  to_ticks(times.capture_time - previous.capture_time), 1);
+      const Duration gap = times.capture_time - previous.capture_time - previous.duration;
+      if (gap >= kMinHoleDuration) holes.push_back(gap);
+    }
+    if (clock.needs_round_trip()) clock.add_round_trip(are_replies_prompt ? 1ms : send_time - capture_time);
+    if (capture_time >= report_time) {
+      report_time = capture_time + 5s;
+      clock.add_sender_report(to_ticks(source_time), (reports_send_time ? send_time : capture_time).time_since_epoch());
+    }
+  }
+
+  Duration interval = kInterval;
+  // Real seconds per second of the timestamps.
+  double scale = 1;
+  // Seconds of video that the connection carries in a second.
+  double speed = 1000;
+  Duration jitter = 8ms;
+  // As if the queue were inside the camera.
+  bool are_replies_prompt = true;
+  MonotonicTime report_time = kNever;
+  bool reports_send_time = false;
+
+  SourceClock clock;
+  Random random{1};
+  MonotonicTime capture_time{100s};
+  MonotonicTime free_time;
+  MonotonicTime arrival_time;
+  Duration source_time = 7h;
+  FrameTimes times;
+  Duration max_understatement{};
+  Duration max_overstatement{};
+  std::vector<Duration> holes;
+};
+
+void expect_true_dates(const SimulatedCamera& camera, Duration tolerance = kTolerance) {
+  EXPECT_LE(camera.max_understatement, tolerance);
+  EXPECT_LE(camera.max_overstatement, tolerance);
+}
+
+TEST(SourceClockTest, KeepsTheDelayOfAStallWhileFramesCatchUpAtAnySpeed) {
+  for (const double speed : {1.05, 1.2, 1.5, 3.0, 1000.0}) {
+    for (const Duration stall : {300ms, 1000ms, 4000ms}) {
+      SCOPED_TRACE(testing::Message() << "speed " << speed << ", stall " << stall.count());
+      SimulatedCamera camera{.speed = speed, .jitter = 2ms};
+      camera.send_frames(5s);
+      camera.stall(stall);
+      camera.send_frames(100s);
+      expect_true_dates(camera);
+      EXPECT_FALSE(camera.clock.needs_reconnection());
+      EXPECT_THAT(camera.holes, testing::IsEmpty());
+    }
+  }
+}
+
+TEST(SourceClockTest, KeepsTheConnectionThroughASecondStallDuringACatchUp) {
+  SimulatedCamera camera{.speed = 1.2};
+  camera.send_frames(1s);
+  camera.stall(4s);
+  camera.send_frames(5s);
+  camera.free_time += 4s;
+  camera.send_frames(60s);
+  expect_true_dates(camera);
+  EXPECT_FALSE(camera.clock.needs_reconnection());
+}
+
+TEST(SourceClockTest, KeepsTheDurationOfFramesThatTheCameraDroppedAfterAStall) {
+  SimulatedCamera camera;
+  camera.send_frames(5s);
+  camera.stall(4500ms);
+  camera.send_frames(1s);
+  camera.skip_frames(3500ms);
+  camera.send_frames(5s);
+  expect_true_dates(camera);
+  ASSERT_EQ(camera.holes.size(), 1);
+  EXPECT_NEAR(to_seconds(camera.holes[0]), 3.5, 0.01);
+}
+
+TEST(SourceClockTest, DatesFramesOfASlowLinkTrulyUntilItAsksForANewConnection) {
+  const std::vector<SimulatedCamera> cameras{
+      {.speed = 0.97}, {.speed = 0.9}, {.speed = 0.5, .are_replies_prompt = false}, {.speed = 0.5, .report_time = {}}};
+  for (SimulatedCamera camera : cameras) {
+    SCOPED_TRACE(camera.speed);
+    camera.are_replies_prompt &= camera.speed < 0.95;
+    camera.send_frames(40s);
+    expect_true_dates(camera);
+    EXPECT_TRUE(camera.clock.needs_reconnection());
+  }
+}
+
+TEST(SourceClockTest, AsksForANewConnectionIfADelayStaysAfterAStall) {
+  SimulatedCamera camera{.speed = 1};
+  camera.send_frames(5s);
+  camera.stall(3s);
+  camera.send_frames(11s);
+  expect_true_dates(camera);
+  ASSERT_TRUE(camera.clock.needs_reconnection());
+
+  camera.clock.restart();
+  camera.skip_frames(4s);
+  camera.source_time = 0s;
+  camera.send_frames(5s);
+  expect_true_dates(camera);
+  EXPECT_EQ(camera.holes.size(), 1);
+}
+
+TEST(SourceClockTest, LearnsTheRateOfWrongTimestampsAndItsChanges) {
+  for (const bool has_reports : {false, true}) {
+    SimulatedCamera camera{.report_time = has_reports ? MonotonicTime{102s} : kNever};
+    for (const double scale : {1.5, 1.0, 1.2, 6.0, 1.0, 0.67, 1.0}) {
+      SCOPED_TRACE(testing::Message() << "scale " << scale << ", has_reports " << has_reports);
+      camera.scale = scale;
+      camera.interval = std::chrono::round<Duration>(kInterval * scale);
+      camera.send_frames(40s);
+      EXPECT_LE(camera.max_understatement, kTolerance);
+      camera.reset_errors();
+      camera.send_frames(60s);
+      expect_true_dates(camera, 300ms);
+      ASSERT_FALSE(camera.clock.needs_reconnection());
+    }
+  }
+}
+
+TEST(SourceClockTest, MeasuresAStallAlthoughTimestampsAreWrong) {
+  for (const double scale : {0.67, 1.5}) {
+    SimulatedCamera camera{.scale = scale, .speed = 1.5};
+    camera.send_frames(20s);
+    camera.stall(4s);
+    camera.send_frames(20s);
+    EXPECT_LE(camera.max_understatement, 100ms) << scale;
+  }
+}
+
+TEST(SourceClockTest, NeedsSenderReportsToAcceptSlightlySlowTimestamps) {
+  SimulatedCamera camera{.scale = 1.1, .report_time = {}};
+  camera.send_frames(20s);
+  camera.reset_errors();
+  camera.send_frames(100s);
+  expect_true_dates(camera, 300ms);
+  EXPECT_FALSE(camera.clock.needs_reconnection());
+}
+
+TEST(SourceClockTest, SenderReportsRefuteAScaleThatRestedOnPromptReplies) {
+  SimulatedCamera camera{.speed = 0.6, .report_time = MonotonicTime{103s}};
+  camera.send_frames(9s);
+  EXPECT_TRUE(camera.clock.needs_reconnection());
+}
+
+TEST(SourceClockTest, IgnoresASenderReportThatWouldHideAStall) {
+  SimulatedCamera camera{.speed = 1.2, .report_time = {}, .reports_send_time = true};
+  camera.send_frames(8s);
+  camera.stall(4s);
+  camera.send_frames(30s);
+  expect_true_dates(camera);
+}
+
+TEST(SourceClockTest, FollowsADriftingClockForHours) {
+  for (const double scale : {0.999, 1.0001, 1.001, 1.01}) {
+    SimulatedCamera camera{.interval = 200ms, .scale = scale};
+    camera.send_frames(3h);
+    expect_true_dates(camera, 250ms);
+    EXPECT_FALSE(camera.clock.needs_reconnection()) << scale;
+  }
+}
+
+TEST(SourceClockTest, AJumpOfTheTimestampsNeitherHidesADelayNorMakesAHole) {
+  for (const Duration jump : {-1h, 1h}) {
+    SimulatedCamera camera{.speed = 1.2};
+    camera.send_frames(5s);
+    camera.stall(4s);
+    camera.send_frames(2s);
+    camera.source_time += jump;
+    camera.send_frames(30s);
+    expect_true_dates(camera);
+    EXPECT_THAT(camera.holes, testing::IsEmpty());
+  }
+}
+
+TEST(SourceClockTest, DatesAReorderedKeyframeAfterTheHoleBeforeIt) {
+  SourceClock clock;
+  clock.reserve_reorder_depth(1);
+  const auto date_frame = [&](int decode_index, int display_index, bool is_idr = false) {
+    return clock.date_frame({to_ticks(display_index * kInterval), to_ticks(kInterval), decode_index == 2 ? 1U : 0U,
+                             is_idr, MonotonicTime{decode_index * kInterval}});
+  };
+  date_frame(0, 0, true);
+  date_frame(1, 2);
+  date_frame(2, 1);
+  EXPECT_EQ(date_frame(100, 100, true).capture_time, MonotonicTime{100 * kInterval});
+}
+
+}  // namespace
+}  // namespace ridgeline
