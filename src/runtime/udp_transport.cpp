@@ -17,6 +17,9 @@ constexpr std::size_t kSendBufferBytes = 65'000;
 constexpr std::size_t kMaxPacketBytes = 65'536;
 // The kernel caps this at net.core.rmem_max and net.core.wmem_max.
 constexpr int kSocketBufferBytes = 4 << 20;
+// Otherwise the kernel revalidates a neighbor's MAC address twice a minute, and holds all frames when its probes are
+// lost. Replaced hardware still updates the entry, with the ARP request that precedes its first beacon.
+constexpr int kSendFlags = MSG_CONFIRM;
 
 // One packet's buffers for sendmmsg() or recvmsg().
 struct PacketSlot {
@@ -117,7 +120,7 @@ void UdpTransport::flush() {
     }
   }
   for (std::size_t index = 0; index < runs_.size();) {
-    const int sent_count = ::sendmmsg(socket_.get(), &headers[index], runs_.size() - index, 0);
+    const int sent_count = ::sendmmsg(socket_.get(), &headers[index], runs_.size() - index, kSendFlags);
     const Run& run = runs_[index];
     if (sent_count < 0) count_send_error((run.size_bytes + run.segment_size - 1) / run.segment_size);
     index += std::max(sent_count, 1);
@@ -129,7 +132,7 @@ void UdpTransport::flush() {
 void UdpTransport::send_datagram(NodeId neighbor, ByteView datagram) {
   const SocketAddress* const address = find_address(neighbor);
   if (address == nullptr) return;
-  if (::sendto(socket_.get(), datagram.data(), datagram.size(), 0, address->data(), address->size()) < 0) {
+  if (::sendto(socket_.get(), datagram.data(), datagram.size(), kSendFlags, address->data(), address->size()) < 0) {
     count_send_error(1);
   }
 }
