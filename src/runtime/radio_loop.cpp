@@ -18,16 +18,12 @@ timespec to_timespec(std::chrono::nanoseconds duration) {
 }  // namespace
 
 void RadioLoop::run_once() {
-  working_set_.prefetch_ranges();
   const UdpRadioDevice::Batch batch = device_.deliver_batch(clock_, node_);
   const MonotonicTime now = clock_.get_now();
   const Duration host_time = read_steady_clock();
   if (batch.has_delivered_frame || now >= node_deadline_) node_deadline_ = node_.poll(now);
   const MonotonicTime deadline = std::clamp(std::min(node_deadline_, device_.flush()), now, now + kMaxSleep);
   if (device_.get_radio().is_backlogged()) return;
-  working_set_.clear();
-  device_.list_working_set(working_set_);
-  node_.list_working_set(working_set_);
 
   const auto find_tick_after = [&](Duration delay) {
     return ((host_time + delay) / tick_interval_ + 1) * tick_interval_;

@@ -25,7 +25,6 @@ class RadioLoop {
   Duration tick_interval_;
   MonotonicTime node_deadline_ = kDistantPast;
   MonotonicTime idle_time_ = kDistantPast;
-  WorkingSet working_set_;
 };
 
 }  // namespace ridgeline

@@ -38,8 +38,6 @@ class UdpRadioDevice : public RadioDevice {
   }
   // The least time between a datagram's reaching the socket and its frame's arrival.
   [[nodiscard]] virtual Duration get_lookahead() const { return Duration::zero(); }
-  // As Node::list_working_set().
-  virtual void list_working_set(WorkingSet& set) const { transport_.list_working_set(set); }
 
   IpRadio& get_radio() { return radio_; }
   [[nodiscard]] UdpTransport& get_transport() const { return transport_; }

@@ -173,13 +173,6 @@ std::optional<ReceivedFrame> UdpTransport::read_datagram(MonotonicTime now) {
   return ReceivedFrame{arrival_time_, datagram};
 }
 
-void UdpTransport::list_working_set(WorkingSet& set) const {
-  set.add_object(*this);
-  set.add_elements(neighbors_);
-  set.add_address(addresses_.data());
-  set.add_address(receive_buffer_.get());
-}
-
 void UdpTransport::visit_metrics(const MetricVisitor& visitor) const {
   std::array<std::uint32_t, SK_MEMINFO_VARS> memory_info{};
   socklen_t size = sizeof(memory_info);

@@ -35,7 +35,6 @@ class UdpTransport {
   std::optional<ReceivedFrame> read_datagram(MonotonicTime now);
   [[nodiscard]] std::uint64_t get_received_packet_count() const { return received_packet_count_; }
 
-  void list_working_set(WorkingSet& set) const;
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
   // kKernelDropMetric and frames_unsendable_total.
   void visit_metrics(const MetricVisitor& visitor) const;

@@ -3,7 +3,6 @@
 #include <deque>
 #include <vector>
 
-#include "core/prefetch.h"
 #include "core/radio.h"
 #include "core/random.h"
 #include "testbed/model/link_model.h"
@@ -72,15 +71,6 @@ class RadioEmulator {
   // From NodeFaults. The runtime applies NodeFaults::blocks_frame() itself, at both ends of a link.
   void set_throttle(double rate_factor, Duration end_time);
 
-  void list_working_set(WorkingSet& set) const {
-    set.add_elements(neighbors_);
-    set.add_address(links_.data());
-    set.add_address(spec_.links.data());
-  }
-  void prefetch_links() const {
-    prefetch_elements(neighbors_);
-    prefetch_elements(links_);
-  }
   [[nodiscard]] std::span<const NodeId> get_neighbors() const { return neighbors_; }
   [[nodiscard]] const RadioSpec& get_spec() const { return spec_; }
   [[nodiscard]] const RadioCounters& get_counters() const { return counters_; }

@@ -133,19 +133,6 @@ MonotonicTime EmulatedRadio::flush() {
   return clock_.get_node_clock().to_monotonic(held_datagrams_.front().arrival_time - clock_.get_correction());
 }
 
-void EmulatedRadio::list_working_set(WorkingSet& set) const {
-  set.add_object(*this);
-  set.add_object(slot_.faults);
-  set.add_elements(held_datagrams_);
-  if (!held_datagrams_.empty()) set.add_address(&held_datagrams_.front().bytes[held_datagrams_.front().offset]);
-  if (!spare_buffers_.empty()) {
-    set.add_object(spare_buffers_.back());
-    set.add_address(spare_buffers_.back().data());
-  }
-  UdpRadioDevice::list_working_set(set);
-  emulator_.list_working_set(set);
-}
-
 void EmulatedRadio::visit_metrics(const MetricVisitor& visitor) const {
   visit_radio_counters(emulator_.get_counters(), visitor);
   visitor("radio_frames_received_total", static_cast<double>(received_count_));

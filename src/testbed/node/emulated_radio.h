@@ -25,7 +25,6 @@ class EmulatedRadio final : public UdpRadioDevice, private RadioEmulator::Sink {
   std::optional<ReceivedFrame> read_frame(MonotonicTime now) override;
   [[nodiscard]] Duration get_lookahead() const override { return emulator_.get_spec().settings.hop_delay[0]; }
   MonotonicTime flush() override;
-  void list_working_set(WorkingSet& set) const override;
 
   // The longest that a frame has waited after its arrival, since the last call.
   Duration take_max_frame_delay() { return std::exchange(max_frame_delay_, {}); }

@@ -90,12 +90,6 @@ MonotonicTime TestbedPlatform::poll(MonotonicTime now) {
   return network_ ? std::min(deadline, next_publication_time_) : deadline;
 }
 
-void TestbedPlatform::list_working_set(WorkingSet& set) const {
-  set.add_address(&control_.get_header());
-  set.add_object(*this);
-  node_->list_working_set(set);
-}
-
 void TestbedPlatform::visit_metrics(const MetricVisitor& visitor) const {
   if (radio_ != nullptr) radio_->visit_metrics(visitor);
   node_->visit_metrics(visitor);

@@ -40,7 +40,6 @@ class TestbedPlatform final : public Platform, private Node {
   void handle_disconnected(MonotonicTime now, NodeId peer) override;
   void handle_message(MonotonicTime now, NodeId peer, const Message& message) override;
   MonotonicTime poll(MonotonicTime now) override;
-  void list_working_set(WorkingSet& set) const override;
   void visit_metrics(const MetricVisitor& visitor) const override;
 
   NodeId id_;

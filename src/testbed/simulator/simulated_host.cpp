@@ -188,7 +188,7 @@ void SimulatedHost::deliver_frame(const RadioEmulator::Delivery& delivery) {
 void SimulatedHost::prefetch_node() const {
   if (!node_ || !radio_) return;
   prefetch_bytes(node_.get(), kNodePrefetchBytes);
-  emulator_->prefetch_links();
+  prefetch_elements(emulator_->get_neighbors());
 }
 
 void SimulatedHost::add_metrics(MetricMap& metrics) const {
