@@ -35,7 +35,7 @@ class FrameCopy {
 class RadioMedium {
  public:
   // Small enough that the busiest region, next to a gateway, is a small part of a step.
-  static constexpr std::size_t kMaxRegionSiteCount = 20;
+  static constexpr std::size_t kMaxRegionSiteCount = 5;
 
   struct Arrival {
     Duration time;
