@@ -20,6 +20,8 @@ constexpr int kMaxDefaultCameraCount = 24;
 // The golden angle, which spreads any number of bearings evenly.
 constexpr std::size_t kBearingStepDeg = 137;
 constexpr double kFieldOfViewDeg = 110;
+// Long enough to watch a failover.
+constexpr Duration kRestartDelay = 10s;
 
 struct DemoArguments {
   std::filesystem::path output_directory = "out/demo";
@@ -67,9 +69,11 @@ void print_instructions(const Scenario& scenario, const UpOptions& options, cons
   }
   fmt::print("  Watch:    ffplay -analyzeduration 1 -threads 1 '{}/api/v1/cameras/0/live.ts?token={}'\n", url,
              endpoints.token);
-  fmt::print("  Status:   {} status --endpoints {}\n\nCtrl-C stops everything.\n",
-             (options.program_directory / "ridgeline").string(),
+  fmt::print("  Status:   {} status --endpoints {}\n", (options.program_directory / "ridgeline").string(),
              (options.output_directory / "endpoints.json").string());
+  fmt::print("  Failover: pkill -f '{}'   (any killed node restarts after {:g} s)\n\nCtrl-C stops everything.\n",
+             (std::filesystem::weakly_canonical(options.output_directory) / "nodes/gateway-0/").string(),
+             to_seconds(kRestartDelay));
   std::fflush(stdout);
 }
 
@@ -79,13 +83,14 @@ int run_demo(const DemoArguments& arguments) {
   const int camera_count = arguments.camera_count > 0 ? arguments.camera_count : default_count;
   Scenario scenario =
       parse_scenario(kDemoScenarioText, "demo.toml", {fmt::format("topology.camera_count={}", camera_count)});
-  const std::vector<std::filesystem::path> videos = generate_demo_videos(arguments.output_directory);
+  const std::vector<std::filesystem::path> videos = generate_demo_videos(arguments.output_directory, camera_count);
   scenario.video.source = videos.front();
 
   RunDisplay display;
   UpOptions options = display.make_options();
   options.output_directory = arguments.output_directory;
   options.records_history = false;
+  options.restart_delay = kRestartDelay;
   options.adjust_node_config = [&](NodeConfig& config) { customize_node(videos, config); };
   options.on_ready = [&](const Endpoints& endpoints) {
     print_instructions(scenario, options, endpoints);

@@ -41,7 +41,7 @@ Subcommand::Action define_up(CLI::App& app) {
   app.add_flag("--keep-data", options.keeps_data, "Keep the nodes' configuration and data");
   app.add_option("--data-directory", options.data_directory, "Put the nodes' files in DIR/nodes [the output directory]")
       ->type_name("DIR");
-  app.add_option("--host", options.hosts, "One for each host of a divided run; see docs/running-scenarios.md")
+  app.add_option("--host", options.hosts, "One for each host of a divided run; see docs/testbed.md")
       ->type_name("ADDRESS[:PORT][=ROLES]")
       ->allow_extra_args(false);
   app.add_option("--host-index", options.host_index, "Which --host this machine is, from 0")->type_name("N");

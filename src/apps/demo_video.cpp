@@ -41,11 +41,11 @@ std::vector<std::string> make_command(int seed, const std::filesystem::path& pat
 
 }  // namespace
 
-std::vector<std::filesystem::path> generate_demo_videos(const std::filesystem::path& directory) {
+std::vector<std::filesystem::path> generate_demo_videos(const std::filesystem::path& directory, int max_count) {
   std::filesystem::create_directories(directory);
   std::vector<std::filesystem::path> paths;
   std::map<std::filesystem::path, ChildProcess> encoders;
-  for (int seed = 0; seed < kVideoCount; ++seed) {
+  for (int seed = 0; seed < std::min(max_count, kVideoCount); ++seed) {
     const auto& path = paths.emplace_back(std::filesystem::absolute(directory / fmt::format("view-{}.mp4", seed)));
     if (!std::filesystem::exists(path)) encoders.try_emplace(path, make_command(seed, path), STDERR_FILENO);
   }

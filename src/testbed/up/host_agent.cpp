@@ -113,8 +113,8 @@ bool HostAgent::should_run(const Process& process) const {
   // With cameras running, a read-back over a slow network would never reach the end of the footage.
   const RunPhase last_phase = process.id.role == Role::kCamera ? RunPhase::kDraining : RunPhase::kReadingBack;
   const RunPhase first_phase = process.is_read_back ? RunPhase::kReadingBack : RunPhase::kLoading;
-  return !get_slot(process).get_faults().is_down && !process.is_finished && phase_ >= first_phase &&
-         phase_ <= last_phase;
+  return !get_slot(process).get_faults().is_down && !process.is_finished && !process.restart_time &&
+         phase_ >= first_phase && phase_ <= last_phase;
 }
 
 void HostAgent::reconcile_process(Process& process) {
@@ -146,6 +146,12 @@ std::string HostAgent::retire_process(Process& process) {
 
 void HostAgent::handle_exit(Process& process) {
   const std::string outcome = retire_process(process);
+  if (const std::optional<Duration> delay = plan_.options.restart_delay; delay && status_.is_running) {
+    process.restart_time = read_steady_clock() + *delay;
+    plan_.report_warning(fmt::format("{} {}; it restarts in {:g} s", to_string(process.id),
+                                     outcome.empty() ? "exited" : outcome, to_seconds(*delay)));
+    return;
+  }
   process.is_finished = true;
   if (process.is_read_back && outcome.empty()) return;
   throw std::runtime_error(fmt::format("{} {} without a fault that calls for it. The end of {}:\n{}",
@@ -180,6 +186,11 @@ void HostAgent::poll() {
     const auto process = std::ranges::find_if(processes_, has_id);
     RIDGELINE_CHECK(process != processes_.end());
     handle_exit(*process);
+  }
+  for (Process& process : processes_) {
+    if (!process.restart_time || read_steady_clock() < *process.restart_time) continue;
+    process.restart_time.reset();
+    reconcile_process(process);
   }
   status_.is_loaded = status_.is_loaded || have_reached_state(NodeSlot::State::kWaitingForStart);
   status_.is_running =

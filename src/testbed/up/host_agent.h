@@ -27,7 +27,7 @@ class HostAgent {
   void apply_fault(const FaultOrder& order);
   // Ignores a phase that is not later than the current one.
   void enter_phase(RunPhase phase);
-  // Call it every few milliseconds. Throws std::runtime_error if a process has ended by itself or the disk is full.
+  // Call it every few milliseconds. Throws std::runtime_error if a process has failed the run or the disk is full.
   void poll();
 
   [[nodiscard]] const ControlBlock& get_control_block() const { return control_; }
@@ -42,6 +42,8 @@ class HostAgent {
     std::optional<ChildProcess> child;
     bool is_paused = false;
     bool is_finished = false;
+    // On the steady clock, while the process waits for UpOptions::restart_delay.
+    std::optional<Duration> restart_time;
   };
 
   [[nodiscard]] NodeSlot& get_slot(const Process& process) const { return control_.get_slots()[process.slot]; }

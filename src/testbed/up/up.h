@@ -1,4 +1,4 @@
-// Runs a scenario in real time, with every node in its own process. docs/running-scenarios.md describes its use.
+// Runs a scenario in real time, with every node in its own process. docs/testbed.md describes its use.
 #pragma once
 
 #include <functional>
@@ -31,6 +31,8 @@ struct UpOptions {
   // camera. Turn it on where the hosts' network cannot carry that. See "The region across machines" in
   // journal/runtime.md.
   bool spreads_recorders = false;
+  // If set, a node that ends by itself or is killed is started again after this long, and does not fail the run.
+  std::optional<Duration> restart_delay;
   // Holds ridgeline-relay and the other node programs.
   std::filesystem::path program_directory;
 
