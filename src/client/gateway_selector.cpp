@@ -10,6 +10,8 @@ constexpr Duration kResponseTimeout = 300ms;
 // Whatever is still in transit after this long is too old to show, so redialing loses nothing.
 constexpr Duration kRedialTimeout = 3s;
 constexpr Duration kFailbackDelay = 3s;
+// A camera that has left a gateway often returns to it.
+constexpr Duration kUnusedLinkTimeout = 10s;
 // The active gateway and one standby.
 constexpr int kTargetLinkCount = 2;
 
@@ -27,16 +29,14 @@ GatewaySelector::GatewaySelector(WiredNetwork& network, MonotonicTime now, const
 void GatewaySelector::handle_connected(MonotonicTime now, NodeId gateway) {
   Link* link = find_link(gateway);
   if (link == nullptr) return;
-  if (link == active_) active_ = nullptr;
-  *link = {.gateway = gateway, .dial_time = link->dial_time, .is_connected = true, .last_input_time = now};
+  reset_link(*link);
+  link->connection_number = ++connection_count_;
+  link->last_input_time = now;
   link->ack_sender.send_heartbeat(now, network_, gateway);
 }
 
 void GatewaySelector::handle_disconnected(NodeId gateway) {
-  Link* link = find_link(gateway);
-  if (link == nullptr) return;
-  if (link == active_) active_ = nullptr;
-  *link = {.gateway = gateway, .dial_time = link->dial_time};
+  if (Link* link = find_link(gateway)) reset_link(*link);
 }
 
 void GatewaySelector::count_message(MonotonicTime now, NodeId gateway, const Message& message) {
@@ -49,7 +49,8 @@ void GatewaySelector::count_message(MonotonicTime now, NodeId gateway, const Mes
 
 void GatewaySelector::handle_heartbeat(MonotonicTime now, NodeId gateway, GatewayHeartbeat heartbeat) {
   Link* link = find_link(gateway);
-  if (link == nullptr || !link->is_connected) return;
+  if (link == nullptr || !link->is_connected()) return;
+  if (!link->heartbeat || link->heartbeat->is_isolated != heartbeat.is_isolated) has_changed_ = true;
   link->heartbeat = std::move(heartbeat);
   link->ack_sender.send_heartbeat(now, network_, gateway);
 }
@@ -66,8 +67,41 @@ bool GatewaySelector::poll(MonotonicTime now) {
     dial(now, previous);
   }
   active_ = replacement;
+  has_changed_ = true;
   last_active_input_time_ = now;
   return true;
+}
+
+std::optional<GatewaySelector::Connection> GatewaySelector::choose_connection(
+    MonotonicTime now, std::optional<GatewayId> location, const std::optional<Connection>& current) {
+  const auto use_link = [&](NodeId gateway) -> const Link* {
+    const auto link = std::ranges::find(links_, gateway, &Link::gateway);
+    if (link == links_.end()) return nullptr;
+    link->use_time = now;
+    return &*link;
+  };
+  const Link* nearest = location ? use_link({Role::kGateway, *location}) : nullptr;
+  if (nearest != nullptr && nearest->healthy_since != kNever && is_usable(nearest->get_connection()))
+    return nearest->get_connection();
+  if (current && is_usable(*current)) return use_link(current->gateway)->get_connection();
+  return active_ == nullptr ? std::nullopt : std::optional(active_->get_connection());
+}
+
+bool GatewaySelector::is_usable(const Connection& connection) const {
+  const Link* link = find_link(connection);
+  return link != nullptr && link->heartbeat && (link == active_ || !link->heartbeat->is_isolated);
+}
+
+bool GatewaySelector::is_reported_reachable(MonotonicTime now, const Connection& connection) const {
+  return std::ranges::any_of(links_, [&](const Link& other) {
+    return other.gateway != connection.gateway && other.is_responsive(now) &&
+           std::ranges::count(other.heartbeat->unreachable_gateways, connection.gateway.index) == 0;
+  });
+}
+
+Duration GatewaySelector::get_silence(MonotonicTime now, const std::optional<Connection>& connection) const {
+  const Link* link = connection ? find_link(*connection) : nullptr;
+  return now - (link != nullptr ? link->last_input_time : last_active_input_time_);
 }
 
 std::optional<NodeId> GatewaySelector::get_active() const {
@@ -76,6 +110,15 @@ std::optional<NodeId> GatewaySelector::get_active() const {
 
 void GatewaySelector::send(const ViewerMessage& message) {
   if (active_ != nullptr) network_.send(active_->gateway, encode_viewer_message(message));
+}
+
+void GatewaySelector::send(const std::optional<Connection>& connection, const ViewerMessage& message) {
+  if (connection && is_open(*connection)) network_.send(connection->gateway, encode_viewer_message(message));
+}
+
+const GatewaySelector::Link* GatewaySelector::find_link(const Connection& connection) const {
+  const auto link = std::ranges::find(links_, connection, &Link::get_connection);
+  return link == links_.end() ? nullptr : &*link;
 }
 
 GatewaySelector::Link* GatewaySelector::find_link(NodeId gateway) {
@@ -88,9 +131,15 @@ void GatewaySelector::dial(MonotonicTime now, Link& link) {
   network_.connect(link.gateway);
 }
 
-void GatewaySelector::close(Link& link) {
+void GatewaySelector::reset_link(Link& link) {
   if (&link == active_) active_ = nullptr;
-  link = {.gateway = link.gateway};
+  link = {.gateway = link.gateway, .dial_time = link.dial_time, .use_time = link.use_time};
+  has_changed_ = true;
+}
+
+void GatewaySelector::close(Link& link) {
+  reset_link(link);
+  link.dial_time = kNever;
   network_.disconnect(link.gateway);
 }
 
@@ -102,12 +151,14 @@ void GatewaySelector::discount_own_pause(MonotonicTime now) {
   for (Link& link : links_) link.last_input_time = std::min(now, link.last_input_time + pause);
 }
 
-// Dials gateways in order of preference until kTargetLinkCount of them respond.
+// Dials gateways in order of preference until kTargetLinkCount of them respond, and those that cameras need.
 void GatewaySelector::maintain_connections(MonotonicTime now) {
   int usable_count = 0;
   for (Link& link : links_) {
-    const bool is_needed = usable_count < kTargetLinkCount || &link == active_;
-    const bool is_expired = link.is_connected && now - link.last_input_time >= kRedialTimeout;
+    const bool is_needed =
+        usable_count < kTargetLinkCount || &link == active_ || now - link.use_time < kUnusedLinkTimeout;
+    const bool is_expired = link.is_connected() && (now - link.last_input_time >= kRedialTimeout ||
+                                                    (&link != active_ && has_failed(now, link)));
     if (link.dial_time != kNever && (!is_needed || is_expired)) close(link);
     if (link.dial_time == kNever && is_needed) dial(now, link);
     if (link.ack_sender.is_ack_due()) link.ack_sender.send_heartbeat(now, network_, link.gateway);
@@ -118,11 +169,12 @@ void GatewaySelector::maintain_connections(MonotonicTime now) {
   }
 }
 
-bool GatewaySelector::is_reported_unreachable(MonotonicTime now, const Link& link) const {
-  return std::ranges::any_of(links_, [&](const Link& other) {
-    return other.is_responsive(now) &&
-           std::ranges::count(other.heartbeat->unreachable_gateways, link.gateway.index) > 0;
-  });
+// Whether the link has answered and gone silent, and another gateway does not reach its gateway either.
+bool GatewaySelector::has_failed(MonotonicTime now, const Link& link) const {
+  return link.heartbeat && !link.is_responsive(now) && std::ranges::any_of(links_, [&](const Link& other) {
+           return other.is_responsive(now) &&
+                  std::ranges::count(other.heartbeat->unreachable_gateways, link.gateway.index) > 0;
+         });
 }
 
 // Returns null to keep the current choice.
@@ -133,7 +185,7 @@ GatewaySelector::Link* GatewaySelector::choose_replacement(MonotonicTime now) {
   };
   Link* healthy = find_first([](const Link& link) { return link.healthy_since != kNever; });
 
-  if (active_ == nullptr || (!active_->is_responsive(now) && is_reported_unreachable(now, *active_))) {
+  if (active_ == nullptr || has_failed(now, *active_)) {
     Link* best = healthy != nullptr ? healthy : find_first([&](const Link& link) { return link.is_responsive(now); });
     const bool is_waiting_for_preferred = best != links_.data() && now - start_time_ < kResponseTimeout;
     return is_waiting_for_preferred ? nullptr : best;

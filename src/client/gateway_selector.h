@@ -9,9 +9,16 @@ namespace ridgeline {
 
 // Keeps a viewer's connections, and chooses the active gateway. On one connection, a hung gateway looks like a slow
 // link. The selector therefore keeps a standby connection, and fails over early only if the standby gateway cannot
-// reach the active one either.
+// reach the active one either. Further connections lead to the gateways that decode the viewer's cameras.
 class GatewaySelector {
  public:
+  // One connection to a gateway. The next one to the same gateway has another `number`.
+  struct Connection {
+    NodeId gateway;
+    std::uint64_t number = 0;
+    bool operator==(const Connection&) const = default;
+  };
+
   // `gateways` is in order of preference.
   GatewaySelector(WiredNetwork& network, MonotonicTime now, const std::vector<GatewayId>& gateways);
 
@@ -21,37 +28,60 @@ class GatewaySelector {
   void count_message(MonotonicTime now, NodeId gateway, const Message& message);
   void handle_heartbeat(MonotonicTime now, NodeId gateway, GatewayHeartbeat heartbeat);
 
-  // Call at least every 100 ms. Returns true if a new connection became active, so that all subscriptions and
-  // requests must be sent again.
+  // Call at least every 100 ms. Returns true if a new connection became active, so that all requests must be
+  // sent again.
   [[nodiscard]] bool poll(MonotonicTime now);
 
+  // Whether choose_connection() may give another result since the last call.
+  [[nodiscard]] bool take_change() { return std::exchange(has_changed_, false); }
+
+  // For a camera that `location` decodes and that is subscribed at `current`: the connection to `location` once that
+  // is healthy, until then `current` while that is usable, and otherwise the active one. Call it at least every second
+  // to keep these connections.
+  std::optional<Connection> choose_connection(MonotonicTime now, std::optional<GatewayId> location,
+                                              const std::optional<Connection>& current);
+
   [[nodiscard]] std::optional<NodeId> get_active() const;
-  // The time since the last message from an active gateway.
-  [[nodiscard]] Duration get_silence(MonotonicTime now) const { return now - last_active_input_time_; }
-  // Discards `message` while no gateway is active.
+  [[nodiscard]] bool is_open(const Connection& connection) const { return find_link(connection) != nullptr; }
+  // Open, and its gateway is active or not isolated.
+  [[nodiscard]] bool is_usable(const Connection& connection) const;
+  // Whether another gateway answers, and reaches that of `connection`.
+  [[nodiscard]] bool is_reported_reachable(MonotonicTime now, const Connection& connection) const;
+  // The time since the last message on `connection` or, unless that is open, from an active gateway.
+  [[nodiscard]] Duration get_silence(MonotonicTime now, const std::optional<Connection>& connection = {}) const;
+  // To the active gateway. Discards `message` if there is none.
   void send(const ViewerMessage& message);
+  // Discards `message` unless `connection` is open.
+  void send(const std::optional<Connection>& connection, const ViewerMessage& message);
 
  private:
   struct Link {
     NodeId gateway;
     // kNever while the link is not dialed.
     MonotonicTime dial_time = kNever;
-    bool is_connected = false;
+    // When choose_connection() last needed it.
+    MonotonicTime use_time = kDistantPast;
+    // 0 while it is not connected.
+    std::uint64_t connection_number = 0;
     MonotonicTime last_input_time = kDistantPast;
     // Since when the link has been responsive and its gateway not isolated; kNever if it is not.
     MonotonicTime healthy_since = kNever;
     std::optional<GatewayHeartbeat> heartbeat;
     AckSender ack_sender;
 
+    [[nodiscard]] bool is_connected() const { return connection_number != 0; }
     [[nodiscard]] bool is_responsive(MonotonicTime now) const;
+    [[nodiscard]] Connection get_connection() const { return {gateway, connection_number}; }
   };
 
   Link* find_link(NodeId gateway);
+  [[nodiscard]] const Link* find_link(const Connection& connection) const;
+  void reset_link(Link& link);
   void dial(MonotonicTime now, Link& link);
   void close(Link& link);
   void discount_own_pause(MonotonicTime now);
   void maintain_connections(MonotonicTime now);
-  [[nodiscard]] bool is_reported_unreachable(MonotonicTime now, const Link& link) const;
+  [[nodiscard]] bool has_failed(MonotonicTime now, const Link& link) const;
   Link* choose_replacement(MonotonicTime now);
 
   WiredNetwork& network_;
@@ -60,6 +90,8 @@ class GatewaySelector {
   std::vector<Link> links_;
   Link* active_ = nullptr;
   MonotonicTime last_active_input_time_;
+  std::uint64_t connection_count_ = 0;
+  bool has_changed_ = false;
 };
 
 }  // namespace ridgeline

@@ -9,68 +9,141 @@ namespace {
 constexpr Duration kMaxDeliveryAge = kLiveDeadline - 40ms;
 // Longer than the gateway's stall timeout, since the gateway knows the cause.
 constexpr Duration kOverdueTimeout = 1700ms;
+constexpr std::size_t kMaxRecoverableRangeCount = 32;
+
+BlockId get_predecessor(BlockId block) { return BlockId::from_number(block.to_number() - 1); }
+
+void append_bytes(Bytes& media, const SharedBytes& part) {
+  media.insert(media.end(), part.view().begin(), part.view().end());
+}
 
 }  // namespace
 
-StreamCursor::StreamCursor(MonotonicTime now, CameraId camera, SubscriptionId id, SubscriptionOptions options)
-    : camera_(camera),
-      id_(id),
-      options_(options),
-      subscribe_time_(now),
-      resume_time_(now),
-      overdue_time_(now + kOverdueTimeout) {}
+StreamCursor::StreamCursor(MonotonicTime now, SubscriptionOptions options)
+    : options_(options), subscribe_time_(now), resume_time_(now), overdue_time_(now + kOverdueTimeout) {}
 
-Subscribe StreamCursor::make_request(MonotonicTime now) const {
-  return {camera_, id_, options_, next_block_, std::clamp(now - resume_time_, Duration::zero(), kLiveDeadline)};
+void StreamCursor::accept_media(MonotonicTime now, const StreamMedia& message, Events& events) {
+  const auto open = open_blocks_.find(message.block.header.id);
+  const std::size_t held_bytes = open == open_blocks_.end() ? 0 : open->second.media.size();
+  if (message.offset > held_bytes || message.offset + message.block.media.size() > kMaxBlockBytes) return;
+  if (!message.is_complete) {
+    if (message.offset == held_bytes && options_.has_early_frames) accept_frame(now, message, events);
+    return;
+  }
+  Block block = message.block;
+  if (message.offset > 0) {
+    Bytes& media = open->second.media;
+    media.resize(message.offset);
+    append_bytes(media, block.media);
+    block.media = SharedBytes(std::move(media));
+  }
+  if (open != open_blocks_.end()) open_blocks_.erase(open);
+  accept_block(now, message, block, events);
 }
 
-StreamCursor::Verdict StreamCursor::accept_block(MonotonicTime now, const StreamBlock& message) {
-  const BlockHeader& header = message.block.header;
-  if (header.id < next_block_) return {};
-
-  Verdict verdict;
-  // Only a block that is certainly older than the subscription may end a gap without a report.
-  is_priming_ = is_priming_ && now - message.min_age < subscribe_time_;
-  if (is_priming_) {
-    if (priming_filter_.admit_block(header)) verdict.delivery = Delivery::kPriming;
-  } else {
-    verdict.missing = list_skipped_ranges(message);
-    if (now - message.earliest_capture_time <= kMaxDeliveryAge) {
-      verdict.delivery = Delivery::kLive;
-    } else {
-      const GapCause cause = is_failing_over_ ? GapCause::kGatewayFailover : GapCause::kSlowConnection;
-      verdict.missing.push_back({header.id, header.id, cause});
+void StreamCursor::accept_frame(MonotonicTime now, const StreamMedia& message, Events& events) {
+  const EarlyFrame frame{message.block.header, message.block.media, message.capture_offset};
+  const BlockId id = frame.header.id;
+  // A block that was given up still collects its frames, since its last message will not repeat them.
+  OpenBlock& open = open_blocks_[id];
+  append_bytes(open.media, frame.record);
+  open.capture_time = message.earliest_capture_time;
+  if (id >= next_block_) {
+    advance_to_block(now, message, events);
+    overdue_time_ = std::min(overdue_time_, message.earliest_capture_time + kLiveDeadline);
+    const Duration age = now - message.earliest_capture_time;
+    if (age <= kMaxDeliveryAge && frame.get_index() == open.live_frame_count) {
+      ++open.live_frame_count;
+      is_failing_over_ = false;
+      events.emplace_back(FrameEvent{frame, age});
     }
-    if (options_.is_keyframes_only) verdict.missing.clear();
-    if (verdict.delivery == Delivery::kLive) is_failing_over_ = false;
-    stall_cause_.reset();
-    resume_time_ = message.earliest_capture_time;
-    const MonotonicTime next_deadline = message.earliest_capture_time + header.duration + kLiveDeadline;
-    overdue_time_ = std::min(now + kOverdueTimeout, next_deadline);
+  }
+  if (open_blocks_.size() > kMaxOpenBlockCount) open_blocks_.erase(open_blocks_.begin());
+}
+
+void StreamCursor::accept_block(MonotonicTime now, const StreamMedia& message, const Block& block, Events& events) {
+  const BlockHeader& header = block.header;
+  const Duration age = now - message.earliest_capture_time;
+  if (header.id < next_block_) return recover_block(block, age, events);
+
+  // Only a block that is certainly older than the subscription may end a gap without a report.
+  if (is_priming_ && now - message.min_age < subscribe_time_) {
+    if (priming_filter_.admit_block(header)) events.emplace_back(BlockEvent{Delivery::kPriming, block, age});
+  } else {
+    advance_to_block(now, message, events);
+    overdue_time_ = std::min(overdue_time_, message.earliest_capture_time + header.duration + kLiveDeadline);
+    if (age <= kMaxDeliveryAge) {
+      is_failing_over_ = false;
+      events.emplace_back(BlockEvent{Delivery::kLive, block, age});
+    } else {
+      report_missing({header.id, header.id, is_failing_over_ ? GapCause::kGatewayFailover : GapCause::kSlowConnection},
+                     events);
+      recover_block(block, age, events);
+    }
   }
   next_block_ = header.id.get_successor();
-  return verdict;
 }
 
-bool StreamCursor::set_stalled(GapCause cause) { return std::exchange(stall_cause_, cause) != cause; }
-
-bool StreamCursor::is_overdue(MonotonicTime now) const {
-  return !options_.is_keyframes_only && !stall_cause_ && now >= overdue_time_;
-}
-
-// Splits the gap before a block into the part that was lost on the way and the part that the camera did not send.
-std::vector<StreamCursor::MissingRange> StreamCursor::list_skipped_ranges(const StreamBlock& message) const {
+void StreamCursor::advance_to_block(MonotonicTime now, const StreamMedia& message, Events& events) {
   const BlockHeader& header = message.block.header;
-  const std::uint64_t end = header.id.to_number();
-  const std::uint64_t begin = next_block_.to_number();
-  const std::uint64_t split = end - std::min<std::uint64_t>(header.skipped_count, end - begin);
-  std::vector<MissingRange> ranges;
-  if (begin < split) {
-    ranges.push_back({next_block_, BlockId::from_number(split - 1),
-                      is_failing_over_ ? GapCause::kGatewayFailover : message.gap_cause});
+  const std::uint64_t gap_size = header.id.to_number() - next_block_.to_number();
+  const BlockId first_skipped =
+      BlockId::from_number(header.id.to_number() - std::min<std::uint64_t>(header.skipped_count, gap_size));
+  if (next_block_ < first_skipped) {
+    const GapCause cause = is_failing_over_ ? GapCause::kGatewayFailover : message.gap_cause;
+    report_missing({next_block_, get_predecessor(first_skipped), cause}, events);
   }
-  if (split < end) ranges.push_back({BlockId::from_number(split), BlockId::from_number(end - 1), header.skipped_cause});
-  return ranges;
+  if (first_skipped < header.id)
+    report_missing({first_skipped, get_predecessor(header.id), header.skipped_cause}, events);
+  next_block_ = header.id;
+  is_priming_ = false;
+  stall_cause_.reset();
+  resume_time_ = message.earliest_capture_time;
+  overdue_time_ = now + kOverdueTimeout;
+}
+
+void StreamCursor::report_missing(const MissingRange& range, Events& events) {
+  if (options_.is_keyframes_only) return;
+  events.emplace_back(range);
+  if (!options_.has_recovered_blocks) return;
+  recoverable_ranges_.push_back(range);
+  while (recoverable_ranges_.size() > kMaxRecoverableRangeCount) recoverable_ranges_.pop_front();
+}
+
+void StreamCursor::recover_block(const Block& block, Duration age, Events& events) {
+  const BlockId id = block.header.id;
+  auto range = std::ranges::lower_bound(recoverable_ranges_, id, {}, &MissingRange::last);
+  if (range == recoverable_ranges_.end() || id < range->first) return;
+  const MissingRange split = *range;
+  range = recoverable_ranges_.erase(range);
+  if (id < split.last) range = recoverable_ranges_.insert(range, {id.get_successor(), split.last});
+  if (split.first < id) recoverable_ranges_.insert(range, {split.first, get_predecessor(id)});
+  events.emplace_back(BlockEvent{Delivery::kRecovered, block, age});
+}
+
+void StreamCursor::set_stalled(GapCause cause, Events& events) {
+  if (std::exchange(stall_cause_, cause) != cause) events.emplace_back(Stall{next_block_, cause});
+}
+
+void StreamCursor::poll(MonotonicTime now, GapCause overdue_cause, Events& events) {
+  if (options_.is_keyframes_only || now < overdue_time_) return;
+  const GapCause cause = stall_cause_.value_or(overdue_cause);
+  const auto open = open_blocks_.find(next_block_);
+  if (open != open_blocks_.end() && now - open->second.capture_time > kLiveDeadline) {
+    report_missing({next_block_, next_block_, cause}, events);
+    next_block_ = next_block_.get_successor();
+    stall_cause_.reset();
+  }
+  set_stalled(cause, events);
+}
+
+StreamPosition StreamCursor::get_position() const {
+  const auto open = open_blocks_.find(next_block_);
+  return {next_block_, open == open_blocks_.end() ? 0 : static_cast<std::uint32_t>(open->second.media.size())};
+}
+
+Duration StreamCursor::compute_lookback(MonotonicTime now) const {
+  return std::clamp(now - resume_time_, Duration::zero(), kLiveDeadline);
 }
 
 }  // namespace ridgeline

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <deque>
+#include <map>
 #include <optional>
+#include <variant>
 #include <vector>
 
 #include "client/keyframe_filter.h"
@@ -8,48 +11,69 @@
 
 namespace ridgeline {
 
-// One subscription's position in a camera's stream. It outlives connections, so it alone decides what is delivered
-// and what is reported missing, whatever gateways send.
+// A subscription's position in one stream of a camera. It outlives connections, so it alone decides what is delivered
+// and what is reported missing, whatever gateways send. docs/wired-protocol.md states its rules.
 class StreamCursor {
  public:
-  enum class Delivery : std::uint8_t { kNone, kPriming, kLive };
+  enum class Delivery : std::uint8_t { kPriming, kLive, kRecovered };
+  struct BlockEvent {
+    Delivery delivery{};
+    Block block;
+    Duration age{};
+  };
+  struct FrameEvent {
+    EarlyFrame frame;
+    Duration age{};
+  };
   struct MissingRange {
     BlockId first;
     BlockId last;
     GapCause cause{};
   };
-  // The ranges precede the delivery.
-  struct Verdict {
-    std::vector<MissingRange> missing;
-    Delivery delivery = Delivery::kNone;
+  struct Stall {
+    BlockId first;
+    GapCause cause{};
   };
+  using Events = std::vector<std::variant<BlockEvent, FrameEvent, MissingRange, Stall>>;
 
-  StreamCursor(MonotonicTime now, CameraId camera, SubscriptionId id, SubscriptionOptions options);
+  StreamCursor(MonotonicTime now, SubscriptionOptions options);
 
-  [[nodiscard]] Subscribe make_request(MonotonicTime now) const;
-  // Attributes a gap before the next block to the change of gateway.
+  // The methods with `events` append to it what the application must be told.
+  void accept_media(MonotonicTime now, const StreamMedia& message, Events& events);
+  void set_stalled(GapCause cause, Events& events);
+  // Reports a stall with `overdue_cause` if neither media nor a notice has come in time, and gives up on an incomplete
+  // block at its deadline.
+  void poll(MonotonicTime now, GapCause overdue_cause, Events& events);
+  // Attributes a gap before the next live media to the change of gateway.
   void mark_failover() { is_failing_over_ = true; }
-  Verdict accept_block(MonotonicTime now, const StreamBlock& message);
 
-  // Returns false if this stall has been reported with the same cause.
-  bool set_stalled(GapCause cause);
-  // Whether a block or a stall notice should have arrived by now.
-  [[nodiscard]] bool is_overdue(MonotonicTime now) const;
-
-  [[nodiscard]] SubscriptionId get_id() const { return id_; }
-  [[nodiscard]] BlockId get_next_block() const { return next_block_; }
+  [[nodiscard]] StreamPosition get_position() const;
+  // Every block still to be delivered was captured at most this long ago, or is too old anyway.
+  [[nodiscard]] Duration compute_lookback(MonotonicTime now) const;
+  [[nodiscard]] bool is_failing_over() const { return is_failing_over_; }
 
  private:
-  [[nodiscard]] std::vector<MissingRange> list_skipped_ranges(const StreamBlock& message) const;
+  struct OpenBlock {
+    Bytes media;
+    MonotonicTime capture_time;
+    int live_frame_count = 0;
+  };
 
-  CameraId camera_;
-  SubscriptionId id_;
+  void accept_frame(MonotonicTime now, const StreamMedia& message, Events& events);
+  void accept_block(MonotonicTime now, const StreamMedia& message, const Block& block, Events& events);
+  // Reports the blocks before that of `message`, and ends priming and any stall.
+  void advance_to_block(MonotonicTime now, const StreamMedia& message, Events& events);
+  void report_missing(const MissingRange& range, Events& events);
+  void recover_block(const Block& block, Duration age, Events& events);
+
   SubscriptionOptions options_;
   MonotonicTime subscribe_time_;
-  // Every block still to be delivered was captured after this time.
   MonotonicTime resume_time_;
   MonotonicTime overdue_time_;
   BlockId next_block_;
+  std::map<BlockId, OpenBlock> open_blocks_;
+  // Reported missing and not recovered, in order.
+  std::deque<MissingRange> recoverable_ranges_;
   KeyframeFilter priming_filter_;
   bool is_priming_ = true;
   bool is_failing_over_ = false;

@@ -10,8 +10,10 @@ namespace ridgeline {
 namespace {
 
 constexpr Duration kTickInterval = 100ms;
-// After this long without a message, every subscription is reported as stalled.
+// After this long without a message, a connection's subscriptions are reported as stalled.
 constexpr Duration kNoGatewayTimeout = 1500ms;
+// For this long after a block was too slow, silence more likely means a large message than a failed gateway.
+constexpr Duration kSlowConnectionMemory = 10s;
 
 }  // namespace
 
@@ -23,13 +25,15 @@ class ViewerClient::Implementation {
         listener_(listener) {}
 
   void subscribe(MonotonicTime now, CameraId camera, SubscriptionOptions options) {
-    const StreamCursor cursor(now, camera, next_subscription_id_++, options);
-    cursors_.insert_or_assign(camera, cursor);
-    selector.send(cursor.make_request(now));
+    unsubscribe(camera);
+    const StreamCursor cursor(now, options);
+    const auto entry = subscriptions_.emplace(camera, Subscription{next_subscription_id_++, options, {cursor, cursor}});
+    route_subscription(now, camera, entry.first->second);
   }
 
   void unsubscribe(CameraId camera) {
-    if (cursors_.erase(camera) > 0) selector.send(Unsubscribe{camera});
+    if (const auto entry = subscriptions_.extract(camera))
+      selector.send(entry.mapped().connection, Unsubscribe{camera});
   }
 
   void handle_message(MonotonicTime now, NodeId peer, const Message& message) {
@@ -39,14 +43,21 @@ class ViewerClient::Implementation {
       ++malformed_count_;
     } else if (auto* heartbeat = std::get_if<GatewayHeartbeat>(&*parsed)) {
       selector.handle_heartbeat(now, peer, std::move(*heartbeat));
-    } else if (peer == selector.get_active()) {
-      std::visit([&](const auto& content) { handle_content(now, content); }, *parsed);
+    } else {
+      std::visit([&](const auto& content) { handle_content(now, peer, content); }, *parsed);
     }
   }
 
   MonotonicTime poll(MonotonicTime now) {
-    if (selector.poll(now)) resume_on_new_connection(now);
-    if (now >= next_tick_time_) {
+    if (selector.poll(now)) {
+      if (std::exchange(has_connected_, true)) ++failover_count_;
+      requests.handle_failover();
+    }
+    const bool is_tick = now >= next_tick_time_;
+    if (selector.take_change() || is_tick) {
+      for (auto& [camera, subscription] : subscriptions_) route_subscription(now, camera, subscription);
+    }
+    if (is_tick) {
       next_tick_time_ = now + kTickInterval;
       report_stalls(now);
     }
@@ -63,68 +74,160 @@ class ViewerClient::Implementation {
   ArchiveRequests requests;
 
  private:
-  // A listener may unsubscribe in any callback, so a cursor is looked up again after each.
-  StreamCursor* find_cursor(CameraId camera, SubscriptionId id) {
-    const auto entry = cursors_.find(camera);
-    return entry != cursors_.end() && entry->second.get_id() == id ? &entry->second : nullptr;
+  struct Subscription {
+    SubscriptionId id = 0;
+    SubscriptionOptions options;
+    PerStream<StreamCursor> cursors;
+    // Where it has been sent.
+    std::optional<GatewaySelector::Connection> connection;
+    // The gateway that decodes the camera.
+    std::optional<GatewayId> location;
+  };
+
+  Subscription* find_subscription(CameraId camera, SubscriptionId id) {
+    const auto entry = subscriptions_.find(camera);
+    return entry != subscriptions_.end() && entry->second.id == id ? &entry->second : nullptr;
   }
 
-  void handle_content(MonotonicTime now, const StreamBlock& message) {
+  // Null also if the subscription has left `sender`.
+  Subscription* find_subscription(NodeId sender, CameraId camera, SubscriptionId id) {
+    Subscription* subscription = find_subscription(camera, id);
+    return subscription != nullptr && subscription->connection && subscription->connection->gateway == sender
+               ? subscription
+               : nullptr;
+  }
+
+  void handle_content(MonotonicTime now, NodeId sender, const StreamMedia& message) {
     const CameraId camera = message.block.header.camera;
-    StreamCursor* cursor = find_cursor(camera, message.subscription);
-    if (cursor == nullptr) return;
-    const StreamCursor::Verdict verdict = cursor->accept_block(now, message);
-    for (const StreamCursor::MissingRange& range : verdict.missing) {
-      listener_.handle_missing(now, camera, range.first, range.last, range.cause);
-      if (find_cursor(camera, message.subscription) == nullptr) return;
-    }
-    const Duration age = now - message.earliest_capture_time;
-    if (verdict.delivery == StreamCursor::Delivery::kLive) listener_.handle_live_block(now, message.block, age);
-    if (verdict.delivery == StreamCursor::Delivery::kPriming) listener_.handle_priming_block(now, message.block, age);
+    Subscription* subscription = find_subscription(sender, camera, message.subscription);
+    if (subscription == nullptr || !subscription->options.has_stream(message.stream)) return;
+    if (message.gap_cause == GapCause::kSlowConnection) slow_connection_time_ = now;
+    StreamCursor::Events events;
+    subscription->cursors[message.stream].accept_media(now, message, events);
+    report_events(now, {camera, message.subscription, message.stream}, events);
   }
 
-  void handle_content(MonotonicTime now, const StallNotice& notice) {
-    StreamCursor* cursor = find_cursor(notice.camera, notice.subscription);
-    if (cursor != nullptr && cursor->set_stalled(notice.cause)) {
-      listener_.handle_stall(now, notice.camera, cursor->get_next_block(), notice.cause);
-    }
+  void handle_content(MonotonicTime now, NodeId sender, const StallNotice& notice) {
+    Subscription* subscription = find_subscription(sender, notice.camera, notice.subscription);
+    if (subscription == nullptr) return;
+    StreamCursor::Events events;
+    subscription->cursors.main.set_stalled(notice.cause, events);
+    report_events(now, {notice.camera, notice.subscription, StreamKind::kMain}, events);
+  }
+
+  void handle_content(MonotonicTime now, NodeId sender, const CameraLocation& message) {
+    Subscription* subscription = find_subscription(sender, message.camera, message.subscription);
+    if (subscription == nullptr) return;
+    subscription->location = message.gateway;
+    route_subscription(now, message.camera, *subscription);
   }
 
   template <typename Content>
-  void handle_content(MonotonicTime now, const Content& content) {
+  void handle_content(MonotonicTime now, NodeId sender, const Content& content) {
     if constexpr (requires { requests.handle_reply(now, content); }) {
-      requests.handle_reply(now, content);
+      if (sender == selector.get_active()) requests.handle_reply(now, content);
     } else {
       ++malformed_count_;
     }
   }
 
-  void resume_on_new_connection(MonotonicTime now) {
-    const bool is_failover = std::exchange(has_connected_, true);
-    if (is_failover) ++failover_count_;
-    for (auto& [camera, cursor] : cursors_) {
-      if (is_failover) cursor.mark_failover();
-      selector.send(cursor.make_request(now));
+  struct StreamKey {
+    CameraId camera = 0;
+    SubscriptionId subscription = 0;
+    StreamKind stream{};
+  };
+
+  void report_events(MonotonicTime now, const StreamKey& key, const StreamCursor::Events& events) {
+    for (const auto& event : events) {
+      // A listener may unsubscribe in any callback.
+      if (find_subscription(key.camera, key.subscription) == nullptr) return;
+      std::visit([&](const auto& content) { report_event(now, key, content); }, event);
     }
-    requests.handle_failover();
+  }
+
+  void report_event(MonotonicTime now, const StreamKey& /*key*/, const StreamCursor::BlockEvent& event) {
+    switch (event.delivery) {
+      case StreamCursor::Delivery::kPriming:
+        return listener_.handle_priming_block(now, event.block, event.age);
+      case StreamCursor::Delivery::kLive:
+        return listener_.handle_live_block(now, event.block, event.age);
+      case StreamCursor::Delivery::kRecovered:
+        return listener_.handle_recovered_block(now, event.block, event.age);
+    }
+  }
+
+  void report_event(MonotonicTime now, const StreamKey& /*key*/, const StreamCursor::FrameEvent& event) {
+    listener_.handle_early_frame(now, event.frame, event.age);
+  }
+
+  void report_event(MonotonicTime now, const StreamKey& key, const StreamCursor::MissingRange& range) {
+    const auto handle =
+        key.stream == StreamKind::kMain ? &Listener::handle_missing : &Listener::handle_missing_substream;
+    (listener_.*handle)(now, key.camera, range.first, range.last, range.cause);
+  }
+
+  void report_event(MonotonicTime now, const StreamKey& key, const StreamCursor::Stall& stall) {
+    if (key.stream == StreamKind::kMain) return listener_.handle_stall(now, key.camera, stall.first, stall.cause);
+    listener_.handle_idle_substream(now, key.camera, stall.first);
+  }
+
+  // Moves the subscription to the best connection, from where its cursors stand.
+  void route_subscription(MonotonicTime now, CameraId camera, Subscription& subscription) {
+    const bool has_failed = subscription.connection && !selector.is_usable(*subscription.connection);
+    if (has_failed && subscription.location == subscription.connection->gateway.index) subscription.location.reset();
+    const auto connection = selector.choose_connection(now, subscription.location, subscription.connection);
+    if (!connection || connection == subscription.connection) return;
+    selector.send(subscription.connection, Unsubscribe{camera});
+    subscription.connection = connection;
+    SubscribeStreams request{camera, subscription.id, subscription.options};
+    for (const StreamKind stream : kStreamKinds) {
+      StreamCursor& cursor = subscription.cursors[stream];
+      if (has_failed) cursor.mark_failover();
+      request.positions[stream] = cursor.get_position();
+      if (subscription.options.has_stream(stream))
+        request.lookback = std::max(request.lookback, cursor.compute_lookback(now));
+    }
+    selector.send(connection, request);
   }
 
   // Covers the stalls that no gateway reports.
   void report_stalls(MonotonicTime now) {
-    const bool is_gateway_silent = selector.get_silence(now) >= kNoGatewayTimeout;
-    const GapCause cause =
-        is_gateway_silent || !selector.get_active() ? GapCause::kGatewayFailover : GapCause::kSlowConnection;
-    std::vector<StallNotice> notices;
-    for (const auto& [camera, cursor] : cursors_) {
-      if (is_gateway_silent || cursor.is_overdue(now)) notices.push_back({camera, cursor.get_id(), cause});
+    std::vector<std::pair<StreamKey, StreamCursor::Events>> reports;
+    for (auto& [camera, subscription] : subscriptions_) {
+      for (const StreamKind stream : kStreamKinds) {
+        if (!subscription.options.has_stream(stream)) continue;
+        StreamCursor::Events events = poll_cursor(now, subscription, stream);
+        if (!events.empty()) reports.emplace_back(StreamKey{camera, subscription.id, stream}, std::move(events));
+      }
     }
-    for (const StallNotice& notice : notices) handle_content(now, notice);
+    for (const auto& [key, events] : reports) report_events(now, key, events);
+  }
+
+  StreamCursor::Events poll_cursor(MonotonicTime now, Subscription& subscription, StreamKind stream) {
+    StreamCursor& cursor = subscription.cursors[stream];
+    StreamCursor::Events events;
+    if (stream == StreamKind::kSubstream) {
+      // No gateway sends a notice for the substream, so a block of it that never completes has the commonest cause.
+      cursor.poll(now, GapCause::kRadioLoss, events);
+      return events;
+    }
+    const auto& connection = subscription.connection;
+    const bool is_open = connection && selector.is_open(*connection);
+    const bool is_silent = selector.get_silence(now, connection) >= kNoGatewayTimeout;
+    const bool is_slow = is_open && (now - slow_connection_time_ < kSlowConnectionMemory ||
+                                     selector.is_reported_reachable(now, *connection));
+    const bool has_failed = !is_open || (is_silent && !is_slow);
+    if (is_silent && has_failed) cursor.set_stalled(GapCause::kGatewayFailover, events);
+    cursor.poll(now, has_failed || cursor.is_failing_over() ? GapCause::kGatewayFailover : GapCause::kSlowConnection,
+                events);
+    return events;
   }
 
   Listener& listener_;
-  std::map<CameraId, StreamCursor> cursors_;
+  std::map<CameraId, Subscription> subscriptions_;
   SubscriptionId next_subscription_id_ = 1;
   MonotonicTime next_tick_time_ = kDistantPast;
+  MonotonicTime slow_connection_time_ = kDistantPast;
   bool has_connected_ = false;
   std::uint64_t malformed_count_ = 0;
   std::uint64_t failover_count_ = 0;

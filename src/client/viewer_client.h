@@ -14,7 +14,7 @@ struct ViewerClientConfig {
   std::vector<GatewayId> gateways;
 };
 
-// Subscribes to cameras and reads the archive through one gateway at a time, and fails over between gateways.
+// Subscribes to each camera at the gateway that decodes it, reads the archive, and fails over between gateways.
 // Every block captured during a subscription is delivered in order, once and within kLiveDeadline, or is reported
 // missing. Uses context.network. The owner forwards every Node call, and calls poll() after any other method.
 class ViewerClient final : public Node {
@@ -45,7 +45,8 @@ class ViewerClient final : public Node {
     // no earlier block is known. Not called for keyframes-only subscriptions.
     virtual void handle_missing(MonotonicTime /*now*/, CameraId /*camera*/, BlockId /*first*/, BlockId /*last*/,
                                 GapCause /*cause*/) {}
-    // Nothing from `first` on has arrived. Repeated if the cause changes. The next live block or range ends the stall.
+    // Nothing from `first` on has arrived. Repeated if the cause changes. The next early frame, live block or
+    // range of the main stream ends the stall.
     virtual void handle_stall(MonotonicTime /*now*/, CameraId /*camera*/, BlockId /*first*/, GapCause /*cause*/) {}
 
     // One page in reply to read_archive(), in capture order.

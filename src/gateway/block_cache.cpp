@@ -10,12 +10,16 @@ namespace {
 // the round trip, which that proof loses.
 constexpr Duration kRoundTripMargin = 50ms;
 
+BlockId get_id(const LiveBlock& block) { return block.block.header.id; }
 bool is_keyframe(const LiveBlock& block) { return block.block.header.is_keyframe; }
 
 }  // namespace
 
 void BlockCache::add_block(MonotonicTime now, LiveBlock block) {
-  blocks_.push_back(std::move(block));
+  const BlockId id = get_id(block);
+  const auto position = std::ranges::lower_bound(blocks_, id, {}, get_id);
+  if (position != blocks_.end() && get_id(*position) == id) return;
+  blocks_.insert(position, std::move(block));
   const auto is_live = [&](const LiveBlock& cached) { return now - cached.earliest_capture_time <= kLiveDeadline; };
   const auto first_priming_block = blocks_.end() - std::ssize(get_blocks(now, Duration::zero()));
   blocks_.erase(blocks_.begin(), std::find_if(blocks_.begin(), first_priming_block, is_live));
@@ -29,8 +33,6 @@ void BlockCache::add_block(MonotonicTime now, LiveBlock block) {
     blocks_.erase(evicted);
   }
 }
-
-void BlockCache::clear() { blocks_.clear(); }
 
 std::span<const LiveBlock> BlockCache::get_blocks(MonotonicTime now, Duration lookback) const {
   const auto start = std::find_if(blocks_.rbegin(), blocks_.rend(), [&](const LiveBlock& block) {

@@ -19,16 +19,25 @@ struct LiveBlock {
   bool is_local = false;
 };
 
-// One camera's recent blocks in capture order: enough to prime a new subscriber's decoder, and to replay to a
+// An early frame: `live.block` has its header and its record.
+struct LiveFrame {
+  LiveBlock live;
+  // Of the record in the block's media.
+  std::uint32_t offset = 0;
+  Duration capture_offset{};
+
+  [[nodiscard]] std::uint32_t get_end() const { return offset + static_cast<std::uint32_t>(live.block.media.size()); }
+};
+
+// One stream's recent blocks in capture order: enough to prime a new subscriber's decoder, and to replay to a
 // subscriber that fails over all that is still within kLiveDeadline.
 class BlockCache {
  public:
   static constexpr std::size_t kMaxBytes = std::size_t{8} << 20;
   static constexpr std::size_t kMaxBlockCount = 256;
 
-  // Requires block.block.header.id >= get_next_block().
+  // Ignores a block that the cache holds.
   void add_block(MonotonicTime now, LiveBlock block);
-  void clear();
 
   // The blocks from the last keyframe block that is certainly older than `lookback`; all if there is none.
   [[nodiscard]] std::span<const LiveBlock> get_blocks(MonotonicTime now, Duration lookback) const;

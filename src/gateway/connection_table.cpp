@@ -90,11 +90,21 @@ bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, 
 }
 
 bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, const Subscribe& request) {
+  const SubscribeStreams converted{request.camera,
+                                   request.subscription,
+                                   {request.is_keyframes_only, request.is_recording},
+                                   {.main = {request.first_block}},
+                                   request.lookback};
+  return handle_content(now, connection, converted, Subscriber::Format::kStreamBlock);
+}
+
+bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, const SubscribeStreams& request,
+                                     Subscriber::Format format) {
   Subscriber& subscriber = connection.subscriber;
   if (!subscriber.has_clock()) return false;
   const auto& subscriptions = subscriber.get_subscriptions();
   if (subscriptions.size() < kMaxSubscriptionCount || subscriptions.contains(request.camera) || subscriber.is_peer()) {
-    services_.hub.subscribe(now, subscriber, request);
+    services_.hub.subscribe(now, subscriber, request, format);
   } else {
     subscriber.send(StallNotice{request.camera, request.subscription, GapCause::kSlowConnection});
   }
@@ -112,15 +122,10 @@ bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, 
   return true;
 }
 
-bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, const StreamBlock& message) {
+bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, const StreamMedia& message) {
   if (!connection.subscriber.is_peer()) return false;
-  ++peer_block_count_;
-  const BlockHeader& header = message.block.header;
-  if (!services_.hub.is_in_order(header)) return true;
-  const MonotonicTime decode_time = now - message.min_age;
-  services_.directory.merge_picture(
-      make_picture_report(header, connection.subscriber.get_node().index, decode_time, message.earliest_capture_time));
-  services_.hub.release_block(now, {message.block, message.earliest_capture_time, decode_time, message.gap_cause});
+  if (message.is_complete) ++peer_block_count_;
+  services_.hub.handle_peer_media(now, connection.subscriber.get_node().index, message);
   return true;
 }
 
@@ -192,6 +197,7 @@ void ConnectionTable::visit_metrics(const MetricVisitor& visitor) const {
   visitor("viewer_connections", count_viewers());
   visitor("peer_blocks_received_total", static_cast<double>(peer_block_count_));
   visitor("subscriber_blocks_sent_total", static_cast<double>(counters_.sent_block_count));
+  visitor("subscriber_frames_sent_total", static_cast<double>(counters_.sent_frame_count));
   visitor("subscriber_blocks_skipped_total", static_cast<double>(counters_.skipped_block_count));
   visitor("subscriber_bytes_sent_total", static_cast<double>(counters_.sent_bytes));
   visitor("subscriber_messages_malformed_total", static_cast<double>(malformed_count_));

@@ -56,9 +56,11 @@ class ConnectionTable {
   bool dispatch_message(MonotonicTime now, Connection& connection, const Message& message);
   bool handle_content(MonotonicTime now, Connection& connection, const ClientHeartbeat& heartbeat);
   bool handle_content(MonotonicTime now, Connection& connection, const Subscribe& request);
+  bool handle_content(MonotonicTime now, Connection& connection, const SubscribeStreams& request,
+                      Subscriber::Format format = Subscriber::Format::kStreamMedia);
   bool handle_content(MonotonicTime now, Connection& connection, const Unsubscribe& request);
   bool handle_content(MonotonicTime now, Connection& connection, const ArchiveRequest& request);
-  bool handle_content(MonotonicTime now, Connection& connection, const StreamBlock& message);
+  bool handle_content(MonotonicTime now, Connection& connection, const StreamMedia& message);
   void handle_peer_heartbeat(MonotonicTime now, GatewayId peer, const PeerHeartbeat& heartbeat);
   void send_peer_heartbeat(MonotonicTime now, const Subscriber& peer, const DirectoryUpdate& update);
   auto get_connections(Role role);

@@ -30,7 +30,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
         archive(make_archive_client(replace_network(context, router), {.archive_count = config.archive_count}, *this)),
         monitor(context, config.gateway_count, config.archive_count, *receiver),
         directory(context.boot_time, monitor),
-        hub(directory, *receiver),
+        hub(context, directory, *receiver),
         connections(context.id.index, {router, *receiver, *archive, monitor, directory, hub}),
         context_(context),
         gateway_count_(config.gateway_count) {}
@@ -43,7 +43,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
       next_viewer_tick_time_ = now + kViewerTickInterval;
       connections.send_viewer_heartbeats();
       connections.expire_connections(now);
-      hub.report_stalls(now);
+      hub.poll(now);
     }
     if (now >= next_peer_tick_time_) {
       next_peer_tick_time_ = now + PeerMonitor::kInterval;
@@ -60,9 +60,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
     archive->visit_metrics(visitor);
     connections.visit_metrics(visitor);
     visitor("peer_tunnels", router.count_tunnels());
-    visitor("blocks_released_total", static_cast<double>(released_count_));
-    visitor("blocks_late_total", static_cast<double>(late_count_));
-    visitor("blocks_overtaken_total", static_cast<double>(overtaken_count_));
+    hub.visit_metrics(visitor);
   }
 
   void set_pinned(MonotonicTime now, CameraId camera, bool is_pinned) {
@@ -104,9 +102,15 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   }
 
   void handle_block(MonotonicTime now, const Block& block, std::optional<MonotonicTime> capture_time) override {
-    if (block.header.stream != StreamKind::kMain) return;
-    if (capture_time) release_if_live(now, block, *capture_time);
-    archive->store_block(now, block);
+    if (capture_time) {
+      hub.handle_local_block(now, block, *capture_time);
+      flush_full_update(now);
+    }
+    if (block.header.stream == StreamKind::kMain) archive->store_block(now, block);
+  }
+
+  void handle_early_frame(MonotonicTime now, const EarlyFrame& frame, MonotonicTime capture_time) override {
+    hub.handle_local_frame(now, frame, capture_time);
   }
 
   void handle_camera_status(MonotonicTime now, const CameraStatus& status) override {
@@ -133,22 +137,6 @@ class Gateway::Implementation final : private PeerRouter::Listener,
     receiver->observe_epoch(camera, epoch);
   }
 
-  void release_if_live(MonotonicTime now, const Block& block, MonotonicTime capture_time) {
-    const BlockHeader& header = block.header;
-    if (now - capture_time > kMaxReleaseAge) {
-      ++late_count_;
-    } else if (!hub.is_in_order(header)) {
-      ++overtaken_count_;
-    } else {
-      ++released_count_;
-      context_.observer->on_released(header.camera, header.id);
-      const GapCause gap_cause = hub.find_gap_cause(now, header.camera, context_.id.index);
-      hub.release_block(now, {block, capture_time, now, gap_cause, /*is_local=*/true});
-      directory.publish_picture(make_picture_report(header, context_.id.index, now, capture_time));
-      flush_full_update(now);
-    }
-  }
-
   void flush_full_update(MonotonicTime now) {
     if (directory.is_update_full()) connections.send_peer_heartbeats(now);
   }
@@ -170,9 +158,6 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   bool has_dialed_ = false;
   MonotonicTime next_peer_tick_time_ = kDistantPast;
   MonotonicTime next_viewer_tick_time_ = kDistantPast;
-  std::uint64_t released_count_ = 0;
-  std::uint64_t late_count_ = 0;
-  std::uint64_t overtaken_count_ = 0;
 };
 
 Gateway::Gateway(const NodeContext& context, const GatewayConfig& config, const CameraReceiverFactory& make_receiver)

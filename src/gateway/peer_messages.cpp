@@ -6,7 +6,7 @@ namespace ridgeline {
 namespace {
 
 // Lower types belong to the viewer protocol, which shares the connection.
-constexpr MessageFormat kPeerFormat{.version = 1, .first_type = 128};
+constexpr MessageFormat kPeerFormat{.version = 2, .first_type = 128};
 using PeerMessage = std::variant<PeerHeartbeat>;
 
 }  // namespace

@@ -5,48 +5,68 @@
 namespace ridgeline {
 namespace {
 
-// One ID for all of a gateway's subscriptions keeps queued blocks valid when the options change.
-constexpr SubscriptionId kPeerSubscriptionId = 0;
+using Audience = StreamBuffer::Audience;
 
-SubscriptionOptions get_options(const Subscriber& subscriber, CameraId camera) {
+const SubscriptionOptions& get_options(const Subscriber& subscriber, CameraId camera) {
   return subscriber.get_subscriptions().at(camera).options;
+}
+
+SubscriptionOptions unite_options(const SubscriptionOptions& first, const SubscriptionOptions& second) {
+  return {.is_keyframes_only = first.is_keyframes_only && second.is_keyframes_only,
+          .is_recording = first.is_recording && second.is_recording,
+          .has_early_frames = first.has_early_frames || second.has_early_frames,
+          .has_recovered_blocks = true,
+          .has_main_stream = first.has_main_stream || second.has_main_stream,
+          .has_substream = first.has_substream || second.has_substream,
+          .requests_substream = first.requests_substream || second.requests_substream};
+}
+
+bool is_addressed(const Subscriber& subscriber, Audience audience, bool is_local) {
+  return subscriber.is_peer() ? audience != Audience::kNone && is_local : audience == Audience::kAll;
 }
 
 }  // namespace
 
 void StreamHub::add_peer(Subscriber& peer) {
   peers_.push_back(&peer);
-  for (const auto& [camera, stream] : streams_) {
-    if (!stream.upstream) continue;
-    peer.send(Subscribe{camera, kPeerSubscriptionId, *stream.upstream, stream.cache.get_next_block(), kLiveDeadline});
+  for (const auto& [id, camera] : cameras_) {
+    if (camera.upstream) peer.send(make_upstream_request(id, camera, kLiveDeadline));
   }
 }
 
-void StreamHub::subscribe(MonotonicTime now, Subscriber& subscriber, const Subscribe& request) {
-  Stream& stream = streams_[request.camera];
-  if (!subscriber.get_subscriptions().contains(request.camera)) stream.subscribers.push_back(&subscriber);
-  subscriber.set_subscription(request);
-
-  const std::span<const LiveBlock> cached = stream.cache.get_blocks(now, request.lookback);
-  // Only the camera's current gateway replays to a peer, which would otherwise get one copy from each.
-  if (!cached.empty() && (!subscriber.is_peer() || cached.back().is_local)) {
-    for (const LiveBlock& block : cached) subscriber.offer_block(now, block);
-  }
+void StreamHub::subscribe(MonotonicTime now, Subscriber& subscriber, const SubscribeStreams& request,
+                          Subscriber::Format format) {
+  Camera& camera = cameras_[request.camera];
+  if (!subscriber.get_subscriptions().contains(request.camera)) camera.subscribers.push_back(&subscriber);
+  subscriber.set_subscription(request, format);
+  for (const StreamKind stream : kStreamKinds) replay_stream(now, subscriber, camera.buffers[stream], request.lookback);
   if (!subscriber.is_peer()) {
-    if (stream.stall_cause) subscriber.offer_stall(now, request.camera, *stream.stall_cause);
-    update_upstream(request.camera, stream, request.lookback);
+    const std::optional<GapCause> stall_cause = directory_.find_stall_cause(now, request.camera);
+    if (stall_cause) subscriber.offer_stall(now, request.camera, *stall_cause);
+    update_upstream(request.camera, camera, request.lookback);
   }
   update_watched(now, request.camera);
 }
 
-void StreamHub::unsubscribe(MonotonicTime now, Subscriber& subscriber, CameraId camera) {
-  if (!subscriber.get_subscriptions().contains(camera)) return;
-  subscriber.remove_subscription(camera);
-  Stream& stream = streams_.at(camera);
-  std::erase(stream.subscribers, &subscriber);
-  update_upstream(camera, stream, Duration::zero());
-  if (stream.subscribers.empty() && stream.cache.get_next_block() == BlockId{}) streams_.erase(camera);
-  update_watched(now, camera);
+void StreamHub::replay_stream(MonotonicTime now, Subscriber& subscriber, const StreamBuffer& buffer,
+                              Duration lookback) {
+  const std::span<const LiveBlock> cached = buffer.get_cache().get_blocks(now, lookback);
+  for (const LiveBlock& block : cached) {
+    const BlockHeader& header = block.block.header;
+    if (header.id < subscriber.get_subscriptions().at(header.camera).cursors[header.stream].next_block) continue;
+    // Only the camera's current gateway passes on what others decoded, or a peer would get one copy from each.
+    if (!subscriber.is_peer() || block.is_local || cached.back().is_local) subscriber.offer_block(now, block);
+  }
+  subscriber.offer_frames(now, buffer.get_open_blocks());
+}
+
+void StreamHub::unsubscribe(MonotonicTime now, Subscriber& subscriber, CameraId id) {
+  if (!subscriber.get_subscriptions().contains(id)) return;
+  subscriber.remove_subscription(id);
+  Camera& camera = cameras_.at(id);
+  std::erase(camera.subscribers, &subscriber);
+  update_upstream(id, camera, Duration::zero());
+  update_watched(now, id);
 }
 
 void StreamHub::remove_subscriber(MonotonicTime now, Subscriber& subscriber) {
@@ -56,79 +76,163 @@ void StreamHub::remove_subscriber(MonotonicTime now, Subscriber& subscriber) {
   }
 }
 
-bool StreamHub::is_in_order(const BlockHeader& header) const {
-  const auto entry = streams_.find(header.camera);
-  return entry == streams_.end() || header.id >= entry->second.cache.get_next_block();
+LiveBlock StreamHub::make_local_block(MonotonicTime now, const Camera& camera, Block block,
+                                      MonotonicTime capture_time) const {
+  const GapCause cause = camera.gap_cause.value_or(directory_.find_gap_cause(now, block.header.camera, self_));
+  return {std::move(block), capture_time, now, cause, /*is_local=*/true};
 }
 
-GapCause StreamHub::find_gap_cause(MonotonicTime now, CameraId camera, GatewayId gateway) const {
-  const auto entry = streams_.find(camera);
-  if (entry != streams_.end() && entry->second.gap_cause) return *entry->second.gap_cause;
-  return directory_.find_gap_cause(now, camera, gateway);
-}
-
-void StreamHub::release_block(MonotonicTime now, LiveBlock block) {
-  Stream& stream = streams_[block.block.header.camera];
-  stream.stall_cause.reset();
-  stream.gap_cause.reset();
-  for (Subscriber* subscriber : stream.subscribers) {
-    if (block.is_local || !subscriber->is_peer()) subscriber->offer_block(now, block);
-  }
-  stream.cache.add_block(now, std::move(block));
-}
-
-void StreamHub::handle_remote_picture(CameraId camera, BlockId block) {
-  const auto entry = streams_.find(camera);
-  if (entry == streams_.end()) return;
-  Stream& stream = entry->second;
-  if (!stream.upstream && block >= stream.cache.get_next_block()) stream.cache.clear();
-}
-
-void StreamHub::update_watched(MonotonicTime now, CameraId camera) {
-  const std::optional<bool> is_pinned = directory_.find_pin(camera);
-  if (is_pinned.has_value()) receiver_.set_pinned(camera, *is_pinned);
-  receiver_.set_watched(now, camera, is_pinned.value_or(false) || count_demand(camera, /*includes_peers=*/true) > 0);
-}
-
-void StreamHub::report_stalls(MonotonicTime now) {
-  for (auto& [camera, stream] : streams_) {
-    const std::optional<GapCause> cause = directory_.find_stall_cause(now, camera);
-    if (std::exchange(stream.stall_cause, cause) == cause) continue;
-    // A route that has just recovered looks like radio loss until its first block arrives, and a source that has just
-    // reconnected waits for a keyframe. Neither caused the gap.
-    if (cause != GapCause::kRadioLoss && cause != GapCause::kWaitingForKeyframe) stream.gap_cause = cause;
-    for (Subscriber* subscriber : stream.subscribers) {
-      if (cause && !subscriber->is_peer()) subscriber->offer_stall(now, camera, *cause);
+void StreamHub::handle_local_block(MonotonicTime now, const Block& block, MonotonicTime capture_time) {
+  const BlockHeader& header = block.header;
+  Camera& camera = cameras_[header.camera];
+  StreamBuffer& buffer = camera.buffers[header.stream];
+  const bool is_late = now - capture_time > kMaxReleaseAge;
+  const bool is_in_order = buffer.is_in_order(header.id);
+  if (header.stream == StreamKind::kMain) {
+    if (is_late) {
+      ++late_count_;
+    } else if (!is_in_order) {
+      ++overtaken_count_;
+    } else {
+      ++released_count_;
+      observer_.on_released(header.camera, header.id);
     }
   }
+  const LiveBlock live = make_local_block(now, camera, block, capture_time);
+  if (is_late && is_in_order) return buffer.add_late_block(live);
+  add_block(now, camera, self_, live);
+}
+
+void StreamHub::handle_local_frame(MonotonicTime now, const EarlyFrame& frame, MonotonicTime capture_time) {
+  const BlockHeader& header = frame.header;
+  Camera& camera = cameras_[header.camera];
+  if (const auto offset = camera.buffers[header.stream].find_frame_offset(header.id, frame.get_index())) {
+    add_frame(now, camera,
+              {make_local_block(now, camera, {header, frame.record}, capture_time), *offset, frame.capture_offset});
+  }
+}
+
+void StreamHub::handle_peer_media(MonotonicTime now, GatewayId peer, const StreamMedia& message) {
+  const BlockHeader& header = message.block.header;
+  const auto entry = cameras_.find(header.camera);
+  if (entry == cameras_.end() || !entry->second.upstream || entry->second.upstream_id != message.subscription) return;
+  Camera& camera = entry->second;
+  LiveBlock live{message.block, message.earliest_capture_time, now - message.min_age, message.gap_cause};
+  if (!message.is_complete) return add_frame(now, camera, {std::move(live), message.offset, message.capture_offset});
+  if (auto media = camera.buffers[header.stream].join_media(header.id, message.offset, message.block.media)) {
+    live.block.media = std::move(*media);
+    add_block(now, camera, peer, live);
+  }
+}
+
+void StreamHub::add_block(MonotonicTime now, Camera& camera, GatewayId gateway, const LiveBlock& block) {
+  const BlockHeader& header = block.block.header;
+  StreamBuffer& buffer = camera.buffers[header.stream];
+  if (!buffer.is_in_order(header.id)) {
+    if (now - block.earliest_capture_time <= kMaxRecoveryAge) forward_block(now, camera, block);
+    return;
+  }
+  forward_block(now, camera, block);
+  for (const LiveBlock& late : buffer.take_late_blocks()) {
+    if (!buffer.is_in_order(late.block.header.id)) forward_block(now, camera, late);
+  }
+  if (header.stream != StreamKind::kMain) return;
+  camera.gap_cause.reset();
+  const PictureReport picture = make_picture_report(header, gateway, block.decode_time, block.earliest_capture_time);
+  block.is_local ? directory_.publish_picture(picture) : directory_.merge_picture(picture);
+}
+
+void StreamHub::forward_block(MonotonicTime now, Camera& camera, const LiveBlock& block) {
+  StreamBuffer& buffer = camera.buffers[block.block.header.stream];
+  const Audience audience = buffer.add_block(now, block);
+  for (Subscriber* subscriber : camera.subscribers) {
+    if (!is_addressed(*subscriber, audience, block.is_local)) continue;
+    subscriber->offer_block(now, block);
+    subscriber->offer_frames(now, buffer.get_open_blocks());
+  }
+}
+
+void StreamHub::add_frame(MonotonicTime now, Camera& camera, const LiveFrame& frame) {
+  StreamBuffer& buffer = camera.buffers[frame.live.block.header.stream];
+  const Audience audience = buffer.add_frame(frame);
+  for (Subscriber* subscriber : camera.subscribers) {
+    if (is_addressed(*subscriber, audience, frame.live.is_local))
+      subscriber->offer_frames(now, buffer.get_open_blocks());
+  }
+}
+
+void StreamHub::handle_remote_picture(CameraId id, BlockId block) {
+  const auto entry = cameras_.find(id);
+  if (entry == cameras_.end() || entry->second.upstream) return;
+  StreamBuffer& buffer = entry->second.buffers.main;
+  if (buffer.is_in_order(block)) buffer.clear_cache();
+}
+
+void StreamHub::update_watched(MonotonicTime now, CameraId id) {
+  const std::optional<bool> is_pinned = directory_.find_pin(id);
+  if (is_pinned.has_value()) receiver_.set_pinned(id, *is_pinned);
+  receiver_.set_watched(now, id, is_pinned.value_or(false) || count_demand(id, /*includes_peers=*/true) > 0);
+  const auto entry = cameras_.find(id);
+  const auto requests_substream = [&](const Subscriber* other) { return get_options(*other, id).requests_substream; };
+  receiver_.set_substream_requested(
+      now, id, entry != cameras_.end() && std::ranges::any_of(entry->second.subscribers, requests_substream));
+}
+
+void StreamHub::poll(MonotonicTime now) {
+  for (auto& [id, camera] : cameras_) {
+    for (const StreamKind stream : kStreamKinds) camera.buffers[stream].remove_expired(now);
+    // The main stream's last picture is worth priming with at any age, and the substream's only while it is sent.
+    if (camera.buffers.substream.is_idle()) camera.buffers.substream.clear_cache();
+    const std::optional<GapCause> cause = directory_.find_stall_cause(now, id);
+    // A route that has just recovered looks like radio loss until its first block arrives, and a source that has just
+    // reconnected waits for a keyframe. Neither caused the gap.
+    if (cause != GapCause::kRadioLoss && cause != GapCause::kWaitingForKeyframe) camera.gap_cause = cause;
+    for (Subscriber* subscriber : camera.subscribers) {
+      if (cause && !subscriber->is_peer()) subscriber->offer_stall(now, id, *cause);
+    }
+  }
+  std::erase_if(cameras_, [](const auto& entry) {
+    const PerStream<StreamBuffer>& buffers = entry.second.buffers;
+    return entry.second.subscribers.empty() && buffers.main.is_idle() && buffers.substream.is_idle() &&
+           buffers.main.get_cache().get_next_block() == BlockId{};
+  });
 }
 
 int StreamHub::count_demand(CameraId camera, bool includes_peers) const {
-  const auto entry = streams_.find(camera);
-  if (entry == streams_.end()) return 0;
+  const auto entry = cameras_.find(camera);
+  if (entry == cameras_.end()) return 0;
   return static_cast<int>(std::ranges::count_if(entry->second.subscribers, [&](const Subscriber* subscriber) {
     return (includes_peers || !subscriber->is_peer()) && !get_options(*subscriber, camera).is_recording;
   }));
 }
 
+void StreamHub::visit_metrics(const MetricVisitor& visitor) const {
+  visitor("blocks_released_total", static_cast<double>(released_count_));
+  visitor("blocks_late_total", static_cast<double>(late_count_));
+  visitor("blocks_overtaken_total", static_cast<double>(overtaken_count_));
+}
+
 // Asks the peers for the union of what this gateway's viewers have subscribed to.
-void StreamHub::update_upstream(CameraId camera, Stream& stream, Duration lookback) {
+void StreamHub::update_upstream(CameraId id, Camera& camera, Duration lookback) {
   std::optional<SubscriptionOptions> needed;
-  for (const Subscriber* subscriber : stream.subscribers) {
+  for (const Subscriber* subscriber : camera.subscribers) {
     if (subscriber->is_peer()) continue;
-    const SubscriptionOptions options = get_options(*subscriber, camera);
-    if (!needed) needed = options;
-    needed->is_keyframes_only = needed->is_keyframes_only && options.is_keyframes_only;
-    needed->is_recording = needed->is_recording && options.is_recording;
+    const SubscriptionOptions& options = get_options(*subscriber, id);
+    needed = unite_options(needed.value_or(options), options);
   }
-  if (std::exchange(stream.upstream, needed) == needed) return;
+  if (!camera.upstream) camera.upstream_id = ++last_upstream_id_;
+  if (std::exchange(camera.upstream, needed) == needed) return;
   for (Subscriber* peer : peers_) {
-    if (needed) {
-      peer->send(Subscribe{camera, kPeerSubscriptionId, *needed, stream.cache.get_next_block(), lookback});
-    } else {
-      peer->send(Unsubscribe{camera});
-    }
+    needed ? peer->send(make_upstream_request(id, camera, lookback)) : peer->send(Unsubscribe{id});
   }
+}
+
+SubscribeStreams StreamHub::make_upstream_request(CameraId id, const Camera& camera, Duration lookback) {
+  SubscribeStreams request{id, camera.upstream_id, *camera.upstream, {}, lookback};
+  for (const StreamKind stream : kStreamKinds) {
+    request.positions[stream].block = camera.buffers[stream].get_cache().get_next_block();
+  }
+  return request;
 }
 
 }  // namespace ridgeline

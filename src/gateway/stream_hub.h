@@ -8,52 +8,66 @@
 
 namespace ridgeline {
 
-// Fans each camera's blocks out to its subscribers. A camera can move between gateways at any time, so the hub
-// subscribes to it at every peer while it has a viewer for it; a peer forwards only the blocks that it decodes itself.
+// Fans each camera's streams out to its subscribers. A camera can move between gateways at any time, so the hub
+// subscribes to it at every peer while it has a viewer for it; a peer forwards only what it decodes itself.
 class StreamHub {
  public:
-  StreamHub(const Directory& directory, CameraReceiver& receiver) : directory_(directory), receiver_(receiver) {}
+  StreamHub(const NodeContext& context, Directory& directory, CameraReceiver& receiver)
+      : self_(context.id.index), observer_(*context.observer), directory_(directory), receiver_(receiver) {}
 
   // `subscriber` must stay valid until remove_subscriber().
   void add_peer(Subscriber& peer);
-  void subscribe(MonotonicTime now, Subscriber& subscriber, const Subscribe& request);
+  void subscribe(MonotonicTime now, Subscriber& subscriber, const SubscribeStreams& request, Subscriber::Format format);
   void unsubscribe(MonotonicTime now, Subscriber& subscriber, CameraId camera);
   void remove_subscriber(MonotonicTime now, Subscriber& subscriber);
 
-  // Whether neither this block nor a later one has been released.
-  [[nodiscard]] bool is_in_order(const BlockHeader& header) const;
-  // Why the blocks before the one from `camera` that `gateway` has just decoded would be missing.
-  [[nodiscard]] GapCause find_gap_cause(MonotonicTime now, CameraId camera, GatewayId gateway) const;
-  // Requires is_in_order().
-  void release_block(MonotonicTime now, LiveBlock block);
+  // As in CameraReceiver::Listener.
+  void handle_local_block(MonotonicTime now, const Block& block, MonotonicTime capture_time);
+  void handle_local_frame(MonotonicTime now, const EarlyFrame& frame, MonotonicTime capture_time);
+  void handle_peer_media(MonotonicTime now, GatewayId peer, const StreamMedia& message);
   // A peer has decoded `block`. Discards a cache that no subscription keeps current.
   void handle_remote_picture(CameraId camera, BlockId block);
 
   // Tells the receiver whether `camera` has demand or is pinned.
   void update_watched(MonotonicTime now, CameraId camera);
-  // Sends a notice for each camera whose stall began or changed its cause.
-  void report_stalls(MonotonicTime now);
+  // Sends stall notices, and discards what is too old to be of use.
+  void poll(MonotonicTime now);
 
   // Subscriptions that count as demand: on this gateway, or also through peers.
   [[nodiscard]] int count_demand(CameraId camera, bool includes_peers) const;
+  void visit_metrics(const MetricVisitor& visitor) const;
 
  private:
-  struct Stream {
-    BlockCache cache;
+  struct Camera {
+    PerStream<StreamBuffer> buffers;
     std::vector<Subscriber*> subscribers;
-    // What this gateway has asked its peers for.
+    // What this gateway has asked its peers for. The ID changes when it asks anew, not with the options.
     std::optional<SubscriptionOptions> upstream;
-    std::optional<GapCause> stall_cause;
-    // The most specific cause seen during the current stall.
+    SubscriptionId upstream_id = 0;
+    // The most specific cause seen during the current stall of the main stream.
     std::optional<GapCause> gap_cause;
   };
 
-  void update_upstream(CameraId camera, Stream& stream, Duration lookback);
+  LiveBlock make_local_block(MonotonicTime now, const Camera& camera, Block block, MonotonicTime capture_time) const;
+  // `gateway` has decoded `block`.
+  void add_block(MonotonicTime now, Camera& camera, GatewayId gateway, const LiveBlock& block);
+  static void forward_block(MonotonicTime now, Camera& camera, const LiveBlock& block);
+  static void add_frame(MonotonicTime now, Camera& camera, const LiveFrame& frame);
+  static void replay_stream(MonotonicTime now, Subscriber& subscriber, const StreamBuffer& buffer, Duration lookback);
+  void update_upstream(CameraId id, Camera& camera, Duration lookback);
+  static SubscribeStreams make_upstream_request(CameraId id, const Camera& camera, Duration lookback);
 
-  const Directory& directory_;
+  GatewayId self_;
+  Observer& observer_;
+  Directory& directory_;
   CameraReceiver& receiver_;
-  std::map<CameraId, Stream> streams_;
+  std::map<CameraId, Camera> cameras_;
   std::vector<Subscriber*> peers_;
+  SubscriptionId last_upstream_id_ = 0;
+  // Blocks of the main stream that this gateway has decoded.
+  std::uint64_t released_count_ = 0;
+  std::uint64_t late_count_ = 0;
+  std::uint64_t overtaken_count_ = 0;
 };
 
 }  // namespace ridgeline

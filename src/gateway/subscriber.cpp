@@ -11,6 +11,16 @@ constexpr Duration kAckSampleInterval = 50ms;
 constexpr std::uint64_t kMinWindowBytes = 2 * kAckIntervalBytes;
 // With the window and the mesh latency, this leaves a slow reader's blocks within kLiveDeadline.
 constexpr Duration kMaxQueueDelay = 600ms;
+// Behind a longer queue a viewer gets whole blocks, so that no bytes go to frames of a block that then expires.
+constexpr Duration kMaxFrameQueueDelay = 100ms;
+constexpr Duration kFrameTimeout = 1s;
+// The notice about an incomplete block must arrive before the viewer gives up on that block.
+constexpr Duration kMaxOpenBlockAge = kLiveDeadline - 300ms;
+
+// Whether the camera sent no block from `next_block` up to this one.
+bool is_next_sent_block(BlockId next_block, const BlockHeader& header) {
+  return header.id.to_number() - next_block.to_number() <= header.skipped_count;
+}
 
 }  // namespace
 
@@ -30,26 +40,93 @@ bool Subscriber::handle_heartbeat(MonotonicTime now, const ClientHeartbeat& hear
   return true;
 }
 
-void Subscriber::set_subscription(const Subscribe& request) {
-  subscriptions_[request.camera] = {request.subscription, request.options, request.first_block};
+void Subscriber::set_subscription(const SubscribeStreams& request, Format format) {
+  const auto [entry, is_new] = subscriptions_.try_emplace(request.camera);
+  Subscription& subscription = entry->second;
+  if (is_new || subscription.id != request.subscription || !is_peer()) {
+    subscription = {.id = request.subscription, .format = format};
+    for (const StreamKind stream : kStreamKinds) {
+      const auto [block, offset] = request.positions[stream];
+      subscription.cursors[stream].next_block = block;
+      if (offset > 0) subscription.cursors[stream].open_blocks[block] = {offset, offset};
+    }
+  }
+  subscription.options = request.options;
 }
 
 void Subscriber::offer_block(MonotonicTime now, const LiveBlock& block) {
   const BlockHeader& header = block.block.header;
   Subscription& subscription = subscriptions_.at(header.camera);
-  if (header.id < subscription.next_block || (subscription.options.is_keyframes_only && !header.is_keyframe)) return;
-  subscription.next_block = header.id.get_successor();
-  // A peer reuses its subscription ID, so queue_ may hold earlier blocks of this camera for it.
-  const bool is_first_picture = !std::exchange(subscription.has_queued_entry, true) && header.is_keyframe && !is_peer();
-  (is_first_picture ? first_picture_queue_ : queue_).push_back({now, header.camera, subscription.id, block});
+  const SubscriptionOptions& options = subscription.options;
+  if (!options.has_stream(header.stream) || (options.is_keyframes_only && !header.is_keyframe)) return;
+  Cursor& cursor = subscription.cursors[header.stream];
+  if (header.id < cursor.next_block) {
+    if (!options.has_recovered_blocks) return;
+    queue_.push_back({now, header.camera, subscription.id, RecoveredBlock{block}});
+  } else {
+    cursor.next_block = header.id.get_successor();
+    if (header.stream == StreamKind::kMain) {
+      subscription.stall_cause.reset();
+      subscription.frame_timeout_time = kDistantPast;
+    }
+    const bool is_first_picture = !std::exchange(cursor.has_queued_entry, true) && header.is_keyframe && !is_peer();
+    (is_first_picture ? first_picture_queue_ : queue_).push_back({now, header.camera, subscription.id, block});
+  }
   flush(now);
+}
+
+void Subscriber::offer_frames(MonotonicTime now, const StreamBuffer::OpenBlocks& blocks) {
+  if (blocks.empty() || (!queue_.empty() && now - queue_.front().enqueue_time > kMaxFrameQueueDelay)) return;
+  const BlockHeader& any_header = blocks.begin()->second.front().live.block.header;
+  Subscription& subscription = subscriptions_.at(any_header.camera);
+  const SubscriptionOptions& options = subscription.options;
+  if (!options.has_early_frames || options.is_keyframes_only || !options.has_stream(any_header.stream)) return;
+  Cursor& cursor = subscription.cursors[any_header.stream];
+  for (auto entry = blocks.lower_bound(cursor.next_block); entry != blocks.end() && !cursor.is_skipping; ++entry) {
+    const LiveBlock& first = entry->second.front().live;
+    if (now - first.earliest_capture_time > kMaxReleaseAge) continue;
+    if (!is_peer()) {
+      if (!is_next_sent_block(cursor.next_block, first.block.header)) continue;
+      cursor.next_block = entry->first;
+    }
+    queue_frames(now, subscription, entry->second);
+  }
+  flush(now);
+}
+
+void Subscriber::queue_frames(MonotonicTime now, Subscription& subscription, const std::vector<LiveFrame>& frames) {
+  const BlockHeader& header = frames.front().live.block.header;
+  Cursor& cursor = subscription.cursors[header.stream];
+  std::uint32_t& queued_bytes = cursor.open_blocks[header.id].queued_bytes;
+  for (auto frame = std::ranges::lower_bound(frames, queued_bytes, {}, &LiveFrame::offset);
+       frame != frames.end() && (frame->live.is_local || !is_peer()); ++frame) {
+    queued_bytes = frame->get_end();
+    cursor.has_queued_entry = true;
+    queue_.push_back({now, header.camera, subscription.id, *frame});
+    if (header.stream != StreamKind::kMain) continue;
+    subscription.stall_cause.reset();
+    subscription.frame_timeout_time =
+        std::min(now + kFrameTimeout, frame->live.earliest_capture_time + kMaxOpenBlockAge);
+  }
+  if (cursor.open_blocks.size() > kMaxOpenBlockCount) cursor.open_blocks.erase(cursor.open_blocks.begin());
 }
 
 void Subscriber::offer_stall(MonotonicTime now, CameraId camera, GapCause cause) {
   Subscription& subscription = subscriptions_.at(camera);
-  subscription.has_queued_entry = true;
+  if (!subscription.options.has_main_stream || now < subscription.frame_timeout_time) return;
+  // A client of StreamBlock rejects the later causes, which all say why the source sends nothing.
+  if (subscription.format == Format::kStreamBlock && cause > GapCause::kWaitingForKeyframe)
+    cause = GapCause::kCameraSilent;
+  if (std::exchange(subscription.stall_cause, cause) == cause) return;
+  subscription.cursors.main.has_queued_entry = true;
   queue_.push_back({now, camera, subscription.id, cause});
   flush(now);
+}
+
+void Subscriber::offer_location(CameraId camera, GatewayId gateway) {
+  Subscription& subscription = subscriptions_.at(camera);
+  if (subscription.format == Format::kStreamBlock || std::exchange(subscription.location, gateway) == gateway) return;
+  send(CameraLocation{camera, subscription.id, gateway});
 }
 
 void Subscriber::flush(MonotonicTime now) {
@@ -81,23 +158,65 @@ void Subscriber::flush_queue(MonotonicTime now, std::deque<QueueEntry>& queue) {
 void Subscriber::dispatch_entry(MonotonicTime now, QueueEntry& entry, bool is_expired) {
   const auto found = subscriptions_.find(entry.camera);
   if (found == subscriptions_.end() || found->second.id != entry.subscription) return;
+  Subscription& subscription = found->second;
   if (const auto* cause = std::get_if<GapCause>(&entry.content)) {
     send(StallNotice{entry.camera, entry.subscription, *cause});
-    return;
+  } else if (auto* live = std::get_if<LiveBlock>(&entry.content)) {
+    dispatch_block(now, subscription, *live, is_expired);
+  } else if (auto* frame = std::get_if<LiveFrame>(&entry.content); frame != nullptr && !is_expired) {
+    dispatch_frame(now, subscription, *frame);
+  } else if (auto* recovered = std::get_if<RecoveredBlock>(&entry.content); recovered != nullptr && !is_expired) {
+    send_block(now, subscription, recovered->live);
   }
-  auto& live = std::get<LiveBlock>(entry.content);
-  bool& is_skipping = found->second.is_skipping;
+}
+
+void Subscriber::dispatch_block(MonotonicTime now, Subscription& subscription, LiveBlock& live, bool is_expired) {
+  bool& is_skipping = subscription.cursors[live.block.header.stream].is_skipping;
   if (is_expired || (is_skipping && !live.block.header.is_keyframe)) {
     is_skipping = true;
     ++counters_.skipped_block_count;
     return;
   }
+  if (std::exchange(is_skipping, false)) live.gap_cause = GapCause::kSlowConnection;
+  send_block(now, subscription, live);
+}
+
+void Subscriber::dispatch_frame(MonotonicTime now, Subscription& subscription, LiveFrame& frame) {
+  Cursor& cursor = subscription.cursors[frame.live.block.header.stream];
+  const auto progress = cursor.open_blocks.find(frame.live.block.header.id);
+  if (cursor.is_skipping || progress == cursor.open_blocks.end() || progress->second.sent_bytes != frame.offset) return;
+  progress->second.sent_bytes = frame.get_end();
+  ++counters_.sent_frame_count;
+  StreamMedia message = make_media(now, subscription.id, std::move(frame.live));
+  message.is_complete = false;
+  message.offset = frame.offset;
+  message.capture_offset = frame.capture_offset;
+  send(std::move(message));
+}
+
+void Subscriber::send_block(MonotonicTime now, Subscription& subscription, LiveBlock& live) {
   ++counters_.sent_block_count;
-  send(StreamBlock{.subscription = entry.subscription,
-                   .earliest_capture_time = convert_time(live.earliest_capture_time),
-                   .min_age = now - live.decode_time,
-                   .gap_cause = std::exchange(is_skipping, false) ? GapCause::kSlowConnection : live.gap_cause,
-                   .block = std::move(live.block)});
+  const auto progress = subscription.cursors[live.block.header.stream].open_blocks.extract(live.block.header.id);
+  StreamMedia message = make_media(now, subscription.id, std::move(live));
+  SharedBytes& media = message.block.media;
+  if (subscription.format == Format::kStreamBlock) {
+    return send(StreamBlock{subscription.id, message.earliest_capture_time, message.min_age, message.gap_cause,
+                            std::move(message.block)});
+  }
+  if (progress && progress.mapped().sent_bytes <= media.size()) {
+    message.offset = progress.mapped().sent_bytes;
+    media = media.slice(message.offset, media.size() - message.offset);
+  }
+  send(std::move(message));
+}
+
+StreamMedia Subscriber::make_media(MonotonicTime now, SubscriptionId subscription, LiveBlock&& live) const {
+  return {.subscription = subscription,
+          .stream = live.block.header.stream,
+          .earliest_capture_time = convert_time(live.earliest_capture_time),
+          .min_age = now - live.decode_time,
+          .gap_cause = live.gap_cause,
+          .block = std::move(live).block};
 }
 
 }  // namespace ridgeline

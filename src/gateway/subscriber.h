@@ -4,13 +4,14 @@
 #include <map>
 
 #include "core/clock_bound.h"
-#include "gateway/block_cache.h"
+#include "gateway/stream_buffer.h"
 #include "wire/viewer_messages.h"
 
 namespace ridgeline {
 
 struct SubscriberCounters {
   std::uint64_t sent_block_count = 0;
+  std::uint64_t sent_frame_count = 0;
   std::uint64_t sent_bytes = 0;
   // Not sent because the subscriber read too slowly.
   std::uint64_t skipped_block_count = 0;
@@ -21,25 +22,50 @@ struct SubscriberCounters {
 // whatever the socket buffers hold.
 class Subscriber {
  public:
-  struct Subscription {
-    SubscriptionId id = 0;
-    SubscriptionOptions options;
+  // The message that carries a subscription's video.
+  enum class Format : std::uint8_t { kStreamBlock, kStreamMedia };
+  // In media bytes of one block.
+  struct Progress {
+    std::uint32_t queued_bytes = 0;
+    std::uint32_t sent_bytes = 0;
+  };
+  struct Cursor {
+    // An earlier block can only be recovered.
     BlockId next_block;
+    // The blocks that have had early frames, and are not complete.
+    std::map<BlockId, Progress> open_blocks;
     // A block has expired in the queue, so nothing before the next keyframe can be decoded.
     bool is_skipping = false;
     bool has_queued_entry = false;
+  };
+  struct Subscription {
+    SubscriptionId id = 0;
+    SubscriptionOptions options;
+    Format format{};
+    PerStream<Cursor> cursors;
+    // What the subscriber has been told.
+    std::optional<GapCause> stall_cause;
+    std::optional<GatewayId> location;
+    // Early frames of the main stream show until then that it is not stalled.
+    MonotonicTime frame_timeout_time = kDistantPast;
   };
 
   Subscriber(MonotonicTime now, NodeId node, WiredNetwork& network, SubscriberCounters& counters);
 
   // Returns false if `heartbeat` acks more than was sent, or less than before.
   [[nodiscard]] bool handle_heartbeat(MonotonicTime now, const ClientHeartbeat& heartbeat);
-  void set_subscription(const Subscribe& request);
+  // A peer's request with the ID of the current subscription changes its options, and repeats nothing.
+  void set_subscription(const SubscribeStreams& request, Format format);
   void remove_subscription(CameraId camera) { subscriptions_.erase(camera); }
 
   // These require a subscription to the camera and has_clock(). They send at once unless the window is full.
   void offer_block(MonotonicTime now, const LiveBlock& block);
+  // Queues the frames that the subscriber lacks: for a viewer those of the block at its cursor, for a peer all that
+  // this gateway has decoded.
+  void offer_frames(MonotonicTime now, const StreamBuffer::OpenBlocks& blocks);
+  // These ignore what the subscriber has been told.
   void offer_stall(MonotonicTime now, CameraId camera, GapCause cause);
+  void offer_location(CameraId camera, GatewayId gateway);
   // Sends what the window allows, and drops the blocks that have waited too long.
   void flush(MonotonicTime now);
   // Bypasses the queue.
@@ -55,11 +81,14 @@ class Subscriber {
   [[nodiscard]] MonotonicTime convert_time(MonotonicTime time) const;
 
  private:
+  struct RecoveredBlock {
+    LiveBlock live;
+  };
   struct QueueEntry {
     MonotonicTime enqueue_time;
     CameraId camera = 0;
     SubscriptionId subscription = 0;
-    std::variant<LiveBlock, GapCause> content;
+    std::variant<LiveBlock, RecoveredBlock, LiveFrame, GapCause> content;
   };
   struct AckSample {
     MonotonicTime time;
@@ -68,7 +97,12 @@ class Subscriber {
 
   [[nodiscard]] bool is_window_open() const;
   void flush_queue(MonotonicTime now, std::deque<QueueEntry>& queue);
+  void queue_frames(MonotonicTime now, Subscription& subscription, const std::vector<LiveFrame>& frames);
   void dispatch_entry(MonotonicTime now, QueueEntry& entry, bool is_expired);
+  void dispatch_block(MonotonicTime now, Subscription& subscription, LiveBlock& live, bool is_expired);
+  void dispatch_frame(MonotonicTime now, Subscription& subscription, LiveFrame& frame);
+  void send_block(MonotonicTime now, Subscription& subscription, LiveBlock& live);
+  [[nodiscard]] StreamMedia make_media(MonotonicTime now, SubscriptionId subscription, LiveBlock&& live) const;
 
   NodeId node_;
   WiredNetwork& network_;

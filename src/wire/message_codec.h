@@ -19,8 +19,6 @@ namespace ridgeline {
 template <typename Enum>
 inline constexpr std::nullopt_t kLastEnumValue = std::nullopt;
 template <>
-inline constexpr GapCause kLastEnumValue<GapCause> = kLastGapCause;
-template <>
 inline constexpr Role kLastEnumValue<Role> = Role::kViewer;
 
 class FieldWriter {
@@ -77,6 +75,11 @@ class FieldReader {
   void read(Duration& value) {
     value = reader_.read_time<Duration>();
     reader_.require(value >= Duration::zero());
+  }
+  // Later versions add reasons why a camera's source sends nothing.
+  void read(GapCause& cause) {
+    cause = reader_.read<GapCause>();
+    if (cause > kLastGapCause) cause = GapCause::kCameraSilent;
   }
   void read(BlockId& value) { value = BlockId::from_number(reader_.read<std::uint64_t>()); }
   void read(std::string& text) {

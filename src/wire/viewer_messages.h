@@ -2,6 +2,7 @@
 // other. Every MonotonicTime is on the subscriber's clock.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <variant>
 #include <vector>
@@ -16,6 +17,8 @@ inline constexpr std::uint8_t kViewerProtocolVersion = 1;
 inline constexpr std::size_t kAckIntervalBytes = std::size_t{64} << 10;
 // Per connection. Further archive requests are answered with kUnavailable.
 inline constexpr std::size_t kMaxOpenRequestCount = 16;
+// A subscriber keeps the early frames of this many incomplete blocks of a stream.
+inline constexpr std::size_t kMaxOpenBlockCount = 8;
 
 using SubscriptionId = std::uint32_t;
 using RequestId = std::uint32_t;
@@ -28,7 +31,30 @@ struct SubscriptionOptions {
   bool has_recovered_blocks = false;
   bool has_main_stream = true;
   bool has_substream = false;
+  // The camera sends its substream even while the main stream gets through.
+  bool requests_substream = false;
   bool operator==(const SubscriptionOptions&) const = default;
+
+  [[nodiscard]] bool has_stream(StreamKind stream) const {
+    return stream == StreamKind::kMain ? has_main_stream : has_substream;
+  }
+};
+
+// The first block that a subscriber lacks, and how many of its media bytes it holds.
+struct StreamPosition {
+  BlockId block;
+  std::uint32_t offset = 0;
+};
+
+inline constexpr std::array kStreamKinds = {StreamKind::kMain, StreamKind::kSubstream};
+
+template <typename T>
+struct PerStream {
+  T main;
+  T substream;
+
+  T& operator[](StreamKind stream) { return stream == StreamKind::kMain ? main : substream; }
+  const T& operator[](StreamKind stream) const { return stream == StreamKind::kMain ? main : substream; }
 };
 
 // Selects the blocks of `camera` that overlap [begin, end), from `first_block` on.
@@ -73,14 +99,23 @@ struct ClientHeartbeat {
   std::uint64_t received_bytes = 0;
 };
 
-// Replaces any subscription to `camera`.
-struct Subscribe {
+// Replaces any subscription to `camera`, and is answered with StreamMedia.
+struct SubscribeStreams {
   CameraId camera = 0;
   SubscriptionId subscription = 0;
   SubscriptionOptions options;
-  // The cursor: no earlier block is sent.
-  BlockId first_block;
+  PerStream<StreamPosition> positions;
   // Cached blocks are sent from the last keyframe that is at least this old.
+  Duration lookback{};
+};
+
+// SubscribeStreams for whole blocks of the main stream. It is answered with StreamBlock.
+struct Subscribe {
+  CameraId camera = 0;
+  SubscriptionId subscription = 0;
+  bool is_keyframes_only = false;
+  bool is_recording = false;
+  BlockId first_block;
   Duration lookback{};
 };
 
@@ -102,8 +137,14 @@ struct GatewayHeartbeat {
   std::vector<GatewayId> unreachable_gateways;
 };
 
-struct StreamBlock {
+// One early frame, or the rest of a block. The body of `block` is the media from `offset` on.
+struct StreamMedia {
   SubscriptionId subscription = 0;
+  StreamKind stream = StreamKind::kMain;
+  bool is_complete = true;
+  std::uint32_t offset = 0;
+  // As in EarlyFrame.
+  Duration capture_offset{};
   // Bounds on the capture of the first frame: not before this time, and at least this long before the message was sent.
   MonotonicTime earliest_capture_time;
   Duration min_age{};
@@ -112,6 +153,23 @@ struct StreamBlock {
   Block block;
 };
 
+// A complete StreamMedia of the main stream at offset 0.
+struct StreamBlock {
+  SubscriptionId subscription = 0;
+  MonotonicTime earliest_capture_time;
+  Duration min_age{};
+  GapCause gap_cause = GapCause::kRadioLoss;
+  Block block;
+};
+
+// The gateway that decodes `camera`, where a subscription has the shortest path.
+struct CameraLocation {
+  CameraId camera = 0;
+  SubscriptionId subscription = 0;
+  GatewayId gateway = 0;
+};
+
+// Concerns the main stream.
 struct StallNotice {
   CameraId camera = 0;
   SubscriptionId subscription = 0;
@@ -140,8 +198,9 @@ struct TimelineReply {
 };
 
 // The index of an alternative is its message type on the wire, so new ones go last.
-using ViewerMessage = std::variant<ClientHeartbeat, Subscribe, Unsubscribe, ArchiveRequest, GatewayHeartbeat,
-                                   StreamBlock, StallNotice, ArchiveBlock, ArchivePageEnd, TimelineReply>;
+using ViewerMessage =
+    std::variant<ClientHeartbeat, Subscribe, Unsubscribe, ArchiveRequest, GatewayHeartbeat, StreamBlock, StallNotice,
+                 ArchiveBlock, ArchivePageEnd, TimelineReply, SubscribeStreams, StreamMedia, CameraLocation>;
 
 Message encode_viewer_message(const ViewerMessage& message);
 // Empty if `message` is malformed or has another version.

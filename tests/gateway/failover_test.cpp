@@ -144,7 +144,9 @@ TEST(RandomFaults, EveryBlockIsDeliveredInOrderAndOnTimeOrReported) {
     Random random(seed);
     TestCluster cluster(kGatewayCount, std::array{0, 1, 3}[seed % 3]);
     std::vector<TestViewer*> viewers;
-    for (CameraId camera = 0; camera < kCameraCount; ++camera) cluster.add_camera(camera, camera % kGatewayCount);
+    for (CameraId camera = 0; camera < kCameraCount; ++camera) {
+      cluster.add_camera(camera, camera % kGatewayCount).has_early_frames = true;
+    }
     std::map<GatewayId, Fault> faults;
     for (int round = 0; round < 40; ++round) {
       const auto gateway = static_cast<GatewayId>(random.draw_index(kGatewayCount));
@@ -164,7 +166,10 @@ TEST(RandomFaults, EveryBlockIsDeliveredInOrderAndOnTimeOrReported) {
       if (random.draw_bernoulli(0.1)) camera.next_block = {camera.next_block.epoch + 5, 0};
       if (round % 8 == 0) {
         viewers.push_back(&cluster.add_viewer({gateway, (gateway + 1) % kGatewayCount, (gateway + 2) % kGatewayCount}));
-        for (CameraId id = 0; id < kCameraCount; ++id) viewers.back()->subscribe(id);
+        for (CameraId id = 0; id < kCameraCount; ++id) {
+          viewers.back()->subscribe(
+              id, {.has_early_frames = random.draw_bernoulli(0.7), .has_recovered_blocks = random.draw_bernoulli(0.7)});
+        }
       }
       cluster.run_for(from_seconds(random.draw_uniform(0.01, 1.5)));
     }

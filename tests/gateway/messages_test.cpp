@@ -10,16 +10,20 @@ std::vector<Message> make_viewer_messages() {
   const Block block{{.camera = 1, .id = {7, 3}, .duration = 100ms}, SharedBytes(Bytes{1, 2, 3})};
   const ArchiveQuery query{1, TestCluster::kStartUtc, UtcTime::max(), {7, 3}, true, 5s};
   const FootageSpan span{query.begin, query.begin + 1s};
-  const std::vector<ViewerMessage> messages{ClientHeartbeat{MonotonicTime{5s}, 0},
-                                            Subscribe{1, 2, {true, false}, {7, 3}, 1s},
-                                            Unsubscribe{1},
-                                            ArchiveRequest{4, false, query},
-                                            GatewayHeartbeat{true, {1, 2}},
-                                            StreamBlock{2, MonotonicTime{4s}, 3ms, GapCause::kNoRoute, block},
-                                            StallNotice{1, 2, GapCause::kCongestion},
-                                            ArchiveBlock{4, block},
-                                            ArchivePageEnd{4, ArchiveOutcome::kComplete, query},
-                                            TimelineReply{4, ArchiveOutcome::kUnavailable, {span}, {span}}};
+  const std::vector<ViewerMessage> messages{
+      ClientHeartbeat{MonotonicTime{5s}, 0},
+      Subscribe{1, 2, true, false, {7, 3}, 1s},
+      Unsubscribe{1},
+      ArchiveRequest{4, false, query},
+      GatewayHeartbeat{true, {1, 2}},
+      StreamBlock{2, MonotonicTime{4s}, 3ms, GapCause::kNoRoute, block},
+      StallNotice{1, 2, GapCause::kCongestion},
+      ArchiveBlock{4, block},
+      ArchivePageEnd{4, ArchiveOutcome::kComplete, query},
+      TimelineReply{4, ArchiveOutcome::kUnavailable, {span}, {span}},
+      SubscribeStreams{1, 2, {.has_early_frames = true}, {{{7, 3}, 5}, {{7, 9}, 0}}, 1s},
+      StreamMedia{2, StreamKind::kSubstream, false, 5, 1ms, MonotonicTime{4s}, 3ms, GapCause::kNoRoute, block},
+      CameraLocation{1, 2, 3}};
   std::vector<Message> encoded(messages.size());
   std::ranges::transform(messages, encoded.begin(), encode_viewer_message);
   return encoded;
@@ -40,8 +44,8 @@ TEST(ViewerMessages, HaveTheDocumentedLayout) {
               ElementsAre(1, 1, 1, 0, 0, 0, 2, 0, 0, 0, 1, 0, 3, 0, 0, 0, 7, 0, 0, 0, 0x40, 0x42, 0x0F, 0, 0, 0, 0, 0));
   std::vector<std::size_t> sizes(messages.size());
   std::ranges::transform(messages, sizes.begin(), [](const Message& message) { return message.header.size(); });
-  EXPECT_THAT(sizes, ElementsAre(18, 28, 6, 45, 15, 69, 11, 52, 46, 47));
-  EXPECT_EQ(make_peer_heartbeat().header.size(), 208);
+  EXPECT_THAT(sizes, ElementsAre(18, 28, 6, 45, 15, 69, 11, 52, 46, 47, 49, 83, 14));
+  EXPECT_EQ(make_peer_heartbeat().header.size(), 225);
 }
 
 TEST(ViewerMessages, RoundTripAndShareTheBody) {

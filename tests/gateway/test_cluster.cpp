@@ -1,5 +1,7 @@
 #include "gateway/test_cluster.h"
 
+#include <numeric>
+
 #include "archive/archive_node.h"
 #include "testbed/simulator/step.h"
 
@@ -62,13 +64,51 @@ void TestViewer::check_promises() const {
 
 void TestViewer::handle_live_block(MonotonicTime /*now*/, const Block& block, Duration age) {
   const BlockHeader& header = block.header;
-  EXPECT_GE(age, cluster.get_time() - cluster.cameras.at(header.camera).capture_times.at(header.id));
+  check_media(block, 0, age);
+  EXPECT_EQ(block.media.size(), cluster.cameras.at(header.camera).blocks.at(header.id).media.size());
   EXPECT_LE(age, kLiveDeadline);
-  records.push_back({Kind::kLive, cluster.get_time(), header.camera, header.id, header.id});
+  get_stream_records(header.stream).push_back({Kind::kLive, cluster.get_time(), header.camera, header.id, header.id});
+}
+
+void TestViewer::check_media(const Block& block, std::size_t offset, Duration age) const {
+  const Block& expected = cluster.cameras.at(block.header.camera).blocks.at(block.header.id);
+  EXPECT_EQ(block.header.stream, expected.header.stream);
+  EXPECT_TRUE(std::ranges::equal(block.media.view(), expected.media.slice(offset, block.media.size()).view()));
+  EXPECT_GE(age, cluster.get_time() - (expected.header.capture_utc - TestCluster::kStartUtc));
+}
+
+void TestViewer::handle_early_frame(MonotonicTime /*now*/, const EarlyFrame& frame, Duration age) {
+  const BlockHeader& header = frame.header;
+  check_media({header, frame.record}, frame.get_index() * frame.record.size(), age);
+  EXPECT_LE(age, kLiveDeadline);
+  EXPECT_EQ(frame.get_index(), (early_frame_counts[{header.camera, header.id}]++));
+  for (const ViewerRecord& record : get_stream_records(header.stream)) {
+    ASSERT_FALSE(record.camera == header.camera && record.kind != Kind::kStall && record.last >= header.id);
+  }
+}
+
+void TestViewer::handle_recovered_block(MonotonicTime /*now*/, const Block& block, Duration age) {
+  const BlockHeader& header = block.header;
+  check_media(block, 0, age);
+  EXPECT_TRUE(recovered_blocks.emplace(header.camera, header.id).second);
+  EXPECT_TRUE(std::ranges::any_of(get_stream_records(header.stream), [&](const ViewerRecord& record) {
+    return record.camera == header.camera && record.kind == Kind::kMissing && record.first <= header.id &&
+           header.id <= record.last;
+  }));
+}
+
+void TestViewer::handle_missing_substream(MonotonicTime /*now*/, CameraId camera, BlockId first, BlockId last,
+                                          GapCause cause) {
+  substream_records.push_back({Kind::kMissing, cluster.get_time(), camera, first, last, cause});
+}
+
+void TestViewer::handle_idle_substream(MonotonicTime /*now*/, CameraId camera, BlockId first) {
+  substream_records.push_back({Kind::kStall, cluster.get_time(), camera, first, first});
 }
 
 void TestViewer::handle_priming_block(MonotonicTime /*now*/, const Block& block, Duration /*age*/) {
-  records.push_back({Kind::kPriming, cluster.get_time(), block.header.camera, block.header.id, block.header.id});
+  get_stream_records(block.header.stream)
+      .push_back({Kind::kPriming, cluster.get_time(), block.header.camera, block.header.id, block.header.id});
 }
 
 void TestViewer::handle_missing(MonotonicTime /*now*/, CameraId camera, BlockId first, BlockId last, GapCause cause) {
@@ -137,27 +177,42 @@ void TestCluster::kill_gateway(GatewayId gateway) {
   get_status(gateway).is_running = false;
 }
 
-Block TestCluster::capture_block(CameraId camera_id) {
+Block TestCluster::capture_block(CameraId camera_id, StreamKind stream) {
   TestCamera& camera = cameras.at(camera_id);
-  const BlockId id = camera.next_block;
-  ++camera.next_block.sequence;
-  const Duration capture_time = camera.capture_times[id] = time_ - camera.block_duration;
+  BlockId& next_block = stream == StreamKind::kMain ? camera.next_block : camera.next_substream_block;
+  const BlockId id = std::exchange(next_block, next_block.get_successor());
+  const Duration capture_time = time_ - camera.block_duration;
+  if (stream == StreamKind::kMain) camera.capture_times[id] = capture_time;
   const bool is_keyframe = id.sequence % camera.gop_block_count == 0;
-  const std::size_t size_bytes = camera.block_bytes + (is_keyframe ? camera.extra_keyframe_bytes : 0);
-  return {{.camera = camera_id,
-           .id = id,
-           .capture_time = MonotonicTime{1h + capture_time},
-           .capture_utc = kStartUtc + capture_time,
-           .duration = camera.block_duration,
-           .frame_count = 3,
-           .is_keyframe = is_keyframe},
-          SharedBytes(Bytes(size_bytes, static_cast<std::uint8_t>(id.sequence)))};
+  Bytes media(camera.block_bytes + (is_keyframe ? camera.extra_keyframe_bytes : 0));
+  std::iota(media.begin(), media.end(), static_cast<std::uint8_t>(id.sequence));
+  return camera.blocks[id] = {{.camera = camera_id,
+                               .id = id,
+                               .capture_time = MonotonicTime{1h + capture_time},
+                               .capture_utc = kStartUtc + capture_time,
+                               .duration = camera.block_duration,
+                               .frame_count = 3,
+                               .is_keyframe = is_keyframe,
+                               .stream = stream},
+                              SharedBytes(std::move(media))};
+}
+
+void TestCluster::decode_frames(GatewayId gateway, const Block& block, int begin, int end) {
+  const std::size_t record_bytes = block.media.size() / block.header.frame_count;
+  for (int index = begin; index < end && get_status(gateway).is_running; ++index) {
+    EarlyFrame frame{block.header, block.media.slice(index * record_bytes, record_bytes)};
+    frame.header.frame_count = static_cast<std::uint16_t>(index + 1);
+    receivers_[gateway]->listener.handle_early_frame(get_time(gateway), frame, get_capture_time(gateway, block));
+  }
 }
 
 void TestCluster::decode_block(GatewayId gateway, const Block& block) {
   if (!get_status(gateway).is_running) return;
-  const MonotonicTime capture_time = gateways_[gateway]->clock_origin + (block.header.capture_utc - kStartUtc);
-  receivers_[gateway]->listener.handle_block(get_time(gateway), block, capture_time);
+  receivers_[gateway]->listener.handle_block(get_time(gateway), block, get_capture_time(gateway, block));
+}
+
+MonotonicTime TestCluster::get_capture_time(GatewayId gateway, const Block& block) const {
+  return gateways_[gateway]->clock_origin + (block.header.capture_utc - kStartUtc);
 }
 
 TestHost& TestCluster::add_host(NodeId id) {
@@ -182,10 +237,13 @@ void TestCluster::run_cameras() {
     if (time_ - camera.block_duration < camera.next_capture_time) continue;
     camera.next_capture_time = time_;
     const Block block = capture_block(id);
-    if (camera.gateway) in_transit_.insert({time_ + camera.transit_time, {*camera.gateway, block}});
+    if (!camera.gateway) continue;
+    if (camera.has_early_frames) in_transit_.insert({time_ + camera.transit_time / 2, {*camera.gateway, block, false}});
+    in_transit_.insert({time_ + camera.transit_time, {*camera.gateway, block}});
   }
   for (; !in_transit_.empty() && in_transit_.begin()->first <= time_; in_transit_.erase(in_transit_.begin())) {
-    decode_block(in_transit_.begin()->second.gateway, in_transit_.begin()->second.block);
+    const auto& [gateway, block, is_complete] = in_transit_.begin()->second;
+    is_complete ? decode_block(gateway, block) : decode_frames(gateway, block, 0, 2);
   }
 }
 

@@ -31,9 +31,14 @@ struct TestCamera {
   std::size_t extra_keyframe_bytes = 0;
   std::uint32_t gop_block_count = 20;
   BlockId next_block{7, 0};
+  BlockId next_substream_block{7, 1'000'000};
+  // The first two frames of each block arrive halfway through `transit_time`.
+  bool has_early_frames = false;
   Duration next_capture_time{};
   // Cluster time.
   std::map<BlockId, Duration> capture_times;
+  // Of both streams, whose IDs differ.
+  std::map<BlockId, Block> blocks;
 };
 
 struct ViewerRecord {
@@ -60,16 +65,31 @@ struct TestViewer final : ViewerClient::Listener {
   void check_promises() const;
 
   void handle_live_block(MonotonicTime now, const Block& block, Duration age) override;
+  void handle_early_frame(MonotonicTime now, const EarlyFrame& frame, Duration age) override;
+  void handle_recovered_block(MonotonicTime now, const Block& block, Duration age) override;
+  void handle_missing_substream(MonotonicTime now, CameraId camera, BlockId first, BlockId last,
+                                GapCause cause) override;
+  void handle_idle_substream(MonotonicTime now, CameraId camera, BlockId first) override;
   void handle_priming_block(MonotonicTime now, const Block& block, Duration age) override;
   void handle_missing(MonotonicTime now, CameraId camera, BlockId first, BlockId last, GapCause cause) override;
   void handle_stall(MonotonicTime now, CameraId camera, BlockId first, GapCause cause) override;
   void handle_archive_page(MonotonicTime now, RequestId request, const ArchivePage& page) override;
   void handle_timeline(MonotonicTime now, RequestId request, const TimelineReply& reply) override;
 
+  // Checks the bytes and the age of a block, or of its early frame `block.media`.
+  void check_media(const Block& block, std::size_t offset, Duration age) const;
+  std::vector<ViewerRecord>& get_stream_records(StreamKind stream) {
+    return stream == StreamKind::kMain ? records : substream_records;
+  }
+
   TestCluster& cluster;
   TestHost& host;
   std::map<CameraId, Duration> subscribe_times;
   std::vector<ViewerRecord> records;
+  std::vector<ViewerRecord> substream_records;
+  // Of both streams.
+  std::map<std::pair<CameraId, BlockId>, int> early_frame_counts;
+  std::set<std::pair<CameraId, BlockId>> recovered_blocks;
   std::map<RequestId, ArchivePage> pages;
   std::map<RequestId, TimelineReply> timelines;
 };
@@ -95,7 +115,9 @@ class TestCluster final : private WallClock, private Observer {
   }
 
   // A block of `camera` that ends now, with the next sequence number.
-  Block capture_block(CameraId camera);
+  Block capture_block(CameraId camera, StreamKind stream = StreamKind::kMain);
+  // Frames `begin` to `end`, exclusive, of the three of `block`.
+  void decode_frames(GatewayId gateway, const Block& block, int begin, int end);
   void decode_block(GatewayId gateway, const Block& block);
 
   [[nodiscard]] Duration get_time() const { return time_; }
@@ -110,6 +132,7 @@ class TestCluster final : private WallClock, private Observer {
   struct BlockInTransit {
     GatewayId gateway = 0;
     Block block;
+    bool is_complete = true;
   };
 
   [[nodiscard]] UtcTime get_utc(MonotonicTime /*now*/) const override { return kStartUtc + time_; }
@@ -117,6 +140,7 @@ class TestCluster final : private WallClock, private Observer {
   TestHost& add_host(NodeId id);
   NodeContext boot_host(TestHost& host);
   void run_cameras();
+  [[nodiscard]] MonotonicTime get_capture_time(GatewayId gateway, const Block& block) const;
 
   std::uint32_t archive_count_;
   Random random_{1};

@@ -58,7 +58,7 @@ class MockGateways : public WiredNetwork, public HistoryClock {
   void send(NodeId peer, Message message) override {
     const ViewerMessage parsed = parse_viewer_message(message).value();
     if (!std::holds_alternative<ClientHeartbeat>(parsed)) active_gateway = peer;
-    if (const auto* request = std::get_if<Subscribe>(&parsed)) subscriptions[request->camera] = *request;
+    if (const auto* request = std::get_if<SubscribeStreams>(&parsed)) subscriptions[request->camera] = *request;
     if (const auto* request = std::get_if<Unsubscribe>(&parsed)) subscriptions.erase(request->camera);
     if (const auto* request = std::get_if<ArchiveRequest>(&parsed)) answer_request(*request);
   }
@@ -80,7 +80,7 @@ class MockGateways : public WiredNetwork, public HistoryClock {
   MonotonicTime now = kBootTime;
   bool is_up = true;
   NodeId active_gateway;
-  std::map<CameraId, Subscribe> subscriptions;
+  std::map<CameraId, SubscribeStreams> subscriptions;
   std::vector<ViewerMessage> replies;
   std::function<void(const ArchiveRequest&)> answer_request;
 };
@@ -154,12 +154,14 @@ TEST(RecordingViewer, RecordsItsPartUnderTheSharedViewerId) {
   EXPECT_EQ(gateways.active_gateway.index, 1);
   EXPECT_THAT(gateways.read_field("subscribed"), ElementsAre(1, 4, 7));
   EXPECT_THAT(gateways.read_field("subscribed", "viewer"), testing::Each(61));
-  const Subscribe request = gateways.subscriptions.at(4);
+  const SubscribeStreams request = gateways.subscriptions.at(4);
   EXPECT_TRUE(request.options.is_recording);
 
   for (const auto& [sequence, age] : {std::pair(1, 1500ms), {2, 400ms}, {5, 100ms}}) {
-    gateways.replies.emplace_back(
-        StreamBlock{request.subscription, gateways.now - age, age, GapCause::kRadioLoss, make_block(4, sequence)});
+    gateways.replies.emplace_back(StreamMedia{.subscription = request.subscription,
+                                              .earliest_capture_time = gateways.now - age,
+                                              .min_age = age,
+                                              .block = make_block(4, sequence)});
   }
   gateways.replies.emplace_back(StallNotice{4, request.subscription});
   gateways.run_for(*viewer, 100ms);

@@ -58,6 +58,8 @@ class CameraReceiver : public Node {
   virtual void set_camera_keys(const std::map<CameraId, Key>& camera_keys) = 0;
   // Whether a dispatcher watches `camera` through any gateway, or an operator has pinned it.
   virtual void set_watched(MonotonicTime now, CameraId camera, bool is_watched) = 0;
+  // Whether a viewer needs the substream even while the main stream gets through.
+  virtual void set_substream_requested(MonotonicTime /*now*/, CameraId /*camera*/, bool /*is_requested*/) {}
   // The camera recalls this for Listener::handle_recalled_pin(). It has no effect on priority.
   virtual void set_pinned(CameraId camera, bool is_pinned) = 0;
   // Two archive nodes hold the block, so the camera may delete its copy.
