@@ -14,9 +14,9 @@ class CheckerTest : public SampleHistoryTest {
   // Expects exactly these nonzero counts in the report, and that `check` fails exactly their promises.
   void expect_violations(const std::map<std::string, int>& expected_counts) {
     const std::map<std::string, std::size_t> promise_numbers{
-        {"corrupt", 1},     {"unreported_missing", 1}, {"duplicate", 2},  {"out_of_order", 2},
-        {"late", 2},        {"held_back", 2},          {"saved_lost", 3}, {"saved_without_quorum", 3},
-        {"slow_reroute", 5}};
+        {"corrupt", 1},      {"unreported_missing", 1}, {"duplicate", 2},  {"out_of_order", 2},
+        {"late", 2},         {"held_back", 2},          {"saved_lost", 3}, {"saved_without_quorum", 3},
+        {"slow_reroute", 5}, {"understated_age", 2},    {"wrong_date", 1}};
     json expected_json;
     std::array<Status, 5> expected_statuses{Status::kHolds, Status::kHolds, Status::kHolds, Status::kNotApplicable,
                                             Status::kHolds};
@@ -358,6 +358,61 @@ TEST_F(CheckerTest, EarlyFramesOfUnrecordedBlockNeedACameraFault) {
   expect_violations({{"corrupt", 1}});
   add_fault(9400ms, "kill", "camera:0");
   add_fault(10s, "kill", "camera:0", true);
+  expect_violations({});
+}
+
+TEST_F(CheckerTest, FindsUnderstatedAge) {
+  update_events(match_delivery(kFirstRecorder, 0, 8), {{"age_us", to_us(1100ms)}});
+  update_events(match_delivery(kFirstRecorder, 0, 9), {{"age_us", to_us(1900ms)}});
+  expect_violations({});
+  update_events(match_delivery(kFirstRecorder, 0, 10), {{"age_us", to_us(1100ms - 1us)}});
+  add_early_frames(kFirstRecorder, 0, 11, 0, 2, 200ms);
+  update_events({{"event", "early_frames"}}, {{"age_us", to_us(200ms)}});
+  expect_violations({{"understated_age", 2}});
+}
+
+TEST_F(CheckerTest, FindsWrongDateUnlessNoHealthyMajorityCouldOutvoteAClock) {
+  update_events({{"event", "interval"}}, {{"origin_utc_us", to_us(1000s)}});
+  update_events(match_block("read_back", 0, 8), {{"capture_utc_us", to_us(1007s)}});
+  expect_violations({});
+  update_events(match_block("read_back", 0, 9), {{"capture_utc_us", to_us(1008s - 1us)}});
+  update_events(match_delivery(kFirstRecorder, 0, 14), {{"capture_utc_us", to_us(1014s + 2h)}});
+  add_fault(5s, "clock_step", "gateway:0");
+  add_fault(6s, "clock_step", "gateway:1");
+  expect_violations({{"wrong_date", 2}});
+  add_fault(12s, "isolate", "archive:1");
+  expect_violations({{"wrong_date", 1}});
+}
+
+TEST_F(CheckerTest, BootWithoutAHandshakeCannotKnowTheDate) {
+  update_events({{"event", "interval"}}, {{"origin_utc_us", 0}});
+  update_events(match_block("read_back", 0, 8), {{"capture_utc_us", to_us(2s)}});
+  add_event("captured_without_epoch", 9s,
+            {{"camera", 0},
+             {"capture_us", to_us(8s)},
+             {"duration_us", to_us(1s)},
+             {"bytes", 125'000},
+             {"keyframe", true},
+             {"digest", "0/8"}});
+  expect_violations({{"wrong_date", 1}});
+  add_fault(9100ms, "kill", "camera:0");
+  add_fault(9200ms, "kill", "camera:0", true);
+  expect_violations({});
+}
+
+TEST_F(CheckerTest, LateSourceExcusesAGapWhileItLasts) {
+  lose_blocks(kFirstRecorder, 0, 8, 17);
+  add_fault(8s, "slow_source", "camera:0");
+  expect_violations({});
+  add_fault(12s, "slow_source", "camera:0", true);
+  expect_violations({{"slow_reroute", 1}});
+}
+
+TEST_F(CheckerTest, OneCopyIsAQuorumOnlyOfOneArchiveNode) {
+  remove_events({{"event", "durable"}, {"archive", 1}, {"block", get_block_number(8)}});
+  update_events({{"event", "interval"}}, {{"archive_count", 2}});
+  expect_violations({{"saved_without_quorum", 2}});
+  update_events({{"event", "interval"}}, {{"archive_count", 1}});
   expect_violations({});
 }
 

@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "media/frame_record.h"
+#include "media/synthetic_source.h"
 #include "support/json_lines.h"
 #include "support/temporary_directory.h"
 #include "testbed/history/history_observer.h"
@@ -27,6 +28,7 @@ Block make_block() {
   return {{.camera = 3,
            .id = kBlockId,
            .capture_time = MonotonicTime{508s},
+           .capture_utc = UtcTime{55us},
            .duration = 200ms,
            .frame_count = 6,
            .is_keyframe = true},
@@ -88,14 +90,31 @@ TEST_F(HistoryTest, CaptureHasEachFramesOffsetAndDigest) {
   EXPECT_EQ(event["frame_digests"], json({compute_frame_digest(records[0]), compute_frame_digest(records[1])}));
 }
 
+TEST_F(HistoryTest, CaptureHasTheSourcesTrueTimesWhateverIngestClaims) {
+  SyntheticSource source({.frame_rate = 10});
+  Bytes media;
+  for (const Duration time : {503'000ms, 503'100ms}) {
+    VideoFrame frame = source.read_frame(MonotonicTime{time}).value().frame;
+    frame.decode_ticks = frame.presentation_ticks = 0;
+    append_frame_record(frame, media);
+  }
+  HistoryWriter writer = make_writer(HistoryMode::kUnbuffered);
+  HistoryObserver({Role::kCamera, 3}, writer, OffsetClock())
+      .on_captured({make_block().header, SharedBytes(std::move(media))});
+
+  const json event = read_events().at(0);
+  EXPECT_EQ(event["capture_us"], 3'000'000);
+  EXPECT_EQ(event["frame_offsets_us"], json({0, 100'000}));
+}
+
 TEST_F(HistoryTest, WritesViewerAndTestbedEvents) {
   HistoryWriter writer = make_writer(HistoryMode::kBuffered);
-  writer.write_interval(1us, {10us, 70us, {60, 61}, {59}, 400, true, 0});
+  writer.write_interval(1us, {10us, 70us, {60, 61}, {59}, 400, true, 0, 2, 3, UtcTime{77us}});
   writer.write_reachable(2us, 3, false);
   writer.write_fault(3us, "kill", std::vector<NodeId>{{Role::kRelay, 17}, {Role::kArchive, 2}}, true);
   writer.write_subscribed(4us, 5, 3);
   writer.write_primed(5us, 5, make_block());
-  writer.write_delivered(6us, 5, make_block());
+  writer.write_delivered(6us, 5, make_block(), 44us);
   writer.write_missing(7us, 5, 3, {0, 18}, std::nullopt, GapCause::kNoRoute);
   writer.write_missing(8us, 5, 3, {0, 18}, BlockId{0, 19}, GapCause::kRadioLoss);
   writer.write_unsubscribed(9us, 5, 3);
@@ -105,16 +124,19 @@ TEST_F(HistoryTest, WritesViewerAndTestbedEvents) {
 
   EXPECT_EQ(read_events(), R"([
     {"event":"interval","time_us":1,"start_us":10,"end_us":70,"recording_viewers":[60,61],"slow_viewers":[59],
-     "version":1,"camera_count":400,"simulated":true,"link_retry_limit":0},
+     "version":1,"camera_count":400,"simulated":true,"link_retry_limit":0,"gateway_count":2,"archive_count":3,
+     "origin_utc_us":77},
     {"event":"reachable","time_us":2,"camera":3,"reachable":false},
     {"event":"fault","time_us":3,"action":"kill","nodes":["relay:17","archive:2"],"undo":true},
     {"event":"subscribed","time_us":4,"viewer":5,"camera":3},
     {"event":"primed","time_us":5,"viewer":5,"camera":3,"block":429496729600000017,"digest":"78af5f94892f3950"},
-    {"event":"delivered","time_us":6,"viewer":5,"camera":3,"block":429496729600000017,"digest":"78af5f94892f3950"},
+    {"event":"delivered","time_us":6,"viewer":5,"camera":3,"block":429496729600000017,"digest":"78af5f94892f3950",
+     "age_us":44,"capture_utc_us":55},
     {"event":"missing","time_us":7,"viewer":5,"camera":3,"first_block":18,"last_block":null,"cause":"no_route"},
     {"event":"missing","time_us":8,"viewer":5,"camera":3,"first_block":18,"last_block":19,"cause":"radio_loss"},
     {"event":"unsubscribed","time_us":9,"viewer":5,"camera":3},
-    {"event":"read_back","time_us":10,"camera":3,"block":429496729600000017,"digest":"78af5f94892f3950"},
+    {"event":"read_back","time_us":10,"camera":3,"block":429496729600000017,"digest":"78af5f94892f3950",
+     "capture_utc_us":55},
     {"event":"finished","time_us":11,"drain_end_us":9,"retention_start_us":2,"retention_bytes":7}])"_json);
 }
 

@@ -22,7 +22,7 @@ class ViewerRecorderTest : public testing::Test, private HistoryClock {
   }
   void add_frame(std::uint32_t sequence, int index, StreamKind stream = StreamKind::kMain) {
     time_ += 1us;
-    recorder_.record_early_frame({make_header(sequence, index + 1, stream), SharedBytes(Bytes{1})});
+    recorder_.record_early_frame({make_header(sequence, index + 1, stream), SharedBytes(Bytes{1})}, 0s);
   }
   // Returns [event, block, first_frame, frame_times_us] for each line with frame times.
   [[nodiscard]] json read_frame_events() const {
@@ -50,8 +50,8 @@ TEST_F(ViewerRecorderTest, DeliveryHasEachFramesFirstArrival) {
   add_frame(7, 1);
   add_frame(7, 1);
   time_ = 9us;
-  recorder_.record_delivered({make_header(7, 3), {}});
-  recorder_.record_delivered({make_header(8, 1), {}});
+  recorder_.record_delivered({make_header(7, 3), {}}, 0s);
+  recorder_.record_delivered({make_header(8, 1), {}}, 0s);
   recorder_.record_unsubscribed(3);
   EXPECT_EQ(read_frame_events(), R"([["early_frames", 7, 0, [1, 3]], ["early_frames", 7, 1, [4]],
       ["delivered", 7, null, [1, 3, 9]], ["delivered", 8, null, [9]], ["early_frames_substream", 7, 0, [2]]])"_json);

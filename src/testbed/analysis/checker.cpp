@@ -70,8 +70,8 @@ CheckResult check_history(const std::filesystem::path& output_directory) {
     const History history = read_history(output_directory);
     const Violations violations = find_violations(history);
     return {find_incompleteness(history),
-            {judge_violations(violations, {kCorrupt, kUnreportedMissing}),
-             judge_violations(violations, {kDuplicate, kOutOfOrder, kLate, kHeldBack}),
+            {judge_violations(violations, {kCorrupt, kUnreportedMissing, kWrongDate}),
+             judge_violations(violations, {kDuplicate, kOutOfOrder, kLate, kHeldBack, kUnderstatedAge}),
              judge_violations(violations, {kSavedLost, kSavedWithoutQuorum}), judge_decoding(history),
              judge_violations(violations, {kSlowReroute})}};
   } catch (const HistoryError& error) {

@@ -11,6 +11,8 @@ bool stops_node(std::string_view action) {
   return action == "kill" || action == "power_loss" || action == "wipe" || action == "rollback" || action == "pause";
 }
 
+bool interrupts_capture(std::string_view action) { return stops_node(action) || action == "slow_source"; }
+
 std::size_t find_first_index(const StreamHistory& stream, const Subscription& subscription) {
   const auto first_block = std::ranges::lower_bound(stream.captured, subscription.period.start, {},
                                                     [](const BlockHistory& block) { return block.capture.time; });
@@ -74,13 +76,13 @@ std::vector<Outcome> compute_outcomes(const StreamHistory& stream, std::span<con
 
 std::vector<Period> list_periods(const StreamHistory& stream, std::span<const Outcome> outcomes,
                                  bool Outcome::*property) {
-  // A duration is on the camera's clock, so drift leaves microseconds between consecutive blocks.
-  constexpr Duration kDriftTolerance = 1ms;
+  // A duration is the camera's estimate, so consecutive blocks can be this far apart without a frame missing.
+  constexpr Duration kJitterTolerance = 25ms;
   std::vector<Period> periods;
   for (std::size_t index = 0; index < outcomes.size(); ++index) {
     if (!(outcomes[index].*property)) continue;
     const Period period = stream.captured[index].capture.get_period();
-    if (!periods.empty() && period.start < periods.back().end + kDriftTolerance) {
+    if (index > 0 && outcomes[index - 1].*property && period.start < periods.back().end + kJitterTolerance) {
       periods.back().end = std::max(periods.back().end, period.end);
     } else {
       periods.push_back(period);
@@ -125,11 +127,12 @@ std::vector<Subscription> find_subscriptions(const History& history, const Strea
   return subscriptions;
 }
 
-std::vector<Period> find_down_periods(const History& history, NodeId node) {
+std::vector<Period> find_fault_periods(const History& history, NodeId node,
+                                       bool (*is_relevant)(std::string_view action)) {
   std::vector<Period> periods;
   int active_fault_count = 0;
   for (const Fault& fault : history.faults) {
-    if (!stops_node(fault.action) || std::ranges::find(fault.nodes, node) == fault.nodes.end()) continue;
+    if (!is_relevant(fault.action) || std::ranges::find(fault.nodes, node) == fault.nodes.end()) continue;
     if (!fault.is_undo) {
       if (active_fault_count++ == 0) periods.push_back({fault.time, kEndOfTime});
     } else if (active_fault_count > 0 && --active_fault_count == 0) {
@@ -137,6 +140,10 @@ std::vector<Period> find_down_periods(const History& history, NodeId node) {
     }
   }
   return periods;
+}
+
+std::vector<Period> find_down_periods(const History& history, NodeId node) {
+  return find_fault_periods(history, node, stops_node);
 }
 
 std::vector<Gap> find_gaps(const History& history, CameraId camera_id, std::vector<Period> covered_periods) {
@@ -149,7 +156,8 @@ std::vector<Gap> find_gaps(const History& history, CameraId camera_id, std::vect
     window = window.intersect({stream.captured.front().capture.time, stream.captured.back().capture.get_period().end});
   }
   std::vector<Period> excluded = std::move(covered_periods);
-  std::ranges::copy(find_down_periods(history, {Role::kCamera, camera_id}), std::back_inserter(excluded));
+  std::ranges::copy(find_fault_periods(history, {Role::kCamera, camera_id}, interrupts_capture),
+                    std::back_inserter(excluded));
   std::ranges::copy(camera.unreachable_periods, std::back_inserter(excluded));
 
   std::vector<Gap> gaps;

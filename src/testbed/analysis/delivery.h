@@ -47,6 +47,9 @@ struct Subscription {
 std::vector<Subscription> find_subscriptions(const History& history, const StreamHistory& stream,
                                              std::span<const ViewerEvent> events);
 
+// Returns when any fault whose action satisfies `is_relevant` was in force on `node`, in time order.
+std::vector<Period> find_fault_periods(const History& history, NodeId node,
+                                       bool (*is_relevant)(std::string_view action));
 // Returns when `node` was killed or paused by a fault, in time order.
 std::vector<Period> find_down_periods(const History& history, NodeId node);
 

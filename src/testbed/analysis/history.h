@@ -59,6 +59,8 @@ struct NodeEvent {
 struct ReadBack {
   Time time{};
   Digest digest = 0;
+  // The capture time in the block's header, since 1970.
+  std::optional<Duration> date;
 };
 
 // Everything recorded about one block, except by viewers. Event lists are in time order.
@@ -66,6 +68,8 @@ struct BlockHistory {
   // A block that never got an epoch has the number that follows its predecessor's.
   BlockNumber number = 0;
   bool has_epoch = true;
+  // It was captured before the handshake, and got its epoch later.
+  bool has_late_epoch = false;
   // The first `captured` event, and how many there were.
   Capture capture;
   int capture_count = 0;
@@ -109,6 +113,9 @@ struct ViewerEvent {
   // Of early frames, one for each of `frame_times`.
   std::vector<FrameDigest> frame_digests;
   std::size_t first_frame = 0;
+  // What the application was told: the block's age at `time`, and its capture time since 1970.
+  std::optional<Duration> age;
+  std::optional<Duration> date;
 
   [[nodiscard]] bool is_live() const { return kind == Kind::kEarlyFrames || kind == Kind::kDelivered; }
 };
@@ -152,6 +159,10 @@ struct History {
   bool is_simulated = true;
   bool is_retransmission_disabled = false;
   bool is_finished = false;
+  std::uint32_t gateway_count = 2;
+  std::uint32_t archive_count = 3;
+  // The true date at time 0, since 1970.
+  std::optional<Duration> origin_date;
 
   // Until when viewers were running, and until when a saved block must be in the read-back.
   Time drain_end{};

@@ -28,6 +28,10 @@ class Fields {
     return convert<Value>(object_[key], key);
   }
   template <typename Value>
+  [[nodiscard]] std::optional<Value> find(std::string_view key) const {
+    return has(key) ? std::optional(get<Value>(key)) : std::nullopt;
+  }
+  template <typename Value>
   [[nodiscard]] std::vector<Value> get_array(std::string_view key) const {
     std::vector<Value> values;
     for (const simdjson::dom::element element : get<simdjson::dom::array>(key)) {
@@ -114,6 +118,8 @@ Fault parse_fault(const Fields& fields, Time time) {
 ViewerEvent parse_block_receipt(Kind kind, const Fields& fields, Time time) {
   ViewerEvent event{kind, time, fields.get<BlockNumber>("block"), 0, fields.get_digest()};
   if (fields.has("frame_times_us")) event.frame_times = fields.get_array<Time>("frame_times_us");
+  event.age = fields.find<Time>("age_us");
+  event.date = fields.find<Time>("capture_utc_us");
   return event;
 }
 
@@ -123,7 +129,8 @@ ViewerEvent parse_early_frames(const Fields& fields, Time time) {
                     .block = fields.get<BlockNumber>("block"),
                     .frame_times = fields.get_array<Time>("frame_times_us"),
                     .frame_digests = fields.get_array<FrameDigest>("frame_digests"),
-                    .first_frame = fields.get<std::uint32_t>("first_frame")};
+                    .first_frame = fields.get<std::uint32_t>("first_frame"),
+                    .age = fields.find<Time>("age_us")};
   if (event.frame_times.empty() || event.frame_times.size() != event.frame_digests.size()) {
     throw HistoryError(R"("frame_times_us" and "frame_digests" must have the same nonzero length)");
   }
@@ -185,7 +192,8 @@ void arrange_blocks(StreamEvents& events, StreamHistory& stream) {
     block.number = number;
     for (auto* node_events : {&block.decoded, &block.released, &block.durable}) sort_by_time(*node_events);
     // Each boot that backfills such a block records it.
-    if (remove_capture_without_epoch(events, block.capture)) block.capture_count -= block.repeat_count;
+    block.has_late_epoch = remove_capture_without_epoch(events, block.capture);
+    if (block.has_late_epoch) block.capture_count -= block.repeat_count;
     (block.capture_count > 0 ? stream.captured : stream.uncaptured).push_back(std::move(block));
   }
   for (const auto& [digest, capture] : events.captures_without_epoch) {
@@ -270,7 +278,7 @@ class HistoryBuilder {
       std::optional<Time>& saved_time = get_block(fields).saved_time;
       saved_time = std::min(saved_time.value_or(time), time);
     } else if (event == "read_back") {
-      get_block(fields).read_backs.push_back({time, fields.get_digest()});
+      get_block(fields).read_backs.push_back({time, fields.get_digest(), fields.find<Time>("capture_utc_us")});
       first_read_back_time_ = std::min(first_read_back_time_, time);
     } else {
       return false;
@@ -292,7 +300,7 @@ class HistoryBuilder {
       history_.is_finished = true;
       history_.drain_end = history_.read_back_start = fields.get<Time>("drain_end_us");
       if (fields.has("retention_start_us")) history_.retention_start = fields.get<Time>("retention_start_us");
-      if (fields.has("retention_bytes")) history_.retention_bytes = fields.get<std::uint64_t>("retention_bytes");
+      history_.retention_bytes = fields.find<std::uint64_t>("retention_bytes");
       if (fields.has("clock_error_us")) history_.clock_error = fields.get<Time>("clock_error_us");
     }
   }
@@ -305,6 +313,9 @@ class HistoryBuilder {
     if (fields.has("link_retry_limit")) {
       history_.is_retransmission_disabled = fields.get<std::int64_t>("link_retry_limit") == 0;
     }
+    history_.gateway_count = fields.find<std::uint32_t>("gateway_count").value_or(history_.gateway_count);
+    history_.archive_count = fields.find<std::uint32_t>("archive_count").value_or(history_.archive_count);
+    history_.origin_date = fields.find<Time>("origin_utc_us");
     if (!fields.has("version")) return;
 
     if (const auto version = fields.get<std::uint64_t>("version"); version != kSupportedVersion) {

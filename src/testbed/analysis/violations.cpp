@@ -7,6 +7,7 @@
 #include <unordered_set>
 
 #include "testbed/analysis/delivery.h"
+#include "testbed/analysis/exemptions.h"
 
 namespace ridgeline::analysis {
 namespace {
@@ -15,6 +16,9 @@ using Kind = ViewerEvent::Kind;
 
 constexpr Duration kNoticeLimit = 3s;
 constexpr Duration kRerouteLimit = 5s;
+// Ingest cannot see the shortest delay from the IP camera, nor a camera node that of the route from its gateway.
+constexpr Duration kAgeTolerance = 100ms;
+constexpr Duration kDateTolerance = 1s;
 
 // When a viewer was first told about a block.
 struct NoticeTimes {
@@ -46,34 +50,6 @@ std::vector<NoticeTimes> find_notice_times(const StreamHistory& stream, std::spa
   return times;
 }
 
-// Returns when a second archive node first had the block on disk, or kEndOfTime.
-Time find_quorum_time(const BlockHistory& block) {
-  const auto second = std::ranges::find_if(
-      block.durable, [&](const NodeEvent& event) { return event.index != block.durable.front().index; });
-  return second == block.durable.end() ? kEndOfTime : second->time;
-}
-
-Time get_arrival_time(const BlockHistory& block) {
-  return block.durable.empty() ? kEndOfTime : block.durable.front().time;
-}
-
-// Returns the earliest arrival time that neither the retention period nor the quota lets the archive delete.
-Time find_retention_start(const History& history) {
-  if (!history.retention_bytes) return history.retention_start;
-  std::map<Time, std::uint64_t, std::greater<>> arrived_bytes;
-  for (const auto& [camera_id, camera] : history.cameras) {
-    for (const BlockHistory& block : camera.main.captured) {
-      if (!block.durable.empty()) arrived_bytes[get_arrival_time(block)] += block.capture.size_bytes;
-    }
-  }
-  std::uint64_t total_bytes = 0;
-  for (const auto& [time, size_bytes] : arrived_bytes) {
-    total_bytes += size_bytes;
-    if (total_bytes > *history.retention_bytes) return std::max(history.retention_start, time + 1us);
-  }
-  return history.retention_start;
-}
-
 // Returns the most video from one keyframe to the next.
 Duration find_longest_gop(const StreamHistory& stream) {
   Duration longest_gop{};
@@ -88,20 +64,21 @@ Duration find_longest_gop(const StreamHistory& stream) {
 // Adds the violations of one stream of one camera to `violations`.
 class StreamChecker {
  public:
-  StreamChecker(const History& history, CameraId camera_id, bool is_substream, Time retention_start,
+  StreamChecker(const History& history, CameraId camera_id, bool is_substream, const Exemptions& exemptions,
                 Violations& violations)
       : history_(history),
         camera_id_(camera_id),
         camera_(history.cameras.at(camera_id)),
         is_substream_(is_substream),
         stream_(is_substream ? camera_.substream : camera_.main),
-        retention_start_(retention_start),
+        exemptions_(exemptions),
         violations_(violations) {}
 
   void check_all() {
     check_numbering();
     for (const auto& [viewer, events] : stream_.viewer_events) {
       check_deliveries(viewer, events);
+      for (const ViewerEvent& event : events) check_claimed_times(viewer, event);
       for (const Subscription& subscription : find_subscriptions(history_, stream_, events)) {
         check_early_frames(viewer, subscription.events);
         check_notices(viewer, subscription);
@@ -170,6 +147,28 @@ class StreamChecker {
         add(Violation::kLate, event.time, "viewer {} got block {} {:.3f} ms after its capture", viewer, event.block,
             to_milliseconds(event.time - block->capture.time));
       }
+    }
+  }
+
+  void check_date(const BlockHistory& block, std::optional<Duration> date, Time time) {
+    if (!date || !history_.origin_date) return;
+    const Duration error = *date - *history_.origin_date - block.capture.time;
+    if (std::chrono::abs(error) <= kDateTolerance + history_.clock_error ||
+        exemptions_.may_be_misdated(camera_id_, block))
+      return;
+    add(Violation::kWrongDate, time, "the date of block {} is {:+.3f} s from its true capture time", block.number,
+        to_seconds(error));
+  }
+
+  void check_claimed_times(std::uint32_t viewer, const ViewerEvent& event) {
+    const BlockHistory* block = event.is_live() ? stream_.find_block(event.block) : nullptr;
+    if (!block) return;
+    check_date(*block, event.date, event.time);
+    const Duration true_age = event.time - block->capture.time;
+    if (event.age && true_age - *event.age > kAgeTolerance + history_.clock_error) {
+      add(Violation::kUnderstatedAge, event.time,
+          "viewer {} was told that block {} was {:.0f} ms old, but it was {:.0f} ms old", viewer, event.block,
+          to_milliseconds(*event.age), to_milliseconds(true_age));
     }
   }
 
@@ -288,28 +287,20 @@ class StreamChecker {
     for (const ReadBack& read_back : block.read_backs) {
       if (block.matches(read_back.digest)) {
         is_read_back = true;
+        check_date(block, read_back.date, read_back.time);
       } else {
         add(Violation::kCorrupt, read_back.time, "the archive returned block {} with bytes that were never captured",
             block.number);
       }
     }
     if (!block.saved_time) return;
-    if (*block.saved_time + history_.clock_error < find_quorum_time(block)) {
+    if (*block.saved_time + history_.clock_error < find_quorum_time(block, std::min(2U, history_.archive_count))) {
       add(Violation::kSavedWithoutQuorum, *block.saved_time,
           "block {} was saved before it was durable on two archive nodes", block.number);
     }
-    if (!is_read_back && *block.saved_time <= history_.read_back_start && get_arrival_time(block) >= retention_start_ &&
-        !are_all_copies_down(block)) {
+    if (!is_read_back && !exemptions_.may_be_absent(block)) {
       add(Violation::kSavedLost, *block.saved_time, "block {} was saved but not read back", block.number);
     }
-  }
-
-  // Whether two or more archive nodes held the block and all were down during the read-back. The promise covers one.
-  [[nodiscard]] bool are_all_copies_down(const BlockHistory& block) const {
-    return find_quorum_time(block) != kEndOfTime && std::ranges::all_of(block.durable, [&](const NodeEvent& event) {
-             const std::vector<Period> periods = find_down_periods(history_, {Role::kArchive, event.index});
-             return !periods.empty() && periods.back().end == kEndOfTime;
-           });
   }
 
   // Counts the gaps of the recording viewer that has more of them.
@@ -340,7 +331,7 @@ class StreamChecker {
   const CameraHistory& camera_;
   bool is_substream_;
   const StreamHistory& stream_;
-  Time retention_start_;
+  const Exemptions& exemptions_;
   Violations& violations_;
 };
 
@@ -359,10 +350,10 @@ std::optional<BlockNumber> find_delivery_without_gateway_events(const CameraHist
 
 Violations find_violations(const History& history) {
   Violations violations;
-  const Time retention_start = find_retention_start(history);
+  const Exemptions exemptions(history);
   for (const auto& [camera_id, camera] : history.cameras) {
     for (const bool is_substream : {false, true}) {
-      StreamChecker(history, camera_id, is_substream, retention_start, violations).check_all();
+      StreamChecker(history, camera_id, is_substream, exemptions, violations).check_all();
     }
   }
   return violations;

@@ -16,13 +16,15 @@ enum class Violation : std::uint8_t {
   kSavedLost,
   kSavedWithoutQuorum,
   kSlowReroute,
+  kUnderstatedAge,
+  kWrongDate,
 };
 
 // The keys of the report's `violations`, indexed by Violation.
-inline constexpr std::array<std::string_view, 9> kViolationNames = {
-    "corrupt",     "duplicate",          "out_of_order", "late",
-    "held_back",   "unreported_missing", "saved_lost",   "saved_without_quorum",
-    "slow_reroute"};
+inline constexpr std::array<std::string_view, 11> kViolationNames = {
+    "corrupt",      "duplicate",          "out_of_order", "late",
+    "held_back",    "unreported_missing", "saved_lost",   "saved_without_quorum",
+    "slow_reroute", "understated_age",    "wrong_date"};
 
 struct ViolationTally {
   std::uint64_t count = 0;

@@ -31,7 +31,7 @@ class HistoryObserver : public Observer {
  private:
   [[nodiscard]] Duration get_time() const { return clock_.get_testbed_time(); }
   [[nodiscard]] Duration get_capture_time(const Block& block) const {
-    return clock_.to_testbed_time(block.header.boot_id, block.header.capture_time);
+    return clock_.to_testbed_time(block.header.boot_id, find_true_capture_time(block));
   }
 
   std::uint32_t index_;

@@ -4,9 +4,16 @@
 #include <xxhash.h>
 
 #include "media/frame_record.h"
+#include "media/synthetic_source.h"
 
 namespace ridgeline {
 namespace {
+
+Duration measure_capture_interval(const VideoFrame& first, const VideoFrame& second) {
+  const std::optional<MonotonicTime> first_time = read_true_capture_time(first);
+  const std::optional<MonotonicTime> second_time = read_true_capture_time(second);
+  return first_time && second_time ? *second_time - *first_time : from_ticks(second.decode_ticks - first.decode_ticks);
+}
 
 // One JSON object. Keys and string values must need no escaping.
 class Line {
@@ -42,7 +49,9 @@ class Line {
     add("bytes", block.media.size()).add("frames", block.header.frame_count);
     return add("keyframe", block.header.is_keyframe).add_digest(block);
   }
-  // The offsets follow from the timestamps that the source gave the frames.
+  Line& add_date(const Block& block) {
+    return add("capture_utc_us", block.header.capture_utc.time_since_epoch().count());
+  }
   Line& add_frames(const Block& block) {
     const std::optional<std::vector<VideoFrame>> frames = parse_frame_records(block.media);
     if (!frames) return *this;
@@ -50,7 +59,7 @@ class Line {
     std::vector<std::uint32_t> digests;
     const std::uint8_t* record_start = block.media.data();
     for (const VideoFrame& frame : *frames) {
-      offsets.push_back(from_ticks(frame.decode_ticks - frames->front().decode_ticks));
+      offsets.push_back(measure_capture_interval(frames->front(), frame));
       const std::uint8_t* const record_end = frame.data.data() + frame.data.size();
       digests.push_back(compute_frame_digest({record_start, record_end}));
       record_start = record_end;
@@ -73,6 +82,12 @@ std::uint32_t compute_frame_digest(ByteView frame_record) {
   return static_cast<std::uint32_t>(XXH3_64bits(frame_record.data(), frame_record.size()));
 }
 
+MonotonicTime find_true_capture_time(const Block& block) {
+  const std::optional<std::vector<VideoFrame>> frames = parse_frame_records(block.media);
+  if (!frames || frames->empty()) return block.header.capture_time;
+  return read_true_capture_time(frames->front()).value_or(block.header.capture_time);
+}
+
 std::string make_recorder_name(NodeId id) { return fmt::format("{}-{}", to_string(id.role), id.index); }
 
 HistoryWriter::HistoryWriter(const std::filesystem::path& output_directory, std::string_view recorder_name,
@@ -89,6 +104,9 @@ void HistoryWriter::write_interval(Duration time, const RunDescription& run) {
       .add("camera_count", run.camera_count)
       .add("simulated", run.is_simulated)
       .add("link_retry_limit", run.link_retry_limit)
+      .add("gateway_count", run.gateway_count)
+      .add("archive_count", run.archive_count)
+      .add("origin_utc_us", run.origin_utc.time_since_epoch().count())
       .write_to(file_);
 }
 
@@ -169,10 +187,10 @@ void HistoryWriter::write_primed(Duration time, ViewerId viewer, const Block& bl
   Line("primed", time, block.header.stream).add("viewer", viewer).add_block(block).add_digest(block).write_to(file_);
 }
 
-void HistoryWriter::write_delivered(Duration time, ViewerId viewer, const Block& block,
+void HistoryWriter::write_delivered(Duration time, ViewerId viewer, const Block& block, Duration age,
                                     std::span<const Duration> frame_times) {
   Line line("delivered", time, block.header.stream);
-  line.add("viewer", viewer).add_block(block).add_digest(block);
+  line.add("viewer", viewer).add_block(block).add_digest(block).add("age_us", age.count()).add_date(block);
   if (!frame_times.empty()) line.add_times("frame_times_us", frame_times);
   line.write_to(file_);
 }
@@ -185,6 +203,7 @@ void HistoryWriter::write_early_frames(ViewerId viewer, const EarlyFrameRun& run
   Line("early_frames", run.times.back(), run.stream)
       .add("viewer", viewer)
       .add_block(run.camera, run.block)
+      .add("age_us", run.last_age.count())
       .add("first_frame", run.first_index)
       .add_times("frame_times_us", run.times)
       .add_array("frame_digests", run.digests)
@@ -203,7 +222,7 @@ void HistoryWriter::write_missing(Duration time, ViewerId viewer, CameraId camer
 }
 
 void HistoryWriter::write_read_back(Duration time, const Block& block) {
-  Line("read_back", time).add_block(block).add_digest(block).write_to(file_);
+  Line("read_back", time).add_block(block).add_digest(block).add_date(block).write_to(file_);
 }
 
 }  // namespace ridgeline

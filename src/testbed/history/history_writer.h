@@ -41,6 +41,10 @@ struct RunDescription {
   bool is_simulated = false;
   // The scenario's protocol.link_retry_limit.
   int link_retry_limit = -1;
+  std::uint32_t gateway_count = 0;
+  std::uint32_t archive_count = 0;
+  // The true date at time 0.
+  UtcTime origin_utc;
 };
 
 // Consecutive early frames of one block, as a viewer's application got them.
@@ -51,9 +55,14 @@ struct EarlyFrameRun {
   int first_index = 0;
   std::vector<Duration> times;
   std::vector<std::uint32_t> digests;
+  // The age of the block that came with the last frame.
+  Duration last_age{};
 };
 
 std::uint32_t compute_frame_digest(ByteView frame_record);
+
+// Only a synthetic source knows the truth. For other video, this is the time that ingest estimated.
+MonotonicTime find_true_capture_time(const Block& block);
 
 // Returns "gateway-0" for gateway:0. A recording viewer that is divided among processes appends "-PART".
 std::string make_recorder_name(NodeId id);
@@ -74,7 +83,7 @@ class HistoryWriter {
   void write_finished(Duration time, Duration drain_end, const RetentionBounds& retention = {},
                       Duration clock_error = {});
 
-  // Camera.
+  // Camera. `capture_time` is the true time of the first frame.
   void write_captured(Duration time, const Block& block, Duration capture_time);
   void write_captured_without_epoch(Duration time, const Block& block, Duration capture_time);
   void write_sent(Duration time, CameraId camera, BlockId block, int source_symbol_count, int symbol_count,
@@ -91,8 +100,10 @@ class HistoryWriter {
   void write_subscribed(Duration time, ViewerId viewer, CameraId camera);
   void write_unsubscribed(Duration time, ViewerId viewer, CameraId camera);
   void write_primed(Duration time, ViewerId viewer, const Block& block);
-  // `frame_times` has one time for each frame, or is empty for a viewer without early frames.
-  void write_delivered(Duration time, ViewerId viewer, const Block& block, std::span<const Duration> frame_times = {});
+  // `age` is the one that the application is told. `frame_times` has one time for each frame, or is empty for a viewer
+  // without early frames.
+  void write_delivered(Duration time, ViewerId viewer, const Block& block, Duration age,
+                       std::span<const Duration> frame_times = {});
   void write_recovered(Duration time, ViewerId viewer, const Block& block);
   // The event has the time of the last frame. Requires at least one.
   void write_early_frames(ViewerId viewer, const EarlyFrameRun& run);

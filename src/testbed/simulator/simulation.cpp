@@ -39,7 +39,9 @@ RoleMetrics record_history(const Scenario& scenario, const Topology& topology, c
   const std::vector<Cluster::HostSpec> hosts = make_host_specs(scenario, topology);
   prepare_output_directory(options.output_directory);
   HistoryWriter writer(options.output_directory, "testbed", HistoryMode::kBuffered);
-  writer.write_interval(0us, make_run_description(scenario, topology, true));
+  RunDescription run = make_run_description(scenario, topology, true);
+  run.origin_utc = kSimulationStartUtc;
+  writer.write_interval(0us, run);
   Cluster cluster(scenario, topology, hosts, options.output_directory,
                   options.thread_count > 0 ? options.thread_count : choose_thread_count(topology));
   FaultInjector injector(scenario, schedule, cluster, writer);

@@ -109,6 +109,7 @@ void Coordinator::enter_next_phase() {
   if (orders_.phase == RunPhase::kDraining) {
     RunDescription run = make_run_description(plan_.scenario, plan_.topology, false);
     run.end = interval_end_;
+    run.origin_utc = UtcTime{orders_.start_utc};
     writer_.write_interval(get_time(), run);
   }
   if (orders_.phase == RunPhase::kFinished) {

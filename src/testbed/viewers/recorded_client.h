@@ -49,11 +49,11 @@ class RecordedClient : public Interface, protected ViewerClient::Listener {
     return config;
   }
 
-  void handle_early_frame(MonotonicTime /*now*/, const EarlyFrame& frame, Duration /*age*/) override {
-    recorder_.record_early_frame(frame);
+  void handle_early_frame(MonotonicTime /*now*/, const EarlyFrame& frame, Duration age) override {
+    recorder_.record_early_frame(frame, age);
   }
-  void handle_live_block(MonotonicTime /*now*/, const Block& block, Duration /*age*/) override {
-    recorder_.record_delivered(block);
+  void handle_live_block(MonotonicTime /*now*/, const Block& block, Duration age) override {
+    recorder_.record_delivered(block, age);
   }
   void handle_recovered_block(MonotonicTime /*now*/, const Block& block, Duration /*age*/) override {
     recorder_.record_recovered(block);

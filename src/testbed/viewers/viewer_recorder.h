@@ -15,8 +15,8 @@ class ViewerRecorder {
 
   void record_subscribed(CameraId camera, bool has_early_frames);
   void record_unsubscribed(CameraId camera);
-  void record_early_frame(const EarlyFrame& frame);
-  void record_delivered(const Block& block);
+  void record_early_frame(const EarlyFrame& frame, Duration age);
+  void record_delivered(const Block& block, Duration age);
   void record_recovered(const Block& block);
   void record_primed(const Block& block);
   // An empty `last` makes it a stall notice.

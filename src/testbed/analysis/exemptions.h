@@ -1,0 +1,29 @@
+// Where faults go beyond what the promises cover.
+#pragma once
+
+#include "testbed/analysis/history.h"
+
+namespace ridgeline::analysis {
+
+class Exemptions {
+ public:
+  // `history` must outlive it.
+  explicit Exemptions(const History& history);
+
+  // Whether the archive may lack `block`, although it was saved.
+  [[nodiscard]] bool may_be_absent(const BlockHistory& block) const;
+  // Whether no node could know the true date of `block`.
+  [[nodiscard]] bool may_be_misdated(CameraId camera, const BlockHistory& block) const;
+
+ private:
+  const History& history_;
+  // The earliest arrival time that neither the retention period nor the quota lets the archive delete.
+  Time retention_start_;
+  // When a wired node's clock was first wrong without a healthy majority to outvote it.
+  Time clock_majority_end_;
+};
+
+// Returns when `copy_count` different archive nodes first had the block on disk, or kEndOfTime.
+Time find_quorum_time(const BlockHistory& block, std::size_t copy_count);
+
+}  // namespace ridgeline::analysis
