@@ -72,7 +72,7 @@ void print_instructions(const Scenario& scenario, const UpOptions& options, cons
   fmt::print("  Status:   {} status --endpoints {}\n", (options.program_directory / "ridgeline").string(),
              (options.output_directory / "endpoints.json").string());
   fmt::print("  Failover: pkill -f '{}'   (any killed node restarts after {:g} s)\n\nCtrl-C stops everything.\n",
-             (std::filesystem::weakly_canonical(options.output_directory) / "nodes/gateway-0/").string(),
+             (std::filesystem::absolute(options.output_directory) / "nodes/gateway-0/").string(),
              to_seconds(kRestartDelay));
   std::fflush(stdout);
 }

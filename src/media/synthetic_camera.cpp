@@ -7,20 +7,23 @@ namespace {
 
 class ControlledSource final : public VideoSource {
  public:
-  ControlledSource(const SyntheticSourceConfig& config, std::function<double()> get_bitrate_factor)
-      : source_(config), get_bitrate_factor_(std::move(get_bitrate_factor)) {}
+  ControlledSource(const SyntheticSourceConfig& config, std::function<SourceConditions()> get_conditions)
+      : source_(config), get_conditions_(std::move(get_conditions)) {}
 
   std::optional<CapturedFrame> read_frame(MonotonicTime now) override {
-    source_.set_bitrate_factor(get_bitrate_factor_());
+    const SourceConditions conditions = get_conditions_();
+    source_.set_bitrate_factor(conditions.bitrate_factor);
+    source_.set_connection(conditions.connection);
     return source_.read_frame(now);
   }
   [[nodiscard]] MonotonicTime get_next_read_time(MonotonicTime now) const override {
     return source_.get_next_read_time(now);
   }
+  [[nodiscard]] GapCause get_pause_cause() const override { return source_.get_pause_cause(); }
 
  private:
   SyntheticSource source_;
-  std::function<double()> get_bitrate_factor_;
+  std::function<SourceConditions()> get_conditions_;
 };
 
 SyntheticSourceConfig make_substream_config(const SyntheticSourceConfig& config, double ratio) {
@@ -35,10 +38,10 @@ SyntheticSourceConfig make_substream_config(const SyntheticSourceConfig& config,
 }  // namespace
 
 SyntheticCamera make_synthetic_camera(const SyntheticSourceConfig& config, double substream_ratio, BootId boot_id,
-                                      const std::function<double()>& get_bitrate_factor) {
+                                      const std::function<SourceConditions()>& get_conditions) {
   const auto make_source = [&](SyntheticSourceConfig stream_config) {
     stream_config.seed = mix_seed(stream_config.seed, static_cast<std::uint64_t>(boot_id));
-    return std::make_unique<ControlledSource>(stream_config, get_bitrate_factor);
+    return std::make_unique<ControlledSource>(stream_config, get_conditions);
   };
   return {make_source(config),
           substream_ratio > 0 ? make_source(make_substream_config(config, substream_ratio)) : nullptr};

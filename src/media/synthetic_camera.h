@@ -8,6 +8,12 @@
 
 namespace ridgeline {
 
+// What the test bed's events do to both streams of a camera.
+struct SourceConditions {
+  double bitrate_factor = 1;
+  SourceConnection connection;
+};
+
 struct SyntheticCamera {
   std::unique_ptr<VideoSource> main_stream;
   // Null without a substream.
@@ -15,8 +21,8 @@ struct SyntheticCamera {
 };
 
 // The substream has `substream_ratio` times the bitrate, half the frame rate, and a 1 s GOP at a phase of its own. With
-// a ratio of 0 there is none. Each boot has other frames. Every read multiplies the bitrate by `get_bitrate_factor()`.
+// a ratio of 0 there is none. Each boot has other frames. Every read first applies `get_conditions()`.
 SyntheticCamera make_synthetic_camera(const SyntheticSourceConfig& config, double substream_ratio, BootId boot_id,
-                                      const std::function<double()>& get_bitrate_factor);
+                                      const std::function<SourceConditions()>& get_conditions);
 
 }  // namespace ridgeline

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "media/synthetic_camera.h"
 #include "runtime/process_clock.h"
 #include "runtime/udp_radio_device.h"
 
@@ -19,8 +20,8 @@ class Platform {
   // Return what the node and the event loop use in place of the argument, which must outlive that use.
   virtual WiredNetwork& wrap_network(WiredNetwork& network) { return network; }
   virtual Node& wrap_node(Node& node) { return node; }
-  // Multiplies the bitrate of a synthetic video source.
-  virtual double get_bitrate_factor() { return 1; }
+  // For a synthetic video source.
+  virtual SourceConditions get_source_conditions() { return {}; }
 
   // Without a radio, a network or a file system.
   NodeContext make_context(NodeId id);

@@ -18,7 +18,7 @@ TEST(CampaignScenario, IsValidForEverySeedAndCoversEveryAction) {
     const FaultSchedule schedule(scenario, topology);
     for (const Event& event : scenario.events) actions.insert(event.action);
   }
-  EXPECT_EQ(actions.size(), static_cast<std::size_t>(Action::kPartition) + 1);
+  EXPECT_EQ(actions.size(), static_cast<std::size_t>(Action::kSlowSource) + 1);
 }
 
 class Campaign : public testing::TestWithParam<std::uint64_t> {};

@@ -217,6 +217,44 @@ TEST(Faults, SlowCpuDelaysInputAndOutputByItsCosts) {
   EXPECT_NEAR(to_milliseconds(logs[kGateway].frame_ages.at(41) - logs[kGateway].frame_ages.at(31)), 100, 0.1);
 }
 
+TEST(Faults, SlowCpuReadsBoundedBatchesFromABoundedBuffer) {
+  // The camera sends 3,000 frames at boot, which all arrive during the gateway's first wake-up.
+  struct Endpoint final : Node {
+    void handle_frame(MonotonicTime /*now*/, MonotonicTime /*arrival_time*/, ByteView /*frame*/) override {
+      ++batch_sizes.back();
+    }
+    MonotonicTime poll(MonotonicTime now) override {
+      for (; unsent_count > 0; --unsent_count) radio->send(now, kGateway, Bytes(1));
+      if (batch_sizes.back() > 0) batch_sizes.push_back(0);
+      return kNever;
+    }
+    Radio* radio = nullptr;
+    int unsent_count = 0;
+    std::vector<int> batch_sizes{0};
+  };
+  const Scenario scenario = parse_scenario(kPair, "scenario.toml", {"radio.queue_frames=3000"});
+  const Topology topology = build_topology(scenario);
+  const auto make_node = [](SimulatedHost& /*host*/, const NodeContext& context) {
+    auto node = std::make_unique<Endpoint>();
+    node->radio = context.radio;
+    node->unsent_count = context.id == kCamera ? 3000 : 0;
+    return node;
+  };
+  const TemporaryDirectory directory;
+  prepare_output_directory(directory.get_path());
+  Cluster cluster(scenario, topology, {{kCamera, make_node}, {kGateway, make_node}}, directory.get_path(), 1);
+  SimulatedHost& gateway = cluster.get_host(kGateway);
+  gateway.set_faults({.wakeup_cost = 20ms});
+  cluster.run_until(1s);
+
+  std::vector<int> expected(2048 / 64, 64);
+  expected.push_back(0);
+  EXPECT_EQ(dynamic_cast<const Endpoint&>(*gateway.get_node()).batch_sizes, expected);
+  MetricMap metrics;
+  gateway.add_metrics(metrics);
+  EXPECT_EQ(metrics["frames_dropped_queue_total"], 3000 - 2048);
+}
+
 TEST(Faults, PauseAndWiredIsolationStallAConnectionWithoutLoss) {
   for (const char* action : {"pause", "isolate", "isolate_wired"}) {
     ProbeLogs logs = run_with_fault(action, kArchive);

@@ -85,5 +85,30 @@ TEST(Actions, SurgeMultipliesOneCamerasBitrateUntilTheUndo) {
   EXPECT_NEAR(other[2] / other[1], 1, 0.5);
 }
 
+TEST(Actions, SlowSourceDelaysOrDropsFramesAndTheSlowestOneCounts) {
+  const ScenarioRun run = run_with_events(
+      "{at_s = 1, duration_s = 1, action = 'slow_source', speed = 0, target = 'camera:1'},"
+      "{at_s = 1, duration_s = 4, action = 'slow_source', speed = 1.5, target = 'camera:1'},"
+      "{at_s = 1, duration_s = 1, action = 'slow_source', speed = 0, buffer_s = 0, target = 'camera:2'}");
+  // Of the blocks that were captured in the given period.
+  const auto sum_frames = [&](const std::string& camera, double start_s, double end_s) {
+    int frame_count = 0;
+    for (const Json& line : read_events(run, camera, "captured")) {
+      const double time_s = line.at("capture_us").get<double>() / 1e6;
+      if (time_s >= start_s && time_s < end_s) frame_count += line.at("frames").get<int>();
+    }
+    return frame_count;
+  };
+  EXPECT_NEAR(sum_frames("camera-1", 1, 8), sum_frames("camera-0", 1, 8), 16);
+  EXPECT_EQ(sum_frames("camera-2", 3.1, 3.9), 0);
+  // The backlog of 1 s shrinks by a third of a second for each second of video.
+  for (const Json& line : read_events(run, "camera-1", "captured")) {
+    const double capture_s = line.at("capture_us").get<double>() / 1e6;
+    if (capture_s < 3.1 || capture_s > 5) continue;
+    const double end_s = capture_s + line.at("duration_us").get<double>() / 1e6;
+    EXPECT_NEAR(line.at("time_us").get<double>() / 1e6, 4 + (end_s - 3) / 1.5, 0.1);
+  }
+}
+
 }  // namespace
 }  // namespace ridgeline

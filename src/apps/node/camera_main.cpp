@@ -22,7 +22,7 @@ void run_camera(NodeProcess& process) {
   if (config.video.source == kSyntheticSourceName) {
     SyntheticCamera camera =
         make_synthetic_camera(config.video.synthetic, config.video.synthetic_substream_ratio, context.boot_id,
-                              [&process] { return process.get_platform().get_bitrate_factor(); });
+                              [&process] { return process.get_platform().get_source_conditions(); });
     source = std::move(camera.main_stream);
     substream_source = std::move(camera.substream);
   } else {

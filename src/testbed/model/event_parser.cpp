@@ -22,7 +22,7 @@ struct ActionTraits {
 };
 
 // Indexed by Action.
-constexpr std::array<ActionTraits, 20> kActions{{
+constexpr std::array<ActionTraits, 21> kActions{{
     {"kill", kAllRoles},
     {"power_loss", kAllRoles, true},
     {"wipe", kAllRoles},
@@ -43,6 +43,7 @@ constexpr std::array<ActionTraits, 20> kActions{{
     {"partition", kWiredRoles, true},
     {"slow_cpu", kAllRoles, true},
     {"throttle_wired", kWiredRoles, true},
+    {"slow_source", to_mask(Role::kCamera)},
 }};
 
 const ActionTraits& get_traits(Action action) { return kActions.at(static_cast<std::size_t>(action)); }
@@ -139,6 +140,12 @@ void read_action_parameters(const TomlTable& table, Event& event) {
       break;
     case Action::kThrottleWired:
       event.wired_rate = {std::llround(require_number("rate_mbit_s", 0.008, 1e6) * 1e6)};
+      break;
+    case Action::kSlowSource:
+      event.source_connection.speed = require_number("speed", 0, 1000);
+      if (const auto seconds = table.find_number("buffer_s", 0, 600)) {
+        event.source_connection.buffer_duration = from_seconds(*seconds);
+      }
       break;
     case Action::kSlowCpu:
       event.wakeup_cost = from_seconds(table.find_number("wakeup_us", 0, 1e7).value_or(0) / 1e6);

@@ -59,7 +59,11 @@ void add_effect(const Event& event, Duration warmup, NodeFaults& faults) {
   if (event.wired_rate) faults.wired_rate = std::min(*event.wired_rate, faults.wired_rate.value_or(*event.wired_rate));
   faults.wakeup_cost += event.wakeup_cost;
   faults.frame_cost += event.frame_cost;
-  if (action == Action::kSurge) faults.bitrate_factor *= event.factor;
+  if (action == Action::kSurge) faults.source.bitrate_factor *= event.factor;
+  if (action == Action::kSlowSource) {
+    SourceConnection& connection = faults.source.connection;
+    if (event.source_connection.speed <= connection.speed) connection = event.source_connection;
+  }
   if (action == Action::kClockStep) faults.clock_offset += event.clock_offset;
 }
 

@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "media/synthetic_camera.h"
 #include "testbed/model/topology.h"
 
 namespace ridgeline {
@@ -28,7 +29,7 @@ struct NodeFaults {
   Duration wakeup_cost{};
   Duration frame_cost{};
   std::optional<DataRate> wired_rate;
-  double bitrate_factor = 1;
+  SourceConditions source;
   Duration clock_offset{};
 
   // Whether this node, which is `sender` or `receiver`, drops a frame on that link.

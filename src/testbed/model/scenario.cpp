@@ -238,8 +238,10 @@ void validate_combinations(const Scenario& scenario, std::optional<std::size_t> 
                                                            scenario.viewers.count, scenario.viewers.slow_count));
   }
   for (const Event& event : scenario.events) {
-    if (event.action != Action::kSurge || scenario.video.is_synthetic()) continue;
-    throw ConfigError(fmt::format("{}: the action surge needs video.source = \"synthetic\"", event.target_location));
+    if ((event.action != Action::kSurge && event.action != Action::kSlowSource) || scenario.video.is_synthetic())
+      continue;
+    throw ConfigError(fmt::format("{}: the action {} needs video.source = \"synthetic\"", event.target_location,
+                                  to_string(event.action)));
   }
 }
 

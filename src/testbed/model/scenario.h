@@ -10,6 +10,7 @@
 
 #include "core/ids.h"
 #include "core/units.h"
+#include "media/synthetic_source.h"
 #include "mesh/mesh_config.h"
 #include "testbed/model/geometry.h"
 
@@ -110,6 +111,7 @@ enum class Action : std::uint8_t {
   kPartition,
   kSlowCpu,
   kThrottleWired,
+  kSlowSource,
 };
 
 // Returns the name used in scenarios and histories.
@@ -148,6 +150,7 @@ struct Event {
   Duration wakeup_cost{};
   Duration frame_cost{};
   std::optional<DataRate> wired_rate;
+  SourceConnection source_connection;
 
   Circle weather_area;
   // Metres per second.

@@ -26,7 +26,7 @@ class TestbedPlatform final : public Platform, private Node {
   std::unique_ptr<UdpRadioDevice> make_radio_device(UdpTransport& transport) override;
   WiredNetwork& wrap_network(WiredNetwork& network) override { return network_.emplace(network); }
   Node& wrap_node(Node& node) override;
-  double get_bitrate_factor() override { return slot_.get_faults().bitrate_factor; }
+  SourceConditions get_source_conditions() override { return slot_.get_faults().source; }
 
   [[nodiscard]] const ControlBlock& get_control_block() const { return control_; }
   // Requires a run that records a history.

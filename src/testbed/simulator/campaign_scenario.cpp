@@ -21,6 +21,9 @@ class ScenarioGenerator {
     append_map();
     append_workload();
     for (int count = draw_integer(1, 4); count > 0; --count) append_mesh_fault();
+    for (int count = choose({0, 0, 1, 2}); count > 0; --count) append_slow_cpu();
+    for (int count = choose({0, 0, 1, 2}); count > 0; --count) append_source_fault();
+    if (random_.draw_bernoulli(0.3)) append_slow_wired_link();
     if (seed % 20 == 7) {
       append_epoch_loss();
       return;
@@ -75,13 +78,23 @@ class ScenarioGenerator {
     append("\n[radio]\nloss = {}\n", has_retries ? "[0.05, 0.40]" : "[0.01, 0.03]");
     append("rate_mbit_s = {}\n", choose({5, 20, 60}));
     append("corruption_rate = {0}\nduplication_rate = {0}\n", choose({0.0001, 0.01}));
+    append("configured_rate_factor = {}\n", choose({1, 1, 0, 10}));
+    append("fade_loss = {}\n", choose({1.0, 1.0, 0.95}));
+    append("queue_frames = {}\n", choose({64, 256, 256, 1000}));
+    append("access_overhead_us = {}\n", choose({0, 0, 150, 400}));
+    append("half_duplex = {}\n", random_.draw_bernoulli(0.3));
+    append("mac_retry_limit = {}\n", choose({0, 0, 3, 7}));
+    append("hop_delay_ms = {}\n", choose({"2", "2", "[0.5, 3]", "[2.5, 7.5]"}));
     if (!has_retries) append("\n[protocol]\nlink_retry_limit = 0\n");
   }
 
   void append_workload() {
-    append("\n[video]\nbitrate_spread = 0.3\nbitrate_kbit_s = {}\n", draw_integer(50, 300));
-    append("frame_rate = {}\n", choose({10, 15, 30}));
-    append("gop_s = {}\n", choose({0.5, 1.0, 2.0}));
+    const bool is_night = random_.draw_bernoulli(0.15);
+    append("\n[video]\nbitrate_spread = 0.3\nbitrate_kbit_s = {}\n",
+           is_night ? draw_integer(10, 40) : draw_integer(50, 300));
+    append("frame_rate = {}\n", is_night ? choose({2, 5}) : choose({10, 15, 30}));
+    append("gop_s = {}\n", is_night ? choose({2.0, 4.8}) : choose({0.5, 1.0, 2.0}));
+    append("substream_ratio = {}\n", choose({0.1, 0.1, 0.0}));
     append("\n[viewers]\ncount = 2\ncameras_per_viewer = 2\nswitch_interval_s = 3\nslow_count = {}\n",
            draw_integer(0, 1));
     append("\n[archive]\nsegment_mib = {}\n", choose({0.05, 0.25, 1.0}));
@@ -96,7 +109,7 @@ class ScenarioGenerator {
     if (duration_s >= 0) append("duration_s = {:.3f}\n", duration_s);
     if (action == "rollback") append("snapshot_at_s = {:.3f}\n", random_.draw_uniform(0, start_s));
     if (action == "throttle") append("factor = {}\n", choose({0.1, 0.25, 0.5}));
-    if (action == "surge") append("factor = {}\n", choose({2, 5, 10}));
+    if (action == "surge") append("factor = {}\n", choose({0.05, 2.0, 5.0, 10.0}));
     if (action == "clock_step") append("offset_s = {}\n", choose({-4e8, -3600.0, -3.0, 3.0, 3600.0, 4e8}));
     if (action == "bit_rot") append("bit_count = {}\n", choose({1, 5, 50}));
     if (action != "weather") return;
@@ -125,6 +138,41 @@ class ScenarioGenerator {
         choose({"kill", "power_loss", "wipe", "rollback", "pause", "isolate", "one_way_links", "surge", "clock_step",
                 "focus", "disk_full", "fsync_failure", "bit_rot"});
     append_transient_event(action, random_.draw_bernoulli(0.2) ? "all_cameras" : draw_node("camera", camera_count_));
+  }
+
+  void append_slow_cpu() {
+    const std::string gateway = draw_node("gateway", gateway_count_);
+    append_transient_event("slow_cpu",
+                           choose<std::string_view>({"all_relays", "busiest_relays:2", "all_cameras", gateway}));
+    append("wakeup_us = {}\n", choose({100, 500, 5000}));
+    append("frame_us = {}\n", choose({40, 120, 1000}));
+  }
+
+  // A slow connection to the IP camera, or a stall that buffers or drops its frames and may catch up slowly.
+  void append_source_fault() {
+    const std::string target = random_.draw_bernoulli(0.2) ? "all_cameras" : draw_node("camera", camera_count_);
+    if (random_.draw_bernoulli(0.2)) {
+      append_transient_event("slow_source", target);
+      return append("speed = {}\n", choose({0.5, 0.9}));
+    }
+    const double stall_s = choose({0.2, 1.0, 4.0});
+    const double start_s = random_.draw_uniform(0, kDurationS - 3 * stall_s);
+    append_event("slow_source", target, start_s, stall_s);
+    append("speed = 0\nbuffer_s = {}\n", choose({0.0, 0.5, 10.0}));
+    if (random_.draw_bernoulli(0.5)) return;
+    append_event("slow_source", target, start_s, 3 * stall_s);
+    append("speed = {}\n", choose({1.2, 1.5}));
+  }
+
+  // A gateway's link is slow only briefly, since the viewers' live video needs it.
+  void append_slow_wired_link() {
+    if (random_.draw_bernoulli(0.25)) {
+      const std::string gateway = draw_node("gateway", gateway_count_);
+      append_event("throttle_wired", gateway, random_.draw_uniform(0, kDurationS - 2), 2);
+    } else {
+      append_transient_event("throttle_wired", draw_node("archive", archive_count_));
+    }
+    append("rate_mbit_s = {}\n", choose({0.2, 1.0, 5.0}));
   }
 
   void append_gateway_fault() {

@@ -22,7 +22,7 @@ std::unique_ptr<Node> make_simulated_camera(const Scenario& scenario, const Topo
   }
   SyntheticCamera camera = make_synthetic_camera(make_synthetic_source_config(scenario, topology, context.id.index),
                                                  scenario.video.substream_ratio, context.boot_id,
-                                                 [&host] { return host.get_faults().bitrate_factor; });
+                                                 [&host] { return host.get_faults().source; });
   return make_camera(context, config, std::move(camera.main_stream), std::move(camera.substream));
 }
 
