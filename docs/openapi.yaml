@@ -26,6 +26,7 @@ paths:
               properties:
                 name: {type: string}
                 password: {type: string, format: password}
+            example: {name: dispatcher, password: password}
       responses:
         "200": {$ref: "#/components/responses/Session"}
         default: {$ref: "#/components/responses/Error"}
@@ -37,10 +38,45 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: logOut
-      summary: Clear the session cookie
+      summary: End each session that the request presents, on every gateway, and clear the cookie
       security: []
       responses:
         "200": {description: An empty object}
+
+  /api/v1/gateways:
+    get:
+      operationId: listGateways
+      summary: List the gateways' origins, any of which takes a login
+      security: []
+      responses:
+        "200":
+          description: The origins
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  gateways: {type: array, items: {type: string, format: uri}}
+
+  /api/v1/groups:
+    get:
+      operationId: getGroups
+      summary: Get the caller's camera groups, which every gateway holds
+      responses:
+        "200": {$ref: "#/components/responses/Groups"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: setGroups
+      summary: Replace the caller's groups, or give 409 if `version` is not the current one
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Groups"}
+            example: {version: 0, groups: [{name: North, cameras: [3, 4]}]}
+      responses:
+        "200": {$ref: "#/components/responses/Groups"}
+        default: {$ref: "#/components/responses/Error"}
 
   /api/v1/stream:
     get:
@@ -143,8 +179,8 @@ paths:
                 type: object
                 properties:
                   complete: {type: boolean, description: Enough archive nodes answered for the whole range.}
-                  spans: {type: array, items: {$ref: "#/components/schemas/Span"}}
-                  unavailable: {type: array, items: {$ref: "#/components/schemas/Span"}}
+                  spans: {$ref: "#/components/schemas/Spans"}
+                  unavailable: {$ref: "#/components/schemas/Spans"}
         default: {$ref: "#/components/responses/Error"}
 
   /api/v1/cameras/{id}/export.ts:
@@ -154,9 +190,10 @@ paths:
       - $ref: "#/components/parameters/End"
       - $ref: "#/components/parameters/AllowIncomplete"
       - $ref: "#/components/parameters/TimeLapse"
+      - $ref: "#/components/parameters/Part"
     get:
       operationId: exportTransportStream
-      summary: Export footage as MPEG-TS
+      summary: Export footage as MPEG-TS, with the headers of export.mp4
       responses:
         "200": {$ref: "#/components/responses/TransportStream"}
         default: {$ref: "#/components/responses/Error"}
@@ -168,6 +205,7 @@ paths:
       - $ref: "#/components/parameters/End"
       - $ref: "#/components/parameters/AllowIncomplete"
       - $ref: "#/components/parameters/TimeLapse"
+      - $ref: "#/components/parameters/Part"
     get:
       operationId: exportMp4
       summary: Export footage as fragmented MP4
@@ -176,8 +214,65 @@ paths:
           description: Chunked. A response without its final chunk has failed.
           headers:
             Ridgeline-Capture-Time: {description: Of the first frame., schema: {$ref: "#/components/schemas/Time"}}
+            Link: {description: "The manifest as `describedby`, and a further part as `next`.", schema: {type: string}}
+            Ridgeline-Part-Count: {description: This and those below are absent above 32 MiB., schema: {type: integer}}
+            Ridgeline-Complete: {description: As `complete` in the manifest., schema: {type: boolean}}
+            Ridgeline-Footage-S: {description: This and those below are absent in a time-lapse., schema: {type: number}}
+            Ridgeline-Gap-Count: {schema: {type: integer}}
+            Ridgeline-Gaps: {description: "The first 50, if any, as BEGIN/END, BEGIN/END.", schema: {type: string}}
           content:
             video/mp4: {schema: {type: string, format: binary}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/cameras/{id}/export.zip:
+    parameters:
+      - $ref: "#/components/parameters/CameraId"
+      - $ref: "#/components/parameters/Begin"
+      - $ref: "#/components/parameters/End"
+      - $ref: "#/components/parameters/AllowIncomplete"
+      - $ref: "#/components/parameters/TimeLapse"
+      - $ref: "#/components/parameters/Format"
+    get:
+      operationId: exportZip
+      summary: Export every part, followed by manifest.json
+      responses:
+        "200":
+          description: Chunked. A response without its final chunk has failed.
+          content:
+            application/zip: {schema: {type: string, format: binary}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/cameras/{id}/export.json:
+    parameters:
+      - $ref: "#/components/parameters/CameraId"
+      - $ref: "#/components/parameters/Begin"
+      - $ref: "#/components/parameters/End"
+      - $ref: "#/components/parameters/AllowIncomplete"
+      - $ref: "#/components/parameters/TimeLapse"
+      - $ref: "#/components/parameters/Format"
+    get:
+      operationId: getExportManifest
+      summary: Describe the export that the same parameters give
+      responses:
+        "200":
+          description: The manifest
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Manifest"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/cameras/{id}/export-report:
+    parameters: [$ref: "#/components/parameters/CameraId"]
+    post:
+      operationId: reportExport
+      summary: Record in the audit log that the caller has saved footage that it read over the WebSocket
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Span"}
+            example: {begin: "2026-01-01T00:00:00Z", end: "2026-01-01T00:01:00Z"}
+      responses:
+        "200": {description: An empty object}
         default: {$ref: "#/components/responses/Error"}
 
   /api/v1/sites:
@@ -264,8 +359,10 @@ components:
     TimeLapse:
       name: time_lapse_s
       in: query
-      description: Exports only keyframes that are at least this many seconds apart, to play at 10 a second.
+      description: Exports one keyframe for each interval of this many seconds, to play at 10 a second.
       schema: {type: integer, minimum: 1, maximum: 86400}
+    Part: {name: part, in: query, description: Selects one file of a split export., schema: {type: integer, minimum: 1}}
+    Format: {name: format, in: query, schema: {type: string, enum: [mp4, ts], default: mp4}}
 
   responses:
     Error:
@@ -279,7 +376,7 @@ components:
               error:
                 type: string
                 enum: [bad_request, too_large, unauthorized, forbidden, forbidden_origin, unknown_camera, not_found,
-                       no_footage, method_not_allowed, upgrade_required, unsupported_video, too_many_logins,
+                       no_footage, method_not_allowed, conflict, upgrade_required, unsupported_video, too_many_logins,
                        too_many_connections, unavailable, no_picture, busy, not_ready, internal_error]
               message: {type: string}
     Text:
@@ -294,6 +391,10 @@ components:
       description: The camera
       content:
         application/json: {schema: {$ref: "#/components/schemas/Camera"}}
+    Groups:
+      description: The caller's groups
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Groups"}}
     Session:
       description: The caller
       content:
@@ -315,6 +416,44 @@ components:
       properties:
         begin: {$ref: "#/components/schemas/Time"}
         end: {$ref: "#/components/schemas/Time"}
+    Spans: {type: array, items: {$ref: "#/components/schemas/Span"}}
+    Groups:
+      type: object
+      properties:
+        version: {type: integer, description: 0 until the first PUT.}
+        groups:
+          type: array
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              cameras: {type: array, items: {type: integer}}
+    Manifest:
+      type: object
+      description: A time-lapse has `picture_times` in place of `footage_s`, `spans` and every `gaps`.
+      properties:
+        manifest_version: {type: integer, enum: [1]}
+        camera: {type: integer}
+        camera_name: {type: string}
+        begin: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+        complete: {type: boolean, description: False if archive nodes that did not answer may hold more.}
+        footage_s: {type: number}
+        spans: {$ref: "#/components/schemas/Spans"}
+        gaps: {$ref: "#/components/schemas/Spans"}
+        parts:
+          type: array
+          items:
+            type: object
+            properties:
+              file: {type: string}
+              bytes: {type: integer}
+              sha256: {type: string}
+              codec: {type: string, enum: [h264, h265, synthetic]}
+              split_cause: {type: string, nullable: true, enum: [format_change, clock_step, long_gap, null]}
+              begin: {$ref: "#/components/schemas/Time"}
+              end: {$ref: "#/components/schemas/Time"}
+              gaps: {$ref: "#/components/schemas/Spans"}
     Camera:
       type: object
       properties:
@@ -324,7 +463,8 @@ components:
         stall_cause:
           type: string
           nullable: true
-          enum: [radio_loss, congestion, camera_silent, no_route, source_damaged, gateway_failover, waiting_for_keyframe, null]
+          enum: [radio_loss, congestion, camera_silent, no_route, source_damaged, gateway_failover, waiting_for_keyframe,
+                 login_rejected, source_late, null]
         last_picture: {type: string, format: date-time, nullable: true}
         last_picture_age_ms: {type: number, nullable: true}
         gateway: {type: integer, nullable: true, description: The gateway that the camera last sent to.}
@@ -371,6 +511,7 @@ components:
         ready: {type: boolean}
         radio_working: {type: boolean}
         isolated: {type: boolean, description: The gateway reaches no majority of the gateways or of the archive nodes.}
+        overloaded: {type: boolean, description: A new live stream of the caller would be refused.}
         viewer_connection_count: {type: integer}
         peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}
         archives:

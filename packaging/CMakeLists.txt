@@ -17,7 +17,7 @@ install(FILES debian/lintian-overrides DESTINATION ${CMAKE_INSTALL_DATADIR}/lint
 
 foreach(role ${roles})
   set(role_settings "")
-  if(role MATCHES "camera|archive")
+  if(role MATCHES "camera|archive|gateway")
     set(role_settings "StateDirectory=ridgeline/${role}-%i\nStateDirectoryMode=0700\n")
   endif()
   # A gateway may listen on port 443.

@@ -58,7 +58,7 @@ void measure_remux(benchmark::State& state, const std::vector<Block>* blocks, Co
 }
 
 void measure_snapshot(benchmark::State& state, const Block* block) {
-  while (state.KeepRunning()) benchmark::DoNotOptimize(make_jpeg_snapshot(*block));
+  while (state.KeepRunning()) benchmark::DoNotOptimize(make_jpeg_snapshot({block, 1}));
 }
 
 void run_benchmarks(const std::string& path) {

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
+#include <deque>
 
 #include "apps/cli_gateway.h"
 #include "client/websocket/http_client.h"
@@ -15,8 +16,6 @@ namespace {
 namespace fs = std::filesystem;
 using Clock = std::chrono::steady_clock;
 
-// Shorter differences between the range and its footage are block boundaries, not gaps.
-constexpr Duration kMinEdgeGap = 500ms;
 constexpr Duration kProgressInterval = 200ms;
 
 struct ExportOptions {
@@ -42,27 +41,17 @@ class OutputFile {
                                       "cannot create " + path.string())) {}
   ~OutputFile() { ::unlink(partial_path_.c_str()); }
 
-  void append(ByteView bytes) {
-    size_bytes_ += bytes.size();
-    write_all(descriptor_.get(), bytes);
-  }
+  void append(ByteView bytes) { write_all(descriptor_.get(), bytes); }
   void commit() {
     check_system_call(::fsync(descriptor_.get()), "cannot write " + path_.string());
     fs::rename(partial_path_, path_);
   }
-  [[nodiscard]] std::uint64_t get_size_bytes() const { return size_bytes_; }
 
  private:
   fs::path path_;
   fs::path partial_path_;
   FileDescriptor descriptor_;
-  std::uint64_t size_bytes_ = 0;
 };
-
-UtcTime parse_time_option(const char* name, const std::string& text) {
-  if (const auto time = parse_utc(text)) return *time;
-  throw ConfigError(fmt::format("{} must be {}, got \"{}\"", name, kUtcSyntax, text));
-}
 
 ExportRequest make_request(const ExportOptions& options, const Endpoints& endpoints) {
   const std::string extension = boost::to_lower_copy(fs::path(options.output_file).extension().string());
@@ -85,79 +74,106 @@ ExportRequest make_request(const ExportOptions& options, const Endpoints& endpoi
   return request;
 }
 
-Task<> copy_footage(ArchiveExport& source, const ExportRequest& request, OutputFile& file) {
+fs::path make_part_path(const fs::path& first_path, std::size_t part_index) {
+  if (part_index == 0) return first_path;
+  return first_path.parent_path() /
+         fmt::format("{}-part{}{}", first_path.stem().string(), part_index + 1, first_path.extension().string());
+}
+
+std::string make_manifest_path(const ExportOptions& options) { return options.output_file + ".manifest.json"; }
+
+void check_replacement(const ExportOptions& options, const fs::path& path) {
+  if (options.overwrites || !fs::exists(path)) return;
+  throw ConfigError(fmt::format("{} exists; pass --force to replace it", path.string()));
+}
+
+std::uint64_t sum_sizes(const ExportManifest& manifest) {
+  std::uint64_t size_bytes = 0;
+  for (const ExportPart& part : manifest.parts) size_bytes += part.size_bytes;
+  return size_bytes;
+}
+
+Task<> copy_footage(const ExportOptions& options, ArchiveExport& source, std::deque<OutputFile>& files) {
   const bool is_terminal = ::isatty(STDERR_FILENO) != 0;
+  const ExportManifest& manifest = source.get_manifest();
+  const ExportRequest& request = manifest.request;
   Clock::time_point next_report = Clock::now() + kProgressInterval;
-  for (ByteView bytes = co_await source.read_bytes(); !bytes.empty(); bytes = co_await source.read_bytes()) {
-    file.append(bytes);
-    if (Clock::now() < next_report) continue;
-    next_report = Clock::now() + (is_terminal ? kProgressInterval : Duration{5s});
-    const double ratio =
-        to_seconds(source.get_spans().back().end - request.begin) / to_seconds(request.end - request.begin);
-    fmt::print(stderr, "{:3.0f}% {:.1f} MB{}", 100 * std::clamp(ratio, 0.0, 1.0),
-               static_cast<double>(file.get_size_bytes()) / 1e6, is_terminal ? "\r" : "\n");
+  while (co_await source.begin_part()) {
+    const fs::path path = make_part_path(options.output_file, files.size());
+    check_replacement(options, path);
+    OutputFile& file = files.emplace_back(path);
+    for (ByteView bytes = co_await source.read_bytes(); !bytes.empty(); bytes = co_await source.read_bytes()) {
+      file.append(bytes);
+      if (Clock::now() < next_report) continue;
+      next_report = Clock::now() + (is_terminal ? kProgressInterval : Duration{5s});
+      const double ratio =
+          to_seconds(manifest.parts.back().spans.back().end - request.begin) / to_seconds(request.end - request.begin);
+      fmt::print(stderr, "{:3.0f}% {:.1f} MB{}", 100 * std::clamp(ratio, 0.0, 1.0),
+                 static_cast<double>(sum_sizes(manifest)) / 1e6, is_terminal ? "\r" : "\n");
+    }
   }
 }
 
-std::vector<FootageSpan> find_gaps(const ExportRequest& request, const std::vector<FootageSpan>& spans) {
-  std::vector<FootageSpan> gaps;
-  if (spans.front().begin - request.begin >= kMinEdgeGap) gaps.push_back({request.begin, spans.front().begin});
-  for (std::size_t index = 1; index < spans.size(); ++index) gaps.push_back({spans[index - 1].end, spans[index].begin});
-  if (request.end - spans.back().end >= kMinEdgeGap) gaps.push_back({spans.back().end, request.end});
-  return gaps;
-}
-
-void print_summary(const ExportOptions& options, const ExportRequest& request, const ArchiveExport& source,
-                   std::uint64_t size_bytes, double elapsed_s) {
-  const std::vector<FootageSpan>& spans = source.get_spans();
-  nlohmann::ordered_json summary{{"file", options.output_file},
-                                 {"camera", request.camera},
-                                 {"bytes", size_bytes},
-                                 {"elapsed_s", elapsed_s},
-                                 {"complete", source.is_complete()}};
-  std::string contents;
-  std::vector<FootageSpan> gaps;
-  if (request.time_lapse_spacing) {
-    contents = fmt::format("{} pictures", spans.size());
-    for (const FootageSpan& span : spans) summary["picture_times"].push_back(format_utc(span.begin));
-  } else {
-    Duration footage{};
-    for (const FootageSpan& span : spans) footage += span.end - span.begin;
-    contents = fmt::format("{:.1f} s of footage", to_seconds(footage));
-    gaps = find_gaps(request, spans);
-    summary.update(
-        {{"footage_s", to_seconds(footage)}, {"spans", describe_spans(spans)}, {"gaps", describe_spans(gaps)}});
+void print_summary(const ExportOptions& options, const ExportManifest& manifest, double elapsed_s) {
+  if (options.prints_json) {
+    nlohmann::ordered_json summary{{"file", options.output_file},
+                                   {"manifest_file", make_manifest_path(options)},
+                                   {"bytes", sum_sizes(manifest)},
+                                   {"elapsed_s", elapsed_s}};
+    summary.update(describe_manifest(manifest));
+    return print_json(summary);
   }
-  if (options.prints_json) return print_json(summary);
-
-  fmt::print("{}: {} from {}, {:.1f} MB in {:.1f} s\n", options.output_file, contents, format_utc(spans.front().begin),
-             static_cast<double>(size_bytes) / 1e6, elapsed_s);
-  for (const FootageSpan& gap : gaps) {
+  const bool is_time_lapse = manifest.request.time_lapse_spacing.has_value();
+  for (std::size_t index = 0; index < manifest.parts.size(); ++index) {
+    const ExportPart& part = manifest.parts[index];
+    fmt::print("{}: {} from {}, {:.1f} MB{}\n", make_part_path(options.output_file, index).string(),
+               is_time_lapse ? fmt::format("{} pictures", part.spans.size())
+                             : fmt::format("{:.1f} s of footage", to_seconds(sum_durations(part.spans))),
+               format_utc(part.spans.front().begin), static_cast<double>(part.size_bytes) / 1e6,
+               part.split_cause ? fmt::format(", after a {}", to_string(*part.split_cause)) : "");
+  }
+  for (const FootageSpan& gap : is_time_lapse ? std::vector<FootageSpan>() : list_gaps(manifest)) {
     fmt::print("gap of {:.1f} s from {}\n", to_seconds(gap.end - gap.begin), format_utc(gap.begin));
   }
-  if (!source.is_complete()) fmt::print("incomplete: archive nodes that did not answer may hold more\n");
+  if (!manifest.is_complete) fmt::print("incomplete: archive nodes that did not answer may hold more\n");
+  fmt::print("{}: hashes and gaps; done in {:.1f} s\n", make_manifest_path(options), elapsed_s);
+}
+
+// A gateway sees only archive reads, which could be playback.
+void report_export(const Endpoints& endpoints, const ExportRequest& request) try {
+  request_json(endpoints, http::verb::post, fmt::format("/api/v1/cameras/{}/export-report", request.camera),
+               describe_spans({{request.begin, request.end}}).front());
+} catch (const std::exception& error) {
+  fmt::print(stderr, "the audit log has this export only as a read of the archive: {}\n", error.what());
 }
 
 int export_footage(const ExportOptions& options) {
   const Endpoints endpoints = options.gateway.resolve_endpoints();
   ExportRequest request = make_request(options, endpoints);
-  if (!options.overwrites && fs::exists(options.output_file)) {
-    throw ConfigError(fmt::format("{} exists; pass --force to replace it", options.output_file));
-  }
+  check_replacement(options, options.output_file);
   const Clock::time_point start_time = Clock::now();
   RemoteClient client(endpoints);
   request.camera = client.resolve_camera(options.camera);
+  request.camera_name = client.get_camera_name(request.camera);
   ArchiveExport source(client, request);
-  OutputFile file(options.output_file);
+  std::deque<OutputFile> files;
   try {
-    if (!client.run_task(copy_footage(source, request, file))) throw std::runtime_error("interrupted; no file written");
+    if (!client.run_task(copy_footage(options, source, files)))
+      throw std::runtime_error("interrupted; no file written");
   } catch (const ArchiveUnavailableError& error) {
     throw std::runtime_error(fmt::format(
         "{}{}", error.what(), request.allows_incomplete ? "" : "; --allow-incomplete exports what they have"));
   }
-  file.commit();
-  print_summary(options, request, source, file.get_size_bytes(),
-                std::chrono::duration<double>(Clock::now() - start_time).count());
+  ExportManifest manifest = source.get_manifest();
+  for (std::size_t index = 0; index < files.size(); ++index) {
+    manifest.parts[index].file_name = make_part_path(options.output_file, index).filename();
+  }
+  const std::string text = format_manifest(manifest);
+  files.emplace_back(make_manifest_path(options))
+      .append({reinterpret_cast<const std::uint8_t*>(text.data()), text.size()});
+  for (OutputFile& file : files) file.commit();
+  print_summary(options, manifest, std::chrono::duration<double>(Clock::now() - start_time).count());
+  report_export(endpoints, request);
   return 0;
 }
 

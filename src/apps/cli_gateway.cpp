@@ -9,6 +9,7 @@
 
 #include "client/websocket/http_client.h"
 #include "client/websocket/websocket_network.h"
+#include "gateway/http/utc_text.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/text_file.h"
 
@@ -104,6 +105,11 @@ bool RemoteClient::run_task(Task<> task) {
   });
   io_context_.run();
   return is_finished;
+}
+
+UtcTime parse_time_option(const char* name, const std::string& text) {
+  if (const auto time = parse_utc(text)) return *time;
+  throw ConfigError(fmt::format("{} must be {}, got \"{}\"", name, kUtcSyntax, text));
 }
 
 void print_json(const nlohmann::ordered_json& value) {

@@ -32,6 +32,7 @@ class RemoteClient final : public ClientHost {
 
   // Takes an id, "camera:ID" or a name. Throws ConfigError unless it denotes exactly one camera.
   [[nodiscard]] CameraId resolve_camera(const std::string& text) const;
+  [[nodiscard]] const std::string& get_camera_name(CameraId camera) const { return camera_names_.at(camera); }
 
   void start(ViewerClient::Listener& listener) override;
   void use_client(const Action& action) override;
@@ -50,6 +51,9 @@ class RemoteClient final : public ClientHost {
   std::unique_ptr<WiredNetwork> network_;
   std::optional<ViewerClient> client_;
 };
+
+// Throws ConfigError, which names the option.
+UtcTime parse_time_option(const char* name, const std::string& text);
 
 void print_json(const nlohmann::ordered_json& value);
 // Throws std::system_error.

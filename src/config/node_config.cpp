@@ -152,6 +152,7 @@ void read_gateway(const TomlTable& root, const TomlTable& keys, NodeConfig& conf
   http.tls_private_key_file = table.find_path("tls_private_key_file").value_or("");
   http.console_directory = table.find_path("console_directory").value_or("");
   read_http_settings(table, http);
+  http.data_directory = config.data_directory = root.find_path("data_directory").value_or("");
   http.session_key = config.wired.key;
   http.directory = read_http_directory(root, keys);
 
@@ -230,6 +231,9 @@ void read_spool_quota(const TomlTable& table, std::uint64_t& quota_bytes) {
 
 void read_http_settings(const TomlTable& table, HttpConfig& http) {
   http.io_thread_count = table.find_integer("thread_count", 1, 256).value_or(http.io_thread_count);
+  if (const auto rate = table.find_number("uplink_mbit_s", 1, 1e6)) {
+    http.limits.uplink_rate = DataRate{std::llround(*rate * 1e6)};
+  }
   http.limits.max_connection_count =
       table.find_integer("max_connection_count", 1, 1'000'000).value_or(http.limits.max_connection_count);
   http.limits.max_connections_per_address =

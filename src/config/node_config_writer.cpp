@@ -97,6 +97,9 @@ void add_gateway(const NodeConfig& config, ConfigFiles& files) {
                                   {"console_directory", http.console_directory}}) {
     if (!path.empty()) table.insert(key, path.string());
   }
+  if (const std::int64_t rate = http.limits.uplink_rate.bits_per_second; rate > 0) {
+    table.insert("uplink_mbit_s", static_cast<double>(rate) / 1e6);
+  }
   files.root.insert("http", std::move(table));
   add_http_directory(http.directory, files);
 
@@ -164,7 +167,7 @@ NodeConfigText format_node_config(const NodeConfig& config) {
   ConfigFiles files;
   files.root.insert("node", to_string(config.id));
   const Role role = config.id.role;
-  if (role == Role::kCamera || role == Role::kArchive) {
+  if (role != Role::kRelay && !config.data_directory.empty()) {
     files.root.insert("data_directory", config.data_directory.string());
   }
   if (role != Role::kArchive) add_radio(config, files);

@@ -1,15 +1,36 @@
 #include "media/time_lapse.h"
 
 #include "media/frame_record.h"
+#include "media/nal_unit.h"
 
 namespace ridgeline {
 
-Block make_time_lapse_block(const Block& keyframe_block, std::int64_t frame_index) {
+bool TimeLapseSampler::admit_keyframe(UtcTime time) {
+  if (next_interval_start_ && time < *next_interval_start_) return false;
+  if (!next_interval_start_ || time >= *next_interval_start_ + interval_) next_interval_start_ = time - kMaxJitter;
+  *next_interval_start_ += interval_;
+  return true;
+}
+
+std::optional<VideoFrame> make_independent_keyframe(VideoFrame keyframe) {
+  if (keyframe.codec == Codec::kSynthetic) return keyframe;
+  Bytes data;
+  for (const ByteView nal_unit : split_annex_b(keyframe.data.view())) {
+    const NalKind kind = classify_nal_unit(keyframe.codec, nal_unit);
+    if (kind == NalKind::kIdrSlice) return keyframe;
+    if (kind == NalKind::kOtherSlice) return std::nullopt;
+    append_nal_unit(nal_unit, data);
+    if (kind == NalKind::kOpenGopSlice) convert_to_broken_link_slice(MutableByteView(data).last(nal_unit.size()));
+  }
+  keyframe.data = SharedBytes(std::move(data));
+  return keyframe;
+}
+
+Block make_time_lapse_block(VideoFrame keyframe, std::int64_t frame_index) {
   const Duration time = frame_index * kTimeLapseFrameDuration;
-  VideoFrame frame = parse_leading_keyframe(keyframe_block.media);
-  frame.decode_ticks = frame.presentation_ticks = to_ticks(time);
+  keyframe.decode_ticks = keyframe.presentation_ticks = to_ticks(time);
   Bytes media;
-  append_frame_record(frame, media);
+  append_frame_record(keyframe, media);
   return {{.capture_utc = UtcTime{time}, .duration = kTimeLapseFrameDuration, .frame_count = 1, .is_keyframe = true},
           SharedBytes(std::move(media))};
 }

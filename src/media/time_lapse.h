@@ -1,12 +1,36 @@
 #pragma once
 
-#include "core/block.h"
+#include <optional>
+
+#include "media/video_source.h"
 
 namespace ridgeline {
 
 inline constexpr Duration kTimeLapseFrameDuration = 100ms;
 
-// Returns the keyframe of `keyframe_block` alone, timed as frame `frame_index` of a time-lapse. Throws MediaError.
-Block make_time_lapse_block(const Block& keyframe_block, std::int64_t frame_index);
+// Selects one keyframe for each interval of a time-lapse. The intervals are counted from the first keyframe, so that
+// neither jitter nor a GOP that does not divide the interval accumulates.
+class TimeLapseSampler {
+ public:
+  // Requires interval >= 1s.
+  explicit TimeLapseSampler(Duration interval) : interval_(interval) {}
+
+  // Keyframes that are thinned to at least this spacing still include one in every interval.
+  [[nodiscard]] Duration get_keyframe_spacing() const { return interval_ / 2 - kMaxJitter; }
+  [[nodiscard]] bool admit_keyframe(UtcTime time);
+
+ private:
+  static constexpr Duration kMaxJitter = 250ms;
+
+  Duration interval_;
+  std::optional<UtcTime> next_interval_start_;
+};
+
+// Returns `keyframe` in a form that resets a decoder, so that any keyframe may precede it. Empty if it is only a
+// recovery point, which has no such form.
+std::optional<VideoFrame> make_independent_keyframe(VideoFrame keyframe);
+
+// Returns `keyframe` alone, timed as frame `frame_index` of a time-lapse.
+Block make_time_lapse_block(VideoFrame keyframe, std::int64_t frame_index);
 
 }  // namespace ridgeline

@@ -9,23 +9,16 @@ namespace {
 
 using testing::HasSubstr;
 
-std::string make_range_target(const char* name, Duration begin, Duration end) {
-  return fmt::format("{}/{}?begin={}&end={}", kCameraPath, name, format_utc(kFootageStart + begin),
-                     format_utc(kFootageStart + end));
-}
-
 // Two seconds of footage that lack frames 24 to 27, so that frames 28 and 29 do not decode.
 class ArchiveApiTest : public ServerFixture {
  protected:
   void SetUp() override {
-    config.limits.max_export_count = 1;
     start_cluster(1, 3);
     std::vector<Block> blocks = make_blocks(60);
     blocks.erase(blocks.begin() + 7);
     archive_blocks(blocks);
     const Hashes source = hash_pictures("source.mp4");
     playable_hashes = concatenate(slice(source, 0, 24), slice(source, 30, 60));
-    write_text_file(get_path("endpoints.json"), Json{{"gateways", {get_url()}}, {"token", kViewerToken}}.dump());
   }
 
   void stop_two_archive_nodes() {
@@ -39,14 +32,10 @@ class ArchiveApiTest : public ServerFixture {
     std::vector<Block> blocks(60, make_blocks(4, "640x360", kH264 + " -qp 0 -vf noise=alls=20")[0]);
     for (std::uint32_t index = 0; index < blocks.size(); ++index) {
       blocks[index].header.id = {2, index};
+      blocks[index].header.boot_id = BootId{index + 2};
       blocks[index].header.capture_utc += 10s + index * 200ms;
     }
     archive_blocks(blocks);
-  }
-
-  // Returns the output, followed by the exit status.
-  std::string run_ridgeline(const std::string& arguments) {
-    return run_command(fmt::format("{}/ridgeline {}; echo exit=$?", RIDGELINE_BINARY_DIRECTORY, arguments));
   }
 
   Hashes playable_hashes;
@@ -54,24 +43,19 @@ class ArchiveApiTest : public ServerFixture {
 
 TEST_F(ArchiveApiTest, ExportHasExactlyThePlayableFrames) {
   for (const char* name : {"export.ts", "export.mp4"}) {
-    EXPECT_TRUE(wait_until([&] { return parse_body(send_get("/api/v1/status"))["viewer_connection_count"] == 0; }));
     EXPECT_EQ(hash_video(send_get(make_range_target(name, -1h, 1h)).body()), playable_hashes);
   }
 }
 
 TEST_F(ArchiveApiTest, ExportStartsAtThePrecedingKeyframe) {
   const HttpResponse response = send_get(make_range_target("export.mp4", 550ms, 660ms));
-  EXPECT_EQ(response[http::field::content_disposition], R"(attachment; filename="camera-3-20260101T000000Z.mp4")");
+  EXPECT_EQ(response[http::field::content_disposition],
+            R"(attachment; filename="camera-3-Ridge-N-b-20260101T000000Z.mp4")");
   EXPECT_EQ(hash_video(response.body()), slice(playable_hashes, 10, 20));
 }
 
 TEST_F(ArchiveApiTest, ExportFromTheEndOfAMinuteLongGopPlays) {
-  std::vector<Block> blocks = make_blocks(1800, "64x64", kH264 + " -g 1800");
-  for (Block& block : blocks) {
-    block.header.id.epoch = 2;
-    block.header.capture_utc += 1h;
-  }
-  archive_blocks(blocks);
+  archive_blocks(move_to_epoch(make_blocks(1800, "64x64", kH264 + " -g 1800"), 2, 1h));
   EXPECT_EQ(hash_video(send_get(make_range_target("export.mp4", 1h + 59s, 2h)).body()), hash_pictures("source.mp4"));
 }
 
@@ -85,10 +69,10 @@ TEST_F(ArchiveApiTest, TimeLapseHasOneKeyframePerInterval) {
   archive_blocks(blocks);
   const Hashes source = hash_pictures("source.mp4");
   const Hashes expected{source[0], source[20], source[40]};
-  EXPECT_EQ(hash_video(send_get(make_range_target("export.ts", 1h, 2h) + "&time_lapse_s=15").body()), expected);
+  EXPECT_EQ(hash_video(send_get(make_range_target("export.ts", 1h, 2h) + "&time_lapse_s=20").body()), expected);
 
   EXPECT_THAT(run_ridgeline("export 3 lapse.mp4 --endpoints endpoints.json --begin 2026-01-01T01:00Z "
-                            "--end 2026-01-01T02:00Z --time-lapse-s 15"),
+                            "--end 2026-01-01T02:00Z --time-lapse-s 20"),
               HasSubstr("3 pictures from 2026-01-01T01:00:00"));
   EXPECT_EQ(hash_pictures("lapse.mp4"), expected);
   EXPECT_THAT(probe_presentation_ticks("lapse.mp4"), testing::ElementsAre(0, 9000, 18000));
@@ -109,7 +93,6 @@ TEST_F(ArchiveApiTest, ExportsBothHoursWhenSummerTimeEnds) {
         fmt::format("{0}/export.mp4?begin=2026-11-01T01:30{1}&end=2026-11-01T01:31{1}", kCameraPath, offset));
   };
   EXPECT_EQ(hash_video(export_minute("-07:00").body()), slice(source, 0, 10));
-  EXPECT_TRUE(wait_until([&] { return parse_body(send_get("/api/v1/status"))["viewer_connection_count"] == 0; }));
   EXPECT_EQ(hash_video(export_minute("-08:00").body()), slice(source, 10, 20));
   EXPECT_EQ(parse_body(export_minute(""))["error"], "bad_request");
 }
@@ -127,6 +110,17 @@ TEST_F(ArchiveApiTest, SnapshotOfThePast) {
   EXPECT_EQ(response[http::field::content_type], "image/jpeg");
   EXPECT_NEAR(to_seconds(parse_utc(response["Ridgeline-Capture-Time"]).value() - kFootageStart), 1, 0.002);
   EXPECT_EQ(parse_body(send_get(kCameraPath + "/snapshot.jpg?at=2025-01-01T00:00Z"))["error"], "no_footage");
+}
+
+TEST_F(ArchiveApiTest, LatestSnapshotFindsAKeyframeThatCameByBackfill) {
+  const Duration shift = gateways[0]->clock.get_utc(gateways[0]->clock.get_now()) - 10s - kFootageStart;
+  const std::vector<Block> blocks = move_to_epoch(make_blocks(20), 2, shift);
+  archive_blocks(slice(blocks, 0, 5));
+  gateways[0]->inject_live_block(blocks[5]);
+  const HttpResponse response = send_get(kCameraPath + "/snapshot.jpg?max_age_s=300");
+  EXPECT_EQ(parse_utc(response["Ridgeline-Capture-Time"]), blocks[3].header.capture_utc);
+  EXPECT_GE(std::stoi(response["Ridgeline-Age-Ms"]), 9600);
+  EXPECT_EQ(parse_body(send_get(kCameraPath + "/snapshot.jpg?max_age_s=9"))["error"], "no_picture");
 }
 
 TEST_F(ArchiveApiTest, FootageOfARevokedCameraStaysReadable) {
@@ -174,7 +168,6 @@ TEST_F(ArchiveApiTest, ExportThatLosesTheArchiveIsNotTerminated) {
   connection.write_text(
       fmt::format("GET {}&token={} HTTP/1.1\r\n\r\n", make_range_target("export.ts", 10s, 1h), kViewerToken));
   EXPECT_THAT(connection.read_until([](const std::string& text) { return !text.empty(); }), HasSubstr("200 OK"));
-  EXPECT_EQ(parse_body(send_get(make_range_target("export.ts", 0s, 1s)))["error"], "busy");
   stop_two_archive_nodes();
   EXPECT_FALSE(connection.read_to_end().ends_with("\r\n0\r\n\r\n"));
 }
@@ -191,7 +184,7 @@ TEST_F(ArchiveApiTest, CommandExportsAndReportsGaps) {
 
   stop_two_archive_nodes();
   EXPECT_THAT(run_ridgeline(command + " --force"), HasSubstr("--allow-incomplete exports what they have\nexit=1"));
-  EXPECT_EQ(run_command("ls clip*"), "clip.mp4\n");
+  EXPECT_EQ(run_command("ls clip*"), "clip.mp4\nclip.mp4.manifest.json\n");
   EXPECT_EQ(hash_pictures("clip.mp4"), playable_hashes);
 }
 

@@ -14,8 +14,7 @@ import jsonschema
 import yaml
 
 OPENAPI_SCHEMA = Path("/usr/share/openapi-specification/schemas/v3.0/schema.json")
-ARGUMENTS = {"begin": "2026-01-01T00:00:00Z", "end": "2026-01-01T00:00:01Z"}
-LOGIN_BODY = json.dumps({"name": "dispatcher", "password": "password"})
+ARGUMENTS = {"begin": "2026-01-01T00:00:00Z", "end": "2026-01-01T00:00:02Z"}
 WEBSOCKET_HEADERS = {
     "Connection": "Upgrade",
     "Upgrade": "websocket",
@@ -68,7 +67,8 @@ def check_operation(method, path, operation, path_parameters):
     responses = operation["responses"]
     status = int(min(responses))
     headers = {"Authorization": f"Bearer {sys.argv[3]}", **(WEBSOCKET_HEADERS if status == 101 else {})}
-    body = LOGIN_BODY if "requestBody" in operation else None
+    request_body = operation.get("requestBody")
+    body = json.dumps(request_body["content"]["application/json"]["example"]) if request_body else None
 
     def make_target(query):
         return f"{path.format(id=3)}?{urllib.parse.urlencode(query)}"

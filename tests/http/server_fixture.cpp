@@ -4,12 +4,29 @@
 #include <poll.h>
 
 #include <boost/asio/write.hpp>
+#include <sstream>
 
 #include "gateway/http/credentials.h"
+#include "gateway/http/utc_text.h"
+#include "runtime/text_file.h"
 
 namespace ridgeline {
 
 Json parse_body(const HttpResponse& response) { return Json::parse(response.body()); }
+
+std::string make_range_target(const std::string& name, Duration begin, Duration end) {
+  return fmt::format("{}/{}?begin={}&end={}", kCameraPath, name, format_utc(kFootageStart + begin),
+                     format_utc(kFootageStart + end));
+}
+
+std::vector<Block> move_to_epoch(std::vector<Block> blocks, std::uint32_t epoch, Duration shift) {
+  for (Block& block : blocks) {
+    block.header.id.epoch = epoch;
+    block.header.boot_id = BootId{epoch};
+    block.header.capture_utc += shift;
+  }
+  return blocks;
+}
 
 RawConnection::RawConnection(const std::string& url, int receive_buffer_bytes) {
   socket_.open(asio::ip::tcp::v4());
@@ -20,8 +37,8 @@ RawConnection::RawConnection(const std::string& url, int receive_buffer_bytes) {
 
 void RawConnection::write_text(const std::string& text) { asio::write(socket_, asio::buffer(text)); }
 
-void RawConnection::start_stream(const std::string& target) {
-  write_text(fmt::format("GET {} HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n", target, kViewerToken));
+void RawConnection::start_stream(const std::string& target, const std::string& token) {
+  write_text(fmt::format("GET {} HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n", target, token));
   std::string header;
   for (char character = 0; !header.ends_with("\r\n\r\n"); header += character) {
     socket_.read_some(asio::buffer(&character, 1));
@@ -58,15 +75,14 @@ ServerFixture::ServerFixture() {
 }
 
 void ServerFixture::start_cluster(std::uint32_t gateway_count, std::uint32_t archive_count) {
-  AddressBook addresses;
   for (std::uint32_t index = archive_count; index-- > 0;) {
-    archives.push_back(std::make_unique<TestArchive>(index, get_path(fmt::format("archive{}", index)), addresses));
+    archives.push_back(std::make_unique<TestArchive>(index, get_path(fmt::format("archive{}", index)), addresses_));
   }
-  const GatewayConfig gateway_config{.camera_keys = {{kCamera, {}}, {kDarkCamera, {}}},
-                                     .gateway_count = gateway_count,
-                                     .archive_count = archive_count};
+  gateway_config_ = {.camera_keys = {{kCamera, {}}, {kDarkCamera, {}}},
+                     .gateway_count = gateway_count,
+                     .archive_count = archive_count};
   for (GatewayId index = gateway_count; index-- > 0;) {
-    gateways.push_front(std::make_unique<TestGateway>(index, gateway_config, config, addresses));
+    gateways.push_front(make_gateway(index));
   }
   for (const auto& node : gateways) {
     ASSERT_TRUE(wait_until([&] {
@@ -75,6 +91,14 @@ void ServerFixture::start_cluster(std::uint32_t gateway_count, std::uint32_t arc
              std::ranges::all_of(health.archives, [](const auto& entry) { return entry.archive.is_reconciled; });
     }));
   }
+  write_text_file(get_path("endpoints.json"),
+                  Json{{"gateways", get_endpoints().gateway_urls}, {"token", kViewerToken}}.dump());
+}
+
+std::unique_ptr<TestGateway> ServerFixture::make_gateway(GatewayId index) {
+  HttpConfig own_config = config;
+  own_config.data_directory = get_path(fmt::format("gateway{}", index));
+  return std::make_unique<TestGateway>(index, gateway_config_, own_config, addresses_);
 }
 
 Endpoints ServerFixture::get_endpoints(const std::string& token) const {
@@ -87,7 +111,8 @@ HttpResponse ServerFixture::send_request(http::verb method, const std::string& t
                                          const Headers& headers, const std::string& body, std::size_t gateway_index) {
   HttpRequest request(method, target, 11, body);
   for (const auto& [name, value] : headers) request.set(name, value);
-  return send_http_request(get_endpoints(token), gateway_index, request, kTestTimeout);
+  const Endpoints endpoints{{gateways.at(gateway_index)->server->get_url()}, token, config.tls_certificate_file};
+  return send_http_request(endpoints, 0, request, kTestTimeout);
 }
 
 HttpResponse ServerFixture::send_get(const std::string& target, const std::string& token) {
@@ -120,6 +145,17 @@ void ServerFixture::archive_blocks(const std::vector<Block>& blocks) {
 Hashes ServerFixture::hash_video(const std::string& contents) {
   write_file("received", Bytes(contents.begin(), contents.end()));
   return hash_pictures("received");
+}
+
+std::string ServerFixture::run_ridgeline(const std::string& arguments) {
+  return run_command(fmt::format("{}/ridgeline {}; echo exit=$?", RIDGELINE_BINARY_DIRECTORY, arguments));
+}
+
+std::vector<Json> ServerFixture::read_audit_log() {
+  std::istringstream lines(run_command("find gateway0 -name 'audit-*.jsonl' | sort | xargs -r cat"));
+  std::vector<Json> entries;
+  for (std::string line; std::getline(lines, line) && !lines.eof();) entries.push_back(Json::parse(line));
+  return entries;
 }
 
 }  // namespace ridgeline

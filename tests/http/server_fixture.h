@@ -20,6 +20,10 @@ inline const std::string kOperatorToken = "operator-token";
 inline constexpr UtcTime kFootageStart{1'767'225'600s};
 
 Json parse_body(const HttpResponse& response);
+// `begin` and `end` count from kFootageStart.
+std::string make_range_target(const std::string& name, Duration begin, Duration end);
+// The blocks as those of another boot, `shift` later.
+std::vector<Block> move_to_epoch(std::vector<Block> blocks, std::uint32_t epoch, Duration shift);
 
 // A plain connection, for requests that are malformed, unfinished or read at the test's own pace.
 class RawConnection {
@@ -28,7 +32,7 @@ class RawConnection {
 
   void write_text(const std::string& text);
   // Sends an HTTP/1.0 GET, whose response has no chunk framing, and consumes the response's header.
-  void start_stream(const std::string& target);
+  void start_stream(const std::string& target, const std::string& token = kViewerToken);
   // Stops early if the connection ends, and fails the test after kTestTimeout.
   std::string read_until(const std::function<bool(const std::string&)>& is_done);
   std::string read_to_end();
@@ -44,6 +48,9 @@ class ServerFixture : public VideoFixture {
 
   // Starts gateways with `config`, and waits until they and the archive nodes are ready.
   void start_cluster(std::uint32_t gateway_count = 1, std::uint32_t archive_count = 0);
+  // Keeps the gateway's data directory. Only gateway 0 can come back, since the others would get new addresses.
+  void stop_first_gateway() { gateways.front().reset(); }
+  void start_first_gateway() { gateways.front() = make_gateway(0); }
   [[nodiscard]] Endpoints get_endpoints(const std::string& token = kViewerToken) const;
   [[nodiscard]] std::string get_url() const { return gateways.front()->server->get_url(); }
 
@@ -57,10 +64,20 @@ class ServerFixture : public VideoFixture {
                                  const std::string& options = kH264);
   void archive_blocks(const std::vector<Block>& blocks);
   Hashes hash_video(const std::string& contents);
+  // Returns the output, followed by the exit status. endpoints.json has the gateways and kViewerToken.
+  std::string run_ridgeline(const std::string& arguments);
+  // The entries of gateway 0.
+  std::vector<Json> read_audit_log();
 
   HttpConfig config;
   std::vector<std::unique_ptr<TestArchive>> archives;
   std::deque<std::unique_ptr<TestGateway>> gateways;
+
+ private:
+  std::unique_ptr<TestGateway> make_gateway(GatewayId index);
+
+  GatewayConfig gateway_config_;
+  AddressBook addresses_;
 };
 
 }  // namespace ridgeline

@@ -80,8 +80,8 @@ TEST_F(ServerTest, BadRequestsGetErrorsThatNameTheCause) {
 TEST_F(ServerTest, RefusesOversizedAndMalformedRequests) {
   start_cluster();
   EXPECT_EQ(send_request(http::verb::get, "/", "", {{"Padding", std::string(17'000, 'x')}}).result_int(), 431);
-  EXPECT_EQ(send_request(http::verb::post, "/api/v1/session", "", {}, std::string(5'000, '[')).result_int(), 413);
-  EXPECT_EQ(send_request(http::verb::post, "/api/v1/session", "", {}, std::string(4'000, '[')).result_int(), 400);
+  EXPECT_EQ(send_request(http::verb::post, "/api/v1/session", "", {}, std::string(70'000, '[')).result_int(), 413);
+  EXPECT_EQ(send_request(http::verb::post, "/api/v1/session", "", {}, std::string(60'000, '[')).result_int(), 400);
   RawConnection connection(get_url());
   connection.write_text("\x16\x03\x01 not HTTP\r\n\r\n");
   EXPECT_THAT(connection.read_to_end(), StartsWith("HTTP/1.1 400"));
@@ -92,29 +92,6 @@ TEST_F(ServerTest, AnswersPipelinedRequestsInOrder) {
   RawConnection connection(get_url());
   connection.write_text("GET /metrics HTTP/1.1\r\n\r\nGET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n");
   EXPECT_THAT(connection.read_to_end(), testing::AllOf(StartsWith("HTTP/1.1 401"), testing::EndsWith("\r\n\r\nok\n")));
-}
-
-TEST_F(ServerTest, LimitsConnectionsAndFreesThoseOfDepartedClients) {
-  config.limits.max_connection_count = 1;
-  start_cluster();
-  {
-    RawConnection connection(get_url());
-    connection.start_stream(kCameraPath + "/live.ts");
-    EXPECT_EQ(parse_body(send_get("/healthz"))["error"], "busy");
-  }
-  EXPECT_TRUE(wait_until([&] { return send_get("/healthz").result_int() == 200; }));
-}
-
-TEST_F(ServerTest, LimitsTheConnectionsOfOneAddress) {
-  config.limits.max_connections_per_address = 1;
-  start_cluster();
-  {
-    RawConnection connection(get_url());
-    connection.start_stream(kCameraPath + "/live.ts");
-    EXPECT_EQ(parse_body(send_get("/healthz"))["error"], "too_many_connections");
-    EXPECT_EQ(run_command("curl -s --noproxy '*' --interface 127.0.0.2 " + get_url() + "/healthz"), "ok\n");
-  }
-  EXPECT_TRUE(wait_until([&] { return send_get("/healthz").result_int() == 200; }));
 }
 
 TEST(AddressSlotsTest, CountsAnIpv6NetworkAsOneAddress) {

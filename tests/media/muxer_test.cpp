@@ -79,8 +79,66 @@ TEST_F(MuxerTest, StaysMonotonicIfUtcStepsBackAtAReboot) {
   expect_step_at_reboot(encode_blocks(kH264WithBFrames), -1h, kFrameTicks);
 }
 
-TEST_F(MuxerTest, ShortensAGapOfDaysToAnHour) {
-  expect_step_at_reboot(encode_blocks(kH264), 100h, 3600 * kTicksPerSecond + kFrameTicks);
+TEST_F(MuxerTest, KeepsAGapOfHours) {
+  for (const std::string& options : {kH264, kH264WithBFrames, kH265WithBFrames}) {
+    for (const Duration shift : {2h, 12h}) {
+      expect_step_at_reboot(encode_blocks(options), shift, to_ticks(shift - 1s) + kFrameTicks);
+    }
+  }
+}
+
+TEST_F(MuxerTest, PlacesBlocksAtTheirPositionsAndKeepsTheDisplayOrder) {
+  const std::vector<Block> blocks = encode_blocks(kH264WithBFrames);
+  for (const Container container : {Container::kMpegTs, Container::kMp4}) {
+    const auto muxer = make_muxer(container);
+    Bytes output;
+    for (std::size_t index = 0; index < blocks.size(); ++index) {
+      // Forward inside the first GOP, and back by more than a frame inside the second.
+      const Duration shift = index < 1 ? 0s : index < 4 ? 3s : 2950ms;
+      muxer->write_block(blocks[index], output,
+                         blocks[index].header.capture_utc - blocks[0].header.capture_utc + shift);
+    }
+    muxer->finish(output);
+    write_file("placed", output);
+    EXPECT_EQ(hash_pictures("placed"), source_hashes);
+    const std::vector<std::int64_t> ticks = probe_presentation_ticks("placed");
+    EXPECT_TRUE(std::ranges::adjacent_find(ticks, std::greater_equal()) == ticks.end());
+    EXPECT_NEAR(ticks.at(10) - ticks.at(0), 10 * kFrameTicks + to_ticks(3s), 2);
+    EXPECT_NEAR(ticks.at(29) - ticks.at(0), 29 * kFrameTicks + to_ticks(2950ms), 2);
+  }
+}
+
+TEST_F(MuxerTest, Mp4HasTheSampleEntryThatAppleNeeds) {
+  write_file("export.mp4", mux_blocks(encode_blocks(kH265WithBFrames + " -vf setsar=2"), Container::kMp4));
+  EXPECT_EQ(run_command("ffprobe -v error -show_entries stream=codec_tag_string -of csv=p=0 export.mp4"), "hvc1\n");
+  EXPECT_EQ(run_command("grep -c pasp export.mp4"), "1\n");
+}
+
+TEST_F(MuxerTest, Hvc1NeedsANewFileForANewResolution) {
+  const Block small_block = encode_blocks(kH265WithCra).front();
+  const Block large_block = encode_blocks(kH265WithCra, "320x192").front();
+  for (const Container container : {Container::kMpegTs, Container::kMp4}) {
+    const auto muxer = make_muxer(container);
+    Bytes output;
+    muxer->write_block(small_block, output);
+    EXPECT_TRUE(muxer->matches_format(small_block));
+    EXPECT_EQ(muxer->matches_format(large_block), container == Container::kMpegTs);
+  }
+}
+
+TEST_F(MuxerTest, TagsOfAnyLengthReachBothContainers) {
+  std::string title = "a";
+  for (int count = 0; count < 200; ++count) title += "é";
+  const Block block = encode_blocks(kH264).front();
+  for (const Container container : {Container::kMpegTs, Container::kMp4}) {
+    const auto muxer = make_muxer(container, {title, "2026-01-01T00:00:00.500000Z"});
+    Bytes output;
+    muxer->write_block(block, output);
+    muxer->finish(output);
+    write_file("tagged", output);
+    EXPECT_THAT(run_command("ffprobe -v error -show_entries program_tags:format_tags tagged"),
+                testing::AllOf(HasSubstr("=aééé"), HasSubstr("é\n"), HasSubstr("=2026-01-01T00:00:00.500000Z")));
+  }
 }
 
 TEST_F(MuxerTest, PlaysAcrossAResolutionChange) {
@@ -117,11 +175,15 @@ TEST_F(MuxerTest, CarriesSyntheticFramesInMpegTs) {
   EXPECT_TRUE(read_file("payload") == join_frame_data(frames));
 }
 
+Bytes make_jpeg(const Block& block, int max_width = 0) {
+  return make_jpeg_snapshot({&block, 1}, max_width).value().file;
+}
+
 using SnapshotTest = MuxerTest;
 
 TEST_F(SnapshotTest, ShowsTheKeyframeInTheRightColors) {
   for (const std::string& options : {kH264 + " -colorspace bt709", kH265WithBFrames}) {
-    write_file("snapshot.jpg", make_jpeg_snapshot(encode_blocks(options, "640x360").at(3)));
+    write_file("snapshot.jpg", make_jpeg(encode_blocks(options, "640x360").at(3)));
     const std::string log = run_command(
         "ffmpeg -nostdin -i video.mp4 -i snapshot.jpg -f null - -lavfi "
         "'[0]trim=start_frame=10:end_frame=11,setpts=0,format=rgb24[a];[1]format=rgb24[b];[a][b]psnr'");
@@ -132,7 +194,17 @@ TEST_F(SnapshotTest, ShowsTheKeyframeInTheRightColors) {
 TEST_F(SnapshotTest, ScalesDownButNotUp) {
   const Block block = encode_blocks(kH264).front();
   for (const auto& [max_width, expected_size] : {std::pair{80, "80,48\n"}, {1000, "160,96\n"}}) {
-    write_file("snapshot.jpg", make_jpeg_snapshot(block, max_width));
+    write_file("snapshot.jpg", make_jpeg(block, max_width));
+    EXPECT_EQ(run_command("ffprobe -v error -show_entries stream=width,height -of csv=p=0 snapshot.jpg"),
+              expected_size);
+  }
+}
+
+TEST_F(SnapshotTest, HasSquarePixels) {
+  const std::vector<std::tuple<std::string, int, std::string>> cases{
+      {"2/1", 0, "320,96\n"}, {"2/1", 160, "160,48\n"}, {"1/2", 0, "160,192\n"}};
+  for (const auto& [ratio, max_width, expected_size] : cases) {
+    write_file("snapshot.jpg", make_jpeg(encode_blocks(kH264 + " -vf setsar=" + ratio).front(), max_width));
     EXPECT_EQ(run_command("ffprobe -v error -show_entries stream=width,height -of csv=p=0 snapshot.jpg"),
               expected_size);
   }
@@ -143,9 +215,9 @@ TEST_F(SnapshotTest, RejectsBlocksWithoutADecodablePicture) {
   Frames truncated = read_file_frames("video.mp4", 1);
   SharedBytes& data = truncated.front().frame.data;
   data = data.slice(0, data.size() - 500);
-  EXPECT_THROW(make_jpeg_snapshot(blocks.at(1)), MediaError);
-  EXPECT_THROW(make_jpeg_snapshot(make_synthetic_blocks().front()), MediaError);
-  EXPECT_THROW(make_jpeg_snapshot(pack_blocks(truncated).front()), MediaError);
+  EXPECT_THROW(make_jpeg(blocks.at(1)), MediaError);
+  EXPECT_THROW(make_jpeg(make_synthetic_blocks().front()), MediaError);
+  EXPECT_THROW(make_jpeg(pack_blocks(truncated).front()), MediaError);
 }
 
 }  // namespace

@@ -16,11 +16,23 @@ void check_gateway(const NodeConfig& config) {
   const DirectoryIndex directory(config.http.directory, config.http.session_key);
 }
 
+// The systemd unit provides a directory to a gateway whose configuration names none.
+HttpConfig make_http_config(const NodeProcess& process) {
+  HttpConfig config = process.get_config().http;
+  const char* state_directory = std::getenv("STATE_DIRECTORY");
+  if (config.data_directory.empty() && state_directory != nullptr) config.data_directory = state_directory;
+  if (config.data_directory.empty()) {
+    process.log_message("data_directory is not set: logouts and groups last only while some gateway runs");
+  }
+  return config;
+}
+
 void run_gateway(NodeProcess& process) {
   raise_descriptor_limit();
   const NodeConfig& config = process.get_config();
   WiredRuntime runtime(process);
-  const std::unique_ptr<HttpServer> server = make_http_server(runtime.get_loop(), runtime.get_network(), config.http);
+  const std::unique_ptr<HttpServer> server =
+      make_http_server(runtime.get_loop(), runtime.get_network(), make_http_config(process));
   NodeContext context = process.make_context();
   context.network = &process.get_platform().wrap_network(*server);
   // One is enough: the protocol thread saturates first (journal/gateway.md).

@@ -40,6 +40,11 @@ void ByteStream::close() {
   socket_.close(ignored_error);
 }
 
+void ByteStream::set_executor(const executor_type& executor) {
+  const asio::ip::tcp protocol = socket_.local_endpoint().protocol();
+  socket_ = Socket(executor, protocol, socket_.release());
+}
+
 void ByteStream::set_corked(bool is_corked) {
   if (tls_) set_tcp_cork(socket_.native_handle(), is_corked);
 }

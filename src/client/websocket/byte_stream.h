@@ -26,6 +26,8 @@ class ByteStream {
   Task<> shut_down_sending();
   // Fails every pending and later operation.
   void close();
+  // Later operations run on `executor`. None may be pending.
+  void set_executor(const executor_type& executor);
   // While `is_corked`, consecutive TLS records share packets. Has no effect without TLS.
   void set_corked(bool is_corked);
 

@@ -45,15 +45,17 @@ HttpResponse send_http_request(const Endpoints& endpoints, std::size_t gateway_i
   return *std::move(response);
 }
 
-ApiReply fetch_json(const Endpoints& endpoints, const std::string& target) {
+ApiReply request_json(const Endpoints& endpoints, http::verb method, const std::string& target,
+                      const nlohmann::ordered_json& body) {
+  const HttpRequest request(method, target, 11, body.is_null() ? "" : body.dump());
   std::vector<std::string> failures;
   for (std::size_t index = 0; index < endpoints.gateway_urls.size(); ++index) {
     const std::string& url = endpoints.gateway_urls[index];
     try {
-      const HttpResponse response = send_http_request(endpoints, index, {http::verb::get, target, 11}, kApiTimeout);
-      auto body = nlohmann::ordered_json::parse(response.body(), nullptr, /*allow_exceptions=*/false);
-      if (response.result() == http::status::ok && body.is_object()) return {index, std::move(body)};
-      const std::string message = body.is_object() ? body.value("message", "") : "not a Ridgeline response";
+      const HttpResponse response = send_http_request(endpoints, index, request, kApiTimeout);
+      auto reply = nlohmann::ordered_json::parse(response.body(), nullptr, /*allow_exceptions=*/false);
+      if (response.result() == http::status::ok && reply.is_object()) return {index, std::move(reply)};
+      const std::string message = reply.is_object() ? reply.value("message", "") : "not a Ridgeline response";
       failures.push_back(fmt::format("{}: {} (HTTP {})", url, message, response.result_int()));
       if (http::to_status_class(response.result()) == http::status_class::client_error) {
         throw ConfigError(failures.back());

@@ -20,8 +20,13 @@ struct ApiReply {
   nlohmann::ordered_json body;
 };
 
-// GETs `target` from the first gateway that answers. Throws ConfigError with the gateway's message for a 4xx status,
-// and std::runtime_error if no gateway answers.
-ApiReply fetch_json(const Endpoints& endpoints, const std::string& target);
+// Sends a request to the first gateway that answers, with `body` unless that is null. Throws ConfigError with the
+// gateway's message for a 4xx status, and std::runtime_error if no gateway answers.
+ApiReply request_json(const Endpoints& endpoints, http::verb method, const std::string& target,
+                      const nlohmann::ordered_json& body = nullptr);
+
+inline ApiReply fetch_json(const Endpoints& endpoints, const std::string& target) {
+  return request_json(endpoints, http::verb::get, target);
+}
 
 }  // namespace ridgeline

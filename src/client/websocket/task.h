@@ -10,6 +10,7 @@ namespace ridgeline {
 namespace asio = boost::asio;
 
 // GCC 12 destroys a lambda or an aggregate twice if it is a temporary in a co_await expression. Name it first.
+// It also miscompiles a co_await in a condition if the coroutine's outermost block declares no variable.
 template <typename T = void>
 using Task = asio::awaitable<T>;
 

@@ -1,50 +1,139 @@
 #include "gateway/http/archive_export.h"
 
+#include <fmt/format.h>
+
+#include "core/error.h"
 #include "gateway/http/utc_text.h"
-#include "media/time_lapse.h"
+#include "media/ffmpeg/snapshot.h"
+#include "media/frame_record.h"
 
 namespace ridgeline {
+namespace {
+
+// MPEG-TS timestamps wrap after 26.5 hours, so a step of over half of that reads as a step back.
+constexpr Duration kMaxTransportStreamGap = 13h;
+
+}  // namespace
 
 ArchiveExport::ArchiveExport(ClientHost& host, const ExportRequest& request)
-    : reader_(host, request.camera, request.allows_incomplete),
-      is_time_lapse_(request.time_lapse_spacing.has_value()),
-      muxer_(make_muxer(request.container)) {
-  reader_.select_range(request.begin, request.end, request.time_lapse_spacing);
+    : manifest_{.request = request}, reader_(host, request.camera, request.allows_incomplete) {
+  if (request.time_lapse_spacing) sampler_.emplace(*request.time_lapse_spacing);
+  reader_.select_range(request.begin, request.end,
+                       sampler_ ? std::optional(sampler_->get_keyframe_spacing()) : std::nullopt);
+}
+
+Task<bool> ArchiveExport::begin_part() {
+  while (muxer_) co_await read_bytes();
+  if (manifest_.parts.empty()) {
+    co_await advance_block();
+    if (!block_) throw_for_empty_range(reader_);
+  }
+  if (!block_) co_return false;
+  const UtcTime start = block_->intervals.front().begin;
+  const ExportRequest& request = manifest_.request;
+  manifest_.parts.push_back({.file_name = make_export_name(request, start, manifest_.parts.size()) + "." +
+                                          std::string(get_extension(request.container)),
+                             .codec = parse_leading_keyframe(block_->block.media).codec,
+                             .split_cause = std::exchange(split_cause_, std::nullopt),
+                             .spans = {{start, start}}});
+  expected_block_ = block_->block.header.id;
+  if (sampler_) manifest_.parts.back().spans.clear();
+  muxer_ = make_muxer(request.container, {request.camera_name, format_utc(start)});
+  RIDGELINE_CHECK(EVP_DigestInit_ex(digest_.get(), EVP_sha256(), nullptr) == 1);
+  co_return true;
 }
 
 Task<ByteView> ArchiveExport::read_bytes() {
   output_.clear();
+  if (!muxer_) co_return ByteView();
   while (muxer_ && output_.empty()) {
-    const std::optional<Block> block = co_await reader_.read_block();
-    if (block) {
-      write_block(*block);
-      continue;
+    if (block_ && !split_cause_) {
+      write_block();
+      co_await advance_block();
+      split_cause_ = find_split_cause();
+    } else {
+      muxer_->finish(output_);
+      muxer_.reset();
     }
-    if (spans_.empty()) throw_for_empty_range(reader_);
-    muxer_->finish(output_);
-    muxer_.reset();
+  }
+  ExportPart& part = manifest_.parts.back();
+  part.size_bytes += output_.size();
+  EVP_DigestUpdate(digest_.get(), output_.data(), output_.size());
+  if (!muxer_) {
+    std::array<std::uint8_t, 32> hash{};
+    EVP_DigestFinal_ex(digest_.get(), hash.data(), nullptr);
+    part.sha256 = fmt::format("{:02x}", fmt::join(hash, ""));
   }
   co_return ByteView(output_);
 }
 
-void ArchiveExport::write_block(const Block& block) {
-  muxer_->write_block(is_time_lapse_ ? make_time_lapse_block(block, std::ssize(spans_)) : block, output_);
-  const BlockHeader& header = block.header;
-  if (is_time_lapse_ || spans_.empty() || header.id != next_block_) spans_.push_back({.begin = header.capture_utc});
-  spans_.back().end = header.capture_utc + header.duration;
-  next_block_ = header.id.get_successor();
+Task<std::optional<Block>> ArchiveExport::read_block() {
+  std::optional<Block> block = co_await reader_.read_block();
+  if (!block || block->header.id > manifest_.request.last_block) co_return std::nullopt;
+  manifest_.last_read_block = block->header.id;
+  co_return block;
 }
 
-nlohmann::ordered_json describe_spans(const std::vector<FootageSpan>& spans) {
-  auto result = nlohmann::ordered_json::array();
-  for (const FootageSpan& span : spans)
-    result.push_back({{"begin", format_utc(span.begin)}, {"end", format_utc(span.end)}});
-  return result;
+Task<std::optional<TimedBlock>> ArchiveExport::read_video_block() {
+  std::optional<TimedBlock> timed = timer_.take_block();
+  for (bool is_finished = false; !timed && !is_finished; timed = timer_.take_block()) {
+    std::optional<Block> block = co_await read_block();
+    is_finished = !block;
+    if (is_finished) timer_.finish();
+    if (block) timer_.add_block(*std::move(block));
+  }
+  co_return timed;
 }
 
-void throw_for_empty_range(const ArchiveReader& reader) {
-  if (reader.is_complete()) throw NoFootageError("the archive has no playable footage of this camera at that time");
-  throw ArchiveUnavailableError("no footage was found, but too few archive nodes answered to rule it out");
+Task<std::optional<TimedBlock>> ArchiveExport::read_time_lapse_block() {
+  while (const std::optional<Block> block = co_await read_block()) {
+    UtcTime time = block->header.capture_utc;
+    if (!sampler_->admit_keyframe(time)) continue;
+    VideoFrame keyframe = parse_leading_keyframe(block->media);
+    if (const std::optional<VideoFrame> independent = make_independent_keyframe(keyframe)) {
+      keyframe = *independent;
+    } else {
+      std::optional<Snapshot> picture = make_idr_snapshot({&*block, 1});
+      if (!picture) picture = make_idr_snapshot(co_await reader_.read_refresh_period(*block));
+      if (!picture) continue;
+      time = picture->capture_utc;
+      keyframe.data = SharedBytes(std::move(picture->file));
+    }
+    co_return TimedBlock{make_time_lapse_block(keyframe, picture_count_++), {{time, time}}};
+  }
+  co_return std::nullopt;
+}
+
+Task<> ArchiveExport::advance_block() {
+  Task<std::optional<TimedBlock>> task = sampler_ ? read_time_lapse_block() : read_video_block();
+  block_ = co_await std::move(task);
+  manifest_.is_complete = reader_.is_complete();
+}
+
+std::optional<SplitCause> ArchiveExport::find_split_cause() const {
+  if (!block_ || !block_->block.header.is_keyframe) return std::nullopt;
+  if (!muxer_->matches_format(block_->block)) return SplitCause::kFormatChange;
+  if (block_->follows_clock_step) return SplitCause::kClockStep;
+  const Duration gap = block_->intervals.front().begin - manifest_.parts.back().spans.back().end;
+  const bool is_gap_limited = manifest_.request.container == Container::kMpegTs && !sampler_;
+  return is_gap_limited && gap > kMaxTransportStreamGap ? std::optional(SplitCause::kLongGap) : std::nullopt;
+}
+
+void ArchiveExport::write_block() {
+  const auto& [block, intervals, follows_clock_step] = *block_;
+  std::vector<FootageSpan>& spans = manifest_.parts.back().spans;
+  if (sampler_) {
+    spans.push_back({intervals.front().begin, intervals.front().end});
+    return muxer_->write_block(block, output_);
+  }
+  muxer_->write_block(block, output_, intervals.front().begin - spans.front().begin);
+  // An absent block is a gap, however short it was.
+  const Duration min_gap = block.header.id == expected_block_ ? kMinHoleDuration : 1us;
+  expected_block_ = block.header.id.get_successor();
+  for (const auto& [begin, end] : intervals) {
+    if (begin - spans.back().end >= min_gap) spans.push_back({begin, end});
+    spans.back().end = std::max(spans.back().end, end);
+  }
 }
 
 }  // namespace ridgeline

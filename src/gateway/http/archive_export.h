@@ -1,61 +1,53 @@
 #pragma once
 
-#include <nlohmann/json.hpp>
+#include <openssl/evp.h>
 
 #include "gateway/http/archive_reader.h"
-#include "media/ffmpeg/muxer.h"
+#include "gateway/http/export_manifest.h"
+#include "media/footage_timer.h"
+#include "media/time_lapse.h"
 
 namespace ridgeline {
 
-class NoFootageError : public std::runtime_error {
- public:
-  using std::runtime_error::runtime_error;
-};
-
 inline constexpr int kMaxTimeLapseSpacingSeconds = 24h / 1s;
 
-struct ExportRequest {
-  CameraId camera = 0;
-  UtcTime begin;
-  UtcTime end;
-  Container container = Container::kMpegTs;
-  // Exports what can be read even if unreachable archive nodes may hold more.
-  bool allows_incomplete = false;
-  // Exports only keyframes that are at least this far apart, each for kTimeLapseFrameDuration.
-  std::optional<Duration> time_lapse_spacing;
-};
-
-// Produces a container file from a range of the archive, at the pace of its caller.
+// Produces container files from a range of the archive, at the pace of its caller. A new file, or part, starts
+// wherever one file could not hold the footage truthfully. The coroutines throw ArchiveUnavailableError or MediaError.
 class ArchiveExport {
  public:
   // Starts `host`.
   ArchiveExport(ClientHost& host, const ExportRequest& request);
 
-  // Returns the next part of the file, valid until the next call; empty once the file is whole. Throws
-  // ArchiveUnavailableError or MediaError, and on the first call NoFootageError.
+  // Skips the rest of the current part, and starts the next. Returns false if there is none, but throws NoFootageError
+  // if there is no first.
+  Task<bool> begin_part();
+  // Returns the next bytes of the current part, valid until the next call; empty once the part is whole.
   Task<ByteView> read_bytes();
 
-  // The footage that has been exported so far, in order. A gap lies between each span and the next. In a time-lapse,
-  // each span is one picture.
-  [[nodiscard]] const std::vector<FootageSpan>& get_spans() const { return spans_; }
-  [[nodiscard]] bool is_complete() const { return reader_.is_complete(); }
+  // Describes what has been exported so far.
+  [[nodiscard]] const ExportManifest& get_manifest() const { return manifest_; }
 
  private:
-  void write_block(const Block& block);
+  Task<std::optional<Block>> read_block();
+  Task<std::optional<TimedBlock>> read_video_block();
+  Task<std::optional<TimedBlock>> read_time_lapse_block();
+  Task<> advance_block();
+  [[nodiscard]] std::optional<SplitCause> find_split_cause() const;
+  void write_block();
 
+  ExportManifest manifest_;
   ArchiveReader reader_;
-  bool is_time_lapse_;
-  // Null once the file is whole.
+  FootageTimer timer_;
+  std::optional<TimeLapseSampler> sampler_;
+  std::int64_t picture_count_ = 0;
+  // The next block to write. Empty at the end of the range.
+  std::optional<TimedBlock> block_;
+  BlockId expected_block_;
+  std::optional<SplitCause> split_cause_;
+  // Null between parts.
   std::unique_ptr<Muxer> muxer_;
+  std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> digest_{EVP_MD_CTX_new(), EVP_MD_CTX_free};
   Bytes output_;
-  std::vector<FootageSpan> spans_;
-  BlockId next_block_;
 };
-
-// [{"begin": TIME, "end": TIME}, ...]
-nlohmann::ordered_json describe_spans(const std::vector<FootageSpan>& spans);
-
-// Throws for a range in which `reader` has found nothing.
-[[noreturn]] void throw_for_empty_range(const ArchiveReader& reader);
 
 }  // namespace ridgeline

@@ -6,6 +6,7 @@ namespace {
 // Enough to outlast the failover from one gateway or archive node to another.
 constexpr int kMaxPageRetryCount = 3;
 constexpr Duration kPageRetryDelay = 500ms;
+constexpr Duration kMaxRefreshPeriod = 30s;
 
 }  // namespace
 
@@ -30,17 +31,17 @@ Task<TimelineReply> ArchiveReader::read_timeline(UtcTime begin, UtcTime end) {
 }
 
 void ArchiveReader::select_range(UtcTime begin, UtcTime end, std::optional<Duration> keyframe_spacing) {
-  query_ = ArchiveQuery{
-      .camera = camera_, .begin = begin, .end = end, .start_at_keyframe = true, .keyframe_spacing = keyframe_spacing};
-  request_page();
+  ready_blocks_.clear();
+  filter_ = {};
+  next_page_ = request_page(
+      {.camera = camera_, .begin = begin, .end = end, .start_at_keyframe = true, .keyframe_spacing = keyframe_spacing});
 }
 
 Task<std::optional<Block>> ArchiveReader::read_block() {
   while (ready_blocks_.empty()) {
-    if (!query_) co_return std::nullopt;
-    ArchivePage page = co_await wait_for_page();
-    query_ = page.next;
-    if (query_) request_page();
+    if (!next_page_) co_return std::nullopt;
+    ArchivePage page = co_await wait_for_page(*next_page_);
+    next_page_ = page.next ? std::optional(request_page(*page.next)) : std::nullopt;
     for (Block& block : page.blocks) {
       if (filter_.admit_block(block.header)) ready_blocks_.push_back(std::move(block));
     }
@@ -50,22 +51,44 @@ Task<std::optional<Block>> ArchiveReader::read_block() {
   co_return block;
 }
 
-void ArchiveReader::handle_archive_page(MonotonicTime /*now*/, RequestId /*request*/, const ArchivePage& page) {
-  pages_.get_sender().push(page);
+Task<std::vector<Block>> ArchiveReader::read_refresh_period(Block keyframe) {
+  const UtcTime begin = keyframe.header.capture_utc;
+  std::optional query = ArchiveQuery{camera_, begin, begin + kMaxRefreshPeriod, keyframe.header.id.get_successor()};
+  std::vector<Block> blocks;
+  blocks.push_back(std::move(keyframe));
+  while (query) {
+    const PageRequest request = request_page(*query);
+    ArchivePage page = co_await wait_for_page(request);
+    query = page.next;
+    for (Block& block : page.blocks) {
+      if (block.header.id != blocks.back().header.id.get_successor()) co_return blocks;
+      blocks.push_back(std::move(block));
+      // One refresh ends, at the latest, where the next begins.
+      if (blocks.back().header.is_keyframe) co_return blocks;
+    }
+  }
+  co_return blocks;
+}
+
+void ArchiveReader::handle_archive_page(MonotonicTime /*now*/, RequestId request, const ArchivePage& page) {
+  pages_.get_sender().push({request, page});
 }
 
 void ArchiveReader::handle_timeline(MonotonicTime /*now*/, RequestId /*request*/, const TimelineReply& reply) {
   timelines_.get_sender().push(reply);
 }
 
-void ArchiveReader::request_page() {
-  host_.use_client([this](ViewerClient& client, MonotonicTime now) { client.read_archive(now, *query_); });
+ArchiveReader::PageRequest ArchiveReader::request_page(const ArchiveQuery& query) {
+  PageRequest request{.query = query};
+  host_.use_client([&](ViewerClient& client, MonotonicTime now) { request.id = client.read_archive(now, query); });
+  return request;
 }
 
-Task<ArchivePage> ArchiveReader::wait_for_page() {
+Task<ArchivePage> ArchiveReader::wait_for_page(PageRequest request) {
   asio::steady_timer timer(host_.get_executor());
   for (int retry_count = 0;; ++retry_count) {
-    ArchivePage page = co_await pages_.pop();
+    while (!early_pages_.contains(request.id)) early_pages_.insert(co_await pages_.pop());
+    ArchivePage page = std::move(early_pages_.extract(request.id).mapped());
     if (page.outcome == ArchiveOutcome::kComplete) co_return page;
     if (allows_incomplete_) {
       is_complete_ = false;
@@ -75,8 +98,13 @@ Task<ArchivePage> ArchiveReader::wait_for_page() {
       throw ArchiveUnavailableError("too few archive nodes answered to confirm that the footage is complete");
     }
     co_await wait_for_timer(timer, kPageRetryDelay);
-    request_page();
+    request = request_page(request.query);
   }
+}
+
+void throw_for_empty_range(const ArchiveReader& reader) {
+  if (reader.is_complete()) throw NoFootageError("the archive has no playable footage of this camera at that time");
+  throw ArchiveUnavailableError("no footage was found, but too few archive nodes answered to rule it out");
 }
 
 }  // namespace ridgeline

@@ -1,10 +1,17 @@
 #pragma once
 
+#include <map>
+
 #include "client/keyframe_filter.h"
 #include "gateway/http/client_host.h"
 #include "gateway/http/mailbox.h"
 
 namespace ridgeline {
+
+class NoFootageError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
 
 // Too few archive nodes answered to tell whether footage is complete.
 class ArchiveUnavailableError : public std::runtime_error {
@@ -20,11 +27,15 @@ class ArchiveReader final : private ViewerClient::Listener {
 
   Task<TimelineReply> read_timeline(UtcTime begin, UtcTime end);
 
-  // Call once, before read_block(). `keyframe_spacing` selects only keyframe blocks, at least that far apart.
+  // Replaces the range of read_block(). `keyframe_spacing` selects only keyframe blocks, at least that far apart.
   void select_range(UtcTime begin, UtcTime end, std::optional<Duration> keyframe_spacing = std::nullopt);
   // Returns the blocks that overlap the range and decode to correct pictures, preceded by the rest of the first one's
   // GOP. Empty at the end.
   Task<std::optional<Block>> read_block();
+
+  // Returns `keyframe` and the consecutive blocks after it, enough for a gradual refresh to complete the picture.
+  // Leaves the selected range as it is.
+  Task<std::vector<Block>> read_refresh_period(Block keyframe);
 
   // False once any reply has been kUnavailable and was accepted.
   [[nodiscard]] bool is_complete() const { return is_complete_; }
@@ -33,20 +44,30 @@ class ArchiveReader final : private ViewerClient::Listener {
   void handle_archive_page(MonotonicTime now, RequestId request, const ArchivePage& page) override;
   void handle_timeline(MonotonicTime now, RequestId request, const TimelineReply& reply) override;
 
-  void request_page();
-  Task<ArchivePage> wait_for_page();
+  struct PageRequest {
+    RequestId id = 0;
+    ArchiveQuery query;
+  };
+
+  PageRequest request_page(const ArchiveQuery& query);
+  Task<ArchivePage> wait_for_page(PageRequest request);
 
   ClientHost& host_;
   CameraId camera_;
   bool allows_incomplete_;
   bool is_complete_ = true;
-  Mailbox<ArchivePage> pages_;
+  Mailbox<std::pair<RequestId, ArchivePage>> pages_;
+  // Those that arrived while another was awaited.
+  std::map<RequestId, ArchivePage> early_pages_;
   Mailbox<TimelineReply> timelines_;
 
   // The page that has been requested. Empty after the last one.
-  std::optional<ArchiveQuery> query_;
+  std::optional<PageRequest> next_page_;
   KeyframeFilter filter_;
   std::deque<Block> ready_blocks_;
 };
+
+// Throws NoFootageError or ArchiveUnavailableError, for a range in which `reader` has found nothing.
+[[noreturn]] void throw_for_empty_range(const ArchiveReader& reader);
 
 }  // namespace ridgeline

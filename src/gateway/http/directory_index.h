@@ -12,6 +12,8 @@ struct Principal {
   // Empty for an API token.
   std::optional<UtcTime> expiry;
   bool operator==(const Principal&) const = default;
+
+  [[nodiscard]] bool is_session() const { return expiry.has_value(); }
 };
 
 // A validated, indexed HttpDirectory. Immutable, so threads share it.

@@ -6,6 +6,26 @@
 
 namespace ridgeline {
 
+struct Exchange;
+
+// The threads that run a handler.
+enum class RouteKind : std::uint8_t {
+  // Answered even beyond the limits on connections.
+  kProbe,
+  kRequest,
+  kLiveVideo,
+  kExport,
+};
+
+struct Route {
+  http::verb method;
+  std::string_view path;
+  // Empty if the route needs no credentials.
+  std::optional<AccessRole> required_role;
+  Task<> (*handler)(Exchange&);
+  RouteKind kind = RouteKind::kRequest;
+};
+
 // One request, as the router has resolved it.
 struct Exchange {
   ServerState& server;
@@ -16,20 +36,35 @@ struct Exchange {
   std::optional<Principal> principal;
   // The {id} in the path, which is a camera that the gateway has a key or a site for.
   CameraId camera = 0;
-};
-
-struct Route {
-  http::verb method;
-  std::string_view path;
-  // Empty if the route needs no credentials.
-  std::optional<AccessRole> required_role;
-  Task<> (*handler)(Exchange&);
+  // Null until admit_stream() has succeeded.
+  StreamAdmission::Ticket stream_ticket;
+  // Set on any thread once the stream has lost its admission.
+  std::shared_ptr<std::atomic<bool>> is_evicted = std::make_shared<std::atomic<bool>>(false);
 };
 
 std::span<const Route> get_routes();
 
-// Checks the request's origin, credentials and role, and runs its handler.
-Task<> route_request(Exchange& exchange);
+// Throws a 405 if only other methods have the request's path. Any other path leads to the static files.
+const Route& find_route(HttpConnection& connection);
+// Adds the CORS headers, and throws a 403 for a foreign origin.
+void check_origin(Exchange& exchange);
+// Checks the request's credentials, role and camera, and whether there is room for it.
+Task<> check_request(Exchange& exchange, const Route& route);
+// The request's bearer token, `token` parameter and session cookie, as far as it has them, in that order.
+std::vector<std::string> list_credentials(const ParsedRequest& request);
+
+// Appends who did `action`, when and from where to the audit log, with the fields of `details`.
+void audit_request(const Exchange& exchange, std::string_view action, const Json& details = Json::object());
+// The same, unless the same user and address have had the same `key`, or else `details`, in the last minutes.
+void audit_repeated_request(const Exchange& exchange, std::string_view action, const Json& details,
+                            const Json& key = nullptr);
+
+// Whether a new live stream of exchange.principal can expect to be admitted.
+bool has_stream_room(const Exchange& exchange);
+// Waits briefly for room, and sets exchange.stream_ticket or throws a 503.
+Task<> admit_stream(Exchange& exchange);
+// Counts the refusal, and throws a 503.
+[[noreturn]] void refuse_stream(ServerState& server);
 
 // Throws a 404 if the gateway has no key for exchange.camera.
 Task<CameraSnapshot> read_camera(Exchange& exchange);
@@ -43,6 +78,9 @@ inline constexpr std::string_view kSessionCookieName = "ridgeline_session";
 Task<> handle_login(Exchange& exchange);
 Task<> handle_get_session(Exchange& exchange);
 Task<> handle_logout(Exchange& exchange);
+Task<> handle_list_gateways(Exchange& exchange);
+Task<> handle_get_groups(Exchange& exchange);
+Task<> handle_set_groups(Exchange& exchange);
 
 Task<> handle_stream(Exchange& exchange);
 Task<> handle_live_ts(Exchange& exchange);
@@ -50,6 +88,9 @@ Task<> handle_snapshot(Exchange& exchange);
 Task<> handle_timeline(Exchange& exchange);
 Task<> handle_export_ts(Exchange& exchange);
 Task<> handle_export_mp4(Exchange& exchange);
+Task<> handle_export_zip(Exchange& exchange);
+Task<> handle_export_manifest(Exchange& exchange);
+Task<> handle_report_export(Exchange& exchange);
 
 Task<> handle_list_cameras(Exchange& exchange);
 Task<> handle_get_camera(Exchange& exchange);

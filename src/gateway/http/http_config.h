@@ -51,12 +51,16 @@ struct HttpDirectory {
 };
 
 struct HttpLimits {
-  std::size_t max_connection_count = 2048;
+  std::size_t max_connection_count = 8192;
   // Enough for 60 browsers behind one NAT, with seven connections each. An IPv6 /64 counts as one address.
   std::size_t max_connections_per_address = 512;
-  // Exports and snapshots in progress.
-  std::size_t max_export_count = 8;
-  std::size_t max_snapshot_count = 32;
+  // Exports in progress, which take about 3 MB each, and snapshots that wait for a decoder.
+  std::size_t max_export_count = 128;
+  std::size_t max_snapshot_count = 1024;
+  // This many live streams are admitted whatever the load on the CPU.
+  std::size_t guaranteed_stream_count = 128;
+  // What the network carries to clients. 0 if it is no limit.
+  DataRate uplink_rate;
   // Failed logins per client address.
   int max_failed_logins_per_minute = 10;
   // For a whole request to arrive, and for a client to accept the next part of a response.
@@ -76,6 +80,9 @@ struct HttpConfig {
   std::filesystem::path console_directory;
   // Signs sessions, through a derived subkey. The same on all gateways, so the wired key will do.
   Key session_key{};
+  // Holds the shared records and the audit log. If it is empty, the records are lost once every gateway has stopped.
+  std::filesystem::path data_directory;
+  // For live video.
   std::size_t io_thread_count = 2;
   HttpDirectory directory;
   HttpLimits limits;

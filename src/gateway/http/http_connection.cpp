@@ -13,6 +13,7 @@ namespace ridgeline {
 namespace {
 
 constexpr unsigned kHttp11 = 11;
+constexpr const char* kDefaultRetrySeconds = "5";
 constexpr std::string_view kLineEnd = "\r\n";
 constexpr std::string_view kLastChunk = "0\r\n\r\n";
 
@@ -50,7 +51,10 @@ std::optional<std::string> ParsedRequest::find_parameter(const std::string& name
 }
 
 HttpConnection::HttpConnection(ByteStream::Socket socket, Duration io_timeout)
-    : stream_(std::move(socket)), io_timeout_(io_timeout), read_buffer_(2 * kMaxRequestHeaderBytes) {
+    : stream_(std::move(socket)),
+      client_address_(stream_.next_layer().remote_endpoint().address()),
+      io_timeout_(io_timeout),
+      read_buffer_(2 * kMaxRequestHeaderBytes) {
   boost::system::error_code ignored_error;
   stream_.next_layer().set_option(asio::ip::tcp::no_delay(true), ignored_error);
 }
@@ -105,6 +109,9 @@ Task<> HttpConnection::send_json(const Json& body, http::status status) {
 Task<> HttpConnection::send_error(const HttpError& error) {
   if (has_begun_response_) co_return abort();
   if (error.status == http::status::unauthorized) set_header("WWW-Authenticate", "Bearer");
+  if (error.status == http::status::service_unavailable || error.status == http::status::too_many_requests) {
+    if (response_header_[http::field::retry_after].empty()) set_header("Retry-After", kDefaultRetrySeconds);
+  }
   response_header_.erase(http::field::content_disposition);
   const Json body{{"error", error.code}, {"message", error.what()}};
   co_await send_json(body, error.status);
@@ -122,6 +129,7 @@ Task<> HttpConnection::write_chunk(ByteView bytes) {
                                                   asio::buffer(kLineEnd)};
   const bool is_chunked = request_.message.version() == kHttp11;
   co_await write_buffers(std::span(buffers).subspan(is_chunked ? 0 : 1, is_chunked ? 3 : 1));
+  if (chunk_byte_counter_ != nullptr) *chunk_byte_counter_ += bytes.size();
 }
 
 Task<> HttpConnection::end_stream() {
@@ -152,6 +160,11 @@ Task<std::unique_ptr<MessageSocket>> HttpConnection::upgrade_to_websocket(std::s
   start_timeout();
   co_await socket->accept_upgrade(request_.message);
   co_return socket;
+}
+
+void HttpConnection::move_to_executor(const asio::any_io_executor& executor) {
+  is_reusable_ = false;
+  stream_.set_executor(executor);
 }
 
 Task<> HttpConnection::close_gracefully() {

@@ -12,8 +12,9 @@ namespace ridgeline {
 using Json = nlohmann::ordered_json;
 
 inline constexpr std::string_view kJsonType = "application/json";
+inline constexpr std::string_view kMpegTsType = "video/mp2t";
 inline constexpr std::size_t kMaxRequestHeaderBytes = 16 << 10;
-inline constexpr std::size_t kMaxRequestBodyBytes = 4 << 10;
+inline constexpr std::size_t kMaxRequestBodyBytes = 64 << 10;
 
 // Becomes the response {"error": code, "message": what()}.
 class HttpError : public std::runtime_error {
@@ -72,10 +73,16 @@ class HttpConnection {
   // Returns the socket that now carries this connection.
   Task<std::unique_ptr<MessageSocket>> upgrade_to_websocket(std::size_t max_incoming_bytes);
 
+  // Hands the connection to another thread, where it ends with the current request. No operation may be pending.
+  void move_to_executor(const asio::any_io_executor& executor);
+  // Adds the size of each later chunk to `counter`.
+  void count_chunk_bytes(std::atomic<std::uint64_t>& counter) { chunk_byte_counter_ = &counter; }
+  void close_after_response() { is_reusable_ = false; }
+
   // Whether another request may follow.
   [[nodiscard]] bool is_reusable() const { return is_reusable_; }
   [[nodiscard]] bool has_begun_response() const { return has_begun_response_; }
-  [[nodiscard]] asio::ip::address get_client_address() { return stream_.next_layer().remote_endpoint().address(); }
+  [[nodiscard]] asio::ip::address get_client_address() const { return client_address_; }
   [[nodiscard]] asio::any_io_executor get_executor() { return stream_.get_executor(); }
 
   // The owner closes the connection once is_overdue(). Each read and write above starts and stops the timeout.
@@ -92,7 +99,9 @@ class HttpConnection {
   Task<> write_buffers(std::span<const asio::const_buffer> buffers);
 
   ByteStream stream_;
+  asio::ip::address client_address_;
   Duration io_timeout_;
+  std::atomic<std::uint64_t>* chunk_byte_counter_ = nullptr;
   std::chrono::steady_clock::time_point deadline_ = std::chrono::steady_clock::time_point::max();
   boost::beast::flat_buffer read_buffer_;
   ParsedRequest request_;

@@ -1,29 +1,20 @@
 #include "gateway/http/http_server.h"
 
 #include <fmt/format.h>
-#include <pthread.h>
 #include <spdlog/spdlog.h>
 
-#include <boost/asio/co_spawn.hpp>
-#include <boost/asio/detached.hpp>
-#include <boost/asio/executor_work_guard.hpp>
-#include <boost/asio/experimental/awaitable_operators.hpp>
-#include <thread>
-
-#include "gateway/http/archive_export.h"
-#include "gateway/http/handlers.h"
+#include "gateway/http/connection_session.h"
+#include "gateway/http/load_monitor.h"
 
 namespace ridgeline {
 namespace {
 
 using Tcp = asio::ip::tcp;
 
-// How often a connection's timeout and credentials are checked.
-constexpr Duration kSupervisionInterval = 500ms;
-// Connections beyond the limit get a 503, up to this many at a time. Any further ones are closed at once.
-constexpr std::size_t kMaxRefusalCount = 64;
+// Connections beyond the limits get one answer, up to this many at a time. Any further ones are closed at once.
+constexpr std::size_t kMaxOverflowCount = 4096;
 
-Tcp::acceptor make_acceptor(asio::io_context& io_context, const HttpConfig& config) {
+Tcp::acceptor make_acceptor(const asio::any_io_executor& executor, const HttpConfig& config) {
   try {
     const auto address = asio::ip::make_address(config.bind_address);
     if (!address.is_loopback() && config.tls_certificate_file.empty()) {
@@ -31,110 +22,22 @@ Tcp::acceptor make_acceptor(asio::io_context& io_context, const HttpConfig& conf
           "bind_address {} is not a loopback address, so tls_certificate_file and tls_private_key_file are required",
           config.bind_address));
     }
-    return {io_context, {address, config.port}};
+    return {executor, {address, config.port}};
   } catch (const boost::system::system_error& error) {
     throw ConfigError(fmt::format("cannot listen on bind_address {} port {}: {}", config.bind_address, config.port,
                                   error.code().message()));
   }
 }
 
-HttpError make_address_limit_error(const HttpLimits& limits) {
-  return {http::status::too_many_requests, "too_many_connections",
-          fmt::format("the limit is {} connections from one address", limits.max_connections_per_address)};
-}
-
-// Call in a catch block. Rethrows a failure of the connection.
-HttpError convert_current_exception() {
-  try {
-    throw;
-  } catch (const HttpError& error) {
-    return error;
-  } catch (const NoFootageError& error) {
-    return {http::status::not_found, "no_footage", error.what()};
-  } catch (const ArchiveUnavailableError& error) {
-    return {http::status::service_unavailable, "unavailable", error.what()};
-  } catch (const MediaError& error) {
-    return {http::status::unprocessable_entity, "unsupported_video", error.what()};
-  } catch (const boost::system::system_error&) {
-    throw;
-  } catch (const std::exception& error) {
-    spdlog::error("an HTTP request failed: {}", error.what());
-    return {http::status::internal_server_error, "internal_error", "see the gateway's log"};
-  }
-}
-
-// Serves the requests of one connection.
-class ConnectionSession {
- public:
-  ConnectionSession(ServerState& server, Tcp::socket socket)
-      : server_(server),
-        connection_(std::move(socket), server.config.limits.io_timeout),
-        timer_(connection_.get_executor()) {}
-
-  // Answers one request with `refusal`, if that is set.
-  Task<> serve_requests(asio::ssl::context* tls_context, const std::optional<HttpError>& refusal) {
-    try {
-      if (tls_context != nullptr) co_await connection_.accept_tls(*tls_context);
-      do {
-        co_await serve_request(refusal);
-      } while (connection_.is_reusable() && !refusal);
-      co_await connection_.close_gracefully();
-    } catch (const boost::system::system_error&) {
-      // Clients leave at any time.
-    }
-    is_finished_ = true;
-    timer_.cancel();
-  }
-
-  Task<> supervise_connection() {
-    while (!is_finished_) {
-      co_await wait_for_timer(timer_, kSupervisionInterval);
-      if (connection_.is_overdue() || has_lost_credentials()) connection_.abort();
-    }
-  }
-
- private:
-  Task<> serve_request(const std::optional<HttpError>& refusal) {
-    std::optional<HttpError> error;
-    try {
-      co_await connection_.read_request();
-      if (refusal) throw HttpError(*refusal);
-      exchange_.emplace(Exchange{server_, connection_, server_.get_directory()});
-      co_await route_request(*exchange_);
-    } catch (...) {
-      error = convert_current_exception();
-    }
-    exchange_.reset();
-    if (!error) co_return;
-    const bool is_server_error = http::to_status_class(error->status) == http::status_class::server_error;
-    ++(is_server_error ? server_.counters.server_error_count : server_.counters.client_error_count);
-    if (connection_.has_begun_response()) spdlog::warn("an HTTP response was cut off: {}", error->what());
-    co_await connection_.send_error(*error);
-  }
-
-  // A stream outlives the check at its start, so expiry and revocation must reach it.
-  [[nodiscard]] bool has_lost_credentials() const {
-    return exchange_ && exchange_->principal &&
-           !server_.get_directory()->authenticate(exchange_->credential, server_.get_utc());
-  }
-
-  ServerState& server_;
-  HttpConnection connection_;
-  asio::steady_timer timer_;
-  std::optional<Exchange> exchange_;
-  bool is_finished_ = false;
-};
-
 class Server final : public HttpServer {
  public:
   Server(EventLoop& loop, WiredNetwork& backbone, const HttpConfig& config)
-      : backbone_(backbone), state_(loop, config) {
+      : backbone_(backbone), state_(loop, config), threads_(config.io_thread_count) {
     if (config.io_thread_count == 0) throw ConfigError("io_thread_count must be at least 1");
     if (!config.console_directory.empty() && !std::filesystem::is_directory(config.console_directory)) {
       throw ConfigError(fmt::format("console_directory {} is not a directory", config.console_directory.string()));
     }
-    while (io_contexts_.size() < config.io_thread_count) io_contexts_.emplace_back(/*concurrency_hint=*/1);
-    acceptor_ = make_acceptor(io_contexts_.front(), config);
+    acceptor_ = make_acceptor(threads_.requests.list_executors().front(), config);
     const Tcp::endpoint endpoint = acceptor_->local_endpoint();
     const std::string host = endpoint.address().to_string();
     url_ = fmt::format("{}://{}:{}", state_.uses_tls() ? "https" : "http",
@@ -142,23 +45,18 @@ class Server final : public HttpServer {
   }
 
   ~Server() override {
-    for (asio::io_context& io_context : io_contexts_) io_context.stop();
-    threads_.clear();
-    acceptor_.reset();
-    // The first context goes first, because its pending accept holds a socket of another one.
-    while (!io_contexts_.empty()) io_contexts_.pop_front();
+    for (IoThreads* threads : list_threads()) threads->stop_threads();
   }
 
   void start(Gateway& gateway) override {
     state_.gateway = &gateway;
-    asio::co_spawn(io_contexts_.front(), accept_connections(), asio::detached);
-    for (asio::io_context& io_context : io_contexts_) {
-      threads_.emplace_back([&io_context] {
-        pthread_setname_np(pthread_self(), "http");
-        const auto work_guard = asio::make_work_guard(io_context);
-        io_context.run();
-      });
-    }
+    state_.records.start(std::bind_front(&Gateway::send_to_peer, &gateway),
+                         gateway.get_health(state_.get_now()).peers.size(),
+                         [this] { asio::co_spawn(acceptor_->get_executor(), save_records(), asio::detached); });
+    gateway.set_peer_extension(state_.records);
+    asio::co_spawn(acceptor_->get_executor(), accept_connections(), asio::detached);
+    asio::co_spawn(acceptor_->get_executor(), monitor_load(state_, threads_.video.list_executors()), asio::detached);
+    for (IoThreads* threads : list_threads()) threads->start_threads();
   }
 
   void reload(HttpDirectory directory) override { state_.reload(std::move(directory)); }
@@ -178,14 +76,27 @@ class Server final : public HttpServer {
   }
 
  private:
+  std::array<IoThreads*, 4> list_threads() {
+    return {&threads_.requests, &threads_.video, &threads_.exports, &state_.picture_workers};
+  }
+
+  Task<> save_records() {
+    try {
+      co_await state_.save_records();
+    } catch (const std::system_error& error) {
+      spdlog::error("{}", error.what());
+    }
+  }
+
   Task<> accept_connections() {
-    asio::steady_timer timer(io_contexts_.front());
-    for (std::size_t index = 0;; index = (index + 1) % io_contexts_.size()) {
-      Tcp::socket socket(io_contexts_[index]);
+    asio::steady_timer timer(acceptor_->get_executor());
+    while (true) {
+      Tcp::socket socket(threads_.requests.choose_executor());
+      Tcp::endpoint client;
       boost::system::error_code error;
-      co_await acceptor_->async_accept(socket, asio::redirect_error(asio::use_awaitable, error));
+      co_await acceptor_->async_accept(socket, client, asio::redirect_error(asio::use_awaitable, error));
       if (!error) {
-        asio::co_spawn(io_contexts_[index], serve_connection(std::move(socket)), asio::detached);
+        start_connection(std::move(socket), client.address());
         continue;
       }
       spdlog::warn("cannot accept an HTTP connection: {}", error.message());
@@ -193,33 +104,24 @@ class Server final : public HttpServer {
     }
   }
 
-  Task<> serve_connection(Tcp::socket socket) {
-    const AddressSlots::Slot address_slot = address_slots_.try_acquire(socket.remote_endpoint().address());
-    SlotPool::Slot slot = address_slot ? state_.connection_slots.try_acquire() : nullptr;
-    std::optional<HttpError> refusal;
-    if (!slot) {
-      refusal =
-          address_slot ? make_busy_error(state_.connection_slots) : make_address_limit_error(state_.config.limits);
-      ++state_.counters.refused_connection_count;
-      slot = refusal_slots_.try_acquire();
-      if (!slot) co_return;
-    }
-    ConnectionSession session(state_, std::move(socket));
-    const std::shared_ptr<TlsIdentity> tls_identity = state_.get_tls_identity();
-    asio::ssl::context* tls_context = tls_identity ? &tls_identity->context : nullptr;
-    using asio::experimental::awaitable_operators::operator&&;
-    co_await (session.serve_requests(tls_context, refusal) && session.supervise_connection());
+  void start_connection(Tcp::socket socket, const asio::ip::address& address) try {
+    ConnectionSlots slots{.address_slot = address_slots_.try_acquire(address)};
+    if (slots.address_slot) slots.slot = state_.connection_slots.try_acquire();
+    slots.is_overflow = !slots.slot;
+    if (slots.is_overflow) slots.slot = overflow_slots_.try_acquire();
+    if (slots.slot) return start_connection_session(state_, threads_, std::move(socket), std::move(slots));
+    ++state_.counters.refused_connection_count;
+  } catch (const boost::system::system_error&) {
+    // The client has already left.
   }
 
   WiredNetwork& backbone_;
   ServerState state_;
   AddressSlots address_slots_{state_.config.limits.max_connections_per_address};
-  SlotPool refusal_slots_{kMaxRefusalCount, "refusals"};
+  SlotPool overflow_slots_{kMaxOverflowCount, "connections beyond the limit"};
   std::string url_;
-  // One thread each, so a connection needs no strand.
-  std::deque<asio::io_context> io_contexts_;
+  ServerThreads threads_;
   std::optional<Tcp::acceptor> acceptor_;
-  std::vector<std::jthread> threads_;
 };
 
 }  // namespace

@@ -94,6 +94,10 @@ void add_server_metrics(const ServerState& server, MetricSet& metrics) {
     metrics.add_sample("http_active", "Connections, exports or snapshots in progress.", pool->get_used_count(), labels);
     metrics.add_sample("http_limit", "The limit on ridgeline_http_active.", pool->get_capacity(), labels);
   }
+  metrics.add_sample("http_streams", "Live streams that have been admitted.", server.admission.count_streams());
+  metrics.add_sample("http_closed_streams_total", "Live streams closed in overload.",
+                     server.admission.get_closed_count());
+  metrics.add_sample("audit_failures_total", "Failed writes to the audit log.", server.audit_log.get_failure_count());
   metrics.add_sample("clock_seconds", "The gateway's wall clock, which dates the footage, as Unix time.",
                      to_seconds(server.get_utc().time_since_epoch()));
   if (const auto identity = server.get_tls_identity()) {
@@ -105,10 +109,11 @@ void add_server_metrics(const ServerState& server, MetricSet& metrics) {
   metrics.add_sample("http_server_errors_total", "5xx responses.", counters.server_error_count.load());
   metrics.add_sample("http_refused_connections_total", "Connections beyond the limit.",
                      counters.refused_connection_count.load());
+  metrics.add_sample("http_refused_streams_total", "Live streams refused in overload.",
+                     counters.refused_stream_count.load());
   metrics.add_sample("http_failed_logins_total", "Logins with a wrong name or password.",
                      counters.failed_login_count.load());
-  metrics.add_sample("http_stream_sent_bytes_total", "Message bytes sent to WebSocket clients.",
-                     counters.stream_sent_bytes.load());
+  metrics.add_sample("http_stream_sent_bytes_total", "Bytes sent in live streams.", counters.stream_sent_bytes.load());
 }
 
 }  // namespace

@@ -8,51 +8,106 @@
 namespace ridgeline {
 namespace {
 
+using enum RouteKind;
 constexpr auto kGet = http::verb::get;
+constexpr auto kPost = http::verb::post;
+constexpr auto kPut = http::verb::put;
+constexpr auto kDelete = http::verb::delete_;
 constexpr auto kViewer = AccessRole::kViewer;
-constexpr std::array<Route, 19> kRoutes{{
-    {kGet, "/healthz", std::nullopt, handle_liveness},
-    {kGet, "/readyz", std::nullopt, handle_readiness},
-    {kGet, "/metrics", kViewer, handle_metrics},
-    {http::verb::post, "/api/v1/session", std::nullopt, handle_login},
+constexpr auto kOperator = AccessRole::kOperator;
+constexpr auto kRoutes = std::to_array<Route>({
+    {kGet, "/healthz", std::nullopt, handle_liveness, kProbe},
+    {kGet, "/readyz", std::nullopt, handle_readiness, kProbe},
+    {kGet, "/metrics", kViewer, handle_metrics, kProbe},
+    {kGet, "/api/v1/gateways", std::nullopt, handle_list_gateways},
+    {kPost, "/api/v1/session", std::nullopt, handle_login},
     {kGet, "/api/v1/session", kViewer, handle_get_session},
-    {http::verb::delete_, "/api/v1/session", std::nullopt, handle_logout},
-    {kGet, kStreamPath, kViewer, handle_stream},
+    {kDelete, "/api/v1/session", std::nullopt, handle_logout},
+    {kGet, "/api/v1/groups", kViewer, handle_get_groups},
+    {kPut, "/api/v1/groups", kViewer, handle_set_groups},
+    {kGet, kStreamPath, kViewer, handle_stream, kLiveVideo},
     {kGet, "/api/v1/status", kViewer, handle_status},
     {kGet, "/api/v1/sites", kViewer, handle_list_sites},
     {kGet, "/api/v1/relays", kViewer, handle_list_relays},
     {kGet, "/api/v1/cameras", kViewer, handle_list_cameras},
     {kGet, "/api/v1/cameras/{id}", kViewer, handle_get_camera},
-    {kGet, "/api/v1/cameras/{id}/live.ts", kViewer, handle_live_ts},
+    {kGet, "/api/v1/cameras/{id}/live.ts", kViewer, handle_live_ts, kLiveVideo},
     {kGet, "/api/v1/cameras/{id}/snapshot.jpg", kViewer, handle_snapshot},
     {kGet, "/api/v1/cameras/{id}/timeline", kViewer, handle_timeline},
-    {kGet, "/api/v1/cameras/{id}/export.ts", kViewer, handle_export_ts},
-    {kGet, "/api/v1/cameras/{id}/export.mp4", kViewer, handle_export_mp4},
-    {http::verb::put, "/api/v1/cameras/{id}/pin", AccessRole::kOperator, handle_set_pin},
-    {http::verb::delete_, "/api/v1/cameras/{id}/pin", AccessRole::kOperator, handle_set_pin},
-}};
-constexpr std::size_t kCameraSegmentIndex = 3;
+    {kGet, "/api/v1/cameras/{id}/export.ts", kViewer, handle_export_ts, kExport},
+    {kGet, "/api/v1/cameras/{id}/export.mp4", kViewer, handle_export_mp4, kExport},
+    {kGet, "/api/v1/cameras/{id}/export.zip", kViewer, handle_export_zip, kExport},
+    {kGet, "/api/v1/cameras/{id}/export.json", kViewer, handle_export_manifest, kExport},
+    {kPost, "/api/v1/cameras/{id}/export-report", kViewer, handle_report_export},
+    {kPut, "/api/v1/cameras/{id}/pin", kOperator, handle_set_pin},
+    {kDelete, "/api/v1/cameras/{id}/pin", kOperator, handle_set_pin},
+});
+constexpr std::size_t kIdSegmentIndex = 3;
 
-bool has_camera_segment(const std::vector<std::string>& segments) {
-  return segments.size() > kCameraSegmentIndex && segments[kCameraSegmentIndex - 1] == "cameras";
+Task<> handle_preflight(Exchange& exchange) {
+  exchange.connection.set_header("Access-Control-Allow-Methods", "GET, POST, PUT, DELETE");
+  exchange.connection.set_header("Access-Control-Allow-Headers", "Authorization, Content-Type");
+  exchange.connection.set_header("Access-Control-Max-Age", "600");
+  co_await exchange.connection.send_response(http::status::ok, "text/plain", "");
 }
 
-// Null if no route has the request's path.
-const Route* find_route(HttpConnection& connection) {
+constexpr Route kPreflightRoute{http::verb::options, "*", std::nullopt, handle_preflight};
+constexpr Route kStaticFileRoute{kGet, "*", std::nullopt, handle_static_file};
+
+bool accepts_method(const Route& route, http::verb method) {
+  const bool has_whole_body = route.kind == kProbe || route.kind == kRequest;
+  return route.method == method || (method == http::verb::head && route.method == kGet && has_whole_body);
+}
+
+Task<> authorize_request(Exchange& exchange, AccessRole required_role) {
+  const std::vector<std::string> credentials = list_credentials(exchange.connection.get_request());
+  if (!credentials.empty()) exchange.credential = credentials.front();
+  std::optional<Principal> principal = exchange.server.authenticate(exchange.credential);
+  if (principal && principal->is_session() && !exchange.server.records.is_caught_up()) {
+    co_await exchange.server.wait_for_records();
+    principal = exchange.server.authenticate(exchange.credential);
+  }
+  if (!principal) {
+    throw HttpError(http::status::unauthorized, "unauthorized",
+                    exchange.credential.empty() ? "a token or a login is required" : "the token is invalid or expired");
+  }
+  if (principal->role < required_role) {
+    throw HttpError(http::status::forbidden, "forbidden",
+                    fmt::format("this request needs the {} role", to_string(required_role)));
+  }
+  exchange.principal = principal;
+}
+
+Task<> resolve_camera(Exchange& exchange) {
+  const std::string& text = exchange.connection.get_request().path_segments[kIdSegmentIndex];
+  const std::optional<NodeId> id = parse_node_id("camera:" + text);
+  if (!id) throw make_bad_request(fmt::format("the camera id must be a number, got {}", text));
+  exchange.camera = id->index;
+  // A camera whose key is revoked keeps its site, and its footage stays readable.
+  if (!exchange.directory->get_sites().contains(*id)) co_await read_camera(exchange);
+}
+
+}  // namespace
+
+std::span<const Route> get_routes() { return kRoutes; }
+
+const Route& find_route(HttpConnection& connection) {
+  const http::verb method = connection.get_request().message.method();
+  if (method == http::verb::options) return kPreflightRoute;
   std::vector<std::string> segments = connection.get_request().path_segments;
   if (std::ranges::any_of(segments, [](const std::string& text) { return text.find('/') != std::string::npos; })) {
-    return nullptr;
+    return kStaticFileRoute;
   }
-  if (has_camera_segment(segments)) segments[kCameraSegmentIndex] = "{id}";
+  if (segments.size() > kIdSegmentIndex) segments[kIdSegmentIndex] = "{id}";
   const std::string path = "/" + boost::join(segments, "/");
 
   std::vector<std::string> methods;
   for (const Route& route : kRoutes) {
     if (route.path != path) continue;
-    if (route.method == connection.get_request().message.method()) return &route;
+    if (accepts_method(route, method)) return route;
     methods.emplace_back(http::to_string(route.method));
   }
-  if (methods.empty()) return nullptr;
+  if (methods.empty()) return kStaticFileRoute;
   connection.set_header("Allow", boost::join(methods, ", "));
   throw HttpError(http::status::method_not_allowed, "method_not_allowed",
                   fmt::format("{} accepts {}", path, fmt::join(methods, ", ")));
@@ -73,74 +128,34 @@ void check_origin(Exchange& exchange) {
   exchange.connection.set_header("Access-Control-Expose-Headers", "*");
 }
 
-Task<> handle_preflight(Exchange& exchange) {
-  exchange.connection.set_header("Access-Control-Allow-Methods", "GET, POST, PUT, DELETE");
-  exchange.connection.set_header("Access-Control-Allow-Headers", "Authorization, Content-Type");
-  exchange.connection.set_header("Access-Control-Max-Age", "600");
-  co_await exchange.connection.send_response(http::status::ok, "text/plain", "");
+Task<> check_request(Exchange& exchange, const Route& route) {
+  if (route.required_role) co_await authorize_request(exchange, *route.required_role);
+  if (route.path.starts_with("/api/v1/cameras/")) co_await resolve_camera(exchange);
+  if (route.kind != kLiveVideo) co_return;
+  // A WebSocket may be only a standby, so it is admitted at its first subscription.
+  if (route.path == kStreamPath) {
+    if (!has_stream_room(exchange)) refuse_stream(exchange.server);
+    co_return;
+  }
+  co_await admit_stream(exchange);
+  exchange.connection.count_chunk_bytes(exchange.server.counters.stream_sent_bytes);
+  audit_request(exchange, "watch", {{"camera", exchange.camera}});
 }
 
-std::string find_credential(const ParsedRequest& request) {
+std::vector<std::string> list_credentials(const ParsedRequest& request) {
+  std::vector<std::string> credentials;
   constexpr std::string_view kBearerPrefix = "Bearer ";
   const std::string_view authorization = request.get_header(http::field::authorization);
-  if (boost::istarts_with(authorization, kBearerPrefix)) return std::string(authorization.substr(kBearerPrefix.size()));
-  if (auto token = request.find_parameter("token")) return *std::move(token);
+  if (boost::istarts_with(authorization, kBearerPrefix))
+    credentials.emplace_back(authorization.substr(kBearerPrefix.size()));
+  if (auto token = request.find_parameter("token")) credentials.push_back(*std::move(token));
 
   std::vector<std::string> cookies;
   boost::split(cookies, request.get_header(http::field::cookie), boost::is_any_of("; "));
   const std::string prefix = fmt::format("{}=", kSessionCookieName);
-  for (const std::string& cookie : cookies) {
-    if (cookie.starts_with(prefix)) return cookie.substr(prefix.size());
-  }
-  return {};
-}
-
-void authorize_request(Exchange& exchange, AccessRole required_role) {
-  exchange.credential = find_credential(exchange.connection.get_request());
-  exchange.principal = exchange.directory->authenticate(exchange.credential, exchange.server.get_utc());
-  if (!exchange.principal) {
-    throw HttpError(http::status::unauthorized, "unauthorized",
-                    exchange.credential.empty() ? "a token or a login is required" : "the token is invalid or expired");
-  }
-  if (exchange.principal->role < required_role) {
-    throw HttpError(http::status::forbidden, "forbidden",
-                    fmt::format("this request needs the {} role", to_string(required_role)));
-  }
-}
-
-Task<> run_camera_handler(Exchange& exchange, const Route& route) {
-  const std::string& text = exchange.connection.get_request().path_segments[kCameraSegmentIndex];
-  const std::optional<NodeId> id = parse_node_id("camera:" + text);
-  if (!id) throw make_bad_request(fmt::format("the camera id must be a number, got {}", text));
-  exchange.camera = id->index;
-  // A camera whose key is revoked keeps its site, and its footage stays readable.
-  if (!exchange.directory->get_sites().contains(*id)) co_await read_camera(exchange);
-  co_await route.handler(exchange);
-}
-
-}  // namespace
-
-std::span<const Route> get_routes() { return kRoutes; }
-
-Task<> route_request(Exchange& exchange) {
-  check_origin(exchange);
-  const ParsedRequest& request = exchange.connection.get_request();
-  if (request.message.method() == http::verb::options) return handle_preflight(exchange);
-  const Route* route = find_route(exchange.connection);
-  if (route == nullptr) return handle_static_file(exchange);
-  if (route->required_role) authorize_request(exchange, *route->required_role);
-  return has_camera_segment(request.path_segments) ? run_camera_handler(exchange, *route) : route->handler(exchange);
-}
-
-HttpError make_busy_error(const SlotPool& pool) {
-  return {http::status::service_unavailable, "busy",
-          fmt::format("the gateway is at its limit of {} {}", pool.get_capacity(), pool.get_name())};
-}
-
-SlotPool::Slot acquire_slot(SlotPool& pool) {
-  SlotPool::Slot slot = pool.try_acquire();
-  if (!slot) throw make_busy_error(pool);
-  return slot;
+  const auto cookie = std::ranges::find_if(cookies, [&](const std::string& text) { return text.starts_with(prefix); });
+  if (cookie != cookies.end()) credentials.push_back(cookie->substr(prefix.size()));
+  return credentials;
 }
 
 }  // namespace ridgeline

@@ -3,9 +3,14 @@
 #include <boost/asio/thread_pool.hpp>
 
 #include "gateway/gateway.h"
+#include "gateway/http/audit_log.h"
 #include "gateway/http/directory_index.h"
+#include "gateway/http/io_threads.h"
 #include "gateway/http/login_limiter.h"
+#include "gateway/http/shared_records.h"
+#include "gateway/http/shared_response.h"
 #include "gateway/http/slot_pool.h"
+#include "gateway/http/stream_admission.h"
 #include "gateway/http/tls_identity.h"
 #include "gateway/http/viewer_peers.h"
 
@@ -15,26 +20,22 @@ struct ServerCounters {
   std::atomic<std::uint64_t> client_error_count = 0;
   std::atomic<std::uint64_t> server_error_count = 0;
   std::atomic<std::uint64_t> refused_connection_count = 0;
+  std::atomic<std::uint64_t> refused_stream_count = 0;
   std::atomic<std::uint64_t> failed_login_count = 0;
   std::atomic<std::uint64_t> stream_sent_bytes = 0;
 };
 
+// Of the threads for exports and snapshots, which must leave the CPU to live video.
+inline constexpr int kBulkNiceness = 5;
+
 // What the server's threads share.
 class ServerState {
  public:
-  ServerState(EventLoop& event_loop, const HttpConfig& http_config)
-      : loop(event_loop), config(http_config), viewer_peers(event_loop) {
-    reload(config.directory);
-  }
+  // Throws ConfigError.
+  ServerState(EventLoop& event_loop, const HttpConfig& http_config);
 
   // Also reads the TLS files. Throws ConfigError, and then changes nothing.
-  void reload(HttpDirectory entries) {
-    auto directory = std::make_shared<const DirectoryIndex>(std::move(entries), config.session_key);
-    std::shared_ptr<TlsIdentity> tls_identity = load_tls_identity(config);
-    const std::scoped_lock lock(reload_mutex_);
-    directory_ = std::move(directory);
-    tls_identity_ = std::move(tls_identity);
-  }
+  void reload(HttpDirectory entries);
   [[nodiscard]] std::shared_ptr<const DirectoryIndex> get_directory() const {
     const std::scoped_lock lock(reload_mutex_);
     return directory_;
@@ -55,6 +56,15 @@ class ServerState {
     return call_on(loop.get_io_context().get_executor(), [this, function] { return function(*gateway, get_now()); });
   }
 
+  // `credential` is an API token, or the token of a session that has not been ended.
+  [[nodiscard]] std::optional<Principal> authenticate(const std::string& credential) const;
+  // Ends the session on every gateway. Requires a session's `token` and `expiry`.
+  Task<> end_session(std::string token, UtcTime expiry);
+  // After a start, waits until the peers have sent the records that changed meanwhile, or are taken to be down.
+  Task<> wait_for_records() const;
+  // Returns once the records are on disk.
+  Task<> save_records();
+
   EventLoop& loop;
   const HttpConfig config;
   // Used on the protocol thread only.
@@ -62,20 +72,30 @@ class ServerState {
   ViewerPeers viewer_peers;
   ServerCounters counters;
   LoginLimiter login_limiter{config.limits.max_failed_logins_per_minute};
+  SharedRecords records{config.data_directory};
+  AuditLog audit_log{config.data_directory};
+  SharedResponse camera_list;
+  SharedResponse relay_list;
 
+  StreamAdmission admission{config.limits.guaranteed_stream_count};
+  SlotPool admission_wait_slots{config.limits.max_connection_count, "waiting streams"};
   SlotPool connection_slots{config.limits.max_connection_count, "connections"};
   SlotPool export_slots{config.limits.max_export_count, "exports"};
   SlotPool snapshot_slots{config.limits.max_snapshot_count, "snapshots"};
   SlotPool login_slots{kMaxPendingLoginCount, "logins"};
 
-  // JPEG encoding and file reads.
+  // Large JSON bodies and file reads.
   asio::thread_pool workers{2};
+  // Decoding and JPEG encoding.
+  IoThreads picture_workers{std::clamp(std::thread::hardware_concurrency(), 2U, 8U), "picture", kBulkNiceness};
+  asio::thread_pool record_writer{1};
   // A thread of its own bounds the memory of Argon2, and keeps logins from delaying other work.
   asio::thread_pool password_worker{1};
 
  private:
   static constexpr std::size_t kMaxPendingLoginCount = 64;
 
+  MonotonicTime start_time_ = get_now();
   mutable std::mutex reload_mutex_;
   std::shared_ptr<const DirectoryIndex> directory_;
   std::shared_ptr<TlsIdentity> tls_identity_;

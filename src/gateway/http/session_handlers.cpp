@@ -3,6 +3,7 @@
 
 #include "gateway/http/credentials.h"
 #include "gateway/http/handlers.h"
+#include "gateway/http/request_parameters.h"
 #include "gateway/http/utc_text.h"
 
 namespace ridgeline {
@@ -15,7 +16,7 @@ void set_session_cookie(Exchange& exchange, Duration lifetime) {
 }
 
 std::string get_login_field(const Json& body, const char* name) {
-  if (!body.is_object() || !body.contains(name) || !body[name].is_string()) {
+  if (!body.contains(name) || !body[name].is_string()) {
     throw make_bad_request(R"(the body must be {"name": "NAME", "password": "PASSWORD"})");
   }
   return body[name];
@@ -25,7 +26,7 @@ std::string get_login_field(const Json& body, const char* name) {
 
 Task<> handle_login(Exchange& exchange) {
   ServerState& server = exchange.server;
-  const Json body = Json::parse(exchange.connection.get_request().message.body(), nullptr, /*allow_exceptions=*/false);
+  const Json body = parse_json_body(exchange.connection.get_request());
   const std::string name = get_login_field(body, "name");
   const std::string password = get_login_field(body, "password");
 
@@ -45,6 +46,7 @@ Task<> handle_login(Exchange& exchange) {
     ++server.counters.failed_login_count;
     // The name is not logged, because users sometimes type the password there.
     spdlog::warn("failed login from {}", address.to_string());
+    audit_request(exchange, "failed_login");
     throw HttpError(http::status::unauthorized, "unauthorized", "the name or the password is wrong");
   }
   server.login_limiter.record_success(address);
@@ -53,6 +55,7 @@ Task<> handle_login(Exchange& exchange) {
   const UtcTime now = server.get_utc();
   exchange.credential = exchange.directory->make_session_token(name, now + server.config.limits.session_lifetime);
   exchange.principal = exchange.directory->authenticate(exchange.credential, now);
+  audit_request(exchange, "login");
   set_session_cookie(exchange, server.config.limits.session_lifetime);
   co_await handle_get_session(exchange);
 }
@@ -70,7 +73,22 @@ Task<> handle_get_session(Exchange& exchange) {
 
 Task<> handle_logout(Exchange& exchange) {
   set_session_cookie(exchange, 0s);
+  for (const std::string& credential : list_credentials(exchange.connection.get_request())) {
+    const std::optional<Principal> principal = exchange.directory->authenticate(credential, exchange.server.get_utc());
+    if (!principal || !principal->is_session()) continue;
+    const bool is_repeat = !exchange.server.authenticate(credential);
+    co_await exchange.server.end_session(credential, *principal->expiry);
+    exchange.principal = principal;
+    if (!is_repeat) audit_request(exchange, "logout");
+    // The connection of a principal that has lost its credentials is closed.
+    exchange.principal.reset();
+  }
   const Json body = Json::object();
+  co_await exchange.connection.send_json(body);
+}
+
+Task<> handle_list_gateways(Exchange& exchange) {
+  const Json body{{"gateways", exchange.directory->get_gateway_origins()}};
   co_await exchange.connection.send_json(body);
 }
 

@@ -1,5 +1,4 @@
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 
 #include <cmath>
 
@@ -79,6 +78,29 @@ Json describe_archive(const WiredNodeSnapshot& node) {
   return result;
 }
 
+Task<std::string> format_cameras(ServerState& server) {
+  auto cameras = co_await server.call_gateway(std::mem_fn(&Gateway::get_cameras));
+  auto format_body = [cameras = std::move(cameras), directory = server.get_directory()] {
+    const auto describe = [&](const CameraSnapshot& camera) { return describe_camera(*directory, camera); };
+    return format_json({{"cameras", convert_range(cameras, describe)}}) + "\n";
+  };
+  co_return co_await call_on(server.workers.get_executor(), std::move(format_body));
+}
+
+Task<std::string> format_relays(ServerState& server) {
+  auto relays = co_await server.call_gateway(std::mem_fn(&Gateway::get_relays));
+  auto format_body = [relays = std::move(relays)] {
+    return format_json({{"relays", convert_range(relays, describe_relay)}});
+  };
+  co_return co_await call_on(server.workers.get_executor(), std::move(format_body));
+}
+
+Task<> send_shared_response(Exchange& exchange, SharedResponse& response, Task<std::string> (*format)(ServerState&)) {
+  const SharedResponse::Producer produce = [&server = exchange.server, format] { return format(server); };
+  const SharedResponse::Body body = co_await response.get_body(produce);
+  co_await exchange.connection.send_response(http::status::ok, kJsonType, *body);
+}
+
 }  // namespace
 
 Task<CameraSnapshot> read_camera(Exchange& exchange) {
@@ -91,10 +113,7 @@ Task<CameraSnapshot> read_camera(Exchange& exchange) {
 }
 
 Task<> handle_list_cameras(Exchange& exchange) {
-  const auto cameras = co_await exchange.server.call_gateway(std::mem_fn(&Gateway::get_cameras));
-  const auto describe = [&](const CameraSnapshot& camera) { return describe_camera(*exchange.directory, camera); };
-  const Json body{{"cameras", convert_range(cameras, describe)}};
-  co_await exchange.connection.send_json(body);
+  return send_shared_response(exchange, exchange.server.camera_list, format_cameras);
 }
 
 Task<> handle_get_camera(Exchange& exchange) {
@@ -112,17 +131,12 @@ Task<> handle_set_pin(Exchange& exchange) {
   };
   co_await read_camera(exchange);
   co_await exchange.server.call_gateway(set_pinned);
-  spdlog::info("{} {} camera {} from {}", exchange.principal->name, is_pinned ? "pinned" : "unpinned", exchange.camera,
-               exchange.connection.get_client_address().to_string());
+  audit_request(exchange, is_pinned ? "pin" : "unpin", {{"camera", exchange.camera}});
   co_await handle_get_camera(exchange);
 }
 
 Task<> handle_list_relays(Exchange& exchange) {
-  const auto relays = co_await exchange.server.call_gateway(std::mem_fn(&Gateway::get_relays));
-  // Thousands of relays take milliseconds to format, which would delay the video on this thread.
-  const auto format_relays = [relays] { return format_json({{"relays", convert_range(relays, describe_relay)}}); };
-  const std::string body = co_await call_on(exchange.server.workers.get_executor(), format_relays);
-  co_await exchange.connection.send_response(http::status::ok, kJsonType, body);
+  return send_shared_response(exchange, exchange.server.relay_list, format_relays);
 }
 
 Task<> handle_list_sites(Exchange& exchange) {
@@ -139,6 +153,7 @@ Task<> handle_status(Exchange& exchange) {
                   {"ready", health.is_ready},
                   {"radio_working", health.is_radio_working},
                   {"isolated", health.is_isolated},
+                  {"overloaded", !has_stream_room(exchange)},
                   {"viewer_connection_count", health.viewer_connection_count},
                   {"peers", convert_range(health.peers, describe_peer)},
                   {"archives", convert_range(health.archives, describe_archive)}};

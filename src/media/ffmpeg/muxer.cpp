@@ -4,6 +4,10 @@
 
 #include <algorithm>
 
+extern "C" {
+#include <libavutil/opt.h>
+}
+
 #include "media/ffmpeg/bitstream.h"
 #include "media/frame_record.h"
 #include "media/parameter_set_store.h"
@@ -11,84 +15,135 @@
 namespace ridgeline {
 namespace {
 
-// Longer gaps are shortened to this, because an MP4 sample's duration has 32 bits.
-constexpr Duration kMaxGap = 1h;
 constexpr int kIoBufferBytes = 64 * 1024;
+// An MP4 sample's duration has 31 bits.
+constexpr std::int64_t kMaxSampleTicks = std::numeric_limits<std::int32_t>::max() - 1;
+// An MPEG-TS service descriptor has 255 bytes for both tags.
+constexpr std::size_t kMaxServiceNameBytes = 200;
 
-// Maps the ticks of every boot of a camera to one timeline that starts at 0. Gaps keep their duration.
+// Maps the ticks of every boot of a camera to one increasing timeline that starts at 0.
 class OutputTimeline {
  public:
-  void begin_block(const BlockHeader& header, std::size_t frame_count) {
-    gap_ticks_ = 0;
-    if (previous_header_) {
-      const Duration gap = header.capture_utc - previous_header_->capture_utc - previous_header_->duration;
-      gap_ticks_ = to_ticks(std::clamp<Duration>(gap, 0s, kMaxGap));
-      if (header.boot_id != previous_header_->boot_id) offset_ticks_.reset();
+  void begin_block(const BlockHeader& header, const std::vector<VideoFrame>& frames, std::optional<Duration> position) {
+    const VideoFrame& first = frames.front();
+    const BlockHeader previous = std::exchange(previous_header_, header).value_or(BlockHeader{});
+    if (header.boot_id != previous.boot_id || first.decode_ticks <= last_source_ticks_) offset_ticks_.reset();
+    if (position) {
+      target_offset_ticks_ = to_ticks(*position) - first.decode_ticks;
+    } else if (!offset_ticks_) {
+      const Duration gap = frame_ticks_ == 0 ? 0s : header.capture_utc - previous.capture_utc - previous.duration;
+      target_offset_ticks_ = compute_min_offset(first, frame_ticks_) + to_ticks(std::max<Duration>(gap, 0s));
     }
-    previous_header_ = header;
-    const std::int64_t block_ticks = to_ticks(std::clamp<Duration>(header.duration, 0s, kMaxGap));
-    frame_ticks_ = std::max<std::int64_t>(1, block_ticks / static_cast<std::int64_t>(frame_count));
+    frame_ticks_ = std::clamp<std::int64_t>(to_ticks(header.duration) / std::ssize(frames), 2, kMaxSampleTicks);
   }
 
   void stamp_packet(const VideoFrame& frame, AVPacket& packet) {
-    const std::int64_t delay_ticks = std::max<std::int64_t>(0, frame.presentation_ticks - frame.decode_ticks);
-    const std::int64_t step_ticks = frame.decode_ticks + offset_ticks_.value_or(0) - last_decode_ticks_;
-    if (!offset_ticks_ || step_ticks <= 0 || step_ticks > to_ticks(kMaxGap)) {
-      const std::int64_t earliest_ticks = std::max(decode_end_ticks_, presentation_end_ticks_ - delay_ticks);
-      offset_ticks_ = earliest_ticks + gap_ticks_ - frame.decode_ticks;
+    // A new offset keeps the display order only at a frame that is displayed after all earlier ones. Where the output
+    // is late, it catches up by half an interval at each such frame.
+    const std::int64_t min_offset_ticks = compute_min_offset(frame, frame_ticks_ / 2);
+    if (!offset_ticks_ || frame.decode_ticks <= last_source_ticks_) {
+      offset_ticks_ = std::max(target_offset_ticks_, min_offset_ticks);
+    } else if (get_presentation_ticks(frame) + *offset_ticks_ > max_presentation_ticks_) {
+      offset_ticks_ = std::max(target_offset_ticks_, std::min(min_offset_ticks, *offset_ticks_));
     }
-    gap_ticks_ = 0;
-    packet.dts = last_decode_ticks_ = frame.decode_ticks + *offset_ticks_;
-    packet.pts = packet.dts + delay_ticks;
+    last_source_ticks_ = frame.decode_ticks;
+    last_decode_ticks_ = packet.dts = frame.decode_ticks + *offset_ticks_;
+    packet.pts = get_presentation_ticks(frame) + *offset_ticks_;
     packet.duration = frame_ticks_;
-    decode_end_ticks_ = packet.dts + frame_ticks_;
-    presentation_end_ticks_ = std::max(presentation_end_ticks_, packet.pts + frame_ticks_);
+    max_presentation_ticks_ = std::max(max_presentation_ticks_, packet.pts);
   }
 
+  [[nodiscard]] std::int64_t get_last_decode_ticks() const { return last_decode_ticks_.value_or(0); }
+
  private:
+  static std::int64_t get_presentation_ticks(const VideoFrame& frame) {
+    return std::max(frame.presentation_ticks, frame.decode_ticks);
+  }
+
+  // The offset that decodes and displays `frame` at least `step_ticks` after every earlier frame.
+  [[nodiscard]] std::int64_t compute_min_offset(const VideoFrame& frame, std::int64_t step_ticks) const {
+    if (!last_decode_ticks_) return -frame.decode_ticks;
+    return step_ticks +
+           std::max(*last_decode_ticks_ - frame.decode_ticks, max_presentation_ticks_ - get_presentation_ticks(frame));
+  }
+
   std::optional<BlockHeader> previous_header_;
-  // Output minus camera ticks.
+  // Output minus camera ticks. Empty while the camera's ticks are unrelated to the earlier ones.
   std::optional<std::int64_t> offset_ticks_;
-  // The UTC time between the previous block's end and the next frame. Used where ticks cannot tell.
-  std::int64_t gap_ticks_ = 0;
+  std::int64_t target_offset_ticks_ = 0;
+  // 0 before the first block.
   std::int64_t frame_ticks_ = 0;
-  std::int64_t last_decode_ticks_ = 0;
-  std::int64_t decode_end_ticks_ = 0;
-  std::int64_t presentation_end_ticks_ = 0;
+  std::int64_t last_source_ticks_ = 0;
+  std::optional<std::int64_t> last_decode_ticks_;
+  std::int64_t max_presentation_ticks_ = 0;
 };
 
-void describe_video_track(const VideoFrame& keyframe, AVCodecParameters& parameters) {
+// 0/1, which means unknown, if `keyframe` does not decode.
+AVRational read_sample_aspect_ratio(const VideoFrame& keyframe) try {
+  return decode_keyframe(keyframe.codec, keyframe.data.view()).picture->sample_aspect_ratio;
+} catch (const MediaError&) {
+  return {0, 1};
+}
+
+void describe_video_track(const VideoFrame& keyframe, const ParameterSetStore& parameter_sets,
+                          AVCodecParameters& parameters) {
   const PictureHeader header = PictureParser(keyframe.codec).parse_access_unit(keyframe.data.view());
   if (header.width <= 0 || header.height <= 0) throw MediaError("the first keyframe has no valid parameter sets");
   parameters.width = header.width;
   parameters.height = header.height;
 
-  ParameterSetStore store;
-  store.update(keyframe.codec, split_annex_b(keyframe.data.view()));
   Bytes extradata;
-  store.append_to(extradata);
+  parameter_sets.append_to(extradata);
   parameters.extradata_size = static_cast<int>(extradata.size());
   extradata.resize(extradata.size() + AV_INPUT_BUFFER_PADDING_SIZE);
   parameters.extradata = static_cast<std::uint8_t*>(av_memdup(extradata.data(), extradata.size()));
   if (parameters.extradata == nullptr) throw std::bad_alloc();
 }
 
+void add_tags(const ContainerTags& tags, bool is_mp4, AVFormatContext& context) {
+  const auto add_tag = [&](const char* key, const std::string& value) {
+    if (!value.empty()) av_dict_set(&context.metadata, key, value.c_str(), 0);
+  };
+  if (is_mp4) {
+    add_tag("title", tags.title);
+    // creation_time keeps only whole seconds.
+    add_tag("creation_time", tags.capture_time);
+    add_tag("date", tags.capture_time);
+    return;
+  }
+  std::size_t size_bytes = std::min(tags.title.size(), kMaxServiceNameBytes);
+  // Ends at the boundary of a UTF-8 character.
+  while (size_bytes > 0 && (tags.title[size_bytes] & 0xC0) == 0x80) --size_bytes;
+  add_tag("service_name", tags.title.substr(0, size_bytes));
+  add_tag("service_provider", tags.capture_time);
+}
+
 // Every keyframe keeps its in-band parameter sets, which is how a resolution change reaches the player.
 class LibavMuxer final : public Muxer {
  public:
-  explicit LibavMuxer(Container container) : container_(container) { silence_libav_log(); }
+  LibavMuxer(Container container, ContainerTags tags) : container_(container), tags_(std::move(tags)) {
+    silence_libav_log();
+  }
 
-  void write_block(const Block& block, Bytes& output) override {
+  void write_block(const Block& block, Bytes& output, std::optional<Duration> position) override {
     const std::optional<std::vector<VideoFrame>> frames = parse_frame_records(block.media);
     if (!frames || frames->empty()) throw MediaError("the block's frame records are malformed or of a newer version");
     if (!context_ && !frames->front().is_keyframe) return;
 
     output_ = &output;
     if (!context_) write_header(frames->front());
-    timeline_.begin_block(block.header, frames->size());
+    timeline_.begin_block(block.header, *frames, position);
     for (const VideoFrame& frame : *frames) write_frame(frame);
     if (container_ == Container::kMpegTs) check_result(av_write_frame(context_.get(), nullptr), "cannot flush MPEG-TS");
     avio_flush(io_.get());
+  }
+
+  [[nodiscard]] bool matches_format(const Block& block) const override {
+    if (!context_ || !block.header.is_keyframe) return true;
+    const VideoFrame keyframe = parse_leading_keyframe(block.media);
+    if (keyframe.codec != codec_) return false;
+    // A player of hvc1 may take the sequence parameter sets from the sample entry alone.
+    return !is_hvc1() || !ParameterSetStore(first_parameter_sets_).update(codec_, split_annex_b(keyframe.data.view()));
   }
 
   void finish(Bytes& output) override {
@@ -103,6 +158,9 @@ class LibavMuxer final : public Muxer {
     output.insert(output.end(), data, data + size_bytes);
     return size_bytes;
   }
+
+  // QuickTime and Safari do not play hev1.
+  [[nodiscard]] bool is_hvc1() const { return container_ == Container::kMp4 && codec_ == Codec::kH265; }
 
   void write_header(const VideoFrame& keyframe) {
     const bool is_mp4 = container_ == Container::kMp4;
@@ -119,7 +177,15 @@ class LibavMuxer final : public Muxer {
     stream->time_base = kTickTimeBase;
     stream->codecpar->codec_type = is_video ? AVMEDIA_TYPE_VIDEO : AVMEDIA_TYPE_DATA;
     stream->codecpar->codec_id = to_codec_id(keyframe.codec);
-    if (is_video) describe_video_track(keyframe, *stream->codecpar);
+    codec_ = keyframe.codec;
+    if (is_video) {
+      first_parameter_sets_.update(codec_, split_annex_b(keyframe.data.view()));
+      describe_video_track(keyframe, first_parameter_sets_, *stream->codecpar);
+    }
+    if (is_hvc1()) stream->codecpar->codec_tag = MKTAG('h', 'v', 'c', '1');
+    if (is_mp4)
+      stream->sample_aspect_ratio = stream->codecpar->sample_aspect_ratio = read_sample_aspect_ratio(keyframe);
+    add_tags(tags_, is_mp4, *context);
 
     auto* buffer = static_cast<std::uint8_t*>(av_malloc(kIoBufferBytes));
     if (buffer == nullptr) throw std::bad_alloc();
@@ -130,7 +196,6 @@ class LibavMuxer final : public Muxer {
         is_mp4 ? LibavOptions{{"movflags", "empty_moov+default_base_moof+frag_keyframe"}, {"frag_duration", "4000000"}}
                : LibavOptions{{"omit_video_pes_length", "0"}};
     check_result(avformat_write_header(context.get(), options.get()), "cannot start the container");
-    codec_ = keyframe.codec;
     context_ = std::move(context);
   }
 
@@ -142,11 +207,30 @@ class LibavMuxer final : public Muxer {
     // The muxers' start code search reads past the end of the data.
     const auto packet = make_padded_packet(frame.data.view());
     packet->flags = frame.is_keyframe ? AV_PKT_FLAG_KEY : 0;
+    const std::int64_t previous_ticks = timeline_.get_last_decode_ticks();
     timeline_.stamp_packet(frame, *packet);
+    if (container_ == Container::kMp4 && packet->dts - previous_ticks > kMaxSampleTicks) {
+      begin_discontinuous_fragment(previous_ticks + 1);
+    }
+    last_duration_ticks_ = packet->duration;
     check_result(av_write_frame(context_.get(), packet.get()), "cannot remux a frame");
   }
 
+  // The next fragment states its own start time, so that no sample has to span the gap before it.
+  void begin_discontinuous_fragment(std::int64_t decode_ticks) {
+    constexpr std::string_view kContext = "cannot start an MP4 fragment";
+    check_result(av_write_frame(context_.get(), nullptr), kContext);
+    check_result(av_opt_set(context_->priv_data, "movflags", "+frag_discont", 0), kContext);
+    // libavformat applies the flag only after it has checked a packet's timestamp, so an empty packet goes first.
+    const auto packet = make_padded_packet({});
+    packet->dts = packet->pts = decode_ticks + last_duration_ticks_;
+    check_result(av_write_frame(context_.get(), packet.get()), kContext);
+  }
+
   Container container_;
+  ContainerTags tags_;
+  ParameterSetStore first_parameter_sets_;
+  std::int64_t last_duration_ticks_ = 0;
   Codec codec_ = Codec::kSynthetic;
   OutputTimeline timeline_;
   // Valid during write_block() and finish().
@@ -157,6 +241,8 @@ class LibavMuxer final : public Muxer {
 
 }  // namespace
 
-std::unique_ptr<Muxer> make_muxer(Container container) { return std::make_unique<LibavMuxer>(container); }
+std::unique_ptr<Muxer> make_muxer(Container container, ContainerTags tags) {
+  return std::make_unique<LibavMuxer>(container, std::move(tags));
+}
 
 }  // namespace ridgeline

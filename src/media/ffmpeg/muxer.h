@@ -1,6 +1,8 @@
 #pragma once
 
 #include <memory>
+#include <optional>
+#include <string>
 
 #include "core/block.h"
 #include "media/media_error.h"
@@ -14,6 +16,13 @@ enum class Container : std::uint8_t {
   kMp4,
 };
 
+// Written into the container's header. Empty values are left out.
+struct ContainerTags {
+  std::string title;
+  // Of the first frame, in RFC 3339.
+  std::string capture_time;
+};
+
 // Remuxes one camera's blocks into a byte stream without transcoding. Not thread-safe.
 class Muxer {
  public:
@@ -21,14 +30,17 @@ class Muxer {
 
   // Appends container bytes to `output`: for kMpegTs all of `block`, for kMp4 the fragments that are complete.
   // Blocks must be in capture order, and the caller resumes at a keyframe block after a gap. Blocks before the first
-  // keyframe block are ignored. Output timestamps increase across gaps and camera reboots.
+  // keyframe block are ignored. `position` is the block's time in the output; without it, the camera's timestamps
+  // decide, and UTC across a reboot. Output timestamps always increase.
   // Throws MediaError if the block is malformed, its codec differs from the first block's, or the container cannot
   // hold the codec; finish() may still be called then.
-  virtual void write_block(const Block& block, Bytes& output) = 0;
+  virtual void write_block(const Block& block, Bytes& output, std::optional<Duration> position = std::nullopt) = 0;
+  // Whether the container's header still describes the video from `block` on. If not, it needs a new stream.
+  [[nodiscard]] virtual bool matches_format(const Block& block) const = 0;
   // Appends the rest of the stream. Must be the last call.
   virtual void finish(Bytes& output) = 0;
 };
 
-std::unique_ptr<Muxer> make_muxer(Container container);
+std::unique_ptr<Muxer> make_muxer(Container container, ContainerTags tags = {});
 
 }  // namespace ridgeline

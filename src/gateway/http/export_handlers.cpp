@@ -1,0 +1,208 @@
+#include <fmt/format.h>
+
+#include "gateway/http/archive_export.h"
+#include "gateway/http/handlers.h"
+#include "gateway/http/local_client.h"
+#include "gateway/http/request_parameters.h"
+#include "gateway/http/utc_text.h"
+#include "gateway/http/zip_writer.h"
+
+namespace ridgeline {
+namespace {
+
+// A shorter export is read twice, so that the response's header can describe it. This takes about 0.2 s.
+constexpr std::uint64_t kMaxSurveyBytes = std::uint64_t{32} << 20;
+// Keeps the header within the 8 KiB that proxies accept.
+constexpr std::size_t kMaxHeaderGapCount = 50;
+
+ExportRequest parse_export_request(const Exchange& exchange, Container container) {
+  const ParsedRequest& query = exchange.connection.get_request();
+  const FootageSpan range = get_range_parameters(query);
+  const int spacing_s = get_integer_parameter(query, "time_lapse_s", 0, 1, kMaxTimeLapseSpacingSeconds);
+  return {.camera = exchange.camera,
+          .camera_name = exchange.directory->get_camera_name(exchange.camera),
+          .begin = range.begin,
+          .end = range.end,
+          .container = container,
+          .allows_incomplete = get_boolean_parameter(query, "allow_incomplete"),
+          .time_lapse_spacing = spacing_s > 0 ? std::optional<Duration>(spacing_s * 1s) : std::nullopt};
+}
+
+Container get_format_parameter(const Exchange& exchange) {
+  const std::string format = exchange.connection.get_request().find_parameter("format").value_or("mp4");
+  if (format != "mp4" && format != "ts") throw make_bad_request("format must be mp4 or ts, got " + format);
+  return format == "mp4" ? Container::kMp4 : Container::kMpegTs;
+}
+
+std::string make_export_target(const ExportRequest& request, std::string_view extension) {
+  return fmt::format(
+      "/api/v1/cameras/{}/export.{}?begin={}&end={}{}{}", request.camera, extension, format_utc(request.begin),
+      format_utc(request.end), request.allows_incomplete ? "&allow_incomplete=true" : "",
+      request.time_lapse_spacing ? fmt::format("&time_lapse_s={}", *request.time_lapse_spacing / 1s) : "");
+}
+
+Json describe_export(CameraId camera, FootageSpan range) {
+  return {{"camera", camera}, {"begin", format_utc(range.begin)}, {"end", format_utc(range.end)}};
+}
+
+// An export through this process's gateway.
+struct LocalExport {
+  LocalExport(Exchange& exchange, const ExportRequest& request)
+      : host(exchange.server, exchange.connection.get_executor()), source(host, request) {}
+
+  LocalClient host;
+  ArchiveExport source;
+};
+
+// Produces the export and discards it. Empty if it exceeds `max_size_bytes`.
+Task<std::optional<ExportManifest>> survey_export(Exchange& exchange, const ExportRequest& request,
+                                                  std::uint64_t max_size_bytes) {
+  LocalExport local(exchange, request);
+  std::uint64_t size_bytes = 0;
+  while (co_await local.source.begin_part()) {
+    for (ByteView bytes = co_await local.source.read_bytes(); !bytes.empty();
+         bytes = co_await local.source.read_bytes()) {
+      size_bytes += bytes.size();
+      if (size_bytes > max_size_bytes) co_return std::nullopt;
+      if (size_bytes > kMaxSurveyBytes) exchange.connection.check_client();
+    }
+  }
+  co_return local.source.get_manifest();
+}
+
+void set_survey_headers(HttpConnection& connection, const ExportManifest& manifest, const ExportPart& part) {
+  connection.set_header("Ridgeline-Part-Count", std::to_string(manifest.parts.size()));
+  connection.set_header("Ridgeline-Complete", manifest.is_complete ? "true" : "false");
+  if (manifest.request.time_lapse_spacing) return;
+  const std::vector<FootageSpan> gaps = manifest.parts.size() == 1 ? list_gaps(manifest) : list_gaps(part);
+  std::vector<std::string> intervals;
+  for (const FootageSpan& gap : std::span(gaps).first(std::min(gaps.size(), kMaxHeaderGapCount))) {
+    intervals.push_back(format_utc(gap.begin) + "/" + format_utc(gap.end));
+  }
+  connection.set_header("Ridgeline-Footage-S", fmt::format("{:.3f}", to_seconds(sum_durations(part.spans))));
+  connection.set_header("Ridgeline-Gap-Count", std::to_string(gaps.size()));
+  if (!gaps.empty()) connection.set_header("Ridgeline-Gaps", fmt::format("{}", fmt::join(intervals, ", ")));
+}
+
+Task<> begin_download(Exchange& exchange, const ExportManifest& manifest, const std::string& file_name,
+                      std::string_view content_type) {
+  const ExportRequest& request = manifest.request;
+  audit_request(exchange, "export", describe_export(request.camera, {request.begin, request.end}));
+  exchange.connection.set_header("Ridgeline-Capture-Time", format_utc(manifest.parts.back().spans.front().begin));
+  exchange.connection.set_header("Content-Disposition", fmt::format(R"(attachment; filename="{}")", file_name));
+  return exchange.connection.begin_stream(content_type);
+}
+
+void audit_exported_part(Exchange& exchange, const ExportPart& part) {
+  audit_request(exchange, "export_file",
+                {{"camera", exchange.camera}, {"file", part.file_name}, {"sha256", part.sha256}});
+}
+
+Task<> stream_export(Exchange& exchange, Container container) {
+  HttpConnection& connection = exchange.connection;
+  ExportRequest request = parse_export_request(exchange, container);
+  const bool has_part_parameter = connection.get_request().find_parameter("part").has_value();
+  const std::size_t part_number = get_integer_parameter(connection.get_request(), "part", 1, 1, 1'000'000);
+  const SlotPool::Slot slot = acquire_slot(exchange.server.export_slots);
+  const std::optional<ExportManifest> survey = co_await survey_export(exchange, request, kMaxSurveyBytes);
+  if (survey) request.last_block = survey->last_read_block;
+
+  LocalExport local(exchange, request);
+  const std::vector<ExportPart>& parts = local.source.get_manifest().parts;
+  while (parts.size() < part_number) {
+    if (!co_await local.source.begin_part()) {
+      throw NoFootageError(fmt::format("part is {}, but the export has {} parts", part_number, parts.size()));
+    }
+  }
+  // The status waits for the first bytes, so that an error up to then is an ordinary response.
+  ByteView bytes = co_await local.source.read_bytes();
+
+  const std::string_view extension = get_extension(container);
+  std::string links =
+      fmt::format(R"(<{}&format={}>; rel="describedby")", make_export_target(request, "json"), extension);
+  std::string file_name = parts.back().file_name;
+  const std::size_t part_count = survey ? survey->parts.size() : 0;
+  if (part_number <= part_count) set_survey_headers(connection, *survey, survey->parts[part_number - 1]);
+  if (part_number < part_count) {
+    links += fmt::format(R"(, <{}&part={}>; rel="next")", make_export_target(request, extension), part_number + 1);
+    if (part_number == 1) file_name.insert(file_name.rfind('.'), fmt::format("-part1of{}", part_count));
+  }
+  connection.set_header("Link", links);
+  co_await begin_download(exchange, local.source.get_manifest(), file_name,
+                          container == Container::kMp4 ? "video/mp4" : kMpegTsType);
+  for (; !bytes.empty(); bytes = co_await local.source.read_bytes()) co_await connection.write_chunk(bytes);
+  audit_exported_part(exchange, parts.back());
+  // The client must not take one part for the whole range.
+  if (!has_part_parameter && part_count < 2 && co_await local.source.begin_part()) {
+    throw MediaError(
+        fmt::format("the export needs another file, because of a {}", to_string(*parts.back().split_cause)));
+  }
+  co_await connection.end_stream();
+}
+
+}  // namespace
+
+Task<> handle_export_ts(Exchange& exchange) { return stream_export(exchange, Container::kMpegTs); }
+
+Task<> handle_export_mp4(Exchange& exchange) { return stream_export(exchange, Container::kMp4); }
+
+Task<> handle_export_manifest(Exchange& exchange) {
+  const ExportRequest request = parse_export_request(exchange, get_format_parameter(exchange));
+  const SlotPool::Slot slot = acquire_slot(exchange.server.export_slots);
+  const auto manifest = co_await survey_export(exchange, request, std::numeric_limits<std::uint64_t>::max());
+  const Json body = describe_manifest(manifest.value());
+  co_await exchange.connection.send_json(body);
+}
+
+Task<> handle_export_zip(Exchange& exchange) {
+  HttpConnection& connection = exchange.connection;
+  const ExportRequest request = parse_export_request(exchange, get_format_parameter(exchange));
+  const SlotPool::Slot slot = acquire_slot(exchange.server.export_slots);
+  LocalExport local(exchange, request);
+  const ExportManifest& manifest = local.source.get_manifest();
+  ZipWriter zip;
+  while (co_await local.source.begin_part()) {
+    ByteView bytes = co_await local.source.read_bytes();
+    const ExportPart& part = manifest.parts.back();
+    const UtcTime start = part.spans.front().begin;
+    if (!connection.has_begun_response()) {
+      co_await begin_download(exchange, manifest, make_export_name(request, start) + ".zip", "application/zip");
+    }
+    zip.begin_file(part.file_name, start);
+    for (; !bytes.empty(); bytes = co_await local.source.read_bytes()) {
+      zip.append_bytes(bytes);
+      const Bytes output = zip.take_output();
+      co_await connection.write_chunk(output);
+    }
+    audit_exported_part(exchange, part);
+  }
+  const std::string text = format_manifest(manifest);
+  zip.begin_file("manifest.json", exchange.server.get_utc());
+  zip.append_bytes({reinterpret_cast<const std::uint8_t*>(text.data()), text.size()});
+  zip.finish();
+  const Bytes output = zip.take_output();
+  co_await connection.write_chunk(output);
+  co_await connection.end_stream();
+}
+
+Task<> handle_report_export(Exchange& exchange) {
+  const Json body = parse_json_body(exchange.connection.get_request());
+  Json details = describe_export(exchange.camera, get_range_fields(body));
+  details["reported_by_client"] = true;
+  audit_request(exchange, "export", details);
+  const Json reply = Json::object();
+  co_await exchange.connection.send_json(reply);
+}
+
+Task<> handle_timeline(Exchange& exchange) {
+  const FootageSpan range = get_range_parameters(exchange.connection.get_request());
+  LocalClient host(exchange.server, exchange.connection.get_executor());
+  ArchiveReader reader(host, exchange.camera, /*allows_incomplete=*/true);
+  const TimelineReply reply = co_await reader.read_timeline(range.begin, range.end);
+  const Json body{{"complete", reply.outcome == ArchiveOutcome::kComplete},
+                  {"spans", describe_spans(reply.spans)},
+                  {"unavailable", describe_spans(reply.unavailable_spans)}};
+  co_await exchange.connection.send_json(body);
+}
+
+}  // namespace ridgeline

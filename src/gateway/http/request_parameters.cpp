@@ -1,0 +1,90 @@
+#include "gateway/http/request_parameters.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+
+#include "gateway/http/utc_text.h"
+
+namespace ridgeline {
+namespace {
+
+constexpr std::size_t kMaxTimeBytes = 64;
+constexpr int kMaxJsonDepth = 16;
+
+UtcTime convert_utc(const std::string& name, const std::string& text) {
+  const std::optional<UtcTime> time = parse_utc(text);
+  if (!time) throw make_bad_request(fmt::format("{} must be {}", name, kUtcSyntax));
+  return *time;
+}
+
+FootageSpan check_range(FootageSpan range) {
+  if (range.end <= range.begin) throw make_bad_request("end must be after begin");
+  return range;
+}
+
+}  // namespace
+
+UtcTime get_utc_parameter(const ParsedRequest& request, const std::string& name) {
+  return convert_utc(name, request.find_parameter(name).value_or(""));
+}
+
+FootageSpan get_range_parameters(const ParsedRequest& request) {
+  return check_range({get_utc_parameter(request, "begin"), get_utc_parameter(request, "end")});
+}
+
+int get_integer_parameter(const ParsedRequest& request, const std::string& name, int default_value, int min, int max) {
+  const std::optional<std::string> text = request.find_parameter(name);
+  if (!text) return default_value;
+  int value = 0;
+  const auto [end, error] = std::from_chars(text->data(), text->data() + text->size(), value);
+  if (error != std::errc{} || end != text->data() + text->size() || value < min || value > max) {
+    throw make_bad_request(fmt::format("{} must be an integer in [{}, {}], got {}", name, min, max, *text));
+  }
+  return value;
+}
+
+bool get_boolean_parameter(const ParsedRequest& request, const std::string& name) {
+  const std::string text = request.find_parameter(name).value_or("false");
+  if (text != "true" && text != "false") {
+    throw make_bad_request(fmt::format("{} must be true or false, got {}", name, text));
+  }
+  return text == "true";
+}
+
+Json parse_json_body(const ParsedRequest& request) {
+  const auto limit_depth = [](int depth, Json::parse_event_t /*event*/, Json& /*value*/) {
+    if (depth > kMaxJsonDepth)
+      throw make_bad_request(fmt::format("the body is nested over {} levels deep", kMaxJsonDepth));
+    return true;
+  };
+  Json body = Json::parse(request.message.body(), limit_depth, /*allow_exceptions=*/false);
+  if (!body.is_object()) throw make_bad_request("the body must be a JSON object");
+  return body;
+}
+
+std::string get_string_field(const Json& object, const char* name, std::size_t max_size_bytes) {
+  std::string text = object.contains(name) && object[name].is_string() ? object[name].get<std::string>() : "";
+  if (text.empty() || text.size() > max_size_bytes) {
+    throw make_bad_request(fmt::format("{} must be a string of 1 to {} bytes", name, max_size_bytes));
+  }
+  return text;
+}
+
+FootageSpan get_range_fields(const Json& object) {
+  const auto get_time = [&](const char* name) {
+    return convert_utc(name, get_string_field(object, name, kMaxTimeBytes));
+  };
+  return check_range({get_time("begin"), get_time("end")});
+}
+
+std::vector<CameraId> get_cameras_field(const Json& object) {
+  const auto is_camera_id = [](const Json& id) { return id.is_number_unsigned() && id <= kMaxNodeIndex; };
+  if (!object.contains("cameras") || !object["cameras"].is_array() ||
+      !std::ranges::all_of(object["cameras"], is_camera_id)) {
+    throw make_bad_request("cameras must be an array of camera ids");
+  }
+  return object["cameras"];
+}
+
+}  // namespace ridgeline

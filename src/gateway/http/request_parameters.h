@@ -1,0 +1,23 @@
+// A request's query parameters and body. Each function throws a 400 that names the parameter.
+#pragma once
+
+#include "gateway/http/http_connection.h"
+#include "wire/viewer_messages.h"
+
+namespace ridgeline {
+
+UtcTime get_utc_parameter(const ParsedRequest& request, const std::string& name);
+// From `begin` and `end`.
+FootageSpan get_range_parameters(const ParsedRequest& request);
+int get_integer_parameter(const ParsedRequest& request, const std::string& name, int default_value, int min, int max);
+bool get_boolean_parameter(const ParsedRequest& request, const std::string& name);
+
+// The body must be a JSON object.
+Json parse_json_body(const ParsedRequest& request);
+// Not empty, and at most `max_size_bytes` long.
+std::string get_string_field(const Json& object, const char* name, std::size_t max_size_bytes);
+// From `begin` and `end`.
+FootageSpan get_range_fields(const Json& object);
+std::vector<CameraId> get_cameras_field(const Json& object);
+
+}  // namespace ridgeline

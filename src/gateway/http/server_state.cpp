@@ -1,0 +1,60 @@
+#include "gateway/http/server_state.h"
+
+#include "gateway/http/credentials.h"
+
+namespace ridgeline {
+namespace {
+
+// Longer than a peer's delay between dials.
+constexpr Duration kRecordTimeout = 2s;
+constexpr Duration kRecordPollInterval = 10ms;
+// An ended session is remembered this long after its expiry, in case a gateway's clock is wrong.
+constexpr Duration kClockMargin = 7 * 24h;
+
+std::string make_session_key(const std::string& token) { return "ended_session/" + hash_api_token(token); }
+
+}  // namespace
+
+ServerState::ServerState(EventLoop& event_loop, const HttpConfig& http_config)
+    : loop(event_loop), config(http_config), viewer_peers(event_loop) {
+  reload(config.directory);
+}
+
+void ServerState::reload(HttpDirectory entries) {
+  auto directory = std::make_shared<const DirectoryIndex>(std::move(entries), config.session_key);
+  std::shared_ptr<TlsIdentity> tls_identity = load_tls_identity(config);
+  const std::scoped_lock lock(reload_mutex_);
+  directory_ = std::move(directory);
+  tls_identity_ = std::move(tls_identity);
+}
+
+std::optional<Principal> ServerState::authenticate(const std::string& credential) const {
+  std::optional<Principal> principal = get_directory()->authenticate(credential, get_utc());
+  if (principal && principal->is_session() && records.find_record(make_session_key(credential))) principal.reset();
+  return principal;
+}
+
+Task<> ServerState::end_session(std::string token, UtcTime expiry) {
+  const auto put_record = [this, key = make_session_key(token), expiry](Gateway& /*gateway*/, MonotonicTime /*now*/) {
+    return records.put_record(key, {.expiry = expiry + kClockMargin});
+  };
+  co_await call_gateway(put_record);
+  co_await save_records();
+}
+
+Task<> ServerState::wait_for_records() const {
+  while (!records.is_caught_up() && get_now() - start_time_ < kRecordTimeout) {
+    asio::steady_timer timer(co_await asio::this_coro::executor);
+    co_await wait_for_timer(timer, kRecordPollInterval);
+  }
+}
+
+Task<> ServerState::save_records() {
+  const auto save = [this] {
+    records.save_records(get_utc());
+    return true;
+  };
+  co_await call_on(record_writer.get_executor(), save);
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,137 @@
+#include "gateway/http/shared_records.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+
+#include "core/error.h"
+#include "runtime/text_file.h"
+
+namespace ridgeline {
+namespace {
+
+using nlohmann::json;
+
+constexpr int kFileVersion = 1;
+// A message is this version and type, and then one record as JSON. One without a record ends the whole table.
+constexpr std::array<std::uint8_t, 2> kMessagePrefix{1, 192};
+
+json describe_record(const std::string& key, const SharedRecord& record) {
+  json result{{"key", key}, {"version", record.version}, {"value", record.value}};
+  if (record.expiry) result["expiry_us"] = record.expiry->time_since_epoch().count();
+  return result;
+}
+
+// Throws json::exception.
+std::pair<std::string, SharedRecord> parse_record(const json& entry) {
+  SharedRecord record{entry.at("version"), entry.at("value")};
+  if (entry.contains("expiry_us")) record.expiry = UtcTime{Duration{entry["expiry_us"].get<std::int64_t>()}};
+  return {entry.at("key"), std::move(record)};
+}
+
+Message make_message(std::string_view text) {
+  Message message;
+  message.header.assign(kMessagePrefix.begin(), kMessagePrefix.end());
+  std::ranges::copy(text, std::back_inserter(message.header));
+  return message;
+}
+
+}  // namespace
+
+SharedRecords::SharedRecords(const std::filesystem::path& directory) {
+  if (directory.empty()) return;
+  std::filesystem::create_directories(directory);
+  path_ = directory / "records.json";
+  if (std::filesystem::exists(path_)) load_records();
+}
+
+void SharedRecords::start(Send send, std::size_t peer_count, std::function<void()> on_change) {
+  send_ = std::move(send);
+  on_change_ = std::move(on_change);
+  peer_count_ = peer_count;
+  is_caught_up_ = peer_count == 0;
+}
+
+void SharedRecords::handle_peer_connected(NodeId peer) {
+  peers_.insert(peer);
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [key, record] : records_) send_(peer, make_message(describe_record(key, record).dump()));
+  send_(peer, make_message(""));
+}
+
+bool SharedRecords::handle_peer_message(NodeId peer, const Message& message) {
+  const ByteView header = message.header;
+  if (header.size() < kMessagePrefix.size() ||
+      !std::ranges::equal(header.first(kMessagePrefix.size()), kMessagePrefix)) {
+    return false;
+  }
+  const ByteView text = header.subspan(kMessagePrefix.size());
+  if (text.empty()) {
+    synchronized_peers_.insert(peer);
+    is_caught_up_ = synchronized_peers_.size() >= peer_count_;
+    return true;
+  }
+  try {
+    const auto [key, record] = parse_record(json::parse(text.begin(), text.end()));
+    if (put_record(key, record)) on_change_();
+    return true;
+  } catch (const json::exception&) {
+    return false;
+  }
+}
+
+bool SharedRecords::put_record(const std::string& key, const SharedRecord& record) {
+  const Message message = make_message(describe_record(key, record).dump());
+  {
+    const std::scoped_lock lock(mutex_);
+    const auto [entry, is_new] = records_.try_emplace(key, record);
+    SharedRecord& stored = entry->second;
+    if (!is_new && std::tie(record.version, record.value) <= std::tie(stored.version, stored.value)) return false;
+    stored = record;
+    ++change_count_;
+  }
+  // A peer's change is passed on too, since that peer may fail before it has told the others.
+  for (const NodeId peer : peers_) send_(peer, message);
+  return true;
+}
+
+std::optional<SharedRecord> SharedRecords::find_record(const std::string& key) const {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = records_.find(key);
+  return entry == records_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+void SharedRecords::save_records(UtcTime now) {
+  std::unique_lock lock(mutex_);
+  std::erase_if(records_, [now](const auto& entry) { return entry.second.expiry && *entry.second.expiry < now; });
+  if (path_.empty() || change_count_ == saved_change_count_) return;
+  const std::map<std::string, SharedRecord> records = records_;
+  const std::uint64_t change_count = change_count_;
+  lock.unlock();
+
+  json document{{"version", kFileVersion}, {"records", json::array()}};
+  for (const auto& [key, record] : records) document["records"].push_back(describe_record(key, record));
+  const std::filesystem::path next_path = path_.string() + ".next";
+  write_secret_file(next_path, document.dump());
+  sync_path(next_path);
+  std::filesystem::rename(next_path, path_);
+  sync_path(path_.parent_path());
+  saved_change_count_ = change_count;
+}
+
+void SharedRecords::load_records() try {
+  const json document = json::parse(read_text_file(path_));
+  if (const int version = document.at("version"); version != kFileVersion) {
+    throw ConfigError(
+        fmt::format("{} has version {}, but this program reads {}", path_.string(), version, kFileVersion));
+  }
+  for (const json& entry : document.at("records")) records_.insert(parse_record(entry));
+} catch (const json::exception& error) {
+  const std::string damaged_path = path_.string() + ".damaged";
+  spdlog::error("moving {} to {}; its records will come from the other gateways: {}", path_.string(), damaged_path,
+                error.what());
+  std::filesystem::rename(path_, damaged_path);
+}
+
+}  // namespace ridgeline

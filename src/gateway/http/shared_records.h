@@ -1,0 +1,61 @@
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "gateway/gateway.h"
+
+namespace ridgeline {
+
+struct SharedRecord {
+  // The greatest (version, value) wins.
+  std::uint64_t version = 0;
+  std::string value;
+  // When it may be forgotten. Empty for never.
+  std::optional<UtcTime> expiry;
+};
+
+// A small key-value table that every gateway holds in memory and on disk: ended sessions and users' camera groups.
+// A gateway sends a peer the whole table when they connect, and passes on each change.
+class SharedRecords final : public PeerExtension {
+ public:
+  using Send = std::function<void(NodeId peer, Message message)>;
+
+  // Loads `directory`'s file, unless `directory` is empty. Throws ConfigError if the file is of a newer version.
+  explicit SharedRecords(const std::filesystem::path& directory);
+
+  // On the protocol thread. `on_change` is called whenever a peer has changed the table.
+  void start(Send send, std::size_t peer_count, std::function<void()> on_change);
+  void handle_peer_connected(NodeId peer) override;
+  bool handle_peer_message(NodeId peer, const Message& message) override;
+  // Returns false if the table has a greater version.
+  bool put_record(const std::string& key, const SharedRecord& record);
+
+  // On any thread.
+  [[nodiscard]] std::optional<SharedRecord> find_record(const std::string& key) const;
+  // True once every peer has sent its table.
+  [[nodiscard]] bool is_caught_up() const { return is_caught_up_; }
+  // Blocks until the table is durable, without its expired records. One call at a time. Throws std::system_error.
+  void save_records(UtcTime now);
+
+ private:
+  void load_records();
+
+  std::filesystem::path path_;
+  Send send_;
+  std::function<void()> on_change_;
+  std::size_t peer_count_ = 0;
+  std::set<NodeId> peers_;
+  std::set<NodeId> synchronized_peers_;
+  std::atomic<bool> is_caught_up_ = false;
+
+  mutable std::mutex mutex_;
+  std::map<std::string, SharedRecord> records_;
+  std::uint64_t change_count_ = 0;
+  std::uint64_t saved_change_count_ = 0;
+};
+
+}  // namespace ridgeline

@@ -1,0 +1,150 @@
+#include <fmt/format.h>
+
+#include "gateway/http/archive_reader.h"
+#include "gateway/http/handlers.h"
+#include "gateway/http/live_queue.h"
+#include "gateway/http/local_client.h"
+#include "gateway/http/request_parameters.h"
+#include "gateway/http/utc_text.h"
+#include "media/ffmpeg/snapshot.h"
+
+namespace ridgeline {
+namespace {
+
+// For a keyframe that this gateway or a peer has cached, and for one that a live camera has yet to send.
+constexpr Duration kCachedKeyframeTimeout = 300ms;
+constexpr Duration kNextKeyframeTimeout = 3s;
+// A gateway primes with two keyframes if the later one has only just arrived.
+constexpr Duration kNewerKeyframeTimeout = 20ms;
+constexpr int kDefaultMaxAgeSeconds = 30;
+constexpr int kMaxWidth = 8192;
+
+class SnapshotRequest {
+ public:
+  explicit SnapshotRequest(Exchange& exchange)
+      : exchange_(exchange),
+        server_(exchange.server),
+        max_width_(get_integer_parameter(exchange.connection.get_request(), "width", 0, 16, kMaxWidth)),
+        host_(server_, exchange.connection.get_executor()) {}
+
+  Task<Snapshot> read_past_picture(UtcTime time) {
+    ArchiveReader& reader = open_archive();
+    reader.select_range(time, time + 1s);
+    std::optional<Snapshot> picture;
+    if (const std::optional<Block> keyframe = co_await reader.read_block())
+      picture = co_await decode_archived(*keyframe);
+    if (!picture) throw_for_empty_range(reader);
+    co_return *std::move(picture);
+  }
+
+  // Also sets the response's Ridgeline-Age-Ms.
+  Task<Snapshot> read_latest_picture(Duration max_age) {
+    const CameraSnapshot camera = co_await read_camera(exchange_);
+    LiveQueue queue(exchange_.connection.get_executor(), max_age);
+    LocalClient live_host(server_, exchange_.connection.get_executor());
+    live_host.start(queue);
+    live_host.use_client([&](ViewerClient& client, MonotonicTime now) {
+      client.subscribe(now, camera.camera, {.is_keyframes_only = true, .is_recording = true});
+    });
+    const bool has_recent_video = camera.last_picture_age && *camera.last_picture_age <= max_age;
+    if (has_recent_video) co_await wait_for_keyframe(queue, camera.gop_duration, kCachedKeyframeTimeout);
+    // A keyframe that missed its live deadline reaches only the archive.
+    if (!picture_ || get_age() > camera.gop_duration + kLiveDeadline) co_await search_archive(max_age);
+    if (!picture_ && !camera.stall_cause) co_await wait_for_keyframe(queue, camera.gop_duration, kNextKeyframeTimeout);
+    if (!picture_) {
+      throw HttpError(http::status::service_unavailable, "no_picture",
+                      fmt::format("camera {} has sent no keyframe in the last {} s", camera.camera, max_age / 1s));
+    }
+    exchange_.connection.set_header("Ridgeline-Age-Ms", std::to_string(get_age() / 1ms));
+    co_return *std::move(picture_);
+  }
+
+ private:
+  [[nodiscard]] Duration get_age() const { return server_.get_now() - capture_time_; }
+
+  // Any verified picture will do, so incomplete replies are accepted.
+  ArchiveReader& open_archive() { return reader_.emplace(host_, exchange_.camera, /*allows_incomplete=*/true); }
+
+  Task<std::optional<Snapshot>> decode_blocks(std::vector<Block> blocks) {
+    const SlotPool::Slot slot = acquire_slot(server_.snapshot_slots);
+    const auto encode = [blocks = std::move(blocks), max_width = max_width_] {
+      return make_jpeg_snapshot(blocks, max_width);
+    };
+    co_return co_await call_on(server_.picture_workers.choose_executor(), encode);
+  }
+
+  Task<std::optional<Snapshot>> decode_archived(Block keyframe) {
+    std::optional<Snapshot> picture = co_await decode_blocks(std::vector(1, keyframe));
+    if (!picture) picture = co_await decode_blocks(co_await reader_->read_refresh_period(keyframe));
+    co_return picture;
+  }
+
+  Task<> wait_for_keyframe(LiveQueue& queue, Duration gop_duration, Duration timeout) {
+    std::optional<LiveQueue::Entry> newest;
+    MonotonicTime now = server_.get_now();
+    for (MonotonicTime deadline = now + timeout; now < deadline; now = server_.get_now()) {
+      if (auto entry = queue.try_pop(now)) {
+        newest = std::move(entry);
+        deadline = now - newest->capture_time < gop_duration ? now : now + kNewerKeyframeTimeout;
+      } else {
+        co_await queue.wait_for_block(deadline - now);
+      }
+    }
+    if (!newest) co_return;
+    picture_ = co_await decode_blocks(std::vector(1, newest->block));
+    if (picture_) capture_time_ = newest->capture_time + (picture_->capture_utc - newest->block.header.capture_utc);
+  }
+
+  // Replaces picture_ if the archive has a newer one.
+  Task<> search_archive(Duration max_age) {
+    ArchiveReader& reader = open_archive();
+    const MonotonicTime now = server_.get_now();
+    const UtcTime utc = server_.get_utc();
+    const UtcTime oldest = picture_ ? picture_->capture_utc + 1us : utc - max_age;
+    const TimelineReply timeline = co_await reader.read_timeline(oldest, utc);
+    if (timeline.spans.empty()) co_return;
+    UtcTime end = timeline.spans.back().end;
+    // The newest keyframe of a gradual refresh may not have a whole picture yet.
+    for (int attempt_count = 0; attempt_count < 2; ++attempt_count) {
+      reader.select_range(end - kMinHoleDuration, end);
+      const std::optional<Block> keyframe = co_await reader.read_block();
+      if (!keyframe || keyframe->header.capture_utc < oldest) co_return;
+      if (std::optional<Snapshot> picture = co_await decode_archived(*keyframe)) {
+        capture_time_ = now - (utc - picture->capture_utc);
+        picture_ = std::move(picture);
+        co_return;
+      }
+      end = keyframe->header.capture_utc;
+    }
+  }
+
+  Exchange& exchange_;
+  ServerState& server_;
+  int max_width_;
+  std::optional<ArchiveReader> reader_;
+  LocalClient host_;
+  std::optional<Snapshot> picture_;
+  // Of picture_.
+  MonotonicTime capture_time_;
+};
+
+}  // namespace
+
+Task<> handle_snapshot(Exchange& exchange) {
+  const ParsedRequest& request = exchange.connection.get_request();
+  SnapshotRequest source(exchange);
+  Snapshot picture;
+  if (request.find_parameter("at")) {
+    picture = co_await source.read_past_picture(get_utc_parameter(request, "at"));
+    audit_request(exchange, "snapshot", {{"camera", exchange.camera}, {"at", format_utc(picture.capture_utc)}});
+  } else {
+    const int max_age_s = get_integer_parameter(request, "max_age_s", kDefaultMaxAgeSeconds, 1, 24h / 1s);
+    picture = co_await source.read_latest_picture(max_age_s * 1s);
+    audit_repeated_request(exchange, "snapshot", {{"camera", exchange.camera}});
+  }
+  exchange.connection.set_header("Ridgeline-Capture-Time", format_utc(picture.capture_utc));
+  const std::string_view body(reinterpret_cast<const char*>(picture.file.data()), picture.file.size());
+  co_await exchange.connection.send_response(http::status::ok, "image/jpeg", body);
+}
+
+}  // namespace ridgeline

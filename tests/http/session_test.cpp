@@ -1,0 +1,120 @@
+#include <fmt/format.h>
+
+#include "gateway/http/credentials.h"
+#include "http/server_fixture.h"
+#include "runtime/text_file.h"
+
+namespace ridgeline {
+namespace {
+
+const std::string kSessionPath = "/api/v1/session";
+const std::string kGroupsPath = "/api/v1/groups";
+const Json kGroups = Json::parse(R"([{"name": "Nörth", "cameras": [4, 3]}, {"name": "Empty", "cameras": []}])");
+
+class SessionTest : public ServerFixture {
+ protected:
+  SessionTest() {
+    const std::string password_hash = hash_password("password");
+    config.directory.users = {{"ann", AccessRole::kViewer, password_hash},
+                              {"wall", AccessRole::kViewer, password_hash}};
+    config.directory.gateway_urls = {"https://north.test", "https://south.test"};
+  }
+
+  std::string log_in(const std::string& name = "ann", std::size_t gateway_index = 0) {
+    const std::string body = Json{{"name", name}, {"password", "password"}}.dump();
+    return parse_body(send_request(http::verb::post, kSessionPath, "", {}, body, gateway_index))["token"];
+  }
+  void log_out(const std::string& token, std::size_t gateway_index) {
+    EXPECT_EQ(send_request(http::verb::delete_, kSessionPath, token, {}, "", gateway_index).result_int(), 200);
+  }
+  bool is_accepted(const std::string& token, std::size_t gateway_index) {
+    return send_request(http::verb::get, kSessionPath, token, {}, "", gateway_index).result_int() == 200;
+  }
+  Json get_groups(const std::string& token, std::size_t gateway_index) {
+    return parse_body(send_request(http::verb::get, kGroupsPath, token, {}, "", gateway_index));
+  }
+  Json put_groups(const std::string& token, const Json& version, const Json& groups, std::size_t gateway_index) {
+    const std::string body = Json{{"version", version}, {"groups", groups}}.dump();
+    return parse_body(send_request(http::verb::put, kGroupsPath, token, {}, body, gateway_index));
+  }
+};
+
+TEST_F(SessionTest, LogoutEndsOneSessionAndItsStreamsOnEveryGateway) {
+  start_cluster(3);
+  const std::string token = log_in();
+  const std::string other_token = log_in();
+  RawConnection stream(gateways[2]->server->get_url());
+  stream.start_stream(kCameraPath + "/live.ts", token);
+  send_request(http::verb::delete_, kSessionPath, "", {{"Cookie", "ridgeline_session=" + token}});
+  EXPECT_FALSE(is_accepted(token, 0));
+  EXPECT_EQ(stream.read_to_end(), "");
+  EXPECT_TRUE(wait_until([&] { return !is_accepted(token, 1); }));
+  EXPECT_TRUE(is_accepted(other_token, 2));
+
+  log_out(kViewerToken, 0);
+  EXPECT_TRUE(is_accepted(kViewerToken, 0));
+}
+
+TEST_F(SessionTest, GatewayLearnsOfALogoutDuringItsOutageBeforeItAnswers) {
+  start_cluster(2);
+  const std::string token = log_in();
+  stop_first_gateway();
+  log_out(token, 1);
+  start_first_gateway();
+  EXPECT_FALSE(is_accepted(token, 0));
+}
+
+TEST_F(SessionTest, LogoutAndGroupsSurviveTheRestartOfTheOnlyGateway) {
+  start_cluster();
+  const std::string token = log_in();
+  put_groups(token, 0, kGroups, 0);
+  log_out(token, 0);
+  stop_first_gateway();
+  start_first_gateway();
+  EXPECT_FALSE(is_accepted(token, 0));
+  EXPECT_EQ(get_groups(log_in(), 0)["groups"], kGroups);
+}
+
+TEST_F(SessionTest, DamagedRecordsAreRestoredFromAPeer) {
+  start_cluster(2);
+  put_groups(kViewerToken, 0, kGroups, 1);
+  stop_first_gateway();
+  write_text_file(get_path("gateway0/records.json"), R"({"version": 1, "reco)");
+  start_first_gateway();
+  EXPECT_EQ(get_groups(kViewerToken, 0)["groups"], kGroups);
+
+  stop_first_gateway();
+  write_text_file(get_path("gateway0/records.json"), R"({"version": 2})");
+  EXPECT_THROW(start_first_gateway(), ConfigError);
+}
+
+TEST_F(SessionTest, GroupsAndLoginFollowAUserToTheSurvivingGateway) {
+  start_cluster(2);
+  EXPECT_EQ(parse_body(send_get("/api/v1/gateways", ""))["gateways"], Json(config.directory.gateway_urls));
+  const std::string token = log_in("wall");
+  const Json saved = put_groups(token, get_groups(token, 0)["version"], kGroups, 0);
+  ASSERT_TRUE(wait_until([&] { return get_groups(token, 1) == saved; }));
+  stop_first_gateway();
+
+  const HttpResponse login = send_request(http::verb::post, kSessionPath, "", {{"Origin", "https://north.test"}},
+                                          R"({"name": "wall", "password": "password"})", 1);
+  EXPECT_EQ(login[http::field::access_control_allow_origin], "https://north.test");
+  EXPECT_EQ(get_groups(parse_body(login)["token"], 1)["groups"], kGroups);
+  // Neither another user nor the API token of the same name shares them.
+  EXPECT_EQ(get_groups(log_in("ann", 1), 1)["groups"], Json::array());
+  EXPECT_EQ(get_groups(kViewerToken, 1)["groups"], Json::array());
+}
+
+TEST_F(SessionTest, StaleOrMalformedGroupsReplaceNothing) {
+  start_cluster();
+  const Json saved = put_groups(kViewerToken, 0, kGroups, 0);
+  EXPECT_EQ(put_groups(kViewerToken, 0, Json::array(), 0)["error"], "conflict");
+  for (const char* groups : {"null", "[1]", R"([{"name": "", "cameras": []}])", R"([{"name": "a", "cameras": [-1]}])",
+                             R"([{"name": "a", "cameras": [4294967299]}])", R"([{"name": "a"}])"}) {
+    EXPECT_EQ(put_groups(kViewerToken, saved["version"], Json::parse(groups), 0)["error"], "bad_request") << groups;
+  }
+  EXPECT_EQ(get_groups(kViewerToken, 0), saved);
+}
+
+}  // namespace
+}  // namespace ridgeline
