@@ -107,6 +107,12 @@ SyntheticSourceConfig read_synthetic_source(const TomlTable& table) {
   return source;
 }
 
+// Returns a URL, the resolved path of a file, or an empty string if `key` is absent.
+std::string read_video_location(const TomlTable& table, std::string_view key) {
+  const std::optional<std::string> text = table.find_string(key);
+  return text && text->find("://") == std::string::npos ? table.find_path(key)->string() : text.value_or("");
+}
+
 void read_camera(const TomlTable& root, const TomlTable& keys, NodeConfig& config) {
   config.camera_key = read_key(keys, "camera_key");
   const TomlTable table = root.get_table("video");
@@ -116,8 +122,9 @@ void read_camera(const TomlTable& root, const TomlTable& keys, NodeConfig& confi
   if (video.source == kSyntheticSourceName) {
     video.synthetic = read_synthetic_source(table);
     video.synthetic_substream_ratio = table.find_number("substream_ratio", 0, 1).value_or(0);
-  } else if (video.source.find("://") == std::string::npos) {
-    video.source = *table.find_path("source");
+  } else {
+    video.source = read_video_location(table, "source");
+    video.substream_source = read_video_location(table, "substream_source");
   }
   // Only RTSP uses these, but a trial with another source must not require their removal.
   video.user = read_credential(keys, "video_user");

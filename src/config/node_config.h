@@ -31,6 +31,8 @@ struct WiredConfig {
 struct VideoConfig {
   // kSyntheticSourceName, the path of a file, or an RTSP URL.
   std::string source;
+  // A file or an RTSP URL with the credentials and the certificate of `source`. Empty for no substream.
+  std::string substream_source;
   std::string user;
   std::string password;
   std::string certificate_sha256;

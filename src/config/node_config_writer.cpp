@@ -47,6 +47,7 @@ void add_camera(const NodeConfig& config, ConfigFiles& files) {
   const VideoConfig& video = config.video;
   toml::table table{{"spool_quota_mib", to_mebibytes(config.spool_quota_bytes)}};
   if (!video.source.empty()) table.insert("source", video.source);
+  if (!video.substream_source.empty()) table.insert("substream_source", video.substream_source);
   if (video.source == kSyntheticSourceName) {
     // TOML integers are signed.
     table.insert("seed", static_cast<std::int64_t>(video.synthetic.seed & std::numeric_limits<std::int64_t>::max()));

@@ -5,13 +5,16 @@
 namespace ridgeline {
 namespace {
 
-std::unique_ptr<VideoSource> open_configured_source(const VideoConfig& video, WarningHandler on_warning = {}) {
-  return open_video_source({video.source, video.user, video.password, video.certificate_sha256, std::move(on_warning)});
+std::unique_ptr<VideoSource> open_configured_source(const VideoConfig& video, const std::string& location,
+                                                    WarningHandler on_warning = {}) {
+  return open_video_source({location, video.user, video.password, video.certificate_sha256, std::move(on_warning)});
 }
 
 // An RTSP source opens no connection until it is read.
 void check_camera(const NodeConfig& config) {
-  if (config.video.source != kSyntheticSourceName) open_configured_source(config.video);
+  if (config.video.source == kSyntheticSourceName) return;
+  open_configured_source(config.video, config.video.source);
+  if (!config.video.substream_source.empty()) open_configured_source(config.video, config.video.substream_source);
 }
 
 void run_camera(NodeProcess& process) {
@@ -26,8 +29,13 @@ void run_camera(NodeProcess& process) {
     source = std::move(camera.main_stream);
     substream_source = std::move(camera.substream);
   } else {
-    source =
-        open_configured_source(config.video, [&process](const std::string& message) { process.log_message(message); });
+    source = open_configured_source(config.video, config.video.source,
+                                    [&process](const std::string& message) { process.log_message(message); });
+    if (!config.video.substream_source.empty()) {
+      substream_source = open_configured_source(
+          config.video, config.video.substream_source,
+          [&process](const std::string& message) { process.log_message("substream: " + message); });
+    }
   }
   const CameraConfig camera_config{config.mesh, config.camera_key, config.spool_quota_bytes};
   process.run_radio_node(*make_camera(context, camera_config, std::move(source), std::move(substream_source)));

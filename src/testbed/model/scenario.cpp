@@ -132,16 +132,17 @@ void read_radio(const TomlTable& table, RadioSettings& radio) {
 }
 
 void read_video(const TomlTable& table, VideoSettings& video) {
-  if (const std::optional<std::string> source = table.find_string("source")) {
-    video.source = *source;
-    if (!video.is_synthetic() && source->find("://") == std::string::npos) {
-      video.source = std::filesystem::absolute(*table.find_path("source"));
-      if (!std::filesystem::is_regular_file(video.source)) {
-        table.throw_error("source",
-                          fmt::format(R"(must be "synthetic", a URL or a file; "{}" is not a file)", video.source));
-      }
+  const auto read_location = [&](std::string_view key, std::string& location) {
+    location = table.find_string(key).value_or(location);
+    if (location.empty() || video.is_synthetic() || location.find("://") != std::string::npos) return;
+    location = std::filesystem::absolute(*table.find_path(key));
+    if (!std::filesystem::is_regular_file(location)) {
+      table.throw_error(key, fmt::format(R"(must be "synthetic", a URL or a file; "{}" is not a file)", location));
     }
-  }
+  };
+  read_location("source", video.source);
+  if (video.source.empty()) table.throw_error("source", "must not be empty");
+  if (!video.is_synthetic()) read_location("substream_source", video.substream_source);
   read_number(table, "bitrate_kbit_s", 1, 200'000, video.bitrate, 1e3);
   read_number(table, "frame_rate", 0.1, 240, video.frame_rate);
   read_number(table, "gop_s", 0.01, 600, video.gop_duration);

@@ -65,6 +65,8 @@ struct RadioSettings {
 struct VideoSettings {
   // "synthetic", the absolute path of a media file, or an rtsp:// URL.
   std::string source = "synthetic";
+  // A file or a URL, beside a `source` that is not synthetic. Empty for no substream.
+  std::string substream_source;
   DataRate bitrate{1'500'000};
   double frame_rate = 30;
   Duration gop_duration = 2s;

@@ -18,7 +18,9 @@ std::unique_ptr<Node> make_simulated_camera(const Scenario& scenario, const Topo
                                             const SimulatedHost& host, const NodeContext& context) {
   const CameraConfig config = make_camera_config(scenario, topology, context.id.index);
   if (!scenario.video.is_synthetic()) {
-    return make_camera(context, config, open_video_source({.location = scenario.video.source}));
+    const std::string& substream = scenario.video.substream_source;
+    return make_camera(context, config, open_video_source({.location = scenario.video.source}),
+                       substream.empty() ? nullptr : open_video_source({.location = substream}));
   }
   SyntheticCamera camera = make_synthetic_camera(make_synthetic_source_config(scenario, topology, context.id.index),
                                                  scenario.video.substream_ratio, context.boot_id,
@@ -64,7 +66,7 @@ std::unique_ptr<Node> make_node(const Scenario& scenario, const Topology& topolo
 }  // namespace
 
 std::vector<Cluster::HostSpec> make_host_specs(const Scenario& scenario, const Topology& topology) {
-  if (is_rtsp_url(scenario.video.source)) {
+  if (is_rtsp_url(scenario.video.source) || is_rtsp_url(scenario.video.substream_source)) {
     scenario.throw_error("video.source", "is an RTSP URL, which needs real time; use `up`, or a media file");
   }
   std::vector<Cluster::HostSpec> specs;

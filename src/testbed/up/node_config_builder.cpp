@@ -71,6 +71,7 @@ NodeConfig build_node_config(const RunPlan& plan, NodeId id) {
   if (id.role == Role::kCamera) {
     config.camera_key = derive_camera_key(plan, id.index);
     config.video.source = plan.scenario.video.source;
+    config.video.substream_source = plan.scenario.video.substream_source;
     config.video.synthetic = make_synthetic_source_config(plan.scenario, plan.topology, id.index);
     config.video.synthetic_substream_ratio = plan.scenario.video.substream_ratio;
     // A scenario that bounds the archive must bound the cameras' disks as well.
