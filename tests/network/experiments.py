@@ -1,0 +1,91 @@
+"""Runs the production programs on links that the kernel impairs. `experiments.py NAME [ARGUMENT]...` prints JSON.
+
+It must be process 1 of new namespaces; see test_network.py.
+"""
+
+import json
+import re
+import sys
+import tempfile
+import time
+from pathlib import Path
+from typing import Any
+
+from installation import Installation, create_networks, run_command, wait_until
+
+# The relay is the only route of the cameras, whose synthetic video has 1.5 Mbit/s each.
+SITES = {"G1": "gateway,45.000,-120.00", "R1": "relay,45.020,-120.00", "C1": "camera,45.040,-120.00",
+         "C2": "camera,45.040,-120.01", "C3": "camera,45.040,-119.99", "A1": "archive"}
+CAMERAS = ("C1", "C2", "C3")
+WARMUP_S = 10
+MEASURED_S = 30
+
+
+def provision_installation(directory: Path, rate_mbit_s: str | None) -> Installation:
+    """Creates the hosts, and starts no node. `rate_mbit_s` is every node's configured rate."""
+    installation = Installation(directory)
+    installation.sites = dict(SITES)
+    (directory / "settings.toml").write_text(f"data_directory = '{directory}/data'\nvideo.source = 'synthetic'\n"
+                                             f"http.console_directory = '{directory}/console'\n")
+    installation.provision_sites()
+    for index, path in enumerate(sorted(installation.output_directory.glob("nodes/*/node.toml"))):
+        text = re.sub(r"(?m)^ *rate_mbit_s = .*\n", "", path.read_text())
+        text = re.sub(r"(?m)^ *seed = .*", f"seed = {index}", text)
+        text = re.sub(r"(?m)^ *keyframe_phase = .*", f"keyframe_phase = {index % 3 / 3}", text)
+        path.write_text(text.replace("[radio]", f"[radio]\nrate_mbit_s = {rate_mbit_s}") if rate_mbit_s else text)
+    for site in SITES:
+        installation.create_host(site)
+    return installation
+
+
+def start_nodes(installation: Installation) -> None:
+    for site in SITES:
+        installation.apply_action(site, "restart")
+    wait_until(lambda: all(installation.get_camera(site).get("live") for site in CAMERAS), "the cameras are live")
+
+
+def measure_slow_radio(directory: Path, true_mbit_s: str, configured_mbit_s: str | None = None) -> dict[str, float]:
+    """Puts a token bucket with a queue of 2 s on the relay's radio, and measures the live video of a viewer."""
+    installation = provision_installation(directory, configured_mbit_s)
+    run_command("tc", "-netns", "R1", "qdisc", "add", "dev", "radio", "root", "tbf", "rate", f"{true_mbit_s}mbit",
+                "burst", "8k", "latency", "2s")
+    start_nodes(installation)
+    output = installation.run_ridgeline("watch", "--json", "--duration-s", WARMUP_S + MEASURED_S, "--endpoints",
+                                        installation.output_directory / "endpoints.json",
+                                        *map(installation.get_index, CAMERAS))
+    states = [event for event in map(json.loads, output.splitlines()) if event["event"] == "state"]
+    states = states[-MEASURED_S * len(CAMERAS):]
+    return {"live_mbit_s": sum(state["bitrate_kbit_s"] for state in states) / MEASURED_S / 1000}
+
+
+def measure_arp_loss(directory: Path) -> dict[str, Any]:
+    """The gateway stops answering ARP, as if every probe were lost, and later comes back with a new MAC address."""
+    def set_parameter(site: str, name: str, value: int) -> None:
+        run_command("ip", "netns", "exec", site, "sysctl", f"net.ipv4.{name}={value}")
+
+    def read_entry() -> dict[str, Any]:
+        return dict(json.loads(run_command("ip", "-json", "-netns", "R1", "neighbor", "show", gateway_address))[0])
+
+    installation = provision_installation(directory, None)
+    gateway_address = installation.nodes["G1"]["address"].partition(":")[0]
+    # An entry that is not confirmed fails within 5 s.
+    for name, value in {"base_reachable_time_ms": 2000, "delay_first_probe_time": 1, "retrans_time_ms": 100}.items():
+        set_parameter("R1", f"neigh.radio.{name}", value)
+    start_nodes(installation)
+    set_parameter("G1", "conf.radio.arp_ignore", 8)
+    states = set()
+    for _ in range(80):
+        time.sleep(0.1)
+        states.update(read_entry()["state"])
+
+    set_parameter("G1", "conf.radio.arp_ignore", 0)
+    new_address = "02:00:00:00:00:01"
+    run_command("ip", "-netns", "G1", "link", "set", "radio", "address", new_address)
+    wait_until(lambda: read_entry().get("lladdr") == new_address, "the relay has learned the new MAC address")
+    return {"states": sorted(states)}
+
+
+if __name__ == "__main__":
+    create_networks()
+    # The nodes end with the namespaces, and so does /run.
+    print(json.dumps(globals()[sys.argv[1]](Path(tempfile.mkdtemp(dir="/run")), *sys.argv[2:])))
