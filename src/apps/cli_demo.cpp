@@ -30,10 +30,14 @@ struct DemoArguments {
 };
 
 // Names the cameras, aims them, and gives neighbors in the camera list different views.
-void customize_node(const std::vector<std::filesystem::path>& videos, NodeConfig& config) {
+void customize_node(const std::vector<DemoVideo>& videos, NodeConfig& config) {
   static constexpr std::array kAdjectives{"Bald", "Cedar", "Eagle", "Granite", "Juniper", "Lone", "Signal", "Timber"};
   static constexpr std::array kLandforms{"Butte", "Peak", "Ridge", "Knob", "Saddle", "Point", "Mesa", "Bluff"};
-  if (config.id.role == Role::kCamera) config.video.source = videos[config.id.index % videos.size()];
+  if (config.id.role == Role::kCamera) {
+    const DemoVideo& video = videos[config.id.index % videos.size()];
+    config.video.source = video.main_stream;
+    config.video.substream_source = video.substream;
+  }
   for (MapSite& site : config.http.directory.sites) {
     if (site.id.role != Role::kCamera) continue;
     const std::size_t index = site.id.index;
@@ -83,8 +87,8 @@ int run_demo(const DemoArguments& arguments) {
   const int camera_count = arguments.camera_count > 0 ? arguments.camera_count : default_count;
   Scenario scenario =
       parse_scenario(kDemoScenarioText, "demo.toml", {fmt::format("topology.camera_count={}", camera_count)});
-  const std::vector<std::filesystem::path> videos = generate_demo_videos(arguments.output_directory, camera_count);
-  scenario.video.source = videos.front();
+  const std::vector<DemoVideo> videos = generate_demo_videos(arguments.output_directory, camera_count);
+  scenario.video.source = videos.front().main_stream;
 
   RunDisplay display;
   UpOptions options = display.make_options();

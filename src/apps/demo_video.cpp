@@ -27,35 +27,46 @@ constexpr std::string_view kFilterGraph =
     "loop=179:1,setpts=N/30/TB,crop=1280:720:40+40*sin(2*PI*t/6+{seed}):0,noise=c0s=5:c0f=t";
 constexpr const char* kOutputOptions =
     "-c:v libx264 -preset superfast -b:v 1500k -maxrate 2000k -bufsize 2000k -g 60 -sc_threshold 0 -bf 0 -f mp4";
+constexpr const char* kSubstreamOptions =
+    "-vf fps=15,scale=320:180 -c:v libx264 -preset superfast -b:v 150k -maxrate 200k -bufsize 200k -g 15 -sc_threshold "
+    "0 "
+    "-bf 0 -f mp4";
 
 std::string get_partial_path(const std::filesystem::path& path) { return path.string() + ".partial"; }
 
-std::vector<std::string> make_command(int seed, const std::filesystem::path& path) {
+std::vector<std::string> make_command(int seed, const DemoVideo& video) {
   std::vector<std::string> command = CLI::detail::split("ffmpeg -nostdin -v error -y -f lavfi -i", ' ');
   command.push_back(fmt::format(kFilterGraph, fmt::arg("seed", seed), fmt::arg("horizon_red", 0.8 + 0.04 * (seed % 4)),
                                 fmt::arg("horizon_blue", 0.88 - 0.06 * (seed % 4))));
-  std::ranges::move(CLI::detail::split(kOutputOptions, ' '), std::back_inserter(command));
-  command.push_back(get_partial_path(path));
+  for (const auto& [options, path] :
+       {std::pair(kOutputOptions, video.main_stream), {kSubstreamOptions, video.substream}}) {
+    std::ranges::move(CLI::detail::split(options, ' '), std::back_inserter(command));
+    command.push_back(get_partial_path(path));
+  }
   return command;
 }
 
 }  // namespace
 
-std::vector<std::filesystem::path> generate_demo_videos(const std::filesystem::path& directory, int max_count) {
+std::vector<DemoVideo> generate_demo_videos(const std::filesystem::path& directory, int max_count) {
   std::filesystem::create_directories(directory);
-  std::vector<std::filesystem::path> paths;
-  std::map<std::filesystem::path, ChildProcess> encoders;
+  std::vector<DemoVideo> videos;
+  std::map<int, ChildProcess> encoders;
   for (int seed = 0; seed < std::min(max_count, kVideoCount); ++seed) {
-    const auto& path = paths.emplace_back(std::filesystem::absolute(directory / fmt::format("view-{}.mp4", seed)));
-    if (!std::filesystem::exists(path)) encoders.try_emplace(path, make_command(seed, path), STDERR_FILENO);
+    const std::string prefix = std::filesystem::absolute(directory / fmt::format("view-{}", seed));
+    const DemoVideo& video = videos.emplace_back(DemoVideo{prefix + ".mp4", prefix + "-substream.mp4"});
+    if (std::filesystem::exists(video.main_stream) && std::filesystem::exists(video.substream)) continue;
+    encoders.try_emplace(seed, make_command(seed, video), STDERR_FILENO);
   }
   if (!encoders.empty()) fmt::print(stderr, "Generating the demo's video with ffmpeg...\n");
-  for (auto& [path, encoder] : encoders) {
+  for (auto& [seed, encoder] : encoders) {
     const std::string failure = encoder.wait_for_exit();
     if (!failure.empty()) throw std::runtime_error("ffmpeg " + failure);
-    std::filesystem::rename(get_partial_path(path), path);
+    for (const auto& path : {videos[seed].main_stream, videos[seed].substream}) {
+      std::filesystem::rename(get_partial_path(path), path);
+    }
   }
-  return paths;
+  return videos;
 }
 
 }  // namespace ridgeline
