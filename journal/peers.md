@@ -111,3 +111,59 @@ block back for a late one, which promise 2 forbids.
 `ristreceiver` 0.2.7 aborted with `munmap_chunk(): invalid pointer` in one of about 75 runs, and `ristsender` once exited
 by itself with status 0. Such a run is repeated, so that it does not count against RIST. On a busy host, relays at their
 lower priority added 125 to 225 ms to Ridgeline's p99 while the peers hardly changed, so the comparison runs under `chrt`.
+
+## The figures of 0.4.0
+
+Fades passed 5% of frames, Ridgeline delivered whole blocks, and "retries" are the peers' acked retries.
+
+| Ridgeline with | best peer with | 10% loss | 30% loss | 46% loss | 86% loss |
+| --- | --- | --- | --- | --- | --- |
+| defaults | raw links | 0.90, wins | 0.77, wins | 0.53, wins | wins on delivery |
+| defaults | 7 link retries | 2.05, **loses** | 1.73, **loses** | 1.22, **loses** | 1.37, **loses** |
+| defaults | 100 link retries | 2.17, **loses** | 2.06, **loses** | 1.97, **loses** | 2.02, **loses** |
+| best block length | raw links | 0.68, wins | 0.74, wins | 0.46, wins | wins on delivery |
+| best block length | 7 link retries | 1.56, **loses** | 1.66, **loses** | 1.05, ties | 1.37, **loses** |
+| best block length | 100 link retries | 1.65, **loses** | 1.98, **loses** | 1.69, **loses** | 2.02, **loses** |
+| no retries | raw links | 3.26, **loses** | **loses** on delivery | 1.57, **loses** | wins on delivery |
+
+| loss | transport and best setting | complete blocks | p99 latency, ms | airtime |
+| --- | --- | --- | --- | --- |
+| 10% | **Ridgeline**, defaults | 100.0% | 283 | 1.14 |
+|  | **Ridgeline**, 133 ms blocks | 100.0% | 215 | 1.17 |
+|  | **Ridgeline**, no retries | 100.0% | 1029 | 1.50 |
+|  | SRT, FEC, 267 ms | 99.0% | 352 | 1.52 |
+|  | RIST, `rtt-max=5`, 238 ms | 100.0% | 315 | 1.84 |
+|  | SRT, unbuffered, 7 retries | 100.0% | 138 | 1.21 |
+|  | RIST, `rtt-max=5`, 150 ms, 7 retries | 99.0% | 230 | 1.20 |
+|  | SRT, unbuffered, 100 retries | 100.0% | 131 | 1.21 |
+|  | RIST, `rtt-max=5`, 75 ms, 100 retries | 99.0% | 154 | 1.14 |
+| 30% | **Ridgeline**, defaults | 100.0% | 350 | 1.16 |
+|  | **Ridgeline**, 100 ms blocks | 100.0% | 336 | 1.18 |
+|  | **Ridgeline**, no retries | 98.0% | 1006 | 1.89 |
+|  | SRT, unbuffered | 100.0% | 643 | 1.57 |
+|  | RIST, `rtt-max=5`, 377 ms | 99.5% | 454 | 3.89 |
+|  | SRT, unbuffered, 7 retries | 100.0% | 202 | 1.38 |
+|  | RIST, `rtt-max=5`, 238 ms, 7 retries | 99.5% | 319 | 1.45 |
+|  | SRT, unbuffered, 100 retries | 100.0% | 170 | 1.38 |
+|  | RIST, `rtt-max=5`, 119 ms, 100 retries | 99.5% | 198 | 1.21 |
+| 46% | **Ridgeline**, defaults | 100.0% | 360 | 1.20 |
+|  | **Ridgeline**, 100 ms blocks | 100.0% | 309 | 1.23 |
+|  | **Ridgeline**, no retries | 100.0% | 1062 | 2.29 |
+|  | SRT, unbuffered | 100.0% | 1034 | 1.88 |
+|  | RIST, `rtt-max=5`, 596 ms | 99.5% | 676 | 5.02 |
+|  | SRT, unbuffered, 7 retries | 100.0% | 294 | 1.54 |
+|  | RIST, `rtt-max=5`, 267 ms, 7 retries | 99.0% | 348 | 1.86 |
+|  | SRT, unbuffered, 100 retries | 100.0% | 183 | 1.54 |
+|  | RIST, `rtt-max=5`, 238 ms, 100 retries | 100.0% | 316 | 1.83 |
+| 86% | **Ridgeline**, defaults | 100.0% | 539 | 1.36 |
+|  | **Ridgeline**, 200 ms blocks | 100.0% | 539 | 1.36 |
+|  | **Ridgeline**, no retries | 98.0% | 1264 | 5.17 |
+|  | SRT, FEC, 1332 ms | 5.5% | 1436 | 2.13 |
+|  | RIST, `rtt-max=5`, 1676 ms | 70.5% | 1749 | 5.37 |
+|  | SRT, unbuffered, 7 retries | 100.0% | 393 | 2.42 |
+|  | RIST, `rtt-max=5`, 336 ms, 7 retries | 99.5% | 551 | 4.63 |
+|  | SRT, unbuffered, 100 retries | 100.0% | 267 | 2.34 |
+|  | RIST, `rtt-max=5`, 267 ms, 100 retries | 100.0% | 479 | 3.90 |
+
+Command: `bench/peers/compare.py`. One run of 40 s per row. Hardware: AMD EPYC, 32 cores, 126 GiB.
+The host's longest stall in a peer's run was 17 ms in the median run and 92 ms in the worst.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs SRT, RIST and Ridgeline over the same emulated chain in real time, and rewrites the tables in docs/peers.md."""
+"""Runs SRT, RIST and Ridgeline over the same emulated chain in real time, and rewrites the table in docs/peers.md."""
 
 import argparse
 import itertools
@@ -14,7 +14,7 @@ import sys
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tools"))
@@ -29,8 +29,6 @@ DEADLINE_MS = 2000
 TARGET_COMPLETE_RATIO = 0.99
 # 31 settings, 12% apart, which a bisection covers in five runs. The last one leaves the path's delay to the deadline.
 LATENCY_SETTINGS_MS = [round(60 * (1880 / 60) ** (index / 30)) for index in range(31)]
-# The values of protocol.idle_block_ms, from the default down.
-BLOCK_DURATIONS_MS = [200, 133, 100, 67, 33]
 # RIST 0.2.7's tools exit early in about one run in a hundred, as from a corrupted heap. Such a run is repeated.
 MAX_ATTEMPT_COUNT = 3
 # Below the ephemeral range, so that no client socket takes a port before its listener starts.
@@ -61,6 +59,15 @@ class Peer:
                 [*program, f"udp://{address['input']}?rcvbuf=4000000", f"srt://{address['chain']}?{query}"]]
 
 
+@dataclass(frozen=True)
+class Links:
+    name: str
+    # The radio repeats a lost frame at once, for every transport.
+    mac_retry_limit: int = 0
+    # The peers' relays resend a frame until it is acked. Ridgeline has a link layer of its own.
+    relay_retry_limit: int = 0
+
+
 def make_rist_peer(request_interval_ms: int) -> Peer:
     # RIST repeats a request once per round trip, so a low `rtt-max` repeats it sooner, at a cost in airtime.
     return Peer("rist", f"RIST, `rtt-max={request_interval_ms}`", "buffer={latency}&congestion-control=0&"
@@ -73,8 +80,11 @@ SRT_FEC = Peer("srt", "SRT, FEC", SRT.parameters + "&packetfilter=fec,cols:10,ro
 SRT_UNBUFFERED = Peer("srt", "SRT, unbuffered", "tsbpdmode=0&tlpktdrop=0&retransmitalgo=0")
 RAW_PEERS = [SRT, SRT_FEC, SRT_UNBUFFERED, make_rist_peer(20), make_rist_peer(5)]
 RETRY_PEERS = [SRT, SRT_UNBUFFERED, make_rist_peer(5)]
-# By link retry limit. 7 is 802.11's default, and 100 outlasts every fade.
-PEERS = {0: RAW_PEERS, 7: RETRY_PEERS, 100: RETRY_PEERS}
+RAW_LINKS = Links("raw links")
+# 7 is 802.11's default, and 100 acked retries outlast every fade.
+PEERS = {RAW_LINKS: RAW_PEERS, Links("7 MAC retries", mac_retry_limit=7): RETRY_PEERS,
+         Links("7 acked retries", relay_retry_limit=7): RETRY_PEERS,
+         Links("100 acked retries", relay_retry_limit=100): RETRY_PEERS}
 
 
 @dataclass(frozen=True)
@@ -110,9 +120,10 @@ def make_outcome(name: str, frame_latencies_ms: list[float | None], airtime_byte
                    on_time[math.ceil(0.99 * len(on_time)) - 1], airtime_bytes / video_bytes / HOP_COUNT, max_stall_ms)
 
 
-def make_overrides(loss_percent: int, options: argparse.Namespace) -> list[str]:
+def make_overrides(mac_retry_limit: int, loss_percent: int, options: argparse.Namespace) -> list[str]:
     link_loss = 1 - (1 - loss_percent / 100) ** (1 / HOP_COUNT)
-    return [f"radio.loss=[{link_loss}, {link_loss}]", f"duration_s={options.duration_s}", "warmup_s=6", "drain_s=3"]
+    return [f"radio.loss=[{link_loss}, {link_loss}]", f"radio.mac_retry_limit={mac_retry_limit}",
+            "video.substream_ratio=0", f"duration_s={options.duration_s}", "warmup_s=6", "drain_s=3"]
 
 
 def get_chain_program(options: argparse.Namespace) -> Path:
@@ -129,7 +140,7 @@ def find_free_port() -> int:
                 continue
 
 
-def measure_peer(peer: Peer, latency_ms: int, retry_limit: int, loss_percent: int, options: argparse.Namespace,
+def measure_peer(peer: Peer, latency_ms: int, links: Links, loss_percent: int, options: argparse.Namespace,
                  attempt_count: int = 1) -> Outcome:
     ports = {name: find_free_port() for name in ("input", "chain", "receiver", "output")}
     with ExitStack() as stack:
@@ -139,62 +150,53 @@ def measure_peer(peer: Peer, latency_ms: int, retry_limit: int, loss_percent: in
                 command, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)))
             stack.callback(processes[-1].kill)
         report = json.loads(subprocess.check_output(
-            [get_chain_program(options), SCENARIO, f"--retry-limit={retry_limit}",
+            [get_chain_program(options), SCENARIO, f"--retry-limit={links.relay_retry_limit}",
              *(f"--{name}-port={port}" for name, port in ports.items()),
-             *format_overrides(make_overrides(loss_percent, options) + options.set)]))
+             *format_overrides(make_overrides(links.mac_retry_limit, loss_percent, options) + options.set)]))
         errors = [f"{process.args!r} exited early with status {process.returncode}"
                   for process in processes if process.poll() is not None]
     if errors:
         if attempt_count == MAX_ATTEMPT_COUNT:
             raise RuntimeError(f"{errors[0]} on attempt {attempt_count}")
         sys.stderr.write(f"{errors[0]}; repeating the run\n")
-        return measure_peer(peer, latency_ms, retry_limit, loss_percent, options, attempt_count + 1)
+        return measure_peer(peer, latency_ms, links, loss_percent, options, attempt_count + 1)
     name = f"{peer.name}, {latency_ms} ms" if "{latency}" in peer.parameters else peer.name
-    outcome = make_outcome(name + (f", {retry_limit} retries" if retry_limit else ""), **report)
-    sys.stderr.write(f"{loss_percent}% loss, {outcome.name}: {', '.join(outcome.format_figures())}\n")
+    outcome = make_outcome(name, **report)
+    sys.stderr.write(f"{loss_percent}% loss, {links.name}, {outcome.name}: {', '.join(outcome.format_figures())}\n")
     return outcome
 
 
-def search_latency(peer: Peer, retry_limit: int, loss_percent: int, options: argparse.Namespace) -> Outcome:
+def search_latency(peer: Peer, links: Links, loss_percent: int, options: argparse.Namespace) -> Outcome:
     """Bisects for the lowest latency setting that delivers the target, and returns the best run."""
     settings = LATENCY_SETTINGS_MS if "{latency}" in peer.parameters else [0]
     outcomes = []
     while settings:
         middle = len(settings) // 2
-        outcomes.append(measure_peer(peer, settings[middle], retry_limit, loss_percent, options))
+        outcomes.append(measure_peer(peer, settings[middle], links, loss_percent, options))
         settings = settings[:middle] if outcomes[-1].is_complete() else settings[middle + 1:]
     return min(outcomes, key=Outcome.get_rank)
 
 
-def measure_ridgeline(name: str, switch: str, loss_percent: int, options: argparse.Namespace) -> Outcome:
-    overrides = [*make_overrides(loss_percent, options), f"protocol.{switch}"]
-    run = Run(SCENARIO, f"{loss_percent}-{switch}", format_overrides(overrides), "up")
+def measure_ridgeline(mac_retry_limit: int, loss_percent: int, options: argparse.Namespace) -> Outcome:
+    overrides = format_overrides(make_overrides(mac_retry_limit, loss_percent, options))
+    run = Run(SCENARIO, f"loss-{loss_percent}-mac-retries-{mac_retry_limit}", overrides, "up")
     result = execute_run(run, options, keeps_history=True)
     result.require_completion()
-    delivery_times_us = {(event["block"], event["digest"]): event["time_us"]
+    delivery_times_us = {(event["block"], event["digest"]): event["frame_times_us"]
                          for event in result.read_events("viewer-0.jsonl", "delivered")}
     latencies_ms: list[float | None] = []
     video_bytes = 0
     for block in result.read_measured_blocks():
         video_bytes += block["bytes"]
-        delivery_time_us = delivery_times_us.get((block["block"], block["digest"]))
+        frame_times_us = delivery_times_us.get((block["block"], block["digest"]))
         for index in range(block["frames"]):
             capture_time_us = block["capture_us"] + block["duration_us"] * index / block["frames"]
-            latencies_ms.append(None if delivery_time_us is None else (delivery_time_us - capture_time_us) / 1000)
+            latencies_ms.append(None if frame_times_us is None else (frame_times_us[index] - capture_time_us) / 1000)
     if not latencies_ms:
         sys.exit(f"run {run.name}: the camera never connected; see {result.directory}")
     result.delete_history()
     airtime_bytes = result.report["node_counters"]["radio_airtime_bytes_total"]
-    return make_outcome(f"**Ridgeline**, {name}", latencies_ms, airtime_bytes, video_bytes)
-
-
-def measure_ridgeline_modes(loss_percent: int, options: argparse.Namespace) -> dict[str, Outcome]:
-    with ThreadPoolExecutor(2) as executor:
-        no_retries = executor.submit(measure_ridgeline, "no retries", "link_retry_limit=0", loss_percent, options)
-        outcomes = list(executor.map(lambda duration_ms: measure_ridgeline(
-            f"{duration_ms} ms blocks", f"idle_block_ms={duration_ms}", loss_percent, options), BLOCK_DURATIONS_MS))
-    return {"defaults": replace(outcomes[0], name="**Ridgeline**, defaults"),
-            "best block length": min(outcomes, key=Outcome.get_rank), "no retries": no_retries.result()}
+    return make_outcome("Ridgeline", latencies_ms, airtime_bytes, video_bytes)
 
 
 def format_verdict(ridgeline: Outcome, peer: Outcome) -> str:
@@ -206,25 +208,17 @@ def format_verdict(ridgeline: Outcome, peer: Outcome) -> str:
     return f"{ratio:.2f}, {verdict}"
 
 
-def write_tables(ridgeline: dict[int, dict[str, Outcome]], peers: dict[tuple[int, int, Peer], Outcome],
-                 options: argparse.Namespace) -> None:
-    def find_best(loss_percent: int, retry_limit: int, protocols: tuple[str, ...] = ("srt", "rist")) -> Outcome:
-        return min((peers[loss_percent, retry_limit, peer] for peer in PEERS[retry_limit]
-                    if peer.protocol in protocols), key=Outcome.get_rank)
-
-    cases = [(mode, limit) for mode in ("defaults", "best block length") for limit in PEERS] + [("no retries", 0)]
-    replace_section(options.page, "verdicts", format_table(
-        ["Ridgeline with", "best peer with", *(f"{loss}% loss" for loss in options.loss)],
-        ([mode, f"{limit} link retries" if limit else "raw links",
-          *(format_verdict(ridgeline[loss][mode], find_best(loss, limit)) for loss in options.loss)]
-         for mode, limit in cases)))
+def write_table(ridgeline: dict[tuple[int, int], Outcome], peers: dict[tuple[int, Links, Peer], Outcome],
+                options: argparse.Namespace) -> None:
+    def find_best(loss_percent: int, links: Links) -> Outcome:
+        return min((peers[loss_percent, links, peer] for peer in PEERS[links]), key=Outcome.get_rank)
 
     rows = []
-    for loss in options.loss:
-        best = [find_best(loss, limit, (protocol,)) for limit in PEERS for protocol in ("srt", "rist")]
-        rows += [["" if index else f"{loss}%", outcome.name, *outcome.format_figures()]
-                 for index, outcome in enumerate([*ridgeline[loss].values(), *best])]
-    table = format_table(["loss", "transport and best setting", "complete blocks", "p99 latency, ms", "airtime"], rows)
+    for links, loss in itertools.product(PEERS, options.loss):
+        own, best = ridgeline[loss, links.mac_retry_limit], find_best(loss, links)
+        rows.append([links.name, f"{loss}%", ", ".join(own.format_figures()), best.name,
+                     ", ".join(best.format_figures()), format_verdict(own, best)])
+    table = format_table(["links", "loss", "Ridgeline", "best peer", "its figures", "p99 ratio"], rows)
     stalls_ms = [outcome.max_stall_ms for outcome in peers.values()]
     replace_section(options.page, "figures", f"{table}\n\nCommand: `{describe_command()}`. One run of "
                     f"{options.duration_s} s per row. Hardware: {describe_hardware()}.\n"
@@ -250,13 +244,15 @@ def main() -> None:
         if not shutil.which(program):
             parser.error(f"{program} is missing; run without --program to install and build it")
 
-    peer_cases = [(loss, limit, peer) for loss in options.loss for limit in PEERS for peer in PEERS[limit]]
-    with ThreadPoolExecutor(len(options.loss) + len(peer_cases)) as executor:
-        ridgeline = {loss: executor.submit(measure_ridgeline_modes, loss, options) for loss in options.loss}
-        peers = {(loss, limit, peer): executor.submit(search_latency, peer, limit, loss, options)
-                 for loss, limit, peer in peer_cases}
-    write_tables({case: future.result() for case, future in ridgeline.items()},
-                 {case: future.result() for case, future in peers.items()}, options)
+    peer_cases = [(loss, links, peer) for loss in options.loss for links in PEERS for peer in PEERS[links]]
+    ridgeline_cases = {(loss, links.mac_retry_limit) for loss, links, _ in peer_cases}
+    with ThreadPoolExecutor(len(ridgeline_cases) + len(peer_cases)) as executor:
+        ridgeline = {(loss, limit): executor.submit(measure_ridgeline, limit, loss, options)
+                     for loss, limit in ridgeline_cases}
+        peers = {(loss, links, peer): executor.submit(search_latency, peer, links, loss, options)
+                 for loss, links, peer in peer_cases}
+    write_table({case: future.result() for case, future in ridgeline.items()},
+                {case: future.result() for case, future in peers.items()}, options)
 
 
 if __name__ == "__main__":

@@ -29,7 +29,7 @@ class ComparisonTest(unittest.TestCase):
 
         with mock.patch.object(compare, "measure_peer", measure_peer):
             for threshold_ms in [*compare.LATENCY_SETTINGS_MS, 5000]:
-                self.assertEqual(compare.search_latency(compare.SRT, 0, 0, None).p99_latency_ms,
+                self.assertEqual(compare.search_latency(compare.SRT, compare.RAW_LINKS, 0, None).p99_latency_ms,
                                  min(threshold_ms, compare.LATENCY_SETTINGS_MS[-1]))
 
     def test_lower_latency_does_not_win_with_worse_delivery(self):
@@ -40,7 +40,7 @@ class ComparisonTest(unittest.TestCase):
     def test_both_peers_repair_loss(self):
         options = argparse.Namespace(duration_s=3, set=[], program=PROGRAM)
         with ThreadPoolExecutor() as executor:
-            for outcome in executor.map(lambda peer: compare.measure_peer(peer, 1000, 0, 20, options),
+            for outcome in executor.map(lambda peer: compare.measure_peer(peer, 1000, compare.RAW_LINKS, 20, options),
                                         [compare.SRT, compare.make_rist_peer(20)]):
                 self.assertGreater(outcome.complete_ratio, 0.5, outcome)
                 self.assertGreater(outcome.p99_latency_ms, 1000, outcome)
