@@ -38,3 +38,18 @@ Unsynced files lose up to the kernel's write-back delay, about 30 s, and a solar
 These were weighed on paper. A blocking sync of each file stalls live video whenever blocks are being shed. One shared
 log would need fewer syncs, but a second format. `syncfs` flushes other programs' data too. A background thread that syncs
 each file keeps format 1, at the price of not seeing errors; the checksum catches those later.
+
+## Fuzzing coverage of 0.4.0
+
+| target | input | executions | edges covered |
+| --- | --- | --- | --- |
+| `radio_frame` | A frame | 4,800,000 | 345 |
+| `radio_payload` | A symbol, status, feedback, block or telemetry | 2,500,000 | 569 |
+| `wired_message` | A viewer, gateway, tunnel or archive message | 3,200,000 | 1,519 |
+| `frame_record` | A block's media | 2,800,000 | 169 |
+| `spool` | Spool files, through recovery and backfill | 96,000 | 1,227 |
+| `segment` | Segments and chunk files, through recovery, compaction, scrub and reads | 11,000 | 2,669 |
+| `radio_nodes` | Frames between a camera, two relays and a gateway | 3,800 | 4,943 |
+| `wired_nodes` | Messages between a viewer, two gateways and three archive nodes | 1,900 | 7,476 |
+
+The figures are from `tools/fuzz.sh 60` with an empty corpus, on a busy 32-vCPU virtual machine. No target failed.

@@ -250,3 +250,61 @@ link from the other lost almost half of their video before any fault.
   kernel samples it on a tick that beats against the relays' grid. `busy_cores` now comes from idle time.
 - **Hosts follow host 0's clock** by round trips instead of trusting their wall clocks. An error of tens of
   milliseconds would have shifted frames' arrival times, and put `saved` before `durable`.
+
+## Measurements of 0.4.0 in `up`
+
+The hosts were KVM guests with 2 to 8 AMD EPYC cores, on a shared farm whose processors vary by up to a factor of 2. Their
+network is a tunnel that uses their cores, with a 2 ms round trip and an MTU of 60,000. One TCP connection between two idle
+hosts carried 60 to 2,900 Mbit/s, depending on the pair, and one host 2.4 to 8.4 Gbit/s in both directions together. A
+full-rate run needs more than some of them give.
+
+### Machine failures
+
+Each row is one run of `valley`. A power loss kills a host's processes without closing their connections; in the first two
+rows it also discards their unsynced writes. The same command then restarts on the same disk.
+
+| run | hosts | `check` | viewable | longest gap | saved |
+| --- | --- | --- | --- | --- | --- |
+| 500 kbit/s per camera, 60 s. In turn: an archive node loses power; another is partitioned; a gateway loses power; the other is cut off from its peer and two archive nodes, then from everything; all three archive nodes lose power at once. | 18 | passes; 159,865 blocks read back | 0.977 | 0.8 s | 1 |
+| Control: a quarter of the valley, with `fsync` disabled on the archive nodes, which lose power at once. | 6 | fails: 6,774 `saved_lost` | 1 | 0 | 1 |
+| Full rate, 60 s. One of 16 hosts of relays and cameras, then a gateway's, then an archive node's is down for 9 s each. | 24 | passes | 0.984 | 0.6 s | 0.99991 |
+| Full rate, no fault; p99 latency 466 ms. | 12 | passes | 0.9999 | 0.2 s | 1 |
+| MTU 1,500: `archive_faults` with 10 cameras, 60 s. | 4 | passes | 1 | 0 | 1 |
+
+| third run: blocks captured from the failure until 3 s after the restart | p50, ms | p99, ms | p99.9, ms |
+| --- | --- | --- | --- |
+| A host of relays and cameras | 299 | 609 | 715 |
+| A gateway's host | 321 | 995 | 1,161 |
+| An archive node's host | 286 | 377 | 438 |
+| All other blocks | 288 | 422 | 609 |
+
+The first and third runs failed promise 5 on other hosts: the first with the viewers on one to three of them, and the third
+with only seven for relays. So did `gateway_failure` at full rate, with 0.84 viewable, and `weather`, with 0.92. No run but
+the control lost a saved block.
+
+Two more runs covered compaction and direct writes, with 7 power losses of one archive node, 3 of all three, 2 of a gateway
+and 5 partitions. All 395,336 saved blocks read back. These power losses keep direct writes, so they cannot show a missing
+sync of those.
+
+### Relay CPU and power
+
+A relay costs about 33 µs per wake-up, half of it
+in the kernel.
+
+On a single host with at least 32 processes per core, the relays and cameras of each sector around a gateway share one
+CPU, and a quarter of the CPUs are left to the other processes. A node whose frames are over 7 ms late may use any CPU for
+1 to 60 s. `taskset` limits the CPUs that a run uses.
+
+`protocol.tick_ms` trades CPU time for latency. `./run up bench/relay/quarter_valley.toml --set protocol.tick_ms=N` runs 500
+relays at the valley's load per relay. These are medians of three runs of 8 s, on 8 cores of a 32-core AMD EPYC guest and
+without CPU affinity, relative to the default:
+
+| `protocol.tick_ms` | relay CPU time | wake-ups | p50 and p99 latency | airtime |
+| --- | --- | --- | --- | --- |
+| 1 | +21% | +35% | -17 ms, -19 ms | -2% |
+| 3 | -5% | -14% | +15 ms, +10 ms | +3% |
+| 4 | -13% | -22% | +22 ms, +26 ms | +4% |
+
+An idle relay sends 0.2 beacons a second, about 14 bytes of airtime, and wakes 8 times a second for its neighbors'
+beacons and its own timers. That is the median of the 500 relays over 30 s, with one camera at 100 kbit/s. The emulator
+wakes a relay twice per frame, when it is sent and when it arrives; a real radio wakes it once.
