@@ -19,7 +19,7 @@ SCENARIO = ROOT / "scenarios" / "chain_30_percent.toml"
 # Route loss in percent, and burst length in milliseconds. The last burst length is beyond the default range.
 CASES = [(0, 25), *itertools.product([3, 10, 20, 30, 45, 60], [5, 25, 100]), *itertools.product([3, 10, 20, 30], [250])]
 COMPARED_CASES = [(3, 25), (30, 5), (30, 100)]
-ADAPTATIONS = ["repair_count", "burstiness", "block_duration", "pacing", "symbol_size"]
+ADAPTATIONS = ["repair_count", "burstiness", "pacing", "symbol_size"]
 CODES = ["tapered", "tuned_binary", "robust_soliton"]
 CALIBRATION_RUN_COUNT = 3
 CALIBRATION_DURATION_S = 50

@@ -8,19 +8,21 @@
 namespace ridgeline {
 namespace {
 
-// Bounds the coding cost, which is quadratic in block size. A block's first frame may exceed it.
-constexpr std::size_t kMaxFilledBytes = std::size_t{1} << 20;
+// After a block's first frame. Bounds the coding cost, which is quadratic in block size, and leaves room for the
+// largest first frame and the records' headers.
+constexpr std::size_t kMaxFilledBytes = kMaxBlockBytes - kMaxVideoFrameBytes - 64;
 constexpr int kMaxFrameCount = 1000;
 // Tolerates a source that delivers frames in bursts.
 constexpr Duration kCloseTolerance = 100ms;
-constexpr Duration kMaxShortTarget = 450ms;
+// In blocks. A GOP is divided into fewer and longer blocks if it exceeds a multiple of the target by at most this.
+constexpr double kMaxExcess = 0.25;
 
 }  // namespace
 
 bool BlockBuilder::must_close_before(const CapturedFrame& frame) const {
   const bool follows_hole = frame.capture_time - (header_.capture_time + header_.duration) >= kMinHoleDuration;
-  return is_open() &&
-         (frame.frame.is_keyframe || follows_hole || media_.size() + frame.frame.data.size() > kMaxFilledBytes);
+  return is_open() && (frame.frame.is_keyframe || follows_hole ||
+                       media_.size() - first_record_size_ + frame.frame.data.size() > kMaxFilledBytes);
 }
 
 int BlockBuilder::plan_frame_count(Duration target_duration) const {
@@ -28,10 +30,7 @@ int BlockBuilder::plan_frame_count(Duration target_duration) const {
       std::clamp<double>(to_seconds(target_duration) / to_seconds(frame_duration_), 1, kMaxFrameCount);
   const int remaining_count = gop_frame_count_ - (frames_since_keyframe_ - header_.frame_count);
   if (remaining_count <= 0) return static_cast<int>(std::lround(target_count));
-  // A block below its target is more likely to overtake another, but a long target cannot afford to be exceeded by
-  // much.
-  const double max_excess = target_duration <= kMaxShortTarget ? 0.3 : 0.1;
-  const double block_count = std::max(1.0, std::ceil(remaining_count / target_count - max_excess));
+  const double block_count = std::max(1.0, std::ceil(remaining_count / target_count - kMaxExcess));
   return static_cast<int>(std::lround(remaining_count / block_count));
 }
 
@@ -54,11 +53,8 @@ ByteView BlockBuilder::add_frame(MonotonicTime now, const CapturedFrame& frame, 
   header_.duration = frame.capture_time + frame_duration_ - header_.capture_time;
   const std::size_t previous_size = media_.size();
   append_frame_record(frame.frame, media_);
+  if (previous_size == 0) first_record_size_ = media_.size();
   return ByteView(media_).subspan(previous_size);
-}
-
-void BlockBuilder::extend_block(Duration target_duration) {
-  planned_frame_count_ = std::max(planned_frame_count_, plan_frame_count(target_duration));
 }
 
 MonotonicTime BlockBuilder::get_planned_close_time() const {

@@ -43,8 +43,8 @@ GatewayClient::GatewayClient(const NodeContext& context, const Key& camera_key, 
 
 std::optional<FeedbackMessage> GatewayClient::open_feedback(MonotonicTime now, GatewayId gateway, ByteView payload) {
   const auto match = contacts_.find(gateway);
-  const std::optional<OpenedMessage> opened = open_message(feedback_scope_, Bytes(payload.begin(), payload.end()));
-  std::optional<FeedbackMessage> feedback = opened ? decode_feedback(opened->plaintext.view()) : std::nullopt;
+  const std::optional<OpenedMessage> opened = open_message(feedback_scope_, payload);
+  std::optional<FeedbackMessage> feedback = opened ? decode_feedback(opened->plaintext) : std::nullopt;
   if (!feedback || match == contacts_.end()) return std::nullopt;
 
   Contact& contact = match->second;
@@ -60,6 +60,7 @@ std::optional<FeedbackMessage> GatewayClient::open_feedback(MonotonicTime now, G
   contact.unanswered_count = 0;
   if (!is_same_boot || (feedback->is_watched && !is_watched(now))) contact.status_time = kDistantPast;
   if (feedback->is_watched) watched_until_ = now + kWatchedLinger;
+  if (feedback->is_substream_requested) substream_requested_until_ = now + kWatchedLinger;
   return feedback;
 }
 
@@ -74,8 +75,6 @@ Duration GatewayClient::get_status_interval(MonotonicTime now, const Contact& co
 }
 
 MonotonicTime GatewayClient::send_statuses(MonotonicTime now, StatusMessage status) {
-  // Leaves a failed gateway even while the source is silent and no block is planned.
-  select_primary(now, 0us);
   MonotonicTime deadline = kNever;
   for (const Route& route : mesh_.get_routing_table().get_routes()) {
     if (!route.is_reachable()) continue;
@@ -139,6 +138,13 @@ void GatewayClient::select_primary(MonotonicTime now, Duration elapsed) {
 bool GatewayClient::is_connected() const {
   const Route* const route = primary_ ? mesh_.get_routing_table().find_route(*primary_) : nullptr;
   return route && route->is_reachable() && is_answering(contacts_.at(*primary_));
+}
+
+bool GatewayClient::has_failed(GatewayId gateway) const {
+  const Route* const route = mesh_.get_routing_table().find_route(gateway);
+  const Route* const primary_route = primary_ ? mesh_.get_routing_table().find_route(*primary_) : nullptr;
+  return !route || !route->is_reachable() || !is_answering(contacts_.at(gateway)) ||
+         (primary_route && route->distance_m > primary_route->distance_m + kImmediateSwitchMarginM);
 }
 
 double GatewayClient::get_price() const {

@@ -28,9 +28,12 @@ class GatewayClient {
   [[nodiscard]] std::optional<GatewayId> get_primary() const { return primary_; }
   // The primary gateway is reachable and answers.
   [[nodiscard]] bool is_connected() const;
+  // Whether a gateway that has been the primary is unreachable, silent, or a last resort that the primary is not.
+  [[nodiscard]] bool has_failed(GatewayId gateway) const;
   // The primary route's price.
   [[nodiscard]] double get_price() const;
   [[nodiscard]] bool is_watched(MonotonicTime now) const { return now < watched_until_; }
+  [[nodiscard]] bool is_substream_requested(MonotonicTime now) const { return now < substream_requested_until_; }
 
  private:
   struct Contact {
@@ -62,6 +65,7 @@ class GatewayClient {
   // The send times of the statuses that feedback may answer, by counter.
   std::array<MonotonicTime, 64> status_times_{};
   MonotonicTime watched_until_ = kDistantPast;
+  MonotonicTime substream_requested_until_ = kDistantPast;
 };
 
 }  // namespace ridgeline

@@ -36,7 +36,7 @@ void LossEstimator::MovingAverage::add(double value, Duration elapsed) {
 
 void LossEstimator::add_sample(const Sample& sample) {
   const CodingPlan& plan = sample.plan;
-  const Duration duration = plan.block_duration;
+  const Duration duration = kBlockDuration;
   const double received_count =
       std::clamp<double>(sample.received_count, kMinReceivedShare * sample.sent_count, sample.sent_count);
   const double unclipped_log_loss = std::log(sample.sent_count / received_count);

@@ -1,5 +1,9 @@
 #include "camera/outgoing_block.h"
 
+#include <cmath>
+
+#include "fountain/code.h"
+
 namespace ridgeline {
 namespace {
 
@@ -12,103 +16,95 @@ struct Pacing {
 constexpr Pacing kWindowPacing{33ms, 0};
 // Just under a frame interval at 30 frames a second, so that a frame never waits for the previous one's burst.
 constexpr Pacing kFillPacing{30ms, 8};
-// A paced block has no common due time. This outlasts most pauses in fades.
-constexpr Duration kPacedTimeToDue = 500ms;
-
-// The reception overhead that 99% of blocks stay within.
-std::size_t count_overhead_symbols(CodeKind code, std::size_t source_count) {
-  if (code == CodeKind::kRobustSoliton) return static_cast<std::size_t>(9 * std::sqrt(source_count));
-  return code == CodeKind::kTunedBinary ? 7 : 0;
-}
+// A larger frame is paced even if it is flushed, since it would overflow the relays' queues.
+constexpr std::size_t kMaxFlushedCount = 192;
 
 }  // namespace
 
-OutgoingBlock::OutgoingBlock(Parameters parameters, std::size_t first_frame_size, const SealScope& scope,
-                             SealNonce nonce)
-    : parameters_(std::move(parameters)), sealer_(scope, nonce) {
-  if (first_frame_size > parameters_.plan.symbol_size * kMaxSourceSymbolCount / 2) {
-    parameters_.plan.symbol_size = kMaxSymbolBytes;
+OutgoingBlock::OutgoingBlock(BlockSealer sealer, const CodingPlan& plan, MonotonicTime end_time)
+    : sealer_(std::move(sealer)), plan_(plan), end_time_(end_time) {}
+
+void OutgoingBlock::append_segment(const MediaSegment& segment, std::size_t estimated_media_size, bool is_flushed) {
+  sealer_.append_segment(segment);
+  is_closed_ = segment.is_last;
+  if (is_flushed && !plan_.is_paced()) {
+    sealer_.pad_symbol(plan_.symbol_size);
+    const std::size_t filled_count = sealer_.get_sealed().size() / plan_.symbol_size;
+    if (filled_count - sent_count_ <= kMaxFlushedCount) flushed_count_ = filled_count;
   }
+  estimated_size_ = std::max(sealer_.get_sealed().size(), is_closed_ ? 0 : estimated_media_size);
 }
 
-void OutgoingBlock::append(ByteView media, std::size_t estimated_final_size) {
-  sealer_.append(media);
-  sealed_size_ = estimated_final_size;
-}
-
-void OutgoingBlock::reschedule(MonotonicTime close_time, MonotonicTime due_time) {
-  parameters_.close_time = close_time;
-  parameters_.due_time = due_time;
-}
-
-void OutgoingBlock::close(const BlockHeader& header) {
-  sealer_.append(encode_block_trailer(header));
-  sealer_.finish();
-  sealed_size_ = sealer_.get_sealed().size();
-  is_closed_ = true;
+bool OutgoingBlock::has_room(std::size_t frame_size) const {
+  // For the record's and the segments' overhead, and for padding.
+  constexpr std::size_t kReservedCount = 4;
+  return is_closed_ ||
+         sealer_.get_sealed().size() + frame_size <= (kMaxSourceSymbolCount - kReservedCount) * plan_.symbol_size;
 }
 
 std::size_t OutgoingBlock::count_source_symbols() const {
-  return ridgeline::count_source_symbols(sealed_size_, parameters_.plan.symbol_size);
+  return ridgeline::count_source_symbols(estimated_size_, plan_.symbol_size);
 }
 
-std::size_t OutgoingBlock::count_symbols() const {
-  const CodingPlan& plan = parameters_.plan;
-  const std::size_t needed_count = count_source_symbols() + count_overhead_symbols(plan.code, count_source_symbols());
-  const double send_ratio = parameters_.is_keyframe ? plan.keyframe_send_ratio : plan.send_ratio;
-  const auto count = static_cast<std::size_t>(std::ceil(send_ratio * static_cast<double>(needed_count)));
-  return std::max(sent_count_, count + plan.extra_symbol_count);
+std::size_t OutgoingBlock::count_planned_symbols() const {
+  const auto count =
+      static_cast<std::size_t>(std::ceil(plan_.send_ratio * static_cast<double>(count_source_symbols())));
+  return std::max(sent_count_, count + plan_.extra_symbol_count);
 }
 
-// Spreads the unsent symbols evenly up to an end time, so that one fade hits few of them. Without a pacing window that
-// is the block's close, which costs no latency and keeps a large frame out of relays' queues.
-std::size_t OutgoingBlock::count_due_symbols(MonotonicTime now) {
-  const CodingPlan& plan = parameters_.plan;
-  const bool has_window = plan.pacing_window > 0us;
-  const std::size_t filled_count = is_systematic(plan.code) ? sealer_.get_sealed().size() / plan.symbol_size : 0;
-  const std::size_t available_count = (is_closed_ ? count_symbols() : filled_count) - sent_count_;
-  if (is_closed_ && !has_window) return available_count;
+// Spreads the unsent symbols evenly, so that one fade hits few of them and a large frame stays out of relays' queues.
+std::size_t OutgoingBlock::count_due_symbols(MonotonicTime now, bool is_held) {
+  std::size_t end_id = sealer_.get_sealed().size() / plan_.symbol_size;
+  if (is_closed_) end_id = is_held ? count_source_symbols() - 1 : count_planned_symbols();
+  const std::size_t available_count = std::max(end_id, sent_count_) - sent_count_;
+  if (!plan_.is_paced() && (is_closed_ || end_id <= flushed_count_)) {
+    deadline_ = kNever;
+    return available_count;
+  }
   if (deadline_ != kNever && now < deadline_) return 0;
 
-  const Pacing& pacing = has_window ? kWindowPacing : kFillPacing;
-  const MonotonicTime end_time = has_window ? parameters_.start_time + plan.pacing_window : parameters_.close_time;
-  const auto interval_count = static_cast<std::size_t>(std::max<std::int64_t>(1, (end_time - now) / pacing.interval));
-  const std::size_t even_count = (count_symbols() - sent_count_ + interval_count / 2) / interval_count;
+  const Pacing& pacing = plan_.is_paced() ? kWindowPacing : kFillPacing;
+  const auto interval_count = static_cast<std::size_t>(std::max<std::int64_t>(1, (end_time_ - now) / pacing.interval));
+  const std::size_t even_count = (count_planned_symbols() - sent_count_ + interval_count / 2) / interval_count;
   const std::size_t count = std::min(available_count, std::max(pacing.min_burst_count, even_count));
-  deadline_ = has_window || count < available_count ? now + pacing.interval : kNever;
+  deadline_ = plan_.is_paced() || count < available_count ? now + pacing.interval : kNever;
   return count;
 }
 
-std::size_t OutgoingBlock::send_symbols(MonotonicTime now, MeshNode& mesh) {
-  const CodingPlan& plan = parameters_.plan;
+void OutgoingBlock::send_due_symbols(MonotonicTime now, bool is_held, const SymbolSink& sink) {
+  const std::size_t end_id = sent_count_ + count_due_symbols(now, is_held);
   const ByteView sealed = sealer_.get_sealed();
-  const std::size_t end_id = sent_count_ + count_due_symbols(now);
-  std::size_t sent_bytes = 0;
-  const auto send = [&](ByteView data) {
-    const Symbol symbol{parameters_.id,
-                        parameters_.attempt,
-                        static_cast<std::uint8_t>(plan.code),
-                        static_cast<std::uint16_t>(sent_count_++),
-                        plan.symbol_size,
-                        is_closed_ ? sealed.size() : 0,
-                        data};
-    mesh.send_packet(now, parameters_.packet_header, encode_symbol(symbol),
-                     plan.pacing_window > 0us ? now + kPacedTimeToDue : parameters_.due_time);
-    sent_bytes += data.size();
-  };
+  for (; sent_count_ < end_id && sent_count_ * plan_.symbol_size < sealed.size(); ++sent_count_) {
+    const ByteView rest = sealed.subspan(sent_count_ * plan_.symbol_size);
+    send_symbol(sent_count_, rest.first(std::min(rest.size(), plan_.symbol_size)), sink);
+  }
+  send_repair_symbols(end_id - sent_count_, sink);
+  sent_count_ = end_id;
+  if (is_finished()) deadline_ = kNever;
+}
 
-  while (is_systematic(plan.code) && sent_count_ < end_id && sent_count_ * plan.symbol_size < sealed.size()) {
-    const ByteView rest = sealed.subspan(sent_count_ * plan.symbol_size);
-    send(rest.first(std::min(rest.size(), plan.symbol_size)));
+void OutgoingBlock::send_repair_symbols(std::size_t count, const SymbolSink& sink) {
+  const std::size_t first_id = count_source_symbols() + repair_count_;
+  count = std::min(count, kMaxSymbolId + 1 - first_id);
+  if (count == 0) return;
+  Bytes symbols(count * plan_.symbol_size);
+  encode_symbols(CodeKind::kDense, sealer_.get_sealed(), plan_.symbol_size, static_cast<std::uint32_t>(first_id),
+                 symbols);
+  for (std::size_t index = 0; index < count; ++index) {
+    send_symbol(first_id + index, ByteView(symbols).subspan(index * plan_.symbol_size, plan_.symbol_size), sink);
   }
-  if (sent_count_ < end_id) {
-    Bytes repair((end_id - sent_count_) * plan.symbol_size);
-    encode_symbols(plan.code, sealed, plan.symbol_size, static_cast<std::uint32_t>(sent_count_), repair);
-    for (std::size_t offset = 0; offset < repair.size(); offset += plan.symbol_size) {
-      send(ByteView(repair).subspan(offset, plan.symbol_size));
-    }
-  }
-  return sent_bytes;
+  repair_count_ += count;
+}
+
+void OutgoingBlock::restart() {
+  sent_count_ = 0;
+  round_ = (round_ + 1) % kSymbolRoundCount;
+  deadline_ = kNever;
+}
+
+void OutgoingBlock::send_symbol(std::size_t id, ByteView data, const SymbolSink& sink) const {
+  sink({sealer_.get_id(), round_, static_cast<std::uint16_t>(id), plan_.symbol_size,
+        is_closed_ ? count_source_symbols() : 0, data});
 }
 
 }  // namespace ridgeline

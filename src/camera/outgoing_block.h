@@ -1,53 +1,57 @@
 #pragma once
 
+#include <functional>
+
 #include "camera/coding_plan.h"
-#include "mesh/mesh_node.h"
-#include "wire/sealing.h"
+#include "wire/sealed_block.h"
 
 namespace ridgeline {
 
-// Seals one block and turns it into symbols. Source symbols leave while the block is still filling.
+// Turns one sealed block into symbols, and paces them. Source symbols leave while the block is still filling.
 class OutgoingBlock {
  public:
-  struct Parameters {
-    BlockId id;
-    // 0 for live video.
-    std::uint8_t attempt = 0;
-    bool is_keyframe = false;
-    CodingPlan plan;
-    PacketHeader packet_header;
-    MonotonicTime start_time;
-    MonotonicTime due_time;
-    // When the block's last frame is expected.
-    MonotonicTime close_time;
-  };
+  using SymbolSink = std::function<void(const Symbol& symbol)>;
 
-  // `first_frame_size` may force a larger symbol size than planned.
-  OutgoingBlock(Parameters parameters, std::size_t first_frame_size, const SealScope& scope, SealNonce nonce);
+  // The symbols are spread until `end_time`.
+  OutgoingBlock(BlockSealer sealer, const CodingPlan& plan, MonotonicTime end_time);
 
-  void append(ByteView media, std::size_t estimated_final_size);
-  // The block will close later than planned. Symbols that have been sent keep their due time.
-  void reschedule(MonotonicTime close_time, MonotonicTime due_time);
-  void close(const BlockHeader& header);
+  // `is_flushed` sends the segment without waiting for a full symbol or for pacing, unless the plan is paced.
+  void append_segment(const MediaSegment& segment, std::size_t estimated_media_size, bool is_flushed);
+  // Sends the symbols that are due. `is_held` keeps back the last source symbol, so that the block cannot decode yet.
+  void send_due_symbols(MonotonicTime now, bool is_held, const SymbolSink& sink);
+  // Sends symbols that have not been sent before. Requires is_finished().
+  void send_repair_symbols(std::size_t count, const SymbolSink& sink);
+  // Makes the source symbols due again.
+  void restart();
 
-  // Sends the symbols that are due, and returns their size in bytes.
-  std::size_t send_symbols(MonotonicTime now, MeshNode& mesh);
+  // Whether a frame of `frame_size` bytes and a trailer still fit into the code's source symbols.
+  [[nodiscard]] bool has_room(std::size_t frame_size) const;
+  // When send_due_symbols() has more to send, apart from a held symbol.
   [[nodiscard]] MonotonicTime get_deadline() const { return deadline_; }
-  [[nodiscard]] bool is_finished() const { return is_closed_ && sent_count_ == count_symbols(); }
+  [[nodiscard]] bool has_sent_source_symbols() const { return is_closed_ && sent_count_ >= count_source_symbols(); }
+  [[nodiscard]] bool is_finished() const { return is_closed_ && sent_count_ == count_planned_symbols(); }
 
-  [[nodiscard]] const Parameters& get_parameters() const { return parameters_; }
-  [[nodiscard]] int get_sent_count() const { return static_cast<int>(sent_count_); }
-  // An estimate until close().
+  [[nodiscard]] const CodingPlan& get_plan() const { return plan_; }
+  [[nodiscard]] MonotonicTime get_end_time() const { return end_time_; }
+  // Since the last restart(), without those of send_repair_symbols().
+  [[nodiscard]] std::size_t get_sent_count() const { return sent_count_; }
+  // An estimate until the last segment.
   [[nodiscard]] std::size_t count_source_symbols() const;
 
  private:
-  [[nodiscard]] std::size_t count_symbols() const;
-  std::size_t count_due_symbols(MonotonicTime now);
+  [[nodiscard]] std::size_t count_planned_symbols() const;
+  std::size_t count_due_symbols(MonotonicTime now, bool is_held);
+  void send_symbol(std::size_t id, ByteView data, const SymbolSink& sink) const;
 
-  Parameters parameters_;
-  StreamingSealer sealer_;
-  std::size_t sealed_size_ = 0;
+  BlockSealer sealer_;
+  CodingPlan plan_;
+  MonotonicTime end_time_;
+  std::size_t estimated_size_ = 0;
   std::size_t sent_count_ = 0;
+  // Lower ids are exempt from pacing.
+  std::size_t flushed_count_ = 0;
+  std::size_t repair_count_ = 0;
+  std::uint8_t round_ = 0;
   bool is_closed_ = false;
   MonotonicTime deadline_ = kNever;
 };

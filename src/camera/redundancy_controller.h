@@ -2,14 +2,13 @@
 
 #include <deque>
 
-#include "camera/link_retry_planner.h"
 #include "camera/loss_estimator.h"
 #include "mesh/switches.h"
 
 namespace ridgeline {
 
 // Learns the route's loss and burstiness from reception reports, and plans blocks for it. Only radio loss counts:
-// neither congestion nor missing feedback raises redundancy.
+// neither congestion nor missing feedback raises redundancy. Unlimited link retries need none.
 class RedundancyController {
  public:
   explicit RedundancyController(const ProtocolOptions& options);
@@ -17,8 +16,7 @@ class RedundancyController {
   void record_sent(BlockId block, int symbol_count, const CodingPlan& plan);
   void handle_report(const ReceptionReport& report);
 
-  // `bytes_per_second` is the video's mean rate. `price` matters only with link retries.
-  [[nodiscard]] CodingPlan make_plan(double bytes_per_second, double price) const;
+  [[nodiscard]] CodingPlan make_plan(std::size_t estimated_media_size, bool is_keyframe) const;
   [[nodiscard]] double get_symbol_loss() const;
 
  private:
@@ -31,16 +29,12 @@ class RedundancyController {
   [[nodiscard]] bool is_enabled(Switches::Adaptation adaptation) const {
     return switches_.disabled_adaptation != adaptation;
   }
-  [[nodiscard]] CodingPlan make_coded_plan(double bytes_per_second) const;
-  [[nodiscard]] std::size_t choose_symbol_size() const;
+  [[nodiscard]] std::size_t choose_symbol_size(std::size_t media_size) const;
 
   Switches switches_;
-  bool has_link_retries_;
+  int link_retry_limit_;
   std::deque<SentBlock> sent_blocks_;
-  Duration last_block_duration_{};
-  bool is_congested_ = false;
   LossEstimator estimator_;
-  LinkRetryPlanner link_retry_planner_;
 };
 
 }  // namespace ridgeline

@@ -63,20 +63,23 @@ bool try_io(Operation operation) {
 SharedBytes encode_block_file(const Block& block) {
   Bytes content(block.media.view().begin(), block.media.view().end());
   ByteWriter writer(content);
-  writer.write_bytes(encode_block_trailer(block.header));
+  write_block_header(writer, block.header);
   writer.write(kSpoolFormatVersion);
   writer.write(XXH3_64bits(content.data(), content.size()));
   return SharedBytes(std::move(content));
 }
 
 std::optional<Block> decode_block_file(const SharedBytes& content) {
-  if (content.size() < kFileTrailerBytes) return std::nullopt;
+  if (content.size() < kBlockHeaderBytes + kFileTrailerBytes) return std::nullopt;
   ByteReader reader(content.view().last(kFileTrailerBytes));
   if (reader.read<std::uint8_t>() != kSpoolFormatVersion ||
       reader.read<std::uint64_t>() != XXH3_64bits(content.data(), content.size() - sizeof(std::uint64_t))) {
     return std::nullopt;
   }
-  return decode_block(content.slice(0, content.size() - kFileTrailerBytes));
+  const std::size_t media_size = content.size() - kBlockHeaderBytes - kFileTrailerBytes;
+  ByteReader header_reader(content.view().subspan(media_size));
+  Block block{read_block_header(header_reader), content.slice(0, media_size)};
+  return header_reader.is_valid() && media_size <= kMaxBlockBytes ? std::optional(std::move(block)) : std::nullopt;
 }
 
 }  // namespace
@@ -225,9 +228,15 @@ void Spool::flush(MonotonicTime now) {
 }
 
 std::optional<Block> Spool::take_due_block(MonotonicTime now, MonotonicTime retry_time) {
-  const auto position =
-      std::ranges::find_if(entries_, [&](const auto& entry) { return now >= entry.second.retry_time; });
-  if (position == entries_.end() || position->first.epoch == kPendingEpoch) return std::nullopt;
+  const auto end = entries_.lower_bound({kPendingEpoch, 0});
+  const auto find_due = [&](Entries::iterator begin) {
+    return std::find_if(begin, end, [&](const auto& entry) { return now >= entry.second.retry_time; });
+  };
+  is_cursor_turn_ = !is_cursor_turn_;
+  auto position = is_cursor_turn_ ? find_due(entries_.upper_bound(cursor_)) : end;
+  if (position == end) position = find_due(entries_.begin());
+  if (position == end) return std::nullopt;
+  if (is_cursor_turn_) cursor_ = position->first;
   position->second.retry_time = retry_time;
   std::optional<Block> block = load_block(position);
   const Grant* const grant = block ? find_grant(position->first) : nullptr;

@@ -43,7 +43,8 @@ class Spool {
   // Writes the blocks whose retry time has come.
   void flush(MonotonicTime now);
 
-  // The oldest block whose retry time has come. It is next due at `retry_time`.
+  // A block whose retry time has come. It is next due at `retry_time`. Calls alternate between a round-robin cursor and
+  // the oldest block, so that blocks that are never saved cannot starve the others.
   std::optional<Block> take_due_block(MonotonicTime now, MonotonicTime retry_time);
 
   // The disk space that the blocks take, or would take.
@@ -93,6 +94,8 @@ class Spool {
   std::set<BlockId> unwritten_;
   std::uint64_t unwritten_bytes_ = 0;
   MonotonicTime write_retry_time_ = kDistantPast;
+  BlockId cursor_;
+  bool is_cursor_turn_ = false;
   std::uint64_t size_bytes_ = 0;
   std::uint64_t discarded_count_ = 0;
 };

@@ -23,6 +23,8 @@ class SharedBytes {
     view_ = *owner;
     owner_ = std::move(owner);
   }
+  // `view` lies in `owner`, which may still grow within its capacity.
+  SharedBytes(std::shared_ptr<const Bytes> owner, ByteView view) : owner_(std::move(owner)), view_(view) {}
   static SharedBytes copy_from(ByteView bytes) { return SharedBytes(Bytes(bytes.begin(), bytes.end())); }
 
   [[nodiscard]] SharedBytes slice(std::size_t offset, std::size_t size_bytes) const {

@@ -44,8 +44,7 @@ void encode_symbols(CodeKind kind, ByteView block, std::size_t symbol_size, std:
 // Decodes one block from symbols in any order. It does not detect corrupted symbols.
 class FountainDecoder {
  public:
-  // `expected_block_size` affects only speed. Source symbols that precede the block size are copied once if the block
-  // is within about a fifth of it and has at most 256 symbols, and otherwise twice.
+  // `expected_block_size` affects only speed. Memory use is proportional to the symbols added, whatever their ids.
   FountainDecoder(CodeKind kind, std::size_t symbol_size, std::size_t expected_block_size = 0);
   FountainDecoder(FountainDecoder&&) noexcept;
   FountainDecoder& operator=(FountainDecoder&&) noexcept;
@@ -55,7 +54,10 @@ class FountainDecoder {
   // which is valid only for source symbols of a systematic code. A `symbol` shorter than symbol_size is padded with
   // zeros. Duplicates, and symbols that contradict earlier ones or exceed the limits above, are ignored.
   bool add_symbol(std::uint32_t symbol_id, std::size_t block_size, ByteView symbol);
-  // Requires that add_symbol() returned true. Call once. The result's capacity is at most 1.5 times K symbols.
+  // The padded source symbols from id 0 up to the first missing one. Valid until the next add_symbol().
+  [[nodiscard]] ByteView get_source_prefix();
+  [[nodiscard]] std::size_t get_memory_bytes() const;
+  // Requires that add_symbol() returned true. Call once.
   Bytes take_block();
 
  private:

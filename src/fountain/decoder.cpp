@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <bit>
+#include <map>
 #include <numeric>
 
 #include "fountain/cauchy.h"
@@ -23,25 +24,43 @@ class FountainDecoder::Implementation {
       : kind_(kind),
         // With 0, no symbol is valid.
         symbol_size_(symbol_size <= kMaxSymbolSize ? symbol_size : 0),
-        expected_block_size_(expected_block_size),
-        source_id_bound_(is_systematic(kind) && symbol_size_ != 0 ? kMaxSourceSymbolCount : 0) {}
+        source_id_bound_(is_systematic(kind) && symbol_size_ != 0 ? kMaxSourceSymbolCount : 0) {
+    block_.reserve(std::min(expected_block_size + expected_block_size / 4, kMaxReservedCount * symbol_size_));
+  }
 
   bool add_symbol(std::uint32_t symbol_id, std::size_t block_size, ByteView symbol) {
     if (is_decoded_ || !is_valid_symbol(symbol_id, block_size, symbol)) return is_decoded_;
     if (block_size != 0 && block_size_ == 0) {
       set_block_size(block_size);
       if (symbol_count_ == source_count_) return try_to_solve();
-    } else if (block_size_ == 0 && symbol_count_ == 0) {
-      reserve_expected_slots();
     }
     if (!insert_symbol_id(symbol_id)) return false;
     if (peeling_solver_) return is_decoded_ = peeling_solver_->add_symbol(symbol_id, symbol);
-    if (symbol_id < slot_count_) {
+    ++symbol_count_;
+    if (symbol_id >= source_id_bound_ || elimination_) {
+      hold_symbol(symbol_id, symbol);
+    } else if (is_near(symbol_id)) {
       store_source_symbol(symbol_id, symbol);
     } else {
-      hold_symbol(symbol_id, symbol);
+      distant_symbols_.emplace(symbol_id, Bytes(symbol.begin(), symbol.end()));
     }
-    return ++symbol_count_ == source_count_ && try_to_solve();
+    while (!distant_symbols_.empty() && is_near(distant_symbols_.begin()->first)) {
+      const auto node = distant_symbols_.extract(distant_symbols_.begin());
+      store_source_symbol(node.key(), node.mapped());
+    }
+    return symbol_count_ == source_count_ && try_to_solve();
+  }
+
+  ByteView get_source_prefix() {
+    while (!elimination_ && prefix_count_ * symbol_size_ < block_.size() &&
+           (received_ids_[prefix_count_ / 64] >> prefix_count_ % 64 & 1) != 0) {
+      ++prefix_count_;
+    }
+    return ByteView(block_).first(prefix_count_ * symbol_size_);
+  }
+
+  [[nodiscard]] std::size_t get_memory_bytes() const {
+    return block_.size() + (held_batches_.size() * kBatchSize + distant_symbols_.size()) * symbol_size_;
   }
 
   Bytes take_block() {
@@ -61,8 +80,9 @@ class FountainDecoder::Implementation {
  private:
   using IdVector = ScratchVector<std::uint16_t, 32>;
 
-  // Bounds the memory that expected_block_size_ can reserve.
-  static constexpr std::size_t kMaxExpectedSourceCount = 256;
+  // Bounds the address space that is reserved before the symbols arrive.
+  static constexpr std::size_t kMaxReservedCount = 256;
+  static constexpr std::size_t kMaxInitialGap = 32;
   // Held symbols per allocation. A single growing buffer would copy them again whenever it doubles.
   static constexpr std::size_t kBatchSize = 16;
 
@@ -91,16 +111,9 @@ class FountainDecoder::Implementation {
     return (std::exchange(word, word | mask) & mask) == 0;
   }
 
-  void reserve_slots(std::size_t slot_count) {
-    block_.reserve(slot_count * symbol_size_);
-    slot_count_ = std::min(slot_count, source_id_bound_);
-  }
-
-  // With a margin of a quarter, which set_block_size() accepts for a block within about a fifth of the expected size.
-  void reserve_expected_slots() {
-    const std::size_t expected_count = std::min(expected_block_size_ / symbol_size_, kMaxExpectedSourceCount);
-    reserve_slots(expected_count + expected_count / 4 + 1);
-  }
+  // Whether storing this source symbol zero-fills no more than the symbols so far justify. True for all from the K-th
+  // on.
+  [[nodiscard]] bool is_near(std::size_t symbol_id) const { return symbol_id < kMaxInitialGap + 2 * symbol_count_; }
 
   void set_block_size(std::size_t block_size) {
     block_size_ = block_size;
@@ -110,15 +123,7 @@ class FountainDecoder::Implementation {
       peeling_solver_ = std::make_unique<fountain::PeelingSolver>(kind_, source_count_, symbol_size_);
       return;
     }
-    // Callers retain the block, so a buffer that exceeds 1.5 times its size is replaced.
-    const Bytes oversized = 2 * slot_count_ > 3 * source_count_ ? std::exchange(block_, Bytes()) : Bytes();
-    reserve_slots(source_count_);
-    block_.insert(block_.end(), oversized.begin(), oversized.end());
-    for (std::size_t index = 0; index < held_ids_.size(); ++index) {
-      store_source_symbol(held_ids_[index], get_held_symbol(index));
-    }
-    held_ids_.clear();
-    held_batches_.clear();
+    block_.reserve(std::min(source_count_, kMaxReservedCount) * symbol_size_);
   }
 
   // Symbols that arrive in order are appended, so only the gaps between them are ever zero-filled. Flattening
@@ -140,10 +145,7 @@ class FountainDecoder::Implementation {
   }
 
   // Called at K symbols and no earlier, since source symbols that arrive meanwhile reduce the work.
-  bool try_to_solve() {
-    slot_count_ = 0;
-    return is_decoded_ = held_ids_.empty() || is_cauchy_system() || eliminate_held_symbols();
-  }
+  bool try_to_solve() { return is_decoded_ = held_ids_.empty() || is_cauchy_system() || eliminate_held_symbols(); }
 
   // Requires K symbols, of which at least one is held.
   [[nodiscard]] IdVector find_missing_ids() const {
@@ -206,23 +208,23 @@ class FountainDecoder::Implementation {
 
   CodeKind kind_;
   std::size_t symbol_size_;
-  std::size_t expected_block_size_;
   // Both are 0 until a symbol states the block size.
   std::size_t block_size_ = 0;
   std::size_t source_count_ = 0;
   // Lower ids are source symbols.
   std::size_t source_id_bound_;
-  // Lower ids are copied into block_. 0 from the K-th symbol on.
-  std::size_t slot_count_ = 0;
+  // Lower ids are in block_.
+  std::size_t prefix_count_ = 0;
   // Stored in block_ or held.
   std::size_t symbol_count_ = 0;
   bool is_decoded_ = false;
   // A bitmap, indexed by symbol id. It ends with the word of the highest id.
   ScratchVector<std::uint64_t, 8> received_ids_{0};
-  // A slot is the capacity for one source symbol, at its offset.
+  // Each source symbol at its offset.
   Bytes block_;
-  // At most one coded symbol per missing source symbol. While the block size is unknown, the source symbols that had
-  // no slot.
+  // The source symbols that are not near yet, by id.
+  std::map<std::uint32_t, Bytes> distant_symbols_;
+  // At most one coded symbol per missing source symbol.
   IdVector held_ids_;
   ScratchVector<std::unique_ptr<std::uint8_t[]>, 16> held_batches_;
   // Created at the K-th symbol, unless the system has a closed form. Later source symbols are held like coded ones.
@@ -240,6 +242,10 @@ FountainDecoder::~FountainDecoder() = default;
 bool FountainDecoder::add_symbol(std::uint32_t symbol_id, std::size_t block_size, ByteView symbol) {
   return implementation_->add_symbol(symbol_id, block_size, symbol);
 }
+
+ByteView FountainDecoder::get_source_prefix() { return implementation_->get_source_prefix(); }
+
+std::size_t FountainDecoder::get_memory_bytes() const { return implementation_->get_memory_bytes(); }
 
 Bytes FountainDecoder::take_block() { return implementation_->take_block(); }
 

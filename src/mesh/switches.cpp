@@ -34,16 +34,12 @@ void apply_switch(const std::string& name, const std::string& value, Switches& s
   if (name == "forwarding") return parse_choice(name, value, {"priced", "greedy"}, switches.forwarding);
   if (name == "redundancy") return parse_choice(name, value, {"radio_loss", "total_loss"}, switches.redundancy);
   if (name == "disabled_adaptation") {
-    return parse_choice(name, value, {"none", "block_duration", "symbol_size", "repair_count", "burstiness", "pacing"},
+    return parse_choice(name, value, {"none", "symbol_size", "repair_count", "burstiness", "pacing"},
                         switches.disabled_adaptation);
   }
-  if (name == "spare_repair") return parse_choice(name, value, {"off", "on"}, switches.has_spare_repair);
-  if (name == "idle_block_ms")
-    return parse_milliseconds(name, value, {"200", "133", "100", "67", "33"}, switches.idle_block_duration);
+  if (name == "substream") return parse_choice(name, value, {"off", "on"}, switches.has_substream);
+  if (name == "repair") return parse_choice(name, value, {"off", "on"}, switches.has_repair);
   if (name == "tick_ms") return parse_milliseconds(name, value, {"2", "1", "3", "4"}, switches.tick_interval);
-  if (name == "fountain_code") {
-    return parse_choice(name, value, {"dense", "tapered", "robust_soliton", "tuned_binary"}, switches.fountain_code);
-  }
 
   throw ConfigError(fmt::format("unknown key {}", name));
 }

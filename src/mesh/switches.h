@@ -10,7 +10,7 @@ struct Switches {
   enum class LinkEstimator { kData, kBeacon };
   enum class Forwarding { kPriced, kGreedy };
   enum class Redundancy { kRadioLoss, kTotalLoss };
-  enum class Adaptation { kNone, kBlockDuration, kSymbolSize, kRepairCount, kBurstiness, kPacing };
+  enum class Adaptation { kNone, kSymbolSize, kRepairCount, kBurstiness, kPacing };
 
   // kBeacon ignores acks. It keeps no per-link data statistics, but costs about 1% more airtime; use it only to
   // compare estimators (journal/mesh.md).
@@ -21,21 +21,17 @@ struct Switches {
   // kTotalLoss counts queue drops as loss too. It learns from every block, but can add load under congestion; use it
   // only to study that feedback loop (journal/mesh.md).
   Redundancy redundancy = Redundancy::kRadioLoss;
-  // Turns off one way in which a camera without link retries adapts to loss. kBlockDuration and kPacing cut latency,
+  // Turns off one way in which a camera without link retries adapts to loss. kPacing cuts latency,
   // but each value costs airtime or blocks; use them only to measure an adaptation's gain (journal/redundancy.md).
   Adaptation disabled_adaptation = Adaptation::kNone;
-  // False gives a keyframe block no more repair than any other. That saves about 1% of a lightly loaded mesh's airtime,
-  // but a GOP is then lost more easily. Use it where power is scarcer than that (journal/mesh.md).
-  bool has_spare_repair = true;
-  // Shorter blocks cut latency by the difference, but cost airtime and overtake each other more often. Use them on
-  // short, clean routes (journal/peers.md).
-  Duration idle_block_duration = 200ms;
+  // Each turns off one remedy for lost main video, which saves a little airtime and freezes pictures for longer. Use
+  // them only to measure the other's gain (journal/camera-protocol.md).
+  bool has_substream = true;
+  bool has_repair = true;
   // The grid on which a relay or camera wakes. 1 ms cuts latency by 18 ms and airtime by 2%, for a fifth more CPU time;
   // use it where power is plentiful. 4 ms saves 14% of the CPU time, but adds 25 ms and 4%; use it on a slow processor
   // or a host with too few cores (journal/runtime.md).
   Duration tick_interval = 2ms;
-  // A CodeKind. The other codes need less arithmetic and more airtime (journal/fountain-code.md).
-  int fountain_code = 0;
 };
 
 // Throws ConfigError on an invalid switch.

@@ -1,6 +1,8 @@
-// The packet payloads that cameras and gateways exchange. docs/radio-protocol.md has the byte layouts.
+// The packet payloads that cameras and gateways exchange. docs/camera-protocol.md has the byte layouts.
+// Decoders ignore unknown flags and trailing bytes, so that later versions can append fields.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -9,34 +11,49 @@
 
 namespace ridgeline {
 
-inline constexpr std::size_t kSymbolHeaderBytes = 15;
-static_assert(kDropNoticeBytes > kSymbolHeaderBytes);
-inline constexpr std::size_t kSymbolSizeUnit = 16;
+inline constexpr std::size_t kSymbolHeaderBytes = 14;
+inline constexpr std::size_t kSymbolSizeUnit = 8;
 inline constexpr std::size_t kMaxSymbolBytes =
     (kMaxPacketPayloadBytes - kSymbolHeaderBytes) / kSymbolSizeUnit * kSymbolSizeUnit;
-inline constexpr std::uint8_t kMaxAttempt = 63;
+inline constexpr std::uint8_t kMaxAttempt = 15;
+inline constexpr std::uint8_t kSymbolRoundCount = 8;
+
+// One value for each stream.
+template <typename Value>
+struct PerStream {
+  Value& operator[](StreamKind stream) { return values[static_cast<std::size_t>(stream)]; }
+  const Value& operator[](StreamKind stream) const { return values[static_cast<std::size_t>(stream)]; }
+
+  std::array<Value, 2> values{};
+};
+
+// Names one sealing of one of a camera's blocks. Only symbols with the same ID can be decoded together.
+struct SealedBlockId {
+  StreamKind stream = StreamKind::kMain;
+  BlockId block;
+  // 0 when the block is sent live. Each backfill seals the block anew.
+  std::uint8_t attempt = 0;
+
+  [[nodiscard]] bool is_live() const { return attempt == 0; }
+  bool operator==(const SealedBlockId&) const = default;
+};
 
 // One fountain symbol of a sealed block.
 struct Symbol {
-  BlockId block;
-  // 0 when the block is sent live. Each backfill seals the block anew, so its symbols must not mix with earlier ones.
-  std::uint8_t attempt = 0;
-  // A CodeKind.
-  std::uint8_t code = 0;
+  SealedBlockId sealed_block;
+  // Changes when source symbols are sent again, so that relays do not drop them as duplicates.
+  std::uint8_t round = 0;
   std::uint16_t id = 0;
   std::size_t symbol_size = 0;
   // 0 while the block is filling.
-  std::size_t sealed_size = 0;
-  // At most symbol_size bytes; the last source symbol is not padded.
+  std::size_t source_count = 0;
+  // At most symbol_size bytes. The remaining ones are zero.
   ByteView data;
 };
 
+// Omits the trailing zeros of `symbol.data`.
 Bytes encode_symbol(const Symbol& symbol);
 std::optional<Symbol> decode_symbol(ByteView payload);
-
-// A block's plaintext is its media followed by its header, which is complete only when the block closes.
-Bytes encode_block_trailer(const BlockHeader& header);
-std::optional<Block> decode_block(const SharedBytes& plaintext);
 
 // The camera's clock read `camera_time` when it received feedback that was stamped `gateway_time`.
 struct ClockEcho {
@@ -61,12 +78,16 @@ struct StatusMessage {
   std::optional<ClockEcho> echo;
   // The last FeedbackMessage::is_pinned of this boot.
   bool is_pinned = false;
+  // As in CameraStatus.
+  std::uint64_t lost_block_count = 0;
+  bool has_substream = false;
+  Duration frame_interval{};
 };
 
 Bytes encode_status(const StatusMessage& status);
 std::optional<StatusMessage> decode_status(ByteView plaintext);
 
-// How the symbols of one live block arrived.
+// How the symbols of one live block of the main stream arrived.
 struct ReceptionReport {
   // The low 16 bits of the block's sequence number.
   std::uint16_t sequence = 0;
@@ -75,8 +96,25 @@ struct ReceptionReport {
   std::uint8_t isolated_loss_count = 0;
   // A symbol crossed a congested relay, so the block's losses may be queue drops.
   bool is_congested = false;
-  // That of the symbol that completed the block.
-  SoleLinkWait sole_link_wait{};
+};
+
+// The recent live blocks of one stream and one camera boot that a gateway has decoded.
+struct Confirmations {
+  std::uint32_t newest_sequence = 0;
+  // Bit i stands for newest_sequence - i.
+  std::uint32_t bitmap = 0;
+
+  void add_block(std::uint32_t sequence);
+  [[nodiscard]] bool contains(std::uint32_t sequence) const;
+};
+
+// A live block whose symbols have stopped arriving, although it has not decoded.
+struct OverdueBlock {
+  StreamKind stream = StreamKind::kMain;
+  // The low 16 bits of the block's sequence number.
+  std::uint16_t sequence = 0;
+  // The camera derives the missing count from this, since the gateway may not know the block's size.
+  std::uint16_t received_count = 0;
 };
 
 struct SavedRange {
@@ -86,6 +124,7 @@ struct SavedRange {
 
 inline constexpr std::size_t kMaxReceptionReports = 8;
 inline constexpr std::size_t kMaxSavedRanges = 8;
+inline constexpr std::size_t kMaxOverdueBlocks = 8;
 
 // Gateway to camera.
 struct FeedbackMessage {
@@ -104,10 +143,10 @@ struct FeedbackMessage {
   bool is_disk_outdated = false;
   // Empty if the gateway knows of no change to the pin.
   std::optional<bool> is_pinned;
-  // The low bits of the sequence number of the last block that this gateway decoded in time for viewers.
-  std::uint16_t delivered_sequence = 0;
-  // Live symbols have just arrived past their due time, so the camera should lengthen its blocks.
-  bool is_video_late = false;
+  // A viewer wants the substream even while the main stream arrives.
+  bool is_substream_requested = false;
+  PerStream<Confirmations> confirmations;
+  std::vector<OverdueBlock> overdue_blocks;
 };
 
 Bytes encode_feedback(const FeedbackMessage& feedback);

@@ -2,22 +2,19 @@
 
 #include <sodium.h>
 
-#include "core/byte_io.h"
-
 namespace ridgeline {
 namespace {
 
 constexpr std::size_t kCounterBytes = 6;
-constexpr std::size_t kPrefixBytes = sizeof(BootId) + kCounterBytes;
-constexpr std::size_t kTagBytes = crypto_aead_chacha20poly1305_IETF_ABYTES;
-constexpr std::size_t kCipherBlockBytes = 64;
-static_assert(kSealOverheadBytes == kPrefixBytes + kTagBytes);
+static_assert(kSealNonceBytes == sizeof(BootId) + kCounterBytes);
+static_assert(kSealTagBytes == crypto_aead_chacha20poly1305_IETF_ABYTES);
 
 using CipherNonce = std::array<std::uint8_t, crypto_aead_chacha20poly1305_IETF_NPUBBYTES>;
 
-CipherNonce make_cipher_nonce(std::uint64_t counter) {
+CipherNonce make_cipher_nonce(std::uint64_t counter, std::uint32_t segment_index) {
   CipherNonce nonce{};
   std::memcpy(nonce.data(), &counter, sizeof(counter));
+  std::memcpy(nonce.data() + sizeof(counter), &segment_index, sizeof(segment_index));
   return nonce;
 }
 
@@ -36,66 +33,52 @@ Key derive_subkey(const SealScope& scope, BootId sender_boot_id) {
 
 }  // namespace
 
-StreamingSealer::StreamingSealer(const SealScope& scope, SealNonce nonce)
-    : subkey_(derive_subkey(scope, nonce.sender_boot_id)), counter_(nonce.counter), final_size_(kPrefixBytes) {
-  ByteWriter writer(buffer_);
+void write_seal_nonce(ByteWriter& writer, SealNonce nonce) {
   writer.write(nonce.sender_boot_id);
   writer.write(nonce.counter, kCounterBytes);
 }
 
-void StreamingSealer::append(ByteView plaintext) {
-  ByteWriter(buffer_).write_bytes(plaintext);
-  encrypt_through(buffer_.size() - (buffer_.size() - kPrefixBytes) % kCipherBlockBytes);
+SealNonce read_seal_nonce(ByteReader& reader) {
+  return {reader.read<BootId>(), reader.read<std::uint64_t>(kCounterBytes)};
 }
 
-void StreamingSealer::encrypt_through(std::size_t end) {
-  std::uint8_t* const begin = buffer_.data() + final_size_;
-  // Cipher block 0 is reserved for the Poly1305 key.
-  const auto block_index = static_cast<std::uint32_t>(1 + (final_size_ - kPrefixBytes) / kCipherBlockBytes);
-  crypto_stream_chacha20_ietf_xor_ic(begin, begin, end - final_size_, make_cipher_nonce(counter_).data(), block_index,
-                                     subkey_.data());
-  final_size_ = end;
+SegmentCipher::SegmentCipher(const SealScope& scope, SealNonce nonce)
+    : subkey_(derive_subkey(scope, nonce.sender_boot_id)), counter_(nonce.counter) {}
+
+void SegmentCipher::seal_segment(std::uint32_t index, ByteView associated_data, ByteView plaintext,
+                                 Bytes& output) const {
+  const std::size_t offset = output.size();
+  output.resize(offset + plaintext.size() + kSealTagBytes);
+  crypto_aead_chacha20poly1305_ietf_encrypt(&output[offset], nullptr, plaintext.data(), plaintext.size(),
+                                            associated_data.data(), associated_data.size(), nullptr,
+                                            make_cipher_nonce(counter_, index).data(), subkey_.data());
 }
 
-// libsodium has no incremental AEAD, so this computes the tag of RFC 8439 section 2.8, with no associated data.
-void StreamingSealer::finish() {
-  encrypt_through(buffer_.size());
-  const std::size_t ciphertext_size = buffer_.size() - kPrefixBytes;
-  Key one_time_key;
-  crypto_stream_chacha20_ietf(one_time_key.data(), one_time_key.size(), make_cipher_nonce(counter_).data(),
-                              subkey_.data());
-  buffer_.resize(kPrefixBytes + (ciphertext_size + 15) / 16 * 16);
-  ByteWriter writer(buffer_);
-  writer.write<std::uint64_t>(0);
-  writer.write<std::uint64_t>(ciphertext_size);
-  std::array<std::uint8_t, kTagBytes> tag{};
-  crypto_onetimeauth_poly1305(tag.data(), buffer_.data() + kPrefixBytes, buffer_.size() - kPrefixBytes,
-                              one_time_key.data());
-  buffer_.resize(final_size_);
-  writer.write_bytes(tag);
-  final_size_ = buffer_.size();
+bool SegmentCipher::open_segment(std::uint32_t index, ByteView associated_data, ByteView sealed,
+                                 MutableByteView plaintext) const {
+  RIDGELINE_CHECK(sealed.size() == plaintext.size() + kSealTagBytes);
+  return crypto_aead_chacha20poly1305_ietf_decrypt(plaintext.data(), nullptr, nullptr, sealed.data(), sealed.size(),
+                                                   associated_data.data(), associated_data.size(),
+                                                   make_cipher_nonce(counter_, index).data(), subkey_.data()) == 0;
 }
 
 Bytes seal_message(const SealScope& scope, SealNonce nonce, ByteView plaintext) {
-  StreamingSealer sealer(scope, nonce);
-  sealer.append(plaintext);
-  sealer.finish();
-  const ByteView sealed = sealer.get_sealed();
-  return {sealed.begin(), sealed.end()};
+  Bytes sealed;
+  sealed.reserve(plaintext.size() + kSealOverheadBytes);
+  ByteWriter writer(sealed);
+  write_seal_nonce(writer, nonce);
+  SegmentCipher(scope, nonce).seal_segment(0, {}, plaintext, sealed);
+  return sealed;
 }
 
-std::optional<OpenedMessage> open_message(const SealScope& scope, Bytes sealed) {
+std::optional<OpenedMessage> open_message(const SealScope& scope, ByteView sealed) {
   if (sealed.size() < kSealOverheadBytes) return std::nullopt;
   ByteReader reader(sealed);
-  const SealNonce nonce{reader.read<BootId>(), reader.read<std::uint64_t>(kCounterBytes)};
-  const std::size_t plaintext_size = sealed.size() - kSealOverheadBytes;
-  std::uint8_t* const text = sealed.data() + kPrefixBytes;
-  if (crypto_aead_chacha20poly1305_ietf_decrypt(text, nullptr, nullptr, text, plaintext_size + kTagBytes, nullptr, 0,
-                                                make_cipher_nonce(nonce.counter).data(),
-                                                derive_subkey(scope, nonce.sender_boot_id).data()) != 0) {
+  OpenedMessage opened{read_seal_nonce(reader), Bytes(sealed.size() - kSealOverheadBytes)};
+  if (!SegmentCipher(scope, opened.nonce).open_segment(0, {}, reader.read_remaining(), opened.plaintext)) {
     return std::nullopt;
   }
-  return OpenedMessage{nonce, SharedBytes(std::move(sealed)).slice(kPrefixBytes, plaintext_size)};
+  return opened;
 }
 
 }  // namespace ridgeline

@@ -3,13 +3,11 @@
 
 #include <optional>
 
-#include "core/bytes.h"
+#include "core/byte_io.h"
 #include "core/ids.h"
 #include "core/key.h"
 
 namespace ridgeline {
-
-inline constexpr std::size_t kSealOverheadBytes = 30;
 
 enum class SealPurpose : std::uint8_t { kBlock, kStatus, kFeedback };
 
@@ -28,34 +26,38 @@ struct SealNonce {
   std::uint64_t counter = 0;
 };
 
-// Seals a message whose first bytes must be sent before its last ones exist.
-class StreamingSealer {
- public:
-  StreamingSealer(const SealScope& scope, SealNonce nonce);
+inline constexpr std::size_t kSealNonceBytes = 14;
+inline constexpr std::size_t kSealTagBytes = 16;
+inline constexpr std::size_t kSealOverheadBytes = kSealNonceBytes + kSealTagBytes;
 
-  void append(ByteView plaintext);
-  // Appends the tag. No append() may follow.
-  void finish();
-  // The prefix of the sealed message that is final; all of it after finish().
-  [[nodiscard]] ByteView get_sealed() const { return ByteView(buffer_).first(final_size_); }
+void write_seal_nonce(ByteWriter& writer, SealNonce nonce);
+SealNonce read_seal_nonce(ByteReader& reader);
+
+// Seals or opens the segments of one message. The segment's index is part of the cipher's nonce.
+class SegmentCipher {
+ public:
+  SegmentCipher(const SealScope& scope, SealNonce nonce);
+
+  // Appends the ciphertext and the tag to `output`. Call it at most once for each `index`.
+  void seal_segment(std::uint32_t index, ByteView associated_data, ByteView plaintext, Bytes& output) const;
+  // `plaintext` has kSealTagBytes fewer bytes than `sealed`. Returns whether the segment is authentic.
+  [[nodiscard]] bool open_segment(std::uint32_t index, ByteView associated_data, ByteView sealed,
+                                  MutableByteView plaintext) const;
 
  private:
-  void encrypt_through(std::size_t end);
-
   Key subkey_;
   std::uint64_t counter_;
-  Bytes buffer_;
-  std::size_t final_size_;
 };
 
+// A message of one segment, preceded by its nonce.
 Bytes seal_message(const SealScope& scope, SealNonce nonce, ByteView plaintext);
 
 struct OpenedMessage {
   SealNonce nonce;
-  SharedBytes plaintext;
+  Bytes plaintext;
 };
 
-// Decrypts in place. Empty if `sealed` is not authentic.
-std::optional<OpenedMessage> open_message(const SealScope& scope, Bytes sealed);
+// Empty if `sealed` is not authentic.
+std::optional<OpenedMessage> open_message(const SealScope& scope, ByteView sealed);
 
 }  // namespace ridgeline

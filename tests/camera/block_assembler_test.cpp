@@ -2,94 +2,196 @@
 
 #include <gtest/gtest.h>
 
+#include "camera/outgoing_block.h"
+#include "gateway/radio/block_decoder.h"
 #include "wire/byte_mutations.h"
 
 namespace ridgeline {
 namespace {
 
 using Outcome = BlockAssembler::Outcome;
+using DecodedBlock = BlockAssembler::DecodedBlock;
 constexpr MonotonicTime kNow{100s};
 constexpr MonotonicTime kExpiryTime = kNow + BlockAssembler::kAssemblyLifetime;
+constexpr CameraId kCamera = 2;
+constexpr Key kCameraKey{9};
 constexpr BlockId kBlockId{7, 3};
+constexpr int kFrameCount = 3;
+// Each flushed frame takes two symbols.
+constexpr std::size_t kFrameBytes = 300;
+constexpr std::size_t kSymbolSize = 256;
+
+// Returns the payloads of the 6 source symbols, and then of 4 repair symbols.
+std::vector<Bytes> make_payloads(const SealedBlockId& id = {.block = kBlockId}) {
+  const BlockHeader header{.camera = kCamera, .id = id.block, .stream = id.stream};
+  OutgoingBlock block({kCameraKey, {BootId{1}, id.attempt}, header, id.attempt, 0}, {kSymbolSize}, kNow);
+  std::vector<Bytes> payloads;
+  const auto sink = [&](const Symbol& symbol) { payloads.push_back(encode_symbol(symbol)); };
+  for (std::uint16_t count = 1; count <= kFrameCount; ++count) {
+    block.append_segment({make_random_bytes(kFrameBytes, count), count, count * 40ms, 0ms, count == kFrameCount}, 0,
+                         true);
+    block.send_due_symbols(kNow, false, sink);
+    EXPECT_EQ(payloads.size(), 2U * count);
+  }
+  block.send_repair_symbols(4, sink);
+  return payloads;
+}
 
 class BlockAssemblerTest : public testing::Test {
  protected:
-  // With the default symbol_size, the block has 4 source symbols.
-  BlockAssembler::Result add_symbol(Symbol symbol, bool is_congested = false) {
-    if (symbol.block == BlockId{}) symbol.block = kBlockId;
-    if (symbol.symbol_size == 0) symbol.symbol_size = 32;
-    Bytes data(symbol.symbol_size);
-    encode_symbols(CodeKind::kDense, sealed_block, data.size(), symbol.id, data);
-    symbol.sealed_size = symbol.id < first_sized_id ? 0 : sealed_block.size();
-    symbol.data = data;
-    return assembler.add_symbol(kNow, symbol, is_congested, SoleLinkWait(symbol.id));
+  BlockAssemblerTest() { assembler.set_key(kCameraKey); }
+
+  Outcome add_payload(const Bytes& payload, bool is_congested = false) {
+    return assembler.add_symbol({kNow, is_congested, true}, decode_symbol(payload).value(), events);
+  }
+  void add_symbols(std::initializer_list<int> ids) {
+    for (const int id : ids) EXPECT_EQ(add_payload(payloads[id]), Outcome::kAdded);
   }
 
-  Bytes sealed_block = make_random_bytes(120);
-  std::size_t first_sized_id = 0;
-  BlockAssembler assembler;
+  template <typename Event>
+  std::vector<Event> list_events() {
+    std::vector<Event> matches;
+    for (const auto& event : events) {
+      if (const Event* const match = std::get_if<Event>(&event)) matches.push_back(*match);
+    }
+    return matches;
+  }
+
+  std::vector<Bytes> payloads = make_payloads();
+  BlockAssembler assembler{kCamera};
+  BlockAssembler::Events events;
 };
 
 TEST_F(BlockAssemblerTest, DecodesOnceAndReportsEveryDistinctSymbol) {
-  for (const std::uint16_t id : {3, 0, 2}) EXPECT_FALSE(add_symbol({.id = id}).sealed_block);
-  EXPECT_EQ(add_symbol({.id = 2}).outcome, Outcome::kDuplicate);
-  EXPECT_EQ(add_symbol({.id = 4}, true).sealed_block, sealed_block);
-  EXPECT_FALSE(add_symbol({.id = 7}).sealed_block);
-  EXPECT_TRUE(assembler.remove_expired(kExpiryTime - 1us).empty());
-  const ReceptionReport report = assembler.remove_expired(kExpiryTime).at(0).report;
+  add_symbols({3, 0, 2, 4, 5});
+  EXPECT_EQ(add_payload(payloads[2]), Outcome::kDuplicate);
+  EXPECT_TRUE(events.empty());
+  add_payload(payloads[6], true);
+  add_symbols({9});
+  ASSERT_EQ(list_events<DecodedBlock>().size(), 1U);
+  EXPECT_EQ(list_events<DecodedBlock>()[0].block.media.size(), kFrameCount * kFrameBytes);
+  EXPECT_EQ(assembler.get_memory_bytes(), 0U);
+  assembler.sweep_assemblies(kExpiryTime - 1us, events);
+  EXPECT_EQ(events.size(), 1U);
+  assembler.sweep_assemblies(kExpiryTime, events);
+  const ReceptionReport report = list_events<BlockAssembler::Summary>().at(0).report;
   EXPECT_EQ(report.sequence, kBlockId.sequence);
-  EXPECT_EQ(report.received_count, 5);
+  EXPECT_EQ(report.received_count, 7);
   EXPECT_EQ(report.isolated_loss_count, 1);
   EXPECT_TRUE(report.is_congested);
-  EXPECT_EQ(report.sole_link_wait, SoleLinkWait{4});
 }
 
-TEST_F(BlockAssemblerTest, PredictsTheBlockSizeDespiteAKeyframe) {
-  std::optional<Bytes> decoded;
-  BlockId block = kBlockId;
-  for (const std::size_t source_count : {20, 20, 90, 22}) {
-    ++block.sequence;
-    sealed_block = make_random_bytes(source_count * 32);
-    first_sized_id = source_count - 1;
-    for (std::size_t id = 0; id < source_count; ++id) {
-      decoded = add_symbol({.block = block, .id = static_cast<std::uint16_t>(id)}).sealed_block;
-    }
-    ASSERT_EQ(decoded, sealed_block);
-  }
-  // The buffer that was reserved for 20 symbols. After a misprediction, it would have exactly 22.
-  EXPECT_EQ(decoded.value().capacity(), 26 * 32);
+TEST_F(BlockAssemblerTest, ReleasesAFrameWhenItAndAllEarlierOnesHaveArrived) {
+  add_symbols({2, 3, 0});
+  EXPECT_TRUE(events.empty());
+  add_symbols({1});
+  const std::vector<EarlyFrame> frames = list_events<EarlyFrame>();
+  ASSERT_EQ(frames.size(), 2U);
+  EXPECT_EQ(frames[1].get_index(), 1);
+  EXPECT_EQ(copy_bytes(frames[1].record.view()), make_random_bytes(kFrameBytes, 2));
+  add_symbols({7, 8});
+  EXPECT_EQ(list_events<EarlyFrame>().size(), 2U);
+  const SharedBytes media = list_events<DecodedBlock>().at(0).block.media;
+  EXPECT_EQ(copy_bytes(media.view().last(kFrameBytes)), make_random_bytes(kFrameBytes, 3));
 }
 
-TEST_F(BlockAssemblerTest, ReportsADropNoticeThatCameFirst) {
-  assembler.mark_congested(kBlockId);
-  for (const std::uint16_t id : {0, 1, 2, 3}) add_symbol({.id = id});
-  const ReceptionReport report = assembler.remove_expired(kNow + BlockAssembler::kAssemblyLifetime).at(0).report;
-  EXPECT_TRUE(report.is_congested);
+TEST_F(BlockAssemblerTest, AForgedSymbolYieldsNoFrameAndNoBlock) {
+  payloads[3][kSymbolHeaderBytes] ^= 1;
+  for (const Bytes& payload : payloads) add_payload(payload);
+  EXPECT_EQ(list_events<EarlyFrame>().size(), 1U);
+  EXPECT_TRUE(list_events<DecodedBlock>().empty());
 }
 
-TEST_F(BlockAssemblerTest, KeepsAttemptsSeparateAndReportsOnlyTheLiveOne) {
-  for (const std::uint16_t id : {0, 1, 2}) add_symbol({.id = id});
-  EXPECT_FALSE(add_symbol({.attempt = 1, .id = 3}).sealed_block);
-  EXPECT_EQ(assembler.remove_expired(kExpiryTime).size(), 1U);
+TEST_F(BlockAssemblerTest, ReportsAStalledBlockOnlyOnceItIsKnownToBeClosed) {
+  add_symbols({0, 1, 2});
+  assembler.sweep_assemblies(kNow + 1s, events);
+  EXPECT_TRUE(list_events<BlockAssembler::OverdueReport>().empty());
+  add_payload(make_payloads({.block = kBlockId.get_successor()})[0]);
+  assembler.sweep_assemblies(kNow + 1s, events);
+  assembler.sweep_assemblies(kNow + 1050ms, events);
+  const auto reports = list_events<BlockAssembler::OverdueReport>();
+  ASSERT_EQ(reports.size(), 1U);
+  ASSERT_EQ(reports[0].blocks.size(), 1U);
+  EXPECT_EQ(reports[0].blocks[0].sequence, kBlockId.sequence);
+  EXPECT_EQ(reports[0].blocks[0].received_count, 3);
+}
+
+TEST_F(BlockAssemblerTest, KeepsAttemptsAndStreamsSeparateAndSummarizesOnlyLiveMainBlocks) {
+  add_symbols({1, 2, 3, 4, 5});
+  add_payload(make_payloads({.block = kBlockId, .attempt = 1})[0]);
+  add_payload(make_payloads({StreamKind::kSubstream, kBlockId})[0]);
+  assembler.sweep_assemblies(kExpiryTime, events);
+  EXPECT_EQ(events.size(), 1U);
+  EXPECT_EQ(list_events<BlockAssembler::Summary>().size(), 1U);
 }
 
 TEST_F(BlockAssemblerTest, OnlyAVerifiedBlockSuppressesLateLiveSymbols) {
-  add_symbol({});
-  assembler.remove_expired(kExpiryTime);
-  EXPECT_EQ(add_symbol({}).outcome, Outcome::kAdded);
-  assembler.mark_verified(kBlockId);
-  assembler.remove_expired(kExpiryTime);
-  EXPECT_EQ(add_symbol({}).outcome, Outcome::kDuplicate);
-  EXPECT_EQ(add_symbol({.attempt = 1}).outcome, Outcome::kAdded);
+  add_symbols({0});
+  assembler.sweep_assemblies(kExpiryTime, events);
+  add_symbols({0, 1, 2, 3, 4, 5});
+  assembler.sweep_assemblies(kExpiryTime, events);
+  EXPECT_EQ(add_payload(payloads[0]), Outcome::kDuplicate);
+  EXPECT_EQ(add_payload(make_payloads({.block = kBlockId, .attempt = 1})[0]), Outcome::kAdded);
 }
 
-TEST_F(BlockAssemblerTest, RejectsContradictingSymbolsAndBoundsItsAssemblies) {
-  add_symbol({});
-  EXPECT_EQ(add_symbol({.id = 1, .symbol_size = 48}).outcome, Outcome::kRejected);
-  EXPECT_EQ(add_symbol({.code = 1, .id = 1}).outcome, Outcome::kRejected);
-  for (std::uint32_t sequence = 0; sequence < 1000; ++sequence) add_symbol({.block = {8, sequence}});
-  EXPECT_EQ(add_symbol({.block = {9, 0}}).outcome, Outcome::kRejected);
-  EXPECT_EQ(add_symbol({.id = 1}).outcome, Outcome::kAdded);
+TEST_F(BlockAssemblerTest, BackfillOfManySmallBlocksDisplacesNeitherLiveBlocksNorItself) {
+  constexpr std::uint32_t kBackfillCount = 1000;
+  add_symbols({0, 1, 2});
+  for (std::uint32_t sequence = 0; sequence < kBackfillCount; ++sequence) {
+    for (const Bytes& payload : make_payloads({.block = {1, sequence}, .attempt = 1})) add_payload(payload);
+  }
+  add_symbols({3, 4, 5});
+  for (const Bytes& payload : make_payloads({.block = kBlockId.get_successor()})) add_payload(payload);
+  EXPECT_EQ(list_events<DecodedBlock>().size(), kBackfillCount + 2);
+}
+
+TEST_F(BlockAssemblerTest, RejectsAContradictingSymbolAndBoundsItsAssemblies) {
+  add_symbols({0});
+  EXPECT_EQ(add_payload(encode_symbol({.sealed_block = {.block = kBlockId}, .id = 1, .symbol_size = 48})),
+            Outcome::kRejected);
+  Outcome outcome{};
+  for (std::uint32_t sequence = 0; sequence < 1000; ++sequence) {
+    outcome = add_payload(encode_symbol({.sealed_block = {.block = {8, sequence}}, .symbol_size = 48}));
+  }
+  EXPECT_EQ(outcome, Outcome::kRejected);
+  add_symbols({1});
+}
+
+TEST_F(BlockAssemblerTest, ASymbolWithAHighIdTakesOnlyItsOwnMemory) {
+  add_payload(encode_symbol({{.block = kBlockId}, 0, 4095, kMaxSymbolBytes, 4096, Bytes(1, 1)}));
+  EXPECT_EQ(assembler.get_memory_bytes(), kMaxSymbolBytes);
+}
+
+struct BlockCounter final : BlockDecoder::Listener {
+  void handle_event(MonotonicTime /*now*/, const EarlyFrame& /*frame*/) override {}
+  void handle_event(MonotonicTime /*now*/, const DecodedBlock& /*decoded*/) override { ++block_count; }
+  void handle_event(MonotonicTime /*now*/, const BlockAssembler::Summary& /*summary*/) override {}
+  void handle_event(MonotonicTime /*now*/, const BlockAssembler::OverdueReport& /*report*/) override {}
+  int block_count = 0;
+};
+
+TEST(BlockDecoderTest, BoundsItsMemoryAtTheCostOfTheCameraThatHoldsTheMost) {
+  constexpr CameraId kFloodingCamera = 0;
+  BlockCounter counter;
+  BlockDecoder decoder({}, counter);
+  decoder.set_camera_keys({{kFloodingCamera, {}}, {kCamera, kCameraKey}});
+  const auto add_payload = [&](CameraId camera, const Bytes& payload) {
+    decoder.add_symbol(kNow, {.header = {.endpoint = {Role::kCamera, camera}}, .payload = payload}, false);
+  };
+  const std::vector<Bytes> payloads = make_payloads();
+  add_payload(kCamera, payloads[0]);
+  for (std::uint32_t sequence = 1; sequence <= 80; ++sequence) {
+    for (std::uint16_t id = 0; id < 4096; id += 2) {
+      add_payload(kFloodingCamera, encode_symbol({{.block = {1, sequence}}, 0, id, kMaxSymbolBytes}));
+    }
+  }
+  for (const Bytes& payload : payloads) add_payload(kCamera, payload);
+  decoder.poll(kNow);
+  std::map<std::string, double, std::less<>> metrics;
+  decoder.visit_metrics([&](std::string_view name, double value) { metrics.emplace(name, value); });
+  EXPECT_LE(metrics.at("decoder_memory_bytes"), BlockDecoder::kMaxMemoryBytes);
+  EXPECT_GT(metrics.at("decoder_abandoned_blocks_total"), 0);
+  EXPECT_EQ(counter.block_count, 1);
 }
 
 }  // namespace

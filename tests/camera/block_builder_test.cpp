@@ -49,21 +49,6 @@ TEST(BlockBuilderTest, DividesAKnownGopEvenly) {
   EXPECT_EQ(frame_counts, (std::vector<int>{5, 5, 5, 6}));
 }
 
-TEST(BlockBuilderTest, ExtendsAnOpenBlockToAnEvenShareOfItsGopAndNeverShortensIt) {
-  BlockBuilder builder;
-  const auto add_frame = [&](int index) {
-    builder.add_frame(make_frame(index).capture_time, make_frame(index), 120ms);
-  };
-  for (int index = 0; index < kGopFrameCount + 2; ++index) {
-    if (builder.is_open() && builder.is_full()) builder.close();
-    add_frame(index);
-  }
-  EXPECT_EQ(builder.get_planned_close_time(), make_frame(kGopFrameCount + 2).capture_time);
-  builder.extend_block(320ms);
-  builder.extend_block(40ms);
-  EXPECT_EQ(builder.get_planned_close_time(), make_frame(kGopFrameCount + 6).capture_time) << "a third of the GOP";
-}
-
 TEST(BlockBuilderTest, ClosesBeforeAKeyframeOrALargeFrameOrOnTimeout) {
   BlockBuilder builder;
   EXPECT_EQ(builder.get_timeout(), kNever);

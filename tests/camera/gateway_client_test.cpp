@@ -13,6 +13,7 @@ class GatewayClientTest : public testing::Test {
   void run_for(Duration duration, std::array<bool, 2> are_gateways_running) {
     const std::array<bool, 3> is_running{are_gateways_running[0], are_gateways_running[1], true};
     for (const MonotonicTime end_time = time_ + duration; time_ < end_time; time_ += 1ms) {
+      client.select_primary(time_, 0us);
       client.send_statuses(time_, {});
       for (std::size_t sender = 0; sender < nodes_.size(); ++sender) {
         if (!is_running[sender]) continue;

@@ -215,8 +215,8 @@ TEST_F(RadioPathTest, BootsWithoutAHandshakeAreDatedByAWallClockThatIsWrongButKe
 }
 
 TEST_F(RadioPathTest, BootsWithoutAHandshakeAreDatedBackToBackIfTheWallClockIsResetOrSet) {
-  // Each reboot takes 2 s, and loses the last 2.6 s of video.
-  EXPECT_EQ(run_reboots_without_a_route({-10s, 24h * 365 * 50}), (std::vector{9, 5, 0}));
+  // Each reboot takes 2 s, and loses the last 2.5 s of video.
+  EXPECT_EQ(run_reboots_without_a_route({-10s, 24h * 365 * 50}), (std::vector{9, 4, 0}));
 }
 
 TEST_F(RadioPathTest, FeedbackThatWaitedForAPausedCameraDoesNotDateFootage) {

@@ -9,20 +9,21 @@
 namespace ridgeline {
 namespace {
 
-constexpr double kBytesPerSecond = 200'000;
+constexpr std::size_t kBlockBytes = 100'000;
 
 // A camera that sends the blocks it plans, and at once gets their reports.
 class FeedbackLoop {
  public:
   explicit FeedbackLoop(const ProtocolOptions& options = {.link_retry_limit = 0}) : controller_(options) {}
 
-  [[nodiscard]] CodingPlan make_plan(double price = 0) const { return controller_.make_plan(kBytesPerSecond, price); }
+  [[nodiscard]] CodingPlan make_plan(std::size_t size = kBlockBytes, bool is_keyframe = false) const {
+    return controller_.make_plan(size, is_keyframe);
+  }
 
   // Returns whether the block decodes.
   bool send_block(double loss, bool is_congested = false, double isolated_loss = 0) {
     const CodingPlan plan = make_plan();
-    const double source_count =
-        kBytesPerSecond * to_seconds(plan.block_duration) / static_cast<double>(plan.symbol_size);
+    const double source_count = static_cast<double>(kBlockBytes) / static_cast<double>(plan.symbol_size);
     const int sent_count = static_cast<int>(std::ceil(source_count * plan.send_ratio)) + plan.extra_symbol_count;
     const auto received_count = static_cast<std::uint16_t>(std::lround(sent_count * (1 - loss)));
     controller_.record_sent({1, ++sequence_}, sent_count, plan);
@@ -49,19 +50,21 @@ TEST(RedundancyControllerTest, StartsSafeAndThenSpendsLittleOnACleanRoute) {
   EXPECT_LT(FeedbackLoop().send_blocks(30, 0).send_ratio, 1.25);
   const CodingPlan plan = FeedbackLoop().send_blocks(600, 0);
   EXPECT_LT(plan.send_ratio, 1.15);
-  EXPECT_EQ(plan.block_duration, 400ms);
 }
 
-TEST(RedundancyControllerTest, LossAndBurstinessEachRaiseTheSendRatioAndLengthenBlocks) {
+TEST(RedundancyControllerTest, LossAndBurstinessEachRaiseTheSendRatio) {
   const CodingPlan light = FeedbackLoop().send_blocks(300, 0.05);
   const CodingPlan heavy = FeedbackLoop().send_blocks(300, 0.3);
   const CodingPlan bursty = FeedbackLoop().send_blocks(300, 0.3, 0.1);
   EXPECT_GT(heavy.send_ratio, 1 / 0.7);
   EXPECT_GT(heavy.send_ratio, light.send_ratio + 0.3);
   EXPECT_GT(bursty.send_ratio, heavy.send_ratio + 0.3);
-  EXPECT_GT(bursty.keyframe_send_ratio, bursty.send_ratio);
-  EXPECT_GT(bursty.block_duration, light.block_duration);
-  EXPECT_GT(bursty.pacing_window, light.pacing_window);
+}
+
+TEST(RedundancyControllerTest, KeyframeBlocksGetMoreRepairAndSmallBlocksSmallSymbols) {
+  const FeedbackLoop loop;
+  EXPECT_GT(loop.make_plan(kBlockBytes, true).send_ratio, loop.make_plan().send_ratio);
+  EXPECT_LE(loop.make_plan(1000).symbol_size, 250U);
 }
 
 TEST(RedundancyControllerTest, IsolatedLossesShrinkSymbols) {
@@ -89,14 +92,14 @@ TEST(RedundancyControllerTest, AnOutageRaisesTheSendRatioOnlyBriefly) {
 
 TEST(RedundancyControllerTest, CongestionNeverRaisesTheSendRatio) {
   Random random(1);
-  for (const int link_retry_limit : {-1, 0}) {
+  for (const int link_retry_limit : {2, 0}) {
     for (const int uncongested_count : {0, 5, 300}) {
       FeedbackLoop loop({.link_retry_limit = link_retry_limit});
       loop.send_blocks(uncongested_count, 0.1, 0.03);
       for (int index = 0; index < 200; ++index) {
         const double previous_ratio = loop.make_plan().send_ratio;
         loop.send_block(random.draw_unit(), true);
-        ASSERT_LE(loop.make_plan(index).send_ratio, previous_ratio) << uncongested_count << ", block " << index;
+        ASSERT_LE(loop.make_plan().send_ratio, previous_ratio) << uncongested_count << ", block " << index;
       }
     }
   }
@@ -112,32 +115,24 @@ TEST(RedundancyControllerTest, TheTotalLossSwitchLetsCongestionRaiseTheSendRatio
   EXPECT_GT(loop.send_blocks(20, 0.5, 0, true).send_ratio, initial_ratio + 0.5);
 }
 
-TEST(RedundancyControllerTest, WithLinkRetriesOnlyPersistentLossCounts) {
-  FeedbackLoop loop({.link_retry_limit = -1});
-  const double clean_ratio = loop.send_blocks(1, 0).send_ratio;
-  EXPECT_LT(clean_ratio, 1.1);
-  EXPECT_EQ(loop.send_blocks(3, 0.5).send_ratio, clean_ratio);
-  EXPECT_GT(loop.send_blocks(200, 0.5).send_ratio, 2);
-  EXPECT_EQ(loop.send_blocks(200, 0).send_ratio, clean_ratio);
-}
-
-TEST(RedundancyControllerTest, LossPersistsByTimeAndNotByBlockCount) {
-  FeedbackLoop loop({.link_retry_limit = -1, .switches = {{"idle_block_ms", "33"}}});
-  EXPECT_EQ(loop.send_blocks(45, 0.5).pacing_window, 0us);
-  EXPECT_GT(loop.send_blocks(45, 0.5).pacing_window, 0us);
+TEST(RedundancyControllerTest, UnlimitedLinkRetriesNeedNoRepairWhateverTheLoss) {
+  const CodingPlan plan = FeedbackLoop({.link_retry_limit = -1}).send_blocks(200, 0.5);
+  EXPECT_EQ(plan.send_ratio, 1);
+  EXPECT_EQ(plan.extra_symbol_count, 0);
+  EXPECT_FALSE(plan.is_paced());
 }
 
 TEST(RedundancyControllerTest, IgnoresMissingRepeatedAndUnknownReports) {
   RedundancyController controller({.link_retry_limit = 0});
-  const CodingPlan plan = controller.make_plan(kBytesPerSecond, 0);
+  const CodingPlan plan = controller.make_plan(kBlockBytes, false);
   controller.record_sent({1, 0}, 100, plan);
   controller.handle_report({.sequence = 0, .received_count = 90});
-  const double expected_ratio = controller.make_plan(kBytesPerSecond, 0).send_ratio;
+  const double expected_ratio = controller.make_plan(kBlockBytes, false).send_ratio;
   EXPECT_NE(expected_ratio, plan.send_ratio);
   controller.handle_report({.sequence = 0, .received_count = 90});
   controller.handle_report({.sequence = 1, .received_count = 0});
   for (std::uint32_t sequence = 1; sequence < 1000; ++sequence) controller.record_sent({1, sequence}, 100, plan);
-  EXPECT_EQ(controller.make_plan(kBytesPerSecond, 0).send_ratio, expected_ratio);
+  EXPECT_EQ(controller.make_plan(kBlockBytes, false).send_ratio, expected_ratio);
 }
 
 }  // namespace

@@ -118,16 +118,18 @@ TEST(FountainDecoder, DecodesLiveBlocksWhateverTheExpectedBlockSize) {
   }
 }
 
-TEST(FountainDecoder, KeepsThePredictedBufferOnlyIfAtMostAThirdOfItIsSpare) {
-  const TestBlock block(CodeKind::kDense, 40 * 100, 100);
-  std::vector<std::uint32_t> ids(block.source_count - 1);
-  std::iota(ids.begin(), ids.end(), 0);
-  EXPECT_EQ(decode_live_block(block, ids, 4000).capacity(), 5100);
-  for (std::size_t expected_block_size = 0; expected_block_size < 10'000; expected_block_size += 100) {
-    const Bytes decoded = decode_live_block(block, ids, expected_block_size);
-    EXPECT_EQ(decoded, block.bytes);
-    EXPECT_LE(decoded.capacity(), expected_block_size < 3200 || expected_block_size > 4800 ? 4000 : 6000);
+TEST(FountainDecoder, SourcePrefixEndsAtTheFirstMissingSymbolAndMemoryFollowsTheSymbolCount) {
+  constexpr std::size_t kSymbolSize = 10;
+  const TestBlock block(CodeKind::kDense, 500 * kSymbolSize, kSymbolSize);
+  FountainDecoder decoder(CodeKind::kDense, kSymbolSize);
+  std::size_t count = 0;
+  for (std::uint32_t id = 498; id > 0; --id) {
+    decoder.add_symbol(id, 0, ByteView(block.bytes).subspan(id * kSymbolSize, kSymbolSize));
+    ASSERT_TRUE(decoder.get_source_prefix().empty());
+    ASSERT_LE(decoder.get_memory_bytes(), (3 * ++count + 32) * kSymbolSize);
   }
+  decoder.add_symbol(0, 0, ByteView(block.bytes).first(kSymbolSize));
+  EXPECT_TRUE(std::ranges::equal(decoder.get_source_prefix(), ByteView(block.bytes).first(499 * kSymbolSize)));
 }
 
 // Sends every coded symbol that omits source symbol 0, then the remaining ones until the block decodes.

@@ -11,9 +11,6 @@ void run_fuzz_input(ByteView input) {
   check_round_trip(input, decode_feedback, encode_feedback);
   check_round_trip(
       input, [](ByteView payload) { return decode_relay_telemetry({}, payload); }, encode_relay_telemetry);
-  check_round_trip(
-      input, [](ByteView plaintext) { return decode_block(SharedBytes::copy_from(plaintext)); },
-      [](const Block& block) { return encode_block_trailer(block.header); });
 }
 
 }  // namespace ridgeline

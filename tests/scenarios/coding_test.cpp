@@ -48,17 +48,6 @@ TEST(Coding, SpendsLittleOnACleanRoute) {
   EXPECT_LE(run.get_figure("/camera_send_ratio"), 1.3);
 }
 
-TEST(Coding, EveryFountainCodeDeliversWithAndWithoutLinkRetries) {
-  for (const char* code : {"tapered", "robust_soliton", "tuned_binary"}) {
-    for (const int link_retry_limit : {-1, 0}) {
-      SCOPED_TRACE(fmt::format("{}, link_retry_limit {}", code, link_retry_limit));
-      const ScenarioRun run(kChain, {format_links(25, 0.02), fmt::format("protocol.fountain_code={}", code),
-                                     fmt::format("protocol.link_retry_limit={}", link_retry_limit)});
-      EXPECT_GE(run.get_figure("/on_time_ratio"), 0.97);
-    }
-  }
-}
-
 TEST(Coding, LossDrivenRedundancyDelivers) {
   const ScenarioRun run(kChain, {format_links(25, 0.04), "protocol.redundancy=total_loss"});
   EXPECT_GE(run.get_figure("/on_time_ratio"), 0.99);

@@ -11,51 +11,59 @@ namespace {
 constexpr BlockId kBlockId{0xF0000000, 77};
 
 TEST(SymbolTest, RoundTrips) {
-  const Bytes data = make_random_bytes(kMaxSymbolBytes);
-  const Bytes payload = encode_symbol({kBlockId, kMaxAttempt, 3, 65535, kMaxSymbolBytes, kMaxBlockBytes, data});
+  const Bytes data(kMaxSymbolBytes, 1);
+  const SealedBlockId id{StreamKind::kSubstream, kBlockId, kMaxAttempt};
+  const Bytes payload = encode_symbol({id, kSymbolRoundCount - 1, 65535, kMaxSymbolBytes, 4096, data});
   EXPECT_LE(payload.size(), kMaxPacketPayloadBytes);
   const Symbol symbol = decode_symbol(payload).value();
-  EXPECT_EQ(symbol.block, kBlockId);
-  EXPECT_EQ(symbol.attempt, kMaxAttempt);
-  EXPECT_EQ(symbol.code, 3);
+  EXPECT_EQ(symbol.sealed_block, id);
+  EXPECT_EQ(symbol.round, kSymbolRoundCount - 1);
   EXPECT_EQ(symbol.id, 65535);
   EXPECT_EQ(symbol.symbol_size, kMaxSymbolBytes);
-  EXPECT_EQ(symbol.sealed_size, kMaxBlockBytes);
+  EXPECT_EQ(symbol.source_count, 4096U);
   EXPECT_EQ(copy_bytes(symbol.data), data);
 }
 
-TEST(SymbolTest, RejectsEmptyDataAndInvalidSizes) {
-  const Bytes data(32);
+TEST(SymbolTest, OmitsPadding) {
+  const Bytes payload = encode_symbol({.symbol_size = 8, .data = Bytes{1, 0, 2, 0, 0, 0, 0, 0}});
+  EXPECT_EQ(copy_bytes(decode_symbol(payload).value().data), (Bytes{1, 0, 2}));
+}
+
+TEST(SymbolTest, RejectsInvalidSizes) {
+  const Bytes data(32, 1);
   for (const Bytes& mutation : list_length_mutations(encode_symbol({.symbol_size = 32, .data = data}))) {
     EXPECT_EQ(decode_symbol(mutation).has_value(),
-              mutation.size() > kSymbolHeaderBytes && mutation.size() <= kSymbolHeaderBytes + 32);
+              mutation.size() >= kSymbolHeaderBytes && mutation.size() <= kSymbolHeaderBytes + 32);
   }
   EXPECT_FALSE(decode_symbol(encode_symbol({.symbol_size = kMaxSymbolBytes + kSymbolSizeUnit, .data = data})));
+  EXPECT_FALSE(decode_symbol(encode_symbol({.symbol_size = 0})));
 }
 
-TEST(BlockTrailerTest, RoundTripsAndBoundsTheMediaSize) {
-  const BlockHeader header{3, kBlockId, BootId{4}, MonotonicTime{5s}, UtcTime{6s}, 200ms, 7, true, 8, kLastGapCause};
-  const Bytes trailer = encode_block_trailer(header);
-  const auto append_trailer = [&](Bytes media) {
-    std::ranges::copy(trailer, std::back_inserter(media));
-    return SharedBytes(std::move(media));
-  };
-  const Block block = decode_block(append_trailer(make_random_bytes(50))).value();
-  EXPECT_EQ(block.header, header);
-  EXPECT_EQ(copy_bytes(block.media.view()), make_random_bytes(50));
-  EXPECT_TRUE(decode_block(append_trailer(Bytes(kMaxBlockBytes))));
-  EXPECT_FALSE(decode_block(append_trailer(Bytes(kMaxBlockBytes + 1))));
-  EXPECT_FALSE(decode_block(SharedBytes(trailer).slice(1, trailer.size() - 1)));
+TEST(ConfirmationsTest, ContainsExactlyTheRecentBlocksAdded) {
+  Confirmations confirmations;
+  EXPECT_FALSE(confirmations.contains(0));
+  for (const std::uint32_t sequence : {0, 5, 3}) confirmations.add_block(sequence);
+  for (std::uint32_t sequence = 0; sequence < 100; ++sequence) {
+    EXPECT_EQ(confirmations.contains(sequence), sequence == 0 || sequence == 3 || sequence == 5) << sequence;
+  }
+  for (const std::uint32_t sequence : {37, 4}) confirmations.add_block(sequence);
+  for (std::uint32_t sequence = 0; sequence < 100; ++sequence) {
+    EXPECT_EQ(confirmations.contains(sequence), sequence == 37) << sequence;
+  }
 }
 
-TEST(StatusTest, RoundTripsAndRejectsEveryOtherLength) {
-  const Bytes plaintext = encode_status({true, false, true, kBlockId, GapCause::kCongestion, 0.2, 2s, 5 << 20,
-                                         ClockEcho{BootId{1}, MonotonicTime{2s}, MonotonicTime{3s}}, true});
+TEST(StatusTest, RoundTripsSkipsLaterFieldsAndRejectsTruncation) {
+  const Bytes plaintext =
+      encode_status({true, false, true, kBlockId, GapCause::kCongestion, 0.2, 2s, 5 << 20,
+                     ClockEcho{BootId{1}, MonotonicTime{2s}, MonotonicTime{3s}}, true, 12, true, 2s});
   const StatusMessage status = decode_status(plaintext).value();
   EXPECT_TRUE(status.has_epoch);
   EXPECT_FALSE(status.is_primary);
   EXPECT_TRUE(status.is_watched);
   EXPECT_TRUE(status.is_pinned);
+  EXPECT_EQ(status.lost_block_count, 12U);
+  EXPECT_TRUE(status.has_substream);
+  EXPECT_EQ(status.frame_interval, 2s);
   EXPECT_EQ(status.next_block, kBlockId);
   EXPECT_EQ(status.pause_cause, GapCause::kCongestion);
   EXPECT_DOUBLE_EQ(status.symbol_loss, 0.2);
@@ -64,16 +72,28 @@ TEST(StatusTest, RoundTripsAndRejectsEveryOtherLength) {
   EXPECT_EQ(status.echo.value().gateway_boot_id, BootId{1});
   EXPECT_EQ(status.echo->gateway_time, MonotonicTime{2s});
   EXPECT_EQ(status.echo->camera_time, MonotonicTime{3s});
-  for (const Bytes& mutation : list_length_mutations(plaintext)) EXPECT_FALSE(decode_status(mutation));
+  for (const Bytes& mutation : list_length_mutations(plaintext)) {
+    EXPECT_EQ(decode_status(mutation).has_value(), mutation.size() > plaintext.size());
+  }
   EXPECT_FALSE(decode_status(encode_status({})).value().echo);
   EXPECT_FALSE(decode_status(encode_status({.pause_cause = static_cast<GapCause>(200)})));
 }
 
-TEST(FeedbackTest, RoundTripsAndRejectsEveryOtherLength) {
+TEST(FeedbackTest, RoundTripsSkipsLaterFieldsAndRejectsTruncation) {
   const Bytes plaintext =
-      encode_feedback({1, 2, MonotonicTime{3s}, UtcTime{4s}, false, true,
-                       std::vector<ReceptionReport>(kMaxReceptionReports, {5, 6000, 7, true, SoleLinkWait{200}}),
-                       std::vector<SavedRange>(kMaxSavedRanges, {kBlockId, 9}), true, false, 65'000, true});
+      encode_feedback({1,
+                       2,
+                       MonotonicTime{3s},
+                       UtcTime{4s},
+                       false,
+                       true,
+                       std::vector<ReceptionReport>(kMaxReceptionReports, {5, 6000, 7, true}),
+                       std::vector<SavedRange>(kMaxSavedRanges, {kBlockId, 9}),
+                       true,
+                       false,
+                       true,
+                       {{{{70'000, 5}, {8, 1}}}},
+                       std::vector<OverdueBlock>(kMaxOverdueBlocks, {StreamKind::kSubstream, 10, 11})});
   const FeedbackMessage feedback = decode_feedback(plaintext).value();
   EXPECT_EQ(feedback.status_counter, 1U);
   EXPECT_EQ(feedback.granted_epoch, 2U);
@@ -82,8 +102,13 @@ TEST(FeedbackTest, RoundTripsAndRejectsEveryOtherLength) {
   EXPECT_FALSE(feedback.is_watched);
   EXPECT_TRUE(feedback.has_clock_bound);
   EXPECT_TRUE(feedback.is_disk_outdated);
-  EXPECT_EQ(feedback.delivered_sequence, 65'000);
-  EXPECT_TRUE(feedback.is_video_late);
+  EXPECT_TRUE(feedback.is_substream_requested);
+  EXPECT_TRUE(feedback.confirmations[StreamKind::kMain].contains(69'998));
+  EXPECT_TRUE(feedback.confirmations[StreamKind::kSubstream].contains(8));
+  ASSERT_EQ(feedback.overdue_blocks.size(), kMaxOverdueBlocks);
+  EXPECT_EQ(feedback.overdue_blocks.back().stream, StreamKind::kSubstream);
+  EXPECT_EQ(feedback.overdue_blocks.back().sequence, 10);
+  EXPECT_EQ(feedback.overdue_blocks.back().received_count, 11);
   EXPECT_EQ(feedback.is_pinned, std::optional(false));
   EXPECT_EQ(decode_feedback(encode_feedback({})).value().is_pinned, std::nullopt);
   ASSERT_EQ(feedback.reports.size(), kMaxReceptionReports);
@@ -91,11 +116,12 @@ TEST(FeedbackTest, RoundTripsAndRejectsEveryOtherLength) {
   EXPECT_EQ(feedback.reports.back().received_count, 6000);
   EXPECT_EQ(feedback.reports.back().isolated_loss_count, 7);
   EXPECT_TRUE(feedback.reports.back().is_congested);
-  EXPECT_EQ(feedback.reports.back().sole_link_wait, 400ms);
   ASSERT_EQ(feedback.saved_ranges.size(), kMaxSavedRanges);
   EXPECT_EQ(feedback.saved_ranges.back().first, kBlockId);
   EXPECT_EQ(feedback.saved_ranges.back().block_count, 9U);
-  for (const Bytes& mutation : list_length_mutations(plaintext)) EXPECT_FALSE(decode_feedback(mutation));
+  for (const Bytes& mutation : list_length_mutations(plaintext)) {
+    EXPECT_EQ(decode_feedback(mutation).has_value(), mutation.size() > plaintext.size());
+  }
 }
 
 TEST(TelemetryTest, RoundTripsAndRejectsPartialLinks) {

@@ -16,24 +16,25 @@ TEST(SealingTest, RoundTripsAtEverySize) {
     const Bytes sealed = seal_message(kScope, kNonce, plaintext);
     EXPECT_EQ(sealed.size(), size + kSealOverheadBytes);
     const OpenedMessage opened = open_message(kScope, sealed).value();
-    EXPECT_EQ(copy_bytes(opened.plaintext.view()), plaintext);
+    EXPECT_EQ(opened.plaintext, plaintext);
     EXPECT_EQ(opened.nonce.sender_boot_id, kNonce.sender_boot_id);
     EXPECT_EQ(opened.nonce.counter, kNonce.counter);
   }
 }
 
-TEST(SealingTest, StreamingSealOpensAtEverySplitAndKeepsItsPrefix) {
-  const Bytes plaintext = make_random_bytes(300);
-  for (std::size_t split = 0; split <= plaintext.size(); ++split) {
-    StreamingSealer sealer(kScope, kNonce);
-    sealer.append(ByteView(plaintext).first(split));
-    const Bytes prefix = copy_bytes(sealer.get_sealed());
-    EXPECT_GE(prefix.size() + 64, split);
-    sealer.append(ByteView(plaintext).subspan(split));
-    sealer.finish();
-    EXPECT_EQ(copy_bytes(sealer.get_sealed().first(prefix.size())), prefix);
-    EXPECT_EQ(copy_bytes(open_message(kScope, copy_bytes(sealer.get_sealed())).value().plaintext.view()), plaintext);
-  }
+TEST(SealingTest, SegmentOpensOnlyWithItsIndexAndAssociatedData) {
+  const SegmentCipher cipher(kScope, kNonce);
+  const Bytes associated_data{1, 2};
+  Bytes sealed;
+  cipher.seal_segment(3, associated_data, Bytes(20), sealed);
+  Bytes plaintext(20, 1);
+  EXPECT_FALSE(cipher.open_segment(4, associated_data, sealed, plaintext));
+  EXPECT_FALSE(cipher.open_segment(3, Bytes{1, 3}, sealed, plaintext));
+  EXPECT_TRUE(cipher.open_segment(3, associated_data, sealed, plaintext));
+  EXPECT_EQ(plaintext, Bytes(20));
+  Bytes other;
+  cipher.seal_segment(4, associated_data, Bytes(20), other);
+  EXPECT_NE(copy_bytes(ByteView(other).first(20)), copy_bytes(ByteView(sealed).first(20))) << "the keystream repeats";
 }
 
 TEST(SealingTest, RejectsEveryTruncationAndBitFlip) {

@@ -5,75 +5,131 @@
 namespace ridgeline {
 namespace {
 
-// Bounds the memory that forged symbols can take. A camera at 30 blocks a second needs 78.
-constexpr std::size_t kMaxAssemblyCount = 128;
+// Two streams of 30 keyframes a second need 168.
+constexpr std::size_t kMaxLiveAssemblyCount = 256;
+constexpr std::size_t kMaxBackfillAssemblyCount = 128;
 
-ReceptionReport make_report(BlockId block, const std::vector<bool>& is_received, bool is_congested,
-                            SoleLinkWait sole_link_wait) {
+}  // namespace
+
+BlockAssembler::Outcome BlockAssembler::add_symbol(const Arrival& arrival, const Symbol& symbol, Events& events) {
+  const SealedBlockId& id = symbol.sealed_block;
+  Assembly* assembly = find_assembly(id);
+  if (!assembly) {
+    if (id.is_live() && id.block <= expired_blocks_[id.stream]) return Outcome::kDuplicate;
+    assembly = add_assembly(arrival.time, symbol);
+  }
+  if (!assembly || symbol.symbol_size != assembly->symbol_size) return Outcome::kRejected;
+
+  if (symbol.id >= assembly->is_received.size()) assembly->is_received.resize(symbol.id + 1);
+  if (assembly->is_received[symbol.id]) return Outcome::kDuplicate;
+  assembly->is_received[symbol.id] = true;
+  ++assembly->received_count;
+  assembly->is_congested |= arrival.is_congested;
+  assembly->is_closed |= symbol.source_count != 0;
+  assembly->overdue_time = arrival.time + kOverdueDelay;
+  if (!assembly->decoding || decode_symbol(*assembly, symbol, arrival.needs_early_frames && id.is_live(), events)) {
+    return Outcome::kAdded;
+  }
+  end_decoding(*assembly);
+  return Outcome::kRejected;
+}
+
+BlockAssembler::Assembly* BlockAssembler::find_assembly(const SealedBlockId& id) {
+  std::vector<Assembly>& assemblies = id.is_live() ? live_assemblies_ : backfill_assemblies_;
+  const auto match = std::ranges::find(assemblies.rbegin(), assemblies.rend(), id, &Assembly::id);
+  return match == assemblies.rend() ? nullptr : &*match;
+}
+
+BlockAssembler::Assembly* BlockAssembler::add_assembly(MonotonicTime now, const Symbol& symbol) {
+  const SealedBlockId& id = symbol.sealed_block;
+  if (id.is_live()) {
+    if (live_assemblies_.size() == kMaxLiveAssemblyCount) return nullptr;
+    // The first symbol of a block shows that the earlier ones are closed.
+    for (Assembly& other : live_assemblies_)
+      other.is_closed |= other.id.stream == id.stream && other.id.block < id.block;
+  } else if (id.stream != StreamKind::kMain) {
+    return nullptr;
+  } else if (backfill_assemblies_.size() == kMaxBackfillAssemblyCount) {
+    end_decoding(backfill_assemblies_.front());
+    backfill_assemblies_.erase(backfill_assemblies_.begin());
+  }
+  auto decoding = std::make_unique<Decoding>(
+      Decoding{{CodeKind::kDense, symbol.symbol_size, symbol.source_count == 0 ? sealed_sizes_[id.stream] : 0},
+               {camera_key_, camera_, id}});
+  return &(id.is_live() ? live_assemblies_ : backfill_assemblies_)
+              .emplace_back(Assembly{id, symbol.symbol_size, now + kAssemblyLifetime, std::move(decoding)});
+}
+
+// Returns false if the block is not authentic.
+bool BlockAssembler::decode_symbol(Assembly& assembly, const Symbol& symbol, bool needs_early_frames, Events& events) {
+  auto& [decoder, opener] = *assembly.decoding;
+  if (decoder.add_symbol(symbol.id, symbol.source_count * symbol.symbol_size, symbol.data)) {
+    const Bytes sealed = decoder.take_block();
+    std::optional<Block> block = opener.open_block(sealed);
+    if (!block) return false;
+    if (assembly.id.is_live()) sealed_sizes_[assembly.id.stream] = sealed.size();
+    events.emplace_back(DecodedBlock{*std::move(block), assembly.id.is_live()});
+    assembly.is_verified = true;
+    end_decoding(assembly);
+    return true;
+  }
+  const bool is_authentic = !needs_early_frames || opener.open_prefix(decoder.get_source_prefix(), early_frames_);
+  for (EarlyFrame& frame : early_frames_) events.emplace_back(std::move(frame));
+  early_frames_.clear();
+  memory_bytes_ -= assembly.memory_bytes;
+  assembly.memory_bytes = decoder.get_memory_bytes() + opener.get_memory_bytes();
+  memory_bytes_ += assembly.memory_bytes;
+  return is_authentic;
+}
+
+void BlockAssembler::end_decoding(Assembly& assembly) {
+  assembly.decoding.reset();
+  memory_bytes_ -= std::exchange(assembly.memory_bytes, 0);
+}
+
+void BlockAssembler::abandon_largest_block() {
+  Assembly* largest = nullptr;
+  for (std::vector<Assembly>* const assemblies : {&backfill_assemblies_, &live_assemblies_}) {
+    for (Assembly& assembly : *assemblies) {
+      if (!largest || assembly.memory_bytes > largest->memory_bytes) largest = &assembly;
+    }
+  }
+  RIDGELINE_CHECK(largest != nullptr);
+  end_decoding(*largest);
+}
+
+void BlockAssembler::sweep_assemblies(MonotonicTime now, Events& events) {
+  for (std::vector<Assembly>* const assemblies : {&backfill_assemblies_, &live_assemblies_}) {
+    auto assembly = assemblies->begin();
+    for (; assembly != assemblies->end() && assembly->expiry_time <= now; ++assembly) {
+      end_decoding(*assembly);
+      const auto& [stream, block, attempt] = assembly->id;
+      if (!assembly->id.is_live()) continue;
+      if (stream == StreamKind::kMain) events.emplace_back(Summary{camera_, block, make_report(*assembly)});
+      if (assembly->is_verified) expired_blocks_[stream] = std::max(expired_blocks_[stream], block);
+    }
+    assemblies->erase(assemblies->begin(), assembly);
+  }
+
+  OverdueReport report{camera_};
+  for (Assembly& assembly : live_assemblies_) {
+    if (!assembly.decoding || !assembly.is_closed || now < assembly.overdue_time) continue;
+    if (report.blocks.size() == kMaxOverdueBlocks) break;
+    assembly.overdue_time = now + kOverdueReportInterval;
+    report.blocks.push_back(
+        {assembly.id.stream, static_cast<std::uint16_t>(assembly.id.block.sequence), assembly.received_count});
+  }
+  if (!report.blocks.empty()) events.emplace_back(std::move(report));
+}
+
+ReceptionReport BlockAssembler::make_report(const Assembly& assembly) {
+  const std::vector<bool>& is_received = assembly.is_received;
   std::size_t isolated_loss_count = 0;
   for (std::size_t id = 1; id + 1 < is_received.size(); ++id) {
     isolated_loss_count += !is_received[id] && is_received[id - 1] && is_received[id + 1] ? 1 : 0;
   }
-  return {static_cast<std::uint16_t>(block.sequence),
-          static_cast<std::uint16_t>(std::count(is_received.begin(), is_received.end(), true)),
-          static_cast<std::uint8_t>(std::min<std::size_t>(isolated_loss_count, 255)), is_congested, sole_link_wait};
-}
-
-}  // namespace
-
-BlockAssembler::Result BlockAssembler::add_symbol(MonotonicTime now, const Symbol& symbol, bool is_congested,
-                                                  SoleLinkWait sole_link_wait) {
-  const auto match = std::find_if(assemblies_.rbegin(), assemblies_.rend(), [&](const Assembly& assembly) {
-    return assembly.block == symbol.block && assembly.attempt == symbol.attempt;
-  });
-  const bool is_new = match == assemblies_.rend();
-  if (is_new) {
-    if (symbol.attempt == 0 && symbol.block <= last_expired_block_) return {Outcome::kDuplicate};
-    if (assemblies_.size() == kMaxAssemblyCount) return {Outcome::kRejected};
-    assemblies_.push_back(
-        {symbol.block, symbol.attempt, symbol.code, symbol.symbol_size, now + kAssemblyLifetime,
-         FountainDecoder(static_cast<CodeKind>(symbol.code), symbol.symbol_size, predict_block_size())});
-  }
-  Assembly& assembly = is_new ? assemblies_.back() : *match;
-  if (symbol.code != assembly.code || symbol.symbol_size != assembly.symbol_size) return {Outcome::kRejected};
-
-  if (symbol.id >= assembly.is_received.size()) assembly.is_received.resize(symbol.id + 1);
-  if (assembly.is_received[symbol.id]) return {Outcome::kDuplicate};
-  assembly.is_received[symbol.id] = true;
-  assembly.is_congested |= is_congested || symbol.block == last_congested_block_;
-  if (!assembly.decoder || !assembly.decoder->add_symbol(symbol.id, symbol.sealed_size, symbol.data)) return {};
-  assembly.sole_link_wait = sole_link_wait;
-  Bytes sealed_block = std::exchange(assembly.decoder, std::nullopt)->take_block();
-  if (symbol.attempt == 0) recent_block_sizes_ = {sealed_block.size(), recent_block_sizes_[0], recent_block_sizes_[1]};
-  return {Outcome::kAdded, std::move(sealed_block)};
-}
-
-// The median, which ignores a keyframe.
-std::size_t BlockAssembler::predict_block_size() const {
-  const auto [first, second, third] = recent_block_sizes_;
-  return std::clamp(third, std::min(first, second), std::max(first, second));
-}
-
-void BlockAssembler::mark_congested(BlockId block) {
-  last_congested_block_ = block;
-  for (Assembly& assembly : assemblies_) assembly.is_congested |= assembly.block == block;
-}
-
-void BlockAssembler::mark_verified(BlockId block) {
-  for (Assembly& assembly : assemblies_) assembly.is_verified |= assembly.block == block && assembly.attempt == 0;
-}
-
-std::vector<BlockAssembler::Summary> BlockAssembler::remove_expired(MonotonicTime now) {
-  std::vector<Summary> summaries;
-  auto assembly = assemblies_.begin();
-  for (; assembly != assemblies_.end() && assembly->expiry_time <= now; ++assembly) {
-    if (assembly->attempt != 0) continue;
-    summaries.push_back({assembly->block, make_report(assembly->block, assembly->is_received, assembly->is_congested,
-                                                      assembly->sole_link_wait)});
-    if (assembly->is_verified) last_expired_block_ = std::max(last_expired_block_, assembly->block);
-  }
-  assemblies_.erase(assemblies_.begin(), assembly);
-  return summaries;
+  return {static_cast<std::uint16_t>(assembly.id.block.sequence), assembly.received_count,
+          static_cast<std::uint8_t>(std::min<std::size_t>(isolated_loss_count, 255)), assembly.is_congested};
 }
 
 }  // namespace ridgeline

@@ -1,67 +1,99 @@
 #pragma once
 
-#include <array>
 #include <optional>
+#include <variant>
 #include <vector>
 
 #include "fountain/code.h"
-#include "wire/camera_messages.h"
+#include "wire/sealed_block.h"
 
 namespace ridgeline {
 
-// Collects the symbols of one camera's blocks. It keeps counting a block's symbols after it has decoded, since the
-// camera sizes its redundancy from how many arrive.
+// Turns one camera's symbols into verified frames and blocks. It keeps counting a live block's symbols after it has
+// decoded, since the camera sizes its redundancy from how many arrive.
 class BlockAssembler {
  public:
-  // Longer than a block's pacing window plus its time in the mesh.
-  static constexpr Duration kAssemblyLifetime = 2600ms;
+  // Longer than the time for which a camera repairs a block.
+  static constexpr Duration kAssemblyLifetime = 2800ms;
+  // Most fades are shorter, and link retries then complete the block.
+  static constexpr Duration kOverdueDelay = 150ms;
+  static constexpr Duration kOverdueReportInterval = 300ms;
 
-  enum class Outcome { kAdded, kDuplicate, kRejected };
-  struct Result {
-    Outcome outcome = Outcome::kAdded;
-    // Set by the symbol that completes the block.
-    std::optional<Bytes> sealed_block;
+  struct DecodedBlock {
+    Block block;
+    // False for backfill.
+    bool is_live = false;
   };
-  // `is_congested` and `sole_link_wait` are those of the symbol's packet.
-  Result add_symbol(MonotonicTime now, const Symbol& symbol, bool is_congested, SoleLinkWait sole_link_wait);
-
-  // A queue has dropped a symbol of this live block.
-  void mark_congested(BlockId block);
-
+  // How the symbols of a live block of the main stream arrived.
   struct Summary {
+    CameraId camera = 0;
     BlockId block;
     ReceptionReport report;
   };
-  // Removes the expired assemblies, and returns the summaries of the live ones.
-  std::vector<Summary> remove_expired(MonotonicTime now);
+  struct OverdueReport {
+    CameraId camera = 0;
+    std::vector<OverdueBlock> blocks;
+  };
+  using Events = std::vector<std::variant<EarlyFrame, DecodedBlock, Summary, OverdueReport>>;
 
-  // Symbols of this live block will be ignored once its assembly has expired. Call it only for a verified block.
-  void mark_verified(BlockId block);
+  struct Arrival {
+    MonotonicTime time;
+    // The packet's mark.
+    bool is_congested = false;
+    bool needs_early_frames = false;
+  };
+  enum class Outcome { kAdded, kDuplicate, kRejected };
+
+  explicit BlockAssembler(CameraId camera) : camera_(camera) {}
+
+  void set_key(const Key& camera_key) { camera_key_ = camera_key; }
+  Outcome add_symbol(const Arrival& arrival, const Symbol& symbol, Events& events);
+  // Removes the expired assemblies, and reports them and the overdue ones.
+  void sweep_assemblies(MonotonicTime now, Events& events);
+
+  // Of the undecoded blocks.
+  [[nodiscard]] std::size_t get_memory_bytes() const { return memory_bytes_; }
+  // Requires get_memory_bytes() > 0.
+  void abandon_largest_block();
 
  private:
+  struct Decoding {
+    FountainDecoder decoder;
+    BlockOpener opener;
+  };
   struct Assembly {
-    BlockId block;
-    std::uint8_t attempt = 0;
-    std::uint8_t code = 0;
+    SealedBlockId id;
     std::size_t symbol_size = 0;
     MonotonicTime expiry_time;
-    // Empty once decoded.
-    std::optional<FountainDecoder> decoder;
+    // Null once the block has been decoded or abandoned.
+    std::unique_ptr<Decoding> decoding;
+    std::size_t memory_bytes = 0;
     std::vector<bool> is_received;
+    std::uint16_t received_count = 0;
+    MonotonicTime overdue_time = kNever;
+    // A symbol has shown that the camera has closed the block.
+    bool is_closed = false;
     bool is_congested = false;
-    SoleLinkWait sole_link_wait{};
     bool is_verified = false;
   };
 
-  [[nodiscard]] std::size_t predict_block_size() const;
+  Assembly* find_assembly(const SealedBlockId& id);
+  Assembly* add_assembly(MonotonicTime now, const Symbol& symbol);
+  bool decode_symbol(Assembly& assembly, const Symbol& symbol, bool needs_early_frames, Events& events);
+  void end_decoding(Assembly& assembly);
+  [[nodiscard]] static ReceptionReport make_report(const Assembly& assembly);
 
-  // Oldest first.
-  std::vector<Assembly> assemblies_;
-  BlockId last_expired_block_;
-  // Of the last live blocks that decoded, newest first.
-  std::array<std::size_t, 3> recent_block_sizes_{};
-  // A drop notice can arrive before its block's first symbol.
-  std::optional<BlockId> last_congested_block_;
+  CameraId camera_;
+  Key camera_key_{};
+  // Oldest first. Backfill has its own limit, so it cannot displace live blocks.
+  std::vector<Assembly> live_assemblies_;
+  std::vector<Assembly> backfill_assemblies_;
+  // The newest verified live block whose assembly has expired.
+  PerStream<BlockId> expired_blocks_;
+  // Of the last block that decoded.
+  PerStream<std::size_t> sealed_sizes_;
+  std::size_t memory_bytes_ = 0;
+  std::vector<EarlyFrame> early_frames_;
 };
 
 }  // namespace ridgeline

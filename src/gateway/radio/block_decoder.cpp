@@ -2,13 +2,14 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "core/background_task.h"
-#include "wire/sealing.h"
 
 namespace ridgeline {
 namespace {
 
-constexpr Duration kSweepInterval = 200ms;
+constexpr Duration kSweepInterval = 50ms;
 // The background thread does not wake the node, which looks for its results at this interval instead.
 constexpr Duration kBatchInterval = 1ms;
 // About a second of 400 cameras.
@@ -18,19 +19,18 @@ constexpr std::size_t kMaxBatchSymbolCount = 60'000;
 
 void BlockDecoder::set_camera_keys(const std::map<CameraId, Key>& camera_keys) {
   wait_for_batch();
-  std::erase_if(worker_.cameras, [&](const auto& entry) { return !camera_keys.contains(entry.first); });
-  for (const auto& [id, key] : camera_keys) worker_.cameras[id].key = key;
+  std::erase_if(worker_.assemblers, [&](const auto& entry) {
+    if (camera_keys.contains(entry.first)) return false;
+    worker_.counters.memory_bytes -= entry.second.get_memory_bytes();
+    return true;
+  });
+  for (const auto& [id, key] : camera_keys) worker_.assemblers.try_emplace(id, id).first->second.set_key(key);
 }
 
-void BlockDecoder::add_symbol(MonotonicTime now, const DataFrame& frame) {
+void BlockDecoder::add_symbol(MonotonicTime now, const DataFrame& frame, bool needs_early_frames) {
   const PacketHeader& header = frame.header;
-  const Arrival arrival{now,
-                        header.endpoint.index,
-                        header.hop_count,
-                        header.is_congested,
-                        header.kind == PacketKind::kDropNotice,
-                        header.sole_link_wait,
-                        frame.payload.size()};
+  const Arrival arrival{
+      {now, header.is_congested, needs_early_frames}, header.endpoint.index, header.hop_count, frame.payload.size()};
   if (!run_in_background_) {
     if (!worker_.add_symbol(arrival, frame.payload)) ++worker_.counters.rejected_count;
     report_results(now);
@@ -49,7 +49,7 @@ MonotonicTime BlockDecoder::poll(MonotonicTime now) {
   }
   if (now >= sweep_time_) {
     sweep_time_ = now + kSweepInterval;
-    worker_.remove_expired(now);
+    worker_.sweep_assemblies(now);
   }
   report_results(now);
   reported_counters_ = worker_.counters;
@@ -66,6 +66,8 @@ MonotonicTime BlockDecoder::poll(MonotonicTime now) {
 void BlockDecoder::visit_metrics(const MetricVisitor& visitor) const {
   visitor("symbols_dropped_decoder_total", static_cast<double>(dropped_count_));
   visitor("symbols_duplicate_total", static_cast<double>(reported_counters_.duplicate_count));
+  visitor("decoder_memory_bytes", static_cast<double>(reported_counters_.memory_bytes));
+  visitor("decoder_abandoned_blocks_total", static_cast<double>(reported_counters_.abandoned_count));
   for (std::size_t hop_count = 0; hop_count <= kMaxHopCount; ++hop_count) {
     const std::uint64_t symbol_count = reported_counters_.symbols_by_hop_count[hop_count];
     if (symbol_count == 0) continue;
@@ -78,10 +80,10 @@ void BlockDecoder::wait_for_batch() const {
 }
 
 void BlockDecoder::report_results(MonotonicTime now) {
-  for (const auto& [block, is_live] : worker_.blocks) listener_.handle_block(now, block, is_live);
-  worker_.blocks.clear();
-  for (const auto& [camera, summary] : worker_.summaries) listener_.handle_summary(camera, summary);
-  worker_.summaries.clear();
+  for (const auto& event : worker_.events) {
+    std::visit([&](const auto& value) { listener_.handle_event(now, value); }, event);
+  }
+  worker_.events.clear();
 }
 
 void BlockDecoder::Worker::decode_batch() {
@@ -95,34 +97,38 @@ void BlockDecoder::Worker::decode_batch() {
 }
 
 bool BlockDecoder::Worker::add_symbol(const Arrival& arrival, ByteView payload) {
-  const auto entry = cameras.find(arrival.camera);
+  const auto entry = assemblers.find(arrival.camera);
   const std::optional<Symbol> symbol = decode_symbol(payload);
-  if (entry == cameras.end() || !symbol) return false;
-  auto& [key, assembler] = entry->second;
-  if (arrival.is_drop_notice) {
-    assembler.mark_congested(symbol->block);
-    return true;
-  }
-  BlockAssembler::Result result =
-      assembler.add_symbol(arrival.time, *symbol, arrival.is_congested, arrival.sole_link_wait);
-  if (result.outcome == BlockAssembler::Outcome::kRejected) return false;
-  const bool is_duplicate = result.outcome == BlockAssembler::Outcome::kDuplicate;
+  if (entry == assemblers.end() || !symbol) return false;
+  BlockAssembler& assembler = entry->second;
+  counters.memory_bytes -= assembler.get_memory_bytes();
+  const BlockAssembler::Outcome outcome = assembler.add_symbol(arrival, *symbol, events);
+  counters.memory_bytes += assembler.get_memory_bytes();
+  enforce_memory_limit();
+  if (outcome == BlockAssembler::Outcome::kRejected) return false;
+  const bool is_duplicate = outcome == BlockAssembler::Outcome::kDuplicate;
   ++(is_duplicate ? counters.duplicate_count : counters.symbols_by_hop_count[arrival.hop_count]);
-  if (!result.sealed_block) return true;
-
-  const auto opened = open_message({key, arrival.camera, SealPurpose::kBlock}, std::move(*result.sealed_block));
-  std::optional<Block> block = opened ? decode_block(opened->plaintext) : std::nullopt;
-  if (!block || block->header.camera != arrival.camera || block->header.id != symbol->block) return false;
-  const bool is_live = symbol->attempt == 0;
-  if (is_live) assembler.mark_verified(symbol->block);
-  blocks.emplace_back(*std::move(block), is_live);
   return true;
 }
 
-void BlockDecoder::Worker::remove_expired(MonotonicTime now) {
-  for (auto& [id, camera] : cameras) {
-    for (const BlockAssembler::Summary& summary : camera.assembler.remove_expired(now))
-      summaries.emplace_back(id, summary);
+// The camera that holds the most memory loses a block, so that it cannot displace the others.
+void BlockDecoder::Worker::enforce_memory_limit() {
+  while (counters.memory_bytes > kMaxMemoryBytes) {
+    BlockAssembler& assembler = std::ranges::max_element(assemblers, {}, [](const auto& entry) {
+                                  return entry.second.get_memory_bytes();
+                                })->second;
+    counters.memory_bytes -= assembler.get_memory_bytes();
+    assembler.abandon_largest_block();
+    counters.memory_bytes += assembler.get_memory_bytes();
+    ++counters.abandoned_count;
+  }
+}
+
+void BlockDecoder::Worker::sweep_assemblies(MonotonicTime now) {
+  counters.memory_bytes = 0;
+  for (auto& [id, assembler] : assemblers) {
+    assembler.sweep_assemblies(now, events);
+    counters.memory_bytes += assembler.get_memory_bytes();
   }
 }
 

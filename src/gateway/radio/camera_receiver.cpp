@@ -3,15 +3,18 @@
 #include "core/byte_io.h"
 #include "gateway/radio/block_decoder.h"
 #include "gateway/radio/camera_session.h"
-#include "gateway/radio/lateness_detector.h"
 #include "mesh/mesh_node.h"
 
 namespace ridgeline {
 namespace {
 
 constexpr Duration kSweepInterval = 200ms;
-// A route recorded longer ago is not used for unrequested feedback.
-constexpr Duration kRouteLifetime = 2s;
+// A camera whose last status is older has fallen silent, or uses another gateway.
+constexpr Duration kStatusTimeout = 2s;
+// Covers the interval of a standby gateway's statuses, so that it can confirm blocks at once.
+constexpr Duration kRouteLifetime = 6s;
+// A status needs no answer while confirmations flow, one for each block.
+constexpr Duration kMaxConfirmationInterval = 600ms;
 // A gateway that may have missed epochs, or whose wall clock has been reset, lets the others answer a new boot first.
 constexpr Duration kUnreliableGrantDelay = 2s;
 
@@ -20,6 +23,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
   MeshCameraReceiver(const NodeContext& context, const MeshConfig& config, CameraReceiver::Listener& listener)
       : context_(context),
         listener_(listener),
+        is_repair_enabled_(config.protocol.link_retry_limit != 0),
         mesh_(context, config, [this](MonotonicTime now, const DataFrame& frame) { handle_packet(now, frame); }),
         decoder_(context, *this) {}
 
@@ -55,6 +59,12 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     if (camera && std::exchange(camera->is_watched, is_watched) != is_watched) promote_camera(now, id, *camera);
   }
 
+  void set_substream_requested(MonotonicTime now, CameraId id, bool is_requested) override {
+    Camera* const camera = find_camera(id);
+    if (!camera || std::exchange(camera->is_substream_requested, is_requested) == is_requested) return;
+    if (is_requested && now - camera->status_time < kStatusTimeout) send_feedback(now, id, *camera);
+  }
+
   void set_pinned(CameraId id, bool is_pinned) override {
     if (Camera* const camera = find_camera(id)) camera->is_pinned = is_pinned;
   }
@@ -79,10 +89,12 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
   struct Camera {
     Key key{};
     CameraSession session;
-    LatenessDetector lateness_detector;
     bool is_watched = false;
+    bool is_substream_requested = false;
     std::optional<bool> is_pinned;
-    std::uint16_t delivered_sequence = 0;
+    // The newest block that has lost an early frame because its age was unknown.
+    PerStream<BlockId> withheld_blocks;
+    MonotonicTime confirmation_time = kDistantPast;
     // From the last status.
     bool knows_it_is_watched = false;
     bool is_status_expected = false;
@@ -108,29 +120,50 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
       if (is_valid) listener_.handle_relay_telemetry(now, *telemetry);
     } else if (camera && header.kind == PacketKind::kStatus) {
       is_valid = handle_status(now, *camera, frame);
-    } else if (camera && header.kind <= PacketKind::kDropNotice) {
-      decoder_.add_symbol(now, frame);
-      if (header.kind == PacketKind::kVideo) warn_if_late(now, header.endpoint.index, *camera, frame.time_to_due);
+    } else if (camera && (header.kind == PacketKind::kVideo || header.kind == PacketKind::kBackfill)) {
+      decoder_.add_symbol(now, frame, /*needs_early_frames=*/camera->is_watched || camera->is_substream_requested);
       is_valid = true;
     }
     rejected_count_ += is_valid ? 0 : 1;
   }
 
-  void handle_block(MonotonicTime now, const Block& block, bool is_live) override {
-    Camera* const camera = find_camera(block.header.camera);
-    if (!camera) return;
-    camera->session.observe_epoch(block.header.id.epoch);
-    if (is_live) context_.observer->on_decoded(block.header.camera, block.header.id);
-    const auto capture_time = is_live ? camera->session.compute_capture_time(block.header) : std::nullopt;
-    if (capture_time && now - *capture_time <= kMaxReleaseAge) {
-      camera->delivered_sequence = static_cast<std::uint16_t>(block.header.id.sequence);
+  void handle_event(MonotonicTime now, const EarlyFrame& frame) override {
+    const BlockHeader& header = frame.header;
+    Camera* const camera = find_camera(header.camera);
+    if (!camera || header.id <= camera->withheld_blocks[header.stream]) return;
+    if (const auto capture_time = camera->session.compute_capture_time(header)) {
+      listener_.handle_early_frame(now, frame, *capture_time);
+    } else {
+      camera->withheld_blocks[header.stream] = header.id;
     }
-    listener_.handle_block(now, block, capture_time);
   }
 
-  void handle_summary(CameraId id, const BlockAssembler::Summary& summary) override {
-    context_.observer->on_received(id, summary.block, summary.report.received_count);
-    if (Camera* const camera = find_camera(id)) camera->session.add_report(summary.report);
+  void handle_event(MonotonicTime now, const BlockAssembler::DecodedBlock& decoded) override {
+    const BlockHeader& header = decoded.block.header;
+    Camera* const camera = find_camera(header.camera);
+    if (!camera) return;
+    camera->session.observe_epoch(header.id.epoch);
+    const bool is_main = header.stream == StreamKind::kMain;
+    if (decoded.is_live && is_main) context_.observer->on_decoded(header.camera, header.id);
+    const auto capture_time = decoded.is_live ? camera->session.compute_capture_time(header) : std::nullopt;
+    if (capture_time || is_main) listener_.handle_block(now, decoded.block, capture_time);
+    if (!capture_time) return;
+    camera->session.confirm_block(header);
+    if (now - camera->status_time >= kRouteLifetime) return;
+    camera->confirmation_time = now;
+    send_feedback(now, header.camera, *camera);
+  }
+
+  void handle_event(MonotonicTime /*now*/, const BlockAssembler::Summary& summary) override {
+    context_.observer->on_received(summary.camera, summary.block, summary.report.received_count);
+    if (Camera* const camera = find_camera(summary.camera)) camera->session.add_report(summary.report);
+  }
+
+  void handle_event(MonotonicTime now, const BlockAssembler::OverdueReport& report) override {
+    Camera* const camera = find_camera(report.camera);
+    if (is_repair_enabled_ && camera && now - camera->status_time < kRouteLifetime) {
+      send_feedback(now, report.camera, *camera, report.blocks);
+    }
   }
 
   bool may_grant_epoch(MonotonicTime now, Camera& camera, BootId boot) const {
@@ -141,9 +174,8 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
 
   bool handle_status(MonotonicTime now, Camera& camera, const DataFrame& frame) {
     const CameraId id = frame.header.endpoint.index;
-    const auto opened =
-        open_message({camera.key, id, SealPurpose::kStatus}, Bytes(frame.payload.begin(), frame.payload.end()));
-    const std::optional<StatusMessage> status = opened ? decode_status(opened->plaintext.view()) : std::nullopt;
+    const auto opened = open_message({camera.key, id, SealPurpose::kStatus}, frame.payload);
+    const std::optional<StatusMessage> status = opened ? decode_status(opened->plaintext) : std::nullopt;
     if (!status) return false;
     if ((!status->has_epoch && !may_grant_epoch(now, camera, opened->nonce.sender_boot_id)) ||
         !camera.session.accept_status(opened->nonce, *status, context_.boot_id, context_.wall_clock->get_utc(now))) {
@@ -154,22 +186,25 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     camera.route = frame.header.route;
     camera.status_time = now;
     if (status->is_pinned && !camera.is_pinned.has_value()) listener_.handle_recalled_pin(now, id);
-    send_feedback(now, id, camera);
+    if (now - camera.confirmation_time > kMaxConfirmationInterval || !camera.session.is_current_boot()) {
+      send_feedback(now, id, camera);
+    }
     if (status->is_primary && camera.session.is_current_boot()) {
-      listener_.handle_camera_status(now, {id, status->next_block, status->pause_cause, camera.route,
-                                           status->symbol_loss, status->gop_duration, status->unsaved_bytes});
+      listener_.handle_camera_status(
+          now, {id, status->next_block, status->pause_cause, camera.route, status->symbol_loss, status->gop_duration,
+                status->unsaved_bytes, status->lost_block_count, status->has_substream, status->frame_interval});
     }
     return true;
   }
 
-  void send_feedback(MonotonicTime now, CameraId id, Camera& camera, bool is_video_late = false) {
+  void send_feedback(MonotonicTime now, CameraId id, Camera& camera, std::vector<OverdueBlock> overdue_blocks = {}) {
     FeedbackMessage feedback = camera.session.make_feedback();
     feedback.gateway_time = now;
     feedback.gateway_utc = context_.wall_clock->get_utc(now);
     feedback.is_watched = camera.is_watched;
+    feedback.is_substream_requested = camera.is_substream_requested;
     feedback.is_pinned = camera.is_pinned;
-    feedback.delivered_sequence = camera.delivered_sequence;
-    feedback.is_video_late = is_video_late;
+    feedback.overdue_blocks = std::move(overdue_blocks);
     const SealScope scope{camera.key, id, SealPurpose::kFeedback, camera.session.get_boot_id()};
     send_to_camera(now, id, camera,
                    seal_message(scope, {context_.boot_id, ++feedback_counter_}, encode_feedback(feedback)));
@@ -187,7 +222,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
   // A relay notices a dead link only by sending on it, and then reports it. So one packet follows a silent camera's
   // last route. The camera ignores its payload, which only makes it unique for duplicate filters.
   void probe_silent_route(MonotonicTime now, CameraId id, Camera& camera) {
-    if (now - camera.status_time < kRouteLifetime || !std::exchange(camera.is_status_expected, false)) return;
+    if (now - camera.status_time < kStatusTimeout || !std::exchange(camera.is_status_expected, false)) return;
     Bytes payload;
     ByteWriter(payload).write(++feedback_counter_);
     send_to_camera(now, id, camera, payload);
@@ -195,19 +230,14 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
 
   // Tells a newly watched camera without waiting for its next status.
   void promote_camera(MonotonicTime now, CameraId id, Camera& camera) {
-    if (camera.is_watched && !camera.knows_it_is_watched && now - camera.status_time < kRouteLifetime) {
+    if (camera.is_watched && !camera.knows_it_is_watched && now - camera.status_time < kStatusTimeout) {
       send_feedback(now, id, camera);
-    }
-  }
-
-  void warn_if_late(MonotonicTime now, CameraId id, Camera& camera, Duration time_to_due) {
-    if (camera.lateness_detector.add_symbol(now, time_to_due) && now - camera.status_time < kRouteLifetime) {
-      send_feedback(now, id, camera, /*is_video_late=*/true);
     }
   }
 
   NodeContext context_;
   CameraReceiver::Listener& listener_;
+  bool is_repair_enabled_;
   MeshNode mesh_;
   BlockDecoder decoder_;
   std::map<CameraId, Camera> cameras_;

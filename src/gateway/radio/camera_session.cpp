@@ -6,7 +6,7 @@ namespace ridgeline {
 namespace {
 
 constexpr std::size_t kMaxBootCount = 4;
-constexpr std::size_t kReportCount = 6;
+constexpr std::size_t kReportCount = 4;
 constexpr std::size_t kMaxPendingRanges = 64;
 // If all of these are lost, the camera backfills a block that is already saved, which is harmless.
 constexpr int kRangeRepeatCount = 4;
@@ -60,7 +60,8 @@ FeedbackMessage CameraSession::make_feedback() {
                            .granted_epoch = boot.granted_epoch,
                            .has_clock_bound = boot.clock.compute_earliest_local_time({}).has_value(),
                            .reports = {reports_.begin(), reports_.end()},
-                           .is_disk_outdated = boot.is_disk_outdated};
+                           .is_disk_outdated = boot.is_disk_outdated,
+                           .confirmations = boot.confirmations};
   for (PendingRange& pending : saved_ranges_) {
     if (feedback.saved_ranges.size() == kMaxSavedRanges) break;
     if (pending.report_count == kRangeRepeatCount) continue;
@@ -68,6 +69,11 @@ FeedbackMessage CameraSession::make_feedback() {
     feedback.saved_ranges.push_back(pending.range);
   }
   return feedback;
+}
+
+void CameraSession::confirm_block(const BlockHeader& header) {
+  const auto boot = std::ranges::find(boots_, header.boot_id, &Boot::id);
+  if (boot != boots_.end()) boot->confirmations[header.stream].add_block(header.id.sequence);
 }
 
 void CameraSession::add_report(const ReceptionReport& report) {

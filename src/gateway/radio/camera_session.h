@@ -25,6 +25,8 @@ class CameraSession {
   FeedbackMessage make_feedback();
 
   void observe_epoch(std::uint32_t epoch) { highest_epoch_ = std::max(highest_epoch_, epoch); }
+  // For a live block whose age is known.
+  void confirm_block(const BlockHeader& header);
   void add_report(const ReceptionReport& report);
   void mark_saved(BlockId block);
   // On the gateway's clock, and never later than the truth.
@@ -40,6 +42,7 @@ class CameraSession {
     std::uint32_t granted_epoch = 0;
     ClockBound clock;
     bool is_disk_outdated = false;
+    PerStream<Confirmations> confirmations;
   };
   struct PendingRange {
     SavedRange range;

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "camera/spool.h"
+#include "camera/uplink.h"
+#include "camera/utc_anchor.h"
+
+namespace ridgeline {
+
+// Gives the boot's footage its epoch and its dates, keeps it until the archive has saved it, and backfills it.
+class FootageStore {
+ public:
+  FootageStore(const NodeContext& context, std::uint64_t quota_bytes, bool is_backfill_enabled, Uplink& uplink);
+
+  void handle_feedback(MonotonicTime now, GatewayId gateway, const FeedbackMessage& feedback);
+  // Sets the fields that name the camera and its boot, the epoch and the date.
+  void label_header(BlockHeader& header) const;
+  // Reports the block as captured. It gets the current epoch if it has none.
+  void add_block(MonotonicTime now, Block block, bool is_sent_live);
+  // Returns when to call again.
+  MonotonicTime poll(MonotonicTime now);
+
+  // 0 until a gateway has granted one.
+  [[nodiscard]] std::uint32_t get_epoch() const { return epoch_; }
+  [[nodiscard]] const Spool& get_spool() const { return spool_; }
+  [[nodiscard]] bool is_backfill_enabled() const { return is_backfill_enabled_; }
+  [[nodiscard]] std::uint64_t get_backfill_bytes() const { return backfill_bytes_; }
+
+ private:
+  void adopt_epoch(MonotonicTime now, const FeedbackMessage& feedback);
+  [[nodiscard]] UtcTime get_provisional_time(MonotonicTime time) const;
+  void send_backfill(MonotonicTime now, const Block& block);
+
+  NodeContext context_;
+  bool is_backfill_enabled_;
+  Uplink& uplink_;
+  Spool spool_;
+  Duration provisional_offset_;
+  UtcAnchor utc_anchor_;
+  std::uint32_t epoch_ = 0;
+  std::uint8_t backfill_attempt_ = 0;
+  std::uint64_t backfill_bytes_ = 0;
+};
+
+}  // namespace ridgeline

@@ -1,0 +1,212 @@
+#include "camera/live_sender.h"
+
+#include <algorithm>
+
+namespace ridgeline {
+namespace {
+
+// A block that misses kLiveDeadline by less than its duration still lets viewers decode the next one.
+constexpr Duration kMaxRepairAge = kLiveDeadline + kBlockDuration;
+constexpr Duration kRetention = kMaxRepairAge + 500ms;
+// Leaves time for the substream to replace the block. A paced block has no limit, since its confirmation is often lost.
+constexpr Duration kMaxConfirmationTimeout = 800ms;
+// Waiting for its predecessor must not make a block late.
+constexpr Duration kMaxHoldAge = 1400ms;
+// For a paced block that starts late.
+constexpr Duration kMinPacingWindow = 200ms;
+
+}  // namespace
+
+void LiveSender::open_block(MonotonicTime now, const Opening& opening) {
+  const BlockHeader& header = opening.header;
+  const CodingPlan plan = uplink_.redundancy.make_plan(opening.estimated_media_size, header.is_keyframe);
+  send_ratio_ = plan.send_ratio;
+  MonotonicTime end_time = opening.close_time;
+  if (plan.is_paced()) {
+    end_time = std::max(header.capture_time + plan.pacing_window, now + kMinPacingWindow);
+    if (!entries_.empty() && entries_.back().block) {
+      end_time = std::max(end_time, entries_.back().block->get_end_time() + entries_.back().header.duration / 2);
+    }
+  }
+  entries_.push_back(
+      {.header = header,
+       .block = OutgoingBlock(uplink_.make_sealer(header, 0, opening.estimated_media_size), plan, end_time),
+       .gateway = uplink_.gateway_client.get_primary().value(),
+       .is_essential = opening.is_essential});
+}
+
+void LiveSender::append_segment(const MediaSegment& segment, std::size_t estimated_media_size) {
+  Entry& entry = entries_.back();
+  entry.header.duration = segment.duration;
+  entry.block.value().append_segment(segment, estimated_media_size, get_packet_class(entry).is_low_latency);
+}
+
+bool LiveSender::has_room(const VideoFrame& frame) const {
+  if (entries_.empty()) return true;
+  const std::optional<OutgoingBlock>& block = entries_.back().block;
+  return !block || block->has_room(frame.data.size());
+}
+
+void LiveSender::skip_block(const BlockHeader& header) {
+  entries_.push_back({.header = header, .overdue_time = kDistantPast});
+}
+
+PacketClass LiveSender::get_packet_class(const Entry& entry) const {
+  const RateController& controller = uplink_.rate_controller;
+  return stream_ == StreamKind::kMain ? controller.get_main_class(entry.is_essential)
+                                      : controller.get_substream_class();
+}
+
+OutgoingBlock::SymbolSink LiveSender::make_sink(MonotonicTime now, const Entry& entry) {
+  return uplink_.make_sink(now, entry.gateway, get_packet_class(entry), sent_bytes_);
+}
+
+void LiveSender::handle_feedback(MonotonicTime now, GatewayId gateway, const FeedbackMessage& feedback) {
+  const Confirmations& confirmations = feedback.confirmations[stream_];
+  for (Entry& entry : entries_) {
+    if (!entry.block || entry.overdue_time == kNever) continue;
+    const std::uint32_t sequence = entry.header.id.sequence;
+    if (confirmations.contains(sequence)) {
+      confirm_block(now, entry);
+      continue;
+    }
+    // The block has been overtaken, so it will not be shown.
+    if (confirmations.newest_sequence > sequence) entry.overdue_time = std::min(entry.overdue_time, now);
+    if (gateway != entry.gateway) continue;
+    for (const OverdueBlock& overdue : feedback.overdue_blocks) {
+      if (overdue.stream == stream_ && overdue.sequence == static_cast<std::uint16_t>(sequence)) {
+        repair_block(now, entry, overdue.received_count);
+      }
+    }
+  }
+}
+
+// Also cancels the repair symbols that have not left yet.
+void LiveSender::confirm_block(MonotonicTime now, Entry& entry) {
+  // Karn's rule: a repaired block gives no sample.
+  if (entry.repair_time == kDistantPast) timer_.add_sample(now - entry.complete_time);
+  report_sent(entry);
+  entry.is_confirmed = true;
+  entry.block.reset();
+}
+
+MonotonicTime LiveSender::poll(MonotonicTime now) {
+  // The last entry may still be filling.
+  while (entries_.size() > 1 && now - entries_.front().header.capture_time > kRetention &&
+         (!entries_.front().block || entries_.front().block->is_finished())) {
+    update_break_time(now, entries_.front(), earlier_break_time_);
+    entries_.pop_front();
+  }
+  MonotonicTime deadline = kNever;
+  const Entry* previous = nullptr;
+  for (Entry& entry : entries_) {
+    if (entry.block) {
+      follow_primary(now, entry);
+      deadline = std::min(deadline, send_symbols(now, entry, previous));
+      deadline = std::min({deadline, probe_block(now, entry), now < entry.overdue_time ? entry.overdue_time : kNever});
+    }
+    previous = &entry;
+  }
+  return deadline;
+}
+
+// Blocks that complete in quick succession would overtake each other: those of a backlog or a restart, and a short one.
+MonotonicTime LiveSender::compute_hold_time(const Entry& entry, const Entry* previous) {
+  if (!previous || !previous->block || entry.block.value().get_plan().is_paced()) return kDistantPast;
+  const MonotonicTime limit = entry.header.capture_time + kMaxHoldAge;
+  if (previous->complete_time == kNever) return limit;
+  return std::min(limit, previous->complete_time + std::min(previous->header.duration, kBlockDuration) / 2);
+}
+
+MonotonicTime LiveSender::send_symbols(MonotonicTime now, Entry& entry, const Entry* previous) {
+  OutgoingBlock& block = entry.block.value();
+  if (block.is_finished()) return kNever;
+  const MonotonicTime hold_time = compute_hold_time(entry, previous);
+  block.send_due_symbols(now, now < hold_time, make_sink(now, entry));
+  if (block.has_sent_source_symbols() && entry.complete_time == kNever) {
+    const Duration timeout = timer_.get_timeout();
+    entry.complete_time = now;
+    entry.probe_time = now + timeout;
+    entry.overdue_time = std::min(
+        entry.overdue_time, now + (block.get_plan().is_paced() ? timeout : std::min(timeout, kMaxConfirmationTimeout)));
+  }
+  if (block.is_finished()) report_sent(entry);
+  return std::min(block.get_deadline(), now < hold_time ? hold_time : kNever);
+}
+
+void LiveSender::report_sent(Entry& entry) {
+  if (stream_ != StreamKind::kMain || std::exchange(entry.is_reported, true)) return;
+  const OutgoingBlock& block = entry.block.value();
+  const auto sent_count = static_cast<int>(block.get_sent_count());
+  uplink_.redundancy.record_sent(entry.header.id, sent_count, block.get_plan());
+  observer_.on_sent(entry.header.id, static_cast<int>(block.count_source_symbols()), sent_count, false);
+}
+
+bool LiveSender::can_arrive(MonotonicTime now, MonotonicTime capture_time, Duration max_age) const {
+  return now + std::min(timer_.get_mean_delay(), kMaxConfirmationTimeout) / 2 - capture_time < max_age;
+}
+
+bool LiveSender::may_repair(MonotonicTime now, const Entry& entry) const {
+  return uplink_.rate_controller.may_repair() && can_arrive(now, entry.header.capture_time, kMaxRepairAge);
+}
+
+// After a change of primary, a block stays with a gateway that still works.
+void LiveSender::follow_primary(MonotonicTime now, Entry& entry) {
+  const std::optional<GatewayId> primary = uplink_.gateway_client.get_primary();
+  if (!primary || primary == entry.gateway) return;
+  if (now < entry.overdue_time && !uplink_.gateway_client.has_failed(entry.gateway)) return;
+  if (!may_repair(now, entry)) return;
+  entry.gateway = *primary;
+  restart_block(now, entry);
+}
+
+// One symbol makes the gateway report how many it has, even if it has none or does not know that the block has closed.
+MonotonicTime LiveSender::probe_block(MonotonicTime now, Entry& entry) {
+  OutgoingBlock& block = entry.block.value();
+  if (!block.is_finished()) return kNever;
+  if (now >= entry.probe_time) {
+    if (may_repair(now, entry)) block.send_repair_symbols(1, make_sink(now, entry));
+    entry.probe_time = now + timer_.get_timeout();
+  }
+  return can_arrive(now, entry.header.capture_time, kMaxRepairAge) ? entry.probe_time : kNever;
+}
+
+void LiveSender::repair_block(MonotonicTime now, Entry& entry, std::size_t received_count) {
+  OutgoingBlock& block = entry.block.value();
+  // A report that soon after a repair cannot include it.
+  if (!block.is_finished() || !may_repair(now, entry) || now - entry.repair_time < timer_.get_mean_delay()) return;
+  const std::size_t source_count = block.count_source_symbols();
+  // Source symbols cost no arithmetic.
+  if (4 * received_count < source_count) return restart_block(now, entry);
+  block.send_repair_symbols(std::max(source_count, received_count + 1) - received_count, make_sink(now, entry));
+  entry.repair_time = now;
+  entry.probe_time = now + timer_.get_timeout();
+}
+
+void LiveSender::restart_block(MonotonicTime now, Entry& entry) {
+  entry.block.value().restart();
+  entry.complete_time = kNever;
+  entry.repair_time = now;
+}
+
+void LiveSender::update_break_time(MonotonicTime now, const Entry& entry, std::optional<MonotonicTime>& break_time) {
+  if (entry.is_confirmed) {
+    if (entry.header.is_keyframe) break_time.reset();
+  } else if (!break_time && now >= entry.overdue_time) {
+    break_time = entry.header.capture_time;
+  }
+}
+
+std::optional<MonotonicTime> LiveSender::find_break_time(MonotonicTime now) const {
+  std::optional<MonotonicTime> break_time = earlier_break_time_;
+  for (const Entry& entry : entries_) update_break_time(now, entry, break_time);
+  return break_time;
+}
+
+bool LiveSender::has_overdue_block(MonotonicTime now) const {
+  return std::ranges::any_of(entries_, [&](const Entry& entry) {
+    return entry.block && now >= entry.overdue_time && now - entry.header.capture_time <= kRetention;
+  });
+}
+
+}  // namespace ridgeline

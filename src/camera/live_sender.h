@@ -1,0 +1,89 @@
+#pragma once
+
+#include <deque>
+
+#include "camera/confirmation_timer.h"
+#include "camera/uplink.h"
+#include "media/video_source.h"
+
+namespace ridgeline {
+
+// Sends one stream's live blocks in order, tracks their confirmations, and repairs them after a failure.
+class LiveSender {
+ public:
+  // Reports the main stream's blocks to `observer`.
+  LiveSender(StreamKind stream, Uplink& uplink, Observer& observer)
+      : stream_(stream), uplink_(uplink), observer_(observer) {}
+
+  struct Opening {
+    BlockHeader header;
+    std::size_t estimated_media_size = 0;
+    // When the last frame is expected.
+    MonotonicTime close_time;
+    bool is_essential = false;
+  };
+  // Requires a primary gateway, and that the previous block has had its last segment.
+  void open_block(MonotonicTime now, const Opening& opening);
+  void append_segment(const MediaSegment& segment, std::size_t estimated_media_size);
+  // False if the block that is filling must end before `frame`.
+  [[nodiscard]] bool has_room(const VideoFrame& frame) const;
+  // Records a block that is not sent. Only the main stream needs to.
+  void skip_block(const BlockHeader& header);
+
+  void handle_feedback(MonotonicTime now, GatewayId gateway, const FeedbackMessage& feedback);
+  // Returns when to call again.
+  MonotonicTime poll(MonotonicTime now);
+
+  // The capture time from which viewers may be unable to decode the stream. Empty if every block is confirmed or still
+  // on schedule, back to a confirmed keyframe or to the stream's start.
+  [[nodiscard]] std::optional<MonotonicTime> find_break_time(MonotonicTime now) const;
+  [[nodiscard]] bool has_overdue_block(MonotonicTime now) const;
+  // Whether a block that was captured at `capture_time` and is sent now is likely to arrive within `max_age`.
+  [[nodiscard]] bool can_arrive(MonotonicTime now, MonotonicTime capture_time, Duration max_age) const;
+  // Of the newest block that was sent.
+  [[nodiscard]] double get_send_ratio() const { return send_ratio_; }
+  [[nodiscard]] std::uint64_t get_sent_bytes() const { return sent_bytes_; }
+
+ private:
+  struct Entry {
+    BlockHeader header;
+    // Empty if the block was skipped or has been confirmed.
+    std::optional<OutgoingBlock> block;
+    GatewayId gateway = 0;
+    bool is_essential = false;
+    bool is_confirmed = false;
+    bool is_reported = false;
+    // When the last source symbol left for `gateway`.
+    MonotonicTime complete_time = kNever;
+    // When the block counts as lost unless it is confirmed. A restart does not postpone it.
+    MonotonicTime overdue_time = kNever;
+    MonotonicTime probe_time = kNever;
+    MonotonicTime repair_time = kDistantPast;
+  };
+
+  [[nodiscard]] PacketClass get_packet_class(const Entry& entry) const;
+  OutgoingBlock::SymbolSink make_sink(MonotonicTime now, const Entry& entry);
+  [[nodiscard]] static MonotonicTime compute_hold_time(const Entry& entry, const Entry* previous);
+  MonotonicTime send_symbols(MonotonicTime now, Entry& entry, const Entry* previous);
+  void report_sent(Entry& entry);
+  void confirm_block(MonotonicTime now, Entry& entry);
+  [[nodiscard]] bool may_repair(MonotonicTime now, const Entry& entry) const;
+  void follow_primary(MonotonicTime now, Entry& entry);
+  MonotonicTime probe_block(MonotonicTime now, Entry& entry);
+  void repair_block(MonotonicTime now, Entry& entry, std::size_t received_count);
+  static void restart_block(MonotonicTime now, Entry& entry);
+  static void update_break_time(MonotonicTime now, const Entry& entry, std::optional<MonotonicTime>& break_time);
+
+  StreamKind stream_;
+  Uplink& uplink_;
+  Observer& observer_;
+  ConfirmationTimer timer_;
+  // Oldest first.
+  std::deque<Entry> entries_;
+  // find_break_time() for the entries that have been removed.
+  std::optional<MonotonicTime> earlier_break_time_;
+  double send_ratio_ = 1;
+  std::uint64_t sent_bytes_ = 0;
+};
+
+}  // namespace ridgeline

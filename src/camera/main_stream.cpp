@@ -1,0 +1,102 @@
+#include "camera/main_stream.h"
+
+#include "fountain/code.h"
+
+namespace ridgeline {
+namespace {
+
+using Admission = RateController::Admission;
+
+constexpr double kRateTimeConstantSeconds = 8;
+
+}  // namespace
+
+MainStream::MainStream(const NodeContext& context, std::unique_ptr<VideoSource> source, Uplink& uplink,
+                       FootageStore& store)
+    : capture(std::move(source), context.boot_time, *this),
+      sender(StreamKind::kMain, uplink, *context.observer),
+      observer_(*context.observer),
+      uplink_(uplink),
+      store_(store),
+      sequence_(store.get_spool().get_first_sequence()) {}
+
+MonotonicTime MainStream::poll(MonotonicTime now) {
+  const MonotonicTime deadline = capture.poll(now);
+  return std::min(deadline, sender.poll(now));
+}
+
+std::optional<MonotonicTime> MainStream::find_break_time(MonotonicTime now) const {
+  const std::optional<MonotonicTime> break_time = sender.find_break_time(now);
+  return !break_time && capture.find_pause_cause(now) ? capture.get_end_time() : break_time;
+}
+
+std::optional<GapCause> MainStream::find_pause_cause(MonotonicTime now) const {
+  if (const std::optional<GapCause> cause = capture.find_pause_cause(now)) return cause;
+  const RateController& controller = uplink_.rate_controller;
+  return controller.is_shedding() || controller.is_congested() ? std::optional(GapCause::kCongestion) : std::nullopt;
+}
+
+// When shedding starts, the block ends early, so the frames that have been sent are not wasted.
+bool MainStream::handle_frame(MonotonicTime now, const CapturedFrame& frame) {
+  const GatewayClient& client = uplink_.gateway_client;
+  admission_.reset();
+  if (store_.get_epoch() == 0 || !client.get_primary()) {
+    uplink_.rate_controller.record_outage();
+  } else {
+    admission_ = uplink_.rate_controller.admit_main_frame(now, frame.frame.is_keyframe);
+    // The last price of a route that has failed explains nothing.
+    if (admission_ == Admission::kShed && !client.is_connected()) admission_.reset();
+  }
+  return !skip_cause_ && (uplink_.rate_controller.is_shedding() || !sender.has_room(frame.frame));
+}
+
+void MainStream::open_block(MonotonicTime now, BlockHeader header, const CapturedFrame& first_frame) {
+  if (first_frame.follows_damage) {
+    // The unused sequence number makes viewers and the archive show the gap.
+    ++sequence_;
+    ++skipped_counts_[GapCause::kSourceDamaged];
+  }
+  store_.label_header(header);
+  header.id.sequence = sequence_;
+  std::uint64_t largest_count = 0;
+  for (const auto& [cause, count] : skipped_counts_) {
+    header.skipped_count = static_cast<std::uint16_t>(std::min<std::uint64_t>(header.skipped_count + count, 0xFFFF));
+    if (count <= largest_count) continue;
+    largest_count = count;
+    header.skipped_cause = cause;
+  }
+  header_ = header;
+
+  skip_cause_.reset();
+  if (!admission_) skip_cause_ = GapCause::kNoRoute;
+  if (admission_ == Admission::kShed) skip_cause_ = GapCause::kCongestion;
+  // After a stall, frames that cannot arrive in time are left to backfill, which is paced.
+  if (store_.is_backfill_enabled() && now - header.capture_time >= kLiveDeadline) skip_cause_ = GapCause::kCameraSilent;
+  if (skip_cause_) return sender.skip_block(header);
+  const BlockBuilder& builder = capture.get_builder();
+  sender.open_block(now, {header, builder.estimate_final_size(), builder.get_planned_close_time(),
+                          admission_ == Admission::kSendEssential});
+}
+
+void MainStream::append_segment(const MediaSegment& segment) {
+  header_.frame_count = segment.frame_count;
+  header_.duration = segment.duration;
+  if (!skip_cause_) sender.append_segment(segment, capture.get_builder().estimate_final_size());
+}
+
+void MainStream::close_block(MonotonicTime now, SharedBytes media) {
+  ++sequence_;
+  const std::size_t size = media.size();
+  captured_bytes_ += size;
+  const double duration_s = to_seconds(header_.duration);
+  bytes_per_second_ +=
+      (static_cast<double>(size) - bytes_per_second_ * duration_s) / (kRateTimeConstantSeconds + duration_s);
+  store_.add_block(now, {header_, std::move(media)}, !skip_cause_);
+  if (!skip_cause_) return skipped_counts_.clear();
+  ++skipped_counts_[*skip_cause_];
+  if (skip_cause_ == GapCause::kCongestion) {
+    observer_.on_sent(header_.id, static_cast<int>(count_source_symbols(size, kMaxSymbolBytes)), 0, true);
+  }
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+
+#include "camera/footage_store.h"
+#include "camera/live_sender.h"
+#include "camera/stream_capture.h"
+
+namespace ridgeline {
+
+// Numbers the main stream's blocks, sends those that are admitted, and stores them all.
+class MainStream final : private StreamCapture::Listener {
+ public:
+  MainStream(const NodeContext& context, std::unique_ptr<VideoSource> source, Uplink& uplink, FootageStore& store);
+
+  // Returns when to call again.
+  MonotonicTime poll(MonotonicTime now);
+
+  // As LiveSender::find_break_time(), but a silent source is a break too.
+  [[nodiscard]] std::optional<MonotonicTime> find_break_time(MonotonicTime now) const;
+  // Why viewers get no video, as far as the camera knows.
+  [[nodiscard]] std::optional<GapCause> find_pause_cause(MonotonicTime now) const;
+  // That of the block that is filling, or else of the next one.
+  [[nodiscard]] std::uint32_t get_sequence() const { return sequence_; }
+  [[nodiscard]] double get_bytes_per_second() const { return bytes_per_second_; }
+  [[nodiscard]] std::uint64_t get_captured_bytes() const { return captured_bytes_; }
+
+  StreamCapture capture;
+  LiveSender sender;
+
+ private:
+  bool handle_frame(MonotonicTime now, const CapturedFrame& frame) override;
+  void open_block(MonotonicTime now, BlockHeader header, const CapturedFrame& first_frame) override;
+  void append_segment(const MediaSegment& segment) override;
+  void close_block(MonotonicTime now, SharedBytes media) override;
+
+  Observer& observer_;
+  Uplink& uplink_;
+  FootageStore& store_;
+  std::uint32_t sequence_;
+  // For the newest frame. Empty if it has no route.
+  std::optional<RateController::Admission> admission_;
+  // Of the block that is filling.
+  BlockHeader header_;
+  // Why that block is not sent.
+  std::optional<GapCause> skip_cause_;
+  // The blocks since the last one that was sent.
+  std::map<GapCause, std::uint64_t> skipped_counts_;
+  double bytes_per_second_ = 1.5e6 / 8;
+  std::uint64_t captured_bytes_ = 0;
+};
+
+}  // namespace ridgeline

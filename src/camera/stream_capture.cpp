@@ -1,0 +1,41 @@
+#include "camera/stream_capture.h"
+
+#include "camera/coding_plan.h"
+
+namespace ridgeline {
+namespace {
+
+constexpr Duration kSourceSilenceTimeout = 1s;
+
+}  // namespace
+
+MonotonicTime StreamCapture::poll(MonotonicTime now) {
+  while (const std::optional<CapturedFrame> frame = source_->read_frame(now)) add_frame(now, *frame);
+  if (now >= builder_.get_timeout()) close_block(now);
+  return std::min(source_->get_next_read_time(now), builder_.get_timeout());
+}
+
+void StreamCapture::close_block(MonotonicTime now) {
+  if (builder_.is_open()) end_segment(now, {}, {}, true);
+}
+
+std::optional<GapCause> StreamCapture::find_pause_cause(MonotonicTime now) const {
+  return now - end_time_ > kSourceSilenceTimeout ? std::optional(source_->get_pause_cause()) : std::nullopt;
+}
+
+void StreamCapture::add_frame(MonotonicTime now, const CapturedFrame& frame) {
+  if (listener_.handle_frame(now, frame) || builder_.must_close_before(frame)) close_block(now);
+  end_time_ = frame.capture_time + frame.duration;
+  const bool opens_block = !builder_.is_open();
+  const ByteView record = builder_.add_frame(now, frame, kBlockDuration);
+  if (opens_block) listener_.open_block(now, builder_.get_header(), frame);
+  end_segment(now, record, frame.capture_time - builder_.get_header().capture_time, builder_.is_full());
+}
+
+void StreamCapture::end_segment(MonotonicTime now, ByteView records, Duration capture_offset, bool is_last) {
+  const BlockHeader& header = builder_.get_header();
+  listener_.append_segment({records, header.frame_count, header.duration, capture_offset, is_last});
+  if (is_last) listener_.close_block(now, builder_.close().media);
+}
+
+}  // namespace ridgeline

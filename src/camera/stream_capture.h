@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+
+#include "camera/block_builder.h"
+#include "wire/sealed_block.h"
+
+namespace ridgeline {
+
+// Reads one video source, and passes on its blocks while they fill.
+class StreamCapture {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+
+    // Precedes the calls that `frame` causes. Returns true to make it start a block.
+    virtual bool handle_frame(MonotonicTime now, const CapturedFrame& frame) = 0;
+    // `header` has the fields that describe the first frame.
+    virtual void open_block(MonotonicTime now, BlockHeader header, const CapturedFrame& first_frame) = 0;
+    virtual void append_segment(const MediaSegment& segment) = 0;
+    // Follows the last segment. `media` is the whole block's.
+    virtual void close_block(MonotonicTime now, SharedBytes media) = 0;
+  };
+
+  StreamCapture(std::unique_ptr<VideoSource> source, MonotonicTime boot_time, Listener& listener)
+      : source_(std::move(source)), listener_(listener), end_time_(boot_time) {}
+
+  // Returns when to call again.
+  MonotonicTime poll(MonotonicTime now);
+  // Closes the open block, if there is one.
+  void close_block(MonotonicTime now);
+
+  [[nodiscard]] const BlockBuilder& get_builder() const { return builder_; }
+  // Where the newest frame ends, or the boot time.
+  [[nodiscard]] MonotonicTime get_end_time() const { return end_time_; }
+  // Empty while the source delivers frames.
+  [[nodiscard]] std::optional<GapCause> find_pause_cause(MonotonicTime now) const;
+
+ private:
+  void add_frame(MonotonicTime now, const CapturedFrame& frame);
+  void end_segment(MonotonicTime now, ByteView records, Duration capture_offset, bool is_last);
+
+  std::unique_ptr<VideoSource> source_;
+  Listener& listener_;
+  BlockBuilder builder_;
+  MonotonicTime end_time_;
+};
+
+}  // namespace ridgeline

@@ -1,0 +1,90 @@
+#include "camera/substream.h"
+
+#include <algorithm>
+
+namespace ridgeline {
+namespace {
+
+// Blocks that are too late to be shown still let viewers decode the rest of their GOP.
+constexpr Duration kRetention = 3500ms;
+
+}  // namespace
+
+Substream::Substream(const NodeContext& context, std::unique_ptr<VideoSource> source, Uplink& uplink,
+                     const FootageStore& store)
+    : capture(std::move(source), context.boot_time, *this),
+      sender(StreamKind::kSubstream, uplink, *context.observer),
+      observer_(*context.observer),
+      uplink_(uplink),
+      store_(store) {}
+
+MonotonicTime Substream::poll(MonotonicTime now, std::optional<MonotonicTime> start_time) {
+  const MonotonicTime deadline = capture.poll(now);
+  while (blocks_.size() > 1 && now - blocks_.front().header.capture_time > kRetention) blocks_.pop_front();
+  if (start_time && uplink_.gateway_client.get_primary()) send_blocks(now, *start_time);
+  return std::min(deadline, sender.poll(now));
+}
+
+void Substream::send_blocks(MonotonicTime now, MonotonicTime start_time) {
+  const auto is_needed = [&](const RecentBlock& block) {
+    const BlockHeader& header = block.header;
+    return header.id.epoch != 0 && header.id.sequence >= sent_end_sequence_ &&
+           header.capture_time + header.duration > start_time &&
+           sender.can_arrive(now, header.capture_time, kMaxReleaseAge);
+  };
+  auto first = std::ranges::find_if(blocks_, is_needed);
+  if (first == blocks_.end()) return;
+  const auto is_decodable = [&](const RecentBlock& block) {
+    return block.header.is_keyframe || block.header.id.sequence == sent_end_sequence_;
+  };
+  while (!is_decodable(*first) && first != blocks_.begin() && std::prev(first)->header.id.epoch != 0) --first;
+  // Without its keyframe, a GOP is useless.
+  for (first = std::find_if(first, blocks_.end(), is_decodable); first != blocks_.end(); ++first) {
+    send_block(now, *first);
+  }
+}
+
+void Substream::send_block(MonotonicTime now, RecentBlock& block) {
+  BlockHeader header = block.header;
+  header.skipped_count = static_cast<std::uint16_t>(std::min(header.id.sequence - sent_end_sequence_, 0xFFFFU));
+  header.skipped_cause = GapCause::kCongestion;
+  sent_end_sequence_ = header.id.sequence + 1;
+  block.is_sent = true;
+
+  const BlockBuilder& builder = capture.get_builder();
+  const bool is_closed = block.segments.back().is_last;
+  std::size_t size = is_closed ? 0 : builder.estimate_final_size();
+  for (const MediaSegment& segment : block.segments) size += is_closed ? segment.records.size() : 0;
+  sender.open_block(now, {header, size, is_closed ? now : builder.get_planned_close_time()});
+  for (const MediaSegment& segment : block.segments) sender.append_segment(segment, size);
+  block.segments.clear();
+  block.records.clear();
+}
+
+bool Substream::handle_frame(MonotonicTime /*now*/, const CapturedFrame& frame) {
+  return !sender.has_room(frame.frame);
+}
+
+void Substream::open_block(MonotonicTime /*now*/, BlockHeader header, const CapturedFrame& first_frame) {
+  store_.label_header(header);
+  header.stream = StreamKind::kSubstream;
+  next_sequence_ += first_frame.follows_damage ? 1 : 0;
+  header.id.sequence = next_sequence_++;
+  blocks_.push_back({header});
+}
+
+void Substream::append_segment(const MediaSegment& segment) {
+  RecentBlock& block = blocks_.back();
+  block.header.frame_count = segment.frame_count;
+  block.header.duration = segment.duration;
+  if (block.is_sent) return sender.append_segment(segment, capture.get_builder().estimate_final_size());
+  block.segments.emplace_back(segment).records =
+      block.records.emplace_back(SharedBytes::copy_from(segment.records)).view();
+}
+
+void Substream::close_block(MonotonicTime /*now*/, SharedBytes media) {
+  const BlockHeader& header = blocks_.back().header;
+  if (header.id.epoch != 0) observer_.on_captured({header, std::move(media)});
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "camera/footage_store.h"
+#include "camera/live_sender.h"
+#include "camera/stream_capture.h"
+
+namespace ridgeline {
+
+// Keeps the substream's recent blocks, so that it can replace main video that was captured before its loss was known.
+class Substream final : private StreamCapture::Listener {
+ public:
+  Substream(const NodeContext& context, std::unique_ptr<VideoSource> source, Uplink& uplink, const FootageStore& store);
+
+  // Sends the video from `start_time` on, as far as it can still arrive. Without one, it only finishes the block that
+  // is being sent. Returns when to call again.
+  MonotonicTime poll(MonotonicTime now, std::optional<MonotonicTime> start_time);
+
+  StreamCapture capture;
+  LiveSender sender;
+
+ private:
+  struct RecentBlock {
+    BlockHeader header;
+    // The frames that have not been passed to the sender. MediaSegment::records refers to `records`.
+    std::vector<MediaSegment> segments;
+    std::vector<SharedBytes> records;
+    bool is_sent = false;
+  };
+
+  bool handle_frame(MonotonicTime now, const CapturedFrame& frame) override;
+  void open_block(MonotonicTime now, BlockHeader header, const CapturedFrame& first_frame) override;
+  void append_segment(const MediaSegment& segment) override;
+  void close_block(MonotonicTime now, SharedBytes media) override;
+  void send_blocks(MonotonicTime now, MonotonicTime start_time);
+  void send_block(MonotonicTime now, RecentBlock& block);
+
+  Observer& observer_;
+  Uplink& uplink_;
+  const FootageStore& store_;
+  // Oldest first, with consecutive frames.
+  std::deque<RecentBlock> blocks_;
+  std::uint32_t next_sequence_ = 0;
+  // One more than that of the newest block sent.
+  std::uint32_t sent_end_sequence_ = 0;
+};
+
+}  // namespace ridgeline

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "camera/gateway_client.h"
+#include "camera/outgoing_block.h"
+#include "camera/rate_controller.h"
+#include "camera/redundancy_controller.h"
+
+namespace ridgeline {
+
+// What a camera's live streams and its backfill share in order to send blocks.
+class Uplink {
+ public:
+  Uplink(const NodeContext& context, const MeshConfig& config, const Key& camera_key,
+         MeshNode::PacketHandler packet_handler);
+
+  // The only source of block nonces in a boot, so none repeats.
+  BlockSealer make_sealer(const BlockHeader& header, std::uint8_t attempt, std::size_t expected_media_size);
+  // The result adds the size of the symbols that it sends to `sent_bytes`.
+  OutgoingBlock::SymbolSink make_sink(MonotonicTime now, GatewayId gateway, const PacketClass& packet_class,
+                                      std::uint64_t& sent_bytes);
+
+  MeshNode mesh;
+  GatewayClient gateway_client;
+  RedundancyController redundancy;
+  RateController rate_controller;
+
+ private:
+  NodeId self_;
+  BootId boot_id_;
+  Key camera_key_;
+  std::uint64_t seal_counter_ = 0;
+};
+
+}  // namespace ridgeline
