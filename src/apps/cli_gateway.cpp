@@ -113,7 +113,7 @@ UtcTime parse_time_option(const char* name, const std::string& text) {
 }
 
 void print_json(const nlohmann::ordered_json& value) {
-  fmt::print("{}\n", value.dump(2, ' ', false, nlohmann::ordered_json::error_handler_t::replace));
+  fmt::print("{}\n", value.dump(2, ' ', /*ensure_ascii=*/true, nlohmann::ordered_json::error_handler_t::replace));
 }
 
 void write_all(int descriptor, ByteView bytes) {

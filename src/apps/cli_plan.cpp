@@ -1,10 +1,11 @@
 #include <nlohmann/json.hpp>
 
-#include "apps/cli.h"
+#include "apps/cli_gateway.h"
 #include "planning/plan_check.h"
 #include "planning/provision.h"
 #include "planning/report_text.h"
 #include "runtime/program.h"
+#include "runtime/terminal_text.h"
 
 namespace ridgeline {
 namespace {
@@ -24,11 +25,12 @@ struct PlanOptions {
   }
 };
 
+void print_text(const std::string& text) { fmt::print("{}", replace_control_characters(text, "\n")); }
+
 int run_check_plan(const PlanOptions& options, bool is_strict) {
   const Plan plan = load_plan(options.sites_path, options.settings_path);
   const PlanCheck check = check_plan(plan);
-  fmt::print("{}",
-             options.prints_json ? make_plan_check_json(plan, check).dump(2) + "\n" : format_plan_check(plan, check));
+  options.prints_json ? print_json(make_plan_check_json(plan, check)) : print_text(format_plan_check(plan, check));
   return check.errors.empty() && (!is_strict || check.warnings.empty()) ? 0 : kExitFailure;
 }
 
@@ -41,10 +43,10 @@ void print_actions(const ProvisionResult& result, const std::filesystem::path& o
   fmt::print("Output:   {}\n\n", (output_directory / "nodes").string());
   if (names_by_action.empty()) fmt::print("No node's files changed.\n");
   for (const auto& [action, names] : names_by_action) {
-    fmt::print("To {}, {}: {}\n", to_string(action), format_count(names.size(), "node"),
-               format_list(names, kMaxListedNodeCount));
+    print_text(fmt::format("To {}, {}: {}\n", to_string(action), format_count(names.size(), "node"),
+                           format_list(names, kMaxListedNodeCount)));
   }
-  for (const std::string& warning : result.warnings) fmt::print("warning: {}\n", warning);
+  for (const std::string& warning : result.warnings) print_text(fmt::format("warning: {}\n", warning));
 }
 
 nlohmann::ordered_json make_actions_json(const ProvisionResult& result) {
@@ -69,9 +71,9 @@ int run_provision(const ProvisionOptions& options) {
   const std::string inputs = describe_inputs(plan);
   const ProvisionResult result = provision_nodes(std::move(plan), options.output_directory, options.changes);
   if (options.prints_json) {
-    fmt::print("{}\n", make_actions_json(result).dump(2));
+    print_json(make_actions_json(result));
   } else {
-    fmt::print("{}", inputs);
+    print_text(inputs);
     print_actions(result, options.output_directory);
   }
   return 0;

@@ -2,6 +2,7 @@
 
 #include "apps/cli_gateway.h"
 #include "client/websocket/http_client.h"
+#include "runtime/terminal_text.h"
 
 namespace ridgeline {
 namespace {
@@ -13,13 +14,6 @@ struct StatusOptions {
   bool lists_all = false;
   bool prints_json = false;
 };
-
-// A name must not move the terminal's cursor.
-std::string replace_control_characters(std::string text) {
-  std::ranges::replace_if(
-      text, [](unsigned char character) { return std::iscntrl(character) != 0; }, ' ');
-  return text;
-}
 
 std::string describe_archive(const Json& node) {
   if (!node.at("up")) return "DOWN";
@@ -47,7 +41,7 @@ void print_gateway(const std::string& url, const Json& status) {
 void print_camera(const Json& camera) {
   const Json& age_ms = camera.at("last_picture_age_ms");
   fmt::print("{:>6}  {:<24}  {:<15}  {:>11}  {:>6}  {:>5.1f}%  {:>7}{}\n", camera.at("id").get<int>(),
-             replace_control_characters(camera.at("name")),
+             replace_control_characters(camera.at("name").get<std::string>()),
              camera.at("live") ? "live" : camera.at("stall_cause").get<std::string>(),
              age_ms.is_null() ? "none" : fmt::format("{:.1f} s", age_ms.get<double>() / 1e3), camera.at("route").size(),
              100 * camera.at("symbol_loss").get<double>(), camera.at("viewer_count").get<int>(),

@@ -84,6 +84,9 @@ NodeConfigText format_node_config(const NodeConfig& config);
 // Returns the changed keys that take effect only on a restart, such as "video.source". Invalid TOML gives "node".
 std::vector<std::string> list_restart_keys(const NodeConfigText& before, const NodeConfigText& after);
 
+// Whether a key, password or account of `before` is changed or absent in `after`.
+bool has_revocation(const NodeConfigText& before, const NodeConfigText& after);
+
 // Writes DIRECTORY/node.toml and the owner-only DIRECTORY/keys.toml, and returns the path of the former. A relative
 // path in `config` is relative to `directory`. Throws std::system_error.
 std::filesystem::path write_node_config(const std::filesystem::path& directory, const NodeConfig& config);

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <set>
 #include <sstream>
 
@@ -144,6 +145,23 @@ void collect_changed_keys(const toml::table& before, const toml::table& after, c
   }
 }
 
+bool contains_all_values(const toml::table& table, const toml::table& expected) {
+  return std::all_of(expected.begin(), expected.end(), [&](const auto& entry) {
+    const auto& [key, value] = entry;
+    const auto actual = table[key];
+    if (value.is_table())
+      return contains_all_values(actual.is_table() ? *actual.as_table() : toml::table{}, *value.as_table());
+    if (!value.is_array()) return format_value(actual) == format_value(toml::node_view(value));
+    std::set<std::string> elements;
+    if (actual.is_array()) {
+      for (const toml::node& element : *actual.as_array()) elements.insert(format_value(toml::node_view(element)));
+    }
+    return std::ranges::all_of(*value.as_array(), [&](const toml::node& element) {
+      return elements.contains(format_value(toml::node_view(element)));
+    });
+  });
+}
+
 }  // namespace
 
 std::string format_key(const Key& key) { return fmt::format("{:02x}", fmt::join(key, "")); }
@@ -188,6 +206,12 @@ std::vector<std::string> list_restart_keys(const NodeConfigText& before, const N
     names.insert("node");
   }
   return {names.begin(), names.end()};
+}
+
+bool has_revocation(const NodeConfigText& before, const NodeConfigText& after) try {
+  return !contains_all_values(toml::parse(after.keys), toml::parse(before.keys));
+} catch (const toml::parse_error&) {
+  return true;
 }
 
 std::filesystem::path write_node_config(const std::filesystem::path& directory, const NodeConfig& config) {

@@ -27,7 +27,7 @@ constexpr std::uint32_t get_site_index(std::uint32_t vertex) { return vertex / 2
 std::int64_t compute_link_capacity(const PlanSettings& settings, const PlannedSite& sender, const Site& receiver) {
   const double length = std::min(compute_distance_m(sender.position, receiver.position) / settings.range_m, 1.0);
   const double loss = std::lerp(settings.min_loss, settings.max_loss, length * length);
-  return std::llround(sender.rate_mbit_s * kBitsPerMegabit * (1 - loss));
+  return std::llround(sender.rate_mbit_s.value_or(kAssumedRateMbitS) * kBitsPerMegabit * (1 - loss));
 }
 
 std::vector<Arc> make_radio_arcs(const Plan& plan, const Routes& routes) {

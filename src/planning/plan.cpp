@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <boost/algorithm/string.hpp>
 
+#include "planning/report_text.h"
 #include "sites/projection.h"
 #include "sites/range_index.h"
 
@@ -16,16 +18,21 @@ constexpr std::size_t kMaxNeighborCount = 1000;
 PlannedSite convert_row(SiteRow row, const PlanSettings& settings) {
   PlannedSite site{std::move(row.site), row.record.require_field("id"), std::move(row.record)};
   const SiteRecord& record = site.record;
-  site.rate_mbit_s =
-      record.find_number("rate_mbit_s", kMinRateMbitS, kMaxRadioRateMbitS).value_or(settings.rate_mbit_s);
+  site.rate_mbit_s = record.find_number("rate_mbit_s", kMinRateMbitS, kMaxRadioRateMbitS);
+  if (!site.rate_mbit_s) site.rate_mbit_s = settings.rate_mbit_s;
   if (site.id.role != Role::kCamera) return site;
   site.bitrate_mbit_s =
       record.find_number("bitrate_mbit_s", kMinRateMbitS, kMaxVideoRateMbitS).value_or(settings.bitrate_mbit_s);
+  // The default substream belongs to the default source.
+  const std::string default_substream = record.fields.contains("video_source") ? "" : settings.substream_source;
   site.video = {.source = record.find_field("video_source").value_or(settings.video_source),
+                .substream_source = record.find_field("video_substream_source").value_or(default_substream),
                 .user = record.find_field("video_user").value_or(""),
                 .password = record.find_field("video_password").value_or(""),
                 .certificate_sha256 = record.find_field("video_certificate_sha256").value_or("")};
-  if (boost::iequals(site.video.source, kSyntheticSourceName)) site.video.source = kSyntheticSourceName;
+  for (std::string* source : {&site.video.source, &site.video.substream_source}) {
+    if (boost::iequals(*source, kSyntheticSourceName)) *source = kSyntheticSourceName;
+  }
   if (const auto problem = find_video_problem(site.video)) record.throw_error(*problem);
   return site;
 }
@@ -42,20 +49,26 @@ void project_plan(Plan& plan) {
 }
 
 // Only relays forward, so a link between two cameras or two gateways carries nothing.
-void add_link(std::vector<PlannedSite>& sites, std::uint32_t first, std::uint32_t second) {
+void add_link(Plan& plan, std::uint32_t first, std::uint32_t second) {
+  std::vector<PlannedSite>& sites = plan.sites;
   const Role role = sites[first].id.role;
   if (first == second || (role == sites[second].id.role && role != Role::kRelay)) return;
+  if (std::ranges::binary_search(sites[first].neighbors, second)) return;
+  if (++plan.link_count > kMaxLinkCount) {
+    sites[first].record.throw_error(
+        fmt::format("the sites have more than {} links; lower radio.range_km", kMaxLinkCount));
+  }
   for (const auto& [from, to] : {std::pair(first, second), std::pair(second, first)}) {
     std::vector<std::uint32_t>& neighbors = sites[from].neighbors;
-    const auto position = std::ranges::lower_bound(neighbors, to);
-    if (position == neighbors.end() || *position != to) neighbors.insert(position, to);
+    neighbors.insert(std::ranges::lower_bound(neighbors, to), to);
     if (neighbors.size() <= kMaxNeighborCount) continue;
     sites[from].record.throw_error(
         fmt::format("the site has more than {} neighbors; lower radio.range_km", kMaxNeighborCount));
   }
 }
 
-void add_listed_links(std::vector<PlannedSite>& sites) {
+void add_listed_links(Plan& plan) {
+  const std::vector<PlannedSite>& sites = plan.sites;
   std::multimap<std::string_view, std::uint32_t> indices_by_label;
   for (std::uint32_t index = 0; index < sites.size(); ++index) {
     if (has_radio(sites[index].id.role)) indices_by_label.emplace(sites[index].label, index);
@@ -71,27 +84,47 @@ void add_listed_links(std::vector<PlannedSite>& sites) {
         record.throw_error(
             fmt::format(R"(links names "{}", which is the id of {} radio sites; expected 1)", label, match_count));
       }
-      add_link(sites, index, indices_by_label.find(label)->second);
+      add_link(plan, index, indices_by_label.find(label)->second);
     }
   }
 }
 
 // A site that lists its links has no others by range.
-void add_links_by_range(std::vector<PlannedSite>& sites, double range_m) {
-  RangeIndex range_index(range_m);
+void add_links_by_range(Plan& plan) {
+  const std::vector<PlannedSite>& sites = plan.sites;
+  RangeIndex range_index(plan.settings.range_m);
   for (std::uint32_t index = 0; index < sites.size(); ++index) {
     const PlannedSite& site = sites[index];
     if (!has_radio(site.id.role) || site.record.fields.contains("links")) continue;
-    for (const std::uint32_t neighbor : range_index.find_sites_in_range(site.position))
-      add_link(sites, index, neighbor);
+    for (const std::uint32_t neighbor : range_index.find_sites_in_range(site.position)) add_link(plan, index, neighbor);
     range_index.add_site(index, site.position);
   }
+}
+
+// Dispatchers and commands find a camera by its name or its id, in any letter case.
+void warn_of_ambiguous_cameras(Plan& plan) {
+  std::map<std::string, std::vector<std::string>> labels_by_text;
+  for (const PlannedSite& site : plan.sites) {
+    if (site.id.role != Role::kCamera) continue;
+    for (const std::string& text : std::set{boost::to_lower_copy(site.name), boost::to_lower_copy(site.label)}) {
+      labels_by_text[text].push_back(site.label);
+    }
+  }
+  std::vector<std::string> groups;
+  for (const auto& [text, labels] : labels_by_text) {
+    if (labels.size() > 1) groups.push_back(fmt::format(R"("{}" ({}))", text, format_list(labels, 4)));
+  }
+  if (!groups.empty()) plan.warnings.push_back("several cameras share a name or id: " + format_list(groups, 10));
 }
 
 }  // namespace
 
 std::size_t Plan::count_sites(Role role) const {
   return std::ranges::count(sites, role, [](const PlannedSite& site) { return site.id.role; });
+}
+
+std::size_t Plan::count_substreams() const {
+  return std::ranges::count_if(sites, [](const PlannedSite& site) { return !site.video.substream_source.empty(); });
 }
 
 Plan load_plan(const std::filesystem::path& sites_path, std::filesystem::path settings_path) {
@@ -102,8 +135,9 @@ Plan load_plan(const std::filesystem::path& sites_path, std::filesystem::path se
             .ignored = std::move(table.ignored)};
   for (SiteRow& row : table.rows) plan.sites.push_back(convert_row(std::move(row), plan.settings));
   project_plan(plan);
-  add_listed_links(plan.sites);
-  add_links_by_range(plan.sites, plan.settings.range_m);
+  add_listed_links(plan);
+  add_links_by_range(plan);
+  warn_of_ambiguous_cameras(plan);
   return plan;
 }
 

@@ -6,12 +6,15 @@
 
 namespace ridgeline {
 
+// The check takes about 400 bytes of memory for each.
+inline constexpr std::size_t kMaxLinkCount = 3'000'000;
+
 // `id` counts in file order until the registry assigns the permanent one. `neighbors` indexes Plan::sites.
 struct PlannedSite : Site {
   // The site list's id column.
   std::string label;
   SiteRecord record;
-  double rate_mbit_s = 0;
+  std::optional<double> rate_mbit_s;
   // Cameras only.
   double bitrate_mbit_s = 0;
   VideoConfig video;
@@ -21,11 +24,15 @@ struct Plan {
   PlanSettings settings;
   // In file order, archive nodes included.
   std::vector<PlannedSite> sites;
+  std::size_t link_count = 0;
   // The origin of the sites' positions.
   GeographicPosition center;
   IgnoredInput ignored;
+  // About the site list itself.
+  std::vector<std::string> warnings;
 
   [[nodiscard]] std::size_t count_sites(Role role) const;
+  [[nodiscard]] std::size_t count_substreams() const;
 };
 
 // Without `settings_path`, reads settings.toml beside the site list if it exists. Throws ConfigError.

@@ -1,9 +1,12 @@
 #include "planning/plan_check.h"
 
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
 #include <boost/geometry.hpp>
 
 #include "archive/placement.h"
 #include "planning/report_text.h"
+#include "runtime/program.h"
 
 namespace ridgeline {
 namespace {
@@ -50,20 +53,62 @@ std::size_t count_cameras(const Plan& plan, const Routes& routes) {
 }
 
 std::vector<LoadCase> compute_load_cases(const Plan& plan, const Routes& routes) {
-  std::vector<LoadCase> cases{{.bottleneck = find_bottleneck(plan, routes)}};
-  for (const std::uint32_t gateway : std::span(routes.order).first(plan.count_sites(Role::kGateway))) {
-    const Routes remaining_routes = find_routes(plan, gateway);
-    cases.push_back({gateway, count_cameras(plan, routes) - count_cameras(plan, remaining_routes),
-                     find_bottleneck(plan, remaining_routes)});
+  const auto compute_case = [&](std::uint32_t failed_gateway) {
+    const Routes remaining = find_routes(plan, failed_gateway);
+    LoadCase entry{failed_gateway, count_cameras(plan, routes) - count_cameras(plan, remaining),
+                   find_bottleneck(plan, remaining)};
+    for (const std::uint32_t site : remaining.order)
+      entry.video_mbit_s[remaining.gateways[site]] += plan.sites[site].bitrate_mbit_s;
+    return entry;
+  };
+  // The cases that run at once take at most the memory of the largest plan.
+  const auto core_count = static_cast<std::size_t>(std::ceil(count_usable_cores()));
+  std::vector<std::uint32_t> failed_gateways{kNoSite};
+  std::copy_n(routes.order.begin(), plan.count_sites(Role::kGateway), std::back_inserter(failed_gateways));
+  boost::asio::thread_pool threads(
+      std::min({core_count, failed_gateways.size(), kMaxLinkCount / std::max<std::size_t>(plan.link_count, 1)}));
+  std::vector<LoadCase> cases(failed_gateways.size());
+  for (std::size_t index = 0; index < cases.size(); ++index) {
+    boost::asio::post(threads, [&, index] { cases[index] = compute_case(failed_gateways[index]); });
   }
+  threads.join();
   return cases;
 }
 
-double compute_archive_bytes(const Plan& plan) {
+// The mean for one archive node.
+double compute_archive_mbit_s(const Plan& plan) {
   double video_mbit_s = 0;
   for (const PlannedSite& site : plan.sites) video_mbit_s += site.bitrate_mbit_s;
   const std::size_t node_count = std::max(plan.count_sites(Role::kArchive), archive::kMaxReplicaCount);
-  return video_mbit_s * 1e6 / 8 * to_seconds(plan.settings.archive.retention) * archive::kMaxReplicaCount / node_count;
+  return video_mbit_s * archive::kMaxReplicaCount / node_count;
+}
+
+std::vector<WiredLoad> compute_wired_loads(const Plan& plan, std::span<const LoadCase> cases) {
+  const std::size_t copy_count = std::min(plan.count_sites(Role::kArchive), archive::kMaxReplicaCount);
+  std::map<std::uint32_t, double> peak_video_mbit_s;
+  for (const LoadCase& entry : cases) {
+    for (const auto& [gateway, rate] : entry.video_mbit_s)
+      peak_video_mbit_s[gateway] = std::max(peak_video_mbit_s[gateway], rate);
+  }
+  const double archive_mbit_s = compute_archive_mbit_s(plan);
+  std::vector<WiredLoad> loads;
+  for (std::uint32_t site = 0; site < plan.sites.size(); ++site) {
+    if (plan.sites[site].id.role == Role::kGateway) loads.push_back({site, peak_video_mbit_s[site] * copy_count});
+    if (plan.sites[site].id.role == Role::kArchive) loads.push_back({site, archive_mbit_s});
+  }
+  return loads;
+}
+
+// Returns the cameras that would show only stills in some load case.
+std::vector<std::string> list_overloaded_cameras_without_substream(const Plan& plan, std::span<const LoadCase> cases) {
+  std::set<std::string> labels;
+  for (const LoadCase& entry : cases) {
+    if (entry.bottleneck.get_load() <= plan.settings.max_load) continue;
+    for (const std::uint32_t camera : entry.bottleneck.cameras) {
+      if (plan.sites[camera].video.substream_source.empty()) labels.insert(plan.sites[camera].label);
+    }
+  }
+  return {labels.begin(), labels.end()};
 }
 
 void add_findings(const Plan& plan, PlanCheck& check) {
@@ -84,6 +129,9 @@ void add_findings(const Plan& plan, PlanCheck& check) {
   } else if (const std::size_t count = std::ranges::count_if(check.load_cases, is_overloaded)) {
     check.warnings.push_back(format_count(count, "gateway") + " whose failure overloads the mesh");
   }
+  if (const auto labels = list_overloaded_cameras_without_substream(plan, check.load_cases); !labels.empty()) {
+    check.warnings.push_back("without a substream, these cameras freeze in that overload: " + format_list(labels, 10));
+  }
   const std::size_t archive_count = plan.count_sites(Role::kArchive);
   if (archive_count < archive::kMaxReplicaCount) {
     check.warnings.push_back(fmt::format("{}; saving video through the failure of one takes {}",
@@ -102,7 +150,9 @@ PlanCheck check_plan(const Plan& plan) {
   const Routes routes = find_routes(plan);
   PlanCheck check{.single_points = find_single_points(plan, routes),
                   .load_cases = compute_load_cases(plan, routes),
-                  .archive_bytes = compute_archive_bytes(plan)};
+                  .archive_bytes = compute_archive_mbit_s(plan) * 1e6 / 8 * to_seconds(plan.settings.archive.retention),
+                  .warnings = plan.warnings};
+  check.wired_loads = compute_wired_loads(plan, check.load_cases);
   for (const std::uint32_t index : routes.order) {
     if (plan.sites[index].id.role == Role::kCamera) check.max_hop_count = *routes.hop_counts[index];
   }

@@ -26,6 +26,14 @@ struct LoadCase {
   // Those that have a route only while the gateway is up.
   std::size_t disconnected_camera_count = 0;
   Bottleneck bottleneck;
+  // By gateway, the video of the cameras that are nearest to it.
+  std::map<std::uint32_t, double> video_mbit_s;
+};
+
+// What a gateway sends to the archive, or what an archive node receives. Viewers are extra.
+struct WiredLoad {
+  std::uint32_t site = 0;
+  double rate_mbit_s = 0;
 };
 
 struct PlanCheck {
@@ -38,6 +46,8 @@ struct PlanCheck {
   std::vector<LoadCase> load_cases;
   // The mean for one archive node over the retention period.
   double archive_bytes = 0;
+  // In file order. A gateway's is the highest of all load cases.
+  std::vector<WiredLoad> wired_loads;
 
   // An error loses video while every node works. A warning needs a failure first, or is no loss of live video.
   std::vector<std::string> errors;

@@ -56,6 +56,12 @@ std::string describe_entry(const Plan& plan, const LoadCase& entry) {
              format_list(get_labels(plan, cut.senders), kMaxListedSiteCount));
 }
 
+std::string describe_entry(const Plan& plan, const WiredLoad& load) {
+  const PlannedSite& site = plan.sites[load.site];
+  return fmt::format("{}: {:.1f} Mbit/s {}", describe_site(site), load.rate_mbit_s,
+                     site.id.role == Role::kGateway ? "out, plus each watched stream" : "in, plus repair");
+}
+
 template <typename Entry>
 std::string format_section(const Plan& plan, std::string_view title, const std::vector<Entry>& entries) {
   std::string text = fmt::format("\n{}:{}\n", title, entries.empty() ? " none" : "");
@@ -90,6 +96,11 @@ Json convert_entry(const Plan& plan, const LoadCase& entry) {
             {"senders", get_labels(plan, cut.senders)}}}};
 }
 
+Json convert_entry(const Plan& plan, const WiredLoad& load) {
+  const PlannedSite& site = plan.sites[load.site];
+  return {{"id", site.label}, {"role", to_string(site.id.role)}, {"mbit_s", load.rate_mbit_s}};
+}
+
 template <typename Entry>
 Json convert_entries(const Plan& plan, const std::vector<Entry>& entries) {
   Json array = Json::array();
@@ -113,6 +124,7 @@ std::string format_plan_check(const Plan& plan, const PlanCheck& check) {
     return std::pair(entry.disconnected_camera_count, entry.bottleneck.get_load());
   });
   text += format_section(plan, fmt::format("Load at the bottleneck, of at most {:.2f}", plan.settings.max_load), cases);
+  text += format_section(plan, "Wired bandwidth, with any one gateway down", check.wired_loads);
   text += "\n";
   for (const std::string& error : check.errors) text += "error: " + error + "\n";
   for (const std::string& warning : check.warnings) text += "warning: " + warning + "\n";
@@ -127,6 +139,7 @@ Json make_plan_check_json(const Plan& plan, const PlanCheck& check) {
   return {{"errors", check.errors},
           {"warnings", check.warnings},
           {"site_counts", site_counts},
+          {"substream_count", plan.count_substreams()},
           {"ignored_columns", plan.ignored.headings},
           {"ignored_rows", plan.ignored.rows},
           {"max_hop_count", check.max_hop_count},
@@ -135,7 +148,8 @@ Json make_plan_check_json(const Plan& plan, const PlanCheck& check) {
           {"unreachable_relays", convert_entries(plan, check.unreachable_relays)},
           {"single_points_of_failure", convert_entries(plan, check.single_points)},
           {"max_load", plan.settings.max_load},
-          {"load_cases", convert_entries(plan, check.load_cases)}};
+          {"load_cases", convert_entries(plan, check.load_cases)},
+          {"wired_bandwidth", convert_entries(plan, check.wired_loads)}};
 }
 
 }  // namespace ridgeline

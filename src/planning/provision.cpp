@@ -1,8 +1,11 @@
 #include "planning/provision.h"
 
+#include <algorithm>
+
 #include "planning/certificate.h"
 #include "planning/client_files.h"
 #include "planning/generated_file.h"
+#include "planning/pending_actions.h"
 #include "planning/report_text.h"
 #include "runtime/directory_lock.h"
 #include "sites/projection.h"
@@ -14,9 +17,17 @@ namespace fs = std::filesystem;
 
 constexpr const char* kCertificateFileName = "certificate.pem";
 constexpr const char* kPrivateKeyFileName = "private_key.pem";
+constexpr double kSyntheticSubstreamRatio = 0.1;
 constexpr const char* kGeneratedNotice = "# Written by `ridgeline provision`, which overwrites changes.\n";
 
 DataRate convert_megabits(double rate_mbit_s) { return {std::llround(rate_mbit_s * 1e6)}; }
+
+PendingAction compare_configs(const NodeConfigText& before, const NodeConfigText& after) {
+  if (before.node == after.node && before.keys == after.keys) return {};
+  if (before.node.empty()) return {NodeAction::kInstall};
+  const NodeAction action = list_restart_keys(before, after).empty() ? NodeAction::kReload : NodeAction::kRestart;
+  return {action, has_revocation(before, after) ? action : NodeAction::kNone};
+}
 
 class NodeWriter {
  public:
@@ -31,16 +42,16 @@ class NodeWriter {
     for (const auto& [id, gateway] : network.gateways) http_directory_.gateway_urls.push_back(gateway.url);
   }
 
-  [[nodiscard]] NodeAction write_node(const PlannedSite& site, const fs::path& directory) const {
+  // Calls `record_change` before it writes, so that an interrupted run loses no action.
+  void write_node(const PlannedSite& site, const fs::path& directory,
+                  const std::function<void(PendingAction)>& record_change) const {
     NodeConfigText text = format_node_config(make_config(site));
     text.node.insert(0, kGeneratedNotice);
     const NodeConfigText previous{read_generated_file(directory / "node.toml"),
                                   read_generated_file(directory / "keys.toml")};
-    if (previous.node == text.node && previous.keys == text.keys) return NodeAction::kNone;
+    record_change(compare_configs(previous, text));
     write_generated_file(directory / "keys.toml", text.keys, FileAccess::kOwner);
     write_generated_file(directory / "node.toml", text.node, FileAccess::kAll);
-    if (previous.node.empty()) return NodeAction::kInstall;
-    return list_restart_keys(previous, text).empty() ? NodeAction::kReload : NodeAction::kRestart;
   }
 
  private:
@@ -57,6 +68,10 @@ class NodeWriter {
     if (site.id.role == Role::kCamera) {
       config.video = site.video;
       config.video.synthetic.bitrate = convert_megabits(site.bitrate_mbit_s);
+      if (site.video.substream_source == kSyntheticSourceName) {
+        config.video.substream_source.clear();
+        config.video.synthetic_substream_ratio = kSyntheticSubstreamRatio;
+      }
       config.camera_key = camera_keys_.at(site.id.index);
       config.spool_quota_bytes = settings.spool_quota_bytes;
     }
@@ -68,7 +83,7 @@ class NodeWriter {
     const auto [x_m, y_m] = project_position(registry_.origin, site.geographic_position);
     config.mesh = {{std::floor(x_m + 0.5), std::floor(y_m + 0.5)}, registry_.mesh_key, plan_.settings.protocol};
     config.radio = {network_.radio.at(site.id)};
-    config.mesh.max_rate = convert_megabits(site.rate_mbit_s);
+    if (site.rate_mbit_s) config.mesh.max_rate = convert_megabits(*site.rate_mbit_s);
     for (const std::uint32_t index : site.neighbors) {
       const NodeId neighbor = plan_.sites[index].id;
       config.radio.neighbors[neighbor] = network_.radio.at(neighbor);
@@ -104,7 +119,7 @@ Registry open_registry(const fs::path& path, const fs::path& nodes_directory, Ge
 
 // Returns the certificates of all gateways.
 std::string write_certificates(const NetworkMap& network, const fs::path& nodes_directory, bool replaces_all,
-                               std::map<NodeId, NodeAction>& actions) {
+                               const std::function<void(NodeId)>& record_renewal) {
   std::string certificates;
   for (const auto& [id, gateway] : network.gateways) {
     const fs::path directory = nodes_directory / make_directory_name(id);
@@ -112,10 +127,10 @@ std::string write_certificates(const NetworkMap& network, const fs::path& nodes_
     ServerCertificate server{read_generated_file(directory / kCertificateFileName),
                              read_generated_file(directory / kPrivateKeyFileName)};
     if (replaces_all || !is_certificate_usable(server, hosts)) {
+      record_renewal(id);
       server = generate_certificate("Ridgeline " + to_string(id), hosts);
       write_generated_file(directory / kPrivateKeyFileName, server.private_key, FileAccess::kOwner);
       write_generated_file(directory / kCertificateFileName, server.certificate, FileAccess::kAll);
-      if (actions[id] == NodeAction::kNone) actions[id] = NodeAction::kReload;
     }
     certificates += server.certificate;
   }
@@ -129,7 +144,7 @@ std::vector<std::string> list_warnings(const Plan& plan) {
     if (site.id.role == Role::kCamera && site.video.source.empty()) sourceless_cameras.push_back(site.label);
     if (has_radio(site.id.role) && site.neighbors.empty()) isolated_sites.push_back(site.label);
   }
-  std::vector<std::string> warnings;
+  std::vector<std::string> warnings = plan.warnings;
   if (!sourceless_cameras.empty()) {
     warnings.push_back("these cameras will not start without a video_source column, or video.source in the settings: " +
                        format_list(sourceless_cameras, 10));
@@ -162,23 +177,39 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
   // No node file may hold a key or an ID that a later run would not know.
   save_registry(registry_path, registry);
 
-  std::map<NodeId, NodeAction> actions;
+  const PendingActions pending_actions(output_directory);
+  std::map<NodeId, PendingAction> actions;
+  const auto get_host = [&](NodeId id) {
+    return (network.wired.contains(id) ? network.wired : network.radio).at(id).format_host();
+  };
+  const auto record_change = [&](NodeId id, PendingAction change) {
+    actions[id] = pending_actions.add_change(id, get_host(id), change);
+  };
   for (const PlannedSite& site : plan.sites) {
-    actions[site.id] = writer.write_node(site, nodes_directory / make_directory_name(site.id));
+    writer.write_node(site, nodes_directory / make_directory_name(site.id), std::bind_front(record_change, site.id));
   }
+  const auto record_renewal = [&](NodeId id) {
+    if (actions.at(id).action == NodeAction::kNone) record_change(id, {NodeAction::kReload});
+  };
   const bool is_self_signed = plan.settings.http.tls_certificate_file.empty();
   const std::string certificates =
-      is_self_signed ? write_certificates(network, nodes_directory, changes.replaces_all_keys, actions) : "";
+      is_self_signed ? write_certificates(network, nodes_directory, changes.replaces_all_keys, record_renewal) : "";
   write_client_files(output_directory, plan, network, certificates);
 
   ProvisionResult result{.warnings = list_warnings(plan)};
   for (const auto& [id, entry] : registry.entries) {
     if (!entry.is_removed) {
-      const AddressBook& addresses = network.wired.contains(id) ? network.wired : network.radio;
-      result.nodes.push_back({id, entry.label, actions.at(id), addresses.at(id).format_host()});
+      result.nodes.push_back({id, entry.label, actions.at(id).action, get_host(id)});
     } else if (fs::remove_all(nodes_directory / make_directory_name(id)) > 0) {
+      pending_actions.remove_node(id);
       result.nodes.push_back({id, entry.label, NodeAction::kRemove});
     }
+  }
+  if (const std::size_t count = std::ranges::count_if(
+          actions, [](const auto& entry) { return entry.second.revocation != NodeAction::kNone; })) {
+    result.warnings.push_back(
+        fmt::format("a revoked key or account stays valid on {}. Apply each node's action, then delete its file in {}",
+                    format_count(count, "node"), (output_directory / "pending").string()));
   }
   return result;
 }

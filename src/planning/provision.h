@@ -5,7 +5,7 @@
 
 namespace ridgeline {
 
-// What the operator must do on a node after a run.
+// What the operator must do on a node after a run. A later one includes the earlier ones.
 enum class NodeAction : std::uint8_t { kNone, kInstall, kReload, kRestart, kRemove };
 
 std::string_view to_string(NodeAction action);

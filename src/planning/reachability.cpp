@@ -7,19 +7,21 @@ namespace ridgeline {
 Routes find_routes(const Plan& plan, std::uint32_t failed_site) {
   Routes routes;
   routes.hop_counts.resize(plan.sites.size());
-  const auto visit_site = [&](std::uint32_t index, std::uint32_t hop_count) {
+  routes.gateways.resize(plan.sites.size(), kNoSite);
+  const auto visit_site = [&](std::uint32_t index, std::uint32_t hop_count, std::uint32_t gateway) {
     if (index == failed_site || routes.hop_counts[index] || hop_count > kMaxHopCount) return;
     routes.hop_counts[index] = hop_count;
+    routes.gateways[index] = gateway;
     routes.order.push_back(index);
   };
   for (std::uint32_t index = 0; index < plan.sites.size(); ++index) {
-    if (plan.sites[index].id.role == Role::kGateway) visit_site(index, 0);
+    if (plan.sites[index].id.role == Role::kGateway) visit_site(index, 0, index);
   }
   for (std::size_t position = 0; position < routes.order.size(); ++position) {
     const std::uint32_t index = routes.order[position];
     if (plan.sites[index].id.role == Role::kCamera) continue;
     for (const std::uint32_t neighbor : plan.sites[index].neighbors) {
-      visit_site(neighbor, *routes.hop_counts[index] + 1);
+      visit_site(neighbor, *routes.hop_counts[index] + 1, routes.gateways[index]);
     }
   }
   return routes;

@@ -12,6 +12,8 @@ struct Routes {
   std::vector<std::uint32_t> order;
   // Per site, the links on its shortest route.
   std::vector<std::optional<std::uint32_t>> hop_counts;
+  // Per site, the gateway at the end of that route, or kNoSite.
+  std::vector<std::uint32_t> gateways;
 };
 
 // `failed_site` is absent from all routes.

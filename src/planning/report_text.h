@@ -24,12 +24,14 @@ inline std::string format_list(std::span<const std::string> items, std::size_t m
 inline std::string describe_inputs(const Plan& plan) {
   const PlanSettings& settings = plan.settings;
   std::string text = fmt::format(
-      "Sites:    {}, {}, {}, {}\nSettings: {}: range {:g} km, radios {:g} Mbit/s, video {:g} Mbit/s\n",
-      format_count(plan.count_sites(Role::kCamera), "camera"), format_count(plan.count_sites(Role::kRelay), "relay"),
-      format_count(plan.count_sites(Role::kGateway), "gateway"),
+      "Sites:    {} ({} with a substream), {}, {}, {}\nSettings: {}: range {:g} km, radios {:g} Mbit/s{}, video {:g} "
+      "Mbit/s\n",
+      format_count(plan.count_sites(Role::kCamera), "camera"), plan.count_substreams(),
+      format_count(plan.count_sites(Role::kRelay), "relay"), format_count(plan.count_sites(Role::kGateway), "gateway"),
       format_count(plan.count_sites(Role::kArchive), "archive node"),
       settings.path.empty() ? "defaults (no settings.toml)" : settings.path.string(), settings.range_m / 1000,
-      settings.rate_mbit_s, settings.bitrate_mbit_s);
+      settings.rate_mbit_s.value_or(kAssumedRateMbitS), settings.rate_mbit_s ? "" : " assumed",
+      settings.bitrate_mbit_s);
   const auto& [headings, rows] = plan.ignored;
   if (!headings.empty()) text += fmt::format("Ignored columns: {}\n", fmt::join(headings, ", "));
   if (!rows.empty()) text += fmt::format("Ignored rows, which have no role: {}\n", format_list(rows, 10));

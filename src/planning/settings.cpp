@@ -17,8 +17,7 @@ void read_node_path(const TomlTable& table, std::string_view key, std::filesyste
 
 void read_radio(const TomlTable& table, PlanSettings& settings) {
   if (const auto range_km = table.find_number("range_km", 0.001, 1000)) settings.range_m = *range_km * 1000;
-  settings.rate_mbit_s =
-      table.find_number("rate_mbit_s", kMinRateMbitS, kMaxRadioRateMbitS).value_or(settings.rate_mbit_s);
+  settings.rate_mbit_s = table.find_number("rate_mbit_s", kMinRateMbitS, kMaxRadioRateMbitS);
   settings.max_load = table.find_number("max_load", 0.01, 1).value_or(settings.max_load);
   if (const auto loss = table.find_pair("loss", 0, 0.95)) {
     if (loss->front() > loss->back()) table.throw_error("loss", "must be [minimum, maximum]");
@@ -30,8 +29,13 @@ void read_video(const TomlTable& table, PlanSettings& settings) {
   settings.bitrate_mbit_s =
       table.find_number("bitrate_mbit_s", kMinRateMbitS, kMaxVideoRateMbitS).value_or(settings.bitrate_mbit_s);
   settings.video_source = table.find_string("source").value_or("");
-  if (const auto problem = find_video_problem({settings.video_source}))
+  settings.substream_source = table.find_string("substream_source").value_or("");
+  if (const auto problem = find_video_problem({settings.video_source})) {
     table.throw_error("source", "is invalid: " + *problem);
+  }
+  if (const auto problem = find_video_problem({settings.video_source, settings.substream_source})) {
+    table.throw_error("substream_source", "is invalid: " + *problem);
+  }
   read_spool_quota(table, settings.spool_quota_bytes);
 }
 
@@ -50,18 +54,31 @@ void read_http(const TomlTable& table, HttpConfig& http) {
   }
 }
 
-}  // namespace
-
-std::optional<std::string> find_video_problem(const VideoConfig& video) try {
-  if (video.source.empty() || video.source == kSyntheticSourceName || video.source.starts_with('/'))
-    return std::nullopt;
-  if (!is_rtsp_url(video.source)) {
+std::optional<std::string> find_source_problem(const VideoConfig& video, const std::string& source) try {
+  if (source.empty() || source == kSyntheticSourceName || source.starts_with('/')) return std::nullopt;
+  if (!is_rtsp_url(source)) {
     return R"(the video source must be an RTSP URL, the absolute path of a file on the node, or "synthetic")";
   }
-  make_rtsp_camera(video.source, video.user, video.password, video.certificate_sha256);
+  make_rtsp_camera(source, video.user, video.password, video.certificate_sha256);
   return std::nullopt;
 } catch (const ConfigError& error) {
   return error.what();
+}
+
+}  // namespace
+
+std::optional<std::string> find_video_problem(const VideoConfig& video) {
+  const std::string& substream = video.substream_source;
+  if (auto problem = find_source_problem(video, video.source); problem || substream.empty()) return problem;
+  if (video.source.empty()) return "a substream needs a video source";
+  if ((video.source == kSyntheticSourceName) != (substream == kSyntheticSourceName)) {
+    return R"(the video source and the substream must both be "synthetic", or neither)";
+  }
+  if (substream == video.source && substream != kSyntheticSourceName) {
+    return "the substream must differ from the video source";
+  }
+  const std::optional<std::string> problem = find_source_problem(video, substream);
+  return problem ? std::optional("in the substream, " + *problem) : std::nullopt;
 }
 
 PlanSettings load_plan_settings(const std::filesystem::path& path) {

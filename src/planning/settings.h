@@ -7,6 +7,8 @@ namespace ridgeline {
 
 inline constexpr double kMinRateMbitS = 0.001;
 inline constexpr double kMaxRadioRateMbitS = 100'000;
+// What the check assumes for a radio without a rate.
+inline constexpr double kAssumedRateMbitS = 60;
 inline constexpr double kMaxVideoRateMbitS = 100;
 
 struct PlanSettings {
@@ -14,7 +16,8 @@ struct PlanSettings {
   std::filesystem::path path;
 
   double range_m = 3200;
-  double rate_mbit_s = 60;
+  // A limit for the nodes, which otherwise measure their radios.
+  std::optional<double> rate_mbit_s;
   // A link's mean loss at length 0 and at `range_m`.
   double min_loss = 0.05;
   double max_loss = 0.40;
@@ -24,6 +27,7 @@ struct PlanSettings {
 
   ProtocolOptions protocol;
   std::string video_source;
+  std::string substream_source;
   std::uint64_t spool_quota_bytes = CameraConfig{}.spool_quota_bytes;
   // Without TLS files, each gateway gets a self-signed certificate. An empty bind_address is the wired address.
   HttpConfig http{.bind_address = "", .console_directory = "/usr/share/ridgeline/console"};

@@ -10,6 +10,7 @@
 
 #include "core/error.h"
 #include "runtime/file_descriptor.h"
+#include "runtime/terminal_text.h"
 
 namespace ridgeline {
 
@@ -18,7 +19,7 @@ int run_program(const char* program_name, const std::function<int()>& body) noex
   try {
     return body();
   } catch (const std::exception& error) {
-    std::fprintf(stderr, "%s: error: %s\n", program_name, error.what());
+    std::fprintf(stderr, "%s: error: %s\n", program_name, replace_control_characters(error.what(), "\n").c_str());
     return dynamic_cast<const ConfigError*>(&error) != nullptr ? kExitBadInput : kExitFailure;
   }
 }

@@ -6,6 +6,7 @@
 #include <boost/algorithm/string.hpp>
 
 #include "core/error.h"
+#include "runtime/terminal_text.h"
 #include "runtime/text_file.h"
 #include "sites/projection.h"
 
@@ -14,6 +15,12 @@ namespace {
 
 // A larger distance means swapped columns or a missing sign, and would distort the projection.
 constexpr double kMaxSiteDistanceM = 1e6;
+constexpr std::size_t kMaxNameLength = 200;
+
+// Counts the bytes that do not continue a UTF-8 sequence.
+std::size_t count_characters(std::string_view text) {
+  return std::ranges::count_if(text, [](unsigned char byte) { return byte >> 6 != 2; });
+}
 
 Role require_role(const SiteRecord& record) {
   const std::string& text = record.require_field("role");
@@ -23,7 +30,14 @@ Role require_role(const SiteRecord& record) {
 }
 
 Site convert_record(const SiteRecord& record, NodeId id) {
-  Site site{.id = id, .name = record.find_field("name").value_or(record.require_field("id"))};
+  for (const char* column : {"id", "name"}) {
+    const std::string text = record.find_field(column).value_or("");
+    if (const std::size_t length = count_characters(text); length > kMaxNameLength) {
+      record.throw_error(fmt::format("{} must have at most {} characters, got {}", column, kMaxNameLength, length));
+    }
+  }
+  Site site{.id = id,
+            .name = replace_control_characters(record.find_field("name").value_or(record.require_field("id")))};
   if (!has_radio(id.role)) return site;
   site.geographic_position = {record.require_degrees("latitude", -90, 90),
                               record.require_degrees("longitude", -180, 180)};

@@ -30,12 +30,21 @@ std::string normalize_heading(std::string heading) {
 // Returns "" for a column that the product does not use.
 std::string find_field_name(const std::string& heading) {
   static const auto kFieldNames = [] {
-    std::map<std::string, std::string> names{{"siteid", "id"},     {"sitename", "name"},     {"lat", "latitude"},
-                                             {"lon", "longitude"}, {"lng", "longitude"},     {"long", "longitude"},
-                                             {"ip", "address"},    {"ipaddress", "address"}, {"fov", "field_of_view"}};
+    std::map<std::string, std::string> names{{"siteid", "id"},
+                                             {"sitename", "name"},
+                                             {"lat", "latitude"},
+                                             {"lon", "longitude"},
+                                             {"lng", "longitude"},
+                                             {"long", "longitude"},
+                                             {"ip", "address"},
+                                             {"ipaddress", "address"},
+                                             {"fov", "field_of_view"},
+                                             {"substream", "video_substream_source"},
+                                             {"substreamsource", "video_substream_source"},
+                                             {"videosubstream", "video_substream_source"}};
     for (const char* name : {"id", "role", "latitude", "longitude", "name", "bearing", "field_of_view", "links",
                              "address", "wired_address", "gateway_url", "rate_mbit_s", "bitrate_mbit_s", "video_source",
-                             "video_user", "video_password", "video_certificate_sha256"}) {
+                             "video_substream_source", "video_user", "video_password", "video_certificate_sha256"}) {
       names[normalize_heading(name)] = name;
     }
     return names;

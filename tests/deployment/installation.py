@@ -92,6 +92,7 @@ class Installation:
     def deploy_sites(self, *options, skipped_site=None):
         """Provisions, and applies each action. `skipped_site` and removed nodes keep running with their old files."""
         actions = self.provision_sites(*options)
+        shutil.rmtree(self.output_directory / "pending", ignore_errors=True)
         for site, action in actions.items():
             if action != "remove" and site != skipped_site:
                 self.apply_action(site, action)

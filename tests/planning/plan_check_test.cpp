@@ -123,6 +123,28 @@ TEST_F(PlanCheckTest, TheBottleneckIsTheTightestOfAllCuts) {
   }
 }
 
+TEST_F(PlanCheckTest, WiredBandwidthCoversThreeCopiesAndAFailedGateway) {
+  const Json result = check_sites(
+      "id,role,lat,lon,links,bitrate_mbit_s\ng1,gateway,0,0,c1;c3\ng2,gateway,0,0,c2;c3\n"
+      "c1,camera,0,0,g1,1\nc2,camera,0,0,g2,2\nc3,camera,0,0,g1,5\na1,archive\na2,archive\na3,archive\na4,archive");
+  EXPECT_EQ(result["wired_bandwidth"][0]["mbit_s"], 18);
+  EXPECT_EQ(result["wired_bandwidth"][1]["mbit_s"], 21);
+  EXPECT_EQ(result["wired_bandwidth"][5], Json::parse(R"({"id": "a4", "role": "archive", "mbit_s": 6})"));
+}
+
+TEST_F(PlanCheckTest, WarnsOfCamerasThatShareANameOrId) {
+  const Json result =
+      check_sites("id,role,lat,lon,name\ng,gateway,0,0,Knob\nc1,camera,0,0,Knob\nc2,camera,0,0,KNOB\nc3,camera,0,0,C1");
+  EXPECT_THAT(result["warnings"], Contains(R"(several cameras share a name or id: "c1" (c1, c3), "knob" (c1, c2))"));
+}
+
+TEST_F(PlanCheckTest, RefusesMoreLinksThanItCanCheck) {
+  std::string sites = "id,role,lat,lon\ng,gateway,0,0\nc,camera,0,0\n";
+  for (int index = 0; index < 8000; ++index) sites += fmt::format("{},relay,1,{}\n", index, index / 800 * 0.1);
+  EXPECT_THAT([&] { return make_plan(sites); },
+              testing::ThrowsMessage<ConfigError>(HasSubstr("more than 3000000 links")));
+}
+
 TEST_F(PlanCheckTest, ReportsAGatewayWhoseFailureOverloadsTheRest) {
   const Json result = check_sites(
       "id,role,lat,lon,links,bitrate_mbit_s,rate_mbit_s\ng1,gateway,0,0,r1\ng2,gateway,0,0,r2\n"
@@ -145,8 +167,9 @@ TEST_F(PlanCheckTest, ALongLinkCarriesLessAndOverloadIsAnError) {
   EXPECT_EQ(result["load_cases"][1]["disconnected_camera_count"], 1);
   EXPECT_THAT(result["errors"], ElementsAre(HasSubstr("overloaded")));
   EXPECT_EQ(result["archive_bytes_per_node"], 486'000'000'000);
-  EXPECT_THAT(result["warnings"], ElementsAre("1 single point of failure", HasSubstr("1 archive node;"),
-                                              "archive.quota_mib holds 50% of archive.retention_days"));
+  EXPECT_THAT(result["warnings"],
+              ElementsAre("1 single point of failure", HasSubstr("freeze in that overload: c"),
+                          HasSubstr("1 archive node;"), "archive.quota_mib holds 50% of archive.retention_days"));
 }
 
 }  // namespace

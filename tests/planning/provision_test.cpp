@@ -27,9 +27,10 @@ auto throws_config_error(const std::string& text) { return testing::ThrowsMessag
 
 class ProvisionTest : public PlanFixture {
  protected:
-  // Returns the actions, such as "reload relay-0".
+  // Returns the actions, such as "reload relay-0". Confirms those of the run before, unless `confirms_actions` is off.
   std::vector<std::string> provision_sites(const std::string& sites, const RegistryChanges& changes = {},
                                            const std::string& settings = kSettings) {
+    if (confirms_actions) fs::remove_all(output_directory / "pending");
     std::vector<std::string> actions;
     for (const ProvisionedNode& node : provision_nodes(make_plan(sites, settings), output_directory, changes).nodes) {
       if (node.action == NodeAction::kNone) continue;
@@ -43,12 +44,14 @@ class ProvisionTest : public PlanFixture {
   [[nodiscard]] std::map<fs::path, std::string> read_files() const {
     std::map<fs::path, std::string> files;
     for (const fs::directory_entry& entry : fs::recursive_directory_iterator(output_directory)) {
-      if (entry.is_regular_file()) files[entry.path()] = read_text_file(entry.path());
+      if (entry.is_regular_file() && entry.path().parent_path().filename() != "pending")
+        files[entry.path()] = read_text_file(entry.path());
     }
     return files;
   }
 
   fs::path output_directory = directory.get_path() / "output";
+  bool confirms_actions = true;
 };
 
 TEST_F(ProvisionTest, WritesFilesThatAgreeWithEachOther) {
@@ -151,6 +154,64 @@ TEST_F(ProvisionTest, ANewKeyRestartsOnlyItsHolders) {
   EXPECT_NE(read_text_file(output_directory / "gateways.pem"), certificates);
 }
 
+TEST_F(ProvisionTest, ARevocationIsListedUntilEachNodeIsConfirmed) {
+  confirms_actions = false;
+  provision_sites(kSites);
+  EXPECT_THAT(provision_sites(kSites), IsEmpty());
+  const auto restarts = provision_sites(kSites, {.replaces_mesh_key = true});
+  EXPECT_EQ(provision_sites(kSites), restarts);
+  EXPECT_EQ(read_text_file(output_directory / "pending/relay-0"), "restart 10.64.0.1 restart\n");
+  EXPECT_EQ(read_text_file(output_directory / "pending/archive-0"), "install 10.84.0.1 none\n");
+
+  for (const char* name : {"camera-0", "camera-1", "gateway-0"}) fs::remove(output_directory / "pending" / name);
+  const std::string sites = kSites + "c3,camera,0,0.04\n";
+  EXPECT_THAT(provision_sites(sites), ElementsAre("restart relay-0", "install camera-2", "reload gateway-0"));
+  EXPECT_THAT(provision_sites(sites), ElementsAre("restart relay-0"));
+  EXPECT_THAT(provision_nodes(make_plan(sites, kSettings), output_directory).warnings,
+              ElementsAre(HasSubstr("stays valid on 1 node")));
+}
+
+TEST_F(ProvisionTest, RemovingACameraOrAnAccountOrARightIsARevocation) {
+  const auto write_account = [&](const std::string& role) {
+    write_secret_file(output_directory / "accounts.toml",
+                      fmt::format("[[token]]\nname = 'a'\nrole = '{}'\ntoken_hash = '{}'", role, hash_api_token("a")));
+  };
+  const auto repeat_run = [&](const std::string& sites, const RegistryChanges& changes = {}) {
+    confirms_actions = true;
+    provision_sites(sites, changes);
+    confirms_actions = false;
+    return provision_sites(sites);
+  };
+  provision_sites(kSites);
+  write_account("operator");
+  EXPECT_THAT(repeat_run(kSites), IsEmpty());
+  write_account("viewer");
+  EXPECT_THAT(repeat_run(kSites), ElementsAre("reload gateway-0"));
+  write_secret_file(output_directory / "accounts.toml", "");
+  EXPECT_THAT(repeat_run(kSites), ElementsAre("reload gateway-0"));
+  EXPECT_THAT(repeat_run(kHeader + kOtherSites, {.removed_labels = {"c1"}}), ElementsAre("reload gateway-0"));
+}
+
+TEST_F(ProvisionTest, LimitsARadioOnlyIfItHasARate) {
+  const std::string sites = "id,role,lat,lon,rate_mbit_s\ng,gateway,0,0\nc,camera,0,0,12";
+  provision_sites(sites);
+  EXPECT_FALSE(load_node("gateway-0").mesh.max_rate);
+  provision_sites(sites, {}, kSettings + "radio.rate_mbit_s = 40");
+  EXPECT_EQ(load_node("gateway-0").mesh.max_rate.value().bits_per_second, 40'000'000);
+  EXPECT_EQ(load_node("camera-0").mesh.max_rate.value().bits_per_second, 12'000'000);
+}
+
+TEST_F(ProvisionTest, TheDefaultSubstreamGoesOnlyWithTheDefaultSource) {
+  provision_sites(
+      "id,role,lat,lon,video_source,Substream\ng,gateway,0,0\nc0,camera,0,0\nc1,camera,0,0,/a.mp4\n"
+      "c2,camera,0,0,/a.mp4,/b.mp4\nc3,camera,0,0,synthetic,Synthetic",
+      {}, kSettings + "video.substream_source = 'rtsp://192.0.2.1/small'");
+  EXPECT_EQ(load_node("camera-0").video.substream_source, "rtsp://192.0.2.1/small");
+  EXPECT_EQ(load_node("camera-1").video.substream_source, "");
+  EXPECT_EQ(load_node("camera-2").video.substream_source, "/b.mp4");
+  EXPECT_EQ(load_node("camera-3").video.synthetic_substream_ratio, 0.1);
+}
+
 TEST_F(ProvisionTest, RefusesChangesThatWouldLoseAnIdentity) {
   provision_sites(kSites + "g2,gateway,0.01,0\n");
   EXPECT_THAT([&] { provision_sites(kSites, {.removed_labels = {"g2"}}); }, throws_config_error("cannot be removed"));
@@ -196,6 +257,11 @@ TEST_F(ProvisionTest, ErrorsNameTheRowAndNeverASecret) {
       {"video_source", "rtsp://192.0.2.1:c0ffee/", "sites.csv:3: the RTSP URL's port must be a number"},
       {"video_password", "c0ffee", "sites.csv:3: video_password is set, but video_user is not"},
       {"video_certificate_sha256", "AB:CD", "sites.csv:3: video.certificate_sha256 is set"},
+      {"video_substream_source", "rtsp://user:c0ffee@192.0.2.1/",
+       "sites.csv:3: in the substream, the RTSP URL must not"},
+      {"video_substream_source", "rtsp://192.0.2.1/stream", "the substream must differ from the video source"},
+      {"video_substream_source", "synthetic", R"(must both be "synthetic")"},
+      {"name", std::string(201, 'x'), "sites.csv:3: name must have at most 200 characters, got 201"},
       {"links", "g;r9", R"(links names "r9", which is the id of 0 radio sites)"},
       {"rate_mbit_s", "\"1,200\"", R"("1,200" is ambiguous; write 1.2 or 1200)"},
       {"bitrate_mbit_s", "1500", "bitrate_mbit_s must be a number in [0.001, 100]"}};
