@@ -126,6 +126,7 @@ void SimulatedHost::kill_node() {
   radio_.reset();
   emulator_.reset();
   overflow_count_ = 0;
+  cpu_time_ = now_;
   is_awake_ = false;
   clock_.reset();
   buffered_frames_.clear();
