@@ -275,6 +275,49 @@ paths:
         "200": {description: An empty object}
         default: {$ref: "#/components/responses/Error"}
 
+  /api/v1/holds:
+    get:
+      operationId: listHolds
+      summary: List the incident holds, oldest first
+      responses:
+        "200":
+          description: The holds
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  holds: {type: array, items: {$ref: "#/components/schemas/Hold"}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: addHold
+      summary: Keep footage beyond retention and quota (operator role)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, cameras, begin, end]
+              properties:
+                name: {type: string, minLength: 1, maxLength: 200}
+                cameras: {type: array, minItems: 1, items: {type: integer}}
+                begin: {$ref: "#/components/schemas/Time"}
+                end: {$ref: "#/components/schemas/Time"}
+            example: {name: Bald Butte fire, cameras: [3, 4], begin: "2026-01-01T00:00:00Z", end: "2026-01-03T00:00:00Z"}
+      responses:
+        "200": {$ref: "#/components/responses/Hold"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/holds/{id}:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    delete:
+      operationId: releaseHold
+      summary: Let a hold's footage expire (operator role)
+      responses:
+        "200": {$ref: "#/components/responses/Hold"}
+        default: {$ref: "#/components/responses/Error"}
+
   /api/v1/sites:
     get:
       operationId: listSites
@@ -377,7 +420,7 @@ components:
                 type: string
                 enum: [bad_request, too_large, unauthorized, forbidden, forbidden_origin, unknown_camera, not_found,
                        no_footage, method_not_allowed, conflict, upgrade_required, unsupported_video, too_many_logins,
-                       too_many_connections, unavailable, no_picture, busy, not_ready, internal_error]
+                       too_many_connections, unknown_hold, unavailable, no_picture, busy, not_ready, internal_error]
               message: {type: string}
     Text:
       description: Plain text
@@ -391,6 +434,10 @@ components:
       description: The camera
       content:
         application/json: {schema: {$ref: "#/components/schemas/Camera"}}
+    Hold:
+      description: The hold
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Hold"}}
     Groups:
       description: The caller's groups
       content:
@@ -428,6 +475,16 @@ components:
             properties:
               name: {type: string}
               cameras: {type: array, items: {type: integer}}
+    Hold:
+      type: object
+      properties:
+        id: {type: string}
+        name: {type: string}
+        cameras: {type: array, items: {type: integer}}
+        begin: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+        created_by: {type: string}
+        created: {$ref: "#/components/schemas/Time"}
     Manifest:
       type: object
       description: A time-lapse has `picture_times` in place of `footage_s`, `spans` and every `gaps`.

@@ -204,6 +204,8 @@ void Gateway::set_peer_extension(PeerExtension& extension) { implementation_->pe
 
 void Gateway::send_to_peer(NodeId peer, Message message) { implementation_->router.send(peer, std::move(message)); }
 
+ArchiveClient& Gateway::get_archive() { return *implementation_->archive; }
+
 std::vector<CameraSnapshot> Gateway::get_cameras(MonotonicTime now) const {
   std::vector<CameraSnapshot> snapshots;
   snapshots.reserve(implementation_->cameras.size());

@@ -57,6 +57,9 @@ class Gateway final : public Node {
   void set_peer_extension(PeerExtension& extension);
   void send_to_peer(NodeId peer, Message message);
 
+  // For incident holds. Call poll() after any request.
+  ArchiveClient& get_archive();
+
   // Sorted by camera.
   [[nodiscard]] std::vector<CameraSnapshot> get_cameras(MonotonicTime now) const;
   [[nodiscard]] std::optional<CameraSnapshot> get_camera(MonotonicTime now, CameraId camera) const;

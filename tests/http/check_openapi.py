@@ -15,6 +15,8 @@ import yaml
 
 OPENAPI_SCHEMA = Path("/usr/share/openapi-specification/schemas/v3.0/schema.json")
 ARGUMENTS = {"begin": "2026-01-01T00:00:00Z", "end": "2026-01-01T00:00:02Z"}
+# By the path of the collection.
+CREATED_IDS = {}
 WEBSOCKET_HEADERS = {
     "Connection": "Upgrade",
     "Upgrade": "websocket",
@@ -57,7 +59,10 @@ def check_response(method, target, headers, body, expected_status, expected_resp
     for content_type, content in expected_response.get("content", {}).items():
         assert response.headers.get_content_type() == content_type, (target, response.headers)
         if content_type == "application/json":
-            jsonschema.Draft4Validator(make_strict_schema(content["schema"])).validate(json.load(response))
+            reply = json.load(response)
+            jsonschema.Draft4Validator(make_strict_schema(content["schema"])).validate(reply)
+            if method == "POST" and "id" in reply:
+                CREATED_IDS[urllib.parse.urlsplit(target).path] = reply["id"]
     connection.close()
 
 
@@ -71,7 +76,8 @@ def check_operation(method, path, operation, path_parameters):
     body = json.dumps(request_body["content"]["application/json"]["example"]) if request_body else None
 
     def make_target(query):
-        return f"{path.format(id=3)}?{urllib.parse.urlencode(query)}"
+        resource_id = CREATED_IDS.get(path.partition("/{id}")[0], 3)
+        return f"{path.format(id=resource_id)}?{urllib.parse.urlencode(query)}"
 
     check_response(method, make_target(arguments), headers, body, status, responses[str(status)])
     for item in parameters:

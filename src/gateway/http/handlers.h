@@ -48,6 +48,8 @@ std::span<const Route> get_routes();
 const Route& find_route(HttpConnection& connection);
 // Adds the CORS headers, and throws a 403 for a foreign origin.
 void check_origin(Exchange& exchange);
+// Sets exchange.camera, and throws a 404 if the gateway has neither a key nor a site for it.
+Task<> check_camera(Exchange& exchange, CameraId camera);
 // Checks the request's credentials, role and camera, and whether there is room for it.
 Task<> check_request(Exchange& exchange, const Route& route);
 // The request's bearer token, `token` parameter and session cookie, as far as it has them, in that order.
@@ -91,6 +93,10 @@ Task<> handle_export_mp4(Exchange& exchange);
 Task<> handle_export_zip(Exchange& exchange);
 Task<> handle_export_manifest(Exchange& exchange);
 Task<> handle_report_export(Exchange& exchange);
+
+Task<> handle_list_holds(Exchange& exchange);
+Task<> handle_add_hold(Exchange& exchange);
+Task<> handle_release_hold(Exchange& exchange);
 
 Task<> handle_list_cameras(Exchange& exchange);
 Task<> handle_get_camera(Exchange& exchange);

@@ -76,8 +76,8 @@ class Server final : public HttpServer {
   }
 
  private:
-  std::array<IoThreads*, 4> list_threads() {
-    return {&threads_.requests, &threads_.video, &threads_.exports, &state_.picture_workers};
+  std::array<IoThreads*, 5> list_threads() {
+    return {&threads_.requests, &threads_.video, &threads_.exports, &state_.workers, &state_.picture_workers};
   }
 
   Task<> save_records() {

@@ -130,7 +130,7 @@ Task<> handle_metrics(Exchange& exchange) {
     add_server_metrics(server, metrics);
     return metrics.format_text();
   };
-  const std::string body = co_await call_on(exchange.server.workers.get_executor(), format_metrics);
+  const std::string body = co_await call_on(exchange.server.workers.choose_executor(), format_metrics);
   co_await exchange.connection.send_response(http::status::ok, "text/plain; version=0.0.4; charset=utf-8", body);
 }
 

@@ -29,6 +29,9 @@ constexpr auto kRoutes = std::to_array<Route>({
     {kGet, "/api/v1/status", kViewer, handle_status},
     {kGet, "/api/v1/sites", kViewer, handle_list_sites},
     {kGet, "/api/v1/relays", kViewer, handle_list_relays},
+    {kGet, "/api/v1/holds", kViewer, handle_list_holds},
+    {kPost, "/api/v1/holds", kOperator, handle_add_hold},
+    {kDelete, "/api/v1/holds/{id}", kOperator, handle_release_hold},
     {kGet, "/api/v1/cameras", kViewer, handle_list_cameras},
     {kGet, "/api/v1/cameras/{id}", kViewer, handle_get_camera},
     {kGet, "/api/v1/cameras/{id}/live.ts", kViewer, handle_live_ts, kLiveVideo},
@@ -82,9 +85,7 @@ Task<> resolve_camera(Exchange& exchange) {
   const std::string& text = exchange.connection.get_request().path_segments[kIdSegmentIndex];
   const std::optional<NodeId> id = parse_node_id("camera:" + text);
   if (!id) throw make_bad_request(fmt::format("the camera id must be a number, got {}", text));
-  exchange.camera = id->index;
-  // A camera whose key is revoked keeps its site, and its footage stays readable.
-  if (!exchange.directory->get_sites().contains(*id)) co_await read_camera(exchange);
+  co_await check_camera(exchange, id->index);
 }
 
 }  // namespace
@@ -126,6 +127,12 @@ void check_origin(Exchange& exchange) {
   }
   exchange.connection.set_header("Access-Control-Allow-Origin", origin);
   exchange.connection.set_header("Access-Control-Expose-Headers", "*");
+}
+
+Task<> check_camera(Exchange& exchange, CameraId camera) {
+  exchange.camera = camera;
+  // A camera whose key is revoked keeps its site, and its footage stays readable.
+  if (!exchange.directory->get_sites().contains({Role::kCamera, camera})) co_await read_camera(exchange);
 }
 
 Task<> check_request(Exchange& exchange, const Route& route) {

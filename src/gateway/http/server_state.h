@@ -85,7 +85,7 @@ class ServerState {
   SlotPool login_slots{kMaxPendingLoginCount, "logins"};
 
   // Large JSON bodies and file reads.
-  asio::thread_pool workers{2};
+  IoThreads workers{2, "worker"};
   // Decoding and JPEG encoding.
   IoThreads picture_workers{std::clamp(std::thread::hardware_concurrency(), 2U, 8U), "picture", kBulkNiceness};
   asio::thread_pool record_writer{1};

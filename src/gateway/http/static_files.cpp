@@ -68,7 +68,7 @@ Task<> handle_static_file(Exchange& exchange) {
     co_return co_await connection.send_response(http::status::not_modified, get_content_type(*path), "");
   }
   const auto read_file = [path] { return read_text_file(*path); };
-  const std::string content = co_await call_on(exchange.server.workers.get_executor(), read_file);
+  const std::string content = co_await call_on(exchange.server.workers.choose_executor(), read_file);
   co_await connection.send_response(http::status::ok, get_content_type(*path), content);
 }
 

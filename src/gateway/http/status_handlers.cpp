@@ -84,7 +84,7 @@ Task<std::string> format_cameras(ServerState& server) {
     const auto describe = [&](const CameraSnapshot& camera) { return describe_camera(*directory, camera); };
     return format_json({{"cameras", convert_range(cameras, describe)}}) + "\n";
   };
-  co_return co_await call_on(server.workers.get_executor(), std::move(format_body));
+  co_return co_await call_on(server.workers.choose_executor(), std::move(format_body));
 }
 
 Task<std::string> format_relays(ServerState& server) {
@@ -92,7 +92,7 @@ Task<std::string> format_relays(ServerState& server) {
   auto format_body = [relays = std::move(relays)] {
     return format_json({{"relays", convert_range(relays, describe_relay)}});
   };
-  co_return co_await call_on(server.workers.get_executor(), std::move(format_body));
+  co_return co_await call_on(server.workers.choose_executor(), std::move(format_body));
 }
 
 Task<> send_shared_response(Exchange& exchange, SharedResponse& response, Task<std::string> (*format)(ServerState&)) {
@@ -143,7 +143,7 @@ Task<> handle_list_sites(Exchange& exchange) {
   const auto format_sites = [directory = exchange.directory] {
     return format_json({{"sites", convert_range(directory->get_sites(), describe_site)}});
   };
-  const std::string body = co_await call_on(exchange.server.workers.get_executor(), format_sites);
+  const std::string body = co_await call_on(exchange.server.workers.choose_executor(), format_sites);
   co_await exchange.connection.send_response(http::status::ok, kJsonType, body);
 }
 

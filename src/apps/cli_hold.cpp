@@ -1,0 +1,80 @@
+#include <fmt/format.h>
+
+#include "apps/cli_gateway.h"
+#include "client/websocket/http_client.h"
+#include "gateway/http/utc_text.h"
+
+namespace ridgeline {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+const std::string kHoldsPath = "/api/v1/holds";
+
+struct HoldOptions {
+  GatewayOptions gateway;
+  std::string name;
+  std::vector<std::string> cameras;
+  std::string begin;
+  std::string end;
+  std::string id;
+  bool prints_json = false;
+};
+
+int print_holds(const HoldOptions& options, const Json& reply) {
+  if (options.prints_json) {
+    print_json(reply);
+    return 0;
+  }
+  const Json holds = reply.contains("holds") ? reply["holds"] : Json::array({reply});
+  if (holds.empty()) fmt::print("no holds\n");
+  for (const Json& hold : holds) {
+    fmt::print("{}  {} to {}  cameras {}  {} ({})\n", hold.at("id").get<std::string>(), hold.at("begin").get<std::string>(),
+               hold.at("end").get<std::string>(), fmt::join(hold.at("cameras").get<std::vector<CameraId>>(), ","),
+               SANITIZE(hold.at("name").get<std::string>()), SANITIZE(hold.at("created_by").get<std::string>()));
+  }
+  return 0;
+}
+
+int add_hold(const HoldOptions& options) {
+  const Endpoints endpoints = options.gateway.resolve_endpoints();
+  Json body{{"name", options.name},
+            {"begin", format_utc(parse_time_option("--begin", options.begin))},
+            {"end", format_utc(parse_time_option("--end", options.end))}};
+  const RemoteClient client(endpoints);
+  for (const std::string& camera : options.cameras) body["cameras"].push_back(client.resolve_camera(camera));
+  return print_holds(options, request_json(endpoints, http::verb::post, kHoldsPath, body).body);
+}
+
+int list_holds(const HoldOptions& options) {
+  return print_holds(options, fetch_json(options.gateway.resolve_endpoints(), kHoldsPath).body);
+}
+
+int release_hold(const HoldOptions& options) {
+  if (options.id.empty() || options.id.find_first_not_of("0123456789abcdefABCDEF") != std::string::npos) {
+    throw ConfigError("ID must be the hexadecimal id that `ridgeline hold list` prints");
+  }
+  const std::string target = kHoldsPath + "/" + options.id;
+  return print_holds(options, request_json(options.gateway.resolve_endpoints(), http::verb::delete_, target).body);
+}
+
+const Subcommand kHold("hold", "Keep an incident's footage beyond retention and quota", [](CLI::App& app) {
+  auto options = std::make_shared<HoldOptions>();
+  app.require_subcommand(1);
+  CLI::App* add = app.add_subcommand("add", "Keep a range of these cameras; it may end in the future");
+  add->add_option("NAME", options->name, "The incident")->required();
+  add->add_option("CAMERA", options->cameras, "Each camera's id or name")->required();
+  add->add_option("--begin", options->begin, "The range's start, such as 2027-01-08T07:30:00Z")->required();
+  add->add_option("--end", options->end, "The range's end")->required();
+  CLI::App* list = app.add_subcommand("list", "List the holds");
+  CLI::App* release = app.add_subcommand("release", "Let a hold's footage expire");
+  release->add_option("ID", options->id, "From `ridgeline hold list`")->required();
+  for (CLI::App* command : {add, list, release}) {
+    command->add_flag("--json", options->prints_json, "Print JSON");
+    options->gateway.add_options(*command);
+  }
+  return Subcommand::Action([=] { return (add->parsed() ? add_hold : list->parsed() ? list_holds : release_hold)(*options); });
+});
+
+}  // namespace
+}  // namespace ridgeline
