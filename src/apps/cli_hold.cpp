@@ -3,6 +3,7 @@
 #include "apps/cli_gateway.h"
 #include "client/websocket/http_client.h"
 #include "gateway/http/utc_text.h"
+#include "runtime/terminal_text.h"
 
 namespace ridgeline {
 namespace {
@@ -31,7 +32,7 @@ int print_holds(const HoldOptions& options, const Json& reply) {
   for (const Json& hold : holds) {
     fmt::print("{}  {} to {}  cameras {}  {} ({})\n", hold.at("id").get<std::string>(), hold.at("begin").get<std::string>(),
                hold.at("end").get<std::string>(), fmt::join(hold.at("cameras").get<std::vector<CameraId>>(), ","),
-               SANITIZE(hold.at("name").get<std::string>()), SANITIZE(hold.at("created_by").get<std::string>()));
+               replace_control_characters(hold.at("name").get<std::string>()), replace_control_characters(hold.at("created_by").get<std::string>()));
   }
   return 0;
 }
