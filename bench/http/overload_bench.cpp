@@ -62,7 +62,8 @@ class Cluster {
     socket.set_option(asio::socket_base::receive_buffer_size(65536));
     socket.connect(*Tcp::resolver(io_context_).resolve("127.0.0.1", parse_gateway_url(endpoints.gateway_urls[0]).port));
     if (target.empty()) return socket;
-    asio::write(socket, asio::buffer(fmt::format("{} {} HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n", method, target, kToken)));
+    asio::write(socket, asio::buffer(
+                            fmt::format("{} {} HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n", method, target, kToken)));
     return socket;
   }
 
@@ -94,7 +95,8 @@ void measure_crowd(Workload workload, int first_count, int second_count, bool ar
   for (CameraId camera = 0; camera < workload.tile_count; ++camera) dispatcher.subscribe(camera);
   std::this_thread::sleep_for(500ms);
   ViewerCrowd crowd(workload, cluster.endpoints);
-  std::future<std::uint32_t> injection = std::async(std::launch::async, [&] { return inject_blocks(workload, *cluster.gateway); });
+  std::future<std::uint32_t> injection =
+      std::async(std::launch::async, [&] { return inject_blocks(workload, *cluster.gateway); });
 
   const Clock::time_point start_time = Clock::now();
   crowd.add_viewers(first_count, start_time);
@@ -102,7 +104,8 @@ void measure_crowd(Workload workload, int first_count, int second_count, bool ar
   crowd.add_viewers(second_count, start_time + kJoinTime);
   std::this_thread::sleep_until(start_time + kJoinTime + kSettlingTime);
   const auto read_totals = [&] {
-    return std::array{static_cast<double>(crowd.get_received_bytes()) / 1e6, read_cpu_seconds("video"), read_cpu_seconds("protocol")};
+    return std::array{static_cast<double>(crowd.get_received_bytes()) / 1e6, read_cpu_seconds("video"),
+                      read_cpu_seconds("protocol")};
   };
   const std::array before = read_totals();
   const double elapsed_s = measure_seconds([&] { injection.wait(); });
@@ -110,11 +113,12 @@ void measure_crowd(Workload workload, int first_count, int second_count, bool ar
   const std::string summary = crowd.summarize_viewers(first_count);
   std::this_thread::sleep_for(1s);
   dispatcher.stop();
-  fmt::print("{} viewers, then {} more: {}\n  the first viewer got {} of {} blocks, the slowest in {:.0f} ms; "
-             "{:.0f} MB/s on {:.2f} video and {:.2f} protocol cores\n",
-             first_count, second_count, summary, counter.delays.size(), injection.get() * workload.tile_count,
-             to_milliseconds(std::ranges::max(counter.delays)), (after[0] - before[0]) / elapsed_s,
-             (after[1] - before[1]) / elapsed_s, (after[2] - before[2]) / elapsed_s);
+  fmt::print(
+      "{} viewers, then {} more: {}\n  the first viewer got {} of {} blocks, the slowest in {:.0f} ms; "
+      "{:.0f} MB/s on {:.2f} video and {:.2f} protocol cores\n",
+      first_count, second_count, summary, counter.delays.size(), injection.get() * workload.tile_count,
+      to_milliseconds(std::ranges::max(counter.delays)), (after[0] - before[0]) / elapsed_s,
+      (after[1] - before[1]) / elapsed_s, (after[2] - before[2]) / elapsed_s);
 }
 
 void measure_probes(Workload workload) {
@@ -131,7 +135,8 @@ void measure_probes(Workload workload) {
       }
     }
   });
-  fmt::print("2200 connections, with a limit of 2048: {} of 6 probes got 200, in {:.3f} s\n", answered_count, elapsed_s);
+  fmt::print("2200 connections, with a limit of 2048: {} of 6 probes got 200, in {:.3f} s\n", answered_count,
+             elapsed_s);
 }
 
 void measure_exports(Workload workload) {
@@ -150,7 +155,8 @@ void measure_exports(Workload workload) {
   std::atomic<int> served_count = 0;
   const double elapsed_s = measure_seconds(
       [&] { run_in_parallel(60, [&](int /*index*/) { served_count += cluster.is_answered(target + "1Z") ? 1 : 0; }); });
-  fmt::print("8 exports at 2 Mbit/s: {} of 60 others, of a minute each, were served in {:.1f} s\n", served_count.load(), elapsed_s);
+  fmt::print("8 exports at 2 Mbit/s: {} of 60 others, of a minute each, were served in {:.1f} s\n", served_count.load(),
+             elapsed_s);
 }
 
 void measure_snapshots(Workload workload) {
@@ -161,13 +167,15 @@ void measure_snapshots(Workload workload) {
   workload.camera_count = kLiveCount + kDarkCount;
   Cluster cluster(workload, 3);
   Bytes media;
-  append_frame_record(open_video_source({.location = workload.export_video_file})->read_frame(MonotonicTime{1s}).value().frame, media);
+  append_frame_record(
+      open_video_source({.location = workload.export_video_file})->read_frame(MonotonicTime{1s}).value().frame, media);
   Block block{{.id = {1, 0}, .duration = 1s, .frame_count = 1, .is_keyframe = true}, SharedBytes(std::move(media))};
   for (; block.header.camera < kLiveCount; ++block.header.camera) cluster.gateway->inject_live_block(block);
 
   const auto make_target = [](int camera) { return fmt::format("/api/v1/cameras/{}/snapshot.jpg", camera); };
   std::list<Tcp::socket> dark_requests;
-  for (int index = 0; index < kDarkCount; ++index) dark_requests.push_back(cluster.open_connection(make_target(kLiveCount + index)));
+  for (int index = 0; index < kDarkCount; ++index)
+    dark_requests.push_back(cluster.open_connection(make_target(kLiveCount + index)));
   std::atomic<int> next_camera = 0;
   std::atomic<int> served_count = 0;
   const auto sweep_cameras = [&](int /*index*/) {
@@ -187,10 +195,12 @@ void measure_polling(Workload workload) {
   Cluster cluster(workload);
   for (CameraStatus status{.route = std::vector(12, NodeId{Role::kRelay, 1234}), .symbol_loss = 1 / 3.0};
        status.camera < workload.camera_count; ++status.camera) {
-    cluster.gateway->call([&](MonotonicTime now) { cluster.gateway->radio_listener->handle_camera_status(now, status); });
+    cluster.gateway->call(
+        [&](MonotonicTime now) { cluster.gateway->radio_listener->handle_camera_status(now, status); });
   }
   const auto read_totals = [] {
-    return std::array{read_cpu_seconds("http") + read_cpu_seconds("worker"), read_cpu_seconds("protocol"), read_cpu_seconds("video")};
+    return std::array{read_cpu_seconds("http") + read_cpu_seconds("worker"), read_cpu_seconds("protocol"),
+                      read_cpu_seconds("video")};
   };
   const std::array before = read_totals();
   const Clock::time_point start_time = Clock::now();
@@ -203,7 +213,8 @@ void measure_polling(Workload workload) {
   const double elapsed_s = measure_seconds([&] { run_in_parallel(kConsoleCount, poll_cameras); });
   const std::array after = read_totals();
   fmt::print("60 consoles poll 2000 cameras each second: {:.3f} request, {:.3f} protocol and {:.3f} video cores\n",
-             (after[0] - before[0]) / elapsed_s, (after[1] - before[1]) / elapsed_s, (after[2] - before[2]) / elapsed_s);
+             (after[0] - before[0]) / elapsed_s, (after[1] - before[1]) / elapsed_s,
+             (after[2] - before[2]) / elapsed_s);
 }
 
 int run_benchmarks(int argument_count, char** arguments) {
@@ -229,7 +240,8 @@ int run_benchmarks(int argument_count, char** arguments) {
   const TemporaryDirectory directory;
   workload.export_video_file = directory.get_path() / "video.mp4";
   const std::string command =
-      "ffmpeg -nostdin -v error -f lavfi -i testsrc2=s=1280x720:r=30:d=2 -c:v libx264 -preset veryfast -bf 0 -b:v 1500k ";
+      "ffmpeg -nostdin -v error -f lavfi -i testsrc2=s=1280x720:r=30:d=2 -c:v libx264 -preset veryfast -bf 0 -b:v "
+      "1500k ";
   RIDGELINE_CHECK(std::system((command + workload.export_video_file).c_str()) == 0);
   for (const auto& [name, measure] : cases) {
     if (names.empty() || std::ranges::count(names, name) > 0) measure(workload);

@@ -34,11 +34,14 @@ class FrameScanner {
       buffer.erase(0, skipped_bytes);
       skip_bytes(skipped_bytes);
       if (unread_bytes > 0 || buffer.size() < 2) return;
-      const auto get_byte = [&](std::size_t index) { return static_cast<std::size_t>(static_cast<std::uint8_t>(buffer[index])); };
+      const auto get_byte = [&](std::size_t index) {
+        return static_cast<std::size_t>(static_cast<std::uint8_t>(buffer[index]));
+      };
       const std::size_t length_bytes = get_byte(1) == 127 ? 8 : get_byte(1) == 126 ? 2 : 0;
       if (buffer.size() < 2 + length_bytes + 4) return;
       std::size_t payload_bytes = length_bytes == 0 ? get_byte(1) : 0;
-      for (std::size_t index = 0; index < length_bytes; ++index) payload_bytes = payload_bytes << 8 | get_byte(2 + index);
+      for (std::size_t index = 0; index < length_bytes; ++index)
+        payload_bytes = payload_bytes << 8 | get_byte(2 + index);
       body_bytes_ = payload_bytes - 4 - (get_byte(2 + length_bytes) | get_byte(3 + length_bytes) << 8);
       unread_bytes = 2 + length_bytes + payload_bytes;
       is_heartbeat_due = is_heartbeat_due || body_bytes_ == 0;
@@ -71,7 +74,8 @@ ViewerCrowd::ViewerCrowd(const Workload& workload, const Endpoints& endpoints)
 void ViewerCrowd::add_viewers(int count, Clock::time_point subscription_time) {
   for (int index = 0; index < count; ++index) {
     const auto first_camera = static_cast<CameraId>(viewers_.size() * 7);
-    asio::co_spawn(threads_.choose_executor(), run_viewer(viewers_.emplace_back(Viewer{first_camera, subscription_time})), asio::detached);
+    asio::co_spawn(threads_.choose_executor(),
+                   run_viewer(viewers_.emplace_back(Viewer{first_camera, subscription_time})), asio::detached);
   }
 }
 
@@ -84,7 +88,8 @@ std::string ViewerCrowd::summarize_viewers(std::size_t first_index) {
   }
   return fmt::format("{} of {} watch, {} were admitted and then closed, slowest picture or refusal {:.2f} s",
                      std::ranges::count_if(viewers, &Viewer::is_watching), viewers.size(),
-                     std::ranges::count_if(viewers, &Viewer::was_cut_off), std::chrono::duration<double>(max_delay).count());
+                     std::ranges::count_if(viewers, &Viewer::was_cut_off),
+                     std::chrono::duration<double>(max_delay).count());
 }
 
 Task<> ViewerCrowd::run_viewer(Viewer& viewer) {
@@ -106,11 +111,14 @@ Task<> ViewerCrowd::watch_video(Viewer& viewer) {
   const Tcp::endpoint gateway(asio::ip::address_v4::loopback(), port_);
   co_await socket.async_connect(gateway, asio::use_awaitable);
   socket.set_option(Tcp::no_delay(true));
-  asio::write(socket, asio::buffer(fmt::format(
-                          "GET /api/v1/stream?token={} HTTP/1.1\r\nHost: bench\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
-                          "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n", token_)));
+  asio::write(socket,
+              asio::buffer(fmt::format(
+                  "GET /api/v1/stream?token={} HTTP/1.1\r\nHost: bench\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+                  "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n",
+                  token_)));
   std::string buffer;
-  const std::size_t header_bytes = co_await asio::async_read_until(socket, asio::dynamic_buffer(buffer), "\r\n\r\n", asio::use_awaitable);
+  const std::size_t header_bytes =
+      co_await asio::async_read_until(socket, asio::dynamic_buffer(buffer), "\r\n\r\n", asio::use_awaitable);
   if (!buffer.starts_with("HTTP/1.1 101")) co_return;
   buffer.erase(0, header_bytes);
 
@@ -123,7 +131,8 @@ Task<> ViewerCrowd::watch_video(Viewer& viewer) {
     const Clock::time_point now = Clock::now();
     if (std::exchange(scanner.is_heartbeat_due, false) || scanner.received_bytes - acked_bytes >= kAckIntervalBytes) {
       received_bytes_ += scanner.received_bytes - std::exchange(acked_bytes, scanner.received_bytes);
-      send_message(socket, ClientHeartbeat{MonotonicTime{std::chrono::floor<Duration>(now.time_since_epoch())}, acked_bytes});
+      send_message(socket,
+                   ClientHeartbeat{MonotonicTime{std::chrono::floor<Duration>(now.time_since_epoch())}, acked_bytes});
     }
     if (now >= viewer.subscription_time && !std::exchange(is_subscribed, true)) {
       for (CameraId tile = 0; tile < workload_.tile_count; ++tile) {
@@ -133,7 +142,8 @@ Task<> ViewerCrowd::watch_video(Viewer& viewer) {
     viewer.is_watching = scanner.received_bytes > 0;
     if (viewer.is_watching && !viewer.answer_delay) viewer.answer_delay = now - viewer.subscription_time;
     if (scanner.unread_bytes > 0) {
-      scanner.skip_bytes(co_await socket.async_receive(asio::buffer(discarded, scanner.unread_bytes), MSG_TRUNC, asio::use_awaitable));
+      scanner.skip_bytes(
+          co_await socket.async_receive(asio::buffer(discarded, scanner.unread_bytes), MSG_TRUNC, asio::use_awaitable));
     } else {
       std::array<char, 256> prefix;
       buffer.append(prefix.data(), co_await socket.async_read_some(asio::buffer(prefix), asio::use_awaitable));

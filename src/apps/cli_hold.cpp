@@ -30,9 +30,11 @@ int print_holds(const HoldOptions& options, const Json& reply) {
   const Json holds = reply.contains("holds") ? reply["holds"] : Json::array({reply});
   if (holds.empty()) fmt::print("no holds\n");
   for (const Json& hold : holds) {
-    fmt::print("{}  {} to {}  cameras {}  {} ({})\n", hold.at("id").get<std::string>(), hold.at("begin").get<std::string>(),
-               hold.at("end").get<std::string>(), fmt::join(hold.at("cameras").get<std::vector<CameraId>>(), ","),
-               replace_control_characters(hold.at("name").get<std::string>()), replace_control_characters(hold.at("created_by").get<std::string>()));
+    fmt::print("{}  {} to {}  cameras {}  {} ({})\n", hold.at("id").get<std::string>(),
+               hold.at("begin").get<std::string>(), hold.at("end").get<std::string>(),
+               fmt::join(hold.at("cameras").get<std::vector<CameraId>>(), ","),
+               replace_control_characters(hold.at("name").get<std::string>()),
+               replace_control_characters(hold.at("created_by").get<std::string>()));
   }
   return 0;
 }
@@ -74,7 +76,9 @@ const Subcommand kHold("hold", "Keep an incident's footage beyond retention and 
     command->add_flag("--json", options->prints_json, "Print JSON");
     options->gateway.add_options(*command);
   }
-  return Subcommand::Action([=] { return (add->parsed() ? add_hold : list->parsed() ? list_holds : release_hold)(*options); });
+  return Subcommand::Action([=] {
+    return (add->parsed() ? add_hold : list->parsed() ? list_holds : release_hold)(*options);
+  });
 });
 
 }  // namespace

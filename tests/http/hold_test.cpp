@@ -8,7 +8,8 @@ using testing::AllOf;
 using testing::HasSubstr;
 
 const std::string kHoldsPath = "/api/v1/holds";
-const Json kHold{{"name", "Fire"}, {"cameras", {3, 4}}, {"begin", "2026-01-01T02:00+02:00"}, {"end", "2100-01-01T00:00Z"}};
+const Json kHold{
+    {"name", "Fire"}, {"cameras", {3, 4}}, {"begin", "2026-01-01T02:00+02:00"}, {"end", "2100-01-01T00:00Z"}};
 
 class HoldTest : public ServerFixture {
  protected:
@@ -61,7 +62,8 @@ TEST_F(HoldTest, CommandsAddListAndRelease) {
   const auto run_hold = [&](const std::string& arguments) {
     return run_ridgeline("hold " + arguments + " --endpoints endpoints.json --token-file token");
   };
-  const std::string id = run_hold("add 'Butte\x1b fire' 3 camera:4 --begin 2026-01-01T00:00Z --end 2026-01-02T00:00Z").substr(0, 16);
+  const std::string id =
+      run_hold("add 'Butte\x1b fire' 3 camera:4 --begin 2026-01-01T00:00Z --end 2026-01-02T00:00Z").substr(0, 16);
   EXPECT_THAT(run_hold("list"), AllOf(HasSubstr(id), HasSubstr("cameras 3,4  Butte"), testing::Not(HasSubstr("\x1b"))));
   EXPECT_THAT(run_hold("release " + id), HasSubstr("exit=0"));
   EXPECT_EQ(run_hold("list"), "no holds\nexit=0\n");

@@ -24,12 +24,16 @@ Json describe_hold(const Hold& hold) {
           {"created", format_utc(hold.created_utc)}};
 }
 
-HttpError make_unknown_hold_error() { return {http::status::not_found, "unknown_hold", "there is no hold with this id"}; }
+HttpError make_unknown_hold_error() {
+  return {http::status::not_found, "unknown_hold", "there is no hold with this id"};
+}
 
 Task<HoldResult> call_archive(ServerState& server, HoldAction action) {
   Mailbox<HoldResult> results(co_await asio::this_coro::executor);
-  const auto start_request = [&loop = server.loop, action, sender = results.get_sender()](Gateway& gateway, MonotonicTime now) {
-    action(gateway.get_archive(), now, [sender](MonotonicTime /*now*/, HoldResult result) { sender.push(std::move(result)); });
+  const auto start_request = [&loop = server.loop, action, sender = results.get_sender()](Gateway& gateway,
+                                                                                          MonotonicTime now) {
+    action(gateway.get_archive(), now,
+           [sender](MonotonicTime /*now*/, HoldResult result) { sender.push(std::move(result)); });
     loop.request_poll();
     return true;
   };
@@ -65,7 +69,8 @@ Task<> change_hold(Exchange& exchange, std::string_view audit_action, Json subje
 Task<> handle_list_holds(Exchange& exchange) {
   const HoldAction list_holds = std::mem_fn(&ArchiveClient::list_holds);
   const HoldResult result = co_await call_archive(exchange.server, list_holds);
-  if (result.status != HoldStatus::kOk) throw ArchiveUnavailableError("too few archive nodes answered to list every hold");
+  if (result.status != HoldStatus::kOk)
+    throw ArchiveUnavailableError("too few archive nodes answered to list every hold");
   Json body{{"holds", Json::array()}};
   for (const Hold& hold : result.holds) body["holds"].push_back(describe_hold(hold));
   co_await exchange.connection.send_json(body);
@@ -95,9 +100,10 @@ Task<> handle_release_hold(Exchange& exchange) {
   std::uint64_t id = 0;
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), id, 16);
   if (error != std::errc{} || end != text.data() + text.size()) throw make_unknown_hold_error();
-  return change_hold(exchange, "release_hold", {{"id", text}}, [id](ArchiveClient& archive, MonotonicTime now, ArchiveClient::HoldCallback callback) {
-    archive.release_hold(now, id, std::move(callback));
-  });
+  return change_hold(exchange, "release_hold", {{"id", text}},
+                     [id](ArchiveClient& archive, MonotonicTime now, ArchiveClient::HoldCallback callback) {
+                       archive.release_hold(now, id, std::move(callback));
+                     });
 }
 
 }  // namespace ridgeline
