@@ -1,7 +1,5 @@
 #include "archive/archive_client.h"
 
-#include <fmt/format.h>
-
 #include <set>
 
 #include "archive/client_request.h"
@@ -19,7 +17,7 @@ class Client final : public ArchiveClient {
   Client(const NodeContext& context, const ArchiveClientConfig& config, Listener& listener)
       : listener_(listener),
         random_(mix_seed(static_cast<std::uint64_t>(context.boot_id), context.id.index)),
-        links_(context, config.archive_count),
+        links_(context, config.archive_count, config.placement),
         replicator_(links_, config.max_queue_bytes, listener) {}
 
   void handle_connected(MonotonicTime now, NodeId peer) override {
@@ -49,7 +47,8 @@ class Client final : public ArchiveClient {
 
   MonotonicTime poll(MonotonicTime now) override {
     // Requests time out only through the links, whose heartbeat therefore suffices as their timer.
-    const MonotonicTime links_deadline = links_.poll(now);
+    const MonotonicTime links_deadline =
+        links_.poll(now, [&](ArchiveId node) { return replicator_.get_queue_delay(now, node); });
     advance_requests(now);
     const RequestId last_advanced_request = last_request_;
     const MonotonicTime replicator_deadline = replicator_.poll(now);
@@ -59,6 +58,7 @@ class Client final : public ArchiveClient {
   void visit_metrics(const MetricVisitor& visitor) const override {
     replicator_.visit_metrics(visitor);
     visitor("archive_messages_malformed_total", static_cast<double>(malformed_message_count_));
+    visitor("archive_heartbeats_total", static_cast<double>(links_.get_ping_count()));
     visitor("archive_requests_pending", static_cast<double>(requests_.size()));
     visitor("archive_nodes_reachable",
             static_cast<double>(std::ranges::count(get_health({}), true, &ArchiveHealth::is_reachable)));
@@ -96,12 +96,12 @@ class Client final : public ArchiveClient {
   void cancel_request(RequestId request) override { requests_.erase(request); }
 
   [[nodiscard]] bool has_learned_epochs() const override {
-    return nodes_with_epochs_.size() == links_.get_archive_count();
+    return nodes_with_epochs_.size() == links_.get_placement().get_nodes().size();
   }
 
   [[nodiscard]] std::vector<ArchiveHealth> get_health(MonotonicTime now) const override {
     std::vector<ArchiveHealth> health;
-    for (ArchiveId node = 0; node < links_.get_archive_count(); ++node) {
+    for (const ArchiveId node : links_.get_placement().get_nodes()) {
       const ArchiveLinks::Link& link = links_.get_link(node);
       const Pong pong = link.pong.value_or(Pong{});
       health.push_back({to_node_id(node), link.is_responsive(), pong.is_writable, pong.is_reconciled,
@@ -158,10 +158,6 @@ class Client final : public ArchiveClient {
 
 std::unique_ptr<ArchiveClient> make_archive_client(const NodeContext& context, const ArchiveClientConfig& config,
                                                    ArchiveClient::Listener& listener) {
-  if (config.archive_count > archive::kMaxArchiveCount) {
-    throw ConfigError(
-        fmt::format("archive_count must be in [0, {}], got {}", archive::kMaxArchiveCount, config.archive_count));
-  }
   return std::make_unique<archive::Client>(context, config, listener);
 }
 

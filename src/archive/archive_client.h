@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "archive/placement.h"
 #include "core/node.h"
 #include "wire/archive_messages.h"
 
@@ -16,6 +17,7 @@ struct ArchiveClientConfig {
   std::uint32_t archive_count = 3;
   // Bounds the blocks that are not yet saved. Beyond it blocks are dropped, and their cameras backfill them.
   std::size_t max_queue_bytes = std::size_t{256} << 20;
+  archive::PlacementConfig placement;
 };
 
 // Selects the blocks of `camera` that are in the block range and overlap the time range. The defaults select all.
@@ -34,6 +36,9 @@ struct ReadQuery {
   Duration keyframe_spacing{};
   // A page ends with the block that reaches this size. At most 16 MiB are used.
   std::size_t page_bytes = std::size_t{4} << 20;
+  // Carried from page to page in ReadPage::next; see archive::ListRequest.
+  BlockId lead_in_end;
+  std::optional<UtcTime> previous_keyframe_utc;
 };
 
 struct ReadPage {
@@ -122,7 +127,7 @@ class ArchiveClient : public Node {
   // by when it asks for ReadPage::next. Requests beyond 32 wait their turn; the caller bounds their number.
   virtual RequestId read_page(MonotonicTime now, const ReadQuery& query, PageCallback callback) = 0;
   // Calls `callback` exactly once, unless cancelled, with consecutive ranges that cover [start_utc, end_utc). Gaps
-  // shorter than 100 ms, or than 1/4096 of the interval, count as footage.
+  // shorter than kMinHoleDuration count as footage. With over 4096 gaps, so do those under 1/4096 of the interval.
   virtual RequestId query_timeline(MonotonicTime now, CameraId camera, UtcTime start_utc, UtcTime end_utc,
                                    TimelineCallback callback) = 0;
   // Each calls `callback` exactly once, unless cancelled. kOk for a change means that it is durable on a quorum of each
@@ -135,6 +140,7 @@ class ArchiveClient : public Node {
 
   // True once every archive node has reported its epochs. Stays false while one is down, so use it with a timeout.
   [[nodiscard]] virtual bool has_learned_epochs() const = 0;
+  // Omits retired nodes.
   [[nodiscard]] virtual std::vector<ArchiveHealth> get_health(MonotonicTime now) const = 0;
 };
 

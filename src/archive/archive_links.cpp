@@ -1,25 +1,33 @@
 #include "archive/archive_links.h"
 
+#include <algorithm>
+
 namespace ridgeline::archive {
 namespace {
 
 constexpr Duration kPingInterval = 100ms;
 // Counting pings instead of time keeps a node that was itself paused from timing out its peers.
 constexpr int kMaxUnansweredPings = 30;
+constexpr int kBusyIntervalCount = 50;
+// Links that are not in use take turns, so that the heartbeat traffic does not grow with the installation.
+constexpr int kIdlePingsPerInterval = 5;
 
 }  // namespace
 
-ArchiveLinks::ArchiveLinks(const NodeContext& context, std::uint32_t archive_count)
-    : network_(*context.network), self_(context.id), links_(archive_count, Link{.down_time = context.boot_time}) {}
+ArchiveLinks::ArchiveLinks(const NodeContext& context, std::uint32_t archive_count, const PlacementConfig& placement)
+    : network_(*context.network),
+      self_(context.id),
+      placement_(archive_count, placement),
+      links_(archive_count, Link{.down_time = context.boot_time}) {}
 
 bool ArchiveLinks::is_peer(NodeId peer) const {
-  return peer.role == Role::kArchive && peer.index < links_.size() && peer != self_;
+  return peer.role == Role::kArchive && peer != self_ && std::ranges::binary_search(placement_.get_nodes(), peer.index);
 }
 
 void ArchiveLinks::handle_connected(MonotonicTime now, ArchiveId node) {
   handle_disconnected(now, node);
   links_[node].is_connected = true;
-  send_message(node, Ping{now});
+  send_ping(now, node, {});
 }
 
 void ArchiveLinks::handle_disconnected(MonotonicTime now, ArchiveId node) {
@@ -46,28 +54,45 @@ void ArchiveLinks::dial_peer(ArchiveId node) {
   if (self_.role != Role::kArchive || self_.index < node) network_.connect(to_node_id(node));
 }
 
-MonotonicTime ArchiveLinks::poll(MonotonicTime now) {
-  if (links_.empty()) return kNever;
+MonotonicTime ArchiveLinks::poll(MonotonicTime now, const QueueDelayFunction& get_queue_delay) {
+  const ArchiveIds& nodes = placement_.get_nodes();
+  if (nodes.empty()) return kNever;
   if (next_ping_time_ && now < *next_ping_time_) return *next_ping_time_;
-  for (ArchiveId node = 0; node < links_.size(); ++node) {
+  int idle_ping_count = 0;
+  for (std::size_t step = 0, first_index = next_idle_index_; step < nodes.size(); ++step) {
+    const std::size_t index = (first_index + step) % nodes.size();
+    const ArchiveId node = nodes[index];
+    Link& link = links_[node];
     if (!next_ping_time_) dial_peer(node);
-    if (!links_[node].is_connected) continue;
-    if (++links_[node].unanswered_ping_count > kMaxUnansweredPings) {
+    if (!link.is_connected) continue;
+    if (link.busy_interval_count > 0) {
+      --link.busy_interval_count;
+    } else if (link.unanswered_ping_count == 0) {
+      if (++idle_ping_count > kIdlePingsPerInterval) continue;
+      next_idle_index_ = index + 1;
+    }
+    if (++link.unanswered_ping_count > kMaxUnansweredPings) {
       reset_connection(now, node);
     } else {
-      send_message(node, Ping{now});
+      send_ping(now, node, get_queue_delay);
     }
   }
   next_ping_time_ = now + kPingInterval;
   return *next_ping_time_;
 }
 
-void ArchiveLinks::send_message(ArchiveId node, const ArchiveMessage& message) {
-  network_.send(to_node_id(node), encode_message(message));
+void ArchiveLinks::send_ping(MonotonicTime now, ArchiveId node, const QueueDelayFunction& get_queue_delay) {
+  const Link& link = links_[node];
+  ++ping_count_;
+  Ping ping{now};
+  if (get_queue_delay && link.pong)
+    ping.drained_time = link.pong->send_time + (now - link.pong_time) - get_queue_delay(node);
+  network_.send(to_node_id(node), encode_message(ping));
 }
 
-std::size_t ArchiveLinks::get_backlog_bytes(ArchiveId node) const {
-  return network_.get_backlog_bytes(to_node_id(node));
+void ArchiveLinks::send_message(ArchiveId node, const ArchiveMessage& message) {
+  links_[node].busy_interval_count = kBusyIntervalCount;
+  network_.send(to_node_id(node), encode_message(message));
 }
 
 }  // namespace ridgeline::archive

@@ -28,6 +28,8 @@ class ArchiveLinks {
     // When `pong` arrived.
     MonotonicTime pong_time;
     int unanswered_ping_count = 0;
+    // Ping intervals for which the link still counts as in use.
+    int busy_interval_count = 0;
     // When the link last stopped being established.
     MonotonicTime down_time;
 
@@ -39,7 +41,10 @@ class ArchiveLinks {
     [[nodiscard]] bool has_ack_lease(MonotonicTime now) const { return pong && now < pong->ping_time + kAckLease; }
   };
 
-  ArchiveLinks(const NodeContext& context, std::uint32_t archive_count);
+  using QueueDelayFunction = std::function<Duration(ArchiveId node)>;
+
+  // Throws ConfigError.
+  ArchiveLinks(const NodeContext& context, std::uint32_t archive_count, const PlacementConfig& placement);
 
   // Whether `peer` is an archive node other than this one. The methods below require it.
   [[nodiscard]] bool is_peer(NodeId peer) const;
@@ -48,20 +53,27 @@ class ArchiveLinks {
   void handle_message(MonotonicTime now, ArchiveId node, const ArchiveMessage& message);
   // Closes the connection, and dials again if this side dials.
   void reset_connection(MonotonicTime now, ArchiveId node);
-  // Dials, sends heartbeats, and resets connections that have timed out. Returns when to call again.
-  MonotonicTime poll(MonotonicTime now);
+  // Dials, sends heartbeats, and resets connections that have timed out. Returns when to call again. A gateway passes
+  // `get_queue_delay`, which tells for how long blocks have been waiting to be sent to a node.
+  MonotonicTime poll(MonotonicTime now, const QueueDelayFunction& get_queue_delay = {});
 
   void send_message(ArchiveId node, const ArchiveMessage& message);
-  [[nodiscard]] std::size_t get_backlog_bytes(ArchiveId node) const;
+  [[nodiscard]] std::uint64_t get_ping_count() const { return ping_count_; }
+  [[nodiscard]] const Placement& get_placement() const { return placement_; }
   [[nodiscard]] const Link& get_link(ArchiveId node) const { return links_[node]; }
   [[nodiscard]] std::uint32_t get_archive_count() const { return static_cast<std::uint32_t>(links_.size()); }
 
  private:
   void dial_peer(ArchiveId node);
+  void send_ping(MonotonicTime now, ArchiveId node, const QueueDelayFunction& get_queue_delay);
 
   WiredNetwork& network_;
   NodeId self_;
+  Placement placement_;
   std::vector<Link> links_;
+  // Indexes Placement::get_nodes().
+  std::size_t next_idle_index_ = 0;
+  std::uint64_t ping_count_ = 0;
   std::optional<MonotonicTime> next_ping_time_;
 };
 

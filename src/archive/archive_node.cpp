@@ -21,6 +21,7 @@ void validate_config(NodeId id, const ArchiveConfig& config) {
   constexpr std::uint64_t kMaxBytes = std::uint64_t{1} << 60;
   check_range("archive_count", config.archive_count, 1U, kMaxArchiveCount);
   check_range("the archive node's index", id.index, 0U, config.archive_count - 1);
+  if (config.placement.retired_nodes.contains(id.index)) throw ConfigError(to_string(id) + " is retired");
   check_range("retention in seconds", to_seconds(config.retention), 1.0, to_seconds(kMaxPeriod));
   check_range("scrub_period in seconds", to_seconds(config.scrub_period), 0.1, to_seconds(kMaxPeriod));
   check_range("commit_interval in milliseconds", to_milliseconds(config.commit_interval), 0.0, 500.0);
@@ -33,7 +34,8 @@ void validate_config(NodeId id, const ArchiveConfig& config) {
 class ArchiveNode final : public Node {
  public:
   ArchiveNode(const NodeContext& context, const ArchiveConfig& config)
-      : environment_{context, config, DataFiles(*context.file_system), ArchiveLinks(context, config.archive_count)},
+      : environment_{context, config, DataFiles(*context.file_system),
+                     ArchiveLinks(context, config.archive_count, config.placement)},
         last_poll_time_(context.boot_time) {
     open_server(context.boot_time);
   }
@@ -93,7 +95,7 @@ class ArchiveNode final : public Node {
     visit("archive_messages_malformed_total", counters.malformed_messages);
     visit("archive_io_errors_total", counters.io_errors);
     visit("archive_index_resets_total", counters.index_resets);
-    if (server_) server_->visit_metrics(visitor);
+    if (server_) server_->visit_metrics(last_poll_time_, visitor);
   }
 
  private:

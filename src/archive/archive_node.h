@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "archive/placement.h"
 #include "core/node.h"
 
 namespace ridgeline {
@@ -22,6 +23,7 @@ struct ArchiveConfig {
   Duration commit_interval = 10ms;
   // The time in which the background scrub verifies all stored blocks once.
   Duration scrub_period = 14 * 24h;
+  archive::PlacementConfig placement;
 };
 
 // Uses context.network and context.file_system, and reports on_durable(). Throws ConfigError if `config` is invalid.

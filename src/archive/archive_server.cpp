@@ -13,6 +13,10 @@ constexpr std::uint64_t kMaxUncommittedBytes = std::uint64_t{128} << 20;
 constexpr std::size_t kLargeInputBytes = std::size_t{256} << 10;
 constexpr std::size_t kLargeCommitBytes = std::size_t{16} << 20;
 constexpr std::size_t kMaxPendingAcks = 32768;
+// Above the lag at which repair settles. Reads then take turns with commits block by block, and the scrub waits.
+constexpr Duration kOverloadLag = 150ms;
+// For all readers together, between two commits.
+constexpr std::size_t kReadStepBytes = std::size_t{4} << 20;
 
 }  // namespace
 
@@ -36,7 +40,9 @@ ArchiveServer::ArchiveServer(MonotonicTime now, Environment& environment, bool i
     : environment_(environment),
       storage_(now, environment.files, environment.config, is_index_discarded, environment.context),
       hold_server_(environment.context, environment.links, storage_.get_holds()),
-      reconciler_(now, environment.context.id.index, environment.links, storage_),
+      repair_pacer_(now),
+      repair_fetcher_(environment.links, storage_, repair_pacer_),
+      reconciler_(now, environment.context.id.index, environment.links, storage_, repair_fetcher_),
       fetch_server_(*environment.context.network, storage_) {}
 
 bool ArchiveServer::try_io(MonotonicTime now, const std::function<void()>& operation) {
@@ -60,9 +66,15 @@ void ArchiveServer::reset_connection(MonotonicTime now, NodeId peer) {
 }
 
 void ArchiveServer::handle_connected(MonotonicTime now, NodeId peer) {
-  fetch_server_.remove_peer(peer);
+  handle_disconnected(peer);
   if (peer.role == Role::kArchive) hold_server_.send_holds(peer, 0);
   if (peer.role == Role::kGateway && storage_.is_index_complete()) report_epochs(now, peer);
+}
+
+void ArchiveServer::handle_disconnected(NodeId peer) {
+  fetch_server_.remove_peer(peer);
+  gateway_monitor_.remove_gateway(peer);
+  pending_acks_.erase(peer);
 }
 
 void ArchiveServer::report_epochs(MonotonicTime now, NodeId gateway) {
@@ -80,6 +92,7 @@ void ArchiveServer::handle_message(MonotonicTime now, NodeId peer, const Archive
 
 bool ArchiveServer::dispatch_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message) {
   if (const auto* ping = std::get_if<Ping>(&message)) {
+    if (peer.role == Role::kGateway) gateway_monitor_.handle_ping(now, peer, *ping, repair_pacer_.is_at_minimum());
     Pong pong = get_status(now);
     pong.ping_time = ping->send_time;
     if (const WallClock* clock = environment_.context.wall_clock) pong.utc = clock->get_utc(now);
@@ -97,7 +110,7 @@ bool ArchiveServer::dispatch_message(MonotonicTime now, NodeId peer, const Archi
 
 bool ArchiveServer::dispatch_gateway_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message) {
   const auto send_reply = [&](auto reply, CameraId camera) {
-    reply.is_reconciled = reconciler_.is_reconciled(camera);
+    reply.coverage = {reconciler_.is_reconciled(camera), storage_.is_index_complete()};
     send_message(peer, std::move(reply));
     return true;
   };
@@ -111,11 +124,15 @@ bool ArchiveServer::dispatch_gateway_message(MonotonicTime now, NodeId peer, con
 
 bool ArchiveServer::dispatch_peer_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message) {
   if (const auto* request = std::get_if<InventoryRequest>(&message)) {
-    send_message(peer, list_inventory(storage_, *request, peer.index, environment_.config.archive_count));
+    send_message(peer, list_inventory(storage_, now, *request, peer.index, environment_.links.get_placement()));
+    return true;
+  }
+  if (const auto* end = std::get_if<FetchEnd>(&message)) {
+    repair_fetcher_.handle_end(peer.index, *end);
     return true;
   }
   if (const auto* block = std::get_if<FetchedBlock>(&message)) {
-    if (reconciler_.handle_block(now, peer.index, *block)) return true;
+    if (repair_fetcher_.handle_block(now, peer.index, *block)) return true;
     // The fetch must not count as done.
     reset_connection(now, peer);
     return false;
@@ -136,6 +153,8 @@ bool ArchiveServer::store_block(MonotonicTime now, NodeId gateway, const StoreRe
   const auto& [header, media] = request.block;
   const BlockKey key = get_key(header);
   if (key.camera > kMaxNodeIndex || key.number == kEndBlockNumber) return false;
+  gateway_monitor_.handle_block(now, gateway);
+  repair_pacer_.record_live_block(media.size());
   SegmentLog& log = storage_.get_log();
   const bool is_intact = is_media_intact(media.view(), request.checksum);
   if (!is_intact || !is_writable() ||
@@ -152,6 +171,7 @@ bool ArchiveServer::store_block(MonotonicTime now, NodeId gateway, const StoreRe
   if (existing && (existing->entry.checksum != request.checksum || existing->entry.header.boot_id != header.boot_id)) {
     // Stored blocks are immutable, so this one gets no ack.
     ++environment_.counters.conflicting_blocks;
+    send_message(gateway, StoreReply{.conflicting = {key}});
     return true;
   }
   if (existing) ++environment_.counters.duplicate_blocks;
@@ -174,7 +194,8 @@ MonotonicTime ArchiveServer::poll(MonotonicTime now) {
     commit_blocks(now);
     is_background_turn_ = true;
   }
-  try_io(now, [&] { deadline = std::min(deadline, reconciler_.poll(now)); });
+  repair_pacer_.update_rate(now, gateway_monitor_.get_lag(now));
+  try_io(now, [&] { deadline = std::min(deadline, reconciler_.poll(now, gateway_monitor_.get_drained_time(now))); });
   return std::max(now, deadline);
 }
 
@@ -214,8 +235,11 @@ void ArchiveServer::commit_blocks(MonotonicTime now) {
 
 MonotonicTime ArchiveServer::run_background_work(MonotonicTime now) {
   MonotonicTime deadline = kNever;
-  for (const NodeId peer : fetch_server_.list_waiting_peers()) {
-    if (!try_io(now, [&] { deadline = std::min(deadline, fetch_server_.serve_peer(now, peer)); })) {
+  const bool is_overloaded = gateway_monitor_.get_lag(now) > kOverloadLag;
+  const std::vector<NodeId> readers = fetch_server_.list_waiting_peers();
+  for (const NodeId peer : readers) {
+    const std::size_t step_bytes = is_overloaded ? 1 : kReadStepBytes / readers.size();
+    if (!try_io(now, [&] { deadline = std::min(deadline, fetch_server_.serve_peer(now, peer, step_bytes)); })) {
       reset_connection(now, peer);
     }
   }
@@ -226,8 +250,9 @@ MonotonicTime ArchiveServer::run_background_work(MonotonicTime now) {
   if (now < hold_retry_time_) deadline = std::min(deadline, hold_retry_time_);
 
   const bool was_index_complete = storage_.is_index_complete();
-  if (now >= maintenance_retry_time_ &&
-      !try_io(now, [&] { deadline = std::min(deadline, storage_.run_maintenance(now)); })) {
+  if (now >= maintenance_retry_time_ && !try_io(now, [&] {
+        deadline = std::min(deadline, storage_.run_maintenance(now, /*defers_scrub=*/is_overloaded));
+      })) {
     maintenance_retry_time_ = now + kErrorRetryDelay;
   }
   if (now < maintenance_retry_time_) deadline = std::min(deadline, maintenance_retry_time_);
@@ -242,12 +267,27 @@ Pong ArchiveServer::get_status(MonotonicTime now) const {
           .is_reconciled = reconciler_.is_reconciled_with_all(),
           .is_retention_shortened = storage_.is_retention_shortened(),
           .used_bytes = environment_.files.get_used_bytes(),
-          .oldest_footage_age = storage_.get_oldest_footage_age(now)};
+          .oldest_footage_age = storage_.get_oldest_footage_age(now),
+          .send_time = now,
+          .placement_digest = environment_.links.get_placement().get_digest()};
 }
 
-void ArchiveServer::visit_metrics(const MetricVisitor& visitor) const {
+bool ArchiveServer::is_drained() const {
+  const Placement& placement = environment_.links.get_placement();
+  return placement.is_retiring(environment_.context.id.index) &&
+         std::ranges::all_of(placement.get_active_nodes(), [&](ArchiveId node) {
+           const ArchiveLinks::Link& link = environment_.links.get_link(node);
+           return link.is_responsive() && link.pong->is_reconciled && link.pong->is_writable &&
+                  link.pong->placement_digest == placement.get_digest();
+         });
+}
+
+void ArchiveServer::visit_metrics(MonotonicTime now, const MetricVisitor& visitor) const {
   storage_.visit_metrics(visitor);
-  visitor("archive_blocks_repaired_total", static_cast<double>(reconciler_.get_repaired_block_count()));
+  visitor("archive_blocks_repaired_total", static_cast<double>(repair_fetcher_.get_repaired_block_count()));
+  visitor("archive_repair_backlog_blocks", static_cast<double>(repair_fetcher_.get_queue().get_block_count()));
+  visitor("archive_lag_seconds", to_seconds(gateway_monitor_.get_lag(now)));
+  visitor("archive_drained", is_drained() ? 1 : 0);
   visitor("archive_bytes_served_total", static_cast<double>(fetch_server_.get_sent_bytes()));
 }
 

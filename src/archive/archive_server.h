@@ -3,6 +3,7 @@
 #include <set>
 
 #include "archive/fetch_server.h"
+#include "archive/gateway_monitor.h"
 #include "archive/hold_server.h"
 #include "archive/reconciler.h"
 
@@ -41,12 +42,12 @@ class ArchiveServer {
   ArchiveServer(MonotonicTime now, Environment& environment, bool is_index_discarded);
 
   void handle_connected(MonotonicTime now, NodeId peer);
-  void handle_disconnected(NodeId peer) { fetch_server_.remove_peer(peer); }
+  void handle_disconnected(NodeId peer);
   void handle_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message);
   MonotonicTime poll(MonotonicTime now);
 
   [[nodiscard]] Pong get_status(MonotonicTime now) const;
-  void visit_metrics(const MetricVisitor& visitor) const;
+  void visit_metrics(MonotonicTime now, const MetricVisitor& visitor) const;
 
  private:
   // These return false if `message` is malformed or not allowed from `peer`.
@@ -55,7 +56,9 @@ class ArchiveServer {
   bool dispatch_peer_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message);
   bool store_block(MonotonicTime now, NodeId gateway, const StoreRequest& request);
 
-  [[nodiscard]] bool is_writable() const { return can_commit_ && !storage_.get_log().is_backlog_full(); }
+  [[nodiscard]] bool is_writable() const { return can_commit_ && storage_.has_room(); }
+  // Whether this node is retiring, and every other has copied its footage.
+  [[nodiscard]] bool is_drained() const;
   [[nodiscard]] MonotonicTime get_commit_deadline() const;
   bool predict_waiting_input();
   void commit_blocks(MonotonicTime now);
@@ -69,6 +72,9 @@ class ArchiveServer {
   Environment& environment_;
   Storage storage_;
   HoldServer hold_server_;
+  GatewayMonitor gateway_monitor_;
+  RepairPacer repair_pacer_;
+  RepairFetcher repair_fetcher_;
   Reconciler reconciler_;
   FetchServer fetch_server_;
   // The blocks to acknowledge after the next commit.

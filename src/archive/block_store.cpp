@@ -11,24 +11,27 @@ constexpr int kLookupCostRows = 8;
 
 }  // namespace
 
-std::optional<StoredBlock> BlockStore::find_first_block(CameraId camera, BlockRange blocks, TimeRange times) {
+std::optional<StoredBlock> BlockStore::find_first_block(CameraId camera, BlockRange blocks, TimeRange times,
+                                                        TimeRange skipped) {
   std::optional<StoredBlock> logged;
   const auto candidate = log_.get_blocks().lower_bound({camera, blocks.begin});
   if (candidate != log_.get_blocks().end() && candidate->first < BlockKey{camera, blocks.end}) {
     logged = candidate->second;
     blocks.end = candidate->first.number;
   }
-  while (const std::optional<Extent> extent = find_first_extent(camera, blocks, times)) {
+  while (const std::optional<Extent> extent = find_first_extent(camera, blocks, times, skipped)) {
     if (auto block = find_block_in_extent(*extent, std::max(blocks.begin, extent->blocks.begin))) return block;
     blocks.begin = extent->blocks.end;
   }
   return logged;
 }
 
-std::optional<Extent> BlockStore::find_first_extent(CameraId camera, BlockRange blocks, TimeRange times) {
+std::optional<Extent> BlockStore::find_first_extent(CameraId camera, BlockRange blocks, TimeRange times,
+                                                    TimeRange skipped) {
   std::optional<Extent> first;
   index_.visit_extents(camera, blocks, [&](const Extent& extent) {
-    if (times == TimeRange{} || extent.times.overlaps(times)) first = extent;
+    const bool is_skipped = skipped.begin <= extent.times.begin && extent.times.end <= skipped.end;
+    if (!is_skipped && (times == TimeRange{} || extent.times.overlaps(times))) first = extent;
     return !first;
   });
   return first;
@@ -68,7 +71,7 @@ void BlockStore::remove_damaged_block(const StoredBlock& block) {
   const BlockKey key = get_key(block.entry.header);
   const BlockRange damaged{key.number, key.number + 1};
   log_.remove_block(block);
-  const std::optional<Extent> extent = find_first_extent(key.camera, damaged, {});
+  const std::optional<Extent> extent = find_first_extent(key.camera, damaged, {}, kNoTimes);
   const Record* record = extent && extent->file == block.file ? load_directory(*extent) : nullptr;
   if (record != nullptr) {
     std::vector<Extent> intact;
@@ -105,6 +108,11 @@ std::optional<BlockRange> BlockStore::find_first_run(CameraId camera, BlockRange
     return --row_budget > 0;
   });
   return indexed ? indexed : logged;
+}
+
+std::optional<StorageTime> BlockStore::estimate_stored_at(BlockKey key) {
+  const auto logged = log_.get_blocks().find(key);
+  return logged != log_.get_blocks().end() ? logged->second.entry.stored_at : index_.find_newest_stored_at(key);
 }
 
 BlockRange BlockStore::find_block_bounds(CameraId camera, TimeRange times) {

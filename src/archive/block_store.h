@@ -11,8 +11,9 @@ class BlockStore {
  public:
   BlockStore(DataFiles& files, SegmentLog& log, ExtentIndex& index) : files_(files), log_(log), index_(index) {}
 
-  // The first block in `blocks`. May skip blocks that do not overlap `times`.
-  std::optional<StoredBlock> find_first_block(CameraId camera, BlockRange blocks, TimeRange times = {});
+  // The first block in `blocks`. May skip blocks that do not overlap `times`, or that start in `skipped`.
+  std::optional<StoredBlock> find_first_block(CameraId camera, BlockRange blocks, TimeRange times = {},
+                                              TimeRange skipped = kNoTimes);
   // Looks only in the record of `extent`.
   std::optional<StoredBlock> find_block_in_extent(const Extent& extent, BlockNumber number);
   // Empty if the media is damaged.
@@ -23,6 +24,8 @@ class BlockStore {
   // The start of the first run of stored blocks in `blocks`; the run may continue. Reads no data file, and subtracts
   // the cost of the lookup from `row_budget`.
   std::optional<BlockRange> find_first_run(CameraId camera, BlockRange blocks, int& row_budget);
+  // At or after the time at which block `key` was stored. Reads no data file.
+  std::optional<StorageTime> estimate_stored_at(BlockKey key);
   // A range that contains every block that overlaps `times`.
   BlockRange find_block_bounds(CameraId camera, TimeRange times);
   // The extents that the log's blocks of `camera` would form.
@@ -38,7 +41,7 @@ class BlockStore {
 
  private:
   const Record* load_directory(const Extent& extent);
-  std::optional<Extent> find_first_extent(CameraId camera, BlockRange blocks, TimeRange times);
+  std::optional<Extent> find_first_extent(CameraId camera, BlockRange blocks, TimeRange times, TimeRange skipped);
   void remove_damaged_block(const StoredBlock& block);
   void report_loss(CameraId camera, BlockRange blocks);
 

@@ -45,8 +45,8 @@ class NodeQuery {
     std::optional<Reply> reply;
   };
 
-  template <typename Nodes>
-  NodeQuery(ArchiveLinks& links, Request request, const Nodes& nodes) : links_(&links), request_(std::move(request)) {
+  NodeQuery(ArchiveLinks& links, Request request, const ArchiveIds& nodes)
+      : links_(&links), request_(std::move(request)) {
     for (const ArchiveId node : nodes) members_.push_back({node});
   }
 
@@ -90,21 +90,24 @@ class NodeQuery {
   std::vector<Member> members_;
 };
 
-// Asks a camera's replicas one question. Any two reconciled replicas hold every saved block between them, so their
-// replies end it. Otherwise it waits for every replica that is up.
+// Asks a camera's nodes one question. Any two reconciled replicas hold every saved block between them, so their
+// replies end it. Otherwise it waits for every node that is up, and is complete if none is down.
 template <typename Request, typename Reply>
 class QuorumQuery : public NodeQuery<Request, Reply> {
  public:
   QuorumQuery(ArchiveLinks& links, const Request& request)
-      : NodeQuery<Request, Reply>(links, request, select_replicas(request.camera, links.get_archive_count())) {}
+      : NodeQuery<Request, Reply>(links, request, links.get_placement().list_holders(request.camera)) {}
 
   // Returns true when no more replies are needed or expected.
   bool advance(MonotonicTime now) { return is_complete() || !this->ask_members(now); }
 
   [[nodiscard]] bool is_complete() const {
-    return std::ranges::count_if(this->get_members(), [](const auto& member) {
-             return member.reply && member.reply->is_reconciled;
-           }) >= get_quorum_size(this->get_links().get_archive_count());
+    const auto count_replies = [&](bool Coverage::*flag) {
+      return std::ranges::count_if(this->get_members(),
+                                   [&](const auto& member) { return member.reply && member.reply->coverage.*flag; });
+    };
+    return count_replies(&Coverage::is_reconciled) >= this->get_links().get_placement().get_quorum_size() ||
+           count_replies(&Coverage::is_indexed) == std::max<std::ptrdiff_t>(std::ssize(this->get_members()), 1);
   }
 };
 

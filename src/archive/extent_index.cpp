@@ -5,9 +5,7 @@ namespace {
 
 using Row = SqliteDatabase::Row;
 
-constexpr std::int64_t kSchemaVersion = 1;
-// Consecutive blocks share an extent unless their times are further apart than this.
-constexpr Duration kMaxTimeGap = 1s;
+constexpr std::int64_t kSchemaVersion = 2;
 // Exceeds the longest block. It bounds how far past its end a time query has to scan.
 constexpr Duration kMaxExtentDuration = 2h;
 
@@ -62,7 +60,7 @@ void add_to_extents(std::vector<Extent>& extents, const RecordEntry& entry, File
     Extent& last = extents.back();
     const TimeRange merged{std::min(last.times.begin, times.begin), std::max(last.times.end, times.end)};
     if (last.camera == entry.header.camera && last.record_offset == record_offset && last.blocks.end == number &&
-        entry.header.id.sequence != 0 && std::chrono::abs(times.begin - last.times.end) <= kMaxTimeGap &&
+        entry.header.id.sequence != 0 && std::chrono::abs(times.begin - last.times.end) < kMinHoleDuration &&
         merged.end - merged.begin <= kMaxExtentDuration) {
       ++last.blocks.end;
       last.times = merged;
@@ -73,8 +71,16 @@ void add_to_extents(std::vector<Extent>& extents, const RecordEntry& entry, File
 }
 
 ExtentIndex::ExtentIndex(const std::string& path, bool is_discarded) : database_(path) {
-  if (is_discarded || find_row(database_, "PRAGMA user_version", {}, parse_integer) != kSchemaVersion)
+  const std::int64_t version =
+      is_discarded ? 0 : find_row(database_, "PRAGMA user_version", {}, parse_integer).value_or(0);
+  if (version == 1) {
+    database_.run_transaction([&] {
+      database_.execute_script(
+          "ALTER TABLE files ADD COLUMN is_held INTEGER DEFAULT 0; DROP INDEX files_by_age; PRAGMA user_version = 2");
+    });
+  } else if (version != kSchemaVersion) {
     database_.reset();
+  }
   create_schema();
 }
 
@@ -90,8 +96,9 @@ void ExtentIndex::create_schema() {
       PRAGMA journal_mode = WAL;
       PRAGMA synchronous = NORMAL;
       PRAGMA cache_size = -65536;
-      CREATE TABLE IF NOT EXISTS files (number INTEGER PRIMARY KEY, size_bytes INTEGER, newest_stored_at INTEGER);
-      CREATE INDEX IF NOT EXISTS files_by_age ON files (newest_stored_at);
+      CREATE TABLE IF NOT EXISTS files (
+          number INTEGER PRIMARY KEY, size_bytes INTEGER, newest_stored_at INTEGER, is_held INTEGER DEFAULT 0);
+      CREATE INDEX IF NOT EXISTS files_by_age ON files (is_held, newest_stored_at);
       CREATE TABLE IF NOT EXISTS extents (
           camera INTEGER, begin_block INTEGER, end_block INTEGER, begin_utc INTEGER, end_utc INTEGER,
           file INTEGER, record_offset INTEGER, PRIMARY KEY (camera, end_block)) WITHOUT ROWID;
@@ -107,7 +114,7 @@ void ExtentIndex::create_schema() {
 
 void ExtentIndex::add_file(const ChunkFile& file, std::span<const Extent> extents) {
   database_.run_transaction([&] {
-    database_.execute("INSERT OR REPLACE INTO files VALUES (?, ?, ?)",
+    database_.execute("INSERT OR REPLACE INTO files VALUES (?, ?, ?, 0)",
                       {file.number, static_cast<std::int64_t>(file.size_bytes), to_column(file.newest_stored_at)});
     for (const Extent& extent : extents) {
       std::vector<Extent> overlapping;
@@ -150,6 +157,19 @@ void ExtentIndex::replace_extent(const Extent& old_extent, std::span<const Exten
   });
 }
 
+void ExtentIndex::mark_file_held(FileNumber number) {
+  database_.execute("UPDATE files SET is_held = 1 WHERE number = ?", {number});
+}
+
+void ExtentIndex::unmark_held_files() { database_.execute("UPDATE files SET is_held = 0 WHERE is_held = 1", {}); }
+
+std::optional<StorageTime> ExtentIndex::find_newest_stored_at(BlockKey key) {
+  return find_row(database_,
+                  "SELECT newest_stored_at FROM files WHERE number = "
+                  "(SELECT file FROM extents WHERE camera = ? AND end_block > ? ORDER BY end_block)",
+                  {key.camera, to_column(key.number)}, [](Row row) { return StorageTime{Duration{row[0]}}; });
+}
+
 std::vector<ChunkFile> ExtentIndex::list_files() {
   std::vector<ChunkFile> files;
   database_.execute("SELECT * FROM files ORDER BY number", {}, [&](Row row) {
@@ -160,7 +180,7 @@ std::vector<ChunkFile> ExtentIndex::list_files() {
 }
 
 std::optional<ChunkFile> ExtentIndex::find_oldest_file() {
-  return find_row(database_, "SELECT * FROM files ORDER BY newest_stored_at, number", {}, parse_file);
+  return find_row(database_, "SELECT * FROM files WHERE is_held = 0 ORDER BY newest_stored_at, number", {}, parse_file);
 }
 
 std::optional<FileNumber> ExtentIndex::find_next_file_cyclically(FileNumber number) {

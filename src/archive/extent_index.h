@@ -34,7 +34,7 @@ class ExtentIndex {
   // Visitors return whether to continue, and must not use the index.
   using ExtentVisitor = std::function<bool(const Extent&)>;
 
-  // Starts empty if `is_discarded`, or if the file at `path` has another schema version.
+  // Starts empty if `is_discarded`, or if the file at `path` has an unknown schema version.
   ExtentIndex(const std::string& path, bool is_discarded);
 
   // Where `extents` overlap existing ones, they replace them.
@@ -43,10 +43,15 @@ class ExtentIndex {
   // Removes the file, and records how far each camera's epochs have expired.
   void expire_file(FileNumber number);
   void replace_extent(const Extent& old_extent, std::span<const Extent> new_extents);
+  // Hides the file from find_oldest_file().
+  void mark_file_held(FileNumber number);
+  void unmark_held_files();
   void clear();
 
   std::vector<ChunkFile> list_files();
   std::optional<ChunkFile> find_oldest_file();
+  // Of the file that holds block `key`.
+  std::optional<StorageTime> find_newest_stored_at(BlockKey key);
   // The first file with a number above `number`, or else the first of all.
   std::optional<FileNumber> find_next_file_cyclically(FileNumber number);
   // The file's first extent, in key order, with a block at or after `key`.

@@ -9,7 +9,6 @@ constexpr std::size_t kMaxQueuedRequests = 1024;
 constexpr std::size_t kMaxRequestRanges = 8192;
 // Acks and heartbeats wait behind this much.
 constexpr std::size_t kMaxBacklogBytes = std::size_t{4} << 20;
-constexpr std::size_t kStepBytes = std::size_t{4} << 20;
 constexpr std::size_t kMinBlockCostBytes = 4096;
 constexpr Duration kBacklogPollInterval = 1ms;
 
@@ -30,11 +29,11 @@ std::vector<NodeId> FetchServer::list_waiting_peers() const {
   return peers;
 }
 
-MonotonicTime FetchServer::serve_peer(MonotonicTime now, NodeId peer) {
+MonotonicTime FetchServer::serve_peer(MonotonicTime now, NodeId peer, std::size_t max_bytes) {
   std::deque<FetchRequest>& queue = queues_.at(peer);
   for (std::size_t step_bytes = 0; !queue.empty();) {
     if (network_.get_backlog_bytes(peer) >= kMaxBacklogBytes) return now + kBacklogPollInterval;
-    if (step_bytes >= kStepBytes) return now;
+    if (step_bytes >= max_bytes) return now;
     FetchRequest& request = queue.front();
     if (request.ranges.empty()) {
       network_.send(peer, encode_message(FetchEnd{request.exchange}));

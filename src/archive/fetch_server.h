@@ -15,8 +15,8 @@ class FetchServer {
   bool add_request(NodeId peer, FetchRequest request);
   void remove_peer(NodeId peer) { queues_.erase(peer); }
   [[nodiscard]] std::vector<NodeId> list_waiting_peers() const;
-  // Sends a bounded amount to `peer`. Returns when to call again.
-  MonotonicTime serve_peer(MonotonicTime now, NodeId peer);
+  // Sends blocks to `peer`, up to the one that reaches `max_bytes`. Returns when to call again.
+  MonotonicTime serve_peer(MonotonicTime now, NodeId peer, std::size_t max_bytes);
   [[nodiscard]] std::uint64_t get_sent_bytes() const { return sent_bytes_; }
 
  private:

@@ -2,7 +2,6 @@
 #include <fmt/format.h>
 
 #include <map>
-#include <numeric>
 
 #include "archive/client_request.h"
 
@@ -15,12 +14,6 @@ constexpr std::size_t kMaxCameraCount = 20'000;
 // A node that answers heartbeats but cannot write never acks.
 constexpr Duration kTimeout = 5s;
 
-std::vector<ArchiveId> list_nodes(const ArchiveLinks& links) {
-  std::vector<ArchiveId> nodes(links.get_archive_count());
-  std::iota(nodes.begin(), nodes.end(), 0);
-  return nodes;
-}
-
 class HoldRequest final : public ClientRequest {
  public:
   HoldRequest(ArchiveLinks& links, ArchiveClient::RequestId id, std::optional<HoldRecord> change,
@@ -28,7 +21,7 @@ class HoldRequest final : public ClientRequest {
       : links_(links),
         change_(std::move(change)),
         callback_(std::move(callback)),
-        list_query_(links, {id << kRoundBits}, list_nodes(links)) {}
+        list_query_(links, {id << kRoundBits}, links.get_placement().get_nodes()) {}
 
   void handle_reply(ArchiveId node, const ArchiveMessage& message) override {
     if (write_query_) return write_query_->handle_reply(node, message);
@@ -45,7 +38,7 @@ class HoldRequest final : public ClientRequest {
       if (!is_list_complete() && list_query_.ask_members(now) && now < *deadline_) return false;
       if (!prepare_write()) return true;
       change_->exchange = list_query_.get_request().exchange + 1;
-      write_query_.emplace(links_, *change_, list_nodes(links_));
+      write_query_.emplace(links_, *change_, links_.get_placement().get_nodes());
       deadline_ = now + kTimeout;
     }
     const bool is_waiting = write_query_->ask_members(now) && now < *deadline_;
@@ -61,7 +54,7 @@ class HoldRequest final : public ClientRequest {
     const auto& members = list_query_.get_members();
     const auto reconciled_count =
         std::ranges::count_if(members, [](const auto& member) { return member.reply && member.reply->is_reconciled; });
-    return reconciled_count > 0 && std::ssize(members) - reconciled_count < get_quorum_size(links_.get_archive_count());
+    return reconciled_count > 0 && std::ssize(members) - reconciled_count < links_.get_placement().get_quorum_size();
   }
 
   // Returns false if `result_` is final without a write.
@@ -95,8 +88,8 @@ class HoldRequest final : public ClientRequest {
           ->reply.has_value();
     };
     return std::ranges::all_of(change_->hold.cameras, [&](CameraId camera) {
-      return std::ranges::count_if(select_replicas(camera, links_.get_archive_count()), has_acked) >=
-             get_quorum_size(links_.get_archive_count());
+      return std::ranges::count_if(links_.get_placement().list_replicas(camera), has_acked) >=
+             links_.get_placement().get_quorum_size();
     });
   }
 

@@ -40,7 +40,8 @@ void HoldServer::commit_changes() {
 }
 
 void HoldServer::send_end(NodeId receiver, std::uint64_t exchange) {
-  const bool is_reconciled = !holds_.is_damaged() && merged_peers_.size() + 1 >= links_.get_archive_count();
+  const bool is_reconciled =
+      !holds_.is_damaged() && merged_peers_.size() + 1 >= links_.get_placement().get_nodes().size();
   network_.send(receiver, encode_message(HoldsEnd{exchange, is_reconciled}));
 }
 

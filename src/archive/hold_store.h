@@ -28,7 +28,8 @@ class HoldStore {
   // If so, any footage may be held.
   [[nodiscard]] bool is_damaged() const { return is_damaged_; }
   [[nodiscard]] bool has_holds() const { return !held_times_.empty(); }
-  // Counts since boot.
+  // Both count since boot.
+  [[nodiscard]] std::uint64_t get_change_count() const { return records_.size() + release_count_; }
   [[nodiscard]] std::uint64_t get_release_count() const { return release_count_; }
 
  private:

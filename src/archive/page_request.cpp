@@ -5,6 +5,7 @@
 
 #include "archive/client_request.h"
 #include "archive/record.h"
+#include "archive/time_ranges.h"
 
 namespace ridgeline::archive {
 namespace {
@@ -13,8 +14,8 @@ constexpr std::size_t kMaxPageBytes = std::size_t{16} << 20;
 // How many blocks back start_at_keyframe looks.
 constexpr std::uint32_t kMaxKeyframeDistance = 1024;
 
-// Indexed like the camera's Replicas.
-using ReplicaSet = std::bitset<kMaxReplicaCount>;
+// Indexed like the camera's holders.
+using ReplicaSet = std::bitset<kMaxHolderCount>;
 
 struct PageSlot {
   ListedBlock listed;
@@ -54,7 +55,7 @@ class PageRequest final : public ClientRequest {
       : links_(links),
         query_(query),
         callback_(std::move(callback)),
-        replicas_(select_replicas(query.camera, links.get_archive_count())),
+        replicas_(links.get_placement().list_holders(query.camera)),
         preferred_replica_(id),
         exchange_(id << kRoundBits) {
     query_.keyframe_spacing = std::clamp(query.keyframe_spacing, {}, query.keyframes_only ? kMaxWireDuration : 0us);
@@ -125,7 +126,9 @@ class PageRequest final : public ClientRequest {
                                     .times = get_times(),
                                     .keyframes_only = query_.keyframes_only,
                                     .keyframe_spacing = query_.keyframe_spacing,
-                                    .max_bytes = static_cast<std::uint32_t>(query_.page_bytes)});
+                                    .max_bytes = static_cast<std::uint32_t>(query_.page_bytes),
+                                    .lead_in_end = query_.lead_in_end.to_number(),
+                                    .previous_keyframe_utc = query_.previous_keyframe_utc});
   }
 
   void handle_listing(const Listing& listing) {
@@ -136,12 +139,14 @@ class PageRequest final : public ClientRequest {
     BlockRange unsearched{listing.end, list_query_->get_request().blocks.end};
     if (phase_ == Phase::kFindingFirstBlock) {
       const ListedBlock& first = listing.slots.begin()->second.listed;
-      move_start_to(first);
+      query_.start_at_keyframe = false;
+      query_.first_block = BlockId::from_number(first.number);
+      query_.lead_in_end = query_.first_block.get_successor();
       const std::uint32_t distance =
           std::min(query_.first_block.sequence, first.is_keyframe ? 0 : kMaxKeyframeDistance);
       unsearched = {first.number - distance, first.number};
     } else if (!listing.slots.empty()) {
-      move_start_to(listing.slots.rbegin()->second.listed);
+      query_.first_block = BlockId::from_number(listing.slots.rbegin()->first);
     }
     if (unsearched.is_empty()) {
       start_page_listing();
@@ -150,13 +155,6 @@ class PageRequest final : public ClientRequest {
           Phase::kFindingKeyframe,
           {.blocks = unsearched, .keyframes_only = true, .max_bytes = std::numeric_limits<std::uint32_t>::max()});
     }
-  }
-
-  void move_start_to(const ListedBlock& block) {
-    if (phase_ == Phase::kFindingFirstBlock) requested_start_utc_ = query_.start_utc;
-    query_.start_at_keyframe = false;
-    query_.first_block = BlockId::from_number(block.number);
-    query_.start_utc = std::min(requested_start_utc_, block.capture_utc);
   }
 
   // The union can exceed the page size, and its keyframes can be closer together than each replica's.
@@ -169,10 +167,9 @@ class PageRequest final : public ClientRequest {
         page_.end = number;
         break;
       }
-      if (query_.keyframe_spacing > Duration::zero()) {
-        if (slot.listed.capture_utc < query_.start_utc) continue;
-        query_.start_utc = slot.listed.capture_utc + query_.keyframe_spacing;
-      }
+      const TimeRange skipped = get_skipped_times(query_.previous_keyframe_utc, query_.keyframe_spacing);
+      if (skipped.contains(slot.listed.capture_utc)) continue;
+      query_.previous_keyframe_utc = slot.listed.capture_utc;
       page_bytes += slot.listed.media_size;
       page_.slots.emplace_hint(page_.slots.end(), number, slot);
     }
@@ -210,9 +207,8 @@ class PageRequest final : public ClientRequest {
   ArchiveLinks& links_;
   // Advances to the query of the next page.
   ReadQuery query_;
-  UtcTime requested_start_utc_;
   ArchiveClient::PageCallback callback_;
-  Replicas replicas_;
+  ArchiveIds replicas_;
   std::size_t preferred_replica_;
   std::uint64_t exchange_;
   Phase phase_ = Phase::kListing;

@@ -1,24 +1,79 @@
 #pragma once
 
 #include <algorithm>
-#include <boost/container/static_vector.hpp>
+#include <map>
+#include <set>
+#include <span>
+#include <vector>
 
 #include "core/ids.h"
+#include "core/units.h"
 
 namespace ridgeline::archive {
 
 inline constexpr std::size_t kMaxReplicaCount = 3;
+// A camera's replicas and former replicas.
+inline constexpr std::size_t kMaxHolderCount = 16;
 inline constexpr std::uint32_t kMaxArchiveCount = 1024;
 
 // The NodeId::index of an archive node.
 using ArchiveId = std::uint32_t;
-using Replicas = boost::container::static_vector<ArchiveId, kMaxReplicaCount>;
+using ArchiveIds = std::vector<ArchiveId>;
 
-// Returns the nodes that store `camera`, by rendezvous hashing: adding a node moves at most one of them.
-Replicas select_replicas(CameraId camera, std::uint32_t archive_count);
-bool is_replica(ArchiveId node, CameraId camera, std::uint32_t archive_count);
+struct CameraPlacement {
+  // These store new blocks, and copy the camera's footage from the former replicas.
+  ArchiveIds replicas;
+  // Read too. They can be forgotten once every node is reconciled.
+  ArchiveIds former_replicas;
+  bool operator==(const CameraPlacement&) const = default;
+};
 
-// How many replicas must hold a block before it is released, and must agree that there is no footage.
-constexpr int get_quorum_size(std::uint32_t archive_count) { return archive_count <= 1 ? 1 : 2; }
+// Must be the same on every gateway and archive node.
+struct PlacementConfig {
+  // These nodes take no new blocks, and run until the others have copied their footage.
+  std::set<ArchiveId> retiring_nodes;
+  // These are gone. Their numbers are not reused.
+  std::set<ArchiveId> retired_nodes;
+  // Other cameras are placed by rendezvous hashing, so adding or retiring a node moves at most one replica of each.
+  std::map<CameraId, CameraPlacement> cameras;
+  bool operator==(const PlacementConfig&) const = default;
+};
+
+// Which nodes store which camera.
+class Placement {
+ public:
+  // Throws ConfigError.
+  explicit Placement(std::uint32_t archive_count, PlacementConfig config = {});
+
+  [[nodiscard]] ArchiveIds list_replicas(CameraId camera) const;
+  // The replicas, followed by the former replicas that are not retired.
+  [[nodiscard]] ArchiveIds list_holders(CameraId camera) const;
+  [[nodiscard]] bool is_replica(ArchiveId node, CameraId camera) const;
+  [[nodiscard]] bool is_retiring(ArchiveId node) const { return config_.retiring_nodes.contains(node); }
+  // All that are not retired, in ascending order.
+  [[nodiscard]] const ArchiveIds& get_nodes() const { return nodes_; }
+  // Neither retiring nor retired.
+  [[nodiscard]] const ArchiveIds& get_active_nodes() const { return active_nodes_; }
+  [[nodiscard]] std::size_t get_replica_count() const { return std::min(kMaxReplicaCount, active_nodes_.size()); }
+  // How many replicas must hold a block before it is released, and must agree that there is no footage.
+  [[nodiscard]] int get_quorum_size() const { return active_nodes_.size() <= 1 ? 1 : 2; }
+  // Equal on two nodes only if their placements are.
+  [[nodiscard]] std::uint64_t get_digest() const { return digest_; }
+
+ private:
+  void validate_camera(CameraId camera, const CameraPlacement& placement) const;
+
+  std::uint32_t archive_count_;
+  PlacementConfig config_;
+  ArchiveIds nodes_;
+  ArchiveIds active_nodes_;
+  std::uint64_t digest_ = 0;
+};
+
+// Returns `config` with every camera of `camera_positions` listed, on near nodes and with a balanced load. A camera
+// that is already listed keeps its replicas, except retiring ones. If `has_hashed_footage`, any other camera keeps its
+// hashed replicas as former ones. `node_positions` is indexed by ArchiveId. Throws ConfigError.
+PlacementConfig place_cameras(PlacementConfig config, std::span<const Position> node_positions,
+                              const std::map<CameraId, Position>& camera_positions, bool has_hashed_footage);
 
 }  // namespace ridgeline::archive

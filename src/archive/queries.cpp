@@ -9,26 +9,30 @@ constexpr int kMaxExaminedBlocks = 2048;
 constexpr std::uint64_t kMaxDirectoryReads = 8;
 constexpr std::size_t kMaxTimelineRows = 32768;
 constexpr int kInventoryRows = 8192;
+constexpr int kHoldCostRows = 32;
 
 }  // namespace
 
 ListReply list_blocks(Storage& storage, const ListRequest& request) {
   BlockStore& store = storage.get_store();
   ListReply reply{.exchange = request.exchange, .end = request.blocks.end};
-  const BlockRange bounds = store.find_block_bounds(request.camera, request.times);
+  BlockRange bounds = store.find_block_bounds(request.camera, request.times);
+  if (request.blocks.begin < request.lead_in_end) bounds = compute_hull(bounds, {0, request.lead_in_end});
   BlockRange blocks{std::max(bounds.begin, request.blocks.begin), std::min(bounds.end, request.blocks.end)};
-  TimeRange times = request.times;
+  TimeRange skipped = get_skipped_times(request.previous_keyframe_utc, request.keyframe_spacing);
+  const auto get_times = [&](BlockNumber number) { return number < request.lead_in_end ? TimeRange{} : request.times; };
   const std::uint64_t directory_read_limit = store.get_directory_read_count() + kMaxDirectoryReads;
   std::size_t listed_bytes = 0;
   int examined_count = 0;
-  while (const std::optional<StoredBlock> block = store.find_first_block(request.camera, blocks, times)) {
+  while (const auto block = store.find_first_block(request.camera, blocks, get_times(blocks.begin), skipped)) {
     const RecordEntry& entry = block->entry;
     const BlockHeader& header = entry.header;
-    if (entry.get_times().overlaps(times) &&
+    const TimeRange times = get_times(entry.get_number());
+    if (entry.get_times().overlaps(times) && !skipped.contains(header.capture_utc) &&
         (!request.keyframes_only || (header.is_keyframe && header.capture_utc >= times.begin))) {
       reply.blocks.push_back({entry.get_number(), header.capture_utc, entry.media_size, header.is_keyframe});
       listed_bytes += entry.media_size;
-      if (request.keyframe_spacing > Duration::zero()) times.begin = header.capture_utc + request.keyframe_spacing;
+      skipped = get_skipped_times(header.capture_utc, request.keyframe_spacing);
     }
     blocks.begin = entry.get_number() + 1;
     if (listed_bytes >= request.max_bytes || ++examined_count >= kMaxExaminedBlocks ||
@@ -53,23 +57,30 @@ TimelineReply list_footage(Storage& storage, const TimelineRequest& request) {
     return !is_full;
   });
   for (const Extent& extent : storage.get_store().list_log_extents(request.camera)) footage.push_back(extent.times);
-  reply.footage = merge_time_ranges(std::move(footage), request.times,
-                                    std::max(request.resolution, get_timeline_resolution(request.times)));
+  reply.footage = merge_time_ranges(std::move(footage), request.times, kMinHoleDuration);
   return reply;
 }
 
-InventoryReply list_inventory(Storage& storage, const InventoryRequest& request, ArchiveId requester,
-                              std::uint32_t archive_count) {
+InventoryReply list_inventory(Storage& storage, MonotonicTime now, const InventoryRequest& request, ArchiveId requester,
+                              const Placement& placement) {
   InventoryReply reply{.next = request.start};
   if (!storage.is_index_complete()) return reply;
   BlockStore& store = storage.get_store();
   for (int row_budget = kInventoryRows; row_budget > 0; --row_budget) {
     const CameraId camera = reply.next.camera;
-    const std::optional<BlockRange> run = is_replica(requester, camera, archive_count)
+    const std::optional<BlockRange> run = placement.is_replica(requester, camera)
                                               ? store.find_first_run(camera, {.begin = reply.next.number}, row_budget)
                                               : std::nullopt;
     if (run) {
-      reply.ranges.push_back({camera, *run});
+      const StorageTime time = storage.get_time(now);
+      const Duration age = time - std::min(time, store.estimate_stored_at({camera, run->end - 1}).value_or(time));
+      reply.ranges.push_back({camera, *run, age});
+      for (const TimeRange& times : storage.get_holds().list_held_times(camera)) {
+        const BlockRange held = store.find_block_bounds(camera, times);
+        row_budget -= kHoldCostRows;
+        if (!held.overlaps(*run)) continue;
+        reply.ranges.push_back({camera, {std::max(held.begin, run->begin), std::min(held.end, run->end)}, age, true});
+      }
       reply.next.number = run->end;
       continue;
     }

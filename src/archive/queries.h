@@ -6,10 +6,10 @@
 
 namespace ridgeline::archive {
 
-// These two leave `is_reconciled` to the caller.
+// These two leave `coverage` to the caller.
 ListReply list_blocks(Storage& storage, const ListRequest& request);
 TimelineReply list_footage(Storage& storage, const TimelineRequest& request);
-InventoryReply list_inventory(Storage& storage, const InventoryRequest& request, ArchiveId requester,
-                              std::uint32_t archive_count);
+InventoryReply list_inventory(Storage& storage, MonotonicTime now, const InventoryRequest& request, ArchiveId requester,
+                              const Placement& placement);
 
 }  // namespace ridgeline::archive

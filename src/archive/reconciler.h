@@ -2,8 +2,7 @@
 
 #include <deque>
 
-#include "archive/archive_links.h"
-#include "archive/storage.h"
+#include "archive/repair_fetcher.h"
 
 namespace ridgeline::archive {
 
@@ -11,28 +10,24 @@ namespace ridgeline::archive {
 // peer's inventory per connection, and from the peer's announcement of each commit after that.
 class Reconciler {
  public:
-  Reconciler(MonotonicTime now, ArchiveId self, ArchiveLinks& links, Storage& storage);
+  Reconciler(MonotonicTime now, ArchiveId self, ArchiveLinks& links, Storage& storage, RepairFetcher& fetcher);
 
   // Tells each peer which of the newly committed `keys`, which are sorted, belong to its cameras.
   void announce_blocks(std::span<const BlockKey> keys);
   void handle_message(MonotonicTime now, ArchiveId peer, const Announcement& announcement);
   void handle_message(MonotonicTime now, ArchiveId peer, const InventoryReply& reply);
-  void handle_message(MonotonicTime now, ArchiveId peer, const FetchEnd& end);
-  // Returns false if the block was not requested or is damaged.
-  bool handle_block(MonotonicTime now, ArchiveId peer, const FetchedBlock& fetched);
+  // A missing block is fetched once it was offered by `drained_time`, since until then a gateway may be sending it.
   // Returns when to call again if no message arrives and no commit happens meanwhile.
-  MonotonicTime poll(MonotonicTime now);
+  MonotonicTime poll(MonotonicTime now, MonotonicTime drained_time);
 
   // Whether this node holds every block of `camera` that was saved with one of its acks, in any boot.
   [[nodiscard]] bool is_reconciled(CameraId camera) const;
   [[nodiscard]] bool is_reconciled_with_all() const;
-  [[nodiscard]] std::uint64_t get_repaired_block_count() const { return repaired_block_count_; }
 
  private:
-  // Blocks that a peer holds, to be compared with the local ones at or after `due_time`.
   struct Offer {
-    CameraRange range;
-    MonotonicTime due_time;
+    Repair repair;
+    MonotonicTime time;
   };
   // The state of one connection.
   struct Session {
@@ -42,38 +37,30 @@ class Reconciler {
     MonotonicTime inventory_time = kDistantPast;
     bool is_awaiting_inventory = false;
     bool needs_another_pass = false;
-    // From the pass and from local damage; and from announcements.
-    std::deque<Offer> pass_offers;
-    std::deque<Offer> recent_offers;
+    // Offers pass through both: before they are compared with the local blocks, and after.
+    std::deque<Offer> new_offers;
+    std::deque<Offer> missing_offers;
   };
   struct Peer {
     Session session;
     // Survives the connection: only a restart or damage makes a node lose blocks.
     bool is_reconciled = false;
   };
-  struct Fetch {
-    ArchiveId peer = 0;
-    CameraRange range;
-    bool is_for_pass = false;
-  };
 
   Session& get_session(ArchiveId peer);
-  void request_lost_ranges();
-  MonotonicTime advance_peer(MonotonicTime now, ArchiveId peer, int& row_budget);
-  MonotonicTime process_offers(MonotonicTime now, ArchiveId peer, bool is_pass, int& row_budget);
-  // Advances `range` past blocks that are stored or expired. Returns the missing blocks at its start, if any.
-  std::optional<BlockRange> find_missing_blocks(CameraRange& range, int& row_budget);
-  [[nodiscard]] bool can_fetch(bool is_pass) const;
+  void request_lost_ranges(MonotonicTime now);
+  // Returns false if offers remain to be compared.
+  bool process_offers(Session& session, MonotonicTime drained_time);
+  MonotonicTime advance_pass(MonotonicTime now, ArchiveId peer);
+  [[nodiscard]] bool is_backlog_full(const Session& session) const;
   [[nodiscard]] bool is_reconciled_with(ArchiveId peer) const;
 
   ArchiveId self_;
   ArchiveLinks& links_;
   Storage& storage_;
+  RepairFetcher& fetcher_;
   MonotonicTime first_pass_time_;
   std::vector<Peer> peers_;
-  std::map<std::uint64_t, Fetch> fetches_;
-  std::uint64_t next_exchange_ = 0;
-  std::uint64_t repaired_block_count_ = 0;
 };
 
 }  // namespace ridgeline::archive

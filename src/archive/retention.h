@@ -1,6 +1,6 @@
 #pragma once
 
-#include "archive/extent_index.h"
+#include "archive/hold_keeper.h"
 
 namespace ridgeline::archive {
 
@@ -14,8 +14,8 @@ struct RetentionLimits {
 // Deletes chunk files, oldest first, by age, by quota, or because the disk is full.
 class Retention {
  public:
-  Retention(DataFiles& files, ExtentIndex& index, RetentionLimits limits)
-      : files_(files), index_(index), limits_(limits) {}
+  Retention(DataFiles& files, ExtentIndex& index, HoldKeeper& hold_keeper, RetentionLimits limits)
+      : files_(files), index_(index), hold_keeper_(hold_keeper), limits_(limits) {}
 
   // Deletes at most one file. Returns when to call again if nothing is written meanwhile. `unfinished_file` is the
   // output of the running compaction.
@@ -24,10 +24,11 @@ class Retention {
   // have persisted, and stops a tenth or four segments below the peak size, whichever is more.
   void handle_disk_full(StorageTime now);
 
+  [[nodiscard]] bool is_freeing_disk_space() const { return disk_full_target_bytes_.has_value(); }
   // Whether the last file deleted was younger than `max_age`.
   [[nodiscard]] bool is_shortened() const { return is_shortened_; }
-  // The age of the oldest file's newest block, as of the last poll().
-  [[nodiscard]] std::optional<StorageTime> get_oldest_time() const { return oldest_time_; }
+  // The next to be deleted, as of the last poll().
+  [[nodiscard]] const std::optional<ChunkFile>& get_oldest_file() const { return oldest_file_; }
   [[nodiscard]] std::uint64_t get_deleted_bytes() const { return deleted_bytes_; }
 
  private:
@@ -35,10 +36,11 @@ class Retention {
 
   DataFiles& files_;
   ExtentIndex& index_;
+  HoldKeeper& hold_keeper_;
   RetentionLimits limits_;
   std::uint64_t peak_bytes_ = 0;
   std::optional<std::uint64_t> disk_full_target_bytes_;
-  std::optional<StorageTime> oldest_time_;
+  std::optional<ChunkFile> oldest_file_;
   // The first and the latest of the current series of errors.
   StorageTime first_disk_full_time_;
   std::optional<StorageTime> last_disk_full_time_;

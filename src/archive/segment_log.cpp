@@ -8,6 +8,7 @@ namespace {
 // Bounds the memory of one segment's entries when blocks are small.
 constexpr std::size_t kMaxSegmentBlocks = 200'000;
 constexpr std::uint64_t kMaxBacklogSegments = 3;
+constexpr std::uint64_t kLargeCommitBytes = std::uint64_t{16} << 20;
 
 }  // namespace
 
@@ -110,6 +111,14 @@ bool SegmentLog::is_backlog_full() const {
   for (const FileNumber number : sealed_segments_) size_bytes += files_.get_size(number);
   return size_bytes >= kMaxBacklogSegments * limits_.size_bytes ||
          blocks_.size() >= (kMaxBacklogSegments + 1) * kMaxSegmentBlocks;
+}
+
+bool SegmentLog::is_commit_large() const {
+  return uncommitted_bytes_ >= std::min(kLargeCommitBytes, limits_.size_bytes / 2);
+}
+
+bool SegmentLog::has_spare_capacity() const {
+  return !is_commit_large() && sealed_segments_.size() < kMaxBacklogSegments - 1;
 }
 
 bool SegmentLog::is_recovered(const StoredBlock& block) const {

@@ -50,6 +50,10 @@ class SegmentLog {
   // Whether compaction is so far behind that new blocks must wait. Segments cannot be deleted, so without this limit
   // they could fill the disk and leave compaction no room.
   [[nodiscard]] bool is_backlog_full() const;
+  [[nodiscard]] bool is_commit_large() const;
+  // Whether the disk keeps up, so that repair and holds may add blocks. Segments cannot be deleted, so under a quota a
+  // longer backlog would displace newer footage.
+  [[nodiscard]] bool has_spare_capacity() const;
   // Whether an earlier boot wrote `block` to a segment, so that it may never have been synced.
   [[nodiscard]] bool is_recovered(const StoredBlock& block) const;
   // The latest time found in the files at boot.

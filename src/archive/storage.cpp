@@ -3,6 +3,8 @@
 namespace ridgeline::archive {
 namespace {
 
+constexpr Duration kScrubDeferral = 100ms;
+
 std::uint64_t get_segment_bytes(const ArchiveConfig& config) {
   return config.quota_bytes == 0 ? config.segment_bytes : std::min(config.segment_bytes, config.quota_bytes / 8);
 }
@@ -21,7 +23,9 @@ Storage::Storage(MonotonicTime now, DataFiles& files, const ArchiveConfig& confi
       clock_origin_(now - log_.get_recovered_time().time_since_epoch()),
       store_(files, log_, index_),
       compactor_(files, log_, index_, store_, get_max_age_spread(config), context.run_in_background),
-      retention_(files, index_, {config.retention, config.quota_bytes, get_segment_bytes(config)}),
+      hold_keeper_(files, log_, index_, store_, holds_),
+      retention_(files, index_, hold_keeper_, {config.retention, config.quota_bytes, get_segment_bytes(config)}),
+      oldest_footage_(files),
       scrubber_(files, index_, store_, config.scrub_period, get_time(now),
                 static_cast<std::uint64_t>(context.boot_id)) {}
 
@@ -32,7 +36,7 @@ std::vector<BlockKey> Storage::commit_blocks(MonotonicTime now) {
   return keys;
 }
 
-MonotonicTime Storage::run_maintenance(MonotonicTime now) {
+MonotonicTime Storage::run_maintenance(MonotonicTime now, bool defers_scrub) {
   const StorageTime time = get_time(now);
   const StorageTime retention_deadline = retention_.poll(time, compactor_.get_unfinished_file());
   StorageTime deadline = std::min(retention_deadline, log_.seal_old_segment(time));
@@ -42,12 +46,14 @@ MonotonicTime Storage::run_maintenance(MonotonicTime now) {
   }
   // Compaction waits until retention has made room for its output.
   if (retention_deadline > time) deadline = std::min(deadline, compactor_.poll(time));
-  return clock_origin_ + std::min(deadline, scrubber_.poll(time)).time_since_epoch();
+  if (oldest_footage_.run_step(retention_.get_oldest_file())) deadline = time;
+  return clock_origin_ +
+         std::min(deadline, defers_scrub ? time + kScrubDeferral : scrubber_.poll(time)).time_since_epoch();
 }
 
 Duration Storage::get_oldest_footage_age(MonotonicTime now) const {
   const StorageTime time = get_time(now);
-  return time - std::min({time, retention_.get_oldest_time().value_or(time), log_.find_start_time().value_or(time)});
+  return time - std::min({time, oldest_footage_.get_time().value_or(time), log_.find_start_time().value_or(time)});
 }
 
 void Storage::visit_metrics(const MetricVisitor& visitor) const {
@@ -55,6 +61,7 @@ void Storage::visit_metrics(const MetricVisitor& visitor) const {
   visitor("archive_bytes_compacted_total", static_cast<double>(compactor_.get_written_bytes()));
   visitor("archive_bytes_scrubbed_total", static_cast<double>(scrubber_.get_verified_bytes()));
   visitor("archive_bytes_expired_total", static_cast<double>(retention_.get_deleted_bytes()));
+  visitor("archive_held_bytes", static_cast<double>(hold_keeper_.get_held_bytes()));
   visitor("archive_sealed_segments", static_cast<double>(log_.get_sealed_segments().size()));
   visitor("archive_unindexed_files", static_cast<double>(rebuilder_.get_remaining_file_count()));
 }

@@ -4,6 +4,7 @@
 #include "archive/compactor.h"
 #include "archive/hold_store.h"
 #include "archive/index_rebuilder.h"
+#include "archive/oldest_footage.h"
 #include "archive/retention.h"
 #include "archive/scrubber.h"
 
@@ -18,7 +19,7 @@ class Storage {
   // Commits the log, and raises the budget of compaction accordingly.
   std::vector<BlockKey> commit_blocks(MonotonicTime now);
   // Does one bounded step each of retention, index rebuild, compaction and scrub. Returns when to call again.
-  MonotonicTime run_maintenance(MonotonicTime now);
+  MonotonicTime run_maintenance(MonotonicTime now, bool defers_scrub = false);
   void handle_disk_full(MonotonicTime now) { retention_.handle_disk_full(get_time(now)); }
 
   [[nodiscard]] StorageTime get_time(MonotonicTime now) const { return StorageTime{now - clock_origin_}; }
@@ -28,6 +29,10 @@ class Storage {
   HoldStore& get_holds() { return holds_; }
   BlockStore& get_store() { return store_; }
   [[nodiscard]] bool is_index_complete() const { return !rebuilder_.has_work(); }
+  // False while compaction is far behind, or held footage needs the last free space.
+  [[nodiscard]] bool has_room() const {
+    return !log_.is_backlog_full() && !(holds_.has_holds() && retention_.is_freeing_disk_space());
+  }
   [[nodiscard]] bool is_retention_shortened() const { return retention_.is_shortened(); }
   [[nodiscard]] Duration get_oldest_footage_age(MonotonicTime now) const;
   void visit_metrics(const MetricVisitor& visitor) const;
@@ -40,7 +45,9 @@ class Storage {
   MonotonicTime clock_origin_;
   BlockStore store_;
   Compactor compactor_;
+  HoldKeeper hold_keeper_;
   Retention retention_;
+  OldestFootage oldest_footage_;
   Scrubber scrubber_;
 };
 

@@ -23,9 +23,10 @@ inline std::vector<TimeRange> merge_time_ranges(std::vector<TimeRange> ranges, T
   return merged;
 }
 
-// Keeps a timeline to a few thousand ranges, and hides the jitter between consecutive blocks' times.
-inline Duration get_timeline_resolution(TimeRange times) {
-  return std::max<Duration>(100ms, (times.end - times.begin) / 4096);
+// The capture times that a time-lapse skips. Earlier ones are not among them: the clock has then stepped back.
+inline TimeRange get_skipped_times(std::optional<UtcTime> previous_keyframe_utc, Duration spacing) {
+  if (!previous_keyframe_utc) return kNoTimes;
+  return {*previous_keyframe_utc, *previous_keyframe_utc + spacing};
 }
 
 }  // namespace ridgeline::archive

@@ -4,6 +4,8 @@
 namespace ridgeline::archive {
 namespace {
 
+constexpr std::ptrdiff_t kMaxRangeCount = 4096;
+
 class TimelineRequestState final : public ClientRequest {
  public:
   TimelineRequestState(ArchiveLinks& links, ArchiveClient::RequestId id, CameraId camera, TimeRange times,
@@ -11,7 +13,7 @@ class TimelineRequestState final : public ClientRequest {
       : links_(links),
         times_(clamp_times(times)),
         callback_(std::move(callback)),
-        query_(links, {id << kRoundBits, camera, times_, get_timeline_resolution(times_)}) {}
+        query_(links, {id << kRoundBits, camera, times_}) {}
 
   void handle_reply(ArchiveId node, const ArchiveMessage& message) override { query_.handle_reply(node, message); }
 
@@ -24,7 +26,11 @@ class TimelineRequestState final : public ClientRequest {
         footage_.insert(footage_.end(), member.reply->footage.begin(), member.reply->footage.end());
         end = std::min(end, member.reply->end);
       }
-      footage_ = merge_time_ranges(std::move(footage_), times_, next.resolution);
+      footage_ = merge_time_ranges(std::move(footage_), times_, resolution_);
+      if (std::ssize(footage_) > kMaxRangeCount) {
+        resolution_ = std::max(resolution_, (times_.end - times_.begin) / kMaxRangeCount);
+        footage_ = merge_time_ranges(std::move(footage_), times_, resolution_);
+      }
       const bool has_progressed = end > next.times.begin;
       is_complete_ = is_complete_ && query_.is_complete() && has_progressed;
       if (end == times_.end || !has_progressed) return true;
@@ -54,6 +60,7 @@ class TimelineRequestState final : public ClientRequest {
   ArchiveClient::TimelineCallback callback_;
   QuorumQuery<TimelineRequest, TimelineReply> query_;
   std::vector<TimeRange> footage_;
+  Duration resolution_ = kMinHoleDuration;
   bool is_complete_ = true;
 };
 

@@ -33,14 +33,20 @@ struct BlockRange {
   BlockNumber end = kEndBlockNumber;
   bool operator==(const BlockRange&) const = default;
   [[nodiscard]] bool is_empty() const { return begin >= end; }
+  [[nodiscard]] bool overlaps(BlockRange other) const {
+    return std::max(begin, other.begin) < std::min(end, other.end);
+  }
 };
 
 struct TimeRange {
   UtcTime begin{-kMaxWireDuration};
   UtcTime end{kMaxWireDuration};
   bool operator==(const TimeRange&) const = default;
+  [[nodiscard]] bool contains(UtcTime time) const { return begin <= time && time < end; }
   [[nodiscard]] bool overlaps(TimeRange other) const { return std::max(begin, other.begin) < std::min(end, other.end); }
 };
+
+inline constexpr TimeRange kNoTimes{UtcTime{}, UtcTime{}};
 
 struct CameraRange {
   CameraId camera = 0;
@@ -49,6 +55,8 @@ struct CameraRange {
 
 struct Ping {
   MonotonicTime send_time;
+  // On the receiver's clock: the sender has sent or withdrawn every block that it had for the receiver by then.
+  std::optional<MonotonicTime> drained_time;
 };
 
 struct Pong {
@@ -58,8 +66,10 @@ struct Pong {
   bool is_retention_shortened = false;
   std::uint64_t used_bytes = 0;
   Duration oldest_footage_age{};
-  // The sender's wall clock.
+  // The sender's clocks.
   std::optional<UtcTime> utc;
+  MonotonicTime send_time;
+  std::uint64_t placement_digest = 0;
 };
 
 struct CameraEpoch {
@@ -80,6 +90,8 @@ struct StoreReply {
   std::vector<BlockKey> durable;
   // The gateway sends these again later.
   std::vector<BlockKey> rejected;
+  // The node holds other content under these keys.
+  std::vector<BlockKey> conflicting;
 };
 
 struct ListRequest {
@@ -90,6 +102,10 @@ struct ListRequest {
   bool keyframes_only = false;
   Duration keyframe_spacing{};
   std::uint32_t max_bytes = 0;
+  // Blocks below this number are selected whatever their times.
+  BlockNumber lead_in_end = 0;
+  // The keyframe from which the spacing counts.
+  std::optional<UtcTime> previous_keyframe_utc;
 };
 
 struct ListedBlock {
@@ -99,9 +115,17 @@ struct ListedBlock {
   bool is_keyframe = false;
 };
 
+// How far a reply can be trusted to name every block.
+struct Coverage {
+  // The node holds every block of the camera that was saved with one of its acks.
+  bool is_reconciled = false;
+  // The reply considers every block on the node's disk.
+  bool is_indexed = false;
+};
+
 struct ListReply {
   std::uint64_t exchange = 0;
-  bool is_reconciled = false;
+  Coverage coverage;
   // `blocks` has every selected block below this number.
   BlockNumber end = 0;
   std::vector<ListedBlock> blocks;
@@ -130,13 +154,11 @@ struct TimelineRequest {
   std::uint64_t exchange = 0;
   CameraId camera = 0;
   TimeRange times;
-  // Shorter gaps are merged into the footage around them.
-  Duration resolution{};
 };
 
 struct TimelineReply {
   std::uint64_t exchange = 0;
-  bool is_reconciled = false;
+  Coverage coverage;
   // Footage that ends after this time may be absent from `footage`.
   UtcTime end;
   std::vector<TimeRange> footage;
@@ -146,11 +168,20 @@ struct InventoryRequest {
   BlockKey start;
 };
 
+struct InventoryRange {
+  CameraId camera = 0;
+  BlockRange blocks;
+  // At most that of the last block.
+  Duration age{};
+  // Repeats a part of another range that is under a hold.
+  bool is_held = false;
+};
+
 // What the sender holds of the requester's cameras, from the requested key up to `next`.
 struct InventoryReply {
   bool is_last = false;
   BlockKey next;
-  std::vector<CameraRange> ranges;
+  std::vector<InventoryRange> ranges;
 };
 
 // The blocks of one group commit.

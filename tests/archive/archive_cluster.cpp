@@ -100,6 +100,7 @@ ArchiveCluster::ArchiveCluster(ArchiveConfig config, std::uint64_t seed, Archive
     : client_config_(client_config), random_(seed) {
   spdlog::set_level(spdlog::level::off);
   client_config_.archive_count = config.archive_count;
+  client_config_.placement = config.placement;
   const auto make_host = [&](NodeId id) {
     auto host = std::make_unique<Host>(Host{id, &fabric_.add_endpoint(id), config, SimulatedFileSystem(random_())});
     host->file_system = std::make_unique<FailingFileSystem>(host->disk, host->limits);
@@ -151,6 +152,15 @@ void ArchiveCluster::restart_gateway(GatewayId gateway) {
   Host& host = *gateways_[gateway];
   host.endpoint->reset();
   host.node = make_archive_client(prepare_boot(host), client_config_, *this);
+}
+
+void ArchiveCluster::set_placement(const PlacementConfig& placement) {
+  client_config_.placement = placement;
+  for (std::uint32_t node = 0; node < archives_.size(); ++node) {
+    get_config(node).placement = placement;
+    if (is_node_up(node)) restart_node(node);
+  }
+  for (GatewayId gateway = 0; gateway < kGatewayCount; ++gateway) restart_gateway(gateway);
 }
 
 void ArchiveCluster::run_background_tasks(Host& host) {

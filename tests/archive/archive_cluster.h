@@ -65,6 +65,8 @@ class ArchiveCluster final : private Observer, private ArchiveClient::Listener {
   WiredEndpoint::Status& get_status(std::uint32_t node) { return archives_[node]->endpoint->status; }
   WiredEndpoint& get_gateway_endpoint(GatewayId gateway = 0) { return *gateways_[gateway]->endpoint; }
   ArchiveClient& get_client(GatewayId gateway = 0) { return dynamic_cast<ArchiveClient&>(*gateways_[gateway]->node); }
+  // Restarts every running node and gateway with `placement`.
+  void set_placement(const PlacementConfig& placement);
   // Applies to the node's next boot.
   ArchiveConfig& get_config(std::uint32_t node) { return archives_[node]->config; }
   void step_wall_clock(std::uint32_t node, Duration step) { archives_[node]->wall_clock.offset += step; }

@@ -132,11 +132,12 @@ class FaultCampaign {
   }
 
   int count_missing_copies() {
+    const Placement placement(archive_count_);
     int missing_count = 0;
     for (std::uint32_t node = 0; node < archive_count_; ++node) {
       const auto copies = cluster_.find_intact_copies(node);
       for (const auto& [key, count] : cluster_.saved_counts) {
-        if (is_replica(node, key.camera, archive_count_) && !copies.contains(key)) ++missing_count;
+        if (placement.is_replica(node, key.camera) && !copies.contains(key)) ++missing_count;
       }
     }
     return missing_count;

@@ -83,12 +83,12 @@ std::vector<ArchiveMessage> make_sample_messages() {
           StoreRequest{block, 77},
           StoreReply{{{1, 2}}, {{3, 4}}},
           ListRequest{9, 0, {1, 2}, times, true, 1s, 1000},
-          ListReply{9, true, 5, {{4, kStartUtc, 100, true}}},
+          ListReply{9, {true, true}, 5, {{4, kStartUtc, 100, true}}},
           FetchRequest{9, 0, {{1, 2}, {5, 9}}},
           FetchedBlock{9, block, 77, 3s},
           FetchEnd{9},
-          TimelineRequest{9, 0, times, 1s},
-          TimelineReply{9, true, kStartUtc, {times}},
+          TimelineRequest{9, 0, times},
+          TimelineReply{9, {true, false}, kStartUtc, {times}},
           InventoryRequest{{1, 2}},
           InventoryReply{true, {1, 2}, {{3, {4, 5}}}},
           Announcement{{{3, {4, 5}}}},
@@ -110,7 +110,7 @@ TEST(ArchiveMessages, RoundTripAndRejectTruncationAndOtherVersions) {
     EXPECT_FALSE(parse_message(encoded));
   }
   EXPECT_THAT(encode_message(StoreReply{.durable = {{1, 2}}}).header,
-              testing::ElementsAre(2, 4, 1, 0, 0, 0, 1, 0, 0, 0, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0));
+              testing::ElementsAre(2, 4, 1, 0, 0, 0, 1, 0, 0, 0, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0));
 }
 
 TEST(ArchiveMessages, MutatedMessagesLeaveNodeAndClientWorking) {

@@ -90,5 +90,107 @@ TEST(ArchiveHolds, ValidationNamesTheField) {
   EXPECT_THAT(find_hold_error(hold), testing::Optional(testing::HasSubstr("name must")));
 }
 
+// Stores blocks [begin, end) of cameras 0 and 1.
+void store_two_cameras(ArchiveCluster& cluster, std::uint32_t begin, std::uint32_t end) {
+  for (std::uint32_t sequence = begin; sequence < end; ++sequence) {
+    for (const CameraId camera : {0, 1})
+      cluster.get_client().store_block(cluster.get_time(), make_block(camera, sequence));
+    cluster.run_for(10ms);
+  }
+}
+
+void expect_blocks_on_disk(ArchiveCluster& cluster, std::uint32_t node, std::uint32_t begin, std::uint32_t end) {
+  const std::map<BlockKey, DiskCopy> copies = cluster.find_intact_copies(node);
+  for (const std::uint32_t sequence : make_sequences(begin, end)) {
+    ASSERT_TRUE(copies.contains(make_key(1, sequence))) << "node " << node << ", block " << sequence;
+  }
+}
+
+TEST(ArchiveHolds, KeepOnlyTheirFootageBeyondRetentionThroughRebuildsUntilReleased) {
+  ArchiveCluster cluster({.retention = 8s});
+  store_two_cameras(cluster, 0, 600);
+  const Hold hold = add_hold(cluster, make_hold(1, 305, 400));
+  cluster.run_for(10s);
+  for (std::uint32_t node = 0; node < 3; ++node) wipe_node(cluster, node);
+  cluster.run_for(3s);
+  // From the preceding keyframe.
+  for (std::uint32_t node = 0; node < 3; ++node) expect_blocks_on_disk(cluster, node, 300, 400);
+  EXPECT_THAT(cluster.read_blocks({.camera = 0}).sequences, IsEmpty());
+  EXPECT_THAT(cluster.read_blocks({.camera = 1}).sequences,
+              testing::Each(testing::AllOf(testing::Gt(100), testing::Lt(460))));
+  EXPECT_GT(cluster.get_metric(0, "archive_held_bytes"), 100'000);
+  EXPECT_EQ(cluster.get_metric(0, "archive_oldest_footage_age_seconds"), 0);
+  const double compacted_bytes = cluster.get_metric(0, "archive_bytes_compacted_total");
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.get_metric(0, "archive_bytes_compacted_total"), compacted_bytes);
+
+  EXPECT_EQ(release_hold(cluster, hold.id), HoldStatus::kOk);
+  cluster.run_for(1s);
+  for (std::uint32_t node = 0; node < 3; ++node) EXPECT_THAT(cluster.find_intact_copies(node), IsEmpty());
+}
+
+TEST(ArchiveHolds, KeepFutureFootageBeyondTheQuotaWithoutDisplacingAllOtherFootage) {
+  ArchiveCluster cluster({.quota_bytes = 400'000});
+  add_hold(cluster, make_hold(1, 0, 600));
+  store_two_cameras(cluster, 0, 1200);
+  cluster.run_for(1s);
+  for (std::uint32_t node = 0; node < 3; ++node) expect_blocks_on_disk(cluster, node, 0, 600);
+  EXPECT_THAT(cluster.read_blocks({.camera = 0}).sequences,
+              testing::SizeIs(testing::AllOf(testing::Gt(40), testing::Lt(200))));
+}
+
+TEST(ArchiveHolds, KeepFootageOnAFullDiskWhileRecordingContinues) {
+  constexpr std::uint64_t kSegmentBytes = 100'000;
+  ArchiveCluster cluster({.archive_count = 1, .segment_bytes = kSegmentBytes});
+  cluster.set_disk_capacity(0, 20 * kSegmentBytes);
+  add_hold(cluster, make_hold(1, 0, 500));
+  store_two_cameras(cluster, 0, 1500);
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.saved_counts.size() == 3000; }, 120s));
+  expect_blocks_on_disk(cluster, 0, 0, 500);
+}
+
+TEST(ArchiveHolds, NodeThatMissedAHoldCopiesTheFootageThatItDeleted) {
+  ArchiveCluster cluster({.retention = 4s});
+  store_two_cameras(cluster, 0, 100);
+  cluster.get_status(2).is_isolated = true;
+  add_hold(cluster, make_hold(1, 0, 100));
+  cluster.run_for(6s);
+  EXPECT_THAT(cluster.find_intact_copies(2), IsEmpty());
+  cluster.get_status(2).is_isolated = false;
+  cluster.run_for(4s);
+  expect_blocks_on_disk(cluster, 2, 0, 100);
+}
+
+TEST(ArchiveHolds, KeepFootageWhereverAPowerLossInterruptsItsCopying) {
+  for (int operation_count = 0; operation_count < 30; ++operation_count) {
+    ArchiveCluster cluster({.archive_count = 1, .retention = 2s}, operation_count);
+    store_two_cameras(cluster, 0, 20);
+    add_hold(cluster, make_hold(1, 0, 20));
+    cluster.run_for(1s);
+    cluster.get_disk(0).arm_power_loss(operation_count);
+    cluster.run_for(2s);
+    if (!cluster.is_node_up(0)) cluster.start_node(0);
+    cluster.run_for(3s);
+    expect_blocks_on_disk(cluster, 0, 0, 20);
+  }
+}
+
+TEST(ArchiveHolds, DamagedFileStopsDeletionUntilAPeerRestoresIt) {
+  ArchiveCluster cluster({.retention = 2s});
+  store_two_cameras(cluster, 0, 20);
+  add_hold(cluster, make_hold(1, 0, 20));
+  cluster.run_for(100ms);
+  cluster.stop_node(0);
+  cluster.get_disk(0).open_file(std::string(kHoldFileName))->append(std::array{SharedBytes(Bytes(1))});
+  cluster.get_status(0).is_isolated = true;
+  cluster.start_node(0);
+  cluster.run_for(5s);
+  EXPECT_THAT(cluster.find_intact_copies(0), testing::SizeIs(40));
+  cluster.get_status(0).is_isolated = false;
+  cluster.run_for(5s);
+  EXPECT_THAT(cluster.find_intact_copies(0), testing::SizeIs(20));
+  expect_blocks_on_disk(cluster, 0, 0, 20);
+}
+
 }  // namespace
 }  // namespace ridgeline::archive

@@ -173,5 +173,60 @@ TEST(ArchiveCompaction, StoresEachCamerasBlocksContiguously) {
   EXPECT_THAT(cluster.get_disk(0).list_files(), testing::SizeIs(2));
 }
 
+// Stores blocks 0 to `block_count` - 1 of camera 0, each dated later by `get_offset(sequence)`.
+void store_shifted_blocks(ArchiveCluster& cluster, std::uint32_t block_count,
+                          const std::function<Duration(std::uint32_t)>& get_offset) {
+  for (std::uint32_t sequence = 0; sequence < block_count; ++sequence) {
+    Block block = make_block(0, sequence);
+    block.header.capture_utc += get_offset(sequence);
+    cluster.get_client().store_block(cluster.get_time(), block);
+    cluster.run_for(1ms);
+  }
+  cluster.run_for(200ms);
+}
+
+TEST(ArchiveTimes, TimelineDeclaresShortHolesBetweenConsecutiveBlocksAtAnyScale) {
+  ArchiveCluster cluster({.segment_bytes = 50'000});
+  // A hole of 150 ms after every 20 blocks, and jitter between the others.
+  store_shifted_blocks(cluster, 100,
+                       [](std::uint32_t sequence) { return sequence / 20 * 150ms + sequence % 2 * 20ms; });
+  for (const Duration length : {Duration{1min}, Duration{30 * 24h}}) {
+    const std::vector<TimelineRange> ranges = cluster.query_timeline(0, kStartUtc, kStartUtc + length);
+    ASSERT_EQ(ranges.size(), 10);
+    EXPECT_EQ(ranges[1], (TimelineRange{kStartUtc + 4020ms, kStartUtc + 4150ms, FootageState::kNoFootage}));
+  }
+}
+
+TEST(ArchiveTimes, TimelineWithTooManyHolesKeepsTheLongOnes) {
+  ArchiveCluster cluster;
+  store_shifted_blocks(cluster, 5000, [](std::uint32_t sequence) { return sequence * 200ms + sequence / 4000 * 1h; });
+  EXPECT_EQ(cluster.query_timeline(0, kStartUtc, kStartUtc + 2h).size(), 4);
+}
+
+TEST(ArchiveTimes, TimeLapseAndTimelineContinueAfterAClockStepsForwardAndBack) {
+  ArchiveCluster cluster({.segment_bytes = 50'000});
+  store_shifted_blocks(cluster, 300, [](std::uint32_t sequence) { return sequence / 100 == 1 ? 2h : 0h; });
+  EXPECT_EQ(cluster.read_blocks({.keyframes_only = true, .keyframe_spacing = 4s, .page_bytes = 2000}).sequences,
+            make_sequences(0, 300, 20));
+  EXPECT_THAT(cluster.query_timeline(0, kStartUtc, get_capture_utc(300)),
+              ElementsAre(TimelineRange{kStartUtc, get_capture_utc(100), FootageState::kFootage},
+                          TimelineRange{get_capture_utc(100), get_capture_utc(200), FootageState::kNoFootage},
+                          TimelineRange{get_capture_utc(200), get_capture_utc(300), FootageState::kFootage}));
+}
+
+TEST(ArchiveTimes, ReadStartsAtAKeyframeFromBeforeAClockStep) {
+  for (const Duration step : {Duration{-2h}, Duration{2h}}) {
+    ArchiveCluster cluster({.segment_bytes = 50'000});
+    store_shifted_blocks(cluster, 100, [&](std::uint32_t sequence) { return sequence >= 43 ? step : 0us; });
+    EXPECT_EQ(cluster
+                  .read_blocks({.start_utc = get_capture_utc(45) + step,
+                                .end_utc = get_capture_utc(48) + step,
+                                .start_at_keyframe = true,
+                                .page_bytes = 2000})
+                  .sequences,
+              make_sequences(40, 48));
+  }
+}
+
 }  // namespace
 }  // namespace ridgeline::archive

@@ -199,20 +199,9 @@ TEST(ArchiveReplication, LargeClusterKeepsThreeCopiesOnTheReplicas) {
   for (std::uint32_t node = 0; node < 7; ++node) {
     const auto copies = cluster.find_intact_copies(node);
     for (CameraId camera = 0; camera < 20; ++camera) {
-      EXPECT_EQ(copies.contains(make_key(camera, 2)), is_replica(node, camera, 7));
+      EXPECT_EQ(copies.contains(make_key(camera, 2)), Placement(7).is_replica(node, camera));
     }
   }
-}
-
-TEST(ArchivePlacement, IsBalancedAndMovesOneReplicaAtMostWhenNodeIsAdded) {
-  std::vector<int> camera_counts(15);
-  for (CameraId camera = 0; camera < 2000; ++camera) {
-    const Replicas replicas = select_replicas(camera, 15);
-    ASSERT_THAT(std::set(replicas.begin(), replicas.end()), SizeIs(3));
-    for (const ArchiveId node : replicas) ++camera_counts[node];
-    for (const ArchiveId node : select_replicas(camera, 16)) EXPECT_TRUE(node == 15 || is_replica(node, camera, 15));
-  }
-  EXPECT_THAT(camera_counts, testing::Each(testing::AllOf(testing::Gt(340), testing::Lt(460))));
 }
 
 TEST(ArchiveNodeConfig, ErrorNamesParameterAndValue) {

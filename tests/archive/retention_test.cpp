@@ -112,6 +112,14 @@ TEST(ArchiveRetention, AgeSurvivesRestartAndExcludesDowntime) {
   EXPECT_THAT(cluster.read_blocks({}).sequences, IsEmpty());
 }
 
+TEST(ArchiveRetention, OldestFootageAgeSurvivesARestart) {
+  ArchiveCluster cluster({.archive_count = 1});
+  cluster.store_blocks(0, 0, 60, 1s);
+  cluster.restart_node(0);
+  cluster.run_for(2s);
+  EXPECT_NEAR(cluster.get_metric(0, "archive_oldest_footage_age_seconds"), 61, 1);
+}
+
 TEST(ArchiveRetention, RepairedCopiesExpireWithTheOriginals) {
   ArchiveCluster cluster({.retention = 16s});
   cluster.store_blocks(0, 0, 20);

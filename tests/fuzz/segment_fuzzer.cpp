@@ -40,7 +40,8 @@ SimulatedFileSystem::Snapshot write_files() {
 // Returns the number of blocks that can be read.
 std::size_t read_all_blocks(Storage& storage) {
   std::size_t block_count = 0;
-  for (const auto& [camera, blocks] : list_inventory(storage, {}, 1, kConfig.archive_count).ranges) {
+  for (const auto& [camera, blocks, age, is_held] :
+       list_inventory(storage, {}, {}, 1, Placement(kConfig.archive_count)).ranges) {
     list_footage(storage, {.camera = camera});
     const ListRequest request{.camera = camera, .blocks = blocks, .times = {.begin = UtcTime{}}, .max_bytes = 1 << 20};
     for (const ListedBlock& listed : list_blocks(storage, request).blocks) {
