@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <vector>
 
 #include "core/units.h"
 
@@ -21,6 +22,17 @@ struct ThroughputOptions {
   // Wipes node 0 at the end, and times its catch-up under the same load.
   bool wipe = false;
 };
+
+struct FeedOptions {
+  std::uint32_t gateway = 0;
+  std::vector<std::string> archive_addresses;
+  int block_ms = 500;
+  // Sent at once on SIGUSR1.
+  std::size_t burst_mb = 50;
+};
+
+// Stores half of the valley's load on nodes whose wired key is all zeros, and prints its progress as JSON lines.
+void run_feed(const FeedOptions& options);
 
 // Each prints its results. Node i keeps its data in `directory`/i.
 void measure_throughput(const std::filesystem::path& directory, const ThroughputOptions& options);

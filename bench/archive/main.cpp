@@ -5,9 +5,8 @@
 int main(int argc, char** argv) try {
   using namespace ridgeline::archive;
   CLI::App app("Measures archive nodes on a real disk, over loopback TCP.");
-  app.require_subcommand(1)->fallthrough()->option_defaults()->always_capture_default();
+  app.require_subcommand(1)->option_defaults()->always_capture_default();
   std::string directory;
-  app.add_option("--directory", directory, "Holds the nodes' data. Delete it afterwards.")->required();
 
   ThroughputOptions options;
   CLI::App* throughput = app.add_subcommand("throughput", "Latency to saved under a steady load, then the read rate");
@@ -28,6 +27,16 @@ int main(int argc, char** argv) try {
   restart->add_option("--days", day_count)->check(CLI::PositiveNumber);
   restart->add_option("--nodes", archive_count, "With copies of DIRECTORY/0 in DIRECTORY/1 and so on");
   restart->callback([&] { measure_large_index(directory, day_count, archive_count); });
+  for (CLI::App* command : {throughput, generate, restart}) {
+    command->add_option("--directory", directory, "Holds the nodes' data. Delete it afterwards.")->required();
+  }
+
+  FeedOptions feed_options;
+  CLI::App* feed = app.add_subcommand("feed", "Acts as a gateway for limited_links.py");
+  feed->add_option("--gateway", feed_options.gateway)->check(CLI::Range(0, 1));
+  feed->add_option("--archive", feed_options.archive_addresses)->required();
+  feed->add_option("--block-ms", feed_options.block_ms)->check(CLI::Range(10, 5000));
+  feed->callback([&] { run_feed(feed_options); });
 
   CLI11_PARSE(app, argc, argv);
 } catch (const std::exception& error) {

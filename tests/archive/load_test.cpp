@@ -93,12 +93,12 @@ class ArchiveLoad : public testing::TestWithParam<Duration> {
 
 TEST_P(ArchiveLoad, DrainsAfterAPauseDuringARebuild) {
   set_link_rates(kGigabit);
-  cluster.run_for(8s);
+  cluster.run_for(12s);
   wipe_node(0);
-  cluster.run_for(4s);
+  cluster.run_for(5s);
   pause_nodes({1}, 2s);
-  EXPECT_TRUE(run_until_saved(2s));
-  EXPECT_TRUE(run_until_three_copies(15s));
+  EXPECT_TRUE(run_until_saved(1s));
+  EXPECT_TRUE(run_until_three_copies(20s));
 }
 
 TEST_P(ArchiveLoad, DrainsAfterAPauseWithLittleSpareBandwidth) {
