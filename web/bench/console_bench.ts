@@ -3,16 +3,11 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { launchChromium } from "../tests/support/browser";
 import { Cluster } from "../tests/support/cluster";
+import { printDistribution } from "./distribution";
 
 const cameraCount = Number(process.argv[2] ?? 16);
 const soakSeconds = Number(process.argv[3] ?? 60);
 const allCameras = [...Array(cameraCount).keys()];
-
-function printDistribution(name: string, values: number[]) {
-  const sorted = [...values].sort((left, right) => left - right);
-  const format = (quantile: number) => sorted[Math.ceil(quantile * sorted.length) - 1]!.toFixed(0);
-  console.log(`${name}: median ${format(0.5)}, p95 ${format(0.95)}, max ${format(1)} (n = ${values.length})`);
-}
 
 const cluster = new Cluster();
 await cluster.start("demo", "--no-browser", "--cameras", String(cameraCount));

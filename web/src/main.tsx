@@ -4,18 +4,14 @@ import "./styles/layout.css";
 import "./styles/tile.css";
 import "./styles/camera.css";
 import "./styles/map.css";
+import "./styles/phone.css";
 import { render } from "preact";
-import { readAddress } from "./app/navigation";
+import { startNavigation } from "./app/navigation";
 import { restoreSession } from "./app/session";
 import { App } from "./views/app";
 
-function handleAddressChange(): void {
-  // A restarted demo prints the same address with a new token, which does not reload the page.
-  if (location.hash.startsWith("#token=")) void restoreSession();
-  readAddress();
-}
-
+// A restarted demo prints the same address with a new token, which does not reload the page.
+addEventListener("hashchange", () => location.hash.startsWith("#token=") && void restoreSession());
 void restoreSession();
-readAddress();
-addEventListener("hashchange", handleAddressChange);
+startNavigation();
 render(<App />, document.body);

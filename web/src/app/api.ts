@@ -23,6 +23,7 @@ export interface Camera {
   gop_ms: number;
   unsaved_bytes: number;
   pinned: boolean;
+  has_substream: boolean;
 }
 
 export interface Site {
@@ -39,6 +40,8 @@ export interface Relay {
   age_ms: number;
   utilization: number;
   queue_delay_ms: number;
+  /** What the radio carries while it is busy. Absent or 0 until that is measured. */
+  rate_mbit_s?: number;
   links: { neighbor: string; reception_rate: number; traffic_share: number }[];
 }
 
@@ -55,8 +58,22 @@ export interface GatewayStatus {
   time: string;
   radio_working: boolean;
   isolated: boolean;
+  overloaded: boolean;
   peers: { node: string; up: boolean }[];
   archives: ArchiveNode[];
+}
+
+export interface Group {
+  name: string;
+  cameras: number[];
+}
+
+export interface Hold {
+  id: string;
+  name: string;
+  cameras: number[];
+  begin: string;
+  end: string;
 }
 
 export type TimelineReply = Record<"spans" | "unavailable", { begin: string; end: string }[]>;
@@ -75,12 +92,15 @@ export interface RequestOptions {
   body?: object;
   /** Without one, the browser presents its session cookie. */
   token?: string;
+  credentials?: "omit";
 }
 
 /** Throws ApiError unless the status is 2xx. */
-export async function sendRequest(url: string, { method, body, token }: RequestOptions = {}): Promise<Response> {
+export async function sendRequest(url: string, options: RequestOptions = {}): Promise<Response> {
+  const { method, body, token, credentials } = options;
   const response = await fetch(url, {
     method,
+    credentials,
     body: body && JSON.stringify(body),
     headers: token ? { Authorization: `Bearer ${token}` } : {},
     cache: "no-store",

@@ -14,11 +14,13 @@ import {
   type Session,
   type Site,
 } from "./api";
-import { endSession } from "./session";
+import { GroupStore } from "./groups";
+import { endSession, listOrigins, session } from "./session";
 
 const CONNECTION_POLL_INTERVAL_MS = 100;
 const STATUS_INTERVAL_MS = 2000;
 const RELAYS_INTERVAL_MS = 4000;
+const GROUPS_INTERVAL_MS = 10_000;
 const SITES_INTERVAL_MS = 60_000;
 const RETRY_INTERVAL_MS = 2000;
 const nameCollator = new Intl.Collator(undefined, { numeric: true });
@@ -27,6 +29,7 @@ const nameCollator = new Intl.Collator(undefined, { numeric: true });
 export class Backend {
   readonly client: ViewerClient;
   readonly thumbnails: ThumbnailPoller;
+  readonly groups = new GroupStore(this);
   /** Sorted by name; null until loaded. */
   readonly cameras = signal<Camera[] | null>(null);
   readonly camerasById = computed(() => new Map(this.cameras.value?.map((camera) => [camera.id, camera])));
@@ -42,11 +45,11 @@ export class Backend {
   readonly status = signal<GatewayStatus | null>(null);
   /** The origin of the gateway in use, or of the last one. */
   readonly origin = signal(location.origin);
-  readonly isDisconnected = signal(false);
+  readonly connectionState = signal<ViewerClient["state"]>("connected");
   private utcOffsetMs = Date.now() - getNowMs();
 
   constructor(readonly session: Session) {
-    const origins = [...new Set([location.origin, ...session.gateways])];
+    const origins = listOrigins(session.gateways);
     const addresses = origins.map((origin) => ({ origin, index: session.gateways.indexOf(origin) }));
     this.client = new ViewerClient(addresses, { getNowMs, openSocket: (origin) => this.openSocket(origin) });
     this.thumbnails = new ThumbnailPoller(this.client, getNowMs);
@@ -59,6 +62,7 @@ export class Backend {
     const stops = [
       this.startPolling(STATUS_INTERVAL_MS, () => this.loadStatus()),
       this.startPolling(STATUS_INTERVAL_MS, () => this.loadCameras()),
+      this.startPolling(GROUPS_INTERVAL_MS, () => this.groups.load()),
       this.startPolling(SITES_INTERVAL_MS, async () => {
         this.sites.value = indexByNode((await this.callApi<{ sites: Site[] }>("sites")).sites);
       }),
@@ -91,7 +95,8 @@ export class Backend {
     try {
       return await requestJson<T>(this.makeUrl(path), { ...options, token: this.session.token });
     } catch (error) {
-      if (error instanceof ApiError && error.code === "unauthorized") endSession("The session has ended.");
+      const isCurrent = session.peek() === this.session;
+      if (isCurrent && error instanceof ApiError && error.code === "unauthorized") endSession("The session has ended.");
       throw error;
     }
   }
@@ -131,10 +136,10 @@ export class Backend {
   }
 
   private pollConnections(): void {
-    this.client.selector.poll();
+    this.client.poll();
     this.thumbnails.poll();
-    this.origin.value = this.client.selector.getActive()?.origin ?? this.origin.peek();
-    this.isDisconnected.value = this.client.isDisconnected;
+    this.origin.value = this.client.selector.active?.address.origin ?? this.origin.peek();
+    this.connectionState.value = this.client.state;
   }
 
   private openSocket(origin: string): WebSocket {

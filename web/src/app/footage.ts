@@ -25,15 +25,21 @@ export interface Footage {
 
 export const getDurationMs = (span: Span): number => span.endUtcMs - span.beginUtcMs;
 
+export function parseSpan({ begin, end }: { begin: string; end: string }): Span {
+  return { beginUtcMs: Date.parse(begin), endUtcMs: Date.parse(end) };
+}
+
 export function formatSpanQuery(span: Span): string {
   return `begin=${new Date(span.beginUtcMs).toISOString()}&end=${new Date(span.endUtcMs).toISOString()}`;
 }
 
 /** The gaps are the parts of `range` that `reply` does not list. */
 export function parseFootage(reply: TimelineReply, range: Span): Footage {
-  const parseSpans = (spans: TimelineReply["spans"]): Span[] =>
-    spans.map(({ begin, end }) => ({ beginUtcMs: Date.parse(begin), endUtcMs: Date.parse(end) }));
-  const footage: Footage = { saved: parseSpans(reply.spans), unavailable: parseSpans(reply.unavailable), gaps: [] };
+  const footage: Footage = {
+    saved: reply.spans.map(parseSpan),
+    unavailable: reply.unavailable.map(parseSpan),
+    gaps: [],
+  };
   const listed = [...footage.saved, ...footage.unavailable].sort((left, right) => left.beginUtcMs - right.beginUtcMs);
   let beginUtcMs = range.beginUtcMs;
   for (const span of [...listed, { beginUtcMs: Infinity, endUtcMs: Infinity }]) {

@@ -1,19 +1,66 @@
+import { signal } from "@preact/signals";
+import { ApiError, type Group } from "./api";
+import type { Backend } from "./backend";
 import { parseCameraIds } from "./route";
 
-export interface Group {
-  name: string;
-  cameras: number[];
+const MAX_ATTEMPT_COUNT = 5;
+
+interface GroupList {
+  version: number;
+  groups: Group[];
 }
 
-const getStorageKey = (userName: string): string => `ridgeline.groups.${userName}`;
-
-/** Groups are stored as URL parameters, NAME=ID,ID, which parse without errors whatever the storage holds. */
-export function loadGroups(userName: string): Group[] {
-  const parameters = new URLSearchParams(localStorage.getItem(getStorageKey(userName)) ?? "");
-  return [...parameters].map(([name, ids]) => ({ name, cameras: parseCameraIds(ids) }));
+/** Adds `group` without replacing another: if its name is taken, it gets a number. */
+export function insertGroup(groups: Group[], group: Group, index = groups.length): Group[] {
+  let { name } = group;
+  for (let number = 2; ; ++number) {
+    const namesake = groups.find((other) => other.name === name);
+    if (!namesake) return groups.toSpliced(index, 0, { ...group, name });
+    if (namesake.cameras.join() === group.cameras.join()) return groups;
+    name = `${group.name} (${number})`;
+  }
 }
 
-export function storeGroups(userName: string, groups: Group[]): void {
-  const parameters = new URLSearchParams(groups.map(({ name, cameras }) => [name, cameras.join(",")]));
-  localStorage.setItem(getStorageKey(userName), parameters.toString());
+/** The user's saved walls, which the gateways store and replicate. */
+export class GroupStore {
+  readonly list = signal<Group[]>([]);
+  private version = -1;
+
+  constructor(private readonly backend: Backend) {}
+
+  async load(): Promise<void> {
+    this.accept(await this.backend.callApi<GroupList>("groups"));
+    await this.uploadLocalGroups();
+  }
+
+  /** Applies `change` to the gateway's current list, so that it keeps what another window has saved. */
+  async update(change: (groups: Group[]) => Group[]): Promise<void> {
+    for (let attempt = 1; ; ++attempt) {
+      const { version, groups } = await this.backend.callApi<GroupList>("groups");
+      const body = { version, groups: change(groups) };
+      try {
+        const reply = await this.backend.callApi<GroupList>("groups", { method: "PUT", body });
+        this.accept({ ...body, version: reply.version });
+        return;
+      } catch (error) {
+        if (!(error instanceof ApiError && error.code === "conflict") || attempt === MAX_ATTEMPT_COUNT) throw error;
+      }
+    }
+  }
+
+  private accept({ version, groups }: GroupList): void {
+    if (version < this.version) return;
+    this.version = version;
+    this.list.value = groups;
+  }
+
+  /** Version 0.4.0 stored groups in the browser, as URL parameters: NAME=ID,ID. */
+  private async uploadLocalGroups(): Promise<void> {
+    const key = `ridgeline.groups.${this.backend.session.name}`;
+    const text = localStorage.getItem(key);
+    if (!text) return;
+    const local = [...new URLSearchParams(text)].map(([name, ids]) => ({ name, cameras: parseCameraIds(ids) }));
+    await this.update((groups) => local.reduce((merged, group) => insertGroup(merged, group), groups));
+    localStorage.removeItem(key);
+  }
 }

@@ -64,6 +64,23 @@ export function useElementSize(element: RefObject<Element>): { width: number; he
   return size;
 }
 
+// A control that was clicked must not keep the focus, or Space would press it again instead of pausing.
+document.addEventListener(
+  "click",
+  ({ detail, target }) => detail > 0 && (target as Element).closest<HTMLElement>("button, summary")?.blur(),
+  { capture: true },
+);
+
+/** Matches the phone layout of styles/phone.css. */
+const phoneQuery = matchMedia("(max-width: 720px), (max-height: 480px)");
+export const isPhone = signal(phoneQuery.matches);
+phoneQuery.addEventListener("change", () => (isPhone.value = phoneQuery.matches));
+
+/** Selects the search field, once the view that a shortcut has just opened is rendered. */
+export function focusSearchField(): void {
+  queueMicrotask(() => document.querySelector<HTMLInputElement>("input[type=search]")?.select());
+}
+
 /** Binds KeyboardEvent.key values, with letters in lower case. Typing in a field and open dialogs take precedence. */
 export function useShortcuts(actions: Partial<Record<string, (event: KeyboardEvent) => void>>): void {
   const latestActions = useLatest(actions);
@@ -77,7 +94,7 @@ export function useShortcuts(actions: Partial<Record<string, (event: KeyboardEve
         if (event.key === "Escape") (target as HTMLElement).blur();
         return;
       }
-      if (event.key === " " && target.matches(":is(button, input):focus-visible")) return;
+      if (event.key === " " && target.matches("button, input, summary")) return;
       const action = latestActions.current[event.key.length === 1 ? event.key.toLowerCase() : event.key];
       if (!action) return;
       event.preventDefault();

@@ -1,42 +1,59 @@
 // The address holds the view and the wall, so each window of a desk keeps its own across a reload.
-import { signal } from "@preact/signals";
-import { formatRoute, MAX_WALL_SIZE, parseCameraIds, parseRoute, type Route } from "./route";
-import { showToast } from "./toast";
+import { batch, signal } from "@preact/signals";
+import type { Bearing } from "../map/triangulation";
+import { formatRoute, type InvalidRoute, parseRoute, type Route } from "./route";
+import { createUserSignal, userName } from "./session";
+import { loadWall, replaceWall, setWall, wall } from "./wall";
 
-const WALL_KEY = "ridgeline.wall";
-const storedWall = localStorage.getItem(WALL_KEY);
-
-export const route = signal<Route>({ view: "wall" });
-/** Null until the user or the first camera list has filled the wall. */
-export const wall = signal(storedWall === null ? null : parseCameraIds(storedWall));
+export const route = signal<Route | InvalidRoute>({ view: "wall" });
+/** Tells a navigation from a view's own update of the address. */
+export const navigationCount = signal(0);
+/** At most one per camera. They follow the user between views, and a link to the map replaces them. */
+export const bearings = createUserSignal<Bearing[]>([]);
 /** The view that Escape returns to from a camera. */
-let parentRoute: Route = { view: "wall" };
+const parentRoute = createUserSignal<Route>({ view: "wall" });
 
-export function readAddress(): void {
-  const next = parseRoute(location.hash);
-  route.value = next;
-  if (next.view !== "camera") parentRoute = next.view === "wall" ? { view: "wall" } : next;
-  const cameras = next.view === "wall" ? (next.cameras ?? wall.value) : null;
-  if (cameras) setWall(cameras);
+/** Records the user with the entry, so that the next one does not inherit it from the browser's history. */
+export function updateAddress(current: Route): void {
+  const hash = formatRoute(current);
+  const isSameView = route.peek().view === current.view && parseRoute(location.hash).view === current.view;
+  if (isSameView && (hash !== location.hash || !history.state)) history.replaceState(userName.peek(), "", hash);
 }
 
+function readAddress(isNewSession = false): void {
+  if (userName.peek() === undefined) return;
+  const isForeign = history.state !== null && history.state !== userName.peek();
+  if (isForeign) history.replaceState(null, "", "#/wall");
+  const next = parseRoute(location.hash);
+  batch(() => {
+    route.value = next;
+    ++navigationCount.value;
+    if (next.view === "map" && next.bearings) bearings.value = next.bearings;
+    if (next.view === "map" || next.view === "overview") parentRoute.value = next;
+    if (next.view !== "wall") return;
+    parentRoute.value = { view: "wall" };
+    // A reload of one window must not announce a difference from another window's wall.
+    if (next.cameras) (isNewSession && history.state ? setWall : replaceWall)(next.cameras);
+    updateAddress({ view: "wall", cameras: wall.peek() ?? undefined });
+  });
+}
+
+export function startNavigation(): void {
+  userName.subscribe(() => {
+    loadWall();
+    readAddress(true);
+  });
+  wall.subscribe((cameras) => cameras && updateAddress({ view: "wall", cameras }));
+  addEventListener("hashchange", () => readAddress());
+}
+
+/** Takes effect at once, unlike a change of location.hash, so the next keystroke reaches the new view. */
 export function navigateTo(next: Route): void {
-  location.hash = formatRoute(next);
+  const hash = formatRoute(next);
+  if (hash !== location.hash) history.pushState(null, "", hash);
+  readAddress();
 }
 
 export function navigateToParent(): void {
-  navigateTo(parentRoute);
-}
-
-export function setWall(cameras: number[]): void {
-  wall.value = cameras;
-  localStorage.setItem(WALL_KEY, cameras.join(","));
-  if (route.value.view === "wall") history.replaceState(null, "", formatRoute({ view: "wall", cameras }));
-}
-
-export function toggleWallCamera(camera: number): void {
-  const cameras = wall.value ?? [];
-  if (cameras.includes(camera)) setWall(cameras.filter((id) => id !== camera));
-  else if (cameras.length < MAX_WALL_SIZE) setWall([...cameras, camera]);
-  else showToast(`The wall holds ${MAX_WALL_SIZE} cameras. Remove one first.`);
+  navigateTo(parentRoute.peek());
 }

@@ -1,14 +1,31 @@
-import { type GeoPoint, parseGeoPoint } from "../map/geometry";
+import { parseGeoPoint } from "../map/coordinates";
+import type { GeoPoint } from "../map/geometry";
+import type { Bearing } from "../map/triangulation";
 import { parseTime } from "./time_text";
 
 export const MAX_WALL_SIZE = 16;
+const MAX_BEARING_COUNT = 64;
+
+export interface MapRoute {
+  view: "map";
+  node?: string;
+  spot?: GeoPoint;
+  bearings?: Bearing[];
+}
 
 /** Everything that a link can name. */
 export type Route =
   | { view: "wall"; cameras?: number[] }
   | { view: "overview" }
-  | { view: "map"; node?: string; spot?: GeoPoint }
+  | MapRoute
   | { view: "camera"; camera: number; atUtcMs?: number };
+
+/** An address that names a view but not a valid moment or position in it. */
+export interface InvalidRoute {
+  view: "invalid";
+  error: Error;
+  fallback: Route;
+}
 
 /** Drops invalid and repeated IDs, and those beyond MAX_WALL_SIZE. */
 export function parseCameraIds(text: string): number[] {
@@ -16,25 +33,57 @@ export function parseCameraIds(text: string): number[] {
   return [...new Set(ids.map(Number))].slice(0, MAX_WALL_SIZE);
 }
 
+function parseBearings(text: string): Bearing[] | undefined {
+  const bearings = new Map<number, Bearing>();
+  for (const item of text.split(",")) {
+    const [, camera = NaN, bearingDeg = NaN, sigmaDeg = NaN] =
+      /^(\d{1,9}):([\d.]+):([\d.]+)$/.exec(item)?.map(Number) ?? [];
+    if (!(bearingDeg <= 360 && sigmaDeg > 0 && sigmaDeg < 90) || bearings.has(camera)) return;
+    bearings.set(camera, { camera, bearingDeg, sigmaDeg });
+  }
+  return bearings.size <= MAX_BEARING_COUNT ? [...bearings.values()] : undefined;
+}
+
+function parseMapRoute(parameters: URLSearchParams): Route | InvalidRoute {
+  const makeInvalidRoute = (message: string): InvalidRoute => ({
+    view: "invalid",
+    error: new Error(message),
+    fallback: { view: "map" },
+  });
+  const [node, spotText, bearingsText] = ["node", "spot", "bearings"].map((name) => parameters.get(name));
+  if (spotText) {
+    const spot = parseGeoPoint(spotText);
+    return spot ? { view: "map", spot } : makeInvalidRoute(`spot must be LATITUDE,LONGITUDE, got "${spotText}"`);
+  }
+  if (bearingsText) {
+    const bearings = parseBearings(bearingsText);
+    if (bearings) return { view: "map", bearings };
+    return makeInvalidRoute(`bearings must list CAMERA:DEGREES:SIGMA once per camera, got "${bearingsText}"`);
+  }
+  return node ? { view: "map", node } : { view: "map" };
+}
+
 /** An unknown address is the wall. */
-export function parseRoute(hash: string): Route {
-  const [path = "", query] = hash.split("?");
-  const parameters = new URLSearchParams(query);
-  const camera = /^#\/camera\/(\d{1,9})$/.exec(path)?.[1];
+export function parseRoute(hash: string): Route | InvalidRoute {
+  const [path = "", query = ""] = hash.split("?");
+  // URLSearchParams would turn the sign of a UTC offset into a space.
+  const parameters = new URLSearchParams(query.replace(/\+(?=\d\d:?\d\d(&|$))/g, "%2B"));
+  const camera = /^#\/camera\/(\d{1,9})\/?$/.exec(path)?.[1];
   if (camera) {
-    const atUtcMs = parseTime(parameters.get("at") ?? "");
-    return { view: "camera", camera: Number(camera), atUtcMs: typeof atUtcMs === "number" ? atUtcMs : undefined };
+    const live = { view: "camera", camera: Number(camera) } as const;
+    const timeText = parameters.get("at");
+    if (timeText === null) return live;
+    const atUtcMs = parseTime(timeText);
+    return atUtcMs instanceof Error ? { view: "invalid", error: atUtcMs, fallback: live } : { ...live, atUtcMs };
   }
   if (path === "#/overview") return { view: "overview" };
-  if (path === "#/map") {
-    return {
-      view: "map",
-      node: parameters.get("node") ?? undefined,
-      spot: parseGeoPoint(parameters.get("spot") ?? ""),
-    };
-  }
+  if (path === "#/map") return parseMapRoute(parameters);
   const cameras = parameters.get("cameras");
   return { view: "wall", cameras: cameras === null ? undefined : parseCameraIds(cameras) };
+}
+
+function formatBearing({ camera, bearingDeg, sigmaDeg }: Bearing): string {
+  return `${camera}:${bearingDeg.toFixed(2)}:${sigmaDeg.toFixed(2)}`;
 }
 
 export function formatRoute(route: Route): string {
@@ -45,6 +94,7 @@ export function formatRoute(route: Route): string {
       return "#/overview";
     case "map":
       if (route.spot) return `#/map?spot=${route.spot.lat.toFixed(5)},${route.spot.lng.toFixed(5)}`;
+      if (route.bearings?.length) return `#/map?bearings=${route.bearings.map(formatBearing).join(",")}`;
       return route.node ? `#/map?node=${route.node}` : "#/map";
     case "camera": {
       const query = route.atUtcMs === undefined ? "" : `?at=${new Date(Math.ceil(route.atUtcMs)).toISOString()}`;

@@ -1,23 +1,72 @@
-import { signal } from "@preact/signals";
-import { ApiError, describeError, requestJson, sendRequest, type Session } from "./api";
+import { computed, type Signal, signal } from "@preact/signals";
+import { ApiError, describeError, type RequestOptions, requestJson, sendRequest, type Session } from "./api";
 
-const SESSION_URL = "/api/v1/session";
+const SESSION_PATH = "/api/v1/session";
 /** Holds an API token only. A password login lives in an HttpOnly cookie. */
 const TOKEN_KEY = "ridgeline.token";
+/** Present while the cookie must not be used. Only its own gateway can clear or replace it, and that may be down. */
+const STALE_COOKIE_KEY = "ridgeline.stale_cookie";
+/** Changes at each logout, which tells the other windows. */
+const LOGOUT_KEY = "ridgeline.logout";
+const GATEWAYS_KEY = "ridgeline.gateways";
+const LOGOUT_RETRY_INTERVAL_MS = 2000;
+/** A gateway that has not answered a login by then may hang, so the next one is tried beside it. */
+const NEXT_GATEWAY_DELAY_MS = 2000;
 
 /** Undefined until the gateway has answered. */
 export const session = signal<Session | null | undefined>(undefined);
+export const userName = computed(() => session.value?.name);
 /** Why the login form is shown. */
 export const loginMessage = signal("");
 
+/** Returns a signal that outlives a view, but that the next user does not inherit. */
+export function createUserSignal<T>(initialValue: T): Signal<T> {
+  const state = signal(initialValue);
+  userName.subscribe(() => (state.value = initialValue));
+  return state;
+}
+
+export const listOrigins = (gateways: string[]): string[] => [...new Set([location.origin, ...gateways])];
+const loadGateways = (): string[] => localStorage.getItem(GATEWAYS_KEY)?.match(/\S+/g) ?? [];
+const storeGateways = (gateways: string[]): void => localStorage.setItem(GATEWAYS_KEY, gateways.join(" "));
+const isUnreachable = (error: unknown): boolean => error instanceof ApiError && error.code === "unreachable";
+
+interface Login extends Session {
+  origin: string;
+}
+
+/** Asks the gateways in turn, and returns the first answer. */
+function requestSession(options: RequestOptions, origins = listOrigins(loadGateways())): Promise<Login> {
+  const [origin = "", ...otherOrigins] = origins;
+  const request = requestJson<Session>(origin + SESSION_PATH, options).then((reply) => ({ ...reply, origin }));
+  if (otherOrigins.length === 0) return request;
+  let fallback: Promise<Login> | undefined;
+  const startFallback = (): Promise<Login> => (fallback ??= requestSession(options, otherOrigins));
+  return new Promise((resolve, reject) => {
+    const timer = setTimeout(() => void startFallback().then(resolve, () => undefined), NEXT_GATEWAY_DELAY_MS);
+    request
+      .finally(() => clearTimeout(timer))
+      .catch((error: unknown) => (isUnreachable(error) ? startFallback() : request))
+      .then(resolve, reject);
+  });
+}
+
+function startSession(next: Session): void {
+  storeGateways(next.gateways);
+  session.value = next;
+}
+
 export async function logInWithPassword(name: string, password: string): Promise<void> {
-  session.value = await requestJson<Session>(SESSION_URL, { method: "POST", body: { name, password } });
+  const next = await requestSession({ method: "POST", body: { name, password } });
   localStorage.removeItem(TOKEN_KEY);
+  if (next.origin === location.origin) localStorage.removeItem(STALE_COOKIE_KEY);
+  else localStorage.setItem(STALE_COOKIE_KEY, "true");
+  startSession(next);
 }
 
 export async function logInWithToken(token: string): Promise<void> {
   if (!/^[!-~]+$/.test(token)) throw new ApiError("unauthorized", "a token has only visible ASCII characters");
-  session.value = await requestJson<Session>(SESSION_URL, { token });
+  startSession(await requestSession({ token }));
   localStorage.setItem(TOKEN_KEY, token);
 }
 
@@ -26,9 +75,14 @@ export async function restoreSession(): Promise<void> {
   const addressToken = new URLSearchParams(location.hash.slice(1)).get("token");
   if (addressToken !== null) history.replaceState(null, "", location.pathname);
   const token = addressToken ?? localStorage.getItem(TOKEN_KEY);
+  requestJson<{ gateways: string[] }>("/api/v1/gateways").then(
+    ({ gateways }) => storeGateways(gateways),
+    () => undefined,
+  );
   try {
     if (token) await logInWithToken(token);
-    else session.value = await requestJson<Session>(SESSION_URL);
+    else if (!localStorage.getItem(STALE_COOKIE_KEY)) startSession(await requestJson<Session>(SESSION_PATH));
+    else await sendRequest(SESSION_PATH, { method: "DELETE" }).then(() => endSession(""));
   } catch (error) {
     const isUnauthorized = error instanceof ApiError && error.code === "unauthorized";
     if (isUnauthorized && addressToken === null) localStorage.removeItem(TOKEN_KEY);
@@ -41,12 +95,28 @@ export function endSession(message: string): void {
   session.value = null;
 }
 
-export async function logOut(): Promise<void> {
-  localStorage.removeItem(TOKEN_KEY);
-  try {
-    await sendRequest(SESSION_URL, { method: "DELETE" });
-    endSession("");
-  } catch (error) {
-    endSession(`${describeError(error)} A password login stays valid in this browser until you clear its cookies.`);
-  }
+/** Retries until `origin` answers. It leaves the cookie alone, which by then may be the next user's. */
+function revokeToken(origin: string, token: string): void {
+  sendRequest(origin + SESSION_PATH, { method: "DELETE", token, credentials: "omit" }).catch((error: unknown) => {
+    const isRefused = error instanceof ApiError && error.code === "unauthorized";
+    if (!isRefused) setTimeout(() => revokeToken(origin, token), LOGOUT_RETRY_INTERVAL_MS);
+  });
 }
+
+function closeSession(): void {
+  const current = session.peek();
+  if (!current) return;
+  if (current.expires !== null) for (const origin of listOrigins(current.gateways)) revokeToken(origin, current.token);
+  history.replaceState(null, "", location.pathname);
+  endSession("");
+}
+
+/** Takes effect in every window at once, and at each gateway as soon as that is reachable. */
+export function logOut(): void {
+  localStorage.removeItem(TOKEN_KEY);
+  localStorage.setItem(STALE_COOKIE_KEY, "true");
+  localStorage.setItem(LOGOUT_KEY, String(Date.now()));
+  closeSession();
+}
+
+addEventListener("storage", ({ key }) => key === LOGOUT_KEY && closeSession());

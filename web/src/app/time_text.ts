@@ -32,7 +32,7 @@ export function formatDuration(durationMs: number): string {
   return durationMs < 2 * DAY_MS ? `${(durationMs / HOUR_MS).toFixed(1)} h` : `${Math.round(durationMs / DAY_MS)} days`;
 }
 
-const TIME_PATTERN = /^(\d{4}-\d\d-\d\d)[T ]+(\d\d?:\d\d)(:\d\d(?:\.\d+)?)? *(?:(Z)|([+-])(\d\d):?(\d\d))?$/i;
+const TIME_PATTERN = /^(\d{4}-\d\d-\d\d)[T ]+(\d\d?:\d\d)(:\d\d(?:\.\d+)?)? *(?:(Z)|([+-])([01]\d):?([0-5]\d))?$/i;
 
 /** Accepts formatTime's output and RFC 3339. Without an offset the time is local. */
 export function parseTime(text: string): number | Error {
@@ -52,4 +52,25 @@ export function parseTime(text: string): number | Error {
   if (first === undefined) return new Error(`${text} does not exist in this time zone`);
   if (second === undefined) return first;
   return new Error(`${text} occurs twice; add ${formatZoneOffset(first)} or ${formatZoneOffset(second)}`);
+}
+
+const CLOCK_PATTERN = /^\s*(\d\d?):?(\d\d)(:\d\d(?:\.\d+)?)?\s*(?:([ap])\.?m\.?)?\s*(z|[+-][\d:]+)?\s*$/i;
+/** A time of day this close to the reference is meant even if midnight lies between them. */
+const NEARBY_MS = 3 * HOUR_MS;
+
+/**
+ * As parseTime, but also accepts a time of day. That is on the day of `referenceUtcMs`, unless it occurs within
+ * NEARBY_MS of it on another day. It is never after `nowUtcMs`.
+ */
+export function parseTimeNear(text: string, referenceUtcMs: number, nowUtcMs: number): number | Error {
+  const [, hours, minutes = "", seconds = "", meridiem, offset = ""] = CLOCK_PATTERN.exec(text) ?? [];
+  if (hours === undefined) return parseTime(text);
+  const hour = meridiem && Number(hours) <= 12 ? (Number(hours) % 12) + (/p/i.test(meridiem) ? 12 : 0) : hours;
+  const candidates = [0, -1, 1].map((dayOffset) => {
+    const date = new Date(Date.parse(formatDate(referenceUtcMs)) + dayOffset * DAY_MS).toISOString().slice(0, 10);
+    return parseTime(`${date} ${hour}:${minutes}${seconds}${offset}`);
+  });
+  const past = candidates.filter((utcMs) => utcMs instanceof Error || utcMs <= nowUtcMs);
+  const nearby = past.find((utcMs) => !(utcMs instanceof Error) && Math.abs(utcMs - referenceUtcMs) <= NEARBY_MS);
+  return nearby ?? past[0] ?? new Error(`${text} is in the future`);
 }

@@ -1,17 +1,32 @@
-import { signal } from "@preact/signals";
+import { describeError } from "./api";
+import { createUserSignal } from "./session";
 
-const TOAST_DURATION_MS = 6000;
+const TOAST_DURATION_MS = 10_000;
 
 export interface Toast {
   text: string;
   undo?: () => void;
 }
 
-export const toast = signal<Toast | null>(null);
+export const toast = createUserSignal<Toast | null>(null);
 let timer: number | undefined;
 
 export function showToast(text: string, undo?: () => void): void {
   toast.value = { text, undo };
   clearTimeout(timer);
   timer = setTimeout(() => (toast.value = null), TOAST_DURATION_MS);
+}
+
+export function showError(error: unknown): void {
+  showToast(describeError(error));
+}
+
+/** Copies the address `hash` at `origin`. */
+export function copyLink(origin: string, hash: string, subject: string): void {
+  const { href } = new URL(hash, origin);
+  // The clipboard is missing on an insecure page, and may refuse.
+  Promise.resolve()
+    .then(() => navigator.clipboard.writeText(href))
+    .then(() => showToast(`Copied a link to ${subject}.`))
+    .catch(() => prompt("Copy this link:", href));
 }

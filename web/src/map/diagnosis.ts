@@ -3,9 +3,26 @@ import type { Camera, Relay } from "../app/api";
 /** A relay reports every 30 s, with one interval of up to 35 s after its boot, and within 5 s of a link's failure. */
 const REPORT_TIMEOUT_MS = 37_000;
 /** One report may be lost. */
-export const MAX_REPORT_AGE_MS = 2 * REPORT_TIMEOUT_MS;
+const MAX_REPORT_AGE_MS = 2 * REPORT_TIMEOUT_MS;
 /** A report that arrived this soon after the camera's last picture may predate the failure. */
 const REPORT_TRANSIT_MS = 1000;
+
+/** Queueing delays from which a relay is busy, and a bottleneck. A keyframe alone causes tens of milliseconds. */
+export const DELAY_THRESHOLDS_MS = { fair: 50, poor: 150 };
+
+export const isReportCurrent = (report: Relay): boolean => report.age_ms <= MAX_REPORT_AGE_MS;
+const isBottleneck = (report: Relay): boolean => report.queue_delay_ms >= DELAY_THRESHOLDS_MS.poor;
+
+/** The longest delay is first. */
+export function listBottlenecks(relays: Iterable<Relay>): Relay[] {
+  return [...relays]
+    .filter((report) => isReportCurrent(report) && isBottleneck(report))
+    .sort((left, right) => right.queue_delay_ms - left.queue_delay_ms);
+}
+
+export function formatRelayLoad({ rate_mbit_s, queue_delay_ms }: Relay): string {
+  return `${rate_mbit_s ? `${rate_mbit_s.toFixed(1)} Mbit/s, ` : ""}${Math.round(queue_delay_ms)} ms in queues`;
+}
 
 export interface Hop {
   node: string;
@@ -13,14 +30,14 @@ export interface Hop {
   state: "up" | "silent" | "unknown";
   /** Of the link to the next hop, if either end has reported it. */
   receptionRate: number | null;
-  utilization: number | null;
+  report: Relay | undefined;
 }
 
 export interface Diagnosis {
   /** From the camera to its gateway; empty if the camera has never reported a route. */
   hops: Hop[];
   /** Indices into `hops`, with first <= last. */
-  finding: { kind: "break" | "suspected_break" | "weakest_link" | "busiest_relay"; first: number; last: number } | null;
+  finding: { kind: "break" | "suspected_break" | "weakest_link" | "bottleneck"; first: number; last: number } | null;
 }
 
 export function listRouteNodes(camera: Camera): string[] {
@@ -72,17 +89,21 @@ export function diagnoseRoute(camera: Camera, cameras: Camera[], relays: Readonl
     node,
     state: findState(node, index),
     receptionRate: findReceptionRate(index),
-    utilization: relays.get(node)?.utilization ?? null,
+    report: relays.get(node),
   }));
 
   if (camera.stall_cause === "no_route" && hops.length > 0) return { hops, finding: locateBreak(hops) };
-  if (camera.stall_cause === "congestion") {
-    const index = findMaxIndex(hops.map((hop) => hop.utilization));
-    if (index >= 0) return { hops, finding: { kind: "busiest_relay", first: index, last: index } };
-  }
   if (camera.stall_cause === "radio_loss") {
     const index = findMaxIndex(hops.map((hop) => (hop.receptionRate === null ? null : 1 - hop.receptionRate)));
     if (index >= 0) return { hops, finding: { kind: "weakest_link", first: index, last: index + 1 } };
+  }
+  // A slow processor or channel queues packets at a low utilization, so the delay decides.
+  const index = findMaxIndex(
+    hops.map(({ report }) => (report && isReportCurrent(report) ? report.queue_delay_ms : null)),
+  );
+  const report = hops[index]?.report;
+  if (report && (camera.stall_cause === "congestion" || (!camera.stall_cause && isBottleneck(report)))) {
+    return { hops, finding: { kind: "bottleneck", first: index, last: index } };
   }
   return { hops, finding: null };
 }

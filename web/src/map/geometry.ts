@@ -2,7 +2,9 @@
 import type { Site } from "../app/api";
 
 const EARTH_RADIUS_KM = 6371;
-const RADIANS_PER_DEGREE = Math.PI / 180;
+export const RADIANS_PER_DEGREE = Math.PI / 180;
+/** A spot that is further from every site has probably been mistyped. */
+export const MAX_SPOT_DISTANCE_KM = 150;
 
 export interface GeoPoint {
   lat: number;
@@ -44,9 +46,21 @@ export function computeCourse(from: GeoPoint, to: GeoPoint): { distanceKm: numbe
   };
 }
 
-/** Returns the point that lies `distanceKm` due north. */
-export function moveNorth(point: GeoPoint, distanceKm: number): GeoPoint {
-  return { lat: point.lat + distanceKm / EARTH_RADIUS_KM / RADIANS_PER_DEGREE, lng: point.lng };
+/** Follows a great circle. */
+export function movePoint(from: GeoPoint, bearingDeg: number, distanceKm: number): GeoPoint {
+  const [lat, bearing] = [from.lat * RADIANS_PER_DEGREE, bearingDeg * RADIANS_PER_DEGREE];
+  const arc = distanceKm / EARTH_RADIUS_KM;
+  const sinLat = Math.sin(lat) * Math.cos(arc) + Math.cos(lat) * Math.sin(arc) * Math.cos(bearing);
+  const deltaLng = Math.atan2(
+    Math.sin(bearing) * Math.sin(arc) * Math.cos(lat),
+    Math.cos(arc) - Math.sin(lat) * sinLat,
+  );
+  return { lat: Math.asin(sinLat) / RADIANS_PER_DEGREE, lng: from.lng + deltaLng / RADIANS_PER_DEGREE };
+}
+
+/** Returns the difference in [-180, 180), for angles in [0, 360]. */
+export function subtractAngles(leftDeg: number, rightDeg: number): number {
+  return ((leftDeg - rightDeg + 540) % 360) - 180;
 }
 
 /** Lists the cameras whose view cone holds `spot`, nearest first, and then those that may face it. Ignores terrain. */
@@ -58,7 +72,7 @@ export function findSightings(sites: Iterable<Site>, spot: GeoPoint, rangeKm: nu
     const course = computeCourse(getPosition(site), spot);
     const isDirectionUnknown =
       site.field_of_view_deg === null || (site.bearing_deg === null && site.field_of_view_deg < 360);
-    const offAxisDeg = Math.abs(((course.bearingDeg - (site.bearing_deg ?? 0) + 540) % 360) - 180);
+    const offAxisDeg = Math.abs(subtractAngles(course.bearingDeg, site.bearing_deg ?? 0));
     const isInView = isDirectionUnknown || offAxisDeg <= (site.field_of_view_deg ?? 360) / 2;
     if (isInView && course.distanceKm <= rangeKm) sightings.push({ camera, ...course, isDirectionUnknown });
   }
@@ -68,36 +82,21 @@ export function findSightings(sites: Iterable<Site>, spot: GeoPoint, rangeKm: nu
   );
 }
 
-const ANGLE = String.raw`([+-]?\d+(?:\.\d+)?)\s*°?\s*(?:(\d+(?:\.\d+)?)\s*['′]\s*)?(?:(\d+(?:\.\d+)?)\s*["″]\s*)?`;
-const POINT_PATTERN = new RegExp(String.raw`^\s*${ANGLE}([NS])?[\s,;]+${ANGLE}([EW])?\s*$`, "i");
-
-function parseAngle([degrees = "", minutes = "0", seconds = "0", hemisphere = ""]: (string | undefined)[]): number {
-  if (Number(minutes) >= 60 || Number(seconds) >= 60) return NaN;
-  const magnitude = Math.abs(Number(degrees)) + Number(minutes) / 60 + Number(seconds) / 3600;
-  return degrees.startsWith("-") || /[SW]/i.test(hemisphere) ? -magnitude : magnitude;
+/** Returns the distance from `point` to the nearest site, or 0 if there is none. */
+export function findSiteDistanceKm(sites: Iterable<Site>, point: GeoPoint): number {
+  const distancesKm = Array.from(sites, (site) => computeCourse(getPosition(site), point).distanceKm);
+  return distancesKm.reduce((min, distanceKm) => Math.min(min, distanceKm), distancesKm[0] ?? 0);
 }
 
-/** Moves leading hemisphere letters to the end, and gives minutes and seconds their ASCII marks. */
-function normalizeGeoPoint(text: string): string {
-  const addMarks = (_: string, degrees: string, minutes: string, seconds?: string): string =>
-    `${degrees}°${minutes}'${seconds ? `${seconds}"` : ""}`;
-  return text
-    .replace(/^\s*([NS])(.+?)[\s,;]*([EW])(.+)$/i, "$2$1 $4$3")
-    .replace(/(?<![\d.])(\d+)°? +(\d+(?:\.\d+)?)(?: +(\d+(?:\.\d+)?))? *(?=[NSEW])/gi, addMarks)
-    .replace(/''|”/g, '"')
-    .replaceAll("’", "'")
-    .replaceAll("º", "°")
-    .replaceAll("−", "-");
-}
-
-/** Accepts latitude and longitude as `45.02, -119.97`, `45°01'12"N 119°58.2'W` or `N 45 01.2 W 119 58.2`. */
-export function parseGeoPoint(text: string): GeoPoint | undefined {
-  const match = text.length <= 80 && POINT_PATTERN.exec(normalizeGeoPoint(text));
-  if (!match) return undefined;
-  const point = { lat: parseAngle(match.slice(1, 5)), lng: parseAngle(match.slice(5)) };
-  return Math.abs(point.lat) <= 90 && Math.abs(point.lng) <= 180 ? point : undefined;
-}
-
-export function formatGeoPoint(point: GeoPoint): string {
-  return `${point.lat.toFixed(4)}, ${point.lng.toFixed(4)}`;
+/** Returns a point near the sites that differs from `point` only in signs or in the order of its coordinates. */
+export function findIntendedSpot(sites: Site[], { lat, lng }: GeoPoint): GeoPoint | undefined {
+  const signs = [1, -1];
+  return [
+    { lat, lng },
+    { lat: lng, lng: lat },
+  ]
+    .flatMap((point) =>
+      signs.flatMap((north) => signs.map((east) => ({ lat: north * point.lat, lng: east * point.lng }))),
+    )
+    .find((point) => Math.abs(point.lat) <= 90 && findSiteDistanceKm(sites, point) <= MAX_SPOT_DISTANCE_KM);
 }

@@ -1,7 +1,22 @@
 // One canvas draws the whole mesh. Thousands of Leaflet layers would take long enough to update to stall the video.
 import type { Camera, Relay, Site } from "../app/api";
-import { type Diagnosis, listRouteNodes, MAX_REPORT_AGE_MS } from "./diagnosis";
-import { type GeoPoint, getPosition, moveNorth, isRemovedCamera, parseCameraNode } from "./geometry";
+import {
+  DELAY_THRESHOLDS_MS,
+  type Diagnosis,
+  formatRelayLoad,
+  isReportCurrent,
+  listBottlenecks,
+  listRouteNodes,
+} from "./diagnosis";
+import {
+  type GeoPoint,
+  getPosition,
+  isRemovedCamera,
+  movePoint,
+  parseCameraNode,
+  RADIANS_PER_DEGREE,
+} from "./geometry";
+import type { Bearing, Fix } from "./triangulation";
 
 export const COLORS = {
   good: "#4f9d84",
@@ -18,6 +33,9 @@ export const COLORS = {
 export const LINK_THRESHOLDS = { good: 0.75, fair: 0.55 };
 export const LOAD_THRESHOLDS = { fair: 0.6, poor: 0.85 };
 const MAX_LABEL_COUNT = 60;
+/** A great circle is curved on the map. */
+const BEARING_DISTANCES_KM = [0, 5, 10, 20, 30, 40, 60, 80];
+const MAX_BOTTLENECK_LABEL_COUNT = 3;
 const GRID_STEPS_DEG = [0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 2, 5, 10];
 
 export interface Layers {
@@ -37,6 +55,8 @@ export interface Scene {
   spot?: GeoPoint;
   /** The cameras that see `spot`. */
   sightingNodes: string[];
+  bearings: Bearing[];
+  fix?: Fix;
 }
 
 export interface Point {
@@ -60,12 +80,10 @@ export function getLinkColor(receptionRate: number): string {
       : COLORS.poor;
 }
 
-function getLoadColor(utilization: number): string {
-  return utilization >= LOAD_THRESHOLDS.poor
-    ? COLORS.poor
-    : utilization >= LOAD_THRESHOLDS.fair
-      ? COLORS.fair
-      : COLORS.good;
+function getLoadColor({ utilization, queue_delay_ms }: Relay): string {
+  const exceeds = (level: "fair" | "poor"): boolean =>
+    utilization >= LOAD_THRESHOLDS[level] || queue_delay_ms >= DELAY_THRESHOLDS_MS[level];
+  return exceeds("poor") ? COLORS.poor : exceeds("fair") ? COLORS.fair : COLORS.good;
 }
 
 /** Paints one frame of the map. */
@@ -82,7 +100,7 @@ export class MapPainter {
     for (const site of scene.sites.values()) this.points.set(site.node, viewport.project(getPosition(site)));
     const { southWest, northEast } = viewport;
     const center = { lat: (southWest.lat + northEast.lat) / 2, lng: southWest.lng };
-    this.pixelsPerKm = viewport.project(center).y - viewport.project(moveNorth(center, 1)).y;
+    this.pixelsPerKm = viewport.project(center).y - viewport.project(movePoint(center, 0, 1)).y;
   }
 
   paint(): void {
@@ -92,12 +110,14 @@ export class MapPainter {
     this.paintGrid();
     this.paintCones();
     // A selection stands out against a fainter mesh.
-    const emphasis = scene.diagnosis || scene.spot ? 0.45 : 1;
+    const emphasis = scene.diagnosis || scene.spot || scene.bearings.length > 0 ? 0.45 : 1;
     if (scene.layers.links) this.paintLinks(emphasis);
     if (scene.layers.routes) this.paintRoutes(emphasis);
     if (scene.diagnosis) this.paintDiagnosis(scene.diagnosis);
     this.paintSites();
-    if (scene.spot) this.paintSpot(this.viewport.project(scene.spot));
+    this.paintBearings();
+    if (scene.fix) this.paintFix(scene.fix);
+    else if (scene.spot) this.paintSpot(this.viewport.project(scene.spot));
     this.paintLabels();
   }
 
@@ -156,7 +176,7 @@ export class MapPainter {
       if (!center || bearing_deg === null || field_of_view_deg === null || isRemovedCamera(node, scene.cameras))
         continue;
       if (!scene.layers.cones && !isSelected && !isSighting) continue;
-      const toCanvasAngle = (offsetDeg: number): number => ((bearing_deg + offsetDeg - 90) * Math.PI) / 180;
+      const toCanvasAngle = (offsetDeg: number): number => (bearing_deg + offsetDeg - 90) * RADIANS_PER_DEGREE;
       const radius = isSelected ? scene.rangeKm * this.pixelsPerKm : shortRadius;
       context.beginPath();
       context.moveTo(center.x, center.y);
@@ -176,7 +196,7 @@ export class MapPainter {
 
   private paintLinks(emphasis: number): void {
     for (const relay of this.scene.relays.values()) {
-      if (relay.age_ms > MAX_REPORT_AGE_MS) continue;
+      if (!isReportCurrent(relay)) continue;
       for (const { neighbor, reception_rate } of relay.links) {
         const line = [this.points.get(relay.node), this.points.get(neighbor)];
         this.strokeLines([line], getLinkColor(reception_rate), 1, 0.3 * emphasis);
@@ -209,7 +229,7 @@ export class MapPainter {
     this.strokeLines([points.slice(isBroken ? 0 : finding.first, finding.last + 1)], COLORS.poor, 3.5);
     this.context.setLineDash([]);
     const [from, to] = [points[finding.first], points[finding.last]];
-    if (from && finding.kind === "busiest_relay") this.paintCircle(from, 10, null, COLORS.poor);
+    if (from && finding.kind === "bottleneck") this.paintCircle(from, 10, null, COLORS.poor);
     if (from && to && finding.kind === "break") {
       this.paintCross({ x: (from.x + to.x) / 2, y: (from.y + to.y) / 2 }, 7, COLORS.poor);
     }
@@ -221,8 +241,8 @@ export class MapPainter {
     for (const [node, point] of this.points) {
       if (!node.startsWith("relay:")) continue;
       const report = scene.relays.get(node);
-      if (report && report.age_ms <= MAX_REPORT_AGE_MS) {
-        this.paintCircle(point, relayRadius * (1 + report.utilization), getLoadColor(report.utilization));
+      if (report && isReportCurrent(report)) {
+        this.paintCircle(point, relayRadius * (1 + report.utilization), getLoadColor(report));
       } else {
         this.paintCircle(point, relayRadius + 0.5, COLORS.background, report ? COLORS.poor : COLORS.unknown);
       }
@@ -248,6 +268,37 @@ export class MapPainter {
     this.paintCircle(spot, 11, null, COLORS.spot);
   }
 
+  private paintBearings(): void {
+    const { scene, viewport } = this;
+    const lines = scene.bearings.map(({ camera, bearingDeg }) => {
+      const site = scene.sites.get(`camera:${camera}`);
+      const projectPoint = (distanceKm: number): Point | undefined =>
+        site && viewport.project(movePoint(getPosition(site), bearingDeg, distanceKm));
+      return BEARING_DISTANCES_KM.map(projectPoint);
+    });
+    this.strokeLines(lines, COLORS.spot, 1.5);
+  }
+
+  private paintFix({ position, majorRadiusKm, minorRadiusKm, majorAxisDeg }: Fix): void {
+    const { context, pixelsPerKm } = this;
+    const center = this.viewport.project(position);
+    const rotation = (majorAxisDeg - 90) * RADIANS_PER_DEGREE;
+    context.beginPath();
+    context.ellipse(
+      center.x,
+      center.y,
+      majorRadiusKm * pixelsPerKm,
+      minorRadiusKm * pixelsPerKm,
+      rotation,
+      0,
+      2 * Math.PI,
+    );
+    Object.assign(context, { fillStyle: `${COLORS.spot}44`, strokeStyle: COLORS.spot, lineWidth: 1.5 });
+    context.fill();
+    context.stroke();
+    this.paintCircle(center, 3, COLORS.spot);
+  }
+
   /** Labels sites in order of importance, and skips those that would overlap. */
   private paintLabels(): void {
     const { scene, viewport } = this;
@@ -255,6 +306,10 @@ export class MapPainter {
     const visible = [...this.points].filter(([, point]) => isVisible(point)).map(([node]) => node);
     const cameras = visible.filter((node) => node.startsWith("camera:"));
     const { hops = [], finding } = scene.diagnosis ?? {};
+    const bottlenecks = listBottlenecks(scene.relays.values()).slice(0, MAX_BOTTLENECK_LABEL_COUNT);
+    const bottleneck = finding?.kind === "bottleneck" ? hops[finding.first]?.report : undefined;
+    for (const report of bottleneck ? [bottleneck] : bottlenecks)
+      this.paintLabel(report.node, `: ${formatRelayLoad(report)}`);
     const nodes = new Set([
       scene.selectedNode,
       ...(finding ? [hops[finding.first]?.node, hops[finding.last]?.node] : []),
@@ -267,19 +322,20 @@ export class MapPainter {
     for (const node of nodes) if (node) this.paintLabel(node);
   }
 
-  private paintLabel(node: string): void {
+  private paintLabel(node: string, suffix = ""): void {
     const { context, labelBoxes } = this;
     const [point, site] = [this.points.get(node), this.scene.sites.get(node)];
     if (!point || !site || labelBoxes.length >= MAX_LABEL_COUNT) return;
-    const box = new DOMRect(point.x + 13, point.y - 8, context.measureText(site.name).width, 16);
+    const text = site.name + suffix;
+    const box = new DOMRect(point.x + 13, point.y - 8, context.measureText(text).width, 16);
     const overlaps = (other: DOMRect): boolean =>
       box.left < other.right && other.left < box.right && box.top < other.bottom && other.top < box.bottom;
     if (labelBoxes.some(overlaps)) return;
     labelBoxes.push(box);
-    const fillStyle = this.isDark(node) ? COLORS.poor : COLORS.camera;
+    const fillStyle = this.isDark(node) || suffix ? COLORS.poor : COLORS.camera;
     Object.assign(context, { fillStyle, strokeStyle: COLORS.background, lineWidth: 4 });
-    context.strokeText(site.name, box.left, point.y + 4);
-    context.fillText(site.name, box.left, point.y + 4);
+    context.strokeText(text, box.left, point.y + 4);
+    context.fillText(text, box.left, point.y + 4);
   }
 
   private isDark(node: string): boolean {

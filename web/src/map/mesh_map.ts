@@ -3,8 +3,8 @@ import { type GeoPoint, getPosition } from "./geometry";
 import { MapPainter, type Scene } from "./map_painter";
 
 /** A click selects a site within this distance, and otherwise a spot. Relays are dense, so theirs is smaller. */
-const CAMERA_HIT_RADIUS_PX = 7;
-const RELAY_HIT_RADIUS_PX = 4;
+const CAMERA_HIT_RADIUS_PX = matchMedia("(pointer: coarse)").matches ? 16 : 7;
+const RELAY_HIT_RADIUS_PX = 0.6 * CAMERA_HIT_RADIUS_PX;
 /** With more sites in view, relays would take too many of the clicks that are meant for a spot. */
 const MAX_SITE_COUNT_FOR_RELAY_HITS = 400;
 const MAX_ZOOM = 17;

@@ -1,31 +1,73 @@
-import type { StreamBlock, Subscribe, SubscriptionOptions, WireCause } from "./messages";
+// The counterpart of src/client/stream_cursor.cpp. docs/wired-protocol.md states the rules.
+import type { Block, StreamMedia, StreamPosition, SubscriptionOptions, WireCause } from "./messages";
 
 /** A picture is live for this long after its capture. */
 export const LIVE_DEADLINE_MS = 2000;
+/** Leaves the application time to take the media before LIVE_DEADLINE_MS. */
+const MAX_DELIVERY_AGE_MS = LIVE_DEADLINE_MS - 40;
 /** Longer than the gateway's stall timeout, since the gateway knows the cause. */
 const OVERDUE_TIMEOUT_MS = 1700;
-/** Video that is still missing this long after a failover has another cause. */
-const FAILOVER_TIMEOUT_MS = 5000;
+const MAX_RECOVERABLE_RANGE_COUNT = 32;
+const MAX_OPEN_BLOCK_COUNT = 8;
 
-export interface Verdict {
-  /** A priming block predates the subscription. A late block missed LIVE_DEADLINE_MS. */
-  delivery: "live" | "priming" | "late";
-  /** Why video is missing before this block, or why this block is late. */
-  gapCause: WireCause | null;
+export interface MediaEvent {
+  /**
+   * An early frame's `block.media` is its one record. A priming block predates the subscription. A recovered block
+   * has been reported missing, and is for the decoder only.
+   */
+  type: "earlyFrame" | "live" | "priming" | "recovered";
+  block: Block;
+  /** The earliest possible capture time of the block's first frame. */
+  captureTimeMs: number;
+  /** From the block's first frame to the first one in `block.media`. */
+  captureOffsetMs: number;
 }
 
-/** One camera's position in its stream, which survives a failover. */
+interface BlockRange {
+  first: bigint;
+  last: bigint;
+}
+
+export type StreamEvent =
+  | MediaEvent
+  | ({ type: "missing"; cause: WireCause } & BlockRange)
+  | { type: "stall"; first: bigint; cause: WireCause };
+
+interface OpenBlock {
+  records: Uint8Array[];
+  sizeBytes: number;
+  captureTimeMs: number;
+  liveFrameCount: number;
+}
+
+function joinMedia(open: OpenBlock, offset: number, rest: Uint8Array): Uint8Array {
+  const media = new Uint8Array(Math.max(open.sizeBytes, offset + rest.length));
+  let size = 0;
+  for (const record of open.records) {
+    media.set(record, size);
+    size += record.length;
+  }
+  media.set(rest, offset);
+  return media.subarray(0, offset + rest.length);
+}
+
+/** A subscription's position in one stream. It outlives connections, so it alone decides what is delivered. */
 export class StreamCursor {
   stallCause: WireCause | null = null;
+  /** Attributes a gap before the next live media to the change of gateway. */
+  isFailingOver = false;
   private isPriming = true;
-  private failoverTimeMs = -Infinity;
+  /** The block that continues the priming blocks that were delivered. */
+  private nextPrimingBlock: bigint | null = null;
   private resumeTimeMs: number;
   private overdueTimeMs: number;
+  private readonly openBlocks = new Map<bigint, OpenBlock>();
+  /** Reported missing and not recovered, in order. */
+  private recoverableRanges: BlockRange[] = [];
+  private events: StreamEvent[] = [];
 
   constructor(
-    readonly subscribeTimeMs: number,
-    readonly camera: number,
-    readonly subscription: number,
+    private readonly subscribeTimeMs: number,
     private readonly options: SubscriptionOptions,
     private nextBlock = 0n,
   ) {
@@ -33,45 +75,124 @@ export class StreamCursor {
     this.overdueTimeMs = subscribeTimeMs + OVERDUE_TIMEOUT_MS;
   }
 
-  makeRequest(nowMs: number): Subscribe {
-    const { camera, subscription, options, nextBlock } = this;
+  /** Returns what the application has yet to be told. */
+  takeEvents(): StreamEvent[] {
+    return this.events.splice(0);
+  }
+
+  getPosition(): StreamPosition {
+    return { block: this.nextBlock, offset: this.openBlocks.get(this.nextBlock)?.sizeBytes ?? 0 };
+  }
+
+  computeLookbackMs(nowMs: number): number {
     // A keyframes-only subscriber needs only the newest picture.
-    const lookbackMs = options.isKeyframesOnly ? 0 : Math.min(Math.max(nowMs - this.resumeTimeMs, 0), LIVE_DEADLINE_MS);
-    return { type: "subscribe", camera, subscription, ...options, firstBlock: nextBlock, lookbackMs };
+    return this.options.isKeyframesOnly ? 0 : Math.min(Math.max(nowMs - this.resumeTimeMs, 0), LIVE_DEADLINE_MS);
   }
 
-  markFailover(nowMs: number): void {
-    this.failoverTimeMs = nowMs;
-    // The new gateway repeats a stall that still applies.
-    if (this.options.isKeyframesOnly) this.stallCause = null;
-  }
-
-  isOverdue(nowMs: number): boolean {
-    return !this.options.isKeyframesOnly && this.stallCause === null && nowMs >= this.overdueTimeMs;
-  }
-
-  /** Returns null for a block that precedes the cursor. */
-  acceptBlock(nowMs: number, message: StreamBlock): Verdict | null {
-    const { block } = message;
-    if (block.id < this.nextBlock) return null;
-    const missingCount = this.nextBlock === 0n ? 0n : block.id - this.nextBlock;
-    this.nextBlock = block.id + 1n;
-
-    this.isPriming &&= nowMs - message.minAgeMs < this.subscribeTimeMs;
-    if (this.isPriming) return { delivery: "priming", gapCause: null };
-
-    const isFailingOver = nowMs - this.failoverTimeMs < FAILOVER_TIMEOUT_MS;
-    let gapCause: WireCause | null = null;
-    if (missingCount > BigInt(block.skippedCount)) gapCause = isFailingOver ? "gateway_failover" : message.gapCause;
-    else if (missingCount > 0n) gapCause = block.skippedCause;
-
-    this.resumeTimeMs = message.earliestCaptureTimeMs;
-    this.overdueTimeMs = nowMs + OVERDUE_TIMEOUT_MS;
-    this.stallCause = null;
-    if (nowMs - message.earliestCaptureTimeMs > LIVE_DEADLINE_MS) {
-      return { delivery: "late", gapCause: isFailingOver ? "gateway_failover" : "slow_connection" };
+  acceptMedia(nowMs: number, message: StreamMedia): void {
+    const { block, offset } = message;
+    const open = this.openBlocks.get(block.id);
+    const heldBytes = open?.sizeBytes ?? 0;
+    if (message.isComplete && offset <= heldBytes) {
+      this.openBlocks.delete(block.id);
+      this.acceptBlock(nowMs, message, open ? { ...block, media: joinMedia(open, offset, block.media) } : block);
+    } else if (offset === heldBytes && this.options.hasEarlyFrames) {
+      this.acceptFrame(nowMs, message);
     }
-    this.failoverTimeMs = -Infinity;
-    return { delivery: "live", gapCause };
+  }
+
+  setStalled(cause: WireCause): void {
+    if (this.stallCause !== cause) this.events.push({ type: "stall", first: this.nextBlock, cause });
+    this.stallCause = cause;
+  }
+
+  /** Reports `overdueCause` if neither media nor a notice has come in time, and expires an incomplete block. */
+  poll(nowMs: number, overdueCause: WireCause): void {
+    if (this.options.isKeyframesOnly || nowMs < this.overdueTimeMs) return;
+    const cause = this.stallCause ?? overdueCause;
+    if (nowMs - (this.openBlocks.get(this.nextBlock)?.captureTimeMs ?? nowMs) > LIVE_DEADLINE_MS) {
+      this.reportMissing(this.nextBlock, this.nextBlock++, cause);
+      this.stallCause = null;
+    }
+    this.setStalled(cause);
+  }
+
+  private acceptFrame(nowMs: number, message: StreamMedia): void {
+    const { block, earliestCaptureTimeMs: captureTimeMs, captureOffsetMs } = message;
+    // A block that has expired still collects its frames, since its last message will not repeat them.
+    const open = this.openBlocks.get(block.id) ?? { records: [], sizeBytes: 0, captureTimeMs, liveFrameCount: 0 };
+    this.openBlocks.set(block.id, open);
+    open.records.push(block.media);
+    open.sizeBytes += block.media.length;
+    open.captureTimeMs = captureTimeMs;
+    if (block.id >= this.nextBlock) {
+      this.advanceToBlock(nowMs, message, 0);
+      if (nowMs - captureTimeMs <= MAX_DELIVERY_AGE_MS && block.frameCount === open.liveFrameCount + 1) {
+        ++open.liveFrameCount;
+        this.isFailingOver = false;
+        this.events.push({ type: "earlyFrame", block, captureTimeMs, captureOffsetMs });
+      }
+    }
+    if (this.openBlocks.size > MAX_OPEN_BLOCK_COUNT) {
+      this.openBlocks.delete([...this.openBlocks.keys()].reduce((min, id) => (id < min ? id : min)));
+    }
+  }
+
+  private acceptBlock(nowMs: number, message: StreamMedia, block: Block): void {
+    const event = { block, captureTimeMs: message.earliestCaptureTimeMs, captureOffsetMs: 0 };
+    if (block.id < this.nextBlock) {
+      this.recoverBlock(event);
+      return;
+    }
+    // Only a block that is certainly older than the subscription may end a gap without a report.
+    if (this.isPriming && nowMs - message.minAgeMs < this.subscribeTimeMs) {
+      if (block.isKeyframe || block.id === this.nextPrimingBlock) {
+        this.nextPrimingBlock = block.id + 1n;
+        this.events.push({ type: "priming", ...event });
+      }
+    } else {
+      this.advanceToBlock(nowMs, message, block.durationMs);
+      if (nowMs - event.captureTimeMs <= MAX_DELIVERY_AGE_MS) {
+        this.isFailingOver = false;
+        this.events.push({ type: "live", ...event });
+      } else {
+        this.reportMissing(block.id, block.id, this.isFailingOver ? "gateway_failover" : "slow_connection");
+        this.recoverBlock(event);
+      }
+    }
+    this.nextBlock = block.id + 1n;
+  }
+
+  /** Reports the blocks before that of `message`, and ends priming and any stall. */
+  private advanceToBlock(nowMs: number, message: StreamMedia, deliveredMs: number): void {
+    const { block, earliestCaptureTimeMs } = message;
+    const skipStart = block.id - BigInt(block.skippedCount);
+    const firstSkipped = skipStart > this.nextBlock ? skipStart : this.nextBlock;
+    this.reportMissing(this.nextBlock, firstSkipped - 1n, this.isFailingOver ? "gateway_failover" : message.gapCause);
+    this.reportMissing(firstSkipped, block.id - 1n, block.skippedCause);
+    this.nextBlock = block.id;
+    this.isPriming = false;
+    this.stallCause = null;
+    this.resumeTimeMs = earliestCaptureTimeMs;
+    this.overdueTimeMs = Math.min(nowMs + OVERDUE_TIMEOUT_MS, earliestCaptureTimeMs + deliveredMs + LIVE_DEADLINE_MS);
+  }
+
+  private reportMissing(first: bigint, last: bigint, cause: WireCause): void {
+    if (this.options.isKeyframesOnly || first > last) return;
+    this.events.push({ type: "missing", first, last, cause });
+    if (!this.options.hasRecoveredBlocks) return;
+    this.recoverableRanges = [...this.recoverableRanges, { first, last }].slice(-MAX_RECOVERABLE_RANGE_COUNT);
+  }
+
+  private recoverBlock(event: Omit<MediaEvent, "type">): void {
+    const { id } = event.block;
+    const range = this.recoverableRanges.find(({ first, last }) => first <= id && id <= last);
+    if (!range) return;
+    const parts = [
+      { first: range.first, last: id - 1n },
+      { first: id + 1n, last: range.last },
+    ].filter(({ first, last }) => first <= last);
+    this.recoverableRanges.splice(this.recoverableRanges.indexOf(range), 1, ...parts);
+    this.events.push({ type: "recovered", ...event });
   }
 }

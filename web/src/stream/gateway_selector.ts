@@ -1,119 +1,112 @@
+// The counterpart of src/client/gateway_selector.cpp.
 import {
-  type ClientMessage,
-  encodeMessage,
-  type GatewayHeartbeat,
-  type GatewayMessage,
-  parseMessage,
-} from "./messages";
+  Connection,
+  type ConnectionListener,
+  type GatewayAddress,
+  RESPONSE_TIMEOUT_MS,
+  type Transport,
+} from "./connection";
 
-/** Three heartbeat intervals. */
-const RESPONSE_TIMEOUT_MS = 300;
 /** Whatever is still in transit after this long is too old to show. */
 const SILENCE_TIMEOUT_MS = 3000;
 /** Leaves time for a TLS handshake on a slow link. */
 const CONNECT_TIMEOUT_MS = 10_000;
 const REDIAL_DELAY_MS = 1000;
-const ACK_INTERVAL_BYTES = 64 << 10;
+const FAILBACK_DELAY_MS = 3000;
+/** A camera that has left a gateway often returns to it. */
+const UNUSED_LINK_TIMEOUT_MS = 10_000;
 /** The active gateway and one standby. */
 const TARGET_LINK_COUNT = 2;
 
-export interface GatewayAddress {
-  origin: string;
-  /** As in GatewayHeartbeat.unreachableGateways; -1 if the origin is not one of the configured gateway URLs. */
-  index: number;
+interface Link {
+  address: GatewayAddress;
+  connection: Connection | null;
+  dialTimeMs: number;
+  /** When chooseConnection() last needed it. */
+  useTimeMs: number;
 }
 
-export type Socket = Pick<WebSocket, "send" | "close" | "onopen" | "onmessage" | "onclose">;
-
-export interface Transport {
-  getNowMs(): number;
-  openSocket(origin: string): Socket;
-}
-
-export interface SelectorListener {
-  /** A connection without subscriptions has become the active one. */
-  handleActivation(): void;
-  handleMessage(message: Exclude<GatewayMessage, GatewayHeartbeat>): void;
-}
-
-class Link {
-  socket: Socket | null = null;
-  heartbeat: GatewayHeartbeat | null = null;
-  dialTimeMs = -Infinity;
-  lastInputTimeMs = 0;
-  receivedBytes = 0;
-  ackedBytes = 0;
-
-  constructor(readonly address: GatewayAddress) {}
-
-  isResponsive(nowMs: number): boolean {
-    return this.heartbeat !== null && nowMs - this.lastInputTimeMs < RESPONSE_TIMEOUT_MS;
-  }
-
-  isHealthy(nowMs: number): boolean {
-    return this.isResponsive(nowMs) && this.heartbeat?.isIsolated === false;
-  }
-
-  sendHeartbeat(nowMs: number): void {
-    this.ackedBytes = this.receivedBytes;
-    this.socket?.send(encodeMessage({ type: "heartbeat", sendTimeMs: nowMs, receivedBytes: this.receivedBytes }));
-  }
-
-  close(): void {
-    if (this.socket) {
-      this.socket.onopen = this.socket.onmessage = this.socket.onclose = null;
-      this.socket.close();
-    }
-    this.socket = this.heartbeat = null;
-    this.receivedBytes = this.ackedBytes = 0;
-  }
-}
-
-/** Keeps one active connection and an idle standby, and replaces the active one when it fails. */
+/** Keeps an active connection, a standby, and those to the gateways that decode the subscribed cameras. */
 export class GatewaySelector {
   private readonly links: Link[];
-  private active: Link | null = null;
+  /** May have closed since it was chosen. */
+  private lastActive: Connection | null = null;
   private readonly startTimeMs: number;
   private lastPollTimeMs: number;
-  private lastActiveInputTimeMs: number;
 
   /** `addresses` is in order of preference. */
   constructor(
     addresses: GatewayAddress[],
     private readonly transport: Transport,
-    private readonly listener: SelectorListener,
+    private readonly listener: ConnectionListener,
   ) {
-    this.links = addresses.map((address) => new Link(address));
-    this.startTimeMs = this.lastPollTimeMs = this.lastActiveInputTimeMs = transport.getNowMs();
+    this.links = addresses.map((address) => ({
+      address,
+      connection: null,
+      dialTimeMs: -Infinity,
+      useTimeMs: -Infinity,
+    }));
+    this.startTimeMs = this.lastPollTimeMs = transport.getNowMs();
   }
 
-  getActive(): GatewayAddress | null {
-    return this.active?.heartbeat ? this.active.address : null;
+  get active(): Connection | null {
+    return this.lastActive?.isOpen ? this.lastActive : null;
   }
 
-  getSilenceMs(): number {
-    return this.transport.getNowMs() - this.lastActiveInputTimeMs;
+  /** The time since the last message on `connection` or, unless that is open, from an active gateway. */
+  getSilenceMs(nowMs: number, connection: Connection | null = null): number {
+    return nowMs - ((connection?.isOpen ? connection : this.lastActive)?.lastInputTimeMs ?? this.startTimeMs);
   }
 
-  send(message: ClientMessage): void {
-    if (this.active?.heartbeat) this.active.socket?.send(encodeMessage(message));
+  isUsable(connection: Connection): boolean {
+    return connection.heartbeat !== null && (connection === this.active || !connection.heartbeat.isIsolated);
   }
 
-  poll(): void {
-    const nowMs = this.transport.getNowMs();
+  /** Whether another gateway answers, and says that it does or does not reach the gateway of `connection`. */
+  isReported(nowMs: number, connection: Connection, state: "reachable" | "unreachable"): boolean {
+    const { index } = connection.address;
+    return this.listConnections().some(
+      (other) =>
+        other !== connection &&
+        other.isResponsive(nowMs) &&
+        other.heartbeat?.unreachableGateways.includes(index) === (state === "unreachable") &&
+        index >= 0,
+    );
+  }
+
+  /**
+   * For a camera that the gateway `location` decodes: the connection to that gateway once it is healthy, until then
+   * `current` while that is usable, and otherwise the active one. Regular calls keep these connections open.
+   */
+  chooseConnection(nowMs: number, location: number | null, current: Connection | null): Connection | null {
+    const nearest = this.links.find((link) => link.address.index === location);
+    if (nearest) nearest.useTimeMs = nowMs;
+    const { connection } = nearest ?? {};
+    if (connection && connection.healthySinceMs < Infinity && this.isUsable(connection)) return connection;
+    const currentLink = current && this.isUsable(current) && this.links.find((link) => link.connection === current);
+    if (!currentLink) return this.active;
+    currentLink.useTimeMs = nowMs;
+    return current;
+  }
+
+  /** Returns true if a new connection has become active. */
+  poll(nowMs: number): boolean {
     this.discountOwnPause(nowMs);
     this.maintainLinks(nowMs);
     const replacement = this.chooseReplacement(nowMs);
-    if (!replacement) return;
+    if (!replacement) return false;
     // Closing the old connection ends its subscriptions and discards its backlog.
     this.active?.close();
-    this.active = replacement;
-    this.lastActiveInputTimeMs = nowMs;
-    this.listener.handleActivation();
+    this.lastActive = replacement;
+    return true;
   }
 
   close(): void {
-    for (const link of this.links) this.closeLink(link);
+    for (const connection of this.listConnections()) connection.close();
+  }
+
+  private listConnections(): Connection[] {
+    return this.links.flatMap(({ connection }) => (connection?.isOpen ? [connection] : []));
   }
 
   /** Time in which this page did not run is not a gateway's silence. */
@@ -121,69 +114,54 @@ export class GatewaySelector {
     const pauseMs = nowMs - this.lastPollTimeMs;
     this.lastPollTimeMs = nowMs;
     if (pauseMs < RESPONSE_TIMEOUT_MS) return;
-    this.lastActiveInputTimeMs = Math.min(nowMs, this.lastActiveInputTimeMs + pauseMs);
-    for (const link of this.links) link.lastInputTimeMs = Math.min(nowMs, link.lastInputTimeMs + pauseMs);
+    for (const connection of this.listConnections()) {
+      connection.lastInputTimeMs = Math.min(nowMs, connection.lastInputTimeMs + pauseMs);
+    }
   }
 
-  /** Dials gateways in order of preference until TARGET_LINK_COUNT of them respond. */
+  /** Dials gateways in order of preference until TARGET_LINK_COUNT of them respond, and those that cameras need. */
   private maintainLinks(nowMs: number): void {
     let usableCount = 0;
     for (const link of this.links) {
-      const isNeeded = usableCount < TARGET_LINK_COUNT || link === this.active;
-      const isExpired = nowMs - link.lastInputTimeMs >= (link.heartbeat ? SILENCE_TIMEOUT_MS : CONNECT_TIMEOUT_MS);
-      if (link.socket && (!isNeeded || isExpired)) this.closeLink(link);
-      if (!link.socket && isNeeded && nowMs - link.dialTimeMs >= REDIAL_DELAY_MS) this.dialLink(nowMs, link);
-      if (link.isHealthy(nowMs) || nowMs - this.startTimeMs < RESPONSE_TIMEOUT_MS) ++usableCount;
+      const isActive = link.connection !== null && link.connection === this.active;
+      const isNeeded = usableCount < TARGET_LINK_COUNT || isActive || nowMs - link.useTimeMs < UNUSED_LINK_TIMEOUT_MS;
+      if (link.connection?.isOpen && (!isNeeded || this.isExpired(nowMs, link.connection))) link.connection.close();
+      if (!link.connection?.isOpen && isNeeded && nowMs - link.dialTimeMs >= REDIAL_DELAY_MS) {
+        link.dialTimeMs = nowMs;
+        link.connection = new Connection(link.address, this.transport, this.listener);
+      }
+      const { connection } = link;
+      const isHealthy = connection?.isResponsive(nowMs) && !connection.heartbeat?.isIsolated;
+      if (connection) connection.healthySinceMs = isHealthy ? Math.min(connection.healthySinceMs, nowMs) : Infinity;
+      if (isHealthy || nowMs - this.startTimeMs < RESPONSE_TIMEOUT_MS) ++usableCount;
     }
   }
 
-  private dialLink(nowMs: number, link: Link): void {
-    link.dialTimeMs = link.lastInputTimeMs = nowMs;
-    link.socket = this.transport.openSocket(link.address.origin);
-    link.socket.onopen = () => link.sendHeartbeat(this.transport.getNowMs());
-    link.socket.onmessage = (event: MessageEvent<ArrayBuffer>) => this.handleFrame(link, event.data);
-    link.socket.onclose = () => {
-      this.closeLink(link);
-      this.poll();
-    };
+  private isExpired(nowMs: number, connection: Connection): boolean {
+    const timeoutMs = connection.heartbeat ? SILENCE_TIMEOUT_MS : CONNECT_TIMEOUT_MS;
+    const isSilent = nowMs - connection.lastInputTimeMs >= timeoutMs;
+    return isSilent || (connection !== this.active && this.hasFailed(nowMs, connection));
   }
 
-  private closeLink(link: Link): void {
-    if (link === this.active) this.active = null;
-    link.close();
+  /** Whether it has answered and gone silent, and another gateway does not reach its gateway either. */
+  private hasFailed(nowMs: number, connection: Connection): boolean {
+    const hasGoneSilent = connection.heartbeat !== null && !connection.isResponsive(nowMs);
+    return hasGoneSilent && this.isReported(nowMs, connection, "unreachable");
   }
 
-  private handleFrame(link: Link, frame: ArrayBuffer): void {
-    const message = parseMessage(frame);
-    if (!message) return;
-    const nowMs = this.transport.getNowMs();
-    link.lastInputTimeMs = nowMs;
-    if (link === this.active) this.lastActiveInputTimeMs = nowMs;
-    if (message.type === "heartbeat") {
-      link.heartbeat = message;
-      link.sendHeartbeat(nowMs);
-      // Timers are throttled in a hidden tab, but messages are not.
-      this.poll();
-      return;
+  /** Returns undefined to keep the active connection. */
+  private chooseReplacement(nowMs: number): Connection | undefined {
+    const { active } = this;
+    const connections = this.listConnections();
+    const healthy = connections.find((connection) => connection.healthySinceMs < Infinity);
+    if (!active || this.hasFailed(nowMs, active)) {
+      const best = healthy ?? connections.find((connection) => connection.isResponsive(nowMs));
+      const isPreferred = best === this.links[0]?.connection;
+      return isPreferred || nowMs - this.startTimeMs >= RESPONSE_TIMEOUT_MS ? best : undefined;
     }
-    if ("block" in message) link.receivedBytes += message.block.media.length;
-    if (link.receivedBytes - link.ackedBytes >= ACK_INTERVAL_BYTES) link.sendHeartbeat(nowMs);
-    if (link === this.active) this.listener.handleMessage(message);
-  }
-
-  /** Returns undefined to keep the active link. */
-  private chooseReplacement(nowMs: number): Link | undefined {
-    const { active, links } = this;
-    const healthy = links.find((link) => link.isHealthy(nowMs));
-    if (active && !this.isConfirmedDown(nowMs, active)) return active.heartbeat?.isIsolated ? healthy : undefined;
-    const best = healthy ?? links.find((link) => link.isResponsive(nowMs));
-    const isWaitingForPreferred = best !== links[0] && nowMs - this.startTimeMs < RESPONSE_TIMEOUT_MS;
-    return isWaitingForPreferred ? undefined : best;
-  }
-
-  private isConfirmedDown(nowMs: number, link: Link): boolean {
-    const reportsUnreachable = (other: Link): boolean =>
-      other.isResponsive(nowMs) && other.heartbeat?.unreachableGateways.includes(link.address.index) === true;
-    return !link.isResponsive(nowMs) && this.links.some(reportsUnreachable);
+    if (!healthy) return;
+    const isEarlier = connections.indexOf(healthy) < connections.indexOf(active);
+    const isFailbackDue = isEarlier && nowMs - healthy.healthySinceMs >= FAILBACK_DELAY_MS;
+    return active.heartbeat?.isIsolated || isFailbackDue ? healthy : undefined;
   }
 }

@@ -1,7 +1,7 @@
 // The viewer protocol of docs/wired-protocol.md. Times and durations are in milliseconds on this side.
 
 const PROTOCOL_VERSION = 1;
-const MAX_CLIENT_MESSAGE_BYTES = 64;
+const MAX_CLIENT_MESSAGE_BYTES = 128;
 const HEADER_SIZE_BYTES = 4;
 
 /** In wire order. */
@@ -14,14 +14,21 @@ export const WIRE_CAUSES = [
   "source_damaged",
   "gateway_failover",
   "waiting_for_keyframe",
+  "login_rejected",
+  "source_late",
 ] as const;
 export type WireCause = (typeof WIRE_CAUSES)[number];
+
+/** In wire order. */
+export const STREAM_KINDS = ["main", "substream"] as const;
+export type StreamKind = (typeof STREAM_KINDS)[number];
 
 export interface Block {
   camera: number;
   id: bigint;
   captureUtcMs: number;
   durationMs: number;
+  frameCount: number;
   isKeyframe: boolean;
   skippedCount: number;
   skippedCause: WireCause;
@@ -37,17 +44,34 @@ export interface ArchiveQuery {
   keyframeSpacingMs: number | null;
 }
 
-export interface SubscriptionOptions {
-  isKeyframesOnly: boolean;
+/** In wire order. */
+export const NO_OPTIONS = {
+  isKeyframesOnly: false,
   /** Does not give the camera priority in the mesh. */
-  isRecording: boolean;
+  isRecording: false,
+  hasEarlyFrames: false,
+  hasRecoveredBlocks: false,
+  hasMainStream: false,
+  hasSubstream: false,
+  /** Asks the camera for its substream even while the main stream gets through. */
+  requestsSubstream: false,
+};
+export type SubscriptionOptions = typeof NO_OPTIONS;
+
+export interface StreamPosition {
+  /** The first block that the client lacks. */
+  block: bigint;
+  /** How many of its media bytes the client holds. */
+  offset: number;
 }
 
-export interface Subscribe extends SubscriptionOptions {
+export interface Subscribe {
   type: "subscribe";
   camera: number;
   subscription: number;
-  firstBlock: bigint;
+  options: SubscriptionOptions;
+  /** In the order of STREAM_KINDS. */
+  positions: StreamPosition[];
   lookbackMs: number;
 }
 
@@ -63,9 +87,15 @@ export interface GatewayHeartbeat {
   unreachableGateways: number[];
 }
 
-export interface StreamBlock {
-  type: "streamBlock";
+export interface StreamMedia {
+  type: "streamMedia";
   subscription: number;
+  stream: StreamKind;
+  /** Otherwise it is one early frame. */
+  isComplete: boolean;
+  /** Where `block.media` starts in the whole block's media. */
+  offset: number;
+  captureOffsetMs: number;
   earliestCaptureTimeMs: number;
   minAgeMs: number;
   gapCause: WireCause;
@@ -74,7 +104,8 @@ export interface StreamBlock {
 
 export type GatewayMessage =
   | GatewayHeartbeat
-  | StreamBlock
+  | StreamMedia
+  | { type: "cameraLocation"; camera: number; subscription: number; gateway: number }
   | { type: "stallNotice"; camera: number; subscription: number; cause: WireCause }
   | { type: "archiveBlock"; request: number; block: Block }
   | { type: "archivePageEnd"; request: number; isComplete: boolean; next: ArchiveQuery | null };
@@ -140,6 +171,8 @@ class Reader {
   readU64 = (): bigint => this.view.getBigUint64(this.consumeBytes(8), true);
   readTime = (): number => Number(this.view.getBigInt64(this.consumeBytes(8), true)) / 1000;
   readBool = (): boolean => this.readEnum([false, true]);
+  /** Later versions may add causes, all of which arise at the camera. */
+  readCause = (): WireCause => WIRE_CAUSES[this.readU8()] ?? "camera_silent";
 
   readEnum<T>(values: readonly T[]): T {
     const index = this.readU8();
@@ -159,15 +192,12 @@ export function encodeMessage(message: ClientMessage): ArrayBuffer {
   switch (message.type) {
     case "heartbeat":
       return new Writer(0).writeTime(message.sendTimeMs).writeU64(BigInt(message.receivedBytes)).finish();
-    case "subscribe":
-      return new Writer(1)
-        .writeU32(message.camera)
-        .writeU32(message.subscription)
-        .writeU8(message.isKeyframesOnly)
-        .writeU8(message.isRecording)
-        .writeU64(message.firstBlock)
-        .writeTime(message.lookbackMs)
-        .finish();
+    case "subscribe": {
+      const writer = new Writer(10).writeU32(message.camera).writeU32(message.subscription);
+      for (const name of Object.keys(NO_OPTIONS)) writer.writeU8(message.options[name as keyof SubscriptionOptions]);
+      for (const { block, offset } of message.positions) writer.writeU64(block).writeU32(offset);
+      return writer.writeTime(message.lookbackMs).finish();
+    }
     case "unsubscribe":
       return new Writer(2).writeU32(message.camera).finish();
     case "archiveRequest": {
@@ -194,15 +224,15 @@ function readBlock(reader: Reader): Block {
   reader.consumeBytes(16); // The boot ID and the capture time on the camera's clock.
   const captureUtcMs = reader.readTime();
   const durationMs = reader.readU32() / 1000;
-  reader.consumeBytes(2); // The frame count.
   return {
     camera,
     id,
     captureUtcMs,
     durationMs,
+    frameCount: reader.readU16(),
     isKeyframe: reader.readBool(),
     skippedCount: reader.readU16(),
-    skippedCause: reader.readEnum(WIRE_CAUSES),
+    skippedCause: reader.readCause(),
     media: reader.body,
   };
 }
@@ -226,21 +256,12 @@ function readMessage(reader: Reader): GatewayMessage | null {
         isIsolated: reader.readBool(),
         unreachableGateways: reader.readArray(reader.readU32),
       };
-    case 5:
-      return {
-        type: "streamBlock",
-        subscription: reader.readU32(),
-        earliestCaptureTimeMs: reader.readTime(),
-        minAgeMs: reader.readTime(),
-        gapCause: reader.readEnum(WIRE_CAUSES),
-        block: readBlock(reader),
-      };
     case 6:
       return {
         type: "stallNotice",
         camera: reader.readU32(),
         subscription: reader.readU32(),
-        cause: reader.readEnum(WIRE_CAUSES),
+        cause: reader.readCause(),
       };
     case 7:
       return { type: "archiveBlock", request: reader.readU32(), block: readBlock(reader) };
@@ -250,6 +271,26 @@ function readMessage(reader: Reader): GatewayMessage | null {
         request: reader.readU32(),
         isComplete: reader.readEnum([true, false]),
         next: reader.readBool() ? readQuery(reader) : null,
+      };
+    case 11:
+      return {
+        type: "streamMedia",
+        subscription: reader.readU32(),
+        stream: reader.readEnum(STREAM_KINDS),
+        isComplete: reader.readBool(),
+        offset: reader.readU32(),
+        captureOffsetMs: reader.readTime(),
+        earliestCaptureTimeMs: reader.readTime(),
+        minAgeMs: reader.readTime(),
+        gapCause: reader.readCause(),
+        block: readBlock(reader),
+      };
+    case 12:
+      return {
+        type: "cameraLocation",
+        camera: reader.readU32(),
+        subscription: reader.readU32(),
+        gateway: reader.readU32(),
       };
     default:
       return null;

@@ -1,11 +1,29 @@
-import { StreamCursor, type Verdict } from "./cursor";
-import { type GatewayAddress, GatewaySelector, type SelectorListener, type Transport } from "./gateway_selector";
-import type { ArchiveQuery, Block, GatewayMessage, StreamBlock, SubscriptionOptions, WireCause } from "./messages";
+// The counterpart of src/client/viewer_client.cpp. Both must pass tests/client/vectors.json.
+import {
+  type Connection,
+  type ConnectionListener,
+  type GatewayAddress,
+  RESPONSE_TIMEOUT_MS,
+  type Transport,
+} from "./connection";
+import { StreamCursor, type StreamEvent } from "./cursor";
+import { GatewaySelector } from "./gateway_selector";
+import {
+  type ArchiveQuery,
+  type Block,
+  type GatewayMessage,
+  STREAM_KINDS,
+  type StreamKind,
+  type SubscriptionOptions,
+} from "./messages";
 
-/** After this long without a message, every subscription is stalled. */
+const TICK_INTERVAL_MS = 100;
+/** After this long without a message, a connection's subscriptions are stalled. */
 const NO_GATEWAY_TIMEOUT_MS = 1500;
-
-export type BlockHandler = (message: StreamBlock, verdict: Verdict) => void;
+/** For this long after a block was too slow, silence more likely means a large message than a failed gateway. */
+const SLOW_CONNECTION_MEMORY_MS = 10_000;
+/** A body of this size that ends a silence has probably caused it. */
+const LARGE_BODY_BYTES = 32 << 10;
 
 export interface ArchivePage {
   blocks: Block[];
@@ -20,13 +38,33 @@ interface ArchiveRequest {
   handlePage: (page: ArchivePage) => void;
 }
 
-/** Carries all subscriptions and archive reads of the page on one connection, and repeats them after a failover. */
-export class ViewerClient implements SelectorListener {
+/** A stall of the substream only says that it is idle, which is no fault. */
+export type StreamListener = (event: StreamEvent, stream: StreamKind) => void;
+
+export interface Subscription {
+  readonly id: number;
+  readonly camera: number;
+  readonly options: SubscriptionOptions;
+  readonly cursors: Record<StreamKind, StreamCursor>;
+  readonly handleEvent: StreamListener;
+  /** Where it has been sent. */
+  connection: Connection | null;
+  /** The gateway that decodes the camera. */
+  location: number | null;
+}
+
+const listStreams = (options: SubscriptionOptions): StreamKind[] =>
+  STREAM_KINDS.filter((stream) => (stream === "main" ? options.hasMainStream : options.hasSubstream));
+
+/** Carries all subscriptions and archive reads of the page, and repeats them after a failover. */
+export class ViewerClient implements ConnectionListener {
   readonly selector: GatewaySelector;
-  private readonly subscriptions = new Map<number, { cursor: StreamCursor; handleBlock: BlockHandler }>();
+  private readonly subscriptions = new Map<number, Subscription>();
   private readonly requests = new Map<number, ArchiveRequest>();
-  private nextId = 1;
-  private hasConnected = false;
+  private nextSubscriptionId = 1;
+  private nextRequestId = 1;
+  private nextTickTimeMs = -Infinity;
+  private slowConnectionTimeMs = -Infinity;
 
   constructor(
     addresses: GatewayAddress[],
@@ -35,69 +73,146 @@ export class ViewerClient implements SelectorListener {
     this.selector = new GatewaySelector(addresses, transport, this);
   }
 
-  get isDisconnected(): boolean {
-    return this.selector.getSilenceMs() >= NO_GATEWAY_TIMEOUT_MS;
+  /** A silent connection is "slow" until it times out, since a large message on a slow line is silence too. */
+  get state(): "connected" | "slow" | "disconnected" {
+    const nowMs = this.transport.getNowMs();
+    if (this.selector.getSilenceMs(nowMs) < NO_GATEWAY_TIMEOUT_MS) return "connected";
+    return this.selector.active || this.wasRecentlySlow(nowMs) ? "slow" : "disconnected";
   }
 
   /** Replaces any subscription to `camera`. */
-  subscribe(camera: number, options: SubscriptionOptions, handleBlock: BlockHandler, firstBlock = 0n): StreamCursor {
+  subscribe(camera: number, options: SubscriptionOptions, handleEvent: StreamListener, firstBlock = 0n): Subscription {
     const nowMs = this.transport.getNowMs();
-    const cursor = new StreamCursor(nowMs, camera, this.nextId++, options, firstBlock);
-    this.subscriptions.set(camera, { cursor, handleBlock });
-    this.selector.send(cursor.makeRequest(nowMs));
-    return cursor;
+    const previous = this.subscriptions.get(camera);
+    const subscription: Subscription = {
+      ...{ id: this.nextSubscriptionId++, camera, options, handleEvent, connection: null, location: null },
+      cursors: { main: new StreamCursor(nowMs, options, firstBlock), substream: new StreamCursor(nowMs, options) },
+    };
+    if (previous?.connection !== this.selector.active) previous?.connection?.send({ type: "unsubscribe", camera });
+    this.subscriptions.set(camera, subscription);
+    this.routeSubscription(nowMs, subscription);
+    return subscription;
   }
 
-  /** Does nothing if a later subscription has replaced `cursor`. */
-  unsubscribe(cursor: StreamCursor): void {
-    if (this.subscriptions.get(cursor.camera)?.cursor !== cursor) return;
-    this.subscriptions.delete(cursor.camera);
-    this.selector.send({ type: "unsubscribe", camera: cursor.camera });
-  }
-
-  /** Adds the stalls that no gateway can report to those of `cursor`. */
-  findStallCause(cursor: StreamCursor): WireCause | null {
-    if (this.isDisconnected) return "gateway_failover";
-    if (!cursor.isOverdue(this.transport.getNowMs())) return cursor.stallCause;
-    return this.selector.getActive() ? "slow_connection" : "gateway_failover";
+  /** Does nothing if a later subscription has replaced `subscription`. */
+  unsubscribe(subscription: Subscription): void {
+    const { camera, connection } = subscription;
+    if (this.subscriptions.get(camera) !== subscription) return;
+    this.subscriptions.delete(camera);
+    connection?.send({ type: "unsubscribe", camera });
   }
 
   /** Returns a function that cancels the request. */
   readArchivePage(query: ArchiveQuery, handlePage: (page: ArchivePage) => void): () => void {
-    const request = this.nextId++;
+    const request = this.nextRequestId++;
     this.requests.set(request, { query, blocks: [], handlePage });
-    this.selector.send({ type: "archiveRequest", request, query });
+    this.selector.active?.send({ type: "archiveRequest", request, query });
     return () => this.requests.delete(request);
   }
 
-  handleActivation(): void {
+  /** Call every TICK_INTERVAL_MS. */
+  poll(): void {
     const nowMs = this.transport.getNowMs();
-    for (const { cursor } of this.subscriptions.values()) {
-      if (this.hasConnected) cursor.markFailover(nowMs);
-      this.selector.send(cursor.makeRequest(nowMs));
+    if (this.selector.poll(nowMs)) {
+      for (const [request, entry] of this.requests) {
+        entry.blocks = [];
+        this.selector.active?.send({ type: "archiveRequest", request, query: entry.query });
+      }
     }
-    for (const [request, entry] of this.requests) {
-      entry.blocks = [];
-      this.selector.send({ type: "archiveRequest", request, query: entry.query });
-    }
-    this.hasConnected = true;
+    for (const subscription of this.subscriptions.values()) this.routeSubscription(nowMs, subscription);
+    if (nowMs < this.nextTickTimeMs) return;
+    this.nextTickTimeMs = nowMs + TICK_INTERVAL_MS;
+    for (const subscription of [...this.subscriptions.values()]) this.reportStalls(nowMs, subscription);
   }
 
-  handleMessage(message: GatewayMessage): void {
-    if (message.type === "streamBlock") {
-      const entry = this.subscriptions.get(message.block.camera);
-      if (entry?.cursor.subscription !== message.subscription) return;
-      const verdict = entry.cursor.acceptBlock(this.transport.getNowMs(), message);
-      if (verdict) entry.handleBlock(message, verdict);
-    } else if (message.type === "stallNotice") {
-      const cursor = this.subscriptions.get(message.camera)?.cursor;
-      if (cursor?.subscription === message.subscription) cursor.stallCause = message.cause;
-    } else if (message.type === "archiveBlock") {
-      this.requests.get(message.request)?.blocks.push(message.block);
-    } else if (message.type === "archivePageEnd") {
-      const entry = this.requests.get(message.request);
+  handleClose(): void {
+    this.poll();
+  }
+
+  handleMessage(connection: Connection, message: GatewayMessage, silenceMs: number): void {
+    const nowMs = this.transport.getNowMs();
+    if ("block" in message && message.block.media.length >= LARGE_BODY_BYTES && silenceMs >= RESPONSE_TIMEOUT_MS) {
+      this.slowConnectionTimeMs = nowMs;
+    }
+    // Timers are throttled in a hidden tab, but messages are not.
+    if (message.type === "heartbeat") this.poll();
+    else if ("subscription" in message) this.handleStreamMessage(nowMs, connection, message);
+    else if (connection === this.selector.active) this.handleArchiveMessage(message);
+  }
+
+  private handleStreamMessage(
+    nowMs: number,
+    connection: Connection,
+    message: Extract<GatewayMessage, { subscription: number }>,
+  ): void {
+    const subscription = this.subscriptions.get("block" in message ? message.block.camera : message.camera);
+    if (subscription?.id !== message.subscription || subscription.connection !== connection) return;
+    if (message.type === "stallNotice") {
+      subscription.cursors.main.setStalled(message.cause);
+    } else if (message.type === "cameraLocation") {
+      // A still's subscription ends with its first keyframe, which is already on its way.
+      if (!subscription.options.isKeyframesOnly) subscription.location = message.gateway;
+      this.routeSubscription(nowMs, subscription);
+    } else if (listStreams(subscription.options).includes(message.stream)) {
+      if (message.gapCause === "slow_connection") this.slowConnectionTimeMs = nowMs;
+      subscription.cursors[message.stream].acceptMedia(nowMs, message);
+    }
+    this.reportEvents(subscription);
+  }
+
+  private handleArchiveMessage(message: Extract<GatewayMessage, { request: number }>): void {
+    const entry = this.requests.get(message.request);
+    if (message.type === "archiveBlock") {
+      entry?.blocks.push(message.block);
+    } else {
       this.requests.delete(message.request);
       entry?.handlePage({ blocks: entry.blocks, isComplete: message.isComplete, next: message.next });
     }
+  }
+
+  private reportEvents(subscription: Subscription): void {
+    for (const stream of STREAM_KINDS) {
+      for (const event of subscription.cursors[stream].takeEvents()) {
+        // A listener may unsubscribe in any call.
+        if (this.subscriptions.get(subscription.camera) === subscription) subscription.handleEvent(event, stream);
+      }
+    }
+  }
+
+  /** Moves the subscription to the best connection, from where its cursors stand. */
+  private routeSubscription(nowMs: number, subscription: Subscription): void {
+    const { id, camera, options, cursors, connection: current } = subscription;
+    const hasFailed = current !== null && !this.selector.isUsable(current);
+    if (hasFailed && subscription.location === current.address.index) subscription.location = null;
+    const connection = this.selector.chooseConnection(nowMs, subscription.location, current);
+    if (!connection || connection === current) return;
+    current?.send({ type: "unsubscribe", camera });
+    subscription.connection = connection;
+    if (hasFailed) cursors.main.isFailingOver = cursors.substream.isFailingOver = true;
+    // No later block ends a still's stall, but the new gateway repeats one that still applies.
+    if (hasFailed && options.isKeyframesOnly) cursors.main.stallCause = null;
+    const positions = STREAM_KINDS.map((stream) => cursors[stream].getPosition());
+    const lookbackMs = Math.max(0, ...listStreams(options).map((stream) => cursors[stream].computeLookbackMs(nowMs)));
+    connection.send({ type: "subscribe", camera, subscription: id, options, positions, lookbackMs });
+  }
+
+  private wasRecentlySlow(nowMs: number): boolean {
+    return nowMs - this.slowConnectionTimeMs < SLOW_CONNECTION_MEMORY_MS;
+  }
+
+  /** Covers the stalls that no gateway reports. */
+  private reportStalls(nowMs: number, subscription: Subscription): void {
+    const { connection, options, cursors } = subscription;
+    if (options.hasMainStream && !options.isKeyframesOnly) {
+      const isSilent = this.selector.getSilenceMs(nowMs, connection) >= NO_GATEWAY_TIMEOUT_MS;
+      const isSlow = (open: Connection): boolean =>
+        this.wasRecentlySlow(nowMs) || this.selector.isReported(nowMs, open, "reachable");
+      const hasFailed = !connection?.isOpen || (isSilent && !isSlow(connection));
+      if (isSilent && hasFailed) cursors.main.setStalled("gateway_failover");
+      cursors.main.poll(nowMs, hasFailed || cursors.main.isFailingOver ? "gateway_failover" : "slow_connection");
+    }
+    // No gateway sends a notice for the substream, so a block of it that never completes has the commonest cause.
+    if (options.hasSubstream) cursors.substream.poll(nowMs, "radio_loss");
+    this.reportEvents(subscription);
   }
 }

@@ -2,6 +2,7 @@ import type { ArchiveQuery, Block } from "../stream/messages";
 import type { ArchivePage, ViewerClient } from "../stream/viewer_client";
 import { Decoder, type DecoderProblem } from "./decoder";
 import { type Frame, KeyframeFilter } from "./frames";
+import { GapProbe } from "./gap_probe";
 import type { Surface } from "./surface";
 
 /** From this speed on, only keyframes are read. */
@@ -17,8 +18,11 @@ const MAX_STEP_MS = 250;
 const MAX_FRAME_INTERVAL_MS = 2000;
 /** In time-lapse, keyframes are a GOP apart even without a gap. */
 const MAX_GOP_MS = 15_000;
+/** Covers the rounding of a picture's timestamp. */
+const ROUNDING_MS = 0.01;
 
 export type PlaybackStatus = {
+  /** A paused player that starts here shows the same picture. */
   positionUtcMs: number;
   pictureUtcMs: number | null;
   /** Too few archive nodes answered to rule out other footage. */
@@ -39,8 +43,12 @@ export class ArchivePlayer {
   isPaused = false;
   private readonly decoder: Decoder;
   private readonly filter = new KeyframeFilter();
+  private readonly gapProbe: GapProbe;
   private readonly isTimeLapse: boolean;
-  private readonly queue: QueuedFrame[] = [];
+  private positionUtcMs: number;
+  private queue: QueuedFrame[] = [];
+  /** The presentation times, beyond the position, of the frames that the decoder holds for reordering. */
+  private heldTimesUtcMs: number[] = [];
   private query: ArchiveQuery;
   private cancelRequest: (() => void) | null = null;
   private retryTimeMs = 0;
@@ -52,27 +60,24 @@ export class ArchivePlayer {
   private nextBlock: bigint | null = null;
   private lastRenderTimeMs: number;
   private gapElapsedMs = 0;
+  private decodedUtcMs: number | null = null;
+  private restartUtcMs = -Infinity;
 
+  /** `surface` outlives the player, so that a seek does not blank the screen. */
   constructor(
     private readonly client: ViewerClient,
-    camera: number,
-    private positionUtcMs: number,
+    private readonly camera: number,
+    private readonly startUtcMs: number,
     private readonly speed: number,
     private readonly surface: Surface,
     private readonly getNowMs: () => number,
   ) {
     this.isTimeLapse = speed >= MIN_TIME_LAPSE_SPEED;
-    this.admittedEndUtcMs = positionUtcMs;
+    this.positionUtcMs = this.admittedEndUtcMs = startUtcMs;
     this.lastRenderTimeMs = getNowMs();
-    this.decoder = new Decoder(surface.offerPicture, this.feedDecoder);
-    this.query = {
-      camera,
-      beginUtcMs: positionUtcMs,
-      endUtcMs: Date.UTC(2200, 0),
-      firstBlock: 0n,
-      startsAtKeyframe: !this.isTimeLapse,
-      keyframeSpacingMs: this.isTimeLapse ? speed * TIME_LAPSE_FRAME_INTERVAL_MS : null,
-    };
+    this.decoder = new Decoder(this.handlePicture, this.feedDecoder);
+    this.gapProbe = new GapProbe(client, () => this.restartReading());
+    this.query = this.makeFirstQuery();
   }
 
   /** Call once per animation frame. */
@@ -81,22 +86,62 @@ export class ArchivePlayer {
     if (!this.isPaused) this.advancePosition(Math.min(nowMs - this.lastRenderTimeMs, MAX_STEP_MS));
     this.lastRenderTimeMs = nowMs;
     this.requestPage(nowMs);
+    this.probeNextGap(nowMs);
     this.feedDecoder();
     this.surface.paint();
     return this.getStatus();
   }
 
+  /** The time of this player's latest picture. */
+  get pictureUtcMs(): number | null {
+    return this.decodedUtcMs;
+  }
+
+  /** Moves the position to the next picture, if that has been read. */
+  stepForward(): void {
+    const candidates = [...this.heldTimesUtcMs, ...this.queue.map((frame) => frame.presentationTimeMs)];
+    const nextUtcMs = candidates.reduce((min, timeMs) => (this.isDue(timeMs) ? min : Math.min(min, timeMs)), Infinity);
+    if (nextUtcMs < Infinity) this.positionUtcMs = nextUtcMs;
+  }
+
   close(): void {
     this.cancelRequest?.();
+    this.gapProbe.cancel();
     this.decoder.close();
-    this.surface.close();
+  }
+
+  private makeFirstQuery(): ArchiveQuery {
+    return {
+      camera: this.camera,
+      beginUtcMs: this.positionUtcMs,
+      endUtcMs: Date.UTC(2200, 0),
+      firstBlock: 0n,
+      startsAtKeyframe: !this.isTimeLapse,
+      keyframeSpacingMs: this.isTimeLapse ? this.speed * TIME_LAPSE_FRAME_INTERVAL_MS : null,
+    };
+  }
+
+  private restartReading(): void {
+    this.close();
+    this.restartUtcMs = this.decodedUtcMs ?? -Infinity;
+    this.filter.reset();
+    this.queue = [];
+    this.heldTimesUtcMs = [];
+    this.query = this.makeFirstQuery();
+    this.cancelRequest = this.nextBlock = null;
+    this.admittedEndUtcMs = this.positionUtcMs;
+    this.isAtEnd = false;
+    this.retryTimeMs = 0;
+  }
+
+  private isDue(utcMs: number): boolean {
+    return utcMs <= this.positionUtcMs + ROUNDING_MS;
   }
 
   /** Returns the frame that ends the gap in which the position lies. */
   private findGapEnd(): QueuedFrame | undefined {
     const next = this.queue[0];
-    const isInGap = next && this.positionUtcMs >= (next.gapBeginUtcMs ?? Infinity);
-    return isInGap && this.positionUtcMs < next.decodeTimeMs ? next : undefined;
+    return next && this.isDue(next.gapBeginUtcMs ?? Infinity) && !this.isDue(next.decodeTimeMs) ? next : undefined;
   }
 
   private advancePosition(elapsedMs: number): void {
@@ -105,13 +150,24 @@ export class ArchivePlayer {
     // The position waits for the archive and for the decoder.
     if (this.queue.length === 0 || this.decoder.isBusy) return;
     this.positionUtcMs += elapsedMs * this.speed;
-    if (gapEnd && this.gapElapsedMs >= GAP_DISPLAY_MS) this.positionUtcMs = gapEnd.decodeTimeMs;
+    if (gapEnd && this.gapElapsedMs >= GAP_DISPLAY_MS) this.positionUtcMs = gapEnd.presentationTimeMs;
   }
 
   private requestPage(nowMs: number): void {
     const hasEnough = this.queue.length > 1 && this.admittedEndUtcMs - this.positionUtcMs > READ_AHEAD_MS * this.speed;
     if (hasEnough || this.cancelRequest || nowMs < this.retryTimeMs) return;
     this.cancelRequest = this.client.readArchivePage(this.query, this.handlePage);
+  }
+
+  /** A time-lapse passes a gap within seconds of reading it, and is never paused. */
+  private probeNextGap(nowMs: number): void {
+    const gapEnd = this.isTimeLapse ? undefined : this.queue.find((frame) => frame.gapBeginUtcMs !== undefined);
+    const beginUtcMs = Math.max(gapEnd?.gapBeginUtcMs ?? Infinity, this.positionUtcMs);
+    if (gapEnd && beginUtcMs - this.positionUtcMs <= READ_AHEAD_MS * this.speed) {
+      this.gapProbe.poll(nowMs, { ...this.makeFirstQuery(), beginUtcMs, endUtcMs: gapEnd.decodeTimeMs });
+    } else {
+      this.gapProbe.cancel();
+    }
   }
 
   private readonly handlePage = ({ blocks, isComplete, next }: ArchivePage): void => {
@@ -139,19 +195,42 @@ export class ArchivePlayer {
     const toleranceMs = spacingMs !== null ? spacingMs + MAX_GOP_MS : isContiguous ? MAX_FRAME_INTERVAL_MS : 0;
     const followsGap = first.decodeTimeMs - this.admittedEndUtcMs > toleranceMs;
     this.queue.push(followsGap ? { ...first, gapBeginUtcMs: this.admittedEndUtcMs } : first);
-    if (!this.isTimeLapse) this.queue.push(...rest);
+    if (!this.isTimeLapse) {
+      this.queue.push(...rest);
+      this.decoder.measureReordering([first, ...rest]);
+    }
     this.admittedEndUtcMs = block.captureUtcMs + block.durationMs;
     // A paused player must get a picture even if the first one is just after the position.
-    if (this.nextBlock === null && !followsGap) this.positionUtcMs = Math.max(this.positionUtcMs, first.decodeTimeMs);
+    if (this.nextBlock === null && !followsGap) {
+      this.positionUtcMs = Math.max(this.positionUtcMs, first.presentationTimeMs);
+    }
     this.nextBlock = block.id + 1n;
   }
 
+  /** Keeps as many later frames in the decoder as it holds back, so that it outputs exactly the pictures that are due. */
   private readonly feedDecoder = (): void => {
-    for (let frame; (frame = this.queue[0]) && frame.decodeTimeMs <= this.positionUtcMs && !this.decoder.isBusy;) {
+    this.heldTimesUtcMs = this.heldTimesUtcMs.filter((utcMs) => !this.isDue(utcMs));
+    for (let frame; (frame = this.queue[0]) && !this.decoder.isBusy;) {
+      if (!this.isDue(frame.presentationTimeMs)) {
+        const canHold = !this.isTimeLapse && frame.gapBeginUtcMs === undefined;
+        if (!canHold || this.heldTimesUtcMs.length >= this.decoder.reorderDepth) return;
+        this.heldTimesUtcMs.push(frame.presentationTimeMs);
+      }
       this.queue.shift();
       this.decoder.decodeFrame(frame);
       if (this.isTimeLapse) void this.decoder.flush();
     }
+  };
+
+  private readonly handlePicture = (picture: VideoFrame): void => {
+    const utcMs = picture.timestamp / 1000;
+    // After restartReading(), the decoder repeats the pictures of the current GOP.
+    if (utcMs < this.restartUtcMs) {
+      picture.close();
+      return;
+    }
+    this.decodedUtcMs = utcMs;
+    this.surface.offerPicture(picture);
   };
 
   private getStatus(): PlaybackStatus {
@@ -160,9 +239,11 @@ export class ArchivePlayer {
     const common = { positionUtcMs, isIncomplete, pictureUtcMs: this.surface.pictureTimeMs };
     const gapEnd = this.findGapEnd();
     if (gapEnd) return { ...common, state: "gap", resumeUtcMs: gapEnd.decodeTimeMs };
+    // A time-lapse's clock runs up to minutes ahead of its picture.
+    if (this.isTimeLapse) common.positionUtcMs = this.decodedUtcMs ?? this.startUtcMs;
     if (decoder.problem) return { ...common, state: "unsupported", problem: decoder.problem };
     if (decoder.hasFailed) return { ...common, state: "decode_error" };
-    if (this.queue.length === 0) return { ...common, state: this.isAtEnd ? "ended" : "loading" };
-    return { ...common, state: "playing" };
+    if (this.queue.length === 0 && this.isAtEnd) return { ...common, state: "ended" };
+    return { ...common, state: this.queue.length === 0 || this.decodedUtcMs === null ? "loading" : "playing" };
   }
 }

@@ -1,24 +1,22 @@
+import { removeEmulationPrevention, splitNalUnits } from "./bitstream";
 import type { Frame } from "./frames";
+import { isH264Sps } from "./h264_sps";
 
-const H264_SPS_TYPE = 7;
 const H265_SPS_TYPE = 33;
 /** Covers the NAL unit header and the H.265 general profile, tier and level. */
 const SPS_PREFIX_BYTES = 15;
 
+const isH265Sps = (unit: Uint8Array): boolean => (unit[0] ?? 0) >> 1 === H265_SPS_TYPE;
+
 /** Returns the first SPS_PREFIX_BYTES of the first matching NAL unit, without emulation prevention bytes. */
-function readNalPrefix(data: Uint8Array, isMatch: (headerByte: number) => boolean): DataView | null {
-  const start = data.findIndex(
-    (byte, index) => data[index - 1] === 1 && data[index - 2] === 0 && data[index - 3] === 0 && isMatch(byte),
-  );
-  if (start < 0) return null;
-  const prefix = new Uint8Array(SPS_PREFIX_BYTES);
-  prefix.set(
-    data
-      .subarray(start, start + 2 * SPS_PREFIX_BYTES)
-      .filter((byte, index, bytes) => !(byte === 3 && bytes[index - 1] === 0 && bytes[index - 2] === 0))
-      .subarray(0, SPS_PREFIX_BYTES),
-  );
-  return new DataView(prefix.buffer);
+function readNalPrefix(data: Uint8Array, isMatch: (unit: Uint8Array) => boolean): DataView | null {
+  for (const unit of splitNalUnits(data)) {
+    if (!isMatch(unit)) continue;
+    const prefix = new Uint8Array(SPS_PREFIX_BYTES);
+    prefix.set(removeEmulationPrevention(unit).subarray(0, SPS_PREFIX_BYTES));
+    return new DataView(prefix.buffer);
+  }
+  return null;
 }
 
 function reverseBits(value: number): number {
@@ -38,9 +36,9 @@ function formatH265String(sps: DataView): string {
 /** Returns the WebCodecs codec string, or null if `keyframe` has no SPS. */
 export function findCodecString(keyframe: Frame): string | null {
   if (keyframe.codec === "H.264") {
-    const sps = readNalPrefix(keyframe.data, (byte) => (byte & 31) === H264_SPS_TYPE);
+    const sps = readNalPrefix(keyframe.data, isH264Sps);
     return sps && `avc1.${(sps.getUint32(0) & 0xffffff).toString(16).padStart(6, "0")}`;
   }
-  const sps = keyframe.codec === "H.265" ? readNalPrefix(keyframe.data, (byte) => byte >> 1 === H265_SPS_TYPE) : null;
+  const sps = keyframe.codec === "H.265" ? readNalPrefix(keyframe.data, isH265Sps) : null;
   return sps && formatH265String(sps);
 }

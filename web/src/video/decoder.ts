@@ -1,5 +1,6 @@
 import { findCodecString } from "./codec_string";
 import type { Frame } from "./frames";
+import { declareReorderDepth, hasH264Sps, MAX_DPB_FRAME_COUNT } from "./h264_sps";
 
 /** Keeps the backlog outside WebCodecs, where it can be dropped. */
 const MAX_DECODE_QUEUE_SIZE = 8;
@@ -36,6 +37,11 @@ export class Decoder {
   private decoder: VideoDecoder | null = null;
   private codecString: string | null = null;
   private errorHandling: Promise<void> | null = null;
+  private measuredDepth = 0;
+  private keyframeDepth = 0;
+  private declaredDepth = 0;
+  /** The latest measured frames since a keyframe. */
+  private recentFrames: Frame[] = [];
 
   /** `handlePicture` must close the picture, whose timestamp is its frame's presentation time. */
   constructor(
@@ -47,13 +53,34 @@ export class Decoder {
     return (this.decoder?.decodeQueueSize ?? 0) >= MAX_DECODE_QUEUE_SIZE;
   }
 
+  /** How many pictures the decoder holds back. */
+  get reorderDepth(): number {
+    return Math.max(this.measuredDepth, this.declaredDepth);
+  }
+
+  /** Call with each frame as soon as it is known, so that its GOP's keyframe can declare the right depth. */
+  measureReordering(frames: Frame[]): void {
+    for (const frame of frames) {
+      const earlierFrames = frame.isKeyframe ? [] : this.recentFrames.slice(-MAX_DPB_FRAME_COUNT);
+      const depth = earlierFrames.filter((earlier) => earlier.presentationTicks > frame.presentationTicks).length;
+      this.measuredDepth = Math.max(this.measuredDepth, depth);
+      this.recentFrames = [...earlierFrames, frame];
+    }
+  }
+
   decodeFrame(frame: Frame): void {
+    let { data } = frame;
     if (frame.isKeyframe) this.configureFor(frame);
     if (this.decoder?.state !== "configured") return;
+    // Some cameras repeat the SPS before other frames, where a different one would reset the decoder.
+    if (frame.isKeyframe) this.keyframeDepth = this.measuredDepth;
+    if (frame.codec === "H.264" && hasH264Sps(data)) {
+      ({ data, reorderDepth: this.declaredDepth } = declareReorderDepth(data, this.keyframeDepth));
+    }
     const timestamp = Math.round(frame.presentationTimeMs * 1000);
     try {
       const type = frame.isKeyframe ? "key" : "delta";
-      this.decoder.decode(new EncodedVideoChunk({ type, timestamp, data: frame.data }));
+      this.decoder.decode(new EncodedVideoChunk({ type, timestamp, data }));
     } catch {
       this.handleFailure();
     }

@@ -13,6 +13,8 @@ export interface Frame {
   /** When the frame is due at the decoder. Increases within a block. */
   decodeTimeMs: number;
   presentationTimeMs: number;
+  /** On the source's clock, which orders the frames of different blocks exactly. */
+  presentationTicks: number;
   data: Uint8Array;
 }
 
@@ -33,12 +35,13 @@ export function parseFrames(media: Uint8Array, startTimeMs: number): Frame[] | n
     const ticks = view.getUint32(offset + 4, true) + view.getUint16(offset + 8, true) * 2 ** 32;
     firstTicks ??= ticks;
     const decodeTimeMs = startTimeMs + (ticks - firstTicks) / TICKS_PER_MS;
-    const presentationOffsetMs = hasPresentationOffset ? view.getInt32(offset + 10, true) / TICKS_PER_MS : 0;
+    const offsetTicks = hasPresentationOffset ? view.getInt32(offset + 10, true) : 0;
     frames.push({
       codec,
       isKeyframe: (flags & 1) !== 0,
       decodeTimeMs,
-      presentationTimeMs: decodeTimeMs + presentationOffsetMs,
+      presentationTimeMs: decodeTimeMs + offsetTicks / TICKS_PER_MS,
+      presentationTicks: ticks + offsetTicks,
       data: media.subarray(dataOffset, endOffset),
     });
     offset = endOffset;

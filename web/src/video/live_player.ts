@@ -1,167 +1,180 @@
-import { LIVE_DEADLINE_MS, type StreamCursor, type Verdict } from "../stream/cursor";
-import type { StreamBlock } from "../stream/messages";
-import type { ViewerClient } from "../stream/viewer_client";
-import { Decoder } from "./decoder";
-import { type Frame, KeyframeFilter } from "./frames";
+import { LIVE_DEADLINE_MS } from "../stream/cursor";
+import { NO_OPTIONS, type SubscriptionOptions } from "../stream/messages";
+import type { StreamListener, Subscription, ViewerClient } from "../stream/viewer_client";
+import { OverloadPolicy } from "./overload_policy";
 import type { Cause, PictureStatus } from "./picture_status";
+import { MAX_PLAYOUT_DELAY_MS, StreamTrack, type TrackListener } from "./stream_track";
 import type { Surface } from "./surface";
 
+const COMMON_OPTIONS = { ...NO_OPTIONS, hasEarlyFrames: true, hasRecoveredBlocks: true, hasSubstream: true };
+const BOTH_STREAMS: SubscriptionOptions = { ...COMMON_OPTIONS, hasMainStream: true };
+const ONLY_SUBSTREAM: SubscriptionOptions = { ...COMMON_OPTIONS, requestsSubstream: true };
 /** Leaves time to replace the label before LIVE_DEADLINE_MS. */
 const MAX_LIVE_AGE_MS = LIVE_DEADLINE_MS - 100;
-const MAX_PLAYOUT_DELAY_MS = 1400;
-/** Playback runs this much faster than real time while blocks arrive earlier than the playout delay requires. */
-const PLAYOUT_DELAY_DECAY = 0.05;
-/** A decoder that is further behind skips to the newest keyframe. */
-const MAX_BACKLOG_MS = 300;
-const MAX_QUEUED_FRAME_COUNT = 2000;
 /** A short gap stays on the tile for this long after its end. */
 const RECENT_GAP_DISPLAY_MS = 15_000;
 /** A tile is new for this long. Its cached GOP waits until the new tiles show their keyframes, or until then. */
 const FIRST_PICTURE_TIMEOUT_MS = 400;
 /** A decoder that outputs nothing for this long reorders frames, and needs more than the keyframe. */
 const KEYFRAME_OUTPUT_TIMEOUT_MS = 60;
+/** The other stream is shown once it is this far ahead. A smaller lead is the jitter of a block. */
+const SWITCH_LEAD_MS = 600;
+/** While both streams arrive, the main stream returns only after this much video without a gap. */
+const MIN_MAIN_RUN_MS = 2000;
+/** The streams' capture times of one moment differ by jitter, so a switch skips this much rather than repeat it. */
+const SWITCH_MARGIN_MS = 50;
 
 /** The open players of each page, which compete for its processors. */
 const playersByClient = new WeakMap<ViewerClient, Set<LivePlayer>>();
 
-interface Gap {
-  cause: Cause;
-  /** The end of the last admitted block. */
-  beginTimeMs: number;
-  /** The capture time of the keyframe that ends the gap. */
-  endTimeMs: number;
-}
-
-/**
- * Plays one camera live. Blocks arrive in bursts, so encoded frames wait in a queue until their capture time plus a
- * playout delay. A picture's timestamp is its earliest possible capture time, so its displayed age is an upper bound.
- */
-export class LivePlayer {
-  private readonly cursor: StreamCursor;
-  private readonly decoder: Decoder;
-  private readonly filter = new KeyframeFilter();
+/** Plays one camera live, from its main stream or else its substream. Capture times on the screen only increase. */
+export class LivePlayer implements TrackListener {
+  /** Whether the camera has a substream to request if this computer or its connection is too slow. */
+  hasSubstream = false;
+  private subscription: Subscription;
+  private readonly main: StreamTrack;
+  private readonly substream: StreamTrack;
+  private shownTrack: StreamTrack;
+  private readonly overloadPolicy = new OverloadPolicy();
   private readonly players: Set<LivePlayer>;
-  private queue: Frame[] = [];
-  private playoutDelayMs = 0;
-  private admittedEndTimeMs: number | null = null;
-  private hasLiveBlock = false;
-  private firstDecodeTimeMs: number | null = null;
-  private hasDecodedPicture = false;
-  private isWaitingForKeyframe = false;
-  private gap: Gap | null = null;
+  private readonly startTimeMs: number;
+  /** Older pictures are not shown. */
+  private minPictureTimeMs = -Infinity;
+  /** Pictures between these capture times are from the substream. */
+  private reducedSpan = { beginTimeMs: Infinity, endTimeMs: Infinity };
+  private reductionCause: Cause = "congestion";
 
   constructor(
     private readonly client: ViewerClient,
-    camera: number,
+    private readonly camera: number,
     private readonly surface: Surface,
     private readonly getNowMs: () => number,
   ) {
-    this.decoder = new Decoder(this.handlePicture, this.feedDecoder);
-    this.cursor = client.subscribe(camera, { isKeyframesOnly: false, isRecording: false }, this.handleBlock);
+    this.startTimeMs = getNowMs();
+    this.shownTrack = this.main = new StreamTrack(this, getNowMs);
+    this.substream = new StreamTrack(this, getNowMs);
+    this.subscription = client.subscribe(camera, BOTH_STREAMS, this.handleEvent);
     this.players = (playersByClient.get(client) ?? new Set<LivePlayer>()).add(this);
     playersByClient.set(client, this.players);
   }
 
   /** Call once per animation frame. */
   renderFrame(): PictureStatus {
-    this.feedDecoder();
+    const overloadCause = this.hasSubstream ? this.overloadPolicy.getCause(this.getNowMs()) : null;
+    const options = overloadCause ? ONLY_SUBSTREAM : BOTH_STREAMS;
+    if (options !== this.subscription.options) {
+      if (overloadCause) this.main.openGap(overloadCause).cause = overloadCause;
+      this.subscription = this.client.subscribe(this.camera, options, this.handleEvent);
+    }
+    this.main.feedDecoder();
+    this.substream.feedDecoder();
     this.surface.paint();
-    const stallCause = this.client.findStallCause(this.cursor);
-    // A stall lasts until a newer picture is painted, not only until a block arrives.
-    if (stallCause) this.openGap(stallCause).cause = stallCause;
-    return this.getStatus(stallCause);
+    return this.getStatus();
   }
 
   close(): void {
     this.players.delete(this);
-    this.client.unsubscribe(this.cursor);
-    this.decoder.close();
+    this.client.unsubscribe(this.subscription);
+    this.main.decoder.close();
+    this.substream.decoder.close();
     this.surface.close();
   }
 
-  private readonly handleBlock = ({ block, earliestCaptureTimeMs }: StreamBlock, verdict: Verdict): void => {
-    const nowMs = this.getNowMs();
-    if (verdict.gapCause) this.openGap(verdict.gapCause);
-    if (verdict.delivery === "live") this.hasLiveBlock = true;
-    if (verdict.delivery === "late") {
-      if (this.gap && verdict.gapCause) this.gap.cause = verdict.gapCause;
-      this.filter.reset();
+  handlePicture(track: StreamTrack, picture: VideoFrame): void {
+    const timeMs = picture.timestamp / 1000;
+    if (track !== this.shownTrack || timeMs <= this.minPictureTimeMs) {
+      picture.close();
       return;
     }
-    const isBacklogged = nowMs - this.playoutDelayMs - (this.queue[0]?.decodeTimeMs ?? nowMs) > MAX_BACKLOG_MS;
-    if ((isBacklogged && block.isKeyframe) || this.queue.length > MAX_QUEUED_FRAME_COUNT) {
-      this.queue = [];
-      this.filter.reset();
-      if (!block.isKeyframe) this.openGap("slow_computer");
-    }
-    const frames = this.filter.admitBlock(block, earliestCaptureTimeMs);
-    this.isWaitingForKeyframe = !frames;
-    if (!frames) return;
-    if (this.gap?.endTimeMs === Infinity) this.gap.endTimeMs = earliestCaptureTimeMs;
-    this.admittedEndTimeMs = earliestCaptureTimeMs + block.durationMs;
-    if (verdict.delivery === "live") {
-      const decayedMs = this.playoutDelayMs - block.durationMs * PLAYOUT_DELAY_DECAY;
-      this.playoutDelayMs = Math.min(Math.max(decayedMs, nowMs - earliestCaptureTimeMs), MAX_PLAYOUT_DELAY_MS);
-    }
-    this.queue.push(...frames);
-    this.feedDecoder();
-  };
-
-  /** Returns the open gap, which keeps its cause, or else a new one. */
-  private openGap(cause: Cause): Gap {
-    if (this.gap?.endTimeMs !== Infinity) {
-      this.gap = { cause, beginTimeMs: this.admittedEndTimeMs ?? this.getNowMs(), endTimeMs: Infinity };
-    }
-    return this.gap;
+    this.minPictureTimeMs = timeMs;
+    const wasReduced = this.isReduced(Number.MAX_VALUE);
+    if (track === this.substream && !wasReduced) this.reducedSpan = { beginTimeMs: timeMs, endTimeMs: Infinity };
+    if (track === this.main && wasReduced) this.reducedSpan.endTimeMs = timeMs;
+    this.surface.offerPicture(picture);
   }
 
-  private readonly feedDecoder = (): void => {
-    const playoutTimeMs = this.getNowMs() - this.playoutDelayMs;
-    for (let frame; (frame = this.queue[0]) && frame.decodeTimeMs <= playoutTimeMs && !this.decoder.isBusy;) {
-      if (this.mustWaitForFirstPictures()) return;
-      this.queue.shift();
-      this.firstDecodeTimeMs ??= this.getNowMs();
-      this.decoder.decodeFrame(frame);
-    }
-  };
-
-  private readonly handlePicture = (picture: VideoFrame): void => {
-    this.hasDecodedPicture = true;
-    this.surface.offerPicture(picture);
-  };
-
-  private mustWaitForFirstPictures(): boolean {
+  mustWait(): boolean {
     const nowMs = this.getNowMs();
-    const isNew = ({ cursor }: LivePlayer): boolean => nowMs - cursor.subscribeTimeMs < FIRST_PICTURE_TIMEOUT_MS;
-    if (!isNew(this) || this.firstDecodeTimeMs === null) return false;
-    if (!this.hasDecodedPicture && nowMs - this.firstDecodeTimeMs >= KEYFRAME_OUTPUT_TIMEOUT_MS) return false;
+    const { firstDecodeTimeMs } = this.shownTrack;
+    const isNew = ({ startTimeMs }: LivePlayer): boolean => nowMs - startTimeMs < FIRST_PICTURE_TIMEOUT_MS;
+    if (!isNew(this) || firstDecodeTimeMs === null) return false;
+    if (this.minPictureTimeMs === -Infinity && nowMs - firstDecodeTimeMs >= KEYFRAME_OUTPUT_TIMEOUT_MS) return false;
     return [...this.players].some(
-      (player) => isNew(player) && player.surface.pictureTimeMs === null && !player.cursor.stallCause,
+      (player) => isNew(player) && player.surface.pictureTimeMs === null && !player.stallCause,
     );
   }
 
-  private getStatus(stallCause: Cause | null): PictureStatus {
-    const { gap, decoder } = this;
+  handleOverload(cause: Cause): void {
+    if (this.subscription.options.hasMainStream) this.overloadPolicy.recordOverload(this.getNowMs(), cause);
+  }
+
+  private get stallCause(): Cause | null {
+    return this.subscription.cursors.main.stallCause;
+  }
+
+  private readonly handleEvent: StreamListener = (event, stream) => {
+    const { main, substream } = this;
+    // A stall lasts until a newer picture is painted, not only until media arrives.
+    if (stream === "main" && event.type === "stall") main.openGap(event.cause).cause = event.cause;
+    if (stream === "main" && "cause" in event && event.cause === "slow_connection") this.handleOverload(event.cause);
+    // The choice precedes decoding, so that the first picture of the other stream is not discarded.
+    const track = stream === "main" ? main : substream;
+    track.handleEvent(event);
+    this.chooseTrack();
+    track.feedDecoder();
+    if (main.gap?.endTimeMs === Infinity) this.reductionCause = main.gap.cause;
+  };
+
+  private chooseTrack(): void {
+    const { main, substream } = this;
+    const mainLeadMs = main.newestTimeMs - substream.newestTimeMs;
+    const isMainSteady = main.newestTimeMs - main.runBeginTimeMs >= MIN_MAIN_RUN_MS;
+    let next = this.shownTrack;
+    if (-mainLeadMs > (main.runBeginTimeMs === Infinity ? 0 : SWITCH_LEAD_MS)) next = substream;
+    else if (mainLeadMs > SWITCH_LEAD_MS || isMainSteady) next = main;
+    if (next !== this.shownTrack) this.minPictureTimeMs += SWITCH_MARGIN_MS;
+    this.shownTrack = next;
+  }
+
+  private isReduced(pictureTimeMs: number): boolean {
+    // The tolerance covers the rounding of a picture's timestamp.
+    return pictureTimeMs >= this.reducedSpan.beginTimeMs - 1 && pictureTimeMs < this.reducedSpan.endTimeMs - 1;
+  }
+
+  private getStatus(): PictureStatus {
     const nowMs = this.getNowMs();
-    const pictureTimeMs = this.surface.pictureTimeMs;
+    const { pictureTimeMs } = this.surface;
     const ageMs = pictureTimeMs === null ? null : Math.max(0, nowMs - pictureTimeMs);
-    if (stallCause) return { state: "stalled", cause: stallCause, ageMs };
+    const isReduced = pictureTimeMs === null ? this.shownTrack === this.substream : this.isReduced(pictureTimeMs);
+    const track = isReduced ? this.substream : this.main;
+    const { gap, decoder } = track;
+    const isSubstreamIdle = this.subscription.cursors.substream.stallCause !== null;
+    const isStale = isSubstreamIdle || (ageMs ?? Infinity) > MAX_LIVE_AGE_MS;
+    if (this.stallCause && (!isReduced || isStale)) return { state: "stalled", cause: this.stallCause, ageMs };
     if (decoder.problem) return { state: "unsupported", problem: decoder.problem, ageMs: null };
     if (decoder.hasFailed) return { state: "gap", cause: "decode_error", ageMs };
-    // The tolerance covers the rounding of a picture's timestamp.
     if (gap && (pictureTimeMs ?? -Infinity) < gap.endTimeMs - 1) return { state: "gap", cause: gap.cause, ageMs };
-    if (this.hasLiveBlock && this.isWaitingForKeyframe) return { state: "waiting_for_keyframe", ageMs };
-    if (!this.hasLiveBlock || ageMs === null) return { state: "starting", ageMs };
+    if (track.hasLiveMedia && track.isWaitingForKeyframe) return { state: "waiting_for_keyframe", ageMs };
+    if (!track.hasLiveMedia || ageMs === null) return { state: "starting", ageMs };
     if (ageMs > MAX_LIVE_AGE_MS) return this.explainOldPicture(nowMs, ageMs);
+    if (isReduced) return { state: "reduced", cause: this.reductionCause, ageMs };
 
-    const durationMs = gap && nowMs - gap.endTimeMs < RECENT_GAP_DISPLAY_MS ? gap.endTimeMs - gap.beginTimeMs : 0;
+    // The substream may have filled the end of the main stream's gap.
+    const wasFilled = gap !== null && this.reducedSpan.endTimeMs > gap.beginTimeMs;
+    const endTimeMs = Math.min(gap?.endTimeMs ?? -Infinity, wasFilled ? this.reducedSpan.beginTimeMs : Infinity);
+    const durationMs = gap && nowMs - endTimeMs < RECENT_GAP_DISPLAY_MS ? endTimeMs - gap.beginTimeMs : 0;
     return { state: "live", ageMs, recentGap: gap && durationMs > 0 ? { cause: gap.cause, durationMs } : null };
   }
 
   private explainOldPicture(nowMs: number, ageMs: number): PictureStatus {
-    const hasNewerVideo = nowMs - (this.admittedEndTimeMs ?? 0) < MAX_PLAYOUT_DELAY_MS;
+    const hasNewerVideo = nowMs - this.shownTrack.newestTimeMs < MAX_PLAYOUT_DELAY_MS;
     // Until the decoder has worked through the priming blocks, a backlog is normal.
-    if (hasNewerVideo && nowMs - this.cursor.subscribeTimeMs < LIVE_DEADLINE_MS) return { state: "starting", ageMs };
-    return { state: "stalled", cause: hasNewerVideo ? "slow_computer" : "slow_connection", ageMs };
+    if (hasNewerVideo && nowMs - this.startTimeMs < LIVE_DEADLINE_MS) return { state: "starting", ageMs };
+    if (hasNewerVideo) return { state: "stalled", cause: "slow_computer", ageMs };
+    return {
+      state: "stalled",
+      cause: this.client.state === "disconnected" ? "gateway_failover" : "slow_connection",
+      ageMs,
+    };
   }
 }

@@ -4,11 +4,11 @@ import type { DecoderProblem } from "./decoder";
 /** The wire's causes, and those that arise in the browser. */
 export type Cause = WireCause | "slow_computer" | "slow_refresh" | "decode_error";
 
-/** What a tile says about its picture. Only the state "live" presents it as current. */
+/** What a tile says about its picture. Only the states "live" and "reduced" present it as current. */
 export type PictureStatus = { ageMs: number | null } & (
   | { state: "live"; recentGap: { cause: Cause; durationMs: number } | null }
   | { state: "still" | "starting" | "waiting_for_keyframe" }
-  | { state: "gap" | "stalled"; cause: Cause }
+  | { state: "reduced" | "gap" | "stalled"; cause: Cause }
   | { state: "unsupported"; problem: DecoderProblem }
 );
 
@@ -48,6 +48,16 @@ export const CAUSE_TEXTS: Record<Cause, { title: string; explanation: string }> 
     title: "Waiting for a keyframe",
     explanation:
       "The camera has just connected, and video starts at its next keyframe. If this lasts, set its keyframe interval to 1 or 2 s.",
+  },
+  login_rejected: {
+    title: "Camera login rejected",
+    explanation:
+      "The camera refuses the user or the password that its site has. The site tries again after some minutes.",
+  },
+  source_late: {
+    title: "Late at the camera",
+    explanation:
+      "Video gets from the camera to its radio too late to be live, but is archived. If this lasts, check the camera's cable, or lower its bitrate.",
   },
   slow_computer: {
     title: "Computer too slow",

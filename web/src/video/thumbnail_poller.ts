@@ -1,12 +1,12 @@
-import type { StreamCursor, Verdict } from "../stream/cursor";
-import type { StreamBlock, WireCause } from "../stream/messages";
-import type { ViewerClient } from "../stream/viewer_client";
+import type { MediaEvent, StreamEvent } from "../stream/cursor";
+import { NO_OPTIONS, type WireCause } from "../stream/messages";
+import type { Subscription, ViewerClient } from "../stream/viewer_client";
 import { Decoder, type DecoderProblem } from "./decoder";
 import { type Frame, parseFrames } from "./frames";
 import type { PictureStatus } from "./picture_status";
 import type { Surface } from "./surface";
 
-const OPTIONS = { isKeyframesOnly: true, isRecording: true };
+const OPTIONS = { ...NO_OPTIONS, isKeyframesOnly: true, isRecording: true, hasMainStream: true };
 /** No block has this ID or a later one, so such a subscription delivers only stall notices. */
 const NO_BLOCKS = 2n ** 64n - 1n;
 /** Bounds the bandwidth and decoding of an overview, however many thumbnails are visible. */
@@ -22,7 +22,7 @@ const PENDING_TIMEOUT_MS = 500;
 const MAX_KEYFRAME_AGE_MS = 15_000;
 
 export class Thumbnail {
-  cursor: StreamCursor | null = null;
+  subscription: Subscription | null = null;
   nextBlock = 0n;
   requestTimeMs = -Infinity;
   isRequested = false;
@@ -70,7 +70,7 @@ export class ThumbnailPoller {
 
   removeThumbnail(thumbnail: Thumbnail): void {
     this.thumbnails.delete(thumbnail);
-    if (thumbnail.cursor) this.client.unsubscribe(thumbnail.cursor);
+    if (thumbnail.subscription) this.client.unsubscribe(thumbnail.subscription);
     thumbnail.surface.close();
     if (this.thumbnails.size === 0) for (const { decoder } of this.workers) decoder.close();
   }
@@ -87,7 +87,7 @@ export class ThumbnailPoller {
     let pendingCount = this.decodeQueue.length;
     for (const thumbnail of this.thumbnails) {
       const elapsedMs = nowMs - thumbnail.requestTimeMs;
-      const stallCause = thumbnail.cursor?.stallCause ?? null;
+      const stallCause = thumbnail.subscription?.cursors.main.stallCause ?? null;
       thumbnail.stallCause = stallCause ?? thumbnail.stallCause;
       if (thumbnail.isRequested) pendingCount += Number(elapsedMs < PENDING_TIMEOUT_MS && !stallCause);
       // Only a keyframe can show that a stall has ended.
@@ -103,7 +103,7 @@ export class ThumbnailPoller {
   private getStatus(thumbnail: Thumbnail): PictureStatus {
     const { pictureTimeMs } = thumbnail.surface;
     const ageMs = pictureTimeMs === null ? null : Math.max(0, this.getNowMs() - pictureTimeMs);
-    const stallCause = this.client.isDisconnected ? "gateway_failover" : thumbnail.stallCause;
+    const stallCause = this.client.state === "disconnected" ? "gateway_failover" : thumbnail.stallCause;
     if (stallCause) return { state: "stalled", cause: stallCause, ageMs };
     if (thumbnail.problem) return { state: "unsupported", problem: thumbnail.problem, ageMs: null };
     if (thumbnail.hasFailed) return { state: "gap", cause: "decode_error", ageMs };
@@ -118,19 +118,21 @@ export class ThumbnailPoller {
   private requestKeyframe(nowMs: number, thumbnail: Thumbnail): void {
     thumbnail.isRequested = true;
     thumbnail.requestTimeMs = nowMs;
-    const handleBlock = (message: StreamBlock, verdict: Verdict): void => this.handleBlock(thumbnail, message, verdict);
-    thumbnail.cursor = this.client.subscribe(thumbnail.camera, OPTIONS, handleBlock, thumbnail.nextBlock);
+    const handleEvent = (event: StreamEvent): void => {
+      if ("block" in event) this.handleBlock(thumbnail, event);
+    };
+    thumbnail.subscription = this.client.subscribe(thumbnail.camera, OPTIONS, handleEvent, thumbnail.nextBlock);
   }
 
-  private handleBlock(thumbnail: Thumbnail, { block, earliestCaptureTimeMs }: StreamBlock, verdict: Verdict): void {
-    if (verdict.delivery !== "priming") thumbnail.stallCause = null;
+  private handleBlock(thumbnail: Thumbnail, { type, block, captureTimeMs }: MediaEvent): void {
+    if (type !== "priming") thumbnail.stallCause = null;
     thumbnail.nextBlock = block.id + 1n;
     // A stalled camera's subscription stays open for the keyframe that ends the stall.
     if (!thumbnail.stallCause) {
       thumbnail.isRequested = false;
-      thumbnail.cursor = this.client.subscribe(thumbnail.camera, OPTIONS, () => undefined, NO_BLOCKS);
+      thumbnail.subscription = this.client.subscribe(thumbnail.camera, OPTIONS, () => undefined, NO_BLOCKS);
     }
-    const keyframe = parseFrames(block.media, earliestCaptureTimeMs)?.[0];
+    const keyframe = parseFrames(block.media, captureTimeMs)?.[0];
     if (!keyframe) return;
     this.decodeQueue.push({ thumbnail, keyframe });
     const worker = this.workers.find((candidate) => !candidate.thumbnail);

@@ -1,19 +1,21 @@
 import type { JSX } from "preact";
 import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
-import type { Session } from "../app/api";
+import { describeError, type Session } from "../app/api";
 import { Backend, BackendContext } from "../app/backend";
-import { isPageVisible, useShortcuts } from "../app/hooks";
-import { navigateTo, route } from "../app/navigation";
+import { focusSearchField, isPageVisible, useShortcuts } from "../app/hooks";
+import { navigateTo, navigationCount, route } from "../app/navigation";
 import { formatRoute } from "../app/route";
 import { session } from "../app/session";
 import { toast } from "../app/toast";
+import { BearingBar, toggleBearingMode } from "./bearings";
 import { CameraView } from "./camera_view";
+import { useGroupShortcuts } from "./group_list";
 import { Header } from "./header";
 import { HelpDialog } from "./help_dialog";
 import { LoginView } from "./login_view";
 import { MapView } from "./map_view";
 import { OverviewView } from "./overview_view";
-import { WallView } from "./wall_view";
+import { isSidebarOpen, WallView } from "./wall_view";
 
 const WATCHDOG_TIMEOUT_MS = 1500;
 const WATCHDOG_RESET_INTERVAL_MS = 250;
@@ -27,18 +29,27 @@ function Console({ session }: { session: Session }): JSX.Element {
   const backend = useMemo(() => new Backend(session), [session]);
   useLayoutEffect(() => backend.connect(), [backend]);
   const [isHelpOpen, setHelpOpen] = useState(false);
+  useGroupShortcuts(backend);
   useShortcuts({
     w: () => navigateTo({ view: "wall" }),
     o: () => navigateTo({ view: "overview" }),
-    m: () => navigateTo({ view: "map" }),
+    m: () => {
+      navigateTo({ view: "map" });
+      focusSearchField();
+    },
+    b: toggleBearingMode,
     f: () =>
       void (document.fullscreenElement ? document.exitFullscreen() : document.documentElement.requestFullscreen()),
-    "/": () => document.querySelector<HTMLInputElement>("input[type=search]")?.select(),
+    "/": () => {
+      if (route.value.view === "wall") isSidebarOpen.value = true;
+      focusSearchField();
+    },
     "?": () => setHelpOpen(true),
   });
   return (
     <BackendContext.Provider value={backend}>
       <Header onHelp={() => setHelpOpen(true)} />
+      <BearingBar />
       <CurrentView />
       <ToastBar />
       <Watchdog />
@@ -55,17 +66,29 @@ function CurrentView(): JSX.Element {
     case "overview":
       return <OverviewView />;
     case "map":
-      return <MapView node={current.node} spot={current.spot} />;
+      return <MapView {...current} />;
     case "camera":
-      return <CameraView key={formatRoute(current)} camera={current.camera} atUtcMs={current.atUtcMs} />;
+      return <CameraView key={navigationCount.value} camera={current.camera} atUtcMs={current.atUtcMs} />;
+    case "invalid":
+      return (
+        <main>
+          <div class="empty stack" role="alert">
+            <h2 class="error">This link is invalid</h2>
+            {describeError(current.error)}
+            <a href={formatRoute(current.fallback)}>
+              Open the {current.fallback.view === "map" ? "map" : "live camera"}
+            </a>
+          </div>
+        </main>
+      );
   }
 }
 
 function ToastBar(): JSX.Element {
   const { text, undo } = toast.value ?? {};
   const handleUndo = (): void => {
-    undo?.();
     toast.value = null;
+    undo?.();
   };
   return (
     <div class="toast" role="status">

@@ -1,13 +1,13 @@
 import type { JSX } from "preact";
 import { useEffect } from "preact/hooks";
-import { type Camera, describeError } from "../app/api";
+import type { Camera } from "../app/api";
 import { type Backend, useBackend } from "../app/backend";
 import { useShortcuts } from "../app/hooks";
-import { toggleWallCamera, wall } from "../app/navigation";
 import { formatRoute } from "../app/route";
+import { toggleWallCamera, wall } from "../app/wall";
 import { formatDuration } from "../app/time_text";
-import { showToast } from "../app/toast";
-import { diagnoseRoute, type Diagnosis } from "../map/diagnosis";
+import { showError } from "../app/toast";
+import { diagnoseRoute, type Diagnosis, formatRelayLoad } from "../map/diagnosis";
 import { getLinkColor } from "../map/map_painter";
 import { CAUSE_TEXTS } from "../video/picture_status";
 
@@ -44,8 +44,10 @@ function describeFinding(backend: Backend, { hops, finding }: Diagnosis): string
       return `The route fails somewhere before ${last}. The relays' reports will narrow it down in 5 to 40 s.`;
     case "weakest_link":
       return `The weakest reported link is from ${first} to ${last}.`;
-    case "busiest_relay":
-      return `The busiest relay on the route is ${first}.`;
+    case "bottleneck": {
+      const report = hops[finding.first]?.report;
+      return `The route's bottleneck is ${first}${report ? `: ${formatRelayLoad(report)}` : ""}.`;
+    }
   }
 }
 
@@ -53,13 +55,14 @@ function HopList({ diagnosis: { hops, finding } }: { diagnosis: Diagnosis }): JS
   const backend = useBackend();
   return (
     <ol class="hops">
-      {hops.map(({ node, state, receptionRate, utilization }, index) => (
+      {hops.map(({ node, state, receptionRate, report }, index) => (
         <li key={index} data-state={state} data-fault={finding?.kind !== "suspected_break" && index === finding?.first}>
           <a class="name" href={formatRoute({ view: "map", node })}>
             {backend.getNodeName(node)}
           </a>
           <span class="muted">
-            {HOP_STATE_TEXTS[state] || (utilization !== null && `load ${formatPercent(utilization)}`)}
+            {HOP_STATE_TEXTS[state] ||
+              (report && `load ${formatPercent(report.utilization)}, ${Math.round(report.queue_delay_ms)} ms`)}
           </span>
           <span style={{ color: getLinkColor(receptionRate ?? 1) }} title="Reception rate of the link to the next hop">
             {state === "up" && receptionRate !== null && `link ${formatPercent(receptionRate)}`}
@@ -74,7 +77,7 @@ function CameraActions({ camera }: { camera: Camera }): JSX.Element {
   const backend = useBackend();
   const isOperator = backend.session.role === "operator";
   const togglePin = (): void => {
-    backend.setPinned(camera.id, !camera.pinned).catch((error: unknown) => showToast(describeError(error)));
+    backend.setPinned(camera.id, !camera.pinned).catch(showError);
   };
   useShortcuts({ a: () => toggleWallCamera(camera.id), p: isOperator ? togglePin : undefined });
   return (
@@ -121,6 +124,7 @@ export function CameraDetails({ camera }: { camera: Camera }): JSX.Element {
         }}
       />
       {diagnosis.hops.length > 0 && <h3>{cause === "no_route" ? "Last known route" : "Route"}</h3>}
+      {!cause && diagnosis.finding && <p class="error">{describeFinding(backend, diagnosis)}</p>}
       <HopList diagnosis={diagnosis} />
     </>
   );

@@ -1,15 +1,17 @@
 import { useSignal } from "@preact/signals";
 import type { JSX } from "preact";
-import { useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 import { useBackend } from "../app/backend";
 import type { Span } from "../app/footage";
-import { useShortcuts } from "../app/hooks";
-import { navigateToParent } from "../app/navigation";
-import { formatRoute } from "../app/route";
+import { useLatest, useShortcuts } from "../app/hooks";
+import { navigateToParent, updateAddress } from "../app/navigation";
+import { formatRoute, type Route } from "../app/route";
 import { MINUTE_MS, SECOND_MS } from "../app/time_text";
-import { showToast } from "../app/toast";
+import { copyLink } from "../app/toast";
+import type { ArchivePlayer } from "../video/archive_player";
 import { CameraDetails } from "./camera_details";
 import { ExportDialog } from "./export_dialog";
+import { HoldDialog, HoldList, useHolds } from "./holds";
 import { LivePicture } from "./picture";
 import { PlaybackPicture } from "./playback_picture";
 import { Timeline } from "./timeline";
@@ -17,15 +19,15 @@ import { ZoomArea } from "./zoom_area";
 
 const SPEEDS = [1, 4, 20, 60, 300, 1800];
 const SKIP_MS = 10 * SECOND_MS;
+/** Less than any frame interval. */
+const FRAME_STEP_MS = 1;
 /** Newer video may not have reached the archive. */
 const ARCHIVE_DELAY_MS = 1500;
 /** A speed chosen while live replays as much footage as it shows in this time. */
 const REPLAY_DURATION_MS = 15 * SECOND_MS;
 
-/** After a click on a button, Space must still pause instead of pressing that button again. */
-function preventButtonFocus(event: MouseEvent): void {
-  if (event.target instanceof HTMLButtonElement) event.preventDefault();
-}
+/** Safari allows 100 changes of the address in 30 s. */
+const ADDRESS_INTERVAL_MS = 400;
 
 /** A link to a moment opens paused. */
 export function CameraView({ camera, atUtcMs }: { camera: number; atUtcMs?: number }): JSX.Element {
@@ -39,7 +41,9 @@ export function CameraView({ camera, atUtcMs }: { camera: number; atUtcMs?: numb
     seekCount: 0,
   });
   const [selection, setSelection] = useState<Span | null>(null);
-  const [exportRange, setExportRange] = useState<Span | null>(null);
+  const [dialog, setDialog] = useState<{ kind: "export" | "hold"; range: Span } | null>(null);
+  const player = useRef<ArchivePlayer>(null);
+  const { holds, reloadHolds } = useHolds(camera);
 
   const getPosition = (): number => positionUtcMs.peek() ?? backend.getUtcMs() - ARCHIVE_DELAY_MS;
   const playLive = (): void => {
@@ -61,19 +65,21 @@ export function CameraView({ camera, atUtcMs }: { camera: number; atUtcMs?: numb
   const changeSpeed = (next: number | undefined): void => {
     if (next) seekTo(getPosition() - (isLive ? next * REPLAY_DURATION_MS : 0), { speed: next, isPaused: false });
   };
-  const openExport = (): void =>
-    setExportRange(selection ?? { beginUtcMs: getPosition() - MINUTE_MS, endUtcMs: getPosition() });
-  const copyLink = (): void => {
-    const link = new URL(
-      formatRoute({ view: "camera", camera, atUtcMs: positionUtcMs.peek() ?? undefined }),
-      backend.origin.peek(),
-    );
-    // The clipboard is missing on an insecure page, and may refuse.
-    Promise.resolve()
-      .then(() => navigator.clipboard.writeText(link.href))
-      .then(() => showToast(isLive ? "Copied a link to the live camera." : "Copied a link to this moment."))
-      .catch(() => prompt("Copy this link:", link.href));
+  const stepFrame = (direction: 1 | -1): void => {
+    if (!isPaused) togglePause();
+    else if (direction > 0) player.current?.stepForward();
+    else seekTo((player.current?.pictureUtcMs ?? getPosition()) - FRAME_STEP_MS);
   };
+  const openDialog = (kind: "export" | "hold"): void =>
+    setDialog({ kind, range: selection ?? { beginUtcMs: getPosition() - MINUTE_MS, endUtcMs: getPosition() } });
+  const getRoute = useLatest((): Route => ({ view: "camera", camera, atUtcMs: positionUtcMs.peek() ?? undefined }));
+  const copyAddress = (): void =>
+    copyLink(backend.origin.peek(), formatRoute(getRoute.current()), isLive ? "the live camera" : "this moment");
+  useEffect(() => {
+    const timer = setInterval(() => updateAddress(getRoute.current()), ADDRESS_INTERVAL_MS);
+    return () => clearInterval(timer);
+  }, [getRoute]);
+  const canHold = backend.session.role === "operator";
   useShortcuts({
     " ": togglePause,
     ArrowLeft: (event) => seekTo(getPosition() - (event.shiftKey ? MINUTE_MS : SKIP_MS)),
@@ -84,32 +90,44 @@ export function CameraView({ camera, atUtcMs }: { camera: number; atUtcMs?: numb
     "]": () =>
       setSelection({ beginUtcMs: Math.min(selection?.beginUtcMs ?? Infinity, getPosition()), endUtcMs: getPosition() }),
     l: playLive,
-    e: openExport,
-    c: copyLink,
+    ",": () => stepFrame(-1),
+    ".": () => stepFrame(1),
+    e: () => openDialog("export"),
+    h: canHold ? () => openDialog("hold") : undefined,
+    c: copyAddress,
     Escape: () => (selection ? setSelection(null) : navigateToParent()),
   });
 
   const details = backend.camerasById.value.get(camera);
   return (
-    <main class="split">
-      <div class="player" onMouseDown={preventButtonFocus}>
+    <main class="split camera-view">
+      <div class="player">
         <ZoomArea>
           {isLive ? (
             <LivePicture camera={camera} isFullSize />
           ) : (
-            <PlaybackPicture {...{ camera, positionUtcMs, seekCount, speed, isPaused }} onEnd={playLive} />
+            <PlaybackPicture {...{ camera, positionUtcMs, seekCount, speed, isPaused, player }} onEnd={playLive} />
           )}
         </ZoomArea>
         <div class="toolbar">
           <div class="segments">
             <button onClick={() => seekTo(getPosition() - SKIP_MS)}>−10 s</button>
+            <button aria-label="Previous frame" title="Previous frame (,)" onClick={() => stepFrame(-1)}>
+              |‹
+            </button>
             <button class="play" onClick={togglePause}>
               {isPaused ? "Play" : "Pause"}
+            </button>
+            <button aria-label="Next frame" title="Next frame (.)" onClick={() => stepFrame(1)} disabled={isLive}>
+              ›|
             </button>
             <button onClick={() => seekTo(getPosition() + SKIP_MS)} disabled={isLive}>
               +10 s
             </button>
           </div>
+          <button aria-pressed={isLive} onClick={playLive}>
+            Live
+          </button>
           <div class="segments" role="group" aria-label="Speed">
             {SPEEDS.map((value) => (
               <button key={value} aria-pressed={!isLive && value === speed} onClick={() => changeSpeed(value)}>
@@ -117,14 +135,14 @@ export function CameraView({ camera, atUtcMs }: { camera: number; atUtcMs?: numb
               </button>
             ))}
           </div>
-          <button aria-pressed={isLive} onClick={playLive}>
-            Live
-          </button>
-          <span class="grow" />
-          <button onClick={copyLink}>Copy link</button>
-          <button onClick={openExport}>{selection ? "Export selection…" : "Export…"}</button>
+          <span class="grow hint" />
+          <div class="actions">
+            <button onClick={copyAddress}>Copy link</button>
+            {canHold && <button onClick={() => openDialog("hold")}>Hold…</button>}
+            <button onClick={() => openDialog("export")}>{selection ? "Export selection…" : "Export…"}</button>
+          </div>
         </div>
-        <Timeline {...{ camera, positionUtcMs, selection }} onSeek={seekTo} onSelect={setSelection} />
+        <Timeline {...{ camera, positionUtcMs, selection, holds }} onSeek={seekTo} onSelect={setSelection} />
       </div>
       <aside class="panel">
         <h2>{backend.getCameraName(camera)}</h2>
@@ -135,8 +153,14 @@ export function CameraView({ camera, atUtcMs }: { camera: number; atUtcMs?: numb
             The gateway accepts no camera {camera}. If it was revoked, its footage is still available.
           </p>
         )}
+        <HoldList camera={camera} holds={holds} onChange={reloadHolds} />
       </aside>
-      {exportRange && <ExportDialog camera={camera} range={exportRange} onClose={() => setExportRange(null)} />}
+      {dialog?.kind === "export" && (
+        <ExportDialog camera={camera} range={dialog.range} onClose={() => setDialog(null)} />
+      )}
+      {dialog?.kind === "hold" && (
+        <HoldDialog camera={camera} range={dialog.range} onChange={reloadHolds} onClose={() => setDialog(null)} />
+      )}
     </main>
   );
 }

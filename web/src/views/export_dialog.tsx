@@ -3,19 +3,13 @@ import { useEffect, useState } from "preact/hooks";
 import { ApiError, describeError, sendRequest } from "../app/api";
 import { type Backend, useBackend } from "../app/backend";
 import { type Footage, formatSpanQuery, getDurationMs, type Span } from "../app/footage";
-import { formatDuration, formatTime, parseTime } from "../app/time_text";
+import { formatDuration } from "../app/time_text";
 import { showToast } from "../app/toast";
 import { Dialog } from "./dialog";
+import { formatRange, parseRange, RangeFields } from "./range_fields";
 import { loadFootage } from "./timeline";
 
 const TIME_LAPSE_INTERVALS_S = [2, 10, 60];
-
-function parseRange(beginText: string, endText: string): Span | Error {
-  const [beginUtcMs, endUtcMs] = [parseTime(beginText), parseTime(endText)];
-  if (beginUtcMs instanceof Error) return beginUtcMs;
-  if (endUtcMs instanceof Error) return endUtcMs;
-  return endUtcMs > beginUtcMs ? { beginUtcMs, endUtcMs } : new Error("the end must be after the start");
-}
 
 function describeFootage({ saved, gaps, unavailable }: Footage): string {
   const formatTotal = (spans: Span[]): string =>
@@ -32,10 +26,11 @@ async function startDownload(
   backend: Backend,
   camera: number,
   range: Span,
+  extension: string,
   parameters: Record<string, string | false>,
 ): Promise<void> {
   const { token, expires } = backend.session;
-  const url = new URL(backend.makeUrl(`cameras/${camera}/export.mp4?${formatSpanQuery(range)}`));
+  const url = new URL(backend.makeUrl(`cameras/${camera}/export.${extension}?${formatSpanQuery(range)}`));
   for (const [name, value] of Object.entries(parameters)) if (value) url.searchParams.set(name, value);
   // A download cannot report an error's message, so a first request checks the status.
   await (await sendRequest(url.href, { token })).body?.cancel();
@@ -49,8 +44,8 @@ async function startDownload(
 export function ExportDialog(props: { camera: number; range: Span; onClose: () => void }): JSX.Element {
   const { camera, onClose } = props;
   const backend = useBackend();
-  const [beginText, setBeginText] = useState(formatTime(props.range.beginUtcMs));
-  const [endText, setEndText] = useState(formatTime(Math.ceil(props.range.endUtcMs / 1000) * 1000));
+  const [rangeText, setRangeText] = useState(formatRange(props.range));
+  const [extension, setExtension] = useState("mp4");
   const [timeLapseSeconds, setTimeLapseSeconds] = useState("");
   const [summary, setSummary] = useState("");
   const [failure, setFailure] = useState<unknown>(null);
@@ -58,25 +53,25 @@ export function ExportDialog(props: { camera: number; range: Span; onClose: () =
   useEffect(() => {
     setSummary("");
     setFailure(null);
-    const range = parseRange(beginText, endText);
+    const range = parseRange(rangeText);
     if (range instanceof Error) return;
     let isCurrent = true;
     void loadFootage(backend, camera, range)
       .then(describeFootage, describeError)
       .then((text) => isCurrent && setSummary(text));
     return () => (isCurrent = false);
-  }, [backend, camera, beginText, endText]);
+  }, [backend, camera, rangeText]);
 
   const isArchiveIncomplete = failure instanceof ApiError && failure.code === "unavailable";
   const handleSubmit = (event: Event): void => {
     event.preventDefault();
-    const range = parseRange(beginText, endText);
+    const range = parseRange(rangeText);
     if (range instanceof Error) {
       setFailure(range);
       return;
     }
     setBusy(true);
-    startDownload(backend, camera, range, {
+    startDownload(backend, camera, range, extension, {
       allow_incomplete: isArchiveIncomplete && "true",
       time_lapse_s: timeLapseSeconds,
     })
@@ -89,12 +84,7 @@ export function ExportDialog(props: { camera: number; range: Span; onClose: () =
   return (
     <Dialog title={`Export ${backend.getCameraName(camera)}`} onClose={onClose}>
       <form class="stack" onSubmit={handleSubmit}>
-        <label>
-          Start <input value={beginText} onInput={(event) => setBeginText(event.currentTarget.value)} />
-        </label>
-        <label>
-          End <input value={endText} onInput={(event) => setEndText(event.currentTarget.value)} />
-        </label>
+        <RangeFields text={rangeText} onInput={setRangeText} />
         <label>
           Pictures
           <select value={timeLapseSeconds} onChange={(event) => setTimeLapseSeconds(event.currentTarget.value)}>
@@ -106,11 +96,18 @@ export function ExportDialog(props: { camera: number; range: Span; onClose: () =
             ))}
           </select>
         </label>
+        <label>
+          File
+          <select value={extension} onChange={(event) => setExtension(event.currentTarget.value)}>
+            <option value="mp4">MP4</option>
+            <option value="zip">Evidence: ZIP with MP4, hashes and gaps</option>
+          </select>
+        </label>
         <p class={failure ? "error" : "muted"} role="status">
           {failure ? describeError(failure) : summary}
         </p>
         <button class="primary" disabled={isBusy}>
-          {isArchiveIncomplete ? "Download what is available" : "Download MP4"}
+          {isArchiveIncomplete ? "Download what is available" : `Download ${extension.toUpperCase()}`}
         </button>
       </form>
     </Dialog>

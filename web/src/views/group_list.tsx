@@ -1,68 +1,79 @@
 import type { JSX } from "preact";
-import { useEffect, useState } from "preact/hooks";
-import { useBackend } from "../app/backend";
-import { type Group, loadGroups, storeGroups } from "../app/groups";
+import { useState } from "preact/hooks";
+import type { Group } from "../app/api";
+import { type Backend, useBackend } from "../app/backend";
+import { insertGroup } from "../app/groups";
 import { useShortcuts } from "../app/hooks";
-import { setWall, wall } from "../app/navigation";
-import { showToast } from "../app/toast";
+import { navigateTo } from "../app/navigation";
+import { showError, showToast } from "../app/toast";
+import { replacedWall, replaceWall, wall } from "../app/wall";
 
 const SHORTCUT_COUNT = 9;
 
-export function GroupList(): JSX.Element {
-  const userName = useBackend().session.name;
-  const [groups, setGroups] = useState(() => loadGroups(userName));
-  const [newName, setNewName] = useState("");
-  useEffect(() => {
-    const reloadGroups = (): void => setGroups(loadGroups(userName));
-    addEventListener("storage", reloadGroups);
-    return () => removeEventListener("storage", reloadGroups);
-  }, [userName]);
-  const shortcuts = groups
-    .slice(0, SHORTCUT_COUNT)
-    .map((group, index) => [index + 1, () => setWall(group.cameras)] as const);
-  useShortcuts(Object.fromEntries(shortcuts));
+function showGroup({ name, cameras }: Group): void {
+  replaceWall(cameras, `The wall shows ${name}.`);
+  navigateTo({ view: "wall", cameras });
+}
 
-  const saveGroups = (next: Group[]): void => {
-    storeGroups(userName, next);
-    setGroups(next);
-  };
-  const changeGroups = (next: Group[], message: string): void => {
-    saveGroups(next);
-    showToast(message, () => saveGroups(groups));
-  };
+export function useGroupShortcuts(backend: Backend): void {
+  const groups = backend.groups.list.value.slice(0, SHORTCUT_COUNT);
+  useShortcuts(Object.fromEntries(groups.map((group, index) => [index + 1, () => showGroup(group)])));
+}
+
+const isSameWall = (left: number[], right: number[]): boolean => left.join() === right.join();
+
+export function GroupList(): JSX.Element {
+  const store = useBackend().groups;
+  const groups = store.list.value;
+  const [newName, setNewName] = useState("");
   const cameras = wall.value ?? [];
+
+  /** Replaces or removes the group `name`. The undo reverts only that, and keeps whatever was saved since. */
+  const changeGroup = async (name: string, next: Group | null, verb: string): Promise<void> => {
+    const removed: { group?: Group; index: number } = { index: 0 };
+    await store.update((current) => {
+      removed.index = current.findIndex((group) => group.name === name);
+      removed.group = current[removed.index];
+      return current.toSpliced(removed.group ? removed.index : current.length, 1, ...(next ? [next] : []));
+    });
+    const { group, index } = removed;
+    if (!group) return;
+    const isKept = (other: Group): boolean => !next || other.name !== name || !isSameWall(other.cameras, next.cameras);
+    const restoreGroup = (current: Group[]): Group[] => insertGroup(current.filter(isKept), group, index);
+    showToast(`${verb} the group ${name}.`, () => void store.update(restoreGroup).catch(showError));
+  };
   const handleSubmit = (event: Event): void => {
     event.preventDefault();
     const name = newName.trim();
-    const index = groups.findIndex((group) => group.name === name);
-    if (index < 0) saveGroups([...groups, { name, cameras }]);
-    else changeGroups(groups.with(index, { name, cameras }), `Replaced the group ${name}.`);
-    setNewName("");
+    changeGroup(name, { name, cameras }, "Replaced").then(() => setNewName(""), showError);
   };
 
+  const unsaved = replacedWall.value;
+  const isUnsavedListed = unsaved && ![{ cameras }, ...groups].some((group) => isSameWall(group.cameras, unsaved));
   return (
     <section class="group-list">
       <h3>Groups</h3>
       <div class="rows">
         {groups.map((group, index) => (
           <div key={group.name} class="group">
-            <button
-              class="row"
-              aria-pressed={group.cameras.join() === cameras.join()}
-              onClick={() => setWall(group.cameras)}
-            >
+            <button class="row" aria-pressed={isSameWall(group.cameras, cameras)} onClick={() => showGroup(group)}>
               <span class="name">{group.name}</span>
               {index < SHORTCUT_COUNT && <kbd>{index + 1}</kbd>}
             </button>
             <button
               class="quiet"
               aria-label={`Delete the group ${group.name}`}
-              onClick={() => changeGroups(groups.toSpliced(index, 1), `Deleted the group ${group.name}.`)}
+              onClick={() => void changeGroup(group.name, null, "Deleted").catch(showError)}
             >
               ×
             </button>
           </div>
         ))}
+        {isUnsavedListed && (
+          <button class="row muted" onClick={() => replaceWall(unsaved)}>
+            Last unsaved wall
+          </button>
+        )}
       </div>
       <form class="inline-form" onSubmit={handleSubmit}>
         <input

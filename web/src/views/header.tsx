@@ -1,4 +1,4 @@
-import type { JSX } from "preact";
+import type { ComponentChildren, JSX } from "preact";
 import type { ArchiveNode, GatewayStatus } from "../app/api";
 import { useBackend } from "../app/backend";
 import { useRenderInterval } from "../app/hooks";
@@ -6,6 +6,8 @@ import { route } from "../app/navigation";
 import { formatRoute } from "../app/route";
 import { logOut } from "../app/session";
 import { formatClock, formatZoneOffset } from "../app/time_text";
+import { showToast } from "../app/toast";
+import { isBearingMode, toggleBearingMode } from "./bearings";
 
 const TABS = [
   ["wall", "Wall"],
@@ -14,11 +16,11 @@ const TABS = [
 ] as const;
 
 export function Header({ onHelp }: { onHelp: () => void }): JSX.Element {
-  const { session, isDisconnected } = useBackend();
+  const { session, connectionState, status } = useBackend();
   return (
     <header class="header">
       <span class="brand">
-        <img src="icon.svg" alt="" /> Ridgeline
+        <img src="icon.svg" alt="" /> <span>Ridgeline</span>
       </span>
       <nav>
         {TABS.map(([view, title]) => (
@@ -27,21 +29,29 @@ export function Header({ onHelp }: { onHelp: () => void }): JSX.Element {
           </a>
         ))}
       </nav>
-      {isDisconnected.value ? (
+      {connectionState.value === "disconnected" ? (
         <div class="outage" role="alert">
-          No gateway answers. Nothing here is live. Reconnecting…
+          {status.value?.overloaded ? "The gateway is busy" : "No gateway answers"}. Nothing here is live. Reconnecting…
         </div>
       ) : (
         <Health />
       )}
       <Clock />
-      <button class="quiet" onClick={onHelp} title="Keyboard shortcuts (?)">
+      <button
+        class="quiet"
+        aria-pressed={isBearingMode.value}
+        onClick={toggleBearingMode}
+        title="Locate a fire from bearings (B)"
+      >
+        Locate
+      </button>
+      <button class="quiet keys" onClick={onHelp} title="Keyboard shortcuts (?)">
         Keys
       </button>
       <span class="user muted" title={`Role: ${session.role}`}>
         {session.name}
       </span>
-      <button class="quiet" onClick={() => void logOut()}>
+      <button class="quiet" onClick={logOut}>
         Log out
       </button>
     </header>
@@ -69,6 +79,7 @@ function listGatewayProblems(status: GatewayStatus): string[] {
   return [
     ...status.peers.filter((peer) => !peer.up).map((peer) => `${peer.node} is down`),
     ...(status.radio_working ? [] : ["This gateway's radio is down"]),
+    ...(status.overloaded ? ["This gateway is overloaded, and refuses new viewers"] : []),
     ...(status.isolated ? ["This gateway is cut off from most gateways and archive nodes"] : []),
   ];
 }
@@ -91,21 +102,29 @@ function Health(): JSX.Element {
       <a href={formatRoute({ view: "map" })} class="indicator" data-level={darkCount > 0 ? "poor" : "good"}>
         {darkCount > 0 ? `${darkCount} of ${cameras.length} cameras dark` : `${cameras.length} cameras live`}
       </a>
-      <span
-        class="indicator"
-        data-level={gatewayProblems.length > 0 ? "fair" : "good"}
-        title={[`Connected to ${backend.origin.value}`, ...gatewayProblems].join("\n")}
+      <Indicator
+        level={gatewayProblems.length > 0 ? "fair" : "good"}
+        details={[`Connected to ${backend.origin.value}`, ...gatewayProblems]}
       >
         Gateways {upGatewayCount}/{status.peers.length + 1}
-      </span>
-      <span
-        class="indicator"
-        data-level={!hasQuorum ? "poor" : archiveProblems.length > 0 ? "fair" : "good"}
-        title={archiveProblems.join("\n")}
+      </Indicator>
+      <Indicator
+        level={!hasQuorum ? "poor" : archiveProblems.length > 0 ? "fair" : "good"}
+        details={archiveProblems.length > 0 ? archiveProblems : ["Every archive node is saving"]}
       >
         Archive {savingCount}/{status.archives.length}
         {!hasQuorum && ": not saving"}
-      </span>
+      </Indicator>
     </div>
+  );
+}
+
+/** A touch screen shows no tooltip, so a tap shows the details too. */
+function Indicator(props: { level: string; details: string[]; children: ComponentChildren }): JSX.Element {
+  const details = props.details.join("\n");
+  return (
+    <button class="indicator" data-level={props.level} title={details} onClick={() => showToast(details)}>
+      {props.children}
+    </button>
   );
 }

@@ -4,26 +4,31 @@ import { Dialog } from "./dialog";
 const SHORTCUTS: Record<string, [keys: string, action: string][]> = {
   Anywhere: [
     ["W O M", "Wall, overview, map"],
-    ["/", "Search, or type coordinates on the map"],
+    ["/", "Search, or go to a time or to coordinates"],
+    ["1 … 9", "Show a saved group"],
+    ["B", "Take bearings"],
     ["F", "Full screen"],
+    ["Esc", "Leave a text field"],
   ],
   "Wall and overview": [
     ["← ↑ → ↓", "Move between tiles"],
     ["Enter", "Open the camera"],
     ["A", "Add it to the wall, or remove it"],
-    ["Shift ← →", "Move it on the wall"],
-    ["1 … 9", "Show a saved group"],
+  ],
+  Wall: [
+    ["Shift ← →", "Move the tile"],
     ["S", "Hide or show the sidebar"],
   ],
   Camera: [
     ["Space", "Pause or play"],
     ["← →", "10 s back or forward; a minute with Shift"],
-    ["↑ ↓", "Faster or slower"],
+    [", .", "One frame back or forward"],
+    ["↑ ↓", "Faster or slower playback"],
     ["L", "Live"],
-    ["[ ]", "Start or end the export range here"],
-    ["E C", "Export, copy a link"],
+    ["[ ]", "Start or end the selection here"],
+    ["E H C", "Export, hold, copy a link"],
     ["A P", "Add to the wall, pin"],
-    ["Esc", "Back"],
+    ["Esc", "Clear the selection, or go back"],
   ],
 };
 

@@ -1,26 +1,24 @@
 import { signal } from "@preact/signals";
 import type { JSX } from "preact";
 import { useLayoutEffect, useState } from "preact/hooks";
-import type { Camera } from "../app/api";
+import { type Camera, describeError } from "../app/api";
 import { useBackend } from "../app/backend";
 import { navigateTo } from "../app/navigation";
 import { formatRoute, MAX_WALL_SIZE } from "../app/route";
 import { searchCameras } from "../app/search";
 import { formatDuration } from "../app/time_text";
-import { listRouteNodes } from "../map/diagnosis";
-import {
-  formatGeoPoint,
-  type GeoPoint,
-  getPosition,
-  parseCameraNode,
-  parseGeoPoint,
-  type Sighting,
-} from "../map/geometry";
+import { copyLink } from "../app/toast";
+import { formatRelayLoad, listBottlenecks, listRouteNodes } from "../map/diagnosis";
+import { formatGeoPoint, parseGeoPoint } from "../map/coordinates";
+import { findIntendedSpot, type GeoPoint, getPosition, parseCameraNode, type Sighting } from "../map/geometry";
+import type { Bearing, Fix } from "../map/triangulation";
 import { CAUSE_TEXTS } from "../video/picture_status";
+import { formatBearing } from "./bearings";
 import { CameraDetails, Facts, formatPercent } from "./camera_details";
 import { LivePicture, ThumbnailPicture } from "./picture";
 import { Tile } from "./tile";
 
+const MAX_BOTTLENECK_COUNT = 20;
 const RANGES_KM = [5, 10, 20, 40, 80];
 /** How far a camera is taken to see. */
 export const rangeKm = signal(20);
@@ -35,6 +33,8 @@ export function SpotForm({ spot }: { spot?: GeoPoint }): JSX.Element {
     const point = parseGeoPoint(text);
     const camera = text.trim() ? searchCameras(cameras.value ?? [], text)[0] : undefined;
     setInvalid(!point && !camera);
+    // The shortcuts work again once the field has lost the focus.
+    if (point ?? camera) (document.activeElement as HTMLElement).blur();
     if (point) navigateTo({ view: "map", spot: point });
     else if (camera) navigateTo({ view: "map", node: `camera:${camera.id}` });
   };
@@ -50,8 +50,59 @@ export function SpotForm({ spot }: { spot?: GeoPoint }): JSX.Element {
           setInvalid(false);
         }}
       />
-      {isInvalid && <p class="error">No camera matches. Write coordinates as 45.02, -119.97 or 45°01'N 119°58'W.</p>}
+      {isInvalid && (
+        <p class="error">No camera matches. Write latitude and longitude as 45.02, -119.97 or 45°01'N 119°58'W.</p>
+      )}
     </form>
+  );
+}
+
+export function RemoteSpotPanel({ spot, distanceKm }: { spot: GeoPoint; distanceKm: number }): JSX.Element {
+  const intended = findIntendedSpot([...useBackend().sites.value.values()], spot);
+  return (
+    <div class="diagnosis" role="alert">
+      <strong>
+        {formatGeoPoint(spot)} is {Math.round(distanceKm).toLocaleString()} km from the nearest site
+      </strong>
+      {intended ? (
+        <a href={formatRoute({ view: "map", spot: intended })}>Did you mean {formatGeoPoint(intended)}?</a>
+      ) : (
+        <p>Check the coordinates. West and south are negative.</p>
+      )}
+    </div>
+  );
+}
+
+const formatDistance = (distanceKm: number): string =>
+  distanceKm < 1 ? `${10 * Math.ceil(100 * distanceKm)} m` : `${(Math.ceil(10 * distanceKm) / 10).toFixed(1)} km`;
+
+export function FixPanel({ bearings, fix }: { bearings: Bearing[]; fix: Fix | Error }): JSX.Element {
+  const backend = useBackend();
+  const hash = formatRoute({ view: "map", bearings });
+  return (
+    <>
+      <h2>{fix instanceof Error ? "No position" : `Position ${formatGeoPoint(fix.position)}`}</h2>
+      {fix instanceof Error ? (
+        <p class="error">{describeError(fix)}</p>
+      ) : (
+        <p>
+          Within {formatDistance(fix.majorRadiusKm)} along {Math.round(fix.majorAxisDeg)}° and{" "}
+          {formatDistance(fix.minorRadiusKm)} across, with 95% confidence.{" "}
+          {fix.isInconsistent && <span class="error">The bearings disagree. They may not show the same smoke.</span>}
+        </p>
+      )}
+      <div class="rows">
+        {bearings.map((bearing) => (
+          <a key={bearing.camera} class="row" href={formatRoute({ view: "camera", camera: bearing.camera })}>
+            <span class="name">{backend.getCameraName(bearing.camera)}</span>
+            <span class="muted">{formatBearing(bearing)}</span>
+          </a>
+        ))}
+      </div>
+      <div class="actions">
+        <button onClick={() => copyLink(backend.origin.peek(), hash, "these bearings")}>Copy link</button>
+      </div>
+    </>
   );
 }
 
@@ -145,6 +196,7 @@ export function NodePanel({ node }: { node: string }): JSX.Element {
         facts={{
           "Last report": report ? `${formatDuration(report.age_ms)} ago` : node.startsWith("relay:") && "none",
           Load: report ? formatPercent(report.utilization) : false,
+          "Measured rate": report?.rate_mbit_s ? `${report.rate_mbit_s.toFixed(1)} Mbit/s` : false,
           "Queue delay": report ? `${Math.round(report.queue_delay_ms)} ms` : false,
         }}
       />
@@ -165,13 +217,24 @@ export function NodePanel({ node }: { node: string }): JSX.Element {
   );
 }
 
-export function DarkCameraPanel(): JSX.Element {
-  const darkCameras = useBackend().cameras.value?.filter((camera) => camera.stall_cause) ?? [];
+export function FaultPanel(): JSX.Element {
+  const backend = useBackend();
+  const bottlenecks = listBottlenecks(backend.relays.value.values());
+  const darkCameras = backend.cameras.value?.filter((camera) => camera.stall_cause) ?? [];
   return (
     <>
       <p class="muted">Click a spot to find the cameras that face it, or a camera or relay to see its state.</p>
       <h3>Dark cameras: {darkCameras.length}</h3>
       <CameraLinks cameras={darkCameras} />
+      <h3>Bottlenecks: {bottlenecks.length}</h3>
+      <div class="rows">
+        {bottlenecks.slice(0, MAX_BOTTLENECK_COUNT).map((report) => (
+          <a key={report.node} class="row" href={formatRoute({ view: "map", node: report.node })}>
+            <span class="name">{backend.getNodeName(report.node)}</span>
+            <span class="muted">{formatRelayLoad(report)}</span>
+          </a>
+        ))}
+      </div>
     </>
   );
 }

@@ -3,20 +3,37 @@ import type { JSX } from "preact";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { requestJson } from "../app/api";
 import { useBackend } from "../app/backend";
-import { useLatest, useShortcuts } from "../app/hooks";
+import { isPhone, useLatest, useShortcuts } from "../app/hooks";
 import { navigateTo } from "../app/navigation";
-import { MAX_WALL_SIZE } from "../app/route";
-import { diagnoseRoute } from "../map/diagnosis";
-import { findSightings, type GeoPoint, getPosition, isRemovedCamera, parseCameraNode } from "../map/geometry";
+import { type MapRoute, MAX_WALL_SIZE } from "../app/route";
+import { DELAY_THRESHOLDS_MS, diagnoseRoute } from "../map/diagnosis";
+import {
+  findSightings,
+  findSiteDistanceKm,
+  getPosition,
+  isRemovedCamera,
+  MAX_SPOT_DISTANCE_KM,
+  parseCameraNode,
+} from "../map/geometry";
 import { COLORS, type Layers, LINK_THRESHOLDS, LOAD_THRESHOLDS, type Scene } from "../map/map_painter";
 import { type BaseMap, MeshMap } from "../map/mesh_map";
+import { computeFix } from "../map/triangulation";
 import { formatPercent } from "./camera_details";
-import { CameraPanel, DarkCameraPanel, NodePanel, rangeKm, SpotForm, SpotPanel } from "./map_panels";
+import {
+  CameraPanel,
+  FaultPanel,
+  FixPanel,
+  NodePanel,
+  rangeKm,
+  RemoteSpotPanel,
+  SpotForm,
+  SpotPanel,
+} from "./map_panels";
 
 const LAYER_LABELS: Record<keyof Layers, string> = { cones: "View cones", links: "Links", routes: "Live routes" };
 const layers = signal<Layers>({ cones: true, links: true, routes: true });
 
-export function MapView({ node, spot }: { node?: string; spot?: GeoPoint }): JSX.Element {
+export function MapView({ node, spot: typedSpot, bearings = [] }: MapRoute): JSX.Element {
   const backend = useBackend();
   const [sites, cameras, relays] = [backend.sites.value, backend.camerasById.value, backend.relays.value];
   const camera = cameras.get(parseCameraNode(node ?? "") ?? -1);
@@ -25,10 +42,24 @@ export function MapView({ node, spot }: { node?: string; spot?: GeoPoint }): JSX
   useEffect(() => (hasCamera ? undefined : backend.startPollingRelays()), [backend, hasCamera]);
   useShortcuts({ Escape: () => navigateTo({ view: "map" }) });
 
+  const fixResult = computeFix(bearings, sites);
+  const fix = fixResult instanceof Error ? undefined : fixResult;
+  const siteDistanceKm = typedSpot ? findSiteDistanceKm(sites.values(), typedSpot) : 0;
+  const spot = siteDistanceKm > MAX_SPOT_DISTANCE_KM ? undefined : (typedSpot ?? fix?.position);
   const sitesInService = [...sites.values()].filter((site) => !isRemovedCamera(site.node, cameras));
   const sightings = spot ? findSightings(sitesInService, spot, rangeKm.value) : [];
   const scene: Scene = {
-    ...{ sites, cameras, relays, spot, selectedNode: node, layers: layers.value, rangeKm: rangeKm.value },
+    ...{
+      sites,
+      cameras,
+      relays,
+      spot,
+      bearings,
+      fix,
+      selectedNode: node,
+      layers: layers.value,
+      rangeKm: rangeKm.value,
+    },
     diagnosis: camera && diagnoseRoute(camera, [...cameras.values()], relays),
     sightingNodes: sightings.slice(0, MAX_WALL_SIZE).map((sighting) => `camera:${sighting.camera}`),
   };
@@ -40,11 +71,13 @@ export function MapView({ node, spot }: { node?: string; spot?: GeoPoint }): JSX
         <Legend />
       </div>
       <aside class="panel">
-        <SpotForm spot={spot} />
-        {spot && <SpotPanel sightings={sightings} />}
+        <SpotForm spot={typedSpot} />
+        {typedSpot && !spot && <RemoteSpotPanel spot={typedSpot} distanceKm={siteDistanceKm} />}
+        {bearings.length > 0 && sites.size > 0 && <FixPanel bearings={bearings} fix={fixResult} />}
+        {spot && sites.size > 0 && <SpotPanel sightings={sightings} />}
         {camera && <CameraPanel key={camera.id} camera={camera} />}
         {node && !camera && <NodePanel node={node} />}
-        {!spot && !node && <DarkCameraPanel />}
+        {!typedSpot && !node && bearings.length === 0 && <FaultPanel />}
       </aside>
     </main>
   );
@@ -72,7 +105,7 @@ function MapCanvas({ scene }: { scene: Scene }): JSX.Element {
   const hasSites = scene.sites.size > 0;
   useLayoutEffect(() => {
     if (focus.current) map.current?.revealPoint(focus.current);
-  }, [focus, hasSites, scene.spot, scene.selectedNode]);
+  }, [focus, hasSites, scene.spot?.lat, scene.spot?.lng, scene.selectedNode]);
   return (
     <>
       <div class="map" ref={container} aria-label="Map" />
@@ -93,8 +126,8 @@ function Legend(): JSX.Element {
     ],
     "Relay load": [
       ["●", COLORS.good, "low"],
-      ["●", COLORS.fair, `over ${busy ?? ""}`],
-      ["●", COLORS.poor, `over ${full ?? ""}`],
+      ["●", COLORS.fair, `over ${busy ?? ""} or ${DELAY_THRESHOLDS_MS.fair} ms`],
+      ["●", COLORS.poor, `over ${full ?? ""} or ${DELAY_THRESHOLDS_MS.poor} ms`],
       ["○", COLORS.poor, "silent"],
       ["○", COLORS.unknown, "no report"],
     ],
@@ -106,7 +139,8 @@ function Legend(): JSX.Element {
     ],
   };
   return (
-    <div class="legend">
+    <details class="legend" open={!isPhone.value}>
+      <summary>Legend</summary>
       <div class="segments" role="group" aria-label="Layers">
         {(Object.keys(LAYER_LABELS) as (keyof Layers)[]).map((layer) => (
           <button
@@ -128,6 +162,6 @@ function Legend(): JSX.Element {
           ))}
         </p>
       ))}
-    </div>
+    </details>
   );
 }

@@ -1,27 +1,37 @@
 import { signal } from "@preact/signals";
 import type { JSX } from "preact";
-import { useRef, useState } from "preact/hooks";
+import { useLayoutEffect, useRef } from "preact/hooks";
 import { useBackend } from "../app/backend";
 import { useElementSize } from "../app/hooks";
 import { searchCameras } from "../app/search";
+import { createUserSignal } from "../app/session";
 import { chooseLayout } from "../app/tile_layout";
 import { ThumbnailPicture } from "./picture";
 import { Tile, useTileShortcuts } from "./tile";
 
 /** Minimum widths in pixels. Zero fits every camera on the screen. */
 const TILE_WIDTHS = { "Fit all": 0, Small: 170, Large: 300 };
-const MIN_TILE_WIDTH = 72;
+const MIN_TILE_WIDTH = 80;
 const tileWidth = signal(TILE_WIDTHS["Fit all"]);
+const query = createUserSignal("");
+const showsDarkOnly = createUserSignal(false);
+const scrollOffset = createUserSignal(0);
 
 export function OverviewView(): JSX.Element {
   const allCameras = useBackend().cameras.value ?? [];
   const area = useRef<HTMLDivElement>(null);
   const { width, height } = useElementSize(area);
-  const [query, setQuery] = useState("");
-  const [showsDarkOnly, setShowsDarkOnly] = useState(false);
+  // The grid has its final height only once its width is known.
+  const isMeasured = width > 0;
+  useLayoutEffect(() => {
+    const element = area.current;
+    if (!element || !isMeasured) return;
+    element.scrollTop = scrollOffset.peek();
+    return () => void (scrollOffset.value = element.scrollTop);
+  }, [isMeasured]);
   useTileShortcuts();
 
-  const cameras = searchCameras(allCameras, query).filter((camera) => !showsDarkOnly || camera.stall_cause);
+  const cameras = searchCameras(allCameras, query.value).filter((camera) => !showsDarkOnly.value || camera.stall_cause);
   const fittedWidth = Math.min(chooseLayout(cameras.length, width, height).tileWidth, 480);
   const columnWidth = tileWidth.value
     ? `minmax(${tileWidth.value}px, 1fr)`
@@ -33,13 +43,13 @@ export function OverviewView(): JSX.Element {
           type="search"
           aria-label="Search cameras"
           placeholder="Search  ( / )"
-          value={query}
-          onInput={(event) => setQuery(event.currentTarget.value)}
+          value={query.value}
+          onInput={(event) => (query.value = event.currentTarget.value)}
         />
-        <button aria-pressed={showsDarkOnly} onClick={() => setShowsDarkOnly(!showsDarkOnly)}>
+        <button aria-pressed={showsDarkOnly.value} onClick={() => (showsDarkOnly.value = !showsDarkOnly.value)}>
           Dark only
         </button>
-        <span class="muted grow">
+        <span class="muted grow hint">
           {cameras.length} of {allCameras.length} cameras. These are stills, refreshed every few seconds.
         </span>
         <div class="segments" role="group" aria-label="Tile size">

@@ -7,21 +7,34 @@ import { getNowMs } from "../stream/clock";
 import { LivePlayer } from "../video/live_player";
 import { CAUSE_TEXTS, type PictureStatus, STARTING_STATUS } from "../video/picture_status";
 import { CanvasSurface, createLiveSurface } from "../video/surface";
+import { BearingOverlay, getAspectRatio } from "./bearings";
 
 const LIVE_LABEL_INTERVAL_MS = 500;
 const THUMBNAIL_LABEL_INTERVAL_MS = 1000;
 
-/** Returns a function that passes on a change of state, cause or first picture at once, and else one per interval. */
+const roundAgeUp = (ageMs: number): number =>
+  ageMs <= 9900 ? 100 * Math.ceil(ageMs / 100) : 1000 * Math.ceil(ageMs / 1000);
+
+/**
+ * Returns a function that passes on a change of state, cause or first picture at once, and else one per interval. With
+ * `isAgeBinding`, it also passes on an age that exceeds the displayed one.
+ */
 export function throttleStatus<T extends { state: string; cause?: string; ageMs?: number | null }>(
   intervalMs: number,
   setStatus: (status: T) => void,
+  isAgeBinding = false,
 ): (status: T) => void {
   let lastKey = "";
+  let shownAgeMs = 0;
   return (status) => {
     // All tiles share the interval boundaries, so their labels change in one repaint.
     const key = [status.state, status.cause, status.ageMs === null, Math.floor(getNowMs() / intervalMs)].join();
-    if (key !== lastKey) setStatus(status);
+    const ageMs = status.ageMs ?? 0;
+    const isUnderstated = isAgeBinding && ageMs > shownAgeMs;
+    if (key === lastKey && !isUnderstated) return;
     lastKey = key;
+    shownAgeMs = roundAgeUp(ageMs);
+    setStatus(status);
   };
 }
 
@@ -41,7 +54,8 @@ export function Notice({ title, detail }: { title: string; detail?: string }): J
 }
 
 function StatusNotice({ status }: { status: PictureStatus }): JSX.Element | null {
-  const lastPicture = status.ageMs === null ? "No picture yet" : `Last picture ${formatDuration(status.ageMs)} ago`;
+  const lastPicture =
+    status.ageMs === null ? "No picture yet" : `Last picture ${formatDuration(roundAgeUp(status.ageMs))} ago`;
   switch (status.state) {
     case "gap":
     case "stalled":
@@ -57,6 +71,7 @@ function StatusNotice({ status }: { status: PictureStatus }): JSX.Element | null
 
 const STATE_LABELS: Record<PictureStatus["state"], string> = {
   live: "Live",
+  reduced: "Live",
   still: "Still",
   starting: "Starting",
   waiting_for_keyframe: "Not live",
@@ -82,10 +97,14 @@ function Picture(props: { camera: number; status: PictureStatus; screen: RefObje
       ) : (
         <StatusNotice status={status} />
       )}
+      <BearingOverlay camera={camera} aspectRatio={getAspectRatio(props.screen.current)} />
       {recentGap && (
         <span class="recent-gap">
           {formatDuration(recentGap.durationMs)} gap: {CAUSE_TEXTS[recentGap.cause].title.toLowerCase()}
         </span>
+      )}
+      {status.state === "reduced" && (
+        <span class="recent-gap">Reduced quality: {CAUSE_TEXTS[status.cause].title.toLowerCase()}</span>
       )}
       <div class="caption">
         <span class="name" title={name}>
@@ -95,7 +114,7 @@ function Picture(props: { camera: number; status: PictureStatus; screen: RefObje
         <span class="state">{STATE_LABELS[status.state]}</span>
         {status.ageMs !== null && (
           <span class="age" title="Time since this picture was captured">
-            {formatDuration(status.ageMs)}
+            {formatDuration(roundAgeUp(status.ageMs))}
           </span>
         )}
       </div>
@@ -105,7 +124,7 @@ function Picture(props: { camera: number; status: PictureStatus; screen: RefObje
 
 /** A hidden page holds no subscription, decoder or picture, so nothing old is there when it returns. */
 export function LivePicture({ camera, isFullSize = false }: { camera: number; isFullSize?: boolean }): JSX.Element {
-  const { client } = useBackend();
+  const { client, camerasById } = useBackend();
   const screen = useRef<HTMLDivElement>(null);
   const getDeviceWidth = useDeviceWidth(screen);
   const [status, setStatus] = useState(STARTING_STATUS);
@@ -115,13 +134,16 @@ export function LivePicture({ camera, isFullSize = false }: { camera: number; is
     if (!screen.current || !isVisible) return;
     const surface = createLiveSurface(screen.current, isFullSize ? undefined : getDeviceWidth);
     const player = new LivePlayer(client, camera, surface, getNowMs);
-    const publishStatus = throttleStatus<PictureStatus>(LIVE_LABEL_INTERVAL_MS, setStatus);
-    const stopLoop = startFrameLoop(() => publishStatus(player.renderFrame()));
+    const publishStatus = throttleStatus<PictureStatus>(LIVE_LABEL_INTERVAL_MS, setStatus, true);
+    const stopLoop = startFrameLoop(() => {
+      player.hasSubstream = camerasById.peek().get(camera)?.has_substream ?? false;
+      publishStatus(player.renderFrame());
+    });
     return () => {
       stopLoop();
       player.close();
     };
-  }, [client, camera, isVisible, isFullSize, getDeviceWidth]);
+  }, [client, camerasById, camera, isVisible, isFullSize, getDeviceWidth]);
   return <Picture camera={camera} status={status} screen={screen} />;
 }
 

@@ -1,5 +1,5 @@
 import type { Signal } from "@preact/signals";
-import type { JSX } from "preact";
+import type { JSX, RefObject } from "preact";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { useBackend } from "../app/backend";
 import { isPageVisible, startFrameLoop, useLatest } from "../app/hooks";
@@ -8,6 +8,7 @@ import { getNowMs } from "../stream/clock";
 import { ArchivePlayer, MIN_TIME_LAPSE_SPEED, type PlaybackStatus } from "../video/archive_player";
 import { CAUSE_TEXTS } from "../video/picture_status";
 import { CanvasSurface } from "../video/surface";
+import { BearingOverlay, getAspectRatio } from "./bearings";
 import { Notice, throttleStatus } from "./picture";
 
 const LABEL_INTERVAL_MS = 100;
@@ -19,6 +20,8 @@ interface Props {
   seekCount: number;
   speed: number;
   isPaused: boolean;
+  /** Receives the current player. */
+  player: RefObject<ArchivePlayer>;
   /** Called when playback faster than real time runs out of footage. */
   onEnd: () => void;
 }
@@ -50,38 +53,44 @@ export function PlaybackPicture(props: Props): JSX.Element {
   const screen = useRef<HTMLDivElement>(null);
   const latest = useLatest(props);
   const [status, setStatus] = useState<PlaybackStatus | null>(null);
+  const [surface, setSurface] = useState<CanvasSurface | null>(null);
   const isVisible = isPageVisible.value;
+  useLayoutEffect(() => {
+    const next = screen.current && isVisible ? new CanvasSurface(screen.current) : null;
+    setSurface(next);
+    return () => next?.close();
+  }, [isVisible]);
+  // A paused time-lapse is an ordinary player at its keyframe, so frame steps and links work alike at every speed.
+  const playerSpeed = isPaused && speed >= MIN_TIME_LAPSE_SPEED ? 1 : speed;
   useLayoutEffect(() => {
     setStatus(null);
     const startUtcMs = positionUtcMs.peek();
-    if (!screen.current || !isVisible || startUtcMs === null) return;
-    const player = new ArchivePlayer(
-      backend.client,
-      camera,
-      startUtcMs,
-      speed,
-      new CanvasSurface(screen.current),
-      getNowMs,
-    );
+    if (!surface || !isVisible || startUtcMs === null) return;
+    const player = new ArchivePlayer(backend.client, camera, startUtcMs, playerSpeed, surface, getNowMs);
+    latest.current.player.current = player;
+    let publishedUtcMs = startUtcMs;
     const publishStatus = throttleStatus<PlaybackStatus>(LABEL_INTERVAL_MS, setStatus);
     const stopLoop = startFrameLoop(() => {
+      // A seek sets the position before this effect is replaced.
+      if (positionUtcMs.peek() !== publishedUtcMs) return;
       player.isPaused = latest.current.isPaused;
       const next = player.renderFrame();
-      positionUtcMs.value = next.positionUtcMs;
+      positionUtcMs.value = publishedUtcMs = next.positionUtcMs;
       publishStatus(next);
-      if (next.state === "ended" && speed > 1 && !next.isIncomplete && !player.isPaused) latest.current.onEnd();
+      if (next.state === "ended" && playerSpeed > 1 && !next.isIncomplete && !player.isPaused) latest.current.onEnd();
     });
     return () => {
       stopLoop();
       player.close();
     };
-  }, [backend, camera, positionUtcMs, seekCount, speed, isVisible, latest]);
+  }, [backend, camera, positionUtcMs, seekCount, playerSpeed, surface, isVisible, latest]);
 
-  const pictureUtcMs = status?.pictureUtcMs ?? null;
+  const pictureUtcMs = surface?.pictureTimeMs ?? null;
   const mode = isPaused ? "Paused" : speed >= MIN_TIME_LAPSE_SPEED ? `Time-lapse ${speed}×` : `Playback ${speed}×`;
   return (
     <div class="picture recorded" data-camera={camera} data-state={status?.state ?? "loading"}>
       <div class="screen" ref={screen} />
+      <BearingOverlay camera={camera} aspectRatio={getAspectRatio(screen.current)} />
       {status && <PlaybackNotice status={status} />}
       <span class="recorded-time">Recorded {pictureUtcMs !== null && formatTime(pictureUtcMs)}</span>
       {status?.isIncomplete && <span class="recent-gap">Too few archive nodes answer; footage may be left out</span>}

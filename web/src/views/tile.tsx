@@ -1,8 +1,8 @@
 import type { ComponentChildren, JSX } from "preact";
 import { useBackend } from "../app/backend";
 import { useShortcuts } from "../app/hooks";
-import { toggleWallCamera, wall } from "../app/navigation";
 import { formatRoute } from "../app/route";
+import { toggleWallCamera, wall } from "../app/wall";
 
 /** A link to a camera around its picture, with a button that adds it to the wall or removes it. */
 export function Tile({ camera, children }: { camera: number; children: ComponentChildren }): JSX.Element {

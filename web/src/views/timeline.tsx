@@ -1,12 +1,21 @@
 import type { ReadonlySignal } from "@preact/signals";
 import type { JSX, TargetedKeyboardEvent } from "preact";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
-import { describeError, type TimelineReply } from "../app/api";
+import type { Hold, TimelineReply } from "../app/api";
 import { type Backend, useBackend } from "../app/backend";
-import { type Footage, formatSpanQuery, parseFootage, type Span } from "../app/footage";
+import { type Footage, formatSpanQuery, getDurationMs, parseFootage, type Span } from "../app/footage";
 import { useRenderInterval } from "../app/hooks";
-import { DAY_MS, formatDate, HOUR_MS, MINUTE_MS, parseTime, SECOND_MS } from "../app/time_text";
-import { showToast } from "../app/toast";
+import {
+  DAY_MS,
+  formatDate,
+  formatDuration,
+  formatTime,
+  HOUR_MS,
+  MINUTE_MS,
+  parseTimeNear,
+  SECOND_MS,
+} from "../app/time_text";
+import { showError } from "../app/toast";
 import { TimelineTrack } from "./timeline_track";
 
 const DURATIONS_MS = {
@@ -76,8 +85,9 @@ interface Props {
   /** Null while live. */
   positionUtcMs: ReadonlySignal<number | null>;
   selection: Span | null;
+  holds: Hold[];
   onSeek: (utcMs: number) => void;
-  onSelect: (selection: Span) => void;
+  onSelect: (selection: Span | null) => void;
 }
 
 export function Timeline(props: Props): JSX.Element {
@@ -109,6 +119,11 @@ export function Timeline(props: Props): JSX.Element {
     moveView(view.durationMs, positionUtcMs ?? nowUtcMs, 0.25);
   });
 
+  const isPositionInView =
+    positionUtcMs !== null && positionUtcMs >= range.beginUtcMs && positionUtcMs <= range.endUtcMs;
+  const referenceUtcMs = isPositionInView
+    ? positionUtcMs
+    : range.endUtcMs - (view.endUtcMs === null ? 0 : view.durationMs / 2);
   return (
     <div class="timeline">
       <TimelineTrack {...props} {...{ range, footage }} cursorUtcMs={positionUtcMs ?? nowUtcMs} onZoom={zoomView} />
@@ -134,24 +149,36 @@ export function Timeline(props: Props): JSX.Element {
             ›
           </button>
         </div>
-        <TimeForm exampleUtcMs={range.beginUtcMs} onSeek={props.onSeek} />
-        <span class="muted grow">Click to play, drag to select, scroll to zoom.</span>
-        <span class="swatch saved">Saved</span>
-        <span class="swatch gaps">Gap</span>
-        <span class="swatch unavailable">Archive unavailable</span>
+        <TimeForm referenceUtcMs={referenceUtcMs} onSeek={props.onSeek} />
+        {props.selection ? (
+          <span class="selection-length">
+            {formatDuration(getDurationMs(props.selection))} selected
+            <button class="quiet" aria-label="Clear the selection" onClick={() => props.onSelect(null)}>
+              ×
+            </button>
+          </span>
+        ) : (
+          <span class="muted grow hint">Drag to select, scroll to zoom.</span>
+        )}
+        <span class="swatches">
+          <span class="swatch saved">Saved</span>
+          <span class="swatch gaps">Gap</span>
+          <span class="swatch unavailable">Archive unavailable</span>
+          {props.holds.length > 0 && <span class="swatch held">Held</span>}
+        </span>
       </div>
     </div>
   );
 }
 
-function TimeForm({ exampleUtcMs, onSeek }: { exampleUtcMs: number; onSeek: (utcMs: number) => void }): JSX.Element {
+function TimeForm(props: { referenceUtcMs: number; onSeek: (utcMs: number) => void }): JSX.Element {
+  const { referenceUtcMs, onSeek } = props;
+  const backend = useBackend();
   const handleKey = ({ key, currentTarget: input }: TargetedKeyboardEvent<HTMLInputElement>): void => {
     if (key !== "Enter") return;
-    // A time without a date is on the day that the timeline shows.
-    const text = /^\s*\d+:/.test(input.value) ? `${formatDate(exampleUtcMs)} ${input.value}` : input.value;
-    const utcMs = parseTime(text);
-    if (utcMs instanceof Error) {
-      showToast(describeError(utcMs));
+    const utcMs = parseTimeNear(input.value, referenceUtcMs, backend.getUtcMs());
+    if (utcMs instanceof Error || utcMs > backend.getUtcMs()) {
+      showError(utcMs instanceof Error ? utcMs : `${formatTime(utcMs)} is in the future`);
       return;
     }
     onSeek(utcMs);
@@ -162,7 +189,7 @@ function TimeForm({ exampleUtcMs, onSeek }: { exampleUtcMs: number; onSeek: (utc
     <input
       type="search"
       aria-label="Go to time"
-      placeholder={`Go to ${formatDate(exampleUtcMs)} HH:MM`}
+      placeholder={`Go to ${formatDate(referenceUtcMs)} HH:MM`}
       onKeyDown={handleKey}
     />
   );

@@ -1,10 +1,11 @@
 import type { JSX } from "preact";
 import { useRef, useState } from "preact/hooks";
-import { type Footage, getDurationMs, listTickTimes, type Span } from "../app/footage";
+import type { Hold } from "../app/api";
+import { type Footage, getDurationMs, listTickTimes, parseSpan, type Span } from "../app/footage";
 import { useElementSize } from "../app/hooks";
 import { formatClock, formatDate, formatDuration, formatTime, MINUTE_MS } from "../app/time_text";
 
-const MIN_DRAG_PX = 5;
+const MIN_DRAG_PX = 8;
 const MIN_GAP_WIDTH_PX = 2;
 const TRACK_HEIGHT_PX = 30;
 
@@ -13,6 +14,7 @@ interface Props {
   footage: Footage | null;
   cursorUtcMs: number;
   selection: Span | null;
+  holds: Hold[];
   onSeek: (utcMs: number) => void;
   onSelect: (selection: Span) => void;
   onZoom: (factor: number, utcMs: number) => void;
@@ -23,6 +25,7 @@ export function TimelineTrack({
   footage,
   cursorUtcMs,
   selection,
+  holds,
   onSeek,
   onSelect,
   onZoom,
@@ -83,6 +86,7 @@ export function TimelineTrack({
       onPointerDown={handlePointerDown}
       onPointerMove={handlePointerMove}
       onPointerUp={handlePointerUp}
+      onPointerCancel={() => (drag.current = null)}
       onPointerLeave={() => setHoverUtcMs(null)}
       onWheel={handleWheel}
     >
@@ -91,6 +95,7 @@ export function TimelineTrack({
         <path class="saved" d={formatPath(footage?.saved)} />
         <path class="unavailable" d={formatPath(footage?.unavailable, MIN_GAP_WIDTH_PX)} />
         <path class="gaps" d={formatPath(footage?.gaps, MIN_GAP_WIDTH_PX)} />
+        <path class="held" transform="scale(1 0.2)" d={formatPath(holds.map(parseSpan), MIN_GAP_WIDTH_PX)} />
         <path class="selection" d={formatPath(selection ? [selection] : [], 1)} />
         {tickTimes.map((utcMs) => (
           <g key={utcMs} class="tick" transform={`translate(${getX(utcMs)} ${TRACK_HEIGHT_PX})`}>

@@ -1,18 +1,24 @@
+import { signal } from "@preact/signals";
 import type { JSX } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
 import { useBackend } from "../app/backend";
-import { useElementSize, useShortcuts } from "../app/hooks";
-import { setWall, toggleWallCamera, wall } from "../app/navigation";
+import { isPhone, useElementSize, useShortcuts } from "../app/hooks";
 import { MAX_WALL_SIZE } from "../app/route";
 import { searchCameras } from "../app/search";
 import { chooseLayout } from "../app/tile_layout";
-import { showToast } from "../app/toast";
+import { replaceWall, setWall, toggleWallCamera, wall } from "../app/wall";
 import { CAUSE_TEXTS } from "../video/picture_status";
 import { GroupList } from "./group_list";
 import { LivePicture } from "./picture";
 import { Tile, useTileShortcuts } from "./tile";
 
 const FIRST_WALL_SIZE = 9;
+/** A wall whose tiles would be smaller scrolls instead. */
+const MIN_TILE_WIDTH = 170;
+
+export const isSidebarOpen = signal(false);
+isPhone.subscribe((value) => (isSidebarOpen.value = !value));
+const toggleSidebar = (): void => void (isSidebarOpen.value = !isSidebarOpen.value);
 
 function moveTile(camera: number, offset: number): void {
   const cameras = wall.value ?? [];
@@ -25,18 +31,26 @@ export function WallView(): JSX.Element {
   const allCameras = useBackend().cameras.value;
   const area = useRef<HTMLDivElement>(null);
   const { width, height } = useElementSize(area);
-  const [hasSidebar, setHasSidebar] = useState(true);
-  useShortcuts({ s: () => setHasSidebar(!hasSidebar) });
+  useShortcuts({ s: toggleSidebar });
   useTileShortcuts(moveTile);
   useEffect(() => {
     if (!wall.value && allCameras) setWall(allCameras.slice(0, FIRST_WALL_SIZE).map((camera) => camera.id));
   }, [allCameras]);
 
   const cameras = wall.value ?? [];
-  const { columnCount, tileWidth } = chooseLayout(cameras.length, width, height);
+  const { columnCount, tileWidth } = chooseLayout(cameras.length, width, height, MIN_TILE_WIDTH);
   return (
-    <main class="split">
-      <aside class="sidebar" hidden={!hasSidebar}>
+    <main class="wall-view">
+      <button
+        class="sidebar-toggle quiet"
+        aria-expanded={isSidebarOpen.value}
+        aria-label="Cameras and groups"
+        title="Cameras and groups (S)"
+        onClick={toggleSidebar}
+      >
+        <span>{isSidebarOpen.value ? "Back to the wall" : "Cameras and groups"}</span>
+      </button>
+      <aside class="sidebar" hidden={!isSidebarOpen.value}>
         <GroupList />
         <CameraList />
       </aside>
@@ -56,10 +70,6 @@ function CameraList(): JSX.Element {
   const [query, setQuery] = useState("");
   const matches = searchCameras(useBackend().cameras.value ?? [], query);
   const cameras = wall.value ?? [];
-  const replaceWall = (next: number[], message: string): void => {
-    setWall(next);
-    showToast(message, () => setWall(cameras));
-  };
   const handleSearchKey = (event: KeyboardEvent): void => {
     if (event.key !== "Enter" || !matches[0]) return;
     const ids = matches.slice(0, MAX_WALL_SIZE).map((camera) => camera.id);
@@ -82,7 +92,7 @@ function CameraList(): JSX.Element {
         type="search"
         aria-label="Search cameras"
         placeholder="Search  ( / )"
-        title="Enter adds the first match. Shift+Enter shows all matches."
+        title="Enter adds the best match. Shift+Enter shows all matches."
         value={query}
         onInput={(event) => setQuery(event.currentTarget.value)}
         onKeyDown={handleSearchKey}

@@ -1,8 +1,14 @@
 import assert from "node:assert/strict";
-import { it } from "node:test";
+import { it, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { waitUntil } from "../support/cluster";
 import { Fixture, PixelLog } from "../support/fixture";
-import { generatePatternVideo, generateResolutionChanges, H264_OPTIONS } from "../support/pattern";
+import {
+  generatePatternVideo,
+  generateResolutionChanges,
+  generateUnrestrictedVideo,
+  H264_OPTIONS,
+} from "../support/pattern";
 
 type FixtureTest = (fixture: Fixture) => Promise<unknown>;
 
@@ -17,7 +23,7 @@ async function runWithSource(source: Parameters<Fixture["start"]>, run: FixtureT
 }
 
 const runWithVideo = (encoderOptions: string, run: FixtureTest) =>
-  runWithSource([(path) => generatePatternVideo(path, encoderOptions, 10_000)], run);
+  runWithSource([(path) => generatePatternVideo(path, encoderOptions)], run);
 
 // The level is constant, so the codec string does not change and one decoder must follow the parameter sets.
 it("follows a resolution change in live and recorded video", (test) =>
@@ -36,8 +42,36 @@ it("follows a resolution change in live and recorded video", (test) =>
     }
   }));
 
+async function checkFrameSteps(test: TestContext, fixture: Fixture) {
+  const beginUtcMs = await fixture.waitForFootage(1, 5000);
+  const page = await fixture.openConsole(test, `#/camera/1?at=${new Date(beginUtcMs).toISOString()}`);
+  const log = new PixelLog(page, 1);
+  await page.waitForSelector(".recorded[data-state=playing]");
+  await sleep(2000);
+  let expected = await log.waitForFrameIndex("the picture is shown", () => true);
+  for (const key of "......,,,,,,,,") {
+    expected += key === "." ? 1 : -1;
+    await page.waitForSelector(".recorded[data-state=playing]");
+    await page.keyboard.press(key);
+    await log.waitForFrameIndex(`frame ${expected} is shown`, (index) => index === expected);
+  }
+  log.assertPicturesCorrect();
+}
+
+it("a source without a reorder depth in its SPS", (suite) =>
+  runWithSource([(path) => generateUnrestrictedVideo(path, 2), "pattern.h264"], async (fixture) => {
+    await suite.test("shows correct live pictures in order", async (test) => {
+      const log = new PixelLog(await fixture.openConsole(test, "#/wall?cameras=1"), 1);
+      await log.waitForPictures("live", 90);
+      log.assertPicturesCorrect();
+      log.assertPicturesOrdered();
+    });
+    await suite.test("steps frame by frame", (test) => checkFrameSteps(test, fixture));
+  }));
+
 it("a source with B-frames", (suite) =>
   runWithVideo(`${H264_OPTIONS} -bf 3 -b_strategy 0`, async (fixture) => {
+    await suite.test("steps frame by frame", (test) => checkFrameSteps(test, fixture));
     for (const [hash, state] of [
       ["#/wall?cameras=1", "live"],
       ["#/overview", "still"],

@@ -3,32 +3,10 @@ import assert from "node:assert/strict";
 import { after, before, describe, it, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "playwright-core";
-import { parseMessage } from "../../src/stream/messages";
 import { waitUntil } from "../support/cluster";
 import { Fixture, PixelLog } from "../support/fixture";
 import { readFileCells } from "../support/pattern";
-
-/** Passes the gateways' messages to the page through `forward`, which a test may replace. */
-class StreamProxy {
-  forward = (_frame: Buffer, send: () => void) => send();
-  readonly connections: { url: string; hasCarriedVideo: boolean; close: () => Promise<void> }[] = [];
-
-  readonly install = (page: Page) =>
-    page.routeWebSocket(/\/api\/v1\/stream/, (socket) => {
-      const server = socket.connectToServer();
-      const connection = { url: socket.url(), hasCarriedVideo: false, close: () => socket.close() };
-      this.connections.push(connection);
-      server.onMessage((frame) => {
-        connection.hasCarriedVideo ||= readStreamBlock(frame as Buffer) !== null;
-        this.forward(frame as Buffer, () => socket.send(frame));
-      });
-    });
-}
-
-function readStreamBlock(frame: Buffer) {
-  const message = parseMessage(new Uint8Array(frame).buffer);
-  return message?.type === "streamBlock" ? message.block : null;
-}
+import { readStreamMedia, StreamProxy } from "../support/stream_proxy";
 
 describe("live video", () => {
   const fixture = new Fixture();
@@ -48,6 +26,7 @@ describe("live video", () => {
     await injectFault(page, log);
     await log.waitForPictures("live", 30);
     log.assertPicturesCorrect();
+    log.assertPicturesOrdered();
     log.assertLivePicturesRecent();
   }
 
@@ -60,11 +39,11 @@ describe("live video", () => {
       };
       const dropBlocks = async (page: Page, log: PixelLog) => {
         assert.equal(await page.locator(`.screen ${element}`).count(), 1);
-        let followsKeyframe = false;
+        let keyframeId = -1n;
         proxy.forward = (frame, send) => {
-          const block = readStreamBlock(frame);
-          if (!block || !followsKeyframe) send();
-          if (block) followsKeyframe = block.isKeyframe;
+          const block = readStreamMedia(frame)?.block;
+          if (block?.isKeyframe) keyframeId = block.id;
+          if (block?.id !== keyframeId + 1n) send();
         };
         await log.waitForPictures("gap", 4, "Radio loss");
         proxy.forward = (_, send) => send();
@@ -84,7 +63,7 @@ describe("live video", () => {
   it("does not show delayed video as live", (test) => {
     const proxy = new StreamProxy();
     const delayBlocks = async (_: Page, log: PixelLog) => {
-      proxy.forward = (frame, send) => (readStreamBlock(frame) ? void setTimeout(send, 3000) : send());
+      proxy.forward = (frame, send) => (readStreamMedia(frame) ? void setTimeout(send, 3000) : send());
       await log.waitForPictures("gap", 1, "Slow connection");
       await sleep(3000);
       proxy.forward = (_, send) => send();

@@ -1,20 +1,16 @@
 // What a dispatcher and an operator do, through the mouse and the keyboard.
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
-import { appendFileSync } from "node:fs";
-import { after, before, describe, it } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
+import { after, before, beforeEach, describe, it } from "node:test";
 import type { Page } from "playwright-core";
-import { PROGRAM, waitUntil } from "../support/cluster";
-import { Fixture, PixelLog } from "../support/fixture";
-import { FRAME_RATE, LOOP_MS, readFileCells, readFrameIndex } from "../support/pattern";
+import { waitUntil } from "../support/cluster";
+import { Fixture, PixelLog, waitForTiles } from "../support/fixture";
 
 const MARKUP_NAME = "<img src=x id=injected> & Peak";
-const LOOP_FRAME_COUNT = (LOOP_MS * FRAME_RATE) / 1000;
 
-async function waitForTiles(page: Page, expected: number[]) {
-  const readCameras = () => page.$$eval("[data-tile]", (tiles) => tiles.map((tile) => tile.dataset.tile).join());
-  await waitUntil(`the tiles are [${expected}]`, async () => (await readCameras()) === expected.join());
+async function saveGroup(page: Page, name: string) {
+  await page.getByLabel("Group name").fill(name);
+  await page.keyboard.press("Enter");
+  await page.locator(".group .row[aria-pressed=true]", { hasText: name }).waitFor();
 }
 
 describe("workflows", () => {
@@ -23,51 +19,9 @@ describe("workflows", () => {
   before(() => fixture.start());
   after(() => fixture.stop());
 
-  /** Returns the start of the first `durationMs` of footage without a gap, on a whole second. */
-  function waitForFootage(camera: number, durationMs: number) {
-    return waitUntil(`camera ${camera} has ${durationMs} ms of footage`, async () => {
-      const query = `begin=${new Date(Date.now() - 3600_000).toISOString()}&end=${new Date().toISOString()}`;
-      const { spans } = await cluster.callApi(`cameras/${camera}/timeline?${query}`);
-      const span = spans?.find(
-        ({ begin, end }: Record<string, string>) => Date.parse(end!) - Date.parse(begin!) > durationMs + 3000,
-      );
-      return span && Math.ceil(Date.parse(span.begin) / 1000 + 2) * 1000;
-    });
-  }
-
-  it("logs a viewer in at the linked camera, without pinning, and out again", async (test) => {
-    const hashLine = execFileSync(PROGRAM, ["hash-password"], { input: "correct horse battery\n", encoding: "utf8" });
-    for (const index of cluster.gateways.keys()) {
-      const configPath = cluster.getConfigPath(`gateway:${index}`).replace("node.toml", "keys.toml");
-      appendFileSync(configPath, `\n[[user]]\nname = "night"\nrole = "viewer"\n${hashLine}`);
-      process.kill(cluster.findProcessId(`gateway:${index}`), "SIGHUP");
-    }
-    const page = await fixture.openPage(test);
-    await page.goto(`${cluster.gateways[0]}/#/camera/2`);
-    await page.getByLabel("Name").fill("night");
-    await page.getByLabel("Password").fill("wrong");
-    await page.keyboard.press("Enter");
-    await page.waitForSelector("text=The name or the password is wrong.");
-    await page.getByLabel("Password").fill("correct horse battery");
-    await page.keyboard.press("Enter");
-    await page.waitForSelector(`[data-camera="2"][data-state=live]`);
-
-    await page.reload();
-    await page.getByRole("button", { name: "Add to wall" }).waitFor();
-    assert.equal(await page.getByRole("button", { name: "Pin" }).count(), 0);
-    await page.click("text=Log out");
-    await page.getByLabel("Password").waitFor();
-    await page.reload();
-    await page.getByLabel("Password").waitFor();
-  });
-
-  it("removes the token from the address, and refuses a wrong one", async (test) => {
-    const page = await fixture.openPage(test);
-    await page.goto(`${cluster.gateways[0]}/#token=wrong`);
-    await page.waitForSelector("text=The token is invalid or expired.");
-    await page.goto(`${cluster.gateways[0]}/#token=${cluster.token}`);
-    await page.waitForSelector("[data-camera]");
-    assert.doesNotMatch(page.url(), /token/);
+  beforeEach(async () => {
+    const { version } = await cluster.callApi("groups");
+    await cluster.callApi("groups", { method: "PUT", body: JSON.stringify({ version, groups: [] }) });
   });
 
   it("builds a wall by search, saves it as a group, and keeps names as text", async (test) => {
@@ -76,8 +30,7 @@ describe("workflows", () => {
     await page.keyboard.press("/");
     await page.keyboard.type("CANON\n");
     await waitForTiles(page, [1, 0]);
-    await page.getByLabel("Group name").fill(MARKUP_NAME);
-    await page.keyboard.press("Enter");
+    await saveGroup(page, MARKUP_NAME);
     await page.click("text=Clear");
     await waitForTiles(page, []);
 
@@ -155,6 +108,21 @@ describe("workflows", () => {
     await page.waitForSelector("text=The route fails between Far Relay and Near Relay.");
   });
 
+  it("shows a bottleneck with its measured rate and delay", async (test) => {
+    const reportDelay = (page: Page) =>
+      page.route("**/api/v1/relays", async (route) => {
+        const json = await (await route.fetch()).json();
+        for (const relay of json.relays)
+          if (relay.node === "relay:1") Object.assign(relay, { queue_delay_ms: 420, rate_mbit_s: 2.5 });
+        await route.fulfill({ json });
+      });
+    const page = await fixture.openConsole(test, "#/map", reportDelay);
+    await page.waitForSelector("text=2.5 Mbit/s, 420 ms in queues");
+    await page.goto(`${cluster.gateways[0]}/#/map?node=camera:0`);
+    await page.waitForSelector("text=The route's bottleneck is Far Relay");
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+  });
+
   it("does not blame the route for a camera that the gateway has no key for", async (test) => {
     const page = await fixture.openConsole(test, "#/wall?cameras=99");
     await page.waitForSelector(`[data-camera="99"] .notice:has-text("Not in service")`);
@@ -169,74 +137,80 @@ describe("workflows", () => {
     await waitUntil("camera 1 is not pinned", async () => !(await cluster.callApi("cameras/1")).pinned);
   });
 
-  it("links to the paused picture, plays on from it, and shows a time-lapse", async (test) => {
-    const beginUtcMs = await waitForFootage(2, 10_000);
-    const page = await fixture.openConsole(test, `#/camera/2?at=${new Date(beginUtcMs).toISOString()}`);
-    const log = new PixelLog(page, 2);
-    await log.waitForPictures("playing", 1);
-    assert.match((await page.textContent(".recorded-time"))!, /^Recorded 20\d\d-.* -0[78]:00$/);
-    await page.keyboard.press(" ");
-    await log.waitForPictures("playing", 20);
-    await page.keyboard.press(" ");
-    await page.keyboard.press("c");
-    await page.waitForSelector("text=Copied a link to this moment.");
+  it("offers to undo every replacement of the wall, and keeps the last unsaved one", async (test) => {
+    const page = await fixture.openConsole(test, "#/wall?cameras=2");
+    await saveGroup(page, "South");
+    await page.click(`.camera-list .row:has-text("Cañon")`);
+    await page.keyboard.press("o");
+    await page.keyboard.press("1");
+    await waitForTiles(page, [2]);
+    await page.click("text=Undo");
+    await waitForTiles(page, [2, 0]);
+
+    await page.keyboard.press("m");
+    await page.keyboard.type("45.005, -119.98\n");
+    await page.click("text=Watch on the wall");
+    await page.waitForSelector("text=Undo");
+    await page.click(`.group .row:has-text("South")`);
+    await page.click("text=Last unsaved wall");
+    await waitForTiles(page, [2, 0]);
+  });
+
+  it("keeps a new group when a deletion is undone, even one of the same name", async (test) => {
+    const page = await fixture.openConsole(test, "#/wall?cameras=2");
+    await saveGroup(page, "Ridge");
+    await page.getByLabel("Delete the group Ridge").click();
+    await page.waitForSelector("text=Deleted the group Ridge.");
+    await page.click(`.camera-list .row:has-text("Cañon")`);
+    await saveGroup(page, "Ridge");
+    await page.click("text=Undo");
+    await page.getByRole("button", { name: /^Ridge \(2\)/ }).click();
+    await waitForTiles(page, [2]);
+    await page.getByRole("button", { name: /^Ridge \d?$/ }).click();
+    await waitForTiles(page, [2, 0]);
+  });
+
+  it("questions a spot that is far from every site, and leaves the map where it is", async (test) => {
+    const page = await fixture.openConsole(test, "#/overview");
+    await page.keyboard.press("m");
+    await page.keyboard.type("45.005, 119.98\n");
+    await page.waitForSelector("text=km from the nearest site");
+    assert.equal(await page.locator("text=this spot").count(), 0);
+    await page.click(".map");
+    await waitForTiles(page, [0]);
+    await page.goBack();
+    await page.click("text=Did you mean 45.0050, -119.9800?");
+    await waitForTiles(page, [1, 0]);
+  });
+
+  it("locates a fire from a click on the wall and one in a magnified picture", async (test) => {
+    const page = await fixture.openConsole(test, "#/wall?cameras=0,1");
+    await page.keyboard.press("b");
+    await page.click(`[data-camera="0"] .bearing-overlay > div`);
+    await page.waitForSelector("text=Cañon Butte 270.0°");
+    await page.goto(`${cluster.gateways[0]}/#/camera/1`);
+    const { x, y, width, height } = (await page.locator(".zoom-area .bearing-overlay > div").boundingBox())!;
+    await page.mouse.move(x + width / 4, y + height / 2);
+    await page.mouse.wheel(0, -600);
+    await page.waitForSelector("text=× zoom");
+    await page.mouse.click(x + width / 4, y + height / 2);
+    // A quarter of the width from the center of a 60° lens is atan(tan(30°) / 2) = 16.1°.
+    await page.waitForSelector("text=/Peak (163\\.[89]|164\\.0)°/");
+    await page.click(".bearing-bar a");
+    await page.click("text=Copy link");
+    await page.waitForSelector("text=Copied a link");
     const link = await page.evaluate(() => navigator.clipboard.readText());
-    const linkedLog = new PixelLog(await fixture.openConsole(test, new URL(link).hash), 2);
-    await waitUntil("the link shows the paused picture", async () => {
-      await Promise.all([log.collectSamples(), linkedLog.collectSamples()]);
-      return linkedLog.samples.at(-1)?.frameIndex === log.samples.at(-1)!.frameIndex;
-    });
-
-    const pausedIndex = log.samples.at(-1)!.frameIndex;
-    const firstSampleIndex = log.samples.length;
-    await page.getByRole("button", { name: "20×" }).click();
-    await page.waitForSelector("[data-state=live]");
-    await log.collectSamples();
-    const timeLapse = log.samples
-      .slice(firstSampleIndex)
-      .filter(({ state, frameIndex }) => state === "playing" && frameIndex !== pausedIndex);
-    assert.deepEqual([...new Set(timeLapse.map(({ frameIndex }) => frameIndex! % 60))], [0], "only keyframes");
-    log.assertPicturesCorrect();
-    linkedLog.assertPicturesCorrect();
+    const linkedPage = await fixture.openConsole(test, new URL(link).hash);
+    // 1.67 km south of camera 1, and 1.67 km x tan(16.1°) = 0.48 km east of it.
+    await linkedPage.waitForSelector("text=/Position 45\\.005\\d, -119\\.97(39|40|38)/");
+    await linkedPage.waitForSelector("text=/Within \\d+ m along .* with 95% confidence/");
   });
 
-  it("draws a gap on the timeline and announces it in playback", async (test) => {
-    const page = await fixture.openConsole(test, "#/camera/0");
-    const log = new PixelLog(page, 0);
-    await log.waitForPictures("live");
-    cluster.pauseNodes("relay:1");
-    const gapUtcMs = Date.now() + 2000;
-    await sleep(4000);
-    await waitUntil("the timeline's gap is 3 s long", async () => {
-      const { x, y, width } = (await page.locator(".track").boundingBox())!;
-      await page.mouse.move(x + width * (1 - (Date.now() - gapUtcMs) / 300_000), y + 10);
-      return /gap of ([3-9]\.|\d\d)/.test((await page.textContent(".track .hover"))!);
-    });
-    await page.goto(`${cluster.gateways[0]}/#/camera/0?at=${new Date(gapUtcMs).toISOString()}`);
-    await page.waitForSelector(`.recorded .notice:has-text("No footage")`);
-  });
-
-  it("exports a range as MP4", async (test) => {
-    const beginUtcMs = await waitForFootage(1, 5000);
-    const page = await fixture.openConsole(test, "#/camera/1");
-    await page.click("text=Export…");
-    await page.getByLabel("Start").fill("2020-01-01 00:00");
-    await page.getByLabel("End").fill("2020-01-01 00:01");
-    await page.click("text=Download MP4");
-    await page.waitForSelector("dialog .error");
-
-    await page.getByLabel("Start").fill(new Date(beginUtcMs).toISOString());
-    await page.getByLabel("End").fill(new Date(beginUtcMs + 5000).toISOString());
-    await page.waitForSelector("text=5.0 s of footage.");
-    const [download] = await Promise.all([page.waitForEvent("download"), page.click("text=Download MP4")]);
-    const frameIndices = readFileCells(await download.path()).map(readFrameIndex);
-    assert.ok(
-      frameIndices.length >= 5 * FRAME_RATE && frameIndices.length < 8 * FRAME_RATE,
-      `${frameIndices.length} frames`,
-    );
-    assert.deepEqual(
-      frameIndices,
-      frameIndices.map((_, index) => (frameIndices[0]! + index) % LOOP_FRAME_COUNT),
-    );
+  it("searches on / even if the sidebar is hidden", async (test) => {
+    const page = await fixture.openConsole(test, "#/wall?cameras=1");
+    await page.keyboard.press("s");
+    await page.waitForSelector(".sidebar", { state: "hidden" });
+    await page.keyboard.type("/mesa\n");
+    await waitForTiles(page, [1, 2]);
   });
 });

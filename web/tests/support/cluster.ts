@@ -7,7 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
 /** Long enough for a heavily loaded machine. No test asserts how fast anything is. */
-export const TIMEOUT_MS = 120_000;
+export const TIMEOUT_MS = Number(process.env.RIDGELINE_TEST_TIMEOUT_MS ?? 120_000);
 export const PROGRAM = fileURLToPath(new URL("../../../build/bin/ridgeline", import.meta.url));
 
 export async function waitUntil<T>(description: string, probe: () => T | Promise<T>): Promise<NonNullable<T>> {
@@ -47,8 +47,9 @@ export class Cluster {
     rmSync(this.directory, { recursive: true, maxRetries: 10 });
   }
 
-  async callApi(path: string) {
+  async callApi(path: string, request: RequestInit = {}) {
     const response = await fetch(`${this.gateways[0]}/api/v1/${path}`, {
+      ...request,
       headers: { Authorization: `Bearer ${this.token}` },
     });
     return response.json();

@@ -1,5 +1,5 @@
 // Gateways, a clock and WebCodecs in virtual time. Frames are encoded from the tables in docs/, independently of src/.
-import type { Socket } from "../../src/stream/gateway_selector";
+import type { Socket } from "../../src/stream/connection";
 import { ViewerClient } from "../../src/stream/viewer_client";
 import type { Surface } from "../../src/video/surface";
 
@@ -21,9 +21,25 @@ export function encodeRecord(flags: number, ticks: number, data: number[]) {
   return [flags, ...encodeInteger(data.length, 3), ...encodeInteger(ticks, 6), ...data];
 }
 
-/** Block `index` of camera 7 starts at index * BLOCK_MS, and has two frames. Every tenth is a keyframe block. */
-function encodeBlockMessage(prefix: number[], index: number, skippedCount = 0) {
-  const isKeyframe = index % 10 === 0;
+export interface MediaOptions {
+  stream?: "main" | "substream";
+  /** The frames in the body. With `isEarly`, that is one frame. */
+  frames?: number[];
+  isEarly?: boolean;
+  minAgeMs?: number;
+  skippedCount?: number;
+  gapCause?: number;
+  paddingBytes?: number;
+}
+
+/**
+ * Block `index` of camera 7 starts at index * BLOCK_MS, and has two frames. Every tenth of the main stream is a keyframe
+ * block, and every fifth of the substream, which is captured 1 ms later.
+ */
+function encodeBlock(index: number, options: MediaOptions = {}) {
+  const { frames = [0, 1], isEarly, skippedCount = 0, paddingBytes = 0 } = options;
+  const isKeyframe = index % (options.stream === "substream" ? 5 : 10) === 0;
+  const frameCount = isEarly ? frames[0]! + 1 : 2;
   const header = [
     ...[
       encodeInteger(7, 4),
@@ -31,22 +47,30 @@ function encodeBlockMessage(prefix: number[], index: number, skippedCount = 0) {
       Array(16).fill(0),
       encodeTime(index * BLOCK_MS),
     ],
-    ...[
-      encodeInteger(BLOCK_MS * 1000, 4),
-      encodeInteger(2, 2),
-      [Number(isKeyframe)],
-      encodeInteger(skippedCount, 2),
-      [1],
-    ],
+    ...[encodeInteger((frameCount * BLOCK_MS * 1000) / 2, 4), encodeInteger(frameCount, 2), [Number(isKeyframe)]],
+    ...[encodeInteger(skippedCount, 2), [1]],
   ].flat();
   const ticks = index * BLOCK_MS * 90;
-  const body = [...encodeRecord(0x24 | Number(isKeyframe), ticks, SPS), ...encodeRecord(0x24, ticks + 9000, [0])];
-  return encodeFrame([...prefix, ...header], body);
+  const records = [
+    encodeRecord(0x24 | Number(isKeyframe), ticks, SPS),
+    encodeRecord(0x24, ticks + 9000, Array(1 + paddingBytes).fill(0)),
+  ];
+  return {
+    header,
+    body: frames.flatMap((frame) => records[frame]!),
+    offset: records.slice(0, frames[0]).flat().length,
+  };
 }
 
-export function encodeStreamBlock(subscription: number, index: number, { minAgeMs = 0, skippedCount = 0 } = {}) {
-  const prefix = [1, 5, ...encodeInteger(subscription, 4), ...encodeTime(index * BLOCK_MS), ...encodeTime(minAgeMs), 0];
-  return encodeBlockMessage(prefix, index, skippedCount);
+export function encodeStreamMedia(subscription: number, index: number, options: MediaOptions = {}) {
+  const { header, body, offset } = encodeBlock(index, options);
+  const streamIndex = Number(options.stream === "substream");
+  const prefix = [
+    [1, 11, ...encodeInteger(subscription, 4), streamIndex, Number(!options.isEarly), ...encodeInteger(offset, 4)],
+    encodeTime(options.isEarly ? (options.frames![0]! * BLOCK_MS) / 2 : 0),
+    [...encodeTime(index * BLOCK_MS + streamIndex), ...encodeTime(options.minAgeMs ?? 0), options.gapCause ?? 0],
+  ];
+  return encodeFrame([...prefix.flat(), ...header], body);
 }
 
 export class FakeSocket implements Socket {
@@ -70,16 +94,18 @@ export class FakeSocket implements Socket {
 
   listSubscriptions() {
     return this.sent
-      .filter((header) => header[1] === 1)
+      .filter((header) => header[1] === 10)
       .map((header) => ({
         camera: header.readUInt32LE(2),
         id: header.readUInt32LE(6),
-        firstBlock: header.readBigUInt64LE(12),
+        firstBlock: header.readBigUInt64LE(17),
+        offset: header.readUInt32LE(25),
+        hasMainStream: header[14] === 1,
       }));
   }
 
-  sendBlock(index: number, options?: Parameters<typeof encodeStreamBlock>[2]) {
-    this.receive(encodeStreamBlock(this.listSubscriptions().at(-1)!.id, index, options));
+  sendBlock(index: number, options?: MediaOptions) {
+    this.receive(encodeStreamMedia(this.listSubscriptions().at(-1)!.id, index, options));
   }
 
   sendStall(cause: number) {
@@ -91,7 +117,9 @@ export class FakeSocket implements Socket {
   /** Answers the latest archive request with its last page. */
   sendPage(indices: number[], isComplete = true) {
     const request = [...this.sent.findLast((header) => header[1] === 3)!.subarray(2, 6)];
-    for (const index of indices) this.receive(encodeBlockMessage([1, 7, ...request], index));
+    for (const { header, body } of indices.map((index) => encodeBlock(index))) {
+      this.receive(encodeFrame([1, 7, ...request, ...header], body));
+    }
     this.receive(encodeFrame([1, 8, ...request, Number(!isComplete), 0]));
   }
 }
@@ -117,18 +145,19 @@ export class FakeNetwork {
   readonly client: ViewerClient;
   /** While set, decoders accept no frames. */
   isDecoderBusy = false;
+  readonly decodedTimes: number[] = [];
 
   constructor() {
     const addresses = this.gateways.map((_, index) => ({ origin: String(index), index }));
     const openSocket = (origin: string) => (this.gateways[Number(origin)]!.socket = new FakeSocket());
     this.client = new ViewerClient(addresses, { getNowMs: this.getNowMs, openSocket });
     this.installWebCodecs();
-    this.client.selector.poll();
+    this.client.poll();
     this.sendHeartbeats();
   }
 
   get socket() {
-    return this.gateways[this.client.selector.getActive()!.index]!.socket;
+    return this.gateways[this.client.selector.active!.address.index]!.socket;
   }
 
   /** Advances in steps of 50 ms. */
@@ -136,7 +165,7 @@ export class FakeNetwork {
     while (this.nowMs < timeMs) {
       this.nowMs += 50;
       this.sendHeartbeats();
-      this.client.selector.poll();
+      this.client.poll();
       handleStep?.();
     }
   }
@@ -149,6 +178,7 @@ export class FakeNetwork {
   }
 
   private installWebCodecs() {
+    const { decodedTimes } = this;
     const getQueueSize = () => (this.isDecoderBusy ? Infinity : 0);
     class FakeDecoder {
       state = "configured";
@@ -160,7 +190,8 @@ export class FakeNetwork {
       close() {}
       async flush() {}
       decode(chunk: VideoFrame) {
-        this.init.output(chunk);
+        decodedTimes.push(chunk.timestamp / 1000);
+        this.init.output({ ...chunk, close() {} });
       }
     }
     Object.assign(globalThis, { VideoDecoder: FakeDecoder, EncodedVideoChunk: Object });

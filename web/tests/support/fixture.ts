@@ -1,12 +1,16 @@
 import assert from "node:assert/strict";
-import { writeFileSync } from "node:fs";
+import { execFileSync } from "node:child_process";
+import { appendFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import type { TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
-import type { Browser, Page } from "playwright-core";
+import type { Browser, BrowserContextOptions, Page } from "playwright-core";
 import { launchChromium } from "./browser";
-import { Cluster, TIMEOUT_MS, waitUntil } from "./cluster";
-import { FRAME_RATE, generatePatternVideo, LOOP_MS, readFrameIndex } from "./pattern";
+import { Cluster, PROGRAM, TIMEOUT_MS, waitUntil } from "./cluster";
+import { FRAME_RATE, generatePatternVideo, LOOP_FRAME_COUNT, LOOP_MS, readFrameIndex } from "./pattern";
+
+export const PASSWORD = "correct horse battery";
 
 const getSupportPath = (name: string) => fileURLToPath(new URL(name, import.meta.url));
 
@@ -15,8 +19,15 @@ export class Fixture {
   readonly cluster = new Cluster();
   private browser?: Browser;
 
+  constructor(private readonly device: BrowserContextOptions = { viewport: { width: 1200, height: 700 } }) {}
+
   async start(generateVideo: (path: string) => void = generatePatternVideo, videoName = "pattern.mp4") {
     generateVideo(join(this.cluster.directory, videoName));
+    await this.startWithSources(`source = "${videoName}"`);
+  }
+
+  /** `sources` holds keys of the scenario's video table. */
+  async startWithSources(sources: string) {
     const scenarioPath = join(this.cluster.directory, "scenario.toml");
     writeFileSync(
       scenarioPath,
@@ -24,7 +35,7 @@ export class Fixture {
        warmup_s = 0
        topology = { layout = "file", sites_file = ${JSON.stringify(getSupportPath("sites.csv"))} }
        radio.loss = [0.02, 0.05]
-       video = { source = "${videoName}", bitrate_kbit_s = 100 }
+       video = { ${sources}, bitrate_kbit_s = 100 }
        viewers.count = 0
        archive.quota_mib = 256`,
     );
@@ -37,10 +48,37 @@ export class Fixture {
     await this.cluster.stop();
   }
 
+  /** Adds a user whose password is PASSWORD. */
+  async addUser(name: string, role: "viewer" | "operator") {
+    const hashLine = execFileSync(PROGRAM, ["hash-password"], { input: `${PASSWORD}\n`, encoding: "utf8" });
+    for (const [index, origin] of this.cluster.gateways.entries()) {
+      const keysPath = this.cluster.getConfigPath(`gateway:${index}`).replace("node.toml", "keys.toml");
+      appendFileSync(keysPath, `\n[[user]]\nname = "${name}"\nrole = "${role}"\n${hashLine}`);
+      process.kill(this.cluster.findProcessId(`gateway:${index}`), "SIGHUP");
+      const request = { method: "POST", body: JSON.stringify({ name, password: PASSWORD }) };
+      await waitUntil(`${origin} knows ${name}`, async () => {
+        await sleep(500);
+        return (await fetch(`${origin}/api/v1/session`, request)).ok;
+      });
+    }
+  }
+
+  /** Returns the start of the first `durationMs` of footage without a gap, on a whole second. */
+  waitForFootage(camera: number, durationMs: number) {
+    return waitUntil(`camera ${camera} has ${durationMs} ms of footage`, async () => {
+      const query = `begin=${new Date(Date.now() - 3600_000).toISOString()}&end=${new Date().toISOString()}`;
+      const { spans } = await this.cluster.callApi(`cameras/${camera}/timeline?${query}`);
+      const span = spans?.find(
+        ({ begin, end }: Record<string, string>) => Date.parse(end!) - Date.parse(begin!) > durationMs + 3000,
+      );
+      return span && Math.ceil(Date.parse(span.begin) / 1000 + 2) * 1000;
+    });
+  }
+
   /** Opens a page in a new profile. `test` fails if the page throws or contacts anything but the gateways. */
   async openPage(test: TestContext, prepare?: (page: Page) => Promise<unknown>) {
     const context = await this.browser!.newContext({
-      viewport: { width: 1200, height: 700 },
+      ...this.device,
       timezoneId: "America/Los_Angeles",
       permissions: ["clipboard-read", "clipboard-write"],
     });
@@ -73,14 +111,20 @@ export class Fixture {
   }
 }
 
+export async function waitForTiles(page: Page, expected: number[]) {
+  const readCameras = () => page.$$eval("[data-tile]", (tiles) => tiles.map((tile) => tile.dataset.tile).join());
+  await waitUntil(`the tiles are [${expected}]`, async () => (await readCameras()) === expected.join());
+}
+
 interface Sample {
   camera: number;
   state: string;
   notice?: string;
   cells: number[];
   width: number;
-  labelTimeMs: number;
-  pixelTimeMs: number;
+  labelAgeMs: number;
+  labelUtcMs: number;
+  pixelUtcMs: number;
 }
 
 /** Collects what pixel_probe.js has seen of one camera. */
@@ -106,6 +150,16 @@ export class PixelLog {
     });
   }
 
+  /** Waits until the latest picture satisfies `isExpected`, and returns its frame index. */
+  async waitForFrameIndex(description: string, isExpected: (frameIndex: number) => boolean) {
+    const sample = await waitUntil(description, async () => {
+      await this.collectSamples();
+      const latest = this.samples.at(-1);
+      return latest && isExpected(latest.frameIndex!) ? latest : null;
+    });
+    return sample.frameIndex!;
+  }
+
   assertPicturesCorrect() {
     assert.deepEqual(
       this.samples.find((sample) => sample.frameIndex === null),
@@ -114,14 +168,23 @@ export class PixelLog {
     );
   }
 
+  /** No picture may return once a later one has been shown. */
+  assertPicturesOrdered() {
+    const indices = this.samples.map((sample) => sample.frameIndex!);
+    const isBackward = (frameIndex: number, index: number) =>
+      index > 0 && (frameIndex - indices[index - 1]! + LOOP_FRAME_COUNT) % LOOP_FRAME_COUNT > LOOP_FRAME_COUNT - 300;
+    const index = indices.findIndex(isBackward);
+    assert.equal(index, -1, `frame ${indices[index]} follows frame ${indices[index - 1]}`);
+  }
+
   /** Dates each picture by its frame index, independently of the console's clock. The fastest one counts as age 0. */
   assertLivePicturesRecent() {
     const live = this.samples.filter((sample) => sample.state === "live");
     const getOffset = (timeMs: number, frameIndex: number | null) => timeMs - (1000 * frameIndex!) / FRAME_RATE;
-    const referenceMs = getOffset(live[0]!.pixelTimeMs, live[0]!.frameIndex);
+    const referenceMs = getOffset(live[0]!.pixelUtcMs, live[0]!.frameIndex);
     const unwrap = (offsetMs: number) => offsetMs - LOOP_MS * Math.round((offsetMs - referenceMs) / LOOP_MS);
-    const minOffsetMs = Math.min(...live.map((sample) => unwrap(getOffset(sample.pixelTimeMs, sample.frameIndex))));
-    const ages = live.map((sample) => unwrap(getOffset(sample.labelTimeMs, sample.frameIndex)) - minOffsetMs);
+    const minOffsetMs = Math.min(...live.map((sample) => unwrap(getOffset(sample.pixelUtcMs, sample.frameIndex))));
+    const ages = live.map((sample) => unwrap(getOffset(sample.labelUtcMs, sample.frameIndex)) - minOffsetMs);
     assert.ok(Math.max(...ages) <= 2000, `a picture was labeled live at an age of at least ${Math.max(...ages)} ms`);
   }
 

@@ -1,11 +1,12 @@
 // Runs in the page. Records the pixels and the label of every picture at every repaint.
-const { document, requestAnimationFrame, performance } = globalThis;
+const { document, requestAnimationFrame } = globalThis;
 const context = new globalThis.OffscreenCanvas(16, 9).getContext("2d", { willReadFrequently: true });
 context.imageSmoothingEnabled = false;
 globalThis.pixelSamples = [];
+globalThis.pixelProbeSelector = ".picture";
 
-function samplePictures(labelTimeMs) {
-  for (const picture of document.querySelectorAll(".picture:has(.age)")) {
+function samplePictures(labelUtcMs) {
+  for (const picture of document.querySelectorAll(`${globalThis.pixelProbeSelector}:has(.age)`)) {
     const source = picture.querySelector("video, canvas");
     if (!source) continue;
     context.drawImage(source, 0, 0, 16, 9);
@@ -15,12 +16,13 @@ function samplePictures(labelTimeMs) {
       notice: picture.querySelector(".notice strong")?.textContent,
       cells: [...context.getImageData(0, 0, 16, 9).data.filter((_, index) => index % 4 === 1)],
       width: source.videoWidth ?? source.width,
-      labelTimeMs,
-      pixelTimeMs: performance.now(),
+      labelAgeMs: 1000 * parseFloat(picture.querySelector(".age").textContent),
+      labelUtcMs,
+      pixelUtcMs: Date.now(),
     });
   }
   // This callback precedes the console's, so the next one sees labels that were computed after this moment.
-  const nowMs = performance.now();
+  const nowMs = Date.now();
   requestAnimationFrame(() => samplePictures(nowMs));
 }
 samplePictures(0);

@@ -1,14 +1,15 @@
 import assert from "node:assert/strict";
 import { it } from "node:test";
 import { getNowMs } from "../../src/stream/clock";
+import { NO_OPTIONS } from "../../src/stream/messages";
 import { FakeNetwork, FIRST_ID } from "../support/fake_gateway";
 
 function startStream() {
   const network = new FakeNetwork();
   const received: bigint[] = [];
-  network.client.subscribe(7, { isKeyframesOnly: false, isRecording: false }, ({ block }) =>
-    received.push(block.id - FIRST_ID),
-  );
+  network.client.subscribe(7, { ...NO_OPTIONS, hasMainStream: true }, (event) => {
+    if (event.type === "live") received.push(event.block.id - FIRST_ID);
+  });
   network.runUntil(500);
   network.socket.sendBlock(0);
   network.socket.sendBlock(1);
@@ -18,7 +19,7 @@ function startStream() {
     received,
     first: first!,
     second: second!,
-    getActiveIndex: () => network.client.selector.getActive()?.index,
+    getActiveIndex: () => network.client.selector.active?.address.index,
   };
 }
 
@@ -63,8 +64,22 @@ it("does not count the page's own pause as a gateway's silence", () => {
   const { network, first } = startStream();
   const socket = first.socket;
   network.nowMs += 5000;
-  network.client.selector.poll();
+  network.client.poll();
   assert.equal(socket.isClosed, false);
+});
+
+it("does not take a slow line for a missing gateway", () => {
+  const { network, first, second } = startStream();
+  const states = new Set<string>();
+  first.isUp = second.isUp = false;
+  // At 800 kbit/s, each of these blocks holds up every connection's messages for 2 s.
+  for (const index of [2, 10, 20]) {
+    network.runUntil(network.nowMs + 2000, () => states.add(network.client.state));
+    first.socket.sendBlock(index, { paddingBytes: 200_000 });
+  }
+  assert.deepEqual([...states], ["connected", "slow"]);
+  network.runUntil(network.nowMs + 10_000);
+  assert.equal(network.client.state, "disconnected");
 });
 
 it("repeats an archive request at the next gateway", () => {

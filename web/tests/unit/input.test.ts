@@ -2,10 +2,11 @@ import assert from "node:assert/strict";
 import { it } from "node:test";
 import type { Camera } from "../../src/app/api";
 import { listTickTimes, parseFootage } from "../../src/app/footage";
+import { insertGroup } from "../../src/app/groups";
 import { formatRoute, parseRoute, type Route } from "../../src/app/route";
 import { searchCameras } from "../../src/app/search";
 import { chooseLayout } from "../../src/app/tile_layout";
-import { formatClock, formatDuration, formatTime, parseTime } from "../../src/app/time_text";
+import { formatClock, formatDuration, formatTime, parseTime, parseTimeNear } from "../../src/app/time_text";
 
 process.env.TZ = "America/Los_Angeles";
 
@@ -39,8 +40,9 @@ it("round-trips every route, and bounds a wall from a link", () => {
     { view: "wall", cameras: [3, 1] },
     { view: "wall", cameras: [] },
     { view: "overview" },
-    { view: "map", node: "relay:4", spot: undefined },
-    { view: "map", node: undefined, spot: { lat: 45.25, lng: -120 } },
+    { view: "map", node: "relay:4" },
+    { view: "map", spot: { lat: 45.25, lng: -120 } },
+    { view: "map", bearings: [{ camera: 3, bearingDeg: 359.25, sigmaDeg: 1.5 }] },
     { view: "camera", camera: 9, atUtcMs: 1793521800_123 },
   ];
   assert.deepEqual(routes.map(formatRoute).map(parseRoute), routes);
@@ -52,6 +54,50 @@ it("searches by words in any order, and by exact ID", () => {
   const cameras = ["Cañon Butte", "Lone Butte", "Lone Mesa"].map((name, id) => ({ id, name }) as Camera);
   const findIds = (query: string) => searchCameras(cameras, query).map(({ id }) => id);
   assert.deepEqual(["butte LONE", "canon", "2", " ", "("].map(findIds), [[1], [0], [2], [0, 1, 2], []]);
+});
+
+it("ranks the exact name first, then whole words, IDs and parts of words", () => {
+  const names = ["Old Tower 17", "Old Tower 7", "Tower 7", "Tower 70", "Watchtower"];
+  const cameras = [...names.map((name, id) => ({ id, name })), { id: 7, name: "Tower 3" }] as Camera[];
+  const findNames = (query: string) => searchCameras(cameras, query).map(({ name }) => name);
+  assert.deepEqual(findNames("tower  7"), ["Tower 7", "Old Tower 7", "Tower 3", "Tower 70", "Old Tower 17"]);
+  assert.equal(findNames("tower").at(-1), "Watchtower");
+});
+
+it("puts a time of day on the day of the reference, or across a nearby midnight, and never in the future", () => {
+  const parseLocal = (text: string) => parseTime(`2027-01-${text}`) as number;
+  for (const [text, reference, now, expected] of [
+    ["11:48", "08 12:00", "08 12:00", "08 11:48"],
+    ["1148", "08 23:00", "08 23:00", "08 11:48"],
+    ["11:48 PM", "08 00:02", "08 00:02", "07 23:48"],
+    ["12:01am", "08 00:02", "08 00:02", "08 00:01"],
+    ["11:48", "08 00:02", "08 00:02", "07 11:48"],
+    ["00:03", "07 23:58", "08 00:10", "08 00:03"],
+    ["23:00", "03 09:00", "08 12:00", "03 23:00"],
+    ["2027-01-02 10:00", "08 12:00", "08 12:00", "02 10:00"],
+  ] as const) {
+    assert.equal(parseTimeNear(text, parseLocal(reference), parseLocal(now)), parseLocal(expected), text);
+  }
+  assert.ok(parseTimeNear("25:00", 0, 0) instanceof Error);
+});
+
+it("reads a link's UTC offset however it is escaped, and reports an invalid link", () => {
+  for (const time of ["T15:05+01:00", "T15:05%2B01:00", "+15:05:00+0100", "T14:05Z"]) {
+    const expected = { view: "camera", camera: 3, atUtcMs: Date.UTC(2027, 0, 8, 14, 5) };
+    assert.deepEqual(parseRoute(`#/camera/3?at=2027-01-08${time}`), expected, time);
+  }
+  for (const path of ["camera/3?at=", "camera/3?at=2027-01-08T15:05+01:99", "map?spot=44", "map?bearings=1:400:1"]) {
+    assert.equal(parseRoute(`#/${path}`).view, "invalid", path);
+  }
+});
+
+it("inserts a group without replacing or repeating another", () => {
+  const groups = [{ name: "Ridge", cameras: [1] }];
+  assert.deepEqual(insertGroup(groups, { name: "Ridge", cameras: [1] }), groups);
+  assert.deepEqual(insertGroup(groups, { name: "Ridge", cameras: [2] }, 0), [
+    { name: "Ridge (2)", cameras: [2] },
+    ...groups,
+  ]);
 });
 
 it("counts as a gap only what is neither saved nor unavailable", () => {
@@ -76,5 +122,6 @@ it("puts ticks on round local times", () => {
 
 it("lays tiles out to suit the screen", () => {
   assert.deepEqual(chooseLayout(16, 1920, 1080), { columnCount: 4, tileWidth: 480 });
+  assert.deepEqual(chooseLayout(16, 390, 600, 170), { columnCount: 2, tileWidth: 195 });
   assert.deepEqual(chooseLayout(3, 1080, 1920), { columnCount: 1, tileWidth: 1080 });
 });

@@ -2,7 +2,8 @@ import assert from "node:assert/strict";
 import { it } from "node:test";
 import type { Camera, Relay } from "../../src/app/api";
 import { diagnoseRoute } from "../../src/map/diagnosis";
-import { computeCourse, findSightings, parseGeoPoint } from "../../src/map/geometry";
+import { parseGeoPoint } from "../../src/map/coordinates";
+import { computeCourse, findSightings } from "../../src/map/geometry";
 
 it("computes the course from Land's End to John o' Groats", () => {
   const { distanceKm, bearingDeg } = computeCourse({ lat: 50.0664, lng: -5.7147 }, { lat: 58.6439, lng: -3.07 });
@@ -44,10 +45,36 @@ it("parses coordinates as callers give them", () => {
     "n45.5, w119.25",
     "45 30 00 N 119 15 00 W",
     "45.5 119.25W",
+    "45 30.0, -119 15.0",
+    "45 30 -119 15",
+    "45°30.0N 119°15.0W",
+    "N45°30.0 W119°15.0",
+    "45-30.0N 119-15.0W",
+    "45:30:00N 119:15:00W",
+    "(45.5, -119.25)",
+    "[45.5,-119.25]",
+    "45.5, –119.25",
+    "45.5-119.25",
+    "45.5N119.25W",
+    "119.25W 45.5N",
+    "lat 45.5 lon -119.25",
+    "Lat: 45.5 / Long: -119.25",
   ]) {
     assert.deepEqual(parseGeoPoint(text), { lat: 45.5, lng: -119.25 }, text);
   }
-  for (const text of ["", "45.5", "-119.25, 45.5", "45°70'N 119°W", "45,5 119,25", "45 30 119 15", "45 19.25W"])
+  for (const text of [
+    "",
+    "45.5",
+    "-119.25, 45.5",
+    "45°70'N 119°W",
+    "45,5 119,25",
+    "45 19.25W",
+    "44 03.6",
+    "44°03.6",
+    "44 03 36",
+    "45N 119N",
+    "45.5N -119.25E",
+  ])
     assert.equal(parseGeoPoint(text), undefined, text);
 });
 
@@ -63,7 +90,8 @@ function findFault(changes: Partial<Camera>, reports: Partial<Relay>[], otherRou
     ...changes,
   } as Camera;
   const relays = reports.map(
-    (report, index) => ({ node: ROUTE[index], age_ms: 20_000, utilization: 0.1, links: [], ...report }) as Relay,
+    (report, index) =>
+      ({ node: ROUTE[index], age_ms: 20_000, utilization: 0.1, queue_delay_ms: 5, links: [], ...report }) as Relay,
   );
   const cameras = [camera, { ...camera, id: 1, stall_cause: null, route: otherRoute }];
   const { hops, finding } = diagnoseRoute(camera, cameras, new Map(relays.map((relay) => [relay.node, relay])));
@@ -89,9 +117,14 @@ it("takes an early report of a failed link as evidence, unless a picture has cro
   assert.equal(findFault({ stall_cause: "radio_loss" }, reports), "weakest_link relay:2 relay:3");
 });
 
-it("names the weakest link for radio loss, and the busiest relay for congestion", () => {
-  const reports = [{ links: makeLinks("relay:2", 0.9) }, { links: makeLinks("relay:3", 0.3) }, { utilization: 0.95 }];
+it("names the weakest link for radio loss, and the relay with the longest measured delay for congestion", () => {
+  const reports = [{ links: makeLinks("relay:2", 0.9) }, { links: makeLinks("relay:3", 0.3) }, { queue_delay_ms: 200 }];
   assert.equal(findFault({ stall_cause: "radio_loss" }, reports), "weakest_link relay:2 relay:3");
-  assert.equal(findFault({ stall_cause: "congestion" }, reports), "busiest_relay relay:3 relay:3");
+  assert.equal(findFault({ stall_cause: "congestion" }, reports), "bottleneck relay:3 relay:3");
+  assert.equal(
+    findFault({ stall_cause: null }, [{ utilization: 0.95 }, { queue_delay_ms: 200 }]),
+    "bottleneck relay:2 relay:2",
+  );
+  assert.equal(findFault({ stall_cause: null }, [{}, { queue_delay_ms: 200, age_ms: 100_000 }]), null);
   assert.equal(findFault({ stall_cause: "camera_silent" }, reports), null);
 });

@@ -3,7 +3,7 @@ import { describe, it } from "node:test";
 import { ArchivePlayer } from "../../src/video/archive_player";
 import { LivePlayer } from "../../src/video/live_player";
 import { ThumbnailPoller } from "../../src/video/thumbnail_poller";
-import { BLOCK_MS, FakeNetwork, FakeSurface } from "../support/fake_gateway";
+import { BLOCK_MS, FakeNetwork, FakeSurface, type MediaOptions } from "../support/fake_gateway";
 
 const listRange = (begin: number, end: number) => Array.from({ length: end - begin }, (_, index) => begin + index);
 
@@ -14,10 +14,10 @@ describe("LivePlayer", () => {
     const player = new LivePlayer(network.client, 7, surface, network.getNowMs);
     const runUntil = (timeMs: number) => network.runUntil(timeMs, () => player.renderFrame());
     /** Each block arrives `delayMs` after the capture of its first frame. */
-    const playBlocks = (indices: number[], delayMs = 300) => {
+    const playBlocks = (indices: number[], delayMs = 300, ...variants: MediaOptions[]) => {
       for (const index of indices) {
         runUntil(index * BLOCK_MS + delayMs);
-        network.socket.sendBlock(index);
+        for (const options of variants.length > 0 ? variants : [{}]) network.socket.sendBlock(index, options);
       }
     };
     const describeStatus = () => {
@@ -44,7 +44,7 @@ describe("LivePlayer", () => {
     assert.deepEqual(player.renderFrame(), {
       state: "live",
       ageMs: 300,
-      recentGap: { cause: "radio_loss", durationMs: 1600 },
+      recentGap: { cause: "radio_loss", durationMs: 1700 },
     });
   });
 
@@ -107,11 +107,80 @@ describe("LivePlayer", () => {
     assert.equal(describeStatus(), "stalled gateway_failover");
   });
 
-  it("never decodes a block that arrives over 2 s late", () => {
+  it("never shows a block that arrives over 2 s late", () => {
     const { surface, playBlocks, describeStatus } = startPlayer();
     playBlocks([0]);
     playBlocks(listRange(1, 12), 2050);
     assert.deepEqual([describeStatus(), surface.pictureTimes], ["gap slow_connection", [0, 100]]);
+  });
+
+  it("shows each early frame as it arrives, and none twice through a failover", () => {
+    const { network, surface, player, playBlocks } = startPlayer(2000);
+    playBlocks([10], 50, { isEarly: true, frames: [0] });
+    playBlocks([10], 150, { isEarly: true, frames: [1] }, { frames: [] });
+    playBlocks([11], 50, { isEarly: true, frames: [0] });
+    assert.deepEqual(player.renderFrame(), { state: "live", ageMs: 50, recentGap: null });
+    network.socket.onclose!();
+    assert.equal(network.socket.listSubscriptions()[0]?.offset, 18);
+    playBlocks([11], 150, { isEarly: true, frames: [0] }, {}, {});
+    assert.deepEqual([network.decodedTimes, surface.pictureTimes], Array(2).fill([2000, 2100, 2200, 2300]));
+  });
+
+  it("resumes from a recovered block without showing it", () => {
+    const { network, surface, playBlocks, runUntil, describeStatus } = startPlayer();
+    playBlocks([0]);
+    playBlocks([1], 300, { isEarly: true, frames: [0] });
+    playBlocks([2, 3]);
+    assert.equal(describeStatus(), "gap radio_loss");
+    network.socket.sendBlock(1, { frames: [1] });
+    runUntil(1000);
+    assert.equal(describeStatus(), "live");
+    assert.deepEqual(network.decodedTimes, [0, 100, 200, 300, 400, 500, 600, 700]);
+    assert.deepEqual(surface.pictureTimes, [0, 100, 200, 600, 700]);
+  });
+
+  it("stays live on the substream, and returns only to a steady main stream", () => {
+    const { network, surface, playBlocks, describeStatus } = startPlayer();
+    const states: string[] = [];
+    for (const index of listRange(0, 70)) {
+      // The congested camera still sends some main keyframes, and both streams while it recovers.
+      const hasMain = index < 10 || index % 10 === 0 || index >= 40;
+      const variants: MediaOptions[] = [
+        ...(hasMain ? [{ skippedCount: index > 10 && index <= 40 ? 9 : 0 }] : []),
+        ...(index >= 10 && index < 60 ? [{ stream: "substream" } as const] : []),
+      ];
+      playBlocks([index], 300, ...variants);
+      if (index > 10 && index < 40 && index % 10 === 2) network.socket.sendStall(1);
+      if (index > 12 && describeStatus() !== states.at(-1)) states.push(describeStatus());
+    }
+    assert.deepEqual(states, ["reduced congestion", "live"]);
+    const intervals = surface.pictureTimes.slice(1).map((timeMs, index) => timeMs - surface.pictureTimes[index]!);
+    assert.ok(Math.min(...intervals) > 50 && Math.max(...intervals) < 600, `intervals ${intervals}`);
+  });
+
+  it("is stalled when the substream stops too", () => {
+    const { network, playBlocks, runUntil, describeStatus } = startPlayer();
+    network.socket.sendStall(1);
+    playBlocks([0, 1], 300, { stream: "substream" });
+    assert.equal(describeStatus(), "reduced congestion");
+    network.socket.sendStall(3);
+    runUntil(2300);
+    assert.equal(describeStatus(), "stalled no_route");
+  });
+
+  it("requests only the substream while the connection drops video, and retries ever more rarely", () => {
+    const { network, player, playBlocks, describeStatus } = startPlayer();
+    player.hasSubstream = true;
+    const retryTimesS: number[] = [];
+    let hadMain = true;
+    for (const index of listRange(0, 1200)) {
+      const { hasMainStream } = network.socket.listSubscriptions().at(-1)!;
+      if (hasMainStream && !hadMain) retryTimesS.push(Math.round(network.nowMs / 10_000) * 10);
+      hadMain = hasMainStream;
+      if (!hasMainStream) playBlocks([index], 300, { stream: "substream" });
+      else if (index % 2 === 0) playBlocks([index], 300, { gapCause: 4 });
+    }
+    assert.deepEqual([describeStatus(), retryTimesS], ["reduced slow_connection", [30, 90, 210]]);
   });
 
   it("reports a slow decoder, and then skips its backlog", () => {
@@ -160,6 +229,30 @@ describe("ArchivePlayer", () => {
     const { surface, runUntil } = startPlayer(0, 60, [0, 30, 60, 90]);
     runUntil(200);
     assert.deepEqual(surface.pictureTimes, [0, 6000, 12_000]);
+  });
+
+  it("gives the picture's time as the position of a time-lapse", () => {
+    const { player, runUntil } = startPlayer(0, 60, [0, 100, 200]);
+    runUntil(200);
+    assert.equal(player.renderFrame().positionUtcMs, 0);
+  });
+
+  it("shows footage that is backfilled while it is paused in or before a gap", () => {
+    for (const positionUtcMs of [100, 700]) {
+      const { network, surface, player, runUntil } = startPlayer(positionUtcMs, 1, [0, 20]);
+      player.isPaused = true;
+      const backfilled = listRange(0, 21);
+      runUntil(50);
+      network.socket.sendPage([0]);
+      runUntil(1100);
+      network.socket.sendPage(backfilled);
+      runUntil(1150);
+      network.socket.sendPage(backfilled);
+      assert.deepEqual([player.renderFrame().state, surface.pictureTimeMs], ["playing", positionUtcMs]);
+      player.isPaused = false;
+      runUntil(2150);
+      assert.equal(surface.pictureTimeMs, positionUtcMs + 1000);
+    }
   });
 
   it("does not take an unavailable archive for an empty one", () => {

@@ -1,0 +1,93 @@
+import {
+  type ClientMessage,
+  encodeMessage,
+  type GatewayHeartbeat,
+  type GatewayMessage,
+  parseMessage,
+} from "./messages";
+
+/** Three heartbeat intervals. */
+export const RESPONSE_TIMEOUT_MS = 300;
+const ACK_INTERVAL_BYTES = 64 << 10;
+
+export interface GatewayAddress {
+  origin: string;
+  /** As in GatewayHeartbeat.unreachableGateways; -1 if the origin is not one of the configured gateway URLs. */
+  index: number;
+}
+
+export type Socket = Pick<WebSocket, "send" | "close" | "onopen" | "onmessage" | "onclose">;
+
+export interface Transport {
+  getNowMs(): number;
+  openSocket(origin: string): Socket;
+}
+
+export interface ConnectionListener {
+  /** `silenceMs` is the time since the connection's previous message. */
+  handleMessage(connection: Connection, message: GatewayMessage, silenceMs: number): void;
+  handleClose(): void;
+}
+
+/** One WebSocket to a gateway, with its heartbeats and flow control. It is never reopened. */
+export class Connection {
+  isOpen = true;
+  /** The latest one; null until the gateway has answered. */
+  heartbeat: GatewayHeartbeat | null = null;
+  lastInputTimeMs: number;
+  /** Since when it has been responsive and its gateway not isolated; Infinity if it is not. */
+  healthySinceMs = Infinity;
+  private readonly socket: Socket;
+  private receivedBytes = 0;
+  private ackedBytes = 0;
+
+  constructor(
+    readonly address: GatewayAddress,
+    private readonly transport: Transport,
+    private readonly listener: ConnectionListener,
+  ) {
+    this.lastInputTimeMs = transport.getNowMs();
+    this.socket = transport.openSocket(address.origin);
+    this.socket.onopen = () => this.sendHeartbeat();
+    this.socket.onmessage = (event: MessageEvent<ArrayBuffer>) => this.handleFrame(event.data);
+    this.socket.onclose = () => {
+      this.close();
+      listener.handleClose();
+    };
+  }
+
+  isResponsive(nowMs: number): boolean {
+    return this.heartbeat !== null && nowMs - this.lastInputTimeMs < RESPONSE_TIMEOUT_MS;
+  }
+
+  /** Discards `message` unless the gateway has answered and the connection is open. */
+  send(message: ClientMessage): void {
+    if (this.heartbeat) this.socket.send(encodeMessage(message));
+  }
+
+  close(): void {
+    this.socket.onopen = this.socket.onmessage = this.socket.onclose = null;
+    this.socket.close();
+    this.isOpen = false;
+    this.heartbeat = null;
+    this.healthySinceMs = Infinity;
+  }
+
+  private sendHeartbeat(): void {
+    const { receivedBytes } = this;
+    this.ackedBytes = receivedBytes;
+    this.socket.send(encodeMessage({ type: "heartbeat", sendTimeMs: this.transport.getNowMs(), receivedBytes }));
+  }
+
+  private handleFrame(frame: ArrayBuffer): void {
+    const message = parseMessage(frame);
+    if (!message) return;
+    const silenceMs = this.transport.getNowMs() - this.lastInputTimeMs;
+    this.lastInputTimeMs += silenceMs;
+    if ("block" in message) this.receivedBytes += message.block.media.length;
+    if (message.type === "heartbeat") this.heartbeat = message;
+    if (message.type === "heartbeat" || this.receivedBytes - this.ackedBytes >= ACK_INTERVAL_BYTES)
+      this.sendHeartbeat();
+    this.listener.handleMessage(this, message, silenceMs);
+  }
+}

@@ -1,0 +1,45 @@
+import type { ArchiveQuery } from "../stream/messages";
+import type { ViewerClient } from "../stream/viewer_client";
+import { KeyframeFilter } from "./frames";
+
+const PROBE_INTERVAL_MS = 1000;
+/** Adjacent blocks' times differ by rounding. */
+const MIN_OVERLAP_MS = 1;
+
+/** Rereads a gap that a player is in or near, since backfill may close it at any time. */
+export class GapProbe {
+  private cancelRequest: (() => void) | null = null;
+  private nextProbeTimeMs = -Infinity;
+
+  /** `handleFootage` is called when a part of the gap has become playable. */
+  constructor(
+    private readonly client: ViewerClient,
+    private readonly handleFootage: () => void,
+  ) {}
+
+  /** `gap` spans the missing footage, and starts at the keyframe before it. */
+  poll(nowMs: number, gap: ArchiveQuery): void {
+    if (this.cancelRequest || nowMs < this.nextProbeTimeMs || gap.endUtcMs <= gap.beginUtcMs) return;
+    this.nextProbeTimeMs = nowMs + PROBE_INTERVAL_MS;
+    this.readPage(gap, gap, new KeyframeFilter());
+  }
+
+  cancel(): void {
+    this.cancelRequest?.();
+    this.cancelRequest = null;
+  }
+
+  private readPage(gap: ArchiveQuery, query: ArchiveQuery, filter: KeyframeFilter): void {
+    this.cancelRequest = this.client.readArchivePage(query, ({ blocks, next }) => {
+      this.cancelRequest = null;
+      const hasFootage = blocks.some(
+        (block) =>
+          filter.admitBlock(block, block.captureUtcMs) &&
+          block.captureUtcMs + block.durationMs > gap.beginUtcMs + MIN_OVERLAP_MS &&
+          block.captureUtcMs < gap.endUtcMs - MIN_OVERLAP_MS,
+      );
+      if (hasFootage) this.handleFootage();
+      else if (next) this.readPage(gap, next, filter);
+    });
+  }
+}

@@ -1,0 +1,169 @@
+// Rewinding, links, exports and holds.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { after, before, describe, it, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { waitUntil } from "../support/cluster";
+import { Fixture, PixelLog } from "../support/fixture";
+import { FRAME_RATE, LOOP_FRAME_COUNT, readFileCells, readFrameIndex } from "../support/pattern";
+
+describe("playback", () => {
+  const fixture = new Fixture();
+  const { cluster } = fixture;
+  before(() => fixture.start());
+  after(() => fixture.stop());
+
+  async function openFootage(test: TestContext, durationMs: number) {
+    const beginUtcMs = await fixture.waitForFootage(2, durationMs);
+    const page = await fixture.openConsole(test, `#/camera/2?at=${new Date(beginUtcMs).toISOString()}`);
+    await page.waitForSelector(".recorded[data-state=playing]");
+    return { page, log: new PixelLog(page, 2) };
+  }
+
+  it("links to the paused picture, plays on from it, and shows a time-lapse", async (test) => {
+    const beginUtcMs = await fixture.waitForFootage(2, 10_000);
+    const page = await fixture.openConsole(test, `#/camera/2?at=${new Date(beginUtcMs).toISOString()}`);
+    const log = new PixelLog(page, 2);
+    await log.waitForPictures("playing", 1);
+    assert.match((await page.textContent(".recorded-time"))!, /^Recorded 20\d\d-.* -0[78]:00$/);
+    await page.keyboard.press(" ");
+    await log.waitForPictures("playing", 20);
+    await page.keyboard.press(" ");
+    await page.keyboard.press("c");
+    await page.waitForSelector("text=Copied a link to this moment.");
+    const link = await page.evaluate(() => navigator.clipboard.readText());
+    const linkedLog = new PixelLog(await fixture.openConsole(test, new URL(link).hash), 2);
+    await waitUntil("the link shows the paused picture", async () => {
+      await Promise.all([log.collectSamples(), linkedLog.collectSamples()]);
+      return linkedLog.samples.at(-1)?.frameIndex === log.samples.at(-1)!.frameIndex;
+    });
+
+    const pausedIndex = log.samples.at(-1)!.frameIndex;
+    const firstSampleIndex = log.samples.length;
+    await page.getByRole("button", { name: "20×" }).click();
+    await page.waitForSelector("[data-state=live]");
+    await log.collectSamples();
+    const timeLapse = log.samples
+      .slice(firstSampleIndex)
+      .filter(({ state, frameIndex }) => state === "playing" && frameIndex !== pausedIndex);
+    assert.deepEqual([...new Set(timeLapse.map(({ frameIndex }) => frameIndex! % 60))], [0], "only keyframes");
+    log.assertPicturesCorrect();
+    linkedLog.assertPicturesCorrect();
+  });
+
+  it("draws a gap on the timeline and announces it in playback until it is backfilled", async (test) => {
+    const page = await fixture.openConsole(test, "#/camera/0");
+    const log = new PixelLog(page, 0);
+    await log.waitForPictures("live");
+    cluster.pauseNodes("relay:1");
+    const gapUtcMs = Date.now() + 2000;
+    await sleep(4000);
+    await waitUntil("the timeline's gap is 3 s long", async () => {
+      const { x, y, width } = (await page.locator(".track").boundingBox())!;
+      await page.mouse.move(x + width * (1 - (Date.now() - gapUtcMs) / 300_000), y + 10);
+      return /gap of ([3-9]\.|\d\d)/.test((await page.textContent(".track .hover"))!);
+    });
+    await page.goto(`${cluster.gateways[0]}/#/camera/0?at=${new Date(gapUtcMs).toISOString()}`);
+    await page.waitForSelector(`.recorded .notice:has-text("No footage")`);
+
+    // The player stays paused in the gap until the backfill closes it.
+    cluster.resumeNodes();
+    await page.waitForSelector(".recorded[data-state=playing]");
+    assert.equal(await page.textContent(".caption .state"), "Paused");
+  });
+
+  it("exports a range as MP4", async (test) => {
+    const beginUtcMs = await fixture.waitForFootage(1, 5000);
+    const page = await fixture.openConsole(test, "#/camera/1");
+    await page.click("text=Export…");
+    await page.getByLabel("Start").fill("2020-01-01 00:00");
+    await page.getByLabel("End").fill("2020-01-01 00:01");
+    await page.click("text=Download MP4");
+    await page.waitForSelector("dialog .error");
+
+    await page.getByLabel("Start").fill(new Date(beginUtcMs).toISOString());
+    await page.getByLabel("End").fill(new Date(beginUtcMs + 5000).toISOString());
+    await page.waitForSelector("text=5.0 s of footage.");
+    const [download] = await Promise.all([page.waitForEvent("download"), page.click("text=Download MP4")]);
+    const frameIndices = readFileCells(await download.path()).map(readFrameIndex);
+    assert.ok(
+      frameIndices.length >= 5 * FRAME_RATE && frameIndices.length < 8 * FRAME_RATE,
+      `${frameIndices.length} frames`,
+    );
+    assert.deepEqual(
+      frameIndices,
+      frameIndices.map((_, index) => (frameIndices[0]! + index) % LOOP_FRAME_COUNT),
+    );
+  });
+
+  it("links to the picture of a paused time-lapse, in the address too", async (test) => {
+    const { page, log } = await openFootage(test, 30_000);
+    // Pausing inside the page does not depend on how fast the test's commands arrive.
+    await page.evaluate(`(async () => {
+      const pressKey = (key) => document.body.dispatchEvent(new KeyboardEvent("keydown", { key, bubbles: true }));
+      const readTime = () => document.querySelector(".recorded-time").textContent;
+      const startTime = readTime();
+      [...document.querySelectorAll("button")].find((button) => button.textContent === "20×").click();
+      while (readTime() === startTime) await new Promise(requestAnimationFrame);
+      pressKey(" ");
+    })()`);
+    await page.keyboard.press("c");
+    await page.waitForSelector("text=Copied a link to this moment.");
+    const link = await page.evaluate(() => navigator.clipboard.readText());
+    await page.waitForURL(link);
+    const linkedLog = new PixelLog(await fixture.openConsole(test, new URL(link).hash), 2);
+    await log.collectSamples();
+    const pausedIndex = log.samples.at(-1)!.frameIndex;
+    await linkedLog.waitForFrameIndex("the link shows the paused keyframe", (index) => index === pausedIndex);
+    await sleep(500);
+    await linkedLog.waitForFrameIndex("the link stays at it", (index) => index === pausedIndex);
+  });
+
+  it("opens a link with a UTC offset, and refuses one without a time", async (test) => {
+    const localTime = new Date((await fixture.waitForFootage(2, 2000)) + 3600_000).toISOString().slice(0, 19);
+    const page = await fixture.openConsole(test, `#/camera/2?at=${localTime}+01:00`);
+    await page.waitForSelector(".recorded[data-state=playing]");
+    await page.goto(`${cluster.gateways[0]}/#/camera/2?at=noon`);
+    assert.match((await page.textContent("[role=alert]"))!, /This link is invalid.*got "noon"/);
+  });
+
+  it("pauses on Space after a click on any button", async (test) => {
+    const { page } = await openFootage(test, 2000);
+    await page.getByRole("button", { name: "Pin" }).click();
+    await page.getByRole("button", { name: "Unpin" }).waitFor();
+    await page.getByRole("button", { name: "On the wall" }).click();
+    await page.keyboard.press(" ");
+    await page.waitForSelector("text=Playback 1×");
+    assert.equal(await page.getByRole("button", { name: "Add to wall" }).count(), 1);
+    assert.equal((await cluster.callApi("cameras/2")).pinned, true);
+  });
+
+  it("holds a dragged range, and releases it", async (test) => {
+    const { page } = await openFootage(test, 2000);
+    const { x, y, width } = (await page.locator(".track").boundingBox())!;
+    await page.mouse.move(x + 0.7 * width, y + 10);
+    await page.mouse.down();
+    await page.mouse.move(x + 0.9 * width, y + 10);
+    await page.mouse.up();
+    await page.waitForSelector("text=/(59|6\\d) s selected/");
+    await page.keyboard.press("h");
+    await page.getByLabel("Incident").fill("Mesa fire");
+    await page.keyboard.press("Enter");
+    await page.waitForSelector(`.hold:has-text("Mesa fire")`);
+    const [hold] = (await cluster.callApi("holds")).holds;
+    assert.deepEqual([hold.cameras, Math.round((Date.parse(hold.end) - Date.parse(hold.begin)) / 60_000)], [[2], 1]);
+
+    page.once("dialog", (dialog) => void dialog.accept());
+    await page.getByRole("button", { name: "Release" }).click();
+    await page.waitForSelector(".hold", { state: "detached" });
+    assert.deepEqual((await cluster.callApi("holds")).holds, []);
+  });
+
+  it("exports evidence with a manifest", async (test) => {
+    const { page } = await openFootage(test, 5000);
+    await page.keyboard.press("e");
+    await page.getByLabel("File").selectOption("zip");
+    const [download] = await Promise.all([page.waitForEvent("download"), page.click("text=Download ZIP")]);
+    assert.ok(readFileSync(await download.path()).includes("manifest.json"));
+  });
+});

@@ -1,0 +1,111 @@
+import assert from "node:assert/strict";
+import { after, before, describe, it, type TestContext } from "node:test";
+import type { Page } from "playwright-core";
+import { waitUntil } from "../support/cluster";
+import { Fixture, PASSWORD, waitForTiles } from "../support/fixture";
+
+async function submitLogin(page: Page, name: string, password = PASSWORD) {
+  await page.getByLabel("Name", { exact: true }).fill(name);
+  await page.getByLabel("Password").fill(password);
+  await page.keyboard.press("Enter");
+}
+
+describe("sessions", () => {
+  const fixture = new Fixture();
+  const { cluster } = fixture;
+  before(async () => {
+    await fixture.start();
+    await fixture.addUser("night", "viewer");
+    await fixture.addUser("day", "viewer");
+  });
+  after(() => fixture.stop());
+
+  async function logIn(test: TestContext, name: string, hash: string, gatewayIndex = 0) {
+    const page = await fixture.openPage(test);
+    await page.goto(`${cluster.gateways[gatewayIndex]}/${hash}`);
+    await submitLogin(page, name);
+    await page.waitForSelector("[data-state=live]");
+    return page;
+  }
+
+  const readToken = async (page: Page) => (await page.context().cookies())[0]!.value;
+
+  async function waitForRevocation(token: string) {
+    for (const origin of cluster.gateways) {
+      const fetchStatus = async () => (await fetch(`${origin}/api/v1/status?token=${token}`)).status;
+      await waitUntil(`${origin} refuses the token`, async () => (await fetchStatus()) === 401);
+    }
+  }
+
+  it("logs a viewer in at the linked camera, without pinning", async (test) => {
+    const page = await fixture.openPage(test);
+    await page.goto(`${cluster.gateways[0]}/#/camera/2`);
+    await submitLogin(page, "night", "wrong");
+    await page.waitForSelector("text=The name or the password is wrong.");
+    await submitLogin(page, "night");
+    await page.waitForSelector(`[data-camera="2"][data-state=live]`);
+    await page.reload();
+    await page.getByRole("button", { name: "Add to wall" }).waitFor();
+    assert.equal(await page.getByRole("button", { name: /Pin|Hold/ }).count(), 0);
+  });
+
+  it("removes the token from the address, refuses a wrong one, and logs a token out of every window", async (test) => {
+    const page = await fixture.openPage(test);
+    await page.goto(`${cluster.gateways[0]}/#token=wrong`);
+    await page.waitForSelector("text=The token is invalid or expired.");
+    await page.goto(`${cluster.gateways[0]}/#token=${cluster.token}`);
+    await page.waitForSelector("[data-camera]");
+    assert.doesNotMatch(page.url(), /token/);
+    const otherWindow = await page.context().newPage();
+    await otherWindow.goto(page.url());
+    await otherWindow.click("text=Log out");
+    await page.getByLabel("Password").waitFor();
+  });
+
+  it("ends the session on logout, and gives the next user neither its wall nor its history", async (test) => {
+    const page = await logIn(test, "night", "#/wall?cameras=2");
+    const token = await readToken(page);
+    await page.keyboard.press("o");
+    await page.click("text=Log out");
+    await waitForRevocation(token);
+    await submitLogin(page, "day");
+    await waitForTiles(page, [1, 0, 2]);
+    await page.goBack();
+    await page.waitForURL(/cameras=1,0,2$/);
+    await page.click("text=Log out");
+    await submitLogin(page, "night");
+    await waitForTiles(page, [2]);
+  });
+
+  it("stays logged out after a reload if no gateway heard the logout", async (test) => {
+    const page = await logIn(test, "night", "#/wall");
+    const token = await readToken(page);
+    await page.route("**/api/v1/session", (route) => route.abort());
+    await page.click("text=Log out");
+    await page.getByLabel("Password").waitFor();
+    await page.goto("about:blank");
+    await page.unrouteAll();
+    await page.goto(cluster.gateways[0]!);
+    await page.getByLabel("Password").waitFor();
+    await waitForRevocation(token);
+  });
+
+  it("logs in through the surviving gateway", async (test) => {
+    const page = await fixture.openPage(test);
+    await Promise.all([page.waitForResponse("**/api/v1/gateways"), page.goto(`${cluster.gateways[0]}/#/camera/1`)]);
+    await page.getByLabel("Password").waitFor();
+    cluster.pauseNodes("gateway:0");
+    await submitLogin(page, "night");
+    await page.waitForSelector("[data-state=live]");
+  });
+
+  it("uploads the browser's groups, which then follow their user to another gateway and computer", async (test) => {
+    const page = await logIn(test, "day", "#/wall?cameras=0");
+    await page.evaluate(() => localStorage.setItem("ridgeline.groups.day", "East+side=2%2C1"));
+    await page.reload();
+    await page.waitForSelector("text=East side");
+    const otherPage = await logIn(test, "day", "#/wall", 1);
+    await otherPage.click("text=East side");
+    await waitForTiles(otherPage, [2, 1]);
+  });
+});
