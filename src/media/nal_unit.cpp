@@ -1,5 +1,6 @@
 #include "media/nal_unit.h"
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 
@@ -128,9 +129,17 @@ std::optional<unsigned> parse_parameter_set_id(Codec codec, ByteView nal_unit) {
   return id;
 }
 
-void convert_to_broken_link_slice(MutableByteView nal_unit) {
+bool contains_nal_kind(Codec codec, ByteView stream, NalKind kind) {
+  return std::ranges::any_of(split_annex_b(stream),
+                             [&](ByteView nal_unit) { return classify_nal_unit(codec, nal_unit) == kind; });
+}
+
+void convert_to_broken_link(Codec codec, MutableByteView access_unit) {
   constexpr std::uint8_t kBlaNoLeadingPictures = 18;
-  nal_unit[0] = kBlaNoLeadingPictures << 1;
+  for (const ByteView nal_unit : split_annex_b(access_unit)) {
+    if (classify_nal_unit(codec, nal_unit) != NalKind::kOpenGopSlice) continue;
+    access_unit[static_cast<std::size_t>(nal_unit.data() - access_unit.data())] = kBlaNoLeadingPictures << 1;
+  }
 }
 
 std::vector<ByteView> split_annex_b(ByteView stream) {

@@ -36,10 +36,12 @@ NalKind classify_nal_unit(Codec codec, ByteView nal_unit);
 bool is_first_slice(Codec codec, ByteView nal_unit);
 // Requires a parameter set. Empty if it is truncated or its id is out of range.
 std::optional<unsigned> parse_parameter_set_id(Codec codec, ByteView nal_unit);
-// Requires a kOpenGopSlice of a picture that has no leading pictures. The picture decodes to the same samples, but
-// resets the decoder as an IDR does.
-void convert_to_broken_link_slice(MutableByteView nal_unit);
 
+// `access_unit` and `stream` are Annex B.
+bool contains_nal_kind(Codec codec, ByteView stream, NalKind kind);
+// Relabels each kOpenGopSlice. The picture decodes to the same samples, but resets the decoder as an IDR does, so no
+// leading picture may follow it.
+void convert_to_broken_link(Codec codec, MutableByteView access_unit);
 std::vector<ByteView> split_annex_b(ByteView stream);
 void append_nal_unit(ByteView nal_unit, Bytes& stream);
 

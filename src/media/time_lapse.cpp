@@ -20,8 +20,8 @@ std::optional<VideoFrame> make_independent_keyframe(VideoFrame keyframe) {
     if (kind == NalKind::kIdrSlice) return keyframe;
     if (kind == NalKind::kOtherSlice) return std::nullopt;
     append_nal_unit(nal_unit, data);
-    if (kind == NalKind::kOpenGopSlice) convert_to_broken_link_slice(MutableByteView(data).last(nal_unit.size()));
   }
+  convert_to_broken_link(keyframe.codec, data);
   keyframe.data = SharedBytes(std::move(data));
   return keyframe;
 }

@@ -18,7 +18,8 @@ constexpr Duration from_ticks(std::int64_t ticks) { return Duration{ticks * 100 
 // One access unit, in decode order.
 struct VideoFrame {
   Codec codec = Codec::kSynthetic;
-  // An IDR, preceded in `data` by every parameter set that it and the rest of its GOP need.
+  // Decoding can start here, and `data` starts with every parameter set that the GOP needs. Usually an IDR; see
+  // LeadingPictureFilter for the start of an open GOP.
   bool is_keyframe = false;
   // In 90 kHz ticks. decode_ticks increases strictly within a boot, and follows the capture time whatever the source's
   // timestamps do.

@@ -1,4 +1,5 @@
 #include "core/random.h"
+#include "media/field_encoder.h"
 #include "media/nal_unit.h"
 #include "media/video_fixture.h"
 
@@ -92,7 +93,7 @@ TEST_F(FileSourceTest, NamesTheCauseWhenAFileIsUnusable) {
   expect_open_error("pipe", "not supported");
   expect_open_error("audio.wav", "no H.264 or H.265 video found; the tracks are [pcm_s16le]");
   expect_open_error("mpeg4.avi", "[mpeg4]");
-  expect_open_error("no_idr.h264", "no decodable IDR");
+  expect_open_error("no_idr.h264", "no decodable keyframe");
 }
 
 TEST_F(FileSourceTest, KeepsParameterSetsThatAreSentOnceByTheirIds) {
@@ -124,12 +125,51 @@ TEST_F(FileSourceTest, RelabelsACraPictureSoThatItResetsTheDecoder) {
   EXPECT_EQ(classify_nal_unit(Codec::kH265, split_annex_b(frames.back().frame.data.view()).back()), NalKind::kIdrSlice);
 }
 
-TEST_F(FileSourceTest, DoesNotStartAtAnOpenGopWithLeadingPictures) {
-  encode_video("video.mp4", kH265 + ":bframes=3:b-adapt=0");
-  const Frames frames = read_file_frames("video.mp4", 30);
-  EXPECT_THAT(find_keyframe_indexes(frames), ElementsAre(0));
-  EXPECT_THAT(warnings, ElementsAre(HasSubstr("not IDRs")));
-  expect_pictures(pack_blocks(frames), hash_pictures("video.mp4"));
+TEST_F(FileSourceTest, StartsAndResumesAtAnOpenGopWithoutItsLeadingPictures) {
+  for (const std::string& options : {kH265 + ":bframes=3:b-adapt=0", kH264WithBFrames + " -x264-params open-gop=1"}) {
+    SCOPED_TRACE(options);
+    decoder_log_level = "fatal";
+    encode_video("video.mp4", options, 40);
+    const Hashes hashes = hash_pictures("video.mp4");
+    const Frames frames = read_file_frames("video.mp4", 40);
+    const std::vector<std::size_t> keyframe_indexes = find_keyframe_indexes(frames);
+    ASSERT_EQ(keyframe_indexes.size(), 4);
+    const auto second_index = static_cast<std::ptrdiff_t>(keyframe_indexes[1]);
+    const auto fourth_index = static_cast<std::ptrdiff_t>(keyframe_indexes[3]);
+    ASSERT_LT(fourth_index, 30) << "the GOP has no leading pictures";
+    expect_pictures(pack_blocks(frames), hashes);
+    expect_pictures(pack_blocks(slice(frames, second_index, 40)), slice(hashes, 10, 40));
+    const auto blocks = pack_blocks(concatenate(slice(frames, 0, second_index), slice(frames, fourth_index, 40)));
+    const Hashes expected_hashes = concatenate(slice(hashes, 0, second_index), slice(hashes, 30, 40));
+    // Only an IDR resets an H.264 decoder's picture order, so it may omit pictures after the gap.
+    EXPECT_THAT(hash_remuxed_pictures(blocks), testing::IsSubsetOf(expected_hashes));
+    if (frames[0].frame.codec == Codec::kH265) expect_pictures(blocks, expected_hashes);
+  }
+  EXPECT_THAT(warnings, IsEmpty());
+}
+
+TEST_F(FileSourceTest, StartsAtAnIntraRefresh) {
+  encode_video("video.h264", kH264 + " -intra-refresh 1", 50);
+  const Hashes hashes = hash_pictures("video.h264");
+  filter_nal_units("video.h264", [](NalKind kind) { return kind != NalKind::kIdrSlice; });
+  const Frames frames = read_file_frames("video.h264", 40);
+  EXPECT_THAT(find_keyframe_indexes(frames), ElementsAre(0, 10, 20, 30));
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("intra refresh")));
+  // A decoder shows nothing until the refresh is complete.
+  write_file("remuxed", mux_blocks(pack_blocks(frames), Container::kMpegTs));
+  const Hashes remuxed_hashes = hash_pictures("remuxed");
+  ASSERT_GE(remuxed_hashes.size(), 30);
+  EXPECT_EQ(remuxed_hashes, slice(hashes, 50 - std::ssize(remuxed_hashes), 50));
+}
+
+TEST_F(FileSourceTest, JoinsFieldPicturesIntoFrames) {
+  write_file("fields.h264", encode_field_pictures(20));
+  const Frames frames = read_file_frames("fields.h264", 20);
+  EXPECT_THAT(find_keyframe_indexes(frames), ElementsAre(0, 10));
+  expect_pictures(pack_blocks(frames), hash_pictures("fields.h264"));
+
+  write_file("fields.mp4", mux_blocks(pack_blocks(frames), Container::kMp4));
+  EXPECT_EQ(join_frame_data(read_file_frames("fields.mp4", 20)), join_frame_data(frames));
 }
 
 TEST_F(FileSourceTest, RepairsTimestampsThatJumpBackAndForth) {
@@ -181,7 +221,7 @@ TEST_F(FileSourceTest, ResumesWhenADeletedFileReturns) {
   const CapturedFrame resumed = source->read_frame(last.capture_time + 10s).value();
   EXPECT_TRUE(resumed.follows_damage);
   EXPECT_EQ(resumed.capture_time, last.capture_time + 10s);
-  EXPECT_GT(resumed.frame.decode_ticks, last.frame.decode_ticks);
+  EXPECT_NEAR(resumed.frame.decode_ticks - last.frame.decode_ticks, to_ticks(10s), 1);
 }
 
 TEST_F(FileSourceTest, KeepsItsInvariantsOnCorruptedFiles) {

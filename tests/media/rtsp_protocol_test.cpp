@@ -34,14 +34,16 @@ struct RtpSender {
   void send_payload(const Bytes& payload, std::uint8_t timestamp, bool has_marker, std::uint8_t flags = 0) {
     Bytes packet(12);
     packet[0] = 0x80 | flags;
-    packet[1] = (has_marker ? 0x80 : 0) | kPayloadType;
+    packet[1] = (has_marker ? 0x80 : 0) | payload_type;
     packet[2] = sequence_number >> 8;
     packet[3] = sequence_number++ & 0xFF;
     packet[7] = timestamp;
+    packet[11] = ssrc;
     ByteWriter(packet).write_bytes(payload);
     depacketizer.push_packet(packet);
     while (const std::optional<AccessUnit> unit = depacketizer.pop_access_unit()) {
       unit->is_damaged ? void(++damaged_count) : frames.push_back(unit->data);
+      loss_count += unit->follows_loss ? 1 : 0;
     }
   }
 
@@ -49,6 +51,9 @@ struct RtpSender {
   RtpDepacketizer depacketizer{Codec::kH264, kPayloadType};
   std::vector<Bytes> frames;
   int damaged_count = 0;
+  int loss_count = 0;
+  std::uint8_t payload_type = kPayloadType;
+  std::uint8_t ssrc = 1;
 };
 
 TEST(RtpDepacketizerTest, DetectsALostFragmentAtEverySequenceNumber) {
@@ -84,6 +89,57 @@ TEST(RtpDepacketizerTest, KeepsTheKeyframeAfterALossInsideThePreviousFrame) {
   sender.send_payload(kSecondSlice, 1, true);
   sender.send_payload(kIdr, 2, true);
   EXPECT_THAT(sender.frames, ElementsAre(join_nal_units({kIdr}), join_nal_units({kIdr})));
+}
+
+TEST(RtpDepacketizerTest, AcceptsNewSequenceNumbersOnlyAtAKeyframe) {
+  for (const bool has_new_ssrc : {false, true}) {
+    RtpSender sender;
+    std::uint8_t timestamp = 0;
+    for (const Bytes& nal_unit : {kIdr, kIdr, kIdr, kFirstSlice}) {
+      sender.ssrc += has_new_ssrc ? 1 : 0;
+      sender.sequence_number += has_new_ssrc ? 7 : 20'000;
+      sender.send_payload(nal_unit, timestamp++, true);
+    }
+    EXPECT_THAT(sender.frames, testing::SizeIs(3));
+    EXPECT_EQ(std::tie(sender.damaged_count, sender.loss_count), std::tuple(1, 0));
+  }
+}
+
+TEST(RtpDepacketizerTest, KeepsAnIntactKeyframeAfterALossAndReportsTheLoss) {
+  RtpSender sender;
+  sender.send_payload(kIdr, 0, true);
+  sender.send_payload(kFirstSlice, 1, true);
+  ++sender.sequence_number;
+  sender.send_payload(kSps, 3, false);
+  sender.send_payload(kIdr, 3, true);
+  EXPECT_EQ(sender.frames.back(), join_nal_units({kSps, kIdr}));
+  EXPECT_EQ(std::tie(sender.damaged_count, sender.loss_count), std::tuple(0, 1));
+}
+
+TEST(RtpDepacketizerTest, IgnoresDuplicatesAndOtherPayloadTypesButNotALossBesideThem) {
+  for (const int step : {-1, 0, 1}) {
+    RtpSender sender;
+    sender.send_payload(kIdr, 0, true);
+    sender.send_payload(kIdrFragments[0], 1, false);
+    --sender.sequence_number;
+    sender.send_payload(kIdrFragments[0], 1, false);
+    sender.payload_type = 112;
+    sender.send_payload(kFirstSlice, 9, true);
+    sender.payload_type = kPayloadType;
+    // The other payload type has its own numbers, shares the track's, or is followed by a loss.
+    sender.sequence_number += step;
+    sender.send_payload(kIdrFragments[1], 1, false);
+    sender.send_payload(kIdrFragments[2], 1, true);
+    EXPECT_EQ(sender.frames.size(), step == 1 ? 1 : 2) << step;
+  }
+}
+
+TEST(RtpDepacketizerTest, FollowsAStreamWhoseCodecAndPayloadTypeAreNotTheDeclaredOnes) {
+  RtpSender sender{.depacketizer = {Codec::kH265, 98}};
+  sender.send_payload(kFirstSlice, 0, true);
+  for (const Bytes& fragment : kIdrFragments) sender.send_payload(fragment, 1, &fragment == &kIdrFragments.back());
+  sender.send_payload(kFirstSlice, 2, true);
+  EXPECT_THAT(sender.frames, ElementsAre(join_nal_units({kIdr}), join_nal_units({kFirstSlice})));
 }
 
 TEST(RtpDepacketizerTest, StopsRelyingOnAMarkerBitThatCameEarly) {
@@ -157,20 +213,35 @@ TEST(RtspTextTest, ParsesUrls) {
   EXPECT_EQ(parse_rtsp_url("rtsp://[::1]:8554/").port, "8554");
 }
 
+TEST(RtspTextTest, ListsWhatACameraMayMeanByItsControlUrl) {
+  const auto list_urls = [](const std::string& content_base, const std::string& control) {
+    return parse_session_description("m=video 0 RTP/AVP 96\na=control:" + control, "rtsp://localhost/a/b?c",
+                                     content_base)
+        .track_urls;
+  };
+  EXPECT_EQ(list_urls("/live/", "video").front(), "rtsp://localhost/live/video");
+  EXPECT_EQ(list_urls("live/", "video").front(), "rtsp://localhost/a/live/video");
+  EXPECT_EQ(list_urls("//localhost:8554/live/", "/video").front(), "rtsp://localhost:8554/video");
+  EXPECT_EQ(list_urls("rtsp://localhost/a/b/", "../video").front(), "rtsp://localhost/a/video");
+  EXPECT_THAT(list_urls("", "video"),
+              ElementsAre("rtsp://localhost/a/b?c/video", "rtsp://localhost/a/video", "rtsp://localhost/a/b/video?c"));
+  EXPECT_THAT(list_urls("", "rtsp://127.0.0.2/video"), ElementsAre("rtsp://127.0.0.2/video", "rtsp://localhost/video"));
+}
+
 TEST(RtspTextTest, SelectsTheFirstSupportedVideoFormat) {
   const std::string base_url = "rtsp://localhost/live?channel=1";
   const std::string sdp =
-      "v=0\na=control:*\nm=audio 0 RTP/AVP 8\na=control:sound\nm=video 0 RTP/AVP 26 97\na=rtpmap:26 JPEG/90000\n";
-  const std::string h264 = "a=rtpmap:97 h264/90000\na=control:trackID=1\na=fmtp:97 ";
+      "v=0\na=control:*\nm=audio 0 RTP/AVP 8\na=control:sound\nm=video 0 RTP/AVP 26 96\na=rtpmap:96 MP4V-ES/90000\n";
+  const std::string h264 = "m=video 0 RTP/AVP 26 97\na=rtpmap:97 h264/90000\na=control:trackID=1\na=fmtp:97 ";
   const SessionDescription description =
-      parse_session_description(sdp + h264 + "profile-level-id=42; Sprop-Parameter-Sets=Z0I=,?,\n", base_url);
+      parse_session_description(sdp + h264 + "profile-level-id=42; Sprop-Parameter-Sets=Z0I=,?,\n", base_url, "");
   EXPECT_EQ(description.payload_type, 97);
   EXPECT_EQ(description.parameter_sets, join_nal_units({kSps}));
   EXPECT_EQ(description.session_url, base_url);
-  EXPECT_EQ(description.track_url, base_url + "/trackID=1");
+  EXPECT_EQ(description.track_urls.front(), base_url + "/trackID=1");
   EXPECT_TRUE(description.has_other_tracks);
-  EXPECT_THAT([&] { parse_session_description(sdp, base_url); }, ThrowsMessage<MediaError>(HasSubstr("no H.264")));
-  EXPECT_THAT([&] { parse_session_description(sdp + h264 + "packetization-mode=2", base_url); },
+  EXPECT_THAT([&] { parse_session_description(sdp, base_url, ""); }, ThrowsMessage<MediaError>(HasSubstr("no H.264")));
+  EXPECT_THAT([&] { parse_session_description(sdp + h264 + "packetization-mode=2", base_url, ""); },
               ThrowsMessage<MediaError>(HasSubstr("interleaved packetization")));
 }
 

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <boost/algorithm/string/replace.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
@@ -16,6 +17,7 @@ namespace ridgeline {
 namespace {
 
 namespace asio = boost::asio;
+using testing::AllOf;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::StartsWith;
@@ -24,7 +26,19 @@ const std::string kOk = "RTSP/1.0 200 OK\r\n\r\n";
 const std::string kSdp = "m=video 0 RTP/AVP 96\r\na=rtpmap:96 H264/90000\r\n";
 const std::string kDescription = fmt::format("RTSP/1.0 200 OK\r\ncontent-length: {}\r\n\r\n{}", kSdp.size(), kSdp);
 
-std::string make_packet(char channel, char payload) { return {'$', channel, 0, 1, payload}; }
+std::string make_packet(char channel, char payload) { return {'$', channel, 0, 2, '\x80', payload}; }
+
+std::string make_challenge(const std::string& nonce, const std::string& parameters = "") {
+  return fmt::format("RTSP/1.0 401 Unauthorized\r\nWWW-Authenticate: Digest realm=\"r\", nonce=\"{}\"{}\r\n\r\n", nonce,
+                     parameters);
+}
+
+char read_payload(RtspSession& session) {
+  while (true) {
+    const RtspSession::Input input = session.read_input();
+    if (const auto* packet = std::get_if<ByteView>(&input)) return static_cast<char>(packet->back());
+  }
+}
 
 // Answers each request of one connection with the next reply.
 class ScriptedCamera {
@@ -33,11 +47,11 @@ class ScriptedCamera {
       : thread_([this, replies] { serve_connection(replies); }) {}
 
   RtspSession open_session() {
-    const std::string url = fmt::format("rtsp://127.0.0.1:{}/video", port_);
-    const auto deadline = std::chrono::steady_clock::now() + 30s;
-    return {{parse_rtsp_url(url), "user", "password"},
-            [deadline] { return std::chrono::steady_clock::now() > deadline; }};
+    return {{parse_rtsp_url(get_origin() + "/video"), "user", "password"}, keep_alive_, [](Duration silence) {
+              return silence > 30s;
+            }};
   }
+  [[nodiscard]] std::string get_origin() const { return fmt::format("rtsp://127.0.0.1:{}", port_); }
   // Waits for the end of the connection.
   std::vector<std::string> collect_requests() {
     thread_.join();
@@ -59,6 +73,7 @@ class ScriptedCamera {
   asio::io_context io_context_;
   asio::ip::tcp::acceptor acceptor_{io_context_, {asio::ip::address_v4::loopback(), 0}};
   std::uint16_t port_ = acceptor_.local_endpoint().port();
+  KeepAlivePolicy keep_alive_;
   std::vector<std::string> requests_;
   std::jthread thread_;
 };
@@ -66,34 +81,97 @@ class ScriptedCamera {
 TEST(RtspSessionTest, ReadsTheCamerasChannelAmongOtherMessages) {
   ScriptedCamera camera(
       {kOk, kDescription + "\r\n", "RTSP/1.0 200 OK\nSession: 7;timeout=60\nTransport: RTP/AVP/TCP;interleaved=4-5\n\n",
-       make_packet(4, 'a') + kOk + make_packet(5, 'x') + "SET_PARAMETER * RTSP/1.0\r\n\r\n" + make_packet(4, 'b')});
+       make_packet(4, 'a') + kOk + make_packet(6, 'x') + "SET_PARAMETER * RTSP/1.0\r\n\r\n" + make_packet(4, 'b')});
   {
     RtspSession session = camera.open_session();
-    EXPECT_EQ(session.read_rtp_packet()[0], 'a');
-    EXPECT_EQ(session.read_rtp_packet()[0], 'b');
+    EXPECT_EQ(read_payload(session), 'a');
+    EXPECT_EQ(read_payload(session), 'b');
   }
   EXPECT_THAT(camera.collect_requests(),
               ElementsAre(StartsWith("OPTIONS"), StartsWith("DESCRIBE"), StartsWith("SETUP"), StartsWith("PLAY"),
-                          testing::AllOf(StartsWith("TEARDOWN"), HasSubstr("Session: 7\r\n"))));
+                          AllOf(StartsWith("TEARDOWN"), HasSubstr("Session: 7\r\n"))));
 }
 
-TEST(RtspSessionTest, KeepsTheSessionAliveAndRenewsAnExpiredNonce) {
-  const auto make_challenge = [](const char* nonce) {
-    return fmt::format("RTSP/1.0 401 Unauthorized\r\nWWW-Authenticate: Digest realm=\"r\", nonce=\"{}\"\r\n\r\n",
-                       nonce);
-  };
-  ScriptedCamera camera({make_challenge("old"), "RTSP/1.0 200 OK\r\nPublic: PLAY, GET_PARAMETER\r\n\r\n", kDescription,
-                         "RTSP/1.0 200 OK\r\nSession: 7;timeout=1\r\n\r\n", kOk,
-                         make_challenge("new") + make_packet(0, 'a'), kOk + make_packet(0, 'b')});
+TEST(RtspSessionTest, SkipsStrayBytesAndAnswersTheCamerasRequests) {
+  const std::string stray_bytes = std::string(40, '\0') + "\n$$RTS\xFF$\1OPT" + std::string("$\0\0\0", 4);
+  ScriptedCamera camera({kOk, kDescription, kOk,
+                         kOk + stray_bytes + make_packet(2, 'a') + "OPTIONS * RTSP/1.0\r\nCSeq : 9\r\n\r\n" +
+                             stray_bytes + make_packet(2, 'b')});
   {
     RtspSession session = camera.open_session();
-    for (const char expected : {'a', 'b'}) {
-      std::this_thread::sleep_for(500ms);
-      EXPECT_EQ(session.read_rtp_packet()[0], expected);
-    }
+    EXPECT_EQ(read_payload(session), 'a');
+    EXPECT_EQ(read_payload(session), 'b');
   }
-  EXPECT_THAT(camera.collect_requests().at(6),
-              testing::AllOf(StartsWith("GET_PARAMETER"), HasSubstr(R"(nonce="new")")));
+  EXPECT_EQ(camera.collect_requests().at(4), "RTSP/1.0 200 OK\r\nCSeq: 9\r\n\r\n");
+}
+
+TEST(RtspSessionTest, ToleratesRefusalsOfOptionsOfATrackUrlAndOfAggregatePlay) {
+  const std::string refusal = "RTSP/1.0 400 Bad Request\r\n\r\n";
+  const std::string sdp = kSdp + "a=control:track\r\n";
+  ScriptedCamera camera({refusal, fmt::format("RTSP/1.0 200 OK\r\nContent-Length: {}\r\n\r\n{}", sdp.size(), sdp),
+                         refusal, kOk, refusal, refusal, kOk});
+  camera.open_session();
+  const std::vector<std::string> requests = camera.collect_requests();
+  EXPECT_THAT(requests.at(2), StartsWith("SETUP " + camera.get_origin() + "/video/track "));
+  EXPECT_THAT(requests.at(3), StartsWith("SETUP " + camera.get_origin() + "/track "));
+  EXPECT_THAT(requests.at(6), StartsWith("PLAY " + camera.get_origin() + "/track "));
+}
+
+TEST(RtspSessionTest, FollowsARedirectAndGivesCredentialsOnlyToTheConfiguredHost) {
+  const auto make_redirect = [](const std::string& url) {
+    return "RTSP/1.0 302 Found\r\nLocation: " + url + "\r\n\r\n";
+  };
+  ScriptedCamera target({make_challenge("n"), kOk, kDescription, kOk, kOk});
+  ScriptedCamera({kOk, make_redirect(target.get_origin() + "/moved")}).open_session();
+  EXPECT_THAT(target.collect_requests().at(2), AllOf(HasSubstr("/moved RTSP"), HasSubstr("Authorization")));
+
+  ScriptedCamera other_host({make_challenge("n")});
+  ScriptedCamera camera({make_redirect(boost::replace_first_copy(other_host.get_origin(), "127.0.0.1", "localhost"))});
+  EXPECT_THROW(camera.open_session(), LoginError);
+  EXPECT_THAT(other_host.collect_requests(), ElementsAre(testing::Not(HasSubstr("Authorization"))));
+}
+
+TEST(RtspSessionTest, SendsRejectedCredentialsAgainOnlyForAStaleNonce) {
+  ScriptedCamera camera({make_challenge("1"), make_challenge("2", ", stale=TRUE"), kOk, make_challenge("3"),
+                         make_challenge("4"), kDescription});
+  EXPECT_THROW(camera.open_session(), LoginError);
+  EXPECT_EQ(camera.collect_requests().size(), 5);
+}
+
+TEST(RtspSessionTest, KeepsTheSessionAliveWithAnAcceptedMethodAndRenewsAnExpiredNonce) {
+  ScriptedCamera camera({make_challenge("old"), "RTSP/1.0 200 OK\r\nPublic: PLAY, GET_PARAMETER\r\n\r\n", kDescription,
+                         "RTSP/1.0 200 OK\r\nSession: 7;timeout=1\r\n\r\n", kOk, "RTSP/1.0 501 No\r\n\r\n",
+                         make_challenge("new"), kOk, kOk + make_packet(0, 'a')});
+  {
+    RtspSession session = camera.open_session();
+    EXPECT_EQ(read_payload(session), 'a');
+  }
+  const std::vector<std::string> requests = camera.collect_requests();
+  EXPECT_THAT(requests.at(5), StartsWith("GET_PARAMETER"));
+  EXPECT_THAT(requests.at(8), AllOf(StartsWith("OPTIONS"), HasSubstr(R"(nonce="new")")));
+}
+
+TEST(KeepAlivePolicyTest, AlternatesOfferedMethodsAndFallsBackToEveryOtherMeans) {
+  KeepAlivePolicy policy;
+  const auto select_methods = [&] {
+    std::vector<std::string_view> methods(3);
+    for (std::string_view& method : methods) method = policy.select_method().value_or("");
+    return methods;
+  };
+  policy.start_session("OPTIONS, PLAY");
+  EXPECT_THAT(select_methods(), testing::Each("OPTIONS"));
+  policy.start_session("OPTIONS, GET_PARAMETER");
+  EXPECT_THAT(select_methods(), ElementsAre("GET_PARAMETER", "OPTIONS", "GET_PARAMETER"));
+  EXPECT_FALSE(policy.needs_receiver_reports());
+  policy.record_refusal("OPTIONS");
+  policy.record_refusal("GET_PARAMETER");
+  EXPECT_THAT(select_methods(), testing::Each("SET_PARAMETER"));
+  EXPECT_TRUE(policy.needs_receiver_reports());
+
+  policy = {};
+  policy.escalate();
+  policy.start_session("");
+  EXPECT_THAT(select_methods(), ElementsAre("GET_PARAMETER", "OPTIONS", "SET_PARAMETER"));
 }
 
 TEST(RtspSessionTest, NamesWhatIsWrongWithAReply) {
@@ -101,10 +179,11 @@ TEST(RtspSessionTest, NamesWhatIsWrongWithAReply) {
   for (int index = 0; index < 101; ++index) many_headers += "A: b\r\n";
   const std::vector<std::pair<std::string, std::string>> cases{
       {"HTTP/1.1 400 Bad Request\r\n\r\n", "neither RTSP 1.0 nor interleaved RTP"},
-      {"RTSP/1.0 302 Found\r\nLocation: rtsp://127.0.0.1/other\r\n\r\n", "redirects are not followed"},
+      {"RTSP/1.0 302 Found\r\nLocation: http://127.0.0.1/other\r\n\r\n", "a URL that is not RTSP"},
+      {std::string(200'000, 'a'), "neither RTSP 1.0 nor interleaved RTP"},
       {"RTSP/1.0 401 Unauthorized\r\nWWW-Authenticate: Negotiate\r\n\r\n", "status 401"},
       {"RTSP/1.0 200 OK\r\nContent-Length: 4000000000\r\n\r\n", "a body of over 65536 bytes"},
-      {std::string(10'000, 'a'), "a line of over 8192 bytes"},
+      {"RTSP/1.0 " + std::string(10'000, 'a'), "a line of over 8192 bytes"},
       {many_headers, "more than 100 headers"}};
   for (const auto& [reply, expected_message] : cases) {
     ScriptedCamera camera({reply});

@@ -93,9 +93,9 @@ void VideoFixture::encode_video(const std::string& name, const std::string& opti
 
 Hashes VideoFixture::hash_pictures(const std::string& name) {
   // Renumbering the pictures keeps the framemd5 muxer from reporting timestamps that collide in its time base.
-  EXPECT_EQ(run_command(fmt::format("ffmpeg -nostdin -y -v error -threads 1 -i {} -an -fps_mode passthrough "
+  EXPECT_EQ(run_command(fmt::format("ffmpeg -nostdin -y -v {} -threads 1 -i {} -an -fps_mode passthrough "
                                     "-autoscale 0 -bsf:v setts=ts=N -f framemd5 hashes.txt",
-                                    name)),
+                                    decoder_log_level, name)),
             "");
   Hashes hashes;
   std::ifstream file(get_path("hashes.txt"));
@@ -123,7 +123,8 @@ void VideoFixture::expect_pictures(const std::vector<Block>& blocks, const Hashe
 }
 
 std::vector<std::int64_t> VideoFixture::probe_presentation_ticks(const std::string& name) {
-  std::istringstream output(run_command("ffprobe -v error -show_entries frame=pts -of default=nk=1:nw=1 " + name));
+  std::istringstream output(run_command(
+      fmt::format("ffprobe -v {} -show_entries frame=pts -of default=nk=1:nw=1 {}", decoder_log_level, name)));
   return {std::istream_iterator<std::int64_t>(output), {}};
 }
 

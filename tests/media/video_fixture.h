@@ -70,6 +70,8 @@ class VideoFixture : public testing::Test {
   Frames read_file_frames(const std::string& name, std::size_t frame_count);
 
   std::vector<std::string> warnings;
+  // FFmpeg reports the absent reference pictures of an H.264 open GOP as errors.
+  std::string decoder_log_level = "error";
 
  private:
   TemporaryDirectory directory_;

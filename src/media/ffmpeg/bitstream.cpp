@@ -27,6 +27,8 @@ PictureHeader PictureParser::parse_access_unit(ByteView access_unit) {
           .height = parser_->height,
           .order_count = parser_->output_picture_number,
           .is_flagged_key = parser_->key_frame == 1,
+          .is_intra = parser_->pict_type == AV_PICTURE_TYPE_I,
+          .structure = parser_->picture_structure,
           .frame_rate = context_->framerate};
 }
 

@@ -13,6 +13,8 @@ struct PictureHeader {
   int order_count = 0;
   // Also set on recovery points.
   bool is_flagged_key = false;
+  bool is_intra = false;
+  AVPictureStructure structure = AV_PICTURE_STRUCTURE_UNKNOWN;
   // Optional in the bitstream.
   AVRational frame_rate{0, 1};
 };

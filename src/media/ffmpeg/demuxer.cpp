@@ -33,7 +33,8 @@ std::optional<SourcePacket> Demuxer::read_packet() {
     if (result == AVERROR_EOF) return std::nullopt;
     check_result(result, "cannot read video");
     if (track_ == nullptr && !select_track()) continue;
-    if (packet_->stream_index == track_->index && packet_->size > 0) return convert_packet();
+    if (packet_->stream_index != track_->index || packet_->size == 0) continue;
+    if (std::optional<SourcePacket> packet = inspector_->add_access_unit(convert_packet())) return packet;
   }
   throw_no_video_error();
 }
@@ -67,8 +68,7 @@ SourcePacket Demuxer::convert_packet() {
   Bytes data = configuration_.parameter_sets;
   const ByteView sample(packet_->data, static_cast<std::size_t>(packet_->size));
   const bool is_well_formed = append_sample_as_annex_b(sample, configuration_.length_field_bytes, data);
-  SourcePacket packet = inspector_->make_packet(std::move(data));
-  packet.is_damaged = !is_well_formed || suspect_packet_count_ > 0;
+  SourcePacket packet{.data = std::move(data), .is_damaged = !is_well_formed || suspect_packet_count_ > 0};
   suspect_packet_count_ = std::max(0, suspect_packet_count_ - 1);
   if (!packet.is_damaged) configuration_.parameter_sets.clear();
   if (packet_->pts != AV_NOPTS_VALUE) {

@@ -83,7 +83,7 @@ class FileSource final : public VideoSource {
     display_order_ = {};
     ingest_.restart_stream();
     std::optional<CapturedFrame> frame = read_next_frame();
-    if (!frame) throw MediaError("the video has no decodable IDR; encode it with a closed GOP");
+    if (!frame) throw MediaError("the video has no decodable keyframe; encode it with a closed GOP");
     if (demuxer_->has_other_tracks()) ingest_.report_ignored_tracks();
     return *frame;
   }

@@ -11,10 +11,13 @@ namespace {
 
 constexpr Duration kLongGopDuration = 5s;
 constexpr Duration kKeyframeTimeout = 10s;
+constexpr Duration kMinLateDelay = 500ms;
 constexpr Duration kMinReportedDelay = 1s;
 constexpr Duration kWarningInterval = 60s;
 constexpr std::string_view kEncoderAdvice =
     "set a closed GOP of 1 to 2 s, and turn off smart codec and intra refresh modes";
+
+std::string_view get_codec_name(Codec codec) { return codec == Codec::kH264 ? "H.264" : "H.265"; }
 
 // Returns the kind of the picture's first slice, kOtherSlice if that slice is absent, or empty if there is no slice.
 std::optional<NalKind> classify_picture(Codec codec, const std::vector<ByteView>& nal_units) {
@@ -35,6 +38,7 @@ Ingest::Ingest(WarningHandler on_warning, std::size_t reorder_depth) : on_warnin
 }
 
 std::optional<CapturedFrame> Ingest::process_packet(const SourcePacket& packet) {
+  if (packet.replaces_parameter_sets) parameter_sets_ = {};
   std::optional<VideoFrame> frame = packet.is_damaged ? std::nullopt : build_frame(packet);
   if (!frame && !packet.is_damaged) return std::nullopt;
 
@@ -44,10 +48,9 @@ std::optional<CapturedFrame> Ingest::process_packet(const SourcePacket& packet) 
   report_delay(timestamps.decode_ticks);
   report_timestamp_repair(timestamps);
   check_keyframe_interval(timestamps.decode_ticks, frame && frame->is_keyframe);
-  if (!frame) {
-    report_damage(timestamps.decode_ticks);
-    return std::nullopt;
-  }
+  const bool follows_loss = has_skipped_pictures(packet, times) || (packet.follows_loss && state_ == State::kRunning);
+  if (!frame || follows_loss) report_damage(timestamps.decode_ticks);
+  if (!frame) return std::nullopt;
   if (frame->data.size() > kMaxVideoFrameBytes) {
     warn_once(Warning::kOversizedFrame,
               fmt::format("dropped a frame of {} bytes, above the limit of {}; lower the bitrate or resolution",
@@ -59,6 +62,8 @@ std::optional<CapturedFrame> Ingest::process_packet(const SourcePacket& packet) 
 
   frame->decode_ticks = timestamps.decode_ticks;
   frame->presentation_ticks = timestamps.presentation_ticks;
+  if (state_ != State::kRunning) leading_pictures_.resume();
+  if (!leading_pictures_.filter_frame(*frame)) return std::nullopt;
   has_output_ = true;
   return CapturedFrame{.frame = std::move(*frame),
                        .capture_time = times.capture_time,
@@ -73,6 +78,7 @@ void Ingest::restart_stream() {
   // A new stream that sends no parameter sets must not be decoded with the old ones.
   parameter_sets_ = {};
   declared_reorder_depth_.reset();
+  order_steps_.clear();
   last_keyframe_ticks_.reset();
   stream_start_ticks_.reset();
 }
@@ -86,6 +92,18 @@ void Ingest::report_ignored_tracks() {
   warn_once(Warning::kIgnoredTracks, "only the first video track is carried; audio and other tracks are ignored");
 }
 
+void Ingest::report_undeclared_codec(Codec codec) {
+  warn_once(Warning::kUndeclaredCodec,
+            fmt::format("the camera declares {} but sends {}",
+                        get_codec_name(codec == Codec::kH264 ? Codec::kH265 : Codec::kH264), get_codec_name(codec)));
+}
+
+GapCause Ingest::get_pause_cause() const {
+  if (state_ == State::kRunning)
+    return clock_.get_delay() >= kMinLateDelay ? GapCause::kSourceLate : GapCause::kCameraSilent;
+  return has_stream_damage_ ? GapCause::kSourceDamaged : GapCause::kWaitingForKeyframe;
+}
+
 // Empty if the packet holds no picture.
 std::optional<VideoFrame> Ingest::build_frame(const SourcePacket& packet) {
   const std::vector<ByteView> nal_units = split_annex_b(packet.data);
@@ -93,19 +111,21 @@ std::optional<VideoFrame> Ingest::build_frame(const SourcePacket& packet) {
   const std::optional<NalKind> kind = classify_picture(packet.codec, nal_units);
   if (!kind) return std::nullopt;
 
+  // An H.264 recovery point is an I picture that starts an open GOP, or a P picture that starts an intra refresh.
+  const bool is_recovery_point = kind == NalKind::kOtherSlice && packet.codec == Codec::kH264 && packet.is_flagged_key;
   bool is_keyframe = false;
-  if (kind != NalKind::kOtherSlice && probe_sequence(packet.codec, nal_units)) {
-    // Without reordering there are no leading pictures, so an open-GOP picture is as good as an IDR.
-    is_keyframe = kind == NalKind::kIdrSlice || declared_reorder_depth_ == 0U;
+  if (is_recovery_point && !packet.is_intra) {
+    is_keyframe = true;
+    warn_once(Warning::kIntraRefresh,
+              fmt::format("the source uses intra refresh, which is saved but which browsers cannot start to show; {}",
+                          kEncoderAdvice));
+  } else if (is_recovery_point || kind != NalKind::kOtherSlice) {
+    is_keyframe = probe_sequence(packet.codec, nal_units);
   }
-  if (packet.is_flagged_key && !packet.timing.is_idr && !is_keyframe) {
-    warn_once(
-        Warning::kFalseKeyframe,
-        fmt::format("the source has keyframes that are not IDRs, where viewers cannot start; {}", kEncoderAdvice));
-  }
-  return VideoFrame{.codec = packet.codec,
-                    .is_keyframe = is_keyframe,
-                    .data = SharedBytes(assemble_access_unit(packet.codec, nal_units, is_keyframe))};
+  Bytes data = assemble_access_unit(packet.codec, nal_units, is_keyframe);
+  // Without reordering there are no leading pictures, so a CRA picture can be made as good as an IDR.
+  if (kind == NalKind::kOpenGopSlice && declared_reorder_depth_ == 0U) convert_to_broken_link(packet.codec, data);
+  return VideoFrame{.codec = packet.codec, .is_keyframe = is_keyframe, .data = SharedBytes(std::move(data))};
 }
 
 Bytes Ingest::assemble_access_unit(Codec codec, const std::vector<ByteView>& nal_units, bool is_keyframe) const {
@@ -113,13 +133,24 @@ Bytes Ingest::assemble_access_unit(Codec codec, const std::vector<ByteView>& nal
   if (is_keyframe) parameter_sets_.append_to(data);
   for (const ByteView nal_unit : nal_units) {
     const NalKind kind = classify_nal_unit(codec, nal_unit);
-    if (kind == NalKind::kPadding || (is_keyframe && is_parameter_set(kind))) continue;
-    append_nal_unit(nal_unit, data);
-    if (is_keyframe && kind == NalKind::kOpenGopSlice) {
-      convert_to_broken_link_slice(MutableByteView(data).last(nal_unit.size()));
-    }
+    if (kind != NalKind::kPadding && !(is_keyframe && is_parameter_set(kind))) append_nal_unit(nal_unit, data);
   }
   return data;
+}
+
+// A camera that drops encoded frames before it numbers its packets leaves only a hole, and a break in the picture order
+// counts. Those of a stream with reordering are too irregular to tell.
+bool Ingest::has_skipped_pictures(const SourcePacket& packet, const FrameTimes& times) {
+  const int step = packet.order_count - std::exchange(order_count_, packet.order_count);
+  const MonotonicTime end_time = std::exchange(end_time_, times.capture_time + times.duration);
+  if (packet.is_flagged_key || !packet.timing.arrival_time || state_ != State::kRunning) return false;
+  const bool is_regular = declared_reorder_depth_ == 0U && !order_steps_.empty() && std::ranges::min(order_steps_) > 0;
+  if (is_regular && times.capture_time - end_time >= kMinHoleDuration && std::ranges::count(order_steps_, step) == 0) {
+    return true;
+  }
+  if (order_steps_.size() == kMaxReorderDepth) order_steps_.pop_front();
+  order_steps_.push_back(step);
+  return false;
 }
 
 // Decodes one keyframe per change of the sequence parameter sets. Returns false if it does not decode.
@@ -130,7 +161,7 @@ bool Ingest::probe_sequence(Codec codec, const std::vector<ByteView>& nal_units)
   } catch (const MediaError& error) {
     warn_once(Warning::kUndecodableKeyframe,
               fmt::format("{}; it is damaged, lacks parameter sets, or is not {} as the source declares", error.what(),
-                          codec == Codec::kH264 ? "H.264" : "H.265"));
+                          get_codec_name(codec)));
     drop_until_keyframe();
     return false;
   }
@@ -142,10 +173,10 @@ void Ingest::check_keyframe_interval(std::int64_t decode_ticks, bool is_keyframe
   if (!stream_start_ticks_) stream_start_ticks_ = decode_ticks;
   const Duration elapsed = from_ticks(decode_ticks - last_keyframe_ticks_.value_or(*stream_start_ticks_));
   if (!is_keyframe && elapsed > kKeyframeTimeout) {
-    warn_once(Warning::kNoKeyframe, fmt::format("no IDR for {:.0f} s, and video can start only at an IDR; {}",
+    warn_once(Warning::kNoKeyframe, fmt::format("no keyframe for {:.0f} s, and video can start only at one; {}",
                                                 to_seconds(elapsed), kEncoderAdvice));
   }
-  // Damage can hide an IDR, which would make the GOP seem longer.
+  // Damage can hide a keyframe, which would make the GOP seem longer.
   if (is_keyframe && last_keyframe_ticks_ && state_ == State::kRunning && elapsed > kLongGopDuration) {
     warn_once(Warning::kLongGop, fmt::format("the GOP is {:.1f} s long, so one lost block can cost that much video; {}",
                                              to_seconds(elapsed), kEncoderAdvice));
@@ -182,7 +213,7 @@ void Ingest::report_damage(std::int64_t decode_ticks) {
   ++damage_count_;
   if (decode_ticks < next_damage_warning_ticks_) return;
   next_damage_warning_ticks_ = decode_ticks + to_ticks(kWarningInterval);
-  on_warning_(fmt::format("the source lost data; dropping frames up to the next IDR (damaged frames so far: {})",
+  on_warning_(fmt::format("the source lost data; dropping frames up to the next keyframe (damaged frames so far: {})",
                           damage_count_));
 }
 

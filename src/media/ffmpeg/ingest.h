@@ -4,6 +4,7 @@
 
 #include "media/ffmpeg/open_source.h"
 #include "media/ffmpeg/source_packet.h"
+#include "media/leading_picture_filter.h"
 #include "media/parameter_set_store.h"
 #include "media/source_clock.h"
 
@@ -23,15 +24,17 @@ class Ingest {
   // Drops frames up to the next keyframe, which then has follows_damage.
   void drop_until_keyframe();
   void report_ignored_tracks();
+  void report_undeclared_codec(Codec codec);
   SourceClock& get_clock() { return clock_; }
-  // Whether the current stream has had a damaged or unusable frame. Frames before its first keyframe are not damage.
-  [[nodiscard]] bool has_stream_damage() const { return has_stream_damage_; }
+  // Why the packets that arrive give no live frames.
+  [[nodiscard]] GapCause get_pause_cause() const;
 
  private:
   enum class State : std::uint8_t { kStarting, kRunning, kDamaged };
   enum class Warning : std::uint8_t {
     kIgnoredTracks,
-    kFalseKeyframe,
+    kUndeclaredCodec,
+    kIntraRefresh,
     kNoKeyframe,
     kLongGop,
     kUndecodableKeyframe,
@@ -42,6 +45,7 @@ class Ingest {
 
   std::optional<VideoFrame> build_frame(const SourcePacket& packet);
   Bytes assemble_access_unit(Codec codec, const std::vector<ByteView>& nal_units, bool is_keyframe) const;
+  bool has_skipped_pictures(const SourcePacket& packet, const FrameTimes& times);
   bool probe_sequence(Codec codec, const std::vector<ByteView>& nal_units);
   void check_keyframe_interval(std::int64_t decode_ticks, bool is_keyframe);
   void report_timestamp_repair(const FrameTimestamps& timestamps);
@@ -54,7 +58,13 @@ class Ingest {
   SourceClock clock_;
   State state_ = State::kStarting;
   bool has_output_ = false;
+  // Whether the current stream has had a damaged or unusable frame. Frames before its first keyframe are not damage.
   bool has_stream_damage_ = false;
+  LeadingPictureFilter leading_pictures_;
+  // The previous frame's order count and the end of its duration, and the last steps between order counts.
+  int order_count_ = 0;
+  MonotonicTime end_time_ = kNever;
+  std::deque<int> order_steps_;
   // What the current sequence parameter sets declare. Empty until a keyframe has been decoded with them.
   std::optional<std::size_t> declared_reorder_depth_;
   std::optional<std::int64_t> last_keyframe_ticks_;

@@ -10,6 +10,7 @@ extern "C" {
 
 #include "media/ffmpeg/bitstream.h"
 #include "media/frame_record.h"
+#include "media/leading_picture_filter.h"
 #include "media/parameter_set_store.h"
 
 namespace ridgeline {
@@ -126,9 +127,11 @@ class LibavMuxer final : public Muxer {
   }
 
   void write_block(const Block& block, Bytes& output, std::optional<Duration> position) override {
-    const std::optional<std::vector<VideoFrame>> frames = parse_frame_records(block.media);
+    std::optional<std::vector<VideoFrame>> frames = parse_frame_records(block.media);
     if (!frames || frames->empty()) throw MediaError("the block's frame records are malformed or of a newer version");
     if (!context_ && !frames->front().is_keyframe) return;
+    leading_pictures_.filter_block(block.header, *frames);
+    if (frames->empty()) return;
 
     output_ = &output;
     if (!context_) write_header(frames->front());
@@ -232,6 +235,7 @@ class LibavMuxer final : public Muxer {
   ParameterSetStore first_parameter_sets_;
   std::int64_t last_duration_ticks_ = 0;
   Codec codec_ = Codec::kSynthetic;
+  LeadingPictureFilter leading_pictures_;
   OutputTimeline timeline_;
   // Valid during write_block() and finish().
   Bytes* output_ = nullptr;

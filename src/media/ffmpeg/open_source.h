@@ -22,7 +22,8 @@ struct VideoSourceConfig {
   std::string certificate_sha256;
   // Optional. Called only inside open_video_source() and read_frame(), on the caller's thread.
   WarningHandler on_warning;
-  // RTSP only. The source reconnects after this long without a frame.
+  // RTSP only. The source reconnects if a playing camera neither sends nor answers for this long. Its other timeouts
+  // are multiples of this one.
   Duration stall_timeout = 5s;
 };
 

@@ -15,17 +15,43 @@ std::optional<std::int64_t> to_interval_ticks(AVRational frame_rate) {
   return av_rescale(kTicksPerSecond, frame_rate.den, frame_rate.num);
 }
 
+// MP4 and Matroska hold both fields in one sample. H.265 fields are pictures like any other.
+bool is_single_field(const SourcePacket& packet, AVPictureStructure structure) {
+  const bool is_field = structure == AV_PICTURE_STRUCTURE_TOP_FIELD || structure == AV_PICTURE_STRUCTURE_BOTTOM_FIELD;
+  const auto starts_picture = [&](ByteView nal_unit) {
+    return is_slice(classify_nal_unit(packet.codec, nal_unit)) && is_first_slice(packet.codec, nal_unit);
+  };
+  return is_field && packet.codec == Codec::kH264 && !packet.is_damaged &&
+         std::ranges::count_if(split_annex_b(packet.data), starts_picture) == 1;
+}
+
 }  // namespace
 
-SourcePacket PacketInspector::make_packet(Bytes data) {
-  const PictureHeader header = parser_.parse_access_unit(data);
-  SourcePacket packet{.codec = codec_,
-                      .data = std::move(data),
-                      .order_count = header.order_count,
-                      .is_flagged_key = header.is_flagged_key};
-  packet.timing.is_idr = std::ranges::any_of(split_annex_b(packet.data), [this](ByteView nal_unit) {
-    return classify_nal_unit(codec_, nal_unit) == NalKind::kIdrSlice;
-  });
+std::optional<SourcePacket> PacketInspector::add_access_unit(SourcePacket packet) {
+  const PictureHeader header = parser_.parse_access_unit(packet.data);
+  packet.codec = codec_;
+  packet.order_count = header.order_count;
+  packet.is_flagged_key = header.is_flagged_key;
+  packet.is_intra = header.is_intra;
+  packet.timing.is_idr = contains_nal_kind(codec_, packet.data, NalKind::kIdrSlice);
+
+  std::optional<SourcePacket> first_field = std::exchange(first_field_, std::nullopt);
+  const bool is_field = is_single_field(packet, header.structure);
+  // A keyframe starts a pair, which aligns a session that has joined at a second field.
+  const bool starts_keyframe =
+      packet.timing.is_idr || (packet.is_flagged_key && first_field && !first_field->is_flagged_key);
+  if (is_field && first_field && header.structure != first_field_structure_ && !starts_keyframe) {
+    ByteWriter(first_field->data).write_bytes(packet.data);
+    packet = std::move(*first_field);
+  } else {
+    // A field without its complement is dropped.
+    packet.follows_loss |= first_field.has_value();
+    if (is_field) {
+      first_field_ = std::move(packet);
+      first_field_structure_ = header.structure;
+      return std::nullopt;
+    }
+  }
   packet.timing.reorder_depth = measure_reorder_depth(packet);
   // The raw demuxers report a default frame rate, so the bitstream's goes first. AVI has only the container's.
   packet.timing.nominal_interval_ticks =

@@ -7,7 +7,7 @@
 
 namespace ridgeline {
 
-// One access unit as the source sent it.
+// One frame as the source sent it: an access unit, or the two of an H.264 field pair.
 struct SourcePacket {
   Codec codec = Codec::kH264;
   // Annex B. Out-of-band parameter sets are prepended to the first undamaged packet that they apply to.
@@ -17,7 +17,12 @@ struct SourcePacket {
   int order_count = 0;
   // FFmpeg's keyframe flag, which it also sets on recovery points.
   bool is_flagged_key = false;
+  bool is_intra = false;
   bool is_damaged = false;
+  // Frames before this one were lost.
+  bool follows_loss = false;
+  // The parameter sets before this packet were wrong.
+  bool replaces_parameter_sets = false;
 };
 
 // Reads what the bitstream says about each packet of one stream, in decode order.
@@ -27,8 +32,8 @@ class PacketInspector {
   explicit PacketInspector(Codec codec, AVRational container_frame_rate = {0, 1})
       : codec_(codec), parser_(codec), container_frame_rate_(container_frame_rate) {}
 
-  // `data` is an Annex B access unit. The caller sets the timestamp and is_damaged.
-  SourcePacket make_packet(Bytes data);
+  // Completes `packet` with what its data says. Empty for a first field, which is returned with the second.
+  std::optional<SourcePacket> add_access_unit(SourcePacket packet);
   [[nodiscard]] Codec get_codec() const { return codec_; }
 
  private:
@@ -38,6 +43,8 @@ class PacketInspector {
   PictureParser parser_;
   AVRational container_frame_rate_;
   std::deque<int> recent_order_counts_;
+  std::optional<SourcePacket> first_field_;
+  AVPictureStructure first_field_structure_ = AV_PICTURE_STRUCTURE_UNKNOWN;
 };
 
 }  // namespace ridgeline

@@ -1,1 +1,1 @@
-ridgeline_add_library(media_rtsp ridgeline_media Boost::headers OpenSSL::SSL PkgConfig::SODIUM Threads::Threads)
+ridgeline_add_library(media_rtsp ridgeline_media Boost::url OpenSSL::SSL PkgConfig::SODIUM Threads::Threads)

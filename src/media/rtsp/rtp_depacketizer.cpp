@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "core/block.h"
 #include "media/media_error.h"
 #include "media/nal_unit.h"
@@ -12,35 +14,31 @@ namespace {
 // Above the limit of a frame, so that ingest can report the size of one that is merely too large.
 constexpr std::size_t kMaxAccessUnitBytes = 8 * kMaxVideoFrameBytes;
 
-struct RtpPacket {
-  bool has_marker = false;
-  unsigned payload_type = 0;
-  std::uint16_t sequence_number = 0;
-  std::uint32_t timestamp = 0;
-  ByteView payload;
-};
+constexpr std::size_t kDuplicateWindowPacketCount = 64;
+// A larger step of the sequence number is a restart (RFC 3550, appendix A.1).
+constexpr std::uint16_t kMaxDropoutPacketCount = 3000;
 
-// RFC 3550, section 5.1.
-std::optional<RtpPacket> parse_rtp_packet(ByteView bytes) {
-  ByteReader reader(bytes);
-  const unsigned flags = reader.read<std::uint8_t>();
-  const unsigned marker_and_type = reader.read<std::uint8_t>();
-  RtpPacket packet{.has_marker = (marker_and_type & 0x80) != 0,
-                   .payload_type = marker_and_type & 0x7F,
-                   .sequence_number = static_cast<std::uint16_t>(read_big_endian(reader, 2)),
-                   .timestamp = static_cast<std::uint32_t>(read_big_endian(reader, 4))};
-  reader.read_bytes(4 + 4 * (flags & 0x0F));                                              // SSRC and CSRC list.
-  if ((flags & 0x10) != 0) reader.read_bytes(4 * (read_big_endian(reader, 4) & 0xFFFF));  // Header extension.
-  const ByteView payload = reader.read_remaining();
-  const std::size_t padding_bytes = (flags & 0x20) != 0 && !payload.empty() ? payload.back() : 0;
-  if (!reader.is_valid() || flags >> 6 != 2 || padding_bytes > payload.size()) return std::nullopt;
-  packet.payload = payload.first(payload.size() - padding_bytes);
-  return packet;
+// Recognizes the headers of a keyframe's packets that the other codec does not use in a base layer.
+std::optional<Codec> detect_codec(ByteView payload) {
+  if (payload.size() < 4 || payload[0] >= 0x80) return std::nullopt;
+  // A VPS, an aggregate and a fragment.
+  if (payload[1] == 1 && (payload[0] == 0x40 || payload[0] == 0x60 || payload[0] == 0x62)) return Codec::kH265;
+  const unsigned type = payload[0] & 0x1FU;
+  const bool is_h264 = (type == 7 && payload[1] >= 44) || (type == 5 && payload[1] >= 0x80) ||
+                       (type == 24 && payload[1] == 0) || (type == 28 && (payload[1] & 0x9D) == 0x85);
+  return is_h264 ? std::optional(Codec::kH264) : std::nullopt;
 }
 
-// The headers of a VPS, an aggregate and a fragment. In H.264 they are unspecified types and a data partition.
-bool is_h265_payload(ByteView payload) {
-  return payload.size() >= 2 && payload[1] == 1 && (payload[0] == 0x40 || payload[0] == 0x60 || payload[0] == 0x62);
+bool is_suffix_sei(Codec codec, ByteView nal_unit) { return codec == Codec::kH265 && nal_unit[0] >> 1 == 40; }
+
+// Returns the kind of a single NAL unit, or of the first in an aggregate.
+NalKind classify_payload(Codec codec, ByteView payload) {
+  const std::size_t header_bytes = get_nal_header_size(codec);
+  if (payload.size() < header_bytes + 1) return NalKind::kOther;
+  const bool is_h264 = codec == Codec::kH264;
+  const unsigned type = is_h264 ? payload[0] & 0x1FU : payload[0] >> 1 & 0x3FU;
+  if (type == (is_h264 ? 24 : 48) && payload.size() > header_bytes + 2) payload = payload.subspan(header_bytes + 2);
+  return classify_nal_unit(codec, payload);
 }
 
 }  // namespace
@@ -48,16 +46,17 @@ bool is_h265_payload(ByteView payload) {
 void RtpDepacketizer::push_packet(ByteView bytes) {
   // If an ignored packet belonged to the track, the next sequence number shows the loss.
   const std::optional<RtpPacket> packet = parse_rtp_packet(bytes);
-  if (!packet || packet->payload_type != payload_type_) return;
+  if (!packet || !select_packet(*packet)) return;
 
-  ticks_ += static_cast<std::int32_t>(packet->timestamp - static_cast<std::uint32_t>(ticks_));
-  follows_loss_ = packet->sequence_number != next_sequence_number_.value_or(packet->sequence_number);
-  next_sequence_number_ = static_cast<std::uint16_t>(packet->sequence_number + 1);
-  // The lost packets may be the end of the current frame, and the start of this packet's frame.
-  if (follows_loss_) {
-    discard_fragment();
-    unit_.is_damaged = true;
+  if (const std::optional<Codec> codec = detect_codec(packet->payload); codec && codec != unit_.codec) {
+    unit_ = {.codec = *codec};
+    fragment_.clear();
+    has_slice_ = has_keyframe_slice_ = has_marker_ = false;
   }
+  if (!packet->payload.empty()) {
+    ticks_ += static_cast<std::int32_t>(packet->timestamp - static_cast<std::uint32_t>(ticks_));
+  }
+  check_sequence(*packet);
   if (has_slice_ && ticks_ != unit_.presentation_ticks) {
     discard_fragment();
     finish_access_unit();
@@ -81,9 +80,62 @@ std::optional<AccessUnit> RtpDepacketizer::pop_access_unit() {
   return unit;
 }
 
+std::optional<std::int64_t> RtpDepacketizer::unwrap_timestamp(std::uint32_t ssrc, std::uint32_t timestamp) const {
+  if (ssrc != ssrc_) return std::nullopt;
+  return ticks_ + static_cast<std::int32_t>(timestamp - static_cast<std::uint32_t>(ticks_));
+}
+
+// Returns false for a duplicate, and for a packet that is not video.
+bool RtpDepacketizer::select_packet(const RtpPacket& packet) {
+  constexpr unsigned kMinDynamicType = 96;
+  has_declared_payload_type_ |= packet.payload_type == declared_payload_type_;
+  if (has_declared_payload_type_) {
+    payload_type_ = declared_payload_type_;
+  } else if (payload_type_ == declared_payload_type_ && packet.payload_type >= kMinDynamicType &&
+             detect_codec(packet.payload)) {
+    payload_type_ = packet.payload_type;
+  }
+  if (packet.payload_type != payload_type_) {
+    const auto step = static_cast<std::uint16_t>(packet.sequence_number - next_sequence_number_);
+    if (step == foreign_packet_count_ && step < kDuplicateWindowPacketCount) ++foreign_packet_count_;
+    return false;
+  }
+  const std::pair identity(packet.sequence_number, packet.timestamp);
+  if (packet.ssrc == ssrc_ && std::ranges::find(recent_packets_, identity) != recent_packets_.end()) return false;
+  if (recent_packets_.size() == kDuplicateWindowPacketCount) recent_packets_.pop_front();
+  recent_packets_.push_back(identity);
+  return true;
+}
+
+void RtpDepacketizer::check_sequence(const RtpPacket& packet) {
+  const auto step = static_cast<std::uint16_t>(packet.sequence_number - next_sequence_number_);
+  const bool is_continuous = !ssrc_ || step <= foreign_packet_count_;
+  const bool is_restart = packet.ssrc != ssrc_ || step > kMaxDropoutPacketCount;
+  ssrc_ = packet.ssrc;
+  next_sequence_number_ = static_cast<std::uint16_t>(packet.sequence_number + 1);
+  foreign_packet_count_ = 0;
+  if (is_continuous) return;
+
+  // The lost packets may be the end of the current frame, and the start of this packet's frame.
+  discard_fragment();
+  const NalKind kind = classify_payload(unit_.codec, packet.payload);
+  const NalKind first_kind = unit_.codec == Codec::kH264 ? NalKind::kSequenceParameterSet : NalKind::kVideoParameterSet;
+  const bool may_start_keyframe =
+      kind == first_kind ||
+      (is_restart && (kind == NalKind::kPadding || kind == NalKind::kIdrSlice || detect_codec(packet.payload)));
+  if (!may_start_keyframe) {
+    follows_loss_ = unit_.is_damaged = true;
+    return;
+  }
+  const bool lacks_marker = !has_marker_ && marker_reliability_ == MarkerReliability::kReliable;
+  unit_.is_damaged |= has_slice_ && (!is_restart || lacks_marker);
+  if (has_slice_) finish_access_unit();
+  unit_.is_damaged = false;
+  unit_.follows_loss = !is_restart;
+  needs_keyframe_ = true;
+}
+
 void RtpDepacketizer::handle_payload(ByteView payload) {
-  // Some cameras declare H.264 whatever they send.
-  if (is_h265_payload(payload)) unit_.codec = Codec::kH265;
   const bool is_h264 = unit_.codec == Codec::kH264;
   const std::size_t header_bytes = get_nal_header_size(unit_.codec);
   const unsigned type = is_h264 ? payload[0] & 0x1FU : payload[0] >> 1 & 0x3FU;
@@ -132,7 +184,8 @@ void RtpDepacketizer::handle_nal_unit(ByteView nal_unit) {
   const bool is_first = is_slice(kind) && is_first_slice(unit_.codec, nal_unit);
   // A camera may repeat a timestamp.
   if (has_slice_ && (is_first || kind <= NalKind::kSequenceParameterSet)) finish_access_unit();
-  append_nal_unit(nal_unit, unit_.data);
+  // A suffix SEI that follows the marker bit belongs to a frame that has been passed on.
+  if (has_slice_ || !is_suffix_sei(unit_.codec, nal_unit)) append_nal_unit(nal_unit, unit_.data);
   if (!is_slice(kind)) return;
   if (has_marker_ && !is_first && !unit_.is_damaged) marker_reliability_ = MarkerReliability::kUnreliable;
   unit_.is_damaged |= !is_first && !has_slice_;
@@ -153,6 +206,7 @@ void RtpDepacketizer::finish_access_unit() {
   if (marker_reliability_ == MarkerReliability::kUnknown && has_keyframe_slice_ && has_marker_ && !unit_.is_damaged) {
     marker_reliability_ = MarkerReliability::kReliable;
   }
+  unit_.is_damaged |= std::exchange(needs_keyframe_, false) && !has_keyframe_slice_;
   const Codec codec = unit_.codec;
   finished_units_.push_back(std::move(unit_));
   unit_ = {.codec = codec, .presentation_ticks = ticks_, .is_damaged = follows_loss_};

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "media/rtsp/rtp_packet.h"
 #include "media/video_source.h"
 
 namespace ridgeline {
@@ -12,23 +13,31 @@ struct AccessUnit {
   Bytes data;
   // The RTP timestamp, unwrapped.
   std::int64_t presentation_ticks = 0;
-  // A packet of this frame, or a whole frame before it, was lost or malformed.
+  // A packet that may belong to this frame was lost or malformed.
   bool is_damaged = false;
+  // This keyframe is intact, but frames before it were lost.
+  bool follows_loss = false;
 };
 
 // Assembles access units from the RTP packets of H.264 (RFC 6184) or H.265 (RFC 7798), which arrive in order.
+// It follows the stream if its codec or payload type is not the declared one.
 class RtpDepacketizer {
  public:
-  RtpDepacketizer(Codec codec, unsigned payload_type) : unit_{.codec = codec}, payload_type_(payload_type) {}
+  RtpDepacketizer(Codec codec, unsigned payload_type)
+      : unit_{.codec = codec}, declared_payload_type_(payload_type), payload_type_(payload_type) {}
 
   // Throws MediaError if an access unit grows far beyond the largest frame.
   void push_packet(ByteView packet);
   std::optional<AccessUnit> pop_access_unit();
+  // Unwraps `timestamp` as AccessUnit::presentation_ticks is. Empty unless `ssrc` is the current one.
+  [[nodiscard]] std::optional<std::int64_t> unwrap_timestamp(std::uint32_t ssrc, std::uint32_t timestamp) const;
 
  private:
   // Some cameras never set the marker bit, and some set it after every slice.
   enum class MarkerReliability : std::uint8_t { kUnknown, kReliable, kUnreliable };
 
+  bool select_packet(const RtpPacket& packet);
+  void check_sequence(const RtpPacket& packet);
   void handle_payload(ByteView payload);
   void handle_aggregate(ByteView entries);
   void handle_fragment(ByteView payload);
@@ -38,15 +47,24 @@ class RtpDepacketizer {
   void finish_access_unit();
 
   AccessUnit unit_;
+  unsigned declared_payload_type_;
   unsigned payload_type_;
+  bool has_declared_payload_type_ = false;
   std::deque<AccessUnit> finished_units_;
   // The NAL unit that is being reassembled. Empty between NAL units.
   Bytes fragment_;
-  std::optional<std::uint16_t> next_sequence_number_;
+  std::optional<std::uint32_t> ssrc_;
+  std::uint16_t next_sequence_number_ = 0;
+  // How many packets of other payload types have since continued the track's numbers.
+  std::uint16_t foreign_packet_count_ = 0;
+  // The sequence numbers and timestamps of the last packets.
+  std::deque<std::pair<std::uint16_t, std::uint32_t>> recent_packets_;
   // Of the current packet.
   std::int64_t ticks_ = 0;
   bool follows_loss_ = false;
 
+  // The current frame follows a break in the sequence numbers, which only a keyframe survives.
+  bool needs_keyframe_ = false;
   bool has_slice_ = false;
   bool has_keyframe_slice_ = false;
   // The marker bit has been set since the last slice.

@@ -51,6 +51,10 @@ bool RtspAuthenticator::select_challenge(const std::vector<std::string>& challen
   return scheme_ != Scheme::kNone;
 }
 
+bool RtspAuthenticator::is_nonce_stale() const {
+  return scheme_ == Scheme::kDigest && challenge_.contains("stale") && boost::iequals(challenge_.at("stale"), "true");
+}
+
 std::string RtspAuthenticator::make_authorization(std::string_view method, std::string_view url,
                                                   std::string_view client_nonce) {
   if (scheme_ == Scheme::kDigest) return make_digest_authorization(method, url, client_nonce);

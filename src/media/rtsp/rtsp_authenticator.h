@@ -13,6 +13,8 @@ class RtspAuthenticator {
 
   // Takes a reply's WWW-Authenticate values, and prefers Digest. Returns false if it can answer none.
   bool select_challenge(const std::vector<std::string>& challenges);
+  // Whether the last challenge says that only the nonce was wrong.
+  [[nodiscard]] bool is_nonce_stale() const;
   // The Authorization header's value. Empty before the first challenge.
   std::string make_authorization(std::string_view method, std::string_view url, std::string_view client_nonce);
 

@@ -46,14 +46,11 @@ void verify_certificate(const SSL* session, const std::string& expected_sha256) 
 // Asio's blocking calls cannot be interrupted, so each method waits for an asynchronous one.
 class RtspConnection::Socket {
   auto make_handler() {
-    return [this](const boost::system::error_code& error, std::size_t size_bytes = 0) {
-      error_ = error;
-      transferred_bytes_ = size_bytes;
-    };
+    return [this](const boost::system::error_code& error, std::size_t /*size_bytes*/ = 0) { error_ = error; };
   }
 
  public:
-  explicit Socket(std::function<bool()> should_interrupt) : should_interrupt_(std::move(should_interrupt)) {}
+  explicit Socket(InterruptCheck should_interrupt) : should_interrupt_(std::move(should_interrupt)) {}
 
   void connect_to_host(const RtspUrl& url) {
     Tcp::resolver resolver(io_context_);
@@ -62,6 +59,8 @@ class RtspConnection::Socket {
       asio::async_connect(socket_, endpoints, [this](const auto& result, const Tcp::endpoint&) { error_ = result; });
     });
     wait_for_completion("cannot connect");
+    // A request must not wait for the acknowledgement of a receiver report, which would lengthen its round trip.
+    socket_.set_option(Tcp::no_delay(true));
   }
 
   // The caller must verify the certificate before it sends anything.
@@ -82,40 +81,64 @@ class RtspConnection::Socket {
   void start_write(const std::string& text) {
     use_stream([&](auto& stream) { asio::async_write(stream, asio::buffer(text), make_handler()); });
   }
-  void append_input(Bytes& output) {
-    use_stream([&](auto& stream) { stream.async_read_some(asio::buffer(input_), make_handler()); });
-    wait_for_completion("the connection ended");
-    output.insert(output.end(), input_.data(), input_.data() + transferred_bytes_);
+  // Returns false if nothing arrives within kInterruptCheckInterval.
+  bool try_append_input(Bytes& output) {
+    constexpr std::string_view kContext = "the connection ended";
+    if (!std::exchange(is_reading_, true)) {
+      use_stream([&](auto& stream) {
+        stream.async_read_some(asio::buffer(input_), [this](const auto& error, std::size_t size_bytes) {
+          read_result_ = {error, size_bytes};
+        });
+      });
+    }
+    while (!read_result_ && run_handler(kContext)) {
+    }
+    if (!read_result_) return false;
+    const auto [error, size_bytes] = *std::exchange(read_result_, std::nullopt);
+    if (error) throw MediaError(fmt::format("{}: {}", kContext, error.message()));
+    is_reading_ = false;
+    silence_ = 0s;
+    output.insert(output.end(), input_.data(), input_.data() + size_bytes);
+    return true;
   }
 
   void wait_for_completion(std::string_view context) {
     error_.reset();
-    io_context_.restart();
-    while (!error_) {
-      if (should_interrupt_()) throw MediaError(fmt::format("{}: timeout", context));
-      io_context_.run_one_for(kInterruptCheckInterval);
-    }
+    while (!error_) run_handler(context);
     if (*error_) throw MediaError(fmt::format("{}: {}", context, error_->message()));
   }
 
  private:
+  // Returns false after kInterruptCheckInterval. Counting these intervals leaves out a pause of this process, after
+  // which closing the connection would discard the frames that it has buffered.
+  bool run_handler(std::string_view context) {
+    if (should_interrupt_(silence_)) throw MediaError(fmt::format("{}: timeout", context));
+    io_context_.restart();
+    const bool has_run = io_context_.run_one_for(kInterruptCheckInterval) > 0;
+    if (!has_run) silence_ += kInterruptCheckInterval;
+    return has_run;
+  }
+
   template <typename Function>
   void use_stream(Function function) {
     tls_stream_ ? function(*tls_stream_) : function(socket_);
   }
 
-  std::function<bool()> should_interrupt_;
+  InterruptCheck should_interrupt_;
   asio::io_context io_context_{1};
   Tcp::socket socket_{io_context_};
   std::optional<asio::ssl::stream<Tcp::socket&>> tls_stream_;
   std::array<std::uint8_t, 16384> input_{};
-  // The result of the last operation.
+  // The result of the last operation other than a read.
   std::optional<boost::system::error_code> error_;
-  std::size_t transferred_bytes_ = 0;
+  // A read stays pending across writes.
+  bool is_reading_ = false;
+  std::optional<std::pair<boost::system::error_code, std::size_t>> read_result_;
+  Duration silence_{};
 };
 
 RtspConnection::RtspConnection(const RtspUrl& url, const std::string& certificate_sha256,
-                               std::function<bool()> should_interrupt)
+                               InterruptCheck should_interrupt)
     : socket_(std::make_unique<Socket>(std::move(should_interrupt))) {
   socket_->connect_to_host(url);
   if (url.uses_tls) verify_certificate(socket_->start_tls(url.host), certificate_sha256);
@@ -131,11 +154,15 @@ void RtspConnection::write_text(const std::string& text) {
 // Asio attempts a write at once, and the handler never runs.
 void RtspConnection::write_final_text(const std::string& text) { socket_->start_write(text); }
 
+bool RtspConnection::wait_for_input() { return read_offset_ < buffer_.size() || receive_input(); }
+
+bool RtspConnection::receive_input() {
+  buffer_.erase(buffer_.begin(), buffer_.begin() + static_cast<std::ptrdiff_t>(std::exchange(read_offset_, 0)));
+  return socket_->try_append_input(buffer_);
+}
+
 ByteView RtspConnection::peek_bytes(std::size_t size_bytes) {
-  while (buffer_.size() - read_offset_ < size_bytes) {
-    buffer_.erase(buffer_.begin(), buffer_.begin() + static_cast<std::ptrdiff_t>(std::exchange(read_offset_, 0)));
-    socket_->append_input(buffer_);
-  }
+  while (buffer_.size() - read_offset_ < size_bytes) receive_input();
   return ByteView(buffer_).subspan(read_offset_, size_bytes);
 }
 

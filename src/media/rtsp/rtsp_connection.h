@@ -7,23 +7,30 @@
 
 namespace ridgeline {
 
+// Takes the time for which the camera has sent nothing, and returns whether to stop waiting.
+using InterruptCheck = std::function<bool(Duration silence)>;
+
 // A blocking, buffered TCP or TLS connection to a camera. Every method throws MediaError.
 class RtspConnection {
  public:
   // The camera's certificate must have the normalized `certificate_sha256`. If that is empty, it must name url.host and
   // be signed by an authority that the system trusts. A blocked call fails soon after `should_interrupt` is true.
-  RtspConnection(const RtspUrl& url, const std::string& certificate_sha256, std::function<bool()> should_interrupt);
+  RtspConnection(const RtspUrl& url, const std::string& certificate_sha256, InterruptCheck should_interrupt);
   ~RtspConnection();
 
   void write_text(const std::string& text);
   // Sends `text` if that is possible without waiting, also after an interruption. Ignores errors.
   void write_final_text(const std::string& text);
+  // Returns false if no byte arrives within a moment.
+  bool wait_for_input();
   // The results are valid until the next call.
   ByteView peek_bytes(std::size_t size_bytes);
   ByteView read_bytes(std::size_t size_bytes);
 
  private:
   class Socket;
+
+  bool receive_input();
 
   std::unique_ptr<Socket> socket_;
   Bytes buffer_;

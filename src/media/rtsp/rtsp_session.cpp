@@ -5,109 +5,166 @@
 
 #include <boost/algorithm/string.hpp>
 
-#include "media/media_error.h"
-
 namespace ridgeline {
 namespace {
 
-constexpr std::size_t kMaxLineBytes = 8192;
-constexpr std::size_t kMaxHeaderCount = 100;
-constexpr std::size_t kMaxBodyBytes = 64 << 10;
 constexpr unsigned kDefaultSessionTimeoutSeconds = 60;
+// Each of up to three methods is sent well within the session's timeout.
+constexpr int kKeepAlivesPerTimeout = 5;
+constexpr Duration kMinRequestInterval = 500ms;
+constexpr std::size_t kMaxPendingRequestCount = 16;
+constexpr int kMaxRedirectCount = 4;
+constexpr int kMaxAttemptCount = 3;
+// The first rejection of a keep-alive may be an expired nonce. More than two could lock the account.
+constexpr int kMaxRejectionCount = 2;
 constexpr unsigned kUnauthorized = 401;
+constexpr unsigned kForbidden = 403;
 
 std::string_view explain_status(unsigned status) {
-  if (status / 100 == 3) return "; redirects are not followed, so configure the final URL";
-  if (status == kUnauthorized) return "; check video_user and video_password";
+  if (status / 100 == 3) return "; too many redirects";
   if (status == 404) return "; check the URL's path";
   return status == 461 ? "; enable RTP over TCP on the camera" : "";
 }
 
+void require_success(std::string_view method, const RtspMessage& reply) {
+  if (reply.status / 100 == 2) return;
+  throw MediaError(fmt::format("{} failed with status {}{}", method, reply.status, explain_status(reply.status)));
+}
+
+bool is_redirect(const RtspMessage& reply) { return reply.status / 100 == 3 && !reply.get_header("Location").empty(); }
+
+// An interleaved RTCP receiver report without report blocks (RFC 3550, section 6.4.2).
+std::string format_receiver_report(unsigned channel) {
+  return {'$', static_cast<char>(channel), 0, 8, '\x80', '\xC9', 0, 1, 'R', 'd', 'g', 'l'};
+}
+
 }  // namespace
 
-struct RtspSession::Reply {
-  [[nodiscard]] std::vector<std::string> find_headers(const std::string& name) const {
-    std::vector<std::string> values;
-    for (const std::string& line : header_lines) {
-      if (boost::istarts_with(line, name + ":")) values.push_back(boost::trim_copy(line.substr(name.size() + 1)));
-    }
-    return values;
+RtspSession::RtspSession(RtspCamera camera, KeepAlivePolicy& keep_alive, InterruptCheck should_interrupt)
+    : camera_(std::move(camera)),
+      keep_alive_(keep_alive),
+      should_interrupt_(std::move(should_interrupt)),
+      authenticator_(camera_.user, camera_.password) {
+  RtspMessage sdp = request_description();
+  for (int redirect_count = 0; is_redirect(sdp) && redirect_count < kMaxRedirectCount; ++redirect_count) {
+    follow_redirect(sdp.get_header("Location"));
+    sdp = request_description();
   }
-  [[nodiscard]] std::string get_header(const std::string& name, const std::string& default_value = "") const {
-    const std::vector<std::string> values = find_headers(name);
-    return values.empty() ? default_value : values.front();
+  require_success("DESCRIBE", sdp);
+  description_ = parse_session_description(sdp.body, camera_.url.text,
+                                           sdp.get_header("Content-Base", sdp.get_header("Content-Location")));
+  set_up_track();
+  RtspMessage play = exchange_request("PLAY", description_.session_url, "Range: npt=0.000-\r\n");
+  // Some cameras have no aggregate control, and some refuse a range on a live stream.
+  if (play.status / 100 != 2) play = exchange_request("PLAY", description_.session_url);
+  if (play.status / 100 != 2) {
+    description_.session_url = description_.track_urls.front();
+    play = exchange_request("PLAY", description_.session_url);
   }
-
-  // 0 for a request from the camera, which needs no answer.
-  unsigned status = 0;
-  std::vector<std::string> header_lines;
-  std::string body;
-};
-
-RtspSession::RtspSession(const RtspCamera& camera, std::function<bool()> should_interrupt)
-    : connection_(camera.url, camera.certificate_sha256, std::move(should_interrupt)),
-      authenticator_(camera.user, camera.password) {
-  // Some cameras that offer GET_PARAMETER do not count OPTIONS as activity.
-  const std::string methods = exchange_request("OPTIONS", camera.url.text).get_header("Public");
-  keep_alive_method_ = boost::contains(methods, "GET_PARAMETER") ? "GET_PARAMETER" : "OPTIONS";
-
-  const Reply sdp = exchange_request("DESCRIBE", camera.url.text, "Accept: application/sdp\r\n");
-  description_ = parse_session_description(
-      sdp.body, sdp.get_header("Content-Base", sdp.get_header("Content-Location", camera.url.text)));
-
-  const Reply setup =
-      exchange_request("SETUP", description_.track_url, "Transport: RTP/AVP/TCP;unicast;interleaved=0-1\r\n");
-  rtp_channel_ =
-      parse_leading_number(parse_rtsp_parameters(setup.get_header("Transport"), ';')["interleaved"]).value_or(0);
-  const std::string session = setup.get_header("Session");
-  session_id_ = session.substr(0, session.find(';'));
-  const std::optional<unsigned> timeout_s = parse_leading_number(parse_rtsp_parameters(session, ';')["timeout"]);
-  keep_alive_interval_ =
-      500ms * (timeout_s > 0U ? std::min(*timeout_s, kDefaultSessionTimeoutSeconds) : kDefaultSessionTimeoutSeconds);
-  keep_alive_time_ = std::chrono::steady_clock::now() + keep_alive_interval_;
-
-  exchange_request("PLAY", description_.session_url, "Range: npt=0.000-\r\n");
+  require_success("PLAY", play);
 }
 
 // Cameras allow few sessions, and some keep one until its timeout unless it is torn down.
 // NOLINTNEXTLINE(bugprone-exception-escape): formatting a request has succeeded before.
-RtspSession::~RtspSession() { connection_.write_final_text(format_request("TEARDOWN", description_.session_url)); }
+RtspSession::~RtspSession() {
+  if (rejection_count_ < kMaxRejectionCount) {
+    connection_->write_final_text(format_request("TEARDOWN", description_.session_url));
+  }
+}
 
-ByteView RtspSession::read_rtp_packet() {
-  while (true) {
-    if (std::chrono::steady_clock::now() >= keep_alive_time_) send_keep_alive();
-    if (is_packet_next()) {
-      const auto [channel, packet] = read_interleaved_packet();
-      if (channel == rtp_channel_) return packet;
-    } else if (const Reply reply = read_reply(); reply.status == kUnauthorized) {
-      // The nonce has expired. The delay limits the request rate if the password has changed instead.
-      authenticator_.select_challenge(reply.find_headers("WWW-Authenticate"));
-      keep_alive_time_ = std::chrono::steady_clock::now() + keep_alive_interval_ / 4;
+RtspSession::Input RtspSession::read_input() {
+  if (early_packet_) return handle_packet(*std::exchange(early_packet_, std::nullopt));
+  if (SteadyClock::now() >= keep_alive_time_) send_keep_alive();
+  if (!connection_->wait_for_input()) return {};
+  const auto input = read_rtsp_input(*connection_);
+  const auto* packet = std::get_if<InterleavedPacket>(&input);
+  return packet != nullptr ? handle_packet(*packet) : handle_message(std::get<RtspMessage>(input));
+}
+
+void RtspSession::request_round_trip() {
+  if (pending_requests_.empty())
+    keep_alive_time_ = std::min(keep_alive_time_, last_request_time_ + kMinRequestInterval);
+}
+
+void RtspSession::record_disconnection() {
+  if (!pending_requests_.empty() && SteadyClock::now() - last_request_time_ < kMinRequestInterval) {
+    keep_alive_.record_refusal(pending_requests_.back().method);
+  } else if (last_request_time_ != SteadyClock::time_point{}) {
+    keep_alive_.escalate();
+  }
+}
+
+// Returns the reply to DESCRIBE, or a redirect. A camera need not implement OPTIONS.
+RtspMessage RtspSession::request_description() {
+  connection_.emplace(camera_.url, camera_.certificate_sha256, should_interrupt_);
+  RtspMessage options = exchange_request("OPTIONS", camera_.url.text);
+  if (is_redirect(options)) return options;
+  keep_alive_.start_session(options.get_header("Public"));
+  return exchange_request("DESCRIBE", camera_.url.text, "Accept: application/sdp\r\n");
+}
+
+// The credentials go only to the configured host, and TLS is never given up.
+void RtspSession::follow_redirect(const std::string& location) {
+  const std::string text = resolve_url(camera_.url.text, location);
+  RtspUrl url;
+  try {
+    if (is_rtsp_url(text)) url = parse_rtsp_url(text);
+  } catch (const ConfigError& error) {
+    throw MediaError(fmt::format("the camera redirects to an invalid URL: {}", error.what()));
+  }
+  if (url.text.empty() || (camera_.url.uses_tls && !url.uses_tls)) {
+    throw MediaError("the camera redirects to a URL that is not RTSP, or from rtsps:// to rtsp://");
+  }
+  if (!boost::iequals(url.host, camera_.url.host)) camera_.user = camera_.password = "";
+  camera_.url = url;
+  authenticator_ = RtspAuthenticator(camera_.user, camera_.password);
+}
+
+void RtspSession::set_up_track() {
+  RtspMessage setup;
+  for (std::vector<std::string>& urls = description_.track_urls;; urls.erase(urls.begin())) {
+    setup = exchange_request("SETUP", urls.front(), "Transport: RTP/AVP/TCP;unicast;interleaved=0-1\r\n");
+    if (setup.status / 100 == 2 || urls.size() == 1) break;
+  }
+  require_success("SETUP", setup);
+  rtp_channel_ =
+      parse_leading_number(parse_rtsp_parameters(setup.get_header("Transport"), ';')["interleaved"]).value_or(0);
+  const std::string session = setup.get_header("Session");
+  session_id_ = boost::trim_copy(session.substr(0, session.find(';')));
+  const std::optional<unsigned> timeout_s = parse_leading_number(parse_rtsp_parameters(session, ';')["timeout"]);
+  keep_alive_interval_ =
+      Duration{1s} / kKeepAlivesPerTimeout *
+      (timeout_s > 0U ? std::min(*timeout_s, kDefaultSessionTimeoutSeconds) : kDefaultSessionTimeoutSeconds);
+  keep_alive_time_ = SteadyClock::now() + keep_alive_interval_;
+}
+
+// Sends rejected credentials again only if the camera says that the nonce was stale.
+RtspMessage RtspSession::exchange_request(std::string_view method, const std::string& url, std::string_view headers) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    connection_->write_text(format_request(method, url, headers));
+    RtspMessage reply = read_reply(method);
+    if (reply.status != kUnauthorized && (reply.status != kForbidden || attempt_count == 1)) return reply;
+    const bool can_retry = reply.status == kUnauthorized && attempt_count < kMaxAttemptCount &&
+                           authenticator_.select_challenge(reply.find_headers("WWW-Authenticate")) &&
+                           (attempt_count == 1 || authenticator_.is_nonce_stale());
+    if (!can_retry) {
+      throw LoginError(fmt::format("the camera rejected the login with status {}; check video_user and video_password",
+                                   reply.status));
     }
   }
 }
 
-void RtspSession::send_keep_alive() {
-  keep_alive_time_ = std::chrono::steady_clock::now() + keep_alive_interval_;
-  connection_.write_text(format_request(keep_alive_method_, description_.session_url));
-}
-
-RtspSession::Reply RtspSession::exchange_request(std::string_view method, const std::string& url,
-                                                 std::string_view headers) {
-  for (bool is_retry = false;; is_retry = true) {
-    connection_.write_text(format_request(method, url, headers));
-    Reply reply;
-    while (reply.status == 0) {
-      // Some cameras send the first keyframe ahead of their reply to PLAY, which read_rtp_packet() then skips.
-      if (method == "PLAY" && is_packet_next()) return reply;
-      while (is_packet_next()) read_interleaved_packet();
-      reply = read_reply();
+RtspMessage RtspSession::read_reply(std::string_view method) {
+  while (true) {
+    auto input = read_rtsp_input(*connection_);
+    if (auto* message = std::get_if<RtspMessage>(&input)) {
+      if (message->status >= 200) return std::move(*message);
+      handle_message(*message);
+    } else if (method == "PLAY") {
+      // Some cameras send the first keyframe ahead of their reply, which read_input() then skips.
+      early_packet_ = std::get<InterleavedPacket>(input);
+      return {.status = 200};
     }
-    if (reply.status / 100 == 2) return reply;
-    const bool can_retry = !is_retry && reply.status == kUnauthorized &&
-                           authenticator_.select_challenge(reply.find_headers("WWW-Authenticate"));
-    if (can_retry) continue;
-    throw MediaError(fmt::format("{} failed with status {}{}", method, reply.status, explain_status(reply.status)));
   }
 }
 
@@ -121,47 +178,51 @@ std::string RtspSession::format_request(std::string_view method, const std::stri
   return request + "\r\n";
 }
 
-RtspSession::Reply RtspSession::read_reply() {
-  constexpr std::string_view kStatusPrefix = "RTSP/1.0 ";
-  Reply reply;
-  const std::string start_line = read_line();
-  // Some cameras append an empty line to a body.
-  if (start_line.empty()) return reply;
-  // A camera that drops bytes inside a packet also ends up here, because the next one is read from the wrong offset.
-  if (!start_line.starts_with(kStatusPrefix) && !start_line.ends_with(" RTSP/1.0")) {
-    throw MediaError("the camera sent data that is neither RTSP 1.0 nor interleaved RTP");
-  }
-  if (start_line.starts_with(kStatusPrefix)) {
-    reply.status = parse_leading_number(start_line.substr(kStatusPrefix.size())).value_or(0);
-  }
-  for (std::string line = read_line(); !line.empty(); line = read_line()) {
-    if (reply.header_lines.size() == kMaxHeaderCount) {
-      throw MediaError(fmt::format("the camera sent more than {} headers", kMaxHeaderCount));
-    }
-    reply.header_lines.push_back(line);
-  }
-  const std::size_t body_bytes = parse_leading_number(reply.get_header("Content-Length")).value_or(0);
-  if (body_bytes > kMaxBodyBytes)
-    throw MediaError(fmt::format("the camera sent a body of over {} bytes", kMaxBodyBytes));
-  const ByteView body = connection_.read_bytes(body_bytes);
-  reply.body.assign(body.begin(), body.end());
-  return reply;
+// Every channel is passed on until the declared one is used, because some cameras declare none or the wrong one.
+RtspSession::Input RtspSession::handle_packet(const InterleavedPacket& packet) {
+  is_channel_confirmed_ |= packet.channel == rtp_channel_;
+  has_rtcp_ |= packet.channel == rtp_channel_ + 1;
+  if (is_channel_confirmed_ && packet.channel != rtp_channel_ && packet.channel != rtp_channel_ + 1) return {};
+  return packet.data;
 }
 
-std::string RtspSession::read_line() {
-  for (std::string line; line.size() < kMaxLineBytes;) {
-    const auto character = static_cast<char>(connection_.read_bytes(1)[0]);
-    if (character == '\n') return line;
-    if (character != '\r') line += character;
+RtspSession::Input RtspSession::handle_message(const RtspMessage& message) {
+  const std::optional<unsigned> sequence_number = parse_leading_number(message.get_header("CSeq"));
+  if (message.status == 0 && sequence_number) {
+    // Some servers end a session whose client does not answer them.
+    connection_->write_text(fmt::format("RTSP/1.0 200 OK\r\nCSeq: {}\r\n\r\n", *sequence_number));
   }
-  throw MediaError(fmt::format("the camera sent a line of over {} bytes", kMaxLineBytes));
+  const auto match = std::ranges::find_if(pending_requests_, [&](const PendingRequest& request) {
+    return request.sequence_number == sequence_number.value_or(request.sequence_number);
+  });
+  if (message.status < 200 || match == pending_requests_.end()) return {};
+  const PendingRequest request = *match;
+  pending_requests_.erase(pending_requests_.begin(), match + 1);
+
+  if (message.status == kUnauthorized) {
+    authenticator_.select_challenge(message.find_headers("WWW-Authenticate"));
+    rejection_count_ += authenticator_.is_nonce_stale() ? 0 : 1;
+  } else if (message.status / 100 == 2) {
+    rejection_count_ = 0;
+  } else {
+    keep_alive_.record_refusal(request.method);
+  }
+  if (message.status / 100 != 2) request_round_trip();
+  return RoundTrip{std::chrono::duration_cast<Duration>(SteadyClock::now() - request.send_time)};
 }
 
-// Returns the channel and the packet.
-std::pair<unsigned, ByteView> RtspSession::read_interleaved_packet() {
-  const ByteView header = connection_.read_bytes(4);
-  const unsigned channel = header[1];
-  return {channel, connection_.read_bytes(header[2] << 8 | header[3])};
+void RtspSession::send_keep_alive() {
+  last_request_time_ = SteadyClock::now();
+  keep_alive_time_ = last_request_time_ + keep_alive_interval_;
+  const bool is_rejected = rejection_count_ >= kMaxRejectionCount;
+  if (has_rtcp_ || is_rejected || keep_alive_.needs_receiver_reports()) {
+    connection_->write_text(format_receiver_report(rtp_channel_ + 1));
+  }
+  const std::optional<std::string_view> method = keep_alive_.select_method();
+  if (!method || is_rejected) return;
+  connection_->write_text(format_request(*method, description_.session_url));
+  if (pending_requests_.size() == kMaxPendingRequestCount) pending_requests_.pop_front();
+  pending_requests_.push_back({request_count_, *method, last_request_time_});
 }
 
 }  // namespace ridgeline

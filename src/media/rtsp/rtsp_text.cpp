@@ -4,6 +4,7 @@
 #include <sodium.h>
 
 #include <boost/algorithm/string.hpp>
+#include <boost/url.hpp>
 #include <charconv>
 
 #include "media/media_error.h"
@@ -28,46 +29,86 @@ std::string find_line(const SdpSection& section, const std::string& prefix) {
   return {};
 }
 
-// Cameras expect concatenation, also after a query, rather than the reference resolution of RFC 3986.
-std::string make_control_url(const SdpSection& section, const std::string& base_url) {
-  std::string control = find_line(section, "a=control:");
+// Most cameras expect this, also after a query, rather than the reference resolution of RFC 3986.
+std::string append_control(const std::string& base_url, const std::string& control) {
   if (control.empty() || control == "*") return base_url;
   if (is_rtsp_url(control)) return control;
-  return base_url + (base_url.ends_with('/') ? "" : "/") + control;
+  return base_url + (base_url.ends_with('/') || control.starts_with('/') || control.starts_with('?') ? "" : "/") +
+         control;
 }
 
-// Skips a set that is not Base64, since the stream may carry a good one.
-void append_parameter_sets(const std::string& base64_list, Bytes& stream) {
+std::vector<std::string> list_control_urls(const std::string& control, const std::vector<std::string>& base_urls) {
+  std::vector<std::string> urls;
+  const auto add_url = [&](const std::string& url) {
+    if (std::ranges::find(urls, url) == urls.end()) urls.push_back(url);
+  };
+  for (const std::string& base_url : base_urls) {
+    if (control.starts_with('/') || control.starts_with('.')) add_url(resolve_url(base_url, control));
+    add_url(append_control(base_url, control));
+    if (control.empty() || control == "*") continue;
+    add_url(resolve_url(base_url, control));
+    const std::size_t query_index = base_url.find('?');
+    if (query_index == std::string::npos || is_rtsp_url(control)) continue;
+    add_url(append_control(base_url.substr(0, query_index), control) + base_url.substr(query_index));
+  }
+  // A camera behind a port forward names its own address.
+  const std::size_t path_index = control.find('/', control.find("//") + 2);
+  if (is_rtsp_url(control) && path_index != std::string::npos) {
+    add_url(resolve_url(base_urls.back(), control.substr(path_index)));
+  }
+  return urls;
+}
+
+// Skips what is not a parameter set in Base64, since the stream may carry a good one.
+void append_parameter_sets(Codec codec, const std::string& base64_list, Bytes& stream) {
   for (const std::string& text : split_text(base64_list, ",")) {
     Bytes nal_unit(text.size() + 1);
     std::size_t size_bytes = 0;
     const int result = sodium_base642bin(nal_unit.data(), nal_unit.size(), text.data(), text.size(), "= ", &size_bytes,
                                          nullptr, sodium_base64_VARIANT_ORIGINAL_NO_PADDING);
-    if (result == 0 && size_bytes > 0) append_nal_unit(ByteView(nal_unit).first(size_bytes), stream);
+    if (result != 0) continue;
+    Bytes decoded;
+    append_nal_unit(ByteView(nal_unit).first(size_bytes), decoded);
+    // Some cameras include start codes.
+    for (const ByteView part : split_annex_b(decoded)) {
+      if (is_parameter_set(classify_nal_unit(codec, part))) append_nal_unit(part, stream);
+    }
   }
 }
 
-Bytes read_format_parameters(const std::string& text) {
+Bytes read_format_parameters(Codec codec, const std::string& text) {
   RtspParameters parameters = parse_rtsp_parameters(text, ';');
   if (parameters["packetization-mode"] == "2" || parse_leading_number(parameters["sprop-max-don-diff"]) > 0U) {
     throw MediaError("the camera sends RTP in interleaved packetization mode, which is not supported");
   }
   Bytes parameter_sets;
   for (const char* name : {"sprop-parameter-sets", "sprop-vps", "sprop-sps", "sprop-pps"}) {
-    append_parameter_sets(parameters[name], parameter_sets);
+    append_parameter_sets(codec, parameters[name], parameter_sets);
   }
   return parameter_sets;
 }
 
+// A dynamic payload type without an rtpmap is taken for H.264, until the stream shows otherwise.
+std::optional<Codec> find_codec(const SdpSection& section, unsigned payload_type) {
+  constexpr unsigned kMinDynamicType = 96;
+  const std::string encoding = boost::to_upper_copy(find_line(section, fmt::format("a=rtpmap:{} ", payload_type)));
+  const std::string name = boost::erase_all_copy(encoding.substr(0, encoding.find('/')), ".");
+  if (name == "H265" || name == "HEVC") return Codec::kH265;
+  if (name == "H264" || (name.empty() && payload_type >= kMinDynamicType)) return Codec::kH264;
+  return std::nullopt;
+}
+
 std::optional<SessionDescription> read_video_track(const SdpSection& section) {
-  for (const std::string& field : split_text(find_line(section, "m=video "), " ")) {
-    const std::optional<unsigned> payload_type = parse_leading_number(field);
-    const std::string encoding = boost::to_upper_copy(find_line(section, fmt::format("a=rtpmap:{} ", field)));
-    if (!payload_type || !(encoding.starts_with("H264/") || encoding.starts_with("H265/"))) continue;
+  const std::vector<std::string> fields = split_text(find_line(section, "m=video "), " ");
+  // The port and the protocol come first.
+  for (std::size_t index = 2; index < fields.size(); ++index) {
+    const std::optional<unsigned> payload_type = parse_leading_number(fields[index]);
+    const std::optional<Codec> codec = payload_type ? find_codec(section, *payload_type) : std::nullopt;
+    if (!codec) continue;
     return SessionDescription{
-        .codec = encoding.starts_with("H264") ? Codec::kH264 : Codec::kH265,
+        .codec = *codec,
         .payload_type = *payload_type,
-        .parameter_sets = read_format_parameters(find_line(section, fmt::format("a=fmtp:{} ", field)))};
+        .parameter_sets = read_format_parameters(*codec, find_line(section, fmt::format("a=fmtp:{} ", *payload_type)))};
   }
   return std::nullopt;
 }
@@ -101,6 +142,16 @@ RtspUrl parse_rtsp_url(const std::string& url) {
   return {uses_tls, host, port, scheme + authority, scheme + remainder};
 }
 
+std::string resolve_url(const std::string& base_url, const std::string& reference) {
+  if (is_rtsp_url(reference)) return reference;
+  const auto parsed_base = boost::urls::parse_uri(base_url);
+  const auto parsed_reference = boost::urls::parse_uri_reference(reference);
+  boost::urls::url url;
+  const bool is_resolved =
+      parsed_base && parsed_reference && boost::urls::resolve(*parsed_base, *parsed_reference, url);
+  return is_resolved ? std::string(url.buffer()) : base_url;
+}
+
 RtspParameters parse_rtsp_parameters(std::string_view text, char separator) {
   std::vector<std::string> items(1);
   bool is_quoted = false;
@@ -129,17 +180,22 @@ std::optional<unsigned> parse_leading_number(std::string_view text) {
   return is_number ? std::optional(number) : std::nullopt;
 }
 
-SessionDescription parse_session_description(const std::string& sdp, const std::string& base_url) {
+SessionDescription parse_session_description(const std::string& sdp, const std::string& request_url,
+                                             const std::string& content_base) {
+  const std::string base_url = content_base.empty() ? request_url : resolve_url(request_url, content_base);
   std::vector<SdpSection> sections(1);
   for (std::string& line : split_text(sdp, "\r\n")) {
+    boost::trim(line);
     if (line.starts_with("m=")) sections.emplace_back();
     sections.back().push_back(std::move(line));
   }
   for (const SdpSection& section : sections) {
     std::optional<SessionDescription> description = read_video_track(section);
     if (!description) continue;
-    description->session_url = make_control_url(sections.front(), base_url);
-    description->track_url = make_control_url(section, description->session_url);
+    const std::string session_control = find_line(sections.front(), "a=control:");
+    description->session_url = list_control_urls(session_control, {base_url}).front();
+    description->track_urls =
+        list_control_urls(find_line(section, "a=control:"), {description->session_url, base_url, request_url});
     description->has_other_tracks = sections.size() > 2;
     return *description;
   }

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "media/video_source.h"
 
@@ -23,6 +24,10 @@ bool is_rtsp_url(std::string_view location);
 // Requires is_rtsp_url(url). Throws ConfigError, whose message omits `url`.
 RtspUrl parse_rtsp_url(const std::string& url);
 
+// Resolves `reference` as RFC 3986 does. Returns `reference` if it is an RTSP URL, and `base_url` if either is
+// malformed.
+std::string resolve_url(const std::string& base_url, const std::string& reference);
+
 using RtspParameters = std::map<std::string, std::string>;
 
 // Parses `NAME=VALUE` and `NAME="VALUE"` items between `separator` characters. Names are converted to lower case.
@@ -36,12 +41,14 @@ struct SessionDescription {
   unsigned payload_type = 0;
   // Annex B. May be empty.
   Bytes parameter_sets;
-  std::string track_url;
+  // What the camera may mean by the track's control attribute, the most likely first. Not empty.
+  std::vector<std::string> track_urls;
   std::string session_url;
   bool has_other_tracks = false;
 };
 
-// Throws MediaError if `sdp` has no H.264 or H.265 track that is sent in decode order.
-SessionDescription parse_session_description(const std::string& sdp, const std::string& base_url);
+// Throws MediaError if `sdp` has no H.264 or H.265 track that is sent in decode order. `content_base` may be empty.
+SessionDescription parse_session_description(const std::string& sdp, const std::string& request_url,
+                                             const std::string& content_base);
 
 }  // namespace ridgeline

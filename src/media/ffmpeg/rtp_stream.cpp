@@ -1,0 +1,114 @@
+#include "media/ffmpeg/rtp_stream.h"
+
+#include <algorithm>
+
+namespace ridgeline {
+namespace {
+
+// Some servers start a session with the current GOP, which they have cached.
+constexpr Duration kMaxBurstInterval = 15ms;
+constexpr Duration kMaxBurstDuration = 1s;
+constexpr std::size_t kMaxBurstBytes = std::size_t{16} << 20;
+// A larger step between two timestamps of a burst is a jump.
+constexpr Duration kMaxBurstStep = 2s;
+
+Bytes select_nal_units(Codec codec, ByteView stream, NalKind kind) {
+  Bytes selected;
+  for (const ByteView nal_unit : split_annex_b(stream)) {
+    if (classify_nal_unit(codec, nal_unit) == kind) append_nal_unit(nal_unit, selected);
+  }
+  return selected;
+}
+
+}  // namespace
+
+RtpStream::RtpStream(const SessionDescription& description, Ingest& ingest)
+    : ingest_(ingest),
+      depacketizer_(description.codec, description.payload_type),
+      inspector_(description.codec),
+      declared_parameter_sets_(description.parameter_sets) {
+  if (description.has_other_tracks) ingest_.report_ignored_tracks();
+}
+
+bool RtpStream::push_packet(MonotonicTime now, ByteView packet) {
+  if (const std::optional<RtcpSenderReport> report = parse_sender_report(packet)) {
+    const std::optional<std::int64_t> ticks = depacketizer_.unwrap_timestamp(report->ssrc, report->timestamp);
+    if (ticks) ingest_.get_clock().add_sender_report(*ticks, report->sender_time);
+    return false;
+  }
+  depacketizer_.push_packet(packet);
+  bool has_picture = false;
+  while (std::optional<AccessUnit> unit = depacketizer_.pop_access_unit()) {
+    add_access_unit(now, std::move(*unit));
+    has_picture = true;
+  }
+  return has_picture;
+}
+
+std::vector<CapturedFrame> RtpStream::take_frames(MonotonicTime now) {
+  if (packets_.empty()) return {};
+  if (is_starting_) {
+    const bool is_burst = now - *packets_.back().timing.arrival_time < kMaxBurstInterval &&
+                          now - *packets_.front().timing.arrival_time < kMaxBurstDuration;
+    if (is_burst && burst_bytes_ < kMaxBurstBytes) return {};
+    is_starting_ = false;
+    backdate_first_packet();
+  }
+  std::vector<CapturedFrame> frames;
+  for (const SourcePacket& packet : std::exchange(packets_, {})) {
+    if (std::optional<CapturedFrame> frame = ingest_.process_packet(packet)) frames.push_back(std::move(*frame));
+  }
+  return frames;
+}
+
+void RtpStream::add_access_unit(MonotonicTime now, AccessUnit unit) {
+  // A session that joins a running stream can start inside a frame.
+  if (std::exchange(is_first_unit_, false) && unit.is_damaged) return;
+  if (unit.codec != inspector_.get_codec()) {
+    ingest_.report_undeclared_codec(unit.codec);
+    inspector_ = PacketInspector(unit.codec);
+    declared_parameter_sets_.clear();
+    replaces_parameter_sets_ = true;
+  }
+  if (!unit.is_damaged && !declared_parameter_sets_.empty()) apply_declared_parameter_sets(unit);
+  burst_bytes_ += unit.data.size();
+  std::optional<SourcePacket> packet =
+      inspector_.add_access_unit({.data = std::move(unit.data),
+                                  .timing = {.presentation_ticks = unit.presentation_ticks},
+                                  .is_damaged = unit.is_damaged,
+                                  .follows_loss = unit.follows_loss,
+                                  .replaces_parameter_sets = std::exchange(replaces_parameter_sets_, false)});
+  if (!packet) return;
+  packet->timing.arrival_time = now;
+  packets_.push_back(std::move(*packet));
+}
+
+// The SDP's sets may be outdated or garbage, so they are dropped if the stream has a different sequence parameter set.
+void RtpStream::apply_declared_parameter_sets(AccessUnit& unit) {
+  Bytes prefix = has_applied_parameter_sets_ ? Bytes{} : declared_parameter_sets_;
+  has_applied_parameter_sets_ = true;
+  const Bytes sequence_sets = select_nal_units(unit.codec, unit.data, NalKind::kSequenceParameterSet);
+  if (!sequence_sets.empty()) {
+    const Bytes declared = std::exchange(declared_parameter_sets_, {});
+    replaces_parameter_sets_ =
+        contains_nal_kind(unit.codec, unit.data, NalKind::kPictureParameterSet) &&
+        (unit.codec == Codec::kH264 || contains_nal_kind(unit.codec, unit.data, NalKind::kVideoParameterSet)) &&
+        sequence_sets != select_nal_units(unit.codec, declared, NalKind::kSequenceParameterSet);
+    if (replaces_parameter_sets_) prefix.clear();
+  }
+  unit.data.insert(unit.data.begin(), prefix.begin(), prefix.end());
+}
+
+// The clock ties the timestamps to the first arrival, so that becomes the latest one that fits every packet.
+void RtpStream::backdate_first_packet() {
+  SourceTiming& first = packets_.front().timing;
+  Duration offset{};
+  for (std::size_t index = 1; index < packets_.size(); ++index) {
+    const SourceTiming& timing = packets_[index].timing;
+    const Duration step = from_ticks(*timing.presentation_ticks - *packets_[index - 1].timing.presentation_ticks);
+    if (std::chrono::abs(step) <= kMaxBurstStep) offset += step;
+    first.arrival_time = std::min(*first.arrival_time, *timing.arrival_time - offset);
+  }
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,36 @@
+#include "media/leading_picture_filter.h"
+
+#include "media/nal_unit.h"
+
+namespace ridgeline {
+
+bool LeadingPictureFilter::filter_frame(VideoFrame& frame) {
+  if (!std::exchange(is_resuming_, false)) {
+    if (keyframe_ticks_ && frame.presentation_ticks < *keyframe_ticks_) return false;
+    keyframe_ticks_.reset();
+    return true;
+  }
+  keyframe_ticks_.reset();
+  if (frame.codec == Codec::kSynthetic || contains_nal_kind(frame.codec, frame.data.view(), NalKind::kIdrSlice)) {
+    return true;
+  }
+  keyframe_ticks_ = frame.presentation_ticks;
+  Bytes data(frame.data.view().begin(), frame.data.view().end());
+  convert_to_broken_link(frame.codec, data);
+  frame.data = SharedBytes(std::move(data));
+  return true;
+}
+
+void LeadingPictureFilter::filter_block(const BlockHeader& header, std::vector<VideoFrame>& frames) {
+  const BlockHeader previous = std::exchange(previous_header_, header);
+  const bool follows_gap = header.boot_id != previous.boot_id || header.id.sequence > previous.id.sequence + 1 ||
+                           header.capture_time - previous.capture_time - previous.duration >= kMinHoleDuration;
+  if (header.is_keyframe && follows_gap) resume();
+  std::vector<VideoFrame> kept_frames;
+  for (VideoFrame& frame : frames) {
+    if (filter_frame(frame)) kept_frames.push_back(std::move(frame));
+  }
+  frames = std::move(kept_frames);
+}
+
+}  // namespace ridgeline

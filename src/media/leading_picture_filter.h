@@ -1,0 +1,27 @@
+#pragma once
+
+#include <vector>
+
+#include "media/video_source.h"
+
+namespace ridgeline {
+
+// Lets a stream resume at an open GOP. Its leading pictures follow the keyframe in decode order, precede it in display
+// order and refer to the GOP before it, so after a gap they would decode to wrong pictures.
+class LeadingPictureFilter {
+ public:
+  // The next frame is a keyframe that does not continue the previous frame. The first frame never does.
+  void resume() { is_resuming_ = true; }
+  // Returns false if `frame` must be dropped. Relabels an H.265 keyframe after a gap, so that it resets the decoder.
+  [[nodiscard]] bool filter_frame(VideoFrame& frame);
+  // Filters the `frames` of a camera's next block, and resumes if that does not continue the previous one.
+  void filter_block(const BlockHeader& header, std::vector<VideoFrame>& frames);
+
+ private:
+  BlockHeader previous_header_;
+  bool is_resuming_ = true;
+  // Set from an open GOP's keyframe after a gap until the first picture that is displayed after it.
+  std::optional<std::int64_t> keyframe_ticks_;
+};
+
+}  // namespace ridgeline

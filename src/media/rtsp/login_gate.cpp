@@ -1,0 +1,62 @@
+#include "media/rtsp/login_gate.h"
+
+#include <algorithm>
+#include <map>
+#include <mutex>
+
+namespace ridgeline {
+namespace {
+
+// At most 4 attempts in any 30 minutes.
+constexpr Duration kMinBackoff = 2min;
+constexpr int kBackoffFactor = 3;
+constexpr Duration kMaxBackoff = 30min;
+// Gives the next attempt to a source that has not been rejected.
+constexpr Duration kRejectedSourceDelay = 1s;
+
+}  // namespace
+
+struct LoginGate::Account {
+  std::mutex mutex;
+  int attempt_count = 0;
+  MonotonicTime retry_time = kDistantPast;
+  Duration next_backoff = kMinBackoff;
+};
+
+LoginGate::LoginGate(const RtspCamera& camera) {
+  static std::mutex mutex;
+  static std::map<std::vector<std::string>, std::weak_ptr<Account>> accounts;
+  const std::scoped_lock lock(mutex);
+  std::weak_ptr<Account>& account = accounts[{camera.url.host, camera.url.port, camera.user}];
+  account_ = account.lock();
+  if (!account_) account = account_ = std::make_shared<Account>();
+}
+
+bool LoginGate::try_begin_attempt(MonotonicTime now) {
+  const std::scoped_lock lock(account_->mutex);
+  const Duration delay = last_outcome_ == Outcome::kRejected ? kRejectedSourceDelay : 0s;
+  if (last_outcome_ != Outcome::kAccepted && (account_->attempt_count > 0 || now < account_->retry_time + delay)) {
+    return false;
+  }
+  ++account_->attempt_count;
+  return true;
+}
+
+void LoginGate::end_attempt(MonotonicTime now, Outcome outcome) {
+  const std::scoped_lock lock(account_->mutex);
+  --account_->attempt_count;
+  if (outcome == Outcome::kRejected) {
+    account_->retry_time = now + account_->next_backoff;
+    account_->next_backoff = std::min(kBackoffFactor * account_->next_backoff, kMaxBackoff);
+  } else if (outcome == Outcome::kAccepted && last_outcome_ == Outcome::kRejected) {
+    account_->next_backoff = kMinBackoff;
+  }
+  if (outcome != Outcome::kUnknown) last_outcome_ = outcome;
+}
+
+Duration LoginGate::get_remaining_backoff(MonotonicTime now) const {
+  const std::scoped_lock lock(account_->mutex);
+  return last_outcome_ == Outcome::kAccepted ? 0s : std::max<Duration>(account_->retry_time - now, 0s);
+}
+
+}  // namespace ridgeline

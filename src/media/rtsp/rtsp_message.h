@@ -1,0 +1,30 @@
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "media/rtsp/rtsp_connection.h"
+
+namespace ridgeline {
+
+// A reply, or a request from the camera.
+struct RtspMessage {
+  [[nodiscard]] std::vector<std::string> find_headers(const std::string& name) const;
+  [[nodiscard]] std::string get_header(const std::string& name, const std::string& default_value = "") const;
+
+  // 0 for a request.
+  unsigned status = 0;
+  std::vector<std::string> header_lines;
+  std::string body;
+};
+
+// An RTP or RTCP packet. `data` is valid until the connection is read again.
+struct InterleavedPacket {
+  unsigned channel = 0;
+  ByteView data;
+};
+
+// Reads the next message or packet, and skips stray bytes before it. Throws MediaError.
+std::variant<RtspMessage, InterleavedPacket> read_rtsp_input(RtspConnection& connection);
+
+}  // namespace ridgeline
