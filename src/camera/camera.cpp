@@ -12,7 +12,7 @@ class Camera final : public Node {
          std::unique_ptr<VideoSource> substream_source)
       : uplink_(context, config.mesh, config.camera_key,
                 [this](MonotonicTime now, const DataFrame& frame) { handle_packet(now, frame); }),
-        store_(context, config.spool_quota_bytes, config.mesh.protocol.link_retry_limit != 0, uplink_),
+        store_(context, config, uplink_),
         main_stream_(context, std::move(source), uplink_, store_),
         poll_time_(context.boot_time) {
     if (substream_source) substream_.emplace(context, std::move(substream_source), uplink_, store_);
@@ -37,6 +37,12 @@ class Camera final : public Node {
     return std::min(deadline, uplink_.mesh.poll(now));
   }
 
+  void stop(MonotonicTime now) override {
+    main_stream_.capture.poll(now);
+    main_stream_.capture.close_block(now);
+    store_.stop();
+  }
+
   void visit_metrics(const MetricVisitor& visitor) const override {
     uplink_.mesh.visit_metrics(visitor);
     const auto visit = [&](std::string_view name, std::uint64_t count) { visitor(name, static_cast<double>(count)); };
@@ -45,7 +51,10 @@ class Camera final : public Node {
     visit("substream_bytes_sent_total", substream_bytes);
     visit("backfill_bytes_sent_total", store_.get_backfill_bytes());
     visit("video_bytes_captured_total", main_stream_.get_captured_bytes());
-    visit("spool_discarded_blocks_total", store_.get_spool().get_discarded_count());
+    const Spool::Losses& losses = store_.get_spool().get_losses();
+    visit("spool_discarded_blocks_total", losses.discarded_count);
+    visit("spool_failed_writes_total", losses.failed_write_count);
+    visit("spool_failed_syncs_total", losses.failed_sync_count);
     visit("unsaved_bytes", store_.get_spool().get_size_bytes());
     visit("watched", uplink_.gateway_client.is_watched(poll_time_) ? 1 : 0);
     visitor("route_price", uplink_.gateway_client.get_price());
@@ -91,7 +100,7 @@ class Camera final : public Node {
             .gop_duration = builder.get_gop_duration(),
             .unsaved_bytes = spool.get_size_bytes(),
             .is_pinned = is_pinned_,
-            .lost_block_count = spool.get_discarded_count(),
+            .lost_block_count = spool.get_losses().block_count,
             .has_substream = has_substream(now),
             .frame_interval = builder.get_frame_interval()};
   }

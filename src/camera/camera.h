@@ -13,6 +13,8 @@ struct CameraConfig {
   Key camera_key{};
   // Bounds the disk area that holds blocks until the archive has saved them.
   std::uint64_t spool_quota_bytes = std::uint64_t{1} << 30;
+  // Receives a line for the log when the spool loses footage.
+  std::function<void(const std::string& message)> on_warning;
 };
 
 // Uses context.radio, context.file_system and context.wall_clock. Reports a relay's metrics, and

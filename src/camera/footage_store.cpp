@@ -1,5 +1,7 @@
 #include "camera/footage_store.h"
 
+#include <fmt/core.h>
+
 namespace ridgeline {
 namespace {
 
@@ -7,6 +9,7 @@ namespace {
 constexpr Duration kSaveTimeout = 2500ms;
 // Outlasts the gateway's assembly of the previous attempt.
 constexpr Duration kBackfillRetryDelay = 3500ms;
+constexpr Duration kLogInterval = 60s;
 // A longer time between two boots is taken for a wall clock that has been set.
 constexpr Duration kMaxDowntime = 30 * 24h;
 
@@ -21,16 +24,16 @@ Duration compute_provisional_offset(const NodeContext& context, std::optional<Ut
 
 }  // namespace
 
-FootageStore::FootageStore(const NodeContext& context, std::uint64_t quota_bytes, bool is_backfill_enabled,
-                           Uplink& uplink)
+FootageStore::FootageStore(const NodeContext& context, const CameraConfig& config, Uplink& uplink)
     : context_(context),
-      is_backfill_enabled_(is_backfill_enabled),
+      is_backfill_enabled_(config.mesh.protocol.link_retry_limit != 0),
+      on_warning_(config.on_warning),
       uplink_(uplink),
-      spool_(*context.file_system, quota_bytes, std::bind_front(&Observer::on_captured, context.observer)),
+      spool_(*context.file_system, config.spool_quota_bytes, std::bind_front(&Observer::on_captured, context.observer)),
       provisional_offset_(compute_provisional_offset(context, spool_.find_pending_end_time())) {}
 
 void FootageStore::handle_feedback(MonotonicTime now, GatewayId gateway, const FeedbackMessage& feedback) {
-  utc_anchor_.add_sample(now, gateway, feedback.gateway_utc);
+  utc_anchor_.add_sample(now, gateway, feedback.gateway_utc, feedback.is_utc_confirmed);
   if (feedback.granted_epoch > epoch_ && (epoch_ == 0 || feedback.has_clock_bound)) adopt_epoch(now, feedback);
   for (const SavedRange& range : feedback.saved_ranges) {
     if (spool_.remove_saved(range)) uplink_.rate_controller.record_saved(now);
@@ -74,11 +77,29 @@ void FootageStore::add_block(MonotonicTime now, Block block, bool is_sent_live) 
 
 MonotonicTime FootageStore::poll(MonotonicTime now) {
   spool_.flush(now);
+  if (spool_.get_losses().block_count != logged_loss_count_ && now - log_time_ >= kLogInterval) {
+    log_time_ = now;
+    log_losses();
+  }
   if (spool_.get_size_bytes() == 0) return kNever;
   if (uplink_.rate_controller.poll_backfill(now)) {
     if (const auto block = spool_.take_due_block(now, now + kBackfillRetryDelay)) send_backfill(now, *block);
   }
   return uplink_.rate_controller.get_backfill_deadline();
+}
+
+void FootageStore::stop() {
+  spool_.flush_all();
+  if (spool_.get_losses().block_count != logged_loss_count_) log_losses();
+}
+
+void FootageStore::log_losses() {
+  const Spool::Losses& losses = spool_.get_losses();
+  logged_loss_count_ = losses.block_count;
+  if (!on_warning_) return;
+  on_warning_(fmt::format("spool: {} blocks discarded, {} writes and {} syncs failed since the start; last cause: {}",
+                          losses.discarded_count, losses.failed_write_count, losses.failed_sync_count,
+                          losses.last_reason));
 }
 
 void FootageStore::send_backfill(MonotonicTime now, const Block& block) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "camera/camera.h"
 #include "camera/spool.h"
 #include "camera/uplink.h"
 #include "camera/utc_anchor.h"
@@ -9,7 +10,7 @@ namespace ridgeline {
 // Gives the boot's footage its epoch and its dates, keeps it until the archive has saved it, and backfills it.
 class FootageStore {
  public:
-  FootageStore(const NodeContext& context, std::uint64_t quota_bytes, bool is_backfill_enabled, Uplink& uplink);
+  FootageStore(const NodeContext& context, const CameraConfig& config, Uplink& uplink);
 
   void handle_feedback(MonotonicTime now, GatewayId gateway, const FeedbackMessage& feedback);
   // Sets the fields that name the camera and its boot, the epoch and the date.
@@ -18,6 +19,8 @@ class FootageStore {
   void add_block(MonotonicTime now, Block block, bool is_sent_live);
   // Returns when to call again.
   MonotonicTime poll(MonotonicTime now);
+  // Writes every unsaved block to the disk.
+  void stop();
 
   // 0 until a gateway has granted one.
   [[nodiscard]] std::uint32_t get_epoch() const { return epoch_; }
@@ -28,10 +31,12 @@ class FootageStore {
  private:
   void adopt_epoch(MonotonicTime now, const FeedbackMessage& feedback);
   [[nodiscard]] UtcTime get_provisional_time(MonotonicTime time) const;
+  void log_losses();
   void send_backfill(MonotonicTime now, const Block& block);
 
   NodeContext context_;
   bool is_backfill_enabled_;
+  decltype(CameraConfig::on_warning) on_warning_;
   Uplink& uplink_;
   Spool spool_;
   Duration provisional_offset_;
@@ -39,6 +44,8 @@ class FootageStore {
   std::uint32_t epoch_ = 0;
   std::uint8_t backfill_attempt_ = 0;
   std::uint64_t backfill_bytes_ = 0;
+  std::uint64_t logged_loss_count_ = 0;
+  MonotonicTime log_time_ = kDistantPast;
 };
 
 }  // namespace ridgeline

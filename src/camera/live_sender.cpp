@@ -110,12 +110,17 @@ MonotonicTime LiveSender::poll(MonotonicTime now) {
   return deadline;
 }
 
-// Blocks that complete in quick succession would overtake each other: those of a backlog or a restart, and a short one.
+// Blocks that complete in quick succession would overtake each other: those of a backlog or a restart, and a small one.
 MonotonicTime LiveSender::compute_hold_time(const Entry& entry, const Entry* previous) {
   if (!previous || !previous->block || entry.block.value().get_plan().is_paced()) return kDistantPast;
   const MonotonicTime limit = entry.header.capture_time + kMaxHoldAge;
   if (previous->complete_time == kNever) return limit;
-  return std::min(limit, previous->complete_time + std::min(previous->header.duration, kBlockDuration) / 2);
+  // A larger block needs longer on the route.
+  const double size_ratio = static_cast<double>(previous->block->count_source_symbols()) /
+                            static_cast<double>(entry.block.value().count_source_symbols());
+  const double spacing_s =
+      to_seconds(std::min(previous->header.duration, kBlockDuration)) / 2 * std::max(1.0, size_ratio);
+  return std::min(limit, previous->complete_time + from_seconds(spacing_s));
 }
 
 MonotonicTime LiveSender::send_symbols(MonotonicTime now, Entry& entry, const Entry* previous) {

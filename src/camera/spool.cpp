@@ -25,6 +25,7 @@ constexpr std::uint64_t kDiskBlockBytes = 4096;
 // About three minutes of video.
 constexpr std::uint64_t kMaxUnwrittenBytes = std::uint64_t{32} << 20;
 constexpr Duration kWriteRetryDelay = 1s;
+constexpr std::string_view kQuotaReason = "the unsaved footage exceeds video.spool_quota_mib";
 constexpr int kReadAttemptCount = 3;
 // Stands for the epoch 0 in keys and file names, so that those blocks sort as the newest.
 constexpr std::uint32_t kPendingEpoch = 0xFFFFFFFF;
@@ -49,13 +50,14 @@ std::uint64_t parse_number(std::string_view name, std::size_t offset = 0) {
   return number;
 }
 
-// Returns false on an I/O error.
+// Returns false on an I/O error, whose text it stores in `error_text` unless that is null.
 template <typename Operation>
-bool try_io(Operation operation) {
+bool try_io(Operation operation, std::string* error_text = nullptr) {
   try {
     operation();
     return true;
-  } catch (const std::system_error&) {
+  } catch (const std::system_error& error) {
+    if (error_text != nullptr) *error_text = error.what();
     return false;
   }
 }
@@ -88,7 +90,7 @@ Spool::Spool(FileSystem& file_system, std::uint64_t quota_bytes, BlockHandler on
     : file_system_(file_system), quota_bytes_(quota_bytes), on_numbered_(std::move(on_numbered)) {
   recover_files();
   for (const auto& grant : grants_) apply_grant(grant);
-  while (size_bytes_ > quota_bytes_) discard(entries_.begin());
+  while (size_bytes_ > quota_bytes_) discard(entries_.begin(), kQuotaReason);
 
   std::erase_if(grants_, [&](const auto& item) {
     const auto& [epoch, grant] = item;
@@ -156,7 +158,9 @@ std::optional<UtcTime> Spool::find_pending_end_time() {
 void Spool::discard_pending_blocks_of_earlier_boots() {
   auto position = entries_.lower_bound({kPendingEpoch, 0});
   if (position == entries_.end() || position->first.sequence >= first_sequence_) return;
-  while (position != entries_.end() && position->first.sequence < first_sequence_) discard(position++);
+  while (position != entries_.end() && position->first.sequence < first_sequence_) {
+    discard(position++, "the disk has been restored from a backup");
+  }
   // Otherwise a power loss could bring the files back under the next grant.
   try_io([&] { file_system_.sync_directory(); });
 }
@@ -201,8 +205,10 @@ void Spool::add(const Block& block, MonotonicTime retry_time) {
   unwritten_.insert(key);
   unwritten_bytes_ += size_bytes;
   size_bytes_ += size_bytes;
-  while (unwritten_bytes_ > kMaxUnwrittenBytes) discard(entries_.find(*unwritten_.begin()));
-  while (size_bytes_ > quota_bytes_) discard(entries_.begin());
+  while (unwritten_bytes_ > kMaxUnwrittenBytes) {
+    discard(entries_.find(*unwritten_.begin()), "too many blocks wait for the disk");
+  }
+  while (size_bytes_ > quota_bytes_) discard(entries_.begin(), kQuotaReason);
 }
 
 bool Spool::remove_saved(const SavedRange& range) {
@@ -217,13 +223,22 @@ bool Spool::remove_saved(const SavedRange& range) {
 void Spool::flush(MonotonicTime now) {
   for (auto key = unwritten_.begin(); key != unwritten_.end() && now >= write_retry_time_;) {
     const auto position = entries_.find(*key++);
-    if (now < position->second.retry_time) continue;
-    if (write_block(position->first, *position->second.block)) {
-      release_memory(position);
-      if (!is_epoch_stored_) store_epoch(epoch_);
-    } else {
+    // A blocking sync would stall live video.
+    if (now >= position->second.retry_time && !write_block(position, /*must_wait=*/false)) {
       write_retry_time_ = now + kWriteRetryDelay;
     }
+  }
+  for (std::string& error : file_system_.take_sync_errors()) {
+    ++losses_.failed_sync_count;
+    ++losses_.block_count;
+    losses_.last_reason = std::move(error);
+  }
+}
+
+void Spool::flush_all() {
+  while (!unwritten_.empty()) {
+    const auto position = entries_.find(*unwritten_.begin());
+    if (!write_block(position, /*must_wait=*/true)) discard(position, std::string(losses_.last_reason));
   }
 }
 
@@ -247,18 +262,31 @@ std::optional<Block> Spool::take_due_block(MonotonicTime now, MonotonicTime retr
   return block;
 }
 
-// A blocking sync would stall live video.
-bool Spool::write_block(BlockId key, const Block& block) {
-  const std::string name = make_block_file_name(key);
-  const SharedBytes content = encode_block_file(block);
+bool Spool::write_block(Entries::iterator position, bool must_wait) {
+  const std::string name = make_block_file_name(position->first);
+  const SharedBytes content = encode_block_file(position->second.block.value());
   bool is_written = false;
-  try_io([&] {
+  std::string error_text = "the file " + name + " already exists";
+  const auto write_file = [&] {
     const auto file = file_system_.open_file(name);
     file->append({&content, 1});
-    file_system_.sync_file_in_background(name);
+    if (must_wait) {
+      file->sync();
+      file_system_.sync_directory();
+    } else {
+      file_system_.sync_file_in_background(name);
+    }
     is_written = file->get_size() == content.size();
-  });
-  if (!is_written) try_io([&] { file_system_.remove_file(name); });
+  };
+  try_io(write_file, &error_text);
+  if (is_written) {
+    release_memory(position);
+    if (!is_epoch_stored_) store_epoch(epoch_);
+  } else {
+    try_io([&] { file_system_.remove_file(name); });
+    ++losses_.failed_write_count;
+    count_loss(position->second, error_text);
+  }
   return is_written;
 }
 
@@ -275,11 +303,9 @@ std::optional<Block> Spool::load_block(Entries::iterator position) {
   // Feedback could never name a block that is stored under another ID.
   const bool lacks_epoch = key.epoch == kPendingEpoch || find_grant(key);
   if (block && block->header.id != BlockId{lacks_epoch ? 0 : key.epoch, key.sequence}) block.reset();
-  // Versions up to 0.2.0 wrote no provisional time.
-  if (block && lacks_epoch && block->header.capture_utc == UtcTime{}) {
-    block->header.capture_utc += block->header.capture_time.time_since_epoch();
+  if (!block && (is_read || ++entry.failed_read_count == kReadAttemptCount)) {
+    discard(position, "a block's file is damaged or unreadable");
   }
-  if (!block && (is_read || ++entry.failed_read_count == kReadAttemptCount)) discard(position);
   return block;
 }
 
@@ -299,9 +325,15 @@ Spool::Entries::iterator Spool::erase(Entries::iterator position) {
   return entries_.erase(position);
 }
 
-void Spool::discard(Entries::iterator position) {
+void Spool::discard(Entries::iterator position, std::string_view reason) {
+  ++losses_.discarded_count;
+  count_loss(position->second, reason);
   erase(position);
-  ++discarded_count_;
+}
+
+void Spool::count_loss(Entry& entry, std::string_view reason) {
+  losses_.block_count += std::exchange(entry.is_counted_as_lost, true) ? 0 : 1;
+  losses_.last_reason = reason;
 }
 
 }  // namespace ridgeline

@@ -20,6 +20,16 @@ class Spool {
  public:
   using BlockHandler = std::function<void(const Block& block)>;
 
+  struct Losses {
+    // To the quota or to disk errors.
+    std::uint64_t discarded_count = 0;
+    std::uint64_t failed_write_count = 0;
+    std::uint64_t failed_sync_count = 0;
+    // The blocks that were discarded, or whose write or sync has failed.
+    std::uint64_t block_count = 0;
+    std::string last_reason;
+  };
+
   // Recovers the blocks and the epoch of earlier boots. Calls `on_numbered` before it first returns a formerly pending
   // block.
   Spool(FileSystem& file_system, std::uint64_t quota_bytes, BlockHandler on_numbered = {});
@@ -42,6 +52,8 @@ class Spool {
   bool remove_saved(const SavedRange& range);
   // Writes the blocks whose retry time has come.
   void flush(MonotonicTime now);
+  // Writes every block, and waits for the disk. Those that it cannot write count as discarded.
+  void flush_all();
 
   // A block whose retry time has come. It is next due at `retry_time`. Calls alternate between a round-robin cursor and
   // the oldest block, so that blocks that are never saved cannot starve the others.
@@ -49,8 +61,7 @@ class Spool {
 
   // The disk space that the blocks take, or would take.
   [[nodiscard]] std::uint64_t get_size_bytes() const { return size_bytes_; }
-  // Blocks lost to the quota or to disk errors.
-  [[nodiscard]] std::uint64_t get_discarded_count() const { return discarded_count_; }
+  [[nodiscard]] const Losses& get_losses() const { return losses_; }
 
  private:
   struct Entry {
@@ -60,6 +71,7 @@ class Spool {
     std::optional<Block> block;
     int failed_read_count = 0;
     bool was_taken = false;
+    bool is_counted_as_lost = false;
   };
   using Entries = std::map<BlockId, Entry>;
   // The pending blocks below `end_sequence` that no earlier grant covers.
@@ -74,11 +86,12 @@ class Spool {
   void apply_grant(const Grants::value_type& grant);
   [[nodiscard]] const Grant* find_grant(BlockId key) const;
   [[nodiscard]] std::string make_block_file_name(BlockId key) const;
-  bool write_block(BlockId key, const Block& block);
+  bool write_block(Entries::iterator position, bool must_wait);
   std::optional<Block> load_block(Entries::iterator position);
   void release_memory(Entries::iterator position);
   Entries::iterator erase(Entries::iterator position);
-  void discard(Entries::iterator position);
+  void discard(Entries::iterator position, std::string_view reason);
+  void count_loss(Entry& entry, std::string_view reason);
 
   FileSystem& file_system_;
   std::uint64_t quota_bytes_;
@@ -97,7 +110,7 @@ class Spool {
   BlockId cursor_;
   bool is_cursor_turn_ = false;
   std::uint64_t size_bytes_ = 0;
-  std::uint64_t discarded_count_ = 0;
+  Losses losses_;
 };
 
 }  // namespace ridgeline

@@ -16,9 +16,12 @@ bool are_offsets_close(Duration first, Duration second) { return std::chrono::ab
 
 }  // namespace
 
-void UtcAnchor::add_sample(MonotonicTime now, GatewayId gateway, UtcTime gateway_utc) {
-  contact_time_ += std::min(now - std::exchange(sample_time_, now), kMaxSampleInterval);
+void UtcAnchor::add_sample(MonotonicTime now, GatewayId gateway, UtcTime gateway_utc, bool is_confirmed) {
   const Duration offset = gateway_utc.time_since_epoch() - now.time_since_epoch();
+  if (is_confirmed && offset_ && !is_confirmed_ && !are_offsets_close(*offset_, offset)) *this = {};
+  if (is_confirmed_ && !is_confirmed) return;
+  is_confirmed_ = is_confirmed;
+  contact_time_ += std::min(now - std::exchange(sample_time_, now), kMaxSampleInterval);
   const auto [position, is_new] = clocks_.try_emplace(gateway);
   GatewayClock& clock = position->second;
   const bool has_stepped = is_new || !are_offsets_close(clock.offset, offset);

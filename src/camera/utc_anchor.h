@@ -12,7 +12,9 @@ namespace ridgeline {
 // only if none does and another time has persisted, so that one wrong clock does not mislabel footage.
 class UtcAnchor {
  public:
-  void add_sample(MonotonicTime now, GatewayId gateway, UtcTime gateway_utc);
+  // The first sample that `is_confirmed` by the wired majority corrects the time at once. From then on, other samples
+  // are ignored.
+  void add_sample(MonotonicTime now, GatewayId gateway, UtcTime gateway_utc, bool is_confirmed);
   // Requires a sample.
   [[nodiscard]] UtcTime convert(MonotonicTime time) const { return UtcTime{time.time_since_epoch() + *offset_}; }
 
@@ -27,6 +29,7 @@ class UtcAnchor {
   [[nodiscard]] bool agrees_with_any_gateway() const;
 
   std::optional<Duration> offset_;
+  bool is_confirmed_ = false;
   std::map<GatewayId, GatewayClock> clocks_;
   MonotonicTime sample_time_ = kDistantPast;
   // Stops during an outage, in which no gateway's time is seen to persist.

@@ -47,11 +47,13 @@ class FileSystem {
   virtual void remove_file(const std::string& name) = 0;
   // Makes creations, renames and removals durable.
   virtual void sync_directory() = 0;
-  // Makes a file and its name durable soon. An implementation that does not block reports no errors.
+  // Makes a file and its name durable soon. An implementation that does not block reports its errors below.
   virtual void sync_file_in_background(const std::string& name) {
     open_file(name)->sync();
     sync_directory();
   }
+  // One message for each sync_file_in_background() that has failed since the last call. Never blocks or throws.
+  virtual std::vector<std::string> take_sync_errors() { return {}; }
 };
 
 }  // namespace ridgeline

@@ -56,6 +56,8 @@ class Node {
   // Does the work that is due and returns when it must next be called, or kNever. The runtime calls it once at boot,
   // after every batch of input, and at or after the returned deadline.
   virtual MonotonicTime poll(MonotonicTime now) = 0;
+  // Makes durable what the node holds only in memory. It may block, and no other call follows.
+  virtual void stop(MonotonicTime /*now*/) {}
 
   // Adds the memory that the next input or poll() will probably use. A hint, with no effect on behavior.
   virtual void list_working_set(WorkingSet& /*set*/) const {}

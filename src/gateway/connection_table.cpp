@@ -131,6 +131,7 @@ bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, 
 
 void ConnectionTable::handle_peer_heartbeat(MonotonicTime now, GatewayId peer, const PeerHeartbeat& heartbeat) {
   services_.monitor.record_heartbeat(peer, heartbeat.is_radio_working);
+  services_.clock.add_vote({Role::kGateway, peer}, heartbeat.receiver_time, heartbeat.sender_utc);
   const DirectoryUpdate& update = heartbeat.update;
   services_.directory.merge_update(update, heartbeat.receiver_time - heartbeat.sender_time);
   for (const PictureReport& picture : update.pictures) {
@@ -152,8 +153,9 @@ void ConnectionTable::send_peer_heartbeats(MonotonicTime now) {
 }
 
 void ConnectionTable::send_peer_heartbeat(MonotonicTime now, const Subscriber& peer, const DirectoryUpdate& update) {
-  services_.network.send(peer.get_node(), encode_peer_heartbeat({now, peer.convert_time(now),
-                                                                 services_.receiver.is_radio_working(now), update}));
+  services_.network.send(peer.get_node(),
+                         encode_peer_heartbeat({now, peer.convert_time(now), services_.receiver.is_radio_working(now),
+                                                update, services_.clock.get_own_clock().get_utc(now)}));
 }
 
 void ConnectionTable::send_viewer_heartbeats() {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "gateway/archive_proxy.h"
+#include "gateway/radio/majority_clock.h"
 #include "gateway/stream_hub.h"
 #include "wire/ack_sender.h"
 
@@ -21,6 +22,7 @@ class ConnectionTable {
     PeerMonitor& monitor;
     Directory& directory;
     StreamHub& hub;
+    MajorityClock& clock;
   };
 
   ConnectionTable(GatewayId self, const Services& services) : self_(self), services_(services) {}

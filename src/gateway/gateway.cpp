@@ -18,6 +18,11 @@ NodeContext replace_network(NodeContext context, WiredNetwork& network) {
   return context;
 }
 
+NodeContext replace_wall_clock(NodeContext context, const WallClock& clock) {
+  context.wall_clock = &clock;
+  return context;
+}
+
 }  // namespace
 
 class Gateway::Implementation final : private PeerRouter::Listener,
@@ -26,12 +31,13 @@ class Gateway::Implementation final : private PeerRouter::Listener,
  public:
   Implementation(const NodeContext& context, const GatewayConfig& config, const CameraReceiverFactory& make_receiver)
       : router(context, config.gateway_count, *this),
-        receiver(make_receiver(context, config.mesh, *this)),
+        clock(*context.wall_clock, config.gateway_count + config.archive_count),
+        receiver(make_receiver(replace_wall_clock(context, clock), config.mesh, *this)),
         archive(make_archive_client(replace_network(context, router), {.archive_count = config.archive_count}, *this)),
         monitor(context, config.gateway_count, config.archive_count, *receiver),
         directory(context.boot_time, monitor),
         hub(context, directory, *receiver),
-        connections(context.id.index, {router, *receiver, *archive, monitor, directory, hub}),
+        connections(context.id.index, {router, *receiver, *archive, monitor, directory, hub, clock}),
         context_(context),
         gateway_count_(config.gateway_count) {}
 
@@ -49,6 +55,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
       next_peer_tick_time_ = now + PeerMonitor::kInterval;
       connections.send_peer_heartbeats(now);
       router.send_probes(now);
+      update_clock(now);
     }
     connections.send_acks(now);
     // The receiver may store blocks, so the archive client comes after it.
@@ -61,6 +68,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
     connections.visit_metrics(visitor);
     visitor("peer_tunnels", router.count_tunnels());
     hub.visit_metrics(visitor);
+    clock.visit_metrics(visitor);
   }
 
   void set_pinned(MonotonicTime now, CameraId camera, bool is_pinned) {
@@ -71,6 +79,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   }
 
   PeerRouter router;
+  MajorityClock clock;
   std::unique_ptr<CameraReceiver> receiver;
   std::unique_ptr<ArchiveClient> archive;
   PeerMonitor monitor;
@@ -139,6 +148,14 @@ class Gateway::Implementation final : private PeerRouter::Listener,
 
   void flush_full_update(MonotonicTime now) {
     if (directory.is_update_full()) connections.send_peer_heartbeats(now);
+  }
+
+  void update_clock(MonotonicTime now) {
+    for (const ArchiveHealth& health : archive->get_health(now)) {
+      if (health.utc) clock.add_vote(health.node, now, *health.utc);
+    }
+    clock.count_votes(now);
+    receiver->set_clock_confirmed(clock.is_confirmed());
   }
 
   void dial_peers() {

@@ -62,6 +62,8 @@ struct PeerHeartbeat {
   MonotonicTime receiver_time;
   bool is_radio_working = false;
   DirectoryUpdate update;
+  // The sender's own wall clock at `sender_time`.
+  UtcTime sender_utc;
 };
 
 Message encode_peer_heartbeat(PeerHeartbeat heartbeat);

@@ -15,6 +15,7 @@
 #include <boost/asio/thread_pool.hpp>
 #include <chrono>
 #include <climits>
+#include <mutex>
 #include <optional>
 #include <system_error>
 #include <thread>
@@ -216,10 +217,18 @@ class PosixFileSystem final : public FileSystem {
   }
 
   void sync_file_in_background(const std::string& name) override {
-    run_in_background([this, name] {
+    const bool is_queued = run_in_background([this, name] {
       const FileDescriptor file(::openat(descriptor_.get(), name.c_str(), O_RDONLY | O_CLOEXEC));
-      if (file.get() >= 0 && ::fdatasync(file.get()) == 0) ::fsync(descriptor_.get());
+      // A file that has been removed needs no sync.
+      if (file.get() < 0 ? errno == ENOENT : ::fdatasync(file.get()) == 0 && ::fsync(descriptor_.get()) == 0) return;
+      add_sync_error(name, std::generic_category().message(errno));
     });
+    if (!is_queued) add_sync_error(name, "too many syncs are pending");
+  }
+
+  std::vector<std::string> take_sync_errors() override {
+    const std::scoped_lock lock(sync_errors_mutex_);
+    return std::exchange(sync_errors_, {});
   }
 
   void sync_directory() override {
@@ -227,6 +236,11 @@ class PosixFileSystem final : public FileSystem {
   }
 
  private:
+  void add_sync_error(const std::string& name, const std::string& reason) {
+    const std::scoped_lock lock(sync_errors_mutex_);
+    sync_errors_.push_back("sync " + (directory_ / name).string() + ": " + reason);
+  }
+
   // With the mount option `discard`, freeing a whole file in one call stalls the disk's syncs for up to 1 ms per
   // MB; see journal/archive.md. Whatever remains of `file` on return is freed when it closes.
   void truncate_in_steps(int file) const {
@@ -254,23 +268,26 @@ class PosixFileSystem final : public FileSystem {
            std::cmp_less(disk.f_bavail * disk.f_frsize, file_size_bytes);
   }
 
-  // Discards `task` if the disk is too far behind.
+  // Discards `task` and returns false if the disk is too far behind.
   template <typename Task>
-  void run_in_background(Task task) {
+  bool run_in_background(Task task) {
     constexpr int kMaxPendingTaskCount = 256;
-    if (pending_task_count_ >= kMaxPendingTaskCount) return;
+    if (pending_task_count_ >= kMaxPendingTaskCount) return false;
     if (!worker_) worker_.emplace(1);
     ++pending_task_count_;
     boost::asio::post(*worker_, [this, task = std::move(task)]() mutable {
       task();
       --pending_task_count_;
     });
+    return true;
   }
 
   std::filesystem::path directory_;
   FileDescriptor descriptor_;
   std::atomic<int> pending_task_count_ = 0;
   std::atomic<bool> is_closing_ = false;
+  std::mutex sync_errors_mutex_;
+  std::vector<std::string> sync_errors_;
   std::optional<boost::asio::thread_pool> worker_;
 };
 

@@ -122,7 +122,7 @@ Bytes encode_feedback(const FeedbackMessage& feedback) {
   ByteWriter writer(plaintext);
   writer.write(pack_flags(feedback.is_watched, feedback.has_clock_bound, feedback.is_disk_outdated,
                           feedback.is_pinned.has_value(), feedback.is_pinned.value_or(false),
-                          feedback.is_substream_requested));
+                          feedback.is_substream_requested, feedback.is_utc_confirmed));
   writer.write(feedback.status_counter);
   writer.write(feedback.granted_epoch);
   writer.write_time(feedback.gateway_time);
@@ -163,6 +163,7 @@ std::optional<FeedbackMessage> decode_feedback(ByteView plaintext) {
                            .is_disk_outdated = test_flag(flags, 2)};
   if (test_flag(flags, 3)) feedback.is_pinned = test_flag(flags, 4);
   feedback.is_substream_requested = test_flag(flags, 5);
+  feedback.is_utc_confirmed = test_flag(flags, 6);
   for (Confirmations& confirmations : feedback.confirmations.values) {
     confirmations = {reader.read<std::uint32_t>(), reader.read<std::uint32_t>()};
   }

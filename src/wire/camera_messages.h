@@ -147,6 +147,8 @@ struct FeedbackMessage {
   bool is_substream_requested = false;
   PerStream<Confirmations> confirmations;
   std::vector<OverdueBlock> overdue_blocks;
+  // Most wired nodes have agreed with `gateway_utc`.
+  bool is_utc_confirmed = false;
 };
 
 Bytes encode_feedback(const FeedbackMessage& feedback);

@@ -1,1 +1,1 @@
-ridgeline_add_test(camera ridgeline_camera ridgeline_gateway_radio ridgeline_testbed_simulator)
+ridgeline_add_test(camera ridgeline_camera ridgeline_gateway_radio ridgeline_runtime ridgeline_testbed_simulator)

@@ -2,6 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
+#include "runtime/posix_file_system.h"
+#include "runtime/text_file.h"
+#include "support/temporary_directory.h"
 #include "testbed/simulator/simulated_file_system.h"
 #include "wire/byte_mutations.h"
 
@@ -81,7 +86,7 @@ TEST_F(SpoolTest, RecoversTheEpochAndTheUnsavedBlocks) {
 TEST_F(SpoolTest, QuotaDiscardsTheOldestBlocks) {
   write_blocks(spool, {0, 1, 2, 3});
   write_blocks(spool, {4, 5, 6});
-  EXPECT_EQ(spool.get_discarded_count(), 2U);
+  EXPECT_EQ(spool.get_losses().discarded_count, 2U);
   EXPECT_EQ(file_system.list_files().size(), 5U);
   EXPECT_EQ(take_due_blocks(spool), (Sequences{2, 3, 4, 5, 6}));
 }
@@ -122,7 +127,7 @@ TEST_F(SpoolTest, MemoryIsBoundedWhileTheDiskIsFull) {
     large_spool.add({{.id = {kEpoch, sequence}}, media}, kNow);
     large_spool.flush(kNow);
   }
-  EXPECT_EQ(large_spool.get_discarded_count(), 69U);
+  EXPECT_EQ(large_spool.get_losses().discarded_count, 69U);
   EXPECT_EQ(large_spool.take_due_block(kNow, kNever).value().header.id.sequence, 69U);
 }
 
@@ -165,18 +170,72 @@ TEST_F(SpoolTest, DiscardsOnlyThePendingBlocksOfEarlierBoots) {
   write_pending_block(recovered, UtcTime{20s});
   recovered.discard_pending_blocks_of_earlier_boots();
   recovered.assign_epoch(kEpoch, 0s);
-  EXPECT_EQ(recovered.get_discarded_count(), 1U);
+  EXPECT_EQ(recovered.get_losses().discarded_count, 1U);
   EXPECT_EQ(take_due_headers(recovered), (DatedIds{{{kEpoch, 2}, UtcTime{20s}}}));
 }
 
-TEST_F(SpoolTest, DatesAPendingBlockOfTheReleasedVersionByItsMonotonicTime) {
-  spool.add({{.capture_time = kNow, .duration = 1s}, {}}, kNow);
-  spool.flush(kNow);
-  EXPECT_EQ(file_system.list_files(), std::vector<std::string>{"ffffffff00000000.block"});
+// release_0.4.0/ holds files that commit 612a236 wrote: two blocks with an epoch, two pending ones with a grant, and
+// two without. Never regenerate them.
+TEST_F(SpoolTest, OpensTheReleasedVersionsFilesWhole) {
+  for (const auto& entry :
+       std::filesystem::directory_iterator(RIDGELINE_SOURCE_DIRECTORY "/tests/camera/release_0.4.0")) {
+    const std::string text = read_text_file(entry.path());
+    const SharedBytes content(Bytes(text.begin(), text.end()));
+    file_system.open_file(entry.path().filename())->append({&content, 1});
+  }
+  Spool recovered(file_system, 1 << 20);
+  EXPECT_EQ(recovered.get_epoch(), 8U);
+  recovered.assign_epoch(9, 2000s);
+  const DatedIds expected{{{7, 0}, UtcTime{10s}},   {{7, 1}, UtcTime{11s}},   {{8, 0}, UtcTime{1020s}},
+                          {{8, 1}, UtcTime{1021s}}, {{9, 2}, UtcTime{2030s}}, {{9, 3}, UtcTime{2031s}}};
+  for (const auto& [id, utc] : expected) {
+    const Block block = recovered.take_due_block(kNow, kNever).value();
+    EXPECT_EQ(block.header, (BlockHeader{5, id, BootId{6}, kNow, utc, 1s, 3, true, 2, GapCause::kNoRoute}));
+    EXPECT_EQ(copy_bytes(block.media.view()), Bytes(kMediaBytes, static_cast<std::uint8_t>(id.sequence + 1)));
+  }
+  EXPECT_EQ(recovered.get_losses().block_count, 0U);
+}
+
+TEST_F(SpoolTest, BlocksThatAreNeverSavedDoNotStarveTheOthers) {
+  write_blocks(spool, {0, 1, 2, 3, 4});
+  std::set<std::uint32_t> sequences;
+  // Each block is due again at once.
+  for (int count = 0; count < 10; ++count)
+    sequences.insert(spool.take_due_block(kNow, kNow).value().header.id.sequence);
+  EXPECT_EQ(sequences.size(), 5U);
+}
+
+TEST_F(SpoolTest, FlushAllMakesBlocksDurableBeforeTheirRetryTime) {
+  spool.add(make_block(0), kNow + 1s);
+  spool.flush_all();
+  file_system.lose_power();
   Spool recovered(file_system, kQuotaBytes);
-  EXPECT_EQ(recovered.find_pending_end_time(), UtcTime{101s});
-  recovered.assign_epoch(kEpoch, 1000s);
-  EXPECT_EQ(take_due_headers(recovered), (DatedIds{{{kEpoch, 0}, UtcTime{1100s}}}));
+  EXPECT_EQ(take_due_blocks(recovered), Sequences{0});
+}
+
+TEST_F(SpoolTest, CountsEachFailedWriteAndEachLostBlockOnce) {
+  file_system.set_full(true);
+  write_blocks(spool, {0});
+  spool.flush(kNow + 1s);
+  spool.flush_all();
+  EXPECT_EQ(spool.get_losses().failed_write_count, 3U);
+  EXPECT_EQ(spool.get_losses().discarded_count, 1U);
+  EXPECT_EQ(spool.get_losses().block_count, 1U);
+}
+
+TEST(SpoolSyncTest, CountsAFailedBackgroundSync) {
+  const TemporaryDirectory directory;
+  const auto file_system = make_posix_file_system(directory.get_path());
+  Spool spool(*file_system, kQuotaBytes);
+  // fdatasync() fails with EINVAL on a character device.
+  std::filesystem::create_symlink("/dev/null", directory.get_path() / "0000000000000007.epoch");
+  spool.store_epoch(kEpoch);
+  for (int count = 0; count < 6000 && spool.get_losses().failed_sync_count == 0; ++count) {
+    std::this_thread::sleep_for(10ms);
+    spool.flush(kNow);
+  }
+  EXPECT_EQ(spool.get_losses().failed_sync_count, 1U);
+  EXPECT_NE(spool.get_losses().last_reason.find("0000000000000007.epoch"), std::string::npos);
 }
 
 TEST_F(SpoolTest, RecoveryDiscardsATornOrCorruptedFile) {
@@ -189,7 +248,7 @@ TEST_F(SpoolTest, RecoveryDiscardsATornOrCorruptedFile) {
     file_system.open_file(name)->append({&piece, 1});
     Spool recovered(file_system, kQuotaBytes);
     ASSERT_EQ(take_due_blocks(recovered), Sequences{1});
-    ASSERT_EQ(recovered.get_discarded_count(), 1U);
+    ASSERT_EQ(recovered.get_losses().discarded_count, 1U);
     ASSERT_EQ(file_system.list_files().size(), 1U);
   }
 }

@@ -20,8 +20,8 @@ class UtcAnchorTest : public testing::Test {
     }
     return max_error;
   }
-  void add_sample(GatewayId gateway, Duration error) {
-    anchor.add_sample(now, gateway, get_true_utc() + error - from_seconds(random.draw_uniform(0, 0.1)));
+  void add_sample(GatewayId gateway, Duration error, bool is_confirmed = true) {
+    anchor.add_sample(now, gateway, get_true_utc() + error - from_seconds(random.draw_uniform(0, 0.1)), is_confirmed);
   }
   // The camera's clock is 100 ppm slow.
   [[nodiscard]] UtcTime get_true_utc() const {
@@ -55,6 +55,17 @@ TEST_F(UtcAnchorTest, StepsAsSoonAsTheWrongGatewayIsCorrectedToASteadyOne) {
   run_for(100s, -1h, 0s);
   EXPECT_GT(get_error(), 59min);
   run_for(500ms, 0s, 0s);
+  EXPECT_LT(get_error(), 200ms);
+}
+
+TEST_F(UtcAnchorTest, PrefersATimeThatTheWiredMajorityHasConfirmed) {
+  add_sample(0, 2h, false);
+  add_sample(1, 0s);
+  EXPECT_LT(get_error(), 200ms);
+  for (int count = 0; count < 1000; ++count) {
+    now += 500ms;
+    add_sample(0, 2h, false);
+  }
   EXPECT_LT(get_error(), 200ms);
 }
 

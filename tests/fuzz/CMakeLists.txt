@@ -16,7 +16,7 @@ endif()
 target_sources(fuzz_support PRIVATE ${simulator_directory}/simulated_file_system.cpp
                                     ${simulator_directory}/wired_fabric.cpp)
 # support.cpp replaces these, so that mutated input passes every checksum and tag.
-set(wrapped_functions XXH3_64bits XXH3_64bits_withSeed crypto_shorthash crypto_stream_chacha20_ietf_xor_ic
+set(wrapped_functions XXH3_64bits XXH3_64bits_withSeed crypto_shorthash crypto_aead_chacha20poly1305_ietf_encrypt
                       crypto_aead_chacha20poly1305_ietf_decrypt)
 list(TRANSFORM wrapped_functions PREPEND LINKER:--wrap=)
 

@@ -56,7 +56,7 @@ void run_fuzz_input(ByteView input) {
   // The next boot removes the grants, which leaves the epoch file.
   RIDGELINE_CHECK(recovered.get_size_bytes() == 0 && Spool(disk, kQuotaBytes).get_epoch() == 3);
   RIDGELINE_CHECK(disk.list_files().size() == 1);
-  RIDGELINE_CHECK(mutator.has_edits() || recovered.get_discarded_count() == 0);
+  RIDGELINE_CHECK(mutator.has_edits() || recovered.get_losses().discarded_count == 0);
 }
 
 }  // namespace ridgeline

@@ -109,8 +109,17 @@ int __wrap_crypto_shorthash(std::uint8_t* hash, const std::uint8_t* data, unsign
   return is_payload ? crypto_shorthash_siphash24(hash, data, size, key) : 0;
 }
 
-// The product encrypts and decrypts in place, so these two have nothing to do.
-int __wrap_crypto_stream_chacha20_ietf_xor_ic() { return 0; }
-int __wrap_crypto_aead_chacha20poly1305_ietf_decrypt() { return 0; }
+// Both leave out the parameters that they do not use. The tag keeps its zeros.
+int __wrap_crypto_aead_chacha20poly1305_ietf_encrypt(std::uint8_t* sealed, unsigned long long* /*sealed_size*/,
+                                                     const std::uint8_t* plaintext, unsigned long long size) {
+  std::copy_n(plaintext, size, sealed);
+  return 0;
+}
+int __wrap_crypto_aead_chacha20poly1305_ietf_decrypt(std::uint8_t* plaintext, unsigned long long* /*plaintext_size*/,
+                                                     std::uint8_t* /*secret_nonce*/, const std::uint8_t* sealed,
+                                                     unsigned long long size) {
+  std::copy_n(sealed, size - crypto_aead_chacha20poly1305_IETF_ABYTES, plaintext);
+  return 0;
+}
 }
 // NOLINTEND(bugprone-reserved-identifier, readability-identifier-naming)

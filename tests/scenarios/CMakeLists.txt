@@ -1,2 +1,2 @@
 ridgeline_add_test(scenarios ridgeline_testbed_simulator)
-target_link_options(scenarios_test PRIVATE LINKER:--wrap=crypto_stream_chacha20_ietf)
+target_link_options(scenarios_test PRIVATE LINKER:--wrap=crypto_aead_chacha20poly1305_ietf_encrypt)

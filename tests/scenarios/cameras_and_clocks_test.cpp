@@ -14,17 +14,20 @@ std::vector<KeyAndNonce>* recorded_seals = nullptr;
 
 }  // namespace
 
-// Every seal calls this once, for its one-time key. CMakeLists.txt makes the linker redirect the call.
+// Every sealed segment calls this once. CMakeLists.txt makes the linker redirect the call.
 // NOLINTBEGIN(bugprone-reserved-identifier, readability-identifier-naming)
-extern "C" decltype(crypto_stream_chacha20_ietf) __real_crypto_stream_chacha20_ietf;
-extern "C" int __wrap_crypto_stream_chacha20_ietf(std::uint8_t* stream, unsigned long long size_bytes,
-                                                  const std::uint8_t* nonce, const std::uint8_t* key) {
+extern "C" decltype(crypto_aead_chacha20poly1305_ietf_encrypt) __real_crypto_aead_chacha20poly1305_ietf_encrypt;
+extern "C" int __wrap_crypto_aead_chacha20poly1305_ietf_encrypt(
+    std::uint8_t* sealed, unsigned long long* sealed_size, const std::uint8_t* plaintext,
+    unsigned long long plaintext_size, const std::uint8_t* associated_data, unsigned long long associated_size,
+    const std::uint8_t* secret_nonce, const std::uint8_t* nonce, const std::uint8_t* key) {
   if (recorded_seals != nullptr) {
     KeyAndNonce& seal = recorded_seals->emplace_back();
     std::copy_n(key, seal.first.size(), seal.first.begin());
     std::copy_n(nonce, seal.second.size(), seal.second.begin());
   }
-  return __real_crypto_stream_chacha20_ietf(stream, size_bytes, nonce, key);
+  return __real_crypto_aead_chacha20poly1305_ietf_encrypt(sealed, sealed_size, plaintext, plaintext_size,
+                                                          associated_data, associated_size, secret_nonce, nonce, key);
 }
 // NOLINTEND(bugprone-reserved-identifier, readability-identifier-naming)
 
@@ -118,6 +121,33 @@ TEST(Backfill, LeavesLiveVideoOnTimeOnALinkThatCannotCarryBothAtFullRate) {
       )" + make_event("isolate", "all_cameras", 0, "duration_s = 10"));
   EXPECT_GE(run.get_figure("/on_time_ratio"), 28.0 / 40);
   EXPECT_EQ(run.get_figure("/saved_ratio"), 1);
+}
+
+TEST(Backfill, OfALongOutageAtANightBitrateCostsNoLiveVideoAndLittleAirtime) {
+  const ScenarioRun run(R"(
+      duration_s = 400
+      topology = {layout = "chain", hop_count = 3, camera_count = 1}
+      video = {bitrate_kbit_s = 30, frame_rate = 5, gop_s = 4.8}
+      viewers.count = 0
+      )" + make_event("isolate", "all_cameras", 0, "duration_s = 300"));
+  EXPECT_LE(run.get_figure("/recovery_ms"), 6000);
+  EXPECT_EQ(run.get_figure("/saved_ratio"), 1);
+  EXPECT_LE(run.get_figure("/camera_send_ratio"), 1.2);
+}
+
+// The checker compares each block's date with the true time.
+TEST(ClockSteps, OfAMinorityOfWiredNodesMisfileNothingAfterAReboot) {
+  const std::string one_gateway = make_event("clock_step", "gateway:0", 1, "offset_s = 7200");
+  const std::string both_gateways = make_event("clock_step", "gateway:0", 1, "offset_s = -40") +
+                                    make_event("clock_step", "gateway:1", 1, "offset_s = -40");
+  for (const std::string& steps : {one_gateway, both_gateways}) {
+    SCOPED_TRACE(steps);
+    const ScenarioRun run(kSmallValley + steps + make_event("kill", "all_cameras", 3, "duration_s = 0.1") +
+                          make_event("kill", "gateway:0", 7, "duration_s = 0.1") +
+                          make_event("kill", "all_cameras", 7, "duration_s = 0.1"));
+    EXPECT_EQ(run.get_figure("/violations/wrong_date"), 0);
+    EXPECT_GT(run.get_figure("/on_time_ratio"), 0.7);
+  }
 }
 
 TEST(ClockSteps, OnAnyNodeCostNoLiveVideoAndDeleteNoFootage) {

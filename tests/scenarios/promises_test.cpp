@@ -36,25 +36,16 @@ TEST(Delivery, CarriesAndSavesAllVideoOverLossyLinks) {
   EXPECT_EQ(run.get_figure("/saved_ratio"), 1);
 }
 
-TEST(Delivery, BlocksLengthenOnASinglePathOnlyIfItFades) {
-  const std::string chain = R"(
+TEST(Delivery, BlocksAreNotOvertakenOnAPathThatFades) {
+  const ScenarioRun run(R"(
       duration_s = 60
       topology = {layout = "chain", hop_count = 12, camera_count = 1}
+      radio = {loss = [0.2, 0.2], burst_ms = [25, 25]}
       video.bitrate_kbit_s = 500
       viewers.count = 0
-      )";
-  const ScenarioRun clean_run(chain, {"radio={loss = [0.002, 0.002], burst_ms = [20, 20]}"});
-  EXPECT_EQ(clean_run.get_figure("/blocks_captured"), 300);
-  const ScenarioRun fading_run(chain, {"radio={loss = [0.2, 0.2], burst_ms = [25, 25]}"});
-  EXPECT_LT(fading_run.get_figure("/blocks_captured"), 200);
-  EXPECT_EQ(fading_run.get_figure("/on_time_ratio"), 1);
-}
-
-TEST(Delivery, BlocksLengthenAtALowPriceOnlyIfSymbolsArriveLate) {
-  const ScenarioRun fast_run(kSmallValley);
-  EXPECT_LT(fast_run.get_figure("/diagnosis/block_duration_ms/p50"), 210);
-  const ScenarioRun slow_run(kSmallValley, {"radio.hop_delay_ms=40"});
-  EXPECT_GT(slow_run.get_figure("/diagnosis/block_duration_ms/p50"), 250);
+      )");
+  EXPECT_EQ(run.get_figure("/blocks_captured"), 120);
+  EXPECT_EQ(run.get_figure("/on_time_ratio"), 1);
 }
 
 // Nodes send ack copies and probes into fades, so realized loss matches the mean only if fades are too short to detect.

@@ -37,7 +37,8 @@ void run_camera(NodeProcess& process) {
           [&process](const std::string& message) { process.log_message("substream: " + message); });
     }
   }
-  const CameraConfig camera_config{config.mesh, config.camera_key, config.spool_quota_bytes};
+  const CameraConfig camera_config{config.mesh, config.camera_key, config.spool_quota_bytes,
+                                   [&process](const std::string& message) { process.log_message(message); }};
   process.run_radio_node(*make_camera(context, camera_config, std::move(source), std::move(substream_source)));
 }
 

@@ -15,6 +15,8 @@
 namespace ridgeline {
 namespace {
 
+constexpr std::array kStopSignals{SIGTERM, SIGINT};
+
 // One bit per signal number.
 std::atomic<std::uint32_t> pending_signals;
 
@@ -109,11 +111,20 @@ void NodeProcess::run_radio_node(Node& node) {
                  parse_switches(config_.mesh.protocol).tick_interval);
   // Returns the parsers' garbage to the kernel.
   ::malloc_trim(0);
+  if (file_system_) {
+    for (const int signal_number : kStopSignals) std::signal(signal_number, record_signal);
+  }
   while (true) {
     loop.run_once();
     // An exchange would wait for all pending stores.
     if (pending_signals == 0) continue;
     const std::uint32_t signals = pending_signals.exchange(0);
+    for (const int signal_number : kStopSignals) {
+      if ((signals & 1U << signal_number) == 0) continue;
+      node.stop(platform_->get_clock().get_now());
+      std::signal(signal_number, SIG_DFL);
+      std::raise(signal_number);
+    }
     if ((signals & 1U << SIGUSR1) != 0) log_metrics(node);
     if ((signals & 1U << SIGHUP) == 0) continue;
     if (const std::optional<NodeConfig> config = read_new_config()) apply_config(*config);

@@ -30,7 +30,7 @@ class NodeProcess {
   void apply_config(const NodeConfig& config, const ReloadHandler& on_reload = {});
   // For SIGUSR1.
   void log_metrics(const Node& node) const;
-  // Runs a relay or a camera until the process is killed.
+  // Runs a relay or a camera until the process is killed. On SIGTERM or SIGINT, a camera first stops its node.
   [[noreturn]] void run_radio_node(Node& node);
 
  private:
@@ -44,7 +44,7 @@ class NodeProcess {
   std::unique_ptr<UdpRadioDevice> radio_;
 };
 
-// The main() of a node program. A node is stopped by any fatal signal: it has no shutdown procedure to skip.
+// The main() of a node program. A node is stopped by any fatal signal.
 // For --check, `check_config` throws the ConfigErrors of `run_node` that it can find without opening a socket.
 int run_node_program(Role role, int argument_count, char** arguments, void (*run_node)(NodeProcess& process),
                      void (*check_config)(const NodeConfig& config) = nullptr);

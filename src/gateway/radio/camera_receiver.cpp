@@ -15,7 +15,7 @@ constexpr Duration kStatusTimeout = 2s;
 constexpr Duration kRouteLifetime = 6s;
 // A status needs no answer while confirmations flow, one for each block.
 constexpr Duration kMaxConfirmationInterval = 600ms;
-// A gateway that may have missed epochs, or whose wall clock has been reset, lets the others answer a new boot first.
+// A gateway that may have missed epochs, or whose time may be wrong, lets the others answer a new boot first.
 constexpr Duration kUnreliableGrantDelay = 2s;
 
 class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Listener {
@@ -77,6 +77,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     if (Camera* const camera = find_camera(id)) camera->session.observe_epoch(epoch);
   }
 
+  void set_clock_confirmed(bool is_confirmed) override { is_clock_confirmed_ = is_confirmed; }
   void enable_epoch_grants() override { are_grants_enabled_ = true; }
   void retract_gateway(MonotonicTime /*now*/, GatewayId gateway) override { mesh_.retract_gateway(gateway); }
   void set_isolation(MonotonicTime /*now*/, Isolation isolation) override {
@@ -166,9 +167,13 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     }
   }
 
+  [[nodiscard]] bool is_clock_reliable(MonotonicTime now) const {
+    return is_clock_confirmed_ && context_.wall_clock->get_utc(now) >= kEpochOrigin;
+  }
+
   bool may_grant_epoch(MonotonicTime now, Camera& camera, BootId boot) const {
     if (std::exchange(camera.requesting_boot, boot) != boot) camera.request_time = now;
-    const bool is_reliable = isolation_ == Isolation::kNone && context_.wall_clock->get_utc(now) >= kEpochOrigin;
+    const bool is_reliable = isolation_ == Isolation::kNone && is_clock_reliable(now);
     return are_grants_enabled_ && (is_reliable || now - camera.request_time >= kUnreliableGrantDelay);
   }
 
@@ -201,6 +206,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     FeedbackMessage feedback = camera.session.make_feedback();
     feedback.gateway_time = now;
     feedback.gateway_utc = context_.wall_clock->get_utc(now);
+    feedback.is_utc_confirmed = is_clock_reliable(now);
     feedback.is_watched = camera.is_watched;
     feedback.is_substream_requested = camera.is_substream_requested;
     feedback.is_pinned = camera.is_pinned;
@@ -242,6 +248,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
   BlockDecoder decoder_;
   std::map<CameraId, Camera> cameras_;
   bool are_grants_enabled_ = false;
+  bool is_clock_confirmed_ = true;
   Isolation isolation_ = Isolation::kNone;
   std::uint64_t feedback_counter_ = 0;
   MonotonicTime sweep_time_ = kDistantPast;

@@ -66,6 +66,8 @@ class CameraReceiver : public Node {
   virtual void mark_saved(CameraId camera, BlockId block) = 0;
   // Another gateway or the archive has seen `epoch`. Later grants exceed it.
   virtual void observe_epoch(CameraId camera, std::uint32_t epoch) = 0;
+  // Whether most wired nodes have agreed with context.wall_clock. Initially true.
+  virtual void set_clock_confirmed(bool /*is_confirmed*/) {}
   // Handshakes wait for this call. Make it once the epochs of reachable peers are known, or after a timeout.
   virtual void enable_epoch_grants() = 0;
 

@@ -1,0 +1,60 @@
+#include "gateway/radio/majority_clock.h"
+
+#include <algorithm>
+#include <span>
+#include <vector>
+
+namespace ridgeline {
+namespace {
+
+constexpr Duration kVoteLifetime = 2s;
+
+// Requires sorted `offsets`.
+std::span<const Duration> find_agreeing(std::span<const Duration> offsets, Duration offset) {
+  return {std::ranges::upper_bound(offsets, offset - MajorityClock::kTolerance),
+          std::ranges::lower_bound(offsets, offset + MajorityClock::kTolerance)};
+}
+
+}  // namespace
+
+void MajorityClock::add_vote(NodeId node, MonotonicTime time, UtcTime utc) {
+  votes_[node] = {time, utc.time_since_epoch() - time.time_since_epoch()};
+}
+
+void MajorityClock::count_votes(MonotonicTime now) {
+  std::erase_if(votes_, [&](const auto& entry) { return now - entry.second.time > kVoteLifetime; });
+  const Duration own_offset = own_clock_.get_utc(now).time_since_epoch() - now.time_since_epoch();
+  std::vector<Duration> offsets{own_offset};
+  for (const auto& [node, vote] : votes_) offsets.push_back(vote.offset);
+  std::ranges::sort(offsets);
+
+  // The own clock wins a tie.
+  std::span<const Duration> winners = find_agreeing(offsets, own_offset);
+  for (const Duration offset : offsets) {
+    const std::span<const Duration> group = find_agreeing(offsets, offset);
+    if (group.size() > winners.size()) winners = group;
+  }
+  const bool has_majority = 2 * winners.size() > node_count_;
+  if (offset_ && is_confirmed_) {
+    const bool is_outvoted = has_majority && std::chrono::abs(winners[winners.size() / 2] - *offset_) >= kTolerance;
+    outvoted_time_ = is_outvoted ? std::min(outvoted_time_, now) : kNever;
+    // Following the clocks that agree corrects the drift of the monotonic clock.
+    if (!is_outvoted || now - outvoted_time_ < kStepDelay) winners = find_agreeing(offsets, *offset_);
+  }
+  is_confirmed_ |= has_majority;
+  const Duration offset = winners.empty() ? offset_.value_or(own_offset) : winners[winners.size() / 2];
+  offset_ = offset;
+  own_error_ = own_offset - offset;
+  disagreeing_count_ = offsets.size() - find_agreeing(offsets, offset).size();
+}
+
+UtcTime MajorityClock::get_utc(MonotonicTime now) const {
+  return offset_ ? UtcTime{now.time_since_epoch() + *offset_} : own_clock_.get_utc(now);
+}
+
+void MajorityClock::visit_metrics(const MetricVisitor& visitor) const {
+  visitor("clock_error_seconds", to_seconds(own_error_));
+  visitor("clock_disagreeing_nodes", static_cast<double>(disagreeing_count_));
+}
+
+}  // namespace ridgeline
