@@ -516,12 +516,14 @@ components:
       properties:
         id: {type: integer}
         name: {type: string}
-        live: {type: boolean}
+        live: {type: boolean, description: Either stream arrives.}
         stall_cause:
           type: string
           nullable: true
           enum: [radio_loss, congestion, camera_silent, no_route, source_damaged, gateway_failover, waiting_for_keyframe,
                  login_rejected, source_late, null]
+        reduced_quality_cause: {type: string, nullable: true, description: Why only the substream arrives; as stall_cause.}
+        has_substream: {type: boolean}
         last_picture: {type: string, format: date-time, nullable: true}
         last_picture_age_ms: {type: number, nullable: true}
         gateway: {type: integer, nullable: true, description: The gateway that the camera last sent to.}
@@ -529,6 +531,7 @@ components:
         symbol_loss: {type: number, minimum: 0, maximum: 1}
         gop_ms: {type: number, description: 0 until it has been measured.}
         unsaved_bytes: {type: integer, description: Video that only the camera holds.}
+        lost_block_count: {type: integer, description: Blocks that the camera's spool has lost in this boot.}
         viewer_count: {type: integer, description: On this gateway.}
         watched: {type: boolean, description: Has a viewer on any gateway or is pinned.}
         pinned: {type: boolean}

@@ -66,12 +66,15 @@ void StreamCursor::accept_block(MonotonicTime now, const StreamMedia& message, c
   const Duration age = now - message.earliest_capture_time;
   if (header.id < next_block_) return recover_block(block, age, events);
 
+  // With few frames a second, the next block starts long after this one has arrived.
+  const MonotonicTime end_time = message.earliest_capture_time + header.duration;
   // Only a block that is certainly older than the subscription may end a gap without a report.
   if (is_priming_ && now - message.min_age < subscribe_time_) {
     if (priming_filter_.admit_block(header)) events.emplace_back(BlockEvent{Delivery::kPriming, block, age});
+    overdue_time_ = std::max(overdue_time_, end_time + kOverdueTimeout);
   } else {
     advance_to_block(now, message, events);
-    overdue_time_ = std::min(overdue_time_, message.earliest_capture_time + header.duration + kLiveDeadline);
+    overdue_time_ = std::min(std::max(now, end_time) + kOverdueTimeout, end_time + kLiveDeadline);
     if (age <= kMaxDeliveryAge) {
       is_failing_over_ = false;
       events.emplace_back(BlockEvent{Delivery::kLive, block, age});

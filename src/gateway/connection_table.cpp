@@ -46,6 +46,7 @@ void ConnectionTable::close_connection(MonotonicTime now, NodeId node) {
 void ConnectionTable::remove_connection(MonotonicTime now, NodeId node) {
   const auto entry = connections_.find(node);
   if (entry == connections_.end()) return;
+  if (entry->second.subscriber.is_peer()) services_.directory.remove_source(node.index);
   services_.hub.remove_subscriber(now, entry->second.subscriber);
   connections_.erase(entry);
 }
@@ -60,6 +61,7 @@ bool ConnectionTable::dispatch_message(MonotonicTime now, Connection& connection
   if (connection.subscriber.is_peer()) {
     services_.monitor.record_input(now, node);
     connection.ack_sender.count_message(message);
+    peer_header_bytes_ += message.header.size();
     if (const std::optional<PeerHeartbeat> heartbeat = parse_peer_heartbeat(message)) {
       handle_peer_heartbeat(now, node.index, *heartbeat);
       return true;
@@ -82,7 +84,7 @@ bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, 
   const bool is_first = !subscriber.has_clock();
   if (!subscriber.handle_heartbeat(now, heartbeat)) return false;
   if (is_first && subscriber.is_peer()) {
-    for (const DirectoryUpdate& update : services_.directory.make_initial_updates()) {
+    for (const DirectoryUpdate& update : services_.directory.make_initial_updates(services_.hub)) {
       send_peer_heartbeat(now, subscriber, update);
     }
   }
@@ -133,22 +135,20 @@ void ConnectionTable::handle_peer_heartbeat(MonotonicTime now, GatewayId peer, c
   services_.monitor.record_heartbeat(peer, heartbeat.is_radio_working);
   services_.clock.add_vote({Role::kGateway, peer}, heartbeat.receiver_time, heartbeat.sender_utc);
   const DirectoryUpdate& update = heartbeat.update;
-  services_.directory.merge_update(update, heartbeat.receiver_time - heartbeat.sender_time);
-  for (const PictureReport& picture : update.pictures) {
-    services_.receiver.observe_epoch(picture.camera, picture.block.epoch);
-    services_.hub.handle_remote_picture(picture.camera, picture.block);
-  }
-  for (const StatusReport& report : update.statuses) {
-    services_.receiver.observe_epoch(report.status.camera, report.status.next_block.epoch);
+  services_.directory.merge_update(peer, update, heartbeat.receiver_time - heartbeat.sender_time, services_.hub);
+  for (const CameraReport& report : update.cameras) {
+    if (report.picture) services_.receiver.observe_epoch(report.camera, report.picture->block.epoch);
+    if (report.status) services_.receiver.observe_epoch(report.camera, report.status->status.next_block.epoch);
   }
   for (const PinReport& pin : update.pins) services_.hub.update_watched(now, pin.camera);
 }
 
 void ConnectionTable::send_peer_heartbeats(MonotonicTime now) {
-  const DirectoryUpdate update = services_.directory.take_update();
+  const std::vector<DirectoryUpdate> updates = services_.directory.take_updates(now, services_.hub);
   for (auto& [node, connection] : get_connections(Role::kGateway)) {
     connection.ack_sender.send_heartbeat(now, services_.network, node);
-    if (connection.subscriber.has_clock()) send_peer_heartbeat(now, connection.subscriber, update);
+    if (!connection.subscriber.has_clock()) continue;
+    for (const DirectoryUpdate& update : updates) send_peer_heartbeat(now, connection.subscriber, update);
   }
 }
 
@@ -197,6 +197,7 @@ int ConnectionTable::count_viewers() const {
 
 void ConnectionTable::visit_metrics(const MetricVisitor& visitor) const {
   visitor("viewer_connections", count_viewers());
+  visitor("peer_header_bytes_received_total", static_cast<double>(peer_header_bytes_));
   visitor("peer_blocks_received_total", static_cast<double>(peer_block_count_));
   visitor("subscriber_blocks_sent_total", static_cast<double>(counters_.sent_block_count));
   visitor("subscriber_frames_sent_total", static_cast<double>(counters_.sent_frame_count));

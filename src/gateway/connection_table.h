@@ -73,6 +73,7 @@ class ConnectionTable {
   std::uint64_t malformed_count_ = 0;
   std::uint64_t timeout_count_ = 0;
   std::uint64_t peer_block_count_ = 0;
+  std::uint64_t peer_header_bytes_ = 0;
   std::map<NodeId, Connection> connections_;
 };
 

@@ -5,37 +5,58 @@
 namespace ridgeline {
 namespace {
 
-constexpr Duration kPicturePublishInterval = 250ms;
-// A camera is stalled once the next block is kStallSlack late, but not before kMinStallTimeout.
-constexpr Duration kMinStallTimeout = 1s;
-constexpr Duration kStallSlack = 500ms;
-// A status sent just after the last block says nothing about a route that broke with that block.
-constexpr Duration kMinStatusDelay = 300ms;
-constexpr Duration kStatusTimeout = 2s;
-constexpr Duration kMaxFailoverDuration = 3s;
-// A viewer blames its own connection if it has no notice by the next block's deadline.
-constexpr Duration kStallNoticeLead = 100ms;
-// In overload a camera sheds in nearly every GOP, and queues delay or drop the blocks that it sends in between.
-constexpr Duration kCongestionMemory = 5s;
+// Of all cameras and of all relays, so that no gateway receives more than this from all its peers together.
+constexpr Duration kCameraRefreshSpacing = 1ms;
+constexpr Duration kRelayRefreshSpacing = 2ms;
+constexpr Duration kMinRefreshInterval = 250ms;
+// A camera between two gateways may alternate between them, and then costs no change of subscriptions.
+constexpr Duration kSourceTimeout = 30s;
+constexpr Duration kSubstreamTimeout = 1500ms;
+
+DirectoryUpdate& get_open_update(std::vector<DirectoryUpdate>& updates) {
+  return updates.back().count_reports() < kMaxReportsPerUpdate ? updates.back() : updates.emplace_back();
+}
 
 }  // namespace
 
-void Directory::publish_picture(const PictureReport& picture) {
-  merge_picture(picture);
-  MonotonicTime& publish_time = cameras_[picture.camera].picture_publish_time;
-  if (picture.arrival_time - publish_time < kPicturePublishInterval) return;
-  publish_time = picture.arrival_time;
-  pending_.pictures.push_back(picture);
+void Directory::Camera::remember_cause(std::optional<GapCause> stall_cause) {
+  // A route that has just recovered looks like radio loss or congestion until its first block arrives, and a source
+  // that has just reconnected waits for a keyframe. None of these caused the gap.
+  if (!stall_cause || stall_cause == GapCause::kRadioLoss || stall_cause == GapCause::kWaitingForKeyframe) return;
+  if (stall_cause == GapCause::kCongestion && gap_cause) return;
+  // A gap's cause is sent in StreamBlock too, and blocks are missing whatever made the source late or silent.
+  gap_cause = *stall_cause > GapCause::kWaitingForKeyframe ? GapCause::kCameraSilent : *stall_cause;
 }
 
-void Directory::publish_status(const StatusReport& status) {
-  merge_status(status);
-  pending_.statuses.push_back(status);
+Directory::LocalSource& Directory::record_input(MonotonicTime now, CameraId camera) {
+  const auto [entry, is_new] = local_sources_.try_emplace(camera);
+  has_new_camera_ = has_new_camera_ || is_new;
+  entry->second.input_time = now;
+  return entry->second;
 }
 
-void Directory::publish_relay(const RelayReport& relay) {
-  merge_relay(relay);
-  pending_.relays.push_back(relay);
+void Directory::record_media(MonotonicTime now, CameraId camera, StreamKind stream) {
+  LocalSource& source = record_input(now, camera);
+  if (stream == StreamKind::kSubstream) source.substream_time = now;
+}
+
+void Directory::record_status(MonotonicTime now, const CameraStatus& status) {
+  record_input(now, status.camera);
+  cameras_[status.camera].record.merge_status({self_, now, status});
+}
+
+void Directory::record_relay(MonotonicTime now, const RelayTelemetry& telemetry) {
+  Relay& relay = relays_[telemetry.relay];
+  relay.report = {now, telemetry};
+  if (now - relay.publish_time < kRelayRefreshSpacing * std::ssize(relays_)) return;
+  relay.publish_time = now;
+  get_open_update(pending_).relays.push_back(relay.report);
+}
+
+void Directory::record_picture(const PictureReport& picture) {
+  Camera& camera = cameras_[picture.camera];
+  if (!camera.record.picture || picture.block > camera.record.picture->block) camera.gap_cause.reset();
+  camera.record.merge_picture(picture);
 }
 
 // The time orders this change after earlier ones that this gateway has missed, during a restart or a partition.
@@ -43,96 +64,127 @@ void Directory::set_pinned(CameraId camera, bool is_pinned, UtcTime utc) {
   std::uint64_t& version = cameras_[camera].pin_version;
   const auto utc_us = static_cast<std::uint64_t>(std::max(utc.time_since_epoch(), Duration::zero()).count());
   version = 2 * std::max(version / 2 + 1, utc_us) + (is_pinned ? 1 : 0);
-  pending_.pins.push_back({camera, version});
+  get_open_update(pending_).pins.push_back({camera, version});
 }
 
 void Directory::restore_pin(CameraId camera) {
   std::uint64_t& version = cameras_[camera].pin_version;
   version = std::max<std::uint64_t>(version, 1);
-  pending_.pins.push_back({camera, version});
+  get_open_update(pending_).pins.push_back({camera, version});
 }
 
-void Directory::merge_picture(const PictureReport& picture) {
-  std::optional<PictureReport>& known = cameras_[picture.camera].picture;
-  if (!known || picture.block > known->block) known = picture;
-}
-
-void Directory::merge_status(const StatusReport& status) {
-  Camera& camera = cameras_[status.status.camera];
-  if (camera.status && status.arrival_time < camera.status->arrival_time) return;
-  camera.status = status;
-  if (status.status.pause_cause == GapCause::kCongestion) camera.congestion_time = status.arrival_time;
-}
-
-void Directory::merge_relay(const RelayReport& relay) {
-  RelayReport& known = relays_.try_emplace(relay.telemetry.relay, relay).first->second;
-  if (relay.arrival_time >= known.arrival_time) known = relay;
-}
-
-void Directory::merge_update(const DirectoryUpdate& update, Duration clock_offset) {
-  for (PictureReport picture : update.pictures) {
-    picture.arrival_time += clock_offset;
-    picture.capture_time += clock_offset;
-    merge_picture(picture);
+void Directory::merge_update(GatewayId peer, const DirectoryUpdate& update, Duration clock_offset, Listener& listener) {
+  for (CameraReport report : update.cameras) {
+    Camera& camera = cameras_[report.camera];
+    if (report.picture) {
+      report.picture->camera = report.camera;
+      report.picture->arrival_time += clock_offset;
+      report.picture->capture_time += clock_offset;
+      record_picture(*report.picture);
+    }
+    if (report.status) {
+      report.status->arrival_time += clock_offset;
+      camera.record.merge_status(*report.status);
+    }
+    const bool has_changed = report.source ? camera.peer_sources.insert_or_assign(peer, *report.source).second
+                                           : camera.peer_sources.erase(peer) > 0;
+    if (report.source && report.source->is_primary) camera.is_watched = report.has_demand;
+    if (const SourceState* verdict = find_remote_verdict(camera)) camera.remember_cause(verdict->stall_cause);
+    if (has_changed) listener.handle_source(report.camera, peer, report.source.has_value());
   }
-  for (const StatusReport& status : update.statuses) {
-    merge_status({status.gateway, status.arrival_time + clock_offset, status.status});
+  for (RelayReport report : update.relays) {
+    report.arrival_time += clock_offset;
+    RelayReport& known = relays_.try_emplace(report.telemetry.relay, Relay{report}).first->second.report;
+    if (report.arrival_time >= known.arrival_time) known = report;
   }
-  for (const RelayReport& relay : update.relays) merge_relay({relay.arrival_time + clock_offset, relay.telemetry});
   for (const PinReport& pin : update.pins) {
     std::uint64_t& version = cameras_[pin.camera].pin_version;
     version = std::max(version, pin.version);
   }
 }
 
-std::vector<DirectoryUpdate> Directory::make_initial_updates() const {
+void Directory::remove_source(GatewayId peer) {
+  for (auto& [id, camera] : cameras_) camera.peer_sources.erase(peer);
+}
+
+SourceState Directory::compute_state(MonotonicTime now, const Camera& camera, const LocalSource& source) const {
+  const CameraRecord& record = camera.record;
+  SourceState state{.is_primary = record.find_gateway() == self_,
+                    .has_substream_video = now - source.substream_time < kSubstreamTimeout};
+  if (!state.is_primary) return state;
+  state.stall_cause = record.find_stall_cause(now, monitor_);
+  if (record.picture)
+    state.last_block = state.stall_cause ? record.picture->block : BlockId{record.picture->block.epoch};
+  return state;
+}
+
+std::vector<DirectoryUpdate> Directory::take_updates(MonotonicTime now, const Listener& listener) {
+  const Duration refresh_interval = std::max(kMinRefreshInterval, kCameraRefreshSpacing * std::ssize(cameras_));
+  for (auto entry = local_sources_.begin(); entry != local_sources_.end();) {
+    auto& [id, source] = *entry;
+    Camera& camera = cameras_[id];
+    std::optional<SourceState> state = compute_state(now, camera, source);
+    camera.remember_cause(state->stall_cause);
+    const bool is_refresh_due = state->is_primary && now - source.report_time >= refresh_interval;
+    if (!state->is_primary && now - source.input_time > kSourceTimeout) state.reset();
+    if (std::exchange(source.reported_state, state) != state || is_refresh_due) {
+      source.report_time = now;
+      get_open_update(pending_).cameras.push_back(
+          {id, state, camera.record.picture, camera.record.status, listener.has_demand(id)});
+    }
+    entry = state ? std::next(entry) : local_sources_.erase(entry);
+  }
+  has_new_camera_ = false;
+  return std::exchange(pending_, std::vector<DirectoryUpdate>(1));
+}
+
+std::vector<DirectoryUpdate> Directory::make_initial_updates(const Listener& listener) const {
   std::vector<DirectoryUpdate> updates(1);
   for (const auto& [id, camera] : cameras_) {
-    if (updates.back().count_reports() >= kMaxReportsPerUpdate) updates.emplace_back();
-    if (camera.picture) updates.back().pictures.push_back(*camera.picture);
-    if (camera.pin_version > 0) updates.back().pins.push_back({id, camera.pin_version});
+    const auto local = local_sources_.find(id);
+    const std::optional<SourceState> state =
+        local == local_sources_.end() ? std::nullopt : local->second.reported_state;
+    // A restarted gateway needs every camera's epoch, also if no source remembers it.
+    if (state || (camera.peer_sources.empty() && camera.record.find_gateway())) {
+      get_open_update(updates).cameras.push_back(
+          {id, state, camera.record.picture, camera.record.status, listener.has_demand(id)});
+    }
+    if (camera.pin_version > 0) get_open_update(updates).pins.push_back({id, camera.pin_version});
   }
   return updates;
 }
 
-std::optional<GapCause> Directory::find_stall_cause(MonotonicTime now, CameraId camera) const {
-  const Camera& entry = find_camera(camera);
-  const std::optional<PictureReport>& picture = entry.picture;
-  const std::optional<StatusReport>& status = entry.status;
-  const MonotonicTime quiet_since = picture ? picture->arrival_time : boot_time_;
-  const Duration timeout = std::max(kMinStallTimeout, picture ? picture->duration + kStallSlack : Duration::zero());
-  if (now - quiet_since < timeout) {
-    const bool is_overdue =
-        picture && now >= picture->capture_time + picture->duration + kLiveDeadline - kStallNoticeLead;
-    return is_overdue ? std::optional(find_loss_cause(now, camera)) : std::nullopt;
-  }
-  const bool has_gateway_failed = picture && monitor_.has_failed(picture->gateway);
-  if (status && status->arrival_time > quiet_since + kMinStatusDelay && now - status->arrival_time < kStatusTimeout) {
-    // A camera's status reaches its new gateway before its first block does.
-    const bool is_failing_over = has_gateway_failed && now - quiet_since < kMaxFailoverDuration;
-    return status->status.pause_cause.value_or(is_failing_over ? GapCause::kGatewayFailover
-                                                               : entry.find_mesh_cause(now));
-  }
-  // The camera may still be sending to that gateway, so nothing is known about its route.
-  return has_gateway_failed ? GapCause::kGatewayFailover : GapCause::kNoRoute;
+std::vector<GatewayId> Directory::list_peer_sources(CameraId camera) const {
+  std::vector<GatewayId> peers;
+  for (const auto& [peer, state] : find_camera(camera).peer_sources) peers.push_back(peer);
+  return peers;
 }
 
-GapCause Directory::find_loss_cause(MonotonicTime now, CameraId camera) const {
-  const Camera& entry = find_camera(camera);
-  if (!entry.picture) return GapCause::kNoRoute;
-  return monitor_.has_failed(entry.picture->gateway) ? GapCause::kGatewayFailover : entry.find_mesh_cause(now);
+const SourceState* Directory::find_remote_verdict(const Camera& camera) const {
+  const std::optional<GatewayId> gateway = camera.record.find_gateway();
+  const SourceState* verdict = nullptr;
+  for (const auto& [peer, state] : camera.peer_sources) {
+    if (state.is_primary && !monitor_.has_failed(peer) && (verdict == nullptr || peer == gateway)) verdict = &state;
+  }
+  if (verdict == nullptr || gateway == self_) return nullptr;
+  // A later block has ended that stall.
+  const bool is_outdated =
+      verdict->stall_cause && camera.record.picture && camera.record.picture->block > verdict->last_block;
+  return is_outdated ? nullptr : verdict;
 }
 
-GapCause Directory::find_gap_cause(MonotonicTime now, CameraId camera, GatewayId gateway) const {
-  const GapCause cause = find_loss_cause(now, camera);
-  const std::optional<PictureReport>& picture = find_camera(camera).picture;
+std::optional<GapCause> Directory::find_stall_cause(MonotonicTime now, CameraId id) const {
+  const Camera& camera = find_camera(id);
+  const SourceState* verdict = find_remote_verdict(camera);
+  return verdict != nullptr ? verdict->stall_cause : camera.record.find_stall_cause(now, monitor_);
+}
+
+GapCause Directory::find_gap_cause(MonotonicTime now, CameraId id) const {
+  const Camera& camera = find_camera(id);
+  const GapCause cause = camera.gap_cause.value_or(camera.record.find_loss_cause(now, monitor_));
   // A camera can leave a failed gateway before that gateway's peers know of the failure.
-  const bool has_moved = picture && picture->gateway != gateway;
+  const bool has_moved = camera.record.picture && camera.record.picture->gateway != self_;
   return cause == GapCause::kRadioLoss && has_moved ? GapCause::kGatewayFailover : cause;
-}
-
-GapCause Directory::Camera::find_mesh_cause(MonotonicTime now) const {
-  return now - congestion_time < kCongestionMemory ? GapCause::kCongestion : GapCause::kRadioLoss;
 }
 
 std::optional<bool> Directory::find_pin(CameraId camera) const {
@@ -140,24 +192,36 @@ std::optional<bool> Directory::find_pin(CameraId camera) const {
   return version == 0 ? std::nullopt : std::optional(version % 2 == 1);
 }
 
-CameraSnapshot Directory::get_camera(MonotonicTime now, CameraId camera) const {
-  const std::optional<PictureReport>& picture = find_camera(camera).picture;
-  const std::optional<StatusReport>& status = find_camera(camera).status;
-  CameraSnapshot snapshot{
-      .camera = camera, .stall_cause = find_stall_cause(now, camera), .is_pinned = find_pin(camera).value_or(false)};
-  if (picture) {
-    snapshot.gateway = picture->gateway;
+bool Directory::has_substream_video(MonotonicTime now, CameraId camera) const {
+  const auto local = local_sources_.find(camera);
+  return (local != local_sources_.end() && now - local->second.substream_time < kSubstreamTimeout) ||
+         std::ranges::any_of(find_camera(camera).peer_sources, [&](const auto& entry) {
+           return entry.second.has_substream_video && !monitor_.has_failed(entry.first);
+         });
+}
+
+CameraSnapshot Directory::get_camera(MonotonicTime now, CameraId id) const {
+  const Camera& camera = find_camera(id);
+  CameraSnapshot snapshot{.camera = id,
+                          .stall_cause = find_stall_cause(now, id),
+                          .gateway = camera.record.find_gateway(),
+                          .is_watched = camera.is_watched && camera.record.find_gateway() != self_,
+                          .is_pinned = find_pin(id).value_or(false)};
+  if (const std::optional<PictureReport>& picture = camera.record.picture) {
     snapshot.last_picture_utc = picture->capture_utc;
     snapshot.last_picture_age = now - picture->capture_time;
   } else if (!snapshot.stall_cause) {
     snapshot.stall_cause = GapCause::kNoRoute;
   }
-  if (status) {
-    if (!picture || status->arrival_time > picture->arrival_time) snapshot.gateway = status->gateway;
-    snapshot.route = status->status.route;
-    snapshot.symbol_loss = status->status.symbol_loss;
-    snapshot.gop_duration = status->status.gop_duration;
-    snapshot.unsaved_bytes = status->status.unsaved_bytes;
+  if (has_substream_video(now, id)) snapshot.reduced_quality_cause = std::exchange(snapshot.stall_cause, std::nullopt);
+  if (camera.record.status) {
+    const CameraStatus& status = camera.record.status->status;
+    snapshot.route = status.route;
+    snapshot.symbol_loss = status.symbol_loss;
+    snapshot.gop_duration = status.gop_duration;
+    snapshot.unsaved_bytes = status.unsaved_bytes;
+    snapshot.lost_block_count = status.lost_block_count;
+    snapshot.has_substream = status.has_substream;
   }
   return snapshot;
 }
@@ -165,7 +229,8 @@ CameraSnapshot Directory::get_camera(MonotonicTime now, CameraId camera) const {
 std::vector<RelaySnapshot> Directory::get_relays(MonotonicTime now) const {
   std::vector<RelaySnapshot> snapshots;
   snapshots.reserve(relays_.size());
-  for (const auto& [id, relay] : relays_) snapshots.push_back({relay.telemetry, now - relay.arrival_time});
+  for (const auto& [id, relay] : relays_)
+    snapshots.push_back({relay.report.telemetry, now - relay.report.arrival_time});
   return snapshots;
 }
 

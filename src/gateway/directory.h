@@ -2,69 +2,100 @@
 
 #include <map>
 
-#include "gateway/peer_messages.h"
-#include "gateway/peer_monitor.h"
+#include "gateway/camera_record.h"
 #include "gateway/snapshots.h"
 
 namespace ridgeline {
 
-// The state of every camera and relay, whichever gateway they report to. Gateways replicate it to each other.
+// The state of every camera and relay, whichever gateway they report to. A gateway that has lately received from a
+// camera is one of its *sources*, and the one that it sends to now judges whether it is stalled. A source reports to
+// its peers when that changes. Everything else is refreshed at a total rate that does not grow with the installation.
 class Directory {
  public:
-  Directory(MonotonicTime boot_time, const PeerMonitor& monitor) : boot_time_(boot_time), monitor_(monitor) {}
+  class Listener {
+   public:
+    virtual ~Listener() = default;
 
-  // These record what this gateway observed, and queue it for take_update().
-  void publish_picture(const PictureReport& picture);
-  void publish_status(const StatusReport& status);
-  void publish_relay(const RelayReport& relay);
+    // A peer has become a source of `camera`, or has ceased to be one.
+    virtual void handle_source(CameraId camera, GatewayId peer, bool is_source) = 0;
+    // Whether a viewer of this gateway, or of a peer that subscribes here, counts as demand for `camera`.
+    [[nodiscard]] virtual bool has_demand(CameraId camera) const = 0;
+  };
+
+  Directory(GatewayId self, const PeerMonitor& monitor) : self_(self), monitor_(monitor) {}
+
+  // These record what this gateway has received.
+  void record_media(MonotonicTime now, CameraId camera, StreamKind stream);
+  void record_status(MonotonicTime now, const CameraStatus& status);
+  void record_relay(MonotonicTime now, const RelayTelemetry& telemetry);
+  // From any gateway.
+  void record_picture(const PictureReport& picture);
   void set_pinned(CameraId camera, bool is_pinned, UtcTime utc);
   // Pins `camera`, unless any change by an operator is or becomes known.
   void restore_pin(CameraId camera);
 
-  // These record what a peer observed, unless something newer is known.
-  void merge_picture(const PictureReport& picture);
   // Adding `clock_offset` converts the times in `update` to this gateway's clock.
-  void merge_update(const DirectoryUpdate& update, Duration clock_offset);
+  void merge_update(GatewayId peer, const DirectoryUpdate& update, Duration clock_offset, Listener& listener);
+  // Call when a connection to `peer` ends. The next one starts with make_initial_updates().
+  void remove_source(GatewayId peer);
 
-  [[nodiscard]] bool is_update_full() const { return pending_.count_reports() >= kMaxReportsPerUpdate; }
-  DirectoryUpdate take_update() { return std::exchange(pending_, {}); }
-  // For a peer that has just connected: the state that is not republished periodically.
-  [[nodiscard]] std::vector<DirectoryUpdate> make_initial_updates() const;
+  // Whether the peers must have take_updates() at once, because they subscribe only at sources.
+  [[nodiscard]] bool has_new_camera() const { return has_new_camera_; }
+  // At least one.
+  std::vector<DirectoryUpdate> take_updates(MonotonicTime now, const Listener& listener);
+  [[nodiscard]] std::vector<DirectoryUpdate> make_initial_updates(const Listener& listener) const;
 
-  // Empty while the camera's blocks arrive at some gateway.
+  [[nodiscard]] std::vector<GatewayId> list_peer_sources(CameraId camera) const;
+  [[nodiscard]] const CameraRecord& get_record(CameraId camera) const { return find_camera(camera).record; }
+  // Empty while the camera's main stream arrives at some gateway.
   [[nodiscard]] std::optional<GapCause> find_stall_cause(MonotonicTime now, CameraId camera) const;
-  // The most likely reason for a gap before the block of `camera` that `gateway` has just decoded.
-  [[nodiscard]] GapCause find_gap_cause(MonotonicTime now, CameraId camera, GatewayId gateway) const;
+  // The most likely reason for a gap before the block of `camera` that this gateway has just decoded.
+  [[nodiscard]] GapCause find_gap_cause(MonotonicTime now, CameraId camera) const;
   // Empty if no change to the pin is known.
   [[nodiscard]] std::optional<bool> find_pin(CameraId camera) const;
-  // Leaves out the fields on demand.
+  // Leaves out this gateway's own demand.
   [[nodiscard]] CameraSnapshot get_camera(MonotonicTime now, CameraId camera) const;
   [[nodiscard]] std::vector<RelaySnapshot> get_relays(MonotonicTime now) const;
 
  private:
   struct Camera {
-    std::optional<PictureReport> picture;
-    std::optional<StatusReport> status;
+    CameraRecord record;
+    // The last report of each peer that is a source.
+    std::map<GatewayId, SourceState> peer_sources;
+    // The most specific cause seen during the current stall.
+    std::optional<GapCause> gap_cause;
     std::uint64_t pin_version = 0;
-    MonotonicTime picture_publish_time = kDistantPast;
-    // When the camera last reported that it sheds video.
-    MonotonicTime congestion_time = kDistantPast;
+    // As its primary source last reported.
+    bool is_watched = false;
 
-    // Why a block that the camera sent would not arrive in time.
-    [[nodiscard]] GapCause find_mesh_cause(MonotonicTime now) const;
+    void remember_cause(std::optional<GapCause> stall_cause);
+  };
+  // This gateway as a source.
+  struct LocalSource {
+    MonotonicTime input_time;
+    MonotonicTime substream_time = kDistantPast;
+    MonotonicTime report_time = kDistantPast;
+    std::optional<SourceState> reported_state;
+  };
+  struct Relay {
+    RelayReport report;
+    MonotonicTime publish_time = kDistantPast;
   };
 
-  // The most likely reason why a block of `camera` is lost now.
-  [[nodiscard]] GapCause find_loss_cause(MonotonicTime now, CameraId camera) const;
   [[nodiscard]] const Camera& find_camera(CameraId camera) const;
-  void merge_status(const StatusReport& status);
-  void merge_relay(const RelayReport& relay);
+  LocalSource& record_input(MonotonicTime now, CameraId camera);
+  // The state of the peer that judges the camera; null if this gateway must.
+  [[nodiscard]] const SourceState* find_remote_verdict(const Camera& camera) const;
+  [[nodiscard]] SourceState compute_state(MonotonicTime now, const Camera& camera, const LocalSource& source) const;
+  [[nodiscard]] bool has_substream_video(MonotonicTime now, CameraId camera) const;
 
-  MonotonicTime boot_time_;
+  GatewayId self_;
   const PeerMonitor& monitor_;
   std::map<CameraId, Camera> cameras_;
-  std::map<NodeId, RelayReport> relays_;
-  DirectoryUpdate pending_;
+  std::map<CameraId, LocalSource> local_sources_;
+  std::map<NodeId, Relay> relays_;
+  std::vector<DirectoryUpdate> pending_{1};
+  bool has_new_camera_ = false;
 };
 
 }  // namespace ridgeline

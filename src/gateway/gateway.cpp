@@ -35,7 +35,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
         receiver(make_receiver(replace_wall_clock(context, clock), config.mesh, *this)),
         archive(make_archive_client(replace_network(context, router), {.archive_count = config.archive_count}, *this)),
         monitor(context, config.gateway_count, config.archive_count, *receiver),
-        directory(context.boot_time, monitor),
+        directory(context.id.index, monitor),
         hub(context, directory, *receiver),
         connections(context.id.index, {router, *receiver, *archive, monitor, directory, hub, clock}),
         context_(context),
@@ -49,17 +49,19 @@ class Gateway::Implementation final : private PeerRouter::Listener,
       next_viewer_tick_time_ = now + kViewerTickInterval;
       connections.send_viewer_heartbeats();
       connections.expire_connections(now);
-      hub.poll(now);
     }
     if (now >= next_peer_tick_time_) {
       next_peer_tick_time_ = now + PeerMonitor::kInterval;
       connections.send_peer_heartbeats(now);
       router.send_probes(now);
       update_clock(now);
+      hub.poll(now);
     }
     connections.send_acks(now);
+    const MonotonicTime receiver_deadline = receiver->poll(now);
+    if (directory.has_new_camera()) connections.send_peer_heartbeats(now);
     // The receiver may store blocks, so the archive client comes after it.
-    return std::min({receiver->poll(now), archive->poll(now), next_peer_tick_time_, next_viewer_tick_time_});
+    return std::min({receiver_deadline, archive->poll(now), next_peer_tick_time_, next_viewer_tick_time_});
   }
 
   void visit_metrics(const MetricVisitor& visitor) const {
@@ -112,19 +114,20 @@ class Gateway::Implementation final : private PeerRouter::Listener,
 
   void handle_block(MonotonicTime now, const Block& block, std::optional<MonotonicTime> capture_time) override {
     if (capture_time) {
+      monitor.detect_pause(now);
+      directory.record_media(now, block.header.camera, block.header.stream);
       hub.handle_local_block(now, block, *capture_time);
-      flush_full_update(now);
     }
     if (block.header.stream == StreamKind::kMain) archive->store_block(now, block);
   }
 
   void handle_early_frame(MonotonicTime now, const EarlyFrame& frame, MonotonicTime capture_time) override {
+    directory.record_media(now, frame.header.camera, frame.header.stream);
     hub.handle_local_frame(now, frame, capture_time);
   }
 
   void handle_camera_status(MonotonicTime now, const CameraStatus& status) override {
-    directory.publish_status({context_.id.index, now, status});
-    flush_full_update(now);
+    directory.record_status(now, status);
   }
 
   void handle_recalled_pin(MonotonicTime now, CameraId camera) override {
@@ -133,8 +136,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   }
 
   void handle_relay_telemetry(MonotonicTime now, const RelayTelemetry& telemetry) override {
-    directory.publish_relay({now, telemetry});
-    flush_full_update(now);
+    directory.record_relay(now, telemetry);
   }
 
   void handle_saved(MonotonicTime /*now*/, CameraId camera, BlockId block, int copy_count) override {
@@ -144,10 +146,6 @@ class Gateway::Implementation final : private PeerRouter::Listener,
 
   void handle_stored_epoch(MonotonicTime /*now*/, CameraId camera, std::uint32_t epoch) override {
     receiver->observe_epoch(camera, epoch);
-  }
-
-  void flush_full_update(MonotonicTime now) {
-    if (directory.is_update_full()) connections.send_peer_heartbeats(now);
   }
 
   void update_clock(MonotonicTime now) {
@@ -233,8 +231,8 @@ std::vector<CameraSnapshot> Gateway::get_cameras(MonotonicTime now) const {
 std::optional<CameraSnapshot> Gateway::get_camera(MonotonicTime now, CameraId camera) const {
   if (!implementation_->cameras.contains(camera)) return std::nullopt;
   CameraSnapshot snapshot = implementation_->directory.get_camera(now, camera);
-  snapshot.viewer_count = implementation_->hub.count_demand(camera, /*includes_peers=*/false);
-  snapshot.is_watched = snapshot.is_pinned || implementation_->hub.count_demand(camera, /*includes_peers=*/true) > 0;
+  snapshot.viewer_count = implementation_->hub.count_viewers(camera);
+  snapshot.is_watched = snapshot.is_watched || snapshot.is_pinned || implementation_->hub.has_demand(camera);
   return snapshot;
 }
 

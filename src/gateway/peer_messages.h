@@ -31,6 +31,26 @@ struct StatusReport {
   CameraStatus status;
 };
 
+// What a source of a camera reports whenever it changes.
+struct SourceState {
+  // The camera sends its main stream here, so `stall_cause` and `last_block` are set.
+  bool is_primary = false;
+  bool has_substream_video = false;
+  std::optional<GapCause> stall_cause;
+  // The newest block. Unless the camera is stalled, only its epoch.
+  BlockId last_block;
+  bool operator==(const SourceState&) const = default;
+};
+
+struct CameraReport {
+  CameraId camera = 0;
+  // Empty if the sender is not a source of the camera.
+  std::optional<SourceState> source;
+  std::optional<PictureReport> picture;
+  std::optional<StatusReport> status;
+  bool has_demand = false;
+};
+
 // The greatest `version` wins, and an odd one means pinned.
 struct PinReport {
   CameraId camera = 0;
@@ -43,14 +63,11 @@ struct RelayReport {
 };
 
 struct DirectoryUpdate {
-  std::vector<PictureReport> pictures;
-  std::vector<StatusReport> statuses;
+  std::vector<CameraReport> cameras;
   std::vector<PinReport> pins;
   std::vector<RelayReport> relays;
 
-  [[nodiscard]] std::size_t count_reports() const {
-    return pictures.size() + statuses.size() + pins.size() + relays.size();
-  }
+  [[nodiscard]] std::size_t count_reports() const { return cameras.size() + pins.size() + relays.size(); }
 };
 
 // Keeps a PeerHeartbeat within kMaxMessageHeaderBytes.

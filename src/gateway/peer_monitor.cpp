@@ -24,6 +24,7 @@ bool PeerMonitor::Peer::is_reachable(MonotonicTime now) const {
 PeerMonitor::PeerMonitor(const NodeContext& context, std::uint32_t gateway_count, std::uint32_t archive_count,
                          CameraReceiver& receiver)
     : self_(context.id.index),
+      boot_time_(context.boot_time),
       receiver_(receiver),
       peers_(gateway_count),
       archive_input_times_(archive_count, kDistantPast) {}
@@ -41,8 +42,14 @@ void PeerMonitor::record_heartbeat(GatewayId gateway, bool is_radio_working) {
 
 void PeerMonitor::record_disconnection(GatewayId gateway) { peers_[gateway].is_connected = false; }
 
+void PeerMonitor::detect_pause(MonotonicTime now) {
+  if (now - std::exchange(last_poll_time_, now) <= kPauseThreshold) return;
+  grace_end_time_ = now + kGracePeriod;
+  peers_[self_].outage_time = now;
+}
+
 bool PeerMonitor::poll(MonotonicTime now) {
-  if (now - std::exchange(last_poll_time_, now) > kPauseThreshold) grace_end_time_ = now + kGracePeriod;
+  detect_pause(now);
   if (peers_.size() <= 1) return false;
 
   const bool was_isolated = viewer_heartbeat_.is_isolated;
@@ -51,6 +58,7 @@ bool PeerMonitor::poll(MonotonicTime now) {
   for (GatewayId gateway = 0; gateway < peers_.size(); ++gateway) {
     if (gateway == self_) continue;
     update_peer(now, gateway);
+    if (has_failed(gateway)) peers_[gateway].outage_time = now;
     if (peers_[gateway].is_unreachable) unreachable.push_back(gateway);
   }
   std::swap(unreachable, viewer_heartbeat_.unreachable_gateways);
@@ -101,6 +109,10 @@ bool PeerMonitor::is_peer(NodeId node) const {
 
 bool PeerMonitor::has_failed(GatewayId gateway) const {
   return is_peer({Role::kGateway, gateway}) && (peers_[gateway].is_unreachable || peers_[gateway].is_retracted);
+}
+
+MonotonicTime PeerMonitor::get_outage_time(GatewayId gateway) const {
+  return gateway < peers_.size() ? peers_[gateway].outage_time : kDistantPast;
 }
 
 bool PeerMonitor::has_heard_all_peers() const { return std::ranges::all_of(get_peers(), &WiredNodeSnapshot::is_up); }

@@ -25,6 +25,8 @@ class PeerMonitor {
 
   // Returns true if get_viewer_heartbeat() has changed.
   [[nodiscard]] bool poll(MonotonicTime now);
+  // Part of poll(). Call it also before judging input that may have waited in a paused process.
+  void detect_pause(MonotonicTime now);
 
   [[nodiscard]] const GatewayHeartbeat& get_viewer_heartbeat() const { return viewer_heartbeat_; }
   // Whether this gateway has just started, resumed or regained its network, so that silence means nothing yet.
@@ -32,12 +34,16 @@ class PeerMonitor {
   [[nodiscard]] bool is_peer(NodeId node) const;
   // Whether `gateway` is a peer that is unreachable or has lost its radio.
   [[nodiscard]] bool has_failed(GatewayId gateway) const;
+  // When `gateway`, which may be this one, was last known to be failed, paused or not started.
+  [[nodiscard]] MonotonicTime get_outage_time(GatewayId gateway) const;
+  [[nodiscard]] MonotonicTime get_boot_time() const { return boot_time_; }
   [[nodiscard]] bool has_heard_all_peers() const;
   [[nodiscard]] std::vector<WiredNodeSnapshot> get_peers() const;
 
  private:
   struct Peer {
     MonotonicTime last_input_time = kDistantPast;
+    MonotonicTime outage_time = kDistantPast;
     // A heartbeat has arrived on the current connection.
     bool is_connected = false;
     bool is_radio_working = false;
@@ -53,8 +59,9 @@ class PeerMonitor {
   void update_peer(MonotonicTime now, GatewayId gateway);
 
   GatewayId self_;
+  MonotonicTime boot_time_;
   CameraReceiver& receiver_;
-  // By gateway ID. The entry of this gateway is unused.
+  // By gateway ID. The entry of this gateway has only `outage_time`.
   std::vector<Peer> peers_;
   // By archive ID.
   std::vector<MonotonicTime> archive_input_times_;

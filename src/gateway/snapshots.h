@@ -12,8 +12,10 @@ namespace ridgeline {
 
 struct CameraSnapshot {
   CameraId camera = 0;
-  // Empty while video arrives.
+  // Empty while either stream arrives.
   std::optional<GapCause> stall_cause;
+  // Why only the substream arrives; empty otherwise.
+  std::optional<GapCause> reduced_quality_cause;
   // The gateway that the camera last sent to. Empty if no gateway has heard from it.
   std::optional<GatewayId> gateway;
   // The capture time and the age of the newest block. Empty if there is none.
@@ -24,6 +26,8 @@ struct CameraSnapshot {
   double symbol_loss = 0;
   Duration gop_duration{};
   std::uint64_t unsaved_bytes = 0;
+  std::uint64_t lost_block_count = 0;
+  bool has_substream = false;
   // Subscriptions on this gateway that count as demand.
   int viewer_count = 0;
   // Has demand on any gateway, or is pinned.

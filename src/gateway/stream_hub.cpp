@@ -27,22 +27,18 @@ bool is_addressed(const Subscriber& subscriber, Audience audience, bool is_local
 
 }  // namespace
 
-void StreamHub::add_peer(Subscriber& peer) {
-  peers_.push_back(&peer);
-  for (const auto& [id, camera] : cameras_) {
-    if (camera.upstream) peer.send(make_upstream_request(id, camera, kLiveDeadline));
-  }
-}
+void StreamHub::add_peer(Subscriber& peer) { peers_[peer.get_node().index] = &peer; }
 
 void StreamHub::subscribe(MonotonicTime now, Subscriber& subscriber, const SubscribeStreams& request,
                           Subscriber::Format format) {
   Camera& camera = cameras_[request.camera];
+  discard_outdated(now, request.camera, camera);
   if (!subscriber.get_subscriptions().contains(request.camera)) camera.subscribers.push_back(&subscriber);
   subscriber.set_subscription(request, format);
   for (const StreamKind stream : kStreamKinds) replay_stream(now, subscriber, camera.buffers[stream], request.lookback);
   if (!subscriber.is_peer()) {
-    const std::optional<GapCause> stall_cause = directory_.find_stall_cause(now, request.camera);
-    if (stall_cause) subscriber.offer_stall(now, request.camera, *stall_cause);
+    if (camera.location) subscriber.send_location(request.camera, *camera.location);
+    notify_viewers(now, request.camera, camera);
     update_upstream(request.camera, camera, request.lookback);
   }
   update_watched(now, request.camera);
@@ -70,15 +66,14 @@ void StreamHub::unsubscribe(MonotonicTime now, Subscriber& subscriber, CameraId 
 }
 
 void StreamHub::remove_subscriber(MonotonicTime now, Subscriber& subscriber) {
-  std::erase(peers_, &subscriber);
+  if (subscriber.is_peer()) peers_.erase(subscriber.get_node().index);
   while (!subscriber.get_subscriptions().empty()) {
     unsubscribe(now, subscriber, subscriber.get_subscriptions().begin()->first);
   }
 }
 
-LiveBlock StreamHub::make_local_block(MonotonicTime now, const Camera& camera, Block block,
-                                      MonotonicTime capture_time) const {
-  const GapCause cause = camera.gap_cause.value_or(directory_.find_gap_cause(now, block.header.camera, self_));
+LiveBlock StreamHub::make_local_block(MonotonicTime now, Block block, MonotonicTime capture_time) const {
+  const GapCause cause = directory_.find_gap_cause(now, block.header.camera);
   return {std::move(block), capture_time, now, cause, /*is_local=*/true};
 }
 
@@ -98,7 +93,7 @@ void StreamHub::handle_local_block(MonotonicTime now, const Block& block, Monoto
       observer_.on_released(header.camera, header.id);
     }
   }
-  const LiveBlock live = make_local_block(now, camera, block, capture_time);
+  const LiveBlock live = make_local_block(now, block, capture_time);
   if (is_late && is_in_order) return buffer.add_late_block(live);
   add_block(now, camera, self_, live);
 }
@@ -108,7 +103,7 @@ void StreamHub::handle_local_frame(MonotonicTime now, const EarlyFrame& frame, M
   Camera& camera = cameras_[header.camera];
   if (const auto offset = camera.buffers[header.stream].find_frame_offset(header.id, frame.get_index())) {
     add_frame(now, camera,
-              {make_local_block(now, camera, {header, frame.record}, capture_time), *offset, frame.capture_offset});
+              {make_local_block(now, {header, frame.record}, capture_time), *offset, frame.capture_offset});
   }
 }
 
@@ -136,10 +131,9 @@ void StreamHub::add_block(MonotonicTime now, Camera& camera, GatewayId gateway, 
   for (const LiveBlock& late : buffer.take_late_blocks()) {
     if (!buffer.is_in_order(late.block.header.id)) forward_block(now, camera, late);
   }
-  if (header.stream != StreamKind::kMain) return;
-  camera.gap_cause.reset();
-  const PictureReport picture = make_picture_report(header, gateway, block.decode_time, block.earliest_capture_time);
-  block.is_local ? directory_.publish_picture(picture) : directory_.merge_picture(picture);
+  if (header.stream == StreamKind::kMain) {
+    directory_.record_picture(make_picture_report(header, gateway, block.decode_time, block.earliest_capture_time));
+  }
 }
 
 void StreamHub::forward_block(MonotonicTime now, Camera& camera, const LiveBlock& block) {
@@ -161,35 +155,50 @@ void StreamHub::add_frame(MonotonicTime now, Camera& camera, const LiveFrame& fr
   }
 }
 
-void StreamHub::handle_remote_picture(CameraId id, BlockId block) {
+void StreamHub::handle_source(CameraId id, GatewayId peer, bool is_source) {
   const auto entry = cameras_.find(id);
-  if (entry == cameras_.end() || entry->second.upstream) return;
-  StreamBuffer& buffer = entry->second.buffers.main;
-  if (buffer.is_in_order(block)) buffer.clear_cache();
+  if (entry == cameras_.end() || !entry->second.upstream) return;
+  is_source ? peers_.at(peer)->send(make_upstream_request(id, entry->second, kLiveDeadline))
+            : peers_.at(peer)->send(Unsubscribe{id});
 }
 
 void StreamHub::update_watched(MonotonicTime now, CameraId id) {
   const std::optional<bool> is_pinned = directory_.find_pin(id);
   if (is_pinned.has_value()) receiver_.set_pinned(id, *is_pinned);
-  receiver_.set_watched(now, id, is_pinned.value_or(false) || count_demand(id, /*includes_peers=*/true) > 0);
+  receiver_.set_watched(now, id, is_pinned.value_or(false) || has_demand(id));
   const auto entry = cameras_.find(id);
   const auto requests_substream = [&](const Subscriber* other) { return get_options(*other, id).requests_substream; };
   receiver_.set_substream_requested(
       now, id, entry != cameras_.end() && std::ranges::any_of(entry->second.subscribers, requests_substream));
 }
 
+void StreamHub::notify_viewers(MonotonicTime now, CameraId id, Camera& camera) {
+  const std::optional<GapCause> cause = directory_.find_stall_cause(now, id);
+  const std::optional<GatewayId> location = directory_.get_record(id).find_gateway();
+  const bool has_moved = std::exchange(camera.location, location) != location && location;
+  if (!cause && !has_moved) return;
+  for (Subscriber* subscriber : camera.subscribers) {
+    if (subscriber->is_peer()) continue;
+    if (has_moved) subscriber->send_location(id, *location);
+    if (cause) subscriber->offer_stall(now, id, *cause);
+  }
+}
+
+void StreamHub::discard_outdated(MonotonicTime now, CameraId id, Camera& camera) const {
+  for (const StreamKind stream : kStreamKinds) camera.buffers[stream].remove_expired(now);
+  // The main stream's last picture is worth priming with at any age, and the substream's only while it is sent.
+  if (camera.buffers.substream.is_idle()) camera.buffers.substream.clear_cache();
+  if (camera.upstream) return;
+  // No subscription keeps the cache current while the camera sends elsewhere.
+  camera.location.reset();
+  const std::optional<PictureReport>& picture = directory_.get_record(id).picture;
+  if (picture && picture->gateway != self_) camera.buffers.main.clear_cache();
+}
+
 void StreamHub::poll(MonotonicTime now) {
   for (auto& [id, camera] : cameras_) {
-    for (const StreamKind stream : kStreamKinds) camera.buffers[stream].remove_expired(now);
-    // The main stream's last picture is worth priming with at any age, and the substream's only while it is sent.
-    if (camera.buffers.substream.is_idle()) camera.buffers.substream.clear_cache();
-    const std::optional<GapCause> cause = directory_.find_stall_cause(now, id);
-    // A route that has just recovered looks like radio loss until its first block arrives, and a source that has just
-    // reconnected waits for a keyframe. Neither caused the gap.
-    if (cause != GapCause::kRadioLoss && cause != GapCause::kWaitingForKeyframe) camera.gap_cause = cause;
-    for (Subscriber* subscriber : camera.subscribers) {
-      if (cause && !subscriber->is_peer()) subscriber->offer_stall(now, id, *cause);
-    }
+    discard_outdated(now, id, camera);
+    if (camera.upstream) notify_viewers(now, id, camera);
   }
   std::erase_if(cameras_, [](const auto& entry) {
     const PerStream<StreamBuffer>& buffers = entry.second.buffers;
@@ -198,11 +207,18 @@ void StreamHub::poll(MonotonicTime now) {
   });
 }
 
-int StreamHub::count_demand(CameraId camera, bool includes_peers) const {
+bool StreamHub::has_demand(CameraId camera) const {
+  const auto entry = cameras_.find(camera);
+  return entry != cameras_.end() && std::ranges::any_of(entry->second.subscribers, [&](const Subscriber* subscriber) {
+           return !get_options(*subscriber, camera).is_recording;
+         });
+}
+
+int StreamHub::count_viewers(CameraId camera) const {
   const auto entry = cameras_.find(camera);
   if (entry == cameras_.end()) return 0;
   return static_cast<int>(std::ranges::count_if(entry->second.subscribers, [&](const Subscriber* subscriber) {
-    return (includes_peers || !subscriber->is_peer()) && !get_options(*subscriber, camera).is_recording;
+    return !subscriber->is_peer() && !get_options(*subscriber, camera).is_recording;
   }));
 }
 
@@ -212,7 +228,7 @@ void StreamHub::visit_metrics(const MetricVisitor& visitor) const {
   visitor("blocks_overtaken_total", static_cast<double>(overtaken_count_));
 }
 
-// Asks the peers for the union of what this gateway's viewers have subscribed to.
+// Asks the sources for the union of what this gateway's viewers have subscribed to.
 void StreamHub::update_upstream(CameraId id, Camera& camera, Duration lookback) {
   std::optional<SubscriptionOptions> needed;
   for (const Subscriber* subscriber : camera.subscribers) {
@@ -222,7 +238,8 @@ void StreamHub::update_upstream(CameraId id, Camera& camera, Duration lookback) 
   }
   if (!camera.upstream) camera.upstream_id = ++last_upstream_id_;
   if (std::exchange(camera.upstream, needed) == needed) return;
-  for (Subscriber* peer : peers_) {
+  for (const GatewayId source : directory_.list_peer_sources(id)) {
+    Subscriber* peer = peers_.at(source);
     needed ? peer->send(make_upstream_request(id, camera, lookback)) : peer->send(Unsubscribe{id});
   }
 }

@@ -8,9 +8,9 @@
 
 namespace ridgeline {
 
-// Fans each camera's streams out to its subscribers. A camera can move between gateways at any time, so the hub
-// subscribes to it at every peer while it has a viewer for it; a peer forwards only what it decodes itself.
-class StreamHub {
+// Fans each camera's streams out to its subscribers. While it has a viewer for a camera, it subscribes at the peers
+// that are sources of it; a peer forwards only what it decodes itself.
+class StreamHub final : public Directory::Listener {
  public:
   StreamHub(const NodeContext& context, Directory& directory, CameraReceiver& receiver)
       : self_(context.id.index), observer_(*context.observer), directory_(directory), receiver_(receiver) {}
@@ -25,16 +25,16 @@ class StreamHub {
   void handle_local_block(MonotonicTime now, const Block& block, MonotonicTime capture_time);
   void handle_local_frame(MonotonicTime now, const EarlyFrame& frame, MonotonicTime capture_time);
   void handle_peer_media(MonotonicTime now, GatewayId peer, const StreamMedia& message);
-  // A peer has decoded `block`. Discards a cache that no subscription keeps current.
-  void handle_remote_picture(CameraId camera, BlockId block);
+  void handle_source(CameraId camera, GatewayId peer, bool is_source) override;
 
   // Tells the receiver whether `camera` has demand or is pinned.
   void update_watched(MonotonicTime now, CameraId camera);
-  // Sends stall notices, and discards what is too old to be of use.
+  // Sends stall notices and locations, and discards what is too old to be of use.
   void poll(MonotonicTime now);
 
-  // Subscriptions that count as demand: on this gateway, or also through peers.
-  [[nodiscard]] int count_demand(CameraId camera, bool includes_peers) const;
+  [[nodiscard]] bool has_demand(CameraId camera) const override;
+  // The subscriptions of this gateway's own viewers that count as demand.
+  [[nodiscard]] int count_viewers(CameraId camera) const;
   void visit_metrics(const MetricVisitor& visitor) const;
 
  private:
@@ -44,16 +44,18 @@ class StreamHub {
     // What this gateway has asked its peers for. The ID changes when it asks anew, not with the options.
     std::optional<SubscriptionOptions> upstream;
     SubscriptionId upstream_id = 0;
-    // The most specific cause seen during the current stall of the main stream.
-    std::optional<GapCause> gap_cause;
+    // What the viewers have been told.
+    std::optional<GatewayId> location;
   };
 
-  LiveBlock make_local_block(MonotonicTime now, const Camera& camera, Block block, MonotonicTime capture_time) const;
+  LiveBlock make_local_block(MonotonicTime now, Block block, MonotonicTime capture_time) const;
   // `gateway` has decoded `block`.
   void add_block(MonotonicTime now, Camera& camera, GatewayId gateway, const LiveBlock& block);
   static void forward_block(MonotonicTime now, Camera& camera, const LiveBlock& block);
   static void add_frame(MonotonicTime now, Camera& camera, const LiveFrame& frame);
   static void replay_stream(MonotonicTime now, Subscriber& subscriber, const StreamBuffer& buffer, Duration lookback);
+  void notify_viewers(MonotonicTime now, CameraId id, Camera& camera);
+  void discard_outdated(MonotonicTime now, CameraId id, Camera& camera) const;
   void update_upstream(CameraId id, Camera& camera, Duration lookback);
   static SubscribeStreams make_upstream_request(CameraId id, const Camera& camera, Duration lookback);
 
@@ -62,7 +64,7 @@ class StreamHub {
   Directory& directory_;
   CameraReceiver& receiver_;
   std::map<CameraId, Camera> cameras_;
-  std::vector<Subscriber*> peers_;
+  std::map<GatewayId, Subscriber*> peers_;
   SubscriptionId last_upstream_id_ = 0;
   // Blocks of the main stream that this gateway has decoded.
   std::uint64_t released_count_ = 0;

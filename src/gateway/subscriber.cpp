@@ -123,10 +123,9 @@ void Subscriber::offer_stall(MonotonicTime now, CameraId camera, GapCause cause)
   flush(now);
 }
 
-void Subscriber::offer_location(CameraId camera, GatewayId gateway) {
-  Subscription& subscription = subscriptions_.at(camera);
-  if (subscription.format == Format::kStreamBlock || std::exchange(subscription.location, gateway) == gateway) return;
-  send(CameraLocation{camera, subscription.id, gateway});
+void Subscriber::send_location(CameraId camera, GatewayId gateway) {
+  const Subscription& subscription = subscriptions_.at(camera);
+  if (subscription.format == Format::kStreamMedia) send(CameraLocation{camera, subscription.id, gateway});
 }
 
 void Subscriber::flush(MonotonicTime now) {

@@ -45,7 +45,6 @@ class Subscriber {
     PerStream<Cursor> cursors;
     // What the subscriber has been told.
     std::optional<GapCause> stall_cause;
-    std::optional<GatewayId> location;
     // Early frames of the main stream show until then that it is not stalled.
     MonotonicTime frame_timeout_time = kDistantPast;
   };
@@ -63,9 +62,9 @@ class Subscriber {
   // Queues the frames that the subscriber lacks: for a viewer those of the block at its cursor, for a peer all that
   // this gateway has decoded.
   void offer_frames(MonotonicTime now, const StreamBuffer::OpenBlocks& blocks);
-  // These ignore what the subscriber has been told.
+  // Ignores a cause that the subscriber has been told.
   void offer_stall(MonotonicTime now, CameraId camera, GapCause cause);
-  void offer_location(CameraId camera, GatewayId gateway);
+  void send_location(CameraId camera, GatewayId gateway);
   // Sends what the window allows, and drops the blocks that have waited too long.
   void flush(MonotonicTime now);
   // Bypasses the queue.

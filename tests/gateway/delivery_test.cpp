@@ -16,9 +16,7 @@ class Delivery : public ::testing::TestWithParam<GatewayId> {
     viewer.subscribe(0, options);
     cluster.run_for(500ms);
   }
-  void send_status(std::optional<GapCause> pause_cause) {
-    cluster.get_receiver(0).listener.handle_camera_status(cluster.get_time(0), {0, camera.next_block, pause_cause});
-  }
+  void send_status(std::optional<GapCause> pause_cause) { cluster.send_status(0, 0, pause_cause); }
   // Stops the camera's automatic blocks, for a test that decodes its own.
   void stop_camera() {
     camera.next_capture_time = Duration::max();

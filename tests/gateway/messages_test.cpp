@@ -31,10 +31,11 @@ std::vector<Message> make_viewer_messages() {
 
 Message make_peer_heartbeat() {
   const NodeId relay{Role::kRelay, 9};
-  return encode_peer_heartbeat({.update = {.pictures = {{.camera = 1}},
-                                           .statuses = {{.status = {1, {7, 3}, GapCause::kCongestion, {relay}}}},
-                                           .pins = {{1, 1}},
-                                           .relays = {{.telemetry = {relay, 0.5, 1, {{relay, 0.9, 1}}}}}}});
+  return encode_peer_heartbeat(
+      {.update = {.cameras = {{1, SourceState{.stall_cause = GapCause::kCongestion}, PictureReport{.camera = 1},
+                               StatusReport{.status = {1, {7, 3}, GapCause::kCongestion, {relay}}}}},
+                  .pins = {{1, 1}},
+                  .relays = {{.telemetry = {relay, 0.5, 1, {{relay, 0.9, 1}}}}}}});
 }
 
 // The layout follows the declaration order of the fields, so this guards it against an accidental change.
@@ -45,7 +46,7 @@ TEST(ViewerMessages, HaveTheDocumentedLayout) {
   std::vector<std::size_t> sizes(messages.size());
   std::ranges::transform(messages, sizes.begin(), [](const Message& message) { return message.header.size(); });
   EXPECT_THAT(sizes, ElementsAre(18, 28, 6, 45, 15, 69, 11, 52, 46, 47, 49, 83, 14));
-  EXPECT_EQ(make_peer_heartbeat().header.size(), 233);
+  EXPECT_EQ(make_peer_heartbeat().header.size(), 249);
 }
 
 TEST(ViewerMessages, RoundTripAndShareTheBody) {

@@ -95,7 +95,7 @@ TEST(Peers, ShareCameraStatusAndRelayTelemetry) {
   for (std::uint32_t index = 0; index < 30'000; ++index) {
     listener.handle_relay_telemetry(cluster.get_time(0), {{Role::kRelay, index}, 0.5, 3, {{relay, 0.8, 1}}});
   }
-  cluster.run_for(200ms);
+  cluster.run_for(300ms);
 
   const Gateway& gateway = cluster.get_gateway(1);
   const CameraSnapshot camera = gateway.get_cameras(cluster.get_time(1)).at(4);
@@ -107,7 +107,7 @@ TEST(Peers, ShareCameraStatusAndRelayTelemetry) {
   const std::vector<RelaySnapshot> relays = gateway.get_relays(cluster.get_time(1));
   ASSERT_EQ(relays.size(), 30'000);
   EXPECT_EQ(relays[17].telemetry.links.at(0).reception_rate, 0.8);
-  EXPECT_NEAR(to_milliseconds(relays[17].age), 200, 5);
+  EXPECT_NEAR(to_milliseconds(relays[17].age), 300, 5);
 }
 
 TEST(Epochs, RestartedGatewayLearnsThemFromAPeerBeforeItGrantsAny) {

@@ -206,6 +206,12 @@ void TestCluster::decode_frames(GatewayId gateway, const Block& block, int begin
   }
 }
 
+void TestCluster::send_status(GatewayId gateway, CameraId camera, std::optional<GapCause> pause_cause) {
+  if (!get_status(gateway).is_running) return;
+  receivers_[gateway]->listener.handle_camera_status(get_time(gateway),
+                                                     {camera, cameras.at(camera).next_block, pause_cause});
+}
+
 void TestCluster::decode_block(GatewayId gateway, const Block& block) {
   if (!get_status(gateway).is_running) return;
   receivers_[gateway]->listener.handle_block(get_time(gateway), block, get_capture_time(gateway, block));
@@ -234,6 +240,7 @@ NodeContext TestCluster::boot_host(TestHost& host) {
 
 void TestCluster::run_cameras() {
   for (auto& [id, camera] : cameras) {
+    if (camera.sends_statuses && camera.gateway && time_ % 500ms < kStep) send_status(*camera.gateway, id);
     if (time_ - camera.block_duration < camera.next_capture_time) continue;
     camera.next_capture_time = time_;
     const Block block = capture_block(id);

@@ -30,6 +30,8 @@ struct TestCamera {
   std::size_t block_bytes = 2000;
   std::size_t extra_keyframe_bytes = 0;
   std::uint32_t gop_block_count = 20;
+  // Sends one every 500 ms while it has a gateway.
+  bool sends_statuses = false;
   BlockId next_block{7, 0};
   BlockId next_substream_block{7, 1'000'000};
   // The first two frames of each block arrive halfway through `transit_time`.
@@ -118,6 +120,8 @@ class TestCluster final : private WallClock, private Observer {
   Block capture_block(CameraId camera, StreamKind stream = StreamKind::kMain);
   // Frames `begin` to `end`, exclusive, of the three of `block`.
   void decode_frames(GatewayId gateway, const Block& block, int begin, int end);
+  // The status that `camera` would send now.
+  void send_status(GatewayId gateway, CameraId camera, std::optional<GapCause> pause_cause = {});
   void decode_block(GatewayId gateway, const Block& block);
 
   [[nodiscard]] Duration get_time() const { return time_; }

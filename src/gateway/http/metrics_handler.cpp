@@ -53,6 +53,10 @@ void add_camera_metrics(const DirectoryIndex& directory, const CameraSnapshot& c
     metrics.add_sample("camera_stalled", "Present while no video arrives, with the cause.", 1,
                        {id, {"cause", std::string(to_string(*camera.stall_cause))}});
   }
+  if (camera.reduced_quality_cause) {
+    metrics.add_sample("camera_reduced_quality", "Present while only the substream arrives, with the cause.", 1,
+                       {id, {"cause", std::string(to_string(*camera.reduced_quality_cause))}});
+  }
   if (camera.last_picture_age) {
     metrics.add_sample("camera_picture_age_seconds", "Time since the capture of the newest block.",
                        to_seconds(*camera.last_picture_age), {id});
@@ -60,6 +64,8 @@ void add_camera_metrics(const DirectoryIndex& directory, const CameraSnapshot& c
   metrics.add_sample("camera_symbol_loss_ratio", "End-to-end symbol loss on the route.", camera.symbol_loss, {id});
   metrics.add_sample("camera_route_relays", "Relays on the route.", camera.route.size(), {id});
   metrics.add_sample("camera_unsaved_bytes", "Video that only the camera holds.", camera.unsaved_bytes, {id});
+  metrics.add_sample("camera_lost_blocks", "Blocks that the camera's spool has lost in this boot.",
+                     camera.lost_block_count, {id});
   metrics.add_sample("camera_viewers", "Subscriptions on this gateway.", camera.viewer_count, {id});
   metrics.add_sample("camera_pinned", "1 while an operator has pinned the camera.", camera.is_pinned, {id});
 }

@@ -46,7 +46,8 @@ class SnapshotRequest {
     live_host.use_client([&](ViewerClient& client, MonotonicTime now) {
       client.subscribe(now, camera.camera, {.is_keyframes_only = true, .is_recording = true});
     });
-    const bool has_recent_video = camera.last_picture_age && *camera.last_picture_age <= max_age;
+    const bool has_recent_video =
+        !camera.stall_cause || (camera.last_picture_age && *camera.last_picture_age <= max_age);
     if (has_recent_video) co_await wait_for_keyframe(queue, camera.gop_duration, kCachedKeyframeTimeout);
     // A keyframe that missed its live deadline reaches only the archive.
     if (!picture_ || get_age() > camera.gop_duration + kLiveDeadline) co_await search_archive(max_age);

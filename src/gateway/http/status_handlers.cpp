@@ -27,6 +27,9 @@ Json describe_camera(const DirectoryIndex& directory, const CameraSnapshot& came
           {"name", directory.get_camera_name(camera.camera)},
           {"live", !camera.stall_cause},
           {"stall_cause", convert_optional(camera.stall_cause, [](GapCause cause) { return to_string(cause); })},
+          {"reduced_quality_cause",
+           convert_optional(camera.reduced_quality_cause, [](GapCause cause) { return to_string(cause); })},
+          {"has_substream", camera.has_substream},
           {"last_picture", convert_optional(camera.last_picture_utc, format_utc)},
           {"last_picture_age_ms", convert_optional(camera.last_picture_age, to_milliseconds)},
           {"gateway", convert_optional(camera.gateway)},
@@ -34,6 +37,7 @@ Json describe_camera(const DirectoryIndex& directory, const CameraSnapshot& came
           {"symbol_loss", camera.symbol_loss},
           {"gop_ms", to_milliseconds(camera.gop_duration)},
           {"unsaved_bytes", camera.unsaved_bytes},
+          {"lost_block_count", camera.lost_block_count},
           {"viewer_count", camera.viewer_count},
           {"watched", camera.is_watched},
           {"pinned", camera.is_pinned}};

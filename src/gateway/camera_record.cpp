@@ -1,0 +1,79 @@
+#include "gateway/camera_record.h"
+
+#include <algorithm>
+
+namespace ridgeline {
+namespace {
+
+// A camera is stalled once the next block is kStallSlack late, but not before kMinStallTimeout.
+constexpr Duration kMinStallTimeout = 1s;
+constexpr Duration kStallSlack = 500ms;
+// A status sent just after the last block says nothing about a route that broke with that block.
+constexpr Duration kMinStatusDelay = 300ms;
+// A status this long after the last block that names no later one shows that the source has paused. Until then the
+// next block may be filling.
+constexpr Duration kMaxFillTime = 700ms;
+// How much longer a stall notice waits for such a status.
+constexpr Duration kMaxVerdictDelay = 400ms;
+constexpr Duration kStatusTimeout = 2s;
+// Blocks still reach the old gateway for this long after the first status has reached the new one.
+constexpr Duration kHandoverDuration = 1s;
+constexpr Duration kMaxFailoverDuration = 3s;
+// A viewer blames its own connection if it has no notice by the next block's deadline.
+constexpr Duration kStallNoticeLead = 150ms;
+// In overload a camera sheds in nearly every GOP, and queues delay or drop the blocks that it sends in between.
+constexpr Duration kCongestionMemory = 5s;
+
+}  // namespace
+
+void CameraRecord::merge_picture(const PictureReport& report) {
+  if (!picture || report.block > picture->block) picture = report;
+}
+
+void CameraRecord::merge_status(const StatusReport& report) {
+  if (status && report.arrival_time < status->arrival_time) return;
+  status = report;
+  if (report.status.pause_cause == GapCause::kCongestion) congestion_time = report.arrival_time;
+}
+
+std::optional<GatewayId> CameraRecord::find_gateway() const {
+  if (status && (!picture || status->arrival_time > picture->arrival_time - kHandoverDuration)) return status->gateway;
+  return picture ? std::optional(picture->gateway) : std::nullopt;
+}
+
+std::optional<GapCause> CameraRecord::find_stall_cause(MonotonicTime now, const PeerMonitor& monitor) const {
+  const MonotonicTime quiet_since = picture ? picture->arrival_time : monitor.get_boot_time();
+  const Duration interval = std::max(picture ? picture->duration : Duration::zero(),
+                                     status ? status->status.frame_interval : Duration::zero());
+  const Duration lateness = now - quiet_since - std::max(kMinStallTimeout, interval + kStallSlack);
+  const bool is_overdue =
+      picture && now >= picture->capture_time + picture->duration + kLiveDeadline - kStallNoticeLead;
+  if (lateness < Duration::zero() && !is_overdue) return std::nullopt;
+
+  const bool has_status =
+      status && status->arrival_time > quiet_since + kMinStatusDelay && now - status->arrival_time < kStatusTimeout;
+  if (has_status && status->status.pause_cause) return status->status.pause_cause;
+  const GapCause loss_cause = find_loss_cause(now, monitor);
+  if (!has_status) {
+    if (!picture) return GapCause::kNoRoute;
+    // The camera may still be sending to a failed gateway, so nothing is known about its route.
+    if (monitor.has_failed(picture->gateway)) return GapCause::kGatewayFailover;
+    return lateness < Duration::zero() || loss_cause == GapCause::kGatewayFailover ? loss_cause : GapCause::kNoRoute;
+  }
+  if (!picture || status->status.next_block > picture->block.get_successor()) return loss_cause;
+  if (status->arrival_time >= quiet_since + kMaxFillTime) return GapCause::kCameraSilent;
+  if (lateness < kMaxVerdictDelay && !is_overdue) return std::nullopt;
+  return loss_cause == GapCause::kRadioLoss ? GapCause::kNoRoute : loss_cause;
+}
+
+GapCause CameraRecord::find_loss_cause(MonotonicTime now, const PeerMonitor& monitor) const {
+  const std::optional<GatewayId> gateway = picture ? picture->gateway : find_gateway();
+  if (!gateway) return GapCause::kNoRoute;
+  const MonotonicTime quiet_since = picture ? picture->arrival_time : monitor.get_boot_time();
+  // A camera that has left a failed gateway and still loses its blocks has another problem.
+  const MonotonicTime outage_time = monitor.has_failed(*gateway) ? quiet_since : monitor.get_outage_time(*gateway);
+  if (outage_time >= quiet_since && now - outage_time < kMaxFailoverDuration) return GapCause::kGatewayFailover;
+  return now - congestion_time < kCongestionMemory ? GapCause::kCongestion : GapCause::kRadioLoss;
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "gateway/peer_messages.h"
+#include "gateway/peer_monitor.h"
+
+namespace ridgeline {
+
+// The newest of what any gateway has received from a camera, and what follows from it.
+struct CameraRecord {
+  std::optional<PictureReport> picture;
+  std::optional<StatusReport> status;
+  // When the camera last reported that it sheds video.
+  MonotonicTime congestion_time = kDistantPast;
+
+  // These ignore what is older than the record.
+  void merge_picture(const PictureReport& report);
+  void merge_status(const StatusReport& report);
+
+  // The gateway that the camera sends its main stream to.
+  [[nodiscard]] std::optional<GatewayId> find_gateway() const;
+  // Why the main stream does not arrive; empty while it does. Requires that the record is current.
+  [[nodiscard]] std::optional<GapCause> find_stall_cause(MonotonicTime now, const PeerMonitor& monitor) const;
+  // The most likely reason why a block that the camera sent is lost now.
+  [[nodiscard]] GapCause find_loss_cause(MonotonicTime now, const PeerMonitor& monitor) const;
+};
+
+}  // namespace ridgeline
