@@ -139,8 +139,8 @@ class Gateway::Implementation final : private PeerRouter::Listener,
     directory.record_relay(now, telemetry);
   }
 
-  void handle_saved(MonotonicTime /*now*/, CameraId camera, BlockId block, int copy_count) override {
-    if (copy_count >= 2) context_.observer->on_saved(camera, block);
+  void handle_saved(MonotonicTime /*now*/, CameraId camera, BlockId block, int /*copy_count*/) override {
+    context_.observer->on_saved(camera, block);
     receiver->mark_saved(camera, block);
   }
 
