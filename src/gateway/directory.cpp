@@ -23,7 +23,7 @@ void Directory::Camera::remember_cause(std::optional<GapCause> stall_cause) {
   // A route that has just recovered looks like radio loss or congestion until its first block arrives, and a source
   // that has just reconnected waits for a keyframe. None of these caused the gap.
   if (!stall_cause || stall_cause == GapCause::kRadioLoss || stall_cause == GapCause::kWaitingForKeyframe) return;
-  if (stall_cause == GapCause::kCongestion && gap_cause) return;
+  if (stall_cause == GapCause::kCongestion && gap_cause == GapCause::kNoRoute && record.picture) return;
   // A gap's cause is sent in StreamBlock too, and blocks are missing whatever made the source late or silent.
   gap_cause = *stall_cause > GapCause::kWaitingForKeyframe ? GapCause::kCameraSilent : *stall_cause;
 }
