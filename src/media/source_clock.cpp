@@ -59,7 +59,10 @@ FrameTimes SourceClock::date_frame(const SourceTiming& timing) {
   if (!stream_.samples.empty()) source_step = source_time - stream_.samples.back().source_time;
   if (timing.presentation_ticks) stream_.source_offset_ticks = source.presentation_ticks - *timing.presentation_ticks;
   add_sample(*timing.arrival_time, source_time);
-  update_scale();
+  if (has_full_window()) {
+    verify_assumed_delay();
+    update_scale();
+  }
   check_progress();
 
   const MonotonicTime capture_time = advance_capture_time(source_step);
@@ -119,7 +122,8 @@ void SourceClock::add_sample(MonotonicTime arrival_time, Duration source_time) {
   std::deque<Sample>& samples = stream_.samples;
   if (samples.empty()) {
     stream_.start_source_time = source_time;
-    samples.push_back({arrival_time, source_time});
+    stream_.assumed_delay = arrival_time - std::min(arrival_time, stream_.earliest_start_time);
+    samples.push_back({arrival_time, source_time, stream_.assumed_delay});
     return;
   }
   const Sample& first = samples.front();
@@ -162,13 +166,22 @@ double SourceClock::measure_steady_scale() const {
   return compute_scale(total);
 }
 
+bool SourceClock::has_full_window() const {
+  return stream_.samples.size() >= kMinWindowFrameCount &&
+         stream_.samples.back().arrival_time - stream_.samples.front().arrival_time >= kMinWindowDuration;
+}
+
+// A backlog drains or grows, whereas a camera that was slow to start sends in real time.
+void SourceClock::verify_assumed_delay() {
+  const Duration assumed_delay = std::exchange(stream_.assumed_delay, 0s);
+  if (assumed_delay > 0s && std::chrono::abs(get_delay() - assumed_delay) < kMaxJitter) reduce_delay(assumed_delay);
+}
+
 // Once the timestamps are known to be wrong, the scale follows every measurement.
 void SourceClock::update_scale() {
   const Sample& first = stream_.samples.front();
   const Sample& last = stream_.samples.back();
   const Duration window_duration = last.arrival_time - first.arrival_time;
-  if (stream_.samples.size() < kMinWindowFrameCount || window_duration < kMinWindowDuration) return;
-
   const double mean_scale = divide_durations(window_duration, last.source_time - first.source_time);
   const bool is_trusted = stream_.scale == 1;
   const double slow_threshold = is_trusted ? kMinSlowScale : stream_.scale;

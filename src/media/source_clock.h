@@ -35,6 +35,9 @@ class SourceClock {
   // The source has answered a request on the video's connection, behind any video that was queued there.
   void add_round_trip(Duration round_trip_time);
 
+  // The stream's first frame is not captured before `time`. If it arrives later, it may have waited since then.
+  void set_earliest_start(MonotonicTime time) { stream_.earliest_start_time = time; }
+
   // Whether add_round_trip() could explain the current delay.
   [[nodiscard]] bool needs_round_trip() const;
   // Whether the delay is large, unexplained and not shrinking, so that only a new connection can give live video.
@@ -64,6 +67,9 @@ class SourceClock {
   struct Stream {
     // The frames of the last few seconds.
     std::deque<Sample> samples;
+    MonotonicTime earliest_start_time = kNever;
+    // The first frame's delay, until the next frames have shown whether it was a stall or a slow start.
+    Duration assumed_delay{};
     Duration start_source_time{};
     // Ticks of timeline_ minus those of the source.
     std::int64_t source_offset_ticks = 0;
@@ -78,6 +84,8 @@ class SourceClock {
   [[nodiscard]] std::int64_t compute_max_step_ticks(MonotonicTime arrival_time) const;
   void add_sample(MonotonicTime arrival_time, Duration source_time);
   [[nodiscard]] double measure_steady_scale() const;
+  void verify_assumed_delay();
+  [[nodiscard]] bool has_full_window() const;
   void update_scale();
   void reduce_delay(Duration excess);
   void check_progress();

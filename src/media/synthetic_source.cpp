@@ -90,6 +90,7 @@ void SyntheticSource::capture_frame() {
   const MonotonicTime capture_time = get_next_capture_time();
   is_keyframe_due_ |= (frame_index_ + phase_frame_count_) % gop_frame_count_ == 0;
   ++frame_index_;
+  if (queue_.empty()) clock_.set_earliest_start(capture_time);
   const bool must_wait = connection_.speed <= 0 || !queue_.empty();
   if (must_wait && compute_frame_offset(std::ssize(queue_)) >= connection_.buffer_duration) return;
 

@@ -34,6 +34,7 @@ class RtspServerProcess {
     pclose(output_);
   }
 
+  void send_signal(int number) const { kill(pid_, number); }
   [[nodiscard]] std::string get_url() const { return fmt::format("rtsp://127.0.0.1:{}/video", port_); }
 
  private:

@@ -174,6 +174,18 @@ TEST_F(RtspSourceTest, KeepsTheSlicesOfAFrameTogetherIfEachHasAMarkerBit) {
   expect_first_30_frames();
 }
 
+TEST_F(RtspSourceTest, WaitsLongerThanTheStallTimeoutForACameraThatIsSlowToStart) {
+  encode_video("video.mp4", kH264, 31);
+  start_server();
+  config.stall_timeout = 3s;
+  server->send_signal(SIGSTOP);
+  const auto resume_time = std::chrono::steady_clock::now() + 4s;
+  read_until([&] { return std::chrono::steady_clock::now() > resume_time; });
+  server->send_signal(SIGCONT);
+  expect_first_30_frames();
+  EXPECT_THAT(warnings, IsEmpty());
+}
+
 TEST_F(RtspSourceTest, ReconnectsWhenTheCameraGoesSilentInsideAKeyframe) {
   encode_video("video.mp4", kH264, 31);
   start_server({.fault = "go_silent"});
@@ -348,7 +360,8 @@ TEST_F(RtspSourceTest, ReportsAWrongPasswordWithoutPrintingSecrets) {
   config.location += "?token=secret";
   config.password = "secret";
   testing::internal::CaptureStderr();
-  wait_for_warning("reconnecting");
+  wait_for_warning("reconnecting in 2 min");
+  EXPECT_EQ(source->get_pause_cause(), GapCause::kLoginRejected);
   EXPECT_EQ(testing::internal::GetCapturedStderr(), "");
   EXPECT_THAT(warnings, ElementsAre(AllOf(HasSubstr("401"), Not(HasSubstr("secret")))));
 }

@@ -94,6 +94,22 @@ TEST(SourceClockTest, KeepsTheDelayOfAStallWhileFramesCatchUpAtAnySpeed) {
   }
 }
 
+TEST(SourceClockTest, TellsAStallBeforeTheFirstFrameFromASlowStart) {
+  SimulatedCamera stalled{.speed = 1.2};
+  stalled.clock.set_earliest_start(stalled.capture_time);
+  stalled.stall(4s);
+  stalled.send_frames(30s);
+  expect_true_dates(stalled);
+
+  SimulatedCamera slow;
+  slow.clock.set_earliest_start(slow.capture_time - 7s);
+  slow.send_frames(2s);
+  EXPECT_LE(slow.max_understatement, kTolerance);
+  slow.reset_errors();
+  slow.send_frames(30s);
+  expect_true_dates(slow);
+}
+
 TEST(SourceClockTest, KeepsTheConnectionThroughASecondStallDuringACatchUp) {
   SimulatedCamera camera{.speed = 1.2};
   camera.send_frames(1s);

@@ -89,6 +89,12 @@ TEST(SyntheticSourceTest, StallsAndCatchesUpWithoutLosingAFrame) {
   EXPECT_NEAR(frames.size(), 25 * 30, 1);
 }
 
+TEST(SyntheticSourceTest, DatesFramesThatStalledBeforeTheFirstOneArrived) {
+  Duration max_age{};
+  read_through_connections({{.speed = 0}, {.speed = 1.2}, {}}, max_age);
+  EXPECT_NEAR(to_seconds(max_age), 5, 0.05);
+}
+
 TEST(SyntheticSourceTest, DropsTheFramesThatExceedTheBuffer) {
   for (const Duration buffer_duration : {0s, 1s}) {
     Duration max_age{};

@@ -48,7 +48,9 @@ std::optional<CapturedFrame> Ingest::process_packet(const SourcePacket& packet) 
   report_delay(timestamps.decode_ticks);
   report_timestamp_repair(timestamps);
   check_keyframe_interval(timestamps.decode_ticks, frame && frame->is_keyframe);
-  const bool follows_loss = has_skipped_pictures(packet, times) || (packet.follows_loss && state_ == State::kRunning);
+  const bool has_skip = packet.timing.arrival_time && declared_reorder_depth_.value_or(0) == 0 &&
+                        skip_detector_.add_frame(times, packet.order_count, packet.is_flagged_key);
+  const bool follows_loss = (has_skip || packet.follows_loss) && state_ == State::kRunning;
   if (!frame || follows_loss) report_damage(timestamps.decode_ticks);
   if (!frame) return std::nullopt;
   if (frame->data.size() > kMaxVideoFrameBytes) {
@@ -78,7 +80,7 @@ void Ingest::restart_stream() {
   // A new stream that sends no parameter sets must not be decoded with the old ones.
   parameter_sets_ = {};
   declared_reorder_depth_.reset();
-  order_steps_.clear();
+  skip_detector_ = {};
   last_keyframe_ticks_.reset();
   stream_start_ticks_.reset();
 }
@@ -136,21 +138,6 @@ Bytes Ingest::assemble_access_unit(Codec codec, const std::vector<ByteView>& nal
     if (kind != NalKind::kPadding && !(is_keyframe && is_parameter_set(kind))) append_nal_unit(nal_unit, data);
   }
   return data;
-}
-
-// A camera that drops encoded frames before it numbers its packets leaves only a hole, and a break in the picture order
-// counts. Those of a stream with reordering are too irregular to tell.
-bool Ingest::has_skipped_pictures(const SourcePacket& packet, const FrameTimes& times) {
-  const int step = packet.order_count - std::exchange(order_count_, packet.order_count);
-  const MonotonicTime end_time = std::exchange(end_time_, times.capture_time + times.duration);
-  if (packet.is_flagged_key || !packet.timing.arrival_time || state_ != State::kRunning) return false;
-  const bool is_regular = declared_reorder_depth_ == 0U && !order_steps_.empty() && std::ranges::min(order_steps_) > 0;
-  if (is_regular && times.capture_time - end_time >= kMinHoleDuration && std::ranges::count(order_steps_, step) == 0) {
-    return true;
-  }
-  if (order_steps_.size() == kMaxReorderDepth) order_steps_.pop_front();
-  order_steps_.push_back(step);
-  return false;
 }
 
 // Decodes one keyframe per change of the sequence parameter sets. Returns false if it does not decode.

@@ -6,6 +6,7 @@
 #include "media/ffmpeg/source_packet.h"
 #include "media/leading_picture_filter.h"
 #include "media/parameter_set_store.h"
+#include "media/skip_detector.h"
 #include "media/source_clock.h"
 
 namespace ridgeline {
@@ -45,7 +46,6 @@ class Ingest {
 
   std::optional<VideoFrame> build_frame(const SourcePacket& packet);
   Bytes assemble_access_unit(Codec codec, const std::vector<ByteView>& nal_units, bool is_keyframe) const;
-  bool has_skipped_pictures(const SourcePacket& packet, const FrameTimes& times);
   bool probe_sequence(Codec codec, const std::vector<ByteView>& nal_units);
   void check_keyframe_interval(std::int64_t decode_ticks, bool is_keyframe);
   void report_timestamp_repair(const FrameTimestamps& timestamps);
@@ -61,10 +61,7 @@ class Ingest {
   // Whether the current stream has had a damaged or unusable frame. Frames before its first keyframe are not damage.
   bool has_stream_damage_ = false;
   LeadingPictureFilter leading_pictures_;
-  // The previous frame's order count and the end of its duration, and the last steps between order counts.
-  int order_count_ = 0;
-  MonotonicTime end_time_ = kNever;
-  std::deque<int> order_steps_;
+  SkipDetector skip_detector_;
   // What the current sequence parameter sets declare. Empty until a keyframe has been decoded with them.
   std::optional<std::size_t> declared_reorder_depth_;
   std::optional<std::int64_t> last_keyframe_ticks_;

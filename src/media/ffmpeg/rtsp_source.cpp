@@ -25,6 +25,8 @@ constexpr int kStartTimeoutFactor = 4;
 // Each timeout doubles the next session's timeouts, up to this factor, until a session has kSteadyFrameCount frames.
 constexpr int kMaxTimeoutFactor = 4;
 constexpr int kSteadyFrameCount = 1000;
+// A first frame that arrives this soon after a reply has not waited. Exceeds the interval between round trips.
+constexpr Duration kStartTolerance = 750ms;
 constexpr Duration kMinReconnectDelay = 250ms;
 constexpr Duration kMaxReconnectDelay = 8s;
 constexpr Duration kLoginPollInterval = 100ms;
@@ -137,13 +139,16 @@ class RtspSource final : public VideoSource {
     RtpStream stream(session.get_description(), ingest_);
     SourceClock& clock = ingest_.get_clock();
     picture_time_ = read_steady_clock();
+    clock.set_earliest_start(picture_time_ + kStartTolerance);
     while (!clock.needs_reconnection()) {
       const RtspSession::Input input = session.read_input();
       const MonotonicTime now = read_steady_clock();
       // A burst ends at an interval between arrivals, so the frames before this packet are taken first.
       for (CapturedFrame& frame : stream.take_frames(now)) queue_frame(std::move(frame));
-      if (const auto* round_trip = std::get_if<RtspSession::RoundTrip>(&input))
+      if (const auto* round_trip = std::get_if<RtspSession::RoundTrip>(&input)) {
         clock.add_round_trip(round_trip->duration);
+        if (picture_count_ == 0) clock.set_earliest_start(now - round_trip->duration + kStartTolerance);
+      }
       if (const auto* packet = std::get_if<ByteView>(&input); packet != nullptr && stream.push_packet(now, *packet)) {
         for (CapturedFrame& frame : stream.take_frames(now)) queue_frame(std::move(frame));
         picture_time_ = read_steady_clock();
@@ -151,8 +156,8 @@ class RtspSource final : public VideoSource {
         if (++picture_count_ == kSteadyFrameCount) timeout_factor_ = 1;
       }
       receiving_cause_ = ingest_.get_pause_cause();
-      // A reply also tells a camera with a low frame rate from a dead connection.
-      const bool is_quiet = picture_count_ > 0 && now - picture_time_ > stall_timeout_ / 2;
+      // A reply also tells a slow start or a low frame rate from a stalled connection.
+      const bool is_quiet = now - picture_time_ > (picture_count_ > 0 ? stall_timeout_ : kStartTolerance) / 2;
       if (is_quiet || clock.needs_round_trip()) session.request_round_trip();
     }
     throw DelayError(

@@ -1,0 +1,119 @@
+// Real video through the depacketizer and ingest, with arrival times that the test chooses.
+
+#include "media/ffmpeg/rtp_stream.h"
+
+#include "media/video_fixture.h"
+
+namespace ridgeline {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr MonotonicTime kStartTime{100s};
+
+MonotonicTime get_capture_time(std::size_t frame_index, double scale = 1) {
+  return kStartTime + from_seconds(static_cast<double>(frame_index) * scale / 30);
+}
+
+void append_words(std::initializer_list<std::uint64_t> words, Bytes& packet) {
+  for (const std::uint64_t word : words) {
+    for (const int shift : {24, 16, 8, 0}) packet.push_back(static_cast<std::uint8_t>(word >> shift));
+  }
+}
+
+class RtpStreamTest : public VideoFixture {
+ protected:
+  void start_stream(int frame_count, Bytes declared_parameter_sets = {}) {
+    encode_video("video.mp4", kH264, frame_count);
+    source_frames = read_file_frames("video.mp4", frame_count);
+    stream.emplace(SessionDescription{.payload_type = 96, .parameter_sets = std::move(declared_parameter_sets)},
+                   ingest);
+  }
+
+  void send_frame(std::size_t index, MonotonicTime arrival_time) {
+    take_frames(arrival_time);
+    const std::vector<ByteView> nal_units = split_annex_b(source_frames.at(index).frame.data.view());
+    for (const ByteView& nal_unit : nal_units) {
+      Bytes packet;
+      const std::uint32_t marker = &nal_unit == &nal_units.back() ? 0x80'0000 : 0;
+      append_words({0x8060'0000 | marker | sequence_number++, index * kFrameTicks, 1}, packet);
+      ByteWriter(packet).write_bytes(nal_unit);
+      stream->push_packet(arrival_time, packet);
+    }
+    take_frames(arrival_time);
+  }
+  void take_frames(MonotonicTime now) { frames = concatenate(frames, stream->take_frames(now)); }
+
+  Ingest ingest{[this](const std::string& message) { warnings.push_back(message); }};
+  std::optional<RtpStream> stream;
+  std::uint16_t sequence_number = 0;
+  Frames source_frames;
+  Frames frames;
+};
+
+TEST_F(RtpStreamTest, DatesACachedGopAndAStallByTheirTimestamps) {
+  start_stream(90);
+  for (std::size_t index = 0; index < 90; ++index) {
+    // The first 20 frames arrive at once, and so do those from 30 to 70.
+    send_frame(index, get_capture_time(std::max<std::size_t>(index, index < 30 ? 20 : 70)));
+    if (index == 30) {
+      EXPECT_EQ(ingest.get_pause_cause(), GapCause::kSourceLate);
+    }
+  }
+  ASSERT_EQ(frames.size(), 90);
+  for (std::size_t index = 0; index < 90; ++index) {
+    EXPECT_LE(std::chrono::abs(frames[index].capture_time - get_capture_time(index)), 1ms) << index;
+  }
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("video arrives 1.3 s late")));
+}
+
+TEST_F(RtpStreamTest, CorrectsSlowTimestampsBySenderReports) {
+  start_stream(300);
+  for (std::size_t index = 0; index < 300; ++index) {
+    const MonotonicTime now = get_capture_time(index, 1.1);
+    send_frame(index, now);
+    if (index % 60 != 5) continue;
+    const auto time_us = static_cast<std::uint64_t>(now.time_since_epoch().count());
+    Bytes report;
+    append_words(
+        {0x80C8'0006, 1, time_us / 1'000'000, (time_us % 1'000'000 << 32) / 1'000'000, index * kFrameTicks, 0, 0},
+        report);
+    stream->push_packet(now, report);
+  }
+  EXPECT_LE(std::chrono::abs(frames.back().capture_time - get_capture_time(299, 1.1)), 20ms);
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("timestamps run too slowly")));
+}
+
+TEST_F(RtpStreamTest, DropsFramesWhoseReferencesTheCameraDroppedWithoutAGapInTheNumbers) {
+  start_stream(60);
+  for (std::size_t index = 0; index < 60; ++index) {
+    // The second hole is as long as two GOPs, so the order counts continue across it.
+    if (index < 12 || (index >= 17 && index < 24) || index >= 44) send_frame(index, get_capture_time(index));
+  }
+  EXPECT_THAT(find_damage_indexes(frames), ElementsAre(12, 16));
+  const Hashes hashes = hash_pictures("video.mp4");
+  expect_pictures(pack_blocks(frames),
+                  concatenate(concatenate(slice(hashes, 0, 12), slice(hashes, 20, 24)), slice(hashes, 50, 60)));
+}
+
+TEST_F(RtpStreamTest, KeepsEveryFrameOfAnEncoderThatPauses) {
+  start_stream(30);
+  source_frames.insert(source_frames.begin() + 15, 63, {});
+  for (std::size_t index = 0; index < 93; ++index) {
+    if (index < 15 || index >= 78) send_frame(index, get_capture_time(index));
+  }
+  expect_pictures(pack_blocks(frames), hash_pictures("video.mp4"));
+  EXPECT_NEAR(frames[15].frame.decode_ticks - frames[14].frame.decode_ticks, 64 * kFrameTicks, 10);
+  EXPECT_THAT(warnings, IsEmpty());
+}
+
+TEST_F(RtpStreamTest, DiscardsDeclaredParameterSetsThatTheStreamContradicts) {
+  start_stream(20, {0, 0, 0, 1, 0x67, 0x64, 0, 0x1F, 0x23, 0xFF, 0, 0, 0, 1, 0x68, 0x23, 0xFF});
+  for (std::size_t index = 3; index < 20; ++index) send_frame(index, get_capture_time(index));
+  EXPECT_EQ(join_frame_data(frames), join_frame_data(slice(source_frames, 10, 20)));
+}
+
+}  // namespace
+}  // namespace ridgeline
