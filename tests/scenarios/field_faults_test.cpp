@@ -1,4 +1,4 @@
-// The faults in docs/field-faults.md that involve the whole system.
+// Common faults of cameras and recorders that involve the whole system.
 #include <fmt/format.h>
 
 #include "scenarios/scenario_run.h"
