@@ -25,7 +25,7 @@ class Camera final : public Node {
   MonotonicTime poll(MonotonicTime now) override {
     uplink_.gateway_client.select_primary(now, std::min(now - poll_time_, kBlockDuration));
     poll_time_ = now;
-    uplink_.rate_controller.set_conditions(measure_conditions(now));
+    uplink_.rate_controller.set_conditions(now, measure_conditions(now));
     MonotonicTime deadline = main_stream_.poll(now);
     if (substream_) {
       const std::optional<MonotonicTime> break_time = main_stream_.find_break_time(now);
@@ -57,7 +57,7 @@ class Camera final : public Node {
     visit("spool_failed_syncs_total", losses.failed_sync_count);
     visit("unsaved_bytes", store_.get_spool().get_size_bytes());
     visit("watched", uplink_.gateway_client.is_watched(poll_time_) ? 1 : 0);
-    visitor("route_price", uplink_.gateway_client.get_price());
+    visitor("route_price_seconds", to_seconds(uplink_.gateway_client.get_route().price));
   }
 
  private:
@@ -79,8 +79,8 @@ class Camera final : public Node {
 
   [[nodiscard]] RateController::Conditions measure_conditions(MonotonicTime now) const {
     const GatewayClient& client = uplink_.gateway_client;
-    return {.price = client.get_price(),
-            .queue_delay = uplink_.mesh.get_queue_delay(),
+    return {.price = client.get_route().price,
+            .load_cost = client.get_route().load_cost,
             .is_connected = client.is_connected(),
             .is_watched = client.is_watched(now),
             .is_substream_requested = client.is_substream_requested(now),

@@ -14,17 +14,18 @@ constexpr Duration kWatchedLinger = 3s;
 constexpr Duration kMaxFirstRoundTrip = 2s;
 // After this long without any route, blocks are only spooled. Queued, they would flood the route when it returns.
 constexpr Duration kRouteTimeout = 1s;
-constexpr double kMetresPerPrice = 2000;
+constexpr double kMetresPerLoadCost = 2000;
+constexpr double kMetresPerMs = 0;
 constexpr double kSwitchMarginM = 1000;
 // Switches per second, per metre of gain beyond the margin. Between two loaded gateways, six times the first rate makes
-// the cameras oscillate. The second is added toward an idle gateway, and falls by a factor of e per kIdlePriceScale.
+// the cameras oscillate. The second is added toward an idle gateway, and falls by a factor of e per kIdleCostScale.
 constexpr double kLoadedSwitchRate = 1e-5;
 constexpr double kIdleSwitchRate = 2.5e-4;
-constexpr double kIdlePriceScale = 3;
-constexpr double kPeakPriceDecaySeconds = 8;
+constexpr double kIdleCostScale = 3;
+constexpr double kPeakCostDecaySeconds = 8;
 // The first gateway to answer need not be the nearest, so a camera that has just started moves sooner.
 constexpr std::uint64_t kStartupStatusCount = 16;
-// A difference that prices cannot explain: the gateway has made itself a last resort.
+// A difference that load cannot explain: the gateway has made itself a last resort.
 constexpr double kImmediateSwitchMarginM = 150'000;
 constexpr double kSilentGatewayPenaltyM = 1e6;
 
@@ -88,7 +89,7 @@ MonotonicTime GatewayClient::send_statuses(MonotonicTime now, StatusMessage stat
       status.echo = contact.echo;
       status_times_[++status_counter_ % status_times_.size()] = now;
       mesh_.send_packet(now, {.kind = PacketKind::kStatus, .gateway = route.gateway, .endpoint = self_},
-                        seal_message(status_scope_, {boot_id_, status_counter_}, encode_status(status)), now + 200ms);
+                        seal_message(status_scope_, {boot_id_, status_counter_}, encode_status(status)));
     }
     deadline = std::min(deadline, contact.status_time + get_status_interval(now, contact));
   }
@@ -100,16 +101,17 @@ void GatewayClient::request_status() {
 }
 
 void GatewayClient::select_primary(MonotonicTime now, Duration elapsed) {
-  const double peak_decay = std::exp(-to_seconds(elapsed) / kPeakPriceDecaySeconds);
+  const double peak_decay = std::exp(-to_seconds(elapsed) / kPeakCostDecaySeconds);
   const Route* best = nullptr;
   double best_cost = std::numeric_limits<double>::max();
   double primary_cost = std::numeric_limits<double>::max();
   for (const Route& route : mesh_.get_routing_table().get_routes()) {
     if (!route.is_reachable()) continue;
     Contact& contact = contacts_[route.gateway];
-    contact.peak_price = std::max<double>(route.price, contact.peak_price * peak_decay);
-    const double cost =
-        route.distance_m + kMetresPerPrice * route.price + (is_answering(contact) ? 0 : kSilentGatewayPenaltyM);
+    contact.peak_cost = std::max<double>(route.load_cost, contact.peak_cost * peak_decay);
+    const double cost = route.distance_m + kMetresPerLoadCost * route.load_cost +
+                        kMetresPerMs * to_milliseconds(route.price) +
+                        (is_answering(contact) ? 0 : kSilentGatewayPenaltyM);
     if (route.gateway == primary_) primary_cost = cost;
     if (cost < best_cost) {
       best = &route;
@@ -121,11 +123,11 @@ void GatewayClient::select_primary(MonotonicTime now, Duration elapsed) {
     return;
   }
   route_time_ = now;
-  // Cameras move one by one, at a rate that grows with the gain, so that the prices can follow.
+  // Cameras move one by one, at a rate that grows with the gain, so that the costs can follow.
   const double gain_m = primary_cost - best_cost;
-  const bool is_starting = status_counter_ < kStartupStatusCount && gain_m > kSwitchMarginM && best->price < 1;
+  const bool is_starting = status_counter_ < kStartupStatusCount && gain_m > kSwitchMarginM && best->load_cost < 1;
   const double rate_per_metre =
-      kLoadedSwitchRate + kIdleSwitchRate * std::exp(-contacts_[best->gateway].peak_price / kIdlePriceScale);
+      kLoadedSwitchRate + kIdleSwitchRate * std::exp(-contacts_[best->gateway].peak_cost / kIdleCostScale);
   const double switch_probability =
       to_seconds(elapsed) * (is_starting ? 1 : rate_per_metre * (gain_m - kSwitchMarginM));
   if (gain_m > kImmediateSwitchMarginM || random_.draw_bernoulli(switch_probability)) {
@@ -147,9 +149,9 @@ bool GatewayClient::has_failed(GatewayId gateway) const {
          (primary_route && route->distance_m > primary_route->distance_m + kImmediateSwitchMarginM);
 }
 
-double GatewayClient::get_price() const {
+RouteAdvertisement GatewayClient::get_route() const {
   const Route* const route = primary_ ? mesh_.get_routing_table().find_route(*primary_) : nullptr;
-  return route ? route->price : 0;
+  return route ? *route : Route{};
 }
 
 }  // namespace ridgeline

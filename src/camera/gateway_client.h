@@ -30,8 +30,8 @@ class GatewayClient {
   [[nodiscard]] bool is_connected() const;
   // Whether a gateway that has been the primary is unreachable, silent, or a last resort that the primary is not.
   [[nodiscard]] bool has_failed(GatewayId gateway) const;
-  // The primary route's price.
-  [[nodiscard]] double get_price() const;
+  // To the primary gateway. Its costs are 0 during an outage.
+  [[nodiscard]] RouteAdvertisement get_route() const;
   [[nodiscard]] bool is_watched(MonotonicTime now) const { return now < watched_until_; }
   [[nodiscard]] bool is_substream_requested(MonotonicTime now) const { return now < substream_requested_until_; }
 
@@ -41,8 +41,8 @@ class GatewayClient {
     std::uint64_t feedback_counter = 0;
     bool has_clock_bound = false;
     int unanswered_count = 0;
-    // The route's recent peak price. A loaded gateway looks idle between bursts of synchronized keyframes.
-    double peak_price = 0;
+    // The route's recent peak load cost. A loaded gateway looks idle between bursts of synchronized keyframes.
+    double peak_cost = 0;
     MonotonicTime status_time = kDistantPast;
     MonotonicTime primary_time = kDistantPast;
   };

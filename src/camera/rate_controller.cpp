@@ -2,35 +2,39 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
+#include <utility>
 
 namespace ridgeline {
 namespace {
 
-// A camera of 4 Mbit/s bids kReferenceBid, and one of e times less bids kBidScale more.
-constexpr double kReferenceBytesPerSecond = 4e6 / 8;
-constexpr double kReferenceBid = 16;
-constexpr double kBidScale = 6;
-// Bids differ at random by up to this, so that a price selects a stable subset of equal cameras.
-constexpr double kBidSpread = 12;
-constexpr double kWatchedPremium = 15;
-// Hysteresis: a shed stream resumes only this far below its bid.
-constexpr double kResumeMargin = 2;
-constexpr double kCongestedPrice = 10;
-// Leaves half a second of the live deadline for the route. A price would take many seconds to show a slow radio.
-constexpr Duration kMaxQueueDelay = 1s;
+// Bids spread over a range, so that a price selects a subset of the cameras. The lowest exceeds what bursts of
+// keyframes cause on a route that keeps up, and the highest leaves a block's slowest packets time to arrive.
+constexpr Duration kMinBid = 100ms;
+constexpr Duration kMinWatchedBid = 400ms;
+constexpr Duration kBidRange = 300ms;
+constexpr Duration kWatchedBidRange = 300ms;
+constexpr double kDecayExponent = 3;
+constexpr double kPacedBidScale = 1;
+// A camera of this rate is in the middle of the range, and one of 7 times the rate at its bottom.
+constexpr double kTypicalBytesPerSecond = 1.5e6 / 8;
+constexpr double kRateWeight = 0.25;
+// Each camera's place in the range also rises and falls with this period, so that equal cameras take turns.
+constexpr Duration kRotationPeriod = 240s;
+// Shedding takes effect at once and resuming only at a keyframe. With that lag, cameras that resumed at every dip of
+// the price would make it oscillate. So they wait for its peak to decay: slowly on a route of kSaturatedLoadCost or
+// more, and ever faster on one with room.
+constexpr Duration kPeakDecayTime = 6s;
+constexpr double kSaturatedLoadCost = 10;
+constexpr Duration kCongestedPrice = 100ms;
+constexpr int kShedOnOverdue = 0;
 // Half of the longest gap allowed, so that one lost keyframe does not exceed it.
 constexpr Duration kMaxKeyframeInterval = 5s;
-constexpr Duration kWatchedDueDelay = 200ms;
-constexpr Duration kNormalDueDelay = 500ms;
-constexpr Duration kBackfillDueDelay = 1s;
 
 constexpr Duration kBackfillPollInterval = 100ms;
-// Backfill runs at the video's rate, or at least this, and e times slower for each kBackfillPriceScale of price.
+// Backfill runs at the video's rate, or at least this, and e times slower for each kBackfillCostScale of load cost.
 constexpr double kMinBackfillBytesPerSecond = 100'000;
-constexpr double kBackfillPriceScale = 4.5;
-// A long route can cost 6 without any saturated relay.
-constexpr double kMaxBackfillPrice = 8;
+constexpr double kBackfillCostScale = 6;
+constexpr Duration kMaxBackfillPrice = 15ms;
 // While nothing is being saved, backfill only probes for the archive's return.
 constexpr Duration kMaxSaveInterval = 2500ms;
 constexpr Duration kBackfillProbeInterval = 5s;
@@ -41,18 +45,31 @@ RateController::RateController(const ProtocolOptions& options, std::uint64_t ran
     : is_substream_enabled_(parse_switches(options).has_substream),
       is_repair_enabled_(parse_switches(options).has_repair && options.link_retry_limit != 0),
       random_(random_seed),
-      bid_offset_(kBidSpread * (random_.draw_unit() - 0.5)) {}
+      bid_scale_(options.link_retry_limit < 0 ? 1 : kPacedBidScale),
+      bid_phase_(random_.draw_unit()) {}
 
-double RateController::compute_bid() const {
-  return kReferenceBid - kBidScale * std::log(std::max(1.0, conditions_.bytes_per_second) / kReferenceBytesPerSecond) +
-         bid_offset_ + (conditions_.is_watched ? kWatchedPremium : 0);
+void RateController::set_conditions(MonotonicTime now, const Conditions& conditions) {
+  conditions_ = conditions;
+  const double elapsed_s = to_seconds(now - std::exchange(conditions_time_, now));
+  bid_phase_ = std::fmod(bid_phase_ + elapsed_s / to_seconds(kRotationPeriod), 1);
+  const double decay_time_s = to_seconds(kPeakDecayTime) *
+                              std::pow(std::clamp(conditions.load_cost / kSaturatedLoadCost, 0.1, 1.0), kDecayExponent);
+  const double price_s = to_seconds(conditions.price);
+  peak_price_s_ = price_s + std::max(0.0, peak_price_s_ - price_s) * std::exp(-elapsed_s / decay_time_s);
+}
+
+Duration RateController::compute_bid() const {
+  const double rate_ratio = std::max(1.0, conditions_.bytes_per_second) / kTypicalBytesPerSecond;
+  const double share = std::clamp(2 * std::abs(bid_phase_ - 0.5) - kRateWeight * std::log(rate_ratio), 0.0, 1.0);
+  return from_seconds(bid_scale_ * (to_seconds(conditions_.is_watched ? kMinWatchedBid : kMinBid) +
+                                    share * to_seconds(conditions_.is_watched ? kWatchedBidRange : kBidRange)));
 }
 
 RateController::Admission RateController::admit_main_frame(MonotonicTime now, bool is_keyframe) {
-  // A camera whose rate is very high still sends on an uncongested route.
-  const double max_price = std::max(kCongestedPrice, compute_bid() - (is_shedding_ ? kResumeMargin : 0));
-  const bool is_affordable = conditions_.price < max_price && conditions_.queue_delay <= kMaxQueueDelay;
-  is_shedding_ = !is_affordable || (is_shedding_ && !is_keyframe);
+  if (is_keyframe || !is_shedding_) {
+    is_shedding_ = (is_shedding_ ? from_seconds(peak_price_s_) : conditions_.price) >= compute_bid() ||
+                   (kShedOnOverdue && conditions_.has_overdue_block && is_congested());
+  }
   if (is_keyframe && take_essential_keyframe(now)) return Admission::kSendEssential;
   return is_shedding_ ? Admission::kShed : Admission::kSend;
 }
@@ -71,10 +88,8 @@ bool RateController::take_essential_keyframe(MonotonicTime now) {
 bool RateController::is_congested() const { return conditions_.price > kCongestedPrice; }
 
 PacketClass RateController::make_live_class(Priority priority) const {
-  return {.priority = priority,
-          .bid = static_cast<Bid>(std::clamp<double>(compute_bid() / kPricePerBid, 1, std::numeric_limits<Bid>::max())),
-          .due_delay = conditions_.is_watched ? kWatchedDueDelay : kNormalDueDelay,
-          .is_low_latency = conditions_.is_watched};
+  return {
+      .priority = priority, .bid = std::chrono::floor<Bid>(compute_bid()), .is_low_latency = conditions_.is_watched};
 }
 
 PacketClass RateController::get_main_class(bool is_essential) const {
@@ -93,21 +108,18 @@ bool RateController::may_repair() const { return is_repair_enabled_ && !is_conge
 bool RateController::poll_backfill(MonotonicTime now) {
   if (now < backfill_deadline_) return false;
   backfill_deadline_ = now + kBackfillPollInterval;
-  const bool has_spare_airtime = conditions_.price <= kMaxBackfillPrice && !conditions_.has_overdue_block &&
-                                 conditions_.queue_delay < kBackfillPollInterval;
+  const bool has_spare_airtime = from_seconds(peak_price_s_) <= kMaxBackfillPrice && !conditions_.has_overdue_block;
   return conditions_.is_connected && has_spare_airtime &&
          (now - save_time_ < kMaxSaveInterval || now - backfill_time_ >= kBackfillProbeInterval);
 }
 
 void RateController::record_backfill(MonotonicTime now, std::size_t sent_bytes) {
-  const double bytes_per_second = std::exp(-conditions_.price / kBackfillPriceScale) *
+  const double bytes_per_second = std::exp(-conditions_.load_cost / kBackfillCostScale) *
                                   std::max(conditions_.bytes_per_second, kMinBackfillBytesPerSecond);
   backfill_deadline_ = now + from_seconds(static_cast<double>(sent_bytes) / bytes_per_second);
   backfill_time_ = now;
 }
 
-PacketClass RateController::get_backfill_class() {
-  return {.kind = PacketKind::kBackfill, .due_delay = kBackfillDueDelay};
-}
+PacketClass RateController::get_backfill_class() { return {.kind = PacketKind::kBackfill}; }
 
 }  // namespace ridgeline

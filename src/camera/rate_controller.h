@@ -12,9 +12,7 @@ namespace ridgeline {
 struct PacketClass {
   PacketKind kind = PacketKind::kVideo;
   Priority priority = Priority::kNormal;
-  Bid bid = 0;
-  // From sending until the packet is due.
-  Duration due_delay{};
+  Bid bid{};
   // Each frame leaves at once and whole, at the cost of a short symbol.
   bool is_low_latency = false;
 };
@@ -25,9 +23,8 @@ class RateController {
  public:
   struct Conditions {
     // Of the route to the primary gateway.
-    double price = 0;
-    // Of the camera's own queue.
-    Duration queue_delay{};
+    Duration price{};
+    double load_cost = 0;
     // The primary gateway is reachable and answers.
     bool is_connected = false;
     bool is_watched = false;
@@ -47,7 +44,7 @@ class RateController {
   RateController(const ProtocolOptions& options, std::uint64_t random_seed);
 
   // Precedes the calls below in each poll.
-  void set_conditions(const Conditions& conditions) { conditions_ = conditions; }
+  void set_conditions(MonotonicTime now, const Conditions& conditions);
 
   // Called for each frame of the main stream that has a route. After kShed, only a keyframe is admitted.
   Admission admit_main_frame(MonotonicTime now, bool is_keyframe);
@@ -73,15 +70,19 @@ class RateController {
 
  private:
   // The price above which the camera sheds its main stream.
-  [[nodiscard]] double compute_bid() const;
+  [[nodiscard]] Duration compute_bid() const;
   [[nodiscard]] PacketClass make_live_class(Priority priority) const;
   bool take_essential_keyframe(MonotonicTime now);
 
   bool is_substream_enabled_;
   bool is_repair_enabled_;
   Random random_;
-  double bid_offset_;
+  double bid_scale_;
+  double bid_phase_;
   Conditions conditions_;
+  MonotonicTime conditions_time_ = kDistantPast;
+  // Follows the price up at once, and down slowly.
+  double peak_price_s_ = 0;
   bool is_shedding_ = false;
   std::optional<MonotonicTime> essential_keyframe_time_;
   MonotonicTime backfill_deadline_ = kDistantPast;

@@ -27,7 +27,7 @@ OutgoingBlock::SymbolSink Uplink::make_sink(MonotonicTime now, GatewayId gateway
                       .bid = packet_class.bid,
                       .gateway = gateway,
                       .endpoint = self_},
-                     payload, now + packet_class.due_delay);
+                     payload);
   };
 }
 

@@ -5,7 +5,6 @@
 
 #include "core/file_system.h"
 #include "core/observer.h"
-#include "core/prefetch.h"
 #include "core/radio.h"
 #include "core/wired_network.h"
 
@@ -59,8 +58,6 @@ class Node {
   // Makes durable what the node holds only in memory. It may block, and no other call follows.
   virtual void stop(MonotonicTime /*now*/) {}
 
-  // Adds the memory that the next input or poll() will probably use. A hint, with no effect on behavior.
-  virtual void list_working_set(WorkingSet& /*set*/) const {}
   virtual void visit_metrics(const MetricVisitor& /*visitor*/) const {}
 };
 

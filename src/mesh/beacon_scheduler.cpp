@@ -11,7 +11,9 @@ constexpr Duration kFirstRepeatInterval = 40ms;
 constexpr Duration kMaxInterval = 5s;
 
 constexpr std::uint32_t kAnnouncedDistanceChangeM = 400;
-constexpr float kAnnouncedPriceChange = 2;
+// A price is announced when it has changed by this much, plus a quarter.
+constexpr Duration kAnnouncedPriceChange = 15ms;
+constexpr double kAnnouncedCostChange = 2;
 constexpr Duration kPriceInterval = 250ms;
 
 // A node without a route solicits at 1 / kInverseSolicitationBackoff of the time that it has lacked one.
@@ -47,7 +49,8 @@ void BeaconScheduler::answer_solicitation(MonotonicTime now) { request(now, kMin
 void BeaconScheduler::announce_changes(MonotonicTime now, const RoutingTable::Routes& routes) {
   if (role_ == Role::kCamera) return;
   const auto has_same_price = [](const Route& left, const Route& right) {
-    return std::abs(left.price - right.price) < kAnnouncedPriceChange;
+    return std::abs(left.load_cost - right.load_cost) < kAnnouncedCostChange &&
+           std::chrono::abs(left.price - right.price) < kAnnouncedPriceChange + std::min(left.price, right.price) / 4;
   };
   if (!has_same_topology(routes, announced_routes_, kAnnouncedDistanceChangeM)) {
     trigger(now);

@@ -1,95 +1,112 @@
 #pragma once
 
-#include <boost/container/devector.hpp>
+#include <boost/circular_buffer.hpp>
 #include <vector>
 
-#include "core/prefetch.h"
+#include "mesh/delay_estimators.h"
 #include "mesh/link_estimator.h"
-#include "mesh/retained_packets.h"
+#include "mesh/pacer.h"
+#include "mesh/packet.h"
 
 namespace ridgeline {
 
-// How long a packet may wait for a silent neighbor: half of its time to due beyond a reserve. The reserve is for the
-// rest of the route, where each loss costs a round trip however little time is left. Can be negative.
-constexpr Duration compute_max_wait(Duration time_to_due) {
-  constexpr Duration kReserve = 100ms;
-  return (time_to_due - kReserve) / 2;
-}
-
-// The sending half of a link: unacked frames, round-trip time, and whether the neighbor is answering.
-//
-// A missing ack is ambiguous, since the data or only the ack may have been lost. Sending the packet to another neighbor
-// in the second case duplicates it for the rest of its route. So the sender probes for evidence for as long as the
-// packet can afford to wait. If no ack at all arrives, not even for many copies of a probe, the neighbor has probably
-// failed, and the packets that it still held are resent too.
-class LinkSender {
+// Limits the resends of packets whose fate is unknown to a share of the packets that were delivered. A slow neighbor
+// looks like a fade, and without this limit it would get more duplicates the slower it is.
+class ResendBudget {
  public:
-  explicit LinkSender(std::uint16_t initial_sequence, bool has_retries = true)
-      : last_sequence_(initial_sequence), has_retries_(has_retries) {}
-
-  [[nodiscard]] bool is_window_full() const { return transmissions_.size() >= window_size_; }
-  // `departure_time` is when the frame leaves the transmitter.
-  AckRequest record_transmission(MonotonicTime departure_time, PacketPointer packet);
-  AckRequest record_probe(MonotonicTime departure_time);
-
-  // Appends the packets that `ack` shows to be lost to `unacked`.
-  void handle_ack(MonotonicTime now, const AckFrame& ack, LinkEstimator& estimator,
-                  std::vector<PacketPointer>& unacked);
-  // Appends the packets that can wait no longer, and have waited `min_wait`, to `unacked`. Returns when to call again.
-  MonotonicTime handle_timeout(MonotonicTime now, Duration min_wait, std::vector<PacketPointer>& unacked);
-
-  // Probes until the neighbor answers, which confirms that the link works in both directions.
-  void request_confirmation(MonotonicTime now);
-  [[nodiscard]] MonotonicTime get_probe_time() const;
-  // The last probe should be sent many times, to tell a fade from a failure.
-  [[nodiscard]] bool needs_probe_copies() const { return needs_probe_copies_; }
-
-  // The neighbor has acked, and has not since stayed silent for long.
-  [[nodiscard]] bool is_up() const { return is_up_; }
-  // No ack has answered many probes, so the neighbor has probably failed, although the link may still be up.
-  [[nodiscard]] bool is_failure_suspected(MonotonicTime now) const;
-  // How long an ack has been overdue, or acks have shown only a fade; zero if neither.
-  [[nodiscard]] Duration get_silence(MonotonicTime now) const {
-    return unanswered_since_ == kNever ? 0us : std::max(0us, now - unanswered_since_ - get_ack_timeout());
+  void record_delivery() { tokens_ = std::min(tokens_ + kTokensPerDelivery, kMaxTokens); }
+  bool take_token() {
+    if (tokens_ < 1) return false;
+    tokens_ -= 1;
+    return true;
   }
-  [[nodiscard]] bool is_idle() const { return unanswered_since_ == kNever; }
-  [[nodiscard]] std::size_t get_unacked_count() const { return transmissions_.size(); }
-
-  void list_working_set(WorkingSet& set) const;
 
  private:
-  struct Transmission {
-    PacketPointer packet;
-    MonotonicTime departure_time;
-    // The packet's time to due at its departure. A copy, so that a timeout check does not load the packet.
-    Duration slack;
-    bool is_timed_out = false;
+  // Above the share of time that a poor link is in a fade.
+  static constexpr double kTokensPerDelivery = 0.4;
+  // Two keyframes.
+  static constexpr double kMaxTokens = 150;
+
+  double tokens_ = kMaxTokens;
+};
+
+// The sending half of a link: unacked frames, loss detection, probes, and whether the link is up.
+class LinkSender {
+ public:
+  // The times of an ack's journey. The neighbor's clock has an unknown offset.
+  struct AckTiming {
+    MonotonicTime now;
+    // When this node sent the frame that the ack echoes.
+    MonotonicTime echo_time;
+    // From then until its arrival, on the neighbor's clock.
+    Duration one_way_delay{};
+  };
+  // What an ack or a timeout acts on, shared by the links of a node.
+  struct Transmitter {
+    Pacer pacer;
+    ResendBudget resend_budget;
+    // Packets that were lost or timed out, to be queued again.
+    std::vector<PacketPointer> retries;
+    std::uint64_t speculative_resend_count = 0;
+    // Those whose first copy had arrived after all.
+    std::uint64_t spurious_resend_count = 0;
   };
 
-  [[nodiscard]] Duration get_ack_timeout() const;
-  // How long no ack of any kind has arrived, although one is expected.
-  [[nodiscard]] Duration get_time_without_ack(MonotonicTime now) const;
-  [[nodiscard]] AckRequest make_ack_request() const;
-  void add_round_trip_sample(MonotonicTime now, MonotonicTime departure_time);
+  // The link has been acked, and has not failed since.
+  [[nodiscard]] bool is_up() const { return is_up_; }
+  [[nodiscard]] bool is_idle() const { return frames_.empty() && silence_time_ == kNever; }
+  // The link is silent from when an ack is overdue until the next one arrives.
+  [[nodiscard]] bool is_silent() const { return silence_time_ != kNever; }
+  [[nodiscard]] Duration get_silence(MonotonicTime now) const { return is_silent() ? now - silence_time_ : 0us; }
+  [[nodiscard]] bool is_window_full() const {
+    return frames_.size() >= window_size_ || (is_silent() && (int)frames_.size() >= kSilentWindow);
+  }
+  [[nodiscard]] std::size_t get_unacked_count() const { return frames_.size(); }
+  [[nodiscard]] LinkEstimator& get_estimator() { return estimator_; }
+  [[nodiscard]] const LinkEstimator& get_estimator() const { return estimator_; }
 
-  // Consecutive sequence numbers, ending at last_sequence_.
-  boost::container::devector<Transmission> transmissions_;
-  std::uint16_t last_sequence_;
-  bool has_retries_;
+  // The request for the next data frame, which record_transmission() must follow.
+  [[nodiscard]] AckRequest make_data_request() const;
+  // `is_sole_link` says that a resend would take this link again, where the neighbor discards a duplicate.
+  void record_transmission(const Pacer::Prediction& prediction, PacketPointer packet, bool is_sole_link);
+  [[nodiscard]] AckRequest make_probe_request() const;
+  void record_probe(MonotonicTime departure_time);
+  // Probes the link unless it is already being probed.
+  void request_probe(MonotonicTime now);
+  [[nodiscard]] bool is_probe_due(MonotonicTime now) const { return is_silent() && now >= deadline_; }
+
+  void handle_ack(const AckTiming& timing, const AckFrame& ack, Transmitter& transmitter);
+  // When to call handle_timeout(), and then is_probe_due().
+  [[nodiscard]] MonotonicTime get_deadline() const { return deadline_; }
+  void handle_timeout(MonotonicTime now, Duration price, Transmitter& transmitter);
+  // The neighbor's clock has a new origin.
+  void reset_base_delay() { base_delay_ = {}; }
+
+ private:
+  static constexpr int kSilentWindow = 512;
+  struct SentFrame {
+    PacketPointer packet;
+    Pacer::Prediction prediction;
+    bool is_sole_link = false;
+    // The packet has been queued again. It is kept only so that a late ack can cancel that.
+    bool is_abandoned = false;
+  };
+
+  void add_delay_samples(const AckTiming& timing, const AckFrame& ack, const SentFrame* echoed_frame, Pacer& pacer);
+  void resize_window(MonotonicTime now, Duration ack_delay);
+
+  // Oldest first. The newest has the number sequence_.
+  boost::circular_buffer_space_optimized<SentFrame> frames_{{kAckWindowSize, 16}};
+  std::uint16_t sequence_ = 0;
   std::size_t window_size_ = kAckWindowSize;
+  MonotonicTime window_time_ = kDistantPast;
   bool is_up_ = false;
-  // One bit per resolved frame, the newest lowest; set if it was received.
-  std::uint32_t reception_history_ = ~0U;
-  MonotonicTime unanswered_since_ = kNever;
-  MonotonicTime last_request_time_ = kDistantPast;
-  MonotonicTime last_probe_time_ = kDistantPast;
-  MonotonicTime last_ack_time_ = kDistantPast;
-  RetainedPackets retained_;
-  bool needs_probe_copies_ = false;
-  int unanswered_probe_count_ = 0;
-  int ambiguous_ack_count_ = 0;
-  Duration smoothed_round_trip_{};
-  Duration round_trip_variation_{};
+  MonotonicTime silence_time_ = kNever;
+  int probe_count_ = 0;
+  MonotonicTime deadline_ = kNever;
+  RoundTripEstimator round_trip_;
+  BaseDelayFilter base_delay_;
+  LinkEstimator estimator_;
 };
 
 }  // namespace ridgeline

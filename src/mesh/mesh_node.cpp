@@ -1,82 +1,41 @@
 #include "mesh/mesh_node.h"
 
 #include "core/byte_io.h"
-#include "core/prefetch.h"
 
 namespace ridgeline {
 namespace {
 
-constexpr std::size_t kMaxNeighborCount = 1024;
-constexpr double kWaitSecondsPerPrice = 0.005;
-constexpr double kUnloadedPrice = 3;
-constexpr double kMaxWaitPrice = 12;
-constexpr Duration kNeighborTimeout = 120s;
 constexpr std::size_t kMaxFeedbackPackets = 1024;
+// Packets that share one draw of the next hop, and so one aggregate.
+constexpr int kMaxPacketsPerDraw = 16;
+// Reception rates change over seconds.
 constexpr Duration kRescoreInterval = 200ms;
+// Each hop delays a change of price by up to this. It is also when blocked packets are tried again without any input.
+constexpr Duration kRepriceInterval = 20ms;
+// A lower price affects nothing, so an idle node does not wake to let it decay.
+constexpr Duration kNegligiblePrice = 5ms;
 constexpr Duration kSequenceRequestInterval = 200ms;
-// Added to the advertised queue delay, with the time so far, while packets cannot leave or the exit link is silent.
-constexpr Duration kBlockedPenalty = 20ms;
+// A block that is this long gets the mark if any of its packets were dropped.
+constexpr Duration kCongestionMarkDuration = 500ms;
 
 }  // namespace
 
 MeshNode::MeshNode(const NodeContext& context, const MeshConfig& config, PacketHandler packet_handler)
     : self_(context.id),
-      radio_(*context.radio, config.max_rate),
-      position_(config.position),
       link_retry_limit_(config.protocol.link_retry_limit),
       packet_handler_(std::move(packet_handler)),
-      random_(static_cast<std::uint64_t>(context.boot_id)),
-      codec_(context.id, config.mesh_key),
+      random_(mix_seed(static_cast<std::uint64_t>(context.boot_id), 7)),
+      links_(context, config, *this),
       routing_table_(context.id),
-      selector_(config.protocol, random_()),
-      price_(context.boot_time),
-      beacon_scheduler_(context.id.role, context.boot_time, random_()),
-      last_poll_time_(context.boot_time) {}
+      router_(config.protocol, random_()),
+      beacon_scheduler_(context.id.role, context.boot_time, random_()) {}
 
-Neighbor* MeshNode::find_neighbor(NodeId id) {
-  const auto match = std::ranges::find(neighbor_ids_, id);
-  return match == neighbor_ids_.end() ? nullptr : neighbors_[match - neighbor_ids_.begin()].get();
+void MeshNode::handle_frame(MonotonicTime now, MonotonicTime arrival_time, ByteView frame) {
+  socket_delay_ = std::max(socket_delay_, now - arrival_time);
+  if (links_.handle_frame(now, arrival_time, frame)) beacon_scheduler_.record_reception(now);
 }
 
-Neighbor* MeshNode::find_or_add_neighbor(NodeId id) {
-  if (Neighbor* const neighbor = find_neighbor(id)) return neighbor;
-  if (neighbors_.size() == kMaxNeighborCount) return nullptr;
-  neighbor_ids_.push_back(id);
-  return neighbors_
-      .emplace_back(new Neighbor{id, LinkSender(static_cast<std::uint16_t>(random_()), link_retry_limit_ != 0)})
-      .get();
-}
-
-void MeshNode::activate(Neighbor& neighbor) {
-  if (!std::exchange(neighbor.is_active, true)) active_neighbors_.push_back(&neighbor);
-}
-
-void MeshNode::handle_frame(MonotonicTime now, MonotonicTime /*arrival_time*/, ByteView frame) {
-  // A relay wakes with a cold cache. These load while the frame is hashed.
-  prefetch_elements(neighbor_ids_);
-  prefetch_elements(neighbors_);
-  std::optional<RadioFrame> decoded = codec_.decode(frame);
-  if (!decoded) {
-    ++counters_.malformed;
-    return;
-  }
-  Neighbor* const neighbor = find_or_add_neighbor(decoded->sender);
-  if (!neighbor) return;
-  prefetch_bytes(neighbor, sizeof *neighbor);
-  neighbor->last_heard_time = now;
-  beacon_scheduler_.record_reception(now);
-  std::visit([&](auto& body) { handle_body(now, *neighbor, body); }, decoded->body);
-}
-
-void MeshNode::store_advertisement(MonotonicTime now, Neighbor& neighbor, const Advertisement& advertisement) {
-  is_routing_stale_ |= !has_same_topology(neighbor.advertisement.routes, advertisement.routes, 0);
-  neighbor.advertisement = advertisement;
-  neighbor.advertisement_time = now;
-}
-
-void MeshNode::handle_body(MonotonicTime now, Neighbor& neighbor, DataFrame& frame) {
-  neighbor.window.record(now, frame.request, true);
-  activate(neighbor);
+void MeshNode::handle_data(MonotonicTime now, MonotonicTime arrival_time, const Neighbor& sender, DataFrame& frame) {
   if (duplicate_filter_.check_and_insert(now, frame)) {
     ++counters_.duplicate;
     return;
@@ -90,8 +49,7 @@ void MeshNode::handle_body(MonotonicTime now, Neighbor& neighbor, DataFrame& fra
 
   if (self_.role == Role::kRelay) {
     if (header.kind == PacketKind::kStatus) header.route.push_back(self_);
-    forward_packet(now,
-                   make_packet(std::move(header), frame.payload, now + frame.time_to_due, frame.digest, neighbor.id));
+    enqueue(now, make_packet(std::move(header), frame.payload, arrival_time - frame.age, frame.digest, sender.id));
   } else if (header.kind == PacketKind::kSequenceRequest && self_ == NodeId{Role::kGateway, header.gateway}) {
     routing_table_.handle_sequence_request(now, ByteReader(frame.payload).read<std::uint32_t>());
     is_routing_stale_ = true;
@@ -100,160 +58,78 @@ void MeshNode::handle_body(MonotonicTime now, Neighbor& neighbor, DataFrame& fra
   }
 }
 
-void MeshNode::handle_body(MonotonicTime now, Neighbor& neighbor, const ProbeFrame& frame) {
-  neighbor.window.record(now, frame.request, false);
-  activate(neighbor);
+void MeshNode::handle_solicitation(MonotonicTime now) {
+  if (!routing_table_.get_routes().empty()) beacon_scheduler_.answer_solicitation(now);
 }
 
-void MeshNode::handle_body(MonotonicTime now, Neighbor& neighbor, const AckFrame& frame) {
-  const bool was_up = neighbor.sender.is_up();
-  neighbor.sender.handle_ack(now, frame, neighbor.estimator, unacked_);
-  update_link_state(now, neighbor, was_up);
-  store_advertisement(now, neighbor, frame.advertisement);
-}
-
-void MeshNode::handle_body(MonotonicTime now, Neighbor& neighbor, const BeaconFrame& frame) {
-  const double length_m = std::hypot(frame.x_m - position_.x_m, frame.y_m - position_.y_m);
-  const auto link_length_m = static_cast<std::uint32_t>(std::clamp<double>(std::ceil(length_m), 1, kInfiniteDistance));
-  is_routing_stale_ |= std::exchange(neighbor.link_length_m, link_length_m) != link_length_m;
-  neighbor.estimator.add_beacon(frame.sequence);
-  store_advertisement(now, neighbor, frame.advertisement);
-
-  if (frame.is_solicitation && !routing_table_.get_routes().empty()) beacon_scheduler_.answer_solicitation(now);
-  if (!neighbor.sender.is_up() && !frame.advertisement.routes.empty() && self_.role != Role::kGateway) {
-    neighbor.sender.request_confirmation(now);
-    activate(neighbor);
-  }
-}
-
-void MeshNode::send_packet(MonotonicTime now, PacketHeader header, ByteView payload, MonotonicTime due_time) {
-  const std::uint64_t digest = codec_.compute_digest(payload);
-  enqueue(now, make_packet(std::move(header), payload, due_time, digest, self_));
-}
-
-void MeshNode::forward_packet(MonotonicTime now, PacketPointer packet) {
-  const Duration queue_delay = queue_.empty() ? 0us : get_queue_delay();
-  enqueue(now, std::move(packet));
-  const PacketPointer dropped = drop_policy_.take_excess_packet(now, queue_, queue_delay);
-  if (!dropped || dropped->is_acked) return;
-  ++counters_.dropped_queue;
-  record_drop(now, *dropped);
-  if (dropped->header.kind != PacketKind::kVideo) return;
-  // Without the notice, the camera would take the drop for radio loss and add repair.
-  PacketHeader header = dropped->header;
-  header.kind = PacketKind::kDropNotice;
-  const ByteView payload = dropped->get_payload();
-  send_packet(now, std::move(header), payload.first(std::min(payload.size(), kDropNoticeBytes)), dropped->due_time);
-}
-
-void MeshNode::record_drop(MonotonicTime now, const Packet& packet) {
-  last_drop_time_ = now;
-  const Route* const route = routing_table_.find_route(packet.header.gateway);
-  if (packet.header.kind != PacketKind::kVideo || !route || !route->is_reachable()) return;
-  price_.add_drop(packet.header.bid * kPricePerBid - route->price);
+void MeshNode::send_packet(MonotonicTime now, PacketHeader header, ByteView payload) {
+  enqueue(now, make_packet(std::move(header), payload, now, links_.compute_digest(payload), self_));
 }
 
 void MeshNode::enqueue(MonotonicTime now, PacketPointer packet) {
-  if (packet->transmission_count == 0) packet->wait_start_time = now;
-  if (packet->header.kind == PacketKind::kFeedback) {
-    if (feedback_packets_.size() < kMaxFeedbackPackets) return feedback_packets_.push_back(std::move(packet));
-  } else if (queue_.push(now, std::move(packet), radio_.get_rate())) {
-    return;
+  if (packet->header.kind != PacketKind::kFeedback) {
+    scheduler_.push(now, std::move(packet));
+  } else if (feedback_packets_.size() < kMaxFeedbackPackets) {
+    feedback_packets_.push_back(std::move(packet));
+  } else {
+    ++counters_.dropped_feedback;
   }
-  ++counters_.dropped_queue;
-  last_drop_time_ = now;
 }
 
-void MeshNode::retry_unacked(MonotonicTime now) {
-  for (PacketPointer& packet : unacked_) {
+void MeshNode::enqueue_retries(MonotonicTime now) {
+  for (PacketPointer& packet : links_.get_retries()) {
     if (link_retry_limit_ >= 0 && packet->transmission_count > link_retry_limit_) {
       ++counters_.dropped_retry_limit;
     } else {
       enqueue(now, std::move(packet));
     }
   }
-  unacked_.clear();
+  links_.get_retries().clear();
 }
 
 MonotonicTime MeshNode::poll(MonotonicTime now) {
   ++counters_.polls;
-  if (blocked_since_ != kNever) price_.add_busy_time(now - last_poll_time_);
-  last_poll_time_ = now;
-  MonotonicTime deadline = poll_link_timeouts(now);
-  retry_unacked(now);
-  update_routes(now);
-  deadline = std::min({deadline, request_sequences(now), price_.get_deadline()});
-  send_acks(now);
-  deadline = std::min(deadline, send_beacon(now));
-  deadline = std::min(deadline, send_feedback_packets(now));
-  deadline = std::min(deadline, send_queued_packets(now));
-  return std::min(deadline, send_probes(now));
-}
-
-MonotonicTime MeshNode::poll_link_timeouts(MonotonicTime now) {
-  // Duplicates add to congestion, so packets wait longer for evidence when the route is loaded.
-  const Route* const route = routing_table_.find_nearest_route();
-  const Duration min_wait =
-      route ? from_seconds(kWaitSecondsPerPrice * std::clamp(route->price - kUnloadedPrice, 0.0, kMaxWaitPrice)) : 0us;
-  MonotonicTime deadline = kNever;
-  const std::size_t lost_count = unacked_.size();
-  for (Neighbor* const neighbor : active_neighbors_) {
-    const bool was_up = neighbor->sender.is_up();
-    deadline = std::min(deadline, neighbor->sender.handle_timeout(now, min_wait, unacked_));
-    update_link_state(now, *neighbor, was_up);
+  load_.add_sample(now, get_queue_delay(now), links_.get_pacer().get_busy_time());
+  const MonotonicTime batch_time = links_.get_pacer().get_batch_time();
+  if (now < batch_time) {
+    socket_delay_ = 0us;
+    return batch_time;
   }
-  counters_.timed_out += unacked_.size() - lost_count;
-  return deadline;
+  const Route* const route = routing_table_.find_nearest_route();
+  links_.handle_timeouts(now, route ? route->price : 0us);
+  enqueue_retries(now);
+  scheduler_.drop_excess(now);
+  // The order matters: each step may give the next one work.
+  MonotonicTime deadline = update_routes(now);
+  deadline = std::min(deadline, request_sequences(now));
+  deadline = std::min(deadline, send_batch(now));
+  socket_delay_ = 0us;
+  return std::max(links_.get_pacer().get_batch_time(), std::min(deadline, links_.get_deadline()));
 }
 
-// Until routes avoid a failed relay, packets collect in front of it, and later ones overtake them. So a suspicion
-// suffices, except on a sole link, whose fades must be waited out. A failed gateway's routes are retracted instead.
-void MeshNode::update_link_state(MonotonicTime now, Neighbor& neighbor, bool was_up) {
-  const bool is_up = neighbor.sender.is_up();
-  const bool is_avoided = neighbor.id.role == Role::kRelay && neighbor.sender.is_failure_suspected(now) &&
-                          (neighbor.is_avoided || !selector_.is_sole_link(neighbor));
-  is_routing_stale_ |= std::exchange(neighbor.is_avoided, is_avoided) != is_avoided || was_up != is_up;
-  counters_.link_failures += was_up && !is_up && neighbor.sent_count > 0 ? 1 : 0;
-}
-
-void MeshNode::remove_departed_neighbors(MonotonicTime now) {
-  const auto is_gone = [&](const auto& neighbor) {
-    return !neighbor->is_active && now - neighbor->last_heard_time > kNeighborTimeout;
-  };
-  if (std::erase_if(neighbors_, is_gone) == 0) return;
-  neighbor_ids_.clear();
-  for (const auto& neighbor : neighbors_) neighbor_ids_.push_back(neighbor->id);
-  is_routing_stale_ = true;
-}
-
-void MeshNode::update_routes(MonotonicTime now) {
-  const bool is_rescore_due = now >= next_rescore_time_;
+MonotonicTime MeshNode::update_routes(MonotonicTime now) {
+  const bool is_rescore_due = now >= rescore_time_;
   if (is_rescore_due) {
-    next_rescore_time_ = now + kRescoreInterval;
-    remove_departed_neighbors(now);
+    rescore_time_ = now + kRescoreInterval;
+    links_.remove_departed_neighbors(now);
   }
   const bool has_changed = std::exchange(is_routing_stale_, false);
-  if (has_changed) routing_table_.update(neighbors_);
-  // A gateway forwards nothing, so it has no next hops and no price.
-  const bool has_new_prices = self_.role != Role::kGateway && update_prices(now, has_changed, is_rescore_due);
-  if (has_changed || has_new_prices) beacon_scheduler_.announce_changes(now, routing_table_.get_routes());
-}
-
-bool MeshNode::update_prices(MonotonicTime now, bool have_routes_changed, bool is_rescore_due) {
-  const bool is_price_due = price_.is_update_due(now);
-  if (is_price_due) price_.update(now, get_queue_delay());
-  if (have_routes_changed || is_rescore_due) selector_.update(now, routing_table_.get_routes(), neighbors_);
-  if (!have_routes_changed && !is_price_due) return false;
-  for (Route& route : routing_table_.get_routes()) {
-    route.price = static_cast<float>(price_.get_price() + selector_.compute_onward_price(route.gateway));
-    route.is_last_hop = selector_.find_direct_link(route.gateway) != nullptr;
+  if (has_changed) routing_table_.update(links_.get_neighbors());
+  RoutingTable::Routes& routes = routing_table_.get_routes();
+  if (has_changed || is_rescore_due) router_.update_candidates(now, routes, links_.get_neighbors());
+  if (has_changed || now >= reprice_time_) {
+    reprice_time_ = now + kRepriceInterval;
+    for (Route& route : routes) {
+      if (route.is_reachable()) router_.update_costs(route, load_);
+    }
+    beacon_scheduler_.announce_changes(now, routes);
   }
-  return true;
+  return load_.get_price() > kNegligiblePrice ? now + kRescoreInterval : kNever;
 }
 
 MonotonicTime MeshNode::request_sequences(MonotonicTime now) {
   if (!std::ranges::any_of(routing_table_.get_routes(), &Route::needs_sequence)) return kNever;
-  if (now < next_sequence_request_time_) return next_sequence_request_time_;
+  if (now < sequence_request_time_) return sequence_request_time_;
   for (const Route& route : routing_table_.get_routes()) {
     if (!route.needs_sequence) continue;
     Bytes payload;
@@ -262,37 +138,121 @@ MonotonicTime MeshNode::request_sequences(MonotonicTime now) {
     // Distinguishes this request from earlier ones in duplicate filters.
     writer.write(random_(), 4);
     ++counters_.sequence_requests;
-    send_packet(now, {.kind = PacketKind::kSequenceRequest, .gateway = route.gateway, .endpoint = self_}, payload, now);
+    send_packet(now, {.kind = PacketKind::kSequenceRequest, .gateway = route.gateway, .endpoint = self_}, payload);
   }
-  next_sequence_request_time_ = now + kSequenceRequestInterval;
-  return next_sequence_request_time_;
+  sequence_request_time_ = now + kSequenceRequestInterval;
+  return sequence_request_time_;
 }
 
-Duration MeshNode::compute_airtime(std::size_t airtime_bytes) const {
-  return std::chrono::duration_cast<Duration>(compute_transmission_time(airtime_bytes, radio_.get_rate()));
+MonotonicTime MeshNode::send_batch(MonotonicTime now) {
+  Pacer& pacer = links_.get_pacer();
+  pacer.begin_batch(now);
+  links_.send_acks(now);
+  if (beacon_scheduler_.poll(now, routing_table_.find_nearest_route() != nullptr)) {
+    links_.send_beacon(now, beacon_scheduler_.is_soliciting());
+    beacon_scheduler_.record_beacon(now, routing_table_.get_routes());
+  }
+  send_feedback_packets(now);
+  bool has_sent = true;
+  while (has_sent && !scheduler_.empty() && pacer.has_room(now)) {
+    has_sent = std::ranges::any_of(scheduler_.list_gateways(), [&](GatewayId id) { return send_to_next_hop(now, id); });
+  }
+  scheduler_.record_batch(now, pacer.get_bytes_per_second());
+  links_.send_probes(now);
+
+  MonotonicTime deadline = beacon_scheduler_.get_deadline(now);
+  if (!has_sent || !feedback_packets_.empty()) deadline = std::min(deadline, now + kRepriceInterval);
+  return has_sent && !scheduler_.empty() ? std::min(deadline, pacer.defer_packets(now)) : deadline;
 }
 
-Duration MeshNode::get_queue_delay() const { return compute_airtime(queue_.get_airtime_bytes()); }
+void MeshNode::send_feedback_packets(MonotonicTime now) {
+  std::erase_if(feedback_packets_, [&](PacketPointer& packet) {
+    if (packet->is_acked) return true;
+    if (packet->is_expired(now)) {
+      ++counters_.dropped_no_route;
+      return true;
+    }
+    Neighbor* const neighbor = find_feedback_hop(*packet);
+    if (neighbor) links_.send_packet(now, *neighbor, std::move(packet), /*is_sole_link=*/false);
+    return neighbor != nullptr;
+  });
+}
+
+// Takes the node nearest the camera that answers, which also skips a fade or a dead relay. If none does, a neighbor of
+// the next one probably has a link to a later one.
+Neighbor* MeshNode::find_feedback_hop(Packet& packet) {
+  PacketHeader& header = packet.header;
+  header.route.erase(std::ranges::find(header.route, self_), header.route.end());
+  Neighbor* silent_hop = nullptr;
+  for (std::size_t index = 0; index <= header.route.size(); ++index) {
+    Neighbor* const neighbor = links_.find_neighbor(index == 0 ? header.endpoint : header.route[index - 1]);
+    if (!neighbor || neighbor->sender.is_window_full()) continue;
+    if (neighbor->is_responsive()) {
+      header.route.resize(index);
+      return neighbor;
+    }
+    if (!silent_hop) silent_hop = neighbor;
+  }
+  Neighbor* const detour =
+      silent_hop && header.detour_count < kMaxDetourCount ? links_.draw_common_neighbor(*silent_hop) : nullptr;
+  if (!detour || detour->id == packet.previous_hop || detour->sender.is_window_full()) return nullptr;
+  ++header.detour_count;
+  return detour;
+}
+
+bool MeshNode::send_to_next_hop(MonotonicTime now, GatewayId gateway) {
+  const Route* const route = routing_table_.find_route(gateway);
+  if (!route || route->is_retracted()) return redirect_packet(now, gateway);
+
+  const Pacer& pacer = links_.get_pacer();
+  const Router::NextHop hop =
+      router_.draw_next_hop(now, *scheduler_.peek(gateway), pacer.compute_airtime(kMaxFrameBytes));
+  if (!hop.neighbor) return false;
+  for (int count = 0; count < kMaxPacketsPerDraw && !hop.neighbor->sender.is_window_full(); ++count) {
+    const Packet* const next = scheduler_.peek(gateway);
+    // The draw holds for another packet unless that one's own detours rule it out.
+    if (count > 0 && (!next || !pacer.has_room(now) || next->previous_hop == hop.neighbor->id ||
+                      (hop.is_detour && next->header.detour_count == kMaxDetourCount))) {
+      break;
+    }
+    PacketPointer packet = scheduler_.pop(gateway);
+    if (packet->is_acked) continue;
+    packet->header.detour_count += hop.is_detour ? 1 : 0;
+    counters_.detoured += hop.is_detour ? 1 : 0;
+    packet->header.is_congested |= now - scheduler_.get_drop_time() < kCongestionMarkDuration;
+    links_.send_packet(now, *hop.neighbor, std::move(packet), hop.is_sole_link);
+  }
+  return true;
+}
+
+// Any gateway can decode video. The other kinds are meant for one gateway.
+bool MeshNode::redirect_packet(MonotonicTime now, GatewayId gateway) {
+  const Route* const nearest = routing_table_.find_nearest_route();
+  if (!nearest) return false;
+  PacketPointer packet = scheduler_.pop(gateway);
+  if (packet->header.kind <= PacketKind::kBackfill) {
+    packet->header.gateway = nearest->gateway;
+    packet->header.detour_count = 0;
+    scheduler_.push(now, std::move(packet));
+  } else {
+    ++counters_.dropped_no_route;
+  }
+  return true;
+}
+
+Duration MeshNode::get_queue_delay(MonotonicTime now) const {
+  return socket_delay_ + scheduler_.get_delay() + links_.get_pacer().get_backlog(now);
+}
 
 Advertisement MeshNode::make_advertisement(MonotonicTime now) const {
+  // Nothing is routed through a camera.
   if (self_.role == Role::kCamera) return {};
-  Advertisement advertisement{.queue_delay = get_queue_delay()};
-  if (blocked_since_ != kNever) advertisement.queue_delay += kBlockedPenalty + (now - blocked_since_);
-  for (const Route& route : routing_table_.get_routes()) {
-    advertisement.routes.push_back(route);
-    // Packets that are sent into a fade leave the queue, but make no progress.
-    const Duration silence = self_.role == Role::kRelay ? selector_.get_exit_silence(now, route.gateway) : 0us;
-    if (silence > 0us) advertisement.queue_delay += kBlockedPenalty + silence;
-  }
-  return advertisement;
-}
-
-void MeshNode::reset_link_counts() {
-  for (const auto& neighbor : neighbors_) neighbor->sent_count = 0;
+  const RoutingTable::Routes& routes = routing_table_.get_routes();
+  return {get_queue_delay(now), {routes.begin(), routes.end()}};
 }
 
 void MeshNode::retract_gateway(GatewayId gateway) {
-  routing_table_.retract_gateway(gateway, neighbors_);
+  routing_table_.retract_gateway(gateway, links_.get_neighbors());
   is_routing_stale_ = true;
 }
 
@@ -301,40 +261,17 @@ void MeshNode::set_isolation(Isolation isolation) {
   is_routing_stale_ = true;
 }
 
-void MeshNode::list_working_set(WorkingSet& set) const {
-  set.add_bytes(this, reinterpret_cast<const char*>(&duplicate_filter_) - reinterpret_cast<const char*>(this));
-  set.add_elements(neighbor_ids_);
-  set.add_elements(neighbors_);
-  set.add_address(active_neighbors_.data());
-  codec_.list_working_set(set);
-  selector_.list_working_set(set);
-  queue_.list_working_set(set);
-  for (const Neighbor* const neighbor : active_neighbors_) {
-    set.add_object(*neighbor);
-    neighbor->sender.list_working_set(set);
-  }
-}
-
 void MeshNode::visit_metrics(const MetricVisitor& visitor) const {
+  links_.visit_metrics(visitor);
   const auto visit = [&](std::string_view name, std::uint64_t count) { visitor(name, static_cast<double>(count)); };
-  visit("frames_forwarded_total", counters_.forwarded);
-  visit("frames_malformed_total", counters_.malformed);
   visit("frames_duplicate_total", counters_.duplicate);
   visit("frames_dropped_retry_limit_total", counters_.dropped_retry_limit);
-  visit("frames_dropped_queue_total", counters_.dropped_queue);
-  visit("frames_dropped_expired_total", counters_.dropped_expired);
+  visit("frames_dropped_queue_total", scheduler_.get_dropped_count() + counters_.dropped_feedback);
+  visit("frames_dropped_expired_total", scheduler_.get_expired_count());
   visit("frames_dropped_no_route_total", counters_.dropped_no_route);
   visit("frames_dropped_hop_limit_total", counters_.dropped_hop_limit);
-  visit("frames_retried_total", counters_.retried);
-  visit("frames_timed_out_total", counters_.timed_out);
   visit("frames_detoured_total", counters_.detoured);
-  visit("link_failures_total", counters_.link_failures);
-  visit("acks_sent_total", counters_.acks);
-  visit("probes_sent_total", counters_.probes);
-  visit("beacons_sent_total", counters_.beacons);
   visit("sequence_requests_total", counters_.sequence_requests);
-  visit("data_airtime_bytes_total", counters_.data_airtime_bytes);
-  visit("control_airtime_bytes_total", counters_.control_airtime_bytes);
   visit("mesh_polls_total", counters_.polls);
 }
 

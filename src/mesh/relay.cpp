@@ -8,8 +8,9 @@ namespace {
 
 // With kMaxReportedLinks, this fixes the telemetry budget at under 3 bytes per second per relay and hop.
 constexpr Duration kTelemetryInterval = 30s;
-// A link's failure is reported early, so that dispatchers see where a dark camera's route ends.
+// A link's failure and a bottleneck are reported early, so that dispatchers see where a camera's video stops.
 constexpr Duration kMinTelemetryInterval = 5s;
+constexpr Duration kBottleneckPrice = 50ms;
 constexpr std::size_t kMaxReportedLinks = 4;
 
 class Relay final : public MeshNode {
@@ -17,38 +18,58 @@ class Relay final : public MeshNode {
   Relay(const NodeContext& context, const MeshConfig& config)
       : MeshNode(context, config, nullptr),
         id_(context.id),
+        boot_time_(context.boot_time),
         random_(~static_cast<std::uint64_t>(context.boot_id)),
         telemetry_time_(context.boot_time + 2s + draw_duration(kMinTelemetryInterval)) {}
 
   MonotonicTime poll(MonotonicTime now) override {
     if (now >= telemetry_time_) {
       // The first interval is random, or relays that start together would always report together.
-      telemetry_time_ = now + (report_time_ == kDistantPast ? kMinTelemetryInterval + draw_duration(kTelemetryInterval)
-                                                            : kTelemetryInterval);
-      report_time_ = now;
-      reported_failure_count_ = get_link_failure_count();
+      telemetry_time_ =
+          now + (last_report_.time == kDistantPast ? kMinTelemetryInterval + draw_duration(kTelemetryInterval)
+                                                   : kTelemetryInterval);
       send_telemetry(now);
+      const Pacer& pacer = get_links().get_pacer();
+      last_report_ = {now, pacer.get_busy_time(), pacer.get_total_bytes(), get_links().get_link_failure_count(),
+                      std::exchange(peak_price_, 0us) > kBottleneckPrice};
     }
     const MonotonicTime deadline = MeshNode::poll(now);
-    if (get_link_failure_count() != reported_failure_count_) {
-      telemetry_time_ = std::min(telemetry_time_, std::max(now, report_time_ + kMinTelemetryInterval));
+    peak_price_ = std::max(peak_price_, get_price());
+    if (get_links().get_link_failure_count() != last_report_.link_failure_count || peak_price_ > kBottleneckPrice ||
+        last_report_.is_bottleneck) {
+      telemetry_time_ = std::min(telemetry_time_, std::max(now, last_report_.time + kMinTelemetryInterval));
     }
     return std::min(deadline, telemetry_time_);
   }
 
  private:
+  // The state at the time of a report.
+  struct Report {
+    MonotonicTime time = kDistantPast;
+    Duration busy_time{};
+    std::uint64_t total_bytes = 0;
+    std::uint64_t link_failure_count = 0;
+    bool is_bottleneck = false;
+  };
+
   Duration draw_duration(Duration bound) { return Duration{random_.draw_index(bound.count())}; }
 
   void send_telemetry(MonotonicTime now) {
     const Route* const route = get_routing_table().find_nearest_route();
     if (!route) return;
-    RelayTelemetry telemetry{id_, get_utilization(), to_milliseconds(get_queue_delay()), {}};
+    const Pacer& pacer = get_links().get_pacer();
+    const double busy_s = to_seconds(std::max(1us, pacer.get_busy_time() - last_report_.busy_time));
+    RelayTelemetry telemetry{
+        .relay = id_,
+        .utilization = busy_s / to_seconds(now - std::max(boot_time_, last_report_.time)),
+        .queue_delay_ms = to_milliseconds(peak_price_),
+        .rate_mbit_s = static_cast<double>(pacer.get_total_bytes() - last_report_.total_bytes) * 8e-6 / busy_s};
     double sent_count = 0;
-    for (const auto& neighbor : get_neighbors()) sent_count += neighbor->sent_count;
-    for (const auto& neighbor : get_neighbors()) {
+    for (const auto& neighbor : get_links().get_neighbors()) sent_count += neighbor->sent_count;
+    for (const auto& neighbor : get_links().get_neighbors()) {
       const bool is_up = neighbor->sender.is_up();
       if (!is_up && neighbor->sent_count == 0) continue;
-      telemetry.links.push_back({neighbor->id, is_up ? neighbor->estimator.get_reception_rate(now) : 0,
+      telemetry.links.push_back({neighbor->id, is_up ? neighbor->sender.get_estimator().get_reception_rate(now) : 0,
                                  neighbor->sent_count / std::max(1.0, sent_count)});
     }
     // A failed link may have carried only one packet, and must not be cut off.
@@ -56,16 +77,17 @@ class Relay final : public MeshNode {
       return std::pair(link.reception_rate == 0, link.traffic_share);
     });
     telemetry.links.resize(std::min(telemetry.links.size(), kMaxReportedLinks));
-    reset_link_counts();
+    for (const auto& neighbor : get_links().get_neighbors()) neighbor->sent_count = 0;
     send_packet(now, {.kind = PacketKind::kTelemetry, .gateway = route->gateway, .endpoint = id_},
-                encode_relay_telemetry(telemetry), now + 500ms);
+                encode_relay_telemetry(telemetry));
   }
 
   NodeId id_;
+  MonotonicTime boot_time_;
   Random random_;
   MonotonicTime telemetry_time_;
-  MonotonicTime report_time_ = kDistantPast;
-  std::uint64_t reported_failure_count_ = 0;
+  Report last_report_;
+  Duration peak_price_{};
 };
 
 }  // namespace

@@ -24,10 +24,14 @@ Offer make_offer(const Neighbor& neighbor, const RouteAdvertisement& route) {
 std::uint32_t find_highest_sequence(GatewayId gateway, const NeighborList& neighbors) {
   std::uint32_t sequence = 0;
   for (const auto& neighbor : neighbors) {
-    if (const RouteAdvertisement* route = neighbor->find_route(gateway)) sequence = std::max(sequence, route->sequence);
+    const RouteAdvertisement* const route = neighbor->find_route(gateway);
+    if (route && is_newer_sequence(route->sequence, sequence)) sequence = route->sequence;
   }
   return sequence;
 }
+
+// The next even number.
+std::uint32_t advance_sequence(std::uint32_t sequence) { return std::max((sequence | 1) + 1, 2U); }
 
 }  // namespace
 
@@ -55,17 +59,18 @@ void RoutingTable::update_own_route(const NeighborList& neighbors) {
   // A higher number is a retraction, or comes from an earlier boot.
   Route& own_route = routes_.front();
   const std::uint32_t highest_sequence = find_highest_sequence(self_.index, neighbors);
-  if (highest_sequence > own_route.sequence) own_route.sequence = (highest_sequence | 1) + 1;
+  if (is_newer_sequence(highest_sequence, own_route.sequence)) own_route.sequence = advance_sequence(highest_sequence);
 
   const auto is_refuted = [&](const Route& route) {
-    return find_highest_sequence(route.gateway, neighbors) > route.sequence;
+    return is_newer_sequence(find_highest_sequence(route.gateway, neighbors), route.sequence);
   };
   routes_.erase(std::remove_if(routes_.begin() + 1, routes_.end(), is_refuted), routes_.end());
 }
 
 void RoutingTable::update_route(Route& route, const NeighborList& neighbors) const {
   const std::uint32_t highest_sequence = find_highest_sequence(route.gateway, neighbors);
-  if (highest_sequence % 2 == 1 && highest_sequence > route.sequence) route.sequence = highest_sequence;
+  if (highest_sequence % 2 == 1 && is_newer_sequence(highest_sequence, route.sequence))
+    route.sequence = highest_sequence;
   // Nothing is routed through a camera, so it cannot be part of a loop.
   if (self_.role == Role::kCamera || route.is_retracted()) route.feasibility_distance_m = kInfiniteDistance;
 
@@ -88,14 +93,14 @@ void RoutingTable::update_route(Route& route, const NeighborList& neighbors) con
   const bool prefers_newest =
       newest.distance_m != kInfiniteDistance && newest.distance_m <= shortest.distance_m + kNewSequenceToleranceM;
   const Offer selected = prefers_newest ? newest : shortest;
-  if (selected.sequence > route.sequence) {
+  if (is_newer_sequence(selected.sequence, route.sequence)) {
     route.sequence = selected.sequence;
     route.feasibility_distance_m = kInfiniteDistance;
   }
   route.distance_m = selected.distance_m;
   route.feasibility_distance_m = std::min(route.feasibility_distance_m, route.distance_m);
-  route.needs_sequence =
-      route.sequence >= highest_sequence && shortest_infeasible_m + kSignificantGainM < route.distance_m;
+  route.needs_sequence = !is_newer_sequence(highest_sequence, route.sequence) &&
+                         shortest_infeasible_m + kSignificantGainM < route.distance_m;
 }
 
 void RoutingTable::add_nearer_gateways(const NeighborList& neighbors) {
@@ -125,9 +130,9 @@ void RoutingTable::add_nearer_gateways(const NeighborList& neighbors) {
 }
 
 void RoutingTable::handle_sequence_request(MonotonicTime now, std::uint32_t stale_sequence) {
-  if (stale_sequence < routes_.front().sequence || now - last_issue_time_ < kMinIssueInterval) return;
+  if (is_newer_sequence(routes_.front().sequence, stale_sequence) || now - last_issue_time_ < kMinIssueInterval) return;
   last_issue_time_ = now;
-  routes_.front().sequence += 2;
+  routes_.front().sequence = advance_sequence(routes_.front().sequence);
 }
 
 void RoutingTable::retract_gateway(GatewayId gateway, const NeighborList& neighbors) {
@@ -143,7 +148,7 @@ void RoutingTable::set_isolation(Isolation isolation) {
   const std::uint32_t distance_m = static_cast<std::uint32_t>(isolation) * kDistancePerIsolationM;
   if (own_route.distance_m == distance_m) return;
   own_route.distance_m = distance_m;
-  own_route.sequence += 2;
+  own_route.sequence = advance_sequence(own_route.sequence);
 }
 
 }  // namespace ridgeline

@@ -5,6 +5,11 @@
 
 namespace ridgeline {
 
+// Serial number arithmetic (RFC 1982), so that a gateway can outbid any number. 0 means none, and is never issued.
+constexpr bool is_newer_sequence(std::uint32_t sequence, std::uint32_t other) {
+  return sequence != 0 && (other == 0 || static_cast<std::int32_t>(sequence - other) > 0);
+}
+
 struct Route : RouteAdvertisement {
   // The least distance held under `sequence`. Forwarding only to nodes below it keeps routes free of loops.
   std::uint32_t feasibility_distance_m = kInfiniteDistance;
@@ -15,7 +20,8 @@ struct Route : RouteAdvertisement {
   [[nodiscard]] bool is_retracted() const { return sequence % 2 == 1; }
   // Babel's feasibility condition (RFC 8966, section 3.5.1).
   [[nodiscard]] bool is_feasible(const RouteAdvertisement& offer) const {
-    return offer.sequence > sequence || (offer.sequence == sequence && offer.distance_m < feasibility_distance_m);
+    return is_newer_sequence(offer.sequence, sequence) ||
+           (offer.sequence == sequence && offer.distance_m < feasibility_distance_m);
   }
 };
 

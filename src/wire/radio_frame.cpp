@@ -11,7 +11,11 @@ namespace ridgeline {
 namespace {
 
 constexpr std::size_t kTagBytes = crypto_shorthash_BYTES;
-constexpr float kPriceScale = 128;
+// In the first byte, beside the version and the index of the FrameBody alternative.
+constexpr unsigned kHasWholeTime = 8;
+// The unit of queue delays and prices.
+constexpr Duration kDelayUnit = 250us;
+constexpr float kLoadCostUnit = 1.0F / 256;
 
 std::uint64_t compute_siphash(ByteView input, const std::uint8_t* key) {
   std::uint64_t hash = 0;
@@ -19,43 +23,64 @@ std::uint64_t compute_siphash(ByteView input, const std::uint8_t* key) {
   return hash;
 }
 
-template <typename T>
-T to_clamped_milliseconds(Duration duration) {
-  return static_cast<T>(std::clamp<std::int64_t>(std::chrono::round<std::chrono::milliseconds>(duration).count(),
-                                                 std::numeric_limits<T>::min(), std::numeric_limits<T>::max()));
+// Rounds to the nearest unit, and saturates.
+unsigned quantize_duration(Duration duration, Duration unit, int bit_count) {
+  return static_cast<unsigned>(std::clamp<std::int64_t>((duration + unit / 2) / unit, 0, (1 << bit_count) - 1));
+}
+
+// Returns the time nearest to `expected_time` that has the next two bytes as its low bits.
+LinkTime read_truncated_time(ByteReader& reader, LinkTime expected_time) {
+  return expected_time + static_cast<std::int16_t>(reader.read<std::uint16_t>() - expected_time);
+}
+
+bool has_whole_time(const FrameBody& body) {
+  const auto* const ack = std::get_if<AckFrame>(&body);
+  return ack ? ack->answers_probe
+             : std::holds_alternative<ProbeFrame>(body) || std::holds_alternative<BeaconFrame>(body);
 }
 
 void write_ack_request(ByteWriter& writer, AckRequest request) {
-  writer.write(request.sequence);
-  writer.write(static_cast<std::uint8_t>(request.span - 1));
+  writer.write(request.sequence % kLinkSequenceCount | std::bit_width(request.span - 1U) << 12, 2);
 }
 
 AckRequest read_ack_request(ByteReader& reader) {
-  return {reader.read<std::uint16_t>(), static_cast<std::uint16_t>(reader.read<std::uint8_t>() + 1)};
+  const auto bits = reader.read<std::uint16_t>();
+  const unsigned span = 1U << (bits >> 12);
+  return {static_cast<std::uint16_t>(bits % kLinkSequenceCount),
+          static_cast<std::uint16_t>(reader.require(span <= kAckWindowSize) ? span : 1)};
+}
+
+void write_position(ByteWriter& writer, Position position) {
+  writer.write(static_cast<std::int32_t>(position.x_m));
+  writer.write(static_cast<std::int32_t>(position.y_m));
+}
+
+Position read_position(ByteReader& reader) {
+  return {static_cast<double>(reader.read<std::int32_t>()), static_cast<double>(reader.read<std::int32_t>())};
 }
 
 void write_advertisement(ByteWriter& writer, const Advertisement& advertisement) {
-  writer.write(to_clamped_milliseconds<std::uint8_t>(advertisement.queue_delay / 2));
+  writer.write(quantize_duration(advertisement.queue_delay, kDelayUnit, 13) << 3 | advertisement.routes.size(), 2);
   for (const RouteAdvertisement& route : advertisement.routes) {
     writer.write(route.gateway, 1);
     writer.write(route.sequence);
     writer.write(route.distance_m, 3);
-    const auto price = static_cast<unsigned>(std::clamp(route.price * kPriceScale, 0.0F, 32767.0F));
-    writer.write(price << 1 | unsigned{route.is_last_hop}, 2);
+    writer.write(quantize_duration(route.price, kDelayUnit, 15) << 1 | unsigned{route.is_last_hop}, 2);
+    writer.write(std::lround(std::min(route.load_cost / kLoadCostUnit, 65535.0F)), 2);
   }
 }
 
-// An advertisement is the last field of its frame.
 Advertisement read_advertisement(ByteReader& reader) {
-  Advertisement advertisement{.queue_delay = reader.read<std::uint8_t>() * 2ms};
-  while (reader.get_remaining_size() > 0 && advertisement.routes.size() < kMaxAdvertisedRoutes) {
-    RouteAdvertisement route{.gateway = reader.read<std::uint8_t>(),
-                             .sequence = reader.read<std::uint32_t>(),
-                             .distance_m = reader.read<std::uint32_t>(3)};
+  const auto delay_and_count = reader.read<std::uint16_t>();
+  Advertisement advertisement{(delay_and_count >> 3) * kDelayUnit};
+  const std::size_t route_count = delay_and_count & 7;
+  if (reader.require(route_count <= kMaxAdvertisedRoutes)) advertisement.routes.resize(route_count);
+  for (RouteAdvertisement& route : advertisement.routes) {
+    route = {reader.read<std::uint8_t>(), reader.read<std::uint32_t>(), reader.read<std::uint32_t>(3)};
     const auto price_and_flag = reader.read<std::uint16_t>();
-    route.price = static_cast<float>(price_and_flag >> 1) / kPriceScale;
+    route.price = (price_and_flag >> 1) * kDelayUnit;
     route.is_last_hop = (price_and_flag & 1) != 0;
-    advertisement.routes.push_back(route);
+    route.load_cost = static_cast<float>(reader.read<std::uint16_t>()) * kLoadCostUnit;
   }
   return advertisement;
 }
@@ -64,90 +89,116 @@ Advertisement read_advertisement(ByteReader& reader) {
 void write_fields(ByteWriter& writer, const DataFrame& frame) {
   const PacketHeader& header = frame.header;
   write_ack_request(writer, frame.request);
-  writer.write(static_cast<std::uint8_t>(static_cast<int>(header.kind) | static_cast<int>(header.priority) << 3 |
-                                         header.detour_count << 5));
-  writer.write(header.bid);
-  writer.write(static_cast<std::uint8_t>(header.hop_count | int{header.is_congested} << 7));
+  writer.write(static_cast<int>(header.kind) | static_cast<int>(header.priority) << 4 | int{header.is_congested} << 6,
+               1);
+  writer.write(header.bid.count());
+  writer.write(header.hop_count);
   writer.write(header.gateway, 1);
   write_radio_node_id(writer, header.endpoint);
-  writer.write(to_clamped_milliseconds<std::int16_t>(frame.time_to_due));
-  writer.write(header.sole_link_wait.count());
+  writer.write(quantize_duration(frame.age, 1ms, 13) << 3 | header.detour_count, 2);
   if (!carries_route(header.kind)) return;
   writer.write(header.route.size(), 1);
   for (const NodeId id : header.route) write_radio_node_id(writer, id);
 }
 
-void write_fields(ByteWriter& writer, const ProbeFrame& frame) { write_ack_request(writer, frame.request); }
+void write_fields(ByteWriter& writer, const ProbeFrame& frame) {
+  write_ack_request(writer, frame.request);
+  write_position(writer, frame.position);
+  writer.write(unsigned{frame.via.has_value()}, 1);
+  if (frame.via) write_radio_node_id(writer, *frame.via);
+}
 
 void write_fields(ByteWriter& writer, const AckFrame& frame) {
   write_ack_request(writer, frame.range);
-  for (std::size_t first_bit = 0; first_bit < frame.range.span; first_bit += 8) {
+  for (std::size_t first_bit = 0; first_bit < std::bit_ceil(frame.range.span); first_bit += 8) {
     unsigned bits = 0;
     for (std::size_t bit = 0; bit < 8; ++bit) bits |= unsigned{frame.received[first_bit + bit]} << bit;
     writer.write(bits, 1);
   }
+  writer.write(frame.echo_time, 2);
+  writer.write(quantize_duration(frame.min_ack_delay, LinkTicks{1}, 14) << 2 |
+                   unsigned{frame.is_direct_probe_lost} << 1 | unsigned{frame.is_indirect},
+               2);
+  writer.write(quantize_duration(frame.max_ack_delay, 1ms, 8), 1);
   write_advertisement(writer, frame.advertisement);
 }
 
 void write_fields(ByteWriter& writer, const BeaconFrame& frame) {
   writer.write(frame.sequence);
-  writer.write<std::uint8_t>(frame.is_solicitation ? 1 : 0);
-  writer.write(frame.x_m);
-  writer.write(frame.y_m);
+  writer.write(unsigned{frame.is_solicitation}, 1);
+  write_position(writer, frame.position);
   write_advertisement(writer, frame.advertisement);
+}
+
+void write_fields(ByteWriter& writer, const ForwardedFrame& frame) {
+  write_radio_node_id(writer, frame.destination);
+  writer.write_bytes(frame.frame);
 }
 
 DataFrame read_data_frame(ByteReader& reader) {
   DataFrame frame{.request = read_ack_request(reader)};
   PacketHeader& header = frame.header;
   const auto flags = reader.read<std::uint8_t>();
-  header.kind = static_cast<PacketKind>(flags & 7);
-  header.priority = static_cast<Priority>(flags >> 3 & 3);
-  header.detour_count = flags >> 5;
-  header.bid = reader.read<Bid>();
-  const auto hop_count_and_flag = reader.read<std::uint8_t>();
-  header.hop_count = hop_count_and_flag & 127;
-  header.is_congested = hop_count_and_flag >> 7 != 0;
+  header.kind = static_cast<PacketKind>(flags & 15);
+  header.priority = static_cast<Priority>(flags >> 4 & 3);
+  header.is_congested = (flags & 64) != 0;
+  header.bid = Bid{reader.read<std::uint8_t>()};
+  header.hop_count = reader.read<std::uint8_t>();
   header.gateway = reader.read<std::uint8_t>();
   header.endpoint = read_radio_node_id(reader);
-  frame.time_to_due = reader.read<std::int16_t>() * 1ms;
-  header.sole_link_wait = SoleLinkWait{reader.read<std::uint8_t>()};
+  const auto age_and_count = reader.read<std::uint16_t>();
+  frame.age = (age_and_count >> 3) * 1ms;
+  header.detour_count = age_and_count & 7;
+  // Fields of a later release.
+  if ((flags & 128) != 0) reader.read_bytes(reader.read<std::uint8_t>());
   if (carries_route(header.kind)) {
     header.route.resize(reader.read<std::uint8_t>());
     for (NodeId& id : header.route) id = read_radio_node_id(reader);
     // Leaves room in the frame for the relays that have yet to add themselves.
     reader.require(reader.get_remaining_size() <= kMaxRoutedPayloadBytes && header.route.size() <= kMaxHopCount);
   }
-  reader.require(header.kind <= PacketKind::kSequenceRequest && header.priority <= Priority::kEssential);
+  reader.require(header.priority <= Priority::kEssential);
   frame.payload = reader.read_remaining();
   return frame;
 }
 
-AckFrame read_ack_frame(ByteReader& reader) {
-  AckFrame frame{.range = read_ack_request(reader)};
+ProbeFrame read_probe_frame(ByteReader& reader) {
+  ProbeFrame frame{read_ack_request(reader), read_position(reader)};
+  if ((reader.read<std::uint8_t>() & 1) != 0) frame.via = read_radio_node_id(reader);
+  return frame;
+}
+
+AckFrame read_ack_frame(ByteReader& reader, LinkTime own_time, bool answers_probe) {
+  AckFrame frame{.range = read_ack_request(reader), .answers_probe = answers_probe};
   for (std::size_t first_bit = 0; first_bit < frame.range.span; first_bit += 8) {
     const auto bits = reader.read<std::uint8_t>();
     for (std::size_t bit = 0; bit < 8; ++bit) frame.received[first_bit + bit] = (bits >> bit & 1) != 0;
   }
+  // An echo is in the past, so the whole range of its 16 bits lies there.
+  frame.echo_time = read_truncated_time(reader, own_time - kMaxLinkTimeError.count());
+  const auto delay_and_flag = reader.read<std::uint16_t>();
+  frame.min_ack_delay = LinkTicks{delay_and_flag >> 2};
+  frame.is_direct_probe_lost = (delay_and_flag & 2) != 0;
+  frame.is_indirect = (delay_and_flag & 1) != 0;
+  frame.max_ack_delay = reader.read<std::uint8_t>() * 1ms;
   frame.advertisement = read_advertisement(reader);
   return frame;
 }
 
 BeaconFrame read_beacon_frame(ByteReader& reader) {
-  return {.sequence = reader.read<std::uint8_t>(),
-          .is_solicitation = reader.read<std::uint8_t>() != 0,
-          .x_m = reader.read<std::int32_t>(),
-          .y_m = reader.read<std::int32_t>(),
-          .advertisement = read_advertisement(reader)};
+  return {reader.read<std::uint8_t>(), (reader.read<std::uint8_t>() & 1) != 0, read_position(reader),
+          read_advertisement(reader)};
 }
 
-// `type` is the index of the FrameBody alternative.
-FrameBody read_body(ByteReader& reader, int type) {
+// Leaves the fields of a later release unread, at the end of a probe, an ack or a beacon.
+FrameBody read_body(ByteReader& reader, unsigned first_byte, LinkTime own_time) {
+  const unsigned type = first_byte & 7;
   if (type == 0) return read_data_frame(reader);
-  if (type == 1) return ProbeFrame{read_ack_request(reader)};
-  if (type == 2) return read_ack_frame(reader);
-  reader.require(type == 3);
-  return read_beacon_frame(reader);
+  if (type == 1) return read_probe_frame(reader);
+  if (type == 2) return read_ack_frame(reader, own_time, (first_byte & kHasWholeTime) != 0);
+  if (type == 3) return read_beacon_frame(reader);
+  reader.require(type == 4);
+  return ForwardedFrame{read_radio_node_id(reader), reader.read_remaining()};
 }
 
 }  // namespace
@@ -163,44 +214,56 @@ std::uint64_t FrameCodec::compute_digest(ByteView payload) const {
   return compute_siphash(payload, digest_key_.data());
 }
 
-std::uint64_t FrameCodec::compute_tag(ByteView header, NodeId receiver, const FrameBody& body) const {
+std::uint64_t FrameCodec::compute_tag(ByteView header, NodeId receiver, LinkTime time, const FrameBody& body) const {
   const auto* const data = std::get_if<DataFrame>(&body);
-  const std::array<std::uint64_t, 2> prefix = {
-      std::holds_alternative<BeaconFrame>(body) ? ~std::uint64_t{0} : pack_radio_node_id(receiver),
-      data ? data->digest : 0};
+  const auto* const ack = std::get_if<AckFrame>(&body);
+  const std::array<std::uint64_t, 3> prefix = {
+      std::holds_alternative<BeaconFrame>(body) ? ~std::uint64_t{0} : pack_radio_node_id(receiver), time,
+      (data ? data->digest : 0) | (ack ? ack->echo_time : 0)};
   std::array<std::uint8_t, sizeof(prefix) + kMaxFrameBytes> input;
   std::memcpy(input.data(), prefix.data(), sizeof(prefix));
   std::memcpy(input.data() + sizeof(prefix), header.data(), header.size());
   return compute_siphash({input.data(), sizeof(prefix) + header.size()}, tag_key_.data());
 }
 
-ByteView FrameCodec::encode(NodeId receiver, const FrameBody& body) {
+ByteView FrameCodec::encode(NodeId receiver, LinkTime time, const FrameBody& body) {
   buffer_.clear();
   ByteWriter writer(buffer_);
-  writer.write(kRadioFormatVersion << 4 | body.index(), 1);
+  const bool is_time_whole = has_whole_time(body);
+  writer.write(kRadioFormatVersion << 4 | (is_time_whole ? kHasWholeTime : 0) | body.index(), 1);
   write_radio_node_id(writer, self_);
+  writer.write(time, is_time_whole ? 8 : 2);
   std::visit([&](const auto& frame) { write_fields(writer, frame); }, body);
-  const std::uint64_t tag = compute_tag(buffer_, receiver, body);
+  const std::uint64_t tag = compute_tag(buffer_, receiver, time, body);
   if (const auto* const data = std::get_if<DataFrame>(&body)) writer.write_bytes(data->payload);
   writer.write(tag);
   RIDGELINE_CHECK(buffer_.size() <= kMaxFrameBytes);
   return buffer_;
 }
 
-std::optional<RadioFrame> FrameCodec::decode(ByteView frame) const {
+NodeId FrameCodec::peek_sender(ByteView frame) {
+  ByteReader reader(frame);
+  reader.read<std::uint8_t>();
+  return read_radio_node_id(reader);
+}
+
+std::optional<RadioFrame> FrameCodec::decode(ByteView frame, LinkTime own_time, LinkTime sender_time) const {
   if (frame.size() < kTagBytes || frame.size() > kMaxFrameBytes) return std::nullopt;
   ByteView header = frame.first(frame.size() - kTagBytes);
   ByteReader reader(header);
-  const auto version_and_type = reader.read<std::uint8_t>();
-  reader.require(version_and_type >> 4 == kRadioFormatVersion);
-  RadioFrame result{.sender = read_radio_node_id(reader), .body = read_body(reader, version_and_type & 15)};
-  if (!reader.is_valid_and_complete() || result.sender == self_) return std::nullopt;
+  const auto first_byte = reader.read<std::uint8_t>();
+  reader.require(first_byte >> 4 == kRadioFormatVersion);
+  RadioFrame result{
+      read_radio_node_id(reader),
+      (first_byte & kHasWholeTime) != 0 ? reader.read<LinkTime>() : read_truncated_time(reader, sender_time),
+      read_body(reader, first_byte, own_time)};
+  if (!reader.is_valid() || result.sender == self_) return std::nullopt;
 
   if (auto* const data = std::get_if<DataFrame>(&result.body)) {
     data->digest = compute_digest(data->payload);
     header = header.first(header.size() - data->payload.size());
   }
-  if (compute_tag(header, self_, result.body) != ByteReader(frame.last(kTagBytes)).read<std::uint64_t>()) {
+  if (compute_tag(header, self_, result.time, result.body) != ByteReader(frame.last(kTagBytes)).read<std::uint64_t>()) {
     return std::nullopt;
   }
   return result;

@@ -10,12 +10,11 @@
 #include "core/bytes.h"
 #include "core/ids.h"
 #include "core/key.h"
-#include "core/prefetch.h"
 #include "core/radio.h"
 
 namespace ridgeline {
 
-inline constexpr std::uint8_t kRadioFormatVersion = 3;
+inline constexpr std::uint8_t kRadioFormatVersion = 4;
 // A data frame's header and tag, without a route.
 inline constexpr std::size_t kDataFrameOverheadBytes = 25;
 inline constexpr std::size_t kMaxPacketPayloadBytes = kMaxFrameBytes - kDataFrameOverheadBytes;
@@ -23,49 +22,44 @@ inline constexpr std::size_t kMaxHopCount = 96;
 // The payload limit of a packet that carries a route.
 inline constexpr std::size_t kMaxRoutedPayloadBytes = kMaxPacketPayloadBytes - 1 - 3 * (kMaxHopCount + 1);
 inline constexpr std::size_t kMaxAdvertisedRoutes = 4;
-inline constexpr std::size_t kAckWindowSize = 256;
+inline constexpr std::size_t kAckWindowSize = 512;
+// Link sequence numbers wrap at this value.
+inline constexpr unsigned kLinkSequenceCount = 4096;
 inline constexpr std::uint8_t kMaxDetourCount = 7;
 inline constexpr std::uint32_t kInfiniteDistance = 0xFFFFFF;
 
-// A drop notice's payload: a symbol's header, and enough of its data to make the digest unique.
-inline constexpr std::size_t kDropNoticeBytes = 19;
+// A node's clock as its neighbors see it. Its origin is random in each boot, so a reading also identifies the boot.
+// Most frames carry only the low 16 bits, but the tag covers all 64, so a frame is valid for about 2 s and in one boot.
+using LinkTime = std::uint64_t;
+using LinkTicks = std::chrono::duration<std::int64_t, std::ratio<64, 1'000'000>>;
+inline constexpr LinkTicks kMaxLinkTimeError{0x7FFF};
 
-// A kDropNotice is the first bytes of a video packet that a congested relay has dropped.
-enum class PacketKind : std::uint8_t {
-  kVideo,
-  kBackfill,
-  kDropNotice,
-  kStatus,
-  kFeedback,
-  kTelemetry,
-  kSequenceRequest
-};
+constexpr LinkTicks subtract_link_times(LinkTime later, LinkTime earlier) {
+  return LinkTicks{static_cast<std::int64_t>(later - earlier)};
+}
+
+// Relays forward the 10 unassigned values toward the gateway like video, so a later release can add kinds.
+enum class PacketKind : std::uint8_t { kVideo, kBackfill, kStatus, kFeedback, kTelemetry, kSequenceRequest };
 
 // A status records the relays that it crosses, and feedback follows that record in reverse.
 constexpr bool carries_route(PacketKind kind) { return kind == PacketKind::kStatus || kind == PacketKind::kFeedback; }
 
-// Decides which video a relay sends first. kEssential is the keyframe that every camera gets through.
+// Decides which video a relay sends first. kEssential is what keeps a camera's picture moving in overload.
 enum class Priority : std::uint8_t { kNormal, kWatched, kEssential };
 
-// A bid is the highest route price at which a camera would send a block, in units of kPricePerBid.
-using Bid = std::uint8_t;
-inline constexpr double kPricePerBid = 0.25;
-
-// How long a packet has waited at nodes that had only one possible next hop, in units of 2 ms. It saturates.
-using SoleLinkWait = std::chrono::duration<std::uint8_t, std::ratio<1, 500>>;
+// A price is the queueing delay on a route. A bid is the highest price at which a camera sends a packet.
+using Bid = std::chrono::duration<std::uint8_t, std::ratio<4, 1000>>;
 
 // The part of a packet that relays read and update.
 struct PacketHeader {
   PacketKind kind = PacketKind::kVideo;
   Priority priority = Priority::kNormal;
-  // A congested relay drops the video with the lowest bid first.
-  Bid bid = 0;
-  // Set by a relay that is dropping packets or has a long queue.
+  Bid bid{};
+  // Set by a relay that has recently dropped packets.
   bool is_congested = false;
   // Hops taken that made no progress.
   std::uint8_t detour_count = 0;
   std::uint8_t hop_count = 0;
-  SoleLinkWait sole_link_wait{};
   // The destination; for feedback, the source.
   GatewayId gateway = 0;
   // The source; for feedback, the destination.
@@ -76,10 +70,13 @@ struct PacketHeader {
 
 struct RouteAdvertisement {
   GatewayId gateway = 0;
-  // Even numbers come from the gateway. An odd number retracts every route with a lower one.
+  // Even numbers come from the gateway. An odd number retracts every route with an older one. It wraps around.
   std::uint32_t sequence = 0;
   std::uint32_t distance_m = kInfiniteDistance;
-  float price = 0;
+  // The expected queueing delay from the advertising node to the gateway, smoothed.
+  Duration price{};
+  // How loaded the route is. The route's weight in a neighbor's choice of next hop falls by a factor of e per unit.
+  float load_cost = 0;
   // The gateway is a neighbor of the advertising node.
   bool is_last_hop = false;
 };
@@ -87,11 +84,12 @@ struct RouteAdvertisement {
 // A node's complete routing and congestion state, carried by every beacon and ack.
 // NOLINTNEXTLINE(bugprone-exception-escape): moving a static_vector into one of equal capacity cannot throw.
 struct Advertisement {
+  // The wait in this node's socket, queue and radio.
   Duration queue_delay{};
   boost::container::static_vector<RouteAdvertisement, kMaxAdvertisedRoutes> routes;
 };
 
-// Asks for an ack of the `span` link sequence numbers that end at `sequence`.
+// Asks for an ack of the `span` link sequence numbers that end at `sequence`. The span is rounded up to a power of two.
 struct AckRequest {
   std::uint16_t sequence = 0;
   std::uint16_t span = 1;
@@ -100,8 +98,8 @@ struct AckRequest {
 struct DataFrame {
   AckRequest request;
   PacketHeader header;
-  // Negative once the packet is overdue.
-  Duration time_to_due{};
+  // The time that the packet has waited in nodes since its source queued it.
+  Duration age{};
   ByteView payload;
   // FrameCodec::compute_digest(payload). It is not transmitted.
   std::uint64_t digest = 0;
@@ -109,12 +107,24 @@ struct DataFrame {
 
 struct ProbeFrame {
   AckRequest request;
+  Position position;
+  // The common neighbor that passes on an indirect probe, and is to pass on its answer.
+  std::optional<NodeId> via;
 };
 
 struct AckFrame {
   AckRequest range;
   // Bit i is set if range.sequence - i was received.
   std::bitset<kAckWindowSize> received;
+  // The time of the newest frame that this ack answers, and how long ago that frame and the oldest one arrived.
+  LinkTime echo_time = 0;
+  Duration min_ack_delay{};
+  Duration max_ack_delay{};
+  // The ack also answers a probe. It then has the sender's whole time, so a node can verify it after a restart.
+  bool answers_probe = false;
+  // The ack answers an indirect probe. The direct one that was sent with that probe has or has not arrived.
+  bool is_indirect = false;
+  bool is_direct_probe_lost = false;
   Advertisement advertisement;
 };
 
@@ -122,15 +132,21 @@ struct BeaconFrame {
   std::uint8_t sequence = 0;
   // Asks neighbors to beacon soon.
   bool is_solicitation = false;
-  std::int32_t x_m = 0;
-  std::int32_t y_m = 0;
+  Position position;
   Advertisement advertisement;
 };
 
-using FrameBody = std::variant<DataFrame, ProbeFrame, AckFrame, BeaconFrame>;
+// Asks the receiver to pass `frame`, an encoded indirect probe or ack, on to its neighbor `destination`.
+struct ForwardedFrame {
+  NodeId destination;
+  ByteView frame;
+};
+
+using FrameBody = std::variant<DataFrame, ProbeFrame, AckFrame, BeaconFrame, ForwardedFrame>;
 
 struct RadioFrame {
   NodeId sender;
+  LinkTime time = 0;
   FrameBody body;
 };
 
@@ -142,16 +158,18 @@ class FrameCodec {
 
   [[nodiscard]] std::uint64_t compute_digest(ByteView payload) const;
   // The result is valid until the next call. A beacon's `receiver` is ignored.
-  ByteView encode(NodeId receiver, const FrameBody& body);
-  // Empty if `frame` is malformed, fails authentication or was meant for another node. Refers to `frame`.
-  [[nodiscard]] std::optional<RadioFrame> decode(ByteView frame) const;
+  ByteView encode(NodeId receiver, LinkTime time, const FrameBody& body);
 
-  void list_working_set(WorkingSet& set) const { set.add_address(buffer_.data()); }
+  // Not authenticated.
+  static NodeId peek_sender(ByteView frame);
+  // `own_time` and `sender_time` are the two clocks at the frame's arrival, to within kMaxLinkTimeError. Empty if
+  // `frame` is malformed, fails authentication or was meant for another node. The result refers to `frame`.
+  [[nodiscard]] std::optional<RadioFrame> decode(ByteView frame, LinkTime own_time, LinkTime sender_time) const;
 
  private:
   using HashKey = std::array<std::uint8_t, 16>;
 
-  [[nodiscard]] std::uint64_t compute_tag(ByteView header, NodeId receiver, const FrameBody& body) const;
+  [[nodiscard]] std::uint64_t compute_tag(ByteView header, NodeId receiver, LinkTime time, const FrameBody& body) const;
 
   NodeId self_;
   HashKey digest_key_{};

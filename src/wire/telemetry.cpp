@@ -23,6 +23,8 @@ Bytes encode_relay_telemetry(const RelayTelemetry& telemetry) {
   ByteWriter writer(payload);
   write_fraction(writer, telemetry.utilization);
   writer.write(std::lround(std::min(telemetry.queue_delay_ms, 65535.0)), 2);
+  writer.write(std::lround(std::min(telemetry.rate_mbit_s * 10, 65535.0)), 2);
+  writer.write(telemetry.links.size(), 1);
   for (const LinkTelemetry& link : telemetry.links) {
     write_radio_node_id(writer, link.neighbor);
     write_fraction(writer, link.reception_rate);
@@ -34,10 +36,13 @@ Bytes encode_relay_telemetry(const RelayTelemetry& telemetry) {
 std::optional<RelayTelemetry> decode_relay_telemetry(NodeId relay, ByteView payload) {
   ByteReader reader(payload);
   RelayTelemetry telemetry{relay, read_fraction(reader), static_cast<double>(reader.read<std::uint16_t>()), {}};
-  while (reader.get_remaining_size() > 0 && telemetry.links.size() < kMaxLinkCount) {
-    telemetry.links.push_back({read_radio_node_id(reader), read_fraction(reader), read_fraction(reader)});
-  }
-  return reader.is_valid_and_complete() ? std::optional(std::move(telemetry)) : std::nullopt;
+  telemetry.rate_mbit_s = reader.read<std::uint16_t>() / 10.0;
+  const std::size_t link_count = reader.read<std::uint8_t>();
+  if (reader.require(link_count <= kMaxLinkCount)) telemetry.links.resize(link_count);
+  for (LinkTelemetry& link : telemetry.links)
+    link = {read_radio_node_id(reader), read_fraction(reader), read_fraction(reader)};
+  // Any further bytes are fields of a later release.
+  return reader.is_valid() ? std::optional(std::move(telemetry)) : std::nullopt;
 }
 
 }  // namespace ridgeline

@@ -21,8 +21,11 @@ struct RelayTelemetry {
   NodeId relay;
   // Share of time that the transmitter is busy.
   double utilization = 0;
+  // The highest smoothed wait in its socket, queue and radio since the last report.
   double queue_delay_ms = 0;
   std::vector<LinkTelemetry> links;
+  // What the radio carries while it is busy. A radio that has kept up shows its configured limit or a lower bound.
+  double rate_mbit_s = 0;
 };
 
 // The payload of a telemetry packet. The packet's header names the relay.

@@ -28,11 +28,8 @@ Bytes make_frame_data(std::int64_t index) {
   return make_random_bytes(index == kLargeFrameIndex ? kMaxVideoFrameBytes : 2000, index);
 }
 
-bool is_feedback(ByteView bytes) {
-  const std::optional<RadioFrame> frame = FrameCodec(kNodeIds[0], kMeshKey).decode(bytes);
-  const DataFrame* const data = frame ? std::get_if<DataFrame>(&frame->body) : nullptr;
-  return data != nullptr && data->header.kind == PacketKind::kFeedback;
-}
+// Reads the frame's type and the packet's kind, since decoding needs the sender's clock.
+bool is_feedback(ByteView bytes) { return (bytes[0] & 7) == 0 && PacketKind(bytes[8] & 15) == PacketKind::kFeedback; }
 
 struct Period {
   MonotonicTime start = kNever;

@@ -21,6 +21,9 @@ class FakeRadio final : public Radio {
   void send(MonotonicTime now, NodeId neighbor, ByteView frame) override { enqueue_frame(now, neighbor, frame); }
   void broadcast(MonotonicTime now, ByteView frame) override { enqueue_frame(now, std::nullopt, frame); }
 
+  void set_rate(DataRate rate) { rate_ = rate; }
+  [[nodiscard]] Duration compute_backlog(MonotonicTime now) const { return std::max(0us, idle_time_ - now); }
+
   std::optional<Transmission> take_transmission(MonotonicTime now) {
     if (queue_.empty() || queue_.front().end_time > now) return std::nullopt;
     Transmission transmission = std::move(queue_.front());
@@ -30,12 +33,13 @@ class FakeRadio final : public Radio {
 
  private:
   void enqueue_frame(MonotonicTime now, std::optional<NodeId> receiver, ByteView frame) {
-    idle_time_ = std::max(idle_time_, now) + std::chrono::ceil<Duration>(compute_transmission_time(
-                                                 frame.size() + kFrameOverheadBytes, {60'000'000}));
+    idle_time_ = std::max(idle_time_, now) +
+                 std::chrono::ceil<Duration>(compute_transmission_time(frame.size() + kFrameOverheadBytes, rate_));
     queue_.push_back({idle_time_, receiver, Bytes(frame.begin(), frame.end())});
   }
 
   std::deque<Transmission> queue_;
+  DataRate rate_{60'000'000};
   MonotonicTime idle_time_;
 };
 

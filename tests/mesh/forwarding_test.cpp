@@ -1,318 +1,200 @@
+// How packets cross a small mesh through fades, failures and restarts.
 #include <gtest/gtest.h>
 
-#include <bit>
-
-#include "core/random.h"
-#include "mesh/congestion_price.h"
-#include "mesh/drop_policy.h"
-#include "mesh/duplicate_filter.h"
-#include "mesh/link_sender.h"
-#include "mesh/packet_queue.h"
-#include "mesh/receive_window.h"
+#include "mesh/test_mesh.h"
 
 namespace ridgeline {
 namespace {
 
-constexpr MonotonicTime kNow{100s};
-constexpr DataRate kRate{60'000'000};
+constexpr NodeId kRelay0 = TestMesh::get_relay_id(0);
+constexpr NodeId kRelay1 = TestMesh::get_relay_id(1);
+constexpr NodeId kRelay2 = TestMesh::get_relay_id(2);
+const PacketHeader kWatchedVideo{.priority = Priority::kWatched, .bid = Bid::max()};
 
-PacketPointer make_packet(PacketHeader header, Duration time_to_due) {
-  return ridgeline::make_packet(std::move(header), Bytes(1000), kNow + time_to_due, 0, {});
-}
-
-TEST(PacketTest, SoleLinkWaitAddsUpAndSaturates) {
-  const PacketPointer packet = make_packet({.sole_link_wait = SoleLinkWait{10}}, 200ms);
-  packet->wait_start_time = kNow;
-  packet->add_sole_link_wait(kNow + 30ms);
-  packet->add_sole_link_wait(kNow + 40ms);
-  EXPECT_EQ(packet->header.sole_link_wait, 60ms);
-  packet->add_sole_link_wait(kNow + 1s);
-  EXPECT_EQ(packet->header.sole_link_wait, 510ms);
-}
-
-TEST(PacketQueueTest, OrdersControlThenVideoByDueTimeThenBackfill) {
-  const std::vector<PacketPointer> expected = {
-      make_packet({.kind = PacketKind::kStatus}, 200ms), make_packet({.priority = Priority::kWatched}, 110ms),
-      make_packet({}, 100ms), make_packet({}, 1s), make_packet({.kind = PacketKind::kBackfill}, 0ms)};
-  PacketQueue queue;
-  for (const std::size_t index : {4, 2, 3, 0, 1}) queue.push(kNow, expected[index], kRate);
-  for (const PacketPointer& packet : expected) EXPECT_EQ(queue.pop(0), packet);
-  EXPECT_TRUE(queue.empty());
-  EXPECT_EQ(queue.get_airtime_bytes(), 0U);
-}
-
-TEST(PacketQueueTest, ListsGatewaysByTheirFirstPacket) {
-  PacketQueue queue;
-  queue.push(kNow, make_packet({.gateway = 0}, 500ms), kRate);
-  queue.push(kNow, make_packet({.gateway = 1}, 100ms), kRate);
-  ASSERT_EQ(queue.list_gateways().size(), 2U);
-  EXPECT_EQ(queue.list_gateways().front(), 1U);
-  queue.pop(1);
-  EXPECT_EQ(queue.peek(1), nullptr);
-  EXPECT_EQ(queue.list_gateways().size(), 1U);
-}
-
-TEST(PacketQueueTest, FullQueueDropsFromTheSourceThatExceedsItsShare) {
-  PacketQueue queue;
-  for (std::size_t count = 0; count < PacketQueue::kCapacity; ++count) {
-    ASSERT_TRUE(queue.push(kNow, make_packet({.endpoint = {Role::kCamera, 0}}, 100ms), kRate));
-  }
-  const PacketPointer other = make_packet({.endpoint = {Role::kCamera, 1}}, 100ms);
-  EXPECT_FALSE(queue.push(kNow, other, kRate));
-  EXPECT_EQ(queue.get_airtime_bytes(), PacketQueue::kCapacity * other->get_airtime_bytes());
-  queue.pop(0);
-  EXPECT_EQ(queue.pop(0), other);
-}
-
-TEST(PacketQueueTest, InsertsBeforeItsOnlyPacketAfterAnyHistory) {
-  Random random(1);
-  PacketQueue queue;
-  for (int round = 0; round < 1000; ++round) {
-    const PacketPointer earlier = make_packet({}, 0ms);
-    const PacketPointer later = make_packet({.endpoint = {Role::kCamera, 1}}, 2s);
-    queue.push(kNow, later, kRate);
-    queue.push(kNow, earlier, kRate);
-    ASSERT_EQ(queue.peek(0), earlier.get());
-    queue.remove(random.draw_bernoulli(0.5) ? *earlier : *later);
-    queue.pop(0);
-  }
-  EXPECT_TRUE(queue.empty());
-}
-
-TEST(DropPolicyTest, ToleratesALongQueueBrieflyAndThenDropsTheLowestBids) {
-  const std::vector<PacketPointer> expected = {make_packet({.kind = PacketKind::kBackfill}, 0ms),
-                                               make_packet({.bid = 90, .gateway = 1}, 10ms),
-                                               make_packet({.bid = 100, .endpoint = {Role::kCamera, 1}}, 300ms),
-                                               make_packet({.bid = 100, .endpoint = {Role::kCamera, 2}}, 200ms),
-                                               make_packet({.priority = Priority::kWatched, .bid = 150}, 400ms)};
-  PacketQueue queue;
-  for (const std::size_t index : {4, 2, 0, 3, 1}) queue.push(kNow, expected[index], kRate);
-  queue.push(kNow, make_packet({.priority = Priority::kEssential}, 0ms), kRate);
-  queue.push(kNow, make_packet({.kind = PacketKind::kStatus}, 0ms), kRate);
-
-  DropPolicy policy;
-  EXPECT_FALSE(policy.take_excess_packet(kNow, queue, 250ms));
-  EXPECT_EQ(policy.take_excess_packet(kNow + 300ms, queue, 400ms), expected[0]);
-  const MonotonicTime now = kNow + 600ms;
-  EXPECT_FALSE(policy.take_excess_packet(now, queue, 150ms));
-  for (const std::size_t index : {1, 2, 3}) EXPECT_EQ(policy.take_excess_packet(now, queue, 250ms), expected[index]);
-  EXPECT_FALSE(policy.take_excess_packet(now, queue, 250ms));
-  EXPECT_EQ(policy.take_excess_packet(now, queue, 350ms), expected[4]);
-  EXPECT_FALSE(policy.take_excess_packet(now, queue, 1s));
-  queue.push(kNow, expected[1], kRate);
-  EXPECT_FALSE(policy.take_excess_packet(now + 1s, queue, 250ms));
-}
-
-class CongestionPriceTest : public testing::Test {
+class ForwardingTest : public testing::Test, protected TestMesh {
  protected:
-  // `busy` is the airtime per 50 ms.
-  double run_for(Duration duration, Duration busy, std::optional<double> dropped_bid = std::nullopt) {
-    for (const MonotonicTime end_time = now_ + duration; now_ < end_time;) {
-      price_.add_busy_time(busy);
-      if (dropped_bid) price_.add_drop(*dropped_bid - price_.get_price());
-      price_.update(now_ += 50ms, 0ms);
+  // Sends a packet every 10 ms, and returns the longest time that one took. All must arrive.
+  Duration stream_video(Duration duration) {
+    std::vector<MonotonicTime> send_times;
+    stations.at(kGateway).deliveries.clear();
+    const std::uint64_t first_number = sent_count;
+    run_for(duration, [&] {
+      if (now.time_since_epoch() % 10ms != 0us) return;
+      send_times.push_back(now);
+      send_packet(kWatchedVideo);
+      ++sent_count;
+    });
+    run_for(100ms);
+    std::map<std::uint64_t, Duration> latencies;
+    for (const Delivery& delivery : list_deliveries(PacketKind::kVideo)) {
+      const std::uint64_t index = ByteReader(delivery.payload).read<std::uint64_t>() - first_number;
+      latencies.emplace(index, delivery.time - send_times.at(index));
     }
-    return price_.get_price();
+    EXPECT_EQ(latencies.size(), send_times.size());
+    Duration max_latency{};
+    for (const auto& [index, latency] : latencies) max_latency = std::max(max_latency, latency);
+    return max_latency;
+  }
+
+  std::uint64_t sent_count = 0;
+};
+
+TEST_F(ForwardingTest, AnIdleMeshAddsNoDelayAndNoPrice) {
+  boot_columns(std::vector(12, 1));
+  EXPECT_LE(stream_video(1s), 13 * 4ms);
+  EXPECT_LT(get_mesh_node(kCamera).get_routing_table().find_route(0)->price, 5ms);
+}
+
+TEST_F(ForwardingTest, FeedbackReturnsAlongTheRouteOfAStatusAndAroundADeadRelay) {
+  boot_columns({1, 2, 1});
+  send_packet({.kind = PacketKind::kStatus}, 40);
+  run_for(100ms);
+  const std::vector<NodeId> route = list_deliveries(PacketKind::kStatus).at(0).header.route;
+  ASSERT_EQ(route.size(), 3U);
+  EXPECT_EQ(route.front(), kRelay0);
+
+  stations.erase(route[1]);
+  send_packet({.kind = PacketKind::kFeedback, .route = route}, 40, kGateway);
+  run_for(200ms);
+  EXPECT_EQ(list_deliveries(PacketKind::kFeedback, kCamera).size(), 1U);
+}
+
+TEST_F(ForwardingTest, AForwardFadeCostsAFewRoundTrips) {
+  boot_columns({1, 2});
+  stream_video(500ms);
+  cut_links.emplace(kRelay0, kRelay1);
+  EXPECT_LT(stream_video(300ms), 50ms);
+}
+
+TEST_F(ForwardingTest, AReverseFadeCausesNoDuplicatesBecauseAcksTakeAnotherPath) {
+  boot_columns({1, 2});
+  stream_video(500ms);
+  cut_links = {{kRelay1, kRelay0}, {kGateway, kRelay2}};
+  stream_video(2s);
+  EXPECT_GT(get_metric(kRelay0, "indirect_probes_sent_total") + get_metric(kRelay2, "indirect_probes_sent_total"), 10);
+  EXPECT_LT(get_metric(kRelay0, "frames_retried_total"), 10);
+  EXPECT_EQ(get_metric(kRelay0, "link_failures_total"), 0);
+}
+
+TEST_F(ForwardingTest, AGatewaysNeighborSendsSidewaysDuringAFade) {
+  boot_columns({1, 2});
+  cut_links.emplace(kRelay0, kRelay2);
+  stream_video(1s);
+  cut_links.emplace(kRelay1, kGateway);
+  EXPECT_LT(stream_video(300ms), 100ms);
+  EXPECT_GT(get_metric(kRelay1, "frames_detoured_total"), 20);
+}
+
+TEST_F(ForwardingTest, ASoleLinkDeliversEverythingOnceItsFadeEnds) {
+  boot_columns({1, 1});
+  cut_links = {{kRelay0, kRelay1}, {kRelay1, kRelay0}};
+  for (int count = 0; count < 50; ++count) send_packet(kWatchedVideo);
+  run_for(400ms);
+  cut_links.clear();
+  run_for(200ms);
+  EXPECT_EQ(list_deliveries(PacketKind::kVideo).size(), 50U);
+}
+
+TEST_F(ForwardingTest, ADeadRelayLosesNothingAndItsLinkGoesDown) {
+  boot_columns({1, 2});
+  stream_video(500ms);
+  stations.erase(kRelay1);
+  EXPECT_LT(stream_video(1s), 50ms);
+  EXPECT_EQ(get_metric(kRelay0, "link_failures_total"), 1);
+}
+
+TEST_F(ForwardingTest, ARestartedRelayRejoinsAtOnce) {
+  boot_columns({1, 1});
+  stream_video(500ms);
+  boot_node(kRelay1, MeshConfig(stations.at(kRelay1).config));
+  EXPECT_LT(stream_video(1s), 500ms);
+}
+
+TEST_F(ForwardingTest, ARetryLimitOfZeroNeverResends) {
+  boot_columns({1, 2}, {.protocol = {.link_retry_limit = 0}});
+  cut_links = {{kRelay0, kRelay1}, {kRelay0, kRelay2}};
+  send_packet(kWatchedVideo);
+  run_for(200ms);
+  cut_links.clear();
+  run_for(1s);
+  EXPECT_TRUE(list_deliveries(PacketKind::kVideo).empty());
+  EXPECT_EQ(get_metric(kRelay0, "frames_retried_total"), 0);
+  EXPECT_EQ(get_metric(kRelay0, "frames_dropped_retry_limit_total"), 1);
+}
+
+TEST_F(ForwardingTest, DropsAPacketAtTheHopLimit) {
+  boot_columns({1});
+  send_packet({.hop_count = kMaxHopCount});
+  run_for(100ms);
+  EXPECT_EQ(get_metric(kRelay0, "frames_dropped_hop_limit_total"), 1);
+  EXPECT_TRUE(list_deliveries(PacketKind::kVideo).empty());
+}
+
+TEST_F(ForwardingTest, ForwardsAPacketOfAnUnknownKind) {
+  boot_columns({1});
+  send_packet({.kind = PacketKind{15}});
+  run_for(100ms);
+  EXPECT_EQ(list_deliveries(PacketKind{15}).size(), 1U);
+}
+
+TEST_F(ForwardingTest, CountsAndDropsRandomDatagrams) {
+  boot_columns({1});
+  const double malformed_count = get_metric(kRelay0, "frames_malformed_total");
+  Random random(1);
+  for (std::size_t size = 0; size < 1500; ++size) {
+    Bytes datagram(size);
+    std::ranges::generate(datagram, [&] { return static_cast<std::uint8_t>(random()); });
+    stations.at(kRelay0).socket.emplace_back(now, datagram);
+  }
+  stream_video(100ms);
+  EXPECT_EQ(get_metric(kRelay0, "frames_malformed_total"), malformed_count + 1500);
+}
+
+class ReplayTest : public ForwardingTest {
+ protected:
+  // Records everything that reaches relay 0 while the route is first absent, and then carries video.
+  ReplayTest() {
+    frame_observer = [&](NodeId /*sender*/, NodeId receiver, const Bytes& frame) {
+      if (receiver == kRelay0) recorded_frames_.push_back(frame);
+    };
+    boot_columns({1, 1});
+    stream_video(200ms);
+    frame_observer = nullptr;
+  }
+
+  void expect_replay_to_change_nothing() {
+    const std::size_t delivery_count = list_deliveries(PacketKind::kVideo).size();
+    for (const Bytes& frame : recorded_frames_) {
+      stations.at(kRelay0).socket.emplace_back(now, frame);
+      run_for(1ms);
+      ASSERT_TRUE(get_mesh_node(kRelay0).get_routing_table().find_nearest_route());
+    }
+    run_for(100ms);
+    EXPECT_EQ(list_deliveries(PacketKind::kVideo).size(), delivery_count);
+    EXPECT_LT(stream_video(200ms), 20ms);
   }
 
  private:
-  MonotonicTime now_ = kNow;
-  CongestionPrice price_{kNow};
+  std::vector<Bytes> recorded_frames_;
 };
 
-TEST_F(CongestionPriceTest, RisesFasterWithDropsAndFallsSoonAfterTheLoadEnds) {
-  const double saturated_price = run_for(10s, 50ms);
-  EXPECT_GT(saturated_price, 5);
-  EXPECT_LT(saturated_price, 8);
-  EXPECT_GT(run_for(10s, 50ms, 35), saturated_price + 20);
-  EXPECT_LT(run_for(3s, 5ms), 1);
+TEST_F(ReplayTest, AnImmediateReplayChangesNothing) { expect_replay_to_change_nothing(); }
+
+TEST_F(ReplayTest, AReplayAfterTheTruncatedTimeHasWrappedChangesNothing) {
+  run_for(std::chrono::floor<std::chrono::milliseconds>(LinkTicks{0x10000}) - 1200ms);
+  expect_replay_to_change_nothing();
 }
 
-TEST_F(CongestionPriceTest, ApproachesTheBidsThatAreDroppedQuicklyAndDoesNotPassThem) {
-  EXPECT_GT(run_for(2s, 50ms, 45), 37);
-  EXPECT_NEAR(run_for(3s, 50ms, 45), 42, 2);
+TEST_F(ReplayTest, AReplayToALaterBootChangesNothing) {
+  boot_node(kRelay0, MeshConfig(stations.at(kRelay0).config));
+  run_for(1s);
+  expect_replay_to_change_nothing();
 }
 
-// Sends eight frames, and returns the sender's silence after an ack with `received` bits.
-Duration get_silence_after_ack(unsigned received) {
-  LinkSender sender(0);
-  AckRequest request;
-  for (int count = 0; count < 8; ++count) request = sender.record_transmission(kNow, make_packet({}, 200ms));
-  LinkEstimator estimator;
-  std::vector<PacketPointer> unacked;
-  sender.handle_ack(kNow + 5ms, {request, received}, estimator, unacked);
-  EXPECT_EQ(unacked.size(), 8U - std::popcount(received));
-  return sender.get_silence(kNow + 30ms);
-}
-
-TEST(LinkSenderTest, StaysSilentWhileAcksShowAFade) {
-  EXPECT_GT(get_silence_after_ack(0b0000'0001), 0us);
-  EXPECT_EQ(get_silence_after_ack(0b0000'0111), 0us);
-  // Only a probe can have caused this ack, and it arrived.
-  EXPECT_EQ(get_silence_after_ack(0b0000'0000), 0us);
-}
-
-TEST(LinkSenderTest, LearnsARoundTripThatExceedsItsInitialTimeout) {
-  LinkSender sender(0);
-  LinkEstimator estimator;
-  std::vector<PacketPointer> unacked;
-  bool is_overdue = true;
-  for (MonotonicTime now = kNow; now < kNow + 1s; now += 100ms) {
-    const AckRequest request = sender.record_transmission(now, make_packet({}, 2s));
-    if (sender.get_probe_time() < now + 60ms) sender.record_probe(sender.get_probe_time());
-    is_overdue = sender.get_silence(now + 60ms) > 0us;
-    sender.handle_ack(now + 60ms, {request, 1}, estimator, unacked);
-  }
-  EXPECT_FALSE(is_overdue);
-}
-
-TEST(LinkSenderTest, WaitsForASilentNeighborOnlyWithSlackBeyondTheReserve) {
-  const auto get_retry_time = [](Duration time_to_due) {
-    LinkSender sender(0);
-    sender.record_transmission(kNow, make_packet({}, time_to_due));
-    std::vector<PacketPointer> unacked;
-    Duration time{};
-    while (unacked.empty()) sender.handle_timeout(kNow + (time += 1ms), 0us, unacked);
-    return time;
-  };
-  EXPECT_EQ(get_retry_time(300ms), 100ms);
-  EXPECT_EQ(get_retry_time(110ms), 20ms) << "the initial ack timeout";
-}
-
-// Probes a neighbor that never answers, and returns after how long its failure is suspected, or 1 s.
-Duration get_suspicion_delay(bool has_retries, Duration poll_interval) {
-  LinkSender sender(0, has_retries);
-  sender.record_transmission(kNow, make_packet({}, 200ms));
-  Duration time{};
-  for (; time < 1s && !sender.is_failure_suspected(kNow + time); time += poll_interval) {
-    if (sender.get_probe_time() <= kNow + time) sender.record_probe(kNow + time);
-  }
-  return time;
-}
-
-TEST(LinkSenderTest, SuspectsAFailureOnlyAfterManyProbesThatCouldPassAFade) {
-  EXPECT_EQ(get_suspicion_delay(true, 1ms), 250ms);
-  EXPECT_EQ(get_suspicion_delay(true, 500ms), 1s) << "this node has stalled";
-  EXPECT_EQ(get_suspicion_delay(false, 1ms), 1s) << "probes have no copies";
-}
-
-// A sender whose neighbor acks one packet and then stops answering.
-class NeighborFailureTest : public testing::Test {
- protected:
-  void ack_first_packet(const RouteAdvertisement& route) {
-    const AckRequest request = sender.record_transmission(kNow, acked_packet);
-    sender.handle_ack(kNow + 5ms, {request, 1, {.routes = {route}}}, estimator, unacked);
-    second_request = sender.record_transmission(kNow + 30ms, make_packet({}, 1s));
-  }
-  bool is_resent_at(Duration time) {
-    sender.handle_timeout(kNow + time, 0us, unacked);
-    return std::ranges::count(unacked, acked_packet) > 0 && !acked_packet->is_acked;
-  }
-
-  LinkSender sender{0};
-  LinkEstimator estimator;
-  std::vector<PacketPointer> unacked;
-  PacketPointer acked_packet = make_packet({}, 300ms);
-  AckRequest second_request;
-};
-
-TEST_F(NeighborFailureTest, ResendsWhatTheNeighborMayStillHaveHeld) {
-  ack_first_packet({.distance_m = 9000});
-  EXPECT_FALSE(is_resent_at(100ms));
-  EXPECT_TRUE(is_resent_at(135ms));
-}
-
-TEST_F(NeighborFailureTest, AnAnswerToProbeCopiesPreventsTheResendButNotTheSilence) {
-  ack_first_packet({.distance_m = 9000});
-  sender.record_probe(kNow + 90ms);
-  EXPECT_TRUE(sender.needs_probe_copies());
-  sender.handle_ack(kNow + 95ms, {second_request, 0, {.routes = {{.distance_m = 9000}}}}, estimator, unacked);
-  EXPECT_GT(sender.get_silence(kNow + 95ms), 0us);
-  EXPECT_FALSE(is_resent_at(250ms));
-}
-
-TEST_F(NeighborFailureTest, ProbesHaveCopiesBeforeASuspicionAndNotOnceTheLinkIsDown) {
-  ack_first_packet({.distance_m = 0});
-  const auto has_copies_at = [&](Duration time) {
-    sender.handle_timeout(kNow + time, 0us, unacked);
-    sender.record_probe(kNow + time);
-    return sender.needs_probe_copies();
-  };
-  EXPECT_FALSE(has_copies_at(100ms));
-  EXPECT_TRUE(has_copies_at(200ms));
-  EXPECT_FALSE(has_copies_at(700ms));
-}
-
-TEST_F(NeighborFailureTest, RetainsNothingForAGateway) {
-  ack_first_packet({.distance_m = 0});
-  EXPECT_FALSE(is_resent_at(135ms));
-}
-
-TEST_F(NeighborFailureTest, RetainsNothingForASaturatedNeighbor) {
-  ack_first_packet({.distance_m = 9000, .price = 30});
-  EXPECT_FALSE(is_resent_at(135ms));
-}
-
-DataFrame make_frame(std::uint8_t hop_count, std::uint8_t detour_count = 0) {
-  return {.header = {.detour_count = detour_count, .hop_count = hop_count}, .digest = 0x123456789ABCDEF0};
-}
-
-TEST(DuplicateFilterTest, RecognizesACopyUntilItsEntryExpires) {
-  DuplicateFilter filter;
-  EXPECT_FALSE(filter.check_and_insert(kNow, make_frame(5)));
-  EXPECT_TRUE(filter.check_and_insert(kNow + 1s, make_frame(5)));
-  EXPECT_TRUE(filter.check_and_insert(kNow + 1s, make_frame(6)));
-  EXPECT_FALSE(filter.check_and_insert(kNow + 10s, make_frame(5)));
-}
-
-TEST(DuplicateFilterTest, PassesAReturningPacketAndAnIndexCollision) {
-  DataFrame colliding = make_frame(5);
-  colliding.digest ^= std::uint64_t{1} << 63;
-  for (const DataFrame& frame : {make_frame(7), make_frame(6, 1), colliding}) {
-    DuplicateFilter filter;
-    filter.check_and_insert(kNow, make_frame(5));
-    EXPECT_FALSE(filter.check_and_insert(kNow, frame));
-  }
-}
-
-TEST(ReceiveWindowTest, RecordsLossAndReorderingAcrossSequenceWraparound) {
-  ReceiveWindow window;
-  window.record(kNow, {60'000, 1}, false);
-  for (const std::uint16_t sequence : {65534, 2, 65535}) window.record(kNow, {sequence, 5}, true);
-  EXPECT_TRUE(window.is_ack_pending());
-  const AckFrame ack = window.take_ack({});
-  EXPECT_EQ(ack.range.sequence, 2);
-  EXPECT_EQ(ack.received, 0b11001);
-  EXPECT_FALSE(window.is_ack_pending());
-}
-
-TEST(ReceiveWindowTest, ProbeNeitherSetsNorClearsABit) {
-  ReceiveWindow window;
-  window.record(kNow, {10, 1}, true);
-  window.record(kNow, {10, 1}, false);
-  window.record(kNow, {11, 2}, false);
-  EXPECT_EQ(window.take_ack({}).received, 0b10);
-}
-
-TEST(ReceiveWindowTest, RequestsAckCopiesOnlyWhileItsAcksAreLost) {
-  ReceiveWindow window;
-  window.record(kNow, {10, 1}, true);
-  window.record(kNow + 5ms, {11, 2}, true);
-  EXPECT_FALSE(window.take_copy_request(kNow + 5ms));
-  window.record(kNow + 12ms, {11, 2}, false);
-  EXPECT_TRUE(window.take_copy_request(kNow + 12ms));
-  EXPECT_FALSE(window.take_copy_request(kNow + 13ms));
-  window.record(kNow + 30ms, {12, 1}, true);
-  EXPECT_FALSE(window.take_copy_request(kNow + 30ms));
-}
-
-TEST(ReceiveWindowTest, SenderRestartClearsTheWindow) {
-  ReceiveWindow window;
-  window.record(kNow, {1000, 1}, true);
-  window.record(kNow, {900, 1}, false);
-  const AckFrame ack = window.take_ack({});
-  EXPECT_EQ(ack.range.sequence, 900);
-  EXPECT_TRUE(ack.received.none());
+TEST_F(ReplayTest, AReplayFromAnEarlierBootChangesNothing) {
+  boot_node(kRelay1, MeshConfig(stations.at(kRelay1).config));
+  run_for(5s);
+  expect_replay_to_change_nothing();
 }
 
 }  // namespace

@@ -12,10 +12,9 @@ class RoutingTableTest : public testing::Test {
  protected:
   RoutingTableTest() {
     for (std::uint32_t index = 0; index < 4; ++index) {
-      Neighbor& neighbor = *neighbors.emplace_back(new Neighbor{{Role::kRelay, index}, LinkSender(0), kLinkLengthM});
-      std::vector<PacketPointer> unacked;
-      neighbor.sender.request_confirmation(kNow);
-      neighbor.sender.handle_ack(kNow, {neighbor.sender.record_probe(kNow)}, neighbor.estimator, unacked);
+      Neighbor& neighbor = *neighbors.emplace_back(new Neighbor{{Role::kRelay, index}, kLinkLengthM});
+      LinkSender::Transmitter transmitter{Pacer(std::nullopt)};
+      neighbor.sender.handle_ack({kNow, kNow}, {}, transmitter);
     }
   }
 
@@ -31,7 +30,7 @@ class RoutingTableTest : public testing::Test {
 };
 
 TEST_F(RoutingTableTest, SelectsTheShortestOfferOverAConfirmedLink) {
-  neighbors[2]->sender = LinkSender(0);
+  neighbors[2]->sender = {};
   advertise_route(0, {0, 2, 900});
   advertise_route(1, {0, 2, 500});
   advertise_route(2, {0, 2, 0});
@@ -84,6 +83,19 @@ TEST_F(RoutingTableTest, GatewayRefutesItsRetraction) {
   advertise_route(0, {0, 41, kInfiniteDistance});
   EXPECT_EQ(get_route().sequence, 42U);
   EXPECT_EQ(get_route().distance_m, 0U);
+}
+
+TEST_F(RoutingTableTest, NoSequenceNumberRetractsAGatewayForGood) {
+  for (const std::uint32_t retraction : {0x7FFFFFFFU, 0x80000001U, 0x80000003U, 0xFFFFFFFFU}) {
+    table.emplace(NodeId{Role::kRelay, 9});
+    RoutingTable gateway_table({Role::kGateway, 0});
+    advertise_route(0, {0, 2, 0});
+    advertise_route(1, {0, retraction});
+    advertise_route(1, {0, get_route().sequence});
+    gateway_table.update(neighbors);
+    advertise_route(0, gateway_table.get_routes().at(0));
+    EXPECT_TRUE(get_route().is_reachable()) << retraction;
+  }
 }
 
 TEST_F(RoutingTableTest, GatewayRetractsAPeerUntilThePeerRefutes) {

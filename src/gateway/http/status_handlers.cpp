@@ -56,6 +56,7 @@ Json describe_relay(const RelaySnapshot& relay) {
   return {{"node", to_string(relay.telemetry.relay)},
           {"age_ms", to_milliseconds(relay.age)},
           {"utilization", round_ratio(relay.telemetry.utilization)},
+          {"rate_mbit_s", relay.telemetry.rate_mbit_s},
           {"queue_delay_ms", relay.telemetry.queue_delay_ms},
           {"links", convert_range(relay.telemetry.links, describe_link)}};
 }

@@ -222,7 +222,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
                        .gateway = context_.id.index,
                        .endpoint = {Role::kCamera, id},
                        .route = camera.route},
-                      payload, now + 200ms);
+                      payload);
   }
 
   // A relay notices a dead link only by sending on it, and then reports it. So one packet follows a silent camera's

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "core/units.h"
+
+namespace ridgeline {
+
+// Separates a link's queueing delay from its propagation delay and the offset between the two clocks, by subtracting
+// the least recent sample, as in LEDBAT (RFC 6817).
+class BaseDelayFilter {
+ public:
+  // `one_way_delay` may include any constant offset. Returns its excess over the base.
+  Duration add_sample(MonotonicTime now, Duration one_way_delay) {
+    if (sample_count_ == 0) {
+      window_time_ = now;
+      previous_min_ = current_min_ = one_way_delay;
+    } else {
+      // Only whole microseconds are added, so the rest of the time is kept for the next sample.
+      const Duration drift = (now - drift_time_) / kInverseMaxDrift;
+      previous_min_ += drift;
+      current_min_ = std::min(current_min_ + drift, one_way_delay);
+    }
+    drift_time_ = sample_count_ == 0 ? now : now - (now - drift_time_) % kInverseMaxDrift;
+    if (++sample_count_ > kMinSampleCount && now - window_time_ > kWindow) {
+      previous_min_ = std::exchange(current_min_, one_way_delay);
+      window_time_ = now;
+      sample_count_ = 1;
+    }
+    return one_way_delay - std::min(previous_min_, current_min_);
+  }
+
+ private:
+  // Two crystals differ by at most 100 ppm.
+  static constexpr int kInverseMaxDrift = 10'000;
+  // A rise of the base delay, as after a change of modulation, passes for a queue for one to two windows.
+  static constexpr Duration kWindow = 5s;
+  static constexpr int kMinSampleCount = 16;
+
+  Duration previous_min_{};
+  Duration current_min_{};
+  MonotonicTime window_time_;
+  MonotonicTime drift_time_;
+  int sample_count_ = 0;
+};
+
+// The smoothed round-trip time and probe timeout of RFC 9002, sections 5.3 and 6.2.
+class RoundTripEstimator {
+ public:
+  void add_sample(Duration round_trip) {
+    if (!std::exchange(has_sample_, true)) {
+      smoothed_ = round_trip;
+      variation_ = round_trip / 2;
+    }
+    variation_ += (std::chrono::abs(smoothed_ - round_trip) - variation_) / 4;
+    smoothed_ += (round_trip - smoothed_) / 8;
+  }
+
+  [[nodiscard]] Duration get_timeout() const {
+    return smoothed_ + std::max(kVariationGain * variation_, kTimerGranularity);
+  }
+
+ private:
+  static constexpr int kVariationGain = 4;
+  // The grid on which relays wake.
+  static constexpr Duration kTimerGranularity = 2ms;
+
+  bool has_sample_ = false;
+  Duration smoothed_ = 30ms;
+  Duration variation_{};
+};
+
+}  // namespace ridgeline

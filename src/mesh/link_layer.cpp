@@ -1,0 +1,310 @@
+#include "mesh/link_layer.h"
+
+#include "mesh/routing_table.h"
+
+namespace ridgeline {
+namespace {
+
+constexpr std::size_t kMaxNeighborCount = 1024;
+constexpr int kIndirectCount = 1;
+constexpr int kAckDelayFrames = 3;
+constexpr Duration kMaxAckWait = 10ms;
+constexpr Duration kNeighborTimeout = 120s;
+
+double compute_distance_m(Position from, Position to) { return std::hypot(to.x_m - from.x_m, to.y_m - from.y_m); }
+
+}  // namespace
+
+LinkLayer::LinkLayer(const NodeContext& context, const MeshConfig& config, Listener& listener)
+    : radio_(*context.radio),
+      listener_(listener),
+      position_(config.position),
+      random_(static_cast<std::uint64_t>(context.boot_id)),
+      clock_origin_(random_()),
+      codec_(context.id, config.mesh_key),
+      transmitter_{Pacer(config.max_rate)} {}
+
+LinkTime LinkLayer::get_link_time(MonotonicTime time) const {
+  return clock_origin_ + time.time_since_epoch() / LinkTicks{1};
+}
+
+Neighbor* LinkLayer::find_neighbor(NodeId id) const {
+  const auto match = std::ranges::find(neighbor_ids_, id);
+  return match == neighbor_ids_.end() ? nullptr : neighbors_[match - neighbor_ids_.begin()].get();
+}
+
+Neighbor* LinkLayer::add_neighbor(NodeId id) {
+  if (neighbors_.size() == kMaxNeighborCount) return nullptr;
+  neighbor_ids_.push_back(id);
+  return neighbors_.emplace_back(new Neighbor{id}).get();
+}
+
+void LinkLayer::remove_departed_neighbors(MonotonicTime now) {
+  const auto is_gone = [&](const auto& neighbor) {
+    return !neighbor->is_active && now - neighbor->last_heard_time > kNeighborTimeout;
+  };
+  if (std::erase_if(neighbors_, is_gone) == 0) return;
+  neighbor_ids_.clear();
+  for (const auto& neighbor : neighbors_) neighbor_ids_.push_back(neighbor->id);
+  listener_.handle_topology_change();
+}
+
+void LinkLayer::activate(Neighbor& neighbor) {
+  if (!std::exchange(neighbor.is_active, true)) active_neighbors_.push_back(&neighbor);
+}
+
+void LinkLayer::request_probe(MonotonicTime now, Neighbor& neighbor) {
+  neighbor.sender.request_probe(now);
+  activate(neighbor);
+}
+
+bool LinkLayer::handle_frame(MonotonicTime now, MonotonicTime arrival_time, ByteView bytes) {
+  Neighbor* neighbor = find_neighbor(FrameCodec::peek_sender(bytes));
+  const std::optional<LinkTime> clock_offset = neighbor ? neighbor->clock_offset : std::nullopt;
+  const LinkTime own_time = get_link_time(arrival_time);
+  const LinkTime expected_time = own_time + clock_offset.value_or(0);
+  std::optional<RadioFrame> frame = codec_.decode(bytes, own_time, expected_time);
+  if (!frame) {
+    ++counters_.malformed;
+    return false;
+  }
+  if (!neighbor) neighbor = add_neighbor(frame->sender);
+  if (!neighbor) return true;
+  neighbor->last_heard_time = now;
+
+  // Unsigned, because the difference between the times of two boots can be any value.
+  const bool is_recent =
+      clock_offset && frame->time - expected_time + kMaxLinkTimeError.count() <= 2 * kMaxLinkTimeError.count();
+  const Reception reception{now, arrival_time, *neighbor, frame->time, is_recent};
+  if (std::visit([&](auto& body) { return handle_body(reception, body); }, frame->body)) {
+    // Follows the drift between the clocks.
+    neighbor->clock_offset = frame->time - own_time;
+  } else {
+    ++counters_.stale;
+  }
+  return true;
+}
+
+bool LinkLayer::handle_body(const Reception& reception, DataFrame& frame) {
+  Neighbor& neighbor = reception.neighbor;
+  if (!reception.is_recent ||
+      !neighbor.receiver.record_frame(reception.arrival_time, reception.send_time, frame.request, true)) {
+    return false;
+  }
+  activate(neighbor);
+  listener_.handle_data(reception.now, reception.arrival_time, neighbor, frame);
+  return true;
+}
+
+bool LinkLayer::handle_body(const Reception& reception, const ProbeFrame& frame) {
+  Neighbor& neighbor = reception.neighbor;
+  if (!reception.is_recent) {
+    if (frame.via) return false;
+    // A new neighbor, a new boot or a replay. The answer changes no state, and this node's own probe finds out which.
+    LinkReceiver receiver;
+    receiver.record_frame(reception.arrival_time, reception.send_time, frame.request, false);
+    ++counters_.acks;
+    send_frame(reception.now, neighbor.id,
+               receiver.take_ack(reception.now, listener_.make_advertisement(reception.now)));
+    request_probe(reception.now, neighbor);
+    if (neighbor.link_length_m == 0) store_position(neighbor, frame.position);
+    return false;
+  }
+  if (frame.via) {
+    send_indirectly(reception.now, *frame.via, neighbor.id,
+                    neighbor.receiver.answer_indirect_probe(reception.send_time, frame.request,
+                                                            listener_.make_advertisement(reception.now)));
+    return true;
+  }
+  if (!neighbor.receiver.record_frame(reception.arrival_time, reception.send_time, frame.request, false)) return false;
+  store_position(neighbor, frame.position);
+  activate(neighbor);
+  return true;
+}
+
+bool LinkLayer::handle_body(const Reception& reception, const AckFrame& frame) {
+  Neighbor& neighbor = reception.neighbor;
+  if (!reception.is_recent) {
+    // The tag covers an echo of this node's clock from the last seconds, which proves that the neighbor's time is new.
+    neighbor.receiver = {};
+    neighbor.sender.reset_base_delay();
+    neighbor.ack_link_time = neighbor.advertisement_link_time = reception.send_time;
+    neighbor.base_link_offset = reception.send_time - frame.echo_time;
+  }
+  if (subtract_link_times(reception.send_time, neighbor.ack_link_time) < 0us) return false;
+  neighbor.ack_link_time = reception.send_time;
+
+  const LinkSender::AckTiming timing{
+      .now = reception.now,
+      .echo_time = reception.now - subtract_link_times(get_link_time(reception.now), frame.echo_time),
+      .one_way_delay =
+          subtract_link_times(reception.send_time - neighbor.base_link_offset, frame.echo_time) - frame.min_ack_delay};
+  const bool was_up = neighbor.sender.is_up();
+  neighbor.sender.handle_ack(timing, frame, transmitter_);
+  if (was_up != neighbor.sender.is_up()) listener_.handle_topology_change();
+  store_advertisement(reception, frame.advertisement);
+  return true;
+}
+
+bool LinkLayer::handle_body(const Reception& reception, const BeaconFrame& frame) {
+  Neighbor& neighbor = reception.neighbor;
+  if (!reception.is_recent || !neighbor.sender.is_up()) request_probe(reception.now, neighbor);
+  const bool is_new = reception.is_recent && store_advertisement(reception, frame.advertisement);
+  if (is_new || neighbor.link_length_m == 0) store_position(neighbor, frame.position);
+  if (!is_new) return false;
+  neighbor.sender.get_estimator().add_beacon(frame.sequence);
+  if (frame.is_solicitation) listener_.handle_solicitation(reception.now);
+  return true;
+}
+
+bool LinkLayer::handle_body(const Reception& reception, const ForwardedFrame& frame) {
+  if (!reception.is_recent || frame.frame.empty() || !find_neighbor(frame.destination)) return false;
+  transmitter_.pacer.record_frame(reception.now, frame.frame.size());
+  radio_.send(reception.now, frame.destination, frame.frame);
+  return true;
+}
+
+void LinkLayer::store_position(Neighbor& neighbor, Position position) {
+  neighbor.position = position;
+  const auto length_m = static_cast<std::uint32_t>(
+      std::clamp<double>(std::ceil(compute_distance_m(position_, position)), 1, kInfiniteDistance));
+  if (std::exchange(neighbor.link_length_m, length_m) != length_m) listener_.handle_topology_change();
+}
+
+bool LinkLayer::store_advertisement(const Reception& reception, const Advertisement& advertisement) {
+  Neighbor& neighbor = reception.neighbor;
+  if (subtract_link_times(reception.send_time, neighbor.advertisement_link_time) < 0us) return false;
+  if (!has_same_topology(neighbor.advertisement.routes, advertisement.routes, 0)) listener_.handle_topology_change();
+  neighbor.advertisement = advertisement;
+  neighbor.advertisement_time = reception.now;
+  neighbor.advertisement_link_time = reception.send_time;
+  return true;
+}
+
+void LinkLayer::handle_timeouts(MonotonicTime now, Duration price) {
+  for (Neighbor* const neighbor : active_neighbors_) {
+    const bool was_up = neighbor->sender.is_up();
+    neighbor->sender.handle_timeout(now, price, transmitter_);
+    if (!was_up || neighbor->sender.is_up()) continue;
+    counters_.link_failures += neighbor->sent_count > 0 ? 1 : 0;
+    listener_.handle_topology_change();
+  }
+}
+
+Duration LinkLayer::compute_ack_delay() const {
+  return std::min(kMaxAckWait, transmitter_.pacer.compute_airtime(kAckDelayFrames * kMaxFrameBytes));
+}
+
+MonotonicTime LinkLayer::get_deadline() const {
+  const Duration ack_delay = compute_ack_delay();
+  MonotonicTime deadline = kNever;
+  for (const Neighbor* const neighbor : active_neighbors_) {
+    deadline = std::min({deadline, neighbor->receiver.get_ack_time(ack_delay), neighbor->sender.get_deadline()});
+  }
+  return deadline;
+}
+
+void LinkLayer::send_acks(MonotonicTime now) {
+  const Duration ack_delay = compute_ack_delay();
+  std::optional<Advertisement> advertisement;
+  for (Neighbor* const neighbor : active_neighbors_) {
+    if (now < neighbor->receiver.get_ack_time(ack_delay)) continue;
+    if (!advertisement) advertisement = listener_.make_advertisement(now);
+    ++counters_.acks;
+    send_frame(now, neighbor->id, neighbor->receiver.take_ack(now, *advertisement));
+  }
+}
+
+void LinkLayer::send_indirectly(MonotonicTime now, NodeId via, NodeId destination, const FrameBody& body) {
+  const ByteView encoded = codec_.encode(destination, get_link_time(now), body);
+  const Bytes frame(encoded.begin(), encoded.end());
+  send_frame(now, via, ForwardedFrame{destination, frame});
+}
+
+Neighbor* LinkLayer::draw_common_neighbor(const Neighbor& target) {
+  Neighbor* best = nullptr;
+  double best_length_m = std::numeric_limits<double>::max();
+  for (const auto& neighbor : neighbors_) {
+    if (neighbor.get() == &target || neighbor->id.role != Role::kRelay || !neighbor->is_responsive()) continue;
+    // The longer of the two links is the one that may not exist. The noise varies the choice among similar relays.
+    const double length_m =
+        std::max<double>(neighbor->link_length_m, compute_distance_m(neighbor->position, target.position));
+    const double noisy_length_m = length_m * random_.draw_uniform(1, 1.5);
+    if (noisy_length_m < best_length_m) {
+      best = neighbor.get();
+      best_length_m = noisy_length_m;
+    }
+  }
+  return best;
+}
+
+void LinkLayer::send_packet(MonotonicTime now, Neighbor& neighbor, PacketPointer packet, bool is_sole_link) {
+  ++(packet->transmission_count++ == 0 ? counters_.forwarded : counters_.retried);
+  ++neighbor.sent_count;
+  if (packet->header.kind <= PacketKind::kBackfill) counters_.data_airtime_bytes += packet->get_airtime_bytes();
+  const Pacer::Prediction prediction =
+      send_frame(now, neighbor.id,
+                 DataFrame{neighbor.sender.make_data_request(), packet->header, now - packet->origin_time,
+                           packet->get_payload(), packet->digest});
+  neighbor.sender.record_transmission(prediction, std::move(packet), is_sole_link);
+  activate(neighbor);
+}
+
+void LinkLayer::send_beacon(MonotonicTime now, bool is_solicitation) {
+  ++counters_.beacons;
+  const ByteView frame =
+      codec_.encode({}, get_link_time(now),
+                    BeaconFrame{beacon_sequence_++, is_solicitation, position_, listener_.make_advertisement(now)});
+  transmitter_.pacer.record_frame(now, frame.size());
+  radio_.broadcast(now, frame);
+}
+
+void LinkLayer::send_probes(MonotonicTime now) {
+  std::erase_if(active_neighbors_, [&](Neighbor* neighbor) {
+    LinkSender& sender = neighbor->sender;
+    if (sender.is_probe_due(now)) send_probe(now, *neighbor);
+    neighbor->is_active = !sender.is_idle() || neighbor->receiver.is_ack_pending();
+    return !neighbor->is_active;
+  });
+}
+
+// A silence does not say which direction has faded, or which frames arrived before it. A common neighbor's links fade
+// independently, so asking through it settles that in two round trips, as SWIM's indirect ping does, without
+// duplicates.
+void LinkLayer::send_probe(MonotonicTime now, Neighbor& neighbor) {
+  ProbeFrame probe{neighbor.sender.make_probe_request(), position_};
+  ++counters_.probes;
+  neighbor.sender.record_probe(send_frame(now, neighbor.id, probe).departure_time);
+  for (int i = 0; i < kIndirectCount; ++i) {
+    const Neighbor* const via = neighbor.sender.get_unacked_count() > 0 ? draw_common_neighbor(neighbor) : nullptr;
+    if (!via) return;
+    probe.via = via->id;
+    ++counters_.indirect_probes;
+    send_indirectly(now, via->id, neighbor.id, probe);
+  }
+}
+
+Pacer::Prediction LinkLayer::send_frame(MonotonicTime now, NodeId receiver, const FrameBody& body) {
+  const ByteView frame = codec_.encode(receiver, get_link_time(now), body);
+  radio_.send(now, receiver, frame);
+  return transmitter_.pacer.record_frame(now, frame.size());
+}
+
+void LinkLayer::visit_metrics(const MetricVisitor& visitor) const {
+  const auto visit = [&](std::string_view name, std::uint64_t count) { visitor(name, static_cast<double>(count)); };
+  visit("frames_forwarded_total", counters_.forwarded);
+  visit("frames_retried_total", counters_.retried);
+  visit("frames_timed_out_total", transmitter_.speculative_resend_count);
+  visit("frames_resent_spuriously_total", transmitter_.spurious_resend_count);
+  visit("frames_malformed_total", counters_.malformed);
+  visit("frames_stale_total", counters_.stale);
+  visit("link_failures_total", counters_.link_failures);
+  visit("acks_sent_total", counters_.acks);
+  visit("indirect_probes_sent_total", counters_.indirect_probes);
+  visit("probes_sent_total", counters_.probes);
+  visit("beacons_sent_total", counters_.beacons);
+  visit("data_airtime_bytes_total", counters_.data_airtime_bytes);
+  visit("control_airtime_bytes_total", transmitter_.pacer.get_total_bytes() - counters_.data_airtime_bytes);
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,111 @@
+#pragma once
+
+#include "core/node.h"
+#include "core/random.h"
+#include "mesh/mesh_config.h"
+#include "mesh/neighbor.h"
+
+namespace ridgeline {
+
+// A node's links: it authenticates frames, rejects replays, acks, probes and paces. It knows nothing of routes.
+class LinkLayer {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+
+    // May be a duplicate. `frame` is valid during the call.
+    virtual void handle_data(MonotonicTime now, MonotonicTime arrival_time, const Neighbor& sender,
+                             DataFrame& frame) = 0;
+    virtual void handle_solicitation(MonotonicTime now) = 0;
+    // A link has gone up or down, a neighbor has moved or gone, or its routes differ in more than their prices.
+    virtual void handle_topology_change() = 0;
+    [[nodiscard]] virtual Advertisement make_advertisement(MonotonicTime now) const = 0;
+  };
+
+  LinkLayer(const NodeContext& context, const MeshConfig& config, Listener& listener);
+
+  // Returns false if the frame is malformed or not authentic.
+  bool handle_frame(MonotonicTime now, MonotonicTime arrival_time, ByteView bytes);
+  // `price` is that of the node's route.
+  void handle_timeouts(MonotonicTime now, Duration price);
+  // The packets that were lost or timed out. The caller empties the list.
+  [[nodiscard]] std::vector<PacketPointer>& get_retries() { return transmitter_.retries; }
+
+  // A batch is send_acks(), any send_packet() and send_beacon() calls, and send_probes().
+  void send_acks(MonotonicTime now);
+  void send_packet(MonotonicTime now, Neighbor& neighbor, PacketPointer packet, bool is_sole_link);
+  void send_beacon(MonotonicTime now, bool is_solicitation);
+  void send_probes(MonotonicTime now);
+  // When a link next needs a batch.
+  [[nodiscard]] MonotonicTime get_deadline() const;
+
+  [[nodiscard]] const NeighborList& get_neighbors() const { return neighbors_; }
+  [[nodiscard]] Neighbor* find_neighbor(NodeId id) const;
+  // A responsive relay that probably has a link to `target` as well. Null if there is none.
+  Neighbor* draw_common_neighbor(const Neighbor& target);
+  void remove_departed_neighbors(MonotonicTime now);
+
+  [[nodiscard]] Pacer& get_pacer() { return transmitter_.pacer; }
+  [[nodiscard]] const Pacer& get_pacer() const { return transmitter_.pacer; }
+  [[nodiscard]] std::uint64_t compute_digest(ByteView payload) const { return codec_.compute_digest(payload); }
+  // How often a link has gone down whose Neighbor::sent_count was not 0.
+  [[nodiscard]] std::uint64_t get_link_failure_count() const { return counters_.link_failures; }
+  void visit_metrics(const MetricVisitor& visitor) const;
+
+ private:
+  struct Counters {
+    std::uint64_t forwarded = 0;
+    std::uint64_t retried = 0;
+    std::uint64_t malformed = 0;
+    std::uint64_t stale = 0;
+    std::uint64_t link_failures = 0;
+    std::uint64_t acks = 0;
+    std::uint64_t indirect_probes = 0;
+    std::uint64_t probes = 0;
+    std::uint64_t beacons = 0;
+    std::uint64_t data_airtime_bytes = 0;
+  };
+  // A frame's circumstances.
+  struct Reception {
+    MonotonicTime now;
+    MonotonicTime arrival_time;
+    Neighbor& neighbor;
+    LinkTime send_time = 0;
+    // The send time agrees with the neighbor's verified clock, so the frame is no replay of an old one.
+    bool is_recent = false;
+  };
+
+  [[nodiscard]] LinkTime get_link_time(MonotonicTime time) const;
+  [[nodiscard]] Duration compute_ack_delay() const;
+  Neighbor* add_neighbor(NodeId id);
+  void activate(Neighbor& neighbor);
+  void request_probe(MonotonicTime now, Neighbor& neighbor);
+  // Each returns false if the frame is stale.
+  bool handle_body(const Reception& reception, DataFrame& frame);
+  bool handle_body(const Reception& reception, const ProbeFrame& frame);
+  bool handle_body(const Reception& reception, const AckFrame& frame);
+  bool handle_body(const Reception& reception, const BeaconFrame& frame);
+  bool handle_body(const Reception& reception, const ForwardedFrame& frame);
+  void store_position(Neighbor& neighbor, Position position);
+  bool store_advertisement(const Reception& reception, const Advertisement& advertisement);
+  void send_probe(MonotonicTime now, Neighbor& neighbor);
+  void send_indirectly(MonotonicTime now, NodeId via, NodeId destination, const FrameBody& body);
+  Pacer::Prediction send_frame(MonotonicTime now, NodeId receiver, const FrameBody& body);
+
+  Radio& radio_;
+  Listener& listener_;
+  Position position_;
+  Random random_;
+  LinkTime clock_origin_;
+  FrameCodec codec_;
+  LinkSender::Transmitter transmitter_;
+  NeighborList neighbors_;
+  // A compact copy of Neighbor::id, for the search.
+  std::vector<NodeId> neighbor_ids_;
+  std::vector<Neighbor*> active_neighbors_;
+  std::uint8_t beacon_sequence_ = 0;
+  Counters counters_;
+};
+
+}  // namespace ridgeline

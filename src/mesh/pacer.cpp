@@ -1,0 +1,93 @@
+#include "mesh/pacer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/radio.h"
+
+namespace ridgeline {
+namespace {
+
+// Without a configured limit, the rate starts at that of a common outdoor radio. Any start converges within a second.
+constexpr double kInitialBytesPerSecond = 50e6 / 8;
+constexpr double kMinBytesPerSecond = 50e3 / 8;
+constexpr double kUnlimitedBytesPerSecond = 10e9 / 8;
+// The jitter of a scheduled radio, which must not pass for a queue.
+constexpr Duration kDelayTolerance = 5ms;
+// A correction of the first duration halves the rate, and sending for the second without room doubles it. Their ratio
+// leaves the rate about a third too high at saturation, so that the radio never idles and the corrections do the rest.
+constexpr Duration kIncreaseTolerance = 3ms;
+constexpr Duration kRateDecreaseTime = 100ms;
+constexpr Duration kRateIncreaseTime = 150ms;
+// What the radio still holds when the next batch begins, to cover a late wake-up.
+constexpr Duration kBacklogReserve = 2ms;
+// Two aggregates of 802.11. Longer batches save little more.
+constexpr Duration kMaxBatchInterval = 10ms;
+constexpr double kBatchGain = 0.5;
+constexpr int kBatchIntervalSampleCount = 16;
+// Bounds the part of a stall that is made up for in one step.
+constexpr Duration kMaxCatchUp = 25ms;
+
+}  // namespace
+
+Pacer::Pacer(std::optional<DataRate> max_rate)
+    : max_bytes_per_second_(max_rate ? static_cast<double>(max_rate->bits_per_second) / 8 : kUnlimitedBytesPerSecond),
+      bytes_per_second_(max_rate ? max_bytes_per_second_ : kInitialBytesPerSecond) {}
+
+Pacer::Nanoseconds Pacer::compute_exact_airtime(std::uint64_t airtime_bytes) const {
+  return Nanoseconds{static_cast<std::int64_t>(static_cast<double>(airtime_bytes) * 1e9 / bytes_per_second_)};
+}
+
+Duration Pacer::compute_airtime(std::size_t airtime_bytes) const {
+  return std::chrono::duration_cast<Duration>(compute_exact_airtime(airtime_bytes));
+}
+
+Duration Pacer::get_backlog(MonotonicTime now) const {
+  return std::max(0us, std::chrono::ceil<Duration>(idle_time_) - now);
+}
+
+void Pacer::begin_batch(MonotonicTime now) {
+  // A node that is short of CPU time wakes rarely. Each batch must then last until the next, or input starves output.
+  const Duration wake_interval = defer_time_ == kNever ? 0us : std::min(now - defer_time_, kMaxCatchUp);
+  const bool has_run_dry = get_backlog(now) == 0us;
+  max_backlog_ = kBacklogReserve + std::max({batch_interval_, kBacklogReserve, has_run_dry ? wake_interval : 0us});
+  defer_time_ = kNever;
+}
+
+MonotonicTime Pacer::defer_packets(MonotonicTime now) {
+  defer_time_ = now;
+  has_deferred_since_sample_ = true;
+  return std::max(batch_time_, now + get_backlog(now) - kBacklogReserve);
+}
+
+Pacer::Prediction Pacer::record_frame(MonotonicTime now, std::size_t size_bytes) {
+  const Nanoseconds airtime = compute_exact_airtime(size_bytes + kFrameOverheadBytes);
+  idle_time_ = std::max<decltype(idle_time_)>(idle_time_, now) + airtime;
+  total_airtime_ += airtime;
+  total_bytes_ += size_bytes + kFrameOverheadBytes;
+  batch_time_ = now + batch_interval_;
+  return {now, std::chrono::ceil<Duration>(idle_time_), total_airtime_};
+}
+
+void Pacer::add_delay_sample(MonotonicTime now, const Prediction& prediction, Duration excess_delay) {
+  // Waiting as long as the radio makes a frame wait anyway costs little latency, and lengthens the aggregates.
+  batch_interval_ +=
+      (std::min(std::chrono::duration_cast<Duration>(kBatchGain * excess_delay), kMaxBatchInterval) - batch_interval_) /
+      kBatchIntervalSampleCount;
+
+  const Duration elapsed = std::min(now - std::exchange(sample_time_, now), kMaxCatchUp);
+  const bool was_limited = std::exchange(has_deferred_since_sample_, false) || defer_time_ != kNever;
+  if (was_limited && prediction.send_time + excess_delay < prediction.departure_time + kIncreaseTolerance) {
+    bytes_per_second_ *= 1 + to_seconds(elapsed) / to_seconds(kRateIncreaseTime);
+  }
+  const auto earliest_idle_time =
+      prediction.send_time + excess_delay - kDelayTolerance + (total_airtime_ - prediction.total_airtime);
+  if (const Nanoseconds correction = earliest_idle_time - idle_time_; correction > 0ns) {
+    idle_time_ = earliest_idle_time;
+    total_correction_ += correction;
+    bytes_per_second_ /= 1 + std::chrono::duration<double>(correction) / kRateDecreaseTime;
+  }
+  bytes_per_second_ = std::min(std::max(bytes_per_second_, kMinBytesPerSecond), max_bytes_per_second_);
+}
+
+}  // namespace ridgeline

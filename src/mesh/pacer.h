@@ -1,0 +1,65 @@
+#pragma once
+
+#include <optional>
+
+#include "core/units.h"
+
+namespace ridgeline {
+
+// Keeps the queue inside the radio short, so that packets wait in the Scheduler, where they have priorities. The radio
+// reveals nothing, so this is a model of its FIFO that the one-way delays in acks correct (a Smith predictor). Whatever
+// slows the radio (a low rate, channel access, half duplex, its own retries) appears as such a correction.
+class Pacer {
+ public:
+  // What the model expected of one frame.
+  struct Prediction {
+    MonotonicTime send_time;
+    MonotonicTime departure_time;
+    // The modelled airtime of all frames up to this one.
+    std::chrono::nanoseconds total_airtime{};
+  };
+
+  explicit Pacer(std::optional<DataRate> max_rate);
+
+  // Frames leave in batches, because each channel access costs airtime. An idle node sends at once.
+  [[nodiscard]] MonotonicTime get_batch_time() const { return batch_time_; }
+  void begin_batch(MonotonicTime now);
+  // Whether the open batch has room for another packet.
+  [[nodiscard]] bool has_room(MonotonicTime now) const { return get_backlog(now) < max_backlog_; }
+  // Call when the batch is full and packets still wait. Returns when to begin the next batch.
+  MonotonicTime defer_packets(MonotonicTime now);
+
+  Prediction record_frame(MonotonicTime now, std::size_t size_bytes);
+  // The frame reached its neighbor `excess_delay` later than one that finds the radio idle.
+  void add_delay_sample(MonotonicTime now, const Prediction& prediction, Duration excess_delay);
+
+  [[nodiscard]] Duration get_backlog(MonotonicTime now) const;
+  // The time that the radio has been busy since boot, and the airtime bytes that it has sent in that time.
+  [[nodiscard]] Duration get_busy_time() const {
+    return std::chrono::duration_cast<Duration>(total_airtime_ + total_correction_);
+  }
+  [[nodiscard]] std::uint64_t get_total_bytes() const { return total_bytes_; }
+  [[nodiscard]] double get_bytes_per_second() const { return bytes_per_second_; }
+  [[nodiscard]] Duration compute_airtime(std::size_t airtime_bytes) const;
+
+ private:
+  using Nanoseconds = std::chrono::nanoseconds;
+
+  [[nodiscard]] Nanoseconds compute_exact_airtime(std::uint64_t airtime_bytes) const;
+
+  double max_bytes_per_second_;
+  double bytes_per_second_;
+  std::chrono::time_point<MonotonicClock, Nanoseconds> idle_time_;
+  Nanoseconds total_airtime_{};
+  Nanoseconds total_correction_{};
+  std::uint64_t total_bytes_ = 0;
+  Duration batch_interval_{};
+  Duration max_backlog_{};
+  MonotonicTime batch_time_ = kDistantPast;
+  // When packets last had to wait for the next batch; kNever if the last batch took them all.
+  MonotonicTime defer_time_ = kNever;
+  bool has_deferred_since_sample_ = false;
+  MonotonicTime sample_time_ = kDistantPast;
+};
+
+}  // namespace ridgeline

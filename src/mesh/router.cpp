@@ -1,0 +1,159 @@
+#include "mesh/router.h"
+
+#include <cmath>
+
+namespace ridgeline {
+namespace {
+
+// High enough that an idle mesh takes near-shortest routes.
+constexpr double kScoreExponent = 12;
+// Small delays count by their difference, and large ones by their ratio, so that long queues cause no oscillation.
+constexpr Duration kDelayScale = 100ms;
+constexpr double kDelayExponent = 20;
+constexpr double kUtilizationCost = 5;
+constexpr Duration kPriceScale = 100ms;
+constexpr double kPriceExponent = 5;
+constexpr double kDetourLoadGain = 1;
+constexpr double kRepeatedDetourWeight = 0.05;
+constexpr double kMinForward = 1e-9;
+constexpr Duration kFreeDelay = 8ms;
+constexpr double kPriceBias = 1;
+constexpr double kSilenceGain = 1;
+// Any neighbor of the gateway is one hop from it, so its own distance hardly matters. Counting it in full sends
+// everything through the few relays nearest the gateway.
+constexpr double kLastHopDistanceWeight = 0.2;
+// A detour costs a whole hop, and a silent link probably a resend. They are equally bad when the silence begins.
+constexpr double kDetourWeight = 1e-5;
+constexpr double kSilentWeight = 1e-5;
+// A detour's weight falls by a factor of e for each such distance that it leads away from the gateway.
+constexpr double kDetourDistanceScaleM = 1000;
+// A neighbor whose route is not this much shorter than the one through this node would send the packet back.
+constexpr std::uint32_t kMinDetourGainM = 20;
+constexpr std::size_t kMaxCandidateCount = 16;
+
+// The neighbor's queue is assumed to drain at half speed until it is advertised again.
+double compute_discount(MonotonicTime now, const Neighbor& neighbor, GatewayId gateway, Duration frame_time) {
+  const Duration queue_delay =
+      std::max(0us, neighbor.advertisement.queue_delay - (now - neighbor.advertisement_time) / 2);
+  const Duration delay =
+      queue_delay + std::chrono::duration_cast<Duration>(kSilenceGain * neighbor.sender.get_silence(now)) +
+      static_cast<int>(neighbor.sender.get_unacked_count()) * frame_time * (neighbor.id.role == Role::kRelay ? 1 : 0);
+  return std::exp(-neighbor.find_route(gateway)->load_cost -
+                  kDelayExponent * std::log1p(to_seconds(delay) / to_seconds(kDelayScale)));
+}
+
+bool is_forward(const Route& route, const RouteAdvertisement& offer) {
+  return route.is_feasible(offer) && offer.distance_m < route.distance_m;
+}
+
+}  // namespace
+
+Router::Router(const ProtocolOptions& options, std::uint64_t random_seed)
+    : is_greedy_(parse_switches(options).forwarding == Switches::Forwarding::kGreedy),
+      has_retries_(options.link_retry_limit != 0),
+      random_(random_seed) {}
+
+void Router::update_candidates(MonotonicTime now, RoutingTable::Routes& routes, const NeighborList& neighbors) {
+  forward_sets_.resize(routes.size());
+  for (std::size_t index = 0; index < routes.size(); ++index) {
+    Route& route = routes[index];
+    route.is_last_hop = std::ranges::any_of(neighbors, [&](const auto& neighbor) {
+      const RouteAdvertisement* const offer =
+          neighbor->id.role == Role::kGateway ? neighbor->find_usable_route(route.gateway) : nullptr;
+      return offer && is_forward(route, *offer);
+    });
+    forward_sets_[index].gateway = route.gateway;
+    score_neighbors(now, route, neighbors, forward_sets_[index].candidates);
+  }
+}
+
+void Router::score_neighbors(MonotonicTime now, const Route& route, const NeighborList& neighbors,
+                             std::vector<Candidate>& candidates) const {
+  candidates.clear();
+  // The best weight among the forward candidates, and among the detours.
+  std::array<double, 2> best_weights{};
+  for (const auto& neighbor : neighbors) {
+    const RouteAdvertisement* const offer = neighbor->find_usable_route(route.gateway);
+    if (!offer) continue;
+    // From a gateway's neighbor, every other path ends on another link into the gateway, and so gains nothing.
+    const bool is_detour = !is_forward(route, *offer) || (route.is_last_hop && neighbor->id.role != Role::kGateway);
+    if (is_detour && offer->distance_m + kMinDetourGainM > route.feasibility_distance_m + neighbor->link_length_m)
+      continue;
+    const double remaining_m = (offer->is_last_hop && !is_greedy_ ? kLastHopDistanceWeight : 1) * offer->distance_m;
+    const double progress_m = route.distance_m - remaining_m;
+    const double reception_rate = neighbor->sender.get_estimator().get_reception_rate(now);
+    const double weight =
+        is_detour ? std::pow(reception_rate, kScoreExponent) *
+                        std::exp(std::min(0.0, route.feasibility_distance_m - remaining_m) / kDetourDistanceScaleM)
+                  : std::pow(reception_rate * progress_m, kScoreExponent);
+    candidates.push_back({neighbor.get(), weight + std::numeric_limits<float>::min(), is_detour});
+    best_weights[is_detour ? 1 : 0] = std::max(best_weights[is_detour ? 1 : 0], candidates.back().weight);
+  }
+  for (Candidate& candidate : candidates) {
+    // A step forward, however short, is as good as the best detour.
+    candidate.weight = candidate.is_detour ? kDetourWeight * candidate.weight / best_weights[1]
+                                           : std::max(kMinForward, candidate.weight / best_weights[0]);
+  }
+  std::ranges::stable_sort(candidates, std::greater{}, &Candidate::weight);
+  candidates.resize(std::min(candidates.size(), kMaxCandidateCount));
+}
+
+const std::vector<Router::Candidate>& Router::get_candidates(GatewayId gateway) const {
+  const auto set = std::ranges::find(forward_sets_, gateway, &ForwardSet::gateway);
+  RIDGELINE_CHECK(set != forward_sets_.end());
+  return set->candidates;
+}
+
+Router::NextHop Router::draw_next_hop(MonotonicTime now, const Packet& packet, Duration frame_time) {
+  const PacketHeader& header = packet.header;
+  const std::vector<Candidate>& candidates = get_candidates(header.gateway);
+  boost::container::static_vector<double, kMaxCandidateCount> cumulative_weights;
+  double total_weight = 0;
+  for (const Candidate& candidate : candidates) {
+    const Neighbor& neighbor = *candidate.neighbor;
+    double weight = candidate.is_detour && header.detour_count == kMaxDetourCount ? 0 : candidate.weight;
+    if (candidate.is_detour)
+      weight *= std::exp(-kDetourLoadGain * neighbor.find_route(header.gateway)->load_cost) *
+                std::pow(kRepeatedDetourWeight, header.detour_count);
+    if (neighbor.sender.is_silent()) weight *= kSilentWeight;
+    // The only way on may lead back through the node that sent this packet on a detour.
+    if (neighbor.id == packet.previous_hop) weight *= candidate.is_detour ? 0 : kDetourWeight * kDetourWeight;
+    if (!is_greedy_) weight *= compute_discount(now, neighbor, header.gateway, frame_time);
+    // Greedy forwarding takes the best, so its list holds the running maximum instead.
+    total_weight = is_greedy_ ? std::max(total_weight, weight) : total_weight + weight;
+    cumulative_weights.push_back(total_weight);
+  }
+  if (total_weight == 0) return {};
+
+  const double draw = is_greedy_ ? total_weight : (1 - random_.draw_unit()) * total_weight;
+  const Candidate& drawn = candidates[std::ranges::lower_bound(cumulative_weights, draw) - cumulative_weights.begin()];
+  const LinkSender& sender = drawn.neighbor->sender;
+  // Without retries, whatever is sent into a fade is lost for good.
+  if (sender.is_window_full() || (sender.is_silent() && !has_retries_)) return {};
+  return {drawn.neighbor, drawn.is_detour, candidates.size() == 1};
+}
+
+void Router::update_costs(Route& route, const LoadMeter& own_load) const {
+  double total_score = std::numeric_limits<double>::min();
+  double total_weight = total_score;
+  double total_price_weight = total_score;
+  double weighted_price_s = 0;
+  for (const Candidate& candidate : get_candidates(route.gateway)) {
+    // A detour's costs may include this node's, and would feed back into them.
+    if (candidate.is_detour) continue;
+    const RouteAdvertisement& offer = *candidate.neighbor->find_route(route.gateway);
+    const double weight = candidate.weight * std::exp(-double{offer.load_cost});
+    total_score += candidate.weight;
+    total_weight += weight;
+    const double price_weight = candidate.weight * std::exp(-kPriceBias * offer.load_cost);
+    total_price_weight += price_weight;
+    weighted_price_s += price_weight * to_seconds(offer.price);
+  }
+  route.price = std::max(0us, own_load.get_price() - kFreeDelay) + from_seconds(weighted_price_s / total_price_weight);
+  const double own_cost = kUtilizationCost * std::pow(own_load.get_utilization(), 3) +
+                          kPriceExponent * std::log1p(to_seconds(own_load.get_price()) / to_seconds(kPriceScale));
+  // The soft minimum of the next hops' costs.
+  route.load_cost = static_cast<float>(own_cost + std::log(total_score / total_weight));
+}
+
+}  // namespace ridgeline

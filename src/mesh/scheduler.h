@@ -1,0 +1,77 @@
+#pragma once
+
+#include <array>
+#include <boost/container/small_vector.hpp>
+#include <vector>
+
+#include "mesh/packet.h"
+
+namespace ridgeline {
+
+// The packets that wait for the radio on their way to a gateway. Each gateway has queues of its own, because the next
+// hops toward one can be blocked while those toward another are not. Packets leave oldest first, where each class
+// counts as older than the next by a fixed offset.
+class Scheduler {
+ public:
+  // About a second of a fast radio.
+  static constexpr std::size_t kCapacity = 8192;
+
+  // A full scheduler drops a packet of its last class.
+  void push(MonotonicTime now, PacketPointer packet);
+  // Drops the packets at the front that have been acked, have expired, or have bid much less than get_delay().
+  void drop_excess(MonotonicTime now);
+
+  [[nodiscard]] bool empty() const { return packet_count_ == 0; }
+  // The gateways that have packets, in the order of their first packets.
+  [[nodiscard]] boost::container::small_vector<GatewayId, 4> list_gateways() const;
+  // Null if `gateway` has no packet.
+  [[nodiscard]] Packet* peek(GatewayId gateway) const;
+  // Requires peek(gateway).
+  PacketPointer pop(GatewayId gateway);
+
+  // Call after each batch of pop() calls.
+  void record_batch(MonotonicTime now, double radio_bytes_per_second);
+  // The time that the queued packets need, at the rate at which packets have been leaving, as in PIE (RFC 8033). That
+  // rate reflects retries, full windows and a slow processor too. Backfill delays nothing else, and does not count.
+  [[nodiscard]] Duration get_delay() const;
+
+  [[nodiscard]] std::uint64_t get_dropped_count() const { return dropped_count_; }
+  [[nodiscard]] std::uint64_t get_expired_count() const { return expired_count_; }
+  [[nodiscard]] MonotonicTime get_drop_time() const { return drop_time_; }
+
+ private:
+  struct Entry {
+    // The origin time, less the offset of the class.
+    MonotonicTime rank;
+    // Keeps the order of packets of equal rank.
+    std::uint64_t arrival_index = 0;
+    PacketPointer packet;
+  };
+  // A min-heap.
+  using Heap = std::vector<Entry>;
+  struct Destination {
+    GatewayId gateway = 0;
+    std::array<Heap, static_cast<std::size_t>(TrafficClass::kBackfill) + 1> heaps;
+
+    // Returns the index of the heap with the first packet, or the number of heaps if all are empty.
+    [[nodiscard]] std::size_t find_first_heap() const;
+  };
+
+  PacketPointer pop_heap(Heap& heap);
+  void drop_from_last_class(MonotonicTime now);
+
+  std::vector<Destination> destinations_;
+  std::size_t packet_count_ = 0;
+  std::size_t airtime_bytes_ = 0;
+  // Of first transmissions, in the current batch.
+  std::size_t served_bytes_ = 0;
+  MonotonicTime batch_time_ = kDistantPast;
+  bool was_backlogged_ = false;
+  double bytes_per_second_ = 1e9;
+  std::uint64_t arrival_count_ = 0;
+  std::uint64_t dropped_count_ = 0;
+  std::uint64_t expired_count_ = 0;
+  MonotonicTime drop_time_ = kDistantPast;
+};
+
+}  // namespace ridgeline

@@ -1,0 +1,79 @@
+#include <gtest/gtest.h>
+
+#include "mesh/delay_estimators.h"
+#include "mesh/duplicate_filter.h"
+#include "mesh/link_receiver.h"
+
+namespace ridgeline {
+namespace {
+
+constexpr MonotonicTime kNow{100s};
+
+TEST(LinkReceiverTest, RecordsLossAcrossTheWraparoundAndReportsItsDelays) {
+  LinkReceiver receiver;
+  receiver.record_frame(kNow, 10, {kLinkSequenceCount - 2, 1}, true);
+  receiver.record_frame(kNow + 3ms, 11, {1, 4}, true);
+  const AckFrame ack = receiver.take_ack(kNow + 4ms, {});
+  EXPECT_EQ(ack.received, 0b1001);
+  EXPECT_EQ(ack.echo_time, 11U);
+  EXPECT_EQ(ack.min_ack_delay, 1ms);
+  EXPECT_EQ(ack.max_ack_delay, 4ms);
+  EXPECT_FALSE(receiver.is_ack_pending());
+}
+
+TEST(LinkReceiverTest, AProbeNeitherSetsNorClearsABit) {
+  LinkReceiver receiver;
+  receiver.record_frame(kNow, 10, {5, 1}, true);
+  receiver.record_frame(kNow, 11, {5, 1}, false);
+  receiver.record_frame(kNow, 12, {6, 2}, false);
+  EXPECT_EQ(receiver.take_ack(kNow, {}).received, 0b10);
+}
+
+TEST(LinkReceiverTest, RejectsAFrameThatALaterOneHasOvertaken) {
+  LinkReceiver receiver;
+  receiver.record_frame(kNow, 10, {5, 1}, true);
+  EXPECT_FALSE(receiver.record_frame(kNow, 9, {4, 1}, true));
+  EXPECT_FALSE(receiver.record_frame(kNow, 10, {4, 1}, true));
+  EXPECT_EQ(receiver.take_ack(kNow, {}).range.sequence, 5);
+}
+
+TEST(BaseDelayFilterTest, ShowsAQueueButNotDriftOrALastingChange) {
+  for (const int drift_ppm : {-100, 100}) {
+    BaseDelayFilter filter;
+    Duration elapsed{};
+    const auto add_samples = [&](Duration duration, Duration delay) {
+      Duration excess{};
+      for (const Duration end = elapsed + duration; elapsed < end; elapsed += 3ms)
+        excess = filter.add_sample(kNow + elapsed, -1h + elapsed * drift_ppm / 1'000'000 + delay);
+      return excess;
+    };
+    EXPECT_LT(add_samples(600s, 2ms), 100us);
+    EXPECT_GT(add_samples(1s, 32ms), 29ms);
+    EXPECT_LT(add_samples(11s, 32ms), 100us);
+  }
+}
+
+DataFrame make_frame(std::uint8_t hop_count, std::uint8_t detour_count = 0) {
+  return {.header = {.detour_count = detour_count, .hop_count = hop_count}, .digest = 0x1234'5678'9ABC'DEF0};
+}
+
+TEST(DuplicateFilterTest, RecognizesACopyUntilItsEntryExpires) {
+  DuplicateFilter filter;
+  EXPECT_FALSE(filter.check_and_insert(kNow, make_frame(5)));
+  EXPECT_TRUE(filter.check_and_insert(kNow + 1s, make_frame(5)));
+  EXPECT_TRUE(filter.check_and_insert(kNow + 1s, make_frame(6)));
+  EXPECT_FALSE(filter.check_and_insert(kNow + 10s, make_frame(5)));
+}
+
+TEST(DuplicateFilterTest, PassesAReturningPacketAndAnIndexCollision) {
+  DataFrame colliding = make_frame(5);
+  colliding.digest ^= std::uint64_t{1} << 63;
+  for (const DataFrame& frame : {make_frame(7), make_frame(6, 1), colliding}) {
+    DuplicateFilter filter;
+    filter.check_and_insert(kNow, make_frame(5));
+    EXPECT_FALSE(filter.check_and_insert(kNow, frame));
+  }
+}
+
+}  // namespace
+}  // namespace ridgeline

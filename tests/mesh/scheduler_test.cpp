@@ -1,0 +1,85 @@
+#include "mesh/scheduler.h"
+
+#include <gtest/gtest.h>
+
+namespace ridgeline {
+namespace {
+
+constexpr MonotonicTime kNow{100s};
+
+PacketPointer make_test_packet(PacketHeader header, Duration age = 0ms) {
+  return make_packet(std::move(header), Bytes(1000), kNow - age, 0, {});
+}
+
+TEST(SchedulerTest, ServesClassesInOrderAndTheOldestOfEachFirst) {
+  const std::vector<PacketPointer> expected = {make_test_packet({.kind = PacketKind::kStatus}),
+                                               make_test_packet({.priority = Priority::kEssential}),
+                                               make_test_packet({.priority = Priority::kWatched}),
+                                               make_test_packet({}, 100ms),
+                                               make_test_packet({}),
+                                               make_test_packet({.kind = PacketKind::kBackfill}, 1s)};
+  Scheduler scheduler;
+  for (const std::size_t index : {4, 5, 2, 3, 0, 1}) scheduler.push(kNow, expected[index]);
+  for (const PacketPointer& packet : expected) EXPECT_EQ(scheduler.pop(0), packet);
+  EXPECT_TRUE(scheduler.empty());
+  EXPECT_EQ(scheduler.get_delay(), 0ms);
+}
+
+TEST(SchedulerTest, ListsGatewaysByTheirFirstPacket) {
+  Scheduler scheduler;
+  scheduler.push(kNow, make_test_packet({.gateway = 0}));
+  scheduler.push(kNow, make_test_packet({.gateway = 1}, 10ms));
+  EXPECT_EQ(scheduler.list_gateways().front(), 1U);
+  scheduler.pop(1);
+  EXPECT_EQ(scheduler.peek(1), nullptr);
+  EXPECT_EQ(scheduler.list_gateways().size(), 1U);
+}
+
+// The radio sends one test packet in 100 ms.
+constexpr double kBytesPerSecond = 10.0 * (1000 + kDataFrameOverheadBytes + kFrameOverheadBytes);
+
+TEST(SchedulerTest, DropsPacketsInTheOrderOfTheirBidsAndEssentialOnesOnlyWhenTheyExpire) {
+  Scheduler scheduler;
+  scheduler.record_batch(kNow, kBytesPerSecond);
+  scheduler.push(kNow, make_test_packet({.bid = Bid{50}}));
+  scheduler.push(kNow, make_test_packet({.priority = Priority::kWatched, .bid = Bid{200}}));
+  for (const auto& [added_count, expected_dropped_count] : {std::pair{1, 0U}, {4, 1U}, {8, 2U}}) {
+    for (int count = 0; count < added_count; ++count)
+      scheduler.push(kNow, make_test_packet({.priority = Priority::kEssential}));
+    scheduler.drop_excess(kNow);
+    EXPECT_EQ(scheduler.get_dropped_count(), expected_dropped_count);
+  }
+  scheduler.drop_excess(kNow + 2100ms);
+  EXPECT_EQ(scheduler.get_expired_count(), 13U);
+}
+
+TEST(SchedulerTest, BackfillAddsNothingToTheDelay) {
+  Scheduler scheduler;
+  scheduler.record_batch(kNow, kBytesPerSecond);
+  scheduler.push(kNow, make_test_packet({.kind = PacketKind::kBackfill}));
+  EXPECT_EQ(scheduler.get_delay(), 0ms);
+}
+
+TEST(SchedulerTest, TheDelayGrowsWhileNothingLeavesAndRecoversAfterwards) {
+  Scheduler scheduler;
+  scheduler.push(kNow, make_test_packet({}));
+  MonotonicTime now = kNow;
+  for (; now < kNow + 10s; now += 20ms) scheduler.record_batch(now, kBytesPerSecond);
+  EXPECT_EQ(scheduler.get_delay(), kLiveDeadline);
+  scheduler.pop(0);
+  for (; now < kNow + 12s; now += 20ms) scheduler.record_batch(now, kBytesPerSecond);
+  scheduler.push(now, make_test_packet({}));
+  EXPECT_NEAR(to_milliseconds(scheduler.get_delay()), 100, 1);
+}
+
+TEST(SchedulerTest, AFullSchedulerDropsFromItsLastClass) {
+  Scheduler scheduler;
+  scheduler.push(kNow, make_test_packet({.gateway = 1}));
+  for (std::size_t count = 0; count < Scheduler::kCapacity; ++count)
+    scheduler.push(kNow, make_test_packet({.priority = Priority::kWatched}));
+  EXPECT_EQ(scheduler.get_dropped_count(), 1U);
+  EXPECT_EQ(scheduler.peek(1), nullptr);
+}
+
+}  // namespace
+}  // namespace ridgeline
