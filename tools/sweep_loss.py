@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Simulates a 12-hop chain without retransmission over a grid of route loss and burst length.
 
-Rewrites the tables in docs/loss-sweep.md.
+Rewrites the tables in journal/loss-sweep.md.
 """
 
 import argparse
@@ -20,7 +20,6 @@ SCENARIO = ROOT / "scenarios" / "chain_30_percent.toml"
 CASES = [(0, 25), *itertools.product([3, 10, 20, 30, 45, 60], [5, 25, 100]), *itertools.product([3, 10, 20, 30], [250])]
 COMPARED_CASES = [(3, 25), (30, 5), (30, 100)]
 ADAPTATIONS = ["repair_count", "burstiness", "pacing", "symbol_size"]
-CODES = ["tapered", "tuned_binary", "robust_soliton"]
 CALIBRATION_RUN_COUNT = 3
 CALIBRATION_DURATION_S = 50
 PROMISED_DECODE_RATIO = 0.99
@@ -93,8 +92,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--duration-s", type=parse_positive_integer, default=400, metavar="N",
                         help="measured length of each run (default: 400)")
-    parser.add_argument("--page", type=parse_file_path, default=ROOT / "docs" / "loss-sweep.md", metavar="FILE",
-                        help="the page to rewrite (default: docs/loss-sweep.md)")
+    parser.add_argument("--page", type=parse_file_path, default=ROOT / "journal" / "loss-sweep.md", metavar="FILE",
+                        help="the page to rewrite (default: journal/loss-sweep.md)")
     add_run_options(parser, "loss-sweep", default_job_count=count_cores())
     options = parser.parse_args()
     build_default_program(options)
@@ -109,16 +108,16 @@ def main() -> None:
             link_loss = link_losses[loss, burst_ms].result()
             return measure_cell(f"{loss}-{burst_ms}-{switch}", link_loss, burst_ms, overrides, options)
 
-        switches = [f"disabled_adaptation={name}" for name in ADAPTATIONS] + [f"fountain_code={name}" for name in CODES]
+        switches = [f"disabled_adaptation={name}" for name in ADAPTATIONS]
         variants = [(case, "") for case in cases] + [(case, switch) for switch in switches for case in COMPARED_CASES]
         cells = dict(zip(variants, executor.map(measure_variant, variants)))
 
     replace_section(options.page, "sweep", f"{format_sweep({case: cells[case, ''] for case in cases})}\n\n"
                     f"Command: `{describe_command()}`. One run of {options.duration_s} s per row.")
-    for key, default, names in (("disabled_adaptation", "none", ADAPTATIONS), ("fountain_code", "dense", CODES)):
-        rows = {default: "", **{name: f"{key}={name}" for name in names}}
-        replace_section(options.page, key, format_variants(
-            f"`{key}`", {name: [cells[case, switch] for case in COMPARED_CASES] for name, switch in rows.items()}))
+    rows = {"none": "", **dict(zip(ADAPTATIONS, switches))}
+    replace_section(options.page, "disabled_adaptation", format_variants(
+        "`disabled_adaptation`",
+        {name: [cells[case, switch] for case in COMPARED_CASES] for name, switch in rows.items()}))
 
 
 if __name__ == "__main__":

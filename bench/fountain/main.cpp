@@ -11,7 +11,7 @@ int main(int argc, char** argv) try {
   TransferOptions transfer;
   std::size_t trial_count = 5000;
 
-  CLI::App app("Measures the fountain codes on one core");
+  CLI::App app("Measures the fountain code on one core");
   app.require_subcommand(1)->fallthrough()->option_defaults()->always_capture_default();
   app.add_option("-k,--source-counts", source_counts, "Values of K")
       ->delimiter(',')
@@ -24,18 +24,15 @@ int main(int argc, char** argv) try {
       ->check(CLI::Range(0.0, 100.0));
   app.parse_complete_callback([&] { transfer.loss_ratio = channel.loss_ratio; });
 
-  CLI::App* overhead = app.add_subcommand("overhead", "Symbols needed beyond K, for each code");
+  CLI::App* overhead = app.add_subcommand("overhead", "Symbols needed beyond K");
   overhead->add_option("--burst", channel.burst_length, "Mean burst length in symbols; 0 for independent loss")
       ->check(CLI::Range(0.0, 100.0));
   overhead->add_option("--trials", trial_count, "Blocks per cell")->check(CLI::PositiveNumber);
   overhead->callback([&] { print_overhead_table(source_counts, channel, trial_count); });
-  app.add_subcommand("speed", "Encode and decode time of each code")->callback([&] {
-    print_code_speed_table(source_counts, transfer);
-  });
-  CLI::App* kernel = app.add_subcommand("kernel", "The dense code beside ISA-L's bare kernel");
+  CLI::App* kernel = app.add_subcommand("kernel", "The code beside ISA-L's bare kernel");
   kernel->add_flag("--irregular", transfer.is_irregular, "Halve the last source symbol; reorder one symbol in eight");
   kernel->callback([&] { print_kernel_ratio_table(source_counts, transfer); });
-  app.add_subcommand("peers", "The dense code beside ISA-L Reed-Solomon and lcrq")->callback([&] {
+  app.add_subcommand("peers", "The code beside ISA-L Reed-Solomon and lcrq")->callback([&] {
     print_peer_speed_table(source_counts, transfer);
   });
   CLI11_PARSE(app, argc, argv);

@@ -36,21 +36,16 @@ std::size_t measure_overhead(const TestBlock& block, Channel channel, Random& ra
 }  // namespace
 
 void print_overhead_table(const SourceCounts& source_counts, Channel channel, std::size_t trial_count) {
-  fmt::print("Mean / 99th percentile, in symbols\n\n| K |");
-  for (const CodeKind kind : kAllCodeKinds) fmt::print(" {} |", get_code_name(kind));
-  fmt::print("\n| --- | --- | --- | --- | --- |\n");
+  fmt::print("| K | mean overhead, symbols | 99th percentile |\n| --- | --- | --- |\n");
   for (const std::size_t source_count : source_counts) {
-    fmt::print("| {} |", source_count);
-    for (const CodeKind kind : kAllCodeKinds) {
-      const TestBlock block(kind, source_count * kSymbolSize, kSymbolSize);
-      Random random(source_count);
-      std::vector<std::size_t> overheads(trial_count);
-      std::ranges::generate(overheads, [&] { return measure_overhead(block, channel, random); });
-      std::ranges::sort(overheads);
-      fmt::print(" {:.3f} / {} |", std::accumulate(overheads.begin(), overheads.end(), 0.0) / trial_count,
-                 overheads[trial_count * 99 / 100]);
-    }
-    fmt::print("\n");
+    const TestBlock block(source_count * kSymbolSize, kSymbolSize);
+    Random random(source_count);
+    std::vector<std::size_t> overheads(trial_count);
+    std::ranges::generate(overheads, [&] { return measure_overhead(block, channel, random); });
+    std::ranges::sort(overheads);
+    fmt::print("| {} | {:.3f} | {} |\n", source_count,
+               std::accumulate(overheads.begin(), overheads.end(), 0.0) / trial_count,
+               overheads[trial_count * 99 / 100]);
   }
 }
 

@@ -70,28 +70,12 @@ void print_timing_row(const Transfer& transfer, const std::vector<Workload>& wor
 
 }  // namespace
 
-void print_code_speed_table(const SourceCounts& source_counts, const TransferOptions& options) {
-  fmt::print("Encode / decode, in microseconds per block\n\n| K | lost |");
-  for (const CodeKind kind : kAllCodeKinds) fmt::print(" {} |", get_code_name(kind));
-  fmt::print("\n| --- | --- | --- | --- | --- | --- |\n");
-  for (const std::size_t source_count : source_counts) {
-    std::vector<Transfer> transfers;
-    std::vector<Workload> workloads;
-    transfers.reserve(kAllCodeKinds.size());
-    workloads.reserve(kAllCodeKinds.size());
-    for (const CodeKind kind : kAllCodeKinds) {
-      workloads.push_back(make_fountain_workload(transfers.emplace_back(kind, source_count, options)));
-    }
-    print_timing_row(transfers.front(), workloads);
-  }
-}
-
 void print_kernel_ratio_table(const SourceCounts& source_counts, const TransferOptions& options) {
   fmt::print(
       "| K | lost | kernel, us | encode, us | decode, us | encode / kernel | decode / kernel | "
       "decode / (kernel + copy) | copy / kernel |\n| --- | --- | --- | --- | --- | --- | --- | --- | --- |\n");
   for (const std::size_t source_count : source_counts) {
-    const Transfer transfer(CodeKind::kDense, source_count, options);
+    const Transfer transfer(source_count, options);
     const auto timings = measure_workloads(
         {make_kernel_workload(transfer), make_fountain_workload(transfer), make_copy_workload(transfer)});
     const Timing kernel = timings[0];
@@ -108,7 +92,7 @@ void print_peer_speed_table(const SourceCounts& source_counts, const TransferOpt
       "Encode / decode, in microseconds per block\n\n| K | lost | Dense | lcrq | Reed-Solomon |\n"
       "| --- | --- | --- | --- | --- |\n");
   for (const std::size_t source_count : source_counts) {
-    const Transfer transfer(CodeKind::kDense, source_count, options);
+    const Transfer transfer(source_count, options);
     std::vector workloads{make_fountain_workload(transfer), make_lcrq_workload(transfer)};
     if (source_count + transfer.lost_ids.size() <= 256) workloads.push_back(make_reed_solomon_workload(transfer));
     print_timing_row(transfer, workloads);

@@ -26,7 +26,6 @@ struct TransferOptions {
 };
 
 void print_overhead_table(const SourceCounts& source_counts, Channel channel, std::size_t trial_count);
-void print_code_speed_table(const SourceCounts& source_counts, const TransferOptions& options);
 void print_kernel_ratio_table(const SourceCounts& source_counts, const TransferOptions& options);
 void print_peer_speed_table(const SourceCounts& source_counts, const TransferOptions& options);
 

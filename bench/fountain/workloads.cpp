@@ -34,7 +34,7 @@ class FountainCodec {
  public:
   explicit FountainCodec(const Transfer& transfer)
       : block_(transfer.block),
-        first_sized_id_(transfer.is_block_size_late && is_systematic(block_.kind) ? block_.source_count - 1 : 0),
+        first_sized_id_(transfer.is_block_size_late ? block_.source_count - 1 : 0),
         expected_block_size_(transfer.expected_block_size),
         repair_(block_, transfer.lost_ids.size()),
         ids_(transfer.received_ids) {
@@ -49,12 +49,10 @@ class FountainCodec {
     RIDGELINE_CHECK(decode_block() == block_.bytes);
   }
 
-  void encode_block() {
-    encode_symbols(block_.kind, block_.bytes, block_.symbol_size, block_.source_count, repair_.bytes);
-  }
+  void encode_block() { encode_symbols(block_.bytes, block_.symbol_size, block_.source_count, repair_.bytes); }
 
   Bytes decode_block() {
-    FountainDecoder decoder(block_.kind, block_.symbol_size, expected_block_size_);
+    FountainDecoder decoder(block_.symbol_size, expected_block_size_);
     for (std::size_t index = 0; index < ids_.size(); ++index) {
       decoder.add_symbol(ids_[index], ids_[index] < first_sized_id_ ? 0 : block_.bytes.size(), received_[index]);
     }
@@ -246,8 +244,8 @@ Workload make_workload(const Transfer& transfer) {
 
 }  // namespace
 
-Transfer::Transfer(CodeKind kind, std::size_t source_count, const TransferOptions& options)
-    : block(kind, source_count * options.symbol_size - (options.is_irregular ? options.symbol_size / 2 : 0),
+Transfer::Transfer(std::size_t source_count, const TransferOptions& options)
+    : block(source_count * options.symbol_size - (options.is_irregular ? options.symbol_size / 2 : 0),
             options.symbol_size),
       is_block_size_late(options.is_block_size_late),
       expected_block_size(static_cast<std::size_t>(options.expected_size_ratio * block.bytes.size())) {

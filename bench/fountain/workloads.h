@@ -10,7 +10,7 @@ namespace ridgeline {
 // One block of symbols, and the source symbols that the channel loses.
 struct Transfer {
   // Loses loss_ratio * K source symbols, rounded up, at seeded positions.
-  Transfer(CodeKind kind, std::size_t source_count, const TransferOptions& options);
+  Transfer(std::size_t source_count, const TransferOptions& options);
 
   TestBlock block;
   bool is_block_size_late;

@@ -88,8 +88,7 @@ void OutgoingBlock::send_repair_symbols(std::size_t count, const SymbolSink& sin
   count = std::min(count, kMaxSymbolId + 1 - first_id);
   if (count == 0) return;
   Bytes symbols(count * plan_.symbol_size);
-  encode_symbols(CodeKind::kDense, sealer_.get_sealed(), plan_.symbol_size, static_cast<std::uint32_t>(first_id),
-                 symbols);
+  encode_symbols(sealer_.get_sealed(), plan_.symbol_size, static_cast<std::uint32_t>(first_id), symbols);
   for (std::size_t index = 0; index < count; ++index) {
     send_symbol(first_id + index, ByteView(symbols).subspan(index * plan_.symbol_size, plan_.symbol_size), sink);
   }

@@ -6,23 +6,8 @@
 
 namespace ridgeline {
 
-// Sent in every symbol, so the values are part of the wire format. At most 4.
-enum class CodeKind : std::uint8_t {
-  // Systematic GF(256); every repair symbol has degree K. The default: it needs the fewest symbols.
-  kDense,
-  // Systematic GF(256); the degree falls with the repair index. Off by default, because long bursts raise its
-  // overhead. Select it for cheaper encoding of many repair symbols at K above 128 (journal/fountain-code.md).
-  kTapered,
-  // Binary LT, robust soliton, decoded by peeling. For comparison: it needs 25 to 50% more symbols than K.
-  kRobustSoliton,
-  // Binary LT with a distribution tuned for short blocks, decoded by elimination. For comparison: it needs
-  // about 1.6 symbols more than K.
-  kTunedBinary,
-};
-
-// In a systematic code, symbol i < K is the i-th `symbol_size` bytes of the block, whatever K is. A sender can
-// therefore transmit them while the block is still filling.
-constexpr bool is_systematic(CodeKind kind) { return kind == CodeKind::kDense || kind == CodeKind::kTapered; }
+// A systematic rateless code over GF(256). Symbol i < K is the i-th `symbol_size` bytes of the block, whatever K is, so
+// a sender can transmit it while the block is still filling. Every repair symbol combines all K source symbols.
 
 // Symbol ids are in [0, kMaxSymbolId].
 inline constexpr std::uint32_t kMaxSymbolId = 0xFFFF;
@@ -38,20 +23,19 @@ constexpr std::size_t count_source_symbols(std::size_t block_size, std::size_t s
 // Writes the output.size() / symbol_size consecutive symbols that start at `first_symbol_id`.
 // Requires K, symbol_size and the symbol ids to be within the limits above, and K >= 1. Thread-safe.
 // One call for several repair symbols is faster than a call for each.
-void encode_symbols(CodeKind kind, ByteView block, std::size_t symbol_size, std::uint32_t first_symbol_id,
-                    MutableByteView output);
+void encode_symbols(ByteView block, std::size_t symbol_size, std::uint32_t first_symbol_id, MutableByteView output);
 
 // Decodes one block from symbols in any order. It does not detect corrupted symbols.
 class FountainDecoder {
  public:
   // `expected_block_size` affects only speed. Memory use is proportional to the symbols added, whatever their ids.
-  FountainDecoder(CodeKind kind, std::size_t symbol_size, std::size_t expected_block_size = 0);
+  explicit FountainDecoder(std::size_t symbol_size, std::size_t expected_block_size = 0);
   FountainDecoder(FountainDecoder&&) noexcept;
   FountainDecoder& operator=(FountainDecoder&&) noexcept;
   ~FountainDecoder();
 
   // Adds a symbol and returns whether the block is now decoded. `block_size` is 0 if the sender did not know it yet,
-  // which is valid only for source symbols of a systematic code. A `symbol` shorter than symbol_size is padded with
+  // which is valid only for source symbols. A `symbol` shorter than symbol_size is padded with
   // zeros. Duplicates, and symbols that contradict earlier ones or exceed the limits above, are ignored.
   bool add_symbol(std::uint32_t symbol_id, std::size_t block_size, ByteView symbol);
   // The padded source symbols from id 0 up to the first missing one. Valid until the next add_symbol().

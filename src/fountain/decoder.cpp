@@ -1,12 +1,10 @@
 #include <algorithm>
 #include <bit>
 #include <map>
-#include <numeric>
 
 #include "fountain/cauchy.h"
 #include "fountain/code.h"
 #include "fountain/elimination.h"
-#include "fountain/peeling_solver.h"
 
 namespace ridgeline {
 
@@ -20,11 +18,10 @@ using fountain::SymbolIds;
 // one matrix multiplication writes the missing source symbols.
 class FountainDecoder::Implementation {
  public:
-  Implementation(CodeKind kind, std::size_t symbol_size, std::size_t expected_block_size)
-      : kind_(kind),
-        // With 0, no symbol is valid.
+  Implementation(std::size_t symbol_size, std::size_t expected_block_size)
+      :  // With 0, no symbol is valid.
         symbol_size_(symbol_size <= kMaxSymbolSize ? symbol_size : 0),
-        source_id_bound_(is_systematic(kind) && symbol_size_ != 0 ? kMaxSourceSymbolCount : 0) {
+        source_id_bound_(symbol_size_ != 0 ? kMaxSourceSymbolCount : 0) {
     block_.reserve(std::min(expected_block_size + expected_block_size / 4, kMaxReservedCount * symbol_size_));
   }
 
@@ -35,7 +32,6 @@ class FountainDecoder::Implementation {
       if (symbol_count_ == source_count_) return try_to_solve();
     }
     if (!insert_symbol_id(symbol_id)) return false;
-    if (peeling_solver_) return is_decoded_ = peeling_solver_->add_symbol(symbol_id, symbol);
     ++symbol_count_;
     if (symbol_id >= source_id_bound_ || elimination_) {
       hold_symbol(symbol_id, symbol);
@@ -65,7 +61,6 @@ class FountainDecoder::Implementation {
 
   Bytes take_block() {
     RIDGELINE_CHECK(is_decoded_ && block_size_ != 0);
-    if (peeling_solver_) block_ = peeling_solver_->take_source_symbols();
     block_.resize(source_count_ * symbol_size_);
     if (elimination_) {
       compute_missing_symbols(elimination_->get_pivot_columns(), elimination_->get_rows(),
@@ -118,11 +113,7 @@ class FountainDecoder::Implementation {
   void set_block_size(std::size_t block_size) {
     block_size_ = block_size;
     source_count_ = count_source_symbols(block_size, symbol_size_);
-    if (is_systematic(kind_)) source_id_bound_ = source_count_;
-    if (kind_ == CodeKind::kRobustSoliton) {
-      peeling_solver_ = std::make_unique<fountain::PeelingSolver>(kind_, source_count_, symbol_size_);
-      return;
-    }
+    source_id_bound_ = source_count_;
     block_.reserve(std::min(source_count_, kMaxReservedCount) * symbol_size_);
   }
 
@@ -150,10 +141,6 @@ class FountainDecoder::Implementation {
   // Requires K symbols, of which at least one is held.
   [[nodiscard]] IdVector find_missing_ids() const {
     IdVector ids(held_ids_.size(), default_init);
-    if (!is_systematic(kind_)) {
-      std::iota(ids.begin(), ids.end(), 0);
-      return ids;
-    }
     auto id = ids.begin();
     for (std::size_t word_index = 0; id != ids.end(); ++word_index) {
       for (std::uint64_t bits = ~received_ids_[word_index]; bits != 0 && id != ids.end(); bits &= bits - 1) {
@@ -163,9 +150,7 @@ class FountainDecoder::Implementation {
     return ids;
   }
 
-  [[nodiscard]] bool is_cauchy_system() const {
-    return kind_ == CodeKind::kDense && find_id_bound() <= fountain::kCauchyIdBound;
-  }
+  [[nodiscard]] bool is_cauchy_system() const { return find_id_bound() <= fountain::kCauchyIdBound; }
 
   void solve_cauchy_system() {
     const IdVector missing_ids = find_missing_ids();
@@ -178,7 +163,7 @@ class FountainDecoder::Implementation {
   // Discards the held symbols that are linearly dependent. Returns whether the rank is K.
   bool eliminate_held_symbols() {
     if (!elimination_) {
-      elimination_ = std::make_unique<fountain::Elimination>(kind_, source_count_, make_span(find_missing_ids()));
+      elimination_ = std::make_unique<fountain::Elimination>(source_count_, make_span(find_missing_ids()));
     }
     std::size_t pivot_count = elimination_->get_pivot_columns().size();
     for (std::size_t index = pivot_count; index < held_ids_.size(); ++index) {
@@ -206,7 +191,6 @@ class FountainDecoder::Implementation {
     fountain::multiply_matrix(make_span(rows), make_span(inputs), make_span(outputs), symbol_size_);
   }
 
-  CodeKind kind_;
   std::size_t symbol_size_;
   // Both are 0 until a symbol states the block size.
   std::size_t block_size_ = 0;
@@ -229,12 +213,10 @@ class FountainDecoder::Implementation {
   ScratchVector<std::unique_ptr<std::uint8_t[]>, 16> held_batches_;
   // Created at the K-th symbol, unless the system has a closed form. Later source symbols are held like coded ones.
   std::unique_ptr<fountain::Elimination> elimination_;
-  // Replaces all of the above storage for kRobustSoliton.
-  std::unique_ptr<fountain::PeelingSolver> peeling_solver_;
 };
 
-FountainDecoder::FountainDecoder(CodeKind kind, std::size_t symbol_size, std::size_t expected_block_size)
-    : implementation_(std::make_unique<Implementation>(kind, symbol_size, expected_block_size)) {}
+FountainDecoder::FountainDecoder(std::size_t symbol_size, std::size_t expected_block_size)
+    : implementation_(std::make_unique<Implementation>(symbol_size, expected_block_size)) {}
 FountainDecoder::FountainDecoder(FountainDecoder&&) noexcept = default;
 FountainDecoder& FountainDecoder::operator=(FountainDecoder&&) noexcept = default;
 FountainDecoder::~FountainDecoder() = default;

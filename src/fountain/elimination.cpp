@@ -8,9 +8,8 @@
 
 namespace ridgeline::fountain {
 
-Elimination::Elimination(CodeKind kind, std::size_t source_count, SymbolIds missing_ids)
-    : kind_(kind),
-      source_count_(source_count),
+Elimination::Elimination(std::size_t source_count, SymbolIds missing_ids)
+    : source_count_(source_count),
       row_size_(boost::alignment::align_up(source_count, kKernelVectorSize)),
       unknown_columns_(missing_ids.begin(), missing_ids.end()),
       rows_(missing_ids.size() * row_size_, boost::container::default_init) {
@@ -35,7 +34,7 @@ bool Elimination::add_symbol(std::uint32_t symbol_id) {
 
 // Writes the coefficients of `symbol_id` over the inputs, by substituting each pivot's row for its source symbol.
 void Elimination::express_in_inputs(std::uint32_t symbol_id, MutableByteView row) {
-  generate_coefficients(kind_, symbol_id, row.first(source_count_));
+  generate_coefficients(symbol_id, row.first(source_count_));
   ScratchVector<std::uint8_t> factors;
   ScratchVector<const std::uint8_t*> terms;
   for (std::size_t pivot = 0; pivot < pivot_columns_.size(); ++pivot) {

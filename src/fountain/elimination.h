@@ -11,7 +11,7 @@ namespace ridgeline::fountain {
 // Invariant: a pivot's source symbol is the dot product of its row and the inputs.
 class Elimination {
  public:
-  Elimination(CodeKind kind, std::size_t source_count, SymbolIds missing_ids);
+  Elimination(std::size_t source_count, SymbolIds missing_ids);
 
   // Exchanges the symbol for an unknown column, which becomes the last pivot. Returns false if the symbol is linearly
   // dependent on the inputs. Requires that a column is still unknown.
@@ -27,7 +27,6 @@ class Elimination {
   void express_in_inputs(std::uint32_t symbol_id, MutableByteView row);
   void substitute_into_rows(std::size_t column, ByteView pivot_row);
 
-  CodeKind kind_;
   std::size_t source_count_;
   // K coefficients, padded with zeros to a multiple of kKernelVectorSize.
   std::size_t row_size_;

@@ -8,18 +8,7 @@ namespace ridgeline {
 namespace fountain {
 namespace {
 
-void encode_sparse_symbol(ByteView row, InputVectors sources, MutableByteView output) {
-  ScratchVector<std::uint8_t> coefficients;
-  ScratchVector<const std::uint8_t*> inputs;
-  for (std::size_t column = 0; column < row.size(); ++column) {
-    if (row[column] == 0) continue;
-    coefficients.push_back(row[column]);
-    inputs.push_back(sources[column]);
-  }
-  combine_vectors(make_span(coefficients), make_span(inputs), output);
-}
-
-void encode_coded_symbols(CodeKind kind, InputVectors sources, std::size_t symbol_size, std::uint32_t symbol_id,
+void encode_coded_symbols(InputVectors sources, std::size_t symbol_size, std::uint32_t symbol_id,
                           MutableByteView output) {
   ScratchVector<std::uint8_t, kMaxBatchRowCount * 256> matrix(kMaxBatchRowCount * sources.size(),
                                                               boost::container::default_init);
@@ -32,11 +21,7 @@ void encode_coded_symbols(CodeKind kind, InputVectors sources, std::size_t symbo
   };
   for (std::size_t offset = 0; offset < output.size(); offset += symbol_size, ++symbol_id) {
     const MutableByteView row(&matrix[batch_rows.size() * sources.size()], sources.size());
-    // The multi-row kernel is about twice as fast per coefficient, but it also multiplies by the zeros.
-    if (2 * generate_coefficients(kind, symbol_id, row) < sources.size()) {
-      encode_sparse_symbol(row, sources, output.subspan(offset, symbol_size));
-      continue;
-    }
+    generate_coefficients(symbol_id, row);
     batch_rows.push_back(row.data());
     batch_outputs.push_back(&output[offset]);
     if (batch_rows.size() == kMaxBatchRowCount) flush_batch();
@@ -47,8 +32,7 @@ void encode_coded_symbols(CodeKind kind, InputVectors sources, std::size_t symbo
 }  // namespace
 }  // namespace fountain
 
-void encode_symbols(CodeKind kind, ByteView block, std::size_t symbol_size, std::uint32_t first_symbol_id,
-                    MutableByteView output) {
+void encode_symbols(ByteView block, std::size_t symbol_size, std::uint32_t first_symbol_id, MutableByteView output) {
   RIDGELINE_CHECK(symbol_size >= 1 && symbol_size <= kMaxSymbolSize);
   const std::size_t source_count = count_source_symbols(block.size(), symbol_size);
   const std::size_t symbol_count = output.size() / symbol_size;
@@ -56,7 +40,7 @@ void encode_symbols(CodeKind kind, ByteView block, std::size_t symbol_size, std:
   RIDGELINE_CHECK(first_symbol_id + symbol_count <= kMaxSymbolId + 1);
   output = output.first(symbol_count * symbol_size);
 
-  if (is_systematic(kind) && first_symbol_id < source_count) {
+  if (first_symbol_id < source_count) {
     const std::size_t copied_size = std::min(output.size(), (source_count - first_symbol_id) * symbol_size);
     const ByteView remainder = block.subspan(first_symbol_id * symbol_size);
     fountain::copy_padded(remainder.first(std::min(remainder.size(), copied_size)), output.first(copied_size));
@@ -73,7 +57,7 @@ void encode_symbols(CodeKind kind, ByteView block, std::size_t symbol_size, std:
     fountain::copy_padded(block.last(tail_size), {padded_symbol.data(), symbol_size});
     sources.back() = padded_symbol.data();
   }
-  fountain::encode_coded_symbols(kind, fountain::make_span(sources), symbol_size, first_symbol_id, output);
+  fountain::encode_coded_symbols(fountain::make_span(sources), symbol_size, first_symbol_id, output);
 }
 
 }  // namespace ridgeline

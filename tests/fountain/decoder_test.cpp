@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "fountain/coefficients.h"
+#include "fountain/field.h"
 #include "fountain/test_block.h"
 
 namespace ridgeline {
@@ -24,7 +25,7 @@ class FountainDecoderTest : public testing::Test {
   }
 
   // K = 4.
-  const TestBlock block{CodeKind::kDense, 350, 100};
+  const TestBlock block{350, 100};
   FountainDecoder decoder = block.make_decoder();
   const Bytes invalid_payload = Bytes(100, 0xAB);
 };
@@ -80,12 +81,12 @@ TEST_F(FountainDecoderTest, IgnoresUnsizedSymbolsBeyondTheBlockEvenIfTheBufferHa
 
 TEST_F(FountainDecoderTest, IgnoresEverySymbolIfSymbolSizeIsInvalid) {
   for (const std::size_t symbol_size : {std::size_t{0}, kMaxSymbolSize + 1, std::numeric_limits<std::size_t>::max()}) {
-    EXPECT_FALSE(FountainDecoder(CodeKind::kDense, symbol_size).add_symbol(0, 1, {}));
+    EXPECT_FALSE(FountainDecoder(symbol_size).add_symbol(0, 1, {}));
   }
 }
 
 TEST(FountainDecoder, HoldsManySymbolsThatPrecedeTheBlockSize) {
-  const TestBlock block(CodeKind::kDense, 200 * 100 - 1, 100);
+  const TestBlock block(200 * 100 - 1, 100);
   FountainDecoder decoder = block.make_decoder();
   for (std::uint32_t id = block.source_count; id-- > 1;)
     ASSERT_FALSE(decoder.add_symbol(id, 0, block.encode_range(id, 1)));
@@ -96,7 +97,7 @@ TEST(FountainDecoder, HoldsManySymbolsThatPrecedeTheBlockSize) {
 // Sends the source symbols without the block size, in `symbol_ids` order, and then repair symbols.
 Bytes decode_live_block(const TestBlock& block, const std::vector<std::uint32_t>& symbol_ids,
                         std::size_t expected_block_size) {
-  FountainDecoder decoder(block.kind, block.symbol_size, expected_block_size);
+  FountainDecoder decoder(block.symbol_size, expected_block_size);
   for (const std::uint32_t id : symbol_ids) EXPECT_FALSE(decoder.add_symbol(id, 0, block.encode_range(id, 1)));
   for (std::uint32_t id = block.source_count; !block.send_symbol(id, decoder);) ++id;
   return decoder.take_block();
@@ -105,7 +106,7 @@ Bytes decode_live_block(const TestBlock& block, const std::vector<std::uint32_t>
 TEST(FountainDecoder, DecodesLiveBlocksWhateverTheExpectedBlockSize) {
   for (std::uint64_t seed = 0; seed < 300; ++seed) {
     Random random(seed);
-    const TestBlock block(kAllCodeKinds[seed % 2], 1 + random.draw_index(400 * 64), 64, seed);
+    const TestBlock block(1 + random.draw_index(400 * 64), 64, seed);
     const double loss_ratio = std::array{0.0, 0.02, 0.3, 0.9}[random.draw_index(4)];
     std::vector<std::uint32_t> ids;
     for (std::uint32_t id = 0; id < block.source_count; ++id) {
@@ -120,8 +121,8 @@ TEST(FountainDecoder, DecodesLiveBlocksWhateverTheExpectedBlockSize) {
 
 TEST(FountainDecoder, SourcePrefixEndsAtTheFirstMissingSymbolAndMemoryFollowsTheSymbolCount) {
   constexpr std::size_t kSymbolSize = 10;
-  const TestBlock block(CodeKind::kDense, 500 * kSymbolSize, kSymbolSize);
-  FountainDecoder decoder(CodeKind::kDense, kSymbolSize);
+  const TestBlock block(500 * kSymbolSize, kSymbolSize);
+  FountainDecoder decoder(kSymbolSize);
   std::size_t count = 0;
   for (std::uint32_t id = 498; id > 0; --id) {
     decoder.add_symbol(id, 0, ByteView(block.bytes).subspan(id * kSymbolSize, kSymbolSize));
@@ -132,21 +133,24 @@ TEST(FountainDecoder, SourcePrefixEndsAtTheFirstMissingSymbolAndMemoryFollowsThe
   EXPECT_TRUE(std::ranges::equal(decoder.get_source_prefix(), ByteView(block.bytes).first(499 * kSymbolSize)));
 }
 
-// Sends every coded symbol that omits source symbol 0, then the remaining ones until the block decodes.
-TEST(FountainDecoder, DecodesAfterThousandsOfDependentSymbols) {
-  for (const CodeKind kind : {CodeKind::kTapered, CodeKind::kRobustSoliton, CodeKind::kTunedBinary}) {
-    SCOPED_TRACE(get_code_name(kind));
-    const TestBlock block(kind, 30 * 64, 64);
-    FountainDecoder decoder = block.make_decoder();
-    Bytes row(block.source_count);
-    for (std::uint32_t symbol_id = block.source_count; symbol_id <= kMaxSymbolId; ++symbol_id) {
-      fountain::generate_coefficients(kind, symbol_id, row);
-      ASSERT_FALSE(row[0] == 0 && block.send_symbol(symbol_id, decoder));
-    }
-    Random random(1);
-    block.send_until_decoded(0, random, decoder);
-    EXPECT_EQ(decoder.take_block(), block.bytes);
+// With K = 2, one in 255 of the repair symbols is a multiple of the first.
+TEST(FountainDecoder, DecodesAfterDependentSymbols) {
+  const TestBlock block(2 * 64, 64);
+  FountainDecoder decoder = block.make_decoder();
+  const auto compute_slope = [](std::uint32_t symbol_id) {
+    Bytes row(2);
+    fountain::generate_coefficients(symbol_id, row);
+    return (255 + fountain::kLogarithms[row[0]] - fountain::kLogarithms[row[1]]) % 255;
+  };
+  int dependent_count = 0;
+  for (std::uint32_t symbol_id = 256; symbol_id <= kMaxSymbolId; ++symbol_id) {
+    if (compute_slope(symbol_id) != compute_slope(256)) continue;
+    ASSERT_FALSE(block.send_symbol(symbol_id, decoder));
+    ++dependent_count;
   }
+  EXPECT_GT(dependent_count, 100);
+  ASSERT_TRUE(block.send_symbol(0, decoder));
+  EXPECT_EQ(decoder.take_block(), block.bytes);
 }
 
 TEST(FountainDecoder, ReturnsAStatedBlockSizeForArbitraryInput) {
@@ -156,7 +160,7 @@ TEST(FountainDecoder, ReturnsAStatedBlockSizeForArbitraryInput) {
     const std::size_t symbol_size = 1 + random.draw_index(100);
     const std::array<std::size_t, 4> block_sizes{0, 1 + random.draw_index(20 * symbol_size),
                                                  1 + random.draw_index(5000 * symbol_size), random()};
-    FountainDecoder decoder(kAllCodeKinds[seed % 4], symbol_size);
+    FountainDecoder decoder(symbol_size);
     for (int index = 0; index < 300; ++index) {
       const auto symbol_id = static_cast<std::uint32_t>(random() >> (32 + random.draw_index(32)));
       const Bytes symbol(random.draw_index(symbol_size + 2), random());

@@ -9,19 +9,17 @@ namespace {
 
 using testing::ElementsAre;
 
-Bytes generate_row(CodeKind kind, std::size_t source_count, std::uint32_t symbol_id) {
+Bytes generate_row(std::size_t source_count, std::uint32_t symbol_id) {
   Bytes row(source_count, 0xEE);
-  const std::size_t degree = fountain::generate_coefficients(kind, symbol_id, row);
-  EXPECT_EQ(degree, source_count - std::ranges::count(row, 0));
+  fountain::generate_coefficients(symbol_id, row);
   return row;
 }
 
-std::uint64_t hash_rows(CodeKind kind) {
+std::uint64_t hash_rows() {
   std::uint64_t hash = 0;
   for (const std::uint32_t source_count : {1, 2, 3, 17, 64, 255, 256, 1600, 4096}) {
     const auto hash_row = [&](std::uint32_t symbol_id) {
-      for (const std::uint8_t coefficient : generate_row(kind, source_count, symbol_id))
-        hash = mix_seed(hash, coefficient);
+      for (const std::uint8_t coefficient : generate_row(source_count, symbol_id)) hash = mix_seed(hash, coefficient);
     };
     const std::uint32_t id_step = source_count < 300 ? 7 : 97;
     for (std::uint32_t symbol_id = 0; symbol_id < source_count + 300; symbol_id += id_step) hash_row(symbol_id);
@@ -30,17 +28,11 @@ std::uint64_t hash_rows(CodeKind kind) {
   return hash;
 }
 
-// The expected values come from a separate implementation of docs/fountain-code.md. A change breaks the wire format.
+// The expected values come from a separate implementation of docs/camera-protocol.md. A change breaks the wire format.
 TEST(FountainCoefficients, MatchGoldenValues) {
-  EXPECT_THAT(generate_row(CodeKind::kDense, 10, 10), ElementsAre(221, 152, 173, 157, 93, 150, 61, 170, 142, 244));
-  EXPECT_THAT(generate_row(CodeKind::kDense, 10, 256), ElementsAre(207, 248, 185, 194, 54, 55, 244, 90, 130, 247));
-  EXPECT_THAT(generate_row(CodeKind::kTapered, 10, 40), ElementsAre(1, 187, 138, 0, 125, 0, 208, 62, 13, 0));
-  EXPECT_THAT(generate_row(CodeKind::kRobustSoliton, 10, 3), ElementsAre(0, 0, 0, 0, 0, 0, 0, 0, 0, 1));
-  EXPECT_THAT(generate_row(CodeKind::kTunedBinary, 10, 3), ElementsAre(1, 0, 0, 1, 1, 0, 0, 1, 1, 1));
-  EXPECT_EQ(hash_rows(CodeKind::kDense), 0x654E770E194ADA99U);
-  EXPECT_EQ(hash_rows(CodeKind::kTapered), 0x8CBD2557061B4804U);
-  EXPECT_EQ(hash_rows(CodeKind::kRobustSoliton), 0x3BFEBE8D986A215FU);
-  EXPECT_EQ(hash_rows(CodeKind::kTunedBinary), 0xEA26C1FB6FA8D418U);
+  EXPECT_THAT(generate_row(10, 10), ElementsAre(221, 152, 173, 157, 93, 150, 61, 170, 142, 244));
+  EXPECT_THAT(generate_row(10, 256), ElementsAre(207, 248, 185, 194, 54, 55, 244, 90, 130, 247));
+  EXPECT_EQ(hash_rows(), 0x654E770E194ADA99U);
 }
 
 // Shift-and-add multiplication, independent of ISA-L.
@@ -56,7 +48,7 @@ std::uint8_t multiply_elements(unsigned left, unsigned right) {
 Bytes encode_reference_symbols(const TestBlock& block, std::uint32_t first_symbol_id, std::size_t symbol_count) {
   Bytes symbols(symbol_count * block.symbol_size);
   for (std::size_t index = 0; index < symbol_count; ++index) {
-    const Bytes row = generate_row(block.kind, block.source_count, first_symbol_id + index);
+    const Bytes row = generate_row(block.source_count, first_symbol_id + index);
     for (std::size_t offset = 0; offset < block.bytes.size(); ++offset) {
       symbols[index * block.symbol_size + offset % block.symbol_size] ^=
           multiply_elements(block.bytes[offset], row[offset / block.symbol_size]);
@@ -69,7 +61,7 @@ TEST(FountainEncoder, MatchesScalarReferenceForAnyIdRange) {
   for (std::uint64_t seed = 0; seed < 400; ++seed) {
     Random random(seed);
     const std::size_t symbol_size = 1 + random.draw_index(200);
-    const TestBlock block(kAllCodeKinds[seed % 4], 1 + random.draw_index(50 * symbol_size), symbol_size, seed);
+    const TestBlock block(1 + random.draw_index(50 * symbol_size), symbol_size, seed);
     const std::uint32_t first_symbol_id = random.draw_index(seed % 3 == 0 ? 300 : block.source_count + 1);
     const std::size_t symbol_count = random.draw_index(40);
     ASSERT_EQ(block.encode_range(first_symbol_id, symbol_count),
@@ -80,16 +72,16 @@ TEST(FountainEncoder, MatchesScalarReferenceForAnyIdRange) {
 
 TEST(FountainEncoder, WritesSourceSymbolsVerbatimAndLeavesPartialOutputUntouched) {
   Bytes output(7, 9);
-  encode_symbols(CodeKind::kDense, Bytes{1, 2, 3, 4, 5}, 2, 0, output);
+  encode_symbols(Bytes{1, 2, 3, 4, 5}, 2, 0, output);
   EXPECT_THAT(output, ElementsAre(1, 2, 3, 4, 5, 0, 9));
 }
 
 TEST(FountainEncoderDeathTest, AbortsOnArgumentsOutsideTheLimits) {
   Bytes output(2);
-  EXPECT_DEATH(encode_symbols(CodeKind::kDense, Bytes{}, 1, 0, output), "source_count");
-  EXPECT_DEATH(encode_symbols(CodeKind::kDense, Bytes(kMaxSourceSymbolCount + 1), 1, 0, output), "source_count");
-  EXPECT_DEATH(encode_symbols(CodeKind::kDense, Bytes(1), 0, 0, output), "symbol_size");
-  EXPECT_DEATH(encode_symbols(CodeKind::kDense, Bytes(1), 1, kMaxSymbolId, output), "first_symbol_id");
+  EXPECT_DEATH(encode_symbols(Bytes{}, 1, 0, output), "source_count");
+  EXPECT_DEATH(encode_symbols(Bytes(kMaxSourceSymbolCount + 1), 1, 0, output), "source_count");
+  EXPECT_DEATH(encode_symbols(Bytes(1), 0, 0, output), "symbol_size");
+  EXPECT_DEATH(encode_symbols(Bytes(1), 1, kMaxSymbolId, output), "first_symbol_id");
 }
 
 }  // namespace

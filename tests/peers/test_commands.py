@@ -64,7 +64,7 @@ class SimulationCommandTest(unittest.TestCase):
         self.assertGreater(float(rows[0]["viewable_ratio"]), float(rows[1]["viewable_ratio"]))
 
     def test_sweep_rewrites_only_the_tables_of_its_page(self):
-        original = (ROOT / "docs" / "loss-sweep.md").read_text()
+        original = (ROOT / "journal" / "loss-sweep.md").read_text()
         page = self.directory / "page.md"
         page.write_text(original)
         self.run_tool("sweep_loss.py", "--page", page, "--set", "topology.hop_count=2")

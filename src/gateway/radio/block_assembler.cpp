@@ -54,7 +54,7 @@ BlockAssembler::Assembly* BlockAssembler::add_assembly(MonotonicTime now, const 
     backfill_assemblies_.erase(backfill_assemblies_.begin());
   }
   auto decoding = std::make_unique<Decoding>(
-      Decoding{{CodeKind::kDense, symbol.symbol_size, symbol.source_count == 0 ? sealed_sizes_[id.stream] : 0},
+      Decoding{FountainDecoder(symbol.symbol_size, symbol.source_count == 0 ? sealed_sizes_[id.stream] : 0),
                {camera_key_, camera_, id}});
   return &(id.is_live() ? live_assemblies_ : backfill_assemblies_)
               .emplace_back(Assembly{id, symbol.symbol_size, now + kAssemblyLifetime, std::move(decoding)});

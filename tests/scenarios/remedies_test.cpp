@@ -1,0 +1,26 @@
+// The substream and repair after a failure, each by itself.
+#include "scenarios/scenario_run.h"
+
+namespace ridgeline {
+namespace {
+
+TEST(Substream, IsNotSentWhileTheMainStreamArrives) {
+  const ScenarioRun run(kSmallValley);
+  EXPECT_EQ(run.get_figure("/viewable_ratio"), 1);
+  EXPECT_LE(run.get_figure("/camera_send_ratio"), 1.05);
+}
+
+TEST(Remedies, EachShortensTheFreezeAfterAGatewayFails) {
+  const std::string text = kSmallValley + make_event("kill", "gateway:0", 3.3, "duration_s = 2") +
+                           make_event("kill", "gateway:1", 8.1, "duration_s = 2");
+  const ScenarioRun neither(text, {"protocol.substream=off", "protocol.repair=off"});
+  const ScenarioRun substream(text, {"protocol.repair=off"});
+  const ScenarioRun repair(text, {"protocol.substream=off"});
+  EXPECT_LT(neither.get_figure("/viewable_ratio"), 0.98);
+  EXPECT_GT(substream.get_figure("/live_ratio"), neither.get_figure("/live_ratio") + 0.01);
+  EXPECT_GT(repair.get_figure("/viewable_ratio"), neither.get_figure("/viewable_ratio") + 0.01);
+  EXPECT_LE(ScenarioRun(text).get_figure("/longest_freeze_ms"), 1000);
+}
+
+}  // namespace
+}  // namespace ridgeline
