@@ -19,7 +19,7 @@ These were found by reading the code. `UtcAnchorTest` and `RadioPathTest` have a
 | Feedback that waited for a paused camera dated the boot | A gateway's first feedback must arrive within 2 s of its status |
 | A gateway whose clock had been reset to before 2026 could answer first | It waits 2 s |
 
-Not built: a vote among the gateways' and archive nodes' clocks. Two gateways cannot tell which of them is wrong, so a
+Not built in 0.4.0, and built [since](#the-majority-clock): a vote among the gateways' and archive nodes' clocks. Two gateways cannot tell which of them is wrong, so a
 camera that boots beside a plausible but wrong clock takes it half the time. A vote would change the archive's protocol
 and need NTP there too, for a fault that `GatewayClockWrong` already reports.
 
@@ -44,3 +44,17 @@ end errs on the late side, and keeps dates in the order of the block numbers.
 With all faults allowed beside an epoch loss, 4 of 500 campaign seeds archived blocks before older footage: a gateway
 without its wired network granted a low epoch 0.2 s before the connected one answered. Waiting for every gateway's grant
 would slow each boot, so only the cut-off gateway waits, for 2 s. The three seeds that were kept pass.
+
+## The majority clock
+
+An alert does not unfile footage: with one gateway stepped by 2 h, eight of twelve rebooted cameras took its time. Archive
+nodes now state their wall clock in each pong, and gateways in each heartbeat, so the default installation has five votes.
+
+| option | verdict |
+| --- | --- |
+| The camera compares gateways | Two cannot outvote each other, and waiting for both slows every boot. |
+| The median of the reachable clocks | Two stepped gateways win whenever two archive nodes are down. |
+| The largest group within 0.5 s; only a majority of all nodes may step it, after 2 s; otherwise hold over on the monotonic clock | Chosen. The 2 s are for a paused gateway, which reads stale pongs from all archive nodes at once. |
+
+A gateway that has never heard a majority still grants epochs, after 2 s, because live video comes first. Its feedback
+says that the time is unconfirmed, and the camera steps at the first confirmed one.

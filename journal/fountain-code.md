@@ -4,7 +4,7 @@
 
 Blocks have 5 to 150 source symbols, and every symbol beyond K costs solar power on 6 to 15 hops. A gateway decodes 400
 streams. The targets were a mean overhead of at most 0.06 symbols, and at most 1.3 times ISA-L's kernel time for the
-same arithmetic. The full tables and their commands are in [docs/fountain-code.md](../docs/fountain-code.md).
+same arithmetic. The full tables and their commands are [at the end](#measurements-of-040).
 
 ## Decision: the dense systematic GF(256) code
 
@@ -211,3 +211,157 @@ Measured before the changes for one or two lost symbols. ISA-L 2.30 on an idle 2
 | 128 | 39 | 175 | 188 | 1.03 (1.03) | 1.11 (1.12) | 1.08 (1.09) |
 | 256 | 77 | 759 | 928 | 1.01 (1.03) | 1.26 (1.30) | 1.24 (1.25) |
 | 1600 | 480 | 37396 | 56323 | 1.03 (1.05) | 1.54 (1.58) | 1.57 (1.59) |
+
+## The comparison codes were deleted in 0.5.0
+
+The tapered, robust soliton and tuned binary codes lost to the dense code on overhead and on decoding time at every block
+size in use, and the binary ones cannot carry early frames, since they are not systematic. Keeping them put a peeling
+solver and three degree distributions into every camera and gateway. Commit 612a236 has them, with `fountain_bench speed`.
+On the 12-hop chain of [the loss sweep](loss-sweep.md), as blocks decoded / airtime over the floor / p99 latency in ms:
+
+| `fountain_code` | 3% loss, 25 ms bursts | 30% loss, 5 ms bursts | 30% loss, 100 ms bursts |
+| --- | --- | --- | --- |
+| `dense` | 100.00% / 1.41 / 995 | 100.00% / 1.93 / 1094 | 99.83% / 1.74 / 1606 |
+| `tapered` | 100.00% / 1.41 / 995 | 100.00% / 1.93 / 1094 | 99.83% / 1.74 / 1606 |
+| `tuned_binary` | 100.00% / 1.55 / 1130 | 100.00% / 2.35 / 1098 | 99.89% / 2.13 / 1688 |
+| `robust_soliton` | 100.00% / 2.73 / 1061 | 100.00% / 3.92 / 1049 | 100.00% / 3.19 / 1707 |
+
+## Measurements of 0.4.0
+
+One core of a shared AMD EPYC virtual machine with AVX-512 and GFNI, g++ 12.2 at `-O2`, warm caches, and the gateway's
+allocator, mimalloc. Times are CPU time, and vary by up to a factor of two between runs. The decoder and its reference are
+timed alternately, so ratios are steadier, but they too move by up to half with the host's load: a busy host slows ISA-L's
+kernel more than it slows a copy.
+
+`build/bin/fountain_bench` is built when `liblcrq-dev` is installed. To measure a newer ISA-L, point `LD_LIBRARY_PATH` at
+its directory; no rebuild is needed.
+
+| option | effect |
+| --- | --- |
+| `-k 5,64`, `--symbol-size`, `--loss` | K, the symbol size and the loss ratio (default 0.3) |
+| `--late-size` | The block size arrives with the last source symbol. |
+| `--expected-size` | The predicted block size, relative to the real one (default 1) |
+| `--irregular` | For `kernel`: the last source symbol is half full, and one symbol in eight is reordered. |
+
+### Overhead
+
+`fountain_bench overhead`: symbols received beyond K, as mean / 99th percentile of 5,000 blocks sent in id order at 30%
+independent loss. The last two columns add `--burst 32`.
+
+| K | dense | tapered | robust soliton | tuned binary | dense, bursts | tapered, bursts |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.000 / 0 | 0.000 / 0 | 0.000 / 0 | 0.000 / 0 | 0.000 / 0 | 0.000 / 0 |
+| 2 | 0.000 / 0 | 0.000 / 0 | 0.207 / 2 | 0.293 / 5 | 0.000 / 0 | 0.000 / 0 |
+| 4 | 0.000 / 0 | 0.000 / 0 | 1.385 / 6 | 1.888 / 6 | 0.000 / 0 | 0.000 / 0 |
+| 8 | 0.000 / 0 | 0.000 / 0 | 7.201 / 13 | 1.506 / 6 | 0.000 / 0 | 0.002 / 0 |
+| 16 | 0.000 / 0 | 0.001 / 0 | 6.377 / 23 | 1.345 / 6 | 0.000 / 0 | 0.020 / 1 |
+| 32 | 0.000 / 0 | 0.003 / 0 | 15.279 / 40 | 1.633 / 7 | 0.000 / 0 | 0.087 / 3 |
+| 64 | 0.000 / 0 | 0.005 / 0 | 25.717 / 51 | 1.596 / 7 | 0.000 / 0 | 0.185 / 7 |
+| 128 | 0.000 / 0 | 0.007 / 0 | 36.480 / 81 | 1.658 / 8 | 0.001 / 0 | 0.250 / 9 |
+| 256 | 0.004 / 0 | 0.008 / 0 | 65.895 / 123 | 1.601 / 8 | 0.003 / 0 | 0.442 / 13 |
+
+Over every K from 1 to 256 (500 blocks each), the highest mean was 0.012 for dense and 0.024 for tapered.
+
+### Speed of the four codes
+
+`fountain_bench speed`, ISA-L 2.30: encode / decode in µs per block of 1,360-byte symbols. Encoding produces one coded
+symbol per lost symbol. Decoding includes allocation and copying, with the block size known from the first symbol.
+
+| K | lost | dense | tapered | robust soliton | tuned binary |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 1 | 0.06 / 0.17 | 0.06 / 0.24 | 0.08 / 0.24 | 0.06 / 0.25 |
+| 4 | 2 | 0.10 / 0.29 | 0.12 / 0.51 | 0.18 / 0.85 | 0.15 / 0.86 |
+| 16 | 5 | 0.50 / 1.3 | 0.54 / 2.0 | 0.66 / 6.3 | 0.90 / 6.4 |
+| 32 | 10 | 1.9 / 3.5 | 2.3 / 5.3 | 2.0 / 18 | 2.3 / 17 |
+| 64 | 20 | 7.3 / 11 | 10 / 17 | 5.2 / 43 | 6.3 / 48 |
+| 128 | 39 | 30 / 42 | 41 / 58 | 13 / 133 | 16 / 206 |
+| 256 | 77 | 135 / 260 | 152 / 255 | 38 / 505 | 48 / 1,025 |
+
+### The dense code beside ISA-L's kernel
+
+`fountain_bench kernel`, with `--loss 0.01` or `0.02` for one or two lost symbols. The kernel is one `ec_encode_data` call
+of the same dimensions on prepared tables. The columns after it are multiples of its time: the median of three runs, with
+the worst in parentheses. Decoding includes allocation and copying. The symbol sizes 528 and 1,008 and K = 7, 47, 97, 256
+and 1,600 were not used in tuning.
+
+| column | measures |
+| --- | --- |
+| copy | One copy of the K symbols into a reused buffer, which the decoder must also make |
+| encode, decode | Whole symbols in order, with the block size known from the first |
+| encode, live | Encoding with `--irregular` |
+| live, predicted | Decoding with `--late-size --irregular` |
+| live, mispredicted | Decoding with `--late-size --irregular --expected-size 0.2`, like a keyframe |
+
+The target is 1.3 times the kernel.
+
+- Encoding meets it in every row.
+- At 30% loss, decoding meets it from K = 16 against Debian's ISA-L and from K = 64 against ISA-L with GFNI. The
+  exceptions are the worst run of a mispredicted K = 16 (1.44), and the live K = 1,600 against GFNI (1.31, worst 1.56).
+- **With one or two lost symbols, decoding misses it.** A predicted live block takes 1.2 to 2.7 times Debian's kernel and
+  2.6 to 4.1 times the GFNI one; a mispredicted one takes 2.3 to 3.2 and 3.9 to 5.9 times.
+
+The kernel only reads the block. The decoder must first copy it out of transient packets, and that copy alone takes 0.5 to
+1.0 times Debian's kernel and 0.8 to 1.9 times the GFNI one. It cannot multiply during the copy, because the coefficients
+depend on the repair symbol's id, which arrives last. Small blocks also show a fixed cost of 0.1 to 0.2 µs.
+
+ISA-L 2.30 (Debian 12):
+
+| symbol size | K | lost | kernel, µs | copy | encode | encode, live | decode | live, predicted | live, mispredicted |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1,360 | 5 | 1 | 0.19 | 0.47 | 0.62 (0.71) | 0.84 (0.87) | 2.25 (2.53) | 2.71 (2.81) | 2.89 (3.37) |
+| 1,360 | 11 | 1 | 0.37 | 0.52 | 0.47 (0.54) | 0.51 (0.58) | 1.97 (2.13) | 2.06 (2.24) | 2.68 (2.97) |
+| 1,360 | 23 | 1 | 0.69 | 0.96 | 0.41 (0.43) | 0.45 (0.47) | 2.02 (2.06) | 2.07 (2.09) | 2.37 (2.39) |
+| 1,360 | 32 | 1 | 1.44 | 0.77 | 0.40 (0.40) | 0.52 (0.53) | 1.57 (1.59) | 2.20 (2.23) | 2.29 (2.31) |
+| 1,360 | 47 | 1 | 1.35 | 1.04 | 0.61 (0.62) | 0.48 (0.63) | 1.88 (1.89) | 1.62 (1.93) | 2.40 (3.02) |
+| 1,360 | 64 | 1 | 1.80 | 1.04 | 0.61 (0.61) | 0.45 (0.63) | 1.83 (1.84) | 1.55 (1.87) | 2.42 (2.46) |
+| 1,360 | 150 | 2 | 5.41 | 0.80 | 0.52 (0.54) | 0.41 (0.48) | 1.51 (1.53) | 1.24 (1.51) | 2.45 (2.64) |
+| 1,008 | 27 | 1 | 0.80 | 0.74 | 0.41 (0.41) | 0.40 (0.41) | 1.72 (1.84) | 1.77 (1.79) | 2.67 (2.76) |
+| 1,008 | 90 | 2 | 2.89 | 0.75 | 0.54 (0.57) | 0.51 (0.55) | 1.62 (1.65) | 1.53 (1.63) | 2.50 (2.53) |
+| 528 | 27 | 1 | 0.30 | 0.63 | 0.61 (0.65) | 0.55 (0.55) | 2.36 (2.43) | 2.39 (2.42) | 3.23 (3.34) |
+| 528 | 90 | 2 | 2.26 | 0.61 | 0.57 (0.59) | 0.56 (0.56) | 1.88 (1.88) | 1.80 (1.84) | 2.89 (2.91) |
+| 1,360 | 7 | 3 | 0.52 | 0.27 | 0.58 (0.59) | 0.61 (0.65) | 1.58 (1.70) | 1.59 (1.76) | 1.84 (2.01) |
+| 1,360 | 16 | 5 | 1.94 | 0.30 | 0.44 (0.46) | 0.46 (0.46) | 1.09 (1.13) | 1.13 (1.15) | 1.27 (1.44) |
+| 1,360 | 32 | 10 | 5.94 | 0.18 | 0.36 (0.37) | 0.36 (0.39) | 0.74 (0.74) | 0.67 (0.76) | 0.79 (0.80) |
+| 1,360 | 64 | 20 | 24 | 0.09 | 0.35 (0.35) | 0.36 (0.36) | 0.53 (0.55) | 0.54 (0.57) | 0.59 (0.62) |
+| 1,360 | 97 | 30 | 50 | 0.06 | 0.33 (0.35) | 0.35 (0.37) | 0.46 (0.49) | 0.50 (0.51) | 0.55 (0.55) |
+| 1,360 | 256 | 77 | 395 | 0.02 | 0.35 (0.37) | 0.32 (0.36) | 0.64 (0.68) | 0.63 (0.67) | 0.67 (0.70) |
+| 1,360 | 1,600 | 480 | 16,853 | 0.00 | 0.33 (0.34) | 0.31 (0.33) | 1.00 (1.01) | 0.92 (1.01) | 0.95 (1.13) |
+
+ISA-L 2.32.1 (conda-forge, GFNI):
+
+| symbol size | K | lost | kernel, µs | copy | encode | encode, live | decode | live, predicted | live, mispredicted |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1,360 | 5 | 1 | 0.08 | 0.91 | 1.08 (1.09) | 1.23 (1.26) | 3.81 (3.83) | 3.69 (4.13) | 4.81 (4.84) |
+| 1,360 | 11 | 1 | 0.19 | 0.82 | 0.76 (0.77) | 0.83 (0.83) | 2.97 (3.11) | 3.31 (3.36) | 4.47 (4.59) |
+| 1,360 | 23 | 1 | 0.35 | 1.90 | 0.72 (0.73) | 0.78 (0.79) | 3.46 (3.68) | 3.31 (3.50) | 5.26 (5.32) |
+| 1,360 | 32 | 1 | 0.52 | 1.85 | 0.78 (0.79) | 0.76 (0.79) | 3.32 (3.44) | 2.90 (3.04) | 4.32 (5.25) |
+| 1,360 | 47 | 1 | 1.17 | 1.35 | 0.78 (0.95) | 0.80 (0.97) | 2.59 (2.87) | 2.76 (2.90) | 4.02 (4.32) |
+| 1,360 | 64 | 1 | 1.63 | 1.29 | 0.74 (0.91) | 0.71 (0.78) | 2.56 (2.73) | 2.64 (2.66) | 3.91 (4.21) |
+| 1,360 | 150 | 2 | 3.69 | 1.27 | 0.82 (0.86) | 0.85 (0.88) | 2.44 (2.46) | 2.56 (2.61) | 3.95 (4.01) |
+| 1,008 | 27 | 1 | 0.30 | 1.34 | 0.77 (0.77) | 0.79 (0.83) | 3.34 (3.42) | 3.48 (3.59) | 5.22 (5.62) |
+| 1,008 | 90 | 2 | 1.81 | 1.19 | 0.87 (0.97) | 0.84 (0.94) | 2.61 (2.68) | 2.55 (2.74) | 3.97 (4.32) |
+| 528 | 27 | 1 | 0.19 | 1.11 | 1.03 (1.03) | 1.06 (1.06) | 3.96 (4.65) | 4.06 (4.08) | 5.91 (6.04) |
+| 528 | 90 | 2 | 1.09 | 1.02 | 0.98 (1.01) | 1.01 (1.06) | 3.16 (3.34) | 3.33 (3.54) | 4.71 (4.87) |
+| 1,360 | 7 | 3 | 0.29 | 0.44 | 1.02 (1.05) | 1.04 (1.09) | 2.68 (3.02) | 2.83 (2.94) | 3.25 (3.42) |
+| 1,360 | 16 | 5 | 0.84 | 0.48 | 0.86 (0.88) | 0.90 (0.95) | 2.07 (2.32) | 2.26 (2.48) | 2.76 (2.92) |
+| 1,360 | 32 | 10 | 3.88 | 0.31 | 0.72 (0.74) | 0.74 (0.76) | 1.31 (1.44) | 1.37 (1.42) | 1.58 (1.71) |
+| 1,360 | 64 | 20 | 15 | 0.15 | 0.67 (0.69) | 0.70 (0.71) | 1.05 (1.10) | 1.10 (1.16) | 1.22 (1.26) |
+| 1,360 | 97 | 30 | 31 | 0.12 | 0.69 (0.70) | 0.73 (0.75) | 0.97 (1.00) | 1.05 (1.06) | 1.17 (1.18) |
+| 1,360 | 256 | 77 | 272 | 0.03 | 0.51 (0.51) | 0.54 (0.54) | 0.83 (0.90) | 0.95 (1.07) | 1.14 (1.15) |
+| 1,360 | 1,600 | 480 | 11,038 | 0.01 | 0.41 (0.45) | 0.48 (0.54) | 1.20 (1.26) | 1.31 (1.56) | 1.24 (1.26) |
+
+On a processor without GFNI, Ridgeline uses ISA-L's kernel too. [The journal](#without-gfni)
+has the last figures for one.
+
+### Other libraries
+
+`fountain_bench peers`: encode / decode in µs per block. Reed-Solomon uses cached encode tables and ISA-L's K × K matrix
+inversion, and is limited to 256 symbols per block. lcrq 0.0.1 is Debian's RaptorQ, decoding from K + 2 symbols.
+
+| K | lost | dense, 2.30 | Reed-Solomon, 2.30 | dense, 2.32.1 | Reed-Solomon, 2.32.1 | lcrq |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5 | 1 | 0.11 / 0.40 | 0.18 / 1.5 | 0.13 / 0.49 | 0.12 / 1.4 | 1,091 / 1,134 |
+| 47 | 1 | 0.73 / 2.5 | 1.6 / 459 | 0.85 / 3.2 | 1.4 / 526 | 3,287 / 3,507 |
+| 16 | 5 | 0.85 / 2.0 | 2.1 / 32 | 0.77 / 2.0 | 0.88 / 24 | 1,801 / 1,940 |
+| 64 | 20 | 10 / 15 | 30 / 1,597 | 10 / 16 | 15 / 1,425 | 5,311 / 5,185 |
+| 128 | 39 | 41 / 56 | 126 / 12,716 | 42 / 59 | 66 / 10,711 | 12,833 / 13,231 |

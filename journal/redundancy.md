@@ -2,7 +2,7 @@
 
 Figures are single `simulate` runs. "Chain" is `chain_30_percent` with other links: 12 hops and three cameras. "Valley" is
 600 relays and 40 cameras with 1 to 3% link loss. `tools/sweep_loss.py` measures each adaptation by itself, and
-docs/loss-sweep.md has that table. journal/mesh.md has the first design, a beta fit.
+loss-sweep.md has that table. journal/mesh.md has the first design, a beta fit.
 
 ## The problem
 

@@ -72,6 +72,7 @@ struct OffsetWallClock final : WallClock {
 class RadioPathTest : public testing::Test, public CameraReceiver::Listener {
  protected:
   void handle_block(MonotonicTime now, const Block& block, std::optional<MonotonicTime> capture_time) override {
+    if (block.header.stream == StreamKind::kSubstream) return substream_headers.push_back(block.header);
     headers[block.header.id] = block.header;
     const std::vector<VideoFrame> frames = parse_frame_records(block.media).value();
     for (const VideoFrame& frame : frames) {
@@ -80,7 +81,16 @@ class RadioPathTest : public testing::Test, public CameraReceiver::Listener {
     }
     receiver->mark_saved(block.header.camera, block.header.id);
   }
-  void handle_camera_status(MonotonicTime /*now*/, const CameraStatus& status) override { route = status.route; }
+  void handle_early_frame(MonotonicTime now, const EarlyFrame& early, MonotonicTime capture_time) override {
+    EXPECT_EQ(early.get_index(), early_frame_counts[early.header.stream][early.header.id]++);
+    const VideoFrame frame = parse_frame_records(early.record).value().at(0);
+    EXPECT_TRUE(std::ranges::equal(frame.data.view(), make_frame_data(frame.decode_ticks))) << frame.decode_ticks;
+    early_latencies.push_back(now - capture_time - early.capture_offset);
+  }
+  void handle_camera_status(MonotonicTime /*now*/, const CameraStatus& status) override {
+    route = status.route;
+    last_status = status;
+  }
   void handle_relay_telemetry(MonotonicTime /*now*/, const RelayTelemetry& /*telemetry*/) override {}
 
   NodeContext make_context(std::size_t index) {
@@ -89,8 +99,11 @@ class RadioPathTest : public testing::Test, public CameraReceiver::Listener {
   }
 
   void boot_camera(Period stall = {}) {
-    camera =
-        make_camera(make_context(0), {{{0, 0}, kMeshKey}, kCameraKey}, std::make_unique<ScriptedSource>(time, stall));
+    const CameraConfig config{{{0, 0}, kMeshKey}, kCameraKey, spool_quota_bytes, [&](const std::string& message) {
+                                warnings.push_back(message);
+                              }};
+    camera = make_camera(make_context(0), config, std::make_unique<ScriptedSource>(time, stall),
+                         has_substream ? std::make_unique<ScriptedSource>(time, Period{}) : nullptr);
   }
 
   void start_network(const Key& key_at_gateway = kCameraKey) {
@@ -179,6 +192,13 @@ class RadioPathTest : public testing::Test, public CameraReceiver::Listener {
   // By frame index.
   std::map<std::int64_t, Duration> live_latencies;
   std::vector<NodeId> route;
+  std::uint64_t spool_quota_bytes = CameraConfig{}.spool_quota_bytes;
+  bool has_substream = false;
+  std::vector<BlockHeader> substream_headers;
+  std::map<StreamKind, std::map<BlockId, int>> early_frame_counts;
+  std::vector<Duration> early_latencies;
+  CameraStatus last_status;
+  std::vector<std::string> warnings;
 };
 
 TEST_F(RadioPathTest, LargestFrameArrivesLiveAndBitExact) {
@@ -198,6 +218,73 @@ TEST_F(RadioPathTest, BlocksDecodedInTheBackgroundArriveLiveAndBitExact) {
   run_network(kCameraKey, 0.1);
   expect_live_delivery();
   EXPECT_GT(get_metric(*receiver, "symbols_delivered_hops_2_total"), 1000);
+}
+
+TEST_F(RadioPathTest, OnlyAWatchedCamerasFramesArriveBeforeTheirBlockCloses) {
+  run_network(kCameraKey, 0);
+  EXPECT_TRUE(early_latencies.empty());
+  receiver->set_watched(time, kNodeIds[0].index, true);
+  run_for(1s);
+  early_latencies.clear();
+  run_for(4s);
+  // A block's last frame arrives with the block.
+  EXPECT_EQ(early_latencies.size(), 4 * (kGopFrameCount - 2U));
+  EXPECT_LT(std::ranges::max(early_latencies), kFrameDuration);
+}
+
+TEST_F(RadioPathTest, SubstreamCoversAStallOfTheMainStreamFromAKeyframeAndThenStops) {
+  const Period stall{kStartTime + 10700ms, kStartTime + 14s};
+  has_substream = true;
+  start_network();
+  run_for(8s);
+  boot_camera(stall);
+  substream_headers.clear();
+  run_for(12s);
+  ASSERT_FALSE(substream_headers.empty());
+  EXPECT_TRUE(substream_headers.front().is_keyframe);
+  EXPECT_EQ(substream_headers.front().capture_time, kStartTime + 10s);
+  for (std::size_t index = 1; index < substream_headers.size(); ++index) {
+    EXPECT_EQ(substream_headers[index].id, substream_headers[index - 1].id.get_successor());
+  }
+  EXPECT_GE(substream_headers.back().capture_time + substream_headers.back().duration, stall.end);
+  EXPECT_LT(substream_headers.back().capture_time, stall.end + 2s);
+  EXPECT_TRUE(last_status.has_substream);
+  EXPECT_EQ(last_status.frame_interval, kFrameDuration);
+}
+
+TEST_F(RadioPathTest, RequestedSubstreamIsSentBesideTheMainStream) {
+  has_substream = true;
+  run_network(kCameraKey, 0);
+  substream_headers.clear();
+  receiver->set_substream_requested(time, kNodeIds[0].index, true);
+  run_for(3s);
+  EXPECT_GE(substream_headers.size(), 5U);
+}
+
+TEST_F(RadioPathTest, StoppingDuringAnOutageLosesNoFrame) {
+  run_network(kCameraKey, 0);
+  run_for(4300ms, 1);
+  camera->stop(time);
+  const std::int64_t expected_count = (time - kStartTime) / kFrameDuration + 1;
+  const BootId boot_id = headers.begin()->second.boot_id;
+  file_system.lose_power();
+  boot_camera();
+  run_for(30s);
+  std::int64_t frame_count = 0;
+  for (const auto& [id, header] : headers) frame_count += header.boot_id == boot_id ? header.frame_count : 0;
+  EXPECT_EQ(frame_count, expected_count);
+}
+
+TEST_F(RadioPathTest, SpoolLossIsLoggedAndReported) {
+  spool_quota_bytes = 4 << 20;
+  run_network(kCameraKey, 0);
+  EXPECT_EQ(last_status.lost_block_count, 0U);
+  run_for(90s, 1);
+  run_for(10s);
+  EXPECT_GT(last_status.lost_block_count, 0U);
+  EXPECT_EQ(last_status.lost_block_count, get_metric(*camera, "spool_discarded_blocks_total"));
+  ASSERT_EQ(warnings.size(), 1U);
+  EXPECT_NE(warnings[0].find("video.spool_quota_mib"), std::string::npos);
 }
 
 TEST_F(RadioPathTest, GatewayWithAnotherCameraKeyAcceptsNothing) {

@@ -22,5 +22,16 @@ TEST(Remedies, EachShortensTheFreezeAfterAGatewayFails) {
   EXPECT_LE(ScenarioRun(text).get_figure("/longest_freeze_ms"), 1000);
 }
 
+TEST(Shedding, DoesNotIncludeTheOutageAfterTheOnlyRelayFails) {
+  const std::string chain = R"(
+      duration_s = 30
+      topology = {layout = "chain", hop_count = 2, camera_count = 1}
+      radio = {loss = [0.05, 0.05], rate_mbit_s = 1}
+      viewers.count = 0
+      )";
+  EXPECT_GT(ScenarioRun(chain).get_figure("/shed_ratio"), 0.3);
+  EXPECT_LT(ScenarioRun(chain + make_event("kill", "all_relays", 0)).get_figure("/shed_ratio"), 0.1);
+}
+
 }  // namespace
 }  // namespace ridgeline

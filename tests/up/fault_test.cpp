@@ -38,6 +38,22 @@ INSTANTIATE_TEST_SUITE_P(Action, CutRouteTest,
                                                    R"(action = "throttle", target = "relay:1", factor = 0.0001)")),
                          [](const auto& case_info) { return case_info.param.first; });
 
+TEST_F(UpTest, CameraWritesItsLastBlockOnSigterm) {
+  write_scenario(R"(event = [{ at_s = 0, action = "isolate", target = "camera:0" }])");
+  Command run(*this, "run", {"--duration-s", "0", "--keep-data", "--set", "warmup_s=4", "--set", "drain_s=0"});
+  ASSERT_TRUE(run.wait_for_events("testbed", "fault", 1)) << run.read_log();
+  ASSERT_TRUE(run.wait_for_events("camera-0", "captured", run.list_events("camera-0", "captured").size() + 2));
+  const pid_t camera = run.find_nodes("camera-0").at(0);
+  ::kill(camera, SIGTERM);
+  ASSERT_TRUE(wait_until([&] { return std::ranges::count(run.find_nodes("camera-0"), camera) == 0; }));
+  const std::string name =
+      fmt::format("{:016x}.block", run.list_events("camera-0", "captured").back()["block"].get<std::uint64_t>());
+  run.get_process().send_signal(SIGINT);
+  run.get_process().wait_for_exit();
+  EXPECT_TRUE(std::ranges::any_of(fs::recursive_directory_iterator(run.get_output()),
+                                  [&](const fs::directory_entry& entry) { return entry.path().filename() == name; }));
+}
+
 TEST_F(UpTest, WeatherRaisesTheRealizedLoss) {
   write_scenario(
       R"(event = [{ at_s = 0, action = "weather", center_km = [0, 0], radius_km = 100, extra_loss = 0.5 }])");

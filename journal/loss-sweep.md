@@ -1,7 +1,7 @@
 # Loss sweep
 
 Promise 4 says that with up to 30% symbol loss on the route, at least 99% of blocks decode without retransmission. This
-page measures it with `link_retry_limit = 0`, from 0 to 60% loss. [The radio protocol](radio-protocol.md#coding) explains
+page measures it with `link_retry_limit = 0`, from 0 to 60% loss. [The camera protocol](../docs/camera-protocol.md#redundancy) explains
 how a camera plans its blocks.
 
 ```sh
@@ -69,7 +69,7 @@ Command: `tools/sweep_loss.py`. One run of 400 s per row.
   be shown live. Viewers see it as missing, and the archive gets it.
 - **A sudden change.** A camera learns of loss about 3 s after sending, and later if its feedback is lost too. Missing
   feedback never raises redundancy, so a step from a good route to 60% loss costs 2 to 6 s of video.
-- **Congestion.** Queue drops are not repaired; the camera [sheds](radio-protocol.md#shedding) video instead.
+- **Congestion.** Queue drops are not repaired; the camera [sheds](../docs/camera-protocol.md#live-video) video instead.
 
 ## What each adaptation gains
 
@@ -83,7 +83,6 @@ Each row turns off one adaptation, on the same links, with `--set protocol.disab
 | `none` | 100.00% / 1.41 / 995 | 100.00% / 1.93 / 1094 | 99.83% / 1.74 / 1606 |
 | `repair_count` | 100.00% / 3.02 / 754 | 100.00% / 2.55 / 955 | 100.00% / 2.40 / 1571 |
 | `burstiness` | 99.93% / 1.29 / 665 | **98.13%** / 1.76 / 688 | **96.73%** / 1.60 / 1192 |
-| `block_duration` | 100.00% / 1.42 / 616 | 99.97% / 2.34 / 632 | 99.80% / 2.01 / 1221 |
 | `pacing` | 99.39% / 1.59 / 715 | 99.89% / 2.56 / 756 | 99.44% / 2.36 / 1358 |
 | `symbol_size` | 100.00% / 1.41 / 995 | 100.00% / 1.93 / 1068 | 100.00% / 1.88 / 1608 |
 
@@ -93,21 +92,5 @@ Each row turns off one adaptation, on the same links, with `--set protocol.disab
 | --- | --- | --- |
 | `repair_count` | Keeps its starting assumption, 30% loss in long fades | Airtime, most of all on a good route |
 | `burstiness` | Treats losses as independent | The promise itself |
-| `block_duration` | Always sends 400 ms blocks over 700 ms | Airtime, at a cost in latency |
 | `pacing` | Sends each symbol as soon as it exists | Airtime and blocks, at a cost in latency |
-| `symbol_size` | Always sends 1,360-byte symbols | Airtime, only where links lose many frames between fades |
-
-## Other fountain codes
-
-The cells are as above, with `--set protocol.fountain_code=NAME`. [The fountain code](fountain-code.md) describes each.
-
-<!-- begin fountain_code -->
-
-| `fountain_code` | 3% loss, 25 ms bursts | 30% loss, 5 ms bursts | 30% loss, 100 ms bursts |
-| --- | --- | --- | --- |
-| `dense` | 100.00% / 1.41 / 995 | 100.00% / 1.93 / 1094 | 99.83% / 1.74 / 1606 |
-| `tapered` | 100.00% / 1.41 / 995 | 100.00% / 1.93 / 1094 | 99.83% / 1.74 / 1606 |
-| `tuned_binary` | 100.00% / 1.55 / 1130 | 100.00% / 2.35 / 1098 | 99.89% / 2.13 / 1688 |
-| `robust_soliton` | 100.00% / 2.73 / 1061 | 100.00% / 3.92 / 1049 | 100.00% / 3.19 / 1707 |
-
-<!-- end fountain_code -->
+| `symbol_size` | Always sends full-size symbols | Airtime, only where links lose many frames between fades |
