@@ -236,8 +236,9 @@ TEST_F(RadioPathTest, SubstreamCoversAStallOfTheMainStreamFromAKeyframeAndThenSt
   const Period stall{kStartTime + 10700ms, kStartTime + 14s};
   has_substream = true;
   start_network();
-  run_for(8s);
   boot_camera(stall);
+  run_for(8s);
+  // The substream also covers the handshake.
   substream_headers.clear();
   run_for(12s);
   ASSERT_FALSE(substream_headers.empty());

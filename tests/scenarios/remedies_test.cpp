@@ -22,6 +22,17 @@ TEST(Remedies, EachShortensTheFreezeAfterAGatewayFails) {
   EXPECT_LE(ScenarioRun(text).get_figure("/longest_freeze_ms"), 1000);
 }
 
+// A quarter of each GOP's 5 MB is its keyframe.
+TEST(LargeKeyframes, AreNotOvertakenOverTwelveHops) {
+  const ScenarioRun run(R"(
+      duration_s = 48
+      topology = {layout = "chain", hop_count = 12, camera_count = 1}
+      video = {bitrate_kbit_s = 5000, bitrate_spread = 0, gop_s = 8}
+      viewers = {count = 1, cameras_per_viewer = 1}
+      )");
+  EXPECT_GE(run.get_figure("/viewable_ratio"), 0.95);
+}
+
 TEST(Shedding, DoesNotIncludeTheOutageAfterTheOnlyRelayFails) {
   const std::string chain = R"(
       duration_s = 30
