@@ -17,6 +17,8 @@ const getSupportPath = (name: string) => fileURLToPath(new URL(name, import.meta
 /** A browser, and a cluster of sites.csv in which camera 0 depends on relay 1. */
 export class Fixture {
   readonly cluster = new Cluster();
+  /** Other origins of the gateways. */
+  extraOrigins: string[] = [];
   private browser?: Browser;
 
   constructor(private readonly device: BrowserContextOptions = { viewport: { width: 1200, height: 700 } }) {}
@@ -90,7 +92,8 @@ export class Fixture {
       if (/Content Security Policy|garbage collected/.test(message.text())) problems.push(message.text());
     });
     page.on("request", (request) => {
-      if (!this.cluster.gateways.includes(new URL(request.url()).origin)) problems.push(request.url());
+      if (![...this.cluster.gateways, ...this.extraOrigins].includes(new URL(request.url()).origin))
+        problems.push(request.url());
     });
     test.after(async () => {
       this.cluster.resumeNodes();
