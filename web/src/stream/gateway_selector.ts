@@ -9,6 +9,8 @@ import {
 
 /** Whatever is still in transit after this long is too old to show. */
 const SILENCE_TIMEOUT_MS = 3000;
+/** On a slow line, a keyframe can take that long, and a new connection would only start it again. */
+const SLOW_SILENCE_TIMEOUT_MS = 8000;
 /** Leaves time for a TLS handshake on a slow link. */
 const CONNECT_TIMEOUT_MS = 10_000;
 const REDIAL_DELAY_MS = 1000;
@@ -28,6 +30,8 @@ interface Link {
 
 /** Keeps an active connection, a standby, and those to the gateways that decode the subscribed cameras. */
 export class GatewaySelector {
+  /** Whether the line has recently been too slow for the video. */
+  isLineSlow = false;
   private readonly links: Link[];
   /** May have closed since it was chosen. */
   private lastActive: Connection | null = null;
@@ -138,7 +142,8 @@ export class GatewaySelector {
   }
 
   private isExpired(nowMs: number, connection: Connection): boolean {
-    const timeoutMs = connection.heartbeat ? SILENCE_TIMEOUT_MS : CONNECT_TIMEOUT_MS;
+    const silenceTimeoutMs = this.isLineSlow ? SLOW_SILENCE_TIMEOUT_MS : SILENCE_TIMEOUT_MS;
+    const timeoutMs = connection.heartbeat ? silenceTimeoutMs : CONNECT_TIMEOUT_MS;
     const isSilent = nowMs - connection.lastInputTimeMs >= timeoutMs;
     return isSilent || (connection !== this.active && this.hasFailed(nowMs, connection));
   }

@@ -77,7 +77,7 @@ export class ViewerClient implements ConnectionListener {
   get state(): "connected" | "slow" | "disconnected" {
     const nowMs = this.transport.getNowMs();
     if (this.selector.getSilenceMs(nowMs) < NO_GATEWAY_TIMEOUT_MS) return "connected";
-    return this.selector.active || this.wasRecentlySlow(nowMs) ? "slow" : "disconnected";
+    return this.selector.active || this.selector.isLineSlow ? "slow" : "disconnected";
   }
 
   /** Replaces any subscription to `camera`. */
@@ -86,7 +86,10 @@ export class ViewerClient implements ConnectionListener {
     const previous = this.subscriptions.get(camera);
     const subscription: Subscription = {
       ...{ id: this.nextSubscriptionId++, camera, options, handleEvent, connection: null, location: null },
-      cursors: { main: new StreamCursor(nowMs, options, firstBlock), substream: new StreamCursor(nowMs, options) },
+      cursors: {
+        main: new StreamCursor(nowMs, options, firstBlock),
+        substream: new StreamCursor(nowMs, options, firstBlock),
+      },
     };
     if (previous?.connection !== this.selector.active) previous?.connection?.send({ type: "unsubscribe", camera });
     this.subscriptions.set(camera, subscription);
@@ -113,6 +116,7 @@ export class ViewerClient implements ConnectionListener {
   /** Call every TICK_INTERVAL_MS. */
   poll(): void {
     const nowMs = this.transport.getNowMs();
+    this.selector.isLineSlow = nowMs - this.slowConnectionTimeMs < SLOW_CONNECTION_MEMORY_MS;
     if (this.selector.poll(nowMs)) {
       for (const [request, entry] of this.requests) {
         entry.blocks = [];
@@ -196,17 +200,13 @@ export class ViewerClient implements ConnectionListener {
     connection.send({ type: "subscribe", camera, subscription: id, options, positions, lookbackMs });
   }
 
-  private wasRecentlySlow(nowMs: number): boolean {
-    return nowMs - this.slowConnectionTimeMs < SLOW_CONNECTION_MEMORY_MS;
-  }
-
   /** Covers the stalls that no gateway reports. */
   private reportStalls(nowMs: number, subscription: Subscription): void {
     const { connection, options, cursors } = subscription;
     if (options.hasMainStream && !options.isKeyframesOnly) {
       const isSilent = this.selector.getSilenceMs(nowMs, connection) >= NO_GATEWAY_TIMEOUT_MS;
       const isSlow = (open: Connection): boolean =>
-        this.wasRecentlySlow(nowMs) || this.selector.isReported(nowMs, open, "reachable");
+        this.selector.isLineSlow || this.selector.isReported(nowMs, open, "reachable");
       const hasFailed = !connection?.isOpen || (isSilent && !isSlow(connection));
       if (isSilent && hasFailed) cursors.main.setStalled("gateway_failover");
       cursors.main.poll(nowMs, hasFailed || cursors.main.isFailingOver ? "gateway_failover" : "slow_connection");

@@ -72,12 +72,17 @@ it("does not take a slow line for a missing gateway", () => {
   const { network, first, second } = startStream();
   const states = new Set<string>();
   first.isUp = second.isUp = false;
-  // At 800 kbit/s, each of these blocks holds up every connection's messages for 2 s.
-  for (const index of [2, 10, 20]) {
-    network.runUntil(network.nowMs + 2000, () => states.add(network.client.state));
-    first.socket.sendBlock(index, { paddingBytes: 200_000 });
+  // At 800 kbit/s, each of these blocks holds up every connection's messages for seconds.
+  const { socket } = first;
+  for (const [index, durationMs] of [
+    [2, 2000],
+    [10, 4000],
+    [20, 4000],
+  ] as const) {
+    network.runUntil(network.nowMs + durationMs, () => states.add(network.client.state));
+    socket.sendBlock(index, { paddingBytes: 100 * durationMs });
   }
-  assert.deepEqual([...states], ["connected", "slow"]);
+  assert.deepEqual([...states, socket.isClosed], ["connected", "slow", false]);
   network.runUntil(network.nowMs + 10_000);
   assert.equal(network.client.state, "disconnected");
 });
