@@ -18,6 +18,8 @@ const MAX_STEP_MS = 250;
 const MAX_FRAME_INTERVAL_MS = 2000;
 /** In time-lapse, keyframes are a GOP apart even without a gap. */
 const MAX_GOP_MS = 15_000;
+/** The leading pictures of an open GOP precede its keyframe by at most this, and need the GOP before it. */
+const MAX_LEADING_MS = 300;
 /** Covers the rounding of a picture's timestamp. */
 const ROUNDING_MS = 0.01;
 
@@ -113,7 +115,7 @@ export class ArchivePlayer {
   private makeFirstQuery(): ArchiveQuery {
     return {
       camera: this.camera,
-      beginUtcMs: this.positionUtcMs,
+      beginUtcMs: this.positionUtcMs - (this.isTimeLapse ? 0 : MAX_LEADING_MS),
       endUtcMs: Date.UTC(2200, 0),
       firstBlock: 0n,
       startsAtKeyframe: !this.isTimeLapse,

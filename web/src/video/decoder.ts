@@ -1,6 +1,6 @@
 import { findCodecString } from "./codec_string";
 import type { Frame } from "./frames";
-import { declareReorderDepth, hasH264Sps, MAX_DPB_FRAME_COUNT } from "./h264_sps";
+import { declareReorderDepth, hasH264Sps, isH264Idr, MAX_DPB_FRAME_COUNT } from "./h264_sps";
 
 /** Keeps the backlog outside WebCodecs, where it can be dropped. */
 const MAX_DECODE_QUEUE_SIZE = 8;
@@ -18,6 +18,10 @@ const NO_WEBCODECS: DecoderProblem = {
   title: "This browser cannot decode video",
   advice: "It lacks WebCodecs. Use a current Chrome, Chromium or Edge.",
 };
+const NO_IDR: DecoderProblem = {
+  title: "This browser cannot start the stream",
+  advice: "Turn off the camera's intra refresh and open GOPs. Recording and export still work.",
+};
 const SYNTHETIC_SOURCE: DecoderProblem = {
   title: "Synthetic test data",
   advice: "This camera sends random bytes, not pictures. Set its video source to an RTSP URL or a file.",
@@ -27,6 +31,8 @@ function describeUnsupportedCodec(frame: Frame, codecString: string): DecoderPro
   const advice = "Set the camera to H.264, or use another browser. Recording and export still work.";
   return { title: `This browser cannot decode ${frame.codec}`, advice: `The stream is ${codecString}. ${advice}` };
 }
+
+const isRecoveryPoint = (keyframe: Frame): boolean => keyframe.codec === "H.264" && !isH264Idr(keyframe.data);
 
 /** A VideoDecoder that configures itself from keyframes and, after any error, restarts at the next one. */
 export class Decoder {
@@ -38,6 +44,10 @@ export class Decoder {
   private codecString: string | null = null;
   private errorHandling: Promise<void> | null = null;
   private measuredDepth = 0;
+  /** An open GOP's leading pictures refer to the previous GOP, so they are wrong without it. */
+  private minPresentationTicks = -Infinity;
+  /** The keyframe of the current GOP, if decoding started there. */
+  private startFrame: Frame | null = null;
   private keyframeDepth = 0;
   private declaredDepth = 0;
   /** The latest measured frames since a keyframe. */
@@ -70,10 +80,8 @@ export class Decoder {
 
   decodeFrame(frame: Frame): void {
     let { data } = frame;
-    if (frame.isKeyframe) this.configureFor(frame);
-    if (this.decoder?.state !== "configured") return;
-    // Some cameras repeat the SPS before other frames, where a different one would reset the decoder.
-    if (frame.isKeyframe) this.keyframeDepth = this.measuredDepth;
+    if (frame.isKeyframe) this.startGop(frame);
+    if (this.decoder?.state !== "configured" || frame.presentationTicks < this.minPresentationTicks) return;
     if (frame.codec === "H.264" && hasH264Sps(data)) {
       ({ data, reorderDepth: this.declaredDepth } = declareReorderDepth(data, this.keyframeDepth));
     }
@@ -101,11 +109,24 @@ export class Decoder {
     this.decoder = this.codecString = null;
   }
 
+  private startGop(keyframe: Frame): void {
+    const previous = this.decoder;
+    this.configureFor(keyframe);
+    // Some cameras repeat the SPS before other frames, where a different one would reset the decoder.
+    this.keyframeDepth = this.measuredDepth;
+    const isContinued = this.decoder === previous && !keyframe.followsGap;
+    this.minPresentationTicks = isContinued ? -Infinity : keyframe.presentationTicks;
+    this.startFrame = isContinued ? null : keyframe;
+    if (this.decoder === previous && this.problem === NO_IDR) this.problem = null;
+    // Only an IDR clears the decoder's references by itself.
+    if (this.decoder === previous && keyframe.followsGap) void this.flush();
+  }
+
   private configureFor(keyframe: Frame): void {
     const codecString = findCodecString(keyframe);
     if (codecString !== null && codecString === this.codecString) return;
     this.close();
-    this.problem = null;
+    if (this.problem !== NO_IDR || !isRecoveryPoint(keyframe)) this.problem = null;
     if (keyframe.codec === "synthetic") this.problem = SYNTHETIC_SOURCE;
     else if (typeof VideoDecoder === "undefined") this.problem = isSecureContext ? NO_WEBCODECS : INSECURE_CONTEXT;
     this.hasFailed = codecString === null;
@@ -132,5 +153,7 @@ export class Decoder {
   private handleFailure(): void {
     this.close();
     this.hasFailed = true;
+    // Chromium starts at no P picture, and fails where a B-pyramid releases a reference that it never had.
+    if (this.startFrame && isRecoveryPoint(this.startFrame)) this.problem = NO_IDR;
   }
 }

@@ -38,7 +38,8 @@ export class FrameSequencer {
   acceptMedia(event: MediaEvent): SequencedFrame[] {
     this.storeMedia(event);
     const keyframeBlock = this.pending.findLast((block) => block.frames[0]?.isKeyframe && block.releasedCount === 0);
-    if (keyframeBlock) {
+    if (keyframeBlock?.frames[0]) {
+      keyframeBlock.frames[0].followsGap = this.needsKeyframe || keyframeBlock.id !== this.nextBlock;
       this.pending = this.pending.slice(this.pending.indexOf(keyframeBlock));
       this.nextBlock = keyframeBlock.id;
       this.needsKeyframe = false;

@@ -16,6 +16,8 @@ export interface Frame {
   /** On the source's clock, which orders the frames of different blocks exactly. */
   presentationTicks: number;
   data: Uint8Array;
+  /** Set on a keyframe whose predecessor the decoder does not get. */
+  followsGap?: boolean;
 }
 
 /** Gives the first frame the decode time `startTimeMs`. Returns null if any record is invalid. */
@@ -57,6 +59,7 @@ export class KeyframeFilter {
   admitBlock(block: Block, startTimeMs: number): Frame[] | null {
     const frames = parseFrames(block.media, startTimeMs);
     if (!frames?.[0] || (!frames[0].isKeyframe && block.id !== this.nextBlock)) return null;
+    if (block.id !== this.nextBlock) frames[0].followsGap = true;
     this.nextBlock = block.id + 1n;
     return frames;
   }

@@ -2,6 +2,7 @@
 import { BitReader, formatExpGolomb, joinNalUnits, packNalUnit, splitNalUnits } from "./bitstream";
 
 export const MAX_DPB_FRAME_COUNT = 16;
+const IDR_TYPE = 5;
 const SPS_TYPE = 7;
 const PROFILES_WITH_CHROMA_FORMAT = [44, 83, 86, 100, 110, 118, 122, 128, 134, 135, 138, 139, 244];
 const CHROMA_FORMAT_444 = 3;
@@ -16,6 +17,10 @@ export const isH264Sps = (unit: Uint8Array): boolean => ((unit[0] ?? 0) & 31) ==
 export function hasH264Sps(accessUnit: Uint8Array): boolean {
   for (const unit of splitNalUnits(accessUnit)) if (isH264Sps(unit)) return true;
   return false;
+}
+
+export function isH264Idr(accessUnit: Uint8Array): boolean {
+  return [...splitNalUnits(accessUnit)].some((unit) => ((unit[0] ?? 0) & 31) === IDR_TYPE);
 }
 
 function skipScalingLists(reader: BitReader, listCount: number): void {

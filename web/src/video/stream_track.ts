@@ -92,7 +92,7 @@ export class StreamTrack {
     this.hasLiveMedia ||= isLive;
     const frames = this.sequencer.acceptMedia(event);
     this.decoder.measureReordering(frames);
-    if (frames[0]?.isKeyframe) this.dropBacklog();
+    if (frames[0]?.isKeyframe) this.dropBacklog(frames[0]);
     this.queue.push(...frames);
     if (this.queue.length > MAX_QUEUED_FRAME_COUNT) {
       this.queue = [];
@@ -112,7 +112,7 @@ export class StreamTrack {
     }
   }
 
-  private dropBacklog(): void {
+  private dropBacklog(keyframe: SequencedFrame): void {
     const backlogMs = this.getNowMs() - this.playoutDelayMs - (this.queue[0]?.decodeTimeMs ?? Infinity);
     if (backlogMs <= MAX_BACKLOG_MS) return;
     // A decoder that still works through the cached GOP is not too slow.
@@ -120,6 +120,7 @@ export class StreamTrack {
       this.listener.handleOverload("slow_computer");
     }
     this.queue = [];
+    keyframe.followsGap = true;
   }
 
   private updatePlayoutDelay(event: MediaEvent, first: SequencedFrame, last: SequencedFrame): void {

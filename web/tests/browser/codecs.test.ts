@@ -9,6 +9,7 @@ import {
   generateUnrestrictedVideo,
   H264_OPTIONS,
 } from "../support/pattern";
+import { readStreamMedia, StreamProxy } from "../support/stream_proxy";
 
 type FixtureTest = (fixture: Fixture) => Promise<unknown>;
 
@@ -49,7 +50,7 @@ async function checkFrameSteps(test: TestContext, fixture: Fixture) {
   await page.waitForSelector(".recorded[data-state=playing]");
   await sleep(2000);
   let expected = await log.waitForFrameIndex("the picture is shown", () => true);
-  for (const key of "......,,,,,,,,") {
+  for (const key of ".".repeat(12) + ",".repeat(12)) {
     expected += key === "." ? 1 : -1;
     await page.waitForSelector(".recorded[data-state=playing]");
     await page.keyboard.press(key);
@@ -83,6 +84,28 @@ it("a source with B-frames", (suite) =>
       });
     }
   }));
+
+it("a source with open GOPs", (suite) =>
+  runWithVideo(`${H264_OPTIONS} -g 10 -bf 3 -b_strategy 0 -x264-params open-gop=1:b-pyramid=none`, async (fixture) => {
+    await suite.test("steps frame by frame", (test) => checkFrameSteps(test, fixture));
+    await suite.test("shows no leading picture after a gap", async (test) => {
+      const proxy = new StreamProxy();
+      proxy.forward = (frame, send) => void ((readStreamMedia(frame)?.block.id ?? 1n) % 3n !== 0n && send());
+      const log = new PixelLog(await fixture.openConsole(test, "#/wall?cameras=1", proxy.install), 1);
+      await log.waitForPictures("live", 90);
+      log.assertPicturesCorrect();
+      log.assertPicturesOrdered();
+    });
+  }));
+
+for (const options of ["-intra-refresh 1", "-g 10 -bf 3 -b_strategy 0 -x264-params open-gop=1"]) {
+  it(`explains why it cannot start a source with ${options}`, (test) =>
+    runWithVideo(`${H264_OPTIONS} ${options}`, async (fixture) => {
+      await fixture.waitForFootage(1, 2000);
+      const page = await fixture.openConsole(test, "#/wall?cameras=1");
+      await page.waitForSelector("text=Turn off the camera's intra refresh and open GOPs");
+    }));
+}
 
 // Some GPUs decode H.265, but none its monochrome 12-bit profile.
 it("a source with an unsupported codec", (suite) =>
