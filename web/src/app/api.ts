@@ -16,6 +16,8 @@ export interface Camera {
   id: number;
   name: string;
   stall_cause: WireCause | null;
+  /** Set while only the substream arrives. */
+  reduced_quality_cause: WireCause | null;
   last_picture_age_ms: number | null;
   gateway: number | null;
   route: string[];

@@ -93,7 +93,8 @@ export function diagnoseRoute(camera: Camera, cameras: Camera[], relays: Readonl
   }));
 
   if (camera.stall_cause === "no_route" && hops.length > 0) return { hops, finding: locateBreak(hops) };
-  if (camera.stall_cause === "radio_loss") {
+  const cause = camera.stall_cause ?? camera.reduced_quality_cause;
+  if (cause === "radio_loss") {
     const index = findMaxIndex(hops.map((hop) => (hop.receptionRate === null ? null : 1 - hop.receptionRate)));
     if (index >= 0) return { hops, finding: { kind: "weakest_link", first: index, last: index + 1 } };
   }
@@ -102,7 +103,7 @@ export function diagnoseRoute(camera: Camera, cameras: Camera[], relays: Readonl
     hops.map(({ report }) => (report && isReportCurrent(report) ? report.queue_delay_ms : null)),
   );
   const report = hops[index]?.report;
-  if (report && (camera.stall_cause === "congestion" || (!camera.stall_cause && isBottleneck(report)))) {
+  if (report && (cause === "congestion" || (!cause && isBottleneck(report)))) {
     return { hops, finding: { kind: "bottleneck", first: index, last: index } };
   }
   return { hops, finding: null };

@@ -1,12 +1,16 @@
 import type { MediaEvent, StreamEvent } from "../stream/cursor";
-import { NO_OPTIONS, type WireCause } from "../stream/messages";
+import { NO_OPTIONS, type StreamKind, type WireCause } from "../stream/messages";
 import type { Subscription, ViewerClient } from "../stream/viewer_client";
 import { Decoder, type DecoderProblem } from "./decoder";
 import { type Frame, parseFrames } from "./frames";
 import type { PictureStatus } from "./picture_status";
 import type { Surface } from "./surface";
 
-const OPTIONS = { ...NO_OPTIONS, isKeyframesOnly: true, isRecording: true, hasMainStream: true };
+const COMMON_OPTIONS = { ...NO_OPTIONS, isKeyframesOnly: true, isRecording: true };
+const OPTIONS = {
+  main: { ...COMMON_OPTIONS, hasMainStream: true },
+  substream: { ...COMMON_OPTIONS, hasSubstream: true },
+};
 /** No block has this ID or a later one, so such a subscription delivers only stall notices. */
 const NO_BLOCKS = 2n ** 64n - 1n;
 /** Bounds the bandwidth and decoding of an overview, however many thumbnails are visible. */
@@ -35,6 +39,7 @@ export class Thumbnail {
     readonly camera: number,
     readonly surface: Surface,
     readonly handleStatus: (status: PictureStatus) => void,
+    readonly stream: StreamKind,
   ) {}
 }
 
@@ -62,8 +67,13 @@ export class ThumbnailPoller {
     return Math.max(MIN_REFRESH_INTERVAL_MS, (1000 * this.thumbnails.size) / MAX_REFRESHES_PER_S);
   }
 
-  addThumbnail(camera: number, surface: Surface, handleStatus: Thumbnail["handleStatus"]): Thumbnail {
-    const thumbnail = new Thumbnail(camera, surface, handleStatus);
+  addThumbnail(
+    camera: number,
+    surface: Surface,
+    handleStatus: Thumbnail["handleStatus"],
+    stream: StreamKind = "main",
+  ): Thumbnail {
+    const thumbnail = new Thumbnail(camera, surface, handleStatus, stream);
     this.thumbnails.add(thumbnail);
     return thumbnail;
   }
@@ -87,7 +97,7 @@ export class ThumbnailPoller {
     let pendingCount = this.decodeQueue.length;
     for (const thumbnail of this.thumbnails) {
       const elapsedMs = nowMs - thumbnail.requestTimeMs;
-      const stallCause = thumbnail.subscription?.cursors.main.stallCause ?? null;
+      const stallCause = thumbnail.subscription?.cursors[thumbnail.stream].stallCause ?? null;
       thumbnail.stallCause = stallCause ?? thumbnail.stallCause;
       if (thumbnail.isRequested) pendingCount += Number(elapsedMs < PENDING_TIMEOUT_MS && !stallCause);
       // Only a keyframe can show that a stall has ended.
@@ -121,7 +131,12 @@ export class ThumbnailPoller {
     const handleEvent = (event: StreamEvent): void => {
       if ("block" in event) this.handleBlock(thumbnail, event);
     };
-    thumbnail.subscription = this.client.subscribe(thumbnail.camera, OPTIONS, handleEvent, thumbnail.nextBlock);
+    thumbnail.subscription = this.client.subscribe(
+      thumbnail.camera,
+      OPTIONS[thumbnail.stream],
+      handleEvent,
+      thumbnail.nextBlock,
+    );
   }
 
   private handleBlock(thumbnail: Thumbnail, { type, block, captureTimeMs }: MediaEvent): void {
@@ -130,7 +145,12 @@ export class ThumbnailPoller {
     // A stalled camera's subscription stays open for the keyframe that ends the stall.
     if (!thumbnail.stallCause) {
       thumbnail.isRequested = false;
-      thumbnail.subscription = this.client.subscribe(thumbnail.camera, OPTIONS, () => undefined, NO_BLOCKS);
+      thumbnail.subscription = this.client.subscribe(
+        thumbnail.camera,
+        OPTIONS[thumbnail.stream],
+        () => undefined,
+        NO_BLOCKS,
+      );
     }
     const keyframe = parseFrames(block.media, captureTimeMs)?.[0];
     if (!keyframe) return;

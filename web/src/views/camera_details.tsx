@@ -100,12 +100,14 @@ export function CameraDetails({ camera }: { camera: Camera }): JSX.Element {
   useEffect(() => backend.startPollingRelays(), [backend]);
   const diagnosis = diagnoseRoute(camera, backend.cameras.value ?? [], backend.relays.value);
   const { bearing_deg: bearingDeg = null } = backend.sites.value.get(`camera:${camera.id}`) ?? {};
-  const { stall_cause: cause, last_picture_age_ms: ageMs } = camera;
+  const cause = camera.stall_cause ?? camera.reduced_quality_cause;
+  const ageMs = camera.stall_cause && camera.last_picture_age_ms;
   return (
     <>
       {cause && (
         <div class="diagnosis">
           <strong>
+            {!camera.stall_cause && "Reduced quality: "}
             {CAUSE_TEXTS[cause].title}
             {ageMs !== null && ` for ${formatDuration(ageMs)}`}
           </strong>

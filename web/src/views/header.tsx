@@ -89,6 +89,7 @@ function Health(): JSX.Element {
   const [cameras, status] = [backend.cameras.value, backend.status.value];
   if (!cameras || !status) return <div class="health" />;
   const darkCount = cameras.filter((camera) => camera.stall_cause).length;
+  const reducedCount = cameras.filter((camera) => camera.reduced_quality_cause).length;
   const gatewayProblems = listGatewayProblems(status);
   const upGatewayCount = status.peers.filter((peer) => peer.up).length + 1;
   const archiveProblems = status.archives.flatMap((node) => {
@@ -99,8 +100,13 @@ function Health(): JSX.Element {
   const hasQuorum = savingCount >= (status.archives.length === 1 ? 1 : 2);
   return (
     <div class="health">
-      <a href={formatRoute({ view: "map" })} class="indicator" data-level={darkCount > 0 ? "poor" : "good"}>
+      <a
+        href={formatRoute({ view: "map" })}
+        class="indicator"
+        data-level={darkCount > 0 ? "poor" : reducedCount > 0 ? "fair" : "good"}
+      >
         {darkCount > 0 ? `${darkCount} of ${cameras.length} cameras dark` : `${cameras.length} cameras live`}
+        {reducedCount > 0 && `, ${reducedCount} reduced`}
       </a>
       <Indicator
         level={gatewayProblems.length > 0 ? "fair" : "good"}

@@ -168,13 +168,16 @@ export function CameraPanel({ camera }: { camera: Camera }): JSX.Element {
 function CameraLinks({ cameras }: { cameras: Camera[] }): JSX.Element {
   return (
     <div class="rows">
-      {cameras.map(({ id, name, stall_cause: cause, last_picture_age_ms: ageMs }) => (
-        <a key={id} class="row" href={formatRoute({ view: "map", node: `camera:${id}` })}>
-          <span class="name">{name}</span>
-          {cause && <span class="error">{CAUSE_TEXTS[cause].title}</span>}
-          {cause && ageMs !== null && <span class="muted">{formatDuration(ageMs)}</span>}
-        </a>
-      ))}
+      {cameras.map(
+        ({ id, name, stall_cause: cause, reduced_quality_cause: reductionCause, last_picture_age_ms: ageMs }) => (
+          <a key={id} class="row" href={formatRoute({ view: "map", node: `camera:${id}` })}>
+            <span class="name">{name}</span>
+            {cause && <span class="error">{CAUSE_TEXTS[cause].title}</span>}
+            {reductionCause && <span class="muted">{CAUSE_TEXTS[reductionCause].title}</span>}
+            {cause && ageMs !== null && <span class="muted">{formatDuration(ageMs)}</span>}
+          </a>
+        ),
+      )}
     </div>
   );
 }
@@ -220,12 +223,15 @@ export function NodePanel({ node }: { node: string }): JSX.Element {
 export function FaultPanel(): JSX.Element {
   const backend = useBackend();
   const bottlenecks = listBottlenecks(backend.relays.value.values());
+  const reducedCameras = backend.cameras.value?.filter((camera) => camera.reduced_quality_cause) ?? [];
   const darkCameras = backend.cameras.value?.filter((camera) => camera.stall_cause) ?? [];
   return (
     <>
       <p class="muted">Click a spot to find the cameras that face it, or a camera or relay to see its state.</p>
       <h3>Dark cameras: {darkCameras.length}</h3>
       <CameraLinks cameras={darkCameras} />
+      <h3>Reduced quality: {reducedCameras.length}</h3>
+      <CameraLinks cameras={reducedCameras} />
       <h3>Bottlenecks: {bottlenecks.length}</h3>
       <div class="rows">
         {bottlenecks.slice(0, MAX_BOTTLENECK_COUNT).map((report) => (

@@ -159,7 +159,8 @@ function useIsOnScreen(element: RefObject<Element>): boolean {
 
 /** A keyframe that is refreshed every few seconds while it is on the screen. */
 export function ThumbnailPicture({ camera }: { camera: number }): JSX.Element {
-  const { thumbnails } = useBackend();
+  const { thumbnails, camerasById } = useBackend();
+  const stream = camerasById.value.get(camera)?.reduced_quality_cause ? "substream" : "main";
   const screen = useRef<HTMLDivElement>(null);
   const getDeviceWidth = useDeviceWidth(screen);
   const [status, setStatus] = useState(STARTING_STATUS);
@@ -168,8 +169,13 @@ export function ThumbnailPicture({ camera }: { camera: number }): JSX.Element {
     setStatus(STARTING_STATUS);
     if (!screen.current || !isVisible) return;
     const publishStatus = throttleStatus<PictureStatus>(THUMBNAIL_LABEL_INTERVAL_MS, setStatus);
-    const thumbnail = thumbnails.addThumbnail(camera, new CanvasSurface(screen.current, getDeviceWidth), publishStatus);
+    const thumbnail = thumbnails.addThumbnail(
+      camera,
+      new CanvasSurface(screen.current, getDeviceWidth),
+      publishStatus,
+      stream,
+    );
     return () => thumbnails.removeThumbnail(thumbnail);
-  }, [thumbnails, camera, isVisible, getDeviceWidth]);
+  }, [thumbnails, camera, stream, isVisible, getDeviceWidth]);
   return <Picture camera={camera} status={status} screen={screen} />;
 }

@@ -112,6 +112,16 @@ describe("a camera with a substream", () => {
       );
     }));
 
+  it("shows stills of the substream while the main stream is silent", async (test) => {
+    test.after(() => camera.pausedStreams.clear());
+    camera.pausedStreams.add("main");
+    const page = await fixture.openConsole(test, "#/overview");
+    await page.waitForSelector("text=3 cameras live, 3 reduced");
+    const log = new PixelLog(page, 0);
+    await log.waitForPictures("still", 2);
+    log.assertPicturesCorrect();
+  });
+
   it("stays live on the substream when the connection cannot carry the main stream", (test) =>
     checkPictures(test, async (log, proxy, page) => {
       proxy.forward = (frame, send) =>
