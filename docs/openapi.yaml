@@ -130,6 +130,15 @@ paths:
     get:
       operationId: streamLive
       summary: Stream live video
+      parameters:
+        - name: stream
+          in: query
+          description: best is the substream while the main stream is absent, if both have the same codec.
+          schema: {type: string, enum: [main, substream, best], default: main}
+        - name: recording
+          in: query
+          description: Does not give the camera a watched camera's priority.
+          schema: {type: boolean, default: false}
       responses:
         "200": {$ref: "#/components/responses/TransportStream"}
         default: {$ref: "#/components/responses/Error"}
@@ -420,7 +429,7 @@ components:
                 type: string
                 enum: [bad_request, too_large, unauthorized, forbidden, forbidden_origin, unknown_camera, not_found,
                        no_footage, method_not_allowed, conflict, upgrade_required, unsupported_video, too_many_logins,
-                       too_many_connections, unknown_hold, unavailable, no_picture, busy, not_ready, internal_error]
+                       too_many_connections, unknown_hold, unavailable, no_picture, no_substream, busy, not_ready, internal_error]
               message: {type: string}
     Text:
       description: Plain text

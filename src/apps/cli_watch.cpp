@@ -3,7 +3,7 @@
 #include <map>
 
 #include "apps/cli_gateway.h"
-#include "client/keyframe_filter.h"
+#include "client/playout.h"
 #include "gateway/http/utc_text.h"
 #include "media/ffmpeg/muxer.h"
 
@@ -15,10 +15,16 @@ constexpr Duration kReportInterval = 1s;
 struct WatchOptions {
   GatewayOptions gateway;
   std::vector<std::string> cameras;
+  std::string stream = "main";
   double duration_s = 0;
   bool writes_video = false;
   bool prints_json = false;
+  bool is_recording = false;
 };
+
+std::string describe_reduction(std::optional<GapCause> cause) {
+  return cause ? fmt::format(" in reduced quality ({})", to_string(*cause)) : " in reduced quality";
+}
 
 // Prints each camera's state once a second, and every gap as it is reported.
 class Watcher final : public ViewerClient::Listener {
@@ -32,21 +38,27 @@ class Watcher final : public ViewerClient::Listener {
 
   void handle_live_block(MonotonicTime now, const Block& block, Duration age) override {
     CameraState& camera = cameras_[block.header.camera];
-    camera.stall_cause.reset();
     camera.received_bytes += block.media.size();
     camera.latency = std::max(camera.latency, age);
-    handle_priming_block(now, block, age);
+    camera.playout.handle_live_block(now, block, age);
+    play_live_frames(now, block.header);
+  }
+
+  void handle_early_frame(MonotonicTime now, const EarlyFrame& frame, Duration age) override {
+    cameras_[frame.header.camera].playout.handle_early_frame(now, frame, age);
+    play_live_frames(now, frame.header);
   }
 
   void handle_priming_block(MonotonicTime now, const Block& block, Duration age) override {
     CameraState& camera = cameras_[block.header.camera];
-    // A player would show an old priming block as live.
-    if (age > kLiveDeadline || !camera.filter.admit_block(block.header)) return;
-    camera.last_capture_time = now - age;
-    if (!muxer_) return;
-    Bytes output;
-    muxer_->write_block(block, output);
-    write_all(STDOUT_FILENO, output);
+    camera.playout.handle_priming_block(now, block, age);
+    play_frames(now, camera);
+  }
+
+  void handle_recovered_block(MonotonicTime now, const Block& block, Duration age) override {
+    CameraState& camera = cameras_[block.header.camera];
+    camera.playout.handle_recovered_block(now, block, age);
+    play_frames(now, camera);
   }
 
   void handle_missing(MonotonicTime /*now*/, CameraId camera, BlockId first, BlockId last, GapCause cause) override {
@@ -69,30 +81,51 @@ class Watcher final : public ViewerClient::Listener {
           static_cast<double>(std::exchange(camera.received_bytes, 0)) * 8e-3 / to_seconds(kReportInterval);
       const double latency_ms = to_milliseconds(std::exchange(camera.latency, {}));
       const auto age = camera.last_capture_time ? std::optional(now - *camera.last_capture_time) : std::nullopt;
-      std::string_view state = age && *age <= kLiveDeadline ? "live" : "waiting_for_keyframe";
-      if (camera.stall_cause) state = to_string(*camera.stall_cause);
+      const bool is_live = age && *age <= kLiveDeadline;
+      const bool is_reduced = is_live && camera.stream == StreamKind::kSubstream;
+      std::string_view state = is_live ? "live" : "waiting_for_keyframe";
+      if (camera.stall_cause && !is_reduced) state = to_string(*camera.stall_cause);
       if (!gateway) state = "no_gateway";
       print_event({{"event", "state"},
                    {"camera", id},
                    {"state", state},
+                   {"stream", camera.stream == StreamKind::kMain ? "main" : "substream"},
                    {"bitrate_kbit_s", std::lround(bitrate_kbit_s)},
                    {"max_latency_ms", latency_ms},
                    {"picture_age_ms", age ? nlohmann::ordered_json(to_milliseconds(*age)) : nullptr}},
-                  fmt::format("camera {}: {}, {:.0f} kbit/s, {}", id, state, bitrate_kbit_s,
+                  fmt::format("camera {}: {}{}, {:.0f} kbit/s, {}", id, state,
+                              is_reduced ? describe_reduction(camera.stall_cause) : "", bitrate_kbit_s,
                               age ? fmt::format("picture {:.2f} s old", to_seconds(*age)) : "no picture yet"));
     }
   }
 
  private:
   struct CameraState {
-    KeyframeFilter filter;
+    Playout playout;
     std::optional<GapCause> stall_cause;
-    // Of the newest block that decodes.
+    // Of the newest frames that decode.
+    StreamKind stream = StreamKind::kMain;
     std::optional<MonotonicTime> last_capture_time;
     // The total and the maximum since the last report.
     std::size_t received_bytes = 0;
     Duration latency{};
   };
+
+  void play_live_frames(MonotonicTime now, const BlockHeader& header) {
+    CameraState& camera = cameras_[header.camera];
+    if (header.stream == StreamKind::kMain) camera.stall_cause.reset();
+    play_frames(now, camera);
+  }
+
+  void play_frames(MonotonicTime now, CameraState& camera) {
+    Bytes output;
+    while (const std::optional<Playout::Piece> piece = camera.playout.take_piece(now)) {
+      camera.stream = piece->frames.header.stream;
+      camera.last_capture_time = piece->capture_time;
+      if (muxer_) muxer_->write_block(piece->frames, output);
+    }
+    if (!output.empty()) write_all(STDOUT_FILENO, output);
+  }
 
   void print_event(nlohmann::ordered_json event, const std::string& text) const {
     const std::string time = format_utc(std::chrono::floor<Duration>(std::chrono::system_clock::now()));
@@ -129,8 +162,10 @@ int watch_cameras(const WatchOptions& options) {
   for (const std::string& text : options.cameras) cameras.push_back(host.resolve_camera(text));
   Watcher watcher(options, cameras);
   host.start(watcher);
+  SubscriptionOptions subscription = Playout::make_options(kStreamChoices.at(options.stream));
+  subscription.is_recording = options.is_recording;
   host.use_client([&](ViewerClient& client, MonotonicTime now) {
-    for (const CameraId camera : cameras) client.subscribe(now, camera);
+    for (const CameraId camera : cameras) client.subscribe(now, camera, subscription);
   });
   try {
     host.run_task(report_periodically(host, watcher, from_seconds(options.duration_s)));
@@ -145,6 +180,10 @@ const Subcommand kWatch("watch", "Follow live cameras, failing over between gate
   auto options = std::make_shared<WatchOptions>();
   app.add_option("CAMERA", options->cameras, "Camera ids or names")->required();
   app.add_flag("--video", options->writes_video, "Write MPEG-TS to standard output, and reports to standard error");
+  app.add_option("--stream", options->stream, "main, substream, or best: the substream while the main stream is absent")
+      ->check(CLI::IsMember(kStreamChoices))
+      ->capture_default_str();
+  app.add_flag("--recording", options->is_recording, "Do not give the cameras a watched camera's priority");
   app.add_option("--duration-s", options->duration_s, "Stop after this many seconds; 0 runs until Ctrl-C")
       ->check(CLI::Range(0.0, 1e9));
   app.add_flag("--json", options->prints_json, "Print one JSON object per line");

@@ -1,2 +1,2 @@
-ridgeline_add_library(client ridgeline_wire)
+ridgeline_add_library(client ridgeline_media ridgeline_wire)
 ridgeline_add_subdirectories(.)

@@ -28,7 +28,9 @@ class OutputTimeline {
   void begin_block(const BlockHeader& header, const std::vector<VideoFrame>& frames, std::optional<Duration> position) {
     const VideoFrame& first = frames.front();
     const BlockHeader previous = std::exchange(previous_header_, header).value_or(BlockHeader{});
-    if (header.boot_id != previous.boot_id || first.decode_ticks <= last_source_ticks_) offset_ticks_.reset();
+    if (header.boot_id != previous.boot_id || header.stream != previous.stream ||
+        first.decode_ticks <= last_source_ticks_)
+      offset_ticks_.reset();
     if (position) {
       target_offset_ticks_ = to_ticks(*position) - first.decode_ticks;
     } else if (!offset_ticks_) {

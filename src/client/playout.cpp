@@ -1,0 +1,118 @@
+#include "client/playout.h"
+
+#include "media/frame_record.h"
+
+namespace ridgeline {
+namespace {
+
+// The main stream is behind the substream by up to a block even while both arrive.
+constexpr Duration kMaxMainLag = 700ms;
+
+}  // namespace
+
+const std::map<std::string, StreamChoice> kStreamChoices = {
+    {"main", StreamChoice::kMain}, {"substream", StreamChoice::kSubstream}, {"best", StreamChoice::kBest}};
+
+SubscriptionOptions Playout::make_options(StreamChoice choice) {
+  return {.has_early_frames = true,
+          .has_recovered_blocks = true,
+          .has_main_stream = choice != StreamChoice::kSubstream,
+          .has_substream = choice != StreamChoice::kMain,
+          .requests_substream = choice == StreamChoice::kSubstream};
+}
+
+void Playout::handle_early_frame(MonotonicTime now, const EarlyFrame& frame, Duration age) {
+  add_piece(now, frame.header, frame.record, age);
+}
+
+void Playout::add_block(MonotonicTime now, const Block& block, Duration age) {
+  BufferedBlock& buffered = blocks_[block.header.stream][block.header.id];
+  buffered.is_complete = true;
+  const std::size_t offset = std::min(buffered.size_bytes, block.media.size());
+  add_piece(now, block.header, block.media.slice(offset, block.media.size() - offset), age);
+}
+
+void Playout::add_piece(MonotonicTime now, const BlockHeader& header, SharedBytes media, Duration age) {
+  BufferedBlock& buffered = blocks_[header.stream][header.id];
+  const BlockHeader previous = std::exchange(buffered.header, header);
+  const bool is_first = buffered.pieces.empty();
+  if (is_first) buffered.capture_time = now - age;
+  if (is_first && header.is_keyframe) {
+    const auto frames = parse_frame_records(media);
+    if (frames && !frames->empty()) buffered.codec = frames->front().codec;
+  }
+  if (!media.empty()) {
+    buffered.size_bytes += media.size();
+    Piece piece{{header, std::move(media)}, buffered.capture_time + previous.duration};
+    BlockHeader& part = piece.frames.header;
+    part.capture_time += previous.duration;
+    part.capture_utc += previous.duration;
+    part.duration -= previous.duration;
+    part.frame_count -= previous.frame_count;
+    part.is_keyframe = header.is_keyframe && is_first;
+    buffered.pieces.push_back(std::move(piece));
+  }
+  remove_expired(now);
+  handle_input();
+}
+
+void Playout::remove_expired(MonotonicTime now) {
+  // Past a block that has been returned whole, before it can expire.
+  std::ignore = find_next_piece();
+  for (const StreamKind stream : kStreamKinds) {
+    std::erase_if(blocks_[stream], [&](const auto& entry) { return now - entry.second.capture_time > kLiveDeadline; });
+  }
+}
+
+const Playout::Piece* Playout::find_next_piece() {
+  while (position_) {
+    const auto entry = blocks_[position_->stream].find(position_->block);
+    if (entry == blocks_[position_->stream].end()) break;
+    const BufferedBlock& block = entry->second;
+    if (position_->piece_index < block.pieces.size()) return &block.pieces[position_->piece_index];
+    if (!block.is_complete) break;
+    position_ = {position_->stream, position_->block.get_successor()};
+  }
+  return nullptr;
+}
+
+std::optional<Playout::Position> Playout::find_keyframe(StreamKind stream, MonotonicTime earliest_time) const {
+  for (auto entry = blocks_[stream].lower_bound(unplayed_blocks_[stream]); entry != blocks_[stream].end(); ++entry) {
+    const BufferedBlock& block = entry->second;
+    // No container continues in another codec. Only the main stream is worth ending the consumer's output for.
+    const bool is_playable = block.codec && (stream == StreamKind::kMain || !position_ || position_->stream == stream ||
+                                             block.codec == codec_);
+    if (is_playable && block.capture_time >= earliest_time) return Position{stream, entry->first};
+  }
+  return std::nullopt;
+}
+
+// Where to continue when the next piece is absent.
+std::optional<Playout::Position> Playout::find_restart() const {
+  const StreamKind stream = position_ ? position_->stream : StreamKind::kMain;
+  if (const auto keyframe = find_keyframe(stream, kDistantPast)) return keyframe;
+  if (stream == StreamKind::kSubstream || blocks_.substream.empty()) return std::nullopt;
+  const BufferedBlock& newest = blocks_.substream.rbegin()->second;
+  if (newest.capture_time + newest.header.duration < output_end_time_ + kMaxMainLag) return std::nullopt;
+  return find_keyframe(StreamKind::kSubstream, output_end_time_);
+}
+
+std::optional<Playout::Piece> Playout::take_piece(MonotonicTime now) {
+  remove_expired(now);
+  if (position_ && position_->stream == StreamKind::kSubstream) {
+    if (const auto keyframe = find_keyframe(StreamKind::kMain, output_end_time_ - kMaxMainLag)) position_ = keyframe;
+  }
+  if (find_next_piece() == nullptr) {
+    const std::optional<Position> restart = find_restart();
+    if (!restart) return std::nullopt;
+    position_ = restart;
+  }
+  Piece piece = *find_next_piece();
+  if (piece.frames.header.is_keyframe) codec_ = blocks_[position_->stream].at(position_->block).codec;
+  ++position_->piece_index;
+  unplayed_blocks_[position_->stream] = position_->block.get_successor();
+  output_end_time_ = piece.capture_time + piece.frames.header.duration;
+  return piece;
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "client/viewer_client.h"
+#include "media/video_source.h"
+
+namespace ridgeline {
+
+enum class StreamChoice : std::uint8_t { kMain, kSubstream, kBest };
+
+// By the names in the API.
+extern const std::map<std::string, StreamChoice> kStreamChoices;
+
+// Orders one camera's subscription for a player that shows every frame it is given, such as one of MPEG-TS. It returns
+// only frames that decode, each once, and none of a block older than kLiveDeadline. So a recovered block helps only
+// within that age, and a consumer that falls behind resumes at a keyframe.
+class Playout : public ViewerClient::Listener {
+ public:
+  struct Piece {
+    // Consecutive frames of a block, with a header that covers only them.
+    Block frames;
+    // Of the first of them. Never later than the truth.
+    MonotonicTime capture_time;
+  };
+
+  [[nodiscard]] static SubscriptionOptions make_options(StreamChoice choice);
+
+  void handle_live_block(MonotonicTime now, const Block& block, Duration age) override { add_block(now, block, age); }
+  void handle_priming_block(MonotonicTime now, const Block& block, Duration age) override {
+    add_block(now, block, age);
+  }
+  void handle_recovered_block(MonotonicTime now, const Block& block, Duration age) override {
+    add_block(now, block, age);
+  }
+  void handle_early_frame(MonotonicTime now, const EarlyFrame& frame, Duration age) override;
+
+  // Returns the main stream where it can, and otherwise a substream of the same codec.
+  std::optional<Piece> take_piece(MonotonicTime now);
+
+ protected:
+  // take_piece() may have a result.
+  virtual void handle_input() {}
+
+ private:
+  struct BufferedBlock {
+    MonotonicTime capture_time;
+    // Of all frames so far.
+    BlockHeader header;
+    std::size_t size_bytes = 0;
+    std::vector<Piece> pieces;
+    // Only of a keyframe block that is well formed.
+    std::optional<Codec> codec;
+    bool is_complete = false;
+  };
+  struct Position {
+    StreamKind stream{};
+    BlockId block;
+    std::size_t piece_index = 0;
+  };
+
+  void add_block(MonotonicTime now, const Block& block, Duration age);
+  // `media` follows the bytes held of the block, and `header` ends with it.
+  void add_piece(MonotonicTime now, const BlockHeader& header, SharedBytes media, Duration age);
+  void remove_expired(MonotonicTime now);
+  [[nodiscard]] const Piece* find_next_piece();
+  // The first keyframe block of `stream` that has not been returned and was captured at `earliest_time` or later.
+  [[nodiscard]] std::optional<Position> find_keyframe(StreamKind stream, MonotonicTime earliest_time) const;
+  [[nodiscard]] std::optional<Position> find_restart() const;
+
+  PerStream<std::map<BlockId, BufferedBlock>> blocks_;
+  // Of the next piece.
+  std::optional<Position> position_;
+  // The successor of the last block of each stream that a piece was returned from.
+  PerStream<BlockId> unplayed_blocks_;
+  std::optional<Codec> codec_;
+  MonotonicTime output_end_time_ = kDistantPast;
+};
+
+}  // namespace ridgeline

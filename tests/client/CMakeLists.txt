@@ -1,0 +1,1 @@
+ridgeline_add_test(client ridgeline_client nlohmann_json::nlohmann_json)

@@ -1,0 +1,121 @@
+#include "client/playout.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "media/frame_record.h"
+
+namespace ridgeline {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+constexpr Duration kFrameInterval = 250ms;
+
+// Block N has two frames, was captured at N * 500 ms, and is a keyframe block if N is even.
+class PlayoutTest : public ::testing::Test {
+ protected:
+  Block make_frames(std::uint32_t sequence, StreamKind stream, std::uint16_t frame_count) const {
+    const bool is_keyframe = sequence % 2 == 0;
+    const Codec codec = stream == StreamKind::kMain ? Codec::kH264 : substream_codec;
+    Bytes media;
+    for (int index = 0; index < frame_count; ++index) {
+      const std::int64_t ticks = 2 * sequence + index;
+      append_frame_record({codec, is_keyframe && index == 0, ticks, ticks, SharedBytes(Bytes(10))}, media);
+    }
+    return {{.id = {1, sequence},
+             .duration = frame_count * kFrameInterval,
+             .frame_count = frame_count,
+             .is_keyframe = is_keyframe,
+             .stream = stream},
+            SharedBytes(std::move(media))};
+  }
+  Duration advance_to_end_of(std::uint32_t sequence) {
+    const MonotonicTime capture_time{2 * sequence * kFrameInterval};
+    now = std::max(now, capture_time + 2 * kFrameInterval);
+    return now - capture_time;
+  }
+  void add_block(std::uint32_t sequence, StreamKind stream = StreamKind::kMain) {
+    const Duration age = advance_to_end_of(sequence);
+    playout.handle_live_block(now, make_frames(sequence, stream, 2), age);
+  }
+  void add_first_frame(std::uint32_t sequence) {
+    const Duration age = advance_to_end_of(sequence);
+    const Block part = make_frames(sequence, StreamKind::kMain, 1);
+    playout.handle_early_frame(now, {part.header, part.media}, age);
+  }
+  // As "m3" for frame 3 of the main stream, and "s3" for that of the substream.
+  std::vector<std::string> take_frames() {
+    std::vector<std::string> names;
+    while (const auto piece = playout.take_piece(now)) {
+      const std::vector<VideoFrame> frames = parse_frame_records(piece->frames.media).value();
+      EXPECT_EQ(frames.size(), piece->frames.header.frame_count);
+      EXPECT_EQ(piece->capture_time, MonotonicTime{frames[0].decode_ticks * kFrameInterval});
+      for (const VideoFrame& frame : frames) {
+        names.push_back(
+            fmt::format("{}{}", piece->frames.header.stream == StreamKind::kMain ? 'm' : 's', frame.decode_ticks));
+      }
+    }
+    return names;
+  }
+
+  MonotonicTime now;
+  Codec substream_codec = Codec::kH264;
+  Playout playout;
+};
+
+TEST_F(PlayoutTest, ReturnsAnEarlyFrameAtOnceAndNotAgainWithItsBlock) {
+  add_first_frame(0);
+  EXPECT_THAT(take_frames(), ElementsAre("m0"));
+  add_block(0);
+  EXPECT_THAT(take_frames(), ElementsAre("m1"));
+}
+
+TEST_F(PlayoutTest, HoldsFramesBehindAGapUntilItIsRecovered) {
+  add_first_frame(0);
+  add_block(1);
+  EXPECT_THAT(take_frames(), ElementsAre("m0"));
+  add_block(0);
+  EXPECT_THAT(take_frames(), ElementsAre("m1", "m2", "m3"));
+}
+
+TEST_F(PlayoutTest, ResumesAtAKeyframeAndNeverGoesBack) {
+  add_first_frame(0);
+  add_block(1);
+  add_block(2);
+  EXPECT_THAT(take_frames(), ElementsAre("m0", "m4", "m5"));
+  add_block(0);
+  EXPECT_THAT(take_frames(), IsEmpty());
+}
+
+TEST_F(PlayoutTest, SlowConsumerSkipsToAKeyframeThatIsStillLive) {
+  add_block(0);
+  EXPECT_THAT(take_frames(), ElementsAre("m0", "m1"));
+  for (std::uint32_t sequence = 1; sequence <= 6; ++sequence) add_block(sequence);
+  EXPECT_THAT(take_frames(), ElementsAre("m8", "m9", "m10", "m11", "m12", "m13"));
+}
+
+TEST_F(PlayoutTest, PlaysTheSubstreamOnlyWhileTheMainStreamIsAbsent) {
+  for (const std::uint32_t sequence : {0, 1}) {
+    for (const StreamKind stream : kStreamKinds) add_block(sequence, stream);
+  }
+  add_block(2, StreamKind::kSubstream);
+  EXPECT_THAT(take_frames(), ElementsAre("m0", "m1", "m2", "m3"));
+  add_block(3, StreamKind::kSubstream);
+  EXPECT_THAT(take_frames(), ElementsAre("s4", "s5", "s6", "s7"));
+  add_block(4, StreamKind::kSubstream);
+  add_block(4);
+  EXPECT_THAT(take_frames(), ElementsAre("m8", "m9"));
+}
+
+TEST_F(PlayoutTest, NeverMixesCodecs) {
+  substream_codec = Codec::kH265;
+  add_block(0);
+  EXPECT_THAT(take_frames(), ElementsAre("m0", "m1"));
+  for (const std::uint32_t sequence : {2, 3}) add_block(sequence, StreamKind::kSubstream);
+  EXPECT_THAT(take_frames(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace ridgeline
