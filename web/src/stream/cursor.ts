@@ -126,7 +126,8 @@ export class StreamCursor {
     open.sizeBytes += block.media.length;
     open.captureTimeMs = captureTimeMs;
     if (block.id >= this.nextBlock) {
-      this.advanceToBlock(nowMs, message, 0);
+      this.advanceToBlock(message);
+      this.overdueTimeMs = Math.min(nowMs + OVERDUE_TIMEOUT_MS, captureTimeMs + LIVE_DEADLINE_MS);
       if (nowMs - captureTimeMs <= MAX_DELIVERY_AGE_MS && block.frameCount === open.liveFrameCount + 1) {
         ++open.liveFrameCount;
         this.isFailingOver = false;
@@ -144,14 +145,18 @@ export class StreamCursor {
       this.recoverBlock(event);
       return;
     }
+    // With few frames a second, the next block starts long after this one has arrived.
+    const endTimeMs = event.captureTimeMs + block.durationMs;
     // Only a block that is certainly older than the subscription may end a gap without a report.
     if (this.isPriming && nowMs - message.minAgeMs < this.subscribeTimeMs) {
       if (block.isKeyframe || block.id === this.nextPrimingBlock) {
         this.nextPrimingBlock = block.id + 1n;
         this.events.push({ type: "priming", ...event });
       }
+      this.overdueTimeMs = Math.max(this.overdueTimeMs, endTimeMs + OVERDUE_TIMEOUT_MS);
     } else {
-      this.advanceToBlock(nowMs, message, block.durationMs);
+      this.advanceToBlock(message);
+      this.overdueTimeMs = Math.min(Math.max(nowMs, endTimeMs) + OVERDUE_TIMEOUT_MS, endTimeMs + LIVE_DEADLINE_MS);
       if (nowMs - event.captureTimeMs <= MAX_DELIVERY_AGE_MS) {
         this.isFailingOver = false;
         this.events.push({ type: "live", ...event });
@@ -164,7 +169,7 @@ export class StreamCursor {
   }
 
   /** Reports the blocks before that of `message`, and ends priming and any stall. */
-  private advanceToBlock(nowMs: number, message: StreamMedia, deliveredMs: number): void {
+  private advanceToBlock(message: StreamMedia): void {
     const { block, earliestCaptureTimeMs } = message;
     const skipStart = block.id - BigInt(block.skippedCount);
     const firstSkipped = skipStart > this.nextBlock ? skipStart : this.nextBlock;
@@ -174,7 +179,6 @@ export class StreamCursor {
     this.isPriming = false;
     this.stallCause = null;
     this.resumeTimeMs = earliestCaptureTimeMs;
-    this.overdueTimeMs = Math.min(nowMs + OVERDUE_TIMEOUT_MS, earliestCaptureTimeMs + deliveredMs + LIVE_DEADLINE_MS);
   }
 
   private reportMissing(first: bigint, last: bigint, cause: WireCause): void {
