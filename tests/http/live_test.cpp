@@ -125,6 +125,35 @@ TEST_F(LiveTest, TransportStreamStartsAndResumesAtKeyframes) {
   EXPECT_EQ(hash_video(video), concatenate(slice(source, 10, 24), slice(source, 30, 40)));
 }
 
+TEST_F(LiveTest, TransportStreamCarriesTheChosenStream) {
+  start_cluster();
+  std::vector<Block> substream_blocks = make_blocks(50, "80x60");
+  const Hashes substream = hash_pictures("source.mp4");
+  const std::vector<Block> main_blocks = make_blocks(50);
+  const Hashes main = hash_pictures("source.mp4");
+  for (Block& block : substream_blocks) block.header.stream = StreamKind::kSubstream;
+  std::map<std::string, RawConnection> connections;
+  for (const char* query : {"", "?stream=substream", "?stream=best"}) {
+    connections.try_emplace(query, get_url()).first->second.start_stream(kCameraPath + "/live.ts" + query);
+  }
+  ASSERT_TRUE(wait_for_viewer_count(3));
+  const std::vector<Block> blocks = concatenate(slice(main_blocks, 0, 3), slice(substream_blocks, 3, 15));
+  for (const Block& block : blocks) {
+    gateways[0]->inject_live_block(block);
+    std::this_thread::sleep_for(block.header.duration);
+  }
+
+  const auto read_pictures = [&](const char* query, const std::vector<Block>& expected_blocks) {
+    const std::size_t size_bytes = mux_blocks(expected_blocks, Container::kMpegTs).size();
+    return hash_video(
+        connections.at(query).read_until([&](const std::string& text) { return text.size() >= size_bytes; }));
+  };
+  EXPECT_EQ(read_pictures("", slice(blocks, 0, 3)), slice(main, 0, 10));
+  EXPECT_EQ(read_pictures("?stream=substream", slice(blocks, 3, 15)), slice(substream, 10, 50));
+  EXPECT_EQ(read_pictures("?stream=best", blocks), concatenate(slice(main, 0, 10), slice(substream, 10, 50)));
+  EXPECT_EQ(send_get(kCameraPath + "/live.ts?stream=low").result_int(), 400);
+}
+
 TEST_F(LiveTest, WatchCommandWritesVideoUntilThePlayerExits) {
   start_cluster();
   const std::vector<Block> blocks = make_blocks(10);
