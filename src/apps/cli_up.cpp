@@ -46,8 +46,6 @@ Subcommand::Action define_up(CLI::App& app) {
       ->allow_extra_args(false);
   app.add_option("--host-index", options.host_index, "Which --host this machine is, from 0")->type_name("N");
   app.add_option("--secret-file", options.secret_file, "The secret that the hosts share")->type_name("FILE");
-  app.add_flag("--spread-recorders", options.spreads_recorders,
-               "Divide each recording viewer among all gateways; see docs/scaling.md");
   return [arguments] { return run_up(*arguments); };
 }
 

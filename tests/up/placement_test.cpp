@@ -10,10 +10,9 @@ class PlacementTest : public testing::Test {
   [[nodiscard]] Placement make_placement(const std::vector<std::string>& texts) const {
     std::vector<HostSpec> hosts(texts.size());
     std::ranges::transform(texts, hosts.begin(), parse_host_spec);
-    return {scenario, topology, hosts, viewer_layout};
+    return {scenario, topology, hosts, /*has_viewers=*/true};
   }
 
-  ViewerLayout viewer_layout = ViewerLayout::kStandard;
   Scenario scenario = parse_scenario("topology = { layout = 'chain', hop_count = 5, camera_count = 2 }");
   Topology topology = build_topology(scenario);
 };
@@ -32,7 +31,7 @@ TEST_F(PlacementTest, NamedNodesPrecedeRolesAndRolesPrecedeTheRest) {
   EXPECT_THAT(placement.list_gateway_urls(), testing::ElementsAre("https://127.0.0.1:10002"));
 }
 
-TEST_F(PlacementTest, FewLinksCrossHostsAndViewersRunBesideTheirGateway) {
+TEST_F(PlacementTest, FewLinksCrossHostsAndViewersShareTheirHostsEqually) {
   scenario = parse_scenario("");
   topology = build_topology(scenario);
   const Placement placement =
@@ -48,8 +47,8 @@ TEST_F(PlacementTest, FewLinksCrossHostsAndViewersRunBesideTheirGateway) {
     }
   }
   EXPECT_LT(crossing_count / link_count, 0.08);
-  for (const ViewerId viewer : {0, 2, 58}) EXPECT_EQ(placement.get_process({Role::kViewer, viewer}).host_index, 1);
-  EXPECT_EQ(placement.get_process({Role::kViewer, 1}).host_index, 2);
+  for (const ViewerId viewer : {0, 1, 2, 61})
+    EXPECT_EQ(placement.get_process({Role::kViewer, viewer}).host_index, viewer % 3);
 }
 
 TEST_F(PlacementTest, SectorsCarrySimilarVideoWhereCamerasCluster) {
@@ -63,21 +62,15 @@ TEST_F(PlacementTest, SectorsCarrySimilarVideoWhereCamerasCluster) {
   EXPECT_THAT(camera_counts, testing::Each(testing::AllOf(testing::Gt(60), testing::Lt(140))));
 }
 
-TEST_F(PlacementTest, RecordingViewersStartOnTheFirstAndLastGatewayUnlessSpread) {
+TEST_F(PlacementTest, RecordingViewersStartOnTheFirstAndLastGateway) {
   scenario = parse_scenario("topology = { gateway_count = 3, camera_count = 200, camera_hops = [1, 15] }");
   topology = build_topology(scenario);
-  const auto list_first_gateways = [&] {
-    const Placement placement = make_placement({"127.0.0.1"});
-    std::vector<GatewayId> gateways;
-    for (const PlacedProcess& process : placement.get_processes()) {
-      if (process.viewer.kind != ViewerSpec::Kind::kRecording) continue;
-      gateways.push_back(process.viewer.recorder.first_gateway);
-    }
-    return gateways;
-  };
-  EXPECT_THAT(list_first_gateways(), testing::ElementsAre(0, 0, 0, 0, 2, 2, 2, 2));
-  viewer_layout = ViewerLayout::kSpreadRecorders;
-  EXPECT_THAT(list_first_gateways(), testing::ElementsAre(0, 1, 2, 0, 2, 0, 1, 2));
+  const Placement placement = make_placement({"127.0.0.1"});
+  std::vector<GatewayId> gateways;
+  for (const PlacedProcess& process : placement.get_processes()) {
+    if (process.viewer.kind == ViewerSpec::Kind::kRecording) gateways.push_back(process.viewer.recorder.first_gateway);
+  }
+  EXPECT_THAT(gateways, testing::ElementsAre(0, 0, 0, 0, 2, 2, 2, 2));
 }
 
 TEST_F(PlacementTest, RunsOnOneMachineGetDifferentAddresses) {

@@ -108,7 +108,7 @@ class UpTest : public testing::Test {
 
   TemporaryDirectory directory;
   fs::path scenario_path = directory.get_path() / "scenario.toml";
-  Placement address_claim{{}, {}, {}, ViewerLayout::kNone};
+  Placement address_claim{{}, {}, {}, /*has_viewers=*/false};
 };
 
 }  // namespace ridgeline

@@ -120,13 +120,12 @@ HostSpec parse_host_spec(const std::string& text) {
   return host;
 }
 
-Placement::Placement(const Scenario& scenario, const Topology& topology, std::vector<HostSpec> hosts,
-                     ViewerLayout viewer_layout)
+Placement::Placement(const Scenario& scenario, const Topology& topology, std::vector<HostSpec> hosts, bool has_viewers)
     : hosts_(std::move(hosts)) {
   for (const Role role : {Role::kRelay, Role::kCamera, Role::kGateway, Role::kArchive}) {
     for (NodeId id{role, 0}; id.index < topology.get_node_count(role); ++id.index) processes_.push_back({id});
   }
-  if (viewer_layout != ViewerLayout::kNone) add_viewers(scenario, topology, viewer_layout);
+  if (has_viewers) add_viewers(scenario, topology);
   if (hosts_.empty()) claim_loopback_address();
 
   std::set<NodeId> named_nodes;
@@ -142,7 +141,7 @@ Placement::Placement(const Scenario& scenario, const Topology& topology, std::ve
   assign_ports();
 }
 
-void Placement::add_viewers(const Scenario& scenario, const Topology& topology, ViewerLayout layout) {
+void Placement::add_viewers(const Scenario& scenario, const Topology& topology) {
   std::uint32_t index = 0;
   const auto add_process = [&](const ViewerSpec& spec) { processes_.push_back({{Role::kViewer, index++}, spec}); };
   const RunDescription run = make_run_description(scenario, topology, false);
@@ -154,10 +153,8 @@ void Placement::add_viewers(const Scenario& scenario, const Topology& topology, 
   RecorderConfig recorder{.gateway_count = topology.gateway_count, .camera_count = topology.camera_count};
   recorder.part_count = divide_rounding_up(topology.camera_count, kCamerasPerViewerProcess);
   for (const ViewerId viewer : run.recording_viewers) {
-    const GatewayId first_gateway = viewer == run.recording_viewers.front() ? 0 : topology.gateway_count - 1;
+    recorder.first_gateway = viewer == run.recording_viewers.front() ? 0 : topology.gateway_count - 1;
     for (recorder.part_index = 0; recorder.part_index < recorder.part_count; ++recorder.part_index) {
-      const std::uint32_t offset = layout == ViewerLayout::kSpreadRecorders ? recorder.part_index : 0;
-      recorder.first_gateway = (first_gateway + offset) % topology.gateway_count;
       add_process({ViewerSpec::Kind::kRecording, viewer, {}, recorder});
     }
   }
@@ -217,15 +214,6 @@ void Placement::assign_hosts(const Topology& topology) {
       members[index]->host_index =
           hosts[role == Role::kViewer ? index % hosts.size() : index * hosts.size() / members.size()];
     }
-  }
-  // A viewer that may run on its first gateway's host does, which keeps its video off the network.
-  for (PlacedProcess& process : processes_) {
-    if (process.id.role != Role::kViewer) continue;
-    const ViewerSpec& spec = process.viewer;
-    const GatewayId gateway =
-        spec.kind == ViewerSpec::Kind::kWorkload ? spec.viewer % topology.gateway_count : spec.recorder.first_gateway;
-    const std::size_t host_index = get_process({Role::kGateway, gateway}).host_index;
-    if (hosts_[host_index].roles.contains(Role::kViewer)) process.host_index = host_index;
   }
 }
 

@@ -36,19 +36,10 @@ struct PlacedProcess {
   SocketAddress http_address;
 };
 
-enum class ViewerLayout : std::uint8_t {
-  kNone,
-  // One recording viewer starts on the first gateway and one on the last.
-  kStandard,
-  // Each recording viewer's parts start on all gateways in turn. The two get each camera from different gateways.
-  kSpreadRecorders,
-};
-
 class Placement {
  public:
   // With no `hosts`, claims a loopback address and HTTP ports that no other run uses. Throws ConfigError.
-  Placement(const Scenario& scenario, const Topology& topology, std::vector<HostSpec> hosts,
-            ViewerLayout viewer_layout);
+  Placement(const Scenario& scenario, const Topology& topology, std::vector<HostSpec> hosts, bool has_viewers);
 
   [[nodiscard]] const std::vector<HostSpec>& get_hosts() const { return hosts_; }
   [[nodiscard]] bool is_distributed() const { return reserved_sockets_.empty(); }
@@ -64,7 +55,7 @@ class Placement {
   [[nodiscard]] std::vector<std::string> list_gateway_urls() const;
 
  private:
-  void add_viewers(const Scenario& scenario, const Topology& topology, ViewerLayout layout);
+  void add_viewers(const Scenario& scenario, const Topology& topology);
   void claim_loopback_address();
   [[nodiscard]] std::vector<std::size_t> list_candidate_hosts(NodeId id) const;
   void assign_hosts(const Topology& topology);

@@ -20,18 +20,13 @@ std::vector<HostSpec> parse_hosts(const UpOptions& options) {
   return hosts;
 }
 
-ViewerLayout get_viewer_layout(const UpOptions& options) {
-  if (!options.records_history) return ViewerLayout::kNone;
-  return options.spreads_recorders ? ViewerLayout::kSpreadRecorders : ViewerLayout::kStandard;
-}
-
 }  // namespace
 
 RunPlan::RunPlan(Scenario run_scenario, UpOptions run_options)
     : scenario(std::move(run_scenario)),
       options(std::move(run_options)),
       topology(build_topology(scenario)),
-      placement(scenario, topology, parse_hosts(options), get_viewer_layout(options)),
+      placement(scenario, topology, parse_hosts(options), options.records_history),
       secret(options.secret_file),
       fingerprint(compute_fingerprint()) {
   options.output_directory = std::filesystem::absolute(options.output_directory);
@@ -56,7 +51,6 @@ std::uint64_t RunPlan::compute_fingerprint() const {
   std::string text =
       fmt::format("{} {} {} {} {} {}", fmt::join(options.hosts, " "), scenario.seed, scenario.get_drain_end().count(),
                   scenario.events.size(), placement.get_processes().size(), scenario.protocol.link_retry_limit);
-  text += fmt::format(" {}", options.spreads_recorders);
   for (const auto& [name, value] : scenario.protocol.switches) text += name + value;
   for (const DataRate bitrate : topology.camera_bitrates) text += fmt::to_string(bitrate.bits_per_second);
   text += fmt::format(" {} {:.6f}", topology.rate.bits_per_second, topology.link_loss.mean);

@@ -26,11 +26,6 @@ struct UpOptions {
   bool keeps_data = false;
   // Without a history there are no viewers, no read-back and no report, and the output does not grow.
   bool records_history = true;
-  // Divides each recording viewer among all gateways by camera, so that no gateway's host receives all the video: in
-  // the region, 0.7 Gbit/s instead of 2.7. Off because a standard run must show that one gateway can serve every
-  // camera. Turn it on where the hosts' network cannot carry that. See "The region across machines" in
-  // journal/runtime.md.
-  bool spreads_recorders = false;
   // If set, a node that ends by itself or is killed is started again after this long, and does not fail the run.
   std::optional<Duration> restart_delay;
   // Holds ridgeline-relay and the other node programs.
