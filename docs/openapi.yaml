@@ -400,7 +400,9 @@ components:
     cookie: {type: apiKey, in: cookie, name: ridgeline_session}
 
   parameters:
-    CameraId: {name: id, in: path, required: true, schema: {type: integer, minimum: 0}}
+    CameraId:
+      {name: id, in: path, required: true, schema: {type: string},
+       description: "The camera's number, or its site id. A numeric site id needs the prefix `site:`."}
     Begin: {name: begin, in: query, required: true, schema: {$ref: "#/components/schemas/Time"}}
     End: {name: end, in: query, required: true, description: Exclusive., schema: {$ref: "#/components/schemas/Time"}}
     AllowIncomplete:
@@ -524,6 +526,7 @@ components:
       type: object
       properties:
         id: {type: integer}
+        site_id: {$ref: "#/components/schemas/SiteId"}
         name: {type: string}
         live: {type: boolean, description: Either stream arrives.}
         stall_cause:
@@ -544,10 +547,12 @@ components:
         viewer_count: {type: integer, description: On this gateway.}
         watched: {type: boolean, description: Has a viewer on any gateway or is pinned.}
         pinned: {type: boolean}
+    SiteId: {type: string, description: "The id in the site list, such as R9, or else the node."}
     Site:
       type: object
       properties:
         node: {$ref: "#/components/schemas/Node"}
+        site_id: {$ref: "#/components/schemas/SiteId"}
         name: {type: string}
         latitude_deg: {type: number}
         longitude_deg: {type: number}
@@ -557,8 +562,10 @@ components:
       type: object
       properties:
         node: {$ref: "#/components/schemas/Node"}
+        site_id: {$ref: "#/components/schemas/SiteId"}
         age_ms: {type: number, description: Of this report.}
         utilization: {type: number, description: The share of time that the transmitter is busy.}
+        rate_mbit_s: {type: number, description: The measured rate while the transmitter is busy.}
         queue_delay_ms: {type: number}
         links:
           type: array
@@ -572,6 +579,7 @@ components:
       type: object
       properties:
         node: {$ref: "#/components/schemas/Node"}
+        site_id: {$ref: "#/components/schemas/SiteId"}
         up: {type: boolean}
     Status:
       type: object
@@ -583,6 +591,11 @@ components:
         overloaded: {type: boolean, description: A new live stream of the caller would be refused.}
         viewer_connection_count: {type: integer}
         peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}
+        relays:
+          type: object
+          properties:
+            up_count: {type: integer}
+            down: {type: array, items: {$ref: "#/components/schemas/Peer"}, description: Without a report for 95 s.}
         archives:
           type: array
           items:
@@ -590,6 +603,7 @@ components:
             description: While `up` is false, the properties after it are out of date.
             properties:
               node: {$ref: "#/components/schemas/Node"}
+              site_id: {$ref: "#/components/schemas/SiteId"}
               up: {type: boolean}
               writable: {type: boolean}
               reconciled: {type: boolean, description: Has caught up with every other archive node.}

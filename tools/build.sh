@@ -82,10 +82,17 @@ build_console() {
   npm --prefix web run --silent build -- "$output_directory"
 }
 
+# Debian lacks MediaMTX. Without micromamba, its test is skipped.
+install_mediamtx() {
+  if [[ -x build/mediamtx/bin/mediamtx ]] || ! command -v micromamba > /dev/null; then return; fi
+  micromamba create --yes --quiet --prefix "$PWD/build/mediamtx" --channel conda-forge mediamtx
+}
+
 # Usage: build_and_test DIRECTORY ON|OFF [CTEST_ARGUMENT]...
 # The second argument turns the sanitizers on or off.
 build_and_test() {
   install_packages product test
+  install_mediamtx
   build_target "$1" all RIDGELINE_BUILD_TESTS:BOOL=ON "RIDGELINE_SANITIZE:BOOL=$2"
   ctest --test-dir "$1" --parallel "$(get_job_count)" --output-on-failure --no-tests=error --timeout 900 "${@:3}"
 }

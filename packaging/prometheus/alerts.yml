@@ -5,20 +5,39 @@ groups:
       # A gateway that is cut off from its peers calls their cameras dark, so one live report is enough.
       - alert: RidgelineCameraDark
         expr: |
-          max by (camera, name) (ridgeline_camera_info) and on (camera) max by (camera) (ridgeline_camera_live) == 0
+          max by (camera, site_id, name) (ridgeline_camera_info)
+            and on (camera) max by (camera) (ridgeline_camera_live) == 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "No video arrives from camera {{ $labels.camera }} ({{ $labels.name }})."
+          summary: "No video arrives from camera {{ or $labels.site_id $labels.camera }} ({{ $labels.name }})."
       - alert: RidgelineCameraBacklog
-        expr: max by (camera) (ridgeline_camera_unsaved_bytes) > 100e6
+        expr: max by (camera, site_id) (ridgeline_camera_unsaved_bytes) > 100e6
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "Camera {{ $labels.camera }} holds {{ $value | humanize }}B of video that the archive lacks."
+          summary: "Camera {{ or $labels.site_id $labels.camera }} holds {{ $value | humanize }}B of video that the archive lacks."
+      # The count starts again when the camera does. A gateway that restarts does not know it at first.
+      - alert: RidgelineCameraFootageLost
+        expr: increase(max by (camera, site_id) (ridgeline_camera_lost_blocks)[1h:1m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Camera {{ or $labels.site_id $labels.camera }} has discarded or failed to write footage that the archive lacks."
+      - alert: RidgelineCameraReducedQuality
+        expr: max by (camera, site_id) (ridgeline_camera_reduced_quality) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Only the substream of camera {{ or $labels.site_id $labels.camera }} arrives."
 
   - name: ridgeline-redundancy
     rules:
+      - alert: RidgelineRelayDown
+        expr: max by (node, site_id) (ridgeline_relay_up) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "No gateway has a recent report from relay {{ or $labels.site_id $labels.node }}."
       - alert: RidgelineNoGateway
         expr: absent(up{job="ridgeline"} == 1)
         for: 1m
@@ -43,17 +62,39 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The clock of gateway {{ $labels.instance }} differs from Prometheus's by {{ $value }} s."
+      - alert: RidgelineGatewayClockOutvoted
+        expr: abs(ridgeline_gateway_clock_error_seconds) > 2
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of gateway {{ $labels.instance }} differs from the wired nodes' majority by {{ $value }} s."
+      - alert: RidgelineClocksDisagree
+        expr: max(ridgeline_gateway_clock_disagreeing_nodes) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clocks of {{ $value }} gateways or archive nodes disagree with the others."
+      - alert: RidgelineGatewayOverloaded
+        expr: increase(ridgeline_http_refused_streams_total[5m]) + increase(ridgeline_http_closed_streams_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} refuses or closes live streams."
+      - alert: RidgelineAuditLogFailing
+        expr: increase(ridgeline_audit_failures_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} cannot write its audit log."
       - alert: RidgelineCertificateExpiring
         expr: ridgeline_tls_certificate_expiry_seconds < 21 * 86400
         labels: {severity: warning}
         annotations:
           summary: "The certificate of gateway {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
       - alert: RidgelineWiredNodeUnreachable
-        expr: min by (node) (ridgeline_peer_up or ridgeline_archive_up) == 0
+        expr: min by (node, site_id) (ridgeline_peer_up or ridgeline_archive_up) == 0
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "A gateway cannot reach {{ $labels.node }}."
+          summary: "A gateway cannot reach {{ or $labels.site_id $labels.node }}."
       - alert: RidgelineGatewaysPartitioned
         expr: ridgeline_gateway_peer_tunnels > 0
         for: 1m
@@ -61,17 +102,23 @@ groups:
         annotations:
           summary: "Gateway {{ $labels.instance }} reaches a peer only through an archive node."
       - alert: RidgelineArchiveNotWritable
-        expr: min by (node) (ridgeline_archive_writable) == 0
+        expr: min by (node, site_id) (ridgeline_archive_writable) == 0
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.node }} cannot write to its disk."
+          summary: "{{ or $labels.site_id $labels.node }} cannot write to its disk."
       - alert: RidgelineArchiveNotReconciled
-        expr: min by (node) (ridgeline_archive_reconciled) == 0
+        expr: min by (node, site_id) (ridgeline_archive_reconciled) == 0
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.node }} has not caught up with its peers, so some footage may lack its third copy."
+          summary: "{{ or $labels.site_id $labels.node }} has not caught up with its peers, so some footage may lack its third copy."
+      - alert: RidgelineArchiveLagging
+        expr: increase(ridgeline_gateway_archive_blocks_dropped_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} drops blocks that the archive does not take, so cameras must resend them."
       - alert: RidgelineArchiveQuorumLost
         expr: count by (instance) (ridgeline_archive_up == 0 or ridgeline_archive_writable == 0) >= 2
         for: 1m
@@ -82,16 +129,16 @@ groups:
   - name: ridgeline-retention
     rules:
       - alert: RidgelineRetentionShortened
-        expr: max by (node) (ridgeline_archive_retention_shortened) == 1
+        expr: max by (node, site_id) (ridgeline_archive_retention_shortened) == 1
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.node }} lacks space, and deletes footage before its retention period ends."
+          summary: "{{ or $labels.site_id $labels.node }} lacks space, and deletes footage before its retention period ends."
       - alert: RidgelineRetentionShrinking
         expr: |
-          max by (node) (ridgeline_archive_oldest_footage_age_seconds)
-            < 0.9 * max by (node) (max_over_time(ridgeline_archive_oldest_footage_age_seconds[7d]))
+          max by (node, site_id) (ridgeline_archive_oldest_footage_age_seconds)
+            < 0.9 * max by (node, site_id) (max_over_time(ridgeline_archive_oldest_footage_age_seconds[7d]))
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.node }} reaches back only {{ $value | humanizeDuration }}; that is over 10% less than before."
+          summary: "{{ or $labels.site_id $labels.node }} reaches back only {{ $value | humanizeDuration }}; that is over 10% less than before."

@@ -49,14 +49,15 @@ Endpoints GatewayOptions::resolve_endpoints() const {
 RemoteClient::RemoteClient(const Endpoints& endpoints) : network_(make_websocket_network(loop_, endpoints)) {
   // The WebSocket client retries without end, so plain requests find the mistakes.
   const ApiReply reply = fetch_json(endpoints, "/api/v1/cameras");
-  for (const auto& camera : reply.body.at("cameras")) camera_names_[camera.at("id")] = camera.at("name");
+  for (const auto& camera : reply.body.at("cameras"))
+    camera_names_[camera.at("id")] = {camera.at("name"), camera.at("site_id")};
   // A camera whose key is revoked has only its site.
   Endpoints responsive_endpoint = endpoints;
   responsive_endpoint.gateway_urls = {endpoints.gateway_urls[reply.gateway_index]};
   const ApiReply sites = fetch_json(responsive_endpoint, "/api/v1/sites");
   for (const auto& site : sites.body.at("sites")) {
     const std::optional<NodeId> id = parse_node_id(site.at("node").get<std::string>());
-    if (id && id->role == Role::kCamera) camera_names_[id->index] = site.at("name");
+    if (id && id->role == Role::kCamera) camera_names_[id->index] = {site.at("name"), site.at("site_id")};
   }
   for (std::size_t offset = 0; offset < endpoints.gateway_urls.size(); ++offset) {
     config_.gateways.push_back(static_cast<GatewayId>((reply.gateway_index + offset) % endpoints.gateway_urls.size()));
@@ -66,16 +67,18 @@ RemoteClient::RemoteClient(const Endpoints& endpoints) : network_(make_websocket
 CameraId RemoteClient::resolve_camera(const std::string& text) const {
   const std::optional<NodeId> node = parse_node_id(text);
   if (node && node->role == Role::kCamera && camera_names_.contains(node->index)) return node->index;
-  // A site list that numbers its cameras from 1 gives camera 6 the name "7".
+  // A site list that numbers its cameras from 1 gives camera 6 the site id "7".
   const std::optional<NodeId> id = parse_node_id("camera:" + text);
   std::vector<CameraId> matches;
-  for (const auto& [camera, name] : camera_names_) {
-    if (boost::iequals(name, text) || (id && id->index == camera)) matches.push_back(camera);
+  for (const auto& [camera, names] : camera_names_) {
+    if (text == "site:" + names.site_id) return camera;
+    if (boost::iequals(names.name, text) || boost::iequals(names.site_id, text) || (id && id->index == camera))
+      matches.push_back(camera);
   }
   if (matches.empty()) throw ConfigError("there is no camera " + text);
   if (matches.size() > 1) {
-    throw ConfigError(
-        fmt::format(R"("{}" is the id or the name of cameras {}; write camera:ID)", text, fmt::join(matches, ", ")));
+    throw ConfigError(fmt::format(R"("{}" is the id or the name of cameras {}; write camera:NUMBER or site:ID)", text,
+                                  fmt::join(matches, ", ")));
   }
   return matches.front();
 }

@@ -30,9 +30,10 @@ class RemoteClient final : public ClientHost {
   // Throws as fetch_json() does if the token is refused or no gateway answers.
   explicit RemoteClient(const Endpoints& endpoints);
 
-  // Takes an id, "camera:ID" or a name. Throws ConfigError unless it denotes exactly one camera.
+  // Takes a number, a site id, a name, "camera:NUMBER" or "site:ID". Throws ConfigError unless it denotes exactly one
+  // camera.
   [[nodiscard]] CameraId resolve_camera(const std::string& text) const;
-  [[nodiscard]] const std::string& get_camera_name(CameraId camera) const { return camera_names_.at(camera); }
+  [[nodiscard]] const std::string& get_camera_name(CameraId camera) const { return camera_names_.at(camera).name; }
 
   void start(ViewerClient::Listener& listener) override;
   void use_client(const Action& action) override;
@@ -42,12 +43,17 @@ class RemoteClient final : public ClientHost {
   bool run_task(Task<> task);
 
  private:
+  struct CameraNames {
+    std::string name;
+    std::string site_id;
+  };
+
   asio::io_context io_context_{1};
   ProcessClock clock_;
   EventLoop loop_{io_context_, clock_};
   Observer observer_;
   ViewerClientConfig config_;
-  std::map<CameraId, std::string> camera_names_;
+  std::map<CameraId, CameraNames> camera_names_;
   std::unique_ptr<WiredNetwork> network_;
   std::optional<ViewerClient> client_;
 };

@@ -15,6 +15,23 @@ struct StatusOptions {
   bool prints_json = false;
 };
 
+std::string get_site_id(const Json& object) {
+  return replace_control_characters(object.at("site_id").get<std::string>());
+}
+
+std::string describe_node(const Json& node) {
+  const std::string name = node.at("node");
+  const std::string site_id = get_site_id(node);
+  return site_id == name ? name : fmt::format("{} ({})", site_id, name);
+}
+
+void print_relays(const Json& relays) {
+  std::vector<std::string> down_relays;
+  for (const Json& relay : relays.at("down")) down_relays.push_back(describe_node(relay));
+  fmt::print("relays: {} up{}\n", relays.at("up_count").get<int>(),
+             down_relays.empty() ? "" : fmt::format(", {} DOWN: {}", down_relays.size(), fmt::join(down_relays, ", ")));
+}
+
 std::string describe_archive(const Json& node) {
   if (!node.at("up")) return "DOWN";
   const double hours = node.at("oldest_footage_age_s").get<double>() / 3600;
@@ -31,17 +48,18 @@ void print_gateway(const std::string& url, const Json& status) {
   if (status.at("isolated")) state = "ISOLATED";
   fmt::print("{}: {}, {} viewer connections\n", url, state, status.at("viewer_connection_count").get<int>());
   for (const Json& node : status.at("peers")) {
-    fmt::print("{}: {}\n", node.at("node").get<std::string>(), node.at("up") ? "up" : "DOWN");
+    fmt::print("{}: {}\n", describe_node(node), node.at("up") ? "up" : "DOWN");
   }
   for (const Json& node : status.at("archives")) {
-    fmt::print("{}: {}\n", node.at("node").get<std::string>(), describe_archive(node));
+    fmt::print("{}: {}\n", describe_node(node), describe_archive(node));
   }
+  print_relays(status.at("relays"));
 }
 
 void print_camera(const Json& camera) {
   const Json& age_ms = camera.at("last_picture_age_ms");
-  fmt::print("{:>6}  {:<24}  {:<15}  {:>11}  {:>6}  {:>5.1f}%  {:>7}{}\n", camera.at("id").get<int>(),
-             replace_control_characters(camera.at("name").get<std::string>()),
+  fmt::print("{:>6}  {:<12}  {:<24}  {:<15}  {:>11}  {:>6}  {:>5.1f}%  {:>7}{}\n", camera.at("id").get<int>(),
+             get_site_id(camera), replace_control_characters(camera.at("name").get<std::string>()),
              camera.at("live") ? "live" : camera.at("stall_cause").get<std::string>(),
              age_ms.is_null() ? "none" : fmt::format("{:.1f} s", age_ms.get<double>() / 1e3), camera.at("route").size(),
              100 * camera.at("symbol_loss").get<double>(), camera.at("viewer_count").get<int>(),
@@ -59,7 +77,7 @@ void print_cameras(const Json& cameras, bool lists_all) {
   }
   fmt::print("cameras: {} of {} live\n", live_count, cameras.size());
   if (rows.empty()) return;
-  fmt::print("\nCAMERA  {:<24}  {:<15}  PICTURE AGE  RELAYS    LOSS  VIEWERS\n", "NAME", "STATE");
+  fmt::print("\nCAMERA  {:<12}  {:<24}  {:<15}  PICTURE AGE  RELAYS    LOSS  VIEWERS\n", "SITE", "NAME", "STATE");
   for (const Json& camera : rows) print_camera(camera);
 }
 

@@ -144,6 +144,10 @@ HttpDirectory read_http_directory(const TomlTable& root, const TomlTable& keys) 
   directory.gateway_urls = root.get_table("http").find_strings("gateway_urls").value_or(directory.gateway_urls);
   read_accounts(keys, directory);
   for (const TomlTable& table : root.get_tables("site")) directory.sites.push_back(read_map_site(table));
+  const TomlTable site_ids = root.get_table("site_ids");
+  for (const std::string& key : site_ids.list_keys()) {
+    directory.site_ids[convert_node_id(site_ids, key, key)] = get_string(site_ids, key);
+  }
   return directory;
 }
 

@@ -5,7 +5,7 @@
 
 #include "archive/archive_node.h"
 #include "camera/camera.h"
-#include "gateway/http/http_config.h"
+#include "config/http_config.h"
 #include "media/synthetic_source.h"
 #include "runtime/socket_address.h"
 #include "runtime/toml_table.h"

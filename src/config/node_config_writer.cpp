@@ -82,6 +82,9 @@ void add_http_directory(const HttpDirectory& directory, ConfigFiles& files) {
     append_table(files.keys, "user", make_account_table(user.name, user.role, "password_hash", user.password_hash));
   }
   for (const MapSite& site : directory.sites) append_table(files.root, "site", make_map_site_table(site));
+  toml::table site_ids;
+  for (const auto& [id, site_id] : directory.site_ids) site_ids.insert(to_string(id), site_id);
+  files.root.insert("site_ids", std::move(site_ids));
 }
 
 void add_gateway(const NodeConfig& config, ConfigFiles& files) {
@@ -127,8 +130,8 @@ std::string format_value(toml::node_view<const toml::node> value) {
 // Adds the dotted name of each value that differs between the tables, and that SIGHUP does not apply.
 void collect_changed_keys(const toml::table& before, const toml::table& after, const std::string& prefix,
                           std::set<std::string>& names) {
-  static const std::set<std::string> kReloadedKeys{"radio.neighbors",  "camera_keys", "token", "user", "site",
-                                                   "http.gateway_urls"};
+  static const std::set<std::string> kReloadedKeys{"radio.neighbors", "camera_keys",      "token", "user", "site",
+                                                   "site_ids",        "http.gateway_urls"};
   for (const toml::table* table : {&before, &after}) {
     for (const auto& [key, value] : *table) {
       const std::string name = prefix + std::string(key.str());

@@ -10,6 +10,7 @@
 #include "gateway/http/credentials.h"
 #include "gateway/http/directory_index.h"
 #include "planning/generated_file.h"
+#include "planning/mediamtx_config.h"
 #include "planning/provision.h"
 
 namespace ridgeline {
@@ -19,6 +20,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kOperatorTokenFile = "operator.token";
 constexpr const char* kPrometheusTokenFile = "prometheus/ridgeline.token";
+constexpr const char* kMediaMtxTokenFile = "mediamtx/ridgeline.token";
 
 constexpr const char* kAccountsTemplate =
     R"(# Who may use the gateways. After a change, run `ridgeline provision` again.
@@ -78,6 +80,21 @@ std::string format_node_list(const Plan& plan, const NetworkMap& network) {
   return text;
 }
 
+// The directory is complete, so that it can be copied to another host.
+void write_mediamtx_files(const fs::path& output_directory, const Plan& plan,
+                          const std::vector<std::string>& gateway_urls, const std::string& certificates) {
+  const fs::path directory = output_directory / "mediamtx";
+  write_generated_file(directory / "endpoints.json",
+                       format_endpoints({gateway_urls, obtain_token(output_directory / kMediaMtxTokenFile)}),
+                       FileAccess::kOwner);
+  write_generated_file(directory / "gateways.pem", certificates, FileAccess::kAll);
+  write_generated_file(directory / "mediamtx.yml",
+                       format_mediamtx_config(
+                           plan, {obtain_token(directory / "password"), obtain_token(directory / "publisher.password")},
+                           !certificates.empty()),
+                       FileAccess::kOwner);
+}
+
 }  // namespace
 
 HttpDirectory prepare_accounts(const fs::path& output_directory) {
@@ -87,7 +104,8 @@ HttpDirectory prepare_accounts(const fs::path& output_directory) {
   HttpDirectory accounts{
       .tokens = {
           {"operator", AccessRole::kOperator, hash_api_token(obtain_token(output_directory / kOperatorTokenFile))},
-          {"prometheus", AccessRole::kViewer, hash_api_token(obtain_token(output_directory / kPrometheusTokenFile))}}};
+          {"prometheus", AccessRole::kViewer, hash_api_token(obtain_token(output_directory / kPrometheusTokenFile))},
+          {"mediamtx", AccessRole::kViewer, hash_api_token(obtain_token(output_directory / kMediaMtxTokenFile))}}};
   read_accounts(root, accounts);
   root.reject_unknown_keys();
   try {
@@ -107,6 +125,7 @@ void write_client_files(const fs::path& output_directory, const Plan& plan, cons
     endpoints.gateway_urls.push_back(gateway.url);
     targets.push_back(boost::erase_first_copy(gateway.url, "https://"));
   }
+  write_mediamtx_files(output_directory, plan, endpoints.gateway_urls, certificates);
   std::string tls_config;
   if (!certificates.empty()) {
     write_generated_file(output_directory / "gateways.pem", certificates, FileAccess::kAll);

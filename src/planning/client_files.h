@@ -1,11 +1,11 @@
-// The provisioned files that are not a node's: accounts, the node list, and what the command line and Prometheus read.
+// The provisioned files that are not a node's: accounts, the node list, and what the clients read.
 #pragma once
 
 #include "planning/network_map.h"
 
 namespace ridgeline {
 
-// Returns the entries of accounts.toml and the two generated tokens. Creates each of these files that is absent.
+// Returns the entries of accounts.toml and the generated tokens. Creates each of these files that is absent.
 // Throws ConfigError.
 HttpDirectory prepare_accounts(const std::filesystem::path& output_directory);
 

@@ -38,6 +38,7 @@ class NodeWriter {
       // The API serves a removed camera's footage for as long as it has a site.
       const bool has_site = id.role == Role::kCamera || (has_radio(id.role) && !entry.is_removed);
       if (has_site) http_directory_.sites.push_back(entry.site);
+      if (has_site || !entry.is_removed) http_directory_.site_ids[id] = entry.label;
     }
     for (const auto& [id, gateway] : network.gateways) http_directory_.gateway_urls.push_back(gateway.url);
   }

@@ -6,12 +6,12 @@ tests:
   - name: A camera is dark only if no gateway has its video for a minute
     interval: 1m
     input_series:
-      - {series: 'ridgeline_camera_info{instance="a", camera="0", name="Bald Knob"}', values: 1x10}
-      - {series: 'ridgeline_camera_info{instance="b", camera="0", name="Bald Knob"}', values: 1x10}
-      - {series: 'ridgeline_camera_info{instance="a", camera="1", name="Saddle"}', values: 1x10}
-      - {series: 'ridgeline_camera_live{instance="a", camera="1"}', values: 1x10}
-      - {series: 'ridgeline_camera_live{instance="a", camera="0"}', values: 0x10}
-      - {series: 'ridgeline_camera_live{instance="b", camera="0"}', values: 1 1 1 0 1 0 0 1}
+      - {series: 'ridgeline_camera_info{instance="a", camera="0", site_id="C1", name="Bald Knob"}', values: 1x10}
+      - {series: 'ridgeline_camera_info{instance="b", camera="0", site_id="C1", name="Bald Knob"}', values: 1x10}
+      - {series: 'ridgeline_camera_info{instance="a", camera="1", site_id="C2", name="Saddle"}', values: 1x10}
+      - {series: 'ridgeline_camera_live{instance="a", camera="1", site_id="C2"}', values: 1x10}
+      - {series: 'ridgeline_camera_live{instance="a", camera="0", site_id="C1"}', values: 0x10}
+      - {series: 'ridgeline_camera_live{instance="b", camera="0", site_id="C1"}', values: 1 1 1 0 1 0 0 1}
     alert_rule_test:
       - eval_time: 2m
         alertname: RidgelineCameraDark
@@ -22,9 +22,9 @@ tests:
       - eval_time: 6m
         alertname: RidgelineCameraDark
         exp_alerts:
-          - exp_labels: {severity: critical, camera: "0", name: Bald Knob}
+          - exp_labels: {severity: critical, camera: "0", site_id: C1, name: Bald Knob}
             exp_annotations:
-              summary: "No video arrives from camera 0 (Bald Knob)."
+              summary: "No video arrives from camera C1 (Bald Knob)."
       - eval_time: 7m
         alertname: RidgelineCameraDark
         exp_alerts: []
@@ -32,8 +32,8 @@ tests:
   - name: A backlog counts only if it is large and lasts
     interval: 1m
     input_series:
-      - {series: 'ridgeline_camera_unsaved_bytes{camera="0"}', values: 200000000x20}
-      - {series: 'ridgeline_camera_unsaved_bytes{camera="1"}', values: 400000x20}
+      - {series: 'ridgeline_camera_unsaved_bytes{camera="0", site_id="C1"}', values: 200000000x20}
+      - {series: 'ridgeline_camera_unsaved_bytes{camera="1", site_id="C2"}', values: 400000x20}
     alert_rule_test:
       - eval_time: 9m
         alertname: RidgelineCameraBacklog
@@ -41,9 +41,9 @@ tests:
       - eval_time: 10m
         alertname: RidgelineCameraBacklog
         exp_alerts:
-          - exp_labels: {severity: warning, camera: "0"}
+          - exp_labels: {severity: warning, camera: "0", site_id: C1}
             exp_annotations:
-              summary: "Camera 0 holds 200MB of video that the archive lacks."
+              summary: "Camera C1 holds 200MB of video that the archive lacks."
 
   - name: Gateways fail one after the other
     interval: 1m
@@ -51,7 +51,7 @@ tests:
       - {series: 'up{job="ridgeline", instance="a"}', values: 1 1 0 0 0 0}
       - {series: 'up{job="ridgeline", instance="b"}', values: 1 1 1 1 0 0}
       - {series: 'up{job="other", instance="c"}', values: 1x5}
-      - {series: 'ridgeline_peer_up{instance="b", node="gateway:0"}', values: 1 1 0 0}
+      - {series: 'ridgeline_peer_up{instance="b", node="gateway:0", site_id="G1"}', values: 1 1 0 0}
       - {series: 'ridgeline_radio_working{instance="b"}', values: 1 1 0 0}
     alert_rule_test:
       - eval_time: 1m
@@ -66,9 +66,9 @@ tests:
       - eval_time: 3m
         alertname: RidgelineWiredNodeUnreachable
         exp_alerts:
-          - exp_labels: {severity: warning, node: "gateway:0"}
+          - exp_labels: {severity: warning, node: "gateway:0", site_id: G1}
             exp_annotations:
-              summary: "A gateway cannot reach gateway:0."
+              summary: "A gateway cannot reach G1."
       - eval_time: 1m
         alertname: RidgelineGatewayRadioDown
         exp_alerts: []
@@ -91,10 +91,10 @@ tests:
   - name: One failed archive node loses redundancy, and a second loses the quorum
     interval: 1m
     input_series:
-      - {series: 'ridgeline_archive_up{instance="a", node="archive:0"}', values: 1 1 0x40}
-      - {series: 'ridgeline_archive_up{instance="a", node="archive:1"}', values: 1x42}
-      - {series: 'ridgeline_archive_writable{instance="a", node="archive:1"}', values: 1 1 1 1 0x38}
-      - {series: 'ridgeline_archive_reconciled{instance="a", node="archive:1"}', values: 1 1 0x40}
+      - {series: 'ridgeline_archive_up{instance="a", node="archive:0", site_id="A1"}', values: 1 1 0x40}
+      - {series: 'ridgeline_archive_up{instance="a", node="archive:1", site_id="A2"}', values: 1x42}
+      - {series: 'ridgeline_archive_writable{instance="a", node="archive:1", site_id="A2"}', values: 1 1 1 1 0x38}
+      - {series: 'ridgeline_archive_reconciled{instance="a", node="archive:1", site_id="A2"}', values: 1 1 0x40}
     alert_rule_test:
       - eval_time: 1m
         alertname: RidgelineWiredNodeUnreachable
@@ -102,9 +102,9 @@ tests:
       - eval_time: 3m
         alertname: RidgelineWiredNodeUnreachable
         exp_alerts:
-          - exp_labels: {severity: warning, node: "archive:0"}
+          - exp_labels: {severity: warning, node: "archive:0", site_id: A1}
             exp_annotations:
-              summary: "A gateway cannot reach archive:0."
+              summary: "A gateway cannot reach A1."
       - eval_time: 3m
         alertname: RidgelineArchiveQuorumLost
         exp_alerts: []
@@ -114,9 +114,9 @@ tests:
       - eval_time: 5m
         alertname: RidgelineArchiveNotWritable
         exp_alerts:
-          - exp_labels: {severity: warning, node: "archive:1"}
+          - exp_labels: {severity: warning, node: "archive:1", site_id: A2}
             exp_annotations:
-              summary: "archive:1 cannot write to its disk."
+              summary: "A2 cannot write to its disk."
       - eval_time: 5m
         alertname: RidgelineArchiveQuorumLost
         exp_alerts:
@@ -129,18 +129,18 @@ tests:
       - eval_time: 32m
         alertname: RidgelineArchiveNotReconciled
         exp_alerts:
-          - exp_labels: {severity: warning, node: "archive:1"}
+          - exp_labels: {severity: warning, node: "archive:1", site_id: A2}
             exp_annotations:
-              summary: "archive:1 has not caught up with its peers, so some footage may lack its third copy."
+              summary: "A2 has not caught up with its peers, so some footage may lack its third copy."
 
   - name: Retention shrinks on one node, while another is steady and a new one still grows
     interval: 1m
     input_series:
-      - {series: 'ridgeline_archive_oldest_footage_age_seconds{node="archive:0"}', values: 2592000x9 1728000x80}
-      - {series: 'ridgeline_archive_oldest_footage_age_seconds{node="archive:1"}', values: 2592000x9 2588400x80}
-      - {series: 'ridgeline_archive_oldest_footage_age_seconds{node="archive:2"}', values: 0+60x90}
-      - {series: 'ridgeline_archive_retention_shortened{node="archive:0"}', values: 0x9 1x80}
-      - {series: 'ridgeline_archive_retention_shortened{node="archive:1"}', values: 0x90}
+      - {series: 'ridgeline_archive_oldest_footage_age_seconds{node="archive:0", site_id="A1"}', values: 2592000x9 1728000x80}
+      - {series: 'ridgeline_archive_oldest_footage_age_seconds{node="archive:1", site_id="A2"}', values: 2592000x9 2588400x80}
+      - {series: 'ridgeline_archive_oldest_footage_age_seconds{node="archive:2", site_id="A3"}', values: 0+60x90}
+      - {series: 'ridgeline_archive_retention_shortened{node="archive:0", site_id="A1"}', values: 0x9 1x80}
+      - {series: 'ridgeline_archive_retention_shortened{node="archive:1", site_id="A2"}', values: 0x90}
     alert_rule_test:
       - eval_time: 14m
         alertname: RidgelineRetentionShortened
@@ -148,18 +148,18 @@ tests:
       - eval_time: 15m
         alertname: RidgelineRetentionShortened
         exp_alerts:
-          - exp_labels: {severity: warning, node: "archive:0"}
+          - exp_labels: {severity: warning, node: "archive:0", site_id: A1}
             exp_annotations:
-              summary: "archive:0 lacks space, and deletes footage before its retention period ends."
+              summary: "A1 lacks space, and deletes footage before its retention period ends."
       - eval_time: 69m
         alertname: RidgelineRetentionShrinking
         exp_alerts: []
       - eval_time: 70m
         alertname: RidgelineRetentionShrinking
         exp_alerts:
-          - exp_labels: {severity: warning, node: "archive:0"}
+          - exp_labels: {severity: warning, node: "archive:0", site_id: A1}
             exp_annotations:
-              summary: "archive:0 reaches back only 20d 0h 0m 0s; that is over 10% less than before."
+              summary: "A1 reaches back only 20d 0h 0m 0s; that is over 10% less than before."
 
   - name: A certificate nears its end
     interval: 1m
@@ -206,3 +206,110 @@ tests:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations:
               summary: "Gateway a reaches a peer only through an archive node."
+
+  - name: A relay is down only if no gateway has its report
+    interval: 1m
+    input_series:
+      - {series: 'ridgeline_relay_up{instance="a", node="relay:8", site_id="R9"}', values: 0x9}
+      - {series: 'ridgeline_relay_up{instance="b", node="relay:8", site_id="R9"}', values: 1x3 0x5}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: RidgelineRelayDown, exp_alerts: []}
+      - eval_time: 5m
+        alertname: RidgelineRelayDown
+        exp_alerts:
+          - exp_labels: {severity: warning, node: "relay:8", site_id: R9}
+            exp_annotations:
+              summary: "No gateway has a recent report from relay R9."
+
+  - name: A spool loses footage, and a restarted gateway does not repeat an old loss
+    interval: 1m
+    input_series:
+      - {series: 'ridgeline_camera_lost_blocks{instance="a", camera="0", site_id="C1"}', values: 4x5 9x5}
+      - {series: 'ridgeline_camera_lost_blocks{instance="b", camera="0", site_id="C1"}', values: 4 0 4x3 9x5}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: RidgelineCameraFootageLost, exp_alerts: []}
+      - eval_time: 7m
+        alertname: RidgelineCameraFootageLost
+        exp_alerts:
+          - exp_labels: {severity: critical, camera: "0", site_id: C1}
+            exp_annotations:
+              summary: "Camera C1 has discarded or failed to write footage that the archive lacks."
+
+  - name: Only the substream arrives
+    interval: 1m
+    input_series:
+      - {series: 'ridgeline_camera_reduced_quality{camera="0", site_id="C1", cause="congestion"}', values: 1x20}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: RidgelineCameraReducedQuality, exp_alerts: []}
+      - eval_time: 15m
+        alertname: RidgelineCameraReducedQuality
+        exp_alerts:
+          - exp_labels: {severity: warning, camera: "0", site_id: C1}
+            exp_annotations:
+              summary: "Only the substream of camera C1 arrives."
+
+  - name: The majority outvotes a clock
+    interval: 1m
+    input_series:
+      - {series: 'ridgeline_gateway_clock_error_seconds{instance="a"}', values: 1 1 -40x5}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: RidgelineGatewayClockOutvoted, exp_alerts: []}
+      - eval_time: 3m
+        alertname: RidgelineGatewayClockOutvoted
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: "The clock of gateway a differs from the wired nodes' majority by 40 s."
+
+  - name: An archive node's clock is wrong
+    interval: 1m
+    input_series:
+      - {series: 'ridgeline_gateway_clock_disagreeing_nodes{instance="a"}', values: 0 0 1x5}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: RidgelineClocksDisagree, exp_alerts: []}
+      - eval_time: 3m
+        alertname: RidgelineClocksDisagree
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: "The clocks of 1 gateways or archive nodes disagree with the others."
+
+  - name: A gateway refuses streams
+    interval: 1m
+    input_series:
+      - {series: 'ridgeline_http_refused_streams_total{instance="a"}', values: 0 0 3x5}
+      - {series: 'ridgeline_http_closed_streams_total{instance="a"}', values: 0x7}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: RidgelineGatewayOverloaded, exp_alerts: []}
+      - eval_time: 2m
+        alertname: RidgelineGatewayOverloaded
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: "Gateway a refuses or closes live streams."
+
+  - name: The audit log fails
+    interval: 1m
+    input_series:
+      - {series: 'ridgeline_audit_failures_total{instance="a"}', values: 0 0 1x5}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: RidgelineAuditLogFailing, exp_alerts: []}
+      - eval_time: 2m
+        alertname: RidgelineAuditLogFailing
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: "Gateway a cannot write its audit log."
+
+  - name: The archive keeps falling behind
+    interval: 1m
+    input_series:
+      - {series: 'ridgeline_gateway_archive_blocks_dropped_total{instance="a"}', values: 0+50x20}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: RidgelineArchiveLagging, exp_alerts: []}
+      - eval_time: 12m
+        alertname: RidgelineArchiveLagging
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: "Gateway a drops blocks that the archive does not take, so cameras must resend them."

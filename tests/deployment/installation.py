@@ -126,9 +126,9 @@ class Installation:
         with open(self.get_log_path(name), "a") as log:
             self.processes[name] = subprocess.Popen(arguments, stdout=log, stderr=log)
 
-    def stop_process(self, name):
+    def stop_process(self, name, signal_number=signal.SIGKILL):
         if process := self.processes.pop(name, None):
-            process.kill()
+            process.send_signal(signal_number)
             process.wait()
 
     def start_node(self, site):

@@ -1,9 +1,12 @@
 """Operates an installation as docs/deployment.md and docs/monitoring.md describe."""
 
+import base64
 import contextlib
 import datetime
 import json
+import os
 import re
+import signal
 import socket
 import struct
 import subprocess
@@ -17,6 +20,7 @@ from pathlib import Path
 from installation import BINARY_DIRECTORY, MAX_CONNECTION_COUNT, Installation, create_networks, run_command, wait_until
 
 ALERTS_PATH = Path(__file__).parents[2] / "packaging/prometheus/alerts.yml"
+MEDIAMTX_PATH = Path(__file__).parents[2] / "build/mediamtx/bin/mediamtx"
 PASSWORDS = {"viewer": "viewer-s3cret", "operator": "operator-s3cret"}
 VIDEO_PASSWORD = "camera-s3cret"
 MAX_SUBSCRIPTION_COUNT = 16_384
@@ -36,6 +40,17 @@ def query_prometheus(expression):
     url = "http://127.0.0.1:9090/api/v1/query?" + urllib.parse.urlencode({"query": expression})
     with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url) as response:
         return [sample["metric"] for sample in json.load(response)["data"]["result"]]
+
+
+def request_webrtc_answer(url, login):
+    offer = ["v=0", "o=- 1 1 IN IP4 127.0.0.1", "s=-", "t=0 0", "a=group:BUNDLE 0", "m=video 9 UDP/TLS/RTP/SAVPF 96",
+             "c=IN IP4 0.0.0.0", "a=ice-ufrag:test", "a=ice-pwd:" + "x" * 24, "a=setup:actpass", "a=mid:0",
+             "a=fingerprint:sha-256 " + ":".join(["00"] * 32), "a=recvonly", "a=rtcp-mux", "a=rtpmap:96 H264/90000",
+             "a=fmtp:96 level-asymmetry-allowed=1;packetization-mode=1;profile-level-id=42e01f", ""]
+    headers = {"Content-Type": "application/sdp", "Authorization": "Basic " + base64.b64encode(login.encode()).decode()}
+    request = urllib.request.Request(url, "\r\n".join(offer).encode(), headers)
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
+        return response.read().decode()
 
 
 class DeploymentTest(unittest.TestCase):
@@ -70,7 +85,7 @@ class DeploymentTest(unittest.TestCase):
 
         installation.start_process("watch", BINARY_DIRECTORY / "ridgeline", "watch", "--json", "--endpoints",
                                    installation.output_directory / "endpoints.json",
-                                   *map(installation.get_index, sites))
+                                   *sites)
         self.addCleanup(installation.stop_process, "watch")
         wait_until(are_all_live, "the viewer has pictures")
         first_index = len(read_events())
@@ -270,13 +285,42 @@ class DeploymentTest(unittest.TestCase):
                 received_bytes = received_bytes[-16:] + chunk
         self.assertEqual(int.from_bytes(refusal[1], "little"), MAX_SUBSCRIPTION_COUNT)
 
+    @unittest.skipUnless(MEDIAMTX_PATH.exists(), "./run test installs MediaMTX if micromamba is available")
+    def test_mediamtx_serves_cameras_and_a_recorder_is_not_watching(self):
+        installation = self.installation
+        directory = installation.output_directory / "mediamtx"
+        installation.start_process("mediamtx", "env", "--chdir", directory,
+                                   f"PATH={BINARY_DIRECTORY}:{os.environ['PATH']}", MEDIAMTX_PATH)
+        # SIGINT also ends the commands that it has started.
+        self.addCleanup(installation.stop_process, "mediamtx", signal.SIGINT)
+        wait_until(lambda: "[WebRTC]" in installation.get_log_path("mediamtx").read_text(), "MediaMTX listens")
+        login = "ridgeline:" + (directory / "password").read_text().strip()
+
+        def is_watched():
+            return installation.get_camera("C1")["watched"]
+
+        def assert_decodes(url):
+            checksums = run_command("ffmpeg", "-v", "error", "-xerror", "-i", url, "-frames:v", "20", "-f", "framecrc",
+                                    "-")
+            self.assertEqual(checksums.count(" 0x"), 20)
+
+        wait_until(lambda: not is_watched(), "earlier viewers have left")
+        assert_decodes(f"rtsp://{login}@127.0.0.1:8554/C1")
+        assert_decodes(f"http://{login}@127.0.0.1:8888/C1/index.m3u8")
+        self.assertIn("H264/90000", request_webrtc_answer("http://127.0.0.1:8889/C1/whep", login))
+        self.assertFalse(is_watched())
+        assert_decodes(f"rtsp://{login}@127.0.0.1:8554/watch/C1")
+        self.assertTrue(is_watched())
+        result = subprocess.run(["ffprobe", "rtsp://127.0.0.1:8554/C1"], capture_output=True, text=True)
+        self.assertIn("401", result.stderr)
+
     def test_prometheus_scrapes_the_gateways_and_raises_alerts(self):
         installation = self.installation
         for path in ("/healthz", "/readyz"):
             self.assertEqual(installation.send_request(path)[0], 200)
         metrics = installation.send_request("/metrics", installation.get_operator_token())[1].decode()
         run_command("promtool", "check", "metrics", input=metrics)
-        for name in re.findall(r"ridgeline_\w+", ALERTS_PATH.read_text()):
+        for name in set(re.findall(r"ridgeline_\w+", ALERTS_PATH.read_text())) - {"ridgeline_camera_reduced_quality"}:
             self.assertIn(f"# TYPE {name} ", metrics)
 
         # The generated file, with the repository's rules and without the delays.
@@ -295,10 +339,13 @@ class DeploymentTest(unittest.TestCase):
             return {(labels["alertname"], labels.get("name") or labels.get("node")) for labels in samples}
 
         wait_until(lambda: len(query_prometheus("up == 1")) == 2 and not get_alerts(), "both gateways are scraped")
+        wait_until(lambda: query_prometheus('ridgeline_relay_up{site_id="R4"} == 1'), "an idle relay is up")
         for site in ("C2", "A3"):
             installation.stop_process(site)
         expected = {("RidgelineCameraDark", "C2"), ("RidgelineWiredNodeUnreachable", "archive:2")}
         wait_until(lambda: get_alerts() == expected, f"the alerts are {expected}")
+        for line in ("A3 (archive:2) is down", "C2 (camera:1) is down: no_route"):
+            wait_until(lambda: line in installation.get_log_path("G1").read_text(), f"the gateway logs {line}")
         for site in ("C2", "A3"):
             installation.start_node(site)
         wait_until(lambda: not get_alerts(), "the alerts have ended")

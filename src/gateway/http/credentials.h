@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "gateway/http/http_config.h"
+#include "config/http_config.h"
 
 namespace ridgeline {
 

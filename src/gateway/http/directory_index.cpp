@@ -55,6 +55,12 @@ DirectoryIndex::DirectoryIndex(HttpDirectory entries, const Key& session_key) {
       throw ConfigError(fmt::format("site {} is listed twice", to_string(id)));
     }
   }
+  site_ids_ = std::move(entries.site_ids);
+  for (const auto& [id, site_id] : site_ids_) {
+    if (id.role == Role::kCamera && !cameras_by_site_id_.emplace(site_id, id.index).second) {
+      throw ConfigError(fmt::format(R"(two cameras have the site id "{}")", site_id));
+    }
+  }
   for (const std::string& url : entries.gateway_urls) gateway_origins_.push_back(to_origin(url));
 }
 
@@ -95,6 +101,16 @@ std::string DirectoryIndex::get_camera_name(CameraId camera) const {
   const NodeId id{Role::kCamera, camera};
   const auto site = sites_.find(id);
   return site == sites_.end() || site->second.name.empty() ? to_string(id) : site->second.name;
+}
+
+std::string DirectoryIndex::get_site_id(NodeId node) const {
+  const auto entry = site_ids_.find(node);
+  return entry == site_ids_.end() ? to_string(node) : entry->second;
+}
+
+std::optional<CameraId> DirectoryIndex::find_camera(const std::string& site_id) const {
+  const auto entry = cameras_by_site_id_.find(site_id);
+  return entry == cameras_by_site_id_.end() ? std::nullopt : std::optional(entry->second);
 }
 
 std::optional<Principal> DirectoryIndex::authenticate_session(std::string_view token, UtcTime now) const {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "gateway/http/http_config.h"
+#include "config/http_config.h"
 
 namespace ridgeline {
 
@@ -33,6 +33,9 @@ class DirectoryIndex {
   [[nodiscard]] const std::map<NodeId, MapSite>& get_sites() const { return sites_; }
   // Falls back to "camera:N".
   [[nodiscard]] std::string get_camera_name(CameraId camera) const;
+  // Falls back to the node's name, such as "relay:8".
+  [[nodiscard]] std::string get_site_id(NodeId node) const;
+  [[nodiscard]] std::optional<CameraId> find_camera(const std::string& site_id) const;
   // In the form that a browser sends as Origin.
   [[nodiscard]] const std::vector<std::string>& get_gateway_origins() const { return gateway_origins_; }
 
@@ -43,6 +46,8 @@ class DirectoryIndex {
   std::map<std::string, Principal> principals_by_token_hash_;
   std::map<std::string, UserAccount> users_;
   std::map<NodeId, MapSite> sites_;
+  std::map<NodeId, std::string> site_ids_;
+  std::map<std::string, CameraId> cameras_by_site_id_;
   std::vector<std::string> gateway_origins_;
 };
 

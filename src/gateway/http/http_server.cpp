@@ -5,6 +5,7 @@
 
 #include "gateway/http/connection_session.h"
 #include "gateway/http/load_monitor.h"
+#include "runtime/terminal_text.h"
 
 namespace ridgeline {
 namespace {
@@ -27,6 +28,10 @@ Tcp::acceptor make_acceptor(const asio::any_io_executor& executor, const HttpCon
     throw ConfigError(fmt::format("cannot listen on bind_address {} port {}: {}", config.bind_address, config.port,
                                   error.code().message()));
   }
+}
+
+FleetReading read_fleet(Gateway& gateway, MonotonicTime now) {
+  return {gateway.get_health(now), gateway.get_cameras(now), gateway.get_relays(now)};
 }
 
 class Server final : public HttpServer {
@@ -56,6 +61,7 @@ class Server final : public HttpServer {
     gateway.set_peer_extension(state_.records);
     asio::co_spawn(acceptor_->get_executor(), accept_connections(), asio::detached);
     asio::co_spawn(acceptor_->get_executor(), monitor_load(state_, threads_.video.list_executors()), asio::detached);
+    asio::co_spawn(acceptor_->get_executor(), monitor_fleet(), asio::detached);
     for (IoThreads* threads : list_threads()) threads->start_threads();
   }
 
@@ -85,6 +91,18 @@ class Server final : public HttpServer {
       co_await state_.save_records();
     } catch (const std::system_error& error) {
       spdlog::error("{}", error.what());
+    }
+  }
+
+  Task<> monitor_fleet() {
+    asio::steady_timer timer(acceptor_->get_executor());
+    while (true) {
+      co_await wait_for_timer(timer, FleetMonitor::kReadingInterval);
+      const FleetReading reading = co_await state_.call_gateway(read_fleet);
+      for (const auto& change : state_.fleet_monitor.add_reading(state_.get_now(), *state_.get_directory(), reading)) {
+        spdlog::log(change.is_up ? spdlog::level::info : spdlog::level::warn, "{}",
+                    replace_control_characters(change.description));
+      }
     }
   }
 

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "gateway/http/http_config.h"
+#include "config/http_config.h"
 #include "runtime/event_loop.h"
 
 namespace ridgeline {

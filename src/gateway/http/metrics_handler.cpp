@@ -9,12 +9,20 @@ using Labels = std::vector<prometheus::ClientMetric::Label>;
 
 class MetricSet {
  public:
+  explicit MetricSet(const DirectoryIndex& directory) : directory_(directory) {}
+
+  // A sample whose first label is `camera` or `node` also gets `site_id`, if that node has one.
   template <typename Number>
   void add_sample(const std::string& name, std::string_view help, Number value, Labels labels = {}) {
     prometheus::MetricFamily& family = families_[name];
     family.name = "ridgeline_" + name;
     family.help = help;
     family.type = is_counter(name) ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge;
+    if (!labels.empty() && (labels.front().name == "camera" || labels.front().name == "node")) {
+      const auto node = parse_node_id((labels.front().name == "camera" ? "camera:" : "") + labels.front().value);
+      const std::string site_id = directory_.get_site_id(node.value());
+      if (site_id != to_string(node.value())) labels.push_back({"site_id", site_id});
+    }
     const auto number = static_cast<double>(value);
     family.metric.push_back({.label = std::move(labels), .counter = {number}, .gauge = {number}});
   }
@@ -28,6 +36,7 @@ class MetricSet {
   }
 
  private:
+  const DirectoryIndex& directory_;
   std::map<std::string, prometheus::MetricFamily> families_;
 };
 
@@ -127,12 +136,15 @@ void add_server_metrics(const ServerState& server, MetricSet& metrics) {
 Task<> handle_metrics(Exchange& exchange) {
   const GatewayReading reading = co_await exchange.server.call_gateway(read_gateway);
   const auto format_metrics = [reading, directory = exchange.directory, &server = exchange.server] {
-    MetricSet metrics;
+    MetricSet metrics(*directory);
     for (const auto& [name, value] : reading.node_metrics) {
       metrics.add_sample("gateway_" + name, "Reported by the gateway's protocol code.", value);
     }
     for (const CameraSnapshot& camera : reading.cameras) add_camera_metrics(*directory, camera, metrics);
     add_health_metrics(reading.health, metrics);
+    for (const auto& [relay, is_up] : server.fleet_monitor.get_relay_states()) {
+      metrics.add_sample("relay_up", "1 while the relay's reports arrive.", is_up, {{"node", to_string(relay)}});
+    }
     add_server_metrics(server, metrics);
     return metrics.format_text();
   };

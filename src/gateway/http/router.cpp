@@ -83,8 +83,13 @@ Task<> authorize_request(Exchange& exchange, AccessRole required_role) {
 
 Task<> resolve_camera(Exchange& exchange) {
   const std::string& text = exchange.connection.get_request().path_segments[kIdSegmentIndex];
-  const std::optional<NodeId> id = parse_node_id("camera:" + text);
-  if (!id) throw make_bad_request(fmt::format("the camera id must be a number, got {}", text));
+  // A number is always the camera's own, so a numeric site id needs the prefix.
+  constexpr std::string_view kSitePrefix = "site:";
+  std::optional<NodeId> id = parse_node_id("camera:" + text);
+  const auto site_camera =
+      exchange.directory->find_camera(text.starts_with(kSitePrefix) ? text.substr(kSitePrefix.size()) : text);
+  if (!id && site_camera) id = {Role::kCamera, *site_camera};
+  if (!id) throw make_bad_request(fmt::format("the camera id must be a number or a known site id, got {}", text));
   co_await check_camera(exchange, id->index);
 }
 

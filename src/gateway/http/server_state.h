@@ -5,6 +5,7 @@
 #include "gateway/gateway.h"
 #include "gateway/http/audit_log.h"
 #include "gateway/http/directory_index.h"
+#include "gateway/http/fleet_monitor.h"
 #include "gateway/http/io_threads.h"
 #include "gateway/http/login_limiter.h"
 #include "gateway/http/shared_records.h"
@@ -74,6 +75,7 @@ class ServerState {
   LoginLimiter login_limiter{config.limits.max_failed_logins_per_minute};
   SharedRecords records{config.data_directory};
   AuditLog audit_log{config.data_directory};
+  FleetMonitor fleet_monitor;
   SharedResponse camera_list;
   SharedResponse relay_list;
 

@@ -20,10 +20,16 @@ Json convert_range(const Range& values, Convert convert) {
   return result;
 }
 
+template <typename Range, typename Describe>
+Json describe_all(const DirectoryIndex& directory, const Range& values, Describe describe) {
+  return convert_range(values, std::bind_front(describe, std::cref(directory)));
+}
+
 std::string format_node_id(NodeId id) { return to_string(id); }
 
 Json describe_camera(const DirectoryIndex& directory, const CameraSnapshot& camera) {
   return {{"id", camera.camera},
+          {"site_id", directory.get_site_id({Role::kCamera, camera.camera})},
           {"name", directory.get_camera_name(camera.camera)},
           {"live", !camera.stall_cause},
           {"stall_cause", convert_optional(camera.stall_cause, [](GapCause cause) { return to_string(cause); })},
@@ -52,8 +58,9 @@ Json describe_link(const LinkTelemetry& link) {
           {"traffic_share", round_ratio(link.traffic_share)}};
 }
 
-Json describe_relay(const RelaySnapshot& relay) {
+Json describe_relay(const DirectoryIndex& directory, const RelaySnapshot& relay) {
   return {{"node", to_string(relay.telemetry.relay)},
+          {"site_id", directory.get_site_id(relay.telemetry.relay)},
           {"age_ms", to_milliseconds(relay.age)},
           {"utilization", round_ratio(relay.telemetry.utilization)},
           {"rate_mbit_s", relay.telemetry.rate_mbit_s},
@@ -61,9 +68,10 @@ Json describe_relay(const RelaySnapshot& relay) {
           {"links", convert_range(relay.telemetry.links, describe_link)}};
 }
 
-Json describe_site(const std::pair<const NodeId, MapSite>& entry) {
+Json describe_site(const DirectoryIndex& directory, const std::pair<const NodeId, MapSite>& entry) {
   const MapSite& site = entry.second;
   return {{"node", to_string(site.id)},
+          {"site_id", directory.get_site_id(site.id)},
           {"name", site.name},
           {"latitude_deg", site.latitude_deg},
           {"longitude_deg", site.longitude_deg},
@@ -71,10 +79,12 @@ Json describe_site(const std::pair<const NodeId, MapSite>& entry) {
           {"field_of_view_deg", convert_optional(site.field_of_view_deg)}};
 }
 
-Json describe_peer(const WiredNodeSnapshot& peer) { return {{"node", to_string(peer.node)}, {"up", peer.is_up}}; }
+Json describe_peer(const DirectoryIndex& directory, const WiredNodeSnapshot& peer) {
+  return {{"node", to_string(peer.node)}, {"site_id", directory.get_site_id(peer.node)}, {"up", peer.is_up}};
+}
 
-Json describe_archive(const WiredNodeSnapshot& node) {
-  Json result = describe_peer(node);
+Json describe_archive(const DirectoryIndex& directory, const WiredNodeSnapshot& node) {
+  Json result = describe_peer(directory, node);
   result.update({{"writable", node.archive.is_writable},
                  {"reconciled", node.archive.is_reconciled},
                  {"retention_shortened", node.archive.is_retention_shortened},
@@ -83,19 +93,28 @@ Json describe_archive(const WiredNodeSnapshot& node) {
   return result;
 }
 
+Json summarize_relays(const Exchange& exchange) {
+  int up_count = 0;
+  Json down_relays = Json::array();
+  for (const auto& [relay, is_up] : exchange.server.fleet_monitor.get_relay_states()) {
+    up_count += is_up ? 1 : 0;
+    if (!is_up) down_relays.push_back(describe_peer(*exchange.directory, {relay}));
+  }
+  return {{"up_count", up_count}, {"down", down_relays}};
+}
+
 Task<std::string> format_cameras(ServerState& server) {
   auto cameras = co_await server.call_gateway(std::mem_fn(&Gateway::get_cameras));
   auto format_body = [cameras = std::move(cameras), directory = server.get_directory()] {
-    const auto describe = [&](const CameraSnapshot& camera) { return describe_camera(*directory, camera); };
-    return format_json({{"cameras", convert_range(cameras, describe)}}) + "\n";
+    return format_json({{"cameras", describe_all(*directory, cameras, describe_camera)}}) + "\n";
   };
   co_return co_await call_on(server.workers.choose_executor(), std::move(format_body));
 }
 
 Task<std::string> format_relays(ServerState& server) {
   auto relays = co_await server.call_gateway(std::mem_fn(&Gateway::get_relays));
-  auto format_body = [relays = std::move(relays)] {
-    return format_json({{"relays", convert_range(relays, describe_relay)}});
+  auto format_body = [relays = std::move(relays), directory = server.get_directory()] {
+    return format_json({{"relays", describe_all(*directory, relays, describe_relay)}});
   };
   co_return co_await call_on(server.workers.choose_executor(), std::move(format_body));
 }
@@ -146,7 +165,7 @@ Task<> handle_list_relays(Exchange& exchange) {
 
 Task<> handle_list_sites(Exchange& exchange) {
   const auto format_sites = [directory = exchange.directory] {
-    return format_json({{"sites", convert_range(directory->get_sites(), describe_site)}});
+    return format_json({{"sites", describe_all(*directory, directory->get_sites(), describe_site)}});
   };
   const std::string body = co_await call_on(exchange.server.workers.choose_executor(), format_sites);
   co_await exchange.connection.send_response(http::status::ok, kJsonType, body);
@@ -160,8 +179,9 @@ Task<> handle_status(Exchange& exchange) {
                   {"isolated", health.is_isolated},
                   {"overloaded", !has_stream_room(exchange)},
                   {"viewer_connection_count", health.viewer_connection_count},
-                  {"peers", convert_range(health.peers, describe_peer)},
-                  {"archives", convert_range(health.archives, describe_archive)}};
+                  {"peers", describe_all(*exchange.directory, health.peers, describe_peer)},
+                  {"archives", describe_all(*exchange.directory, health.archives, describe_archive)},
+                  {"relays", summarize_relays(exchange)}};
   co_await exchange.connection.send_json(body);
 }
 

@@ -2,7 +2,7 @@
 
 #include <boost/asio/ssl/context.hpp>
 
-#include "gateway/http/http_config.h"
+#include "config/http_config.h"
 
 namespace ridgeline {
 

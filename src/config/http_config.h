@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -48,6 +49,8 @@ struct HttpDirectory {
   // Every gateway's public URL, such as "https://north.example.org:8443". The console fails over among them, and
   // pages from these origins may call this gateway.
   std::vector<std::string> gateway_urls;
+  // The id column of the site list.
+  std::map<NodeId, std::string> site_ids;
 };
 
 struct HttpLimits {

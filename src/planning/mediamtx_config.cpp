@@ -1,0 +1,56 @@
+#include "planning/mediamtx_config.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+#include <regex>
+
+namespace ridgeline {
+namespace {
+
+constexpr const char* kSettingsTemplate =
+    R"(# Written by `ridgeline provision`, which overwrites changes. Override a setting with its MTX_ variable.
+authInternalUsers:
+  - {{user: ridgeline, pass: {}, permissions: [{{action: read}}]}}
+  - {{user: publisher, pass: {}, ips: [127.0.0.1], permissions: [{{action: publish}}]}}
+rtspAddress: 127.0.0.1:8554
+rtspTransports: [tcp]
+hlsAddress: 127.0.0.1:8888
+webrtcAddress: 127.0.0.1:8889
+webrtcLocalUDPAddress: 127.0.0.1:8189
+webrtcAdditionalHosts: [127.0.0.1]
+rtmp: false
+srt: false
+pathDefaults:
+  overridePublisher: false
+  runOnDemandRestart: true
+paths:
+)";
+
+// MediaMTX allows few characters in a path, and reserves two names.
+std::string make_path_name(const PlannedSite& site) {
+  static const std::regex kValidName("(?!all$|all_others$)[A-Za-z0-9][A-Za-z0-9_-]*");
+  return std::regex_match(site.label, kValidName) ? site.label : fmt::format("camera/{}", site.id.index);
+}
+
+}  // namespace
+
+std::string format_mediamtx_config(const Plan& plan, const MediaMtxPasswords& passwords, bool has_certificates) {
+  std::string text = fmt::format(kSettingsTemplate, nlohmann::json(passwords.reader).dump(),
+                                 nlohmann::json(passwords.publisher).dump());
+  for (const PlannedSite& site : plan.sites) {
+    if (site.id.role != Role::kCamera) continue;
+    for (const bool is_watched : {false, true}) {
+      text += fmt::format(
+          "  \"{}{}\":\n"
+          "    runOnDemand: sh -c 'ridgeline watch {} --video --endpoints endpoints.json{}{} |\n"
+          "      ffmpeg -v error -analyzeduration 1 -f mpegts -i - -c copy -f rtsp -rtsp_transport tcp\n"
+          "      rtsp://publisher:{}@127.0.0.1:$RTSP_PORT/$MTX_PATH'\n",
+          is_watched ? "watch/" : "", make_path_name(site), to_string(site.id),
+          has_certificates ? " --ca-file gateways.pem" : "", is_watched ? "" : " --recording", passwords.publisher);
+    }
+  }
+  return text;
+}
+
+}  // namespace ridgeline
