@@ -290,16 +290,15 @@ TEST_F(CheckerTest, ShedVideoExcusesAtMostOneGopAndOnlyWithoutSubstream) {
 
 TEST_F(CheckerTest, JudgesSubstreamByItsOwnBlocks) {
   add_substream(0);
-  add_substream_deliveries(kFirstRecorder, 0, 8, 10);
+  add_substream_deliveries(kFirstRecorder, 0, 8, 13);
   expect_violations({});
-  add_substream_deliveries(kFirstRecorder, 0, 12, 13);
+  remove_events(match_block("delivered_substream", 0, 11));
   expect_violations({{"unreported_missing", 1}});
-  add_event("missing_substream", 13s,
-            {{"viewer", kFirstRecorder},
-             {"camera", 0},
-             {"first_block", get_block_number(11)},
-             {"last_block", get_block_number(11)}});
+  add_missing(kFirstRecorder, 0, 11, 11, 13s, "missing_substream");
   expect_violations({});
+  set_time({{"event", "missing_substream"}, {"first_block", get_block_number(14)}}, 17501ms);
+  expect_violations({{"unreported_missing", 1}});
+  set_time({{"event", "missing_substream"}, {"first_block", get_block_number(14)}}, 17500ms);
   add_delivery(kFirstRecorder, 0, 13, 15501ms, "delivered_substream");
   update_events(match_block("captured_substream", 0, 9), {{"digest", "other"}});
   expect_violations({{"corrupt", 1}, {"duplicate", 1}, {"late", 1}});

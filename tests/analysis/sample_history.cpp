@@ -71,8 +71,8 @@ void SampleHistoryTest::add_delivery(int viewer, int camera, int index, Duration
 }
 
 void SampleHistoryTest::add_missing(int viewer, int camera, int first_index, std::optional<int> last_index,
-                                    Duration time) {
-  add_event("missing", time,
+                                    Duration time, const char* event) {
+  add_event(event, time,
             {{"viewer", viewer},
              {"camera", camera},
              {"first_block", get_block_number(first_index)},
@@ -94,9 +94,13 @@ void SampleHistoryTest::add_substream(int camera) {
                    {"digest", make_digest(camera, index)}});
     add_event("captured_substream", index * 1s + 1500ms, fields);
   }
+  for (const int viewer : {kFirstRecorder, kSecondRecorder})
+    add_missing(viewer, camera, 0, std::nullopt, 1s, "missing_substream");
 }
 
 void SampleHistoryTest::add_substream_deliveries(int viewer, int camera, int first_index, int last_index) {
+  add_missing(viewer, camera, 0, first_index - 1, first_index * 1s + 1700ms, "missing_substream");
+  add_missing(viewer, camera, last_index + 1, std::nullopt, last_index * 1s + 3s, "missing_substream");
   for (int index = first_index; index <= last_index; ++index) {
     add_delivery(viewer, camera, index, index * 1s + 1700ms, "delivered_substream");
   }

@@ -36,13 +36,15 @@ class SampleHistoryTest : public testing::Test {
   void add_fault(Duration time, const char* action, const char* node, bool is_undo = false);
   void add_delivery(int viewer, int camera, int index, Duration time, const char* event = "delivered");
   // An empty `last_index` makes it a stall notice.
-  void add_missing(int viewer, int camera, int first_index, std::optional<int> last_index, Duration time);
+  void add_missing(int viewer, int camera, int first_index, std::optional<int> last_index, Duration time,
+                   const char* event = "missing");
   // Subscribes at `start`, and delivers blocks `first_index` to `last_index` at 1.2 s.
   void add_subscription(int viewer, int camera, Duration start, int first_index, int last_index);
 
-  // Gives `camera` a substream with one keyframe block per second, captured at `index` + 0.5 s.
+  // Gives `camera` a substream with one keyframe block per second, captured at `index` + 0.5 s. The recording
+  // viewers are told that it is idle.
   void add_substream(int camera);
-  // Delivers these substream blocks 1.2 s after their capture.
+  // Delivers these substream blocks 1.2 s after their capture, with a range before them and an idle notice after.
   void add_substream_deliveries(int viewer, int camera, int first_index, int last_index);
   // Each frame arrives 100 ms after its capture, plus `delay`.
   void add_early_frames(int viewer, int camera, int index, int first_frame, int frame_count, Duration delay = {});

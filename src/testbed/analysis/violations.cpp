@@ -237,17 +237,13 @@ class StreamChecker {
     }
   }
 
-  // The substream is sent only when it is needed, so its notices are due only between two deliveries.
   void check_notices(std::uint32_t viewer, const Subscription& subscription) {
     const std::vector<Outcome> outcomes = compute_outcomes(stream_, subscription.events);
     const std::vector<NoticeTimes> notice_times = find_notice_times(stream_, subscription.events);
     auto later_delivery = subscription.events.begin();
-    const auto first_live = std::ranges::find_if(subscription.events, &ViewerEvent::is_live);
-    if (is_substream_ && first_live == subscription.events.end()) return;
     for (std::size_t index = subscription.first_index; index < outcomes.size(); ++index) {
       const BlockHistory& block = stream_.captured[index];
       if (outcomes[index].is_delivered || !history_.is_measured(block)) continue;
-      if (is_substream_ && block.number < first_live->block) continue;
       later_delivery = std::find_if(later_delivery, subscription.events.end(), [&](const ViewerEvent& event) {
         return event.kind == Kind::kDelivered && event.block >= block.number;
       });
@@ -257,7 +253,7 @@ class StreamChecker {
         add(Violation::kUnreportedMissing, later_delivery->time,
             "viewer {} got block {} before a missing range covered block {}", viewer, later_delivery->block,
             block.number);
-      } else if (!is_substream_ && deadline <= subscription.period.end && std::min(range_time, stall_time) > deadline) {
+      } else if (deadline <= subscription.period.end && std::min(range_time, stall_time) > deadline) {
         add(Violation::kUnreportedMissing, deadline,
             "viewer {} had no missing range or stall notice for block {} 3 s after its capture", viewer, block.number);
       }
