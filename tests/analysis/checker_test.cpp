@@ -360,6 +360,25 @@ TEST_F(CheckerTest, EarlyFramesOfUnrecordedBlockNeedACameraFault) {
   expect_violations({});
 }
 
+TEST_F(CheckerTest, BlockWithoutEpochFollowsABlockThatWasNeverClosed) {
+  remove_blocks(0, 9, 12);
+  add_fault(9400ms, "kill", "camera:0");
+  add_fault(11s, "kill", "camera:0", true);
+  add_event("captured_without_epoch", 13s,
+            {{"camera", 0},
+             {"capture_us", to_us(12s)},
+             {"duration_us", to_us(1s)},
+             {"bytes", 125'000},
+             {"keyframe", true},
+             {"digest", "lost"}});
+  for (const int viewer : {kFirstRecorder, kSecondRecorder}) {
+    add_early_frames(viewer, 0, 9, 0, 1, 200ms);
+    add_missing(viewer, 0, 9, 9, 11s);
+    add_missing(viewer, 0, 10, 12, 14s);
+  }
+  expect_violations({});
+}
+
 TEST_F(CheckerTest, FindsUnderstatedAge) {
   update_events(match_delivery(kFirstRecorder, 0, 8), {{"age_us", to_us(1100ms)}});
   update_events(match_delivery(kFirstRecorder, 0, 9), {{"age_us", to_us(1900ms)}});

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "testbed/analysis/history.h"
 
@@ -202,6 +203,12 @@ void arrange_blocks(StreamEvents& events, StreamHistory& stream) {
   std::ranges::sort(stream.uncaptured, {}, &BlockHistory::number);
   std::ranges::sort(stream.captured, {}, [](const auto& block) { return std::pair(block.capture.time, block.number); });
 
+  std::unordered_set<BlockNumber> early_block_numbers;
+  for (const auto& [viewer, viewer_events] : stream.viewer_events) {
+    for (const ViewerEvent& event : viewer_events) {
+      if (event.kind == Kind::kEarlyFrames) early_block_numbers.insert(event.block);
+    }
+  }
   BlockNumber next_number = 0;
   for (std::size_t index = 0; index < stream.captured.size(); ++index) {
     BlockHistory& block = stream.captured[index];
@@ -209,6 +216,8 @@ void arrange_blocks(StreamEvents& events, StreamHistory& stream) {
       stream.index_by_number.emplace_back(block.number, index);
       next_number = block.number + 1;
     } else {
+      // A block that the camera never closed has used up its number.
+      while (early_block_numbers.contains(next_number)) ++next_number;
       block.number = next_number;
     }
   }
