@@ -84,3 +84,44 @@ program survives its system call filter.
 - A node accepts one mesh key, so replacing it interrupts live video until every node on a route has restarted. Accepting
   the old and the new key for a while would remove that, at a second MAC check on each rejected frame.
 - The plan check knows no terrain. An elevation model would replace the `links` column.
+
+## Revocations that stay listed
+
+`provision` compared each run with the one before, so a second run after `--new-mesh-key` listed nothing.
+
+| option | verdict |
+| --- | --- |
+| Repeat the last run's actions if nothing changed | Loses the revocation as soon as any row is edited. |
+| List every action until it is confirmed | A script written for 0.4.0 never confirms, and would repeat every restart for good. |
+| Let each node decide on a reload | Needs a session to all 2,400 hosts for each change. |
+| **Collect all actions in `pending/`, and repeat only revocations in the output** | Old scripts behave as before, except that they cannot miss a revocation. |
+
+A revocation is any value of `keys.toml` that is changed or gone, so it covers accounts and roles too. The pending file is
+written before the node's files.
+
+## The time of `check-plan`
+
+It solves one parametric minimum cut for each gateway's failure. On 24,000 sites with 20 gateways, on a loaded host:
+
+| solver | time |
+| --- | --- |
+| Boykov-Kolmogorov, from zero flow | 6.3 s |
+| The same from the previous flow (dynamic graph cuts) | 6.0 s, for 60 more lines |
+| Boost's push-relabel | 19.7 s |
+| **The first, with the cases on all cores** | 1.4 s on 32 cores, with the same results |
+
+The warm start fails because the bottleneck is the ring around all gateways: a failed gateway's share spreads over the
+whole mesh, so the work is not local. The CPU time therefore still grows with sites times gateways. 100,000 dense relays
+aborted after 12 s under 4 GiB; a limit of 3 million links now refuses them in 1 s.
+
+## Dead relays
+
+Neighbors report a failed link within seconds, but only one that carried traffic, and weather fails links too. Every relay
+already reports each 30 s, so a gateway calls it down after 95 s of silence. That costs no airtime and covers idle relays,
+which are the detours that the next failure needs.
+
+## MediaMTX
+
+MediaMTX cannot pull MPEG-TS over HTTP, so each path runs `ridgeline watch`, which also fails over between gateways, into
+`ffmpeg -c copy`. The plain path is the recorder's: a video management system that pulls all 400 cameras would otherwise
+make every camera watched, and so none.

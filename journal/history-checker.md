@@ -37,3 +37,39 @@ simdjson's DOM parser on one thread, a line at a time. On a generated history of
   horizon from the scenario.
 - **No recovery.** Reporting the time to the end of the interval would meet the target whenever the last fault came late.
   It is `null`, which misses every target.
+
+## Early frames, substreams, ages and dates
+
+**Recording early frames.** A line for each frame would be about 1.7 million lines in a minute of the valley, each a system
+call in `up`. Consecutive frames of a block share a line instead, written before the stream's next event, so the file
+keeps the order that the application saw. A repeated or skipped index starts a new line, which is how the checker sees
+it. Lines grew past the old 256-byte bound, so the padding that keeps a line within one page now precedes it.
+
+**The truth.** The history used the camera's own estimate as the capture time, so a late source could never violate
+anything. A side channel from the source to the recorder would not survive a reboot, after which the spool still has the
+block. A synthetic frame now starts with its true time, and the recorder reads it from the media. The first 500 campaign
+seeds with late sources found ages understated by up to 3.5 s when a node boots during a stall, and two wrong dates.
+
+**A wrong guess.** A block without an epoch took the number after its predecessor's. With early frames, a killed camera
+leaves a block that viewers saw and that was never recorded, and the checker gave its number away: four false
+`unreported_missing` in those seeds. Such numbers are now skipped.
+
+**Not detected.** A client that holds a block back shows only as latency, since the history cannot tell it from a slow
+connection.
+
+### Boundary cases
+
+| case | rule |
+| --- | --- |
+| Warm-up and drain | `unreported_missing` and `slow_reroute` cover the measured interval. Every other violation counts over the whole run. |
+| Equal times | A range at the same microsecond as the later delivery is in time. So is a `durable` at the same microsecond as `saved`. |
+| Subscription start | It covers every block captured from `subscribed` on, and everything after its first delivery. A primed block is not a delivered one. |
+| Subscription end | The 3 s limit applies if it expires before `unsubscribed` and before the end of the drain. |
+| Resubscription | Order and uniqueness hold across a viewer's subscriptions to a camera. |
+| Missing range | It covers only blocks that were captured by then. |
+| Stall notice | It covers the blocks from `first_block` up to the next delivery. A later stall needs a new notice. |
+| Block without an epoch | A range or notice must cover the number that follows its predecessor's. |
+| Gap | Time in the measured interval that no delivered block covers. It ends when the camera becomes unreachable or is down (`kill`, `power_loss`, `wipe`, `rollback`, `pause`), and a new one starts when it is back. A camera that stops capturing without a fault has a gap. |
+| Release on another gateway | It is not `held_back`, and neither is a release after a restart or a pause of the decoding gateway. |
+| Archive nodes down at the read-back | A block is exempt only if at least two nodes held it and all that held it are down. Wiped or rolled-back disks exempt nothing. |
+| Retention | A block is exempt if it first became durable before `retention_start_us`, or before the last `retention_bytes` of media did. The test bed computes both from the scenario, not from the archive's answers. |
