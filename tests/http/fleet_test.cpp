@@ -60,7 +60,7 @@ TEST_F(SiteIdTest, WorksInTheApiTheMetricsAndTheCommandLine) {
   config.directory.sites.front().name = "Knob\u009B\u202E";
   config.directory.site_ids = {
       {{Role::kCamera, kCamera}, "C 4"}, {{Role::kCamera, kDarkCamera}, "3"}, {{Role::kArchive, 0}, "A1"}};
-  start_cluster(1, 1);
+  start_cluster(1, 3);
   EXPECT_EQ(parse_body(send_get("/api/v1/cameras/C%204"))["id"], kCamera);
   EXPECT_EQ(parse_body(send_get("/api/v1/cameras/3"))["site_id"], "C 4");
   EXPECT_EQ(parse_body(send_get("/api/v1/cameras/site:3"))["id"], kDarkCamera);
