@@ -102,7 +102,8 @@ Task<> ViewerCrowd::run_viewer(Viewer& viewer) {
     }
     const Clock::time_point now = Clock::now();
     if (!viewer.answer_delay && now >= viewer.subscription_time) viewer.answer_delay = now - viewer.subscription_time;
-    co_await wait_for_timer(timer, now < viewer.subscription_time ? viewer.subscription_time : now + 5s);
+    co_await wait_for_timer(
+        timer, now < viewer.subscription_time ? viewer.subscription_time : now + 2s + viewer.first_camera % 60 * 100ms);
   }
 }
 

@@ -9,7 +9,7 @@
 namespace ridgeline {
 
 // Thousands of WebSocket viewers on a few threads. They ack as real ones do, but discard the video in the kernel.
-// One that is refused tries again after 5 s.
+// One that is refused tries again after 2 to 8 s.
 class ViewerCrowd {
  public:
   using Clock = std::chrono::steady_clock;

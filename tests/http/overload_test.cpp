@@ -86,6 +86,16 @@ TEST(StreamAdmissionTest, KeepsTheGuaranteedStreamsAndSurvivesAPause) {
   EXPECT_EQ(model.admission.count_streams(), 10);
 }
 
+TEST(StreamAdmissionTest, LateVideoStopsAdmissionAndThenClosesStreams) {
+  AdmissionModel model;
+  model.run_samples(5, 20);
+  for (int count = 0; count < 10; ++count) model.admission.record_load({.late_share = 0.2});
+  EXPECT_EQ(model.add_streams(1), 0);
+  EXPECT_THAT(model.closed_ids, testing::IsEmpty());
+  for (int count = 0; count < 3; ++count) model.admission.record_load({.late_share = 0.9});
+  EXPECT_NEAR(model.closed_ids.size(), 0.16 * model.tickets.size(), 1);
+}
+
 class OverloadTest : public ServerFixture {
  protected:
   void expect_probes_to_answer() {
@@ -140,7 +150,8 @@ TEST_F(OverloadTest, FullUplinkRefusesNewcomersAndKeepsTheFirstViewerAndDispatch
   second_viewer.read_to_end();
   EXPECT_TRUE(wait_until([&] { return parse_body(send_get("/api/v1/status"))["overloaded"] == true; }));
   for (const std::string& path : {kLivePath, std::string(kStreamPath)}) {
-    EXPECT_THAT(request_header(path), testing::AllOf(HasSubstr("503 "), HasSubstr("Retry-After: 5"))) << path;
+    EXPECT_THAT(request_header(path), testing::AllOf(HasSubstr("503 "), testing::ContainsRegex("Retry-After: [2-8]\r")))
+        << path;
   }
   standby.subscribe(kCamera);
   EXPECT_TRUE(wait_until([&] { return !standby.get_active_gateway(); }));
@@ -152,6 +163,32 @@ TEST_F(OverloadTest, FullUplinkRefusesNewcomersAndKeepsTheFirstViewerAndDispatch
   const HttpResponse login =
       send_request(http::verb::post, "/api/v1/session", "", {}, R"({"name":"ann","password":"password"})");
   EXPECT_THAT(request_header(kLivePath, parse_body(login)["token"]), HasSubstr("200 OK"));
+}
+
+TEST_F(OverloadTest, ViewersThatAllGetLateVideoLoseTheNewest) {
+  config.limits.guaranteed_stream_count = 1;
+  start_cluster();
+  std::array<BlockCounter, 2> counters;
+  std::array<std::atomic<int>, 2> error_counts{};
+  std::list<TestViewer> viewers;
+  for (std::size_t index = 0; index < counters.size(); ++index) {
+    WebSocketOptions options{.get_read_rate_limit = [] { return DataRate{8'000'000}; }};
+    options.on_error = [&count = error_counts.at(index)](GatewayId, const std::string&, bool) { ++count; };
+    viewers.emplace_back(get_endpoints(), counters.at(index), options).subscribe(kCamera);
+    ASSERT_TRUE(wait_for_viewer_count(static_cast<int>(index) + 1));
+  }
+  const int earlier_error_count = error_counts[1];
+  // 16 Mbit/s.
+  const std::jthread camera([this](const std::stop_token& stop_token) {
+    Block block{{.camera = kCamera, .id = {1, 0}, .duration = 10ms, .frame_count = 1, .is_keyframe = true},
+                SharedBytes(Bytes(20'000))};
+    for (; !stop_token.stop_requested(); ++block.header.id.sequence) {
+      gateways[0]->inject_live_block(block);
+      std::this_thread::sleep_for(10ms);
+    }
+  });
+  EXPECT_TRUE(wait_until([&] { return error_counts[1] > earlier_error_count; }));
+  EXPECT_EQ(error_counts[0], 0);
 }
 
 TEST_F(OverloadTest, ConnectionLimitRefusesOnlyStreamsAndExports) {

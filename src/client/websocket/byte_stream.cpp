@@ -45,9 +45,7 @@ void ByteStream::set_executor(const executor_type& executor) {
   socket_ = Socket(executor, protocol, socket_.release());
 }
 
-void ByteStream::set_corked(bool is_corked) {
-  if (tls_) set_tcp_cork(socket_.native_handle(), is_corked);
-}
+void ByteStream::set_corked(bool is_corked) { set_tcp_cork(socket_.native_handle(), is_corked); }
 
 asio::ssl::context make_client_tls_context(const Endpoints& endpoints) {
   asio::ssl::context context(asio::ssl::context::tls_client);

@@ -28,9 +28,10 @@ class ByteStream {
   void close();
   // Later operations run on `executor`. None may be pending.
   void set_executor(const executor_type& executor);
-  // While `is_corked`, consecutive TLS records share packets. Has no effect without TLS.
+  // While `is_corked`, consecutive writes share packets.
   void set_corked(bool is_corked);
 
+  [[nodiscard]] bool uses_tls() const { return tls_.has_value(); }
   executor_type get_executor() { return socket_.get_executor(); }
   // Beast finds the socket through this name.
   Socket& next_layer() { return socket_; }

@@ -62,17 +62,19 @@ Task<Message> MessageSocket::read_message() {
   co_return Message{Bytes(header.begin(), header.end()), SharedBytes::copy_from(body)};
 }
 
-Task<> MessageSocket::write_message(const Message& message) {
-  const auto header_size = static_cast<std::uint32_t>(message.header.size());
-  const std::array<asio::const_buffer, 3> buffers{asio::buffer(&header_size, sizeof header_size),
-                                                  asio::buffer(message.header),
-                                                  asio::buffer(message.body.data(), message.body.size())};
-  // A message without a body fits one TLS record.
+Task<> MessageSocket::write_messages(std::span<const Message> messages) {
+  // Under TLS, the parts of a message with a body are separate records.
   ByteStream& stream = state_->socket.next_layer();
-  const bool has_body = !message.body.empty();
-  if (has_body) stream.set_corked(true);
-  co_await state_->socket.async_write(buffers, asio::use_awaitable);
-  if (has_body) stream.set_corked(false);
+  const bool is_corked = messages.size() > 1 || (stream.uses_tls() && !messages.empty() && !messages[0].body.empty());
+  if (is_corked) stream.set_corked(true);
+  for (const Message& message : messages) {
+    const auto header_size = static_cast<std::uint32_t>(message.header.size());
+    const std::array<asio::const_buffer, 3> buffers{asio::buffer(&header_size, sizeof header_size),
+                                                    asio::buffer(message.header),
+                                                    asio::buffer(message.body.data(), message.body.size())};
+    co_await state_->socket.async_write(buffers, asio::use_awaitable);
+  }
+  if (is_corked) stream.set_corked(false);
 }
 
 }  // namespace ridgeline

@@ -27,8 +27,8 @@ class MessageSocket {
   Task<> accept_upgrade(const http::request<http::string_body>& request);
 
   Task<Message> read_message();
-  // A server writes message.body to a plain socket without a copy.
-  Task<> write_message(const Message& message);
+  // A server writes the bodies to a plain socket without a copy.
+  Task<> write_messages(std::span<const Message> messages);
 
  private:
   struct State;

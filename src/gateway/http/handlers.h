@@ -38,6 +38,8 @@ struct Exchange {
   CameraId camera = 0;
   // Null until admit_stream() has succeeded.
   StreamAdmission::Ticket stream_ticket;
+  // The stream is beyond the guaranteed ones and not a user's, so its latency counts less than its cost.
+  bool is_batched = false;
   // Set on any thread once the stream has lost its admission.
   std::shared_ptr<std::atomic<bool>> is_evicted = std::make_shared<std::atomic<bool>>(false);
 };

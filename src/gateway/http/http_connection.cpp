@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sodium.h>
 
 #include <boost/asio/write.hpp>
 #include <boost/beast/http.hpp>
@@ -13,7 +14,9 @@ namespace ridgeline {
 namespace {
 
 constexpr unsigned kHttp11 = 11;
-constexpr const char* kDefaultRetrySeconds = "5";
+// Varied, so that clients that were refused together do not return together.
+constexpr std::uint32_t kMinRetrySeconds = 2;
+constexpr std::uint32_t kRetrySpreadSeconds = 7;
 constexpr std::string_view kLineEnd = "\r\n";
 constexpr std::string_view kLastChunk = "0\r\n\r\n";
 
@@ -110,7 +113,9 @@ Task<> HttpConnection::send_error(const HttpError& error) {
   if (has_begun_response_) co_return abort();
   if (error.status == http::status::unauthorized) set_header("WWW-Authenticate", "Bearer");
   if (error.status == http::status::service_unavailable || error.status == http::status::too_many_requests) {
-    if (response_header_[http::field::retry_after].empty()) set_header("Retry-After", kDefaultRetrySeconds);
+    if (response_header_[http::field::retry_after].empty()) {
+      set_header("Retry-After", std::to_string(kMinRetrySeconds + randombytes_uniform(kRetrySpreadSeconds)));
+    }
   }
   response_header_.erase(http::field::content_disposition);
   const Json body{{"error", error.code}, {"message", error.what()}};

@@ -51,6 +51,10 @@ class ThreadProbe {
   std::optional<Duration> cpu_time_;
 };
 
+double take_increase(std::uint64_t total, std::uint64_t& previous_total) {
+  return static_cast<double>(total - std::exchange(previous_total, total));
+}
+
 }  // namespace
 
 Task<> monitor_load(ServerState& server, std::vector<asio::any_io_executor> video_executors) {
@@ -60,6 +64,7 @@ Task<> monitor_load(ServerState& server, std::vector<asio::any_io_executor> vide
   asio::steady_timer timer(co_await asio::this_coro::executor);
   MonotonicTime sample_time = server.get_now();
   std::uint64_t sent_bytes = 0;
+  std::uint64_t late_bytes = 0;
   while (true) {
     co_await wait_for_timer(timer, StreamAdmission::kSampleInterval);
     const MonotonicTime now = server.get_now();
@@ -72,12 +77,13 @@ Task<> monitor_load(ServerState& server, std::vector<asio::any_io_executor> vide
       video_cpu_time += reading.cpu_time / std::ssize(video_probes);
       delay = std::max(delay, reading.delay);
     }
-    const std::uint64_t total_bytes = server.counters.stream_sent_bytes;
-    const double sent_bits = 8 * static_cast<double>(total_bytes - std::exchange(sent_bytes, total_bytes));
+    const double new_bytes = take_increase(server.counters.stream_sent_bytes, sent_bytes);
+    const double new_late_bytes = take_increase(server.counters.late_stream_bytes, late_bytes);
     server.admission.record_load(
         {.thread_utilization = to_seconds(std::max(cpu_time, video_cpu_time)) / interval_s,
          .thread_delay = delay,
-         .network_utilization = uplink_bits_per_second > 0 ? sent_bits / interval_s / uplink_bits_per_second : 0});
+         .network_utilization = uplink_bits_per_second > 0 ? 8 * new_bytes / interval_s / uplink_bits_per_second : 0,
+         .late_share = new_late_bytes / std::max(new_bytes, 1.0)});
   }
 }
 

@@ -126,6 +126,8 @@ void add_server_metrics(const ServerState& server, MetricSet& metrics) {
                      counters.refused_connection_count.load());
   metrics.add_sample("http_refused_streams_total", "Live streams refused in overload.",
                      counters.refused_stream_count.load());
+  metrics.add_sample("http_stream_late_bytes_total", "Bytes of live video that waited for their viewer.",
+                     counters.late_stream_bytes.load());
   metrics.add_sample("http_failed_logins_total", "Logins with a wrong name or password.",
                      counters.failed_login_count.load());
   metrics.add_sample("http_stream_sent_bytes_total", "Bytes sent in live streams.", counters.stream_sent_bytes.load());

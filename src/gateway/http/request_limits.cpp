@@ -24,11 +24,13 @@ Task<> admit_stream(Exchange& exchange) {
   SlotPool::Slot wait_slot;
   while (true) {
     exchange.stream_ticket = server.admission.try_admit(exchange.principal->is_session(), evict);
-    if (exchange.stream_ticket) co_return;
+    if (exchange.stream_ticket) break;
     if (!wait_slot && has_stream_room(exchange)) wait_slot = server.admission_wait_slots.try_acquire();
     if (!wait_slot || server.get_now() >= deadline) refuse_stream(server);
     co_await wait_for_timer(timer, StreamAdmission::kSampleInterval);
   }
+  exchange.is_batched = !exchange.principal->is_session() &&
+                        server.admission.count_streams() > server.config.limits.guaranteed_stream_count;
 }
 
 void refuse_stream(ServerState& server) {

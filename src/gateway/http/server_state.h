@@ -24,6 +24,8 @@ struct ServerCounters {
   std::atomic<std::uint64_t> refused_stream_count = 0;
   std::atomic<std::uint64_t> failed_login_count = 0;
   std::atomic<std::uint64_t> stream_sent_bytes = 0;
+  // Those of them that had waited for the viewer to make room.
+  std::atomic<std::uint64_t> late_stream_bytes = 0;
 };
 
 // Of the threads for exports and snapshots, which must leave the CPU to live video.

@@ -9,11 +9,13 @@ namespace {
 // Admission stops at the first utilization, and streams are closed above the second. Keyframes use the difference.
 constexpr double kTargetLoad = 0.8;
 constexpr double kMaxLoad = 0.95;
-// The same for the delay. A viewer starts to lose video at about 600 ms.
+// The same for the threads' delay and for late video. A viewer starts to lose video at a delay of about 600 ms.
 constexpr Duration kTargetDelay = 50ms;
 constexpr Duration kMaxDelay = 200ms;
+constexpr double kTargetLateShare = 0.1;
+constexpr double kMaxLateShare = 0.4;
 // One sample can show a pause of the host, and closed streams take a moment to lower the load.
-constexpr int kOverloadedSampleCount = 4;
+constexpr int kOverloadedSampleCount = 3;
 constexpr double kLoadGain = 0.3;
 // A new stream starts with its cameras' cached GOPs, which cost as much as this many samples of its video.
 constexpr double kStartupCost = 8;
@@ -36,15 +38,17 @@ void StreamAdmission::record_load(const LoadSample& sample) {
   network_load_ += kLoadGain * (sample.network_utilization - network_load_);
 
   const std::size_t count = streams_.size();
-  const double thread_load = sample.thread_delay > kTargetDelay ? 1 : std::max(thread_load_, sample.thread_utilization);
+  const bool is_behind = sample.thread_delay > kTargetDelay || sample.late_share > kTargetLateShare;
+  if (is_behind) thread_load_ = std::max(thread_load_, kMaxLoad);
+  const double thread_load = std::max(thread_load_, sample.thread_utilization);
   const std::size_t thread_rate =
       std::max(compute_admission_rate(count, thread_load), guaranteed_count_ - std::min(count, guaranteed_count_));
   allowance_ = admission_rate_ =
       std::min(thread_rate, compute_admission_rate(count, std::max(network_load_, sample.network_utilization)));
 
   const bool is_network_overloaded = std::min(network_load_, sample.network_utilization) > kMaxLoad;
-  const bool are_threads_overloaded =
-      std::min(thread_load_, sample.thread_utilization) > kMaxLoad || sample.thread_delay > kMaxDelay;
+  const bool are_threads_overloaded = std::min(thread_load_, sample.thread_utilization) > kMaxLoad ||
+                                      sample.thread_delay > kMaxDelay || sample.late_share > kMaxLateShare;
   overloaded_sample_count_ = is_network_overloaded || are_threads_overloaded ? overloaded_sample_count_ + 1 : 0;
   if (overloaded_sample_count_ < kOverloadedSampleCount) return;
   overloaded_sample_count_ = 0;

@@ -29,6 +29,9 @@ class StreamAdmission {
     // How long those threads' tasks wait.
     Duration thread_delay{};
     double network_utilization = 0;
+    // Of the bytes sent. Slow viewers take few, so a large share has a cause that all viewers have in common: a full
+    // uplink, or threads that other programs keep from the CPU.
+    double late_share = 0;
   };
   using Ticket = std::unique_ptr<StreamAdmission, Release>;
 

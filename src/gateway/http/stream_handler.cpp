@@ -10,8 +10,15 @@ namespace {
 // A client's largest message is a subscription or an archive request.
 constexpr std::size_t kMaxClientMessageBytes = 4 << 10;
 
+// A write costs more than the copy of its bytes; see journal/gateway-overload.md.
+constexpr Duration kBatchInterval = 50ms;
+constexpr std::size_t kMaxBatchSize = 32;
 // Consecutive pages and nearby seeks share one entry in the audit log.
 constexpr Duration kAuditResolution = 10min;
+
+// Video that has waited this long for a viewer's acks is late, unless it is the cached video of a new subscription.
+constexpr Duration kMaxTimelyAge = 150ms;
+constexpr Duration kPrimingDuration = 2s;
 
 // Records `message` in the audit log. Returns whether it is a subscription.
 bool audit_message(const Exchange& exchange, const Message& message) {
@@ -34,15 +41,28 @@ bool audit_message(const Exchange& exchange, const Message& message) {
   return parsed && std::visit(audit_content, *parsed);
 }
 
+bool is_late_video(const Message& message) {
+  const std::optional<ViewerMessage> parsed = message.body.empty() ? std::nullopt : parse_viewer_message(message);
+  const auto is_late = [](const auto& content) {
+    if constexpr (requires { content.min_age; }) return content.min_age > kMaxTimelyAge;
+    return false;
+  };
+  return parsed && std::visit(is_late, *parsed);
+}
+
 // Returns when the connection has failed, or has been refused.
-Task<> forward_to_gateway(Exchange& exchange, MessageSocket& socket, ViewerLink& link) {
+Task<> forward_to_gateway(Exchange& exchange, MessageSocket& socket, ViewerLink& link,
+                          MonotonicTime& subscription_time) {
   constexpr int kMaxUnhandledMessageCount = 32;
   try {
     for (std::uint64_t message_count = 1;; ++message_count) {
       // A client sends heartbeats, so silence means that it has gone.
       exchange.connection.start_timeout();
       Message message = co_await socket.read_message();
-      if (audit_message(exchange, message) && !exchange.stream_ticket) co_await admit_stream(exchange);
+      if (audit_message(exchange, message)) {
+        if (!exchange.stream_ticket) co_await admit_stream(exchange);
+        subscription_time = exchange.server.get_now();
+      }
       link.post_to_gateway(std::move(message));
       if (message_count % kMaxUnhandledMessageCount == 0) co_await link.wait_for_gateway();
     }
@@ -52,15 +72,35 @@ Task<> forward_to_gateway(Exchange& exchange, MessageSocket& socket, ViewerLink&
   }
 }
 
+// Waits for a message, and appends it and those behind it to `batch`. Returns false if the connection ends after them.
+Task<bool> take_batch(ViewerLink& link, std::vector<Message>& batch) {
+  std::optional<std::optional<Message>> item(std::in_place, co_await link.get_mailbox().pop());
+  for (; item && *item; item = link.get_mailbox().try_pop()) {
+    batch.push_back(**std::move(item));
+    if (batch.size() == kMaxBatchSize) co_return true;
+  }
+  co_return !item;
+}
+
 // Returns when either side has closed the connection.
-Task<> forward_to_client(Exchange& exchange, MessageSocket& socket, ViewerLink& link) {
+Task<> forward_to_client(Exchange& exchange, MessageSocket& socket, ViewerLink& link,
+                         const MonotonicTime& subscription_time) {
+  asio::steady_timer timer(exchange.connection.get_executor());
+  std::vector<Message> batch;
   try {
-    while (true) {
-      const std::optional<Message> message = co_await link.get_mailbox().pop();
-      if (!message || *exchange.is_evicted) break;
-      co_await socket.write_message(*message);
-      link.mark_sent(*message);
-      exchange.server.counters.stream_sent_bytes += get_size_bytes(*message);
+    for (bool is_open = true; is_open && !*exchange.is_evicted;) {
+      is_open = co_await take_batch(link, batch);
+      co_await socket.write_messages(batch);
+      const bool is_priming = exchange.server.get_now() - subscription_time < kPrimingDuration;
+      ServerCounters& counters = exchange.server.counters;
+      for (const Message& message : batch) {
+        link.mark_sent(message);
+        counters.stream_sent_bytes += get_size_bytes(message);
+        if (!is_priming && is_late_video(message)) counters.late_stream_bytes += get_size_bytes(message);
+      }
+      const bool is_drained = batch.size() < kMaxBatchSize;
+      batch.clear();
+      if (exchange.is_batched && is_drained) co_await wait_for_timer(timer, kBatchInterval);
     }
   } catch (const boost::system::system_error&) {
     // The pending read ends too, when the connection is aborted.
@@ -77,8 +117,10 @@ Task<> handle_stream(Exchange& exchange) {
   const std::unique_ptr<MessageSocket> socket =
       co_await exchange.connection.upgrade_to_websocket(kMaxClientMessageBytes);
   ViewerLink link(exchange.server.viewer_peers, exchange.connection.get_executor());
+  MonotonicTime subscription_time = kDistantPast;
   using asio::experimental::awaitable_operators::operator&&;
-  co_await (forward_to_gateway(exchange, *socket, link) && forward_to_client(exchange, *socket, link));
+  co_await (forward_to_gateway(exchange, *socket, link, subscription_time) &&
+            forward_to_client(exchange, *socket, link, subscription_time));
 }
 
 }  // namespace ridgeline
