@@ -86,6 +86,15 @@ TEST(StreamAdmissionTest, KeepsTheGuaranteedStreamsAndSurvivesAPause) {
   EXPECT_EQ(model.admission.count_streams(), 10);
 }
 
+TEST(StreamAdmissionTest, ThreadsThatWaitForACpuAdmitNoMoreButCloseNothing) {
+  AdmissionModel model;
+  model.run_samples(5, 20);
+  for (int count = 0; count < 10; ++count)
+    model.admission.record_load({.thread_utilization = 0.5, .thread_busy_share = 1});
+  EXPECT_EQ(model.add_streams(1), 0);
+  EXPECT_THAT(model.closed_ids, testing::IsEmpty());
+}
+
 TEST(StreamAdmissionTest, LateVideoStopsAdmissionAndThenClosesStreams) {
   AdmissionModel model;
   model.run_samples(5, 20);

@@ -1,6 +1,8 @@
 #include "gateway/http/load_monitor.h"
 
-#include <pthread.h>
+#include <unistd.h>
+
+#include <fstream>
 
 namespace ridgeline {
 namespace {
@@ -11,44 +13,51 @@ using Clock = std::chrono::steady_clock;
 class ThreadProbe {
  public:
   struct Reading {
-    Duration cpu_time{};
-    Duration delay{};
+    // On a CPU, and waiting for one.
+    Duration run_time{};
+    Duration wait_time{};
+    // How long the last task that was posted to the thread has waited.
+    Duration task_delay{};
   };
 
   explicit ThreadProbe(asio::any_io_executor executor) : executor_(std::move(executor)) {}
 
-  // Returns the thread's CPU time since the last call, and how long the last task posted to it has waited.
+  // Covers the time since the last call.
   Reading take_reading() {
-    const std::scoped_lock lock(state_->mutex);
-    const Clock::time_point now = Clock::now();
-    Reading reading{.delay = std::chrono::floor<Duration>(state_->run_time.value_or(now) - post_time_)};
-    timespec time{};
-    if (state_->cpu_clock && ::clock_gettime(*state_->cpu_clock, &time) == 0) {
-      const Duration cpu_time = time.tv_sec * 1s + Duration{time.tv_nsec / 1000};
-      reading.cpu_time = cpu_time - std::exchange(cpu_time_, cpu_time).value_or(cpu_time);
-    }
-    if (!std::exchange(state_->run_time, std::nullopt)) return reading;
-    post_time_ = now;
-    asio::post(executor_, [state = state_] {
-      const std::scoped_lock task_lock(state->mutex);
-      ::pthread_getcpuclockid(::pthread_self(), &state->cpu_clock.emplace());
-      state->run_time = Clock::now();
-    });
-    return reading;
+    std::int64_t run_ns = 0;
+    std::int64_t wait_ns = 0;
+    std::ifstream("/proc/self/task/" + std::to_string(state_->thread_id) + "/schedstat") >> run_ns >> wait_ns;
+    const Reading totals{Duration{run_ns / 1000}, Duration{wait_ns / 1000}};
+    const Reading previous = std::exchange(totals_, totals);
+    if (previous.run_time == 0s) return {.task_delay = measure_task_delay()};
+    return {totals.run_time - previous.run_time, totals.wait_time - previous.wait_time, measure_task_delay()};
   }
 
  private:
   struct State {
-    std::mutex mutex;
-    std::optional<clockid_t> cpu_clock;
-    // Empty while the task waits.
-    std::optional<Clock::time_point> run_time = Clock::time_point();
+    std::atomic<pid_t> thread_id = 0;
+    // time_point::max() while the task waits.
+    std::atomic<Clock::time_point> task_time = Clock::time_point();
   };
+
+  // Posts the next task once the last has run.
+  Duration measure_task_delay() {
+    const Clock::time_point task_time = state_->task_time.exchange(Clock::time_point::max());
+    const Clock::time_point now = Clock::now();
+    const auto delay = std::chrono::floor<Duration>(std::min(task_time, now) - post_time_);
+    if (task_time > now) return delay;
+    post_time_ = now;
+    asio::post(executor_, [state = state_] {
+      state->thread_id = ::gettid();
+      state->task_time = Clock::now();
+    });
+    return delay;
+  }
 
   asio::any_io_executor executor_;
   std::shared_ptr<State> state_ = std::make_shared<State>();
   Clock::time_point post_time_;
-  std::optional<Duration> cpu_time_;
+  Reading totals_;
 };
 
 double take_increase(std::uint64_t total, std::uint64_t& previous_total) {
@@ -70,18 +79,21 @@ Task<> monitor_load(ServerState& server, std::vector<asio::any_io_executor> vide
     const MonotonicTime now = server.get_now();
     const double interval_s = to_seconds(now - std::exchange(sample_time, now));
 
-    auto [cpu_time, delay] = protocol_probe.take_reading();
-    Duration video_cpu_time{};
+    const ThreadProbe::Reading protocol = protocol_probe.take_reading();
+    ThreadProbe::Reading video;
     for (ThreadProbe& probe : video_probes) {
       const ThreadProbe::Reading reading = probe.take_reading();
-      video_cpu_time += reading.cpu_time / std::ssize(video_probes);
-      delay = std::max(delay, reading.delay);
+      video.run_time += reading.run_time / std::ssize(video_probes);
+      video.wait_time += reading.wait_time / std::ssize(video_probes);
+      video.task_delay = std::max(video.task_delay, reading.task_delay);
     }
+    const Duration busy_time = std::max(protocol.run_time + protocol.wait_time, video.run_time + video.wait_time);
     const double new_bytes = take_increase(server.counters.stream_sent_bytes, sent_bytes);
     const double new_late_bytes = take_increase(server.counters.late_stream_bytes, late_bytes);
     server.admission.record_load(
-        {.thread_utilization = to_seconds(std::max(cpu_time, video_cpu_time)) / interval_s,
-         .thread_delay = delay,
+        {.thread_utilization = to_seconds(std::max(protocol.run_time, video.run_time)) / interval_s,
+         .thread_busy_share = to_seconds(busy_time) / interval_s,
+         .thread_delay = std::max(protocol.task_delay, video.task_delay),
          .network_utilization = uplink_bits_per_second > 0 ? 8 * new_bytes / interval_s / uplink_bits_per_second : 0,
          .late_share = new_late_bytes / std::max(new_bytes, 1.0)});
   }

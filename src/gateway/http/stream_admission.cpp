@@ -13,7 +13,7 @@ constexpr double kMaxLoad = 0.95;
 constexpr Duration kTargetDelay = 50ms;
 constexpr Duration kMaxDelay = 200ms;
 constexpr double kTargetLateShare = 0.1;
-constexpr double kMaxLateShare = 0.4;
+constexpr double kMaxLateShare = 0.25;
 // One sample can show a pause of the host, and closed streams take a moment to lower the load.
 constexpr int kOverloadedSampleCount = 3;
 constexpr double kLoadGain = 0.3;
@@ -34,13 +34,14 @@ std::size_t compute_admission_rate(std::size_t stream_count, double load) {
 
 void StreamAdmission::record_load(const LoadSample& sample) {
   const std::scoped_lock lock(mutex_);
-  thread_load_ += kLoadGain * (sample.thread_utilization - thread_load_);
+  const double busy_share = std::max(sample.thread_utilization, sample.thread_busy_share);
+  thread_load_ += kLoadGain * (busy_share - thread_load_);
   network_load_ += kLoadGain * (sample.network_utilization - network_load_);
 
   const std::size_t count = streams_.size();
   const bool is_behind = sample.thread_delay > kTargetDelay || sample.late_share > kTargetLateShare;
   if (is_behind) thread_load_ = std::max(thread_load_, kMaxLoad);
-  const double thread_load = std::max(thread_load_, sample.thread_utilization);
+  const double thread_load = std::max(thread_load_, busy_share);
   const std::size_t thread_rate =
       std::max(compute_admission_rate(count, thread_load), guaranteed_count_ - std::min(count, guaranteed_count_));
   allowance_ = admission_rate_ =

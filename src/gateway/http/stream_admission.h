@@ -26,6 +26,8 @@ class StreamAdmission {
   struct LoadSample {
     // Of the busiest kind of thread that carries video.
     double thread_utilization = 0;
+    // The same, with the time that they wait for a CPU.
+    double thread_busy_share = 0;
     // How long those threads' tasks wait.
     Duration thread_delay{};
     double network_utilization = 0;
