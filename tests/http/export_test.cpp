@@ -154,6 +154,55 @@ TEST_F(ExportTest, TimeLapseKeepsEveryKeyframeOfAGopThatEqualsTheInterval) {
   EXPECT_EQ(hash_video(send_get(make_range_target("export.mp4", 0s, 240s) + "&time_lapse_s=2").body()).size(), 120);
 }
 
+TEST_F(ExportTest, RecoveryPointsGiveExportsTimeLapsesAndSnapshots) {
+  decoder_log_level = "fatal";
+  std::uint32_t epoch = 0;
+  for (const std::string& options :
+       {kH264 + " -intra-refresh 1", kH264WithBFrames + " -x264-params open-gop=1", kH265 + ":bframes=3:b-adapt=0"}) {
+    SCOPED_TRACE(options);
+    // Recent enough for the latest snapshot. Only its first keyframe is an IDR.
+    const Duration start =
+        gateways[0]->clock.get_utc(gateways[0]->clock.get_now()) - kFootageStart - (4 - ++epoch) * 10s;
+    archive_blocks(move_to_epoch(make_blocks(150, "160x96", options), epoch, start));
+    const Hashes source = hash_pictures("source.mp4");
+    // Returns the PSNR of the first picture of "received" against the source's picture of `time`.
+    const auto compare_picture = [&](const std::string& time) {
+      const long index = std::lround(to_seconds(*parse_utc(time) - kFootageStart - start) * 30);
+      double best_psnr = 0;
+      // Reordering delays a picture's display by up to this many frames after its block's capture time.
+      for (long delay = 0; delay <= 3; ++delay) {
+        const std::string log = run_command(fmt::format(
+            "ffmpeg -nostdin -i source.mp4 -i received -f null - -lavfi '[0]trim=start_frame={}:end_frame={},setpts=0,"
+            "format=rgb24[a];[1]trim=end_frame=1,setpts=0,format=rgb24[b];[a][b]psnr'",
+            index + delay, index + delay + 1));
+        best_psnr = std::max(best_psnr, std::stod(log.substr(log.rfind("average:") + 8)));
+      }
+      return best_psnr;
+    };
+
+    for (const std::string name : {"export.ts", "export.mp4"}) {
+      const Hashes exported = hash_video(send_get(make_range_target(name, start + 2050ms, start + 5s)).body());
+      ASSERT_GE(exported.size(), 90);
+      EXPECT_EQ(exported, slice(source, 150 - std::ssize(exported), 150));
+    }
+    const std::string time_lapse_query = "&time_lapse_s=1";
+    const Json times = parse_body(
+        send_get(make_range_target("export.json", start + 1100ms, start + 4s) + time_lapse_query))["picture_times"];
+    EXPECT_GE(times.size(), 3);
+    EXPECT_EQ(
+        hash_video(send_get(make_range_target("export.mp4", start + 1100ms, start + 4s) + time_lapse_query).body())
+            .size(),
+        times.size());
+    EXPECT_GT(compare_picture(times[0]), 30);
+    for (const std::string& query :
+         {"at=" + format_utc(kFootageStart + start + 2100ms), std::string("max_age_s=600")}) {
+      const HttpResponse snapshot = send_get(kCameraPath + "/snapshot.jpg?" + query);
+      write_file("received", Bytes(snapshot.body().begin(), snapshot.body().end()));
+      EXPECT_GT(compare_picture(std::string(snapshot["Ridgeline-Capture-Time"])), 28) << query;
+    }
+  }
+}
+
 TEST_F(ExportTest, AuditLogRecordsWhoWatchedAndExported) {
   archive_blocks(make_blocks(30));
   RawConnection(get_url()).start_stream(kCameraPath + "/live.ts");

@@ -69,6 +69,12 @@ Task<ByteView> ArchiveExport::read_bytes() {
 
 Task<std::optional<Block>> ArchiveExport::read_block() {
   std::optional<Block> block = co_await reader_.read_block();
+  // The pictures after a recovery point may be whole only by the next one, so decoding has to start a GOP earlier.
+  if (block && !sampler_ && manifest_.last_read_block == BlockId{} &&
+      !make_independent_keyframe(parse_leading_keyframe(block->media))) {
+    reader_.select_range(block->header.capture_utc - kMinHoleDuration, manifest_.request.end);
+    block = co_await reader_.read_block();
+  }
   if (!block || block->header.id > manifest_.request.last_block) co_return std::nullopt;
   manifest_.last_read_block = block->header.id;
   co_return block;
