@@ -133,7 +133,8 @@ void read_radio(const TomlTable& table, RadioSettings& radio) {
 
 void read_video(const TomlTable& table, VideoSettings& video) {
   const auto read_location = [&](std::string_view key, std::string& location) {
-    location = table.find_string(key).value_or(location);
+    if (!table.has_key(key)) return;
+    location = *table.find_string(key);
     if (location.empty() || video.is_synthetic() || location.find("://") != std::string::npos) return;
     location = std::filesystem::absolute(*table.find_path(key));
     if (!std::filesystem::is_regular_file(location)) {
