@@ -170,7 +170,7 @@ TEST_F(ExportTest, RecoveryPointsGiveExportsTimeLapsesAndSnapshots) {
       const long index = std::lround(to_seconds(*parse_utc(time) - kFootageStart - start) * 30);
       double best_psnr = 0;
       // Reordering delays a picture's display by up to this many frames after its block's capture time.
-      for (long delay = 0; delay <= 3; ++delay) {
+      for (long delay = 0; delay <= 3 && index + delay < 150; ++delay) {
         const std::string log = run_command(fmt::format(
             "ffmpeg -nostdin -i source.mp4 -i received -f null - -lavfi '[0]trim=start_frame={}:end_frame={},setpts=0,"
             "format=rgb24[a];[1]trim=end_frame=1,setpts=0,format=rgb24[b];[a][b]psnr'",

@@ -23,15 +23,6 @@ struct BlockRecorder final : ViewerClient::Listener {
 
 class LiveTest : public ServerFixture {
  protected:
-  void enable_tls(const std::string& subject_name) {
-    run_command(
-        "openssl req -x509 -newkey ed25519 -nodes -keyout key.pem -out certificate.pem -subj /CN=test "
-        "-addext subjectAltName=" +
-        subject_name);
-    config.tls_certificate_file = get_path("certificate.pem");
-    config.tls_private_key_file = get_path("key.pem");
-  }
-
   void expect_websocket_delivery() {
     const std::vector<Block> blocks = make_blocks(30, "640x360");
     BlockRecorder recorder;

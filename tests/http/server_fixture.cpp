@@ -74,6 +74,15 @@ ServerFixture::ServerFixture() {
                             {{Role::kRelay, 7}, "Saddle", 39.6, -120.3}};
 }
 
+void ServerFixture::enable_tls(const std::string& subject_name) {
+  run_command(
+      "openssl req -x509 -newkey ed25519 -nodes -keyout key.pem -out certificate.pem -subj /CN=test "
+      "-addext subjectAltName=" +
+      subject_name);
+  config.tls_certificate_file = get_path("certificate.pem");
+  config.tls_private_key_file = get_path("key.pem");
+}
+
 void ServerFixture::start_cluster(std::uint32_t gateway_count, std::uint32_t archive_count) {
   for (std::uint32_t index = archive_count; index-- > 0;) {
     archives.push_back(std::make_unique<TestArchive>(index, get_path(fmt::format("archive{}", index)), addresses_));

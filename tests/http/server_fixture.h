@@ -46,6 +46,8 @@ class ServerFixture : public VideoFixture {
  protected:
   ServerFixture();
 
+  // Writes a self-signed certificate.pem, and adds it to `config`.
+  void enable_tls(const std::string& subject_name);
   // Starts gateways with `config`, and waits until they and the archive nodes are ready.
   void start_cluster(std::uint32_t gateway_count = 1, std::uint32_t archive_count = 0);
   // Keeps the gateway's data directory. Only gateway 0 can come back, since the others would get new addresses.

@@ -105,6 +105,35 @@ TEST_F(SessionTest, GroupsAndLoginFollowAUserToTheSurvivingGateway) {
   EXPECT_EQ(get_groups(kViewerToken, 1)["groups"], Json::array());
 }
 
+TEST_F(SessionTest, HttpsSessionSpansGatewaysWithDifferentHostNames) {
+  using testing::HasSubstr;
+  enable_tls("IP:127.0.0.1,DNS:north.test,DNS:south.test");
+  config.console_directory = get_path("");
+  write_text_file(get_path("index.html"), "console");
+  start_cluster(2);
+  // As a page from north.test would call them.
+  const std::string curl = fmt::format(
+      "curl -sS --noproxy '*' --cacert certificate.pem -b cookies -c cookies -H 'Origin: https://north.test' "
+      "--connect-to north.test:443:{} --connect-to south.test:443:{} ",
+      parse_gateway_url(get_url()).authority, parse_gateway_url(gateways[1]->server->get_url()).authority);
+  const std::string login = R"(-d '{"name": "ann", "password": "password"}' )";
+  EXPECT_THAT(run_command(curl + "-i https://north.test/"), HasSubstr("https://south.test wss://south.test"));
+  const std::string token = Json::parse(run_command(curl + login + "https://north.test" + kSessionPath))["token"];
+  const std::string north_request = curl + "-i https://north.test" + kSessionPath;
+  const std::string south_request = curl + "-i https://south.test" + kSessionPath;
+  EXPECT_THAT(run_command(north_request), HasSubstr("200 OK"));
+  EXPECT_THAT(run_command(south_request), HasSubstr("401 "));
+  EXPECT_THAT(run_command(south_request + " -X OPTIONS"), HasSubstr("Allow-Headers: Authorization"));
+  EXPECT_THAT(run_command(south_request + " --oauth2-bearer " + token),
+              testing::AllOf(HasSubstr("200 OK"), HasSubstr("Allow-Origin: https://north.test")));
+
+  // The other host cannot clear the cookie, but ends its session.
+  run_command(south_request + " -X DELETE --oauth2-bearer " + token);
+  EXPECT_TRUE(wait_until([&] { return run_command(north_request).starts_with("HTTP/1.1 401"); }));
+  stop_first_gateway();
+  EXPECT_THAT(run_command(south_request + " " + login), testing::AllOf(HasSubstr("200 OK"), HasSubstr("; Secure")));
+}
+
 TEST_F(SessionTest, StaleOrMalformedGroupsReplaceNothing) {
   start_cluster();
   const Json saved = put_groups(kViewerToken, 0, kGroups, 0);
