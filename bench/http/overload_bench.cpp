@@ -233,6 +233,9 @@ int run_benchmarks(int argument_count, char** arguments) {
   app.add_option("--viewers", workload.viewer_count, "In the crowd")->check(CLI::Range(1, 10'000));
   app.add_option("--tiles", workload.tile_count, "Cameras per viewer")->check(CLI::Range(1, 20));
   app.add_option("--block-ms", workload.block_ms)->check(CLI::Range(10, 2000));
+  app.add_option("--cameras", workload.camera_count)->check(CLI::Range(20, 2000));
+  app.add_flag("--early-frames", workload.has_early_frames, "The crowd asks for each frame, as the console does");
+  app.add_option("--guaranteed", workload.http.limits.guaranteed_stream_count, "Streams that are never degraded");
   app.add_option("--threads", workload.http.io_thread_count);
   CLI11_PARSE(app, argument_count, arguments);
 

@@ -137,7 +137,8 @@ Task<> ViewerCrowd::watch_video(Viewer& viewer) {
     }
     if (now >= viewer.subscription_time && !std::exchange(is_subscribed, true)) {
       for (CameraId tile = 0; tile < workload_.tile_count; ++tile) {
-        send_message(socket, Subscribe{.camera = (viewer.first_camera + tile) % workload_.camera_count});
+        send_message(socket, SubscribeStreams{.camera = (viewer.first_camera + tile) % workload_.camera_count,
+                                              .options = {.has_early_frames = workload_.has_early_frames}});
       }
     }
     viewer.is_watching = scanner.received_bytes > 0;

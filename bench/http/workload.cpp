@@ -8,6 +8,26 @@
 namespace ridgeline {
 namespace {
 
+std::uint16_t count_frames(const Workload& workload) {
+  return workload.has_early_frames ? std::max(workload.block_ms * 30 / 1000, 1) : 1;
+}
+
+// Does not wait for the gateway, since cameras do not either. The last frame is sent as the whole block.
+void post_frame(TestGateway& gateway, const Block& block, std::uint32_t frame_index) {
+  boost::asio::post(gateway.io_context, [&gateway, block, frame_index] {
+    const MonotonicTime now = gateway.loop.get_now();
+    const std::size_t frame_bytes = block.media.size() / block.header.frame_count;
+    EarlyFrame frame{block.header, block.media.slice(frame_index * frame_bytes, frame_bytes)};
+    frame.header.frame_count = frame_index + 1;
+    if (frame.header.frame_count < block.header.frame_count) {
+      gateway.radio_listener->handle_early_frame(now, frame, block.header.capture_time);
+    } else {
+      gateway.radio_listener->handle_block(now, block, block.header.capture_time);
+    }
+    gateway.loop.request_poll();
+  });
+}
+
 // 1.5 Mbit/s, with a quarter of each 2 s GOP in its keyframe block, and the cameras' keyframes staggered.
 Block make_block(const Workload& workload, CameraId camera, std::uint32_t sequence, const SharedBytes& noise) {
   constexpr std::size_t kGopBytes = 375'000;
@@ -17,7 +37,7 @@ Block make_block(const Workload& workload, CameraId camera, std::uint32_t sequen
   return {{.camera = camera,
            .id = {1, sequence},
            .duration = workload.block_ms * 1ms,
-           .frame_count = 1,
+           .frame_count = count_frames(workload),
            .is_keyframe = is_keyframe},
           noise.slice((camera * 7919 + sequence) * 4096 % (noise.size() - size_bytes), size_bytes)};
 }
@@ -41,11 +61,20 @@ std::uint32_t inject_blocks(const Workload& workload, TestGateway& gateway) {
   const SharedBytes noise(Bytes(std::size_t{256} << 20, 0x5A));
   const std::uint32_t block_count = workload.duration_s * 1000 / workload.block_ms;
   const auto start_time = std::chrono::steady_clock::now();
-  for (std::uint32_t index = 0; index < block_count * workload.camera_count; ++index) {
-    std::this_thread::sleep_until(start_time + Duration{workload.block_ms * 1ms} * index / workload.camera_count);
-    Block block = make_block(workload, index % workload.camera_count, index / workload.camera_count, noise);
-    block.header.capture_time = gateway.clock.get_now();
-    gateway.inject_live_block(block);
+  const std::uint32_t frame_count = count_frames(workload);
+  const Duration frame_interval = Duration{workload.block_ms * 1ms} / frame_count;
+  std::vector<Block> blocks(workload.camera_count);
+  for (std::uint32_t index = 0; index < ((block_count + 1) * frame_count - 1) * workload.camera_count; ++index) {
+    const CameraId camera = index % workload.camera_count;
+    // Staggers the cameras' blocks. It wraps around until the camera has started.
+    const std::uint32_t frame_number = index / workload.camera_count - camera % frame_count;
+    if (frame_number >= block_count * frame_count) continue;
+    std::this_thread::sleep_until(start_time + frame_interval * index / workload.camera_count);
+    if (frame_number % frame_count == 0) {
+      blocks[camera] = make_block(workload, camera, frame_number / frame_count, noise);
+      blocks[camera].header.capture_time = gateway.clock.get_now();
+    }
+    post_frame(gateway, blocks[camera], frame_number % frame_count);
   }
   return block_count;
 }

@@ -11,7 +11,9 @@ struct Workload {
   int viewer_count = 60;
   CameraId tile_count = 16;
   int recording_viewer_count = 2;
-  int block_ms = 200;
+  int block_ms = 500;
+  // Each block is preceded by its frames, 30 a second, and the crowd subscribes to them.
+  bool has_early_frames = false;
   int duration_s = 10;
   std::string export_video_file;
   CameraId export_camera_count = 1;
