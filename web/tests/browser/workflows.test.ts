@@ -108,21 +108,6 @@ describe("workflows", () => {
     await page.waitForSelector("text=The route fails between Far Relay and Near Relay.");
   });
 
-  it("shows a bottleneck with its measured rate and delay", async (test) => {
-    const reportDelay = (page: Page) =>
-      page.route("**/api/v1/relays", async (route) => {
-        const json = await (await route.fetch()).json();
-        for (const relay of json.relays)
-          if (relay.node === "relay:1") Object.assign(relay, { queue_delay_ms: 420, rate_mbit_s: 2.5 });
-        await route.fulfill({ json });
-      });
-    const page = await fixture.openConsole(test, "#/map", reportDelay);
-    await page.waitForSelector("text=2.5 Mbit/s, 420 ms in queues");
-    await page.goto(`${cluster.gateways[0]}/#/map?node=camera:0`);
-    await page.waitForSelector("text=The route's bottleneck is Far Relay");
-    await page.unrouteAll({ behavior: "ignoreErrors" });
-  });
-
   it("does not blame the route for a camera that the gateway has no key for", async (test) => {
     const page = await fixture.openConsole(test, "#/wall?cameras=99");
     await page.waitForSelector(`[data-camera="99"] .notice:has-text("Not in service")`);

@@ -28,8 +28,8 @@ export class Fixture {
     await this.startWithSources(`source = "${videoName}"`);
   }
 
-  /** `sources` holds keys of the scenario's video table. */
-  async startWithSources(sources: string) {
+  /** `sources` holds keys of the scenario's video table, and `events` its event tables. */
+  async startWithSources(sources: string, events = "") {
     const scenarioPath = join(this.cluster.directory, "scenario.toml");
     writeFileSync(
       scenarioPath,
@@ -39,7 +39,8 @@ export class Fixture {
        radio.loss = [0.02, 0.05]
        video = { ${sources}, bitrate_kbit_s = 100 }
        viewers.count = 0
-       archive.quota_mib = 256`,
+       archive.quota_mib = 256
+       event = [${events}]`,
     );
     await this.cluster.start("up", scenarioPath);
     this.browser = await launchChromium();
