@@ -1,9 +1,10 @@
 // Usage: npm run bench:age -- [TILE_COUNT [DURATION_SECONDS]]
-// Measures the age of the picture on a watched tile from its pixels. The cluster is the demo's, and its cameras send
-// 720p at 1.5 Mbit/s over RTSP. The age counts from the frame's departure at the IP camera, at every repaint.
+// Measures the age of the picture of the demo's farthest camera from its pixels. The cameras send 720p at 1.5 Mbit/s
+// over RTSP. The age counts from the frame's departure at the IP camera, at every repaint.
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
+import type { Camera } from "../src/app/api";
 import { launchChromium } from "../tests/support/browser";
 import { Cluster } from "../tests/support/cluster";
 import { PixelLog } from "../tests/support/fixture";
@@ -28,15 +29,18 @@ try {
   await page.addInitScript({ path: getPath("../tests/support/pixel_probe.js") });
   await page.goto(`${cluster.gateways[0]}/#token=${cluster.token}`);
   await page.waitForSelector("[data-state=live]");
-  await page.goto(`${cluster.gateways[0]}/#/wall?cameras=${[...Array(tileCount).keys()]}`);
-  await page.evaluate("pixelProbeSelector = '[data-camera=\"0\"]'");
+  await page.waitForSelector("text=cameras live");
+  const cameras: Camera[] = (await cluster.callApi("cameras")).cameras;
+  const farthest = cameras.sort((left, right) => right.route.length - left.route.length)[0]!;
+  await page.goto(`${cluster.gateways[0]}/#/wall?cameras=${cameras.slice(0, tileCount).map(({ id }) => id)}`);
+  await page.evaluate(`pixelProbeSelector = '[data-camera="${farthest.id}"]'`);
   await sleep(10_000);
   await page.evaluate("pixelSamples.length = 0");
   await sleep(1000 * durationSeconds);
-  const log = new PixelLog(page, 0);
+  const log = new PixelLog(page, farthest.id);
   await log.collectSamples();
   log.assertPicturesCorrect();
-  console.log(`Camera 0 is ${(await cluster.callApi("cameras/0")).route.length + 1} hops from its gateway`);
+  console.log(`The farthest camera is ${farthest.route.length + 1} hops from its gateway`);
   const ages = log.samples.map((sample) => computeAgeMs(sample.frameIndex!, sample.pixelUtcMs, PHASE_INTERVAL_FRAMES));
   printDistribution(`Picture age with ${tileCount} tiles, ms`, ages);
 } finally {
