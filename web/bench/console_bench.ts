@@ -49,7 +49,7 @@ async function measureFirstPicture(name: string, existing: number[], added: numb
   printDistribution(`First picture, ${name}, ms`, times);
 }
 
-async function measureFullWall() {
+async function measureFullWall(name: string) {
   const readCpuSeconds = async () =>
     (await browserSession.send("SystemInfo.getProcessInfo")).processInfo.reduce((sum, { cpuTime }) => sum + cpuTime, 0);
   await openWall(allCameras);
@@ -60,16 +60,16 @@ async function measureFullWall() {
     await sleep(500);
     const readTiles = (tiles: HTMLElement[]) =>
       tiles.map((tile) => ({
-        isLive: tile.dataset.state === "live",
+        isLive: tile.querySelector(".state")!.textContent === "Live",
         ageMs: 1000 * parseFloat(tile.querySelector(".age")!.textContent),
       }));
     samples.push(...(await page.$$eval(".picture", readTiles)));
   }
   const cores = (1000 * ((await readCpuSeconds()) - startCpuSeconds)) / (performance.now() - startTimeMs);
   const livePercent = (100 * samples.filter((sample) => sample.isLive).length) / samples.length;
-  console.log(`Full wall: ${cores.toFixed(2)} cores, ${livePercent.toFixed(1)}% of samples live`);
+  console.log(`${name}: ${cores.toFixed(2)} cores, ${livePercent.toFixed(1)}% of samples live`);
   printDistribution(
-    "Full wall, picture age, ms",
+    `${name}, picture age, ms`,
     samples.map((sample) => sample.ageMs),
   );
 }
@@ -120,7 +120,10 @@ try {
   );
   await measureFirstPicture("the last tile of a full wall", allCameras.slice(1), Array(40).fill([0]));
   await measureFirstPicture("a full wall at once", [], Array(10).fill(allCameras));
-  await measureFullWall();
+  for (const stream of Array(3).fill(["main streams", "substreams"]).flat()) {
+    await measureFullWall(`Full wall of ${stream}`);
+    await page.getByRole("button", { name: "Low bandwidth" }).click();
+  }
   await measureStallNotice();
   await measureMemory();
 } finally {

@@ -9,6 +9,14 @@ export const wall = signal<number[] | null>(null);
 export const replacedWall = createUserSignal<number[] | null>(null);
 let isEdited = false;
 
+const LOW_BANDWIDTH_KEY = "ridgeline.low_bandwidth";
+/**
+ * Shows the wall from substreams, which need a tenth of the connection and less CPU time. It is off by default, since
+ * they lose thin smoke and cost the mesh extra airtime. Turn it on for a cellular link. See journal/console.md.
+ */
+export const isLowBandwidth = signal(localStorage.getItem(LOW_BANDWIDTH_KEY) === "true");
+isLowBandwidth.subscribe((value) => localStorage.setItem(LOW_BANDWIDTH_KEY, String(value)));
+
 const getStorageKey = (): string => `ridgeline.wall.${userName.peek() ?? ""}`;
 
 export function loadWall(): void {

@@ -31,6 +31,8 @@ const playersByClient = new WeakMap<ViewerClient, Set<LivePlayer>>();
 export class LivePlayer implements TrackListener {
   /** Whether the camera has a substream to request if this computer or its connection is too slow. */
   hasSubstream = false;
+  /** Requests the substream even without an overload. */
+  prefersSubstream = false;
   private subscription: Subscription;
   private readonly main: StreamTrack;
   private readonly substream: StreamTrack;
@@ -60,10 +62,10 @@ export class LivePlayer implements TrackListener {
 
   /** Call once per animation frame. */
   renderFrame(): PictureStatus {
-    const overloadCause = this.hasSubstream ? this.overloadPolicy.getCause(this.getNowMs()) : null;
-    const options = overloadCause ? ONLY_SUBSTREAM : BOTH_STREAMS;
+    const cause = this.prefersSubstream ? "low_bandwidth" : this.overloadPolicy.getCause(this.getNowMs());
+    const options = cause && this.hasSubstream ? ONLY_SUBSTREAM : BOTH_STREAMS;
     if (options !== this.subscription.options) {
-      if (overloadCause) this.main.openGap(overloadCause).cause = overloadCause;
+      if (cause && this.hasSubstream) this.main.openGap(cause).cause = cause;
       this.subscription = this.client.subscribe(this.camera, options, this.handleEvent);
     }
     this.main.feedDecoder();

@@ -2,7 +2,7 @@ import type { WireCause } from "../stream/messages";
 import type { DecoderProblem } from "./decoder";
 
 /** The wire's causes, and those that arise in the browser. */
-export type Cause = WireCause | "slow_computer" | "slow_refresh" | "decode_error";
+export type Cause = WireCause | "slow_computer" | "slow_refresh" | "low_bandwidth" | "decode_error";
 
 /** What a tile says about its picture. Only the states "live" and "reduced" present it as current. */
 export type PictureStatus = { ageMs: number | null } & (
@@ -66,6 +66,10 @@ export const CAUSE_TEXTS: Record<Cause, { title: string; explanation: string }> 
   slow_refresh: {
     title: "Slow refresh",
     explanation: "This computer or its connection cannot keep so many stills current. Show fewer cameras.",
+  },
+  low_bandwidth: {
+    title: "Low bandwidth mode",
+    explanation: "The wall is set to show substreams. Open a camera to see its main stream.",
   },
   decode_error: {
     title: "Decoder error",

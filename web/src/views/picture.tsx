@@ -123,7 +123,9 @@ function Picture(props: { camera: number; status: PictureStatus; screen: RefObje
 }
 
 /** A hidden page holds no subscription, decoder or picture, so nothing old is there when it returns. */
-export function LivePicture({ camera, isFullSize = false }: { camera: number; isFullSize?: boolean }): JSX.Element {
+export function LivePicture(props: { camera: number; isFullSize?: boolean; prefersSubstream?: boolean }): JSX.Element {
+  const { camera, isFullSize = false } = props;
+  const prefersSubstream = useLatest(props.prefersSubstream ?? false);
   const { client, camerasById } = useBackend();
   const screen = useRef<HTMLDivElement>(null);
   const getDeviceWidth = useDeviceWidth(screen);
@@ -137,13 +139,14 @@ export function LivePicture({ camera, isFullSize = false }: { camera: number; is
     const publishStatus = throttleStatus<PictureStatus>(LIVE_LABEL_INTERVAL_MS, setStatus, true);
     const stopLoop = startFrameLoop(() => {
       player.hasSubstream = camerasById.peek().get(camera)?.has_substream ?? false;
+      player.prefersSubstream = prefersSubstream.current;
       publishStatus(player.renderFrame());
     });
     return () => {
       stopLoop();
       player.close();
     };
-  }, [client, camerasById, camera, isVisible, isFullSize, getDeviceWidth]);
+  }, [client, camerasById, camera, isVisible, isFullSize, prefersSubstream, getDeviceWidth]);
   return <Picture camera={camera} status={status} screen={screen} />;
 }
 

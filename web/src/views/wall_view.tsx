@@ -6,7 +6,7 @@ import { isPhone, useElementSize, useShortcuts } from "../app/hooks";
 import { MAX_WALL_SIZE } from "../app/route";
 import { searchCameras } from "../app/search";
 import { chooseLayout } from "../app/tile_layout";
-import { replaceWall, setWall, toggleWallCamera, wall } from "../app/wall";
+import { isLowBandwidth, replaceWall, setWall, toggleWallCamera, wall } from "../app/wall";
 import { CAUSE_TEXTS } from "../video/picture_status";
 import { GroupList } from "./group_list";
 import { LivePicture } from "./picture";
@@ -53,11 +53,18 @@ export function WallView(): JSX.Element {
       <aside class="sidebar" hidden={!isSidebarOpen.value}>
         <GroupList />
         <CameraList />
+        <button
+          aria-pressed={isLowBandwidth.value}
+          title="Show the wall from the cameras' substreams"
+          onClick={() => (isLowBandwidth.value = !isLowBandwidth.value)}
+        >
+          Low bandwidth
+        </button>
       </aside>
       <div class="wall" ref={area} style={{ gridTemplateColumns: `repeat(${columnCount}, ${tileWidth || width}px)` }}>
         {cameras.map((camera) => (
           <Tile key={camera} camera={camera}>
-            <LivePicture camera={camera} />
+            <LivePicture camera={camera} prefersSubstream={isLowBandwidth.value} />
           </Tile>
         ))}
         {wall.value?.length === 0 && <p class="empty">The wall is empty. Choose cameras in the list or on the map.</p>}

@@ -122,6 +122,22 @@ describe("a camera with a substream", () => {
     log.assertPicturesCorrect();
   });
 
+  it("receives only the substream in low bandwidth mode", (test) =>
+    checkPictures(test, async (log, proxy, page) => {
+      const button = page.getByRole("button", { name: "Low bandwidth" });
+      await button.click();
+      await log.waitForPictures("reduced", 30);
+      const streams = new Set<string | undefined>();
+      proxy.forward = (frame, send) => {
+        streams.add(readStreamMedia(frame)?.stream);
+        send();
+      };
+      await log.waitForPictures("reduced", 30);
+      assert.equal(streams.has("main"), false);
+      await button.click();
+      await log.waitForPictures("live", 30);
+    }));
+
   it("stays live on the substream when the connection cannot carry the main stream", (test) =>
     checkPictures(test, async (log, proxy, page) => {
       proxy.forward = (frame, send) =>
