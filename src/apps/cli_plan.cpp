@@ -97,6 +97,10 @@ Subcommand::Action define_provision(CLI::App& app) {
   app.add_option("--remove", changes.removed_labels, "Confirm that this site's row was deleted; revokes a camera's key")
       ->type_name("ID")
       ->allow_extra_args(false);
+  app.add_option("--retire", changes.retiring_labels, "Move this archive node's footage to the others, before --remove")
+      ->type_name("ID")
+      ->allow_extra_args(false);
+  app.add_flag("--place-cameras", changes.places_cameras, "Move cameras that are placed by hash to near archive nodes");
   app.add_option("--new-camera-key", changes.rekeyed_camera_labels, "Replace this camera's key")
       ->type_name("ID")
       ->allow_extra_args(false);

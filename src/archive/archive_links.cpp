@@ -14,6 +14,10 @@ constexpr int kIdlePingsPerInterval = 5;
 
 }  // namespace
 
+Duration get_idle_ping_delay(std::size_t archive_count) {
+  return static_cast<int>(archive_count) / kIdlePingsPerInterval * kPingInterval;
+}
+
 ArchiveLinks::ArchiveLinks(const NodeContext& context, std::uint32_t archive_count, const PlacementConfig& placement)
     : network_(*context.network),
       self_(context.id),

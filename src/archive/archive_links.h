@@ -14,6 +14,9 @@ inline constexpr Duration kAckLease = 1s;
 
 constexpr NodeId to_node_id(ArchiveId node) { return {Role::kArchive, node}; }
 
+// How much less often than a link in use an idle one is pinged.
+Duration get_idle_ping_delay(std::size_t archive_count);
+
 // The connections of a gateway or an archive node to the archive nodes, with heartbeats.
 class ArchiveLinks {
  public:

@@ -1,1 +1,1 @@
-ridgeline_add_library(config ridgeline_runtime ridgeline_mesh)
+ridgeline_add_library(config ridgeline_runtime ridgeline_mesh ridgeline_archive)

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "config/config_fields.h"
+#include "config/placement_config.h"
 #include "runtime/text_file.h"
 
 namespace ridgeline {
@@ -88,12 +89,27 @@ void read_wired(const TomlTable& root, const TomlTable& keys, NodeConfig& config
   config.wired = {.listen_address = read_address(table, "listen"),
                   .peers = read_address_book(peers, config.id, {Role::kGateway, Role::kArchive}),
                   .key = read_key(keys, "wired_key"),
-                  .always_encrypts = table.find_bool("always_encrypt").value_or(false)};
+                  .always_encrypts = table.find_bool("always_encrypt").value_or(false),
+                  .placement = read_placement(root)};
+  for (const std::string& text : table.find_strings("retired").value_or(std::vector<std::string>{})) {
+    const NodeId id = convert_node_id(table, "retired", text);
+    if (!is_wired(id.role) || id == config.id || config.wired.peers.contains(id)) {
+      table.throw_error("retired",
+                        fmt::format(R"(must name gateways or archive nodes that are not in use, got "{}")", text));
+    }
+    config.wired.retired.insert(id);
+    if (id.role == Role::kArchive) config.wired.placement.retired_nodes.insert(id.index);
+  }
   for (const Role role : {Role::kGateway, Role::kArchive}) {
     for (NodeId id{role, 0}; id.index < config.count_wired_nodes(role); ++id.index) {
-      if (id == config.id || config.wired.peers.contains(id)) continue;
+      if (id == config.id || config.wired.peers.contains(id) || config.wired.retired.contains(id)) continue;
       peers.throw_error(to_string(id), "is required, because gateways and archive nodes are numbered from 0");
     }
+  }
+  try {
+    archive::Placement(config.count_wired_nodes(Role::kArchive), config.wired.placement);
+  } catch (const ConfigError& error) {
+    root.throw_error("placement", fmt::format("is invalid: {}", error.what()));
   }
 }
 
@@ -179,6 +195,7 @@ void read_archive(const TomlTable& root, NodeConfig& config) {
   ArchiveConfig& archive = config.archive;
   read_archive_settings(root.get_table("archive"), archive);
   archive.archive_count = config.count_wired_nodes(Role::kArchive);
+  archive.placement = config.wired.placement;
   archive.index_path = config.data_directory / kArchiveIndexFileName;
 }
 
@@ -261,7 +278,8 @@ void read_archive_settings(const TomlTable& table, ArchiveConfig& archive) {
 
 std::uint32_t NodeConfig::count_wired_nodes(Role role) const {
   const auto has_role = [&](const auto& entry) { return entry.first.role == role; };
-  return std::ranges::count_if(wired.peers, has_role) + (id.role == role ? 1 : 0);
+  return std::ranges::count_if(wired.peers, has_role) + std::ranges::count(wired.retired, role, &NodeId::role) +
+         (id.role == role ? 1 : 0);
 }
 
 ProtocolOptions read_protocol_options(const TomlTable& table, ProtocolOptions options) {

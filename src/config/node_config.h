@@ -26,6 +26,10 @@ struct WiredConfig {
   Key key{};
   // See TcpNetworkConfig.
   bool always_encrypts = false;
+  // The gateways and archive nodes that are gone. Their numbers are not reused.
+  std::set<NodeId> retired;
+  // The loader derives `retired_nodes`.
+  archive::PlacementConfig placement;
 };
 
 struct VideoConfig {
@@ -60,10 +64,10 @@ struct NodeConfig {
   // Gateways. The loader derives http.session_key.
   std::map<CameraId, Key> camera_keys;
   HttpConfig http;
-  // Archive nodes. The loader derives archive_count and index_path.
+  // Archive nodes. The loader derives archive_count, index_path and placement.
   ArchiveConfig archive;
 
-  // Counts this node and its wired peers.
+  // Counts this node, its wired peers and the retired nodes.
   [[nodiscard]] std::uint32_t count_wired_nodes(Role role) const;
 };
 

@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "config/config_fields.h"
+#include "config/placement_config.h"
 #include "runtime/text_file.h"
 
 namespace ridgeline {
@@ -41,6 +42,10 @@ void add_wired(const WiredConfig& wired, ConfigFiles& files) {
   files.root.insert("wired", toml::table{{"listen", to_string(wired.listen_address)},
                                          {"always_encrypt", wired.always_encrypts},
                                          {"peers", make_address_table(wired.peers)}});
+  toml::array retired;
+  for (const NodeId id : wired.retired) retired.push_back(to_string(id));
+  if (!retired.empty()) files.root["wired"].as_table()->insert("retired", std::move(retired));
+  add_placement(wired.placement, files.root);
   files.keys.insert("wired_key", format_key(wired.key));
 }
 

@@ -31,10 +31,11 @@ class Gateway::Implementation final : private PeerRouter::Listener,
  public:
   Implementation(const NodeContext& context, const GatewayConfig& config, const CameraReceiverFactory& make_receiver)
       : router(context, config.gateway_count, *this),
-        clock(*context.wall_clock, config.gateway_count + config.archive_count),
+        clock(*context.wall_clock, config.gateway_count + config.archive_count - config.retired_nodes.size()),
         receiver(make_receiver(replace_wall_clock(context, clock), config.mesh, *this)),
-        archive(make_archive_client(replace_network(context, router), {.archive_count = config.archive_count}, *this)),
-        monitor(context, config.gateway_count, config.archive_count, *receiver),
+        archive(make_archive_client(replace_network(context, router),
+                                    {.archive_count = config.archive_count, .placement = config.placement}, *this)),
+        monitor(context, config.gateway_count, config.archive_count, config.retired_nodes, *receiver),
         directory(context.id.index, monitor),
         hub(context, directory, *receiver),
         connections(context.id.index, {router, *receiver, *archive, monitor, directory, hub, clock}),
@@ -158,7 +159,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
 
   void dial_peers() {
     for (GatewayId peer = context_.id.index + 1; peer < gateway_count_; ++peer) {
-      router.connect({Role::kGateway, peer});
+      if (monitor.is_peer({Role::kGateway, peer})) router.connect({Role::kGateway, peer});
     }
   }
 

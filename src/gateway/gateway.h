@@ -17,6 +17,9 @@ struct GatewayConfig {
   // Gateways and archive nodes are numbered from 0. `gateway_count` includes this one.
   std::uint32_t gateway_count = 1;
   std::uint32_t archive_count = 0;
+  // The counts include these gateways and archive nodes, which are gone.
+  std::set<NodeId> retired_nodes;
+  archive::PlacementConfig placement;
 };
 
 using CameraReceiverFactory =

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "archive/archive_links.h"
+
 namespace ridgeline {
 namespace {
 
@@ -22,12 +24,13 @@ bool PeerMonitor::Peer::is_reachable(MonotonicTime now) const {
 }
 
 PeerMonitor::PeerMonitor(const NodeContext& context, std::uint32_t gateway_count, std::uint32_t archive_count,
-                         CameraReceiver& receiver)
+                         std::set<NodeId> retired_nodes, CameraReceiver& receiver)
     : self_(context.id.index),
       boot_time_(context.boot_time),
       receiver_(receiver),
       peers_(gateway_count),
-      archive_input_times_(archive_count, kDistantPast) {}
+      archive_input_times_(archive_count, kDistantPast),
+      retired_nodes_(std::move(retired_nodes)) {}
 
 void PeerMonitor::record_input(MonotonicTime now, NodeId node) {
   last_input_time_ = now;
@@ -56,7 +59,7 @@ bool PeerMonitor::poll(MonotonicTime now) {
   update_isolation(now);
   std::vector<GatewayId> unreachable;
   for (GatewayId gateway = 0; gateway < peers_.size(); ++gateway) {
-    if (gateway == self_) continue;
+    if (!is_peer({Role::kGateway, gateway})) continue;
     update_peer(now, gateway);
     if (has_failed(gateway)) peers_[gateway].outage_time = now;
     if (peers_[gateway].is_unreachable) unreachable.push_back(gateway);
@@ -68,9 +71,12 @@ bool PeerMonitor::poll(MonotonicTime now) {
 // Two gateways that both reach a majority of the archive nodes share one, through which PeerRouter connects them.
 bool PeerMonitor::is_in_minority(MonotonicTime now) const {
   const auto peer_count = std::ranges::count_if(peers_, [&](const Peer& peer) { return peer.is_reachable(now); });
-  const auto archive_count = std::ranges::count_if(
-      archive_input_times_, [&](MonotonicTime input_time) { return now - input_time < kArchiveSilenceTimeout; });
-  return 2 * (peer_count + 1) <= std::ssize(peers_) && 2 * archive_count <= std::ssize(archive_input_times_);
+  const Duration timeout = kArchiveSilenceTimeout + archive::get_idle_ping_delay(archive_input_times_.size());
+  const auto archive_count =
+      std::ranges::count_if(archive_input_times_, [&](MonotonicTime input_time) { return now - input_time < timeout; });
+  const auto count_retired = [&](Role role) { return std::ranges::count(retired_nodes_, role, &NodeId::role); };
+  return 2 * (peer_count + 1) <= std::ssize(peers_) - count_retired(Role::kGateway) &&
+         2 * archive_count <= std::ssize(archive_input_times_) - count_retired(Role::kArchive);
 }
 
 void PeerMonitor::update_isolation(MonotonicTime now) {
@@ -104,7 +110,8 @@ void PeerMonitor::update_peer(MonotonicTime now, GatewayId gateway) {
 }
 
 bool PeerMonitor::is_peer(NodeId node) const {
-  return node.role == Role::kGateway && node.index < peers_.size() && node.index != self_;
+  return node.role == Role::kGateway && node.index < peers_.size() && node.index != self_ &&
+         !retired_nodes_.contains(node);
 }
 
 bool PeerMonitor::has_failed(GatewayId gateway) const {
@@ -121,7 +128,8 @@ std::vector<WiredNodeSnapshot> PeerMonitor::get_peers() const {
   std::vector<WiredNodeSnapshot> snapshots;
   for (GatewayId gateway = 0; gateway < peers_.size(); ++gateway) {
     const Peer& peer = peers_[gateway];
-    if (gateway != self_) snapshots.push_back({{Role::kGateway, gateway}, peer.is_connected && !peer.is_unreachable});
+    if (is_peer({Role::kGateway, gateway}))
+      snapshots.push_back({{Role::kGateway, gateway}, peer.is_connected && !peer.is_unreachable});
   }
   return snapshots;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "gateway/radio/camera_receiver.h"
@@ -16,7 +17,7 @@ class PeerMonitor {
   static constexpr Duration kInterval = 50ms;
 
   PeerMonitor(const NodeContext& context, std::uint32_t gateway_count, std::uint32_t archive_count,
-              CameraReceiver& receiver);
+              std::set<NodeId> retired_nodes, CameraReceiver& receiver);
 
   // For any message from a gateway or an archive node.
   void record_input(MonotonicTime now, NodeId node);
@@ -65,6 +66,7 @@ class PeerMonitor {
   std::vector<Peer> peers_;
   // By archive ID.
   std::vector<MonotonicTime> archive_input_times_;
+  std::set<NodeId> retired_nodes_;
   MonotonicTime last_poll_time_ = kDistantPast;
   MonotonicTime last_input_time_ = kDistantPast;
   MonotonicTime grace_end_time_ = kNever;

@@ -63,6 +63,10 @@ class NodeWriter {
     if (network_.wired.contains(site.id)) {
       config.wired = {network_.wired.at(site.id), network_.wired, registry_.wired_key};
       config.wired.peers.erase(site.id);
+      config.wired.placement = registry_.placement;
+      for (const auto& [id, entry] : registry_.entries) {
+        if (entry.is_removed && is_wired(id.role)) config.wired.retired.insert(id);
+      }
     }
     if (site.id.role == Role::kGateway) add_gateway(config);
     if (site.id.role == Role::kArchive) config.archive = settings.archive;

@@ -3,6 +3,8 @@
 #include <sodium.h>
 
 #include "config/config_fields.h"
+#include "config/placement_config.h"
+#include "planning/archive_placement.h"
 #include "planning/report_text.h"
 #include "runtime/text_file.h"
 
@@ -51,11 +53,13 @@ void remove_sites(Registry& registry, const std::set<NodeId>& listed_ids, const 
     if (listed_ids.contains(id)) continue;
     unmatched_labels.erase(entry.label);
     const std::string description = fmt::format(R"({} "{}")", to_string(id.role), entry.label);
-    if (is_wired(id.role)) {
-      throw ConfigError(
-          fmt::format("{} is not in the site list. Gateways and archive nodes cannot be removed; restore "
-                      "the row, and give its id to the replacement",
-                      description));
+    if (id.role == Role::kArchive && !entry.is_removed) {
+      if (registry.placement.retiring_nodes.erase(id.index) == 0) {
+        throw ConfigError(
+            fmt::format("{} is not in the site list, and may hold footage. Restore the row, and pass --retire ID first",
+                        description));
+      }
+      registry.placement.retired_nodes.insert(id.index);
     }
     if (!entry.is_removed && !confirmed_labels.contains(entry.label)) missing_sites.push_back(description);
     entry.is_removed = true;
@@ -90,13 +94,16 @@ Registry load_registry(const std::filesystem::path& path) {
   const TomlTable root = parse_secret_file(path);
   root.require("version", root.find_integer("version", kFormatVersion, kFormatVersion));
   const auto [latitude, longitude] = root.require("origin", root.find_pair("origin", -180, 180));
-  Registry registry{{latitude, longitude}, read_key(root, "mesh_key"), read_key(root, "wired_key")};
+  Registry registry{
+      {latitude, longitude}, read_key(root, "mesh_key"), read_key(root, "wired_key"), {}, read_placement(root)};
   for (const TomlTable& table : root.get_tables("site")) {
     RegistryEntry entry{.label = table.require("id", table.find_string("id")),
                         .is_removed = table.find_bool("removed").value_or(false),
                         .site = read_map_site(table)};
     if (entry.site.id.role == Role::kCamera && !entry.is_removed) entry.camera_key = read_key(table, "camera_key");
     if (!registry.entries.emplace(entry.site.id, entry).second) table.throw_error("node", "is listed twice");
+    if (entry.is_removed && entry.site.id.role == Role::kArchive)
+      registry.placement.retired_nodes.insert(entry.site.id.index);
   }
   root.reject_unknown_keys();
   return registry;
@@ -111,11 +118,12 @@ void save_registry(const std::filesystem::path& path, const Registry& registry) 
     if (entry.camera_key) table.insert("camera_key", format_key(*entry.camera_key));
     sites.push_back(std::move(table));
   }
-  const toml::table root{{"version", kFormatVersion},
-                         {"origin", toml::array{registry.origin.latitude, registry.origin.longitude}},
-                         {"mesh_key", format_key(registry.mesh_key)},
-                         {"wired_key", format_key(registry.wired_key)},
-                         {"site", std::move(sites)}};
+  toml::table root{{"version", kFormatVersion},
+                   {"origin", toml::array{registry.origin.latitude, registry.origin.longitude}},
+                   {"mesh_key", format_key(registry.mesh_key)},
+                   {"wired_key", format_key(registry.wired_key)},
+                   {"site", std::move(sites)}};
+  add_placement(registry.placement, root);
   const std::filesystem::path next_path = path.string() + ".next";
   write_secret_file(next_path,
                     "# Every node's identity and keys. Keep it secret, and back it up.\n" + format_table(root));
@@ -125,7 +133,9 @@ void save_registry(const std::filesystem::path& path, const Registry& registry) 
 }
 
 void update_registry(Registry& registry, Plan& plan, const RegistryChanges& changes) {
+  const bool is_new = registry.entries.empty();
   remove_sites(registry, register_sites(registry, plan), changes.removed_labels);
+  update_placement(registry, plan, changes, is_new);
   replace_keys(registry, changes);
 }
 

@@ -21,6 +21,7 @@ struct Registry {
   Key mesh_key{};
   Key wired_key{};
   std::map<NodeId, RegistryEntry> entries;
+  archive::PlacementConfig placement;
 };
 
 struct RegistryChanges {
@@ -31,6 +32,10 @@ struct RegistryChanges {
   bool replaces_wired_key = false;
   // The mesh key, the wired key, every camera's key and every self-signed certificate.
   bool replaces_all_keys = false;
+  // The archive nodes whose footage is to move to the others.
+  std::vector<std::string> retiring_labels;
+  // Moves the cameras that are placed by hash to archive nodes near them.
+  bool places_cameras = false;
 };
 
 Registry make_registry(GeographicPosition origin);

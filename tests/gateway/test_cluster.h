@@ -131,6 +131,8 @@ class TestCluster final : private WallClock, private Observer {
 
   std::map<CameraId, TestCamera> cameras;
   std::vector<BlockId> released_blocks;
+  // Applies to the gateways that start later.
+  std::set<NodeId> retired_nodes;
 
  private:
   struct BlockInTransit {

@@ -212,9 +212,51 @@ TEST_F(ProvisionTest, TheDefaultSubstreamGoesOnlyWithTheDefaultSource) {
   EXPECT_EQ(load_node("camera-3").video.synthetic_substream_ratio, 0.1);
 }
 
+TEST_F(ProvisionTest, RemovesAGatewayAndAnArchiveNodeOnlyAfterItsRetirement) {
+  const std::string sites = kHeader + "g0,gateway,0.01,0\na0,archive\n" + kFirstCamera + kOtherSites;
+  provision_sites(sites);
+  EXPECT_THAT([&] { provision_sites(kSites, {.removed_labels = {"g0", "a0"}}); }, throws_config_error("--retire"));
+  EXPECT_THAT([&] { provision_sites(sites, {.retiring_labels = {"g0"}}); }, throws_config_error("no archive node"));
+  EXPECT_THAT(
+      [&] {
+        provision_sites(sites, {.retiring_labels = {"a0", "a1", "a2"}});
+      },
+      throws_config_error("only 1 of 4"));
+  EXPECT_THAT(provision_sites(sites, {.retiring_labels = {"a0"}}), testing::Contains("restart archive-3"));
+  EXPECT_THAT(provision_sites(sites), IsEmpty());
+  EXPECT_THAT(load_node("archive-0").archive.placement.retiring_nodes, ElementsAre(0));
+
+  EXPECT_THAT(provision_sites(kSites, {.removed_labels = {"g0", "a0"}}),
+              testing::IsSupersetOf({"remove archive-0", "remove gateway-0", "restart gateway-1"}));
+  EXPECT_THAT(provision_sites(kSites), IsEmpty());
+  const NodeConfig gateway = load_node("gateway-1");
+  EXPECT_EQ(gateway.count_wired_nodes(Role::kGateway), 2);
+  EXPECT_EQ(gateway.count_wired_nodes(Role::kArchive), 4);
+  EXPECT_EQ(gateway.wired.placement, archive::PlacementConfig{.retired_nodes = {0}});
+  EXPECT_EQ(load_node("archive-2").archive.placement, gateway.wired.placement);
+}
+
+TEST_F(ProvisionTest, PlacesCamerasNearArchiveNodesThatHaveCoordinates) {
+  const std::string sites =
+      kHeader + "g1,gateway,0,0\nc1,camera,0,0.01\nc2,camera,1,0.01\n" +
+      "a0,archive,0,0\na1,archive,1,0\na2,archive,0,0\na3,archive,1,0\na4,archive,0,0\na5,archive,1,0\n";
+  provision_sites(sites);
+  const archive::PlacementConfig placement = load_node("gateway-0").wired.placement;
+  EXPECT_THAT(placement.cameras.at(0), testing::FieldsAre(ElementsAre(0, 2, 4), IsEmpty()));
+  EXPECT_THAT(placement.cameras.at(1), testing::FieldsAre(ElementsAre(1, 3, 5), IsEmpty()));
+  EXPECT_EQ(load_node("archive-5").archive.placement, placement);
+
+  const std::string more_sites = sites + "c3,camera,1,0.02\n";
+  EXPECT_THAT(provision_sites(more_sites), testing::Not(testing::Contains(HasSubstr("restart"))));
+  provision_sites(more_sites, {.places_cameras = true});
+  const archive::Placement moved(6, load_node("gateway-0").wired.placement);
+  EXPECT_THAT(moved.list_replicas(2), ElementsAre(1, 3, 5));
+  EXPECT_THAT(moved.list_holders(2), testing::IsSupersetOf(archive::Placement(6).list_replicas(2)));
+}
+
 TEST_F(ProvisionTest, RefusesChangesThatWouldLoseAnIdentity) {
   provision_sites(kSites + "g2,gateway,0.01,0\n");
-  EXPECT_THAT([&] { provision_sites(kSites, {.removed_labels = {"g2"}}); }, throws_config_error("cannot be removed"));
+  EXPECT_THAT([&] { provision_sites(kSites); }, throws_config_error("--remove ID"));
   const std::string sites = kSites + "g2,gateway,0.01,0\n";
   EXPECT_THAT([&] { provision_sites(sites, {.removed_labels = {"c1"}}); }, throws_config_error("whose row is deleted"));
   EXPECT_THAT([&] { provision_sites(sites, {.rekeyed_camera_labels = {"r1"}}); }, throws_config_error("no camera"));

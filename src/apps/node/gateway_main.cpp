@@ -42,7 +42,9 @@ void run_gateway(NodeProcess& process) {
   Gateway gateway(context, {.mesh = config.mesh,
                             .camera_keys = config.camera_keys,
                             .gateway_count = config.count_wired_nodes(Role::kGateway),
-                            .archive_count = config.count_wired_nodes(Role::kArchive)});
+                            .archive_count = config.count_wired_nodes(Role::kArchive),
+                            .retired_nodes = config.wired.retired,
+                            .placement = config.wired.placement});
   runtime.start_node(gateway, [&](const NodeConfig& new_config) {
     server->reload(new_config.http.directory);
     gateway.set_camera_keys(runtime.get_loop().get_now(), new_config.camera_keys);

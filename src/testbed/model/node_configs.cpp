@@ -58,7 +58,8 @@ std::vector<Duration> draw_camera_boot_times(const Scenario& scenario, const Top
 GatewayConfig make_gateway_config(const Scenario& scenario, const Topology& topology, GatewayId gateway) {
   GatewayConfig config{.mesh = make_mesh_config(scenario, topology, {Role::kGateway, gateway}),
                        .gateway_count = topology.gateway_count,
-                       .archive_count = topology.archive_count};
+                       .archive_count = topology.archive_count,
+                       .placement = topology.placement};
   for (CameraId camera = 0; camera < topology.camera_count; ++camera) {
     config.camera_keys[camera] = derive_camera_key(scenario, camera);
   }
@@ -66,7 +67,7 @@ GatewayConfig make_gateway_config(const Scenario& scenario, const Topology& topo
 }
 
 ArchiveConfig make_archive_config(const Scenario& scenario, const Topology& topology) {
-  ArchiveConfig config{.archive_count = topology.archive_count};
+  ArchiveConfig config{.archive_count = topology.archive_count, .placement = topology.placement};
   config.quota_bytes = scenario.archive.quota_bytes.value_or(config.quota_bytes);
   config.retention = scenario.archive.retention.value_or(config.retention);
   config.segment_bytes = scenario.archive.segment_bytes.value_or(config.segment_bytes);

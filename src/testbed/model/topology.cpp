@@ -88,6 +88,20 @@ double compute_cost_floor(const Scenario& scenario, const Topology& topology) {
   return weight_sum > 0 ? weighted_cost_sum / weight_sum : 0;
 }
 
+archive::PlacementConfig place_archive_nodes(const Topology& topology) {
+  if (topology.archive_count <= archive::kMaxReplicaCount || topology.gateway_count == 0) return {};
+  std::vector<Position> node_positions(topology.archive_count);
+  for (std::uint32_t node = 0; node < topology.archive_count; ++node) {
+    node_positions[node] =
+        topology.get_site({Role::kGateway, node * topology.gateway_count / topology.archive_count}).position;
+  }
+  std::map<CameraId, Position> camera_positions;
+  for (const Site& site : topology.sites) {
+    if (site.id.role == Role::kCamera) camera_positions[site.id.index] = site.position;
+  }
+  return archive::place_cameras({}, node_positions, camera_positions, /*has_hashed_footage=*/false);
+}
+
 }  // namespace
 
 std::uint32_t Topology::get_node_count(Role role) const {
@@ -111,6 +125,7 @@ Topology build_topology(const Scenario& scenario) {
   topology.camera_count = count_sites(Role::kCamera);
   topology.gateway_count = count_sites(Role::kGateway);
   topology.camera_bitrates = draw_camera_bitrates(scenario, topology.camera_count);
+  topology.placement = place_archive_nodes(topology);
   summarize_links(scenario, topology);
   topology.cost_floor = compute_cost_floor(scenario, topology);
   return topology;

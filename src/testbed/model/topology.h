@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "archive/placement.h"
 #include "sites/site.h"
 #include "testbed/model/scenario.h"
 
@@ -18,6 +19,9 @@ struct Topology {
   std::uint32_t archive_count = 0;
   // Indexed by CameraId.
   std::vector<DataRate> camera_bitrates;
+
+  // The archive nodes are spread evenly over the gateways' sites.
+  archive::PlacementConfig placement;
 
   // Every radio's transmit rate, with load_factor applied.
   DataRate rate;

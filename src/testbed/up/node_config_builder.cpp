@@ -25,7 +25,8 @@ void add_radio(const RunPlan& plan, const SocketAddress& listen_address, NodeCon
 }
 
 void add_wired(const RunPlan& plan, const SocketAddress& listen_address, NodeConfig& config) {
-  config.wired = {.listen_address = listen_address, .key = plan.secret.derive_key("wired")};
+  config.wired = {
+      .listen_address = listen_address, .key = plan.secret.derive_key("wired"), .placement = plan.topology.placement};
   for (const PlacedProcess& peer : plan.placement.get_processes()) {
     if (is_wired(peer.id.role) && peer.id != config.id) config.wired.peers[peer.id] = peer.address;
   }
