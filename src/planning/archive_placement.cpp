@@ -33,13 +33,16 @@ void update_placement(Registry& registry, const Plan& plan, const RegistryChange
   std::map<CameraId, Position> camera_positions;
   for (const auto& [id, entry] : registry.entries) {
     if (id.role == Role::kCamera && (placement.cameras.contains(id.index) || (places_all && !entry.is_removed))) {
-      camera_positions[id.index] = project_position(registry.origin, {entry.site.latitude_deg, entry.site.longitude_deg});
+      camera_positions[id.index] =
+          project_position(registry.origin, {entry.site.latitude_deg, entry.site.longitude_deg});
     }
   }
   std::vector<Position> node_positions(plan.count_sites(Role::kArchive) + placement.retired_nodes.size());
   for (const PlannedSite& site : plan.sites) {
     if (site.id.role != Role::kArchive || camera_positions.empty()) continue;
-    node_positions.at(site.id.index) = project_position(registry.origin, {site.record.require_degrees("latitude", -90, 90), site.record.require_degrees("longitude", -180, 180)});
+    node_positions.at(site.id.index) = project_position(
+        registry.origin,
+        {site.record.require_degrees("latitude", -90, 90), site.record.require_degrees("longitude", -180, 180)});
   }
   placement = archive::place_cameras(placement, node_positions, camera_positions, !is_new_installation);
 }

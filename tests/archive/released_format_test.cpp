@@ -1,4 +1,6 @@
-// release_0.1.0/ holds files that commit c219824 wrote. Never regenerate them.
+// release_0.1.0/ holds files that commit c219824 wrote, and release_0.4.0/ the data directory that the programs
+// of 612a236 left after a run of `up`. Never regenerate them.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "archive/archive_cluster.h"
@@ -45,6 +47,38 @@ TEST(ReleasedFormat, ArchiveOpensWholeWithAndWithoutItsIndex) {
     }
     EXPECT_EQ(cluster.get_metric(0, "archive_blocks_damaged_total"), 0);
   }
+}
+
+// blocks.txt has what the cameras recorded in the run's history: camera, number, duration, frame count and digest.
+TEST(ReleasedFormat, ArchiveOfTheReleasedProgramsOpensWholeAndRebuildsAPeer) {
+  const std::filesystem::path fixture = RIDGELINE_SOURCE_DIRECTORY "/tests/archive/release_0.4.0";
+  const TemporaryDirectory directory;
+  std::filesystem::copy(fixture / "archive", directory.get_path());
+  ArchiveCluster cluster({.archive_count = 2});
+  cluster.stop_node(0);
+  cluster.stop_node(1);
+  copy_files(fixture / "archive", cluster.get_disk(0));
+  cluster.get_config(0).index_path = directory.get_path() / "index.sqlite";
+  cluster.start_node(0);
+  EXPECT_EQ(cluster.get_metric(0, "archive_unindexed_files"), 0) << "the index should be upgraded in place";
+  cluster.start_node(1);
+  ASSERT_TRUE(cluster.run_until_reconciled());
+
+  std::string blocks;
+  for (const CameraId camera : {0, 1, 2}) {
+    std::optional<ReadPage> page;
+    const auto handle_page = [&](MonotonicTime, ReadPage answer) { page = std::move(answer); };
+    for (std::optional next = ReadQuery{.camera = camera}; next; next = std::exchange(page, std::nullopt)->next) {
+      cluster.get_client().read_page(cluster.get_time(), *next, handle_page);
+      ASSERT_TRUE(cluster.run_until([&] { return page.has_value(); }) && page->is_complete);
+      for (const auto& [header, media] : page->blocks) {
+        blocks += fmt::format("{} {} {} {} {:016x}\n", camera, header.id.to_number(), header.duration.count(),
+                              header.frame_count, compute_checksum(media.view()));
+      }
+    }
+  }
+  EXPECT_EQ(blocks, read_text_file(fixture / "blocks.txt"));
+  EXPECT_EQ(cluster.find_intact_copies(1).size(), std::ranges::count(blocks, '\n'));
 }
 
 TEST(ReleasedFormat, SpoolAndItsFrameRecordsOpenWhole) {

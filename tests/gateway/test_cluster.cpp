@@ -161,7 +161,9 @@ void TestCluster::run_for(Duration duration) {
 }
 
 void TestCluster::start_gateway(GatewayId gateway) {
-  GatewayConfig config{.gateway_count = static_cast<std::uint32_t>(gateways_.size()), .archive_count = archive_count_, .retired_nodes = retired_nodes};
+  GatewayConfig config{.gateway_count = static_cast<std::uint32_t>(gateways_.size()),
+                       .archive_count = archive_count_,
+                       .retired_nodes = retired_nodes};
   for (CameraId camera = 0; camera < kCameraCount; ++camera) config.camera_keys[camera] = {};
   const auto make_receiver = [&](const NodeContext&, const MeshConfig&, CameraReceiver::Listener& listener) {
     auto receiver = std::make_unique<FakeReceiver>(listener);
