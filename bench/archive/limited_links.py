@@ -121,7 +121,7 @@ class Gateway:
 
 
 def run_phases(options: argparse.Namespace, nodes: list[ArchiveNode], gateways: list[Gateway]) -> None:
-    block_mb = LIVE_MB_S / 400 * options.block_ms / 1000
+    block_mb: float = LIVE_MB_S / 400 * options.block_ms / 1000
     spare_mb_s = options.link_mbit_s / 8 * PAYLOAD_SHARE - LIVE_MB_S
 
     def print_phase(name: str, result: str) -> None:
