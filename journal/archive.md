@@ -197,3 +197,28 @@ The archive's own campaign passes 2,000 seeds. Each of these planted bugs failed
 | Always claim to be reconciled | Two read tests. The campaign missed it in 24 seeds; with coinciding faults, seed 53 found it. |
 | Acks survive a restart | Two replication tests; not the campaign's 24 seeds |
 | Append to a segment after a failed write | Two full-disk tests |
+
+## Figures of version 0.4.0
+
+`build/bin/archive_bench COMMAND --directory DIR` runs real nodes and a client over loopback TCP, with 37.5 KB blocks of
+400 cameras. The figures are ranges over three runs on 8-vCPU AMD EPYC virtual machines with shared storage, and ext4
+without a journal, mounted with `discard`. Latency counts from decoded to saved. "Disk" is the rate of `fio --direct=1
+--bs=4m --fdatasync=1` just before the runs.
+
+| command | disk, GB/s | result | target |
+| --- | --- | --- | --- |
+| `throughput --nodes 1 --duration-s 110` | 1.0 to 1.3 | 75 MB/s through a whole compaction: p50 10 to 11 ms, p99 17 to 19 ms, maximum 340 ms | p99 100 ms |
+| `throughput --duration-s 56 --segment-mib 2048` | 1.5 to 1.7 | 3 nodes on the one disk at 75 MB/s: p50 10 to 11 ms, p99 17 to 20 ms, maximum 167 ms | p99 100 ms |
+| `throughput --duration-s 20 --segment-mib 512`, six runs | 0.7 to 1.0 | The same: p50 10 to 14 ms, p99 23 to 31 ms, maximum 54 ms. Reading back: 0.4 GB/s | p99 100 ms |
+| `throughput --nodes 1 --rate-mb-s 225 --duration-s 60` | 0.76 to 0.92 | 224.9 to 225.0 MB/s through two compactions, every block saved, p99 69 to 97 ms | 225 MB/s |
+| The same with `--duration-s 25 --segment-mib 1024` | 0.82 to 0.87 | 224.7 to 225.0 MB/s through four compactions, every block saved, p99 35 to 76 ms | 225 MB/s |
+| `throughput --nodes 1 --rate-mb-s 350 --duration-s 18 --segment-mib 1024` | 0.83 to 0.85 | 299 MB/s, which does not last: compaction falls three segments behind | |
+| `throughput --duration-s 15 --wipe` | 0.69 to 0.84 | A wiped node copies 1.1 GB in 4.9 to 5.6 s at 75 MB/s of input, with p99 32 to 36 ms | |
+| `generate`, then `restart` | | 30 days (18 million rows) and a full segment, cold page cache: restart in 1.9 to 2.4 s with 221 MiB | 10 s, 1 GiB |
+| | | Seek: median 10 to 19 ms, maximum 48 ms. Timeline of 30 days: 175 ms at most | seek 100 ms |
+| `restart --nodes 2`, one run | | Two nodes with that index reconcile in 139 s | |
+
+Under heavy load the disk is the limit, and the CPUs are mostly idle: each byte is written twice, read once, and
+discarded. Allow four times the input rate in synced direct writes. Commits also wait while the node starts or finishes
+a compaction, for up to 0.3 s with default segments. In the 30-day benchmark only the index has its real size; the chunk
+files are empty except those that the seeks read. Nothing has been measured on rotating disks.

@@ -16,7 +16,7 @@ Hold make_hold(CameraId camera, std::uint32_t begin, std::uint32_t end) {
 }
 
 template <typename Method, typename... Arguments>
-HoldResult run_request(ArchiveCluster& cluster, Method method, Arguments... arguments) {
+HoldResult run_request(ArchiveCluster& cluster, Method method, const Arguments&... arguments) {
   std::optional<HoldResult> result;
   (cluster.get_client().*method)(cluster.get_time(), arguments...,
                                  [&](MonotonicTime, HoldResult answer) { result = std::move(answer); });
