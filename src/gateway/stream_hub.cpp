@@ -33,8 +33,13 @@ void StreamHub::subscribe(MonotonicTime now, Subscriber& subscriber, const Subsc
                           Subscriber::Format format) {
   Camera& camera = cameras_[request.camera];
   discard_outdated(now, request.camera, camera);
-  if (!subscriber.get_subscriptions().contains(request.camera)) camera.subscribers.push_back(&subscriber);
+  if (subscriber.get_subscriptions().contains(request.camera)) {
+    count_subscription(request.camera, camera, subscriber, -1);
+  } else {
+    camera.subscribers.push_back(&subscriber);
+  }
   subscriber.set_subscription(request, format);
+  count_subscription(request.camera, camera, subscriber, 1);
   for (const StreamKind stream : kStreamKinds) replay_stream(now, subscriber, camera.buffers[stream], request.lookback);
   if (!subscriber.is_peer()) {
     if (camera.location) subscriber.send_location(request.camera, *camera.location);
@@ -58,8 +63,9 @@ void StreamHub::replay_stream(MonotonicTime now, Subscriber& subscriber, const S
 
 void StreamHub::unsubscribe(MonotonicTime now, Subscriber& subscriber, CameraId id) {
   if (!subscriber.get_subscriptions().contains(id)) return;
-  subscriber.remove_subscription(id);
   Camera& camera = cameras_.at(id);
+  count_subscription(id, camera, subscriber, -1);
+  subscriber.remove_subscription(id);
   std::erase(camera.subscribers, &subscriber);
   update_upstream(id, camera, Duration::zero());
   update_watched(now, id);
@@ -167,9 +173,9 @@ void StreamHub::update_watched(MonotonicTime now, CameraId id) {
   if (is_pinned.has_value()) receiver_.set_pinned(id, *is_pinned);
   receiver_.set_watched(now, id, is_pinned.value_or(false) || has_demand(id));
   const auto entry = cameras_.find(id);
-  const auto requests_substream = [&](const Subscriber* other) { return get_options(*other, id).requests_substream; };
+  const auto requests_substream = [](const SubscriptionKind& kind) { return kind.options.requests_substream; };
   receiver_.set_substream_requested(
-      now, id, entry != cameras_.end() && std::ranges::any_of(entry->second.subscribers, requests_substream));
+      now, id, entry != cameras_.end() && std::ranges::any_of(entry->second.kinds, requests_substream));
 }
 
 void StreamHub::notify_viewers(MonotonicTime now, CameraId id, Camera& camera) {
@@ -228,13 +234,21 @@ void StreamHub::visit_metrics(const MetricVisitor& visitor) const {
   visitor("blocks_overtaken_total", static_cast<double>(overtaken_count_));
 }
 
+void StreamHub::count_subscription(CameraId id, Camera& camera, const Subscriber& subscriber, int increment) {
+  const SubscriptionKind own{get_options(subscriber, id), subscriber.is_peer()};
+  auto kind = std::ranges::find_if(camera.kinds, [&](const SubscriptionKind& other) {
+    return other.options == own.options && other.is_peer == own.is_peer;
+  });
+  if (kind == camera.kinds.end()) kind = camera.kinds.insert(kind, own);
+  kind->count += increment;
+  if (kind->count == 0) camera.kinds.erase(kind);
+}
+
 // Asks the sources for the union of what this gateway's viewers have subscribed to.
 void StreamHub::update_upstream(CameraId id, Camera& camera, Duration lookback) {
   std::optional<SubscriptionOptions> needed;
-  for (const Subscriber* subscriber : camera.subscribers) {
-    if (subscriber->is_peer()) continue;
-    const SubscriptionOptions& options = get_options(*subscriber, id);
-    needed = unite_options(needed.value_or(options), options);
+  for (const SubscriptionKind& kind : camera.kinds) {
+    if (!kind.is_peer) needed = unite_options(needed.value_or(kind.options), kind.options);
   }
   if (!camera.upstream) camera.upstream_id = ++last_upstream_id_;
   if (std::exchange(camera.upstream, needed) == needed) return;

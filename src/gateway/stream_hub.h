@@ -38,9 +38,16 @@ class StreamHub final : public Directory::Listener {
   void visit_metrics(const MetricVisitor& visitor) const;
 
  private:
+  struct SubscriptionKind {
+    SubscriptionOptions options;
+    bool is_peer = false;
+    int count = 0;
+  };
   struct Camera {
     PerStream<StreamBuffer> buffers;
     std::vector<Subscriber*> subscribers;
+    // Summarizes `subscribers`, so that the cost of a subscription does not grow with their number.
+    std::vector<SubscriptionKind> kinds;
     // What this gateway has asked its peers for. The ID changes when it asks anew, not with the options.
     std::optional<SubscriptionOptions> upstream;
     SubscriptionId upstream_id = 0;
@@ -56,6 +63,7 @@ class StreamHub final : public Directory::Listener {
   static void replay_stream(MonotonicTime now, Subscriber& subscriber, const StreamBuffer& buffer, Duration lookback);
   void notify_viewers(MonotonicTime now, CameraId id, Camera& camera);
   void discard_outdated(MonotonicTime now, CameraId id, Camera& camera) const;
+  static void count_subscription(CameraId id, Camera& camera, const Subscriber& subscriber, int increment);
   void update_upstream(CameraId id, Camera& camera, Duration lookback);
   static SubscribeStreams make_upstream_request(CameraId id, const Camera& camera, Duration lookback);
 
