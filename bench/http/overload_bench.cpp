@@ -85,10 +85,9 @@ bool read_success(Tcp::socket& socket) {
 }
 
 // One dispatcher and `first_count` others watch when `second_count` more subscribe. Standbys have connected earlier.
-void measure_crowd(Workload workload, int first_count, int second_count, bool are_standbys) {
-  constexpr auto kJoinTime = 7s;
-  constexpr auto kSettlingTime = 2s;
-  workload.duration_s = 14;
+void measure_crowd(const Workload& workload, int first_count, int second_count, bool are_standbys) {
+  const auto join_time = first_count > 0 ? 11s : 1s;
+  constexpr auto kMeasuredDuration = 4s;
   Cluster cluster(workload);
   DeliveryCounter counter;
   TestViewer dispatcher(cluster.endpoints, counter);
@@ -100,9 +99,9 @@ void measure_crowd(Workload workload, int first_count, int second_count, bool ar
 
   const Clock::time_point start_time = Clock::now();
   crowd.add_viewers(first_count, start_time);
-  if (!are_standbys) std::this_thread::sleep_until(start_time + kJoinTime);
-  crowd.add_viewers(second_count, start_time + kJoinTime);
-  std::this_thread::sleep_until(start_time + kJoinTime + kSettlingTime);
+  if (!are_standbys) std::this_thread::sleep_until(start_time + join_time);
+  crowd.add_viewers(second_count, start_time + join_time);
+  std::this_thread::sleep_until(start_time + workload.duration_s * 1s - kMeasuredDuration);
   const auto read_totals = [&] {
     return std::array{static_cast<double>(crowd.get_received_bytes()) / 1e6, read_cpu_seconds("video"),
                       read_cpu_seconds("protocol")};
@@ -226,7 +225,7 @@ int run_benchmarks(int argument_count, char** arguments) {
       {"exports", measure_exports},
       {"snapshots", measure_snapshots},
       {"polling", measure_polling}};
-  Workload workload{.camera_count = 20, .viewer_count = 2000};
+  Workload workload{.camera_count = 20, .viewer_count = 2000, .duration_s = 22};
   std::vector<std::string> names;
   CLI::App app("A gateway in overload");
   app.add_option("CASE", names, "All by default")->check(CLI::IsMember(cases));

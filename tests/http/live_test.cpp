@@ -145,6 +145,26 @@ TEST_F(LiveTest, TransportStreamCarriesTheChosenStream) {
   EXPECT_EQ(send_get(kCameraPath + "/live.ts?stream=low").result_int(), 400);
 }
 
+TEST_F(LiveTest, RecordersGetVideoButDoNotCountAsWatching) {
+  start_cluster();
+  const std::jthread camera([this, keyframe = make_blocks(10)[0]](const std::stop_token& stop_token) {
+    for (Block block = keyframe; !stop_token.stop_requested(); ++block.header.id.sequence) {
+      gateways[0]->inject_live_block(block);
+      const Json state = parse_body(send_get(kCameraPath));
+      EXPECT_EQ(state["watched"], false);
+      EXPECT_EQ(state["viewer_count"], 0);
+      std::this_thread::sleep_for(50ms);
+    }
+  });
+  RawConnection recorder(get_url());
+  recorder.start_stream(kCameraPath + "/live.ts?recording=true");
+  EXPECT_NE(recorder.read_until([](const std::string& text) { return !text.empty(); }), "");
+  EXPECT_TRUE(wait_until([&] {
+    const std::string output = run_ridgeline("watch 3 --recording --duration-s 1 --endpoints endpoints.json");
+    return output.find("camera 3: live") != std::string::npos;
+  }));
+}
+
 TEST_F(LiveTest, WatchCommandWritesVideoUntilThePlayerExits) {
   start_cluster();
   const std::vector<Block> blocks = make_blocks(10);

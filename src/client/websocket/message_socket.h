@@ -27,8 +27,9 @@ class MessageSocket {
   Task<> accept_upgrade(const http::request<http::string_body>& request);
 
   Task<Message> read_message();
-  // A server writes the bodies to a plain socket without a copy.
-  Task<> write_messages(std::span<const Message> messages);
+  Task<> write_message(const Message& message);
+  // For a server only. Writes up to 32 messages to a plain socket with one system call, and without a copy.
+  Task<> write_batch(std::span<const Message> messages);
 
  private:
   struct State;

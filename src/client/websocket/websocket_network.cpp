@@ -40,7 +40,7 @@ struct Connection {
 Task<> write_backlog(std::shared_ptr<Connection> connection) {
   try {
     while (!connection->backlog.empty()) {
-      co_await connection->socket.write_messages(std::span(&connection->backlog.front(), 1));
+      co_await connection->socket.write_message(connection->backlog.front());
       connection->backlog_bytes -= get_size_bytes(connection->backlog.front());
       connection->backlog.pop_front();
     }

@@ -54,8 +54,9 @@ class Mailbox {
   // Empty after `timeout`.
   Task<std::optional<T>> pop(std::chrono::nanoseconds timeout) {
     const auto deadline = std::chrono::steady_clock::now() + timeout;
-    std::optional<T> item = try_pop();
-    for (bool is_due = false; !item && !is_due; item = try_pop()) is_due = co_await wait_for_timer(timer_, deadline);
+    std::optional<T> item = take_item(/*will_wait=*/true);
+    for (bool is_due = false; !item && !is_due; item = take_item(!is_due))
+      is_due = co_await wait_for_timer(timer_, deadline);
     co_return item;
   }
 
@@ -65,16 +66,19 @@ class Mailbox {
     co_return *std::move(item);
   }
 
-  std::optional<T> try_pop() {
+  std::optional<T> try_pop() { return take_item(/*will_wait=*/false); }
+
+ private:
+  // A sender wakes the receiver's thread only if `will_wait`.
+  std::optional<T> take_item(bool will_wait) {
     const std::scoped_lock lock(state_->mutex);
-    state_->is_waiting = state_->items.empty();
-    if (state_->is_waiting) return std::nullopt;
+    state_->is_waiting = will_wait && state_->items.empty();
+    if (state_->items.empty()) return std::nullopt;
     std::optional<T> item = std::move(state_->items.front());
     state_->items.pop_front();
     return item;
   }
 
- private:
   std::shared_ptr<State> state_ = std::make_shared<State>();
   asio::steady_timer timer_;
 };

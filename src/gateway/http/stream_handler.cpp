@@ -11,7 +11,11 @@ namespace {
 constexpr std::size_t kMaxClientMessageBytes = 4 << 10;
 
 // A write costs more than the copy of its bytes; see journal/gateway-overload.md.
-constexpr Duration kBatchInterval = 50ms;
+constexpr Duration kBatchInterval = 100ms;
+// The window of a new subscription grows by round trips.
+constexpr Duration kPrimingBatchInterval = 30ms;
+// Connections share these ticks, so that a thread wakes once for many.
+using BatchTick = std::chrono::duration<std::int64_t, std::centi>;
 constexpr std::size_t kMaxBatchSize = 32;
 // Consecutive pages and nearby seeks share one entry in the audit log.
 constexpr Duration kAuditResolution = 10min;
@@ -82,6 +86,13 @@ Task<bool> take_batch(ViewerLink& link, std::vector<Message>& batch) {
   co_return !item;
 }
 
+Duration choose_batch_interval(const Exchange& exchange, bool is_priming) {
+  const ServerState& server = exchange.server;
+  if (server.admission.count_streams() <= server.config.limits.guaranteed_stream_count) return 0s;
+  if (!exchange.is_batched) return BatchTick{1};
+  return is_priming ? kPrimingBatchInterval : kBatchInterval;
+}
+
 // Returns when either side has closed the connection.
 Task<> forward_to_client(Exchange& exchange, MessageSocket& socket, ViewerLink& link,
                          const MonotonicTime& subscription_time) {
@@ -90,7 +101,7 @@ Task<> forward_to_client(Exchange& exchange, MessageSocket& socket, ViewerLink& 
   try {
     for (bool is_open = true; is_open && !*exchange.is_evicted;) {
       is_open = co_await take_batch(link, batch);
-      co_await socket.write_messages(batch);
+      co_await socket.write_batch(batch);
       const bool is_priming = exchange.server.get_now() - subscription_time < kPrimingDuration;
       ServerCounters& counters = exchange.server.counters;
       for (const Message& message : batch) {
@@ -100,7 +111,9 @@ Task<> forward_to_client(Exchange& exchange, MessageSocket& socket, ViewerLink& 
       }
       const bool is_drained = batch.size() < kMaxBatchSize;
       batch.clear();
-      if (exchange.is_batched && is_drained) co_await wait_for_timer(timer, kBatchInterval);
+      const Duration interval = choose_batch_interval(exchange, is_priming);
+      if (interval == 0s || !is_drained) continue;
+      co_await wait_for_timer(timer, std::chrono::floor<BatchTick>(std::chrono::steady_clock::now()) + interval);
     }
   } catch (const boost::system::system_error&) {
     // The pending read ends too, when the connection is aborted.
