@@ -1,7 +1,7 @@
 # The console
 
-All figures are from headless Chromium 156 without a GPU, on a shared host whose load average was 50 or more. CPU times
-are therefore more reliable than rates.
+All figures are from headless Chromium 156 without a GPU, on a shared host whose load average was 50 or more unless
+another is given. CPU times are therefore more reliable than rates.
 
 ## How pictures reach the screen
 
@@ -52,6 +52,45 @@ of CPU time: 0.15 s decoding, 0.11 to 0.18 s on the main thread, and 0.18 s in t
 host no order of that work meets 300 ms. The benchmark's "95th percentile" of 16 samples was their maximum, and
 its first sample falls into the other tiles' catch-up; it now takes 40.
 
+## Picture age with early frames
+
+A label cannot check itself, so `bench:age` reads the frame index from the tile's pixels at every repaint. Its RTSP camera
+derives that index from the wall clock. The age excludes a real camera's encoder and the display. At a load average of 9
+to 17, on the demo's farthest camera, 60 s each:
+
+| Tiles | Hops | Median, ms | p95 | Maximum |
+| --- | --- | --- | --- | --- |
+| 1 | 11 | 127 | 184 | 261 |
+| 8 | 9 | 130 | 192 | 323 |
+| 1 | 10 | 122 | 187 | 353 |
+
+The benchmark first watched camera 0, which was only 6 hops away (101 and 167 ms).
+
+## Substreams for small tiles
+
+A wall of 16 tiles, each about 410 px wide, alternating three times in one page at a load average of 9 to 17:
+
+| Stream | Browser's CPU use, cores | Nominal bitrate, Mbit/s | Labeled live |
+| --- | --- | --- | --- |
+| Main: 1280 × 720 at 30 frames a second | 2.47, 2.57, 2.52 | 24 | 100% |
+| Substream: 320 × 180 at 15 | 0.99, 1.01, 0.96 | 2.4 | 100% |
+
+A thirty-second of the pixels saves only 60% of the CPU time. Even these tiles are wider than the substream, and a
+dispatcher looks for smoke a few pixels wide. The camera must also send both streams, since the archive needs the main
+one, so every watched camera would cost the mesh a tenth more.
+
+**Decision.** Tile size never selects the substream. A tile requests it after two overloads of the connection or the
+decoder within 10 s, and retries the main stream after 30 s, doubling to 8 minutes. The wall's "Low bandwidth" switch,
+off by default, requests it always. Its first second still uses the main stream, whose cached keyframe is the only
+picture that the gateway has.
+
+## Starting without an IDR
+
+Chromium's software decoder starts at an H.264 recovery point only if it is an I picture. With x264's open GOPs it played
+four settings without a B-pyramid. With one it raised `EncodingError` in every GOP, whether or not it got the leading
+pictures. The likely cause is a command to release a reference that the decoder never had. Rewriting slice headers was
+not tried; the tile names the camera setting instead. Leading pictures are left out after a gap or a seek.
+
 ## The overview
 
 Every keyframe of 400 cameras is about 150 Mbit/s and 200 decodes a second (arithmetic, at 90 kB and a 2 s GOP). The
@@ -86,6 +125,10 @@ six. The console's poll adds up to 4 s. A gateway sends no telemetry, so its own
 Real clusters of 400 cameras, and of 2,000 relays, showed what the mock had not. By their areas, the sites' hit targets would take a
 fifth of the clicks meant for a spot on the whole valley. Hundreds of sight lines hid the map. A failed link that had
 recovered stayed at 0% on a live route until the next report.
+
+The bottleneck is the relay with the longest queue delay, not the highest utilization. A relay throttled to 1.2 Mbit/s
+under a 1.5 Mbit/s camera reported 1.2 Mbit/s and 407 to 476 ms, but a utilization of only 68 to 77%, because the camera
+kept shedding. The test first injected such a report, and now throttles the radio.
 
 ## Old pictures
 

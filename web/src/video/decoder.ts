@@ -153,7 +153,7 @@ export class Decoder {
   private handleFailure(): void {
     this.close();
     this.hasFailed = true;
-    // Chromium starts at no P picture, and fails where a B-pyramid releases a reference that it never had.
+    // Chromium starts at no P picture, and at no open GOP that has a B-pyramid.
     if (this.startFrame && isRecoveryPoint(this.startFrame)) this.problem = NO_IDR;
   }
 }
