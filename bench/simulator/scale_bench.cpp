@@ -1,15 +1,11 @@
 // Simulates a scenario up to the end of its measured interval, and prints the load on single nodes, which must not
-// grow with the map. docs/scaling.md has the results.
-#include <fmt/format.h>
+// grow with the map. docs/results.md has the results.
 #include <malloc.h>
 
 #include <CLI/CLI.hpp>
-#include <numeric>
 
+#include "node_rates.h"
 #include "runtime/program.h"
-#include "support/temporary_directory.h"
-#include "testbed/simulator/fault_injector.h"
-#include "testbed/simulator/host_specs.h"
 
 namespace {
 thread_local std::size_t freed_bytes = 0;
@@ -64,35 +60,8 @@ NodeMetrics measure_nodes(const Scenario& scenario, std::size_t thread_count) {
       return std::make_unique<MeasuredNode>(make_node(host, context), heap_kib);
     };
   }
-  const TemporaryDirectory directory;
-  prepare_output_directory(directory.get_path());
-  {
-    HistoryWriter writer(directory.get_path(), "testbed", HistoryMode::kBuffered);
-    FaultSchedule schedule(scenario, topology);
-    Cluster cluster(scenario, topology, hosts, directory.get_path(), thread_count);
-    FaultInjector injector(scenario, schedule, cluster, writer);
-    for (const auto& [time, sign] : {std::pair{scenario.warmup, -1}, {scenario.get_interval_end(), 1}}) {
-      injector.run_until(time);
-      for (const auto& [id, host] : cluster.get_hosts()) {
-        MetricMap metrics;
-        host->add_metrics(metrics);
-        for (const auto& [name, value] : metrics) rates[id][name] += sign * value / to_seconds(scenario.duration);
-      }
-    }
-  }
+  measure_rates(scenario, topology, hosts, thread_count, rates);
   return rates;
-}
-
-void print_row(const NodeMetrics& metrics, Role role, const std::string& name) {
-  std::vector<double> values;
-  for (const auto& [id, node_metrics] : metrics) {
-    if (id.role == role && node_metrics.contains(name)) values.push_back(node_metrics.at(name));
-  }
-  if (values.empty()) throw std::runtime_error(fmt::format("no {} has the metric {}", to_string(role), name));
-  std::ranges::sort(values);
-  const double mean = std::accumulate(values.begin(), values.end(), 0.0) / static_cast<double>(values.size());
-  fmt::print("{:8} {:34} {:12.2f} {:12.2f} {:12.2f} {:12.2f}\n", to_string(role), name, values.front(),
-             values[values.size() / 2], mean, values.back());
 }
 
 int run_bench(int argument_count, char** arguments) {
@@ -106,7 +75,7 @@ int run_bench(int argument_count, char** arguments) {
   CLI11_PARSE(app, argument_count, arguments);
 
   const NodeMetrics metrics = measure_nodes(load_scenario(path, overrides), thread_count);
-  fmt::print("{:43} {:>12} {:>12} {:>12} {:>12}\n", "", "min", "median", "mean", "max");
+  print_heading(path);
   for (const char* name : {"heap_kib", "control_airtime_bytes_total", "data_airtime_bytes_total", "beacons_sent_total",
                            "mesh_polls_total"}) {
     print_row(metrics, Role::kRelay, name);
