@@ -9,7 +9,14 @@ namespace {
 constexpr Duration kResponseTimeout = 300ms;
 // Whatever is still in transit after this long is too old to show, so redialing loses nothing.
 constexpr Duration kRedialTimeout = 3s;
+// On a slow line, a keyframe can take that long, and a new connection would only start it again.
+constexpr Duration kSlowRedialTimeout = 8s;
+constexpr Duration kSlowLineMemory = 10s;
+// A body of this size that ends a silence has probably caused it.
+constexpr std::size_t kLargeBodyBytes = 32 << 10;
 constexpr Duration kFailbackDelay = 3s;
+// An overloaded gateway closes a connection at its first subscription, so each attempt delays the video.
+constexpr Duration kFollowBackoff = 10s;
 // A camera that has left a gateway often returns to it.
 constexpr Duration kUnusedLinkTimeout = 10s;
 // The active gateway and one standby.
@@ -36,12 +43,16 @@ void GatewaySelector::handle_connected(MonotonicTime now, NodeId gateway) {
 }
 
 void GatewaySelector::handle_disconnected(NodeId gateway) {
-  if (Link* link = find_link(gateway)) reset_link(*link);
+  Link* link = find_link(gateway);
+  if (link == nullptr) return;
+  if (link->heartbeat) link->failure_time = link->last_input_time;
+  reset_link(*link);
 }
 
 void GatewaySelector::count_message(MonotonicTime now, NodeId gateway, const Message& message) {
   Link* link = find_link(gateway);
   if (link == nullptr) return;
+  if (message.body.size() >= kLargeBodyBytes && now - link->last_input_time >= kResponseTimeout) record_slow_line(now);
   link->last_input_time = now;
   link->ack_sender.count_message(message);
   if (link == active_) last_active_input_time_ = now;
@@ -81,11 +92,14 @@ std::optional<GatewaySelector::Connection> GatewaySelector::choose_connection(
     return &*link;
   };
   const Link* nearest = location ? use_link({Role::kGateway, *location}) : nullptr;
-  if (nearest != nullptr && nearest->healthy_since != kNever && is_usable(nearest->get_connection()))
+  if (nearest != nullptr && nearest->healthy_since != kNever &&
+      (nearest == active_ || now - nearest->failure_time >= kFollowBackoff) && is_usable(nearest->get_connection()))
     return nearest->get_connection();
   if (current && is_usable(*current)) return use_link(current->gateway)->get_connection();
   return active_ == nullptr ? std::nullopt : std::optional(active_->get_connection());
 }
+
+bool GatewaySelector::is_line_slow(MonotonicTime now) const { return now - slow_line_time_ < kSlowLineMemory; }
 
 bool GatewaySelector::is_usable(const Connection& connection) const {
   const Link* link = find_link(connection);
@@ -133,7 +147,10 @@ void GatewaySelector::dial(MonotonicTime now, Link& link) {
 
 void GatewaySelector::reset_link(Link& link) {
   if (&link == active_) active_ = nullptr;
-  link = {.gateway = link.gateway, .dial_time = link.dial_time, .use_time = link.use_time};
+  link = {.gateway = link.gateway,
+          .dial_time = link.dial_time,
+          .use_time = link.use_time,
+          .failure_time = link.failure_time};
   has_changed_ = true;
 }
 
@@ -153,11 +170,12 @@ void GatewaySelector::discount_own_pause(MonotonicTime now) {
 
 // Dials gateways in order of preference until kTargetLinkCount of them respond, and those that cameras need.
 void GatewaySelector::maintain_connections(MonotonicTime now) {
+  const Duration redial_timeout = is_line_slow(now) ? kSlowRedialTimeout : kRedialTimeout;
   int usable_count = 0;
   for (Link& link : links_) {
     const bool is_needed =
         usable_count < kTargetLinkCount || &link == active_ || now - link.use_time < kUnusedLinkTimeout;
-    const bool is_expired = link.is_connected() && (now - link.last_input_time >= kRedialTimeout ||
+    const bool is_expired = link.is_connected() && (now - link.last_input_time >= redial_timeout ||
                                                     (&link != active_ && has_failed(now, link)));
     if (link.dial_time != kNever && (!is_needed || is_expired)) close(link);
     if (link.dial_time == kNever && is_needed) dial(now, link);

@@ -27,6 +27,8 @@ class GatewaySelector {
   // Call for every message, and handle_heartbeat() as well for a heartbeat.
   void count_message(MonotonicTime now, NodeId gateway, const Message& message);
   void handle_heartbeat(MonotonicTime now, NodeId gateway, GatewayHeartbeat heartbeat);
+  // A gateway has skipped blocks because this client read too slowly.
+  void record_slow_line(MonotonicTime now) { slow_line_time_ = now; }
 
   // Call at least every 100 ms. Returns true if a new connection became active, so that all requests must be
   // sent again.
@@ -43,6 +45,8 @@ class GatewaySelector {
 
   [[nodiscard]] std::optional<NodeId> get_active() const;
   [[nodiscard]] bool is_open(const Connection& connection) const { return find_link(connection) != nullptr; }
+  // If so, silence more likely means a large message than a failed gateway.
+  [[nodiscard]] bool is_line_slow(MonotonicTime now) const;
   // Open, and its gateway is active or not isolated.
   [[nodiscard]] bool is_usable(const Connection& connection) const;
   // Whether another gateway answers, and reaches that of `connection`.
@@ -61,6 +65,8 @@ class GatewaySelector {
     MonotonicTime dial_time = kNever;
     // When choose_connection() last needed it.
     MonotonicTime use_time = kDistantPast;
+    // When the gateway last closed a connection on which it had answered.
+    MonotonicTime failure_time = kDistantPast;
     // 0 while it is not connected.
     std::uint64_t connection_number = 0;
     MonotonicTime last_input_time = kDistantPast;
@@ -90,6 +96,7 @@ class GatewaySelector {
   std::vector<Link> links_;
   Link* active_ = nullptr;
   MonotonicTime last_active_input_time_;
+  MonotonicTime slow_line_time_ = kDistantPast;
   std::uint64_t connection_count_ = 0;
   bool has_changed_ = false;
 };

@@ -12,8 +12,6 @@ namespace {
 constexpr Duration kTickInterval = 100ms;
 // After this long without a message, a connection's subscriptions are reported as stalled.
 constexpr Duration kNoGatewayTimeout = 1500ms;
-// For this long after a block was too slow, silence more likely means a large message than a failed gateway.
-constexpr Duration kSlowConnectionMemory = 10s;
 
 }  // namespace
 
@@ -101,7 +99,7 @@ class ViewerClient::Implementation {
     const CameraId camera = message.block.header.camera;
     Subscription* subscription = find_subscription(sender, camera, message.subscription);
     if (subscription == nullptr || !subscription->options.has_stream(message.stream)) return;
-    if (message.gap_cause == GapCause::kSlowConnection) slow_connection_time_ = now;
+    if (message.gap_cause == GapCause::kSlowConnection) selector.record_slow_line(now);
     StreamCursor::Events events;
     subscription->cursors[message.stream].accept_media(now, message, events);
     report_events(now, {camera, message.subscription, message.stream}, events);
@@ -214,8 +212,7 @@ class ViewerClient::Implementation {
     const auto& connection = subscription.connection;
     const bool is_open = connection && selector.is_open(*connection);
     const bool is_silent = selector.get_silence(now, connection) >= kNoGatewayTimeout;
-    const bool is_slow = is_open && (now - slow_connection_time_ < kSlowConnectionMemory ||
-                                     selector.is_reported_reachable(now, *connection));
+    const bool is_slow = is_open && (selector.is_line_slow(now) || selector.is_reported_reachable(now, *connection));
     const bool has_failed = !is_open || (is_silent && !is_slow);
     if (is_silent && has_failed) cursor.set_stalled(GapCause::kGatewayFailover, events);
     cursor.poll(now, has_failed || cursor.is_failing_over() ? GapCause::kGatewayFailover : GapCause::kSlowConnection,
@@ -227,7 +224,6 @@ class ViewerClient::Implementation {
   std::map<CameraId, Subscription> subscriptions_;
   SubscriptionId next_subscription_id_ = 1;
   MonotonicTime next_tick_time_ = kDistantPast;
-  MonotonicTime slow_connection_time_ = kDistantPast;
   bool has_connected_ = false;
   std::uint64_t malformed_count_ = 0;
   std::uint64_t failover_count_ = 0;

@@ -32,6 +32,8 @@ export interface ConnectionListener {
 /** One WebSocket to a gateway, with its heartbeats and flow control. It is never reopened. */
 export class Connection {
   isOpen = true;
+  /** The gateway had answered, and then closed it. */
+  isClosedByGateway = false;
   /** The latest one; null until the gateway has answered. */
   heartbeat: GatewayHeartbeat | null = null;
   lastInputTimeMs: number;
@@ -51,6 +53,7 @@ export class Connection {
     this.socket.onopen = () => this.sendHeartbeat();
     this.socket.onmessage = (event: MessageEvent<ArrayBuffer>) => this.handleFrame(event.data);
     this.socket.onclose = () => {
+      this.isClosedByGateway = this.heartbeat !== null;
       this.close();
       listener.handleClose();
     };

@@ -15,6 +15,8 @@ const SLOW_SILENCE_TIMEOUT_MS = 8000;
 const CONNECT_TIMEOUT_MS = 10_000;
 const REDIAL_DELAY_MS = 1000;
 const FAILBACK_DELAY_MS = 3000;
+/** An overloaded gateway closes a connection at its first subscription, so each attempt delays the video. */
+const FOLLOW_BACKOFF_MS = 10_000;
 /** A camera that has left a gateway often returns to it. */
 const UNUSED_LINK_TIMEOUT_MS = 10_000;
 /** The active gateway and one standby. */
@@ -26,6 +28,8 @@ interface Link {
   dialTimeMs: number;
   /** When chooseConnection() last needed it. */
   useTimeMs: number;
+  /** When the gateway last closed a connection on which it had answered. */
+  failureTimeMs: number;
 }
 
 /** Keeps an active connection, a standby, and those to the gateways that decode the subscribed cameras. */
@@ -49,6 +53,7 @@ export class GatewaySelector {
       connection: null,
       dialTimeMs: -Infinity,
       useTimeMs: -Infinity,
+      failureTimeMs: -Infinity,
     }));
     this.startTimeMs = this.lastPollTimeMs = transport.getNowMs();
   }
@@ -85,7 +90,9 @@ export class GatewaySelector {
   chooseConnection(nowMs: number, location: number | null, current: Connection | null): Connection | null {
     const nearest = this.links.find((link) => link.address.index === location);
     if (nearest) nearest.useTimeMs = nowMs;
-    const { connection } = nearest ?? {};
+    const isAllowed =
+      nearest && (nearest.connection === this.active || nowMs - nearest.failureTimeMs >= FOLLOW_BACKOFF_MS);
+    const connection = isAllowed ? nearest.connection : null;
     if (connection && connection.healthySinceMs < Infinity && this.isUsable(connection)) return connection;
     const currentLink = current && this.isUsable(current) && this.links.find((link) => link.connection === current);
     if (!currentLink) return this.active;
@@ -127,6 +134,7 @@ export class GatewaySelector {
   private maintainLinks(nowMs: number): void {
     let usableCount = 0;
     for (const link of this.links) {
+      if (link.connection?.isClosedByGateway) link.failureTimeMs = link.connection.lastInputTimeMs;
       const isActive = link.connection !== null && link.connection === this.active;
       const isNeeded = usableCount < TARGET_LINK_COUNT || isActive || nowMs - link.useTimeMs < UNUSED_LINK_TIMEOUT_MS;
       if (link.connection?.isOpen && (!isNeeded || this.isExpired(nowMs, link.connection))) link.connection.close();
