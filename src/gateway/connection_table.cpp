@@ -61,14 +61,7 @@ bool ConnectionTable::dispatch_message(MonotonicTime now, Connection& connection
   if (connection.subscriber.is_peer()) {
     services_.monitor.record_input(now, node);
     connection.ack_sender.count_message(message);
-    peer_header_bytes_ += message.header.size();
-    if (const std::optional<PeerHeartbeat> heartbeat = parse_peer_heartbeat(message)) {
-      handle_peer_heartbeat(now, node.index, *heartbeat);
-      return true;
-    }
   }
-  const std::optional<ViewerMessage> parsed = parse_viewer_message(message);
-  if (!parsed) return false;
   const auto handle = [&](const auto& content) {
     if constexpr (requires { this->handle_content(now, connection, content); }) {
       return this->handle_content(now, connection, content);
@@ -76,7 +69,9 @@ bool ConnectionTable::dispatch_message(MonotonicTime now, Connection& connection
       return false;
     }
   };
-  return std::visit(handle, *parsed);
+  if (const std::optional<ViewerMessage> parsed = parse_viewer_message(message)) return std::visit(handle, *parsed);
+  const auto parsed = connection.subscriber.is_peer() ? parse_peer_message(message) : std::nullopt;
+  return parsed && std::visit(handle, *parsed);
 }
 
 bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, const ClientHeartbeat& heartbeat) {
@@ -84,9 +79,8 @@ bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, 
   const bool is_first = !subscriber.has_clock();
   if (!subscriber.handle_heartbeat(now, heartbeat)) return false;
   if (is_first && subscriber.is_peer()) {
-    for (const DirectoryUpdate& update : services_.directory.make_initial_updates(services_.hub)) {
-      send_peer_heartbeat(now, subscriber, update);
-    }
+    queue_updates(now, connection, services_.directory.make_initial_updates(services_.hub));
+    send_peer_heartbeat(now, connection);
   }
   return true;
 }
@@ -97,16 +91,17 @@ bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, 
                                    {request.is_keyframes_only, request.is_recording},
                                    {.main = {request.first_block}},
                                    request.lookback};
-  return handle_content(now, connection, converted, Subscriber::Format::kStreamBlock);
+  return handle_content(now, connection, converted, Subscriber::Kind::kWholeBlocks);
 }
 
 bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, const SubscribeStreams& request,
-                                     Subscriber::Format format) {
+                                     Subscriber::Kind kind) {
   Subscriber& subscriber = connection.subscriber;
   if (!subscriber.has_clock()) return false;
   const auto& subscriptions = subscriber.get_subscriptions();
-  if (subscriptions.size() < kMaxSubscriptionCount || subscriptions.contains(request.camera) || subscriber.is_peer()) {
-    services_.hub.subscribe(now, subscriber, request, format);
+  if (subscriptions.size() < max_subscription_count_ || subscriptions.contains(request.camera) ||
+      subscriber.is_peer()) {
+    services_.hub.subscribe(now, subscriber, request, kind);
   } else {
     subscriber.send(StallNotice{request.camera, request.subscription, GapCause::kSlowConnection});
   }
@@ -131,8 +126,13 @@ bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, 
   return true;
 }
 
-void ConnectionTable::handle_peer_heartbeat(MonotonicTime now, GatewayId peer, const PeerHeartbeat& heartbeat) {
-  services_.monitor.record_heartbeat(peer, heartbeat.is_radio_working);
+bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, const SubscribeRelayed& message) {
+  return handle_content(now, connection, message.request, Subscriber::Kind::kRelayedPeer);
+}
+
+bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, const PeerHeartbeat& heartbeat) {
+  const GatewayId peer = connection.subscriber.get_node().index;
+  services_.monitor.record_heartbeat(now, peer, heartbeat.health);
   services_.clock.add_vote({Role::kGateway, peer}, heartbeat.receiver_time, heartbeat.sender_utc);
   const DirectoryUpdate& update = heartbeat.update;
   services_.directory.merge_update(peer, update, heartbeat.receiver_time - heartbeat.sender_time, services_.hub);
@@ -141,21 +141,38 @@ void ConnectionTable::handle_peer_heartbeat(MonotonicTime now, GatewayId peer, c
     if (report.status) services_.receiver.observe_epoch(report.camera, report.status->status.next_block.epoch);
   }
   for (const PinReport& pin : update.pins) services_.hub.update_watched(now, pin.camera);
+  return true;
 }
 
-void ConnectionTable::send_peer_heartbeats(MonotonicTime now) {
+void ConnectionTable::send_peer_heartbeats(MonotonicTime now, bool is_urgent) {
   const std::vector<DirectoryUpdate> updates = services_.directory.take_updates(now, services_.hub);
   for (auto& [node, connection] : get_connections(Role::kGateway)) {
+    if (!connection.subscriber.get_subscriptions().empty()) services_.monitor.monitor_peer(now, node.index);
+    const bool has_clock = connection.subscriber.has_clock();
+    if (has_clock) queue_updates(now, connection, updates);
+    if (!is_urgent && now < connection.heartbeat_time && !services_.monitor.needs_frequent_heartbeats(node.index))
+      continue;
     connection.ack_sender.send_heartbeat(now, services_.network, node);
-    if (!connection.subscriber.has_clock()) continue;
-    for (const DirectoryUpdate& update : updates) send_peer_heartbeat(now, connection.subscriber, update);
+    if (has_clock) send_peer_heartbeat(now, connection);
   }
 }
 
-void ConnectionTable::send_peer_heartbeat(MonotonicTime now, const Subscriber& peer, const DirectoryUpdate& update) {
-  services_.network.send(peer.get_node(),
-                         encode_peer_heartbeat({now, peer.convert_time(now), services_.receiver.is_radio_working(now),
-                                                update, services_.clock.get_own_clock().get_utc(now)}));
+void ConnectionTable::queue_updates(MonotonicTime now, Connection& connection,
+                                    const std::vector<DirectoryUpdate>& updates) {
+  for (const DirectoryUpdate& update : updates) {
+    if (connection.unsent_update.count_reports() + update.count_reports() > kMaxReportsPerUpdate)
+      send_peer_heartbeat(now, connection);
+    connection.unsent_update.append_reports(update);
+  }
+}
+
+void ConnectionTable::send_peer_heartbeat(MonotonicTime now, Connection& connection) {
+  const Subscriber& peer = connection.subscriber;
+  connection.heartbeat_time = now + PeerMonitor::kIdleInterval;
+  services_.network.send(
+      peer.get_node(), encode_peer_message(PeerHeartbeat{
+                           now, peer.convert_time(now), services_.monitor.make_health(now, peer.get_node().index),
+                           std::exchange(connection.unsent_update, {}), services_.clock.get_own_clock().get_utc(now)}));
 }
 
 void ConnectionTable::send_viewer_heartbeats() {
@@ -197,7 +214,6 @@ int ConnectionTable::count_viewers() const {
 
 void ConnectionTable::visit_metrics(const MetricVisitor& visitor) const {
   visitor("viewer_connections", count_viewers());
-  visitor("peer_header_bytes_received_total", static_cast<double>(peer_header_bytes_));
   visitor("peer_blocks_received_total", static_cast<double>(peer_block_count_));
   visitor("subscriber_blocks_sent_total", static_cast<double>(counters_.sent_block_count));
   visitor("subscriber_frames_sent_total", static_cast<double>(counters_.sent_frame_count));

@@ -12,7 +12,7 @@ namespace ridgeline {
 // A gateway's connections to viewers and peers: their life cycle, their heartbeats and the dispatch of their messages.
 class ConnectionTable {
  public:
-  // Per viewer connection. Further subscriptions are answered with a stall notice.
+  // Per viewer connection, unless there are more cameras. Further subscriptions are answered with a stall notice.
   static constexpr std::size_t kMaxSubscriptionCount = 16384;
 
   struct Services {
@@ -27,12 +27,15 @@ class ConnectionTable {
 
   ConnectionTable(GatewayId self, const Services& services) : self_(self), services_(services) {}
 
+  void set_camera_count(std::size_t count) { max_subscription_count_ = std::max(kMaxSubscriptionCount, count); }
+
   // Replaces any connection to `node`, which does not count as a failure of that node.
   void open_connection(MonotonicTime now, NodeId node);
   void close_connection(MonotonicTime now, NodeId node);
   void handle_message(MonotonicTime now, NodeId node, const Message& message);
 
-  void send_peer_heartbeats(MonotonicTime now);
+  // Unless `is_urgent`, a peer that needs no frequent heartbeats gets one only when that is due.
+  void send_peer_heartbeats(MonotonicTime now, bool is_urgent);
   void send_viewer_heartbeats();
   // Sends the acks that are due to peers.
   void send_acks(MonotonicTime now);
@@ -51,6 +54,9 @@ class ConnectionTable {
     ArchiveProxy archive_proxy;
     // For the blocks that a peer sends to this gateway.
     AckSender ack_sender;
+    // For a peer: what its next heartbeat carries, and when that is due.
+    DirectoryUpdate unsent_update;
+    MonotonicTime heartbeat_time = kDistantPast;
   };
 
   void remove_connection(MonotonicTime now, NodeId node);
@@ -59,21 +65,23 @@ class ConnectionTable {
   bool handle_content(MonotonicTime now, Connection& connection, const ClientHeartbeat& heartbeat);
   bool handle_content(MonotonicTime now, Connection& connection, const Subscribe& request);
   bool handle_content(MonotonicTime now, Connection& connection, const SubscribeStreams& request,
-                      Subscriber::Format format = Subscriber::Format::kStreamMedia);
+                      Subscriber::Kind kind = Subscriber::Kind::kStreams);
   bool handle_content(MonotonicTime now, Connection& connection, const Unsubscribe& request);
   bool handle_content(MonotonicTime now, Connection& connection, const ArchiveRequest& request);
   bool handle_content(MonotonicTime now, Connection& connection, const StreamMedia& message);
-  void handle_peer_heartbeat(MonotonicTime now, GatewayId peer, const PeerHeartbeat& heartbeat);
-  void send_peer_heartbeat(MonotonicTime now, const Subscriber& peer, const DirectoryUpdate& update);
+  bool handle_content(MonotonicTime now, Connection& connection, const SubscribeRelayed& message);
+  bool handle_content(MonotonicTime now, Connection& connection, const PeerHeartbeat& heartbeat);
+  void queue_updates(MonotonicTime now, Connection& connection, const std::vector<DirectoryUpdate>& updates);
+  void send_peer_heartbeat(MonotonicTime now, Connection& connection);
   auto get_connections(Role role);
 
   GatewayId self_;
   Services services_;
+  std::size_t max_subscription_count_ = kMaxSubscriptionCount;
   SubscriberCounters counters_;
   std::uint64_t malformed_count_ = 0;
   std::uint64_t timeout_count_ = 0;
   std::uint64_t peer_block_count_ = 0;
-  std::uint64_t peer_header_bytes_ = 0;
   std::map<NodeId, Connection> connections_;
 };
 

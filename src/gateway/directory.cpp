@@ -90,7 +90,7 @@ void Directory::merge_update(GatewayId peer, const DirectoryUpdate& update, Dura
                                            : camera.peer_sources.erase(peer) > 0;
     if (report.source && report.source->is_primary) camera.is_watched = report.has_demand;
     if (const SourceState* verdict = find_remote_verdict(camera)) camera.remember_cause(verdict->stall_cause);
-    if (has_changed) listener.handle_source(report.camera, peer, report.source.has_value());
+    if (has_changed) listener.handle_source_change(report.camera);
   }
   for (RelayReport report : update.relays) {
     report.arrival_time += clock_offset;
@@ -124,6 +124,7 @@ std::vector<DirectoryUpdate> Directory::take_updates(MonotonicTime now, const Li
     auto& [id, source] = *entry;
     Camera& camera = cameras_[id];
     std::optional<SourceState> state = compute_state(now, camera, source);
+    state->is_popular = listener.is_popular(id);
     camera.remember_cause(state->stall_cause);
     const bool is_refresh_due = state->is_primary && now - source.report_time >= refresh_interval;
     if (!state->is_primary && now - source.input_time > kSourceTimeout) state.reset();
@@ -158,6 +159,11 @@ std::vector<GatewayId> Directory::list_peer_sources(CameraId camera) const {
   std::vector<GatewayId> peers;
   for (const auto& [peer, state] : find_camera(camera).peer_sources) peers.push_back(peer);
   return peers;
+}
+
+bool Directory::is_popular(CameraId camera) const {
+  return std::ranges::any_of(find_camera(camera).peer_sources,
+                             [](const auto& entry) { return entry.second.is_popular; });
 }
 
 const SourceState* Directory::find_remote_verdict(const Camera& camera) const {

@@ -17,9 +17,10 @@ class Directory {
     virtual ~Listener() = default;
 
     // A peer has become a source of `camera`, or has ceased to be one.
-    virtual void handle_source(CameraId camera, GatewayId peer, bool is_source) = 0;
+    virtual void handle_source_change(CameraId camera) = 0;
     // Whether a viewer of this gateway, or of a peer that subscribes here, counts as demand for `camera`.
     [[nodiscard]] virtual bool has_demand(CameraId camera) const = 0;
+    [[nodiscard]] virtual bool is_popular(CameraId camera) const = 0;
   };
 
   Directory(GatewayId self, const PeerMonitor& monitor) : self_(self), monitor_(monitor) {}
@@ -46,6 +47,9 @@ class Directory {
   [[nodiscard]] std::vector<DirectoryUpdate> make_initial_updates(const Listener& listener) const;
 
   [[nodiscard]] std::vector<GatewayId> list_peer_sources(CameraId camera) const;
+  // Whether a peer that is a source says so.
+  [[nodiscard]] bool is_popular(CameraId camera) const;
+  [[nodiscard]] bool is_local_source(CameraId camera) const { return local_sources_.contains(camera); }
   [[nodiscard]] const CameraRecord& get_record(CameraId camera) const { return find_camera(camera).record; }
   // Empty while the camera's main stream arrives at some gateway.
   [[nodiscard]] std::optional<GapCause> find_stall_cause(MonotonicTime now, CameraId camera) const;

@@ -35,9 +35,10 @@ class Gateway::Implementation final : private PeerRouter::Listener,
         receiver(make_receiver(replace_wall_clock(context, clock), config.mesh, *this)),
         archive(make_archive_client(replace_network(context, router),
                                     {.archive_count = config.archive_count, .placement = config.placement}, *this)),
-        monitor(context, config.gateway_count, config.archive_count, config.retired_nodes, *receiver),
+        monitor(context, config.mesh.position, config.gateway_count, config.archive_count, config.retired_nodes,
+                *receiver),
         directory(context.id.index, monitor),
-        hub(context, directory, *receiver),
+        hub(context, config.gateway_count, directory, monitor, *receiver),
         connections(context.id.index, {router, *receiver, *archive, monitor, directory, hub, clock}),
         context_(context),
         gateway_count_(config.gateway_count) {}
@@ -53,14 +54,14 @@ class Gateway::Implementation final : private PeerRouter::Listener,
     }
     if (now >= next_peer_tick_time_) {
       next_peer_tick_time_ = now + PeerMonitor::kInterval;
-      connections.send_peer_heartbeats(now);
+      connections.send_peer_heartbeats(now, /*is_urgent=*/monitor.take_new_suspicion());
       router.send_probes(now);
       update_clock(now);
       hub.poll(now);
     }
     connections.send_acks(now);
     const MonotonicTime receiver_deadline = receiver->poll(now);
-    if (directory.has_new_camera()) connections.send_peer_heartbeats(now);
+    if (directory.has_new_camera()) connections.send_peer_heartbeats(now, /*is_urgent=*/true);
     // The receiver may store blocks, so the archive client comes after it.
     return std::min({receiver_deadline, archive->poll(now), next_peer_tick_time_, next_viewer_tick_time_});
   }
@@ -70,6 +71,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
     archive->visit_metrics(visitor);
     connections.visit_metrics(visitor);
     visitor("peer_tunnels", router.count_tunnels());
+    visitor("peers_monitored", monitor.count_monitored_peers());
     hub.visit_metrics(visitor);
     clock.visit_metrics(visitor);
   }
@@ -78,7 +80,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
     directory.set_pinned(camera, is_pinned, context_.wall_clock->get_utc(now));
     hub.update_watched(now, camera);
     // The peers must know of the pin before the operator is told, in case this gateway fails.
-    connections.send_peer_heartbeats(now);
+    connections.send_peer_heartbeats(now, /*is_urgent=*/true);
   }
 
   PeerRouter router;
@@ -112,6 +114,8 @@ class Gateway::Implementation final : private PeerRouter::Listener,
     monitor.record_input(now, node);
     archive->handle_message(now, node, message);
   }
+
+  [[nodiscard]] bool is_suspect(GatewayId gateway) const override { return monitor.is_suspect(gateway); }
 
   void handle_block(MonotonicTime now, const Block& block, std::optional<MonotonicTime> capture_time) override {
     if (capture_time) {
@@ -203,6 +207,7 @@ void Gateway::visit_metrics(const MetricVisitor& visitor) const { implementation
 
 void Gateway::set_camera_keys(MonotonicTime now, const std::map<CameraId, Key>& camera_keys) {
   implementation_->receiver->set_camera_keys(camera_keys);
+  implementation_->connections.set_camera_count(camera_keys.size());
   implementation_->cameras.clear();
   for (const auto& [camera, key] : camera_keys) {
     implementation_->cameras.insert(camera);

@@ -7,18 +7,19 @@ namespace {
 
 // Lower types belong to the viewer protocol, which shares the connection.
 constexpr MessageFormat kPeerFormat{.version = 2, .first_type = 128};
-using PeerMessage = std::variant<PeerHeartbeat>;
 
 }  // namespace
 
-Message encode_peer_heartbeat(PeerHeartbeat heartbeat) {
-  return encode_message(kPeerFormat, PeerMessage(std::move(heartbeat)));
+void DirectoryUpdate::append_reports(const DirectoryUpdate& other) {
+  cameras.insert(cameras.end(), other.cameras.begin(), other.cameras.end());
+  pins.insert(pins.end(), other.pins.begin(), other.pins.end());
+  relays.insert(relays.end(), other.relays.begin(), other.relays.end());
 }
 
-std::optional<PeerHeartbeat> parse_peer_heartbeat(const Message& message) {
-  std::optional<PeerMessage> parsed = parse_message<PeerMessage>(kPeerFormat, message);
-  if (!parsed) return std::nullopt;
-  return std::get<PeerHeartbeat>(std::move(*parsed));
+Message encode_peer_message(const PeerMessage& message) { return encode_message(kPeerFormat, message); }
+
+std::optional<PeerMessage> parse_peer_message(const Message& message) {
+  return parse_message<PeerMessage>(kPeerFormat, message);
 }
 
 }  // namespace ridgeline

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "gateway/radio/camera_receiver.h"
+#include "wire/viewer_messages.h"
 
 namespace ridgeline {
 
@@ -39,6 +40,8 @@ struct SourceState {
   std::optional<GapCause> stall_cause;
   // The newest block. Unless the camera is stalled, only its epoch.
   BlockId last_block;
+  // So many peers subscribe that they must share relaying gateways.
+  bool is_popular = false;
   bool operator==(const SourceState&) const = default;
 };
 
@@ -68,23 +71,41 @@ struct DirectoryUpdate {
   std::vector<RelayReport> relays;
 
   [[nodiscard]] std::size_t count_reports() const { return cameras.size() + pins.size() + relays.size(); }
+  void append_reports(const DirectoryUpdate& other);
 };
 
 // Keeps a PeerHeartbeat within kMaxMessageHeaderBytes.
 inline constexpr std::size_t kMaxReportsPerUpdate = 1000;
 
+// What the failure detectors of two gateways tell each other.
+struct PeerHealth {
+  bool is_radio_working = false;
+  // The sender needs a heartbeat every PeerMonitor::kInterval.
+  bool is_monitoring = false;
+  Position position;
+  // The peers whose heartbeats are overdue at the sender.
+  std::vector<GatewayId> suspects;
+};
+
 struct PeerHeartbeat {
   // The send time on the sender's clock, which all times in `update` use, and a lower bound of it on the receiver's.
   MonotonicTime sender_time;
   MonotonicTime receiver_time;
-  bool is_radio_working = false;
+  PeerHealth health;
   DirectoryUpdate update;
   // The sender's own wall clock at `sender_time`.
   UtcTime sender_utc;
 };
 
-Message encode_peer_heartbeat(PeerHeartbeat heartbeat);
+// Subscribes to what the receiver gets from any source, and not only to what it decodes.
+struct SubscribeRelayed {
+  SubscribeStreams request;
+};
+
+using PeerMessage = std::variant<PeerHeartbeat, SubscribeRelayed>;
+
+Message encode_peer_message(const PeerMessage& message);
 // Empty if `message` is malformed, or has another version or type.
-std::optional<PeerHeartbeat> parse_peer_heartbeat(const Message& message);
+std::optional<PeerMessage> parse_peer_message(const Message& message);
 
 }  // namespace ridgeline

@@ -8,6 +8,10 @@ namespace ridgeline {
 namespace {
 
 constexpr Duration kSilenceTimeout = 300ms;
+// A tunnel then opens before the peer's routes are retracted.
+constexpr Duration kSuspicionTimeout = 150ms;
+// A relay has routes to three gateways, so the peers whose routes this gateway can retract are well within this count.
+constexpr std::size_t kNearPeerCount = 9;
 // An archive node does not answer during a slow sync.
 constexpr Duration kArchiveSilenceTimeout = 600ms;
 // A longer interval between polls means that this process did not run.
@@ -19,13 +23,18 @@ constexpr Duration kWitnessMargin = 150ms;
 
 }  // namespace
 
-bool PeerMonitor::Peer::is_reachable(MonotonicTime now) const {
-  return is_connected && now - last_input_time < kSilenceTimeout;
+MonotonicTime PeerMonitor::Peer::get_silence_start() const {
+  return std::clamp(monitoring_start_time, last_input_time, last_input_time + kIdleInterval);
 }
 
-PeerMonitor::PeerMonitor(const NodeContext& context, std::uint32_t gateway_count, std::uint32_t archive_count,
-                         std::set<NodeId> retired_nodes, CameraReceiver& receiver)
+bool PeerMonitor::Peer::is_reachable(MonotonicTime now) const {
+  return is_connected && now - get_silence_start() < kSilenceTimeout;
+}
+
+PeerMonitor::PeerMonitor(const NodeContext& context, Position position, std::uint32_t gateway_count,
+                         std::uint32_t archive_count, std::set<NodeId> retired_nodes, CameraReceiver& receiver)
     : self_(context.id.index),
+      position_(position),
       boot_time_(context.boot_time),
       receiver_(receiver),
       peers_(gateway_count),
@@ -38,9 +47,42 @@ void PeerMonitor::record_input(MonotonicTime now, NodeId node) {
   if (node.role == Role::kArchive && node.index < archive_input_times_.size()) archive_input_times_[node.index] = now;
 }
 
-void PeerMonitor::record_heartbeat(GatewayId gateway, bool is_radio_working) {
-  peers_[gateway].is_connected = true;
-  peers_[gateway].is_radio_working = is_radio_working;
+void PeerMonitor::record_heartbeat(MonotonicTime now, GatewayId gateway, const PeerHealth& health) {
+  Peer& peer = peers_[gateway];
+  peer.is_connected = true;
+  peer.is_radio_working = health.is_radio_working;
+  peer.monitors_self = health.is_monitoring;
+  const double distance_m = std::hypot(health.position.x_m - position_.x_m, health.position.y_m - position_.y_m);
+  if (std::exchange(peer.distance_m, distance_m) != distance_m) find_near_peers();
+  for (const GatewayId suspect : health.suspects) monitor_peer(now, suspect);
+}
+
+void PeerMonitor::monitor_peer(MonotonicTime now, GatewayId gateway) {
+  if (is_peer({Role::kGateway, gateway})) peers_[gateway].monitoring_end_time = now + kSuspicionTimeout;
+}
+
+void PeerMonitor::find_near_peers() {
+  std::vector<Peer*> others;
+  for (Peer& peer : peers_) {
+    if (&peer != &peers_[self_]) others.push_back(&peer);
+  }
+  std::ranges::stable_sort(others, {}, &Peer::distance_m);
+  for (std::size_t rank = 0; rank < others.size(); ++rank) others[rank]->is_near = rank < kNearPeerCount;
+}
+
+void PeerMonitor::update_monitoring(MonotonicTime now) {
+  suspects_.clear();
+  for (GatewayId gateway = 0; gateway < peers_.size(); ++gateway) {
+    if (!is_peer({Role::kGateway, gateway})) continue;
+    Peer& peer = peers_[gateway];
+    // Only input ends the monitoring, so that a failure that was noticed is never forgotten.
+    const bool is_monitored = peer.is_near || peer.last_input_time <= peer.monitoring_end_time;
+    // The peer learns of it with the next heartbeat.
+    peer.monitoring_start_time = is_monitored ? std::min(peer.monitoring_start_time, now + kInterval) : kNever;
+    const bool is_suspect = now - std::max(peer.get_silence_start(), boot_time_) >= kSuspicionTimeout;
+    has_new_suspect_ |= !std::exchange(peer.is_suspect, is_suspect) && is_suspect;
+    if (is_suspect) suspects_.push_back(gateway);
+  }
 }
 
 void PeerMonitor::record_disconnection(GatewayId gateway) { peers_[gateway].is_connected = false; }
@@ -56,6 +98,7 @@ bool PeerMonitor::poll(MonotonicTime now) {
   if (peers_.size() <= 1) return false;
 
   const bool was_isolated = viewer_heartbeat_.is_isolated;
+  update_monitoring(now);
   update_isolation(now);
   std::vector<GatewayId> unreachable;
   for (GatewayId gateway = 0; gateway < peers_.size(); ++gateway) {
@@ -103,10 +146,25 @@ void PeerMonitor::update_peer(MonotonicTime now, GatewayId gateway) {
   if (is_in_grace_period(now)) return;
   peer.is_unreachable = !is_reachable;
   const bool has_evidence =
-      is_reachable || !peer.is_connected || last_input_time_ - peer.last_input_time >= kWitnessMargin;
+      is_reachable || !peer.is_connected || last_input_time_ - peer.get_silence_start() >= kWitnessMargin;
   if (peer.is_retracted || !has_evidence || is_offline_) return;
   peer.is_retracted = true;
   receiver_.retract_gateway(now, gateway);
+}
+
+PeerHealth PeerMonitor::make_health(MonotonicTime now, GatewayId receiver) const {
+  // A gateway that has just started, resumed or been cut off suspects everyone.
+  const bool is_reliable = !is_in_grace_period(now) && isolation_ == Isolation::kNone;
+  return {receiver_.is_radio_working(now), peers_[receiver].monitoring_start_time != kNever, position_,
+          is_reliable ? suspects_ : std::vector<GatewayId>()};
+}
+
+bool PeerMonitor::needs_frequent_heartbeats(GatewayId gateway) const {
+  return peers_[gateway].monitors_self || peers_[gateway].monitoring_start_time != kNever;
+}
+
+int PeerMonitor::count_monitored_peers() const {
+  return static_cast<int>(std::ssize(peers_) - std::ranges::count(peers_, kNever, &Peer::monitoring_start_time));
 }
 
 bool PeerMonitor::is_peer(NodeId node) const {

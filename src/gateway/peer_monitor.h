@@ -1,9 +1,10 @@
 #pragma once
 
+#include <cmath>
 #include <set>
 #include <vector>
 
-#include "gateway/radio/camera_receiver.h"
+#include "gateway/peer_messages.h"
 #include "gateway/snapshots.h"
 #include "wire/viewer_messages.h"
 
@@ -11,24 +12,39 @@ namespace ridgeline {
 
 // The failure detector of the wired side. It retracts the routes to failed peers, and makes this gateway the last
 // resort while it is isolated. Silence counts against a peer only if this gateway was running and heard other nodes.
+//
+// Frequent heartbeats pass only between gateways of which one *monitors* the other: its nearest peers, which share its
+// relays, those that it exchanges video with, and those that any peer suspects.
 class PeerMonitor {
  public:
-  // poll() must be called at least this often, and peers send a heartbeat as often.
+  // poll() must be called at least this often, and monitored peers send a heartbeat as often.
   static constexpr Duration kInterval = 50ms;
+  // Between the heartbeats of other peers.
+  static constexpr Duration kIdleInterval = 1s;
 
-  PeerMonitor(const NodeContext& context, std::uint32_t gateway_count, std::uint32_t archive_count,
+  PeerMonitor(const NodeContext& context, Position position, std::uint32_t gateway_count, std::uint32_t archive_count,
               std::set<NodeId> retired_nodes, CameraReceiver& receiver);
 
   // For any message from a gateway or an archive node.
   void record_input(MonotonicTime now, NodeId node);
-  void record_heartbeat(GatewayId gateway, bool is_radio_working);
+  void record_heartbeat(MonotonicTime now, GatewayId gateway, const PeerHealth& health);
   void record_disconnection(GatewayId gateway);
+  // Monitors `gateway` until the calls have stopped for a few kInterval.
+  void monitor_peer(MonotonicTime now, GatewayId gateway);
 
   // Returns true if get_viewer_heartbeat() has changed.
   [[nodiscard]] bool poll(MonotonicTime now);
   // Part of poll(). Call it also before judging input that may have waited in a paused process.
   void detect_pause(MonotonicTime now);
 
+  // Whether a peer has become a suspect since the last call, which all others must be told.
+  [[nodiscard]] bool take_new_suspicion() { return std::exchange(has_new_suspect_, false); }
+
+  [[nodiscard]] PeerHealth make_health(MonotonicTime now, GatewayId receiver) const;
+  [[nodiscard]] bool needs_frequent_heartbeats(GatewayId gateway) const;
+  [[nodiscard]] int count_monitored_peers() const;
+  // Whether it has missed three heartbeats.
+  [[nodiscard]] bool is_suspect(GatewayId gateway) const { return peers_[gateway].is_suspect; }
   [[nodiscard]] const GatewayHeartbeat& get_viewer_heartbeat() const { return viewer_heartbeat_; }
   // Whether this gateway has just started, resumed or regained its network, so that silence means nothing yet.
   [[nodiscard]] bool is_in_grace_period(MonotonicTime now) const { return now < grace_end_time_; }
@@ -45,6 +61,13 @@ class PeerMonitor {
   struct Peer {
     MonotonicTime last_input_time = kDistantPast;
     MonotonicTime outage_time = kDistantPast;
+    // kNever while this gateway does not monitor the peer.
+    MonotonicTime monitoring_start_time = kNever;
+    MonotonicTime monitoring_end_time = kDistantPast;
+    double distance_m = HUGE_VAL;
+    bool is_near = true;
+    bool monitors_self = false;
+    bool is_suspect = false;
     // A heartbeat has arrived on the current connection.
     bool is_connected = false;
     bool is_radio_working = false;
@@ -52,18 +75,25 @@ class PeerMonitor {
     // Initially set: there is nothing to retract before a peer has worked.
     bool is_retracted = true;
 
+    // From when its silence counts.
+    [[nodiscard]] MonotonicTime get_silence_start() const;
     [[nodiscard]] bool is_reachable(MonotonicTime now) const;
   };
 
   [[nodiscard]] bool is_in_minority(MonotonicTime now) const;
+  void find_near_peers();
+  void update_monitoring(MonotonicTime now);
   void update_isolation(MonotonicTime now);
   void update_peer(MonotonicTime now, GatewayId gateway);
 
   GatewayId self_;
+  Position position_;
   MonotonicTime boot_time_;
   CameraReceiver& receiver_;
   // By gateway ID. The entry of this gateway has only `outage_time`.
   std::vector<Peer> peers_;
+  std::vector<GatewayId> suspects_;
+  bool has_new_suspect_ = false;
   // By archive ID.
   std::vector<MonotonicTime> archive_input_times_;
   std::set<NodeId> retired_nodes_;

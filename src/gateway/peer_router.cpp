@@ -5,8 +5,10 @@
 namespace ridgeline {
 namespace {
 
-// Three heartbeats. The tunnel then opens before PeerMonitor retracts the peer's routes.
+// A new connection or tunnel has this long to deliver a message.
 constexpr Duration kProbeDelay = 150ms;
+// Per silent peer and interval. The archive nodes take turns.
+constexpr std::size_t kMaxProbeCount = 5;
 
 }  // namespace
 
@@ -54,10 +56,13 @@ void PeerRouter::handle_message(MonotonicTime now, NodeId node, const Message& m
 }
 
 void PeerRouter::send_probes(MonotonicTime now) {
-  for (GatewayId gateway = 0; gateway < peers_.size(); ++gateway) {
-    if (!needs_tunnel(now, gateway)) continue;
-    for (const NodeId archive : connected_archives_) {
-      transport_.send(archive, encode_tunnel_message({TunnelMessageKind::kProbe, gateway}));
+  const std::size_t archive_count = connected_archives_.size();
+  for (std::size_t count = 0; count < std::min(kMaxProbeCount, archive_count); ++count) {
+    const auto index = static_cast<std::ptrdiff_t>(next_probe_index_++ % archive_count);
+    const NodeId archive = *std::next(connected_archives_.begin(), index);
+    for (GatewayId gateway = 0; gateway < peers_.size(); ++gateway) {
+      if (needs_tunnel(now, gateway))
+        transport_.send(archive, encode_tunnel_message({TunnelMessageKind::kProbe, gateway}));
     }
   }
 }
@@ -71,7 +76,9 @@ bool PeerRouter::is_peer(NodeId node) const {
 }
 
 bool PeerRouter::needs_tunnel(MonotonicTime now, GatewayId gateway) const {
-  return gateway > self_ && now - peers_[gateway].last_input_time >= kProbeDelay;
+  const Peer& peer = peers_[gateway];
+  return (listener_.is_suspect(gateway) || now - peer.probe_time < kProbeDelay) &&
+         now - peer.last_input_time >= kProbeDelay;
 }
 
 void PeerRouter::open_tunnel(MonotonicTime now, NodeId node, const Tunnel& tunnel) {
@@ -82,10 +89,13 @@ void PeerRouter::open_tunnel(MonotonicTime now, NodeId node, const Tunnel& tunne
 void PeerRouter::handle_tunnel_message(MonotonicTime now, NodeId archive, const TunnelMessage& message) {
   switch (message.kind) {
     case TunnelMessageKind::kProbe:
-      return transport_.send(archive, encode_tunnel_message({TunnelMessageKind::kProbeReply, message.gateway}));
+      if (message.gateway < self_)
+        return transport_.send(archive, encode_tunnel_message({TunnelMessageKind::kProbeReply, message.gateway}));
+      peers_[message.gateway].probe_time = now;
+      return transport_.send(archive, encode_tunnel_message({TunnelMessageKind::kProbe, message.gateway}));
     case TunnelMessageKind::kProbeReply:
       // The fastest archive node wins. A peer that was only paused has been heard directly by now.
-      if (!needs_tunnel(now, message.gateway)) return;
+      if (message.gateway < self_ || !needs_tunnel(now, message.gateway)) return;
       return open_tunnel(now, {Role::kGateway, message.gateway}, {archive, next_tunnel_id_++});
     case TunnelMessageKind::kData:
       return handle_tunnel_data(now, archive, message);

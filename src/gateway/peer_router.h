@@ -21,6 +21,8 @@ class PeerRouter final : public WiredNetwork {
     virtual void handle_connected(MonotonicTime now, NodeId node) = 0;
     virtual void handle_disconnected(MonotonicTime now, NodeId node) = 0;
     virtual void handle_message(MonotonicTime now, NodeId node, const Message& message) = 0;
+    // Whether the peer's heartbeats are overdue.
+    [[nodiscard]] virtual bool is_suspect(GatewayId gateway) const = 0;
   };
 
   PeerRouter(const NodeContext& context, std::uint32_t gateway_count, Listener& listener);
@@ -35,7 +37,7 @@ class PeerRouter final : public WiredNetwork {
   void handle_disconnected(MonotonicTime now, NodeId node);
   void handle_message(MonotonicTime now, NodeId node, const Message& message);
 
-  // Looks for a tunnel to each silent peer that this gateway dials. Call it at the interval of peer heartbeats.
+  // Looks for a tunnel to each silent peer. Call it at the interval of peer heartbeats.
   void send_probes(MonotonicTime now);
   [[nodiscard]] int count_tunnels() const;
 
@@ -50,6 +52,8 @@ class PeerRouter final : public WiredNetwork {
     MonotonicTime last_input_time;
     // While it is set, the events of the previous direct connection are ignored.
     std::optional<Tunnel> tunnel;
+    // When it last probed this gateway. With rare heartbeats, either side may notice a partition first.
+    MonotonicTime probe_time = kDistantPast;
   };
 
   [[nodiscard]] bool is_peer(NodeId node) const;
@@ -66,6 +70,8 @@ class PeerRouter final : public WiredNetwork {
   std::vector<Peer> peers_;
   std::set<NodeId> connected_archives_;
   std::uint64_t next_tunnel_id_;
+  // Indexes `connected_archives_`, modulo its size.
+  std::size_t next_probe_index_ = 0;
 };
 
 }  // namespace ridgeline

@@ -21,16 +21,15 @@ SubscriptionOptions unite_options(const SubscriptionOptions& first, const Subscr
           .requests_substream = first.requests_substream || second.requests_substream};
 }
 
-bool is_addressed(const Subscriber& subscriber, Audience audience, bool is_local) {
-  return subscriber.is_peer() ? audience != Audience::kNone && is_local : audience == Audience::kAll;
+bool is_addressed(const Subscriber& subscriber, Audience audience, const LiveBlock& live) {
+  return subscriber.is_local_only(live.block.header.camera) ? audience != Audience::kNone && live.is_local
+                                                            : audience == Audience::kAll;
 }
 
 }  // namespace
 
-void StreamHub::add_peer(Subscriber& peer) { peers_[peer.get_node().index] = &peer; }
-
 void StreamHub::subscribe(MonotonicTime now, Subscriber& subscriber, const SubscribeStreams& request,
-                          Subscriber::Format format) {
+                          Subscriber::Kind kind) {
   Camera& camera = cameras_[request.camera];
   discard_outdated(now, request.camera, camera);
   if (subscriber.get_subscriptions().contains(request.camera)) {
@@ -38,14 +37,15 @@ void StreamHub::subscribe(MonotonicTime now, Subscriber& subscriber, const Subsc
   } else {
     camera.subscribers.push_back(&subscriber);
   }
-  subscriber.set_subscription(request, format);
+  subscriber.set_subscription(request, kind);
   count_subscription(request.camera, camera, subscriber, 1);
   for (const StreamKind stream : kStreamKinds) replay_stream(now, subscriber, camera.buffers[stream], request.lookback);
   if (!subscriber.is_peer()) {
     if (camera.location) subscriber.send_location(request.camera, *camera.location);
     notify_viewers(now, request.camera, camera);
-    update_upstream(request.camera, camera, request.lookback);
   }
+  update_upstream(request.camera, camera, request.lookback);
+  update_popularity(camera);
   update_watched(now, request.camera);
 }
 
@@ -56,7 +56,8 @@ void StreamHub::replay_stream(MonotonicTime now, Subscriber& subscriber, const S
     const BlockHeader& header = block.block.header;
     if (header.id < subscriber.get_subscriptions().at(header.camera).cursors[header.stream].next_block) continue;
     // Only the camera's current gateway passes on what others decoded, or a peer would get one copy from each.
-    if (!subscriber.is_peer() || block.is_local || cached.back().is_local) subscriber.offer_block(now, block);
+    if (!subscriber.is_local_only(header.camera) || block.is_local || cached.back().is_local)
+      subscriber.offer_block(now, block);
   }
   subscriber.offer_frames(now, buffer.get_open_blocks());
 }
@@ -68,11 +69,18 @@ void StreamHub::unsubscribe(MonotonicTime now, Subscriber& subscriber, CameraId 
   subscriber.remove_subscription(id);
   std::erase(camera.subscribers, &subscriber);
   update_upstream(id, camera, Duration::zero());
+  update_popularity(camera);
   update_watched(now, id);
 }
 
 void StreamHub::remove_subscriber(MonotonicTime now, Subscriber& subscriber) {
-  if (subscriber.is_peer()) peers_.erase(subscriber.get_node().index);
+  if (subscriber.is_peer()) {
+    const GatewayId peer = subscriber.get_node().index;
+    router_.remove_peer(peer);
+    for (auto& [id, camera] : cameras_) {
+      if (camera.upstream) camera.upstream->requests.erase(peer);
+    }
+  }
   while (!subscriber.get_subscriptions().empty()) {
     unsubscribe(now, subscriber, subscriber.get_subscriptions().begin()->first);
   }
@@ -116,13 +124,14 @@ void StreamHub::handle_local_frame(MonotonicTime now, const EarlyFrame& frame, M
 void StreamHub::handle_peer_media(MonotonicTime now, GatewayId peer, const StreamMedia& message) {
   const BlockHeader& header = message.block.header;
   const auto entry = cameras_.find(header.camera);
-  if (entry == cameras_.end() || !entry->second.upstream || entry->second.upstream_id != message.subscription) return;
+  if (entry == cameras_.end() || !entry->second.upstream || entry->second.upstream->id != message.subscription) return;
   Camera& camera = entry->second;
   LiveBlock live{message.block, message.earliest_capture_time, now - message.min_age, message.gap_cause};
   if (!message.is_complete) return add_frame(now, camera, {std::move(live), message.offset, message.capture_offset});
   if (auto media = camera.buffers[header.stream].join_media(header.id, message.offset, message.block.media)) {
     live.block.media = std::move(*media);
-    add_block(now, camera, peer, live);
+    const auto source = camera.upstream->relay ? directory_.get_record(header.camera).find_gateway() : std::nullopt;
+    add_block(now, camera, source.value_or(peer), live);
   }
 }
 
@@ -146,7 +155,7 @@ void StreamHub::forward_block(MonotonicTime now, Camera& camera, const LiveBlock
   StreamBuffer& buffer = camera.buffers[block.block.header.stream];
   const Audience audience = buffer.add_block(now, block);
   for (Subscriber* subscriber : camera.subscribers) {
-    if (!is_addressed(*subscriber, audience, block.is_local)) continue;
+    if (!is_addressed(*subscriber, audience, block)) continue;
     subscriber->offer_block(now, block);
     subscriber->offer_frames(now, buffer.get_open_blocks());
   }
@@ -156,16 +165,14 @@ void StreamHub::add_frame(MonotonicTime now, Camera& camera, const LiveFrame& fr
   StreamBuffer& buffer = camera.buffers[frame.live.block.header.stream];
   const Audience audience = buffer.add_frame(frame);
   for (Subscriber* subscriber : camera.subscribers) {
-    if (is_addressed(*subscriber, audience, frame.live.is_local))
-      subscriber->offer_frames(now, buffer.get_open_blocks());
+    if (is_addressed(*subscriber, audience, frame.live)) subscriber->offer_frames(now, buffer.get_open_blocks());
   }
 }
 
-void StreamHub::handle_source(CameraId id, GatewayId peer, bool is_source) {
+void StreamHub::handle_source_change(CameraId id) {
   const auto entry = cameras_.find(id);
   if (entry == cameras_.end() || !entry->second.upstream) return;
-  is_source ? peers_.at(peer)->send(make_upstream_request(id, entry->second, kLiveDeadline))
-            : peers_.at(peer)->send(Unsubscribe{id});
+  router_.send_requests(*entry->second.upstream, entry->second.buffers, kLiveDeadline);
 }
 
 void StreamHub::update_watched(MonotonicTime now, CameraId id) {
@@ -204,7 +211,10 @@ void StreamHub::discard_outdated(MonotonicTime now, CameraId id, Camera& camera)
 void StreamHub::poll(MonotonicTime now) {
   for (auto& [id, camera] : cameras_) {
     discard_outdated(now, id, camera);
-    if (camera.upstream) notify_viewers(now, id, camera);
+    if (!camera.upstream) continue;
+    router_.send_requests(*camera.upstream, camera.buffers, kLiveDeadline);
+    router_.monitor_peers(now, *camera.upstream);
+    notify_viewers(now, id, camera);
   }
   std::erase_if(cameras_, [](const auto& entry) {
     const PerStream<StreamBuffer>& buffers = entry.second.buffers;
@@ -218,6 +228,18 @@ bool StreamHub::has_demand(CameraId camera) const {
   return entry != cameras_.end() && std::ranges::any_of(entry->second.subscribers, [&](const Subscriber* subscriber) {
            return !get_options(*subscriber, camera).is_recording;
          });
+}
+
+bool StreamHub::is_popular(CameraId camera) const {
+  const auto entry = cameras_.find(camera);
+  return entry != cameras_.end() && entry->second.is_popular;
+}
+
+// More peers than a group has leave at least two subscribers once they share relaying gateways, so this cannot flap.
+void StreamHub::update_popularity(Camera& camera) {
+  int peer_count = 0;
+  for (const SubscriptionKind& kind : camera.kinds) peer_count += kind.is_local_only ? kind.count : 0;
+  camera.is_popular = std::cmp_greater(peer_count, camera.is_popular ? 1 : UpstreamRouter::kGroupSize);
 }
 
 int StreamHub::count_viewers(CameraId camera) const {
@@ -235,35 +257,26 @@ void StreamHub::visit_metrics(const MetricVisitor& visitor) const {
 }
 
 void StreamHub::count_subscription(CameraId id, Camera& camera, const Subscriber& subscriber, int increment) {
-  const SubscriptionKind own{get_options(subscriber, id), subscriber.is_peer()};
+  const SubscriptionKind own{get_options(subscriber, id), subscriber.is_peer(), subscriber.is_local_only(id)};
   auto kind = std::ranges::find_if(camera.kinds, [&](const SubscriptionKind& other) {
-    return other.options == own.options && other.is_peer == own.is_peer;
+    return other.options == own.options && other.is_peer == own.is_peer && other.is_local_only == own.is_local_only;
   });
   if (kind == camera.kinds.end()) kind = camera.kinds.insert(kind, own);
   kind->count += increment;
   if (kind->count == 0) camera.kinds.erase(kind);
 }
 
-// Asks the sources for the union of what this gateway's viewers have subscribed to.
+// Asks the peers for the union of what this gateway's viewers, and the peers that it relays to, have subscribed to.
 void StreamHub::update_upstream(CameraId id, Camera& camera, Duration lookback) {
   std::optional<SubscriptionOptions> needed;
   for (const SubscriptionKind& kind : camera.kinds) {
-    if (!kind.is_peer) needed = unite_options(needed.value_or(kind.options), kind.options);
+    if (!kind.is_local_only) needed = unite_options(needed.value_or(kind.options), kind.options);
   }
-  if (!camera.upstream) camera.upstream_id = ++last_upstream_id_;
-  if (std::exchange(camera.upstream, needed) == needed) return;
-  for (const GatewayId source : directory_.list_peer_sources(id)) {
-    Subscriber* peer = peers_.at(source);
-    needed ? peer->send(make_upstream_request(id, camera, lookback)) : peer->send(Unsubscribe{id});
-  }
-}
-
-SubscribeStreams StreamHub::make_upstream_request(CameraId id, const Camera& camera, Duration lookback) {
-  SubscribeStreams request{id, camera.upstream_id, *camera.upstream, {}, lookback};
-  for (const StreamKind stream : kStreamKinds) {
-    request.positions[stream].block = camera.buffers[stream].get_cache().get_next_block();
-  }
-  return request;
+  if (!camera.upstream && !needed) return;
+  if (!needed) return router_.cancel_requests(*std::exchange(camera.upstream, std::nullopt));
+  if (!camera.upstream) camera.upstream = {id, ++last_upstream_id_};
+  camera.upstream->options = *needed;
+  router_.send_requests(*camera.upstream, camera.buffers, camera.upstream->requests.empty() ? lookback : kLiveDeadline);
 }
 
 }  // namespace ridgeline

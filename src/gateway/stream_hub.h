@@ -3,21 +3,24 @@
 #include <map>
 #include <vector>
 
-#include "gateway/directory.h"
-#include "gateway/subscriber.h"
+#include "gateway/upstream.h"
 
 namespace ridgeline {
 
-// Fans each camera's streams out to its subscribers. While it has a viewer for a camera, it subscribes at the peers
-// that are sources of it; a peer forwards only what it decodes itself.
+// Fans each camera's streams out to its subscribers, and fetches from peers what they need.
 class StreamHub final : public Directory::Listener {
  public:
-  StreamHub(const NodeContext& context, Directory& directory, CameraReceiver& receiver)
-      : self_(context.id.index), observer_(*context.observer), directory_(directory), receiver_(receiver) {}
+  StreamHub(const NodeContext& context, std::uint32_t gateway_count, Directory& directory, PeerMonitor& monitor,
+            CameraReceiver& receiver)
+      : self_(context.id.index),
+        observer_(*context.observer),
+        directory_(directory),
+        receiver_(receiver),
+        router_(self_, gateway_count, directory, monitor) {}
 
   // `subscriber` must stay valid until remove_subscriber().
-  void add_peer(Subscriber& peer);
-  void subscribe(MonotonicTime now, Subscriber& subscriber, const SubscribeStreams& request, Subscriber::Format format);
+  void add_peer(Subscriber& peer) { router_.add_peer(peer); }
+  void subscribe(MonotonicTime now, Subscriber& subscriber, const SubscribeStreams& request, Subscriber::Kind kind);
   void unsubscribe(MonotonicTime now, Subscriber& subscriber, CameraId camera);
   void remove_subscriber(MonotonicTime now, Subscriber& subscriber);
 
@@ -25,7 +28,7 @@ class StreamHub final : public Directory::Listener {
   void handle_local_block(MonotonicTime now, const Block& block, MonotonicTime capture_time);
   void handle_local_frame(MonotonicTime now, const EarlyFrame& frame, MonotonicTime capture_time);
   void handle_peer_media(MonotonicTime now, GatewayId peer, const StreamMedia& message);
-  void handle_source(CameraId camera, GatewayId peer, bool is_source) override;
+  void handle_source_change(CameraId camera) override;
 
   // Tells the receiver whether `camera` has demand or is pinned.
   void update_watched(MonotonicTime now, CameraId camera);
@@ -33,6 +36,7 @@ class StreamHub final : public Directory::Listener {
   void poll(MonotonicTime now);
 
   [[nodiscard]] bool has_demand(CameraId camera) const override;
+  [[nodiscard]] bool is_popular(CameraId camera) const override;
   // The subscriptions of this gateway's own viewers that count as demand.
   [[nodiscard]] int count_viewers(CameraId camera) const;
   void visit_metrics(const MetricVisitor& visitor) const;
@@ -41,6 +45,7 @@ class StreamHub final : public Directory::Listener {
   struct SubscriptionKind {
     SubscriptionOptions options;
     bool is_peer = false;
+    bool is_local_only = false;
     int count = 0;
   };
   struct Camera {
@@ -48,9 +53,9 @@ class StreamHub final : public Directory::Listener {
     std::vector<Subscriber*> subscribers;
     // Summarizes `subscribers`, so that the cost of a subscription does not grow with their number.
     std::vector<SubscriptionKind> kinds;
-    // What this gateway has asked its peers for. The ID changes when it asks anew, not with the options.
-    std::optional<SubscriptionOptions> upstream;
-    SubscriptionId upstream_id = 0;
+    // Empty while no subscriber needs what peers decode.
+    std::optional<Upstream> upstream;
+    bool is_popular = false;
     // What the viewers have been told.
     std::optional<GatewayId> location;
   };
@@ -65,14 +70,14 @@ class StreamHub final : public Directory::Listener {
   void discard_outdated(MonotonicTime now, CameraId id, Camera& camera) const;
   static void count_subscription(CameraId id, Camera& camera, const Subscriber& subscriber, int increment);
   void update_upstream(CameraId id, Camera& camera, Duration lookback);
-  static SubscribeStreams make_upstream_request(CameraId id, const Camera& camera, Duration lookback);
+  static void update_popularity(Camera& camera);
 
   GatewayId self_;
   Observer& observer_;
   Directory& directory_;
   CameraReceiver& receiver_;
+  UpstreamRouter router_;
   std::map<CameraId, Camera> cameras_;
-  std::map<GatewayId, Subscriber*> peers_;
   SubscriptionId last_upstream_id_ = 0;
   // Blocks of the main stream that this gateway has decoded.
   std::uint64_t released_count_ = 0;

@@ -40,11 +40,11 @@ bool Subscriber::handle_heartbeat(MonotonicTime now, const ClientHeartbeat& hear
   return true;
 }
 
-void Subscriber::set_subscription(const SubscribeStreams& request, Format format) {
+void Subscriber::set_subscription(const SubscribeStreams& request, Kind kind) {
   const auto [entry, is_new] = subscriptions_.try_emplace(request.camera);
   Subscription& subscription = entry->second;
   if (is_new || subscription.id != request.subscription || !is_peer()) {
-    subscription = {.id = request.subscription, .format = format};
+    subscription = {.id = request.subscription};
     for (const StreamKind stream : kStreamKinds) {
       const auto [block, offset] = request.positions[stream];
       subscription.cursors[stream].next_block = block;
@@ -52,6 +52,7 @@ void Subscriber::set_subscription(const SubscribeStreams& request, Format format
     }
   }
   subscription.options = request.options;
+  subscription.kind = kind;
 }
 
 void Subscriber::offer_block(MonotonicTime now, const LiveBlock& block) {
@@ -99,7 +100,7 @@ void Subscriber::queue_frames(MonotonicTime now, Subscription& subscription, con
   Cursor& cursor = subscription.cursors[header.stream];
   std::uint32_t& queued_bytes = cursor.open_blocks[header.id].queued_bytes;
   for (auto frame = std::ranges::lower_bound(frames, queued_bytes, {}, &LiveFrame::offset);
-       frame != frames.end() && (frame->live.is_local || !is_peer()); ++frame) {
+       frame != frames.end() && (frame->live.is_local || !is_local_only(header.camera)); ++frame) {
     queued_bytes = frame->get_end();
     cursor.has_queued_entry = true;
     queue_.push_back({now, header.camera, subscription.id, *frame});
@@ -115,8 +116,7 @@ void Subscriber::offer_stall(MonotonicTime now, CameraId camera, GapCause cause)
   Subscription& subscription = subscriptions_.at(camera);
   if (!subscription.options.has_main_stream || now < subscription.frame_timeout_time) return;
   // A client of StreamBlock rejects the later causes, which all say why the source sends nothing.
-  if (subscription.format == Format::kStreamBlock && cause > GapCause::kWaitingForKeyframe)
-    cause = GapCause::kCameraSilent;
+  if (subscription.kind == Kind::kWholeBlocks && cause > GapCause::kWaitingForKeyframe) cause = GapCause::kCameraSilent;
   if (std::exchange(subscription.stall_cause, cause) == cause) return;
   subscription.cursors.main.has_queued_entry = true;
   queue_.push_back({now, camera, subscription.id, cause});
@@ -125,7 +125,7 @@ void Subscriber::offer_stall(MonotonicTime now, CameraId camera, GapCause cause)
 
 void Subscriber::send_location(CameraId camera, GatewayId gateway) {
   const Subscription& subscription = subscriptions_.at(camera);
-  if (subscription.format == Format::kStreamMedia) send(CameraLocation{camera, subscription.id, gateway});
+  if (subscription.kind == Kind::kStreams) send(CameraLocation{camera, subscription.id, gateway});
 }
 
 void Subscriber::flush(MonotonicTime now) {
@@ -133,8 +133,7 @@ void Subscriber::flush(MonotonicTime now) {
   flush_queue(now, queue_);
 }
 
-void Subscriber::send(const ViewerMessage& message) {
-  Message encoded = encode_viewer_message(message);
+void Subscriber::send(Message encoded) {
   sent_bytes_ += encoded.body.size();
   counters_.sent_bytes += encoded.body.size();
   network_.send(node_, std::move(encoded));
@@ -198,7 +197,7 @@ void Subscriber::send_block(MonotonicTime now, Subscription& subscription, LiveB
   const auto progress = subscription.cursors[live.block.header.stream].open_blocks.extract(live.block.header.id);
   StreamMedia message = make_media(now, subscription.id, std::move(live));
   SharedBytes& media = message.block.media;
-  if (subscription.format == Format::kStreamBlock) {
+  if (subscription.kind == Kind::kWholeBlocks) {
     return send(StreamBlock{subscription.id, message.earliest_capture_time, message.min_age, message.gap_cause,
                             std::move(message.block)});
   }

@@ -22,8 +22,8 @@ struct SubscriberCounters {
 // whatever the socket buffers hold.
 class Subscriber {
  public:
-  // The message that carries a subscription's video.
-  enum class Format : std::uint8_t { kStreamBlock, kStreamMedia };
+  // By the request: Subscribe, SubscribeStreams or SubscribeRelayed.
+  enum class Kind : std::uint8_t { kWholeBlocks, kStreams, kRelayedPeer };
   // In media bytes of one block.
   struct Progress {
     std::uint32_t queued_bytes = 0;
@@ -41,7 +41,7 @@ class Subscriber {
   struct Subscription {
     SubscriptionId id = 0;
     SubscriptionOptions options;
-    Format format{};
+    Kind kind{};
     PerStream<Cursor> cursors;
     // What the subscriber has been told.
     std::optional<GapCause> stall_cause;
@@ -54,24 +54,28 @@ class Subscriber {
   // Returns false if `heartbeat` acks more than was sent, or less than before.
   [[nodiscard]] bool handle_heartbeat(MonotonicTime now, const ClientHeartbeat& heartbeat);
   // A peer's request with the ID of the current subscription changes its options, and repeats nothing.
-  void set_subscription(const SubscribeStreams& request, Format format);
+  void set_subscription(const SubscribeStreams& request, Kind kind);
   void remove_subscription(CameraId camera) { subscriptions_.erase(camera); }
 
   // These require a subscription to the camera and has_clock(). They send at once unless the window is full.
   void offer_block(MonotonicTime now, const LiveBlock& block);
-  // Queues the frames that the subscriber lacks: for a viewer those of the block at its cursor, for a peer all that
-  // this gateway has decoded.
+  // Queues the frames that the subscriber lacks: for a viewer those of the block at its cursor, for a peer all.
   void offer_frames(MonotonicTime now, const StreamBuffer::OpenBlocks& blocks);
   // Ignores a cause that the subscriber has been told.
   void offer_stall(MonotonicTime now, CameraId camera, GapCause cause);
   void send_location(CameraId camera, GatewayId gateway);
   // Sends what the window allows, and drops the blocks that have waited too long.
   void flush(MonotonicTime now);
-  // Bypasses the queue.
-  void send(const ViewerMessage& message);
+  // These bypass the queue.
+  void send(const ViewerMessage& message) { send(encode_viewer_message(message)); }
+  void send(Message encoded);
 
   [[nodiscard]] NodeId get_node() const { return node_; }
   [[nodiscard]] bool is_peer() const { return node_.role == Role::kGateway; }
+  // Whether it gets only what this gateway decodes of `camera`, which it must have subscribed to.
+  [[nodiscard]] bool is_local_only(CameraId camera) const {
+    return is_peer() && subscriptions_.at(camera).kind != Kind::kRelayedPeer;
+  }
   [[nodiscard]] const std::map<CameraId, Subscription>& get_subscriptions() const { return subscriptions_; }
   [[nodiscard]] MonotonicTime get_last_heartbeat_time() const { return last_heartbeat_time_; }
   // Whether the first heartbeat has arrived.

@@ -19,7 +19,7 @@ void run_fuzz_input(ByteView input) {
         [&](const auto& message) { return encode(message).header; });
   };
   check_protocol(parse_viewer_message, encode_viewer_message);
-  check_protocol(parse_peer_heartbeat, encode_peer_heartbeat);
+  check_protocol(parse_peer_message, encode_peer_message);
   check_protocol(parse_tunnel_message, encode_tunnel_message);
   check_protocol(archive::parse_message, archive::encode_message);
 }

@@ -31,11 +31,11 @@ std::vector<Message> make_viewer_messages() {
 
 Message make_peer_heartbeat() {
   const NodeId relay{Role::kRelay, 9};
-  return encode_peer_heartbeat(
-      {.update = {.cameras = {{1, SourceState{.stall_cause = GapCause::kCongestion}, PictureReport{.camera = 1},
-                               StatusReport{.status = {1, {7, 3}, GapCause::kCongestion, {relay}}}}},
-                  .pins = {{1, 1}},
-                  .relays = {{.telemetry = {relay, 0.5, 1, {{relay, 0.9, 1}}}}}}});
+  return encode_peer_message(PeerHeartbeat{
+      .update = {.cameras = {{1, SourceState{.stall_cause = GapCause::kCongestion}, PictureReport{.camera = 1},
+                              StatusReport{.status = {1, {7, 3}, GapCause::kCongestion, {relay}}}}},
+                 .pins = {{1, 1}},
+                 .relays = {{.telemetry = {relay, 0.5, 1, {{relay, 0.9, 1}}}}}}});
 }
 
 // The layout follows the declaration order of the fields, so this guards it against an accidental change.
@@ -46,7 +46,7 @@ TEST(ViewerMessages, HaveTheDocumentedLayout) {
   std::vector<std::size_t> sizes(messages.size());
   std::ranges::transform(messages, sizes.begin(), [](const Message& message) { return message.header.size(); });
   EXPECT_THAT(sizes, ElementsAre(18, 28, 6, 45, 15, 69, 11, 52, 46, 47, 49, 83, 14));
-  EXPECT_EQ(make_peer_heartbeat().header.size(), 249);
+  EXPECT_EQ(make_peer_heartbeat().header.size(), 279);
 }
 
 TEST(ViewerMessages, RoundTripAndShareTheBody) {
@@ -55,7 +55,7 @@ TEST(ViewerMessages, RoundTripAndShareTheBody) {
     EXPECT_EQ(copy.header, message.header);
     EXPECT_EQ(copy.body.data(), message.body.data());
   }
-  EXPECT_EQ(encode_peer_heartbeat(parse_peer_heartbeat(make_peer_heartbeat()).value()).header,
+  EXPECT_EQ(encode_peer_message(parse_peer_message(make_peer_heartbeat()).value()).header,
             make_peer_heartbeat().header);
 }
 

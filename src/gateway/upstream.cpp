@@ -1,0 +1,45 @@
+#include "gateway/upstream.h"
+
+#include <algorithm>
+
+namespace ridgeline {
+
+std::optional<GatewayId> UpstreamRouter::choose_relay(CameraId camera) const {
+  if (!directory_.is_popular(camera) || directory_.is_local_source(camera)) return std::nullopt;
+  const GatewayId first = self_ - self_ % kGroupSize;
+  const GatewayId relay = first + camera % std::min(kGroupSize, gateway_count_ - first);
+  return peers_.contains(relay) && !monitor_.has_failed(relay) ? std::optional(relay) : std::nullopt;
+}
+
+void UpstreamRouter::send_requests(Upstream& upstream, const PerStream<StreamBuffer>& buffers,
+                                   Duration lookback) const {
+  upstream.relay = choose_relay(upstream.camera);
+  const std::vector<GatewayId> chosen =
+      upstream.relay ? std::vector{*upstream.relay} : directory_.list_peer_sources(upstream.camera);
+  std::erase_if(upstream.requests, [&](const auto& entry) {
+    if (std::ranges::count(chosen, entry.first) > 0) return false;
+    peers_.at(entry.first)->send(Unsubscribe{upstream.camera});
+    return true;
+  });
+  const Upstream::Request request{upstream.options, upstream.relay.has_value()};
+  for (const GatewayId peer : chosen) {
+    const auto [entry, is_new] = upstream.requests.try_emplace(peer);
+    if (std::exchange(entry->second, request) == request && !is_new) continue;
+    SubscribeStreams message{upstream.camera, upstream.id, upstream.options, {}, lookback};
+    for (const StreamKind stream : kStreamKinds)
+      message.positions[stream].block = buffers[stream].get_cache().get_next_block();
+    peers_.at(peer)->send(request.is_relayed ? encode_peer_message(SubscribeRelayed{message})
+                                             : encode_viewer_message(message));
+  }
+}
+
+void UpstreamRouter::cancel_requests(const Upstream& upstream) const {
+  for (const auto& [peer, request] : upstream.requests) peers_.at(peer)->send(Unsubscribe{upstream.camera});
+}
+
+void UpstreamRouter::monitor_peers(MonotonicTime now, const Upstream& upstream) const {
+  if (upstream.relay) monitor_.monitor_peer(now, *upstream.relay);
+  for (const GatewayId source : directory_.list_peer_sources(upstream.camera)) monitor_.monitor_peer(now, source);
+}
+
+}  // namespace ridgeline
