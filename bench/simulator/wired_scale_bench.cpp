@@ -78,7 +78,7 @@ Scenario make_scenario(int gateway_count) {
   }
   return parse_scenario(fmt::format(R"(
       warmup_s = 12
-      duration_s = 20
+      duration_s = 4
       video.bitrate_kbit_s = 32
       video.frame_rate = 4
       viewers.count = {}
