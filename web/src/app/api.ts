@@ -14,6 +14,7 @@ export interface Session {
 
 export interface Camera {
   id: number;
+  site_id: string;
   name: string;
   stall_cause: WireCause | null;
   /** Set while only the substream arrives. */
@@ -30,6 +31,8 @@ export interface Camera {
 
 export interface Site {
   node: string;
+  /** The ID in the operator's site list. */
+  site_id: string;
   name: string;
   latitude_deg: number;
   longitude_deg: number;
@@ -48,7 +51,7 @@ export interface Relay {
 }
 
 export interface ArchiveNode {
-  node: string;
+  site_id: string;
   up: boolean;
   writable: boolean;
   reconciled: boolean;
@@ -61,7 +64,7 @@ export interface GatewayStatus {
   radio_working: boolean;
   isolated: boolean;
   overloaded: boolean;
-  peers: { node: string; up: boolean }[];
+  peers: { site_id: string; up: boolean }[];
   archives: ArchiveNode[];
 }
 

@@ -1,18 +1,24 @@
-import type { Camera } from "./api";
+/** A camera or a site. */
+interface Searchable {
+  id?: number;
+  site_id: string;
+  name: string;
+}
 
 function splitWords(text: string): string[] {
   return text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase().split(/\s+/).filter(Boolean);
 }
 
-/** Lower is better. Returns Infinity unless every word is the camera's ID or occurs in its name. */
-function rankMatch({ id, name }: Camera, words: string[]): number {
+/** Lower is better. Returns Infinity unless every word is one of the IDs or occurs in the name. */
+function rankMatch({ id, site_id, name }: Searchable, words: string[]): number {
   const nameWords = splitWords(name);
-  if (nameWords.join(" ") === words.join(" ")) return -1;
+  if (nameWords.join(" ") === words.join(" ")) return -2;
+  if (splitWords(site_id).join(" ") === words.join(" ")) return -1;
   const tokens = nameWords.flatMap((word) => [word, ...(word.match(/\p{L}+|\p{N}+/gu) ?? [])]);
   const rankWord = (word: string): number => {
     const criteria = [
       tokens.includes(word),
-      word === String(id),
+      word === id?.toString(),
       tokens.some((token) => token.startsWith(word)),
       tokens.some((token) => token.includes(word)),
     ];
@@ -21,13 +27,13 @@ function rankMatch({ id, name }: Camera, words: string[]): number {
   return words.reduce((sum, word) => sum + rankWord(word), 0);
 }
 
-/** Ignores case and accents. The exact name is first, then whole words, IDs, prefixes and other substrings. */
-export function searchCameras(cameras: Camera[], query: string): Camera[] {
+/** Ignores case and accents. The exact name is first, then the site ID, whole words, numeric IDs and substrings. */
+export function searchSites<T extends Searchable>(sites: T[], query: string): T[] {
   const words = splitWords(query);
-  if (words.length === 0) return cameras;
-  return cameras
-    .map((camera) => ({ camera, rank: rankMatch(camera, words) }))
+  if (words.length === 0) return sites;
+  return sites
+    .map((site) => ({ site, rank: rankMatch(site, words) }))
     .filter(({ rank }) => rank < Infinity)
     .sort((left, right) => left.rank - right.rank)
-    .map(({ camera }) => camera);
+    .map(({ site }) => site);
 }

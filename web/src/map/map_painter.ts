@@ -327,7 +327,9 @@ export class MapPainter {
     const [point, site] = [this.points.get(node), this.scene.sites.get(node)];
     if (!point || !site || labelBoxes.length >= MAX_LABEL_COUNT) return;
     const text = site.name + suffix;
-    const box = new DOMRect(point.x + 13, point.y - 8, context.measureText(text).width, 16);
+    const { width } = context.measureText(text);
+    const fitsOnRight = point.x + 13 + width <= this.viewport.width;
+    const box = new DOMRect(fitsOnRight ? point.x + 13 : point.x - 13 - width, point.y - 8, width, 16);
     const overlaps = (other: DOMRect): boolean =>
       box.left < other.right && other.left < box.right && box.top < other.bottom && other.top < box.bottom;
     if (labelBoxes.some(overlaps)) return;

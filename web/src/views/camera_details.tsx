@@ -118,7 +118,7 @@ export function CameraDetails({ camera }: { camera: Camera }): JSX.Element {
       <CameraActions camera={camera} />
       <Facts
         facts={{
-          Camera: String(camera.id),
+          ID: camera.site_id,
           Bearing: bearingDeg !== null && `${Math.round(bearingDeg)}°`,
           "Loss on the route": cause !== "no_route" && formatPercent(camera.symbol_loss),
           "Keyframe interval": camera.gop_ms > 0 && formatDuration(camera.gop_ms),

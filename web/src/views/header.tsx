@@ -77,7 +77,7 @@ function describeArchiveNode(node: ArchiveNode): string | null {
 
 function listGatewayProblems(status: GatewayStatus): string[] {
   return [
-    ...status.peers.filter((peer) => !peer.up).map((peer) => `${peer.node} is down`),
+    ...status.peers.filter((peer) => !peer.up).map((peer) => `${peer.site_id} is down`),
     ...(status.radio_working ? [] : ["This gateway's radio is down"]),
     ...(status.overloaded ? ["This gateway is overloaded, and refuses new viewers"] : []),
     ...(status.isolated ? ["This gateway is cut off from most gateways and archive nodes"] : []),
@@ -94,7 +94,7 @@ function Health(): JSX.Element {
   const upGatewayCount = status.peers.filter((peer) => peer.up).length + 1;
   const archiveProblems = status.archives.flatMap((node) => {
     const problem = describeArchiveNode(node);
-    return problem ? [`${node.node}: ${problem}`] : [];
+    return problem ? [`${node.site_id}: ${problem}`] : [];
   });
   const savingCount = status.archives.filter((node) => node.up && node.writable).length;
   const hasQuorum = savingCount >= (status.archives.length === 1 ? 1 : 2);

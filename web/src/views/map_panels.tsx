@@ -5,7 +5,7 @@ import { type Camera, describeError } from "../app/api";
 import { useBackend } from "../app/backend";
 import { navigateTo } from "../app/navigation";
 import { formatRoute, MAX_WALL_SIZE } from "../app/route";
-import { searchCameras } from "../app/search";
+import { searchSites } from "../app/search";
 import { formatDuration } from "../app/time_text";
 import { copyLink } from "../app/toast";
 import { formatRelayLoad, listBottlenecks, listRouteNodes } from "../map/diagnosis";
@@ -24,26 +24,27 @@ const RANGES_KM = [5, 10, 20, 40, 80];
 export const rangeKm = signal(20);
 
 export function SpotForm({ spot }: { spot?: GeoPoint }): JSX.Element {
-  const { cameras } = useBackend();
+  const { cameras, sites } = useBackend();
   const [text, setText] = useState("");
   const [isInvalid, setInvalid] = useState(false);
   useLayoutEffect(() => setText(spot ? formatGeoPoint(spot) : ""), [spot]);
   const handleSubmit = (event: Event): void => {
     event.preventDefault();
     const point = parseGeoPoint(text);
-    const camera = text.trim() ? searchCameras(cameras.value ?? [], text)[0] : undefined;
-    setInvalid(!point && !camera);
+    const cameraSites = cameras.value?.map((camera) => ({ ...camera, node: `camera:${camera.id}` })) ?? [];
+    const site = text.trim() ? searchSites([...cameraSites, ...sites.value.values()], text)[0] : undefined;
+    setInvalid(!point && !site);
     // The shortcuts work again once the field has lost the focus.
-    if (point ?? camera) (document.activeElement as HTMLElement).blur();
+    if (point ?? site) (document.activeElement as HTMLElement).blur();
     if (point) navigateTo({ view: "map", spot: point });
-    else if (camera) navigateTo({ view: "map", node: `camera:${camera.id}` });
+    else if (site) navigateTo({ view: "map", node: site.node });
   };
   return (
     <form onSubmit={handleSubmit}>
       <input
         type="search"
-        aria-label="Coordinates or camera"
-        placeholder="Coordinates or camera  ( / )"
+        aria-label="Coordinates or site"
+        placeholder="Coordinates or site  ( / )"
         value={text}
         onInput={(event) => {
           setText(event.currentTarget.value);
@@ -51,7 +52,7 @@ export function SpotForm({ spot }: { spot?: GeoPoint }): JSX.Element {
         }}
       />
       {isInvalid && (
-        <p class="error">No camera matches. Write latitude and longitude as 45.02, -119.97 or 45°01'N 119°58'W.</p>
+        <p class="error">No site matches. Write latitude and longitude as 45.02, -119.97 or 45°01'N 119°58'W.</p>
       )}
     </form>
   );
@@ -197,6 +198,7 @@ export function NodePanel({ node }: { node: string }): JSX.Element {
       )}
       <Facts
         facts={{
+          ID: site?.site_id ?? false,
           "Last report": report ? `${formatDuration(report.age_ms)} ago` : node.startsWith("relay:") && "none",
           Load: report ? formatPercent(report.utilization) : false,
           "Measured rate": report?.rate_mbit_s ? `${report.rate_mbit_s.toFixed(1)} Mbit/s` : false,

@@ -3,7 +3,7 @@ import type { JSX } from "preact";
 import { useLayoutEffect, useRef } from "preact/hooks";
 import { useBackend } from "../app/backend";
 import { useElementSize } from "../app/hooks";
-import { searchCameras } from "../app/search";
+import { searchSites } from "../app/search";
 import { createUserSignal } from "../app/session";
 import { chooseLayout } from "../app/tile_layout";
 import { ThumbnailPicture } from "./picture";
@@ -31,7 +31,7 @@ export function OverviewView(): JSX.Element {
   }, [isMeasured]);
   useTileShortcuts();
 
-  const cameras = searchCameras(allCameras, query.value).filter((camera) => !showsDarkOnly.value || camera.stall_cause);
+  const cameras = searchSites(allCameras, query.value).filter((camera) => !showsDarkOnly.value || camera.stall_cause);
   const fittedWidth = Math.min(chooseLayout(cameras.length, width, height).tileWidth, 480);
   const columnWidth = tileWidth.value
     ? `minmax(${tileWidth.value}px, 1fr)`

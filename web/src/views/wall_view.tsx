@@ -4,7 +4,7 @@ import { useEffect, useRef, useState } from "preact/hooks";
 import { useBackend } from "../app/backend";
 import { isPhone, useElementSize, useShortcuts } from "../app/hooks";
 import { MAX_WALL_SIZE } from "../app/route";
-import { searchCameras } from "../app/search";
+import { searchSites } from "../app/search";
 import { chooseLayout } from "../app/tile_layout";
 import { isLowBandwidth, replaceWall, setWall, toggleWallCamera, wall } from "../app/wall";
 import { CAUSE_TEXTS } from "../video/picture_status";
@@ -75,7 +75,7 @@ export function WallView(): JSX.Element {
 
 function CameraList(): JSX.Element {
   const [query, setQuery] = useState("");
-  const matches = searchCameras(useBackend().cameras.value ?? [], query);
+  const matches = searchSites(useBackend().cameras.value ?? [], query);
   const cameras = wall.value ?? [];
   const handleSearchKey = (event: KeyboardEvent): void => {
     if (event.key !== "Enter" || !matches[0]) return;

@@ -1,5 +1,6 @@
 // What a dispatcher and an operator do, through the mouse and the keyboard.
 import assert from "node:assert/strict";
+import { readFileSync, writeFileSync } from "node:fs";
 import { after, before, beforeEach, describe, it } from "node:test";
 import type { Page } from "playwright-core";
 import { waitUntil } from "../support/cluster";
@@ -68,7 +69,7 @@ describe("workflows", () => {
 
   it("lists the cameras that face a spot", async (test) => {
     const page = await fixture.openConsole(test, "#/map");
-    await page.getByLabel("Coordinates or camera").fill(`45°00'18"N 119°58.8'W`);
+    await page.getByLabel("Coordinates or site").fill(`45°00'18"N 119°58.8'W`);
     await page.keyboard.press("Enter");
     await waitForTiles(page, [1, 0]);
     await page.waitForSelector("text=1.7 km, bearing 180°");
@@ -189,6 +190,24 @@ describe("workflows", () => {
     // 1.67 km south of camera 1, and 1.67 km x tan(16.1°) = 0.48 km east of it.
     await linkedPage.waitForSelector("text=/Position 45\\.005\\d, -119\\.97(39|40|38)/");
     await linkedPage.waitForSelector("text=/Within \\d+ m along .* with 95% confidence/");
+  });
+
+  it("finds cameras and relays by their IDs in the site list", async (test) => {
+    // Only `provision` writes this table.
+    for (const node of ["gateway:0", "gateway:1"]) {
+      const path = cluster.getConfigPath(node);
+      const otherTables = readFileSync(path, "utf8").replace("[site_ids]", "");
+      writeFileSync(path, `${otherTables}\n[site_ids]\n"camera:2" = "C2"\n"relay:1" = "R1"\n`);
+      process.kill(cluster.findProcessId(node), "SIGHUP");
+    }
+    await waitUntil("the IDs are loaded", async () => (await cluster.callApi("cameras")).cameras[2].site_id === "C2");
+    const page = await fixture.openConsole(test, "#/wall?cameras=1");
+    await page.keyboard.type("/c2\n");
+    await waitForTiles(page, [1, 2]);
+    await page.click("nav >> text=Map");
+    await page.getByLabel("Coordinates or site").fill("R1");
+    await page.keyboard.press("Enter");
+    await page.waitForSelector(`.panel:has(h2:text-is("Far Relay")) dd:text-is("R1")`);
   });
 
   it("searches on / even if the sidebar is hidden", async (test) => {

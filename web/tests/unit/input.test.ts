@@ -1,10 +1,9 @@
 import assert from "node:assert/strict";
 import { it } from "node:test";
-import type { Camera } from "../../src/app/api";
 import { listTickTimes, parseFootage } from "../../src/app/footage";
 import { insertGroup } from "../../src/app/groups";
 import { formatRoute, parseRoute, type Route } from "../../src/app/route";
-import { searchCameras } from "../../src/app/search";
+import { searchSites } from "../../src/app/search";
 import { chooseLayout } from "../../src/app/tile_layout";
 import { formatClock, formatDuration, formatTime, parseTime, parseTimeNear } from "../../src/app/time_text";
 
@@ -51,15 +50,18 @@ it("round-trips every route, and bounds a wall from a link", () => {
 });
 
 it("searches by words in any order, and by exact ID", () => {
-  const cameras = ["Cañon Butte", "Lone Butte", "Lone Mesa"].map((name, id) => ({ id, name }) as Camera);
-  const findIds = (query: string) => searchCameras(cameras, query).map(({ id }) => id);
-  assert.deepEqual(["butte LONE", "canon", "2", " ", "("].map(findIds), [[1], [0], [2], [0, 1, 2], []]);
+  const cameras = ["Cañon Butte", "Lone Butte", "Lone Mesa"].map((name, id) => ({ id, name, site_id: `C${id + 1}` }));
+  const findIds = (query: string) => searchSites(cameras, query).map(({ id }) => id);
+  assert.deepEqual(["butte LONE", "canon", "2", " ", "(", "c2"].map(findIds), [[1], [0], [2], [0, 1, 2], [], [1]]);
 });
 
 it("ranks the exact name first, then whole words, IDs and parts of words", () => {
   const names = ["Old Tower 17", "Old Tower 7", "Tower 7", "Tower 70", "Watchtower"];
-  const cameras = [...names.map((name, id) => ({ id, name })), { id: 7, name: "Tower 3" }] as Camera[];
-  const findNames = (query: string) => searchCameras(cameras, query).map(({ name }) => name);
+  const cameras = [...names.map((name, id) => ({ id, name })), { id: 7, name: "Tower 3" }].map((camera) => ({
+    ...camera,
+    site_id: "",
+  }));
+  const findNames = (query: string) => searchSites(cameras, query).map(({ name }) => name);
   assert.deepEqual(findNames("tower  7"), ["Tower 7", "Old Tower 7", "Tower 3", "Tower 70", "Old Tower 17"]);
   assert.equal(findNames("tower").at(-1), "Watchtower");
 });
