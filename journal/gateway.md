@@ -50,7 +50,7 @@ A first version counted a viewer's own pause as the gateway's silence, redialed,
   handshake, and a browser computes an age with one subtraction.
 - **The client decides what is priming.** A gateway cannot: after a delayed or repeated Subscribe, its cache holds blocks
   captured during the subscription, which must be delivered or reported. `min_age` proves which ones are older.
-- **Subscribe at every peer.** Tracking each camera's gateway would lose the first blocks after each move. The cost is
+- **Subscribe at every peer** (until [0.5.0](wired-scale.md)). Tracking each camera's gateway would lose the first blocks after each move. The cost is
   one small message per peer when a gateway's interest in a camera changes.
 - **A failover looks back only to the last block received.** Always asking for 2 s would make a restarted gateway fetch 2
   to 4 s of all 400 streams from its peer, ahead of live blocks.

@@ -82,4 +82,4 @@ In three of the eight, keyframes decode but are late. In five they still lose sy
 | The check accepts a repeated `captured` event for a block without an epoch | As strict: the digest must match, and one capture under two numbers is now a duplicate. |
 | The coding test asks for 99% on time from all cameras, in place of a route loss of at most 30% | Stricter. The old bound only kept a camera from being exempt, and now none is. |
 | The placement test accepts any split of five radio nodes between two hosts, in place of three and two | As strict about precedence, its subject: both hosts are used, and no other. Equal counts are no longer intended. A new test covers the balance, and fails with 36, 268, 52 and 44 cameras per host if nodes are divided by count. |
-| `up --spread-recorders` | A default run is unchanged: the offset is 0, and a test fixes both layouts. [scaling.md](../docs/scaling.md#across-machines) gives the standard layout's miss first. |
+| `up --spread-recorders` | A default run is unchanged: the offset is 0, and a test fixes both layouts. [wired-scale.md](wired-scale.md) gives the standard layout's miss first. |
