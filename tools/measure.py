@@ -20,12 +20,16 @@ def meets_target(figure: float | None, target: dict[str, float]) -> bool:
     return figure is not None and target.get("min", figure) <= figure <= target.get("max", figure)
 
 
-def format_range(figures: list[float | None]) -> str:
+def format_range(figures: list[float | None], separator: str = " to ") -> str:
     numbers = [figure for figure in figures if figure is not None]
-    parts = [" to ".join(dict.fromkeys(f"{bound(numbers):.6g}" for bound in (min, max)))] if numbers else []
+    parts = [separator.join(dict.fromkeys(f"{bound(numbers):.6g}" for bound in (min, max)))] if numbers else []
     if len(numbers) < len(figures):
         parts.append(f"undefined in {len(figures) - len(numbers)}")
     return "; ".join(parts)
+
+
+def format_bounds(target: dict[str, float]) -> str:
+    return ", ".join(f"{'≥' if kind == 'min' else '≤'} {bound:g}" for kind, bound in target.items())
 
 
 def format_verdict(miss_count: int, run_count: int) -> str:
@@ -41,9 +45,8 @@ def evaluate_scenario(results: list[Result], targets: Targets) -> tuple[list[lis
         figures = [result.get_figure(field) for result in results]
         miss_count = sum(not meets_target(figure, target) for figure in figures) if target else 0
         is_met &= miss_count == 0
-        bounds = ", ".join(f"{'≥' if kind == 'min' else '≤'} {bound:g}" for kind, bound in target.items())
         verdict = format_verdict(miss_count, len(results)) if target else ""
-        rows.append([name, f"`{field}`", bounds, format_range(figures), verdict])
+        rows.append([name, f"`{field}`", format_bounds(target), format_range(figures), verdict])
     failure_count = sum(not result.is_check_passed for result in results)
     rows.append([name, "`ridgeline check`", "passes", f"{len(results) - failure_count} of {len(results)} passed",
                  format_verdict(failure_count, len(results))])

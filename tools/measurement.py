@@ -26,6 +26,10 @@ class Run:
     # Further arguments of `ridgeline simulate` or `ridgeline up`.
     arguments: Sequence[str] = ()
     runtime: str = "simulate"
+    # Replaces the --program option.
+    program: Path | None = None
+    # Confines the run to this many cores.
+    core_count: int | None = None
 
 
 @dataclass(frozen=True)
@@ -37,11 +41,11 @@ class Result:
     is_check_passed: bool
 
     def get_figure(self, field: str) -> float | None:
-        """Returns the number at the dotted path `field`, or None. `violations` is the sum of all kinds."""
+        """Returns the number at the dotted path `field`, or None. `violations` and `cpu_cores` are sums."""
         value: Any = self.report
         for key in field.split("."):
             value = value.get(key) if isinstance(value, dict) else None
-        if field == "violations" and isinstance(value, dict):
+        if field in ("violations", "cpu_cores") and isinstance(value, dict):
             value = sum(value.values())
         return float(value) if isinstance(value, (int, float)) else None
 
@@ -113,7 +117,10 @@ def execute_run(run: Run, options: argparse.Namespace, keeps_history: bool = Fal
     log_path = directory / "output.log"
     with log_path.open("w") as log:
         def run_program(*arguments: str | Path) -> bool:
-            command = [options.program, *arguments]
+            command = [run.program or options.program, *arguments]
+            if run.core_count:
+                cores = sorted(os.sched_getaffinity(0))[:run.core_count]
+                command = ["taskset", "--cpu-list", ",".join(map(str, cores)), *command]
             return subprocess.run(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log).returncode == 0
 
         is_completed = run_program(run.runtime, run.scenario, "--output", directory, *run.arguments,

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs SRT, RIST and Ridgeline over the same emulated chain in real time, and rewrites the table in docs/peers.md."""
+"""Runs SRT, RIST and Ridgeline over the same emulated chain in real time, and rewrites its table in results.md."""
 
 import argparse
 import itertools
@@ -220,7 +220,7 @@ def write_table(ridgeline: dict[tuple[int, int], Outcome], peers: dict[tuple[int
                      ", ".join(best.format_figures()), format_verdict(own, best)])
     table = format_table(["links", "loss", "Ridgeline", "best peer", "its figures", "p99 ratio"], rows)
     stalls_ms = [outcome.max_stall_ms for outcome in peers.values()]
-    replace_section(options.page, "figures", f"{table}\n\nCommand: `{describe_command()}`. One run of "
+    replace_section(options.page, "peers", f"{table}\n\nCommand: `{describe_command()}`. One run of "
                     f"{options.duration_s} s per row. Hardware: {describe_hardware()}.\n"
                     f"The host's longest stall in a peer's run was {statistics.median(stalls_ms):.0f} ms in the median "
                     f"run and {max(stalls_ms):.0f} ms in the worst.")
@@ -232,8 +232,8 @@ def main() -> None:
                         help="end-to-end loss of the raw links (default: 10 30 46 86)")
     parser.add_argument("--duration-s", type=parse_positive_integer, default=40, metavar="N",
                         help="measured length of each run (default: 40)")
-    parser.add_argument("--page", type=parse_file_path, default=ROOT / "docs" / "peers.md", metavar="FILE",
-                        help="the page to rewrite (default: docs/peers.md)")
+    parser.add_argument("--page", type=parse_file_path, default=ROOT / "docs" / "results.md", metavar="FILE",
+                        help="the page to rewrite (default: docs/results.md)")
     add_run_options(parser, "peers", default_job_count=None)
     options = parser.parse_args()
     if options.program is None:

@@ -1,7 +1,7 @@
 """Runs the commands that publish figures, at tiny sizes. RIDGELINE_PROGRAM names the ridgeline program."""
 
 import argparse
-import csv
+import json
 import os
 import subprocess
 import sys
@@ -53,21 +53,33 @@ class SimulationCommandTest(unittest.TestCase):
     def run_tool(self, name, *arguments):
         subprocess.run([ROOT / "tools" / name, "--program", PROGRAM, "--output", self.directory,
                         "--jobs", "2", "--set", "video.bitrate_kbit_s=100", "--set", "topology.camera_count=2",
-                        "--set", "warmup_s=3", "--duration-s", "4", *arguments], check=True, capture_output=True)
+                        "--set", "warmup_s=3", *arguments], check=True, capture_output=True)
 
-    def test_plot_has_every_design_at_every_load(self):
-        plot = self.directory / "plot.svg"
-        self.run_tool("plot_goodput.py", "--map", "chain_86_percent", "--load-factors", "0.1", "2", "--plot", plot)
-        self.assertIn("greedy forwarding", [text.strip() for text in ElementTree.parse(plot).getroot().itertext()])
-        rows = list(csv.DictReader(plot.with_suffix(".csv").read_text().splitlines()))
-        self.assertEqual(len(rows), 8)
-        self.assertGreater(float(rows[0]["viewable_ratio"]), float(rows[1]["viewable_ratio"]))
+    def test_merged_shards_replace_only_their_records_and_publish_misses(self):
+        page = self.directory / "results.md"
+        page.write_text((ROOT / "docs" / "results.md").read_text())
+        small_map = ["--set", "duration_s=4", "--set", "topology.relay_count=40", "--set", "topology.width_km=8",
+                     "--set", "topology.height_km=6", "--set", "topology.gateway_positions_km=[[2, 3]]",
+                     "--set", "topology.camera_hops=[2, 4]"]
+        self.run_tool("results.py", "goodput", "--only", "only/(0.3|4.0)", "--page", page, *small_map)
+        texts = [text.strip() for text in ElementTree.parse(self.directory / "goodput.svg").getroot().itertext()]
+        self.assertIn("no remedy", texts)
+
+        shards = [self.directory / f"{index}.jsonl" for index in range(2)]
+        for index, shard in enumerate(shards):
+            self.run_tool("results.py", "scenarios", "--only", "chain_86", "--shard", f"{index}/2", "--save", shard,
+                          "--set", "duration_s=8", "--set", "radio.hop_delay_ms=30")
+        self.run_tool("results.py", "--page", page, "--merge", *shards, shards[0])
+        records = list(map(json.loads, page.with_suffix(".jsonl").read_text().splitlines()))
+        self.assertEqual([record["job"].rpartition("/")[2] for record in records], ["0", "1", "2", "0.3", "4.0"])
+        self.assertEqual([record["seed"] is None for record in records[:3]], [True, False, False])
+        self.assertRegex(page.read_text(), r"chain_86_percent .*`frame_latency_ms.p99` \S+ \(≤ 300\) in 3/3")
 
     def test_sweep_rewrites_only_the_tables_of_its_page(self):
         original = (ROOT / "journal" / "loss-sweep.md").read_text()
         page = self.directory / "page.md"
         page.write_text(original)
-        self.run_tool("sweep_loss.py", "--page", page, "--set", "topology.hop_count=2")
+        self.run_tool("sweep_loss.py", "--page", page, "--duration-s", "4", "--set", "topology.hop_count=2")
         self.assertIn("One run of 4 s per row", page.read_text())
         self.assertEqual(page.read_text().count("\n"), original.count("\n"))
         self.assertEqual(page.read_text().rpartition("<!-- end")[2], original.rpartition("<!-- end")[2])

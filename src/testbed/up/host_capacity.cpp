@@ -12,7 +12,7 @@
 namespace ridgeline {
 namespace {
 
-// Rounded from the valley's figures in docs/performance.md, by Role.
+// Rounded from the valley's figures in docs/results.md, by Role.
 constexpr std::array<double, 5> kMemoryMibPerProcess{1, 10, 500, 200, 10};
 constexpr double kCoresPerMbitHop = 0.003;
 constexpr double kHistoryBytesPerCameraSecond = 10e3;

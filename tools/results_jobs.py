@@ -1,0 +1,117 @@
+"""The runs behind docs/results.md, and the record that each one leaves in docs/results.jsonl."""
+
+import argparse
+import json
+import math
+import random
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TypedDict
+
+from measure import Targets
+from measurement import ROOT, Result, Run, count_cores, describe_hardware, execute_run, format_overrides
+
+CURRENT_VERSION = "current"
+BASELINE_COMMITS = {"0.4.0": "612a236", "0.1.0": "1f33acc"}
+# The baselines' emulator passes 5% of the frames in a fade, and queues 1 s.
+BASELINE_RADIO = ("radio.fade_loss=0.95", "radio.queue_frames=5000")
+REPEAT_COUNT = 3
+# Four fifths and half of the 20 cores that 0.4.0 keeps busy on the reference host.
+CORE_LIMITS = [16, 10]
+
+TARGETS: dict[str, Targets] = json.loads((ROOT / "scenarios" / "targets.json").read_text())
+REAL_TIME_SCENARIOS = ["valley", "gateway_storm", "gateway_failure_at_peak", "overload", "overload_3x"]
+
+GOODPUT_MAP = Path(__file__).with_name("goodput_map.toml")
+LOAD_FACTORS = [0.3, 0.5, 0.7, 0.85, 1.0, 1.4, 2.0, 3.0, 4.0]
+DESIGNS = {"defaults": (), "no substream": ("protocol.substream=off",), "no repair": ("protocol.repair=off",),
+           "recovered blocks only": ("protocol.substream=off", "protocol.repair=off"),
+           "greedy forwarding": ("protocol.forwarding=greedy",)}
+
+FIELDS = ["viewable_ratio", "viewable_ratio_p1", "live_ratio_p1", "longest_freeze_ms", "frame_latency_ms.p50",
+          "frame_latency_ms.p99", "violations"]
+SECTION_FIELDS = {"scenarios": ["watched_viewable_ratio", "saved_ratio"],
+                  "goodput": ["goodput_over_bound"],
+                  "real_time": ["frame_drops.kernel", "cpu_cores.relay"],
+                  "versions": ["cpu_cores", "cpu_cores.relay", "radio_cost_over_floor"]}
+
+
+class Record(TypedDict):
+    job: str
+    # None for the scenario's own.
+    seed: int | None
+    hardware: str
+    is_check_passed: bool
+    # By report field. All are None if the run failed.
+    figures: dict[str, float | None]
+
+
+@dataclass(frozen=True)
+class Job:
+    # A path whose first component is the section.
+    name: str
+    scenario: Path
+    overrides: tuple[str, ...] = ()
+    has_random_seed: bool = False
+    runtime: str = "simulate"
+    version: str = CURRENT_VERSION
+    core_count: int | None = None
+
+    def get_section(self) -> str:
+        return self.name.partition("/")[0]
+
+
+def get_scenario_path(name: str) -> Path:
+    return ROOT / "scenarios" / f"{name}.toml"
+
+
+def list_version_jobs() -> list[Job]:
+    """In this order the versions alternate."""
+    cases: list[tuple[str, int | None, list[str]]] = [
+        ("valley", None, [*BASELINE_COMMITS]), ("relay_failures", None, ["0.4.0"]),
+        ("gateway_failure", None, ["0.4.0"]), *(("valley", limit, ["0.4.0"]) for limit in CORE_LIMITS)]
+    return [Job(f"versions/{name}{f' on {limit} cores' if limit else ''}/{version}/{index}", get_scenario_path(name),
+                BASELINE_RADIO if version == CURRENT_VERSION else (), runtime="up", version=version, core_count=limit)
+            for name, limit, baselines in cases for index in range(REPEAT_COUNT)
+            for version in [CURRENT_VERSION, *baselines]]
+
+
+def list_jobs() -> list[Job]:
+    return [*(Job(f"scenarios/{name}/{index}", get_scenario_path(name), has_random_seed=index > 0)
+              for name in TARGETS for index in range(REPEAT_COUNT)),
+            *(Job(f"goodput/{design}/{load}", GOODPUT_MAP, (f"radio.load_factor={load}", *overrides))
+              for design, overrides in DESIGNS.items() for load in LOAD_FACTORS),
+            *(Job(f"real_time/{name}/0", get_scenario_path(name), runtime="up") for name in REAL_TIME_SCENARIOS),
+            *list_version_jobs()]
+
+
+def compute_baseline_frame_latency(result: Result) -> dict[str, float]:
+    """Returns `frame_latency_ms` for a version that lacks it. Such a version delivers a block's frames together."""
+    interval = result.read_events("testbed*", "interval")[0]
+    blocks = {(block["camera"], block["block"]): block for block in result.read_measured_blocks()}
+    latencies_us = sorted(
+        event["time_us"] - block["capture_us"] - block["duration_us"] * index / block["frames"]
+        for event in result.read_events("viewer-*", "delivered")
+        if event["viewer"] not in interval["recording_viewers"]
+        if (block := blocks.get((event["camera"], event["block"]))) for index in range(block["frames"]))
+    return {f"p{percent}": latencies_us[math.ceil(percent * len(latencies_us) / 100) - 1] / 1000
+            for percent in (50, 99) if latencies_us}
+
+
+def execute_job(job: Job, program: Path, options: argparse.Namespace) -> Record:
+    seed = random.randrange(1000, 1_000_000) if job.has_random_seed else None
+    arguments = format_overrides(job.overrides) + ([] if seed is None else ["--seed", str(seed)])
+    if job.runtime == "simulate":
+        arguments += ["--threads", str(max(1, count_cores() // options.jobs))]
+    run = Run(job.scenario, job.name.replace(" ", "_"), arguments, job.runtime, program, job.core_count)
+    result = execute_run(run, options, keeps_history=True)
+    if result.report and job.version != CURRENT_VERSION:
+        result.report["frame_latency_ms"] = compute_baseline_frame_latency(result)
+    result.delete_history()
+
+    fields = FIELDS + SECTION_FIELDS[job.get_section()]
+    if job.get_section() in ("scenarios", "real_time"):
+        fields += TARGETS[job.scenario.stem]
+    figures = {field: None if (figure := result.get_figure(field)) is None else round(figure, 6) for field in fields}
+    return Record(job=job.name, seed=seed, hardware=describe_hardware(), is_check_passed=result.is_check_passed,
+                  figures=figures)

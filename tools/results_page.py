@@ -1,0 +1,89 @@
+"""Writes the generated tables of docs/results.md, and its plot, from the records of the runs."""
+
+from collections import defaultdict
+from pathlib import Path
+
+from measure import format_bounds, format_range, meets_target
+from measurement import format_table, replace_section
+from results_jobs import TARGETS, Record
+
+# Header and decimal places, by report field.
+COLUMNS = {"viewable_ratio": ("viewable", 4), "viewable_ratio_p1": ("viewable, worst 1%", 3),
+           "live_ratio_p1": ("live, worst 1%", 3), "longest_freeze_ms": ("longest freeze, ms", 0),
+           "frame_latency_ms.p50": ("frame p50, ms", 0), "frame_latency_ms.p99": ("frame p99, ms", 0)}
+VERSION_COLUMNS = {**{field: COLUMNS[field] for field in COLUMNS if field.startswith(("viewable", "frame"))},
+                   "cpu_cores.relay": ("relay cores", 1), "cpu_cores": ("all cores", 1),
+                   "radio_cost_over_floor": ("airtime", 2), "violations": ("violations", 0)}
+
+# By the job name's components between the section and the last one.
+Groups = dict[tuple[str, ...], list[Record]]
+
+
+def group_records(records: list[Record], section: str) -> Groups:
+    groups: Groups = defaultdict(list)
+    for record in records:
+        record_section, *key, _ = record["job"].split("/")
+        if record_section == section:
+            groups[tuple(key)].append(record)
+    return groups
+
+
+def format_figures(records: list[Record], field: str, decimal_count: int) -> str:
+    figures = [record["figures"].get(field) for record in records]
+    return format_range([None if figure is None else round(figure, decimal_count) for figure in figures], "–")
+
+
+def describe_misses(scenario: str, records: list[Record]) -> str:
+    misses = []
+    for field, target in {**TARGETS[scenario], "violations": {"max": 0.0}}.items():
+        if missed := [record for record in records if not meets_target(record["figures"].get(field), target)]:
+            figures = format_figures(missed, field, 0 if "_ms" in field else 5)
+            misses.append(f"`{field}` **{figures}** ({format_bounds(target)}) in {len(missed)}/{len(records)}")
+    if failure_count := sum(not record["is_check_passed"] for record in records):
+        misses.append(f"`check` **failed** in {failure_count}/{len(records)}")
+    return "; ".join(misses) or f"none in {len(records)}"
+
+
+def format_section(section: str, groups: Groups) -> str:
+    is_comparison = section == "versions"
+    columns = VERSION_COLUMNS if is_comparison else COLUMNS
+    headers = [header for header, _ in columns.values()]
+    rows = [[*key, *(format_figures(records, field, decimal_count) for field, (_, decimal_count) in columns.items()),
+             str(len(records)) if is_comparison else describe_misses(key[0], records)]
+            for key, records in groups.items()]
+    header = ["scenario", "version", *headers, "runs"] if is_comparison else ["scenario", *headers, "missed targets"]
+    hardware = sorted({record["hardware"] for records in groups.values() for record in records})
+    return f"{format_table(header, rows)}\n\nHardware: {'; '.join(hardware)}."
+
+
+def write_plot(groups: Groups, path: Path) -> None:
+    # Imported here, so that a host which only runs a shard does not need matplotlib.
+    import matplotlib
+    from matplotlib.figure import Figure
+
+    matplotlib.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "ridgeline", "lines.markersize": 4})
+    figure = Figure(figsize=(10, 4), layout="constrained")
+    goodput_axes, live_axes = figure.subplots(ncols=2)
+    goodput_axes.plot([0, 1, 4], [0, 1, 1], color="gray", linestyle=":")
+    for index, ((design,), records) in enumerate(groups.items()):
+        loads = [float(record["job"].rpartition("/")[2]) for record in records]
+        curves = [(goodput_axes, "goodput_over_bound", design, f"C{index}o-"),
+                  (live_axes, "live_ratio_p1", design, f"C{index}o-")]
+        if design == "recovered blocks only":
+            # Without a substream, the live ratio exceeds the viewable ratio only by what recovered blocks repair.
+            curves.append((live_axes, "viewable_ratio_p1", "no remedy", "kx--"))
+        for axes, field, label, style in curves:
+            axes.plot(loads, [record["figures"][field] for record in records], style, label=label, zorder=10 - index)
+    for axes, label in ((goodput_axes, "viewable video / capacity bound"), (live_axes, "live ratio, worst 1%")):
+        axes.set(xlim=(0, 4.1), ylim=(0, 1.05), xlabel="offered video / capacity bound", ylabel=label)
+        axes.grid(alpha=0.3)
+    live_axes.legend(fontsize=9)
+    figure.savefig(path, metadata={"Date": None, "Creator": None})
+
+
+def write_page(records: list[Record], page: Path) -> None:
+    for section in ("scenarios", "real_time", "versions"):
+        groups = group_records(records, section)
+        replace_section(page, section, format_section(section, groups) if groups else "Not measured.")
+    if groups := group_records(records, "goodput"):
+        write_plot(groups, page.with_name("goodput.svg"))
