@@ -357,6 +357,33 @@ paths:
                   relays: {type: array, items: {$ref: "#/components/schemas/Relay"}}
         default: {$ref: "#/components/responses/Error"}
 
+  /api/v1/nodes:
+    get:
+      operationId: listNodes
+      summary: List every node's state, version, battery and temperature
+      responses:
+        "200":
+          description: A node that is down keeps its last values. Unknown values are null.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  nodes:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        node: {$ref: "#/components/schemas/Node"}
+                        site_id: {$ref: "#/components/schemas/SiteId"}
+                        up: {type: boolean, nullable: true}
+                        version: {type: string, nullable: true}
+                        battery_percent: {type: integer, nullable: true}
+                        temperature_c: {type: integer, nullable: true}
+                        mesh_key_id: {type: string, nullable: true, description: A short hash of the mesh key.}
+                        accepted_mesh_key_id: {type: string, nullable: true, description: Set during a rotation.}
+        default: {$ref: "#/components/responses/Error"}
+
   /api/v1/status:
     get:
       operationId: getStatus

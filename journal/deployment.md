@@ -81,8 +81,6 @@ program survives its system call filter.
 
 ## Not done
 
-- A node accepts one mesh key, so replacing it interrupts live video until every node on a route has restarted. Accepting
-  the old and the new key for a while would remove that, at a second MAC check on each rejected frame.
 - The plan check knows no terrain. An elevation model would replace the `links` column.
 
 ## Revocations that stay listed
@@ -125,3 +123,23 @@ which are the detours that the next failure needs.
 MediaMTX cannot pull MPEG-TS over HTTP, so each path runs `ridgeline watch`, which also fails over between gateways, into
 `ffmpeg -c copy`. The plain path is the recorder's: a video management system that pulls all 400 cameras would otherwise
 make every camera watched, and so none.
+
+## Rotating the mesh key
+
+Only the last option was built; the others were rejected on paper.
+
+| option | verdict |
+| --- | --- |
+| Switch at an agreed time | Relays have no wall clock. |
+| Learn each neighbor's key, and beacon with both | Saves one rollout, but adds link state and doubles beacons. |
+| **Accept, send, refuse: three reloads** | A node's files are its whole state, so a reboot changes nothing. |
+
+A queued packet stores its payload's keyed digest, which a change of key invalidates. While a node has two keys, it
+therefore hashes the payload for each tag: three or four hashes for a forwarded packet instead of one. With one key, the
+only addition is a branch. A mismatch is logged after 3 s and three frames without an authentic one, since corruption
+fails single tags all the time.
+
+## Sensors
+
+A sysfs read can wait for an I2C or ACPI device, so a thread reads them every 10 s. The test bed's nodes do not start it,
+so its CPU and memory figures omit that thread. The 9 bytes travel in the reports and heartbeats that already exist.

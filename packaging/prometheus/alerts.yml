@@ -126,6 +126,33 @@ groups:
         annotations:
           summary: "Gateway {{ $labels.instance }} cannot write to {{ $value }} archive nodes, so video is not saved."
 
+  - name: ridgeline-fleet
+    rules:
+      - alert: RidgelineBatteryLow
+        expr: min by (node, site_id) (ridgeline_node_battery_ratio) < 0.2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The battery of {{ or $labels.site_id $labels.node }} is at {{ $value | humanizePercentage }}."
+      - alert: RidgelineTemperatureHigh
+        expr: max by (node, site_id) (ridgeline_node_temperature_celsius) > 80
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ or $labels.site_id $labels.node }} is at {{ $value }} C."
+      - alert: RidgelineVersionsDiffer
+        expr: count(count by (version) (ridgeline_node_info)) > 1
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: "The nodes run {{ $value }} different versions."
+      - alert: RidgelineKeyRotationUnfinished
+        expr: count(count by (node) (ridgeline_node_info{accepted_mesh_key_id!=""}))
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: "Nodes that still accept two mesh keys: {{ $value }}."
+
   - name: ridgeline-retention
     rules:
       - alert: RidgelineRetentionShortened

@@ -107,6 +107,9 @@ Subcommand::Action define_provision(CLI::App& app) {
   app.add_flag("--new-mesh-key", changes.replaces_mesh_key, "Replace the key of the cameras, relays and gateways");
   app.add_flag("--new-wired-key", changes.replaces_wired_key, "Replace the key of the gateways and archive nodes");
   app.add_flag("--new-keys", changes.replaces_all_keys, "Replace every node's keys and certificates");
+  app.add_flag("--rotate-mesh-key", changes.rotates_mesh_key,
+               "Take the next of three steps that replace the mesh key without an outage")
+      ->excludes("--new-mesh-key", "--new-keys");
   return [options] { return run_provision(*options); };
 }
 

@@ -2,6 +2,7 @@
 
 #include "apps/cli_gateway.h"
 #include "client/websocket/http_client.h"
+#include "planning/report_text.h"
 #include "runtime/terminal_text.h"
 
 namespace ridgeline {
@@ -56,6 +57,62 @@ void print_gateway(const std::string& url, const Json& status) {
   print_relays(status.at("relays"));
 }
 
+constexpr std::size_t kMaxListedNodeCount = 5;
+
+std::string format_value(const Json& value, std::string_view unit = "") {
+  if (value.is_null()) return "-";
+  return value.is_string() ? replace_control_characters(value.get<std::string>()) : value.dump().append(unit);
+}
+
+std::string format_version(const Json& node) { return format_value(node.at("version")); }
+
+std::string format_mesh_keys(const Json& node) {
+  const Json& accepted = node.at("accepted_mesh_key_id");
+  return format_value(node.at("mesh_key_id")) + (accepted.is_null() ? "" : ", accepting " + format_value(accepted));
+}
+
+// Names the nodes only if they differ.
+void print_groups(std::string_view title, const Json& nodes, std::string (*format_group)(const Json&)) {
+  std::map<std::string, std::vector<std::string>> groups;
+  for (const Json& node : nodes) groups[format_group(node)].push_back(get_site_id(node));
+  groups.erase(format_value(nullptr));
+  for (const auto& [group, site_ids] : groups) {
+    fmt::print("{}: {} on {}{}\n", title, group, format_count(site_ids.size(), "node"),
+               groups.size() == 1 ? "" : ": " + format_list(site_ids, kMaxListedNodeCount));
+  }
+}
+
+template <typename Compare>
+void print_extremes(std::string_view title, const Json& nodes, const char* field, std::string_view unit) {
+  std::multimap<int, std::string, Compare> readings;
+  for (const Json& node : nodes) {
+    const Json& value = node.at(field);
+    if (!value.is_null()) readings.emplace(value.get<int>(), get_site_id(node) + " " + format_value(value, unit));
+  }
+  std::vector<std::string> texts;
+  texts.reserve(readings.size());
+  for (const auto& [value, text] : readings) texts.push_back(text);
+  if (!texts.empty()) fmt::print("{}: {}\n", title, format_list(texts, kMaxListedNodeCount));
+}
+
+void print_nodes(const Json& nodes, bool lists_all) {
+  print_groups("version", nodes, format_version);
+  print_groups("mesh key", nodes, format_mesh_keys);
+  print_extremes<std::less<>>("lowest batteries", nodes, "battery_percent", "%");
+  print_extremes<std::greater<>>("highest temperatures", nodes, "temperature_c", " C");
+  if (!lists_all) return;
+  constexpr const char* kRowFormat = "{:<28}  {:<7}  {:<8}  {:>7}  {:>11}  {}\n";
+  fmt::print("\n");
+  fmt::print(kRowFormat, "NODE", "STATE", "VERSION", "BATTERY", "TEMPERATURE", "MESH KEY");
+  for (const Json& node : nodes) {
+    const std::string_view state = node.at("up") == true ? "up" : "DOWN";
+    fmt::print(kRowFormat, describe_node(node), node.at("up").is_null() ? "unknown" : state, format_version(node),
+               format_value(node.at("battery_percent"), "%"), format_value(node.at("temperature_c"), " C"),
+               format_mesh_keys(node));
+  }
+  fmt::print("\n");
+}
+
 void print_camera(const Json& camera) {
   const Json& age_ms = camera.at("last_picture_age_ms");
   fmt::print("{:>6}  {:<12}  {:<24}  {:<15}  {:>11}  {:>6}  {:>5.1f}%  {:>7}{}\n", camera.at("id").get<int>(),
@@ -87,10 +144,12 @@ int show_status(const StatusOptions& options) {
   const std::string url = endpoints.gateway_urls[status.gateway_index];
   endpoints.gateway_urls = {url};
   const Json cameras = fetch_json(endpoints, "/api/v1/cameras").body.at("cameras");
+  const Json nodes = fetch_json(endpoints, "/api/v1/nodes").body.at("nodes");
   if (options.prints_json) {
-    print_json({{"url", url}, {"status", status.body}, {"cameras", cameras}});
+    print_json({{"url", url}, {"status", status.body}, {"cameras", cameras}, {"nodes", nodes}});
   } else {
     print_gateway(url, status.body);
+    print_nodes(nodes, options.lists_all);
     print_cameras(cameras, options.lists_all);
   }
   return 0;
@@ -98,7 +157,7 @@ int show_status(const StatusOptions& options) {
 
 const Subcommand kStatus("status", "Show the state of the gateways, the archive and the cameras", [](CLI::App& app) {
   auto options = std::make_shared<StatusOptions>();
-  app.add_flag("--all", options->lists_all, "List the live cameras of a large installation too");
+  app.add_flag("--all", options->lists_all, "List every node and every camera");
   app.add_flag("--json", options->prints_json, "Print everything as JSON");
   options->gateway.add_options(app);
   return Subcommand::Action([options] { return show_status(*options); });

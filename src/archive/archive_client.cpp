@@ -106,6 +106,7 @@ class Client final : public ArchiveClient {
       const Pong pong = link.pong.value_or(Pong{});
       health.push_back({to_node_id(node), link.is_responsive(), pong.is_writable, pong.is_reconciled,
                         pong.is_retention_shortened, pong.used_bytes, pong.oldest_footage_age});
+      health.back().info = pong.info;
       if (link.is_responsive() && pong.utc) health.back().utc = *pong.utc + (now - link.pong_time);
     }
     return health;

@@ -75,6 +75,7 @@ struct ArchiveHealth {
   Duration oldest_footage_age{};
   // The node's wall clock at the time of the call, within half a round trip. Empty unless the node is reachable.
   std::optional<UtcTime> utc;
+  NodeInfo info;
 };
 
 using archive::Hold;

@@ -96,6 +96,7 @@ bool ArchiveServer::dispatch_message(MonotonicTime now, NodeId peer, const Archi
     Pong pong = get_status(now);
     pong.ping_time = ping->send_time;
     if (const WallClock* clock = environment_.context.wall_clock) pong.utc = clock->get_utc(now);
+    pong.info = environment_.context.get_node_info();
     send_message(peer, pong);
     return true;
   }

@@ -14,6 +14,7 @@ class Camera final : public Node {
                 [this](MonotonicTime now, const DataFrame& frame) { handle_packet(now, frame); }),
         store_(context, config, uplink_),
         main_stream_(context, std::move(source), uplink_, store_),
+        get_node_info_(context.get_node_info),
         poll_time_(context.boot_time) {
     if (substream_source) substream_.emplace(context, std::move(substream_source), uplink_, store_);
   }
@@ -36,6 +37,8 @@ class Camera final : public Node {
     deadline = std::min({deadline, store_.poll(now), uplink_.gateway_client.send_statuses(now, make_status(now))});
     return std::min(deadline, uplink_.mesh.poll(now));
   }
+
+  void set_mesh_keys(const MeshKeys& keys) override { uplink_.mesh.set_mesh_keys(keys); }
 
   void stop(MonotonicTime now) override {
     main_stream_.capture.poll(now);
@@ -102,13 +105,15 @@ class Camera final : public Node {
             .is_pinned = is_pinned_,
             .lost_block_count = spool.get_losses().block_count,
             .has_substream = has_substream(now),
-            .frame_interval = builder.get_frame_interval()};
+            .frame_interval = builder.get_frame_interval(),
+            .info = get_node_info_()};
   }
 
   Uplink uplink_;
   FootageStore store_;
   MainStream main_stream_;
   std::optional<Substream> substream_;
+  std::function<NodeInfo()> get_node_info_;
   MonotonicTime poll_time_;
   // Held for the gateways, which learn it back after they have all restarted.
   bool is_pinned_ = false;

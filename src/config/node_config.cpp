@@ -72,6 +72,7 @@ void read_radio(const TomlTable& root, const TomlTable& keys, NodeConfig& config
   const auto [x_m, y_m] =
       table.require("position_m", table.find_pair("position_m", -kMaxCoordinateMetres, kMaxCoordinateMetres));
   config.mesh = {{x_m, y_m}, read_key(keys, "mesh_key"), read_protocol_options(root.get_table("protocol"))};
+  if (keys.has_key("accepted_mesh_key")) config.mesh.accepted_mesh_key = read_key(keys, "accepted_mesh_key");
   if (const auto rate = table.find_number("rate_mbit_s", 0.001, 1e7))
     config.mesh.max_rate = {std::llround(*rate * 1e6)};
 

@@ -36,6 +36,7 @@ void add_radio(const NodeConfig& config, ConfigFiles& files) {
   for (const auto& [name, value] : config.mesh.protocol.switches) protocol.insert(name, value);
   files.root.insert("protocol", std::move(protocol));
   files.keys.insert("mesh_key", format_key(config.mesh.mesh_key));
+  if (const auto& key = config.mesh.accepted_mesh_key) files.keys.insert("accepted_mesh_key", format_key(*key));
 }
 
 void add_wired(const WiredConfig& wired, ConfigFiles& files) {
@@ -135,8 +136,8 @@ std::string format_value(toml::node_view<const toml::node> value) {
 // Adds the dotted name of each value that differs between the tables, and that SIGHUP does not apply.
 void collect_changed_keys(const toml::table& before, const toml::table& after, const std::string& prefix,
                           std::set<std::string>& names) {
-  static const std::set<std::string> kReloadedKeys{"radio.neighbors", "camera_keys",      "token", "user", "site",
-                                                   "site_ids",        "http.gateway_urls"};
+  static const std::set<std::string> kReloadedKeys{
+      "accepted_mesh_key", "radio.neighbors", "camera_keys", "token", "user", "site", "site_ids", "http.gateway_urls"};
   for (const toml::table* table : {&before, &after}) {
     for (const auto& [key, value] : *table) {
       const std::string name = prefix + std::string(key.str());
@@ -209,7 +210,10 @@ std::vector<std::string> list_restart_keys(const NodeConfigText& before, const N
   std::set<std::string> names;
   try {
     collect_changed_keys(toml::parse(before.node), toml::parse(after.node), "", names);
-    collect_changed_keys(toml::parse(before.keys), toml::parse(after.keys), "", names);
+    const toml::table old_keys = toml::parse(before.keys);
+    const toml::table new_keys = toml::parse(after.keys);
+    collect_changed_keys(old_keys, new_keys, "", names);
+    if (format_value(old_keys["mesh_key"]) == format_value(new_keys["accepted_mesh_key"])) names.erase("mesh_key");
   } catch (const toml::parse_error&) {
     names.insert("node");
   }

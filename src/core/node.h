@@ -4,6 +4,8 @@
 #include <string_view>
 
 #include "core/file_system.h"
+#include "core/key.h"
+#include "core/node_info.h"
 #include "core/observer.h"
 #include "core/radio.h"
 #include "core/wired_network.h"
@@ -33,6 +35,9 @@ struct NodeContext {
   Observer* observer = nullptr;
   // For decoding and compaction. The simulator leaves it empty, and the node then does that work itself.
   BackgroundRunner run_in_background;
+  // Does not block.
+  std::function<NodeInfo()> get_node_info = [] { return NodeInfo{}; };
+  std::function<void(std::string_view message)> log_warning = [](std::string_view /*message*/) {};
 };
 
 // Names are snake_case.
@@ -57,6 +62,8 @@ class Node {
   virtual MonotonicTime poll(MonotonicTime now) = 0;
   // Makes durable what the node holds only in memory. It may block, and no other call follows.
   virtual void stop(MonotonicTime /*now*/) {}
+  // Keeps the links and queues of a radio node.
+  virtual void set_mesh_keys(const MeshKeys& /*keys*/) {}
 
   virtual void visit_metrics(const MetricVisitor& /*visitor*/) const {}
 };

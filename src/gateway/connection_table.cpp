@@ -133,6 +133,7 @@ bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, 
 bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, const PeerHeartbeat& heartbeat) {
   const GatewayId peer = connection.subscriber.get_node().index;
   services_.monitor.record_heartbeat(now, peer, heartbeat.health);
+  services_.monitor.record_info(peer, heartbeat.info);
   services_.clock.add_vote({Role::kGateway, peer}, heartbeat.receiver_time, heartbeat.sender_utc);
   const DirectoryUpdate& update = heartbeat.update;
   services_.directory.merge_update(peer, update, heartbeat.receiver_time - heartbeat.sender_time, services_.hub);
@@ -169,10 +170,11 @@ void ConnectionTable::queue_updates(MonotonicTime now, Connection& connection,
 void ConnectionTable::send_peer_heartbeat(MonotonicTime now, Connection& connection) {
   const Subscriber& peer = connection.subscriber;
   connection.heartbeat_time = now + PeerMonitor::kIdleInterval;
-  services_.network.send(
-      peer.get_node(), encode_peer_message(PeerHeartbeat{
-                           now, peer.convert_time(now), services_.monitor.make_health(now, peer.get_node().index),
-                           std::exchange(connection.unsent_update, {}), services_.clock.get_own_clock().get_utc(now)}));
+  services_.network.send(peer.get_node(),
+                         encode_peer_message(PeerHeartbeat{
+                             now, peer.convert_time(now), services_.monitor.make_health(now, peer.get_node().index),
+                             std::exchange(connection.unsent_update, {}), services_.clock.get_own_clock().get_utc(now),
+                             services_.monitor.get_self().info}));
 }
 
 void ConnectionTable::send_viewer_heartbeats() {

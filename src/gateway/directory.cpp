@@ -228,6 +228,7 @@ CameraSnapshot Directory::get_camera(MonotonicTime now, CameraId id) const {
     snapshot.unsaved_bytes = status.unsaved_bytes;
     snapshot.lost_block_count = status.lost_block_count;
     snapshot.has_substream = status.has_substream;
+    snapshot.info = status.info;
   }
   return snapshot;
 }

@@ -203,6 +203,8 @@ void Gateway::handle_message(MonotonicTime now, NodeId peer, const Message& mess
 
 MonotonicTime Gateway::poll(MonotonicTime now) { return implementation_->poll(now); }
 
+void Gateway::set_mesh_keys(const MeshKeys& keys) { implementation_->receiver->set_mesh_keys(keys); }
+
 void Gateway::visit_metrics(const MetricVisitor& visitor) const { implementation_->visit_metrics(visitor); }
 
 void Gateway::set_camera_keys(MonotonicTime now, const std::map<CameraId, Key>& camera_keys) {
@@ -252,8 +254,9 @@ HealthSnapshot Gateway::get_health(MonotonicTime now) const {
                         .is_isolated = implementation_->monitor.get_viewer_heartbeat().is_isolated,
                         .peers = implementation_->monitor.get_peers(),
                         .viewer_connection_count = implementation_->connections.count_viewers()};
+  health.self = implementation_->monitor.get_self();
   for (const ArchiveHealth& archive : implementation_->archive->get_health(now)) {
-    health.archives.push_back({archive.node, archive.is_reachable, archive});
+    health.archives.push_back({archive.node, archive.is_reachable, archive, archive.info});
   }
   return health;
 }

@@ -49,6 +49,7 @@ class Gateway final : public Node {
   void handle_disconnected(MonotonicTime now, NodeId peer) override;
   void handle_message(MonotonicTime now, NodeId peer, const Message& message) override;
   MonotonicTime poll(MonotonicTime now) override;
+  void set_mesh_keys(const MeshKeys& keys) override;
   void visit_metrics(const MetricVisitor& visitor) const override;
 
   // Replaces the set of accepted cameras. Streams whose key is unchanged are not interrupted.

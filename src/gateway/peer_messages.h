@@ -95,6 +95,7 @@ struct PeerHeartbeat {
   DirectoryUpdate update;
   // The sender's own wall clock at `sender_time`.
   UtcTime sender_utc;
+  NodeInfo info;
 };
 
 // Subscribes to what the receiver gets from any source, and not only to what it decodes.

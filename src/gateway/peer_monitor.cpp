@@ -35,6 +35,7 @@ PeerMonitor::PeerMonitor(const NodeContext& context, Position position, std::uin
                          std::uint32_t archive_count, std::set<NodeId> retired_nodes, CameraReceiver& receiver)
     : self_(context.id.index),
       position_(position),
+      get_node_info_(context.get_node_info),
       boot_time_(context.boot_time),
       receiver_(receiver),
       peers_(gateway_count),
@@ -187,7 +188,7 @@ std::vector<WiredNodeSnapshot> PeerMonitor::get_peers() const {
   for (GatewayId gateway = 0; gateway < peers_.size(); ++gateway) {
     const Peer& peer = peers_[gateway];
     if (is_peer({Role::kGateway, gateway}))
-      snapshots.push_back({{Role::kGateway, gateway}, peer.is_connected && !peer.is_unreachable});
+      snapshots.push_back({{Role::kGateway, gateway}, peer.is_connected && !peer.is_unreachable, {}, peer.info});
   }
   return snapshots;
 }

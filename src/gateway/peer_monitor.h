@@ -28,6 +28,7 @@ class PeerMonitor {
   // For any message from a gateway or an archive node.
   void record_input(MonotonicTime now, NodeId node);
   void record_heartbeat(MonotonicTime now, GatewayId gateway, const PeerHealth& health);
+  void record_info(GatewayId gateway, const NodeInfo& info) { peers_[gateway].info = info; }
   void record_disconnection(GatewayId gateway);
   // Monitors `gateway` until the calls have stopped for a few kInterval.
   void monitor_peer(MonotonicTime now, GatewayId gateway);
@@ -56,6 +57,7 @@ class PeerMonitor {
   [[nodiscard]] MonotonicTime get_boot_time() const { return boot_time_; }
   [[nodiscard]] bool has_heard_all_peers() const;
   [[nodiscard]] std::vector<WiredNodeSnapshot> get_peers() const;
+  [[nodiscard]] WiredNodeSnapshot get_self() const { return {{Role::kGateway, self_}, true, {}, get_node_info_()}; }
 
  private:
   struct Peer {
@@ -74,6 +76,7 @@ class PeerMonitor {
     bool is_unreachable = false;
     // Initially set: there is nothing to retract before a peer has worked.
     bool is_retracted = true;
+    NodeInfo info;
 
     // From when its silence counts.
     [[nodiscard]] MonotonicTime get_silence_start() const;
@@ -88,6 +91,7 @@ class PeerMonitor {
 
   GatewayId self_;
   Position position_;
+  std::function<NodeInfo()> get_node_info_;
   MonotonicTime boot_time_;
   CameraReceiver& receiver_;
   // By gateway ID. The entry of this gateway has only `outage_time`.

@@ -33,6 +33,7 @@ struct CameraSnapshot {
   // Has demand on any gateway, or is pinned.
   bool is_watched = false;
   bool is_pinned = false;
+  NodeInfo info;
 };
 
 struct RelaySnapshot {
@@ -46,6 +47,7 @@ struct WiredNodeSnapshot {
   bool is_up = false;
   // Only for an archive node.
   ArchiveHealth archive;
+  NodeInfo info;
 };
 
 struct HealthSnapshot {
@@ -57,6 +59,7 @@ struct HealthSnapshot {
   std::vector<WiredNodeSnapshot> peers;
   std::vector<WiredNodeSnapshot> archives;
   int viewer_connection_count = 0;
+  WiredNodeSnapshot self;
 };
 
 }  // namespace ridgeline

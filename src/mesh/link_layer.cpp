@@ -22,7 +22,10 @@ LinkLayer::LinkLayer(const NodeContext& context, const MeshConfig& config, Liste
       random_(static_cast<std::uint64_t>(context.boot_id)),
       clock_origin_(random_()),
       codec_(context.id, config.mesh_key),
-      transmitter_{Pacer(config.max_rate)} {}
+      transmitter_{Pacer(config.max_rate)},
+      log_warning_(context.log_warning) {
+  set_keys(config.get_keys());
+}
 
 LinkTime LinkLayer::get_link_time(MonotonicTime time) const {
   return clock_origin_ + time.time_since_epoch() / LinkTicks{1};
@@ -58,6 +61,12 @@ void LinkLayer::request_probe(MonotonicTime now, Neighbor& neighbor) {
   activate(neighbor);
 }
 
+void LinkLayer::reject_frame(MonotonicTime now, NodeId sender, const Neighbor* neighbor) {
+  ++counters_.malformed;
+  if (!mismatch_detector_.record_rejection(now, sender, neighbor ? neighbor->last_heard_time : kDistantPast)) return;
+  log_warning_("mesh key or version mismatch: no frame from " + to_string(sender) + " is authentic");
+}
+
 bool LinkLayer::handle_frame(MonotonicTime now, MonotonicTime arrival_time, ByteView bytes) {
   Neighbor* neighbor = find_neighbor(FrameCodec::peek_sender(bytes));
   const std::optional<LinkTime> clock_offset = neighbor ? neighbor->clock_offset : std::nullopt;
@@ -65,7 +74,7 @@ bool LinkLayer::handle_frame(MonotonicTime now, MonotonicTime arrival_time, Byte
   const LinkTime expected_time = own_time + clock_offset.value_or(0);
   std::optional<RadioFrame> frame = codec_.decode(bytes, own_time, expected_time);
   if (!frame) {
-    ++counters_.malformed;
+    reject_frame(now, FrameCodec::peek_sender(bytes), neighbor);
     return false;
   }
   if (!neighbor) neighbor = add_neighbor(frame->sender);

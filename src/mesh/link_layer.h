@@ -3,6 +3,7 @@
 #include "core/node.h"
 #include "core/random.h"
 #include "mesh/mesh_config.h"
+#include "mesh/mismatch_detector.h"
 #include "mesh/neighbor.h"
 
 namespace ridgeline {
@@ -25,6 +26,7 @@ class LinkLayer {
 
   LinkLayer(const NodeContext& context, const MeshConfig& config, Listener& listener);
 
+  void set_keys(const MeshKeys& keys) { codec_.set_keys(keys); }
   // Returns false if the frame is malformed or not authentic.
   bool handle_frame(MonotonicTime now, MonotonicTime arrival_time, ByteView bytes);
   // `price` is that of the node's route.
@@ -79,6 +81,7 @@ class LinkLayer {
   [[nodiscard]] LinkTime get_link_time(MonotonicTime time) const;
   [[nodiscard]] Duration compute_ack_delay() const;
   Neighbor* add_neighbor(NodeId id);
+  void reject_frame(MonotonicTime now, NodeId sender, const Neighbor* neighbor);
   void activate(Neighbor& neighbor);
   void request_probe(MonotonicTime now, Neighbor& neighbor);
   // Each returns false if the frame is stale.
@@ -106,6 +109,8 @@ class LinkLayer {
   std::vector<Neighbor*> active_neighbors_;
   std::uint8_t beacon_sequence_ = 0;
   Counters counters_;
+  MismatchDetector mismatch_detector_;
+  decltype(NodeContext::log_warning) log_warning_;
 };
 
 }  // namespace ridgeline

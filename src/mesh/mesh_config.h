@@ -30,6 +30,9 @@ struct MeshConfig {
   ProtocolOptions protocol;
   // An upper limit on what the node sends. The mesh measures the real capacity.
   std::optional<DataRate> max_rate;
+  std::optional<Key> accepted_mesh_key;
+
+  [[nodiscard]] MeshKeys get_keys() const { return {mesh_key, accepted_mesh_key}; }
 };
 
 }  // namespace ridgeline

@@ -18,6 +18,7 @@ class Relay final : public MeshNode {
   Relay(const NodeContext& context, const MeshConfig& config)
       : MeshNode(context, config, nullptr),
         id_(context.id),
+        get_node_info_(context.get_node_info),
         boot_time_(context.boot_time),
         random_(~static_cast<std::uint64_t>(context.boot_id)),
         telemetry_time_(context.boot_time + 2s + draw_duration(kMinTelemetryInterval)) {}
@@ -64,6 +65,7 @@ class Relay final : public MeshNode {
         .utilization = busy_s / to_seconds(now - std::max(boot_time_, last_report_.time)),
         .queue_delay_ms = to_milliseconds(peak_price_),
         .rate_mbit_s = static_cast<double>(pacer.get_total_bytes() - last_report_.total_bytes) * 8e-6 / busy_s};
+    telemetry.info = get_node_info_();
     double sent_count = 0;
     for (const auto& neighbor : get_links().get_neighbors()) sent_count += neighbor->sent_count;
     for (const auto& neighbor : get_links().get_neighbors()) {
@@ -83,6 +85,7 @@ class Relay final : public MeshNode {
   }
 
   NodeId id_;
+  std::function<NodeInfo()> get_node_info_;
   MonotonicTime boot_time_;
   Random random_;
   MonotonicTime telemetry_time_;

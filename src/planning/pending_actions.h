@@ -18,6 +18,7 @@ class PendingActions {
   // Merges `change` into the node's file, and returns what this run must report: the change, and any revocation that is
   // still pending. Throws ConfigError for a damaged file.
   PendingAction add_change(NodeId id, const std::string& host, PendingAction change) const;
+  [[nodiscard]] bool contains(NodeId id) const { return std::filesystem::exists(directory_ / make_directory_name(id)); }
   void remove_node(NodeId id) const;
 
  private:

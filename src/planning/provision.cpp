@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "config/config_fields.h"
 #include "planning/certificate.h"
 #include "planning/client_files.h"
 #include "planning/generated_file.h"
@@ -87,6 +88,7 @@ class NodeWriter {
     // Whole metres, so that another machine's rounding changes no file.
     const auto [x_m, y_m] = project_position(registry_.origin, site.geographic_position);
     config.mesh = {{std::floor(x_m + 0.5), std::floor(y_m + 0.5)}, registry_.mesh_key, plan_.settings.protocol};
+    config.mesh.accepted_mesh_key = registry_.find_accepted_mesh_key();
     config.radio = {network_.radio.at(site.id)};
     if (site.rate_mbit_s) config.mesh.max_rate = convert_megabits(*site.rate_mbit_s);
     for (const std::uint32_t index : site.neighbors) {
@@ -142,6 +144,34 @@ std::string write_certificates(const NetworkMap& network, const fs::path& nodes_
   return certificates;
 }
 
+// Nodes that are two steps of a rotation apart reject each other's frames.
+void check_rotation_step(const Registry& registry, const Plan& plan, const fs::path& nodes_directory,
+                         const PendingActions& pending_actions) {
+  const std::optional<Key> accepted_key = registry.find_accepted_mesh_key();
+  if (!accepted_key) return;
+  // An interrupted run may have saved the registry and not this line.
+  const std::string expected_line = fmt::format(R"(accepted_mesh_key = "{}")", format_key(*accepted_key));
+  std::vector<std::string> labels;
+  for (const PlannedSite& site : plan.sites) {
+    if (!has_radio(site.id.role)) continue;
+    const std::string keys = read_generated_file(nodes_directory / make_directory_name(site.id) / "keys.toml");
+    if (pending_actions.contains(site.id) || keys.find(expected_line) == std::string::npos)
+      labels.push_back(site.label);
+  }
+  if (labels.empty()) return;
+  throw ConfigError(
+      fmt::format("--rotate-mesh-key: the previous step is not confirmed on {}. Run provision without this option, "
+                  "apply each action, and delete its file in pending/",
+                  format_list(labels, 10)));
+}
+
+std::string describe_rotation(const Registry& registry) {
+  return fmt::format(
+      "the mesh key rotation is at step {} of 3, and the old key is still valid. Apply and confirm each action, then "
+      "run provision with --rotate-mesh-key",
+      registry.next_mesh_key ? 1 : 2);
+}
+
 std::vector<std::string> list_warnings(const Plan& plan) {
   std::vector<std::string> sourceless_cameras;
   std::vector<std::string> isolated_sites;
@@ -175,14 +205,16 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
   const FileDescriptor lock = lock_directory(output_directory);
   const fs::path registry_path = output_directory / "registry.toml";
   const fs::path nodes_directory = output_directory / "nodes";
-  Registry registry = open_registry(registry_path, nodes_directory, plan.center);
+  const PendingActions pending_actions(output_directory);
+  const Registry previous_registry = open_registry(registry_path, nodes_directory, plan.center);
+  Registry registry = previous_registry;
   update_registry(registry, plan, changes);
+  if (changes.rotates_mesh_key) check_rotation_step(previous_registry, plan, nodes_directory, pending_actions);
   const NetworkMap network = build_network_map(plan);
   const NodeWriter writer(plan, registry, network, prepare_accounts(output_directory));
   // No node file may hold a key or an ID that a later run would not know.
   save_registry(registry_path, registry);
 
-  const PendingActions pending_actions(output_directory);
   std::map<NodeId, PendingAction> actions;
   const auto get_host = [&](NodeId id) {
     return (network.wired.contains(id) ? network.wired : network.radio).at(id).format_host();
@@ -202,6 +234,7 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
   write_client_files(output_directory, plan, network, certificates);
 
   ProvisionResult result{.warnings = list_warnings(plan)};
+  if (registry.find_accepted_mesh_key()) result.warnings.push_back(describe_rotation(registry));
   for (const auto& [id, entry] : registry.entries) {
     if (!entry.is_removed) {
       result.nodes.push_back({id, entry.label, actions.at(id).action, get_host(id)});

@@ -74,8 +74,24 @@ void remove_sites(Registry& registry, const std::set<NodeId>& listed_ids, const 
                                 format_list(missing_sites, 10)));
 }
 
+void rotate_mesh_key(Registry& registry) {
+  if (registry.next_mesh_key) {
+    registry.previous_mesh_key = std::exchange(registry.mesh_key, *registry.next_mesh_key);
+    registry.next_mesh_key.reset();
+  } else if (registry.previous_mesh_key) {
+    registry.previous_mesh_key.reset();
+  } else {
+    registry.next_mesh_key = generate_key();
+  }
+}
+
 void replace_keys(Registry& registry, const RegistryChanges& changes) {
-  if (changes.replaces_mesh_key || changes.replaces_all_keys) registry.mesh_key = generate_key();
+  if (changes.replaces_mesh_key || changes.replaces_all_keys) {
+    registry.mesh_key = generate_key();
+    registry.next_mesh_key = registry.previous_mesh_key = std::nullopt;
+  } else if (changes.rotates_mesh_key) {
+    rotate_mesh_key(registry);
+  }
   if (changes.replaces_wired_key || changes.replaces_all_keys) registry.wired_key = generate_key();
   std::set<std::string> labels(changes.rekeyed_camera_labels.begin(), changes.rekeyed_camera_labels.end());
   for (auto& [id, entry] : registry.entries) {
@@ -96,6 +112,8 @@ Registry load_registry(const std::filesystem::path& path) {
   const auto [latitude, longitude] = root.require("origin", root.find_pair("origin", -180, 180));
   Registry registry{
       {latitude, longitude}, read_key(root, "mesh_key"), read_key(root, "wired_key"), {}, read_placement(root)};
+  if (root.has_key("next_mesh_key")) registry.next_mesh_key = read_key(root, "next_mesh_key");
+  if (root.has_key("previous_mesh_key")) registry.previous_mesh_key = read_key(root, "previous_mesh_key");
   for (const TomlTable& table : root.get_tables("site")) {
     RegistryEntry entry{.label = table.require("id", table.find_string("id")),
                         .is_removed = table.find_bool("removed").value_or(false),
@@ -124,6 +142,8 @@ void save_registry(const std::filesystem::path& path, const Registry& registry) 
                    {"wired_key", format_key(registry.wired_key)},
                    {"site", std::move(sites)}};
   add_placement(registry.placement, root);
+  if (registry.next_mesh_key) root.insert("next_mesh_key", format_key(*registry.next_mesh_key));
+  if (registry.previous_mesh_key) root.insert("previous_mesh_key", format_key(*registry.previous_mesh_key));
   const std::filesystem::path next_path = path.string() + ".next";
   write_secret_file(next_path,
                     "# Every node's identity and keys. Keep it secret, and back it up.\n" + format_table(root));

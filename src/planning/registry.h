@@ -22,6 +22,13 @@ struct Registry {
   Key wired_key{};
   std::map<NodeId, RegistryEntry> entries;
   archive::PlacementConfig placement;
+  // In the first and the second step of a rotation, nodes also accept one of these.
+  std::optional<Key> next_mesh_key;
+  std::optional<Key> previous_mesh_key;
+
+  [[nodiscard]] std::optional<Key> find_accepted_mesh_key() const {
+    return next_mesh_key ? next_mesh_key : previous_mesh_key;
+  }
 };
 
 struct RegistryChanges {
@@ -36,6 +43,8 @@ struct RegistryChanges {
   std::vector<std::string> retiring_labels;
   // Moves the cameras that are placed by hash to archive nodes near them.
   bool places_cameras = false;
+  // Takes the next of three steps: accept a new mesh key, send with it, and refuse the old one.
+  bool rotates_mesh_key = false;
 };
 
 Registry make_registry(GeographicPosition origin);

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "core/block.h"
+#include "core/node_info.h"
 #include "core/wired_network.h"
 
 namespace ridgeline::archive {
@@ -70,6 +71,7 @@ struct Pong {
   std::optional<UtcTime> utc;
   MonotonicTime send_time;
   std::uint64_t placement_digest = 0;
+  NodeInfo info;
 };
 
 struct CameraEpoch {

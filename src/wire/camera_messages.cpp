@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "core/byte_io.h"
+#include "wire/telemetry.h"
 
 namespace ridgeline {
 namespace {
@@ -85,6 +86,7 @@ Bytes encode_status(const StatusMessage& status) {
   writer.write(std::min<std::uint64_t>(status.unsaved_bytes >> 10, 0xFFFFFFFF), 4);
   writer.write(std::min<std::uint64_t>(status.lost_block_count, 0xFFFFFFFF), 4);
   writer.write(std::min<std::int64_t>(status.frame_interval / 1ms, 0xFFFF), 2);
+  write_node_info(writer, status.info);
   if (status.pause_cause) writer.write(*status.pause_cause);
   if (status.echo) {
     writer.write(status.echo->gateway_boot_id);
@@ -108,6 +110,7 @@ std::optional<StatusMessage> decode_status(ByteView plaintext) {
                        .lost_block_count = reader.read<std::uint32_t>(),
                        .has_substream = test_flag(flags, 6),
                        .frame_interval = reader.read<std::uint16_t>() * 1ms};
+  status.info = read_node_info(reader);
   if (test_flag(flags, 3)) status.pause_cause = reader.read_enum(kLastGapCause);
   if (test_flag(flags, 4)) {
     status.echo = {reader.read<BootId>(), reader.read_time<MonotonicTime>(), reader.read_time<MonotonicTime>()};

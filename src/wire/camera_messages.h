@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/block.h"
+#include "core/node_info.h"
 #include "wire/radio_frame.h"
 
 namespace ridgeline {
@@ -82,6 +83,7 @@ struct StatusMessage {
   std::uint64_t lost_block_count = 0;
   bool has_substream = false;
   Duration frame_interval{};
+  NodeInfo info;
 };
 
 Bytes encode_status(const StatusMessage& status);

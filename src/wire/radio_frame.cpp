@@ -17,6 +17,13 @@ constexpr unsigned kHasWholeTime = 8;
 constexpr Duration kDelayUnit = 250us;
 constexpr float kLoadCostUnit = 1.0F / 256;
 
+std::array<std::uint8_t, crypto_shorthash_KEYBYTES> derive_subkey(const Key& mesh_key, std::uint64_t index) {
+  RIDGELINE_CHECK(sodium_init() >= 0);
+  std::array<std::uint8_t, crypto_shorthash_KEYBYTES> subkey{};
+  crypto_kdf_derive_from_key(subkey.data(), subkey.size(), index, "rl-radio", mesh_key.data());
+  return subkey;
+}
+
 std::uint64_t compute_siphash(ByteView input, const std::uint8_t* key) {
   std::uint64_t hash = 0;
   crypto_shorthash(reinterpret_cast<std::uint8_t*>(&hash), input.data(), input.size(), key);
@@ -203,27 +210,41 @@ FrameBody read_body(ByteReader& reader, unsigned first_byte, LinkTime own_time) 
 
 }  // namespace
 
-FrameCodec::FrameCodec(NodeId self, const Key& mesh_key) : self_(self) {
-  RIDGELINE_CHECK(sodium_init() >= 0);
-  crypto_kdf_derive_from_key(digest_key_.data(), digest_key_.size(), 0, "rl-radio", mesh_key.data());
-  crypto_kdf_derive_from_key(tag_key_.data(), tag_key_.size(), 1, "rl-radio", mesh_key.data());
+std::uint16_t compute_mesh_key_id(const Key& mesh_key) {
+  const auto subkey = derive_subkey(mesh_key, 2);
+  return std::max<std::uint16_t>(1, ByteReader(subkey).read<std::uint16_t>());
+}
+
+FrameCodec::Subkeys::Subkeys(const Key& mesh_key)
+    : digest_key(derive_subkey(mesh_key, 0)), tag_key(derive_subkey(mesh_key, 1)) {}
+
+FrameCodec::FrameCodec(NodeId self, const Key& mesh_key) : self_(self), keys_(mesh_key) {
   buffer_.reserve(kMaxFrameBytes);
 }
 
-std::uint64_t FrameCodec::compute_digest(ByteView payload) const {
-  return compute_siphash(payload, digest_key_.data());
+void FrameCodec::set_keys(const MeshKeys& keys) {
+  keys_ = Subkeys(keys.key);
+  accepted_keys_ = std::optional<Subkeys>(keys.accepted_key);
 }
 
-std::uint64_t FrameCodec::compute_tag(ByteView header, NodeId receiver, LinkTime time, const FrameBody& body) const {
+std::uint64_t FrameCodec::compute_digest(ByteView payload) const {
+  return compute_siphash(payload, keys_.digest_key.data());
+}
+
+std::uint64_t FrameCodec::compute_tag(const Subkeys& keys, ByteView header, NodeId receiver, LinkTime time,
+                                      const FrameBody& body) const {
   const auto* const data = std::get_if<DataFrame>(&body);
   const auto* const ack = std::get_if<AckFrame>(&body);
+  std::uint64_t digest = data ? data->digest : 0;
+  // During a rotation, the stored digest may be that of the other key.
+  if (data && accepted_keys_) digest = compute_siphash(data->payload, keys.digest_key.data());
   const std::array<std::uint64_t, 3> prefix = {
       std::holds_alternative<BeaconFrame>(body) ? ~std::uint64_t{0} : pack_radio_node_id(receiver), time,
-      (data ? data->digest : 0) | (ack ? ack->echo_time : 0)};
+      digest | (ack ? ack->echo_time : 0)};
   std::array<std::uint8_t, sizeof(prefix) + kMaxFrameBytes> input;
   std::memcpy(input.data(), prefix.data(), sizeof(prefix));
   std::memcpy(input.data() + sizeof(prefix), header.data(), header.size());
-  return compute_siphash({input.data(), sizeof(prefix) + header.size()}, tag_key_.data());
+  return compute_siphash({input.data(), sizeof(prefix) + header.size()}, keys.tag_key.data());
 }
 
 ByteView FrameCodec::encode(NodeId receiver, LinkTime time, const FrameBody& body) {
@@ -234,7 +255,7 @@ ByteView FrameCodec::encode(NodeId receiver, LinkTime time, const FrameBody& bod
   write_radio_node_id(writer, self_);
   writer.write(time, is_time_whole ? 8 : 2);
   std::visit([&](const auto& frame) { write_fields(writer, frame); }, body);
-  const std::uint64_t tag = compute_tag(buffer_, receiver, time, body);
+  const std::uint64_t tag = compute_tag(keys_, buffer_, receiver, time, body);
   if (const auto* const data = std::get_if<DataFrame>(&body)) writer.write_bytes(data->payload);
   writer.write(tag);
   RIDGELINE_CHECK(buffer_.size() <= kMaxFrameBytes);
@@ -263,9 +284,10 @@ std::optional<RadioFrame> FrameCodec::decode(ByteView frame, LinkTime own_time, 
     data->digest = compute_digest(data->payload);
     header = header.first(header.size() - data->payload.size());
   }
-  if (compute_tag(header, self_, result.time, result.body) != ByteReader(frame.last(kTagBytes)).read<std::uint64_t>()) {
-    return std::nullopt;
-  }
+  const auto is_authentic = [&, tag = ByteReader(frame.last(kTagBytes)).read<std::uint64_t>()](const Subkeys& keys) {
+    return compute_tag(keys, header, self_, result.time, result.body) == tag;
+  };
+  if (!is_authentic(keys_) && (!accepted_keys_ || !is_authentic(*accepted_keys_))) return std::nullopt;
   return result;
 }
 

@@ -150,12 +150,16 @@ struct RadioFrame {
   FrameBody body;
 };
 
+// Names `mesh_key` without revealing it. Never 0.
+std::uint16_t compute_mesh_key_id(const Key& mesh_key);
+
 // Serializes and authenticates one node's frames. The tag covers a keyed digest of the payload rather than the payload
 // itself, so a relay hashes a payload once, on receipt, however often it sends it.
 class FrameCodec {
  public:
   FrameCodec(NodeId self, const Key& mesh_key);
 
+  void set_keys(const MeshKeys& keys);
   [[nodiscard]] std::uint64_t compute_digest(ByteView payload) const;
   // The result is valid until the next call. A beacon's `receiver` is ignored.
   ByteView encode(NodeId receiver, LinkTime time, const FrameBody& body);
@@ -168,12 +172,19 @@ class FrameCodec {
 
  private:
   using HashKey = std::array<std::uint8_t, 16>;
+  struct Subkeys {
+    explicit Subkeys(const Key& mesh_key);
 
-  [[nodiscard]] std::uint64_t compute_tag(ByteView header, NodeId receiver, LinkTime time, const FrameBody& body) const;
+    HashKey digest_key{};
+    HashKey tag_key{};
+  };
+
+  [[nodiscard]] std::uint64_t compute_tag(const Subkeys& keys, ByteView header, NodeId receiver, LinkTime time,
+                                          const FrameBody& body) const;
 
   NodeId self_;
-  HashKey digest_key_{};
-  HashKey tag_key_{};
+  Subkeys keys_;
+  std::optional<Subkeys> accepted_keys_;
   Bytes buffer_;
 };
 

@@ -9,6 +9,7 @@ namespace ridgeline {
 namespace {
 
 constexpr std::size_t kMaxLinkCount = 16;
+constexpr std::int8_t kNoSensor = -128;
 
 void write_fraction(ByteWriter& writer, double value) {
   writer.write(std::lround(std::clamp(value, 0.0, 1.0) * 255), 1);
@@ -16,7 +17,28 @@ void write_fraction(ByteWriter& writer, double value) {
 
 double read_fraction(ByteReader& reader) { return reader.read<std::uint8_t>() / 255.0; }
 
+std::optional<std::int8_t> read_sensor(ByteReader& reader) {
+  const auto value = reader.read<std::int8_t>();
+  return value == kNoSensor ? std::nullopt : std::optional(value);
+}
+
 }  // namespace
+
+void write_node_info(ByteWriter& writer, const NodeInfo& info) {
+  for (const std::uint8_t number : {info.version.major, info.version.minor, info.version.patch}) writer.write(number);
+  writer.write(info.battery_percent.value_or(kNoSensor));
+  writer.write(info.temperature_c.value_or(kNoSensor));
+  writer.write(info.mesh_key_id);
+  writer.write(info.accepted_mesh_key_id);
+}
+
+NodeInfo read_node_info(ByteReader& reader) {
+  return {.version = {reader.read<std::uint8_t>(), reader.read<std::uint8_t>(), reader.read<std::uint8_t>()},
+          .battery_percent = read_sensor(reader),
+          .temperature_c = read_sensor(reader),
+          .mesh_key_id = reader.read<std::uint16_t>(),
+          .accepted_mesh_key_id = reader.read<std::uint16_t>()};
+}
 
 Bytes encode_relay_telemetry(const RelayTelemetry& telemetry) {
   Bytes payload;
@@ -24,6 +46,7 @@ Bytes encode_relay_telemetry(const RelayTelemetry& telemetry) {
   write_fraction(writer, telemetry.utilization);
   writer.write(std::lround(std::min(telemetry.queue_delay_ms, 65535.0)), 2);
   writer.write(std::lround(std::min(telemetry.rate_mbit_s * 10, 65535.0)), 2);
+  write_node_info(writer, telemetry.info);
   writer.write(telemetry.links.size(), 1);
   for (const LinkTelemetry& link : telemetry.links) {
     write_radio_node_id(writer, link.neighbor);
@@ -37,6 +60,7 @@ std::optional<RelayTelemetry> decode_relay_telemetry(NodeId relay, ByteView payl
   ByteReader reader(payload);
   RelayTelemetry telemetry{relay, read_fraction(reader), static_cast<double>(reader.read<std::uint16_t>()), {}};
   telemetry.rate_mbit_s = reader.read<std::uint16_t>() / 10.0;
+  telemetry.info = read_node_info(reader);
   const std::size_t link_count = reader.read<std::uint8_t>();
   if (reader.require(link_count <= kMaxLinkCount)) telemetry.links.resize(link_count);
   for (LinkTelemetry& link : telemetry.links)

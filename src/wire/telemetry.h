@@ -3,8 +3,9 @@
 #include <optional>
 #include <vector>
 
-#include "core/bytes.h"
+#include "core/byte_io.h"
 #include "core/ids.h"
+#include "core/node_info.h"
 
 namespace ridgeline {
 
@@ -26,7 +27,12 @@ struct RelayTelemetry {
   std::vector<LinkTelemetry> links;
   // What the radio carries while it is busy. A radio that has kept up shows its configured limit or a lower bound.
   double rate_mbit_s = 0;
+  NodeInfo info;
 };
+
+// Also part of a camera's status.
+void write_node_info(ByteWriter& writer, const NodeInfo& info);
+NodeInfo read_node_info(ByteReader& reader);
 
 // The payload of a telemetry packet. The packet's header names the relay.
 Bytes encode_relay_telemetry(const RelayTelemetry& telemetry);

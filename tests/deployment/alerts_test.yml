@@ -313,3 +313,40 @@ tests:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations:
               summary: "Gateway a drops blocks that the archive does not take, so cameras must resend them."
+
+  - name: A relay is discharged, hot, outdated and in a key rotation
+    interval: 5m
+    input_series:
+      - {series: 'ridgeline_node_battery_ratio{node="relay:8", site_id="R9"}', values: 0.2 0.19x3}
+      - {series: 'ridgeline_node_temperature_celsius{node="relay:8", site_id="R9"}', values: 80 81x3}
+      - {series: 'ridgeline_node_info{node="relay:8", version="0.5.0", accepted_mesh_key_id="3fa1"}', values: 1x300}
+      - {series: 'ridgeline_node_info{node="relay:9", version="0.5.1"}', values: 1x300}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: RidgelineBatteryLow, exp_alerts: []}
+      - eval_time: 11m
+        alertname: RidgelineBatteryLow
+        exp_alerts:
+          - exp_labels: {severity: warning, node: "relay:8", site_id: R9}
+            exp_annotations:
+              summary: "The battery of R9 is at 19%."
+      - {eval_time: 9m, alertname: RidgelineTemperatureHigh, exp_alerts: []}
+      - eval_time: 11m
+        alertname: RidgelineTemperatureHigh
+        exp_alerts:
+          - exp_labels: {severity: warning, node: "relay:8", site_id: R9}
+            exp_annotations:
+              summary: "R9 is at 81 C."
+      - {eval_time: 23h, alertname: RidgelineVersionsDiffer, exp_alerts: []}
+      - eval_time: 25h
+        alertname: RidgelineVersionsDiffer
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: "The nodes run 2 different versions."
+      - {eval_time: 23h, alertname: RidgelineKeyRotationUnfinished, exp_alerts: []}
+      - eval_time: 25h
+        alertname: RidgelineKeyRotationUnfinished
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: "Nodes that still accept two mesh keys: 1."

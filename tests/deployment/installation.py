@@ -72,6 +72,9 @@ class Installation:
         run_command("ffmpeg", "-v", "error", "-f", "lavfi", "-i", "testsrc2=size=320x180:rate=15:duration=2",
                     "-c:v", "libx264", "-b:v", "200k", "-g", "15", "-bf", "0", self.video_path)
         (directory / "console").mkdir()
+        for name, value in (("power_supply/BAT0/capacity", 64), ("thermal/thermal_zone0/temp", 41_200)):
+            (directory / "sensors" / name).parent.mkdir(parents=True)
+            (directory / "sensors" / name).write_text(f"{value}\n")
         (directory / "settings.toml").write_text(
             f"data_directory = '{directory}/data'\nvideo.source = '{self.video_path}'\n"
             f"http = {{console_directory = '{directory}/console', max_connection_count = {MAX_CONNECTION_COUNT}}}\n")
@@ -133,7 +136,9 @@ class Installation:
 
     def start_node(self, site):
         role = self.nodes[site]["directory"].partition("-")[0]
-        self.start_process(site, "ip", "netns", "exec", site, BINARY_DIRECTORY / f"ridgeline-{role}",
+        # `ip netns exec` gives each node its own mount namespace.
+        self.start_process(site, "ip", "netns", "exec", site, "sh", "-c", 'mount --bind "$0" /sys/class && exec "$@"',
+                           self.directory / "sensors", BINARY_DIRECTORY / f"ridgeline-{role}",
                            self.directory / "hosts" / site / "node.toml")
 
     def reload_node(self, site):
@@ -184,6 +189,9 @@ class Installation:
 
     def get_camera(self, site, gateway="G1"):
         return self.get_json(f"/cameras/{self.get_index(site)}", gateway)
+
+    def get_node(self, site: str) -> dict[str, object]:
+        return next((node for node in self.get_json("/nodes").get("nodes", []) if node["site_id"] == site), {})
 
     def wait_until_live(self, *sites):
         wait_until(lambda: all(self.get_camera(site, gateway).get("live")

@@ -180,10 +180,42 @@ class DeploymentTest(unittest.TestCase):
         installation.wait_until_live("C1")
         outage_query = self.wait_until_saved("C1")
         self.assertFalse(installation.get_camera("C-FAR")["live"])
+        line = f"mesh key or version mismatch: no frame from relay:{installation.get_index('R-OLD')} is authentic"
+        wait_until(lambda: line in installation.get_log_path("C-FAR").read_text(), "the mismatch is logged")
         installation.apply_action("R-OLD", "restart")
         installation.wait_until_live("C-FAR")
         timeline_path = f"/cameras/{installation.get_index('C-FAR')}/timeline?{outage_query}"
         wait_until(lambda: installation.get_json(timeline_path).get("spans"), "the video of the outage is saved")
+
+    def test_rotating_the_mesh_key_interrupts_no_stream_and_survives_reboots(self) -> None:
+        installation = self.installation
+        old_key_id = wait_until(lambda: installation.get_node("C1").get("mesh_key_id"), "C1 has reported")
+        for _ in range(3):
+            # C1 reaches only R3 and R4, so it needs the relay that reboots with the previous step's files.
+            with self.assert_uninterrupted("C1", "C2"):
+                actions = installation.deploy_sites("--rotate-mesh-key", skipped_site="R3")
+            self.assertEqual(set(actions.values()), {"reload"})
+            for site in ("R3", "R4"):
+                installation.stop_process(site)
+            wait_until(lambda: not installation.get_camera("C1")["live"], "C1 has no route")
+            installation.start_node("R3")
+            installation.wait_until_live("C1")
+            installation.apply_action("R3", "reload")
+            installation.start_node("R4")
+        for site in ("C1", "R4", "G1", "G2"):
+            wait_until(lambda: (node := installation.get_node(site))["mesh_key_id"] not in (old_key_id, None)
+                       and node["accepted_mesh_key_id"] is None, f"{site} reports only the new key")
+
+    def test_every_role_reports_its_version_and_sensors(self) -> None:
+        installation = self.installation
+        version = installation.run_ridgeline("--version").split()[-1]
+        expected = {"up": True, "version": version, "battery_percent": 64, "temperature_c": 41}
+        for site in ("C1", "R1", "G1", "G2", "A1"):
+            wait_until(lambda: expected.items() <= installation.get_node(site).items(), f"{site} reports {expected}")
+        status = installation.run_ridgeline("status", "--all", "--endpoints",
+                                            installation.output_directory / "endpoints.json")
+        self.assertRegex(status, rf"R1 \(relay:0\) +up +{version} +64% +41 C +[0-9a-f]{{4}}\n")
+        self.assertIn("lowest batteries: G1 64%", status)
 
     def test_no_network_carries_video_in_the_clear(self):
         video = self.installation.video_path.read_bytes()
@@ -263,14 +295,15 @@ class DeploymentTest(unittest.TestCase):
         installation = self.installation
         with self.assert_uninterrupted("C1", "C2"):
             self.assertEqual(installation.send_request("/healthz", headers={"X-Padding": "x" * 17_000})[0], 431)
-            self.assertEqual(installation.send_request("/api/v1/session", method="POST", body=b"x" * 5000)[0], 413)
+            self.assertEqual(installation.send_request("/api/v1/session", method="POST",
+                                                       headers={"Content-Length": "70000"})[0], 413)
             with contextlib.ExitStack() as connections:
                 for _ in range(MAX_CONNECTION_COUNT):
                     connections.enter_context(installation.open_connection())
                 # An earlier request that is still closing frees its slot later, so each attempt takes one more.
                 wait_until(lambda: connections.enter_context(installation.open_connection())
-                           and installation.send_request("/healthz")[0] == 503, "the gateway refuses a client")
-            wait_until(lambda: installation.send_request("/healthz")[0] == 200, "the gateway accepts clients again")
+                           and installation.send_request("/api/v1/gateways")[0] == 503, "the gateway refuses a client")
+            wait_until(lambda: installation.send_request("/api/v1/gateways")[0] == 200, "the gateway accepts clients")
 
     def test_a_connection_gets_only_the_stated_number_of_subscriptions(self):
         # Type 0 is ClientHeartbeat, 1 is Subscribe and 6 is StallNotice, whose cause 4 is slow_connection.

@@ -22,6 +22,14 @@ class FleetMonitorTest : public testing::Test {
     return descriptions;
   }
 
+  [[nodiscard]] std::map<NodeId, bool> get_relay_states() const {
+    std::map<NodeId, bool> states;
+    for (const FleetNode& node : monitor_.get_nodes()) {
+      if (directory_.get_sites().contains(node.id) && node.is_up.has_value()) states[node.id] = *node.is_up;
+    }
+    return states;
+  }
+
   DirectoryIndex directory_{
       {.sites = {{kIdleRelay}, {kSilentRelay}}, .site_ids = {{kIdleRelay, "R9"}, {{Role::kCamera, 2}, "C3"}}}, Key{}};
   FleetMonitor monitor_;
@@ -33,12 +41,12 @@ TEST_F(FleetMonitorTest, RelayIsDownAfterThreeMissedReportsOrIfItNeverReports) {
   };
   EXPECT_THAT(add_reading(0s, make_reading(0s)), IsEmpty());
   EXPECT_THAT(add_reading(94s, make_reading(94s)), IsEmpty());
-  EXPECT_THAT(monitor_.get_relay_states(), ElementsAre(Pair(kIdleRelay, true)));
+  EXPECT_THAT(get_relay_states(), ElementsAre(Pair(kIdleRelay, true)));
   EXPECT_THAT(add_reading(95s, make_reading(95s)),
               ElementsAre("R9 (relay:8) is down: no report", "relay:9 is down: no report"));
   EXPECT_THAT(add_reading(96s, make_reading(96s)), IsEmpty());
   EXPECT_THAT(add_reading(97s, make_reading(0s)), ElementsAre("R9 (relay:8) is up again"));
-  EXPECT_THAT(monitor_.get_relay_states(), ElementsAre(Pair(kIdleRelay, true), Pair(kSilentRelay, false)));
+  EXPECT_THAT(get_relay_states(), ElementsAre(Pair(kIdleRelay, true), Pair(kSilentRelay, false)));
 }
 
 TEST_F(FleetMonitorTest, ReportsEachLastingOutageOnce) {

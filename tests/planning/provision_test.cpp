@@ -154,6 +154,30 @@ TEST_F(ProvisionTest, ANewKeyRestartsOnlyItsHolders) {
   EXPECT_NE(read_text_file(output_directory / "gateways.pem"), certificates);
 }
 
+TEST_F(ProvisionTest, RotatesTheMeshKeyInThreeConfirmedSteps) {
+  provision_sites(kSites);
+  const Key old_key = load_node("relay-0").mesh.mesh_key;
+  const auto rotate_key = [&] { return provision_sites(kSites, {.rotates_mesh_key = true}); };
+  const auto take_step = [&] {
+    confirms_actions = true;
+    EXPECT_THAT(rotate_key(), ElementsAre("reload relay-0", "reload camera-0", "reload camera-1", "reload gateway-0"));
+    return load_node("relay-0").mesh.get_keys();
+  };
+  const auto [first_key, new_key] = take_step();
+  EXPECT_EQ(first_key, old_key);
+  EXPECT_NE(new_key.value(), old_key);
+  confirms_actions = false;
+  EXPECT_THAT(rotate_key, throws_config_error("not confirmed on"));
+  EXPECT_THAT(take_step(), testing::FieldsAre(*new_key, old_key));
+  EXPECT_THAT(take_step(), testing::FieldsAre(*new_key, std::nullopt));
+
+  take_step();
+  fs::remove(output_directory / "nodes/relay-0/keys.toml");
+  EXPECT_THAT(rotate_key, throws_config_error("not confirmed on r1."));
+  provision_sites(kSites, {.replaces_mesh_key = true});
+  EXPECT_FALSE(load_node("relay-0").mesh.accepted_mesh_key);
+}
+
 TEST_F(ProvisionTest, ARevocationIsListedUntilEachNodeIsConfirmed) {
   confirms_actions = false;
   provision_sites(kSites);

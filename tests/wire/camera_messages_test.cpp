@@ -127,7 +127,8 @@ TEST(FeedbackTest, RoundTripsSkipsLaterFieldsAndRejectsTruncation) {
 TEST(TelemetryTest, RoundTripsAndRejectsPartialLinks) {
   constexpr NodeId kRelay{Role::kRelay, 4};
   constexpr NodeId kNeighbor{Role::kGateway, 1};
-  const Bytes payload = encode_relay_telemetry({kRelay, 0.4, 300, {{kNeighbor, 0.8, 1.5}}});
+  const NodeInfo info{{1, 2, 3}, std::nullopt, -20, 4, 5};
+  const Bytes payload = encode_relay_telemetry({kRelay, 0.4, 300, {{kNeighbor, 0.8, 1.5}}, 60, info});
   const RelayTelemetry telemetry = decode_relay_telemetry(kRelay, payload).value();
   EXPECT_EQ(telemetry.relay, kRelay);
   EXPECT_DOUBLE_EQ(telemetry.utilization, 0.4);
@@ -136,9 +137,9 @@ TEST(TelemetryTest, RoundTripsAndRejectsPartialLinks) {
   EXPECT_EQ(telemetry.links[0].neighbor, kNeighbor);
   EXPECT_DOUBLE_EQ(telemetry.links[0].reception_rate, 0.8);
   EXPECT_EQ(telemetry.links[0].traffic_share, 1);
-  const std::size_t size_without_links = encode_relay_telemetry({}).size();
+  EXPECT_EQ(telemetry.info, info);
   for (const Bytes& mutation : list_length_mutations(payload)) {
-    EXPECT_EQ(decode_relay_telemetry(kRelay, mutation).has_value(), mutation.size() == size_without_links);
+    EXPECT_EQ(decode_relay_telemetry(kRelay, mutation).has_value(), mutation.size() >= payload.size());
   }
 }
 

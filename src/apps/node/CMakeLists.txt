@@ -1,5 +1,6 @@
 add_library(ridgeline_node_process STATIC node_process.cpp)
-target_compile_definitions(ridgeline_node_process PRIVATE RIDGELINE_VERSION="${PROJECT_VERSION}")
+target_compile_definitions(ridgeline_node_process PRIVATE RIDGELINE_VERSION="${PROJECT_VERSION}"
+  RIDGELINE_VERSION_NUMBERS=${PROJECT_VERSION_MAJOR},${PROJECT_VERSION_MINOR},${PROJECT_VERSION_PATCH})
 target_link_libraries(ridgeline_node_process PUBLIC ridgeline_config ridgeline_testbed_node PRIVATE CLI11::CLI11)
 
 # Builds ridgeline-<role>, linked to the remaining arguments. `ridgeline up` starts it from its own directory.

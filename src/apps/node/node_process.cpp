@@ -11,6 +11,7 @@
 #include "runtime/program.h"
 #include "runtime/radio_loop.h"
 #include "testbed/node/testbed_platform.h"
+#include "wire/radio_frame.h"
 
 namespace ridgeline {
 namespace {
@@ -53,12 +54,31 @@ NodeProcess::NodeProcess(std::filesystem::path config_path, NodeConfig config, s
                                                                make_recorder_name(config_.id))
                            : std::make_unique<Platform>();
   if (transport_) radio_ = platform_->make_radio_device(*transport_);
+  info_.version = {RIDGELINE_VERSION_NUMBERS};
+  store_key_ids(config_.mesh.get_keys());
+  if (!testbed_slot) sensors_.emplace();
+}
+
+void NodeProcess::store_key_ids(const MeshKeys& keys) {
+  if (!radio_) return;
+  info_.mesh_key_id = compute_mesh_key_id(keys.key);
+  info_.accepted_mesh_key_id = keys.accepted_key ? compute_mesh_key_id(*keys.accepted_key) : 0;
+}
+
+NodeInfo NodeProcess::get_node_info() const {
+  const SensorReading reading = sensors_ ? sensors_->get_reading() : SensorReading{};
+  NodeInfo info = info_;
+  info.battery_percent = reading.battery_percent;
+  info.temperature_c = reading.temperature_c;
+  return info;
 }
 
 NodeContext NodeProcess::make_context() const {
   NodeContext context = platform_->make_context(config_.id);
   if (radio_) context.radio = &radio_->get_radio();
   context.file_system = file_system_.get();
+  context.get_node_info = [this] { return get_node_info(); };
+  context.log_warning = [this](std::string_view message) { log_message(message); };
   return context;
 }
 
@@ -73,14 +93,17 @@ void NodeProcess::log_refusal(const ConfigError& error) const {
 std::optional<NodeConfig> NodeProcess::read_new_config() const try {
   NodeConfig config = load_node_config(config_path_);
   const auto get_fixed_settings = [](const NodeConfig& value) {
-    return std::tuple(value.id, value.mesh.mesh_key, value.camera_key, value.wired.key, value.radio.listen_address,
+    return std::tuple(value.id, value.camera_key, value.wired.key, value.radio.listen_address,
                       value.wired.listen_address, value.count_wired_nodes(Role::kGateway),
                       value.count_wired_nodes(Role::kArchive));
   };
   if (get_fixed_settings(config) != get_fixed_settings(config_)) {
-    throw ConfigError("a change of the node's name, own keys, listen addresses or set of wired peers needs a restart");
+    throw ConfigError(
+        "a change of the node's name, camera or wired key, listen addresses or set of wired peers needs a restart");
   }
-  const std::vector<std::string> keys = list_restart_keys(format_node_config(config_), format_node_config(config));
+  std::vector<std::string> keys = list_restart_keys(format_node_config(config_), format_node_config(config));
+  // config_ has the key of the boot, which may be several rotations old.
+  std::erase(keys, "mesh_key");
   if (!keys.empty()) log_message(fmt::format("restart to apply the change of {}", fmt::join(keys, ", ")));
   return config;
 } catch (const ConfigError& error) {
@@ -88,9 +111,11 @@ std::optional<NodeConfig> NodeProcess::read_new_config() const try {
   return std::nullopt;
 }
 
-void NodeProcess::apply_config(const NodeConfig& config, const ReloadHandler& on_reload) try {
+void NodeProcess::apply_config(Node& node, const NodeConfig& config, const ReloadHandler& on_reload) try {
   if (on_reload) on_reload(config);
   if (transport_) transport_->set_neighbors(config.radio.neighbors);
+  node.set_mesh_keys(config.mesh.get_keys());
+  store_key_ids(config.mesh.get_keys());
   log_message("reloaded " + config_path_.string());
 } catch (const ConfigError& error) {
   log_refusal(error);
@@ -127,7 +152,7 @@ void NodeProcess::run_radio_node(Node& node) {
     }
     if ((signals & 1U << SIGUSR1) != 0) log_metrics(node);
     if ((signals & 1U << SIGHUP) == 0) continue;
-    if (const std::optional<NodeConfig> config = read_new_config()) apply_config(*config);
+    if (const std::optional<NodeConfig> config = read_new_config()) apply_config(node, *config);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "config/node_config.h"
+#include "runtime/host_sensors.h"
 #include "runtime/platform.h"
 
 namespace ridgeline {
@@ -27,7 +28,7 @@ class NodeProcess {
   void log_message(std::string_view message) const;
   // For SIGHUP. The first may run on any thread. Each logs why it keeps the previous configuration, if it does.
   [[nodiscard]] std::optional<NodeConfig> read_new_config() const;
-  void apply_config(const NodeConfig& config, const ReloadHandler& on_reload = {});
+  void apply_config(Node& node, const NodeConfig& config, const ReloadHandler& on_reload = {});
   // For SIGUSR1.
   void log_metrics(const Node& node) const;
   // Runs a relay or a camera until the process is killed. On SIGTERM or SIGINT, a camera first stops its node.
@@ -35,6 +36,8 @@ class NodeProcess {
 
  private:
   void log_refusal(const ConfigError& error) const;
+  void store_key_ids(const MeshKeys& keys);
+  [[nodiscard]] NodeInfo get_node_info() const;
 
   std::filesystem::path config_path_;
   NodeConfig config_;
@@ -42,6 +45,9 @@ class NodeProcess {
   std::unique_ptr<FileSystem> file_system_;
   std::optional<UdpTransport> transport_;
   std::unique_ptr<UdpRadioDevice> radio_;
+  NodeInfo info_;
+  // Empty in the test bed, whose host's sensors are not the node's.
+  std::optional<SensorMonitor> sensors_;
 };
 
 // The main() of a node program. A node is stopped by any fatal signal.

@@ -37,11 +37,11 @@ class WiredRuntime {
     return {config.id, wired.key, wired.listen_address, wired.peers, wired.always_encrypts};
   }
 
-  void wait_for_signal(const Node& node, const NodeProcess::ReloadHandler& on_reload) {
+  void wait_for_signal(Node& node, const NodeProcess::ReloadHandler& on_reload) {
     signals_.async_wait([this, &node, on_reload](boost::system::error_code error, int signal_number) {
       if (error) return;
       if (signal_number == SIGHUP) {
-        reload_config(on_reload);
+        reload_config(node, on_reload);
       } else {
         process_.log_metrics(node);
       }
@@ -50,12 +50,13 @@ class WiredRuntime {
   }
 
   // A gateway's file lists every site. Parsing it on the protocol thread would stall all streams.
-  void reload_config(const NodeProcess::ReloadHandler& on_reload) {
-    boost::asio::post(reload_thread_, [this, on_reload] {
+  void reload_config(Node& node, const NodeProcess::ReloadHandler& on_reload) {
+    boost::asio::post(reload_thread_, [this, &node, on_reload] {
       std::optional<NodeConfig> config = process_.read_new_config();
       if (!config) return;
-      boost::asio::post(io_context_,
-                        [this, on_reload, config = *std::move(config)] { process_.apply_config(config, on_reload); });
+      boost::asio::post(io_context_, [this, &node, on_reload, config = *std::move(config)] {
+        process_.apply_config(node, config, on_reload);
+      });
     });
   }
 

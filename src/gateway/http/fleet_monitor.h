@@ -13,7 +13,19 @@ struct FleetReading {
   std::vector<RelaySnapshot> relays;
 };
 
-// Decides which relays are down, and describes each node's changes for the log. Thread-safe.
+struct FleetNode {
+  NodeId id;
+  // Empty while a node that was never heard has had too little time to report.
+  std::optional<bool> is_up;
+  // The last that it reported.
+  NodeInfo info;
+};
+
+// Such as "0.5.0" and "3fa1". Empty if the value is unknown.
+std::string format_version(Version version);
+std::string format_key_id(std::uint16_t key_id);
+
+// Decides which nodes are down, and describes each node's changes for the log. Thread-safe.
 class FleetMonitor {
  public:
   static constexpr Duration kReadingInterval = 1s;
@@ -25,19 +37,19 @@ class FleetMonitor {
   };
 
   std::vector<Change> add_reading(MonotonicTime now, const DirectoryIndex& directory, const FleetReading& reading);
-  // Whether each relay is up. Omits those that have had too little time to report yet.
-  [[nodiscard]] std::map<NodeId, bool> get_relay_states() const;
+  [[nodiscard]] std::vector<FleetNode> get_nodes() const;
 
  private:
   struct NodeState {
     // When it was last seen up, or first seen.
     MonotonicTime up_time;
-    bool is_reported_down = false;
+    std::optional<bool> is_up;
+    NodeInfo info;
   };
 
   mutable std::mutex mutex_;
   std::map<NodeId, NodeState> states_;
-  std::map<NodeId, bool> relay_states_;
+  std::vector<FleetNode> nodes_;
 };
 
 }  // namespace ridgeline

@@ -104,6 +104,7 @@ Task<> handle_list_cameras(Exchange& exchange);
 Task<> handle_get_camera(Exchange& exchange);
 Task<> handle_set_pin(Exchange& exchange);
 Task<> handle_list_relays(Exchange& exchange);
+Task<> handle_list_nodes(Exchange& exchange);
 Task<> handle_list_sites(Exchange& exchange);
 Task<> handle_status(Exchange& exchange);
 Task<> handle_liveness(Exchange& exchange);

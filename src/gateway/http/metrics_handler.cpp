@@ -103,6 +103,27 @@ void add_health_metrics(const HealthSnapshot& health, MetricSet& metrics) {
   }
 }
 
+void add_node_metrics(const FleetNode& node, MetricSet& metrics) {
+  const prometheus::ClientMetric::Label id{"node", to_string(node.id)};
+  if (node.id.role == Role::kRelay && node.is_up.has_value()) {
+    metrics.add_sample("relay_up", "1 while the relay's reports arrive.", *node.is_up, {id});
+  }
+  const NodeInfo& info = node.info;
+  if (node.is_up != true || info == NodeInfo{}) return;
+  metrics.add_sample("node_info", "Carries the node's version and the ids of its mesh keys.", 1,
+                     {id,
+                      {"version", format_version(info.version)},
+                      {"mesh_key_id", format_key_id(info.mesh_key_id)},
+                      {"accepted_mesh_key_id", format_key_id(info.accepted_mesh_key_id)}});
+  if (info.battery_percent) {
+    metrics.add_sample("node_battery_ratio", "The charge of the emptiest battery.", *info.battery_percent / 100.0,
+                       {id});
+  }
+  if (info.temperature_c) {
+    metrics.add_sample("node_temperature_celsius", "The hottest thermal zone.", *info.temperature_c, {id});
+  }
+}
+
 void add_server_metrics(const ServerState& server, MetricSet& metrics) {
   for (const SlotPool* pool : {&server.connection_slots, &server.export_slots, &server.snapshot_slots}) {
     const Labels labels{{"kind", pool->get_name()}};
@@ -144,9 +165,7 @@ Task<> handle_metrics(Exchange& exchange) {
     }
     for (const CameraSnapshot& camera : reading.cameras) add_camera_metrics(*directory, camera, metrics);
     add_health_metrics(reading.health, metrics);
-    for (const auto& [relay, is_up] : server.fleet_monitor.get_relay_states()) {
-      metrics.add_sample("relay_up", "1 while the relay's reports arrive.", is_up, {{"node", to_string(relay)}});
-    }
+    for (const FleetNode& node : server.fleet_monitor.get_nodes()) add_node_metrics(node, metrics);
     add_server_metrics(server, metrics);
     return metrics.format_text();
   };

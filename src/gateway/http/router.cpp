@@ -29,6 +29,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {kGet, "/api/v1/status", kViewer, handle_status},
     {kGet, "/api/v1/sites", kViewer, handle_list_sites},
     {kGet, "/api/v1/relays", kViewer, handle_list_relays},
+    {kGet, "/api/v1/nodes", kViewer, handle_list_nodes},
     {kGet, "/api/v1/holds", kViewer, handle_list_holds},
     {kPost, "/api/v1/holds", kOperator, handle_add_hold},
     {kDelete, "/api/v1/holds/{id}", kOperator, handle_release_hold},

@@ -80,6 +80,7 @@ class ServerState {
   FleetMonitor fleet_monitor;
   SharedResponse camera_list;
   SharedResponse relay_list;
+  SharedResponse node_list;
 
   StreamAdmission admission{config.limits.guaranteed_stream_count};
   SlotPool admission_wait_slots{config.limits.max_connection_count, "waiting streams"};

@@ -93,12 +93,25 @@ Json describe_archive(const DirectoryIndex& directory, const WiredNodeSnapshot& 
   return result;
 }
 
+Json describe_node(const DirectoryIndex& directory, const FleetNode& node) {
+  const auto convert_text = [](const std::string& text) { return text.empty() ? Json() : Json(text); };
+  return {{"node", to_string(node.id)},
+          {"site_id", directory.get_site_id(node.id)},
+          {"up", convert_optional(node.is_up)},
+          {"version", convert_text(format_version(node.info.version))},
+          {"battery_percent", convert_optional(node.info.battery_percent)},
+          {"temperature_c", convert_optional(node.info.temperature_c)},
+          {"mesh_key_id", convert_text(format_key_id(node.info.mesh_key_id))},
+          {"accepted_mesh_key_id", convert_text(format_key_id(node.info.accepted_mesh_key_id))}};
+}
+
 Json summarize_relays(const Exchange& exchange) {
   int up_count = 0;
   Json down_relays = Json::array();
-  for (const auto& [relay, is_up] : exchange.server.fleet_monitor.get_relay_states()) {
-    up_count += is_up ? 1 : 0;
-    if (!is_up) down_relays.push_back(describe_peer(*exchange.directory, {relay}));
+  for (const FleetNode& node : exchange.server.fleet_monitor.get_nodes()) {
+    if (node.id.role != Role::kRelay || !node.is_up.has_value()) continue;
+    up_count += *node.is_up ? 1 : 0;
+    if (!*node.is_up) down_relays.push_back(describe_peer(*exchange.directory, {node.id}));
   }
   return {{"up_count", up_count}, {"down", down_relays}};
 }
@@ -115,6 +128,13 @@ Task<std::string> format_relays(ServerState& server) {
   auto relays = co_await server.call_gateway(std::mem_fn(&Gateway::get_relays));
   auto format_body = [relays = std::move(relays), directory = server.get_directory()] {
     return format_json({{"relays", describe_all(*directory, relays, describe_relay)}});
+  };
+  co_return co_await call_on(server.workers.choose_executor(), std::move(format_body));
+}
+
+Task<std::string> format_nodes(ServerState& server) {
+  auto format_body = [nodes = server.fleet_monitor.get_nodes(), directory = server.get_directory()] {
+    return format_json({{"nodes", describe_all(*directory, nodes, describe_node)}});
   };
   co_return co_await call_on(server.workers.choose_executor(), std::move(format_body));
 }
@@ -161,6 +181,10 @@ Task<> handle_set_pin(Exchange& exchange) {
 
 Task<> handle_list_relays(Exchange& exchange) {
   return send_shared_response(exchange, exchange.server.relay_list, format_relays);
+}
+
+Task<> handle_list_nodes(Exchange& exchange) {
+  return send_shared_response(exchange, exchange.server.node_list, format_nodes);
 }
 
 Task<> handle_list_sites(Exchange& exchange) {

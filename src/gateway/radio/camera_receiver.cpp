@@ -27,6 +27,8 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
         mesh_(context, config, [this](MonotonicTime now, const DataFrame& frame) { handle_packet(now, frame); }),
         decoder_(context, *this) {}
 
+  void set_mesh_keys(const MeshKeys& keys) override { mesh_.set_mesh_keys(keys); }
+
   void handle_frame(MonotonicTime now, MonotonicTime arrival_time, ByteView frame) override {
     mesh_.handle_frame(now, arrival_time, frame);
   }
@@ -197,7 +199,8 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     if (status->is_primary && camera.session.is_current_boot()) {
       listener_.handle_camera_status(
           now, {id, status->next_block, status->pause_cause, camera.route, status->symbol_loss, status->gop_duration,
-                status->unsaved_bytes, status->lost_block_count, status->has_substream, status->frame_interval});
+                status->unsaved_bytes, status->lost_block_count, status->has_substream, status->frame_interval,
+                status->info});
     }
     return true;
   }

@@ -29,6 +29,7 @@ struct CameraStatus {
   bool has_substream = false;
   // The expected interval between frames of the main stream; 0 until a frame has been captured.
   Duration frame_interval{};
+  NodeInfo info;
 };
 
 // A gateway's radio side: the mesh endpoint, camera handshakes, decoding, verification and feedback.

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+namespace ridgeline {
+
+struct Version {
+  std::uint8_t major = 0;
+  std::uint8_t minor = 0;
+  std::uint8_t patch = 0;
+  bool operator==(const Version&) const = default;
+};
+
+// What every node reports about its program and its host.
+struct NodeInfo {
+  // All zero if unknown.
+  Version version;
+  std::optional<std::int8_t> battery_percent;
+  std::optional<std::int8_t> temperature_c;
+  // compute_mesh_key_id() of each of the MeshKeys, or 0 for none.
+  std::uint16_t mesh_key_id = 0;
+  std::uint16_t accepted_mesh_key_id = 0;
+  bool operator==(const NodeInfo&) const = default;
+};
+
+}  // namespace ridgeline
