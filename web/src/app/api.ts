@@ -50,6 +50,16 @@ export interface Relay {
   links: { neighbor: string; reception_rate: number; traffic_share: number }[];
 }
 
+export interface FleetNode {
+  node: string;
+  site_id: string;
+  /** Null until the gateway has run long enough to know. */
+  up: boolean | null;
+  version: string | null;
+  battery_percent: number | null;
+  temperature_c: number | null;
+}
+
 export interface ArchiveNode {
   site_id: string;
   up: boolean;

@@ -7,6 +7,7 @@ import { ThumbnailPoller } from "../video/thumbnail_poller";
 import {
   ApiError,
   type Camera,
+  type FleetNode,
   type GatewayStatus,
   type Relay,
   type RequestOptions,
@@ -20,6 +21,7 @@ import { endSession, listOrigins, session } from "./session";
 const CONNECTION_POLL_INTERVAL_MS = 100;
 const STATUS_INTERVAL_MS = 2000;
 const RELAYS_INTERVAL_MS = 4000;
+const NODES_INTERVAL_MS = 10_000;
 const GROUPS_INTERVAL_MS = 10_000;
 const SITES_INTERVAL_MS = 60_000;
 const RETRY_INTERVAL_MS = 2000;
@@ -42,6 +44,7 @@ export class Backend {
     const offsetMs = this.camerasLoadTimeMs.value - loadTimeMs;
     return indexByNode(relays.map((relay) => ({ ...relay, age_ms: Math.max(0, relay.age_ms + offsetMs) })));
   });
+  readonly nodes = signal<ReadonlyMap<string, FleetNode>>(new Map());
   readonly status = signal<GatewayStatus | null>(null);
   /** The origin of the gateway in use, or of the last one. */
   readonly origin = signal(location.origin);
@@ -80,7 +83,7 @@ export class Backend {
   }
 
   getNodeName(node: string): string {
-    return this.sites.value.get(node)?.name ?? node;
+    return this.sites.value.get(node)?.name ?? this.nodes.value.get(node)?.site_id ?? node;
   }
 
   getCameraName(camera: number): string {
@@ -127,6 +130,12 @@ export class Backend {
     return this.startPolling(RELAYS_INTERVAL_MS, async () => {
       const { relays } = await this.callApi<{ relays: Relay[] }>("relays");
       this.relayReports.value = { relays, loadTimeMs: getNowMs() };
+    });
+  }
+
+  startPollingNodes(): () => void {
+    return this.startPolling(NODES_INTERVAL_MS, async () => {
+      this.nodes.value = indexByNode((await this.callApi<{ nodes: FleetNode[] }>("nodes")).nodes);
     });
   }
 

@@ -1,5 +1,5 @@
 // One canvas draws the whole mesh. Thousands of Leaflet layers would take long enough to update to stall the video.
-import type { Camera, Relay, Site } from "../app/api";
+import type { Camera, FleetNode, Relay, Site } from "../app/api";
 import {
   DELAY_THRESHOLDS_MS,
   type Diagnosis,
@@ -8,6 +8,7 @@ import {
   listBottlenecks,
   listRouteNodes,
 } from "./diagnosis";
+import { describeNodeProblems } from "./fleet";
 import {
   type GeoPoint,
   getPosition,
@@ -48,6 +49,7 @@ export interface Scene {
   sites: ReadonlyMap<string, Site>;
   cameras: ReadonlyMap<number, Camera>;
   relays: ReadonlyMap<string, Relay>;
+  nodes: ReadonlyMap<string, FleetNode>;
   layers: Layers;
   rangeKm: number;
   selectedNode?: string;
@@ -257,6 +259,8 @@ export class MapPainter {
         const color = isRemovedCamera(node, scene.cameras) ? COLORS.unknown : COLORS.camera;
         this.paintCircle(point, relayRadius + 2.5, color, COLORS.background);
       }
+      const fleetNode = scene.nodes.get(node);
+      if (fleetNode && describeNodeProblems(fleetNode)) this.paintCircle(point, relayRadius + 6, null, COLORS.fair);
       if (node === scene.selectedNode) this.paintCircle(point, 12, null, COLORS.camera);
     }
   }

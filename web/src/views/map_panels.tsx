@@ -9,6 +9,7 @@ import { searchSites } from "../app/search";
 import { formatDuration } from "../app/time_text";
 import { copyLink } from "../app/toast";
 import { formatRelayLoad, listBottlenecks, listRouteNodes } from "../map/diagnosis";
+import { describeNodeProblems, listNodeFacts } from "../map/fleet";
 import { formatGeoPoint, parseGeoPoint } from "../map/coordinates";
 import { findIntendedSpot, type GeoPoint, getPosition, parseCameraNode, type Sighting } from "../map/geometry";
 import type { Bearing, Fix } from "../map/triangulation";
@@ -162,6 +163,7 @@ export function CameraPanel({ camera }: { camera: Camera }): JSX.Element {
         <LivePicture camera={camera.id} />
       </Tile>
       <CameraDetails camera={camera} />
+      <Facts facts={listNodeFacts(useBackend().nodes.value.get(`camera:${camera.id}`))} />
     </>
   );
 }
@@ -199,6 +201,7 @@ export function NodePanel({ node }: { node: string }): JSX.Element {
       <Facts
         facts={{
           ID: site?.site_id ?? false,
+          ...listNodeFacts(backend.nodes.value.get(node)),
           "Last report": report ? `${formatDuration(report.age_ms)} ago` : node.startsWith("relay:") && "none",
           Load: report ? formatPercent(report.utilization) : false,
           "Measured rate": report?.rate_mbit_s ? `${report.rate_mbit_s.toFixed(1)} Mbit/s` : false,
@@ -227,6 +230,7 @@ export function FaultPanel(): JSX.Element {
   const bottlenecks = listBottlenecks(backend.relays.value.values());
   const reducedCameras = backend.cameras.value?.filter((camera) => camera.reduced_quality_cause) ?? [];
   const darkCameras = backend.cameras.value?.filter((camera) => camera.stall_cause) ?? [];
+  const unhealthyNodes = [...backend.nodes.value.values()].filter(describeNodeProblems);
   return (
     <>
       <p class="muted">Click a spot to find the cameras that face it, or a camera or relay to see its state.</p>
@@ -240,6 +244,15 @@ export function FaultPanel(): JSX.Element {
           <a key={report.node} class="row" href={formatRoute({ view: "map", node: report.node })}>
             <span class="name">{backend.getNodeName(report.node)}</span>
             <span class="muted">{formatRelayLoad(report)}</span>
+          </a>
+        ))}
+      </div>
+      <h3>Nodes that need service: {unhealthyNodes.length}</h3>
+      <div class="rows">
+        {unhealthyNodes.map((entry) => (
+          <a key={entry.node} class="row" href={formatRoute({ view: "map", node: entry.node })}>
+            <span class="name">{backend.getNodeName(entry.node)}</span>
+            <span class="error">{describeNodeProblems(entry)}</span>
           </a>
         ))}
       </div>

@@ -40,6 +40,7 @@ export function MapView({ node, spot: typedSpot, bearings = [] }: MapRoute): JSX
   const hasCamera = camera !== undefined;
   // CameraDetails polls the relays while it is shown.
   useEffect(() => (hasCamera ? undefined : backend.startPollingRelays()), [backend, hasCamera]);
+  useEffect(() => backend.startPollingNodes(), [backend]);
   useShortcuts({ Escape: () => navigateTo({ view: "map" }) });
 
   const fixResult = computeFix(bearings, sites);
@@ -53,6 +54,7 @@ export function MapView({ node, spot: typedSpot, bearings = [] }: MapRoute): JSX
       sites,
       cameras,
       relays,
+      nodes: backend.nodes.value,
       spot,
       bearings,
       fix,
@@ -123,6 +125,7 @@ function Legend(): JSX.Element {
       ["✕", COLORS.poor, "dark camera"],
       ["●", COLORS.unknown, "not in service"],
       ["■", COLORS.route, "gateway"],
+      ["◎", COLORS.fair, "needs service"],
     ],
     "Relay load": [
       ["●", COLORS.good, "low"],

@@ -210,6 +210,21 @@ describe("workflows", () => {
     await page.waitForSelector(`.panel:has(h2:text-is("Far Relay")) dd:text-is("R1")`);
   });
 
+  it("shows a node's version, and lists one that is hot and low on battery", async (test) => {
+    // The test's host has no such sensors.
+    const addReadings = (page: Page) =>
+      page.route("**/api/v1/nodes", async (route) => {
+        const json = await (await route.fetch()).json();
+        const relay = json.nodes.find(({ node }: { node: string }) => node === "relay:1");
+        Object.assign(relay, { battery_percent: 12, temperature_c: 85 });
+        await route.fulfill({ json });
+      });
+    const page = await fixture.openConsole(test, "#/map", addReadings);
+    await page.click(`.panel .row:has-text("Far Relay"):has-text("battery 12%, 85 °C")`);
+    await page.locator(".facts", { hasText: /Version\d+\.\d+\.\d+Battery12%Temperature85 °C/ }).waitFor();
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+  });
+
   it("searches on / even if the sidebar is hidden", async (test) => {
     const page = await fixture.openConsole(test, "#/wall?cameras=1");
     await page.keyboard.press("s");
