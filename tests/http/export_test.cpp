@@ -196,7 +196,7 @@ TEST_F(ExportTest, RecoveryPointsGiveExportsTimeLapsesAndSnapshots) {
     EXPECT_GT(compare_picture(times[0]), 30);
     for (const std::string& query :
          {"at=" + format_utc(kFootageStart + start + 2100ms), std::string("max_age_s=600")}) {
-      const HttpResponse snapshot = send_get(kCameraPath + "/snapshot.jpg?" + query);
+      const HttpResponse snapshot = send_get(fmt::format("{}/snapshot.jpg?{}", kCameraPath, query));
       write_file("received", Bytes(snapshot.body().begin(), snapshot.body().end()));
       EXPECT_GT(compare_picture(std::string(snapshot["Ridgeline-Capture-Time"])), 28) << query;
     }

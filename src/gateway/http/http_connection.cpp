@@ -209,7 +209,9 @@ Task<> HttpConnection::write_header(http::status status, std::string_view conten
 
 Task<> HttpConnection::write_buffers(std::span<const asio::const_buffer> buffers) {
   start_timeout();
-  co_await asio::async_write(stream_, buffers, asio::use_awaitable);
+  // The default condition limits each system call to 64 KiB.
+  const auto get_max_size = [](const boost::system::error_code& error, std::size_t) { return error ? 0 : SIZE_MAX; };
+  co_await asio::async_write(stream_, buffers, get_max_size, asio::use_awaitable);
   stop_timeout();
 }
 

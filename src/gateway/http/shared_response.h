@@ -32,7 +32,7 @@ class SharedResponse {
   using Clock = std::chrono::steady_clock;
 
   static constexpr int kRestFactor = 30;
-  static constexpr std::chrono::milliseconds kMaxRest{500};
+  static constexpr std::chrono::milliseconds kMaxRest{900};
 
   // Returns true if nothing serves the waiters yet.
   bool add_waiter(Waiter waiter) {
