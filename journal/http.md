@@ -54,14 +54,14 @@ a 4 s outage, a camera reboot and a 15 s outage.
 
 ## Connections per address
 
-The default of 512 lets a dispatch room of 60 browsers share one NAT address, and leaves three quarters of the server's
+The default of 512 lets a dispatch room of 60 browsers share one NAT address, and leaves most of the server's
 connections to others. Loopback is not exempt, so a reverse proxy needs the setting raised.
 
 ## Sessions
 
-Gateways hold only soft state, so a session is a signed token, not a table entry. Failover then needs no replication. The
-costs: logging out does not revoke a copied token, and the console's script can read the token, which it needs for the
-other gateways.
+A session is a signed token, not a table entry, so failover needs no replication. At first a logout only cleared the cookie,
+and a second window stayed live. Gateways now replicate and store the hashes of ended sessions, so a login still needs only one
+gateway. The console's script can read the token, because a cookie does not reach another host name.
 
 ## What failed
 
