@@ -32,6 +32,10 @@ void CameraRecord::merge_picture(const PictureReport& report) {
 
 void CameraRecord::merge_status(const StatusReport& report) {
   if (status && report.arrival_time < status->arrival_time) return;
+  if (status && status->status.pause_cause && !report.status.pause_cause) {
+    ended_pause_cause = *status->status.pause_cause;
+    resume_time = report.arrival_time;
+  }
   status = report;
   if (report.status.pause_cause == GapCause::kCongestion) congestion_time = report.arrival_time;
 }
@@ -53,6 +57,8 @@ std::optional<GapCause> CameraRecord::find_stall_cause(MonotonicTime now, const 
   const bool has_status =
       status && status->arrival_time > quiet_since + kMinStatusDelay && now - status->arrival_time < kStatusTimeout;
   if (has_status && status->status.pause_cause) return status->status.pause_cause;
+  // The first block after a pause is still filling.
+  if (has_status && resume_time > quiet_since && now < resume_time + kMaxFillTime) return ended_pause_cause;
   const GapCause loss_cause = find_loss_cause(now, monitor);
   if (!has_status) {
     if (!picture) return GapCause::kNoRoute;

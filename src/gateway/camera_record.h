@@ -11,6 +11,9 @@ struct CameraRecord {
   std::optional<StatusReport> status;
   // When the camera last reported that it sheds video.
   MonotonicTime congestion_time = kDistantPast;
+  // The cause of the last pause that has ended, and when a status first said so.
+  GapCause ended_pause_cause = GapCause::kCameraSilent;
+  MonotonicTime resume_time = kDistantPast;
 
   // These ignore what is older than the record.
   void merge_picture(const PictureReport& report);

@@ -41,6 +41,23 @@ TEST_P(StallCause, SourceThatPausesIsSilentBeforeItsStatusSaysSo) {
   EXPECT_THAT(list_causes(Kind::kStall), ElementsAre(GapCause::kCameraSilent));
 }
 
+TEST_P(StallCause, ResumedSourceKeepsItsCauseWhileItsFirstBlockFills) {
+  camera.sends_statuses = false;
+  camera.next_capture_time = Duration::max();
+  for (int index = 0; index < 8; ++index) {
+    cluster.send_status(0, 0, GapCause::kWaitingForKeyframe);
+    cluster.run_for(250ms);
+  }
+  // A camera skips a block number after damage.
+  cluster.capture_block(0);
+  cluster.send_status(0, 0, std::nullopt);
+  cluster.run_for(500ms);
+  EXPECT_EQ(get_snapshot().stall_cause, GapCause::kWaitingForKeyframe);
+  cluster.send_status(0, 0, std::nullopt);
+  cluster.run_for(700ms);
+  EXPECT_EQ(get_snapshot().stall_cause, GapCause::kRadioLoss);
+}
+
 TEST_P(StallCause, OneFrameInThreeSecondsIsNoStall) {
   camera.next_capture_time = Duration::max();
   camera.block_duration = 0s;
