@@ -13,7 +13,7 @@ from pathlib import Path
 SCENARIO_PATH = Path(__file__).with_name("load.toml")
 HEADER = ("| cameras | viewers | HTTP threads | protocol | decoder | wired | HTTP | PSS, MiB | on time | saved "
           "| p99, ms |")
-THREAD_GROUPS = ("protocol", "decoder", "wired", "http")
+THREAD_GROUPS = ("protocol", "decoder", "wired", "video")
 
 
 def find_gateway(parent_pid: int) -> Path:
