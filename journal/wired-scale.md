@@ -40,3 +40,26 @@ which changes the archive's; it measured 4 s.
 | before, 10 gateways | 753 | 2,314 | 7,978 | 11,045 | 290 | 686 |
 | before, 100 gateways | 7,900 | 5,335 | 13,194 | 26,429 | 658 | 1,212 |
 | after, 10 gateways | 749 | 1,897 | 8,026 | 10,673 | 292 | 682 |
+| after, 100 gateways | 1,245 | 2,033 | 13,506 | 16,784 | 80, too low | 543, too low |
+
+Shortening the run was a mistake. Cameras that boot together are refreshed together, every 20 s at that size, and the 4 s
+missed it. Refreshes ride on heartbeats, so the message counts hold. Adding all 292 kB of the region's peer traffic bounds
+the bytes at 372 and 835 kB. The benchmark measures 20 s again.
+
+The busiest of 100 gateways exchanges 65,537 messages, against 12,068, all but about 4,000 with viewers. Zipf viewers
+concentrate on a few cameras, and each gateway that a viewer follows costs 20 heartbeats a second.
+
+## The limit of one gateway
+
+`bench/gateway/load.toml` in `up`, one run each, on 32 shared cores, with the two recording viewers:
+
+| cameras | dispatchers | protocol thread, cores | on time |
+| --- | --- | --- | --- |
+| 400 | 60 | 0.51, and 0.24 for the decoder | 1 |
+| 400 | 0 | 0.36 | 1 |
+| 700 | 0 | 0.45 | 0.9996 |
+| 1,000 | 0 | 0.56, and 0.36 waiting for a core; the host was overloaded | 0.25 |
+
+By extrapolation the decoder thread saturates near 1,600 cameras, and the protocol thread at 2,000 to 2,500. The latter's
+profile is flat: 26% kernel, 11% frame MACs, 8% allocation, and no other function above 4%. So 3,000 cameras need a decoder
+sharded by camera, and the mesh endpoint on a thread of its own. Neither is built.

@@ -66,6 +66,7 @@ class MeteredNode final : public Node, private WiredNetwork {
 };
 
 // Per gateway, as in the region: 200 cameras, 1.5 archive nodes and 30 dispatchers.
+// duration_s covers one refresh of a directory of 20,000 cameras.
 Scenario make_scenario(int gateway_count) {
   constexpr int kSpacingKm = 8;
   int row_count = static_cast<int>(std::sqrt(gateway_count));
@@ -78,7 +79,7 @@ Scenario make_scenario(int gateway_count) {
   }
   return parse_scenario(fmt::format(R"(
       warmup_s = 12
-      duration_s = 4
+      duration_s = 20
       video.bitrate_kbit_s = 32
       video.frame_rate = 4
       viewers.count = {}
