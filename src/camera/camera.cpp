@@ -85,12 +85,13 @@ class Camera final : public Node {
     return {.price = client.get_route().price,
             .load_cost = client.get_route().load_cost,
             .is_connected = client.is_connected(),
-            .is_watched = client.is_watched(now),
+            .watcher_count = client.get_watcher_count(now),
             .is_substream_requested = client.is_substream_requested(now),
             .has_substream = has_substream(now),
             .bytes_per_second = main_stream_.get_bytes_per_second() * main_stream_.sender.get_send_ratio(),
             .gop_duration = main_stream_.capture.get_builder().get_gop_duration(),
-            .has_overdue_block = main_stream_.sender.has_overdue_block(now)};
+            .has_overdue_block = main_stream_.sender.has_overdue_block(now),
+            .confirmation_wait = main_stream_.sender.get_confirmation_wait(now)};
   }
 
   [[nodiscard]] StatusMessage make_status(MonotonicTime now) const {

@@ -10,19 +10,22 @@ constexpr Duration kStandbyInterval = 5s;
 constexpr Duration kPrimaryLinger = 2s;
 // Covers a gateway switch, after which the new gateway may not yet know the demand.
 constexpr Duration kWatchedLinger = 3s;
-// A gateway's first feedback can date a boot's footage, so it must not have waited in a paused node.
-constexpr Duration kMaxFirstRoundTrip = 2s;
+// A gateway's first feedback can date a boot's footage, so it must not have waited in a queue or a paused node.
+// The limit doubles for a route on which the whole handshake has been slower.
+constexpr Duration kMaxFirstRoundTrip = 1s;
 // After this long without any route, blocks are only spooled. Queued, they would flood the route when it returns.
 constexpr Duration kRouteTimeout = 1s;
 constexpr double kMetresPerLoadCost = 2000;
-constexpr double kMetresPerMs = 0;
+// Prices count by their logarithm: a queue outweighs a long detour to an idle gateway, but not to one with a queue too.
+constexpr double kMetresPerLogPrice = 12'000;
+constexpr Duration kPriceScale = 30ms;
 constexpr double kSwitchMarginM = 1000;
 // Switches per second, per metre of gain beyond the margin. Between two loaded gateways, six times the first rate makes
 // the cameras oscillate. The second is added toward an idle gateway, and falls by a factor of e per kIdleCostScale.
-constexpr double kLoadedSwitchRate = 1e-5;
-constexpr double kIdleSwitchRate = 2.5e-4;
-constexpr double kIdleCostScale = 3;
-constexpr double kPeakCostDecaySeconds = 8;
+constexpr double kLoadedSwitchRate = 6e-7;
+constexpr double kIdleSwitchRate = 5e-5;
+constexpr double kIdleCostScale = 15;
+constexpr double kPeakCostDecaySeconds = 4;
 // The first gateway to answer need not be the nearest, so a camera that has just started moves sooner.
 constexpr std::uint64_t kStartupStatusCount = 16;
 // A difference that load cannot explain: the gateway has made itself a last resort.
@@ -49,20 +52,28 @@ std::optional<FeedbackMessage> GatewayClient::open_feedback(MonotonicTime now, G
   if (!feedback || match == contacts_.end()) return std::nullopt;
 
   Contact& contact = match->second;
+  const Duration max_round_trip = kMaxFirstRoundTrip * (is_in_handshake(contact) ? 1 : 2);
   const bool is_same_boot = contact.echo && contact.echo->gateway_boot_id == opened->nonce.sender_boot_id;
   if ((is_same_boot && opened->nonce.counter <= contact.feedback_counter) ||
       static_cast<std::uint32_t>(status_counter_) - feedback->status_counter >= status_times_.size() ||
-      (!contact.echo && now - status_times_[feedback->status_counter % status_times_.size()] > kMaxFirstRoundTrip)) {
+      (!contact.echo && now - status_times_[feedback->status_counter % status_times_.size()] > max_round_trip)) {
     return std::nullopt;
   }
   contact.echo = {opened->nonce.sender_boot_id, feedback->gateway_time, now};
   contact.feedback_counter = opened->nonce.counter;
   contact.has_clock_bound = feedback->has_clock_bound;
   contact.unanswered_count = 0;
-  if (!is_same_boot || (feedback->is_watched && !is_watched(now))) contact.status_time = kDistantPast;
-  if (feedback->is_watched) watched_until_ = now + kWatchedLinger;
+  if (!is_same_boot || (feedback->watcher_count > 0 && !is_watched(now))) contact.status_time = kDistantPast;
+  if (feedback->watcher_count > 0 && feedback->watcher_count >= get_watcher_count(now)) {
+    watcher_count_ = feedback->watcher_count;
+    watched_until_ = now + kWatchedLinger;
+  }
   if (feedback->is_substream_requested) substream_requested_until_ = now + kWatchedLinger;
   return feedback;
+}
+
+bool GatewayClient::is_in_handshake(const Contact& contact) const {
+  return !contact.has_clock_bound && contact.unanswered_count <= 4 * max_unanswered_count_;
 }
 
 bool GatewayClient::is_answering(const Contact& contact) const {
@@ -71,7 +82,7 @@ bool GatewayClient::is_answering(const Contact& contact) const {
 
 Duration GatewayClient::get_status_interval(MonotonicTime now, const Contact& contact) const {
   const bool is_in_use = now - contact.primary_time < kPrimaryLinger;
-  if (!contact.has_clock_bound && contact.unanswered_count <= 4 * max_unanswered_count_) return kHandshakeInterval;
+  if (is_in_handshake(contact)) return kHandshakeInterval;
   return is_in_use || contact.unanswered_count > 1 ? kPrimaryInterval : kStandbyInterval;
 }
 
@@ -109,8 +120,9 @@ void GatewayClient::select_primary(MonotonicTime now, Duration elapsed) {
     if (!route.is_reachable()) continue;
     Contact& contact = contacts_[route.gateway];
     contact.peak_cost = std::max<double>(route.load_cost, contact.peak_cost * peak_decay);
+    contact.peak_price_s = std::max(to_seconds(route.price), contact.peak_price_s * peak_decay);
     const double cost = route.distance_m + kMetresPerLoadCost * route.load_cost +
-                        kMetresPerMs * to_milliseconds(route.price) +
+                        kMetresPerLogPrice * std::log1p(contact.peak_price_s / to_seconds(kPriceScale)) +
                         (is_answering(contact) ? 0 : kSilentGatewayPenaltyM);
     if (route.gateway == primary_) primary_cost = cost;
     if (cost < best_cost) {
@@ -127,7 +139,8 @@ void GatewayClient::select_primary(MonotonicTime now, Duration elapsed) {
   const double gain_m = primary_cost - best_cost;
   const bool is_starting = status_counter_ < kStartupStatusCount && gain_m > kSwitchMarginM && best->load_cost < 1;
   const double rate_per_metre =
-      kLoadedSwitchRate + kIdleSwitchRate * std::exp(-contacts_[best->gateway].peak_cost / kIdleCostScale);
+      kLoadedSwitchRate + kIdleSwitchRate * std::exp(-contacts_[best->gateway].peak_cost / kIdleCostScale -
+                                                     contacts_[best->gateway].peak_price_s / to_seconds(kPriceScale));
   const double switch_probability =
       to_seconds(elapsed) * (is_starting ? 1 : rate_per_metre * (gain_m - kSwitchMarginM));
   if (gain_m > kImmediateSwitchMarginM || random_.draw_bernoulli(switch_probability)) {

@@ -33,6 +33,7 @@ class GatewayClient {
   // To the primary gateway. Its costs are 0 during an outage.
   [[nodiscard]] RouteAdvertisement get_route() const;
   [[nodiscard]] bool is_watched(MonotonicTime now) const { return now < watched_until_; }
+  [[nodiscard]] int get_watcher_count(MonotonicTime now) const { return is_watched(now) ? watcher_count_ : 0; }
   [[nodiscard]] bool is_substream_requested(MonotonicTime now) const { return now < substream_requested_until_; }
 
  private:
@@ -41,12 +42,15 @@ class GatewayClient {
     std::uint64_t feedback_counter = 0;
     bool has_clock_bound = false;
     int unanswered_count = 0;
-    // The route's recent peak load cost. A loaded gateway looks idle between bursts of synchronized keyframes.
+    // The route's recent peak load cost and price. A loaded gateway looks idle between bursts of synchronized
+    // keyframes.
     double peak_cost = 0;
+    double peak_price_s = 0;
     MonotonicTime status_time = kDistantPast;
     MonotonicTime primary_time = kDistantPast;
   };
 
+  [[nodiscard]] bool is_in_handshake(const Contact& contact) const;
   [[nodiscard]] bool is_answering(const Contact& contact) const;
   [[nodiscard]] Duration get_status_interval(MonotonicTime now, const Contact& contact) const;
 
@@ -64,6 +68,7 @@ class GatewayClient {
   std::uint64_t status_counter_ = 0;
   // The send times of the statuses that feedback may answer, by counter.
   std::array<MonotonicTime, 64> status_times_{};
+  int watcher_count_ = 0;
   MonotonicTime watched_until_ = kDistantPast;
   MonotonicTime substream_requested_until_ = kDistantPast;
 };

@@ -9,9 +9,11 @@ namespace {
 constexpr Duration kMaxRepairAge = kLiveDeadline + kBlockDuration;
 constexpr Duration kRetention = kMaxRepairAge + 500ms;
 // Leaves time for the substream to replace the block. A paced block has no limit, since its confirmation is often lost.
-constexpr Duration kMaxConfirmationTimeout = 800ms;
+constexpr Duration kMaxConfirmationTimeout = 500ms;
 // Waiting for its predecessor must not make a block late.
 constexpr Duration kMaxHoldAge = 1400ms;
+// Of a block's source symbols.
+constexpr double kSmallRepairShare = 0.25;
 // For a paced block that starts late.
 constexpr Duration kMinPacingWindow = 200ms;
 
@@ -152,7 +154,7 @@ bool LiveSender::can_arrive(MonotonicTime now, MonotonicTime capture_time, Durat
 }
 
 bool LiveSender::may_repair(MonotonicTime now, const Entry& entry) const {
-  return uplink_.rate_controller.may_repair() && can_arrive(now, entry.header.capture_time, kMaxRepairAge);
+  return uplink_.rate_controller.may_repair(false) && can_arrive(now, entry.header.capture_time, kMaxRepairAge);
 }
 
 // After a change of primary, a block stays with a gateway that still works.
@@ -170,7 +172,7 @@ MonotonicTime LiveSender::probe_block(MonotonicTime now, Entry& entry) {
   OutgoingBlock& block = entry.block.value();
   if (!block.is_finished()) return kNever;
   if (now >= entry.probe_time) {
-    if (may_repair(now, entry)) block.send_repair_symbols(1, make_sink(now, entry));
+    send_repair(now, entry, 1);
     entry.probe_time = now + timer_.get_timeout();
   }
   return can_arrive(now, entry.header.capture_time, kMaxRepairAge) ? entry.probe_time : kNever;
@@ -179,13 +181,27 @@ MonotonicTime LiveSender::probe_block(MonotonicTime now, Entry& entry) {
 void LiveSender::repair_block(MonotonicTime now, Entry& entry, std::size_t received_count) {
   OutgoingBlock& block = entry.block.value();
   // A report that soon after a repair cannot include it.
-  if (!block.is_finished() || !may_repair(now, entry) || now - entry.repair_time < timer_.get_mean_delay()) return;
+  if (!block.is_finished() || now - entry.repair_time < timer_.get_mean_delay()) return;
   const std::size_t source_count = block.count_source_symbols();
   // Source symbols cost no arithmetic.
-  if (4 * received_count < source_count) return restart_block(now, entry);
-  block.send_repair_symbols(std::max(source_count, received_count + 1) - received_count, make_sink(now, entry));
+  if (4 * received_count < source_count && may_repair(now, entry)) return restart_block(now, entry);
+  if (!send_repair(now, entry, std::max(source_count, received_count + 1) - received_count)) return;
   entry.repair_time = now;
   entry.probe_time = now + timer_.get_timeout();
+}
+
+// A small repair passes the queues in which the missing symbols are waiting.
+bool LiveSender::send_repair(MonotonicTime now, Entry& entry, std::size_t symbol_count) {
+  OutgoingBlock& block = entry.block.value();
+  const RateController& controller = uplink_.rate_controller;
+  const bool is_small =
+      static_cast<double>(symbol_count - 1) < kSmallRepairShare * static_cast<double>(block.count_source_symbols());
+  if (!controller.may_repair(is_small) || !can_arrive(now, entry.header.capture_time, kMaxRepairAge)) return false;
+  block.send_repair_symbols(
+      symbol_count,
+      uplink_.make_sink(now, entry.gateway, is_small ? controller.get_main_class(true) : get_packet_class(entry),
+                        sent_bytes_));
+  return true;
 }
 
 void LiveSender::restart_block(MonotonicTime now, Entry& entry) {
@@ -206,6 +222,18 @@ std::optional<MonotonicTime> LiveSender::find_break_time(MonotonicTime now) cons
   std::optional<MonotonicTime> break_time = earlier_break_time_;
   for (const Entry& entry : entries_) update_break_time(now, entry, break_time);
   return break_time;
+}
+
+Duration LiveSender::get_confirmation_wait(MonotonicTime now) const {
+  MonotonicTime complete_time = now;
+  for (const Entry& entry : entries_) {
+    if (entry.block) {
+      complete_time = std::min(complete_time, entry.complete_time);
+    } else if (!entry.is_confirmed || entry.header.is_keyframe) {
+      complete_time = now;
+    }
+  }
+  return now - complete_time;
 }
 
 bool LiveSender::has_overdue_block(MonotonicTime now) const {

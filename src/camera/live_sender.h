@@ -38,6 +38,8 @@ class LiveSender {
   // on schedule, back to a confirmed keyframe or to the stream's start.
   [[nodiscard]] std::optional<MonotonicTime> find_break_time(MonotonicTime now) const;
   [[nodiscard]] bool has_overdue_block(MonotonicTime now) const;
+  // How long the oldest unconfirmed block has waited, of those after the last skipped block or confirmed keyframe.
+  [[nodiscard]] Duration get_confirmation_wait(MonotonicTime now) const;
   // Whether a block that was captured at `capture_time` and is sent now is likely to arrive within `max_age`.
   [[nodiscard]] bool can_arrive(MonotonicTime now, MonotonicTime capture_time, Duration max_age) const;
   // Of the newest block that was sent.
@@ -71,6 +73,7 @@ class LiveSender {
   void follow_primary(MonotonicTime now, Entry& entry);
   MonotonicTime probe_block(MonotonicTime now, Entry& entry);
   void repair_block(MonotonicTime now, Entry& entry, std::size_t received_count);
+  bool send_repair(MonotonicTime now, Entry& entry, std::size_t symbol_count);
   static void restart_block(MonotonicTime now, Entry& entry);
   static void update_break_time(MonotonicTime now, const Entry& entry, std::optional<MonotonicTime>& break_time);
 

@@ -7,26 +7,36 @@
 namespace ridgeline {
 namespace {
 
-// Bids spread over a range, so that a price selects a subset of the cameras. The lowest exceeds what bursts of
-// keyframes cause on a route that keeps up, and the highest leaves a block's slowest packets time to arrive.
-constexpr Duration kMinBid = 100ms;
-constexpr Duration kMinWatchedBid = 400ms;
-constexpr Duration kBidRange = 300ms;
-constexpr Duration kWatchedBidRange = 300ms;
-constexpr double kDecayExponent = 3;
-constexpr double kPacedBidScale = 1;
-// A camera of this rate is in the middle of the range, and one of 7 times the rate at its bottom.
+// An unwatched camera bids up to kBidRange by its rank. That is short, so a mesh that keeps up starves no one. One that
+// has been shedding bids up to kProbation less, so its attempt to resume takes only the airtime that the others leave.
+constexpr Duration kBidRange = 200ms;
+constexpr Duration kProbation = 800ms;
+// The most watched cameras pass any queue that a packet can survive.
+constexpr Duration kMinWatchedBid = 1300ms;
+constexpr Duration kWatchedBidRange = 2s;
+// A camera of this rate has a middle rank, and one of 7 times the rate the lowest.
 constexpr double kTypicalBytesPerSecond = 1.5e6 / 8;
 constexpr double kRateWeight = 0.25;
-// Each camera's place in the range also rises and falls with this period, so that equal cameras take turns.
+// Each camera's rank also rises and falls with this period, so that equal cameras take turns.
 constexpr Duration kRotationPeriod = 240s;
-// Shedding takes effect at once and resuming only at a keyframe. With that lag, cameras that resumed at every dip of
-// the price would make it oscillate. So they wait for its peak to decay: slowly on a route of kSaturatedLoadCost or
-// more, and ever faster on one with room.
-constexpr Duration kPeakDecayTime = 6s;
-constexpr double kSaturatedLoadCost = 10;
+constexpr Duration kShedMemory = 6s;
+
+// A block whose confirmation takes longer is late or overtaken, so the rest of its GOP is not worth sending.
+constexpr Duration kShedDelay = 1300ms;
+// Below this price, a failure rather than a queue explains a missing block.
 constexpr Duration kCongestedPrice = 100ms;
-constexpr int kShedOnOverdue = 0;
+// The terms of the pressure, in units of load cost. kFreeCost is that of a route whose last relay is just saturated.
+constexpr Duration kPriceUnit = 80ms;
+constexpr double kFreeCost = 8;
+constexpr double kCostPerRank = 5;
+constexpr double kWatchedCost = 10;
+// An unwatched camera yields to a pressure that has outlasted a burst or a fade, even though its own blocks arrive.
+constexpr double kEvictionPressure = 8;
+constexpr Duration kEvictionDelay = 1500ms;
+// Pacing leaves a block less of its deadline for queues.
+constexpr double kPacedPriceWeight = 4;
+// The substream continues after a block was overdue, since the next loss would be detected almost too late to replace.
+constexpr Duration kSubstreamHold = 10s;
 // Half of the longest gap allowed, so that one lost keyframe does not exceed it.
 constexpr Duration kMaxKeyframeInterval = 5s;
 
@@ -45,30 +55,42 @@ RateController::RateController(const ProtocolOptions& options, std::uint64_t ran
     : is_substream_enabled_(parse_switches(options).has_substream),
       is_repair_enabled_(parse_switches(options).has_repair && options.link_retry_limit != 0),
       random_(random_seed),
-      bid_scale_(options.link_retry_limit < 0 ? 1 : kPacedBidScale),
-      bid_phase_(random_.draw_unit()) {}
+      price_weight_(options.link_retry_limit < 0 ? 1 : kPacedPriceWeight),
+      rank_phase_(random_.draw_unit()) {}
 
 void RateController::set_conditions(MonotonicTime now, const Conditions& conditions) {
   conditions_ = conditions;
   const double elapsed_s = to_seconds(now - std::exchange(conditions_time_, now));
-  bid_phase_ = std::fmod(bid_phase_ + elapsed_s / to_seconds(kRotationPeriod), 1);
-  const double decay_time_s = to_seconds(kPeakDecayTime) *
-                              std::pow(std::clamp(conditions.load_cost / kSaturatedLoadCost, 0.1, 1.0), kDecayExponent);
-  const double price_s = to_seconds(conditions.price);
-  peak_price_s_ = price_s + std::max(0.0, peak_price_s_ - price_s) * std::exp(-elapsed_s / decay_time_s);
+  rank_phase_ = std::fmod(rank_phase_ + elapsed_s / to_seconds(kRotationPeriod), 1);
+  shed_share_ = std::lerp(is_shedding_ ? 1.0 : 0.0, shed_share_, std::exp(-elapsed_s / to_seconds(kShedMemory)));
+  if (conditions.has_overdue_block) overdue_time_ = now;
+  if (compute_pressure() <= kEvictionPressure) relief_time_ = now;
+}
+
+double RateController::compute_rank() const {
+  const double rate_ratio = std::max(1.0, conditions_.bytes_per_second) / kTypicalBytesPerSecond;
+  const double share = std::clamp(2 * std::abs(rank_phase_ - 0.5) - kRateWeight * std::log(rate_ratio), 0.0, 1.0);
+  return is_watched() ? 1 - 1 / (conditions_.watcher_count + share) : share;
 }
 
 Duration RateController::compute_bid() const {
-  const double rate_ratio = std::max(1.0, conditions_.bytes_per_second) / kTypicalBytesPerSecond;
-  const double share = std::clamp(2 * std::abs(bid_phase_ - 0.5) - kRateWeight * std::log(rate_ratio), 0.0, 1.0);
-  return from_seconds(bid_scale_ * (to_seconds(conditions_.is_watched ? kMinWatchedBid : kMinBid) +
-                                    share * to_seconds(conditions_.is_watched ? kWatchedBidRange : kBidRange)));
+  const double rank = compute_rank();
+  return is_watched() ? kMinWatchedBid + from_seconds(rank * rank * to_seconds(kWatchedBidRange))
+                      : from_seconds((1 - shed_share_) * to_seconds(kProbation) + rank * to_seconds(kBidRange));
+}
+
+double RateController::compute_pressure() const {
+  return conditions_.load_cost + price_weight_ * to_seconds(conditions_.price) / to_seconds(kPriceUnit) - kFreeCost -
+         kCostPerRank * compute_rank() - (is_watched() ? kCostPerRank + kWatchedCost : 0);
 }
 
 RateController::Admission RateController::admit_main_frame(MonotonicTime now, bool is_keyframe) {
-  if (is_keyframe || !is_shedding_) {
-    is_shedding_ = (is_shedding_ ? from_seconds(peak_price_s_) : conditions_.price) >= compute_bid() ||
-                   (kShedOnOverdue && conditions_.has_overdue_block && is_congested());
+  if (!is_shedding_) {
+    // A price is a mean over paths and bids, so only its own delay makes a watched camera shed.
+    is_shedding_ = (conditions_.confirmation_wait > kShedDelay && is_congested()) ||
+                   (is_keyframe && !is_watched() && now - relief_time_ > kEvictionDelay);
+  } else if (is_keyframe) {
+    is_shedding_ = !random_.draw_bernoulli(std::exp(-compute_pressure()));
   }
   if (is_keyframe && take_essential_keyframe(now)) return Admission::kSendEssential;
   return is_shedding_ ? Admission::kShed : Admission::kSend;
@@ -88,27 +110,30 @@ bool RateController::take_essential_keyframe(MonotonicTime now) {
 bool RateController::is_congested() const { return conditions_.price > kCongestedPrice; }
 
 PacketClass RateController::make_live_class(Priority priority) const {
-  return {
-      .priority = priority, .bid = std::chrono::floor<Bid>(compute_bid()), .is_low_latency = conditions_.is_watched};
+  return {.priority = priority, .bid = std::chrono::floor<Bid>(compute_bid()), .is_low_latency = is_watched()};
 }
 
 PacketClass RateController::get_main_class(bool is_essential) const {
   if (is_essential) return make_live_class(Priority::kEssential);
-  return make_live_class(conditions_.is_watched ? Priority::kWatched : Priority::kNormal);
+  return make_live_class(is_watched() ? Priority::kWatched : Priority::kNormal);
 }
 
 bool RateController::is_substream_needed(bool is_main_stream_intact) const {
-  return is_substream_enabled_ && (!is_main_stream_intact || conditions_.is_substream_requested);
+  return is_substream_enabled_ && (!is_main_stream_intact || conditions_.is_substream_requested ||
+                                   conditions_time_ - overdue_time_ < kSubstreamHold);
 }
 
 PacketClass RateController::get_substream_class() const { return make_live_class(Priority::kEssential); }
 
-bool RateController::may_repair() const { return is_repair_enabled_ && !is_congested(); }
+bool RateController::may_repair(bool is_small) const {
+  return is_repair_enabled_ && (!is_congested() || (is_small && !is_shedding_));
+}
 
 bool RateController::poll_backfill(MonotonicTime now) {
   if (now < backfill_deadline_) return false;
   backfill_deadline_ = now + kBackfillPollInterval;
-  const bool has_spare_airtime = from_seconds(peak_price_s_) <= kMaxBackfillPrice && !conditions_.has_overdue_block;
+  const bool has_spare_airtime =
+      conditions_.price <= kMaxBackfillPrice && !is_shedding_ && !conditions_.has_overdue_block;
   return conditions_.is_connected && has_spare_airtime &&
          (now - save_time_ < kMaxSaveInterval || now - backfill_time_ >= kBackfillProbeInterval);
 }

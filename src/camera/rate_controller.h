@@ -17,8 +17,9 @@ struct PacketClass {
   bool is_low_latency = false;
 };
 
-// All of a camera's sending policy. The camera sends its main stream while the route's price is below its bid, and its
-// substream while the main stream is not arriving. Repair and backfill take only spare airtime.
+// All of a camera's sending policy. Relays serve the highest bids first, so overload delays only the lowest. A camera
+// sheds its main stream when its blocks are too slow, and resumes with a probability that falls with the route's load.
+// It sends its substream while the main stream may not be arriving. Backfill takes only spare airtime.
 class RateController {
  public:
   struct Conditions {
@@ -27,7 +28,7 @@ class RateController {
     double load_cost = 0;
     // The primary gateway is reachable and answers.
     bool is_connected = false;
-    bool is_watched = false;
+    int watcher_count = 0;
     // A viewer wants the substream even while the main stream arrives.
     bool is_substream_requested = false;
     // The substream's source delivers frames.
@@ -38,6 +39,8 @@ class RateController {
     Duration gop_duration{};
     // A block of the main stream has not been confirmed in time.
     bool has_overdue_block = false;
+    // LiveSender::get_confirmation_wait() of the main stream.
+    Duration confirmation_wait{};
   };
   enum class Admission { kShed, kSend, kSendEssential };
 
@@ -59,7 +62,8 @@ class RateController {
   [[nodiscard]] bool is_substream_needed(bool is_main_stream_intact) const;
   [[nodiscard]] PacketClass get_substream_class() const;
 
-  [[nodiscard]] bool may_repair() const;
+  // A small repair can save a whole GOP, so it is allowed on a congested route too.
+  [[nodiscard]] bool may_repair(bool is_small) const;
 
   // Returns whether a backfill block may be sent now. If not, call again at get_backfill_deadline().
   bool poll_backfill(MonotonicTime now);
@@ -69,21 +73,28 @@ class RateController {
   [[nodiscard]] static PacketClass get_backfill_class();
 
  private:
-  // The price above which the camera sheds its main stream.
+  [[nodiscard]] bool is_watched() const { return conditions_.watcher_count > 0; }
+  // In [0, 1], among the watched cameras or among the others. Higher is served first.
+  [[nodiscard]] double compute_rank() const;
   [[nodiscard]] Duration compute_bid() const;
+  // The route's load beyond what this camera tolerates. Each unit makes resuming e times less likely.
+  [[nodiscard]] double compute_pressure() const;
   [[nodiscard]] PacketClass make_live_class(Priority priority) const;
   bool take_essential_keyframe(MonotonicTime now);
 
   bool is_substream_enabled_;
   bool is_repair_enabled_;
   Random random_;
-  double bid_scale_;
-  double bid_phase_;
+  double price_weight_;
+  double rank_phase_;
   Conditions conditions_;
   MonotonicTime conditions_time_ = kDistantPast;
-  // Follows the price up at once, and down slowly.
-  double peak_price_s_ = 0;
   bool is_shedding_ = false;
+  // Of the recent time.
+  double shed_share_ = 0;
+  // When a block was last overdue, and when the pressure was last tolerable.
+  MonotonicTime overdue_time_ = kDistantPast;
+  MonotonicTime relief_time_ = kDistantPast;
   std::optional<MonotonicTime> essential_keyframe_time_;
   MonotonicTime backfill_deadline_ = kDistantPast;
   MonotonicTime backfill_time_ = kDistantPast;

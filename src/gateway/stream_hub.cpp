@@ -178,7 +178,8 @@ void StreamHub::handle_source_change(CameraId id) {
 void StreamHub::update_watched(MonotonicTime now, CameraId id) {
   const std::optional<bool> is_pinned = directory_.find_pin(id);
   if (is_pinned.has_value()) receiver_.set_pinned(id, *is_pinned);
-  receiver_.set_watched(now, id, is_pinned.value_or(false) || has_demand(id));
+  receiver_.set_watcher_count(
+      now, id, is_pinned.value_or(false) ? kMaxWatcherCount : std::max(count_viewers(id), has_demand(id) ? 1 : 0));
   const auto entry = cameras_.find(id);
   const auto requests_substream = [](const SubscriptionKind& kind) { return kind.options.requests_substream; };
   receiver_.set_substream_requested(

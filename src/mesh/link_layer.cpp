@@ -6,7 +6,9 @@ namespace ridgeline {
 namespace {
 
 constexpr std::size_t kMaxNeighborCount = 1024;
-constexpr int kIndirectCount = 1;
+// The answer to an indirect probe cannot wait for a batch, so a saturated radio omits it.
+constexpr Duration kMaxIndirectBacklog = 15ms;
+// An ack waits for the airtime of this many frames, so that it covers the rest of a burst.
 constexpr int kAckDelayFrames = 3;
 constexpr Duration kMaxAckWait = 10ms;
 constexpr Duration kNeighborTimeout = 120s;
@@ -120,6 +122,7 @@ bool LinkLayer::handle_body(const Reception& reception, const ProbeFrame& frame)
     return false;
   }
   if (frame.via) {
+    if (transmitter_.pacer.get_backlog(reception.now) > kMaxIndirectBacklog) return true;
     send_indirectly(reception.now, *frame.via, neighbor.id,
                     neighbor.receiver.answer_indirect_probe(reception.send_time, frame.request,
                                                             listener_.make_advertisement(reception.now)));
@@ -284,13 +287,11 @@ void LinkLayer::send_probe(MonotonicTime now, Neighbor& neighbor) {
   ProbeFrame probe{neighbor.sender.make_probe_request(), position_};
   ++counters_.probes;
   neighbor.sender.record_probe(send_frame(now, neighbor.id, probe).departure_time);
-  for (int i = 0; i < kIndirectCount; ++i) {
-    const Neighbor* const via = neighbor.sender.get_unacked_count() > 0 ? draw_common_neighbor(neighbor) : nullptr;
-    if (!via) return;
-    probe.via = via->id;
-    ++counters_.indirect_probes;
-    send_indirectly(now, via->id, neighbor.id, probe);
-  }
+  const Neighbor* const via = neighbor.sender.get_unacked_count() > 0 ? draw_common_neighbor(neighbor) : nullptr;
+  if (!via) return;
+  probe.via = via->id;
+  ++counters_.indirect_probes;
+  send_indirectly(now, via->id, neighbor.id, probe);
 }
 
 Pacer::Prediction LinkLayer::send_frame(MonotonicTime now, NodeId receiver, const FrameBody& body) {

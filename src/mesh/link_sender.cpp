@@ -6,10 +6,12 @@ namespace {
 // A packet is resent once this many probes have had no answer. The neighbor answers a probe by two paths, so even one
 // unanswered probe shows that the forward direction has failed. Waiting longer saves the remaining duplicates.
 constexpr int kUrgentProbeCount = 2;
-constexpr Duration kLateAge = 15ms;
-constexpr Duration kMaxSpeculationPrice = 15ms;
-constexpr double kProbeGain = 1.7;
 constexpr int kRelaxedProbeCount = 3;
+// An urgent packet that has already waited this long is resent at the first timeout, unless the route has a queue.
+constexpr Duration kLateAge = 15ms;
+constexpr Duration kMaxSpeculationPrice = 8ms;
+// An answer through a common neighbor takes three or four hops instead of two.
+constexpr double kProbeGain = 1.7;
 // After this many, a packet is resent even without budget.
 constexpr int kMaxProbeCount = 10;
 // The probe interval is at least this fraction of the silence so far, which makes the backoff exponential.
@@ -41,7 +43,6 @@ AckRequest LinkSender::make_probe_request() const {
 
 void LinkSender::record_probe(MonotonicTime departure_time) {
   ++probe_count_;
-  // An answer through a common neighbor takes three hops instead of two.
   deadline_ = departure_time + std::max(std::chrono::duration_cast<Duration>(round_trip_.get_timeout() * kProbeGain),
                                         get_silence(departure_time) / kInverseProbeBackoff);
 }

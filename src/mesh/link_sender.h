@@ -58,9 +58,7 @@ class LinkSender {
   // The link is silent from when an ack is overdue until the next one arrives.
   [[nodiscard]] bool is_silent() const { return silence_time_ != kNever; }
   [[nodiscard]] Duration get_silence(MonotonicTime now) const { return is_silent() ? now - silence_time_ : 0us; }
-  [[nodiscard]] bool is_window_full() const {
-    return frames_.size() >= window_size_ || (is_silent() && (int)frames_.size() >= kSilentWindow);
-  }
+  [[nodiscard]] bool is_window_full() const { return frames_.size() >= window_size_; }
   [[nodiscard]] std::size_t get_unacked_count() const { return frames_.size(); }
   [[nodiscard]] LinkEstimator& get_estimator() { return estimator_; }
   [[nodiscard]] const LinkEstimator& get_estimator() const { return estimator_; }
@@ -83,7 +81,6 @@ class LinkSender {
   void reset_base_delay() { base_delay_ = {}; }
 
  private:
-  static constexpr int kSilentWindow = 512;
   struct SentFrame {
     PacketPointer packet;
     Pacer::Prediction prediction;

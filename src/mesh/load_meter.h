@@ -28,7 +28,7 @@ class LoadMeter {
 
  private:
   // Longer than the burst of a keyframe.
-  static constexpr Duration kSmoothingTime = 250ms;
+  static constexpr Duration kSmoothingTime = 120ms;
 
   double price_s_ = 0;
   double utilization_ = 0;

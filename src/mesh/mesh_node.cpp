@@ -98,7 +98,7 @@ MonotonicTime MeshNode::poll(MonotonicTime now) {
   const Route* const route = routing_table_.find_nearest_route();
   links_.handle_timeouts(now, route ? route->price : 0us);
   enqueue_retries(now);
-  scheduler_.drop_excess(now);
+  scheduler_.drop_expired_packets(now);
   // The order matters: each step may give the next one work.
   MonotonicTime deadline = update_routes(now);
   deadline = std::min(deadline, request_sequences(now));

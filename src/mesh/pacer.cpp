@@ -14,16 +14,21 @@ constexpr double kMinBytesPerSecond = 50e3 / 8;
 constexpr double kUnlimitedBytesPerSecond = 10e9 / 8;
 // The jitter of a scheduled radio, which must not pass for a queue.
 constexpr Duration kDelayTolerance = 5ms;
+constexpr Duration kIncreaseTolerance = 3ms;
 // A correction of the first duration halves the rate, and sending for the second without room doubles it. Their ratio
 // leaves the rate about a third too high at saturation, so that the radio never idles and the corrections do the rest.
-constexpr Duration kIncreaseTolerance = 3ms;
-constexpr Duration kRateDecreaseTime = 100ms;
+constexpr Duration kRateDecreaseTime = 60ms;
 constexpr Duration kRateIncreaseTime = 150ms;
+// A longer correction is a stall, such as a fade that the radio retries through, and says no more about the rate.
+constexpr Duration kMaxRateCorrection = 10ms;
 // What the radio still holds when the next batch begins, to cover a late wake-up.
 constexpr Duration kBacklogReserve = 2ms;
 // Two aggregates of 802.11. Longer batches save little more.
 constexpr Duration kMaxBatchInterval = 10ms;
-constexpr double kBatchGain = 0.5;
+// The interval is this share of the time that frames wait in the radio anyway.
+constexpr double kBatchGain = 0.25;
+// Beyond this backlog, acks and probes wait too, and so merge. Otherwise they alone can saturate a gateway's radio.
+constexpr Duration kControlBacklog = 10ms;
 constexpr int kBatchIntervalSampleCount = 16;
 // Bounds the part of a stall that is made up for in one step.
 constexpr Duration kMaxCatchUp = 25ms;
@@ -65,19 +70,20 @@ Pacer::Prediction Pacer::record_frame(MonotonicTime now, std::size_t size_bytes)
   idle_time_ = std::max<decltype(idle_time_)>(idle_time_, now) + airtime;
   total_airtime_ += airtime;
   total_bytes_ += size_bytes + kFrameOverheadBytes;
-  batch_time_ = now + batch_interval_;
+  batch_time_ = now + std::max(batch_interval_, std::min(get_backlog(now) - kControlBacklog, kMaxCatchUp));
   return {now, std::chrono::ceil<Duration>(idle_time_), total_airtime_};
 }
 
 void Pacer::add_delay_sample(MonotonicTime now, const Prediction& prediction, Duration excess_delay) {
-  // Waiting as long as the radio makes a frame wait anyway costs little latency, and lengthens the aggregates.
   batch_interval_ +=
       (std::min(std::chrono::duration_cast<Duration>(kBatchGain * excess_delay), kMaxBatchInterval) - batch_interval_) /
       kBatchIntervalSampleCount;
 
   const Duration elapsed = std::min(now - std::exchange(sample_time_, now), kMaxCatchUp);
   const bool was_limited = std::exchange(has_deferred_since_sample_, false) || defer_time_ != kNever;
-  if (was_limited && prediction.send_time + excess_delay < prediction.departure_time + kIncreaseTolerance) {
+  // The rate rises while it holds packets back for no queue, and whenever a frame leaves sooner than predicted.
+  if (prediction.send_time + excess_delay <
+      prediction.departure_time + (was_limited ? kIncreaseTolerance : -kIncreaseTolerance)) {
     bytes_per_second_ *= 1 + to_seconds(elapsed) / to_seconds(kRateIncreaseTime);
   }
   const auto earliest_idle_time =
@@ -85,7 +91,8 @@ void Pacer::add_delay_sample(MonotonicTime now, const Prediction& prediction, Du
   if (const Nanoseconds correction = earliest_idle_time - idle_time_; correction > 0ns) {
     idle_time_ = earliest_idle_time;
     total_correction_ += correction;
-    bytes_per_second_ /= 1 + std::chrono::duration<double>(correction) / kRateDecreaseTime;
+    bytes_per_second_ /=
+        1 + std::chrono::duration<double>(std::min<Nanoseconds>(correction, kMaxRateCorrection)) / kRateDecreaseTime;
   }
   bytes_per_second_ = std::min(std::max(bytes_per_second_, kMinBytesPerSecond), max_bytes_per_second_);
 }

@@ -6,25 +6,26 @@ namespace ridgeline {
 namespace {
 
 // High enough that an idle mesh takes near-shortest routes.
-constexpr double kScoreExponent = 12;
+constexpr double kScoreExponent = 10;
 // Small delays count by their difference, and large ones by their ratio, so that long queues cause no oscillation.
 constexpr Duration kDelayScale = 100ms;
 constexpr double kDelayExponent = 20;
+// A node's load cost. Utilization spreads traffic before queues form, and the price once they have.
 constexpr double kUtilizationCost = 5;
-constexpr Duration kPriceScale = 100ms;
-constexpr double kPriceExponent = 5;
-constexpr double kDetourLoadGain = 1;
-constexpr double kRepeatedDetourWeight = 0.05;
-constexpr double kMinForward = 1e-9;
+constexpr double kPriceExponent = 10;
+// A hop's wait for its next batch. It does not count, so that a long route has no higher price than a short one.
 constexpr Duration kFreeDelay = 8ms;
-constexpr double kPriceBias = 1;
-constexpr double kSilenceGain = 1;
+// Fades and stale costs send packets to loaded next hops too, so a price discounts those less than the draw does.
+constexpr double kPriceCostWeight = 0.3;
 // Any neighbor of the gateway is one hop from it, so its own distance hardly matters. Counting it in full sends
 // everything through the few relays nearest the gateway.
 constexpr double kLastHopDistanceWeight = 0.2;
 // A detour costs a whole hop, and a silent link probably a resend. They are equally bad when the silence begins.
 constexpr double kDetourWeight = 1e-5;
 constexpr double kSilentWeight = 1e-5;
+// A detour spends the airtime of other relays, so it becomes rare where they are loaded, and after earlier detours.
+constexpr double kDetourCostWeight = 3;
+constexpr double kRepeatedDetourWeight = 0.05;
 // A detour's weight falls by a factor of e for each such distance that it leads away from the gateway.
 constexpr double kDetourDistanceScaleM = 1000;
 // A neighbor whose route is not this much shorter than the one through this node would send the packet back.
@@ -36,7 +37,7 @@ double compute_discount(MonotonicTime now, const Neighbor& neighbor, GatewayId g
   const Duration queue_delay =
       std::max(0us, neighbor.advertisement.queue_delay - (now - neighbor.advertisement_time) / 2);
   const Duration delay =
-      queue_delay + std::chrono::duration_cast<Duration>(kSilenceGain * neighbor.sender.get_silence(now)) +
+      queue_delay + neighbor.sender.get_silence(now) +
       static_cast<int>(neighbor.sender.get_unacked_count()) * frame_time * (neighbor.id.role == Role::kRelay ? 1 : 0);
   return std::exp(-neighbor.find_route(gateway)->load_cost -
                   kDelayExponent * std::log1p(to_seconds(delay) / to_seconds(kDelayScale)));
@@ -90,9 +91,10 @@ void Router::score_neighbors(MonotonicTime now, const Route& route, const Neighb
     best_weights[is_detour ? 1 : 0] = std::max(best_weights[is_detour ? 1 : 0], candidates.back().weight);
   }
   for (Candidate& candidate : candidates) {
-    // A step forward, however short, is as good as the best detour.
-    candidate.weight = candidate.is_detour ? kDetourWeight * candidate.weight / best_weights[1]
-                                           : std::max(kMinForward, candidate.weight / best_weights[0]);
+    // A step forward, however short, remains a last resort.
+    candidate.weight = candidate.is_detour
+                           ? kDetourWeight * candidate.weight / best_weights[1]
+                           : std::max(kDetourWeight * kSilentWeight, candidate.weight / best_weights[0]);
   }
   std::ranges::stable_sort(candidates, std::greater{}, &Candidate::weight);
   candidates.resize(std::min(candidates.size(), kMaxCandidateCount));
@@ -113,7 +115,7 @@ Router::NextHop Router::draw_next_hop(MonotonicTime now, const Packet& packet, D
     const Neighbor& neighbor = *candidate.neighbor;
     double weight = candidate.is_detour && header.detour_count == kMaxDetourCount ? 0 : candidate.weight;
     if (candidate.is_detour)
-      weight *= std::exp(-kDetourLoadGain * neighbor.find_route(header.gateway)->load_cost) *
+      weight *= std::exp(-kDetourCostWeight * neighbor.find_route(header.gateway)->load_cost) *
                 std::pow(kRepeatedDetourWeight, header.detour_count);
     if (neighbor.sender.is_silent()) weight *= kSilentWeight;
     // The only way on may lead back through the node that sent this packet on a detour.
@@ -145,13 +147,13 @@ void Router::update_costs(Route& route, const LoadMeter& own_load) const {
     const double weight = candidate.weight * std::exp(-double{offer.load_cost});
     total_score += candidate.weight;
     total_weight += weight;
-    const double price_weight = candidate.weight * std::exp(-kPriceBias * offer.load_cost);
+    const double price_weight = candidate.weight * std::exp(-kPriceCostWeight * offer.load_cost);
     total_price_weight += price_weight;
     weighted_price_s += price_weight * to_seconds(offer.price);
   }
   route.price = std::max(0us, own_load.get_price() - kFreeDelay) + from_seconds(weighted_price_s / total_price_weight);
   const double own_cost = kUtilizationCost * std::pow(own_load.get_utilization(), 3) +
-                          kPriceExponent * std::log1p(to_seconds(own_load.get_price()) / to_seconds(kPriceScale));
+                          kPriceExponent * std::log1p(to_seconds(own_load.get_price()) / to_seconds(kDelayScale));
   // The soft minimum of the next hops' costs.
   route.load_cost = static_cast<float>(own_cost + std::log(total_score / total_weight));
 }

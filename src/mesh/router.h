@@ -8,7 +8,7 @@
 namespace ridgeline {
 
 // Geographic forwarding. Each batch of packets goes to a neighbor that is drawn with the weight
-//   (reception rate x progress)^12 / (1 + queueing delay to the gateway / 20 ms)^4.
+//   (reception rate x progress)^10 x exp(-its load cost) / (1 + its queueing delay / 100 ms)^20.
 // Silent links and neighbors that make no progress take part in the same draw, with much lower weights.
 class Router {
  public:

@@ -6,11 +6,9 @@
 namespace ridgeline {
 namespace {
 
-// By TrafficClass. Watched video passes the standing queue of an overload, which is as long as the bids of other
-// video. A strict priority would starve that queue, and make its delay too sensitive to the load to serve as a price.
-constexpr std::array<Duration, 5> kClassOffsets = {3s, 1500ms, 400ms, 0ms, -3s};
-// A price is a mean over paths, and reaches the camera late. So a packet may wait this much longer than it bid.
-constexpr Duration kBidTolerance = 200ms;
+// Its block can no longer be in time, and sending it would delay one that can.
+constexpr Duration kMaxVideoAge = 1500ms;
+constexpr Duration kExpiryInterval = 50ms;
 // Longer than most fades.
 constexpr Duration kRateSmoothingTime = 300ms;
 
@@ -22,75 +20,77 @@ std::size_t count_delaying_bytes(const Packet& packet) {
   return packet.header.kind == PacketKind::kBackfill ? 0 : packet.get_airtime_bytes();
 }
 
+// Watched video differs from the rest only by its bids. The other classes are further apart than any packet's age.
+MonotonicTime compute_rank(const Packet& packet) {
+  const TrafficClass traffic_class = classify_packet(packet.header);
+  if (traffic_class == TrafficClass::kWatched || traffic_class == TrafficClass::kLive) {
+    return packet.origin_time - packet.header.bid;
+  }
+  return packet.origin_time + (static_cast<int>(traffic_class) - static_cast<int>(TrafficClass::kLive)) * 1min;
+}
+
 }  // namespace
 
-std::size_t Scheduler::Destination::find_first_heap() const {
-  std::size_t first = heaps.size();
-  for (std::size_t index = 0; index < heaps.size(); ++index) {
-    if (!heaps[index].empty() && (first == heaps.size() || is_later(heaps[first][0], heaps[index][0]))) first = index;
+template <typename Predicate>
+std::size_t Scheduler::drop_packets(MonotonicTime now, const Predicate& should_drop) {
+  const std::size_t previous_count = packet_count_;
+  for (Destination& destination : destinations_) {
+    packet_count_ -= std::erase_if(destination.heap, [&](const Entry& entry) {
+      if (!should_drop(entry)) return false;
+      airtime_bytes_ -= count_delaying_bytes(*entry.packet);
+      if (entry.packet->header.kind == PacketKind::kVideo) drop_time_ = now;
+      return true;
+    });
+    std::ranges::make_heap(destination.heap, is_later);
   }
-  return first;
+  return previous_count - packet_count_;
 }
 
 void Scheduler::push(MonotonicTime now, PacketPointer packet) {
   auto destination = std::ranges::find(destinations_, packet->header.gateway, &Destination::gateway);
   if (destination == destinations_.end()) destination = destinations_.insert(destination, {packet->header.gateway});
-  const auto class_index = static_cast<std::size_t>(classify_packet(packet->header));
   ++packet_count_;
   airtime_bytes_ += count_delaying_bytes(*packet);
-  Heap& heap = destination->heaps[class_index];
-  const MonotonicTime rank = packet->origin_time - kClassOffsets[class_index];
-  heap.push_back({rank, arrival_count_++, std::move(packet)});
-  std::ranges::push_heap(heap, is_later);
-  if (packet_count_ > kCapacity) drop_from_last_class(now);
+  const MonotonicTime rank = compute_rank(*packet);
+  destination->heap.push_back({rank, arrival_count_++, std::move(packet)});
+  std::ranges::push_heap(destination->heap, is_later);
+  if (packet_count_ > kCapacity) drop_last_packets(now);
 }
 
-void Scheduler::drop_from_last_class(MonotonicTime now) {
-  for (std::size_t index = kClassOffsets.size(); index-- > 0;) {
-    Heap& heap = std::ranges::max_element(destinations_, {}, [&](const Destination& destination) {
-                   return destination.heaps[index].size();
-                 })->heaps[index];
-    if (heap.empty()) continue;
-    pop_heap(heap);
-    ++dropped_count_;
-    drop_time_ = now;
-    return;
+// Drops a sixteenth at once, so that the search costs each packet constant time.
+void Scheduler::drop_last_packets(MonotonicTime now) {
+  std::vector<Entry> entries;
+  for (const Destination& destination : destinations_) {
+    entries.insert(entries.end(), destination.heap.begin(), destination.heap.end());
   }
+  const auto last_kept = entries.begin() + kCapacity / 16;
+  std::ranges::nth_element(entries, last_kept, is_later);
+  dropped_count_ += drop_packets(now, [&](const Entry& entry) { return is_later(entry, *last_kept); });
 }
 
-PacketPointer Scheduler::pop_heap(Heap& heap) {
-  std::ranges::pop_heap(heap, is_later);
-  PacketPointer packet = std::move(heap.back().packet);
-  heap.pop_back();
+PacketPointer Scheduler::pop_first(Destination& destination) {
+  std::ranges::pop_heap(destination.heap, is_later);
+  PacketPointer packet = std::move(destination.heap.back().packet);
+  destination.heap.pop_back();
   --packet_count_;
   airtime_bytes_ -= count_delaying_bytes(*packet);
   return packet;
 }
 
-void Scheduler::drop_excess(MonotonicTime now) {
-  if (empty()) return;
-  for (Destination& destination : destinations_) {
-    for (Heap& heap : destination.heaps) {
-      while (!heap.empty()) {
-        const Packet& packet = *heap[0].packet;
-        if (!packet.is_acked) {
-          const bool is_outbid = classify_packet(packet.header) > TrafficClass::kEssential &&
-                                 get_delay() > packet.header.bid + kBidTolerance;
-          if (!is_outbid && !packet.is_expired(now)) break;
-          ++(is_outbid ? dropped_count_ : expired_count_);
-          if (packet.header.kind == PacketKind::kVideo) drop_time_ = now;
-        }
-        pop_heap(heap);
-      }
-    }
-  }
+void Scheduler::drop_expired_packets(MonotonicTime now) {
+  if (empty() || now < expiry_time_) return;
+  expiry_time_ = now + kExpiryInterval;
+  expired_count_ += drop_packets(now, [&](const Entry& entry) {
+    const Packet& packet = *entry.packet;
+    return classify_packet(packet.header) <= TrafficClass::kEssential ? packet.is_expired(now)
+                                                                      : now - packet.origin_time > kMaxVideoAge;
+  });
 }
 
 boost::container::small_vector<GatewayId, 4> Scheduler::list_gateways() const {
   boost::container::small_vector<std::pair<MonotonicTime, GatewayId>, 4> ranks;
   for (const Destination& destination : destinations_) {
-    const std::size_t index = destination.find_first_heap();
-    if (index < destination.heaps.size()) ranks.emplace_back(destination.heaps[index][0].rank, destination.gateway);
+    if (!destination.heap.empty()) ranks.emplace_back(destination.heap[0].rank, destination.gateway);
   }
   std::ranges::sort(ranks);
   boost::container::small_vector<GatewayId, 4> gateways;
@@ -100,14 +100,11 @@ boost::container::small_vector<GatewayId, 4> Scheduler::list_gateways() const {
 
 Packet* Scheduler::peek(GatewayId gateway) const {
   const auto destination = std::ranges::find(destinations_, gateway, &Destination::gateway);
-  if (destination == destinations_.end()) return nullptr;
-  const std::size_t index = destination->find_first_heap();
-  return index < destination->heaps.size() ? destination->heaps[index][0].packet.get() : nullptr;
+  return destination == destinations_.end() || destination->heap.empty() ? nullptr : destination->heap[0].packet.get();
 }
 
 PacketPointer Scheduler::pop(GatewayId gateway) {
-  Destination& destination = *std::ranges::find(destinations_, gateway, &Destination::gateway);
-  PacketPointer packet = pop_heap(destination.heaps.at(destination.find_first_heap()));
+  PacketPointer packet = pop_first(*std::ranges::find(destinations_, gateway, &Destination::gateway));
   served_bytes_ += packet->transmission_count == 0 ? packet->get_airtime_bytes() : 0;
   return packet;
 }

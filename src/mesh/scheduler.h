@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <boost/container/small_vector.hpp>
 #include <vector>
 
@@ -9,17 +8,16 @@
 namespace ridgeline {
 
 // The packets that wait for the radio on their way to a gateway. Each gateway has queues of its own, because the next
-// hops toward one can be blocked while those toward another are not. Packets leave oldest first, where each class
-// counts as older than the next by a fixed offset.
+// hops toward one can be blocked while those toward another are not. Classes leave in strict order, and main video
+// oldest first, where a packet counts as older by its bid. So an excess of load falls on the lowest bids, which expire.
 class Scheduler {
  public:
   // About a second of a fast radio.
   static constexpr std::size_t kCapacity = 8192;
 
-  // A full scheduler drops a packet of its last class.
+  // A full scheduler drops the packets that would leave last.
   void push(MonotonicTime now, PacketPointer packet);
-  // Drops the packets at the front that have been acked, have expired, or have bid much less than get_delay().
-  void drop_excess(MonotonicTime now);
+  void drop_expired_packets(MonotonicTime now);
 
   [[nodiscard]] bool empty() const { return packet_count_ == 0; }
   // The gateways that have packets, in the order of their first packets.
@@ -41,24 +39,23 @@ class Scheduler {
 
  private:
   struct Entry {
-    // The origin time, less the offset of the class.
+    // The origin time, less the bid or the offset of the class.
     MonotonicTime rank;
     // Keeps the order of packets of equal rank.
     std::uint64_t arrival_index = 0;
     PacketPointer packet;
   };
-  // A min-heap.
-  using Heap = std::vector<Entry>;
   struct Destination {
     GatewayId gateway = 0;
-    std::array<Heap, static_cast<std::size_t>(TrafficClass::kBackfill) + 1> heaps;
-
-    // Returns the index of the heap with the first packet, or the number of heaps if all are empty.
-    [[nodiscard]] std::size_t find_first_heap() const;
+    // A min-heap.
+    std::vector<Entry> heap;
   };
 
-  PacketPointer pop_heap(Heap& heap);
-  void drop_from_last_class(MonotonicTime now);
+  PacketPointer pop_first(Destination& destination);
+  // Returns how many packets it dropped.
+  template <typename Predicate>
+  std::size_t drop_packets(MonotonicTime now, const Predicate& should_drop);
+  void drop_last_packets(MonotonicTime now);
 
   std::vector<Destination> destinations_;
   std::size_t packet_count_ = 0;
@@ -71,6 +68,7 @@ class Scheduler {
   std::uint64_t arrival_count_ = 0;
   std::uint64_t dropped_count_ = 0;
   std::uint64_t expired_count_ = 0;
+  MonotonicTime expiry_time_ = kDistantPast;
   MonotonicTime drop_time_ = kDistantPast;
 };
 

@@ -30,7 +30,6 @@ void parse_milliseconds(const std::string& name, const std::string& value, const
 }
 
 void apply_switch(const std::string& name, const std::string& value, Switches& switches) {
-  if (name == "link_estimator") return parse_choice(name, value, {"data", "beacon"}, switches.link_estimator);
   if (name == "forwarding") return parse_choice(name, value, {"priced", "greedy"}, switches.forwarding);
   if (name == "redundancy") return parse_choice(name, value, {"radio_loss", "total_loss"}, switches.redundancy);
   if (name == "disabled_adaptation") {

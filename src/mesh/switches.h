@@ -7,14 +7,10 @@ namespace ridgeline {
 
 // The [protocol] switches, which select alternatives to the default design for comparison.
 struct Switches {
-  enum class LinkEstimator { kData, kBeacon };
   enum class Forwarding { kPriced, kGreedy };
   enum class Redundancy { kRadioLoss, kTotalLoss };
   enum class Adaptation { kNone, kSymbolSize, kRepairCount, kBurstiness, kPacing };
 
-  // kBeacon ignores acks. It keeps no per-link data statistics, but costs about 1% more airtime; use it only to
-  // compare estimators (journal/mesh.md).
-  LinkEstimator link_estimator = LinkEstimator::kData;
   // kGreedy always takes the best-scoring neighbor that answers. It gives the shortest routes, but overloads the relays
   // beside a gateway; use it only to reproduce that (journal/mesh.md).
   Forwarding forwarding = Forwarding::kPriced;

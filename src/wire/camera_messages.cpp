@@ -123,13 +123,14 @@ Bytes encode_feedback(const FeedbackMessage& feedback) {
                   feedback.overdue_blocks.size() <= kMaxOverdueBlocks);
   Bytes plaintext;
   ByteWriter writer(plaintext);
-  writer.write(pack_flags(feedback.is_watched, feedback.has_clock_bound, feedback.is_disk_outdated,
+  writer.write(pack_flags(feedback.watcher_count > 0, feedback.has_clock_bound, feedback.is_disk_outdated,
                           feedback.is_pinned.has_value(), feedback.is_pinned.value_or(false),
                           feedback.is_substream_requested, feedback.is_utc_confirmed));
   writer.write(feedback.status_counter);
   writer.write(feedback.granted_epoch);
   writer.write_time(feedback.gateway_time);
   writer.write_time(feedback.gateway_utc);
+  if (feedback.watcher_count > 0) writer.write(feedback.watcher_count);
   for (const Confirmations& confirmations : feedback.confirmations.values) {
     writer.write(confirmations.newest_sequence);
     writer.write(confirmations.bitmap);
@@ -161,7 +162,7 @@ std::optional<FeedbackMessage> decode_feedback(ByteView plaintext) {
                            .granted_epoch = reader.read<std::uint32_t>(),
                            .gateway_time = reader.read_time<MonotonicTime>(),
                            .gateway_utc = reader.read_time<UtcTime>(),
-                           .is_watched = test_flag(flags, 0),
+                           .watcher_count = test_flag(flags, 0) ? reader.read<std::uint8_t>() : std::uint8_t{0},
                            .has_clock_bound = test_flag(flags, 1),
                            .is_disk_outdated = test_flag(flags, 2)};
   if (test_flag(flags, 3)) feedback.is_pinned = test_flag(flags, 4);

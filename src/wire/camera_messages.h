@@ -136,7 +136,7 @@ struct FeedbackMessage {
   std::uint32_t granted_epoch = 0;
   MonotonicTime gateway_time;
   UtcTime gateway_utc;
-  bool is_watched = false;
+  std::uint8_t watcher_count = 0;
   // The gateway has a ClockEcho of this boot, so it can judge the age of its blocks.
   bool has_clock_bound = false;
   std::vector<ReceptionReport> reports;

@@ -47,8 +47,8 @@ constexpr bool carries_route(PacketKind kind) { return kind == PacketKind::kStat
 // Decides which video a relay sends first. kEssential is what keeps a camera's picture moving in overload.
 enum class Priority : std::uint8_t { kNormal, kWatched, kEssential };
 
-// A price is the queueing delay on a route. A bid is the highest price at which a camera sends a packet.
-using Bid = std::chrono::duration<std::uint8_t, std::ratio<4, 1000>>;
+// Relays serve video oldest first, and count a packet as older by its bid.
+using Bid = std::chrono::duration<std::uint8_t, std::ratio<16, 1000>>;
 
 // The part of a packet that relays read and update.
 struct PacketHeader {

@@ -223,7 +223,7 @@ TEST_F(RadioPathTest, BlocksDecodedInTheBackgroundArriveLiveAndBitExact) {
 TEST_F(RadioPathTest, OnlyAWatchedCamerasFramesArriveBeforeTheirBlockCloses) {
   run_network(kCameraKey, 0);
   EXPECT_TRUE(early_latencies.empty());
-  receiver->set_watched(time, kNodeIds[0].index, true);
+  receiver->set_watcher_count(time, kNodeIds[0].index, 1);
   run_for(1s);
   early_latencies.clear();
   run_for(4s);

@@ -19,54 +19,76 @@ Admission admit_frame(RateController& controller, const Conditions& conditions, 
   return controller.admit_main_frame(kNow, is_keyframe);
 }
 
-int count_sending_cameras(Duration price, bool is_watched) {
-  Conditions conditions = make_conditions(price);
-  conditions.is_watched = is_watched;
+Conditions make_failing_conditions(int watcher_count = 0) {
+  Conditions conditions = make_conditions(200ms);
+  conditions.watcher_count = watcher_count;
+  conditions.confirmation_wait = 1500ms;
+  return conditions;
+}
+
+// Of 100 cameras that are shedding, at their next keyframe.
+int count_resuming_cameras(double load_cost, int watcher_count) {
+  Conditions conditions = make_conditions(0ms);
+  conditions.load_cost = load_cost;
+  conditions.watcher_count = watcher_count;
   int count = 0;
   for (std::uint64_t seed = 0; seed < 100; ++seed) {
     RateController controller({}, seed);
+    EXPECT_EQ(admit_frame(controller, make_failing_conditions(watcher_count), false), Admission::kShed);
     count += admit_frame(controller, conditions, true) == Admission::kSend ? 1 : 0;
   }
   return count;
 }
 
-TEST(RateControllerTest, ARisingPriceShedsMoreCamerasAndWatchedOnesLast) {
-  int previous_count = count_sending_cameras(0ms, false);
-  EXPECT_EQ(previous_count, 100);
-  bool has_shed_a_subset = false;
-  for (Duration price = 5ms; price <= 1s; price += 5ms) {
-    const int count = count_sending_cameras(price, false);
-    EXPECT_LE(count, previous_count) << "price " << price.count();
-    if (count > 0 && count < 100) {
-      has_shed_a_subset = true;
-      EXPECT_EQ(count_sending_cameras(price, true), 100) << "price " << price.count();
-    }
-    previous_count = count;
-  }
-  EXPECT_TRUE(has_shed_a_subset);
-  EXPECT_EQ(previous_count, 0);
+TEST(RateControllerTest, FewerCamerasResumeAsTheLoadRisesAndWatchedOnesResumeFirst) {
+  EXPECT_EQ(count_resuming_cameras(5, 0), 100);
+  EXPECT_NEAR(count_resuming_cameras(12, 0), 40, 20);
+  EXPECT_EQ(count_resuming_cameras(20, 0), 0);
+  EXPECT_EQ(count_resuming_cameras(20, 1), 100);
+  EXPECT_EQ(count_resuming_cameras(40, 1), 0);
 }
 
 TEST(RateControllerTest, StopsAtAnyFrameAndResumesOnlyAtAKeyframe) {
   RateController controller({}, 1);
   EXPECT_EQ(admit_frame(controller, make_conditions(0ms), false), Admission::kSend);
-  EXPECT_EQ(admit_frame(controller, make_conditions(kExtremePrice), false), Admission::kShed);
+  EXPECT_EQ(admit_frame(controller, make_failing_conditions(), false), Admission::kShed);
   EXPECT_EQ(admit_frame(controller, make_conditions(0ms), false), Admission::kShed);
-  EXPECT_EQ(admit_frame(controller, make_conditions(0ms), true), Admission::kShed);
-  controller.set_conditions(kNow + 1s, make_conditions(0ms));
-  EXPECT_EQ(controller.admit_main_frame(kNow + 1s, false), Admission::kShed);
-  EXPECT_EQ(controller.admit_main_frame(kNow + 1s, true), Admission::kSend);
+  EXPECT_EQ(admit_frame(controller, make_conditions(0ms), true), Admission::kSend);
 }
 
-TEST(RateControllerTest, ADipOfThePriceOnASaturatedRouteResumesNothing) {
+TEST(RateControllerTest, AWatchedCameraShedsOnlyIfItsOwnBlocksWaitInQueues) {
   RateController controller({}, 1);
-  EXPECT_EQ(admit_frame(controller, make_conditions(600ms), true), Admission::kShed);
-  Conditions conditions = make_conditions(50ms);
-  conditions.load_cost = 12;
-  controller.set_conditions(kNow + 1s, conditions);
-  EXPECT_EQ(controller.admit_main_frame(kNow + 1s, true), Admission::kShed);
-  controller.set_conditions(kNow + 30s, conditions);
-  EXPECT_EQ(controller.admit_main_frame(kNow + 30s, true), Admission::kSend);
+  Conditions conditions = make_conditions(kExtremePrice);
+  conditions.watcher_count = 1;
+  EXPECT_EQ(admit_frame(controller, conditions, true), Admission::kSend);
+  conditions = make_failing_conditions(1);
+  conditions.price = 0ms;
+  EXPECT_EQ(admit_frame(controller, conditions, true), Admission::kSend);
+  EXPECT_EQ(admit_frame(controller, make_failing_conditions(1), true), Admission::kShed);
+}
+
+TEST(RateControllerTest, TheBidRisesWithWatchersAndFallsAfterShedding) {
+  RateController controller({}, 1);
+  Bid previous_bid = Bid::max();
+  for (const int watcher_count : {255, 8, 2, 1, 0}) {
+    controller.set_conditions(kNow, {.watcher_count = watcher_count, .bytes_per_second = 200'000});
+    EXPECT_LT(controller.get_main_class(false).bid, previous_bid) << "watcher_count " << watcher_count;
+    previous_bid = controller.get_main_class(false).bid;
+  }
+  admit_frame(controller, make_failing_conditions(), false);
+  controller.set_conditions(kNow + 10s, make_conditions(0ms));
+  EXPECT_LT(controller.get_main_class(false).bid, previous_bid - 500ms);
+}
+
+TEST(RateControllerTest, TheSubstreamOutlastsAnOverdueBlock) {
+  RateController controller({}, 1);
+  controller.set_conditions(kNow, {});
+  EXPECT_FALSE(controller.is_substream_needed(true));
+  controller.set_conditions(kNow, {.has_overdue_block = true});
+  controller.set_conditions(kNow + 5s, {});
+  EXPECT_TRUE(controller.is_substream_needed(true));
+  controller.set_conditions(kNow + 15s, {});
+  EXPECT_FALSE(controller.is_substream_needed(true));
 }
 
 TEST(RateControllerTest, WithoutASubstreamSendsOneKeyframeEveryFiveSecondsAtAnyPrice) {
@@ -88,7 +110,7 @@ TEST(RateControllerTest, RepairsNeitherInCongestionNorWithoutRetransmissionNorWh
   const auto may_repair = [](const ProtocolOptions& options, Duration price) {
     RateController controller(options, 1);
     controller.set_conditions(kNow, make_conditions(price));
-    return controller.may_repair();
+    return controller.may_repair(/*is_small=*/false);
   };
   EXPECT_TRUE(may_repair({}, 0ms));
   EXPECT_FALSE(may_repair({}, kExtremePrice));
@@ -99,9 +121,9 @@ TEST(RateControllerTest, RepairsNeitherInCongestionNorWithoutRetransmissionNorWh
 // Returns how many 50 kB blocks are backfilled in 20 s.
 int count_backfilled_blocks(const Conditions& conditions, bool is_saving = true) {
   RateController controller({}, 1);
-  controller.set_conditions(kNow, conditions);
   int count = 0;
   for (MonotonicTime now = kNow; now < kNow + 20s; now += 10ms) {
+    controller.set_conditions(now, conditions);
     if (is_saving) controller.record_saved(now);
     if (!controller.poll_backfill(now)) continue;
     controller.record_backfill(now, 50'000);

@@ -12,7 +12,9 @@ struct FakeReceiver final : CameraReceiver {
 
   MonotonicTime poll(MonotonicTime /*now*/) override { return kNever; }
   void set_camera_keys(const std::map<CameraId, Key>& /*camera_keys*/) override {}
-  void set_watched(MonotonicTime /*now*/, CameraId camera, bool is_watched) override { watched[camera] = is_watched; }
+  void set_watcher_count(MonotonicTime /*now*/, CameraId camera, int watcher_count) override {
+    watched[camera] = watcher_count > 0;
+  }
   void set_pinned(CameraId /*camera*/, bool /*is_pinned*/) override {}
   void mark_saved(CameraId camera, BlockId block) override { saved.emplace(camera, block); }
   void observe_epoch(CameraId camera, std::uint32_t epoch) override {

@@ -120,7 +120,7 @@ class TestGateway final : public NodeThread, private Observer {
   struct IdleReceiver final : CameraReceiver {
     MonotonicTime poll(MonotonicTime /*now*/) override { return kNever; }
     void set_camera_keys(const std::map<CameraId, Key>& /*camera_keys*/) override {}
-    void set_watched(MonotonicTime /*now*/, CameraId /*camera*/, bool /*is_watched*/) override {}
+    void set_watcher_count(MonotonicTime /*now*/, CameraId /*camera*/, int /*watcher_count*/) override {}
     void set_pinned(CameraId /*camera*/, bool /*is_pinned*/) override {}
     void mark_saved(CameraId /*camera*/, BlockId /*block*/) override {}
     void observe_epoch(CameraId /*camera*/, std::uint32_t /*epoch*/) override {}

@@ -14,7 +14,7 @@ PacketPointer make_test_packet(PacketHeader header, Duration age = 0ms) {
 TEST(SchedulerTest, ServesClassesInOrderAndTheOldestOfEachFirst) {
   const std::vector<PacketPointer> expected = {make_test_packet({.kind = PacketKind::kStatus}),
                                                make_test_packet({.priority = Priority::kEssential}),
-                                               make_test_packet({.priority = Priority::kWatched}),
+                                               make_test_packet({.priority = Priority::kWatched, .bid = Bid::max()}),
                                                make_test_packet({}, 100ms),
                                                make_test_packet({}),
                                                make_test_packet({.kind = PacketKind::kBackfill}, 1s)};
@@ -38,19 +38,22 @@ TEST(SchedulerTest, ListsGatewaysByTheirFirstPacket) {
 // The radio sends one test packet in 100 ms.
 constexpr double kBytesPerSecond = 10.0 * (1000 + kDataFrameOverheadBytes + kFrameOverheadBytes);
 
-TEST(SchedulerTest, DropsPacketsInTheOrderOfTheirBidsAndEssentialOnesOnlyWhenTheyExpire) {
+TEST(SchedulerTest, APacketPassesOnlyThoseThatAreOlderByLessThanItsBid) {
+  const std::vector<PacketPointer> expected = {make_test_packet({}, 170ms), make_test_packet({.bid = Bid{10}}),
+                                               make_test_packet({}, 150ms)};
   Scheduler scheduler;
-  scheduler.record_batch(kNow, kBytesPerSecond);
-  scheduler.push(kNow, make_test_packet({.bid = Bid{50}}));
-  scheduler.push(kNow, make_test_packet({.priority = Priority::kWatched, .bid = Bid{200}}));
-  for (const auto& [added_count, expected_dropped_count] : {std::pair{1, 0U}, {4, 1U}, {8, 2U}}) {
-    for (int count = 0; count < added_count; ++count)
-      scheduler.push(kNow, make_test_packet({.priority = Priority::kEssential}));
-    scheduler.drop_excess(kNow);
-    EXPECT_EQ(scheduler.get_dropped_count(), expected_dropped_count);
+  for (const std::size_t index : {2, 1, 0}) scheduler.push(kNow, expected[index]);
+  for (const PacketPointer& packet : expected) EXPECT_EQ(scheduler.pop(0), packet);
+}
+
+TEST(SchedulerTest, MainVideoExpiresSoonerThanEssentialVideoThatIsAheadOfIt) {
+  Scheduler scheduler;
+  scheduler.push(kNow, make_test_packet({}));
+  scheduler.push(kNow, make_test_packet({.priority = Priority::kEssential}));
+  for (const auto& [age, expected_count] : {std::pair{1400ms, 0U}, {1600ms, 1U}, {2100ms, 2U}}) {
+    scheduler.drop_expired_packets(kNow + age);
+    EXPECT_EQ(scheduler.get_expired_count(), expected_count);
   }
-  scheduler.drop_excess(kNow + 2100ms);
-  EXPECT_EQ(scheduler.get_expired_count(), 13U);
 }
 
 TEST(SchedulerTest, BackfillAddsNothingToTheDelay) {
@@ -72,12 +75,16 @@ TEST(SchedulerTest, TheDelayGrowsWhileNothingLeavesAndRecoversAfterwards) {
   EXPECT_NEAR(to_milliseconds(scheduler.get_delay()), 100, 1);
 }
 
-TEST(SchedulerTest, AFullSchedulerDropsFromItsLastClass) {
+TEST(SchedulerTest, AFullSchedulerDropsThePacketsThatWouldLeaveLast) {
   Scheduler scheduler;
   scheduler.push(kNow, make_test_packet({.gateway = 1}));
-  for (std::size_t count = 0; count < Scheduler::kCapacity; ++count)
-    scheduler.push(kNow, make_test_packet({.priority = Priority::kWatched}));
-  EXPECT_EQ(scheduler.get_dropped_count(), 1U);
+  const PacketPointer first = make_test_packet({.bid = Bid{1}});
+  scheduler.push(kNow, first);
+  for (std::size_t count = 1; count < Scheduler::kCapacity; ++count) {
+    scheduler.push(kNow, make_test_packet({.bid = Bid{1}}));
+  }
+  EXPECT_EQ(scheduler.get_dropped_count(), Scheduler::kCapacity / 16);
+  EXPECT_EQ(scheduler.peek(0), first.get());
   EXPECT_EQ(scheduler.peek(1), nullptr);
 }
 

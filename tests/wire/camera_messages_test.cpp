@@ -99,7 +99,7 @@ TEST(FeedbackTest, RoundTripsSkipsLaterFieldsAndRejectsTruncation) {
   EXPECT_EQ(feedback.granted_epoch, 2U);
   EXPECT_EQ(feedback.gateway_time, MonotonicTime{3s});
   EXPECT_EQ(feedback.gateway_utc, UtcTime{4s});
-  EXPECT_FALSE(feedback.is_watched);
+  EXPECT_EQ(feedback.watcher_count, 0);
   EXPECT_TRUE(feedback.has_clock_bound);
   EXPECT_TRUE(feedback.is_disk_outdated);
   EXPECT_TRUE(feedback.is_substream_requested);

@@ -59,7 +59,7 @@ TEST_F(RadioFrameTest, DataFrameRoundTrips) {
   EXPECT_EQ(frame.request.span, kAckWindowSize);
   EXPECT_EQ(frame.header.kind, PacketKind::kFeedback);
   EXPECT_EQ(frame.header.priority, Priority::kEssential);
-  EXPECT_EQ(frame.header.bid, 804ms);
+  EXPECT_EQ(frame.header.bid, 3216ms);
   EXPECT_TRUE(frame.header.is_congested);
   EXPECT_EQ(frame.header.detour_count, kMaxDetourCount);
   EXPECT_EQ(frame.header.hop_count, 17);

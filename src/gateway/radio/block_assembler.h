@@ -16,7 +16,7 @@ class BlockAssembler {
   // Longer than the time for which a camera repairs a block.
   static constexpr Duration kAssemblyLifetime = 2800ms;
   // Most fades are shorter, and link retries then complete the block.
-  static constexpr Duration kOverdueDelay = 150ms;
+  static constexpr Duration kOverdueDelay = 100ms;
   static constexpr Duration kOverdueReportInterval = 300ms;
 
   struct DecodedBlock {

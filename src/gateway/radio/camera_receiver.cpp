@@ -56,9 +56,9 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     decoder_.set_camera_keys(camera_keys);
   }
 
-  void set_watched(MonotonicTime now, CameraId id, bool is_watched) override {
+  void set_watcher_count(MonotonicTime now, CameraId id, int watcher_count) override {
     Camera* const camera = find_camera(id);
-    if (camera && std::exchange(camera->is_watched, is_watched) != is_watched) promote_camera(now, id, *camera);
+    if (camera && std::exchange(camera->watcher_count, watcher_count) == 0) promote_camera(now, id, *camera);
   }
 
   void set_substream_requested(MonotonicTime now, CameraId id, bool is_requested) override {
@@ -92,7 +92,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
   struct Camera {
     Key key{};
     CameraSession session;
-    bool is_watched = false;
+    int watcher_count = 0;
     bool is_substream_requested = false;
     std::optional<bool> is_pinned;
     // The newest block that has lost an early frame because its age was unknown.
@@ -124,7 +124,8 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     } else if (camera && header.kind == PacketKind::kStatus) {
       is_valid = handle_status(now, *camera, frame);
     } else if (camera && (header.kind == PacketKind::kVideo || header.kind == PacketKind::kBackfill)) {
-      decoder_.add_symbol(now, frame, /*needs_early_frames=*/camera->is_watched || camera->is_substream_requested);
+      decoder_.add_symbol(now, frame,
+                          /*needs_early_frames=*/camera->watcher_count > 0 || camera->is_substream_requested);
       is_valid = true;
     }
     rejected_count_ += is_valid ? 0 : 1;
@@ -150,7 +151,8 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     if (decoded.is_live && is_main) context_.observer->on_decoded(header.camera, header.id);
     const auto capture_time = decoded.is_live ? camera->session.compute_capture_time(header) : std::nullopt;
     if (capture_time || is_main) listener_.handle_block(now, decoded.block, capture_time);
-    if (!capture_time) return;
+    // A camera whose blocks arrive too late must react as if they were lost.
+    if (!capture_time || now - *capture_time > kMaxReleaseAge) return;
     camera->session.confirm_block(header);
     if (now - camera->status_time >= kRouteLifetime) return;
     camera->confirmation_time = now;
@@ -210,7 +212,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     feedback.gateway_time = now;
     feedback.gateway_utc = context_.wall_clock->get_utc(now);
     feedback.is_utc_confirmed = is_clock_reliable(now);
-    feedback.is_watched = camera.is_watched;
+    feedback.watcher_count = static_cast<std::uint8_t>(std::min(camera.watcher_count, kMaxWatcherCount));
     feedback.is_substream_requested = camera.is_substream_requested;
     feedback.is_pinned = camera.is_pinned;
     feedback.overdue_blocks = std::move(overdue_blocks);
@@ -239,7 +241,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
 
   // Tells a newly watched camera without waiting for its next status.
   void promote_camera(MonotonicTime now, CameraId id, Camera& camera) {
-    if (camera.is_watched && !camera.knows_it_is_watched && now - camera.status_time < kStatusTimeout) {
+    if (camera.watcher_count > 0 && !camera.knows_it_is_watched && now - camera.status_time < kStatusTimeout) {
       send_feedback(now, id, camera);
     }
   }

@@ -11,6 +11,9 @@
 
 namespace ridgeline {
 
+// More watchers give a camera no more priority. A pinned camera counts as having this many.
+inline constexpr int kMaxWatcherCount = 255;
+
 // What a camera says about itself, about twice a second to the gateway that it sends video to.
 struct CameraStatus {
   CameraId camera = 0;
@@ -58,7 +61,7 @@ class CameraReceiver : public Node {
   // Replaces the set of accepted cameras. Streams whose key is unchanged are not interrupted.
   virtual void set_camera_keys(const std::map<CameraId, Key>& camera_keys) = 0;
   // Whether a dispatcher watches `camera` through any gateway, or an operator has pinned it.
-  virtual void set_watched(MonotonicTime now, CameraId camera, bool is_watched) = 0;
+  virtual void set_watcher_count(MonotonicTime now, CameraId camera, int watcher_count) = 0;
   // Whether a viewer needs the substream even while the main stream gets through.
   virtual void set_substream_requested(MonotonicTime /*now*/, CameraId /*camera*/, bool /*is_requested*/) {}
   // The camera recalls this for Listener::handle_recalled_pin(). It has no effect on priority.
