@@ -15,9 +15,10 @@ CURRENT_VERSION = "current"
 BASELINE_COMMITS = {"0.4.0": "612a236", "0.1.0": "1f33acc"}
 # The baselines' emulator passes 5% of the frames in a fade, and queues 1 s.
 BASELINE_RADIO = ("radio.fade_loss=0.95", "radio.queue_frames=5000")
+SHORT_RUN = ("duration_s=20",)
 REPEAT_COUNT = 3
-# Four fifths and half of the 20 cores that 0.4.0 keeps busy on the reference host.
-CORE_LIMITS = [16, 10]
+# Four fifths and half of the 17.5 cores that 0.4.0 keeps busy on the reference host.
+CORE_LIMITS = [14, 9]
 
 TARGETS: dict[str, Targets] = json.loads((ROOT / "scenarios" / "targets.json").read_text())
 REAL_TIME_SCENARIOS = ["valley", "gateway_storm", "gateway_failure_at_peak", "overload", "overload_3x"]
@@ -71,7 +72,8 @@ def list_version_jobs() -> list[Job]:
         ("valley", None, [*BASELINE_COMMITS]), ("relay_failures", None, ["0.4.0"]),
         ("gateway_failure", None, ["0.4.0"]), *(("valley", limit, ["0.4.0"]) for limit in CORE_LIMITS)]
     return [Job(f"versions/{name}{f' on {limit} cores' if limit else ''}/{version}/{index}", get_scenario_path(name),
-                BASELINE_RADIO if version == CURRENT_VERSION else (), runtime="up", version=version, core_count=limit)
+                (BASELINE_RADIO if version == CURRENT_VERSION else ()) + (SHORT_RUN if name == "valley" else ()),
+                runtime="up", version=version, core_count=limit)
             for name, limit, baselines in cases for index in range(REPEAT_COUNT)
             for version in [CURRENT_VERSION, *baselines]]
 

@@ -6,9 +6,9 @@
 #include <mutex>
 #include <vector>
 
-#include "core/prefetch.h"
 #include "core/radio.h"
 #include "testbed/model/radio_emulator.h"
+#include "testbed/simulator/prefetch.h"
 #include "testbed/simulator/step.h"
 
 namespace ridgeline {

@@ -1,6 +1,6 @@
-# Performance
+# Results of 0.4.0, on the old radio model
 
-The host is a KVM guest with 32 AMD EPYC cores and 126 GiB of memory. [History and report](history-and-report.md) defines
+The host is a KVM guest with 32 AMD EPYC cores and 126 GiB of memory. History and report defines
 the fields, and [scenarios/targets.json](../scenarios/targets.json) the targets.
 
 ```sh
@@ -15,7 +15,7 @@ The figures are from `ae8ec91`, on each scenario's own seed, 214877 and 936051, 
 
 400 cameras at 1.5 Mbit/s, 2,000 relays, 2 gateways, 3 archive nodes and 60 viewers, each a process, for 60 s. `up` keeps 18
 to 23 cores busy, and needs an otherwise idle host. Each seed ran on two hosts, the second time with `9630393`.
-[The journal](../journal/baseline.md) compares with version 0.1.0.
+[The journal](./baseline.md) compares with version 0.1.0.
 
 | figure | target | measured |
 | --- | --- | --- |
@@ -34,15 +34,15 @@ to 23 cores busy, and needs an otherwise idle host. Each seed ran on two hosts, 
 | Three archive nodes | | 0.8 to 1.5 cores; 210 to 220 MiB each |
 
 The floor for latency is 167 ms for a block to fill, and about 25 ms for ten hops. The rest is waiting for fades and
-retries. The tail is cameras that have [lengthened their blocks](camera-protocol.md#redundancy), so p99 jumps when those pass 1%.
-Over half of a relay's CPU time is in the kernel, and [follows its wake-ups](../journal/runtime.md#relay-cpu-and-power).
+retries. The tail is cameras that have lengthened their blocks, so p99 jumps when those pass 1%.
+Over half of a relay's CPU time is in the kernel, and [follows its wake-ups](./runtime.md#relay-cpu-and-power).
 
 **The host matters.** On a guest whose wake-ups cost twice as much, version 0.3.0 delivered 0.96 in one run and 0.08 in
 another. The cost of a wake-up has not changed since.
 
 ## Every scenario in `simulate`
 
-No run had a violation, and each passed `ridgeline check`. [Scaling](../journal/wired-scale.md) has the region, which meets its targets in
+No run had a violation, and each passed `ridgeline check`. [Scaling](./wired-scale.md) has the region, which meets its targets in
 `simulate` and **misses them across machines**.
 
 | scenario | field | target | measured | |
@@ -91,7 +91,7 @@ The valley takes about 6 CPU-minutes and 7 GiB to simulate.
 ## Scenarios in `up`
 
 No run had a violation or a kernel drop, and each passed `ridgeline check`. "Several" hosts are
-[machines with a tunnel between them](../journal/runtime.md#measurements-of-040-in-up). The ranges include repeated runs.
+[machines with a tunnel between them](./runtime.md#measurements-of-040-in-up). The ranges include repeated runs.
 
 | scenario | hosts | field | target | measured | |
 | --- | --- | --- | --- | --- | --- |
@@ -134,20 +134,7 @@ No run had a violation or a kernel drop, and each passed `ridgeline check`. "Sev
 
 ## Goodput against load
 
-<img src="goodput.svg" width="720" alt="Goodput against offered load, for the defaults and each alternative">
-
-`tools/plot_goodput.py` simulates one gateway with 200 cameras, one run per point; [goodput.csv](goodput.csv) has the data.
+`tools/plot_goodput.py` simulates one gateway with 200 cameras, one run per point; goodput.csv has the data.
 The defaults carry all the video up to 0.7 of the bound and 99.87% of it at 0.85, their peak. They hold 0.82, within 4%
 of the peak, at twice the bound. Greedy forwarding falls to 0.32 there, and to 0.09 with loss-driven redundancy. That redundancy
 does no harm by itself, since cameras shed before many packets are dropped.
-
-## Components
-
-| subject | page |
-| --- | --- |
-| Coding without retransmission, by loss and burst length | [Loss sweep](../journal/loss-sweep.md) |
-| SRT and RIST on the same links | [Comparison](peers.md) |
-| Encoding and decoding | [Fountain code](../journal/fountain-code.md#measurements-of-040) |
-| One gateway's limits in cameras and viewers | [Architecture](architecture.md#scaling) |
-| Archive throughput, restart and seek | [Archive](archive.md#tests-and-measurements) |
-| Exports and snapshots | [API](api.md#cost) |
