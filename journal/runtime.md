@@ -308,3 +308,15 @@ without CPU affinity, relative to the default:
 An idle relay sends 0.2 beacons a second, about 14 bytes of airtime, and wakes 8 times a second for its neighbors'
 beacons and its own timers. That is the median of the 500 relays over 30 s, with one camera at 100 kbit/s. The emulator
 wakes a relay twice per frame, when it is sent and when it arrives; a real radio wakes it once.
+
+## The rebuilt mesh in `up`
+
+At `1e29558` the valley's relays took 15.7 to 16.7 cores, against 11.1 to 11.9 for 0.4.0. The number of frames is not the
+cause. In one run of the quarter valley on a shared host, each version on its default radio model, the new mesh sent a
+third fewer frames (3.4 against 5.1 million), but was polled a fifth more often (1.12 against 0.93 million). The relay's
+profile is flat: sleeping, the loop itself, SipHash, `memmove` and `Router::draw_next_hop` lead it, none with over 2.4% of
+the run's samples.
+
+On 14 cores the valley was 0.2% viewable, and its relays still took 8.9 cores. The quarter valley on 4 cores shows the
+pattern: the cameras still sent 67% of their video, the median frame took 1.1 s, and 10% was on time. So the cameras shed
+too little when the delay is in every relay's CPU. A tick that lengthens when wake-ups are late has not been tried.
