@@ -293,6 +293,7 @@ class DeploymentTest(unittest.TestCase):
 
     def test_limits_refuse_a_client_and_interrupt_no_stream(self):
         installation = self.installation
+        stream_path = "/api/v1/cameras/0/live.ts"
         with self.assert_uninterrupted("C1", "C2"):
             self.assertEqual(installation.send_request("/healthz", headers={"X-Padding": "x" * 17_000})[0], 431)
             self.assertEqual(installation.send_request("/api/v1/session", method="POST",
@@ -302,8 +303,9 @@ class DeploymentTest(unittest.TestCase):
                     connections.enter_context(installation.open_connection())
                 # An earlier request that is still closing frees its slot later, so each attempt takes one more.
                 wait_until(lambda: connections.enter_context(installation.open_connection())
-                           and installation.send_request("/api/v1/gateways")[0] == 503, "the gateway refuses a client")
-            wait_until(lambda: installation.send_request("/api/v1/gateways")[0] == 200, "the gateway accepts clients")
+                           and installation.send_request(stream_path)[0] == 503, "the gateway refuses a stream")
+                self.assertEqual(installation.send_request("/healthz")[0], 200)
+            wait_until(lambda: installation.send_request(stream_path)[0] == 401, "the gateway accepts clients again")
 
     def test_a_connection_gets_only_the_stated_number_of_subscriptions(self):
         # Type 0 is ClientHeartbeat, 1 is Subscribe and 6 is StallNotice, whose cause 4 is slow_connection.
