@@ -125,6 +125,59 @@ paths:
         "200": {$ref: "#/components/responses/Camera"}
         default: {$ref: "#/components/responses/Error"}
 
+  /api/v1/cameras/{id}/steering:
+    parameters: [$ref: "#/components/parameters/CameraId"]
+    post:
+      operationId: steerCamera
+      summary: Pan, tilt or zoom, and hold the camera for 30 s (operator role)
+      description: >-
+        After command_expired or camera_held, the command was not applied. After command_unconfirmed or superseded, it
+        may have been.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            example: {action: aim, bearing_deg: 215}
+            schema:
+              type: object
+              required: [action]
+              properties:
+                action: {type: string, enum: [move, stop, release, aim, go_to_preset, save_preset, remove_preset]}
+                pan: {type: number, minimum: -1, maximum: 1, description: "For move, which lasts 1 s. Positive is right."}
+                tilt: {type: number, minimum: -1, maximum: 1, description: For move. Positive is up.}
+                zoom: {type: number, minimum: -1, maximum: 1, description: For move. Positive is in.}
+                bearing_deg: {type: number, minimum: 0, maximum: 360, description: For aim. An omitted angle stays.}
+                tilt_deg: {type: number, minimum: -90, maximum: 90}
+                field_of_view_deg: {type: number, minimum: 0.01, maximum: 179}
+                right:
+                  type: number
+                  minimum: -1
+                  maximum: 1
+                  description: For aim. Centers the point this many picture widths from the center of the given pose.
+                up: {type: number, minimum: -1, maximum: 1, description: Also in picture widths.}
+                preset: {type: string, description: A name of 1 to 64 bytes.}
+                client: {type: string, description: A random string that makes it safe to repeat a request anywhere.}
+                sequence: {type: integer, minimum: 0, description: Increases with each new command of the client.}
+      responses:
+        "200":
+          description: The camera has accepted the command, and may still be moving
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Steering"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/cameras/{id}/presets:
+    parameters: [$ref: "#/components/parameters/CameraId"]
+    get:
+      operationId: listPresets
+      summary: Read the presets from the camera (operator role)
+      responses:
+        "200":
+          description: Their names
+          content:
+            application/json:
+              schema: {type: object, properties: {presets: {type: array, items: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /api/v1/cameras/{id}/live.ts:
     parameters: [$ref: "#/components/parameters/CameraId"]
     get:
@@ -458,7 +511,8 @@ components:
                 type: string
                 enum: [bad_request, too_large, unauthorized, forbidden, forbidden_origin, unknown_camera, not_found,
                        no_footage, method_not_allowed, conflict, upgrade_required, unsupported_video, too_many_logins,
-                       too_many_connections, unknown_hold, unavailable, no_picture, no_substream, busy, not_ready, internal_error]
+                       too_many_connections, unknown_hold, unavailable, no_picture, no_substream, busy, not_ready, internal_error,
+                       not_steerable, camera_held, superseded, steering_failed, command_expired, command_unconfirmed]
               message: {type: string}
     Text:
       description: Plain text
@@ -574,7 +628,23 @@ components:
         viewer_count: {type: integer, description: On this gateway.}
         watched: {type: boolean, description: Has a viewer on any gateway or is pinned.}
         pinned: {type: boolean}
+        steering: {$ref: "#/components/schemas/Steering"}
     SiteId: {type: string, description: "The id in the site list, such as R9, or else the node."}
+    Steering:
+      type: object
+      nullable: true
+      description: The camera's last report. Null if it is fixed, or has not reported since the gateway started.
+      properties:
+        pose:
+          type: object
+          nullable: true
+          properties:
+            bearing_deg: {type: number}
+            tilt_deg: {type: number}
+            field_of_view_deg: {type: number}
+            moving: {type: boolean}
+        holder: {type: string, nullable: true, description: The only operator who can steer now.}
+        error: {type: string, nullable: true, description: Why the pose is unknown.}
     Site:
       type: object
       properties:

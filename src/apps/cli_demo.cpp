@@ -4,7 +4,6 @@
 #include <algorithm>
 
 #include "apps/cli.h"
-#include "apps/demo_video.h"
 #include "apps/run_display.h"
 #include "config/node_config.h"
 #include "demo_scenario.h"
@@ -15,11 +14,8 @@
 namespace ridgeline {
 namespace {
 
-constexpr double kCamerasPerCore = 3;
+constexpr double kCamerasPerCore = 2;
 constexpr int kMaxDefaultCameraCount = 24;
-// The golden angle, which spreads any number of bearings evenly.
-constexpr std::size_t kBearingStepDeg = 137;
-constexpr double kFieldOfViewDeg = 110;
 // Long enough to watch a failover.
 constexpr Duration kRestartDelay = 10s;
 
@@ -29,22 +25,14 @@ struct DemoArguments {
   bool skips_browser = false;
 };
 
-// Names the cameras, aims them, and gives neighbors in the camera list different views.
-void customize_node(const std::vector<DemoVideo>& videos, NodeConfig& config) {
+void name_cameras(NodeConfig& config) {
   static constexpr std::array kAdjectives{"Bald", "Cedar", "Eagle", "Granite", "Juniper", "Lone", "Signal", "Timber"};
   static constexpr std::array kLandforms{"Butte", "Peak", "Ridge", "Knob", "Saddle", "Point", "Mesa", "Bluff"};
-  if (config.id.role == Role::kCamera) {
-    const DemoVideo& video = videos[config.id.index % videos.size()];
-    config.video.source = video.main_stream;
-    config.video.substream_source = video.substream;
-  }
   for (MapSite& site : config.http.directory.sites) {
     if (site.id.role != Role::kCamera) continue;
     const std::size_t index = site.id.index;
     site.name = fmt::format("{} {}", kAdjectives[index % kAdjectives.size()],
                             kLandforms[(index + index / kAdjectives.size()) % kLandforms.size()]);
-    site.bearing_deg = static_cast<double>(index * kBearingStepDeg % 360);
-    site.field_of_view_deg = kFieldOfViewDeg;
   }
 }
 
@@ -87,15 +75,13 @@ int run_demo(const DemoArguments& arguments) {
   const int camera_count = arguments.camera_count > 0 ? arguments.camera_count : default_count;
   Scenario scenario =
       parse_scenario(kDemoScenarioText, "demo.toml", {fmt::format("topology.camera_count={}", camera_count)});
-  const std::vector<DemoVideo> videos = generate_demo_videos(arguments.output_directory, camera_count);
-  scenario.video.source = videos.front().main_stream;
 
   RunDisplay display;
   UpOptions options = display.make_options();
   options.output_directory = arguments.output_directory;
   options.records_history = false;
   options.restart_delay = kRestartDelay;
-  options.adjust_node_config = [&](NodeConfig& config) { customize_node(videos, config); };
+  options.adjust_node_config = name_cameras;
   options.on_ready = [&](const Endpoints& endpoints) {
     print_instructions(scenario, options, endpoints);
     if (!arguments.skips_browser && has_display() && std::filesystem::is_directory(options.get_console_directory())) {

@@ -2,6 +2,7 @@
 
 #include "camera/main_stream.h"
 #include "camera/substream.h"
+#include "steering/steering_controller.h"
 
 namespace ridgeline {
 namespace {
@@ -9,14 +10,15 @@ namespace {
 class Camera final : public Node {
  public:
   Camera(const NodeContext& context, const CameraConfig& config, std::unique_ptr<VideoSource> source,
-         std::unique_ptr<VideoSource> substream_source)
+         std::unique_ptr<VideoSource> substream_source, const PtzCamera& ptz)
       : uplink_(context, config.mesh, config.camera_key,
                 [this](MonotonicTime now, const DataFrame& frame) { handle_packet(now, frame); }),
         store_(context, config, uplink_),
-        main_stream_(context, std::move(source), uplink_, store_),
+        steering_(make_steering(context, config, ptz)),
+        main_stream_(context, attach_source(std::move(source)), uplink_, store_),
         get_node_info_(context.get_node_info),
         poll_time_(context.boot_time) {
-    if (substream_source) substream_.emplace(context, std::move(substream_source), uplink_, store_);
+    if (substream_source) substream_.emplace(context, attach_source(std::move(substream_source)), uplink_, store_);
   }
 
   void handle_frame(MonotonicTime now, MonotonicTime arrival_time, ByteView frame) override {
@@ -35,6 +37,7 @@ class Camera final : public Node {
                           substream_->poll(now, is_needed ? break_time.value_or(now) : std::optional<MonotonicTime>()));
     }
     deadline = std::min({deadline, store_.poll(now), uplink_.gateway_client.send_statuses(now, make_status(now))});
+    if (steering_) deadline = std::min(deadline, poll_steering(now));
     return std::min(deadline, uplink_.mesh.poll(now));
   }
 
@@ -64,10 +67,31 @@ class Camera final : public Node {
   }
 
  private:
+  std::unique_ptr<SteeringController> make_steering(const NodeContext& context, const CameraConfig& config,
+                                                    const PtzCamera& ptz) {
+    if (!ptz.device) return nullptr;
+    const auto send_report = [this, self = context.id](MonotonicTime now, GatewayId gateway, ByteView payload) {
+      uplink_.mesh.send_packet(now, {.kind = PacketKind::kSteeringReport, .gateway = gateway, .endpoint = self},
+                               payload);
+    };
+    return std::make_unique<SteeringController>(SteeringCipher{config.camera_key, context.id.index}, context.boot_id,
+                                                ptz, send_report);
+  }
+
+  std::unique_ptr<VideoSource> attach_source(std::unique_ptr<VideoSource> source) {
+    return steering_ ? steering_->attach_source(std::move(source)) : std::move(source);
+  }
+
+  MonotonicTime poll_steering(MonotonicTime now) {
+    const bool is_congested = main_stream_.find_pause_cause(now) == GapCause::kCongestion;
+    return steering_->poll(now, {uplink_.gateway_client.get_primary(), store_.get_epoch(), is_congested});
+  }
+
   void handle_packet(MonotonicTime now, const DataFrame& frame) {
     if (frame.header.kind != PacketKind::kFeedback) return;
     const GatewayId gateway = frame.header.gateway;
     const auto feedback = uplink_.gateway_client.open_feedback(now, gateway, frame.payload);
+    if (!feedback && steering_) steering_->handle_packet(now, gateway, frame.payload);
     if (!feedback) return;
     is_pinned_ = feedback->is_pinned.value_or(is_pinned_);
     store_.handle_feedback(now, gateway, *feedback);
@@ -112,6 +136,8 @@ class Camera final : public Node {
 
   Uplink uplink_;
   FootageStore store_;
+  // Null for a fixed camera.
+  std::unique_ptr<SteeringController> steering_;
   MainStream main_stream_;
   std::optional<Substream> substream_;
   std::function<NodeInfo()> get_node_info_;
@@ -123,8 +149,9 @@ class Camera final : public Node {
 }  // namespace
 
 std::unique_ptr<Node> make_camera(const NodeContext& context, const CameraConfig& config,
-                                  std::unique_ptr<VideoSource> source, std::unique_ptr<VideoSource> substream_source) {
-  return std::make_unique<Camera>(context, config, std::move(source), std::move(substream_source));
+                                  std::unique_ptr<VideoSource> source, std::unique_ptr<VideoSource> substream_source,
+                                  const PtzCamera& ptz) {
+  return std::make_unique<Camera>(context, config, std::move(source), std::move(substream_source), ptz);
 }
 
 }  // namespace ridgeline

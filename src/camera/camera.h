@@ -5,6 +5,7 @@
 #include "core/node.h"
 #include "media/video_source.h"
 #include "mesh/mesh_config.h"
+#include "steering/ptz_driver.h"
 
 namespace ridgeline {
 
@@ -22,6 +23,6 @@ struct CameraConfig {
 // video_bytes_captured_total (the main stream).
 std::unique_ptr<Node> make_camera(const NodeContext& context, const CameraConfig& config,
                                   std::unique_ptr<VideoSource> source,
-                                  std::unique_ptr<VideoSource> substream_source = nullptr);
+                                  std::unique_ptr<VideoSource> substream_source = nullptr, const PtzCamera& ptz = {});
 
 }  // namespace ridgeline

@@ -130,8 +130,29 @@ std::string read_video_location(const TomlTable& table, std::string_view key) {
   return text && text->find("://") == std::string::npos ? table.find_path(key)->string() : text.value_or("");
 }
 
+std::optional<SteeringConfig> read_steering(const TomlTable& root) {
+  if (!root.has_key("steering")) return std::nullopt;
+  const TomlTable table = root.get_table("steering");
+  const auto get_number = [&](std::string_view key, double min, double max) {
+    return table.require(key, table.find_number(key, min, max));
+  };
+  const auto find_range = [&](std::string_view key, double limit) {
+    const std::optional<TomlTable::Pair> range = table.find_pair(key, -limit, limit);
+    if (range && range->front() == range->back()) table.throw_error(key, "must have two different angles");
+    return range;
+  };
+  return SteeringConfig{
+      get_string(table, "onvif_url"),
+      {.bearing_deg = get_number("bearing_deg", 0, 360),
+       .pan_range_deg = find_range("pan_range_deg", kMaxPanDeg).value_or(PtzCalibration{}.pan_range_deg),
+       .tilt_range_deg = table.require("tilt_range_deg", find_range("tilt_range_deg", kMaxTiltDeg)),
+       .field_of_view_deg = get_number("field_of_view_deg", 1, kMaxSteerableFieldDeg),
+       .optical_zoom = get_number("optical_zoom", 1, kMaxOpticalZoom)}};
+}
+
 void read_camera(const TomlTable& root, const TomlTable& keys, NodeConfig& config) {
   config.camera_key = read_key(keys, "camera_key");
+  config.steering = read_steering(root);
   const TomlTable table = root.get_table("video");
   read_spool_quota(table, config.spool_quota_bytes);
   VideoConfig& video = config.video;
@@ -139,7 +160,7 @@ void read_camera(const TomlTable& root, const TomlTable& keys, NodeConfig& confi
   if (video.source == kSyntheticSourceName) {
     video.synthetic = read_synthetic_source(table);
     video.synthetic_substream_ratio = table.find_number("substream_ratio", 0, 1).value_or(0);
-  } else {
+  } else if (video.source != kPanoramaSourceName) {
     video.source = read_video_location(table, "source");
     video.substream_source = read_video_location(table, "substream_source");
   }

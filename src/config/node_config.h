@@ -9,6 +9,7 @@
 #include "media/synthetic_source.h"
 #include "runtime/socket_address.h"
 #include "runtime/toml_table.h"
+#include "steering/steering_config.h"
 
 namespace ridgeline {
 
@@ -59,6 +60,7 @@ struct NodeConfig {
 
   // Cameras.
   VideoConfig video;
+  std::optional<SteeringConfig> steering;
   Key camera_key{};
   std::uint64_t spool_quota_bytes = CameraConfig{}.spool_quota_bytes;
   // Gateways. The loader derives http.session_key.

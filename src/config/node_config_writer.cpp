@@ -50,6 +50,16 @@ void add_wired(const WiredConfig& wired, ConfigFiles& files) {
   files.keys.insert("wired_key", format_key(wired.key));
 }
 
+toml::table make_steering_table(const SteeringConfig& steering) {
+  const PtzCalibration& calibration = steering.calibration;
+  return toml::table{{"onvif_url", steering.onvif_url},
+                     {"bearing_deg", calibration.bearing_deg},
+                     {"pan_range_deg", toml::array{calibration.pan_range_deg[0], calibration.pan_range_deg[1]}},
+                     {"tilt_range_deg", toml::array{calibration.tilt_range_deg[0], calibration.tilt_range_deg[1]}},
+                     {"field_of_view_deg", calibration.field_of_view_deg},
+                     {"optical_zoom", calibration.optical_zoom}};
+}
+
 void add_camera(const NodeConfig& config, ConfigFiles& files) {
   const VideoConfig& video = config.video;
   toml::table table{{"spool_quota_mib", to_mebibytes(config.spool_quota_bytes)}};
@@ -66,6 +76,7 @@ void add_camera(const NodeConfig& config, ConfigFiles& files) {
   }
   if (!video.certificate_sha256.empty()) table.insert("certificate_sha256", video.certificate_sha256);
   files.root.insert("video", std::move(table));
+  if (config.steering) files.root.insert("steering", make_steering_table(*config.steering));
   files.keys.insert("camera_key", format_key(config.camera_key));
   if (!video.user.empty()) files.keys.insert("video_user", video.user);
   if (!video.password.empty()) files.keys.insert("video_password", video.password);

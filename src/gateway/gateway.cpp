@@ -40,6 +40,11 @@ class Gateway::Implementation final : private PeerRouter::Listener,
         directory(context.id.index, monitor),
         hub(context, config.gateway_count, directory, monitor, *receiver),
         connections(context.id.index, {router, *receiver, *archive, monitor, directory, hub, clock}),
+        steering(context.id.index, context.boot_id, config.gateway_count,
+                 {std::bind_front(&CameraReceiver::send_steering_command, receiver.get()),
+                  [this](GatewayId peer, Message message) {
+                    router.send({Role::kGateway, peer}, std::move(message));
+                  }}),
         context_(context),
         gateway_count_(config.gateway_count) {}
 
@@ -60,10 +65,12 @@ class Gateway::Implementation final : private PeerRouter::Listener,
       hub.poll(now);
     }
     connections.send_acks(now);
+    const MonotonicTime steering_deadline = steering.poll(now);
     const MonotonicTime receiver_deadline = receiver->poll(now);
     if (directory.has_new_camera()) connections.send_peer_heartbeats(now, /*is_urgent=*/true);
     // The receiver may store blocks, so the archive client comes after it.
-    return std::min({receiver_deadline, archive->poll(now), next_peer_tick_time_, next_viewer_tick_time_});
+    return std::min(
+        {steering_deadline, receiver_deadline, archive->poll(now), next_peer_tick_time_, next_viewer_tick_time_});
   }
 
   void visit_metrics(const MetricVisitor& visitor) const {
@@ -91,6 +98,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   Directory directory;
   StreamHub hub;
   ConnectionTable connections;
+  SteeringRouter steering;
   std::set<CameraId> cameras;
   PeerExtension* peer_extension = nullptr;
   bool is_ready = false;
@@ -99,6 +107,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   void handle_connected(MonotonicTime now, NodeId node) override {
     if (node.role == Role::kArchive) return archive->handle_connected(now, node);
     connections.open_connection(now, node);
+    if (monitor.is_peer(node)) steering.handle_peer_connected(now, node.index);
     if (peer_extension != nullptr && monitor.is_peer(node)) peer_extension->handle_peer_connected(node);
   }
 
@@ -110,6 +119,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   void handle_message(MonotonicTime now, NodeId node, const Message& message) override {
     if (peer_extension != nullptr && monitor.is_peer(node) && peer_extension->handle_peer_message(node, message))
       return;
+    if (monitor.is_peer(node) && steering.handle_peer_message(now, node.index, message)) return;
     if (node.role != Role::kArchive) return connections.handle_message(now, node, message);
     monitor.record_input(now, node);
     archive->handle_message(now, node, message);
@@ -122,6 +132,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
       monitor.detect_pause(now);
       directory.record_media(now, block.header.camera, block.header.stream);
       hub.handle_local_block(now, block, *capture_time);
+      steering.handle_block(now, block.header, hub.has_demand(block.header.camera));
     }
     if (block.header.stream == StreamKind::kMain) archive->store_block(now, block);
   }
@@ -138,6 +149,10 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   void handle_recalled_pin(MonotonicTime now, CameraId camera) override {
     directory.restore_pin(camera);
     hub.update_watched(now, camera);
+  }
+
+  void handle_steering_report(MonotonicTime now, CameraId camera, ByteView payload) override {
+    steering.handle_camera_packet(now, camera, payload);
   }
 
   void handle_relay_telemetry(MonotonicTime now, const RelayTelemetry& telemetry) override {
@@ -210,6 +225,7 @@ void Gateway::visit_metrics(const MetricVisitor& visitor) const { implementation
 void Gateway::set_camera_keys(MonotonicTime now, const std::map<CameraId, Key>& camera_keys) {
   implementation_->receiver->set_camera_keys(camera_keys);
   implementation_->connections.set_camera_count(camera_keys.size());
+  implementation_->steering.set_camera_keys(camera_keys);
   implementation_->cameras.clear();
   for (const auto& [camera, key] : camera_keys) {
     implementation_->cameras.insert(camera);
@@ -229,6 +245,8 @@ void Gateway::send_to_peer(NodeId peer, Message message) { implementation_->rout
 
 ArchiveClient& Gateway::get_archive() { return *implementation_->archive; }
 
+SteeringRouter& Gateway::get_steering() { return implementation_->steering; }
+
 std::vector<CameraSnapshot> Gateway::get_cameras(MonotonicTime now) const {
   std::vector<CameraSnapshot> snapshots;
   snapshots.reserve(implementation_->cameras.size());
@@ -241,6 +259,7 @@ std::optional<CameraSnapshot> Gateway::get_camera(MonotonicTime now, CameraId ca
   CameraSnapshot snapshot = implementation_->directory.get_camera(now, camera);
   snapshot.viewer_count = implementation_->hub.count_viewers(camera);
   snapshot.is_watched = snapshot.is_watched || snapshot.is_pinned || implementation_->hub.has_demand(camera);
+  snapshot.steering = implementation_->steering.find_state(now, camera);
   return snapshot;
 }
 

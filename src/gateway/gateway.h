@@ -7,6 +7,7 @@
 #include "core/node.h"
 #include "gateway/radio/camera_receiver.h"
 #include "gateway/snapshots.h"
+#include "steering/steering_router.h"
 
 namespace ridgeline {
 
@@ -63,6 +64,7 @@ class Gateway final : public Node {
 
   // For incident holds. Call poll() after any request.
   ArchiveClient& get_archive();
+  SteeringRouter& get_steering();
 
   // Sorted by camera.
   [[nodiscard]] std::vector<CameraSnapshot> get_cameras(MonotonicTime now) const;

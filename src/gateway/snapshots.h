@@ -6,6 +6,7 @@
 
 #include "archive/archive_client.h"
 #include "core/block.h"
+#include "steering/steering_messages.h"
 #include "wire/telemetry.h"
 
 namespace ridgeline {
@@ -34,6 +35,8 @@ struct CameraSnapshot {
   bool is_watched = false;
   bool is_pinned = false;
   NodeInfo info;
+  // Empty unless the camera has reported that it is steerable.
+  std::optional<SteeringState> steering;
 };
 
 struct RelaySnapshot {

@@ -14,7 +14,7 @@ enum class TrafficClass : std::uint8_t { kControl, kEssential, kWatched, kLive, 
 
 constexpr TrafficClass classify_packet(const PacketHeader& header) {
   if (header.kind == PacketKind::kBackfill) return TrafficClass::kBackfill;
-  if (header.kind >= PacketKind::kStatus && header.kind <= PacketKind::kSequenceRequest) return TrafficClass::kControl;
+  if (header.kind >= PacketKind::kStatus && header.kind <= PacketKind::kSteeringReport) return TrafficClass::kControl;
   if (header.priority == Priority::kEssential) return TrafficClass::kEssential;
   return header.priority == Priority::kWatched ? TrafficClass::kWatched : TrafficClass::kLive;
 }

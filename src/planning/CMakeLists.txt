@@ -1,2 +1,2 @@
 ridgeline_add_library(planning ridgeline_config ridgeline_sites ridgeline_gateway_http ridgeline_media_rtsp
-                      nlohmann_json::nlohmann_json OpenSSL::Crypto)
+                      ridgeline_steering_onvif nlohmann_json::nlohmann_json OpenSSL::Crypto)

@@ -6,6 +6,7 @@
 #include <boost/algorithm/string.hpp>
 
 #include "planning/report_text.h"
+#include "planning/steering_columns.h"
 #include "sites/projection.h"
 #include "sites/range_index.h"
 
@@ -34,6 +35,7 @@ PlannedSite convert_row(SiteRow row, const PlanSettings& settings) {
     if (boost::iequals(*source, kSyntheticSourceName)) *source = kSyntheticSourceName;
   }
   if (const auto problem = find_video_problem(site.video)) record.throw_error(*problem);
+  site.steering = read_steering_columns(record, site.video);
   return site;
 }
 

@@ -18,6 +18,7 @@ struct PlannedSite : Site {
   // Cameras only.
   double bitrate_mbit_s = 0;
   VideoConfig video;
+  std::optional<SteeringConfig> steering;
 };
 
 struct Plan {

@@ -73,6 +73,7 @@ class NodeWriter {
     if (site.id.role == Role::kArchive) config.archive = settings.archive;
     if (site.id.role == Role::kCamera) {
       config.video = site.video;
+      config.steering = site.steering;
       config.video.synthetic.bitrate = convert_megabits(site.bitrate_mbit_s);
       if (site.video.substream_source == kSyntheticSourceName) {
         config.video.substream_source.clear();

@@ -42,9 +42,30 @@ std::string find_field_name(const std::string& heading) {
                                              {"substream", "video_substream_source"},
                                              {"substreamsource", "video_substream_source"},
                                              {"videosubstream", "video_substream_source"}};
-    for (const char* name : {"id", "role", "latitude", "longitude", "name", "bearing", "field_of_view", "links",
-                             "address", "wired_address", "gateway_url", "rate_mbit_s", "bitrate_mbit_s", "video_source",
-                             "video_substream_source", "video_user", "video_password", "video_certificate_sha256"}) {
+    for (const char* name : {"id",
+                             "role",
+                             "latitude",
+                             "longitude",
+                             "name",
+                             "bearing",
+                             "field_of_view",
+                             "links",
+                             "address",
+                             "wired_address",
+                             "gateway_url",
+                             "rate_mbit_s",
+                             "bitrate_mbit_s",
+                             "video_source",
+                             "video_substream_source",
+                             "video_user",
+                             "video_password",
+                             "video_certificate_sha256",
+                             "onvif_url",
+                             "optical_zoom",
+                             "pan_start",
+                             "pan_end",
+                             "tilt_start",
+                             "tilt_end"}) {
       names[normalize_heading(name)] = name;
     }
     return names;

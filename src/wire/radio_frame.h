@@ -38,8 +38,16 @@ constexpr LinkTicks subtract_link_times(LinkTime later, LinkTime earlier) {
   return LinkTicks{static_cast<std::int64_t>(later - earlier)};
 }
 
-// Relays forward the 10 unassigned values toward the gateway like video, so a later release can add kinds.
-enum class PacketKind : std::uint8_t { kVideo, kBackfill, kStatus, kFeedback, kTelemetry, kSequenceRequest };
+// Relays forward the 9 unassigned values toward the gateway like video, so a later release can add kinds.
+enum class PacketKind : std::uint8_t {
+  kVideo,
+  kBackfill,
+  kStatus,
+  kFeedback,
+  kTelemetry,
+  kSequenceRequest,
+  kSteeringReport
+};
 
 // A status records the relays that it crosses, and feedback follows that record in reverse.
 constexpr bool carries_route(PacketKind kind) { return kind == PacketKind::kStatus || kind == PacketKind::kFeedback; }

@@ -9,7 +9,7 @@
 
 namespace ridgeline {
 
-enum class SealPurpose : std::uint8_t { kBlock, kStatus, kFeedback };
+enum class SealPurpose : std::uint8_t { kBlock, kStatus, kFeedback, kSteeringCommand, kSteeringReport };
 
 // With the sender's boot id, these select a subkey, so a counter that restarts at boot never repeats a nonce.
 struct SealScope {

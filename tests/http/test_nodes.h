@@ -9,8 +9,11 @@
 #include "archive/archive_node.h"
 #include "gateway/gateway.h"
 #include "gateway/http/http_server.h"
+#include "media/synthetic_source.h"
 #include "runtime/posix_file_system.h"
 #include "runtime/tcp/tcp_network.h"
+#include "steering/simulated_ptz_device.h"
+#include "steering/steering_controller.h"
 
 namespace ridgeline {
 
@@ -98,7 +101,7 @@ class TestGateway final : public NodeThread, private Observer {
         gateway(make_context({Role::kGateway, index}, *server, *this), config,
                 [this](const NodeContext&, const MeshConfig&, CameraReceiver::Listener& listener) {
                   radio_listener = &listener;
-                  return std::make_unique<IdleReceiver>();
+                  return std::make_unique<IdleReceiver>(steering_);
                 }) {
     addresses[{Role::kGateway, index}] = network_.get_listen_address();
     loop.start(gateway);
@@ -114,11 +117,34 @@ class TestGateway final : public NodeThread, private Observer {
   void inject_backfill_block(const Block& block) {
     call([&](MonotonicTime now) { radio_listener->handle_block(now, block, std::nullopt); });
   }
+  // Attaches one steerable camera, without a mesh in between.
+  void add_steerable_camera(const SteeringCipher& cipher) {
+    call([&](MonotonicTime now) {
+      const PtzCalibration calibration{.tilt_range_deg = {-20, 20}, .field_of_view_deg = 60, .optical_zoom = 10};
+      steering_.emplace(cipher, BootId{1}, PtzCamera{std::make_shared<SimulatedPtzDevice>(), calibration},
+                        [this, cipher](MonotonicTime time, GatewayId /*gateway*/, ByteView payload) {
+                          boost::asio::post(io_context, [=, this, report = Bytes(payload.begin(), payload.end())] {
+                            radio_listener->handle_steering_report(time, cipher.camera, report);
+                          });
+                        });
+      steering_->attach_source(std::make_unique<SyntheticSource>(SyntheticSourceConfig{}))->read_frame(now);
+      steering_->poll(now, kSteeringConditions);
+    });
+  }
   [[nodiscard]] std::size_t get_saved_count() const { return saved_count_; }
 
  private:
+  static constexpr SteeringController::Conditions kSteeringConditions{.primary = 0, .epoch = 1};
+
   struct IdleReceiver final : CameraReceiver {
-    MonotonicTime poll(MonotonicTime /*now*/) override { return kNever; }
+    explicit IdleReceiver(std::optional<SteeringController>& controller) : steering(controller) {}
+
+    MonotonicTime poll(MonotonicTime now) override {
+      return steering ? steering->poll(now, kSteeringConditions) : kNever;
+    }
+    void send_steering_command(MonotonicTime now, CameraId /*camera*/, ByteView payload) override {
+      steering.value().handle_packet(now, 0, payload);
+    }
     void set_camera_keys(const std::map<CameraId, Key>& /*camera_keys*/) override {}
     void set_watcher_count(MonotonicTime /*now*/, CameraId /*camera*/, int /*watcher_count*/) override {}
     void set_pinned(CameraId /*camera*/, bool /*is_pinned*/) override {}
@@ -128,11 +154,14 @@ class TestGateway final : public NodeThread, private Observer {
     void retract_gateway(MonotonicTime /*now*/, GatewayId /*gateway*/) override {}
     void set_isolation(MonotonicTime /*now*/, Isolation /*isolation*/) override {}
     [[nodiscard]] bool is_radio_working(MonotonicTime /*now*/) const override { return true; }
+
+    std::optional<SteeringController>& steering;
   };
 
   void on_saved(CameraId /*camera*/, BlockId /*block*/) override { ++saved_count_; }
 
   std::atomic<std::size_t> saved_count_ = 0;
+  std::optional<SteeringController> steering_;
   TcpNetwork network_;
 
  public:

@@ -225,6 +225,23 @@ TEST_F(ProvisionTest, LimitsARadioOnlyIfItHasARate) {
   EXPECT_EQ(load_node("camera-0").mesh.max_rate.value().bits_per_second, 12'000'000);
 }
 
+TEST_F(ProvisionTest, ASteerableCameraNeedsItsWholeCalibration) {
+  const std::string sites =
+      "id,role,lat,lon,ONVIF URL,bearing,fov,Optical zoom,tilt_start,tilt_end,pan_start,pan_end\n"
+      "g,gateway,0,0\nc0,camera,0,0\nc1,camera,0,0,http://192.0.2.1/onvif/device_service,";
+  provision_sites(sites + "215,62,32,20,-90,0,350");
+  EXPECT_FALSE(load_node("camera-0").steering);
+  const SteeringConfig steering = load_node("camera-1").steering.value();
+  EXPECT_EQ(steering.onvif_url, "http://192.0.2.1/onvif/device_service");
+  const Pose pose = steering.calibration.compute_pose({1, 1, 1});
+  EXPECT_EQ(pose.bearing_deg, 205);
+  EXPECT_EQ(pose.tilt_deg, -90);
+  EXPECT_NEAR(pose.field_of_view_deg, 2.15, 0.01);
+  EXPECT_THAT([&] { provision_sites(sites + "215,62,32"); }, throws_config_error("sites.csv:4: tilt_start is missing"));
+  EXPECT_THAT([&] { provision_sites(sites + ",62,32,20,-90"); }, throws_config_error("bearing is missing"));
+  EXPECT_THAT([&] { provision_sites(sites + "215,62,32,20,20"); }, throws_config_error("tilt_end must differ"));
+}
+
 TEST_F(ProvisionTest, TheDefaultSubstreamGoesOnlyWithTheDefaultSource) {
   provision_sites(
       "id,role,lat,lon,video_source,Substream\ng,gateway,0,0\nc0,camera,0,0\nc1,camera,0,0,/a.mp4\n"
@@ -326,6 +343,7 @@ TEST_F(ProvisionTest, ErrorsNameTheRowAndNeverASecret) {
       {"video_substream_source", "rtsp://user:c0ffee@192.0.2.1/",
        "sites.csv:3: in the substream, the RTSP URL must not"},
       {"video_substream_source", "rtsp://192.0.2.1/stream", "the substream must differ from the video source"},
+      {"onvif_url", "http://user:c0ffee@192.0.2.1/onvif", "sites.csv:3: onvif_url must be like"},
       {"video_substream_source", "synthetic", R"(must both be "synthetic")"},
       {"name", std::string(201, 'x'), "sites.csv:3: name must have at most 200 characters, got 201"},
       {"links", "g;r9", R"(links names "r9", which is the id of 0 radio sites)"},

@@ -19,7 +19,7 @@ TEST(Demo, RestartsAKilledNodeAndKeepsRunning) {
   const std::string pattern = match[1];
   const std::vector<pid_t> gateways = find_processes(pattern);
   ASSERT_EQ(gateways.size(), 1);
-  EXPECT_THAT(read_text_file(output / "nodes/camera-0/node.toml"), HasSubstr("view-0-substream.mp4"));
+  EXPECT_THAT(read_text_file(output / "nodes/camera-0/node.toml"), HasSubstr("panorama"));
 
   ::kill(gateways[0], SIGTERM);
   EXPECT_TRUE(wait_until([&] { return find_processes(pattern).empty(); }));

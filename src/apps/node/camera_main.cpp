@@ -1,6 +1,8 @@
 #include "apps/node/node_process.h"
 #include "media/ffmpeg/open_source.h"
 #include "media/synthetic_camera.h"
+#include "steering/onvif/onvif_device.h"
+#include "steering/panorama/panorama_camera.h"
 
 namespace ridgeline {
 namespace {
@@ -10,9 +12,17 @@ std::unique_ptr<VideoSource> open_configured_source(const VideoConfig& video, co
   return open_video_source({location, video.user, video.password, video.certificate_sha256, std::move(on_warning)});
 }
 
+PtzCamera make_configured_ptz(const NodeConfig& config) {
+  if (!config.steering) return {};
+  const VideoConfig& video = config.video;
+  return {make_onvif_device(config.steering->onvif_url, video.user, video.password, video.certificate_sha256),
+          config.steering->calibration};
+}
+
 // An RTSP source opens no connection until it is read.
 void check_camera(const NodeConfig& config) {
-  if (config.video.source == kSyntheticSourceName) return;
+  make_configured_ptz(config);
+  if (config.video.source == kSyntheticSourceName || config.video.source == kPanoramaSourceName) return;
   open_configured_source(config.video, config.video.source);
   if (!config.video.substream_source.empty()) open_configured_source(config.video, config.video.substream_source);
 }
@@ -22,7 +32,13 @@ void run_camera(NodeProcess& process) {
   const NodeContext context = process.make_context();
   std::unique_ptr<VideoSource> source;
   std::unique_ptr<VideoSource> substream_source;
-  if (config.video.source == kSyntheticSourceName) {
+  PtzCamera ptz = make_configured_ptz(config);
+  if (config.video.source == kPanoramaSourceName) {
+    PanoramaCamera camera = make_panorama_camera(config.id.index);
+    source = std::move(camera.main_stream);
+    substream_source = std::move(camera.substream);
+    if (!ptz.device) ptz = camera.ptz;
+  } else if (config.video.source == kSyntheticSourceName) {
     SyntheticCamera camera =
         make_synthetic_camera(config.video.synthetic, config.video.synthetic_substream_ratio, context.boot_id,
                               [&process] { return process.get_platform().get_source_conditions(); });
@@ -39,7 +55,7 @@ void run_camera(NodeProcess& process) {
   }
   const CameraConfig camera_config{config.mesh, config.camera_key, config.spool_quota_bytes,
                                    [&process](const std::string& message) { process.log_message(message); }};
-  process.run_radio_node(*make_camera(context, camera_config, std::move(source), std::move(substream_source)));
+  process.run_radio_node(*make_camera(context, camera_config, std::move(source), std::move(substream_source), ptz));
 }
 
 }  // namespace

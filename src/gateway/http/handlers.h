@@ -100,6 +100,10 @@ Task<> handle_list_holds(Exchange& exchange);
 Task<> handle_add_hold(Exchange& exchange);
 Task<> handle_release_hold(Exchange& exchange);
 
+Task<> handle_steer(Exchange& exchange);
+Task<> handle_list_presets(Exchange& exchange);
+Json describe_steering(const SteeringState& state);
+
 Task<> handle_list_cameras(Exchange& exchange);
 Task<> handle_get_camera(Exchange& exchange);
 Task<> handle_set_pin(Exchange& exchange);

@@ -43,6 +43,8 @@ constexpr auto kRoutes = std::to_array<Route>({
     {kGet, "/api/v1/cameras/{id}/export.zip", kViewer, handle_export_zip, kExport},
     {kGet, "/api/v1/cameras/{id}/export.json", kViewer, handle_export_manifest, kExport},
     {kPost, "/api/v1/cameras/{id}/export-report", kViewer, handle_report_export},
+    {kPost, "/api/v1/cameras/{id}/steering", kOperator, handle_steer},
+    {kGet, "/api/v1/cameras/{id}/presets", kOperator, handle_list_presets},
     {kPut, "/api/v1/cameras/{id}/pin", kOperator, handle_set_pin},
     {kDelete, "/api/v1/cameras/{id}/pin", kOperator, handle_set_pin},
 });

@@ -46,6 +46,7 @@ Json describe_camera(const DirectoryIndex& directory, const CameraSnapshot& came
           {"lost_block_count", camera.lost_block_count},
           {"viewer_count", camera.viewer_count},
           {"watched", camera.is_watched},
+          {"steering", convert_optional(camera.steering, describe_steering)},
           {"pinned", camera.is_pinned}};
 }
 

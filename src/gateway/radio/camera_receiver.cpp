@@ -13,6 +13,7 @@ constexpr Duration kSweepInterval = 200ms;
 constexpr Duration kStatusTimeout = 2s;
 // Covers the interval of a standby gateway's statuses, so that it can confirm blocks at once.
 constexpr Duration kRouteLifetime = 6s;
+constexpr std::size_t kRecentRouteCount = 4;
 // A status needs no answer while confirmations flow, one for each block.
 constexpr Duration kMaxConfirmationInterval = 600ms;
 // A gateway that may have missed epochs, or whose time may be wrong, lets the others answer a new boot first.
@@ -71,6 +72,13 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     if (Camera* const camera = find_camera(id)) camera->is_pinned = is_pinned;
   }
 
+  void send_steering_command(MonotonicTime now, CameraId id, ByteView payload) override {
+    Camera* const camera = find_camera(id);
+    if (camera && now - camera->status_time < kRouteLifetime && payload.size() <= kMaxRoutedPayloadBytes) {
+      send_to_camera(now, id, camera->recent_routes[camera->command_count++ % camera->recent_routes.size()], payload);
+    }
+  }
+
   void mark_saved(CameraId id, BlockId block) override {
     if (Camera* const camera = find_camera(id)) camera->session.mark_saved(block);
   }
@@ -98,6 +106,9 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     // The newest block that has lost an early frame because its age was unknown.
     PerStream<BlockId> withheld_blocks;
     MonotonicTime confirmation_time = kDistantPast;
+    // A packet to the camera waits out every fade on its route, so the copies of a command take different ones.
+    std::deque<std::vector<NodeId>> recent_routes;
+    std::size_t command_count = 0;
     // From the last status.
     bool knows_it_is_watched = false;
     bool is_status_expected = false;
@@ -121,6 +132,9 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
       const std::optional<RelayTelemetry> telemetry = decode_relay_telemetry(header.endpoint, frame.payload);
       is_valid = telemetry.has_value();
       if (is_valid) listener_.handle_relay_telemetry(now, *telemetry);
+    } else if (camera && header.kind == PacketKind::kSteeringReport) {
+      listener_.handle_steering_report(now, header.endpoint.index, frame.payload);
+      is_valid = true;
     } else if (camera && header.kind == PacketKind::kStatus) {
       is_valid = handle_status(now, *camera, frame);
     } else if (camera && (header.kind == PacketKind::kVideo || header.kind == PacketKind::kBackfill)) {
@@ -193,6 +207,8 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     camera.knows_it_is_watched = status->is_watched;
     camera.is_status_expected = status->is_primary;
     camera.route = frame.header.route;
+    camera.recent_routes.push_back(camera.route);
+    if (camera.recent_routes.size() > kRecentRouteCount) camera.recent_routes.pop_front();
     camera.status_time = now;
     if (status->is_pinned && !camera.is_pinned.has_value()) listener_.handle_recalled_pin(now, id);
     if (now - camera.confirmation_time > kMaxConfirmationInterval || !camera.session.is_current_boot()) {
@@ -217,17 +233,15 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     feedback.is_pinned = camera.is_pinned;
     feedback.overdue_blocks = std::move(overdue_blocks);
     const SealScope scope{camera.key, id, SealPurpose::kFeedback, camera.session.get_boot_id()};
-    send_to_camera(now, id, camera,
+    send_to_camera(now, id, camera.route,
                    seal_message(scope, {context_.boot_id, ++feedback_counter_}, encode_feedback(feedback)));
   }
 
-  void send_to_camera(MonotonicTime now, CameraId id, const Camera& camera, ByteView payload) {
-    mesh_.send_packet(now,
-                      {.kind = PacketKind::kFeedback,
-                       .gateway = context_.id.index,
-                       .endpoint = {Role::kCamera, id},
-                       .route = camera.route},
-                      payload);
+  void send_to_camera(MonotonicTime now, CameraId id, const std::vector<NodeId>& route, ByteView payload) {
+    mesh_.send_packet(
+        now,
+        {.kind = PacketKind::kFeedback, .gateway = context_.id.index, .endpoint = {Role::kCamera, id}, .route = route},
+        payload);
   }
 
   // A relay notices a dead link only by sending on it, and then reports it. So one packet follows a silent camera's
@@ -236,7 +250,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     if (now - camera.status_time < kStatusTimeout || !std::exchange(camera.is_status_expected, false)) return;
     Bytes payload;
     ByteWriter(payload).write(++feedback_counter_);
-    send_to_camera(now, id, camera, payload);
+    send_to_camera(now, id, camera.route, payload);
   }
 
   // Tells a newly watched camera without waiting for its next status.

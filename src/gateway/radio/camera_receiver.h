@@ -55,6 +55,8 @@ class CameraReceiver : public Node {
     virtual void handle_camera_status(MonotonicTime now, const CameraStatus& status) = 0;
     // The camera recalls being pinned, and set_pinned() has not been called for it.
     virtual void handle_recalled_pin(MonotonicTime /*now*/, CameraId /*camera*/) {}
+    // `payload` has not been verified.
+    virtual void handle_steering_report(MonotonicTime /*now*/, CameraId /*camera*/, ByteView /*payload*/) {}
     virtual void handle_relay_telemetry(MonotonicTime now, const RelayTelemetry& telemetry) = 0;
   };
 
@@ -66,6 +68,8 @@ class CameraReceiver : public Node {
   virtual void set_substream_requested(MonotonicTime /*now*/, CameraId /*camera*/, bool /*is_requested*/) {}
   // The camera recalls this for Listener::handle_recalled_pin(). It has no effect on priority.
   virtual void set_pinned(CameraId camera, bool is_pinned) = 0;
+  // Sends a sealed command once. Successive calls take the routes of the camera's recent statuses in turn.
+  virtual void send_steering_command(MonotonicTime /*now*/, CameraId /*camera*/, ByteView /*payload*/) {}
   // Two archive nodes hold the block, so the camera may delete its copy.
   virtual void mark_saved(CameraId camera, BlockId block) = 0;
   // Another gateway or the archive has seen `epoch`. Later grants exceed it.

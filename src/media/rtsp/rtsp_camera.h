@@ -16,5 +16,8 @@ struct RtspCamera {
 // Requires is_rtsp_url(url). Opens no connection. Throws ConfigError, whose message omits `url` and the credentials.
 RtspCamera make_rtsp_camera(const std::string& url, const std::string& user, const std::string& password,
                             const std::string& certificate_sha256);
+// The same for a parsed URL, which may be that of another of the camera's services.
+RtspCamera make_camera_login(const RtspUrl& url, const std::string& user, const std::string& password,
+                             const std::string& certificate_sha256);
 
 }  // namespace ridgeline

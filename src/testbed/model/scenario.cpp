@@ -7,6 +7,7 @@
 #include "config/node_config.h"
 #include "core/error.h"
 #include "runtime/text_file.h"
+#include "steering/steering_config.h"
 #include "testbed/model/default_valley.h"
 #include "testbed/model/event_parser.h"
 
@@ -136,6 +137,7 @@ void read_video(const TomlTable& table, VideoSettings& video) {
     if (!table.has_key(key)) return;
     location = *table.find_string(key);
     if (location.empty() || video.is_synthetic() || location.find("://") != std::string::npos) return;
+    if (location == kPanoramaSourceName) return;
     location = std::filesystem::absolute(*table.find_path(key));
     if (!std::filesystem::is_regular_file(location)) {
       table.throw_error(key, fmt::format(R"(must be "synthetic", a URL or a file; "{}" is not a file)", location));

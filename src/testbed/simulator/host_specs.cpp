@@ -6,6 +6,7 @@
 #include "media/rtsp/rtsp_text.h"
 #include "media/synthetic_camera.h"
 #include "mesh/relay.h"
+#include "steering/steering_config.h"
 #include "testbed/model/node_configs.h"
 #include "testbed/model/run_outputs.h"
 
@@ -66,6 +67,8 @@ std::unique_ptr<Node> make_node(const Scenario& scenario, const Topology& topolo
 }  // namespace
 
 std::vector<Cluster::HostSpec> make_host_specs(const Scenario& scenario, const Topology& topology) {
+  if (scenario.video.source == kPanoramaSourceName)
+    scenario.throw_error("video.source", "can be a panorama only in `up`");
   if (is_rtsp_url(scenario.video.source) || is_rtsp_url(scenario.video.substream_source)) {
     scenario.throw_error("video.source", "is an RTSP URL, which needs real time; use `up`, or a media file");
   }

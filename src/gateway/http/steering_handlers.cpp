@@ -1,0 +1,170 @@
+#include <fmt/format.h>
+#include <sodium.h>
+
+#include <cmath>
+
+#include "gateway/http/handlers.h"
+#include "gateway/http/request_parameters.h"
+
+namespace ridgeline {
+namespace {
+
+constexpr std::size_t kMaxFieldBytes = 64;
+constexpr std::size_t kMaxPresetCount = 1024;
+
+struct ActionSyntax {
+  std::string_view name;
+  PtzAction action;
+  std::array<std::string_view, 5> fields;
+};
+constexpr auto kActions = std::to_array<ActionSyntax>({
+    {"move", PtzAction::kMove, {"pan", "tilt", "zoom"}},
+    {"stop", PtzAction::kStop},
+    {"release", PtzAction::kStop},
+    {"aim", PtzAction::kAim, {"bearing_deg", "tilt_deg", "field_of_view_deg", "right", "up"}},
+    {"go_to_preset", PtzAction::kGoToPreset, {"preset"}},
+    {"save_preset", PtzAction::kSavePreset, {"preset"}},
+    {"remove_preset", PtzAction::kRemovePreset, {"preset"}},
+});
+
+std::optional<double> find_number_field(const Json& body, const char* name, double min, double max) {
+  if (!body.contains(name)) return std::nullopt;
+  if (!body[name].is_number() || body[name] < min || body[name] > max) {
+    throw make_bad_request(fmt::format("{} must be a number in [{}, {}]", name, min, max));
+  }
+  return body[name].get<double>();
+}
+
+// Without `client`, each request is a client of its own.
+CommandId make_command_id(const std::string& operator_name, const Json& body) {
+  CommandId id;
+  if (!body.contains("client") && !body.contains("sequence")) {
+    randombytes_buf(&id.client, sizeof id.client);
+    return id;
+  }
+  if (!body.contains("sequence") || !body["sequence"].is_number_unsigned()) {
+    throw make_bad_request("sequence must be an integer of at least 0");
+  }
+  const std::string text = operator_name + '\0' + get_string_field(body, "client", kMaxFieldBytes);
+  Bytes digest(crypto_generichash_BYTES);
+  crypto_generichash(digest.data(), digest.size(), Bytes(text.begin(), text.end()).data(), text.size(), nullptr, 0);
+  return {ByteReader(digest).read<std::uint64_t>(), body["sequence"]};
+}
+
+const ActionSyntax& check_syntax(const Json& body) {
+  const std::string name = get_string_field(body, "action", kMaxFieldBytes);
+  const auto* const syntax = std::ranges::find(kActions, name, &ActionSyntax::name);
+  if (syntax == kActions.end()) {
+    throw make_bad_request("action must be move, stop, release, aim, go_to_preset, save_preset or remove_preset");
+  }
+  for (const auto& [key, value] : body.items()) {
+    const bool is_common = key == "action" || key == "client" || key == "sequence";
+    if (!is_common && (key.empty() || std::ranges::count(syntax->fields, key) == 0)) {
+      throw make_bad_request(fmt::format(R"(the action {} has no field "{}")", name, key));
+    }
+  }
+  return *syntax;
+}
+
+SteeringCommand parse_command(const std::string& operator_name, const Json& body) {
+  const ActionSyntax& syntax = check_syntax(body);
+  const auto get_fraction = [&](const char* name) { return find_number_field(body, name, -1, 1).value_or(0); };
+  const std::string preset = syntax.fields[0] == "preset" ? get_string_field(body, "preset", kMaxPresetNameBytes) : "";
+  if (std::ranges::any_of(preset, [](unsigned char character) { return character < ' '; }) || preset.starts_with(' ') ||
+      preset.ends_with(' ')) {
+    throw make_bad_request("preset must have no control character, and no space at either end");
+  }
+  return {
+      .id = make_command_id(operator_name, body),
+      .operator_name = operator_name.substr(0, kMaxOperatorNameBytes),
+      .action = syntax.action,
+      .velocity = {get_fraction("pan"), get_fraction("tilt"), get_fraction("zoom")},
+      .target = {find_number_field(body, "bearing_deg", 0, 360), find_number_field(body, "tilt_deg", -90, 90),
+                 find_number_field(body, "field_of_view_deg", 0.01, 179), get_fraction("right"), get_fraction("up")},
+      .preset = preset,
+      .ends_lease = syntax.name == "release"};
+}
+
+Task<SteeringReply> send_command(Exchange& exchange, SteeringCommand command) {
+  Mailbox<SteeringReply> replies(co_await asio::this_coro::executor);
+  const auto submit_command = [&loop = exchange.server.loop, camera = exchange.camera, command,
+                               sender = replies.get_sender()](Gateway& gateway, MonotonicTime now) {
+    gateway.get_steering().submit_command(now, camera, command,
+                                          [sender](SteeringReply reply) { sender.push(std::move(reply)); });
+    loop.request_poll();
+    return true;
+  };
+  co_await exchange.server.call_gateway(submit_command);
+  co_return co_await replies.pop();
+}
+
+std::optional<HttpError> find_error(const SteeringReply& reply) {
+  using enum http::status;
+  switch (reply.result.outcome) {
+    case SteeringOutcome::kApplied:
+      break;
+    case SteeringOutcome::kHeld:
+      return HttpError(conflict, "camera_held", fmt::format("{} is steering this camera", reply.state.holder));
+    case SteeringOutcome::kSuperseded:
+      return HttpError(conflict, "superseded", "a later command has reached the camera");
+    case SteeringOutcome::kNotSteerable:
+      return HttpError(conflict, "not_steerable", "the camera is fixed, or has not reported since the gateway started");
+    case SteeringOutcome::kFailed:
+      return HttpError(conflict, "steering_failed", reply.result.error);
+    case SteeringOutcome::kExpired:
+      return HttpError(gateway_timeout, "command_expired", "the command reached the camera too late to be applied");
+    case SteeringOutcome::kUnconfirmed:
+      return HttpError(gateway_timeout, "command_unconfirmed",
+                       "the camera does not answer, and may or may not have applied the command");
+  }
+  return std::nullopt;
+}
+
+double round_angle(double angle_deg) { return std::round(angle_deg * 100) / 100; }
+
+}  // namespace
+
+Json describe_steering(const SteeringState& state) {
+  const auto convert_text = [](const std::string& text) { return text.empty() ? Json() : Json(text); };
+  Json body{{"pose", nullptr}, {"holder", convert_text(state.holder)}, {"error", convert_text(state.error)}};
+  if (state.pose) {
+    body["pose"] = {{"bearing_deg", round_angle(state.pose->bearing_deg)},
+                    {"tilt_deg", round_angle(state.pose->tilt_deg)},
+                    {"field_of_view_deg", round_angle(state.pose->field_of_view_deg)},
+                    {"moving", state.pose->is_moving}};
+  }
+  return body;
+}
+
+Task<> handle_steer(Exchange& exchange) {
+  Json body = parse_json_body(exchange.connection.get_request());
+  const SteeringCommand command = parse_command(exchange.principal->name, body);
+  const SteeringReply reply = co_await send_command(exchange, command);
+  const std::optional<HttpError> error = find_error(reply);
+  body.erase("client");
+  body.erase("sequence");
+  const Json details{{"camera", exchange.camera}, {"command", body}, {"outcome", error ? error->code : "applied"}};
+  if (command.action == PtzAction::kMove) {
+    audit_repeated_request(exchange, "steer", details, Json::array({exchange.camera, details["outcome"]}));
+  } else {
+    audit_request(exchange, "steer", details);
+  }
+  if (error) throw HttpError(*error);
+  const Json state = describe_steering(reply.state);
+  co_await exchange.connection.send_json(state);
+}
+
+Task<> handle_list_presets(Exchange& exchange) {
+  Json body{{"presets", Json::array()}};
+  SteeringCommand command{.id = make_command_id("", Json::object()), .action = PtzAction::kListPresets};
+  for (bool has_more = true; has_more && command.first_preset_index < kMaxPresetCount; ++command.id.sequence) {
+    const SteeringReply reply = co_await send_command(exchange, command);
+    if (const std::optional<HttpError> error = find_error(reply)) throw HttpError(*error);
+    for (const std::string& name : reply.result.presets) body["presets"].push_back(name);
+    command.first_preset_index = body["presets"].size();
+    has_more = reply.result.has_more_presets && !reply.result.presets.empty();
+  }
+  co_await exchange.connection.send_json(body);
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,2 @@
+ridgeline_add_library(steering ridgeline_media ridgeline_wire)
+ridgeline_add_subdirectories(.)

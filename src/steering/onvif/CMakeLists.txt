@@ -1,0 +1,2 @@
+find_package(pugixml REQUIRED)
+ridgeline_add_library(steering_onvif ridgeline_steering ridgeline_media_rtsp ridgeline_runtime pugixml::pugixml)

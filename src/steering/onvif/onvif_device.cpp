@@ -1,0 +1,176 @@
+#include "steering/onvif/onvif_device.h"
+
+#include <fmt/format.h>
+
+#include <boost/url/parse.hpp>
+#include <cmath>
+#include <future>
+
+#include "media/media_error.h"
+#include "steering/onvif/soap_client.h"
+#include "steering/steering_messages.h"
+
+namespace ridgeline {
+namespace {
+
+// `kind` is "Position" or "Velocity". Every PTZ camera must support the generic spaces.
+std::string make_space_uri(std::string_view axis, std::string_view kind) {
+  return fmt::format("http://www.onvif.org/ver10/tptz/{}Spaces/{}GenericSpace", axis, kind);
+}
+
+double read_coordinate(pugi::xml_node position, std::string_view axis, const char* attribute) {
+  const pugi::xml_node element = find_element(position, axis);
+  const std::string_view space = element.attribute("space").value();
+  const double value = element.attribute(attribute).as_double(NAN);
+  if (!(std::abs(value) <= 1) || (!space.empty() && space != make_space_uri(axis, "Position"))) {
+    throw MediaError(fmt::format("the camera reports no {} position in the generic space", axis));
+  }
+  return value;
+}
+
+class OnvifDevice final : public PtzDevice {
+ public:
+  explicit OnvifDevice(const RtspCamera& camera) : client_(camera) {}
+
+  void start_operation(MonotonicTime /*now*/, const PtzOperation& operation) override {
+    result_ = std::async(std::launch::async, &OnvifDevice::run_operation, this, operation);
+  }
+
+  std::optional<PtzResult> take_result(MonotonicTime /*now*/) override try {
+    if (result_.wait_for(0s) != std::future_status::ready) return std::nullopt;
+    return result_.get();
+  } catch (const std::runtime_error& error) {
+    // The camera may have been replaced or reconfigured.
+    profile_argument_.clear();
+    return PtzResult{.error = fmt::format("ONVIF: {}", error.what())};
+  }
+
+ private:
+  struct Preset {
+    std::string name;
+    // A PresetToken element.
+    std::string argument;
+  };
+
+  PtzResult run_operation(const PtzOperation& operation) {
+    if (profile_argument_.empty()) find_profile();
+    PtzResult result;
+    switch (operation.action) {
+      case PtzAction::kMove:
+        call_ptz("ContinuousMove", format_vector("Velocity", operation.vector) +
+                                       fmt::format("<Timeout>PT{}S</Timeout>", kDeviceMoveTimeout.count()));
+        break;
+      case PtzAction::kStop:
+        call_ptz("Stop", "<PanTilt>true</PanTilt><Zoom>true</Zoom>");
+        break;
+      case PtzAction::kAim:
+        call_ptz("AbsoluteMove", format_vector("Position", operation.vector));
+        break;
+      case PtzAction::kGoToPreset:
+      case PtzAction::kRemovePreset: {
+        const std::string argument = find_preset_argument(operation.preset);
+        if (argument.empty()) return {.error = "the camera has no preset with this name"};
+        call_ptz(operation.action == PtzAction::kGoToPreset ? "GotoPreset" : "RemovePreset", argument);
+        break;
+      }
+      case PtzAction::kSavePreset:
+        call_ptz("SetPreset", fmt::format("<PresetName>{}</PresetName>{}", escape_xml(operation.preset),
+                                          find_preset_argument(operation.preset)));
+        break;
+      case PtzAction::kListPresets:
+        for (const Preset& preset : list_presets()) result.presets.push_back(preset.name);
+        break;
+      case PtzAction::kRequestKeyframe:
+        client_.call_operation(media_service_, "SetSynchronizationPoint", profile_argument_);
+        break;
+      case PtzAction::kReadPosition:
+        result.position = read_position();
+    }
+    return result;
+  }
+
+  // A service address's host is ignored. It is wrong behind NAT, and must not redirect the credentials.
+  void find_profile() {
+    const pugi::xml_node capabilities =
+        client_.call_operation(client_.get_device_service(), "GetCapabilities", "<Category>All</Category>");
+    for (const auto& [name, service] : {std::pair("Media", &media_service_), {"PTZ", &ptz_service_}}) {
+      service->target = get_url_target(find_element(find_element(capabilities, name), "XAddr").child_value());
+      if (service->target.empty()) throw MediaError(fmt::format("the camera has no {} service", name));
+    }
+    for (const pugi::xml_node profile :
+         find_elements(client_.call_operation(media_service_, "GetProfiles"), "Profiles")) {
+      if (!find_element(profile, "PTZConfiguration")) continue;
+      profile_argument_ =
+          fmt::format("<ProfileToken>{}</ProfileToken>", escape_xml(profile.attribute("token").value()));
+      return;
+    }
+    throw MediaError("none of the camera's media profiles has a PTZ configuration");
+  }
+
+  pugi::xml_node call_ptz(std::string_view operation, const std::string& arguments = "") {
+    return client_.call_operation(ptz_service_, operation, profile_argument_ + arguments);
+  }
+
+  [[nodiscard]] std::string format_vector(std::string_view kind, PtzVector vector) const {
+    std::string axes = fmt::format(R"(<tt:PanTilt x="{:.6f}" y="{:.6f}" space="{}"/>)", vector.pan, vector.tilt,
+                                   make_space_uri("PanTilt", kind));
+    if (has_zoom_)
+      axes += fmt::format(R"(<tt:Zoom x="{:.6f}" space="{}"/>)", vector.zoom, make_space_uri("Zoom", kind));
+    return fmt::format("<{0}>{1}</{0}>", kind, axes);
+  }
+
+  PtzVector read_position() {
+    const pugi::xml_node position = find_element(call_ptz("GetStatus"), "Position");
+    PtzVector vector{read_coordinate(position, "PanTilt", "x"), read_coordinate(position, "PanTilt", "y")};
+    has_zoom_ = !find_element(position, "Zoom").empty();
+    if (has_zoom_) vector.zoom = std::max(read_coordinate(position, "Zoom", "x"), 0.0);
+    return vector;
+  }
+
+  std::vector<Preset> list_presets() {
+    std::vector<Preset> presets;
+    for (const pugi::xml_node element : find_elements(call_ptz("GetPresets"), "Preset")) {
+      const char* const token = element.attribute("token").value();
+      const std::string name = find_element(element, "Name").text().as_string(token);
+      presets.push_back(
+          {name.substr(0, kMaxPresetNameBytes), fmt::format("<PresetToken>{}</PresetToken>", escape_xml(token))});
+    }
+    return presets;
+  }
+
+  // Empty if no preset has `name`.
+  std::string find_preset_argument(const std::string& name) {
+    const std::vector<Preset> presets = list_presets();
+    const auto match = std::ranges::find(presets, name, &Preset::name);
+    return match == presets.end() ? "" : match->argument;
+  }
+
+  SoapClient client_;
+  SoapService media_service_{"http://www.onvif.org/ver10/media/wsdl"};
+  SoapService ptz_service_{"http://www.onvif.org/ver20/ptz/wsdl"};
+  // A ProfileToken element. Empty until the services are known.
+  std::string profile_argument_;
+  bool has_zoom_ = true;
+  // Last, because its destructor waits for the operation.
+  std::future<PtzResult> result_;
+};
+
+}  // namespace
+
+std::unique_ptr<PtzDevice> make_onvif_device(const std::string& url, const std::string& user,
+                                             const std::string& password, const std::string& certificate_sha256) {
+  using boost::urls::scheme;
+  const auto parsed = boost::urls::parse_uri(url);
+  const bool uses_tls = parsed && parsed->scheme_id() == scheme::https;
+  if (!parsed || (!uses_tls && parsed->scheme_id() != scheme::http) || parsed->has_userinfo() ||
+      parsed->encoded_host().empty() || parsed->encoded_path().empty() ||
+      (parsed->has_port() && parsed->port_number() == 0)) {
+    throw ConfigError("onvif_url must be like http://192.0.2.1/onvif/device_service, without a user or a password");
+  }
+  const std::string port = parsed->has_port() ? std::string(parsed->port()) : uses_tls ? "443" : "80";
+  return std::make_unique<OnvifDevice>(
+      make_camera_login({uses_tls, parsed->host_address(), port, std::string(parsed->encoded_origin()), url}, user,
+                        password, certificate_sha256));
+}
+
+}  // namespace ridgeline

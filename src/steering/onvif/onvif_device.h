@@ -1,0 +1,14 @@
+#pragma once
+
+#include <memory>
+
+#include "steering/ptz_device.h"
+
+namespace ridgeline {
+
+// `url` is the camera's device service. Opens no connection until the first operation, which runs on another thread.
+// Throws ConfigError, whose message omits `url` and the credentials.
+std::unique_ptr<PtzDevice> make_onvif_device(const std::string& url, const std::string& user,
+                                             const std::string& password, const std::string& certificate_sha256);
+
+}  // namespace ridgeline

@@ -1,0 +1,1 @@
+ridgeline_add_library(steering_panorama ridgeline_steering ridgeline_media_ffmpeg)

@@ -1,0 +1,70 @@
+#include "steering/panorama/landscape.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "media/ffmpeg/libav.h"
+
+namespace ridgeline {
+namespace {
+
+constexpr int kRidgeCount = 5;
+
+// One plane's value at a crest, or at the horizon, and its change per focal length below that.
+struct Shade {
+  float value = 0;
+  float slope = 0;
+};
+
+// `layer` is 0 for the sky, and counts the ridges from the farthest. Haze fills the valleys.
+Shade get_shade(std::uint32_t seed, int layer, int plane) {
+  const auto depth = static_cast<float>(layer);
+  const auto warmth = static_cast<float>(seed % 4);
+  const std::array<Shade, 3> sky{{{204, 150}, {132 - 6 * warmth, -80}, {124 + 4 * warmth, 60}}};
+  const std::array<Shade, 3> ridge{{{176 - 28 * depth, 220}, {148 - 5.5F * depth, 12}, {115 + depth, -8}}};
+  return (layer == 0 ? sky : ridge)[plane];
+}
+
+// The tangent of a crest's elevation. Whole frequencies close the circle, and the highest draws treetops.
+double compute_crest(std::uint32_t seed, int layer, double bearing) {
+  const double phase = 7.3 * seed + layer * layer * (3.0 + seed);
+  const auto compute_wave = [&](int frequency) { return std::sin(frequency * (bearing + phase)); };
+  const double hills = compute_wave(9 - layer) + 0.6 * compute_wave(19 - 2 * layer) -
+                       0.45 * std::abs(compute_wave(31 - 3 * layer)) + 0.09 * compute_wave(131 - 13 * layer);
+  const double trees = std::abs(std::sin((800 - 90 * layer) * bearing + 2 * compute_wave(170)));
+  return 0.09 - layer * (0.022 + 0.006 * layer) + (0.01 + 0.005 * layer) * hills - 0.0002 * layer * layer * trees;
+}
+
+}  // namespace
+
+// Tilt shifts the picture, which is close to a rotation at small angles.
+void draw_landscape(std::uint32_t seed, const Pose& pose, AVFrame& picture) {
+  for (int plane = 0; plane < 3; ++plane) {
+    const int width = plane == 0 ? picture.width : picture.width / 2;
+    const int height = plane == 0 ? picture.height : picture.height / 2;
+    const double pixel_size = 2 * compute_half_width(pose.field_of_view_deg) / width;
+    const double top = std::tan(pose.tilt_deg * kRadiansPerDegree) + pixel_size * height / 2;
+    std::vector<float> crests(width);
+    for (int layer = 0; layer <= kRidgeCount; ++layer) {
+      for (int column = 0; layer > 0 && column < width; ++column) {
+        const double offset = std::atan((column - width / 2.0) * pixel_size);
+        crests[column] = static_cast<float>(compute_crest(seed, layer, pose.bearing_deg * kRadiansPerDegree + offset) /
+                                            std::cos(offset));
+      }
+      const Shade shade = get_shade(seed, layer, plane);
+      for (std::ptrdiff_t row = 0; row < height; ++row) {
+        const auto elevation = static_cast<float>(top - static_cast<double>(row) * pixel_size);
+        const MutableByteView pixels(picture.data[plane] + row * picture.linesize[plane], width);
+        const float min_depth = layer == 0 ? -INFINITY : 0;
+        std::ranges::transform(crests, pixels, pixels.begin(), [=](float crest, std::uint8_t background) {
+          const float depth = crest - elevation;
+          // A product instead of a branch lets the loop vectorize.
+          const int value = std::clamp(static_cast<int>(shade.value + shade.slope * depth), 24, 228);
+          return background + (value - background) * int{depth >= min_depth};
+        });
+      }
+    }
+  }
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,141 @@
+#include "steering/panorama/panorama_camera.h"
+
+#include <algorithm>
+
+#include "core/random.h"
+#include "media/ffmpeg/libav.h"
+#include "steering/panorama/landscape.h"
+#include "steering/simulated_ptz_device.h"
+
+namespace ridgeline {
+namespace {
+
+struct StreamFormat {
+  int width = 0;
+  int height = 0;
+  int frame_rate = 0;
+  int gop_frame_count = 0;
+  int bits_per_second = 0;
+};
+constexpr StreamFormat kMainFormat{1280, 720, 30, 60, 1'500'000};
+constexpr StreamFormat kSubstreamFormat{320, 180, 15, 15, 150'000};
+// The golden angle, which spreads any number of bearings evenly.
+constexpr std::uint32_t kBearingStepDeg = 137;
+constexpr int kNoiseLevelCount = 6;
+constexpr std::size_t kNoiseBytes = std::size_t{1} << 14;
+
+class PanoramaDevice final : public SimulatedPtzDevice {
+ public:
+  void start_operation(MonotonicTime now, const PtzOperation& operation) override {
+    keyframe_request_count += operation.action == PtzAction::kRequestKeyframe ? 1 : 0;
+    SimulatedPtzDevice::start_operation(now, operation);
+  }
+
+  int keyframe_request_count = 0;
+};
+
+LibavPointer<AVCodecContext> open_encoder(const StreamFormat& format) {
+  silence_libav_log();
+  const AVCodec* const codec = avcodec_find_encoder_by_name("libx264");
+  if (codec == nullptr) throw MediaError("the panorama source needs an FFmpeg with libx264");
+  auto encoder = take_ownership(avcodec_alloc_context3(codec));
+  encoder->width = format.width;
+  encoder->height = format.height;
+  encoder->pix_fmt = AV_PIX_FMT_YUV420P;
+  encoder->time_base = {1, format.frame_rate};
+  encoder->framerate = {format.frame_rate, 1};
+  encoder->gop_size = format.gop_frame_count;
+  encoder->bit_rate = encoder->rc_max_rate = encoder->rc_buffer_size = format.bits_per_second;
+  encoder->thread_count = 1;
+  LibavOptions options{{"preset", "ultrafast"}, {"tune", "zerolatency"}, {"forced-idr", "1"}};
+  check_result(avcodec_open2(encoder.get(), codec, options.get()), "cannot open libx264");
+  return encoder;
+}
+
+LibavPointer<AVFrame> allocate_picture(const StreamFormat& format) {
+  auto picture = take_ownership(av_frame_alloc());
+  picture->width = format.width;
+  picture->height = format.height;
+  picture->format = AV_PIX_FMT_YUV420P;
+  check_result(av_frame_get_buffer(picture.get(), 0), "cannot allocate a picture");
+  return picture;
+}
+
+class PanoramaSource final : public VideoSource {
+ public:
+  PanoramaSource(std::uint32_t seed, const StreamFormat& format, std::shared_ptr<const PanoramaDevice> device,
+                 const PtzCalibration& calibration)
+      : seed_(seed), format_(format), device_(std::move(device)), calibration_(calibration) {
+    std::ranges::generate(noise_, [&] { return random_.draw_index(kNoiseLevelCount); });
+  }
+
+  // A host that is too slow gets a lower frame rate.
+  std::optional<CapturedFrame> read_frame(MonotonicTime now) override {
+    if (now < get_next_read_time(now)) return std::nullopt;
+    if (!start_time_) start_time_ = now;
+    const std::int64_t index = std::max(next_index_, to_ticks(now - *start_time_) / frame_ticks_);
+    next_index_ = index + 1;
+    const std::int64_t ticks = index * frame_ticks_;
+    const MonotonicTime capture_time = *start_time_ + from_ticks(ticks);
+    draw_picture(calibration_.compute_pose(device_->compute_position(capture_time)));
+
+    const int request_count = device_->keyframe_request_count;
+    const bool is_keyframe_requested = std::exchange(keyframe_request_count_, request_count) != request_count;
+    picture_->pict_type = is_keyframe_requested ? AV_PICTURE_TYPE_I : AV_PICTURE_TYPE_NONE;
+    picture_->pts = index;
+    check_result(avcodec_send_frame(encoder_.get(), picture_.get()), "cannot encode");
+    check_result(avcodec_receive_packet(encoder_.get(), packet_.get()), "cannot encode");
+    return CapturedFrame{{Codec::kH264, (packet_->flags & AV_PKT_FLAG_KEY) != 0, ticks, ticks,
+                          SharedBytes::copy_from(ByteView(packet_->data, packet_->size))},
+                         std::min(capture_time, now),
+                         from_ticks(frame_ticks_)};
+  }
+
+  [[nodiscard]] MonotonicTime get_next_read_time(MonotonicTime now) const override {
+    return start_time_ ? *start_time_ + from_ticks(next_index_ * frame_ticks_) : now;
+  }
+
+ private:
+  // Sensor noise gives the video a real camera's bitrate.
+  void draw_picture(const Pose& pose) {
+    if (std::exchange(landscape_pose_, pose) != pose) draw_landscape(seed_, pose, *landscape_);
+    check_result(av_frame_make_writable(picture_.get()), "cannot allocate a picture");
+    check_result(av_frame_copy(picture_.get(), landscape_.get()), "cannot copy a picture");
+    for (std::ptrdiff_t row = 0; row < format_.height; ++row) {
+      const MutableByteView pixels(picture_->data[0] + row * picture_->linesize[0], format_.width);
+      const ByteView noise = ByteView(noise_).subspan(random_.draw_index(kNoiseBytes - pixels.size()));
+      std::transform(pixels.begin(), pixels.end(), noise.begin(), pixels.begin(), std::plus<>());
+    }
+  }
+
+  std::uint32_t seed_;
+  StreamFormat format_;
+  std::shared_ptr<const PanoramaDevice> device_;
+  PtzCalibration calibration_;
+  std::int64_t frame_ticks_ = kTicksPerSecond / format_.frame_rate;
+  Random random_{seed_};
+  Bytes noise_ = Bytes(kNoiseBytes);
+  LibavPointer<AVCodecContext> encoder_ = open_encoder(format_);
+  LibavPointer<AVFrame> landscape_ = allocate_picture(format_);
+  LibavPointer<AVFrame> picture_ = allocate_picture(format_);
+  LibavPointer<AVPacket> packet_ = take_ownership(av_packet_alloc());
+  Pose landscape_pose_;
+  std::optional<MonotonicTime> start_time_;
+  std::int64_t next_index_ = 0;
+  int keyframe_request_count_ = 0;
+};
+
+}  // namespace
+
+PanoramaCamera make_panorama_camera(std::uint32_t seed) {
+  const PtzCalibration calibration{.bearing_deg = static_cast<double>(seed * kBearingStepDeg % 360),
+                                   .tilt_range_deg = {-20, 20},
+                                   .field_of_view_deg = 70,
+                                   .optical_zoom = 12};
+  const auto device = std::make_shared<PanoramaDevice>();
+  return {std::make_unique<PanoramaSource>(seed, kMainFormat, device, calibration),
+          std::make_unique<PanoramaSource>(seed, kSubstreamFormat, device, calibration),
+          {device, calibration}};
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "media/video_source.h"
+#include "steering/ptz_driver.h"
+
+namespace ridgeline {
+
+// A simulated steerable camera, which encodes a drawn landscape to H.264 as it is read. It uses no thread.
+struct PanoramaCamera {
+  std::unique_ptr<VideoSource> main_stream;
+  std::unique_ptr<VideoSource> substream;
+  PtzCamera ptz;
+};
+
+// `seed` selects the landscape and the initial bearing. Throws MediaError if FFmpeg lacks libx264.
+PanoramaCamera make_panorama_camera(std::uint32_t seed);
+
+}  // namespace ridgeline

@@ -1,0 +1,18 @@
+// The pose travels inside the video as an SEI message, which decoders ignore. So it reaches viewers, the archive and
+// exports with its frames, and no format changes. docs/steering.md has the layout.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "media/video_source.h"
+#include "steering/pose.h"
+
+namespace ridgeline {
+
+using PoseLookup = std::function<std::optional<Pose>(MonotonicTime capture_time)>;
+
+// Adds the pose to each H.264 or H.265 keyframe of `source`, and to each frame at which it changes.
+std::unique_ptr<VideoSource> add_pose_sei(std::unique_ptr<VideoSource> source, PoseLookup find_pose);
+
+}  // namespace ridgeline

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/units.h"
+#include "steering/pose.h"
+
+namespace ridgeline {
+
+// A device ends a continuous move by itself after this long, in case the camera node has died.
+inline constexpr std::chrono::seconds kDeviceMoveTimeout = 2s;
+
+// The values are part of the wire format.
+enum class PtzAction : std::uint8_t {
+  kMove,
+  kStop,
+  kAim,
+  kGoToPreset,
+  kSavePreset,
+  kRemovePreset,
+  kListPresets,
+  kRequestKeyframe,
+  kReadPosition,
+};
+
+struct PtzOperation {
+  PtzAction action = PtzAction::kStop;
+  // The velocity of kMove, or the position of kAim.
+  PtzVector vector;
+  std::string preset;
+};
+
+struct PtzResult {
+  // Empty on success. Holds no credentials.
+  std::string error;
+  PtzVector position;
+  std::vector<std::string> presets;
+};
+
+// A camera's motors and presets. Never blocks, and runs one operation at a time.
+class PtzDevice {
+ public:
+  virtual ~PtzDevice() = default;
+
+  // Requires that the previous operation's result has been taken.
+  virtual void start_operation(MonotonicTime now, const PtzOperation& operation) = 0;
+  // Empty while the operation runs.
+  virtual std::optional<PtzResult> take_result(MonotonicTime now) = 0;
+};
+
+}  // namespace ridgeline

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string>
+
+#include "steering/pose.h"
+
+namespace ridgeline {
+
+// The video source of a simulated steerable camera.
+inline constexpr std::string_view kPanoramaSourceName = "panorama";
+
+inline constexpr double kMaxPanDeg = 360;
+inline constexpr double kMaxTiltDeg = 90;
+inline constexpr double kMaxSteerableFieldDeg = 120;
+inline constexpr double kMaxOpticalZoom = 200;
+
+struct SteeringConfig {
+  // The device service. It takes the video source's user, password and certificate.
+  std::string onvif_url;
+  PtzCalibration calibration;
+};
+
+}  // namespace ridgeline

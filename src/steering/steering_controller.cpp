@@ -1,0 +1,112 @@
+#include "steering/steering_controller.h"
+
+#include <algorithm>
+
+#include "steering/pose_sei.h"
+
+namespace ridgeline {
+namespace {
+
+// Reports are not acked. Their interval doubles from the minimum after each change.
+constexpr Duration kMinReportInterval = 100ms;
+constexpr Duration kMaxReportInterval = 5s;
+constexpr std::size_t kMaxClientCount = 1024;
+constexpr Duration kMinClientRetention = 60s;
+
+}  // namespace
+
+SteeringController::SteeringController(const SteeringCipher& cipher, BootId boot_id, PtzCamera camera,
+                                       PacketSender send_packet)
+    : cipher_(cipher),
+      nonce_{boot_id},
+      send_packet_(std::move(send_packet)),
+      driver_(std::move(camera), std::bind_front(&SteeringController::handle_result, this)) {}
+
+std::unique_ptr<VideoSource> SteeringController::attach_source(std::unique_ptr<VideoSource> source) {
+  return add_pose_sei(std::move(source), [this](MonotonicTime capture_time) {
+    has_video_ = true;
+    return driver_.find_pose(capture_time);
+  });
+}
+
+void SteeringController::handle_packet(MonotonicTime now, GatewayId gateway, ByteView payload) {
+  const std::optional<SteeringCommand> command = cipher_.open_command(nonce_.sender_boot_id, payload);
+  if (!command) return;
+  if (command->action == PtzAction::kRequestKeyframe) {
+    if (now >= command->expiry_time || now < next_keyframe_time_) return;
+    next_keyframe_time_ = now + kMinKeyframeInterval;
+    return driver_.enqueue_command(*command);
+  }
+  const auto match = clients_.find(command->id.client);
+  Client* const client = match == clients_.end() ? nullptr : &match->second;
+  if (client && command->id.sequence == client->sequence) {
+    client->gateway = gateway;
+    if (client->result) send_report(now, gateway, client->result);
+  } else if (client && command->id.sequence < client->sequence) {
+    send_report(now, gateway, SteeringResult{command->id, SteeringOutcome::kSuperseded});
+  } else if (now >= command->expiry_time) {
+    send_report(now, gateway, SteeringResult{command->id, SteeringOutcome::kExpired});
+  } else if (client || reserve_client_entry(now)) {
+    accept_command(now, gateway, *command);
+  }
+}
+
+void SteeringController::accept_command(MonotonicTime now, GatewayId gateway, const SteeringCommand& command) {
+  clients_[command.id.client] = {command.id.sequence, now, gateway};
+  if (!has_video_) return handle_result(now, {command.id, SteeringOutcome::kFailed, driver_.get_position_error()});
+  if (command.action != PtzAction::kListPresets) {
+    if (now < lease_end_time_ && command.operator_name != holder_) {
+      return handle_result(now, {command.id, SteeringOutcome::kHeld});
+    }
+    holder_ = command.operator_name;
+    lease_end_time_ = command.ends_lease ? now : now + kLeaseDuration;
+  }
+  driver_.enqueue_command(command);
+}
+
+void SteeringController::handle_result(MonotonicTime now, const SteeringResult& result) {
+  const auto match = clients_.find(result.id.client);
+  if (match == clients_.end()) return;
+  Client& client = match->second;
+  if (client.sequence == result.id.sequence) client.result = result;
+  send_report(now, client.gateway, result);
+}
+
+bool SteeringController::reserve_client_entry(MonotonicTime now) {
+  if (clients_.size() < kMaxClientCount) return true;
+  return std::erase_if(clients_,
+                       [&](const auto& entry) { return now - entry.second.arrival_time > kMinClientRetention; }) > 0;
+}
+
+MonotonicTime SteeringController::poll(MonotonicTime now, const Conditions& conditions) {
+  const Conditions previous = std::exchange(conditions_, conditions);
+  if (conditions.is_congested) next_keyframe_time_ = now + kMinKeyframeInterval;
+  // Video proves the password. Trying a wrong one here as well would double the failed logins, and lock the camera.
+  const MonotonicTime deadline = has_video_ ? driver_.poll(now) : kNever;
+  if (!conditions.primary || conditions.epoch == 0) return deadline;
+
+  SteeringState state = get_state(now);
+  if (state != reported_state_ || conditions.primary != previous.primary || conditions.epoch != previous.epoch) {
+    report_interval_ = kMinReportInterval;
+  }
+  if (now >= report_time_ + report_interval_) {
+    send_report(now, *conditions.primary, std::nullopt);
+    reported_state_ = std::move(state);
+    report_time_ = now;
+    report_interval_ = std::min(2 * report_interval_, kMaxReportInterval);
+  }
+  return std::min(deadline, report_time_ + report_interval_);
+}
+
+SteeringState SteeringController::get_state(MonotonicTime now) const {
+  return {driver_.find_pose(now), driver_.get_position_error(), now < lease_end_time_ ? holder_ : ""};
+}
+
+void SteeringController::send_report(MonotonicTime now, GatewayId gateway,
+                                     const std::optional<SteeringResult>& result) {
+  ++nonce_.counter;
+  send_packet_(now, gateway,
+               cipher_.seal_report(nonce_, {conditions_.epoch, now, get_state(now), lease_end_time_, result}));
+}
+
+}  // namespace ridgeline

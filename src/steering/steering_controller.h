@@ -1,0 +1,68 @@
+#pragma once
+
+#include "media/video_source.h"
+#include "steering/ptz_driver.h"
+
+namespace ridgeline {
+
+// A camera node's side of steering. It alone grants the lease and detects duplicates, so both hold whichever gateways
+// the commands cross, and even if those cannot reach each other.
+class SteeringController {
+ public:
+  // An operator's lease ends this long after their last command.
+  static constexpr Duration kLeaseDuration = 30s;
+  // A requested keyframe follows neither another one nor congestion by less than this.
+  static constexpr Duration kMinKeyframeInterval = 5s;
+
+  using PacketSender = std::function<void(MonotonicTime now, GatewayId gateway, ByteView payload)>;
+  struct Conditions {
+    std::optional<GatewayId> primary;
+    // 0 before the handshake.
+    std::uint32_t epoch = 0;
+    bool is_congested = false;
+  };
+
+  SteeringController(const SteeringCipher& cipher, BootId boot_id, PtzCamera camera, PacketSender send_packet);
+  SteeringController(const SteeringController&) = delete;
+  SteeringController& operator=(const SteeringController&) = delete;
+
+  // Returns `source` with the pose in its frames. The result must not outlive this object.
+  std::unique_ptr<VideoSource> attach_source(std::unique_ptr<VideoSource> source);
+  // Ignores a `payload` that is not an authentic command for this boot. poll() must follow.
+  void handle_packet(MonotonicTime now, GatewayId gateway, ByteView payload);
+  // Returns when to call again.
+  MonotonicTime poll(MonotonicTime now, const Conditions& conditions);
+
+ private:
+  // A client's last accepted command.
+  struct Client {
+    std::uint64_t sequence = 0;
+    MonotonicTime arrival_time;
+    GatewayId gateway = 0;
+    // Empty until the device has answered.
+    std::optional<SteeringResult> result;
+  };
+
+  void accept_command(MonotonicTime now, GatewayId gateway, const SteeringCommand& command);
+  void handle_result(MonotonicTime now, const SteeringResult& result);
+  // Returns false if the table is full of clients that may still retransmit.
+  bool reserve_client_entry(MonotonicTime now);
+  [[nodiscard]] SteeringState get_state(MonotonicTime now) const;
+  void send_report(MonotonicTime now, GatewayId gateway, const std::optional<SteeringResult>& result);
+
+  SteeringCipher cipher_;
+  SealNonce nonce_;
+  PacketSender send_packet_;
+  PtzDriver driver_;
+  Conditions conditions_;
+  bool has_video_ = false;
+  std::map<std::uint64_t, Client> clients_;
+  std::string holder_;
+  MonotonicTime lease_end_time_ = kDistantPast;
+  MonotonicTime next_keyframe_time_ = kDistantPast;
+  SteeringState reported_state_;
+  MonotonicTime report_time_ = kDistantPast;
+  Duration report_interval_{};
+};
+
+}  // namespace ridgeline

@@ -1,0 +1,57 @@
+#include "steering/steering_messages.h"
+
+#include "wire/message_codec.h"
+
+namespace ridgeline {
+
+template <>
+inline constexpr PtzAction kLastEnumValue<PtzAction> = PtzAction::kRequestKeyframe;
+template <>
+inline constexpr SteeringOutcome kLastEnumValue<SteeringOutcome> = SteeringOutcome::kFailed;
+
+namespace {
+
+// The type is distinct from all others on a connection between gateways.
+constexpr MessageFormat kFormat{.version = 1, .first_type = 176};
+
+template <typename Value>
+Message encode_value(const Value& value) {
+  return encode_message(kFormat, std::variant<Value>(value));
+}
+
+template <typename Value>
+std::optional<Value> parse_value(const Message& message) {
+  auto parsed = parse_message<std::variant<Value>>(kFormat, message);
+  return parsed ? std::optional(std::get<0>(*std::move(parsed))) : std::nullopt;
+}
+
+}  // namespace
+
+Bytes SteeringCipher::seal_command(SealNonce nonce, BootId camera_boot_id, const SteeringCommand& command) const {
+  return seal_message({camera_key, camera, SealPurpose::kSteeringCommand, camera_boot_id}, nonce,
+                      encode_value(command).header);
+}
+
+std::optional<SteeringCommand> SteeringCipher::open_command(BootId camera_boot_id, ByteView payload) const {
+  const auto opened = open_message({camera_key, camera, SealPurpose::kSteeringCommand, camera_boot_id}, payload);
+  return opened ? parse_value<SteeringCommand>({opened->plaintext}) : std::nullopt;
+}
+
+Bytes SteeringCipher::seal_report(SealNonce nonce, const SteeringReport& report) const {
+  return seal_message({camera_key, camera, SealPurpose::kSteeringReport}, nonce, encode_value(report).header);
+}
+
+std::optional<std::pair<SealNonce, SteeringReport>> SteeringCipher::open_report(ByteView payload) const {
+  const auto opened = open_message({camera_key, camera, SealPurpose::kSteeringReport}, payload);
+  if (!opened) return std::nullopt;
+  const auto report = parse_value<SteeringReport>({opened->plaintext});
+  return report ? std::optional(std::pair(opened->nonce, *report)) : std::nullopt;
+}
+
+Message encode_forwarded_steering(const ForwardedSteering& forwarded) { return encode_value(forwarded); }
+
+std::optional<ForwardedSteering> parse_forwarded_steering(const Message& message) {
+  return parse_value<ForwardedSteering>(message);
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <algorithm>
+
+#include "steering/simulated_ptz_device.h"
+
+namespace ridgeline {
+
+inline constexpr PtzCalibration kCalibration{
+    .bearing_deg = 90, .tilt_range_deg = {-20, 20}, .field_of_view_deg = 60, .optical_zoom = 10};
+
+// Records every operation but position reads.
+struct RecordingDevice final : SimulatedPtzDevice {
+  void start_operation(MonotonicTime now, const PtzOperation& operation) override {
+    if (operation.action != PtzAction::kReadPosition) operations.push_back(operation);
+    result_time = now + latency;
+    if (error.empty()) SimulatedPtzDevice::start_operation(now, operation);
+  }
+  std::optional<PtzResult> take_result(MonotonicTime now) override {
+    if (now < result_time) return std::nullopt;
+    return error.empty() ? SimulatedPtzDevice::take_result(now) : PtzResult{error};
+  }
+  [[nodiscard]] std::ptrdiff_t count_operations(PtzAction action) const {
+    return std::ranges::count(operations, action, &PtzOperation::action);
+  }
+
+  std::vector<PtzOperation> operations;
+  Duration latency{};
+  std::string error;
+  MonotonicTime result_time = kNever;
+};
+
+}  // namespace ridgeline
