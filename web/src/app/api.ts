@@ -12,6 +12,20 @@ export interface Session {
   gateways: string[];
 }
 
+export interface CameraPose {
+  bearing_deg: number;
+  tilt_deg: number;
+  field_of_view_deg: number;
+  moving: boolean;
+}
+
+export interface Steering {
+  pose: CameraPose | null;
+  holder: string | null;
+  /** Why `pose` is null. */
+  error: string | null;
+}
+
 export interface Camera {
   id: number;
   site_id: string;
@@ -27,6 +41,8 @@ export interface Camera {
   unsaved_bytes: number;
   pinned: boolean;
   has_substream: boolean;
+  /** Null for a fixed camera. */
+  steering?: Steering | null;
 }
 
 export interface Site {

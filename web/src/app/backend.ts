@@ -35,7 +35,17 @@ export class Backend {
   /** Sorted by name; null until loaded. */
   readonly cameras = signal<Camera[] | null>(null);
   readonly camerasById = computed(() => new Map(this.cameras.value?.map((camera) => [camera.id, camera])));
-  readonly sites = signal<ReadonlyMap<string, Site>>(new Map());
+  private readonly listedSites = signal<Site[]>([]);
+  /** A steerable camera's site has its current bearing and field of view. */
+  readonly sites = computed<ReadonlyMap<string, Site>>(() => {
+    const sites = indexByNode(this.listedSites.value);
+    for (const { id, steering } of this.cameras.value ?? []) {
+      const site = sites.get(`camera:${id}`);
+      const { bearing_deg = null, field_of_view_deg = null } = steering?.pose ?? {};
+      if (site && steering) sites.set(site.node, { ...site, bearing_deg, field_of_view_deg });
+    }
+    return sites;
+  });
   private readonly camerasLoadTimeMs = signal(0);
   private readonly relayReports = signal({ relays: [] as Relay[], loadTimeMs: 0 });
   /** Their ages count from the same moment as those in `cameras`, although the two are polled separately. */
@@ -67,7 +77,7 @@ export class Backend {
       this.startPolling(STATUS_INTERVAL_MS, () => this.loadCameras()),
       this.startPolling(GROUPS_INTERVAL_MS, () => this.groups.load()),
       this.startPolling(SITES_INTERVAL_MS, async () => {
-        this.sites.value = indexByNode((await this.callApi<{ sites: Site[] }>("sites")).sites);
+        this.listedSites.value = (await this.callApi<{ sites: Site[] }>("sites")).sites;
       }),
     ];
     return () => {

@@ -1,3 +1,4 @@
+import { PoseQueue } from "../steering/picture_pose";
 import { findCodecString } from "./codec_string";
 import type { Frame } from "./frames";
 import { declareReorderDepth, hasH264Sps, isH264Idr, MAX_DPB_FRAME_COUNT } from "./h264_sps";
@@ -43,6 +44,7 @@ export class Decoder {
   private decoder: VideoDecoder | null = null;
   private codecString: string | null = null;
   private errorHandling: Promise<void> | null = null;
+  private readonly poses = new PoseQueue();
   private measuredDepth = 0;
   /** An open GOP's leading pictures refer to the previous GOP, so they are wrong without it. */
   private minPresentationTicks = -Infinity;
@@ -86,6 +88,7 @@ export class Decoder {
       ({ data, reorderDepth: this.declaredDepth } = declareReorderDepth(data, this.keyframeDepth));
     }
     const timestamp = Math.round(frame.presentationTimeMs * 1000);
+    this.poses.addFrame(frame, timestamp);
     try {
       const type = frame.isKeyframe ? "key" : "delta";
       this.decoder.decode(new EncodedVideoChunk({ type, timestamp, data }));
@@ -134,7 +137,7 @@ export class Decoder {
 
     this.codecString = codecString;
     const decoder = new VideoDecoder({
-      output: this.handlePicture,
+      output: (picture) => this.handlePicture(this.poses.labelPicture(picture)),
       error: () => void (this.errorHandling = this.handleError(decoder, keyframe, codecString)),
     });
     decoder.ondequeue = this.handleDequeue;

@@ -1,3 +1,5 @@
+import { picturePoses } from "../steering/picture_pose";
+
 declare const MediaStreamTrackGenerator:
   (new (init: { kind: "video" }) => MediaStreamTrack & { writable: WritableStream<VideoFrame> }) | undefined;
 
@@ -22,7 +24,7 @@ export class CanvasSurface implements Surface {
 
   /** `getMaxWidth` returns the width in device pixels beyond which resolution would be wasted. */
   constructor(
-    container: Element,
+    private readonly container: Element,
     private readonly getMaxWidth: () => number = () => Infinity,
   ) {
     container.append(this.canvas);
@@ -41,6 +43,7 @@ export class CanvasSurface implements Surface {
     if (canvas.width !== width || canvas.height !== height) Object.assign(canvas, { width, height });
     this.context?.drawImage(pending, 0, 0, width, height);
     this.pictureTimeMs = pending.timestamp / 1000;
+    picturePoses.set(this.container, picturePoses.get(pending));
     pending.close();
     this.pending = null;
   }
@@ -60,7 +63,7 @@ class TrackSurface implements Surface {
   private frameCallback: number;
 
   constructor(
-    container: Element,
+    private readonly container: Element,
     private readonly track: MediaStreamTrack & { writable: WritableStream<VideoFrame> },
   ) {
     this.writer = track.writable.getWriter();
@@ -71,6 +74,7 @@ class TrackSurface implements Surface {
   }
 
   readonly offerPicture = (picture: VideoFrame): void => {
+    picturePoses.set(this.container, picturePoses.get(picture));
     this.writer.write(picture).catch(() => picture.close());
   };
 

@@ -1,18 +1,26 @@
 // Taking bearings by clicking in pictures.
 import type { JSX, TargetedMouseEvent } from "preact";
-import { useBackend } from "../app/backend";
+import type { CameraPose } from "../app/api";
+import { type Backend, useBackend } from "../app/backend";
 import { bearings, navigateTo, route } from "../app/navigation";
 import { formatRoute } from "../app/route";
 import { createUserSignal } from "../app/session";
 import { showToast } from "../app/toast";
 import { formatGeoPoint } from "../map/coordinates";
+import { RADIANS_PER_DEGREE } from "../map/geometry";
 import {
   type Bearing,
   computeFix,
   convertBearingToColumn,
   convertColumnToBearing,
   getPose,
+  type Pose,
 } from "../map/triangulation";
+import { centerPoint, steeredCamera } from "../steering/commands";
+import { picturePoses } from "../steering/picture_pose";
+
+/** Toward the nadir, a small error in the click or the tilt is a large one in the bearing. */
+const MAX_BEARING_TILT_DEG = 30;
 
 /** While set, a click in a picture takes a bearing instead of opening the camera. */
 export const isBearingMode = createUserSignal(false);
@@ -31,28 +39,53 @@ function setBearing(camera: number, bearing?: Bearing): void {
 }
 
 /** Returns NaN before the first picture. */
-export function getAspectRatio(screen: Element | null): number {
+function getAspectRatio(screen: Element | null): number {
   const media = screen?.firstElementChild;
   if (media instanceof HTMLVideoElement) return media.videoWidth / media.videoHeight;
   return media instanceof HTMLCanvasElement ? media.width / media.height : NaN;
 }
 
-/** Marks the camera's bearing in its picture, and takes a new one on a click. */
-export function BearingOverlay({ camera, aspectRatio }: { camera: number; aspectRatio: number }): JSX.Element | null {
+/** The level camera whose columns have the same bearings as the row `up` picture widths above the center. */
+function computeLevelPose({ bearing_deg, tilt_deg, field_of_view_deg }: CameraPose, up: number): Pose {
+  const [tilt, halfWidth] = [tilt_deg * RADIANS_PER_DEGREE, Math.tan((field_of_view_deg / 2) * RADIANS_PER_DEGREE)];
+  const forward = Math.cos(tilt) - 2 * up * halfWidth * Math.sin(tilt);
+  return { bearingDeg: bearing_deg, fieldOfViewDeg: (2 * Math.atan2(halfWidth, forward)) / RADIANS_PER_DEGREE };
+}
+
+/** Returns the pose of the picture on `screen`, or why it gives no bearing. */
+function findScreenPose(backend: Backend, camera: number, screen: Element, up = 0): Pose | string {
+  const name = backend.getCameraName(camera);
+  const pose = picturePoses.get(screen);
+  if (pose?.moving) return `${name} is moving in this picture.`;
+  if (pose && Math.abs(pose.tilt_deg) > MAX_BEARING_TILT_DEG) return `${name} is tilted too far for a bearing.`;
+  if (pose) return computeLevelPose(pose, up);
+  if (pose === null) return `The direction of ${name} is unknown in this picture.`;
+  const site = backend.sites.value.get(`camera:${camera}`);
+  if (backend.camerasById.value.get(camera)?.steering) return `This picture is from before ${name} was steerable.`;
+  return getPose(site) ?? `The site list gives no bearing or no field of view for ${name}.`;
+}
+
+/** Marks the camera's bearing in its picture. A click takes a new one, or else steers the camera. */
+export function BearingOverlay({ camera, screen }: { camera: number; screen: Element | null }): JSX.Element | null {
   const backend = useBackend();
   const bearing = bearings.value.find((other) => other.camera === camera);
-  if ((!bearing && !isBearingMode.value) || !aspectRatio) return null;
-  const pose = getPose(backend.sites.value.get(`camera:${camera}`));
-  const column = pose && bearing && convertBearingToColumn(pose, bearing.bearingDeg);
+  const isActive = isBearingMode.value || steeredCamera.value === camera;
+  const aspectRatio = getAspectRatio(screen);
+  if ((!bearing && !isActive) || !screen || !aspectRatio) return null;
+  const pose = findScreenPose(backend, camera, screen);
+  const column = bearing && typeof pose !== "string" ? convertBearingToColumn(pose, bearing.bearingDeg) : undefined;
   const handleClick = (event: TargetedMouseEvent<HTMLElement>): void => {
     event.preventDefault();
-    const { left, width } = event.currentTarget.getBoundingClientRect();
-    if (pose) setBearing(camera, convertColumnToBearing(camera, pose, (event.clientX - left) / width));
-    else showToast(`The site list gives no bearing or no field of view for ${backend.getCameraName(camera)}.`);
+    const { left, top, width, height } = event.currentTarget.getBoundingClientRect();
+    const [fraction, up] = [(event.clientX - left) / width, (top + height / 2 - event.clientY) / width];
+    const [picturePose, levelPose] = [picturePoses.get(screen), findScreenPose(backend, camera, screen, up)];
+    if (!isBearingMode.value && picturePose) centerPoint(backend, camera, picturePose, fraction - 0.5, up);
+    else if (typeof levelPose === "string") showToast(levelPose);
+    else setBearing(camera, convertColumnToBearing(camera, levelPose, fraction));
   };
   return (
     <div class="bearing-overlay" style={{ "--aspect-ratio": aspectRatio }}>
-      <div data-active={isBearingMode.value} onClick={handleClick}>
+      <div data-active={isActive} onClick={handleClick}>
         {column !== undefined && <span style={{ left: `${100 * column}%` }} />}
       </div>
     </div>

@@ -8,6 +8,7 @@ import { navigateToParent, updateAddress } from "../app/navigation";
 import { formatRoute, type Route } from "../app/route";
 import { MINUTE_MS, SECOND_MS } from "../app/time_text";
 import { copyLink } from "../app/toast";
+import { SteeringPanel } from "../steering/steering_panel";
 import type { ArchivePlayer } from "../video/archive_player";
 import { CameraDetails } from "./camera_details";
 import { ExportDialog } from "./export_dialog";
@@ -147,6 +148,7 @@ export function CameraView({ camera, atUtcMs }: { camera: number; atUtcMs?: numb
       <aside class="panel">
         <h2>{backend.getCameraName(camera)}</h2>
         <a href={formatRoute({ view: "map", node: `camera:${camera}` })}>Show on the map</a>
+        {details?.steering && <SteeringPanel {...{ camera, isLive }} steering={details.steering} onStart={playLive} />}
         {details && <CameraDetails camera={details} />}
         {!details && backend.cameras.value && (
           <p class="error">

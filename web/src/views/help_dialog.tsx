@@ -27,7 +27,7 @@ const SHORTCUTS: Record<string, [keys: string, action: string][]> = {
     ["L", "Live"],
     ["[ ]", "Start or end the selection here"],
     ["E H C", "Export, hold, copy a link"],
-    ["A P", "Add to the wall, pin"],
+    ["A P T", "Add to the wall, pin, steer"],
     ["Esc", "Clear the selection, or go back"],
   ],
 };

@@ -7,7 +7,7 @@ import { getNowMs } from "../stream/clock";
 import { LivePlayer } from "../video/live_player";
 import { CAUSE_TEXTS, type PictureStatus, STARTING_STATUS } from "../video/picture_status";
 import { CanvasSurface, createLiveSurface } from "../video/surface";
-import { BearingOverlay, getAspectRatio } from "./bearings";
+import { BearingOverlay } from "./bearings";
 
 const LIVE_LABEL_INTERVAL_MS = 500;
 const THUMBNAIL_LABEL_INTERVAL_MS = 1000;
@@ -85,6 +85,7 @@ function Picture(props: { camera: number; status: PictureStatus; screen: RefObje
   const backend = useBackend();
   const recentGap = status.state === "live" && status.recentGap;
   const name = backend.getCameraName(camera);
+  const holder = backend.camerasById.value.get(camera)?.steering?.holder;
   const isUnlisted = backend.cameras.value !== null && !backend.camerasById.value.has(camera);
   return (
     <div class="picture" data-camera={camera} data-state={status.state}>
@@ -97,7 +98,7 @@ function Picture(props: { camera: number; status: PictureStatus; screen: RefObje
       ) : (
         <StatusNotice status={status} />
       )}
-      <BearingOverlay camera={camera} aspectRatio={getAspectRatio(props.screen.current)} />
+      <BearingOverlay camera={camera} screen={props.screen.current} />
       {recentGap && (
         <span class="recent-gap">
           {formatDuration(recentGap.durationMs)} gap: {CAUSE_TEXTS[recentGap.cause].title.toLowerCase()}
@@ -111,6 +112,7 @@ function Picture(props: { camera: number; status: PictureStatus; screen: RefObje
           {name}
         </span>
         {backend.camerasById.value.get(camera)?.pinned && <span class="tag">Pinned</span>}
+        {holder && <span class="tag">{holder} is steering</span>}
         <span class="state">{STATE_LABELS[status.state]}</span>
         {status.ageMs !== null && (
           <span class="age" title="Time since this picture was captured">

@@ -8,7 +8,7 @@ import { getNowMs } from "../stream/clock";
 import { ArchivePlayer, MIN_TIME_LAPSE_SPEED, type PlaybackStatus } from "../video/archive_player";
 import { CAUSE_TEXTS } from "../video/picture_status";
 import { CanvasSurface } from "../video/surface";
-import { BearingOverlay, getAspectRatio } from "./bearings";
+import { BearingOverlay } from "./bearings";
 import { Notice, throttleStatus } from "./picture";
 
 const LABEL_INTERVAL_MS = 100;
@@ -90,7 +90,7 @@ export function PlaybackPicture(props: Props): JSX.Element {
   return (
     <div class="picture recorded" data-camera={camera} data-state={status?.state ?? "loading"}>
       <div class="screen" ref={screen} />
-      <BearingOverlay camera={camera} aspectRatio={getAspectRatio(screen.current)} />
+      <BearingOverlay camera={camera} screen={screen.current} />
       {status && <PlaybackNotice status={status} />}
       <span class="recorded-time">Recorded {pictureUtcMs !== null && formatTime(pictureUtcMs)}</span>
       {status?.isIncomplete && <span class="recent-gap">Too few archive nodes answer; footage may be left out</span>}

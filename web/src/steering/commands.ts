@@ -1,0 +1,62 @@
+import { ApiError, type CameraPose, type Steering } from "../app/api";
+import type { Backend } from "../app/backend";
+import { createUserSignal } from "../app/session";
+import { showError } from "../app/toast";
+
+/** A move lasts 1 s, so it survives two lost renewals. */
+const MOVE_RENEWAL_INTERVAL_MS = 250;
+/** How long a tap moves the camera. */
+const MIN_MOVE_DURATION_MS = 120;
+
+export type Velocity = Partial<Record<"pan" | "tilt" | "zoom", number>>;
+type Command =
+  | ({ action: "move" } & Velocity)
+  | { action: "stop" | "release" }
+  | ({ action: "aim"; right: number; up: number } & Partial<Omit<CameraPose, "moving">>)
+  | { action: "go_to_preset" | "save_preset" | "remove_preset"; preset: string };
+
+/** The camera whose controls are open. A click in its live picture centers that point. */
+export const steeredCamera = createUserSignal<number | null>(null);
+
+/** With these, the camera discards a command that a later one has overtaken. */
+const client = crypto.getRandomValues(new Uint32Array(4)).join();
+let sequence = 0;
+
+/** Shows any error, and returns whether the command was applied or replaced by a later one. */
+export async function sendCommand(backend: Backend, camera: number, command: Command): Promise<boolean> {
+  try {
+    const body = { ...command, client, sequence: ++sequence };
+    const steering = await backend.callApi<Steering>(`cameras/${camera}/steering`, { method: "POST", body });
+    backend.cameras.value =
+      backend.cameras.value?.map((other) => (other.id === camera ? { ...other, steering } : other)) ?? null;
+    return true;
+  } catch (error) {
+    if (error instanceof ApiError && error.code === "superseded") return true;
+    showError(error);
+    return false;
+  }
+}
+
+/** `pose` is the clicked picture's, so the result does not depend on how far the camera has moved since. */
+export function centerPoint(backend: Backend, camera: number, pose: CameraPose, right: number, up: number): void {
+  const { bearing_deg, tilt_deg, field_of_view_deg } = pose;
+  void sendCommand(backend, camera, { action: "aim", bearing_deg, tilt_deg, field_of_view_deg, right, up });
+}
+
+/** Moves until the returned function is called. */
+export function startMove(backend: Backend, camera: number, velocity: Velocity): () => void {
+  let moveSequence = 0;
+  const sendMove = (): Promise<boolean> => {
+    moveSequence = sequence + 1;
+    return sendCommand(backend, camera, { action: "move", ...velocity });
+  };
+  const startTimeMs = performance.now();
+  const timer = setInterval(() => void sendMove(), MOVE_RENEWAL_INTERVAL_MS);
+  void sendMove();
+  return () => {
+    clearInterval(timer);
+    // A command that was given meanwhile must not be stopped.
+    const sendStop = (): void => void (sequence === moveSequence && sendCommand(backend, camera, { action: "stop" }));
+    setTimeout(sendStop, startTimeMs + MIN_MOVE_DURATION_MS - performance.now());
+  };
+}

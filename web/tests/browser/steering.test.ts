@@ -1,0 +1,128 @@
+import assert from "node:assert/strict";
+import { after, before, describe, it, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Page } from "playwright-core";
+import type { CameraPose } from "../../src/app/api";
+import { waitUntil } from "../support/cluster";
+import { Fixture, PASSWORD } from "../support/fixture";
+import { hasPictureMoved, locatePicturePoint, readPicture } from "../support/steering";
+
+/** The angle of the point halfway from the center to the edge of a picture that is 70° wide. */
+const QUARTER_WIDTH_DEG = 19.3;
+
+const getButton = (page: Page, name: string) => page.getByRole("button", { name, exact: true });
+const isNear = (actualDeg: number, expectedDeg: number) => Math.abs(actualDeg - expectedDeg) < 0.5;
+
+function usePanoramaFixture(fixture: Fixture) {
+  before(() => fixture.startWithSources('source = "panorama"'));
+  after(() => fixture.stop());
+  return {
+    waitForPose: (camera: number, description: string, isExpected: (pose: CameraPose) => boolean) =>
+      waitUntil<CameraPose | null>(description, async () => {
+        const { pose } = (await fixture.cluster.callApi(`cameras/${camera}`)).steering ?? {};
+        return pose && !pose.moving && isExpected(pose) ? pose : null;
+      }),
+    async openControls(test: TestContext, camera: number) {
+      const page = await fixture.openConsole(test, `#/camera/${camera}`);
+      await page.waitForSelector(".camera-view [data-state=live]");
+      await page.getByText("° wide").waitFor();
+      await getButton(page, "Steer").click();
+      await getButton(page, "Home").waitFor();
+      return page;
+    },
+  };
+}
+
+describe("steering", () => {
+  const fixture = new Fixture();
+  const { cluster } = fixture;
+  const { waitForPose, openControls } = usePanoramaFixture(fixture);
+
+  it("centers a clicked point, and takes bearings with each picture's own pose", async (test) => {
+    const recordedUtcMs = await fixture.waitForFootage(0, 1000);
+    const page = await openControls(test, 0);
+    const firstPicture = await readPicture(page);
+    await sleep(300);
+    assert.equal(hasPictureMoved(firstPicture, await readPicture(page)), false);
+    await page.mouse.click(...(await locatePicturePoint(page, 0.75, 0.5)));
+    await waitForPose(0, "the point is centered", (pose) => isNear(pose.bearing_deg, QUARTER_WIDTH_DEG));
+    await waitUntil("the picture has moved", async () => hasPictureMoved(firstPicture, await readPicture(page)));
+    // The facts and the map's view cone use the same site.
+    await page.locator(".facts").getByText("19°").waitFor();
+
+    await page.keyboard.press("b");
+    const waitForBearing = (expectedDeg: number) =>
+      waitUntil(`a click gives the bearing ${expectedDeg}`, async () => {
+        await page.mouse.click(...(await locatePicturePoint(page, 0.75, 0.5)));
+        return isNear(Number(/([\d.]+)°/.exec(await page.innerText(".bearing-bar"))?.[1]), expectedDeg);
+      });
+    await waitForBearing(2 * QUARTER_WIDTH_DEG);
+    await page.goto(`${cluster.gateways[0]}/#/camera/0?at=${new Date(recordedUtcMs).toISOString()}`);
+    await page.waitForSelector(".recorded");
+    await waitForBearing(QUARTER_WIDTH_DEG);
+  });
+
+  it("saves, recalls and removes a preset", async (test) => {
+    const page = await openControls(test, 1);
+    const name = "<b>Fork & ridge";
+    page.on("dialog", (dialog) => void dialog.accept(name));
+    await getButton(page, "Zoom in").click({ delay: 600 });
+    const saved = await waitForPose(1, "the camera has zoomed", (pose) => pose.field_of_view_deg < 70);
+    await getButton(page, "Save preset…").click();
+    await getButton(page, name).waitFor();
+    await getButton(page, "Home").click();
+    await waitForPose(1, "the camera is at Home", (pose) => pose.field_of_view_deg === 70);
+    await getButton(page, name).click();
+    await waitForPose(1, "the camera is at the preset", (pose) => pose.field_of_view_deg === saved.field_of_view_deg);
+    await getButton(page, `Remove ${name}`).click();
+    await getButton(page, name).waitFor({ state: "detached" });
+  });
+
+  it("names the holder at the other gateway, and steers on after a failover", async (test) => {
+    await fixture.addUser("tower", "operator");
+    const login = { method: "POST", body: JSON.stringify({ name: "tower", password: PASSWORD }) };
+    const { token } = await (await fetch(`${cluster.gateways[1]}/api/v1/session`, login)).json();
+    const otherPage = await fixture.openPage(test);
+    await otherPage.goto(`${cluster.gateways[1]}/#token=${token}`);
+    await otherPage.waitForSelector("[data-camera]");
+    await otherPage.goto(`${cluster.gateways[1]}/#/camera/2`);
+    const otherPanel = otherPage.getByRole("region", { name: "Steering" });
+
+    const page = await openControls(test, 2);
+    await getButton(page, "Home").click();
+    await otherPanel.getByText("testbed is steering").waitFor();
+    assert.equal(await getButton(otherPage, "Steer").count(), 0);
+    const release = page.waitForResponse((response) => response.request().postData()?.includes("release") ?? false);
+    await getButton(page, "Stop steering").click();
+    assert.equal((await (await release).json()).holder, null);
+    await getButton(otherPage, "Steer").waitFor();
+
+    await getButton(page, "Steer").click();
+    cluster.pauseNodes("gateway:0");
+    await getButton(page, "Tilt up").hover();
+    await page.mouse.down();
+    await otherPanel.getByText("tilt 20.0°").waitFor();
+  });
+});
+
+describe("steering on a phone", () => {
+  const viewport = { width: 390, height: 760 };
+  const { waitForPose, openControls } = usePanoramaFixture(new Fixture({ viewport, hasTouch: true, isMobile: true }));
+
+  it("shows the picture with the controls, and moves while a finger holds one", async (test) => {
+    const page = await openControls(test, 0);
+    await page.touchscreen.tap(...(await locatePicturePoint(page, 0.75, 0.5)));
+    await waitForPose(0, "the point is centered", (pose) => isNear(pose.bearing_deg, QUARTER_WIDTH_DEG));
+
+    const button = (await getButton(page, "Pan right").boundingBox())!;
+    const [, pictureTop] = await locatePicturePoint(page, 0, 0);
+    assert.ok(button.height >= 44 && pictureTop >= 0 && button.y + button.height <= viewport.height);
+    const session = await page.context().newCDPSession(page);
+    const touchPoints = [{ x: button.x + 20, y: button.y + 20 }];
+    await session.send("Input.dispatchTouchEvent", { type: "touchStart", touchPoints });
+    // One command moves 22.5°, so this needs renewals.
+    await page.getByText(/Bearing ([6-9]\d|\d{3})\./).waitFor();
+    await session.send("Input.dispatchTouchEvent", { type: "touchEnd", touchPoints: [] });
+    await waitForPose(0, "the camera has stopped", (pose) => pose.bearing_deg >= 60);
+  });
+});
