@@ -151,7 +151,13 @@ TEST_F(SteeringMeshTest, MotionStopsWhenTheRouteIsLost) {
   start_cluster(kChain + make_event("kill", "relay:5", 3));
   submit_commands({0}, kMove, 3s);
   EXPECT_EQ(device->count_operations(kStop), 0);
-  submit_commands({0}, kMove, kMoveDuration);
+  submit_commands({0}, kMove, 750ms);
+  // A command that had passed the relay may arrive after its failure.
+  Duration last_start_time{};
+  for (const Submission& submission : submissions) {
+    for (const Duration time : submission.start_times) last_start_time = std::max(last_start_time, time);
+  }
+  run_for(last_start_time + kMoveDuration - (submissions.back().time + 250ms));
   EXPECT_EQ(device->operations.back().action, kStop);
   check_submissions();
   EXPECT_EQ(submissions.back().outcome, kUnconfirmed);

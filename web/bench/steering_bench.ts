@@ -10,7 +10,13 @@ import { hasPictureMoved, locatePicturePoint, PICTURE_READER } from "../tests/su
 import { printDistribution } from "./distribution";
 
 const clickCount = Number(process.argv[2] ?? 100);
-const overrides = ["topology.width_km=33", "topology.relay_count=176", "topology.camera_count=1", "topology.camera_hops=[12,12]", ...process.argv.slice(3)];
+const overrides = [
+  "topology.width_km=33",
+  "topology.relay_count=176",
+  "topology.camera_count=1",
+  "topology.camera_hops=[12,12]",
+  ...process.argv.slice(3),
+];
 /** A click that moves nothing counts as this long. */
 const TIMEOUT_MS = 5000;
 const START_MEASUREMENT = `{

@@ -74,8 +74,12 @@ http::response<http::string_body> read_response(RtspConnection& connection) {
       if (parser.is_header_done() && parser.need_eof()) break;
       throw;
     }
+    // Beast 1.81 fails an assertion if it gets a partial line after the last chunk.
+    if (parser.is_header_done() && parser.chunked() && !input.ends_with("\r\n") && input.size() < kMaxResponseBytes)
+      continue;
     boost::system::error_code error;
     input.erase(0, parser.put(boost::asio::buffer(input), error));
+    if (input.size() >= kMaxResponseBytes) error = http::error::buffer_overflow;
     if (error && error != http::error::need_more) throw MediaError("invalid HTTP response: " + error.message());
   }
   return parser.release();
