@@ -24,7 +24,8 @@ report = json.loads(Path(__file__).with_name("reports.json").read_text())[option
 
 
 def make_report(**fields):
-    return {"recovery_ms": 1000, "violations": {"late": 0, "corrupt": 0}, "frame_drops": {"kernel": 0}, **fields}
+    return {"recovery_ms": 1000, "viewable_ratio": 1, "watched_viewable_ratio": 1, "live_ratio_p1": 1,
+            "longest_freeze_ms": 0, "violations": {"late": 0, "corrupt": 0}, "frame_drops": {"kernel": 0}, **fields}
 
 
 class MeasureTest(unittest.TestCase):
@@ -32,7 +33,7 @@ class MeasureTest(unittest.TestCase):
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
 
     def run_measure(self, second_report, *arguments):
-        """Runs overload_recovery, whose target is recovery_ms <= 3000, on its own seed and on seed 7."""
+        """Runs overload_recovery, whose target is recovery_ms <= 4000, on its own seed and on seed 7."""
         reports = {"own": make_report(), **({"7": second_report} if second_report else {})}
         (self.directory / "reports.json").write_text(json.dumps(reports))
         program = self.directory / "ridgeline"
@@ -46,15 +47,15 @@ class MeasureTest(unittest.TestCase):
         self.assertIn(f"{expected_text} | **missed in 1 of 2** |", process.stdout)
 
     def test_prints_range_and_keeps_only_report_and_log(self):
-        process = self.run_measure(make_report(recovery_ms=3000), "--set", "radio.rate_mbit_s=40")
+        process = self.run_measure(make_report(recovery_ms=4000), "--set", "radio.rate_mbit_s=40")
         self.assertEqual(process.returncode, 0)
-        self.assertIn("| overload_recovery | `recovery_ms` | ≤ 3000 | 1000 to 3000 | met |", process.stdout)
+        self.assertIn("| overload_recovery | `recovery_ms` | ≤ 4000 | 1000 to 4000 | met |", process.stdout)
         output = self.directory / "overload_recovery-7"
         self.assertCountEqual([path.name for path in output.iterdir()], ["report.json", "output.log"])
         self.assertIn("radio.rate_mbit_s=40", json.loads((output / "report.json").read_text())["arguments"])
 
     def test_reports_missed_target(self):
-        self.assert_miss(self.run_measure(make_report(recovery_ms=3001)), "1000 to 3001")
+        self.assert_miss(self.run_measure(make_report(recovery_ms=4001)), "1000 to 4001")
 
     def test_counts_undefined_figure_as_miss(self):
         self.assert_miss(self.run_measure(make_report(recovery_ms=None)), "1000; undefined in 1")
