@@ -87,11 +87,12 @@ bool LinkLayer::handle_frame(MonotonicTime now, MonotonicTime arrival_time, Byte
   const bool is_recent =
       clock_offset && frame->time - expected_time + kMaxLinkTimeError.count() <= 2 * kMaxLinkTimeError.count();
   const Reception reception{now, arrival_time, *neighbor, frame->time, is_recent};
-  if (std::visit([&](auto& body) { return handle_body(reception, body); }, frame->body)) {
-    // Follows the drift between the clocks.
-    neighbor->clock_offset = frame->time - own_time;
-  } else {
+  if (!std::visit([&](auto& body) { return handle_body(reception, body); }, frame->body)) {
     ++counters_.stale;
+  } else if (!is_recent || subtract_link_times(frame->time, neighbor->clock_link_time) > 0us) {
+    // Follows the drift between the clocks. A repeated frame would hold the neighbor's clock back, and never expire.
+    neighbor->clock_offset = frame->time - own_time;
+    neighbor->clock_link_time = frame->time;
   }
   return true;
 }
@@ -137,7 +138,11 @@ bool LinkLayer::handle_body(const Reception& reception, const ProbeFrame& frame)
 bool LinkLayer::handle_body(const Reception& reception, const AckFrame& frame) {
   Neighbor& neighbor = reception.neighbor;
   if (!reception.is_recent) {
-    // The tag covers an echo of this node's clock from the last seconds, which proves that the neighbor's time is new.
+    // The neighbor's time is new only if the ack echoes a time after this node last set `clock_offset`.
+    if (neighbor.clock_offset &&
+        subtract_link_times(frame.echo_time + *neighbor.clock_offset, neighbor.clock_link_time) <= 0us) {
+      return false;
+    }
     neighbor.receiver = {};
     neighbor.sender.reset_base_delay();
     neighbor.ack_link_time = neighbor.advertisement_link_time = reception.send_time;

@@ -21,6 +21,8 @@ struct Neighbor {
   Position position;
   // Its LinkTime minus this node's. Empty until it has echoed a recent time of this node.
   std::optional<LinkTime> clock_offset;
+  // Of the frame that last set `clock_offset`.
+  LinkTime clock_link_time = 0;
   // The offset when it was verified. It keeps one-way delays small, and unlike `clock_offset` it is constant.
   LinkTime base_link_offset = 0;
   // Of the newest ack and the newest advertisement. Older ones are ignored.

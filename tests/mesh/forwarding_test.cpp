@@ -185,6 +185,25 @@ TEST_F(ReplayTest, AReplayAfterTheTruncatedTimeHasWrappedChangesNothing) {
   expect_replay_to_change_nothing();
 }
 
+// The recorded times are too old for the neighbor's clock, but the recorded echoes still verify.
+TEST_F(ReplayTest, AReplayedAckDoesNotPassForARestart) {
+  run_for(2500ms);
+  expect_replay_to_change_nothing();
+}
+
+TEST_F(ReplayTest, ARepeatedFrameDoesNotHoldBackTheNeighborsClock) {
+  Bytes last_frame;
+  frame_observer = [&](NodeId sender, NodeId /*receiver*/, const Bytes& frame) {
+    if (sender == kCamera) last_frame = frame;
+  };
+  stream_video(10ms);
+  frame_observer = nullptr;
+  const std::size_t delivery_count = list_deliveries(PacketKind::kVideo).size();
+  run_for(4s, [&] { stations.at(kRelay0).socket.emplace_back(now, last_frame); });
+  EXPECT_EQ(list_deliveries(PacketKind::kVideo).size(), delivery_count);
+  EXPECT_LT(stream_video(200ms), 20ms);
+}
+
 TEST_F(ReplayTest, AReplayToALaterBootChangesNothing) {
   boot_node(kRelay0, MeshConfig(stations.at(kRelay0).config));
   run_for(1s);
