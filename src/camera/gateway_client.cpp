@@ -64,9 +64,12 @@ std::optional<FeedbackMessage> GatewayClient::open_feedback(MonotonicTime now, G
   contact.has_clock_bound = feedback->has_clock_bound;
   contact.unanswered_count = 0;
   if (!is_same_boot || (feedback->watcher_count > 0 && !is_watched(now))) contact.status_time = kDistantPast;
-  if (feedback->watcher_count > 0 && feedback->watcher_count >= get_watcher_count(now)) {
-    watcher_count_ = feedback->watcher_count;
+  if (feedback->watcher_count > 0) {
     watched_until_ = now + kWatchedLinger;
+    if (feedback->watcher_count >= watcher_count_ || now >= watcher_count_until_) {
+      watcher_count_ = feedback->watcher_count;
+      watcher_count_until_ = watched_until_;
+    }
   }
   if (feedback->is_substream_requested) substream_requested_until_ = now + kWatchedLinger;
   return feedback;

@@ -68,7 +68,9 @@ class GatewayClient {
   std::uint64_t status_counter_ = 0;
   // The send times of the statuses that feedback may answer, by counter.
   std::array<MonotonicTime, 64> status_times_{};
+  // The highest count among the gateways, and when a lower one may replace it.
   int watcher_count_ = 0;
+  MonotonicTime watcher_count_until_ = kDistantPast;
   MonotonicTime watched_until_ = kDistantPast;
   MonotonicTime substream_requested_until_ = kDistantPast;
 };

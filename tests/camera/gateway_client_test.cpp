@@ -56,6 +56,21 @@ TEST_F(GatewayClientTest, LeavesAFailedGatewayWhileNoBlockIsPlanned) {
   EXPECT_EQ(client.get_primary(), 1U);
 }
 
+TEST_F(GatewayClientTest, StaysWatchedWhileTheWatcherCountFalls) {
+  run_for(900ms, {true, false});
+  const SealScope scope{Key{2}, 2, SealPurpose::kFeedback, BootId{3}};
+  MonotonicTime now{100'900ms};
+  for (std::uint64_t counter = 1; counter <= 10; ++counter) {
+    const FeedbackMessage feedback{.status_counter = 1,
+                                   .watcher_count = static_cast<std::uint8_t>(counter == 1 ? 3 : 1)};
+    ASSERT_TRUE(client.open_feedback(now, 0, seal_message(scope, {BootId{1}, counter}, encode_feedback(feedback))));
+    now += 700ms;
+    EXPECT_GT(client.get_watcher_count(now), 0) << "counter " << counter;
+  }
+  EXPECT_EQ(client.get_watcher_count(now), 1);
+  EXPECT_EQ(client.get_watcher_count(now + 3s), 0);
+}
+
 TEST_F(GatewayClientTest, HasNoPrimaryDuringAnOutage) {
   run_for(1s, {true, false});
   ASSERT_EQ(client.get_primary(), 0U);
