@@ -9,7 +9,7 @@
 
 namespace ridgeline {
 
-// In the order of service. Each class also goes ahead of the later ones by an offset; see Scheduler.
+// In the order of service, except that only their bids order kWatched and kLive; see Scheduler.
 enum class TrafficClass : std::uint8_t { kControl, kEssential, kWatched, kLive, kBackfill };
 
 constexpr TrafficClass classify_packet(const PacketHeader& header) {

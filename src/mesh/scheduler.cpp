@@ -6,7 +6,7 @@
 namespace ridgeline {
 namespace {
 
-// Its block can no longer be in time, and sending it would delay one that can.
+// An older packet's block can no longer be in time, and sending it would delay one that can.
 constexpr Duration kMaxVideoAge = 1500ms;
 constexpr Duration kExpiryInterval = 50ms;
 // Longer than most fades.
