@@ -31,6 +31,9 @@ Other routes for the retransmissions alone gain nothing. Eight copies gain 15 ms
 priority. A bare chain has no other route: with 5 to 40% loss a link and one copy, the command alone took 120 ms at the
 median and 335 ms at p95, so a chain like that cannot meet 400 ms from click to picture.
 
+From a click to the moved picture in Chromium, one run of `npm --prefix web run bench:steering` with 100 clicks gave 327 ms
+at the median and 430 ms at p95, which misses the 400 ms. The shortest route had 12 hops, and those in use a median of 13.
+
 ## ONVIF
 
 Twelve operations are needed. They use pugixml, Beast and the RTSP client's connection, which already has certificate

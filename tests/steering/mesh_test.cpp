@@ -134,6 +134,7 @@ TEST_F(SteeringMeshTest, CommandsCrossTwelveHopsOfAValleyInTime) {
   submit_commands({0}, kAim, 50s);
   ASSERT_EQ(check_submissions(), 200);
   std::vector<double> delays_ms;
+  delays_ms.reserve(submissions.size());
   for (const auto& [time, outcome, start_times] : submissions)
     delays_ms.push_back(to_milliseconds(start_times[0] - time));
   std::ranges::sort(delays_ms);

@@ -56,7 +56,8 @@ class ServerState {
   // Runs function(gateway, now) on the protocol thread.
   template <typename Function>
   auto call_gateway(Function function) {
-    return call_on(loop.get_io_context().get_executor(), [this, function] { return function(*gateway, get_now()); });
+    return call_on(loop.get_io_context().get_executor(),
+                   [this, call = std::move(function)] { return call(*gateway, get_now()); });
   }
 
   // `credential` is an API token, or the token of a session that has not been ended.
