@@ -97,7 +97,7 @@ std::vector<std::uint32_t> make_sequences(std::uint32_t begin, std::uint32_t end
 }
 
 ArchiveCluster::ArchiveCluster(ArchiveConfig config, std::uint64_t seed, ArchiveClientConfig client_config)
-    : client_config_(client_config), random_(seed) {
+    : client_config_(std::move(client_config)), random_(seed) {
   spdlog::set_level(spdlog::level::off);
   client_config_.archive_count = config.archive_count;
   client_config_.placement = config.placement;

@@ -152,6 +152,7 @@ TEST_P(ScriptedStream, SubstreamBurstIsDeliveredOrRecoveredAndNeverArchived) {
   cluster.run_for(2s);
 
   std::vector<Kind> kinds;
+  kinds.reserve(viewer.substream_records.size());
   for (const ViewerRecord& record : viewer.substream_records) kinds.push_back(record.kind);
   EXPECT_THAT(kinds, ElementsAre(Kind::kStall, Kind::kMissing, Kind::kLive, Kind::kLive, Kind::kStall));
   EXPECT_THAT(viewer.recovered_blocks, ElementsAre(std::pair(0U, blocks[0].header.id)));

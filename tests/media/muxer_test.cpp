@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "media/ffmpeg/snapshot.h"
 #include "media/synthetic_source.h"
 #include "media/video_fixture.h"
@@ -204,7 +206,8 @@ TEST_F(SnapshotTest, HasSquarePixels) {
   const std::vector<std::tuple<std::string, int, std::string>> cases{
       {"2/1", 0, "320,96\n"}, {"2/1", 160, "160,48\n"}, {"1/2", 0, "160,192\n"}};
   for (const auto& [ratio, max_width, expected_size] : cases) {
-    write_file("snapshot.jpg", make_jpeg(encode_blocks(kH264 + " -vf setsar=" + ratio).front(), max_width));
+    write_file("snapshot.jpg",
+               make_jpeg(encode_blocks(fmt::format("{} -vf setsar={}", kH264, ratio)).front(), max_width));
     EXPECT_EQ(run_command("ffprobe -v error -show_entries stream=width,height -of csv=p=0 snapshot.jpg"),
               expected_size);
   }

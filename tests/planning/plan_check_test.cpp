@@ -140,7 +140,10 @@ TEST_F(PlanCheckTest, WarnsOfCamerasThatShareANameOrId) {
 
 TEST_F(PlanCheckTest, RefusesMoreLinksThanItCanCheck) {
   std::string sites = "id,role,lat,lon\ng,gateway,0,0\nc,camera,0,0\n";
-  for (int index = 0; index < 8000; ++index) sites += fmt::format("{},relay,1,{}\n", index, index / 800 * 0.1);
+  for (int index = 0; index < 8000; ++index) {
+    const int cluster_index = index / 800;
+    sites += fmt::format("{},relay,1,{}\n", index, cluster_index * 0.1);
+  }
   EXPECT_THAT([&] { return make_plan(sites); },
               testing::ThrowsMessage<ConfigError>(HasSubstr("more than 3000000 links")));
 }

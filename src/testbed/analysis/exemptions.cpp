@@ -35,7 +35,8 @@ Time find_clock_majority_end(const History& history) {
     const int change = fault.is_undo ? -1 : 1;
     for (const NodeId node : fault.nodes) {
       if (!is_wired(node.role)) continue;
-      if ((fault_counts[node] += change) == 0) fault_counts.erase(node);
+      fault_counts[node] += change;
+      if (fault_counts[node] == 0) fault_counts.erase(node);
       if (fault.action == "clock_step") wrong_clock_count += change;
     }
     // A gateway that is cut off has only its own clock.

@@ -30,6 +30,7 @@ double find_worse(std::span<const RecordingFigures> recordings, const Figure& fi
 // Returns the nearest-rank percentile of the cameras' `ratio`. `fraction` 0 is the worst camera.
 double compute_camera_percentile(const RecordingFigures& recording, double CameraFigures::*ratio, double fraction) {
   std::vector<double> ratios;
+  ratios.reserve(recording.cameras.size());
   for (const CameraFigures& camera : recording.cameras) ratios.push_back(camera.*ratio);
   return select_percentile(ratios, fraction);
 }
