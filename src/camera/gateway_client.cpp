@@ -23,7 +23,7 @@ constexpr double kSwitchMarginM = 1000;
 // Switches per second, per metre of gain beyond the margin. Between two loaded gateways, six times the first rate makes
 // the cameras oscillate. The second is added toward an idle gateway, and falls by a factor of e per kIdleCostScale.
 constexpr double kLoadedSwitchRate = 6e-7;
-constexpr double kIdleSwitchRate = 5e-5;
+constexpr double kIdleSwitchRate = 3e-5;
 constexpr double kIdleCostScale = 15;
 constexpr double kPeakCostDecaySeconds = 4;
 // The first gateway to answer need not be the nearest, so a camera that has just started moves sooner.

@@ -13,7 +13,7 @@ constexpr Duration kMaxConfirmationTimeout = 500ms;
 // Waiting for its predecessor must not make a block late.
 constexpr Duration kMaxHoldAge = 1400ms;
 // Of a block's source symbols.
-constexpr double kSmallRepairShare = 0.25;
+constexpr double kSmallRepairShare = 0.2;
 // For a paced block that starts late.
 constexpr Duration kMinPacingWindow = 200ms;
 

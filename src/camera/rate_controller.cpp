@@ -29,10 +29,12 @@ constexpr Duration kCongestedPrice = 100ms;
 constexpr Duration kPriceUnit = 80ms;
 constexpr double kFreeCost = 8;
 constexpr double kCostPerRank = 5;
-constexpr double kWatchedCost = 10;
-// An unwatched camera yields to a pressure that has outlasted a burst or a fade, even though its own blocks arrive.
-constexpr double kEvictionPressure = 8;
-constexpr Duration kEvictionDelay = 1500ms;
+constexpr double kWatchedCost = 15;
+// Without link retries, many confirmations are lost, and the camera sheds at this pressure instead.
+constexpr double kShedPressure = 8;
+// A route whose cost was this low this recently is in a fade, which shedding would not shorten.
+constexpr double kIdleCost = 3;
+constexpr Duration kMaxFadeDuration = 4s;
 // Pacing leaves a block less of its deadline for queues.
 constexpr double kPacedPriceWeight = 4;
 // The substream continues after a block was overdue, since the next loss would be detected almost too late to replace.
@@ -55,7 +57,7 @@ RateController::RateController(const ProtocolOptions& options, std::uint64_t ran
     : is_substream_enabled_(parse_switches(options).has_substream),
       is_repair_enabled_(parse_switches(options).has_repair && options.link_retry_limit != 0),
       random_(random_seed),
-      price_weight_(options.link_retry_limit < 0 ? 1 : kPacedPriceWeight),
+      has_reliable_feedback_(options.link_retry_limit < 0),
       rank_phase_(random_.draw_unit()) {}
 
 void RateController::set_conditions(MonotonicTime now, const Conditions& conditions) {
@@ -64,7 +66,7 @@ void RateController::set_conditions(MonotonicTime now, const Conditions& conditi
   rank_phase_ = std::fmod(rank_phase_ + elapsed_s / to_seconds(kRotationPeriod), 1);
   shed_share_ = std::lerp(is_shedding_ ? 1.0 : 0.0, shed_share_, std::exp(-elapsed_s / to_seconds(kShedMemory)));
   if (conditions.has_overdue_block) overdue_time_ = now;
-  if (compute_pressure() <= kEvictionPressure) relief_time_ = now;
+  if (conditions.load_cost < kIdleCost) idle_time_ = now;
 }
 
 double RateController::compute_rank() const {
@@ -80,15 +82,17 @@ Duration RateController::compute_bid() const {
 }
 
 double RateController::compute_pressure() const {
-  return conditions_.load_cost + price_weight_ * to_seconds(conditions_.price) / to_seconds(kPriceUnit) - kFreeCost -
+  const double price_weight = has_reliable_feedback_ ? 1 : kPacedPriceWeight;
+  return conditions_.load_cost + price_weight * to_seconds(conditions_.price) / to_seconds(kPriceUnit) - kFreeCost -
          kCostPerRank * compute_rank() - (is_watched() ? kCostPerRank + kWatchedCost : 0);
 }
 
 RateController::Admission RateController::admit_main_frame(MonotonicTime now, bool is_keyframe) {
   if (!is_shedding_) {
-    // A price is a mean over paths and bids, so only its own delay makes a watched camera shed.
-    is_shedding_ = (conditions_.confirmation_wait > kShedDelay && is_congested()) ||
-                   (is_keyframe && !is_watched() && now - relief_time_ > kEvictionDelay);
+    // A price is a mean over paths and bids, so a camera's own delay is the better signal, if it can measure that.
+    is_shedding_ = has_reliable_feedback_
+                       ? conditions_.confirmation_wait > kShedDelay && is_congested()
+                       : is_keyframe && now - idle_time_ > kMaxFadeDuration && compute_pressure() > kShedPressure;
   } else if (is_keyframe) {
     is_shedding_ = !random_.draw_bernoulli(std::exp(-compute_pressure()));
   }

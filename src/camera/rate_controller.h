@@ -85,16 +85,16 @@ class RateController {
   bool is_substream_enabled_;
   bool is_repair_enabled_;
   Random random_;
-  double price_weight_;
+  bool has_reliable_feedback_;
   double rank_phase_;
   Conditions conditions_;
   MonotonicTime conditions_time_ = kDistantPast;
   bool is_shedding_ = false;
   // Of the recent time.
   double shed_share_ = 0;
-  // When a block was last overdue, and when the pressure was last tolerable.
+  // When a block was last overdue, and the route last idle.
   MonotonicTime overdue_time_ = kDistantPast;
-  MonotonicTime relief_time_ = kDistantPast;
+  MonotonicTime idle_time_ = kDistantPast;
   std::optional<MonotonicTime> essential_keyframe_time_;
   MonotonicTime backfill_deadline_ = kDistantPast;
   MonotonicTime backfill_time_ = kDistantPast;

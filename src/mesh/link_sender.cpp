@@ -9,7 +9,7 @@ constexpr int kUrgentProbeCount = 2;
 constexpr int kRelaxedProbeCount = 3;
 // An urgent packet that has already waited this long is resent at the first timeout, unless the route has a queue.
 constexpr Duration kLateAge = 15ms;
-constexpr Duration kMaxSpeculationPrice = 8ms;
+constexpr Duration kMaxSpeculationPrice = 15ms;
 // An answer through a common neighbor takes three or four hops instead of two.
 constexpr double kProbeGain = 1.7;
 // After this many, a packet is resent even without budget.

@@ -13,14 +13,14 @@ constexpr double kInitialBytesPerSecond = 50e6 / 8;
 constexpr double kMinBytesPerSecond = 50e3 / 8;
 constexpr double kUnlimitedBytesPerSecond = 10e9 / 8;
 // The jitter of a scheduled radio, which must not pass for a queue.
-constexpr Duration kDelayTolerance = 5ms;
+constexpr Duration kDelayTolerance = 4ms;
 constexpr Duration kIncreaseTolerance = 3ms;
 // A correction of the first duration halves the rate, and sending for the second without room doubles it. Their ratio
 // leaves the rate about a third too high at saturation, so that the radio never idles and the corrections do the rest.
-constexpr Duration kRateDecreaseTime = 60ms;
+constexpr Duration kRateDecreaseTime = 100ms;
 constexpr Duration kRateIncreaseTime = 150ms;
 // A longer correction is a stall, such as a fade that the radio retries through, and says no more about the rate.
-constexpr Duration kMaxRateCorrection = 10ms;
+constexpr Duration kMaxRateCorrection = 25ms;
 // What the radio still holds when the next batch begins, to cover a late wake-up.
 constexpr Duration kBacklogReserve = 2ms;
 // Two aggregates of 802.11. Longer batches save little more.

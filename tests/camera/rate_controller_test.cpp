@@ -94,7 +94,8 @@ TEST(RateControllerTest, TheSubstreamOutlastsAnOverdueBlock) {
 TEST(RateControllerTest, WithoutASubstreamSendsOneKeyframeEveryFiveSecondsAtAnyPrice) {
   for (const bool has_substream : {false, true}) {
     RateController controller({}, 1);
-    Conditions conditions = make_conditions(kExtremePrice);
+    Conditions conditions = make_failing_conditions();
+    conditions.price = kExtremePrice;
     conditions.has_substream = has_substream;
     controller.set_conditions(kNow, conditions);
     int count = 0;

@@ -7,8 +7,19 @@ namespace {
 const std::vector<std::string> kSlowRadios = {"topology.camera_count=24", "video.bitrate_kbit_s=500",
                                               "radio.load_factor=0.12", "viewers.count=0", "duration_s=24"};
 
-TEST(Overload, CostsTheEndsOfGopsAndLeavesTheRestViewable) {
-  const ScenarioRun run(kSmallValley + make_event("throttle", "all_relays", 0, "factor = 0.42"), kSlowRadios);
+const std::string kThrottledValley = kSmallValley + make_event("throttle", "all_relays", 0, "factor = 0.42");
+
+TEST(Overload, SpendsSomeMainVideoOnSubstreamsThatKeepPicturesMoving) {
+  const ScenarioRun run(kThrottledValley, kSlowRadios);
+  EXPECT_GT(run.get_figure("/diagnosis/undelivered_blocks/shed"), 100);
+  EXPECT_GE(run.get_figure("/live_ratio"), 0.97);
+  EXPECT_GE(run.get_figure("/viewable_ratio"), 0.58);
+}
+
+TEST(Overload, WithoutSubstreamsCostsTheEndsOfGopsAndLeavesTheRestViewable) {
+  std::vector<std::string> overrides = kSlowRadios;
+  overrides.emplace_back("video.substream_ratio=0");
+  const ScenarioRun run(kThrottledValley, overrides);
   EXPECT_GT(run.get_figure("/diagnosis/undelivered_blocks/shed"), 100);
   EXPECT_GE(run.get_figure("/viewable_ratio"), 0.68);
   EXPECT_GE(run.get_figure("/viewable_ratio"), 0.9 * run.get_figure("/on_time_ratio"));
