@@ -69,6 +69,18 @@ TEST_P(Delivery, OvertakenAndLateBlocksGoOnlyToTheArchive) {
   EXPECT_THAT(cluster.get_receiver(0).saved, Contains(std::pair(0U, late.header.id)));
 }
 
+// With one archive node, a block is saved with a copy_count of 1.
+TEST(SavedBlocks, AreReportedToTheObserverWheneverTheCameraMayDeleteThem) {
+  for (const std::uint32_t archive_count : {1, 3}) {
+    SCOPED_TRACE(archive_count);
+    TestCluster cluster(1, archive_count);
+    cluster.add_camera(0, 0);
+    cluster.run_for(3s);
+    EXPECT_GE(cluster.get_receiver(0).saved.size(), 20);
+    EXPECT_EQ(cluster.saved_blocks, cluster.get_receiver(0).saved);
+  }
+}
+
 TEST_P(Delivery, SplitsAGapIntoLostAndShedBlocks) {
   start_watching();
   stop_camera();

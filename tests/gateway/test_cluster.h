@@ -131,6 +131,8 @@ class TestCluster final : private WallClock, private Observer {
 
   std::map<CameraId, TestCamera> cameras;
   std::vector<BlockId> released_blocks;
+  // From Observer::on_saved().
+  std::set<std::pair<CameraId, BlockId>> saved_blocks;
   // Applies to the gateways that start later.
   std::set<NodeId> retired_nodes;
 
@@ -143,6 +145,7 @@ class TestCluster final : private WallClock, private Observer {
 
   [[nodiscard]] UtcTime get_utc(MonotonicTime /*now*/) const override { return kStartUtc + time_; }
   void on_released(CameraId /*camera*/, BlockId block) override { released_blocks.push_back(block); }
+  void on_saved(CameraId camera, BlockId block) override { saved_blocks.emplace(camera, block); }
   TestHost& add_host(NodeId id);
   NodeContext boot_host(TestHost& host);
   void run_cameras();
