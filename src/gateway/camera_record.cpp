@@ -38,6 +38,7 @@ void CameraRecord::merge_status(const StatusReport& report) {
   }
   status = report;
   if (report.status.pause_cause == GapCause::kCongestion) congestion_time = report.arrival_time;
+  if (report.status.pause_cause == GapCause::kSourceLate) source_late_time = report.arrival_time;
 }
 
 std::optional<GatewayId> CameraRecord::find_gateway() const {
@@ -79,6 +80,8 @@ GapCause CameraRecord::find_loss_cause(MonotonicTime now, const PeerMonitor& mon
   // A camera that has left a failed gateway and still loses its blocks has another problem.
   const MonotonicTime outage_time = monitor.has_failed(*gateway) ? quiet_since : monitor.get_outage_time(*gateway);
   if (outage_time >= quiet_since && now - outage_time < kMaxFailoverDuration) return GapCause::kGatewayFailover;
+  // A late source's blocks can miss their deadline at any time, with no status since the last one that met it.
+  if (now - source_late_time < kStatusTimeout) return GapCause::kSourceLate;
   return now - congestion_time < kCongestionMemory ? GapCause::kCongestion : GapCause::kRadioLoss;
 }
 

@@ -11,6 +11,8 @@ struct CameraRecord {
   std::optional<StatusReport> status;
   // When the camera last reported that it sheds video.
   MonotonicTime congestion_time = kDistantPast;
+  // When the camera last reported GapCause::kSourceLate.
+  MonotonicTime source_late_time = kDistantPast;
   // The cause of the last pause that has ended, and when a status first said so.
   GapCause ended_pause_cause = GapCause::kCameraSilent;
   MonotonicTime resume_time = kDistantPast;

@@ -24,8 +24,7 @@ void Directory::Camera::remember_cause(std::optional<GapCause> stall_cause) {
   // that has just reconnected waits for a keyframe. None of these caused the gap.
   if (!stall_cause || stall_cause == GapCause::kRadioLoss || stall_cause == GapCause::kWaitingForKeyframe) return;
   if (stall_cause == GapCause::kCongestion && gap_cause == GapCause::kNoRoute && record.picture) return;
-  // A gap's cause is sent in StreamBlock too, and blocks are missing whatever made the source late or silent.
-  gap_cause = *stall_cause > GapCause::kWaitingForKeyframe ? GapCause::kCameraSilent : *stall_cause;
+  gap_cause = stall_cause;
 }
 
 Directory::LocalSource& Directory::record_input(MonotonicTime now, CameraId camera) {
@@ -188,6 +187,8 @@ std::optional<GapCause> Directory::find_stall_cause(MonotonicTime now, CameraId 
 GapCause Directory::find_gap_cause(MonotonicTime now, CameraId id) const {
   const Camera& camera = find_camera(id);
   const GapCause cause = camera.gap_cause.value_or(camera.record.find_loss_cause(now, monitor_));
+  // A gap's cause is sent in StreamBlock too, and blocks are missing whatever made the source late or silent.
+  if (cause > GapCause::kWaitingForKeyframe) return GapCause::kCameraSilent;
   // A camera can leave a failed gateway before that gateway's peers know of the failure.
   const bool has_moved = camera.record.picture && camera.record.picture->gateway != self_;
   return cause == GapCause::kRadioLoss && has_moved ? GapCause::kGatewayFailover : cause;

@@ -100,6 +100,20 @@ TEST_P(GatewayFailure, CamerasAndViewersMoveToTheSurvivorAndBack) {
   }
 }
 
+TEST(EndToEnd, BlocksOfASlowSourceConnectionAreNotBlamedOnTheRadio) {
+  for (const double speed : {0.9, 0.85, 0.8, 0.5, 0.2}) {
+    SCOPED_TRACE(speed);
+    const ScenarioRun run(
+        kTwoSites + make_event("slow_source", "all_cameras", 1, fmt::format("duration_s = 18\nspeed = {}", speed)),
+        {"radio.loss=[0, 0]"});
+    std::map<std::string, int> cause_counts;
+    for (const json& event : read_events(run, "viewer-2", "missing")) ++cause_counts[event["cause"]];
+    EXPECT_THAT(cause_counts, testing::Contains(testing::Key("source_late")));
+    EXPECT_THAT(cause_counts,
+                testing::Each(testing::Key(testing::AnyOf("source_late", "source_damaged", "camera_silent"))));
+  }
+}
+
 TEST(EndToEnd, PartitionBetweenTheGatewaysCostsNoVideo) {
   const ScenarioRun run(kTwoSites + make_fault("partition", "gateway:0", "gateway:1"), {"duration_s=12"});
   EXPECT_FALSE(list_cameras(run, 0, 7s, 8s).empty());
