@@ -86,3 +86,16 @@ only in the SDP, B-frames, H.265 with CRA pictures, and H.264 with G.711 audio. 
 
 GStreamer's server sent no video when a separate audio source that was not live was left without a SETUP; with a live
 one, as in a camera, it works.
+
+## A starved camera without sender reports
+
+A prompt RTSP reply and 1.5 s of slow frames used to prove slow timestamps. A server that waits for its CPU gives both.
+With exponential waits of 40 to 400 ms on average per 40 ms frame, 2,000 simulated runs understated ages by up to 69 s,
+and by 1.2 s in the mildest setting.
+
+A clock's jitter is bounded, whereas waits accumulate. So without reports a delay is now discounted only if three
+quarters of the frames lie within a 50 ms band around one rate, for 4.5 s in the case of a slower scale. The same runs
+understate by at most 20 ms. In exchange, slow timestamps take 3 s longer to correct.
+
+Taking that rate from the window's first and last frames made 1 of 50 cameras with slow timestamps and late keyframes
+reconnect. With the median of the slopes over half a window, none does.

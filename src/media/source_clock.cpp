@@ -26,9 +26,10 @@ constexpr double kMinSlowScale = 1.17;
 constexpr double kMaxFastScale = 0.93;
 constexpr double kScaleTolerance = 0.04;
 
-constexpr Duration kMinWindowDuration = 1500ms;
 constexpr std::size_t kMinWindowFrameCount = 6;
 constexpr std::size_t kMaxWindowFrameCount = 500;
+// One frame in this many may be early, and one late, such as a keyframe.
+constexpr std::size_t kFramesPerOutlier = 8;
 
 constexpr Duration kMinProbedDelay = 200ms;
 constexpr Duration kMaxPromptRoundTrip = 60ms;
@@ -56,10 +57,10 @@ FrameTimes SourceClock::date_frame(const SourceTiming& timing) {
   const FrameTimestamps source = timeline_.append_frame(timing, compute_max_step_ticks(*timing.arrival_time));
   const Duration source_time = from_ticks(source.decode_ticks);
   std::optional<Duration> source_step;
-  if (!stream_.samples.empty()) source_step = source_time - stream_.samples.back().source_time;
+  if (!stream_.recent.samples.empty()) source_step = source_time - stream_.recent.samples.back().source_time;
   if (timing.presentation_ticks) stream_.source_offset_ticks = source.presentation_ticks - *timing.presentation_ticks;
   add_sample(*timing.arrival_time, source_time);
-  if (has_full_window()) {
+  if (stream_.recent.is_full()) {
     verify_assumed_delay();
     update_scale();
   }
@@ -81,10 +82,11 @@ void SourceClock::restart() {
 
 void SourceClock::add_sender_report(std::int64_t source_ticks, Duration sender_time) {
   has_sender_reports_ = true;
-  if (stream_.samples.empty()) return;
+  if (stream_.recent.samples.empty()) return;
   const Duration source_time = from_ticks(source_ticks + stream_.source_offset_ticks);
   if (!stream_.last_report) {
-    stream_.last_report = {source_time, sender_time, stream_.samples.back().source_time - stream_.start_source_time};
+    stream_.last_report = {source_time, sender_time,
+                           stream_.recent.samples.back().source_time - stream_.start_source_time};
     return;
   }
   if (std::chrono::abs(sender_time - stream_.last_report->sender_time) < kMinWindowDuration) return;
@@ -106,39 +108,85 @@ void SourceClock::add_sender_report(std::int64_t source_ticks, Duration sender_t
 
 void SourceClock::add_round_trip(Duration round_trip_time) {
   if (round_trip_time <= kMaxPromptRoundTrip && needs_round_trip()) {
-    stream_.prompt_reply_time = stream_.samples.back().arrival_time;
+    stream_.prompt_reply_time = stream_.recent.samples.back().arrival_time;
   }
 }
 
 bool SourceClock::needs_round_trip() const { return get_delay() >= kMinProbedDelay; }
 
 std::int64_t SourceClock::compute_max_step_ticks(MonotonicTime arrival_time) const {
-  if (stream_.samples.empty()) return 0;
-  const Sample& last = stream_.samples.back();
+  if (stream_.recent.samples.empty()) return 0;
+  const Sample& last = stream_.recent.samples.back();
   return to_ticks(scale_duration(arrival_time - last.arrival_time + last.delay + kMaxLead, 1 / stream_.scale));
 }
 
+void SourceClock::Window::add_sample(const Sample& sample) {
+  samples.push_back(sample);
+  while (samples.size() > kMaxWindowFrameCount ||
+         (samples.size() > kMinWindowFrameCount && sample.arrival_time - samples[1].arrival_time >= min_duration)) {
+    samples.pop_front();
+  }
+}
+
+bool SourceClock::Window::is_full() const {
+  return samples.size() == kMaxWindowFrameCount ||
+         (samples.size() >= kMinWindowFrameCount &&
+          samples.back().arrival_time - samples.front().arrival_time >= min_duration);
+}
+
+double SourceClock::Window::compute_mean_scale() const {
+  return divide_durations(samples.back().arrival_time - samples.front().arrival_time,
+                          samples.back().source_time - samples.front().source_time);
+}
+
+// Unlike the mean, this does not depend on the jitter of the first and last frames.
+double SourceClock::Window::compute_median_scale() const {
+  const std::size_t distance = samples.size() / 2;
+  std::vector<double> scales;
+  scales.reserve(samples.size() - distance);
+  for (std::size_t index = distance; index < samples.size(); ++index) {
+    scales.push_back(divide_durations(samples[index].arrival_time - samples[index - distance].arrival_time,
+                                      samples[index].source_time - samples[index - distance].source_time));
+  }
+  const auto median = scales.begin() + std::ssize(scales) / 2;
+  std::ranges::nth_element(scales, median);
+  return *median;
+}
+
+// Frames that a clock paces keep to one rate within their jitter. The waits in a queue accumulate instead.
+bool SourceClock::Window::is_regular() const {
+  const double scale = compute_median_scale();
+  std::vector<Duration> residuals;
+  residuals.reserve(samples.size());
+  for (const Sample& sample : samples) {
+    residuals.push_back(sample.arrival_time - samples.front().arrival_time -
+                        scale_duration(sample.source_time - samples.front().source_time, scale));
+  }
+  std::ranges::sort(residuals);
+  const std::size_t outlier_count = residuals.size() / kFramesPerOutlier;
+  return residuals[residuals.size() - 1 - outlier_count] - residuals[outlier_count] < kMaxJitter;
+}
+
 void SourceClock::add_sample(MonotonicTime arrival_time, Duration source_time) {
-  std::deque<Sample>& samples = stream_.samples;
-  if (samples.empty()) {
+  if (stream_.recent.samples.empty()) {
     stream_.start_source_time = source_time;
     stream_.assumed_delay = arrival_time - std::min(arrival_time, stream_.earliest_start_time);
-    samples.push_back({arrival_time, source_time, stream_.assumed_delay});
-    return;
   }
+  const Sample sample{arrival_time, source_time, compute_delay(arrival_time, source_time)};
+  for (Window* window : {&stream_.recent, &stream_.history}) window->add_sample(sample);
+}
+
+Duration SourceClock::compute_delay(MonotonicTime arrival_time, Duration source_time) const {
+  const std::deque<Sample>& samples = stream_.recent.samples;
+  if (samples.empty()) return stream_.assumed_delay;
   const Sample& first = samples.front();
   const Sample& last = samples.back();
   const double delay_slope = divide_durations(last.delay - first.delay, last.arrival_time - first.arrival_time);
   const bool is_drift = arrival_time - stream_.prompt_reply_time < kReplyValidity && last.delay < kMaxSteadyDelay &&
-                        std::abs(delay_slope) < kScaleTolerance;
+                        std::abs(delay_slope) < kScaleTolerance && stream_.recent.is_regular();
   const Duration capture_step = scale_duration(source_time - last.source_time,
                                                stream_.scale * (1 + (is_drift ? kConfirmedDrift : kCrystalDrift)));
-  const Duration delay = last.delay + (arrival_time - last.arrival_time) - capture_step;
-  samples.push_back({arrival_time, source_time, std::max<Duration>(delay, 0s)});
-  while (samples.size() > kMaxWindowFrameCount ||
-         (samples.size() > kMinWindowFrameCount && arrival_time - samples[1].arrival_time >= kMinWindowDuration)) {
-    samples.pop_front();
-  }
+  return std::max<Duration>(last.delay + (arrival_time - last.arrival_time) - capture_step, 0s);
 }
 
 // Returns the ratio of arrival intervals to timestamp intervals in the window, without stalls and holes.
@@ -148,9 +196,9 @@ double SourceClock::measure_steady_scale() const {
     Duration source;
   };
   std::vector<Step> steps;
-  for (std::size_t index = 1; index < stream_.samples.size(); ++index) {
-    const Sample& previous = stream_.samples[index - 1];
-    const Sample& sample = stream_.samples[index];
+  for (std::size_t index = 1; index < stream_.recent.samples.size(); ++index) {
+    const Sample& previous = stream_.recent.samples[index - 1];
+    const Sample& sample = stream_.recent.samples[index];
     steps.push_back({sample.arrival_time - previous.arrival_time, sample.source_time - previous.source_time});
   }
   if (steps.size() + 1 < kMinWindowFrameCount) return stream_.scale;
@@ -166,62 +214,71 @@ double SourceClock::measure_steady_scale() const {
   return compute_scale(total);
 }
 
-bool SourceClock::has_full_window() const {
-  return stream_.samples.size() >= kMinWindowFrameCount &&
-         stream_.samples.back().arrival_time - stream_.samples.front().arrival_time >= kMinWindowDuration;
-}
-
 // A backlog drains or grows, whereas a camera that was slow to start sends in real time.
 void SourceClock::verify_assumed_delay() {
   const Duration assumed_delay = std::exchange(stream_.assumed_delay, 0s);
-  if (assumed_delay > 0s && std::chrono::abs(get_delay() - assumed_delay) < kMaxJitter) reduce_delay(assumed_delay);
+  if (assumed_delay > 0s && std::chrono::abs(get_delay() - assumed_delay) < kMaxJitter && stream_.recent.is_regular()) {
+    reduce_delay(assumed_delay);
+  }
 }
 
-// Once the timestamps are known to be wrong, the scale follows every measurement.
+// Once the timestamps are known to be wrong, the scale follows changes of any size.
 void SourceClock::update_scale() {
-  const Sample& first = stream_.samples.front();
-  const Sample& last = stream_.samples.back();
-  const Duration window_duration = last.arrival_time - first.arrival_time;
-  const double mean_scale = divide_durations(window_duration, last.source_time - first.source_time);
+  const Sample& first = stream_.recent.samples.front();
+  const Sample& last = stream_.recent.samples.back();
+  const double mean_scale = stream_.recent.compute_mean_scale();
   const bool is_trusted = stream_.scale == 1;
   const double slow_threshold = is_trusted ? kMinSlowScale : stream_.scale;
   const double fast_threshold = is_trusted ? kMaxFastScale : stream_.scale;
-  double scale = 0;
   if (mean_scale > slow_threshold && !has_sender_reports_ && stream_.prompt_reply_time >= first.arrival_time) {
-    scale = std::min(mean_scale, measure_steady_scale());
+    const double scale = std::min(mean_scale, measure_steady_scale());
     if (scale <= slow_threshold) return;
-    reduce_delay(last.delay - first.delay - scale_duration(last.source_time - first.source_time, mean_scale - scale));
+    // The timestamps themselves are evidence for a scale of up to 1.
+    if (stream_.scale < 1) return raise_scale(stream_.recent, std::min(scale, 1.0));
+    if (!stream_.history.is_full() || !stream_.history.is_regular()) return;
+    const double regular_scale = std::min(scale, stream_.history.compute_median_scale());
+    if (regular_scale > slow_threshold) raise_scale(stream_.history, regular_scale);
   } else if (mean_scale < fast_threshold && std::max(first.delay, last.delay) < kMaxJitter) {
     // No link delivers faster than real time without a backlog, so this needs no evidence.
-    scale = std::max(mean_scale, measure_steady_scale());
-    if (scale >= fast_threshold) return;
-  } else {
-    return;
+    const double scale = std::max(mean_scale, measure_steady_scale());
+    if (scale < fast_threshold) set_scale(scale);
   }
-  stream_.scale = std::abs(scale - 1) < kScaleTolerance ? 1 : scale;
 }
+
+// Also removes the delay that the previous scale has caused during `window`.
+void SourceClock::raise_scale(const Window& window, double scale) {
+  const Sample& first = window.samples.front();
+  const Sample& last = window.samples.back();
+  const double unexplained_scale = std::max(window.compute_mean_scale() - scale, 0.0);
+  reduce_delay(last.delay - first.delay - scale_duration(last.source_time - first.source_time, unexplained_scale));
+  set_scale(scale);
+}
+
+void SourceClock::set_scale(double scale) { stream_.scale = std::abs(scale - 1) < kScaleTolerance ? 1 : scale; }
 
 // `excess` is a part of the delay that wrong timestamps have caused.
 void SourceClock::reduce_delay(Duration excess) {
   const Duration delay = get_delay() - std::clamp<Duration>(excess, 0s, get_delay());
-  for (Sample& sample : stream_.samples) sample.delay = std::min(sample.delay, delay);
+  for (Window* window : {&stream_.recent, &stream_.history}) {
+    for (Sample& sample : window->samples) sample.delay = std::min(sample.delay, delay);
+  }
 }
 
 void SourceClock::check_progress() {
-  const Sample& last = stream_.samples.back();
+  const Sample& last = stream_.recent.samples.back();
   if (last.delay < kMaxSteadyDelay) {
     stream_.progress.reset();
   } else if (!stream_.progress || last.delay < stream_.progress->delay - kMinProgress) {
     stream_.progress = last;
   } else if (last.arrival_time - stream_.progress->arrival_time > kProgressTimeout) {
     // After a second stall the delay can be shrinking, and still exceed its earlier minimum.
-    stream_.needs_reconnection |= last.delay > stream_.samples.front().delay - kMinProgress;
+    stream_.needs_reconnection |= last.delay > stream_.recent.samples.front().delay - kMinProgress;
   }
 }
 
 // Spreads a correction of up to kMaxLead over the next frames, where a step would be taken for a hole.
 MonotonicTime SourceClock::advance_capture_time(std::optional<Duration> source_step) {
-  MonotonicTime time = stream_.samples.back().arrival_time - get_delay();
+  MonotonicTime time = stream_.recent.samples.back().arrival_time - get_delay();
   if (source_step) {
     const Duration step = scale_duration(*source_step, stream_.scale);
     const MonotonicTime limit = capture_time_ + step + std::min(step / 4, kMaxJitter);

@@ -43,17 +43,33 @@ class SourceClock {
   // Whether the delay is large, unexplained and not shrinking, so that only a new connection can give live video.
   [[nodiscard]] bool needs_reconnection() const { return stream_.needs_reconnection; }
   // From the last frame's capture to its arrival.
-  [[nodiscard]] Duration get_delay() const { return stream_.samples.empty() ? 0s : stream_.samples.back().delay; }
+  [[nodiscard]] Duration get_delay() const {
+    return stream_.recent.samples.empty() ? 0s : stream_.recent.samples.back().delay;
+  }
   // Real seconds per second of the source's timestamps.
   [[nodiscard]] double get_scale() const { return stream_.scale; }
   [[nodiscard]] std::uint64_t get_repair_count() const { return timeline_.get_repair_count(); }
 
  private:
+  static constexpr Duration kMinWindowDuration = 1500ms;
+
   struct Sample {
     MonotonicTime arrival_time;
     // On timeline_.
     Duration source_time{};
     Duration delay{};
+  };
+
+  // The newest frames that span `min_duration`.
+  struct Window {
+    void add_sample(const Sample& sample);
+    [[nodiscard]] bool is_full() const;
+    [[nodiscard]] double compute_mean_scale() const;
+    [[nodiscard]] double compute_median_scale() const;
+    [[nodiscard]] bool is_regular() const;
+
+    Duration min_duration{};
+    std::deque<Sample> samples;
   };
 
   struct SenderReport {
@@ -65,8 +81,9 @@ class SourceClock {
 
   // What a new connection invalidates.
   struct Stream {
-    // The frames of the last few seconds.
-    std::deque<Sample> samples;
+    Window recent{kMinWindowDuration};
+    // A starved camera can be regular by chance for as long as `recent`.
+    Window history{3 * kMinWindowDuration};
     MonotonicTime earliest_start_time = kNever;
     // The first frame's delay, until the next frames have shown whether it was a stall or a slow start.
     Duration assumed_delay{};
@@ -83,10 +100,12 @@ class SourceClock {
 
   [[nodiscard]] std::int64_t compute_max_step_ticks(MonotonicTime arrival_time) const;
   void add_sample(MonotonicTime arrival_time, Duration source_time);
+  [[nodiscard]] Duration compute_delay(MonotonicTime arrival_time, Duration source_time) const;
   [[nodiscard]] double measure_steady_scale() const;
   void verify_assumed_delay();
-  [[nodiscard]] bool has_full_window() const;
   void update_scale();
+  void raise_scale(const Window& window, double scale);
+  void set_scale(double scale);
   void reduce_delay(Duration excess);
   void check_progress();
   MonotonicTime advance_capture_time(std::optional<Duration> source_step);

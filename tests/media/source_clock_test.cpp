@@ -26,6 +26,13 @@ struct SimulatedCamera {
     source_time += std::chrono::round<Duration>(duration / scale);
   }
   void stall(Duration duration) { free_time = capture_time + duration; }
+  // The server waits for the CPU after each frame, for an exponentially distributed time.
+  void send_starved_frames(Duration duration, Duration mean_wait) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += interval) {
+      send_frames(interval);
+      free_time += std::chrono::round<Duration>(mean_wait * -std::log(1 - random.draw_unit()));
+    }
+  }
   void reset_errors() { max_understatement = max_overstatement = 0s; }
 
   void send_frame() {
@@ -108,6 +115,38 @@ TEST(SourceClockTest, TellsAStallBeforeTheFirstFrameFromASlowStart) {
   slow.reset_errors();
   slow.send_frames(30s);
   expect_true_dates(slow);
+}
+
+TEST(SourceClockTest, KeepsTheDelayOfAStarvedServerThatRepliesPromptlyAndSendsNoReports) {
+  for (const Duration start_stall : {0ms, 1000ms}) {
+    for (const Duration mean_wait : {40ms, 50ms, 60ms, 100ms, 400ms}) {
+      Duration max_understatement{};
+      for (std::uint64_t seed = 0; seed < 200; ++seed) {
+        SimulatedCamera camera{.random = Random{seed}};
+        camera.clock.set_earliest_start(camera.capture_time);
+        camera.stall(start_stall);
+        if (start_stall == 0s) camera.send_frames(5s);
+        camera.send_starved_frames(6s, mean_wait);
+        camera.send_frames(5s);
+        max_understatement = std::max(max_understatement, camera.max_understatement);
+      }
+      EXPECT_LE(max_understatement / 1ms, kTolerance / 1ms)
+          << "start_stall " << start_stall / 1ms << " ms, mean_wait " << mean_wait / 1ms << " ms";
+    }
+  }
+}
+
+TEST(SourceClockTest, LearnsSlowTimestampsDespiteJitterAndLateKeyframes) {
+  for (std::uint64_t seed = 0; seed < 50; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulatedCamera camera{.interval = 60ms, .scale = 1.5, .jitter = 30ms, .random = Random{seed}};
+    for (int gop_index = 0; gop_index < 30; ++gop_index) {
+      camera.send_frames(1s);
+      camera.stall(90ms);
+    }
+    EXPECT_FALSE(camera.clock.needs_reconnection());
+    EXPECT_LT(camera.clock.get_delay(), 500ms);
+  }
 }
 
 TEST(SourceClockTest, KeepsTheConnectionThroughASecondStallDuringACatchUp) {
