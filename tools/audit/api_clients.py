@@ -86,6 +86,26 @@ class Snapshot:
 
 
 @dataclass
+class MediaEvent:
+    """A StreamMedia message. `block` has all frames so far, of which `held_frame_count` had arrived before."""
+    time: float
+    block: Block
+    is_substream: bool
+    is_complete: bool
+    is_recovered: bool
+    held_frame_count: int
+    earliest_capture_time: float
+    capture_offset_s: float
+
+
+@dataclass
+class ZipExport:
+    camera: int
+    time: float
+    data: bytes
+
+
+@dataclass
 class Record:
     source: RtspCamera
     # UTC minus monotonic time when the cluster started. Its nodes ignore later steps of the host's wall clock.
@@ -95,6 +115,8 @@ class Record:
     final_reads: list[ArchiveRead] = field(default_factory=list)
     streams: list[VideoStream] = field(default_factory=list)
     snapshots: list[Snapshot] = field(default_factory=list)
+    media: list[MediaEvent] = field(default_factory=list)
+    zip_exports: list[ZipExport] = field(default_factory=list)
     # The cameras that still reported unsaved video at the end.
     backfilling_cameras: set[int] = field(default_factory=set)
     # Periods in which the audit's own process did not run, so that its timestamps are late.
@@ -225,10 +247,11 @@ class Clients:
             stream.frames.append(self.record.source.identify_frame(data))
             stream.times.append(arrival_time)
 
-    async def watch_live_ts(self, gateway: int, camera: int) -> None:
+    async def watch_live_ts(self, gateway: int, camera: int, stream: str) -> None:
+        url = f"{self.gateways[gateway]}/api/v1/cameras/{camera}/live.ts?stream={stream}"
         while True:
             with suppress(*CONNECTION_ERRORS):
-                async with self.session.get(f"{self.gateways[gateway]}/api/v1/cameras/{camera}/live.ts") as response:
+                async with self.session.get(url) as response:
                     await self.record_video(VideoStream("live.ts", camera), response.content)
             await asyncio.sleep(0.2)
 

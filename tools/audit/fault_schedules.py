@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from rtsp_camera import BITRATE_KBIT_S
 
 WARMUP_S = 8
+FAULT_DURATION_S = 45
 # At load_factor 0.12 a radio carries 7 cameras. The busiest relays saturate at about 0.2, which leaves no airtime for
 # backfill, so `overload` goes beyond that only while its throttles last.
 VALLEY = """
@@ -68,13 +69,14 @@ class FaultDrawer:
                 for target in ("all_relays", "random_cameras:6")]
 
 
-def format_scenario(profile: str, seed: int, duration_s: float, source_url: str) -> str:
-    drawer = FaultDrawer(random.Random(f"{profile} {seed}"), duration_s)
+def format_scenario(profile: str, seed: int, video_keys: str) -> str:
+    """`video_keys` are further keys of the inline table `video`."""
+    drawer = FaultDrawer(random.Random(f"{profile} {seed}"), FAULT_DURATION_S)
     events = drawer.draw_mesh_events() if profile in ("mesh", "overload") else []
     events += drawer.draw_storage_events() if profile in ("storage", "overload") else []
     events += drawer.draw_overload_events() if profile == "overload" else []
     text = (f"seed = {seed}\nwarmup_s = {WARMUP_S}\nduration_s = 0\ndrain_s = 3\nviewers.count = 0\n"
-            f'video = {{source = "{source_url}", bitrate_kbit_s = {BITRATE_KBIT_S}}}')
+            f"video = {{{video_keys}, bitrate_kbit_s = {BITRATE_KBIT_S}}}")
     text += CHAIN if profile == "coding" else VALLEY
     for event in sorted(events, key=lambda event: event["at_s"]):
         text += "\n[[event]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in event.items())

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from api_clients import CAUSE_SLOW_CONNECTION, ArchiveRead, Block, LiveEvent, Record
-from rtsp_camera import GOP_FRAME_COUNT, FrameId
+from rtsp_camera import FrameId
 
 # Allows for scheduling delays between the source's write and the camera node's read, and in the audit's clients.
 TOLERANCE_S = 0.3
@@ -85,6 +85,14 @@ class RecordChecker:
         return list(zip((self.get_event_time(event) for event in faults if not event["undo"]),
                         (self.get_event_time(event) for event in faults if event["undo"])))
 
+    def has_source_frames(self, block: Block, is_substream: bool) -> bool:
+        """Whether `block` holds consecutive frames of that stream of its camera."""
+        first, source = block.frames[0], self.record.source
+        return (first is not None and all(is_successor(*pair) for pair in pairwise(block.frames)) and
+                block.is_keyframe == source.is_keyframe(first) and
+                is_substream == (first.session in source.substream_sessions) and
+                self.session_cameras.setdefault(first.session, block.camera) == block.camera)
+
     def check_blocks(self) -> None:
         """Promises 1 and 2: every block holds the source's frames, and its ID follows capture order."""
         observations = [(event.time, event.block) for connection in self.record.connections
@@ -93,11 +101,7 @@ class RecordChecker:
                          for block in read.blocks]
         self.figures["blocks_checked"] = len(observations)
         for time, block in observations:
-            first = block.frames[0]
-            if (not first or len(block.frames) != block.frame_count or
-                    not all(is_successor(*pair) for pair in pairwise(block.frames)) or
-                    block.is_keyframe != (first.number % GOP_FRAME_COUNT == 0) or
-                    self.session_cameras.setdefault(first.session, block.camera) != block.camera):
+            if len(block.frames) != block.frame_count or not self.has_source_frames(block, is_substream=False):
                 self.report("corrupt", time, block.camera, f"{block} differs from the source")
             elif (known := self.blocks[block.camera].setdefault(block.id, block)).frames != block.frames:
                 self.report("mutable_block", time, block.camera, f"{block} was {known} earlier")
@@ -149,7 +153,7 @@ class RecordChecker:
                 self.report("corrupt", time, camera, f"{kind} has a foreign frame after {previous}")
             elif previous and get_send_time(frame) <= get_send_time(previous):
                 self.report("out_of_order", get_send_time(previous), camera, f"{kind} has {frame} after {previous}")
-            elif frame.number % GOP_FRAME_COUNT and not is_successor(previous, frame):
+            elif not self.record.source.is_keyframe(frame) and not is_successor(previous, frame):
                 self.report("undecodable", get_send_time(frame), camera, f"{kind} has {frame} after {previous}")
 
     def check_streams(self) -> None:
@@ -215,25 +219,27 @@ class RecordChecker:
             if not read.is_complete or not read.blocks:
                 self.report("unavailable", read.time, read.camera, "the archive is unavailable or empty at the end")
 
+    def measure_date_error(self, frame: FrameId, utc: float) -> float:
+        """Returns the distance of `utc` from the period between the frame's scheduled and actual sending."""
+        date, source = utc - self.record.utc_offset_s, self.record.source
+        return date - min(max(date, source.get_scheduled_time(frame)), source.get_send_time(frame))
+
     def check_dates(self) -> None:
-        """A block is dated between its scheduled and actual sending, unless a gateway's clock was wrong at boot."""
-        steps = self.find_fault_periods("gateway:", ["clock_step"])
-        boot_times: dict[int, float] = {}
-        for camera, blocks in self.blocks.items():
-            for _, block in sorted(blocks.items()):
-                time = self.get_capture_time(block)
-                scheduled_time = self.record.source.get_scheduled_time(block.frames[0]) if block.frames[0] else time
-                date = block.capture_utc - self.record.utc_offset_s
-                error_s = date - min(max(date, scheduled_time), time)
-                boot_time = boot_times.setdefault(block.boot_id, time)
-                is_exempt = any(start - 15 < boot_time < end + 1 for start, end in steps)
-                if abs(error_s) > 2 and not is_exempt:
-                    self.report("wrong_date", time, camera, f"block {block.id} is dated {error_s:+.1f} s off")
+        """Blocks of both streams are dated within 1 s."""
+        blocks = [block for blocks in self.blocks.values() for block in blocks.values()]
+        for block in blocks + [event.block for event in self.record.media if event.is_substream and event.is_complete]:
+            error_s = self.measure_date_error(block.frames[0], block.capture_utc) if block.frames[0] else 0
+            self.figures["max_date_error_s"] = max(self.figures.get("max_date_error_s", 0), abs(error_s))
+            if abs(error_s) > 1:
+                self.report("wrong_date", self.get_capture_time(block), block.camera,
+                            f"block {block.id} is dated {error_s:+.1f} s off")
 
     def check_backfill(self) -> None:
         """The archive has every frame in the end, but for those that a fault of the camera node itself destroyed."""
         archived = {frame for read in self.record.final_reads for block in read.blocks for frame in block.frames}
         for session, camera in self.session_cameras.items():
+            if session in self.record.source.substream_sessions:
+                continue
             node = f"camera:{camera} "
             exempt = [(start - 4, end) for start, end in self.find_fault_periods(node, STOPPING_ACTIONS)]
             exempt += [(0, end) for _, end in self.find_fault_periods(node, ["wipe", "rollback"])]
@@ -250,6 +256,13 @@ class RecordChecker:
                  (event["capture_us"] + event["duration_us"]) / 1e6 + self.history_offset_s)
                 for event in self.history["captured"] if event["camera"] == camera and event["block"] in block_ids]
 
+    def find_outages(self, camera: int) -> list[Period]:
+        """Returns the periods in which `camera` was stopped or had no radio path."""
+        changes = pairwise(event for event in self.history["reachable"] if event["camera"] == camera)
+        return self.find_fault_periods(f"camera:{camera} ", STOPPING_ACTIONS) + [
+            (self.get_event_time(event), self.get_event_time(following))
+            for event, following in changes if not event["reachable"]]
+
     def check_gaps(self) -> None:
         """Promise 5, for the viewer that fails over. Video that a camera shed does not count."""
         events: dict[int, list[LiveEvent]] = defaultdict(list)
@@ -261,12 +274,8 @@ class RecordChecker:
             live = [(self.get_capture_time(event.block), self.get_capture_time(event.block, -1) + 0.08)
                     for event in events[camera] if event.block and event.time - event.earliest_capture_time <= 2]
             live_s += self.window[1] - self.window[0] - measure_uncovered_time(self.window, live)
-            exempt = self.find_fault_periods(f"camera:{camera} ", STOPPING_ACTIONS)
-            exempt += [(self.get_event_time(event), self.get_event_time(following)) for event, following in
-                       pairwise(event for event in self.history["reachable"] if event["camera"] == camera)
-                       if not event["reachable"]]
             shed_periods = self.find_shed_periods(camera)
-            for gap in subtract_periods(self.window, live + exempt):
+            for gap in subtract_periods(self.window, live + self.find_outages(camera)):
                 whole_gaps_s.append(gap[1] - gap[0])
                 gaps_s.append(measure_uncovered_time(gap, shed_periods))
                 if gaps_s[-1] > 5:

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 FRAME_RATE = 15
 GOP_FRAME_COUNT = 30
+SUBSTREAM_GOP_FRAME_COUNT = 15
 BITRATE_KBIT_S = 500
 MAX_FRAGMENT_BYTES = 16000
 STAMP_PREFIX = b"\x06\x05\x20ridgeline-audit:"
@@ -29,12 +30,12 @@ def split_nal_units(data: bytes) -> list[bytes]:
     return [unit for unit in units if unit and unit[0] & 31 != 9]
 
 
-def encode_clip() -> list[list[bytes]]:
+def encode_clip(size: str, bitrate_kbit_s: int, gop_frame_count: int) -> list[list[bytes]]:
     """Returns the NAL units of each frame of a generated clip."""
     stream = subprocess.run(
-        ["ffmpeg", "-v", "error", "-f", "lavfi", "-i", f"testsrc2=s=640x360:r={FRAME_RATE}:d=14,noise=alls=12:allf=t",
-         "-c:v", "libx264", "-threads", "1", "-preset", "veryfast", "-b:v", f"{BITRATE_KBIT_S}k", "-x264-params",
-         f"keyint={GOP_FRAME_COUNT}:scenecut=0:bframes=0", "-f", "h264", "-"], check=True, capture_output=True).stdout
+        ["ffmpeg", "-v", "error", "-f", "lavfi", "-i", f"testsrc2=s={size}:r={FRAME_RATE}:d=14,noise=alls=12:allf=t",
+         "-c:v", "libx264", "-threads", "1", "-preset", "veryfast", "-b:v", f"{bitrate_kbit_s}k", "-x264-params",
+         f"keyint={gop_frame_count}:scenecut=0:bframes=0", "-f", "h264", "-"], check=True, capture_output=True).stdout
     frames: list[list[bytes]] = [[]]
     for unit in split_nal_units(stream):
         if unit[0] & 31 != 6:
@@ -56,6 +57,8 @@ def packetize_unit(unit: bytes) -> list[bytes]:
 @dataclass
 class RtspCamera:
     clip: list[list[bytes]]
+    substream_clip: list[list[bytes]]
+    substream_sessions: set[int] = field(default_factory=set)
     # The monotonic time at which each frame was sent, by session and frame number.
     send_times: list[list[float]] = field(default_factory=list)
     # By session, the monotonic time for which its first frame was scheduled.
@@ -63,7 +66,8 @@ class RtspCamera:
 
     def build_frame(self, frame: FrameId) -> list[bytes]:
         """Returns the frame's NAL units. An SEI message with its ID makes every frame unique."""
-        *parameter_sets, picture = self.clip[(frame.session * GOP_FRAME_COUNT + frame.number) % len(self.clip)]
+        clip = self.substream_clip if frame.session in self.substream_sessions else self.clip
+        *parameter_sets, picture = clip[(frame.session * GOP_FRAME_COUNT + frame.number) % len(clip)]
         return [*parameter_sets, STAMP_PREFIX + b"%08d%08d\x80" % frame, picture]
 
     def identify_frame(self, data: bytes) -> FrameId | None:
@@ -74,6 +78,10 @@ class RtspCamera:
         frame = FrameId(int(match[1]), int(match[2]))
         was_sent = frame.session < len(self.send_times) and frame.number < len(self.send_times[frame.session])
         return frame if was_sent and split_nal_units(data) == self.build_frame(frame) else None
+
+    def is_keyframe(self, frame: FrameId) -> bool:
+        is_substream = frame.session in self.substream_sessions
+        return frame.number % (SUBSTREAM_GOP_FRAME_COUNT if is_substream else GOP_FRAME_COUNT) == 0
 
     def get_send_time(self, frame: FrameId) -> float:
         return self.send_times[frame.session][frame.number]
@@ -93,7 +101,7 @@ class RtspCamera:
                              f"Transport: RTP/AVP/TCP;unicast;interleaved=0-1\r\nContent-Length: {len(body)}\r\n\r\n"
                              f"{body}".encode())
                 if request.startswith("PLAY"):
-                    sender = asyncio.create_task(self.send_frames(writer))
+                    sender = asyncio.create_task(self.send_frames(writer, "/substream" in request))
         except (asyncio.IncompleteReadError, ConnectionError):
             pass
         finally:
@@ -101,8 +109,10 @@ class RtspCamera:
                 sender.cancel()
             writer.close()
 
-    async def send_frames(self, writer: asyncio.StreamWriter) -> None:
+    async def send_frames(self, writer: asyncio.StreamWriter, is_substream: bool) -> None:
         session = len(self.send_times)
+        if is_substream:
+            self.substream_sessions.add(session)
         times: list[float] = []
         self.send_times.append(times)
         # The delay staggers the cameras' keyframes.

@@ -22,12 +22,12 @@ import aiohttp
 
 from api_clients import Clients, Record
 from doctored_histories import find_undetected_edits
-from fault_schedules import PROFILES, WARMUP_S, format_scenario
-from record_checker import RecordChecker
-from rtsp_camera import BITRATE_KBIT_S, RtspCamera, encode_clip
+from fault_schedules import FAULT_DURATION_S, PROFILES, WARMUP_S, format_scenario
+from media_checker import MediaChecker
+from media_clients import MediaViewer, fetch_zip_exports
+from rtsp_camera import BITRATE_KBIT_S, GOP_FRAME_COUNT, SUBSTREAM_GOP_FRAME_COUNT, RtspCamera, encode_clip
 
 ROOT = Path(__file__).resolve().parents[2]
-FAULT_DURATION_S = 45
 BACKFILL_TIMEOUT_S = 120
 
 
@@ -53,9 +53,12 @@ async def run_clients(options: argparse.Namespace, profile: str, endpoints_path:
         clients = Clients(session, endpoints["gateways"], 0, record)
         clients.camera_count = len(await clients.fetch_camera_field("id"))
         coroutines = [clients.record_own_stalls(), clients.watch_cameras("failover", 0, gateway_step=1),
-                      clients.watch_cameras("slow", 0, block_delay_s=0.05)]
+                      clients.watch_cameras("slow", 0, block_delay_s=0.05), MediaViewer(clients).watch_cameras(),
+                      fetch_zip_exports(clients, random.Random(options.seed))]
         for gateway in range(len(clients.gateways)):
-            coroutines += [clients.watch_cameras("fixed", gateway), clients.watch_live_ts(gateway, gateway),
+            coroutines += [clients.watch_cameras("fixed", gateway), clients.watch_live_ts(gateway, gateway, "main"),
+                           clients.watch_live_ts(gateway, 4 + 4 * gateway, "best"),
+                           clients.watch_live_ts(gateway, 0, "substream"),
                            clients.watch_with_command(options.program, endpoints_path, gateway),
                            clients.read_random_ranges(random.Random(options.seed + gateway)),
                            clients.fetch_snapshots(gateway)]
@@ -72,10 +75,11 @@ async def run_clients(options: argparse.Namespace, profile: str, endpoints_path:
 
 
 async def audit_profile(options: argparse.Namespace, profile: str, source: RtspCamera,
-                        directory: Path) -> RecordChecker:
+                        directory: Path) -> MediaChecker:
     server = await asyncio.start_server(source.serve_connection, "127.0.0.1", 0)
-    source_url = f"rtsp://127.0.0.1:{server.sockets[0].getsockname()[1]}/camera"
-    (directory / "scenario.toml").write_text(format_scenario(profile, options.seed, FAULT_DURATION_S, source_url))
+    source_url = f"rtsp://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+    video_keys = f'source = "{source_url}/main", substream_source = "{source_url}/substream"'
+    (directory / "scenario.toml").write_text(format_scenario(profile, options.seed, video_keys))
     with (directory / "up.log").open("w") as log:
         cluster = await asyncio.create_subprocess_exec(options.program, "up", directory / "scenario.toml", "--output",
                                                        directory, stdout=log, stderr=log)
@@ -95,10 +99,11 @@ async def audit_profile(options: argparse.Namespace, profile: str, source: RtspC
 
     arguments = (record, directory, (start_time, start_time + FAULT_DURATION_S))
     (directory / "record.pickle").write_bytes(pickle.dumps(arguments))
-    checker = RecordChecker(*arguments)
+    checker = MediaChecker(*arguments)
     checker.figures["symbol_loss"] = symbol_loss
-    for check in (checker.check_connections, checker.check_streams, checker.check_snapshots, checker.check_archive,
-                  checker.check_dates, checker.check_gaps,
+    for check in (checker.check_connections, checker.check_media, checker.check_streams, checker.check_snapshots,
+                  checker.check_archive, checker.check_zip_exports, checker.check_dates, checker.check_gaps,
+                  checker.check_freezes,
                   checker.check_decoding if profile == "coding" else checker.check_backfill):
         check()
     if cluster.returncode != 0:
@@ -131,13 +136,14 @@ def main() -> int:
     for edit in undetected_edits:
         print(f"FINDING doctored history: {edit}", flush=True)
 
-    clip = encode_clip()
+    clips = (encode_clip("640x360", BITRATE_KBIT_S, GOP_FRAME_COUNT),
+             encode_clip("256x144", BITRATE_KBIT_S // 10, SUBSTREAM_GOP_FRAME_COUNT))
     has_finding = bool(undetected_edits)
     for profile in options.profile or PROFILES:
         directory = options.output / f"{profile}-{options.seed}"
         shutil.rmtree(directory, ignore_errors=True)
         directory.mkdir(parents=True)
-        checker = asyncio.run(audit_profile(options, profile, RtspCamera(clip), directory))
+        checker = asyncio.run(audit_profile(options, profile, RtspCamera(*clips), directory))
         figures = ", ".join(f"{name} {value:.5g}" for name, value in checker.figures.items())
         print(f"--profile {profile} --seed {options.seed}: {figures}", flush=True)
         for kind, details in checker.findings.items():
