@@ -1,5 +1,5 @@
 // Block::media is a concatenation of self-delimiting frame records, so a block can be sent while it fills.
-// docs/video-sources.md has the byte layout.
+// docs/disk-format.md has the byte layout.
 #pragma once
 
 #include <optional>

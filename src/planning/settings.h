@@ -1,4 +1,4 @@
-// The settings that all sites of an installation share. docs/deployment.md describes every key.
+// The settings that all sites of an installation share. examples/settings.toml describes every key.
 #pragma once
 
 #include "config/node_config.h"

@@ -39,11 +39,10 @@ class PlanCheckTest : public PlanFixture {
   }
 };
 
-TEST_F(PlanCheckTest, TheManualShowsTheExamplesReport) {
+TEST_F(PlanCheckTest, TheExampleReportIsCurrent) {
   Plan plan = load_plan(kExamples / "sites.csv");
   plan.settings.path = "settings.toml";
-  EXPECT_THAT(read_text_file(kExamples / "../docs/deployment.md"),
-              HasSubstr(format_plan_check(plan, check_plan(plan))));
+  EXPECT_EQ(read_text_file(kExamples / "check-plan.txt"), format_plan_check(plan, check_plan(plan)));
 }
 
 TEST_F(PlanCheckTest, TheExampleSettingsAreTheDefaults) {

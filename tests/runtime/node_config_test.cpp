@@ -11,17 +11,14 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Uses the examples in the manual, each of which starts with a comment that names its file.
+// Uses a copy of examples/nodes.
 class NodeConfigTest : public testing::Test {
  protected:
   NodeConfigTest() {
-    const std::string manual = read_text_file(fs::path(RIDGELINE_SOURCE_DIRECTORY) / "docs/configuration.md");
-    constexpr std::string_view kOpening = "```toml\n# ";
-    for (std::size_t start = manual.find(kOpening); start != std::string::npos; start = manual.find(kOpening, start)) {
-      start += kOpening.size();
-      const fs::path path = directory.get_path() / manual.substr(start, manual.find('\n', start) - start);
-      fs::create_directories(path.parent_path());
-      write_secret_file(path, "# " + manual.substr(start, manual.find("```", start) - start));
+    fs::copy(fs::path(RIDGELINE_SOURCE_DIRECTORY) / "examples/nodes", directory.get_path(),
+             fs::copy_options::recursive);
+    for (const fs::directory_entry& node_directory : fs::directory_iterator(directory.get_path())) {
+      fs::permissions(node_directory.path() / "keys.toml", fs::perms::owner_read | fs::perms::owner_write);
     }
   }
   [[nodiscard]] NodeConfig load_example(const std::string& name) const {
@@ -36,7 +33,7 @@ class NodeConfigTest : public testing::Test {
   TemporaryDirectory directory;
 };
 
-TEST_F(NodeConfigTest, ReadsTheManualsExamples) {
+TEST_F(NodeConfigTest, ReadsTheExamples) {
   const NodeConfig relay = load_example("relay-17");
   EXPECT_EQ(relay.id, (NodeId{Role::kRelay, 17}));
   EXPECT_EQ(relay.mesh.max_rate, DataRate{60'000'000});

@@ -1,4 +1,4 @@
-// The frame records of docs/video-sources.md.
+// The frame records of docs/disk-format.md.
 import type { Block } from "../stream/messages";
 
 const RECORD_VERSION = 1;
