@@ -1,6 +1,5 @@
 """Operates an installation as docs/deployment.md and docs/monitoring.md describe."""
 
-import base64
 import contextlib
 import datetime
 import json
@@ -21,6 +20,7 @@ from installation import BINARY_DIRECTORY, MAX_CONNECTION_COUNT, Installation, c
 
 ALERTS_PATH = Path(__file__).parents[2] / "packaging/prometheus/alerts.yml"
 MEDIAMTX_PATH = Path(__file__).parents[2] / "build/mediamtx/bin/mediamtx"
+WEBRTC_READER_PATH = Path(__file__).with_name("webrtc_reader.html")
 PASSWORDS = {"viewer": "viewer-s3cret", "operator": "operator-s3cret"}
 VIDEO_PASSWORD = "camera-s3cret"
 MAX_SUBSCRIPTION_COUNT = 16_384
@@ -42,17 +42,6 @@ def query_prometheus(expression):
         return [sample["metric"] for sample in json.load(response)["data"]["result"]]
 
 
-def request_webrtc_answer(url, login):
-    offer = ["v=0", "o=- 1 1 IN IP4 127.0.0.1", "s=-", "t=0 0", "a=group:BUNDLE 0", "m=video 9 UDP/TLS/RTP/SAVPF 96",
-             "c=IN IP4 0.0.0.0", "a=ice-ufrag:test", "a=ice-pwd:" + "x" * 24, "a=setup:actpass", "a=mid:0",
-             "a=fingerprint:sha-256 " + ":".join(["00"] * 32), "a=recvonly", "a=rtcp-mux", "a=rtpmap:96 H264/90000",
-             "a=fmtp:96 level-asymmetry-allowed=1;packetization-mode=1;profile-level-id=42e01f", ""]
-    headers = {"Content-Type": "application/sdp", "Authorization": "Basic " + base64.b64encode(login.encode()).decode()}
-    request = urllib.request.Request(url, "\r\n".join(offer).encode(), headers)
-    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
-        return response.read().decode()
-
-
 class DeploymentTest(unittest.TestCase):
     """The tests share one installation, whose cameras C1 and C2 each test leaves live."""
 
@@ -69,6 +58,25 @@ class DeploymentTest(unittest.TestCase):
     def tearDown(self):
         for name, process in self.installation.processes.items():
             self.assertIsNone(process.poll(), self.installation.get_log_path(name).read_text())
+
+    def assert_chromium_decodes(self, whep_url, login):
+        """Fails unless Chromium decodes 20 different pictures over WebRTC, and each is one of the source's."""
+        installation = self.installation
+        query = urllib.parse.urlencode({"url": whep_url, "login": login})
+        # Chromium's sandbox refuses the namespace's root user.
+        installation.start_process("chromium", "chromium", "--headless", "--no-sandbox", "--no-proxy-server",
+                                   "--disable-background-networking", "--enable-logging=stderr",
+                                   "--allow-loopback-in-peer-connection", "--remote-debugging-port=0",
+                                   f"--user-data-dir={installation.directory}/chromium",
+                                   f"{WEBRTC_READER_PATH.as_uri()}?{query}")
+        self.addCleanup(installation.stop_process, "chromium", signal.SIGTERM)
+
+        def read_digests():
+            return set(re.findall(r"picture ([0-9a-f]{64})", installation.get_log_path("chromium").read_text()))
+
+        wait_until(lambda: len(read_digests()) >= 20, "Chromium has decoded 20 pictures")
+        source_digests = run_command("ffmpeg", "-v", "error", "-i", installation.video_path, "-f", "framehash", "-")
+        self.assertLessEqual(read_digests(), set(source_digests.split()))
 
     @contextlib.contextmanager
     def assert_uninterrupted(self, *sites):
@@ -342,7 +350,7 @@ class DeploymentTest(unittest.TestCase):
         wait_until(lambda: not is_watched(), "earlier viewers have left")
         assert_decodes(f"rtsp://{login}@127.0.0.1:8554/C1")
         assert_decodes(f"http://{login}@127.0.0.1:8888/C1/index.m3u8")
-        self.assertIn("H264/90000", request_webrtc_answer("http://127.0.0.1:8889/C1/whep", login))
+        self.assert_chromium_decodes("http://127.0.0.1:8889/C1/whep", login)
         self.assertFalse(is_watched())
         assert_decodes(f"rtsp://{login}@127.0.0.1:8554/watch/C1")
         self.assertTrue(is_watched())
