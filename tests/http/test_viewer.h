@@ -18,8 +18,8 @@ class TestViewer final : public NodeThread {
   }
   ~TestViewer() { stop(); }
 
-  void subscribe(CameraId camera) {
-    call([&](MonotonicTime now) { client_.subscribe(now, camera); });
+  void subscribe(CameraId camera, SubscriptionOptions options = {}) {
+    call([&](MonotonicTime now) { client_.subscribe(now, camera, options); });
   }
   std::optional<GatewayId> get_active_gateway() {
     return call([&](MonotonicTime /*now*/) { return client_.get_active_gateway(); });
