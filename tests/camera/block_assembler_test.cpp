@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "camera/outgoing_block.h"
 #include "gateway/radio/block_decoder.h"
 #include "wire/byte_mutations.h"
@@ -22,8 +24,8 @@ constexpr std::size_t kFrameBytes = 300;
 constexpr std::size_t kSymbolSize = 256;
 
 // Returns the payloads of the 6 source symbols, and then of 4 repair symbols.
-std::vector<Bytes> make_payloads(const SealedBlockId& id = {.block = kBlockId}) {
-  const BlockHeader header{.camera = kCamera, .id = id.block, .stream = id.stream};
+std::vector<Bytes> make_payloads(const SealedBlockId& id = {.block = kBlockId}, CameraId camera = kCamera) {
+  const BlockHeader header{.camera = camera, .id = id.block, .stream = id.stream};
   OutgoingBlock block({kCameraKey, {BootId{1}, id.attempt}, header, id.attempt, 0}, {kSymbolSize}, kNow);
   std::vector<Bytes> payloads;
   const auto sink = [&](const Symbol& symbol) { payloads.push_back(encode_symbol(symbol)); };
@@ -171,9 +173,9 @@ struct BlockCounter final : BlockDecoder::Listener {
 };
 
 TEST(BlockDecoderTest, BoundsItsMemoryAtTheCostOfTheCameraThatHoldsTheMost) {
-  constexpr CameraId kFloodingCamera = 0;
+  constexpr CameraId kFloodingCamera = kCamera + BlockDecoder::kShardCount;
   BlockCounter counter;
-  BlockDecoder decoder({}, counter);
+  BlockDecoder decoder({.run_in_background = [](const std::function<void()>& task) { task(); }}, counter);
   decoder.set_camera_keys({{kFloodingCamera, {}}, {kCamera, kCameraKey}});
   const auto add_payload = [&](CameraId camera, const Bytes& payload) {
     decoder.add_symbol(kNow, {.header = {.endpoint = {Role::kCamera, camera}}, .payload = payload}, false);
@@ -189,9 +191,61 @@ TEST(BlockDecoderTest, BoundsItsMemoryAtTheCostOfTheCameraThatHoldsTheMost) {
   decoder.poll(kNow);
   std::map<std::string, double, std::less<>> metrics;
   decoder.visit_metrics([&](std::string_view name, double value) { metrics.emplace(name, value); });
-  EXPECT_LE(metrics.at("decoder_memory_bytes"), BlockDecoder::kMaxMemoryBytes);
+  EXPECT_LE(metrics.at("decoder_memory_bytes"), BlockDecoder::kMaxMemoryBytes / BlockDecoder::kShardCount);
   EXPECT_GT(metrics.at("decoder_abandoned_blocks_total"), 0);
   EXPECT_EQ(counter.block_count, 1);
+}
+
+struct SequenceRecorder final : BlockDecoder::Listener {
+  void handle_event(MonotonicTime /*now*/, const EarlyFrame& frame) override { record_header(frame.header); }
+  void handle_event(MonotonicTime /*now*/, const DecodedBlock& decoded) override {
+    record_header(decoded.block.header);
+  }
+  void handle_event(MonotonicTime /*now*/, const BlockAssembler::Summary& /*summary*/) override {}
+  void handle_event(MonotonicTime /*now*/, const BlockAssembler::OverdueReport& /*report*/) override {}
+  void record_header(const BlockHeader& header) { headers[header.camera].push_back(header); }
+
+  std::map<CameraId, std::vector<BlockHeader>> headers;
+};
+
+TEST(BlockDecoderTest, ParallelTasksReportWhatInlineDecodingDoes) {
+  constexpr CameraId kCameraCount = 50;
+  constexpr std::uint32_t kBlockCount = 4;
+  std::map<CameraId, Key> keys;
+  for (CameraId camera = 0; camera < kCameraCount; ++camera) keys[camera] = kCameraKey;
+  std::vector<std::jthread> threads;
+  std::size_t task_count = 0;
+  const auto decode_blocks = [&](const BackgroundRunner& run_in_background) {
+    SequenceRecorder recorder;
+    BlockDecoder decoder({.run_in_background = run_in_background}, recorder);
+    decoder.set_camera_keys(keys);
+    for (std::uint32_t sequence = 0; sequence < kBlockCount; ++sequence) {
+      const MonotonicTime now = kNow + sequence * 100ms;
+      for (CameraId camera = 0; camera < kCameraCount; ++camera) {
+        for (const Bytes& payload : make_payloads({.block = {1, sequence}}, camera)) {
+          decoder.add_symbol(now, {.header = {.endpoint = {Role::kCamera, camera}}, .payload = payload}, true);
+        }
+      }
+      // Waits only for every other batch, so that symbols also arrive while tasks run.
+      decoder.poll(now);
+      if (sequence % 2 == 0) continue;
+      for (MonotonicTime time = now; time < now + 3ms; time += 1ms) {
+        threads.clear();
+        decoder.poll(time);
+      }
+    }
+    return recorder.headers;
+  };
+
+  const auto expected_headers = decode_blocks({});
+  ASSERT_EQ(expected_headers.size(), kCameraCount);
+  EXPECT_EQ(expected_headers.at(0).size(), kBlockCount * kFrameCount);
+  const auto run_on_new_thread = [&](std::function<void()> task) {
+    ++task_count;
+    threads.emplace_back(std::move(task));
+  };
+  EXPECT_EQ(decode_blocks(run_on_new_thread), expected_headers);
+  EXPECT_GT(task_count, 2 * kBlockCount);
 }
 
 }  // namespace

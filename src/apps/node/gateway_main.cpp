@@ -1,15 +1,18 @@
 #include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
 
 #include "apps/node/wired_runtime.h"
 #include "gateway/gateway.h"
 #include "gateway/http/directory_index.h"
 #include "gateway/http/http_server.h"
+#include "gateway/http/io_threads.h"
 #include "gateway/http/tls_identity.h"
 #include "runtime/program.h"
 
 namespace ridgeline {
 namespace {
+
+// They decode more than the radio side receives. Each further thread would only add a heap (journal/gateway.md).
+constexpr unsigned kMaxDecoderThreadCount = 4;
 
 void check_gateway(const NodeConfig& config) {
   load_tls_identity(config.http);
@@ -35,10 +38,11 @@ void run_gateway(NodeProcess& process) {
       make_http_server(runtime.get_loop(), runtime.get_network(), make_http_config(process));
   NodeContext context = process.make_context();
   context.network = &process.get_platform().wrap_network(*server);
-  // One is enough: the protocol thread saturates first (journal/gateway.md).
-  boost::asio::thread_pool decoder_thread(1);
-  boost::asio::post(decoder_thread, [] { ::pthread_setname_np(::pthread_self(), "decoder"); });
-  context.run_in_background = [&](std::function<void()> task) { boost::asio::post(decoder_thread, std::move(task)); };
+  IoThreads decoder_threads(std::clamp(std::thread::hardware_concurrency() / 2, 1U, kMaxDecoderThreadCount), "decoder");
+  decoder_threads.start_threads();
+  context.run_in_background = [&](std::function<void()> task) {
+    boost::asio::post(decoder_threads.choose_executor(), std::move(task));
+  };
   Gateway gateway(context, {.mesh = config.mesh,
                             .camera_keys = config.camera_keys,
                             .gateway_count = config.count_wired_nodes(Role::kGateway),

@@ -9,8 +9,9 @@
 
 namespace ridgeline {
 
-// Turns the symbols of all cameras into verified frames and blocks. With a NodeContext::run_in_background, it collects
-// symbols in batches and decodes one batch at a time there. The listener is always called on the node's thread.
+// Turns the symbols of all cameras into verified frames and blocks. With a NodeContext::run_in_background, it divides
+// the cameras among shards that share no state, and decodes one batch of symbols at a time there, in as many tasks as
+// the batch's size justifies. Without, one shard decodes each symbol at once. The listener runs on the node's thread.
 class BlockDecoder {
  public:
   class Listener {
@@ -23,11 +24,12 @@ class BlockDecoder {
     virtual void handle_event(MonotonicTime now, const BlockAssembler::OverdueReport& report) = 0;
   };
 
-  // For the undecoded blocks of all cameras. 400 cameras need about 60 MiB.
-  static constexpr std::size_t kMaxMemoryBytes = std::size_t{256} << 20;
+  // Bounds the tasks that run at once.
+  static constexpr std::size_t kShardCount = 16;
+  // For undecoded blocks, in equal parts for the shards. A camera of 1.5 Mbit/s needs about 120 KiB.
+  static constexpr std::size_t kMaxMemoryBytes = std::size_t{1} << 30;
 
-  BlockDecoder(const NodeContext& context, Listener& listener)
-      : run_in_background_(context.run_in_background), listener_(listener) {}
+  BlockDecoder(const NodeContext& context, Listener& listener);
   ~BlockDecoder() { wait_for_batch(); }
 
   void set_camera_keys(const std::map<CameraId, Key>& camera_keys);
@@ -36,7 +38,7 @@ class BlockDecoder {
   // Returns when to call again.
   MonotonicTime poll(MonotonicTime now);
 
-  [[nodiscard]] std::uint64_t get_rejected_count() const { return reported_counters_.rejected_count; }
+  [[nodiscard]] std::uint64_t get_rejected_count() const { return sum_counters().rejected_count; }
   void visit_metrics(const MetricVisitor& visitor) const;
 
  private:
@@ -58,8 +60,9 @@ class BlockDecoder {
     std::array<std::uint64_t, kMaxHopCount + 1> symbols_by_hop_count{};
   };
 
-  // Everything that belongs to the background thread while a batch is being decoded. It shares no cache line.
-  struct alignas(64) Worker {
+  // Belongs to a background task while a batch is being decoded. It shares no cache line.
+  struct alignas(64) Shard {
+    std::size_t max_memory_bytes = 0;
     std::map<CameraId, BlockAssembler> assemblers;
     Batch batch;
     Counters counters;
@@ -72,19 +75,25 @@ class BlockDecoder {
     void sweep_assemblies(MonotonicTime now);
   };
 
+  void start_batch(MonotonicTime now);
+  // Reports the batch's results. Returns false instead while it is being decoded.
+  bool finish_batch(MonotonicTime now);
   void wait_for_batch() const;
-  void report_results(MonotonicTime now);
+  void report_events(MonotonicTime now, Shard& shard);
+  [[nodiscard]] Counters sum_counters() const;
 
   BackgroundRunner run_in_background_;
   Listener& listener_;
-  Batch next_batch_;
-  // Valid from the start of a batch until its results are reported.
-  std::future<void> batch_result_;
+  std::vector<Shard> shards_;
+  // By shard.
+  std::vector<Batch> next_batches_;
+  std::size_t queued_symbol_count_ = 0;
+  // From the start of a batch until its results are reported.
+  std::vector<std::future<void>> tasks_;
   MonotonicTime batch_start_time_ = kDistantPast;
   MonotonicTime sweep_time_ = kDistantPast;
-  Counters reported_counters_;
+  Counters counters_before_batch_;
   std::uint64_t dropped_count_ = 0;
-  Worker worker_;
 };
 
 }  // namespace ridgeline

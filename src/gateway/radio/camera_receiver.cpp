@@ -54,17 +54,22 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
   void set_camera_keys(const std::map<CameraId, Key>& camera_keys) override {
     std::erase_if(cameras_, [&](const auto& entry) { return !camera_keys.contains(entry.first); });
     for (const auto& [id, key] : camera_keys) cameras_[id].key = key;
+    needs_early_frames_.clear();
+    for (const auto& [id, camera] : cameras_) update_early_frames(id, camera);
     decoder_.set_camera_keys(camera_keys);
   }
 
   void set_watcher_count(MonotonicTime now, CameraId id, int watcher_count) override {
     Camera* const camera = find_camera(id);
-    if (camera && std::exchange(camera->watcher_count, watcher_count) == 0) promote_camera(now, id, *camera);
+    if (!camera) return;
+    if (std::exchange(camera->watcher_count, watcher_count) == 0) promote_camera(now, id, *camera);
+    update_early_frames(id, *camera);
   }
 
   void set_substream_requested(MonotonicTime now, CameraId id, bool is_requested) override {
     Camera* const camera = find_camera(id);
     if (!camera || std::exchange(camera->is_substream_requested, is_requested) == is_requested) return;
+    update_early_frames(id, *camera);
     if (is_requested && now - camera->status_time < kStatusTimeout) send_feedback(now, id, *camera);
   }
 
@@ -124,8 +129,17 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     return match == cameras_.end() ? nullptr : &match->second;
   }
 
+  void update_early_frames(CameraId id, const Camera& camera) {
+    if (id >= needs_early_frames_.size()) needs_early_frames_.resize(id + 1);
+    needs_early_frames_[id] = camera.watcher_count > 0 || camera.is_substream_requested;
+  }
+
   void handle_packet(MonotonicTime now, const DataFrame& frame) {
     const PacketHeader& header = frame.header;
+    const bool is_symbol = header.kind == PacketKind::kVideo || header.kind == PacketKind::kBackfill;
+    if (is_symbol && header.endpoint.role == Role::kCamera && header.endpoint.index < needs_early_frames_.size()) {
+      return decoder_.add_symbol(now, frame, needs_early_frames_[header.endpoint.index]);
+    }
     Camera* const camera = header.endpoint.role == Role::kCamera ? find_camera(header.endpoint.index) : nullptr;
     bool is_valid = false;
     if (header.kind == PacketKind::kTelemetry) {
@@ -137,10 +151,6 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
       is_valid = true;
     } else if (camera && header.kind == PacketKind::kStatus) {
       is_valid = handle_status(now, *camera, frame);
-    } else if (camera && (header.kind == PacketKind::kVideo || header.kind == PacketKind::kBackfill)) {
-      decoder_.add_symbol(now, frame,
-                          /*needs_early_frames=*/camera->watcher_count > 0 || camera->is_substream_requested);
-      is_valid = true;
     }
     rejected_count_ += is_valid ? 0 : 1;
   }
@@ -266,6 +276,8 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
   MeshNode mesh_;
   BlockDecoder decoder_;
   std::map<CameraId, Camera> cameras_;
+  // By camera ID, since a search of `cameras_` for every symbol would miss the CPU cache.
+  std::vector<bool> needs_early_frames_;
   bool are_grants_enabled_ = false;
   bool is_clock_confirmed_ = true;
   Isolation isolation_ = Isolation::kNone;
