@@ -83,3 +83,23 @@ In three of the eight, keyframes decode but are late. In five they still lose sy
 | The coding test asks for 99% on time from all cameras, in place of a route loss of at most 30% | Stricter. The old bound only kept a camera from being exempt, and now none is. |
 | The placement test accepts any split of five radio nodes between two hosts, in place of three and two | As strict about precedence, its subject: both hosts are used, and no other. Equal counts are no longer intended. A new test covers the balance, and fails with 36, 268, 52 and 44 cameras per host if nodes are divided by count. |
 | `up --spread-recorders` | A default run is unchanged: the offset is 0, and a test fixes both layouts. [wired-scale.md](wired-scale.md) gives the standard layout's miss first. |
+
+## Tests replaced since 0.4.0
+
+The mesh's control and the camera's rate control were rewritten, and their tests with them. A reader who wrote neither
+compared every removed or changed assertion in the scenario, mesh, rate control, gateway, archive and HTTP tests with
+its replacement.
+
+| change | verdict |
+| --- | --- |
+| `Overload.CostsTheEndsOfGops…` became a case without substreams and one with them | As strict. 0.4.0 had no substream, so the first has the old workload, seed and limits (0.72 viewable, at least 0.68). The second is new: 0.60 viewable and 0.986 live. It lacked the old bound of viewable over on-time video, which is now added. On seeds 1 to 4 the substream costs 0.02 to 0.13 of the main stream, and shortens the longest freeze from 4.0 to 0.5 s. |
+| `slow_reroute` no longer exempts shed video | Stricter, in every scenario test. |
+| `Coding.EveryFountainCodeDelivers…` is gone | It tested only the three removed codes. The other `Coding` tests and the first `Backfill` test are unchanged. |
+| `BackfillSchedulerTest` became a `RateControllerTest` | Weaker: it kept only full rate and none, so a rate that ignored the load passed. The half and quarter rates are restored. |
+| `AdmissionControllerTest` and `CircuitBreakerTest` became `RateControllerTest` | As strict for what remains: resuming only at a keyframe, watched cameras first, and a keyframe every 5 s without a substream. |
+| `CongestionNeverRaisesTheSendRatio` uses 2 link retries in place of unlimited ones | Stricter: with unlimited retries the ratio is now constant, which another test asserts. |
+| The two `Delivery.BlocksLengthen…` tests are gone with their mechanism | Weaker: one was the only run with a long hop delay, 40 ms. It is restored, and must have 99% on time. |
+| `RelayTest` became `ForwardingTest` | Weaker: no test had a relay discard a duplicate, or a packet that expires without a route. Both are restored; such video now counts as `expired`, not `no_route`. Mutated frames are tested in the codec. |
+| `FullQueueDropsFromTheSourceThatExceedsItsShare` is gone | The scheduler has no share per camera: it drops the lowest bids. No promise names one. |
+| `Reboots.OnAnOldDisk…` counts discarded blocks in a second run | Stricter: over 240 in place of over 0. |
+| `Peers.ShareCameraStatus…` runs for 300 ms in place of 200 | As strict about its subject, the content and age of shared state. |

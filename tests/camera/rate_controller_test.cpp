@@ -138,6 +138,10 @@ TEST(RateControllerTest, BackfillUsesOnlySpareAirtimeAndProbesWhileNothingIsSave
   EXPECT_EQ(count_backfilled_blocks(conditions), 80);
   EXPECT_EQ(count_backfilled_blocks(conditions, false), 4);
   EXPECT_EQ(count_backfilled_blocks(make_conditions(kExtremePrice)), 0);
+  conditions.load_cost = 4;
+  EXPECT_NEAR(count_backfilled_blocks(conditions), 40, 2);
+  conditions.load_cost = 8;
+  EXPECT_NEAR(count_backfilled_blocks(conditions), 20, 2) << "a route whose last relay is just saturated";
   conditions.has_overdue_block = true;
   EXPECT_EQ(count_backfilled_blocks(conditions), 0);
   EXPECT_EQ(count_backfilled_blocks({.is_connected = false}), 0);

@@ -130,6 +130,28 @@ TEST_F(ForwardingTest, DropsAPacketAtTheHopLimit) {
   EXPECT_TRUE(list_deliveries(PacketKind::kVideo).empty());
 }
 
+TEST_F(ForwardingTest, DropsAPacketThatExpiresWithoutARoute) {
+  boot_columns({1});
+  cut_links = {{kRelay0, kGateway}, {kGateway, kRelay0}};
+  send_packet(kWatchedVideo);
+  run_for(4s);
+  cut_links.clear();
+  run_for(2s);
+  EXPECT_EQ(get_metric(kRelay0, "frames_dropped_expired_total"), 1);
+  EXPECT_TRUE(list_deliveries(PacketKind::kVideo).empty());
+}
+
+TEST_F(ForwardingTest, ForwardsOneCopyOfAPacketWhoseAcksAreLost) {
+  boot_columns({1, 1});
+  cut_links.emplace(kRelay1, kRelay0);
+  send_packet(kWatchedVideo);
+  run_for(200ms);
+  cut_links.clear();
+  run_for(200ms);
+  EXPECT_GT(get_metric(kRelay1, "frames_duplicate_total"), 0);
+  EXPECT_EQ(list_deliveries(PacketKind::kVideo).size(), 1U);
+}
+
 TEST_F(ForwardingTest, ForwardsAPacketOfAnUnknownKind) {
   boot_columns({1});
   send_packet({.kind = PacketKind{15}});

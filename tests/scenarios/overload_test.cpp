@@ -14,6 +14,7 @@ TEST(Overload, SpendsSomeMainVideoOnSubstreamsThatKeepPicturesMoving) {
   EXPECT_GT(run.get_figure("/diagnosis/undelivered_blocks/shed"), 100);
   EXPECT_GE(run.get_figure("/live_ratio"), 0.97);
   EXPECT_GE(run.get_figure("/viewable_ratio"), 0.58);
+  EXPECT_GE(run.get_figure("/viewable_ratio"), 0.9 * run.get_figure("/on_time_ratio"));
 }
 
 TEST(Overload, WithoutSubstreamsCostsTheEndsOfGopsAndLeavesTheRestViewable) {

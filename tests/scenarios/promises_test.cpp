@@ -48,6 +48,10 @@ TEST(Delivery, BlocksAreNotOvertakenOnAPathThatFades) {
   EXPECT_EQ(run.get_figure("/on_time_ratio"), 1);
 }
 
+TEST(Delivery, KeepsThePromisesWithALongHopDelay) {
+  EXPECT_GE(ScenarioRun(kSmallValley, {"radio.hop_delay_ms=40"}).get_figure("/on_time_ratio"), 0.99);
+}
+
 // Nodes send ack copies and probes into fades, so realized loss matches the mean only if fades are too short to detect.
 TEST(Delivery, RealizedLossMatchesTheMeanWithoutLongFades) {
   const ScenarioRun run(kSmallValley, {"radio.burst_ms=[0.1,0.1]"});
