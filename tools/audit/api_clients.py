@@ -73,8 +73,12 @@ class ArchiveRead:
 class VideoStream:
     kind: str
     camera: int
+    # "main", "substream" or "best".
+    stream: str
     frames: list[FrameId | None] = field(default_factory=list)
     times: list[float] = field(default_factory=list)
+    # Each frame's PTS field, whose bytes compare as its value does.
+    timestamps: list[bytes] = field(default_factory=list)
 
 
 @dataclass
@@ -149,8 +153,8 @@ async def receive_messages(socket: aiohttp.ClientWebSocketResponse,
         yield message_type, message.data[6:4 + header_size], body
 
 
-async def read_access_units(reader: aiohttp.StreamReader | asyncio.StreamReader) -> AsyncIterator[tuple[bytes, float]]:
-    """Yields the payload of each PES packet of an MPEG-TS stream, and the time at which it began to arrive."""
+async def read_pes_packets(reader: aiohttp.StreamReader | asyncio.StreamReader) -> AsyncIterator[tuple[bytes, float]]:
+    """Yields each PES packet of an MPEG-TS stream, and the time at which it began to arrive."""
     packet_data, start_time = b"", 0.0
     with suppress(asyncio.IncompleteReadError):
         while True:
@@ -159,11 +163,15 @@ async def read_access_units(reader: aiohttp.StreamReader | asyncio.StreamReader)
                 continue
             if packet[1] & 0x40:
                 if packet_data:
-                    yield packet_data[9 + packet_data[8]:], start_time
+                    yield packet_data, start_time
                 packet_data, start_time = b"", time.monotonic()
             packet_data += packet[5 + packet[4]:] if packet[3] & 0x20 else packet[4:]
     if packet_data:
-        yield packet_data[9 + packet_data[8]:], start_time
+        yield packet_data, start_time
+
+
+def get_pes_payload(packet: bytes) -> bytes:
+    return packet[9 + packet[8]:]
 
 
 def split_mp4_frames(data: bytes) -> Iterator[bytes]:
@@ -243,8 +251,9 @@ class Clients:
 
     async def record_video(self, stream: VideoStream, reader: aiohttp.StreamReader | asyncio.StreamReader) -> None:
         self.record.streams.append(stream)
-        async for data, arrival_time in read_access_units(reader):
-            stream.frames.append(self.record.source.identify_frame(data))
+        async for data, arrival_time in read_pes_packets(reader):
+            stream.frames.append(self.record.source.identify_frame(get_pes_payload(data)))
+            stream.timestamps.append(data[9:14])
             stream.times.append(arrival_time)
 
     async def watch_live_ts(self, gateway: int, camera: int, stream: str) -> None:
@@ -252,16 +261,16 @@ class Clients:
         while True:
             with suppress(*CONNECTION_ERRORS):
                 async with self.session.get(url) as response:
-                    await self.record_video(VideoStream("live.ts", camera), response.content)
+                    await self.record_video(VideoStream("live.ts", camera, stream), response.content)
             await asyncio.sleep(0.2)
 
-    async def watch_with_command(self, program: Path, endpoints_path: Path, camera: int) -> None:
+    async def watch_with_command(self, program: Path, endpoints_path: Path, camera: int, stream: str) -> None:
         process = await asyncio.create_subprocess_exec(
-            program, "watch", str(camera), "--video", "--endpoints", endpoints_path, stdout=asyncio.subprocess.PIPE,
-            stderr=asyncio.subprocess.DEVNULL)
+            program, "watch", str(camera), "--video", "--stream", stream, "--endpoints", endpoints_path,
+            stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.DEVNULL)
         try:
             assert process.stdout
-            await self.record_video(VideoStream("watch", camera), process.stdout)
+            await self.record_video(VideoStream("watch", camera, stream), process.stdout)
             raise RuntimeError(f"ridgeline watch {camera} exited with status {await process.wait()}")
         finally:
             if process.returncode is None:
@@ -300,8 +309,8 @@ class Clients:
             elif read.kind == "export.mp4":
                 read.frames = list(map(self.record.source.identify_frame, split_mp4_frames(await response.read())))
             else:
-                async for data, _ in read_access_units(response.content):
-                    read.frames.append(self.record.source.identify_frame(data))
+                async for data, _ in read_pes_packets(response.content):
+                    read.frames.append(self.record.source.identify_frame(get_pes_payload(data)))
             read.is_complete = True
 
     async def read_random_ranges(self, generator: random.Random) -> None:

@@ -20,12 +20,20 @@ camera_count = 24
 gateway_positions_km = [[2, 2], [2, 6]]
 camera_hops = [3, 7]
 """
+# Outdoor 802.11 radios that are configured with twice their true rate. Half duplex halves a relay's capacity.
+FIELD_VALLEY = VALLEY.replace("radio.load_factor = 0.12", """radio.load_factor = 0.05
+radio.access_overhead_us = 200
+radio.half_duplex = true
+radio.mac_retry_limit = 7
+radio.queue_frames = 1000
+radio.hop_delay_ms = [2.5, 7.5]
+radio.configured_rate_factor = 2""")
 CHAIN = """
 topology = {layout = "chain", hop_count = 12, camera_count = 8}
 radio = {loss = [0.036, 0.036], burst_ms = [5, 25], drift_period_s = 0}
 protocol.link_retry_limit = 0
 """
-PROFILES = ["mesh", "storage", "overload", "coding"]
+PROFILES = ["mesh", "storage", "overload", "field", "coding"]
 Event = dict[str, str | float | list[float]]
 
 
@@ -72,12 +80,12 @@ class FaultDrawer:
 def format_scenario(profile: str, seed: int, video_keys: str) -> str:
     """`video_keys` are further keys of the inline table `video`."""
     drawer = FaultDrawer(random.Random(f"{profile} {seed}"), FAULT_DURATION_S)
-    events = drawer.draw_mesh_events() if profile in ("mesh", "overload") else []
-    events += drawer.draw_storage_events() if profile in ("storage", "overload") else []
+    events = drawer.draw_mesh_events() if profile in ("mesh", "overload", "field") else []
+    events += drawer.draw_storage_events() if profile in ("storage", "overload", "field") else []
     events += drawer.draw_overload_events() if profile == "overload" else []
     text = (f"seed = {seed}\nwarmup_s = {WARMUP_S}\nduration_s = 0\ndrain_s = 3\nviewers.count = 0\n"
             f"video = {{{video_keys}, bitrate_kbit_s = {BITRATE_KBIT_S}}}")
-    text += CHAIN if profile == "coding" else VALLEY
+    text += {"coding": CHAIN, "field": FIELD_VALLEY}.get(profile, VALLEY)
     for event in sorted(events, key=lambda event: event["at_s"]):
         text += "\n[[event]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in event.items())
     return text

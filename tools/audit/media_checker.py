@@ -9,7 +9,7 @@ import zipfile
 from collections import defaultdict
 from typing import Any
 
-from api_clients import MediaEvent, ZipExport, parse_utc, split_mp4_frames
+from api_clients import ArchiveRead, MediaEvent, ZipExport, parse_utc, split_mp4_frames
 from record_checker import TOLERANCE_S, RecordChecker, is_successor, subtract_periods
 from rtsp_camera import FRAME_RATE, FrameId
 
@@ -41,6 +41,11 @@ class MediaChecker(RecordChecker):
                 if self.get_capture_time(block, event.held_frame_count) <= shown_times[stream]:
                     self.report("out_of_order", event.time, block.camera, f"{event} follows a later frame")
                 shown_times[stream] = self.get_capture_time(block, -1)
+        for (camera, is_substream, block_id), frames in whole_frames.items():
+            previous = whole_frames.get((camera, is_substream, block_id - 1))
+            if is_substream and previous and not is_successor(previous[-1], frames[0]):
+                self.report("unreported_missing", self.window[0], camera,
+                            f"substream block {block_id} has {frames[0]} after {previous[-1]}")
 
     def check_age(self, event: MediaEvent) -> None:
         capture_time = self.get_capture_time(event.block, 0 if event.is_complete else -1)
@@ -70,17 +75,17 @@ class MediaChecker(RecordChecker):
                     self.report("slow_reroute", start, camera, f"no picture of either stream for {end - start:.1f} s")
         self.figures["longest_freeze_s"] = max(freezes_s)
 
-    def check_export_part(self, export: ZipExport, part: dict[str, Any], data: bytes) -> None:
+    def check_export_part(self, export: ZipExport, part: dict[str, Any], data: bytes) -> list[FrameId]:
         """The hash and the date are right, each frame keeps its capture time, and exactly the holes are listed."""
         identified = list(map(self.record.source.identify_frame, split_mp4_frames(data)))
-        self.check_frame_sequence("export.zip", export.time, export.camera, identified)
+        self.check_frame_sequence(part["file"], export.time, export.camera, identified)
         frames = [frame for frame in identified if frame]
         timestamps_s = list(map(float, subprocess.run(
             ["ffprobe", "-v", "error", "-show_entries", "packet=pts_time", "-of", "default=nw=1:nk=1", "-"],
             input=data, check=True, capture_output=True).stdout.split()))
         if hashlib.sha256(data).hexdigest() != part["sha256"] or len(timestamps_s) != len(frames):
             self.report("corrupt", export.time, export.camera, f"{part['file']} has a wrong hash or frame count")
-            return
+            return frames
         dates = [parse_utc(part["begin"]) + timestamp_s - timestamps_s[0] for timestamp_s in timestamps_s]
         error_s = max(map(self.measure_date_error, frames, dates), key=abs)
         self.figures["max_export_date_error_s"] = max(self.figures.get("max_export_date_error_s", 0), abs(error_s))
@@ -92,10 +97,15 @@ class MediaChecker(RecordChecker):
         for periods, others in ((holes, gaps), (gaps, holes)):
             if any(end - start > TOLERANCE_S for period in periods for start, end in subtract_periods(period, others)):
                 self.report("wrong_manifest", export.time, export.camera, f"{part['file']} lists {gaps}, not {holes}")
+        return frames
 
     def check_zip_exports(self) -> None:
         self.figures["zip_exports"] = len(self.record.zip_exports)
         for export in self.record.zip_exports:
             with zipfile.ZipFile(io.BytesIO(export.data)) as files:
-                for part in json.loads(files.read("manifest.json"))["parts"]:
-                    self.check_export_part(export, part, files.read(part["file"]))
+                manifest = json.loads(files.read("manifest.json"))
+                read = ArchiveRead("export.zip", export.camera, parse_utc(manifest["begin"]),
+                                   parse_utc(manifest["end"]), export.time, manifest["complete"])
+                for part in manifest["parts"]:
+                    read.frames += self.check_export_part(export, part, files.read(part["file"]))
+            self.check_read(read)

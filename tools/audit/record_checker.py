@@ -18,6 +18,8 @@ from rtsp_camera import FrameId
 
 # Allows for scheduling delays between the source's write and the camera node's read, and in the audit's clients.
 TOLERANCE_S = 0.3
+# api.md: when `best` returns to the main stream, it repeats up to this much of what the substream has shown.
+MAX_RETURN_OVERLAP_S = 0.7
 STOPPING_ACTIONS = ("kill", "wipe", "rollback", "pause")
 Period = tuple[float, float]
 
@@ -93,6 +95,11 @@ class RecordChecker:
                 is_substream == (first.session in source.substream_sessions) and
                 self.session_cameras.setdefault(first.session, block.camera) == block.camera)
 
+    def list_blocks(self) -> list[Block]:
+        """Returns the whole blocks of both streams."""
+        return ([block for blocks in self.blocks.values() for block in blocks.values()] +
+                [event.block for event in self.record.media if event.is_substream and event.is_complete])
+
     def check_blocks(self) -> None:
         """Promises 1 and 2: every block holds the source's frames, and its ID follows capture order."""
         observations = [(event.time, event.block) for connection in self.record.connections
@@ -145,22 +152,34 @@ class RecordChecker:
                         if end - start > 3:
                             self.report("unreported_stall", start, camera, f"{label}: nothing for {end - start:.1f} s")
 
-    def check_frame_sequence(self, kind: str, time: float, camera: int, frames: list[FrameId | None]) -> None:
-        """A video output is in capture order, and starts and resumes only at a keyframe."""
-        get_send_time = self.record.source.get_send_time
+    def check_frame_sequence(self, kind: str, time: float, camera: int, frames: list[FrameId | None],
+                             stream: str = "main") -> None:
+        """A video output has the requested stream in capture order, and starts and resumes only at a keyframe."""
+        source = self.record.source
+        last_times = {"main": -math.inf, "substream": -math.inf}
         for previous, frame in pairwise([None, *frames]):
             if not frame or self.session_cameras.get(frame.session, camera) != camera:
                 self.report("corrupt", time, camera, f"{kind} has a foreign frame after {previous}")
-            elif previous and get_send_time(frame) <= get_send_time(previous):
-                self.report("out_of_order", get_send_time(previous), camera, f"{kind} has {frame} after {previous}")
-            elif not self.record.source.is_keyframe(frame) and not is_successor(previous, frame):
-                self.report("undecodable", get_send_time(frame), camera, f"{kind} has {frame} after {previous}")
+                continue
+            frame_stream = "substream" if frame.session in source.substream_sessions else "main"
+            send_time = source.get_send_time(frame)
+            overlap_s = MAX_RETURN_OVERLAP_S if frame_stream == "main" else 0
+            if stream not in (frame_stream, "best"):
+                self.report("wrong_stream", send_time, camera, f"{kind} of stream {stream} has {frame}")
+            elif send_time <= last_times[frame_stream] or send_time + overlap_s < max(last_times.values()):
+                self.report("out_of_order", send_time, camera, f"{kind} has {frame} after {previous}")
+            elif not source.is_keyframe(frame) and not is_successor(previous, frame):
+                self.report("undecodable", send_time, camera, f"{kind} has {frame} after {previous}")
+            last_times[frame_stream] = send_time
 
     def check_streams(self) -> None:
-        self.figures["stream_frames_checked"] = sum(len(stream.frames) for stream in self.record.streams)
         pauses = self.find_fault_periods("gateway:", ["pause"])
         for stream in self.record.streams:
-            self.check_frame_sequence(stream.kind, self.window[0], stream.camera, stream.frames)
+            self.check_frame_sequence(stream.kind, self.window[0], stream.camera, stream.frames, stream.stream)
+            if any(timestamp <= previous for previous, timestamp in pairwise(stream.timestamps)):
+                self.report("out_of_order", self.window[0], stream.camera, f"a PTS of {stream.kind} does not increase")
+            name = f"{stream.kind}_{stream.stream}_frames"
+            self.figures[name] = self.figures.get(name, 0) + len(stream.frames)
             for frame, time in zip(stream.frames, stream.times):
                 age_s = time - self.record.source.get_send_time(frame) if frame else 0
                 # live.ts has no client that could discard a block whose write a pause has interrupted.
@@ -170,13 +189,17 @@ class RecordChecker:
 
     def check_snapshots(self) -> None:
         """A snapshot is at least as young as its header says."""
-        self.figures["snapshots_checked"] = len(self.record.snapshots)
+        keyframe_blocks: dict[int, list[Block]] = defaultdict(list)
+        for block in self.list_blocks():
+            keyframe_blocks[block.camera] += [block] if block.is_keyframe else []
+        self.figures["snapshots_checked"] = 0
         for snapshot in self.record.snapshots:
-            for block in self.blocks[snapshot.camera].values():
-                age_s = snapshot.request_time - self.get_capture_time(block)
-                if abs(block.capture_utc - snapshot.capture_utc) < 0.002 and age_s > snapshot.age_s + TOLERANCE_S:
-                    self.report("stale_snapshot", snapshot.request_time, snapshot.camera,
-                                f"its age is {age_s:.2f} s, not {snapshot.age_s:.2f} s")
+            ages_s = [snapshot.request_time - self.get_capture_time(block) for block in keyframe_blocks[snapshot.camera]
+                      if abs(block.capture_utc - snapshot.capture_utc) < 0.002]
+            self.figures["snapshots_checked"] += bool(ages_s)
+            if ages_s and min(ages_s) > snapshot.age_s + TOLERANCE_S:
+                self.report("stale_snapshot", snapshot.request_time, snapshot.camera,
+                            f"its age is {min(ages_s):.2f} s, not {snapshot.age_s:.2f} s")
 
     def check_read(self, read: ArchiveRead) -> None:
         """Promise 3: an answer that claims to be complete has every block that was saved before the request."""
@@ -226,8 +249,7 @@ class RecordChecker:
 
     def check_dates(self) -> None:
         """Blocks of both streams are dated within 1 s."""
-        blocks = [block for blocks in self.blocks.values() for block in blocks.values()]
-        for block in blocks + [event.block for event in self.record.media if event.is_substream and event.is_complete]:
+        for block in self.list_blocks():
             error_s = self.measure_date_error(block.frames[0], block.capture_utc) if block.frames[0] else 0
             self.figures["max_date_error_s"] = max(self.figures.get("max_date_error_s", 0), abs(error_s))
             if abs(error_s) > 1:

@@ -22,6 +22,7 @@ import aiohttp
 
 from api_clients import Clients, Record
 from doctored_histories import find_undetected_edits
+from doctored_records import find_undetected_record_edits
 from fault_schedules import FAULT_DURATION_S, PROFILES, WARMUP_S, format_scenario
 from media_checker import MediaChecker
 from media_clients import MediaViewer, fetch_zip_exports
@@ -57,9 +58,10 @@ async def run_clients(options: argparse.Namespace, profile: str, endpoints_path:
                       fetch_zip_exports(clients, random.Random(options.seed))]
         for gateway in range(len(clients.gateways)):
             coroutines += [clients.watch_cameras("fixed", gateway), clients.watch_live_ts(gateway, gateway, "main"),
-                           clients.watch_live_ts(gateway, 4 + 4 * gateway, "best"),
+                           clients.watch_live_ts(gateway, 4 + 3 * gateway, "best"),
                            clients.watch_live_ts(gateway, 0, "substream"),
-                           clients.watch_with_command(options.program, endpoints_path, gateway),
+                           clients.watch_with_command(options.program, endpoints_path, gateway, "main"),
+                           clients.watch_with_command(options.program, endpoints_path, 4 + gateway, "best"),
                            clients.read_random_ranges(random.Random(options.seed + gateway)),
                            clients.fetch_snapshots(gateway)]
         async with asyncio.TaskGroup() as group:
@@ -106,6 +108,8 @@ async def audit_profile(options: argparse.Namespace, profile: str, source: RtspC
                   checker.check_freezes,
                   checker.check_decoding if profile == "coding" else checker.check_backfill):
         check()
+    for name in find_undetected_record_edits(checker):
+        checker.findings["doctored record"].append(f"no finding for: {name}")
     if cluster.returncode != 0:
         checker.findings["cluster"].append(f"ridgeline up exited with status {cluster.returncode}; see {log.name}")
     verdicts = subprocess.run([options.program, "check", directory], capture_output=True, text=True)
