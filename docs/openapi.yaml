@@ -186,7 +186,9 @@ paths:
       parameters:
         - name: stream
           in: query
-          description: best is the substream while the main stream is absent, if both have the same codec.
+          description: >-
+            best is the substream while the main stream is absent, if both have the same codec. Each return to the main
+            stream repeats up to 0.7 s of the scene.
           schema: {type: string, enum: [main, substream, best], default: main}
         - name: recording
           in: query

@@ -18,7 +18,7 @@ from rtsp_camera import FrameId
 
 # Allows for scheduling delays between the source's write and the camera node's read, and in the audit's clients.
 TOLERANCE_S = 0.3
-# api.md: when `best` returns to the main stream, it repeats up to this much of what the substream has shown.
+# openapi.yaml: when `best` returns to the main stream, it repeats up to this much of what the substream has shown.
 MAX_RETURN_OVERLAP_S = 0.7
 STOPPING_ACTIONS = ("kill", "wipe", "rollback", "pause")
 Period = tuple[float, float]
@@ -285,8 +285,8 @@ class RecordChecker:
             (self.get_event_time(event), self.get_event_time(following))
             for event, following in changes if not event["reachable"]]
 
-    def check_gaps(self) -> None:
-        """Promise 5, for the viewer that fails over. Video that a camera shed does not count."""
+    def measure_main_stream_gaps(self) -> None:
+        """For the viewer of whole blocks that fails over. Promise 5 counts either stream, so these are only figures."""
         events: dict[int, list[LiveEvent]] = defaultdict(list)
         for connection in self.record.connections:
             for event in connection.events if connection.viewer == "failover" else []:
@@ -300,8 +300,6 @@ class RecordChecker:
             for gap in subtract_periods(self.window, live + self.find_outages(camera)):
                 whole_gaps_s.append(gap[1] - gap[0])
                 gaps_s.append(measure_uncovered_time(gap, shed_periods))
-                if gaps_s[-1] > 5:
-                    self.report("slow_reroute", gap[0], camera, f"no live video for {gaps_s[-1]:.1f} s")
         self.figures["longest_gap_s"] = max(gaps_s)
         self.figures["longest_gap_with_shed_s"] = max(whole_gaps_s)
         self.figures["live_ratio"] = live_s / (self.window[1] - self.window[0]) / len(self.record.final_reads)

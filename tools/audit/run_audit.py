@@ -104,8 +104,8 @@ async def audit_profile(options: argparse.Namespace, profile: str, source: RtspC
     checker = MediaChecker(*arguments)
     checker.figures["symbol_loss"] = symbol_loss
     for check in (checker.check_connections, checker.check_media, checker.check_streams, checker.check_snapshots,
-                  checker.check_archive, checker.check_zip_exports, checker.check_dates, checker.check_gaps,
-                  checker.check_freezes,
+                  checker.check_archive, checker.check_zip_exports, checker.check_dates, checker.check_freezes,
+                  checker.measure_main_stream_gaps,
                   checker.check_decoding if profile == "coding" else checker.check_backfill):
         check()
     for name in find_undetected_record_edits(checker):

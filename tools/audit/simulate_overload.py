@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from fault_schedules import format_scenario
+from fault_schedules import PROFILES, format_scenario
 from rtsp_camera import FRAME_RATE
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -24,9 +24,9 @@ MAX_FREEZE_S = 5
 
 def simulate_seed(options: argparse.Namespace, seed: int) -> tuple[float, bool]:
     """Returns the longest freeze in seconds, and whether `ridgeline check` passed."""
-    directory = options.output / f"simulated-{seed}"
+    directory = options.output / f"simulated-{options.profile}-{seed}"
     directory.mkdir(parents=True, exist_ok=True)
-    (directory / "scenario.toml").write_text(format_scenario("overload", seed, f"frame_rate = {FRAME_RATE}"))
+    (directory / "scenario.toml").write_text(format_scenario(options.profile, seed, f"frame_rate = {FRAME_RATE}"))
     subprocess.run([options.program, "simulate", directory / "scenario.toml", "--duration-s", "55", "--set",
                     "drain_s=15", "--threads", "1", "--output", directory], check=True, capture_output=True)
     verdicts = subprocess.run([options.program, "check", directory], capture_output=True, text=True)
@@ -42,6 +42,7 @@ def simulate_seed(options: argparse.Namespace, seed: int) -> tuple[float, bool]:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--first-seed", type=int, default=random.randrange(10**6), help="default: random")
+    parser.add_argument("--profile", choices=PROFILES, default="overload", help="default: overload")
     parser.add_argument("--seeds", type=int, default=100, help="default: 100")
     parser.add_argument("--jobs", type=int, default=4, help="default: 4")
     parser.add_argument("--program", type=Path, default=ROOT / "build" / "bin" / "ridgeline")
