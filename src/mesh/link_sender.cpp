@@ -18,7 +18,7 @@ constexpr int kMaxProbeCount = 10;
 constexpr int kInverseProbeBackoff = 4;
 // Six times the mean of the longest fades. The link then goes down, and routes avoid it.
 constexpr Duration kLinkTimeout = 600ms;
-// A link that is down is probed for this long. After that, the neighbor's beacons start the probes again.
+// A link that is down is probed for this long. After that, the neighbor's beacons or data start the probes again.
 constexpr Duration kMaxProbeDuration = 5s;
 // A neighbor that acks later than this is short of CPU time, and more frames would only wait in its socket.
 constexpr Duration kMaxAckDelay = 30ms;

@@ -59,6 +59,23 @@ TEST_F(ForwardingTest, FeedbackReturnsAlongTheRouteOfAStatusAndAroundADeadRelay)
   EXPECT_EQ(list_deliveries(PacketKind::kFeedback, kCamera).size(), 1U);
 }
 
+TEST_F(ForwardingTest, FeedbackResumesAfterTheRelayHasStoppedProbingAnIdleCamera) {
+  boot_columns({1});
+  const PacketHeader feedback{.kind = PacketKind::kFeedback, .route = {kRelay0}};
+  // The camera sends nothing meanwhile, as when it is paused, so its side of the link stays up.
+  cut_links.emplace(kRelay0, kCamera);
+  send_packet(feedback, 40, kGateway);
+  run_for(8s);
+  cut_links.clear();
+  ASSERT_TRUE(list_deliveries(PacketKind::kFeedback, kCamera).empty());
+
+  send_packet({.kind = PacketKind::kStatus}, 40);
+  run_for(20ms);
+  send_packet(feedback, 40, kGateway);
+  run_for(100ms);
+  EXPECT_EQ(list_deliveries(PacketKind::kFeedback, kCamera).size(), 1U);
+}
+
 TEST_F(ForwardingTest, AForwardFadeCostsAFewRoundTrips) {
   boot_columns({1, 2});
   stream_video(500ms);
