@@ -84,7 +84,10 @@ void RoutingTable::update_route(Route& route, const NeighborList& neighbors) con
     const Offer offer = make_offer(*neighbor, *advertised);
     if (route.is_feasible(*advertised)) {
       if (offer.distance_m < shortest.distance_m) shortest = offer;
-      if (offer.sequence == highest_sequence && offer.distance_m < newest.distance_m) newest = offer;
+      if (is_newer_sequence(offer.sequence, newest.sequence) ||
+          (offer.sequence == newest.sequence && offer.distance_m < newest.distance_m)) {
+        newest = offer;
+      }
     } else if (offer.sequence == route.sequence) {
       shortest_infeasible_m = std::min(shortest_infeasible_m, offer.distance_m);
     }
@@ -99,7 +102,8 @@ void RoutingTable::update_route(Route& route, const NeighborList& neighbors) con
   }
   route.distance_m = selected.distance_m;
   route.feasibility_distance_m = std::min(route.feasibility_distance_m, route.distance_m);
-  route.needs_sequence = !is_newer_sequence(highest_sequence, route.sequence) &&
+  // A newer number is about to spread, unless only neighbors without a working link have it.
+  route.needs_sequence = !is_newer_sequence(newest.sequence, route.sequence) &&
                          shortest_infeasible_m + kSignificantGainM < route.distance_m;
 }
 

@@ -50,6 +50,15 @@ TEST_F(RoutingTableTest, InfeasibleOfferNeedsANewSequenceNumber) {
   EXPECT_FALSE(get_route().needs_sequence);
 }
 
+TEST_F(RoutingTableTest, NewerSequenceNumberOverAFailedLinkSuppressesNoRequest) {
+  neighbors[2]->sender = {};
+  advertise_route(2, {0, 4, 500});
+  advertise_route(0, {0, 2, 500});
+  advertise_route(1, {0, 2, 500 + kLinkLengthM});
+  advertise_route(0, {0, 2, kInfiniteDistance});
+  EXPECT_TRUE(get_route().needs_sequence);
+}
+
 TEST_F(RoutingTableTest, CameraIgnoresTheFeasibilityDistance) {
   table.emplace(NodeId{Role::kCamera, 0});
   advertise_route(0, {0, 2, 500});
