@@ -100,14 +100,16 @@ void StreamHub::handle_local_block(MonotonicTime now, const Block& block, Monoto
   if (header.stream == StreamKind::kMain) {
     if (is_late) {
       ++late_count_;
-    } else if (!is_in_order) {
-      ++overtaken_count_;
     } else {
+      // An overtaken block is still live for a viewer that resumes here from an earlier position.
+      overtaken_count_ += is_in_order ? 0 : 1;
       ++released_count_;
       observer_.on_released(header.camera, header.id);
     }
   }
-  const LiveBlock live = make_local_block(now, block, capture_time);
+  // A client's age limit is slightly higher. The earlier bound keeps it from showing a block that was not released.
+  const LiveBlock live =
+      make_local_block(now, block, is_late ? std::min(capture_time, now - kLiveDeadline) : capture_time);
   if (is_late && is_in_order) return buffer.add_late_block(live);
   add_block(now, camera, self_, live);
 }

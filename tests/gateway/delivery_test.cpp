@@ -48,7 +48,7 @@ TEST_P(Delivery, PrimesFromTheLastKeyframeAndContinuesWithoutAGap) {
   viewer.check_promises();
 }
 
-TEST_P(Delivery, OvertakenAndLateBlocksGoOnlyToTheArchive) {
+TEST_P(Delivery, OvertakenAndLateBlocksAreSavedButNotLive) {
   start_watching();
   stop_camera();
   const Block overtaken = cluster.capture_block(0);
@@ -61,12 +61,39 @@ TEST_P(Delivery, OvertakenAndLateBlocksGoOnlyToTheArchive) {
   cluster.decode_block(0, late);
   cluster.run_for(500ms);
 
-  EXPECT_EQ(cluster.released_blocks.back(), overtaking.header.id);
+  EXPECT_THAT(cluster.released_blocks, Not(Contains(late.header.id)));
   EXPECT_EQ(viewer.get_records(Kind::kLive).back().first, overtaking.header.id);
   EXPECT_EQ(viewer.get_records(Kind::kMissing).at(0).first, overtaken.header.id);
   EXPECT_EQ(viewer.get_records(Kind::kMissing).at(0).cause, GapCause::kRadioLoss);
   EXPECT_THAT(cluster.get_receiver(0).saved, Contains(std::pair(0U, overtaken.header.id)));
   EXPECT_THAT(cluster.get_receiver(0).saved, Contains(std::pair(0U, late.header.id)));
+}
+
+// The cache replays in capture order, so an overtaken block is live for a viewer whose cursor has not passed it.
+TEST(ReleasedBlocks, IncludeEveryBlockThatAViewerGetsLiveAfterAFailover) {
+  for (const Duration age : {1000ms, 1945ms, 1955ms}) {
+    SCOPED_TRACE(age.count());
+    TestCluster cluster(2);
+    TestCamera& camera = cluster.add_camera(0, 0);
+    TestViewer& viewer = cluster.add_viewer({0, 1});
+    cluster.run_for(3s);
+    viewer.subscribe(0);
+    cluster.run_for(1s);
+    camera.next_capture_time = Duration::max();
+    cluster.run_for(200ms);
+    const Block overtaken = cluster.capture_block(0);
+    const Block overtaking = cluster.capture_block(0);
+    cluster.run_for(age - camera.block_duration);
+    cluster.kill_gateway(0);
+    cluster.decode_block(1, overtaking);
+    cluster.decode_block(1, overtaken);
+    cluster.run_for(500ms);
+
+    const std::vector<ViewerRecord> live_records = viewer.get_records(Kind::kLive);
+    for (const ViewerRecord& record : live_records) EXPECT_THAT(cluster.released_blocks, Contains(record.first));
+    EXPECT_TRUE(age > 1s || std::ranges::count(live_records, overtaken.header.id, &ViewerRecord::first) == 1);
+    viewer.check_promises();
+  }
 }
 
 // With one archive node, a block is saved with a copy_count of 1.
