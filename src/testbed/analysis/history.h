@@ -73,6 +73,8 @@ struct BlockHistory {
   // The first `captured` event, and how many there were.
   Capture capture;
   int capture_count = 0;
+  // When the camera node first recorded it. After a source's stall, that is long after its capture.
+  Time close_time{};
   // How many of the later ones had the first one's time and digest.
   int repeat_count = 0;
 

@@ -73,7 +73,7 @@ struct ReachabilityChange {
 // One stream's events in the order they were read.
 struct StreamEvents {
   std::unordered_map<BlockNumber, BlockHistory> blocks;
-  std::multimap<Digest, Capture> captures_without_epoch;
+  std::multimap<Digest, BlockHistory> blocks_without_epoch;
   std::map<std::uint32_t, std::vector<ViewerEvent>> viewer_events;
 };
 
@@ -169,21 +169,23 @@ bool is_same_capture(const Capture& first, const Capture& second) {
   return first.digest == second.digest && std::chrono::abs(first.time - second.time) < kTolerance;
 }
 
-void add_capture(BlockHistory& block, Capture capture) {
+void add_capture(BlockHistory& block, Time time, Capture capture) {
   if (block.capture_count++ == 0) {
+    block.close_time = time;
     block.capture = std::move(capture);
   } else if (is_same_capture(capture, block.capture)) {
     ++block.repeat_count;
   }
 }
 
-// Removes the `captured_without_epoch` event of `capture`, if it has one.
-bool remove_capture_without_epoch(StreamEvents& events, const Capture& capture) {
-  const auto [first, last] = events.captures_without_epoch.equal_range(capture.digest);
-  const auto match =
-      std::find_if(first, last, [&](const auto& entry) { return is_same_capture(entry.second, capture); });
+// Moves the `captured_without_epoch` event of `block` into it, if it has one.
+bool merge_capture_without_epoch(StreamEvents& events, BlockHistory& block) {
+  const auto [first, last] = events.blocks_without_epoch.equal_range(block.capture.digest);
+  const auto match = std::find_if(
+      first, last, [&](const auto& entry) { return is_same_capture(entry.second.capture, block.capture); });
   if (match == last) return false;
-  events.captures_without_epoch.erase(match);
+  block.close_time = match->second.close_time;
+  events.blocks_without_epoch.erase(match);
   return true;
 }
 
@@ -193,13 +195,11 @@ void arrange_blocks(StreamEvents& events, StreamHistory& stream) {
     block.number = number;
     for (auto* node_events : {&block.decoded, &block.released, &block.durable}) sort_by_time(*node_events);
     // Each boot that backfills such a block records it.
-    block.has_late_epoch = remove_capture_without_epoch(events, block.capture);
+    block.has_late_epoch = merge_capture_without_epoch(events, block);
     if (block.has_late_epoch) block.capture_count -= block.repeat_count;
     (block.capture_count > 0 ? stream.captured : stream.uncaptured).push_back(std::move(block));
   }
-  for (const auto& [digest, capture] : events.captures_without_epoch) {
-    stream.captured.push_back({.has_epoch = false, .capture = capture, .capture_count = 1});
-  }
+  for (auto& [digest, block] : events.blocks_without_epoch) stream.captured.push_back(std::move(block));
   std::ranges::sort(stream.uncaptured, {}, &BlockHistory::number);
   std::ranges::sort(stream.captured, {}, [](const auto& block) { return std::pair(block.capture.time, block.number); });
 
@@ -243,7 +243,7 @@ class HistoryBuilder {
       }
       get_stream().viewer_events[viewer].push_back(std::move(*viewer_event));
     } else if (event == "captured") {
-      add_capture(get_stream().blocks[fields.get<BlockNumber>("block")], parse_capture(fields));
+      add_capture(get_stream().blocks[fields.get<BlockNumber>("block")], time, parse_capture(fields));
     } else if (!is_substream && !add_block_event(event, fields, time)) {
       add_run_event(event, fields, time);
     }
@@ -298,7 +298,9 @@ class HistoryBuilder {
   // Ignores unknown events, since recorders may add their own.
   void add_run_event(std::string_view event, const Fields& fields, Time time) {
     if (event == "captured_without_epoch") {
-      get_camera(fields).main.captures_without_epoch.emplace(fields.get_digest(), parse_capture(fields));
+      BlockHistory block{.has_epoch = false};
+      add_capture(block, time, parse_capture(fields));
+      get_camera(fields).main.blocks_without_epoch.emplace(fields.get_digest(), std::move(block));
     } else if (event == "reachable") {
       get_camera(fields).reachability_changes.push_back({time, fields.get<bool>("reachable")});
     } else if (event == "fault") {

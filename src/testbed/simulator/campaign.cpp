@@ -18,14 +18,14 @@ using analysis::History;
 // Whether the block's only copy may have been in the camera's memory when it stopped, or on its disk when that failed.
 // A block without an epoch is also discarded if an earlier fault has left that disk outdated.
 bool is_lost_with_camera(const History& history, CameraId camera, const BlockHistory& block) {
-  constexpr Duration kMaxTimeInMemory = 5s;
+  constexpr Duration kMaxTimeInMemory = 4500ms;
   static const std::set<std::string> kStopActions{"kill", "power_loss", "pause"};
   static const std::set<std::string> kDiskActions{"wipe", "rollback", "bit_rot", "disk_full", "fsync_failure"};
   return std::ranges::any_of(history.faults, [&](const analysis::Fault& fault) {
-    const Duration age = fault.time - block.capture.time;
-    return (age >= 0s || (!block.has_epoch && kDiskActions.contains(fault.action))) &&
+    const bool may_be_in_memory = fault.time - block.close_time < kMaxTimeInMemory;
+    return (fault.time >= block.capture.time || (!block.has_epoch && kDiskActions.contains(fault.action))) &&
            std::ranges::count(fault.nodes, NodeId{Role::kCamera, camera}) > 0 &&
-           (kDiskActions.contains(fault.action) || (kStopActions.contains(fault.action) && age < kMaxTimeInMemory));
+           (kDiskActions.contains(fault.action) || (kStopActions.contains(fault.action) && may_be_in_memory));
   });
 }
 
