@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <string_view>
 
 #include "core/bytes.h"
@@ -43,6 +44,16 @@ std::string_view to_string(GapCause cause);
 // The substream is the IP camera's second, low-rate stream. It shares the main stream's epochs, has sequence numbers of
 // its own, and is live only.
 enum class StreamKind : std::uint8_t { kMain, kSubstream };
+inline constexpr std::array kStreamKinds = {StreamKind::kMain, StreamKind::kSubstream};
+
+template <typename Value>
+struct PerStream {
+  Value main;
+  Value substream;
+
+  Value& operator[](StreamKind stream) { return stream == StreamKind::kMain ? main : substream; }
+  const Value& operator[](StreamKind stream) const { return stream == StreamKind::kMain ? main : substream; }
+};
 
 struct BlockHeader {
   CameraId camera = 0;

@@ -131,7 +131,8 @@ Bytes encode_feedback(const FeedbackMessage& feedback) {
   writer.write_time(feedback.gateway_time);
   writer.write_time(feedback.gateway_utc);
   if (feedback.watcher_count > 0) writer.write(feedback.watcher_count);
-  for (const Confirmations& confirmations : feedback.confirmations.values) {
+  for (const StreamKind stream : kStreamKinds) {
+    const Confirmations& confirmations = feedback.confirmations[stream];
     writer.write(confirmations.newest_sequence);
     writer.write(confirmations.bitmap);
   }
@@ -168,7 +169,8 @@ std::optional<FeedbackMessage> decode_feedback(ByteView plaintext) {
   if (test_flag(flags, 3)) feedback.is_pinned = test_flag(flags, 4);
   feedback.is_substream_requested = test_flag(flags, 5);
   feedback.is_utc_confirmed = test_flag(flags, 6);
-  for (Confirmations& confirmations : feedback.confirmations.values) {
+  for (const StreamKind stream : kStreamKinds) {
+    Confirmations& confirmations = feedback.confirmations[stream];
     confirmations = {reader.read<std::uint32_t>(), reader.read<std::uint32_t>()};
   }
   read_list_size(reader, kMaxOverdueBlocks, feedback.overdue_blocks);

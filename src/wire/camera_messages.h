@@ -2,7 +2,6 @@
 // Decoders ignore unknown flags and trailing bytes, so that later versions can append fields.
 #pragma once
 
-#include <array>
 #include <optional>
 #include <vector>
 
@@ -18,15 +17,6 @@ inline constexpr std::size_t kMaxSymbolBytes =
     (kMaxPacketPayloadBytes - kSymbolHeaderBytes) / kSymbolSizeUnit * kSymbolSizeUnit;
 inline constexpr std::uint8_t kMaxAttempt = 15;
 inline constexpr std::uint8_t kSymbolRoundCount = 8;
-
-// One value for each stream.
-template <typename Value>
-struct PerStream {
-  Value& operator[](StreamKind stream) { return values[static_cast<std::size_t>(stream)]; }
-  const Value& operator[](StreamKind stream) const { return values[static_cast<std::size_t>(stream)]; }
-
-  std::array<Value, 2> values{};
-};
 
 // Names one sealing of one of a camera's blocks. Only symbols with the same ID can be decoded together.
 struct SealedBlockId {

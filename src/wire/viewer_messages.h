@@ -2,7 +2,6 @@
 // other. Every MonotonicTime is on the subscriber's clock.
 #pragma once
 
-#include <array>
 #include <optional>
 #include <variant>
 #include <vector>
@@ -44,17 +43,6 @@ struct SubscriptionOptions {
 struct StreamPosition {
   BlockId block;
   std::uint32_t offset = 0;
-};
-
-inline constexpr std::array kStreamKinds = {StreamKind::kMain, StreamKind::kSubstream};
-
-template <typename T>
-struct PerStream {
-  T main;
-  T substream;
-
-  T& operator[](StreamKind stream) { return stream == StreamKind::kMain ? main : substream; }
-  const T& operator[](StreamKind stream) const { return stream == StreamKind::kMain ? main : substream; }
 };
 
 // Selects the blocks of `camera` that overlap [begin, end), from `first_block` on.

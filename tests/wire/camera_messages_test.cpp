@@ -92,7 +92,7 @@ TEST(FeedbackTest, RoundTripsSkipsLaterFieldsAndRejectsTruncation) {
                        true,
                        false,
                        true,
-                       {{{{70'000, 5}, {8, 1}}}},
+                       {{70'000, 5}, {8, 1}},
                        std::vector<OverdueBlock>(kMaxOverdueBlocks, {StreamKind::kSubstream, 10, 11})});
   const FeedbackMessage feedback = decode_feedback(plaintext).value();
   EXPECT_EQ(feedback.status_counter, 1U);

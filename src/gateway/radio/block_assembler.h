@@ -91,7 +91,7 @@ class BlockAssembler {
   // The newest verified live block whose assembly has expired.
   PerStream<BlockId> expired_blocks_;
   // Of the last block that decoded.
-  PerStream<std::size_t> sealed_sizes_;
+  PerStream<std::size_t> sealed_sizes_{};
   std::size_t memory_bytes_ = 0;
   std::vector<EarlyFrame> early_frames_;
 };

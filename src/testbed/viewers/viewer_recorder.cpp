@@ -10,7 +10,7 @@ void ViewerRecorder::record_subscribed(CameraId camera, bool has_early_frames) {
 }
 
 void ViewerRecorder::record_unsubscribed(CameraId camera) {
-  for (const StreamKind stream : {StreamKind::kMain, StreamKind::kSubstream}) {
+  for (const StreamKind stream : kStreamKinds) {
     if (auto entry = open_blocks_.extract({camera, stream})) flush_frames(entry.mapped().unwritten);
   }
   writer_.write_unsubscribed(clock_.get_testbed_time(), viewer_, camera);
