@@ -22,13 +22,15 @@ const TIMEOUT_MS = 5000;
 const START_MEASUREMENT = `{
   ${PICTURE_READER}
   const before = readPicture();
-  window.delayMs = new Promise((resolve) => addEventListener("click", ({ timeStamp }) => {
-    const checkPicture = (_, { expectedDisplayTime }) => {
-      if ((${hasPictureMoved})(before, readPicture())) resolve(expectedDisplayTime - timeStamp);
+  window.delaysMs = new Promise((resolve) => addEventListener("click", ({ timeStamp }) => {
+    const checkPicture = (_, { expectedDisplayTime, mediaTime }) => {
+      // For a MediaStream, expectedDisplayTime can precede the picture's arrival.
+      const displayMs = Math.max(expectedDisplayTime, performance.now());
+      if ((${hasPictureMoved})(before, readPicture())) resolve([displayMs - timeStamp, displayMs - 1000 * mediaTime]);
       else video.requestVideoFrameCallback(checkPicture);
     };
     video.requestVideoFrameCallback(checkPicture);
-    setTimeout(resolve, ${TIMEOUT_MS}, ${TIMEOUT_MS});
+    setTimeout(resolve, ${TIMEOUT_MS}, [${TIMEOUT_MS}, ${TIMEOUT_MS}]);
   }, { once: true, capture: true }));
   undefined;
 }`;
@@ -44,16 +46,19 @@ try {
   await page.goto(`${cluster.gateways[0]}/#/camera/0`);
   await page.getByRole("button", { name: "Steer", exact: true }).click();
   await sleep(10_000);
-  const [delaysMs, hopCounts]: [number[], number[]] = [[], []];
+  const [delaysMs, agesMs, hopCounts]: [number[], number[], number[]] = [[], [], []];
   for (let index = 0; index < clickCount; ++index) {
     await page.evaluate(START_MEASUREMENT);
     await page.mouse.click(...(await locatePicturePoint(page, 0.65, 0.5)));
-    delaysMs.push(await page.evaluate<number>("delayMs"));
+    const [delayMs, ageMs] = await page.evaluate<[number, number]>("delaysMs");
+    delaysMs.push(delayMs);
+    agesMs.push(ageMs);
     hopCounts.push((await cluster.callApi("cameras/0")).route.length + 1);
     // The camera comes to rest, and the clicks fall on every phase of the GOP.
     await sleep(900 + ((index * 137) % 300));
   }
   printDistribution("Hops", hopCounts);
+  printDistribution("Age of the moved picture, an upper bound, ms", agesMs);
   printDistribution("From click to moved picture, ms", delaysMs);
 } finally {
   await browser.close();
