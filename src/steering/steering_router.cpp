@@ -8,7 +8,7 @@ namespace {
 // Shorter than most round trips: a command is small, and waiting to detect its loss would double its delay.
 constexpr Duration kRetransmitInterval = 50ms;
 // These take different routes, and the fastest counts; see journal/steering.md.
-constexpr int kInitialCopyCount = 4;
+constexpr int kInitialCopyCount = 8;
 // An expired command is sent only to fetch its result.
 constexpr Duration kResultQueryInterval = 250ms;
 // Refreshes the peers' clock bounds, which loosen by 6 ms in this time.

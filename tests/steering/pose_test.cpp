@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "media/video_fixture.h"
 #include "steering/gap_detector.h"
 #include "steering/panorama/panorama_camera.h"
@@ -91,7 +93,10 @@ TEST_F(SteerableVideoTest, ThePanoramaDecodesAndMakesAKeyframeOnRequest) {
   Frames frames;
   for (MonotonicTime now{1h}; frames.size() < 6; now = camera.main_stream->get_next_read_time(now)) {
     if (frames.size() == 3) camera.ptz.device->start_operation(now, {PtzAction::kRequestKeyframe});
-    frames.push_back(camera.main_stream->read_frame(now).value());
+    std::optional<CapturedFrame> frame = camera.main_stream->read_frame(now);
+    ASSERT_FALSE(frame) << "read_frame() must not wait for the encoder";
+    while (!(frame = camera.main_stream->read_frame(now))) std::this_thread::sleep_for(1ms);
+    frames.push_back(*frame);
   }
   EXPECT_THAT(find_keyframe_indexes(frames), testing::ElementsAre(0, 3));
   EXPECT_EQ(hash_remuxed_pictures(pack_blocks(frames)).size(), 6);

@@ -13,7 +13,7 @@ constexpr Duration kSweepInterval = 200ms;
 constexpr Duration kStatusTimeout = 2s;
 // Covers the interval of a standby gateway's statuses, so that it can confirm blocks at once.
 constexpr Duration kRouteLifetime = 6s;
-constexpr std::size_t kRecentRouteCount = 4;
+constexpr std::size_t kRecentRouteCount = 8;
 // A status needs no answer while confirmations flow, one for each block.
 constexpr Duration kMaxConfirmationInterval = 600ms;
 // A gateway that may have missed epochs, or whose time may be wrong, lets the others answer a new boot first.

@@ -35,6 +35,17 @@ double compute_crest(std::uint32_t seed, int layer, double bearing) {
   return 0.09 - layer * (0.022 + 0.006 * layer) + (0.01 + 0.005 * layer) * hills - 0.0002 * layer * layer * trees;
 }
 
+// Each column's crest. The sky's is the horizon.
+std::vector<float> compute_crests(std::uint32_t seed, int layer, const Pose& pose, int width, double pixel_size) {
+  std::vector<float> crests(width);
+  for (int column = 0; layer > 0 && column < width; ++column) {
+    const double offset = std::atan((column - width / 2.0) * pixel_size);
+    crests[column] = static_cast<float>(compute_crest(seed, layer, pose.bearing_deg * kRadiansPerDegree + offset) /
+                                        std::cos(offset));
+  }
+  return crests;
+}
+
 }  // namespace
 
 // Tilt shifts the picture, which is close to a rotation at small angles.
@@ -44,16 +55,18 @@ void draw_landscape(std::uint32_t seed, const Pose& pose, AVFrame& picture) {
     const int height = plane == 0 ? picture.height : picture.height / 2;
     const double pixel_size = 2 * compute_half_width(pose.field_of_view_deg) / width;
     const double top = std::tan(pose.tilt_deg * kRadiansPerDegree) + pixel_size * height / 2;
-    std::vector<float> crests(width);
+    std::vector<float> nearer_crests = compute_crests(seed, 0, pose, width, pixel_size);
     for (int layer = 0; layer <= kRidgeCount; ++layer) {
-      for (int column = 0; layer > 0 && column < width; ++column) {
-        const double offset = std::atan((column - width / 2.0) * pixel_size);
-        crests[column] = static_cast<float>(compute_crest(seed, layer, pose.bearing_deg * kRadiansPerDegree + offset) /
-                                            std::cos(offset));
-      }
+      const std::vector<float> crests = std::move(nearer_crests);
+      nearer_crests =
+          layer < kRidgeCount ? compute_crests(seed, layer + 1, pose, width, pixel_size) : std::vector{-INFINITY};
+      // Outside these elevations, the layer is absent or hidden.
+      const float max_elevation = layer == 0 ? INFINITY : std::ranges::max(crests);
+      const float min_elevation = std::ranges::min(nearer_crests);
       const Shade shade = get_shade(seed, layer, plane);
       for (std::ptrdiff_t row = 0; row < height; ++row) {
         const auto elevation = static_cast<float>(top - static_cast<double>(row) * pixel_size);
+        if (elevation > max_elevation || elevation < min_elevation) continue;
         const MutableByteView pixels(picture.data[plane] + row * picture.linesize[plane], width);
         const float min_depth = layer == 0 ? -INFINITY : 0;
         std::ranges::transform(crests, pixels, pixels.begin(), [=](float crest, std::uint8_t background) {

@@ -1,6 +1,7 @@
 #include "steering/panorama/panorama_camera.h"
 
 #include <algorithm>
+#include <future>
 
 #include "core/random.h"
 #include "media/ffmpeg/libav.h"
@@ -21,6 +22,7 @@ constexpr StreamFormat kMainFormat{1280, 720, 30, 60, 1'500'000};
 constexpr StreamFormat kSubstreamFormat{320, 180, 15, 15, 150'000};
 // The golden angle, which spreads any number of bearings evenly.
 constexpr std::uint32_t kBearingStepDeg = 137;
+constexpr Duration kEncoderPollInterval = 1ms;
 constexpr int kNoiseLevelCount = 6;
 constexpr std::size_t kNoiseBytes = std::size_t{1} << 14;
 
@@ -69,33 +71,47 @@ class PanoramaSource final : public VideoSource {
     std::ranges::generate(noise_, [&] { return random_.draw_index(kNoiseLevelCount); });
   }
 
-  // A host that is too slow gets a lower frame rate.
   std::optional<CapturedFrame> read_frame(MonotonicTime now) override {
-    if (now < get_next_read_time(now)) return std::nullopt;
-    if (!start_time_) start_time_ = now;
-    const std::int64_t index = std::max(next_index_, to_ticks(now - *start_time_) / frame_ticks_);
-    next_index_ = index + 1;
-    const std::int64_t ticks = index * frame_ticks_;
-    const MonotonicTime capture_time = *start_time_ + from_ticks(ticks);
-    draw_picture(calibration_.compute_pose(device_->compute_position(capture_time)));
-
-    const int request_count = device_->keyframe_request_count;
-    const bool is_keyframe_requested = std::exchange(keyframe_request_count_, request_count) != request_count;
-    picture_->pict_type = is_keyframe_requested ? AV_PICTURE_TYPE_I : AV_PICTURE_TYPE_NONE;
-    picture_->pts = index;
-    check_result(avcodec_send_frame(encoder_.get(), picture_.get()), "cannot encode");
-    check_result(avcodec_receive_packet(encoder_.get(), packet_.get()), "cannot encode");
-    return CapturedFrame{{Codec::kH264, (packet_->flags & AV_PKT_FLAG_KEY) != 0, ticks, ticks,
-                          SharedBytes::copy_from(ByteView(packet_->data, packet_->size))},
-                         std::min(capture_time, now),
-                         from_ticks(frame_ticks_)};
+    if (encoded_frame_.valid()) {
+      if (encoded_frame_.wait_for(0s) == std::future_status::ready) return encoded_frame_.get();
+    } else if (now >= get_next_read_time(now)) {
+      start_frame(now);
+    }
+    return std::nullopt;
   }
 
   [[nodiscard]] MonotonicTime get_next_read_time(MonotonicTime now) const override {
+    if (encoded_frame_.valid()) return now + kEncoderPollInterval;
     return start_time_ ? *start_time_ + from_ticks(next_index_ * frame_ticks_) : now;
   }
 
  private:
+  // A host that is too slow gets a lower frame rate.
+  void start_frame(MonotonicTime now) {
+    if (!start_time_) start_time_ = now;
+    const std::int64_t index = std::max(next_index_, to_ticks(now - *start_time_) / frame_ticks_);
+    next_index_ = index + 1;
+    const MonotonicTime capture_time = std::min(*start_time_ + from_ticks(index * frame_ticks_), now);
+    const Pose pose = calibration_.compute_pose(device_->compute_position(capture_time));
+    const int request_count = device_->keyframe_request_count;
+    const bool is_keyframe_requested = std::exchange(keyframe_request_count_, request_count) != request_count;
+    // On the protocol thread, this would delay acks, and its duration would count as queueing delay in the radio.
+    encoded_frame_ = std::async(std::launch::async, [=, this] {
+      draw_picture(pose);
+      return CapturedFrame{encode_picture(index, is_keyframe_requested), capture_time, from_ticks(frame_ticks_)};
+    });
+  }
+
+  VideoFrame encode_picture(std::int64_t index, bool is_keyframe_requested) {
+    picture_->pict_type = is_keyframe_requested ? AV_PICTURE_TYPE_I : AV_PICTURE_TYPE_NONE;
+    picture_->pts = index;
+    check_result(avcodec_send_frame(encoder_.get(), picture_.get()), "cannot encode");
+    check_result(avcodec_receive_packet(encoder_.get(), packet_.get()), "cannot encode");
+    const std::int64_t ticks = index * frame_ticks_;
+    return {Codec::kH264, (packet_->flags & AV_PKT_FLAG_KEY) != 0, ticks, ticks,
+            SharedBytes::copy_from(ByteView(packet_->data, packet_->size))};
+  }
+
   // Sensor noise gives the video a real camera's bitrate.
   void draw_picture(const Pose& pose) {
     if (std::exchange(landscape_pose_, pose) != pose) draw_landscape(seed_, pose, *landscape_);
@@ -123,6 +139,8 @@ class PanoramaSource final : public VideoSource {
   std::optional<MonotonicTime> start_time_;
   std::int64_t next_index_ = 0;
   int keyframe_request_count_ = 0;
+  // Last, because its destructor waits for the thread that uses the other members.
+  std::future<CapturedFrame> encoded_frame_;
 };
 
 }  // namespace

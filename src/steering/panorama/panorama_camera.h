@@ -5,7 +5,7 @@
 
 namespace ridgeline {
 
-// A simulated steerable camera, which encodes a drawn landscape to H.264 as it is read. It uses no thread.
+// A simulated steerable camera, which encodes a drawn landscape to H.264 on other threads.
 struct PanoramaCamera {
   std::unique_ptr<VideoSource> main_stream;
   std::unique_ptr<VideoSource> substream;
