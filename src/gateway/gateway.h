@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <map>
 #include <memory>
 
@@ -22,9 +21,6 @@ struct GatewayConfig {
   std::set<NodeId> retired_nodes;
   archive::PlacementConfig placement;
 };
-
-using CameraReceiverFactory =
-    std::function<std::unique_ptr<CameraReceiver>(const NodeContext&, const MeshConfig&, CameraReceiver::Listener&)>;
 
 // Lets another layer exchange its own messages with the peer gateways. They have no body.
 class PeerExtension {

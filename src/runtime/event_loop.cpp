@@ -9,6 +9,9 @@ namespace {
 
 // While frames keep arriving, the loop reads them in batches at this interval instead of waking for each packet.
 constexpr Duration kRadioInterval = 1ms;
+// Frames that are read together share one ack per neighbor, so a busier node spends less on each. This limit keeps a
+// flood from starving its acks and timers.
+constexpr Duration kMaxReadDuration = 4ms;
 
 }  // namespace
 
@@ -39,10 +42,14 @@ void EventLoop::request_poll() {
 }
 
 MonotonicTime EventLoop::poll_node_with_radio() {
-  // Wired input polls the node far more often than this. Frames that are read together share one ack.
-  if (get_now() >= next_radio_read_time_ || radio_->get_radio().is_backlogged()) {
-    next_radio_read_time_ = get_now() + kRadioInterval;
+  // Other input may poll the node far more often than this.
+  if (const MonotonicTime start_time = get_now();
+      start_time >= next_radio_read_time_ || radio_->get_radio().is_backlogged()) {
+    next_radio_read_time_ = start_time + kRadioInterval;
     is_radio_busy_ = radio_->deliver_batch(clock_, *node_).has_read_socket;
+    while (radio_->get_radio().is_backlogged() && get_now() < start_time + kMaxReadDuration) {
+      is_radio_busy_ |= radio_->deliver_batch(clock_, *node_).has_read_socket;
+    }
     if (radio_->get_radio().is_backlogged()) request_poll();
     if (!is_radio_busy_) wait_for_frames();
   }

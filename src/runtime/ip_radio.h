@@ -28,7 +28,7 @@ class RadioDevice {
 // The Radio of every node: in an installation, in `up` and in the simulator.
 class IpRadio final : public Radio {
  public:
-  // The most frames that a node handles between two polls, so that a flood cannot starve its acks and timers.
+  // Lets the caller poll the node during a flood, which would otherwise starve its acks and timers.
   static constexpr int kMaxBatchFrameCount = 64;
 
   // `device` must outlive the radio.
@@ -42,7 +42,7 @@ class IpRadio final : public Radio {
     device_.write_frame(now, device_.get_neighbors(), frame);
   }
 
-  // Passes one frame to `node`. Returns false instead at the end of a batch, when the node must be polled.
+  // Passes one frame to `node`. Returns false instead at the end of a batch.
   bool deliver_frame(MonotonicTime now, Node& node) {
     is_backlogged_ = batch_frame_count_ == kMaxBatchFrameCount;
     const std::optional<ReceivedFrame> frame = is_backlogged_ ? std::nullopt : device_.read_frame(now);

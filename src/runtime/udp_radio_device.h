@@ -38,6 +38,7 @@ class UdpRadioDevice : public RadioDevice {
   }
   // The least time between a datagram's reaching the socket and its frame's arrival.
   [[nodiscard]] virtual Duration get_lookahead() const { return Duration::zero(); }
+  virtual void visit_metrics(const MetricVisitor& visitor) const { transport_.visit_metrics(visitor); }
 
   IpRadio& get_radio() { return radio_; }
   [[nodiscard]] UdpTransport& get_transport() const { return transport_; }

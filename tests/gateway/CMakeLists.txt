@@ -1,1 +1,1 @@
-ridgeline_add_test(gateway ridgeline_gateway ridgeline_client ridgeline_testbed_simulator)
+ridgeline_add_test(gateway ridgeline_gateway ridgeline_gateway_radio_thread ridgeline_client ridgeline_testbed_simulator)

@@ -7,7 +7,7 @@
 namespace ridgeline {
 
 // Records what a gateway tells its radio side.
-struct FakeReceiver final : CameraReceiver {
+struct FakeReceiver : CameraReceiver {
   explicit FakeReceiver(Listener& gateway) : listener(gateway) {}
 
   MonotonicTime poll(MonotonicTime /*now*/) override { return kNever; }

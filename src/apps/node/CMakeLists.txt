@@ -25,7 +25,8 @@ else()
 endif()
 ridgeline_add_node_program(camera ridgeline_node_process ridgeline_camera ridgeline_media_ffmpeg ridgeline_steering_onvif
                            ridgeline_steering_panorama)
-ridgeline_add_node_program(gateway ridgeline_node_process ridgeline_runtime_tcp ridgeline_gateway_http ridgeline_gateway)
+ridgeline_add_node_program(gateway ridgeline_node_process ridgeline_runtime_tcp ridgeline_gateway_http
+                           ridgeline_gateway_radio_thread)
 # A tenth of the protocol thread's time is otherwise in glibc's malloc; see journal/runtime.md.
 if(NOT RIDGELINE_SANITIZE)
   target_link_libraries(ridgeline-gateway PRIVATE mimalloc)

@@ -6,6 +6,7 @@
 #include "gateway/http/http_server.h"
 #include "gateway/http/io_threads.h"
 #include "gateway/http/tls_identity.h"
+#include "gateway/radio_thread/threaded_receiver.h"
 #include "runtime/program.h"
 
 namespace ridgeline {
@@ -43,14 +44,24 @@ void run_gateway(NodeProcess& process) {
   context.run_in_background = [&](std::function<void()> task) {
     boost::asio::post(decoder_threads.choose_executor(), std::move(task));
   };
-  Gateway gateway(context, {.mesh = config.mesh,
-                            .camera_keys = config.camera_keys,
-                            .gateway_count = config.count_wired_nodes(Role::kGateway),
-                            .archive_count = config.count_wired_nodes(Role::kArchive),
-                            .retired_nodes = config.wired.retired,
-                            .placement = config.wired.placement});
+  ThreadedReceiver* receiver = nullptr;
+  const auto make_receiver = [&](const NodeContext& receiver_context, const MeshConfig& mesh,
+                                 CameraReceiver::Listener& listener) {
+    auto result = make_threaded_receiver(runtime.get_loop(), *process.get_radio(), receiver_context, mesh, listener);
+    receiver = result.get();
+    return result;
+  };
+  Gateway gateway(context,
+                  {.mesh = config.mesh,
+                   .camera_keys = config.camera_keys,
+                   .gateway_count = config.count_wired_nodes(Role::kGateway),
+                   .archive_count = config.count_wired_nodes(Role::kArchive),
+                   .retired_nodes = config.wired.retired,
+                   .placement = config.wired.placement},
+                  make_receiver);
   runtime.start_node(gateway, [&](const NodeConfig& new_config) {
     server->reload(new_config.http.directory);
+    receiver->set_neighbors(new_config.radio.neighbors);
     gateway.set_camera_keys(runtime.get_loop().get_now(), new_config.camera_keys);
   });
   server->start(gateway);

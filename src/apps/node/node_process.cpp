@@ -113,7 +113,6 @@ std::optional<NodeConfig> NodeProcess::read_new_config() const try {
 
 void NodeProcess::apply_config(Node& node, const NodeConfig& config, const ReloadHandler& on_reload) try {
   if (on_reload) on_reload(config);
-  if (transport_) transport_->set_neighbors(config.radio.neighbors);
   node.set_mesh_keys(config.mesh.get_keys());
   store_key_ids(config.mesh.get_keys());
   log_message("reloaded " + config_path_.string());
@@ -121,13 +120,13 @@ void NodeProcess::apply_config(Node& node, const NodeConfig& config, const Reloa
   log_refusal(error);
 }
 
-void NodeProcess::log_metrics(const Node& node) const {
+void NodeProcess::log_metrics(const Node& node, const UdpTransport* transport) const {
   std::string line = "metrics";
   const MetricVisitor append_metric = [&](std::string_view name, double value) {
     line += fmt::format(" {}={}", name, value);
   };
   node.visit_metrics(append_metric);
-  if (transport_) transport_->visit_metrics(append_metric);
+  if (transport != nullptr) transport->visit_metrics(append_metric);
   log_message(line);
 }
 
@@ -150,9 +149,12 @@ void NodeProcess::run_radio_node(Node& node) {
       std::signal(signal_number, SIG_DFL);
       std::raise(signal_number);
     }
-    if ((signals & 1U << SIGUSR1) != 0) log_metrics(node);
+    if ((signals & 1U << SIGUSR1) != 0) log_metrics(node, &*transport_);
     if ((signals & 1U << SIGHUP) == 0) continue;
-    if (const std::optional<NodeConfig> config = read_new_config()) apply_config(node, *config);
+    if (const std::optional<NodeConfig> config = read_new_config()) {
+      apply_config(node, *config,
+                   [this](const NodeConfig& value) { transport_->set_neighbors(value.radio.neighbors); });
+    }
   }
 }
 

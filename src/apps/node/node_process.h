@@ -30,7 +30,7 @@ class NodeProcess {
   [[nodiscard]] std::optional<NodeConfig> read_new_config() const;
   void apply_config(Node& node, const NodeConfig& config, const ReloadHandler& on_reload = {});
   // For SIGUSR1.
-  void log_metrics(const Node& node) const;
+  void log_metrics(const Node& node, const UdpTransport* transport = nullptr) const;
   // Runs a relay or a camera until the process is killed. On SIGTERM or SIGINT, a camera first stops its node.
   [[noreturn]] void run_radio_node(Node& node);
 

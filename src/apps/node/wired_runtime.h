@@ -21,7 +21,7 @@ class WiredRuntime {
   WiredNetwork& get_network() { return network_; }
 
   void start_node(Node& node, NodeProcess::ReloadHandler on_reload = {}) {
-    loop_.start(process_.get_platform().wrap_node(node), process_.get_radio());
+    loop_.start(process_.get_platform().wrap_node(node));
     wait_for_signal(node, [this, on_reload = std::move(on_reload)](const NodeConfig& config) {
       if (on_reload) on_reload(config);
       network_.set_peers(config.wired.peers);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -85,6 +86,9 @@ class CameraReceiver : public Node {
   // False once the neighbors have stopped answering.
   [[nodiscard]] virtual bool is_radio_working(MonotonicTime now) const = 0;
 };
+
+using CameraReceiverFactory =
+    std::function<std::unique_ptr<CameraReceiver>(const NodeContext&, const MeshConfig&, CameraReceiver::Listener&)>;
 
 // Uses context.radio and context.wall_clock, and reports on_received() and on_decoded(). `listener` must outlive it.
 std::unique_ptr<CameraReceiver> make_camera_receiver(const NodeContext& context, const MeshConfig& config,

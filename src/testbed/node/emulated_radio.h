@@ -29,7 +29,7 @@ class EmulatedRadio final : public UdpRadioDevice, private RadioEmulator::Sink {
   // The longest that a frame has waited after its arrival, since the last call.
   Duration take_max_frame_delay() { return std::exchange(max_frame_delay_, {}); }
   // The emulator's and the transport's metrics, radio_frames_{received,late}_total and wakeups_total.
-  void visit_metrics(const MetricVisitor& visitor) const;
+  void visit_metrics(const MetricVisitor& visitor) const override;
 
  private:
   // The frames of a datagram that have yet to arrive.

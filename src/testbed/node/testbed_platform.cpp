@@ -91,7 +91,8 @@ MonotonicTime TestbedPlatform::poll(MonotonicTime now) {
 }
 
 void TestbedPlatform::visit_metrics(const MetricVisitor& visitor) const {
-  if (radio_ != nullptr) radio_->visit_metrics(visitor);
+  // A gateway's radio belongs to another thread, and the node reports its metrics.
+  if (radio_ != nullptr && id_.role != Role::kGateway) radio_->visit_metrics(visitor);
   node_->visit_metrics(visitor);
 }
 

@@ -1,0 +1,1 @@
+ridgeline_add_library(gateway_radio_thread ridgeline_gateway_radio ridgeline_runtime)
