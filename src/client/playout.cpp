@@ -22,7 +22,10 @@ SubscriptionOptions Playout::make_options(StreamChoice choice) {
 }
 
 void Playout::handle_early_frame(MonotonicTime now, const EarlyFrame& frame, Duration age) {
-  add_piece(now, frame.header, frame.record, age);
+  const auto& blocks = blocks_[frame.header.stream];
+  const auto entry = blocks.find(frame.header.id);
+  const int held_count = entry == blocks.end() ? 0 : entry->second.header.frame_count;
+  if (frame.get_index() == held_count) add_piece(now, frame.header, frame.record, age);
 }
 
 void Playout::add_block(MonotonicTime now, const Block& block, Duration age) {
@@ -62,10 +65,12 @@ void Playout::remove_expired(MonotonicTime now) {
   for (const StreamKind stream : kStreamKinds) {
     std::erase_if(blocks_[stream], [&](const auto& entry) { return now - entry.second.capture_time > kLiveDeadline; });
   }
+  if (position_ && position_->piece_index > 0 && !blocks_[position_->stream].contains(position_->block))
+    position_->is_expired = true;
 }
 
 const Playout::Piece* Playout::find_next_piece() {
-  while (position_) {
+  while (position_ && !position_->is_expired) {
     const auto entry = blocks_[position_->stream].find(position_->block);
     if (entry == blocks_[position_->stream].end()) break;
     const BufferedBlock& block = entry->second;

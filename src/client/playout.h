@@ -58,6 +58,8 @@ class Playout : public ViewerClient::Listener {
     StreamKind stream{};
     BlockId block;
     std::size_t piece_index = 0;
+    // The block has expired unfinished. If it is added again, its pieces differ.
+    bool is_expired = false;
   };
 
   void add_block(MonotonicTime now, const Block& block, Duration age);

@@ -89,6 +89,33 @@ TEST_F(PlayoutTest, ResumesAtAKeyframeAndNeverGoesBack) {
   EXPECT_THAT(take_frames(), IsEmpty());
 }
 
+TEST_F(PlayoutTest, DoesNotSkipTheRestOfAnExpiredBlockThatIsRecovered) {
+  // Another gateway's bound can make the block younger than it was.
+  for (const Duration age : {2100ms, 1900ms}) {
+    playout = {};
+    now = {};
+    add_first_frame(0);
+    add_block(1);
+    EXPECT_THAT(take_frames(), ElementsAre("m0"));
+    now = MonotonicTime{2100ms};
+    EXPECT_THAT(take_frames(), IsEmpty());
+    playout.handle_recovered_block(now, make_frames(0, StreamKind::kMain, 2), age);
+    EXPECT_THAT(take_frames(), IsEmpty());
+    add_block(2);
+    EXPECT_THAT(take_frames(), ElementsAre("m4", "m5"));
+  }
+}
+
+TEST_F(PlayoutTest, IgnoresAnEarlyFrameWhosePredecessorHasExpired) {
+  add_first_frame(0);
+  now = MonotonicTime{2010ms};
+  EXPECT_THAT(take_frames(), IsEmpty());
+  const Block block = make_frames(0, StreamKind::kMain, 2);
+  const std::size_t record_size = block.media.size() / 2;
+  playout.handle_early_frame(now, {block.header, block.media.slice(record_size, record_size)}, 1950ms);
+  EXPECT_FALSE(playout.take_piece(now));
+}
+
 TEST_F(PlayoutTest, SlowConsumerSkipsToAKeyframeThatIsStillLive) {
   add_block(0);
   EXPECT_THAT(take_frames(), ElementsAre("m0", "m1"));
