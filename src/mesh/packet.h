@@ -37,7 +37,7 @@ struct Packet : boost::intrusive_ref_counter<Packet, boost::thread_unsafe_counte
   // Someone is waiting for it, so its latency is worth airtime.
   [[nodiscard]] bool is_urgent() const { return classify_packet(header) <= TrafficClass::kWatched; }
   [[nodiscard]] std::size_t get_airtime_bytes() const {
-    return payload.size() + kDataFrameOverheadBytes + kFrameOverheadBytes;
+    return payload.size() + header.get_extension_bytes() + kDataFrameOverheadBytes + kFrameOverheadBytes;
   }
 };
 

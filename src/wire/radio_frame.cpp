@@ -96,13 +96,18 @@ Advertisement read_advertisement(ByteReader& reader) {
 void write_fields(ByteWriter& writer, const DataFrame& frame) {
   const PacketHeader& header = frame.header;
   write_ack_request(writer, frame.request);
-  writer.write(static_cast<int>(header.kind) | static_cast<int>(header.priority) << 4 | int{header.is_congested} << 6,
+  writer.write(static_cast<int>(header.kind) | static_cast<int>(header.priority) << 4 | int{header.is_congested} << 6 |
+                   int{!header.extension.empty()} << 7,
                1);
   writer.write(header.bid.count());
   writer.write(header.hop_count);
   writer.write(header.gateway, 1);
   write_radio_node_id(writer, header.endpoint);
   writer.write(quantize_duration(frame.age, 1ms, 13) << 3 | header.detour_count, 2);
+  if (!header.extension.empty()) {
+    writer.write(header.extension.size(), 1);
+    writer.write_bytes(header.extension);
+  }
   if (!carries_route(header.kind)) return;
   writer.write(header.route.size(), 1);
   for (const NodeId id : header.route) write_radio_node_id(writer, id);
@@ -156,13 +161,16 @@ DataFrame read_data_frame(ByteReader& reader) {
   const auto age_and_count = reader.read<std::uint16_t>();
   frame.age = (age_and_count >> 3) * 1ms;
   header.detour_count = age_and_count & 7;
-  // Fields of a later release.
-  if ((flags & 128) != 0) reader.read_bytes(reader.read<std::uint8_t>());
+  if ((flags & 128) != 0) {
+    const ByteView extension = reader.read_bytes(reader.read<std::uint8_t>());
+    header.extension.assign(extension.begin(), extension.end());
+  }
   if (carries_route(header.kind)) {
     header.route.resize(reader.read<std::uint8_t>());
     for (NodeId& id : header.route) id = read_radio_node_id(reader);
     // Leaves room in the frame for the relays that have yet to add themselves.
-    reader.require(reader.get_remaining_size() <= kMaxRoutedPayloadBytes && header.route.size() <= kMaxHopCount);
+    reader.require(header.get_extension_bytes() + reader.get_remaining_size() <= kMaxRoutedPayloadBytes &&
+                   header.route.size() <= kMaxHopCount);
   }
   reader.require(header.priority <= Priority::kEssential);
   frame.payload = reader.read_remaining();

@@ -74,6 +74,11 @@ struct PacketHeader {
   NodeId endpoint;
   // Ordered from the camera's side to the gateway's.
   std::vector<NodeId> route;
+  // Fields of a later release, which relays pass on unchanged. At most 255 bytes.
+  Bytes extension;
+
+  // In a frame, with the size field.
+  [[nodiscard]] std::size_t get_extension_bytes() const { return extension.empty() ? 0 : 1 + extension.size(); }
 };
 
 struct RouteAdvertisement {

@@ -59,6 +59,17 @@ TEST_F(ForwardingTest, FeedbackReturnsAlongTheRouteOfAStatusAndAroundADeadRelay)
   EXPECT_EQ(list_deliveries(PacketKind::kFeedback, kCamera).size(), 1U);
 }
 
+TEST_F(ForwardingTest, RelaysPassOnTheExtensionOfALaterRelease) {
+  boot_columns({1, 1});
+  const Bytes extension(255, 0xAB);
+  send_packet({.kind = PacketKind::kVideo, .extension = extension}, kMaxPacketPayloadBytes - 256);
+  send_packet({.kind = PacketKind::kStatus, .extension = extension}, kMaxRoutedPayloadBytes - 256);
+  run_for(100ms);
+  for (const PacketKind kind : {PacketKind::kVideo, PacketKind::kStatus}) {
+    EXPECT_EQ(list_deliveries(kind).at(0).header.extension, extension);
+  }
+}
+
 TEST_F(ForwardingTest, FeedbackResumesAfterTheRelayHasStoppedProbingAnIdleCamera) {
   boot_columns({1});
   const PacketHeader feedback{.kind = PacketKind::kFeedback, .route = {kRelay0}};

@@ -174,6 +174,8 @@ TEST_F(RadioFrameTest, RejectsAuthenticFramesWithFieldsOutOfRange) {
     EXPECT_FALSE(decode(encode(make_data_frame(header, payload))));
   }
   EXPECT_FALSE(decode(encode(make_data_frame({.kind = PacketKind::kStatus}, Bytes(kMaxRoutedPayloadBytes + 1)))));
+  EXPECT_FALSE(decode(
+      encode(make_data_frame({.kind = PacketKind::kStatus, .extension = {1}}, Bytes(kMaxRoutedPayloadBytes - 1)))));
 }
 
 }  // namespace
