@@ -90,7 +90,7 @@ class Camera final : public Node {
   void handle_packet(MonotonicTime now, const DataFrame& frame) {
     if (frame.header.kind != PacketKind::kFeedback) return;
     const GatewayId gateway = frame.header.gateway;
-    const auto feedback = uplink_.gateway_client.open_feedback(now, gateway, frame.payload);
+    const auto feedback = uplink_.gateway_client.open_feedback(now, gateway, frame.payload, frame.age);
     if (!feedback && steering_) steering_->handle_packet(now, gateway, frame.payload);
     if (!feedback) return;
     is_pinned_ = feedback->is_pinned.value_or(is_pinned_);

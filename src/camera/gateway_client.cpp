@@ -45,7 +45,8 @@ GatewayClient::GatewayClient(const NodeContext& context, const Key& camera_key, 
       mesh_(mesh),
       random_(mix_seed(static_cast<std::uint64_t>(context.boot_id), 1)) {}
 
-std::optional<FeedbackMessage> GatewayClient::open_feedback(MonotonicTime now, GatewayId gateway, ByteView payload) {
+std::optional<FeedbackMessage> GatewayClient::open_feedback(MonotonicTime now, GatewayId gateway, ByteView payload,
+                                                            Duration age) {
   const auto match = contacts_.find(gateway);
   const std::optional<OpenedMessage> opened = open_message(feedback_scope_, payload);
   std::optional<FeedbackMessage> feedback = opened ? decode_feedback(opened->plaintext) : std::nullopt;
@@ -53,12 +54,17 @@ std::optional<FeedbackMessage> GatewayClient::open_feedback(MonotonicTime now, G
 
   Contact& contact = match->second;
   const Duration max_round_trip = kMaxFirstRoundTrip * (is_in_handshake(contact) ? 1 : 2);
+  const Duration round_trip = now - status_times_[feedback->status_counter % status_times_.size()];
   const bool is_same_boot = contact.echo && contact.echo->gateway_boot_id == opened->nonce.sender_boot_id;
   if ((is_same_boot && opened->nonce.counter <= contact.feedback_counter) ||
       static_cast<std::uint32_t>(status_counter_) - feedback->status_counter >= status_times_.size() ||
-      (!contact.echo && now - status_times_[feedback->status_counter % status_times_.size()] > max_round_trip)) {
+      (!contact.echo && round_trip > max_round_trip)) {
     return std::nullopt;
   }
+  // The delay is between `age`, which omits the radios' queues, and `round_trip`. Later feedback may have been sent
+  // long after its status, but for the first one the midpoint is off by at most half of max_round_trip.
+  const Duration min_delay = std::min(age, round_trip);
+  feedback->gateway_utc += contact.echo ? min_delay : (min_delay + round_trip) / 2;
   contact.echo = {opened->nonce.sender_boot_id, feedback->gateway_time, now};
   contact.feedback_counter = opened->nonce.counter;
   contact.has_clock_bound = feedback->has_clock_bound;

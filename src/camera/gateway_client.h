@@ -15,8 +15,10 @@ class GatewayClient {
  public:
   GatewayClient(const NodeContext& context, const Key& camera_key, const ProtocolOptions& options, MeshNode& mesh);
 
-  // Empty if `payload` is not authentic and fresh feedback.
-  std::optional<FeedbackMessage> open_feedback(MonotonicTime now, GatewayId gateway, ByteView payload);
+  // Empty if `payload` is not authentic and fresh feedback. `age` is the time that it has waited in nodes. The result's
+  // gateway_utc is an estimate for `now`.
+  std::optional<FeedbackMessage> open_feedback(MonotonicTime now, GatewayId gateway, ByteView payload,
+                                               Duration age = 0us);
   // Sends `status` to the gateways that are due one, and returns when to call again.
   MonotonicTime send_statuses(MonotonicTime now, StatusMessage status);
   // Makes the primary gateway due a status.

@@ -54,6 +54,7 @@ void MeshNode::handle_data(MonotonicTime now, MonotonicTime arrival_time, const 
     routing_table_.handle_sequence_request(now, ByteReader(frame.payload).read<std::uint32_t>());
     is_routing_stale_ = true;
   } else {
+    frame.age += now - arrival_time;
     packet_handler_(now, frame);
   }
 }

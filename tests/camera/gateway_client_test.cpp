@@ -71,6 +71,23 @@ TEST_F(GatewayClientTest, StaysWatchedWhileTheWatcherCountFalls) {
   EXPECT_EQ(client.get_watcher_count(now + 3s), 0);
 }
 
+TEST_F(GatewayClientTest, EstimatesTheDelayOfFeedbackWithinTheRoundTripOfItsStatus) {
+  run_for(900ms, {true, false});
+  const SealScope scope{Key{2}, 2, SealPurpose::kFeedback, BootId{3}};
+  const MonotonicTime now{100'900ms};
+  std::uint64_t counter = 0;
+  const auto estimate_delay = [&](Duration age) {
+    const Bytes payload = seal_message(scope, {BootId{1}, ++counter}, encode_feedback({.status_counter = 1}));
+    return client.open_feedback(now, 0, payload, age).value().gateway_utc.time_since_epoch();
+  };
+  const Duration first_delay = estimate_delay(0ms);
+  const Duration round_trip = estimate_delay(8s);
+  EXPECT_GT(round_trip, 500ms);
+  EXPECT_LE(round_trip, 900ms);
+  EXPECT_EQ(first_delay, round_trip / 2);
+  EXPECT_EQ(estimate_delay(100ms), 100ms);
+}
+
 TEST_F(GatewayClientTest, HasNoPrimaryDuringAnOutage) {
   run_for(1s, {true, false});
   ASSERT_EQ(client.get_primary(), 0U);

@@ -128,8 +128,9 @@ class RadioPathTest : public testing::Test, public CameraReceiver::Listener {
         while (const auto transmission = radios[sender].take_transmission(time)) {
           for (const std::size_t index : {sender - 1, sender + 1}) {
             if (index >= nodes.size() || transmission->receiver.value_or(kNodeIds[index]) != kNodeIds[index]) continue;
+            const MonotonicTime arrival_time = time;
             if (index == 0 && is_feedback(transmission->frame)) time += std::exchange(pause_on_first_feedback, 0s);
-            if (!random.draw_bernoulli(loss_rate)) nodes[index]->handle_frame(time, time, transmission->frame);
+            if (!random.draw_bernoulli(loss_rate)) nodes[index]->handle_frame(time, arrival_time, transmission->frame);
           }
         }
       }
@@ -311,6 +312,25 @@ TEST_F(RadioPathTest, FeedbackThatWaitedForAPausedCameraDoesNotDateFootage) {
   EXPECT_EQ(pause_on_first_feedback, 0s);
   ASSERT_FALSE(headers.empty());
   for (const auto& [id, header] : headers) ASSERT_EQ(compute_date_error_s(header), 0);
+}
+
+TEST_F(RadioPathTest, FirstFeedbackDatesFootageWithoutItsDelay) {
+  pause_on_first_feedback = 900ms;
+  run_network(kCameraKey, 0);
+  ASSERT_FALSE(headers.empty());
+  for (const auto& [id, header] : headers) ASSERT_EQ(compute_date_error_s(header), 0);
+}
+
+TEST_F(RadioPathTest, FirstConfirmedFeedbackDatesFootageWithoutItsDelay) {
+  wall_clocks[2].error = 1h;
+  start_network();
+  receiver->set_clock_confirmed(false);
+  run_for(5s);
+  wall_clocks[2].error = 0s;
+  receiver->set_clock_confirmed(true);
+  pause_on_first_feedback = 1500ms;
+  run_for(10s);
+  EXPECT_EQ(compute_date_error_s(headers.rbegin()->second), 0);
 }
 
 TEST_F(RadioPathTest, GatewayWhoseClockWasResetLeavesTimeForAnotherToAnswerFirst) {
