@@ -17,7 +17,7 @@ namespace {
 constexpr std::size_t kMaxNeighborCount = 1000;
 
 PlannedSite convert_row(SiteRow row, const PlanSettings& settings) {
-  PlannedSite site{std::move(row.site), row.record.require_field("id"), std::move(row.record)};
+  PlannedSite site{std::move(row.site), std::move(row.record)};
   const SiteRecord& record = site.record;
   site.rate_mbit_s = record.find_number("rate_mbit_s", kMinRateMbitS, kMaxRadioRateMbitS);
   if (!site.rate_mbit_s) site.rate_mbit_s = settings.rate_mbit_s;

@@ -11,8 +11,6 @@ inline constexpr std::size_t kMaxLinkCount = 3'000'000;
 
 // `id` counts in file order until the registry assigns the permanent one. `neighbors` indexes Plan::sites.
 struct PlannedSite : Site {
-  // The site list's id column.
-  std::string label;
   SiteRecord record;
   std::optional<double> rate_mbit_s;
   // Cameras only.

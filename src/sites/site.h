@@ -21,7 +21,8 @@ struct Site {
   NodeId id;
   Position position;
   GeographicPosition geographic_position;
-  // Only a site file supplies these three.
+  // Only a site file supplies these four. `label` is its id column.
+  std::string label;
   std::string name;
   std::optional<double> bearing_degrees;
   std::optional<double> field_of_view_degrees;

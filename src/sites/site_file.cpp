@@ -37,6 +37,7 @@ Site convert_record(const SiteRecord& record, NodeId id) {
     }
   }
   Site site{.id = id,
+            .label = record.require_field("id"),
             .name = replace_control_characters(record.find_field("name").value_or(record.require_field("id")))};
   if (!has_radio(id.role)) return site;
   site.geographic_position = {record.require_degrees("latitude", -90, 90),

@@ -1,4 +1,5 @@
 // The effect of each action and the nodes of each target. up_test.cpp covers `surge` and `focus`.
+#include "config/node_config.h"
 #include "up/up_fixture.h"
 
 namespace ridgeline {
@@ -87,6 +88,18 @@ TEST_F(UpTest, KillKeepsTheDiskWipeEmptiesItAndRollbackRestoresIt) {
   run.expect_intact_video();
   EXPECT_EQ(count_copies("archive-2", rolled_back.front()), 1);
   EXPECT_EQ(count_copies("archive-0", run.list_events("archive-0", "durable").at(0)), 1);
+}
+
+TEST_F(UpTest, GivesTheGatewaysTheIdsOfTheSitesFile) {
+  write_text_file(directory.get_path() / "sites.csv",
+                  "id,name,role,latitude,longitude\nC7,Peak,camera,0,0\nG1,Town,gateway,0,0.02\n");
+  write_text_file(scenario_path,
+                  "warmup_s = 0\ndrain_s = 0\ntopology = { layout = 'file', sites_file = 'sites.csv' }\n");
+  Command run(*this, "run", {"--keep-data", "--duration-s", "0.1", "--set", "viewers.count=0"});
+  ASSERT_EQ(run.get_process().wait_for_exit(), "") << run.read_log();
+  const NodeConfig config = load_node_config(run.get_output() / "nodes" / "gateway-0" / "node.toml");
+  EXPECT_THAT(config.http.directory.site_ids, testing::ElementsAre(testing::Pair(NodeId{Role::kCamera, 0}, "C7"),
+                                                                   testing::Pair(NodeId{Role::kGateway, 0}, "G1")));
 }
 
 TEST_F(UpTest, ResolvesEveryKindOfTarget) {
