@@ -216,10 +216,13 @@ double SourceClock::measure_steady_scale() const {
 
 // A backlog drains or grows, whereas a camera that was slow to start sends in real time.
 void SourceClock::verify_assumed_delay() {
-  const Duration assumed_delay = std::exchange(stream_.assumed_delay, 0s);
-  if (assumed_delay > 0s && std::chrono::abs(get_delay() - assumed_delay) < kMaxJitter && stream_.recent.is_regular()) {
-    reduce_delay(assumed_delay);
-  }
+  stream_.assumed_delay = std::min(stream_.assumed_delay, get_delay());
+  // Repeated attempts need the longer window, since one of many would succeed by chance.
+  const Window& window = std::exchange(stream_.has_had_full_window, true) ? stream_.history : stream_.recent;
+  if (stream_.assumed_delay == 0s || !window.is_full() || !window.is_regular()) return;
+  const Duration delay_change = scale_duration(window.samples.back().source_time - window.samples.front().source_time,
+                                               window.compute_median_scale() - stream_.scale);
+  if (std::chrono::abs(delay_change) < kMaxJitter) reduce_delay(std::exchange(stream_.assumed_delay, 0s));
 }
 
 // Once the timestamps are known to be wrong, the scale follows changes of any size.

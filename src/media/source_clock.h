@@ -87,6 +87,7 @@ class SourceClock {
     MonotonicTime earliest_start_time = kNever;
     // The first frame's delay, until the next frames have shown whether it was a stall or a slow start.
     Duration assumed_delay{};
+    bool has_had_full_window = false;
     Duration start_source_time{};
     // Ticks of timeline_ minus those of the source.
     std::int64_t source_offset_ticks = 0;

@@ -117,6 +117,20 @@ TEST(SourceClockTest, TellsAStallBeforeTheFirstFrameFromASlowStart) {
   expect_true_dates(slow);
 }
 
+TEST(SourceClockTest, RecognizesASlowStartDespiteALateFirstFrameOrAnEarlyStall) {
+  for (const Duration stall_start : {0ms, 600ms}) {
+    SimulatedCamera camera;
+    camera.clock.set_earliest_start(camera.capture_time - 150ms);
+    camera.send_frames(stall_start);
+    camera.stall(stall_start == 0s ? 80ms : 500ms);
+    camera.send_frames(8s);
+    EXPECT_LE(camera.max_understatement, kTolerance);
+    camera.reset_errors();
+    camera.send_frames(10s);
+    expect_true_dates(camera);
+  }
+}
+
 TEST(SourceClockTest, KeepsTheDelayOfAStarvedServerThatRepliesPromptlyAndSendsNoReports) {
   for (const Duration start_stall : {0ms, 1000ms}) {
     for (const Duration mean_wait : {40ms, 50ms, 60ms, 100ms, 400ms}) {

@@ -25,8 +25,10 @@ constexpr int kStartTimeoutFactor = 4;
 // Each timeout doubles the next session's timeouts, up to this factor, until a session has kSteadyFrameCount frames.
 constexpr int kMaxTimeoutFactor = 4;
 constexpr int kSteadyFrameCount = 1000;
-// A first frame that arrives this soon after a reply has not waited. Exceeds the interval between round trips.
-constexpr Duration kStartTolerance = 750ms;
+// A first frame that arrives this soon after a reply has not waited.
+constexpr Duration kStartTolerance = 50ms;
+// The wait for a first frame before round trips begin.
+constexpr Duration kStartProbeDelay = 375ms;
 constexpr Duration kMinReconnectDelay = 250ms;
 constexpr Duration kMaxReconnectDelay = 8s;
 constexpr Duration kLoginPollInterval = 100ms;
@@ -157,7 +159,7 @@ class RtspSource final : public VideoSource {
       }
       receiving_cause_ = ingest_.get_pause_cause();
       // A reply also tells a slow start or a low frame rate from a stalled connection.
-      const bool is_quiet = now - picture_time_ > (picture_count_ > 0 ? stall_timeout_ : kStartTolerance) / 2;
+      const bool is_quiet = now - picture_time_ > (picture_count_ > 0 ? stall_timeout_ / 2 : kStartProbeDelay);
       if (is_quiet || clock.needs_round_trip()) session.request_round_trip();
     }
     throw DelayError(
