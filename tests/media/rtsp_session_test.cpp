@@ -7,6 +7,7 @@
 
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ip/udp.hpp>
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
 #include <thread>
@@ -115,6 +116,36 @@ TEST(RtspSessionTest, ToleratesRefusalsOfOptionsOfATrackUrlAndOfAggregatePlay) {
   EXPECT_THAT(requests.at(2), StartsWith("SETUP " + camera.get_origin() + "/video/track "));
   EXPECT_THAT(requests.at(3), StartsWith("SETUP " + camera.get_origin() + "/track "));
   EXPECT_THAT(requests.at(6), StartsWith("PLAY " + camera.get_origin() + "/track "));
+}
+
+TEST(RtspSessionTest, ExchangesDatagramsOnlyWithTheCameraAfterFallingBackToUdp) {
+  using Udp = asio::ip::udp;
+  asio::io_context io_context;
+  Udp::socket camera_socket(io_context, {asio::ip::address_v4::loopback(), 0});
+  Udp::socket other_socket(io_context, {asio::ip::make_address("127.0.0.2"), 0});
+  ScriptedCamera camera({kOk, kDescription, "RTSP/1.0 461 Unsupported Transport\r\n\r\n",
+                         fmt::format("RTSP/1.0 200 OK\r\nTransport: RTP/AVP;unicast;server_port=2-{}\r\n\r\n",
+                                     camera_socket.local_endpoint().port()),
+                         kOk, kOk});
+  Udp::endpoint rtcp_endpoint;
+  {
+    RtspSession session = camera.open_session();
+    session.request_round_trip();
+    while (!std::holds_alternative<RtspSession::RoundTrip>(session.read_input())) {
+    }
+    std::array<std::uint8_t, 16> report{};
+    ASSERT_EQ(camera_socket.receive_from(asio::buffer(report), rtcp_endpoint), 8U);
+    EXPECT_EQ(report[1], 201);
+    const Udp::endpoint rtp_endpoint(rtcp_endpoint.address(), rtcp_endpoint.port() - 1);
+    other_socket.send_to(asio::buffer("x", 1), rtp_endpoint);
+    camera_socket.send_to(asio::buffer("a", 1), rtp_endpoint);
+    EXPECT_EQ(read_payload(session), 'a');
+    camera_socket.send_to(asio::buffer("b", 1), rtcp_endpoint);
+    EXPECT_EQ(read_payload(session), 'b');
+  }
+  EXPECT_EQ(rtcp_endpoint.port() % 2, 1);
+  EXPECT_THAT(camera.collect_requests().at(3),
+              HasSubstr(fmt::format("client_port={}-{}\r\n", rtcp_endpoint.port() - 1, rtcp_endpoint.port())));
 }
 
 TEST(RtspSessionTest, FollowsARedirectAndGivesCredentialsOnlyToTheConfiguredHost) {

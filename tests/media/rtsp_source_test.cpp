@@ -37,14 +37,14 @@ class RtspSourceTest : public VideoFixture {
   }
 
   // Serves with a self-signed certificate.pem for `address`. Returns its fingerprint as OpenSSL prints it.
-  std::string start_tls_server(const std::string& address) {
+  std::string start_tls_server(const std::string& address, const std::string& arguments = "") {
     encode_video("video.mp4", kH264, 31);
     run_command(
         fmt::format("openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=camera "
                     "-addext subjectAltName=IP:{} -keyout key.pem -out certificate.pem && "
                     "cat certificate.pem key.pem >server.pem",
                     address));
-    start_server({.arguments = kLoginArguments + " --tls " + get_path("server.pem")});
+    start_server({.arguments = kLoginArguments + arguments + " --tls " + get_path("server.pem")});
     config.location.replace(0, 4, "rtsps");
     return run_command("openssl x509 -in certificate.pem -noout -fingerprint -sha256 | cut -d= -f2 | tr -d '\\n'");
   }
@@ -305,6 +305,18 @@ TEST_F(RtspSourceTest, IgnoresG711AudioAndSaysSoOnce) {
   start_server({.other_tracks = "audiotestsrc is-live=true ! alawenc ! rtppcmapay name=pay1"});
   expect_first_30_frames();
   EXPECT_THAT(warnings, ElementsAre(HasSubstr("audio")));
+}
+
+TEST_F(RtspSourceTest, ReceivesOverUdpIfTheCameraRefusesTcp) {
+  encode_video("video.mp4", kH264, 31);
+  start_server({.arguments = kLoginArguments + " --udp"});
+  expect_first_30_frames();
+}
+
+TEST_F(RtspSourceTest, NeverLeavesTlsForUdp) {
+  config.certificate_sha256 = start_tls_server("127.0.0.1", " --udp");
+  wait_for_warning("enable RTP over TCP");
+  EXPECT_THAT(frames, IsEmpty());
 }
 
 TEST_F(RtspSourceTest, LogsInWithSpecialCharactersInThePassword) {

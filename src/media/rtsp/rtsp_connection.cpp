@@ -8,6 +8,7 @@
 #include <boost/asio/write.hpp>
 
 #include "media/media_error.h"
+#include "media/rtsp/rtp_sockets.h"
 
 namespace ridgeline {
 namespace {
@@ -81,8 +82,8 @@ class RtspConnection::Socket {
   void start_write(const std::string& text) {
     use_stream([&](auto& stream) { asio::async_write(stream, asio::buffer(text), make_handler()); });
   }
-  // Returns false if nothing arrives within kInterruptCheckInterval.
-  bool try_append_input(Bytes& output) {
+  // Returns false if nothing arrives within kInterruptCheckInterval, or if it `accepts_datagram` and one arrives first.
+  bool try_append_input(Bytes& output, bool accepts_datagram) {
     constexpr std::string_view kContext = "the connection ended";
     if (!std::exchange(is_reading_, true)) {
       use_stream([&](auto& stream) {
@@ -91,9 +92,16 @@ class RtspConnection::Socket {
         });
       });
     }
-    while (!read_result_ && run_handler(kContext)) {
+    while (!read_result_) {
+      if (accepts_datagram && rtp_sockets_) {
+        if (rtp_sockets_->has_datagram()) {
+          silence_ = 0s;
+          return false;
+        }
+        rtp_sockets_->start_receiving();
+      }
+      if (!run_handler(kContext)) return false;
     }
-    if (!read_result_) return false;
     const auto [error, size_bytes] = *std::exchange(read_result_, std::nullopt);
     if (error) throw MediaError(fmt::format("{}: {}", kContext, error.message()));
     is_reading_ = false;
@@ -101,6 +109,11 @@ class RtspConnection::Socket {
     output.insert(output.end(), input_.data(), input_.data() + size_bytes);
     return true;
   }
+
+  RtpSockets& open_rtp_sockets() {
+    return rtp_sockets_.emplace(io_context_, socket_.local_endpoint().address(), socket_.remote_endpoint().address());
+  }
+  std::optional<RtpSockets>& get_rtp_sockets() { return rtp_sockets_; }
 
   void wait_for_completion(std::string_view context) {
     error_.reset();
@@ -128,6 +141,7 @@ class RtspConnection::Socket {
   asio::io_context io_context_{1};
   Tcp::socket socket_{io_context_};
   std::optional<asio::ssl::stream<Tcp::socket&>> tls_stream_;
+  std::optional<RtpSockets> rtp_sockets_;
   std::array<std::uint8_t, 16384> input_{};
   // The result of the last operation other than a read.
   std::optional<boost::system::error_code> error_;
@@ -154,15 +168,17 @@ void RtspConnection::write_text(const std::string& text) {
 // Asio attempts a write at once, and the handler never runs.
 void RtspConnection::write_final_text(const std::string& text) { socket_->start_write(text); }
 
-bool RtspConnection::wait_for_input() { return read_offset_ < buffer_.size() || receive_input(); }
+bool RtspConnection::wait_for_input() {
+  return read_offset_ < buffer_.size() || receive_input(/*accepts_datagram=*/true);
+}
 
-bool RtspConnection::receive_input() {
+bool RtspConnection::receive_input(bool accepts_datagram) {
   buffer_.erase(buffer_.begin(), buffer_.begin() + static_cast<std::ptrdiff_t>(std::exchange(read_offset_, 0)));
-  return socket_->try_append_input(buffer_);
+  return socket_->try_append_input(buffer_, accepts_datagram);
 }
 
 ByteView RtspConnection::peek_bytes(std::size_t size_bytes) {
-  while (buffer_.size() - read_offset_ < size_bytes) receive_input();
+  while (buffer_.size() - read_offset_ < size_bytes) receive_input(/*accepts_datagram=*/false);
   return ByteView(buffer_).subspan(read_offset_, size_bytes);
 }
 
@@ -170,6 +186,17 @@ ByteView RtspConnection::read_bytes(std::size_t size_bytes) {
   const ByteView bytes = peek_bytes(size_bytes);
   read_offset_ += size_bytes;
   return bytes;
+}
+
+unsigned RtspConnection::open_udp_ports() { return socket_->open_rtp_sockets().get_rtp_port(); }
+
+std::optional<ByteView> RtspConnection::take_datagram() {
+  std::optional<RtpSockets>& sockets = socket_->get_rtp_sockets();
+  return sockets ? sockets->take_datagram() : std::nullopt;
+}
+
+void RtspConnection::send_rtcp_datagram(std::uint16_t camera_port, std::string_view packet) {
+  socket_->get_rtp_sockets().value().send_rtcp(camera_port, packet);
 }
 
 }  // namespace ridgeline

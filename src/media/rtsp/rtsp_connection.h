@@ -21,16 +21,23 @@ class RtspConnection {
   void write_text(const std::string& text);
   // Sends `text` if that is possible without waiting, also after an interruption. Ignores errors.
   void write_final_text(const std::string& text);
-  // Returns false if no byte arrives within a moment.
+  // Returns false if no byte arrives within a moment, or before a datagram.
   bool wait_for_input();
   // The results are valid until the next call.
   ByteView peek_bytes(std::size_t size_bytes);
   ByteView read_bytes(std::size_t size_bytes);
 
+  // Starts to receive RTP and RTCP from the camera over UDP. Returns the RTP port.
+  unsigned open_udp_ports();
+  // What wait_for_input() has received. It is valid until that is called again.
+  std::optional<ByteView> take_datagram();
+  // Requires open_udp_ports().
+  void send_rtcp_datagram(std::uint16_t camera_port, std::string_view packet);
+
  private:
   class Socket;
 
-  bool receive_input();
+  bool receive_input(bool accepts_datagram);
 
   std::unique_ptr<Socket> socket_;
   Bytes buffer_;

@@ -19,11 +19,14 @@ constexpr int kMaxAttemptCount = 3;
 constexpr int kMaxRejectionCount = 2;
 constexpr unsigned kUnauthorized = 401;
 constexpr unsigned kForbidden = 403;
+constexpr unsigned kUnsupportedTransport = 461;
+// Without report blocks (RFC 3550, section 6.4.2).
+constexpr std::string_view kReceiverReport{"\x80\xC9\0\1Rdgl", 8};
 
 std::string_view explain_status(unsigned status) {
   if (status / 100 == 3) return "; too many redirects";
   if (status == 404) return "; check the URL's path";
-  return status == 461 ? "; enable RTP over TCP on the camera" : "";
+  return status == kUnsupportedTransport ? "; enable RTP over TCP on the camera" : "";
 }
 
 void require_success(std::string_view method, const RtspMessage& reply) {
@@ -33,9 +36,12 @@ void require_success(std::string_view method, const RtspMessage& reply) {
 
 bool is_redirect(const RtspMessage& reply) { return reply.status / 100 == 3 && !reply.get_header("Location").empty(); }
 
-// An interleaved RTCP receiver report without report blocks (RFC 3550, section 6.4.2).
-std::string format_receiver_report(unsigned channel) {
-  return {'$', static_cast<char>(channel), 0, 8, '\x80', '\xC9', 0, 1, 'R', 'd', 'g', 'l'};
+// `range` is "RTP-RTCP", or the RTP port alone. Returns 0 if it is neither.
+std::uint16_t parse_rtcp_port(const std::string& range) {
+  const std::size_t dash_index = range.find('-');
+  const bool has_rtcp_port = dash_index != std::string::npos;
+  const std::optional<unsigned> port = parse_leading_number(has_rtcp_port ? range.substr(dash_index + 1) : range);
+  return port ? static_cast<std::uint16_t>(*port + (has_rtcp_port ? 0 : 1)) : 0;
 }
 
 }  // namespace
@@ -75,7 +81,10 @@ RtspSession::~RtspSession() {
 RtspSession::Input RtspSession::read_input() {
   if (early_packet_) return handle_packet(*std::exchange(early_packet_, std::nullopt));
   if (SteadyClock::now() >= keep_alive_time_) send_keep_alive();
-  if (!connection_->wait_for_input()) return {};
+  if (!connection_->wait_for_input()) {
+    const std::optional<ByteView> datagram = connection_->take_datagram();
+    return datagram ? Input{*datagram} : Input{};
+  }
   const auto input = read_rtsp_input(*connection_);
   const auto* packet = std::get_if<InterleavedPacket>(&input);
   return packet != nullptr ? handle_packet(*packet) : handle_message(std::get<RtspMessage>(input));
@@ -120,15 +129,31 @@ void RtspSession::follow_redirect(const std::string& location) {
   authenticator_ = RtspAuthenticator(camera_.user, camera_.password);
 }
 
+// Tries each URL of the track, and keeps the one that the camera accepts. Returns the most specific reply.
+RtspMessage RtspSession::request_transport(std::string_view transport) {
+  RtspMessage reply;
+  for (const std::string& url : description_.track_urls) {
+    RtspMessage setup = exchange_request("SETUP", url, fmt::format("Transport: {}\r\n", transport));
+    if (setup.status / 100 == 2 || reply.status != kUnsupportedTransport) reply = std::move(setup);
+    if (reply.status / 100 != 2) continue;
+    description_.track_urls = {url};
+    break;
+  }
+  return reply;
+}
+
 void RtspSession::set_up_track() {
-  RtspMessage setup;
-  for (std::vector<std::string>& urls = description_.track_urls;; urls.erase(urls.begin())) {
-    setup = exchange_request("SETUP", urls.front(), "Transport: RTP/AVP/TCP;unicast;interleaved=0-1\r\n");
-    if (setup.status / 100 == 2 || urls.size() == 1) break;
+  RtspMessage setup = request_transport("RTP/AVP/TCP;unicast;interleaved=0-1");
+  // UDP would carry the video of an rtsps:// camera unencrypted.
+  const bool uses_udp = setup.status / 100 != 2 && !camera_.url.uses_tls;
+  if (uses_udp) {
+    const unsigned port = connection_->open_udp_ports();
+    setup = request_transport(fmt::format("RTP/AVP;unicast;client_port={}-{}", port, port + 1));
   }
   require_success("SETUP", setup);
-  rtp_channel_ =
-      parse_leading_number(parse_rtsp_parameters(setup.get_header("Transport"), ';')["interleaved"]).value_or(0);
+  auto transport = parse_rtsp_parameters(setup.get_header("Transport"), ';');
+  rtp_channel_ = parse_leading_number(transport["interleaved"]).value_or(0);
+  if (uses_udp) camera_rtcp_port_ = parse_rtcp_port(transport["server_port"]);
   const std::string session = setup.get_header("Session");
   session_id_ = boost::trim_copy(session.substr(0, session.find(';')));
   const std::optional<unsigned> timeout_s = parse_leading_number(parse_rtsp_parameters(session, ';')["timeout"]);
@@ -211,13 +236,20 @@ RtspSession::Input RtspSession::handle_message(const RtspMessage& message) {
   return RoundTrip{std::chrono::duration_cast<Duration>(SteadyClock::now() - request.send_time)};
 }
 
+void RtspSession::send_receiver_report() {
+  if (!camera_rtcp_port_) {
+    const std::string prefix{'$', static_cast<char>(rtp_channel_ + 1), 0, static_cast<char>(kReceiverReport.size())};
+    connection_->write_text(prefix + std::string(kReceiverReport));
+  } else if (*camera_rtcp_port_ != 0) {
+    connection_->send_rtcp_datagram(*camera_rtcp_port_, kReceiverReport);
+  }
+}
+
 void RtspSession::send_keep_alive() {
   last_request_time_ = SteadyClock::now();
   keep_alive_time_ = last_request_time_ + keep_alive_interval_;
   const bool is_rejected = rejection_count_ >= kMaxRejectionCount;
-  if (has_rtcp_ || is_rejected || keep_alive_.needs_receiver_reports()) {
-    connection_->write_text(format_receiver_report(rtp_channel_ + 1));
-  }
+  if (has_rtcp_ || camera_rtcp_port_ || is_rejected || keep_alive_.needs_receiver_reports()) send_receiver_report();
   const std::optional<std::string_view> method = keep_alive_.select_method();
   if (!method || is_rejected) return;
   connection_->write_text(format_request(*method, description_.session_url));

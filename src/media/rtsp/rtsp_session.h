@@ -15,7 +15,8 @@ class LoginError : public MediaError {
   using MediaError::MediaError;
 };
 
-// Plays a camera's video track, with RTP interleaved in the RTSP 1.0 connection (RFC 2326). Blocks. Throws MediaError.
+// Plays a camera's video track, with RTP interleaved in the RTSP 1.0 connection (RFC 2326), or over UDP if the camera
+// refuses that. Blocks. Throws MediaError.
 class RtspSession {
  public:
   // A reply to a keep-alive request.
@@ -49,12 +50,14 @@ class RtspSession {
   RtspMessage request_description();
   void follow_redirect(const std::string& location);
   void set_up_track();
+  RtspMessage request_transport(std::string_view transport);
   RtspMessage exchange_request(std::string_view method, const std::string& url, std::string_view headers = "");
   RtspMessage read_reply(std::string_view method);
   std::string format_request(std::string_view method, const std::string& url, std::string_view headers = "");
   Input handle_packet(const InterleavedPacket& packet);
   Input handle_message(const RtspMessage& message);
   void send_keep_alive();
+  void send_receiver_report();
 
   RtspCamera camera_;
   KeepAlivePolicy& keep_alive_;
@@ -69,6 +72,8 @@ class RtspSession {
   unsigned rtp_channel_ = 0;
   bool is_channel_confirmed_ = false;
   bool has_rtcp_ = false;
+  // Empty for interleaved RTP, and 0 if the camera does not name it.
+  std::optional<std::uint16_t> camera_rtcp_port_;
 
   Duration keep_alive_interval_{};
   SteadyClock::time_point keep_alive_time_;

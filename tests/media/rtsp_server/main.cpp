@@ -116,6 +116,7 @@ struct ServerOptions {
   char* user = nullptr;
   char* password = nullptr;
   gboolean uses_basic = FALSE;
+  gboolean uses_udp = FALSE;
   // Requires a user.
   char* pem_file = nullptr;
 };
@@ -138,10 +139,11 @@ void require_login(GstRTSPServer* server, GstRTSPMediaFactory* factory, const Se
 
 int main(int argc, char** argv) {
   ServerOptions options;
-  const std::array<GOptionEntry, 5> entries{{
+  const std::array<GOptionEntry, 6> entries{{
       {"user", 0, 0, G_OPTION_ARG_STRING, &options.user, "Require a login"},
       {"password", 0, 0, G_OPTION_ARG_STRING, &options.password},
       {"basic", 0, 0, G_OPTION_ARG_NONE, &options.uses_basic, "Use Basic authentication, not Digest"},
+      {"udp", 0, 0, G_OPTION_ARG_NONE, &options.uses_udp, "Offer RTP only over UDP, not TCP"},
       {"tls", 0, 0, G_OPTION_ARG_STRING, &options.pem_file, "A PEM file with a certificate and its key"},
   }};
   GOptionContext* parser = g_option_context_new("PIPELINE FAULT");
@@ -155,7 +157,7 @@ int main(int argc, char** argv) {
   gst_rtsp_server_set_service(server, "0");
   GstRTSPMediaFactory* factory = gst_rtsp_media_factory_new();
   gst_rtsp_media_factory_set_launch(factory, argv[1]);
-  gst_rtsp_media_factory_set_protocols(factory, GST_RTSP_LOWER_TRANS_TCP);
+  gst_rtsp_media_factory_set_protocols(factory, options.uses_udp ? GST_RTSP_LOWER_TRANS_UDP : GST_RTSP_LOWER_TRANS_TCP);
   g_signal_connect(factory, "media-configure", G_CALLBACK(configure_media), argv[2]);
   if (options.user != nullptr) require_login(server, factory, options);
   gst_rtsp_mount_points_add_factory(gst_rtsp_server_get_mount_points(server), "/video", factory);
