@@ -205,8 +205,6 @@ These come from reading, and were not reproduced.
   requests none until it forgets that neighbor, after 120 s.
 - A forwarded frame or an indirect probe can be replayed for 2 s, which costs airtime.
 - Relays drop a packet's extension, so a later field survives only a route of upgraded relays.
-- A camera's count of watchers is the largest that one gateway reports, so it can understate an audience that several
-  gateways serve.
 - `compute_distance_m` is in `sites/site.h` and `mesh/link_layer.cpp`, and inline in `gateway/peer_monitor.cpp`. It
   belongs beside `Position`.
 - `Relay::send_telemetry` resets `Neighbor::sent_count` through a const accessor. `classify_packet` depends on the order

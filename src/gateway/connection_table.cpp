@@ -130,6 +130,13 @@ bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, 
   return handle_content(now, connection, message.request, Subscriber::Kind::kRelayedPeer);
 }
 
+bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, const WatcherCount& message) {
+  if (message.count == 0 || !connection.subscriber.get_subscriptions().contains(message.camera)) return false;
+  connection.subscriber.set_watcher_count(message.camera, message.count);
+  services_.hub.update_watched(now, message.camera);
+  return true;
+}
+
 bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, const PeerHeartbeat& heartbeat) {
   const GatewayId peer = connection.subscriber.get_node().index;
   services_.monitor.record_heartbeat(now, peer, heartbeat.health);

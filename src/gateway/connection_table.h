@@ -70,6 +70,7 @@ class ConnectionTable {
   bool handle_content(MonotonicTime now, Connection& connection, const ArchiveRequest& request);
   bool handle_content(MonotonicTime now, Connection& connection, const StreamMedia& message);
   bool handle_content(MonotonicTime now, Connection& connection, const SubscribeRelayed& message);
+  bool handle_content(MonotonicTime now, Connection& connection, const WatcherCount& message);
   bool handle_content(MonotonicTime now, Connection& connection, const PeerHeartbeat& heartbeat);
   void queue_updates(MonotonicTime now, Connection& connection, const std::vector<DirectoryUpdate>& updates);
   void send_peer_heartbeat(MonotonicTime now, Connection& connection);

@@ -103,7 +103,13 @@ struct SubscribeRelayed {
   SubscribeStreams request;
 };
 
-using PeerMessage = std::variant<PeerHeartbeat, SubscribeRelayed>;
+// How many dispatchers the sender's subscription serves, unless it is recording. A new subscription serves one.
+struct WatcherCount {
+  CameraId camera = 0;
+  std::uint8_t count = 1;
+};
+
+using PeerMessage = std::variant<PeerHeartbeat, SubscribeRelayed, WatcherCount>;
 
 Message encode_peer_message(const PeerMessage& message);
 // Empty if `message` is malformed, or has another version or type.

@@ -26,6 +26,23 @@ bool is_addressed(const Subscriber& subscriber, Audience audience, const LiveBlo
                                                             : audience == Audience::kAll;
 }
 
+struct WatcherCounts {
+  int total = 0;
+  // Omits the peers that subscribe at every source themselves.
+  int upstream = 0;
+};
+
+WatcherCounts count_watchers(CameraId camera, const std::vector<Subscriber*>& subscribers) {
+  WatcherCounts counts;
+  for (const Subscriber* subscriber : subscribers) {
+    const Subscriber::Subscription& subscription = subscriber->get_subscriptions().at(camera);
+    if (subscription.options.is_recording) continue;
+    counts.total += subscription.watcher_count;
+    if (!subscriber->is_local_only(camera)) counts.upstream += subscription.watcher_count;
+  }
+  return counts;
+}
+
 }  // namespace
 
 void StreamHub::subscribe(MonotonicTime now, Subscriber& subscriber, const SubscribeStreams& request,
@@ -180,9 +197,13 @@ void StreamHub::handle_source_change(CameraId id) {
 void StreamHub::update_watched(MonotonicTime now, CameraId id) {
   const std::optional<bool> is_pinned = directory_.find_pin(id);
   if (is_pinned.has_value()) receiver_.set_pinned(id, *is_pinned);
-  receiver_.set_watcher_count(
-      now, id, is_pinned.value_or(false) ? kMaxWatcherCount : std::max(count_viewers(id), has_demand(id) ? 1 : 0));
   const auto entry = cameras_.find(id);
+  const WatcherCounts counts =
+      entry == cameras_.end() ? WatcherCounts{} : count_watchers(id, entry->second.subscribers);
+  receiver_.set_watcher_count(now, id, is_pinned.value_or(false) ? kMaxWatcherCount : counts.total);
+  if (entry != cameras_.end() && entry->second.upstream) {
+    entry->second.upstream->watcher_count = std::clamp(counts.upstream, 1, kMaxWatcherCount);
+  }
   const auto requests_substream = [](const SubscriptionKind& kind) { return kind.options.requests_substream; };
   receiver_.set_substream_requested(
       now, id, entry != cameras_.end() && std::ranges::any_of(entry->second.kinds, requests_substream));

@@ -30,7 +30,7 @@ class StreamHub final : public Directory::Listener {
   void handle_peer_media(MonotonicTime now, GatewayId peer, const StreamMedia& message);
   void handle_source_change(CameraId camera) override;
 
-  // Tells the receiver whether `camera` has demand or is pinned.
+  // Tells the receiver, and at the next poll the peers that `camera` is fetched from, how many watch it.
   void update_watched(MonotonicTime now, CameraId camera);
   // Sends stall notices and locations, and discards what is too old to be of use.
   void poll(MonotonicTime now);

@@ -42,6 +42,8 @@ class Subscriber {
     SubscriptionId id = 0;
     SubscriptionOptions options;
     Kind kind{};
+    // Only a peer's can exceed 1.
+    int watcher_count = 1;
     PerStream<Cursor> cursors;
     // What the subscriber has been told.
     std::optional<GapCause> stall_cause;
@@ -55,6 +57,8 @@ class Subscriber {
   [[nodiscard]] bool handle_heartbeat(MonotonicTime now, const ClientHeartbeat& heartbeat);
   // A peer's request with the ID of the current subscription changes its options, and repeats nothing.
   void set_subscription(const SubscribeStreams& request, Kind kind);
+  // Requires a subscription to `camera`.
+  void set_watcher_count(CameraId camera, int count) { subscriptions_.at(camera).watcher_count = count; }
   void remove_subscription(CameraId camera) { subscriptions_.erase(camera); }
 
   // These require a subscription to the camera and has_clock(). They send at once unless the window is full.

@@ -21,15 +21,21 @@ void UpstreamRouter::send_requests(Upstream& upstream, const PerStream<StreamBuf
     peers_.at(entry.first)->send(Unsubscribe{upstream.camera});
     return true;
   });
-  const Upstream::Request request{upstream.options, upstream.relay.has_value()};
+  const Upstream::Request request{upstream.options, upstream.relay.has_value(), upstream.watcher_count};
   for (const GatewayId peer : chosen) {
     const auto [entry, is_new] = upstream.requests.try_emplace(peer);
-    if (std::exchange(entry->second, request) == request && !is_new) continue;
-    SubscribeStreams message{upstream.camera, upstream.id, upstream.options, {}, lookback};
-    for (const StreamKind stream : kStreamKinds)
-      message.positions[stream].block = buffers[stream].get_cache().get_next_block();
-    peers_.at(peer)->send(request.is_relayed ? encode_peer_message(SubscribeRelayed{message})
-                                             : encode_viewer_message(message));
+    const Upstream::Request previous = std::exchange(entry->second, request);
+    if (is_new || previous.options != request.options || previous.is_relayed != request.is_relayed) {
+      SubscribeStreams message{upstream.camera, upstream.id, upstream.options, {}, lookback};
+      for (const StreamKind stream : kStreamKinds)
+        message.positions[stream].block = buffers[stream].get_cache().get_next_block();
+      peers_.at(peer)->send(request.is_relayed ? encode_peer_message(SubscribeRelayed{message})
+                                               : encode_viewer_message(message));
+    }
+    if (previous.watcher_count != request.watcher_count) {
+      peers_.at(peer)->send(
+          encode_peer_message(WatcherCount{upstream.camera, static_cast<std::uint8_t>(request.watcher_count)}));
+    }
   }
 }
 

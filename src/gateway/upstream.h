@@ -12,12 +12,14 @@ struct Upstream {
   struct Request {
     SubscriptionOptions options;
     bool is_relayed = false;
-    bool operator==(const Request&) const = default;
+    int watcher_count = 1;
   };
 
   CameraId camera = 0;
   SubscriptionId id = 0;
   SubscriptionOptions options;
+  // In [1, kMaxWatcherCount].
+  int watcher_count = 1;
   // What each peer was last sent on its current connection.
   std::map<GatewayId, Request> requests;
   // The peer that relays the camera; empty if the requests go to its sources.
@@ -38,7 +40,8 @@ class UpstreamRouter {
   void add_peer(Subscriber& peer) { peers_[peer.get_node().index] = &peer; }
   void remove_peer(GatewayId peer) { peers_.erase(peer); }
 
-  // Sends what has changed in the options or in the choice of peers. `buffers` has what this gateway already holds.
+  // Sends what has changed in the options, the watcher count or the choice of peers. `buffers` has what this gateway
+  // already holds.
   void send_requests(Upstream& upstream, const PerStream<StreamBuffer>& buffers, Duration lookback) const;
   void cancel_requests(const Upstream& upstream) const;
   // Stall notices need the sources' reports without delay, also while the video is relayed.

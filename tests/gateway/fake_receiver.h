@@ -14,6 +14,7 @@ struct FakeReceiver : CameraReceiver {
   void set_camera_keys(const std::map<CameraId, Key>& /*camera_keys*/) override {}
   void set_watcher_count(MonotonicTime /*now*/, CameraId camera, int watcher_count) override {
     watched[camera] = watcher_count > 0;
+    watcher_counts[camera] = watcher_count;
   }
   void set_pinned(CameraId /*camera*/, bool /*is_pinned*/) override {}
   void mark_saved(CameraId camera, BlockId block) override { saved.emplace(camera, block); }
@@ -29,6 +30,7 @@ struct FakeReceiver : CameraReceiver {
   bool has_radio = true;
   Isolation isolation = Isolation::kNone;
   std::map<CameraId, bool> watched;
+  std::map<CameraId, int> watcher_counts;
   std::set<std::pair<CameraId, BlockId>> saved;
   std::map<CameraId, std::uint32_t> epochs;
   std::optional<std::map<CameraId, std::uint32_t>> epochs_at_first_grant;

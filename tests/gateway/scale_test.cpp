@@ -99,6 +99,24 @@ TEST_F(ManyGateways, PopularCameraIsSentOncePerGroupAlsoAfterItMoves) {
   check_no_loss();
 }
 
+TEST_F(ManyGateways, SourceCountsTheWatchersOfEveryGatewayOnce) {
+  const auto get_watcher_count = [&](GatewayId gateway) {
+    cluster.run_for(1s);
+    return cluster.get_receiver(gateway).watcher_counts.at(kCamera);
+  };
+  for (const GatewayId gateway : {kDistant, kDistant, kDistant, kSource}) add_viewer({gateway});
+  cluster.add_viewer({kDistant}).subscribe(kCamera, {.is_recording = true});
+  EXPECT_EQ(get_watcher_count(kSource), 4);
+  viewers.front()->subscribe(kCamera, {.is_recording = true});
+  EXPECT_EQ(get_watcher_count(kSource), 3);
+
+  // Through relaying gateways, and with two sources.
+  add_viewer_at_each_gateway();
+  EXPECT_EQ(get_watcher_count(kSource), 3 + kGatewayCount - 1);
+  camera.gateway = kDistant;
+  EXPECT_EQ(get_watcher_count(kDistant), 3 + kGatewayCount - 1);
+}
+
 TEST_F(ManyGateways, PauseOfARelayingGatewayCostsItsGroupNoBlock) {
   add_viewer_at_each_gateway();
   cluster.get_status(13).is_running = false;
