@@ -89,7 +89,7 @@ TEST_F(SteerableVideoTest, ThePoseIsInKeyframesAndChangesAndAltersNoPicture) {
 }
 
 TEST_F(SteerableVideoTest, ThePanoramaDecodesAndMakesAKeyframeOnRequest) {
-  const PanoramaCamera camera = make_panorama_camera(1);
+  const PanoramaCamera camera = make_panorama_camera(1, {});
   Frames frames;
   for (MonotonicTime now{1h}; frames.size() < 6; now = camera.main_stream->get_next_read_time(now)) {
     if (frames.size() == 3) camera.ptz.device->start_operation(now, {PtzAction::kRequestKeyframe});

@@ -34,7 +34,7 @@ void run_camera(NodeProcess& process) {
   std::unique_ptr<VideoSource> substream_source;
   PtzCamera ptz = make_configured_ptz(config);
   if (config.video.source == kPanoramaSourceName) {
-    PanoramaCamera camera = make_panorama_camera(config.id.index);
+    PanoramaCamera camera = make_panorama_camera(config.id.index, config.mesh.position);
     source = std::move(camera.main_stream);
     substream_source = std::move(camera.substream);
     if (!ptz.device) ptz = camera.ptz;

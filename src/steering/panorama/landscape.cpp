@@ -9,6 +9,8 @@ namespace ridgeline {
 namespace {
 
 constexpr int kRidgeCount = 5;
+// The smoke rises in front of this ridge, and behind the nearer ones.
+constexpr int kSmokeLayer = 2;
 
 // One plane's value at a crest, or at the horizon, and its change per focal length below that.
 struct Shade {
@@ -46,10 +48,36 @@ std::vector<float> compute_crests(std::uint32_t seed, int layer, const Pose& pos
   return crests;
 }
 
+// `top` is the first row's elevation. The plume is vertical at its base, so a click there gives the fire's bearing.
+void draw_smoke(const Landscape& landscape, const Pose& pose, double pixel_size, double top, int plane,
+                AVFrame& picture) {
+  constexpr double kHeight = 0.2;
+  const double offset = (landscape.smoke_bearing_deg - pose.bearing_deg) * kRadiansPerDegree;
+  if (std::cos(offset) < 0.1) return;
+  const int width = plane == 0 ? picture.width : picture.width / 2;
+  const int height = plane == 0 ? picture.height : picture.height / 2;
+  const double value = std::array{70.0, 120.0, 136.0}[plane];
+  const double base = compute_crest(landscape.seed, kSmokeLayer + 1, landscape.smoke_bearing_deg * kRadiansPerDegree);
+  for (std::ptrdiff_t row = 0; row < height; ++row) {
+    const double rise = ((top - static_cast<double>(row) * pixel_size) * std::cos(offset) - base) / kHeight;
+    if (rise < -0.1 || rise > 1) continue;
+    const double center = width / 2.0 + (std::tan(offset) + 0.05 * rise * rise) / pixel_size;
+    const double radius = (0.006 + 0.04 * rise) * (1 + 0.12 * std::sin(40 * rise)) / pixel_size;
+    const MutableByteView pixels(picture.data[plane] + row * picture.linesize[plane], width);
+    for (int column = std::max(0, static_cast<int>(center - radius)); column < std::min<double>(width, center + radius);
+         ++column) {
+      const double distance = (column - center) / radius;
+      const double opacity = std::clamp((1 - rise) * (1 - distance * distance), 0.0, 1.0);
+      pixels[column] = static_cast<std::uint8_t>(std::lerp(pixels[column], value, opacity));
+    }
+  }
+}
+
 }  // namespace
 
 // Tilt shifts the picture, which is close to a rotation at small angles.
-void draw_landscape(std::uint32_t seed, const Pose& pose, AVFrame& picture) {
+void draw_landscape(const Landscape& landscape, const Pose& pose, AVFrame& picture) {
+  const std::uint32_t seed = landscape.seed;
   for (int plane = 0; plane < 3; ++plane) {
     const int width = plane == 0 ? picture.width : picture.width / 2;
     const int height = plane == 0 ? picture.height : picture.height / 2;
@@ -76,6 +104,7 @@ void draw_landscape(std::uint32_t seed, const Pose& pose, AVFrame& picture) {
           return background + (value - background) * int{depth >= min_depth};
         });
       }
+      if (layer == kSmokeLayer) draw_smoke(landscape, pose, pixel_size, top, plane, picture);
     }
   }
 }

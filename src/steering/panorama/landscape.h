@@ -8,7 +8,14 @@ struct AVFrame;
 
 namespace ridgeline {
 
-// Draws the ridges that a camera sees at `pose` into a writable YUV 4:2:0 `picture`. They depend only on `seed`.
-void draw_landscape(std::uint32_t seed, const Pose& pose, AVFrame& picture);
+struct Landscape {
+  // Selects the ridges.
+  std::uint32_t seed = 0;
+  // Of a column of smoke, clockwise from true north.
+  double smoke_bearing_deg = 0;
+};
+
+// Draws what a camera sees at `pose` into a writable YUV 4:2:0 `picture`.
+void draw_landscape(const Landscape& landscape, const Pose& pose, AVFrame& picture);
 
 }  // namespace ridgeline

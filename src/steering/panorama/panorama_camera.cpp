@@ -1,6 +1,7 @@
 #include "steering/panorama/panorama_camera.h"
 
 #include <algorithm>
+#include <cmath>
 #include <future>
 
 #include "core/random.h"
@@ -22,6 +23,8 @@ constexpr StreamFormat kMainFormat{1280, 720, 30, 60, 1'500'000};
 constexpr StreamFormat kSubstreamFormat{320, 180, 15, 15, 150'000};
 // The golden angle, which spreads any number of bearings evenly.
 constexpr std::uint32_t kBearingStepDeg = 137;
+// North of the demo's valley, where several of its cameras look at first.
+constexpr Position kFirePosition{19'000, 15'000};
 constexpr Duration kEncoderPollInterval = 1ms;
 constexpr int kNoiseLevelCount = 6;
 constexpr std::size_t kNoiseBytes = std::size_t{1} << 14;
@@ -65,9 +68,9 @@ LibavPointer<AVFrame> allocate_picture(const StreamFormat& format) {
 
 class PanoramaSource final : public VideoSource {
  public:
-  PanoramaSource(std::uint32_t seed, const StreamFormat& format, std::shared_ptr<const PanoramaDevice> device,
+  PanoramaSource(const Landscape& landscape, const StreamFormat& format, std::shared_ptr<const PanoramaDevice> device,
                  const PtzCalibration& calibration)
-      : seed_(seed), format_(format), device_(std::move(device)), calibration_(calibration) {
+      : landscape_(landscape), format_(format), device_(std::move(device)), calibration_(calibration) {
     std::ranges::generate(noise_, [&] { return random_.draw_index(kNoiseLevelCount); });
   }
 
@@ -114,9 +117,9 @@ class PanoramaSource final : public VideoSource {
 
   // Sensor noise gives the video a real camera's bitrate.
   void draw_picture(const Pose& pose) {
-    if (std::exchange(landscape_pose_, pose) != pose) draw_landscape(seed_, pose, *landscape_);
+    if (std::exchange(drawing_pose_, pose) != pose) draw_landscape(landscape_, pose, *drawing_);
     check_result(av_frame_make_writable(picture_.get()), "cannot allocate a picture");
-    check_result(av_frame_copy(picture_.get(), landscape_.get()), "cannot copy a picture");
+    check_result(av_frame_copy(picture_.get(), drawing_.get()), "cannot copy a picture");
     for (std::ptrdiff_t row = 0; row < format_.height; ++row) {
       const MutableByteView pixels(picture_->data[0] + row * picture_->linesize[0], format_.width);
       const ByteView noise = ByteView(noise_).subspan(random_.draw_index(kNoiseBytes - pixels.size()));
@@ -124,18 +127,18 @@ class PanoramaSource final : public VideoSource {
     }
   }
 
-  std::uint32_t seed_;
+  Landscape landscape_;
   StreamFormat format_;
   std::shared_ptr<const PanoramaDevice> device_;
   PtzCalibration calibration_;
   std::int64_t frame_ticks_ = kTicksPerSecond / format_.frame_rate;
-  Random random_{seed_};
+  Random random_{landscape_.seed};
   Bytes noise_ = Bytes(kNoiseBytes);
   LibavPointer<AVCodecContext> encoder_ = open_encoder(format_);
-  LibavPointer<AVFrame> landscape_ = allocate_picture(format_);
+  LibavPointer<AVFrame> drawing_ = allocate_picture(format_);
   LibavPointer<AVFrame> picture_ = allocate_picture(format_);
   LibavPointer<AVPacket> packet_ = take_ownership(av_packet_alloc());
-  Pose landscape_pose_;
+  Pose drawing_pose_;
   std::optional<MonotonicTime> start_time_;
   std::int64_t next_index_ = 0;
   int keyframe_request_count_ = 0;
@@ -145,14 +148,16 @@ class PanoramaSource final : public VideoSource {
 
 }  // namespace
 
-PanoramaCamera make_panorama_camera(std::uint32_t seed) {
+PanoramaCamera make_panorama_camera(std::uint32_t seed, Position position) {
+  const Landscape landscape{
+      seed, std::atan2(kFirePosition.x_m - position.x_m, kFirePosition.y_m - position.y_m) / kRadiansPerDegree};
   const PtzCalibration calibration{.bearing_deg = static_cast<double>(seed * kBearingStepDeg % 360),
                                    .tilt_range_deg = {-20, 20},
                                    .field_of_view_deg = 70,
                                    .optical_zoom = 12};
   const auto device = std::make_shared<PanoramaDevice>();
-  return {std::make_unique<PanoramaSource>(seed, kMainFormat, device, calibration),
-          std::make_unique<PanoramaSource>(seed, kSubstreamFormat, device, calibration),
+  return {std::make_unique<PanoramaSource>(landscape, kMainFormat, device, calibration),
+          std::make_unique<PanoramaSource>(landscape, kSubstreamFormat, device, calibration),
           {device, calibration}};
 }
 

@@ -12,7 +12,8 @@ struct PanoramaCamera {
   PtzCamera ptz;
 };
 
-// `seed` selects the landscape and the initial bearing. Throws MediaError if FFmpeg lacks libx264.
-PanoramaCamera make_panorama_camera(std::uint32_t seed);
+// `seed` selects the landscape and the initial bearing. Every camera sees the smoke of one fire from its `position`.
+// Throws MediaError if FFmpeg lacks libx264.
+PanoramaCamera make_panorama_camera(std::uint32_t seed, Position position);
 
 }  // namespace ridgeline
