@@ -12,7 +12,7 @@ export type Velocity = Partial<Record<"pan" | "tilt" | "zoom", number>>;
 type Command =
   | ({ action: "move" } & Velocity)
   | { action: "stop" | "release" }
-  | ({ action: "aim"; right: number; up: number } & Partial<Omit<CameraPose, "moving">>)
+  | ({ action: "aim"; right?: number; up?: number } & Partial<Omit<CameraPose, "moving">>)
   | { action: "go_to_preset" | "save_preset" | "remove_preset"; preset: string };
 
 /** The camera whose controls are open. A click in its live picture centers that point. */

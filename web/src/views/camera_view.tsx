@@ -140,7 +140,7 @@ export function CameraView({ camera, atUtcMs }: { camera: number; atUtcMs?: numb
           <div class="actions">
             <button onClick={copyAddress}>Copy link</button>
             {canHold && <button onClick={() => openDialog("hold")}>Hold…</button>}
-            <button onClick={() => openDialog("export")}>{selection ? "Export selection…" : "Export…"}</button>
+            <button onClick={() => openDialog("export")}>Export…</button>
           </div>
         </div>
         <Timeline {...{ camera, positionUtcMs, selection, holds }} onSeek={seekTo} onSelect={setSelection} />

@@ -11,8 +11,16 @@ import { copyLink } from "../app/toast";
 import { formatRelayLoad, listBottlenecks, listRouteNodes } from "../map/diagnosis";
 import { describeNodeProblems, listNodeFacts } from "../map/fleet";
 import { formatGeoPoint, parseGeoPoint } from "../map/coordinates";
-import { findIntendedSpot, type GeoPoint, getPosition, parseCameraNode, type Sighting } from "../map/geometry";
+import {
+  computeCourse,
+  findIntendedSpot,
+  type GeoPoint,
+  getPosition,
+  parseCameraNode,
+  type Sighting,
+} from "../map/geometry";
 import type { Bearing, Fix } from "../map/triangulation";
+import { sendCommand } from "../steering/commands";
 import { CAUSE_TEXTS } from "../video/picture_status";
 import { formatBearing } from "./bearings";
 import { CameraDetails, Facts, formatPercent } from "./camera_details";
@@ -76,7 +84,7 @@ export function RemoteSpotPanel({ spot, distanceKm }: { spot: GeoPoint; distance
 }
 
 const formatDistance = (distanceKm: number): string =>
-  distanceKm < 1 ? `${10 * Math.ceil(100 * distanceKm)} m` : `${(Math.ceil(10 * distanceKm) / 10).toFixed(1)} km`;
+  distanceKm <= 0.99 ? `${10 * Math.ceil(100 * distanceKm)} m` : `${(Math.ceil(10 * distanceKm) / 10).toFixed(1)} km`;
 
 export function FixPanel({ bearings, fix }: { bearings: Bearing[]; fix: Fix | Error }): JSX.Element {
   const backend = useBackend();
@@ -150,6 +158,41 @@ export function SpotPanel({ sightings }: { sightings: Sighting[] }): JSX.Element
             </span>
           </div>
         ))}
+      </div>
+    </>
+  );
+}
+
+/** Lets an operator aim the steerable cameras in range that do not face `spot`. */
+export function AimPanel({ spot, sightings }: { spot: GeoPoint; sightings: Sighting[] }): JSX.Element | null {
+  const backend = useBackend();
+  const candidates = (backend.cameras.value ?? [])
+    .flatMap(({ id, name, steering }) => {
+      const site = backend.sites.value.get(`camera:${id}`);
+      if (!site || !steering?.pose || sightings.some(({ camera }) => camera === id)) return [];
+      return { id, name, holder: steering.holder, ...computeCourse(getPosition(site), spot) };
+    })
+    .filter(({ distanceKm }) => distanceKm <= rangeKm.value)
+    .sort((left, right) => left.distanceKm - right.distanceKm);
+  if (backend.session.role !== "operator" || candidates.length === 0) return null;
+  return (
+    <>
+      <h3>Turn a camera to this spot</h3>
+      <div class="rows">
+        {candidates.slice(0, MAX_WALL_SIZE).map(({ id, name, holder, distanceKm, bearingDeg }) => {
+          const isHeldByOther = holder !== null && holder !== backend.session.name;
+          return (
+            <button
+              key={id}
+              class="row"
+              disabled={isHeldByOther}
+              onClick={() => void sendCommand(backend, id, { action: "aim", bearing_deg: bearingDeg })}
+            >
+              <span class="name">{name}</span>
+              <span class="muted">{isHeldByOther ? `${holder} is steering` : `${distanceKm.toFixed(1)} km`}</span>
+            </button>
+          );
+        })}
       </div>
     </>
   );

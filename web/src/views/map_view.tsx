@@ -20,6 +20,7 @@ import { type BaseMap, MeshMap } from "../map/mesh_map";
 import { computeFix } from "../map/triangulation";
 import { formatPercent } from "./camera_details";
 import {
+  AimPanel,
   CameraPanel,
   FaultPanel,
   FixPanel,
@@ -77,6 +78,7 @@ export function MapView({ node, spot: typedSpot, bearings = [] }: MapRoute): JSX
         {typedSpot && !spot && <RemoteSpotPanel spot={typedSpot} distanceKm={siteDistanceKm} />}
         {bearings.length > 0 && sites.size > 0 && <FixPanel bearings={bearings} fix={fixResult} />}
         {spot && sites.size > 0 && <SpotPanel sightings={sightings} />}
+        {spot && <AimPanel spot={spot} sightings={sightings} />}
         {camera && <CameraPanel key={camera.id} camera={camera} />}
         {node && !camera && <NodePanel node={node} />}
         {!typedSpot && !node && bearings.length === 0 && <FaultPanel />}

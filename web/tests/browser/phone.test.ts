@@ -88,11 +88,11 @@ describe("on a phone", () => {
     await page.tap("text=/Reset [23]\\.\\d× zoom/");
     await dragFingers(page, ".track", [[0.5, 0.7]]);
     await assertLegible(page, "text=/(59|6\\d) s selected/");
-    await page.tap("text=Export selection…");
+    await page.tap("text=Export…");
     await assertLegible(page, "dialog");
     await page.getByLabel("Close").tap();
     await page.getByLabel("Clear the selection").tap();
-    await page.waitForSelector("text=Export…");
+    await page.waitForSelector("text=/s selected/", { state: "detached" });
     await page.getByLabel("Previous frame").tap();
     await page.waitForURL(/\?at=/);
     await page.getByRole("button", { name: "Live", exact: true }).tap();

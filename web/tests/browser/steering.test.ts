@@ -3,9 +3,10 @@ import { after, before, describe, it, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "playwright-core";
 import type { CameraPose } from "../../src/app/api";
+import { computeCourse } from "../../src/map/geometry";
 import { waitUntil } from "../support/cluster";
 import { Fixture, PASSWORD } from "../support/fixture";
-import { hasPictureMoved, locatePicturePoint, readPicture } from "../support/steering";
+import { findSmokeColumn, hasPictureMoved, locatePicturePoint, readPicture } from "../support/steering";
 
 /** The angle of the point halfway from the center to the edge of a picture that is 70° wide. */
 const QUARTER_WIDTH_DEG = 19.3;
@@ -102,6 +103,39 @@ describe("steering", () => {
     await getButton(page, "Tilt up").hover();
     await page.mouse.down();
     await otherPanel.getByText("tilt 20.0°").waitFor();
+  });
+});
+
+describe("a smoke report", () => {
+  const fixture = new Fixture();
+  const { waitForPose } = usePanoramaFixture(fixture);
+  /** 19 km east and 15 km north of the sites' south-west corner. */
+  const fire = { lat: 45.125, lng: -119.7585 };
+
+  it("turns two cameras to the reported spot, and locates the smoke in their pictures", async (test) => {
+    const page = await fixture.openConsole(test, "#/map?spot=45.09,-119.76");
+    await page.getByLabel("Range").selectOption("40");
+    for (const [camera, name] of ["Cañon Butte", "& Peak"].entries()) {
+      await page.getByRole("button", { name: new RegExp(`${name} [\\d.]+ km`) }).click();
+      await waitForPose(camera, `${name} has turned`, (pose) => pose.bearing_deg > 45 && pose.bearing_deg < 70);
+    }
+    await page.getByText("2 cameras face this spot").waitFor();
+    await getButton(page, "Watch on the wall").click();
+    await page.click("text=Locate");
+    for (const camera of [0, 1]) {
+      const picture = page.locator(`.wall [data-camera="${camera}"][data-state=live]`);
+      await waitUntil(`camera ${camera} gives a bearing`, async () => {
+        const column = await picture.locator("video").evaluate(findSmokeColumn);
+        const overlay = picture.locator(".bearing-overlay > div");
+        const { width, height } = (await overlay.boundingBox())!;
+        if (column) await overlay.click({ position: { x: column * width, y: height / 2 } });
+        return (await page.locator(".bearing-bar button").count()) > camera;
+      });
+    }
+    await page.click(".bearing-bar a");
+    const [, lat, lng] = /(\S+), (\S+)/.exec(await page.getByText(/^Position/).innerText())!.map(Number);
+    const errorKm = computeCourse(fire, { lat: lat!, lng: lng! }).distanceKm;
+    assert.ok(errorKm < 1, `the position is ${errorKm} km from the fire`);
   });
 });
 

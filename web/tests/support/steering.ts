@@ -15,6 +15,17 @@ export const hasPictureMoved = (before: number[], after: number[]) =>
 
 export const readPicture = (page: Page) => page.evaluate<number[]>(`{ ${PICTURE_READER} readPicture() }`);
 
+/** Runs in the page. Returns the smoke's fraction of the width: the reddest point of the middle row, if it is red. */
+export function findSmokeColumn(video: HTMLVideoElement) {
+  const { videoWidth: width, videoHeight: height } = video;
+  const context = new OffscreenCanvas(width, height).getContext("2d")!;
+  context.drawImage(video, 0, 0);
+  const { data } = context.getImageData(0, height / 2, width, 1);
+  const redness = Array.from({ length: width }, (_, column) => data[4 * column]! - data[4 * column + 2]!);
+  const maxRedness = Math.max(...redness);
+  return maxRedness > 0 ? redness.indexOf(maxRedness) / width : null;
+}
+
 /** The position in the camera view's picture at fractions of its width and height. */
 export async function locatePicturePoint(page: Page, x: number, y: number): Promise<[number, number]> {
   const box = (await page.locator(".bearing-overlay > [data-active=true]").boundingBox())!;
