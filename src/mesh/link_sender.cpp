@@ -43,8 +43,10 @@ AckRequest LinkSender::make_probe_request() const {
 
 void LinkSender::record_probe(MonotonicTime departure_time) {
   ++probe_count_;
+  // The silence includes any pause of this node, during which it sent no probe.
+  const Duration silence = std::min(get_silence(departure_time), is_up_ ? kLinkTimeout : kMaxProbeDuration);
   deadline_ = departure_time + std::max(std::chrono::duration_cast<Duration>(round_trip_.get_timeout() * kProbeGain),
-                                        get_silence(departure_time) / kInverseProbeBackoff);
+                                        silence / kInverseProbeBackoff);
 }
 
 void LinkSender::request_probe(MonotonicTime now) {

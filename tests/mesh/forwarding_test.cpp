@@ -87,6 +87,21 @@ TEST_F(ForwardingTest, FeedbackResumesAfterTheRelayHasStoppedProbingAnIdleCamera
   EXPECT_EQ(list_deliveries(PacketKind::kFeedback, kCamera).size(), 1U);
 }
 
+TEST_F(ForwardingTest, ALinkThatWasSilentBeforeItsSendersPauseIsProbedPromptlyAfterIt) {
+  boot_columns({1});
+  cut_links.emplace(kCamera, kRelay0);
+  send_packet({});
+  ++sent_count;
+  run_for(20ms);
+  auto paused_camera = stations.extract(kCamera);
+  run_for(60s);
+  stations.insert(std::move(paused_camera));
+  run_for(20ms);
+  cut_links.clear();
+  run_for(1s);
+  EXPECT_LT(stream_video(300ms), 50ms);
+}
+
 TEST_F(ForwardingTest, AForwardFadeCostsAFewRoundTrips) {
   boot_columns({1, 2});
   stream_video(500ms);
