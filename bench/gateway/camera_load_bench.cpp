@@ -30,7 +30,6 @@ struct Options {
   std::uint32_t watched_count = 960;
   std::uint32_t archive_count = 3;
   int duration_s = 10;
-  bool always_encrypts = false;
   bool logs_metrics = false;
   std::string gateway_cpus;
   std::filesystem::path program_directory = std::filesystem::read_symlink("/proc/self/exe").parent_path();
@@ -92,7 +91,7 @@ SocketAddress make_address(std::uint16_t port) {
 
 NodeConfig make_wired_config(const Options& options, NodeId id) {
   NodeConfig config{.id = id, .data_directory = "data"};
-  config.wired = {.key = {3}, .always_encrypts = options.always_encrypts};
+  config.wired = {.key = {3}, .always_encrypts = true};
   config.wired.peers[{Role::kGateway, 0}] = make_address(kWiredPort);
   for (std::uint32_t index = 0; index < options.archive_count; ++index) {
     config.wired.peers[{Role::kArchive, index}] = make_address(kWiredPort + 1 + index);
@@ -116,9 +115,9 @@ NodeConfig make_gateway_config(const Options& options, const std::string& token)
   return config;
 }
 
-using CpuSeconds = std::map<std::string, double>;
+// By thread name and ID. The main thread's name is "protocol".
+using CpuSeconds = std::map<std::pair<std::string, std::string>, double>;
 
-// By thread name. The main thread is "protocol".
 CpuSeconds read_cpu_seconds(pid_t process_id) {
   CpuSeconds seconds;
   for (const auto& task : std::filesystem::directory_iterator(fmt::format("/proc/{}/task", process_id))) {
@@ -126,7 +125,7 @@ CpuSeconds read_cpu_seconds(pid_t process_id) {
     if (task.path().filename() != std::to_string(process_id)) std::ifstream(task.path() / "comm") >> name;
     double run_time_ns = 0;
     std::ifstream(task.path() / "schedstat") >> run_time_ns;
-    seconds[name] += run_time_ns / 1e9;
+    seconds[{name, task.path().filename()}] = run_time_ns / 1e9;
   }
   return seconds;
 }
@@ -134,11 +133,13 @@ CpuSeconds read_cpu_seconds(pid_t process_id) {
 std::string format_cores(CpuSeconds before, const CpuSeconds& after, int duration_s) {
   std::string text;
   double total_cores = 0;
-  for (const auto& [name, seconds] : after) {
-    const double cores = (seconds - before[name]) / duration_s;
+  std::map<std::string, std::vector<double>> cores_by_name;
+  for (const auto& [thread, seconds] : after) {
+    const double cores = (seconds - before[thread]) / duration_s;
     total_cores += cores;
-    if (cores >= 0.005) text += fmt::format("{} {:.2f}, ", name, cores);
+    if (cores >= 0.005) cores_by_name[thread.first].push_back(cores);
   }
+  for (const auto& [name, cores] : cores_by_name) text += fmt::format("{} {:.2f}, ", name, fmt::join(cores, "+"));
   return fmt::format("{}total {:.2f}", text, total_cores);
 }
 
@@ -201,7 +202,6 @@ int run_benchmark(int argument_count, char** arguments) {
   app.add_option("--seconds", options.duration_s)->check(CLI::Range(1, 3600));
   app.add_option("--gateway-cpus", options.gateway_cpus, "Confines the gateway, as in `taskset -c`");
   app.add_option("--programs", options.program_directory, "The directory of ridgeline-gateway and ridgeline-archive");
-  app.add_flag("--wired-tls", options.always_encrypts, "Encrypt to the archive nodes, as between hosts");
   app.add_flag("--log-metrics", options.logs_metrics, "The gateway logs its metrics at the end");
   CLI11_PARSE(app, argument_count, arguments);
   measure_load(options);

@@ -14,6 +14,8 @@ using testing::IsEmpty;
 constexpr NodeId kGateway{Role::kGateway, 0};
 constexpr NodeId kArchive{Role::kArchive, 1};
 constexpr Key kWiredKey{1};
+// A peer that dials again is then served by another thread.
+constexpr std::size_t kThreadCount = 3;
 
 struct Endpoint {
   Endpoint(boost::asio::io_context& io_context, TcpNetworkConfig config)
@@ -31,7 +33,8 @@ struct Endpoint {
 class TcpNetworkTest : public testing::TestWithParam<bool> {
  protected:
   Endpoint make_client(const Key& key = kWiredKey, NodeId server_id = kArchive) {
-    return {io_context, {kGateway, key, {}, {{server_id, server.network.get_listen_address()}}, GetParam()}};
+    return {io_context,
+            {kGateway, key, {}, {{server_id, server.network.get_listen_address()}}, GetParam(), kThreadCount}};
   }
   bool run_until(const std::function<bool()>& condition) {
     return repeat_until([&] { io_context.run_for(1ms); }, condition);
@@ -43,7 +46,7 @@ class TcpNetworkTest : public testing::TestWithParam<bool> {
   }
 
   boost::asio::io_context io_context;
-  Endpoint server{io_context, {kArchive, kWiredKey, kAnyLoopbackPort, {}, GetParam()}};
+  Endpoint server{io_context, {kArchive, kWiredKey, kAnyLoopbackPort, {}, GetParam(), kThreadCount}};
 };
 
 TEST_P(TcpNetworkTest, CarriesMessagesOfEverySizeInBothDirections) {

@@ -12,8 +12,8 @@
 namespace ridgeline {
 namespace {
 
-// They decode more than the radio side receives. Each further thread would only add a heap (journal/gateway.md).
-constexpr unsigned kMaxDecoderThreadCount = 4;
+// For decoding, and as many for TLS. Four keep up with the radio thread (journal/gateway.md).
+unsigned count_worker_threads() { return std::clamp(std::thread::hardware_concurrency() / 2, 1U, 4U); }
 
 void check_gateway(const NodeConfig& config) {
   load_tls_identity(config.http);
@@ -34,12 +34,12 @@ HttpConfig make_http_config(const NodeProcess& process) {
 void run_gateway(NodeProcess& process) {
   raise_descriptor_limit();
   const NodeConfig& config = process.get_config();
-  WiredRuntime runtime(process);
+  WiredRuntime runtime(process, count_worker_threads());
   const std::unique_ptr<HttpServer> server =
       make_http_server(runtime.get_loop(), runtime.get_network(), make_http_config(process));
   NodeContext context = process.make_context();
   context.network = &process.get_platform().wrap_network(*server);
-  IoThreads decoder_threads(std::clamp(std::thread::hardware_concurrency() / 2, 1U, kMaxDecoderThreadCount), "decoder");
+  IoThreads decoder_threads(count_worker_threads(), "decoder");
   decoder_threads.start_threads();
   context.run_in_background = [&](std::function<void()> task) {
     boost::asio::post(decoder_threads.choose_executor(), std::move(task));

@@ -12,10 +12,10 @@ namespace ridgeline {
 // The event loop and the TCP network of a gateway or an archive node.
 class WiredRuntime {
  public:
-  explicit WiredRuntime(NodeProcess& process)
+  explicit WiredRuntime(NodeProcess& process, std::size_t socket_thread_count = 1)
       : process_(process),
         loop_(io_context_, process.get_platform().get_clock()),
-        network_(loop_, make_network_config(process.get_config())) {}
+        network_(loop_, make_network_config(process.get_config(), socket_thread_count)) {}
 
   EventLoop& get_loop() { return loop_; }
   WiredNetwork& get_network() { return network_; }
@@ -32,9 +32,9 @@ class WiredRuntime {
   void run_loop() { io_context_.run(); }
 
  private:
-  static TcpNetworkConfig make_network_config(const NodeConfig& config) {
+  static TcpNetworkConfig make_network_config(const NodeConfig& config, std::size_t thread_count) {
     const WiredConfig& wired = config.wired;
-    return {config.id, wired.key, wired.listen_address, wired.peers, wired.always_encrypts};
+    return {config.id, wired.key, wired.listen_address, wired.peers, wired.always_encrypts, thread_count};
   }
 
   void wait_for_signal(Node& node, const NodeProcess::ReloadHandler& on_reload) {

@@ -11,26 +11,28 @@ constexpr std::size_t kMaxPendingConnectionCount = 256;
 
 }  // namespace
 
+TcpNetwork::SocketThread::SocketThread() {
+  thread = std::jthread([this] {
+    ::pthread_setname_np(::pthread_self(), "wired");
+    context.run();
+  });
+}
+
 TcpNetwork::TcpNetwork(EventLoop& loop, TcpNetworkConfig config)
     : loop_(loop),
       config_(std::move(config)),
       credentials_(config_.id, config_.wired_key),
+      socket_threads_(config_.thread_count),
       acceptor_(loop.get_io_context()),
       accept_timer_(loop.get_io_context()),
       redial_timer_(loop.get_io_context()) {
   if (config_.listen_address) listen_for_connections(*config_.listen_address);
   redial_peers();
-  socket_thread_ = std::thread([this] {
-    ::pthread_setname_np(::pthread_self(), "wired");
-    socket_context_.run();
-  });
 }
 
 TcpNetwork::~TcpNetwork() {
   for (const ConnectionPointer& connection : pending_connections_) connection->close();
   for (const auto& [peer, connection] : open_connections_) connection->close();
-  socket_work_.reset();
-  socket_thread_.join();
 }
 
 void TcpNetwork::listen_for_connections(const SocketAddress& address) try {
@@ -64,23 +66,27 @@ std::size_t TcpNetwork::get_backlog_bytes(NodeId peer) const {
   return entry == open_connections_.end() ? 0 : entry->second->get_backlog_bytes();
 }
 
-MessageConnection& TcpNetwork::add_pending_connection(tcp::socket socket) {
+MessageConnection& TcpNetwork::add_pending_connection(tcp::socket socket, boost::asio::io_context& socket_context) {
   if (pending_connections_.size() == kMaxPendingConnectionCount) {
     pending_connections_.front()->close();
     pending_connections_.pop_front();
   }
   MessageConnection::Listener& listener = *this;
   return *pending_connections_.emplace_back(std::make_shared<MessageConnection>(
-      std::move(socket), socket_context_, credentials_, config_.always_encrypts, loop_.get_io_context(), listener));
+      std::move(socket), socket_context, credentials_, config_.always_encrypts, loop_.get_io_context(), listener));
 }
 
 void TcpNetwork::accept_connections() {
-  // A pending async_accept() would hold a socket of `socket_context_`, which it may outlive.
+  // A pending async_accept() would hold a socket of a SocketThread, which it may outlive.
   acceptor_.async_wait(tcp::acceptor::wait_read, [this](error_code error) {
     if (error == boost::asio::error::operation_aborted) return;
-    tcp::socket socket(socket_context_);
+    boost::asio::io_context& socket_context = get_socket_context(accepted_count_);
+    tcp::socket socket(socket_context);
     acceptor_.accept(socket, error);
-    if (!error) add_pending_connection(std::move(socket)).accept();
+    if (!error) {
+      ++accepted_count_;
+      add_pending_connection(std::move(socket), socket_context).accept();
+    }
     if (!error || error == boost::asio::error::would_block) return accept_connections();
     // An error such as EMFILE would repeat immediately.
     accept_timer_.expires_after(kRetryInterval);
@@ -95,7 +101,8 @@ void TcpNetwork::dial_peer(NodeId peer) {
   if (address == config_.peers.end() || open_connections_.contains(peer)) return;
   const auto is_for_peer = [&](const ConnectionPointer& connection) { return connection->get_peer() == peer; };
   if (std::ranges::any_of(pending_connections_, is_for_peer)) return;
-  add_pending_connection(tcp::socket(socket_context_)).dial(peer, address->second);
+  boost::asio::io_context& socket_context = get_socket_context(peer.index);
+  add_pending_connection(tcp::socket(socket_context), socket_context).dial(peer, address->second);
 }
 
 void TcpNetwork::redial_peers() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 #include <thread>
@@ -18,9 +19,11 @@ struct TcpNetworkConfig {
   // Encrypts on loopback too. Off because it costs a copy and the cipher, and the traffic does not leave the host; turn
   // it on when a loopback address is the entrance of an unencrypted tunnel. See journal/runtime.md.
   bool always_encrypts = false;
+  // At least 1. Each connection stays on one thread, which encrypts about 7 Gbit/s.
+  std::size_t thread_count = 1;
 };
 
-// The WiredNetwork of gateways and archive nodes, for the node that `loop` drives. A thread of its own does the
+// The WiredNetwork of gateways and archive nodes, for the node that `loop` drives. Threads of its own do the
 // system calls and TLS, which would take a quarter of a gateway's protocol thread (journal/runtime.md).
 class TcpNetwork final : public WiredNetwork, private MessageConnection::Listener {
  public:
@@ -40,6 +43,15 @@ class TcpNetwork final : public WiredNetwork, private MessageConnection::Listene
  private:
   using ConnectionPointer = std::shared_ptr<MessageConnection>;
 
+  // The destructor waits for the handlers of its closed connections.
+  struct SocketThread {
+    SocketThread();
+
+    boost::asio::io_context context{1};
+    std::jthread thread;
+    boost::asio::executor_work_guard<boost::asio::io_context::executor_type> work{context.get_executor()};
+  };
+
   void handle_open(MessageConnection& connection) override;
   void handle_message(MessageConnection& connection, const Message& message) override;
   void handle_failure(MessageConnection& connection) override;
@@ -49,13 +61,17 @@ class TcpNetwork final : public WiredNetwork, private MessageConnection::Listene
   void dial_peer(NodeId peer);
   // Dials every peer that needs it, now and then periodically.
   void redial_peers();
-  MessageConnection& add_pending_connection(boost::asio::ip::tcp::socket socket);
+  MessageConnection& add_pending_connection(boost::asio::ip::tcp::socket socket,
+                                            boost::asio::io_context& socket_context);
+  boost::asio::io_context& get_socket_context(std::size_t index) {
+    return socket_threads_[index % socket_threads_.size()].context;
+  }
 
   EventLoop& loop_;
   TcpNetworkConfig config_;
   WiredCredentials credentials_;
-  boost::asio::io_context socket_context_{1};
-  boost::asio::executor_work_guard<boost::asio::io_context::executor_type> socket_work_{socket_context_.get_executor()};
+  std::deque<SocketThread> socket_threads_;
+  std::size_t accepted_count_ = 0;
   boost::asio::ip::tcp::acceptor acceptor_;
   boost::asio::steady_timer accept_timer_;
   boost::asio::steady_timer redial_timer_;
@@ -63,7 +79,6 @@ class TcpNetwork final : public WiredNetwork, private MessageConnection::Listene
   // Before the end of their handshake, oldest first.
   std::deque<ConnectionPointer> pending_connections_;
   std::map<NodeId, ConnectionPointer> open_connections_;
-  std::thread socket_thread_;
 };
 
 }  // namespace ridgeline
