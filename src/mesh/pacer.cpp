@@ -57,6 +57,7 @@ void Pacer::begin_batch(MonotonicTime now) {
   const bool has_run_dry = get_backlog(now) == 0us;
   max_backlog_ = kBacklogReserve + std::max({batch_interval_, kBacklogReserve, has_run_dry ? wake_interval : 0us});
   defer_time_ = kNever;
+  begin_time_ = now;
 }
 
 MonotonicTime Pacer::defer_packets(MonotonicTime now) {
@@ -70,7 +71,10 @@ Pacer::Prediction Pacer::record_frame(MonotonicTime now, std::size_t size_bytes)
   idle_time_ = std::max<decltype(idle_time_)>(idle_time_, now) + airtime;
   total_airtime_ += airtime;
   total_bytes_ += size_bytes + kFrameOverheadBytes;
-  batch_time_ = now + std::max(batch_interval_, std::min(get_backlog(now) - kControlBacklog, kMaxCatchUp));
+  // Answers to probes leave between batches. If they postponed the next one, a steady stream of them would starve it.
+  if (now == begin_time_) {
+    batch_time_ = now + std::max(batch_interval_, std::min(get_backlog(now) - kControlBacklog, kMaxCatchUp));
+  }
   return {now, std::chrono::ceil<Duration>(idle_time_), total_airtime_};
 }
 

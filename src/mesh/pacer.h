@@ -55,6 +55,8 @@ class Pacer {
   std::uint64_t total_bytes_ = 0;
   Duration batch_interval_{};
   Duration max_backlog_{};
+  // When the last batch began, and when the next one may.
+  MonotonicTime begin_time_ = kDistantPast;
   MonotonicTime batch_time_ = kDistantPast;
   // When packets last had to wait for the next batch; kNever if the last batch took them all.
   MonotonicTime defer_time_ = kNever;
