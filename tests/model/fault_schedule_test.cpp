@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "runtime/text_file.h"
+#include "support/temporary_directory.h"
+
 namespace ridgeline {
 namespace {
 
@@ -95,6 +98,22 @@ TEST(FaultSchedule, ComputesReachability) {
   EXPECT_THAT(compute_reachability("one_way_links", "all_relays"), ElementsAre(false, false));
   EXPECT_THAT(compute_reachability("isolate_radio", "gateway:0"), ElementsAre(false, false));
   EXPECT_THAT(compute_reachability("isolate_wired", "gateway:0"), ElementsAre(false, false));
+}
+
+TEST(FaultSchedule, FindsNoPathThroughAGateway) {
+  const TemporaryDirectory directory;
+  // 2.2 km apart, so only adjacent sites have a link.
+  write_text_file(directory.get_path() / "sites.csv",
+                  "id,role,latitude,longitude\nc,camera,0,0\ng0,gateway,0,0.02\ng1,gateway,0,0.04\n");
+  const Scenario scenario = parse_scenario(
+      "topology = {layout = 'file', sites_file = 'sites.csv'}\n"
+      "event = [{at_s = 0, action = 'isolate_wired', target = 'gateway:0'}]",
+      directory.get_path() / "scenario.toml");
+  const Topology topology = build_topology(scenario);
+  FaultSchedule schedule(scenario, topology);
+  EXPECT_THAT(schedule.compute_reachability(), ElementsAre(true));
+  ASSERT_TRUE(schedule.take_due_step(10s, [](NodeId) { return 0.0; }));
+  EXPECT_THAT(schedule.compute_reachability(), ElementsAre(false));
 }
 
 TEST(NodeFaults, CutsOneDirectionOfHalfOfThePairs) {

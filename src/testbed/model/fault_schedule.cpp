@@ -181,6 +181,8 @@ std::vector<bool> FaultSchedule::compute_reachability() const {
     const std::uint32_t index = stack.back();
     stack.pop_back();
     for (const std::uint32_t neighbor : sites[index].neighbors) {
+      // A gateway forwards nothing, so it can only end a path.
+      if (sites[neighbor].id.role == Role::kGateway) continue;
       if (!blocks_link(index, neighbor) && !blocks_link(neighbor, index)) reach_site(neighbor);
     }
   }
