@@ -99,3 +99,15 @@ understate by at most 20 ms. In exchange, slow timestamps take 3 s longer to cor
 
 Taking that rate from the window's first and last frames made 1 of 50 cameras with slow timestamps and late keyframes
 reconnect. With the median of the slopes over half a window, none does.
+
+## The first frame's delay
+
+A first frame within 750 ms of an RTSP reply counted as fresh, so a stall of that length at the start was missing from
+the ages until the frames caught up. The tolerance is now 50 ms. That made a weakness common: the assumed delay was
+dropped only if the first 1.5 s kept it within 50 ms, so one late keyframe or an early stall left a slow starter's
+frames too old for good. The test now uses the window's median rate, and is repeated on the 4.5 s window.
+
+## Cameras without RTP over TCP
+
+If every SETUP for TCP fails, the session asks for UDP. TCP stays first, because a lost datagram costs the rest of a
+GOP. There is no reorder buffer: the camera is one switch away, and the depacketizer treats reordering as loss.
