@@ -37,8 +37,10 @@ def build_edits(delivery: Event) -> dict[str, tuple[str, Callable[[Event], list[
         return event | {"event": "missing", "first_block": event["block"], "last_block": event["block"]}
 
     def report_long_gap(event: Event) -> list[Event]:
-        is_in_gap = (event["event"] == "delivered" and event["camera"] == delivery["camera"] and
+        is_in_gap = (event["event"].startswith("delivered") and event["camera"] == delivery["camera"] and
                      0 <= event["time_us"] - delivery["time_us"] < 7e6)
+        if is_in_gap and event["event"] == "delivered_substream":
+            return []
         return [make_missing_event(event) if is_in_gap else event]
 
     def fail_to_decode(event: Event) -> list[Event]:
