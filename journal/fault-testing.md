@@ -28,7 +28,7 @@ campaign's faults are too short for the second and third. Each has a test that f
 | After a gateway's restart, a camera's blocks decoded but were not delivered for 16 s or more | The restart was incidental. The camera had been paused, so its relays had taken their links down, and waited for a beacon that a camera with a route did not send. It got no feedback, and the new boot no clock bound. | A data frame also restarts the probes. |
 | No video for 41 s after a camera's pause of 200 s | The probe interval is a quarter of the link's silence, which included the pause. The first guess, an inflated round-trip time, changed nothing. | The interval is bounded. The freeze is 0.7 s. |
 | `slow_reroute` for 42 s | The test bed found a path through a gateway without its wired side. | Only relays forward. |
-| Seed 1901: a delivered block had no `released` event | It was overtaken at one gateway, whose cache then gave it in order to a viewer that failed over. That keeps promise 2. | An overtaken block counts as released, and a late one can no longer pass the client's limit, which is 10 ms higher. One shared limit failed: the wire's delay made clients blame their connection. |
+| Seed 1901: a delivered block had no `released` event | The seed no longer fails, but a scripted failover gives the same history: the cache replays an overtaken block in order, which keeps promise 2. | An overtaken block counts as released, and a late one can no longer pass the client's limit, which is 10 ms higher. One shared limit failed: the wire's delay made clients blame their connection. |
 | Seed 2313: a block was never saved | A stalled source delivered it 4 s after capture, and the power failed 1.7 s later, within the 2.5 s in memory. | The campaign allows 4.5 s from the block's close instead of 5 s from its capture. |
 | `live.ts` skipped the rest of a block | A partly played block expired and returned as one recovered piece. | The player then waits for a keyframe. |
 | `wrong_date` | A camera took the UTC in its feedback as current, although that may have waited 2 s. | It adds the packet's age, and for a first feedback half of the remaining round trip. |
