@@ -12,7 +12,7 @@ namespace ridgeline {
 struct FleetConfig {
   std::uint32_t camera_count = 3000;
   std::uint32_t relay_count = 96;
-  std::uint32_t thread_count = 4;
+  std::uint32_t thread_count = 12;
   // Relay i listens i + 1 ports after this.
   SocketAddress gateway_address;
   Key mesh_key{};

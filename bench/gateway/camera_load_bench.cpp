@@ -29,6 +29,7 @@ struct Options {
   FleetConfig fleet{.mesh_key = {1}, .camera_key = {2}};
   std::uint32_t watched_count = 960;
   std::uint32_t archive_count = 3;
+  std::uint64_t archive_gib = 2;
   int duration_s = 10;
   bool logs_metrics = false;
   std::string gateway_cpus;
@@ -115,32 +116,40 @@ NodeConfig make_gateway_config(const Options& options, const std::string& token)
   return config;
 }
 
-// By thread name and ID. The main thread's name is "protocol".
-using CpuSeconds = std::map<std::pair<std::string, std::string>, double>;
+struct ThreadTimes {
+  std::string name = "protocol";
+  double run_ns = 0;
+  double wait_ns = 0;
+};
 
-CpuSeconds read_cpu_seconds(pid_t process_id) {
-  CpuSeconds seconds;
+// By thread ID.
+using ProcessTimes = std::map<pid_t, ThreadTimes>;
+
+ProcessTimes read_process_times(pid_t process_id) {
+  ProcessTimes times;
   for (const auto& task : std::filesystem::directory_iterator(fmt::format("/proc/{}/task", process_id))) {
-    std::string name = "protocol";
-    if (task.path().filename() != std::to_string(process_id)) std::ifstream(task.path() / "comm") >> name;
-    double run_time_ns = 0;
-    std::ifstream(task.path() / "schedstat") >> run_time_ns;
-    seconds[{name, task.path().filename()}] = run_time_ns / 1e9;
+    const pid_t thread_id = std::stoi(task.path().filename());
+    ThreadTimes& thread = times[thread_id];
+    if (thread_id != process_id) std::ifstream(task.path() / "comm") >> thread.name;
+    std::ifstream(task.path() / "schedstat") >> thread.run_ns >> thread.wait_ns;
   }
-  return seconds;
+  return times;
 }
 
-std::string format_cores(CpuSeconds before, const CpuSeconds& after, int duration_s) {
-  std::string text;
-  double total_cores = 0;
+// A thread that waits long for a core shows that the host, and not the gateway, has limited the run.
+std::string format_cores(ProcessTimes before, const ProcessTimes& after, int duration_s) {
   std::map<std::string, std::vector<double>> cores_by_name;
-  for (const auto& [thread, seconds] : after) {
-    const double cores = (seconds - before[thread]) / duration_s;
+  double total_cores = 0;
+  double max_wait_share = 0;
+  for (const auto& [id, thread] : after) {
+    const double cores = (thread.run_ns - before[id].run_ns) / 1e9 / duration_s;
+    if (cores >= 0.005) cores_by_name[thread.name].push_back(cores);
     total_cores += cores;
-    if (cores >= 0.005) cores_by_name[thread.first].push_back(cores);
+    max_wait_share = std::max(max_wait_share, (thread.wait_ns - before[id].wait_ns) / 1e9 / duration_s);
   }
+  std::string text;
   for (const auto& [name, cores] : cores_by_name) text += fmt::format("{} {:.2f}, ", name, fmt::join(cores, "+"));
-  return fmt::format("{}total {:.2f}", text, total_cores);
+  return fmt::format("{}total {:.2f}; longest wait for a core {:.0f}%", text, total_cores, 100 * max_wait_share);
 }
 
 void measure_load(const Options& options) {
@@ -153,7 +162,7 @@ void measure_load(const Options& options) {
   };
   for (std::uint32_t index = 0; index < options.archive_count; ++index) {
     NodeConfig config = make_wired_config(options, {Role::kArchive, index});
-    config.archive.quota_bytes = std::uint64_t{2} << 30;
+    config.archive.quota_bytes = options.archive_gib << 30;
     start_node(config);
   }
   const Endpoints endpoints{{"http://" + to_string(make_address(kHttpPort))}, generate_api_token()};
@@ -173,9 +182,9 @@ void measure_load(const Options& options) {
   CameraFleet fleet(options.fleet, checker);
 
   std::this_thread::sleep_for(start_time - ProcessClock().get_now());
-  const std::array before{read_cpu_seconds(gateway.get_id()), read_cpu_seconds(::getpid())};
+  const std::array before{read_process_times(gateway.get_id()), read_process_times(::getpid())};
   std::this_thread::sleep_for(options.duration_s * 1s);
-  const std::array after{read_cpu_seconds(gateway.get_id()), read_cpu_seconds(::getpid())};
+  const std::array after{read_process_times(gateway.get_id()), read_process_times(::getpid())};
   const double pss_mib = gateway.measure_pss_mib();
   if (options.logs_metrics) gateway.send_signal(SIGUSR1);
   std::this_thread::sleep_for(kLiveDeadline);
@@ -192,12 +201,13 @@ void measure_load(const Options& options) {
 int run_benchmark(int argument_count, char** arguments) {
   Options options;
   options.fleet.gateway_address = make_address(kRadioPort);
-  CLI::App app("One gateway with thousands of cameras of 1.5 Mbit/s. Each archive node stores 2 GiB in TMPDIR.");
+  CLI::App app("One gateway with thousands of cameras of 1.5 Mbit/s.");
   app.option_defaults()->always_capture_default();
   app.add_option("--cameras", options.fleet.camera_count)->check(CLI::Range(1, 20'000));
   app.add_option("--watched", options.watched_count, "Cameras whose viewer asks for early frames");
   app.add_option("--relays", options.fleet.relay_count, "The gateway's neighbors")->check(CLI::Range(1, 1000));
   app.add_option("--archives", options.archive_count)->check(CLI::Range(1, 100));
+  app.add_option("--archive-gib", options.archive_gib, "Each node's quota in TMPDIR")->check(CLI::Range(1, 1000));
   app.add_option("--fleet-threads", options.fleet.thread_count)->check(CLI::Range(1, 256));
   app.add_option("--seconds", options.duration_s)->check(CLI::Range(1, 3600));
   app.add_option("--gateway-cpus", options.gateway_cpus, "Confines the gateway, as in `taskset -c`");
