@@ -17,17 +17,11 @@ constexpr unsigned kHasWholeTime = 8;
 constexpr Duration kDelayUnit = 250us;
 constexpr float kLoadCostUnit = 1.0F / 256;
 
-std::array<std::uint8_t, crypto_shorthash_KEYBYTES> derive_subkey(const Key& mesh_key, std::uint64_t index) {
+SipHashKey derive_subkey(const Key& mesh_key, std::uint64_t index) {
   RIDGELINE_CHECK(sodium_init() >= 0);
-  std::array<std::uint8_t, crypto_shorthash_KEYBYTES> subkey{};
+  SipHashKey subkey{};
   crypto_kdf_derive_from_key(subkey.data(), subkey.size(), index, "rl-radio", mesh_key.data());
   return subkey;
-}
-
-std::uint64_t compute_siphash(ByteView input, const std::uint8_t* key) {
-  std::uint64_t hash = 0;
-  crypto_shorthash(reinterpret_cast<std::uint8_t*>(&hash), input.data(), input.size(), key);
-  return hash;
 }
 
 // Rounds to the nearest unit, and saturates.
@@ -224,7 +218,7 @@ std::uint16_t compute_mesh_key_id(const Key& mesh_key) {
 }
 
 FrameCodec::Subkeys::Subkeys(const Key& mesh_key)
-    : digest_key(derive_subkey(mesh_key, 0)), tag_key(derive_subkey(mesh_key, 1)) {}
+    : tag_key(derive_subkey(mesh_key, 1)), payload_hasher(derive_subkey(mesh_key, 0)) {}
 
 FrameCodec::FrameCodec(NodeId self, const Key& mesh_key) : self_(self), keys_(mesh_key) {
   buffer_.reserve(kMaxFrameBytes);
@@ -236,7 +230,7 @@ void FrameCodec::set_keys(const MeshKeys& keys) {
 }
 
 std::uint64_t FrameCodec::compute_digest(ByteView payload) const {
-  return compute_siphash(payload, keys_.digest_key.data());
+  return keys_.payload_hasher.compute_digest(payload);
 }
 
 std::uint64_t FrameCodec::compute_tag(const Subkeys& keys, ByteView header, NodeId receiver, LinkTime time,
@@ -245,14 +239,14 @@ std::uint64_t FrameCodec::compute_tag(const Subkeys& keys, ByteView header, Node
   const auto* const ack = std::get_if<AckFrame>(&body);
   std::uint64_t digest = data ? data->digest : 0;
   // During a rotation, the stored digest may be that of the other key.
-  if (data && accepted_keys_) digest = compute_siphash(data->payload, keys.digest_key.data());
+  if (data && accepted_keys_) digest = keys.payload_hasher.compute_digest(data->payload);
   const std::array<std::uint64_t, 3> prefix = {
       std::holds_alternative<BeaconFrame>(body) ? ~std::uint64_t{0} : pack_radio_node_id(receiver), time,
       digest | (ack ? ack->echo_time : 0)};
   std::array<std::uint8_t, sizeof(prefix) + kMaxFrameBytes> input;
   std::memcpy(input.data(), prefix.data(), sizeof(prefix));
   std::memcpy(input.data() + sizeof(prefix), header.data(), header.size());
-  return compute_siphash({input.data(), sizeof(prefix) + header.size()}, keys.tag_key.data());
+  return compute_siphash({input.data(), sizeof(prefix) + header.size()}, keys.tag_key);
 }
 
 ByteView FrameCodec::encode(NodeId receiver, LinkTime time, const FrameBody& body) {

@@ -11,6 +11,7 @@
 #include "core/ids.h"
 #include "core/key.h"
 #include "core/radio.h"
+#include "wire/payload_hasher.h"
 
 namespace ridgeline {
 
@@ -184,12 +185,11 @@ class FrameCodec {
   [[nodiscard]] std::optional<RadioFrame> decode(ByteView frame, LinkTime own_time, LinkTime sender_time) const;
 
  private:
-  using HashKey = std::array<std::uint8_t, 16>;
   struct Subkeys {
     explicit Subkeys(const Key& mesh_key);
 
-    HashKey digest_key{};
-    HashKey tag_key{};
+    SipHashKey tag_key;
+    PayloadHasher payload_hasher;
   };
 
   [[nodiscard]] std::uint64_t compute_tag(const Subkeys& keys, ByteView header, NodeId receiver, LinkTime time,
