@@ -122,3 +122,54 @@ The second variant also carried 1,000 cameras (0.88 cores, 0.9999 on time). The 
 takes 0.22 cores per 400 cameras and the protocol thread 0.2 on top of a fixed 0.2. It never wakes the protocol thread,
 which is awake every millisecond anyway; a wake-up per batch would shrink the radio's batches. The next step would be to
 verify frame MACs there too. At 1,000 viewers and 12 HTTP threads the host was overloaded, with the protocol thread at 0.70.
+
+## Thousands of cameras
+
+### Problem
+
+The target is 3,000 cameras on 8 cores: 4.5 Gbit/s in about 470,000 frames a second, and three times that to the archive.
+The recorded limit was 700, but it was the host's. `up` gives each camera a process, and 1,000 of them overloaded it.
+
+`camera_load_bench` replaces that script. It runs the real gateway and archive programs, and the product's cameras and 96
+relays on a few threads, over loopback UDP. Viewers compare every block with what was captured, and 960 cameras send early
+frames. With it, the unchanged gateway carried 1,200 cameras, and lost half of the blocks of 2,000.
+
+### Changes
+
+2,000 cameras and one archive node, three alternating runs, on 32 shared cores. Each row adds to the one before.
+
+| variant | on time | cores of the busiest threads |
+| --- | --- | --- |
+| one protocol and one decoder thread | 0.48, 0.57, 0.62 | protocol 0.95 to 1.00, decoder 0.81 to 0.86 |
+| 16 shards on 4 threads, 1 GiB for them, and no search for the camera of each symbol | 0.50, 0.73, 0.59 | protocol 0.88 to 1.00 |
+| a radio thread | 0.73 with 40% waiting for a core, 1, 1 | radio 0.97 to 0.98, protocol 0.49 to 0.50 |
+| it reads for up to 4 ms between polls, instead of 64 frames | 1, 1, 1 | radio 0.86 to 0.90 |
+| NH in the payload digest (one run, with 24% waiting) | 1 | radio 0.73 |
+
+- **Shards** gained nothing by themselves, since the protocol thread was full too. A batch gets one task per 128 symbols, so
+  that a small gateway pays for one wake-up, as before. The old 256 MiB was a limit of its own: 1,000 cameras hold 114 MB.
+- **The radio thread** sits behind `CameraReceiver`, whose methods already returned nothing. So the gateway's logic is
+  unchanged, and `simulate` omits only the queue. Sharding the mesh by neighbor was rejected by reasoning: the pacer, the
+  route sequence and a camera's packets all span neighbors.
+- **The radio thread's utilization misleads.** It acks each neighbor once per read, so it fills its spare time with acks:
+  0.66 cores at 1,200 cameras. Longer reads cut its polls from 83,000 to 18,000 in a run.
+- **The digest** was a third of the saturated radio thread. For 1,344 bytes, SipHash takes 640 ns, in libsodium or inlined,
+  because each round waits for the last. libsodium's Poly1305 also takes 640 ns, and NH with a final SipHash 130. The
+  thread's cost per frame fell from about 2.0 to 1.6 µs. Eight frames at once in AVX-512 would have kept the format, but
+  needed batches through every layer.
+- **TLS** to three archive nodes took 0.78 of the one wired thread at 1,200 cameras. With a thread for each, it takes 0.32
+  of each. Loopback connections are not encrypted, so earlier measurements on one host had missed this limit.
+
+ThreadSanitizer reported nothing in this benchmark with reloads, or in `up` with a pause, a kill and a radio failure.
+
+### Not kept
+
+- Sixteen inline shards in `simulate` only changed the order of sweeps, and with it every seed's outcome. It has one.
+- `MIMALLOC_ALLOW_DECOMMIT=0` cut the decoders from 1.20 to 0.98 cores, for 230 MiB more. They are not the limit.
+- The archive's checksum is 11% of the protocol thread, which is half idle. It was not moved to the shards.
+
+## Watcher counts
+
+A camera took the largest count that any gateway reported, and a peer's subscription counted as at most one watcher. So 50
+players of `live.ts` at another gateway ranked below two dispatchers. A sum at the camera would count some twice, and miss
+the gateways that it has no route to. Each subscribing gateway now tells the source how many it serves.

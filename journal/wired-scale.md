@@ -62,4 +62,4 @@ concentrate on a few cameras, and each gateway that a viewer follows costs 20 he
 
 By extrapolation the decoder thread saturates near 1,600 cameras, and the protocol thread at 2,000 to 2,500. The latter's
 profile is flat: 26% kernel, 11% frame MACs, 8% allocation, and no other function above 4%. So 3,000 cameras need a decoder
-sharded by camera, and the mesh endpoint on a thread of its own. Neither is built.
+sharded by camera, and the mesh endpoint on a thread of its own. Both were [built later](gateway.md#thousands-of-cameras).
