@@ -24,15 +24,40 @@ A packet to a camera follows one recorded route, and waits out each fade on it. 
 | --- | --- | --- | --- |
 | 1 | 1 | 80 to 85 | 130 to 135 |
 | 1 | 4 | 85 to 90 | 125 to 135 |
-| 4 (chosen) | 4 | 60 to 65 | 90 to 100 |
-| 8 | 8 | 55 to 60 | 75 to 85 |
+| 4 | 4 | 60 to 65 | 90 to 100 |
+| 8 (chosen) | 8 | 55 to 60 | 75 to 85 |
 
-Other routes for the retransmissions alone gain nothing. Eight copies gain 15 ms for twice the burst at the highest
-priority. A bare chain has no other route: with 5 to 40% loss a link and one copy, the command alone took 120 ms at the
+Other routes for the retransmissions alone gain nothing. Four copies were chosen first, for the smaller burst at the highest
+priority; the target below needed the 15 ms that eight gain. A bare chain has no other route: with 5 to 40% loss a link and one copy, the command alone took 120 ms at the
 median and 335 ms at p95, so a chain like that cannot meet 400 ms from click to picture.
 
-From a click to the moved picture in Chromium, one run of `npm --prefix web run bench:steering` with 100 clicks gave 327 ms
-at the median and 430 ms at p95, which misses the 400 ms. The shortest route had 12 hops, and those in use a median of 13.
+## From a click to the moved picture
+
+`npm --prefix web run bench:steering` measures it from Chromium's pixels. The shortest route has 12 hops, and those in use a
+median of 13. The first figure was 430 ms at p95, against a target of 400. A trace of each frame's capture, arrival and
+decoding showed that the browser takes about 25 ms and the command about 85. The rest is the video's way back, and a moving
+picture was about 85 ms older than a static one.
+
+The first guess was the shared 32-core host, but a raised priority changed nothing. Nor was it the frames' size: a synthetic
+source of 2.5 Mbit/s arrived as fast as the static picture (143 and 146 ms at the median in `up`; 110 in `simulate`). The demo's
+camera drew and encoded on its node's protocol thread, which a node with an RTSP camera never does. By reading, that delays
+its acks, and the pacer counts the time as a queue in the radio.
+
+| change, each adding to the last | clicks | median, ms | p95, ms | load average |
+| --- | --- | --- | --- | --- |
+| None | 60, 30 | 345, 351 | 457, 459 | 24 to 49 |
+| Raised priority | 40 | 367 | 502 | 35 to 146 |
+| Draw and encode on another thread | 40 | 324 | 380 | 77 to 216 |
+| A stricter measurement, see below | 100 | 333 | 417 | up to 190 |
+| Draw no hidden rows, with `-O3` (6 ms instead of 19); eight copies of a command | 100 | 304 | 392 | 108 to 149 |
+| With the smoke; seeds 1 to 4 | 100 each | 303, 279, 306, 293 | 373, 348, 383, 359 | 12 to 87 |
+
+The trace also showed an `expectedDisplayTime` before the picture had been written to its track, so the earlier rows are too
+low. The benchmark now takes the later of that time and its callback's. One further run, on seed 2, never got its first
+click target, for a reason that 26 repetitions did not show.
+
+The margin is small, and the camera is simulated: a real one's ONVIF service, motors and encoder come on top. What is left
+is mostly link retries, since a frame waits for its slowest packet. Sending a steered camera's packets by two routes was not tried.
 
 ## ONVIF
 
@@ -44,4 +69,5 @@ use behind a login check of their own. It does not validate arguments, and no ph
 ## The demo
 
 A looped file cannot move, so each demo camera draws and encodes 720p live. That takes about 0.17 core a camera, and the
-default fell from three cameras a core to two.
+default fell from three cameras a core to two. Every camera draws the smoke of one fire at its true bearing, so a browser
+test can go from the pixels to a position; one run was 100 m off at 17 and 21 km.
