@@ -160,6 +160,9 @@ frames. With it, the unchanged gateway carried 1,200 cameras, and lost half of t
 - **TLS** to three archive nodes took 0.78 of the one wired thread at 1,200 cameras. With a thread for each, it takes 0.32
   of each. Loopback connections are not encrypted, so earlier measurements on one host had missed this limit.
 
+A small gateway pays for the threads. With 400 cameras it took 1.20, 1.12 and 1.20 cores instead of 1.10, 1.04 and 1.05,
+and 16 MiB more. Its protocol thread, which limits the viewers, fell from 0.40 to 0.16 cores.
+
 ThreadSanitizer reported nothing in this benchmark with reloads, or in `up` with a pause, a kill and a radio failure.
 
 ### Not kept
