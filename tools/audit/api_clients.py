@@ -20,6 +20,7 @@ BLOCK_HEADER = struct.Struct("<IQQ8xq4xH?3x")
 HEARTBEAT, STREAM_BLOCK, STALL_NOTICE, ARCHIVE_BLOCK, ARCHIVE_PAGE_END = 4, 5, 6, 7, 8
 CAUSE_SLOW_CONNECTION = 4
 TS_PACKET_BYTES = 188
+MAX_SNAPSHOT_AGE_S = 4
 
 
 @dataclass(frozen=True)
@@ -328,9 +329,9 @@ class Clients:
     async def fetch_snapshots(self, gateway: int) -> None:
         for camera in itertools.cycle(range(self.camera_count)):
             request_time = time.monotonic()
-            url = f"{self.gateways[gateway]}/api/v1/cameras/{camera}/snapshot.jpg?max_age_s=4&width=64"
+            url = f"{self.gateways[gateway]}/api/v1/cameras/{camera}/snapshot.jpg"
             with suppress(*CONNECTION_ERRORS):
-                async with self.session.get(url) as response:
+                async with self.session.get(url, params={"max_age_s": MAX_SNAPSHOT_AGE_S, "width": 64}) as response:
                     if response.status == 200:
                         self.record.snapshots.append(Snapshot(
                             camera, request_time, parse_utc(response.headers["Ridgeline-Capture-Time"]),

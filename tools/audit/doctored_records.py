@@ -28,7 +28,8 @@ def generate_media_edits(record: Record) -> Iterator[Edit]:
     yield "no picture", MediaChecker.check_freezes, "slow_reroute", {
         "media": [event for event in record.media if event.block.camera != early.block.camera]}
 
-    blocks = [event for event in record.media if event.is_substream and event.is_complete and event.block.camera == 0]
+    blocks = [event for event in record.media
+              if event.is_substream and event.is_complete and not event.is_recovered and event.block.camera == 0]
     yield "substream as main stream", check, "corrupt", {"media": [replace(blocks[0], is_substream=False)]}
     yield "silent gap in the substream", check, "unreported_missing", {
         "media": [blocks[0], replace(blocks[2], block=replace(blocks[2].block, id=blocks[0].block.id + 1))]}

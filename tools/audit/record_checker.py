@@ -13,7 +13,7 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
-from api_clients import CAUSE_SLOW_CONNECTION, ArchiveRead, Block, LiveEvent, Record
+from api_clients import CAUSE_SLOW_CONNECTION, MAX_SNAPSHOT_AGE_S, ArchiveRead, Block, LiveEvent, Record
 from rtsp_camera import FrameId
 
 # Allows for scheduling delays between the source's write and the camera node's read, and in the audit's clients.
@@ -188,7 +188,7 @@ class RecordChecker:
                     self.report("late", time, stream.camera, f"{stream.kind} has {frame} at an age of {age_s:.2f} s")
 
     def check_snapshots(self) -> None:
-        """A snapshot is at least as young as its header says."""
+        """A snapshot is at least as young as its header says, and as the request demands."""
         keyframe_blocks: dict[int, list[Block]] = defaultdict(list)
         for block in self.list_blocks():
             keyframe_blocks[block.camera] += [block] if block.is_keyframe else []
@@ -197,6 +197,9 @@ class RecordChecker:
             ages_s = [snapshot.request_time - self.get_capture_time(block) for block in keyframe_blocks[snapshot.camera]
                       if abs(block.capture_utc - snapshot.capture_utc) < 0.002]
             self.figures["snapshots_checked"] += bool(ages_s)
+            if snapshot.age_s > MAX_SNAPSHOT_AGE_S + TOLERANCE_S:
+                self.report("stale_snapshot", snapshot.request_time, snapshot.camera,
+                            f"its age of {snapshot.age_s:.2f} s exceeds max_age_s")
             if ages_s and min(ages_s) > snapshot.age_s + TOLERANCE_S:
                 self.report("stale_snapshot", snapshot.request_time, snapshot.camera,
                             f"its age is {min(ages_s):.2f} s, not {snapshot.age_s:.2f} s")
