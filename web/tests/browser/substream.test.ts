@@ -94,9 +94,11 @@ describe("a camera with a substream", () => {
         }
         if (block && block.id > heldId && media!.isComplete) for (const sendHeld of held.splice(0)) sendHeld();
       };
+      // The camera may still be sending its substream, whose pictures fill the gaps and prove no resumption.
       const listFrames = (isMatch: (captureUtcMs: number) => boolean) =>
-        log.samples.filter(({ frameIndex, labelUtcMs }) =>
-          isMatch(labelUtcMs + 1000 - computeAgeMs(frameIndex!, labelUtcMs + 1000)),
+        log.samples.filter(
+          ({ width, frameIndex, labelUtcMs }) =>
+            width === MAIN_WIDTH && isMatch(labelUtcMs + 1000 - computeAgeMs(frameIndex!, labelUtcMs + 1000)),
         );
       await waitUntil("three GOPs have resumed before their end", async () => {
         await log.collectSamples();
