@@ -17,7 +17,7 @@ import {
   type Pose,
 } from "../map/triangulation";
 import { centerPoint, steeredCamera } from "../steering/commands";
-import { picturePoses } from "../steering/picture_pose";
+import { type PicturePose, picturePoses } from "../steering/picture_pose";
 
 /** Toward the nadir, a small error in the click or the tilt is a large one in the bearing. */
 const MAX_BEARING_TILT_DEG = 30;
@@ -52,10 +52,9 @@ function computeLevelPose({ bearing_deg, tilt_deg, field_of_view_deg }: CameraPo
   return { bearingDeg: bearing_deg, fieldOfViewDeg: (2 * Math.atan2(halfWidth, forward)) / RADIANS_PER_DEGREE };
 }
 
-/** Returns the pose of the picture on `screen`, or why it gives no bearing. */
-function findScreenPose(backend: Backend, camera: number, screen: Element, up = 0): Pose | string {
+/** Returns the level pose of a picture, or why it gives no bearing. */
+function findLevelPose(backend: Backend, camera: number, pose: PicturePose, up = 0): Pose | string {
   const name = backend.getCameraName(camera);
-  const pose = picturePoses.get(screen);
   if (pose?.moving) return `${name} is moving in this picture.`;
   if (pose && Math.abs(pose.tilt_deg) > MAX_BEARING_TILT_DEG) return `${name} is tilted too far for a bearing.`;
   if (pose) return computeLevelPose(pose, up);
@@ -67,18 +66,31 @@ function findScreenPose(backend: Backend, camera: number, screen: Element, up = 
 
 /** Marks the camera's bearing in its picture. A click takes a new one, or else steers the camera. */
 export function BearingOverlay({ camera, screen }: { camera: number; screen: Element | null }): JSX.Element | null {
+  // A component that reads signals skips its parent's renders unless a prop has changed, so this one reads none.
+  const aspectRatio = getAspectRatio(screen);
+  if (!screen || !aspectRatio) return null;
+  return <BearingLayer camera={camera} screen={screen} aspectRatio={aspectRatio} pose={picturePoses.get(screen)} />;
+}
+
+function BearingLayer(props: {
+  camera: number;
+  screen: Element;
+  aspectRatio: number;
+  pose: PicturePose;
+}): JSX.Element | null {
+  const { camera, screen, aspectRatio } = props;
   const backend = useBackend();
   const bearing = bearings.value.find((other) => other.camera === camera);
   const isActive = isBearingMode.value || steeredCamera.value === camera;
-  const aspectRatio = getAspectRatio(screen);
-  if ((!bearing && !isActive) || !screen || !aspectRatio) return null;
-  const pose = findScreenPose(backend, camera, screen);
+  if (!bearing && !isActive) return null;
+  const pose = findLevelPose(backend, camera, props.pose);
   const column = bearing && typeof pose !== "string" ? convertBearingToColumn(pose, bearing.bearingDeg) : undefined;
   const handleClick = (event: TargetedMouseEvent<HTMLElement>): void => {
     event.preventDefault();
     const { left, top, width, height } = event.currentTarget.getBoundingClientRect();
     const [fraction, up] = [(event.clientX - left) / width, (top + height / 2 - event.clientY) / width];
-    const [picturePose, levelPose] = [picturePoses.get(screen), findScreenPose(backend, camera, screen, up)];
+    const picturePose = picturePoses.get(screen);
+    const levelPose = findLevelPose(backend, camera, picturePose, up);
     if (!isBearingMode.value && picturePose) centerPoint(backend, camera, picturePose, fraction - 0.5, up);
     else if (typeof levelPose === "string") showToast(levelPose);
     else setBearing(camera, convertColumnToBearing(camera, levelPose, fraction));

@@ -5,6 +5,7 @@ import { after, before, beforeEach, describe, it } from "node:test";
 import type { Page } from "playwright-core";
 import { waitUntil } from "../support/cluster";
 import { Fixture, PixelLog, waitForTiles } from "../support/fixture";
+import { readStreamMedia, StreamProxy } from "../support/stream_proxy";
 
 const MARKUP_NAME = "<img src=x id=injected> & Peak";
 
@@ -167,6 +168,21 @@ describe("workflows", () => {
     await page.goBack();
     await page.click("text=Did you mean 45.0050, -119.9800?");
     await waitForTiles(page, [1, 0]);
+  });
+
+  it("takes a bearing in a picture that appears after the bearing mode has started", async (test) => {
+    const proxy = new StreamProxy();
+    const held: (() => void)[] = [];
+    proxy.forward = (frame, send) => (readStreamMedia(frame) ? void held.push(send) : send());
+    const page = await fixture.openConsole(test, "#/wall?cameras=0", proxy.install);
+    await waitForTiles(page, [0]);
+    await page.waitForSelector(`[data-camera="0"][data-state="stalled"]`);
+    await page.keyboard.press("b");
+    await page.waitForSelector(".bearing-bar");
+    proxy.forward = (_, send) => send();
+    for (const send of held) send();
+    await page.click(`[data-camera="0"] .bearing-overlay > div`);
+    await page.waitForSelector("text=Cañon Butte 270.0°");
   });
 
   it("locates a fire from a click on the wall and one in a magnified picture", async (test) => {
