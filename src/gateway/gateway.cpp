@@ -267,6 +267,11 @@ std::vector<RelaySnapshot> Gateway::get_relays(MonotonicTime now) const {
   return implementation_->directory.get_relays(now);
 }
 
+std::optional<UtcTime> Gateway::find_confirmed_utc(MonotonicTime now) const {
+  const MajorityClock& clock = implementation_->clock;
+  return clock.is_confirmed() ? std::optional(clock.get_utc(now)) : std::nullopt;
+}
+
 HealthSnapshot Gateway::get_health(MonotonicTime now) const {
   HealthSnapshot health{.is_ready = implementation_->is_ready,
                         .is_radio_working = implementation_->receiver->is_radio_working(now),

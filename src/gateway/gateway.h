@@ -68,6 +68,8 @@ class Gateway final : public Node {
   // The latest report of each relay to any gateway, sorted by relay.
   [[nodiscard]] std::vector<RelaySnapshot> get_relays(MonotonicTime now) const;
   [[nodiscard]] HealthSnapshot get_health(MonotonicTime now) const;
+  // The time by which footage is dated. Empty until a majority of the wired nodes has agreed on it.
+  [[nodiscard]] std::optional<UtcTime> find_confirmed_utc(MonotonicTime now) const;
 
  private:
   class Implementation;

@@ -123,6 +123,25 @@ TEST_F(ArchiveApiTest, LatestSnapshotFindsAKeyframeThatCameByBackfill) {
   EXPECT_EQ(parse_body(send_get(kCameraPath + "/snapshot.jpg?max_age_s=9"))["error"], "no_picture");
 }
 
+TEST_F(ArchiveApiTest, LatestSnapshotIsAgedByTheMajoritysClockOrNotTakenFromTheArchive) {
+  const Duration shift = gateways[0]->clock.get_utc(gateways[0]->clock.get_now()) - 1h - kFootageStart;
+  archive_blocks(move_to_epoch(make_blocks(20), 2, shift));
+  const auto expect_no_recent_picture = [&] {
+    gateways[0]->clock.utc_step = -1h + 5s;
+    EXPECT_EQ(send_get(kCameraPath + "/snapshot.jpg?max_age_s=300").result_int(), 503);
+  };
+  ASSERT_TRUE(wait_until([&] { return send_get(kCameraPath + "/snapshot.jpg?max_age_s=7200").result_int() == 200; }));
+  expect_no_recent_picture();
+  EXPECT_GE(std::stoi(send_get(kCameraPath + "/snapshot.jpg?max_age_s=7200")["Ridgeline-Age-Ms"]), 59min / 1ms);
+
+  // This boot never hears a majority.
+  stop_two_archive_nodes();
+  stop_first_gateway();
+  start_first_gateway();
+  ASSERT_TRUE(wait_until([&] { return parse_body(send_get("/api/v1/status"))["archives"][0]["up"] == true; }));
+  expect_no_recent_picture();
+}
+
 TEST_F(ArchiveApiTest, FootageOfARevokedCameraStaysReadable) {
   gateways[0]->call([&](MonotonicTime now) { gateways[0]->gateway.set_camera_keys(now, {{kDarkCamera, {}}}); });
   EXPECT_EQ(hash_video(send_get(make_range_target("export.ts", 0s, 1h)).body()), playable_hashes);

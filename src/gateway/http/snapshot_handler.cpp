@@ -51,12 +51,16 @@ class SnapshotRequest {
     if (has_recent_video) co_await wait_for_keyframe(queue, camera.gop_duration, kCachedKeyframeTimeout);
     // A keyframe that missed its live deadline reaches only the archive.
     if (!picture_ || get_age() > camera.gop_duration + kLiveDeadline) co_await search_archive(max_age);
-    if (!picture_ && !camera.stall_cause) co_await wait_for_keyframe(queue, camera.gop_duration, kNextKeyframeTimeout);
-    if (!picture_) {
+    // A picture also ages during the waits and its decoding.
+    const auto has_picture = [&] { return picture_ && get_age() <= max_age; };
+    if (!has_picture() && !camera.stall_cause)
+      co_await wait_for_keyframe(queue, camera.gop_duration, kNextKeyframeTimeout);
+    const Duration age = get_age();
+    if (!has_picture()) {
       throw HttpError(http::status::service_unavailable, "no_picture",
                       fmt::format("camera {} has sent no keyframe in the last {} s", camera.camera, max_age / 1s));
     }
-    exchange_.connection.set_header("Ridgeline-Age-Ms", std::to_string(get_age() / 1ms));
+    exchange_.connection.set_header("Ridgeline-Age-Ms", std::to_string(age / 1ms));
     co_return *std::move(picture_);
   }
 
@@ -98,9 +102,15 @@ class SnapshotRequest {
 
   // Replaces picture_ if the archive has a newer one.
   Task<> search_archive(Duration max_age) {
-    ArchiveReader& reader = open_archive();
     const MonotonicTime now = server_.get_now();
-    const UtcTime utc = server_.get_utc();
+    // Only a date gives an archived picture's age, so this gateway's own clock will not do.
+    const auto find_utc = [now](Gateway& gateway, MonotonicTime /*call_time*/) {
+      return gateway.find_confirmed_utc(now);
+    };
+    const std::optional<UtcTime> confirmed_utc = co_await server_.call_gateway(find_utc);
+    if (!confirmed_utc) co_return;
+    const UtcTime utc = *confirmed_utc;
+    ArchiveReader& reader = open_archive();
     const UtcTime oldest = picture_ ? picture_->capture_utc + 1us : utc - max_age;
     const TimelineReply timeline = co_await reader.read_timeline(oldest, utc);
     if (timeline.spans.empty()) co_return;
