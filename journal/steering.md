@@ -53,8 +53,8 @@ its acks, and the pacer counts the time as a queue in the radio.
 | With the smoke; seeds 1 to 4 | 100 each | 303, 279, 306, 293 | 373, 348, 383, 359 | 12 to 87 |
 
 The trace also showed an `expectedDisplayTime` before the picture had been written to its track, so the earlier rows are too
-low. The benchmark now takes the later of that time and its callback's. One further run, on seed 2, never got its first
-click target, for a reason that 26 repetitions did not show.
+low. The benchmark now takes the later of that time and its callback's. One further run never got its click target, which
+was a bug in the console: the overlay did not render again when the first picture came after **Steer**.
 
 The margin is small, and the camera is simulated: a real one's ONVIF service, motors and encoder come on top. What is left
 is mostly link retries, since a frame waits for its slowest packet. Sending a steered camera's packets by two routes was not tried.
