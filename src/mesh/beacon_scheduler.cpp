@@ -9,6 +9,8 @@ constexpr Duration kTriggerDelay = 6ms;
 constexpr Duration kMinInterval = 30ms;
 constexpr Duration kFirstRepeatInterval = 40ms;
 constexpr Duration kMaxInterval = 5s;
+// Nothing is routed through a camera. Its beacons only keep its clock known to the neighbors that it rarely uses.
+constexpr Duration kCameraInterval = 20s;
 
 constexpr std::uint32_t kAnnouncedDistanceChangeM = 400;
 // A price is announced when it has changed by this much, plus a quarter.
@@ -63,8 +65,7 @@ bool BeaconScheduler::poll(MonotonicTime now, bool has_route) {
   const bool is_gateway = role_ == Role::kGateway;
   if (is_gateway ? now - reception_time_ < kGatewayIdleTimeout : has_route) {
     soliciting_since_ = kNever;
-    // Nothing is routed through a camera.
-    if (role_ == Role::kCamera) deadline_ = kNever;
+    if (role_ == Role::kCamera) deadline_ = beacon_time_ + kCameraInterval;
   } else {
     soliciting_since_ = std::min(soliciting_since_, now);
     request(now, is_gateway ? kGatewaySolicitationInterval

@@ -31,6 +31,15 @@ TEST_F(KeyRotationTest, RejectsNoFrameWhilePacketsAreQueued) {
   EXPECT_TRUE(list_deliveries(PacketKind::kVideo).empty());
 }
 
+TEST_F(KeyRotationTest, AnIdleCamerasFramesDoNotFailAuthentication) {
+  boot_columns({1});
+  run_for(300s);
+  send_packet({});
+  run_for(1s);
+  EXPECT_EQ(list_deliveries(PacketKind::kVideo).size(), 1);
+  EXPECT_EQ(get_metric(get_relay_id(0), "frames_malformed_total"), 0);
+}
+
 TEST(MismatchDetectorTest, ReportsASenderWithoutAuthenticFramesEveryTenMinutes) {
   MismatchDetector detector;
   std::vector<Duration> report_times;
