@@ -19,14 +19,16 @@ constexpr Duration kIncreaseTolerance = 3ms;
 // leaves the rate about a third too high at saturation, so that the radio never idles and the corrections do the rest.
 constexpr Duration kRateDecreaseTime = 100ms;
 constexpr Duration kRateIncreaseTime = 150ms;
-// A longer correction is a stall, such as a fade that the radio retries through, and says no more about the rate.
-constexpr Duration kMaxRateCorrection = 25ms;
+// On a slow radio the acks take longer than that, so doubling takes at least the airtime of this many frames.
+constexpr int kRateIncreaseFrames = 60;
+// Per round trip. More is a stall, such as a fade that the radio retries through, and says no more about the rate.
+constexpr Duration kMaxRoundCorrection = 50ms;
 // What the radio still holds when the next batch begins, to cover a late wake-up.
 constexpr Duration kBacklogReserve = 2ms;
-// Two aggregates of 802.11. Longer batches save little more.
-constexpr Duration kMaxBatchInterval = 10ms;
-// The interval is this share of the time that frames wait in the radio anyway.
-constexpr double kBatchGain = 0.25;
+// Longer batches add more delay than the airtime that they save removes.
+constexpr Duration kMaxBatchInterval = 18ms;
+// The interval is this multiple of the delay that the model does not predict: channel access, reception and retries.
+constexpr int kBatchGain = 5;
 // Beyond this backlog, acks and probes wait too, and so merge. Otherwise they alone can saturate a gateway's radio.
 constexpr Duration kControlBacklog = 10ms;
 constexpr int kBatchIntervalSampleCount = 16;
@@ -79,26 +81,35 @@ Pacer::Prediction Pacer::record_frame(MonotonicTime now, std::size_t size_bytes)
 }
 
 void Pacer::add_delay_sample(MonotonicTime now, const Prediction& prediction, Duration excess_delay) {
+  const Duration prediction_error = prediction.send_time + excess_delay - prediction.departure_time;
   batch_interval_ +=
-      (std::min(std::chrono::duration_cast<Duration>(kBatchGain * excess_delay), kMaxBatchInterval) - batch_interval_) /
-      kBatchIntervalSampleCount;
+      (std::clamp(kBatchGain * prediction_error, 0us, kMaxBatchInterval) - batch_interval_) / kBatchIntervalSampleCount;
 
   const Duration elapsed = std::min(now - std::exchange(sample_time_, now), kMaxCatchUp);
   const bool was_limited = std::exchange(has_deferred_since_sample_, false) || defer_time_ != kNever;
   // The rate rises while it holds packets back for no queue, and whenever a frame leaves sooner than predicted.
-  if (prediction.send_time + excess_delay <
-      prediction.departure_time + (was_limited ? kIncreaseTolerance : -kIncreaseTolerance)) {
-    bytes_per_second_ *= 1 + to_seconds(elapsed) / to_seconds(kRateIncreaseTime);
+  if (prediction_error < (was_limited ? kIncreaseTolerance : -kIncreaseTolerance)) {
+    const Duration increase_time = std::max(kRateIncreaseTime, kRateIncreaseFrames * compute_airtime(kMaxFrameBytes));
+    bytes_per_second_ *= 1 + to_seconds(elapsed) / to_seconds(increase_time);
   }
   const auto earliest_idle_time =
       prediction.send_time + excess_delay - kDelayTolerance + (total_airtime_ - prediction.total_airtime);
   if (const Nanoseconds correction = earliest_idle_time - idle_time_; correction > 0ns) {
     idle_time_ = earliest_idle_time;
     total_correction_ += correction;
-    bytes_per_second_ /=
-        1 + std::chrono::duration<double>(std::min<Nanoseconds>(correction, kMaxRateCorrection)) / kRateDecreaseTime;
+    decrease_rate(now, prediction.send_time, correction);
   }
   bytes_per_second_ = std::min(std::max(bytes_per_second_, kMinBytesPerSecond), max_bytes_per_second_);
+}
+
+void Pacer::decrease_rate(MonotonicTime now, MonotonicTime send_time, Nanoseconds correction) {
+  if (send_time > round_time_) {
+    round_time_ = now;
+    round_correction_ = 0ns;
+  }
+  const Nanoseconds step = std::min(correction, kMaxRoundCorrection - round_correction_);
+  round_correction_ += step;
+  bytes_per_second_ /= 1 + std::chrono::duration<double>(step) / kRateDecreaseTime;
 }
 
 }  // namespace ridgeline

@@ -46,6 +46,7 @@ class Pacer {
   using Nanoseconds = std::chrono::nanoseconds;
 
   [[nodiscard]] Nanoseconds compute_exact_airtime(std::uint64_t airtime_bytes) const;
+  void decrease_rate(MonotonicTime now, MonotonicTime send_time, Nanoseconds correction);
 
   double max_bytes_per_second_;
   double bytes_per_second_;
@@ -61,6 +62,9 @@ class Pacer {
   // When packets last had to wait for the next batch; kNever if the last batch took them all.
   MonotonicTime defer_time_ = kNever;
   bool has_deferred_since_sample_ = false;
+  // A round trip ends when a frame that was sent after its start corrects the model.
+  MonotonicTime round_time_ = kDistantPast;
+  Nanoseconds round_correction_{};
   MonotonicTime sample_time_ = kDistantPast;
 };
 

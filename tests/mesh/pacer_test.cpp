@@ -19,5 +19,28 @@ TEST(Pacer, DoesNotPostponeABatchForAFrameThatLeavesBetweenBatches) {
   EXPECT_EQ(pacer.get_batch_time(), batch_time);
 }
 
+TEST(Pacer, BatchesOnlyForDelayThatItDidNotPredict) {
+  const auto measure_batch_interval = [](Duration unpredicted_delay) {
+    Pacer pacer(DataRate{60'000'000});
+    for (int index = 0; index < 50; ++index) {
+      const Pacer::Prediction prediction = pacer.record_frame(kStartTime, 1000);
+      pacer.add_delay_sample(kStartTime, prediction, prediction.departure_time - kStartTime + unpredicted_delay);
+    }
+    pacer.begin_batch(kStartTime + 1s);
+    pacer.record_frame(kStartTime + 1s, 1000);
+    return pacer.get_batch_time() - (kStartTime + 1s);
+  };
+  EXPECT_EQ(measure_batch_interval(0ms), 0ms);
+  EXPECT_GT(measure_batch_interval(2ms), 5ms);
+}
+
+TEST(Pacer, DecreasesItsRateOnceForAStall) {
+  Pacer pacer(DataRate{60'000'000});
+  const Pacer::Prediction prediction = pacer.record_frame(kStartTime, 1000);
+  for (Duration delay = 50ms; delay < 600ms; delay += 50ms)
+    pacer.add_delay_sample(kStartTime + delay, prediction, delay);
+  EXPECT_NEAR(pacer.get_bytes_per_second() * 8, 40e6, 1e6);
+}
+
 }  // namespace
 }  // namespace ridgeline
