@@ -31,6 +31,8 @@ class BaseDelayFilter {
     return one_way_delay - std::min(previous_min_, current_min_);
   }
 
+  [[nodiscard]] Duration get_base() const { return std::min(previous_min_, current_min_); }
+
  private:
   // Two crystals differ by at most 100 ppm.
   static constexpr int kInverseMaxDrift = 10'000;

@@ -7,11 +7,17 @@ namespace {
 // unanswered probe shows that the forward direction has failed. Waiting longer saves the remaining duplicates.
 constexpr int kUrgentProbeCount = 2;
 constexpr int kRelaxedProbeCount = 3;
-// An urgent packet that has already waited this long is resent at the first timeout, unless the route has a queue.
+// An urgent packet that has already waited this long is resent at the first timeout, unless the route has a queue, or
+// the timeout exceeds the least round trip by so much that jitter explains the silence as well as a fade.
 constexpr Duration kLateAge = 15ms;
 constexpr Duration kMaxSpeculationPrice = 15ms;
-// An answer through a common neighbor takes three or four hops instead of two.
-constexpr double kProbeGain = 1.7;
+constexpr Duration kMaxSpeculationJitter = 11ms;
+// A round trip that exceeds the least one by more is a stall. Counted in full, it would hide the next fade for as long.
+constexpr Duration kMaxExcessRoundTrip = 20ms;
+// On a long link, several probes are on their way at once.
+constexpr Duration kMaxProbeInterval = 45ms;
+// An answer through a common neighbor takes three or four hops instead of two, but is not delayed for a batch.
+constexpr double kProbeGain = 1.3;
 // After this many, a packet is resent even without budget.
 constexpr int kMaxProbeCount = 10;
 // The probe interval is at least this fraction of the silence so far, which makes the backoff exponential.
@@ -21,7 +27,7 @@ constexpr Duration kLinkTimeout = 600ms;
 // A link that is down is probed for this long. After that, the neighbor's beacons or data start the probes again.
 constexpr Duration kMaxProbeDuration = 5s;
 // A neighbor that acks later than this is short of CPU time, and more frames would only wait in its socket.
-constexpr Duration kMaxAckDelay = 30ms;
+constexpr Duration kMaxAckDelay = 45ms;
 constexpr std::size_t kMinWindowSize = 16;
 
 }  // namespace
@@ -45,8 +51,8 @@ void LinkSender::record_probe(MonotonicTime departure_time) {
   ++probe_count_;
   // The silence includes any pause of this node, during which it sent no probe.
   const Duration silence = std::min(get_silence(departure_time), is_up_ ? kLinkTimeout : kMaxProbeDuration);
-  deadline_ = departure_time + std::max(std::chrono::duration_cast<Duration>(round_trip_.get_timeout() * kProbeGain),
-                                        silence / kInverseProbeBackoff);
+  const auto interval = std::chrono::duration_cast<Duration>(round_trip_.get_timeout() * kProbeGain);
+  deadline_ = departure_time + std::max(std::min(interval, kMaxProbeInterval), silence / kInverseProbeBackoff);
 }
 
 void LinkSender::request_probe(MonotonicTime now) {
@@ -66,6 +72,7 @@ void LinkSender::handle_ack(const AckTiming& timing, const AckFrame& ack, Transm
   int received_count = 0;
   for (std::size_t bit = resolved_count; bit-- > 0; frames_.pop_front()) {
     SentFrame& frame = frames_.front();
+    abandoned_count_ -= frame.is_abandoned ? 1 : 0;
     if (bit < ack.range.span && ack.received[bit]) {
       frame.packet->is_acked = true;
       transmitter.resend_budget.record_delivery();
@@ -94,7 +101,10 @@ void LinkSender::add_delay_samples(const AckTiming& timing, const AckFrame& ack,
   if (echoed_frame) pacer.add_delay_sample(timing.now, echoed_frame->prediction, excess_delay);
   // The timer runs for the oldest unacked frame, which waited longest for this ack.
   const MonotonicTime departure_time = echoed_frame ? echoed_frame->prediction.departure_time : timing.echo_time;
-  round_trip_.add_sample(std::max(0us, timing.now - departure_time - ack.min_ack_delay) + ack.max_ack_delay);
+  base_round_trip_.add_sample(timing.now, timing.now - timing.echo_time - ack.min_ack_delay);
+  const Duration round_trip =
+      std::min(timing.now - departure_time - ack.min_ack_delay, get_base_round_trip() + kMaxExcessRoundTrip);
+  round_trip_.add_sample(std::max(0us, round_trip) + ack.max_ack_delay);
 }
 
 // Additive increase and multiplicative decrease, so that the senders to one slow node share it evenly.
@@ -111,21 +121,24 @@ void LinkSender::handle_timeout(MonotonicTime now, Duration price, Transmitter& 
   if (now < deadline_) return;
   silence_time_ = std::min(silence_time_, now);
   const bool has_failed = get_silence(now) > kLinkTimeout && probe_count_ > kRelaxedProbeCount;
+  const bool may_speculate =
+      price < kMaxSpeculationPrice && round_trip_.get_timeout() - get_base_round_trip() < kMaxSpeculationJitter;
   for (SentFrame& frame : frames_) {
     if (frame.is_abandoned) continue;
-    const bool is_late =
-        frame.is_sole_link || (now - frame.packet->origin_time > kLateAge && price < kMaxSpeculationPrice);
+    const bool is_late = frame.is_sole_link || (may_speculate && now - frame.packet->origin_time > kLateAge);
     const int min_probe_count = frame.packet->is_urgent() ? (is_late ? 0 : kUrgentProbeCount) : kRelaxedProbeCount;
     const bool is_overdue = now >= frame.prediction.departure_time + round_trip_.get_timeout();
     frame.is_abandoned = has_failed || (is_overdue && probe_count_ >= min_probe_count &&
                                         (probe_count_ >= kMaxProbeCount || transmitter.resend_budget.take_token()));
     if (!frame.is_abandoned) continue;
     transmitter.retries.push_back(frame.packet);
+    ++abandoned_count_;
     ++transmitter.speculative_resend_count;
   }
   if (!has_failed) return;
   is_up_ = false;
   frames_.clear();
+  abandoned_count_ = 0;
   if (get_silence(now) < kMaxProbeDuration) return;
   silence_time_ = deadline_ = kNever;
   probe_count_ = 0;

@@ -60,6 +60,9 @@ class LinkSender {
   [[nodiscard]] Duration get_silence(MonotonicTime now) const { return is_silent() ? now - silence_time_ : 0us; }
   [[nodiscard]] bool is_window_full() const { return frames_.size() >= window_size_; }
   [[nodiscard]] std::size_t get_unacked_count() const { return frames_.size(); }
+  // The unacked frames that have not been queued again.
+  [[nodiscard]] std::size_t get_in_flight_count() const { return frames_.size() - abandoned_count_; }
+  [[nodiscard]] Duration get_base_round_trip() const { return base_round_trip_.get_base(); }
   [[nodiscard]] LinkEstimator& get_estimator() { return estimator_; }
   [[nodiscard]] const LinkEstimator& get_estimator() const { return estimator_; }
 
@@ -94,6 +97,7 @@ class LinkSender {
 
   // Oldest first. The newest has the number sequence_.
   boost::circular_buffer_space_optimized<SentFrame> frames_{{kAckWindowSize, 16}};
+  std::size_t abandoned_count_ = 0;
   std::uint16_t sequence_ = 0;
   std::size_t window_size_ = kAckWindowSize;
   MonotonicTime window_time_ = kDistantPast;
@@ -103,6 +107,7 @@ class LinkSender {
   MonotonicTime deadline_ = kNever;
   RoundTripEstimator round_trip_;
   BaseDelayFilter base_delay_;
+  BaseDelayFilter base_round_trip_;
   LinkEstimator estimator_;
 };
 

@@ -17,9 +17,9 @@ constexpr double kPriceExponent = 10;
 constexpr Duration kFreeDelay = 8ms;
 // Fades and stale costs send packets to loaded next hops too, so a price discounts those less than the draw does.
 constexpr double kPriceCostWeight = 0.3;
-// Any neighbor of the gateway is one hop from it, so its own distance hardly matters. Counting it in full sends
+// Any neighbor of the gateway is one hop from it, so its own distance matters less. Counting it in full sends
 // everything through the few relays nearest the gateway.
-constexpr double kLastHopDistanceWeight = 0.2;
+constexpr double kLastHopDistanceWeight = 0.35;
 // A detour costs a whole hop, and a silent link probably a resend. They are equally bad when the silence begins.
 constexpr double kDetourWeight = 1e-5;
 constexpr double kSilentWeight = 1e-5;
@@ -30,6 +30,9 @@ constexpr double kRepeatedDetourWeight = 0.05;
 constexpr double kDetourDistanceScaleM = 1000;
 // A neighbor whose route is not this much shorter than the one through this node would send the packet back.
 constexpr std::uint32_t kMinDetourGainM = 20;
+// A node has at most this much airtime in flight, beyond a round trip. When its radio slows, the acks that would tell
+// the Pacer are late too, and only this limit keeps the radio's queue short meanwhile.
+constexpr Duration kMaxInFlightTime = 100ms;
 constexpr std::size_t kMaxCandidateCount = 16;
 
 // The neighbor's queue is assumed to drain at half speed until it is advertised again.
@@ -111,12 +114,14 @@ Router::NextHop Router::draw_next_hop(MonotonicTime now, const Packet& packet, D
   const std::vector<Candidate>& candidates = get_candidates(header.gateway);
   boost::container::static_vector<double, kMaxCandidateCount> cumulative_weights;
   double total_weight = 0;
+  int in_flight_count = 0;
   for (const Candidate& candidate : candidates) {
     const Neighbor& neighbor = *candidate.neighbor;
     double weight = candidate.is_detour && header.detour_count == kMaxDetourCount ? 0 : candidate.weight;
     if (candidate.is_detour)
       weight *= std::exp(-kDetourCostWeight * neighbor.find_route(header.gateway)->load_cost) *
                 std::pow(kRepeatedDetourWeight, header.detour_count);
+    in_flight_count += static_cast<int>(neighbor.sender.get_in_flight_count());
     if (neighbor.sender.is_silent()) weight *= kSilentWeight;
     // The only way on may lead back through the node that sent this packet on a detour.
     if (neighbor.id == packet.previous_hop) weight *= candidate.is_detour ? 0 : kDetourWeight * kDetourWeight;
@@ -132,6 +137,7 @@ Router::NextHop Router::draw_next_hop(MonotonicTime now, const Packet& packet, D
   const LinkSender& sender = drawn.neighbor->sender;
   // Without retries, whatever is sent into a fade is lost for good.
   if (sender.is_window_full() || (sender.is_silent() && !has_retries_)) return {};
+  if (in_flight_count * frame_time > kMaxInFlightTime + sender.get_base_round_trip()) return {};
   return {drawn.neighbor, drawn.is_detour, candidates.size() == 1};
 }
 
