@@ -173,7 +173,8 @@ MonotonicTime LiveSender::probe_block(MonotonicTime now, Entry& entry) {
   if (!block.is_finished()) return kNever;
   if (now >= entry.probe_time) {
     send_repair(now, entry, 1);
-    entry.probe_time = now + timer_.get_timeout();
+    // The interval doubles, since probes pass the queues and would otherwise grow with them.
+    entry.probe_time = now + std::max(timer_.get_timeout(), now - std::max(entry.complete_time, entry.repair_time));
   }
   return can_arrive(now, entry.header.capture_time, kMaxRepairAge) ? entry.probe_time : kNever;
 }

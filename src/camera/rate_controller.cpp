@@ -65,7 +65,8 @@ void RateController::set_conditions(MonotonicTime now, const Conditions& conditi
   const double elapsed_s = to_seconds(now - std::exchange(conditions_time_, now));
   rank_phase_ = std::fmod(rank_phase_ + elapsed_s / to_seconds(kRotationPeriod), 1);
   shed_share_ = std::lerp(is_shedding_ ? 1.0 : 0.0, shed_share_, std::exp(-elapsed_s / to_seconds(kShedMemory)));
-  if (conditions.has_overdue_block) overdue_time_ = now;
+  // Without link retries, a lost confirmation is the usual cause, and predicts no loss.
+  if (conditions.has_overdue_block && has_reliable_feedback_) overdue_time_ = now;
   if (conditions.load_cost < kIdleCost) idle_time_ = now;
 }
 

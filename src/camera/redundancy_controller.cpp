@@ -14,9 +14,9 @@ using Adaptation = Switches::Adaptation;
 // a block with little loss overtake one with much.
 constexpr Duration kPacingWindow = 1100ms;
 
-// About 0.1% of blocks then fail, a tenth of what promise 4 allows (journal/redundancy.md).
-constexpr double kDeviationCount = 3.5;
-constexpr double kKeyframeDeviationCount = 3.65;
+// At 30% loss in fades of 100 ms, 0.5% of blocks then fail, half of what promise 4 allows (journal/redundancy.md).
+constexpr double kDeviationCount = 3.1;
+constexpr double kKeyframeDeviationCount = 3.3;
 constexpr double kMaxSendRatio = 8;
 // Protects a block that is far smaller than planned.
 constexpr int kExtraSymbolCount = 1;

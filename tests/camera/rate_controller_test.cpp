@@ -27,8 +27,8 @@ Conditions make_failing_conditions(int watcher_count = 0) {
 }
 
 // Of 100 cameras that are shedding, at their next keyframe.
-int count_resuming_cameras(double load_cost, int watcher_count) {
-  Conditions conditions = make_conditions(0ms);
+int count_resuming_cameras(double load_cost, int watcher_count, Duration price = 0ms) {
+  Conditions conditions = make_conditions(price);
   conditions.load_cost = load_cost;
   conditions.watcher_count = watcher_count;
   int count = 0;
@@ -46,6 +46,33 @@ TEST(RateControllerTest, FewerCamerasResumeAsTheLoadRisesAndWatchedOnesResumeFir
   EXPECT_EQ(count_resuming_cameras(20, 0), 0);
   EXPECT_EQ(count_resuming_cameras(20, 1), 100);
   EXPECT_EQ(count_resuming_cameras(40, 1), 0);
+}
+
+TEST(RateControllerTest, FewerCamerasResumeAsThePriceRises) {
+  EXPECT_EQ(count_resuming_cameras(5, 0, 200ms), 100);
+  EXPECT_NEAR(count_resuming_cameras(5, 0, 560ms), 40, 20);
+  EXPECT_EQ(count_resuming_cameras(5, 0, kExtremePrice), 0);
+}
+
+TEST(RateControllerTest, WithoutLinkRetriesShedsForLastingLoadButNotForAFade) {
+  RateController controller({.link_retry_limit = 0}, 1);
+  controller.set_conditions(kNow, make_conditions(0ms));
+  Conditions conditions = make_conditions(kExtremePrice);
+  conditions.load_cost = 20;
+  const auto admit_keyframe = [&](Duration elapsed) {
+    controller.set_conditions(kNow + elapsed, conditions);
+    return controller.admit_main_frame(kNow + elapsed, true);
+  };
+  EXPECT_EQ(admit_keyframe(1s), Admission::kSend);
+  EXPECT_EQ(admit_keyframe(5s), Admission::kShed);
+}
+
+TEST(RateControllerTest, AllowsASmallRepairInCongestionUntilItSheds) {
+  RateController controller({}, 1);
+  controller.set_conditions(kNow, make_conditions(kExtremePrice));
+  EXPECT_TRUE(controller.may_repair(/*is_small=*/true));
+  admit_frame(controller, make_failing_conditions(), false);
+  EXPECT_FALSE(controller.may_repair(/*is_small=*/true));
 }
 
 TEST(RateControllerTest, StopsAtAnyFrameAndResumesOnlyAtAKeyframe) {
