@@ -102,6 +102,28 @@ TEST_F(ForwardingTest, ALinkThatWasSilentBeforeItsSendersPauseIsProbedPromptlyAf
   EXPECT_LT(stream_video(300ms), 50ms);
 }
 
+TEST_F(ForwardingTest, APauseAtEitherEndDoesNotLengthenALinksTimeout) {
+  for (const NodeId paused_id : {kCamera, kRelay0}) {
+    SCOPED_TRACE(to_string(paused_id));
+    boot_columns({1});
+    send_packet({});
+    run_for(2ms);
+    // The frame or its ack waits in the socket.
+    stations.at(paused_id).wake_interval = 1h;
+    run_for(3s);
+    stations.at(paused_id).wake_interval = 1ms;
+    run_for(1s);
+
+    stations.at(kGateway).deliveries.clear();
+    cut_links.emplace(kCamera, kRelay0);
+    send_packet({});
+    run_for(5ms);
+    cut_links.clear();
+    run_for(200ms);
+    EXPECT_EQ(list_deliveries(PacketKind::kVideo).size(), 1U);
+  }
+}
+
 TEST_F(ForwardingTest, AForwardFadeCostsAFewRoundTrips) {
   boot_columns({1, 2});
   stream_video(500ms);
