@@ -104,7 +104,8 @@ void LinkSender::add_delay_samples(const AckTiming& timing, const AckFrame& ack,
   base_round_trip_.add_sample(timing.now, timing.now - timing.echo_time - ack.min_ack_delay);
   const Duration round_trip =
       std::min(timing.now - departure_time - ack.min_ack_delay, get_base_round_trip() + kMaxExcessRoundTrip);
-  round_trip_.add_sample(std::max(0us, round_trip) + ack.max_ack_delay);
+  const Duration ack_delay = std::min(ack.max_ack_delay, round_trip_.get_timeout() + kMaxExcessRoundTrip);
+  round_trip_.add_sample(std::max(0us, round_trip) + ack_delay);
 }
 
 // Additive increase and multiplicative decrease, so that the senders to one slow node share it evenly.
