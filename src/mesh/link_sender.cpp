@@ -7,12 +7,14 @@ namespace {
 // unanswered probe shows that the forward direction has failed. Waiting longer saves the remaining duplicates.
 constexpr int kUrgentProbeCount = 2;
 constexpr int kRelaxedProbeCount = 3;
-// An urgent packet that has already waited this long is resent at the first timeout, unless the route has a queue, or
-// the timeout exceeds the least round trip by so much that jitter explains the silence as well as a fade.
-constexpr Duration kLateAge = 15ms;
+// A packet that has already waited this long is resent at the first timeout, unless the route has a queue, or the
+// timeout exceeds the least round trip by so much that jitter explains the silence as well as a fade.
+constexpr Duration kUrgentLateAge = 15ms;
+constexpr Duration kRelaxedLateAge = 80ms;
 constexpr Duration kMaxSpeculationPrice = 15ms;
 constexpr Duration kMaxSpeculationJitter = 11ms;
-// A round trip that exceeds the least one by more is a stall. Counted in full, it would hide the next fade for as long.
+// A round trip or ack delay that exceeds the usual one by more is a stall. Counted in full, it would hide the next
+// fade.
 constexpr Duration kMaxExcessRoundTrip = 20ms;
 // On a long link, several probes are on their way at once.
 constexpr Duration kMaxProbeInterval = 45ms;
@@ -122,12 +124,15 @@ void LinkSender::handle_timeout(MonotonicTime now, Duration price, Transmitter& 
   if (now < deadline_) return;
   silence_time_ = std::min(silence_time_, now);
   const bool has_failed = get_silence(now) > kLinkTimeout && probe_count_ > kRelaxedProbeCount;
+  const Duration jitter = round_trip_.get_timeout() - get_base_round_trip();
   const bool may_speculate =
-      price < kMaxSpeculationPrice && round_trip_.get_timeout() - get_base_round_trip() < kMaxSpeculationJitter;
+      price < kMaxSpeculationPrice && jitter < std::max(kMaxSpeculationJitter, 2 * get_base_round_trip());
   for (SentFrame& frame : frames_) {
     if (frame.is_abandoned) continue;
-    const bool is_late = frame.is_sole_link || (may_speculate && now - frame.packet->origin_time > kLateAge);
-    const int min_probe_count = frame.packet->is_urgent() ? (is_late ? 0 : kUrgentProbeCount) : kRelaxedProbeCount;
+    const bool is_urgent = frame.packet->is_urgent();
+    const bool is_late = now - frame.packet->origin_time > (is_urgent ? kUrgentLateAge : kRelaxedLateAge);
+    const bool skips_probes = (is_urgent && frame.is_sole_link) || (may_speculate && is_late);
+    const int min_probe_count = skips_probes ? 0 : is_urgent ? kUrgentProbeCount : kRelaxedProbeCount;
     const bool is_overdue = now >= frame.prediction.departure_time + round_trip_.get_timeout();
     frame.is_abandoned = has_failed || (is_overdue && probe_count_ >= min_probe_count &&
                                         (probe_count_ >= kMaxProbeCount || transmitter.resend_budget.take_token()));

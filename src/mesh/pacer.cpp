@@ -26,7 +26,7 @@ constexpr Duration kMaxRoundCorrection = 50ms;
 // What the radio still holds when the next batch begins, to cover a late wake-up.
 constexpr Duration kBacklogReserve = 2ms;
 // Longer batches add more delay than the airtime that they save removes.
-constexpr Duration kMaxBatchInterval = 18ms;
+constexpr Duration kMaxBatchInterval = 16ms;
 // The interval is this multiple of the delay that the model does not predict: channel access, reception and retries.
 constexpr int kBatchGain = 5;
 // Beyond this backlog, acks and probes wait too, and so merge. Otherwise they alone can saturate a gateway's radio.
