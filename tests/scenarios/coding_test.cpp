@@ -20,7 +20,7 @@ std::string format_links(int burst_ms, double link_loss) {
 
 TEST(Coding, DecodesAtThirtyPercentSymbolLossWithoutRetransmission) {
   // A sender pauses during a fade, so longer bursts need a higher link loss for the same symbol loss on the route.
-  for (const auto& [burst_ms, link_loss] : {std::pair{5, 0.028}, {25, 0.046}, {100, 0.078}}) {
+  for (const auto& [burst_ms, link_loss] : {std::pair{5, 0.028}, {25, 0.046}, {100, 0.07}}) {
     SCOPED_TRACE(burst_ms);
     const ScenarioRun run(kChain, {format_links(burst_ms, link_loss), "duration_s=200"});
     EXPECT_EQ(run.get_check_result().verdicts[3].status, Verdict::Status::kHolds);
@@ -29,6 +29,15 @@ TEST(Coding, DecodesAtThirtyPercentSymbolLossWithoutRetransmission) {
     EXPECT_GE(run.get_figure("/on_time_ratio"), 0.99);
     EXPECT_LE(run.get_figure("/camera_send_ratio"), 2.6);
   }
+}
+
+// Every camera loses over 30% here, so promise 4 does not apply. Its limit holds all the same.
+TEST(Coding, DecodesJustAboveThirtyPercentSymbolLossInLongFades) {
+  const ScenarioRun run(kChain, {format_links(100, 0.078), "duration_s=200"});
+  EXPECT_NE(run.get_check_result().verdicts[3].status, Verdict::Status::kViolated);
+  EXPECT_GE(run.get_figure("/route_symbol_loss/p50"), 0.26);
+  EXPECT_GE(run.get_figure("/on_time_ratio"), 0.99);
+  EXPECT_LE(run.get_figure("/camera_send_ratio"), 2.6);
 }
 
 // A camera sends less repair here, so the cases above do not imply these.
