@@ -32,7 +32,9 @@ constexpr double kDetourDistanceScaleM = 1000;
 constexpr std::uint32_t kMinDetourGainM = 20;
 // A node has at most this much airtime in flight, beyond a round trip. When its radio slows, the acks that would tell
 // the Pacer are late too, and only this limit keeps the radio's queue short meanwhile.
-constexpr Duration kMaxInFlightTime = 100ms;
+constexpr Duration kMaxInFlightTime = 15ms;
+// With fewer frames, one link in a fade would stop a slow radio.
+constexpr int kMinInFlightLimit = 16;
 constexpr std::size_t kMaxCandidateCount = 16;
 
 // The neighbor's queue is assumed to drain at half speed until it is advertised again.
@@ -137,7 +139,10 @@ Router::NextHop Router::draw_next_hop(MonotonicTime now, const Packet& packet, D
   const LinkSender& sender = drawn.neighbor->sender;
   // Without retries, whatever is sent into a fade is lost for good.
   if (sender.is_window_full() || (sender.is_silent() && !has_retries_)) return {};
-  if (in_flight_count * frame_time > kMaxInFlightTime + sender.get_base_round_trip()) return {};
+  if (in_flight_count > kMinInFlightLimit &&
+      in_flight_count * frame_time > kMaxInFlightTime + sender.get_base_round_trip()) {
+    return {};
+  }
   return {drawn.neighbor, drawn.is_detour, candidates.size() == 1};
 }
 

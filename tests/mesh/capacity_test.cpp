@@ -43,6 +43,15 @@ TEST_P(SlowRadioTest, FillsTheRadioWithoutQueueingInItAndServesWatchedVideoFirst
   EXPECT_LT(get_metric(kRelay, "frames_retried_total"), 50);
 }
 
+// After a slowdown, the acks that would show it wait behind whatever the node has sent meanwhile.
+TEST_P(SlowRadioTest, SendsFewFramesWhileAcksAreLate) {
+  overload_relay(3s);
+  const double forwarded_count = get_metric(kRelay, "frames_forwarded_total");
+  stations.at(kGateway).wake_interval = 1h;
+  overload_relay(80ms);
+  EXPECT_LT(get_metric(kRelay, "frames_forwarded_total") - forwarded_count, 30);
+}
+
 TEST_P(SlowRadioTest, ThePriceFollowsTheQueueUpAndDown) {
   overload_relay(3s);
   const Route& route = *get_mesh_node(kCamera).get_routing_table().find_route(0);
