@@ -86,3 +86,8 @@ links, at a send ratio of 1.19.
 
 Statuses every 200 ms while unanswered, to learn of a step to 60% loss sooner: the mean gap over 20 seeds went from 3.7 to
 3.6 s. Most of the delay is the 2.6 s for which the gateway counts a block's symbols.
+
+## With 500 ms blocks
+
+The margin is now 3.1 deviations, and 3.3 for keyframes. At 3.5 the chain with 100 ms fades exceeded its send ratio of 2.6.
+On six seeds with 31 to 33% symbol loss, 0.9917 to 0.9992 of the blocks are on time, at a ratio of 2.37 to 2.68.
