@@ -108,6 +108,7 @@ class Camera final : public Node {
     const GatewayClient& client = uplink_.gateway_client;
     return {.price = client.get_route().price,
             .load_cost = client.get_route().load_cost,
+            .cpu_delay = client.get_route().cpu_delay,
             .is_connected = client.is_connected(),
             .watcher_count = client.get_watcher_count(now),
             .is_substream_requested = client.is_substream_requested(now),

@@ -20,4 +20,12 @@ struct CodingPlan {
   [[nodiscard]] bool is_paced() const { return pacing_window > 0us; }
 };
 
+// How the source symbols of a block that is not paced leave while it fills.
+struct BurstPolicy {
+  // Each burst covers at least this much video. A relay's CPU time and its acks follow the bursts, not their bytes.
+  Duration interval{};
+  // A burst ends with a whole frame, at the cost of a short symbol. Otherwise a large frame is spread over the block.
+  bool is_flushed = false;
+};
+
 }  // namespace ridgeline

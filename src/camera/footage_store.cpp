@@ -109,7 +109,7 @@ void FootageStore::send_backfill(MonotonicTime now, const Block& block) {
   backfill_attempt_ = backfill_attempt_ % kMaxAttempt + 1;
   OutgoingBlock outgoing(uplink_.make_sealer(block.header, backfill_attempt_, media_size), plan, now);
   outgoing.append_segment({block.media.view(), block.header.frame_count, block.header.duration, 0us, true}, media_size,
-                          false);
+                          {});
   const std::uint64_t previous_bytes = backfill_bytes_;
   outgoing.send_due_symbols(now, false,
                             uplink_.make_sink(now, uplink_.gateway_client.get_primary().value(),

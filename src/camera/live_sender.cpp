@@ -40,7 +40,7 @@ void LiveSender::open_block(MonotonicTime now, const Opening& opening) {
 void LiveSender::append_segment(const MediaSegment& segment, std::size_t estimated_media_size) {
   Entry& entry = entries_.back();
   entry.header.duration = segment.duration;
-  entry.block.value().append_segment(segment, estimated_media_size, get_packet_class(entry).is_low_latency);
+  entry.block.value().append_segment(segment, estimated_media_size, uplink_.rate_controller.get_burst_policy());
 }
 
 bool LiveSender::has_room(const VideoFrame& frame) const {

@@ -7,16 +7,11 @@
 namespace ridgeline {
 namespace {
 
-struct Pacing {
-  Duration interval;
-  // This many available symbols leave in an interval, however few the even share is.
-  std::size_t min_burst_count;
-};
 // Short against the pacing window, and long enough that relays handle several frames per wake-up.
-constexpr Pacing kWindowPacing{33ms, 0};
-// Just under a frame interval at 30 frames a second, so that a frame never waits for the previous one's burst.
-constexpr Pacing kFillPacing{30ms, 8};
-// A larger frame is paced even if it is flushed, since it would overflow the relays' queues.
+constexpr Duration kPacingInterval = 33ms;
+// A burst may exceed its even share by this much, so that frames of ordinary size leave whole.
+constexpr std::size_t kBurstMarginCount = 8;
+// A larger burst is spread even if it is flushed, since it would overflow the relays' queues.
 constexpr std::size_t kMaxFlushedCount = 192;
 
 }  // namespace
@@ -24,15 +19,24 @@ constexpr std::size_t kMaxFlushedCount = 192;
 OutgoingBlock::OutgoingBlock(BlockSealer sealer, const CodingPlan& plan, MonotonicTime end_time)
     : sealer_(std::move(sealer)), plan_(plan), end_time_(end_time) {}
 
-void OutgoingBlock::append_segment(const MediaSegment& segment, std::size_t estimated_media_size, bool is_flushed) {
+void OutgoingBlock::append_segment(const MediaSegment& segment, std::size_t estimated_media_size,
+                                   const BurstPolicy& policy) {
   sealer_.append_segment(segment);
   is_closed_ = segment.is_last;
-  if (is_flushed && !plan_.is_paced()) {
-    sealer_.pad_symbol(plan_.symbol_size);
-    const std::size_t filled_count = sealer_.get_sealed().size() / plan_.symbol_size;
-    if (filled_count - sent_count_ <= kMaxFlushedCount) flushed_count_ = filled_count;
-  }
+  const bool ends_burst = !plan_.is_paced() && segment.duration - released_duration_ >= policy.interval;
+  if (ends_burst && policy.is_flushed) sealer_.pad_symbol(plan_.symbol_size);
   estimated_size_ = std::max(sealer_.get_sealed().size(), is_closed_ ? 0 : estimated_media_size);
+  if (ends_burst) release_burst(segment.duration, policy.is_flushed);
+}
+
+void OutgoingBlock::release_burst(Duration block_duration, bool is_flushed) {
+  const std::size_t filled_count = sealer_.get_sealed().size() / plan_.symbol_size - released_count_;
+  const Duration elapsed = block_duration - released_duration_;
+  const std::size_t even_count = (count_source_symbols() - released_count_) * elapsed /
+                                 std::max({1us, elapsed, kBlockDuration - released_duration_});
+  const bool is_whole = is_flushed && filled_count <= kMaxFlushedCount;
+  released_count_ += is_whole ? filled_count : std::min(filled_count, even_count + kBurstMarginCount);
+  released_duration_ = block_duration;
 }
 
 bool OutgoingBlock::has_room(std::size_t frame_size) const {
@@ -52,23 +56,17 @@ std::size_t OutgoingBlock::count_planned_symbols() const {
   return std::max(sent_count_, count + plan_.extra_symbol_count);
 }
 
-// Spreads the unsent symbols evenly, so that one fade hits few of them and a large frame stays out of relays' queues.
+// A paced block spreads its unsent symbols evenly, so that one fade hits few of them.
 std::size_t OutgoingBlock::count_due_symbols(MonotonicTime now, bool is_held) {
-  std::size_t end_id = sealer_.get_sealed().size() / plan_.symbol_size;
+  std::size_t end_id = plan_.is_paced() ? sealer_.get_sealed().size() / plan_.symbol_size : released_count_;
   if (is_closed_) end_id = is_held ? count_source_symbols() - 1 : count_planned_symbols();
   const std::size_t available_count = std::max(end_id, sent_count_) - sent_count_;
-  if (!plan_.is_paced() && (is_closed_ || end_id <= flushed_count_)) {
-    deadline_ = kNever;
-    return available_count;
-  }
+  if (!plan_.is_paced()) return available_count;
   if (deadline_ != kNever && now < deadline_) return 0;
 
-  const Pacing& pacing = plan_.is_paced() ? kWindowPacing : kFillPacing;
-  const auto interval_count = static_cast<std::size_t>(std::max<std::int64_t>(1, (end_time_ - now) / pacing.interval));
-  const std::size_t even_count = (count_planned_symbols() - sent_count_ + interval_count / 2) / interval_count;
-  const std::size_t count = std::min(available_count, std::max(pacing.min_burst_count, even_count));
-  deadline_ = plan_.is_paced() || count < available_count ? now + pacing.interval : kNever;
-  return count;
+  const auto interval_count = static_cast<std::size_t>(std::max<std::int64_t>(1, (end_time_ - now) / kPacingInterval));
+  deadline_ = now + kPacingInterval;
+  return std::min(available_count, (count_planned_symbols() - sent_count_ + interval_count / 2) / interval_count);
 }
 
 void OutgoingBlock::send_due_symbols(MonotonicTime now, bool is_held, const SymbolSink& sink) {

@@ -15,8 +15,7 @@ class OutgoingBlock {
   // The symbols are spread until `end_time`.
   OutgoingBlock(BlockSealer sealer, const CodingPlan& plan, MonotonicTime end_time);
 
-  // `is_flushed` sends the segment without waiting for a full symbol or for pacing, unless the plan is paced.
-  void append_segment(const MediaSegment& segment, std::size_t estimated_media_size, bool is_flushed);
+  void append_segment(const MediaSegment& segment, std::size_t estimated_media_size, const BurstPolicy& policy);
   // Sends the symbols that are due. `is_held` keeps back the last source symbol, so that the block cannot decode yet.
   void send_due_symbols(MonotonicTime now, bool is_held, const SymbolSink& sink);
   // Sends symbols that have not been sent before. Requires is_finished().
@@ -40,6 +39,7 @@ class OutgoingBlock {
 
  private:
   [[nodiscard]] std::size_t count_planned_symbols() const;
+  void release_burst(Duration block_duration, bool is_flushed);
   std::size_t count_due_symbols(MonotonicTime now, bool is_held);
   void send_symbol(std::size_t id, ByteView data, const SymbolSink& sink) const;
 
@@ -48,8 +48,9 @@ class OutgoingBlock {
   MonotonicTime end_time_;
   std::size_t estimated_size_ = 0;
   std::size_t sent_count_ = 0;
-  // Lower ids are exempt from pacing.
-  std::size_t flushed_count_ = 0;
+  // The symbols, and the block's duration, up to the end of the last burst.
+  std::size_t released_count_ = 0;
+  Duration released_duration_{};
   std::size_t repair_count_ = 0;
   std::uint8_t round_ = 0;
   bool is_closed_ = false;

@@ -42,6 +42,19 @@ constexpr Duration kSubstreamHold = 10s;
 // Half of the longest gap allowed, so that one lost keyframe does not exceed it.
 constexpr Duration kMaxKeyframeInterval = 5s;
 
+// A route with less CPU delay has CPU time to spare.
+constexpr Duration kFreeCpuDelay = 20ms;
+// Beyond that, bursts lengthen by this factor, and so reach a whole block before any camera sheds.
+constexpr int kBurstIntervalPerCpuDelay = 16;
+// Nobody waits for the frames of an unwatched camera. Longer bursts would queue in front of watched ones.
+constexpr Duration kUnwatchedBurstInterval = 120ms;
+// Priorities do not shorten a wait for the CPU, so no camera is spared. From the first delay, at which blocks begin to
+// be late, a camera sheds at a keyframe with a probability that rises to 1 at the second. There it sheds at any frame.
+constexpr Duration kMinShedCpuDelay = 80ms;
+constexpr Duration kMaxShedCpuDelay = 200ms;
+// Each such CPU delay makes resuming e times less likely.
+constexpr Duration kCpuDelayUnit = 35ms;
+
 constexpr Duration kBackfillPollInterval = 100ms;
 // Backfill runs at the video's rate, or at least this, and e times slower for each kBackfillCostScale of load cost.
 constexpr double kMinBackfillBytesPerSecond = 100'000;
@@ -88,14 +101,22 @@ double RateController::compute_pressure() const {
          kCostPerRank * compute_rank() - (is_watched() ? kCostPerRank + kWatchedCost : 0);
 }
 
+bool RateController::draw_cpu_shedding(bool is_keyframe) {
+  const double probability =
+      to_seconds(conditions_.cpu_delay - kMinShedCpuDelay) / to_seconds(kMaxShedCpuDelay - kMinShedCpuDelay);
+  return probability >= 1 || (is_keyframe && probability > 0 && random_.draw_bernoulli(probability));
+}
+
 RateController::Admission RateController::admit_main_frame(MonotonicTime now, bool is_keyframe) {
   if (!is_shedding_) {
     // A price is a mean over paths and bids, so a camera's own delay is the better signal, if it can measure that.
     is_shedding_ = has_reliable_feedback_
                        ? conditions_.confirmation_wait > kShedDelay && is_congested()
                        : is_keyframe && now - idle_time_ > kMaxFadeDuration && compute_pressure() > kShedPressure;
+    is_shedding_ = is_shedding_ || draw_cpu_shedding(is_keyframe);
   } else if (is_keyframe) {
-    is_shedding_ = !random_.draw_bernoulli(std::exp(-compute_pressure()));
+    const double cpu_pressure = to_seconds(conditions_.cpu_delay) / to_seconds(kCpuDelayUnit);
+    is_shedding_ = !random_.draw_bernoulli(std::exp(-std::max(0.0, compute_pressure()) - cpu_pressure));
   }
   if (is_keyframe && take_essential_keyframe(now)) return Admission::kSendEssential;
   return is_shedding_ ? Admission::kShed : Admission::kSend;
@@ -115,12 +136,18 @@ bool RateController::take_essential_keyframe(MonotonicTime now) {
 bool RateController::is_congested() const { return conditions_.price > kCongestedPrice; }
 
 PacketClass RateController::make_live_class(Priority priority) const {
-  return {.priority = priority, .bid = std::chrono::floor<Bid>(compute_bid()), .is_low_latency = is_watched()};
+  return {.priority = priority, .bid = std::chrono::floor<Bid>(compute_bid())};
 }
 
 PacketClass RateController::get_main_class(bool is_essential) const {
   if (is_essential) return make_live_class(Priority::kEssential);
   return make_live_class(is_watched() ? Priority::kWatched : Priority::kNormal);
+}
+
+BurstPolicy RateController::get_burst_policy() const {
+  return {.interval = std::max(kBurstIntervalPerCpuDelay * (conditions_.cpu_delay - kFreeCpuDelay),
+                               is_watched() ? 0us : kUnwatchedBurstInterval),
+          .is_flushed = is_watched()};
 }
 
 bool RateController::is_substream_needed(bool is_main_stream_intact) const {
@@ -137,9 +164,9 @@ bool RateController::may_repair(bool is_small) const {
 bool RateController::poll_backfill(MonotonicTime now) {
   if (now < backfill_deadline_) return false;
   backfill_deadline_ = now + kBackfillPollInterval;
-  const bool has_spare_airtime =
-      conditions_.price <= kMaxBackfillPrice && !is_shedding_ && !conditions_.has_overdue_block;
-  return conditions_.is_connected && has_spare_airtime &&
+  const bool has_spare_capacity = conditions_.price <= kMaxBackfillPrice && conditions_.cpu_delay <= kFreeCpuDelay &&
+                                  !is_shedding_ && !conditions_.has_overdue_block;
+  return conditions_.is_connected && has_spare_capacity &&
          (now - save_time_ < kMaxSaveInterval || now - backfill_time_ >= kBackfillProbeInterval);
 }
 

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "camera/coding_plan.h"
 #include "core/random.h"
 #include "mesh/switches.h"
 #include "wire/radio_frame.h"
@@ -13,19 +14,19 @@ struct PacketClass {
   PacketKind kind = PacketKind::kVideo;
   Priority priority = Priority::kNormal;
   Bid bid{};
-  // Each frame leaves at once and whole, at the cost of a short symbol.
-  bool is_low_latency = false;
 };
 
 // All of a camera's sending policy. Relays serve the highest bids first, so overload delays only the lowest. A camera
 // sheds its main stream when its blocks are too slow, and resumes with a probability that falls with the route's load.
 // It sends its substream while the main stream may not be arriving. Backfill takes only spare airtime.
+// When its route is short of CPU time, it first sends in longer bursts, and then sheds.
 class RateController {
  public:
   struct Conditions {
     // Of the route to the primary gateway.
     Duration price{};
     double load_cost = 0;
+    Duration cpu_delay{};
     // The primary gateway is reachable and answers.
     bool is_connected = false;
     int watcher_count = 0;
@@ -57,6 +58,8 @@ class RateController {
   // A relay on the route is saturated, so queues rather than the radio explain a missing block.
   [[nodiscard]] bool is_congested() const;
   [[nodiscard]] PacketClass get_main_class(bool is_essential) const;
+  // For both streams.
+  [[nodiscard]] BurstPolicy get_burst_policy() const;
 
   // Whether to send the substream, given whether viewers can decode the main stream.
   [[nodiscard]] bool is_substream_needed(bool is_main_stream_intact) const;
@@ -79,6 +82,7 @@ class RateController {
   [[nodiscard]] Duration compute_bid() const;
   // The route's load beyond what this camera tolerates. Each unit makes resuming e times less likely.
   [[nodiscard]] double compute_pressure() const;
+  bool draw_cpu_shedding(bool is_keyframe);
   [[nodiscard]] PacketClass make_live_class(Priority priority) const;
   bool take_essential_keyframe(MonotonicTime now);
 

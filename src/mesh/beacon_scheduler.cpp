@@ -17,6 +17,8 @@ constexpr std::uint32_t kAnnouncedDistanceChangeM = 400;
 constexpr Duration kAnnouncedPriceChange = 15ms;
 constexpr double kAnnouncedCostChange = 2;
 constexpr Duration kPriceInterval = 250ms;
+// A beacon wakes every neighbor, which deepens a CPU shortage. Acks still carry the price over the links in use.
+constexpr int kPriceIntervalPerCpuDelay = 50;
 
 // A node without a route solicits at 1 / kInverseSolicitationBackoff of the time that it has lacked one.
 constexpr Duration kMinSolicitationInterval = 150ms;
@@ -57,7 +59,7 @@ void BeaconScheduler::announce_changes(MonotonicTime now, const RoutingTable::Ro
   if (!has_same_topology(routes, announced_routes_, kAnnouncedDistanceChangeM)) {
     trigger(now);
   } else if (!std::ranges::equal(routes, announced_routes_, has_same_price)) {
-    request(now, kPriceInterval);
+    request(now, std::max(kPriceInterval, kPriceIntervalPerCpuDelay * routes.front().cpu_delay));
   }
 }
 

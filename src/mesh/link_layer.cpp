@@ -153,8 +153,10 @@ bool LinkLayer::handle_body(const Reception& reception, const AckFrame& frame) {
   if (subtract_link_times(reception.send_time, neighbor.ack_link_time) < 0us) return false;
   neighbor.ack_link_time = reception.send_time;
 
+  // The socket is read before any timeout is handled, so an ack's wait in it need not lengthen the timeout.
+  ack_arrival_time_ = std::max(ack_arrival_time_, reception.arrival_time);
   const LinkSender::AckTiming timing{
-      .now = reception.now,
+      .now = ack_arrival_time_,
       .echo_time = reception.now - subtract_link_times(get_link_time(reception.now), frame.echo_time),
       .one_way_delay =
           subtract_link_times(reception.send_time - neighbor.base_link_offset, frame.echo_time) - frame.min_ack_delay};

@@ -108,6 +108,8 @@ class LinkLayer {
   std::vector<NodeId> neighbor_ids_;
   std::vector<Neighbor*> active_neighbors_;
   std::uint8_t beacon_sequence_ = 0;
+  // Of the latest ack on any link. The pacer needs a time that never decreases.
+  MonotonicTime ack_arrival_time_ = kDistantPast;
   Counters counters_;
   MismatchDetector mismatch_detector_;
   decltype(NodeContext::log_warning) log_warning_;

@@ -7,16 +7,20 @@
 
 namespace ridgeline {
 
-// Smooths a node's queueing delay and the share of time that its radio is busy.
+// Smooths a node's queueing delay, its wait for the CPU, and the share of time that its radio is busy.
 class LoadMeter {
  public:
-  // `busy_time` counts from boot.
-  void add_sample(MonotonicTime now, Duration queue_delay, Duration busy_time) {
+  // `socket_delay` is the longest wait of a frame since the last sample. `busy_time` counts from boot.
+  void add_sample(MonotonicTime now, Duration socket_delay, Duration queue_delay, Duration busy_time) {
     const double elapsed_s = to_seconds(now - std::exchange(sample_time_, now));
     const double window_s = elapsed_s + to_seconds(kSmoothingTime);
     // A sample after a long sleep says nothing about that sleep.
     const Duration delay = std::min(std::exchange(queue_delay_, queue_delay), queue_delay);
     price_s_ += (to_seconds(delay) - price_s_) * elapsed_s / window_s;
+    // A wait in the socket does describe the time before it, for as long as it lasted.
+    const double socket_s = to_seconds(std::clamp(socket_delay, 0us, kMaxSocketDelay));
+    socket_delay_s_ += (socket_s * std::min(socket_s, elapsed_s) - socket_delay_s_ * elapsed_s) /
+                       (elapsed_s + to_seconds(kSocketSmoothingTime));
     utilization_ +=
         (to_seconds(busy_time - std::exchange(busy_time_, busy_time)) - utilization_ * elapsed_s) / window_s;
   }
@@ -24,13 +28,24 @@ class LoadMeter {
   // The node's price is its smoothed delay. The queue itself integrates any excess load, so no controller needs to, and
   // the price falls as soon as the queue drains. An idle hop adds nothing to a route's price.
   [[nodiscard]] Duration get_price() const { return from_seconds(price_s_); }
+  // The smoothed wait in the socket, beyond that of a node with CPU time to spare.
+  [[nodiscard]] Duration get_cpu_delay() const {
+    return std::max(0us, from_seconds(socket_delay_s_) - kFreeSocketDelay);
+  }
   [[nodiscard]] double get_utilization() const { return std::min(utilization_, 1.0); }
 
  private:
   // Longer than the burst of a keyframe.
   static constexpr Duration kSmoothingTime = 120ms;
+  // Cameras may send as rarely as once per block.
+  static constexpr Duration kSocketSmoothingTime = 500ms;
+  // The longest tick of the runtime.
+  static constexpr Duration kFreeSocketDelay = 4ms;
+  // A longer wait is a pause of the process, which says nothing about its load.
+  static constexpr Duration kMaxSocketDelay = 100ms;
 
   double price_s_ = 0;
+  double socket_delay_s_ = 0;
   double utilization_ = 0;
   Duration queue_delay_{};
   Duration busy_time_{};

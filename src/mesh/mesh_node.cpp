@@ -90,7 +90,7 @@ void MeshNode::enqueue_retries(MonotonicTime now) {
 
 MonotonicTime MeshNode::poll(MonotonicTime now) {
   ++counters_.polls;
-  load_.add_sample(now, get_queue_delay(now), links_.get_pacer().get_busy_time());
+  load_.add_sample(now, socket_delay_, get_queue_delay(now), links_.get_pacer().get_busy_time());
   const MonotonicTime batch_time = links_.get_pacer().get_batch_time();
   if (now < batch_time) {
     socket_delay_ = 0us;

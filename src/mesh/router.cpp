@@ -151,6 +151,7 @@ void Router::update_costs(Route& route, const LoadMeter& own_load) const {
   double total_weight = total_score;
   double total_price_weight = total_score;
   double weighted_price_s = 0;
+  double weighted_cpu_delay_s = 0;
   for (const Candidate& candidate : get_candidates(route.gateway)) {
     // A detour's costs may include this node's, and would feed back into them.
     if (candidate.is_detour) continue;
@@ -161,8 +162,10 @@ void Router::update_costs(Route& route, const LoadMeter& own_load) const {
     const double price_weight = candidate.weight * std::exp(-kPriceCostWeight * offer.load_cost);
     total_price_weight += price_weight;
     weighted_price_s += price_weight * to_seconds(offer.price);
+    weighted_cpu_delay_s += price_weight * to_seconds(offer.cpu_delay);
   }
   route.price = std::max(0us, own_load.get_price() - kFreeDelay) + from_seconds(weighted_price_s / total_price_weight);
+  route.cpu_delay = own_load.get_cpu_delay() + from_seconds(weighted_cpu_delay_s / total_price_weight);
   const double own_cost = kUtilizationCost * std::pow(own_load.get_utilization(), 3) +
                           kPriceExponent * std::log1p(to_seconds(own_load.get_price()) / to_seconds(kDelayScale));
   // The soft minimum of the next hops' costs.

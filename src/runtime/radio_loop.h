@@ -2,6 +2,7 @@
 
 #include "runtime/process_clock.h"
 #include "runtime/udp_radio_device.h"
+#include "runtime/wakeup_throttle.h"
 
 namespace ridgeline {
 
@@ -10,7 +11,8 @@ namespace ridgeline {
 // journal/runtime.md has the measurements.
 class RadioLoop {
  public:
-  // The references must outlive the loop. Input and deadlines are handled up to `tick_interval` late.
+  // The references must outlive the loop. Input and deadlines are handled up to `tick_interval` late, or later
+  // while the host is short of CPU time.
   RadioLoop(Node& node, UdpRadioDevice& device, const ProcessClock& clock, Duration tick_interval)
       : node_(node), device_(device), clock_(clock), tick_interval_(tick_interval) {}
 
@@ -23,6 +25,7 @@ class RadioLoop {
   UdpRadioDevice& device_;
   const ProcessClock& clock_;
   Duration tick_interval_;
+  WakeupThrottle throttle_;
   MonotonicTime node_deadline_ = kDistantPast;
   MonotonicTime idle_time_ = kDistantPast;
 };

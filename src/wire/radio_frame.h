@@ -93,6 +93,8 @@ struct RouteAdvertisement {
   float load_cost = 0;
   // The gateway is a neighbor of the advertising node.
   bool is_last_hop = false;
+  // How long packets wait for the processors of the route's nodes. No priority avoids this part of the price.
+  Duration cpu_delay{};
 };
 
 // A node's complete routing and congestion state, carried by every beacon and ack.

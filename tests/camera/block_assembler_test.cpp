@@ -31,7 +31,7 @@ std::vector<Bytes> make_payloads(const SealedBlockId& id = {.block = kBlockId}, 
   const auto sink = [&](const Symbol& symbol) { payloads.push_back(encode_symbol(symbol)); };
   for (std::uint16_t count = 1; count <= kFrameCount; ++count) {
     block.append_segment({make_random_bytes(kFrameBytes, count), count, count * 40ms, 0ms, count == kFrameCount}, 0,
-                         true);
+                         {.is_flushed = true});
     block.send_due_symbols(kNow, false, sink);
     EXPECT_EQ(payloads.size(), 2U * count);
   }

@@ -94,6 +94,45 @@ TEST(RateControllerTest, AWatchedCameraShedsOnlyIfItsOwnBlocksWaitInQueues) {
   EXPECT_EQ(admit_frame(controller, make_failing_conditions(1), true), Admission::kShed);
 }
 
+// Of 100 watched cameras on a route with spare airtime, how many send the next frame.
+int count_sending_cameras(Duration cpu_delay, bool is_keyframe, bool was_shedding = false) {
+  Conditions conditions = make_conditions(0ms);
+  conditions.cpu_delay = cpu_delay;
+  conditions.watcher_count = 1;
+  int count = 0;
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    RateController controller({}, seed);
+    if (was_shedding) admit_frame(controller, make_failing_conditions(1), false);
+    count += admit_frame(controller, conditions, is_keyframe) == Admission::kSend ? 1 : 0;
+  }
+  return count;
+}
+
+TEST(RateControllerTest, ShedsInProportionToTheCpuDelay) {
+  EXPECT_EQ(count_sending_cameras(60ms, true), 100);
+  EXPECT_NEAR(count_sending_cameras(140ms, true), 50, 15);
+  EXPECT_EQ(count_sending_cameras(140ms, false), 100);
+  EXPECT_EQ(count_sending_cameras(250ms, false), 0);
+}
+
+TEST(RateControllerTest, FewerCamerasResumeAsTheCpuDelayRises) {
+  EXPECT_EQ(count_sending_cameras(0ms, true, /*was_shedding=*/true), 100);
+  EXPECT_NEAR(count_sending_cameras(35ms, true, /*was_shedding=*/true), 37, 15);
+  EXPECT_LE(count_sending_cameras(200ms, true, /*was_shedding=*/true), 2);
+}
+
+TEST(RateControllerTest, BurstsLengthenWithoutWatchersAndWithTheCpuDelay) {
+  const auto get_interval = [](int watcher_count, Duration cpu_delay) {
+    RateController controller({}, 1);
+    controller.set_conditions(kNow, {.cpu_delay = cpu_delay, .watcher_count = watcher_count});
+    return controller.get_burst_policy().interval;
+  };
+  EXPECT_EQ(get_interval(1, 10ms), 0us);
+  EXPECT_GT(get_interval(0, 0ms), 100ms);
+  EXPECT_GT(get_interval(1, 30ms), 100ms);
+  EXPECT_GT(get_interval(1, 60ms), 500ms) << "a whole block, at a delay at which no camera sheds";
+}
+
 TEST(RateControllerTest, TheBidRisesWithWatchersAndFallsAfterShedding) {
   RateController controller({}, 1);
   Bid previous_bid = Bid::max();
@@ -172,6 +211,7 @@ TEST(RateControllerTest, BackfillUsesOnlySpareAirtimeAndProbesWhileNothingIsSave
   conditions.has_overdue_block = true;
   EXPECT_EQ(count_backfilled_blocks(conditions), 0);
   EXPECT_EQ(count_backfilled_blocks({.is_connected = false}), 0);
+  EXPECT_EQ(count_backfilled_blocks({.cpu_delay = 30ms, .is_connected = true}), 0);
 }
 
 }  // namespace

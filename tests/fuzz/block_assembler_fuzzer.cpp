@@ -20,7 +20,8 @@ void run_fuzz_input(ByteView input) {
     };
     OutgoingBlock block({{}, {BootId{1}, sequence}, {.id = {1, sequence}}, 0, 0}, {.symbol_size = 64}, kFuzzStartTime);
     for (std::uint16_t count = 1; count <= kFrameCount; ++count) {
-      block.append_segment({Bytes(50, 1), count, count * 40ms, 0ms, count == kFrameCount}, 0, sequence % 2 == 0);
+      block.append_segment({Bytes(50, 1), count, count * 40ms, 0ms, count == kFrameCount}, 0,
+                           {.is_flushed = sequence % 2 == 0});
       block.send_due_symbols(kFuzzStartTime, false, sink);
     }
     block.send_repair_symbols(3, sink);

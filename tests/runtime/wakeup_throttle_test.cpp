@@ -1,0 +1,27 @@
+#include "runtime/wakeup_throttle.h"
+
+#include <gtest/gtest.h>
+
+namespace ridgeline {
+namespace {
+
+Duration add_samples(WakeupThrottle& throttle, Duration lateness, int sample_count = 100) {
+  for (int index = 0; index < sample_count; ++index) throttle.add_sample(lateness);
+  return throttle.get_min_sleep();
+}
+
+TEST(WakeupThrottleTest, TheSleepFollowsTheLatenessUpAndDown) {
+  WakeupThrottle throttle;
+  EXPECT_EQ(add_samples(throttle, 800us), 0us);
+  EXPECT_NEAR(to_milliseconds(add_samples(throttle, 3ms)), 8, 0.5);
+  EXPECT_EQ(add_samples(throttle, 100ms), 16ms);
+  EXPECT_EQ(add_samples(throttle, 100us), 0us);
+}
+
+TEST(WakeupThrottleTest, IgnoresAPauseOfTheProcess) {
+  WakeupThrottle throttle;
+  EXPECT_EQ(add_samples(throttle, 10s, 1), 0us);
+}
+
+}  // namespace
+}  // namespace ridgeline
