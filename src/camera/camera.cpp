@@ -41,6 +41,7 @@ class Camera final : public Node {
     return std::min(deadline, uplink_.mesh.poll(now));
   }
 
+  [[nodiscard]] Duration get_route_cpu_delay() const override { return uplink_.mesh.get_route_cpu_delay(); }
   void set_mesh_keys(const MeshKeys& keys) override { uplink_.mesh.set_mesh_keys(keys); }
 
   void stop(MonotonicTime now) override {

@@ -60,6 +60,8 @@ class Node {
   // Does the work that is due and returns when it must next be called, or kNever. The runtime calls it once at boot,
   // after every batch of input, and at or after the returned deadline.
   virtual MonotonicTime poll(MonotonicTime now) = 0;
+  // How long packets wait for CPU time on this node's route to its nearest gateway.
+  [[nodiscard]] virtual Duration get_route_cpu_delay() const { return Duration::zero(); }
   // Makes durable what the node holds only in memory. It may block, and no other call follows.
   virtual void stop(MonotonicTime /*now*/) {}
   // Keeps the links and queues of a radio node.

@@ -17,7 +17,8 @@ constexpr std::uint32_t kAnnouncedDistanceChangeM = 400;
 constexpr Duration kAnnouncedPriceChange = 15ms;
 constexpr double kAnnouncedCostChange = 2;
 constexpr Duration kPriceInterval = 250ms;
-// A beacon wakes every neighbor, which deepens a CPU shortage. Acks still carry the price over the links in use.
+// A beacon wakes every neighbor, which deepens a CPU shortage. Acks still carry the routes over the links in use.
+constexpr int kMinIntervalPerCpuDelay = 8;
 constexpr int kPriceIntervalPerCpuDelay = 50;
 
 // A node without a route solicits at 1 / kInverseSolicitationBackoff of the time that it has lacked one.
@@ -39,13 +40,17 @@ Duration BeaconScheduler::add_jitter(Duration duration) {
   return std::chrono::duration_cast<Duration>(duration * random_.draw_uniform(0.75, 1.25));
 }
 
+MonotonicTime BeaconScheduler::compute_earliest_time(Duration min_interval) const {
+  return beacon_time_ + std::max(min_interval, kMinIntervalPerCpuDelay * cpu_delay_);
+}
+
 void BeaconScheduler::trigger(MonotonicTime now) {
-  interval_ = kFirstRepeatInterval;
-  deadline_ = std::min(deadline_, std::max(now + add_jitter(kTriggerDelay), beacon_time_ + kMinInterval));
+  interval_ = std::max(kFirstRepeatInterval, kMinIntervalPerCpuDelay * cpu_delay_);
+  deadline_ = std::min(deadline_, std::max(now + add_jitter(kTriggerDelay), compute_earliest_time(kMinInterval)));
 }
 
 void BeaconScheduler::request(MonotonicTime now, Duration min_interval) {
-  deadline_ = std::min(deadline_, std::max(now + kTriggerDelay, beacon_time_ + min_interval));
+  deadline_ = std::min(deadline_, std::max(now + kTriggerDelay, compute_earliest_time(min_interval)));
 }
 
 void BeaconScheduler::answer_solicitation(MonotonicTime now) { request(now, kMinSolicitationInterval); }
@@ -59,7 +64,7 @@ void BeaconScheduler::announce_changes(MonotonicTime now, const RoutingTable::Ro
   if (!has_same_topology(routes, announced_routes_, kAnnouncedDistanceChangeM)) {
     trigger(now);
   } else if (!std::ranges::equal(routes, announced_routes_, has_same_price)) {
-    request(now, std::max(kPriceInterval, kPriceIntervalPerCpuDelay * routes.front().cpu_delay));
+    request(now, std::max(kPriceInterval, kPriceIntervalPerCpuDelay * cpu_delay_));
   }
 }
 

@@ -24,8 +24,11 @@ class BeaconScheduler {
   [[nodiscard]] bool is_soliciting() const { return soliciting_since_ != kNever; }
   // False once solicitations have gone unanswered for long.
   [[nodiscard]] bool is_radio_working(MonotonicTime now) const;
+  // Of the route to the nearest gateway. Beacons become rarer as it rises.
+  void set_cpu_delay(Duration cpu_delay) { cpu_delay_ = cpu_delay; }
 
  private:
+  [[nodiscard]] MonotonicTime compute_earliest_time(Duration min_interval) const;
   void trigger(MonotonicTime now);
   // Asks for one beacon, no sooner than `min_interval` after the last.
   void request(MonotonicTime now, Duration min_interval);
@@ -33,6 +36,7 @@ class BeaconScheduler {
 
   Role role_;
   Random random_;
+  Duration cpu_delay_{};
   RoutingTable::Routes announced_routes_;
   Duration interval_{};
   MonotonicTime deadline_ = kNever;

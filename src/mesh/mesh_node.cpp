@@ -97,6 +97,7 @@ MonotonicTime MeshNode::poll(MonotonicTime now) {
     return batch_time;
   }
   const Route* const route = routing_table_.find_nearest_route();
+  beacon_scheduler_.set_cpu_delay(route ? route->cpu_delay : 0us);
   links_.handle_timeouts(now, route ? route->price : 0us);
   enqueue_retries(now);
   scheduler_.drop_expired_packets(now);
@@ -243,6 +244,11 @@ bool MeshNode::redirect_packet(MonotonicTime now, GatewayId gateway) {
 
 Duration MeshNode::get_queue_delay(MonotonicTime now) const {
   return socket_delay_ + scheduler_.get_delay() + links_.get_pacer().get_backlog(now);
+}
+
+Duration MeshNode::get_route_cpu_delay() const {
+  const Route* const route = routing_table_.find_nearest_route();
+  return route ? route->cpu_delay : 0us;
 }
 
 Advertisement MeshNode::make_advertisement(MonotonicTime now) const {

@@ -20,6 +20,7 @@ class MeshNode : public Node, private LinkLayer::Listener {
 
   void handle_frame(MonotonicTime now, MonotonicTime arrival_time, ByteView frame) override;
   MonotonicTime poll(MonotonicTime now) override;
+  [[nodiscard]] Duration get_route_cpu_delay() const override;
   void set_mesh_keys(const MeshKeys& keys) override { links_.set_keys(keys); }
   void visit_metrics(const MetricVisitor& visitor) const override;
 

@@ -21,12 +21,11 @@ void RadioLoop::run_once() {
   const UdpRadioDevice::Batch batch = device_.deliver_batch(clock_, node_);
   const MonotonicTime now = clock_.get_now();
   const Duration host_time = read_steady_clock();
-  const bool has_work = batch.has_delivered_frame || now >= node_deadline_;
-  if (has_work) node_deadline_ = node_.poll(now);
+  if (batch.has_delivered_frame || now >= node_deadline_) node_deadline_ = node_.poll(now);
   const MonotonicTime deadline = std::clamp(std::min(node_deadline_, device_.flush()), now, now + kMaxSleep);
   if (device_.get_radio().is_backlogged()) return;
 
-  const Duration min_sleep = has_work ? throttle_.get_min_sleep() : 0us;
+  const Duration min_sleep = throttle_.get_min_sleep(node_.get_route_cpu_delay());
   const auto find_tick_after = [&](Duration delay) {
     return ((host_time + std::max(delay, min_sleep)) / tick_interval_ + 1) * tick_interval_;
   };

@@ -12,7 +12,7 @@ namespace ridgeline {
 class RadioLoop {
  public:
   // The references must outlive the loop. Input and deadlines are handled up to `tick_interval` late, or later
-  // while the host is short of CPU time.
+  // while the host or the route is short of CPU time.
   RadioLoop(Node& node, UdpRadioDevice& device, const ProcessClock& clock, Duration tick_interval)
       : node_(node), device_(device), clock_(clock), tick_interval_(tick_interval) {}
 

@@ -6,16 +6,18 @@
 
 namespace ridgeline {
 
-// Limits a node's wake-ups while its host is short of CPU time, so that each one serves more frames. A node that has
-// been idle still reacts at once. journal/cpu-shortage.md has the measurements.
+// Limits a node's wake-ups while its host or its route is short of CPU time, so that each wake-up, here and at the next
+// hops, serves more frames. journal/cpu-shortage.md has the measurements.
 class WakeupThrottle {
  public:
   // `lateness` is how long after its timer the process ran, which is its wait in the host's run queue.
   void add_sample(Duration lateness) { lateness_ += (std::clamp(lateness, 0us, kMaxSleep) - lateness_) / kSampleCount; }
 
-  // The least time to sleep after a wake-up that had work.
-  [[nodiscard]] Duration get_min_sleep() const {
-    return std::clamp(kGain * (lateness_ - kFreeLateness), 0us, kMaxSleep);
+  // A fair scheduler delays only the busiest processes, so the others learn of a shortage from `route_cpu_delay`.
+  [[nodiscard]] Duration get_min_sleep(Duration route_cpu_delay) const {
+    const Duration host_sleep = kGain * (lateness_ - kFreeLateness);
+    const Duration route_sleep = (route_cpu_delay - kFreeRouteDelay) / kInverseRouteGain;
+    return std::clamp(std::max(host_sleep, route_sleep), 0us, kMaxSleep);
   }
 
  private:
@@ -24,6 +26,9 @@ class WakeupThrottle {
   static constexpr Duration kFreeLateness = 1ms;
   // Sleeping delays only the frames of busy nodes, but the run queue delays all, so most of the wait should be sleep.
   static constexpr int kGain = 4;
+  // The route's delay includes these sleeps. The gain is low enough that they end with the shortage.
+  static constexpr Duration kFreeRouteDelay = 20ms;
+  static constexpr int kInverseRouteGain = 5;
   // With retries, a block needs about 60 wake-ups in sequence. Longer sleeps would make it late.
   static constexpr Duration kMaxSleep = 16ms;
 

@@ -14,7 +14,7 @@ class CpuDelayTest : public testing::Test {
     mesh.stations.at(TestMesh::get_relay_id(0)).wake_interval = first_wake_interval;
     mesh.stations.at(TestMesh::get_relay_id(1)).wake_interval = second_wake_interval;
     mesh.run_for(4s, [&] { mesh.send_packet({}, 200); });
-    return to_milliseconds(mesh.get_mesh_node(TestMesh::kCamera).get_routing_table().find_nearest_route()->cpu_delay);
+    return to_milliseconds(mesh.get_mesh_node(TestMesh::kCamera).get_route_cpu_delay());
   }
 
   TestMesh mesh;
@@ -26,6 +26,26 @@ TEST_F(CpuDelayTest, SumsTheRelaysWaitsAndEndsWithTheShortage) {
   EXPECT_NEAR(one_relay_ms, 14, 3);
   EXPECT_GT(measure_cpu_delay_ms(20ms, 23ms), one_relay_ms + 4);
   EXPECT_EQ(measure_cpu_delay_ms(2ms, 2ms), 0);
+}
+
+TEST(BeaconSchedulerTest, AFlappingRouteCausesFewerBeaconsAsTheCpuDelayRises) {
+  const auto count_beacons = [](Duration cpu_delay) {
+    MonotonicTime now{100s};
+    BeaconScheduler scheduler(Role::kRelay, now, 1);
+    scheduler.set_cpu_delay(cpu_delay);
+    RoutingTable::Routes routes(1);
+    int count = 0;
+    for (std::uint32_t step = 0; step < 1000; ++step, now += 10ms) {
+      routes.front().distance_m = 1000 * step;
+      scheduler.announce_changes(now, routes);
+      if (!scheduler.poll(now, true)) continue;
+      scheduler.record_beacon(now, routes);
+      ++count;
+    }
+    return count;
+  };
+  EXPECT_GT(count_beacons(0ms), 250);
+  EXPECT_NEAR(count_beacons(100ms), 14, 3);
 }
 
 }  // namespace

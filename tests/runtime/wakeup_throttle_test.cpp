@@ -7,7 +7,7 @@ namespace {
 
 Duration add_samples(WakeupThrottle& throttle, Duration lateness, int sample_count = 100) {
   for (int index = 0; index < sample_count; ++index) throttle.add_sample(lateness);
-  return throttle.get_min_sleep();
+  return throttle.get_min_sleep(0us);
 }
 
 TEST(WakeupThrottleTest, TheSleepFollowsTheLatenessUpAndDown) {
@@ -16,6 +16,13 @@ TEST(WakeupThrottleTest, TheSleepFollowsTheLatenessUpAndDown) {
   EXPECT_NEAR(to_milliseconds(add_samples(throttle, 3ms)), 8, 0.5);
   EXPECT_EQ(add_samples(throttle, 100ms), 16ms);
   EXPECT_EQ(add_samples(throttle, 100us), 0us);
+}
+
+TEST(WakeupThrottleTest, APunctualNodeSleepsLongerOnARouteThatIsShortOfCpuTime) {
+  const WakeupThrottle throttle;
+  EXPECT_EQ(throttle.get_min_sleep(10ms), 0us);
+  EXPECT_EQ(throttle.get_min_sleep(70ms), 10ms);
+  EXPECT_EQ(throttle.get_min_sleep(250ms), 16ms);
 }
 
 TEST(WakeupThrottleTest, IgnoresAPauseOfTheProcess) {

@@ -40,6 +40,7 @@ class TestbedPlatform final : public Platform, private Node {
   void handle_disconnected(MonotonicTime now, NodeId peer) override;
   void handle_message(MonotonicTime now, NodeId peer, const Message& message) override;
   MonotonicTime poll(MonotonicTime now) override;
+  [[nodiscard]] Duration get_route_cpu_delay() const override { return node_->get_route_cpu_delay(); }
   void visit_metrics(const MetricVisitor& visitor) const override;
 
   NodeId id_;
