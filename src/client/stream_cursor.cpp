@@ -19,8 +19,16 @@ void append_bytes(Bytes& media, const SharedBytes& part) {
 
 }  // namespace
 
-StreamCursor::StreamCursor(MonotonicTime now, SubscriptionOptions options)
-    : options_(options), subscribe_time_(now), resume_time_(now), overdue_time_(now + kOverdueTimeout) {}
+StreamCursor::StreamCursor(MonotonicTime now, SubscriptionOptions options, BlockId first_unseen_block)
+    : options_(options),
+      subscribe_time_(now),
+      resume_time_(now),
+      overdue_time_(now + kOverdueTimeout),
+      first_unseen_block_(first_unseen_block) {}
+
+bool StreamCursor::may_be_repeated(const StreamMedia& message) const {
+  return message.block.header.id < first_unseen_block_ && message.earliest_capture_time < subscribe_time_;
+}
 
 void StreamCursor::accept_media(MonotonicTime now, const StreamMedia& message, Events& events) {
   const auto open = open_blocks_.find(message.block.header.id);
@@ -48,7 +56,7 @@ void StreamCursor::accept_frame(MonotonicTime now, const StreamMedia& message, E
   OpenBlock& open = open_blocks_[id];
   append_bytes(open.media, frame.record);
   open.capture_time = message.earliest_capture_time;
-  if (id >= next_block_) {
+  if (id >= next_block_ && !may_be_repeated(message)) {
     advance_to_block(now, message, events);
     overdue_time_ = std::min(overdue_time_, message.earliest_capture_time + kLiveDeadline);
     const Duration age = now - message.earliest_capture_time;
@@ -64,12 +72,15 @@ void StreamCursor::accept_frame(MonotonicTime now, const StreamMedia& message, E
 void StreamCursor::accept_block(MonotonicTime now, const StreamMedia& message, const Block& block, Events& events) {
   const BlockHeader& header = block.header;
   const Duration age = now - message.earliest_capture_time;
-  if (header.id < next_block_) return recover_block(block, age, events);
+  if (header.id < next_block_) {
+    if (!may_be_repeated(message)) recover_block(block, age, events);
+    return;
+  }
 
   // With few frames a second, the next block starts long after this one has arrived.
   const MonotonicTime end_time = message.earliest_capture_time + header.duration;
   // Only a block that is certainly older than the subscription may end a gap without a report.
-  if (is_priming_ && now - message.min_age < subscribe_time_) {
+  if (is_priming_ && (now - message.min_age < subscribe_time_ || may_be_repeated(message))) {
     if (priming_filter_.admit_block(header)) events.emplace_back(BlockEvent{Delivery::kPriming, block, age});
     overdue_time_ = std::max(overdue_time_, end_time + kOverdueTimeout);
   } else {

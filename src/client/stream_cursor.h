@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <map>
 #include <optional>
@@ -36,7 +37,8 @@ class StreamCursor {
   };
   using Events = std::vector<std::variant<BlockEvent, FrameEvent, MissingRange, Stall>>;
 
-  StreamCursor(MonotonicTime now, SubscriptionOptions options);
+  // Earlier subscriptions to the stream may have delivered the blocks before `first_unseen_block`.
+  StreamCursor(MonotonicTime now, SubscriptionOptions options, BlockId first_unseen_block);
 
   // The methods with `events` append to it what the application must be told.
   void accept_media(MonotonicTime now, const StreamMedia& message, Events& events);
@@ -50,6 +52,7 @@ class StreamCursor {
   [[nodiscard]] StreamPosition get_position() const;
   // Every block still to be delivered was captured at most this long ago, or is too old anyway.
   [[nodiscard]] Duration compute_lookback(MonotonicTime now) const;
+  [[nodiscard]] BlockId get_first_unseen_block() const { return std::max(first_unseen_block_, next_block_); }
   [[nodiscard]] bool is_failing_over() const { return is_failing_over_; }
 
  private:
@@ -59,6 +62,7 @@ class StreamCursor {
     int live_frame_count = 0;
   };
 
+  [[nodiscard]] bool may_be_repeated(const StreamMedia& message) const;
   void accept_frame(MonotonicTime now, const StreamMedia& message, Events& events);
   void accept_block(MonotonicTime now, const StreamMedia& message, const Block& block, Events& events);
   // Reports the blocks before that of `message`, and ends priming and any stall.
@@ -70,6 +74,7 @@ class StreamCursor {
   MonotonicTime subscribe_time_;
   MonotonicTime resume_time_;
   MonotonicTime overdue_time_;
+  BlockId first_unseen_block_;
   BlockId next_block_;
   std::map<BlockId, OpenBlock> open_blocks_;
   // Reported missing and not recovered, in order.

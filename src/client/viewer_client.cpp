@@ -24,14 +24,22 @@ class ViewerClient::Implementation {
 
   void subscribe(MonotonicTime now, CameraId camera, SubscriptionOptions options) {
     unsubscribe(camera);
-    const StreamCursor cursor(now, options);
-    const auto entry = subscriptions_.emplace(camera, Subscription{next_subscription_id_++, options, {cursor, cursor}});
+    const auto make_cursor = [&](StreamKind stream) {
+      return StreamCursor(now, options, first_unseen_blocks_[camera][stream]);
+    };
+    const auto entry = subscriptions_.emplace(
+        camera,
+        Subscription{
+            next_subscription_id_++, options, {make_cursor(StreamKind::kMain), make_cursor(StreamKind::kSubstream)}});
     route_subscription(now, camera, entry.first->second);
   }
 
   void unsubscribe(CameraId camera) {
-    if (const auto entry = subscriptions_.extract(camera))
-      selector.send(entry.mapped().connection, Unsubscribe{camera});
+    const auto entry = subscriptions_.extract(camera);
+    if (!entry) return;
+    for (const StreamKind stream : kStreamKinds)
+      first_unseen_blocks_[camera][stream] = entry.mapped().cursors[stream].get_first_unseen_block();
+    selector.send(entry.mapped().connection, Unsubscribe{camera});
   }
 
   void handle_message(MonotonicTime now, NodeId peer, const Message& message) {
@@ -222,6 +230,8 @@ class ViewerClient::Implementation {
 
   Listener& listener_;
   std::map<CameraId, Subscription> subscriptions_;
+  // Of the subscriptions that have ended.
+  std::map<CameraId, PerStream<BlockId>> first_unseen_blocks_;
   SubscriptionId next_subscription_id_ = 1;
   MonotonicTime next_tick_time_ = kDistantPast;
   bool has_connected_ = false;

@@ -97,6 +97,7 @@ class VectorRunner final : private WiredNetwork, private ViewerClient::Listener 
   void apply_input(const json& step) {
     const GatewayId index = step.value("gateway", 0);
     Gateway& gateway = gateways_.at(index);
+    if (step.contains("unsubscribe")) client_.unsubscribe(now_, kCamera);
     if (step.contains("subscribe")) {
       const json& options = step["subscribe"];
       client_.subscribe(now_, kCamera,

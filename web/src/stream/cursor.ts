@@ -70,6 +70,8 @@ export class StreamCursor {
     private readonly subscribeTimeMs: number,
     private readonly options: SubscriptionOptions,
     private nextBlock = 0n,
+    /** Earlier subscriptions to the stream may have delivered the blocks before this one. */
+    private readonly firstUnseenBlock = 0n,
   ) {
     this.resumeTimeMs = subscribeTimeMs;
     this.overdueTimeMs = subscribeTimeMs + OVERDUE_TIMEOUT_MS;
@@ -82,6 +84,10 @@ export class StreamCursor {
 
   getPosition(): StreamPosition {
     return { block: this.nextBlock, offset: this.openBlocks.get(this.nextBlock)?.sizeBytes ?? 0 };
+  }
+
+  getFirstUnseenBlock(): bigint {
+    return this.nextBlock > this.firstUnseenBlock ? this.nextBlock : this.firstUnseenBlock;
   }
 
   computeLookbackMs(nowMs: number): number {
@@ -117,6 +123,10 @@ export class StreamCursor {
     this.setStalled(cause);
   }
 
+  private mayBeRepeated(message: StreamMedia): boolean {
+    return message.block.id < this.firstUnseenBlock && message.earliestCaptureTimeMs < this.subscribeTimeMs;
+  }
+
   private acceptFrame(nowMs: number, message: StreamMedia): void {
     const { block, earliestCaptureTimeMs: captureTimeMs, captureOffsetMs } = message;
     // A block that has expired still collects its frames, since its last message will not repeat them.
@@ -125,7 +135,7 @@ export class StreamCursor {
     open.records.push(block.media);
     open.sizeBytes += block.media.length;
     open.captureTimeMs = captureTimeMs;
-    if (block.id >= this.nextBlock) {
+    if (block.id >= this.nextBlock && !this.mayBeRepeated(message)) {
       this.advanceToBlock(message);
       this.overdueTimeMs = Math.min(nowMs + OVERDUE_TIMEOUT_MS, captureTimeMs + LIVE_DEADLINE_MS);
       if (nowMs - captureTimeMs <= MAX_DELIVERY_AGE_MS && block.frameCount === open.liveFrameCount + 1) {
@@ -142,13 +152,13 @@ export class StreamCursor {
   private acceptBlock(nowMs: number, message: StreamMedia, block: Block): void {
     const event = { block, captureTimeMs: message.earliestCaptureTimeMs, captureOffsetMs: 0 };
     if (block.id < this.nextBlock) {
-      this.recoverBlock(event);
+      if (!this.mayBeRepeated(message)) this.recoverBlock(event);
       return;
     }
     // With few frames a second, the next block starts long after this one has arrived.
     const endTimeMs = event.captureTimeMs + block.durationMs;
     // Only a block that is certainly older than the subscription may end a gap without a report.
-    if (this.isPriming && nowMs - message.minAgeMs < this.subscribeTimeMs) {
+    if (this.isPriming && (nowMs - message.minAgeMs < this.subscribeTimeMs || this.mayBeRepeated(message))) {
       if (block.isKeyframe || block.id === this.nextPrimingBlock) {
         this.nextPrimingBlock = block.id + 1n;
         this.events.push({ type: "priming", ...event });

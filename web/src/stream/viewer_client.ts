@@ -60,6 +60,8 @@ const listStreams = (options: SubscriptionOptions): StreamKind[] =>
 export class ViewerClient implements ConnectionListener {
   readonly selector: GatewaySelector;
   private readonly subscriptions = new Map<number, Subscription>();
+  /** By camera, of subscriptions that have ended too. */
+  private readonly latestCursors = new Map<number, Subscription["cursors"]>();
   private readonly requests = new Map<number, ArchiveRequest>();
   private nextSubscriptionId = 1;
   private nextRequestId = 1;
@@ -84,13 +86,13 @@ export class ViewerClient implements ConnectionListener {
   subscribe(camera: number, options: SubscriptionOptions, handleEvent: StreamListener, firstBlock = 0n): Subscription {
     const nowMs = this.transport.getNowMs();
     const previous = this.subscriptions.get(camera);
+    const makeCursor = (stream: StreamKind): StreamCursor =>
+      new StreamCursor(nowMs, options, firstBlock, this.latestCursors.get(camera)?.[stream].getFirstUnseenBlock());
     const subscription: Subscription = {
       ...{ id: this.nextSubscriptionId++, camera, options, handleEvent, connection: null, location: null },
-      cursors: {
-        main: new StreamCursor(nowMs, options, firstBlock),
-        substream: new StreamCursor(nowMs, options, firstBlock),
-      },
+      cursors: { main: makeCursor("main"), substream: makeCursor("substream") },
     };
+    this.latestCursors.set(camera, subscription.cursors);
     if (previous?.connection !== this.selector.active) previous?.connection?.send({ type: "unsubscribe", camera });
     this.subscriptions.set(camera, subscription);
     this.routeSubscription(nowMs, subscription);

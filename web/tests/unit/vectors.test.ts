@@ -30,6 +30,7 @@ interface Step {
   at_ms: number;
   gateway?: number;
   subscribe?: Partial<Record<"has_early_frames" | "has_recovered_blocks" | "has_substream", boolean>>;
+  unsubscribe?: boolean;
   media?: MediaInput;
   stall?: WireCause;
   location?: number;
@@ -67,6 +68,7 @@ function describeEvent(event: StreamEvent, stream: StreamKind) {
 
 class VectorRunner {
   private nowMs = 0;
+  private cancelSubscription?: () => void;
   private subscription = 0;
   private readonly outputs: string[] = [];
   private readonly gateways: { state: string; unreachable: number[]; socket?: FakeSocket; isConnected?: boolean }[];
@@ -116,6 +118,7 @@ class VectorRunner {
 
   private applyInput(step: Step) {
     const gateway = this.gateways[step.gateway ?? 0]!;
+    if (step.unsubscribe) this.cancelSubscription?.();
     if (step.subscribe) {
       const options = {
         ...NO_OPTIONS,
@@ -124,7 +127,12 @@ class VectorRunner {
         hasRecoveredBlocks: step.subscribe.has_recovered_blocks ?? false,
         hasSubstream: step.subscribe.has_substream ?? false,
       };
-      this.client.subscribe(CAMERA, options, (event, stream) => this.outputs.push(describeEvent(event, stream)));
+      const subscription = this.client.subscribe(CAMERA, options, (event, stream) =>
+        this.outputs.push(describeEvent(event, stream)),
+      );
+      this.cancelSubscription = () => {
+        this.client.unsubscribe(subscription);
+      };
     }
     const ids = [CAMERA, this.subscription].flatMap(encodeU32);
     if (step.media) gateway.socket?.receive(encodeMedia(this.subscription, step.media));
