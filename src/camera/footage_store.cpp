@@ -81,11 +81,14 @@ MonotonicTime FootageStore::poll(MonotonicTime now) {
     log_time_ = now;
     log_losses();
   }
-  if (spool_.get_size_bytes() == 0) return kNever;
-  if (uplink_.rate_controller.poll_backfill(now)) {
-    if (const auto block = spool_.take_due_block(now, now + kBackfillRetryDelay)) send_backfill(now, *block);
+  if (!backfill_block_) {
+    if (spool_.get_size_bytes() == 0) return kNever;
+    if (uplink_.rate_controller.poll_backfill(now)) {
+      if (const auto block = spool_.take_due_block(now, now + kBackfillRetryDelay)) start_backfill(now, *block);
+    }
   }
-  return uplink_.rate_controller.get_backfill_deadline();
+  if (backfill_block_) send_backfill_symbols(now);
+  return backfill_block_ ? backfill_block_->outgoing.get_deadline() : uplink_.rate_controller.get_backfill_deadline();
 }
 
 void FootageStore::stop() {
@@ -102,19 +105,26 @@ void FootageStore::log_losses() {
                           losses.last_reason));
 }
 
-void FootageStore::send_backfill(MonotonicTime now, const Block& block) {
+void FootageStore::start_backfill(MonotonicTime now, const Block& block) {
   const std::size_t media_size = block.media.size();
   CodingPlan plan = uplink_.redundancy.make_plan(media_size, false);
-  plan.pacing_window = 0us;
+  plan.pacing_window = uplink_.rate_controller.compute_backfill_window(media_size);
   backfill_attempt_ = backfill_attempt_ % kMaxAttempt + 1;
-  OutgoingBlock outgoing(uplink_.make_sealer(block.header, backfill_attempt_, media_size), plan, now);
+  OutgoingBlock outgoing(uplink_.make_sealer(block.header, backfill_attempt_, media_size), plan,
+                         now + plan.pacing_window);
   outgoing.append_segment({block.media.view(), block.header.frame_count, block.header.duration, 0us, true}, media_size,
                           {});
-  const std::uint64_t previous_bytes = backfill_bytes_;
+  backfill_block_.emplace(
+      BackfillBlock{std::move(outgoing), uplink_.gateway_client.get_primary().value(), backfill_bytes_});
+}
+
+void FootageStore::send_backfill_symbols(MonotonicTime now) {
+  auto& [outgoing, gateway, previous_bytes] = backfill_block_.value();
   outgoing.send_due_symbols(now, false,
-                            uplink_.make_sink(now, uplink_.gateway_client.get_primary().value(),
-                                              RateController::get_backfill_class(), backfill_bytes_));
+                            uplink_.make_sink(now, gateway, RateController::get_backfill_class(), backfill_bytes_));
+  if (!outgoing.is_finished()) return;
   uplink_.rate_controller.record_backfill(now, backfill_bytes_ - previous_bytes);
+  backfill_block_.reset();
 }
 
 }  // namespace ridgeline

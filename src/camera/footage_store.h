@@ -29,10 +29,18 @@ class FootageStore {
   [[nodiscard]] std::uint64_t get_backfill_bytes() const { return backfill_bytes_; }
 
  private:
+  struct BackfillBlock {
+    OutgoingBlock outgoing;
+    GatewayId gateway = 0;
+    // backfill_bytes_ before its first symbol.
+    std::uint64_t previous_bytes = 0;
+  };
+
   void adopt_epoch(MonotonicTime now, const FeedbackMessage& feedback);
   [[nodiscard]] UtcTime get_provisional_time(MonotonicTime time) const;
   void log_losses();
-  void send_backfill(MonotonicTime now, const Block& block);
+  void start_backfill(MonotonicTime now, const Block& block);
+  void send_backfill_symbols(MonotonicTime now);
 
   NodeContext context_;
   bool is_backfill_enabled_;
@@ -42,6 +50,7 @@ class FootageStore {
   Duration provisional_offset_;
   UtcAnchor utc_anchor_;
   std::uint32_t epoch_ = 0;
+  std::optional<BackfillBlock> backfill_block_;
   std::uint8_t backfill_attempt_ = 0;
   std::uint64_t backfill_bytes_ = 0;
   std::uint64_t logged_loss_count_ = 0;

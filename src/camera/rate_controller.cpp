@@ -170,6 +170,11 @@ bool RateController::poll_backfill(MonotonicTime now) {
          (now - save_time_ < kMaxSaveInterval || now - backfill_time_ >= kBackfillProbeInterval);
 }
 
+Duration RateController::compute_backfill_window(std::size_t media_size) const {
+  const double bytes_per_second = std::max(conditions_.bytes_per_second, kMinBackfillBytesPerSecond);
+  return std::max(0us, from_seconds(static_cast<double>(media_size) / bytes_per_second) - kLiveDeadline / 2);
+}
+
 void RateController::record_backfill(MonotonicTime now, std::size_t sent_bytes) {
   const double bytes_per_second = std::exp(-conditions_.load_cost / kBackfillCostScale) *
                                   std::max(conditions_.bytes_per_second, kMinBackfillBytesPerSecond);

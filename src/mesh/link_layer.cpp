@@ -103,7 +103,7 @@ bool LinkLayer::handle_body(const Reception& reception, DataFrame& frame) {
       !neighbor.receiver.record_frame(reception.arrival_time, reception.send_time, frame.request, true)) {
     return false;
   }
-  // A camera with a route sends no beacons, so only its data can restore a link that feedback needs.
+  // A camera with a route sends few beacons, so its data must restore a link that feedback needs.
   if (!neighbor.sender.is_up()) neighbor.sender.request_probe(reception.now);
   activate(neighbor);
   listener_.handle_data(reception.now, reception.arrival_time, neighbor, frame);

@@ -135,6 +135,18 @@ TEST(Backfill, OfALongOutageAtANightBitrateCostsNoLiveVideoAndLittleAirtime) {
   EXPECT_LE(run.get_figure("/camera_send_ratio"), 1.2);
 }
 
+TEST(Backfill, SavesABlockThatTheRouteCannotCarryWithinAPacketsLifetime) {
+  const ScenarioRun run(R"(
+      duration_s = 10
+      drain_s = 60
+      topology = {layout = "chain", hop_count = 3, camera_count = 1}
+      radio = {loss = [0.05, 0.05], rate_mbit_s = 2}
+      video.bitrate_kbit_s = 300
+      viewers.count = 0
+      )" + make_event("surge", "all_cameras", 2, "duration_s = 1\nfactor = 40"));
+  EXPECT_EQ(run.get_figure("/saved_ratio"), 1);
+}
+
 // The checker compares each block's date with the true time.
 TEST(ClockSteps, OfAMinorityOfWiredNodesMisfileNothingAfterAReboot) {
   const std::string one_gateway = make_event("clock_step", "gateway:0", 1, "offset_s = 7200");

@@ -27,6 +27,8 @@ BlockAssembler::Outcome BlockAssembler::add_symbol(const Arrival& arrival, const
   assembly->is_congested |= arrival.is_congested;
   assembly->is_closed |= symbol.source_count != 0;
   assembly->overdue_time = arrival.time + kOverdueDelay;
+  // A large block is backfilled over several seconds.
+  if (!id.is_live()) assembly->expiry_time = arrival.time + kAssemblyLifetime;
   if (!assembly->decoding || decode_symbol(*assembly, symbol, arrival.needs_early_frames && id.is_live(), events)) {
     return Outcome::kAdded;
   }
