@@ -53,7 +53,7 @@ class RadioNetwork final : private CameraReceiver::Listener {
       const bool is_in_range = kNodeIds[sender].role == Role::kRelay || kNodeIds[index].role == Role::kRelay;
       if (index == sender || !is_in_range || transmission.receiver.value_or(kNodeIds[index]) != kNodeIds[index])
         continue;
-      deliver_frame(*nodes_[index], now, transmission.frame);
+      nodes_[index]->handle_frame(now, now, transmission.frame);
       deadlines_[index] = now;
     }
   }

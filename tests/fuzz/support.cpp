@@ -3,20 +3,12 @@
 #include <sodium.h>
 #include <spdlog/spdlog.h>
 
+#include <cstring>
+
 #include "core/byte_io.h"
+#include "core/radio.h"
 
 namespace ridgeline {
-namespace {
-
-ByteView delivered_frame;
-
-}  // namespace
-
-void deliver_frame(Node& node, MonotonicTime now, ByteView frame) {
-  delivered_frame = frame;
-  node.handle_frame(now, now, frame);
-  delivered_frame = {};
-}
 
 Mutator::Mutator(ByteView input) {
   for (ByteReader reader(input); reader.get_remaining_size() > 0;) {
@@ -103,10 +95,13 @@ std::uint64_t __wrap_XXH3_64bits_withSeed(const void* /*data*/, std::size_t /*si
 
 int __wrap_crypto_shorthash(std::uint8_t* hash, const std::uint8_t* data, unsigned long long size,
                             const std::uint8_t* key) {
-  const ridgeline::ByteView frame = ridgeline::delivered_frame;
-  const bool is_payload = std::less()(frame.data(), data) && std::less()(data, frame.data() + frame.size());
+  // PayloadHasher hashes one word for its key, and three that end with a size for a digest. Duplicate detection needs
+  // those, so only tags are zero.
+  std::array<std::uint64_t, 3> words{};
+  std::memcpy(words.data(), data, std::min<std::size_t>(size, sizeof(words)));
+  const bool is_digest = size == sizeof(words[0]) || (size == sizeof(words) && words[2] <= ridgeline::kMaxFrameBytes);
   std::fill_n(hash, crypto_shorthash_BYTES, 0);
-  return is_payload ? crypto_shorthash_siphash24(hash, data, size, key) : 0;
+  return is_digest ? crypto_shorthash_siphash24(hash, data, size, key) : 0;
 }
 
 // Both leave out the parameters that they do not use. The tag keeps its zeros.

@@ -15,9 +15,6 @@ inline constexpr MonotonicTime kFuzzStartTime{100s};
 // Each target defines this.
 void run_fuzz_input(ByteView input);
 
-// Passes `frame` to `node`. Its payload gets a true digest, so that duplicate detection works.
-void deliver_frame(Node& node, MonotonicTime now, ByteView frame);
-
 // Requires that whatever `decode` accepts can be encoded, and then survives a round trip unchanged.
 template <typename Input, typename Decode, typename Encode>
 void check_round_trip(const Input& input, const Decode& decode, const Encode& encode) {
