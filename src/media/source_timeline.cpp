@@ -80,11 +80,14 @@ std::int64_t SourceTimeline::rebase(const SourceTiming& timing) {
 // The median ignores jitter and holes. The limit follows a rise of the frame rate at once, so that blocks do not
 // overlap.
 void SourceTimeline::measure_interval(std::int64_t step_ticks) {
+  // A single long step may be a stall.
+  const std::int64_t max_ticks =
+      recent_steps_.empty() ? std::max(interval_ticks_, kTicksPerSecond) : step_ticks + to_ticks(kMinHoleDuration) / 2;
   if (recent_steps_.size() == kIntervalSampleCount) recent_steps_.pop_front();
   recent_steps_.push_back(step_ticks);
   std::array<std::int64_t, kIntervalSampleCount> steps{};
   std::ranges::partial_sort_copy(recent_steps_, steps);
-  interval_ticks_ = std::min(steps.at((recent_steps_.size() - 1) / 2), step_ticks + to_ticks(kMinHoleDuration) / 2);
+  interval_ticks_ = std::min(steps.at((recent_steps_.size() - 1) / 2), max_ticks);
 }
 
 }  // namespace ridgeline

@@ -38,6 +38,16 @@ TEST(SourceTimelineTest, AnIsolatedRepeatDoesNotStretchTheTimeline) {
   EXPECT_THAT(repair_ticks({0, 100, 100, 300}), ElementsAre(0, 100, 150, 300));
 }
 
+TEST(SourceTimelineTest, ALongIntervalNeedsTwoSamples) {
+  SourceTimeline timeline;
+  std::vector<std::int64_t> intervals;
+  for (const std::int64_t ticks : {0, 360'000, 720'000}) {
+    timeline.append_frame({ticks, kIntervalTicks}, kMaxStepTicks);
+    intervals.push_back(timeline.get_frame_interval_ticks());
+  }
+  EXPECT_THAT(intervals, ElementsAre(kIntervalTicks, 90'000, 360'000));
+}
+
 TEST(SourceTimelineTest, LearnsAnUndeclaredReorderDepth) {
   SourceTimeline timeline;
   std::int64_t last_decode_ticks = -1;
