@@ -7,6 +7,7 @@
 #include "testbed/analysis/checker.h"
 #include "testbed/analysis/delivery.h"
 #include "testbed/analysis/violations.h"
+#include "testbed/simulator/fault_injector.h"
 #include "testbed/simulator/simulation.h"
 
 namespace ridgeline {
@@ -23,7 +24,9 @@ bool is_lost_with_camera(const History& history, CameraId camera, const BlockHis
   static const std::set<std::string> kDiskActions{"wipe", "rollback", "bit_rot", "disk_full", "fsync_failure"};
   return std::ranges::any_of(history.faults, [&](const analysis::Fault& fault) {
     const bool may_be_in_memory = fault.time - block.close_time < kMaxTimeInMemory;
-    return (fault.time >= block.capture.time || (!block.has_epoch && kDiskActions.contains(fault.action))) &&
+    const analysis::Time stop_time =
+        fault.time + (fault.action == "power_loss" && !fault.is_undo ? kPowerLossWindow : 0us);
+    return (stop_time >= block.capture.time || (!block.has_epoch && kDiskActions.contains(fault.action))) &&
            std::ranges::count(fault.nodes, NodeId{Role::kCamera, camera}) > 0 &&
            (kDiskActions.contains(fault.action) || (kStopActions.contains(fault.action) && may_be_in_memory));
   });

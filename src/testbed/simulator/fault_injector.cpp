@@ -3,13 +3,6 @@
 #include "testbed/viewers/viewers.h"
 
 namespace ridgeline {
-namespace {
-
-// A disk operation takes no virtual time, so a power loss between two steps would never interrupt one. Instead it
-// waits up to this long for one.
-constexpr Duration kPowerLossWindow = 100ms;
-
-}  // namespace
 
 FaultInjector::FaultInjector(const Scenario& scenario, FaultSchedule& schedule, Cluster& cluster, HistoryWriter& writer)
     : scenario_(scenario), schedule_(schedule), cluster_(cluster), recorder_(schedule, writer) {}

@@ -5,6 +5,10 @@
 
 namespace ridgeline {
 
+// A disk operation takes no virtual time, so a power loss between two steps would never interrupt one. Instead it
+// waits up to this long for one.
+inline constexpr Duration kPowerLossWindow = 100ms;
+
 // Applies a scenario's events to a cluster and records them.
 class FaultInjector {
  public:
