@@ -243,3 +243,96 @@ repeat, and now name the order too. The `unreported_missing` count follows from 
 blocks' events the history passes, and so does the scenario with the backup taken at 24 s. Both viewers got their blocks
 in order, and a missing range for every other block. The audit's schedules can draw this case and do not exempt it, so
 `storage` and `overload` can fail on it; it occurred in 1 of these 100 schedules.
+
+## The audit of 0.5.0
+
+A model that wrote none of the product or of the audit ran every profile once on each of five new seeds: three on
+`44f3658`, and two on `ed2de7e`, which adds a fix to ingest. Three of the 25 runs had findings, from two faults of the
+product. None had a wrong byte, a duplicate, a reordering, an understated age, an omitted saved block or lost footage.
+
+### New promises and checks
+
+| promise | finding |
+| --- | --- |
+| Early frames are a bit-exact prefix of their block, and none repeats when a viewer fails over inside a block | `corrupt`, `out_of_order` |
+| Recovered and substream blocks are bit-exact, and a hole in the substream skips an ID | `corrupt`, `unreported_missing` |
+| `live.ts` and `watch` carry the requested stream with rising timestamps, and change streams at a keyframe | `wrong_stream`, `out_of_order`, `undecodable` |
+| No age is understated by over 0.1 s, and a snapshot obeys `max_age_s` | `understated_age`, `stale_snapshot` |
+| Blocks of both streams, and each frame of `export.zip`, are dated within 1 s (formerly 2 s) | `wrong_date` |
+| A manifest has the right hashes, and lists exactly the holes | `corrupt`, `wrong_manifest` |
+| A reachable camera has a picture of either stream within 5 s. Shed video is no longer exempt. | `slow_reroute` |
+
+Fades now lose every frame. The new profile `field` has half-duplex radios with access overhead and MAC retries, configured
+with twice their true rate. Each run's checker found all 20 falsifications of its record, and `ridgeline check` rejected all
+20 falsified histories of each seed.
+
+### Runs
+
+The seeds of a commit ran side by side on a shared 32-core host, at a load of 2 to 56. None warned of an overloaded host.
+The live ratio is the main stream's, and includes the time in which a camera was down. A freeze counts both streams.
+
+| commit | seed | profile | blocks checked | early frames | complete archive reads | live ratio | longest freeze, s | findings |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `44f3658` | 132218 | `mesh` | 15,135 | 12,450 | 570 | 0.993 | 0.00 | None |
+| `44f3658` | 132218 | `storage` | 13,876 | 11,540 | 469 | 0.954 | 1.33 | None |
+| `44f3658` | 132218 | `overload` | 18,292 | 14,881 | 549 | 0.639 | 3.32 | None |
+| `44f3658` | 132218 | `field` | 14,309 | 12,498 | 441 | 0.583 | 4.99 | None |
+| `44f3658` | 132218 | `coding` | 4,123 | 858 | 243 | 0.989; 100% decoded at 27% symbol loss | 0.61 | None |
+| `44f3658` | 144527 | `mesh` | 15,712 | 13,782 | 634 | 0.862 | 2.99 | None |
+| `44f3658` | 144527 | `storage` | 13,922 | 10,703 | 446 | 0.928 | 1.55 | None |
+| `44f3658` | 144527 | `overload` | 18,884 | 16,419 | 623 | 0.584 | 4.99 | None |
+| `44f3658` | 144527 | `field` | 18,539 | 18,385 | 675 | 0.446 | 2.13 | None |
+| `44f3658` | 144527 | `coding` | 4,162 | 789 | 246 | 0.989; 100% decoded at 30% symbol loss | 0.79 | None |
+| `44f3658` | 677975 | `mesh` | 14,337 | 12,438 | 562 | 0.903 | 0.99 | None |
+| `44f3658` | 677975 | `storage` | 11,568 | 10,036 | 367 | 0.778 | 4.20 | None |
+| `44f3658` | 677975 | `overload` | 21,001 | 17,733 | 649 | 0.570 | 4.99 | 10 `wrong_date` |
+| `44f3658` | 677975 | `field` | 17,154 | 15,855 | 648 | 0.713 | 1.74 | None |
+| `44f3658` | 677975 | `coding` | 4,195 | 788 | 241 | 0.981; 100% decoded at 30% symbol loss | 0.76 | None |
+| `ed2de7e` | 666600 | `mesh` | 14,840 | 13,112 | 574 | 0.970 | 0.20 | None |
+| `ed2de7e` | 666600 | `storage` | 11,854 | 9,430 | 447 | 0.717 | 1.25 | None |
+| `ed2de7e` | 666600 | `overload` | 17,117 | 13,849 | 731 | 0.543 | 7.99 | 3 `slow_reroute`; `check` fails |
+| `ed2de7e` | 666600 | `field` | 15,546 | 15,038 | 598 | 0.699 | 2.27 | None |
+| `ed2de7e` | 666600 | `coding` | 4,231 | 774 | 249 | 0.990; 100% decoded at 30% symbol loss | 0.66 | None |
+| `ed2de7e` | 700860 | `mesh` | 15,188 | 13,046 | 572 | 0.995 | 0.72 | None |
+| `ed2de7e` | 700860 | `storage` | 13,524 | 10,675 | 346 | 0.877 | 3.90 | 14 `wrong_date` |
+| `ed2de7e` | 700860 | `overload` | 17,971 | 15,878 | 674 | 0.586 | 3.45 | None |
+| `ed2de7e` | 700860 | `field` | 16,154 | 15,286 | 558 | 0.579 | 3.99 | None |
+| `ed2de7e` | 700860 | `coding` | 4,280 | 878 | 247 | 0.981; 100% decoded at 28% symbol loss | 0.69 | None |
+
+Two more `storage` runs used conditions that no profile has:
+
+| commit | seed | condition | blocks checked | live ratio | longest freeze, s | findings |
+| --- | --- | --- | --- | --- | --- | --- |
+| `44f3658` | 908831 | The RTSP connections stall 88 times for 0.5 to 3 s, and catch up at 1.3 to 10 times real time | 13,389 | 0.920 | 1.57 | None |
+| `ed2de7e` | 382653 | The whole cluster has one core, about half of what it otherwise uses | 38,577 | 0.710 | 2.05 | 2 `slow_backfill` |
+
+The schedules were also simulated on `d556fb3` with `simulate_overload.py --first-seed 229943`:
+
+| profile | seeds | runs that fail `check` | longest freeze, s |
+| --- | --- | --- | --- |
+| `mesh` | 20 | 0 | 1.1 |
+| `storage` | 20 | 0 | 2.5 |
+| `storage`, plus 20 s of `slow_cpu` on all relays, at 2 to 20 ms per wake-up | 40 | 0 | 2.5 |
+| `field` | 20 | 0 | 3.7 |
+| `overload` | 100 | 4, all `slow_reroute`: 229945, 229950, 229999, 230011 | 7.4 |
+
+### Findings
+
+| finding | cause | evidence |
+| --- | --- | --- |
+| `wrong_date`: 10 blocks 1.3 s early, and 14 blocks 1.6 s early | The product. Ingest assumes that a first frame has waited since the IP camera's last RTSP reply. A paused node gets no replies, so it adds the camera's whole start delay to every frame's age, until 4.5 s of regular arrivals disprove it. | Both nodes were paused 0.2 to 0.3 s after a boot, and their sources began 1.33 and 1.69 s after `PLAY`. The error ended 4.5 s after each pause, with a step that leaves a hole between the dates of consecutive frames. `ridgeline check` passed, because it takes capture times from ingest. |
+| `slow_reroute`: 5.1, 5.5 and 8.0 s | The product: promise 5's known miss in overload. | All relays were throttled to 0.24 while a gateway and relays were killed. `check` agrees on the first two cameras, and finds another. In the four simulated failures the throttle was 0.21 to 0.25. Three other runs froze for 4.99 s. |
+| The 8.0 s of these, which `check` does not report | A difference of definitions. The audit counts a block only if its GOP has arrived before it. | One substream block arrived mid-freeze, 0.14 s before its keyframe was recovered. Counting it leaves two freezes of at most 4 s. The audit is unchanged. |
+| `slow_backfill` on one core | The imposed shortage. Backfill waits while a route is short of CPU time. | Both cameras still reported unsaved video at the 120 s timeout, and were saving it oldest first. |
+
+### What is not covered
+
+- The [earlier omissions](#what-is-not-checked-from-outside) remain, except that shed video no longer excuses a gap. So do
+  power loss, disk errors, retention, authentication and the console.
+- The source is H.264 over TCP at a constant frame rate, without B-frames, sender reports, holes or wrong timestamps. No
+  committed profile stalls it, limits CPU time or throttles a wired link.
+- Steering, holds, logouts, the audit log, refusals under load, time-lapses, a gap's stated cause, and placement on more
+  than three archive nodes have only the product's own tests.
+- The WebSocket clients neither follow `CameraLocation` nor resubscribe on one connection. Only `ridgeline watch` and the
+  cluster's recording viewers run the client library.
+- The clusters have at most 24 cameras.

@@ -103,3 +103,20 @@ its replacement.
 | `FullQueueDropsFromTheSourceThatExceedsItsShare` is gone | The scheduler has no share per camera: it drops the lowest bids. No promise names one. |
 | `Reboots.OnAnOldDisk…` counts discarded blocks in a second run | Stricter: over 240 in place of over 0. |
 | `Peers.ShareCameraStatus…` runs for 300 ms in place of 200 | As strict about its subject, the content and age of shared state. |
+
+## The last changes of 0.5.0
+
+A model that wrote none of them compared each change with what it replaced, up to `ed2de7e`.
+
+| change | verdict |
+| --- | --- |
+| `acf8638`: promise 4's case with 100 ms fades has a link loss of 0.07 in place of 0.078. The old loss moved to a new test, which also accepts "not applicable". | As strict. At that commit the old case lost 31% of its symbols, so `check` judged no camera, and 0.994 was on time: the test's premise failed, not the promise. The old workload keeps its seed and its three limits, and 99% on time covers every camera. The new case loses 29%, and 1,197 of 1,200 blocks decode. |
+| `213f4d1`: less airtime in flight | It adds a test, and changes no assertion. |
+| `a98ea08` to `d556fb3`: the CPU delay | As strict. Two callers pass `{.is_flushed = …}` in place of a `bool`, which still flushes every frame. The beacon and backfill tests each gain an assertion. |
+| `6628606`, `3851766` | They add a client vector and a scenario, and change no assertion. |
+| `44f3658`: the fuzz targets recognize a payload digest by its input's size | No assertion changes. Tags stay zero, unless their input has the form of a digest's. |
+| `7d6fec3`: the campaign excuses a camera's unsaved blocks that begin up to 100 ms after its power loss | Wider by exactly its reason. The simulated node runs for up to that long after the recorded time, so the check was wrong. `saved_lost` is unaffected. |
+
+Both long-fade cases depend on their seed. On `d556fb3` and seeds 71 to 78, at least 0.993 was on time in all 16 runs. But
+one seed at 0.07 left no camera within 30%, and one at 0.078 had a send ratio of 2.72, above the limit of 2.6. On the test's
+own seed, 0.078 now leaves one camera within 30%, and 0.992 on time.
