@@ -123,7 +123,8 @@ void FootageStore::send_backfill_symbols(MonotonicTime now) {
   outgoing.send_due_symbols(now, false,
                             uplink_.make_sink(now, gateway, RateController::get_backfill_class(), backfill_bytes_));
   if (!outgoing.is_finished()) return;
-  uplink_.rate_controller.record_backfill(now, backfill_bytes_ - previous_bytes);
+  uplink_.rate_controller.record_backfill(outgoing.get_end_time() - outgoing.get_plan().pacing_window,
+                                          backfill_bytes_ - previous_bytes);
   backfill_block_.reset();
 }
 

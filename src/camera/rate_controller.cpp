@@ -175,11 +175,11 @@ Duration RateController::compute_backfill_window(std::size_t media_size) const {
   return std::max(0us, from_seconds(static_cast<double>(media_size) / bytes_per_second) - kLiveDeadline / 2);
 }
 
-void RateController::record_backfill(MonotonicTime now, std::size_t sent_bytes) {
+void RateController::record_backfill(MonotonicTime start_time, std::size_t sent_bytes) {
   const double bytes_per_second = std::exp(-conditions_.load_cost / kBackfillCostScale) *
                                   std::max(conditions_.bytes_per_second, kMinBackfillBytesPerSecond);
-  backfill_deadline_ = now + from_seconds(static_cast<double>(sent_bytes) / bytes_per_second);
-  backfill_time_ = now;
+  backfill_deadline_ = start_time + from_seconds(static_cast<double>(sent_bytes) / bytes_per_second);
+  backfill_time_ = start_time;
 }
 
 PacketClass RateController::get_backfill_class() { return {.kind = PacketKind::kBackfill}; }

@@ -72,7 +72,7 @@ class RateController {
   bool poll_backfill(MonotonicTime now);
   // Spreads a block that is much larger than the video's, since its last packets would otherwise expire in a queue.
   [[nodiscard]] Duration compute_backfill_window(std::size_t media_size) const;
-  void record_backfill(MonotonicTime now, std::size_t sent_bytes);
+  void record_backfill(MonotonicTime start_time, std::size_t sent_bytes);
   void record_saved(MonotonicTime now) { save_time_ = now; }
   [[nodiscard]] MonotonicTime get_backfill_deadline() const { return backfill_deadline_; }
   [[nodiscard]] static PacketClass get_backfill_class();
