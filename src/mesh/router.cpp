@@ -32,7 +32,7 @@ constexpr double kDetourDistanceScaleM = 1000;
 constexpr std::uint32_t kMinDetourGainM = 20;
 // A node has at most this much airtime in flight, beyond a round trip. When its radio slows, the acks that would tell
 // the Pacer are late too, and only this limit keeps the radio's queue short meanwhile.
-constexpr Duration kMaxInFlightTime = 15ms;
+constexpr Duration kMaxInFlightTime = 30ms;
 // With fewer frames, one link in a fade would stop a slow radio.
 constexpr int kMinInFlightLimit = 16;
 constexpr std::size_t kMaxCandidateCount = 16;
