@@ -31,7 +31,7 @@ TEST(Coding, DecodesAtThirtyPercentSymbolLossWithoutRetransmission) {
   }
 }
 
-// Every camera loses over 30% here, so promise 4 does not apply. Its limit holds all the same.
+// Most cameras lose over 30% here, so promise 4 may not apply. Its limit holds all the same.
 TEST(Coding, DecodesJustAboveThirtyPercentSymbolLossInLongFades) {
   const ScenarioRun run(kChain, {format_links(100, 0.078), "duration_s=200"});
   EXPECT_NE(run.get_check_result().verdicts[3].status, Verdict::Status::kViolated);
