@@ -34,6 +34,17 @@ campaign's faults are too short for the second and third. Each has a test that f
 | `wrong_date` | A camera took the UTC in its feedback as current, although that may have waited 2 s. | It adds the packet's age, and for a first feedback half of the remaining round trip. |
 | No sequence request for 120 s | A neighbor without a working link had a newer number. | Only usable offers count. |
 
+## 20,000 seeds on the strict radio model
+
+| seeds | symptom | cause | change |
+| --- | --- | --- | --- |
+| 795, 3420, 3754, 5657, 7237 and others | `duplicate` in the substream, after a viewer resubscribed | The client took an old block for a new one: a stale early frame in a gateway's cache had ended priming, or a slow connection had hidden the block's age. | The client remembers where each camera's last subscription ended. Not recovering any block older than the subscription, the first fix, covered only the second cause. |
+| 5202 | A block of 584 kB was never saved | Backfill sent it at once, and its last packets expired after 2 s on a 5 Mbit/s route, in every attempt. | A large block is spread over time, and the gateway keeps its assembly while symbols arrive. |
+| 13398, 16087 | `unreported_missing` in the substream | A source stalled after its first frame, so the one measured interval, 4 s, became the next frame's duration. | An interval above 1 s needs two samples. |
+| 10938 | A block was never saved | The campaign: it was captured within the 100 ms by which a simulated power loss may follow its event. | The allowance includes that window. |
+| 19023 | `duplicate`, `out_of_order` | A camera disk restored from a backup without an epoch | None. It is a stated limit of promise 2. |
+| 3044, 5307, 6558, 9035, 7749, 12310, 17156, 18431 | `slow_reroute`, 5.2 to 10 s | In the first four, relays were throttled to 0.5 Mbit/s. The fifth has half-duplex 5 Mbit/s radios in weather. The others were not traced. | None. It is the known miss of promise 5. |
+
 ## Planted bugs
 
 A compile-time switch would put the bugs in the product's sources. A patch file breaks on any nearby edit, and needs a

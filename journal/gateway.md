@@ -146,6 +146,9 @@ frames. With it, the unchanged gateway carried 1,200 cameras, and lost half of t
 | it reads for up to 4 ms between polls, instead of 64 frames | 1, 1, 1 | radio 0.86 to 0.90 |
 | NH in the payload digest (one run, with 24% waiting) | 1 | radio 0.73 |
 
+With 3,000 cameras on 8 cores of an idle host and three archive nodes, all blocks were on time in three runs of three, on 5.95
+to 6.14 cores. The radio thread, at 0.89 to 0.94, is the next limit.
+
 - **Shards** gained nothing by themselves, since the protocol thread was full too. A batch gets one task per 128 symbols, so
   that a small gateway pays for one wake-up, as before. The old 256 MiB was a limit of its own: 1,000 cameras hold 114 MB.
 - **The radio thread** sits behind `CameraReceiver`, whose methods already returned nothing. So the gateway's logic is

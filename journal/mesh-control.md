@@ -83,7 +83,15 @@ When every radio slows at once, each hop's FIFO fills before any ack can report 
 | 10 ms, at least 16 frames | 0.988, 0.981, 0.982 | | |
 | None beyond it, at least 32 frames | 0.972, 0.938, 0.977 | | |
 
-15 ms is kept. The floor matters: at 1 Mbit/s, 100 ms is nine frames, and one link in a fade stopped the whole node. That
+15 ms was kept at first, on those scenarios alone. It cost the loaded ones, on seeds 55152 and 907:
+
+| limit | `gateway_storm`, viewable | `overload`, goodput | `overload_recovery`, viewable | `overload_3x`, goodput |
+| --- | --- | --- | --- | --- |
+| 15 ms | 0.932 on the first seed | 0.681, 0.664 | 0.837, 0.826 | 0.327 on the second seed |
+| 40 ms | 0.950, 0.932 | 0.706, 0.689 | 0.843, 0.832 | 0.355, 0.398 |
+| 100 ms | 0.954, 0.937 | 0.692, 0.707 | 0.847, 0.834 | 0.368, 0.407 |
+
+30 ms is kept, since 40 ms fails the test of how many frames leave while acks are late. The floor matters: at 1 Mbit/s, 100 ms is nine frames, and one link in a fade stopped the whole node. That
 is why longer timeouts, which look safe, raised the mean freeze of eight hard schedules from 4.5 to 8.0 s.
 
 ## Shedding
