@@ -107,6 +107,17 @@ the ages until the frames caught up. The tolerance is now 50 ms. That made a wea
 dropped only if the first 1.5 s kept it within 50 ms, so one late keyframe or an early stall left a slow starter's
 frames too old for good. The test now uses the window's median rate, and is repeated on the 4.5 s window.
 
+The frames before that proof kept the assumed delay in their stored dates. The audit found it: a node that is paused
+after `PLAY` gets no replies, so a camera's whole start delay, 1.3 and 1.6 s there, was assumed.
+
+| option | verdict |
+| --- | --- |
+| Trust a prompt reply after the pause | Rejected by reasoning. A queue inside the camera would then be shown as fresh. |
+| The kernel's receive timestamps | Rejected by reasoning. They do not help with a camera that answers no request while it starts. |
+| Hold the first packets, date them on a copy of the clock, and give the real clock the result | Chosen. It costs 1.5 s of picture, at most 5 s, and only when 0.5 s or more is in doubt. The copy starts at the end of the first burst, which would otherwise spoil the 1.5 s window. |
+
+Packets that still wait when a session ends are now delivered. Those of the first burst used to be discarded.
+
 ## Cameras without RTP over TCP
 
 If every SETUP for TCP fails, the session asks for UDP. TCP stays first, because a lost datagram costs the rest of a

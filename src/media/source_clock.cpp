@@ -112,6 +112,10 @@ void SourceClock::add_round_trip(Duration round_trip_time) {
   }
 }
 
+void SourceClock::postpone_earliest_start(Duration duration) {
+  if (stream_.earliest_start_time != kNever) stream_.earliest_start_time += duration;
+}
+
 bool SourceClock::needs_round_trip() const { return get_delay() >= kMinProbedDelay; }
 
 std::int64_t SourceClock::compute_max_step_ticks(MonotonicTime arrival_time) const {
@@ -216,13 +220,15 @@ double SourceClock::measure_steady_scale() const {
 
 // A backlog drains or grows, whereas a camera that was slow to start sends in real time.
 void SourceClock::verify_assumed_delay() {
-  stream_.assumed_delay = std::min(stream_.assumed_delay, get_delay());
+  stream_.assumed_delay = get_assumed_delay();
   // Repeated attempts need the longer window, since one of many would succeed by chance.
   const Window& window = std::exchange(stream_.has_had_full_window, true) ? stream_.history : stream_.recent;
   if (stream_.assumed_delay == 0s || !window.is_full() || !window.is_regular()) return;
   const Duration delay_change = scale_duration(window.samples.back().source_time - window.samples.front().source_time,
                                                window.compute_median_scale() - stream_.scale);
-  if (std::chrono::abs(delay_change) < kMaxJitter) reduce_delay(std::exchange(stream_.assumed_delay, 0s));
+  if (std::chrono::abs(delay_change) >= kMaxJitter) return;
+  stream_.refuted_delay = std::exchange(stream_.assumed_delay, 0s);
+  reduce_delay(stream_.refuted_delay);
 }
 
 // Once the timestamps are known to be wrong, the scale follows changes of any size.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 
 #include "media/source_timeline.h"
@@ -37,6 +38,11 @@ class SourceClock {
 
   // The stream's first frame is not captured before `time`. If it arrives later, it may have waited since then.
   void set_earliest_start(MonotonicTime time) { stream_.earliest_start_time = time; }
+  // Excludes `duration` from that wait.
+  void postpone_earliest_start(Duration duration);
+  // The part of the delay that may be a slow start instead of a wait, and the part that has proved to be one.
+  [[nodiscard]] Duration get_assumed_delay() const { return std::min(stream_.assumed_delay, get_delay()); }
+  [[nodiscard]] Duration get_refuted_delay() const { return stream_.refuted_delay; }
 
   // Whether add_round_trip() could explain the current delay.
   [[nodiscard]] bool needs_round_trip() const;
@@ -87,6 +93,7 @@ class SourceClock {
     MonotonicTime earliest_start_time = kNever;
     // The first frame's delay, until the next frames have shown whether it was a stall or a slow start.
     Duration assumed_delay{};
+    Duration refuted_delay{};
     bool has_had_full_window = false;
     Duration start_source_time{};
     // Ticks of timeline_ minus those of the source.

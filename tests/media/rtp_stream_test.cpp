@@ -45,6 +45,12 @@ class RtpStreamTest : public VideoFixture {
     take_frames(arrival_time);
   }
   void take_frames(MonotonicTime now) { frames = concatenate(frames, stream->take_frames(now)); }
+  void expect_true_dates(std::size_t frame_count, Duration tolerance = 1ms) const {
+    ASSERT_EQ(frames.size(), frame_count);
+    for (std::size_t index = 0; index < frame_count; ++index) {
+      ASSERT_LE(std::chrono::abs(frames[index].capture_time - get_capture_time(index)), tolerance) << index;
+    }
+  }
 
   Ingest ingest{[this](const std::string& message) { warnings.push_back(message); }};
   std::optional<RtpStream> stream;
@@ -62,11 +68,40 @@ TEST_F(RtpStreamTest, DatesACachedGopAndAStallByTheirTimestamps) {
       EXPECT_EQ(ingest.get_pause_cause(), GapCause::kSourceLate);
     }
   }
-  ASSERT_EQ(frames.size(), 90);
-  for (std::size_t index = 0; index < 90; ++index) {
-    EXPECT_LE(std::chrono::abs(frames[index].capture_time - get_capture_time(index)), 1ms) << index;
-  }
+  expect_true_dates(90);
   EXPECT_THAT(warnings, ElementsAre(HasSubstr("video arrives 1.3 s late")));
+}
+
+TEST_F(RtpStreamTest, DatesTheFirstFramesOfASlowStartWithoutReplies) {
+  start_stream(60);
+  ingest.get_clock().set_earliest_start(kStartTime - 7s);
+  for (std::size_t index = 0; index < 60; ++index) send_frame(index, get_capture_time(index));
+  expect_true_dates(60);
+}
+
+TEST_F(RtpStreamTest, DatesASlowStartDuringAPauseOfTheReceiver) {
+  start_stream(120);
+  ingest.get_clock().set_earliest_start(kStartTime - 1600ms);
+  for (std::size_t index = 0; index < 120; ++index) {
+    send_frame(index, std::max(get_capture_time(index), get_capture_time(65) + 10ms));
+  }
+  expect_true_dates(120, 11ms);
+}
+
+TEST_F(RtpStreamTest, KeepsTheAgeOfAStallBeforeTheFirstFrame) {
+  start_stream(210);
+  ingest.get_clock().set_earliest_start(kStartTime);
+  for (std::size_t index = 0; index < 210; ++index) send_frame(index, get_capture_time(index, 1 / 1.2) + 4s);
+  expect_true_dates(210, 2ms);
+}
+
+TEST_F(RtpStreamTest, ReturnsTheWaitingFramesWhenTheSessionEnds) {
+  start_stream(30);
+  ingest.get_clock().set_earliest_start(kStartTime);
+  for (std::size_t index = 0; index < 30; ++index) send_frame(index, get_capture_time(index, 1 / 1.2) + 4s);
+  EXPECT_THAT(frames, IsEmpty());
+  take_frames(kNever);
+  expect_true_dates(30);
 }
 
 TEST_F(RtpStreamTest, CorrectsSlowTimestampsBySenderReports) {

@@ -8,9 +8,13 @@ namespace {
 // Some servers start a session with the current GOP, which they have cached.
 constexpr Duration kMaxBurstInterval = 15ms;
 constexpr Duration kMaxBurstDuration = 1s;
-constexpr std::size_t kMaxBurstBytes = std::size_t{16} << 20;
 // A larger step between two timestamps of a burst is a jump.
 constexpr Duration kMaxBurstStep = 2s;
+// A smaller possible error of the first dates is not worth delaying the picture.
+constexpr Duration kMinTrialDelay = 500ms;
+// Covers SourceClock's longer window.
+constexpr Duration kMaxTrialDuration = 5s;
+constexpr std::size_t kMaxWaitingBytes = std::size_t{16} << 20;
 
 Bytes select_nal_units(Codec codec, ByteView stream, NalKind kind) {
   Bytes selected;
@@ -46,14 +50,7 @@ bool RtpStream::push_packet(MonotonicTime now, ByteView packet) {
 }
 
 std::vector<CapturedFrame> RtpStream::take_frames(MonotonicTime now) {
-  if (packets_.empty()) return {};
-  if (is_starting_) {
-    const bool is_burst = now - *packets_.back().timing.arrival_time < kMaxBurstInterval &&
-                          now - *packets_.front().timing.arrival_time < kMaxBurstDuration;
-    if (is_burst && burst_bytes_ < kMaxBurstBytes) return {};
-    is_starting_ = false;
-    backdate_first_packet();
-  }
+  if (packets_.empty() || (is_starting_ && !finish_start(now))) return {};
   std::vector<CapturedFrame> frames;
   for (const SourcePacket& packet : std::exchange(packets_, {})) {
     if (std::optional<CapturedFrame> frame = ingest_.process_packet(packet)) frames.push_back(std::move(*frame));
@@ -71,7 +68,7 @@ void RtpStream::add_access_unit(MonotonicTime now, AccessUnit unit) {
     replaces_parameter_sets_ = true;
   }
   if (!unit.is_damaged && !declared_parameter_sets_.empty()) apply_declared_parameter_sets(unit);
-  burst_bytes_ += unit.data.size();
+  received_bytes_ += unit.data.size();
   std::optional<SourcePacket> packet =
       inspector_.add_access_unit({.data = std::move(unit.data),
                                   .timing = {.presentation_ticks = unit.presentation_ticks},
@@ -99,8 +96,29 @@ void RtpStream::apply_declared_parameter_sets(AccessUnit& unit) {
   unit.data.insert(unit.data.begin(), prefix.begin(), prefix.end());
 }
 
+// Returns false while the first packets must wait.
+bool RtpStream::finish_start(MonotonicTime now) {
+  const bool has_space = received_bytes_ < kMaxWaitingBytes;
+  if (!trial_) {
+    const bool is_burst = now < *packets_.back().timing.arrival_time + kMaxBurstInterval &&
+                          now < *packets_.front().timing.arrival_time + kMaxBurstDuration;
+    if (is_burst && has_space) return false;
+    trial_ = {ingest_.get_clock(), packets_.size() - 1, *packets_.back().timing.arrival_time + kMaxTrialDuration};
+    trial_->clock.postpone_earliest_start(backdate_first_packet());
+  }
+  while (trial_->next_packet_index < packets_.size()) {
+    trial_->clock.date_frame(packets_[trial_->next_packet_index++].timing);
+  }
+  if (trial_->clock.get_assumed_delay() >= kMinTrialDelay && now < trial_->deadline && has_space) return false;
+  ingest_.get_clock().postpone_earliest_start(trial_->clock.get_refuted_delay());
+  trial_.reset();
+  is_starting_ = false;
+  return true;
+}
+
 // The clock ties the timestamps to the first arrival, so that becomes the latest one that fits every packet.
-void RtpStream::backdate_first_packet() {
+// Returns the span of the timestamps.
+Duration RtpStream::backdate_first_packet() {
   SourceTiming& first = packets_.front().timing;
   Duration offset{};
   for (std::size_t index = 1; index < packets_.size(); ++index) {
@@ -109,6 +127,7 @@ void RtpStream::backdate_first_packet() {
     if (std::chrono::abs(step) <= kMaxBurstStep) offset += step;
     first.arrival_time = std::min(*first.arrival_time, *timing.arrival_time - offset);
   }
+  return offset;
 }
 
 }  // namespace ridgeline

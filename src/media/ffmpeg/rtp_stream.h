@@ -15,12 +15,21 @@ class RtpStream {
   // Returns whether the packet completed a picture, usable or not. Throws MediaError.
   bool push_packet(MonotonicTime now, ByteView packet);
   // Returns the frames that are ready. Call it after each packet, and whenever the connection is idle.
+  // At the session's end, kNever returns those that still wait.
   std::vector<CapturedFrame> take_frames(MonotonicTime now);
 
  private:
+  // Dates the packets from the end of the first burst on, to tell a slow start from a stall before any date is final.
+  struct Trial {
+    SourceClock clock;
+    std::size_t next_packet_index = 0;
+    MonotonicTime deadline;
+  };
+
   void add_access_unit(MonotonicTime now, AccessUnit unit);
   void apply_declared_parameter_sets(AccessUnit& unit);
-  void backdate_first_packet();
+  bool finish_start(MonotonicTime now);
+  Duration backdate_first_packet();
 
   Ingest& ingest_;
   RtpDepacketizer depacketizer_;
@@ -31,9 +40,10 @@ class RtpStream {
   // Applies to the next access unit.
   bool replaces_parameter_sets_ = false;
   bool is_first_unit_ = true;
-  // The first packets wait while they arrive in a burst, because only its end shows how old they are.
+  // The first packets wait until later ones have shown how old they are.
   bool is_starting_ = true;
-  std::size_t burst_bytes_ = 0;
+  std::optional<Trial> trial_;
+  std::size_t received_bytes_ = 0;
   std::vector<SourcePacket> packets_;
 };
 

@@ -101,6 +101,8 @@ class RtspSource final : public VideoSource {
         continue;
       }
       const std::string failure = run_session();
+      queue_ready_frames(kNever);
+      stream_.reset();
       if (stop_token_.stop_requested()) return;
       if (std::exchange(last_failure_, failure) != failure) queue_warning(failure);
       ingest_.drop_until_keyframe();
@@ -138,7 +140,7 @@ class RtspSource final : public VideoSource {
   }
 
   [[noreturn]] void receive_video(RtspSession& session) {
-    RtpStream stream(session.get_description(), ingest_);
+    RtpStream& stream = stream_.emplace(session.get_description(), ingest_);
     SourceClock& clock = ingest_.get_clock();
     picture_time_ = read_steady_clock();
     clock.set_earliest_start(picture_time_ + kStartTolerance);
@@ -146,13 +148,13 @@ class RtspSource final : public VideoSource {
       const RtspSession::Input input = session.read_input();
       const MonotonicTime now = read_steady_clock();
       // A burst ends at an interval between arrivals, so the frames before this packet are taken first.
-      for (CapturedFrame& frame : stream.take_frames(now)) queue_frame(std::move(frame));
+      queue_ready_frames(now);
       if (const auto* round_trip = std::get_if<RtspSession::RoundTrip>(&input)) {
         clock.add_round_trip(round_trip->duration);
         if (picture_count_ == 0) clock.set_earliest_start(now - round_trip->duration + kStartTolerance);
       }
       if (const auto* packet = std::get_if<ByteView>(&input); packet != nullptr && stream.push_packet(now, *packet)) {
-        for (CapturedFrame& frame : stream.take_frames(now)) queue_frame(std::move(frame));
+        queue_ready_frames(now);
         picture_time_ = read_steady_clock();
         receiving_deadline_ = picture_time_ + kMaxFrameInterval;
         if (++picture_count_ == kSteadyFrameCount) timeout_factor_ = 1;
@@ -181,6 +183,11 @@ class RtspSource final : public VideoSource {
   void sleep_for(Duration duration) {
     std::unique_lock lock(mutex_);
     std::condition_variable_any().wait_for(lock, stop_token_, duration, [] { return false; });
+  }
+
+  void queue_ready_frames(MonotonicTime now) {
+    if (!stream_) return;
+    for (CapturedFrame& frame : stream_->take_frames(now)) queue_frame(std::move(frame));
   }
 
   void queue_frame(CapturedFrame frame) {
@@ -215,6 +222,7 @@ class RtspSource final : public VideoSource {
   KeepAlivePolicy keep_alive_;
   std::stop_token stop_token_;
   // Of the current session.
+  std::optional<RtpStream> stream_;
   std::int64_t picture_count_ = 0;
   MonotonicTime picture_time_;
   std::optional<Duration> expired_timeout_;
