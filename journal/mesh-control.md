@@ -127,3 +127,6 @@ lost or in weather. The substreams alone then saturate the relays, and arrive ju
 
 The rotating bid also took 4 long freezes in 56 to 2 with one in-flight limit, and left 3 at 3 with another. That is
 within the noise, so it is not kept.
+
+**`overload_no_retry` on seed 970396.** Shedding oscillates: 0.369 is viewable, against up to 0.677 on the other seeds, and
+97% of blocks decode where promise 4 asks for 99%. It is not fixed.

@@ -319,4 +319,13 @@ the run's samples.
 
 On 14 cores the valley was 0.2% viewable, and its relays still took 8.9 cores. The quarter valley on 4 cores shows the
 pattern: the cameras still sent 67% of their video, the median frame took 1.1 s, and 10% was on time. So the cameras shed
-too little when the delay is in every relay's CPU. A tick that lengthens when wake-ups are late has not been tried.
+too little when the delay is in every relay's CPU. [cpu-shortage.md](cpu-shortage.md) has the remedy.
+
+### On real machines
+
+The [results](../docs/results.md#across-machines) of the valley are from `d556fb3`, 30 s each on hosts of 8 cores. One of
+the three runs had its archive nodes on shared hosts. After the power loss the surviving gateway's protocol thread is fully
+busy, mostly with sending on its wired connections, so cameras fall back to the substream.
+
+The region ran once of the three times that its target asks for, because each run needs 81 hosts. Four gateway hosts were
+overloaded. At an MTU of 1500, `chain_86_percent` on three hosts was all viewable.
