@@ -336,3 +336,45 @@ The schedules were also simulated on `d556fb3` with `simulate_overload.py --firs
 - The WebSocket clients neither follow `CameraLocation` nor resubscribe on one connection. Only `ridgeline watch` and the
   cluster's recording viewers run the client library.
 - The clusters have at most 24 cameras.
+
+### Repeat after the fix of `wrong_date`
+
+A model that wrote none of the product or of the audit reviewed `079a5ce`, and ran the two schedules that had found
+`wrong_date` and two new seeds, once each, side by side at a load of up to 57. No run had a `wrong_date`. **The review found
+two regressions that understate ages**, in conditions that the audit's source does not produce.
+
+| seed | profile | blocks checked | largest date error, s | live ratio | longest freeze, s | findings |
+| --- | --- | --- | --- | --- | --- | --- |
+| 677975 | `overload` | 21,949 | 0.38 | 0.587 | 5.45 | 2 `slow_reroute` |
+| 700860 | `storage` | 13,027 | 0.39 | 0.879 | 3.91 | None |
+| 467750 | `mesh` | 15,233 | 0.36 | 0.864 | 0.99 | None |
+| 467750 | `storage` | 12,710 | 0.35 | 0.818 | 5.51 | 11 `slow_reroute` |
+| 467750 | `overload` | 19,241 | 0.37 | 0.685 | 2.59 | None |
+| 467750 | `field` | 20,091 | 0.37 | 0.642 | 1.85 | None; the audit itself stalled for 1.1 s |
+| 467750 | `coding` | 4,191 | 0.35 | 0.979; 100% decoded at 30% symbol loss | 0.60 | None |
+| 692143 | `mesh` | 14,572 | 0.39 | 0.913 | 0.99 | None |
+| 692143 | `storage` | 13,662 | 0.33 | 0.864 | 1.39 | None |
+| 692143 | `overload` | 19,560 | 0.36 | 0.489 | 2.83 | None |
+| 692143 | `field` | 17,265 | 0.38 | 0.575 | 2.16 | None |
+| 692143 | `coding` | 4,045 | 0.36 | 0.988; 99.9% decoded at 30% symbol loss | 0.65 | None |
+
+Three runs paused a node between `PLAY` and a slow source's first frame: the first two, and 467750 `storage`. Their main
+streams began 1.33, 1.69 and 1.33 s after `PLAY`, and were dated within about 0.01 s. `ridgeline check` passed all 12 runs.
+
+| finding | cause | evidence |
+| --- | --- | --- |
+| 677975: `slow_reroute`, 5.1 and 5.5 s | The product: promise 5's known miss in overload. The audit's viewer, as in the next row, adds 1 s to the second. | All relays were throttled to 0.25 while a gateway was wiped and relays were isolated. The recording viewers got nothing of the first camera for 5.7 s either. |
+| 467750: `slow_reroute`, 5.2 to 5.5 s | The audit. Its viewer leaves an isolated gateway even if no other answers, whereas the client library stays. The audit is unchanged. | One gateway had no wired link and two archive nodes were down, which isolated the other gateway for 7 s. The audit's viewers reconnected throughout. For the three cameras traced, the recording viewers waited at most 2 s for a block. |
+
+The review passed H.264 through `RtpStream` with chosen arrival times, at 30 frames a second unless stated. No case lost a
+frame. A date that is late understates the age. The first and third rows were repeated over RTSP, with the same errors.
+
+| start of the session | before `079a5ce` | with it | cause |
+| --- | --- | --- | --- |
+| A stall of 4 s, during which the camera omits seconds 1 to 4; then one burst | True dates | **The first second is 3.0 s late**, and half of it seems under 2 s old | `backdate_first_packet` takes a hole of over 2 s for a jump. The assumed delay used to cover it. The trial starts after the hole, and refutes that delay. |
+| The same hole in a pause of 7 s | True dates | **118 frames up to 3.0 s late**, and 120 over 1 s early | The same |
+| A stall of 4 s, a burst of 1 s of video, then 1.02 times real time | True dates | **All 600 frames up to 3.0 s late** | The burst used to spoil the 1.5 s window, which accepts rates within 3.3%, and leave the proof to the 4.5 s window, which accepts 1.1%. |
+| The same without the burst | Up to 4.0 s late after 1.5 s | Up to 4.0 s late from the first frame | The same tolerance |
+| A cached second of video, a stall of 3 s, then 1.2 times real time | 1.0 s late | Unchanged | Only a burst shows that a frame was captured before `PLAY`. |
+| A slow start of 1.6 s with a pause, at 1 frame a second, or at 5 with B-frames | 1.6 and 1.9 s early | Unchanged, and held for 5 s | The proof does not come before the trial's deadline. |
+| A slow start of 1.6 s, and a second pause or a disconnection during the trial | 1.6 s early | Unchanged | The trial ends without a proof. The audit's schedules can produce this. |
