@@ -114,7 +114,8 @@ after `PLAY` gets no replies, so a camera's whole start delay, 1.3 and 1.6 s the
 | --- | --- |
 | Trust a prompt reply after the pause | Rejected by reasoning. A queue inside the camera would then be shown as fresh. |
 | The kernel's receive timestamps | Rejected by reasoning. They do not help with a camera that answers no request while it starts. |
-| Hold the first packets, date them on a copy of the clock, and give the real clock the result | Chosen. It costs 1.5 s of picture, at most 5 s, and only when 0.5 s or more is in doubt. The copy starts at the end of the first burst, which would otherwise spoil the 1.5 s window. |
+| Hold the first packets, date them on a copy of the clock, and give the real clock the result | Chosen. It costs 1.5 to 4.5 s of picture, at most 10 s, and only when 0.5 s or more is in doubt. |
+| The same, but start the copy at the end of the first burst, so that the 1.5 s window decides | Built first, and removed after review. A hole inside the burst, or a catch-up at 1.02 times real time after it, understated ages by 3 s. |
 
 Packets that still wait when a session ends are now delivered. Those of the first burst used to be discarded.
 

@@ -80,19 +80,38 @@ TEST_F(RtpStreamTest, DatesTheFirstFramesOfASlowStartWithoutReplies) {
 }
 
 TEST_F(RtpStreamTest, DatesASlowStartDuringAPauseOfTheReceiver) {
-  start_stream(120);
+  start_stream(210);
   ingest.get_clock().set_earliest_start(kStartTime - 1600ms);
-  for (std::size_t index = 0; index < 120; ++index) {
+  for (std::size_t index = 0; index < 210; ++index) {
     send_frame(index, std::max(get_capture_time(index), get_capture_time(65) + 10ms));
   }
-  expect_true_dates(120, 11ms);
+  expect_true_dates(210, 11ms);
 }
 
 TEST_F(RtpStreamTest, KeepsTheAgeOfAStallBeforeTheFirstFrame) {
-  start_stream(210);
+  start_stream(400);
   ingest.get_clock().set_earliest_start(kStartTime);
-  for (std::size_t index = 0; index < 210; ++index) send_frame(index, get_capture_time(index, 1 / 1.2) + 4s);
-  expect_true_dates(210, 2ms);
+  for (std::size_t index = 0; index < 400; ++index) send_frame(index, get_capture_time(index, 1 / 1.2) + 4s);
+  expect_true_dates(400, 5ms);
+}
+
+TEST_F(RtpStreamTest, KeepsTheAgeOfAFirstBurstThatHasAHole) {
+  start_stream(300);
+  ingest.get_clock().set_earliest_start(kStartTime);
+  for (std::size_t index = 0; index < 300; ++index) {
+    if (index < 30 || index >= 120) send_frame(index, get_capture_time(std::max<std::size_t>(index, 120)));
+  }
+  frames.resize(30);
+  expect_true_dates(30);
+}
+
+TEST_F(RtpStreamTest, KeepsTheAgeOfASlowCatchUpAfterAFirstBurst) {
+  start_stream(400);
+  ingest.get_clock().set_earliest_start(kStartTime);
+  for (std::size_t index = 0; index < 400; ++index) {
+    send_frame(index, get_capture_time(std::max<std::size_t>(index, 30) - 30, 1 / 1.02) + 4s);
+  }
+  expect_true_dates(400, 5ms);
 }
 
 TEST_F(RtpStreamTest, ReturnsTheWaitingFramesWhenTheSessionEnds) {

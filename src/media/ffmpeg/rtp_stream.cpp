@@ -12,8 +12,8 @@ constexpr Duration kMaxBurstDuration = 1s;
 constexpr Duration kMaxBurstStep = 2s;
 // A smaller possible error of the first dates is not worth delaying the picture.
 constexpr Duration kMinTrialDelay = 500ms;
-// Covers SourceClock's longer window.
-constexpr Duration kMaxTrialDuration = 5s;
+// Covers SourceClock's longer window, also at 1 frame per second.
+constexpr Duration kMaxTrialDuration = 10s;
 constexpr std::size_t kMaxWaitingBytes = std::size_t{16} << 20;
 
 Bytes select_nal_units(Codec codec, ByteView stream, NalKind kind) {
@@ -103,8 +103,8 @@ bool RtpStream::finish_start(MonotonicTime now) {
     const bool is_burst = now < *packets_.back().timing.arrival_time + kMaxBurstInterval &&
                           now < *packets_.front().timing.arrival_time + kMaxBurstDuration;
     if (is_burst && has_space) return false;
-    trial_ = {ingest_.get_clock(), packets_.size() - 1, *packets_.back().timing.arrival_time + kMaxTrialDuration};
-    trial_->clock.postpone_earliest_start(backdate_first_packet());
+    backdate_first_packet();
+    trial_ = {ingest_.get_clock(), 0, *packets_.back().timing.arrival_time + kMaxTrialDuration};
   }
   while (trial_->next_packet_index < packets_.size()) {
     trial_->clock.date_frame(packets_[trial_->next_packet_index++].timing);
@@ -117,8 +117,7 @@ bool RtpStream::finish_start(MonotonicTime now) {
 }
 
 // The clock ties the timestamps to the first arrival, so that becomes the latest one that fits every packet.
-// Returns the span of the timestamps.
-Duration RtpStream::backdate_first_packet() {
+void RtpStream::backdate_first_packet() {
   SourceTiming& first = packets_.front().timing;
   Duration offset{};
   for (std::size_t index = 1; index < packets_.size(); ++index) {
@@ -127,7 +126,6 @@ Duration RtpStream::backdate_first_packet() {
     if (std::chrono::abs(step) <= kMaxBurstStep) offset += step;
     first.arrival_time = std::min(*first.arrival_time, *timing.arrival_time - offset);
   }
-  return offset;
 }
 
 }  // namespace ridgeline

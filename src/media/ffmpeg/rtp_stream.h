@@ -19,7 +19,7 @@ class RtpStream {
   std::vector<CapturedFrame> take_frames(MonotonicTime now);
 
  private:
-  // Dates the packets from the end of the first burst on, to tell a slow start from a stall before any date is final.
+  // Dates the first packets on a copy of the clock, to tell a slow start from a stall before any date is final.
   struct Trial {
     SourceClock clock;
     std::size_t next_packet_index = 0;
@@ -29,7 +29,7 @@ class RtpStream {
   void add_access_unit(MonotonicTime now, AccessUnit unit);
   void apply_declared_parameter_sets(AccessUnit& unit);
   bool finish_start(MonotonicTime now);
-  Duration backdate_first_packet();
+  void backdate_first_packet();
 
   Ingest& ingest_;
   RtpDepacketizer depacketizer_;
