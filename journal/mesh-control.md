@@ -107,6 +107,19 @@ A low bid for a camera that has just resumed, a 10 s hold of the substream and s
 `gateway_storm` from 0.81 to 0.89 viewable and from 0.909 to 0.976 live. Moving overdue blocks to the new gateway gave
 0.935. Evicting low bids from a queue that was not full cost `funnel` 0.02 to 0.04, and is gone.
 
+Without link retries a route's cameras shed on one shared signal, and so all resumed within one GOP of the route becoming
+idle. On seed 970396 of `overload_no_retry` that oscillation broke promise 4, with 97% decoded.
+
+| change | viewable, seeds 970396, 102, 103 | watched cameras |
+| --- | --- | --- |
+| None | 0.37, 0.61, 0.61 | 0.64, 0.91, 0.89 |
+| Shed with a probability that rises with the pressure | 0.38, 0.55, 0.64 | 0.62, 0.83, 0.92 |
+| Resume with a probability of at most 0.22 per keyframe | 0.65, 0.68, 0.70 | 0.96, 0.96, 0.95 |
+| Both | 0.66, 0.67, 0.64 | 0.94, 0.95, 0.95 |
+| Kept: that limit for unwatched cameras only | 0.63, 0.64, 0.70 | 0.996, 1, 1 |
+
+Eight seeds of eight then meet the scenario's targets, against three before.
+
 ## What still misses
 
 **`field_radio`.** The relays that reach the gateway from the far edge of its range are about 85% busy, since a half-duplex
@@ -127,6 +140,3 @@ lost or in weather. The substreams alone then saturate the relays, and arrive ju
 
 The rotating bid also took 4 long freezes in 56 to 2 with one in-flight limit, and left 3 at 3 with another. That is
 within the noise, so it is not kept.
-
-**`overload_no_retry` on seed 970396.** Shedding oscillates: 0.369 is viewable, against up to 0.677 on the other seeds, and
-97% of blocks decode where promise 4 asks for 99%. It is not fixed.

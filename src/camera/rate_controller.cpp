@@ -32,6 +32,8 @@ constexpr double kCostPerRank = 5;
 constexpr double kWatchedCost = 15;
 // Without link retries, many confirmations are lost, and the camera sheds at this pressure instead.
 constexpr double kShedPressure = 8;
+// A route's cameras then shed together. If the unwatched ones also resumed together, they would overload it again.
+constexpr double kMinPacedPressure = 1.5;
 // A route whose cost was this low this recently is in a fade, which shedding would not shorten.
 constexpr double kIdleCost = 3;
 constexpr Duration kMaxFadeDuration = 4s;
@@ -116,7 +118,8 @@ RateController::Admission RateController::admit_main_frame(MonotonicTime now, bo
     is_shedding_ = is_shedding_ || draw_cpu_shedding(is_keyframe);
   } else if (is_keyframe) {
     const double cpu_pressure = to_seconds(conditions_.cpu_delay) / to_seconds(kCpuDelayUnit);
-    is_shedding_ = !random_.draw_bernoulli(std::exp(-std::max(0.0, compute_pressure()) - cpu_pressure));
+    const double min_pressure = has_reliable_feedback_ || is_watched() ? 0 : kMinPacedPressure;
+    is_shedding_ = !random_.draw_bernoulli(std::exp(-std::max(min_pressure, compute_pressure()) - cpu_pressure));
   }
   if (is_keyframe && take_essential_keyframe(now)) return Admission::kSendEssential;
   return is_shedding_ ? Admission::kShed : Admission::kSend;

@@ -67,6 +67,22 @@ TEST(RateControllerTest, WithoutLinkRetriesShedsForLastingLoadButNotForAFade) {
   EXPECT_EQ(admit_keyframe(5s), Admission::kShed);
 }
 
+TEST(RateControllerTest, WithoutLinkRetriesOnlyWatchedCamerasResumeTogether) {
+  for (const int watcher_count : {0, 1}) {
+    Conditions idle = make_conditions(0ms);
+    idle.watcher_count = watcher_count;
+    Conditions overloaded = idle;
+    overloaded.load_cost = 60;
+    int resumed_count = 0;
+    for (std::uint64_t seed = 0; seed < 100; ++seed) {
+      RateController controller({.link_retry_limit = 0}, seed);
+      ASSERT_EQ(admit_frame(controller, overloaded, true), Admission::kShed);
+      resumed_count += admit_frame(controller, idle, true) == Admission::kSend ? 1 : 0;
+    }
+    EXPECT_NEAR(resumed_count, watcher_count == 0 ? 22 : 100, 10);
+  }
+}
+
 TEST(RateControllerTest, AllowsASmallRepairInCongestionUntilItSheds) {
   RateController controller({}, 1);
   controller.set_conditions(kNow, make_conditions(kExtremePrice));
