@@ -378,3 +378,56 @@ frame. A date that is late understates the age. The first and third rows were re
 | A cached second of video, a stall of 3 s, then 1.2 times real time | 1.0 s late | Unchanged | Only a burst shows that a frame was captured before `PLAY`. |
 | A slow start of 1.6 s with a pause, at 1 frame a second, or at 5 with B-frames | 1.6 and 1.9 s early | Unchanged, and held for 5 s | The proof does not come before the trial's deadline. |
 | A slow start of 1.6 s, and a second pause or a disconnection during the trial | 1.6 s early | Unchanged | The trial ends without a proof. The audit's schedules can produce this. |
+
+### Repeat after `0c9efb8` and `a238af7`
+
+A model that wrote none of the product or of the audit reviewed both commits, and ran one earlier schedule and two new seeds
+on `a238af7`, once each, side by side at a load of 8 to 91. Both regressions above are gone, also over RTSP. **The review
+found a new one, which keeps some cameras from ever being live, and rare starts whose ages are understated more than before
+`079a5ce`.** The audit's source produces neither.
+
+| seed | profile | blocks checked | largest date error, s | live ratio | longest freeze, s | findings |
+| --- | --- | --- | --- | --- | --- | --- |
+| 700860 | `storage` | 13,902 | 0.39 | 0.879 | 3.73 | None |
+| 660860 | `mesh` | 14,895 | 0.36 | 0.965 | 0.12 | None |
+| 660860 | `storage` | 14,069 | 0.37 | 0.844 | 1.99 | None |
+| 660860 | `overload` | 20,345 | 0.37 | 0.532 | 5.45 | 1 `slow_reroute` |
+| 660860 | `field` | 25,382 | 0.37 | 0.537 | 2.45 | None |
+| 660860 | `coding` | 4,318 | 0.37 | 0.989; 99.7% decoded at 28% symbol loss | 0.60 | None |
+| 859066 | `mesh` | 14,164 | 0.36 | 0.879 | 0.99 | None |
+| 859066 | `storage` | 17,503 | 0.36 | 0.795 | 1.56 | None |
+| 859066 | `overload` | 17,343 | 0.39 | 0.677 | 1.67 | None |
+| 859066 | `field` | 14,317 | 0.37 | 0.666 | 2.45 | 1 `doctored record` |
+| 859066 | `coding` | 4,175 | 0.33 | 0.993; 100% decoded at 29% symbol loss | 0.41 | None |
+
+`ridgeline check` passed all 11 runs. Seed 970396 of `overload_no_retry` now decodes 30,243 of 30,245 blocks, and the review
+found no defect in `a238af7`.
+
+| finding | cause | evidence |
+| --- | --- | --- |
+| 660860: `slow_reroute`, 5.5 s | The product: promise 5's known miss in overload. | The three busiest relays were killed as all relays were throttled to 0.23, and a gateway was then paused. A recording viewer also got nothing of the camera for 4.9 s. `check` measures 4.0 s; the audit omits two blocks that arrived at most 10 ms before their recovered keyframes. |
+| 859066: the falsification "no picture" has no finding | The audit's self-test, which is unchanged. | It removes one camera's video, here that of camera 1, which was never up and reachable for over 4.6 s at a time. Removing any of the other 23 is detected. |
+
+**The new regression.** An RTSP camera sends 15 frames a second but stamps 18 or 30, starts 1 s after `PLAY`, and answers no
+request until 0.5 s later. While frames are held, neither clock gets round trips or sender reports, so the rate is not
+corrected. The hold now lasts as long as `kProgressTimeout`, so the node reconnects when it ends, and the cycle repeats.
+
+| in 40 s | before `079a5ce` | `079a5ce` | `a238af7` |
+| --- | --- | --- | --- |
+| Without sender reports: sessions; frames; frames under 2 s old | 1; 585; 549 to 585 | 1; 585; 508 to 511 | **4; 456; 0** |
+| With a report every 5 s | 4; 532; 128 to 361 | 4; 456; 0 to 63 | **4; 456; 0** |
+
+**Understated ages.** The review passed 4,000 random starts through `RtpStream`, before `079a5ce` and now. They combine slow
+starts, stalls, bursts, holes, pauses, jitter and B-frames at 1 to 30 frames a second. One start, with a hole, lost five more
+frames, which was not traced.
+
+| starts | change of over 0.1 s | cause |
+| --- | --- | --- |
+| 433 | The largest error is the same, but more frames have it. | A stall that is taken for a slow start now also misdates the held frames. In 424 of these, video arrives within 2% of real time. |
+| 69, at 5 frames a second or fewer | The first frames are up to 3.1 s late with B-frames, and 5.6 s at 1 frame a second with a hole. Those had true dates. | Probably the same correction of held frames, by a delay that includes later errors of the timeline. |
+| 1, at 30 frames a second with B-frames: a stall of 2.4 s, then 1.04 times real time | **All 660 frames are up to 2.3 s late.** They had true dates. | The trial clock lacks the reorder depth that the SPS declares. Reserving it first removes the error. |
+| 6, at 15 or 30 frames a second | Five are 0.13 s worse. A cached GOP, a stall and a hole give 2.4 s instead of 1.4 s. | Not traced |
+
+[Limits](../docs/video-sources.md#limits) states the first row, except that jitter or a pause extends its 3% to 4%. It omits
+the other rows, the new regression, a cached GOP before a stall (1.0 s late, as before), and a slow start at 1 frame a second
+with B-frames (3.5 s early, as before).
