@@ -114,8 +114,15 @@ after `PLAY` gets no replies, so a camera's whole start delay, 1.3 and 1.6 s the
 | --- | --- |
 | Trust a prompt reply after the pause | Rejected by reasoning. A queue inside the camera would then be shown as fresh. |
 | The kernel's receive timestamps | Rejected by reasoning. They do not help with a camera that answers no request while it starts. |
-| Hold the first packets, date them on a copy of the clock, and give the real clock the result | Chosen. It costs 1.5 to 4.5 s of picture, at most 10 s, and only when 0.5 s or more is in doubt. |
-| The same, but start the copy at the end of the first burst, so that the 1.5 s window decides | Built first, and removed after review. A hole inside the burst, or a catch-up at 1.02 times real time after it, understated ages by 3 s. |
+| Hold the first packets, and date them first on a copy of the clock, from the end of the first burst | Removed after review. A hole inside the burst, or a catch-up at 1.02 times real time after it, understated ages by 3 s. |
+| The same from the first packet, for up to 10 s | Removed after review. The copy got no replies or sender reports, so a camera with slow timestamps reconnected for ever. |
+| Date frames as before, hold them, and shift them by the step that the proof causes | Chosen, because the clock's decisions stay the same. It costs 1.5 to 4.5 s of picture, at most 7 s, and only when over 1 s is in doubt. |
+
+Of 4,000 random harsh starts, none loses a frame that the earlier code kept. In 42 the largest understatement grew: 40 have
+B-frames at 5 frames per second or fewer, and two a hole at such a rate. In 389, a stall that the clock takes for a slow
+start, at a catch-up within 4% of real time, now misdates the held frames too. The step itself used to look like dropped
+frames, which could cost the rest of a GOP. With a slow start and slow timestamps, the second usable sender report came
+just after the 10 s at which the node reconnected, in every session; that timeout is now 10.5 s.
 
 Packets that still wait when a session ends are now delivered. Those of the first burst used to be discarded.
 

@@ -36,8 +36,8 @@ constexpr Duration kMaxPromptRoundTrip = 60ms;
 constexpr Duration kReplyValidity = 1s;
 constexpr Duration kMaxSteadyDelay = 500ms;
 constexpr Duration kMinProgress = 100ms;
-// Long enough for two sender reports, which are usually 5 s apart.
-constexpr Duration kProgressTimeout = 10s;
+// Long enough for two sender reports, which are usually 5 s apart. One that precedes the first frame is unusable.
+constexpr Duration kProgressTimeout = 10500ms;
 
 Duration scale_duration(Duration duration, double scale) { return std::chrono::round<Duration>(duration * scale); }
 
@@ -60,13 +60,14 @@ FrameTimes SourceClock::date_frame(const SourceTiming& timing) {
   if (!stream_.recent.samples.empty()) source_step = source_time - stream_.recent.samples.back().source_time;
   if (timing.presentation_ticks) stream_.source_offset_ticks = source.presentation_ticks - *timing.presentation_ticks;
   add_sample(*timing.arrival_time, source_time);
+  Duration refuted_delay{};
   if (stream_.recent.is_full()) {
-    verify_assumed_delay();
+    refuted_delay = verify_assumed_delay();
     update_scale();
   }
   check_progress();
 
-  const MonotonicTime capture_time = advance_capture_time(source_step);
+  const MonotonicTime capture_time = advance_capture_time(source_step, refuted_delay);
   if (!origin_) origin_ = capture_time;
   const std::int64_t decode_ticks = to_ticks(capture_time - *origin_);
   const auto reorder_ticks = static_cast<double>(source.presentation_ticks - source.decode_ticks);
@@ -112,9 +113,7 @@ void SourceClock::add_round_trip(Duration round_trip_time) {
   }
 }
 
-void SourceClock::postpone_earliest_start(Duration duration) {
-  if (stream_.earliest_start_time != kNever) stream_.earliest_start_time += duration;
-}
+bool SourceClock::is_start_uncertain() const { return std::min(stream_.assumed_delay, get_delay()) > kMaxLead; }
 
 bool SourceClock::needs_round_trip() const { return get_delay() >= kMinProbedDelay; }
 
@@ -219,16 +218,17 @@ double SourceClock::measure_steady_scale() const {
 }
 
 // A backlog drains or grows, whereas a camera that was slow to start sends in real time.
-void SourceClock::verify_assumed_delay() {
-  stream_.assumed_delay = get_assumed_delay();
+// Returns the delay that this has refuted.
+Duration SourceClock::verify_assumed_delay() {
+  stream_.assumed_delay = std::min(stream_.assumed_delay, get_delay());
   // Repeated attempts need the longer window, since one of many would succeed by chance.
   const Window& window = std::exchange(stream_.has_had_full_window, true) ? stream_.history : stream_.recent;
-  if (stream_.assumed_delay == 0s || !window.is_full() || !window.is_regular()) return;
+  if (stream_.assumed_delay == 0s || !window.is_full() || !window.is_regular()) return 0s;
   const Duration delay_change = scale_duration(window.samples.back().source_time - window.samples.front().source_time,
                                                window.compute_median_scale() - stream_.scale);
-  if (std::chrono::abs(delay_change) >= kMaxJitter) return;
-  stream_.refuted_delay = std::exchange(stream_.assumed_delay, 0s);
-  reduce_delay(stream_.refuted_delay);
+  if (std::chrono::abs(delay_change) >= kMaxJitter) return 0s;
+  reduce_delay(stream_.assumed_delay);
+  return std::exchange(stream_.assumed_delay, 0s);
 }
 
 // Once the timestamps are known to be wrong, the scale follows changes of any size.
@@ -286,12 +286,18 @@ void SourceClock::check_progress() {
 }
 
 // Spreads a correction of up to kMaxLead over the next frames, where a step would be taken for a hole.
-MonotonicTime SourceClock::advance_capture_time(std::optional<Duration> source_step) {
+MonotonicTime SourceClock::advance_capture_time(std::optional<Duration> source_step, Duration refuted_delay) {
   MonotonicTime time = stream_.recent.samples.back().arrival_time - get_delay();
   if (source_step) {
     const Duration step = scale_duration(*source_step, stream_.scale);
     const MonotonicTime limit = capture_time_ + step + std::min(step / 4, kMaxJitter);
-    if (time < limit + kMaxLead) time = std::min(time, limit);
+    if (time < limit + kMaxLead) {
+      time = std::min(time, limit);
+    } else {
+      const Duration correction = time - capture_time_ - std::max(step, kMinCaptureStep);
+      stream_.total_correction += correction;
+      stream_.start_correction += std::min(refuted_delay, correction);
+    }
   }
   capture_time_ = std::max(time, capture_time_ + kMinCaptureStep);
   return capture_time_;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <deque>
 
 #include "media/source_timeline.h"
@@ -38,11 +37,12 @@ class SourceClock {
 
   // The stream's first frame is not captured before `time`. If it arrives later, it may have waited since then.
   void set_earliest_start(MonotonicTime time) { stream_.earliest_start_time = time; }
-  // Excludes `duration` from that wait.
-  void postpone_earliest_start(Duration duration);
-  // The part of the delay that may be a slow start instead of a wait, and the part that has proved to be one.
-  [[nodiscard]] Duration get_assumed_delay() const { return std::min(stream_.assumed_delay, get_delay()); }
-  [[nodiscard]] Duration get_refuted_delay() const { return stream_.refuted_delay; }
+  // Whether that wait may still prove to be a slow start, and is so long that the dates would then step.
+  [[nodiscard]] bool is_start_uncertain() const;
+  // The size of that step, by which the stream's earlier frames were dated too early.
+  [[nodiscard]] Duration get_start_correction() const { return stream_.start_correction; }
+  // Also counts the steps that corrected wrong timestamps.
+  [[nodiscard]] Duration get_total_correction() const { return stream_.total_correction; }
 
   // Whether add_round_trip() could explain the current delay.
   [[nodiscard]] bool needs_round_trip() const;
@@ -93,7 +93,8 @@ class SourceClock {
     MonotonicTime earliest_start_time = kNever;
     // The first frame's delay, until the next frames have shown whether it was a stall or a slow start.
     Duration assumed_delay{};
-    Duration refuted_delay{};
+    Duration start_correction{};
+    Duration total_correction{};
     bool has_had_full_window = false;
     Duration start_source_time{};
     // Ticks of timeline_ minus those of the source.
@@ -110,13 +111,13 @@ class SourceClock {
   void add_sample(MonotonicTime arrival_time, Duration source_time);
   [[nodiscard]] Duration compute_delay(MonotonicTime arrival_time, Duration source_time) const;
   [[nodiscard]] double measure_steady_scale() const;
-  void verify_assumed_delay();
+  Duration verify_assumed_delay();
   void update_scale();
   void raise_scale(const Window& window, double scale);
   void set_scale(double scale);
   void reduce_delay(Duration excess);
   void check_progress();
-  MonotonicTime advance_capture_time(std::optional<Duration> source_step);
+  MonotonicTime advance_capture_time(std::optional<Duration> source_step, Duration refuted_delay);
 
   SourceTimeline timeline_;
   Stream stream_;

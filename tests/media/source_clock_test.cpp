@@ -250,6 +250,15 @@ TEST(SourceClockTest, NeedsSenderReportsToAcceptSlightlySlowTimestamps) {
   EXPECT_FALSE(camera.clock.needs_reconnection());
 }
 
+TEST(SourceClockTest, WaitsForTwoSenderReportsAfterASlowStart) {
+  SimulatedCamera camera{.scale = 1.2};
+  camera.report_time = camera.capture_time + 5100ms;
+  camera.clock.set_earliest_start(camera.capture_time - 1s);
+  camera.send_frames(30s);
+  EXPECT_FALSE(camera.clock.needs_reconnection());
+  EXPECT_LT(camera.clock.get_delay(), 200ms);
+}
+
 TEST(SourceClockTest, SenderReportsRefuteAScaleThatRestedOnPromptReplies) {
   SimulatedCamera camera{.speed = 0.6, .report_time = MonotonicTime{103s}};
   camera.send_frames(9s);

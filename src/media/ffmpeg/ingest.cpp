@@ -48,8 +48,11 @@ std::optional<CapturedFrame> Ingest::process_packet(const SourcePacket& packet) 
   report_delay(timestamps.decode_ticks);
   report_timestamp_repair(timestamps);
   check_keyframe_interval(timestamps.decode_ticks, frame && frame->is_keyframe);
+  // A step that corrects the dates is not a hole.
+  FrameTimes uncorrected_times = times;
+  uncorrected_times.capture_time -= clock_.get_total_correction();
   const bool has_skip = packet.timing.arrival_time && declared_reorder_depth_.value_or(0) == 0 &&
-                        skip_detector_.add_frame(times, packet.order_count, packet.is_flagged_key);
+                        skip_detector_.add_frame(uncorrected_times, packet.order_count, packet.is_flagged_key);
   const bool follows_loss = (has_skip || packet.follows_loss) && state_ == State::kRunning;
   if (!frame || follows_loss) report_damage(timestamps.decode_ticks);
   if (!frame) return std::nullopt;

@@ -10,10 +10,8 @@ constexpr Duration kMaxBurstInterval = 15ms;
 constexpr Duration kMaxBurstDuration = 1s;
 // A larger step between two timestamps of a burst is a jump.
 constexpr Duration kMaxBurstStep = 2s;
-// A smaller possible error of the first dates is not worth delaying the picture.
-constexpr Duration kMinTrialDelay = 500ms;
-// Covers SourceClock's longer window, also at 1 frame per second.
-constexpr Duration kMaxTrialDuration = 10s;
+// Covers SourceClock's longer window, also at 1 frame per second, and ends before that clock asks for a reconnection.
+constexpr Duration kMaxHoldDuration = 7s;
 constexpr std::size_t kMaxWaitingBytes = std::size_t{16} << 20;
 
 Bytes select_nal_units(Codec codec, ByteView stream, NalKind kind) {
@@ -50,12 +48,33 @@ bool RtpStream::push_packet(MonotonicTime now, ByteView packet) {
 }
 
 std::vector<CapturedFrame> RtpStream::take_frames(MonotonicTime now) {
-  if (packets_.empty() || (is_starting_ && !finish_start(now))) return {};
-  std::vector<CapturedFrame> frames;
-  for (const SourcePacket& packet : std::exchange(packets_, {})) {
-    if (std::optional<CapturedFrame> frame = ingest_.process_packet(packet)) frames.push_back(std::move(*frame));
+  if (is_starting_) {
+    if (packets_.empty()) return {};
+    const bool is_burst = now - *packets_.back().timing.arrival_time < kMaxBurstInterval &&
+                          now - *packets_.front().timing.arrival_time < kMaxBurstDuration;
+    if (is_burst && received_bytes_ < kMaxWaitingBytes) return {};
+    is_starting_ = false;
+    backdate_first_packet();
+    hold_deadline_ = *packets_.back().timing.arrival_time + kMaxHoldDuration;
   }
-  return frames;
+  for (const SourcePacket& packet : std::exchange(packets_, {})) {
+    std::optional<CapturedFrame> frame = ingest_.process_packet(packet);
+    if (hold_deadline_ && frame && !ingest_.get_clock().is_start_uncertain()) release_frames();
+    if (frame) frames_.push_back(std::move(*frame));
+  }
+  if (hold_deadline_ && (now >= *hold_deadline_ || received_bytes_ >= kMaxWaitingBytes)) release_frames();
+  if (hold_deadline_) return {};
+  return std::exchange(frames_, {});
+}
+
+void RtpStream::release_frames() {
+  hold_deadline_.reset();
+  const Duration correction = ingest_.get_clock().get_start_correction();
+  for (CapturedFrame& captured : frames_) {
+    captured.capture_time += correction;
+    captured.frame.decode_ticks += to_ticks(correction);
+    captured.frame.presentation_ticks += to_ticks(correction);
+  }
 }
 
 void RtpStream::add_access_unit(MonotonicTime now, AccessUnit unit) {
@@ -94,26 +113,6 @@ void RtpStream::apply_declared_parameter_sets(AccessUnit& unit) {
     if (replaces_parameter_sets_) prefix.clear();
   }
   unit.data.insert(unit.data.begin(), prefix.begin(), prefix.end());
-}
-
-// Returns false while the first packets must wait.
-bool RtpStream::finish_start(MonotonicTime now) {
-  const bool has_space = received_bytes_ < kMaxWaitingBytes;
-  if (!trial_) {
-    const bool is_burst = now < *packets_.back().timing.arrival_time + kMaxBurstInterval &&
-                          now < *packets_.front().timing.arrival_time + kMaxBurstDuration;
-    if (is_burst && has_space) return false;
-    backdate_first_packet();
-    trial_ = {ingest_.get_clock(), 0, *packets_.back().timing.arrival_time + kMaxTrialDuration};
-  }
-  while (trial_->next_packet_index < packets_.size()) {
-    trial_->clock.date_frame(packets_[trial_->next_packet_index++].timing);
-  }
-  if (trial_->clock.get_assumed_delay() >= kMinTrialDelay && now < trial_->deadline && has_space) return false;
-  ingest_.get_clock().postpone_earliest_start(trial_->clock.get_refuted_delay());
-  trial_.reset();
-  is_starting_ = false;
-  return true;
 }
 
 // The clock ties the timestamps to the first arrival, so that becomes the latest one that fits every packet.

@@ -19,17 +19,10 @@ class RtpStream {
   std::vector<CapturedFrame> take_frames(MonotonicTime now);
 
  private:
-  // Dates the first packets on a copy of the clock, to tell a slow start from a stall before any date is final.
-  struct Trial {
-    SourceClock clock;
-    std::size_t next_packet_index = 0;
-    MonotonicTime deadline;
-  };
-
   void add_access_unit(MonotonicTime now, AccessUnit unit);
   void apply_declared_parameter_sets(AccessUnit& unit);
-  bool finish_start(MonotonicTime now);
   void backdate_first_packet();
+  void release_frames();
 
   Ingest& ingest_;
   RtpDepacketizer depacketizer_;
@@ -40,11 +33,13 @@ class RtpStream {
   // Applies to the next access unit.
   bool replaces_parameter_sets_ = false;
   bool is_first_unit_ = true;
-  // The first packets wait until later ones have shown how old they are.
+  // The first packets wait while they arrive in a burst, because only its end shows how old they are.
   bool is_starting_ = true;
-  std::optional<Trial> trial_;
   std::size_t received_bytes_ = 0;
   std::vector<SourcePacket> packets_;
+  // The first frames are then held while the clock may still correct their dates, at most until this time.
+  std::optional<MonotonicTime> hold_deadline_;
+  std::vector<CapturedFrame> frames_;
 };
 
 }  // namespace ridgeline
