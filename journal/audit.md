@@ -431,3 +431,51 @@ frames, which was not traced.
 [Limits](../docs/video-sources.md#limits) states the first row, except that jitter or a pause extends its 3% to 4%. It omits
 the other rows, the new regression, a cached GOP before a stall (1.0 s late, as before), and a slow start at 1 frame a second
 with B-frames (3.5 s early, as before).
+
+### Repeat after `e2193a6`
+
+A model that wrote none of the product or of the audit reviewed `e2193a6`, and ran one earlier schedule and two new seeds,
+once each, side by side at a load of 18 to 56. No run had a finding, and `ridgeline check` passed all 11. The reconnection
+loop is gone: each camera of the previous table keeps one session, with 433 to 585 frames under 2 s old. **The review found
+two regressions that show old video as live**, in conditions that the audit's source does not produce.
+
+| seed | profile | blocks checked | largest date error, s | live ratio | longest freeze, s | findings |
+| --- | --- | --- | --- | --- | --- | --- |
+| 700860 | `storage` | 21,355 | 0.86 | 0.700 | 3.99 | None; the host was overloaded |
+| 227089 | `mesh` | 21,448 | 0.36 | 0.584 | 2.00 | None; the host was overloaded |
+| 227089 | `storage` | 13,714 | 0.38 | 0.937 | 1.25 | None |
+| 227089 | `overload` | 18,244 | 0.37 | 0.618 | 2.99 | None |
+| 227089 | `field` | 18,656 | 0.36 | 0.647 | 2.19 | None |
+| 227089 | `coding` | 4,132 | 0.37 | 0.992; 100% decoded at 25% symbol loss | 0.54 | None |
+| 272380 | `mesh` | 26,349 | 0.37 | 0.556 | 2.03 | None; the host was overloaded |
+| 272380 | `storage` | 13,797 | 0.37 | 0.704 | 2.47 | None |
+| 272380 | `overload` | 18,714 | 0.38 | 0.606 | 1.99 | None |
+| 272380 | `field` | 24,974 | 0.36 | 0.479 | 2.99 | None |
+| 272380 | `coding` | 4,174 | 0.37 | 0.989; 100% decoded at 27% symbol loss | 0.66 | None |
+
+The date error of 0.86 s is within the audit's limit. It was not traced, because a run without findings keeps no record.
+
+**A repeated cached GOP.** An RTSP server sends the same cached second of video in every session, in one burst, and then
+closes the connection. That burst is now delivered at the session's end, dated as fresh, which also resets the reconnection
+backoff. The earlier code did the same only if the connection outlasted the burst.
+
+| in 9 s: sessions; frames, all dated under 2 s old | before `079a5ce` | `e2193a6` |
+| --- | --- | --- |
+| The server closes at once | 6; 0 | **33; 495** |
+| It closes after 0.3 s | 16; 240 | 16; 240 |
+
+**Random sessions.** The earlier 4,000 starts agree with [the ingest journal](ingest.md#the-first-frames-delay): none loses
+a frame, and the largest understatement grew in 46, all at 5 frames a second or fewer. The review also passed 9,000 sessions
+through `RtpStream`, three per `Ingest`, before `079a5ce` and now. They add wrong timestamp rates, jumps, packet loss, replies
+and sender reports, at 1 to 60 frames a second. Capture times and decode ticks increased in all 1.5 million frames. No frame
+waited over 11 s, which is the hold plus a hole after a session's first frame.
+
+| sessions | change | cause |
+| --- | --- | --- |
+| 90, with slow timestamps and a stall before the first frame | **Frames are dated up to 5.9 s late. In 19, up to 76 more old frames seem under 2 s old.** At 15 frames a second stamped as 30, a stall of 4.6 s and then 3 times real time give 3.4 s instead of no understatement. | Probably the slow timestamps hide part of the catch-up. The rest of the assumed delay is then refuted, and added to the held frames. |
+| 55, at 1 frame a second, or at 5 with B-frames | Up to 4.8 s late | Not traced. [Limits](../docs/video-sources.md#limits) covers only the B-frames. |
+| 2, with a stall, and a timestamp jump inside a hole | 2.1 and 2.3 s late | Probably the same correction, by a delay that includes the hole. |
+| 1, with B-frames at 60 frames a second after a session at 1 | 46 frames are 2.35 s late, and 20 of them seem under 2 s old. | Probably the previous session's frame interval in the reorder delay. |
+| 5 others | Up to 0.26 s late | Not traced |
+| 24, at 1 frame a second with slow timestamps | A few of the 12 frames are now dropped. | Probably a corrected rate looks like a hole to `SkipDetector`. |
+| 5, with a slow start and a hole | Three now drop the frames between the hole and the next keyframe, and two no longer do. | Probably the hole's length, which no longer includes the clock's step. |
