@@ -124,7 +124,12 @@ start, at a catch-up within 4% of real time, now misdates the held frames too. T
 frames, which could cost the rest of a GOP. With a slow start and slow timestamps, the second usable sender report came
 just after the 10 s at which the node reconnected, in every session; that timeout is now 10.5 s.
 
-Packets that still wait when a session ends are now delivered. Those of the first burst used to be discarded.
+Held frames are delivered when a session ends. Delivering an unfinished first burst too was a mistake: a server that sends
+a stale cached GOP and closes was shown as live. Held frames are also shifted only while the timestamps' rate is trusted.
+
+In the [audit's](audit.md) 9,000 harsh sessions, that removed the 90 with slow timestamps whose ages had become understated.
+Against the code without a hold, 15,775 of 1.5 million frames wrongly seem under 2 s old instead of 17,489, and 92 sessions
+keep more frames and 27 fewer. The largest understatement grew in 131, of which 117 have 5 frames per second or fewer.
 
 ## Cameras without RTP over TCP
 

@@ -296,7 +296,8 @@ MonotonicTime SourceClock::advance_capture_time(std::optional<Duration> source_s
     } else {
       const Duration correction = time - capture_time_ - std::max(step, kMinCaptureStep);
       stream_.total_correction += correction;
-      stream_.start_correction += std::min(refuted_delay, correction);
+      // With wrong timestamps, a slow catch-up is more easily taken for a slow start.
+      if (stream_.scale == 1) stream_.start_correction += std::min(refuted_delay, correction);
     }
   }
   capture_time_ = std::max(time, capture_time_ + kMinCaptureStep);

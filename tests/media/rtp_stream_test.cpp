@@ -119,8 +119,14 @@ TEST_F(RtpStreamTest, ReturnsTheWaitingFramesWhenTheSessionEnds) {
   ingest.get_clock().set_earliest_start(kStartTime);
   for (std::size_t index = 0; index < 30; ++index) send_frame(index, get_capture_time(index, 1 / 1.2) + 4s);
   EXPECT_THAT(frames, IsEmpty());
-  take_frames(kNever);
+  frames = stream->take_held_frames();
   expect_true_dates(30);
+}
+
+TEST_F(RtpStreamTest, DiscardsACachedGopIfTheSessionEndsWithIt) {
+  start_stream(20);
+  for (std::size_t index = 0; index < 20; ++index) send_frame(index, kStartTime);
+  EXPECT_THAT(concatenate(frames, stream->take_held_frames()), IsEmpty());
 }
 
 TEST_F(RtpStreamTest, CorrectsSlowTimestampsBySenderReports) {

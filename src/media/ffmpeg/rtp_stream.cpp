@@ -67,6 +67,11 @@ std::vector<CapturedFrame> RtpStream::take_frames(MonotonicTime now) {
   return std::exchange(frames_, {});
 }
 
+std::vector<CapturedFrame> RtpStream::take_held_frames() {
+  release_frames();
+  return std::exchange(frames_, {});
+}
+
 void RtpStream::release_frames() {
   hold_deadline_.reset();
   const Duration correction = ingest_.get_clock().get_start_correction();

@@ -15,8 +15,10 @@ class RtpStream {
   // Returns whether the packet completed a picture, usable or not. Throws MediaError.
   bool push_packet(MonotonicTime now, ByteView packet);
   // Returns the frames that are ready. Call it after each packet, and whenever the connection is idle.
-  // At the session's end, kNever returns those that still wait.
   std::vector<CapturedFrame> take_frames(MonotonicTime now);
+  // At the session's end, returns the frames that are still held. A first burst that lasted until then is discarded,
+  // because it may be a cached GOP of any age.
+  std::vector<CapturedFrame> take_held_frames();
 
  private:
   void add_access_unit(MonotonicTime now, AccessUnit unit);

@@ -101,7 +101,7 @@ class RtspSource final : public VideoSource {
         continue;
       }
       const std::string failure = run_session();
-      queue_ready_frames(kNever);
+      if (stream_) queue_frames(stream_->take_held_frames());
       stream_.reset();
       if (stop_token_.stop_requested()) return;
       if (std::exchange(last_failure_, failure) != failure) queue_warning(failure);
@@ -148,13 +148,13 @@ class RtspSource final : public VideoSource {
       const RtspSession::Input input = session.read_input();
       const MonotonicTime now = read_steady_clock();
       // A burst ends at an interval between arrivals, so the frames before this packet are taken first.
-      queue_ready_frames(now);
+      queue_frames(stream.take_frames(now));
       if (const auto* round_trip = std::get_if<RtspSession::RoundTrip>(&input)) {
         clock.add_round_trip(round_trip->duration);
         if (picture_count_ == 0) clock.set_earliest_start(now - round_trip->duration + kStartTolerance);
       }
       if (const auto* packet = std::get_if<ByteView>(&input); packet != nullptr && stream.push_packet(now, *packet)) {
-        queue_ready_frames(now);
+        queue_frames(stream.take_frames(now));
         picture_time_ = read_steady_clock();
         receiving_deadline_ = picture_time_ + kMaxFrameInterval;
         if (++picture_count_ == kSteadyFrameCount) timeout_factor_ = 1;
@@ -185,9 +185,8 @@ class RtspSource final : public VideoSource {
     std::condition_variable_any().wait_for(lock, stop_token_, duration, [] { return false; });
   }
 
-  void queue_ready_frames(MonotonicTime now) {
-    if (!stream_) return;
-    for (CapturedFrame& frame : stream_->take_frames(now)) queue_frame(std::move(frame));
+  void queue_frames(std::vector<CapturedFrame> frames) {
+    for (CapturedFrame& frame : frames) queue_frame(std::move(frame));
   }
 
   void queue_frame(CapturedFrame frame) {
