@@ -479,3 +479,7 @@ waited over 11 s, which is the hold plus a hole after a session's first frame.
 | 5 others | Up to 0.26 s late | Not traced |
 | 24, at 1 frame a second with slow timestamps | A few of the 12 frames are now dropped. | Probably a corrected rate looks like a hole to `SkipDetector`. |
 | 5, with a slow start and a hole | Three now drop the frames between the hole and the next keyframe, and two no longer do. | Probably the hole's length, which no longer includes the clock's step. |
+
+The first two defects were [then fixed](ingest.md#the-first-frames-delay), without another review. The fix's author ran the
+unchanged audit on `8cf72de`: every profile on the new seed 531619, and `storage` on 700860. None of the six runs had a
+finding. The largest date error was 0.87 s, and the longest freeze 3.9 s.
