@@ -173,14 +173,16 @@ bool RateController::poll_backfill(MonotonicTime now) {
          (now - save_time_ < kMaxSaveInterval || now - backfill_time_ >= kBackfillProbeInterval);
 }
 
+double RateController::get_max_backfill_rate() const {
+  return std::max(conditions_.bytes_per_second, kMinBackfillBytesPerSecond);
+}
+
 Duration RateController::compute_backfill_window(std::size_t media_size) const {
-  const double bytes_per_second = std::max(conditions_.bytes_per_second, kMinBackfillBytesPerSecond);
-  return std::max(0us, from_seconds(static_cast<double>(media_size) / bytes_per_second) - kLiveDeadline / 2);
+  return std::max(0us, from_seconds(static_cast<double>(media_size) / get_max_backfill_rate()) - kLiveDeadline / 2);
 }
 
 void RateController::record_backfill(MonotonicTime start_time, std::size_t sent_bytes) {
-  const double bytes_per_second = std::exp(-conditions_.load_cost / kBackfillCostScale) *
-                                  std::max(conditions_.bytes_per_second, kMinBackfillBytesPerSecond);
+  const double bytes_per_second = std::exp(-conditions_.load_cost / kBackfillCostScale) * get_max_backfill_rate();
   backfill_deadline_ = start_time + from_seconds(static_cast<double>(sent_bytes) / bytes_per_second);
   backfill_time_ = start_time;
 }

@@ -87,6 +87,8 @@ class RateController {
   bool draw_cpu_shedding(bool is_keyframe);
   [[nodiscard]] PacketClass make_live_class(Priority priority) const;
   bool take_essential_keyframe(MonotonicTime now);
+  // In bytes per second, on an idle route.
+  [[nodiscard]] double get_max_backfill_rate() const;
 
   bool is_substream_enabled_;
   bool is_repair_enabled_;

@@ -113,7 +113,9 @@ void SourceClock::add_round_trip(Duration round_trip_time) {
   }
 }
 
-bool SourceClock::is_start_uncertain() const { return std::min(stream_.assumed_delay, get_delay()) > kMaxLead; }
+Duration SourceClock::get_assumed_delay() const { return std::min(stream_.assumed_delay, get_delay()); }
+
+bool SourceClock::is_start_uncertain() const { return get_assumed_delay() > kMaxLead; }
 
 bool SourceClock::needs_round_trip() const { return get_delay() >= kMinProbedDelay; }
 
@@ -220,7 +222,7 @@ double SourceClock::measure_steady_scale() const {
 // A backlog drains or grows, whereas a camera that was slow to start sends in real time.
 // Returns the delay that this has refuted.
 Duration SourceClock::verify_assumed_delay() {
-  stream_.assumed_delay = std::min(stream_.assumed_delay, get_delay());
+  stream_.assumed_delay = get_assumed_delay();
   // Repeated attempts need the longer window, since one of many would succeed by chance.
   const Window& window = std::exchange(stream_.has_had_full_window, true) ? stream_.history : stream_.recent;
   if (stream_.assumed_delay == 0s || !window.is_full() || !window.is_regular()) return 0s;

@@ -111,6 +111,8 @@ class SourceClock {
   void add_sample(MonotonicTime arrival_time, Duration source_time);
   [[nodiscard]] Duration compute_delay(MonotonicTime arrival_time, Duration source_time) const;
   [[nodiscard]] double measure_steady_scale() const;
+  // Less what the frames have caught up.
+  [[nodiscard]] Duration get_assumed_delay() const;
   Duration verify_assumed_delay();
   void update_scale();
   void raise_scale(const Window& window, double scale);

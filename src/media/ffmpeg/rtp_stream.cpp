@@ -59,20 +59,21 @@ std::vector<CapturedFrame> RtpStream::take_frames(MonotonicTime now) {
   }
   for (const SourcePacket& packet : std::exchange(packets_, {})) {
     std::optional<CapturedFrame> frame = ingest_.process_packet(packet);
-    if (hold_deadline_ && frame && !ingest_.get_clock().is_start_uncertain()) release_frames();
-    if (frame) frames_.push_back(std::move(*frame));
+    if (!frame) continue;
+    if (hold_deadline_ && !ingest_.get_clock().is_start_uncertain()) end_hold();
+    frames_.push_back(std::move(*frame));
   }
-  if (hold_deadline_ && (now >= *hold_deadline_ || received_bytes_ >= kMaxWaitingBytes)) release_frames();
+  if (hold_deadline_ && (now >= *hold_deadline_ || received_bytes_ >= kMaxWaitingBytes)) end_hold();
   if (hold_deadline_) return {};
   return std::exchange(frames_, {});
 }
 
 std::vector<CapturedFrame> RtpStream::take_held_frames() {
-  release_frames();
+  end_hold();
   return std::exchange(frames_, {});
 }
 
-void RtpStream::release_frames() {
+void RtpStream::end_hold() {
   hold_deadline_.reset();
   const Duration correction = ingest_.get_clock().get_start_correction();
   for (CapturedFrame& captured : frames_) {

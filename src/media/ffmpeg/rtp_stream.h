@@ -24,7 +24,7 @@ class RtpStream {
   void add_access_unit(MonotonicTime now, AccessUnit unit);
   void apply_declared_parameter_sets(AccessUnit& unit);
   void backdate_first_packet();
-  void release_frames();
+  void end_hold();
 
   Ingest& ingest_;
   RtpDepacketizer depacketizer_;
