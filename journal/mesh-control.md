@@ -118,7 +118,7 @@ idle. On seed 970396 of `overload_no_retry` that oscillation broke promise 4, wi
 | Both | 0.66, 0.67, 0.64 | 0.94, 0.95, 0.95 |
 | Kept: that limit for unwatched cameras only | 0.63, 0.64, 0.70 | 0.996, 1, 1 |
 
-Eight seeds of eight then meet the scenario's targets, against three before.
+Eight seeds of eight then meet the scenario's targets, against three before. Five of them had no part in the choice.
 
 ## What still misses
 
