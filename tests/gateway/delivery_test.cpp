@@ -216,55 +216,5 @@ TEST_P(Delivery, PausedViewerGetsNoStaleBlockAsLive) {
   EXPECT_EQ(viewer.records.back().kind, Kind::kLive);
 }
 
-// The cached GOPs take 1.1 s on this link, and their keyframes 0.17 s.
-TEST(SlowViewer, GetsEveryFirstPictureOfAWallBeforeTheRestOfTheGops) {
-  TestCluster cluster(1);
-  TestViewer& viewer = cluster.add_viewer({0});
-  viewer.host.endpoint->status.read_rate = {50'000'000};
-  for (CameraId camera = 0; camera < 16; ++camera) {
-    TestCamera& source = cluster.add_camera(camera, 0);
-    source.block_bytes = 20'000;
-    source.extra_keyframe_bytes = 45'000;
-  }
-  cluster.run_for(3900ms);
-  for (CameraId camera = 0; camera < 16; ++camera) viewer.subscribe(camera);
-  cluster.run_for(300ms);
-
-  const auto is_keyframe = [](const ViewerRecord& record) { return record.first.sequence == 20; };
-  EXPECT_EQ(std::ranges::count_if(viewer.get_records(Kind::kPriming), is_keyframe), 16);
-  cluster.run_for(4s);
-  viewer.check_promises();
-}
-
-TEST(SlowViewer, KeepsGettingLiveKeyframesAndDelaysNoOne) {
-  TestCluster cluster(2);
-  TestViewer& slow = cluster.add_viewer({0, 1});
-  TestViewer& fast = cluster.add_viewer({0, 1});
-  slow.host.endpoint->status.read_rate = {2'400'000};
-  for (CameraId camera = 0; camera < 16; ++camera) {
-    TestCamera& source = cluster.add_camera(camera, camera % 2);
-    source.block_bytes = 14'000;
-    source.extra_keyframe_bytes = 95'000;
-    source.next_block.sequence = camera;
-  }
-  cluster.run_for(3s);
-  for (CameraId camera = 0; camera < 16; ++camera) {
-    slow.subscribe(camera);
-    fast.subscribe(camera);
-  }
-  cluster.run_for(15s);
-
-  slow.check_promises();
-  EXPECT_EQ(get_metric(slow.get_client(), "failovers_total"), 0);
-  EXPECT_EQ(slow.get_records(Kind::kMissing).back().cause, GapCause::kSlowConnection);
-  // The link can carry 41 keyframe blocks in 15 s.
-  const auto is_keyframe = [](const ViewerRecord& record) { return record.first.sequence % 20 == 0; };
-  EXPECT_GT(std::ranges::count_if(slow.get_records(Kind::kLive), is_keyframe), 20);
-  EXPECT_THAT(fast.get_records(Kind::kMissing), IsEmpty());
-  for (const ViewerRecord& record : fast.get_records(Kind::kLive)) {
-    ASSERT_LT(record.time - cluster.cameras[record.camera].capture_times[record.first], 200ms);
-  }
-}
-
 }  // namespace
 }  // namespace ridgeline

@@ -186,7 +186,8 @@ Block TestCluster::capture_block(CameraId camera_id, StreamKind stream) {
   const Duration capture_time = time_ - camera.block_duration;
   if (stream == StreamKind::kMain) camera.capture_times[id] = capture_time;
   const bool is_keyframe = id.sequence % camera.gop_block_count == 0;
-  Bytes media(camera.block_bytes + (is_keyframe ? camera.extra_keyframe_bytes : 0));
+  const std::size_t main_bytes = camera.block_bytes + (is_keyframe ? camera.extra_keyframe_bytes : 0);
+  Bytes media(stream == StreamKind::kMain ? main_bytes : camera.substream_block_bytes.value_or(main_bytes));
   std::iota(media.begin(), media.end(), static_cast<std::uint8_t>(id.sequence));
   return camera.blocks[id] = {{.camera = camera_id,
                                .id = id,
@@ -245,10 +246,14 @@ void TestCluster::run_cameras() {
     if (camera.sends_statuses && camera.gateway && time_ % 500ms < kStep) send_status(*camera.gateway, id);
     if (time_ - camera.block_duration < camera.next_capture_time) continue;
     camera.next_capture_time = time_;
-    const Block block = capture_block(id);
-    if (!camera.gateway) continue;
-    if (camera.has_early_frames) in_transit_.insert({time_ + camera.transit_time / 2, {*camera.gateway, block, false}});
-    in_transit_.insert({time_ + camera.transit_time, {*camera.gateway, block}});
+    for (const StreamKind stream : kStreamKinds) {
+      if (stream == StreamKind::kSubstream && !camera.substream_block_bytes) continue;
+      const Block block = capture_block(id, stream);
+      if (!camera.gateway) continue;
+      if (camera.has_early_frames)
+        in_transit_.insert({time_ + camera.transit_time / 2, {*camera.gateway, block, false}});
+      in_transit_.insert({time_ + camera.transit_time, {*camera.gateway, block}});
+    }
   }
   for (; !in_transit_.empty() && in_transit_.begin()->first <= time_; in_transit_.erase(in_transit_.begin())) {
     const auto& [gateway, block, is_complete] = in_transit_.begin()->second;

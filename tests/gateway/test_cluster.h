@@ -29,6 +29,8 @@ struct TestCamera {
   Duration transit_time = 50ms;
   std::size_t block_bytes = 2000;
   std::size_t extra_keyframe_bytes = 0;
+  // If set, a substream block accompanies each automatic block.
+  std::optional<std::size_t> substream_block_bytes;
   std::uint32_t gop_block_count = 20;
   // Sends one every 500 ms while it has a gateway.
   bool sends_statuses = false;
