@@ -11,8 +11,8 @@ constexpr Duration kAckSampleInterval = 50ms;
 constexpr std::uint64_t kMinWindowBytes = 2 * kAckIntervalBytes;
 // With the window and the mesh latency, this leaves a slow reader's blocks within kLiveDeadline.
 constexpr Duration kMaxQueueDelay = 600ms;
-// A queue that has not emptied for this long is no burst. Main video without a keyframe then expires sooner, which
-// leaves the connection to every camera's keyframes.
+// A queue that has not emptied for this long is no burst. Main blocks without a keyframe then expire sooner, which
+// leaves the connection to every camera's keyframes and substream.
 constexpr Duration kMaxBurstDuration = 1s;
 constexpr Duration kMaxStandingQueueDelay = 300ms;
 // Behind a longer queue a viewer gets whole blocks, so that no bytes go to frames of a block that then expires.
@@ -67,7 +67,7 @@ void Subscriber::offer_block(MonotonicTime now, const LiveBlock& block) {
   Cursor& cursor = subscription.cursors[header.stream];
   if (header.id < cursor.next_block) {
     if (!options.has_recovered_blocks) return;
-    get_queue(header.stream).push_back({now, header.camera, subscription.id, RecoveredBlock{block}});
+    queue_.push_back({now, header.camera, subscription.id, RecoveredBlock{block}});
   } else {
     cursor.next_block = header.id.get_successor();
     if (header.stream == StreamKind::kMain) {
@@ -75,17 +75,14 @@ void Subscriber::offer_block(MonotonicTime now, const LiveBlock& block) {
       subscription.frame_timeout_time = kDistantPast;
     }
     const bool is_first_picture = !std::exchange(cursor.has_queued_entry, true) && header.is_keyframe && !is_peer();
-    (is_first_picture ? urgent_queue_ : get_queue(header.stream))
-        .push_back({now, header.camera, subscription.id, block});
+    (is_first_picture ? first_picture_queue_ : queue_).push_back({now, header.camera, subscription.id, block});
   }
   flush(now);
 }
 
 void Subscriber::offer_frames(MonotonicTime now, const StreamBuffer::OpenBlocks& blocks) {
-  if (blocks.empty()) return;
+  if (blocks.empty() || (!queue_.empty() && now - queue_.front().enqueue_time > kMaxFrameQueueDelay)) return;
   const BlockHeader& any_header = blocks.begin()->second.front().live.block.header;
-  const Queue& queue = get_queue(any_header.stream);
-  if (!queue.empty() && now - queue.front().enqueue_time > kMaxFrameQueueDelay) return;
   Subscription& subscription = subscriptions_.at(any_header.camera);
   const SubscriptionOptions& options = subscription.options;
   if (!options.has_early_frames || options.is_keyframes_only || !options.has_stream(any_header.stream)) return;
@@ -110,7 +107,7 @@ void Subscriber::queue_frames(MonotonicTime now, Subscription& subscription, con
        frame != frames.end() && (frame->live.is_local || !is_local_only(header.camera)); ++frame) {
     queued_bytes = frame->get_end();
     cursor.has_queued_entry = true;
-    get_queue(header.stream).push_back({now, header.camera, subscription.id, *frame});
+    queue_.push_back({now, header.camera, subscription.id, *frame});
     if (header.stream != StreamKind::kMain) continue;
     subscription.stall_cause.reset();
     subscription.frame_timeout_time =
@@ -126,7 +123,7 @@ void Subscriber::offer_stall(MonotonicTime now, CameraId camera, GapCause cause)
   if (subscription.kind == Kind::kWholeBlocks && cause > GapCause::kWaitingForKeyframe) cause = GapCause::kCameraSilent;
   if (std::exchange(subscription.stall_cause, cause) == cause) return;
   subscription.cursors.main.has_queued_entry = true;
-  main_queue_.push_back({now, camera, subscription.id, cause});
+  queue_.push_back({now, camera, subscription.id, cause});
   flush(now);
 }
 
@@ -136,9 +133,9 @@ void Subscriber::send_location(CameraId camera, GatewayId gateway) {
 }
 
 void Subscriber::flush(MonotonicTime now) {
-  flush_queue(now, urgent_queue_);
-  flush_queue(now, main_queue_);
-  backlog_start_time_ = main_queue_.empty() ? kNever : std::min(backlog_start_time_, now);
+  flush_queue(now, first_picture_queue_);
+  flush_queue(now, queue_);
+  backlog_start_time_ = queue_.empty() ? kNever : std::min(backlog_start_time_, now);
 }
 
 void Subscriber::send(Message encoded) {
@@ -154,13 +151,15 @@ bool Subscriber::is_window_open() const {
 }
 
 Duration Subscriber::get_max_delay(MonotonicTime now, const QueueEntry& entry) const {
+  // A block must not expire before the first picture that precedes it.
+  if (backlog_start_time_ > now - kMaxBurstDuration || !first_picture_queue_.empty()) return kMaxQueueDelay;
   const auto* live = std::get_if<LiveBlock>(&entry.content);
-  const bool is_expendable =
-      live != nullptr && live->block.header.stream == StreamKind::kMain && !live->block.header.is_keyframe;
-  return is_expendable && backlog_start_time_ < now - kMaxBurstDuration ? kMaxStandingQueueDelay : kMaxQueueDelay;
+  const bool is_essential =
+      live == nullptr || live->block.header.stream != StreamKind::kMain || live->block.header.is_keyframe;
+  return is_essential ? kMaxQueueDelay : kMaxStandingQueueDelay;
 }
 
-void Subscriber::flush_queue(MonotonicTime now, Queue& queue) {
+void Subscriber::flush_queue(MonotonicTime now, std::deque<QueueEntry>& queue) {
   for (; !queue.empty(); queue.pop_front()) {
     const bool is_expired = now - queue.front().enqueue_time > get_max_delay(now, queue.front());
     if (!is_expired && !is_window_open()) return;

@@ -97,16 +97,14 @@ class Subscriber {
     SubscriptionId subscription = 0;
     std::variant<LiveBlock, RecoveredBlock, LiveFrame, GapCause> content;
   };
-  using Queue = std::deque<QueueEntry>;
   struct AckSample {
     MonotonicTime time;
     std::uint64_t acked_bytes = 0;
   };
 
   [[nodiscard]] bool is_window_open() const;
-  Queue& get_queue(StreamKind stream) { return stream == StreamKind::kMain ? main_queue_ : urgent_queue_; }
   [[nodiscard]] Duration get_max_delay(MonotonicTime now, const QueueEntry& entry) const;
-  void flush_queue(MonotonicTime now, Queue& queue);
+  void flush_queue(MonotonicTime now, std::deque<QueueEntry>& queue);
   void queue_frames(MonotonicTime now, Subscription& subscription, const std::vector<LiveFrame>& frames);
   void dispatch_entry(MonotonicTime now, QueueEntry& entry, bool is_expired);
   void dispatch_block(MonotonicTime now, Subscription& subscription, LiveBlock& live, bool is_expired);
@@ -121,11 +119,10 @@ class Subscriber {
   ClockBound clock_;
   MonotonicTime last_heartbeat_time_;
   std::map<CameraId, Subscription> subscriptions_;
-  // A picture from every camera comes before full quality, so substreams and a subscription's first keyframe leave
-  // first.
-  Queue urgent_queue_;
-  Queue main_queue_;
-  // kNever while main_queue_ is empty.
+  // A keyframe that starts a subscription is its first picture, so it overtakes the other cameras' blocks.
+  std::deque<QueueEntry> first_picture_queue_;
+  std::deque<QueueEntry> queue_;
+  // kNever while queue_ is empty.
   MonotonicTime backlog_start_time_ = kNever;
   std::uint64_t sent_bytes_ = 0;
   std::uint64_t acked_bytes_ = 0;

@@ -141,10 +141,11 @@ TestCamera& TestCluster::add_camera(CameraId camera, GatewayId gateway) {
   return cameras[camera] = {.gateway = gateway, .next_capture_time = time_ + camera * 3ms};
 }
 
-TestViewer& TestCluster::add_viewer(const std::vector<GatewayId>& gateways) {
+TestViewer& TestCluster::add_viewer(const std::vector<GatewayId>& gateways, ViewerClient::Listener* listener) {
   TestHost& host = add_host({Role::kViewer, static_cast<std::uint32_t>(viewers_.size())});
   TestViewer& viewer = viewers_.emplace_back(*this, host);
-  host.node = std::make_unique<ViewerClient>(boot_host(host), ViewerClientConfig{gateways}, viewer);
+  host.node = std::make_unique<ViewerClient>(boot_host(host), ViewerClientConfig{gateways},
+                                             listener != nullptr ? *listener : viewer);
   return viewer;
 }
 

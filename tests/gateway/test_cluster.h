@@ -106,7 +106,8 @@ class TestCluster final : private WallClock, private Observer {
   explicit TestCluster(std::uint32_t gateway_count, std::uint32_t archive_count = 3);
 
   TestCamera& add_camera(CameraId camera, GatewayId gateway);
-  TestViewer& add_viewer(const std::vector<GatewayId>& gateways);
+  // If `listener` is set, it gets the client's callbacks instead of the returned viewer.
+  TestViewer& add_viewer(const std::vector<GatewayId>& gateways, ViewerClient::Listener* listener = nullptr);
   void run_for(Duration duration);
 
   void start_gateway(GatewayId gateway);
