@@ -21,6 +21,8 @@ const KEYFRAME_OUTPUT_TIMEOUT_MS = 60;
 const SWITCH_LEAD_MS = 600;
 /** While both streams arrive, the main stream returns only after this much video without a gap. */
 const MIN_MAIN_RUN_MS = 2000;
+/** It must also have nearly caught up, or a lag around SWITCH_LEAD_MS would alternate the streams. */
+const MAX_RETURN_LAG_MS = 200;
 /** The streams' capture times of one moment differ by jitter, so a switch skips this much rather than repeat it. */
 const SWITCH_MARGIN_MS = 50;
 
@@ -133,7 +135,7 @@ export class LivePlayer implements TrackListener {
     const isMainSteady = main.newestTimeMs - main.runBeginTimeMs >= MIN_MAIN_RUN_MS;
     let next = this.shownTrack;
     if (-mainLeadMs > (main.runBeginTimeMs === Infinity ? 0 : SWITCH_LEAD_MS)) next = substream;
-    else if (mainLeadMs > SWITCH_LEAD_MS || isMainSteady) next = main;
+    else if (mainLeadMs > SWITCH_LEAD_MS || (isMainSteady && -mainLeadMs < MAX_RETURN_LAG_MS)) next = main;
     if (next !== this.shownTrack) this.minPictureTimeMs += SWITCH_MARGIN_MS;
     this.shownTrack = next;
   }
