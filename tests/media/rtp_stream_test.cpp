@@ -79,6 +79,20 @@ TEST_F(RtpStreamTest, DatesTheFirstFramesOfASlowStartWithoutReplies) {
   expect_true_dates(60);
 }
 
+// The camera captures 25 frames a second and stamps them as 30. After a stall of 3 s, they arrive 2% faster than that.
+TEST_F(RtpStreamTest, KeepsTheDatesOfHeldFramesIfTheTimestampsAreSlow) {
+  start_stream(240);
+  ingest.get_clock().set_earliest_start(kStartTime - 3s);
+  for (std::size_t index = 0; index < 240; ++index) {
+    send_frame(index, get_capture_time(index, 1.2 / 1.02));
+    ingest.get_clock().add_round_trip(1ms);
+  }
+  ASSERT_EQ(frames.size(), 240);
+  for (std::size_t index = 0; index < 60; ++index) {
+    EXPECT_LT(to_seconds(frames[index].capture_time - (get_capture_time(index, 1.2) - 3s)), 0.1) << index;
+  }
+}
+
 TEST_F(RtpStreamTest, DatesASlowStartDuringAPauseOfTheReceiver) {
   start_stream(210);
   ingest.get_clock().set_earliest_start(kStartTime - 1600ms);
