@@ -324,8 +324,8 @@ too little when the delay is in every relay's CPU. [cpu-shortage.md](cpu-shortag
 ### On real machines
 
 The [results](../docs/results.md#across-machines) of the valley are from `d556fb3`, 30 s each on hosts of 8 cores. One of
-the three runs had its archive nodes on shared hosts. After the power loss the surviving gateway's protocol thread is fully
-busy, mostly with sending on its wired connections, so cameras fall back to the substream.
+the three runs had its archive nodes on shared hosts. The surviving gateway's protocol thread seemed fully busy, which
+[was wrong](slow-connections.md).
 
 The region ran once of the three times that its target asks for, because each run needs 81 hosts. Four gateway hosts were
 overloaded. At an MTU of 1500, `chain_86_percent` on three hosts was all viewable.

@@ -13,6 +13,8 @@ constexpr Duration kUrgentLateAge = 15ms;
 constexpr Duration kRelaxedLateAge = 80ms;
 constexpr Duration kMaxSpeculationPrice = 15ms;
 constexpr Duration kMaxSpeculationJitter = 11ms;
+// An essential packet that needs more transmissions is on links that also lose most probes, so it waits for none.
+constexpr int kMaxProbedTransmissions = 2;
 // A round trip or ack delay that exceeds the usual one by more is a stall. Counted in full, it would hide the next
 // fade.
 constexpr Duration kMaxExcessRoundTrip = 20ms;
@@ -80,7 +82,9 @@ void LinkSender::handle_ack(const AckTiming& timing, const AckFrame& ack, Transm
       transmitter.resend_budget.record_delivery();
       ++received_count;
       transmitter.spurious_resend_count += frame.is_abandoned ? 1 : 0;
-    } else if (!frame.is_abandoned) {
+    } else if (frame.is_abandoned) {
+      transmitter.resend_budget.refund_token();
+    } else {
       transmitter.retries.push_back(std::move(frame.packet));
     }
   }
@@ -131,11 +135,15 @@ void LinkSender::handle_timeout(MonotonicTime now, Duration price, Transmitter& 
     if (frame.is_abandoned) continue;
     const bool is_urgent = frame.packet->is_urgent();
     const bool is_late = now - frame.packet->origin_time > (is_urgent ? kUrgentLateAge : kRelaxedLateAge);
-    const bool skips_probes = (is_urgent && frame.is_sole_link) || (may_speculate && is_late);
+    const bool is_essential = frame.packet->is_essential();
+    const bool skips_probes = (is_urgent && frame.is_sole_link) ||
+                              (is_essential && frame.packet->transmission_count > kMaxProbedTransmissions) ||
+                              (may_speculate && is_late);
     const int min_probe_count = skips_probes ? 0 : is_urgent ? kUrgentProbeCount : kRelaxedProbeCount;
     const bool is_overdue = now >= frame.prediction.departure_time + round_trip_.get_timeout();
-    frame.is_abandoned = has_failed || (is_overdue && probe_count_ >= min_probe_count &&
-                                        (probe_count_ >= kMaxProbeCount || transmitter.resend_budget.take_token()));
+    frame.is_abandoned =
+        has_failed || (is_overdue && probe_count_ >= min_probe_count &&
+                       (probe_count_ >= kMaxProbeCount || transmitter.resend_budget.take_token(is_essential)));
     if (!frame.is_abandoned) continue;
     transmitter.retries.push_back(frame.packet);
     ++abandoned_count_;

@@ -14,6 +14,8 @@ constexpr Duration kRescoreInterval = 200ms;
 constexpr Duration kRepriceInterval = 20ms;
 // A lower price affects nothing, so an idle node does not wake to let it decay.
 constexpr Duration kNegligiblePrice = 5ms;
+// A shorter wait in the socket is for the node's next wake-up, and not behind other frames. Load does not lengthen it.
+constexpr Duration kMaxWakeupDelay = 12ms;
 constexpr Duration kSequenceRequestInterval = 200ms;
 // A block that is this long gets the mark if any of its packets were dropped.
 constexpr Duration kCongestionMarkDuration = 500ms;
@@ -243,7 +245,7 @@ bool MeshNode::redirect_packet(MonotonicTime now, GatewayId gateway) {
 }
 
 Duration MeshNode::get_queue_delay(MonotonicTime now) const {
-  return socket_delay_ + scheduler_.get_delay() + links_.get_pacer().get_backlog(now);
+  return std::max(0us, socket_delay_ - kMaxWakeupDelay) + scheduler_.get_delay() + links_.get_pacer().get_backlog(now);
 }
 
 Duration MeshNode::get_route_cpu_delay() const {

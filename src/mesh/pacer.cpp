@@ -23,8 +23,10 @@ constexpr Duration kRateIncreaseTime = 150ms;
 constexpr int kRateIncreaseFrames = 60;
 // Per round trip. More is a stall, such as a fade that the radio retries through, and says no more about the rate.
 constexpr Duration kMaxRoundCorrection = 50ms;
-// What the radio still holds when the next batch begins, to cover a late wake-up.
-constexpr Duration kBacklogReserve = 2ms;
+// The least that the radio still holds when the next batch is due, and the least that a full batch adds.
+constexpr Duration kMinBacklogReserve = 2ms;
+// The reserve covers the latest recent wake-up, and shrinks by this fraction of the elapsed time.
+constexpr int kInverseReserveDecay = 100;
 // Longer batches add more delay than the airtime that they save removes.
 constexpr Duration kMaxBatchInterval = 16ms;
 // The interval is this multiple of the delay that the model does not predict: channel access, reception and retries.
@@ -54,18 +56,19 @@ Duration Pacer::get_backlog(MonotonicTime now) const {
 }
 
 void Pacer::begin_batch(MonotonicTime now) {
-  // A node that is short of CPU time wakes rarely. Each batch must then last until the next, or input starves output.
-  const Duration wake_interval = defer_time_ == kNever ? 0us : std::min(now - defer_time_, kMaxCatchUp);
-  const bool has_run_dry = get_backlog(now) == 0us;
-  max_backlog_ = kBacklogReserve + std::max({batch_interval_, kBacklogReserve, has_run_dry ? wake_interval : 0us});
-  defer_time_ = kNever;
+  // A node that is short of CPU time wakes late, and its radio must not idle meanwhile.
+  const Duration lateness = due_time_ < now ? std::min(now - due_time_, kMaxCatchUp) : 0us;
+  backlog_reserve_ =
+      std::max({kMinBacklogReserve, lateness, backlog_reserve_ - (now - begin_time_) / kInverseReserveDecay});
+  max_backlog_ = backlog_reserve_ + std::max(batch_interval_, kMinBacklogReserve);
+  due_time_ = kNever;
   begin_time_ = now;
 }
 
 MonotonicTime Pacer::defer_packets(MonotonicTime now) {
-  defer_time_ = now;
   has_deferred_since_sample_ = true;
-  return std::max(batch_time_, now + get_backlog(now) - kBacklogReserve);
+  due_time_ = std::max({now, batch_time_, now + get_backlog(now) - backlog_reserve_});
+  return due_time_;
 }
 
 Pacer::Prediction Pacer::record_frame(MonotonicTime now, std::size_t size_bytes) {
@@ -86,7 +89,7 @@ void Pacer::add_delay_sample(MonotonicTime now, const Prediction& prediction, Du
       (std::clamp(kBatchGain * prediction_error, 0us, kMaxBatchInterval) - batch_interval_) / kBatchIntervalSampleCount;
 
   const Duration elapsed = std::min(now - std::exchange(sample_time_, now), kMaxCatchUp);
-  const bool was_limited = std::exchange(has_deferred_since_sample_, false) || defer_time_ != kNever;
+  const bool was_limited = std::exchange(has_deferred_since_sample_, false) || due_time_ != kNever;
   // The rate rises while it holds packets back for no queue, and whenever a frame leaves sooner than predicted.
   if (prediction_error < (was_limited ? kIncreaseTolerance : -kIncreaseTolerance)) {
     const Duration increase_time = std::max(kRateIncreaseTime, kRateIncreaseFrames * compute_airtime(kMaxFrameBytes));

@@ -55,12 +55,13 @@ class Pacer {
   Nanoseconds total_correction_{};
   std::uint64_t total_bytes_ = 0;
   Duration batch_interval_{};
+  Duration backlog_reserve_{};
   Duration max_backlog_{};
   // When the last batch began, and when the next one may.
   MonotonicTime begin_time_ = kDistantPast;
   MonotonicTime batch_time_ = kDistantPast;
-  // When packets last had to wait for the next batch; kNever if the last batch took them all.
-  MonotonicTime defer_time_ = kNever;
+  // Of the batch that packets wait for; kNever if the last batch took them all.
+  MonotonicTime due_time_ = kNever;
   bool has_deferred_since_sample_ = false;
   // A round trip ends when a frame that was sent after its start corrects the model.
   MonotonicTime round_time_ = kDistantPast;

@@ -36,6 +36,8 @@ struct Packet : boost::intrusive_ref_counter<Packet, boost::thread_unsafe_counte
   [[nodiscard]] bool is_expired(MonotonicTime now) const { return now - origin_time > kLiveDeadline; }
   // Someone is waiting for it, so its latency is worth airtime.
   [[nodiscard]] bool is_urgent() const { return classify_packet(header) <= TrafficClass::kWatched; }
+  // A camera's only picture may depend on it.
+  [[nodiscard]] bool is_essential() const { return classify_packet(header) <= TrafficClass::kEssential; }
   [[nodiscard]] std::size_t get_airtime_bytes() const {
     return payload.size() + header.get_extension_bytes() + kDataFrameOverheadBytes + kFrameOverheadBytes;
   }

@@ -90,5 +90,19 @@ TEST(SlowProcessorTest, ARelayThatWakesRarelyGetsFewDuplicatesAndKeepsUp) {
   EXPECT_LT(mesh.get_metric(kRelay, "frames_duplicate_total"), 200);
 }
 
+TEST(SlowProcessorTest, ARelayThatWakesLateKeepsItsRadioBusy) {
+  TestMesh mesh;
+  mesh.boot_columns({1});
+  MeshConfig config = mesh.stations.at(kRelay).config;
+  config.max_rate = DataRate{4 * kTrueRate.bits_per_second};
+  mesh.boot_node(kRelay, config);
+  mesh.run_for(2s);
+  mesh.stations.at(kRelay).wake_interval = 8ms;
+  mesh.run_for(2s, [&] {
+    for (int count = 0; count < 3; ++count) mesh.send_packet({});
+  });
+  EXPECT_GT(static_cast<double>(mesh.list_deliveries(PacketKind::kVideo).size()), 0.93 * 2 * 4 * kPacketsPerSecond);
+}
+
 }  // namespace
 }  // namespace ridgeline

@@ -28,6 +28,11 @@ TEST_F(CpuDelayTest, SumsTheRelaysWaitsAndEndsWithTheShortage) {
   EXPECT_EQ(measure_cpu_delay_ms(2ms, 2ms), 0);
 }
 
+TEST_F(CpuDelayTest, ALateWakeUpIsNoLoad) {
+  EXPECT_GT(measure_cpu_delay_ms(11ms, 12ms), 0);
+  EXPECT_LT(mesh.get_mesh_node(TestMesh::kCamera).get_routing_table().find_route(0)->load_cost, 0.2);
+}
+
 TEST(BeaconSchedulerTest, AFlappingRouteCausesFewerBeaconsAsTheCpuDelayRises) {
   const auto count_beacons = [](Duration cpu_delay) {
     MonotonicTime now{100s};

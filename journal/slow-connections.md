@@ -1,0 +1,29 @@
+# What a slow connection drops
+
+## Problem
+
+After a gateway's failure across real machines, pictures froze for up to 5.5 s, with a violation of promise 5.
+
+The first diagnosis, a saturated protocol thread, was **wrong**. By `/proc/PID/task/*/schedstat`, that thread is 28% busy,
+the radio thread 25% and the two video threads 55% each. `top -H` probably misled again, as it
+[had before](runtime.md#across-real-machines). The limit is the hosts' tunnel, whose one thread is 89% busy at 3.6 Gbit/s. The
+survivor must send about 4.4: 1.8 to the archive, 1.4 to dispatchers and 1.2 to the recording viewers.
+
+The histories showed that the worst freezes were not the mesh's. One recording viewer had every substream block on time, and
+the other none. A subscriber's queue expired everything alike after 600 ms, so a 9 kB substream block that was a camera's
+only picture was as likely to go as 70 kB from the middle of another camera's GOP.
+
+## Options
+
+Sixteen cameras with both streams need 25 Mbit/s, on a line of 14 (`tests/gateway/slow_viewer_test.cpp`). Before, 156 of 640
+substream blocks were live, and without substreams nine gaps included a keyframe.
+
+| option | result |
+| --- | --- |
+| Substreams overtake main video, and main blocks without a keyframe expire sooner | No substream block or keyframe is lost. An independent review found that substreams starved a camera without one, that `best` left an intact main stream at startup, and that the console alternated streams. |
+| Kept: only the earlier expiry, in one FIFO | The same gain, and the review's tests pass. The standing queue stays at 300 ms, which the rest survives. |
+| Let keyframes wait longer instead | Not built. On a line that keyframes alone fill, all would arrive late. |
+| Chain the archive's copies | Not built. It would save 1.2 Gbit/s, but puts a second node on the path of promise 3. |
+
+The shorter limit applies only after 1 s of backlog, so a wall's cached GOPs and a brief stall lose no more than before. A line
+that is too slow for keyframes and substreams together still drops them alike; the console then leaves the main stream.
