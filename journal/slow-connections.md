@@ -25,5 +25,9 @@ substream blocks were live, and without substreams nine gaps included a keyframe
 | Let keyframes wait longer instead | Not built. On a line that keyframes alone fill, all would arrive late. |
 | Chain the archive's copies | Not built. It would save 1.2 Gbit/s, but puts a second node on the path of promise 3. |
 
-The shorter limit applies only after 1 s of backlog, so a wall's cached GOPs and a brief stall lose no more than before. A line
-that is too slow for keyframes and substreams together still drops them alike; the console then leaves the main stream.
+The next runs across machines showed two more cases.
+
+| evidence | change |
+| --- | --- |
+| One connection stalled for about 600 ms. A keyframe with 1.3 s to spare expired, and its camera froze for 2 s. | Nothing expires in a backlog's first second, and keyframes and substreams not in its second. A stall of 1.1 s cost four of 16 cameras a GOP, and now none. |
+| A connection that was too slow even for keyframes lost substream blocks for 6 s. | A keyframe also expires early while its camera's substream flows. At 5 Mbit/s, that took the live substream blocks from 30 of 640 to 443. One keyframe holds that line for 250 ms, so the early limit matters too: 533 with 200 ms, and 577 with the 150 ms that is kept. |

@@ -9,12 +9,19 @@ namespace {
 constexpr Duration kWindowInterval = 400ms;
 constexpr Duration kAckSampleInterval = 50ms;
 constexpr std::uint64_t kMinWindowBytes = 2 * kAckIntervalBytes;
-// With the window and the mesh latency, this leaves a slow reader's blocks within kLiveDeadline.
-constexpr Duration kMaxQueueDelay = 600ms;
-// A queue that has not emptied for this long is no burst. Main blocks without a keyframe then expire sooner, which
-// leaves the connection to every camera's keyframes and substream.
-constexpr Duration kMaxBurstDuration = 1s;
-constexpr Duration kMaxStandingQueueDelay = 300ms;
+// An entry expires after `max_delay`, but only once the backlog has lasted too long to be a burst or a stall.
+struct ExpiryPolicy {
+  Duration max_burst_duration;
+  Duration max_delay;
+};
+// With the window and the mesh latency, this delay leaves a slow reader's blocks within kLiveDeadline.
+constexpr ExpiryPolicy kDefaultExpiry{kLiveDeadline, 600ms};
+// For main video, so that the connection keeps carrying every camera's substream, or else its keyframes.
+constexpr ExpiryPolicy kEarlyExpiry{1s, 150ms};
+// Two blocks.
+constexpr Duration kSubstreamTimeout = 1s;
+// A queue that expiry has emptied fills again within a GOP, so its backlog has not ended.
+constexpr Duration kExpiryMemory = 3s;
 // Behind a longer queue a viewer gets whole blocks, so that no bytes go to frames of a block that then expires.
 constexpr Duration kMaxFrameQueueDelay = 100ms;
 constexpr Duration kFrameTimeout = 1s;
@@ -73,9 +80,15 @@ void Subscriber::offer_block(MonotonicTime now, const LiveBlock& block) {
     if (header.stream == StreamKind::kMain) {
       subscription.stall_cause.reset();
       subscription.frame_timeout_time = kDistantPast;
+    } else {
+      subscription.substream_time = now;
     }
     const bool is_first_picture = !std::exchange(cursor.has_queued_entry, true) && header.is_keyframe && !is_peer();
-    (is_first_picture ? first_picture_queue_ : queue_).push_back({now, header.camera, subscription.id, block});
+    // A peer's viewers may not take the substream.
+    const bool has_substream = !is_peer() && now - subscription.substream_time < kSubstreamTimeout;
+    const bool expires_early = header.stream == StreamKind::kMain && (has_substream || !header.is_keyframe);
+    (is_first_picture ? first_picture_queue_ : queue_)
+        .push_back({now, header.camera, subscription.id, block, expires_early});
   }
   flush(now);
 }
@@ -135,7 +148,8 @@ void Subscriber::send_location(CameraId camera, GatewayId gateway) {
 void Subscriber::flush(MonotonicTime now) {
   flush_queue(now, first_picture_queue_);
   flush_queue(now, queue_);
-  backlog_start_time_ = queue_.empty() ? kNever : std::min(backlog_start_time_, now);
+  const bool has_backlog = !queue_.empty() || !first_picture_queue_.empty() || now - expiry_time_ < kExpiryMemory;
+  backlog_start_time_ = has_backlog ? std::min(backlog_start_time_, now) : kNever;
 }
 
 void Subscriber::send(Message encoded) {
@@ -150,18 +164,16 @@ bool Subscriber::is_window_open() const {
   return sent_bytes_ - acked_bytes_ < std::max(kMinWindowBytes, acked_bytes_ - ack_history_.front().acked_bytes);
 }
 
-Duration Subscriber::get_max_delay(MonotonicTime now, const QueueEntry& entry) const {
+bool Subscriber::has_expired(MonotonicTime now, const QueueEntry& entry) const {
   // A block must not expire before the first picture that precedes it.
-  if (backlog_start_time_ > now - kMaxBurstDuration || !first_picture_queue_.empty()) return kMaxQueueDelay;
-  const auto* live = std::get_if<LiveBlock>(&entry.content);
-  const bool is_essential =
-      live == nullptr || live->block.header.stream != StreamKind::kMain || live->block.header.is_keyframe;
-  return is_essential ? kMaxQueueDelay : kMaxStandingQueueDelay;
+  const ExpiryPolicy& policy = entry.expires_early && first_picture_queue_.empty() ? kEarlyExpiry : kDefaultExpiry;
+  return backlog_start_time_ < now - policy.max_burst_duration && now - entry.enqueue_time > policy.max_delay;
 }
 
 void Subscriber::flush_queue(MonotonicTime now, std::deque<QueueEntry>& queue) {
   for (; !queue.empty(); queue.pop_front()) {
-    const bool is_expired = now - queue.front().enqueue_time > get_max_delay(now, queue.front());
+    const bool is_expired = has_expired(now, queue.front());
+    if (is_expired) expiry_time_ = now;
     if (!is_expired && !is_window_open()) return;
     dispatch_entry(now, queue.front(), is_expired);
   }

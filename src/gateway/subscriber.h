@@ -49,6 +49,8 @@ class Subscriber {
     std::optional<GapCause> stall_cause;
     // Early frames of the main stream show until then that it is not stalled.
     MonotonicTime frame_timeout_time = kDistantPast;
+    // When the last block of the substream was queued.
+    MonotonicTime substream_time = kDistantPast;
   };
 
   Subscriber(MonotonicTime now, NodeId node, WiredNetwork& network, SubscriberCounters& counters);
@@ -96,6 +98,7 @@ class Subscriber {
     CameraId camera = 0;
     SubscriptionId subscription = 0;
     std::variant<LiveBlock, RecoveredBlock, LiveFrame, GapCause> content;
+    bool expires_early = false;
   };
   struct AckSample {
     MonotonicTime time;
@@ -103,7 +106,7 @@ class Subscriber {
   };
 
   [[nodiscard]] bool is_window_open() const;
-  [[nodiscard]] Duration get_max_delay(MonotonicTime now, const QueueEntry& entry) const;
+  [[nodiscard]] bool has_expired(MonotonicTime now, const QueueEntry& entry) const;
   void flush_queue(MonotonicTime now, std::deque<QueueEntry>& queue);
   void queue_frames(MonotonicTime now, Subscription& subscription, const std::vector<LiveFrame>& frames);
   void dispatch_entry(MonotonicTime now, QueueEntry& entry, bool is_expired);
@@ -122,8 +125,9 @@ class Subscriber {
   // A keyframe that starts a subscription is its first picture, so it overtakes the other cameras' blocks.
   std::deque<QueueEntry> first_picture_queue_;
   std::deque<QueueEntry> queue_;
-  // kNever while queue_ is empty.
+  // kNever while the subscriber keeps up.
   MonotonicTime backlog_start_time_ = kNever;
+  MonotonicTime expiry_time_ = kDistantPast;
   std::uint64_t sent_bytes_ = 0;
   std::uint64_t acked_bytes_ = 0;
   std::deque<AckSample> ack_history_;

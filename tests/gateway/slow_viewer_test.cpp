@@ -77,11 +77,15 @@ class OverloadedLine : public ::testing::TestWithParam<GatewayId> {
     }
   }
 
-  // Leaves only the records of the time with the limited rate.
-  void watch_at_rate(DataRate read_rate, const SubscriptionOptions& options) {
+  void start_watching(const SubscriptionOptions& options) {
     cluster.run_for(3s);
     for (CameraId camera = 0; camera < kCameraCount; ++camera) viewer.subscribe(camera, options);
     cluster.run_for(3s);
+  }
+
+  // Leaves only the records of the time with the limited rate.
+  void watch_at_rate(DataRate read_rate, const SubscriptionOptions& options) {
+    start_watching(options);
     viewer.host.endpoint->status.read_rate = read_rate;
     const Duration start_time = cluster.get_time();
     cluster.run_for(20s);
@@ -105,6 +109,12 @@ TEST_P(OverloadedLine, DeliversEverySubstreamBlock) {
   EXPECT_GE(std::ranges::count(viewer.substream_records, Kind::kLive, &ViewerRecord::kind), 38 * kCameraCount);
 }
 
+TEST_P(OverloadedLine, PrefersSubstreamsToKeyframesThatDoNotFit) {
+  watch_at_rate({5'000'000}, {.has_early_frames = true, .has_substream = true});
+  // What was in flight when the line slowed delays the first 3 s.
+  EXPECT_GE(std::ranges::count(viewer.substream_records, Kind::kLive, &ViewerRecord::kind), 34 * kCameraCount);
+}
+
 TEST_P(OverloadedLine, DeliversEveryKeyframeAndFillsTheLine) {
   watch_at_rate({14'000'000}, {.has_early_frames = true});
   const std::vector<ViewerRecord> missing = viewer.get_records(Kind::kMissing);
@@ -115,6 +125,16 @@ TEST_P(OverloadedLine, DeliversEveryKeyframeAndFillsTheLine) {
   EXPECT_EQ(std::ranges::count_if(missing, has_keyframe), 0);
   // The line has room for 160 keyframe blocks and 145 others.
   EXPECT_GT(viewer.get_records(Kind::kLive).size(), 280);
+}
+
+TEST_P(OverloadedLine, LosesNothingInAStallThatTheDeadlineAllows) {
+  start_watching({.has_early_frames = true});
+  viewer.host.endpoint->status.is_running = false;
+  cluster.run_for(1100ms);
+  viewer.host.endpoint->status.is_running = true;
+  cluster.run_for(3s);
+  viewer.check_promises();
+  EXPECT_EQ(viewer.get_records(Kind::kMissing).size(), 0);
 }
 
 }  // namespace
