@@ -295,7 +295,7 @@ void LinkLayer::send_probes(MonotonicTime now) {
 void LinkLayer::send_probe(MonotonicTime now, Neighbor& neighbor) {
   ProbeFrame probe{neighbor.sender.make_probe_request(), position_};
   ++counters_.probes;
-  neighbor.sender.record_probe(send_frame(now, neighbor.id, probe).departure_time);
+  neighbor.sender.record_probe(send_frame(now, neighbor.id, probe));
   const Neighbor* const via = neighbor.sender.get_unacked_count() > 0 ? draw_common_neighbor(neighbor) : nullptr;
   if (!via) return;
   probe.via = via->id;

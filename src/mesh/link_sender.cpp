@@ -51,7 +51,9 @@ AckRequest LinkSender::make_probe_request() const {
   return {sequence_, static_cast<std::uint16_t>(std::max<std::size_t>(frames_.size(), 1))};
 }
 
-void LinkSender::record_probe(MonotonicTime departure_time) {
+void LinkSender::record_probe(const Pacer::Prediction& prediction) {
+  const MonotonicTime departure_time = prediction.departure_time;
+  probes_.push_back(prediction);
   ++probe_count_;
   // The silence includes any pause of this node, during which it sent no probe.
   const Duration silence = std::min(get_silence(departure_time), is_up_ ? kLinkTimeout : kMaxProbeDuration);
@@ -105,6 +107,10 @@ void LinkSender::add_delay_samples(const AckTiming& timing, const AckFrame& ack,
                                    Pacer& pacer) {
   const Duration excess_delay = base_delay_.add_sample(timing.now, timing.one_way_delay);
   if (echoed_frame) pacer.add_delay_sample(timing.now, echoed_frame->prediction, excess_delay);
+  // When the radio slows, every link falls silent, and most acks answer probes. A long ack delay may have been clamped.
+  const std::optional<Pacer::Prediction> probe = take_probe(timing.echo_time);
+  if (probe && !echoed_frame && ack.min_ack_delay <= kMaxAckDelay)
+    pacer.add_delay_sample(timing.now, *probe, excess_delay);
   // The timer runs for the oldest unacked frame, which waited longest for this ack.
   const MonotonicTime departure_time = echoed_frame ? echoed_frame->prediction.departure_time : timing.echo_time;
   base_round_trip_.add_sample(timing.now, timing.now - timing.echo_time - ack.min_ack_delay);
@@ -112,6 +118,16 @@ void LinkSender::add_delay_samples(const AckTiming& timing, const AckFrame& ack,
       std::min(timing.now - departure_time - ack.min_ack_delay, get_base_round_trip() + kMaxExcessRoundTrip);
   const Duration ack_delay = std::min(ack.max_ack_delay, round_trip_.get_timeout() + kMaxExcessRoundTrip);
   round_trip_.add_sample(std::max(0us, round_trip) + ack_delay);
+}
+
+std::optional<Pacer::Prediction> LinkSender::take_probe(MonotonicTime echo_time) {
+  // The echoed time is a difference of two rounded ones.
+  constexpr Duration kTolerance = LinkTicks{2};
+  std::optional<Pacer::Prediction> probe;
+  for (; !probes_.empty() && probes_.front().send_time <= echo_time + kTolerance; probes_.pop_front()) {
+    if (probes_.front().send_time >= echo_time - kTolerance) probe = probes_.front();
+  }
+  return probe;
 }
 
 // Additive increase and multiplicative decrease, so that the senders to one slow node share it evenly.

@@ -74,7 +74,7 @@ class LinkSender {
   // `is_sole_link` says that a resend would take this link again, where the neighbor discards a duplicate.
   void record_transmission(const Pacer::Prediction& prediction, PacketPointer packet, bool is_sole_link);
   [[nodiscard]] AckRequest make_probe_request() const;
-  void record_probe(MonotonicTime departure_time);
+  void record_probe(const Pacer::Prediction& prediction);
   // Probes the link unless it is already being probed.
   void request_probe(MonotonicTime now);
   [[nodiscard]] bool is_probe_due(MonotonicTime now) const { return is_silent() && now >= deadline_; }
@@ -96,10 +96,14 @@ class LinkSender {
   };
 
   void add_delay_samples(const AckTiming& timing, const AckFrame& ack, const SentFrame* echoed_frame, Pacer& pacer);
+  // Removes the probes up to the one that was sent at `echo_time`, and returns that one, if any.
+  std::optional<Pacer::Prediction> take_probe(MonotonicTime echo_time);
   void resize_window(MonotonicTime now, Duration ack_delay);
 
   // Oldest first. The newest has the number sequence_.
   boost::circular_buffer_space_optimized<SentFrame> frames_{{kAckWindowSize, 16}};
+  // The latest probes that no direct ack has answered, oldest first.
+  boost::circular_buffer_space_optimized<Pacer::Prediction> probes_{{32, 2}};
   std::size_t abandoned_count_ = 0;
   std::uint16_t sequence_ = 0;
   std::size_t window_size_ = kAckWindowSize;

@@ -3,6 +3,7 @@
 #include "mesh/delay_estimators.h"
 #include "mesh/duplicate_filter.h"
 #include "mesh/link_receiver.h"
+#include "mesh/link_sender.h"
 
 namespace ridgeline {
 namespace {
@@ -35,6 +36,30 @@ TEST(LinkReceiverTest, RejectsAFrameThatALaterOneHasOvertaken) {
   EXPECT_FALSE(receiver.record_frame(kNow, 9, {4, 1}, true));
   EXPECT_FALSE(receiver.record_frame(kNow, 10, {4, 1}, true));
   EXPECT_EQ(receiver.take_ack(kNow, {}).range.sequence, 5);
+}
+
+// Returns the pacer's rate after two probes, of which the second arrives 200 ms late, over its rate before.
+double measure_rate_ratio_after_late_probe(Duration ack_delay) {
+  LinkSender::Transmitter transmitter{Pacer(DataRate{4'000'000})};
+  const double initial_rate = transmitter.pacer.get_bytes_per_second();
+  LinkSender sender;
+  MonotonicTime send_time = kNow;
+  for (const Duration one_way_delay : {2ms, 202ms}) {
+    sender.record_probe(transmitter.pacer.record_frame(send_time, 40));
+    const MonotonicTime ack_time = send_time + one_way_delay + ack_delay + 2ms;
+    sender.handle_ack({ack_time, send_time, one_way_delay}, {.min_ack_delay = ack_delay, .answers_probe = true},
+                      transmitter);
+    send_time = ack_time;
+  }
+  return transmitter.pacer.get_bytes_per_second() / initial_rate;
+}
+
+TEST(LinkSenderTest, AProbeThatWaitedInTheRadioLowersTheRate) {
+  EXPECT_LT(measure_rate_ratio_after_late_probe(1ms), 0.7);
+}
+
+TEST(LinkSenderTest, AProbeThatWaitedInAPausedNeighborLeavesTheRate) {
+  EXPECT_EQ(measure_rate_ratio_after_late_probe(1s), 1);
 }
 
 TEST(BaseDelayFilterTest, ShowsAQueueButNotDriftOrALastingChange) {
