@@ -16,6 +16,11 @@ constexpr Duration kMaxHoldAge = 1400ms;
 constexpr double kSmallRepairShare = 0.2;
 // For a paced block that starts late.
 constexpr Duration kMinPacingWindow = 200ms;
+// A refresh keyframe bids this, which passes all other essential video, plus half its picture's age, so
+// that the stalest picture is replaced first.
+constexpr Duration kMinRefreshBid = kLiveDeadline;
+// A refresh keyframe has few symbols, so an early probe on another path often completes it.
+constexpr Duration kRefreshProbeDelay = 300ms;
 
 }  // namespace
 
@@ -34,7 +39,8 @@ void LiveSender::open_block(MonotonicTime now, const Opening& opening) {
       {.header = header,
        .block = OutgoingBlock(uplink_.make_sealer(header, 0, opening.estimated_media_size), plan, end_time),
        .gateway = uplink_.gateway_client.get_primary().value(),
-       .is_essential = opening.is_essential});
+       .is_essential = opening.is_essential,
+       .stale_picture_age = opening.stale_picture_age});
 }
 
 void LiveSender::append_segment(const MediaSegment& segment, std::size_t estimated_media_size) {
@@ -55,8 +61,13 @@ void LiveSender::skip_block(const BlockHeader& header) {
 
 PacketClass LiveSender::get_packet_class(const Entry& entry) const {
   const RateController& controller = uplink_.rate_controller;
-  return stream_ == StreamKind::kMain ? controller.get_main_class(entry.is_essential)
-                                      : controller.get_substream_class();
+  PacketClass packet_class =
+      stream_ == StreamKind::kMain ? controller.get_main_class(entry.is_essential) : controller.get_substream_class();
+  if (entry.stale_picture_age) {
+    const Duration bid = kMinRefreshBid + *entry.stale_picture_age / 2;
+    packet_class.bid = std::chrono::floor<Bid>(std::min<Duration>(bid, Bid::max()));
+  }
+  return packet_class;
 }
 
 OutgoingBlock::SymbolSink LiveSender::make_sink(MonotonicTime now, const Entry& entry) {
@@ -88,6 +99,10 @@ void LiveSender::confirm_block(MonotonicTime now, Entry& entry) {
   // Karn's rule: a repaired block gives no sample.
   if (entry.repair_time == kDistantPast) timer_.add_sample(now - entry.complete_time);
   report_sent(entry);
+  const BlockHeader& header = entry.header;
+  if (header.is_keyframe || header.capture_time < picture_time_ + kMinHoleDuration) {
+    picture_time_ = std::max(picture_time_, header.capture_time + header.duration);
+  }
   entry.is_confirmed = true;
   entry.block.reset();
 }
@@ -115,6 +130,7 @@ MonotonicTime LiveSender::poll(MonotonicTime now) {
 // Blocks that complete in quick succession would overtake each other: those of a backlog or a restart, and a small one.
 MonotonicTime LiveSender::compute_hold_time(const Entry& entry, const Entry* previous) {
   if (!previous || !previous->block || entry.block.value().get_plan().is_paced()) return kDistantPast;
+  if (entry.stale_picture_age > kFrozenPictureAge) return kDistantPast;
   const MonotonicTime limit = entry.header.capture_time + kMaxHoldAge;
   if (previous->complete_time == kNever) return limit;
   // A larger block needs longer on the route.
@@ -133,7 +149,7 @@ MonotonicTime LiveSender::send_symbols(MonotonicTime now, Entry& entry, const En
   if (block.has_sent_source_symbols() && entry.complete_time == kNever) {
     const Duration timeout = timer_.get_timeout();
     entry.complete_time = now;
-    entry.probe_time = now + timeout;
+    entry.probe_time = now + (entry.is_refresh() ? kRefreshProbeDelay : timeout);
     entry.overdue_time = std::min(
         entry.overdue_time, now + (block.get_plan().is_paced() ? timeout : std::min(timeout, kMaxConfirmationTimeout)));
   }
@@ -153,8 +169,11 @@ bool LiveSender::can_arrive(MonotonicTime now, MonotonicTime capture_time, Durat
   return now + std::min(timer_.get_mean_delay(), kMaxConfirmationTimeout) / 2 - capture_time < max_age;
 }
 
-bool LiveSender::may_repair(MonotonicTime now, const Entry& entry) const {
-  return uplink_.rate_controller.may_repair(false) && can_arrive(now, entry.header.capture_time, kMaxRepairAge);
+bool LiveSender::may_repair(MonotonicTime now, const Entry& entry, bool is_small) const {
+  const RateController& controller = uplink_.rate_controller;
+  if (entry.is_refresh())
+    return controller.is_repair_enabled() && can_arrive(now, entry.header.capture_time, kMaxReleaseAge);
+  return controller.may_repair(is_small) && can_arrive(now, entry.header.capture_time, kMaxRepairAge);
 }
 
 // After a change of primary, a block stays with a gateway that still works.
@@ -197,10 +216,11 @@ bool LiveSender::send_repair(MonotonicTime now, Entry& entry, std::size_t symbol
   const RateController& controller = uplink_.rate_controller;
   const bool is_small =
       static_cast<double>(symbol_count - 1) < kSmallRepairShare * static_cast<double>(block.count_source_symbols());
-  if (!controller.may_repair(is_small) || !can_arrive(now, entry.header.capture_time, kMaxRepairAge)) return false;
+  if (!may_repair(now, entry, is_small)) return false;
   block.send_repair_symbols(
       symbol_count,
-      uplink_.make_sink(now, entry.gateway, is_small ? controller.get_main_class(true) : get_packet_class(entry),
+      uplink_.make_sink(now, entry.gateway,
+                        is_small && !entry.is_refresh() ? controller.get_main_class(true) : get_packet_class(entry),
                         sent_bytes_));
   return true;
 }

@@ -11,6 +11,9 @@ namespace ridgeline {
 // Sends one stream's live blocks in order, tracks their confirmations, and repairs them after a failure.
 class LiveSender {
  public:
+  // Beyond this age of the picture, a refresh keyframe may overtake its predecessor, which is then not shown.
+  static constexpr Duration kFrozenPictureAge = 1900ms;
+
   // Reports the main stream's blocks to `observer`.
   LiveSender(StreamKind stream, Uplink& uplink, Observer& observer)
       : stream_(stream), uplink_(uplink), observer_(observer) {}
@@ -21,6 +24,9 @@ class LiveSender {
     // When the last frame is expected.
     MonotonicTime close_time;
     bool is_essential = false;
+    // Set for a refresh keyframe, which replaces a stale picture of this age. It outbids other essential video, and
+    // is repaired on a congested route too.
+    std::optional<Duration> stale_picture_age;
   };
   // Requires a primary gateway, and that the previous block has had its last segment.
   void open_block(MonotonicTime now, const Opening& opening);
@@ -42,6 +48,8 @@ class LiveSender {
   [[nodiscard]] Duration get_confirmation_wait(MonotonicTime now) const;
   // Whether a block that was captured at `capture_time` and is sent now is likely to arrive within `max_age`.
   [[nodiscard]] bool can_arrive(MonotonicTime now, MonotonicTime capture_time, Duration max_age) const;
+  // Where the newest confirmed block ends that viewers can decode.
+  [[nodiscard]] MonotonicTime get_picture_time() const { return picture_time_; }
   // Of the newest block that was sent.
   [[nodiscard]] double get_send_ratio() const { return send_ratio_; }
   [[nodiscard]] std::uint64_t get_sent_bytes() const { return sent_bytes_; }
@@ -53,6 +61,7 @@ class LiveSender {
     std::optional<OutgoingBlock> block;
     GatewayId gateway = 0;
     bool is_essential = false;
+    std::optional<Duration> stale_picture_age;
     bool is_confirmed = false;
     bool is_reported = false;
     // When the last source symbol left for `gateway`.
@@ -61,6 +70,8 @@ class LiveSender {
     MonotonicTime overdue_time = kNever;
     MonotonicTime probe_time = kNever;
     MonotonicTime repair_time = kDistantPast;
+
+    [[nodiscard]] bool is_refresh() const { return stale_picture_age.has_value(); }
   };
 
   [[nodiscard]] PacketClass get_packet_class(const Entry& entry) const;
@@ -69,7 +80,7 @@ class LiveSender {
   MonotonicTime send_symbols(MonotonicTime now, Entry& entry, const Entry* previous);
   void report_sent(Entry& entry);
   void confirm_block(MonotonicTime now, Entry& entry);
-  [[nodiscard]] bool may_repair(MonotonicTime now, const Entry& entry) const;
+  [[nodiscard]] bool may_repair(MonotonicTime now, const Entry& entry, bool is_small = false) const;
   void follow_primary(MonotonicTime now, Entry& entry);
   MonotonicTime probe_block(MonotonicTime now, Entry& entry);
   void repair_block(MonotonicTime now, Entry& entry, std::size_t received_count);
@@ -85,6 +96,7 @@ class LiveSender {
   std::deque<Entry> entries_;
   // find_break_time() for the entries that have been removed.
   std::optional<MonotonicTime> earlier_break_time_;
+  MonotonicTime picture_time_ = kDistantPast;
   double send_ratio_ = 1;
   std::uint64_t sent_bytes_ = 0;
 };

@@ -139,6 +139,8 @@ bool RateController::take_essential_keyframe(MonotonicTime now) {
 bool RateController::is_congested() const { return conditions_.price > kCongestedPrice; }
 
 PacketClass RateController::make_live_class(Priority priority) const {
+  // Of essential video, only refresh keyframes bid, or the same cameras would always lose their picture first.
+  if (priority == Priority::kEssential) return {.priority = priority};
   return {.priority = priority, .bid = std::chrono::floor<Bid>(compute_bid())};
 }
 

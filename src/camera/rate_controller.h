@@ -65,6 +65,7 @@ class RateController {
   [[nodiscard]] bool is_substream_needed(bool is_main_stream_intact) const;
   [[nodiscard]] PacketClass get_substream_class() const;
 
+  [[nodiscard]] bool is_repair_enabled() const { return is_repair_enabled_; }
   // A small repair can save a whole GOP, so it is allowed on a congested route too.
   [[nodiscard]] bool may_repair(bool is_small) const;
 

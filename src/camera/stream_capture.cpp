@@ -27,7 +27,7 @@ void StreamCapture::add_frame(MonotonicTime now, const CapturedFrame& frame) {
   if (listener_.handle_frame(now, frame) || builder_.must_close_before(frame)) close_block(now);
   end_time_ = frame.capture_time + frame.duration;
   const bool opens_block = !builder_.is_open();
-  const ByteView record = builder_.add_frame(now, frame, kBlockDuration);
+  const ByteView record = builder_.add_frame(now, frame, listener_.needs_own_block(frame) ? 0us : kBlockDuration);
   if (opens_block) listener_.open_block(now, builder_.get_header(), frame);
   end_segment(now, record, frame.capture_time - builder_.get_header().capture_time, builder_.is_full());
 }

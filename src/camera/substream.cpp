@@ -7,6 +7,8 @@ namespace {
 
 // Blocks that are too late to be shown still let viewers decode the rest of their GOP.
 constexpr Duration kRetention = 3500ms;
+// On a route that keeps up, only the newest block is unconfirmed.
+constexpr Duration kStalePictureAge = kBlockDuration * 3 / 2;
 
 }  // namespace
 
@@ -19,6 +21,7 @@ Substream::Substream(const NodeContext& context, std::unique_ptr<VideoSource> so
       store_(store) {}
 
 MonotonicTime Substream::poll(MonotonicTime now, std::optional<MonotonicTime> start_time) {
+  start_time_ = start_time;
   const MonotonicTime deadline = capture.poll(now);
   while (blocks_.size() > 1 && now - blocks_.front().header.capture_time > kRetention) blocks_.pop_front();
   if (start_time && uplink_.gateway_client.get_primary()) send_blocks(now, *start_time);
@@ -55,10 +58,22 @@ void Substream::send_block(MonotonicTime now, RecentBlock& block) {
   const bool is_closed = block.segments.back().is_last;
   std::size_t size = is_closed ? 0 : builder.estimate_final_size();
   for (const MediaSegment& segment : block.segments) size += is_closed ? segment.records.size() : 0;
-  sender.open_block(now, {header, size, is_closed ? now : builder.get_planned_close_time()});
+  LiveSender::Opening opening{header, size, is_closed ? now : builder.get_planned_close_time()};
+  const Duration picture_age = compute_picture_age(header.capture_time);
+  if (header.is_keyframe && picture_age > kStalePictureAge) opening.stale_picture_age = picture_age;
+  sender.open_block(now, opening);
   for (const MediaSegment& segment : block.segments) sender.append_segment(segment, size);
   block.segments.clear();
   block.records.clear();
+}
+
+Duration Substream::compute_picture_age(MonotonicTime capture_time) const {
+  return start_time_ ? capture_time - std::max(*start_time_, sender.get_picture_time()) : 0us;
+}
+
+// Without the frames after it, a keyframe needs less airtime and is complete sooner.
+bool Substream::needs_own_block(const CapturedFrame& frame) const {
+  return frame.frame.is_keyframe && compute_picture_age(frame.capture_time) > LiveSender::kFrozenPictureAge;
 }
 
 bool Substream::handle_frame(MonotonicTime /*now*/, const CapturedFrame& frame) {

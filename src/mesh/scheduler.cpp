@@ -22,11 +22,10 @@ std::size_t count_delaying_bytes(const Packet& packet) {
 
 // Watched video differs from the rest only by its bids. The other classes are further apart than any packet's age.
 MonotonicTime compute_rank(const Packet& packet) {
-  const TrafficClass traffic_class = classify_packet(packet.header);
-  if (traffic_class == TrafficClass::kWatched || traffic_class == TrafficClass::kLive) {
-    return packet.origin_time - packet.header.bid;
-  }
-  return packet.origin_time + (static_cast<int>(traffic_class) - static_cast<int>(TrafficClass::kLive)) * 1min;
+  TrafficClass traffic_class = classify_packet(packet.header);
+  if (traffic_class == TrafficClass::kWatched) traffic_class = TrafficClass::kLive;
+  return packet.origin_time - packet.header.bid +
+         (static_cast<int>(traffic_class) - static_cast<int>(TrafficClass::kLive)) * 1min;
 }
 
 }  // namespace

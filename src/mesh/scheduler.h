@@ -8,7 +8,7 @@
 namespace ridgeline {
 
 // The packets that wait for the radio on their way to a gateway. Each gateway has queues of its own, because the next
-// hops toward one can be blocked while those toward another are not. Classes leave in strict order, and main video
+// hops toward one can be blocked while those toward another are not. Classes leave in strict order, and each class
 // oldest first, where a packet counts as older by its bid. So an excess of load falls on the lowest bids, which expire.
 class Scheduler {
  public:
@@ -39,7 +39,7 @@ class Scheduler {
 
  private:
   struct Entry {
-    // The origin time, less the bid or the offset of the class.
+    // The origin time, less the bid, plus the offset of the class.
     MonotonicTime rank;
     // Keeps the order of packets of equal rank.
     std::uint64_t arrival_index = 0;

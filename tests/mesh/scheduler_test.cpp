@@ -46,6 +46,15 @@ TEST(SchedulerTest, APacketPassesOnlyThoseThatAreOlderByLessThanItsBid) {
   for (const PacketPointer& packet : expected) EXPECT_EQ(scheduler.pop(0), packet);
 }
 
+TEST(SchedulerTest, BidsOrderEssentialVideoWithinItsClass) {
+  const std::vector<PacketPointer> expected = {make_test_packet({.kind = PacketKind::kStatus}),
+                                               make_test_packet({.priority = Priority::kEssential, .bid = Bid::max()}),
+                                               make_test_packet({.priority = Priority::kEssential}, 1900ms)};
+  Scheduler scheduler;
+  for (const std::size_t index : {2, 1, 0}) scheduler.push(kNow, expected[index]);
+  for (const PacketPointer& packet : expected) EXPECT_EQ(scheduler.pop(0), packet);
+}
+
 TEST(SchedulerTest, MainVideoExpiresSoonerThanEssentialVideoThatIsAheadOfIt) {
   Scheduler scheduler;
   scheduler.push(kNow, make_test_packet({}));

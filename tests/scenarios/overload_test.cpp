@@ -40,5 +40,18 @@ TEST(Overload, AfterRelayFailuresLeavesNoLongGapThatIsNotShed) {
   }
 }
 
+TEST(Overload, KeepsEveryPictureMovingWhenTheSubstreamsAloneSaturateTheRelays) {
+  for (const char* seed : {"seed=1", "seed=2", "seed=3"}) {
+    SCOPED_TRACE(seed);
+    std::vector<std::string> overrides = kSlowRadios;
+    overrides.emplace_back(seed);
+    const ScenarioRun run(
+        kSmallValley + make_event("kill", "gateway:1", 0) + make_event("throttle", "all_relays", 4, "factor = 0.14"),
+        overrides);
+    EXPECT_LT(run.get_figure("/live_ratio"), 0.9);
+    EXPECT_LT(run.get_figure("/longest_freeze_ms"), 5000);
+  }
+}
+
 }  // namespace
 }  // namespace ridgeline
