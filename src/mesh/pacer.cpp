@@ -27,6 +27,11 @@ constexpr Duration kMaxRoundCorrection = 50ms;
 constexpr Duration kMinBacklogReserve = 2ms;
 // The reserve covers the latest recent wake-up, and shrinks by this fraction of the elapsed time.
 constexpr int kInverseReserveDecay = 100;
+// The rate is at most this multiple of what the radio has delivered during kMinBusyTime without idling.
+constexpr double kMaxDeliveryRateGain = 2;
+constexpr Duration kMinBusyTime = 100ms;
+// A frame that was sent this long before an earlier one departed has queued behind it, whatever the jitter.
+constexpr Duration kMinBusyOverlap = 20ms;
 // Longer batches add more delay than the airtime that they save removes.
 constexpr Duration kMaxBatchInterval = 16ms;
 // The interval is this multiple of the delay that the model does not predict: channel access, reception and retries.
@@ -80,7 +85,7 @@ Pacer::Prediction Pacer::record_frame(MonotonicTime now, std::size_t size_bytes)
   if (now == begin_time_) {
     batch_time_ = now + std::max(batch_interval_, std::min(get_backlog(now) - kControlBacklog, kMaxCatchUp));
   }
-  return {now, std::chrono::ceil<Duration>(idle_time_), total_airtime_};
+  return {now, std::chrono::ceil<Duration>(idle_time_), total_airtime_, total_bytes_};
 }
 
 void Pacer::add_delay_sample(MonotonicTime now, const Prediction& prediction, Duration excess_delay) {
@@ -102,7 +107,22 @@ void Pacer::add_delay_sample(MonotonicTime now, const Prediction& prediction, Du
     total_correction_ += correction;
     decrease_rate(now, prediction.send_time, correction);
   }
+  limit_rate(prediction, prediction.send_time + excess_delay);
   bytes_per_second_ = std::min(std::max(bytes_per_second_, kMinBytesPerSecond), max_bytes_per_second_);
+}
+
+// A rate that is many times too high lengthens the round trip to seconds, so decrease_rate() alone would be too slow.
+void Pacer::limit_rate(const Prediction& prediction, MonotonicTime departure_time) {
+  if (departure_time <= busy_end_time_ || prediction.total_bytes <= busy_start_bytes_) return;
+  const bool may_have_idled = prediction.send_time + kMinBusyOverlap > std::exchange(busy_end_time_, departure_time);
+  if (!may_have_idled) {
+    const Duration busy_time = departure_time - busy_start_time_;
+    if (busy_time < kMinBusyTime) return;
+    const auto busy_bytes = static_cast<double>(prediction.total_bytes - busy_start_bytes_);
+    bytes_per_second_ = std::min(bytes_per_second_, kMaxDeliveryRateGain * busy_bytes / to_seconds(busy_time));
+  }
+  busy_start_time_ = departure_time;
+  busy_start_bytes_ = prediction.total_bytes;
 }
 
 void Pacer::decrease_rate(MonotonicTime now, MonotonicTime send_time, Nanoseconds correction) {

@@ -15,8 +15,9 @@ class Pacer {
   struct Prediction {
     MonotonicTime send_time;
     MonotonicTime departure_time;
-    // The modelled airtime of all frames up to this one.
+    // The modelled airtime of all frames up to this one, and their airtime bytes.
     std::chrono::nanoseconds total_airtime{};
+    std::uint64_t total_bytes = 0;
   };
 
   explicit Pacer(std::optional<DataRate> max_rate);
@@ -47,6 +48,7 @@ class Pacer {
 
   [[nodiscard]] Nanoseconds compute_exact_airtime(std::uint64_t airtime_bytes) const;
   void decrease_rate(MonotonicTime now, MonotonicTime send_time, Nanoseconds correction);
+  void limit_rate(const Prediction& prediction, MonotonicTime departure_time);
 
   double max_bytes_per_second_;
   double bytes_per_second_;
@@ -67,6 +69,10 @@ class Pacer {
   MonotonicTime round_time_ = kDistantPast;
   Nanoseconds round_correction_{};
   MonotonicTime sample_time_ = kDistantPast;
+  // Measured departures between which the radio has not idled, and the total bytes at the first.
+  MonotonicTime busy_start_time_ = kDistantPast;
+  MonotonicTime busy_end_time_ = kDistantPast;
+  std::uint64_t busy_start_bytes_ = 0;
 };
 
 }  // namespace ridgeline

@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
+
+#include "core/radio.h"
+
 namespace ridgeline {
 namespace {
 
@@ -41,6 +45,29 @@ TEST(Pacer, DecreasesItsRateOnceForAStall) {
     pacer.add_delay_sample(kStartTime + delay, prediction, delay);
   EXPECT_NEAR(pacer.get_bytes_per_second() * 8, 40e6, 1e6);
 }
+
+// Returns the rate, from 50 Mbit/s, after 16 frames of 10 kbit that depart 20 ms apart.
+double measure_bits_per_second(Duration send_interval) {
+  Pacer pacer(DataRate{50'000'000});
+  std::array<Pacer::Prediction, 16> predictions;
+  MonotonicTime send_time = kStartTime;
+  for (Pacer::Prediction& prediction : predictions) {
+    prediction = pacer.record_frame(send_time, 1250 - kFrameOverheadBytes);
+    send_time += send_interval;
+  }
+  MonotonicTime departure_time = kStartTime;
+  for (const Pacer::Prediction& prediction : predictions) {
+    pacer.add_delay_sample(kStartTime + 400ms, prediction, departure_time - prediction.send_time);
+    departure_time += 20ms;
+  }
+  return pacer.get_bytes_per_second() * 8;
+}
+
+TEST(Pacer, FallsToTwiceTheDeliveryRateOfABusyRadioInOneRoundTrip) {
+  EXPECT_NEAR(measure_bits_per_second(0ms), 1e6, 1e4);
+}
+
+TEST(Pacer, IgnoresTheDeliveryRateOfARadioThatIdles) { EXPECT_EQ(measure_bits_per_second(20ms), 50e6); }
 
 }  // namespace
 }  // namespace ridgeline
