@@ -51,3 +51,21 @@ waited for ten probes at each hop. With the new pacer, the storm's first 20 s on
 The first row's storm has the new price too, and its last two columns the old pacer. In the last two rows, those columns are
 from a build in which essential packets needed no token. The reception rate fails as a signal because it follows a cloudburst
 too slowly. Without a grid, the refund and the pacer took the storm from 0.953 to 0.968 viewable, and its p99 from 1,008 to 814 ms.
+
+## In `up`
+
+Three alternating runs of 20 s each on a 32-core guest without steal time. The nodes keep 27 of its cores busy, so it is
+still short of CPU time.
+
+| | before (`e2aa1ce`) | after (`f8f64f7`) |
+| --- | --- | --- |
+| `gateway_failure`, viewable | 0.893–0.940 | 0.955–0.964 |
+| `gateway_storm`, viewable | 0.820–0.831 | 0.863–0.875 |
+| `gateway_storm`, live for the worst 1% | 0.832–0.893 | 0.945–0.947 |
+| `gateway_storm`, longest freeze, ms | 1,533–2,000 | 533–1,000 |
+
+## A test that had passed by luck
+
+These changes failed the test that backfills a block of about 1 MB over 2 Mbit/s. Its scenario had passed on only 3 of 16
+seeds before them. The pause after a block was computed once, from the load that the block itself had just caused, and
+lasted 30 s or more. The pause now follows the load each second. All 16 seeds pass, and the test runs six.

@@ -61,6 +61,8 @@ constexpr Duration kBackfillPollInterval = 100ms;
 // Backfill runs at the video's rate, or at least this, and e times slower for each kBackfillCostScale of load cost.
 constexpr double kMinBackfillBytesPerSecond = 100'000;
 constexpr double kBackfillCostScale = 6;
+// The load just after a large block is partly its own, so a longer pause follows the load as that falls.
+constexpr double kMaxBackfillRateAgeSeconds = 1;
 constexpr Duration kMaxBackfillPrice = 15ms;
 // While nothing is being saved, backfill only probes for the archive's return.
 constexpr Duration kMaxSaveInterval = 2500ms;
@@ -169,6 +171,10 @@ bool RateController::may_repair(bool is_small) const {
 bool RateController::poll_backfill(MonotonicTime now) {
   if (now < backfill_deadline_) return false;
   backfill_deadline_ = now + kBackfillPollInterval;
+  if (backfill_debt_bytes_ > 0) {
+    repay_backfill_debt(now);
+    return false;
+  }
   const bool has_spare_capacity = conditions_.price <= kMaxBackfillPrice && conditions_.cpu_delay <= kFreeCpuDelay &&
                                   !is_shedding_ && !conditions_.has_overdue_block;
   return conditions_.is_connected && has_spare_capacity &&
@@ -184,9 +190,16 @@ Duration RateController::compute_backfill_window(std::size_t media_size) const {
 }
 
 void RateController::record_backfill(MonotonicTime start_time, std::size_t sent_bytes) {
-  const double bytes_per_second = std::exp(-conditions_.load_cost / kBackfillCostScale) * get_max_backfill_rate();
-  backfill_deadline_ = start_time + from_seconds(static_cast<double>(sent_bytes) / bytes_per_second);
   backfill_time_ = start_time;
+  backfill_debt_bytes_ = static_cast<double>(sent_bytes);
+  repay_backfill_debt(start_time);
+}
+
+void RateController::repay_backfill_debt(MonotonicTime start_time) {
+  const double bytes_per_second = std::exp(-conditions_.load_cost / kBackfillCostScale) * get_max_backfill_rate();
+  const double duration_s = backfill_debt_bytes_ / bytes_per_second;
+  backfill_deadline_ = start_time + from_seconds(std::min(duration_s, kMaxBackfillRateAgeSeconds));
+  backfill_debt_bytes_ -= kMaxBackfillRateAgeSeconds * bytes_per_second;
 }
 
 PacketClass RateController::get_backfill_class() { return {.kind = PacketKind::kBackfill}; }

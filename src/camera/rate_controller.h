@@ -90,6 +90,8 @@ class RateController {
   bool take_essential_keyframe(MonotonicTime now);
   // In bytes per second, on an idle route.
   [[nodiscard]] double get_max_backfill_rate() const;
+  // Pauses backfill from `start_time`, for as much of the debt as the current rate is valid for.
+  void repay_backfill_debt(MonotonicTime start_time);
 
   bool is_substream_enabled_;
   bool is_repair_enabled_;
@@ -107,6 +109,8 @@ class RateController {
   std::optional<MonotonicTime> essential_keyframe_time_;
   MonotonicTime backfill_deadline_ = kDistantPast;
   MonotonicTime backfill_time_ = kDistantPast;
+  // Sent, and not yet paused for.
+  double backfill_debt_bytes_ = 0;
   MonotonicTime save_time_ = kDistantPast;
 };
 

@@ -136,15 +136,18 @@ TEST(Backfill, OfALongOutageAtANightBitrateCostsNoLiveVideoAndLittleAirtime) {
 }
 
 TEST(Backfill, SavesABlockThatTheRouteCannotCarryWithinAPacketsLifetime) {
-  const ScenarioRun run(R"(
+  const std::string scenario = R"(
       duration_s = 10
       drain_s = 60
       topology = {layout = "chain", hop_count = 3, camera_count = 1}
       radio = {loss = [0.05, 0.05], rate_mbit_s = 2}
       video.bitrate_kbit_s = 300
       viewers.count = 0
-      )" + make_event("surge", "all_cameras", 2, "duration_s = 1\nfactor = 40"));
-  EXPECT_EQ(run.get_figure("/saved_ratio"), 1);
+      )" + make_event("surge", "all_cameras", 2, "duration_s = 1\nfactor = 40");
+  for (int seed = 1; seed <= 6; ++seed) {
+    const ScenarioRun run("seed = " + std::to_string(seed) + scenario);
+    EXPECT_EQ(run.get_figure("/saved_ratio"), 1) << "seed " << seed;
+  }
 }
 
 // The checker compares each block's date with the true time.
