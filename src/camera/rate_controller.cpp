@@ -169,12 +169,9 @@ bool RateController::may_repair(bool is_small) const {
 }
 
 bool RateController::poll_backfill(MonotonicTime now) {
+  while (backfill_debt_bytes_ > 0 && now >= backfill_deadline_) repay_backfill_debt(backfill_deadline_);
   if (now < backfill_deadline_) return false;
   backfill_deadline_ = now + kBackfillPollInterval;
-  if (backfill_debt_bytes_ > 0) {
-    repay_backfill_debt(now);
-    return false;
-  }
   const bool has_spare_capacity = conditions_.price <= kMaxBackfillPrice && conditions_.cpu_delay <= kFreeCpuDelay &&
                                   !is_shedding_ && !conditions_.has_overdue_block;
   return conditions_.is_connected && has_spare_capacity &&
