@@ -16,8 +16,12 @@ constexpr std::uint32_t kAnnouncedDistanceChangeM = 400;
 // A price is announced when it has changed by this much, plus a quarter.
 constexpr Duration kAnnouncedPriceChange = 15ms;
 constexpr double kAnnouncedCostChange = 2;
-constexpr Duration kPriceInterval = 250ms;
-// A beacon wakes every neighbor, which deepens a CPU shortage. Acks still carry the routes over the links in use.
+// Acks carry the prices over the links in use. Prices change most under load, when a beacon's airtime is scarcest.
+constexpr Duration kPriceInterval = 1500ms;
+// After a large change, neighbors that get no acks would keep avoiding a relay that has drained.
+constexpr int kLargeChangeFactor = 4;
+constexpr Duration kLargeChangeInterval = 250ms;
+// A beacon wakes every neighbor, which deepens a CPU shortage.
 constexpr int kMinIntervalPerCpuDelay = 8;
 constexpr int kPriceIntervalPerCpuDelay = 50;
 
@@ -57,14 +61,19 @@ void BeaconScheduler::answer_solicitation(MonotonicTime now) { request(now, kMin
 
 void BeaconScheduler::announce_changes(MonotonicTime now, const RoutingTable::Routes& routes) {
   if (role_ == Role::kCamera) return;
-  const auto has_same_price = [](const Route& left, const Route& right) {
-    return std::abs(left.load_cost - right.load_cost) < kAnnouncedCostChange &&
-           std::chrono::abs(left.price - right.price) < kAnnouncedPriceChange + std::min(left.price, right.price) / 4;
+  const auto has_price_change = [&](int factor, float Route::*cost) {
+    return !std::ranges::equal(routes, announced_routes_, [&](const Route& left, const Route& right) {
+      return std::abs(left.*cost - right.*cost) < factor * kAnnouncedCostChange &&
+             std::chrono::abs(left.price - right.price) <
+                 factor * kAnnouncedPriceChange + std::min(left.price, right.price) / 4;
+    });
   };
   if (!has_same_topology(routes, announced_routes_, kAnnouncedDistanceChangeM)) {
     trigger(now);
-  } else if (!std::ranges::equal(routes, announced_routes_, has_same_price)) {
-    request(now, std::max(kPriceInterval, kPriceIntervalPerCpuDelay * cpu_delay_));
+  } else if (has_price_change(1, &Route::routing_cost)) {
+    const Duration interval =
+        has_price_change(kLargeChangeFactor, &Route::load_cost) ? kLargeChangeInterval : kPriceInterval;
+    request(now, std::max(interval, kPriceIntervalPerCpuDelay * cpu_delay_));
   }
 }
 

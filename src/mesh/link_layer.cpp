@@ -11,6 +11,10 @@ constexpr Duration kMaxIndirectBacklog = 15ms;
 // An ack waits for the airtime of this many frames, so that it covers the rest of a burst.
 constexpr int kAckDelayFrames = 3;
 constexpr Duration kMaxAckWait = 10ms;
+// The common neighbor of the previous probe may be in a fade itself, so its links count as this much longer.
+constexpr double kRepeatedViaFactor = 1.8;
+// Longer than most fades, and leaves time for several probes before the link goes down.
+constexpr Duration kLongSilence = 250ms;
 constexpr Duration kNeighborTimeout = 120s;
 
 double compute_distance_m(Position from, Position to) { return std::hypot(to.x_m - from.x_m, to.y_m - from.y_m); }
@@ -163,14 +167,14 @@ bool LinkLayer::handle_body(const Reception& reception, const AckFrame& frame) {
   const bool was_up = neighbor.sender.is_up();
   neighbor.sender.handle_ack(timing, frame, transmitter_);
   if (was_up != neighbor.sender.is_up()) listener_.handle_topology_change();
-  store_advertisement(reception, frame.advertisement);
+  store_advertisement(reception, frame.advertisement, frame.is_indirect);
   return true;
 }
 
 bool LinkLayer::handle_body(const Reception& reception, const BeaconFrame& frame) {
   Neighbor& neighbor = reception.neighbor;
   if (!reception.is_recent || !neighbor.sender.is_up()) request_probe(reception.now, neighbor);
-  const bool is_new = reception.is_recent && store_advertisement(reception, frame.advertisement);
+  const bool is_new = reception.is_recent && store_advertisement(reception, frame.advertisement, /*is_indirect=*/false);
   if (is_new || neighbor.link_length_m == 0) store_position(neighbor, frame.position);
   if (!is_new) return false;
   neighbor.sender.get_estimator().add_beacon(frame.sequence);
@@ -192,11 +196,12 @@ void LinkLayer::store_position(Neighbor& neighbor, Position position) {
   if (std::exchange(neighbor.link_length_m, length_m) != length_m) listener_.handle_topology_change();
 }
 
-bool LinkLayer::store_advertisement(const Reception& reception, const Advertisement& advertisement) {
+bool LinkLayer::store_advertisement(const Reception& reception, const Advertisement& advertisement, bool is_indirect) {
   Neighbor& neighbor = reception.neighbor;
   if (subtract_link_times(reception.send_time, neighbor.advertisement_link_time) < 0us) return false;
   if (!has_same_topology(neighbor.advertisement.routes, advertisement.routes, 0)) listener_.handle_topology_change();
   neighbor.advertisement = advertisement;
+  neighbor.is_advertisement_indirect = is_indirect;
   neighbor.advertisement_time = reception.now;
   neighbor.advertisement_link_time = reception.send_time;
   return true;
@@ -226,6 +231,7 @@ MonotonicTime LinkLayer::get_deadline() const {
 }
 
 void LinkLayer::send_acks(MonotonicTime now) {
+  is_grouping_ = true;
   const Duration ack_delay = compute_ack_delay();
   std::optional<Advertisement> advertisement;
   for (Neighbor* const neighbor : active_neighbors_) {
@@ -250,7 +256,8 @@ Neighbor* LinkLayer::draw_common_neighbor(const Neighbor& target) {
     // The longer of the two links is the one that may not exist. The noise varies the choice among similar relays.
     const double length_m =
         std::max<double>(neighbor->link_length_m, compute_distance_m(neighbor->position, target.position));
-    const double noisy_length_m = length_m * random_.draw_uniform(1, 1.5);
+    const double noisy_length_m =
+        length_m * (neighbor->id == target.last_probe_via ? kRepeatedViaFactor : random_.draw_uniform(1, 1.5));
     if (noisy_length_m < best_length_m) {
       best = neighbor.get();
       best_length_m = noisy_length_m;
@@ -287,6 +294,7 @@ void LinkLayer::send_probes(MonotonicTime now) {
     neighbor->is_active = !sender.is_idle() || neighbor->receiver.is_ack_pending();
     return !neighbor->is_active;
   });
+  if (std::exchange(is_grouping_, false)) frame_grouper_.flush_frames(now, radio_, {});
 }
 
 // A silence does not say which direction has faded, or which frames arrived before it. A common neighbor's links fade
@@ -296,16 +304,28 @@ void LinkLayer::send_probe(MonotonicTime now, Neighbor& neighbor) {
   ProbeFrame probe{neighbor.sender.make_probe_request(), position_};
   ++counters_.probes;
   neighbor.sender.record_probe(send_frame(now, neighbor.id, probe));
-  const Neighbor* const via = neighbor.sender.get_unacked_count() > 0 ? draw_common_neighbor(neighbor) : nullptr;
+  // Once every packet has been resent, an answer matters only on a last hop, or to keep a one-way link from going down.
+  const LinkSender& sender = neighbor.sender;
+  const bool needs_link = neighbor.id.role == Role::kGateway || sender.get_silence(now) > kLongSilence;
+  const std::size_t frame_count = needs_link ? sender.get_unacked_count() : sender.get_in_flight_count();
+  const Neighbor* const via = frame_count > 0 ? draw_common_neighbor(neighbor) : nullptr;
   if (!via) return;
-  probe.via = via->id;
+  probe.via = neighbor.last_probe_via = via->id;
   ++counters_.indirect_probes;
   send_indirectly(now, via->id, neighbor.id, probe);
 }
 
 Pacer::Prediction LinkLayer::send_frame(MonotonicTime now, NodeId receiver, const FrameBody& body) {
   const ByteView frame = codec_.encode(receiver, get_link_time(now), body);
-  radio_.send(now, receiver, frame);
+  const auto* const data = std::get_if<DataFrame>(&body);
+  if (data && data->header.kind != PacketKind::kFeedback && std::exchange(is_grouping_, false)) {
+    frame_grouper_.flush_frames(now, radio_, receiver);
+  }
+  if (is_grouping_) {
+    frame_grouper_.add_frame(receiver, frame);
+  } else {
+    radio_.send(now, receiver, frame);
+  }
   return transmitter_.pacer.record_frame(now, frame.size());
 }
 

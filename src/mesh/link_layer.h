@@ -2,6 +2,7 @@
 
 #include "core/node.h"
 #include "core/random.h"
+#include "mesh/frame_grouper.h"
 #include "mesh/mesh_config.h"
 #include "mesh/mismatch_detector.h"
 #include "mesh/neighbor.h"
@@ -91,7 +92,7 @@ class LinkLayer {
   bool handle_body(const Reception& reception, const BeaconFrame& frame);
   bool handle_body(const Reception& reception, const ForwardedFrame& frame);
   void store_position(Neighbor& neighbor, Position position);
-  bool store_advertisement(const Reception& reception, const Advertisement& advertisement);
+  bool store_advertisement(const Reception& reception, const Advertisement& advertisement, bool is_indirect);
   void send_probe(MonotonicTime now, Neighbor& neighbor);
   void send_indirectly(MonotonicTime now, NodeId via, NodeId destination, const FrameBody& body);
   Pacer::Prediction send_frame(MonotonicTime now, NodeId receiver, const FrameBody& body);
@@ -103,6 +104,9 @@ class LinkLayer {
   LinkTime clock_origin_;
   FrameCodec codec_;
   LinkSender::Transmitter transmitter_;
+  FrameGrouper frame_grouper_;
+  // From the start of a batch until its first packet toward a gateway, or its end.
+  bool is_grouping_ = false;
   NeighborList neighbors_;
   // A compact copy of Neighbor::id, for the search.
   std::vector<NodeId> neighbor_ids_;

@@ -5,8 +5,7 @@ namespace {
 
 // A packet is resent once this many probes have had no answer. The neighbor answers a probe by two paths, so even one
 // unanswered probe shows that the forward direction has failed. Waiting longer saves the remaining duplicates.
-constexpr int kUrgentProbeCount = 2;
-constexpr int kRelaxedProbeCount = 3;
+constexpr int kResendProbeCount = 3;
 // A packet that has already waited this long is resent at the first timeout, unless the route has a queue, or the
 // timeout exceeds the least round trip by so much that jitter explains the silence as well as a fade.
 constexpr Duration kUrgentLateAge = 15ms;
@@ -16,12 +15,17 @@ constexpr Duration kMaxSpeculationJitter = 11ms;
 // An essential packet that needs more transmissions is on links that also lose most probes, so it waits for none.
 constexpr int kMaxProbedTransmissions = 2;
 // A round trip or ack delay that exceeds the usual one by more is a stall. Counted in full, it would hide the next
-// fade.
-constexpr Duration kMaxExcessRoundTrip = 20ms;
-// On a long link, several probes are on their way at once.
-constexpr Duration kMaxProbeInterval = 45ms;
+// fade. The first limit covers the queues in two loaded radios.
+constexpr Duration kMaxExcessRoundTrip = 40ms;
+constexpr Duration kMaxExcessAckDelay = 20ms;
+// Only this much of the least round trip delays the next probe, so a long link has several on their way at once.
+constexpr Duration kMaxProbeRoundTrip = 25ms;
+constexpr Duration kMinProbeInterval = 2ms;
+constexpr Duration kMaxProbeInterval = 80ms;
 // An answer through a common neighbor takes three or four hops instead of two, but is not delayed for a batch.
 constexpr double kProbeGain = 1.3;
+// On a sole link, late packets repeat at this share of the timeout, so that they cross as soon as the fade ends.
+constexpr double kRepeatGain = 0.4;
 // After this many, a packet is resent even without budget.
 constexpr int kMaxProbeCount = 10;
 // The probe interval is at least this fraction of the silence so far, which makes the backoff exponential.
@@ -57,8 +61,11 @@ void LinkSender::record_probe(const Pacer::Prediction& prediction) {
   ++probe_count_;
   // The silence includes any pause of this node, during which it sent no probe.
   const Duration silence = std::min(get_silence(departure_time), is_up_ ? kLinkTimeout : kMaxProbeDuration);
-  const auto interval = std::chrono::duration_cast<Duration>(round_trip_.get_timeout() * kProbeGain);
-  deadline_ = departure_time + std::max(std::min(interval, kMaxProbeInterval), silence / kInverseProbeBackoff);
+  const Duration timeout = round_trip_.get_timeout() - std::max(0us, get_base_round_trip() - kMaxProbeRoundTrip);
+  const auto interval =
+      std::chrono::duration_cast<Duration>(timeout * (std::exchange(is_repeating_, false) ? kRepeatGain : kProbeGain));
+  deadline_ = departure_time +
+              std::max(std::clamp(interval, kMinProbeInterval, kMaxProbeInterval), silence / kInverseProbeBackoff);
 }
 
 void LinkSender::request_probe(MonotonicTime now) {
@@ -116,7 +123,7 @@ void LinkSender::add_delay_samples(const AckTiming& timing, const AckFrame& ack,
   base_round_trip_.add_sample(timing.now, timing.now - timing.echo_time - ack.min_ack_delay);
   const Duration round_trip =
       std::min(timing.now - departure_time - ack.min_ack_delay, get_base_round_trip() + kMaxExcessRoundTrip);
-  const Duration ack_delay = std::min(ack.max_ack_delay, round_trip_.get_timeout() + kMaxExcessRoundTrip);
+  const Duration ack_delay = std::min(ack.max_ack_delay, round_trip_.get_timeout() + kMaxExcessAckDelay);
   round_trip_.add_sample(std::max(0us, round_trip) + ack_delay);
 }
 
@@ -143,23 +150,26 @@ void LinkSender::resize_window(MonotonicTime now, Duration ack_delay) {
 void LinkSender::handle_timeout(MonotonicTime now, Duration price, Transmitter& transmitter) {
   if (now < deadline_) return;
   silence_time_ = std::min(silence_time_, now);
-  const bool has_failed = get_silence(now) > kLinkTimeout && probe_count_ > kRelaxedProbeCount;
+  const bool has_failed = get_silence(now) > kLinkTimeout && probe_count_ > kResendProbeCount;
   const Duration jitter = round_trip_.get_timeout() - get_base_round_trip();
   const bool may_speculate =
-      price < kMaxSpeculationPrice && jitter < std::max(kMaxSpeculationJitter, 2 * get_base_round_trip());
+      price < kMaxSpeculationPrice &&
+      jitter < std::max(kMaxSpeculationJitter, 2 * get_base_round_trip() - kMaxSpeculationJitter);
   for (SentFrame& frame : frames_) {
     if (frame.is_abandoned) continue;
     const bool is_urgent = frame.packet->is_urgent();
-    const bool is_late = now - frame.packet->origin_time > (is_urgent ? kUrgentLateAge : kRelaxedLateAge);
+    const bool is_late =
+        may_speculate && now - frame.packet->origin_time > (is_urgent ? kUrgentLateAge : kRelaxedLateAge);
+    const bool is_urgent_on_sole_link = is_urgent && frame.is_sole_link;
     const bool is_essential = frame.packet->is_essential();
-    const bool skips_probes = (is_urgent && frame.is_sole_link) ||
-                              (is_essential && frame.packet->transmission_count > kMaxProbedTransmissions) ||
-                              (may_speculate && is_late);
-    const int min_probe_count = skips_probes ? 0 : is_urgent ? kUrgentProbeCount : kRelaxedProbeCount;
+    const bool skips_probes = is_urgent_on_sole_link || is_late ||
+                              (is_essential && frame.packet->transmission_count > kMaxProbedTransmissions);
+    const bool repeats = is_urgent_on_sole_link && is_late;
     const bool is_overdue = now >= frame.prediction.departure_time + round_trip_.get_timeout();
-    frame.is_abandoned =
-        has_failed || (is_overdue && probe_count_ >= min_probe_count &&
-                       (probe_count_ >= kMaxProbeCount || transmitter.resend_budget.take_token(is_essential)));
+    is_repeating_ |= repeats;
+    frame.is_abandoned = has_failed || repeats ||
+                         (is_overdue && (skips_probes || probe_count_ >= kResendProbeCount) &&
+                          (probe_count_ >= kMaxProbeCount || transmitter.resend_budget.take_token(is_essential)));
     if (!frame.is_abandoned) continue;
     transmitter.retries.push_back(frame.packet);
     ++abandoned_count_;

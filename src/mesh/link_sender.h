@@ -111,6 +111,8 @@ class LinkSender {
   bool is_up_ = false;
   MonotonicTime silence_time_ = kNever;
   int probe_count_ = 0;
+  // The last timeout repeated late packets on a sole link.
+  bool is_repeating_ = false;
   MonotonicTime deadline_ = kNever;
   RoundTripEstimator round_trip_;
   BaseDelayFilter base_delay_;

@@ -21,8 +21,8 @@ class LoadMeter {
     const double socket_s = to_seconds(std::clamp(socket_delay, 0us, kMaxSocketDelay));
     socket_delay_s_ += (socket_s * std::min(socket_s, elapsed_s) - socket_delay_s_ * elapsed_s) /
                        (elapsed_s + to_seconds(kSocketSmoothingTime));
-    utilization_ +=
-        (to_seconds(busy_time - std::exchange(busy_time_, busy_time)) - utilization_ * elapsed_s) / window_s;
+    utilization_ += (to_seconds(busy_time - std::exchange(busy_time_, busy_time)) - utilization_ * elapsed_s) /
+                    (elapsed_s + to_seconds(kUtilizationSmoothingTime));
   }
 
   // The node's price is its smoothed delay. The queue itself integrates any excess load, so no controller needs to, and
@@ -37,6 +37,8 @@ class LoadMeter {
  private:
   // Longer than the burst of a keyframe.
   static constexpr Duration kSmoothingTime = 120ms;
+  // Longer than a cost takes to reach the nodes that react to it, or their traffic oscillates between routes.
+  static constexpr Duration kUtilizationSmoothingTime = 300ms;
   // Cameras may send as rarely as once per block.
   static constexpr Duration kSocketSmoothingTime = 500ms;
   // The longest tick of the runtime.

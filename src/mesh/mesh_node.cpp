@@ -7,7 +7,7 @@ namespace {
 
 constexpr std::size_t kMaxFeedbackPackets = 1024;
 // Packets that share one draw of the next hop, and so one aggregate.
-constexpr int kMaxPacketsPerDraw = 16;
+constexpr int kMaxPacketsPerDraw = 32;
 // Reception rates change over seconds.
 constexpr Duration kRescoreInterval = 200ms;
 // Each hop delays a change of price by up to this. It is also when blocked packets are tried again without any input.
@@ -124,7 +124,7 @@ MonotonicTime MeshNode::update_routes(MonotonicTime now) {
   if (has_changed || now >= reprice_time_) {
     reprice_time_ = now + kRepriceInterval;
     for (Route& route : routes) {
-      if (route.is_reachable()) router_.update_costs(route, load_);
+      if (route.is_reachable()) router_.update_costs(route, load_, links_.get_pacer());
     }
     beacon_scheduler_.announce_changes(now, routes);
   }
@@ -209,8 +209,7 @@ bool MeshNode::send_to_next_hop(MonotonicTime now, GatewayId gateway) {
   if (!route || route->is_retracted()) return redirect_packet(now, gateway);
 
   const Pacer& pacer = links_.get_pacer();
-  const Router::NextHop hop =
-      router_.draw_next_hop(now, *scheduler_.peek(gateway), pacer.compute_airtime(kMaxFrameBytes));
+  const Router::NextHop hop = router_.draw_next_hop(now, *scheduler_.peek(gateway), pacer);
   if (!hop.neighbor) return false;
   for (int count = 0; count < kMaxPacketsPerDraw && !hop.neighbor->sender.is_window_full(); ++count) {
     const Packet* const next = scheduler_.peek(gateway);

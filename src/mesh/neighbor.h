@@ -16,6 +16,8 @@ struct Neighbor {
   // Only from frames that are known to be recent.
   Advertisement advertisement;
   MonotonicTime advertisement_time;
+  // The advertisement came through a common neighbor.
+  bool is_advertisement_indirect = false;
   LinkSender sender;
   LinkReceiver receiver;
   Position position;
@@ -29,6 +31,8 @@ struct Neighbor {
   LinkTime ack_link_time = 0;
   LinkTime advertisement_link_time = 0;
   MonotonicTime last_heard_time;
+  // The common neighbor that the latest indirect probe went through.
+  std::optional<NodeId> last_probe_via;
   // Data frames sent since the last telemetry report.
   std::uint32_t sent_count = 0;
   // The link has an ack to send or awaits one.

@@ -34,11 +34,12 @@ constexpr Duration kMinBusyTime = 100ms;
 constexpr Duration kMinBusyOverlap = 20ms;
 // Longer batches add more delay than the airtime that they save removes.
 constexpr Duration kMaxBatchInterval = 16ms;
-// The interval is this multiple of the delay that the model does not predict: channel access, reception and retries.
+// The interval is this multiple of the unpredicted delay beyond the jitter, which batches would not reduce.
 constexpr int kBatchGain = 5;
+constexpr Duration kMeanJitter = 2500us;
 // Beyond this backlog, acks and probes wait too, and so merge. Otherwise they alone can saturate a gateway's radio.
 constexpr Duration kControlBacklog = 10ms;
-constexpr int kBatchIntervalSampleCount = 16;
+constexpr int kUnpredictedDelaySampleCount = 16;
 // Bounds the part of a stall that is made up for in one step.
 constexpr Duration kMaxCatchUp = 25ms;
 
@@ -56,6 +57,10 @@ Duration Pacer::compute_airtime(std::size_t airtime_bytes) const {
   return std::chrono::duration_cast<Duration>(compute_exact_airtime(airtime_bytes));
 }
 
+Duration Pacer::compute_batch_interval() const {
+  return std::clamp(kBatchGain * (unpredicted_delay_ - kMeanJitter), 0us, kMaxBatchInterval);
+}
+
 Duration Pacer::get_backlog(MonotonicTime now) const {
   return std::max(0us, std::chrono::ceil<Duration>(idle_time_) - now);
 }
@@ -65,7 +70,7 @@ void Pacer::begin_batch(MonotonicTime now) {
   const Duration lateness = due_time_ < now ? std::min(now - due_time_, kMaxCatchUp) : 0us;
   backlog_reserve_ =
       std::max({kMinBacklogReserve, lateness, backlog_reserve_ - (now - begin_time_) / kInverseReserveDecay});
-  max_backlog_ = backlog_reserve_ + std::max(batch_interval_, kMinBacklogReserve);
+  max_backlog_ = backlog_reserve_ + std::max(compute_batch_interval(), kMinBacklogReserve);
   due_time_ = kNever;
   begin_time_ = now;
 }
@@ -83,15 +88,15 @@ Pacer::Prediction Pacer::record_frame(MonotonicTime now, std::size_t size_bytes)
   total_bytes_ += size_bytes + kFrameOverheadBytes;
   // Answers to probes leave between batches. If they postponed the next one, a steady stream of them would starve it.
   if (now == begin_time_) {
-    batch_time_ = now + std::max(batch_interval_, std::min(get_backlog(now) - kControlBacklog, kMaxCatchUp));
+    batch_time_ = now + std::max(compute_batch_interval(), std::min(get_backlog(now) - kControlBacklog, kMaxCatchUp));
   }
   return {now, std::chrono::ceil<Duration>(idle_time_), total_airtime_, total_bytes_};
 }
 
 void Pacer::add_delay_sample(MonotonicTime now, const Prediction& prediction, Duration excess_delay) {
   const Duration prediction_error = prediction.send_time + excess_delay - prediction.departure_time;
-  batch_interval_ +=
-      (std::clamp(kBatchGain * prediction_error, 0us, kMaxBatchInterval) - batch_interval_) / kBatchIntervalSampleCount;
+  unpredicted_delay_ +=
+      (std::clamp(prediction_error, 0us, kMaxBatchInterval) - unpredicted_delay_) / kUnpredictedDelaySampleCount;
 
   const Duration elapsed = std::min(now - std::exchange(sample_time_, now), kMaxCatchUp);
   const bool was_limited = std::exchange(has_deferred_since_sample_, false) || due_time_ != kNever;

@@ -41,12 +41,15 @@ class Pacer {
   }
   [[nodiscard]] std::uint64_t get_total_bytes() const { return total_bytes_; }
   [[nodiscard]] double get_bytes_per_second() const { return bytes_per_second_; }
+  // The smoothed wait in the radio that the model misses: jitter, channel access, reception and retries.
+  [[nodiscard]] Duration get_unpredicted_delay() const { return unpredicted_delay_; }
   [[nodiscard]] Duration compute_airtime(std::size_t airtime_bytes) const;
 
  private:
   using Nanoseconds = std::chrono::nanoseconds;
 
   [[nodiscard]] Nanoseconds compute_exact_airtime(std::uint64_t airtime_bytes) const;
+  [[nodiscard]] Duration compute_batch_interval() const;
   void decrease_rate(MonotonicTime now, MonotonicTime send_time, Nanoseconds correction);
   void limit_rate(const Prediction& prediction, MonotonicTime departure_time);
 
@@ -56,7 +59,7 @@ class Pacer {
   Nanoseconds total_airtime_{};
   Nanoseconds total_correction_{};
   std::uint64_t total_bytes_ = 0;
-  Duration batch_interval_{};
+  Duration unpredicted_delay_{};
   Duration backlog_reserve_{};
   Duration max_backlog_{};
   // When the last batch began, and when the next one may.

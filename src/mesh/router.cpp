@@ -6,13 +6,28 @@ namespace ridgeline {
 namespace {
 
 // High enough that an idle mesh takes near-shortest routes.
-constexpr double kScoreExponent = 10;
+constexpr double kProgressExponent = 8;
+// Higher, because a loss costs a timeout and probes besides its airtime.
+constexpr double kReceptionExponent = 14;
+// A link that delivered an ack this recently is unlikely to be in a fade. Staying on it also wakes fewer neighbors.
+constexpr Duration kFreshLinkAge = 28ms;
+constexpr double kFreshLinkGain = 4.6;
+// A link that has just needed a common neighbor is probably still in its fade, and loses as much weight.
+constexpr Duration kFadedLinkAge = 100ms;
+// Spreads a burst over several links, so that one fade neither takes all of it nor stalls a radio that retries.
+constexpr double kInFlightFrameCost = 0.15;
 // Small delays count by their difference, and large ones by their ratio, so that long queues cause no oscillation.
 constexpr Duration kDelayScale = 100ms;
 constexpr double kDelayExponent = 20;
 // A node's load cost. Utilization spreads traffic before queues form, and the price once they have.
 constexpr double kUtilizationCost = 5;
 constexpr double kPriceExponent = 10;
+// Unpredicted delay shows airtime that the utilization misses, up to four fifths of the total. The distance to
+// saturation is then unknown, so a linear cost, reached in full at that delay, spreads the traffic evenly.
+constexpr double kHiddenAirtimeCost = 12;
+constexpr Duration kHiddenAirtimeDelay = 3ms;
+// An error in the measured rate explains a delay of this many frames' airtime, which is long on a slow radio.
+constexpr int kRateErrorFrames = 4;
 // A hop's wait for its next batch. It does not count, so that a long route has no higher price than a short one.
 constexpr Duration kFreeDelay = 8ms;
 // Fades and stale costs send packets to loaded next hops too, so a price discounts those less than the draw does.
@@ -30,22 +45,26 @@ constexpr double kRepeatedDetourWeight = 0.05;
 constexpr double kDetourDistanceScaleM = 1000;
 // A neighbor whose route is not this much shorter than the one through this node would send the packet back.
 constexpr std::uint32_t kMinDetourGainM = 20;
-// A node has at most this much airtime in flight, beyond a round trip. When its radio slows, the acks that would tell
-// the Pacer are late too, and only this limit keeps the radio's queue short meanwhile.
+// A node has at most this much airtime in flight, beyond a round trip and less its unpredicted delay. When its radio
+// slows, the acks that would tell the Pacer are late too, and only this limit keeps the radio's queue short meanwhile.
 constexpr Duration kMaxInFlightTime = 30ms;
 // With fewer frames, one link in a fade would stop a slow radio.
 constexpr int kMinInFlightLimit = 16;
 constexpr std::size_t kMaxCandidateCount = 16;
 
-// The neighbor's queue is assumed to drain at half speed until it is advertised again.
-double compute_discount(MonotonicTime now, const Neighbor& neighbor, GatewayId gateway, Duration frame_time) {
-  const Duration queue_delay =
-      std::max(0us, neighbor.advertisement.queue_delay - (now - neighbor.advertisement_time) / 2);
-  const Duration delay =
-      queue_delay + neighbor.sender.get_silence(now) +
-      static_cast<int>(neighbor.sender.get_unacked_count()) * frame_time * (neighbor.id.role == Role::kRelay ? 1 : 0);
-  return std::exp(-neighbor.find_route(gateway)->load_cost -
-                  kDelayExponent * std::log1p(to_seconds(delay) / to_seconds(kDelayScale)));
+// The logarithm of the factor by which the neighbor's present state lowers its weight.
+double compute_link_cost(MonotonicTime now, const Neighbor& neighbor, Duration frame_time) {
+  const Duration advertisement_age = now - neighbor.advertisement_time;
+  // The neighbor's queue is assumed to drain at half speed until it is advertised again.
+  Duration delay =
+      std::max(0us, neighbor.advertisement.queue_delay - advertisement_age / 2) + neighbor.sender.get_silence(now);
+  double cost = advertisement_age + neighbor.sender.get_base_round_trip() / 2 < kFreshLinkAge ? -kFreshLinkGain : 0;
+  if (neighbor.is_advertisement_indirect) cost = advertisement_age < kFadedLinkAge ? kFreshLinkGain : 0;
+  if (neighbor.id.role == Role::kRelay) {
+    delay += static_cast<int>(neighbor.sender.get_unacked_count()) * frame_time;
+    cost += kInFlightFrameCost * static_cast<double>(neighbor.sender.get_in_flight_count());
+  }
+  return delay == 0us ? cost : cost + kDelayExponent * std::log1p(to_seconds(delay) / to_seconds(kDelayScale));
 }
 
 bool is_forward(const Route& route, const RouteAdvertisement& offer) {
@@ -89,9 +108,9 @@ void Router::score_neighbors(MonotonicTime now, const Route& route, const Neighb
     const double progress_m = route.distance_m - remaining_m;
     const double reception_rate = neighbor->sender.get_estimator().get_reception_rate(now);
     const double weight =
-        is_detour ? std::pow(reception_rate, kScoreExponent) *
-                        std::exp(std::min(0.0, route.feasibility_distance_m - remaining_m) / kDetourDistanceScaleM)
-                  : std::pow(reception_rate * progress_m, kScoreExponent);
+        std::pow(reception_rate, kReceptionExponent) *
+        (is_detour ? std::exp(std::min(0.0, route.feasibility_distance_m - remaining_m) / kDetourDistanceScaleM)
+                   : std::pow(progress_m, kProgressExponent));
     candidates.push_back({neighbor.get(), weight + std::numeric_limits<float>::min(), is_detour});
     best_weights[is_detour ? 1 : 0] = std::max(best_weights[is_detour ? 1 : 0], candidates.back().weight);
   }
@@ -111,23 +130,25 @@ const std::vector<Router::Candidate>& Router::get_candidates(GatewayId gateway) 
   return set->candidates;
 }
 
-Router::NextHop Router::draw_next_hop(MonotonicTime now, const Packet& packet, Duration frame_time) {
+Router::NextHop Router::draw_next_hop(MonotonicTime now, const Packet& packet, const Pacer& pacer) {
   const PacketHeader& header = packet.header;
+  const Duration frame_time = pacer.compute_airtime(kMaxFrameBytes);
+  const double detour_factor =
+      header.detour_count == kMaxDetourCount ? 0 : std::pow(kRepeatedDetourWeight, header.detour_count);
   const std::vector<Candidate>& candidates = get_candidates(header.gateway);
   boost::container::static_vector<double, kMaxCandidateCount> cumulative_weights;
   double total_weight = 0;
   int in_flight_count = 0;
   for (const Candidate& candidate : candidates) {
     const Neighbor& neighbor = *candidate.neighbor;
-    double weight = candidate.is_detour && header.detour_count == kMaxDetourCount ? 0 : candidate.weight;
-    if (candidate.is_detour)
-      weight *= std::exp(-kDetourCostWeight * neighbor.find_route(header.gateway)->load_cost) *
-                std::pow(kRepeatedDetourWeight, header.detour_count);
+    const double routing_cost = neighbor.find_route(header.gateway)->routing_cost;
+    double cost = candidate.is_detour ? kDetourCostWeight * routing_cost : 0;
+    if (!is_greedy_) cost += routing_cost + compute_link_cost(now, neighbor, frame_time);
+    double weight = candidate.weight * (candidate.is_detour ? detour_factor : 1) * std::exp(-cost);
     in_flight_count += static_cast<int>(neighbor.sender.get_in_flight_count());
     if (neighbor.sender.is_silent()) weight *= kSilentWeight;
     // The only way on may lead back through the node that sent this packet on a detour.
     if (neighbor.id == packet.previous_hop) weight *= candidate.is_detour ? 0 : kDetourWeight * kDetourWeight;
-    if (!is_greedy_) weight *= compute_discount(now, neighbor, header.gateway, frame_time);
     // Greedy forwarding takes the best, so its list holds the running maximum instead.
     total_weight = is_greedy_ ? std::max(total_weight, weight) : total_weight + weight;
     cumulative_weights.push_back(total_weight);
@@ -140,15 +161,16 @@ Router::NextHop Router::draw_next_hop(MonotonicTime now, const Packet& packet, D
   // Without retries, whatever is sent into a fade is lost for good.
   if (sender.is_window_full() || (sender.is_silent() && !has_retries_)) return {};
   if (in_flight_count > kMinInFlightLimit &&
-      in_flight_count * frame_time > kMaxInFlightTime + sender.get_base_round_trip()) {
+      in_flight_count * frame_time > kMaxInFlightTime - pacer.get_unpredicted_delay() + sender.get_base_round_trip()) {
     return {};
   }
   return {drawn.neighbor, drawn.is_detour, candidates.size() == 1};
 }
 
-void Router::update_costs(Route& route, const LoadMeter& own_load) const {
+void Router::update_costs(Route& route, const LoadMeter& own_load, const Pacer& pacer) const {
   double total_score = std::numeric_limits<double>::min();
   double total_weight = total_score;
+  double total_routing_weight = total_score;
   double total_price_weight = total_score;
   double weighted_price_s = 0;
   double weighted_cpu_delay_s = 0;
@@ -159,17 +181,23 @@ void Router::update_costs(Route& route, const LoadMeter& own_load) const {
     const double weight = candidate.weight * std::exp(-double{offer.load_cost});
     total_score += candidate.weight;
     total_weight += weight;
-    const double price_weight = candidate.weight * std::exp(-kPriceCostWeight * offer.load_cost);
+    total_routing_weight += candidate.weight * std::exp(-double{offer.routing_cost});
+    const double price_weight = candidate.weight * std::exp(-kPriceCostWeight * offer.routing_cost);
     total_price_weight += price_weight;
     weighted_price_s += price_weight * to_seconds(offer.price);
     weighted_cpu_delay_s += price_weight * to_seconds(offer.cpu_delay);
   }
   route.price = std::max(0us, own_load.get_price() - kFreeDelay) + from_seconds(weighted_price_s / total_price_weight);
   route.cpu_delay = own_load.get_cpu_delay() + from_seconds(weighted_cpu_delay_s / total_price_weight);
+  const Duration hidden_delay =
+      pacer.get_unpredicted_delay() - pacer.compute_airtime(kRateErrorFrames * kMaxFrameBytes);
+  const double hidden_share = std::clamp(to_seconds(hidden_delay) / to_seconds(kHiddenAirtimeDelay), 0.0, 1.0);
   const double own_cost = kUtilizationCost * std::pow(own_load.get_utilization(), 3) +
                           kPriceExponent * std::log1p(to_seconds(own_load.get_price()) / to_seconds(kDelayScale));
   // The soft minimum of the next hops' costs.
   route.load_cost = static_cast<float>(own_cost + std::log(total_score / total_weight));
+  route.routing_cost = static_cast<float>(own_cost + kHiddenAirtimeCost * hidden_share * own_load.get_utilization() +
+                                          std::log(total_score / total_routing_weight));
 }
 
 }  // namespace ridgeline

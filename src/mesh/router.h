@@ -8,7 +8,8 @@
 namespace ridgeline {
 
 // Geographic forwarding. Each batch of packets goes to a neighbor that is drawn with the weight
-//   (reception rate x progress)^10 x exp(-its load cost) / (1 + its queueing delay / 100 ms)^20.
+//   reception rate^14 x progress^8 x exp(-its routing cost) / (1 + its queueing delay / 100 ms)^20.
+// A link that has just been heard weighs more, and each frame in flight on it less.
 // Silent links and neighbors that make no progress take part in the same draw, with much lower weights.
 class Router {
  public:
@@ -25,10 +26,9 @@ class Router {
   // Rescores the neighbors, and sets each route's is_last_hop. Call after any change to `routes` or to the neighbor
   // list, and as estimates change.
   void update_candidates(MonotonicTime now, RoutingTable::Routes& routes, const NeighborList& neighbors);
-  // `frame_time` is the airtime of a full frame.
-  NextHop draw_next_hop(MonotonicTime now, const Packet& packet, Duration frame_time);
-  // Sets the route's price and load cost to this node's own plus those of its next hops.
-  void update_costs(Route& route, const LoadMeter& own_load) const;
+  NextHop draw_next_hop(MonotonicTime now, const Packet& packet, const Pacer& pacer);
+  // Sets the route's price and costs to this node's own plus those of its next hops.
+  void update_costs(Route& route, const LoadMeter& own_load, const Pacer& pacer) const;
 
  private:
   struct Candidate {

@@ -69,6 +69,7 @@ void write_advertisement(ByteWriter& writer, const Advertisement& advertisement)
     writer.write(quantize_duration(route.price, kDelayUnit, 15) << 1 | unsigned{route.is_last_hop}, 2);
     writer.write(std::lround(std::min(route.load_cost / kLoadCostUnit, 65535.0F)), 2);
     writer.write(quantize_duration(route.cpu_delay, 1ms, 8), 1);
+    writer.write(std::lround(std::min(route.routing_cost / kLoadCostUnit, 65535.0F)), 2);
   }
 }
 
@@ -84,6 +85,7 @@ Advertisement read_advertisement(ByteReader& reader) {
     route.is_last_hop = (price_and_flag & 1) != 0;
     route.load_cost = static_cast<float>(reader.read<std::uint16_t>()) * kLoadCostUnit;
     route.cpu_delay = reader.read<std::uint8_t>() * 1ms;
+    route.routing_cost = static_cast<float>(reader.read<std::uint16_t>()) * kLoadCostUnit;
   }
   return advertisement;
 }

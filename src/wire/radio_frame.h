@@ -89,12 +89,14 @@ struct RouteAdvertisement {
   std::uint32_t distance_m = kInfiniteDistance;
   // The expected queueing delay from the advertising node to the gateway, smoothed.
   Duration price{};
-  // How loaded the route is. The route's weight in a neighbor's choice of next hop falls by a factor of e per unit.
+  // How near the route is to saturation. Cameras shed, backfill and choose gateways by it.
   float load_cost = 0;
   // The gateway is a neighbor of the advertising node.
   bool is_last_hop = false;
   // How long packets wait for the processors of the route's nodes. No priority avoids this part of the price.
   Duration cpu_delay{};
+  // The load cost plus a cost that only spreads traffic. The route's weight as a next hop falls by e per unit.
+  float routing_cost = 0;
 };
 
 // A node's complete routing and congestion state, carried by every beacon and ack.

@@ -160,6 +160,50 @@ TEST_F(ForwardingTest, ASoleLinkDeliversEverythingOnceItsFadeEnds) {
   EXPECT_EQ(list_deliveries(PacketKind::kVideo).size(), 50U);
 }
 
+TEST_F(ForwardingTest, LateWatchedVideoCrossesASoleLinkAsSoonAsItsFadeEnds) {
+  for (Duration fade = 22ms; fade < 32ms; fade += 1ms) {
+    boot_columns({});
+    for (int count = 0; count < 40; ++count) {
+      send_packet(kWatchedVideo);
+      run_for(10ms);
+    }
+    stations.at(kGateway).deliveries.clear();
+    cut_links.emplace(kCamera, kGateway);
+    send_packet(kWatchedVideo);
+    run_for(fade);
+    cut_links.clear();
+    run_for(8ms);
+    EXPECT_EQ(list_deliveries(PacketKind::kVideo).size(), 1U) << "fade of " << to_milliseconds(fade) << " ms";
+  }
+}
+
+TEST_F(ForwardingTest, IndirectProbesEndOnceEveryPacketHasBeenResent) {
+  boot_columns({1, 2});
+  cut_links.emplace(kRelay0, kRelay2);
+  stream_video(100ms);
+  cut_links.clear();
+  run_for(200ms);
+  stations.erase(kRelay1);
+  const double probe_count = get_metric(kRelay0, "indirect_probes_sent_total");
+  for (int count = 0; count < 100; ++count) send_packet({});
+  run_for(200ms);
+  ASSERT_GT(get_metric(kRelay0, "indirect_probes_sent_total"), probe_count);
+  EXPECT_LE(get_metric(kRelay0, "indirect_probes_sent_total"), probe_count + 3);
+}
+
+TEST_F(ForwardingTest, ABatchGroupsItsFramesByReceiver) {
+  boot_columns({2});
+  std::vector<NodeId> receivers;
+  frame_observer = [&](NodeId sender, NodeId receiver, const Bytes& frame) {
+    if (sender == kGateway && frame.size() > 200) receivers.push_back(receiver);
+  };
+  for (const NodeId relay : {kRelay0, kRelay1, kRelay0, kRelay1}) {
+    send_packet({.kind = PacketKind::kFeedback, .route = {relay}}, 200, kGateway);
+  }
+  run_for(3ms);
+  EXPECT_EQ(receivers, (std::vector{kRelay1, kRelay1, kRelay0, kRelay0}));
+}
+
 TEST_F(ForwardingTest, ADeadRelayLosesNothingAndItsLinkGoesDown) {
   boot_columns({1, 2});
   stream_video(500ms);

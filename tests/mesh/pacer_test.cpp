@@ -13,7 +13,7 @@ constexpr MonotonicTime kStartTime{1h};
 
 TEST(Pacer, DoesNotPostponeABatchForAFrameThatLeavesBetweenBatches) {
   Pacer pacer(DataRate{60'000'000});
-  pacer.add_delay_sample(kStartTime, pacer.record_frame(kStartTime, 1000), 3ms);
+  for (int index = 0; index < 30; ++index) pacer.add_delay_sample(kStartTime, {kStartTime, kStartTime}, 4ms);
   pacer.begin_batch(kStartTime + 10ms);
   pacer.record_frame(kStartTime + 10ms, 1000);
   const MonotonicTime batch_time = pacer.get_batch_time();
@@ -23,7 +23,7 @@ TEST(Pacer, DoesNotPostponeABatchForAFrameThatLeavesBetweenBatches) {
   EXPECT_EQ(pacer.get_batch_time(), batch_time);
 }
 
-TEST(Pacer, BatchesOnlyForDelayThatItDidNotPredict) {
+TEST(Pacer, BatchesOnlyForDelayThatNeitherItsModelNorJitterExplains) {
   const auto measure_batch_interval = [](Duration unpredicted_delay) {
     Pacer pacer(DataRate{60'000'000});
     for (int index = 0; index < 50; ++index) {
@@ -35,7 +35,8 @@ TEST(Pacer, BatchesOnlyForDelayThatItDidNotPredict) {
     return pacer.get_batch_time() - (kStartTime + 1s);
   };
   EXPECT_EQ(measure_batch_interval(0ms), 0ms);
-  EXPECT_GT(measure_batch_interval(2ms), 5ms);
+  EXPECT_EQ(measure_batch_interval(2500us), 0ms);
+  EXPECT_GT(measure_batch_interval(5ms), 5ms);
 }
 
 TEST(Pacer, DecreasesItsRateOnceForAStall) {

@@ -47,8 +47,8 @@ class RadioFrameTest : public testing::Test {
   FrameCodec encoder{kSender, kMeshKey};
   FrameCodec decoder{kReceiver, kMeshKey};
   Bytes payload = make_random_bytes(40);
-  Advertisement advertisement{30ms,
-                              {{kMaxGatewayIndex, 8, 12'345, 250ms, 2.5F, false, 40ms}, {.gateway = 1, .sequence = 3}}};
+  Advertisement advertisement{
+      30ms, {{kMaxGatewayIndex, 8, 12'345, 250ms, 2.5F, false, 40ms, 7.25F}, {.gateway = 1, .sequence = 3}}};
 };
 
 TEST_F(RadioFrameTest, DataFrameRoundTrips) {
@@ -107,6 +107,7 @@ TEST_F(RadioFrameTest, BeaconRoundTrips) {
   EXPECT_EQ(route.price, 250ms);
   EXPECT_EQ(route.load_cost, 2.5F);
   EXPECT_EQ(route.cpu_delay, 40ms);
+  EXPECT_EQ(route.routing_cost, 7.25F);
   EXPECT_EQ(beacon.advertisement.routes[1].distance_m, kInfiniteDistance);
 }
 
