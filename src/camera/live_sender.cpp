@@ -8,12 +8,14 @@ namespace {
 // A block that misses kLiveDeadline by less than its duration still lets viewers decode the next one.
 constexpr Duration kMaxRepairAge = kLiveDeadline + kBlockDuration;
 constexpr Duration kRetention = kMaxRepairAge + 500ms;
-// Leaves time for the substream to replace the block. A paced block has no limit, since its confirmation is often lost.
-constexpr Duration kMaxConfirmationTimeout = 500ms;
+// A longer confirmation delay is spent in queues, which a substream or a repair can pass.
+constexpr Duration kMaxRoundTrip = 500ms;
 // Waiting for its predecessor must not make a block late.
 constexpr Duration kMaxHoldAge = 1400ms;
 // Of a block's source symbols.
-constexpr double kSmallRepairShare = 0.2;
+constexpr double kSmallRepairShare = 0.5;
+// A small repair passes the queues, so it arrives sooner than a slow route's confirmation delay suggests.
+constexpr Duration kMaxRepairInterval = 250ms;
 // For a paced block that starts late.
 constexpr Duration kMinPacingWindow = 200ms;
 // A refresh keyframe bids this, which passes all other essential video, plus half its picture's age, so
@@ -63,10 +65,9 @@ PacketClass LiveSender::get_packet_class(const Entry& entry) const {
   const RateController& controller = uplink_.rate_controller;
   PacketClass packet_class =
       stream_ == StreamKind::kMain ? controller.get_main_class(entry.is_essential) : controller.get_substream_class();
-  if (entry.stale_picture_age) {
-    const Duration bid = kMinRefreshBid + *entry.stale_picture_age / 2;
-    packet_class.bid = std::chrono::floor<Bid>(std::min<Duration>(bid, Bid::max()));
-  }
+  const Duration bid = entry.stale_picture_age ? kMinRefreshBid + *entry.stale_picture_age / 2 : packet_class.bid;
+  // Relays serve the oldest packet first, but cannot see that a resent block is nearer its deadline.
+  packet_class.bid = std::chrono::floor<Bid>(std::clamp<Duration>(bid + entry.restart_age, 0us, Bid::max()));
   return packet_class;
 }
 
@@ -150,8 +151,10 @@ MonotonicTime LiveSender::send_symbols(MonotonicTime now, Entry& entry, const En
     const Duration timeout = timer_.get_timeout();
     entry.complete_time = now;
     entry.probe_time = now + (entry.is_refresh() ? kRefreshProbeDelay : timeout);
-    entry.overdue_time = std::min(
-        entry.overdue_time, now + (block.get_plan().is_paced() ? timeout : std::min(timeout, kMaxConfirmationTimeout)));
+    // A paced block has no limit, since its confirmation is often lost.
+    const Duration max_timeout =
+        block.get_plan().is_paced() ? timeout : uplink_.rate_controller.get_max_confirmation_timeout();
+    entry.overdue_time = std::min(entry.overdue_time, now + std::min(timeout, max_timeout));
   }
   if (block.is_finished()) report_sent(entry);
   return std::min(block.get_deadline(), now < hold_time ? hold_time : kNever);
@@ -166,7 +169,7 @@ void LiveSender::report_sent(Entry& entry) {
 }
 
 bool LiveSender::can_arrive(MonotonicTime now, MonotonicTime capture_time, Duration max_age) const {
-  return now + std::min(timer_.get_mean_delay(), kMaxConfirmationTimeout) / 2 - capture_time < max_age;
+  return now + std::min(timer_.get_mean_delay(), kMaxRoundTrip) / 2 - capture_time < max_age;
 }
 
 bool LiveSender::may_repair(MonotonicTime now, const Entry& entry, bool is_small) const {
@@ -201,7 +204,7 @@ MonotonicTime LiveSender::probe_block(MonotonicTime now, Entry& entry) {
 void LiveSender::repair_block(MonotonicTime now, Entry& entry, std::size_t received_count) {
   OutgoingBlock& block = entry.block.value();
   // A report that soon after a repair cannot include it.
-  if (!block.is_finished() || now - entry.repair_time < timer_.get_mean_delay()) return;
+  if (!block.is_finished() || now - entry.repair_time < std::min(timer_.get_mean_delay(), kMaxRepairInterval)) return;
   const std::size_t source_count = block.count_source_symbols();
   // Source symbols cost no arithmetic.
   if (4 * received_count < source_count && may_repair(now, entry)) return restart_block(now, entry);
@@ -227,6 +230,7 @@ bool LiveSender::send_repair(MonotonicTime now, Entry& entry, std::size_t symbol
 
 void LiveSender::restart_block(MonotonicTime now, Entry& entry) {
   entry.block.value().restart();
+  entry.restart_age = now - entry.header.capture_time;
   entry.complete_time = kNever;
   entry.repair_time = now;
 }

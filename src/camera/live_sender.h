@@ -70,6 +70,8 @@ class LiveSender {
     MonotonicTime overdue_time = kNever;
     MonotonicTime probe_time = kNever;
     MonotonicTime repair_time = kDistantPast;
+    // The block's age at its last restart.
+    Duration restart_age{};
 
     [[nodiscard]] bool is_refresh() const { return stale_picture_age.has_value(); }
   };

@@ -7,31 +7,41 @@
 namespace ridgeline {
 namespace {
 
-// An unwatched camera bids up to kBidRange by its rank. That is short, so a mesh that keeps up starves no one. One that
+// An unwatched camera bids up to kBidRange by its rank, so that a sudden overload does not make them all late. One that
 // has been shedding bids up to kProbation less, so its attempt to resume takes only the airtime that the others leave.
-constexpr Duration kBidRange = 200ms;
-constexpr Duration kProbation = 800ms;
+constexpr Duration kBidRange = 550ms;
+constexpr Duration kProbation = 650ms;
 // The most watched cameras pass any queue that a packet can survive.
 constexpr Duration kMinWatchedBid = 1300ms;
-constexpr Duration kWatchedBidRange = 2s;
-// A camera of this rate has a middle rank, and one of 7 times the rate the lowest.
+constexpr Duration kWatchedBidRange = 2750ms;
+static_assert(kMinWatchedBid + kWatchedBidRange <= Bid::max());
+// A camera of this rate has a middle rank on average, and one of over 4.2 times the rate always the lowest.
 constexpr double kTypicalBytesPerSecond = 1.5e6 / 8;
-constexpr double kRateWeight = 0.25;
+constexpr double kRateWeight = 0.7;
 // Each camera's rank also rises and falls with this period, so that equal cameras take turns.
 constexpr Duration kRotationPeriod = 240s;
 constexpr Duration kShedMemory = 6s;
 
 // A block whose confirmation takes longer is late or overtaken, so the rest of its GOP is not worth sending.
 constexpr Duration kShedDelay = 1300ms;
+// If a camera has shed lately and its route is still saturated, the queue will not drain by itself. A low rank then
+// sheds up to this much sooner, before any block is late.
+constexpr Duration kShedDelayRange = 600ms;
+// What remains of one shed GOP after 20 s.
+constexpr double kMinShedShare = 0.01;
 // Below this price, a failure rather than a queue explains a missing block.
 constexpr Duration kCongestedPrice = 100ms;
-// The terms of the pressure, in units of load cost. kFreeCost is that of a route whose last relay is just saturated.
+// The terms of the pressure, in units of load cost. kFreeCost is that of a route whose last relays are saturated.
 constexpr Duration kPriceUnit = 80ms;
-constexpr double kFreeCost = 8;
+constexpr double kFreeCost = 11;
 constexpr double kCostPerRank = 5;
-constexpr double kWatchedCost = 15;
+constexpr double kWatchedCost = 20;
+// Longer than a cycle of shedding and resuming, which takes two or three GOPs.
+constexpr Duration kLoadMemory = 8s;
+// A route with a lower price has airtime to spare. Backfill raises the load cost, but not the price.
+constexpr Duration kMaxSparePrice = 15ms;
 // Without link retries, many confirmations are lost, and the camera sheds at this pressure instead.
-constexpr double kShedPressure = 8;
+constexpr double kShedPressure = 5;
 // A route's cameras then shed together. If the unwatched ones also resumed together, they would overload it again.
 constexpr double kMinPacedPressure = 1.5;
 // A route whose cost was this low this recently is in a fade, which shedding would not shorten.
@@ -39,8 +49,13 @@ constexpr double kIdleCost = 3;
 constexpr Duration kMaxFadeDuration = 4s;
 // Pacing leaves a block less of its deadline for queues.
 constexpr double kPacedPriceWeight = 4;
+// Leaves time for the substream to replace an overdue block.
+constexpr Duration kMaxConfirmationTimeout = 500ms;
 // The substream continues after a block was overdue, since the next loss would be detected almost too late to replace.
 constexpr Duration kSubstreamHold = 10s;
+// On a saturated route a slow block is usually only queued, and a needless substream displaces main video.
+constexpr Duration kMaxSaturatedConfirmationTimeout = 800ms;
+constexpr Duration kSaturatedSubstreamHold = 2s;
 // Half of the longest gap allowed, so that one lost keyframe does not exceed it.
 constexpr Duration kMaxKeyframeInterval = 5s;
 
@@ -63,7 +78,6 @@ constexpr double kMinBackfillBytesPerSecond = 100'000;
 constexpr double kBackfillCostScale = 6;
 // The load just after a large block is partly its own, so a longer pause follows the load as that falls.
 constexpr double kMaxBackfillRateAgeSeconds = 1;
-constexpr Duration kMaxBackfillPrice = 15ms;
 // While nothing is being saved, backfill only probes for the archive's return.
 constexpr Duration kMaxSaveInterval = 2500ms;
 constexpr Duration kBackfillProbeInterval = 5s;
@@ -82,6 +96,7 @@ void RateController::set_conditions(MonotonicTime now, const Conditions& conditi
   const double elapsed_s = to_seconds(now - std::exchange(conditions_time_, now));
   rank_phase_ = std::fmod(rank_phase_ + elapsed_s / to_seconds(kRotationPeriod), 1);
   shed_share_ = std::lerp(is_shedding_ ? 1.0 : 0.0, shed_share_, std::exp(-elapsed_s / to_seconds(kShedMemory)));
+  mean_load_cost_ = std::lerp(conditions.load_cost, mean_load_cost_, std::exp(-elapsed_s / to_seconds(kLoadMemory)));
   // Without link retries, a lost confirmation is the usual cause, and predicts no loss.
   if (conditions.has_overdue_block && has_reliable_feedback_) overdue_time_ = now;
   if (conditions.load_cost < kIdleCost) idle_time_ = now;
@@ -95,14 +110,16 @@ double RateController::compute_rank() const {
 
 Duration RateController::compute_bid() const {
   const double rank = compute_rank();
-  return is_watched() ? kMinWatchedBid + from_seconds(rank * rank * to_seconds(kWatchedBidRange))
+  return is_watched() ? kMinWatchedBid + from_seconds(rank * std::sqrt(rank) * to_seconds(kWatchedBidRange))
                       : from_seconds((1 - shed_share_) * to_seconds(kProbation) + rank * to_seconds(kBidRange));
 }
 
 double RateController::compute_pressure() const {
   const double price_weight = has_reliable_feedback_ ? 1 : kPacedPriceWeight;
-  return conditions_.load_cost + price_weight * to_seconds(conditions_.price) / to_seconds(kPriceUnit) - kFreeCost -
-         kCostPerRank * compute_rank() - (is_watched() ? kCostPerRank + kWatchedCost : 0);
+  double load = conditions_.load_cost + price_weight * to_seconds(conditions_.price) / to_seconds(kPriceUnit);
+  // In a lasting overload the queues drain whenever many cameras have just shed, and too many would then resume.
+  if (!is_watched() && conditions_.price >= kMaxSparePrice) load = std::max(load, mean_load_cost_);
+  return load - kFreeCost - kCostPerRank * compute_rank() - (is_watched() ? kCostPerRank + kWatchedCost : 0);
 }
 
 bool RateController::draw_cpu_shedding(bool is_keyframe) {
@@ -113,9 +130,12 @@ bool RateController::draw_cpu_shedding(bool is_keyframe) {
 
 RateController::Admission RateController::admit_main_frame(MonotonicTime now, bool is_keyframe) {
   if (!is_shedding_) {
+    const bool is_overloaded = is_saturated() && shed_share_ > kMinShedShare;
+    const Duration shed_delay =
+        kShedDelay - from_seconds(is_overloaded ? (1 - compute_rank()) * to_seconds(kShedDelayRange) : 0);
     // A price is a mean over paths and bids, so a camera's own delay is the better signal, if it can measure that.
     is_shedding_ = has_reliable_feedback_
-                       ? conditions_.confirmation_wait > kShedDelay && is_congested()
+                       ? conditions_.confirmation_wait > shed_delay && is_congested()
                        : is_keyframe && now - idle_time_ > kMaxFadeDuration && compute_pressure() > kShedPressure;
     is_shedding_ = is_shedding_ || draw_cpu_shedding(is_keyframe);
   } else if (is_keyframe) {
@@ -140,6 +160,8 @@ bool RateController::take_essential_keyframe(MonotonicTime now) {
 
 bool RateController::is_congested() const { return conditions_.price > kCongestedPrice; }
 
+bool RateController::is_saturated() const { return mean_load_cost_ > kFreeCost; }
+
 PacketClass RateController::make_live_class(Priority priority) const {
   // Of essential video, only refresh keyframes bid, or the same cameras would always lose their picture first.
   if (priority == Priority::kEssential) return {.priority = priority};
@@ -157,9 +179,14 @@ BurstPolicy RateController::get_burst_policy() const {
           .is_flushed = is_watched()};
 }
 
+Duration RateController::get_max_confirmation_timeout() const {
+  return is_saturated() ? kMaxSaturatedConfirmationTimeout : kMaxConfirmationTimeout;
+}
+
 bool RateController::is_substream_needed(bool is_main_stream_intact) const {
-  return is_substream_enabled_ && (!is_main_stream_intact || conditions_.is_substream_requested ||
-                                   conditions_time_ - overdue_time_ < kSubstreamHold);
+  const Duration hold = is_saturated() ? kSaturatedSubstreamHold : kSubstreamHold;
+  return is_substream_enabled_ &&
+         (!is_main_stream_intact || conditions_.is_substream_requested || conditions_time_ - overdue_time_ < hold);
 }
 
 PacketClass RateController::get_substream_class() const { return make_live_class(Priority::kEssential); }
@@ -172,7 +199,7 @@ bool RateController::poll_backfill(MonotonicTime now) {
   while (backfill_debt_bytes_ > 0 && now >= backfill_deadline_) repay_backfill_debt(backfill_deadline_);
   if (now < backfill_deadline_) return false;
   backfill_deadline_ = now + kBackfillPollInterval;
-  const bool has_spare_capacity = conditions_.price <= kMaxBackfillPrice && conditions_.cpu_delay <= kFreeCpuDelay &&
+  const bool has_spare_capacity = conditions_.price <= kMaxSparePrice && conditions_.cpu_delay <= kFreeCpuDelay &&
                                   !is_shedding_ && !conditions_.has_overdue_block;
   return conditions_.is_connected && has_spare_capacity &&
          (now - save_time_ < kMaxSaveInterval || now - backfill_time_ >= kBackfillProbeInterval);

@@ -55,12 +55,14 @@ class RateController {
   // The frames since the last call to admit_main_frame() had no route, so they were not shed.
   void record_outage() { is_shedding_ = false; }
   [[nodiscard]] bool is_shedding() const { return is_shedding_; }
-  // A relay on the route is saturated, so queues rather than the radio explain a missing block.
+  // Queues rather than the radio explain a missing block.
   [[nodiscard]] bool is_congested() const;
   [[nodiscard]] PacketClass get_main_class(bool is_essential) const;
   // For both streams.
   [[nodiscard]] BurstPolicy get_burst_policy() const;
 
+  // The longest wait for a confirmation before a block counts as overdue.
+  [[nodiscard]] Duration get_max_confirmation_timeout() const;
   // Whether to send the substream, given whether viewers can decode the main stream.
   [[nodiscard]] bool is_substream_needed(bool is_main_stream_intact) const;
   [[nodiscard]] PacketClass get_substream_class() const;
@@ -80,6 +82,8 @@ class RateController {
 
  private:
   [[nodiscard]] bool is_watched() const { return conditions_.watcher_count > 0; }
+  // The route has been fully loaded for several seconds, unlike one in a fade.
+  [[nodiscard]] bool is_saturated() const;
   // In [0, 1], among the watched cameras or among the others. Higher is served first.
   [[nodiscard]] double compute_rank() const;
   [[nodiscard]] Duration compute_bid() const;
@@ -103,6 +107,7 @@ class RateController {
   bool is_shedding_ = false;
   // Of the recent time.
   double shed_share_ = 0;
+  double mean_load_cost_ = 0;
   // When a block was last overdue, and the route last idle.
   MonotonicTime overdue_time_ = kDistantPast;
   MonotonicTime idle_time_ = kDistantPast;

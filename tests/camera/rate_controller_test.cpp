@@ -42,16 +42,59 @@ int count_resuming_cameras(double load_cost, int watcher_count, Duration price =
 
 TEST(RateControllerTest, FewerCamerasResumeAsTheLoadRisesAndWatchedOnesResumeFirst) {
   EXPECT_EQ(count_resuming_cameras(5, 0), 100);
-  EXPECT_NEAR(count_resuming_cameras(12, 0), 40, 20);
-  EXPECT_EQ(count_resuming_cameras(20, 0), 0);
-  EXPECT_EQ(count_resuming_cameras(20, 1), 100);
-  EXPECT_EQ(count_resuming_cameras(40, 1), 0);
+  EXPECT_NEAR(count_resuming_cameras(15, 0), 40, 20);
+  EXPECT_EQ(count_resuming_cameras(23, 0), 0);
+  EXPECT_EQ(count_resuming_cameras(28, 1), 100);
+  EXPECT_EQ(count_resuming_cameras(48, 1), 0);
 }
 
 TEST(RateControllerTest, FewerCamerasResumeAsThePriceRises) {
   EXPECT_EQ(count_resuming_cameras(5, 0, 200ms), 100);
-  EXPECT_NEAR(count_resuming_cameras(5, 0, 560ms), 40, 20);
+  EXPECT_NEAR(count_resuming_cameras(8, 0, 560ms), 40, 20);
   EXPECT_EQ(count_resuming_cameras(5, 0, kExtremePrice), 0);
+}
+
+TEST(RateControllerTest, AfterALastingOverloadCamerasResumeOnlyWhenTheQueuesAreGone) {
+  Conditions overloaded = make_failing_conditions();
+  overloaded.load_cost = 25;
+  for (const Duration price : {40ms, 5ms}) {
+    int resumed_count = 0;
+    for (std::uint64_t seed = 0; seed < 100; ++seed) {
+      RateController controller({}, seed);
+      controller.set_conditions(kNow - 30s, overloaded);
+      ASSERT_EQ(admit_frame(controller, overloaded, false), Admission::kShed);
+      resumed_count += admit_frame(controller, make_conditions(price), true) == Admission::kSend ? 1 : 0;
+    }
+    EXPECT_EQ(resumed_count, price == 5ms ? 100 : 0);
+  }
+}
+
+TEST(RateControllerTest, AHighBitrateLowersTheBid) {
+  const auto get_bid = [](double bytes_per_second) {
+    RateController controller({}, 1);
+    controller.set_conditions(kNow, {.bytes_per_second = bytes_per_second});
+    return controller.get_main_class(false).bid;
+  };
+  EXPECT_GT(get_bid(40'000), get_bid(800'000) + 500ms);
+}
+
+TEST(RateControllerTest, ALowRankShedsSoonerOnlyOnASaturatedRouteAndAfterRecentShedding) {
+  const auto admit_slow_frame = [](double bytes_per_second, double load_cost, bool has_shed) {
+    RateController controller({}, 1);
+    admit_frame(controller, has_shed ? make_failing_conditions() : make_conditions(0ms), false);
+    controller.set_conditions(kNow + 2s, make_conditions(0ms));
+    EXPECT_EQ(controller.admit_main_frame(kNow + 2s, true), Admission::kSend);
+    Conditions conditions = make_conditions(200ms);
+    conditions.bytes_per_second = bytes_per_second;
+    conditions.load_cost = load_cost;
+    conditions.confirmation_wait = 1100ms;
+    controller.set_conditions(kNow + 12s, conditions);
+    return controller.admit_main_frame(kNow + 12s, false);
+  };
+  EXPECT_EQ(admit_slow_frame(800'000, 20, true), Admission::kShed);
+  EXPECT_EQ(admit_slow_frame(40'000, 20, true), Admission::kSend);
+  EXPECT_EQ(admit_slow_frame(800'000, 5, true), Admission::kSend);
+  EXPECT_EQ(admit_slow_frame(800'000, 20, false), Admission::kSend);
 }
 
 TEST(RateControllerTest, WithoutLinkRetriesShedsForLastingLoadButNotForAFade) {
@@ -170,6 +213,18 @@ TEST(RateControllerTest, TheSubstreamOutlastsAnOverdueBlock) {
   controller.set_conditions(kNow + 5s, {});
   EXPECT_TRUE(controller.is_substream_needed(true));
   controller.set_conditions(kNow + 15s, {});
+  EXPECT_FALSE(controller.is_substream_needed(true));
+}
+
+TEST(RateControllerTest, OnASaturatedRouteTheSubstreamStartsLaterAndStopsSooner) {
+  RateController controller({}, 1);
+  controller.set_conditions(kNow, {});
+  controller.set_conditions(kNow + 1s, {.load_cost = 20});
+  EXPECT_EQ(controller.get_max_confirmation_timeout(), 500ms) << "a short peak is no saturation";
+  controller.set_conditions(kNow + 20s, {.load_cost = 20, .has_overdue_block = true});
+  EXPECT_EQ(controller.get_max_confirmation_timeout(), 800ms);
+  EXPECT_TRUE(controller.is_substream_needed(true));
+  controller.set_conditions(kNow + 23s, {.load_cost = 20});
   EXPECT_FALSE(controller.is_substream_needed(true));
 }
 
