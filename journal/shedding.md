@@ -81,3 +81,21 @@ is now limited to saturated ones.
 
 Moving to an idle gateway three times as fast, and forgetting its peak price twice as fast, helped at the storm's onset. But cameras
 then returned into the storm: 0.927 to 0.920 over 55 s. At twice the rate, `overload` oscillated between its gateways. Switching is unchanged.
+
+## Result
+
+Whole scenarios, with relays that redirect only essential video. Seed 70311 had no part in choosing the constants.
+
+| scenario | seed | before | after |
+| --- | --- | --- | --- |
+| `gateway_failure_at_peak`, viewable | 483926; 70311 | 0.877; not run | 0.912; 0.904 |
+| `gateway_failure`, viewable and worst 1% | 874886 | 0.9785, 0.81 | 0.9908, 0.91; 0.9845, 0.90 if all video is redirected |
+| `overload_3x`, goodput | 907; 70311 | 0.370 over 33 s; not run | 0.443; 0.421 |
+| `overload_recovery`, viewable | 31362; 70311 | 0.849; about 0.839, from the first 34 s | **0.846; 0.838** |
+| `gateway_storm`, viewable | 907 | 0.927 over 55 s | 0.946 over 70 s |
+| `overload`, goodput over 35 s | 907 | 0.717 | 0.724 |
+
+`overload_recovery` still misses: the excerpt's gain vanished in the final design, which sheds early only on a saturated route.
+
+In these runs every low rank on such a route shed early, which cost `funnel`'s worst 1% 0.04 on seed 70311. Now only a camera
+that has shed lately does. On that seed `funnel` is then at 1, `gateway_failure_at_peak` at 0.904 and `overload_3x` at 0.429.
