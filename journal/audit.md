@@ -483,3 +483,43 @@ waited over 11 s, which is the hold plus a hole after a session's first frame.
 The first two defects were [then fixed](ingest.md#the-first-frames-delay), without another review. The fix's author ran the
 unchanged audit on `8cf72de`: every profile on the new seed 531619, and `storage` on 700860. None of the six runs had a
 finding. The largest date error was 0.87 s, and the longest freeze 3.9 s.
+
+### Repeat on `b64681a`
+
+A model that wrote none of the product or of the audit ran the unchanged audit on two new seeds, once each. The five promises
+still match their checks. All ten runs were side by side, at a load of up to 85, and each warned of an overloaded host.
+`ridgeline check` passed all ten. **Four had findings, of which one is the product's.** The largest date error was 0.87 s.
+
+| seed | profile | blocks checked | live ratio | longest freeze, s | findings |
+| --- | --- | --- | --- | --- | --- |
+| 445371 | `mesh` | 17,480 | 0.664 | 1.43 | None |
+| 445371 | `storage` | 12,817 | 0.853 | 2.58 | None |
+| 445371 | `overload` | 17,907 | 0.542 | 1.99 | None |
+| 445371 | `field` | 18,907 | 0.417 | 5.45 | 1 `slow_reroute` |
+| 445371 | `coding` | 3,924 | 0.962; 100% decoded at 35% symbol loss | 0.64 | None |
+| 671977 | `mesh` | 14,375 | 0.802 | 1.99 | None |
+| 671977 | `storage` | 13,251 | 0.693 | 7.99 | 20 `slow_reroute` |
+| 671977 | `overload` | 19,156 | 0.456 | 2.70 | None |
+| 671977 | `field` | 17,259 | 0.430 | 1.99 | 3 `out_of_order` |
+| 671977 | `coding` | 3,430 | 0.852; 94.6% decoded at 33% symbol loss | 0.91 | 1 `undecoded` |
+
+Simulated `overload` seeds 967214 to 967237 all passed `check`, with a longest freeze of 3.7 s.
+
+| finding | cause | evidence |
+| --- | --- | --- |
+| `out_of_order`: `watch --stream best` went back 0.2 s at one switch to the substream | The product. `Playout::find_restart` compares the two streams' capture times without a margin. Each stream stayed in order. | The main stream was dated 0.24 s early, and the substream 0.03 s late. A margin of 400 ms would cover that, and was not tried. |
+| `slow_reroute` in both runs | The audit, [as before](#repeat-after-the-fix-of-wrong_date): its viewer leaves an isolated gateway even if no other answers. | One gateway and two archive nodes were down, for the last 2.3 s of the freeze in `field` and for all of it in `storage`. The recording viewers kept getting blocks, and their longest freezes were 2.5 and 2.7 s. |
+| `undecoded`: 36 of 662 blocks | The audit counts shed blocks as sent. The shedding was probably the host's doing, and was not traced. | One camera shed all 36, and every block that was sent decoded. No camera's symbol loss was within promise 4's 30%. The seed simulates at a live ratio of 0.999. |
+
+The review covered the changes since `e2aa1ce`; those after `5454e25` were only read, and `router.cpp` only in part.
+
+- **`f8f64f7`: early expiry can sustain itself.** Any expiry extends the backlog by 3 s, which exceeds a GOP. Sixteen cameras
+  without substreams and with simultaneous keyframes need 24 Mbit/s, and deliver every block on a line of 28. From 10 to 50 s
+  after one pause of 1.5 s, they deliver 320 of 1,280. The former 600 ms rule recovers, as does a line of 32 Mbit/s or a keyframe
+  spread of 100 ms. Setting `expiry_time_` only for a dropped keyframe block recovers too, and passes the 13 tests of slow
+  connections. That fix is not in `b64681a`.
+- Sixty random schedules of a client's pauses and rates gave no stale live video, and no unreported gap in the main stream. By
+  the code, no queue entry waits much over 2 s.
+- `170a912` and `54a7412`: duplicates did not grow without bound. On four simulated chains with slow or throttled relays, one
+  run each, spurious resends rose from 9 or 10% of forwarded frames to 15%. With 450 µs of CPU time per frame, the live ratio
+  fell from 0.996 to 0.950. Late urgent packets on a sole link now repeat without a token, which is the probable cause.
