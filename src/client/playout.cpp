@@ -7,6 +7,8 @@ namespace {
 
 // The main stream is behind the substream by up to a block even while both arrive.
 constexpr Duration kMaxMainLag = 700ms;
+// A camera's streams are dated separately, so a substream frame that is dated this much later may still be older.
+constexpr Duration kMaxDateSkew = 400ms;
 
 }  // namespace
 
@@ -99,7 +101,7 @@ std::optional<Playout::Position> Playout::find_restart() const {
   if (stream == StreamKind::kSubstream || blocks_.substream.empty()) return std::nullopt;
   const BufferedBlock& newest = blocks_.substream.rbegin()->second;
   if (newest.capture_time + newest.header.duration < output_end_time_ + kMaxMainLag) return std::nullopt;
-  return find_keyframe(StreamKind::kSubstream, output_end_time_);
+  return find_keyframe(StreamKind::kSubstream, output_end_time_ + kMaxDateSkew);
 }
 
 std::optional<Playout::Piece> Playout::take_piece(MonotonicTime now) {

@@ -130,10 +130,13 @@ TEST_F(PlayoutTest, PlaysTheSubstreamOnlyWhileTheMainStreamIsAbsent) {
   add_block(2, StreamKind::kSubstream);
   EXPECT_THAT(take_frames(), ElementsAre("m0", "m1", "m2", "m3"));
   add_block(3, StreamKind::kSubstream);
-  EXPECT_THAT(take_frames(), ElementsAre("s4", "s5", "s6", "s7"));
-  add_block(4, StreamKind::kSubstream);
-  add_block(4);
-  EXPECT_THAT(take_frames(), ElementsAre("m8", "m9"));
+  // Frame s4 may precede m3, since the streams' dates can be skewed.
+  EXPECT_THAT(take_frames(), IsEmpty());
+  for (const std::uint32_t sequence : {4, 5}) add_block(sequence, StreamKind::kSubstream);
+  EXPECT_THAT(take_frames(), ElementsAre("s8", "s9", "s10", "s11"));
+  add_block(6, StreamKind::kSubstream);
+  add_block(6);
+  EXPECT_THAT(take_frames(), ElementsAre("m12", "m13"));
 }
 
 TEST_F(PlayoutTest, NeverMixesCodecs) {

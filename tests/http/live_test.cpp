@@ -141,7 +141,9 @@ TEST_F(LiveTest, TransportStreamCarriesTheChosenStream) {
   };
   EXPECT_EQ(read_pictures("", slice(blocks, 0, 3)), slice(main, 0, 10));
   EXPECT_EQ(read_pictures("?stream=substream", slice(blocks, 3, 15)), slice(substream, 10, 50));
-  EXPECT_EQ(read_pictures("?stream=best", blocks), concatenate(slice(main, 0, 10), slice(substream, 10, 50)));
+  // The substream starts at its first keyframe that is later than the main stream's end by more than their date skew.
+  EXPECT_EQ(read_pictures("?stream=best", concatenate(slice(blocks, 0, 3), slice(blocks, 9, 15))),
+            concatenate(slice(main, 0, 10), slice(substream, 30, 50)));
   EXPECT_EQ(send_get(kCameraPath + "/live.ts?stream=low").result_int(), 400);
 }
 
