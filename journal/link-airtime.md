@@ -92,3 +92,8 @@ viewable over six seeds, and with it 0.675. That is still below the 0.714 before
 | Every packet, every 0.3 timeouts | 279 | 1.64 |
 
 The repeats stop when the route has a price or the link has jitter, so they take only spare airtime.
+
+## Repeats and the resend budget
+
+The [audit](audit.md) suspected that repeats on a sole link, which need no token, hurt a chain that is short of CPU time. With a
+token, `chain_86_percent` had a p99 of 272 to 304 ms on ten seeds, against 268 to 295. The gain was not measured, so it is not kept.

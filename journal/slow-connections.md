@@ -31,3 +31,4 @@ The next runs across machines showed two more cases.
 | --- | --- |
 | One connection stalled for about 600 ms. A keyframe with 1.3 s to spare expired, and its camera froze for 2 s. | Nothing expires in a backlog's first second, and keyframes and substreams not in its second. A stall of 1.1 s cost four of 16 cameras a GOP, and now none. |
 | A connection that was too slow even for keyframes lost substream blocks for 6 s. | A keyframe also expires early while its camera's substream flows. At 5 Mbit/s, that took the live substream blocks from 30 of 640 to 443. One keyframe holds that line for 250 ms, so the early limit matters too: 533 with 200 ms, and 577 with the 150 ms that is kept. |
+| The [audit](audit.md) found that early expiry could sustain itself, since every expiry extended the backlog. | Only a dropped keyframe extends it. |

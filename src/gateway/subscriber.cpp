@@ -20,7 +20,7 @@ constexpr ExpiryPolicy kDefaultExpiry{kLiveDeadline, 600ms};
 constexpr ExpiryPolicy kEarlyExpiry{1s, 150ms};
 // Two blocks.
 constexpr Duration kSubstreamTimeout = 1s;
-// A queue that expiry has emptied fills again within a GOP, so its backlog has not ended.
+// A queue that had to drop a keyframe fills again within a GOP, so its backlog has not ended.
 constexpr Duration kExpiryMemory = 3s;
 // Behind a longer queue a viewer gets whole blocks, so that no bytes go to frames of a block that then expires.
 constexpr Duration kMaxFrameQueueDelay = 100ms;
@@ -173,7 +173,6 @@ bool Subscriber::has_expired(MonotonicTime now, const QueueEntry& entry) const {
 void Subscriber::flush_queue(MonotonicTime now, std::deque<QueueEntry>& queue) {
   for (; !queue.empty(); queue.pop_front()) {
     const bool is_expired = has_expired(now, queue.front());
-    if (is_expired) expiry_time_ = now;
     if (!is_expired && !is_window_open()) return;
     dispatch_entry(now, queue.front(), is_expired);
   }
@@ -197,6 +196,7 @@ void Subscriber::dispatch_entry(MonotonicTime now, QueueEntry& entry, bool is_ex
 void Subscriber::dispatch_block(MonotonicTime now, Subscription& subscription, LiveBlock& live, bool is_expired) {
   bool& is_skipping = subscription.cursors[live.block.header.stream].is_skipping;
   if (is_expired || (is_skipping && !live.block.header.is_keyframe)) {
+    if (live.block.header.is_keyframe) expiry_time_ = now;
     is_skipping = true;
     ++counters_.skipped_block_count;
     return;

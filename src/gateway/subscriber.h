@@ -127,6 +127,7 @@ class Subscriber {
   std::deque<QueueEntry> queue_;
   // kNever while the subscriber keeps up.
   MonotonicTime backlog_start_time_ = kNever;
+  // Of the last keyframe that was dropped.
   MonotonicTime expiry_time_ = kDistantPast;
   std::uint64_t sent_bytes_ = 0;
   std::uint64_t acked_bytes_ = 0;

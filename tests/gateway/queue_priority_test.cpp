@@ -53,5 +53,22 @@ TEST(QueuePriority, BlockThatExpiresBeforeTheFirstPictureLeavesIsReportedAsSlowC
   }
 }
 
+// The wall needs 24 Mbit/s, and its keyframes are simultaneous.
+TEST(QueuePriority, ALineWithLittleHeadroomRecoversFromAPause) {
+  PacedWall wall(16, 0ms);
+  for (PacedWall::Camera& camera : wall.cameras) camera.has_substream = false;
+  wall.run_for(3s);
+  wall.subscribe_cameras(0, 16, StreamChoice::kMain);
+  wall.run_for(3s);
+  wall.set_read_rate({28'000'000});
+  wall.viewer.host.endpoint->status.is_running = false;
+  wall.run_for(1500ms);
+  wall.viewer.host.endpoint->status.is_running = true;
+  wall.run_for(10s);
+  for (PacedWall::Camera& camera : wall.cameras) camera.missing_ranges.clear();
+  wall.run_for(10s);
+  for (const PacedWall::Camera& camera : wall.cameras) EXPECT_EQ(camera.missing_ranges.size(), 0);
+}
+
 }  // namespace
 }  // namespace ridgeline
