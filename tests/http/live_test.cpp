@@ -130,6 +130,8 @@ TEST_F(LiveTest, TransportStreamCarriesTheChosenStream) {
   ASSERT_TRUE(wait_for_viewer_count(3));
   const std::vector<Block> blocks = concatenate(slice(main_blocks, 0, 3), slice(substream_blocks, 3, 15));
   for (const Block& block : blocks) {
+    // Longer than the skew that the best stream allows between the two streams' dates.
+    if (&block == &blocks[3]) std::this_thread::sleep_for(600ms);
     gateways[0]->inject_live_block(block);
     std::this_thread::sleep_for(block.header.duration);
   }
@@ -141,9 +143,7 @@ TEST_F(LiveTest, TransportStreamCarriesTheChosenStream) {
   };
   EXPECT_EQ(read_pictures("", slice(blocks, 0, 3)), slice(main, 0, 10));
   EXPECT_EQ(read_pictures("?stream=substream", slice(blocks, 3, 15)), slice(substream, 10, 50));
-  // The substream starts at its first keyframe that is later than the main stream's end by more than their date skew.
-  EXPECT_EQ(read_pictures("?stream=best", concatenate(slice(blocks, 0, 3), slice(blocks, 9, 15))),
-            concatenate(slice(main, 0, 10), slice(substream, 30, 50)));
+  EXPECT_EQ(read_pictures("?stream=best", blocks), concatenate(slice(main, 0, 10), slice(substream, 10, 50)));
   EXPECT_EQ(send_get(kCameraPath + "/live.ts?stream=low").result_int(), 400);
 }
 
