@@ -196,6 +196,7 @@ class Clients:
     gateways: list[str]
     camera_count: int
     record: Record
+    ready_gateways: set[int] = field(default_factory=set)
 
     def parse_block(self, header: bytes, body: bytes) -> Block:
         camera, block_id, boot_id, utc_us, frame_count, is_keyframe = BLOCK_HEADER.unpack(header)
@@ -213,6 +214,25 @@ class Clients:
         await send_message(socket, 0, struct.pack("<qQ", time.monotonic_ns() // 1000, 0))
         return socket
 
+    async def poll_readiness(self, gateway: int) -> None:
+        """Keeps `gateway` in `ready_gateways` while it answers and is not isolated."""
+        while True:
+            is_ready = False
+            with suppress(*CONNECTION_ERRORS):
+                async with self.session.get(f"{self.gateways[gateway]}/readyz",
+                                            timeout=aiohttp.ClientTimeout(total=0.7)) as response:
+                    await response.read()
+                    is_ready = response.status == 200
+            if is_ready:
+                self.ready_gateways.add(gateway)
+            else:
+                self.ready_gateways.discard(gateway)
+            await asyncio.sleep(0.1)
+
+    def should_leave_gateway(self, gateway: int, message_type: int, fields: bytes) -> bool:
+        """Whether the message reports that `gateway` is isolated, and another gateway is ready."""
+        return message_type == HEARTBEAT and bool(fields[0]) and bool(self.ready_gateways - {gateway})
+
     async def watch_cameras(self, viewer: str, gateway: int, gateway_step: int = 0, block_delay_s: float = 0) -> None:
         """Subscribes to every camera. After a failure it adds `gateway_step` to `gateway`, and resumes."""
         cursors = [0] * self.camera_count
@@ -229,7 +249,7 @@ class Clients:
                         self.record_live_message(connection, cursors, *message)
                         if message[0] == STREAM_BLOCK and block_delay_s:
                             await asyncio.sleep(block_delay_s)
-                        if message[0] == HEARTBEAT and message[1][0] and gateway_step:
+                        if gateway_step and self.should_leave_gateway(gateway, message[0], message[1]):
                             break
                 finally:
                     await socket.close()

@@ -10,8 +10,7 @@ from dataclasses import dataclass, replace
 
 import aiohttp
 
-from api_clients import (CONNECTION_ERRORS, HEARTBEAT, Clients, MediaEvent, ZipExport, format_utc, receive_messages,
-                         send_message)
+from api_clients import CONNECTION_ERRORS, Clients, MediaEvent, ZipExport, format_utc, receive_messages, send_message
 from rtsp_camera import FrameId
 
 SUBSCRIBE_STREAMS, STREAM_MEDIA = 10, 11
@@ -67,7 +66,7 @@ class MediaViewer:
                     async for message_type, fields, body in receive_messages(socket, 0.7):
                         if message_type == STREAM_MEDIA:
                             self.record_media(fields, body)
-                        elif message_type == HEARTBEAT and fields[0]:
+                        elif self.clients.should_leave_gateway(gateway, message_type, fields):
                             break
                 finally:
                     await socket.close()

@@ -63,7 +63,7 @@ async def run_clients(options: argparse.Namespace, profile: str, endpoints_path:
                            clients.watch_with_command(options.program, endpoints_path, gateway, "main"),
                            clients.watch_with_command(options.program, endpoints_path, 4 + gateway, "best"),
                            clients.read_random_ranges(random.Random(options.seed + gateway)),
-                           clients.fetch_snapshots(gateway)]
+                           clients.fetch_snapshots(gateway), clients.poll_readiness(gateway)]
         async with asyncio.TaskGroup() as group:
             tasks = [group.create_task(coroutine) for coroutine in coroutines]
             await asyncio.sleep(WARMUP_S + FAULT_DURATION_S)
