@@ -523,3 +523,38 @@ The review covered the changes since `e2aa1ce`; those after `5454e25` were only 
 - `170a912` and `54a7412`: duplicates did not grow without bound. On four simulated chains with slow or throttled relays, one
   run each, spurious resends rose from 9 or 10% of forwarded frames to 15%. With 450 µs of CPU time per frame, the live ratio
   fell from 0.996 to 0.950. Late urgent packets on a sole link now repeat without a token, which is the probable cause.
+
+### Repeat on `9763e86`
+
+A model that wrote none of the product first checked the two diagnoses that blame the audit against their records. Both hold.
+
+- The audit's viewers now leave an isolated gateway only while another answers `/readyz`, which matches the client library's
+  rule. No limit changed. Nobody else has reviewed this change.
+- Promise 4's check still counts shed blocks as sent, since exempting them would let a camera pass by shedding.
+
+Each run was made once, at most five side by side, and none warned of an overloaded host. `ridgeline check` passed all eight.
+**One had a finding, which is the product's and is not fixed in `9763e86`.**
+
+| seed | profile | blocks checked | live ratio | longest freeze, s | findings |
+| --- | --- | --- | --- | --- | --- |
+| 251808, new | `mesh` | 15,584 | 0.994 | 0.11 | None |
+| 251808 | `storage` | 12,266 | 0.827 | 2.05 | None |
+| 251808 | `overload` | 18,465 | 0.571 | 1.99 | None |
+| 251808 | `field` | 13,390 | 0.697 | 2.02 | None |
+| 251808 | `coding` | 4,050 | 0.990; 100% decoded at 27% symbol loss | 0.66 | None |
+| 671977 | `storage` | 12,225 | 0.886 | 4.26 | 24 `wrong_date` |
+| 671977 | `field` | 18,193 | 0.485 | 2.01 | None |
+| 671977 | `coding` | 4,108 | 0.990; 100% decoded at 29% symbol loss | 0.66 | None |
+
+**`wrong_date`: 10.5 s of one camera's footage is archived 1.2 s early**, and a substream block is 1.5 s early. The node was paused
+for 8 s between `PLAY` and the first frame. Both streams reconnected 10.5 s after their first frame was sent, which was 4 s after
+the pause and before the assumed delay could be refuted. By the code, `SourceClock::check_progress` counts its timeout from the
+arrival time that `RtpStream::backdate_first_packet` has moved back, so it can expire during the hold.
+
+The review covered `a2aab61` and `9763e86`, and found no defect in the second.
+
+- **The fallback's margin of 400 ms does not cover every skew.** In three records of `b64681a`, the substream was dated over 0.4 s
+  later than the main stream in 22 of 8,984 blocks, by up to 0.65 s. A fallback then could go back 0.2 s. No run showed that.
+- The margin can lengthen a freeze by one substream GOP. Both changed tests expect that, and still compare exact frames.
+- **`TransportStreamCarriesTheChosenStream` now depends on scheduling.** The keyframe that it expects to be skipped is 333 ms of
+  real time after the main stream's end. It passed 15 of 15 runs, but failed 3 of 4 with its process paused for 200 ms every 700 ms.
