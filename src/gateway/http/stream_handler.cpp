@@ -11,7 +11,9 @@ namespace {
 constexpr std::size_t kMaxClientMessageBytes = 4 << 10;
 
 // A write costs more than the copy of its bytes; see journal/gateway-overload.md.
-constexpr Duration kBatchInterval = 100ms;
+constexpr Duration kMaxBatchInterval = 100ms;
+// Up to that interval, the gateway makes at most 20,000 writes a second, so that few viewers pay little latency.
+constexpr Duration kBatchIntervalPerStream = 50us;
 // The window of a new subscription grows by round trips.
 constexpr Duration kPrimingBatchInterval = 30ms;
 // Connections share these ticks, so that a thread wakes once for many.
@@ -88,9 +90,11 @@ Task<bool> take_batch(ViewerLink& link, std::vector<Message>& batch) {
 
 Duration choose_batch_interval(const Exchange& exchange, bool is_priming) {
   const ServerState& server = exchange.server;
-  if (server.admission.count_streams() <= server.config.limits.guaranteed_stream_count) return 0s;
+  const auto stream_count = server.admission.count_streams();
+  if (stream_count <= server.config.limits.guaranteed_stream_count) return 0s;
   if (!exchange.is_batched) return BatchTick{1};
-  return is_priming ? kPrimingBatchInterval : kBatchInterval;
+  const auto interval = std::chrono::ceil<BatchTick>(static_cast<std::int64_t>(stream_count) * kBatchIntervalPerStream);
+  return std::min<Duration>(interval, is_priming ? kPrimingBatchInterval : kMaxBatchInterval);
 }
 
 // Returns when either side has closed the connection.
