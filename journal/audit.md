@@ -558,3 +558,4 @@ The review covered `a2aab61` and `9763e86`, and found no defect in the second.
 - The margin can lengthen a freeze by one substream GOP. Both changed tests expect that, and still compare exact frames.
 - **`TransportStreamCarriesTheChosenStream` now depends on scheduling.** The keyframe that it expects to be skipped is 333 ms of
   real time after the main stream's end. It passed 15 of 15 runs, but failed 3 of 4 with its process paused for 200 ms every 700 ms.
+  `3df3c31` restores the former expectation after a longer gap, and passed 6 of 6 with those pauses.
