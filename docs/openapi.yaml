@@ -188,7 +188,8 @@ paths:
           in: query
           description: >-
             best is the substream while the main stream is absent, if both have the same codec. It starts at a keyframe
-            at least 0.4 s after the main stream's end. Each return to the main stream repeats up to 0.7 s of the scene.
+            dated at least 0.4 s after the main stream's end; a larger error between the streams' dates repeats the
+            excess. Each return to the main stream repeats up to 0.7 s of the scene.
           schema: {type: string, enum: [main, substream, best], default: main}
         - name: recording
           in: query
