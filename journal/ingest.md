@@ -131,6 +131,10 @@ In the [audit's](audit.md) 9,000 harsh sessions, that removed the 90 with slow t
 Against the code without a hold, 15,775 of 1.5 million frames wrongly seem under 2 s old instead of 17,489, and 92 sessions
 keep more frames and 27 fewer. The largest understatement grew in 131, of which 117 have 5 frames per second or fewer.
 
+A later audit paused a node for 8 s during a slow start. The node then reconnected 3.9 s after resuming, before its 4.5 s window
+could refute the delay, and 10.5 s of footage were archived 1.2 s early. One such stall now restarts the reconnection timeout,
+and a pause of over 2 s restarts the hold. The 9,000 sessions were not repeated.
+
 ## Cameras without RTP over TCP
 
 If every SETUP for TCP fails, the session asks for UDP. TCP stays first, because a lost datagram costs the rest of a

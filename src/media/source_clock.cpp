@@ -178,6 +178,11 @@ void SourceClock::add_sample(MonotonicTime arrival_time, Duration source_time) {
     stream_.assumed_delay = arrival_time - std::min(arrival_time, stream_.earliest_start_time);
   }
   const Sample sample{arrival_time, source_time, compute_delay(arrival_time, source_time)};
+  // A stall makes the windows useless for verifying the assumed delay, so they get the time to fill again, once.
+  const bool follows_stall = stream_.progress && sample.delay > get_delay() + kMaxLead;
+  if (follows_stall && is_start_uncertain() && !std::exchange(stream_.has_extended_timeout, true)) {
+    stream_.progress.value().arrival_time = arrival_time;
+  }
   for (Window* window : {&stream_.recent, &stream_.history}) window->add_sample(sample);
 }
 

@@ -104,6 +104,7 @@ class SourceClock {
     MonotonicTime prompt_reply_time = kDistantPast;
     // The last frame at which a large delay began or shrank.
     std::optional<Sample> progress;
+    bool has_extended_timeout = false;
     bool needs_reconnection = false;
   };
 

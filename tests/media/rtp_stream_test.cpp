@@ -102,6 +102,21 @@ TEST_F(RtpStreamTest, DatesASlowStartDuringAPauseOfTheReceiver) {
   expect_true_dates(210, 11ms);
 }
 
+// The receiver is paused for 7 s, from before the first frame or from the tenth.
+TEST_F(RtpStreamTest, DatesASlowStartDuringALongPauseWithoutReconnecting) {
+  for (const std::size_t first_paused_index : {0, 10}) {
+    ingest.get_clock() = {};
+    frames.clear();
+    start_stream(420);
+    ingest.get_clock().set_earliest_start(kStartTime - 1700ms);
+    for (std::size_t index = 0; index < 420; ++index) {
+      send_frame(index, get_capture_time(index < first_paused_index ? index : std::max<std::size_t>(index, 210)));
+      ASSERT_FALSE(ingest.get_clock().needs_reconnection()) << first_paused_index << " " << index;
+    }
+    expect_true_dates(420, 11ms);
+  }
+}
+
 TEST_F(RtpStreamTest, KeepsTheAgeOfAStallBeforeTheFirstFrame) {
   start_stream(400);
   ingest.get_clock().set_earliest_start(kStartTime);

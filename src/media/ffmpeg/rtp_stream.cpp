@@ -12,6 +12,8 @@ constexpr Duration kMaxBurstDuration = 1s;
 constexpr Duration kMaxBurstStep = 2s;
 // Covers SourceClock's longer window, also at 1 frame per second, and ends before that clock asks for a reconnection.
 constexpr Duration kMaxHoldDuration = 7s;
+// A longer interval between polls is a pause of this process, after which the clock needs its whole window again.
+constexpr Duration kMinPauseDuration = 2s;
 constexpr std::size_t kMaxWaitingBytes = std::size_t{16} << 20;
 
 Bytes select_nal_units(Codec codec, ByteView stream, NalKind kind) {
@@ -48,6 +50,8 @@ bool RtpStream::push_packet(MonotonicTime now, ByteView packet) {
 }
 
 std::vector<CapturedFrame> RtpStream::take_frames(MonotonicTime now) {
+  if (now - std::exchange(poll_time_, now) > kMinPauseDuration && hold_deadline_)
+    hold_deadline_ = now + kMaxHoldDuration;
   if (is_starting_) {
     if (packets_.empty()) return {};
     const bool is_burst = now - *packets_.back().timing.arrival_time < kMaxBurstInterval &&

@@ -42,6 +42,7 @@ class RtpStream {
   // The first frames are then held while the clock may still correct their dates, at most until this time.
   std::optional<MonotonicTime> hold_deadline_;
   std::vector<CapturedFrame> frames_;
+  MonotonicTime poll_time_ = kDistantPast;
 };
 
 }  // namespace ridgeline
