@@ -32,3 +32,14 @@ The next runs across machines showed two more cases.
 | One connection stalled for about 600 ms. A keyframe with 1.3 s to spare expired, and its camera froze for 2 s. | Nothing expires in a backlog's first second, and keyframes and substreams not in its second. A stall of 1.1 s cost four of 16 cameras a GOP, and now none. |
 | A connection that was too slow even for keyframes lost substream blocks for 6 s. | A keyframe also expires early while its camera's substream flows. At 5 Mbit/s, that took the live substream blocks from 30 of 640 to 443. One keyframe holds that line for 250 ms, so the early limit matters too: 533 with 200 ms, and 577 with the 150 ms that is kept. |
 | The [audit](audit.md) found that early expiry could sustain itself, since every expiry extended the backlog. | Only a dropped keyframe extends it. |
+
+## Across machines afterwards
+
+[Results](../docs/results.md#across-machines) has every run. In the valley, the freezes over 1 s came about 10 s or more after the
+failure. Those in the 2.5 s run came as the gateway returned, on a host that `up` reported as overloaded. The cameras' numbers
+suggest that most were on one or two recording connections.
+
+In the region's first two series, the wired side took 85 ms at p90, against under 30 in the valley. Beyond 128 streams, a token's
+video was batched for 100 ms, and the test bed's viewers use tokens. The interval now grows with the stream count. In the third
+series that p90 was 21 to 37 ms, but its hosts were far busier, so the gain in the frame p99 is not shown. That series' 16 s
+freeze was not diagnosed. One host of relays lost 65% of its CPU time to steal in that run, and the history was not kept.
