@@ -559,3 +559,30 @@ The review covered `a2aab61` and `9763e86`, and found no defect in the second.
 - **`TransportStreamCarriesTheChosenStream` now depends on scheduling.** The keyframe that it expects to be skipped is 333 ms of
   real time after the main stream's end. It passed 15 of 15 runs, but failed 3 of 4 with its process paused for 200 ms every 700 ms.
   `3df3c31` restores the former expectation after a longer gap, and passed 6 of 6 with those pauses.
+
+### Repeat on `b211c6b`
+
+Each run was made once, all six side by side, with the audit unchanged. **None had a finding.**
+
+| seed | profile | blocks checked | live ratio | longest freeze, s | largest date error, s |
+| --- | --- | --- | --- | --- | --- |
+| 671977 | `storage` | 12,280 | 0.887 | 2.37 | 0.77 |
+| 112370, new | `mesh` | 15,174 | 0.996 | 0.09 | 0.38 |
+| 112370 | `storage` | 13,861 | 0.882 | 2.35 | 0.38 |
+| 112370 | `overload` | 17,527 | 0.668 | 2.13 | 0.38 |
+| 112370 | `field` | 14,830 | 0.750 | 3.37 | 0.38 |
+| 112370 | `coding` | 4,608 | 0.990; 100% decoded at 28% symbol loss | 0.69 | 0.35 |
+
+A seed does not fix whether the pause precedes the first frame, so `RtpStream` was also tested with chosen arrival times, before
+and after the fix. Of ten slow starts with one pause of 3 to 20 s, eight were dated over 1 s early before, and none is now.
+The review added 600 random sessions of 60 s, with stalls, slow connections and pauses.
+
+- **Repeated pauses extend the hold without a time limit. This is not fixed.** Each pause of over 2 s restarts it, and a shrinking
+  backlog prevents the reconnection, so only the 16 MiB limit remains. A 5.9 s stall that drained at 1.05 times real time, with a
+  pause of 6.9 s every 12.2 s, was held for the whole session. The longest hold was 14.8 s before. Held frames are not yet saved.
+- Reconnections are postponed, by up to 44 s with repeated pauses. The timeout restarts only once, and every connection slower than
+  real time that reconnected before still does.
+- **Repeated pauses still misdate a slow start.** With 2.1 s every 4 s, 370 frames were over 1 s early, against 317 before.
+- No session showed more old video as live. The same 18 do before and after, with ages understated by up to 6.6 s. All have
+  [the known limit](ingest.md): a stall before the first frame, then a rate within 4% of real time.
+- `dc97226` was only read, and no defect was found. Its interval is 10 to 100 ms, and never longer than before.
