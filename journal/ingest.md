@@ -133,7 +133,7 @@ keep more frames and 27 fewer. The largest understatement grew in 131, of which 
 
 A later audit paused a node for 8 s during a slow start. The node then reconnected 3.9 s after resuming, before its 4.5 s window
 could refute the delay, and 10.5 s of footage were archived 1.2 s early. One such stall now restarts the reconnection timeout,
-and a pause of over 2 s restarts the hold. The 9,000 sessions were not repeated.
+and one pause of over 2 s restarts the hold. Without that limit, a review found a session that was held for 60 s. The 9,000 sessions were not repeated.
 
 ## Cameras without RTP over TCP
 

@@ -117,6 +117,13 @@ TEST_F(RtpStreamTest, DatesASlowStartDuringALongPauseWithoutReconnecting) {
   }
 }
 
+TEST_F(RtpStreamTest, RepeatedPausesDoNotProlongTheHold) {
+  start_stream(540);
+  ingest.get_clock().set_earliest_start(kStartTime - 3s);
+  for (std::size_t index = 0; index < 540; ++index) send_frame(index, get_capture_time((index + 89) / 90 * 90));
+  EXPECT_EQ(frames.size(), 540);
+}
+
 TEST_F(RtpStreamTest, KeepsTheAgeOfAStallBeforeTheFirstFrame) {
   start_stream(400);
   ingest.get_clock().set_earliest_start(kStartTime);

@@ -50,8 +50,10 @@ bool RtpStream::push_packet(MonotonicTime now, ByteView packet) {
 }
 
 std::vector<CapturedFrame> RtpStream::take_frames(MonotonicTime now) {
-  if (now - std::exchange(poll_time_, now) > kMinPauseDuration && hold_deadline_)
+  const bool was_paused = now - std::exchange(poll_time_, now) > kMinPauseDuration;
+  if (was_paused && hold_deadline_ && !std::exchange(has_restarted_hold_, true)) {
     hold_deadline_ = now + kMaxHoldDuration;
+  }
   if (is_starting_) {
     if (packets_.empty()) return {};
     const bool is_burst = now - *packets_.back().timing.arrival_time < kMaxBurstInterval &&

@@ -41,6 +41,7 @@ class RtpStream {
   std::vector<SourcePacket> packets_;
   // The first frames are then held while the clock may still correct their dates, at most until this time.
   std::optional<MonotonicTime> hold_deadline_;
+  bool has_restarted_hold_ = false;
   std::vector<CapturedFrame> frames_;
   MonotonicTime poll_time_ = kDistantPast;
 };
