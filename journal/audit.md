@@ -586,3 +586,6 @@ The review added 600 random sessions of 60 s, with stalls, slow connections and 
 - No session showed more old video as live. The same 18 do before and after, with ages understated by up to 6.6 s. All have
   [the known limit](ingest.md): a stall before the first frame, then a rate within 4% of real time.
 - `dc97226` was only read, and no defect was found. Its interval is 10 to 100 ms, and never longer than before.
+
+The hold now restarts only once. That fix had no further review. Its author ran the unchanged audit on it: every profile on the
+new seed 282420, with no finding.
