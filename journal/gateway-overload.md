@@ -33,6 +33,9 @@ which admission stops, and not the hardware. With `--early-frames` there are 15 
 stops at about 740 viewers. One such run of three admitted too many, and closed 493 again. Untried: coalescing acks, giving a
 crowd whole blocks only, and moving `Subscriber` to the video threads.
 
+A later repeat served far fewer. Three alternating runs gave 2,179 to 2,380 viewers with the former gateway code, and 2,204
+to 2,262 with [proportional batches and the new expiry](slow-connections.md). So those are not the cause; the host probably is.
+
 ## MediaMTX
 
 Three alternating runs with 960 streams, each frame sent at once. MediaMTX's bytes include RTP headers. Its HLS was not measured.

@@ -84,7 +84,8 @@ then returned into the storm: 0.927 to 0.920 over 55 s. At twice the rate, `over
 
 ## Result
 
-Whole scenarios, with relays that redirect only essential video. Seed 70311 had no part in choosing the constants.
+Whole scenarios, with relays that redirect only essential video. That change is not in the product, since
+`gateway_failure` meets its targets without it. Seed 70311 had no part in choosing the constants.
 
 | scenario | seed | before | after |
 | --- | --- | --- | --- |
