@@ -74,6 +74,13 @@ TEST_F(HistoryTest, ObserverRecordsEveryNodeEventInTestbedTime) {
     {"event":"saved","time_us":9000000,"camera":4,"block":1}])"_json);
 }
 
+TEST_F(HistoryTest, TestReaderOmitsALineThatIsStillBeingWritten) {
+  for (const char* partial_line : {"      ", R"(  {"event":"sa)"}) {
+    std::ofstream(get_path()) << "{}\n" << partial_line;
+    EXPECT_EQ(read_events(), "[{}]"_json);
+  }
+}
+
 TEST_F(HistoryTest, CaptureHasEachFramesOffsetAndDigest) {
   std::array<Bytes, 2> records;
   append_frame_record({.decode_ticks = 90'000, .data = SharedBytes(Bytes{1, 2})}, records[0]);
