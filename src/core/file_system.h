@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <memory>
 #include <span>
 #include <string>
@@ -25,6 +26,9 @@ class File {
   // Makes all written bytes durable. After an error, the bytes since the last successful call may be lost.
   virtual void sync() = 0;
   [[nodiscard]] virtual std::uint64_t get_size() const = 0;
+  // Frees the disk space of a range, which then reads as zeros. Needs no free space. Returns false, and changes
+  // nothing, if the file system lacks the operation or the file has another hard link.
+  virtual bool punch_hole(std::uint64_t /*offset*/, std::uint64_t /*size_bytes*/) { return false; }
 
   // Makes large writes wait for the disk, and skip the page cache. Suits bytes that are synced at once.
   // Only a hint, so it never fails.
@@ -47,6 +51,8 @@ class FileSystem {
   virtual void remove_file(const std::string& name) = 0;
   // Makes creations, renames and removals durable.
   virtual void sync_directory() = 0;
+  // The space that this process can still use.
+  virtual std::uint64_t get_free_bytes() { return std::numeric_limits<std::int64_t>::max(); }
   // Makes a file and its name durable soon. An implementation that does not block reports its errors below.
   virtual void sync_file_in_background(const std::string& name) {
     open_file(name)->sync();

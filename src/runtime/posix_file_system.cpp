@@ -98,6 +98,15 @@ class PosixFile final : public File {
     check_call("sync", path_, [&] { return ::fdatasync(descriptor_.get()); });
   }
 
+  bool punch_hole(std::uint64_t offset, std::uint64_t size_bytes) override {
+    if (read_status().st_nlink > 1) return false;
+    return check_call("punch a hole in", path_, [&] {
+             const int result = ::fallocate(descriptor_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                                            static_cast<off_t>(offset), static_cast<off_t>(size_bytes));
+             return result < 0 && errno == EOPNOTSUPP ? 1 : result;
+           }) == 0;
+  }
+
   void set_direct_writes(bool is_enabled) override { has_direct_writes_ = is_enabled; }
 
   void evict_pages(std::uint64_t end_offset) override {
@@ -105,16 +114,18 @@ class PosixFile final : public File {
     if (end_offset > 0) ::posix_fadvise(descriptor_.get(), 0, static_cast<off_t>(end_offset), POSIX_FADV_DONTNEED);
   }
 
-  [[nodiscard]] std::uint64_t get_size() const override {
-    struct stat status {};
-    check_call("stat", path_, [&] { return ::fstat(descriptor_.get(), &status); });
-    return static_cast<std::uint64_t>(status.st_size);
-  }
+  [[nodiscard]] std::uint64_t get_size() const override { return static_cast<std::uint64_t>(read_status().st_size); }
 
  private:
   static constexpr std::size_t kSectorBytes = 4096;
   static constexpr std::size_t kMinDirectWriteBytes = std::size_t{64} << 10;
   struct alignas(kSectorBytes) StagingBuffer : std::array<std::uint8_t, std::size_t{4} << 20> {};
+
+  [[nodiscard]] struct stat read_status() const {
+    struct stat status {};
+    check_call("stat", path_, [&] { return ::fstat(descriptor_.get(), &status); });
+    return status;
+  }
 
   void write_buffers(std::uint64_t offset, std::span<iovec> buffers) {
     while (!buffers.empty()) {
@@ -234,6 +245,8 @@ class PosixFileSystem final : public FileSystem {
   void sync_directory() override {
     check_call("sync", directory_, [&] { return ::fsync(descriptor_.get()); });
   }
+
+  std::uint64_t get_free_bytes() override { return std::filesystem::space(directory_).available; }
 
  private:
   void add_sync_error(const std::string& name, const std::string& reason) {

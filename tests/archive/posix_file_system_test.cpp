@@ -33,6 +33,18 @@ TEST(PosixFileSystem, AppendsMorePiecesThanOneSystemCallTakes) {
   EXPECT_TRUE(file->read(expected.size(), 10).empty());
 }
 
+TEST(PosixFileSystem, PunchesAHoleUnlessTheFileHasAnotherHardLink) {
+  const TemporaryDirectory directory;
+  const auto file_system = make_posix_file_system(directory.get_path());
+  const auto file = file_system->open_file("a");
+  file->append(std::array{SharedBytes(Bytes{1, 2, 3, 4})});
+  std::filesystem::create_hard_link(directory.get_path() / "a", directory.get_path() / "backup");
+  EXPECT_FALSE(file->punch_hole(0, 1));
+  std::filesystem::remove(directory.get_path() / "backup");
+  EXPECT_TRUE(file->punch_hole(1, 2));
+  EXPECT_TRUE(std::ranges::equal(file->read(0, 10).view(), Bytes{1, 0, 0, 4}));
+}
+
 TEST(PosixFileSystem, MixesDirectAndCachedWritesAtAnyOffset) {
   const TemporaryDirectory directory;
   const auto file_system = make_posix_file_system(directory.get_path());

@@ -1,6 +1,7 @@
 #include "testbed/simulator/simulated_file_system.h"
 
 #include <algorithm>
+#include <boost/icl/interval_set.hpp>
 #include <system_error>
 
 namespace ridgeline {
@@ -26,6 +27,7 @@ struct SimulatedFileSystem::Inode {
   std::vector<Range> unsynced_ranges;
   // Covered by a failed sync: readable, but not on the disk.
   std::vector<Range> unwritten_ranges;
+  boost::icl::interval_set<std::uint64_t> holes;
 
   void append(SharedBytes bytes) {
     if (bytes.empty()) return;
@@ -149,6 +151,14 @@ class SimulatedFileSystem::OpenFile final : public File {
     throw_io_error(std::errc::io_error, "sync");
   }
 
+  bool punch_hole(std::uint64_t offset, std::uint64_t size_bytes) override {
+    owner_.begin_operation();
+    const Inode::Range range{offset, std::clamp(inode_->size, offset, offset + size_bytes)};
+    inode_->zero_range(range);
+    inode_->holes += boost::icl::interval<std::uint64_t>::right_open(range.begin, range.end);
+    return true;
+  }
+
   [[nodiscard]] std::uint64_t get_size() const override { return inode_->size; }
 
  private:
@@ -219,7 +229,7 @@ void SimulatedFileSystem::restore_snapshot(const Snapshot& snapshot) {
   unsynced_changes_.clear();
   directory_.clear();
   for (const auto& [name, inode] : snapshot.directory) {
-    directory_[name] = std::make_shared<Inode>(Inode{inode->pieces, inode->size, inode->size});
+    directory_[name] = std::make_shared<Inode>(Inode{inode->pieces, inode->size, inode->size, {}, {}, inode->holes});
   }
   durable_directory_ = directory_;
 }
@@ -243,7 +253,7 @@ void SimulatedFileSystem::flip_bit(const std::string& name, std::uint64_t offset
 
 std::uint64_t SimulatedFileSystem::get_used_bytes() const {
   std::uint64_t used_bytes = 0;
-  for (const auto& [name, inode] : directory_) used_bytes += inode->size;
+  for (const auto& [name, inode] : directory_) used_bytes += inode->size - boost::icl::length(inode->holes);
   return used_bytes;
 }
 

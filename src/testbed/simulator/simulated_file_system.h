@@ -29,6 +29,7 @@ class SimulatedFileSystem final : public FileSystem {
   void rename_file(const std::string& old_name, const std::string& new_name) override;
   void remove_file(const std::string& name) override;
   void sync_directory() override;
+  std::uint64_t get_free_bytes() override { return is_full_ ? 0 : FileSystem::get_free_bytes(); }
 
   // Destroy the node before any of the next three calls.
   // Each file's unsynced bytes are dropped, cut short or partly zeroed; each unsynced directory change may be lost.
