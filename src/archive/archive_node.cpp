@@ -10,7 +10,6 @@ namespace archive {
 namespace {
 
 constexpr Duration kReopenDelay = 1s;
-constexpr std::uint64_t kMinSegmentBytes = 4096;
 constexpr Duration kMaxPeriod = 100 * 365 * 24h;
 
 void validate_config(NodeId id, const ArchiveConfig& config) {
@@ -22,12 +21,11 @@ void validate_config(NodeId id, const ArchiveConfig& config) {
   check_range("archive_count", config.archive_count, 1U, kMaxArchiveCount);
   check_range("the archive node's index", id.index, 0U, config.archive_count - 1);
   if (config.placement.retired_nodes.contains(id.index)) throw ConfigError(to_string(id) + " is retired");
-  check_range("retention in seconds", to_seconds(config.retention), 1.0, to_seconds(kMaxPeriod));
+  check_range("retention in seconds", to_seconds(config.retention), to_seconds(kMinRetention), to_seconds(kMaxPeriod));
   check_range("scrub_period in seconds", to_seconds(config.scrub_period), 0.1, to_seconds(kMaxPeriod));
   check_range("commit_interval in milliseconds", to_milliseconds(config.commit_interval), 0.0, 500.0);
   check_range("segment_bytes", config.segment_bytes, kMinSegmentBytes, kMaxBytes);
-  if (config.quota_bytes != 0)
-    check_range("a nonzero quota_bytes", config.quota_bytes, 8 * kMinSegmentBytes, kMaxBytes);
+  if (config.quota_bytes != 0) check_range("a nonzero quota_bytes", config.quota_bytes, kMinQuotaBytes, kMaxBytes);
 }
 
 // Tracks the connections, and opens the storage: at boot, after a failed attempt, and after index corruption.

@@ -8,6 +8,14 @@
 
 namespace ridgeline {
 
+namespace archive {
+
+inline constexpr Duration kMinRetention = 1s;
+inline constexpr std::uint64_t kMinSegmentBytes = 4096;
+inline constexpr std::uint64_t kMinQuotaBytes = 8 * kMinSegmentBytes;
+
+}  // namespace archive
+
 struct ArchiveConfig {
   // The archive nodes are archive:0 to archive:<archive_count - 1>. Must be the same on every gateway and archive node.
   std::uint32_t archive_count = 3;

@@ -120,7 +120,8 @@ SyntheticSourceConfig read_synthetic_source(const TomlTable& table) {
   if (const auto rate = table.find_number("bitrate_kbit_s", 0.001, 1e7)) source.bitrate = {std::llround(*rate * 1e3)};
   source.frame_rate = table.find_number("frame_rate", 0.1, 240).value_or(source.frame_rate);
   if (const auto seconds = table.find_number("gop_s", 0.01, 600)) source.gop_duration = from_seconds(*seconds);
-  source.keyframe_phase = table.find_number("keyframe_phase", 0, 1).value_or(source.keyframe_phase);
+  source.keyframe_phase =
+      table.find_number("keyframe_phase", 0, std::nextafter(1.0, 0.0)).value_or(source.keyframe_phase);
   return source;
 }
 
@@ -173,7 +174,7 @@ void read_camera(const TomlTable& root, const TomlTable& keys, NodeConfig& confi
 AccessRole read_access_role(const TomlTable& table) {
   const std::string text = table.find_string("role").value_or("viewer");
   if (text == "operator") return AccessRole::kOperator;
-  if (text != "viewer") table.throw_error("role", fmt::format(R"(must be "viewer" or "operator", got "{}")", text));
+  if (text != "viewer") table.throw_error("role", R"(must be "viewer" or "operator")");
   return AccessRole::kViewer;
 }
 
@@ -232,7 +233,7 @@ TomlTable parse_secret_file(const fs::path& path) {
   }
   const std::string text = read_text_file(path);
   try {
-    return TomlTable::parse_text(text, path);
+    return TomlTable::parse_text(text, path, true);
   } catch (const ConfigError& error) {
     // The parser's description follows "FILE:LINE", and can quote a secret.
     const std::string_view message = error.what();
@@ -291,11 +292,15 @@ void read_http_settings(const TomlTable& table, HttpConfig& http) {
 }
 
 void read_archive_settings(const TomlTable& table, ArchiveConfig& archive) {
-  if (const auto days = table.find_number("retention_days", 1e-5, 36'500)) {
+  if (const auto days =
+          table.find_number("retention_days", to_seconds(archive::kMinRetention) / kSecondsPerDay, 36'500)) {
     archive.retention = from_seconds(*days * kSecondsPerDay);
   }
   read_mebibytes(table, "quota_mib", 0, 1e12, archive.quota_bytes);
-  read_mebibytes(table, "segment_mib", 0.001, 1e6, archive.segment_bytes);
+  if (archive.quota_bytes != 0) {
+    read_mebibytes(table, "quota_mib", archive::kMinQuotaBytes / kBytesPerMebibyte, 1e12, archive.quota_bytes);
+  }
+  read_mebibytes(table, "segment_mib", archive::kMinSegmentBytes / kBytesPerMebibyte, 1e6, archive.segment_bytes);
 }
 
 std::uint32_t NodeConfig::count_wired_nodes(Role role) const {

@@ -91,7 +91,8 @@ ServerCertificate generate_certificate(const std::string& common_name, const std
   std::uint64_t serial_number = 0;
   RIDGELINE_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(&serial_number), sizeof serial_number) == 1);
   const std::time_t now = std::time(nullptr);
-  return sign_certificate(common_name, hosts,
+  // Clients look a trusted certificate up by its subject, and trust two of a gateway during a renewal.
+  return sign_certificate(fmt::format("{} {:016x}", common_name, serial_number), hosts,
                           {.key = {EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free},
                            .digest = EVP_sha256(),
                            .serial_number = serial_number,

@@ -21,6 +21,8 @@ namespace fs = std::filesystem;
 constexpr const char* kOperatorTokenFile = "operator.token";
 constexpr const char* kPrometheusTokenFile = "prometheus/ridgeline.token";
 constexpr const char* kMediaMtxTokenFile = "mediamtx/ridgeline.token";
+constexpr const char* kMediaMtxPasswordFile = "mediamtx/password";
+constexpr const char* kMediaMtxPublisherFile = "mediamtx/publisher.password";
 
 constexpr const char* kAccountsTemplate =
     R"(# Who may use the gateways. After a change, run `ridgeline provision` again.
@@ -89,16 +91,21 @@ void write_mediamtx_files(const fs::path& output_directory, const Plan& plan,
                        FileAccess::kOwner);
   write_generated_file(directory / "gateways.pem", certificates, FileAccess::kAll);
   write_generated_file(directory / "mediamtx.yml",
-                       format_mediamtx_config(
-                           plan, {obtain_token(directory / "password"), obtain_token(directory / "publisher.password")},
-                           !certificates.empty()),
+                       format_mediamtx_config(plan,
+                                              {obtain_token(output_directory / kMediaMtxPasswordFile),
+                                               obtain_token(output_directory / kMediaMtxPublisherFile)},
+                                              !certificates.empty()),
                        FileAccess::kOwner);
 }
 
 }  // namespace
 
+std::vector<std::string> list_token_files() {
+  return {kOperatorTokenFile, kPrometheusTokenFile, kMediaMtxTokenFile, kMediaMtxPasswordFile, kMediaMtxPublisherFile};
+}
+
 HttpDirectory prepare_accounts(const fs::path& output_directory) {
-  const fs::path path = output_directory / "accounts.toml";
+  const fs::path path = output_directory / kAccountsFile;
   if (!fs::exists(path)) write_generated_file(path, kAccountsTemplate, FileAccess::kOwner);
   const TomlTable root = parse_secret_file(path);
   HttpDirectory accounts{
@@ -128,15 +135,15 @@ void write_client_files(const fs::path& output_directory, const Plan& plan, cons
   write_mediamtx_files(output_directory, plan, endpoints.gateway_urls, certificates);
   std::string tls_config;
   if (!certificates.empty()) {
-    write_generated_file(output_directory / "gateways.pem", certificates, FileAccess::kAll);
+    write_generated_file(output_directory / kTrustedCertificatesFile, certificates, FileAccess::kAll);
     write_generated_file(output_directory / "prometheus/ridgeline.pem", certificates, FileAccess::kAll);
-    endpoints.certificate_authority_file = fs::canonical(output_directory / "gateways.pem");
+    endpoints.certificate_authority_file = fs::canonical(output_directory / kTrustedCertificatesFile);
     tls_config = "    tls_config:\n      ca_file: ridgeline.pem\n";
   }
   write_generated_file(output_directory / "endpoints.json", format_endpoints(endpoints), FileAccess::kOwner);
   write_generated_file(output_directory / "prometheus/prometheus.yml",
                        fmt::format(kPrometheusTemplate, tls_config, targets.dump()), FileAccess::kAll);
-  write_generated_file(output_directory / "nodes.csv", format_node_list(plan, network), FileAccess::kAll);
+  write_generated_file(output_directory / kNodeListFile, format_node_list(plan, network), FileAccess::kAll);
 }
 
 }  // namespace ridgeline

@@ -4,13 +4,15 @@
 
 #include <sstream>
 
-#include "planning/generated_file.h"
+#include "runtime/directory_lock.h"
+#include "runtime/text_file.h"
 
 namespace ridgeline {
 namespace {
 
 NodeAction parse_action(const std::string& text, const std::filesystem::path& path) {
-  for (const NodeAction action : {NodeAction::kNone, NodeAction::kInstall, NodeAction::kReload, NodeAction::kRestart}) {
+  for (const NodeAction action :
+       {NodeAction::kNone, NodeAction::kInstall, NodeAction::kReload, NodeAction::kRestart, NodeAction::kRemove}) {
     if (text == to_string(action)) return action;
   }
   throw ConfigError(
@@ -29,18 +31,19 @@ PendingAction read_pending_action(const std::filesystem::path& path) {
 
 }  // namespace
 
+PendingActions::PendingActions(const std::filesystem::path& output_directory)
+    : directory_(output_directory / "pending"), lock_(lock_directory(directory_, LockMode::kWait)) {}
+
 PendingAction PendingActions::add_change(NodeId id, const std::string& host, PendingAction change) const {
   const std::filesystem::path path = directory_ / make_directory_name(id);
-  const PendingAction earlier = read_pending_action(path);
-  // A node may have been installed without a confirmation, so a reload or a restart replaces an install.
+  PendingAction earlier = read_pending_action(path);
+  // The row of a removed node is restored, and the node may still run with its old keys.
+  if (earlier.action == NodeAction::kRemove) earlier = {NodeAction::kRestart};
   const PendingAction merged{std::max(earlier.action, change.action), std::max(earlier.revocation, change.revocation)};
-  if (merged.action != NodeAction::kNone) {
-    write_generated_file(path, fmt::format("{} {} {}\n", to_string(merged.action), host, to_string(merged.revocation)),
-                         FileAccess::kAll);
+  if (change.action != NodeAction::kNone) {
+    write_text_file(path, fmt::format("{} {} {}\n", to_string(merged.action), host, to_string(merged.revocation)));
   }
-  return {std::max(change.action, merged.revocation), merged.revocation};
+  return change.action != NodeAction::kNone || merged.revocation != NodeAction::kNone ? merged : PendingAction{};
 }
-
-void PendingActions::remove_node(NodeId id) const { std::filesystem::remove(directory_ / make_directory_name(id)); }
 
 }  // namespace ridgeline

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "planning/provision.h"
+#include "runtime/file_descriptor.h"
 
 namespace ridgeline {
 
@@ -11,18 +12,22 @@ struct PendingAction {
   NodeAction revocation = NodeAction::kNone;
 };
 
+// The apply loop of docs/deployment.md deletes a file only if it is still the one that it opened. So every change
+// replaces the file, and the loop opens and deletes files under the directory's lock.
 class PendingActions {
  public:
-  explicit PendingActions(const std::filesystem::path& output_directory) : directory_(output_directory / "pending") {}
+  // Holds that lock until it is destroyed.
+  explicit PendingActions(const std::filesystem::path& output_directory);
 
-  // Merges `change` into the node's file, and returns what this run must report: the change, and any revocation that is
-  // still pending. Throws ConfigError for a damaged file.
+  // Merges `change` into the node's file. Returns the merged action if this run must report it, because of the change
+  // or of a revocation that is still pending. Throws ConfigError for a damaged file.
   PendingAction add_change(NodeId id, const std::string& host, PendingAction change) const;
   [[nodiscard]] bool contains(NodeId id) const { return std::filesystem::exists(directory_ / make_directory_name(id)); }
-  void remove_node(NodeId id) const;
+  void remove_node(NodeId id) const { std::filesystem::remove(directory_ / make_directory_name(id)); }
 
  private:
   std::filesystem::path directory_;
+  FileDescriptor lock_;
 };
 
 }  // namespace ridgeline

@@ -119,6 +119,18 @@ void warn_of_ambiguous_cameras(Plan& plan) {
   if (!groups.empty()) plan.warnings.push_back("several cameras share a name or id: " + format_list(groups, 10));
 }
 
+// A survey may lack its sources on purpose.
+void warn_of_sourceless_cameras(Plan& plan) {
+  std::vector<std::string> labels;
+  for (const PlannedSite& site : plan.sites) {
+    if (site.id.role == Role::kCamera && site.video.source.empty()) labels.push_back(site.label);
+  }
+  if (labels.empty()) return;
+  plan.warnings.push_back(
+      "these cameras will not start without a video_source column, or video.source in the settings: " +
+      format_list(labels, 10));
+}
+
 }  // namespace
 
 std::size_t Plan::count_sites(Role role) const {
@@ -140,6 +152,7 @@ Plan load_plan(const std::filesystem::path& sites_path, std::filesystem::path se
   add_listed_links(plan);
   add_links_by_range(plan);
   warn_of_ambiguous_cameras(plan);
+  warn_of_sourceless_cameras(plan);
   return plan;
 }
 

@@ -133,7 +133,9 @@ void add_findings(const Plan& plan, PlanCheck& check) {
     check.warnings.push_back("without a substream, these cameras freeze in that overload: " + format_list(labels, 10));
   }
   const std::size_t archive_count = plan.count_sites(Role::kArchive);
-  if (archive_count < archive::kMaxReplicaCount) {
+  if (archive_count == 0) {
+    check.errors.emplace_back("no site has the role archive, so no video is saved");
+  } else if (archive_count < archive::kMaxReplicaCount) {
     check.warnings.push_back(fmt::format("{}; saving video through the failure of one takes {}",
                                          format_count(archive_count, "archive node"), archive::kMaxReplicaCount));
   }

@@ -3,10 +3,11 @@
 #include <algorithm>
 
 #include "config/config_fields.h"
-#include "planning/certificate.h"
 #include "planning/client_files.h"
+#include "planning/gateway_certificates.h"
 #include "planning/generated_file.h"
 #include "planning/pending_actions.h"
+#include "planning/registry_recovery.h"
 #include "planning/report_text.h"
 #include "runtime/directory_lock.h"
 #include "sites/projection.h"
@@ -16,16 +17,18 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kCertificateFileName = "certificate.pem";
-constexpr const char* kPrivateKeyFileName = "private_key.pem";
 constexpr double kSyntheticSubstreamRatio = 0.1;
 constexpr const char* kGeneratedNotice = "# Written by `ridgeline provision`, which overwrites changes.\n";
 
 DataRate convert_megabits(double rate_mbit_s) { return {std::llround(rate_mbit_s * 1e6)}; }
 
-PendingAction compare_configs(const NodeConfigText& before, const NodeConfigText& after) {
+PendingAction compare_configs(const NodeConfigText& before, const NodeConfigText& after, bool is_registered) {
   if (before.node == after.node && before.keys == after.keys) return {};
-  if (before.node.empty()) return {NodeAction::kInstall};
+  if (before.node.empty() || before.keys.empty()) {
+    // A registered node whose files are lost may run with any keys.
+    return is_registered ? PendingAction{NodeAction::kRestart, NodeAction::kRestart}
+                         : PendingAction{NodeAction::kInstall};
+  }
   const NodeAction action = list_restart_keys(before, after).empty() ? NodeAction::kReload : NodeAction::kRestart;
   return {action, has_revocation(before, after) ? action : NodeAction::kNone};
 }
@@ -45,13 +48,13 @@ class NodeWriter {
   }
 
   // Calls `record_change` before it writes, so that an interrupted run loses no action.
-  void write_node(const PlannedSite& site, const fs::path& directory,
+  void write_node(const PlannedSite& site, const fs::path& directory, bool is_registered,
                   const std::function<void(PendingAction)>& record_change) const {
     NodeConfigText text = format_node_config(make_config(site));
     text.node.insert(0, kGeneratedNotice);
     const NodeConfigText previous{read_generated_file(directory / "node.toml"),
                                   read_generated_file(directory / "keys.toml")};
-    record_change(compare_configs(previous, text));
+    record_change(compare_configs(previous, text, is_registered));
     write_generated_file(directory / "keys.toml", text.keys, FileAccess::kOwner);
     write_generated_file(directory / "node.toml", text.node, FileAccess::kAll);
   }
@@ -118,31 +121,17 @@ class NodeWriter {
   std::map<CameraId, Key> camera_keys_;
 };
 
-Registry open_registry(const fs::path& path, const fs::path& nodes_directory, GeographicPosition center) {
-  if (fs::exists(path)) return load_registry(path);
-  if (!fs::exists(nodes_directory) || fs::is_empty(nodes_directory)) return make_registry(center);
-  throw ConfigError(fmt::format("{} is missing, but {} is not empty; restore it, or every node gets a new ID and key",
-                                path.string(), nodes_directory.string()));
-}
-
-// Returns the certificates of all gateways.
-std::string write_certificates(const NetworkMap& network, const fs::path& nodes_directory, bool replaces_all,
-                               const std::function<void(NodeId)>& record_renewal) {
-  std::string certificates;
-  for (const auto& [id, gateway] : network.gateways) {
-    const fs::path directory = nodes_directory / make_directory_name(id);
-    const std::set<std::string> hosts{gateway.host, network.wired.at(id).format_host()};
-    ServerCertificate server{read_generated_file(directory / kCertificateFileName),
-                             read_generated_file(directory / kPrivateKeyFileName)};
-    if (replaces_all || !is_certificate_usable(server, hosts)) {
-      record_renewal(id);
-      server = generate_certificate("Ridgeline " + to_string(id), hosts);
-      write_generated_file(directory / kPrivateKeyFileName, server.private_key, FileAccess::kOwner);
-      write_generated_file(directory / kCertificateFileName, server.certificate, FileAccess::kAll);
-    }
-    certificates += server.certificate;
-  }
-  return certificates;
+// Returns the node's host, or "" if its files do not tell it.
+std::string record_removal(NodeId id, const fs::path& directory, const PendingActions& pending_actions) try {
+  const TomlTable table =
+      TomlTable::parse_file(directory / "node.toml").get_table(is_wired(id.role) ? "wired" : "radio");
+  std::string host =
+      table.require("listen", SocketAddress::parse(table.find_string("listen").value_or(""))).format_host();
+  pending_actions.add_change(id, host, {NodeAction::kRemove});
+  return host;
+} catch (const ConfigError&) {
+  pending_actions.remove_node(id);
+  return "";
 }
 
 // Nodes that are two steps of a rotation apart reject each other's frames.
@@ -174,17 +163,11 @@ std::string describe_rotation(const Registry& registry) {
 }
 
 std::vector<std::string> list_warnings(const Plan& plan) {
-  std::vector<std::string> sourceless_cameras;
   std::vector<std::string> isolated_sites;
   for (const PlannedSite& site : plan.sites) {
-    if (site.id.role == Role::kCamera && site.video.source.empty()) sourceless_cameras.push_back(site.label);
     if (has_radio(site.id.role) && site.neighbors.empty()) isolated_sites.push_back(site.label);
   }
   std::vector<std::string> warnings = plan.warnings;
-  if (!sourceless_cameras.empty()) {
-    warnings.push_back("these cameras will not start without a video_source column, or video.source in the settings: " +
-                       format_list(sourceless_cameras, 10));
-  }
   if (!isolated_sites.empty()) {
     warnings.push_back("these sites have no radio link; see `ridgeline check-plan`: " +
                        format_list(isolated_sites, 10));
@@ -197,22 +180,26 @@ std::vector<std::string> list_warnings(const Plan& plan) {
 }  // namespace
 
 std::string_view to_string(NodeAction action) {
-  return std::array{"none", "install", "reload", "restart", "remove"}.at(static_cast<std::size_t>(action));
+  return std::array{"none", "reload", "install", "restart", "remove"}.at(static_cast<std::size_t>(action));
 }
 
 std::string make_directory_name(NodeId id) { return fmt::format("{}-{}", to_string(id.role), id.index); }
 
 ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, const RegistryChanges& changes) {
   const FileDescriptor lock = lock_directory(output_directory);
-  const fs::path registry_path = output_directory / "registry.toml";
+  const fs::path registry_path = output_directory / kRegistryFile;
   const fs::path nodes_directory = output_directory / "nodes";
   const PendingActions pending_actions(output_directory);
-  const Registry previous_registry = open_registry(registry_path, nodes_directory, plan.center);
+  ProvisionResult result{.warnings = list_warnings(plan)};
+  const Registry previous_registry = open_registry(output_directory, plan, result.warnings);
   Registry registry = previous_registry;
   update_registry(registry, plan, changes);
   if (changes.rotates_mesh_key) check_rotation_step(previous_registry, plan, nodes_directory, pending_actions);
   const NetworkMap network = build_network_map(plan);
+  restore_files(output_directory, previous_registry, changes.replaces_all_keys, result.warnings);
   const NodeWriter writer(plan, registry, network, prepare_accounts(output_directory));
+  if (changes.replaces_all_keys) revoke_certificates(output_directory, network);
+  registry.files = collect_files(output_directory, network);
   // No node file may hold a key or an ID that a later run would not know.
   save_registry(registry_path, registry);
 
@@ -220,28 +207,43 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
   const auto get_host = [&](NodeId id) {
     return (network.wired.contains(id) ? network.wired : network.radio).at(id).format_host();
   };
+  const auto was_registered = [&](NodeId id) {
+    return previous_registry.entries.contains(id) && !previous_registry.entries.at(id).is_removed;
+  };
   const auto record_change = [&](NodeId id, PendingAction change) {
     actions[id] = pending_actions.add_change(id, get_host(id), change);
   };
   for (const PlannedSite& site : plan.sites) {
-    writer.write_node(site, nodes_directory / make_directory_name(site.id), std::bind_front(record_change, site.id));
+    writer.write_node(site, nodes_directory / make_directory_name(site.id), was_registered(site.id),
+                      std::bind_front(record_change, site.id));
   }
+  std::vector<std::string> renewed_labels;
   const auto record_renewal = [&](NodeId id) {
-    if (actions.at(id).action == NodeAction::kNone) record_change(id, {NodeAction::kReload});
+    record_change(id, {NodeAction::kReload});
+    renewed_labels.push_back(registry.entries.at(id).label);
   };
   const bool is_self_signed = plan.settings.http.tls_certificate_file.empty();
   const std::string certificates =
-      is_self_signed ? write_certificates(network, nodes_directory, changes.replaces_all_keys, record_renewal) : "";
+      is_self_signed ? write_certificates(output_directory, network, pending_actions, record_renewal) : "";
   write_client_files(output_directory, plan, network, certificates);
+  registry.files = collect_files(output_directory, network);
+  save_registry(registry_path, registry);
+  write_gateway_copies(output_directory, registry, network);
 
-  ProvisionResult result{.warnings = list_warnings(plan)};
+  if (!renewed_labels.empty() && !previous_registry.entries.empty()) {
+    result.warnings.push_back(
+        fmt::format("new certificate for {}. Before you apply the actions, install prometheus/ and mediamtx/ again, "
+                    "and import it in the browsers",
+                    format_list(renewed_labels, 10)));
+  }
   if (registry.find_accepted_mesh_key()) result.warnings.push_back(describe_rotation(registry));
   for (const auto& [id, entry] : registry.entries) {
     if (!entry.is_removed) {
       result.nodes.push_back({id, entry.label, actions.at(id).action, get_host(id)});
-    } else if (fs::remove_all(nodes_directory / make_directory_name(id)) > 0) {
-      pending_actions.remove_node(id);
-      result.nodes.push_back({id, entry.label, NodeAction::kRemove});
+    } else if (const fs::path directory = nodes_directory / make_directory_name(id);
+               was_registered(id) || fs::exists(directory)) {
+      result.nodes.push_back({id, entry.label, NodeAction::kRemove, record_removal(id, directory, pending_actions)});
+      fs::remove_all(directory);
     }
   }
   if (const std::size_t count = std::ranges::count_if(

@@ -6,7 +6,7 @@
 namespace ridgeline {
 
 // What the operator must do on a node after a run. A later one includes the earlier ones.
-enum class NodeAction : std::uint8_t { kNone, kInstall, kReload, kRestart, kRemove };
+enum class NodeAction : std::uint8_t { kNone, kReload, kInstall, kRestart, kRemove };
 
 std::string_view to_string(NodeAction action);
 
@@ -14,7 +14,7 @@ struct ProvisionedNode {
   NodeId id;
   std::string label;
   NodeAction action = NodeAction::kNone;
-  // Its wired address if it has one, and otherwise its radio address. Empty for kRemove.
+  // Its wired address if it has one, and otherwise its radio address. Empty for kRemove if its files were lost.
   std::string host;
 };
 

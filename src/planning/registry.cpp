@@ -2,22 +2,44 @@
 
 #include <sodium.h>
 
+#include <boost/algorithm/hex.hpp>
+
 #include "config/config_fields.h"
 #include "config/placement_config.h"
 #include "planning/archive_placement.h"
+#include "planning/generated_file.h"
 #include "planning/report_text.h"
-#include "runtime/text_file.h"
 
 namespace ridgeline {
 namespace {
 
-constexpr std::int64_t kFormatVersion = 1;
+constexpr std::int64_t kFormatVersion = 2;
 
 Key generate_key() {
   RIDGELINE_CHECK(sodium_init() >= 0);
   Key key{};
   randombytes_buf(key.data(), key.size());
   return key;
+}
+
+std::uint32_t get_max_index(Role role) {
+  if (role == Role::kArchive) return archive::kMaxArchiveCount - 1;
+  return role == Role::kGateway ? kMaxGatewayIndex : kMaxNodeIndex;
+}
+
+// In hexadecimal, since a file that the operator saved need not be UTF-8.
+std::map<std::string, std::string> read_files(const TomlTable& table) {
+  std::map<std::string, std::string> files;
+  for (const std::string& name : table.list_keys()) {
+    if (name.starts_with('/') || name.find("..") != std::string::npos)
+      table.throw_error(name, "must be a path inside the output directory");
+    try {
+      files[name] = boost::algorithm::unhex(*table.find_string(name));
+    } catch (const boost::algorithm::hex_decode_error&) {
+      table.throw_error(name, "must be pairs of hexadecimal digits");
+    }
+  }
+  return files;
 }
 
 // Returns the IDs of the plan's sites.
@@ -33,6 +55,12 @@ std::set<NodeId> register_sites(Registry& registry, Plan& plan) {
     const Role role = site.id.role;
     const auto known = ids_by_label.find({role, site.label});
     site.id = known != ids_by_label.end() ? known->second : NodeId{role, next_indices[role]++};
+    if (site.id.index > get_max_index(role)) {
+      site.record.throw_error(
+          fmt::format("an installation has at most {} {} numbers, and a removed node keeps its own; to replace a "
+                      "node, reuse its id",
+                      get_max_index(role) + 1, to_string(role)));
+    }
     listed_ids.insert(site.id);
     RegistryEntry& entry = registry.entries[site.id];
     const auto [latitude, longitude] = site.geographic_position;
@@ -108,7 +136,7 @@ Registry make_registry(GeographicPosition origin) { return {origin, generate_key
 
 Registry load_registry(const std::filesystem::path& path) {
   const TomlTable root = parse_secret_file(path);
-  root.require("version", root.find_integer("version", kFormatVersion, kFormatVersion));
+  root.require("version", root.find_integer("version", 1, kFormatVersion));
   const auto [latitude, longitude] = root.require("origin", root.find_pair("origin", -180, 180));
   Registry registry{
       {latitude, longitude}, read_key(root, "mesh_key"), read_key(root, "wired_key"), {}, read_placement(root)};
@@ -123,11 +151,13 @@ Registry load_registry(const std::filesystem::path& path) {
     if (entry.is_removed && entry.site.id.role == Role::kArchive)
       registry.placement.retired_nodes.insert(entry.site.id.index);
   }
+  registry.files = read_files(root.get_table("files"));
+  registry.serial = root.find_integer("serial", 0, std::numeric_limits<std::int64_t>::max() - 1).value_or(0);
   root.reject_unknown_keys();
   return registry;
 }
 
-void save_registry(const std::filesystem::path& path, const Registry& registry) {
+std::string format_registry(const Registry& registry) {
   toml::array sites;
   for (const auto& [id, entry] : registry.entries) {
     toml::table table = make_map_site_table(entry.site);
@@ -136,7 +166,11 @@ void save_registry(const std::filesystem::path& path, const Registry& registry) 
     if (entry.camera_key) table.insert("camera_key", format_key(*entry.camera_key));
     sites.push_back(std::move(table));
   }
+  toml::table files;
+  for (const auto& [name, text] : registry.files) files.insert(name, boost::algorithm::hex_lower(text));
   toml::table root{{"version", kFormatVersion},
+                   {"serial", registry.serial},
+                   {"files", std::move(files)},
                    {"origin", toml::array{registry.origin.latitude, registry.origin.longitude}},
                    {"mesh_key", format_key(registry.mesh_key)},
                    {"wired_key", format_key(registry.wired_key)},
@@ -144,9 +178,14 @@ void save_registry(const std::filesystem::path& path, const Registry& registry) 
   add_placement(registry.placement, root);
   if (registry.next_mesh_key) root.insert("next_mesh_key", format_key(*registry.next_mesh_key));
   if (registry.previous_mesh_key) root.insert("previous_mesh_key", format_key(*registry.previous_mesh_key));
+  return "# Every node's identity and keys, and the accounts. Keep it secret, and back it up.\n" + format_table(root);
+}
+
+void save_registry(const std::filesystem::path& path, Registry& registry) {
+  if (read_generated_file(path) == format_registry(registry)) return;
+  ++registry.serial;
   const std::filesystem::path next_path = path.string() + ".next";
-  write_secret_file(next_path,
-                    "# Every node's identity and keys. Keep it secret, and back it up.\n" + format_table(root));
+  write_secret_file(next_path, format_registry(registry));
   sync_path(next_path);
   std::filesystem::rename(next_path, path);
   sync_path(path.parent_path());

@@ -5,6 +5,8 @@
 
 namespace ridgeline {
 
+inline constexpr const char* kRegistryFile = "registry.toml";
+
 struct RegistryEntry {
   // The site list's id column.
   std::string label;
@@ -25,6 +27,10 @@ struct Registry {
   // In the first and the second step of a rotation, nodes also accept one of these.
   std::optional<Key> next_mesh_key;
   std::optional<Key> previous_mesh_key;
+  // The accounts, tokens and TLS files, by their path in the output directory.
+  std::map<std::string, std::string> files;
+  // Rises with every change, so that it orders a backup and a gateway's copy.
+  std::int64_t serial = 0;
 
   [[nodiscard]] std::optional<Key> find_accepted_mesh_key() const {
     return next_mesh_key ? next_mesh_key : previous_mesh_key;
@@ -50,8 +56,9 @@ struct RegistryChanges {
 Registry make_registry(GeographicPosition origin);
 // Throws ConfigError.
 Registry load_registry(const std::filesystem::path& path);
-// Replaces the file atomically and durably. Throws std::system_error.
-void save_registry(const std::filesystem::path& path, const Registry& registry);
+std::string format_registry(const Registry& registry);
+// If the file differs, raises the serial and replaces the file atomically and durably. Throws std::system_error.
+void save_registry(const std::filesystem::path& path, Registry& registry);
 
 // Registers the new sites of `plan`, and replaces each site's ID with its permanent one. Throws ConfigError if a
 // registered site is missing from the plan and not named in `changes`.

@@ -14,6 +14,7 @@ namespace {
 
 struct Document {
   std::filesystem::path path;
+  bool is_secret = false;
   toml::table root;
   toml::table empty_table;
   std::unordered_set<const toml::node*> read_nodes;
@@ -105,6 +106,7 @@ struct TomlTable::State {
     if (node == nullptr) return {};
     document->read_nodes.insert(node);
     auto value = convert(*node);
+    if (!value && document->is_secret) owner.throw_error(key, fmt::format("must be {}", expectation));
     if (!value) owner.throw_error(key, fmt::format("must be {}, got {}", expectation, format_node(*node)));
     return value;
   }
@@ -112,10 +114,11 @@ struct TomlTable::State {
 
 TomlTable TomlTable::parse_file(const std::filesystem::path& path) { return parse_text(read_text_file(path), path); }
 
-TomlTable TomlTable::parse_text(std::string_view text, const std::filesystem::path& path) {
+TomlTable TomlTable::parse_text(std::string_view text, const std::filesystem::path& path, bool is_secret) {
   check_key_depth(text, path);
   auto document = std::make_shared<Document>();
   document->path = path;
+  document->is_secret = is_secret;
   try {
     document->root = toml::parse(text);
   } catch (const toml::parse_error& error) {

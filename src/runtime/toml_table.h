@@ -19,7 +19,8 @@ class TomlTable {
   using Pair = std::array<double, 2>;
 
   static TomlTable parse_file(const std::filesystem::path& path);
-  static TomlTable parse_text(std::string_view text, const std::filesystem::path& path);
+  // With `is_secret`, an error of type or range omits the value.
+  static TomlTable parse_text(std::string_view text, const std::filesystem::path& path, bool is_secret = false);
 
   [[nodiscard]] bool has_key(std::string_view key) const;
   [[nodiscard]] bool has_array(std::string_view key) const;

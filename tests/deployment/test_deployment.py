@@ -290,6 +290,7 @@ class DeploymentTest(unittest.TestCase):
     def test_check_finds_errors_outside_the_configurations_syntax(self):
         for site, role, old_text, new_text, expected in [
                 ("G1", "gateway", "private_key.pem", "absent.pem", "cannot use tls_certificate_file"),
+                ("G1", "gateway", "\ntls_", "\n# tls_", "is not a loopback address"),
                 ("C1", "camera", str(self.installation.video_path), "rtsp://a:s3cret@127.0.0.1/", "must not contain")]:
             path = self.installation.directory / "hosts" / site / "edited.toml"
             path.write_text(path.with_name("node.toml").read_text().replace(old_text, new_text))

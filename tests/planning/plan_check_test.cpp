@@ -55,10 +55,16 @@ TEST_F(PlanCheckTest, TheExampleSettingsAreTheDefaults) {
 }
 
 TEST_F(PlanCheckTest, ACameraDoesNotRelayForAnother) {
-  const Json result = check_sites("id,role,lat,lon\ng,gateway,0,0\nnear,camera,0,0.02\nfar,camera,0,0.04");
+  const Json result = check_sites("id,role,lat,lon\ng,gateway,0,0\nnear,camera,0,0.02\nfar,camera,0,0.04\na,archive");
   EXPECT_EQ(result["unreachable_cameras"],
             Json::parse(R"([{"id": "far", "nearest_connected_id": "g", "distance_m": 4453}])"));
   EXPECT_THAT(result["errors"], ElementsAre("1 camera without a route to a gateway"));
+}
+
+TEST_F(PlanCheckTest, ReportsAPlanThatSavesNothing) {
+  const Json result = check_sites("id,role,lat,lon\ng,gateway,0,0\nc,camera,0,0.02");
+  EXPECT_THAT(result["errors"], ElementsAre("no site has the role archive, so no video is saved"));
+  EXPECT_THAT(result["warnings"].get<std::vector<std::string>>(), Contains(HasSubstr("without a video_source")));
 }
 
 TEST_F(PlanCheckTest, ARouteBeyondTheHopLimitIsNoRoute) {
@@ -150,7 +156,7 @@ TEST_F(PlanCheckTest, RefusesMoreLinksThanItCanCheck) {
 TEST_F(PlanCheckTest, ReportsAGatewayWhoseFailureOverloadsTheRest) {
   const Json result = check_sites(
       "id,role,lat,lon,links,bitrate_mbit_s,rate_mbit_s\ng1,gateway,0,0,r1\ng2,gateway,0,0,r2\n"
-      "r1,relay,0,0,c1;c2,,20\nr2,relay,0,0,c1;c2\nc1,camera,0,0,r1,\"4,5\"\nc2,camera,0,0,r1,3.5",
+      "r1,relay,0,0,c1;c2,,20\nr2,relay,0,0,c1;c2\nc1,camera,0,0,r1,\"4,5\"\nc2,camera,0,0,r1,3.5\na,archive",
       kLosslessRadios);
   EXPECT_DOUBLE_EQ(result["load_cases"][0]["load"], 0.45);
   const Json& outage = result["load_cases"][1];
@@ -164,7 +170,7 @@ TEST_F(PlanCheckTest, ReportsAGatewayWhoseFailureOverloadsTheRest) {
 
 TEST_F(PlanCheckTest, ALongLinkCarriesLessAndOverloadIsAnError) {
   const Json result = check_sites("id,role,lat,lon,links\ng,gateway,0,0\nc,camera,0,0.1,g\na,archive",
-                                  "radio.rate_mbit_s = 4\narchive.quota_mib = 231_743");
+                                  "radio.rate_mbit_s = 4\narchive.quota_mib = 231_743\nvideo.source = '/a.mp4'");
   EXPECT_DOUBLE_EQ(result["load_cases"][0]["bottleneck"]["capacity_mbit_s"], 2.4);
   EXPECT_EQ(result["load_cases"][1]["disconnected_camera_count"], 1);
   EXPECT_THAT(result["errors"], ElementsAre(HasSubstr("overloaded")));

@@ -4,6 +4,7 @@
 
 #include <regex>
 
+#include "config/config_fields.h"
 #include "gateway/http/credentials.h"
 #include "planning/certificate.h"
 #include "planning/plan_fixture.h"
@@ -48,6 +49,21 @@ class ProvisionTest : public PlanFixture {
         files[entry.path()] = read_text_file(entry.path());
     }
     return files;
+  }
+
+  // Leaves only `backup` as registry.toml, and the directory of `kept_node` unless that is empty.
+  void restore_backup(const std::string& backup, const std::string& kept_node = "") const {
+    const fs::path lost_directory = directory.get_path() / "lost";
+    fs::remove_all(lost_directory);
+    fs::rename(output_directory, lost_directory);
+    fs::create_directories(output_directory / "nodes");
+    write_secret_file(output_directory / "registry.toml", backup);
+    if (!kept_node.empty()) fs::rename(lost_directory / "nodes" / kept_node, output_directory / "nodes" / kept_node);
+  }
+  [[nodiscard]] std::string read_file(const std::string& name) const { return read_text_file(output_directory / name); }
+  void write_token_account(const std::string& name) const {
+    write_secret_file(output_directory / "accounts.toml",
+                      fmt::format("[[token]]\nname = '{}'\ntoken_hash = '{}'", name, hash_api_token(name)));
   }
 
   fs::path output_directory = directory.get_path() / "output";
@@ -214,6 +230,152 @@ TEST_F(ProvisionTest, RemovingACameraOrAnAccountOrARightIsARevocation) {
   write_secret_file(output_directory / "accounts.toml", "");
   EXPECT_THAT(repeat_run(kSites), ElementsAre("reload gateway-0"));
   EXPECT_THAT(repeat_run(kHeader + kOtherSites, {.removed_labels = {"c1"}}), ElementsAre("reload gateway-0"));
+}
+
+TEST_F(ProvisionTest, AReloadNeverReplacesAnActionThatRestarts) {
+  confirms_actions = false;
+  provision_sites(kSites);
+  write_token_account("a");
+  EXPECT_THAT(provision_sites(kSites), ElementsAre("install gateway-0"));
+  EXPECT_THAT(read_file("pending/gateway-0"), testing::StartsWith("install "));
+}
+
+TEST_F(ProvisionTest, NewKeysAfterARestoreAreARevocationOfEverySecret) {
+  provision_sites(kSites);
+  const auto stolen_files = read_files();
+  restore_backup(read_file("registry.toml"));
+  provision_sites(kSites, {.replaces_all_keys = true});
+  confirms_actions = false;
+  write_token_account("a");
+  EXPECT_THAT(provision_sites(kSites), AllOf(testing::SizeIs(7), Each(testing::StartsWith("restart "))));
+  for (const char* name : {"operator.token", "mediamtx/password", "nodes/gateway-0/private_key.pem"})
+    EXPECT_NE(read_file(name), stolen_files.at(output_directory / name)) << name;
+  EXPECT_THAT(read_file("gateways.pem"), Not(HasSubstr(stolen_files.at(output_directory / "gateways.pem"))));
+}
+
+TEST_F(ProvisionTest, AnInterruptedRunWithNewKeysStillReplacesTheCertificates) {
+  provision_sites(kSites);
+  const std::string stolen_key = read_file("nodes/gateway-0/private_key.pem");
+  const fs::path obstacle = output_directory / "nodes/relay-0/keys.toml.new";
+  fs::create_directories(obstacle / "content");
+  EXPECT_THROW(provision_sites(kSites, {.replaces_all_keys = true}), std::system_error);
+  fs::remove_all(obstacle);
+  provision_sites(kSites);
+  EXPECT_NE(read_file("nodes/gateway-0/private_key.pem"), stolen_key);
+}
+
+TEST_F(ProvisionTest, TheRegistryAloneRestoresEveryFile) {
+  provision_sites(kSites);
+  write_token_account("a");
+  provision_sites(kSites);
+  const auto files = read_files();
+  restore_backup(read_file("registry.toml"));
+  provision_sites(kSites);
+  EXPECT_EQ(read_files(), files);
+
+  fs::remove(output_directory / "operator.token");
+  EXPECT_THAT(provision_sites(kSites), ElementsAre("reload gateway-0"));
+}
+
+TEST_F(ProvisionTest, AnOldBackupChangesNoIdentityAndUndoesNoRevocation) {
+  provision_sites(kSites);
+  write_token_account("revoked");
+  provision_sites(kSites);
+  const std::string backup = read_file("registry.toml");
+  write_token_account("current");
+  provision_sites(kSites + "c4,camera,0,0.03\n", {.replaces_mesh_key = true});
+  const std::string sites = kSites + "c3,camera,0,0.03\nc4,camera,0,0.03\n";
+  provision_sites(sites);
+  const NodeConfig expected = load_node("gateway-0");
+
+  write_secret_file(output_directory / "registry.toml", backup);
+  EXPECT_THAT(provision_sites(sites), IsEmpty());
+
+  restore_backup(backup, "gateway-0");
+  provision_sites(sites);
+  const NodeConfig gateway = load_node("gateway-0");
+  EXPECT_EQ(gateway.http.directory.site_ids, expected.http.directory.site_ids);
+  EXPECT_EQ(gateway.camera_keys, expected.camera_keys);
+  EXPECT_EQ(gateway.mesh.mesh_key, expected.mesh.mesh_key);
+  EXPECT_EQ(gateway.http.directory.tokens.back().name, "current");
+
+  restore_backup(backup);
+  EXPECT_THAT([&] { provision_sites(sites); }, throws_config_error("lacks c3, c4"));
+}
+
+TEST_F(ProvisionTest, RefusesAnOldBackupBesideNodesWithoutACopy) {
+  provision_sites(kSites);
+  const std::string backup = read_file("registry.toml");
+  const std::string sites = kSites + "c3,camera,0,0.03\n";
+  provision_sites(sites);
+  fs::remove(output_directory / "nodes/gateway-0/registry.toml");
+  write_secret_file(output_directory / "registry.toml", backup);
+  EXPECT_THAT([&] { provision_sites(sites); }, throws_config_error("lacks camera-2"));
+}
+
+TEST_F(ProvisionTest, OpensTheRegistryOfRelease050) {
+  const std::string backup =
+      read_text_file(fs::path(RIDGELINE_SOURCE_DIRECTORY) / "tests/planning/release_0.5.0/registry.toml");
+  fs::create_directories(output_directory);
+  restore_backup(backup);
+  EXPECT_THAT([&] { provision_sites(kSites); }, throws_config_error("accounts.toml is missing"));
+  write_token_account("a");
+  provision_sites(kSites);
+  const NodeConfig gateway = load_node("gateway-0");
+  EXPECT_EQ(gateway.http.directory.site_ids.at({Role::kCamera, 1}), "c1");
+  for (const Key& key : {gateway.mesh.mesh_key, gateway.mesh.accepted_mesh_key.value(), gateway.wired.key,
+                         gateway.camera_keys.at(0), gateway.camera_keys.at(1)})
+    EXPECT_THAT(backup, HasSubstr(format_key(key)));
+}
+
+TEST_F(ProvisionTest, ARemovalIsPendingUntilItIsConfirmed) {
+  provision_sites(kSites);
+  provision_sites(kHeader + kOtherSites, {.removed_labels = {"c1"}});
+  confirms_actions = false;
+  provision_sites(kHeader + kOtherSites);
+  EXPECT_EQ(read_file("pending/camera-0"), "remove 10.68.0.1 none\n");
+  EXPECT_THAT(provision_sites(kSites), testing::Contains("restart camera-0"));
+}
+
+TEST_F(ProvisionTest, ClientsTrustBothCertificatesUntilARenewalIsConfirmed) {
+  provision_sites(kSites);
+  const std::string old_certificate = read_file("nodes/gateway-0/certificate.pem");
+  fs::remove(output_directory / "nodes/gateway-0/private_key.pem");
+  EXPECT_THAT(provision_nodes(make_plan(kSites, kSettings), output_directory).warnings,
+              ElementsAre(HasSubstr("new certificate for g1")));
+  const std::string new_certificate = read_file("nodes/gateway-0/certificate.pem");
+  confirms_actions = false;
+  provision_sites(kSites);
+  EXPECT_EQ(read_file("prometheus/ridgeline.pem"), old_certificate + new_certificate);
+  confirms_actions = true;
+  provision_sites(kSites);
+  EXPECT_EQ(read_file("prometheus/ridgeline.pem"), new_certificate);
+}
+
+TEST_F(ProvisionTest, RefusesAGatewayNumberBeyondTheLimit) {
+  std::string sites = "id,role,lat,lon\nc,camera,0,0\n";
+  for (int index = 0; index < 254; ++index) sites += fmt::format("g{},gateway,0,0\n", index);
+  provision_sites(sites + "old,gateway,0,0\n");
+  EXPECT_THAT([&] { provision_sites(sites + "new,gateway,0,0\n", {.removed_labels = {"old"}}); },
+              throws_config_error("at most 255 gateway numbers"));
+  EXPECT_THAT(provision_sites(sites + "old,gateway,0,0\n"), IsEmpty());
+}
+
+TEST_F(ProvisionTest, AnErrorInTheAccountsQuotesNoValue) {
+  provision_sites(kSites);
+  for (const char* text : {"user = 'admin:8374'", "[[user]]\nname = 'a'\npassword_hash = 8374",
+                           "[[user]]\nname = 'a'\nrole = '8374'", "[[token]]\nname = ['8374']"}) {
+    write_secret_file(output_directory / "accounts.toml", text);
+    EXPECT_THAT([&] { provision_sites(kSites); },
+                testing::ThrowsMessage<ConfigError>(testing::ContainsRegex("accounts.toml:[0-9]: [^8]*$")));
+  }
+}
+
+TEST_F(ProvisionTest, RefusesArchiveSettingsWithWhichANodeCannotStart) {
+  for (const std::string setting : {"quota_mib = 0.01", "segment_mib = 0.001", "retention_days = 0.00001"}) {
+    EXPECT_THAT([&] { provision_sites(kSites, {}, kSettings + "archive." + setting); },
+                throws_config_error("settings.toml:2: archive." + setting.substr(0, setting.find(' '))));
+  }
 }
 
 TEST_F(ProvisionTest, LimitsARadioOnlyIfItHasARate) {

@@ -16,6 +16,7 @@ namespace {
 unsigned count_worker_threads() { return std::clamp(std::thread::hardware_concurrency() / 2, 1U, 4U); }
 
 void check_gateway(const NodeConfig& config) {
+  validate_http_config(config.http);
   load_tls_identity(config.http);
   const DirectoryIndex directory(config.http.directory, config.http.session_key);
 }

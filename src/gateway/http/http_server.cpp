@@ -17,13 +17,7 @@ constexpr std::size_t kMaxOverflowCount = 4096;
 
 Tcp::acceptor make_acceptor(const asio::any_io_executor& executor, const HttpConfig& config) {
   try {
-    const auto address = asio::ip::make_address(config.bind_address);
-    if (!address.is_loopback() && config.tls_certificate_file.empty()) {
-      throw ConfigError(fmt::format(
-          "bind_address {} is not a loopback address, so tls_certificate_file and tls_private_key_file are required",
-          config.bind_address));
-    }
-    return {executor, {address, config.port}};
+    return {executor, {asio::ip::make_address(config.bind_address), config.port}};
   } catch (const boost::system::system_error& error) {
     throw ConfigError(fmt::format("cannot listen on bind_address {} port {}: {}", config.bind_address, config.port,
                                   error.code().message()));
@@ -38,10 +32,6 @@ class Server final : public HttpServer {
  public:
   Server(EventLoop& loop, WiredNetwork& backbone, const HttpConfig& config)
       : backbone_(backbone), state_(loop, config), threads_(config.io_thread_count) {
-    if (config.io_thread_count == 0) throw ConfigError("io_thread_count must be at least 1");
-    if (!config.console_directory.empty() && !std::filesystem::is_directory(config.console_directory)) {
-      throw ConfigError(fmt::format("console_directory {} is not a directory", config.console_directory.string()));
-    }
     acceptor_ = make_acceptor(threads_.requests.list_executors().front(), config);
     const Tcp::endpoint endpoint = acceptor_->local_endpoint();
     const std::string host = endpoint.address().to_string();
@@ -144,7 +134,23 @@ class Server final : public HttpServer {
 
 }  // namespace
 
+void validate_http_config(const HttpConfig& config) {
+  if (config.io_thread_count == 0) throw ConfigError("io_thread_count must be at least 1");
+  if (!config.console_directory.empty() && !std::filesystem::is_directory(config.console_directory)) {
+    throw ConfigError(fmt::format("console_directory {} is not a directory", config.console_directory.string()));
+  }
+  // make_acceptor() reports an invalid address.
+  boost::system::error_code error;
+  const auto address = asio::ip::make_address(config.bind_address, error);
+  if (!error && !address.is_loopback() && config.tls_certificate_file.empty()) {
+    throw ConfigError(fmt::format(
+        "bind_address {} is not a loopback address, so tls_certificate_file and tls_private_key_file are required",
+        config.bind_address));
+  }
+}
+
 std::unique_ptr<HttpServer> make_http_server(EventLoop& loop, WiredNetwork& backbone, const HttpConfig& config) {
+  validate_http_config(config);
   return std::make_unique<Server>(loop, backbone, config);
 }
 

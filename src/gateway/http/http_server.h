@@ -23,6 +23,9 @@ class HttpServer : public WiredNetwork {
   [[nodiscard]] virtual std::string get_url() const = 0;
 };
 
+// Throws ConfigError if `config` is invalid or unsafe. Opens no socket.
+void validate_http_config(const HttpConfig& config);
+
 // Binds the listening socket. Throws ConfigError if `config` is invalid or unsafe, or the address cannot be bound.
 // `loop` and `backbone` must outlive the server.
 std::unique_ptr<HttpServer> make_http_server(EventLoop& loop, WiredNetwork& backbone, const HttpConfig& config);

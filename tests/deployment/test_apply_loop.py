@@ -1,0 +1,67 @@
+"""Runs the apply loop of docs/deployment.md as written, with local commands named ssh and rsync."""
+
+import os
+import re
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+
+from installation import BINARY_DIRECTORY
+
+MANUAL = (Path(__file__).parents[2] / "docs/deployment.md").read_text()
+LOOP = re.search(r"^for file in valley/pending.*?^done$", MANUAL, re.M | re.S)[0]
+# Logs the call, and then runs the test's hook.
+COMMAND_STUB = '#!/bin/sh\necho "${0##*/} $*" >> calls\n. ./hook\n'
+SITES = "id,role,lat,lon,address,wired_address\nG,gateway,0,0,2001:db8::1,2001:db8:1::1\nA,archive,,,,2001:db8:1::2\n"
+FIRST_CAMERA = "C1,camera,0,0.01,2001:db8::2\n"
+SECOND_CAMERA = "C2,camera,0,0.01,2001:db8::3\n"
+
+
+class ApplyLoopTest(unittest.TestCase):
+    def setUp(self):
+        self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        for name in ("ssh", "rsync"):
+            (self.directory / name).write_text(COMMAND_STUB)
+            (self.directory / name).chmod(0o755)
+        self.provision_sites(SITES + FIRST_CAMERA)
+
+    def run_shell(self, command, **options):
+        environment = os.environ | {"PATH": f"{self.directory}:{BINARY_DIRECTORY}:{os.environ['PATH']}"}
+        subprocess.run(["bash", "-c", command], cwd=self.directory, env=environment, capture_output=True, **options)
+
+    def provision_sites(self, sites, options=""):
+        (self.directory / "sites.csv").write_text(sites)
+        self.run_shell(f"ridgeline provision sites.csv valley {options}", check=True)
+
+    def run_loop(self, hook=""):
+        """Returns the calls of ssh and rsync."""
+        (self.directory / "hook").write_text(hook)
+        (self.directory / "calls").write_text("")
+        self.run_shell(LOOP)
+        return (self.directory / "calls").read_text()
+
+    def list_pending_nodes(self):
+        return sorted(path.name for path in (self.directory / "valley/pending").iterdir())
+
+    def test_confirms_only_the_actions_that_succeed(self):
+        calls = self.run_loop('case "$*" in *camera@0*) exit 1;; esac')
+        self.assertIn(" root@[2001:db8::2]:/etc/ridgeline/camera-0/\n", calls)
+        self.assertEqual(self.list_pending_nodes(), ["camera-0"])
+        self.run_loop()
+        self.assertEqual(self.list_pending_nodes(), [])
+        self.assertEqual(self.run_loop(), "")
+
+    def test_keeps_an_action_that_changes_during_its_application(self):
+        self.run_loop()
+        (self.directory / "valley/operator.token").unlink()
+        self.provision_sites(SITES + FIRST_CAMERA)
+        # The second revocation leaves the text of the pending file as it is.
+        self.run_loop("rm valley/operator.token && ridgeline provision sites.csv valley")
+        self.assertEqual(self.list_pending_nodes(), ["gateway-0"])
+
+    def test_stops_a_removed_node(self):
+        self.run_loop()
+        self.provision_sites(SITES + SECOND_CAMERA, "--remove C1")
+        self.assertIn("ssh root@2001:db8::2 systemctl disable --now ridgeline-camera@0 ", self.run_loop())
+        self.assertEqual(self.list_pending_nodes(), [])
