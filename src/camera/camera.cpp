@@ -117,7 +117,8 @@ class Camera final : public Node {
             .bytes_per_second = main_stream_.get_bytes_per_second() * main_stream_.sender.get_send_ratio(),
             .gop_duration = main_stream_.capture.get_builder().get_gop_duration(),
             .has_overdue_block = main_stream_.sender.has_overdue_block(now),
-            .confirmation_wait = main_stream_.sender.get_confirmation_wait(now)};
+            .confirmation_wait = main_stream_.sender.get_confirmation_wait(now),
+            .confirmation_timeout = main_stream_.sender.get_confirmation_timeout()};
   }
 
   [[nodiscard]] StatusMessage make_status(MonotonicTime now) const {

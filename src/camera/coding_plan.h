@@ -16,6 +16,8 @@ struct CodingPlan {
   int extra_symbol_count = 0;
   // If nonzero, symbols are spread evenly over this long from the block's first frame, so that one fade hits few.
   Duration pacing_window{};
+  // Short against the pacing window, and long enough that relays handle several frames per wake-up.
+  Duration pacing_interval = 33ms;
 
   [[nodiscard]] bool is_paced() const { return pacing_window > 0us; }
 };

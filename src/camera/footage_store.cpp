@@ -7,8 +7,6 @@ namespace {
 
 // From the close of a block until the feedback that it is saved has certainly had time to arrive.
 constexpr Duration kSaveTimeout = 2500ms;
-// Outlasts the gateway's assembly of the previous attempt.
-constexpr Duration kBackfillRetryDelay = 3500ms;
 constexpr Duration kLogInterval = 60s;
 // A longer time between two boots is taken for a wall clock that has been set.
 constexpr Duration kMaxDowntime = 30 * 24h;
@@ -26,7 +24,6 @@ Duration compute_provisional_offset(const NodeContext& context, std::optional<Ut
 
 FootageStore::FootageStore(const NodeContext& context, const CameraConfig& config, Uplink& uplink)
     : context_(context),
-      is_backfill_enabled_(config.mesh.protocol.link_retry_limit != 0),
       on_warning_(config.on_warning),
       uplink_(uplink),
       spool_(*context.file_system, config.spool_quota_bytes, std::bind_front(&Observer::on_captured, context.observer)),
@@ -37,6 +34,7 @@ void FootageStore::handle_feedback(MonotonicTime now, GatewayId gateway, const F
   if (feedback.granted_epoch > epoch_ && (epoch_ == 0 || feedback.has_clock_bound)) adopt_epoch(now, feedback);
   for (const SavedRange& range : feedback.saved_ranges) {
     if (spool_.remove_saved(range)) uplink_.rate_controller.record_saved(now);
+    backfill_.handle_saved(range);
   }
 }
 
@@ -72,7 +70,7 @@ void FootageStore::add_block(MonotonicTime now, Block block, bool is_sent_live) 
   } else {
     context_.observer->on_captured(block);
   }
-  if (is_backfill_enabled_) spool_.add(block, is_sent_live || is_pending ? now + kSaveTimeout : now);
+  spool_.add(block, is_sent_live || is_pending ? now + kSaveTimeout : now);
 }
 
 MonotonicTime FootageStore::poll(MonotonicTime now) {
@@ -81,14 +79,7 @@ MonotonicTime FootageStore::poll(MonotonicTime now) {
     log_time_ = now;
     log_losses();
   }
-  if (!backfill_block_) {
-    if (spool_.get_size_bytes() == 0) return kNever;
-    if (uplink_.rate_controller.poll_backfill(now)) {
-      if (const auto block = spool_.take_due_block(now, now + kBackfillRetryDelay)) start_backfill(now, *block);
-    }
-  }
-  if (backfill_block_) send_backfill_symbols(now);
-  return backfill_block_ ? backfill_block_->outgoing.get_deadline() : uplink_.rate_controller.get_backfill_deadline();
+  return backfill_.poll(now);
 }
 
 void FootageStore::stop() {
@@ -103,29 +94,6 @@ void FootageStore::log_losses() {
   on_warning_(fmt::format("spool: {} blocks discarded, {} writes and {} syncs failed since the start; last cause: {}",
                           losses.discarded_count, losses.failed_write_count, losses.failed_sync_count,
                           losses.last_reason));
-}
-
-void FootageStore::start_backfill(MonotonicTime now, const Block& block) {
-  const std::size_t media_size = block.media.size();
-  CodingPlan plan = uplink_.redundancy.make_plan(media_size, false);
-  plan.pacing_window = uplink_.rate_controller.compute_backfill_window(media_size);
-  backfill_attempt_ = backfill_attempt_ % kMaxAttempt + 1;
-  OutgoingBlock outgoing(uplink_.make_sealer(block.header, backfill_attempt_, media_size), plan,
-                         now + plan.pacing_window);
-  outgoing.append_segment({block.media.view(), block.header.frame_count, block.header.duration, 0us, true}, media_size,
-                          {});
-  backfill_block_.emplace(
-      BackfillBlock{std::move(outgoing), uplink_.gateway_client.get_primary().value(), backfill_bytes_});
-}
-
-void FootageStore::send_backfill_symbols(MonotonicTime now) {
-  auto& [outgoing, gateway, previous_bytes] = backfill_block_.value();
-  outgoing.send_due_symbols(now, false,
-                            uplink_.make_sink(now, gateway, RateController::get_backfill_class(), backfill_bytes_));
-  if (!outgoing.is_finished()) return;
-  uplink_.rate_controller.record_backfill(outgoing.get_end_time() - outgoing.get_plan().pacing_window,
-                                          backfill_bytes_ - previous_bytes);
-  backfill_block_.reset();
 }
 
 }  // namespace ridgeline

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "camera/backfill_sender.h"
 #include "camera/camera.h"
 #include "camera/spool.h"
 #include "camera/uplink.h"
@@ -25,34 +26,21 @@ class FootageStore {
   // 0 until a gateway has granted one.
   [[nodiscard]] std::uint32_t get_epoch() const { return epoch_; }
   [[nodiscard]] const Spool& get_spool() const { return spool_; }
-  [[nodiscard]] bool is_backfill_enabled() const { return is_backfill_enabled_; }
-  [[nodiscard]] std::uint64_t get_backfill_bytes() const { return backfill_bytes_; }
+  [[nodiscard]] std::uint64_t get_backfill_bytes() const { return backfill_.get_sent_bytes(); }
 
  private:
-  struct BackfillBlock {
-    OutgoingBlock outgoing;
-    GatewayId gateway = 0;
-    // backfill_bytes_ before its first symbol.
-    std::uint64_t previous_bytes = 0;
-  };
-
   void adopt_epoch(MonotonicTime now, const FeedbackMessage& feedback);
   [[nodiscard]] UtcTime get_provisional_time(MonotonicTime time) const;
   void log_losses();
-  void start_backfill(MonotonicTime now, const Block& block);
-  void send_backfill_symbols(MonotonicTime now);
 
   NodeContext context_;
-  bool is_backfill_enabled_;
   decltype(CameraConfig::on_warning) on_warning_;
   Uplink& uplink_;
   Spool spool_;
+  BackfillSender backfill_{spool_, uplink_};
   Duration provisional_offset_;
   UtcAnchor utc_anchor_;
   std::uint32_t epoch_ = 0;
-  std::optional<BackfillBlock> backfill_block_;
-  std::uint8_t backfill_attempt_ = 0;
-  std::uint64_t backfill_bytes_ = 0;
   std::uint64_t logged_loss_count_ = 0;
   MonotonicTime log_time_ = kDistantPast;
 };

@@ -30,6 +30,10 @@ constexpr double kPeakCostDecaySeconds = 4;
 constexpr std::uint64_t kStartupStatusCount = 16;
 // A difference that load cannot explain: the gateway has made itself a last resort.
 constexpr double kImmediateSwitchMarginM = 150'000;
+// Forces a switch, but ranks the gateway above one that is silent.
+constexpr double kArchivePenaltyM = 250'000;
+// Gateways notice the failure and the return of the archive itself at different times, which must move no camera.
+constexpr Duration kMinQuorumDisagreement = 2s;
 constexpr double kSilentGatewayPenaltyM = 1e6;
 
 }  // namespace
@@ -69,6 +73,9 @@ std::optional<FeedbackMessage> GatewayClient::open_feedback(MonotonicTime now, G
   contact.feedback_counter = opened->nonce.counter;
   contact.has_clock_bound = feedback->has_clock_bound;
   contact.unanswered_count = 0;
+  if (!is_same_boot || contact.lacks_archive_quorum != feedback->lacks_archive_quorum) contact.quorum_change_time = now;
+  contact.lacks_archive_quorum = feedback->lacks_archive_quorum;
+  contact.feedback_time = now;
   if (!is_same_boot || (feedback->watcher_count > 0 && !is_watched(now))) contact.status_time = kDistantPast;
   if (feedback->watcher_count > 0) {
     watched_until_ = now + kWatchedLinger;
@@ -87,6 +94,15 @@ bool GatewayClient::is_in_handshake(const Contact& contact) const {
 
 bool GatewayClient::is_answering(const Contact& contact) const {
   return contact.has_clock_bound && contact.unanswered_count <= max_unanswered_count_;
+}
+
+bool GatewayClient::is_cut_off_from_archive(const Contact& contact) const {
+  return contact.lacks_archive_quorum && std::ranges::any_of(contacts_, [&](const auto& entry) {
+           const Contact& other = entry.second;
+           const Duration overlap = std::min(contact.feedback_time, other.feedback_time) -
+                                    std::max(contact.quorum_change_time, other.quorum_change_time);
+           return !other.lacks_archive_quorum && overlap >= kMinQuorumDisagreement;
+         });
 }
 
 Duration GatewayClient::get_status_interval(MonotonicTime now, const Contact& contact) const {
@@ -132,6 +148,7 @@ void GatewayClient::select_primary(MonotonicTime now, Duration elapsed) {
     contact.peak_price_s = std::max(to_seconds(route.price), contact.peak_price_s * peak_decay);
     const double cost = route.distance_m + kMetresPerLoadCost * route.load_cost +
                         kMetresPerLogPrice * std::log1p(contact.peak_price_s / to_seconds(kPriceScale)) +
+                        (is_cut_off_from_archive(contact) ? kArchivePenaltyM : 0) +
                         (is_answering(contact) ? 0 : kSilentGatewayPenaltyM);
     if (route.gateway == primary_) primary_cost = cost;
     if (cost < best_cost) {
@@ -163,6 +180,8 @@ bool GatewayClient::is_connected() const {
   const Route* const route = primary_ ? mesh_.get_routing_table().find_route(*primary_) : nullptr;
   return route && route->is_reachable() && is_answering(contacts_.at(*primary_));
 }
+
+bool GatewayClient::can_save() const { return is_connected() && !contacts_.at(primary_.value()).lacks_archive_quorum; }
 
 bool GatewayClient::has_failed(GatewayId gateway) const {
   const Route* const route = mesh_.get_routing_table().find_route(gateway);

@@ -30,6 +30,8 @@ class GatewayClient {
   [[nodiscard]] std::optional<GatewayId> get_primary() const { return primary_; }
   // The primary gateway is reachable and answers.
   [[nodiscard]] bool is_connected() const;
+  // The primary gateway is connected, and reaches the archive.
+  [[nodiscard]] bool can_save() const;
   // Whether a gateway that has been the primary is unreachable, silent, or a last resort that the primary is not.
   [[nodiscard]] bool has_failed(GatewayId gateway) const;
   // To the primary gateway. Its costs are 0 during an outage.
@@ -44,6 +46,10 @@ class GatewayClient {
     std::uint64_t feedback_counter = 0;
     bool has_clock_bound = false;
     int unanswered_count = 0;
+    bool lacks_archive_quorum = false;
+    // The first and the last feedback with that value.
+    MonotonicTime quorum_change_time = kDistantPast;
+    MonotonicTime feedback_time = kDistantPast;
     // The route's recent peak load cost and price. A loaded gateway looks idle between bursts of synchronized
     // keyframes.
     double peak_cost = 0;
@@ -54,6 +60,8 @@ class GatewayClient {
 
   [[nodiscard]] bool is_in_handshake(const Contact& contact) const;
   [[nodiscard]] bool is_answering(const Contact& contact) const;
+  // Whether the gateway cannot save while another one can.
+  [[nodiscard]] bool is_cut_off_from_archive(const Contact& contact) const;
   [[nodiscard]] Duration get_status_interval(MonotonicTime now, const Contact& contact) const;
 
   NodeId self_;

@@ -46,6 +46,8 @@ class LiveSender {
   [[nodiscard]] bool has_overdue_block(MonotonicTime now) const;
   // How long the oldest unconfirmed block has waited, of those after the last skipped block or confirmed keyframe.
   [[nodiscard]] Duration get_confirmation_wait(MonotonicTime now) const;
+  // The measured time within which this route confirms a block. On a long route, blocks are overdue sooner.
+  [[nodiscard]] Duration get_confirmation_timeout() const { return timer_.get_timeout(); }
   // Whether a block that was captured at `capture_time` and is sent now is likely to arrive within `max_age`.
   [[nodiscard]] bool can_arrive(MonotonicTime now, MonotonicTime capture_time, Duration max_age) const;
   // Where the newest confirmed block ends that viewers can decode.

@@ -71,7 +71,7 @@ void MainStream::open_block(MonotonicTime now, BlockHeader header, const Capture
   if (!admission_) skip_cause_ = GapCause::kNoRoute;
   if (admission_ == Admission::kShed) skip_cause_ = GapCause::kCongestion;
   // After a stall, frames that cannot arrive in time are left to backfill, which is paced.
-  if (store_.is_backfill_enabled() && now - header.capture_time >= kLiveDeadline) skip_cause_ = GapCause::kCameraSilent;
+  if (now - header.capture_time >= kLiveDeadline) skip_cause_ = GapCause::kCameraSilent;
   if (skip_cause_) return sender.skip_block(header);
   const BlockBuilder& builder = capture.get_builder();
   sender.open_block(now, {header, builder.estimate_final_size(), builder.get_planned_close_time(),

@@ -7,8 +7,6 @@
 namespace ridgeline {
 namespace {
 
-// Short against the pacing window, and long enough that relays handle several frames per wake-up.
-constexpr Duration kPacingInterval = 33ms;
 // A burst may exceed its even share by this much, so that frames of ordinary size leave whole.
 constexpr std::size_t kBurstMarginCount = 8;
 // A larger burst is spread even if it is flushed, since it would overflow the relays' queues.
@@ -64,8 +62,9 @@ std::size_t OutgoingBlock::count_due_symbols(MonotonicTime now, bool is_held) {
   if (!plan_.is_paced()) return available_count;
   if (deadline_ != kNever && now < deadline_) return 0;
 
-  const auto interval_count = static_cast<std::size_t>(std::max<std::int64_t>(1, (end_time_ - now) / kPacingInterval));
-  deadline_ = now + kPacingInterval;
+  const auto interval_count =
+      static_cast<std::size_t>(std::max<std::int64_t>(1, (end_time_ - now) / plan_.pacing_interval));
+  deadline_ = now + plan_.pacing_interval;
   return std::min(available_count, (count_planned_symbols() - sent_count_ + interval_count / 2) / interval_count);
 }
 

@@ -81,6 +81,9 @@ constexpr double kMaxBackfillRateAgeSeconds = 1;
 // While nothing is being saved, backfill only probes for the archive's return.
 constexpr Duration kMaxSaveInterval = 2500ms;
 constexpr Duration kBackfillProbeInterval = 5s;
+// After about 35 s with hardly any spare capacity, backfill continues one block at a time, in the lowest queue class.
+constexpr Duration kBusyMemory = 15s;
+constexpr double kStarvedBusyShare = 0.9;
 
 }  // namespace
 
@@ -97,6 +100,10 @@ void RateController::set_conditions(MonotonicTime now, const Conditions& conditi
   rank_phase_ = std::fmod(rank_phase_ + elapsed_s / to_seconds(kRotationPeriod), 1);
   shed_share_ = std::lerp(is_shedding_ ? 1.0 : 0.0, shed_share_, std::exp(-elapsed_s / to_seconds(kShedMemory)));
   mean_load_cost_ = std::lerp(conditions.load_cost, mean_load_cost_, std::exp(-elapsed_s / to_seconds(kLoadMemory)));
+  const bool is_busy = conditions.is_connected && !has_spare_capacity();
+  // One call says nothing about a long time before it.
+  busy_share_ =
+      std::lerp(is_busy ? 1.0 : 0.0, busy_share_, std::exp(-std::min(elapsed_s, 1.0) / to_seconds(kBusyMemory)));
   // Without link retries, a lost confirmation is the usual cause, and predicts no loss.
   if (conditions.has_overdue_block && has_reliable_feedback_) overdue_time_ = now;
   if (conditions.load_cost < kIdleCost) idle_time_ = now;
@@ -129,6 +136,7 @@ bool RateController::draw_cpu_shedding(bool is_keyframe) {
 }
 
 RateController::Admission RateController::admit_main_frame(MonotonicTime now, bool is_keyframe) {
+  if (!is_shedding_ || is_keyframe) shed_decision_time_ = now;
   if (!is_shedding_) {
     const bool is_overloaded = is_saturated() && shed_share_ > kMinShedShare;
     const Duration shed_delay =
@@ -195,22 +203,31 @@ bool RateController::may_repair(bool is_small) const {
   return is_repair_enabled_ && (!is_congested() || (is_small && !is_shedding_));
 }
 
-bool RateController::poll_backfill(MonotonicTime now) {
+bool RateController::has_spare_capacity() const {
+  // Only a keyframe ends shedding, so the state says nothing about the route once the source has stopped sending those.
+  const bool has_shed_recently = is_shedding_ && conditions_time_ - shed_decision_time_ < kMaxKeyframeInterval;
+  const bool has_late_block =
+      conditions_.has_overdue_block && conditions_.confirmation_wait >= conditions_.confirmation_timeout;
+  return conditions_.price <= kMaxSparePrice && conditions_.cpu_delay <= kFreeCpuDelay && !has_shed_recently &&
+         !has_late_block;
+}
+
+bool RateController::poll_backfill(MonotonicTime now, bool has_pending_attempt) {
   while (backfill_debt_bytes_ > 0 && now >= backfill_deadline_) repay_backfill_debt(backfill_deadline_);
   if (now < backfill_deadline_) return false;
   backfill_deadline_ = now + kBackfillPollInterval;
-  const bool has_spare_capacity = conditions_.price <= kMaxSparePrice && conditions_.cpu_delay <= kFreeCpuDelay &&
-                                  !is_shedding_ && !conditions_.has_overdue_block;
-  return conditions_.is_connected && has_spare_capacity &&
+  const bool is_starved = busy_share_ > kStarvedBusyShare && !has_pending_attempt;
+  return conditions_.is_connected && (has_spare_capacity() || is_starved) &&
          (now - save_time_ < kMaxSaveInterval || now - backfill_time_ >= kBackfillProbeInterval);
 }
 
-double RateController::get_max_backfill_rate() const {
-  return std::max(conditions_.bytes_per_second, kMinBackfillBytesPerSecond);
+double RateController::compute_backfill_rate(double pressure) const {
+  return std::min(std::exp(-pressure) * std::max(conditions_.bytes_per_second, kMinBackfillBytesPerSecond),
+                  backfill_rate_limit_);
 }
 
-Duration RateController::compute_backfill_window(std::size_t media_size) const {
-  return std::max(0us, from_seconds(static_cast<double>(media_size) / get_max_backfill_rate()) - kLiveDeadline / 2);
+Duration RateController::compute_backfill_window(std::size_t size_bytes) const {
+  return std::max(0us, from_seconds(static_cast<double>(size_bytes) / get_max_backfill_rate()) - kLiveDeadline / 2);
 }
 
 void RateController::record_backfill(MonotonicTime start_time, std::size_t sent_bytes) {
@@ -220,7 +237,9 @@ void RateController::record_backfill(MonotonicTime start_time, std::size_t sent_
 }
 
 void RateController::repay_backfill_debt(MonotonicTime start_time) {
-  const double bytes_per_second = std::exp(-conditions_.load_cost / kBackfillCostScale) * get_max_backfill_rate();
+  const double cpu_pressure =
+      to_seconds(std::max(0us, conditions_.cpu_delay - kFreeCpuDelay)) / to_seconds(kCpuDelayUnit);
+  const double bytes_per_second = compute_backfill_rate(conditions_.load_cost / kBackfillCostScale + cpu_pressure);
   const double duration_s = backfill_debt_bytes_ / bytes_per_second;
   backfill_deadline_ = start_time + from_seconds(std::min(duration_s, kMaxBackfillRateAgeSeconds));
   backfill_debt_bytes_ -= kMaxBackfillRateAgeSeconds * bytes_per_second;

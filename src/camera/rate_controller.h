@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <optional>
 
 #include "camera/coding_plan.h"
@@ -40,8 +41,9 @@ class RateController {
     Duration gop_duration{};
     // A block of the main stream has not been confirmed in time.
     bool has_overdue_block = false;
-    // LiveSender::get_confirmation_wait() of the main stream.
+    // LiveSender::get_confirmation_wait() and get_confirmation_timeout() of the main stream.
     Duration confirmation_wait{};
+    Duration confirmation_timeout{};
   };
   enum class Admission { kShed, kSend, kSendEssential };
 
@@ -72,9 +74,13 @@ class RateController {
   [[nodiscard]] bool may_repair(bool is_small) const;
 
   // Returns whether a backfill block may be sent now. If not, call again at get_backfill_deadline().
-  bool poll_backfill(MonotonicTime now);
+  // `has_pending_attempt` tells that an earlier block has neither been saved nor timed out.
+  bool poll_backfill(MonotonicTime now, bool has_pending_attempt = false);
+  void set_backfill_rate_limit(double bytes_per_second) { backfill_rate_limit_ = bytes_per_second; }
+  // In bytes per second, on an idle route.
+  [[nodiscard]] double get_max_backfill_rate() const { return compute_backfill_rate(0); }
   // Spreads a block that is much larger than the video's, since its last packets would otherwise expire in a queue.
-  [[nodiscard]] Duration compute_backfill_window(std::size_t media_size) const;
+  [[nodiscard]] Duration compute_backfill_window(std::size_t size_bytes) const;
   void record_backfill(MonotonicTime start_time, std::size_t sent_bytes);
   void record_saved(MonotonicTime now) { save_time_ = now; }
   [[nodiscard]] MonotonicTime get_backfill_deadline() const { return backfill_deadline_; }
@@ -92,8 +98,9 @@ class RateController {
   bool draw_cpu_shedding(bool is_keyframe);
   [[nodiscard]] PacketClass make_live_class(Priority priority) const;
   bool take_essential_keyframe(MonotonicTime now);
-  // In bytes per second, on an idle route.
-  [[nodiscard]] double get_max_backfill_rate() const;
+  [[nodiscard]] bool has_spare_capacity() const;
+  // In bytes per second. Each unit of `pressure` makes it e times lower.
+  [[nodiscard]] double compute_backfill_rate(double pressure) const;
   // Pauses backfill from `start_time`, for as much of the debt as the current rate is valid for.
   void repay_backfill_debt(MonotonicTime start_time);
 
@@ -105,13 +112,17 @@ class RateController {
   Conditions conditions_;
   MonotonicTime conditions_time_ = kDistantPast;
   bool is_shedding_ = false;
+  // When a frame last started shedding or could have ended it.
+  MonotonicTime shed_decision_time_ = kDistantPast;
   // Of the recent time.
   double shed_share_ = 0;
+  double busy_share_ = 0;
   double mean_load_cost_ = 0;
   // When a block was last overdue, and the route last idle.
   MonotonicTime overdue_time_ = kDistantPast;
   MonotonicTime idle_time_ = kDistantPast;
   std::optional<MonotonicTime> essential_keyframe_time_;
+  double backfill_rate_limit_ = std::numeric_limits<double>::infinity();
   MonotonicTime backfill_deadline_ = kDistantPast;
   MonotonicTime backfill_time_ = kDistantPast;
   // Sent, and not yet paused for.

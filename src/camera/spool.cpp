@@ -214,7 +214,7 @@ void Spool::add(const Block& block, MonotonicTime retry_time) {
 bool Spool::remove_saved(const SavedRange& range) {
   const std::size_t previous_count = entries_.size();
   auto position = entries_.lower_bound(range.first);
-  while (position != entries_.end() && position->first.to_number() - range.first.to_number() < range.block_count) {
+  while (position != entries_.end() && range.contains(position->first)) {
     position = erase(position);
   }
   return entries_.size() < previous_count;
@@ -260,6 +260,10 @@ std::optional<Block> Spool::take_due_block(MonotonicTime now, MonotonicTime retr
   block->header.capture_utc += grant->utc_offset;
   if (!std::exchange(position->second.was_taken, true) && on_numbered_) on_numbered_(*block);
   return block;
+}
+
+void Spool::set_retry_time(BlockId block, MonotonicTime retry_time) {
+  if (const auto position = entries_.find(block); position != entries_.end()) position->second.retry_time = retry_time;
 }
 
 bool Spool::write_block(Entries::iterator position, bool must_wait) {

@@ -58,6 +58,7 @@ class Spool {
   // A block whose retry time has come. It is next due at `retry_time`. Calls alternate between a round-robin cursor and
   // the oldest block, so that blocks that are never saved cannot starve the others.
   std::optional<Block> take_due_block(MonotonicTime now, MonotonicTime retry_time);
+  void set_retry_time(BlockId block, MonotonicTime retry_time);
 
   // The disk space that the blocks take, or would take.
   [[nodiscard]] std::uint64_t get_size_bytes() const { return size_bytes_; }

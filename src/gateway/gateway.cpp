@@ -46,6 +46,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
                     router.send({Role::kGateway, peer}, std::move(message));
                   }}),
         context_(context),
+        placement_(config.archive_count, config.placement),
         gateway_count_(config.gateway_count) {}
 
   MonotonicTime poll(MonotonicTime now) {
@@ -61,7 +62,9 @@ class Gateway::Implementation final : private PeerRouter::Listener,
       next_peer_tick_time_ = now + PeerMonitor::kInterval;
       connections.send_peer_heartbeats(now, /*is_urgent=*/monitor.take_new_suspicion());
       router.send_probes(now);
-      update_clock(now);
+      const std::vector<ArchiveHealth> archives = archive->get_health(now);
+      update_clock(now, archives);
+      update_quorums(archives);
       hub.poll(now);
     }
     connections.send_acks(now);
@@ -100,6 +103,8 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   ConnectionTable connections;
   SteeringRouter steering;
   std::set<CameraId> cameras;
+  // As the receiver was last told. Empty if it must be told again.
+  std::optional<std::set<archive::ArchiveId>> writable_archives;
   PeerExtension* peer_extension = nullptr;
   bool is_ready = false;
 
@@ -168,12 +173,28 @@ class Gateway::Implementation final : private PeerRouter::Listener,
     receiver->observe_epoch(camera, epoch);
   }
 
-  void update_clock(MonotonicTime now) {
-    for (const ArchiveHealth& health : archive->get_health(now)) {
+  void update_clock(MonotonicTime now, const std::vector<ArchiveHealth>& archives) {
+    for (const ArchiveHealth& health : archives) {
       if (health.utc) clock.add_vote(health.node, now, *health.utc);
     }
     clock.count_votes(now);
     receiver->set_clock_confirmed(clock.is_confirmed());
+  }
+
+  void update_quorums(const std::vector<ArchiveHealth>& archives) {
+    std::set<archive::ArchiveId> nodes;
+    for (const ArchiveHealth& health : archives) {
+      if (health.is_reachable && health.is_writable) nodes.insert(health.node.index);
+    }
+    if (std::exchange(writable_archives, nodes) == nodes) return;
+    const auto is_writable = [&](archive::ArchiveId node) { return nodes.contains(node); };
+    std::set<CameraId> cameras_without_quorum;
+    for (const CameraId camera : cameras) {
+      if (std::ranges::count_if(placement_.list_replicas(camera), is_writable) < placement_.get_quorum_size()) {
+        cameras_without_quorum.insert(camera);
+      }
+    }
+    receiver->set_cameras_without_quorum(cameras_without_quorum);
   }
 
   void dial_peers() {
@@ -189,6 +210,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   }
 
   NodeContext context_;
+  archive::Placement placement_;
   std::uint32_t gateway_count_;
   bool has_dialed_ = false;
   MonotonicTime next_peer_tick_time_ = kDistantPast;
@@ -227,6 +249,7 @@ void Gateway::set_camera_keys(MonotonicTime now, const std::map<CameraId, Key>& 
   implementation_->connections.set_camera_count(camera_keys.size());
   implementation_->steering.set_camera_keys(camera_keys);
   implementation_->cameras.clear();
+  implementation_->writable_archives.reset();
   for (const auto& [camera, key] : camera_keys) {
     implementation_->cameras.insert(camera);
     implementation_->hub.update_watched(now, camera);

@@ -14,7 +14,7 @@ enum class Isolation : std::uint8_t { kNone, kMinority, kOffline };
 
 // The [protocol] table of a scenario or of a node's configuration.
 struct ProtocolOptions {
-  // -1 retries until the frame's deadline. 0 disables every retransmission, backfill included.
+  // -1 retries until the frame's deadline. 0 disables every retransmission of live video.
   int link_retry_limit = -1;
   // The table's other keys, with their values as text: switches between measured alternatives.
   std::map<std::string, std::string> switches;

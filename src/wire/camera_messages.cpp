@@ -125,7 +125,7 @@ Bytes encode_feedback(const FeedbackMessage& feedback) {
   ByteWriter writer(plaintext);
   writer.write(pack_flags(feedback.watcher_count > 0, feedback.has_clock_bound, feedback.is_disk_outdated,
                           feedback.is_pinned.has_value(), feedback.is_pinned.value_or(false),
-                          feedback.is_substream_requested, feedback.is_utc_confirmed));
+                          feedback.is_substream_requested, feedback.is_utc_confirmed, feedback.lacks_archive_quorum));
   writer.write(feedback.status_counter);
   writer.write(feedback.granted_epoch);
   writer.write_time(feedback.gateway_time);
@@ -169,6 +169,7 @@ std::optional<FeedbackMessage> decode_feedback(ByteView plaintext) {
   if (test_flag(flags, 3)) feedback.is_pinned = test_flag(flags, 4);
   feedback.is_substream_requested = test_flag(flags, 5);
   feedback.is_utc_confirmed = test_flag(flags, 6);
+  feedback.lacks_archive_quorum = test_flag(flags, 7);
   for (const StreamKind stream : kStreamKinds) {
     Confirmations& confirmations = feedback.confirmations[stream];
     confirmations = {reader.read<std::uint32_t>(), reader.read<std::uint32_t>()};

@@ -112,6 +112,8 @@ struct OverdueBlock {
 struct SavedRange {
   BlockId first;
   std::uint32_t block_count = 0;
+
+  [[nodiscard]] bool contains(BlockId block) const { return block.to_number() - first.to_number() < block_count; }
 };
 
 inline constexpr std::size_t kMaxReceptionReports = 8;
@@ -141,6 +143,8 @@ struct FeedbackMessage {
   std::vector<OverdueBlock> overdue_blocks;
   // Most wired nodes have agreed with `gateway_utc`.
   bool is_utc_confirmed = false;
+  // The gateway reaches too few writable archive nodes to save this camera's blocks.
+  bool lacks_archive_quorum = false;
 };
 
 Bytes encode_feedback(const FeedbackMessage& feedback);

@@ -270,6 +270,27 @@ int count_backfilled_blocks(const Conditions& conditions, bool is_saving = true)
   return count;
 }
 
+TEST(RateControllerTest, BackfillResumesIfNoKeyframeEndsTheShedding) {
+  for (const bool is_source_silent : {true, false}) {
+    RateController controller({}, 1);
+    ASSERT_EQ(admit_frame(controller, make_failing_conditions(), false), Admission::kShed);
+    for (const Duration elapsed : {1s, 6s}) {
+      controller.set_conditions(kNow + elapsed, make_conditions(0ms));
+      if (!is_source_silent) controller.admit_main_frame(kNow + elapsed, false);
+      EXPECT_EQ(controller.poll_backfill(kNow + elapsed), elapsed == 6s);
+    }
+  }
+}
+
+TEST(RateControllerTest, BackfillContinuesOneBlockAtATimeOnARouteThatStaysBusy) {
+  for (const Conditions& conditions : {make_conditions(50ms), Conditions{.cpu_delay = 30ms, .is_connected = true}}) {
+    RateController controller({}, 1);
+    for (MonotonicTime now = kNow; now <= kNow + 40s; now += 100ms) controller.set_conditions(now, conditions);
+    EXPECT_FALSE(controller.poll_backfill(kNow + 40s, /*has_pending_attempt=*/true));
+    EXPECT_TRUE(controller.poll_backfill(kNow + 41s, /*has_pending_attempt=*/false));
+  }
+}
+
 TEST(RateControllerTest, BackfillUsesOnlySpareAirtimeAndProbesWhileNothingIsSaved) {
   Conditions conditions = make_conditions(0ms);
   EXPECT_EQ(count_backfilled_blocks(conditions), 80);

@@ -93,6 +93,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
   }
 
   void set_clock_confirmed(bool is_confirmed) override { is_clock_confirmed_ = is_confirmed; }
+  void set_cameras_without_quorum(const std::set<CameraId>& cameras) override { cameras_without_quorum_ = cameras; }
   void enable_epoch_grants() override { are_grants_enabled_ = true; }
   void retract_gateway(MonotonicTime /*now*/, GatewayId gateway) override { mesh_.retract_gateway(gateway); }
   void set_isolation(MonotonicTime /*now*/, Isolation isolation) override {
@@ -238,6 +239,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     feedback.gateway_time = now;
     feedback.gateway_utc = context_.wall_clock->get_utc(now);
     feedback.is_utc_confirmed = is_clock_reliable(now);
+    feedback.lacks_archive_quorum = cameras_without_quorum_.contains(id);
     feedback.watcher_count = static_cast<std::uint8_t>(std::min(camera.watcher_count, kMaxWatcherCount));
     feedback.is_substream_requested = camera.is_substream_requested;
     feedback.is_pinned = camera.is_pinned;
@@ -280,6 +282,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
   std::vector<bool> needs_early_frames_;
   bool are_grants_enabled_ = false;
   bool is_clock_confirmed_ = true;
+  std::set<CameraId> cameras_without_quorum_;
   Isolation isolation_ = Isolation::kNone;
   std::uint64_t feedback_counter_ = 0;
   MonotonicTime sweep_time_ = kDistantPast;

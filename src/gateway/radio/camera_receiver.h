@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "core/node.h"
@@ -77,6 +78,8 @@ class CameraReceiver : public Node {
   virtual void observe_epoch(CameraId camera, std::uint32_t epoch) = 0;
   // Whether most wired nodes have agreed with context.wall_clock. Initially true.
   virtual void set_clock_confirmed(bool /*is_confirmed*/) {}
+  // The cameras of which this gateway reaches too few writable archive nodes to save a block. Initially none.
+  virtual void set_cameras_without_quorum(const std::set<CameraId>& /*cameras*/) {}
   // Handshakes wait for this call. Make it once the epochs of reachable peers are known, or after a timeout.
   virtual void enable_epoch_grants() = 0;
 

@@ -176,6 +176,9 @@ class ProtocolSide final : public ThreadedReceiver {
   void set_clock_confirmed(bool is_confirmed) override {
     call_receiver(&CameraReceiver::set_clock_confirmed, is_confirmed);
   }
+  void set_cameras_without_quorum(const std::set<CameraId>& cameras) override {
+    call_receiver(&CameraReceiver::set_cameras_without_quorum, cameras);
+  }
   void enable_epoch_grants() override { call_receiver(&CameraReceiver::enable_epoch_grants); }
   void retract_gateway(MonotonicTime /*now*/, GatewayId gateway) override {
     call_receiver(&CameraReceiver::retract_gateway, gateway);

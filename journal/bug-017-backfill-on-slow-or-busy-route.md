@@ -1,0 +1,15 @@
+# Backfill never saved a large block over a slow route
+
+- **Found by** a model that tested the camera node. The audit had shown the starvation under load.
+- **Symptom.** Over 400 kbit/s, no block above about 65 kB was saved in 110 s.
+- **Cause.** A block was paced for at least 100 kB/s, so its last packets expired in every attempt. Separately, a price over 15 ms or
+  a CPU delay over 20 ms stopped backfill for as long as it lasted.
+- **Fix.** `BackfillRateLimit` halves the rate after an attempt that was not saved although the gateway had an archive quorum, and raises
+  it after one that was. The retry delay counts from the attempt's end. The pacing interval grows with the window, since 33 ms
+  could not send less than half a symbol per interval. After about 35 s without spare capacity, backfill sends one block at a time.
+- **What failed.** Multiplying the limit by the load factor counted a slow route twice: at 120 kbit/s, two of an outage's
+  blocks were still unsaved after 400 s. The lower of the two rates applies now, and they were saved after 350 s.
+- **Tests.** `Backfill.SavesKeyframeBlocksOverARouteFarSlowerThanTheVideoWas` and
+  `RateControllerTest.BackfillContinuesOneBlockAtATimeOnARouteThatStaysBusy`.
+- **Cost.** A failed attempt is wasted whole, so a very slow route is used far below its rate. A route that has no airtime left
+  beside live video still cannot drain a spool.

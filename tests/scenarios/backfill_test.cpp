@@ -1,0 +1,58 @@
+// Conditions under which spooled footage must still reach the archive.
+#include "scenarios/scenario_run.h"
+
+namespace ridgeline {
+namespace {
+
+std::string make_chain(int hop_count, int duration_s, int drain_s) {
+  return fmt::format(R"(
+      duration_s = {}
+      drain_s = {}
+      topology = {{layout = "chain", hop_count = {}, camera_count = 1}}
+      radio.loss = [0.05, 0.05]
+      viewers.count = 0
+      )",
+                     duration_s, drain_s, hop_count);
+}
+
+// The source of camera 0 delivers next to nothing from `start_s` on.
+std::string make_source_failure(double start_s) {
+  return make_event("slow_source", "camera:0", start_s, "speed = 0.001\nbuffer_s = 600");
+}
+
+TEST(Backfill, SavesAnOutageOverARouteWithALongDelay) {
+  const ScenarioRun run(make_chain(15, 20, 15) + make_event("isolate_radio", "camera:0", 2, "duration_s = 10"),
+                        {"radio.hop_delay_ms=30", "video.bitrate_kbit_s=500"});
+  EXPECT_EQ(run.get_figure("/saved_ratio"), 1);
+}
+
+TEST(Backfill, SavesKeyframeBlocksOverARouteFarSlowerThanTheVideoWas) {
+  for (const auto& [factor, drain_s] : {std::pair{0.007, 200}, {0.002, 900}}) {
+    SCOPED_TRACE(factor);
+    const ScenarioRun run(make_chain(3, 6, drain_s) + make_event("isolate_radio", "camera:0", 1, "duration_s = 6") +
+                              make_source_failure(5) +
+                              make_event("throttle", "all_relays", 6, fmt::format("factor = {}", factor)),
+                          {"video.substream_ratio=0"});
+    EXPECT_EQ(run.get_figure("/saved_ratio"), 1);
+  }
+}
+
+TEST(Backfill, SavesAnOutageWithoutLinkRetries) {
+  const ScenarioRun run(make_chain(3, 12, 40) + make_event("isolate_radio", "camera:0", 2, "duration_s = 8"),
+                        {"protocol.link_retry_limit=0"});
+  EXPECT_EQ(run.get_figure("/saved_ratio"), 1);
+}
+
+TEST(Backfill, MovesCamerasOffAGatewayThatReachesItsPeerButNoArchiveQuorum) {
+  for (const char* gateway : {"gateway:0", "gateway:1"}) {
+    SCOPED_TRACE(gateway);
+    const ScenarioRun run(kSmallValley + make_event("partition", gateway, 1, "peer = 'archive:0'") +
+                              make_event("partition", gateway, 1, "peer = 'archive:1'"),
+                          {"drain_s=17"});
+    EXPECT_EQ(run.get_figure("/saved_ratio"), 1);
+    EXPECT_GE(run.get_figure("/on_time_ratio"), 0.99);
+  }
+}
+
+}  // namespace
+}  // namespace ridgeline
