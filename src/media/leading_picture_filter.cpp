@@ -6,7 +6,7 @@ namespace ridgeline {
 
 bool LeadingPictureFilter::filter_frame(VideoFrame& frame) {
   if (!std::exchange(is_resuming_, false)) {
-    if (keyframe_ticks_ && frame.presentation_ticks < *keyframe_ticks_) return false;
+    if (is_leading(frame.presentation_ticks)) return false;
     keyframe_ticks_.reset();
     return true;
   }

@@ -14,6 +14,10 @@ class LeadingPictureFilter {
   void resume() { is_resuming_ = true; }
   // Returns false if `frame` must be dropped. Relabels an H.265 keyframe after a gap, so that it resets the decoder.
   [[nodiscard]] bool filter_frame(VideoFrame& frame);
+  // Whether filter_frame() would now drop a frame that is displayed at `presentation_ticks`.
+  [[nodiscard]] bool is_leading(std::int64_t presentation_ticks) const {
+    return keyframe_ticks_ && presentation_ticks < *keyframe_ticks_;
+  }
   // Filters the `frames` of a camera's next block, and resumes if that does not continue the previous one.
   void filter_block(const BlockHeader& header, std::vector<VideoFrame>& frames);
 

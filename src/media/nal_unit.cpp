@@ -9,56 +9,6 @@ namespace {
 
 constexpr std::array<std::uint8_t, 3> kStartCode = {0, 0, 1};
 
-// Reads a NAL unit's bits, without its emulation prevention bytes. A read past the end clears is_valid().
-class BitReader {
- public:
-  explicit BitReader(ByteView nal_unit) : bytes_(nal_unit) {}
-
-  // Returns the last 32 of the `bit_count` bits.
-  std::uint32_t read_bits(std::size_t bit_count) {
-    std::uint32_t value = 0;
-    for (; bit_count > 0; --bit_count) {
-      if (remaining_bit_count_ == 0) load_byte();
-      value = value << 1 | (recent_bytes_ >> --remaining_bit_count_ & 1);
-    }
-    return value;
-  }
-  std::uint32_t read_exp_golomb() {
-    std::size_t zero_count = 0;
-    while (read_bits(1) == 0 && bytes_.require(zero_count < 31)) ++zero_count;
-    return (1U << zero_count) - 1 + read_bits(zero_count);
-  }
-  [[nodiscard]] bool is_valid() const { return bytes_.is_valid(); }
-
- private:
-  void load_byte() {
-    const auto shift_in_byte = [this] { recent_bytes_ = recent_bytes_ << 8 | bytes_.read<std::uint8_t>(); };
-    shift_in_byte();
-    if ((recent_bytes_ & 0xFFFFFF) == 3) shift_in_byte();
-    remaining_bit_count_ = 8;
-  }
-
-  ByteReader bytes_;
-  std::uint32_t recent_bytes_ = 0xFFFFFFFF;
-  int remaining_bit_count_ = 0;
-};
-
-// Skips from the end of the NAL unit header to sps_seq_parameter_set_id (H.265 7.3.2.2 and 7.3.3).
-void skip_h265_sps_prefix(BitReader& reader) {
-  constexpr std::size_t kProfileBits = 88;
-  constexpr std::size_t kLevelBits = 8;
-  reader.read_bits(4);  // sps_video_parameter_set_id
-  const std::uint32_t sub_layer_count = reader.read_bits(3);
-  reader.read_bits(1 + kProfileBits + kLevelBits);
-  if (sub_layer_count == 0) return;
-  std::size_t sub_layer_bits = 0;
-  for (std::uint32_t index = 0; index < sub_layer_count; ++index) {
-    sub_layer_bits += reader.read_bits(1) * kProfileBits;
-    sub_layer_bits += reader.read_bits(1) * kLevelBits;
-  }
-  reader.read_bits(2 * (8 - sub_layer_count) + sub_layer_bits);
-}
-
 // H.264 table 7-1.
 NalKind classify_h264_type(unsigned type) {
   if (type >= 1 && type <= 4) return NalKind::kOtherSlice;
@@ -98,6 +48,22 @@ std::size_t read_big_endian(ByteReader& reader, std::size_t size_bytes) {
   std::size_t value = 0;
   for (const std::uint8_t byte : reader.read_bytes(size_bytes)) value = value << 8 | byte;
   return value;
+}
+
+std::uint32_t skip_h265_sps_prefix(BitReader& reader) {
+  constexpr std::size_t kProfileBits = 88;
+  constexpr std::size_t kLevelBits = 8;
+  reader.read_bits(4);  // sps_video_parameter_set_id
+  const std::uint32_t sub_layer_count = reader.read_bits(3);
+  reader.read_bits(1 + kProfileBits + kLevelBits);
+  if (sub_layer_count == 0) return 0;
+  std::size_t sub_layer_bits = 0;
+  for (std::uint32_t index = 0; index < sub_layer_count; ++index) {
+    sub_layer_bits += reader.read_bits(1) * kProfileBits;
+    sub_layer_bits += reader.read_bits(1) * kLevelBits;
+  }
+  reader.read_bits(2 * (8 - sub_layer_count) + sub_layer_bits);
+  return sub_layer_count;
 }
 
 NalKind classify_nal_unit(Codec codec, ByteView nal_unit) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/byte_io.h"
+#include "media/bit_reader.h"
 #include "media/video_source.h"
 
 namespace ridgeline {
@@ -29,6 +30,9 @@ constexpr bool is_slice(NalKind kind) { return kind >= NalKind::kIdrSlice && kin
 constexpr std::size_t get_nal_header_size(Codec codec) { return codec == Codec::kH264 ? 1 : 2; }
 
 std::size_t read_big_endian(ByteReader& reader, std::size_t size_bytes);
+// Skips from the end of the NAL unit header to sps_seq_parameter_set_id (H.265 7.3.2.2 and 7.3.3). Returns
+// sps_max_sub_layers_minus1.
+std::uint32_t skip_h265_sps_prefix(BitReader& reader);
 
 // In this file a `nal_unit` is not empty and has no start code.
 NalKind classify_nal_unit(Codec codec, ByteView nal_unit);

@@ -4,107 +4,135 @@
 #include <cmath>
 #include <vector>
 
+#include "media/source_clock_limits.h"
 #include "media/video_source.h"
 
 namespace ridgeline {
+
+using namespace source_clock;
+
 namespace {
 
 // A larger step between two frames of a file is a jump of the recorder's clock.
 constexpr Duration kMaxFileStep = 10s;
-// A timestamp that would date a frame this long after its arrival has jumped.
-constexpr Duration kMaxLead = 1s;
+// A backlog of unknown age can hold a step this much larger than kMaxLead.
+constexpr Duration kMaxBacklogStep = 1s;
 // Two ticks, so that rounding keeps decode_ticks increasing.
 constexpr Duration kMinCaptureStep = 23us;
 constexpr Duration kMaxJitter = kMinHoleDuration / 2;
 
-// The drift of the source's clock that is assumed without evidence, and with a prompt reply.
+// The drift of the source's clock that is assumed without evidence.
 constexpr double kCrystalDrift = 200e-6;
-constexpr double kConfirmedDrift = 0.02;
-// A camera that stamps one frame rate and sends another is off by at least 30 / 25. A prompt reply proves only that
-// the connection is empty, so a smaller error could as well be a queue inside the camera.
-constexpr double kMinSlowScale = 1.17;
 constexpr double kMaxFastScale = 0.93;
-constexpr double kScaleTolerance = 0.04;
+constexpr double kMaxDrainedScale = 1.5;
 
 constexpr std::size_t kMinWindowFrameCount = 6;
 constexpr std::size_t kMaxWindowFrameCount = 500;
 // One frame in this many may be early, and one late, such as a keyframe.
 constexpr std::size_t kFramesPerOutlier = 8;
 
-constexpr Duration kMinProbedDelay = 200ms;
-constexpr Duration kMaxPromptRoundTrip = 60ms;
-constexpr Duration kReplyValidity = 1s;
+// A catch-up has ended once the frames gain less than kMinGain within the settling duration.
+constexpr Duration kMinGain = 30ms;
+constexpr Duration kMinSettlingDuration = 400ms;
+constexpr Duration kMaxSettlingDuration = 1s;
+// Frames that are faster than real time for longer than this have fast timestamps.
+constexpr Duration kMaxCatchUpDuration = 5s;
+// Covers the longer window, also at 1 frame per second, and ends before kProgressTimeout.
+constexpr Duration kMaxStartHoldDuration = 7s;
+// Covers one interval between sender reports of 10 s, or two of 5 s.
+constexpr Duration kMaxRateHoldDuration = 12s;
+
 constexpr Duration kMaxSteadyDelay = 500ms;
-constexpr Duration kMinProgress = 100ms;
-// Long enough for two sender reports, which are usually 5 s apart. One that precedes the first frame is unusable.
+// Long enough for two sender reports, which are usually 5 s apart.
 constexpr Duration kProgressTimeout = 10500ms;
-
-Duration scale_duration(Duration duration, double scale) { return std::chrono::round<Duration>(duration * scale); }
-
-double divide_durations(Duration numerator, Duration denominator) {
-  return to_seconds(numerator) / to_seconds(std::max<Duration>(denominator, 1us));
-}
+// In that time. A slower catch-up takes minutes, and a new connection gives live video sooner.
+constexpr Duration kMinCatchUp = 300ms;
+// While a pair of rarer reports may still explain the delay.
+constexpr Duration kRateTimeout = 70s;
+// The timeout doubles this often while new connections have the same delay.
+constexpr int kMaxBackoffCount = 6;
 
 }  // namespace
 
-FrameTimes SourceClock::date_frame(const SourceTiming& timing) {
-  if (!timing.arrival_time) {
-    const FrameTimestamps timestamps = timeline_.append_frame(timing, to_ticks(kMaxFileStep));
-    return {MonotonicTime{from_ticks(timestamps.decode_ticks)}, from_ticks(timeline_.get_frame_interval_ticks()),
-            timestamps};
-  }
+UndatedFrame SourceClock::add_frame(const SourceTiming& timing) {
+  const FrameTimestamps source = timeline_.append_frame(
+      timing, timing.arrival_time ? compute_max_step_ticks(*timing.arrival_time) : to_ticks(kMaxFileStep));
+  const UndatedFrame frame{source, timeline_.get_frame_interval_ticks(), timing.is_idr, timing.arrival_time};
+  if (!timing.arrival_time) return frame;
 
-  const FrameTimestamps source = timeline_.append_frame(timing, compute_max_step_ticks(*timing.arrival_time));
-  const Duration source_time = from_ticks(source.decode_ticks);
-  std::optional<Duration> source_step;
-  if (!stream_.recent.samples.empty()) source_step = source_time - stream_.recent.samples.back().source_time;
-  if (timing.presentation_ticks) stream_.source_offset_ticks = source.presentation_ticks - *timing.presentation_ticks;
-  add_sample(*timing.arrival_time, source_time);
-  Duration refuted_delay{};
+  add_sample(*timing.arrival_time, from_ticks(source.decode_ticks));
+  if (timing.presentation_ticks) {
+    for (const ClockReading& reading : std::exchange(stream_.pending_readings, {})) {
+      const Duration frame_lead = from_ticks(*timing.presentation_ticks - reading.source_ticks);
+      apply_reading(reading, frame_lead, from_ticks(source.decode_ticks) - frame_lead);
+    }
+  }
   if (stream_.recent.is_full()) {
-    refuted_delay = verify_assumed_delay();
+    verify_assumed_delay();
     update_scale();
   }
+  check_slow_rate();
   check_progress();
+  return frame;
+}
 
-  const MonotonicTime capture_time = advance_capture_time(source_step, refuted_delay);
+MonotonicTime SourceClock::get_hold_deadline() const {
+  if (stream_.recent.samples.empty()) return kDistantPast;
+  MonotonicTime deadline = is_start_uncertain() ? stream_.start_hold_deadline : kDistantPast;
+  if (const std::optional<CatchUp>& catch_up = stream_.catch_up) {
+    // Silence does not show that a backlog has ended.
+    const bool has_backlog = compute_gain(catch_up->first, catch_up->leader) >= kMaxSteadyDelay;
+    deadline = std::max(deadline, has_backlog ? catch_up->first.arrival_time + kMaxCatchUpDuration
+                                              : catch_up->leader.arrival_time + get_settling_duration());
+  }
+  if (stream_.slow_rate_time && expects_reading()) {
+    deadline = std::max(deadline, *stream_.slow_rate_time + kMaxRateHoldDuration);
+  }
+  // Dates cannot go back. Frames that are known to be older than the last date must not pass as live with it.
+  if (stream_.dated_source_time && estimate_next_capture_time() + kMaxSteadyDelay < capture_time_) {
+    deadline = std::max(deadline, capture_time_ + kLiveDeadline);
+  }
+  return deadline;
+}
+
+MonotonicTime SourceClock::estimate_capture_time(const UndatedFrame& frame) const {
+  const Sample& last = stream_.recent.samples.back();
+  const Duration age = scale_duration(last.source_time - from_ticks(frame.timestamps.decode_ticks), stream_.scale);
+  return std::min(frame.arrival_time.value(), last.arrival_time - last.delay - age);
+}
+
+MonotonicTime SourceClock::estimate_next_capture_time() const {
+  if (stream_.recent.samples.empty()) return kDistantPast;
+  return stream_.recent.samples.back().arrival_time - get_delay() +
+         scale_duration(from_ticks(timeline_.get_frame_interval_ticks()), stream_.scale);
+}
+
+FrameTimes SourceClock::assign_times(const UndatedFrame& frame) {
+  const FrameTimestamps& source = frame.timestamps;
+  if (!frame.arrival_time) {
+    return {MonotonicTime{from_ticks(source.decode_ticks)}, from_ticks(frame.interval_ticks), source};
+  }
+  const bool starts_sequence = frame.is_idr || !stream_.dated_source_time;
+  const MonotonicTime capture_time = advance_capture_time(frame);
   if (!origin_) origin_ = capture_time;
   const std::int64_t decode_ticks = to_ticks(capture_time - *origin_);
   const auto reorder_ticks = static_cast<double>(source.presentation_ticks - source.decode_ticks);
+  std::int64_t presentation_ticks = decode_ticks + std::llround(reorder_ticks * stream_.scale);
+  if (starts_sequence) {
+    presentation_shift_ticks_ = std::max<std::int64_t>(max_presentation_ticks_ + 1 - presentation_ticks, 0);
+  }
+  presentation_ticks += presentation_shift_ticks_;
+  max_presentation_ticks_ = std::max(max_presentation_ticks_, presentation_ticks);
   return {capture_time,
-          scale_duration(from_ticks(timeline_.get_frame_interval_ticks()), stream_.scale),
-          {decode_ticks, decode_ticks + std::llround(reorder_ticks * stream_.scale), source.jump_ticks}};
+          scale_duration(from_ticks(frame.interval_ticks), stream_.scale),
+          {decode_ticks, presentation_ticks, source.jump_ticks}};
 }
 
 void SourceClock::restart() {
-  timeline_.restart();
+  // A live stream is dated by its own arrivals, and must not inherit another frame rate's reorder delay.
+  stream_.recent.samples.empty() ? timeline_.restart() : timeline_.reset();
+  late_stream_count_ = stream_.needs_reconnection ? std::min(late_stream_count_ + 1, kMaxBackoffCount) : 0;
   stream_ = {};
-}
-
-void SourceClock::add_sender_report(std::int64_t source_ticks, Duration sender_time) {
-  has_sender_reports_ = true;
-  if (stream_.recent.samples.empty()) return;
-  const Duration source_time = from_ticks(source_ticks + stream_.source_offset_ticks);
-  if (!stream_.last_report) {
-    stream_.last_report = {source_time, sender_time,
-                           stream_.recent.samples.back().source_time - stream_.start_source_time};
-    return;
-  }
-  if (std::chrono::abs(sender_time - stream_.last_report->sender_time) < kMinWindowDuration) return;
-  const SenderReport previous = *std::exchange(stream_.last_report, SenderReport{source_time, sender_time});
-  const Duration source_step = source_time - previous.source_time;
-  if (source_step <= 0s || sender_time < previous.sender_time) return;
-
-  const double reported_scale = divide_durations(sender_time - previous.sender_time, source_step);
-  // The reports refute a scale that rested on prompt replies, so frames have been dated too late.
-  stream_.needs_reconnection |=
-      previous.unverified_duration > 0s && stream_.scale >= kMinSlowScale && reported_scale < 1 + kScaleTolerance;
-  // The frames must agree. A step of the camera's clock, or a report that pairs the time of sending with a queued
-  // frame, would otherwise hide a stall.
-  const double scale = std::min(reported_scale, measure_steady_scale());
-  if (scale < stream_.scale * (1 + kConfirmedDrift / 2)) return;
-  reduce_delay(scale_duration(source_step + previous.unverified_duration, scale - stream_.scale));
-  stream_.scale = scale;
 }
 
 void SourceClock::add_round_trip(Duration round_trip_time) {
@@ -113,16 +141,35 @@ void SourceClock::add_round_trip(Duration round_trip_time) {
   }
 }
 
+void SourceClock::record_pause(MonotonicTime now) {
+  if (!stream_.dated_source_time && is_start_uncertain() && !std::exchange(stream_.has_extended_hold, true)) {
+    stream_.start_hold_deadline = now + kMaxStartHoldDuration;
+  }
+}
+
 Duration SourceClock::get_assumed_delay() const { return std::min(stream_.assumed_delay, get_delay()); }
 
-bool SourceClock::is_start_uncertain() const { return get_assumed_delay() > kMaxLead; }
+bool SourceClock::is_start_uncertain() const {
+  return get_assumed_delay() > kMaxLead || (stream_.is_start_unverified && expects_reading());
+}
 
 bool SourceClock::needs_round_trip() const { return get_delay() >= kMinProbedDelay; }
+
+bool SourceClock::can_drain_backlog() const {
+  return stream_.recent.is_full() && stream_.recent.compute_mean_scale() < stream_.scale * kMaxDrainedScale;
+}
+
+bool SourceClock::is_undated_burst() const {
+  if (!stream_.catch_up || stream_.has_known_delay || stream_.dated_source_time) return false;
+  const Sample& last = stream_.recent.samples.back();
+  return 4 * (last.arrival_time - stream_.start.arrival_time) <= last.source_time - stream_.start.source_time;
+}
 
 std::int64_t SourceClock::compute_max_step_ticks(MonotonicTime arrival_time) const {
   if (stream_.recent.samples.empty()) return 0;
   const Sample& last = stream_.recent.samples.back();
-  return to_ticks(scale_duration(arrival_time - last.arrival_time + last.delay + kMaxLead, 1 / stream_.scale));
+  const Duration max_lead = kMaxLead + (stream_.catch_up ? kMaxBacklogStep : 0s);
+  return to_ticks(scale_duration(arrival_time - last.arrival_time + last.delay + max_lead, 1 / stream_.scale));
 }
 
 void SourceClock::Window::add_sample(const Sample& sample) {
@@ -174,29 +221,69 @@ bool SourceClock::Window::is_regular() const {
 
 void SourceClock::add_sample(MonotonicTime arrival_time, Duration source_time) {
   if (stream_.recent.samples.empty()) {
-    stream_.start_source_time = source_time;
     stream_.assumed_delay = arrival_time - std::min(arrival_time, stream_.earliest_start_time);
+    stream_.start = {arrival_time, source_time, stream_.assumed_delay};
+    stream_.min_delay = stream_.assumed_delay;
+    stream_.is_start_unverified = stream_.assumed_delay > kMinHeldDelay;
+    stream_.start_hold_deadline = arrival_time + kMaxStartHoldDuration;
   }
-  const Sample sample{arrival_time, source_time, compute_delay(arrival_time, source_time)};
+  const Duration delay = compute_delay(arrival_time, source_time);
+  const Sample sample{arrival_time, source_time, std::max<Duration>(delay, 0s)};
   // A stall makes the windows useless for verifying the assumed delay, so they get the time to fill again, once.
   const bool follows_stall = stream_.progress && sample.delay > get_delay() + kMaxLead;
   if (follows_stall && is_start_uncertain() && !std::exchange(stream_.has_extended_timeout, true)) {
     stream_.progress.value().arrival_time = arrival_time;
   }
+  update_catch_up(sample);
+  // The earlier frames were older than they seemed.
+  if (stream_.catch_up && delay < 0s) increase_delay(-delay);
   for (Window* window : {&stream_.recent, &stream_.history}) window->add_sample(sample);
 }
 
+// Negative if the frame arrives sooner than the earlier ones suggest.
 Duration SourceClock::compute_delay(MonotonicTime arrival_time, Duration source_time) const {
   const std::deque<Sample>& samples = stream_.recent.samples;
   if (samples.empty()) return stream_.assumed_delay;
   const Sample& first = samples.front();
   const Sample& last = samples.back();
   const double delay_slope = divide_durations(last.delay - first.delay, last.arrival_time - first.arrival_time);
-  const bool is_drift = arrival_time - stream_.prompt_reply_time < kReplyValidity && last.delay < kMaxSteadyDelay &&
-                        std::abs(delay_slope) < kScaleTolerance && stream_.recent.is_regular();
-  const Duration capture_step = scale_duration(source_time - last.source_time,
-                                               stream_.scale * (1 + (is_drift ? kConfirmedDrift : kCrystalDrift)));
-  return std::max<Duration>(last.delay + (arrival_time - last.arrival_time) - capture_step, 0s);
+  // Where the timestamps' own rate is in use, a growing delay is a queue until readings show otherwise.
+  const bool is_measurement_error =
+      stream_.scale != 1 && !stream_.rate_reading && arrival_time - stream_.prompt_reply_time < kReplyValidity &&
+      last.delay < kMaxSteadyDelay && std::abs(delay_slope) < kScaleTolerance && stream_.recent.is_regular();
+  const Duration capture_step = scale_duration(
+      source_time - last.source_time, stream_.scale * (1 + (is_measurement_error ? kMeasurementError : kCrystalDrift)));
+  return last.delay + (arrival_time - last.arrival_time) - capture_step;
+}
+
+// `sample` is not yet in the windows.
+void SourceClock::update_catch_up(const Sample& sample) {
+  const std::deque<Sample>& samples = stream_.recent.samples;
+  // The timestamps may have jumped inside a hole.
+  const Duration max_step = kMaxLead + from_ticks(timeline_.get_frame_interval_ticks());
+  if (samples.empty() || sample.source_time - samples.back().source_time > max_step) {
+    // Holes that follow each other do not prolong the hold.
+    if (!stream_.catch_up) stream_.catch_up = {sample, sample};
+  }
+  if (!stream_.catch_up) return;
+  CatchUp& catch_up = *stream_.catch_up;
+  if (compute_gain(catch_up.leader, sample) >= kMinGain) catch_up.leader = sample;
+  if (sample.arrival_time >= catch_up.leader.arrival_time + get_settling_duration()) return stream_.catch_up.reset();
+  if (sample.arrival_time < catch_up.first.arrival_time + kMaxCatchUpDuration) return;
+  stream_.catch_up.reset();
+  const double scale = std::max(stream_.recent.compute_mean_scale(), measure_steady_scale());
+  if (get_delay() >= kMaxJitter || scale >= stream_.scale * kMaxFastScale) return;
+  reduce_delay(get_delay());
+  set_scale(scale);
+}
+
+// How much sooner `to` has arrived than `from`, relative to their timestamps.
+Duration SourceClock::compute_gain(const Sample& from, const Sample& to) const {
+  return scale_duration(to.source_time - from.source_time, stream_.scale) - (to.arrival_time - from.arrival_time);
+}
+
+Duration SourceClock::get_settling_duration() const {
+  return std::clamp(from_ticks(timeline_.get_frame_interval_ticks()), kMinSettlingDuration, kMaxSettlingDuration);
 }
 
 // Returns the ratio of arrival intervals to timestamp intervals in the window, without stalls and holes.
@@ -225,17 +312,19 @@ double SourceClock::measure_steady_scale() const {
 }
 
 // A backlog drains or grows, whereas a camera that was slow to start sends in real time.
-// Returns the delay that this has refuted.
-Duration SourceClock::verify_assumed_delay() {
+void SourceClock::verify_assumed_delay() {
   stream_.assumed_delay = get_assumed_delay();
   // Repeated attempts need the longer window, since one of many would succeed by chance.
-  const Window& window = std::exchange(stream_.has_had_full_window, true) ? stream_.history : stream_.recent;
-  if (stream_.assumed_delay == 0s || !window.is_full() || !window.is_regular()) return 0s;
+  // So does a stream that has already drained a part of a backlog.
+  const bool has_drained = stream_.start.delay - get_delay() > kMaxSteadyDelay;
+  const Window& window =
+      std::exchange(stream_.has_had_full_window, true) || has_drained ? stream_.history : stream_.recent;
+  if (stream_.assumed_delay == 0s || !window.is_full() || !window.is_regular()) return;
+  // A rate that was measured from these frames proves nothing about them. A wait that a new connection repeats does.
+  if (stream_.scale != 1 && !stream_.rate_reading && late_stream_count_ == 0) return;
   const Duration delay_change = scale_duration(window.samples.back().source_time - window.samples.front().source_time,
                                                window.compute_median_scale() - stream_.scale);
-  if (std::chrono::abs(delay_change) >= kMaxJitter) return 0s;
-  reduce_delay(stream_.assumed_delay);
-  return std::exchange(stream_.assumed_delay, 0s);
+  if (std::chrono::abs(delay_change) < kMaxJitter) reduce_delay(std::exchange(stream_.assumed_delay, 0s));
 }
 
 // Once the timestamps are known to be wrong, the scale follows changes of any size.
@@ -246,7 +335,12 @@ void SourceClock::update_scale() {
   const bool is_trusted = stream_.scale == 1;
   const double slow_threshold = is_trusted ? kMinSlowScale : stream_.scale;
   const double fast_threshold = is_trusted ? kMaxFastScale : stream_.scale;
-  if (mean_scale > slow_threshold && !has_sender_reports_ && stream_.prompt_reply_time >= first.arrival_time) {
+  // Readings measure the rate better, but they can be rare, and an earlier stream's may have shown this one.
+  const bool awaits_readings = stream_.has_probed_rate || has_sender_reports();
+  const bool is_reported =
+      !stream_.is_delay_verified && is_trusted && std::abs(mean_scale / reported_scale_ - 1) < kScaleTolerance;
+  if (mean_scale > slow_threshold && (!awaits_readings || is_reported) &&
+      stream_.prompt_reply_time >= first.arrival_time) {
     const double scale = std::min(mean_scale, measure_steady_scale());
     if (scale <= slow_threshold) return;
     // The timestamps themselves are evidence for a scale of up to 1.
@@ -254,7 +348,7 @@ void SourceClock::update_scale() {
     if (!stream_.history.is_full() || !stream_.history.is_regular()) return;
     const double regular_scale = std::min(scale, stream_.history.compute_median_scale());
     if (regular_scale > slow_threshold) raise_scale(stream_.history, regular_scale);
-  } else if (mean_scale < fast_threshold && std::max(first.delay, last.delay) < kMaxJitter) {
+  } else if (mean_scale < fast_threshold && !stream_.catch_up && std::max(first.delay, last.delay) < kMaxJitter) {
     // No link delivers faster than real time without a backlog, so this needs no evidence.
     const double scale = std::max(mean_scale, measure_steady_scale());
     if (scale < fast_threshold) set_scale(scale);
@@ -280,32 +374,53 @@ void SourceClock::reduce_delay(Duration excess) {
   }
 }
 
+void SourceClock::increase_delay(Duration increase) {
+  for (Window* window : {&stream_.recent, &stream_.history}) {
+    for (Sample& sample : window->samples) sample.delay += increase;
+  }
+  if (stream_.progress) stream_.progress->delay += increase;
+}
+
+void SourceClock::check_slow_rate() {
+  const Sample& last = stream_.recent.samples.back();
+  stream_.probed_delay = std::min(stream_.probed_delay, last.delay);
+  stream_.is_delay_verified &= needs_round_trip();
+  if (stream_.is_delay_verified || last.delay < kMinHeldDelay ||
+      measure_steady_scale() < stream_.scale * (1 + kScaleTolerance)) {
+    stream_.slow_rate_time.reset();
+  } else if (!stream_.slow_rate_time) {
+    stream_.slow_rate_time = last.arrival_time;
+  }
+}
+
 void SourceClock::check_progress() {
   const Sample& last = stream_.recent.samples.back();
+  stream_.min_delay = std::min(stream_.min_delay, last.delay);
+  // A new connection does not cure a delay that every connection has from its start.
+  const bool is_constant = stream_.min_delay >= kMinProbedDelay && last.delay < stream_.min_delay + kMaxSteadyDelay;
+  Duration timeout = kProgressTimeout * (is_constant ? 1 << late_stream_count_ : 1);
+  if (stream_.slow_rate_time && has_sender_reports()) timeout = std::max(timeout, kRateTimeout);
   if (last.delay < kMaxSteadyDelay) {
     stream_.progress.reset();
-  } else if (!stream_.progress || last.delay < stream_.progress->delay - kMinProgress) {
+  } else if (!stream_.progress || last.delay < stream_.progress->delay - kMinCatchUp) {
     stream_.progress = last;
-  } else if (last.arrival_time - stream_.progress->arrival_time > kProgressTimeout) {
+  } else if (last.arrival_time - stream_.progress->arrival_time > timeout) {
     // After a second stall the delay can be shrinking, and still exceed its earlier minimum.
     stream_.needs_reconnection |= last.delay > stream_.recent.samples.front().delay - kMinProgress;
   }
 }
 
-// Spreads a correction of up to kMaxLead over the next frames, where a step would be taken for a hole.
-MonotonicTime SourceClock::advance_capture_time(std::optional<Duration> source_step, Duration refuted_delay) {
-  MonotonicTime time = stream_.recent.samples.back().arrival_time - get_delay();
-  if (source_step) {
-    const Duration step = scale_duration(*source_step, stream_.scale);
-    const MonotonicTime limit = capture_time_ + step + std::min(step / 4, kMaxJitter);
-    if (time < limit + kMaxLead) {
-      time = std::min(time, limit);
-    } else {
-      const Duration correction = time - capture_time_ - std::max(step, kMinCaptureStep);
-      stream_.total_correction += correction;
-      // With wrong timestamps, a slow catch-up is more easily taken for a slow start.
-      if (stream_.scale == 1) stream_.start_correction += std::min(refuted_delay, correction);
-    }
+// Spreads a small correction over the next frames, where a step would be taken for a hole or squeeze frames together.
+MonotonicTime SourceClock::advance_capture_time(const UndatedFrame& frame) {
+  MonotonicTime time = estimate_capture_time(frame);
+  const Duration source_time = from_ticks(frame.timestamps.decode_ticks);
+  if (const std::optional<Duration> previous_time = std::exchange(stream_.dated_source_time, source_time)) {
+    const Duration step = scale_duration(source_time - *previous_time, stream_.scale);
+    const MonotonicTime latest_time = capture_time_ + step + std::min(step / 4, kMaxJitter);
+    const MonotonicTime earliest_time =
+        std::min(capture_time_ + step - std::min(step / 2, kMaxJitter), frame.arrival_time.value());
+    if (time < latest_time + kMaxLead) time = std::min(time, latest_time);
+    if (time + kMaxSteadyDelay > earliest_time) time = std::max(time, earliest_time);
   }
   capture_time_ = std::max(time, capture_time_ + kMinCaptureStep);
   return capture_time_;

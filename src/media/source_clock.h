@@ -1,10 +1,20 @@
 #pragma once
 
 #include <deque>
+#include <vector>
 
 #include "media/source_timeline.h"
 
 namespace ridgeline {
+
+// A frame that the clock has observed, and has yet to date.
+struct UndatedFrame {
+  // On the source's timeline, like the interval.
+  FrameTimestamps timestamps;
+  std::int64_t interval_ticks = 0;
+  bool is_idr = false;
+  std::optional<MonotonicTime> arrival_time;
+};
 
 struct FrameTimes {
   // A file's frames are dated from MonotonicTime{}.
@@ -15,43 +25,73 @@ struct FrameTimes {
   FrameTimestamps timestamps;
 };
 
+// A source's statement of its clock's present value. Some state the timestamp of a packet instead, or a wrong value.
+struct ClockReading {
+  enum class Kind : std::uint8_t {
+    // RTP-Info in the reply to the PLAY that starts the stream.
+    kStart,
+    // RTP-Info in the reply to a repeated PLAY.
+    kProbe,
+    kSenderReport,
+  };
+
+  Kind kind = Kind::kSenderReport;
+  // In the ticks of SourceTiming::presentation_ticks.
+  std::int64_t source_ticks = 0;
+  // A sender report's wall clock time. Otherwise the receiver's time of the request, since MonotonicTime{}.
+  Duration sender_time{};
+  MonotonicTime arrival_time;
+};
+
 // Ingest's one model of time. A frame's age, date and timestamps, and the holes between frames, all follow from the
 // capture time that it returns. Reads no clock.
 //
-// The source's timestamps give the intervals between captures, and the frame that arrived soonest ties them to the
-// receiver's clock. Any later arrival is a delay, which is kept until frames catch up or there is evidence that the
-// timestamps are wrong. So an error makes frames older, not younger. docs/video-sources.md has the rules.
+// The source's timestamps give the intervals between captures, and the frame or clock reading that arrived soonest ties
+// them to the receiver's clock. Any later arrival is a delay, which is kept until frames catch up or there is evidence
+// that the timestamps are wrong. So an error makes frames older, not younger. docs/video-sources.md has the rules.
 class SourceClock {
  public:
   // Takes every frame of the source, in decode order.
-  FrameTimes date_frame(const SourceTiming& timing);
+  UndatedFrame add_frame(const SourceTiming& timing);
+  // The time until which the frames so far should stay undated, because later evidence may still move their dates.
+  [[nodiscard]] MonotonicTime get_hold_deadline() const;
+  // Requires a live frame of the current stream. Unlike assign_times(), this ignores the dates of earlier frames.
+  [[nodiscard]] MonotonicTime estimate_capture_time(const UndatedFrame& frame) const;
+  // Takes frames of the current stream in decode order, and dates them by all evidence so far.
+  FrameTimes assign_times(const UndatedFrame& frame);
+  FrameTimes date_frame(const SourceTiming& timing) { return assign_times(add_frame(timing)); }
   // The next frame starts a new stream, because of a loop or a reconnection.
   void restart();
   // See SourceTimeline.
   void reserve_reorder_depth(std::size_t depth) { timeline_.reserve_reorder_depth(depth); }
 
-  // An RTCP sender report: the source's timestamp was `source_ticks` when its own clock read `sender_time`.
-  void add_sender_report(std::int64_t source_ticks, Duration sender_time);
+  // Takes effect at the next frame.
+  void add_reading(const ClockReading& reading);
   // The source has answered a request on the video's connection, behind any video that was queued there.
   void add_round_trip(Duration round_trip_time);
-
   // The stream's first frame is not captured before `time`. If it arrives later, it may have waited since then.
   void set_earliest_start(MonotonicTime time) { stream_.earliest_start_time = time; }
-  // Whether that wait may still prove to be a slow start, and is so long that the dates would then step.
-  [[nodiscard]] bool is_start_uncertain() const;
-  // The size of that step, by which the stream's earlier frames were dated too early.
-  [[nodiscard]] Duration get_start_correction() const { return stream_.start_correction; }
-  // Also counts the steps that corrected wrong timestamps.
-  [[nodiscard]] Duration get_total_correction() const { return stream_.total_correction; }
+  // The receiver has not run for a while, so the evidence about the stream's start needs its whole time again.
+  void record_pause(MonotonicTime now);
+  // The current stream will give no reading of kind kProbe.
+  void disable_probes() { stream_.can_probe = false; }
 
   // Whether add_round_trip() could explain the current delay.
   [[nodiscard]] bool needs_round_trip() const;
+  // Whether only a reading of kind kProbe can tell a queue inside the source from a slow start or slow timestamps.
+  [[nodiscard]] bool needs_probe() const;
   // Whether the delay is large, unexplained and not shrinking, so that only a new connection can give live video.
   [[nodiscard]] bool needs_reconnection() const { return stream_.needs_reconnection; }
+  // Whether frames arrive fast enough that the backlog can be received while a new connection starts.
+  [[nodiscard]] bool can_drain_backlog() const;
+  // Whether the stream so far is one burst that nothing has dated, such as a cached GOP of any age.
+  [[nodiscard]] bool is_undated_burst() const;
   // From the last frame's capture to its arrival.
   [[nodiscard]] Duration get_delay() const {
     return stream_.recent.samples.empty() ? 0s : stream_.recent.samples.back().delay;
   }
+  // When the capture of the stream's next frame is expected. kDistantPast before its first frame.
+  [[nodiscard]] MonotonicTime estimate_next_capture_time() const;
   // Real seconds per second of the source's timestamps.
   [[nodiscard]] double get_scale() const { return stream_.scale; }
   [[nodiscard]] std::uint64_t get_repair_count() const { return timeline_.get_repair_count(); }
@@ -78,11 +118,21 @@ class SourceClock {
     std::deque<Sample> samples;
   };
 
-  struct SenderReport {
+  // The last reading that can start a measurement of the rate.
+  struct RateReading {
+    ClockReading::Kind kind{};
     Duration source_time{};
     Duration sender_time{};
-    // The source time that has been dated without the evidence of a pair of reports.
+    // The source time that has been dated without the evidence of a pair of readings.
     Duration unverified_duration{};
+  };
+
+  // The frames after a stream's start or a hole may be a backlog, whose age shows only once they stop gaining on the
+  // receiver's clock.
+  struct CatchUp {
+    Sample first;
+    // The last frame that has gained.
+    Sample leader;
   };
 
   // What a new connection invalidates.
@@ -90,43 +140,86 @@ class SourceClock {
     Window recent{kMinWindowDuration};
     // A starved camera can be regular by chance for as long as `recent`.
     Window history{3 * kMinWindowDuration};
+    std::optional<CatchUp> catch_up;
+
     MonotonicTime earliest_start_time = kNever;
+    Sample start;
     // The first frame's delay, until the next frames have shown whether it was a stall or a slow start.
     Duration assumed_delay{};
-    Duration start_correction{};
-    Duration total_correction{};
+    // The first frame was slow to arrive, and no reading has shown why.
+    bool is_start_unverified = false;
+    MonotonicTime start_hold_deadline = kDistantPast;
+    bool has_extended_hold = false;
     bool has_had_full_window = false;
-    Duration start_source_time{};
-    // Ticks of timeline_ minus those of the source.
-    std::int64_t source_offset_ticks = 0;
+
+    std::vector<ClockReading> pending_readings;
+    std::optional<std::int64_t> start_reading_ticks;
+    bool has_known_delay = false;
+    bool can_probe = false;
+    bool has_probed_rate = false;
+    MonotonicTime probe_time = kDistantPast;
+    Duration probed_delay{};
+
     double scale = 1;
-    std::optional<SenderReport> last_report;
+    std::optional<RateReading> rate_reading;
+    // A pair of readings has shown that the current delay is not caused by the timestamps.
+    bool is_delay_verified = false;
+    // When the delay became large enough, and grew steadily enough, to suggest slow timestamps.
+    std::optional<MonotonicTime> slow_rate_time;
     MonotonicTime prompt_reply_time = kDistantPast;
+
     // The last frame at which a large delay began or shrank.
     std::optional<Sample> progress;
+    Duration min_delay{};
     bool has_extended_timeout = false;
     bool needs_reconnection = false;
+
+    // Of the last frame that was dated.
+    std::optional<Duration> dated_source_time;
   };
 
+  // source_clock.cpp: the frames.
   [[nodiscard]] std::int64_t compute_max_step_ticks(MonotonicTime arrival_time) const;
   void add_sample(MonotonicTime arrival_time, Duration source_time);
   [[nodiscard]] Duration compute_delay(MonotonicTime arrival_time, Duration source_time) const;
+  void update_catch_up(const Sample& sample);
+  [[nodiscard]] Duration compute_gain(const Sample& from, const Sample& to) const;
+  [[nodiscard]] Duration get_settling_duration() const;
   [[nodiscard]] double measure_steady_scale() const;
   // Less what the frames have caught up.
   [[nodiscard]] Duration get_assumed_delay() const;
-  Duration verify_assumed_delay();
+  [[nodiscard]] bool is_start_uncertain() const;
+  void verify_assumed_delay();
   void update_scale();
   void raise_scale(const Window& window, double scale);
   void set_scale(double scale);
   void reduce_delay(Duration excess);
+  void increase_delay(Duration increase);
+  void check_slow_rate();
   void check_progress();
-  MonotonicTime advance_capture_time(std::optional<Duration> source_step, Duration refuted_delay);
+  MonotonicTime advance_capture_time(const UndatedFrame& frame);
+
+  // source_clock_readings.cpp: the source's statements.
+  void apply_reading(const ClockReading& reading, Duration frame_lead, Duration source_time);
+  void apply_start_reading(const ClockReading& reading, Duration frame_lead);
+  void measure_rate(const ClockReading& reading, Duration source_time);
+  void require_delay(Duration min_delay);
+  [[nodiscard]] bool has_sender_reports() const;
+  [[nodiscard]] bool expects_reading() const { return has_sender_reports() || stream_.can_probe; }
 
   SourceTimeline timeline_;
   Stream stream_;
-  bool has_sender_reports_ = false;
+  MonotonicTime sender_report_time_ = kDistantPast;
+  // What readings have last shown, in any stream.
+  double reported_scale_ = 1;
+  // How many streams in a row have needed a reconnection.
+  int late_stream_count_ = 0;
+
   std::optional<MonotonicTime> origin_;
   MonotonicTime capture_time_ = kDistantPast;
+  std::int64_t max_presentation_ticks_ = -1;
+  // Keeps a GOP behind the previous one in display order if the reorder delay has shrunk.
+  std::int64_t presentation_shift_ticks_ = 0;
 };
 
 }  // namespace ridgeline

@@ -17,6 +17,12 @@ void SourceTimeline::reserve_reorder_depth(std::size_t depth) {
   reorder_depth_ = std::clamp(depth, reorder_depth_, kMaxReorderDepth);
 }
 
+void SourceTimeline::reset() {
+  const SourceTimeline previous = std::exchange(*this, {});
+  reorder_depth_ = previous.reorder_depth_;
+  repair_count_ = previous.repair_count_;
+}
+
 FrameTimestamps SourceTimeline::append_frame(const SourceTiming& timing, std::int64_t max_step_ticks) {
   if (recent_steps_.empty()) interval_ticks_ = timing.nominal_interval_ticks;
   if (last_decode_ticks_ < 0) max_presentation_ticks_ = -interval_ticks_;
@@ -29,7 +35,14 @@ FrameTimestamps SourceTimeline::append_frame(const SourceTiming& timing, std::in
 
   const std::optional<std::int64_t> previous_offset_ticks = offset_ticks_;
   const std::int64_t presentation_ticks = map_presentation_ticks(timing, max_step_ticks);
-  if (timing.is_idr) postpone_pending_ticks(presentation_ticks - max_presentation_ticks_ - interval_ticks_);
+  const std::int64_t step_ticks = presentation_ticks - max_presentation_ticks_;
+  if (timing.is_in_order && timing.arrival_time && step_ticks > 0 && !pending_ticks_.empty()) {
+    // A reorder depth that is declared but unused keeps its duration when the frame rate changes.
+    shift_pending_ticks(step_ticks - std::max<std::int64_t>(*pending_ticks_.begin() - last_decode_ticks_, 1));
+  } else if (timing.is_idr && step_ticks - interval_ticks_ >= to_ticks(kMinHoleDuration)) {
+    // Otherwise the first frames after a hole would be decoded, and so dated, before it.
+    shift_pending_ticks(step_ticks - interval_ticks_);
+  }
   pending_ticks_.insert(presentation_ticks);
   std::int64_t decode_ticks = last_decode_ticks_ + 1;
   if (presentation_ticks < decode_ticks && timing.reorder_depth > reorder_depth_) {
@@ -44,10 +57,8 @@ FrameTimestamps SourceTimeline::append_frame(const SourceTiming& timing, std::in
           previous_offset_ticks ? *previous_offset_ticks - *offset_ticks_ : 0};
 }
 
-// Otherwise the first frames after a hole would be decoded, and so dated, before it.
-void SourceTimeline::postpone_pending_ticks(std::int64_t hole_ticks) {
-  if (hole_ticks < to_ticks(kMinHoleDuration)) return;
-  for (const std::int64_t ticks : std::exchange(pending_ticks_, {})) pending_ticks_.insert(ticks + hole_ticks);
+void SourceTimeline::shift_pending_ticks(std::int64_t shift_ticks) {
+  for (const std::int64_t ticks : std::exchange(pending_ticks_, {})) pending_ticks_.insert(ticks + shift_ticks);
 }
 
 std::int64_t SourceTimeline::map_presentation_ticks(const SourceTiming& timing, std::int64_t max_step_ticks) {

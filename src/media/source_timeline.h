@@ -24,6 +24,8 @@ struct SourceTiming {
   bool is_idr = false;
   // Live sources only.
   std::optional<MonotonicTime> arrival_time;
+  // Live sources only. The bitstream shows the same as for is_idr, in a run of such frames.
+  bool is_in_order = false;
 };
 
 struct FrameTimestamps {
@@ -42,6 +44,8 @@ class SourceTimeline {
   FrameTimestamps append_frame(const SourceTiming& timing, std::int64_t max_step_ticks);
   // The next frame's timestamp is unrelated to the earlier ones, because of a loop or a reconnection.
   void restart() { offset_ticks_.reset(); }
+  // Starts a new timeline at 0, with the same reorder depth.
+  void reset();
   // Announces how many frames the stream may reorder, before a keyframe. Without it, the depth is learned from the
   // first reordered frame, whose presentation time is then too late.
   void reserve_reorder_depth(std::size_t depth);
@@ -53,7 +57,7 @@ class SourceTimeline {
 
  private:
   std::int64_t map_presentation_ticks(const SourceTiming& timing, std::int64_t max_step_ticks);
-  void postpone_pending_ticks(std::int64_t hole_ticks);
+  void shift_pending_ticks(std::int64_t shift_ticks);
   std::int64_t rebase(const SourceTiming& timing);
   void measure_interval(std::int64_t step_ticks);
 

@@ -54,7 +54,8 @@ struct SimulatedCamera {
     if (clock.needs_round_trip()) clock.add_round_trip(are_replies_prompt ? 1ms : send_time - capture_time);
     if (capture_time >= report_time) {
       report_time = capture_time + 5s;
-      clock.add_sender_report(to_ticks(source_time), (reports_send_time ? send_time : capture_time).time_since_epoch());
+      clock.add_reading({ClockReading::Kind::kSenderReport, to_ticks(source_time),
+                         (reports_send_time ? send_time : capture_time).time_since_epoch(), arrival_time});
     }
   }
 
@@ -273,12 +274,43 @@ TEST(SourceClockTest, IgnoresASenderReportThatWouldHideAStall) {
   expect_true_dates(camera);
 }
 
-TEST(SourceClockTest, FollowsADriftingClockForHours) {
+TEST(SourceClockTest, FollowsADriftingClockForHoursByItsSenderReports) {
   for (const double scale : {0.999, 1.0001, 1.001, 1.01}) {
+    SimulatedCamera camera{.interval = 200ms, .scale = scale, .report_time = {}};
+    camera.send_frames(3h);
+    expect_true_dates(camera, 250ms);
+    EXPECT_FALSE(camera.clock.needs_reconnection()) << scale;
+  }
+}
+
+TEST(SourceClockTest, FollowsAFastClockAndACrystalsDriftForHoursWithoutReadings) {
+  for (const double scale : {0.999, 1.0001}) {
     SimulatedCamera camera{.interval = 200ms, .scale = scale};
     camera.send_frames(3h);
     expect_true_dates(camera, 250ms);
     EXPECT_FALSE(camera.clock.needs_reconnection()) << scale;
+  }
+}
+
+// Without readings, the two cameras send the same timestamps at the same times.
+TEST(SourceClockTest, TakesASlowClockWithoutReadingsForAGrowingQueue) {
+  SimulatedCamera drifting{.scale = 1.01, .jitter = 0s};
+  SimulatedCamera queueing{.speed = 1 / 1.01, .jitter = 0s};
+  for (SimulatedCamera* camera : {&drifting, &queueing}) {
+    camera->send_frames(1h);
+    EXPECT_LE(camera->max_understatement, kTolerance);
+    EXPECT_LE(camera->max_overstatement, 700ms);
+    EXPECT_TRUE(camera->clock.needs_reconnection());
+    EXPECT_TRUE(camera->clock.can_drain_backlog());
+  }
+}
+
+TEST(SourceClockTest, KeepsTheDelayOfASlowlyGrowingQueueWithSenderReports) {
+  for (const double growth : {0.002, 0.01, 0.018}) {
+    SimulatedCamera camera{.speed = 1 / (1 + growth), .report_time = {}};
+    camera.send_frames(10min);
+    expect_true_dates(camera, 70ms);
+    EXPECT_TRUE(camera.clock.needs_reconnection()) << growth;
   }
 }
 

@@ -37,24 +37,21 @@ Ingest::Ingest(WarningHandler on_warning, std::size_t reorder_depth) : on_warnin
   clock_.reserve_reorder_depth(reorder_depth);
 }
 
-std::optional<CapturedFrame> Ingest::process_packet(const SourcePacket& packet) {
+std::optional<AcceptedFrame> Ingest::accept_packet(const SourcePacket& packet) {
   if (packet.replaces_parameter_sets) parameter_sets_ = {};
   std::optional<VideoFrame> frame = packet.is_damaged ? std::nullopt : build_frame(packet);
   if (!frame && !packet.is_damaged) return std::nullopt;
 
   // Dropped frames take up time too.
-  const FrameTimes times = clock_.date_frame(packet.timing);
-  const FrameTimestamps& timestamps = times.timestamps;
-  report_delay(timestamps.decode_ticks);
-  report_timestamp_repair(timestamps);
+  const UndatedFrame timing = clock_.add_frame(packet.timing);
+  const FrameTimestamps& timestamps = timing.timestamps;
+  now_ticks_ = timing.arrival_time ? to_ticks(timing.arrival_time->time_since_epoch()) : timestamps.decode_ticks;
+  report_delay();
+  report_timestamp_repair(timestamps.jump_ticks);
   check_keyframe_interval(timestamps.decode_ticks, frame && frame->is_keyframe);
-  // A step that corrects the dates is not a hole.
-  FrameTimes uncorrected_times = times;
-  uncorrected_times.capture_time -= clock_.get_total_correction();
-  const bool has_skip = packet.timing.arrival_time && declared_reorder_depth_.value_or(0) == 0 &&
-                        skip_detector_.add_frame(uncorrected_times, packet.order_count, packet.is_flagged_key);
+  const bool has_skip = frame && detect_skip(packet, timing);
   const bool follows_loss = (has_skip || packet.follows_loss) && state_ == State::kRunning;
-  if (!frame || follows_loss) report_damage(timestamps.decode_ticks);
+  if (!frame || follows_loss) report_damage();
   if (!frame) return std::nullopt;
   if (frame->data.size() > kMaxVideoFrameBytes) {
     warn_once(Warning::kOversizedFrame,
@@ -70,10 +67,42 @@ std::optional<CapturedFrame> Ingest::process_packet(const SourcePacket& packet) 
   if (state_ != State::kRunning) leading_pictures_.resume();
   if (!leading_pictures_.filter_frame(*frame)) return std::nullopt;
   has_output_ = true;
-  return CapturedFrame{.frame = std::move(*frame),
-                       .capture_time = times.capture_time,
-                       .duration = times.duration,
-                       .follows_damage = std::exchange(state_, State::kRunning) == State::kDamaged};
+  return AcceptedFrame{std::move(*frame), timing, packet.timing.presentation_ticks,
+                       std::exchange(state_, State::kRunning) == State::kDamaged};
+}
+
+std::optional<CapturedFrame> Ingest::date_frame(AcceptedFrame accepted) {
+  if (const std::optional<MonotonicTime> arrival_time = accepted.timing.arrival_time) {
+    // The frames that the previous session lost at its end follow now.
+    has_unreported_damage_ = (has_unreported_damage_ && !repeats_.has_rejoined()) || accepted.follows_damage;
+    const MonotonicTime capture_time = clock_.estimate_capture_time(accepted.timing);
+    if (!repeats_.filter_frame(accepted.frame, {capture_time, *arrival_time - capture_time, accepted.source_ticks})) {
+      return std::nullopt;
+    }
+    accepted.follows_damage = std::exchange(has_unreported_damage_, false);
+  }
+  const FrameTimes times = clock_.assign_times(accepted.timing);
+  accepted.frame.decode_ticks = times.timestamps.decode_ticks;
+  accepted.frame.presentation_ticks = times.timestamps.presentation_ticks;
+  return CapturedFrame{std::move(accepted.frame), times.capture_time, times.duration, accepted.follows_damage};
+}
+
+std::optional<CapturedFrame> Ingest::process_packet(const SourcePacket& packet) {
+  std::optional<AcceptedFrame> accepted = accept_packet(packet);
+  return accepted ? date_frame(std::move(*accepted)) : std::nullopt;
+}
+
+// Returns whether the current packet's picture may refer to frames that the source has omitted.
+bool Ingest::detect_skip(const SourcePacket& packet, const UndatedFrame& timing) {
+  if (!references_) return false;
+  const std::int64_t presentation_ticks = timing.timestamps.presentation_ticks;
+  // A file's timestamps can be anything, so only its slice headers count.
+  const bool has_skip = timing.arrival_time
+                            ? skip_detector_.add_frame({presentation_ticks, timing.interval_ticks, packet.order_count,
+                                                        packet.is_flagged_key, *references_})
+                            : references_->has_missing_reference;
+  // Leading pictures lack their references after a gap, and are dropped anyway.
+  return has_skip && (packet.is_flagged_key || !leading_pictures_.is_leading(presentation_ticks));
 }
 
 void Ingest::restart_stream() {
@@ -83,7 +112,9 @@ void Ingest::restart_stream() {
   // A new stream that sends no parameter sets must not be decoded with the old ones.
   parameter_sets_ = {};
   declared_reorder_depth_.reset();
+  reference_tracker_.reset();
   skip_detector_ = {};
+  repeats_.restart();
   last_keyframe_ticks_.reset();
   stream_start_ticks_.reset();
 }
@@ -113,13 +144,19 @@ GapCause Ingest::get_pause_cause() const {
 std::optional<VideoFrame> Ingest::build_frame(const SourcePacket& packet) {
   const std::vector<ByteView> nal_units = split_annex_b(packet.data);
   if (parameter_sets_.update(packet.codec, nal_units)) declared_reorder_depth_.reset();
+  if (!reference_tracker_ || reference_tracker_->get_codec() != packet.codec || packet.replaces_parameter_sets) {
+    reference_tracker_ = packet.codec == Codec::kH264 ? make_h264_reference_tracker() : make_h265_reference_tracker();
+  }
+  references_ = reference_tracker_->add_frame(nal_units);
   const std::optional<NalKind> kind = classify_picture(packet.codec, nal_units);
   if (!kind) return std::nullopt;
 
   // An H.264 recovery point is an I picture that starts an open GOP, or a P picture that starts an intra refresh.
   const bool is_recovery_point = kind == NalKind::kOtherSlice && packet.codec == Codec::kH264 && packet.is_flagged_key;
   bool is_keyframe = false;
-  if (is_recovery_point && !packet.is_intra) {
+  if (is_recovery_point && !references_) {
+    warn_once(Warning::kUndecodableKeyframe, "cannot decode the keyframe; it lacks parameter sets");
+  } else if (is_recovery_point && !packet.is_intra) {
     is_keyframe = true;
     warn_once(Warning::kIntraRefresh,
               fmt::format("the source uses intra refresh, which is saved but which browsers cannot start to show; {}",
@@ -174,35 +211,35 @@ void Ingest::check_keyframe_interval(std::int64_t decode_ticks, bool is_keyframe
   if (is_keyframe) last_keyframe_ticks_ = decode_ticks;
 }
 
-void Ingest::report_timestamp_repair(const FrameTimestamps& timestamps) {
+void Ingest::report_timestamp_repair(std::int64_t jump_ticks) {
   if (clock_.get_repair_count() == 0) return;
-  if (std::abs(timestamps.jump_ticks) < kTicksPerSecond) {
+  if (std::abs(jump_ticks) < kTicksPerSecond) {
     if (next_jump_warning_ticks_ == 0)
       warn_once(Warning::kTimestamps, "the source's timestamps were irregular or absent, and were repaired");
-  } else if (timestamps.decode_ticks >= next_jump_warning_ticks_) {
-    next_jump_warning_ticks_ = timestamps.decode_ticks + to_ticks(kWarningInterval);
+  } else if (now_ticks_ >= next_jump_warning_ticks_) {
+    next_jump_warning_ticks_ = now_ticks_ + to_ticks(kWarningInterval);
     on_warning_(fmt::format("the source's timestamps jumped by {:+.1f} s, and were repaired",
-                            static_cast<double>(timestamps.jump_ticks) / kTicksPerSecond));
+                            static_cast<double>(jump_ticks) / kTicksPerSecond));
   }
 }
 
-void Ingest::report_delay(std::int64_t decode_ticks) {
+void Ingest::report_delay() {
   if (clock_.get_scale() != 1) {
     warn_once(Warning::kTimestampScale,
               fmt::format("the source's timestamps run too {}; frames are dated by their measured rate instead",
                           clock_.get_scale() > 1 ? "slowly" : "fast"));
   }
-  if (clock_.get_delay() < kMinReportedDelay || decode_ticks < next_delay_warning_ticks_) return;
-  next_delay_warning_ticks_ = decode_ticks + to_ticks(kWarningInterval);
+  if (clock_.get_delay() < kMinReportedDelay || now_ticks_ < next_delay_warning_ticks_) return;
+  next_delay_warning_ticks_ = now_ticks_ + to_ticks(kWarningInterval);
   on_warning_(fmt::format("video arrives {:.1f} s late; check the camera's cable, or lower its bitrate",
                           to_seconds(clock_.get_delay())));
 }
 
-void Ingest::report_damage(std::int64_t decode_ticks) {
+void Ingest::report_damage() {
   drop_until_keyframe();
   ++damage_count_;
-  if (decode_ticks < next_damage_warning_ticks_) return;
-  next_damage_warning_ticks_ = decode_ticks + to_ticks(kWarningInterval);
+  if (now_ticks_ < next_damage_warning_ticks_) return;
+  next_damage_warning_ticks_ = now_ticks_ + to_ticks(kWarningInterval);
   on_warning_(fmt::format("the source lost data; dropping frames up to the next keyframe (damaged frames so far: {})",
                           damage_count_));
 }

@@ -1,20 +1,14 @@
 #include "media/ffmpeg/rtp_stream.h"
 
-#include <algorithm>
-
 namespace ridgeline {
 namespace {
 
-// Some servers start a session with the current GOP, which they have cached.
-constexpr Duration kMaxBurstInterval = 15ms;
-constexpr Duration kMaxBurstDuration = 1s;
-// A larger step between two timestamps of a burst is a jump.
-constexpr Duration kMaxBurstStep = 2s;
-// Covers SourceClock's longer window, also at 1 frame per second, and ends before that clock asks for a reconnection.
-constexpr Duration kMaxHoldDuration = 7s;
-// A longer interval between polls is a pause of this process, after which the clock needs its whole window again.
+// A first frame that arrives this soon after a reply has not waited.
+constexpr Duration kStartTolerance = 50ms;
+// A longer interval between polls is a pause of this process.
 constexpr Duration kMinPauseDuration = 2s;
-constexpr std::size_t kMaxWaitingBytes = std::size_t{16} << 20;
+constexpr std::size_t kMaxHeldBytes = std::size_t{16} << 20;
+constexpr std::size_t kMaxPendingReadingCount = 16;
 
 Bytes select_nal_units(Codec codec, ByteView stream, NalKind kind) {
   Bytes selected;
@@ -30,66 +24,83 @@ RtpStream::RtpStream(const SessionDescription& description, Ingest& ingest)
     : ingest_(ingest),
       depacketizer_(description.codec, description.payload_type),
       inspector_(description.codec),
+      ticks_per_second_(description.ticks_per_second),
       declared_parameter_sets_(description.parameter_sets) {
   if (description.has_other_tracks) ingest_.report_ignored_tracks();
 }
 
+bool RtpStream::push_input(MonotonicTime now, const RtspSession::Input& input) {
+  if (const auto* packet = std::get_if<ByteView>(&input)) return push_packet(now, *packet);
+  if (std::holds_alternative<RtspSession::Loss>(input)) depacketizer_.record_loss();
+  if (const auto* round_trip = std::get_if<RtspSession::RoundTrip>(&input)) {
+    ingest_.get_clock().add_round_trip(round_trip->duration);
+    record_reply(now - round_trip->duration);
+  }
+  if (const auto* stream_clock = std::get_if<RtspSession::StreamClock>(&input)) {
+    ingest_.get_clock().add_round_trip(stream_clock->duration);
+    add_reading({stream_clock->is_start ? ClockReading::Kind::kStart : ClockReading::Kind::kProbe,
+                 stream_clock->timestamp, (now - stream_clock->duration).time_since_epoch(), now},
+                std::nullopt);
+  }
+  return false;
+}
+
 bool RtpStream::push_packet(MonotonicTime now, ByteView packet) {
   if (const std::optional<RtcpSenderReport> report = parse_sender_report(packet)) {
-    const std::optional<std::int64_t> ticks = depacketizer_.unwrap_timestamp(report->ssrc, report->timestamp);
-    if (ticks) ingest_.get_clock().add_sender_report(*ticks, report->sender_time);
+    add_reading({ClockReading::Kind::kSenderReport, report->timestamp, report->sender_time, now}, report->ssrc);
     return false;
   }
-  depacketizer_.push_packet(packet);
+  depacketizer_.push_packet(packet, now);
+  for (const PendingReading& pending : std::exchange(readings_, {})) add_reading(pending.reading, pending.ssrc);
   bool has_picture = false;
   while (std::optional<AccessUnit> unit = depacketizer_.pop_access_unit()) {
-    add_access_unit(now, std::move(*unit));
+    add_access_unit(std::move(*unit));
     has_picture = true;
   }
   return has_picture;
 }
 
+void RtpStream::record_reply(MonotonicTime time) {
+  if (is_first_unit_) ingest_.get_clock().set_earliest_start(time + kStartTolerance);
+}
+
 std::vector<CapturedFrame> RtpStream::take_frames(MonotonicTime now) {
-  const bool was_paused = now - std::exchange(poll_time_, now) > kMinPauseDuration;
-  if (was_paused && hold_deadline_ && !std::exchange(has_restarted_hold_, true)) {
-    hold_deadline_ = now + kMaxHoldDuration;
-  }
-  if (is_starting_) {
-    if (packets_.empty()) return {};
-    const bool is_burst = now - *packets_.back().timing.arrival_time < kMaxBurstInterval &&
-                          now - *packets_.front().timing.arrival_time < kMaxBurstDuration;
-    if (is_burst && received_bytes_ < kMaxWaitingBytes) return {};
-    is_starting_ = false;
-    backdate_first_packet();
-    hold_deadline_ = *packets_.back().timing.arrival_time + kMaxHoldDuration;
-  }
-  for (const SourcePacket& packet : std::exchange(packets_, {})) {
-    std::optional<CapturedFrame> frame = ingest_.process_packet(packet);
-    if (!frame) continue;
-    if (hold_deadline_ && !ingest_.get_clock().is_start_uncertain()) end_hold();
-    frames_.push_back(std::move(*frame));
-  }
-  if (hold_deadline_ && (now >= *hold_deadline_ || received_bytes_ >= kMaxWaitingBytes)) end_hold();
-  if (hold_deadline_) return {};
+  SourceClock& clock = ingest_.get_clock();
+  if (now - std::exchange(poll_time_, now) > kMinPauseDuration) clock.record_pause(now);
+  if (now >= clock.get_hold_deadline() || held_bytes_ >= kMaxHeldBytes) release_frames();
   return std::exchange(frames_, {});
 }
 
 std::vector<CapturedFrame> RtpStream::take_held_frames() {
-  end_hold();
+  if (!ingest_.get_clock().is_undated_burst()) release_frames();
+  if (depacketizer_.has_partial_frame()) ingest_.drop_until_keyframe();
   return std::exchange(frames_, {});
 }
 
-void RtpStream::end_hold() {
-  hold_deadline_.reset();
-  const Duration correction = ingest_.get_clock().get_start_correction();
-  for (CapturedFrame& captured : frames_) {
-    captured.capture_time += correction;
-    captured.frame.decode_ticks += to_ticks(correction);
-    captured.frame.presentation_ticks += to_ticks(correction);
+void RtpStream::release_frames() {
+  held_bytes_ = 0;
+  for (AcceptedFrame& accepted : std::exchange(held_frames_, {})) {
+    if (std::optional<CapturedFrame> frame = ingest_.date_frame(std::move(accepted)))
+      frames_.push_back(std::move(*frame));
   }
 }
 
-void RtpStream::add_access_unit(MonotonicTime now, AccessUnit unit) {
+void RtpStream::add_reading(const ClockReading& reading, std::optional<std::uint32_t> ssrc) {
+  if (!depacketizer_.get_ssrc()) {
+    if (readings_.size() < kMaxPendingReadingCount) readings_.push_back({reading, ssrc});
+  } else if (!ssrc || ssrc == depacketizer_.get_ssrc()) {
+    ClockReading unwrapped = reading;
+    unwrapped.source_ticks =
+        convert_ticks(depacketizer_.unwrap_timestamp(static_cast<std::uint32_t>(reading.source_ticks)));
+    ingest_.get_clock().add_reading(unwrapped);
+  }
+}
+
+std::int64_t RtpStream::convert_ticks(std::int64_t rtp_ticks) const {
+  return av_rescale(rtp_ticks, kTicksPerSecond, ticks_per_second_);
+}
+
+void RtpStream::add_access_unit(AccessUnit unit) {
   // A session that joins a running stream can start inside a frame.
   if (std::exchange(is_first_unit_, false) && unit.is_damaged) return;
   if (unit.codec != inspector_.get_codec()) {
@@ -99,16 +110,16 @@ void RtpStream::add_access_unit(MonotonicTime now, AccessUnit unit) {
     replaces_parameter_sets_ = true;
   }
   if (!unit.is_damaged && !declared_parameter_sets_.empty()) apply_declared_parameter_sets(unit);
-  received_bytes_ += unit.data.size();
-  std::optional<SourcePacket> packet =
-      inspector_.add_access_unit({.data = std::move(unit.data),
-                                  .timing = {.presentation_ticks = unit.presentation_ticks},
-                                  .is_damaged = unit.is_damaged,
-                                  .follows_loss = unit.follows_loss,
-                                  .replaces_parameter_sets = std::exchange(replaces_parameter_sets_, false)});
-  if (!packet) return;
-  packet->timing.arrival_time = now;
-  packets_.push_back(std::move(*packet));
+  std::optional<SourcePacket> packet = inspector_.add_access_unit(
+      {.data = std::move(unit.data),
+       .timing = {.presentation_ticks = convert_ticks(unit.presentation_ticks), .arrival_time = unit.arrival_time},
+       .is_damaged = unit.is_damaged,
+       .follows_loss = unit.follows_loss,
+       .replaces_parameter_sets = std::exchange(replaces_parameter_sets_, false)});
+  std::optional<AcceptedFrame> accepted = packet ? ingest_.accept_packet(*packet) : std::nullopt;
+  if (!accepted) return;
+  held_bytes_ += accepted->frame.data.size();
+  held_frames_.push_back(std::move(*accepted));
 }
 
 // The SDP's sets may be outdated or garbage, so they are dropped if the stream has a different sequence parameter set.
@@ -125,18 +136,6 @@ void RtpStream::apply_declared_parameter_sets(AccessUnit& unit) {
     if (replaces_parameter_sets_) prefix.clear();
   }
   unit.data.insert(unit.data.begin(), prefix.begin(), prefix.end());
-}
-
-// The clock ties the timestamps to the first arrival, so that becomes the latest one that fits every packet.
-void RtpStream::backdate_first_packet() {
-  SourceTiming& first = packets_.front().timing;
-  Duration offset{};
-  for (std::size_t index = 1; index < packets_.size(); ++index) {
-    const SourceTiming& timing = packets_[index].timing;
-    const Duration step = from_ticks(*timing.presentation_ticks - *packets_[index - 1].timing.presentation_ticks);
-    if (std::chrono::abs(step) <= kMaxBurstStep) offset += step;
-    first.arrival_time = std::min(*first.arrival_time, *timing.arrival_time - offset);
-  }
 }
 
 }  // namespace ridgeline

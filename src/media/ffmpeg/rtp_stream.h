@@ -2,7 +2,7 @@
 
 #include "media/ffmpeg/ingest.h"
 #include "media/rtsp/rtp_depacketizer.h"
-#include "media/rtsp/rtsp_text.h"
+#include "media/rtsp/rtsp_session.h"
 
 namespace ridgeline {
 
@@ -12,36 +12,45 @@ class RtpStream {
   // `ingest` must outlive this object.
   RtpStream(const SessionDescription& description, Ingest& ingest);
 
-  // Returns whether the packet completed a picture, usable or not. Throws MediaError.
+  // These return whether the input completed a picture, usable or not. They throw MediaError.
+  bool push_input(MonotonicTime now, const RtspSession::Input& input);
   bool push_packet(MonotonicTime now, ByteView packet);
-  // Returns the frames that are ready. Call it after each packet, and whenever the connection is idle.
+  // The camera has answered a request that was sent at `time`, so a first frame that is yet to come was not waiting.
+  void record_reply(MonotonicTime time);
+  // Returns the frames that are ready. Call it after each input.
   std::vector<CapturedFrame> take_frames(MonotonicTime now);
   // At the session's end, returns the frames that are still held. A first burst that lasted until then is discarded,
   // because it may be a cached GOP of any age.
   std::vector<CapturedFrame> take_held_frames();
 
  private:
-  void add_access_unit(MonotonicTime now, AccessUnit unit);
+  struct PendingReading {
+    // source_ticks is the RTP timestamp.
+    ClockReading reading;
+    std::optional<std::uint32_t> ssrc;
+  };
+
+  void add_reading(const ClockReading& reading, std::optional<std::uint32_t> ssrc);
+  void add_access_unit(AccessUnit unit);
   void apply_declared_parameter_sets(AccessUnit& unit);
-  void backdate_first_packet();
-  void end_hold();
+  [[nodiscard]] std::int64_t convert_ticks(std::int64_t rtp_ticks) const;
+  void release_frames();
 
   Ingest& ingest_;
   RtpDepacketizer depacketizer_;
   PacketInspector inspector_;
+  std::int64_t ticks_per_second_;
+  // Timestamps can be unwrapped only beside a packet's.
+  std::vector<PendingReading> readings_;
   // From the SDP. Empty once the stream has sent a sequence parameter set.
   Bytes declared_parameter_sets_;
   bool has_applied_parameter_sets_ = false;
   // Applies to the next access unit.
   bool replaces_parameter_sets_ = false;
   bool is_first_unit_ = true;
-  // The first packets wait while they arrive in a burst, because only its end shows how old they are.
-  bool is_starting_ = true;
-  std::size_t received_bytes_ = 0;
-  std::vector<SourcePacket> packets_;
-  // The first frames are then held while the clock may still correct their dates, at most until this time.
-  std::optional<MonotonicTime> hold_deadline_;
-  bool has_restarted_hold_ = false;
+  // Frames wait undated while the clock may still correct their dates.
+  std::vector<AcceptedFrame> held_frames_;
+  std::size_t held_bytes_ = 0;
   std::vector<CapturedFrame> frames_;
   MonotonicTime poll_time_ = kDistantPast;
 };

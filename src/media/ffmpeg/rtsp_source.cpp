@@ -10,25 +10,18 @@
 
 #include "media/ffmpeg/rtp_stream.h"
 #include "media/rtsp/login_gate.h"
-#include "media/rtsp/rtsp_session.h"
+#include "media/rtsp/standby_session.h"
 
 namespace ridgeline {
 namespace {
 
 constexpr Duration kPollInterval = 10ms;
 constexpr Duration kMaxFrameInterval = 1s;
-// A longer interval between two checks of the video deadline means that the receiver thread did not run.
-constexpr Duration kPauseThreshold = 1s;
-// In units of stall_timeout: the wait for a frame from a camera that answers requests, and for a session's first.
-constexpr int kFrameTimeoutFactor = 2;
-constexpr int kStartTimeoutFactor = 4;
 // Each timeout doubles the next session's timeouts, up to this factor, until a session has kSteadyFrameCount frames.
 constexpr int kMaxTimeoutFactor = 4;
 constexpr int kSteadyFrameCount = 1000;
-// A first frame that arrives this soon after a reply has not waited.
-constexpr Duration kStartTolerance = 50ms;
-// The wait for a first frame before round trips begin.
-constexpr Duration kStartProbeDelay = 375ms;
+// Beyond twice the backlog's duration, for the new session's first keyframe.
+constexpr Duration kDrainTimeout = 10s;
 constexpr Duration kMinReconnectDelay = 250ms;
 constexpr Duration kMaxReconnectDelay = 8s;
 constexpr Duration kLoginPollInterval = 100ms;
@@ -36,16 +29,11 @@ constexpr std::size_t kMaxQueuedBytes = std::size_t{16} << 20;
 constexpr std::size_t kMaxQueuedFrameCount = 300;
 constexpr std::size_t kMaxQueuedWarningCount = 32;
 
-// The receiver's clock. read_frame() converts its times to the caller's.
-MonotonicTime read_steady_clock() {
-  return MonotonicTime{std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch())};
-}
+constexpr std::string_view kDelayWarning =
+    "video arrives late and does not catch up, so either the camera's connection is too slow or its timestamps are; "
+    "check its cable, lower its bitrate, or give it a fixed frame rate";
 
-class DelayError : public MediaError {
- public:
-  using MediaError::MediaError;
-};
-
+// Capture times are on the receiver's clock until read_frame() converts them to the caller's.
 class RtspSource final : public VideoSource {
  public:
   explicit RtspSource(const VideoSourceConfig& config)
@@ -95,89 +83,104 @@ class RtspSource final : public VideoSource {
 
   void run_receiver(std::stop_token stop_token) {
     stop_token_ = std::move(stop_token);
+    ingest_.set_start_time(read_steady_clock());
+    // The first wait keeps a fresh keyframe clear of the start time.
+    sleep_for(kMinReconnectDelay);
     while (!stop_token_.stop_requested()) {
-      if (!login_gate_.try_begin_attempt(read_steady_clock())) {
+      if (!standby_ && !login_gate_.try_begin_attempt(read_steady_clock())) {
         sleep_for(kLoginPollInterval);
         continue;
       }
       const std::string failure = run_session();
       if (stream_) queue_frames(stream_->take_held_frames());
       stream_.reset();
+      if (session_) keep_alive_ = std::exchange(session_, nullptr)->get_keep_alive_policy();
       if (stop_token_.stop_requested()) return;
       if (std::exchange(last_failure_, failure) != failure) queue_warning(failure);
-      ingest_.drop_until_keyframe();
       ingest_.restart_stream();
+      if (standby_) continue;
       sleep_for(reconnect_delay_);
       reconnect_delay_ = std::min(2 * reconnect_delay_, kMaxReconnectDelay);
     }
   }
 
-  // Ends the login gate's attempt. Returns why the session ended, and what follows.
-  std::string run_session() {
-    picture_count_ = 0;
-    expired_timeout_.reset();
-    picture_time_ = read_steady_clock();
-    std::optional<RtspSession> session;
-    try {
-      session.emplace(camera_, keep_alive_, [this](Duration silence) { return should_interrupt(silence); });
+  // Returns a function for any thread, which ends the login gate's attempt.
+  auto make_session_opener() {
+    return [this, timeout = stall_timeout_ * timeout_factor_, keep_alive = keep_alive_] {
+      auto session = std::make_unique<CameraSession>(timeout, keep_alive, stop_token_);
+      try {
+        session->open(camera_);
+      } catch (const std::runtime_error& error) {
+        const bool is_rejected = dynamic_cast<const LoginError*>(&error) != nullptr;
+        login_gate_.end_attempt(read_steady_clock(),
+                                is_rejected ? LoginGate::Outcome::kRejected : LoginGate::Outcome::kUnknown);
+        throw;
+      }
       login_gate_.end_attempt(read_steady_clock(), LoginGate::Outcome::kAccepted);
-      receive_video(*session);
+      return session;
+    };
+  }
+
+  // Returns why the session ended, and what follows.
+  std::string run_session() {
+    try {
+      start_session();
+      while (!ingest_.get_clock().needs_reconnection()) receive_input();
+      drain_backlog();
+      return fmt::format("{}; reconnecting", kDelayWarning);
     } catch (const LoginError& error) {
-      const MonotonicTime now = read_steady_clock();
-      login_gate_.end_attempt(now, LoginGate::Outcome::kRejected);
-      return fmt::format("{}; reconnecting in {} min, because cameras lock an account after a few failures",
-                         error.what(), login_gate_.get_remaining_backoff(now) / 1min);
-    } catch (const DelayError& error) {
+      return fmt::format(
+          "{}; reconnecting in {} min, because cameras lock an account after a few failures", error.what(),
+          std::chrono::ceil<std::chrono::minutes>(login_gate_.get_remaining_backoff(read_steady_clock())).count());
+    } catch (const SilenceError& error) {
+      timeout_factor_ = std::min(2 * timeout_factor_, kMaxTimeoutFactor);
       return fmt::format("{}; reconnecting", error.what());
     } catch (const std::runtime_error& error) {
       // MediaError, or a system error if descriptors are exhausted.
-      session ? session->record_disconnection()
-              : login_gate_.end_attempt(read_steady_clock(), LoginGate::Outcome::kUnknown);
-      if (!expired_timeout_) return fmt::format("{}; reconnecting", error.what());
-      timeout_factor_ = std::min(2 * timeout_factor_, kMaxTimeoutFactor);
-      return fmt::format("camera silent: no video for {} s; reconnecting", to_seconds(*expired_timeout_));
+      return fmt::format("{}; reconnecting", error.what());
     }
   }
 
-  [[noreturn]] void receive_video(RtspSession& session) {
-    RtpStream& stream = stream_.emplace(session.get_description(), ingest_);
+  void start_session() {
+    StandbySession::Recording recording =
+        standby_ ? std::exchange(standby_, nullptr)->finish() : StandbySession::Recording{make_session_opener()()};
+    session_ = std::move(recording.session);
+    picture_count_ = 0;
+    stream_.emplace(session_->get_rtsp_session().get_description(), ingest_).record_reply(session_->get_play_time());
+    for (const auto& recorded : recording.inputs) handle_input(recorded.arrival_time, recorded.get_input());
+  }
+
+  // Receives the late session's frames up to the first keyframe of the session that replaces it.
+  void drain_backlog() {
+    const SourceClock& clock = ingest_.get_clock();
+    if (!clock.can_drain_backlog() || !login_gate_.try_begin_attempt(read_steady_clock())) return;
+    standby_ = std::make_unique<StandbySession>(make_session_opener());
+    const MonotonicTime deadline = read_steady_clock() + 2 * clock.get_delay() + kDrainTimeout;
+    while (clock.estimate_next_capture_time() < standby_->get_keyframe_time() && !standby_->has_ended() &&
+           read_steady_clock() < deadline) {
+      receive_input();
+    }
+  }
+
+  void receive_input() {
+    const RtspSession::Input input = session_->read_input();
+    handle_input(read_steady_clock(), input);
     SourceClock& clock = ingest_.get_clock();
-    picture_time_ = read_steady_clock();
-    clock.set_earliest_start(picture_time_ + kStartTolerance);
-    while (!clock.needs_reconnection()) {
-      const RtspSession::Input input = session.read_input();
-      const MonotonicTime now = read_steady_clock();
-      // A burst ends at an interval between arrivals, so the frames before this packet are taken first.
-      queue_frames(stream.take_frames(now));
-      if (const auto* round_trip = std::get_if<RtspSession::RoundTrip>(&input)) {
-        clock.add_round_trip(round_trip->duration);
-        if (picture_count_ == 0) clock.set_earliest_start(now - round_trip->duration + kStartTolerance);
-      }
-      if (const auto* packet = std::get_if<ByteView>(&input); packet != nullptr && stream.push_packet(now, *packet)) {
-        queue_frames(stream.take_frames(now));
-        picture_time_ = read_steady_clock();
-        receiving_deadline_ = picture_time_ + kMaxFrameInterval;
-        if (++picture_count_ == kSteadyFrameCount) timeout_factor_ = 1;
-      }
-      receiving_cause_ = ingest_.get_pause_cause();
-      // A reply also tells a slow start or a low frame rate from a stalled connection.
-      const bool is_quiet = now - picture_time_ > (picture_count_ > 0 ? stall_timeout_ / 2 : kStartProbeDelay);
-      if (is_quiet || clock.needs_round_trip()) session.request_round_trip();
-    }
-    throw DelayError(
-        "video arrives late and does not catch up, so either the camera's connection is too slow or its timestamps "
-        "are; check its cable, lower its bitrate, or give it a fixed frame rate");
+    RtspSession& session = session_->get_rtsp_session();
+    if (clock.needs_probe() && !session.request_stream_clock()) clock.disable_probes();
+    if (clock.needs_round_trip()) session.request_round_trip();
   }
 
-  bool should_interrupt(Duration silence) {
-    const MonotonicTime now = read_steady_clock();
-    // A pause of this process restarts the timeout: closing the connection would discard the frames that it buffers.
-    if (now - std::exchange(interrupt_check_time_, now) > kPauseThreshold) picture_time_ = now;
-    const Duration timeout = stall_timeout_ * timeout_factor_;
-    const Duration picture_timeout = timeout * (picture_count_ == 0 ? kStartTimeoutFactor : kFrameTimeoutFactor);
-    if (picture_count_ > 0 && silence > timeout) expired_timeout_ = timeout;
-    if (now - picture_time_ > picture_timeout) expired_timeout_ = picture_timeout;
-    return expired_timeout_ || stop_token_.stop_requested();
+  void handle_input(MonotonicTime arrival_time, const RtspSession::Input& input) {
+    RtpStream& stream = stream_.value();
+    const bool has_picture = stream.push_input(arrival_time, input);
+    queue_frames(stream.take_frames(arrival_time));
+    if (has_picture) {
+      session_->record_picture();
+      receiving_deadline_ = read_steady_clock() + kMaxFrameInterval;
+      if (++picture_count_ == kSteadyFrameCount) timeout_factor_ = 1;
+    }
+    receiving_cause_ = ingest_.get_pause_cause();
   }
 
   void sleep_for(Duration duration) {
@@ -220,13 +223,12 @@ class RtspSource final : public VideoSource {
   Ingest ingest_;
   KeepAlivePolicy keep_alive_;
   std::stop_token stop_token_;
-  // Of the current session.
+  std::unique_ptr<CameraSession> session_;
   std::optional<RtpStream> stream_;
   std::int64_t picture_count_ = 0;
-  MonotonicTime picture_time_;
-  std::optional<Duration> expired_timeout_;
+  // The next session, if it was opened while the current one was late.
+  std::unique_ptr<StandbySession> standby_;
   int timeout_factor_ = 1;
-  MonotonicTime interrupt_check_time_;
   Duration reconnect_delay_ = kMinReconnectDelay;
   std::string last_failure_;
 

@@ -52,12 +52,25 @@ std::optional<SourcePacket> PacketInspector::add_access_unit(SourcePacket packet
       return std::nullopt;
     }
   }
+  packet.timing.is_in_order = check_display_order(packet);
   packet.timing.reorder_depth = measure_reorder_depth(packet);
   // The raw demuxers report a default frame rate, so the bitstream's goes first. AVI has only the container's.
   packet.timing.nominal_interval_ticks =
       to_interval_ticks(header.frame_rate)
           .value_or(to_interval_ticks(container_frame_rate_).value_or(kDefaultIntervalTicks));
   return packet;
+}
+
+// A frame's order count exceeds the previous frame's by 1 or 2. A larger step leaves room for frames that follow it.
+bool PacketInspector::check_display_order(const SourcePacket& packet) {
+  constexpr int kMinRunFrameCount = 3;
+  if (!packet.timing.is_idr && !recent_order_counts_.empty()) {
+    const std::int64_t step = std::int64_t{packet.order_count} - recent_order_counts_.back();
+    const bool is_next = step == std::exchange(order_step_, step) && step <= 2 &&
+                         packet.order_count > std::ranges::max(recent_order_counts_);
+    in_order_count_ = is_next ? std::min(in_order_count_ + 1, kMinRunFrameCount) : 0;
+  }
+  return in_order_count_ == kMinRunFrameCount;
 }
 
 std::size_t PacketInspector::measure_reorder_depth(const SourcePacket& packet) {

@@ -38,11 +38,15 @@ class PacketInspector {
 
  private:
   std::size_t measure_reorder_depth(const SourcePacket& packet);
+  bool check_display_order(const SourcePacket& packet);
 
   Codec codec_;
   PictureParser parser_;
   AVRational container_frame_rate_;
   std::deque<int> recent_order_counts_;
+  // The last step between order counts, and how many frames in a row have been in display order with it.
+  std::int64_t order_step_ = 0;
+  int in_order_count_ = 0;
   std::optional<SourcePacket> first_field_;
   AVPictureStructure first_field_structure_ = AV_PICTURE_STRUCTURE_UNKNOWN;
 };

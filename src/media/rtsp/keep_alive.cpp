@@ -16,6 +16,7 @@ void KeepAlivePolicy::start_session(std::string_view public_methods) {
 
 void KeepAlivePolicy::record_refusal(std::string_view name) {
   for (Method& method : methods_) method.is_refused |= method.name == name;
+  accepts_play_ &= name != "PLAY";
 }
 
 std::optional<std::string_view> KeepAlivePolicy::select_method() {

@@ -13,6 +13,8 @@ constexpr int kBackoffFactor = 3;
 constexpr Duration kMaxBackoff = 30min;
 // Gives the next attempt to a source that has not been rejected.
 constexpr Duration kRejectedSourceDelay = 1s;
+// How long a source that has been accepted waits for the outcome of another's attempt.
+constexpr Duration kMaxAttemptWait = 2s;
 
 }  // namespace
 
@@ -21,6 +23,9 @@ struct LoginGate::Account {
   int attempt_count = 0;
   MonotonicTime retry_time = kDistantPast;
   Duration next_backoff = kMinBackoff;
+  MonotonicTime attempt_time = kDistantPast;
+  // Until then, accepted sources wait too: one of them has been rejected, so the cause may be the account's.
+  MonotonicTime shared_retry_time = kDistantPast;
 };
 
 LoginGate::LoginGate(const RtspCamera& camera) {
@@ -35,17 +40,20 @@ LoginGate::LoginGate(const RtspCamera& camera) {
 bool LoginGate::try_begin_attempt(MonotonicTime now) {
   const std::scoped_lock lock(account_->mutex);
   const Duration delay = last_outcome_ == Outcome::kRejected ? kRejectedSourceDelay : 0s;
-  if (last_outcome_ != Outcome::kAccepted && (account_->attempt_count > 0 || now < account_->retry_time + delay)) {
-    return false;
-  }
+  const bool is_accepted = last_outcome_ == Outcome::kAccepted;
+  if (account_->attempt_count > 0 && (!is_accepted || now < account_->attempt_time + kMaxAttemptWait)) return false;
+  if (now < (is_accepted ? account_->shared_retry_time : account_->retry_time + delay)) return false;
   ++account_->attempt_count;
+  account_->attempt_time = now;
   return true;
 }
 
 void LoginGate::end_attempt(MonotonicTime now, Outcome outcome) {
   const std::scoped_lock lock(account_->mutex);
   --account_->attempt_count;
-  if (outcome == Outcome::kRejected) {
+  // Attempts that overlap count as one rejection.
+  if (outcome == Outcome::kRejected && now >= account_->shared_retry_time) {
+    if (last_outcome_ == Outcome::kAccepted) account_->shared_retry_time = now + kMinBackoff;
     account_->retry_time = now + account_->next_backoff;
     account_->next_backoff = std::min(kBackoffFactor * account_->next_backoff, kMaxBackoff);
   } else if (outcome == Outcome::kAccepted && last_outcome_ == Outcome::kRejected) {
@@ -56,7 +64,9 @@ void LoginGate::end_attempt(MonotonicTime now, Outcome outcome) {
 
 Duration LoginGate::get_remaining_backoff(MonotonicTime now) const {
   const std::scoped_lock lock(account_->mutex);
-  return last_outcome_ == Outcome::kAccepted ? 0s : std::max<Duration>(account_->retry_time - now, 0s);
+  const MonotonicTime retry_time =
+      last_outcome_ == Outcome::kAccepted ? account_->shared_retry_time : account_->retry_time;
+  return std::max<Duration>(retry_time - now, 0s);
 }
 
 }  // namespace ridgeline

@@ -43,25 +43,25 @@ NalKind classify_payload(Codec codec, ByteView payload) {
 
 }  // namespace
 
-void RtpDepacketizer::push_packet(ByteView bytes) {
+void RtpDepacketizer::push_packet(ByteView bytes, MonotonicTime arrival_time) {
   // If an ignored packet belonged to the track, the next sequence number shows the loss.
   const std::optional<RtpPacket> packet = parse_rtp_packet(bytes);
   if (!packet || !select_packet(*packet)) return;
 
+  arrival_time_ = arrival_time;
   if (const std::optional<Codec> codec = detect_codec(packet->payload); codec && codec != unit_.codec) {
     unit_ = {.codec = *codec};
     fragment_.clear();
     has_slice_ = has_keyframe_slice_ = has_marker_ = false;
   }
-  if (!packet->payload.empty()) {
-    ticks_ += static_cast<std::int32_t>(packet->timestamp - static_cast<std::uint32_t>(ticks_));
-  }
+  if (!packet->payload.empty()) ticks_ = unwrap_timestamp(packet->timestamp);
   check_sequence(*packet);
   if (has_slice_ && ticks_ != unit_.presentation_ticks) {
     discard_fragment();
     finish_access_unit();
   }
   if (!has_slice_) unit_.presentation_ticks = ticks_;
+  if (!has_slice_ && fragment_.empty()) unit_.arrival_time = arrival_time;
   if (!packet->payload.empty()) handle_payload(packet->payload);
   if (unit_.data.size() + fragment_.size() > kMaxAccessUnitBytes) {
     throw MediaError(fmt::format("the camera sent a frame of over {} bytes", kMaxAccessUnitBytes));
@@ -78,11 +78,6 @@ std::optional<AccessUnit> RtpDepacketizer::pop_access_unit() {
   AccessUnit unit = std::move(finished_units_.front());
   finished_units_.pop_front();
   return unit;
-}
-
-std::optional<std::int64_t> RtpDepacketizer::unwrap_timestamp(std::uint32_t ssrc, std::uint32_t timestamp) const {
-  if (ssrc != ssrc_) return std::nullopt;
-  return ticks_ + static_cast<std::int32_t>(timestamp - static_cast<std::uint32_t>(ticks_));
 }
 
 // Returns false for a duplicate, and for a packet that is not video.
@@ -109,7 +104,7 @@ bool RtpDepacketizer::select_packet(const RtpPacket& packet) {
 
 void RtpDepacketizer::check_sequence(const RtpPacket& packet) {
   const auto step = static_cast<std::uint16_t>(packet.sequence_number - next_sequence_number_);
-  const bool is_continuous = !ssrc_ || step <= foreign_packet_count_;
+  const bool is_continuous = !std::exchange(has_recorded_loss_, false) && (!ssrc_ || step <= foreign_packet_count_);
   const bool is_restart = packet.ssrc != ssrc_ || step > kMaxDropoutPacketCount;
   ssrc_ = packet.ssrc;
   next_sequence_number_ = static_cast<std::uint16_t>(packet.sequence_number + 1);
@@ -150,7 +145,9 @@ void RtpDepacketizer::handle_payload(ByteView payload) {
 
 void RtpDepacketizer::handle_aggregate(ByteView entries) {
   ByteReader reader(entries);
-  while (reader.is_valid() && reader.get_remaining_size() > 0) {
+  // Some cameras pad with zeros, which are empty entries but for an odd last one.
+  const std::size_t padding_bytes = entries.back() == 0 ? 1 : 0;
+  while (reader.is_valid() && reader.get_remaining_size() > padding_bytes) {
     handle_nal_units(reader.read_bytes(read_big_endian(reader, 2)));
   }
   unit_.is_damaged |= !reader.is_valid();
@@ -209,7 +206,7 @@ void RtpDepacketizer::finish_access_unit() {
   unit_.is_damaged |= std::exchange(needs_keyframe_, false) && !has_keyframe_slice_;
   const Codec codec = unit_.codec;
   finished_units_.push_back(std::move(unit_));
-  unit_ = {.codec = codec, .presentation_ticks = ticks_, .is_damaged = follows_loss_};
+  unit_ = {.codec = codec, .presentation_ticks = ticks_, .arrival_time = arrival_time_, .is_damaged = follows_loss_};
   has_slice_ = has_keyframe_slice_ = false;
 }
 

@@ -13,6 +13,8 @@ struct AccessUnit {
   Bytes data;
   // The RTP timestamp, unwrapped.
   std::int64_t presentation_ticks = 0;
+  // Of the frame's first packet with slice data.
+  MonotonicTime arrival_time;
   // A packet that may belong to this frame was lost or malformed.
   bool is_damaged = false;
   // This keyframe is intact, but frames before it were lost.
@@ -27,10 +29,20 @@ class RtpDepacketizer {
       : unit_{.codec = codec}, declared_payload_type_(payload_type), payload_type_(payload_type) {}
 
   // Throws MediaError if an access unit grows far beyond the largest frame.
-  void push_packet(ByteView packet);
+  void push_packet(ByteView packet, MonotonicTime arrival_time = {});
+  // The last packet may have been cut short, so the next one is treated as if it followed a loss.
+  void record_loss() { has_recorded_loss_ = true; }
+  // Whether a frame has begun, and is known to lack its end.
+  [[nodiscard]] bool has_partial_frame() const {
+    return !fragment_.empty() || (has_slice_ && marker_reliability_ == MarkerReliability::kReliable);
+  }
   std::optional<AccessUnit> pop_access_unit();
-  // Unwraps `timestamp` as AccessUnit::presentation_ticks is. Empty unless `ssrc` is the current one.
-  [[nodiscard]] std::optional<std::int64_t> unwrap_timestamp(std::uint32_t ssrc, std::uint32_t timestamp) const;
+  // Empty before the first packet.
+  [[nodiscard]] std::optional<std::uint32_t> get_ssrc() const { return ssrc_; }
+  // Unwraps `timestamp` as AccessUnit::presentation_ticks is.
+  [[nodiscard]] std::int64_t unwrap_timestamp(std::uint32_t timestamp) const {
+    return ticks_ + static_cast<std::int32_t>(timestamp - static_cast<std::uint32_t>(ticks_));
+  }
 
  private:
   // Some cameras never set the marker bit, and some set it after every slice.
@@ -59,7 +71,9 @@ class RtpDepacketizer {
   std::uint16_t foreign_packet_count_ = 0;
   // The sequence numbers and timestamps of the last packets.
   std::deque<std::pair<std::uint16_t, std::uint32_t>> recent_packets_;
+  bool has_recorded_loss_ = false;
   // Of the current packet.
+  MonotonicTime arrival_time_;
   std::int64_t ticks_ = 0;
   bool follows_loss_ = false;
 

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <boost/asio/connect.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/write.hpp>
@@ -17,6 +16,8 @@ namespace asio = boost::asio;
 using Tcp = asio::ip::tcp;
 
 constexpr Duration kInterruptCheckInterval = 50ms;
+// The kernel repeats a SYN after 1 and 3 s, and then ever more rarely. A new attempt finds a returning camera sooner.
+constexpr Duration kConnectTimeout = 5s;
 constexpr std::size_t kSha256Bytes = 32;
 
 std::string compute_fingerprint(const X509* certificate) {
@@ -54,12 +55,26 @@ class RtspConnection::Socket {
   explicit Socket(InterruptCheck should_interrupt) : should_interrupt_(std::move(should_interrupt)) {}
 
   void connect_to_host(const RtspUrl& url) {
+    constexpr std::string_view kContext = "cannot connect";
+    close_connection();
     Tcp::resolver resolver(io_context_);
-    resolver.async_resolve(url.host, url.port, [this](const boost::system::error_code& error, const auto& endpoints) {
-      if (error) return make_handler()(error);
-      asio::async_connect(socket_, endpoints, [this](const auto& result, const Tcp::endpoint&) { error_ = result; });
+    Tcp::resolver::results_type endpoints;
+    resolver.async_resolve(url.host, url.port, [&](const boost::system::error_code& error, const auto& results) {
+      endpoints = results;
+      error_ = error;
     });
-    wait_for_completion("cannot connect");
+    wait_for_completion(kContext);
+    for (auto endpoint = endpoints.begin(); endpoint != endpoints.end();) {
+      socket_.async_connect(*endpoint++, make_handler());
+      error_.reset();
+      for (silence_ = 0s; !error_; run_handler(kContext)) {
+        if (silence_ >= kConnectTimeout) socket_.close();
+      }
+      if (!*error_) break;
+      if (!socket_.is_open()) error_ = asio::error::timed_out;
+      if (endpoint == endpoints.end()) throw MediaError(fmt::format("{}: {}", kContext, error_->message()));
+      socket_.close();
+    }
     // A request must not wait for the acknowledgement of a receiver report, which would lengthen its round trip.
     socket_.set_option(Tcp::no_delay(true));
   }
@@ -103,8 +118,8 @@ class RtspConnection::Socket {
       if (!run_handler(kContext)) return false;
     }
     const auto [error, size_bytes] = *std::exchange(read_result_, std::nullopt);
-    if (error) throw MediaError(fmt::format("{}: {}", kContext, error.message()));
     is_reading_ = false;
+    if (error) throw DisconnectionError(fmt::format("{}: {}", kContext, error.message()));
     silence_ = 0s;
     output.insert(output.end(), input_.data(), input_.data() + size_bytes);
     return true;
@@ -118,10 +133,18 @@ class RtspConnection::Socket {
   void wait_for_completion(std::string_view context) {
     error_.reset();
     while (!error_) run_handler(context);
-    if (*error_) throw MediaError(fmt::format("{}: {}", context, error_->message()));
+    if (*error_) throw DisconnectionError(fmt::format("{}: {}", context, error_->message()));
   }
 
  private:
+  void close_connection() {
+    socket_.close();
+    while (is_reading_ && !read_result_) run_handler("cannot close the connection");
+    is_reading_ = false;
+    read_result_.reset();
+    tls_stream_.reset();
+  }
+
   // Returns false after kInterruptCheckInterval. Counting these intervals leaves out a pause of this process, after
   // which closing the connection would discard the frames that it has buffered.
   bool run_handler(std::string_view context) {
@@ -151,14 +174,21 @@ class RtspConnection::Socket {
   Duration silence_{};
 };
 
-RtspConnection::RtspConnection(const RtspUrl& url, const std::string& certificate_sha256,
-                               InterruptCheck should_interrupt)
-    : socket_(std::make_unique<Socket>(std::move(should_interrupt))) {
-  socket_->connect_to_host(url);
-  if (url.uses_tls) verify_certificate(socket_->start_tls(url.host), certificate_sha256);
+RtspConnection::RtspConnection(RtspUrl url, std::string certificate_sha256, InterruptCheck should_interrupt)
+    : url_(std::move(url)),
+      certificate_sha256_(std::move(certificate_sha256)),
+      socket_(std::make_unique<Socket>(std::move(should_interrupt))) {
+  reconnect();
 }
 
 RtspConnection::~RtspConnection() = default;
+
+void RtspConnection::reconnect() {
+  buffer_.clear();
+  read_offset_ = 0;
+  socket_->connect_to_host(url_);
+  if (url_.uses_tls) verify_certificate(socket_->start_tls(url_.host), certificate_sha256_);
+}
 
 void RtspConnection::write_text(const std::string& text) {
   socket_->start_write(text);

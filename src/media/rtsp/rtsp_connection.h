@@ -3,9 +3,16 @@
 #include <functional>
 #include <memory>
 
+#include "media/media_error.h"
 #include "media/rtsp/rtsp_text.h"
 
 namespace ridgeline {
+
+// An operation on the socket has failed.
+class DisconnectionError : public MediaError {
+ public:
+  using MediaError::MediaError;
+};
 
 // Takes the time for which the camera has sent nothing, and returns whether to stop waiting.
 using InterruptCheck = std::function<bool(Duration silence)>;
@@ -15,9 +22,11 @@ class RtspConnection {
  public:
   // The camera's certificate must have the normalized `certificate_sha256`. If that is empty, it must name url.host and
   // be signed by an authority that the system trusts. A blocked call fails soon after `should_interrupt` is true.
-  RtspConnection(const RtspUrl& url, const std::string& certificate_sha256, InterruptCheck should_interrupt);
+  RtspConnection(RtspUrl url, std::string certificate_sha256, InterruptCheck should_interrupt);
   ~RtspConnection();
 
+  // Replaces the connection, and keeps the UDP ports.
+  void reconnect();
   void write_text(const std::string& text);
   // Sends `text` if that is possible without waiting, also after an interruption. Ignores errors.
   void write_final_text(const std::string& text);
@@ -26,6 +35,8 @@ class RtspConnection {
   // The results are valid until the next call.
   ByteView peek_bytes(std::size_t size_bytes);
   ByteView read_bytes(std::size_t size_bytes);
+  // The unread bytes that have been received. Does not wait.
+  [[nodiscard]] ByteView peek_received_bytes() const { return ByteView(buffer_).subspan(read_offset_); }
 
   // Starts to receive RTP and RTCP from the camera over UDP. Returns the RTP port.
   unsigned open_udp_ports();
@@ -39,6 +50,8 @@ class RtspConnection {
 
   bool receive_input(bool accepts_datagram);
 
+  RtspUrl url_;
+  std::string certificate_sha256_;
   std::unique_ptr<Socket> socket_;
   Bytes buffer_;
   std::size_t read_offset_ = 0;

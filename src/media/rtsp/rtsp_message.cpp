@@ -17,6 +17,7 @@ constexpr std::size_t kMaxBodyBytes = 64 << 10;
 constexpr std::size_t kMaxStrayBytes = 128 << 10;
 constexpr std::size_t kInterleavedHeaderBytes = 4;
 constexpr unsigned kMaxChannel = 31;
+constexpr std::string_view kPadding{"\0\r\n ", 4};
 constexpr std::string_view kReplyPrefix = "RTSP/1.";
 constexpr std::array<std::string_view, 5> kRequestPrefixes{"OPTIONS ", "GET_PARAMETER ", "SET_PARAMETER ", "ANNOUNCE ",
                                                            "REDIRECT "};
@@ -29,17 +30,69 @@ bool is_text_next(RtspConnection& connection, std::string_view text) {
   return true;
 }
 
-// The channel and the RTP version tell a packet from a '$' among stray bytes.
-bool is_packet_next(RtspConnection& connection) {
-  if (!is_text_next(connection, "$")) return false;
-  const ByteView header = connection.peek_bytes(kInterleavedHeaderBytes + 1);
-  return header[1] <= kMaxChannel && (header[2] | header[3]) != 0 && header[4] >> 6 == 2;
+// The channel and the RTP version tell a packet from a '$' among stray bytes. `bytes` has kInterleavedHeaderBytes + 1.
+bool starts_packet(ByteView bytes) {
+  return bytes[0] == '$' && bytes[1] <= kMaxChannel && (bytes[2] | bytes[3]) != 0 && bytes[4] >> 6 == 2;
 }
 
-InterleavedPacket read_packet(RtspConnection& connection) {
+bool is_packet_next(RtspConnection& connection) {
+  return is_text_next(connection, "$") && starts_packet(connection.peek_bytes(kInterleavedHeaderBytes + 1));
+}
+
+bool is_message_next(RtspConnection& connection) {
+  const auto is_next = [&](std::string_view text) { return is_text_next(connection, text); };
+  return is_next(kReplyPrefix) || std::ranges::any_of(kRequestPrefixes, is_next);
+}
+
+std::string_view view_as_text(ByteView bytes) { return {reinterpret_cast<const char*>(bytes.data()), bytes.size()}; }
+
+// `bytes` starts with an RTP packet of `size_bytes`. Returns the offset in it of a message or of another packet of the
+// same source, which a camera has written without finishing this one.
+std::optional<std::size_t> find_intrusion(ByteView bytes, std::size_t size_bytes) {
+  constexpr std::size_t kRtpHeaderBytes = 12;
+  constexpr std::size_t kSsrcBytes = 4;
+  constexpr std::size_t kRtpSsrcOffset = 8;
+  constexpr std::size_t kRtcpSsrcOffset = 4;
+  if (size_bytes < kRtpHeaderBytes) return std::nullopt;
+  const std::string_view text = view_as_text(bytes).substr(0, size_bytes + kInterleavedHeaderBytes + kRtpHeaderBytes);
+  const std::string_view ssrc = text.substr(kRtpSsrcOffset, kSsrcBytes);
+  std::size_t message_offset = text.find(kReplyPrefix);
+  const std::string_view line = text.substr(std::min(message_offset, text.size()), kReplyPrefix.size() + 3);
+  const bool is_start_line =
+      line.size() == kReplyPrefix.size() + 3 &&
+      (line.ends_with("\r\n") || (line[line.size() - 2] == ' ' && boost::is_digit()(line.back())));
+  if (!is_start_line) message_offset = size_bytes;
+  const std::size_t end_offset = std::min(message_offset, size_bytes);
+  for (std::size_t offset = text.find('$'); offset < end_offset; offset = text.find('$', offset + 1)) {
+    if (text.size() - offset < kInterleavedHeaderBytes + kRtpHeaderBytes || !starts_packet(bytes.subspan(offset)))
+      continue;
+    const std::string_view header = text.substr(offset + kInterleavedHeaderBytes);
+    if (header.substr(kRtpSsrcOffset).starts_with(ssrc) || header.substr(kRtcpSsrcOffset).starts_with(ssrc))
+      return offset;
+  }
+  return end_offset < size_bytes ? std::optional(end_offset) : std::nullopt;
+}
+
+// Whether `bytes`, which may end anywhere, start with something other than padding, a packet or a message.
+bool starts_stray_bytes(ByteView bytes) {
+  bytes = bytes.subspan(std::min(view_as_text(bytes).find_first_not_of(kPadding), bytes.size()));
+  const std::string_view text = view_as_text(bytes);
+  if (text.starts_with('$')) return bytes.size() > kInterleavedHeaderBytes && !starts_packet(bytes);
+  const auto may_start = [&](std::string_view prefix) { return prefix.starts_with(text.substr(0, prefix.size())); };
+  return !may_start(kReplyPrefix) && std::ranges::none_of(kRequestPrefixes, may_start);
+}
+
+// Empty if the packet's length is wrong. What it has displaced is then the next input.
+std::optional<InterleavedPacket> read_packet(RtspConnection& connection) {
   const ByteView header = connection.read_bytes(kInterleavedHeaderBytes);
   const unsigned channel = header[1];
-  return {channel, connection.read_bytes(header[2] << 8 | header[3])};
+  const std::size_t size_bytes = header[2] << 8 | header[3];
+  connection.peek_bytes(size_bytes);
+  const ByteView received = connection.peek_received_bytes();
+  const std::optional<std::size_t> intrusion_offset = find_intrusion(received, size_bytes);
+  const bool is_broken = intrusion_offset || starts_stray_bytes(received.subspan(size_bytes));
+  const ByteView data = connection.read_bytes(intrusion_offset.value_or(size_bytes));
+  return is_broken ? std::nullopt : std::optional(InterleavedPacket{channel, data});
 }
 
 std::string read_line(RtspConnection& connection) {
@@ -90,13 +143,19 @@ std::string RtspMessage::get_header(const std::string& name, const std::string& 
   return values.empty() ? default_value : values.front();
 }
 
-// If the stray bytes are the remains of a packet, the next sequence number shows the loss.
-std::variant<RtspMessage, InterleavedPacket> read_rtsp_input(RtspConnection& connection) {
-  const auto is_next = [&](std::string_view text) { return is_text_next(connection, text); };
-  for (std::size_t stray_bytes = 0; stray_bytes < kMaxStrayBytes && !is_next("HTTP/1."); ++stray_bytes) {
-    if (is_packet_next(connection)) return read_packet(connection);
-    if (is_next(kReplyPrefix) || std::ranges::any_of(kRequestPrefixes, is_next)) return read_message(connection);
-    connection.read_bytes(1);
+std::variant<RtspMessage, InterleavedPacket, StrayBytes> read_rtsp_input(RtspConnection& connection) {
+  bool has_stray_bytes = false;
+  for (std::size_t skipped_bytes = 0; skipped_bytes < kMaxStrayBytes && !is_text_next(connection, "HTTP/1.");
+       ++skipped_bytes) {
+    const bool is_packet = is_packet_next(connection);
+    if (!is_packet && !is_message_next(connection)) {
+      has_stray_bytes |= kPadding.find(view_as_text(connection.read_bytes(1))) == std::string_view::npos;
+      continue;
+    }
+    if (has_stray_bytes) return StrayBytes{.may_end_packet = true};
+    if (!is_packet) return read_message(connection);
+    if (const std::optional<InterleavedPacket> packet = read_packet(connection)) return *packet;
+    return StrayBytes{};
   }
   throw MediaError("the camera sent data that is neither RTSP 1.0 nor interleaved RTP");
 }

@@ -24,7 +24,13 @@ struct InterleavedPacket {
   ByteView data;
 };
 
-// Reads the next message or packet, and skips stray bytes before it. Throws MediaError.
-std::variant<RtspMessage, InterleavedPacket> read_rtsp_input(RtspConnection& connection);
+// Bytes that were skipped.
+struct StrayBytes {
+  // They may be the end of the previous packet. Otherwise they are a packet with broken framing.
+  bool may_end_packet = false;
+};
+
+// Reads the next message, packet or run of stray bytes, and skips padding. Throws MediaError.
+std::variant<RtspMessage, InterleavedPacket, StrayBytes> read_rtsp_input(RtspConnection& connection);
 
 }  // namespace ridgeline

@@ -44,6 +44,31 @@ std::uint16_t parse_rtcp_port(const std::string& range) {
   return port ? static_cast<std::uint16_t>(*port + (has_rtcp_port ? 0 : 1)) : 0;
 }
 
+// Some cameras that lack TCP answer a request for it with success and their own choice.
+bool is_tcp_accepted(const RtspMessage& setup) {
+  const std::string transport = setup.get_header("Transport");
+  return setup.status / 100 == 2 && (boost::icontains(transport, "TCP") || boost::icontains(transport, "interleaved") ||
+                                     !boost::icontains(transport, "_port="));
+}
+
+std::string parse_session_id(const RtspMessage& setup) {
+  const std::string session = setup.get_header("Session");
+  return boost::trim_copy(session.substr(0, session.find(';')));
+}
+
+// RTP-Info has an entry for each track, though the session has set up only the one at `track_url`.
+std::optional<unsigned> find_rtp_time(const RtspMessage& reply, const std::string& track_url) {
+  std::vector<std::string> entries;
+  boost::split(entries, reply.get_header("RTP-Info"), boost::is_any_of(","));
+  const std::string track_name = track_url.substr(track_url.rfind('/') + 1);
+  for (const std::string& entry : entries) {
+    RtspParameters parameters = parse_rtsp_parameters(entry, ';');
+    if (entries.size() == 1 || parameters["url"].ends_with(track_name))
+      return parse_leading_number(parameters["rtptime"]);
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 RtspSession::RtspSession(RtspCamera camera, KeepAlivePolicy& keep_alive, InterruptCheck should_interrupt)
@@ -60,6 +85,7 @@ RtspSession::RtspSession(RtspCamera camera, KeepAlivePolicy& keep_alive, Interru
   description_ = parse_session_description(sdp.body, camera_.url.text,
                                            sdp.get_header("Content-Base", sdp.get_header("Content-Location")));
   set_up_track();
+  const SteadyClock::time_point play_time = SteadyClock::now();
   RtspMessage play = exchange_request("PLAY", description_.session_url, "Range: npt=0.000-\r\n");
   // Some cameras have no aggregate control, and some refuse a range on a live stream.
   if (play.status / 100 != 2) play = exchange_request("PLAY", description_.session_url);
@@ -68,6 +94,9 @@ RtspSession::RtspSession(RtspCamera camera, KeepAlivePolicy& keep_alive, Interru
     play = exchange_request("PLAY", description_.session_url);
   }
   require_success("PLAY", play);
+  pending_requests_.push_back({request_count_, "PLAY", play_time, /*starts_stream=*/true});
+  // The reply is to this request, whatever its CSeq says.
+  if (!early_packet_) play_reply_ = {play.status, {"RTP-Info: " + play.get_header("RTP-Info")}};
 }
 
 // Cameras allow few sessions, and some keep one until its timeout unless it is torn down.
@@ -80,14 +109,18 @@ RtspSession::~RtspSession() {
 
 RtspSession::Input RtspSession::read_input() {
   if (early_packet_) return handle_packet(*std::exchange(early_packet_, std::nullopt));
+  if (play_reply_) return handle_message(*std::exchange(play_reply_, std::nullopt));
   if (SteadyClock::now() >= keep_alive_time_) send_keep_alive();
   if (!connection_->wait_for_input()) {
     const std::optional<ByteView> datagram = connection_->take_datagram();
     return datagram ? Input{*datagram} : Input{};
   }
   const auto input = read_rtsp_input(*connection_);
-  const auto* packet = std::get_if<InterleavedPacket>(&input);
-  return packet != nullptr ? handle_packet(*packet) : handle_message(std::get<RtspMessage>(input));
+  const bool follows_video = std::exchange(follows_video_, false);
+  if (const auto* packet = std::get_if<InterleavedPacket>(&input)) return handle_packet(*packet);
+  if (const auto* message = std::get_if<RtspMessage>(&input)) return handle_message(*message);
+  // The sequence numbers show the loss of a packet that was itself skipped.
+  return follows_video && std::get<StrayBytes>(input).may_end_packet ? Input{Loss{}} : Input{};
 }
 
 void RtspSession::request_round_trip() {
@@ -95,8 +128,17 @@ void RtspSession::request_round_trip() {
     keep_alive_time_ = std::min(keep_alive_time_, last_request_time_ + kMinRequestInterval);
 }
 
+bool RtspSession::request_stream_clock() {
+  if (keep_alive_.accepts_play() && pending_requests_.empty() && rejection_count_ < kMaxRejectionCount) {
+    send_request("PLAY");
+  }
+  return keep_alive_.accepts_play();
+}
+
 void RtspSession::record_disconnection() {
-  if (!pending_requests_.empty() && SteadyClock::now() - last_request_time_ < kMinRequestInterval) {
+  if (!pending_requests_.empty() && has_sent_optional_report_ && pending_requests_.back().method != "PLAY") {
+    keep_alive_.record_report_refusal();
+  } else if (!pending_requests_.empty() && SteadyClock::now() - last_request_time_ < kMinRequestInterval) {
     keep_alive_.record_refusal(pending_requests_.back().method);
   } else if (last_request_time_ != SteadyClock::time_point{}) {
     keep_alive_.escalate();
@@ -143,7 +185,21 @@ RtspMessage RtspSession::request_transport(std::string_view transport) {
 }
 
 void RtspSession::set_up_track() {
-  RtspMessage setup = request_transport("RTP/AVP/TCP;unicast;interleaved=0-1");
+  RtspMessage setup{.status = kUnsupportedTransport};
+  try {
+    setup = request_transport("RTP/AVP/TCP;unicast;interleaved=0-1");
+  } catch (const DisconnectionError&) {
+    // Some cameras refuse a transport by closing the connection.
+    if (camera_.url.uses_tls) throw;
+    may_be_closed_ = true;
+  }
+  if (setup.status / 100 == 2 && !is_tcp_accepted(setup)) {
+    session_id_ = parse_session_id(setup);
+    connection_->write_final_text(format_request("TEARDOWN", description_.session_url));
+    session_id_.clear();
+    connection_.emplace(camera_.url, camera_.certificate_sha256, should_interrupt_);
+    setup.status = kUnsupportedTransport;
+  }
   // UDP would carry the video of an rtsps:// camera unencrypted.
   const bool uses_udp = setup.status / 100 != 2 && !camera_.url.uses_tls;
   if (uses_udp) {
@@ -155,7 +211,7 @@ void RtspSession::set_up_track() {
   rtp_channel_ = parse_leading_number(transport["interleaved"]).value_or(0);
   if (uses_udp) camera_rtcp_port_ = parse_rtcp_port(transport["server_port"]);
   const std::string session = setup.get_header("Session");
-  session_id_ = boost::trim_copy(session.substr(0, session.find(';')));
+  session_id_ = parse_session_id(setup);
   const std::optional<unsigned> timeout_s = parse_leading_number(parse_rtsp_parameters(session, ';')["timeout"]);
   keep_alive_interval_ =
       Duration{1s} / kKeepAlivesPerTimeout *
@@ -166,8 +222,8 @@ void RtspSession::set_up_track() {
 // Sends rejected credentials again only if the camera says that the nonce was stale.
 RtspMessage RtspSession::exchange_request(std::string_view method, const std::string& url, std::string_view headers) {
   for (int attempt_count = 1;; ++attempt_count) {
-    connection_->write_text(format_request(method, url, headers));
-    RtspMessage reply = read_reply(method);
+    RtspMessage reply = send_and_receive(method, url, headers);
+    may_be_closed_ = reply.status / 100 != 2 || boost::iequals(reply.get_header("Connection"), "close");
     if (reply.status != kUnauthorized && (reply.status != kForbidden || attempt_count == 1)) return reply;
     const bool can_retry = reply.status == kUnauthorized && attempt_count < kMaxAttemptCount &&
                            authenticator_.select_challenge(reply.find_headers("WWW-Authenticate")) &&
@@ -179,14 +235,26 @@ RtspMessage RtspSession::exchange_request(std::string_view method, const std::st
   }
 }
 
+RtspMessage RtspSession::send_and_receive(std::string_view method, const std::string& url, std::string_view headers) {
+  while (true) {
+    try {
+      connection_->write_text(format_request(method, url, headers));
+      return read_reply(method);
+    } catch (const DisconnectionError&) {
+      if (!std::exchange(may_be_closed_, false)) throw;
+    }
+    connection_->reconnect();
+  }
+}
+
 RtspMessage RtspSession::read_reply(std::string_view method) {
   while (true) {
     auto input = read_rtsp_input(*connection_);
     if (auto* message = std::get_if<RtspMessage>(&input)) {
       if (message->status >= 200) return std::move(*message);
       handle_message(*message);
-    } else if (method == "PLAY") {
-      // Some cameras send the first keyframe ahead of their reply, which read_input() then skips.
+    } else if (method == "PLAY" && std::holds_alternative<InterleavedPacket>(input)) {
+      // Some cameras send the first keyframe ahead of their reply, which read_input() then handles.
       early_packet_ = std::get<InterleavedPacket>(input);
       return {.status = 200};
     }
@@ -208,6 +276,7 @@ RtspSession::Input RtspSession::handle_packet(const InterleavedPacket& packet) {
   is_channel_confirmed_ |= packet.channel == rtp_channel_;
   has_rtcp_ |= packet.channel == rtp_channel_ + 1;
   if (is_channel_confirmed_ && packet.channel != rtp_channel_ && packet.channel != rtp_channel_ + 1) return {};
+  follows_video_ = !is_channel_confirmed_ || packet.channel == rtp_channel_;
   return packet.data;
 }
 
@@ -233,7 +302,14 @@ RtspSession::Input RtspSession::handle_message(const RtspMessage& message) {
     keep_alive_.record_refusal(request.method);
   }
   if (message.status / 100 != 2) request_round_trip();
-  return RoundTrip{std::chrono::duration_cast<Duration>(SteadyClock::now() - request.send_time)};
+  const auto duration = std::chrono::duration_cast<Duration>(SteadyClock::now() - request.send_time);
+  if (request.method == "PLAY" && message.status / 100 == 2) {
+    const std::optional<unsigned> timestamp = find_rtp_time(message, description_.track_urls.front());
+    if (timestamp) return StreamClock{*timestamp, duration, request.starts_stream};
+    if (request.starts_stream) return {};
+    keep_alive_.record_refusal(request.method);
+  }
+  return RoundTrip{duration};
 }
 
 void RtspSession::send_receiver_report() {
@@ -245,16 +321,23 @@ void RtspSession::send_receiver_report() {
   }
 }
 
+void RtspSession::send_request(std::string_view method) {
+  last_request_time_ = SteadyClock::now();
+  connection_->write_text(format_request(method, description_.session_url));
+  if (pending_requests_.size() == kMaxPendingRequestCount) pending_requests_.pop_front();
+  pending_requests_.push_back({request_count_, method, last_request_time_});
+}
+
 void RtspSession::send_keep_alive() {
   last_request_time_ = SteadyClock::now();
   keep_alive_time_ = last_request_time_ + keep_alive_interval_;
   const bool is_rejected = rejection_count_ >= kMaxRejectionCount;
-  if (has_rtcp_ || camera_rtcp_port_ || is_rejected || keep_alive_.needs_receiver_reports()) send_receiver_report();
+  const bool needs_report = has_rtcp_ || camera_rtcp_port_ || is_rejected || keep_alive_.needs_receiver_reports();
+  // A camera may count nothing else as activity, and would show that only by ending the session.
+  has_sent_optional_report_ = !needs_report && is_channel_confirmed_ && keep_alive_.accepts_receiver_reports();
+  if (needs_report || has_sent_optional_report_) send_receiver_report();
   const std::optional<std::string_view> method = keep_alive_.select_method();
-  if (!method || is_rejected) return;
-  connection_->write_text(format_request(*method, description_.session_url));
-  if (pending_requests_.size() == kMaxPendingRequestCount) pending_requests_.pop_front();
-  pending_requests_.push_back({request_count_, *method, last_request_time_});
+  if (method && !is_rejected) send_request(*method);
 }
 
 }  // namespace ridgeline

@@ -23,8 +23,18 @@ class RtspSession {
   struct RoundTrip {
     Duration duration{};
   };
-  // Nothing, a packet of the track or of its RTCP, or a round trip.
-  using Input = std::variant<std::monostate, ByteView, RoundTrip>;
+  // The rtptime of a reply to PLAY.
+  struct StreamClock {
+    std::uint32_t timestamp = 0;
+    // Since the request.
+    Duration duration{};
+    // Otherwise the reply is to request_stream_clock().
+    bool is_start = false;
+  };
+  // The framing has shown that the last packet of the track may have been incomplete.
+  struct Loss {};
+  // The ByteView is a packet of the track or of its RTCP.
+  using Input = std::variant<std::monostate, ByteView, RoundTrip, StreamClock, Loss>;
 
   // `should_interrupt` is given the time for which the camera has sent nothing. `keep_alive` must outlive the session.
   RtspSession(RtspCamera camera, KeepAlivePolicy& keep_alive, InterruptCheck should_interrupt);
@@ -35,6 +45,9 @@ class RtspSession {
   Input read_input();
   // Sends a keep-alive request early, unless one is recent or unanswered.
   void request_round_trip();
+  // Repeats PLAY, which leaves a playing stream as it is (RFC 2326, section 10.5), unless a request is unanswered.
+  // Returns false if the camera has refused that, or has answered without an rtptime.
+  bool request_stream_clock();
   // Tells the keep-alive policy that the camera has ended the session.
   void record_disconnection();
 
@@ -45,6 +58,7 @@ class RtspSession {
     unsigned sequence_number = 0;
     std::string_view method;
     SteadyClock::time_point send_time;
+    bool starts_stream = false;
   };
 
   RtspMessage request_description();
@@ -52,10 +66,12 @@ class RtspSession {
   void set_up_track();
   RtspMessage request_transport(std::string_view transport);
   RtspMessage exchange_request(std::string_view method, const std::string& url, std::string_view headers = "");
+  RtspMessage send_and_receive(std::string_view method, const std::string& url, std::string_view headers);
   RtspMessage read_reply(std::string_view method);
   std::string format_request(std::string_view method, const std::string& url, std::string_view headers = "");
   Input handle_packet(const InterleavedPacket& packet);
   Input handle_message(const RtspMessage& message);
+  void send_request(std::string_view method);
   void send_keep_alive();
   void send_receiver_report();
 
@@ -67,11 +83,16 @@ class RtspSession {
   SessionDescription description_;
   std::string session_id_;
   unsigned request_count_ = 0;
-  // A packet that arrived ahead of the reply to PLAY.
+  // The last reply was a refusal, after which a camera may close the connection.
+  bool may_be_closed_ = false;
+  // The reply to PLAY, or a packet that arrived ahead of it.
+  std::optional<RtspMessage> play_reply_;
   std::optional<InterleavedPacket> early_packet_;
   unsigned rtp_channel_ = 0;
   bool is_channel_confirmed_ = false;
   bool has_rtcp_ = false;
+  bool follows_video_ = false;
+  bool has_sent_optional_report_ = false;
   // Empty for interleaved RTP, and 0 if the camera does not name it.
   std::optional<std::uint16_t> camera_rtcp_port_;
 

@@ -98,6 +98,13 @@ std::optional<Codec> find_codec(const SdpSection& section, unsigned payload_type
   return std::nullopt;
 }
 
+std::int64_t find_clock_rate(const SdpSection& section, unsigned payload_type) {
+  constexpr unsigned kMinClockRate = 100;
+  const std::string encoding = find_line(section, fmt::format("a=rtpmap:{} ", payload_type));
+  const unsigned rate = parse_leading_number(encoding.substr(encoding.find('/') + 1)).value_or(0);
+  return rate >= kMinClockRate ? rate : kTicksPerSecond;
+}
+
 std::optional<SessionDescription> read_video_track(const SdpSection& section) {
   const std::vector<std::string> fields = split_text(find_line(section, "m=video "), " ");
   // The port and the protocol come first.
@@ -108,6 +115,7 @@ std::optional<SessionDescription> read_video_track(const SdpSection& section) {
     return SessionDescription{
         .codec = *codec,
         .payload_type = *payload_type,
+        .ticks_per_second = find_clock_rate(section, *payload_type),
         .parameter_sets = read_format_parameters(*codec, find_line(section, fmt::format("a=fmtp:{} ", *payload_type)))};
   }
   return std::nullopt;

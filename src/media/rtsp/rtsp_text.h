@@ -39,6 +39,8 @@ struct SessionDescription {
   // The first H.264 or H.265 track.
   Codec codec = Codec::kH264;
   unsigned payload_type = 0;
+  // Of the RTP timestamps. The standards demand the default.
+  std::int64_t ticks_per_second = kTicksPerSecond;
   // Annex B. May be empty.
   Bytes parameter_sets;
   // What the camera may mean by the track's control attribute, the most likely first. Not empty.

@@ -1,0 +1,49 @@
+#include "media/rtsp/standby_session.h"
+
+#include "media/nal_unit.h"
+#include "media/rtsp/rtp_depacketizer.h"
+
+namespace ridgeline {
+namespace {
+
+constexpr std::size_t kMaxRecordedBytes = std::size_t{32} << 20;
+
+// A recovery point has no NAL unit type of its own, but cameras send the parameter sets with it.
+bool is_start_point(const AccessUnit& unit) {
+  return !unit.is_damaged && (contains_nal_kind(unit.codec, unit.data, NalKind::kIdrSlice) ||
+                              contains_nal_kind(unit.codec, unit.data, NalKind::kOpenGopSlice) ||
+                              contains_nal_kind(unit.codec, unit.data, NalKind::kSequenceParameterSet));
+}
+
+}  // namespace
+
+StandbySession::StandbySession(std::function<std::unique_ptr<CameraSession>()> open_session)
+    : recording_(
+          std::async(std::launch::async, [this, open = std::move(open_session)] { return record_session(open()); })) {}
+
+StandbySession::Recording StandbySession::finish() {
+  is_finishing_ = true;
+  return recording_.get();
+}
+
+StandbySession::Recording StandbySession::record_session(std::unique_ptr<CameraSession> session) {
+  const SessionDescription& description = session->get_rtsp_session().get_description();
+  RtpDepacketizer depacketizer(description.codec, description.payload_type);
+  std::vector<RecordedInput> inputs;
+  for (std::size_t size_bytes = 0; !is_finishing_ && size_bytes < kMaxRecordedBytes;) {
+    const RtspSession::Input input = session->read_input();
+    RecordedInput& recorded = inputs.emplace_back(RecordedInput{read_steady_clock(), input});
+    if (const auto* packet = std::get_if<ByteView>(&input)) {
+      recorded.packet.assign(packet->begin(), packet->end());
+      depacketizer.push_packet(*packet, recorded.arrival_time);
+    }
+    size_bytes += sizeof(recorded) + recorded.packet.size();
+    while (const std::optional<AccessUnit> unit = depacketizer.pop_access_unit()) {
+      session->record_picture();
+      if (get_keyframe_time() == kNever && is_start_point(*unit)) keyframe_time_ = unit->arrival_time;
+    }
+  }
+  return {std::move(session), std::move(inputs)};
+}
+
+}  // namespace ridgeline

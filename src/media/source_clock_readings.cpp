@@ -1,0 +1,142 @@
+// What SourceClock concludes from RTP-Info and sender reports. The value that a reading states had been reached when
+// the reading arrived, which bounds every frame's capture time from above. A source may state a value that is too low,
+// so a single reading never makes a frame younger than its arrival and the earlier frames suggest.
+
+#include "media/source_clock.h"
+#include "media/source_clock_limits.h"
+#include "media/video_source.h"
+
+namespace ridgeline {
+
+using namespace source_clock;
+
+namespace {
+
+using Kind = ClockReading::Kind;
+
+constexpr std::size_t kMaxPendingReadingCount = 16;
+// A reading that is further ahead of the frames is taken to be unrelated to their timestamps.
+constexpr Duration kMaxStatedDelay = 60s;
+// Before the first frame, a source may state that frame's timestamp instead of its clock.
+constexpr Duration kMinStatedAge = 50ms;
+// Several times the longest usual interval between sender reports.
+constexpr Duration kSenderReportTimeout = 70s;
+
+}  // namespace
+
+void SourceClock::add_reading(const ClockReading& reading) {
+  if (stream_.pending_readings.size() == kMaxPendingReadingCount) stream_.pending_readings.pop_back();
+  stream_.pending_readings.push_back(reading);
+  if (reading.kind == Kind::kSenderReport) sender_report_time_ = reading.arrival_time;
+  if (reading.kind == Kind::kProbe) stream_.probe_time = reading.arrival_time;
+  if (reading.kind != Kind::kStart) return;
+  stream_.start_reading_ticks = reading.source_ticks;
+  stream_.can_probe = true;
+}
+
+bool SourceClock::needs_probe() const {
+  if (!stream_.can_probe || stream_.recent.samples.empty() || has_sender_reports()) return false;
+  const Sample& last = stream_.recent.samples.back();
+  if (last.arrival_time < stream_.probe_time + kMinWindowDuration + kMaxPromptRoundTrip) return false;
+  // Without a prompt reply, the delay is in the connection.
+  return stream_.is_start_unverified ||
+         (needs_round_trip() && last.arrival_time < stream_.prompt_reply_time + kReplyValidity &&
+          (!stream_.is_delay_verified || last.delay > stream_.probed_delay + kMinProgress));
+}
+
+bool SourceClock::has_sender_reports() const {
+  return !stream_.recent.samples.empty() &&
+         stream_.recent.samples.back().arrival_time < sender_report_time_ + kSenderReportTimeout;
+}
+
+// `frame_lead` is the last frame's timestamp minus the reading's, and `source_time` is the reading on timeline_.
+void SourceClock::apply_reading(const ClockReading& reading, Duration frame_lead, Duration source_time) {
+  const auto compute_min_delay = [&] {
+    return stream_.recent.samples.back().arrival_time - reading.arrival_time -
+           scale_duration(frame_lead, stream_.scale);
+  };
+  const bool is_unrelated = std::chrono::abs(frame_lead) > kMaxStatedDelay + get_delay();
+  if (reading.kind == Kind::kStart) return apply_start_reading(reading, frame_lead);
+  if (reading.kind == Kind::kProbe &&
+      (is_unrelated || reading.source_ticks == stream_.start_reading_ticks || compute_min_delay() < -kMaxLead)) {
+    return disable_probes();
+  }
+  if (reading.kind == Kind::kSenderReport ||
+      reading.arrival_time.time_since_epoch() - reading.sender_time <= kMaxPromptRoundTrip) {
+    measure_rate(reading, source_time);
+  }
+  const bool follows_start = reading.arrival_time >= stream_.start.arrival_time;
+  if (follows_start) stream_.is_start_unverified = false;
+  if (!is_unrelated && (follows_start || source_time > stream_.start.source_time + kMinStatedAge)) {
+    require_delay(compute_min_delay());
+  }
+  stream_.probed_delay = get_delay();
+}
+
+void SourceClock::apply_start_reading(const ClockReading& reading, Duration frame_lead) {
+  const Sample& last = stream_.recent.samples.back();
+  const Duration start_lead = frame_lead - (last.source_time - stream_.start.source_time);
+  if (start_lead < -kMinStatedAge && start_lead > -kMaxStatedDelay) {
+    return require_delay(last.arrival_time - reading.arrival_time - frame_lead);
+  }
+  // The clock has advanced by `start_lead` between the request and the first frame, so that much of the wait was a slow
+  // start. If it has not advanced, the source has either stalled or stated its first packet's timestamp.
+  const Duration wait = stream_.start.arrival_time.time_since_epoch() - reading.sender_time;
+  const bool is_plausible = start_lead > 0s && start_lead < wait + kMinProbedDelay;
+  const Duration unexplained_wait = std::max<Duration>(wait - (is_plausible ? start_lead : 0s), 0s);
+  stream_.is_start_unverified = unexplained_wait > kMinHeldDelay;
+  if (get_assumed_delay() <= unexplained_wait) return;
+  reduce_delay(get_assumed_delay() - unexplained_wait);
+  stream_.assumed_delay = unexplained_wait;
+}
+
+void SourceClock::measure_rate(const ClockReading& reading, Duration source_time) {
+  const RateReading current{reading.kind, source_time, reading.sender_time};
+  if (!stream_.rate_reading || stream_.rate_reading->kind != reading.kind) {
+    const bool is_first = !stream_.rate_reading;
+    stream_.rate_reading = current;
+    if (is_first) {
+      stream_.rate_reading->unverified_duration =
+          std::clamp<Duration>(source_time - stream_.start.source_time, 0s,
+                               stream_.recent.samples.back().source_time - stream_.start.source_time);
+    }
+    return;
+  }
+  if (std::chrono::abs(reading.sender_time - stream_.rate_reading->sender_time) < kMinWindowDuration) return;
+  const RateReading previous = *std::exchange(stream_.rate_reading, current);
+  const Duration source_step = source_time - previous.source_time;
+  if (source_step <= 0s || reading.sender_time < previous.sender_time) return;
+
+  const double reported_scale = divide_durations(reading.sender_time - previous.sender_time, source_step);
+  stream_.has_probed_rate |= reading.kind == Kind::kProbe;
+  // The readings refute a scale that rested on prompt replies, so frames have been dated too late.
+  stream_.needs_reconnection |=
+      previous.unverified_duration > 0s && stream_.scale >= kMinSlowScale && reported_scale < 1 + kScaleTolerance;
+  // The frames must agree. A step of the camera's clock, or a report that pairs the time of sending with a queued
+  // frame, would otherwise hide a stall.
+  const double steady_scale = measure_steady_scale();
+  const bool is_drift = reported_scale < std::min(stream_.scale, steady_scale) * (1 + kMeasurementError / 2);
+  const double scale = is_drift ? reported_scale : std::min(reported_scale, steady_scale);
+  const bool is_slower = scale >= stream_.scale * (1 + kMeasurementError / 2);
+  reported_scale_ = scale;
+  if (is_drift || is_slower) {
+    reduce_delay(scale_duration(source_step + previous.unverified_duration, scale - stream_.scale));
+  }
+  if (is_slower) stream_.scale = scale;
+  stream_.is_delay_verified = !is_slower;
+}
+
+// The source has stated that the last frame is at least `min_delay` old.
+void SourceClock::require_delay(Duration min_delay) {
+  const Duration increase = min_delay - get_delay();
+  stream_.assumed_delay = std::min(stream_.assumed_delay, std::max<Duration>(-increase, 0s));
+  stream_.is_start_unverified = false;
+  if (increase > 0s) increase_delay(increase);
+  if (increase > kMinProbedDelay) stream_.min_delay = get_delay();
+  // A source that states its last packet's timestamp never shows a delay, so only a delay is informative.
+  if (min_delay < kMinProbedDelay) return;
+  stream_.has_known_delay = true;
+  stream_.catch_up.reset();
+}
+
+}  // namespace ridgeline
