@@ -31,6 +31,8 @@ bool ArchiveLinks::is_peer(NodeId peer) const {
 void ArchiveLinks::handle_connected(MonotonicTime now, ArchiveId node) {
   handle_disconnected(now, node);
   links_[node].is_connected = true;
+  if (self_.role == Role::kGateway)
+    network_.send(to_node_id(node), encode_message(PlacementNotice{placement_.get_digest()}));
   send_ping(now, node, {});
 }
 
@@ -45,6 +47,8 @@ void ArchiveLinks::handle_message(MonotonicTime now, ArchiveId node, const Archi
   if (const auto* pong = std::get_if<Pong>(&message)) {
     link.pong = *pong;
     link.pong_time = now;
+  } else if (const auto* end = std::get_if<FetchEnd>(&message)) {
+    link.fetch_window.remove_request(now, end->exchange, /*is_acked=*/true);
   }
 }
 
@@ -97,6 +101,18 @@ void ArchiveLinks::send_ping(MonotonicTime now, ArchiveId node, const QueueDelay
 void ArchiveLinks::send_message(ArchiveId node, const ArchiveMessage& message) {
   links_[node].busy_interval_count = kBusyIntervalCount;
   network_.send(to_node_id(node), encode_message(message));
+}
+
+void ArchiveLinks::send_fetch(ArchiveId node, const FetchRequest& request, std::size_t size_bytes) {
+  send_message(node, request);
+  links_[node].fetch_window.add_request(request.exchange, size_bytes);
+}
+
+std::optional<ArchiveId> ArchiveLinks::find_placement_conflict() const {
+  for (const ArchiveId node : placement_.get_nodes()) {
+    if (links_[node].pong && links_[node].pong->placement_digest != placement_.get_digest()) return node;
+  }
+  return std::nullopt;
 }
 
 }  // namespace ridgeline::archive

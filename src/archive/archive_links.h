@@ -3,13 +3,15 @@
 #include <vector>
 
 #include "archive/placement.h"
+#include "archive/send_window.h"
 #include "core/node.h"
 #include "wire/archive_messages.h"
 
 namespace ridgeline::archive {
 
-// A gateway counts a node's acks only for this long after sending a ping that the same boot answered. A restarted node
-// waits it out before it reconciles, so every block saved with an ack of its previous boot is on a peer by then.
+// A gateway counts a node's ack only if all acks of the block arrived before this time had passed since a ping that the
+// same boot answered. A restarted node waits it out before it reconciles, so every block saved with an ack of its
+// previous boot is on a peer by then.
 inline constexpr Duration kAckLease = 1s;
 
 constexpr NodeId to_node_id(ArchiveId node) { return {Role::kArchive, node}; }
@@ -22,6 +24,7 @@ class ArchiveLinks {
  public:
   struct Link {
     static constexpr int kMaxResponsivePingCount = 5;
+    static constexpr std::size_t kMinFetchWindowBytes = 256 << 10;
 
     bool is_connected = false;
     // Changes whenever a connection opens or closes.
@@ -35,13 +38,17 @@ class ArchiveLinks {
     int busy_interval_count = 0;
     // When the link last stopped being established.
     MonotonicTime down_time;
+    // A gateway's unfinished fetches, by exchange. Acks wait behind their blocks.
+    SendWindow<std::uint64_t, kMinFetchWindowBytes> fetch_window;
 
     // The peer has answered on this connection.
     [[nodiscard]] bool is_established() const { return pong.has_value(); }
     [[nodiscard]] bool is_responsive() const {
       return is_established() && unanswered_ping_count <= kMaxResponsivePingCount;
     }
-    [[nodiscard]] bool has_ack_lease(MonotonicTime now) const { return pong && now < pong->ping_time + kAckLease; }
+    [[nodiscard]] bool has_ack_lease(MonotonicTime ack_time) const {
+      return pong && ack_time < pong->ping_time + kAckLease;
+    }
   };
 
   using QueueDelayFunction = std::function<Duration(ArchiveId node)>;
@@ -61,6 +68,10 @@ class ArchiveLinks {
   MonotonicTime poll(MonotonicTime now, const QueueDelayFunction& get_queue_delay = {});
 
   void send_message(ArchiveId node, const ArchiveMessage& message);
+  // Also adds the `size_bytes` of the requested blocks to the link's fetch window.
+  void send_fetch(ArchiveId node, const FetchRequest& request, std::size_t size_bytes);
+  // A connected node that reports another placement. If there is one, saved blocks may be on any node.
+  [[nodiscard]] std::optional<ArchiveId> find_placement_conflict() const;
   [[nodiscard]] std::uint64_t get_ping_count() const { return ping_count_; }
   [[nodiscard]] const Placement& get_placement() const { return placement_; }
   [[nodiscard]] const Link& get_link(ArchiveId node) const { return links_[node]; }

@@ -124,6 +124,10 @@ class ArchiveNode final : public Node {
     } catch (const CorruptIndexError& error) {
       server_.reset();
       handle_corrupt_index(now, error);
+    } catch (const StaleIndexError& error) {
+      server_.reset();
+      environment_.report_error(now, error);
+      reopen_time_ = now;
     }
   }
 

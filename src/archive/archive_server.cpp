@@ -75,6 +75,20 @@ void ArchiveServer::handle_disconnected(NodeId peer) {
   fetch_server_.remove_peer(peer);
   gateway_monitor_.remove_gateway(peer);
   pending_acks_.erase(peer);
+  gateways_with_other_placement_.erase(peer);
+}
+
+void ArchiveServer::update_placement_conflict() {
+  std::optional<NodeId> other;
+  if (const auto node = environment_.links.find_placement_conflict()) other = to_node_id(*node);
+  if (!gateways_with_other_placement_.empty()) other = *gateways_with_other_placement_.begin();
+  if (other && !reconciler_.has_placement_conflict()) {
+    spdlog::warn(
+        "{}: {} reports another placement of cameras, so gaps are unavailable until every gateway and archive "
+        "node has the same",
+        to_string(environment_.context.id), to_string(*other));
+  }
+  reconciler_.set_placement_conflict(other.has_value());
 }
 
 void ArchiveServer::report_epochs(MonotonicTime now, NodeId gateway) {
@@ -100,7 +114,7 @@ bool ArchiveServer::dispatch_message(MonotonicTime now, NodeId peer, const Archi
     send_message(peer, pong);
     return true;
   }
-  if (hold_server_.handle_message(peer, message)) return true;
+  if (dispatch_hold_message(peer, message)) return true;
   if (const auto* request = std::get_if<FetchRequest>(&message)) {
     if (!fetch_server_.add_request(peer, *request)) reset_connection(now, peer);
     return true;
@@ -109,21 +123,43 @@ bool ArchiveServer::dispatch_message(MonotonicTime now, NodeId peer, const Archi
                                      : dispatch_peer_message(now, peer, message);
 }
 
+bool ArchiveServer::dispatch_hold_message(NodeId peer, const ArchiveMessage& message) {
+  const std::uint64_t change_count = storage_.get_holds().get_change_count();
+  if (!hold_server_.handle_message(peer, message)) return false;
+  const auto* record = std::get_if<HoldRecord>(&message);
+  if (record != nullptr && !record->is_released && storage_.get_holds().get_change_count() != change_count) {
+    reconciler_.handle_new_hold(record->hold);
+  }
+  return true;
+}
+
 bool ArchiveServer::dispatch_gateway_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message) {
-  const auto send_reply = [&](auto reply, CameraId camera) {
-    reply.coverage = {reconciler_.is_reconciled(camera), storage_.is_index_complete()};
+  const auto send_reply = [&](auto reply, CameraId camera, TimeRange times) {
+    if (storage_.get_index().has_expired_after(camera, times.begin)) send_message(peer, ExpiryNotice{reply.exchange});
+    reply.coverage = {reconciler_.is_reconciled(camera),
+                      storage_.is_index_complete() && !reconciler_.has_placement_conflict()};
     send_message(peer, std::move(reply));
     return true;
   };
   if (const auto* request = std::get_if<StoreRequest>(&message)) return store_block(now, peer, *request);
+  if (const auto* notice = std::get_if<PlacementNotice>(&message)) {
+    if (notice->placement_digest != environment_.links.get_placement().get_digest())
+      gateways_with_other_placement_.insert(peer);
+    update_placement_conflict();
+    return true;
+  }
   if (const auto* request = std::get_if<ListRequest>(&message)) {
-    return send_reply(list_blocks(storage_, *request), request->camera);
+    return send_reply(list_blocks(storage_, *request), request->camera, request->times);
   }
   const auto* request = std::get_if<TimelineRequest>(&message);
-  return request != nullptr && send_reply(list_footage(storage_, *request), request->camera);
+  return request != nullptr && send_reply(list_footage(storage_, *request), request->camera, request->times);
 }
 
 bool ArchiveServer::dispatch_peer_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message) {
+  if (std::holds_alternative<Pong>(message)) {
+    update_placement_conflict();
+    return true;
+  }
   if (const auto* request = std::get_if<InventoryRequest>(&message)) {
     send_message(peer, list_inventory(storage_, now, *request, peer.index, environment_.links.get_placement()));
     return true;
@@ -144,7 +180,7 @@ bool ArchiveServer::dispatch_peer_message(MonotonicTime now, NodeId peer, const 
           reconciler_.handle_message(now, peer.index, fields);
           return true;
         } else {
-          return std::holds_alternative<Pong>(message);
+          return false;
         }
       },
       message);
@@ -186,6 +222,7 @@ bool ArchiveServer::store_block(MonotonicTime now, NodeId gateway, const StoreRe
 // Commits and background work take turns in separate polls, so that acks leave before the background work starts and
 // neither can starve the other.
 MonotonicTime ArchiveServer::poll(MonotonicTime now) {
+  update_placement_conflict();
   const bool is_input_waiting = predict_waiting_input();
   const bool is_background_turn = std::exchange(is_background_turn_, false);
   MonotonicTime deadline = now;
@@ -264,22 +301,22 @@ MonotonicTime ArchiveServer::run_background_work(MonotonicTime now) {
 }
 
 Pong ArchiveServer::get_status(MonotonicTime now) const {
+  const std::uint64_t digest = environment_.links.get_placement().get_digest();
   return {.is_writable = is_writable(),
           .is_reconciled = reconciler_.is_reconciled_with_all(),
           .is_retention_shortened = storage_.is_retention_shortened(),
           .used_bytes = environment_.files.get_used_bytes(),
           .oldest_footage_age = storage_.get_oldest_footage_age(now),
           .send_time = now,
-          .placement_digest = environment_.links.get_placement().get_digest()};
+          .placement_digest = gateways_with_other_placement_.empty() ? digest : ~digest};
 }
 
 bool ArchiveServer::is_drained() const {
   const Placement& placement = environment_.links.get_placement();
-  return placement.is_retiring(environment_.context.id.index) &&
+  return placement.is_retiring(environment_.context.id.index) && !reconciler_.has_placement_conflict() &&
          std::ranges::all_of(placement.get_active_nodes(), [&](ArchiveId node) {
            const ArchiveLinks::Link& link = environment_.links.get_link(node);
-           return link.is_responsive() && link.pong->is_reconciled && link.pong->is_writable &&
-                  link.pong->placement_digest == placement.get_digest();
+           return link.is_responsive() && link.pong->is_reconciled && link.pong->is_writable;
          });
 }
 

@@ -9,7 +9,7 @@
 
 namespace ridgeline::archive {
 
-// Serves one opened Storage. It contains I/O errors, and lets only CorruptIndexError escape.
+// Serves one opened Storage. It contains I/O errors, and lets only StaleIndexError escape.
 class ArchiveServer {
  public:
   struct Counters {
@@ -56,6 +56,9 @@ class ArchiveServer {
   bool dispatch_peer_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message);
   bool store_block(MonotonicTime now, NodeId gateway, const StoreRequest& request);
 
+  bool dispatch_hold_message(NodeId peer, const ArchiveMessage& message);
+  void update_placement_conflict();
+
   [[nodiscard]] bool is_writable() const { return can_commit_ && storage_.has_room(); }
   // Whether this node is retiring, and every other has copied its footage.
   [[nodiscard]] bool is_drained() const;
@@ -79,6 +82,7 @@ class ArchiveServer {
   FetchServer fetch_server_;
   // The blocks to acknowledge after the next commit.
   std::map<NodeId, std::vector<BlockKey>> pending_acks_;
+  std::set<NodeId> gateways_with_other_placement_;
   MonotonicTime next_commit_time_ = kDistantPast;
   MonotonicTime maintenance_retry_time_ = kDistantPast;
   MonotonicTime hold_retry_time_ = kDistantPast;

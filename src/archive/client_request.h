@@ -90,18 +90,34 @@ class NodeQuery {
   std::vector<Member> members_;
 };
 
-// Asks a camera's nodes one question. Any two reconciled replicas hold every saved block between them, so their
-// replies end it. Otherwise it waits for every node that is up, and is complete if none is down.
+// Asks a camera's nodes one question. Any two reconciled replicas hold every saved block between them, so their replies
+// end it; if one has deleted such blocks, it waits briefly for the others, which may still have them. Otherwise it
+// waits for every node that is up, and is complete if none is down.
 template <typename Request, typename Reply>
 class QuorumQuery : public NodeQuery<Request, Reply> {
  public:
   QuorumQuery(ArchiveLinks& links, const Request& request)
       : NodeQuery<Request, Reply>(links, request, links.get_placement().list_holders(request.camera)) {}
 
+  void handle_reply(ArchiveId node, const ArchiveMessage& message) {
+    const auto* notice = std::get_if<ExpiryNotice>(&message);
+    if (notice != nullptr && notice->exchange == this->get_request().exchange) has_expired_blocks_ = true;
+    NodeQuery<Request, Reply>::handle_reply(node, message);
+  }
+
   // Returns true when no more replies are needed or expected.
-  bool advance(MonotonicTime now) { return is_complete() || !this->ask_members(now); }
+  bool advance(MonotonicTime now) {
+    if (!is_complete()) return !this->ask_members(now);
+    if (!completion_time_) completion_time_ = now;
+    return !has_expired_blocks_ || now >= *completion_time_ + kMaxWaitAfterQuorum ||
+           std::ranges::none_of(this->get_members(), [&](const auto& member) {
+             const ArchiveLinks::Link& link = this->get_links().get_link(member.node);
+             return !member.reply && member.sent_generation == link.generation && link.is_responsive();
+           });
+  }
 
   [[nodiscard]] bool is_complete() const {
+    if (this->get_links().find_placement_conflict()) return false;
     const auto count_replies = [&](bool Coverage::*flag) {
       return std::ranges::count_if(this->get_members(),
                                    [&](const auto& member) { return member.reply && member.reply->coverage.*flag; });
@@ -109,6 +125,12 @@ class QuorumQuery : public NodeQuery<Request, Reply> {
     return count_replies(&Coverage::is_reconciled) >= this->get_links().get_placement().get_quorum_size() ||
            count_replies(&Coverage::is_indexed) == std::max<std::ptrdiff_t>(std::ssize(this->get_members()), 1);
   }
+
+ private:
+  static constexpr Duration kMaxWaitAfterQuorum = 500ms;
+
+  std::optional<MonotonicTime> completion_time_;
+  bool has_expired_blocks_ = false;
 };
 
 }  // namespace ridgeline::archive

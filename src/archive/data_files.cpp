@@ -58,13 +58,24 @@ std::vector<FileNumber> DataFiles::list_files(FileKind kind) const {
   return numbers;
 }
 
+std::uint64_t DataFiles::get_free_bytes() {
+  try {
+    return file_system_.get_free_bytes();
+  } catch (const std::system_error&) {
+    return 0;
+  }
+}
+
 void DataFiles::set_size(FileNumber number, std::uint64_t size_bytes) {
   used_bytes_ += size_bytes - std::exchange(files_.at(number).size_bytes, size_bytes);
 }
 
 FileNumber DataFiles::add_file(FileKind kind, StorageTime now) {
+  return files_.emplace(allocate_number(now), DataFile{.kind = kind}).first->first;
+}
+
+FileNumber DataFiles::allocate_number(StorageTime now) {
   last_number_ = std::max(last_number_ + 1, now.time_since_epoch().count());
-  files_.emplace(last_number_, DataFile{.kind = kind});
   return last_number_;
 }
 
@@ -97,6 +108,15 @@ void DataFiles::publish_file(FileNumber number) {
   file_system_.sync_directory();
 }
 
+FileNumber DataFiles::renumber_file(FileNumber number, StorageTime now) {
+  const FileNumber new_number = allocate_number(now);
+  file_system_.rename_file(format_file_name(number, FileKind::kChunks),
+                           format_file_name(new_number, FileKind::kChunks));
+  open_files_.erase(number);
+  files_.emplace(new_number, files_.extract(number).mapped());
+  return new_number;
+}
+
 void DataFiles::remove_file(FileNumber number) {
   if (!has_file(number)) return;
   open_files_.erase(number);
@@ -127,8 +147,9 @@ ReadFunction DataFiles::make_reader(FileNumber number) {
 }
 
 RecordScanner DataFiles::make_scanner(FileNumber number) {
-  set_size(number, open_file(number).get_size());
-  return {make_reader(number), get_size(number)};
+  const std::uint64_t size_bytes = open_file(number).get_size();
+  if (get_size(number) == 0) set_size(number, size_bytes);
+  return {make_reader(number), size_bytes};
 }
 
 File& DataFiles::open_file(FileNumber number) {

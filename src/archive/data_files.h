@@ -38,6 +38,9 @@ class DataFiles {
   [[nodiscard]] StorageTime get_last_creation_time() const { return get_creation_time(last_number_); }
   // Counts the files whose size has been measured or set.
   [[nodiscard]] std::uint64_t get_used_bytes() const { return used_bytes_; }
+  // 0 if the file system does not tell.
+  std::uint64_t get_free_bytes();
+  // Excludes holes.
   [[nodiscard]] std::uint64_t get_size(FileNumber number) const { return files_.at(number).size_bytes; }
   // Whether most of the file was appended past the page cache.
   [[nodiscard]] bool is_uncached(FileNumber number) const {
@@ -52,13 +55,15 @@ class DataFiles {
   std::unique_ptr<File> open_unshared_file(FileNumber number);
   // Durably renames a partial file to a chunk file.
   void publish_file(FileNumber number);
+  // Renames a chunk file, so that an index from before does not list it. Returns the new number.
+  FileNumber renumber_file(FileNumber number, StorageTime now);
   // Does nothing if the file does not exist.
   void remove_file(FileNumber number);
 
   // Throws on the first two errors at one location. After that the bytes count as lost, and the result is empty.
   SharedBytes read_bytes(FileNumber number, std::uint64_t offset, std::size_t size_bytes);
   ReadFunction make_reader(FileNumber number);
-  // Also measures the file.
+  // Also measures the file, if its size is unknown.
   RecordScanner make_scanner(FileNumber number);
 
  private:
@@ -68,6 +73,7 @@ class DataFiles {
     std::uint64_t direct_bytes = 0;
   };
 
+  FileNumber allocate_number(StorageTime now);
   File& open_file(FileNumber number);
 
   FileSystem& file_system_;

@@ -1,11 +1,13 @@
 #include "archive/extent_index.h"
 
+#include <algorithm>
+
 namespace ridgeline::archive {
 namespace {
 
 using Row = SqliteDatabase::Row;
 
-constexpr std::int64_t kSchemaVersion = 2;
+constexpr std::int64_t kSchemaVersion = 3;
 // Exceeds the longest block. It bounds how far past its end a time query has to scan.
 constexpr Duration kMaxExtentDuration = 2h;
 
@@ -70,32 +72,27 @@ void add_to_extents(std::vector<Extent>& extents, const RecordEntry& entry, File
   extents.push_back({entry.header.camera, {number, number + 1}, times, file, record_offset});
 }
 
-ExtentIndex::ExtentIndex(const std::string& path, bool is_discarded) : database_(path) {
-  const std::int64_t version =
-      is_discarded ? 0 : find_row(database_, "PRAGMA user_version", {}, parse_integer).value_or(0);
-  if (version == 1) {
-    database_.run_transaction([&] {
-      database_.execute_script(
-          "ALTER TABLE files ADD COLUMN is_held INTEGER DEFAULT 0; DROP INDEX files_by_age; PRAGMA user_version = 2");
-    });
-  } else if (version != kSchemaVersion) {
-    database_.reset();
+ExtentIndex::ExtentIndex(const std::string& path, bool is_discarded) : database_(path, is_discarded) {
+  const std::int64_t version = find_row(database_, "PRAGMA user_version", {}, parse_integer).value_or(0);
+  if (version < 0 || version > kSchemaVersion) {
+    clear();
+  } else if (version < kSchemaVersion) {
+    database_.run_transaction([&] { create_schema(version); });
   }
-  create_schema();
 }
 
 void ExtentIndex::clear() {
   database_.reset();
-  create_schema();
+  database_.run_transaction([&] { create_schema(0); });
 }
 
-// A power loss may drop the last transactions, which is safe: a boot indexes the files that the index does not list.
-void ExtentIndex::create_schema() {
+// Losing the last transactions is safe: a boot indexes the files that the index does not list. In `expired_blocks`,
+// the rows with `is_early` have a `capacity_bytes`, and a row without an `end_block` only records its epoch.
+void ExtentIndex::create_schema(std::int64_t version) {
+  if (version == 1) {
+    database_.execute_script("ALTER TABLE files ADD COLUMN is_held INTEGER DEFAULT 0; DROP INDEX files_by_age");
+  }
   database_.execute_script(R"(
-      PRAGMA locking_mode = EXCLUSIVE;
-      PRAGMA journal_mode = WAL;
-      PRAGMA synchronous = NORMAL;
-      PRAGMA cache_size = -65536;
       CREATE TABLE IF NOT EXISTS files (
           number INTEGER PRIMARY KEY, size_bytes INTEGER, newest_stored_at INTEGER, is_held INTEGER DEFAULT 0);
       CREATE INDEX IF NOT EXISTS files_by_age ON files (is_held, newest_stored_at);
@@ -106,9 +103,15 @@ void ExtentIndex::create_schema() {
       CREATE INDEX IF NOT EXISTS extents_by_file ON extents (file);
       CREATE TABLE IF NOT EXISTS reversals (
           camera INTEGER, high_utc INTEGER, low_utc INTEGER, PRIMARY KEY (camera, high_utc, low_utc)) WITHOUT ROWID;
-      CREATE TABLE IF NOT EXISTS expired (
-          camera INTEGER, epoch INTEGER, end_block INTEGER, PRIMARY KEY (camera, epoch)) WITHOUT ROWID;)");
-  if (find_row(database_, "PRAGMA user_version", {}, parse_integer) == kSchemaVersion) return;
+      CREATE TABLE expired_blocks (
+          camera INTEGER, epoch INTEGER, is_early INTEGER, end_block INTEGER, end_utc INTEGER, capacity_bytes INTEGER,
+          PRIMARY KEY (camera, epoch, is_early)) WITHOUT ROWID;)");
+  if (version > 0) {
+    // These versions did not record why blocks had expired.
+    database_.execute_script(
+        "INSERT INTO expired_blocks (camera, epoch, is_early) SELECT camera, epoch, 0 FROM expired; DROP TABLE "
+        "expired");
+  }
   database_.execute_script(("PRAGMA user_version = " + std::to_string(kSchemaVersion)).c_str());
 }
 
@@ -139,14 +142,30 @@ void ExtentIndex::remove_file(FileNumber number) {
   database_.run_transaction([&] { delete_file_rows(number); });
 }
 
-void ExtentIndex::expire_file(FileNumber number) {
+void ExtentIndex::expire_file(FileNumber number, std::optional<std::uint64_t> capacity_bytes) {
   database_.run_transaction([&] {
     // The expression for `epoch` undoes the inverted top bit.
     database_.execute(
-        "INSERT INTO expired SELECT camera, (begin_block >> 32) + 2147483648, end_block FROM extents WHERE file = ? "
-        "ON CONFLICT DO UPDATE SET end_block = max(end_block, excluded.end_block)",
-        {number});
+        "INSERT INTO expired_blocks SELECT camera, (begin_block >> 32) + 2147483648, ?2, end_block, end_utc, ?3 "
+        "FROM extents WHERE file = ?1 ON CONFLICT DO UPDATE SET "
+        "end_block = coalesce(max(end_block, excluded.end_block), excluded.end_block), "
+        "end_utc = coalesce(max(end_utc, excluded.end_utc), excluded.end_utc), "
+        "capacity_bytes = coalesce(min(capacity_bytes, ?3), ?3)",
+        {number, capacity_bytes ? 1 : 0, static_cast<std::int64_t>(capacity_bytes.value_or(0))});
     delete_file_rows(number);
+  });
+}
+
+std::optional<std::uint64_t> ExtentIndex::find_early_expiry_capacity() {
+  return find_row(database_,
+                  "SELECT capacity_bytes FROM expired_blocks WHERE is_early AND end_block NOT NULL ORDER BY 1 LIMIT 1",
+                  {}, [](Row row) { return static_cast<std::uint64_t>(row[0]); });
+}
+
+void ExtentIndex::withdraw_early_expiry() {
+  database_.run_transaction([&] {
+    database_.execute(
+        "UPDATE expired_blocks SET end_block = NULL, end_utc = NULL, capacity_bytes = NULL WHERE is_early", {});
   });
 }
 
@@ -158,10 +177,12 @@ void ExtentIndex::replace_extent(const Extent& old_extent, std::span<const Exten
 }
 
 void ExtentIndex::mark_file_held(FileNumber number) {
-  database_.execute("UPDATE files SET is_held = 1 WHERE number = ?", {number});
+  database_.run_transaction([&] { database_.execute("UPDATE files SET is_held = 1 WHERE number = ?", {number}); });
 }
 
-void ExtentIndex::unmark_held_files() { database_.execute("UPDATE files SET is_held = 0 WHERE is_held = 1", {}); }
+void ExtentIndex::unmark_held_files() {
+  database_.run_transaction([&] { database_.execute("UPDATE files SET is_held = 0 WHERE is_held = 1", {}); });
+}
 
 std::optional<StorageTime> ExtentIndex::find_newest_stored_at(BlockKey key) {
   return find_row(database_,
@@ -194,6 +215,28 @@ std::optional<Extent> ExtentIndex::find_extent_in_file(FileNumber number, BlockK
                   "SELECT * FROM extents INDEXED BY extents_by_file WHERE file = ? AND (camera, end_block) > (?, ?) "
                   "ORDER BY camera, end_block",
                   {number, key.camera, to_column(key.number)}, parse_extent);
+}
+
+std::vector<Extent> ExtentIndex::list_file_extents(FileNumber number) {
+  std::vector<Extent> extents;
+  database_.execute("SELECT * FROM extents INDEXED BY extents_by_file WHERE file = ? ORDER BY camera, end_block",
+                    {number}, [&](Row row) {
+                      extents.push_back(parse_extent(row));
+                      return true;
+                    });
+  return extents;
+}
+
+std::vector<ChunkFile> ExtentIndex::list_files_below(BlockKey key, std::size_t max_count) {
+  std::vector<ChunkFile> files;
+  database_.execute(
+      "SELECT files.* FROM extents CROSS JOIN files ON number = file "
+      "WHERE camera = ? AND end_block <= ? AND is_held = 0 ORDER BY end_block",
+      {key.camera, to_column(key.number)}, [&](Row row) {
+        if (std::ranges::find(files, row[0], &ChunkFile::number) == files.end()) files.push_back(parse_file(row));
+        return files.size() < max_count;
+      });
+  return files;
 }
 
 void ExtentIndex::visit_extents(CameraId camera, BlockRange blocks, const ExtentVisitor& visitor) {
@@ -248,14 +291,22 @@ BlockNumber ExtentIndex::find_last_block(CameraId camera) {
 }
 
 BlockNumber ExtentIndex::find_expired_end(BlockKey key) {
-  return find_row(database_, "SELECT end_block FROM expired WHERE camera = ? AND epoch = ?",
+  return find_row(database_,
+                  "SELECT end_block FROM expired_blocks WHERE camera = ? AND epoch = ? AND end_block NOT NULL ORDER BY "
+                  "1 DESC",
                   {key.camera, BlockId::from_number(key.number).epoch}, parse_block_number)
       .value_or(0);
 }
 
+bool ExtentIndex::has_expired_after(CameraId camera, UtcTime time) {
+  return find_row(database_, "SELECT 1 FROM expired_blocks WHERE camera = ? AND end_utc > ?", {camera, to_column(time)},
+                  parse_integer)
+      .has_value();
+}
+
 std::vector<CameraEpoch> ExtentIndex::list_expired_epochs() {
   std::vector<CameraEpoch> epochs;
-  database_.execute("SELECT camera, max(epoch) FROM expired GROUP BY camera", {}, [&](Row row) {
+  database_.execute("SELECT camera, max(epoch) FROM expired_blocks GROUP BY camera", {}, [&](Row row) {
     epochs.push_back({static_cast<CameraId>(row[0]), static_cast<std::uint32_t>(row[1])});
     return true;
   });

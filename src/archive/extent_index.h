@@ -40,13 +40,19 @@ class ExtentIndex {
   // Where `extents` overlap existing ones, they replace them.
   void add_file(const ChunkFile& file, std::span<const Extent> extents);
   void remove_file(FileNumber number);
-  // Removes the file, and records how far each camera's epochs have expired.
-  void expire_file(FileNumber number);
+  // Removes the file, and records how far each camera's epochs have expired. If the file goes early for lack of space,
+  // `capacity_bytes` is the space that there was.
+  void expire_file(FileNumber number, std::optional<std::uint64_t> capacity_bytes = std::nullopt);
+  // The least `capacity_bytes` since the last withdraw_early_expiry().
+  std::optional<std::uint64_t> find_early_expiry_capacity();
+  // The blocks that went for lack of space no longer count as expired.
+  void withdraw_early_expiry();
   void replace_extent(const Extent& old_extent, std::span<const Extent> new_extents);
   // Hides the file from find_oldest_file().
   void mark_file_held(FileNumber number);
   void unmark_held_files();
   void clear();
+  SqliteDatabase& get_database() { return database_; }
 
   std::vector<ChunkFile> list_files();
   std::optional<ChunkFile> find_oldest_file();
@@ -56,6 +62,11 @@ class ExtentIndex {
   std::optional<FileNumber> find_next_file_cyclically(FileNumber number);
   // The file's first extent, in key order, with a block at or after `key`.
   std::optional<Extent> find_extent_in_file(FileNumber number, BlockKey key);
+
+  // In key order.
+  std::vector<Extent> list_file_extents(FileNumber number);
+  // The first `max_count` files, in block order, that are not held and have an extent of the camera below `key`.
+  std::vector<ChunkFile> list_files_below(BlockKey key, std::size_t max_count);
 
   // Visits the extents that overlap `blocks`, in block order.
   void visit_extents(CameraId camera, BlockRange blocks, const ExtentVisitor& visitor);
@@ -69,11 +80,14 @@ class ExtentIndex {
   BlockNumber find_last_block(CameraId camera);
   // The end of the expired blocks in the epoch of `key`, or 0.
   BlockNumber find_expired_end(BlockKey key);
+  // Whether an expired block of `camera` ends after `time`.
+  bool has_expired_after(CameraId camera, UtcTime time);
   // Per camera, the highest epoch that has expired blocks.
   std::vector<CameraEpoch> list_expired_epochs();
 
  private:
-  void create_schema();
+  // Upgrades from `version`, which is 0 for an empty database.
+  void create_schema(std::int64_t version);
   void insert_extent(const Extent& extent);
   void record_reversals(const Extent& extent);
   bool is_in_reversal(const Extent& extent);

@@ -1,37 +1,43 @@
 #include "archive/hold_keeper.h"
 
 #include <algorithm>
-#include <system_error>
 
 namespace ridgeline::archive {
 namespace {
 
 constexpr int kBlocksPerStep = 16;
-// Room for a file's held extents, a retried commit, and the output of a compaction.
-constexpr std::uint64_t kReservedSegmentCount = 4;
-constexpr Duration kReserveRetryDelay = 30s;
 
 }  // namespace
 
-void HoldKeeper::apply_releases() {
-  if (applied_release_count_ == holds_.get_release_count()) return;
+void HoldKeeper::apply_releases(bool is_disk_full) {
+  if (applied_release_count_ == holds_.get_release_count() && (is_disk_full || !has_skipped_files_)) return;
   index_.unmark_held_files();
   held_bytes_ = 0;
+  has_skipped_files_ = false;
   applied_release_count_ = holds_.get_release_count();
-  if (!holds_.has_holds()) free_reserved_space();
+}
+
+bool HoldKeeper::is_held(const Extent& extent) const {
+  return std::ranges::any_of(holds_.list_held_times(extent.camera),
+                             [&](const TimeRange& times) { return times.overlaps(extent.times); });
+}
+
+void HoldKeeper::keep_file(const ChunkFile& file) {
+  index_.mark_file_held(file.number);
+  held_bytes_ += file.size_bytes;
 }
 
 HoldKeeper::Progress HoldKeeper::release_file(const ChunkFile& file, bool is_disk_full) {
   if (holds_.is_damaged()) return Progress::kWait;
   if (!holds_.has_holds()) return Progress::kReleased;
   if ((job_.file != file.number || job_.hold_change_count != holds_.get_change_count()) && !start_job(file.number)) {
-    index_.mark_file_held(file.number);
-    held_bytes_ += file.size_bytes;
-    return Progress::kContinue;
+    keep_file(file);
+    return Progress::kKept;
   }
+  if (!job_.has_held_extents) return Progress::kReleased;
+  if (is_disk_full) return Progress::kMustShrink;
   for (int step = 0; !job_.ranges.empty(); ++step) {
-    // On a full disk, compaction may be waiting for this deletion.
-    if (is_disk_full ? log_.is_commit_large() : !log_.has_spare_capacity()) return Progress::kWait;
+    if (!log_.has_spare_capacity()) return Progress::kWait;
     if (step == kBlocksPerStep) return Progress::kContinue;
     copy_next_block();
   }
@@ -42,15 +48,12 @@ HoldKeeper::Progress HoldKeeper::release_file(const ChunkFile& file, bool is_dis
 
 bool HoldKeeper::start_job(FileNumber file) {
   Job job{file, holds_.get_change_count(), {}, job_.last_copied_key};
-  bool is_all_held = true;
-  for (auto extent = index_.find_extent_in_file(file, {}); extent;
-       extent = index_.find_extent_in_file(file, {extent->camera, extent->blocks.end})) {
-    const bool is_held = std::ranges::any_of(holds_.list_held_times(extent->camera),
-                                             [&](const TimeRange& times) { return times.overlaps(extent->times); });
-    if (is_held) job.ranges.push_back({extent->camera, extent->blocks});
-    is_all_held = is_all_held && is_held;
+  const std::vector<Extent> extents = index_.list_file_extents(file);
+  for (const Extent& extent : extents) {
+    if (is_held(extent)) job.ranges.push_back({extent.camera, extent.blocks});
   }
-  if (is_all_held && !job.ranges.empty()) return false;
+  job.has_held_extents = !job.ranges.empty();
+  if (job.has_held_extents && job.ranges.size() == extents.size()) return false;
   job_ = std::move(job);
   return true;
 }
@@ -67,28 +70,44 @@ void HoldKeeper::copy_next_block() {
   }
 }
 
-std::uint64_t HoldKeeper::get_reserve_bytes() const {
-  return holds_.has_holds() ? kReservedSegmentCount * log_.get_limits().size_bytes : 0;
-}
-
-void HoldKeeper::reserve_space(StorageTime now) {
-  if (reserve_file_ || !holds_.has_holds() || now < reserve_retry_time_ ||
-      files_.get_used_bytes() < get_reserve_bytes())
-    return;
-  // A boot deletes partial files. This one is no footage, so its size is not recorded.
-  reserve_file_ = files_.add_file(FileKind::kPartial, now);
-  try {
-    files_.open_unshared_file(*reserve_file_)->allocate(get_reserve_bytes());
-  } catch (const std::system_error&) {
-    reserve_retry_time_ = now + kReserveRetryDelay;
-    free_reserved_space();
-    throw;
+std::uint64_t HoldKeeper::shrink_file(const ChunkFile& file, StorageTime now,
+                                      std::optional<std::uint64_t> capacity_bytes) {
+  const std::unique_ptr<File> handle = files_.open_unshared_file(file.number);
+  const std::uint64_t end_offset = handle->get_size();
+  // A hole beyond the end only tests for support.
+  if (!handle->punch_hole(end_offset, 1)) {
+    has_skipped_files_ = true;
+    keep_file(file);
+    return 0;
   }
-}
+  std::vector<Extent> extents = index_.list_file_extents(file.number);
+  // The end of each held record, by its offset.
+  std::map<std::uint64_t, std::uint64_t> records;
+  ChunkFile kept{.newest_stored_at = file.newest_stored_at};
+  for (const Extent& extent : extents) {
+    if (!is_held(extent) || records.contains(extent.record_offset)) continue;
+    // Without its directory, the record is lost.
+    const std::optional<Record> record = read_directory(files_.make_reader(file.number), extent.record_offset);
+    const std::uint64_t record_end = record ? record->entries.back().get_media_end() : extent.record_offset;
+    records[extent.record_offset] = record_end;
+    kept.size_bytes += record_end - extent.record_offset;
+  }
+  std::erase_if(extents, [&](const Extent& extent) { return !records.contains(extent.record_offset); });
 
-void HoldKeeper::free_reserved_space() {
-  if (reserve_file_) files_.remove_file(*reserve_file_);
-  reserve_file_.reset();
+  kept.number = files_.renumber_file(file.number, now);
+  for (Extent& extent : extents) extent.file = kept.number;
+  index_.expire_file(file.number, capacity_bytes);
+  index_.add_file(kept, extents);
+  keep_file(kept);
+  files_.get_file_system().sync_directory();
+  records[end_offset] = end_offset;
+  std::uint64_t hole_offset = 0;
+  for (const auto& [record_offset, record_end] : records) {
+    if (hole_offset < record_offset) handle->punch_hole(hole_offset, record_offset - hole_offset);
+    hole_offset = record_end;
+  }
+  files_.set_size(kept.number, kept.size_bytes);
+  return file.size_bytes - std::min(file.size_bytes, kept.size_bytes);
 }
 
 }  // namespace ridgeline::archive

@@ -12,7 +12,11 @@ class HoldKeeper {
   enum class Progress : std::uint8_t {
     // The file may be deleted.
     kReleased,
-    // Look for the oldest file again: at once, or after a commit.
+    // The file stays, hidden from retention.
+    kKept,
+    // The disk has no room for copies: call shrink_file().
+    kMustShrink,
+    // Call again: at once, or after a commit.
     kContinue,
     kWait,
   };
@@ -20,14 +24,14 @@ class HoldKeeper {
   HoldKeeper(DataFiles& files, SegmentLog& log, ExtentIndex& index, BlockStore& store, const HoldStore& holds)
       : files_(files), log_(log), index_(index), store_(store), holds_(holds) {}
 
-  // Makes the kept files candidates for deletion again, at boot and after a release.
-  void apply_releases();
-  // Does a bounded step toward the deletion of `file`, or hides it from retention if all of it is held.
+  // Makes the kept files candidates for deletion again: at boot, after a release, and once the disk has room for the
+  // held extents of those that could not shrink.
+  void apply_releases(bool is_disk_full);
+  // Does a bounded step toward the deletion of `file`.
   Progress release_file(const ChunkFile& file, bool is_disk_full);
-  // On a full disk, held extents could not be copied, and so no file could be deleted. These keep room for that.
-  void reserve_space(StorageTime now);
-  void free_reserved_space();
-  [[nodiscard]] std::uint64_t get_reserve_bytes() const;
+  // Replaces the records without held extents by holes, which needs no free space, and keeps the rest. Returns the
+  // bytes freed. `capacity_bytes` is as in ExtentIndex::expire_file().
+  std::uint64_t shrink_file(const ChunkFile& file, StorageTime now, std::optional<std::uint64_t> capacity_bytes);
 
   // The size of the kept files.
   [[nodiscard]] std::uint64_t get_held_bytes() const { return held_bytes_; }
@@ -39,8 +43,11 @@ class HoldKeeper {
     std::uint64_t hold_change_count = 0;
     std::deque<CameraRange> ranges;
     std::optional<BlockKey> last_copied_key;
+    bool has_held_extents = false;
   };
 
+  [[nodiscard]] bool is_held(const Extent& extent) const;
+  void keep_file(const ChunkFile& file);
   // Returns false if every extent is held.
   bool start_job(FileNumber file);
   void copy_next_block();
@@ -52,8 +59,7 @@ class HoldKeeper {
   const HoldStore& holds_;
   Job job_;
   std::optional<std::uint64_t> applied_release_count_;
-  std::optional<FileNumber> reserve_file_;
-  StorageTime reserve_retry_time_ = StorageTime::min();
+  bool has_skipped_files_ = false;
   std::uint64_t held_bytes_ = 0;
 };
 

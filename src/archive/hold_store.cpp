@@ -10,8 +10,7 @@ namespace ridgeline::archive {
 namespace {
 
 constexpr std::uint8_t kFormatVersion = 1;
-// Exceeds the keyframe interval of a surveillance camera.
-constexpr Duration kKeyframeMargin = 30s;
+constexpr int kReadAttemptCount = 3;
 
 struct SavedHold {
   Hold hold;
@@ -19,12 +18,25 @@ struct SavedHold {
 };
 using SavedHolds = std::variant<std::vector<SavedHold>>;
 
+// Empty if the file is unreadable.
+SharedBytes read_hold_file(FileSystem& file_system) {
+  for (int attempt = 0; attempt < kReadAttemptCount; ++attempt) {
+    try {
+      const std::unique_ptr<File> file = file_system.open_file(std::string(kHoldFileName));
+      return file->read(0, file->get_size());
+    } catch (const std::system_error& error) {
+      // These three are how file systems report bad sectors, checksums and metadata.
+      if (const int code = error.code().value(); code != EIO && code != EBADMSG && code != EUCLEAN) throw;
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 HoldStore::HoldStore(FileSystem& file_system) : file_system_(file_system) {
   if (!std::ranges::binary_search(file_system.list_files(), kHoldFileName)) return;
-  const std::unique_ptr<File> file = file_system.open_file(std::string(kHoldFileName));
-  is_damaged_ = !load_records(file->read(0, file->get_size()).view());
+  is_damaged_ = !load_records(read_hold_file(file_system).view());
   has_changes_ = false;
   if (!is_damaged_) return;
   spdlog::error(
@@ -58,8 +70,7 @@ bool HoldStore::merge_record(const HoldRecord& record) {
     ++release_count_;
   }
   const Hold& hold = stored.hold;
-  for (const CameraId camera : hold.cameras)
-    held_times_[{camera, id}] = {hold.start_utc - kKeyframeMargin, hold.end_utc};
+  for (const CameraId camera : hold.cameras) held_times_[{camera, id}] = get_held_times(hold);
   has_changes_ = true;
   return true;
 }

@@ -9,6 +9,13 @@ namespace ridgeline::archive {
 
 inline constexpr std::string_view kHoldFileName = "holds";
 
+// Extended back so that they include the preceding keyframe.
+inline TimeRange get_held_times(const Hold& hold) {
+  // Exceeds the keyframe interval of a surveillance camera.
+  constexpr Duration kKeyframeMargin = 30s;
+  return {hold.start_utc - kKeyframeMargin, hold.end_utc};
+}
+
 // One node's copy of all holds, released ones included. Methods throw std::system_error on I/O errors.
 class HoldStore {
  public:
@@ -23,7 +30,7 @@ class HoldStore {
   void save_changes();
 
   [[nodiscard]] const std::map<std::uint64_t, HoldRecord>& get_records() const { return records_; }
-  // The held times of `camera`, extended back so that they include the preceding keyframe. They may overlap.
+  // The get_held_times() of the holds on `camera`. They may overlap.
   [[nodiscard]] std::vector<TimeRange> list_held_times(CameraId camera) const;
   // If so, any footage may be held.
   [[nodiscard]] bool is_damaged() const { return is_damaged_; }

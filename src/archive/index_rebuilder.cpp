@@ -37,11 +37,13 @@ void IndexRebuilder::run_step() {
   if (!scanner_) {
     scanner_ = files_.make_scanner(number);
     extents_.clear();
+    record_bytes_ = 0;
     newest_stored_at_ = StorageTime::min();
   }
   for (int step = 0; step < kRecordsPerStep && !scanner_->is_finished(); ++step) {
     const std::optional<Record> record = scanner_->scan_next();
-    if (!record) continue;
+    if (!record || record->entries.empty()) continue;
+    record_bytes_ += record->entries.back().get_media_end() - record->offset;
     for (const RecordEntry& entry : record->entries) {
       add_to_extents(extents_, entry, number, record->offset);
       newest_stored_at_ = std::max(newest_stored_at_, entry.stored_at);
@@ -50,6 +52,8 @@ void IndexRebuilder::run_step() {
   if (!scanner_->is_finished()) return;
   // A file without a readable record is kept for the retention period, counted from its creation.
   if (extents_.empty()) newest_stored_at_ = get_creation_time(number);
+  // The rest of the file may be holes.
+  if (record_bytes_ > 0) files_.set_size(number, record_bytes_);
   index_.add_file({number, files_.get_size(number), newest_stored_at_}, extents_);
   unindexed_files_.pop_front();
   scanner_.reset();

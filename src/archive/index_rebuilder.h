@@ -24,6 +24,7 @@ class IndexRebuilder {
   // The state of the first unindexed file.
   std::optional<RecordScanner> scanner_;
   std::vector<Extent> extents_;
+  std::uint64_t record_bytes_ = 0;
   StorageTime newest_stored_at_;
 };
 

@@ -89,8 +89,7 @@ class PageRequest final : public ClientRequest {
     }
     std::erase_if(fetch_generations_,
                   [&](const auto& fetch) { return links_.get_link(fetch.first).generation != fetch.second; });
-    if (fetch_generations_.empty()) fetch_remaining_blocks();
-    return fetch_generations_.empty();
+    return fetch_generations_.empty() && !fetch_remaining_blocks(now);
   }
 
   void deliver_result(MonotonicTime now) override {
@@ -187,21 +186,32 @@ class PageRequest final : public ClientRequest {
     return fallback;
   }
 
-  void fetch_remaining_blocks() {
-    std::map<ArchiveId, std::vector<BlockRange>> ranges_by_node;
+  // Returns false if no block remains that a node could send.
+  bool fetch_remaining_blocks(MonotonicTime now) {
+    struct Fetch {
+      std::vector<BlockRange> ranges;
+      std::size_t size_bytes = 0;
+    };
+    std::map<ArchiveId, Fetch> fetches;
+    bool has_remaining_blocks = false;
     for (auto& [number, slot] : page_.slots) {
       const std::optional<std::size_t> source = slot.block ? std::nullopt : select_source(slot);
       if (!source) continue;
+      has_remaining_blocks = true;
+      auto& [ranges, size_bytes] = fetches[replicas_[*source]];
+      if (links_.get_link(replicas_[*source]).fetch_window.is_full(now, size_bytes)) continue;
       slot.tried.set(*source);
-      std::vector<BlockRange>& ranges = ranges_by_node[replicas_[*source]];
       if (ranges.empty() || ranges.back().end != number) ranges.push_back({number, number});
       ++ranges.back().end;
+      size_bytes += slot.listed.media_size;
     }
-    ++exchange_;
-    for (auto& [node, ranges] : ranges_by_node) {
-      links_.send_message(node, FetchRequest{exchange_, query_.camera, std::move(ranges)});
+    std::erase_if(fetches, [](const auto& entry) { return entry.second.ranges.empty(); });
+    if (!fetches.empty()) ++exchange_;
+    for (auto& [node, fetch] : fetches) {
+      links_.send_fetch(node, {exchange_, query_.camera, std::move(fetch.ranges)}, fetch.size_bytes);
       fetch_generations_[node] = links_.get_link(node).generation;
     }
+    return has_remaining_blocks;
   }
 
   ArchiveLinks& links_;

@@ -4,6 +4,8 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cmath>
+#include <optional>
 #include <utility>
 
 #include "core/error.h"
@@ -16,6 +18,14 @@ namespace {
 constexpr double kMaxLoadFactor = 1.1;
 
 bool contains_node(const ArchiveIds& nodes, ArchiveId node) { return std::ranges::find(nodes, node) != nodes.end(); }
+
+double compute_distance_m(Position node, const std::map<CameraId, Position>& camera_positions, CameraId camera) {
+  const auto known = camera_positions.find(camera);
+  const Position position = known != camera_positions.end() ? known->second : Position{};
+  return std::hypot(node.x_m - position.x_m, node.y_m - position.y_m);
+}
+
+}  // namespace
 
 ArchiveIds select_by_hash(CameraId camera, const ArchiveIds& nodes) {
   const auto compute_score = [seed = mix_seed(camera, 0)](ArchiveId node) { return mix_seed(seed, node); };
@@ -30,8 +40,6 @@ ArchiveIds select_by_hash(CameraId camera, const ArchiveIds& nodes) {
   }
   return replicas;
 }
-
-}  // namespace
 
 Placement::Placement(std::uint32_t archive_count, PlacementConfig config)
     : archive_count_(archive_count), config_(std::move(config)) {
@@ -118,13 +126,9 @@ PlacementConfig place_cameras(PlacementConfig config, std::span<const Position> 
     for (auto& [camera, placement] : config.cameras) {
       ArchiveIds& replicas = placement.replicas;
       if (replicas.size() > round) continue;
-      const auto known = camera_positions.find(camera);
-      const Position position = known != camera_positions.end() ? known->second : Position{};
-      const ArchiveId nearest = std::ranges::min(active_nodes, {}, [&](ArchiveId node) {
-        const double east_m = node_positions[node].x_m - position.x_m;
-        const double north_m = node_positions[node].y_m - position.y_m;
+      const ArchiveId nearest = std::ranges::min(active_nodes, {}, [&, camera = camera](ArchiveId node) {
         return std::tuple(contains_node(replicas, node), camera_counts[node] >= max_camera_count,
-                          east_m * east_m + north_m * north_m, camera_counts[node]);
+                          compute_distance_m(node_positions[node], camera_positions, camera), camera_counts[node]);
       });
       replicas.push_back(nearest);
       ++camera_counts[nearest];
@@ -136,6 +140,46 @@ PlacementConfig place_cameras(PlacementConfig config, std::span<const Position> 
     });
   }
   return config;
+}
+
+PlacementConfig balance_cameras(PlacementConfig config, std::span<const Position> node_positions,
+                                const std::map<CameraId, Position>& camera_positions) {
+  if (config.cameras.empty()) return config;
+  const Placement initial(static_cast<std::uint32_t>(node_positions.size()), config);
+  std::vector<double> camera_counts(node_positions.size());
+  for (const auto& [camera, placement] : config.cameras) {
+    for (const ArchiveId node : placement.replicas) ++camera_counts[node];
+  }
+  const double mean_count = static_cast<double>(config.cameras.size() * initial.get_replica_count()) /
+                            static_cast<double>(initial.get_active_nodes().size());
+  for (;;) {
+    const auto extremes =
+        std::ranges::minmax(initial.get_active_nodes(), {}, [&](ArchiveId node) { return camera_counts[node]; });
+    const ArchiveId target = extremes.min;
+    const ArchiveId source = extremes.max;
+    const bool is_balanced =
+        camera_counts[target] * kMaxLoadFactor >= mean_count && camera_counts[source] <= mean_count * kMaxLoadFactor;
+    if (is_balanced || camera_counts[source] - camera_counts[target] < 2) return config;
+    // The added distance, and the camera.
+    std::optional<std::pair<double, CameraId>> best;
+    for (const auto& [camera, placement] : config.cameras) {
+      if (!contains_node(placement.replicas, source) || contains_node(placement.replicas, target) ||
+          placement.replicas.size() + placement.former_replicas.size() >= kMaxHolderCount) {
+        continue;
+      }
+      const std::pair move{compute_distance_m(node_positions[target], camera_positions, camera) -
+                               compute_distance_m(node_positions[source], camera_positions, camera),
+                           camera};
+      best = std::min(move, best.value_or(move));
+    }
+    if (!best) return config;
+    CameraPlacement& moved = config.cameras.at(best->second);
+    std::ranges::replace(moved.replicas, source, target);
+    std::erase(moved.former_replicas, target);
+    moved.former_replicas.push_back(source);
+    --camera_counts[source];
+    ++camera_counts[target];
+  }
 }
 
 }  // namespace ridgeline::archive

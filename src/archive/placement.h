@@ -39,6 +39,9 @@ struct PlacementConfig {
   bool operator==(const PlacementConfig&) const = default;
 };
 
+// The replicas among `nodes` of a camera that is not listed.
+ArchiveIds select_by_hash(CameraId camera, const ArchiveIds& nodes);
+
 // Which nodes store which camera.
 class Placement {
  public:
@@ -75,5 +78,10 @@ class Placement {
 // hashed replicas as former ones. `node_positions` is indexed by ArchiveId. Throws ConfigError.
 PlacementConfig place_cameras(PlacementConfig config, std::span<const Position> node_positions,
                               const std::map<CameraId, Position>& camera_positions, bool has_hashed_footage);
+
+// Returns `config` with replicas moved from the fullest nodes to the emptiest, until all are within a tenth of the
+// mean. It moves those that add the least distance. Requires a result of place_cameras() for the same positions.
+PlacementConfig balance_cameras(PlacementConfig config, std::span<const Position> node_positions,
+                                const std::map<CameraId, Position>& camera_positions);
 
 }  // namespace ridgeline::archive

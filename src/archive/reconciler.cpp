@@ -69,7 +69,27 @@ void Reconciler::handle_message(MonotonicTime now, ArchiveId peer, const Invento
   session.inventory_cursor = reply.is_last ? std::nullopt : std::optional(reply.next);
 }
 
+void Reconciler::set_placement_conflict(bool has_conflict) {
+  if (std::exchange(has_placement_conflict_, has_conflict) && !has_conflict) restart_passes();
+}
+
+void Reconciler::handle_new_hold(const Hold& hold) {
+  const auto has_expired = [&](CameraId camera) {
+    return storage_.get_index().has_expired_after(camera, get_held_times(hold).begin);
+  };
+  if (std::ranges::any_of(hold.cameras, has_expired)) restart_passes();
+}
+
+void Reconciler::restart_passes() {
+  for (ArchiveId peer = 0; peer < peers_.size(); ++peer) {
+    Session& session = get_session(peer);
+    session.needs_another_pass = session.is_awaiting_inventory || session.inventory_cursor != BlockKey{};
+    peers_[peer].is_reconciled = false;
+  }
+}
+
 MonotonicTime Reconciler::poll(MonotonicTime now, MonotonicTime drained_time) {
+  if (storage_.take_regained_space()) restart_passes();
   request_lost_ranges(now);
   for (ArchiveId peer = 0; peer < peers_.size(); ++peer) get_session(peer);
   if (!storage_.is_index_complete()) return kNever;
@@ -139,7 +159,7 @@ bool Reconciler::is_backlog_full(const Session& session) const {
 
 bool Reconciler::is_reconciled_with(ArchiveId peer) const {
   if (peer != self_) return peers_[peer].is_reconciled;
-  return storage_.is_index_complete() && !storage_.get_store().has_lost_ranges();
+  return !has_placement_conflict_ && storage_.is_index_complete() && !storage_.get_store().has_lost_ranges();
 }
 
 bool Reconciler::is_reconciled(CameraId camera) const {

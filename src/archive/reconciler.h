@@ -16,6 +16,11 @@ class Reconciler {
   void announce_blocks(std::span<const BlockKey> keys);
   void handle_message(MonotonicTime now, ArchiveId peer, const Announcement& announcement);
   void handle_message(MonotonicTime now, ArchiveId peer, const InventoryReply& reply);
+  // While a gateway or a peer has another placement, peers' inventories omit cameras, and blocks go to other nodes.
+  void set_placement_conflict(bool has_conflict);
+  [[nodiscard]] bool has_placement_conflict() const { return has_placement_conflict_; }
+  // Call after sending a new hold to the peers.
+  void handle_new_hold(const Hold& hold);
   // A missing block is fetched once it was offered by `drained_time`, since until then a gateway may be sending it.
   // Returns when to call again if no message arrives and no commit happens meanwhile.
   MonotonicTime poll(MonotonicTime now, MonotonicTime drained_time);
@@ -43,11 +48,13 @@ class Reconciler {
   };
   struct Peer {
     Session session;
-    // Survives the connection: only a restart or damage makes a node lose blocks.
+    // Survives the connection: only a restart, damage or restart_passes() ends it.
     bool is_reconciled = false;
   };
 
   Session& get_session(ArchiveId peer);
+  // Withdraws what the passes so far have shown, since blocks that they skipped may be needed now.
+  void restart_passes();
   void request_lost_ranges(MonotonicTime now);
   // Returns false if offers remain to be compared.
   bool process_offers(Session& session, MonotonicTime drained_time);
@@ -61,6 +68,7 @@ class Reconciler {
   RepairFetcher& fetcher_;
   MonotonicTime first_pass_time_;
   std::vector<Peer> peers_;
+  bool has_placement_conflict_ = false;
 };
 
 }  // namespace ridgeline::archive

@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kRetryInterval = 50ms;
 // A block that has waited this long goes to a quorum only, so a backlog drains at 3/2 of one node's rate.
 constexpr Duration kMaxThirdCopyDelay = 200ms;
-// After this long, a copy without an ack no longer stands for the quorum.
+// After this long without any ack from its node, a copy no longer stands for the quorum.
 constexpr Duration kAckTimeout = 1s;
 // Nodes that are down for less may be about to ack what they were sent.
 constexpr Duration kStallTimeout = 5s;
@@ -59,11 +59,12 @@ bool Replicator::can_send(const Copy& copy) const {
   return link.is_responsive() && link.pong->is_writable;
 }
 
-bool Replicator::needs_another_copy(MonotonicTime now, const Entry& entry) const {
+bool Replicator::needs_another_copy(MonotonicTime now, const Entry& entry) {
   const auto is_expected = [&](const Copy& copy) {
     const std::uint64_t generation = links_.get_link(copy.node).generation;
+    const MonotonicTime progress_time = std::max(copy.send_time, get_channel(copy.node).window.get_ack_time());
     return can_send(copy) && copy.sent_generation == generation &&
-           (copy.acked_generation == generation || now < copy.send_time + kAckTimeout);
+           (copy.acked_generation == generation || now < progress_time + kAckTimeout);
   };
   return now < entry.arrival_time + kMaxThirdCopyDelay ||
          std::ranges::count_if(entry.copies, is_expected) < get_quorum_size();
@@ -76,7 +77,7 @@ void Replicator::send_copies(MonotonicTime now, Queue::value_type& item) {
     Channel& channel = get_channel(copy.node);
     // A block that was queued again may still be in flight from before, perhaps with other content.
     if (channel.first_waiting || copy.sent_generation == channel.generation || !can_send(copy) ||
-        !needs_another_copy(now, entry) || channel.window.has_block(key)) {
+        !needs_another_copy(now, entry) || channel.window.has_request(key)) {
       continue;
     }
     if (channel.window.is_full(now)) {
@@ -84,7 +85,7 @@ void Replicator::send_copies(MonotonicTime now, Queue::value_type& item) {
       continue;
     }
     links_.send_message(copy.node, StoreRequest{entry.block, entry.checksum});
-    channel.window.add_block(key, get_queued_size(entry.block));
+    channel.window.add_request(key, get_queued_size(entry.block));
     copy.sent_generation = channel.generation;
     copy.send_time = now;
   }
@@ -115,18 +116,21 @@ Replicator::Copy* Replicator::find_sent_copy(const BlockKey& key, ArchiveId node
 }
 
 void Replicator::handle_reply(MonotonicTime now, ArchiveId node, const StoreReply& reply) {
-  SendWindow& window = get_channel(node).window;
+  auto& window = get_channel(node).window;
   for (const BlockKey& key : reply.rejected) {
-    window.remove_block(now, key, false);
+    window.remove_request(now, key, false);
     if (Copy* copy = find_sent_copy(key, node)) copy->sent_generation.reset();
   }
   for (const BlockKey& key : reply.conflicting) {
-    window.remove_block(now, key, false);
+    window.remove_request(now, key, false);
     if (find_sent_copy(key, node) != nullptr) handle_conflict(key, node);
   }
   for (const BlockKey& key : reply.durable) {
-    window.remove_block(now, key, true);
-    if (Copy* copy = find_sent_copy(key, node)) copy->acked_generation = copy->sent_generation;
+    window.remove_request(now, key, true);
+    if (Copy* copy = find_sent_copy(key, node)) {
+      copy->acked_generation = copy->sent_generation;
+      positions_.at(key)->second.last_ack_time = now;
+    }
     finish_if_saved(now, key);
   }
   // A node that rejects blocks gets more only after kRetryInterval.
@@ -142,17 +146,19 @@ void Replicator::handle_conflict(const BlockKey& key, ArchiveId node) {
   ++dropped_count_;
 }
 
-int Replicator::count_valid_acks(MonotonicTime now, const Entry& entry) const {
+// The lease need only cover the time at which the acks arrived. On a congested link, the pong that proves it comes
+// later than the lease's end.
+int Replicator::count_valid_acks(const Entry& entry) const {
   return static_cast<int>(std::ranges::count_if(entry.copies, [&](const Copy& copy) {
     const ArchiveLinks::Link& link = links_.get_link(copy.node);
-    return copy.acked_generation == link.generation && link.has_ack_lease(now);
+    return copy.acked_generation == link.generation && link.has_ack_lease(entry.last_ack_time);
   }));
 }
 
 void Replicator::finish_if_saved(MonotonicTime now, const BlockKey& key) {
   const auto position = positions_.find(key);
   if (position == positions_.end()) return;
-  const int copy_count = count_valid_acks(now, position->second->second);
+  const int copy_count = count_valid_acks(position->second->second);
   if (copy_count < get_quorum_size()) return;
   remove_entry(position->second);
   ++saved_count_;
@@ -175,7 +181,7 @@ MonotonicTime Replicator::poll(MonotonicTime now) {
   for (auto& item : queue_) {
     send_copies(now, item);
     const Entry& entry = item.second;
-    if (count_valid_acks(now, entry) >= get_quorum_size()) {
+    if (count_valid_acks(entry) >= get_quorum_size()) {
       saved_keys.push_back(get_key(entry.block.header));
     } else if (now >= entry.arrival_time + kStallTimeout && std::ranges::count_if(entry.copies, [&](const Copy& copy) {
                                                               return can_send(copy);

@@ -23,6 +23,8 @@ class Replicator {
   void visit_metrics(const MetricVisitor& visitor) const;
 
  private:
+  static constexpr std::size_t kMinWindowBytes = 1 << 20;
+
   // Both generations refer to the node's link. They lapse with the connection, since the node may have restarted.
   struct Copy {
     ArchiveId node = 0;
@@ -35,13 +37,14 @@ class Replicator {
     MonotonicTime arrival_time;
     std::uint64_t checksum = 0;
     std::vector<Copy> copies;
+    MonotonicTime last_ack_time;
   };
   // In order of arrival.
   using Queue = std::map<std::uint64_t, Entry>;
   // The state of one connection.
   struct Channel {
     std::uint64_t generation = 0;
-    SendWindow window;
+    SendWindow<BlockKey, kMinWindowBytes> window;
     // While the window is full, the first block that waits. Later blocks must not overtake that one: blocks out of
     // order make the node's compaction write in small pieces.
     std::optional<Queue::key_type> first_waiting;
@@ -50,13 +53,13 @@ class Replicator {
   Channel& get_channel(ArchiveId node);
   bool free_queue_space(std::size_t size_bytes);
   [[nodiscard]] bool can_send(const Copy& copy) const;
-  [[nodiscard]] bool needs_another_copy(MonotonicTime now, const Entry& entry) const;
+  [[nodiscard]] bool needs_another_copy(MonotonicTime now, const Entry& entry);
   void send_copies(MonotonicTime now, Queue::value_type& item);
   void resume_sending(MonotonicTime now, ArchiveId node);
   // Null unless the block is queued, and was sent to `node` on its current connection.
   Copy* find_sent_copy(const BlockKey& key, ArchiveId node);
   void handle_conflict(const BlockKey& key, ArchiveId node);
-  [[nodiscard]] int count_valid_acks(MonotonicTime now, const Entry& entry) const;
+  [[nodiscard]] int count_valid_acks(const Entry& entry) const;
   void finish_if_saved(MonotonicTime now, const BlockKey& key);
   void remove_entry(Queue::iterator position);
   [[nodiscard]] int get_quorum_size() const { return links_.get_placement().get_quorum_size(); }

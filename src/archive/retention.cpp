@@ -1,5 +1,7 @@
 #include "archive/retention.h"
 
+#include "archive/deletion_order.h"
+
 namespace ridgeline::archive {
 namespace {
 
@@ -9,6 +11,9 @@ constexpr Duration kDiskFullGracePeriod = 30s;
 // A failing write is retried more often than this.
 constexpr Duration kMaxDiskFullErrorGap = 2s;
 constexpr Duration kHoldPollInterval = 10ms;
+constexpr Duration kSpaceCheckInterval = 1s;
+// The measured capacity varies by this much while files are being allocated and freed.
+constexpr std::uint64_t kCapacityToleranceSegments = 2;
 
 std::uint64_t subtract_saturating(std::uint64_t value, std::uint64_t amount) { return value - std::min(value, amount); }
 
@@ -16,36 +21,81 @@ std::uint64_t subtract_saturating(std::uint64_t value, std::uint64_t amount) { r
 
 StorageTime Retention::poll(StorageTime now, const std::optional<ChunkFile>& unfinished_file) {
   peak_bytes_ = std::max(peak_bytes_, files_.get_used_bytes());
-  hold_keeper_.apply_releases();
+  hold_keeper_.apply_releases(is_freeing_disk_space() || has_recent_disk_full_error(now));
+  const StorageTime deadline = delete_due_file(now, unfinished_file);
+  return std::min(deadline, check_free_space(now));
+}
+
+StorageTime Retention::delete_due_file(StorageTime now, const std::optional<ChunkFile>& unfinished_file) {
+  const std::optional<ChunkFile> pending_file = std::exchange(pending_file_, std::nullopt);
   const std::optional<ChunkFile> oldest = index_.find_oldest_file();
   if (!oldest) {
     oldest_file_.reset();
     disk_full_target_bytes_.reset();
     return StorageTime::max();
   }
-  const StorageTime expiry_time = oldest->newest_stored_at + limits_.max_age;
   // Old footage copied from a peer is the next to be deleted, so it takes the headroom before it displaces newer files.
   const bool needs_headroom = !unfinished_file || unfinished_file->newest_stored_at >= oldest->newest_stored_at;
-  if (!is_over_size_limit(needs_headroom) && now < expiry_time) {
-    oldest_file_ = oldest;
-    if (limits_.quota_bytes == 0) hold_keeper_.reserve_space(now);
-    return expiry_time;
+  const bool needs_space = is_over_size_limit(needs_headroom);
+  const StorageTime expiry_time = oldest->newest_stored_at + limits_.max_age;
+  if (now >= expiry_time) return delete_file(now, *oldest, /*is_early=*/false);
+  if (needs_space) {
+    return delete_file(now, pending_file ? *pending_file : find_earliest_file(index_, *oldest), /*is_early=*/true);
   }
-  switch (hold_keeper_.release_file(*oldest, is_freeing_disk_space())) {
-    case HoldKeeper::Progress::kContinue:
-      return now;
-    case HoldKeeper::Progress::kWait:
-      return now + kHoldPollInterval;
-    case HoldKeeper::Progress::kReleased:
-      break;
-  }
+  oldest_file_ = oldest;
+  return expiry_time;
+}
 
-  is_shortened_ = now < expiry_time;
-  // The file goes first, because the index may need the space.
-  files_.remove_file(oldest->number);
-  index_.expire_file(oldest->number);
-  deleted_bytes_ += oldest->size_bytes;
+StorageTime Retention::delete_file(StorageTime now, const ChunkFile& file, bool is_early) {
+  using enum HoldKeeper::Progress;
+  const HoldKeeper::Progress progress = hold_keeper_.release_file(file, is_freeing_disk_space());
+  if (progress == kKept) return now;
+  if (progress == kContinue || progress == kWait) {
+    if (is_early) pending_file_ = file;
+    return progress == kWait ? now + kHoldPollInterval : now;
+  }
+  const auto capacity_bytes = is_early ? std::optional(limit_to_quota(measure_disk_capacity())) : std::nullopt;
+  if (progress == kMustShrink) {
+    deleted_bytes_ += hold_keeper_.shrink_file(file, now, capacity_bytes);
+  } else {
+    // The file goes first, because the index may need the space.
+    files_.remove_file(file.number);
+    index_.expire_file(file.number, capacity_bytes);
+    deleted_bytes_ += file.size_bytes;
+  }
+  is_shortened_ = is_early;
   return now;
+}
+
+StorageTime Retention::check_free_space(StorageTime now) {
+  if (now < next_space_check_time_) return next_space_check_time_;
+  next_space_check_time_ = now + kSpaceCheckInterval;
+  if (has_recent_disk_full_error(now)) return next_space_check_time_;
+  const std::uint64_t certain_capacity =
+      subtract_saturating(measure_disk_capacity(), kCapacityToleranceSegments * limits_.segment_bytes);
+  const std::optional<std::uint64_t> former_capacity = index_.find_early_expiry_capacity();
+  if (former_capacity && limit_to_quota(certain_capacity) > *former_capacity) {
+    index_.withdraw_early_expiry();
+    full_disk_capacity_.reset();
+    is_shortened_ = false;
+    has_regained_space_ = true;
+  }
+  SqliteDatabase& database = index_.get_database();
+  if (database.has_deferred_writes()) database.flush_deferred_writes(files_.get_free_bytes());
+  return next_space_check_time_;
+}
+
+bool Retention::has_recent_disk_full_error(StorageTime now) const {
+  return last_disk_full_time_ && now - *last_disk_full_time_ <= kMaxDiskFullErrorGap;
+}
+
+std::uint64_t Retention::measure_disk_capacity() {
+  constexpr std::uint64_t kMaxCapacityBytes = std::uint64_t{1} << 61;
+  return std::min(files_.get_used_bytes() + files_.get_free_bytes(), kMaxCapacityBytes);
+}
+
+std::uint64_t Retention::limit_to_quota(std::uint64_t size_bytes) const {
+  return limits_.quota_bytes == 0 ? size_bytes : std::min(size_bytes, limits_.quota_bytes);
 }
 
 bool Retention::is_over_size_limit(bool needs_headroom) {
@@ -59,17 +109,22 @@ bool Retention::is_over_size_limit(bool needs_headroom) {
 }
 
 void Retention::handle_disk_full(StorageTime now) {
-  if (!last_disk_full_time_ || now - *last_disk_full_time_ > kMaxDiskFullErrorGap) first_disk_full_time_ = now;
+  if (!has_recent_disk_full_error(now)) first_disk_full_time_ = now;
   last_disk_full_time_ = now;
-  if (!is_shortened_ && now - first_disk_full_time_ < kDiskFullGracePeriod) return;
-  hold_keeper_.free_reserved_space();
+  const std::uint64_t capacity_bytes = measure_disk_capacity();
+  if (now - first_disk_full_time_ >= kDiskFullGracePeriod) full_disk_capacity_ = capacity_bytes;
+  // A disk that is too small fills again and again at the same capacity. Waiting each time would stop the recording.
+  const std::uint64_t tolerance_bytes = kCapacityToleranceSegments * limits_.segment_bytes;
+  if (!full_disk_capacity_ || capacity_bytes + tolerance_bytes < *full_disk_capacity_ ||
+      capacity_bytes > *full_disk_capacity_ + tolerance_bytes) {
+    return;
+  }
   const std::uint64_t used_bytes = files_.get_used_bytes();
   peak_bytes_ = std::max(peak_bytes_, used_bytes);
   // The last commit can double a segment's size, and compaction needs room for a copy of that beside a retried commit.
   const std::uint64_t max_deleted_bytes = std::max(peak_bytes_ / 10, 4 * limits_.segment_bytes);
   disk_full_target_bytes_ = std::max(subtract_saturating(used_bytes, 2 * limits_.segment_bytes),
                                      subtract_saturating(peak_bytes_, max_deleted_bytes));
-  disk_full_target_bytes_ = subtract_saturating(*disk_full_target_bytes_, hold_keeper_.get_reserve_bytes());
 }
 
 }  // namespace ridgeline::archive

@@ -21,10 +21,11 @@ class Retention {
   // output of the running compaction.
   StorageTime poll(StorageTime now, const std::optional<ChunkFile>& unfinished_file);
   // Frees room for two segments. The cause may be transient or another program, so deletion starts only once the errors
-  // have persisted, and stops a tenth or four segments below the peak size, whichever is more.
+  // have persisted at this capacity, and stops a tenth or four segments below the peak size, whichever is more.
   void handle_disk_full(StorageTime now);
 
-  [[nodiscard]] bool is_freeing_disk_space() const { return disk_full_target_bytes_.has_value(); }
+  // Whether footage that was deleted for lack of space would fit again. True once per occurrence.
+  bool take_regained_space() { return std::exchange(has_regained_space_, false); }
   // Whether the last file deleted was younger than `max_age`.
   [[nodiscard]] bool is_shortened() const { return is_shortened_; }
   // The next to be deleted, as of the last poll().
@@ -32,7 +33,16 @@ class Retention {
   [[nodiscard]] std::uint64_t get_deleted_bytes() const { return deleted_bytes_; }
 
  private:
+  [[nodiscard]] bool is_freeing_disk_space() const { return disk_full_target_bytes_.has_value(); }
+  [[nodiscard]] bool has_recent_disk_full_error(StorageTime now) const;
+  // What the data files could use of the disk.
+  std::uint64_t measure_disk_capacity();
+  [[nodiscard]] std::uint64_t limit_to_quota(std::uint64_t size_bytes) const;
   bool is_over_size_limit(bool needs_headroom);
+  // These three return when to call again.
+  StorageTime check_free_space(StorageTime now);
+  StorageTime delete_due_file(StorageTime now, const std::optional<ChunkFile>& unfinished_file);
+  StorageTime delete_file(StorageTime now, const ChunkFile& file, bool is_early);
 
   DataFiles& files_;
   ExtentIndex& index_;
@@ -40,7 +50,13 @@ class Retention {
   RetentionLimits limits_;
   std::uint64_t peak_bytes_ = 0;
   std::optional<std::uint64_t> disk_full_target_bytes_;
+  // The capacity at which the errors last persisted.
+  std::optional<std::uint64_t> full_disk_capacity_;
+  StorageTime next_space_check_time_ = StorageTime::min();
+  bool has_regained_space_ = false;
   std::optional<ChunkFile> oldest_file_;
+  // Chosen for lack of space, while its held extents are being copied.
+  std::optional<ChunkFile> pending_file_;
   // The first and the latest of the current series of errors.
   StorageTime first_disk_full_time_;
   std::optional<StorageTime> last_disk_full_time_;

@@ -3,44 +3,47 @@
 #include <cmath>
 #include <map>
 
-#include "wire/archive_messages.h"
+#include "core/units.h"
 
 namespace ridgeline::archive {
 
-// Limits the unanswered blocks on one connection to what the node acks in kHorizon. Whatever the link's rate, a
-// heartbeat then waits for less than the ack lease, and the rest of a backlog stays where the gateway can withdraw it.
+// Limits the bytes of the unanswered requests on one connection to kMinBytes plus what the node answers in kHorizon.
+// That bounds the delay of heartbeats and acks, and the rest of a backlog stays where the gateway can withdraw it.
+template <typename Key, std::size_t kMinBytes>
 class SendWindow {
  public:
-  [[nodiscard]] bool is_full(MonotonicTime now) const {
-    return static_cast<double>(in_flight_bytes_) >= std::min(kMinBytes + get_acked_bytes(now), kMaxBytes);
+  // With `added_bytes` more in flight.
+  [[nodiscard]] bool is_full(MonotonicTime now, std::size_t added_bytes = 0) const {
+    return static_cast<double>(in_flight_bytes_ + added_bytes) >=
+           std::min(double{kMinBytes} + get_acked_bytes(now), kMaxBytes);
   }
-  [[nodiscard]] bool has_block(const BlockKey& key) const { return in_flight_.contains(key); }
+  [[nodiscard]] bool has_request(const Key& key) const { return in_flight_.contains(key); }
+  [[nodiscard]] MonotonicTime get_ack_time() const { return ack_time_; }
 
-  // Requires !has_block(key).
-  void add_block(const BlockKey& key, std::size_t size_bytes) {
+  // Requires !has_request(key).
+  void add_request(const Key& key, std::size_t size_bytes) {
     in_flight_[key] = size_bytes;
     in_flight_bytes_ += size_bytes;
   }
 
-  void remove_block(MonotonicTime now, const BlockKey& key, bool is_acked) {
-    const auto block = in_flight_.extract(key);
-    if (!block) return;
-    in_flight_bytes_ -= block.mapped();
+  void remove_request(MonotonicTime now, const Key& key, bool is_acked) {
+    const auto request = in_flight_.extract(key);
+    if (!request) return;
+    in_flight_bytes_ -= request.mapped();
     if (!is_acked) return;
-    acked_bytes_ = get_acked_bytes(now) + static_cast<double>(block.mapped());
+    acked_bytes_ = get_acked_bytes(now) + static_cast<double>(request.mapped());
     ack_time_ = now;
   }
 
  private:
   static constexpr Duration kHorizon = 400ms;
-  static constexpr double kMinBytes = 1 << 20;
   static constexpr double kMaxBytes = 64 << 20;
 
   [[nodiscard]] double get_acked_bytes(MonotonicTime now) const {
     return acked_bytes_ * std::exp(to_seconds(ack_time_ - now) / to_seconds(kHorizon));
   }
 
-  std::map<BlockKey, std::size_t> in_flight_;
+  std::map<Key, std::size_t> in_flight_;
   std::size_t in_flight_bytes_ = 0;
   // Decays with the time constant kHorizon since `ack_time_`.
   double acked_bytes_ = 0;

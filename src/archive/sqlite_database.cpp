@@ -1,20 +1,77 @@
 #include "archive/sqlite_database.h"
 
+#include <spdlog/spdlog.h>
 #include <sqlite3.h>
 
+#include <filesystem>
 #include <system_error>
+#include <utility>
+
+#include "archive/checksum_vfs.h"
 
 namespace ridgeline::archive {
 
 std::int64_t SqliteDatabase::Row::operator[](int column) const { return sqlite3_column_int64(statement_, column); }
 
-SqliteDatabase::SqliteDatabase(const std::string& path)
-    : path_(path.empty() ? ":memory:" : path), connection_(nullptr, sqlite3_close) {
+SqliteDatabase::SqliteDatabase(std::string path, bool is_discarded)
+    : path_(std::move(path)), connection_(nullptr, sqlite3_close) {
+  if (is_discarded || !std::filesystem::exists(path_) || std::filesystem::is_empty(path_)) {
+    reset();
+    return;
+  }
+  open_connection(path_);
+  if (!has_checksums(connection_.get())) add_checksums();
+}
+
+// A power loss may drop the last transactions. The exclusive lock comes first, since otherwise the first read creates
+// a shared-memory file, which needs free space.
+void SqliteDatabase::open_connection(const std::string& path) {
+  close_connection();
   sqlite3* connection = nullptr;
-  const int result = sqlite3_open_v2(path_.c_str(), &connection,
-                                     SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX, nullptr);
+  const int result =
+      sqlite3_open_v2(path.c_str(), &connection, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX,
+                      register_checksum_vfs());
   connection_.reset(connection);
   check_result(result);
+  request_checksums(connection);
+  execute_script(R"(
+      PRAGMA locking_mode = EXCLUSIVE;
+      PRAGMA journal_mode = WAL;
+      PRAGMA synchronous = NORMAL;
+      PRAGMA cache_size = -65536;
+      PRAGMA cache_spill = OFF;
+      PRAGMA temp_store = MEMORY;)");
+}
+
+void SqliteDatabase::close_connection() {
+  statements_.clear();
+  connection_.reset();
+  has_deferred_writes_ = false;
+}
+
+void SqliteDatabase::remove_files() const {
+  for (const char* suffix : {"-wal", "-shm", "-journal", ""}) std::filesystem::remove(path_ + suffix);
+}
+
+void SqliteDatabase::add_checksums() {
+  bool is_intact = false;
+  execute("SELECT integrity_check = 'ok' FROM pragma_integrity_check(1)", {}, [&](Row row) {
+    is_intact = row[0] == 1;
+    return false;
+  });
+  if (!is_intact) throw CorruptIndexError("index " + path_ + " fails SQLite's integrity check");
+  const std::string next_path = path_ + ".next";
+  std::filesystem::remove(next_path);
+  const std::unique_ptr<char, void (*)(void*)> sql(sqlite3_mprintf("VACUUM INTO %Q", next_path.c_str()), sqlite3_free);
+  if (sqlite3_exec(connection_.get(), sql.get(), nullptr, nullptr, nullptr) != SQLITE_OK) {
+    spdlog::warn("index {} gets its checksums at the next start: {}", path_, sqlite3_errmsg(connection_.get()));
+    std::filesystem::remove(next_path);
+    return;
+  }
+  close_connection();
+  remove_files();
+  std::filesystem::rename(next_path, path_);
+  open_connection(path_);
 }
 
 void SqliteDatabase::execute_script(const char* sql) {
@@ -41,27 +98,61 @@ void SqliteDatabase::execute(const char* sql, std::initializer_list<std::int64_t
 }
 
 void SqliteDatabase::run_transaction(const std::function<void()>& body) {
-  execute("BEGIN", {});
+  if (!has_deferred_writes_) {
+    try {
+      execute("BEGIN", {});
+      body();
+      execute("COMMIT", {});
+      return;
+    } catch (const std::system_error& error) {
+      spdlog::warn("{}; its changes stay in memory until the disk has room", error.what());
+      // Fails harmlessly if the error has already ended the transaction.
+      sqlite3_exec(connection_.get(), "ROLLBACK", nullptr, nullptr, nullptr);
+    }
+  }
   try {
+    if (!std::exchange(has_deferred_writes_, true)) execute("BEGIN", {});
     body();
-    execute("COMMIT", {});
-  } catch (...) {
-    // Fails harmlessly if the error has already ended the transaction.
-    sqlite3_exec(connection_.get(), "ROLLBACK", nullptr, nullptr, nullptr);
-    throw;
+  } catch (const std::system_error& error) {
+    throw CorruptIndexError(error.what());
   }
 }
 
+// A COMMIT that fails rolls back.
+void SqliteDatabase::flush_deferred_writes(std::uint64_t free_bytes) {
+  int cache_bytes = 0;
+  int unused = 0;
+  sqlite3_db_status(connection_.get(), SQLITE_DBSTATUS_CACHE_USED, &cache_bytes, &unused, 0);
+  if (free_bytes < 2 * static_cast<std::uint64_t>(cache_bytes)) return;
+  try {
+    execute("COMMIT", {});
+  } catch (const std::system_error& error) {
+    if (error.code() == std::errc::no_space_on_device) throw StaleIndexError(error.what());
+    throw CorruptIndexError(error.what());
+  }
+  has_deferred_writes_ = false;
+}
+
 void SqliteDatabase::reset() {
-  statements_.clear();
-  sqlite3_db_config(connection_.get(), SQLITE_DBCONFIG_RESET_DATABASE, 1, nullptr);
-  execute_script("VACUUM");
-  sqlite3_db_config(connection_.get(), SQLITE_DBCONFIG_RESET_DATABASE, 0, nullptr);
+  close_connection();
+  try {
+    if (!path_.empty()) {
+      remove_files();
+      return open_connection(path_);
+    }
+  } catch (const std::runtime_error& error) {
+    spdlog::error("{}; the index stays in memory until the next start", error.what());
+  }
+  open_connection(":memory:");
 }
 
 void SqliteDatabase::check_result(int result) const {
   if (result == SQLITE_OK || result == SQLITE_ROW || result == SQLITE_DONE) return;
   const std::string message = "index " + path_ + ": " + sqlite3_errmsg(connection_.get());
+  const int extended_result = sqlite3_extended_errcode(connection_.get());
+  if (extended_result == SQLITE_IOERR_DATA) throw CorruptIndexError("index " + path_ + ": a page fails its checksum");
+  if (extended_result == SQLITE_IOERR_READ || extended_result == SQLITE_IOERR_CORRUPTFS)
+    throw CorruptIndexError(message);
   switch (result) {
     case SQLITE_CORRUPT:
     case SQLITE_NOTADB:
@@ -70,7 +161,8 @@ void SqliteDatabase::check_result(int result) const {
     case SQLITE_CONSTRAINT:
       throw CorruptIndexError(message);
     default:
-      throw std::system_error(result == SQLITE_FULL ? ENOSPC : EIO, std::generic_category(), message);
+      const bool is_full = result == SQLITE_FULL || sqlite3_system_errno(connection_.get()) == EDQUOT;
+      throw std::system_error(is_full ? ENOSPC : EIO, std::generic_category(), message);
   }
 }
 

@@ -29,10 +29,9 @@ class Storage {
   HoldStore& get_holds() { return holds_; }
   BlockStore& get_store() { return store_; }
   [[nodiscard]] bool is_index_complete() const { return !rebuilder_.has_work(); }
-  // False while compaction is far behind, or held footage needs the last free space.
-  [[nodiscard]] bool has_room() const {
-    return !log_.is_backlog_full() && !(holds_.has_holds() && retention_.is_freeing_disk_space());
-  }
+  // False while compaction is far behind.
+  [[nodiscard]] bool has_room() const { return !log_.is_backlog_full(); }
+  bool take_regained_space() { return retention_.take_regained_space(); }
   [[nodiscard]] bool is_retention_shortened() const { return retention_.is_shortened(); }
   [[nodiscard]] Duration get_oldest_footage_age(MonotonicTime now) const;
   void visit_metrics(const MetricVisitor& visitor) const;

@@ -70,6 +70,7 @@ struct Pong {
   // The sender's clocks.
   std::optional<UtcTime> utc;
   MonotonicTime send_time;
+  // Inverted while a connected gateway has another placement.
   std::uint64_t placement_digest = 0;
   NodeInfo info;
 };
@@ -121,7 +122,7 @@ struct ListedBlock {
 struct Coverage {
   // The node holds every block of the camera that was saved with one of its acks.
   bool is_reconciled = false;
-  // The reply considers every block on the node's disk.
+  // The reply considers every block on the node's disk, and the node knows of no other placement than its own.
   bool is_indexed = false;
 };
 
@@ -222,11 +223,21 @@ struct HoldsEnd {
   bool is_reconciled = false;
 };
 
+// A gateway's first message on a connection.
+struct PlacementNotice {
+  std::uint64_t placement_digest = 0;
+};
+
+// Precedes a ListReply or TimelineReply if the node has deleted blocks that the request may select.
+struct ExpiryNotice {
+  std::uint64_t exchange = 0;
+};
+
 // A message's type byte is its index here.
 using ArchiveMessage =
     std::variant<Ping, Pong, EpochReport, StoreRequest, StoreReply, ListRequest, ListReply, FetchRequest, FetchedBlock,
                  FetchEnd, TimelineRequest, TimelineReply, InventoryRequest, InventoryReply, Announcement, HoldRecord,
-                 HoldListRequest, HoldsEnd>;
+                 HoldListRequest, HoldsEnd, PlacementNotice, ExpiryNotice>;
 
 Message encode_message(const ArchiveMessage& message);
 // Empty if `message` is malformed or of another version.

@@ -16,30 +16,32 @@ class FailingFileSystem final : public FileSystem {
   FailingFileSystem(SimulatedFileSystem& inner, DiskLimits& limits) : inner_(inner), limits_(limits) {}
 
   std::unique_ptr<File> open_file(const std::string& name) override {
-    return std::make_unique<FailingFile>(inner_.open_file(name), *this);
+    return std::make_unique<FailingFile>(inner_.open_file(name), *this, name == limits_.unreadable_file_name);
   }
   std::vector<std::string> list_files() override { return inner_.list_files(); }
   void rename_file(const std::string& from, const std::string& to) override { inner_.rename_file(from, to); }
   void remove_file(const std::string& name) override { inner_.remove_file(name); }
   void sync_directory() override { inner_.sync_directory(); }
+  std::uint64_t get_free_bytes() override {
+    if (!limits_.capacity_bytes) return inner_.get_free_bytes();
+    return *limits_.capacity_bytes - std::min(*limits_.capacity_bytes, inner_.get_used_bytes());
+  }
 
  private:
   struct FailingFile final : File {
-    FailingFile(std::unique_ptr<File> file, FailingFileSystem& file_system)
-        : inner(std::move(file)), owner(file_system) {}
+    FailingFile(std::unique_ptr<File> file, FailingFileSystem& file_system, bool has_bad_sector)
+        : inner(std::move(file)), owner(file_system), is_unreadable(has_bad_sector) {}
     void append(std::span<const SharedBytes> pieces) override {
       if (!owner.limits_.capacity_bytes) return inner->append(pieces);
       for (const SharedBytes& piece : pieces) {
-        const std::uint64_t free_bytes = *owner.limits_.capacity_bytes - owner.inner_.get_used_bytes();
-        const SharedBytes prefix = piece.slice(0, std::min(piece.size(), free_bytes));
+        const SharedBytes prefix = piece.slice(0, std::min(piece.size(), owner.get_free_bytes()));
         inner->append({&prefix, 1});
         if (prefix.size() < piece.size())
           throw std::system_error(std::make_error_code(std::errc::no_space_on_device), "append");
       }
     }
     void allocate(std::uint64_t size_bytes) override {
-      const std::optional<std::uint64_t> capacity_bytes = owner.limits_.capacity_bytes;
-      if (capacity_bytes && owner.inner_.get_used_bytes() + size_bytes > *capacity_bytes) {
+      if (owner.limits_.capacity_bytes && size_bytes > owner.get_free_bytes()) {
         throw std::system_error(std::make_error_code(std::errc::no_space_on_device), "allocate");
       }
       inner->allocate(size_bytes);
@@ -48,15 +50,19 @@ class FailingFileSystem final : public FileSystem {
       inner->write_at(offset, pieces);
     }
     SharedBytes read(std::uint64_t offset, std::size_t size_bytes) override {
-      if (owner.limits_.failing_read_count == 0) return inner->read(offset, size_bytes);
-      --owner.limits_.failing_read_count;
+      if (owner.limits_.failing_read_count == 0 && !is_unreadable) return inner->read(offset, size_bytes);
+      if (!is_unreadable) --owner.limits_.failing_read_count;
       throw std::system_error(std::make_error_code(std::errc::io_error), "read");
     }
     void sync() override { inner->sync(); }
+    bool punch_hole(std::uint64_t offset, std::uint64_t size_bytes) override {
+      return inner->punch_hole(offset, size_bytes);
+    }
     [[nodiscard]] std::uint64_t get_size() const override { return inner->get_size(); }
 
     std::unique_ptr<File> inner;
     FailingFileSystem& owner;
+    bool is_unreadable;
   };
 
   SimulatedFileSystem& inner_;
@@ -90,6 +96,10 @@ Block make_block(CameraId camera, std::uint32_t sequence, std::uint32_t epoch) {
           SharedBytes(std::move(media))};
 }
 
+Hold make_hold(CameraId camera, std::uint32_t begin, std::uint32_t end) {
+  return {0, "Ridge fire", "ann", kStartUtc, {camera}, get_capture_utc(begin), get_capture_utc(end)};
+}
+
 std::vector<std::uint32_t> make_sequences(std::uint32_t begin, std::uint32_t end, std::uint32_t step) {
   std::vector<std::uint32_t> sequences;
   for (std::uint32_t sequence = begin; sequence < end; sequence += step) sequences.push_back(sequence);
@@ -100,7 +110,6 @@ ArchiveCluster::ArchiveCluster(ArchiveConfig config, std::uint64_t seed, Archive
     : client_config_(std::move(client_config)), random_(seed) {
   spdlog::set_level(spdlog::level::off);
   client_config_.archive_count = config.archive_count;
-  client_config_.placement = config.placement;
   const auto make_host = [&](NodeId id) {
     auto host = std::make_unique<Host>(Host{id, &fabric_.add_endpoint(id), config, SimulatedFileSystem(random_())});
     host->file_system = std::make_unique<FailingFileSystem>(host->disk, host->limits);
@@ -151,16 +160,30 @@ void ArchiveCluster::restart_node(std::uint32_t node) {
 void ArchiveCluster::restart_gateway(GatewayId gateway) {
   Host& host = *gateways_[gateway];
   host.endpoint->reset();
-  host.node = make_archive_client(prepare_boot(host), client_config_, *this);
+  ArchiveClientConfig config = client_config_;
+  config.placement = host.config.placement;
+  host.node = make_archive_client(prepare_boot(host), config, *this);
+}
+
+void ArchiveCluster::set_gateway_placement(GatewayId gateway, const PlacementConfig& placement) {
+  gateways_[gateway]->config.placement = placement;
+  restart_gateway(gateway);
+}
+
+void ArchiveCluster::set_node_placement(std::uint32_t node, const PlacementConfig& placement) {
+  get_config(node).placement = placement;
+  if (is_node_up(node)) restart_node(node);
 }
 
 void ArchiveCluster::set_placement(const PlacementConfig& placement) {
-  client_config_.placement = placement;
-  for (std::uint32_t node = 0; node < archives_.size(); ++node) {
-    get_config(node).placement = placement;
-    if (is_node_up(node)) restart_node(node);
-  }
-  for (GatewayId gateway = 0; gateway < kGatewayCount; ++gateway) restart_gateway(gateway);
+  for (std::uint32_t node = 0; node < archives_.size(); ++node) set_node_placement(node, placement);
+  for (GatewayId gateway = 0; gateway < kGatewayCount; ++gateway) set_gateway_placement(gateway, placement);
+}
+
+void ArchiveCluster::wipe_node(std::uint32_t node) {
+  stop_node(node);
+  get_disk(node).wipe();
+  start_node(node);
 }
 
 void ArchiveCluster::run_background_tasks(Host& host) {
@@ -221,6 +244,14 @@ void ArchiveCluster::store_blocks(CameraId camera, std::uint32_t begin, std::uin
   run_for(50ms);
 }
 
+void ArchiveCluster::store_cameras(CameraId camera_count, std::uint32_t begin, std::uint32_t end, Duration interval) {
+  for (std::uint32_t sequence = begin; sequence < end; ++sequence) {
+    for (CameraId camera = 0; camera < camera_count; ++camera)
+      get_client().store_block(now_, make_block(camera, sequence));
+    run_for(interval);
+  }
+}
+
 ReadResult ArchiveCluster::read_blocks(const ReadQuery& query, GatewayId gateway) {
   ReadResult result;
   for (std::optional<ReadQuery> next = query; next; ++result.page_count) {
@@ -243,6 +274,13 @@ ReadResult ArchiveCluster::read_blocks(const ReadQuery& query, GatewayId gateway
     next = page->next;
   }
   return result;
+}
+
+HoldResult ArchiveCluster::add_hold(const Hold& hold) {
+  std::optional<HoldResult> result;
+  get_client().add_hold(now_, hold, [&](MonotonicTime, HoldResult answer) { result = std::move(answer); });
+  EXPECT_TRUE(run_until([&] { return result.has_value(); }));
+  return result.value();
 }
 
 std::vector<TimelineRange> ArchiveCluster::query_timeline(CameraId camera, UtcTime start_utc, UtcTime end_utc) {
@@ -271,6 +309,14 @@ std::map<BlockKey, DiskCopy> ArchiveCluster::find_intact_copies(std::uint32_t no
     }
   }
   return copies;
+}
+
+std::vector<std::uint32_t> ArchiveCluster::list_sequences_on_disk(std::uint32_t node, CameraId camera) {
+  std::vector<std::uint32_t> sequences;
+  for (const auto& [key, copy] : find_intact_copies(node)) {
+    if (key.camera == camera) sequences.push_back(copy.entry.header.id.sequence);
+  }
+  return sequences;
 }
 
 void ArchiveCluster::on_durable(CameraId camera, BlockId block) {

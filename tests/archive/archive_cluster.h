@@ -25,6 +25,9 @@ constexpr BlockKey make_key(CameraId camera, std::uint32_t sequence) {
   return {camera, BlockId{kEpoch, sequence}.to_number()};
 }
 
+// Holds the blocks [begin, end) of `camera`.
+Hold make_hold(CameraId camera, std::uint32_t begin, std::uint32_t end);
+
 // A record entry and the file that holds it.
 struct DiskCopy {
   std::string file_name;
@@ -35,6 +38,7 @@ struct DiskCopy {
 struct DiskLimits {
   int failing_read_count = 0;
   std::optional<std::uint64_t> capacity_bytes;
+  std::string unreadable_file_name;
 };
 
 struct ReadResult {
@@ -58,6 +62,8 @@ class ArchiveCluster final : private Observer, private ArchiveClient::Listener {
   void stop_node(std::uint32_t node);
   void start_node(std::uint32_t node);
   void restart_node(std::uint32_t node);
+  // Restarts the node on an empty disk.
+  void wipe_node(std::uint32_t node);
   void restart_gateway(GatewayId gateway);
   [[nodiscard]] bool is_node_up(std::uint32_t node) const { return archives_[node]->node != nullptr; }
   SimulatedFileSystem& get_disk(std::uint32_t node) { return archives_[node]->disk; }
@@ -67,24 +73,37 @@ class ArchiveCluster final : private Observer, private ArchiveClient::Listener {
   ArchiveClient& get_client(GatewayId gateway = 0) { return dynamic_cast<ArchiveClient&>(*gateways_[gateway]->node); }
   // Restarts every running node and gateway with `placement`.
   void set_placement(const PlacementConfig& placement);
+  // Each restarts only the given one.
+  void set_node_placement(std::uint32_t node, const PlacementConfig& placement);
+  void set_gateway_placement(GatewayId gateway, const PlacementConfig& placement);
   // Applies to the node's next boot.
   ArchiveConfig& get_config(std::uint32_t node) { return archives_[node]->config; }
   void step_wall_clock(std::uint32_t node, Duration step) { archives_[node]->wall_clock.offset += step; }
   // Makes the node's next `count` reads fail with EIO.
   void fail_reads(std::uint32_t node, int count) { archives_[node]->limits.failing_read_count = count; }
-  void set_disk_capacity(std::uint32_t node, std::uint64_t size_bytes) {
+  void set_unreadable_file(std::uint32_t node, std::string_view name) {
+    archives_[node]->limits.unreadable_file_name = name;
+  }
+  void set_disk_capacity(std::uint32_t node, std::optional<std::uint64_t> size_bytes) {
     archives_[node]->limits.capacity_bytes = size_bytes;
   }
+  // As if another program took all free space.
+  void fill_disk(std::uint32_t node) { set_disk_capacity(node, get_disk(node).get_used_bytes()); }
+  std::uint64_t get_free_bytes(std::uint32_t node) { return archives_[node]->file_system->get_free_bytes(); }
   [[nodiscard]] double get_metric(std::uint32_t node, std::string_view name) const;
   [[nodiscard]] double get_client_metric(std::string_view name) const;
 
   // Stores the blocks [begin, end) of `camera`, one every `interval`.
   void store_blocks(CameraId camera, std::uint32_t begin, std::uint32_t end, Duration interval = 2ms);
+  // The same for each camera below `camera_count`.
+  void store_cameras(CameraId camera_count, std::uint32_t begin, std::uint32_t end, Duration interval = 10ms);
+  HoldResult add_hold(const Hold& hold);
   // Follows ReadPage::next to the end.
   ReadResult read_blocks(const ReadQuery& query, GatewayId gateway = 0);
   std::vector<TimelineRange> query_timeline(CameraId camera, UtcTime start_utc, UtcTime end_utc);
   // Parses the node's files, without asking the node.
   std::map<BlockKey, DiskCopy> find_intact_copies(std::uint32_t node);
+  std::vector<std::uint32_t> list_sequences_on_disk(std::uint32_t node, CameraId camera);
 
   // Called at every step.
   std::function<void()> step_hook;

@@ -3,6 +3,8 @@
 #include <fstream>
 
 #include "archive/archive_cluster.h"
+#include "archive/index_faults.h"
+#include "runtime/text_file.h"
 #include "support/temporary_directory.h"
 
 namespace ridgeline::archive {
@@ -248,6 +250,45 @@ TEST_F(ArchiveIndexFile, IsRebuiltIfCorruptionIsFoundWhileRunning) {
   cluster.run_for(2s);
   EXPECT_EQ(cluster.get_metric(0, "archive_index_resets_total"), 1);
   EXPECT_EQ(cluster.read_blocks({}).sequences, make_sequences(0, 300));
+}
+
+TEST_F(ArchiveIndexFile, IsNotNeededIfUnreadable) {
+  IndexFaults faults;
+  faults.is_unreadable = true;
+  expect_blocks_after_start(300);
+  cluster.stop_node(0);
+}
+
+TEST_F(ArchiveIndexFile, FlippedBitNeverChangesAnAnswer) {
+  const std::string intact = read_text_file(index_path);
+  const SimulatedFileSystem::Snapshot snapshot = cluster.get_disk(0).take_snapshot();
+  const UtcTime start = kStartUtc - 24h;
+  const UtcTime end = kStartUtc + 24h;
+  const std::vector<TimelineRange> expected{{start, kStartUtc, FootageState::kNoFootage},
+                                            {kStartUtc, get_capture_utc(300), FootageState::kFootage},
+                                            {get_capture_utc(300), end, FootageState::kNoFootage}};
+  Random random(1);
+  for (int flip_count = 0; flip_count < 150;) {
+    // Most of each page is unused, and zero.
+    const std::size_t offset = random.draw_index(intact.size());
+    if (intact[offset] == 0) continue;
+    ++flip_count;
+    std::string damaged = intact;
+    damaged[offset] = static_cast<char>(damaged[offset] ^ (1 << random.draw_index(8)));
+    std::ofstream(index_path, std::ios::binary) << damaged;
+    cluster.get_disk(0).restore_snapshot(snapshot);
+    cluster.start_node(0);
+    cluster.run_for(300ms);
+    // These two may find the damage.
+    const std::vector<TimelineRange> first = cluster.query_timeline(0, start, end);
+    ASSERT_TRUE(first == expected || first.front().state == FootageState::kUnavailable) << "offset " << offset;
+    const ReadResult result = cluster.read_blocks({});
+    ASSERT_TRUE(result.sequences == make_sequences(0, 300) || !result.is_complete) << "offset " << offset;
+    cluster.run_for(300ms);
+    ASSERT_EQ(cluster.query_timeline(0, start, end), expected) << "offset " << offset;
+    ASSERT_EQ(cluster.read_blocks({}).sequences, make_sequences(0, 300)) << "offset " << offset;
+    cluster.stop_node(0);
+  }
 }
 
 TEST_F(ArchiveIndexFile, ForgetsFilesThatWereRolledBack) {

@@ -94,7 +94,9 @@ std::vector<ArchiveMessage> make_sample_messages() {
           Announcement{{{3, {4, 5}}}},
           HoldRecord{9, {5, "Fire", "ann", kStartUtc, {1, 2}, times.begin, times.end}},
           HoldListRequest{9},
-          HoldsEnd{9, true}};
+          HoldsEnd{9, true},
+          PlacementNotice{5},
+          ExpiryNotice{9}};
 }
 
 TEST(ArchiveMessages, RoundTripAndRejectTruncationAndOtherVersions) {

@@ -10,11 +10,6 @@ using testing::ElementsAre;
 using testing::FieldsAre;
 using testing::IsEmpty;
 
-// Holds the blocks [begin, end) of `camera`.
-Hold make_hold(CameraId camera, std::uint32_t begin, std::uint32_t end) {
-  return {0, "Ridge fire", "ann", kStartUtc, {camera}, get_capture_utc(begin), get_capture_utc(end)};
-}
-
 template <typename Method, typename... Arguments>
 HoldResult run_request(ArchiveCluster& cluster, Method method, const Arguments&... arguments) {
   std::optional<HoldResult> result;
@@ -25,7 +20,7 @@ HoldResult run_request(ArchiveCluster& cluster, Method method, const Arguments&.
 }
 
 Hold add_hold(ArchiveCluster& cluster, const Hold& hold) {
-  const HoldResult result = run_request(cluster, &ArchiveClient::add_hold, hold);
+  const HoldResult result = cluster.add_hold(hold);
   EXPECT_EQ(result.status, HoldStatus::kOk);
   return result.holds.at(0);
 }
@@ -37,9 +32,7 @@ HoldStatus release_hold(ArchiveCluster& cluster, std::uint64_t id) {
 HoldResult list_holds(ArchiveCluster& cluster) { return run_request(cluster, &ArchiveClient::list_holds); }
 
 void wipe_node(ArchiveCluster& cluster, std::uint32_t node) {
-  cluster.stop_node(node);
-  cluster.get_disk(node).wipe();
-  cluster.start_node(node);
+  cluster.wipe_node(node);
   EXPECT_TRUE(cluster.run_until_reconciled());
 }
 
@@ -90,15 +83,6 @@ TEST(ArchiveHolds, ValidationNamesTheField) {
   EXPECT_THAT(find_hold_error(hold), testing::Optional(testing::HasSubstr("name must")));
 }
 
-// Stores blocks [begin, end) of cameras 0 and 1.
-void store_two_cameras(ArchiveCluster& cluster, std::uint32_t begin, std::uint32_t end) {
-  for (std::uint32_t sequence = begin; sequence < end; ++sequence) {
-    for (const CameraId camera : {0, 1})
-      cluster.get_client().store_block(cluster.get_time(), make_block(camera, sequence));
-    cluster.run_for(10ms);
-  }
-}
-
 void expect_blocks_on_disk(ArchiveCluster& cluster, std::uint32_t node, std::uint32_t begin, std::uint32_t end) {
   const std::map<BlockKey, DiskCopy> copies = cluster.find_intact_copies(node);
   for (const std::uint32_t sequence : make_sequences(begin, end)) {
@@ -108,7 +92,7 @@ void expect_blocks_on_disk(ArchiveCluster& cluster, std::uint32_t node, std::uin
 
 TEST(ArchiveHolds, KeepOnlyTheirFootageBeyondRetentionThroughRebuildsUntilReleased) {
   ArchiveCluster cluster({.retention = 8s});
-  store_two_cameras(cluster, 0, 600);
+  cluster.store_cameras(2, 0, 600);
   const Hold hold = add_hold(cluster, make_hold(1, 305, 400));
   cluster.run_for(10s);
   for (std::uint32_t node = 0; node < 3; ++node) wipe_node(cluster, node);
@@ -132,7 +116,7 @@ TEST(ArchiveHolds, KeepOnlyTheirFootageBeyondRetentionThroughRebuildsUntilReleas
 TEST(ArchiveHolds, KeepFutureFootageBeyondTheQuotaWithoutDisplacingAllOtherFootage) {
   ArchiveCluster cluster({.quota_bytes = 400'000});
   add_hold(cluster, make_hold(1, 0, 600));
-  store_two_cameras(cluster, 0, 1200);
+  cluster.store_cameras(2, 0, 1200);
   cluster.run_for(1s);
   for (std::uint32_t node = 0; node < 3; ++node) expect_blocks_on_disk(cluster, node, 0, 600);
   EXPECT_THAT(cluster.read_blocks({.camera = 0}).sequences,
@@ -144,14 +128,14 @@ TEST(ArchiveHolds, KeepFootageOnAFullDiskWhileRecordingContinues) {
   ArchiveCluster cluster({.archive_count = 1, .segment_bytes = kSegmentBytes});
   cluster.set_disk_capacity(0, 20 * kSegmentBytes);
   add_hold(cluster, make_hold(1, 0, 500));
-  store_two_cameras(cluster, 0, 1500);
+  cluster.store_cameras(2, 0, 1500);
   EXPECT_TRUE(cluster.run_until([&] { return cluster.saved_counts.size() == 3000; }, 120s));
   expect_blocks_on_disk(cluster, 0, 0, 500);
 }
 
 TEST(ArchiveHolds, NodeThatMissedAHoldCopiesTheFootageThatItDeleted) {
   ArchiveCluster cluster({.retention = 4s});
-  store_two_cameras(cluster, 0, 100);
+  cluster.store_cameras(2, 0, 100);
   cluster.get_status(2).is_isolated = true;
   add_hold(cluster, make_hold(1, 0, 100));
   cluster.run_for(6s);
@@ -161,10 +145,70 @@ TEST(ArchiveHolds, NodeThatMissedAHoldCopiesTheFootageThatItDeleted) {
   expect_blocks_on_disk(cluster, 2, 0, 100);
 }
 
+// Node 2 was down, so it keeps the footage for longer than the others.
+class ArchiveSingleCopy : public testing::Test {
+ protected:
+  ArchiveSingleCopy() {
+    cluster.store_cameras(2, 0, 100);
+    cluster.stop_node(2);
+    cluster.run_for(10s);
+    cluster.start_node(2);
+    EXPECT_TRUE(cluster.run_until_reconciled());
+    EXPECT_THAT(cluster.find_intact_copies(0), IsEmpty());
+  }
+
+  ArchiveCluster cluster{{.retention = 8s}};
+};
+
+TEST_F(ArchiveSingleCopy, IsInEveryReadEvenIfItsNodeAnswersLast) {
+  cluster.get_status(2).read_rate = DataRate{50'000};
+  EXPECT_EQ(cluster.read_blocks({.camera = 1, .last_block = {kEpoch, 49}}).sequences, make_sequences(0, 50));
+}
+
+TEST_F(ArchiveSingleCopy, IsReplicatedOnceHeld) {
+  add_hold(cluster, make_hold(1, 0, 50));
+  cluster.run_for(10s);
+  for (std::uint32_t node = 0; node < 3; ++node) expect_blocks_on_disk(cluster, node, 0, 50);
+}
+
+TEST_F(ArchiveSingleCopy, IsUnavailableIfHeldWhileItsNodeIsUnreachable) {
+  cluster.get_status(2).is_isolated = true;
+  add_hold(cluster, make_hold(1, 0, 50));
+  EXPECT_FALSE(cluster.read_blocks({.camera = 1}).is_complete);
+}
+
+TEST_F(ArchiveSingleCopy, HoldOnLaterFootageLeavesNodesReconciled) {
+  cluster.stop_node(2);
+  add_hold(cluster, make_hold(1, 1000, 1050));
+  EXPECT_TRUE(cluster.read_blocks({.camera = 1}).is_complete);
+}
+
+TEST(ArchiveHolds, UnreadableFileIsRestoredByAPeer) {
+  ArchiveCluster cluster({.retention = 2s});
+  cluster.store_cameras(2, 0, 20);
+  add_hold(cluster, make_hold(1, 0, 20));
+  cluster.run_for(100ms);
+  cluster.set_unreadable_file(0, kHoldFileName);
+  cluster.restart_node(0);
+  ASSERT_TRUE(cluster.run_until_reconciled());
+  cluster.run_for(5s);
+  EXPECT_THAT(cluster.find_intact_copies(0), testing::SizeIs(20));
+  expect_blocks_on_disk(cluster, 0, 0, 20);
+}
+
+TEST(ArchiveHolds, TransientReadErrorOnASoleNodeLosesNoHold) {
+  ArchiveCluster cluster({.archive_count = 1});
+  const Hold hold = add_hold(cluster, make_hold(1, 0, 20));
+  cluster.fail_reads(0, 2);
+  cluster.restart_node(0);
+  ASSERT_TRUE(cluster.run_until_reconciled());
+  EXPECT_THAT(list_holds(cluster), FieldsAre(HoldStatus::kOk, ElementsAre(hold)));
+}
+
 TEST(ArchiveHolds, KeepFootageWhereverAPowerLossInterruptsItsCopying) {
   for (int operation_count = 0; operation_count < 30; ++operation_count) {
     ArchiveCluster cluster({.archive_count = 1, .retention = 2s}, operation_count);
-    store_two_cameras(cluster, 0, 20);
+    cluster.store_cameras(2, 0, 20);
     add_hold(cluster, make_hold(1, 0, 20));
     cluster.run_for(1s);
     cluster.get_disk(0).arm_power_loss(operation_count);
@@ -177,7 +221,7 @@ TEST(ArchiveHolds, KeepFootageWhereverAPowerLossInterruptsItsCopying) {
 
 TEST(ArchiveHolds, DamagedFileStopsDeletionUntilAPeerRestoresIt) {
   ArchiveCluster cluster({.retention = 2s});
-  store_two_cameras(cluster, 0, 20);
+  cluster.store_cameras(2, 0, 20);
   add_hold(cluster, make_hold(1, 0, 20));
   cluster.run_for(100ms);
   cluster.stop_node(0);

@@ -158,5 +158,58 @@ TEST_P(ArchiveLoad, RebuildTakesTheSpareBandwidthWithoutDelayingLiveBlocks) {
 INSTANTIATE_TEST_SUITE_P(, ArchiveLoad, testing::Values(200ms, 500ms),
                          [](const auto& test) { return std::to_string(test.param / 1ms) + "ms"; });
 
+// One camera of 1.5 Mbit/s, in blocks of 500 ms.
+class ArchiveSlowLink : public testing::Test {
+ protected:
+  ArchiveSlowLink() {
+    cluster.step_hook = [this] {
+      if (cluster.get_time() < start_time_ + stored_count * 500ms) return;
+      cluster.get_client().store_block(cluster.get_time(), {make_block(0, stored_count++).header, media_});
+    };
+  }
+
+  [[nodiscard]] std::size_t count_unsaved_blocks() const { return stored_count - cluster.saved_counts.size(); }
+
+  ArchiveCluster cluster;
+  std::uint32_t stored_count = 0;
+
+ private:
+  const SharedBytes media_{Bytes(93'750)};
+  MonotonicTime start_time_ = cluster.get_time();
+};
+
+TEST_F(ArchiveSlowLink, BacklogDrainsAfterAPause) {
+  cluster.get_gateway_endpoint().status.link_rate = DataRate{6'000'000};
+  for (const std::uint32_t node : {0, 1}) cluster.get_status(node).is_running = false;
+  cluster.run_for(30s);
+  for (const std::uint32_t node : {0, 1}) cluster.get_status(node).is_running = true;
+  // The link has 3 Mbit/s to spare for two copies.
+  cluster.run_for(20s);
+  EXPECT_LT(count_unsaved_blocks(), 45);
+  EXPECT_TRUE(cluster.run_until([&] { return count_unsaved_blocks() <= 1; }, 40s));
+}
+
+TEST_F(ArchiveSlowLink, ExportsDoNotStopSaving) {
+  cluster.run_for(20s);
+  cluster.get_gateway_endpoint().status.link_rate = DataRate{20'000'000};
+  std::size_t read_count = 0;
+  std::function<void()> read_page = [&] {
+    cluster.get_client().read_page(cluster.get_time(), {.page_bytes = 1 << 20},
+                                   [&](MonotonicTime, const ReadPage& page) {
+                                     EXPECT_TRUE(page.is_complete);
+                                     read_count += page.blocks.size();
+                                     read_page();
+                                   });
+  };
+  for (int export_count = 0; export_count < 30; ++export_count) read_page();
+  for (int sample = 0; sample < 30; ++sample) {
+    cluster.run_for(1s);
+    // Cameras spool a block after 2.5 s.
+    ASSERT_LE(count_unsaved_blocks(), 5);
+  }
+  // Of the 800 that the link can carry.
+  EXPECT_GT(read_count, 600);
+}
+
 }  // namespace
 }  // namespace ridgeline::archive

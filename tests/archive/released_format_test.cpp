@@ -1,7 +1,9 @@
-// release_0.1.0/ holds files that commit c219824 wrote, and release_0.4.0/ the data directory that the programs
-// of 612a236 left after a run of `up`. Never regenerate them.
+// release_0.1.0/ holds files that commit c219824 wrote. release_0.4.0/ and release_0.5.0/ are data directories that the
+// programs of 612a236 and 9fc46da left, the latter after a checkpoint of its index. Never regenerate them.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+
+#include <fstream>
 
 #include "archive/archive_cluster.h"
 #include "camera/spool.h"
@@ -49,6 +51,24 @@ TEST(ReleasedFormat, ArchiveOpensWholeWithAndWithoutItsIndex) {
   }
 }
 
+// One line per block, as in blocks.txt.
+std::string describe_blocks(ArchiveCluster& cluster) {
+  std::string blocks;
+  for (const CameraId camera : {0, 1, 2}) {
+    std::optional<ReadPage> page;
+    const auto handle_page = [&](MonotonicTime, ReadPage answer) { page = std::move(answer); };
+    for (std::optional next = ReadQuery{.camera = camera}; next; next = std::exchange(page, std::nullopt)->next) {
+      cluster.get_client().read_page(cluster.get_time(), *next, handle_page);
+      if (!cluster.run_until([&] { return page.has_value(); }) || !page->is_complete) return "an incomplete page";
+      for (const auto& [header, media] : page->blocks) {
+        blocks += fmt::format("{} {} {} {} {:016x}\n", camera, header.id.to_number(), header.duration.count(),
+                              header.frame_count, compute_checksum(media.view()));
+      }
+    }
+  }
+  return blocks;
+}
+
 // blocks.txt has what the cameras recorded in the run's history: camera, number, duration, frame count and digest.
 TEST(ReleasedFormat, ArchiveOfTheReleasedProgramsOpensWholeAndRebuildsAPeer) {
   const std::filesystem::path fixture = RIDGELINE_SOURCE_DIRECTORY "/tests/archive/release_0.4.0";
@@ -64,21 +84,49 @@ TEST(ReleasedFormat, ArchiveOfTheReleasedProgramsOpensWholeAndRebuildsAPeer) {
   cluster.start_node(1);
   ASSERT_TRUE(cluster.run_until_reconciled());
 
-  std::string blocks;
-  for (const CameraId camera : {0, 1, 2}) {
-    std::optional<ReadPage> page;
-    const auto handle_page = [&](MonotonicTime, ReadPage answer) { page = std::move(answer); };
-    for (std::optional next = ReadQuery{.camera = camera}; next; next = std::exchange(page, std::nullopt)->next) {
-      cluster.get_client().read_page(cluster.get_time(), *next, handle_page);
-      ASSERT_TRUE(cluster.run_until([&] { return page.has_value(); }) && page->is_complete);
-      for (const auto& [header, media] : page->blocks) {
-        blocks += fmt::format("{} {} {} {} {:016x}\n", camera, header.id.to_number(), header.duration.count(),
-                              header.frame_count, compute_checksum(media.view()));
-      }
-    }
-  }
+  const std::string blocks = describe_blocks(cluster);
   EXPECT_EQ(blocks, read_text_file(fixture / "blocks.txt"));
   EXPECT_EQ(cluster.find_intact_copies(1).size(), std::ranges::count(blocks, '\n'));
+}
+
+// A sole node with a retention of 8 s, one hold on camera 1 whose footage is past the retention, and one released hold.
+class ReleasedArchiveWithHolds : public testing::Test {
+ protected:
+  ReleasedArchiveWithHolds() {
+    cluster.stop_node(0);
+    std::filesystem::copy_file(fixture / "archive" / "index.sqlite", index_path);
+    copy_files(fixture / "archive", cluster.get_disk(0));
+    cluster.get_config(0).index_path = index_path;
+  }
+
+  const std::filesystem::path fixture = RIDGELINE_SOURCE_DIRECTORY "/tests/archive/release_0.5.0";
+  TemporaryDirectory directory;
+  std::filesystem::path index_path = directory.get_path() / "index.sqlite";
+  ArchiveCluster cluster{{.archive_count = 1}};
+};
+
+TEST_F(ReleasedArchiveWithHolds, OpensWholeAndKeepsTheHeldFootage) {
+  cluster.start_node(0);
+  EXPECT_EQ(cluster.get_metric(0, "archive_unindexed_files"), 0) << "the index should be upgraded in place";
+  EXPECT_EQ(describe_blocks(cluster), read_text_file(fixture / "blocks.txt"));
+
+  cluster.get_config(0).retention = 1s;
+  cluster.restart_node(0);
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.get_metric(0, "archive_index_resets_total"), 0);
+  EXPECT_THAT(cluster.list_sequences_on_disk(0, 0), testing::IsEmpty());
+  EXPECT_THAT(cluster.list_sequences_on_disk(0, 1), testing::IsSupersetOf(make_sequences(0, 5)));
+}
+
+TEST_F(ReleasedArchiveWithHolds, DamagedIndexIsRebuiltInsteadOfUpgraded) {
+  std::string index = read_text_file(index_path);
+  // In a row of the fifth page, which holds extents_by_time.
+  index.at(5 * 4096 - 12) ^= 1;
+  std::ofstream(index_path, std::ios::binary) << index;
+  cluster.start_node(0);
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.get_metric(0, "archive_index_resets_total"), 1);
+  EXPECT_EQ(describe_blocks(cluster), read_text_file(fixture / "blocks.txt"));
 }
 
 TEST(ReleasedFormat, SpoolAndItsFrameRecordsOpenWhole) {

@@ -1,11 +1,13 @@
 #include <gmock/gmock.h>
 
 #include "archive/archive_cluster.h"
+#include "support/temporary_directory.h"
 
 namespace ridgeline::archive {
 namespace {
 
 using testing::IsEmpty;
+using testing::IsSupersetOf;
 using testing::SizeIs;
 
 // Expects that `sequences` is the unbroken end of [0, end).
@@ -81,6 +83,56 @@ TEST(ArchiveRetention, CatchUpBeyondTheQuotaKeepsTheNewestFootage) {
       ASSERT_TRUE(copies.contains(make_key(camera, sequence))) << "camera " << camera << ", block " << sequence;
     }
   }
+}
+
+// The quota holds about 700 blocks of each camera.
+TEST(ArchiveRetention, QuotaDeletesFootageFromBeforeAnOutageFirst) {
+  for (const std::uint32_t outage_block_count : {400, 1000}) {
+    ArchiveCluster cluster({.quota_bytes = 1'600'000, .segment_bytes = 40'000});
+    cluster.store_cameras(2, 0, 800, 20ms);
+    cluster.stop_node(2);
+    const std::uint32_t end = 800 + outage_block_count;
+    cluster.store_cameras(2, 800, end, 20ms);
+    cluster.start_node(2);
+    // The wiped nodes also copy from the one that was down.
+    for (const std::uint32_t node : {2, 1, 0}) {
+      if (node != 2) cluster.wipe_node(node);
+      ASSERT_TRUE(cluster.run_until_reconciled());
+      cluster.run_for(1s);
+      for (const CameraId camera : {0, 1}) {
+        ASSERT_THAT(cluster.list_sequences_on_disk(node, camera), IsSupersetOf(make_sequences(end - 550, end)))
+            << "node " << node << ", outage_block_count " << outage_block_count;
+      }
+    }
+  }
+}
+
+TEST(ArchiveRetention, QuotaKeepsTheNewestFootageIfOnlyItsEpochOrOnlyItsDateIsLower) {
+  for (const bool is_epoch_lower : {false, true}) {
+    ArchiveCluster cluster({.archive_count = 1, .quota_bytes = 200'000});
+    cluster.store_blocks(0, 0, 200, 10ms);
+    for (const std::uint32_t sequence : make_sequences(200, 300)) {
+      Block block = make_block(0, sequence, is_epoch_lower ? kEpoch - 1 : kEpoch);
+      if (!is_epoch_lower) block.header.capture_utc -= 24h;
+      cluster.get_client().store_block(cluster.get_time(), block);
+      cluster.run_for(10ms);
+    }
+    cluster.run_for(100ms);
+    EXPECT_THAT(cluster.list_sequences_on_disk(0, 0), IsSupersetOf(make_sequences(200, 300)));
+  }
+}
+
+TEST(ArchiveRetention, RaisedQuotaIsFilledFromPeers) {
+  ArchiveCluster cluster;
+  cluster.get_config(0).quota_bytes = 100'000;
+  const TemporaryDirectory directory;
+  cluster.get_config(0).index_path = directory.get_path() / "index.sqlite";
+  cluster.restart_node(0);
+  cluster.store_blocks(0, 0, 300, 10ms);
+  cluster.get_config(0).quota_bytes = 1'000'000;
+  cluster.restart_node(0);
+  ASSERT_TRUE(cluster.run_until_reconciled());
+  EXPECT_EQ(cluster.list_sequences_on_disk(0, 0), make_sequences(0, 300));
 }
 
 TEST(ArchiveRetention, IgnoresCaptureTimesAndWallClocks) {

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "archive/extent_index.h"
+
+namespace ridgeline::archive {
+
+// The file to delete first for lack of space: `oldest`, unless another one has earlier footage. Ages exclude a node's
+// downtime, so its footage from before an outage seems younger than what it has copied from its peers since.
+ChunkFile find_earliest_file(ExtentIndex& index, const ChunkFile& oldest);
+
+}  // namespace ridgeline::archive
