@@ -5,8 +5,37 @@
 #include "sites/projection.h"
 
 namespace ridgeline {
+namespace {
 
-void update_placement(Registry& registry, const Plan& plan, const RegistryChanges& changes, bool is_new_installation) {
+// Reads of a hashed camera ask only its present nodes, so one of those must have each block that was saved before.
+void check_added_nodes(const Registry& registry, std::uint32_t previous_count, std::uint32_t archive_count) {
+  const archive::PlacementConfig& config = registry.placement;
+  if (previous_count == 0 || archive_count <= previous_count) return;
+  archive::ArchiveIds previous_nodes;
+  archive::ArchiveIds nodes;
+  for (archive::ArchiveId node = 0; node < archive_count; ++node) {
+    if (config.retired_nodes.contains(node)) continue;
+    nodes.push_back(node);
+    if (node < previous_count) previous_nodes.push_back(node);
+  }
+  for (const auto& [id, entry] : registry.entries) {
+    if (id.role != Role::kCamera || config.cameras.contains(id.index)) continue;
+    const archive::ArchiveIds holders = archive::select_by_hash(id.index, nodes);
+    const auto displaced_count = std::ranges::count_if(
+        archive::select_by_hash(id.index, previous_nodes),
+        [&](archive::ArchiveId node) { return std::ranges::find(holders, node) == holders.end(); });
+    if (displaced_count < std::min<std::ptrdiff_t>(std::ssize(previous_nodes), 2)) continue;
+    throw ConfigError(fmt::format(
+        R"(adding {} archive nodes at once would hide footage of camera "{}" until it is copied; add one row, apply the )"
+        "actions, and wait until all archive nodes are reconciled before adding the next",
+        archive_count - previous_count, entry.label));
+  }
+}
+
+}  // namespace
+
+void update_placement(Registry& registry, const Plan& plan, const RegistryChanges& changes, bool is_new_installation,
+                      std::uint32_t previous_archive_count) {
   archive::PlacementConfig& placement = registry.placement;
   for (const std::string& label : changes.retiring_labels) {
     const auto site = std::ranges::find_if(plan.sites, [&](const PlannedSite& candidate) {
@@ -38,6 +67,7 @@ void update_placement(Registry& registry, const Plan& plan, const RegistryChange
     }
   }
   std::vector<Position> node_positions(plan.count_sites(Role::kArchive) + placement.retired_nodes.size());
+  check_added_nodes(registry, previous_archive_count, static_cast<std::uint32_t>(node_positions.size()));
   for (const PlannedSite& site : plan.sites) {
     if (site.id.role != Role::kArchive || camera_positions.empty()) continue;
     node_positions.at(site.id.index) = project_position(
@@ -45,6 +75,9 @@ void update_placement(Registry& registry, const Plan& plan, const RegistryChange
         {site.record.require_degrees("latitude", -90, 90), site.record.require_degrees("longitude", -180, 180)});
   }
   placement = archive::place_cameras(placement, node_positions, camera_positions, !is_new_installation);
+  if (!is_new_installation && (changes.places_cameras || node_positions.size() > previous_archive_count)) {
+    placement = archive::balance_cameras(placement, node_positions, camera_positions);
+  }
 }
 
 }  // namespace ridgeline

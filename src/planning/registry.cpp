@@ -193,8 +193,10 @@ void save_registry(const std::filesystem::path& path, Registry& registry) {
 
 void update_registry(Registry& registry, Plan& plan, const RegistryChanges& changes) {
   const bool is_new = registry.entries.empty();
+  const auto previous_archive_count = static_cast<std::uint32_t>(
+      std::ranges::count(registry.entries, Role::kArchive, [](const auto& entry) { return entry.first.role; }));
   remove_sites(registry, register_sites(registry, plan), changes.removed_labels);
-  update_placement(registry, plan, changes, is_new);
+  update_placement(registry, plan, changes, is_new, previous_archive_count);
   replace_keys(registry, changes);
 }
 

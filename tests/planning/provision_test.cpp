@@ -457,6 +457,30 @@ TEST_F(ProvisionTest, PlacesCamerasNearArchiveNodesThatHaveCoordinates) {
   EXPECT_THAT(moved.list_holders(2), testing::IsSupersetOf(archive::Placement(6).list_replicas(2)));
 }
 
+TEST_F(ProvisionTest, GivesAnAddedArchiveNodeItsShareOfThePlacedCameras) {
+  std::string sites = kHeader + "g1,gateway,0,0\na0,archive,0,0\na1,archive,0,0\na2,archive,0,0\na3,archive,0,0\n";
+  for (int camera = 0; camera < 5; ++camera) sites += fmt::format("c{0},camera,0,0.01{0}\n", camera);
+  provision_sites(sites);
+  sites += "a4,archive,1,0\n";
+  provision_sites(sites);
+  const archive::Placement placement(5, load_node("gateway-0").wired.placement);
+  int camera_count = 0;
+  for (CameraId camera = 0; camera < 5; ++camera) camera_count += placement.is_replica(4, camera) ? 1 : 0;
+  EXPECT_EQ(camera_count, 3);
+  EXPECT_THAT(provision_sites(sites), IsEmpty());
+}
+
+TEST_F(ProvisionTest, RefusesToAddSoManyArchiveNodesThatFootageWouldBeHidden) {
+  std::string sites = kHeader + "g1,gateway,0,0\na0,archive\n";
+  for (int camera = 0; camera < 9; ++camera) sites += fmt::format("c{0},camera,0,0.01{0}\n", camera);
+  provision_sites(sites);
+  sites += "a1,archive\na2,archive\n";
+  provision_sites(sites);
+  EXPECT_THAT([&] { provision_sites(sites + "a3,archive\na4,archive\na5,archive\n"); },
+              throws_config_error("adding 3 archive nodes at once"));
+  EXPECT_THAT(provision_sites(sites + "a3,archive\n"), testing::Contains("install archive-3"));
+}
+
 TEST_F(ProvisionTest, RefusesChangesThatWouldLoseAnIdentity) {
   provision_sites(kSites + "g2,gateway,0.01,0\n");
   EXPECT_THAT([&] { provision_sites(kSites); }, throws_config_error("--remove ID"));
