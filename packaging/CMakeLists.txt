@@ -62,7 +62,7 @@ set(CPACK_DEBIAN_PACKAGE_SECTION video)
 set(CPACK_DEBIAN_COMPRESSION_TYPE xz)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 # The demo encodes its video with ffmpeg.
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "ffmpeg, systemd | systemd-sysusers")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "ffmpeg, rsync, systemd | systemd-sysusers")
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS prometheus)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA postinst prerm postrm)

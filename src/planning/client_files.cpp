@@ -90,6 +90,7 @@ void write_mediamtx_files(const fs::path& output_directory, const Plan& plan,
                        format_endpoints({gateway_urls, obtain_token(output_directory / kMediaMtxTokenFile)}),
                        FileAccess::kOwner);
   write_generated_file(directory / "gateways.pem", certificates, FileAccess::kAll);
+  write_generated_file(directory / "resume.sh", kMediaMtxResumeScript, FileAccess::kAll);
   write_generated_file(directory / "mediamtx.yml",
                        format_mediamtx_config(plan,
                                               {obtain_token(output_directory / kMediaMtxPasswordFile),

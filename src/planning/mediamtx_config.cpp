@@ -24,6 +24,8 @@ srt: false
 pathDefaults:
   overridePublisher: false
   runOnDemandRestart: true
+  runOnUnDemand: sh resume.sh stopped
+  runOnNotReady: sh resume.sh lost
 paths:
 )";
 
@@ -34,6 +36,20 @@ std::string make_path_name(const PlannedSite& site) {
 }
 
 }  // namespace
+
+const char* const kMediaMtxResumeScript = R"script(# Written by `ridgeline provision`, which overwrites changes.
+# MediaMTX stops a path's command 10 s after its video is lost, and forgets the requests that arrived meanwhile. An HLS
+# muxer among them would block the path for good, so one more request starts the command again.
+lock="${TMPDIR:-/tmp}/ridgeline-mediamtx-$(id -u)-$RTSP_PORT-$(echo "$MTX_PATH" | tr / .)"
+# A path without readers is stopped and lost at once, and must stay stopped.
+[ "$1" = lost ] || exec flock "$lock" sleep 3
+sleep 1
+flock --nonblock "$lock" true || exit 0
+sleep 11
+# The pipe keeps the password out of the process list.
+echo "file rtsp://ridgeline:$(cat password)@127.0.0.1:$RTSP_PORT/$MTX_PATH" |
+  timeout 15 ffprobe -v quiet -protocol_whitelist pipe,rtsp,rtp,tcp,udp -f concat -safe 0 pipe:
+)script";
 
 std::string format_mediamtx_config(const Plan& plan, const MediaMtxPasswords& passwords, bool has_certificates) {
   std::string text = fmt::format(kSettingsTemplate, nlohmann::json(passwords.reader).dump(),

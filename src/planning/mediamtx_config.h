@@ -14,4 +14,7 @@ struct MediaMtxPasswords {
 // commands read endpoints.json in the working directory, and gateways.pem if `has_certificates`.
 std::string format_mediamtx_config(const Plan& plan, const MediaMtxPasswords& passwords, bool has_certificates);
 
+// resume.sh, which the configuration runs.
+extern const char* const kMediaMtxResumeScript;
+
 }  // namespace ridgeline

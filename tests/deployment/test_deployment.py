@@ -329,16 +329,43 @@ class DeploymentTest(unittest.TestCase):
                 received_bytes = received_bytes[-16:] + chunk
         self.assertEqual(int.from_bytes(refusal[1], "little"), MAX_SUBSCRIPTION_COUNT)
 
-    @unittest.skipUnless(MEDIAMTX_PATH.exists(), "./run test installs MediaMTX if micromamba is available")
-    def test_mediamtx_serves_cameras_and_a_recorder_is_not_watching(self):
+    def start_mediamtx(self):
+        """Returns the reader's login."""
+        if not MEDIAMTX_PATH.exists():
+            self.skipTest("./run test installs MediaMTX if micromamba is available")
         installation = self.installation
+        installation.get_log_path("mediamtx").unlink(missing_ok=True)
         directory = installation.output_directory / "mediamtx"
         installation.start_process("mediamtx", "env", "--chdir", directory,
                                    f"PATH={BINARY_DIRECTORY}:{os.environ['PATH']}", MEDIAMTX_PATH)
         # SIGINT also ends the commands that it has started.
         self.addCleanup(installation.stop_process, "mediamtx", signal.SIGINT)
         wait_until(lambda: "[WebRTC]" in installation.get_log_path("mediamtx").read_text(), "MediaMTX listens")
-        login = "ridgeline:" + (directory / "password").read_text().strip()
+        return "ridgeline:" + (directory / "password").read_text().strip()
+
+    def test_mediamtx_resumes_hls_after_its_video_was_lost(self):
+        url = f"http://{self.start_mediamtx()}@127.0.0.1:8888/C1/index.m3u8"
+
+        def request_playlist():
+            command = ["curl", "--silent", "--location", "--cookie", "", "--noproxy", "*", "--max-time", "2", url]
+            return "#EXTM3U" in subprocess.run(command, capture_output=True, text=True).stdout
+
+        def has_logged(text):
+            request_playlist()
+            return text in self.installation.get_log_path("mediamtx").read_text()
+
+        wait_until(request_playlist, "HLS plays")
+        # To MediaMTX, this is a dark camera.
+        watcher_id = int(run_command("pgrep", "--full", "^ridgeline watch .* --recording"))
+        os.kill(watcher_id, signal.SIGSTOP)
+        self.addCleanup(subprocess.run, ["kill", "-KILL", str(watcher_id)])
+        wait_until(lambda: has_logged("destroyed"), "MediaMTX drops the publisher")
+        wait_until(lambda: has_logged("not needed by anyone"), "MediaMTX stops the command")
+        wait_until(request_playlist, "HLS plays again")
+
+    def test_mediamtx_serves_cameras_and_a_recorder_is_not_watching(self):
+        installation = self.installation
+        login = self.start_mediamtx()
 
         def is_watched():
             return installation.get_camera("C1")["watched"]

@@ -116,6 +116,17 @@ TEST_F(ServerTest, ClosesAConnectionWhoseRequestNeverEnds) {
   EXPECT_EQ(connection.read_to_end(), "");
 }
 
+TEST_F(ServerTest, TheConsoleMayConnectToAGatewayWithAnIpv6Address) {
+  config.console_directory = get_path("console");
+  std::filesystem::create_directories(config.console_directory);
+  write_text_file(get_path("console/index.html"), "");
+  config.directory.gateway_urls = {"https://north.test", "https://[2001:db8::2]:8443"};
+  start_cluster();
+  EXPECT_THAT(
+      std::string(send_get("/", "")["Content-Security-Policy"]),
+      testing::HasSubstr("connect-src 'self' https://north.test wss://north.test https://*:8443 wss://*:8443;"));
+}
+
 TEST_F(ServerTest, ServesOnlyTheConsoleDirectory) {
   config.console_directory = get_path("console");
   std::filesystem::create_directories(get_path("console/assets"));

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <regex>
+
 #include "gateway/http/handlers.h"
 #include "runtime/text_file.h"
 
@@ -39,9 +41,12 @@ std::optional<fs::path> resolve_file(const fs::path& root, const std::vector<std
 }
 
 std::string make_content_security_policy(const DirectoryIndex& directory) {
+  static const std::regex kIpv6Address(R"(\[.*\])");
   std::string gateways;
   for (const std::string& origin : directory.get_gateway_origins()) {
-    gateways += fmt::format(" {} ws{}", origin, origin.substr(std::string_view("http").size()));
+    // A policy cannot name an IPv6 address, so it allows that port on any host.
+    const std::string source = std::regex_replace(origin, kIpv6Address, "*");
+    gateways += fmt::format(" {} ws{}", source, source.substr(std::string_view("http").size()));
   }
   return fmt::format(
       "default-src 'self'; style-src 'self' 'unsafe-inline'; connect-src 'self'{0}; img-src 'self' blob: data:{0}; "
