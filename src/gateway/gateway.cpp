@@ -130,6 +130,10 @@ class Gateway::Implementation final : private PeerRouter::Listener,
     archive->handle_message(now, node, message);
   }
 
+  void handle_refusal(MonotonicTime now) override { monitor.record_refusal(now); }
+
+  [[nodiscard]] bool is_member(GatewayId gateway) const override { return monitor.is_peer({Role::kGateway, gateway}); }
+
   [[nodiscard]] bool is_suspect(GatewayId gateway) const override { return monitor.is_suspect(gateway); }
 
   void handle_block(MonotonicTime now, const Block& block, std::optional<MonotonicTime> capture_time) override {

@@ -20,6 +20,8 @@ constexpr Duration kPauseThreshold = 200ms;
 constexpr Duration kGracePeriod = 1s;
 // Input this much later than a peer's last message proves that the peer's link failed, not this gateway's.
 constexpr Duration kWitnessMargin = 150ms;
+// A peer repeats its refusal at each probe.
+constexpr Duration kRefusalTimeout = 1s;
 
 }  // namespace
 
@@ -128,9 +130,10 @@ void PeerMonitor::update_isolation(MonotonicTime now) {
   if (is_offline_ && !is_silent) grace_end_time_ = now + kGracePeriod;
   is_offline_ = is_silent && (is_offline_ || !is_in_grace_period(now));
 
-  Isolation isolation = is_in_minority(now) ? Isolation::kMinority : Isolation::kNone;
+  const bool is_refused = now - refusal_time_ < kRefusalTimeout;
+  Isolation isolation = is_refused || is_in_minority(now) ? Isolation::kMinority : Isolation::kNone;
   if (is_offline_) isolation = Isolation::kOffline;
-  if (isolation == isolation_ || (isolation_ == Isolation::kNone && is_in_grace_period(now))) return;
+  if (isolation == isolation_ || (isolation_ == Isolation::kNone && is_in_grace_period(now) && !is_refused)) return;
   isolation_ = isolation;
   viewer_heartbeat_.is_isolated = isolation != Isolation::kNone;
   receiver_.set_isolation(now, isolation);

@@ -30,6 +30,8 @@ class PeerMonitor {
   void record_heartbeat(MonotonicTime now, GatewayId gateway, const PeerHealth& health);
   void record_info(GatewayId gateway, const NodeInfo& info) { peers_[gateway].info = info; }
   void record_disconnection(GatewayId gateway);
+  // This gateway is new or removed, and some peer does not accept it. It is isolated until the refusals stop.
+  void record_refusal(MonotonicTime now) { refusal_time_ = now; }
   // Monitors `gateway` until the calls have stopped for a few kInterval.
   void monitor_peer(MonotonicTime now, GatewayId gateway);
 
@@ -104,6 +106,7 @@ class PeerMonitor {
   MonotonicTime last_poll_time_ = kDistantPast;
   MonotonicTime last_input_time_ = kDistantPast;
   MonotonicTime grace_end_time_ = kNever;
+  MonotonicTime refusal_time_ = kDistantPast;
   // No wired node at all is heard.
   bool is_offline_ = false;
   Isolation isolation_ = Isolation::kNone;

@@ -5,10 +5,16 @@
 namespace ridgeline {
 namespace {
 
-// A new connection or tunnel has this long to deliver a message.
+// A peer is probed after this much silence on its connection or tunnel.
 constexpr Duration kProbeDelay = 150ms;
 // Per silent peer and interval. The archive nodes take turns.
 constexpr std::size_t kMaxProbeCount = 5;
+
+std::uint64_t to_sequence(MonotonicTime time) { return time.time_since_epoch().count(); }
+
+Message make_probe(MonotonicTime now, GatewayId gateway) {
+  return encode_tunnel_message({.kind = TunnelMessageKind::kProbe, .gateway = gateway, .sequence = to_sequence(now)});
+}
 
 }  // namespace
 
@@ -51,8 +57,10 @@ void PeerRouter::handle_message(MonotonicTime now, NodeId node, const Message& m
   if (is_tunneled(node)) return;
   if (is_peer(node)) peers_[node.index].last_input_time = now;
   const auto tunneled = node.role == Role::kArchive ? parse_tunnel_message(message) : std::nullopt;
-  if (tunneled && is_peer({Role::kGateway, tunneled->gateway})) return handle_tunnel_message(now, node, *tunneled);
-  listener_.handle_message(now, node, message);
+  if (!tunneled) return listener_.handle_message(now, node, message);
+  if (listener_.is_member(tunneled->gateway)) return handle_tunnel_message(now, node, *tunneled);
+  if (tunneled->kind == TunnelMessageKind::kProbe)
+    transport_.send(node, encode_tunnel_message({TunnelMessageKind::kRefusal, tunneled->gateway}));
 }
 
 void PeerRouter::send_probes(MonotonicTime now) {
@@ -61,8 +69,7 @@ void PeerRouter::send_probes(MonotonicTime now) {
     const auto index = static_cast<std::ptrdiff_t>(next_probe_index_++ % archive_count);
     const NodeId archive = *std::next(connected_archives_.begin(), index);
     for (GatewayId gateway = 0; gateway < peers_.size(); ++gateway) {
-      if (needs_tunnel(now, gateway))
-        transport_.send(archive, encode_tunnel_message({TunnelMessageKind::kProbe, gateway}));
+      if (needs_tunnel(now, gateway)) transport_.send(archive, make_probe(now, gateway));
     }
   }
 }
@@ -90,15 +97,20 @@ void PeerRouter::handle_tunnel_message(MonotonicTime now, NodeId archive, const 
   switch (message.kind) {
     case TunnelMessageKind::kProbe:
       if (message.gateway < self_)
-        return transport_.send(archive, encode_tunnel_message({TunnelMessageKind::kProbeReply, message.gateway}));
+        return transport_.send(
+            archive, encode_tunnel_message({TunnelMessageKind::kProbeReply, message.gateway, 0, message.sequence}));
       peers_[message.gateway].probe_time = now;
-      return transport_.send(archive, encode_tunnel_message({TunnelMessageKind::kProbe, message.gateway}));
+      return transport_.send(archive, make_probe(now, message.gateway));
     case TunnelMessageKind::kProbeReply:
       // The fastest archive node wins. A peer that was only paused has been heard directly by now.
       if (message.gateway < self_ || !needs_tunnel(now, message.gateway)) return;
+      // Only a probe that was sent during the silence shows that the peer's message is overdue, and not on its way.
+      if (message.sequence < to_sequence(peers_[message.gateway].last_input_time + kProbeDelay)) return;
       return open_tunnel(now, {Role::kGateway, message.gateway}, {archive, next_tunnel_id_++});
     case TunnelMessageKind::kData:
       return handle_tunnel_data(now, archive, message);
+    case TunnelMessageKind::kRefusal:
+      return listener_.handle_refusal(now);
   }
 }
 

@@ -21,6 +21,10 @@ class PeerRouter final : public WiredNetwork {
     virtual void handle_connected(MonotonicTime now, NodeId node) = 0;
     virtual void handle_disconnected(MonotonicTime now, NodeId node) = 0;
     virtual void handle_message(MonotonicTime now, NodeId node, const Message& message) = 0;
+    // A peer's configuration lacks this gateway, so its viewers get none of this gateway's cameras.
+    virtual void handle_refusal(MonotonicTime now) = 0;
+    // Whether the configuration has `gateway` as a peer.
+    [[nodiscard]] virtual bool is_member(GatewayId gateway) const = 0;
     // Whether the peer's heartbeats are overdue.
     [[nodiscard]] virtual bool is_suspect(GatewayId gateway) const = 0;
   };

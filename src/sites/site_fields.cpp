@@ -62,8 +62,10 @@ std::optional<double> SiteRecord::find_number(const std::string& name, double mi
     throw_error(fmt::format(R"({} must be a number in [{}, {}], got "{}")", name, min, max, *text));
   }
   const bool has_three_decimals = text->size() > 4 && text->find_first_of(",.") == text->size() - 4;
-  if (has_three_decimals && *value >= 1 && *value * 1000 <= max) {
-    throw_error(fmt::format(R"({} "{}" is ambiguous; write {} or {:.0f})", name, *text, *value, *value * 1000));
+  if (has_three_decimals && !numeric_fields.contains(name) && *value >= 1 && *value * 1000 <= max) {
+    const char* padding = text->ends_with('0') ? "" : "0";
+    throw_error(
+        fmt::format(R"({} "{}" is ambiguous; write {}{} or {:.0f})", name, *text, *value, padding, *value * 1000));
   }
   return value;
 }

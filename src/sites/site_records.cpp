@@ -102,8 +102,9 @@ bool is_placeholder(const std::string& name, const std::string& value) {
 }
 
 void add_field(SiteRecord& record, const std::string& name, std::string value) {
-  boost::replace_all(value, "\u00A0", " ");
-  boost::trim(value);
+  std::string trimmed = boost::trim_copy(boost::replace_all_copy(value, "\u00A0", " "));
+  // The CSV parser has already trimmed a password without quotes.
+  if (name != "video_password" || trimmed.empty()) value = std::move(trimmed);
   if (name.empty() || value.empty() || is_placeholder(name, value) || record.fields.emplace(name, value).second) return;
   record.throw_error(name + " is given twice");
 }
@@ -199,6 +200,7 @@ SiteRecord convert_feature(const nlohmann::json& feature, std::string location,
       add_field(record, name, boost::join(elements, ";"));
     } else {
       add_field(record, name, format_scalar(value));
+      if (value.is_number()) record.numeric_fields.insert(name);
     }
   };
   const nlohmann::json& geometry = feature.at("geometry");

@@ -15,6 +15,8 @@ struct SiteRecord {
   std::string location;
   // The nonempty cells, by the column names of docs/deployment.md.
   std::map<std::string, std::string> fields;
+  // Those that were JSON numbers, and so have no thousands separator.
+  std::set<std::string> numeric_fields;
 
   [[nodiscard]] std::optional<std::string> find_field(const std::string& name) const;
   [[nodiscard]] const std::string& require_field(const std::string& name) const;

@@ -7,14 +7,15 @@
 
 namespace ridgeline {
 
-enum class TunnelMessageKind : std::uint8_t { kProbe, kProbeReply, kData };
+enum class TunnelMessageKind : std::uint8_t { kProbe, kProbeReply, kData, kRefusal };
 
 struct TunnelMessage {
   TunnelMessageKind kind = TunnelMessageKind::kProbe;
   // The destination on the way to the archive node, and the source on the way from it.
   GatewayId gateway = 0;
-  // Only for kData. Each direction of a tunnel numbers its messages from 0.
+  // Only for kData.
   std::uint64_t tunnel_id = 0;
+  // Each direction of a tunnel numbers its kData from 0. A probe has its sender's time here, which the reply repeats.
   std::uint64_t sequence = 0;
   Message payload;
 };

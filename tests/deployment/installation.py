@@ -132,7 +132,7 @@ class Installation:
     def stop_process(self, name, signal_number=signal.SIGKILL):
         if process := self.processes.pop(name, None):
             process.send_signal(signal_number)
-            process.wait()
+            process.wait(TIMEOUT_S)
 
     def start_node(self, site):
         role = self.nodes[site]["directory"].partition("-")[0]

@@ -17,5 +17,26 @@ TEST(Retirement, RetiredGatewaysAreNeitherReportedDownNorPartOfTheMajority) {
   EXPECT_TRUE(health.peers[0].is_up);
 }
 
+TEST(Retirement, AGatewayIsTheLastResortWhileAPeerDoesNotAcceptIt) {
+  TestCluster cluster(3);
+  const auto restart_gateway = [&](GatewayId gateway) {
+    cluster.kill_gateway(gateway);
+    cluster.start_gateway(gateway);
+    cluster.run_for(3s);
+  };
+  cluster.run_for(2s);
+  cluster.retired_nodes = {{Role::kGateway, 2}};
+  for (const GatewayId gateway : {0, 1}) {
+    restart_gateway(gateway);
+    EXPECT_EQ(cluster.get_receiver(2).isolation, Isolation::kMinority);
+    EXPECT_EQ(cluster.get_receiver(gateway).isolation, Isolation::kNone);
+  }
+  cluster.retired_nodes.clear();
+  restart_gateway(0);
+  EXPECT_EQ(cluster.get_receiver(2).isolation, Isolation::kMinority);
+  restart_gateway(1);
+  EXPECT_EQ(cluster.get_receiver(2).isolation, Isolation::kNone);
+}
+
 }  // namespace
 }  // namespace ridgeline

@@ -96,6 +96,22 @@ TEST_F(ProvisionTest, CameraWithALoginLoadsWithATrialSource) {
   }
 }
 
+TEST_F(ProvisionTest, KeepsTheSpacesOfAQuotedPassword) {
+  provision_sites(kHeader + "c1,camera,0,0.04,a,\" b\u00A0c \"\n" + kOtherSites + "c3,camera,0,0.04,a, b \n");
+  EXPECT_EQ(load_node("camera-0").video.password, " b\u00A0c ");
+  EXPECT_EQ(load_node("camera-2").video.password, "b");
+}
+
+TEST_F(ProvisionTest, ARateWithThreeDecimalsCanBeWritten) {
+  const std::string sites = "id,role,lat,lon,rate_mbit_s\nc,camera,0,0\ng,gateway,0,0,7.225";
+  EXPECT_THAT([&] { provision_sites(sites); }, throws_config_error("write 7.2250 or 7225"));
+  provision_sites(sites + "0");
+  EXPECT_EQ(load_node("gateway-0").mesh.max_rate, DataRate{7'225'000});
+  const SiteRecords features = parse_geojson_sites(
+      R"({"features": [{"geometry": null, "properties": {"id": "g", "role": "gateway", "rate_mbit_s": 7.225}}]})", "");
+  EXPECT_EQ(features.records.at(0).find_number("rate_mbit_s", 0, 1e5), 7.225);
+}
+
 TEST_F(ProvisionTest, OnlyTheOwnerCanReadASecret) {
   provision_sites(kSites);
   const std::string token = read_text_file(output_directory / "operator.token").substr(0, 40);
