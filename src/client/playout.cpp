@@ -9,6 +9,13 @@ namespace {
 constexpr Duration kMaxMainLag = 700ms;
 // A camera's streams are dated separately, so a substream frame that is dated this much later may still be older.
 constexpr Duration kMaxDateSkew = 400ms;
+// No piece is delayed beyond this age of its block.
+constexpr Duration kMaxDelayedAge = kLiveDeadline - 300ms;
+
+MonotonicTime get_last_frame_time(const Playout::Piece& piece) {
+  const BlockHeader& header = piece.frames.header;
+  return piece.capture_time + header.duration - header.duration / std::max<int>(header.frame_count, 1);
+}
 
 }  // namespace
 
@@ -55,7 +62,7 @@ void Playout::add_piece(MonotonicTime now, const BlockHeader& header, SharedByte
     part.duration -= previous.duration;
     part.frame_count -= previous.frame_count;
     part.is_keyframe = header.is_keyframe && is_first;
-    buffered.pieces.push_back(std::move(piece));
+    buffered.pieces.push_back({std::move(piece), now});
   }
   remove_expired(now);
   handle_input();
@@ -63,7 +70,7 @@ void Playout::add_piece(MonotonicTime now, const BlockHeader& header, SharedByte
 
 void Playout::remove_expired(MonotonicTime now) {
   // Past a block that has been returned whole, before it can expire.
-  std::ignore = find_next_piece();
+  std::ignore = advance_to_next_piece();
   for (const StreamKind stream : kStreamKinds) {
     std::erase_if(blocks_[stream], [&](const auto& entry) { return now - entry.second.capture_time > kLiveDeadline; });
   }
@@ -71,16 +78,33 @@ void Playout::remove_expired(MonotonicTime now) {
     position_->is_expired = true;
 }
 
-const Playout::Piece* Playout::find_next_piece() {
+bool Playout::advance_to_next_piece() {
   while (position_ && !position_->is_expired) {
     const auto entry = blocks_[position_->stream].find(position_->block);
     if (entry == blocks_[position_->stream].end()) break;
     const BufferedBlock& block = entry->second;
-    if (position_->piece_index < block.pieces.size()) return &block.pieces[position_->piece_index];
+    if (position_->piece_index < block.pieces.size()) return true;
     if (!block.is_complete) break;
     position_ = {position_->stream, position_->block.get_successor()};
   }
-  return nullptr;
+  return false;
+}
+
+const Playout::BufferedPiece& Playout::get_piece(const Position& position) const {
+  return blocks_[position.stream].at(position.block).pieces.at(position.piece_index);
+}
+
+// For a piece of the substream: by then a keyframe of the main stream that precedes it has probably arrived.
+MonotonicTime Playout::compute_release_time(const Position& position) const {
+  const auto& [piece, arrival_time] = get_piece(position);
+  const MonotonicTime limit = blocks_.substream.at(position.block).capture_time + kMaxDelayedAge;
+  if (!blocks_.main.empty()) {
+    // A main stream that arrives, but is further behind, would miss every keyframe.
+    const auto& [id, newest] = *blocks_.main.rbegin();
+    if (id >= unplayed_blocks_.main && newest.capture_time + newest.header.duration <= get_last_frame_time(piece))
+      return limit;
+  }
+  return std::min(arrival_time + kMaxMainLag, limit);
 }
 
 std::optional<Playout::Position> Playout::find_keyframe(StreamKind stream, MonotonicTime earliest_time) const {
@@ -95,10 +119,12 @@ std::optional<Playout::Position> Playout::find_keyframe(StreamKind stream, Monot
 }
 
 // Where to continue when the next piece is absent.
-std::optional<Playout::Position> Playout::find_restart() const {
+std::optional<Playout::Position> Playout::find_restart(MonotonicTime now) const {
   const StreamKind stream = position_ ? position_->stream : StreamKind::kMain;
   if (const auto keyframe = find_keyframe(stream, kDistantPast)) return keyframe;
   if (stream == StreamKind::kSubstream || blocks_.substream.empty()) return std::nullopt;
+  // The main stream still arrives, however far it is behind.
+  if (now < last_arrival_time_ + kMaxMainLag) return std::nullopt;
   const BufferedBlock& newest = blocks_.substream.rbegin()->second;
   if (newest.capture_time + newest.header.duration < output_end_time_ + kMaxMainLag) return std::nullopt;
   return find_keyframe(StreamKind::kSubstream, output_end_time_ + kMaxDateSkew);
@@ -106,18 +132,26 @@ std::optional<Playout::Position> Playout::find_restart() const {
 
 std::optional<Playout::Piece> Playout::take_piece(MonotonicTime now) {
   remove_expired(now);
-  if (position_ && position_->stream == StreamKind::kSubstream) {
-    if (const auto keyframe = find_keyframe(StreamKind::kMain, output_end_time_ - kMaxMainLag)) position_ = keyframe;
+  release_time_ = kNever;
+  std::optional<Position> next = advance_to_next_piece() ? position_ : find_restart(now);
+  // The first piece after the main stream is not delayed, since the picture is frozen until then.
+  if (choice_ == StreamChoice::kBest && (!position_ || position_->stream == StreamKind::kSubstream)) {
+    if (const std::optional<Position> keyframe = find_keyframe(StreamKind::kMain, last_frame_time_ + 1us)) {
+      if (!next || get_last_frame_time(get_piece(*next).piece) >= get_piece(*keyframe).piece.capture_time)
+        next = keyframe;
+    } else if (next && now < compute_release_time(*next)) {
+      release_time_ = compute_release_time(*next);
+      return std::nullopt;
+    }
   }
-  if (find_next_piece() == nullptr) {
-    const std::optional<Position> restart = find_restart();
-    if (!restart) return std::nullopt;
-    position_ = restart;
-  }
-  Piece piece = *find_next_piece();
+  if (!next) return std::nullopt;
+  position_ = next;
+  Piece piece = get_piece(*position_).piece;
   if (piece.frames.header.is_keyframe) codec_ = blocks_[position_->stream].at(position_->block).codec;
   ++position_->piece_index;
   unplayed_blocks_[position_->stream] = position_->block.get_successor();
+  last_arrival_time_ = get_piece(*next).arrival_time;
+  last_frame_time_ = get_last_frame_time(piece);
   output_end_time_ = piece.capture_time + piece.frames.header.duration;
   return piece;
 }

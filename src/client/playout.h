@@ -25,6 +25,9 @@ class Playout : public ViewerClient::Listener {
     MonotonicTime capture_time;
   };
 
+  Playout() = default;
+  explicit Playout(StreamChoice choice) : choice_(choice) {}
+
   [[nodiscard]] static SubscriptionOptions make_options(StreamChoice choice);
 
   void handle_live_block(MonotonicTime now, const Block& block, Duration age) override { add_block(now, block, age); }
@@ -36,20 +39,27 @@ class Playout : public ViewerClient::Listener {
   }
   void handle_early_frame(MonotonicTime now, const EarlyFrame& frame, Duration age) override;
 
-  // Returns the main stream where it can, and otherwise a substream of the same codec.
+  // Returns the main stream where it can, and otherwise a substream of the same codec. With kBest, the substream is
+  // delayed, so that the main stream can take over at a keyframe without repeating any time.
   std::optional<Piece> take_piece(MonotonicTime now);
+  // When the piece that the last take_piece() has delayed is due; kNever if there is none.
+  [[nodiscard]] MonotonicTime get_release_time() const { return release_time_; }
 
  protected:
   // take_piece() may have a result.
   virtual void handle_input() {}
 
  private:
+  struct BufferedPiece {
+    Piece piece;
+    MonotonicTime arrival_time;
+  };
   struct BufferedBlock {
     MonotonicTime capture_time;
     // Of all frames so far.
     BlockHeader header;
     std::size_t size_bytes = 0;
-    std::vector<Piece> pieces;
+    std::vector<BufferedPiece> pieces;
     // Only of a keyframe block that is well formed.
     std::optional<Codec> codec;
     bool is_complete = false;
@@ -66,18 +76,26 @@ class Playout : public ViewerClient::Listener {
   // `media` follows the bytes held of the block, and `header` ends with it.
   void add_piece(MonotonicTime now, const BlockHeader& header, SharedBytes media, Duration age);
   void remove_expired(MonotonicTime now);
-  [[nodiscard]] const Piece* find_next_piece();
+  // Advances position_ past whole blocks. Returns whether its piece exists.
+  [[nodiscard]] bool advance_to_next_piece();
+  [[nodiscard]] const BufferedPiece& get_piece(const Position& position) const;
+  [[nodiscard]] MonotonicTime compute_release_time(const Position& position) const;
   // The first keyframe block of `stream` that has not been returned and was captured at `earliest_time` or later.
   [[nodiscard]] std::optional<Position> find_keyframe(StreamKind stream, MonotonicTime earliest_time) const;
-  [[nodiscard]] std::optional<Position> find_restart() const;
+  [[nodiscard]] std::optional<Position> find_restart(MonotonicTime now) const;
 
+  StreamChoice choice_ = StreamChoice::kBest;
   PerStream<std::map<BlockId, BufferedBlock>> blocks_;
   // Of the next piece.
   std::optional<Position> position_;
   // The successor of the last block of each stream that a piece was returned from.
   PerStream<BlockId> unplayed_blocks_;
   std::optional<Codec> codec_;
+  // Of the last piece that has been returned.
+  MonotonicTime last_arrival_time_ = kDistantPast;
+  MonotonicTime last_frame_time_ = kDistantPast;
   MonotonicTime output_end_time_ = kDistantPast;
+  MonotonicTime release_time_ = kNever;
 };
 
 }  // namespace ridgeline

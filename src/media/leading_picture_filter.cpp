@@ -23,7 +23,8 @@ bool LeadingPictureFilter::filter_frame(VideoFrame& frame) {
 
 void LeadingPictureFilter::filter_block(const BlockHeader& header, std::vector<VideoFrame>& frames) {
   const BlockHeader previous = std::exchange(previous_header_, header);
-  const bool follows_gap = header.boot_id != previous.boot_id || header.id.sequence > previous.id.sequence + 1 ||
+  const bool follows_gap = header.boot_id != previous.boot_id || header.stream != previous.stream ||
+                           header.id.sequence > previous.id.sequence + 1 ||
                            header.capture_time - previous.capture_time - previous.duration >= kMinHoleDuration;
   if (header.is_keyframe && follows_gap) resume();
   std::vector<VideoFrame> kept_frames;

@@ -133,10 +133,21 @@ TEST_F(PlayoutTest, PlaysTheSubstreamOnlyWhileTheMainStreamIsAbsent) {
   // Frame s4 may precede m3, since the streams' dates can be skewed.
   EXPECT_THAT(take_frames(), IsEmpty());
   for (const std::uint32_t sequence : {4, 5}) add_block(sequence, StreamKind::kSubstream);
-  EXPECT_THAT(take_frames(), ElementsAre("s8", "s9", "s10", "s11"));
+  EXPECT_THAT(take_frames(), ElementsAre("s8", "s9"));
+  EXPECT_EQ(playout.get_release_time(), now + 700ms);
   add_block(6, StreamKind::kSubstream);
   add_block(6);
-  EXPECT_THAT(take_frames(), ElementsAre("m12", "m13"));
+  EXPECT_THAT(take_frames(), ElementsAre("s10", "s11", "m12", "m13"));
+}
+
+TEST_F(PlayoutTest, DelaysTheSubstreamOnlyIfTheMainStreamCanReplaceIt) {
+  add_block(0, StreamKind::kSubstream);
+  EXPECT_THAT(take_frames(), IsEmpty());
+  now = playout.get_release_time();
+  EXPECT_THAT(take_frames(), ElementsAre("s0", "s1"));
+  playout = Playout(StreamChoice::kSubstream);
+  add_block(2, StreamKind::kSubstream);
+  EXPECT_THAT(take_frames(), ElementsAre("s4", "s5"));
 }
 
 TEST_F(PlayoutTest, NeverMixesCodecs) {
@@ -145,6 +156,27 @@ TEST_F(PlayoutTest, NeverMixesCodecs) {
   EXPECT_THAT(take_frames(), ElementsAre("m0", "m1"));
   for (const std::uint32_t sequence : {2, 3}) add_block(sequence, StreamKind::kSubstream);
   EXPECT_THAT(take_frames(), IsEmpty());
+}
+
+TEST_F(PlayoutTest, ReturnsToALateMainStreamWithoutGoingBack) {
+  // The main stream resumes at block 6, and is one or two blocks behind the substream.
+  for (const std::uint32_t lag : {1, 2}) {
+    playout = {};
+    now = {};
+    std::vector<std::string> frames;
+    for (std::uint32_t sequence = 0; sequence < 12; ++sequence) {
+      add_block(sequence, StreamKind::kSubstream);
+      std::ranges::copy(take_frames(), std::back_inserter(frames));
+      if (sequence >= 6 + lag) add_block(sequence - lag);
+      std::ranges::copy(take_frames(), std::back_inserter(frames));
+    }
+    const int first_main_index = lag == 1 ? 12 : 16;
+    std::vector<std::string> expected;
+    for (int index = 0; index < 24 - 2 * static_cast<int>(lag); ++index) {
+      expected.push_back(fmt::format("{}{}", index < first_main_index ? 's' : 'm', index));
+    }
+    EXPECT_EQ(frames, expected);
+  }
 }
 
 }  // namespace

@@ -40,7 +40,10 @@ class PacedWall final : public ViewerClient::Listener {
 
   void set_read_rate(DataRate rate) { viewer.host.endpoint->status.read_rate = rate; }
   void subscribe_cameras(CameraId begin, CameraId end, StreamChoice choice) {
-    for (CameraId id = begin; id < end; ++id) viewer.subscribe(id, Playout::make_options(choice));
+    for (CameraId id = begin; id < end; ++id) {
+      cameras[id].playout = Playout(choice);
+      viewer.subscribe(id, Playout::make_options(choice));
+    }
   }
   void run_for(Duration duration) {
     for (const Duration end = cluster.get_time() + duration; cluster.get_time() < end; cluster.run_for(kStep)) {

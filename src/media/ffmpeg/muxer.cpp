@@ -33,10 +33,15 @@ class OutputTimeline {
       offset_ticks_.reset();
     if (position) {
       target_offset_ticks_ = to_ticks(*position) - first.decode_ticks;
+    } else if (frame_ticks_ != 0 && header.boot_id == previous.boot_id && header.stream != previous.stream) {
+      // The streams share a clock. Counting from the previous block's target keeps overlaps from accumulating.
+      target_offset_ticks_ +=
+          block_source_ticks_ + to_ticks(header.capture_time - previous.capture_time) - first.decode_ticks;
     } else if (!offset_ticks_) {
       const Duration gap = frame_ticks_ == 0 ? 0s : header.capture_utc - previous.capture_utc - previous.duration;
       target_offset_ticks_ = compute_min_offset(first, frame_ticks_) + to_ticks(std::max<Duration>(gap, 0s));
     }
+    block_source_ticks_ = first.decode_ticks;
     frame_ticks_ = std::clamp<std::int64_t>(to_ticks(header.duration) / std::ssize(frames), 2, kMaxSampleTicks);
   }
 
@@ -76,6 +81,8 @@ class OutputTimeline {
   std::int64_t target_offset_ticks_ = 0;
   // 0 before the first block.
   std::int64_t frame_ticks_ = 0;
+  // Of the last block's first frame, and of the last frame.
+  std::int64_t block_source_ticks_ = 0;
   std::int64_t last_source_ticks_ = 0;
   std::optional<std::int64_t> last_decode_ticks_;
   std::int64_t max_presentation_ticks_ = 0;
