@@ -2,7 +2,7 @@ openapi: 3.0.3
 info:
   title: Ridgeline gateway API
   version: "1"
-  description: Any gateway serves any camera. See api.md for behavior, error codes and limits.
+  description: Any gateway serves any camera. See api.md for behavior, limits and each error code's HTTP status.
 servers:
   - url: http://127.0.0.1:8080
 security:
@@ -82,6 +82,11 @@ paths:
     get:
       operationId: openStream
       summary: Open a WebSocket for the viewer protocol in wired-protocol.md
+      parameters:
+        - name: archive_only
+          in: query
+          description: The client will only read the archive, so a gateway that admits no more live streams accepts it.
+          schema: {type: boolean, default: false}
       responses:
         "101": {description: The connection is now a WebSocket}
         default: {$ref: "#/components/responses/Error"}
@@ -188,8 +193,8 @@ paths:
           in: query
           description: >-
             best is the substream while the main stream is absent, if both have the same codec. It starts at a keyframe
-            dated at least 0.4 s after the main stream's end; a larger error between the streams' dates repeats the
-            excess. Each return to the main stream repeats up to 0.7 s of the scene.
+            dated at least 0.4 s after the main stream's end, and is delayed by 0.7 s, so that the main stream can
+            return at a keyframe without repeating any time.
           schema: {type: string, enum: [main, substream, best], default: main}
         - name: recording
           in: query
@@ -215,7 +220,9 @@ paths:
           schema: {type: integer, minimum: 1, maximum: 86400, default: 30}
         - name: at
           in: query
-          description: Takes the keyframe of this moment's GOP from the archive.
+          description: >-
+            Takes the keyframe of this moment's GOP from the archive. Gives no_footage if the moment is in a gap, or
+            the archive lacks a block between the keyframe and it.
           schema: {$ref: "#/components/schemas/Time"}
       responses:
         "200":
@@ -369,6 +376,13 @@ paths:
                 cameras: {type: array, minItems: 1, items: {type: integer}}
                 begin: {$ref: "#/components/schemas/Time"}
                 end: {$ref: "#/components/schemas/Time"}
+                request_id:
+                  type: string
+                  minLength: 1
+                  maxLength: 64
+                  description: >-
+                    A random value. Repeating the request with it, at any gateway, adds no second hold, and gives
+                    unknown_hold once the hold is released.
             example: {name: Bald Butte fire, cameras: [3, 4], begin: "2026-01-01T00:00:00Z", end: "2026-01-03T00:00:00Z"}
       responses:
         "200": {$ref: "#/components/responses/Hold"}
@@ -491,7 +505,7 @@ components:
     AllowIncomplete:
       name: allow_incomplete
       in: query
-      description: Exports what the reachable archive nodes hold, instead of failing with `unavailable`.
+      description: Exports what the reachable archive nodes hold, and fails with `unavailable` only if none answers.
       schema: {type: boolean, default: false}
     TimeLapse:
       name: time_lapse_s

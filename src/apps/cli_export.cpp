@@ -152,7 +152,7 @@ int export_footage(const ExportOptions& options) {
   ExportRequest request = make_request(options, endpoints);
   check_replacement(options, options.output_file);
   const Clock::time_point start_time = Clock::now();
-  RemoteClient client(endpoints);
+  RemoteClient client(endpoints, /*is_archive_only=*/true);
   request.camera = client.resolve_camera(options.camera);
   request.camera_name = client.get_camera_name(request.camera);
   ArchiveExport source(client, request);
@@ -160,9 +160,8 @@ int export_footage(const ExportOptions& options) {
   try {
     if (!client.run_task(copy_footage(options, source, files)))
       throw std::runtime_error("interrupted; no file written");
-  } catch (const ArchiveUnavailableError& error) {
-    throw std::runtime_error(fmt::format(
-        "{}{}", error.what(), request.allows_incomplete ? "" : "; --allow-incomplete exports what they have"));
+  } catch (const IncompleteFootageError& error) {
+    throw std::runtime_error(fmt::format("{}; --allow-incomplete exports what they have", error.what()));
   }
   ExportManifest manifest = source.get_manifest();
   for (std::size_t index = 0; index < files.size(); ++index) {

@@ -46,7 +46,10 @@ Endpoints GatewayOptions::resolve_endpoints() const {
   return endpoints;
 }
 
-RemoteClient::RemoteClient(const Endpoints& endpoints) : network_(make_websocket_network(loop_, endpoints)) {
+RemoteClient::RemoteClient(const Endpoints& endpoints, bool is_archive_only)
+    : network_(make_websocket_network(loop_, endpoints,
+                                      {.on_error = std::bind_front(&RemoteClient::handle_connection_error, this),
+                                       .is_archive_only = is_archive_only})) {
   // The WebSocket client retries without end, so plain requests find the mistakes.
   const ApiReply reply = fetch_json(endpoints, "/api/v1/cameras");
   for (const auto& camera : reply.body.at("cameras"))
@@ -62,6 +65,17 @@ RemoteClient::RemoteClient(const Endpoints& endpoints) : network_(make_websocket
   for (std::size_t offset = 0; offset < endpoints.gateway_urls.size(); ++offset) {
     config_.gateways.push_back(static_cast<GatewayId>((reply.gateway_index + offset) % endpoints.gateway_urls.size()));
   }
+}
+
+void RemoteClient::handle_connection_error(GatewayId gateway, const std::string& message, bool is_refused) {
+  if (client_->get_active_gateway()) {
+    failed_gateways_.clear();
+    refusal_.reset();
+    return;
+  }
+  failed_gateways_.insert(gateway);
+  if (is_refused) refusal_ = message;
+  if (refusal_ && failed_gateways_.size() == config_.gateways.size()) throw ConfigError(*refusal_);
 }
 
 CameraId RemoteClient::resolve_camera(const std::string& text) const {

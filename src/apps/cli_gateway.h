@@ -2,6 +2,7 @@
 #pragma once
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "apps/cli.h"
 #include "client/websocket/endpoints.h"
@@ -27,19 +28,24 @@ class GatewayOptions {
 // A client of all of `endpoints`' gateways.
 class RemoteClient final : public ClientHost {
  public:
-  // Throws as fetch_json() does if the token is refused or no gateway answers.
-  explicit RemoteClient(const Endpoints& endpoints);
+  // Throws as fetch_json() does if the token is refused or no gateway answers. With `is_archive_only`, the client must
+  // not subscribe.
+  explicit RemoteClient(const Endpoints& endpoints, bool is_archive_only = false);
 
   // Takes a number, a site id, a name, "camera:NUMBER" or "site:ID". Throws ConfigError unless it denotes exactly one
   // camera.
   [[nodiscard]] CameraId resolve_camera(const std::string& text) const;
   [[nodiscard]] const std::string& get_camera_name(CameraId camera) const { return camera_names_.at(camera).name; }
 
+  // The index of the first gateway that answered.
+  [[nodiscard]] std::size_t get_responsive_gateway() const { return config_.gateways.front(); }
+
   void start(ViewerClient::Listener& listener) override;
   void use_client(const Action& action) override;
   asio::any_io_executor get_executor() override { return io_context_.get_executor(); }
 
-  // Returns true once `task` has returned, or false on SIGINT or SIGTERM. Rethrows its exception. Call once.
+  // Returns true once `task` has returned, or false on SIGINT or SIGTERM. Rethrows its exception, and throws
+  // ConfigError once the token is refused and no gateway is left. Call once.
   bool run_task(Task<> task);
 
  private:
@@ -48,12 +54,17 @@ class RemoteClient final : public ClientHost {
     std::string site_id;
   };
 
+  void handle_connection_error(GatewayId gateway, const std::string& message, bool is_refused);
+
   asio::io_context io_context_{1};
   ProcessClock clock_;
   EventLoop loop_{io_context_, clock_};
   Observer observer_;
   ViewerClientConfig config_;
   std::map<CameraId, CameraNames> camera_names_;
+  // The gateways that have failed since one was last active.
+  std::set<GatewayId> failed_gateways_;
+  std::optional<std::string> refusal_;
   std::unique_ptr<WiredNetwork> network_;
   std::optional<ViewerClient> client_;
 };

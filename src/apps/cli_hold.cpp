@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <random>
+
 #include "apps/cli_gateway.h"
 #include "client/websocket/http_client.h"
 #include "gateway/http/utc_text.h"
@@ -41,7 +43,10 @@ int print_holds(const HoldOptions& options, const Json& reply) {
 
 int add_hold(const HoldOptions& options) {
   const Endpoints endpoints = options.gateway.resolve_endpoints();
-  Json body{{"name", options.name},
+  std::random_device random;
+  // With `request_id`, a request that request_json() repeats through another gateway adds one hold.
+  Json body{{"request_id", fmt::format("{:08x}{:08x}", random(), random())},
+            {"name", options.name},
             {"begin", format_utc(parse_time_option("--begin", options.begin))},
             {"end", format_utc(parse_time_option("--end", options.end))}};
   const RemoteClient client(endpoints);

@@ -6,6 +6,7 @@
 #include "apps/cli_gateway.h"
 #include "client/websocket/http_client.h"
 #include "runtime/terminal_text.h"
+#include "steering/steering_messages.h"
 
 namespace ridgeline {
 namespace {
@@ -43,38 +44,56 @@ void print_presets(const Json& reply) {
   for (const Json& name : reply.at("presets")) fmt::print("{}\n", replace_control_characters(name.get<std::string>()));
 }
 
+// Requests a path below the camera's, and returns the response's body.
+using ApiCall = std::function<Json(http::verb method, const std::string& path, const Json& body)>;
+
 // Returns the camera's state after the last command.
-Json send_commands(const SteerOptions& options, const Endpoints& endpoints, const std::string& camera_path) {
+Json send_commands(const SteerOptions& options, const ApiCall& call_api) {
   // With an identity, a command that request_json() repeats through another gateway is applied once.
   std::random_device random;
   const std::string client = fmt::format("{:08x}{:08x}", random(), random());
   int sequence = 0;
   const auto send_command = [&](Json command) {
     command.update({{"client", client}, {"sequence", ++sequence}});
-    return request_json(endpoints, http::verb::post, camera_path + "/steering", command).body;
+    return call_api(http::verb::post, "/steering", command);
   };
   if (options.command["action"] != "move") return send_command(options.command);
-  const Duration end_time = read_steady_clock() + from_seconds(options.duration_s);
-  for (Duration time = read_steady_clock(); time < end_time; time = read_steady_clock()) {
+  // The time for which the camera has moved. It stops by itself while a failover delays a renewal.
+  Duration moved_duration{};
+  const Duration duration = from_seconds(options.duration_s);
+  send_command(options.command);
+  for (Duration time = read_steady_clock(); moved_duration < duration;) {
+    const Duration interval = std::min(kMoveRenewalInterval, duration - moved_duration);
+    std::this_thread::sleep_for(interval);
+    if (moved_duration + interval == duration) break;
     send_command(options.command);
-    std::this_thread::sleep_for(std::min(time + kMoveRenewalInterval, end_time) - read_steady_clock());
+    const Duration previous_time = std::exchange(time, read_steady_clock());
+    moved_duration += std::min(time - previous_time, kMoveDuration);
   }
   return send_command({{"action", "stop"}});
 }
 
 int run_steer(const SteerOptions& options) {
   const Endpoints endpoints = options.gateway.resolve_endpoints();
-  const std::string path = fmt::format("/api/v1/cameras/{}", RemoteClient(endpoints).resolve_camera(options.camera));
+  const RemoteClient client(endpoints);
+  const std::string camera_path = fmt::format("/api/v1/cameras/{}", client.resolve_camera(options.camera));
+  // Each request starts at the gateway that answered the last, so a hung one costs one timeout.
+  std::size_t gateway_index = client.get_responsive_gateway();
+  const ApiCall call_api = [&](http::verb method, const std::string& path, const Json& body) {
+    ApiReply reply = request_json(endpoints, method, camera_path + path, body, gateway_index);
+    gateway_index = reply.gateway_index;
+    return std::move(reply.body);
+  };
   if (options.lists_presets) {
-    (options.prints_json ? print_json : print_presets)(fetch_json(endpoints, path + "/presets").body);
+    (options.prints_json ? print_json : print_presets)(call_api(http::verb::get, "/presets", nullptr));
     return 0;
   }
   const auto fetch_state = [&] {
-    Json state = fetch_json(endpoints, path).body.value("steering", Json());
+    Json state = call_api(http::verb::get, "", nullptr).value("steering", Json());
     if (state.is_null()) throw ConfigError("the camera is fixed, or has not reported since the gateway started");
     return state;
   };
-  Json state = options.command.is_null() ? fetch_state() : send_commands(options, endpoints, path);
+  Json state = options.command.is_null() ? fetch_state() : send_commands(options, call_api);
   const Duration deadline = read_steady_clock() + (options.command.is_null() ? 0s : kSettlingTimeout);
   while (state["pose"].is_object() && state["pose"].at("moving") && read_steady_clock() < deadline) {
     std::this_thread::sleep_for(kPosePollInterval);

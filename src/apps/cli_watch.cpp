@@ -11,6 +11,7 @@ namespace ridgeline {
 namespace {
 
 constexpr Duration kReportInterval = 1s;
+constexpr Duration kPlayInterval = 50ms;
 
 struct WatchOptions {
   GatewayOptions gateway;
@@ -30,10 +31,11 @@ std::string describe_reduction(std::optional<GapCause> cause) {
 class Watcher final : public ViewerClient::Listener {
  public:
   Watcher(const WatchOptions& options, const std::vector<CameraId>& cameras)
-      : prints_json_(options.prints_json),
+      : choice_(kStreamChoices.at(options.stream)),
+        prints_json_(options.prints_json),
         report_file_(options.writes_video ? stderr : stdout),
         muxer_(options.writes_video ? make_muxer(Container::kMpegTs) : nullptr) {
-    for (const CameraId camera : cameras) cameras_[camera];
+    for (const CameraId camera : cameras) cameras_[camera].playout = Playout(choice_);
   }
 
   void handle_live_block(MonotonicTime now, const Block& block, Duration age) override {
@@ -62,17 +64,24 @@ class Watcher final : public ViewerClient::Listener {
   }
 
   void handle_missing(MonotonicTime /*now*/, CameraId camera, BlockId first, BlockId last, GapCause cause) override {
-    // Block numbers exceed what JavaScript's numbers hold exactly.
-    print_event({{"event", "missing"},
-                 {"camera", camera},
-                 {"first_block", std::to_string(first.to_number())},
-                 {"last_block", std::to_string(last.to_number())},
-                 {"cause", to_string(cause)}},
-                fmt::format("camera {}: video missing ({})", camera, to_string(cause)));
+    print_gap(camera, StreamKind::kMain, first, last, cause);
+  }
+
+  void handle_missing_substream(MonotonicTime /*now*/, CameraId camera, BlockId first, BlockId last,
+                                GapCause cause) override {
+    const bool is_played = choice_ == StreamChoice::kSubstream || cameras_[camera].stream == StreamKind::kSubstream;
+    if (is_played) print_gap(camera, StreamKind::kSubstream, first, last, cause);
   }
 
   void handle_stall(MonotonicTime /*now*/, CameraId camera, BlockId /*first*/, GapCause cause) override {
     cameras_[camera].stall_cause = cause;
+  }
+
+  // Plays the pieces whose delay has ended.
+  void play_due_frames(MonotonicTime now) {
+    for (auto& [id, camera] : cameras_) {
+      if (camera.playout.get_release_time() <= now) play_frames(now, camera);
+    }
   }
 
   void report_cameras(MonotonicTime now, std::optional<GatewayId> gateway) {
@@ -111,9 +120,21 @@ class Watcher final : public ViewerClient::Listener {
     Duration latency{};
   };
 
+  void print_gap(CameraId camera, StreamKind stream, BlockId first, BlockId last, GapCause cause) const {
+    const bool is_main = stream == StreamKind::kMain;
+    // Block numbers exceed what JavaScript's numbers hold exactly.
+    print_event({{"event", "missing"},
+                 {"camera", camera},
+                 {"stream", is_main ? "main" : "substream"},
+                 {"first_block", std::to_string(first.to_number())},
+                 {"last_block", std::to_string(last.to_number())},
+                 {"cause", to_string(cause)}},
+                fmt::format("camera {}: {} missing ({})", camera, is_main ? "video" : "substream", to_string(cause)));
+  }
+
   void play_live_frames(MonotonicTime now, const BlockHeader& header) {
     CameraState& camera = cameras_[header.camera];
-    if (header.stream == StreamKind::kMain) camera.stall_cause.reset();
+    if (header.stream == StreamKind::kMain || choice_ == StreamChoice::kSubstream) camera.stall_cause.reset();
     play_frames(now, camera);
   }
 
@@ -134,6 +155,7 @@ class Watcher final : public ViewerClient::Listener {
     std::fflush(report_file_);
   }
 
+  StreamChoice choice_;
   bool prints_json_;
   std::FILE* report_file_;
   std::unique_ptr<Muxer> muxer_;
@@ -145,8 +167,13 @@ Task<> report_periodically(RemoteClient& host, Watcher& watcher, Duration durati
     watcher.report_cameras(now, client.get_active_gateway());
   };
   asio::steady_timer timer(host.get_executor());
+  const ClientHost::Action play = [&](ViewerClient& /*client*/, MonotonicTime now) { watcher.play_due_frames(now); };
   for (Duration elapsed{}; duration == Duration::zero() || elapsed < duration; elapsed += kReportInterval) {
-    co_await wait_for_timer(timer, kReportInterval);
+    const auto report_time = std::chrono::steady_clock::now() + kReportInterval;
+    for (auto time = std::chrono::steady_clock::now(); time < report_time; time = std::chrono::steady_clock::now()) {
+      co_await wait_for_timer(timer, std::min(time + kPlayInterval, report_time));
+      host.use_client(play);
+    }
     host.use_client(report);
   }
 }

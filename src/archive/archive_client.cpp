@@ -81,7 +81,7 @@ class Client final : public ArchiveClient {
 
   RequestId add_hold(MonotonicTime /*now*/, Hold hold, HoldCallback callback) override {
     RIDGELINE_CHECK(!find_hold_error(hold));
-    hold.id = random_();
+    if (hold.id == 0) hold.id = random_();
     return start_hold_request(HoldRecord{.hold = std::move(hold)}, std::move(callback));
   }
 

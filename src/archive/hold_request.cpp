@@ -59,6 +59,11 @@ class HoldRequest final : public ClientRequest {
 
   // Returns false if `result_` is final without a write.
   bool prepare_write() {
+    const bool is_released = change_ && records_.contains(change_->hold.id) && records_[change_->hold.id].is_released;
+    if (is_released) {
+      result_.status = HoldStatus::kNotFound;
+      return false;
+    }
     std::erase_if(records_, [](const auto& entry) { return entry.second.is_released; });
     if (!change_) {
       result_.status = is_list_complete() ? HoldStatus::kOk : HoldStatus::kUnavailable;

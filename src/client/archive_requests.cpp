@@ -21,10 +21,15 @@ void ArchiveRequests::handle_reply(MonotonicTime /*now*/, const ArchiveBlock& me
   if (request != requests_.end()) request->second.blocks.push_back(message.block);
 }
 
+void ArchiveRequests::handle_reply(MonotonicTime /*now*/, const ArchivePageFailure& message) {
+  const auto request = requests_.find(message.request);
+  if (request != requests_.end()) request->second.failure = ReadFailure::kNoArchiveNode;
+}
+
 void ArchiveRequests::handle_reply(MonotonicTime now, const ArchivePageEnd& message) {
   auto request = requests_.extract(message.request);
   if (request.empty()) return;
-  const ArchivePage page{std::move(request.mapped().blocks), message.outcome, message.next};
+  const ArchivePage page{std::move(request.mapped().blocks), message.outcome, message.next, request.mapped().failure};
   listener_.handle_archive_page(now, message.request, page);
 }
 
@@ -36,6 +41,7 @@ void ArchiveRequests::handle_failover() {
   for (auto& [id, request] : requests_) {
     request.is_sent = false;
     request.blocks.clear();
+    request.failure.reset();
   }
 }
 
@@ -61,6 +67,7 @@ void ArchiveRequests::fail_request(MonotonicTime now, const ArchiveRequest& requ
     handle_reply(now, TimelineReply{.request = request.request,
                                     .unavailable_spans = {{request.query.begin, request.query.end}}});
   } else {
+    requests_.at(request.request).failure = ReadFailure::kNoGateway;
     handle_reply(now, ArchivePageEnd{.request = request.request});
   }
 }

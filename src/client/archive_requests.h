@@ -15,6 +15,7 @@ class ArchiveRequests {
 
   RequestId add_request(MonotonicTime now, bool is_timeline, const ArchiveQuery& query);
   void handle_reply(MonotonicTime now, const ArchiveBlock& message);
+  void handle_reply(MonotonicTime now, const ArchivePageFailure& message);
   void handle_reply(MonotonicTime now, const ArchivePageEnd& message);
   void handle_reply(MonotonicTime now, const TimelineReply& message);
   void handle_failover();
@@ -28,6 +29,7 @@ class ArchiveRequests {
     bool is_sent = false;
     int attempt_count = 0;
     std::vector<Block> blocks;
+    std::optional<ReadFailure> failure;
   };
 
   void fail_request(MonotonicTime now, const ArchiveRequest& request);

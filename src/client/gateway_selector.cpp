@@ -14,6 +14,10 @@ constexpr Duration kSlowRedialTimeout = 8s;
 constexpr Duration kSlowLineMemory = 10s;
 // A body of this size that ends a silence has probably caused it.
 constexpr std::size_t kLargeBodyBytes = 32 << 10;
+// While input arrives. On a slow line, the gateway's heartbeats wait behind archive pages for longer than its timeout.
+constexpr Duration kMaxHeartbeatInterval = 1s;
+// A gateway closes a connection after 10 s without a heartbeat.
+constexpr Duration kLongPauseDuration = 10s - kMaxHeartbeatInterval;
 constexpr Duration kFailbackDelay = 3s;
 // An overloaded gateway closes a connection at its first subscription, so each attempt delays the video.
 constexpr Duration kFollowBackoff = 10s;
@@ -39,7 +43,7 @@ void GatewaySelector::handle_connected(MonotonicTime now, NodeId gateway) {
   reset_link(*link);
   link->connection_number = ++connection_count_;
   link->last_input_time = now;
-  link->ack_sender.send_heartbeat(now, network_, gateway);
+  send_heartbeat(now, *link);
 }
 
 void GatewaySelector::handle_disconnected(NodeId gateway) {
@@ -63,7 +67,7 @@ void GatewaySelector::handle_heartbeat(MonotonicTime now, NodeId gateway, Gatewa
   if (link == nullptr || !link->is_connected()) return;
   if (!link->heartbeat || link->heartbeat->is_isolated != heartbeat.is_isolated) has_changed_ = true;
   link->heartbeat = std::move(heartbeat);
-  link->ack_sender.send_heartbeat(now, network_, gateway);
+  send_heartbeat(now, *link);
 }
 
 bool GatewaySelector::poll(MonotonicTime now) {
@@ -100,6 +104,10 @@ std::optional<GatewaySelector::Connection> GatewaySelector::choose_connection(
 }
 
 bool GatewaySelector::is_line_slow(MonotonicTime now) const { return now - slow_line_time_ < kSlowLineMemory; }
+
+GapCause GatewaySelector::get_failure_cause(MonotonicTime now) const {
+  return now - long_pause_end_time_ < kRedialTimeout ? GapCause::kSlowConnection : GapCause::kGatewayFailover;
+}
 
 bool GatewaySelector::is_usable(const Connection& connection) const {
   const Link* link = find_link(connection);
@@ -145,6 +153,11 @@ void GatewaySelector::dial(MonotonicTime now, Link& link) {
   network_.connect(link.gateway);
 }
 
+void GatewaySelector::send_heartbeat(MonotonicTime now, Link& link) {
+  link.heartbeat_send_time = now;
+  link.ack_sender.send_heartbeat(now, network_, link.gateway);
+}
+
 void GatewaySelector::reset_link(Link& link) {
   if (&link == active_) active_ = nullptr;
   link = {.gateway = link.gateway,
@@ -164,6 +177,7 @@ void GatewaySelector::close(Link& link) {
 void GatewaySelector::discount_own_pause(MonotonicTime now) {
   const Duration pause = now - std::exchange(last_poll_time_, now);
   if (pause < kResponseTimeout) return;
+  if (pause >= kLongPauseDuration) long_pause_end_time_ = now;
   last_active_input_time_ = std::min(now, last_active_input_time_ + pause);
   for (Link& link : links_) link.last_input_time = std::min(now, link.last_input_time + pause);
 }
@@ -179,7 +193,8 @@ void GatewaySelector::maintain_connections(MonotonicTime now) {
                                                     (&link != active_ && has_failed(now, link)));
     if (link.dial_time != kNever && (!is_needed || is_expired)) close(link);
     if (link.dial_time == kNever && is_needed) dial(now, link);
-    if (link.ack_sender.is_ack_due()) link.ack_sender.send_heartbeat(now, network_, link.gateway);
+    if (link.ack_sender.is_ack_due() || link.last_input_time - link.heartbeat_send_time >= kMaxHeartbeatInterval)
+      send_heartbeat(now, link);
 
     const bool is_healthy = link.is_responsive(now) && !link.heartbeat->is_isolated;
     link.healthy_since = is_healthy ? std::min(link.healthy_since, now) : kNever;

@@ -47,6 +47,8 @@ class GatewaySelector {
   [[nodiscard]] bool is_open(const Connection& connection) const { return find_link(connection) != nullptr; }
   // If so, silence more likely means a large message than a failed gateway.
   [[nodiscard]] bool is_line_slow(MonotonicTime now) const;
+  // To what a connection that fails now is attributed. Gateways close those of a client that has paused for long.
+  [[nodiscard]] GapCause get_failure_cause(MonotonicTime now) const;
   // Open, and its gateway is active or not isolated.
   [[nodiscard]] bool is_usable(const Connection& connection) const;
   // Whether another gateway answers, and reaches that of `connection`.
@@ -70,6 +72,7 @@ class GatewaySelector {
     // 0 while it is not connected.
     std::uint64_t connection_number = 0;
     MonotonicTime last_input_time = kDistantPast;
+    MonotonicTime heartbeat_send_time = kDistantPast;
     // Since when the link has been responsive and its gateway not isolated; kNever if it is not.
     MonotonicTime healthy_since = kNever;
     std::optional<GatewayHeartbeat> heartbeat;
@@ -82,6 +85,7 @@ class GatewaySelector {
 
   Link* find_link(NodeId gateway);
   [[nodiscard]] const Link* find_link(const Connection& connection) const;
+  void send_heartbeat(MonotonicTime now, Link& link);
   void reset_link(Link& link);
   void dial(MonotonicTime now, Link& link);
   void close(Link& link);
@@ -97,6 +101,7 @@ class GatewaySelector {
   Link* active_ = nullptr;
   MonotonicTime last_active_input_time_;
   MonotonicTime slow_line_time_ = kDistantPast;
+  MonotonicTime long_pause_end_time_ = kDistantPast;
   std::uint64_t connection_count_ = 0;
   bool has_changed_ = false;
 };

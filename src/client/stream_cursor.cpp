@@ -62,7 +62,7 @@ void StreamCursor::accept_frame(MonotonicTime now, const StreamMedia& message, E
     const Duration age = now - message.earliest_capture_time;
     if (age <= kMaxDeliveryAge && frame.get_index() == open.live_frame_count) {
       ++open.live_frame_count;
-      is_failing_over_ = false;
+      failover_cause_.reset();
       events.emplace_back(FrameEvent{frame, age});
     }
   }
@@ -87,11 +87,10 @@ void StreamCursor::accept_block(MonotonicTime now, const StreamMedia& message, c
     advance_to_block(now, message, events);
     overdue_time_ = std::min(std::max(now, end_time) + kOverdueTimeout, end_time + kLiveDeadline);
     if (age <= kMaxDeliveryAge) {
-      is_failing_over_ = false;
+      failover_cause_.reset();
       events.emplace_back(BlockEvent{Delivery::kLive, block, age});
     } else {
-      report_missing({header.id, header.id, is_failing_over_ ? GapCause::kGatewayFailover : GapCause::kSlowConnection},
-                     events);
+      report_missing({header.id, header.id, failover_cause_.value_or(GapCause::kSlowConnection)}, events);
       recover_block(block, age, events);
     }
   }
@@ -104,7 +103,7 @@ void StreamCursor::advance_to_block(MonotonicTime now, const StreamMedia& messag
   const BlockId first_skipped =
       BlockId::from_number(header.id.to_number() - std::min<std::uint64_t>(header.skipped_count, gap_size));
   if (next_block_ < first_skipped) {
-    const GapCause cause = is_failing_over_ ? GapCause::kGatewayFailover : message.gap_cause;
+    const GapCause cause = failover_cause_.value_or(message.gap_cause);
     report_missing({next_block_, get_predecessor(first_skipped), cause}, events);
   }
   if (first_skipped < header.id)

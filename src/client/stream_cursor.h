@@ -46,14 +46,14 @@ class StreamCursor {
   // Reports a stall with `overdue_cause` if neither media nor a notice has come in time, and gives up on an incomplete
   // block at its deadline.
   void poll(MonotonicTime now, GapCause overdue_cause, Events& events);
-  // Attributes a gap before the next live media to the change of gateway.
-  void mark_failover() { is_failing_over_ = true; }
+  // Attributes a gap before the next live media to `cause`, for which the connection has changed.
+  void mark_failover(GapCause cause) { failover_cause_ = cause; }
 
   [[nodiscard]] StreamPosition get_position() const;
   // Every block still to be delivered was captured at most this long ago, or is too old anyway.
   [[nodiscard]] Duration compute_lookback(MonotonicTime now) const;
   [[nodiscard]] BlockId get_first_unseen_block() const { return std::max(first_unseen_block_, next_block_); }
-  [[nodiscard]] bool is_failing_over() const { return is_failing_over_; }
+  [[nodiscard]] std::optional<GapCause> get_failover_cause() const { return failover_cause_; }
 
  private:
   struct OpenBlock {
@@ -81,7 +81,7 @@ class StreamCursor {
   std::deque<MissingRange> recoverable_ranges_;
   KeyframeFilter priming_filter_;
   bool is_priming_ = true;
-  bool is_failing_over_ = false;
+  std::optional<GapCause> failover_cause_;
   std::optional<GapCause> stall_cause_;
 };
 

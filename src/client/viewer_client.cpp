@@ -13,6 +13,11 @@ constexpr Duration kTickInterval = 100ms;
 // After this long without a message, a connection's subscriptions are reported as stalled.
 constexpr Duration kNoGatewayTimeout = 1500ms;
 
+// The stream whose absence is a fault.
+StreamKind get_primary_stream(const SubscriptionOptions& options) {
+  return options.has_main_stream ? StreamKind::kMain : StreamKind::kSubstream;
+}
+
 }  // namespace
 
 class ViewerClient::Implementation {
@@ -44,6 +49,7 @@ class ViewerClient::Implementation {
 
   void handle_message(MonotonicTime now, NodeId peer, const Message& message) {
     selector.count_message(now, peer, message);
+    if (message.header.empty() && message.body.empty()) return selector.record_slow_line(now);
     std::optional<ViewerMessage> parsed = parse_viewer_message(message);
     if (!parsed) {
       ++malformed_count_;
@@ -117,8 +123,9 @@ class ViewerClient::Implementation {
     Subscription* subscription = find_subscription(sender, notice.camera, notice.subscription);
     if (subscription == nullptr) return;
     StreamCursor::Events events;
-    subscription->cursors.main.set_stalled(notice.cause, events);
-    report_events(now, {notice.camera, notice.subscription, StreamKind::kMain}, events);
+    const StreamKind stream = get_primary_stream(subscription->options);
+    subscription->cursors[stream].set_stalled(notice.cause, events);
+    report_events(now, {notice.camera, notice.subscription, stream}, events);
   }
 
   void handle_content(MonotonicTime now, NodeId sender, const CameraLocation& message) {
@@ -173,7 +180,8 @@ class ViewerClient::Implementation {
   }
 
   void report_event(MonotonicTime now, const StreamKey& key, const StreamCursor::Stall& stall) {
-    if (key.stream == StreamKind::kMain) return listener_.handle_stall(now, key.camera, stall.first, stall.cause);
+    if (key.stream == get_primary_stream(subscriptions_.at(key.camera).options))
+      return listener_.handle_stall(now, key.camera, stall.first, stall.cause);
     listener_.handle_idle_substream(now, key.camera, stall.first);
   }
 
@@ -188,7 +196,7 @@ class ViewerClient::Implementation {
     SubscribeStreams request{camera, subscription.id, subscription.options};
     for (const StreamKind stream : kStreamKinds) {
       StreamCursor& cursor = subscription.cursors[stream];
-      if (has_failed) cursor.mark_failover();
+      if (has_failed) cursor.mark_failover(selector.get_failure_cause(now));
       request.positions[stream] = cursor.get_position();
       if (subscription.options.has_stream(stream))
         request.lookback = std::max(request.lookback, cursor.compute_lookback(now));
@@ -212,8 +220,8 @@ class ViewerClient::Implementation {
   StreamCursor::Events poll_cursor(MonotonicTime now, Subscription& subscription, StreamKind stream) {
     StreamCursor& cursor = subscription.cursors[stream];
     StreamCursor::Events events;
-    if (stream == StreamKind::kSubstream) {
-      // No gateway sends a notice for the substream, so a block of it that never completes has the commonest cause.
+    if (stream != get_primary_stream(subscription.options)) {
+      // No gateway sends a notice for this substream, so a block of it that never completes has the commonest cause.
       cursor.poll(now, GapCause::kRadioLoss, events);
       return events;
     }
@@ -222,8 +230,11 @@ class ViewerClient::Implementation {
     const bool is_silent = selector.get_silence(now, connection) >= kNoGatewayTimeout;
     const bool is_slow = is_open && (selector.is_line_slow(now) || selector.is_reported_reachable(now, *connection));
     const bool has_failed = !is_open || (is_silent && !is_slow);
-    if (is_silent && has_failed) cursor.set_stalled(GapCause::kGatewayFailover, events);
-    cursor.poll(now, has_failed || cursor.is_failing_over() ? GapCause::kGatewayFailover : GapCause::kSlowConnection,
+    if (is_silent && has_failed) cursor.set_stalled(selector.get_failure_cause(now), events);
+    // A gateway sends no notice while the main stream arrives, even if the camera has no working substream.
+    const bool is_source_silent = stream == StreamKind::kSubstream && !is_silent && !selector.is_line_slow(now);
+    const GapCause cause = is_source_silent ? GapCause::kCameraSilent : GapCause::kSlowConnection;
+    cursor.poll(now, has_failed ? selector.get_failure_cause(now) : cursor.get_failover_cause().value_or(cause),
                 events);
     return events;
   }

@@ -37,6 +37,7 @@ class ViewerClient final : public Node {
     virtual void handle_missing_substream(MonotonicTime /*now*/, CameraId /*camera*/, BlockId /*first*/,
                                           BlockId /*last*/, GapCause /*cause*/) {}
     // As handle_stall(), for the substream, but no fault: a camera sends it only while the main stream falls short.
+    // Only for a subscription that also has the main stream.
     virtual void handle_idle_substream(MonotonicTime /*now*/, CameraId /*camera*/, BlockId /*first*/) {}
     // A block captured before the subscription, of any age. These come first and start at a keyframe, so that a
     // decoder has a picture at once.
@@ -46,7 +47,7 @@ class ViewerClient final : public Node {
     virtual void handle_missing(MonotonicTime /*now*/, CameraId /*camera*/, BlockId /*first*/, BlockId /*last*/,
                                 GapCause /*cause*/) {}
     // Nothing from `first` on has arrived. Repeated if the cause changes. The next early frame, live block or
-    // range of the main stream ends the stall.
+    // range of the main stream ends the stall. A subscription without the main stream gets this for its substream.
     virtual void handle_stall(MonotonicTime /*now*/, CameraId /*camera*/, BlockId /*first*/, GapCause /*cause*/) {}
 
     // One page in reply to read_archive(), in capture order.
@@ -72,6 +73,7 @@ class ViewerClient final : public Node {
 
   void handle_connected(MonotonicTime now, NodeId peer) override;
   void handle_disconnected(MonotonicTime now, NodeId peer) override;
+  // An empty `message` says that a large one is still arriving.
   void handle_message(MonotonicTime now, NodeId peer, const Message& message) override;
   MonotonicTime poll(MonotonicTime now) override;
   void visit_metrics(const MetricVisitor& visitor) const override;

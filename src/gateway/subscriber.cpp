@@ -82,6 +82,7 @@ void Subscriber::offer_block(MonotonicTime now, const LiveBlock& block) {
       subscription.frame_timeout_time = kDistantPast;
     } else {
       subscription.substream_time = now;
+      if (!options.has_main_stream) subscription.stall_cause.reset();
     }
     const bool is_first_picture = !std::exchange(cursor.has_queued_entry, true) && header.is_keyframe && !is_peer();
     // A peer's viewers may not take the substream.
@@ -131,7 +132,11 @@ void Subscriber::queue_frames(MonotonicTime now, Subscription& subscription, con
 
 void Subscriber::offer_stall(MonotonicTime now, CameraId camera, GapCause cause) {
   Subscription& subscription = subscriptions_.at(camera);
-  if (!subscription.options.has_main_stream || now < subscription.frame_timeout_time) return;
+  if (now < subscription.frame_timeout_time) return;
+  // The main stream's cause also explains a substream that has stopped with it.
+  const bool is_substream_stalled =
+      !subscription.options.is_keyframes_only && now - subscription.substream_time >= kSubstreamTimeout;
+  if (!subscription.options.has_main_stream && !is_substream_stalled) return;
   // A client of StreamBlock rejects the later causes, which all say why the source sends nothing.
   if (subscription.kind == Kind::kWholeBlocks && cause > GapCause::kWaitingForKeyframe) cause = GapCause::kCameraSilent;
   if (std::exchange(subscription.stall_cause, cause) == cause) return;

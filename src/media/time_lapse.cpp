@@ -6,6 +6,8 @@
 namespace ridgeline {
 
 bool TimeLapseSampler::admit_keyframe(UtcTime time) {
+  // The clock has stepped back.
+  if (time < std::exchange(previous_time_, time)) next_interval_start_.reset();
   if (next_interval_start_ && time < *next_interval_start_) return false;
   if (!next_interval_start_ || time >= *next_interval_start_ + interval_) next_interval_start_ = time - kMaxJitter;
   *next_interval_start_ += interval_;

@@ -24,6 +24,7 @@ class TimeLapseSampler {
 
   Duration interval_;
   std::optional<UtcTime> next_interval_start_;
+  UtcTime previous_time_ = UtcTime::min();
 };
 
 // Returns `keyframe` in a form that resets a decoder, so that any keyframe may precede it. Empty if it is only a

@@ -51,7 +51,7 @@ struct ArchiveQuery {
   UtcTime begin;
   UtcTime end;
   BlockId first_block;
-  // Extends the selection back to the preceding keyframe block.
+  // Extends the selection back to the keyframe block of its first GOP, but not across a gap or before `first_block`.
   bool start_at_keyframe = false;
   // For time-lapse: only keyframe blocks, captured at least this far apart.
   std::optional<Duration> keyframe_spacing;
@@ -65,11 +65,16 @@ enum class ArchiveOutcome : std::uint8_t {
   kUnavailable,
 };
 
+// Why the blocks of a page, and the absence of a next one, say nothing about the rest of the range.
+enum class ReadFailure : std::uint8_t { kNoArchiveNode, kNoGateway };
+
 struct ArchivePage {
   std::vector<Block> blocks;
   ArchiveOutcome outcome = ArchiveOutcome::kUnavailable;
   // The query for the next page. Empty on the last one.
   std::optional<ArchiveQuery> next;
+  // Only with kUnavailable.
+  std::optional<ReadFailure> failure;
 };
 
 struct FootageSpan {
@@ -157,7 +162,7 @@ struct CameraLocation {
   GatewayId gateway = 0;
 };
 
-// Concerns the main stream.
+// Concerns the main stream, or the substream if the subscription has no other.
 struct StallNotice {
   CameraId camera = 0;
   SubscriptionId subscription = 0;
@@ -176,6 +181,11 @@ struct ArchivePageEnd {
   std::optional<ArchiveQuery> next;
 };
 
+// Precedes the ArchivePageEnd of a page that no archive node answered.
+struct ArchivePageFailure {
+  RequestId request = 0;
+};
+
 struct TimelineReply {
   RequestId request = 0;
   ArchiveOutcome outcome = ArchiveOutcome::kUnavailable;
@@ -186,9 +196,9 @@ struct TimelineReply {
 };
 
 // The index of an alternative is its message type on the wire, so new ones go last.
-using ViewerMessage =
-    std::variant<ClientHeartbeat, Subscribe, Unsubscribe, ArchiveRequest, GatewayHeartbeat, StreamBlock, StallNotice,
-                 ArchiveBlock, ArchivePageEnd, TimelineReply, SubscribeStreams, StreamMedia, CameraLocation>;
+using ViewerMessage = std::variant<ClientHeartbeat, Subscribe, Unsubscribe, ArchiveRequest, GatewayHeartbeat,
+                                   StreamBlock, StallNotice, ArchiveBlock, ArchivePageEnd, TimelineReply,
+                                   SubscribeStreams, StreamMedia, CameraLocation, ArchivePageFailure>;
 
 Message encode_viewer_message(const ViewerMessage& message);
 // Empty if `message` is malformed or has another version.

@@ -216,5 +216,32 @@ TEST_P(Delivery, PausedViewerGetsNoStaleBlockAsLive) {
   EXPECT_EQ(viewer.records.back().kind, Kind::kLive);
 }
 
+TEST_P(Delivery, PauseOfTheViewerBeyondTheGatewaysTimeoutIsNoFailover) {
+  start_watching();
+  viewer.host.endpoint->status.is_running = false;
+  cluster.run_for(14s);
+  viewer.host.endpoint->status.is_running = true;
+  cluster.run_for(3s);
+  EXPECT_THAT(viewer.get_records(Kind::kMissing), Not(IsEmpty()));
+  for (const Kind kind : {Kind::kMissing, Kind::kStall}) {
+    for (const ViewerRecord& record : viewer.get_records(kind)) EXPECT_EQ(record.cause, GapCause::kSlowConnection);
+  }
+  EXPECT_EQ(viewer.records.back().kind, Kind::kLive);
+}
+
+TEST_P(Delivery, SubscriberOfOnlyTheSubstreamLearnsTheCauseOfEachStall) {
+  camera.substream_block_bytes = 200;
+  viewer.subscribe(0, {.has_main_stream = false, .has_substream = true, .requests_substream = true});
+  for (std::size_t stall_count = 1; stall_count <= 2; ++stall_count) {
+    cluster.run_for(3s);
+    viewer.records.clear();
+    const std::optional<GatewayId> gateway = std::exchange(camera.gateway, std::nullopt);
+    cluster.run_for(6s);
+    ASSERT_THAT(viewer.get_records(Kind::kStall), Not(IsEmpty()));
+    EXPECT_EQ(viewer.get_records(Kind::kStall).back().cause, GapCause::kNoRoute);
+    camera.gateway = gateway;
+  }
+}
+
 }  // namespace
 }  // namespace ridgeline

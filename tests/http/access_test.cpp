@@ -91,9 +91,10 @@ TEST_F(AccessTest, SessionEndsOnAlterationExpiryAndPasswordChange) {
     EXPECT_EQ(send_get(kCameraPath, altered).result_int(), 401) << index;
   }
   gateways[0]->clock.utc_step = 25h;
-  EXPECT_EQ(send_get(kCameraPath, token).result_int(), 401);
+  // The gateway's time follows a step only once that has lasted.
+  EXPECT_TRUE(wait_until([&] { return send_get(kCameraPath, token).result_int() == 401; }));
   gateways[0]->clock.utc_step = 23h;
-  EXPECT_EQ(send_get(kCameraPath, token).result_int(), 200);
+  EXPECT_TRUE(wait_until([&] { return send_get(kCameraPath, token).result_int() == 200; }));
   config.directory.users[0].password_hash = hash_password("another password");
   reload_directory();
   EXPECT_EQ(send_get(kCameraPath, token).result_int(), 401);

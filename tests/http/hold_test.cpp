@@ -70,5 +70,17 @@ TEST_F(HoldTest, CommandsAddListAndRelease) {
   EXPECT_THAT(run_hold("release 12"), HasSubstr("no hold with this id (HTTP 404)\nexit=2"));
 }
 
+TEST_F(HoldTest, RequestThatIsRepeatedAtAnotherGatewayAddsOneHold) {
+  Json request = kHold;
+  request["request_id"] = "5f1c";
+  const Json id = add_hold(request)["id"];
+  EXPECT_EQ(parse_body(send_request(http::verb::post, kHoldsPath, kOperatorToken, {}, request.dump(), 1))["id"], id);
+  EXPECT_EQ(list_holds().size(), 1);
+  release_hold(id);
+  EXPECT_EQ(add_hold(request)["error"], "unknown_hold");
+  request["name"] = "Another fire";
+  EXPECT_NE(add_hold(request).at("id"), id);
+}
+
 }  // namespace
 }  // namespace ridgeline

@@ -12,15 +12,26 @@ namespace {
 constexpr std::size_t kMaxResponseBytes = std::size_t{64} << 20;
 constexpr Duration kApiTimeout = 5s;
 
-Task<HttpResponse> exchange_messages(GatewayAddress address, asio::ssl::context& tls_context, HttpRequest request) {
+// Sets `has_progressed` whenever a part of the response has arrived.
+Task<HttpResponse> exchange_messages(GatewayAddress address, asio::ssl::context& tls_context, HttpRequest request,
+                                     bool& has_progressed) {
   ByteStream stream{ByteStream::Socket(co_await asio::this_coro::executor)};
   co_await stream.connect(address, tls_context);
   co_await http::async_write(stream, request, asio::use_awaitable);
   boost::beast::flat_buffer buffer;
   http::response_parser<http::string_body> parser;
   parser.body_limit(kMaxResponseBytes);
-  co_await http::async_read(stream, buffer, parser, asio::use_awaitable);
+  while (!parser.is_done()) {
+    co_await http::async_read_some(stream, buffer, parser, asio::use_awaitable);
+    has_progressed = true;
+  }
   co_return parser.release();
+}
+
+// Whether another gateway may accept the request that got `status`.
+bool is_gateway_specific(http::status status) {
+  return http::to_status_class(status) != http::status_class::client_error ||
+         status == http::status::too_many_requests || status == http::status::request_timeout;
 }
 
 }  // namespace
@@ -33,23 +44,28 @@ HttpResponse send_http_request(const Endpoints& endpoints, std::size_t gateway_i
   request.prepare_payload();
 
   asio::ssl::context tls_context = make_client_tls_context(endpoints);
+  bool has_progressed = false;
   asio::io_context io_context;
   std::optional<HttpResponse> response;
-  asio::co_spawn(io_context, exchange_messages(address, tls_context, std::move(request)),
+  asio::co_spawn(io_context, exchange_messages(address, tls_context, std::move(request), has_progressed),
                  [&](const std::exception_ptr& exception, HttpResponse result) {
                    if (exception) std::rethrow_exception(exception);
                    response = std::move(result);
                  });
-  io_context.run_for(timeout);
+  auto deadline = std::chrono::steady_clock::now() + timeout;
+  while (io_context.run_one_until(deadline) > 0) {
+    if (std::exchange(has_progressed, false)) deadline = std::chrono::steady_clock::now() + timeout;
+  }
   if (!response) throw boost::system::system_error(asio::error::timed_out);
   return *std::move(response);
 }
 
 ApiReply request_json(const Endpoints& endpoints, http::verb method, const std::string& target,
-                      const nlohmann::ordered_json& body) {
+                      const nlohmann::ordered_json& body, std::size_t first_index) {
   const HttpRequest request(method, target, 11, body.is_null() ? "" : body.dump());
   std::vector<std::string> failures;
-  for (std::size_t index = 0; index < endpoints.gateway_urls.size(); ++index) {
+  for (std::size_t offset = 0; offset < endpoints.gateway_urls.size(); ++offset) {
+    const std::size_t index = (first_index + offset) % endpoints.gateway_urls.size();
     const std::string& url = endpoints.gateway_urls[index];
     try {
       const HttpResponse response = send_http_request(endpoints, index, request, kApiTimeout);
@@ -57,9 +73,11 @@ ApiReply request_json(const Endpoints& endpoints, http::verb method, const std::
       if (response.result() == http::status::ok && reply.is_object()) return {index, std::move(reply)};
       const std::string message = reply.is_object() ? reply.value("message", "") : "not a Ridgeline response";
       failures.push_back(fmt::format("{}: {} (HTTP {})", url, message, response.result_int()));
-      if (http::to_status_class(response.result()) == http::status_class::client_error) {
-        throw ConfigError(failures.back());
-      }
+      if (is_gateway_specific(response.result())) continue;
+      // The request is valid, but the state of a camera or of the archive does not allow it.
+      const bool is_fixed_camera = reply.is_object() && reply.value("error", "") == "not_steerable";
+      if (response.result() == http::status::conflict && !is_fixed_camera) throw std::runtime_error(failures.back());
+      throw ConfigError(failures.back());
     } catch (const boost::system::system_error& error) {
       failures.push_back(fmt::format("{}: {}", url, error.code().message()));
     }

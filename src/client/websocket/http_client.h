@@ -11,7 +11,7 @@ using HttpRequest = http::request<http::string_body>;
 using HttpResponse = http::response<http::string_body>;
 
 // Sends `request` to one gateway, adding Host and any token, and blocks for the whole response.
-// Throws boost::system::system_error if it does not arrive in full within `timeout`.
+// Throws boost::system::system_error if no part of it arrives for `timeout`.
 HttpResponse send_http_request(const Endpoints& endpoints, std::size_t gateway_index, HttpRequest request,
                                Duration timeout);
 
@@ -20,10 +20,10 @@ struct ApiReply {
   nlohmann::ordered_json body;
 };
 
-// Sends a request to the first gateway that answers, with `body` unless that is null. Throws ConfigError with the
-// gateway's message for a 4xx status, and std::runtime_error if no gateway answers.
+// Sends a request to the first gateway that answers, from `first_index` on, with `body` unless that is null. Throws
+// ConfigError with the gateway's message for bad input or a refused token, and std::runtime_error for other failures.
 ApiReply request_json(const Endpoints& endpoints, http::verb method, const std::string& target,
-                      const nlohmann::ordered_json& body = nullptr);
+                      const nlohmann::ordered_json& body = nullptr, std::size_t first_index = 0);
 
 inline ApiReply fetch_json(const Endpoints& endpoints, const std::string& target) {
   return request_json(endpoints, http::verb::get, target);

@@ -106,12 +106,14 @@ MessageSocket::MessageSocket(ByteStream& stream, std::size_t max_incoming_bytes)
 
 MessageSocket::~MessageSocket() = default;
 
-Task<http::status> MessageSocket::request_upgrade(const GatewayAddress& address, const std::string& token) {
+Task<http::status> MessageSocket::request_upgrade(const GatewayAddress& address, const std::string& token,
+                                                  bool is_archive_only) {
   state_->socket.set_option(websocket::stream_base::decorator(
       [token](websocket::request_type& request) { request.set(http::field::authorization, "Bearer " + token); }));
   websocket::response_type response;
   boost::system::error_code error;
-  co_await state_->socket.async_handshake(response, address.authority, kStreamPath,
+  const std::string target = std::string(kStreamPath) + (is_archive_only ? "?archive_only=true" : "");
+  co_await state_->socket.async_handshake(response, address.authority, target,
                                           asio::redirect_error(asio::use_awaitable, error));
   if (error && error != websocket::error::upgrade_declined) throw boost::system::system_error(error);
   co_return response.result();
@@ -121,10 +123,14 @@ Task<> MessageSocket::accept_upgrade(const http::request<http::string_body>& req
   co_await state_->socket.async_accept(request, asio::use_awaitable);
 }
 
-Task<Message> MessageSocket::read_message() {
+Task<Message> MessageSocket::read_message(std::function<void()> on_progress) {
   boost::beast::flat_buffer& buffer = state_->read_buffer;
   buffer.clear();
-  co_await state_->socket.async_read(buffer, asio::use_awaitable);
+  while (true) {
+    co_await state_->socket.async_read_some(buffer, /*limit=*/0, asio::use_awaitable);
+    if (state_->socket.is_message_done()) break;
+    if (on_progress) on_progress();
+  }
   ByteReader reader({static_cast<const std::uint8_t*>(buffer.data().data()), buffer.size()});
   const ByteView header = reader.read_bytes(reader.read<std::uint32_t>());
   const ByteView body = reader.read_remaining();

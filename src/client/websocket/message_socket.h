@@ -2,6 +2,7 @@
 
 #include <boost/beast/http/message.hpp>
 #include <boost/beast/http/string_body.hpp>
+#include <functional>
 #include <memory>
 
 #include "client/websocket/byte_stream.h"
@@ -22,11 +23,13 @@ class MessageSocket {
   ~MessageSocket();
 
   // The client's side of the handshake. Returns the response's status, which is switching_protocols on success.
-  Task<http::status> request_upgrade(const GatewayAddress& address, const std::string& token);
+  Task<http::status> request_upgrade(const GatewayAddress& address, const std::string& token,
+                                     bool is_archive_only = false);
   // The server's side of the handshake.
   Task<> accept_upgrade(const http::request<http::string_body>& request);
 
-  Task<Message> read_message();
+  // Calls `on_progress`, if set, whenever a part of the message has arrived without the rest.
+  Task<Message> read_message(std::function<void()> on_progress = {});
   Task<> write_message(const Message& message);
   // For a server only. Writes up to 32 messages to a plain socket with one system call, and without a copy.
   Task<> write_batch(std::span<const Message> messages);

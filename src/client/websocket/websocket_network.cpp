@@ -13,6 +13,8 @@ namespace ridgeline {
 namespace {
 
 constexpr Duration kDialTimeout = 3s;
+// Longer than the interval of a gateway's heartbeats, so only a message that delays them has its progress reported.
+constexpr Duration kProgressInterval = 500ms;
 constexpr Duration kMinRedialDelay = 100ms;
 constexpr Duration kMaxRedialDelay = 1s;
 constexpr std::size_t kMaxBacklogBytes = std::size_t{16} << 20;
@@ -135,8 +137,9 @@ class WebSocketNetwork final : public WiredNetwork {
     // Copies, because the network may be destroyed during any wait.
     const GatewayAddress address = addresses_[peer.index];
     const std::string token = token_;
+    const bool is_archive_only = options_.is_archive_only;
     co_await connection->stream.connect(address, tls_context_);
-    co_return co_await connection->socket.request_upgrade(address, token);
+    co_return co_await connection->socket.request_upgrade(address, token, is_archive_only);
   }
 
   Task<> deliver_messages(NodeId peer, Connection& connection) {
@@ -147,8 +150,15 @@ class WebSocketNetwork final : public WiredNetwork {
     connection.is_connected = true;
     loop_.get_node().handle_connected(loop_.get_now(), peer);
     loop_.request_poll();
+    MonotonicTime report_time;
+    const std::function<void()> report_progress = [&] {
+      if (connection.is_cancelled || loop_.get_now() - report_time < kProgressInterval) return;
+      report_time = loop_.get_now();
+      loop_.get_node().handle_message(report_time, peer, {});
+    };
     while (!connection.is_cancelled) {
-      const Message message = co_await connection.socket.read_message();
+      report_time = loop_.get_now();
+      const Message message = co_await connection.socket.read_message(report_progress);
       if (connection.is_cancelled) break;
       // A slow link hands over a message only when its last byte has arrived.
       const DataRate limit = options_.get_read_rate_limit ? options_.get_read_rate_limit() : DataRate{};

@@ -67,16 +67,25 @@ Task<ByteView> ArchiveExport::read_bytes() {
   co_return ByteView(output_);
 }
 
+Task<std::optional<Block>> ArchiveExport::read_allowed_block() {
+  std::optional<Block> block;
+  while ((block = co_await reader_.read_block()) && allowed_blocks_) {
+    if (block->header.id > allowed_blocks_->back()) co_return std::nullopt;
+    // A new keyframe changes which later ones the archive selects for a time-lapse.
+    if (sampler_ || std::ranges::binary_search(*allowed_blocks_, block->header.id)) break;
+  }
+  co_return block;
+}
+
 Task<std::optional<Block>> ArchiveExport::read_block() {
-  std::optional<Block> block = co_await reader_.read_block();
+  std::optional<Block> block = co_await read_allowed_block();
   // The pictures after a recovery point may be whole only by the next one, so decoding has to start a GOP earlier.
-  if (block && !sampler_ && manifest_.last_read_block == BlockId{} &&
+  if (!std::exchange(has_read_block_, true) && block && !sampler_ &&
       !make_independent_keyframe(parse_leading_keyframe(block->media))) {
     reader_.select_range(block->header.capture_utc - kMinHoleDuration, manifest_.request.end);
-    block = co_await reader_.read_block();
+    block = co_await read_allowed_block();
   }
-  if (!block || block->header.id > manifest_.request.last_block) co_return std::nullopt;
-  manifest_.last_read_block = block->header.id;
+  if (block && is_recording_) block_ids_.push_back(block->header.id);
   co_return block;
 }
 

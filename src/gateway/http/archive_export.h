@@ -18,6 +18,12 @@ class ArchiveExport {
   // Starts `host`.
   ArchiveExport(ClientHost& host, const ExportRequest& request);
 
+  // Call one of these before begin_part(). The first makes get_block_ids() list the blocks that are read. With that
+  // list, the second repeats such an export, without the blocks that the archive has gained since.
+  void record_block_ids() { is_recording_ = true; }
+  void restrict_to_blocks(std::vector<BlockId> block_ids) { allowed_blocks_ = std::move(block_ids); }
+  [[nodiscard]] const std::vector<BlockId>& get_block_ids() const { return block_ids_; }
+
   // Skips the rest of the current part, and starts the next. Returns false if there is none, but throws NoFootageError
   // if there is no first.
   Task<bool> begin_part();
@@ -28,6 +34,7 @@ class ArchiveExport {
   [[nodiscard]] const ExportManifest& get_manifest() const { return manifest_; }
 
  private:
+  Task<std::optional<Block>> read_allowed_block();
   Task<std::optional<Block>> read_block();
   Task<std::optional<TimedBlock>> read_video_block();
   Task<std::optional<TimedBlock>> read_time_lapse_block();
@@ -37,6 +44,11 @@ class ArchiveExport {
 
   ExportManifest manifest_;
   ArchiveReader reader_;
+  bool has_read_block_ = false;
+  bool is_recording_ = false;
+  // Both are sorted.
+  std::vector<BlockId> block_ids_;
+  std::optional<std::vector<BlockId>> allowed_blocks_;
   FootageTimer timer_;
   std::optional<TimeLapseSampler> sampler_;
   std::int64_t picture_count_ = 0;

@@ -8,6 +8,13 @@ constexpr int kMaxPageRetryCount = 3;
 constexpr Duration kPageRetryDelay = 500ms;
 constexpr Duration kMaxRefreshPeriod = 30s;
 
+[[noreturn]] void throw_for_unavailable_page(const ArchivePage& page) {
+  if (!page.failure)
+    throw IncompleteFootageError("too few archive nodes answered to confirm that the footage is complete");
+  throw ArchiveUnavailableError(page.failure == ReadFailure::kNoGateway ? "no gateway answered a read of the archive"
+                                                                        : "no archive node answered");
+}
+
 }  // namespace
 
 ArchiveReader::ArchiveReader(ClientHost& host, CameraId camera, bool allows_incomplete)
@@ -30,11 +37,16 @@ Task<TimelineReply> ArchiveReader::read_timeline(UtcTime begin, UtcTime end) {
   co_return reply;
 }
 
-void ArchiveReader::select_range(UtcTime begin, UtcTime end, std::optional<Duration> keyframe_spacing) {
+void ArchiveReader::select_range(UtcTime begin, UtcTime end, std::optional<Duration> keyframe_spacing,
+                                 BlockId first_block) {
   ready_blocks_.clear();
   filter_ = {};
-  next_page_ = request_page(
-      {.camera = camera_, .begin = begin, .end = end, .start_at_keyframe = true, .keyframe_spacing = keyframe_spacing});
+  next_page_ = request_page({.camera = camera_,
+                             .begin = begin,
+                             .end = end,
+                             .first_block = first_block,
+                             .start_at_keyframe = true,
+                             .keyframe_spacing = keyframe_spacing});
 }
 
 Task<std::optional<Block>> ArchiveReader::read_block() {
@@ -49,6 +61,17 @@ Task<std::optional<Block>> ArchiveReader::read_block() {
   Block block = std::move(ready_blocks_.front());
   ready_blocks_.pop_front();
   co_return block;
+}
+
+Task<std::vector<Block>> ArchiveReader::read_first_blocks(ArchiveQuery query, std::size_t min_count) {
+  std::vector<Block> blocks;
+  for (std::optional next = query; next && blocks.size() < min_count;) {
+    const PageRequest request = request_page(*next);
+    ArchivePage page = co_await wait_for_page(request);
+    next = page.next;
+    std::ranges::move(page.blocks, std::back_inserter(blocks));
+  }
+  co_return blocks;
 }
 
 Task<std::vector<Block>> ArchiveReader::read_refresh_period(Block keyframe) {
@@ -90,13 +113,11 @@ Task<ArchivePage> ArchiveReader::wait_for_page(PageRequest request) {
     while (!early_pages_.contains(request.id)) early_pages_.insert(co_await pages_.pop());
     ArchivePage page = std::move(early_pages_.extract(request.id).mapped());
     if (page.outcome == ArchiveOutcome::kComplete) co_return page;
-    if (allows_incomplete_) {
+    if (allows_incomplete_ && !page.failure) {
       is_complete_ = false;
       co_return page;
     }
-    if (retry_count == kMaxPageRetryCount) {
-      throw ArchiveUnavailableError("too few archive nodes answered to confirm that the footage is complete");
-    }
+    if (retry_count == kMaxPageRetryCount) throw_for_unavailable_page(page);
     co_await wait_for_timer(timer, kPageRetryDelay);
     request = request_page(request.query);
   }

@@ -19,20 +19,31 @@ class ArchiveUnavailableError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// Some archive nodes answered, so a reader that allows incomplete footage would have continued.
+class IncompleteFootageError : public ArchiveUnavailableError {
+ public:
+  using ArchiveUnavailableError::ArchiveUnavailableError;
+};
+
 // Reads one camera's footage block by block, one page ahead of its caller.
 class ArchiveReader final : private ViewerClient::Listener {
  public:
-  // Starts `host`. Unless `allows_incomplete`, read_block() throws ArchiveUnavailableError where footage may be hidden.
+  // Starts `host`. Reads of blocks throw ArchiveUnavailableError if no archive node answers and, unless
+  // `allows_incomplete`, where footage may be hidden.
   ArchiveReader(ClientHost& host, CameraId camera, bool allows_incomplete);
 
   Task<TimelineReply> read_timeline(UtcTime begin, UtcTime end);
 
   // Replaces the range of read_block(). `keyframe_spacing` selects only keyframe blocks, at least that far apart.
-  void select_range(UtcTime begin, UtcTime end, std::optional<Duration> keyframe_spacing = std::nullopt);
+  void select_range(UtcTime begin, UtcTime end, std::optional<Duration> keyframe_spacing = std::nullopt,
+                    BlockId first_block = {});
   // Returns the blocks that overlap the range and decode to correct pictures, preceded by the rest of the first one's
   // GOP. Empty at the end.
   Task<std::optional<Block>> read_block();
 
+  // Returns the pages of `query` until they hold `min_count` blocks, whether or not those decode. Leaves the selected
+  // range as it is.
+  Task<std::vector<Block>> read_first_blocks(ArchiveQuery query, std::size_t min_count);
   // Returns `keyframe` and the consecutive blocks after it, enough for a gradual refresh to complete the picture.
   // Leaves the selected range as it is.
   Task<std::vector<Block>> read_refresh_period(Block keyframe);

@@ -54,20 +54,42 @@ struct LocalExport {
   ArchiveExport source;
 };
 
-// Produces the export and discards it. Empty if it exceeds `max_size_bytes`.
-Task<std::optional<ExportManifest>> survey_export(Exchange& exchange, const ExportRequest& request,
-                                                  std::uint64_t max_size_bytes) {
-  LocalExport local(exchange, request);
+// Produces the export and discards it. Returns false if it exceeds `max_size_bytes`.
+Task<bool> discard_export(Exchange& exchange, ArchiveExport& source, std::uint64_t max_size_bytes) {
   std::uint64_t size_bytes = 0;
-  while (co_await local.source.begin_part()) {
-    for (ByteView bytes = co_await local.source.read_bytes(); !bytes.empty();
-         bytes = co_await local.source.read_bytes()) {
+  while (co_await source.begin_part()) {
+    for (ByteView bytes = co_await source.read_bytes(); !bytes.empty(); bytes = co_await source.read_bytes()) {
       size_bytes += bytes.size();
-      if (size_bytes > max_size_bytes) co_return std::nullopt;
+      if (size_bytes > max_size_bytes) co_return false;
       if (size_bytes > kMaxSurveyBytes) exchange.connection.check_client();
     }
   }
-  co_return local.source.get_manifest();
+  co_return true;
+}
+
+// The first pass over a short export.
+struct Survey {
+  ExportManifest manifest;
+  std::vector<BlockId> block_ids;
+};
+
+// Empty if the export exceeds kMaxSurveyBytes.
+Task<std::optional<Survey>> survey_export(Exchange& exchange, const ExportRequest& request) {
+  LocalExport local(exchange, request);
+  local.source.record_block_ids();
+  const bool is_short = co_await discard_export(exchange, local.source, kMaxSurveyBytes);
+  if (!is_short) co_return std::nullopt;
+  co_return Survey{local.source.get_manifest(), local.source.get_block_ids()};
+}
+
+// Throws unless the last part of `sent` is what the headers from `survey` announced.
+void check_against_survey(const ExportManifest& sent, const ExportManifest& survey) {
+  const std::size_t index = sent.parts.size() - 1;
+  if (index >= survey.parts.size()) return;
+  // The headers of a time-lapse do not describe its pictures.
+  const bool is_announced = sent.request.time_lapse_spacing ? sent.is_complete || !survey.is_complete
+                                                            : sent.parts[index].sha256 == survey.parts[index].sha256;
+  if (!is_announced) throw ArchiveUnavailableError("the archive no longer has the footage that the headers announced");
 }
 
 void set_survey_headers(HttpConnection& connection, const ExportManifest& manifest, const ExportPart& part) {
@@ -93,21 +115,22 @@ Task<> begin_download(Exchange& exchange, const ExportManifest& manifest, const 
   return exchange.connection.begin_stream(content_type);
 }
 
-void audit_exported_part(Exchange& exchange, const ExportPart& part) {
+Task<> audit_exported_part(Exchange& exchange, const ExportPart& part) {
+  co_await exchange.connection.wait_until_acknowledged();
   audit_request(exchange, "export_file",
                 {{"camera", exchange.camera}, {"file", part.file_name}, {"sha256", part.sha256}});
 }
 
 Task<> stream_export(Exchange& exchange, Container container) {
   HttpConnection& connection = exchange.connection;
-  ExportRequest request = parse_export_request(exchange, container);
+  const ExportRequest request = parse_export_request(exchange, container);
   const bool has_part_parameter = connection.get_request().find_parameter("part").has_value();
   const std::size_t part_number = get_integer_parameter(connection.get_request(), "part", 1, 1, 1'000'000);
   const SlotPool::Slot slot = acquire_slot(exchange.server.export_slots);
-  const std::optional<ExportManifest> survey = co_await survey_export(exchange, request, kMaxSurveyBytes);
-  if (survey) request.last_block = survey->last_read_block;
+  std::optional<Survey> survey = co_await survey_export(exchange, request);
 
   LocalExport local(exchange, request);
+  if (survey) local.source.restrict_to_blocks(std::move(survey->block_ids));
   const std::vector<ExportPart>& parts = local.source.get_manifest().parts;
   while (parts.size() < part_number) {
     if (!co_await local.source.begin_part()) {
@@ -121,8 +144,9 @@ Task<> stream_export(Exchange& exchange, Container container) {
   std::string links =
       fmt::format(R"(<{}&format={}>; rel="describedby")", make_export_target(request, "json"), extension);
   std::string file_name = parts.back().file_name;
-  const std::size_t part_count = survey ? survey->parts.size() : 0;
-  if (part_number <= part_count) set_survey_headers(connection, *survey, survey->parts[part_number - 1]);
+  const std::size_t part_count = survey ? survey->manifest.parts.size() : 0;
+  if (part_number <= part_count)
+    set_survey_headers(connection, survey->manifest, survey->manifest.parts[part_number - 1]);
   if (part_number < part_count) {
     links += fmt::format(R"(, <{}&part={}>; rel="next")", make_export_target(request, extension), part_number + 1);
     if (part_number == 1) file_name.insert(file_name.rfind('.'), fmt::format("-part1of{}", part_count));
@@ -131,7 +155,8 @@ Task<> stream_export(Exchange& exchange, Container container) {
   co_await begin_download(exchange, local.source.get_manifest(), file_name,
                           container == Container::kMp4 ? "video/mp4" : kMpegTsType);
   for (; !bytes.empty(); bytes = co_await local.source.read_bytes()) co_await connection.write_chunk(bytes);
-  audit_exported_part(exchange, parts.back());
+  if (survey) check_against_survey(local.source.get_manifest(), survey->manifest);
+  co_await audit_exported_part(exchange, parts.back());
   // The client must not take one part for the whole range.
   if (!has_part_parameter && part_count < 2 && co_await local.source.begin_part()) {
     throw MediaError(
@@ -149,8 +174,9 @@ Task<> handle_export_mp4(Exchange& exchange) { return stream_export(exchange, Co
 Task<> handle_export_manifest(Exchange& exchange) {
   const ExportRequest request = parse_export_request(exchange, get_format_parameter(exchange));
   const SlotPool::Slot slot = acquire_slot(exchange.server.export_slots);
-  const auto manifest = co_await survey_export(exchange, request, std::numeric_limits<std::uint64_t>::max());
-  const Json body = describe_manifest(manifest.value());
+  LocalExport local(exchange, request);
+  co_await discard_export(exchange, local.source, std::numeric_limits<std::uint64_t>::max());
+  const Json body = describe_manifest(local.source.get_manifest());
   co_await exchange.connection.send_json(body);
 }
 
@@ -174,7 +200,7 @@ Task<> handle_export_zip(Exchange& exchange) {
       const Bytes output = zip.take_output();
       co_await connection.write_chunk(output);
     }
-    audit_exported_part(exchange, part);
+    co_await audit_exported_part(exchange, part);
   }
   const std::string text = format_manifest(manifest);
   zip.begin_file("manifest.json", exchange.server.get_utc());

@@ -19,8 +19,6 @@ struct ExportRequest {
   bool allows_incomplete = false;
   // Exports one picture for each such interval, each for kTimeLapseFrameDuration.
   std::optional<Duration> time_lapse_spacing;
-  // Later blocks are left out.
-  BlockId last_block = BlockId::from_number(std::numeric_limits<std::uint64_t>::max());
 };
 
 enum class SplitCause : std::uint8_t { kFormatChange, kClockStep, kLongGap };
@@ -46,7 +44,6 @@ struct ExportManifest {
   // False if archive nodes that did not answer may hold more.
   bool is_complete = true;
   std::vector<ExportPart> parts;
-  BlockId last_read_block;
 };
 
 // Without the dot.

@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "gateway/http/archive_reader.h"
+#include "gateway/http/credentials.h"
 #include "gateway/http/handlers.h"
 #include "gateway/http/request_parameters.h"
 #include "gateway/http/utc_text.h"
@@ -11,6 +12,7 @@ namespace ridgeline {
 namespace {
 
 constexpr std::size_t kMaxNameBytes = 200;
+constexpr std::size_t kMaxRequestIdBytes = 64;
 
 using HoldAction = std::function<void(ArchiveClient&, MonotonicTime, ArchiveClient::HoldCallback)>;
 
@@ -22,6 +24,13 @@ Json describe_hold(const Hold& hold) {
           {"end", format_utc(hold.end_utc)},
           {"created_by", hold.created_by},
           {"created", format_utc(hold.created_utc)}};
+}
+
+// The same at every gateway. It covers the hold's fields, so that no request can choose another hold's id.
+std::uint64_t derive_hold_id(Hold hold, const std::string& request_id) {
+  hold.created_utc = {};
+  const std::string hash = hash_api_token(format_json(Json::array({request_id, describe_hold(hold)})));
+  return std::stoull(hash.substr(0, 16), nullptr, 16);
 }
 
 HttpError make_unknown_hold_error() {
@@ -79,13 +88,15 @@ Task<> handle_list_holds(Exchange& exchange) {
 Task<> handle_add_hold(Exchange& exchange) {
   const Json body = parse_json_body(exchange.connection.get_request());
   const FootageSpan range = get_range_fields(body);
-  const Hold hold{.name = get_string_field(body, "name", kMaxNameBytes),
-                  .created_by = exchange.principal->name,
-                  .created_utc = exchange.server.get_utc(),
-                  .cameras = get_cameras_field(body),
-                  .start_utc = range.begin,
-                  .end_utc = range.end};
+  Hold hold{.name = get_string_field(body, "name", kMaxNameBytes),
+            .created_by = exchange.principal->name,
+            .created_utc = exchange.server.get_utc(),
+            .cameras = get_cameras_field(body),
+            .start_utc = range.begin,
+            .end_utc = range.end};
   if (const std::optional<std::string> error = find_hold_error(hold)) throw make_bad_request(*error);
+  if (body.contains("request_id"))
+    hold.id = derive_hold_id(hold, get_string_field(body, "request_id", kMaxRequestIdBytes));
   // A mistyped id would leave the intended footage unprotected.
   for (const CameraId camera : hold.cameras) co_await check_camera(exchange, camera);
   const HoldAction add_hold = [hold](ArchiveClient& archive, MonotonicTime now, ArchiveClient::HoldCallback callback) {

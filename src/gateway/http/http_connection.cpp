@@ -10,6 +10,8 @@
 #include <boost/url/parse.hpp>
 #include <sstream>
 
+#include "gateway/http/tcp_progress.h"
+
 namespace ridgeline {
 namespace {
 
@@ -17,6 +19,7 @@ constexpr unsigned kHttp11 = 11;
 // Varied, so that clients that were refused together do not return together.
 constexpr std::uint32_t kMinRetrySeconds = 2;
 constexpr std::uint32_t kRetrySpreadSeconds = 7;
+constexpr Duration kMaxAcknowledgementPollInterval = 100ms;
 constexpr std::string_view kLineEnd = "\r\n";
 constexpr std::string_view kLastChunk = "0\r\n\r\n";
 
@@ -151,6 +154,31 @@ Task<> HttpConnection::wait_until_drained() {
   stop_timeout();
 }
 
+Task<> HttpConnection::wait_until_acknowledged() {
+  asio::steady_timer timer(get_executor());
+  start_timeout();
+  for (Duration interval = 1ms;; interval = std::min(2 * interval, kMaxAcknowledgementPollInterval)) {
+    const TcpProgress progress = read_tcp_progress(stream_.next_layer().native_handle());
+    if (progress.is_acknowledged) break;
+    if (progress.is_closed) throw boost::system::system_error(asio::error::connection_reset);
+    co_await wait_for_timer(timer, interval);
+  }
+  stop_timeout();
+}
+
+Duration HttpConnection::get_idle_duration() {
+  return read_tcp_progress(stream_.next_layer().native_handle()).idle_duration;
+}
+
+bool HttpConnection::is_overdue(std::chrono::steady_clock::time_point now) {
+  // A host acknowledges a WebSocket's heartbeats even if its program has hung.
+  if (deadline_ != std::chrono::steady_clock::time_point::max() && !is_websocket_) {
+    const std::uint64_t acknowledged_bytes = read_tcp_progress(stream_.next_layer().native_handle()).acknowledged_bytes;
+    if (std::exchange(acknowledged_bytes_, acknowledged_bytes) < acknowledged_bytes) deadline_ = now + io_timeout_;
+  }
+  return now >= deadline_;
+}
+
 void HttpConnection::check_client() {
   pollfd descriptor{.fd = stream_.next_layer().native_handle(), .events = POLLRDHUP};
   if (!stream_.next_layer().is_open() || ::poll(&descriptor, 1, 0) > 0) {
@@ -161,6 +189,7 @@ void HttpConnection::check_client() {
 Task<std::unique_ptr<MessageSocket>> HttpConnection::upgrade_to_websocket(std::size_t max_incoming_bytes) {
   has_begun_response_ = true;
   is_reusable_ = false;
+  is_websocket_ = true;
   auto socket = std::make_unique<MessageSocket>(stream_, max_incoming_bytes);
   start_timeout();
   co_await socket->accept_upgrade(request_.message);
@@ -173,6 +202,7 @@ void HttpConnection::move_to_executor(const asio::any_io_executor& executor) {
 }
 
 Task<> HttpConnection::close_gracefully() {
+  is_closing_ = true;
   start_timeout();
   co_await stream_.shut_down_sending();
   Bytes discarded(4096);
@@ -186,7 +216,10 @@ Task<> HttpConnection::close_gracefully() {
 
 void HttpConnection::abort() {
   boost::system::error_code ignored_error;
-  stream_.next_layer().set_option(asio::socket_base::linger(true, 0), ignored_error);
+  // A reset can make the client's host discard what its program has not read yet.
+  if (!is_closing_ || !read_tcp_progress(stream_.next_layer().native_handle()).is_acknowledged) {
+    stream_.next_layer().set_option(asio::socket_base::linger(true, 0), ignored_error);
+  }
   stream_.close();
   is_reusable_ = false;
 }

@@ -67,6 +67,10 @@ class HttpConnection {
   Task<> end_stream();
   // Returns once the kernel has transmitted everything written so far.
   Task<> wait_until_drained();
+  // Returns once the client's host has acknowledged everything written so far.
+  Task<> wait_until_acknowledged();
+  // For how long the kernel has had nothing to transmit.
+  [[nodiscard]] Duration get_idle_duration();
   // For a stream that has had nothing to write: throws if the client has gone.
   void check_client();
 
@@ -88,10 +92,11 @@ class HttpConnection {
   // The owner closes the connection once is_overdue(). Each read and write above starts and stops the timeout.
   void start_timeout() { deadline_ = std::chrono::steady_clock::now() + io_timeout_; }
   void stop_timeout() { deadline_ = std::chrono::steady_clock::time_point::max(); }
-  [[nodiscard]] bool is_overdue() const { return std::chrono::steady_clock::now() >= deadline_; }
+  // Call periodically. The timeout restarts whenever the client has acknowledged more of a response.
+  [[nodiscard]] bool is_overdue(std::chrono::steady_clock::time_point now = std::chrono::steady_clock::now());
   // Discards unread input before closing, which would otherwise reset the connection and lose the last response.
   Task<> close_gracefully();
-  // Resets the connection.
+  // Resets the connection, unless close_gracefully() has delivered every response.
   void abort();
 
  private:
@@ -108,6 +113,10 @@ class HttpConnection {
   http::response_header<> response_header_;
   bool has_begun_response_ = false;
   bool is_reusable_ = false;
+  bool is_websocket_ = false;
+  bool is_closing_ = false;
+  // As of the last is_overdue().
+  std::uint64_t acknowledged_bytes_ = 0;
 };
 
 }  // namespace ridgeline

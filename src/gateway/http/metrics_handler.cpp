@@ -134,8 +134,8 @@ void add_server_metrics(const ServerState& server, MetricSet& metrics) {
   metrics.add_sample("http_closed_streams_total", "Live streams closed in overload.",
                      server.admission.get_closed_count());
   metrics.add_sample("audit_failures_total", "Failed writes to the audit log.", server.audit_log.get_failure_count());
-  metrics.add_sample("clock_seconds", "The gateway's wall clock, which dates the footage, as Unix time.",
-                     to_seconds(server.get_utc().time_since_epoch()));
+  metrics.add_sample("clock_seconds", "The gateway's own wall clock, as Unix time.",
+                     to_seconds(server.loop.get_clock().get_utc(server.get_now()).time_since_epoch()));
   if (const auto identity = server.get_tls_identity()) {
     metrics.add_sample("tls_certificate_expiry_seconds", "Time until the gateway's certificate expires.",
                        to_seconds(identity->expiry - server.get_utc()));

@@ -4,6 +4,7 @@
 
 #include "gateway/http/credentials.h"
 #include "gateway/http/handlers.h"
+#include "gateway/http/request_parameters.h"
 
 namespace ridgeline {
 namespace {
@@ -149,7 +150,8 @@ Task<> check_request(Exchange& exchange, const Route& route) {
   if (route.kind != kLiveVideo) co_return;
   // A WebSocket may be only a standby, so it is admitted at its first subscription.
   if (route.path == kStreamPath) {
-    if (!has_stream_room(exchange)) refuse_stream(exchange.server);
+    const bool is_archive_only = get_boolean_parameter(exchange.connection.get_request(), "archive_only");
+    if (!is_archive_only && !has_stream_room(exchange)) refuse_stream(exchange.server);
     co_return;
   }
   co_await admit_stream(exchange);

@@ -8,6 +8,7 @@ namespace {
 // Longer than a peer's delay between dials.
 constexpr Duration kRecordTimeout = 2s;
 constexpr Duration kRecordPollInterval = 10ms;
+constexpr Duration kUtcPollInterval = 100ms;
 // An ended session is remembered this long after its expiry, in case a gateway's clock is wrong.
 constexpr Duration kClockMargin = 7 * 24h;
 
@@ -26,6 +27,19 @@ void ServerState::reload(HttpDirectory entries) {
   const std::scoped_lock lock(reload_mutex_);
   directory_ = std::move(directory);
   tls_identity_ = std::move(tls_identity);
+}
+
+Task<> ServerState::follow_gateway_utc() {
+  const auto update_offset = [this](Gateway& source, MonotonicTime now) {
+    const std::optional<UtcTime> confirmed_utc = source.find_confirmed_utc(now);
+    utc_offset_ = confirmed_utc.value_or(loop.get_clock().get_utc(now)).time_since_epoch() - now.time_since_epoch();
+    return confirmed_utc.has_value();
+  };
+  asio::steady_timer timer(co_await asio::this_coro::executor);
+  while (true) {
+    is_utc_confirmed_ = co_await call_gateway(update_offset);
+    co_await wait_for_timer(timer, kUtcPollInterval);
+  }
 }
 
 std::optional<Principal> ServerState::authenticate(const std::string& credential) const {
@@ -51,7 +65,8 @@ Task<> ServerState::wait_for_records() const {
 
 Task<> ServerState::save_records() {
   const auto save = [this] {
-    records.save_records(get_utc());
+    // A clock that is ahead would expire the records of logouts.
+    records.save_records(is_utc_confirmed_ ? get_utc() : UtcTime::min());
     return true;
   };
   co_await call_on(record_writer.get_executor(), save);

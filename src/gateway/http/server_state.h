@@ -51,7 +51,10 @@ class ServerState {
 
   [[nodiscard]] bool uses_tls() const { return !config.tls_certificate_file.empty(); }
   [[nodiscard]] MonotonicTime get_now() const { return loop.get_now(); }
-  [[nodiscard]] UtcTime get_utc() const { return loop.get_clock().get_utc(get_now()); }
+  // The time that dates footage, which is the majority's. Until that is confirmed, this host's.
+  [[nodiscard]] UtcTime get_utc() const { return UtcTime{get_now().time_since_epoch() + utc_offset_.load()}; }
+  // Keeps get_utc() current. Never returns.
+  Task<> follow_gateway_utc();
 
   // Runs function(gateway, now) on the protocol thread.
   template <typename Function>
@@ -102,6 +105,10 @@ class ServerState {
   static constexpr std::size_t kMaxPendingLoginCount = 64;
 
   MonotonicTime start_time_ = get_now();
+  // UTC minus the monotonic time.
+  std::atomic<Duration> utc_offset_ =
+      loop.get_clock().get_utc(start_time_).time_since_epoch() - start_time_.time_since_epoch();
+  std::atomic<bool> is_utc_confirmed_ = false;
   mutable std::mutex reload_mutex_;
   std::shared_ptr<const DirectoryIndex> directory_;
   std::shared_ptr<TlsIdentity> tls_identity_;

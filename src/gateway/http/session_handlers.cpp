@@ -74,7 +74,8 @@ Task<> handle_get_session(Exchange& exchange) {
 Task<> handle_logout(Exchange& exchange) {
   set_session_cookie(exchange, 0s);
   for (const std::string& credential : list_credentials(exchange.connection.get_request())) {
-    const std::optional<Principal> principal = exchange.directory->authenticate(credential, exchange.server.get_utc());
+    // A session that has expired here may still be valid at a gateway with another time.
+    const std::optional<Principal> principal = exchange.directory->authenticate(credential, UtcTime::min());
     if (!principal || !principal->is_session()) continue;
     const bool is_repeat = !exchange.server.authenticate(credential);
     co_await exchange.server.end_session(credential, *principal->expiry);

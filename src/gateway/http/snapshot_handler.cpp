@@ -18,6 +18,16 @@ constexpr Duration kNextKeyframeTimeout = 3s;
 constexpr Duration kNewerKeyframeTimeout = 20ms;
 constexpr int kDefaultMaxAgeSeconds = 30;
 constexpr int kMaxWidth = 8192;
+constexpr std::size_t kMaxNearbyBlockCount = 16;
+// By how much a camera's dates can be ahead of a gateway's while both are right.
+constexpr Duration kMaxDateLead = 1s;
+
+// The last of `blocks` that starts by `time`, or else the first.
+const BlockHeader& find_nearest_block(const std::vector<Block>& blocks, UtcTime time) {
+  const auto block = std::find_if(blocks.rbegin(), blocks.rend(),
+                                  [&](const Block& candidate) { return candidate.header.capture_utc <= time; });
+  return (block == blocks.rend() ? blocks.front() : *block).header;
+}
 
 class SnapshotRequest {
  public:
@@ -29,7 +39,13 @@ class SnapshotRequest {
 
   Task<Snapshot> read_past_picture(UtcTime time) {
     ArchiveReader& reader = open_archive();
-    reader.select_range(time, time + 1s);
+    // Consecutive blocks can overlap, or be apart, by less than a hole.
+    const ArchiveQuery query{exchange_.camera, time - kMinHoleDuration, time + kMinHoleDuration};
+    const std::vector<Block> blocks = co_await reader.read_first_blocks(query, kMaxNearbyBlockCount);
+    if (blocks.empty()) throw_for_empty_range(reader);
+    const BlockHeader& header = find_nearest_block(blocks, time);
+    time = std::max(header.capture_utc, std::min(time, header.capture_utc + header.duration - 1us));
+    reader.select_range(time, time + 1us, std::nullopt, header.is_keyframe ? header.id : BlockId{});
     std::optional<Snapshot> picture;
     if (const std::optional<Block> keyframe = co_await reader.read_block())
       picture = co_await decode_archived(*keyframe);
@@ -50,7 +66,7 @@ class SnapshotRequest {
         !camera.stall_cause || (camera.last_picture_age && *camera.last_picture_age <= max_age);
     if (has_recent_video) co_await wait_for_keyframe(queue, camera.gop_duration, kCachedKeyframeTimeout);
     // A keyframe that missed its live deadline reaches only the archive.
-    if (!picture_ || get_age() > camera.gop_duration + kLiveDeadline) co_await search_archive(max_age);
+    if (!picture_ || get_age() > camera.gop_duration + kLiveDeadline) co_await search_archive(camera, max_age);
     // A picture also ages during the waits and its decoding.
     const auto has_picture = [&] { return picture_ && get_age() <= max_age; };
     if (!has_picture() && !camera.stall_cause)
@@ -97,11 +113,34 @@ class SnapshotRequest {
     }
     if (!newest) co_return;
     picture_ = co_await decode_blocks(std::vector(1, newest->block));
+    picture_block_ = newest->block.header.id;
     if (picture_) capture_time_ = newest->capture_time + (picture_->capture_utc - newest->block.header.capture_utc);
   }
 
+  // Whether the keyframe after `keyframe`, if any, is dated between it and `utc`. If not, a clock has stepped back, and
+  // the date of `keyframe` does not give its age.
+  Task<bool> is_date_consistent(BlockHeader keyframe, UtcTime utc) {
+    const ArchiveQuery query{.camera = exchange_.camera,
+                             .begin = UtcTime::min(),
+                             .end = UtcTime::max(),
+                             .first_block = keyframe.id.get_successor(),
+                             .keyframe_spacing = 0s};
+    const std::vector<Block> later = co_await reader_->read_first_blocks(query, 1);
+    co_return std::ranges::all_of(later, [&](const Block& block) {
+      return block.header.capture_utc > keyframe.capture_utc && block.header.capture_utc <= utc + kMaxDateLead;
+    });
+  }
+
+  Task<> search_archive(const CameraSnapshot& camera, Duration max_age) {
+    try {
+      co_await read_newer_picture(camera, max_age);
+    } catch (const ArchiveUnavailableError&) {
+      // The camera's next keyframe may still come.
+    }
+  }
+
   // Replaces picture_ if the archive has a newer one.
-  Task<> search_archive(Duration max_age) {
+  Task<> read_newer_picture(const CameraSnapshot& camera, Duration max_age) {
     const MonotonicTime now = server_.get_now();
     // Only a date gives an archived picture's age, so this gateway's own clock will not do.
     const auto find_utc = [now](Gateway& gateway, MonotonicTime /*call_time*/) {
@@ -119,9 +158,16 @@ class SnapshotRequest {
     for (int attempt_count = 0; attempt_count < 2; ++attempt_count) {
       reader.select_range(end - kMinHoleDuration, end);
       const std::optional<Block> keyframe = co_await reader.read_block();
-      if (!keyframe || keyframe->header.capture_utc < oldest) co_return;
+      if (!keyframe || keyframe->header.capture_utc < oldest || (picture_ && keyframe->header.id <= picture_block_))
+        co_return;
+      if (!co_await is_date_consistent(keyframe->header, utc + (server_.get_now() - now))) co_return;
       if (std::optional<Snapshot> picture = co_await decode_archived(*keyframe)) {
         capture_time_ = now - (utc - picture->capture_utc);
+        // The last live block's age is monotonic, so it holds after a step of the clocks.
+        if (camera.last_picture_age && keyframe->header.id <= camera.last_picture_block) {
+          const Duration distance = std::max<Duration>(*camera.last_picture_utc - picture->capture_utc, 0s);
+          capture_time_ = std::min(capture_time_, start_time_ - *camera.last_picture_age - distance);
+        }
         picture_ = std::move(picture);
         co_return;
       }
@@ -137,6 +183,9 @@ class SnapshotRequest {
   std::optional<Snapshot> picture_;
   // Of picture_.
   MonotonicTime capture_time_;
+  BlockId picture_block_;
+  // Not later than the reading of the camera's state.
+  MonotonicTime start_time_ = server_.get_now();
 };
 
 }  // namespace

@@ -1,4 +1,5 @@
 #include <boost/asio/experimental/awaitable_operators.hpp>
+#include <boost/mp11/algorithm.hpp>
 
 #include "gateway/http/handlers.h"
 #include "gateway/http/utc_text.h"
@@ -45,6 +46,11 @@ bool audit_message(const Exchange& exchange, const Message& message) {
     return kIsSubscription;
   };
   return parsed && std::visit(audit_content, *parsed);
+}
+
+bool is_archive_block(const Message& message) {
+  constexpr std::size_t kType = boost::mp11::mp_find<ViewerMessage, ArchiveBlock>::value;
+  return message.header.size() >= 2 && message.header[1] == kType;
 }
 
 bool is_late_video(const Message& message) {
@@ -110,6 +116,8 @@ Task<> forward_to_client(Exchange& exchange, MessageSocket& socket, ViewerLink& 
       ServerCounters& counters = exchange.server.counters;
       for (const Message& message : batch) {
         link.mark_sent(message);
+        // Closing live streams would not lower the load of archive reads.
+        if (is_archive_block(message)) continue;
         counters.stream_sent_bytes += get_size_bytes(message);
         if (!is_priming && is_late_video(message)) counters.late_stream_bytes += get_size_bytes(message);
       }

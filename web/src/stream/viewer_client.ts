@@ -154,7 +154,8 @@ export class ViewerClient implements ConnectionListener {
     const subscription = this.subscriptions.get("block" in message ? message.block.camera : message.camera);
     if (subscription?.id !== message.subscription || subscription.connection !== connection) return;
     if (message.type === "stallNotice") {
-      subscription.cursors.main.setStalled(message.cause);
+      // Otherwise the notice concerns the substream, and no main block would end the stall.
+      if (subscription.options.hasMainStream) subscription.cursors.main.setStalled(message.cause);
     } else if (message.type === "cameraLocation") {
       // A still's subscription ends with its first keyframe, which is already on its way.
       if (!subscription.options.isKeyframesOnly) subscription.location = message.gateway;

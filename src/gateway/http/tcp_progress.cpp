@@ -1,0 +1,25 @@
+#include "gateway/http/tcp_progress.h"
+
+// The tcp_info of <netinet/tcp.h> lacks the byte counts, and the two headers conflict.
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+namespace ridgeline {
+
+TcpProgress read_tcp_progress(int descriptor) {
+  // TCP_CLOSE of <netinet/tcp.h>.
+  constexpr std::uint8_t kClosedState = 7;
+  tcp_info info{};
+  socklen_t size_bytes = sizeof info;
+  if (::getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size_bytes) != 0) return {};
+  const bool is_closed = info.tcpi_state == kClosedState;
+  const bool is_sent = info.tcpi_notsent_bytes == 0;
+  return {.acknowledged_bytes = info.tcpi_bytes_acked,
+          // A reset empties the queue.
+          .is_acknowledged = !is_closed && is_sent && info.tcpi_unacked == 0,
+          .is_closed = is_closed,
+          .idle_duration = is_sent ? info.tcpi_last_data_sent * 1ms : 0ms};
+}
+
+}  // namespace ridgeline
