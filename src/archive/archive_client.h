@@ -29,7 +29,8 @@ struct ReadQuery {
   // `end_utc` is exclusive.
   UtcTime start_utc = UtcTime::min();
   UtcTime end_utc = UtcTime::max();
-  // Extends the selection back to the keyframe block that precedes its first block.
+  // Adds the lead-in: the blocks of the first selected block's GOP that precede it, from `first_block` on, unless one
+  // of them is absent.
   bool start_at_keyframe = false;
   // For time-lapse: only keyframe blocks, captured at least `keyframe_spacing` apart.
   bool keyframes_only = false;
@@ -37,7 +38,6 @@ struct ReadQuery {
   // A page ends with the block that reaches this size. At most 16 MiB are used.
   std::size_t page_bytes = std::size_t{4} << 20;
   // Carried from page to page in ReadPage::next; see archive::ListRequest.
-  BlockId lead_in_end;
   std::optional<UtcTime> previous_keyframe_utc;
 };
 
@@ -49,6 +49,9 @@ struct ReadPage {
   // True if no saved block can be absent from this page. If false, too few archive nodes are both reachable and
   // caught up: `blocks` has all that the reachable nodes hold, and a gap means "unavailable", not "no footage".
   bool is_complete = false;
+  // False if no node answered, or one failed before it had sent its blocks. The page then says nothing about the
+  // footage that it lacks, nor does an empty `next` about the end of the range.
+  bool is_answered = false;
 };
 
 enum class FootageState : std::uint8_t { kFootage, kNoFootage, kUnavailable };
@@ -132,7 +135,8 @@ class ArchiveClient : public Node {
   virtual RequestId query_timeline(MonotonicTime now, CameraId camera, UtcTime start_utc, UtcTime end_utc,
                                    TimelineCallback callback) = 0;
   // Each calls `callback` exactly once, unless cancelled. kOk for a change means that it is durable on a quorum of each
-  // camera's nodes. add_hold() assigns `hold.id`, and requires that find_hold_error() finds nothing.
+  // camera's nodes. add_hold() assigns `hold.id` if that is 0, and requires that find_hold_error() finds nothing. It
+  // gives kNotFound for the id of a released hold.
   virtual RequestId add_hold(MonotonicTime now, Hold hold, HoldCallback callback) = 0;
   virtual RequestId release_hold(MonotonicTime now, std::uint64_t hold_id, HoldCallback callback) = 0;
   virtual RequestId list_holds(MonotonicTime now, HoldCallback callback) = 0;

@@ -61,7 +61,7 @@ class PageRequest final : public ClientRequest {
     query_.keyframe_spacing = std::clamp(query.keyframe_spacing, {}, query.keyframes_only ? kMaxWireDuration : 0us);
     query_.page_bytes = std::clamp<std::size_t>(query.page_bytes, 1, kMaxPageBytes);
     if (query.start_at_keyframe) {
-      start_listing(Phase::kFindingFirstBlock, {.blocks = get_blocks(), .times = get_times(), .max_bytes = 1});
+      start_first_block_listing(get_blocks());
     } else {
       start_page_listing();
     }
@@ -85,10 +85,14 @@ class PageRequest final : public ClientRequest {
     while (phase_ != Phase::kFetching) {
       if (!list_query_->advance(now)) return false;
       is_complete_ = is_complete_ && list_query_->is_complete();
+      is_answered_ = is_answered_ && std::ranges::any_of(list_query_->get_members(),
+                                                         [](const auto& member) { return member.reply.has_value(); });
       handle_listing(merge_lists(*list_query_));
     }
-    std::erase_if(fetch_generations_,
-                  [&](const auto& fetch) { return links_.get_link(fetch.first).generation != fetch.second; });
+    const auto is_interrupted = [&](const auto& fetch) {
+      return links_.get_link(fetch.first).generation != fetch.second;
+    };
+    if (std::erase_if(fetch_generations_, is_interrupted) > 0) has_lost_source_ = true;
     return fetch_generations_.empty() && !fetch_remaining_blocks(now);
   }
 
@@ -97,10 +101,13 @@ class PageRequest final : public ClientRequest {
     for (auto& [number, slot] : page_.slots) {
       if (slot.block) page.blocks.push_back(std::move(*slot.block));
     }
-    if (page.blocks.size() < page_.slots.size()) page.is_complete = false;
+    const bool has_every_block = page.blocks.size() == page_.slots.size();
+    if (!has_every_block) page.is_complete = false;
+    page.is_answered = is_answered_ && (has_every_block || !has_lost_source_);
     if (page_.end < get_blocks().end) {
       page.next = query_;
       page.next->first_block = BlockId::from_number(page_.end);
+      page.next->start_at_keyframe = page_.end < lead_in_end_;
     }
     callback_(now, std::move(page));
   }
@@ -120,40 +127,56 @@ class PageRequest final : public ClientRequest {
     list_query_.emplace(links_, request);
   }
 
+  void start_first_block_listing(BlockRange blocks) {
+    start_listing(Phase::kFindingFirstBlock, {.blocks = blocks, .times = get_times(), .max_bytes = 1});
+  }
+
   void start_page_listing() {
     start_listing(Phase::kListing, {.blocks = get_blocks(),
                                     .times = get_times(),
                                     .keyframes_only = query_.keyframes_only,
                                     .keyframe_spacing = query_.keyframe_spacing,
                                     .max_bytes = static_cast<std::uint32_t>(query_.page_bytes),
-                                    .lead_in_end = query_.lead_in_end.to_number(),
+                                    .lead_in_end = lead_in_end_,
                                     .previous_keyframe_utc = query_.previous_keyframe_utc});
   }
 
   void handle_listing(const Listing& listing) {
-    if (phase_ == Phase::kListing || (phase_ == Phase::kFindingFirstBlock && listing.slots.empty())) {
+    const BlockRange unsearched{listing.end, list_query_->get_request().blocks.end};
+    if (phase_ == Phase::kFindingKeyframe) {
+      for (const auto& [number, slot] : listing.slots) {
+        if (std::exchange(next_lead_in_block_, number + 1) != number) lead_in_begin_.reset();
+        if (slot.listed.is_keyframe) lead_in_begin_ = number;
+      }
+      search_lead_in(unsearched);
+    } else if (phase_ == Phase::kFindingFirstBlock && !listing.slots.empty()) {
+      begin_lead_in_search(listing.slots.begin()->second.listed);
+    } else if (phase_ == Phase::kFindingFirstBlock && !unsearched.is_empty()) {
+      start_first_block_listing(unsearched);
+    } else {
       select_page(listing);
+    }
+  }
+
+  void begin_lead_in_search(const ListedBlock& first) {
+    const std::uint32_t distance =
+        std::min(BlockId::from_number(first.number).sequence, first.is_keyframe ? 0 : kMaxKeyframeDistance);
+    lead_in_end_ = first.number + 1;
+    next_lead_in_block_ = std::max(first.number - distance, get_blocks().begin);
+    // The previous page can have ended inside the lead-in.
+    if (next_lead_in_block_ == get_blocks().begin) lead_in_begin_ = next_lead_in_block_;
+    search_lead_in({next_lead_in_block_, first.number});
+  }
+
+  void search_lead_in(BlockRange unsearched) {
+    if (!unsearched.is_empty()) {
+      start_listing(Phase::kFindingKeyframe,
+                    {.blocks = unsearched, .max_bytes = std::numeric_limits<std::uint32_t>::max()});
       return;
     }
-    BlockRange unsearched{listing.end, list_query_->get_request().blocks.end};
-    if (phase_ == Phase::kFindingFirstBlock) {
-      const ListedBlock& first = listing.slots.begin()->second.listed;
-      query_.start_at_keyframe = false;
-      query_.first_block = BlockId::from_number(first.number);
-      query_.lead_in_end = query_.first_block.get_successor();
-      const std::uint32_t distance =
-          std::min(query_.first_block.sequence, first.is_keyframe ? 0 : kMaxKeyframeDistance);
-      unsearched = {first.number - distance, first.number};
-    } else if (!listing.slots.empty()) {
-      query_.first_block = BlockId::from_number(listing.slots.rbegin()->first);
-    }
-    if (unsearched.is_empty()) {
-      start_page_listing();
-    } else {
-      start_listing(
-          Phase::kFindingKeyframe,
-          {.blocks = unsearched, .keyframes_only = true, .max_bytes = std::numeric_limits<std::uint32_t>::max()});
-    }
+    const BlockNumber first = lead_in_end_ - 1;
+    query_.first_block = BlockId::from_number(next_lead_in_block_ == first ? lead_in_begin_.value_or(first) : first);
+    start_page_listing();
   }
 
   // The union can exceed the page size, and its keyframes can be closer together than each replica's.
@@ -196,6 +219,7 @@ class PageRequest final : public ClientRequest {
     bool has_remaining_blocks = false;
     for (auto& [number, slot] : page_.slots) {
       const std::optional<std::size_t> source = slot.block ? std::nullopt : select_source(slot);
+      if (!slot.block && !source && (slot.holders & ~slot.tried).any()) has_lost_source_ = true;
       if (!source) continue;
       has_remaining_blocks = true;
       auto& [ranges, size_bytes] = fetches[replicas_[*source]];
@@ -227,6 +251,15 @@ class PageRequest final : public ClientRequest {
   // The link generation of each unfinished fetch.
   std::map<ArchiveId, std::uint64_t> fetch_generations_;
   bool is_complete_ = true;
+  // Every listing has had a reply.
+  bool is_answered_ = true;
+  // A node has failed between listing a block and sending it.
+  bool has_lost_source_ = false;
+  // The successor of the first block that overlaps the time range.
+  BlockNumber lead_in_end_ = 0;
+  // The start of the lead-in, if the blocks from there up to next_lead_in_block_ all exist.
+  std::optional<BlockNumber> lead_in_begin_;
+  BlockNumber next_lead_in_block_ = 0;
 };
 
 }  // namespace

@@ -36,15 +36,39 @@ void ArchiveProxy::handle_request(MonotonicTime now, const ArchiveRequest& reque
         now, query.camera, query.begin, query.end,
         [this, id = request.request](MonotonicTime, const auto& ranges) { send_timeline(id, ranges); });
   } else {
-    open_requests_[request.request] =
-        archive_.read_page(now, make_read_query(query),
-                           [this, request](MonotonicTime, const ReadPage& page) { send_page(request, page); });
+    read_page(now, request, make_read_query(query), {.is_complete = true});
   }
+}
+
+void ArchiveProxy::read_page(MonotonicTime now, const ArchiveRequest& request, const ReadQuery& query,
+                             ReadPage earlier) {
+  open_requests_[request.request] =
+      archive_.read_page(now, query, [this, request, earlier = std::move(earlier)](MonotonicTime time, ReadPage page) {
+        page.blocks.insert(page.blocks.begin(), earlier.blocks.begin(), earlier.blocks.end());
+        page.is_complete = page.is_complete && earlier.is_complete;
+        finish_page(time, request, std::move(page));
+      });
+}
+
+// An ArchiveQuery cannot carry the time from which the keyframe spacing counts. So the next page starts with a keyframe
+// that the spacing has selected, and the selection does not depend on where pages end.
+void ArchiveProxy::finish_page(MonotonicTime now, const ArchiveRequest& request, ReadPage page) {
+  if (page.is_answered && page.next && page.next->keyframe_spacing > 0s && !page.blocks.empty()) {
+    if (page.blocks.size() == 1) {
+      const ReadQuery next = *page.next;
+      return read_page(now, request, next, std::move(page));
+    }
+    page.next->first_block = page.blocks.back().header.id;
+    page.next->start_at_keyframe = false;
+    page.blocks.pop_back();
+  }
+  send_page(request, page);
 }
 
 void ArchiveProxy::send_page(const ArchiveRequest& request, const ReadPage& page) {
   open_requests_.erase(request.request);
   for (const Block& block : page.blocks) viewer_.send(ArchiveBlock{request.request, block});
+  if (!page.is_answered) viewer_.send(ArchivePageFailure{request.request});
   ArchivePageEnd end{request.request, page.is_complete ? ArchiveOutcome::kComplete : ArchiveOutcome::kUnavailable};
   if (page.next) {
     end.next = ArchiveQuery{page.next->camera,      page.next->start_utc,         page.next->end_utc,

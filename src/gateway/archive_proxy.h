@@ -18,6 +18,9 @@ class ArchiveProxy {
   void handle_request(MonotonicTime now, const ArchiveRequest& request);
 
  private:
+  // Appends the result of `query` to `earlier`.
+  void read_page(MonotonicTime now, const ArchiveRequest& request, const ReadQuery& query, ReadPage earlier);
+  void finish_page(MonotonicTime now, const ArchiveRequest& request, ReadPage page);
   void send_page(const ArchiveRequest& request, const ReadPage& page);
   void send_timeline(RequestId request, const std::vector<TimelineRange>& ranges);
 

@@ -60,5 +60,31 @@ TEST_F(ArchiveRead, IsUnavailableIfNoGatewayAnswers) {
             ArchiveOutcome::kUnavailable);
 }
 
+TEST(ArchivePaging, KeyframeSpacingHoldsAcrossPages) {
+  // The larger blocks fill a page each.
+  for (const std::size_t block_bytes : {100'000, 1'100'000}) {
+    TestCluster cluster(1);
+    TestCamera& camera = cluster.add_camera(0, 0);
+    camera.block_bytes = block_bytes;
+    camera.gop_block_count = 1;
+    const Duration duration = block_bytes < 1'000'000 ? 8s : 2s;
+    cluster.run_for(duration + 1s);
+    camera.gateway.reset();
+    TestViewer& viewer = cluster.add_viewer({0});
+    std::vector<std::uint32_t> sequences;
+    std::optional next =
+        ArchiveQuery{0, TestCluster::kStartUtc + 1s, TestCluster::kStartUtc + duration, {}, true, 250ms};
+    while (next) {
+      const RequestId request = viewer.get_client().read_archive(viewer.get_time(), *next);
+      for (int step = 0; step < 1000 && !viewer.pages.contains(request); ++step) cluster.run_for(10ms);
+      for (const Block& block : viewer.pages.at(request).blocks) sequences.push_back(block.header.id.sequence);
+      next = viewer.pages.at(request).next;
+    }
+    std::vector<std::uint32_t> expected;
+    for (std::uint32_t sequence = 10; sequence < duration / 100ms; sequence += 3) expected.push_back(sequence);
+    EXPECT_EQ(sequences, expected);
+  }
+}
+
 }  // namespace
 }  // namespace ridgeline

@@ -1,0 +1,132 @@
+// Exports and snapshots across pages, gaps, clock steps and changes of the archive.
+#include <fmt/format.h>
+
+#include "gateway/http/utc_text.h"
+#include "http/server_fixture.h"
+
+namespace ridgeline {
+namespace {
+
+using testing::HasSubstr;
+
+const std::string kLargeFrames = kH264 + " -qp 0 -vf noise=alls=20";
+
+class ArchiveReadTest : public ServerFixture {
+ protected:
+  void SetUp() override { start_cluster(1, 3); }
+
+  // 20 MB of keyframe blocks, which is more than the socket buffers and the pages in transit hold.
+  std::vector<Block> make_large_footage() {
+    std::vector<Block> blocks(60, make_blocks(4, "640x360", kLargeFrames)[0]);
+    for (std::uint32_t index = 0; index < blocks.size(); ++index) {
+      blocks[index].header.id.sequence = index;
+      blocks[index].header.boot_id = BootId{index + 2};
+      blocks[index].header.capture_utc += index * 200ms;
+    }
+    return blocks;
+  }
+
+  // Calls `change_archive` after the response's first bytes. Returns whether the final chunk arrives.
+  bool is_download_terminated(const std::string& target, const std::function<void()>& change_archive) {
+    RawConnection connection(get_url(), /*receive_buffer_bytes=*/65536);
+    connection.write_text(fmt::format("GET {}&token={} HTTP/1.1\r\n\r\n", target, kViewerToken));
+    EXPECT_THAT(connection.read_until([](const std::string& text) { return !text.empty(); }), HasSubstr("200 OK"));
+    change_archive();
+    return connection.read_to_end().ends_with("\r\n0\r\n\r\n");
+  }
+
+  HttpResponse get_snapshot(UtcTime time) { return send_get(kCameraPath + "/snapshot.jpg?at=" + format_utc(time)); }
+  HttpResponse get_latest_snapshot(int max_age_s) {
+    return send_get(fmt::format("{}/snapshot.jpg?max_age_s={}", kCameraPath, max_age_s));
+  }
+  // From kFootageStart to now, once the gateway has confirmed its time.
+  Duration get_confirmed_offset() {
+    const auto find_utc = [&](MonotonicTime now) { return gateways[0]->gateway.find_confirmed_utc(now); };
+    EXPECT_TRUE(wait_until([&] { return gateways[0]->call(find_utc).has_value(); }));
+    return gateways[0]->call(find_utc).value() - kFootageStart;
+  }
+};
+
+TEST_F(ArchiveReadTest, ExportKeepsALeadInOfSeveralPages) {
+  archive_blocks(make_blocks(60, "640x360", kLargeFrames + ":allf=t -g 60"));
+  const HttpResponse response = send_get(make_range_target("export.ts", 1700ms, 2s));
+  EXPECT_GT(response.body().size(), 3 << 20);
+  EXPECT_EQ(hash_video(response.body()), hash_pictures("source.mp4"));
+  EXPECT_EQ(response["Ridgeline-Gap-Count"], "0");
+}
+
+TEST_F(ArchiveReadTest, IncompleteExportFailsIfNoArchiveNodeAnswers) {
+  archive_blocks(make_large_footage());
+  EXPECT_FALSE(is_download_terminated(make_range_target("export.zip", 0s, 1h) + "&allow_incomplete=true",
+                                      [&] { archives.clear(); }));
+}
+
+TEST_F(ArchiveReadTest, IncompleteExportFailsIfItLacksFootageThatItsHeadersAnnounced) {
+  archive_blocks(make_large_footage());
+  EXPECT_FALSE(is_download_terminated(make_range_target("export.ts", 0s, 1h) + "&allow_incomplete=true",
+                                      [&] { archives.clear(); }));
+}
+
+TEST_F(ArchiveReadTest, ExportOmitsFootageThatIsBackfilledAfterItsHeaders) {
+  const std::vector<Block> blocks = make_large_footage();
+  archive_blocks(concatenate(slice(blocks, 0, 55), slice(blocks, 58, 60)));
+  const std::string target = make_range_target("export.ts", 0s, 1h);
+  const std::string expected = send_get(target).body();
+  RawConnection connection(get_url(), /*receive_buffer_bytes=*/65536);
+  connection.start_stream(target);
+  archive_blocks(slice(blocks, 55, 58));
+  EXPECT_TRUE(connection.read_to_end() == expected);
+}
+
+TEST_F(ArchiveReadTest, GopWithoutItsKeyframeYieldsNoEarlierVideo) {
+  const std::vector<Block> blocks = make_blocks(60);
+  archive_blocks(concatenate(slice(blocks, 0, 3), slice(blocks, 10, 18)));
+  const Duration time = blocks[10].header.capture_utc - kFootageStart + 10ms;
+  EXPECT_EQ(get_snapshot(kFootageStart + time).result_int(), 404);
+  EXPECT_EQ(send_get(make_range_target("export.ts", time, time + 50ms)).result_int(), 404);
+  EXPECT_EQ(hash_video(send_get(make_range_target("export.ts", time, 2s)).body()),
+            slice(hash_pictures("source.mp4"), 40, 60));
+}
+
+TEST_F(ArchiveReadTest, SnapshotInAGapIsNotALaterPicture) {
+  archive_blocks(make_blocks(20));
+  EXPECT_EQ(get_snapshot(kFootageStart - 500ms).result_int(), 404);
+  // A client may have rounded the start of the footage down.
+  EXPECT_EQ(get_snapshot(kFootageStart - 1ms).result_int(), 200);
+}
+
+TEST_F(ArchiveReadTest, SnapshotAtAKeyframesTimeIsThatKeyframeEvenIfThePreviousBlockOverlapsIt) {
+  std::vector<Block> blocks = make_blocks(20);
+  blocks[2].header.duration += 5ms;
+  archive_blocks(blocks);
+  const UtcTime time = blocks[3].header.capture_utc;
+  EXPECT_EQ(parse_utc(get_snapshot(time)["Ridgeline-Capture-Time"]), time);
+  EXPECT_EQ(parse_utc(get_snapshot(time - 1ms)["Ridgeline-Capture-Time"]), kFootageStart);
+}
+
+TEST_F(ArchiveReadTest, TimeLapseContinuesAfterFootageThatIsDatedAhead) {
+  const std::vector<Block> blocks = make_blocks(10);
+  std::uint32_t epoch = 0;
+  for (const Duration shift : {0s, 2s, 600s, 6s, 8s}) archive_blocks(move_to_epoch(blocks, ++epoch, shift));
+  const Json manifest = parse_body(send_get(make_range_target("export.json", 0s, 1h) + "&time_lapse_s=2"));
+  EXPECT_EQ(manifest["picture_times"].size(), 5);
+}
+
+TEST_F(ArchiveReadTest, LatestSnapshotIsNotAgedByADateFromBeforeAClockStep) {
+  const std::vector<Block> blocks = make_blocks(20);
+  const Duration now = get_confirmed_offset();
+  archive_blocks(move_to_epoch(blocks, 1, now - 10s));
+  EXPECT_EQ(get_latest_snapshot(300).result_int(), 200);
+  archive_blocks(move_to_epoch(blocks, 2, now + 1h));
+  EXPECT_EQ(get_latest_snapshot(300).result_int(), 503);
+}
+
+TEST_F(ArchiveReadTest, LatestSnapshotIsAtLeastAsOldAsTheLastLiveBlock) {
+  const Block block = make_blocks(4)[0];
+  gateways[0]->inject_live_block(move_to_epoch({block}, 1, get_confirmed_offset() + 2s)[0]);
+  std::this_thread::sleep_for(2500ms);
+  EXPECT_EQ(get_latest_snapshot(2).result_int(), 503);
+}
+
+}  // namespace
+}  // namespace ridgeline
