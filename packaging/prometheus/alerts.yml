@@ -120,11 +120,11 @@ groups:
         annotations:
           summary: "Gateway {{ $labels.instance }} drops blocks that the archive does not take, so cameras must resend them."
       - alert: RidgelineArchiveQuorumLost
-        expr: count by (instance) (ridgeline_archive_up == 0 or ridgeline_archive_writable == 0) >= 2
+        expr: max by (instance) (ridgeline_gateway_archive_cameras_without_quorum) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Gateway {{ $labels.instance }} cannot write to {{ $value }} archive nodes, so video is not saved."
+          summary: "Gateway {{ $labels.instance }} can write to too few archive nodes, so it saves no video of {{ $value }} cameras."
 
   - name: ridgeline-fleet
     rules:

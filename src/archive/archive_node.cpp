@@ -35,6 +35,7 @@ class ArchiveNode final : public Node {
       : environment_{context, config, DataFiles(*context.file_system),
                      ArchiveLinks(context, config.archive_count, config.placement)},
         last_poll_time_(context.boot_time) {
+    environment_.files.set_time(context.boot_time);
     open_server(context.boot_time);
   }
 
@@ -64,12 +65,14 @@ class ArchiveNode final : public Node {
       ++environment_.counters.malformed_messages;
       return;
     }
+    environment_.files.set_time(now);
     if (is_archive) environment_.links.handle_message(now, peer.index, *parsed);
     use_server(now, [&] { server_->handle_message(now, peer, *parsed); });
   }
 
   MonotonicTime poll(MonotonicTime now) override {
     last_poll_time_ = now;
+    environment_.files.set_time(now);
     if (!server_ && now >= reopen_time_) open_server(now);
     MonotonicTime deadline = environment_.links.poll(now);
     use_server(now, [&] { deadline = std::min(deadline, server_->poll(now)); });

@@ -134,10 +134,13 @@ bool ArchiveServer::dispatch_hold_message(NodeId peer, const ArchiveMessage& mes
 }
 
 bool ArchiveServer::dispatch_gateway_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message) {
+  storage_.get_store().take_unreadable_file();
   const auto send_reply = [&](auto reply, CameraId camera, TimeRange times) {
     if (storage_.get_index().has_expired_after(camera, times.begin)) send_message(peer, ExpiryNotice{reply.exchange});
-    reply.coverage = {reconciler_.is_reconciled(camera),
-                      storage_.is_index_complete() && !reconciler_.has_placement_conflict()};
+    // Blocks that could not be listed are no gap.
+    if (!storage_.get_store().take_unreadable_file())
+      reply.coverage = {reconciler_.is_reconciled(camera),
+                        storage_.is_index_complete() && !reconciler_.has_placement_conflict()};
     send_message(peer, std::move(reply));
     return true;
   };
@@ -195,7 +198,7 @@ bool ArchiveServer::store_block(MonotonicTime now, NodeId gateway, const StoreRe
   SegmentLog& log = storage_.get_log();
   const bool is_intact = is_media_intact(media.view(), request.checksum);
   if (!is_intact || !is_writable() ||
-      log.get_uncommitted_bytes() >= std::min(kMaxUncommittedBytes, log.get_limits().size_bytes) ||
+      log.get_uncommitted_bytes() >= std::min(kMaxUncommittedBytes, log.get_backlog_unit_bytes()) ||
       pending_acks_[gateway].size() >= kMaxPendingAcks) {
     ++environment_.counters.rejected_blocks;
     send_message(gateway, StoreReply{.rejected = {key}});

@@ -38,7 +38,9 @@ std::optional<Extent> BlockStore::find_first_extent(CameraId camera, BlockRange 
 }
 
 std::optional<StoredBlock> BlockStore::find_block_in_extent(const Extent& extent, BlockNumber number) {
-  if (const Record* record = load_directory(extent)) {
+  const std::optional<const Record*> directory = load_directory(extent);
+  if (!directory) return std::nullopt;
+  if (const Record* record = *directory) {
     const auto entry = std::ranges::lower_bound(record->entries, number, {}, &RecordEntry::get_number);
     if (entry != record->entries.end() && get_key(entry->header) == BlockKey{extent.camera, number}) {
       return StoredBlock{*entry, extent.file};
@@ -49,11 +51,21 @@ std::optional<StoredBlock> BlockStore::find_block_in_extent(const Extent& extent
   return std::nullopt;
 }
 
-const Record* BlockStore::load_directory(const Extent& extent) {
+std::optional<const Record*> BlockStore::load_directory(const Extent& extent) {
   const std::pair location{extent.file, extent.record_offset};
   if (const auto cached = directories_.find(location); cached != directories_.end()) return &cached->second;
   ++directory_read_count_;
-  std::optional<Record> record = read_directory(files_.make_reader(extent.file), extent.record_offset);
+  bool is_readable = true;
+  const auto read = [&](std::uint64_t offset, std::size_t size_bytes) {
+    std::optional<SharedBytes> bytes = files_.try_read_bytes(extent.file, offset, size_bytes);
+    is_readable = is_readable && bytes;
+    return std::move(bytes).value_or(SharedBytes());
+  };
+  std::optional<Record> record = read_directory(read, extent.record_offset);
+  if (!is_readable) {
+    report_read_error(extent.file, extent.record_offset, {extent.camera, extent.blocks});
+    return std::nullopt;
+  }
   if (!record) return nullptr;
   if (directories_.size() >= kMaxCachedDirectories) directories_.clear();
   return &directories_.emplace(location, std::move(*record)).first->second;
@@ -61,10 +73,29 @@ const Record* BlockStore::load_directory(const Extent& extent) {
 
 std::optional<SharedBytes> BlockStore::read_media(const StoredBlock& block) {
   if (!block.is_committed()) return block.uncommitted_media;
-  SharedBytes media = files_.read_bytes(block.file, block.entry.media_offset, block.entry.media_size);
-  if (is_media_intact(media.view(), block.entry.checksum)) return media;
-  remove_damaged_block(block);
-  return std::nullopt;
+  std::optional<SharedBytes> media =
+      files_.try_read_bytes(block.file, block.entry.media_offset, block.entry.media_size);
+  if (!media) {
+    const BlockKey key = get_key(block.entry.header);
+    const BlockRange blocks{key.number, key.number + 1};
+    const std::optional<Extent> extent = find_first_extent(key.camera, blocks, {}, kNoTimes);
+    if (extent && extent->file == block.file) {
+      report_read_error(block.file, extent->record_offset, {key.camera, extent->blocks});
+    } else {
+      report_read_error(block.file, block.entry.media_offset, {key.camera, blocks});
+    }
+  } else if (!is_media_intact(media->view(), block.entry.checksum)) {
+    remove_damaged_block(block);
+    media.reset();
+  }
+  return media;
+}
+
+void BlockStore::report_read_error(FileNumber file, std::uint64_t offset, CameraRange range) {
+  unreadable_file_ = file;
+  if (!read_errors_[{file, offset}].insert(range.blocks.end).second) return;
+  report_loss(range.camera, range.blocks);
+  if (!files_.has_file(read_errors_.begin()->first.first)) read_errors_.erase(read_errors_.begin());
 }
 
 void BlockStore::remove_damaged_block(const StoredBlock& block) {
@@ -72,7 +103,7 @@ void BlockStore::remove_damaged_block(const StoredBlock& block) {
   const BlockRange damaged{key.number, key.number + 1};
   log_.remove_block(block);
   const std::optional<Extent> extent = find_first_extent(key.camera, damaged, {}, kNoTimes);
-  const Record* record = extent && extent->file == block.file ? load_directory(*extent) : nullptr;
+  const Record* record = extent && extent->file == block.file ? load_directory(*extent).value_or(nullptr) : nullptr;
   if (record != nullptr) {
     std::vector<Extent> intact;
     for (const RecordEntry& entry : record->entries) {
@@ -90,19 +121,22 @@ void BlockStore::report_loss(CameraId camera, BlockRange blocks) {
   lost_ranges_.push_back({camera, blocks});
 }
 
-std::optional<BlockRange> BlockStore::find_first_run(CameraId camera, BlockRange blocks, int& row_budget) {
+std::optional<BlockRange> BlockStore::find_first_run(CameraId camera, BlockRange blocks, int& row_budget,
+                                                     bool skips_read_errors) {
   row_budget -= kLookupCostRows;
   std::optional<BlockRange> logged;
   const SegmentLog::Blocks& log_blocks = log_.get_blocks();
   for (auto position = log_blocks.lower_bound({camera, blocks.begin});
        position != log_blocks.end() && position->first < BlockKey{camera, blocks.end}; ++position) {
     const BlockNumber number = position->first.number;
+    if (skips_read_errors && has_read_error(position->second)) continue;
     if (logged && (logged->end != number || --row_budget <= 0)) break;
     logged = {logged ? logged->begin : number, number + 1};
   }
   std::optional<BlockRange> indexed;
   index_.visit_extents(camera, {blocks.begin, logged ? logged->begin : blocks.end}, [&](const Extent& extent) {
     if (indexed && indexed->end != extent.blocks.begin) return false;
+    if (skips_read_errors && read_errors_.contains({extent.file, extent.record_offset})) return !indexed;
     indexed = {indexed ? indexed->begin : std::max(blocks.begin, extent.blocks.begin),
                std::min(blocks.end, extent.blocks.end)};
     return --row_budget > 0;

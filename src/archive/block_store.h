@@ -1,12 +1,15 @@
 #pragma once
 
+#include <set>
+
 #include "archive/extent_index.h"
 #include "archive/segment_log.h"
 
 namespace ridgeline::archive {
 
 // One node's blocks, whether in the segment log or in chunk files. A block that fails verification is forgotten and
-// reported by take_lost_ranges(). Methods throw like SqliteDatabase's.
+// reported by take_lost_ranges(). One that cannot be read is reported too, but stays, since the error may pass. Methods
+// throw like SqliteDatabase's.
 class BlockStore {
  public:
   BlockStore(DataFiles& files, SegmentLog& log, ExtentIndex& index) : files_(files), log_(log), index_(index) {}
@@ -16,14 +19,22 @@ class BlockStore {
                                               TimeRange skipped = kNoTimes);
   // Looks only in the record of `extent`.
   std::optional<StoredBlock> find_block_in_extent(const Extent& extent, BlockNumber number);
-  // Empty if the media is damaged.
+  // Empty if the media is damaged or unreadable.
   std::optional<SharedBytes> read_media(const StoredBlock& block);
   // Makes the next access read the directory from the disk.
   void evict_directory(const Extent& extent) { directories_.erase({extent.file, extent.record_offset}); }
 
+  // The file that a call has skipped blocks of since the last call, because it is unreadable.
+  std::optional<FileNumber> take_unreadable_file() { return std::exchange(unreadable_file_, std::nullopt); }
+  // Whether a read of this block of the log has ever failed.
+  [[nodiscard]] bool has_read_error(const StoredBlock& block) const {
+    return read_errors_.contains({block.file, block.entry.media_offset});
+  }
+
   // The start of the first run of stored blocks in `blocks`; the run may continue. Reads no data file, and subtracts
-  // the cost of the lookup from `row_budget`.
-  std::optional<BlockRange> find_first_run(CameraId camera, BlockRange blocks, int& row_budget);
+  // the cost of the lookup from `row_budget`. If `skips_read_errors`, omits the blocks that need a copy from a peer.
+  std::optional<BlockRange> find_first_run(CameraId camera, BlockRange blocks, int& row_budget,
+                                           bool skips_read_errors = false);
   // At or after the time at which block `key` was stored. Reads no data file.
   std::optional<StorageTime> estimate_stored_at(BlockKey key);
   // A range that contains every block that overlaps `times`.
@@ -40,15 +51,20 @@ class BlockStore {
   [[nodiscard]] std::uint64_t get_directory_read_count() const { return directory_read_count_; }
 
  private:
-  const Record* load_directory(const Extent& extent);
+  // Null if the directory is damaged, and empty if it is unreadable.
+  std::optional<const Record*> load_directory(const Extent& extent);
   std::optional<Extent> find_first_extent(CameraId camera, BlockRange blocks, TimeRange times, TimeRange skipped);
   void remove_damaged_block(const StoredBlock& block);
+  void report_read_error(FileNumber file, std::uint64_t offset, CameraRange range);
   void report_loss(CameraId camera, BlockRange blocks);
 
   DataFiles& files_;
   SegmentLog& log_;
   ExtentIndex& index_;
   std::map<std::pair<FileNumber, std::uint64_t>, Record> directories_;
+  // The ends of the reported ranges, by the offset of a record in a chunk file, or of a block's media in a segment.
+  std::map<std::pair<FileNumber, std::uint64_t>, std::set<BlockNumber>> read_errors_;
+  std::optional<FileNumber> unreadable_file_;
   std::vector<CameraRange> lost_ranges_;
   std::uint64_t damaged_block_count_ = 0;
   std::uint64_t directory_read_count_ = 0;

@@ -69,7 +69,13 @@ void Compactor::start_file(StorageTime now) {
 }
 
 void Compactor::start_step() {
-  writer_->retry_failed_reads([&](const StoredBlock& block) { return store_.read_media(block); });
+  writer_->retry_failed_reads([&](const StoredBlock& block) {
+    store_.take_unreadable_file();
+    std::optional<SharedBytes> media = store_.read_media(block);
+    // The segment is about to be removed.
+    if (store_.take_unreadable_file()) files_.require_persistent_errors(block.file);
+    return media;
+  });
   const std::size_t step_bytes = std::clamp(std::exchange(budget_bytes_, 0), kMinStepBytes, kMaxStepBytes);
   step_result_ = start_task(run_in_background_, [writer = writer_, step_bytes] { writer->run_step(step_bytes); });
 }

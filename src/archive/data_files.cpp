@@ -16,6 +16,9 @@ constexpr std::array<std::string_view, 3> kSuffixes = {".v1.segment", ".v1.chunk
 constexpr std::size_t kMaxOpenFiles = 64;
 constexpr std::size_t kMaxReadErrorLocations = 4096;
 constexpr int kReadAttemptCount = 3;
+constexpr Duration kReadErrorGracePeriod = 30s;
+// The location of the errors in opening a file.
+constexpr std::uint64_t kInodeOffset = std::numeric_limits<std::uint64_t>::max();
 // Twice a commit of 400 cameras. Smaller commits stay in the page cache, where replays of the last minutes find them
 // without a seek per block. Larger ones show heavy load, under which filling the cache is the bottleneck.
 constexpr std::size_t kMinDirectAppendBytes = 1'500'000;
@@ -33,6 +36,11 @@ std::optional<std::pair<FileNumber, FileKind>> parse_file_name(std::string_view 
 }
 
 }  // namespace
+
+bool is_damage_error(const std::system_error& error) {
+  const int code = error.code().value();
+  return code == EIO || code == EBADMSG || code == EUCLEAN || code == ENODATA;
+}
 
 std::string format_file_name(FileNumber number, FileKind kind) {
   return fmt::format("{:0{}}{}", number, kNumberDigits, kSuffixes.at(static_cast<std::size_t>(kind)));
@@ -123,22 +131,54 @@ void DataFiles::remove_file(FileNumber number) {
   try {
     file_system_.remove_file(format_file_name(number, files_.at(number).kind));
   } catch (const std::system_error& error) {
-    if (error.code() != std::errc::no_such_file_or_directory) throw;
+    if (error.code() != std::errc::no_such_file_or_directory && !is_damage_error(error)) throw;
   }
+  first_error_times_.erase(number);
   set_size(number, 0);
   files_.erase(number);
 }
 
-SharedBytes DataFiles::read_bytes(FileNumber number, std::uint64_t offset, std::size_t size_bytes) {
-  if (!has_file(number)) return {};
-  File& file = open_file(number);
+bool DataFiles::try_access(FileNumber number, std::uint64_t offset, const std::function<void(File&)>& access) {
+  std::pair location{number, kInodeOffset};
+  const auto clear_errors = [&] {
+    if (read_error_counts_.erase(location) > 0) first_error_times_.erase(number);
+  };
   try {
-    return file.read(offset, size_bytes);
-  } catch (const std::system_error&) {
+    File& file = open_file(number);
+    clear_errors();
+    location.second = offset;
+    access(file);
+    clear_errors();
+    return true;
+  } catch (const std::system_error& error) {
+    if (!is_damage_error(error)) throw;
+    first_error_times_.try_emplace(number, now_);
     if (read_error_counts_.size() >= kMaxReadErrorLocations) read_error_counts_.clear();
-    if (++read_error_counts_[{number, offset}] < kReadAttemptCount) throw;
-    return {};
+    int& error_count = read_error_counts_[location];
+    error_count = std::min(error_count + 1, kReadAttemptCount);
+    if (error_count < kReadAttemptCount) throw;
+    return false;
   }
+}
+
+std::optional<SharedBytes> DataFiles::try_read_bytes(FileNumber number, std::uint64_t offset, std::size_t size_bytes) {
+  SharedBytes bytes;
+  if (has_file(number) && !try_access(number, offset, [&](File& file) { bytes = file.read(offset, size_bytes); })) {
+    return std::nullopt;
+  }
+  return bytes;
+}
+
+void DataFiles::require_persistent_errors(FileNumber number) const {
+  const auto first = first_error_times_.find(number);
+  if (first == first_error_times_.end() || now_ >= first->second + kReadErrorGracePeriod) return;
+  throw std::system_error(EIO, std::generic_category(), "read " + format_file_name(number, files_.at(number).kind));
+}
+
+SharedBytes DataFiles::read_bytes(FileNumber number, std::uint64_t offset, std::size_t size_bytes) {
+  std::optional<SharedBytes> bytes = try_read_bytes(number, offset, size_bytes);
+  if (!bytes) require_persistent_errors(number);
+  return std::move(bytes).value_or(SharedBytes());
 }
 
 ReadFunction DataFiles::make_reader(FileNumber number) {
@@ -147,7 +187,9 @@ ReadFunction DataFiles::make_reader(FileNumber number) {
 }
 
 RecordScanner DataFiles::make_scanner(FileNumber number) {
-  const std::uint64_t size_bytes = open_file(number).get_size();
+  std::uint64_t size_bytes = 0;
+  if (!try_access(number, kInodeOffset, [&](File& file) { size_bytes = file.get_size(); }))
+    require_persistent_errors(number);
   if (get_size(number) == 0) set_size(number, size_bytes);
   return {make_reader(number), size_bytes};
 }

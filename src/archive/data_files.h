@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <system_error>
 
 #include "archive/record.h"
 #include "core/file_system.h"
@@ -23,6 +24,9 @@ enum class FileKind : std::uint8_t {
 
 std::string format_file_name(FileNumber number, FileKind kind);
 
+// Whether `error` reports a bad sector, checksum or inode, and not a lack of resources or permissions.
+bool is_damage_error(const std::system_error& error);
+
 // The archive's files by number: their names, sizes and open handles. Methods throw std::system_error on I/O errors.
 class DataFiles {
  public:
@@ -31,6 +35,7 @@ class DataFiles {
   // Lists the directory, forgetting all sizes. Throws ConfigError if it has data files of another format version.
   void load_directory();
 
+  void set_time(MonotonicTime now) { now_ = now; }
   FileSystem& get_file_system() { return file_system_; }
   // In ascending order.
   [[nodiscard]] std::vector<FileNumber> list_files(FileKind kind) const;
@@ -57,10 +62,15 @@ class DataFiles {
   void publish_file(FileNumber number);
   // Renames a chunk file, so that an index from before does not list it. Returns the new number.
   FileNumber renumber_file(FileNumber number, StorageTime now);
-  // Does nothing if the file does not exist.
+  // Does nothing if the file does not exist. Only forgets a file that is too damaged to be removed.
   void remove_file(FileNumber number);
 
-  // Throws on the first two errors at one location. After that the bytes count as lost, and the result is empty.
+  // Throws on the first two errors at one location, and is empty after further ones.
+  std::optional<SharedBytes> try_read_bytes(FileNumber number, std::uint64_t offset, std::size_t size_bytes);
+  // Call before giving up bytes for which try_read_bytes() was empty. Throws until the file's errors have lasted 30 s,
+  // since they may be those of a bus reset.
+  void require_persistent_errors(FileNumber number) const;
+  // Like try_read_bytes() with require_persistent_errors(). The result has no bytes if they are lost.
   SharedBytes read_bytes(FileNumber number, std::uint64_t offset, std::size_t size_bytes);
   ReadFunction make_reader(FileNumber number);
   // Also measures the file, if its size is unknown.
@@ -75,11 +85,16 @@ class DataFiles {
 
   FileNumber allocate_number(StorageTime now);
   File& open_file(FileNumber number);
+  // Returns false where try_read_bytes() is empty.
+  bool try_access(FileNumber number, std::uint64_t offset, const std::function<void(File&)>& access);
 
   FileSystem& file_system_;
   std::map<FileNumber, DataFile> files_;
   std::map<FileNumber, std::unique_ptr<File>> open_files_;
   std::map<std::pair<FileNumber, std::uint64_t>, int> read_error_counts_;
+  // Of the files with errors at a location that has not been read since.
+  std::map<FileNumber, MonotonicTime> first_error_times_;
+  MonotonicTime now_;
   FileNumber last_number_ = 0;
   std::uint64_t used_bytes_ = 0;
 };

@@ -204,12 +204,6 @@ std::optional<ChunkFile> ExtentIndex::find_oldest_file() {
   return find_row(database_, "SELECT * FROM files WHERE is_held = 0 ORDER BY newest_stored_at, number", {}, parse_file);
 }
 
-std::optional<FileNumber> ExtentIndex::find_next_file_cyclically(FileNumber number) {
-  constexpr const char* kSql = "SELECT number FROM files WHERE number > ? ORDER BY number";
-  const std::optional<FileNumber> next = find_row(database_, kSql, {number}, parse_integer);
-  return next ? next : find_row(database_, kSql, {0}, parse_integer);
-}
-
 std::optional<Extent> ExtentIndex::find_extent_in_file(FileNumber number, BlockKey key) {
   return find_row(database_,
                   "SELECT * FROM extents INDEXED BY extents_by_file WHERE file = ? AND (camera, end_block) > (?, ?) "

@@ -58,8 +58,6 @@ class ExtentIndex {
   std::optional<ChunkFile> find_oldest_file();
   // Of the file that holds block `key`.
   std::optional<StorageTime> find_newest_stored_at(BlockKey key);
-  // The first file with a number above `number`, or else the first of all.
-  std::optional<FileNumber> find_next_file_cyclically(FileNumber number);
   // The file's first extent, in key order, with a block at or after `key`.
   std::optional<Extent> find_extent_in_file(FileNumber number, BlockKey key);
 

@@ -48,19 +48,24 @@ MonotonicTime FetchServer::serve_peer(MonotonicTime now, NodeId peer, std::size_
 
 std::size_t FetchServer::send_next_block(MonotonicTime now, NodeId peer, FetchRequest& request) {
   BlockStore& store = storage_.get_store();
+  store.take_unreadable_file();
   const std::optional<StoredBlock> block = store.find_first_block(request.camera, request.ranges.back());
+  std::optional<SharedBytes> media = block ? store.read_media(*block) : std::nullopt;
+  const std::optional<FileNumber> unreadable_file = store.take_unreadable_file();
+  // A peer would count as reconciled without the omitted blocks.
+  if (unreadable_file && peer.role == Role::kArchive) storage_.get_files().require_persistent_errors(*unreadable_file);
   if (!block) {
     request.ranges.pop_back();
     return 0;
   }
   const RecordEntry& entry = block->entry;
   // After damage the range is not advanced: a chunk file may hold another copy.
-  if (std::optional<SharedBytes> media = store.read_media(*block)) {
+  if (media || unreadable_file) request.ranges.back().begin = entry.get_number() + 1;
+  if (media) {
     const Duration age = std::max(storage_.get_time(now) - entry.stored_at, Duration::zero());
     network_.send(
         peer, encode_message(FetchedBlock{request.exchange, {entry.header, std::move(*media)}, entry.checksum, age}));
     sent_bytes_ += entry.media_size;
-    request.ranges.back().begin = entry.get_number() + 1;
   }
   return entry.media_size;
 }

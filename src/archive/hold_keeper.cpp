@@ -39,7 +39,13 @@ HoldKeeper::Progress HoldKeeper::release_file(const ChunkFile& file, bool is_dis
   for (int step = 0; !job_.ranges.empty(); ++step) {
     if (!log_.has_spare_capacity()) return Progress::kWait;
     if (step == kBlocksPerStep) return Progress::kContinue;
+    store_.take_unreadable_file();
     copy_next_block();
+    if (store_.take_unreadable_file()) {
+      job_.file = 0;
+      keep_file(file);
+      return Progress::kKept;
+    }
   }
   // A commit covers all blocks added before it.
   const auto last = job_.last_copied_key ? log_.get_blocks().find(*job_.last_copied_key) : log_.get_blocks().end();
@@ -72,25 +78,34 @@ void HoldKeeper::copy_next_block() {
 
 std::uint64_t HoldKeeper::shrink_file(const ChunkFile& file, StorageTime now,
                                       std::optional<std::uint64_t> capacity_bytes) {
-  const std::unique_ptr<File> handle = files_.open_unshared_file(file.number);
-  const std::uint64_t end_offset = handle->get_size();
-  // A hole beyond the end only tests for support.
-  if (!handle->punch_hole(end_offset, 1)) {
-    has_skipped_files_ = true;
-    keep_file(file);
-    return 0;
-  }
+  std::unique_ptr<File> handle;
+  std::uint64_t end_offset = 0;
   std::vector<Extent> extents = index_.list_file_extents(file.number);
   // The end of each held record, by its offset.
   std::map<std::uint64_t, std::uint64_t> records;
   ChunkFile kept{.newest_stored_at = file.newest_stored_at};
-  for (const Extent& extent : extents) {
-    if (!is_held(extent) || records.contains(extent.record_offset)) continue;
-    // Without its directory, the record is lost.
-    const std::optional<Record> record = read_directory(files_.make_reader(file.number), extent.record_offset);
-    const std::uint64_t record_end = record ? record->entries.back().get_media_end() : extent.record_offset;
-    records[extent.record_offset] = record_end;
-    kept.size_bytes += record_end - extent.record_offset;
+  bool can_shrink = false;
+  try {
+    handle = files_.open_unshared_file(file.number);
+    end_offset = handle->get_size();
+    for (const Extent& extent : extents) {
+      if (!is_held(extent) || records.contains(extent.record_offset)) continue;
+      // With a damaged directory, the record is lost.
+      const std::optional<Record> record =
+          read_directory(std::bind_front(&File::read, handle.get()), extent.record_offset);
+      const std::uint64_t record_end = record ? record->entries.back().get_media_end() : extent.record_offset;
+      records[extent.record_offset] = record_end;
+      kept.size_bytes += record_end - extent.record_offset;
+    }
+    // A hole beyond the end only tests for support.
+    can_shrink = handle->punch_hole(end_offset, 1);
+  } catch (const std::system_error& error) {
+    if (!is_damage_error(error)) throw;
+  }
+  if (!can_shrink) {
+    has_skipped_files_ = true;
+    keep_file(file);
+    return 0;
   }
   std::erase_if(extents, [&](const Extent& extent) { return !records.contains(extent.record_offset); });
 

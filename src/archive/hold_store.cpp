@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include "archive/record.h"
+#include "archive/data_files.h"
 #include "wire/message_codec.h"
 
 namespace ridgeline::archive {
@@ -25,8 +25,7 @@ SharedBytes read_hold_file(FileSystem& file_system) {
       const std::unique_ptr<File> file = file_system.open_file(std::string(kHoldFileName));
       return file->read(0, file->get_size());
     } catch (const std::system_error& error) {
-      // These three are how file systems report bad sectors, checksums and metadata.
-      if (const int code = error.code().value(); code != EIO && code != EBADMSG && code != EUCLEAN) throw;
+      if (!is_damage_error(error)) throw;
     }
   }
   return {};

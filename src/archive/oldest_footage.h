@@ -15,20 +15,29 @@ class OldestFootage {
       if (!file) time_.reset();
       return false;
     }
-    if (file->number != file_number_) {
-      scanner_ = files_.make_scanner(file->number);
-      file_number_ = file->number;
-      time_ = file->newest_stored_at;
+    try {
+      return scan_next_record(*file);
+    } catch (const std::system_error&) {
+      // The estimate suffices. Reads and the scrub report the error.
+      scanner_.reset();
+      return false;
     }
-    if (scanner_->is_finished()) return false;
-    const Record record = scanner_->scan_next().value_or(Record{});
-    for (const RecordEntry& entry : record.entries) time_ = std::min(time_.value_or(entry.stored_at), entry.stored_at);
-    return true;
   }
 
   [[nodiscard]] std::optional<StorageTime> get_time() const { return time_; }
 
  private:
+  bool scan_next_record(const ChunkFile& file) {
+    if (std::exchange(file_number_, file.number) != file.number) {
+      time_ = file.newest_stored_at;
+      scanner_ = files_.make_scanner(file.number);
+    }
+    if (!scanner_ || scanner_->is_finished()) return false;
+    const Record record = scanner_->scan_next().value_or(Record{});
+    for (const RecordEntry& entry : record.entries) time_ = std::min(time_.value_or(entry.stored_at), entry.stored_at);
+    return true;
+  }
+
   DataFiles& files_;
   FileNumber file_number_ = 0;
   std::optional<RecordScanner> scanner_;

@@ -20,7 +20,8 @@ constexpr double kAverageWeight = 0.05;
 
 BlockRange take_missing_blocks(Storage& storage, Repair& repair, int& row_budget) {
   BlockRange& blocks = repair.blocks;
-  const std::optional<BlockRange> stored = storage.get_store().find_first_run(repair.camera, blocks, row_budget);
+  const std::optional<BlockRange> stored =
+      storage.get_store().find_first_run(repair.camera, blocks, row_budget, /*skips_read_errors=*/true);
   BlockNumber present_end = 0;
   if (stored && stored->begin == blocks.begin) {
     present_end = stored->end;
@@ -62,7 +63,9 @@ bool RepairFetcher::handle_block(MonotonicTime now, ArchiveId source, const Fetc
   const StorageTime stored_at = storage_.get_time(now) - fetched.age;
   queue_.record_age(key, stored_at);
   // A copy that a gateway delivered meanwhile may already be acked, so it stays.
-  if (storage_.get_log().get_blocks().contains(key)) return true;
+  const auto logged = storage_.get_log().get_blocks().find(key);
+  if (logged != storage_.get_log().get_blocks().end() && !storage_.get_store().has_read_error(logged->second))
+    return true;
   storage_.get_log().add_block({header, static_cast<std::uint32_t>(media.size()), fetched.checksum, stored_at}, media);
   ++repaired_block_count_;
   return true;

@@ -23,6 +23,7 @@ std::size_t get_queued_size(const Block& block) {
 void Replicator::add_block(MonotonicTime now, const Block& block) {
   const BlockKey key = get_key(block.header);
   if (links_.get_archive_count() == 0 || positions_.contains(key)) return;
+  if (key.camera <= kMaxNodeIndex) cameras_.insert(key.camera);
   if (key.number == kEndBlockNumber || key.camera > kMaxNodeIndex || block.media.size() > kMaxBlockBytes ||
       !free_queue_space(get_queued_size(block))) {
     ++dropped_count_;
@@ -197,6 +198,11 @@ MonotonicTime Replicator::poll(MonotonicTime now) {
 void Replicator::visit_metrics(const MetricVisitor& visitor) const {
   visitor("archive_blocks_saved_total", static_cast<double>(saved_count_));
   visitor("archive_blocks_dropped_total", static_cast<double>(dropped_count_));
+  const auto lacks_quorum = [&](CameraId camera) {
+    return std::ranges::count_if(links_.get_placement().list_replicas(camera),
+                                 [&](ArchiveId node) { return can_send({node}); }) < get_quorum_size();
+  };
+  visitor("archive_cameras_without_quorum", static_cast<double>(std::ranges::count_if(cameras_, lacks_quorum)));
   visitor("archive_queue_bytes", static_cast<double>(queue_bytes_));
 }
 

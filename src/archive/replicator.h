@@ -70,6 +70,8 @@ class Replicator {
   Queue queue_;
   std::map<BlockKey, Queue::iterator> positions_;
   std::map<ArchiveId, Channel> channels_;
+  // Those that have sent a block since boot.
+  std::set<CameraId> cameras_;
   // As of the last poll(), the old blocks whose nodes are down, newest first. Only these are dropped for new ones.
   std::vector<Queue::key_type> stalled_entries_;
   std::uint64_t added_count_ = 0;

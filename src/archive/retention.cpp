@@ -72,7 +72,7 @@ StorageTime Retention::check_free_space(StorageTime now) {
   next_space_check_time_ = now + kSpaceCheckInterval;
   if (has_recent_disk_full_error(now)) return next_space_check_time_;
   const std::uint64_t certain_capacity =
-      subtract_saturating(measure_disk_capacity(), kCapacityToleranceSegments * limits_.segment_bytes);
+      subtract_saturating(measure_disk_capacity(), kCapacityToleranceSegments * log_.get_target_bytes());
   const std::optional<std::uint64_t> former_capacity = index_.find_early_expiry_capacity();
   if (former_capacity && limit_to_quota(certain_capacity) > *former_capacity) {
     index_.withdraw_early_expiry();
@@ -102,7 +102,7 @@ bool Retention::is_over_size_limit(bool needs_headroom) {
   const std::uint64_t used_bytes = files_.get_used_bytes();
   if (disk_full_target_bytes_ && used_bytes > *disk_full_target_bytes_) return true;
   disk_full_target_bytes_.reset();
-  const std::uint64_t headroom_bytes = needs_headroom ? std::min(limits_.segment_bytes, kMaxHeadroomBytes) : 0;
+  const std::uint64_t headroom_bytes = needs_headroom ? std::min(log_.get_target_bytes(), kMaxHeadroomBytes) : 0;
   // Holds displace other footage from half of the quota at most.
   const std::uint64_t exempt_bytes = subtract_saturating(hold_keeper_.get_held_bytes(), limits_.quota_bytes / 2);
   return limits_.quota_bytes != 0 && used_bytes - exempt_bytes + headroom_bytes > limits_.quota_bytes;
@@ -114,17 +114,17 @@ void Retention::handle_disk_full(StorageTime now) {
   const std::uint64_t capacity_bytes = measure_disk_capacity();
   if (now - first_disk_full_time_ >= kDiskFullGracePeriod) full_disk_capacity_ = capacity_bytes;
   // A disk that is too small fills again and again at the same capacity. Waiting each time would stop the recording.
-  const std::uint64_t tolerance_bytes = kCapacityToleranceSegments * limits_.segment_bytes;
+  const std::uint64_t tolerance_bytes = kCapacityToleranceSegments * log_.get_target_bytes();
   if (!full_disk_capacity_ || capacity_bytes + tolerance_bytes < *full_disk_capacity_ ||
       capacity_bytes > *full_disk_capacity_ + tolerance_bytes) {
     return;
   }
   const std::uint64_t used_bytes = files_.get_used_bytes();
   peak_bytes_ = std::max(peak_bytes_, used_bytes);
-  // The last commit can double a segment's size, and compaction needs room for a copy of that beside a retried commit.
-  const std::uint64_t max_deleted_bytes = std::max(peak_bytes_ / 10, 4 * limits_.segment_bytes);
-  disk_full_target_bytes_ = std::max(subtract_saturating(used_bytes, 2 * limits_.segment_bytes),
-                                     subtract_saturating(peak_bytes_, max_deleted_bytes));
+  const std::uint64_t needed_bytes = log_.get_needed_free_bytes();
+  const std::uint64_t max_deleted_bytes = std::max(peak_bytes_ / 10, 2 * needed_bytes);
+  disk_full_target_bytes_ =
+      std::max(subtract_saturating(used_bytes, needed_bytes), subtract_saturating(peak_bytes_, max_deleted_bytes));
 }
 
 }  // namespace ridgeline::archive

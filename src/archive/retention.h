@@ -8,20 +8,21 @@ struct RetentionLimits {
   Duration max_age{};
   // 0 = no quota.
   std::uint64_t quota_bytes = 0;
-  std::uint64_t segment_bytes = 0;
 };
 
 // Deletes chunk files, oldest first, by age, by quota, or because the disk is full.
 class Retention {
  public:
-  Retention(DataFiles& files, ExtentIndex& index, HoldKeeper& hold_keeper, RetentionLimits limits)
-      : files_(files), index_(index), hold_keeper_(hold_keeper), limits_(limits) {}
+  Retention(DataFiles& files, const SegmentLog& log, ExtentIndex& index, HoldKeeper& hold_keeper,
+            RetentionLimits limits)
+      : files_(files), log_(log), index_(index), hold_keeper_(hold_keeper), limits_(limits) {}
 
   // Deletes at most one file. Returns when to call again if nothing is written meanwhile. `unfinished_file` is the
   // output of the running compaction.
   StorageTime poll(StorageTime now, const std::optional<ChunkFile>& unfinished_file);
-  // Frees room for two segments. The cause may be transient or another program, so deletion starts only once the errors
-  // have persisted at this capacity, and stops a tenth or four segments below the peak size, whichever is more.
+  // Frees the room that the log needs. The cause may be transient or another program, so deletion starts only once the
+  // errors have persisted at this capacity, and stops a tenth or twice that room below the peak size, whichever is
+  // more.
   void handle_disk_full(StorageTime now);
 
   // Whether footage that was deleted for lack of space would fit again. True once per occurrence.
@@ -45,6 +46,7 @@ class Retention {
   StorageTime delete_file(StorageTime now, const ChunkFile& file, bool is_early);
 
   DataFiles& files_;
+  const SegmentLog& log_;
   ExtentIndex& index_;
   HoldKeeper& hold_keeper_;
   RetentionLimits limits_;

@@ -9,6 +9,11 @@ namespace {
 constexpr std::size_t kMaxSegmentBlocks = 200'000;
 constexpr std::uint64_t kMaxBacklogSegments = 3;
 constexpr std::uint64_t kLargeCommitBytes = std::uint64_t{16} << 20;
+// Four such segments are a tenth of the archive.
+constexpr std::uint64_t kMinSegmentsPerArchive = 40;
+// These two keep a new archive from sealing segments faster than they can be compacted.
+constexpr std::uint64_t kMinTargetBytes = std::uint64_t{1} << 20;
+constexpr Duration kMinTargetAge = 3s;
 
 }  // namespace
 
@@ -18,6 +23,7 @@ SegmentLog::SegmentLog(DataFiles& files, SegmentLimits limits)
       recovered_segments_(files.list_files(FileKind::kSegment)),
       recovered_time_(files.get_last_creation_time()) {
   for (const FileNumber number : recovered_segments_) recover_segment(number);
+  measure_free_space();
 }
 
 void SegmentLog::recover_segment(FileNumber number) {
@@ -76,7 +82,10 @@ std::vector<BlockKey> SegmentLog::commit_blocks(StorageTime now) {
 
   for (const RecordEntry& entry : written) blocks_.at(get_key(entry.header)) = {entry, *active_segment_};
   active_block_count_ += written.size();
-  if (files_.get_size(*active_segment_) >= limits_.size_bytes || active_block_count_ >= kMaxSegmentBlocks) {
+  measure_free_space();
+  const bool is_young = now < get_creation_time(*active_segment_) + kMinTargetAge;
+  if (files_.get_size(*active_segment_) >= (is_young ? get_backlog_unit_bytes() : get_target_bytes()) ||
+      active_block_count_ >= kMaxSegmentBlocks) {
     seal_active_segment();
   }
   uncommitted_bytes_ = 0;
@@ -104,17 +113,32 @@ void SegmentLog::seal_active_segment() {
 void SegmentLog::remove_oldest_sealed_segment() {
   files_.remove_file(sealed_segments_.front());
   sealed_segments_.pop_front();
+  measure_free_space();
+}
+
+std::uint64_t SegmentLog::get_target_bytes() const {
+  return std::min(limits_.size_bytes, std::max(kMinTargetBytes, files_.get_used_bytes() / kMinSegmentsPerArchive));
+}
+
+std::uint64_t SegmentLog::get_backlog_unit_bytes() const {
+  return std::clamp(free_bytes_ / (2 * (kMaxBacklogSegments + 1)), get_target_bytes(), limits_.size_bytes);
+}
+
+std::uint64_t SegmentLog::get_needed_free_bytes() const {
+  std::uint64_t largest_bytes = 0;
+  for (const FileNumber number : sealed_segments_) largest_bytes = std::max(largest_bytes, files_.get_size(number));
+  return std::max(2 * get_target_bytes(), largest_bytes + uncommitted_bytes_);
 }
 
 bool SegmentLog::is_backlog_full() const {
   std::uint64_t size_bytes = 0;
   for (const FileNumber number : sealed_segments_) size_bytes += files_.get_size(number);
-  return size_bytes >= kMaxBacklogSegments * limits_.size_bytes ||
+  return size_bytes >= kMaxBacklogSegments * get_backlog_unit_bytes() ||
          blocks_.size() >= (kMaxBacklogSegments + 1) * kMaxSegmentBlocks;
 }
 
 bool SegmentLog::is_commit_large() const {
-  return uncommitted_bytes_ >= std::min(kLargeCommitBytes, limits_.size_bytes / 2);
+  return uncommitted_bytes_ >= std::min(kLargeCommitBytes, get_backlog_unit_bytes() / 2);
 }
 
 bool SegmentLog::has_spare_capacity() const {

@@ -15,7 +15,7 @@ struct StoredBlock {
   [[nodiscard]] bool is_committed() const { return file != 0; }
 };
 
-// A segment is sealed when it reaches either limit.
+// A segment is sealed when it reaches either limit, or earlier in a small archive.
 struct SegmentLimits {
   std::uint64_t size_bytes = 0;
   Duration age{};
@@ -42,6 +42,15 @@ class SegmentLog {
   // Requires that all its blocks have been removed.
   void remove_oldest_sealed_segment();
 
+  // Call when the disk's free space may have changed by more than the log knows.
+  void measure_free_space() { free_bytes_ = files_.get_free_bytes(); }
+
+  // The size at which segments are sealed now. A full disk frees room for a few, which must not be much of the archive.
+  [[nodiscard]] std::uint64_t get_target_bytes() const;
+  // Bounds one commit, and a third of the backlog. It shrinks with the free space, which both must fit in.
+  [[nodiscard]] std::uint64_t get_backlog_unit_bytes() const;
+  // The free space with which the next commit and each segment's compaction can succeed.
+  [[nodiscard]] std::uint64_t get_needed_free_bytes() const;
   [[nodiscard]] const SegmentLimits& get_limits() const { return limits_; }
   [[nodiscard]] const Blocks& get_blocks() const { return blocks_; }
   [[nodiscard]] const std::deque<FileNumber>& get_sealed_segments() const { return sealed_segments_; }
@@ -75,6 +84,7 @@ class SegmentLog {
   std::deque<FileNumber> sealed_segments_;
   std::vector<FileNumber> recovered_segments_;
   StorageTime recovered_time_;
+  std::uint64_t free_bytes_ = 0;
 };
 
 }  // namespace ridgeline::archive

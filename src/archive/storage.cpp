@@ -16,7 +16,8 @@ Duration get_max_age_spread(const ArchiveConfig& config) { return config.retenti
 
 Storage::Storage(MonotonicTime now, DataFiles& files, const ArchiveConfig& config, bool is_index_discarded,
                  const NodeContext& context)
-    : holds_(files.get_file_system()),
+    : files_(files),
+      holds_(files.get_file_system()),
       index_(config.index_path, is_index_discarded),
       rebuilder_(files, index_),
       log_(files, {get_segment_bytes(config), std::min<Duration>(1h, get_max_age_spread(config) / 2)}),
@@ -24,10 +25,9 @@ Storage::Storage(MonotonicTime now, DataFiles& files, const ArchiveConfig& confi
       store_(files, log_, index_),
       compactor_(files, log_, index_, store_, get_max_age_spread(config), context.run_in_background),
       hold_keeper_(files, log_, index_, store_, holds_),
-      retention_(files, index_, hold_keeper_, {config.retention, config.quota_bytes, get_segment_bytes(config)}),
+      retention_(files, log_, index_, hold_keeper_, {config.retention, config.quota_bytes}),
       oldest_footage_(files),
-      scrubber_(files, index_, store_, config.scrub_period, get_time(now),
-                static_cast<std::uint64_t>(context.boot_id)) {}
+      scrubber_(files, index_, store_, config.scrub_period, get_time(now)) {}
 
 std::vector<BlockKey> Storage::commit_blocks(MonotonicTime now) {
   const std::size_t size_bytes = log_.get_uncommitted_bytes();

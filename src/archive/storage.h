@@ -20,9 +20,13 @@ class Storage {
   std::vector<BlockKey> commit_blocks(MonotonicTime now);
   // Does one bounded step each of retention, index rebuild, compaction and scrub. Returns when to call again.
   MonotonicTime run_maintenance(MonotonicTime now, bool defers_scrub = false);
-  void handle_disk_full(MonotonicTime now) { retention_.handle_disk_full(get_time(now)); }
+  void handle_disk_full(MonotonicTime now) {
+    log_.measure_free_space();
+    retention_.handle_disk_full(get_time(now));
+  }
 
   [[nodiscard]] StorageTime get_time(MonotonicTime now) const { return StorageTime{now - clock_origin_}; }
+  DataFiles& get_files() { return files_; }
   SegmentLog& get_log() { return log_; }
   [[nodiscard]] const SegmentLog& get_log() const { return log_; }
   ExtentIndex& get_index() { return index_; }
@@ -37,6 +41,7 @@ class Storage {
   void visit_metrics(const MetricVisitor& visitor) const;
 
  private:
+  DataFiles& files_;
   HoldStore holds_;
   ExtentIndex index_;
   IndexRebuilder rebuilder_;

@@ -16,11 +16,15 @@ class FailingFileSystem final : public FileSystem {
   FailingFileSystem(SimulatedFileSystem& inner, DiskLimits& limits) : inner_(inner), limits_(limits) {}
 
   std::unique_ptr<File> open_file(const std::string& name) override {
-    return std::make_unique<FailingFile>(inner_.open_file(name), *this, name == limits_.unreadable_file_name);
+    check_inode(name);
+    return std::make_unique<FailingFile>(inner_.open_file(name), *this, name);
   }
   std::vector<std::string> list_files() override { return inner_.list_files(); }
   void rename_file(const std::string& from, const std::string& to) override { inner_.rename_file(from, to); }
-  void remove_file(const std::string& name) override { inner_.remove_file(name); }
+  void remove_file(const std::string& name) override {
+    check_inode(name);
+    inner_.remove_file(name);
+  }
   void sync_directory() override { inner_.sync_directory(); }
   std::uint64_t get_free_bytes() override {
     if (!limits_.capacity_bytes) return inner_.get_free_bytes();
@@ -28,9 +32,13 @@ class FailingFileSystem final : public FileSystem {
   }
 
  private:
+  void check_inode(const std::string& name) const {
+    if (name == limits_.damaged_inode_name) throw std::system_error(EUCLEAN, std::generic_category(), name);
+  }
+
   struct FailingFile final : File {
-    FailingFile(std::unique_ptr<File> file, FailingFileSystem& file_system, bool has_bad_sector)
-        : inner(std::move(file)), owner(file_system), is_unreadable(has_bad_sector) {}
+    FailingFile(std::unique_ptr<File> file, FailingFileSystem& file_system, std::string file_name)
+        : inner(std::move(file)), owner(file_system), name(std::move(file_name)) {}
     void append(std::span<const SharedBytes> pieces) override {
       if (!owner.limits_.capacity_bytes) return inner->append(pieces);
       for (const SharedBytes& piece : pieces) {
@@ -50,6 +58,7 @@ class FailingFileSystem final : public FileSystem {
       inner->write_at(offset, pieces);
     }
     SharedBytes read(std::uint64_t offset, std::size_t size_bytes) override {
+      const bool is_unreadable = name == owner.limits_.unreadable_file_name;
       if (owner.limits_.failing_read_count == 0 && !is_unreadable) return inner->read(offset, size_bytes);
       if (!is_unreadable) --owner.limits_.failing_read_count;
       throw std::system_error(std::make_error_code(std::errc::io_error), "read");
@@ -62,7 +71,7 @@ class FailingFileSystem final : public FileSystem {
 
     std::unique_ptr<File> inner;
     FailingFileSystem& owner;
-    bool is_unreadable;
+    std::string name;
   };
 
   SimulatedFileSystem& inner_;

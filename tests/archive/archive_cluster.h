@@ -39,6 +39,8 @@ struct DiskLimits {
   int failing_read_count = 0;
   std::optional<std::uint64_t> capacity_bytes;
   std::string unreadable_file_name;
+  // This file can be neither opened nor removed.
+  std::string damaged_inode_name;
 };
 
 struct ReadResult {
@@ -84,6 +86,7 @@ class ArchiveCluster final : private Observer, private ArchiveClient::Listener {
   void set_unreadable_file(std::uint32_t node, std::string_view name) {
     archives_[node]->limits.unreadable_file_name = name;
   }
+  void damage_inode(std::uint32_t node, std::string_view name) { archives_[node]->limits.damaged_inode_name = name; }
   void set_disk_capacity(std::uint32_t node, std::optional<std::uint64_t> size_bytes) {
     archives_[node]->limits.capacity_bytes = size_bytes;
   }

@@ -140,6 +140,22 @@ TEST_F(ArchiveFullDisk, BriefOneDeletesNothingAfterALongOne) {
   EXPECT_EQ(cluster.get_metric(0, "archive_bytes_expired_total"), expired_bytes);
 }
 
+TEST(ArchiveSmallDisk, DeletesATenthAtMostAndKeepsRecordingWithTheDefaultSegmentSize) {
+  constexpr std::uint64_t kCapacityBytes = 100'000'000;
+  ArchiveCluster cluster({.archive_count = 1});
+  cluster.set_disk_capacity(0, kCapacityBytes);
+  const SharedBytes media(Bytes(100'000));
+  std::uint64_t min_bytes = kCapacityBytes;
+  for (std::uint32_t sequence = 0; sequence < 3000; ++sequence) {
+    cluster.get_client().store_block(cluster.get_time(), {make_block(0, sequence).header, media});
+    cluster.run_for(100ms);
+    if (sequence > 1000) min_bytes = std::min(min_bytes, cluster.get_disk(0).get_used_bytes());
+  }
+  EXPECT_EQ(cluster.saved_counts.size(), 3000);
+  // Compaction also needs room for one segment, and files go whole.
+  EXPECT_GT(min_bytes, kCapacityBytes * 85 / 100);
+}
+
 TEST(ArchiveRefill, ResumesWhenAFullDiskHasRoomAgain) {
   for (const bool is_restarted : {false, true}) {
     const TemporaryDirectory directory;

@@ -204,6 +204,22 @@ TEST(ArchivePlacement, CompleteReadsHaveEverySavedBlockInAnyOrderOfRestarts) {
   }
 }
 
+TEST(ArchivePlacement, GatewayCountsTheCamerasWithoutAQuorum) {
+  ArchiveCluster cluster({.archive_count = 6, .placement = {.retiring_nodes = {5}}});
+  const Placement placement(6, {.retiring_nodes = {5}});
+  store_all_cameras(cluster, 0, 1);
+  int expected_count = 0;
+  for (CameraId camera = 0; camera < kCameraCount; ++camera) {
+    if (placement.is_replica(0, camera) && placement.is_replica(1, camera)) ++expected_count;
+  }
+  for (const std::uint32_t node : {5, 0, 1}) {
+    cluster.stop_node(node);
+    cluster.run_for(1s);
+    EXPECT_EQ(cluster.get_client_metric("archive_cameras_without_quorum"), node == 1 ? expected_count : 0);
+  }
+  EXPECT_GT(expected_count, 0);
+}
+
 TEST(ArchivePlacement, IdleTrafficDoesNotGrowWithTheInstallation) {
   const auto count_heartbeats = [](std::uint32_t archive_count) {
     ArchiveCluster cluster({.archive_count = archive_count});

@@ -94,6 +94,7 @@ tests:
       - {series: 'ridgeline_archive_up{instance="a", node="archive:0", site_id="A1"}', values: 1 1 0x40}
       - {series: 'ridgeline_archive_up{instance="a", node="archive:1", site_id="A2"}', values: 1x42}
       - {series: 'ridgeline_archive_writable{instance="a", node="archive:1", site_id="A2"}', values: 1 1 1 1 0x38}
+      - {series: 'ridgeline_gateway_archive_cameras_without_quorum{instance="a"}', values: 0 0 0 0 40x38}
       - {series: 'ridgeline_archive_reconciled{instance="a", node="archive:1", site_id="A2"}', values: 1 1 0x40}
     alert_rule_test:
       - eval_time: 1m
@@ -122,7 +123,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, instance: a}
             exp_annotations:
-              summary: "Gateway a cannot write to 2 archive nodes, so video is not saved."
+              summary: "Gateway a can write to too few archive nodes, so it saves no video of 40 cameras."
       - eval_time: 31m
         alertname: RidgelineArchiveNotReconciled
         exp_alerts: []
