@@ -48,6 +48,7 @@ TEST_P(ArchiveTransientReadError, LosesNothingDuringCompaction) {
   cluster.set_unreadable_file(0, "");
   cluster.run_for(1s);
   expect_all_blocks(cluster);
+  EXPECT_EQ(cluster.read_blocks({.camera = 1}).sequences, make_sequences(0, 50));
 }
 
 TEST_P(ArchiveTransientReadError, LosesNothingDuringABoot) {
