@@ -6,12 +6,19 @@ import "./styles/camera.css";
 import "./styles/map.css";
 import "./styles/phone.css";
 import { render } from "preact";
+import { RELAY_HASH, serveLogoutRelay } from "./app/logout";
 import { startNavigation } from "./app/navigation";
-import { restoreSession } from "./app/session";
+import { acceptRelayedLogout, requestGateways, restoreSession, watchLogouts } from "./app/session";
 import { App } from "./views/app";
 
-// A restarted demo prints the same address with a new token, which does not reload the page.
-addEventListener("hashchange", () => location.hash.startsWith("#token=") && void restoreSession());
-void restoreSession();
-startNavigation();
-render(<App />, document.body);
+if (location.hash === RELAY_HASH && opener) {
+  render(<p class="empty">Logging out…</p>, document.body);
+  void requestGateways().then((gateways) => serveLogoutRelay(gateways, acceptRelayedLogout));
+} else {
+  // A restarted demo prints the same address with a new token, which does not reload the page.
+  addEventListener("hashchange", () => location.hash.startsWith("#token=") && void restoreSession());
+  void restoreSession();
+  watchLogouts();
+  startNavigation();
+  render(<App />, document.body);
+}

@@ -1,14 +1,18 @@
 import { computed, type Signal, signal } from "@preact/signals";
 import { ApiError, describeError, type RequestOptions, requestJson, sendRequest, type Session } from "./api";
+import { getHostValue, relayLogout, setHostValue } from "./logout";
 
 const SESSION_PATH = "/api/v1/session";
-/** Holds an API token only. A password login lives in an HttpOnly cookie. */
+/** Holds a token that was typed or in the address. A password login lives in an HttpOnly cookie. */
 const TOKEN_KEY = "ridgeline.token";
+/** The value of LOGOUT_KEY when the token was stored. */
+const TOKEN_LOGOUT_KEY = "ridgeline.token_logout_id";
 /** Present while the cookie must not be used. Only its own gateway can clear or replace it, and that may be down. */
-const STALE_COOKIE_KEY = "ridgeline.stale_cookie";
+const STALE_COOKIE_KEY = "ridgeline_stale_cookie";
 /** Changes at each logout, which tells the other windows. */
-const LOGOUT_KEY = "ridgeline.logout";
+const LOGOUT_KEY = "ridgeline_logout_id";
 const GATEWAYS_KEY = "ridgeline.gateways";
+const LOGOUT_POLL_INTERVAL_MS = 200;
 const LOGOUT_RETRY_INTERVAL_MS = 2000;
 /** A gateway that has not answered a login by then may hang, so the next one is tried beside it. */
 const NEXT_GATEWAY_DELAY_MS = 2000;
@@ -18,6 +22,10 @@ export const session = signal<Session | null | undefined>(undefined);
 export const userName = computed(() => session.value?.name);
 /** Why the login form is shown. */
 export const loginMessage = signal("");
+/** The gateways whose windows the latest logout has not reached. */
+export const pendingLogoutOrigins = signal<string[]>([]);
+/** The value of LOGOUT_KEY when the session started. */
+let sessionLogoutId = "";
 
 /** Returns a signal that outlives a view, but that the next user does not inherit. */
 export function createUserSignal<T>(initialValue: T): Signal<T> {
@@ -53,14 +61,24 @@ function requestSession(options: RequestOptions, origins = listOrigins(loadGatew
 
 function startSession(next: Session): void {
   storeGateways(next.gateways);
+  sessionLogoutId = getHostValue(LOGOUT_KEY);
+  pendingLogoutOrigins.value = [];
   session.value = next;
 }
+
+function loadToken(): string | null {
+  const hasLoggedOut = (localStorage.getItem(TOKEN_LOGOUT_KEY) ?? "") !== getHostValue(LOGOUT_KEY);
+  if (hasLoggedOut) localStorage.removeItem(TOKEN_KEY);
+  return localStorage.getItem(TOKEN_KEY);
+}
+
+export const requestGateways = async (origin = ""): Promise<string[]> =>
+  (await requestJson<{ gateways: string[] }>(`${origin}/api/v1/gateways`)).gateways;
 
 export async function logInWithPassword(name: string, password: string): Promise<void> {
   const next = await requestSession({ method: "POST", body: { name, password } });
   localStorage.removeItem(TOKEN_KEY);
-  if (next.origin === location.origin) localStorage.removeItem(STALE_COOKIE_KEY);
-  else localStorage.setItem(STALE_COOKIE_KEY, "true");
+  setHostValue(STALE_COOKIE_KEY, next.origin === location.origin ? "" : "true");
   startSession(next);
 }
 
@@ -68,20 +86,18 @@ export async function logInWithToken(token: string): Promise<void> {
   if (!/^[!-~]+$/.test(token)) throw new ApiError("unauthorized", "a token has only visible ASCII characters");
   startSession(await requestSession({ token }));
   localStorage.setItem(TOKEN_KEY, token);
+  localStorage.setItem(TOKEN_LOGOUT_KEY, sessionLogoutId);
 }
 
 /** Uses `#token=` in the address, else a stored token, else the cookie. */
 export async function restoreSession(): Promise<void> {
   const addressToken = new URLSearchParams(location.hash.slice(1)).get("token");
   if (addressToken !== null) history.replaceState(null, "", location.pathname);
-  const token = addressToken ?? localStorage.getItem(TOKEN_KEY);
-  requestJson<{ gateways: string[] }>("/api/v1/gateways").then(
-    ({ gateways }) => storeGateways(gateways),
-    () => undefined,
-  );
+  const token = addressToken ?? loadToken();
+  requestGateways().then(storeGateways, () => undefined);
   try {
     if (token) await logInWithToken(token);
-    else if (!localStorage.getItem(STALE_COOKIE_KEY)) startSession(await requestJson<Session>(SESSION_PATH));
+    else if (!getHostValue(STALE_COOKIE_KEY)) startSession(await requestJson<Session>(SESSION_PATH));
     else await sendRequest(SESSION_PATH, { method: "DELETE" }).then(() => endSession(""));
   } catch (error) {
     const isUnauthorized = error instanceof ApiError && error.code === "unauthorized";
@@ -111,12 +127,41 @@ function closeSession(): void {
   endSession("");
 }
 
-/** Takes effect in every window at once, and at each gateway as soon as that is reachable. */
-export function logOut(): void {
+function recordLogout(): void {
   localStorage.removeItem(TOKEN_KEY);
-  localStorage.setItem(STALE_COOKIE_KEY, "true");
-  localStorage.setItem(LOGOUT_KEY, String(Date.now()));
-  closeSession();
+  setHostValue(STALE_COOKIE_KEY, "true");
+  setHostValue(LOGOUT_KEY, String(Date.now()));
 }
 
-addEventListener("storage", ({ key }) => key === LOGOUT_KEY && closeSession());
+/** Call during a click. */
+export async function logOutAtOtherHosts(origins: string[]): Promise<void> {
+  pendingLogoutOrigins.value = [];
+  pendingLogoutOrigins.value = await relayLogout(origins);
+}
+
+/** Takes effect in every window at once, and at each gateway as soon as that is reachable. */
+export function logOut(): void {
+  const gateways = session.peek()?.gateways ?? [];
+  recordLogout();
+  closeSession();
+  void logOutAtOtherHosts(gateways);
+}
+
+/** Ends this host's login for a window of another host. The request revokes the cookie's session. */
+export async function acceptRelayedLogout(): Promise<void> {
+  recordLogout();
+  await sendRequest(SESSION_PATH, { method: "DELETE" }).catch(() => undefined);
+}
+
+/** Ends the session after a logout in another window. */
+export function watchLogouts(): void {
+  const checkLogout = (): void => {
+    if (getHostValue(LOGOUT_KEY) === sessionLogoutId) return;
+    sessionLogoutId = getHostValue(LOGOUT_KEY);
+    loadToken();
+    closeSession();
+  };
+  setInterval(checkLogout, LOGOUT_POLL_INTERVAL_MS);
+  // Timers are throttled in a hidden tab.
+  document.addEventListener("visibilitychange", checkLogout);
+}

@@ -9,19 +9,23 @@ export const wall = signal<number[] | null>(null);
 export const replacedWall = createUserSignal<number[] | null>(null);
 let isEdited = false;
 
-const LOW_BANDWIDTH_KEY = "ridgeline.low_bandwidth";
 /**
  * Shows the wall from substreams, which need a tenth of the connection and less CPU time. It is off by default, since
  * they lose thin smoke and cost the mesh extra airtime. Turn it on for a cellular link. See journal/console.md.
  */
-export const isLowBandwidth = signal(localStorage.getItem(LOW_BANDWIDTH_KEY) === "true");
-isLowBandwidth.subscribe((value) => localStorage.setItem(LOW_BANDWIDTH_KEY, String(value)));
+export const isLowBandwidth = signal(false);
 
-const getStorageKey = (): string => `ridgeline.wall.${userName.peek() ?? ""}`;
+const getStorageKey = (name = "wall"): string => `ridgeline.${name}.${userName.peek() ?? ""}`;
+
+export function setLowBandwidth(isOn: boolean): void {
+  isLowBandwidth.value = isOn;
+  localStorage.setItem(getStorageKey("low_bandwidth"), String(isOn));
+}
 
 export function loadWall(): void {
   const text = userName.peek() === undefined ? null : localStorage.getItem(getStorageKey());
   wall.value = text === null ? null : parseCameraIds(text);
+  isLowBandwidth.value = localStorage.getItem(getStorageKey("low_bandwidth")) === "true";
   isEdited = true;
 }
 

@@ -2,12 +2,13 @@ import type { JSX } from "preact";
 import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import { describeError, type Session } from "../app/api";
 import { Backend, BackendContext } from "../app/backend";
+import { toggleBearingMode } from "../app/bearing_set";
 import { focusSearchField, isPageVisible, useShortcuts } from "../app/hooks";
 import { navigateTo, navigationCount, route } from "../app/navigation";
 import { formatRoute } from "../app/route";
 import { session } from "../app/session";
 import { toast } from "../app/toast";
-import { BearingBar, toggleBearingMode } from "./bearings";
+import { BearingBar } from "./bearings";
 import { CameraView } from "./camera_view";
 import { useGroupShortcuts } from "./group_list";
 import { Header } from "./header";
@@ -37,7 +38,7 @@ function Console({ session }: { session: Session }): JSX.Element {
       navigateTo({ view: "map" });
       focusSearchField();
     },
-    b: toggleBearingMode,
+    b: () => toggleBearingMode(route.value),
     f: () =>
       void (document.fullscreenElement ? document.exitFullscreen() : document.documentElement.requestFullscreen()),
     "/": () => {

@@ -1,10 +1,9 @@
 // Taking bearings by clicking in pictures.
 import type { JSX, TargetedMouseEvent } from "preact";
-import type { CameraPose } from "../app/api";
+import { type CameraPose, describeError } from "../app/api";
 import { type Backend, useBackend } from "../app/backend";
-import { bearings, navigateTo, route } from "../app/navigation";
+import { bearings, isBearingMode, setBearing } from "../app/bearing_set";
 import { formatRoute } from "../app/route";
-import { createUserSignal } from "../app/session";
 import { showToast } from "../app/toast";
 import { formatGeoPoint } from "../map/coordinates";
 import { RADIANS_PER_DEGREE } from "../map/geometry";
@@ -22,21 +21,10 @@ import { type PicturePose, picturePoses } from "../steering/picture_pose";
 /** Toward the nadir, a small error in the click or the tilt is a large one in the bearing. */
 const MAX_BEARING_TILT_DEG = 30;
 
-/** While set, a click in a picture takes a bearing instead of opening the camera. */
-export const isBearingMode = createUserSignal(false);
-
-export function toggleBearingMode(): void {
-  isBearingMode.value = !isBearingMode.value;
-}
+export const INCONSISTENT_FIX_TEXT = "The bearings disagree. They may not show the same smoke.";
 
 export const formatBearing = (bearing: Bearing): string =>
   `${bearing.bearingDeg.toFixed(1)}° ± ${(2 * bearing.sigmaDeg).toFixed(1)}°`;
-
-/** Replaces the bearing of `camera`, or removes it. */
-function setBearing(camera: number, bearing?: Bearing): void {
-  bearings.value = [...bearings.value.filter((other) => other.camera !== camera), ...(bearing ? [bearing] : [])];
-  if (route.value.view === "map") navigateTo({ view: "map", bearings: bearings.value });
-}
 
 /** Returns NaN before the first picture. */
 function getAspectRatio(screen: Element | null): number {
@@ -108,6 +96,7 @@ export function BearingBar(): JSX.Element | null {
   const backend = useBackend();
   if (!isBearingMode.value) return null;
   const fix = computeFix(bearings.value, backend.sites.value);
+  const problem = fix instanceof Error ? describeError(fix) : fix.isInconsistent && INCONSISTENT_FIX_TEXT;
   return (
     <div class="toolbar bearing-bar">
       {bearings.value.map(({ camera, bearingDeg }) => (
@@ -116,9 +105,10 @@ export function BearingBar(): JSX.Element | null {
         </button>
       ))}
       {bearings.value.length < 2 && <span class="muted">Click the base of the smoke in two or more cameras.</span>}
+      {bearings.value.length >= 2 && problem && <span class="error">{problem}</span>}
       {bearings.value.length > 0 && (
-        <a href={formatRoute({ view: "map", bearings: bearings.value })} onClick={toggleBearingMode}>
-          Show {fix instanceof Error ? "" : formatGeoPoint(fix.position)} on the map
+        <a href={formatRoute({ view: "map", bearings: bearings.value })} onClick={() => (isBearingMode.value = false)}>
+          Show {fix instanceof Error || problem ? "" : formatGeoPoint(fix.position)} on the map
         </a>
       )}
     </div>

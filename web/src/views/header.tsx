@@ -1,13 +1,13 @@
 import type { ComponentChildren, JSX } from "preact";
 import type { ArchiveNode, GatewayStatus } from "../app/api";
 import { useBackend } from "../app/backend";
+import { isBearingMode, toggleBearingMode } from "../app/bearing_set";
 import { useRenderInterval } from "../app/hooks";
 import { route } from "../app/navigation";
 import { formatRoute } from "../app/route";
 import { logOut } from "../app/session";
 import { formatClock, formatZoneOffset } from "../app/time_text";
 import { showToast } from "../app/toast";
-import { isBearingMode, toggleBearingMode } from "./bearings";
 
 const TABS = [
   ["wall", "Wall"],
@@ -40,7 +40,7 @@ export function Header({ onHelp }: { onHelp: () => void }): JSX.Element {
       <button
         class="quiet"
         aria-pressed={isBearingMode.value}
-        onClick={toggleBearingMode}
+        onClick={() => toggleBearingMode(route.value)}
         title="Locate a fire from bearings (B)"
       >
         Locate

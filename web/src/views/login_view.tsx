@@ -1,7 +1,13 @@
 import type { JSX, TargetedSubmitEvent } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
 import { describeError } from "../app/api";
-import { loginMessage, logInWithPassword, logInWithToken } from "../app/session";
+import {
+  loginMessage,
+  logInWithPassword,
+  logInWithToken,
+  logOutAtOtherHosts,
+  pendingLogoutOrigins,
+} from "../app/session";
 
 export function LoginView(): JSX.Element {
   const form = useRef<HTMLFormElement>(null);
@@ -45,6 +51,14 @@ export function LoginView(): JSX.Element {
       <p class="error" role="alert">
         {loginMessage.value}
       </p>
+      {pendingLogoutOrigins.value.length > 0 && (
+        <p class="error" role="alert">
+          This browser may still be logged in at {pendingLogoutOrigins.value.join(", ")}.{" "}
+          <button type="button" onClick={() => void logOutAtOtherHosts(pendingLogoutOrigins.value)}>
+            Try again
+          </button>
+        </p>
+      )}
       <button class="primary" disabled={isBusy}>
         Log in
       </button>

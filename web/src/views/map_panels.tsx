@@ -1,4 +1,3 @@
-import { signal } from "@preact/signals";
 import type { JSX } from "preact";
 import { useLayoutEffect, useState } from "preact/hooks";
 import { type Camera, describeError } from "../app/api";
@@ -6,6 +5,7 @@ import { useBackend } from "../app/backend";
 import { navigateTo } from "../app/navigation";
 import { formatRoute, MAX_WALL_SIZE } from "../app/route";
 import { searchSites } from "../app/search";
+import { createUserSignal } from "../app/session";
 import { formatDuration } from "../app/time_text";
 import { copyLink } from "../app/toast";
 import { formatRelayLoad, listBottlenecks, listRouteNodes } from "../map/diagnosis";
@@ -22,7 +22,7 @@ import {
 import type { Bearing, Fix } from "../map/triangulation";
 import { sendCommand } from "../steering/commands";
 import { CAUSE_TEXTS } from "../video/picture_status";
-import { formatBearing } from "./bearings";
+import { formatBearing, INCONSISTENT_FIX_TEXT } from "./bearings";
 import { CameraDetails, Facts, formatPercent } from "./camera_details";
 import { LivePicture, ThumbnailPicture } from "./picture";
 import { Tile } from "./tile";
@@ -30,7 +30,7 @@ import { Tile } from "./tile";
 const MAX_BOTTLENECK_COUNT = 20;
 const RANGES_KM = [5, 10, 20, 40, 80];
 /** How far a camera is taken to see. */
-export const rangeKm = signal(20);
+export const rangeKm = createUserSignal(20);
 
 export function SpotForm({ spot }: { spot?: GeoPoint }): JSX.Element {
   const { cameras, sites } = useBackend();
@@ -98,7 +98,7 @@ export function FixPanel({ bearings, fix }: { bearings: Bearing[]; fix: Fix | Er
         <p>
           Within {formatDistance(fix.majorRadiusKm)} along {Math.round(fix.majorAxisDeg)}° and{" "}
           {formatDistance(fix.minorRadiusKm)} across, with 95% confidence.{" "}
-          {fix.isInconsistent && <span class="error">The bearings disagree. They may not show the same smoke.</span>}
+          {fix.isInconsistent && <span class="error">{INCONSISTENT_FIX_TEXT}</span>}
         </p>
       )}
       <div class="rows">

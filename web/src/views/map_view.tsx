@@ -1,4 +1,3 @@
-import { signal } from "@preact/signals";
 import type { JSX } from "preact";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { requestJson } from "../app/api";
@@ -6,6 +5,7 @@ import { useBackend } from "../app/backend";
 import { isPhone, useLatest, useShortcuts } from "../app/hooks";
 import { navigateTo } from "../app/navigation";
 import { type MapRoute, MAX_WALL_SIZE } from "../app/route";
+import { createUserSignal } from "../app/session";
 import { DELAY_THRESHOLDS_MS, diagnoseRoute } from "../map/diagnosis";
 import {
   findSightings,
@@ -32,7 +32,7 @@ import {
 } from "./map_panels";
 
 const LAYER_LABELS: Record<keyof Layers, string> = { cones: "View cones", links: "Links", routes: "Live routes" };
-const layers = signal<Layers>({ cones: true, links: true, routes: true });
+const layers = createUserSignal<Layers>({ cones: true, links: true, routes: true });
 
 export function MapView({ node, spot: typedSpot, bearings = [] }: MapRoute): JSX.Element {
   const backend = useBackend();

@@ -1,4 +1,3 @@
-import { signal } from "@preact/signals";
 import type { JSX } from "preact";
 import { useLayoutEffect, useRef } from "preact/hooks";
 import { useBackend } from "../app/backend";
@@ -12,7 +11,7 @@ import { Tile, useTileShortcuts } from "./tile";
 /** Minimum widths in pixels. Zero fits every camera on the screen. */
 const TILE_WIDTHS = { "Fit all": 0, Small: 170, Large: 300 };
 const MIN_TILE_WIDTH = 80;
-const tileWidth = signal(TILE_WIDTHS["Fit all"]);
+const tileWidth = createUserSignal(TILE_WIDTHS["Fit all"]);
 const query = createUserSignal("");
 const showsDarkOnly = createUserSignal(false);
 const scrollOffset = createUserSignal(0);

@@ -6,7 +6,7 @@ import { isPhone, useElementSize, useShortcuts } from "../app/hooks";
 import { MAX_WALL_SIZE } from "../app/route";
 import { searchSites } from "../app/search";
 import { chooseLayout } from "../app/tile_layout";
-import { isLowBandwidth, replaceWall, setWall, toggleWallCamera, wall } from "../app/wall";
+import { isLowBandwidth, replaceWall, setLowBandwidth, setWall, toggleWallCamera, wall } from "../app/wall";
 import { CAUSE_TEXTS } from "../video/picture_status";
 import { GroupList } from "./group_list";
 import { LivePicture } from "./picture";
@@ -56,7 +56,7 @@ export function WallView(): JSX.Element {
         <button
           aria-pressed={isLowBandwidth.value}
           title="Show the wall from the cameras' substreams"
-          onClick={() => (isLowBandwidth.value = !isLowBandwidth.value)}
+          onClick={() => setLowBandwidth(!isLowBandwidth.value)}
         >
           Low bandwidth
         </button>

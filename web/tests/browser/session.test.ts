@@ -90,6 +90,43 @@ describe("sessions", () => {
     await waitForRevocation(token);
   });
 
+  for (const hostname of ["127.0.0.1", "localhost"]) {
+    for (const credential of ["password", "token"]) {
+      it(`logs a ${credential} out of the other gateway's window at ${hostname}`, async (test) => {
+        const origins = [cluster.gateways[0]!, cluster.gateways[1]!.replace("127.0.0.1", hostname)];
+        await fixture.setGatewayUrls(origins);
+        const page = await fixture.openPage(test);
+        test.after(() => fixture.setGatewayUrls(cluster.gateways));
+        const otherWindow = await page.context().newPage();
+        const windows = [page, otherWindow];
+        for (const [index, window] of windows.entries()) {
+          await window.goto(origins[index]!);
+          await window.getByLabel("Password").waitFor();
+        }
+        for (const [index, window] of windows.entries()) {
+          if (credential === "token") await window.goto(`${origins[index]}/#token=${cluster.token}`);
+          else await submitLogin(window, "night");
+          await window.waitForSelector("[data-camera]");
+        }
+        await page.click("text=Log out");
+        await otherWindow.getByLabel("Password").waitFor();
+        await otherWindow.reload();
+        await otherWindow.getByLabel("Password").waitFor();
+      });
+    }
+  }
+
+  it("keeps the next user's session at the other gateway when a tab opens at the first", async (test) => {
+    const page = await logIn(test, "night", "#/wall");
+    await page.click("text=Log out");
+    await page.goto(cluster.gateways[1]!);
+    await submitLogin(page, "day");
+    await page.waitForSelector("[data-camera]");
+    const tab = await page.context().newPage();
+    await tab.goto(cluster.gateways[0]!);
+    await tab.waitForSelector(`.user:text-is("day")`);
+  });
+
   it("logs in through the surviving gateway", async (test) => {
     const page = await fixture.openPage(test);
     await Promise.all([page.waitForResponse("**/api/v1/gateways"), page.goto(`${cluster.gateways[0]}/#/camera/1`)]);

@@ -208,6 +208,21 @@ describe("workflows", () => {
     await linkedPage.waitForSelector("text=/Within \\d+ m along .* with 95% confidence/");
   });
 
+  it("says in the Locate bar why bearings give no position", async (test) => {
+    const page = await fixture.openConsole(test, "#/map?bearings=0:90:1,1:0:1");
+    await page.getByText("No position").waitFor();
+    await page.keyboard.press("b");
+    await page.waitForSelector(".bearing-bar .error");
+  });
+
+  it("keeps a spot's pictures when a bearing is taken in one", async (test) => {
+    const page = await fixture.openConsole(test, "#/map?spot=45.005,-119.98");
+    await waitForTiles(page, [1, 0]);
+    await page.keyboard.press("b");
+    for (const camera of [0, 1]) await page.click(`[data-camera="${camera}"] .bearing-overlay > div`);
+    await page.waitForSelector(`.bearing-bar a:has-text("45.00")`);
+  });
+
   it("finds cameras and relays by their IDs in the site list", async (test) => {
     // Only `provision` writes this table.
     for (const node of ["gateway:0", "gateway:1"]) {

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { appendFileSync, writeFileSync } from "node:fs";
+import { appendFileSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import type { TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -62,6 +62,21 @@ export class Fixture {
       await waitUntil(`${origin} knows ${name}`, async () => {
         await sleep(500);
         return (await fetch(`${origin}/api/v1/session`, request)).ok;
+      });
+    }
+  }
+
+  /** Changes `http.gateway_urls` at every gateway. */
+  async setGatewayUrls(urls: string[]) {
+    this.extraOrigins.push(...urls);
+    for (const [index, origin] of this.cluster.gateways.entries()) {
+      const path = this.cluster.getConfigPath(`gateway:${index}`);
+      const line = `gateway_urls = ${JSON.stringify(urls)}`;
+      writeFileSync(path, readFileSync(path, "utf8").replace(/gateway_urls = \[[^\]]*\]/, line));
+      process.kill(this.cluster.findProcessId(`gateway:${index}`), "SIGHUP");
+      await waitUntil(`${origin} lists ${urls}`, async () => {
+        const { gateways } = await (await fetch(`${origin}/api/v1/gateways`)).json();
+        return gateways.join() === urls.join();
       });
     }
   }

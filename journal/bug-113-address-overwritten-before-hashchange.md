@@ -1,0 +1,13 @@
+# Bug 113: a view overwrote a new address
+
+**Found** by a run of the browser suite: "centers a clicked point" failed in 1 of 4 runs, because a link to a recorded
+moment stayed live.
+
+**Cause.** The browser changes `location.hash` at once, and dispatches `hashchange` in a later task. If the camera view's
+400 ms timer ran in between, `updateAddress` replaced the new address with the old view's. It checked only that both
+named the same kind of view.
+
+**Fix.** `updateAddress` writes only while the address is the one that the console last read or wrote.
+
+**Test.** `web/tests/unit/navigation.test.ts` puts the timer's call between the change and its event. The browser test is
+unchanged.
