@@ -641,7 +641,7 @@ components:
         symbol_loss: {type: number, minimum: 0, maximum: 1}
         gop_ms: {type: number, description: 0 until it has been measured.}
         unsaved_bytes: {type: integer, description: Video that only the camera holds.}
-        lost_block_count: {type: integer, description: Blocks that the camera's spool has lost in this boot.}
+        lost_block_count: {type: integer, description: Blocks that the camera's spool has lost in this boot or in earlier ones that could not report it.}
         viewer_count: {type: integer, description: On this gateway.}
         watched: {type: boolean, description: Has a viewer on any gateway or is pinned.}
         pinned: {type: boolean}

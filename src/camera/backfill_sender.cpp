@@ -22,9 +22,11 @@ MonotonicTime BackfillSender::poll(MonotonicTime now) {
   controller.set_backfill_rate_limit(rate_limit_.get_bytes_per_second());
   if (!transfer_) {
     if (spool_.get_size_bytes() == 0) return kNever;
-    if (controller.poll_backfill(now, rate_limit_.has_pending_attempt())) {
+    if (spool_.is_loading() ? uplink_.gateway_client.is_connected()
+                            : controller.poll_backfill(now, rate_limit_.has_pending_attempt())) {
       if (const auto block = spool_.take_due_block(now, now + kRetryDelay)) start_transfer(now, *block);
     }
+    if (spool_.is_loading()) return kNever;
   }
   if (transfer_) send_symbols(now);
   return transfer_ ? transfer_->outgoing.get_deadline() : controller.get_backfill_deadline();

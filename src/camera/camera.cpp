@@ -131,10 +131,11 @@ class Camera final : public Node {
             .gop_duration = builder.get_gop_duration(),
             .unsaved_bytes = spool.get_size_bytes(),
             .is_pinned = is_pinned_,
-            .lost_block_count = spool.get_losses().block_count,
+            .lost_block_count = store_.count_lost_blocks(),
             .has_substream = has_substream(now),
             .frame_interval = builder.get_frame_interval(),
-            .info = get_node_info_()};
+            .info = get_node_info_(),
+            .archive_query = store_.get_archive_query()};
   }
 
   Uplink uplink_;

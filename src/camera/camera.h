@@ -18,9 +18,9 @@ struct CameraConfig {
   std::function<void(const std::string& message)> on_warning;
 };
 
-// Uses context.radio, context.file_system and context.wall_clock. Reports a relay's metrics, and
-// symbol_bytes_sent_total (live symbols of both streams), substream_bytes_sent_total, backfill_bytes_sent_total and
-// video_bytes_captured_total (the main stream).
+// Uses context.radio, context.file_system, context.wall_clock and, for the disk, context.run_in_background. Reports a
+// relay's metrics, and symbol_bytes_sent_total (live symbols of both streams), substream_bytes_sent_total,
+// backfill_bytes_sent_total and video_bytes_captured_total (the main stream).
 std::unique_ptr<Node> make_camera(const NodeContext& context, const CameraConfig& config,
                                   std::unique_ptr<VideoSource> source,
                                   std::unique_ptr<VideoSource> substream_source = nullptr, const PtzCamera& ptz = {});

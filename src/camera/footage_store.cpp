@@ -8,6 +8,10 @@ namespace {
 // From the close of a block until the feedback that it is saved has certainly had time to arrive.
 constexpr Duration kSaveTimeout = 2500ms;
 constexpr Duration kLogInterval = 60s;
+// Many statuses reach a gateway that answers for this long.
+constexpr Duration kLossReportDuration = 10s;
+// For a gateway that can save but gives no ArchiveAnswer. A repeat in the archive is better than a loss.
+constexpr Duration kVerificationTimeout = 120s;
 // A longer time between two boots is taken for a wall clock that has been set.
 constexpr Duration kMaxDowntime = 30 * 24h;
 
@@ -20,33 +24,66 @@ Duration compute_provisional_offset(const NodeContext& context, std::optional<Ut
   return time.time_since_epoch() - context.boot_time.time_since_epoch();
 }
 
+std::uint64_t count_faults(const Spool::Losses& losses) {
+  return losses.block_count + losses.failed_write_count + losses.failed_sync_count;
+}
+
 }  // namespace
 
 FootageStore::FootageStore(const NodeContext& context, const CameraConfig& config, Uplink& uplink)
     : context_(context),
       on_warning_(config.on_warning),
       uplink_(uplink),
-      spool_(*context.file_system, config.spool_quota_bytes, std::bind_front(&Observer::on_captured, context.observer)),
+      spool_(*context.file_system, config.spool_quota_bytes, std::bind_front(&Observer::on_captured, context.observer),
+             context.run_in_background),
       provisional_offset_(compute_provisional_offset(context, spool_.find_pending_end_time())) {}
 
 void FootageStore::handle_feedback(MonotonicTime now, GatewayId gateway, const FeedbackMessage& feedback) {
-  utc_anchor_.add_sample(now, gateway, feedback.gateway_utc, feedback.is_utc_confirmed);
-  if (feedback.granted_epoch > epoch_ && (epoch_ == 0 || feedback.has_clock_bound)) adopt_epoch(now, feedback);
+  update_dates(now, gateway, feedback);
+  if (feedback.granted_epoch > get_epoch() && (get_epoch() == 0 || feedback.has_clock_bound)) {
+    adopt_epoch(now, feedback.granted_epoch);
+  }
+  if (verifier_ && feedback.archive_answer && verifier_->handle_answer(*feedback.archive_answer)) {
+    verification_deadline_ = now + kVerificationTimeout;
+    uplink_.gateway_client.request_status();
+  }
   for (const SavedRange& range : feedback.saved_ranges) {
     if (spool_.remove_saved(range)) uplink_.rate_controller.record_saved(now);
     backfill_.handle_saved(range);
   }
 }
 
-void FootageStore::adopt_epoch(MonotonicTime now, const FeedbackMessage& feedback) {
-  if (epoch_ == 0) {
-    // A boot that this disk does not recall may have archived the same blocks, or later ones.
-    if (feedback.is_disk_outdated) spool_.discard_pending_blocks_of_earlier_boots();
-    spool_.assign_epoch(feedback.granted_epoch, utc_anchor_.convert(now) - get_provisional_time(now));
-  } else {
-    spool_.store_epoch(feedback.granted_epoch);
+void FootageStore::update_dates(MonotonicTime now, GatewayId gateway, const FeedbackMessage& feedback) {
+  const bool is_final = feedback.is_utc_confirmed || !feedback.lacks_archive_quorum;
+  if (is_final && !std::exchange(has_final_time_, true)) utc_anchor_.allow_step();
+  const bool was_confirmed = utc_anchor_.is_confirmed();
+  const UtcTime previous_utc = get_epoch() == 0 ? UtcTime{} : utc_anchor_.convert(now);
+  utc_anchor_.add_sample(now, gateway, feedback.gateway_utc, feedback.is_utc_confirmed, feedback.utc_uncertainty);
+  const Duration step = utc_anchor_.convert(now) - previous_utc;
+  if (get_epoch() != 0 && std::chrono::abs(step) >= kMinHoleDuration) {
+    if (!was_confirmed) {
+      for (const std::uint32_t epoch : boot_epochs_) spool_.correct_dates({{epoch, 0}, end_sequence_, step});
+    } else if (now - feedback_time_ > UtcAnchor::kMinOutage) {
+      // The clock has drifted throughout the outage.
+      spool_.correct_dates({{get_epoch(), feedback_sequence_}, end_sequence_, step, feedback_time_, now});
+    }
   }
-  epoch_ = feedback.granted_epoch;
+  feedback_time_ = now;
+  feedback_sequence_ = end_sequence_;
+}
+
+bool FootageStore::are_dates_provisional(MonotonicTime now) const {
+  return !has_final_time_ || now - feedback_time_ > UtcAnchor::kMinOutage;
+}
+
+void FootageStore::adopt_epoch(MonotonicTime now, std::uint32_t epoch) {
+  if (get_epoch() == 0) {
+    spool_.require_verification();
+    spool_.assign_epoch(epoch, utc_anchor_.convert(now) - get_provisional_time(now));
+  } else {
+    spool_.store_epoch(epoch);
+  }
+  boot_epochs_.push_back(epoch);
   uplink_.gateway_client.request_status();
 }
 
@@ -54,16 +91,21 @@ UtcTime FootageStore::get_provisional_time(MonotonicTime time) const {
   return UtcTime{time.time_since_epoch() + provisional_offset_};
 }
 
-void FootageStore::label_header(BlockHeader& header) const {
+void FootageStore::label_header(BlockHeader& header) {
   header.camera = context_.id.index;
   header.boot_id = context_.boot_id;
-  header.id.epoch = epoch_;
-  header.capture_utc =
-      epoch_ == 0 ? get_provisional_time(header.capture_time) : utc_anchor_.convert(header.capture_time);
+  header.id.epoch = get_epoch();
+  if (header.id.epoch == 0) {
+    header.capture_utc = get_provisional_time(header.capture_time);
+    return;
+  }
+  header.capture_utc = utc_anchor_.convert(header.capture_time);
+  if (header.stream == StreamKind::kMain) end_sequence_ = header.id.sequence + 1;
 }
 
 void FootageStore::add_block(MonotonicTime now, Block block, bool is_sent_live) {
   if (block.header.id.epoch == 0) label_header(block.header);
+  end_sequence_ = block.header.id.sequence + 1;
   const bool is_pending = block.header.id.epoch == 0;
   if (is_pending) {
     context_.observer->on_captured_without_epoch(block);
@@ -75,21 +117,52 @@ void FootageStore::add_block(MonotonicTime now, Block block, bool is_sent_live) 
 
 MonotonicTime FootageStore::poll(MonotonicTime now) {
   spool_.flush(now);
-  if (spool_.get_losses().block_count != logged_loss_count_ && now - log_time_ >= kLogInterval) {
+  report_losses(now);
+  MonotonicTime deadline = kNever;
+  if (get_epoch() != 0 && !are_dates_provisional(now)) {
+    verify_pending_blocks(now);
+    deadline = backfill_.poll(now);
+  }
+  return std::min(deadline, spool_.get_deadline());
+}
+
+void FootageStore::verify_pending_blocks(MonotonicTime now) {
+  const std::optional<UnverifiedRange>& range = spool_.get_unverified_range();
+  if (!range) return;
+  if (!verifier_ || !uplink_.gateway_client.can_save()) verification_deadline_ = now + kVerificationTimeout;
+  if (!verifier_) verifier_.emplace(spool_.list_unverified_boots(), range->previous_epoch);
+  if (verifier_->get_query() && now < verification_deadline_) return;
+  spool_.finish_verification(verifier_->get_grants());
+  verifier_.reset();
+}
+
+void FootageStore::report_losses(MonotonicTime now) {
+  store_unreported_losses();
+  loss_report_time_ =
+      uplink_.gateway_client.is_connected() ? std::min(loss_report_time_, now + kLossReportDuration) : kNever;
+  if (now >= loss_report_time_) spool_.store_loss_count(0);
+  if (count_faults(spool_.get_losses()) != logged_fault_count_ && now - log_time_ >= kLogInterval) {
     log_time_ = now;
     log_losses();
   }
-  return backfill_.poll(now);
+}
+
+void FootageStore::store_unreported_losses() {
+  if (std::exchange(loss_count_, count_lost_blocks()) == count_lost_blocks()) return;
+  loss_report_time_ = kNever;
+  spool_.store_loss_count(loss_count_);
 }
 
 void FootageStore::stop() {
   spool_.flush_all();
-  if (spool_.get_losses().block_count != logged_loss_count_) log_losses();
+  store_unreported_losses();
+  spool_.flush_all();
+  if (count_faults(spool_.get_losses()) != logged_fault_count_) log_losses();
 }
 
 void FootageStore::log_losses() {
   const Spool::Losses& losses = spool_.get_losses();
-  logged_loss_count_ = losses.block_count;
+  logged_fault_count_ = count_faults(losses);
   if (!on_warning_) return;
   on_warning_(fmt::format("spool: {} blocks discarded, {} writes and {} syncs failed since the start; last cause: {}",
                           losses.discarded_count, losses.failed_write_count, losses.failed_sync_count,

@@ -2,6 +2,7 @@
 
 #include "camera/backfill_sender.h"
 #include "camera/camera.h"
+#include "camera/pending_verifier.h"
 #include "camera/spool.h"
 #include "camera/uplink.h"
 #include "camera/utc_anchor.h"
@@ -14,8 +15,11 @@ class FootageStore {
   FootageStore(const NodeContext& context, const CameraConfig& config, Uplink& uplink);
 
   void handle_feedback(MonotonicTime now, GatewayId gateway, const FeedbackMessage& feedback);
-  // Sets the fields that name the camera and its boot, the epoch and the date.
-  void label_header(BlockHeader& header) const;
+  // Sets the fields that name the camera and its boot, the epoch and the date. Requires the stream and the sequence
+  // number.
+  void label_header(BlockHeader& header);
+  // Whether the next feedback may still correct the dates, so that no block may be archived with them.
+  [[nodiscard]] bool are_dates_provisional(MonotonicTime now) const;
   // Reports the block as captured. It gets the current epoch if it has none.
   void add_block(MonotonicTime now, Block block, bool is_sent_live);
   // Returns when to call again.
@@ -24,13 +28,24 @@ class FootageStore {
   void stop();
 
   // 0 until a gateway has granted one.
-  [[nodiscard]] std::uint32_t get_epoch() const { return epoch_; }
+  [[nodiscard]] std::uint32_t get_epoch() const { return boot_epochs_.empty() ? 0 : boot_epochs_.back(); }
   [[nodiscard]] const Spool& get_spool() const { return spool_; }
   [[nodiscard]] std::uint64_t get_backfill_bytes() const { return backfill_.get_sent_bytes(); }
+  // Includes the losses that earlier boots could not report.
+  [[nodiscard]] std::uint64_t count_lost_blocks() const {
+    return earlier_loss_count_ + spool_.get_losses().block_count;
+  }
+  [[nodiscard]] std::optional<BlockId> get_archive_query() const {
+    return verifier_ ? verifier_->get_query() : std::nullopt;
+  }
 
  private:
-  void adopt_epoch(MonotonicTime now, const FeedbackMessage& feedback);
+  void update_dates(MonotonicTime now, GatewayId gateway, const FeedbackMessage& feedback);
+  void adopt_epoch(MonotonicTime now, std::uint32_t epoch);
   [[nodiscard]] UtcTime get_provisional_time(MonotonicTime time) const;
+  void verify_pending_blocks(MonotonicTime now);
+  void report_losses(MonotonicTime now);
+  void store_unreported_losses();
   void log_losses();
 
   NodeContext context_;
@@ -40,8 +55,22 @@ class FootageStore {
   BackfillSender backfill_{spool_, uplink_};
   Duration provisional_offset_;
   UtcAnchor utc_anchor_;
-  std::uint32_t epoch_ = 0;
-  std::uint64_t logged_loss_count_ = 0;
+  // Ascending.
+  std::vector<std::uint32_t> boot_epochs_;
+  // Follows the blocks of the main stream that have a date from utc_anchor_, or get one with the grant.
+  std::uint32_t end_sequence_ = spool_.get_first_sequence();
+  // A gateway has stated a time that is confirmed, or the best that it knows while it reaches the archive.
+  bool has_final_time_ = false;
+  // Of the last feedback, and end_sequence_ then.
+  MonotonicTime feedback_time_ = kDistantPast;
+  std::uint32_t feedback_sequence_ = 0;
+  std::optional<PendingVerifier> verifier_;
+  MonotonicTime verification_deadline_ = kNever;
+  std::uint64_t earlier_loss_count_ = spool_.get_stored_loss_count();
+  // The last value of count_lost_blocks(), and when a gateway has certainly received it.
+  std::uint64_t loss_count_ = earlier_loss_count_;
+  MonotonicTime loss_report_time_ = kNever;
+  std::uint64_t logged_fault_count_ = 0;
   MonotonicTime log_time_ = kDistantPast;
 };
 

@@ -68,7 +68,9 @@ std::optional<FeedbackMessage> GatewayClient::open_feedback(MonotonicTime now, G
   // The delay is between `age`, which omits the radios' queues, and `round_trip`. Later feedback may have been sent
   // long after its status, but for the first one the midpoint is off by at most half of max_round_trip.
   const Duration min_delay = std::min(age, round_trip);
-  feedback->gateway_utc += contact.echo ? min_delay : (min_delay + round_trip) / 2;
+  const Duration delay = contact.echo ? min_delay : (min_delay + round_trip) / 2;
+  feedback->gateway_utc += delay;
+  feedback->utc_uncertainty = round_trip - delay;
   contact.echo = {opened->nonce.sender_boot_id, feedback->gateway_time, now};
   contact.feedback_counter = opened->nonce.counter;
   contact.has_clock_bound = feedback->has_clock_bound;

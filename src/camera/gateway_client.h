@@ -16,7 +16,7 @@ class GatewayClient {
   GatewayClient(const NodeContext& context, const Key& camera_key, const ProtocolOptions& options, MeshNode& mesh);
 
   // Empty if `payload` is not authentic and fresh feedback. `age` is the time that it has waited in nodes. The result's
-  // gateway_utc is an estimate for `now`.
+  // gateway_utc and utc_uncertainty are for `now`.
   std::optional<FeedbackMessage> open_feedback(MonotonicTime now, GatewayId gateway, ByteView payload,
                                                Duration age = 0us);
   // Sends `status` to the gateways that are due one, and returns when to call again.

@@ -37,12 +37,13 @@ void LiveSender::open_block(MonotonicTime now, const Opening& opening) {
       end_time = std::max(end_time, entries_.back().block->get_end_time() + entries_.back().header.duration / 2);
     }
   }
-  entries_.push_back(
-      {.header = header,
-       .block = OutgoingBlock(uplink_.make_sealer(header, 0, opening.estimated_media_size), plan, end_time),
-       .gateway = uplink_.gateway_client.get_primary().value(),
-       .is_essential = opening.is_essential,
-       .stale_picture_age = opening.stale_picture_age});
+  BlockSealer sealer = uplink_.make_sealer(header, 0, opening.estimated_media_size);
+  if (opening.has_provisional_date) sealer.mark_date_provisional();
+  entries_.push_back({.header = header,
+                      .block = OutgoingBlock(std::move(sealer), plan, end_time),
+                      .gateway = uplink_.gateway_client.get_primary().value(),
+                      .is_essential = opening.is_essential,
+                      .stale_picture_age = opening.stale_picture_age});
 }
 
 void LiveSender::append_segment(const MediaSegment& segment, std::size_t estimated_media_size) {

@@ -27,6 +27,7 @@ class LiveSender {
     // Set for a refresh keyframe, which replaces a stale picture of this age. It outbids other essential video, and
     // is repaired on a congested route too.
     std::optional<Duration> stale_picture_age;
+    bool has_provisional_date = false;
   };
   // Requires a primary gateway, and that the previous block has had its last segment.
   void open_block(MonotonicTime now, const Opening& opening);

@@ -56,8 +56,8 @@ void MainStream::open_block(MonotonicTime now, BlockHeader header, const Capture
     ++sequence_;
     ++skipped_counts_[GapCause::kSourceDamaged];
   }
-  store_.label_header(header);
   header.id.sequence = sequence_;
+  store_.label_header(header);
   std::uint64_t largest_count = 0;
   for (const auto& [cause, count] : skipped_counts_) {
     header.skipped_count = static_cast<std::uint16_t>(std::min<std::uint64_t>(header.skipped_count + count, 0xFFFF));
@@ -75,7 +75,7 @@ void MainStream::open_block(MonotonicTime now, BlockHeader header, const Capture
   if (skip_cause_) return sender.skip_block(header);
   const BlockBuilder& builder = capture.get_builder();
   sender.open_block(now, {header, builder.estimate_final_size(), builder.get_planned_close_time(),
-                          admission_ == Admission::kSendEssential});
+                          admission_ == Admission::kSendEssential, std::nullopt, store_.are_dates_provisional(now)});
 }
 
 void MainStream::append_segment(const MediaSegment& segment) {

@@ -1,207 +1,201 @@
 #include "camera/spool.h"
 
-#include <fmt/core.h>
-#include <xxhash.h>
-
 #include <algorithm>
-#include <charconv>
-#include <system_error>
-
-#include "core/byte_io.h"
-#include "wire/block_header.h"
+#include <utility>
 
 namespace ridgeline {
 namespace {
 
-constexpr std::uint8_t kSpoolFormatVersion = 1;
-constexpr std::size_t kFileTrailerBytes = 9;
-constexpr std::string_view kBlockSuffix = ".block";
-constexpr std::string_view kEpochSuffix = ".epoch";
-constexpr std::string_view kGrantSuffix = ".grant";
-constexpr std::size_t kNumberDigitCount = 16;
-// Keeps the sum with a block's time from overflowing.
-constexpr Duration kMaxUtcOffset{std::int64_t{1} << 60};
 constexpr std::uint64_t kDiskBlockBytes = 4096;
 // About three minutes of video.
 constexpr std::uint64_t kMaxUnwrittenBytes = std::uint64_t{32} << 20;
+// Bounds the memory that a stalled disk holds beyond that.
+constexpr std::size_t kMaxWriteCount = 8;
 constexpr Duration kWriteRetryDelay = 1s;
+constexpr Duration kDiskPollInterval = 10ms;
 constexpr std::string_view kQuotaReason = "the unsaved footage exceeds video.spool_quota_mib";
+// After this many read errors, a block counts as lost and is read less often. Its file stays.
 constexpr int kReadAttemptCount = 3;
-// Stands for the epoch 0 in keys and file names, so that those blocks sort as the newest.
-constexpr std::uint32_t kPendingEpoch = 0xFFFFFFFF;
+constexpr Duration kUnreadableRetryDelay = 60s;
+// Follows the pending blocks of a directory that cannot be listed, which a later boot finds.
+constexpr std::uint32_t kUnlistedFirstSequence = 1U << 30;
+constexpr BlockId kFirstPendingKey{kPendingEpoch, 0};
 
 std::uint64_t compute_disk_usage(std::uint64_t file_bytes) {
   return (std::max<std::uint64_t>(file_bytes, 1) + kDiskBlockBytes - 1) / kDiskBlockBytes * kDiskBlockBytes;
 }
 
-std::string make_file_name(std::uint64_t number, std::string_view suffix) {
-  return fmt::format("{:016x}{}", number, suffix);
-}
-
-std::string make_grant_file_name(BlockId end, Duration utc_offset) {
-  return make_file_name(end.to_number(), make_file_name(static_cast<std::uint64_t>(utc_offset.count()), kGrantSuffix));
-}
-
-// Returns 0 if `name` has no number at `offset`.
-std::uint64_t parse_number(std::string_view name, std::size_t offset = 0) {
-  const std::string_view digits = name.substr(std::min(offset, name.size()), kNumberDigitCount);
-  std::uint64_t number = 0;
-  std::from_chars(digits.data(), digits.data() + digits.size(), number, 16);
-  return number;
-}
-
-// Returns false on an I/O error, whose text it stores in `error_text` unless that is null.
-template <typename Operation>
-bool try_io(Operation operation, std::string* error_text = nullptr) {
-  try {
-    operation();
-    return true;
-  } catch (const std::system_error& error) {
-    if (error_text != nullptr) *error_text = error.what();
-    return false;
-  }
-}
-
-SharedBytes encode_block_file(const Block& block) {
-  Bytes content(block.media.view().begin(), block.media.view().end());
-  ByteWriter writer(content);
-  write_block_header(writer, block.header);
-  writer.write(kSpoolFormatVersion);
-  writer.write(XXH3_64bits(content.data(), content.size()));
-  return SharedBytes(std::move(content));
-}
-
-std::optional<Block> decode_block_file(const SharedBytes& content) {
-  if (content.size() < kBlockHeaderBytes + kFileTrailerBytes) return std::nullopt;
-  ByteReader reader(content.view().last(kFileTrailerBytes));
-  if (reader.read<std::uint8_t>() != kSpoolFormatVersion ||
-      reader.read<std::uint64_t>() != XXH3_64bits(content.data(), content.size() - sizeof(std::uint64_t))) {
-    return std::nullopt;
-  }
-  const std::size_t media_size = content.size() - kBlockHeaderBytes - kFileTrailerBytes;
-  ByteReader header_reader(content.view().subspan(media_size));
-  Block block{read_block_header(header_reader), content.slice(0, media_size)};
-  return header_reader.is_valid() && media_size <= kMaxBlockBytes ? std::optional(std::move(block)) : std::nullopt;
+EpochGrants::const_iterator find_grant(const EpochGrants& grants, std::uint32_t sequence) {
+  return std::ranges::find_if(grants, [&](const auto& item) { return sequence < item.second.end_sequence; });
 }
 
 }  // namespace
 
-Spool::Spool(FileSystem& file_system, std::uint64_t quota_bytes, BlockHandler on_numbered)
-    : file_system_(file_system), quota_bytes_(quota_bytes), on_numbered_(std::move(on_numbered)) {
-  recover_files();
-  for (const auto& grant : grants_) apply_grant(grant);
+Spool::Spool(FileSystem& file_system, std::uint64_t quota_bytes, BlockHandler on_numbered,
+             BackgroundRunner run_in_background)
+    : file_system_(file_system),
+      quota_bytes_(quota_bytes),
+      on_numbered_(std::move(on_numbered)),
+      disk_(std::move(run_in_background)) {
+  SpoolListing listing = list_spool_files(file_system_);
+  if (!listing.error.empty()) {
+    losses_ = {.block_count = 1, .last_reason = listing.error};
+    first_sequence_ = kUnlistedFirstSequence;
+  }
+  metadata_ = std::move(listing.metadata);
+  stored_names_ = std::move(listing.metadata_names);
+  for (const auto& [id, file_bytes] : listing.block_sizes) {
+    size_bytes_ += entries_.emplace(id, Entry{id, compute_disk_usage(file_bytes)}).first->second.size_bytes;
+  }
+  apply_grants();
   while (size_bytes_ > quota_bytes_) discard(entries_.begin(), kQuotaReason);
+  remove_unused_metadata();
+  disk_.wait_until_idle();
 
-  std::erase_if(grants_, [&](const auto& item) {
-    const auto& [epoch, grant] = item;
-    const bool is_used = entries_.lower_bound({epoch, 0}) != entries_.lower_bound({epoch, grant.end_sequence});
-    const std::string name = make_grant_file_name({epoch, grant.end_sequence}, grant.utc_offset);
-    return !is_used && try_io([&] { file_system_.remove_file(name); });
-  });
-  for (const auto& [epoch, grant] : grants_) first_sequence_ = std::max(first_sequence_, grant.end_sequence);
+  // A grant that could not be removed would cover this boot's blocks too.
+  SpoolMetadata stored;
+  for (const std::string& name : stored_names_) stored.parse_file_name(name);
+  for (const auto& [epoch, grant] : stored.grants) first_sequence_ = std::max(first_sequence_, grant.end_sequence);
   // The unused sequence number makes viewers and the archive show the reboot as a gap.
   if (const auto last = entries_.rbegin(); last != entries_.rend() && last->first.epoch == kPendingEpoch) {
     first_sequence_ = last->first.sequence + 2;
   }
+  find_earlier_boots();
 }
 
-void Spool::recover_files() {
-  std::vector<std::string> names;
-  try_io([&] { names = file_system_.list_files(); });
-  for (const std::string& name : names) {
-    const std::uint64_t number = parse_number(name);
-    const BlockId id = BlockId::from_number(number);
-    const Duration utc_offset{static_cast<std::int64_t>(parse_number(name, kNumberDigitCount))};
-    if (name == make_file_name(number, kEpochSuffix)) {
-      epoch_ = std::max(epoch_, id.sequence);
-    } else if (name == make_grant_file_name(id, utc_offset) && id.epoch != kPendingEpoch) {
-      grants_[id.epoch] = {id.sequence, std::clamp(utc_offset, -kMaxUtcOffset, kMaxUtcOffset)};
-      epoch_ = std::max(epoch_, id.epoch);
-    } else if (name == make_file_name(number, kBlockSuffix)) {
-      if (id.epoch != kPendingEpoch) epoch_ = std::max(epoch_, id.epoch);
-      std::uint64_t file_bytes = 0;
-      try_io([&] { file_bytes = file_system_.open_file(name)->get_size(); });
-      size_bytes_ +=
-          entries_.emplace_hint(entries_.end(), id, Entry{compute_disk_usage(file_bytes)})->second.size_bytes;
+void Spool::apply_grants() {
+  for (auto position = entries_.begin(); position != entries_.end();) {
+    const auto current = position++;
+    const auto [file_epoch, sequence] = current->second.file_id;
+    const auto grant = file_epoch == kPendingEpoch ? find_grant(metadata_.grants, sequence) : metadata_.grants.cend();
+    if (grant == metadata_.grants.end() || grant->first == current->first.epoch) continue;
+    const BlockId key{grant->first, sequence};
+    // Only a foreign file can have the same key.
+    if (const auto foreign = entries_.find(key); foreign != entries_.end()) {
+      if (foreign == position) ++position;
+      discard(foreign, "a block's file has the ID of a pending block");
     }
+    auto node = entries_.extract(current);
+    if (unwritten_.erase(node.key()) > 0) unwritten_.insert(key);
+    node.key() = key;
+    node.mapped().retry_time = kDistantPast;
+    entries_.insert(std::move(node));
   }
 }
 
-// A disk that recalled the epoch but not the grant would give the same blocks another epoch in the next boot.
-void Spool::store_epoch(std::uint32_t epoch) {
-  const std::uint32_t previous_epoch = std::exchange(epoch_, epoch);
-  is_epoch_stored_ = try_io([&] {
-    if (!unwritten_grant_name_.empty()) {
-      file_system_.open_file(unwritten_grant_name_);
-      // This blocks only after an outage, and before the boot's live video starts.
-      if (entries_.size() > unwritten_.size()) file_system_.sync_directory();
-      unwritten_grant_name_.clear();
-    }
-    const std::string name = make_file_name(epoch, kEpochSuffix);
-    file_system_.open_file(name);
-    file_system_.sync_file_in_background(name);
-    if (previous_epoch != 0 && previous_epoch != epoch) {
-      file_system_.remove_file(make_file_name(previous_epoch, kEpochSuffix));
-    }
+void Spool::remove_unused_metadata() {
+  const auto is_unused = [&](BlockId first, std::uint32_t end_sequence) {
+    const auto position = entries_.lower_bound(first);
+    return position == entries_.end() || position->first >= BlockId{first.epoch, end_sequence};
+  };
+  const std::vector<std::string> previous_names = metadata_.list_file_names();
+  std::erase_if(metadata_.grants, [&](const auto& item) {
+    return is_unused({item.first, 0}, item.second.end_sequence);
   });
+  std::erase_if(metadata_.corrections, [&](const auto& item) { return is_unused(item.first, item.end_sequence); });
+  if (std::ranges::none_of(entries_, [&](const auto& entry) { return is_unverified(entry); })) {
+    metadata_.unverified.reset();
+  }
+  if (metadata_.list_file_names() != previous_names) request_metadata_write();
+}
+
+// Reads one block of each run of consecutive ones, since a reboot skips a sequence number or changes the epoch.
+void Spool::find_earlier_boots() {
+  std::optional<BlockId> next_key;
+  for (const auto& entry : entries_) {
+    const BlockId key = entry.first;
+    if (key.epoch != kPendingEpoch && !is_unverified(entry)) continue;
+    if (key != next_key) {
+      const std::optional<Block> block = read_block_file(file_system_, entry.second.file_id).block;
+      if (!block) continue;
+      if (earlier_boots_.empty() || earlier_boots_.back().header.boot_id != block->header.boot_id) {
+        earlier_boots_.push_back({.first_sequence = key.sequence, .header = block->header});
+      }
+    }
+    earlier_boots_.back().end_sequence = key.sequence + 1;
+    next_key = key.get_successor();
+  }
+}
+
+void Spool::store_epoch(std::uint32_t epoch) {
+  metadata_.epoch = epoch;
+  request_metadata_write();
+}
+
+void Spool::store_loss_count(std::uint64_t count) {
+  if (std::exchange(metadata_.lost_block_count, count) != count) request_metadata_write();
+}
+
+void Spool::correct_dates(const DateCorrection& correction) {
+  metadata_.corrections.push_back(correction);
+  request_metadata_write();
 }
 
 std::optional<UtcTime> Spool::find_pending_end_time() {
-  for (auto end = entries_.end(); end != entries_.begin() && std::prev(end)->first.epoch == kPendingEpoch;) {
-    const BlockId key = std::prev(end)->first;
-    if (const auto block = load_block(std::prev(end))) return block->header.capture_utc + block->header.duration;
-    end = entries_.lower_bound(key);
+  disk_.wait_until_idle();
+  for (auto entry = entries_.rbegin(); entry != entries_.rend() && entry->first.epoch == kPendingEpoch; ++entry) {
+    const std::optional<Block> block =
+        entry->second.block ? entry->second.block : read_block_file(file_system_, entry->first).block;
+    if (block) return block->header.capture_utc + block->header.duration;
   }
   return std::nullopt;
 }
 
-void Spool::discard_pending_blocks_of_earlier_boots() {
-  auto position = entries_.lower_bound({kPendingEpoch, 0});
-  if (position == entries_.end() || position->first.sequence >= first_sequence_) return;
-  while (position != entries_.end() && position->first.sequence < first_sequence_) {
-    discard(position++, "the disk has been restored from a backup");
-  }
-  // Otherwise a power loss could bring the files back under the next grant.
-  try_io([&] { file_system_.sync_directory(); });
-}
-
 void Spool::assign_epoch(std::uint32_t epoch, Duration utc_offset) {
   if (const auto last = entries_.rbegin(); last != entries_.rend() && last->first.epoch == kPendingEpoch) {
-    const Grant grant{last->first.sequence + 1, utc_offset};
-    unwritten_grant_name_ = make_grant_file_name({epoch, grant.end_sequence}, utc_offset);
-    apply_grant(*grants_.emplace(epoch, grant).first);
+    metadata_.grants.emplace(epoch, EpochGrant{last->first.sequence + 1, utc_offset});
+    apply_grants();
   }
   store_epoch(epoch);
 }
 
-void Spool::apply_grant(const Grants::value_type& grant) {
-  auto position = entries_.lower_bound({kPendingEpoch, 0});
-  while (position != entries_.end() && position->first.sequence < grant.second.end_sequence) {
-    auto node = entries_.extract(position++);
-    const BlockId key{grant.first, node.key().sequence};
-    if (unwritten_.erase(node.key()) > 0) unwritten_.insert(key);
-    node.key() = key;
-    node.mapped().retry_time = kDistantPast;
-    // Only a foreign file can have the same key.
-    if (const auto result = entries_.insert(std::move(node)); !result.inserted)
-      size_bytes_ -= result.node.mapped().size_bytes;
+void Spool::require_verification() {
+  if (earlier_boots_.empty()) return;
+  metadata_.unverified = {metadata_.unverified ? metadata_.unverified->previous_epoch : metadata_.epoch,
+                          earlier_boots_.back().end_sequence};
+}
+
+bool Spool::is_unverified(const Entries::value_type& entry) const {
+  const std::optional<UnverifiedRange>& range = metadata_.unverified;
+  return range && entry.second.file_id.epoch == kPendingEpoch && entry.first.epoch > range->previous_epoch &&
+         entry.first.sequence < range->end_sequence;
+}
+
+std::vector<Spool::UnverifiedBoot> Spool::list_unverified_boots() const {
+  std::vector<UnverifiedBoot> boots;
+  for (UnverifiedBoot boot : earlier_boots_) {
+    const auto grant = find_grant(metadata_.grants, boot.first_sequence);
+    if (grant == metadata_.grants.end()) continue;
+    boot.epoch = grant->first;
+    boot.utc_offset = compute_utc_offset({boot.epoch, boot.first_sequence}, true, boot.header.capture_time);
+    boots.push_back(boot);
   }
+  return boots;
 }
 
-const Spool::Grant* Spool::find_grant(BlockId key) const {
-  const auto match = grants_.find(key.epoch);
-  return match != grants_.end() && key.sequence < match->second.end_sequence ? &match->second : nullptr;
+void Spool::finish_verification(const EpochGrants& grants) {
+  for (const auto& grant : grants) {
+    // The disk has blocks of that epoch, so it recalls what became of the pending ones.
+    const auto known = entries_.lower_bound({grant.first, 0});
+    if (known == entries_.end() || known->first.epoch != grant.first) metadata_.grants.insert(grant);
+  }
+  apply_grants();
+  metadata_.unverified.reset();
+  earlier_boots_.clear();
+  request_metadata_write();
 }
 
-std::string Spool::make_block_file_name(BlockId key) const {
-  return make_file_name(BlockId{find_grant(key) ? kPendingEpoch : key.epoch, key.sequence}.to_number(), kBlockSuffix);
+Duration Spool::compute_utc_offset(BlockId key, bool is_granted, MonotonicTime capture_time) const {
+  Duration offset = is_granted ? metadata_.grants.at(key.epoch).utc_offset : 0us;
+  for (const DateCorrection& correction : metadata_.corrections) offset += correction.compute_offset(key, capture_time);
+  return offset;
 }
 
 void Spool::add(const Block& block, MonotonicTime retry_time) {
   const BlockId id = block.header.id;
   const BlockId key{id.epoch == 0 ? kPendingEpoch : id.epoch, id.sequence};
-  const std::uint64_t size_bytes = compute_disk_usage(block.media.size() + kBlockHeaderBytes + kFileTrailerBytes);
-  if (!entries_.emplace(key, Entry{size_bytes, retry_time, block}).second) return;
+  const std::uint64_t size_bytes = compute_disk_usage(compute_block_file_size(block));
+  if (!entries_.emplace(key, Entry{key, size_bytes, retry_time, block}).second) return;
   unwritten_.insert(key);
   unwritten_bytes_ += size_bytes;
   size_bytes_ += size_bytes;
@@ -214,103 +208,142 @@ void Spool::add(const Block& block, MonotonicTime retry_time) {
 bool Spool::remove_saved(const SavedRange& range) {
   const std::size_t previous_count = entries_.size();
   auto position = entries_.lower_bound(range.first);
-  while (position != entries_.end() && range.contains(position->first)) {
-    position = erase(position);
-  }
+  while (position != entries_.end() && range.contains(position->first)) position = erase(position);
   return entries_.size() < previous_count;
 }
 
 void Spool::flush(MonotonicTime now) {
-  for (auto key = unwritten_.begin(); key != unwritten_.end() && now >= write_retry_time_;) {
-    const auto position = entries_.find(*key++);
-    // A blocking sync would stall live video.
-    if (now >= position->second.retry_time && !write_block(position, /*must_wait=*/false)) {
-      write_retry_time_ = now + kWriteRetryDelay;
-    }
-  }
-  for (std::string& error : file_system_.take_sync_errors()) {
-    ++losses_.failed_sync_count;
-    ++losses_.block_count;
-    losses_.last_reason = std::move(error);
+  flush_time_ = now;
+  disk_.poll();
+  if (now >= metadata_retry_time_) start_metadata_write();
+  for (auto key = unwritten_.begin();
+       key != unwritten_.end() && now >= write_retry_time_ && writes_.size() < kMaxWriteCount;) {
+    const Entry& entry = entries_.at(*key++);
+    if (now >= entry.retry_time && !writes_.contains(entry.file_id)) start_write(entry);
   }
 }
 
+MonotonicTime Spool::get_deadline() const { return disk_.is_idle() ? kNever : flush_time_ + kDiskPollInterval; }
+
 void Spool::flush_all() {
-  while (!unwritten_.empty()) {
-    const auto position = entries_.find(*unwritten_.begin());
-    if (!write_block(position, /*must_wait=*/true)) discard(position, std::string(losses_.last_reason));
+  disk_.wait_until_idle();
+  start_metadata_write();
+  for (auto key = unwritten_.begin(); key != unwritten_.end();) start_write(entries_.at(*key++));
+  disk_.wait_until_idle();
+  while (!unwritten_.empty()) discard(entries_.find(*unwritten_.begin()), std::string(losses_.last_reason));
+}
+
+void Spool::request_metadata_write() {
+  is_metadata_stale_ = true;
+  start_metadata_write();
+}
+
+void Spool::start_metadata_write() {
+  if (!is_metadata_stale_ || is_writing_metadata_) return;
+  is_metadata_stale_ = false;
+  is_writing_metadata_ = true;
+  disk_.push([this, metadata = metadata_, names = stored_names_]() mutable {
+    const WriteResult result = store_metadata(file_system_, metadata, names);
+    return [this, result, names] {
+      stored_names_ = names;
+      is_writing_metadata_ = false;
+      if (result.error.empty()) return start_metadata_write();
+      count_failure(result);
+      is_metadata_stale_ = true;
+      metadata_retry_time_ = flush_time_ + kWriteRetryDelay;
+    };
+  });
+}
+
+void Spool::start_write(const Entry& entry) {
+  // A block's file implies its epoch, which must not become durable before its grant.
+  start_metadata_write();
+  writes_.insert(entry.file_id);
+  disk_.push([this, file_id = entry.file_id, block = entry.block.value(), owns_file = entry.owns_file] {
+    return [this, file_id, result = write_block_file(file_system_, file_id, block, owns_file)] {
+      finish_write(file_id, result);
+    };
+  });
+}
+
+// The block may have been saved, discarded or numbered meanwhile.
+void Spool::finish_write(BlockId file_id, const WriteResult& result) {
+  writes_.erase(file_id);
+  const auto key = std::ranges::find(unwritten_, file_id, [&](BlockId id) { return entries_.at(id).file_id; });
+  if (key == unwritten_.end()) {
+    if (result.error.empty()) remove_file(file_id);
+    return;
   }
+  const auto position = entries_.find(*key);
+  if (result.error.empty()) return release_memory(position);
+  position->second.owns_file = result.owns_file;
+  count_failure(result);
+  count_loss(position->second, result.error);
+  write_retry_time_ = flush_time_ + kWriteRetryDelay;
+}
+
+void Spool::count_failure(const WriteResult& result) {
+  ++(result.is_sync_error ? losses_.failed_sync_count : losses_.failed_write_count);
+  losses_.last_reason = result.error;
 }
 
 std::optional<Block> Spool::take_due_block(MonotonicTime now, MonotonicTime retry_time) {
-  const auto end = entries_.lower_bound({kPendingEpoch, 0});
+  if (!load_) start_load(now, retry_time);
+  if (!load_ || !load_->result) return std::nullopt;
+  const auto position = entries_.find(load_->key);
+  auto [block, error] = *std::move(load_->result);
+  load_.reset();
+  if (position == entries_.end()) return std::nullopt;
+
+  Entry& entry = position->second;
+  if (!block) {
+    if (error.empty()) {
+      discard(position, "a block's file is damaged");
+    } else if (++entry.failed_read_count >= kReadAttemptCount) {
+      entry.retry_time = now + kUnreadableRetryDelay;
+      count_loss(entry, error);
+    }
+    return std::nullopt;
+  }
+  const bool is_granted = entry.file_id.epoch == kPendingEpoch;
+  block->header.id = position->first;
+  block->header.capture_utc += compute_utc_offset(position->first, is_granted, block->header.capture_time);
+  if (is_granted && !std::exchange(entry.was_taken, true) && on_numbered_) on_numbered_(*block);
+  return block;
+}
+
+void Spool::start_load(MonotonicTime now, MonotonicTime retry_time) {
+  const auto end = entries_.lower_bound(kFirstPendingKey);
   const auto find_due = [&](Entries::iterator begin) {
-    return std::find_if(begin, end, [&](const auto& entry) { return now >= entry.second.retry_time; });
+    return std::find_if(begin, end,
+                        [&](const auto& entry) { return now >= entry.second.retry_time && !is_unverified(entry); });
   };
   is_cursor_turn_ = !is_cursor_turn_;
   auto position = is_cursor_turn_ ? find_due(entries_.upper_bound(cursor_)) : end;
   if (position == end) position = find_due(entries_.begin());
-  if (position == end) return std::nullopt;
+  if (position == end) return;
   if (is_cursor_turn_) cursor_ = position->first;
-  position->second.retry_time = retry_time;
-  std::optional<Block> block = load_block(position);
-  const Grant* const grant = block ? find_grant(position->first) : nullptr;
-  if (!grant) return block;
-  block->header.id = position->first;
-  block->header.capture_utc += grant->utc_offset;
-  if (!std::exchange(position->second.was_taken, true) && on_numbered_) on_numbered_(*block);
-  return block;
+  Entry& entry = position->second;
+  entry.retry_time = retry_time;
+  load_ = {position->first};
+  if (entry.block) {
+    load_->result = {entry.block};
+    return;
+  }
+  disk_.push([this, file_id = entry.file_id] {
+    return [this, result = read_block_file(file_system_, file_id)] { load_.value().result = result; };
+  });
 }
 
 void Spool::set_retry_time(BlockId block, MonotonicTime retry_time) {
   if (const auto position = entries_.find(block); position != entries_.end()) position->second.retry_time = retry_time;
 }
 
-bool Spool::write_block(Entries::iterator position, bool must_wait) {
-  const std::string name = make_block_file_name(position->first);
-  const SharedBytes content = encode_block_file(position->second.block.value());
-  bool is_written = false;
-  std::string error_text = "the file " + name + " already exists";
-  const auto write_file = [&] {
-    const auto file = file_system_.open_file(name);
-    file->append({&content, 1});
-    if (must_wait) {
-      file->sync();
-      file_system_.sync_directory();
-    } else {
-      file_system_.sync_file_in_background(name);
-    }
-    is_written = file->get_size() == content.size();
-  };
-  try_io(write_file, &error_text);
-  if (is_written) {
-    release_memory(position);
-    if (!is_epoch_stored_) store_epoch(epoch_);
-  } else {
-    try_io([&] { file_system_.remove_file(name); });
-    ++losses_.failed_write_count;
-    count_loss(position->second, error_text);
-  }
-  return is_written;
-}
-
-// Discards the entry if its file is invalid or stays unreadable.
-std::optional<Block> Spool::load_block(Entries::iterator position) {
-  Entry& entry = position->second;
-  std::optional<Block> block = entry.block;
-  if (block) return block;
-  const bool is_read = try_io([&] {
-    const auto file = file_system_.open_file(make_block_file_name(position->first));
-    block = decode_block_file(file->read(0, std::min<std::size_t>(file->get_size(), 2 * kMaxBlockBytes)));
+void Spool::remove_file(BlockId file_id) {
+  disk_.push([this, file_id] {
+    remove_block_file(file_system_, file_id);
+    return [] {};
   });
-  const BlockId key = position->first;
-  // Feedback could never name a block that is stored under another ID.
-  const bool lacks_epoch = key.epoch == kPendingEpoch || find_grant(key);
-  if (block && block->header.id != BlockId{lacks_epoch ? 0 : key.epoch, key.sequence}) block.reset();
-  if (!block && (is_read || ++entry.failed_read_count == kReadAttemptCount)) {
-    discard(position, "a block's file is damaged or unreadable");
-  }
-  return block;
 }
 
 void Spool::release_memory(Entries::iterator position) {
@@ -323,7 +356,7 @@ Spool::Entries::iterator Spool::erase(Entries::iterator position) {
   if (position->second.block) {
     release_memory(position);
   } else {
-    try_io([&] { file_system_.remove_file(make_block_file_name(position->first)); });
+    remove_file(position->second.file_id);
   }
   size_bytes_ -= position->second.size_bytes;
   return entries_.erase(position);

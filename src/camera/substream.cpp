@@ -13,7 +13,7 @@ constexpr Duration kStalePictureAge = kBlockDuration * 3 / 2;
 }  // namespace
 
 Substream::Substream(const NodeContext& context, std::unique_ptr<VideoSource> source, Uplink& uplink,
-                     const FootageStore& store)
+                     FootageStore& store)
     : capture(std::move(source), context.boot_time, *this),
       sender(StreamKind::kSubstream, uplink, *context.observer),
       observer_(*context.observer),
@@ -81,10 +81,10 @@ bool Substream::handle_frame(MonotonicTime /*now*/, const CapturedFrame& frame) 
 }
 
 void Substream::open_block(MonotonicTime /*now*/, BlockHeader header, const CapturedFrame& first_frame) {
-  store_.label_header(header);
   header.stream = StreamKind::kSubstream;
   next_sequence_ += first_frame.follows_damage ? 1 : 0;
   header.id.sequence = next_sequence_++;
+  store_.label_header(header);
   blocks_.push_back({header});
 }
 

@@ -11,7 +11,7 @@ namespace ridgeline {
 // carry all substreams carries those first.
 class Substream final : private StreamCapture::Listener {
  public:
-  Substream(const NodeContext& context, std::unique_ptr<VideoSource> source, Uplink& uplink, const FootageStore& store);
+  Substream(const NodeContext& context, std::unique_ptr<VideoSource> source, Uplink& uplink, FootageStore& store);
 
   // Sends the video from `start_time` on, as far as it can still arrive. Without one, it only finishes the block that
   // is being sent. Returns when to call again.
@@ -41,7 +41,7 @@ class Substream final : private StreamCapture::Listener {
 
   Observer& observer_;
   Uplink& uplink_;
-  const FootageStore& store_;
+  FootageStore& store_;
   // Oldest first, with consecutive frames.
   std::deque<RecentBlock> blocks_;
   // The argument of the latest poll().

@@ -7,37 +7,65 @@ namespace ridgeline {
 namespace {
 
 constexpr int kInverseSlewRate = 1000;
-constexpr Duration kStepThreshold = 2s;
+// 200 ppm.
+constexpr int kInverseMaxDrift = 5000;
+// Half of the error that a date may have. The other half is the wired majority's.
+constexpr Duration kStepThreshold = 500ms;
 constexpr Duration kStepDelay = 60s;
 // The interval of a standby gateway's feedback.
 constexpr Duration kMaxSampleInterval = 5s;
-
-bool are_offsets_close(Duration first, Duration second) { return std::chrono::abs(first - second) < kStepThreshold; }
+// This much of a sample's uncertainty usually lies before the feedback was sent, and so is no delay.
+constexpr Duration kUsualUncertainty = 700ms;
 
 }  // namespace
 
-void UtcAnchor::add_sample(MonotonicTime now, GatewayId gateway, UtcTime gateway_utc, bool is_confirmed) {
-  const Duration offset = gateway_utc.time_since_epoch() - now.time_since_epoch();
-  if (is_confirmed && offset_ && !is_confirmed_ && !are_offsets_close(*offset_, offset)) *this = {};
+Duration UtcAnchor::OffsetRange::compute_distance(const OffsetRange& other) const {
+  return std::max({0us, min - other.max, other.min - max});
+}
+
+void UtcAnchor::add_sample(MonotonicTime now, GatewayId gateway, UtcTime gateway_utc, bool is_confirmed,
+                           Duration uncertainty) {
   if (is_confirmed_ && !is_confirmed) return;
+  const Duration offset = gateway_utc.time_since_epoch() - now.time_since_epoch();
+  const OffsetRange offsets{offset, offset + uncertainty};
+  const Duration interval = now - std::exchange(sample_time_, now);
+  const bool may_step = std::exchange(is_step_allowed_, false) || (is_confirmed && !is_confirmed_);
   is_confirmed_ = is_confirmed;
-  contact_time_ += std::min(now - std::exchange(sample_time_, now), kMaxSampleInterval);
+  contact_time_ += std::min(interval, kMaxSampleInterval);
+
   const auto [position, is_new] = clocks_.try_emplace(gateway);
   GatewayClock& clock = position->second;
-  const bool has_stepped = is_new || !are_offsets_close(clock.offset, offset);
-  const Duration max_slew = std::min(contact_time_ - clock.sample_time, kMaxSampleInterval) / kInverseSlewRate;
-  clock = {offset, contact_time_, has_stepped ? contact_time_ : clock.step_time};
+  const bool has_stepped = is_new || clock.offsets.compute_distance(offsets) >= kStepThreshold;
+  const Duration slew_interval = std::min(contact_time_ - clock.sample_time, kMaxSampleInterval);
+  clock = {offsets, contact_time_, has_stepped ? contact_time_ : clock.step_time};
 
-  if (!offset_ || (contact_time_ - clock.step_time > kStepDelay && !agrees_with_any_gateway())) {
-    offset_ = offset;
-  } else if (are_offsets_close(*offset_, offset)) {
-    *offset_ += std::clamp(offset - *offset_, -max_slew, max_slew);
+  const Duration target =
+      std::clamp(offset_.value_or(offset), offset, offset + std::max(0us, uncertainty - kUsualUncertainty));
+  const Duration error = offset_ ? compute_error(offsets) : Duration::max();
+  const bool is_drift = is_confirmed && interval > kMinOutage && error < kStepThreshold + interval / kInverseMaxDrift;
+  if (error < kStepThreshold) {
+    // The gateways share the slew rate equally, however often each answers.
+    const auto gateway_count =
+        std::ranges::count_if(clocks_, [&](const auto& entry) { return is_recent(entry.second); });
+    const Duration max_slew = slew_interval / (kInverseSlewRate * gateway_count);
+    *offset_ += std::clamp(target - *offset_, -max_slew, max_slew);
+  } else if (!offset_ || may_step || is_drift) {
+    offset_ = target;
+    std::erase_if(clocks_, [&](const auto& entry) { return entry.first != gateway; });
+  } else if (contact_time_ - clock.step_time > kStepDelay && !agrees_with_any_gateway()) {
+    offset_ = target;
   }
 }
 
+Duration UtcAnchor::compute_error(const OffsetRange& offsets) const {
+  return offsets.compute_distance({offset_.value(), offset_.value()});
+}
+
+bool UtcAnchor::is_recent(const GatewayClock& clock) const { return contact_time_ - clock.sample_time < kStepDelay; }
+
 bool UtcAnchor::agrees_with_any_gateway() const {
   return std::ranges::any_of(clocks_, [&](const auto& entry) {
-    return contact_time_ - entry.second.sample_time < kStepDelay && are_offsets_close(entry.second.offset, *offset_);
+    return is_recent(entry.second) && compute_error(entry.second.offsets) < kStepThreshold;
   });
 }
 

@@ -12,24 +12,41 @@ namespace ridgeline {
 // only if none does and another time has persisted, so that one wrong clock does not mislabel footage.
 class UtcAnchor {
  public:
-  // The first sample that `is_confirmed` by the wired majority corrects the time at once. From then on, other samples
-  // are ignored.
-  void add_sample(MonotonicTime now, GatewayId gateway, UtcTime gateway_utc, bool is_confirmed);
+  // After this long without a sample, the next confirmed one corrects at once what drift can explain.
+  static constexpr Duration kMinOutage = 60s;
+
+  // The gateway's time at `now` is between `gateway_utc` and `uncertainty` later. The first sample that `is_confirmed`
+  // by the wired majority corrects the time at once. From then on, other samples are ignored.
+  void add_sample(MonotonicTime now, GatewayId gateway, UtcTime gateway_utc, bool is_confirmed,
+                  Duration uncertainty = 0us);
+  // Lets the next sample correct the time at once, even if it is not confirmed.
+  void allow_step() { is_step_allowed_ = true; }
   // Requires a sample.
   [[nodiscard]] UtcTime convert(MonotonicTime time) const { return UtcTime{time.time_since_epoch() + *offset_}; }
+  [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
 
  private:
+  // Bounds of UTC minus the monotonic time.
+  struct OffsetRange {
+    Duration min{};
+    Duration max{};
+
+    [[nodiscard]] Duration compute_distance(const OffsetRange& other) const;
+  };
   // Its times are values of contact_time_.
   struct GatewayClock {
-    Duration offset{};
+    OffsetRange offsets;
     Duration sample_time{};
     Duration step_time{};
   };
 
+  [[nodiscard]] Duration compute_error(const OffsetRange& offsets) const;
+  [[nodiscard]] bool is_recent(const GatewayClock& clock) const;
   [[nodiscard]] bool agrees_with_any_gateway() const;
 
   std::optional<Duration> offset_;
   bool is_confirmed_ = false;
+  bool is_step_allowed_ = false;
   std::map<GatewayId, GatewayClock> clocks_;
   MonotonicTime sample_time_ = kDistantPast;
   // Stops during an outage, in which no gateway's time is seen to persist.

@@ -53,13 +53,6 @@ class FileSystem {
   virtual void sync_directory() = 0;
   // The space that this process can still use.
   virtual std::uint64_t get_free_bytes() { return std::numeric_limits<std::int64_t>::max(); }
-  // Makes a file and its name durable soon. An implementation that does not block reports its errors below.
-  virtual void sync_file_in_background(const std::string& name) {
-    open_file(name)->sync();
-    sync_directory();
-  }
-  // One message for each sync_file_in_background() that has failed since the last call. Never blocks or throws.
-  virtual std::vector<std::string> take_sync_errors() { return {}; }
 };
 
 }  // namespace ridgeline

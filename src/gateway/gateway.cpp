@@ -137,13 +137,36 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   [[nodiscard]] bool is_suspect(GatewayId gateway) const override { return monitor.is_suspect(gateway); }
 
   void handle_block(MonotonicTime now, const Block& block, std::optional<MonotonicTime> capture_time) override {
-    if (capture_time) {
-      monitor.detect_pause(now);
-      directory.record_media(now, block.header.camera, block.header.stream);
-      hub.handle_local_block(now, block, *capture_time);
-      steering.handle_block(now, block.header, hub.has_demand(block.header.camera));
-    }
+    if (capture_time) release_block(now, block, *capture_time);
     if (block.header.stream == StreamKind::kMain) archive->store_block(now, block);
+  }
+
+  void handle_provisional_block(MonotonicTime now, const Block& block, MonotonicTime capture_time) override {
+    release_block(now, block, capture_time);
+  }
+
+  void release_block(MonotonicTime now, const Block& block, MonotonicTime capture_time) {
+    monitor.detect_pause(now);
+    directory.record_media(now, block.header.camera, block.header.stream);
+    hub.handle_local_block(now, block, capture_time);
+    steering.handle_block(now, block.header, hub.has_demand(block.header.camera));
+  }
+
+  void handle_archive_query(MonotonicTime now, CameraId camera, BlockId query) override {
+    if (querying_cameras_.insert(camera).second) {
+      find_first_block(now, query, {.camera = camera, .first_block = query, .page_bytes = 1});
+    }
+  }
+
+  // An incomplete page gives no answer, and the camera asks again.
+  void find_first_block(MonotonicTime now, BlockId query, const ReadQuery& read) {
+    archive->read_page(now, read, [this, query, camera = read.camera](MonotonicTime reply_time, const ReadPage& page) {
+      if (page.is_complete && page.blocks.empty() && page.next) return find_first_block(reply_time, query, *page.next);
+      querying_cameras_.erase(camera);
+      if (!page.is_complete) return;
+      receiver->set_archive_answer(
+          reply_time, camera, {query, page.blocks.empty() ? std::nullopt : std::optional(page.blocks.front().header)});
+    });
   }
 
   void handle_early_frame(MonotonicTime now, const EarlyFrame& frame, MonotonicTime capture_time) override {
@@ -216,6 +239,8 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   NodeContext context_;
   archive::Placement placement_;
   std::uint32_t gateway_count_;
+  // Those whose archive query is in progress.
+  std::set<CameraId> querying_cameras_;
   bool has_dialed_ = false;
   MonotonicTime next_peer_tick_time_ = kDistantPast;
   MonotonicTime next_viewer_tick_time_ = kDistantPast;

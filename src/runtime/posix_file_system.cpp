@@ -15,7 +15,6 @@
 #include <boost/asio/thread_pool.hpp>
 #include <chrono>
 #include <climits>
-#include <mutex>
 #include <optional>
 #include <system_error>
 #include <thread>
@@ -41,6 +40,16 @@ FileDescriptor open_path(const std::filesystem::path& path, int flags) {
   return FileDescriptor(check_call("open", path, [&] { return ::open(path.c_str(), flags | O_CLOEXEC, 0640); }));
 }
 
+// A file that cannot be written, as after a remount on a disk error, can still be read.
+FileDescriptor open_data_file(const std::filesystem::path& path) try {
+  return open_path(path, O_RDWR | O_CREAT);
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::read_only_file_system && error.code() != std::errc::permission_denied) throw;
+  FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file.get() < 0) throw;
+  return file;
+}
+
 // Sets O_DIRECT for its lifetime, if the file system supports it.
 class DirectMode {
  public:
@@ -55,8 +64,7 @@ class DirectMode {
 
 class PosixFile final : public File {
  public:
-  explicit PosixFile(std::filesystem::path path)
-      : path_(std::move(path)), descriptor_(open_path(path_, O_RDWR | O_CREAT)) {}
+  explicit PosixFile(std::filesystem::path path) : path_(std::move(path)), descriptor_(open_data_file(path_)) {}
 
   void append(std::span<const SharedBytes> pieces) override { write_at(get_size(), pieces); }
 
@@ -227,21 +235,6 @@ class PosixFileSystem final : public FileSystem {
     if (file.get() >= 0) run_in_background([this, file = std::move(file)] { truncate_in_steps(file.get()); });
   }
 
-  void sync_file_in_background(const std::string& name) override {
-    const bool is_queued = run_in_background([this, name] {
-      const FileDescriptor file(::openat(descriptor_.get(), name.c_str(), O_RDONLY | O_CLOEXEC));
-      // A file that has been removed needs no sync.
-      if (file.get() < 0 ? errno == ENOENT : ::fdatasync(file.get()) == 0 && ::fsync(descriptor_.get()) == 0) return;
-      add_sync_error(name, std::generic_category().message(errno));
-    });
-    if (!is_queued) add_sync_error(name, "too many syncs are pending");
-  }
-
-  std::vector<std::string> take_sync_errors() override {
-    const std::scoped_lock lock(sync_errors_mutex_);
-    return std::exchange(sync_errors_, {});
-  }
-
   void sync_directory() override {
     check_call("sync", directory_, [&] { return ::fsync(descriptor_.get()); });
   }
@@ -249,11 +242,6 @@ class PosixFileSystem final : public FileSystem {
   std::uint64_t get_free_bytes() override { return std::filesystem::space(directory_).available; }
 
  private:
-  void add_sync_error(const std::string& name, const std::string& reason) {
-    const std::scoped_lock lock(sync_errors_mutex_);
-    sync_errors_.push_back("sync " + (directory_ / name).string() + ": " + reason);
-  }
-
   // With the mount option `discard`, freeing a whole file in one call stalls the disk's syncs for up to 1 ms per
   // MB; see journal/archive.md. Whatever remains of `file` on return is freed when it closes.
   void truncate_in_steps(int file) const {
@@ -281,26 +269,23 @@ class PosixFileSystem final : public FileSystem {
            std::cmp_less(disk.f_bavail * disk.f_frsize, file_size_bytes);
   }
 
-  // Discards `task` and returns false if the disk is too far behind.
+  // Discards `task` if the disk is too far behind.
   template <typename Task>
-  bool run_in_background(Task task) {
+  void run_in_background(Task task) {
     constexpr int kMaxPendingTaskCount = 256;
-    if (pending_task_count_ >= kMaxPendingTaskCount) return false;
+    if (pending_task_count_ >= kMaxPendingTaskCount) return;
     if (!worker_) worker_.emplace(1);
     ++pending_task_count_;
     boost::asio::post(*worker_, [this, task = std::move(task)]() mutable {
       task();
       --pending_task_count_;
     });
-    return true;
   }
 
   std::filesystem::path directory_;
   FileDescriptor descriptor_;
   std::atomic<int> pending_task_count_ = 0;
   std::atomic<bool> is_closing_ = false;
-  std::mutex sync_errors_mutex_;
-  std::vector<std::string> sync_errors_;
   std::optional<boost::asio::thread_pool> worker_;
 };
 

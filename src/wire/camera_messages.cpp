@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "core/byte_io.h"
+#include "wire/block_header.h"
 #include "wire/telemetry.h"
 
 namespace ridgeline {
@@ -23,6 +24,23 @@ template <typename Item>
 void read_list_size(ByteReader& reader, std::size_t max_size, std::vector<Item>& list) {
   const std::size_t size = reader.read<std::uint8_t>();
   if (reader.require(size <= max_size)) list.resize(size);
+}
+
+// A message ends with any number of extensions, each a type, a size and that many bytes.
+enum class ExtensionType : std::uint8_t { kArchiveLookup = 1 };
+
+void write_extension_prefix(ByteWriter& writer, ExtensionType type, std::size_t size_bytes) {
+  writer.write(type);
+  writer.write(size_bytes, 1);
+}
+
+std::optional<ByteReader> find_extension(ByteReader reader, ExtensionType expected_type) {
+  while (true) {
+    const auto type = reader.read<ExtensionType>();
+    const ByteView content = reader.read_bytes(reader.read<std::uint8_t>());
+    if (!reader.is_valid()) return std::nullopt;
+    if (type == expected_type) return ByteReader(content);
+  }
 }
 
 constexpr std::uint32_t kBitmapSize = std::numeric_limits<decltype(Confirmations::bitmap)>::digits;
@@ -93,6 +111,10 @@ Bytes encode_status(const StatusMessage& status) {
     writer.write_time(status.echo->gateway_time);
     writer.write_time(status.echo->camera_time);
   }
+  if (status.archive_query) {
+    write_extension_prefix(writer, ExtensionType::kArchiveLookup, sizeof(std::uint64_t));
+    writer.write(status.archive_query->to_number());
+  }
   return plaintext;
 }
 
@@ -115,6 +137,10 @@ std::optional<StatusMessage> decode_status(ByteView plaintext) {
   if (test_flag(flags, 4)) {
     status.echo = {reader.read<BootId>(), reader.read_time<MonotonicTime>(), reader.read_time<MonotonicTime>()};
   }
+  if (auto extension = find_extension(reader, ExtensionType::kArchiveLookup)) {
+    status.archive_query = BlockId::from_number(extension->read<std::uint64_t>());
+    reader.require(extension->is_valid());
+  }
   return reader.is_valid() ? std::optional(status) : std::nullopt;
 }
 
@@ -123,9 +149,10 @@ Bytes encode_feedback(const FeedbackMessage& feedback) {
                   feedback.overdue_blocks.size() <= kMaxOverdueBlocks);
   Bytes plaintext;
   ByteWriter writer(plaintext);
-  writer.write(pack_flags(feedback.watcher_count > 0, feedback.has_clock_bound, feedback.is_disk_outdated,
-                          feedback.is_pinned.has_value(), feedback.is_pinned.value_or(false),
-                          feedback.is_substream_requested, feedback.is_utc_confirmed, feedback.lacks_archive_quorum));
+  // Bit 2 makes a camera of 0.5.0 discard its pending blocks.
+  writer.write(pack_flags(feedback.watcher_count > 0, feedback.has_clock_bound, false, feedback.is_pinned.has_value(),
+                          feedback.is_pinned.value_or(false), feedback.is_substream_requested,
+                          feedback.is_utc_confirmed, feedback.lacks_archive_quorum));
   writer.write(feedback.status_counter);
   writer.write(feedback.granted_epoch);
   writer.write_time(feedback.gateway_time);
@@ -153,6 +180,12 @@ Bytes encode_feedback(const FeedbackMessage& feedback) {
     writer.write(range.first.to_number());
     writer.write(range.block_count);
   }
+  if (const std::optional<ArchiveAnswer>& answer = feedback.archive_answer) {
+    write_extension_prefix(writer, ExtensionType::kArchiveLookup,
+                           sizeof(std::uint64_t) + (answer->header ? kBlockHeaderBytes : 0));
+    writer.write(answer->query.to_number());
+    if (answer->header) write_block_header(writer, *answer->header);
+  }
   return plaintext;
 }
 
@@ -164,8 +197,7 @@ std::optional<FeedbackMessage> decode_feedback(ByteView plaintext) {
                            .gateway_time = reader.read_time<MonotonicTime>(),
                            .gateway_utc = reader.read_time<UtcTime>(),
                            .watcher_count = test_flag(flags, 0) ? reader.read<std::uint8_t>() : std::uint8_t{0},
-                           .has_clock_bound = test_flag(flags, 1),
-                           .is_disk_outdated = test_flag(flags, 2)};
+                           .has_clock_bound = test_flag(flags, 1)};
   if (test_flag(flags, 3)) feedback.is_pinned = test_flag(flags, 4);
   feedback.is_substream_requested = test_flag(flags, 5);
   feedback.is_utc_confirmed = test_flag(flags, 6);
@@ -189,6 +221,12 @@ std::optional<FeedbackMessage> decode_feedback(ByteView plaintext) {
   read_list_size(reader, kMaxSavedRanges, feedback.saved_ranges);
   for (SavedRange& range : feedback.saved_ranges) {
     range = {BlockId::from_number(reader.read<std::uint64_t>()), reader.read<std::uint32_t>()};
+  }
+  if (auto extension = find_extension(reader, ExtensionType::kArchiveLookup)) {
+    ArchiveAnswer& answer =
+        feedback.archive_answer.emplace(ArchiveAnswer{BlockId::from_number(extension->read<std::uint64_t>())});
+    if (extension->get_remaining_size() > 0) answer.header = read_block_header(*extension);
+    reader.require(extension->is_valid());
   }
   return reader.is_valid() ? std::optional(std::move(feedback)) : std::nullopt;
 }

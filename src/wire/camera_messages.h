@@ -74,6 +74,8 @@ struct StatusMessage {
   bool has_substream = false;
   Duration frame_interval{};
   NodeInfo info;
+  // Asks for the first archived block of this camera from this ID on.
+  std::optional<BlockId> archive_query;
 };
 
 Bytes encode_status(const StatusMessage& status);
@@ -120,6 +122,13 @@ inline constexpr std::size_t kMaxReceptionReports = 8;
 inline constexpr std::size_t kMaxSavedRanges = 8;
 inline constexpr std::size_t kMaxOverdueBlocks = 8;
 
+struct ArchiveAnswer {
+  // As in StatusMessage::archive_query.
+  BlockId query;
+  // Empty if the archive certainly has no such block.
+  std::optional<BlockHeader> header;
+};
+
 // Gateway to camera.
 struct FeedbackMessage {
   // The low 32 bits of the seal counter of the latest status.
@@ -133,8 +142,6 @@ struct FeedbackMessage {
   bool has_clock_bound = false;
   std::vector<ReceptionReport> reports;
   std::vector<SavedRange> saved_ranges;
-  // The gateway knows a later epoch than the one that the status recalled from the camera's disk.
-  bool is_disk_outdated = false;
   // Empty if the gateway knows of no change to the pin.
   std::optional<bool> is_pinned;
   // A viewer wants the substream even while the main stream arrives.
@@ -145,6 +152,9 @@ struct FeedbackMessage {
   bool is_utc_confirmed = false;
   // The gateway reaches too few writable archive nodes to save this camera's blocks.
   bool lacks_archive_quorum = false;
+  std::optional<ArchiveAnswer> archive_answer;
+  // Not encoded. The camera sets how much later than `gateway_utc` the gateway's time may be.
+  Duration utc_uncertainty{};
 };
 
 Bytes encode_feedback(const FeedbackMessage& feedback);

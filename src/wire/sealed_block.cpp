@@ -8,7 +8,7 @@ namespace ridgeline {
 namespace {
 
 // Later versions may add types, which older gateways verify and skip.
-enum class SegmentType : std::uint8_t { kPadding, kHeader, kMedia, kTrailer };
+enum class SegmentType : std::uint8_t { kPadding, kHeader, kMedia, kTrailer, kProvisionalDate };
 
 constexpr std::size_t kSizeBytes = 3;
 constexpr std::size_t kOffsetBytes = 3;
@@ -55,6 +55,8 @@ BlockSealer::BlockSealer(const Key& camera_key, SealNonce nonce, const BlockHead
   plaintext_writer.write(expected_media_size, kSizeBytes);
   seal_segment(start_prefix(SegmentType::kHeader, plaintext.size()), plaintext);
 }
+
+void BlockSealer::mark_date_provisional() { seal_segment(start_prefix(SegmentType::kProvisionalDate, 0), {}); }
 
 void BlockSealer::append_segment(const MediaSegment& segment) {
   Bytes prefix = start_prefix(segment.is_last ? SegmentType::kTrailer : SegmentType::kMedia, segment.records.size());
@@ -105,6 +107,7 @@ bool BlockOpener::open_segments(ByteView sealed, std::vector<EarlyFrame>* frames
     const ByteView body = rest.subspan(prefix_size, body_size);
     if (!(has_media(type) ? open_media(prefix, body, frames) : open_header(prefix, body))) return false;
     offset_ += prefix_size + body_size;
+    has_provisional_date_ |= type == SegmentType::kProvisionalDate;
     is_complete_ = type == SegmentType::kTrailer;
   }
   return true;

@@ -28,6 +28,8 @@ class BlockSealer {
   BlockSealer(const Key& camera_key, SealNonce nonce, const BlockHeader& header, std::uint8_t attempt,
               std::size_t expected_media_size);
 
+  // Tells the gateway to leave the block to backfill, which may correct its date.
+  void mark_date_provisional();
   void append_segment(const MediaSegment& segment);
   // Appends zeros up to a multiple of `symbol_size`.
   void pad_symbol(std::size_t symbol_size);
@@ -55,6 +57,7 @@ class BlockOpener {
   // Empty unless `sealed` is authentic and includes the trailer. No call may follow.
   std::optional<Block> open_block(ByteView sealed);
 
+  [[nodiscard]] bool has_provisional_date() const { return has_provisional_date_; }
   [[nodiscard]] std::size_t get_memory_bytes() const { return media_->size(); }
 
  private:
@@ -74,6 +77,7 @@ class BlockOpener {
   std::size_t expected_media_size_ = 0;
   std::shared_ptr<Bytes> media_ = std::make_shared<Bytes>();
   int early_frame_count_ = 0;
+  bool has_provisional_date_ = false;
   bool is_complete_ = false;
 };
 

@@ -115,8 +115,6 @@ TEST(PosixFileSystem, RenamesAndRemovesFiles) {
   const auto file_system = make_posix_file_system(directory.get_path());
   for (const char* name : {"c", "a", "large"}) file_system->open_file(name);
   std::filesystem::resize_file(directory.get_path() / "large", std::uintmax_t{128} << 20);
-  // A background sync that loses the race with a rename must not create the file again.
-  file_system->sync_file_in_background("c");
   file_system->rename_file("c", "b");
   file_system->remove_file("large");
   file_system->sync_directory();

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "camera/camera.h"
+#include "camera/faulty_file_system.h"
 #include "gateway/radio/camera_receiver.h"
 #include "media/frame_record.h"
 #include "mesh/fake_radio.h"
@@ -73,13 +74,22 @@ class RadioPathTest : public testing::Test, public CameraReceiver::Listener {
  protected:
   void handle_block(MonotonicTime now, const Block& block, std::optional<MonotonicTime> capture_time) override {
     if (block.header.stream == StreamKind::kSubstream) return substream_headers.push_back(block.header);
-    headers[block.header.id] = block.header;
+    headers.emplace(block.header.id, block.header);
     const std::vector<VideoFrame> frames = parse_frame_records(block.media).value();
     for (const VideoFrame& frame : frames) {
       EXPECT_TRUE(std::ranges::equal(frame.data.view(), make_frame_data(frame.decode_ticks))) << frame.decode_ticks;
       if (capture_time) live_latencies[frame.decode_ticks] = now - *capture_time;
     }
     receiver->mark_saved(block.header.camera, block.header.id);
+  }
+  void handle_archive_query(MonotonicTime now, CameraId camera_id, BlockId query) override {
+    const auto first = headers.lower_bound(query);
+    receiver->set_archive_answer(now, camera_id,
+                                 {query, first == headers.end() ? std::nullopt : std::optional(first->second)});
+  }
+  void handle_provisional_block(MonotonicTime /*now*/, const Block& /*block*/,
+                                MonotonicTime /*capture_time*/) override {
+    ++provisional_block_count;
   }
   void handle_early_frame(MonotonicTime now, const EarlyFrame& early, MonotonicTime capture_time) override {
     EXPECT_EQ(early.get_index(), early_frame_counts[early.header.stream][early.header.id]++);
@@ -95,14 +105,16 @@ class RadioPathTest : public testing::Test, public CameraReceiver::Listener {
 
   NodeContext make_context(std::size_t index) {
     return {kNodeIds[index], BootId{++boot_count}, time,      &radios[index],   nullptr,
-            &file_system,    &wall_clocks[index],  &observer, run_in_background};
+            &disk,           &wall_clocks[index],  &observer, run_in_background};
   }
 
   void boot_camera(Period stall = {}) {
     const CameraConfig config{{{0, 0}, kMeshKey}, kCameraKey, spool_quota_bytes, [&](const std::string& message) {
                                 warnings.push_back(message);
                               }};
-    camera = make_camera(make_context(0), config, std::make_unique<ScriptedSource>(time, stall),
+    NodeContext context = make_context(0);
+    context.run_in_background = {};
+    camera = make_camera(context, config, std::make_unique<ScriptedSource>(time, stall),
                          has_substream ? std::make_unique<ScriptedSource>(time, Period{}) : nullptr);
   }
 
@@ -167,6 +179,27 @@ class RadioPathTest : public testing::Test, public CameraReceiver::Listener {
     return static_cast<int>(std::lround(to_seconds(header.capture_utc - wall_clocks[2].get_utc(header.capture_time))));
   }
 
+  // Runs a boot that reaches no gateway and stops cleanly. Returns how many frames it has captured.
+  int run_offline_boot(Duration duration) {
+    boot_camera();
+    run_for(duration, 1);
+    camera->stop(time);
+    time += 2s;
+    return static_cast<int>(duration / kFrameDuration) + 1;
+  }
+
+  // Also expects that the archive has no block twice, out of capture order or misdated.
+  void expect_archived_frames(BootId boot, int expected_count) const {
+    int frame_count = 0;
+    MonotonicTime end_time = kDistantPast;
+    for (const auto& [id, header] : headers) {
+      EXPECT_GE(header.capture_time, std::exchange(end_time, header.capture_time + header.duration));
+      EXPECT_EQ(compute_date_error_s(header), 0);
+      frame_count += header.boot_id == boot ? header.frame_count : 0;
+    }
+    EXPECT_EQ(frame_count, expected_count);
+  }
+
   void expect_live_delivery() {
     for (int index = kLargeFrameIndex - kGopFrameCount; index <= kLargeFrameIndex + kGopFrameCount; ++index) {
       ASSERT_TRUE(live_latencies.contains(index)) << "frame " << index;
@@ -182,6 +215,8 @@ class RadioPathTest : public testing::Test, public CameraReceiver::Listener {
   std::array<FakeRadio, 3> radios;
   std::array<OffsetWallClock, 3> wall_clocks;
   SimulatedFileSystem file_system;
+  FaultyFileSystem disk{file_system};
+  int provisional_block_count = 0;
   Observer observer;
   BackgroundRunner run_in_background;
   // Runs between two steps of the network, while the receiver waits for it.
@@ -287,6 +322,84 @@ TEST_F(RadioPathTest, SpoolLossIsLoggedAndReported) {
   EXPECT_EQ(last_status.lost_block_count, get_metric(*camera, "spool_discarded_blocks_total"));
   ASSERT_EQ(warnings.size(), 1U);
   EXPECT_NE(warnings[0].find("video.spool_quota_mib"), std::string::npos);
+}
+
+TEST_F(RadioPathTest, SpoolLossIsReportedAfterARestartInTheOutageAndThenForgotten) {
+  time += 5s;
+  spool_quota_bytes = 200'000;
+  start_network();
+  run_offline_boot(8s);
+  const double discarded_count = get_metric(*camera, "spool_discarded_blocks_total");
+  ASSERT_GT(discarded_count, 0);
+  spool_quota_bytes = 1 << 30;
+  for (const double expected_count : {discarded_count, 0.0}) {
+    boot_camera();
+    run_for(15s);
+    EXPECT_EQ(last_status.lost_block_count, expected_count);
+  }
+}
+
+// The parameter is the duration in seconds of the boot that the disk does not recall. It backfills none, some or all of
+// the pending blocks.
+class UnrecalledBootTest : public RadioPathTest, public testing::WithParamInterface<int> {
+ protected:
+  UnrecalledBootTest() {
+    time += 5s;
+    start_network();
+    frame_count = run_offline_boot(12s);
+    offline_boot = BootId{boot_count};
+  }
+
+  void run_unrecalled_boot() {
+    boot_camera();
+    disk.is_unreadable = GetParam() == 0;
+    run_for(std::max(4, GetParam()) * 1s);
+    disk.is_unreadable = false;
+    time += 2s;
+  }
+
+  int frame_count = 0;
+  BootId offline_boot{};
+};
+INSTANTIATE_TEST_SUITE_P(Durations, UnrecalledBootTest, testing::Values(0, 4, 20));
+
+TEST_P(UnrecalledBootTest, PendingBlocksOfARestoredDiskAreArchivedOnceAndInOrder) {
+  const SimulatedFileSystem::Snapshot backup = file_system.take_snapshot();
+  run_unrecalled_boot();
+  file_system.restore_snapshot(backup);
+  const int new_frame_count = run_offline_boot(4s);
+  const BootId new_boot{boot_count};
+  boot_camera();
+  run_for(30s);
+  expect_archived_frames(offline_boot, frame_count);
+  expect_archived_frames(new_boot, new_frame_count);
+}
+
+TEST_P(UnrecalledBootTest, PendingBlocksOfAReadOnlyDiskAreArchivedOnceAndInOrder) {
+  disk.is_read_only = true;
+  run_unrecalled_boot();
+  disk.is_read_only = false;
+  boot_camera();
+  run_for(30s);
+  expect_archived_frames(offline_boot, frame_count);
+}
+
+TEST_F(RadioPathTest, FootageIsNotArchivedWithTheTimeOfAGatewayThatHasNeitherAMajorityNorTheArchive) {
+  time += 5s;
+  const MonotonicTime boot_time = time;
+  wall_clocks[2].error = -1h;
+  start_network();
+  receiver->set_clock_confirmed(false);
+  receiver->set_cameras_without_quorum({kNodeIds[0].index});
+  run_for(10s);
+  EXPECT_GT(provisional_block_count, 10);
+  wall_clocks[2].error = 0s;
+  receiver->set_clock_confirmed(true);
+  receiver->set_cameras_without_quorum({});
+  run_for(20s);
+  const BlockHeader& last = headers.rbegin()->second;
+  expect_archived_frames(last.boot_id,
+                         static_cast<int>((last.capture_time + last.duration - boot_time) / kFrameDuration));
 }
 
 TEST_F(RadioPathTest, GatewayWithAnotherCameraKeyAcceptsNothing) {

@@ -1,9 +1,10 @@
 #include "camera/spool.h"
 
 #include <gtest/gtest.h>
+#include <sys/fsuid.h>
+#include <unistd.h>
 
-#include <thread>
-
+#include "camera/faulty_file_system.h"
 #include "runtime/posix_file_system.h"
 #include "runtime/text_file.h"
 #include "support/temporary_directory.h"
@@ -54,6 +55,14 @@ DatedIds take_due_headers(Spool& spool) {
   while (const auto block = spool.take_due_block(kNow, kNever))
     headers.emplace_back(block->header.id, block->header.capture_utc);
   return headers;
+}
+
+void copy_release_files(const std::string& release, FileSystem& file_system) {
+  for (const auto& entry : std::filesystem::directory_iterator(RIDGELINE_SOURCE_DIRECTORY "/tests/camera/" + release)) {
+    const std::string text = read_text_file(entry.path());
+    const SharedBytes content(Bytes(text.begin(), text.end()));
+    file_system.open_file(entry.path().filename())->append({&content, 1});
+  }
 }
 
 class SpoolTest : public testing::Test {
@@ -164,25 +173,149 @@ TEST_F(SpoolTest, DiskNeverRecallsAnEpochWithoutItsGrant) {
   EXPECT_EQ(take_due_headers(recovered), (DatedIds{{{kEpoch, 0}, UtcTime{110s}}, {{kEpoch, 1}, UtcTime{}}}));
 }
 
-TEST_F(SpoolTest, DiscardsOnlyThePendingBlocksOfEarlierBoots) {
+TEST_F(SpoolTest, HoldsThePendingBlocksOfEarlierBootsAcrossRebootsUntilTheyAreVerified) {
   write_pending_block(spool, UtcTime{10s});
+  Spool second(file_system, kQuotaBytes);
+  write_pending_block(second, UtcTime{20s});
+  second.require_verification();
+  second.assign_epoch(kEpoch, 0s);
+  EXPECT_EQ(take_due_headers(second), (DatedIds{{{kEpoch, 2}, UtcTime{20s}}}));
+
+  file_system.lose_power();
+  Spool third(file_system, kQuotaBytes);
+  EXPECT_EQ(take_due_headers(third), (DatedIds{{{kEpoch, 2}, UtcTime{20s}}}));
+  EXPECT_EQ(third.list_unverified_boots().size(), 1U);
+  third.finish_verification({{kEpoch - 2, {1, 5s}}});
+
+  file_system.lose_power();
+  Spool fourth(file_system, kQuotaBytes);
+  EXPECT_EQ(take_due_headers(fourth), (DatedIds{{{kEpoch - 2, 0}, UtcTime{15s}}, {{kEpoch, 2}, UtcTime{20s}}}));
+}
+
+TEST_F(SpoolTest, DateCorrectionsApplyToTheirRangesAndSurviveAReboot) {
+  for (std::uint32_t sequence = 0; sequence < 4; ++sequence) {
+    spool.add({{.id = {kEpoch, sequence}, .capture_time = kNow + sequence * 1h}, {}}, kNow);
+  }
+  spool.flush(kNow);
+  spool.correct_dates({{kEpoch, 0}, 2, 100s});
+  spool.correct_dates({{kEpoch, 1}, 3, -4s, kNow, kNow + 4h});
+  file_system.lose_power();
   Spool recovered(file_system, kQuotaBytes);
-  write_pending_block(recovered, UtcTime{20s});
-  recovered.discard_pending_blocks_of_earlier_boots();
+  EXPECT_EQ(take_due_headers(recovered), (DatedIds{{{kEpoch, 0}, UtcTime{100s}},
+                                                   {{kEpoch, 1}, UtcTime{99s}},
+                                                   {{kEpoch, 2}, UtcTime{-2s}},
+                                                   {{kEpoch, 3}, UtcTime{}}}));
+}
+
+// The camera program of commit 9fc46da wrote release_0.5.0/ in three boots, of which only the second reached a gateway.
+// Never regenerate the files.
+TEST_F(SpoolTest, OpensTheFilesOfRelease050Whole) {
+  constexpr std::uint32_t kStoredEpoch = 0x01ec9e07;
+  copy_release_files("release_0.5.0", file_system);
+  Spool recovered(file_system, 1 << 20);
+  EXPECT_EQ(recovered.get_epoch(), kStoredEpoch);
+  recovered.assign_epoch(kStoredEpoch + 1, 1s);
+  const DatedIds headers = take_due_headers(recovered);
+  ASSERT_EQ(headers.size(), 15U);
+  EXPECT_EQ(headers[0], std::pair(BlockId{kStoredEpoch, 0}, UtcTime{1'799'509'761'056'129us + 58us}));
+  EXPECT_EQ(headers[10], std::pair(BlockId{kStoredEpoch, 11}, UtcTime{1'799'509'768'690'220us}));
+  EXPECT_EQ(headers[14], std::pair(BlockId{kStoredEpoch + 1, 13}, UtcTime{1'799'509'770'483'363us + 1s}));
+  EXPECT_EQ(recovered.get_losses().block_count, 0U);
+}
+
+TEST_F(SpoolTest, KeepsABlockThatCannotBeReadAndReportsIt) {
+  write_blocks(spool, {0});
+  FaultyFileSystem faulty(file_system);
+  Spool recovered(faulty, kQuotaBytes);
+  faulty.is_unreadable = true;
+  for (int count = 0; count < 10; ++count) EXPECT_FALSE(recovered.take_due_block(kNow, kNow));
+  EXPECT_EQ(recovered.get_losses().block_count, 1U);
+  faulty.is_unreadable = false;
+  EXPECT_EQ(recovered.take_due_block(kNow + 60s, kNever).value().header, make_block(0).header);
+}
+
+TEST_F(SpoolTest, RewritesABlockAndTheEpochAfterAFailedSync) {
+  file_system.set_sync_failing(true);
+  spool.store_epoch(kEpoch + 1);
+  write_blocks(spool, {0});
+  file_system.set_sync_failing(false);
+  spool.flush(kNow + 1s);
+  file_system.lose_power();
+  Spool recovered(file_system, kQuotaBytes);
+  EXPECT_EQ(recovered.get_epoch(), kEpoch + 1);
+  EXPECT_EQ(take_due_blocks(recovered), Sequences{0});
+}
+
+TEST_F(SpoolTest, RetriesTheEpochWithoutAnyBlockToWrite) {
+  FaultyFileSystem faulty(file_system);
+  faulty.is_read_only = true;
+  Spool read_only(faulty, kQuotaBytes);
+  read_only.store_epoch(kEpoch);
+  EXPECT_EQ(read_only.get_losses().failed_write_count, 1U);
+  faulty.is_read_only = false;
+  read_only.flush(kNow);
+  file_system.lose_power();
+  EXPECT_EQ(Spool(file_system, kQuotaBytes).get_epoch(), kEpoch);
+}
+
+TEST_F(SpoolTest, ABootThatCannotListTheDirectoryLosesNoPendingBlock) {
+  write_pending_block(spool, UtcTime{10s});
+  FaultyFileSystem faulty(file_system);
+  faulty.is_unreadable = true;
+  Spool unlisted(faulty, kQuotaBytes);
+  faulty.is_unreadable = false;
+  write_pending_block(unlisted, UtcTime{20s});
+  Spool recovered(file_system, kQuotaBytes);
   recovered.assign_epoch(kEpoch, 0s);
-  EXPECT_EQ(recovered.get_losses().discarded_count, 1U);
-  EXPECT_EQ(take_due_headers(recovered), (DatedIds{{{kEpoch, 2}, UtcTime{20s}}}));
+  EXPECT_EQ(take_due_headers(recovered),
+            (DatedIds{{{kEpoch, 0}, UtcTime{10s}}, {{kEpoch, unlisted.get_first_sequence()}, UtcTime{20s}}}));
+}
+
+TEST_F(SpoolTest, UsesTheDiskOnlyInBackgroundTasks) {
+  write_blocks(spool, {0, 1});
+  FaultyFileSystem faulty(file_system);
+  bool is_stalled = false;
+  std::function<void()> stalled_task;
+  Spool recovered(faulty, kQuotaBytes, {}, [&](std::function<void()> task) {
+    if (!is_stalled) return task();
+    stalled_task = std::move(task);
+  });
+  is_stalled = true;
+  const int call_count = faulty.call_count;
+  EXPECT_FALSE(recovered.take_due_block(kNow, kNever));
+  write_blocks(recovered, {2, 3});
+  recovered.remove_saved({{kEpoch, 1}, 2});
+  recovered.store_epoch(kEpoch + 1);
+  EXPECT_EQ(faulty.call_count, call_count);
+
+  is_stalled = false;
+  if (stalled_task) stalled_task();
+  recovered.flush_all();
+  EXPECT_EQ(recovered.take_due_block(kNow, kNever).value().header, make_block(0).header);
+  Spool next(file_system, kQuotaBytes);
+  EXPECT_EQ(take_due_blocks(next), (Sequences{0, 3}));
+}
+
+TEST(SpoolPermissionTest, BackfillsAFileThatCannotBeOpenedForWriting) {
+  using std::filesystem::perms;
+  const TemporaryDirectory directory;
+  const auto file_system = make_posix_file_system(directory.get_path());
+  Spool spool(*file_system, kQuotaBytes);
+  write_blocks(spool, {0});
+  std::filesystem::permissions(directory.get_path(), perms::all);
+  std::filesystem::permissions(directory.get_path() / file_system->list_files().at(0),
+                               perms::owner_read | perms::group_read | perms::others_read);
+  // File permissions do not bind root. This affects only the calling thread.
+  ::setfsuid(::geteuid() == 0 ? 65534 : ::geteuid());
+  const Sequences sequences = take_due_blocks(spool);
+  ::setfsuid(::geteuid());
+  EXPECT_EQ(sequences, Sequences{0});
 }
 
 // release_0.4.0/ holds files that commit 612a236 wrote: two blocks with an epoch, two pending ones with a grant, and
 // two without. Never regenerate them.
 TEST_F(SpoolTest, OpensTheReleasedVersionsFilesWhole) {
-  for (const auto& entry :
-       std::filesystem::directory_iterator(RIDGELINE_SOURCE_DIRECTORY "/tests/camera/release_0.4.0")) {
-    const std::string text = read_text_file(entry.path());
-    const SharedBytes content(Bytes(text.begin(), text.end()));
-    file_system.open_file(entry.path().filename())->append({&content, 1});
-  }
+  copy_release_files("release_0.4.0", file_system);
   Spool recovered(file_system, 1 << 20);
   EXPECT_EQ(recovered.get_epoch(), 8U);
   recovered.assign_epoch(9, 2000s);
@@ -223,17 +356,13 @@ TEST_F(SpoolTest, CountsEachFailedWriteAndEachLostBlockOnce) {
   EXPECT_EQ(spool.get_losses().block_count, 1U);
 }
 
-TEST(SpoolSyncTest, CountsAFailedBackgroundSync) {
+TEST(SpoolSyncTest, CountsAFailedSync) {
   const TemporaryDirectory directory;
   const auto file_system = make_posix_file_system(directory.get_path());
   Spool spool(*file_system, kQuotaBytes);
   // fdatasync() fails with EINVAL on a character device.
   std::filesystem::create_symlink("/dev/null", directory.get_path() / "0000000000000007.epoch");
   spool.store_epoch(kEpoch);
-  for (int count = 0; count < 6000 && spool.get_losses().failed_sync_count == 0; ++count) {
-    std::this_thread::sleep_for(10ms);
-    spool.flush(kNow);
-  }
   EXPECT_EQ(spool.get_losses().failed_sync_count, 1U);
   EXPECT_NE(spool.get_losses().last_reason.find("0000000000000007.epoch"), std::string::npos);
 }

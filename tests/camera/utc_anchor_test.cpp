@@ -69,6 +69,35 @@ TEST_F(UtcAnchorTest, PrefersATimeThatTheWiredMajorityHasConfirmed) {
   EXPECT_LT(get_error(), 200ms);
 }
 
+TEST_F(UtcAnchorTest, FirstConfirmedTimeCorrectsAnErrorOfOverHalfASecond) {
+  add_sample(0, 900ms, false);
+  EXPECT_LT(run_for(1s, 0s, std::nullopt), 200ms);
+}
+
+TEST_F(UtcAnchorTest, CorrectsTheDriftOfAnOutageAtOnce) {
+  run_for(10s, 0s, 0s);
+  now += 4h;
+  ASSERT_GT(get_error(), 1s);
+  EXPECT_LT(run_for(1s, 0s, 0s), 200ms);
+}
+
+TEST_F(UtcAnchorTest, SlewsByAtMostAThousandthWithTwoGateways) {
+  run_for(10s, 0s, 0s);
+  const UtcTime previous_origin = anchor.convert({});
+  run_for(100s, 400ms, 400ms);
+  EXPECT_GT(anchor.convert({}) - previous_origin, 50ms);
+  EXPECT_LE(anchor.convert({}) - previous_origin, 100ms);
+}
+
+TEST_F(UtcAnchorTest, IsNotPulledByFeedbackThatMayHaveBeenDelayed) {
+  run_for(10s, 0s, std::nullopt);
+  for (int count = 0; count < 4000; ++count) {
+    now += 500ms;
+    anchor.add_sample(now, 0, get_true_utc() - 1500ms, true, 2200ms);
+  }
+  EXPECT_LT(get_error(), 400ms);
+}
+
 TEST_F(UtcAnchorTest, StepsOnceTheOnlyGatewayHasKeptItsNewTime) {
   run_for(100s, 3s, std::nullopt);
   run_for(61s, 0s, std::nullopt);

@@ -96,8 +96,8 @@ TEST(Reboots, OnAnOldDiskDoNotArchiveItsPendingBlocksAgain) {
   const std::string text =
       make_outage_with_reboots() + make_event("rollback", "all_cameras", 70, "duration_s = 0.5\nsnapshot_at_s = 35");
   EXPECT_GE(ScenarioRun(text, {"duration_s=42", "drain_s=45"}).get_figure("/saved_ratio"), 35.0 / 41);
-  // Counters cover only the measured interval. Each of the 6 disks holds over 20 s of blocks.
-  EXPECT_GT(ScenarioRun(text, {"duration_s=75"}).get_figure("/node_counters/spool_discarded_blocks_total"), 6 * 40);
+  // Counters cover only the measured interval.
+  EXPECT_EQ(ScenarioRun(text, {"duration_s=75"}).get_figure("/node_counters/spool_discarded_blocks_total"), 0);
 }
 
 TEST(Reboots, TakeTheirEpochFromTheGatewayThatReachesTheArchive) {

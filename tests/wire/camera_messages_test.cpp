@@ -89,7 +89,6 @@ TEST(FeedbackTest, RoundTripsSkipsLaterFieldsAndRejectsTruncation) {
                        true,
                        std::vector<ReceptionReport>(kMaxReceptionReports, {5, 6000, 7, true}),
                        std::vector<SavedRange>(kMaxSavedRanges, {kBlockId, 9}),
-                       true,
                        false,
                        true,
                        {{70'000, 5}, {8, 1}},
@@ -101,7 +100,6 @@ TEST(FeedbackTest, RoundTripsSkipsLaterFieldsAndRejectsTruncation) {
   EXPECT_EQ(feedback.gateway_utc, UtcTime{4s});
   EXPECT_EQ(feedback.watcher_count, 0);
   EXPECT_TRUE(feedback.has_clock_bound);
-  EXPECT_TRUE(feedback.is_disk_outdated);
   EXPECT_TRUE(feedback.is_substream_requested);
   EXPECT_TRUE(feedback.confirmations[StreamKind::kMain].contains(69'998));
   EXPECT_TRUE(feedback.confirmations[StreamKind::kSubstream].contains(8));
@@ -121,6 +119,24 @@ TEST(FeedbackTest, RoundTripsSkipsLaterFieldsAndRejectsTruncation) {
   EXPECT_EQ(feedback.saved_ranges.back().block_count, 9U);
   for (const Bytes& mutation : list_length_mutations(plaintext)) {
     EXPECT_EQ(decode_feedback(mutation).has_value(), mutation.size() > plaintext.size());
+  }
+}
+
+TEST(ArchiveLookupTest, RoundTripsAfterAnUnknownExtension) {
+  Bytes status = encode_status({});
+  const auto extension_offset = std::ssize(status);
+  status = encode_status({.archive_query = kBlockId});
+  status.insert(status.begin() + extension_offset, {200, 2, 1, 8});
+  EXPECT_EQ(decode_status(status).value().archive_query, kBlockId);
+
+  for (const auto& header : {std::optional<BlockHeader>(), std::optional(BlockHeader{3, kBlockId, BootId{4}})}) {
+    const FeedbackMessage feedback =
+        decode_feedback(
+            encode_feedback({.lacks_archive_quorum = true, .archive_answer = ArchiveAnswer{kBlockId, header}}))
+            .value();
+    EXPECT_TRUE(feedback.lacks_archive_quorum);
+    EXPECT_EQ(feedback.archive_answer.value().query, kBlockId);
+    EXPECT_EQ(feedback.archive_answer->header, header);
   }
 }
 

@@ -1,3 +1,6 @@
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+
 #include "apps/node/node_process.h"
 #include "media/ffmpeg/open_source.h"
 #include "media/synthetic_camera.h"
@@ -29,7 +32,9 @@ void check_camera(const NodeConfig& config) {
 
 void run_camera(NodeProcess& process) {
   const NodeConfig& config = process.get_config();
-  const NodeContext context = process.make_context();
+  NodeContext context = process.make_context();
+  boost::asio::thread_pool disk_thread(1);
+  context.run_in_background = [&](std::function<void()> task) { boost::asio::post(disk_thread, std::move(task)); };
   std::unique_ptr<VideoSource> source;
   std::unique_ptr<VideoSource> substream_source;
   PtzCamera ptz = make_configured_ptz(config);

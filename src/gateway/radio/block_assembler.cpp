@@ -70,7 +70,7 @@ bool BlockAssembler::decode_symbol(Assembly& assembly, const Symbol& symbol, boo
     std::optional<Block> block = opener.open_block(sealed);
     if (!block) return false;
     if (assembly.id.is_live()) sealed_sizes_[assembly.id.stream] = sealed.size();
-    events.emplace_back(DecodedBlock{*std::move(block), assembly.id.is_live()});
+    events.emplace_back(DecodedBlock{*std::move(block), assembly.id.is_live(), opener.has_provisional_date()});
     assembly.is_verified = true;
     end_decoding(assembly);
     return true;

@@ -23,6 +23,7 @@ class BlockAssembler {
     Block block;
     // False for backfill.
     bool is_live = false;
+    bool has_provisional_date = false;
   };
   // How the symbols of a live block of the main stream arrived.
   struct Summary {

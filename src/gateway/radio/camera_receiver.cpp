@@ -88,6 +88,11 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     if (Camera* const camera = find_camera(id)) camera->session.mark_saved(block);
   }
 
+  void set_archive_answer(MonotonicTime now, CameraId id, const ArchiveAnswer& answer) override {
+    Camera* const camera = find_camera(id);
+    if (camera && camera->session.set_archive_answer(answer)) send_feedback(now, id, *camera);
+  }
+
   void observe_epoch(CameraId id, std::uint32_t epoch) override {
     if (Camera* const camera = find_camera(id)) camera->session.observe_epoch(epoch);
   }
@@ -175,7 +180,11 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     const bool is_main = header.stream == StreamKind::kMain;
     if (decoded.is_live && is_main) context_.observer->on_decoded(header.camera, header.id);
     const auto capture_time = decoded.is_live ? camera->session.compute_capture_time(header) : std::nullopt;
-    if (capture_time || is_main) listener_.handle_block(now, decoded.block, capture_time);
+    if (decoded.has_provisional_date) {
+      if (capture_time) listener_.handle_provisional_block(now, decoded.block, *capture_time);
+    } else if (capture_time || is_main) {
+      listener_.handle_block(now, decoded.block, capture_time);
+    }
     // A camera whose blocks arrive too late must react as if they were lost.
     if (!capture_time || now - *capture_time > kMaxReleaseAge) return;
     camera->session.confirm_block(header);
@@ -230,6 +239,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
           now, {id, status->next_block, status->pause_cause, camera.route, status->symbol_loss, status->gop_duration,
                 status->unsaved_bytes, status->lost_block_count, status->has_substream, status->frame_interval,
                 status->info});
+      if (const auto query = camera.session.find_unanswered_query()) listener_.handle_archive_query(now, id, *query);
     }
     return true;
   }

@@ -9,6 +9,7 @@
 
 #include "core/node.h"
 #include "mesh/mesh_config.h"
+#include "wire/camera_messages.h"
 #include "wire/telemetry.h"
 
 namespace ridgeline {
@@ -29,7 +30,7 @@ struct CameraStatus {
   // The measured keyframe interval; 0 until two keyframes have been captured.
   Duration gop_duration{};
   std::uint64_t unsaved_bytes = 0;
-  // Footage that the spool has discarded or failed to write in this boot.
+  // Footage that the spool has discarded or failed to write in this boot, or in earlier ones that could not report it.
   std::uint64_t lost_block_count = 0;
   bool has_substream = false;
   // The expected interval between frames of the main stream; 0 until a frame has been captured.
@@ -49,6 +50,9 @@ class CameraReceiver : public Node {
     // clock and never later than the truth. It is empty for backfill and for blocks of unknown age, which go only to
     // the archive.
     virtual void handle_block(MonotonicTime now, const Block& block, std::optional<MonotonicTime> capture_time) = 0;
+    // As handle_block(), for a live block that must not be archived, because the camera may still correct its date.
+    virtual void handle_provisional_block(MonotonicTime /*now*/, const Block& /*block*/,
+                                          MonotonicTime /*capture_time*/) {}
     // A verified frame of a live block of either stream that has not decoded yet. A block's early frames come in order
     // from its first, without gaps or repeats, but may interleave with those of other blocks. `capture_time` is that of
     // the block's first frame, as in handle_block(). Only watched cameras need to produce them.
@@ -57,6 +61,8 @@ class CameraReceiver : public Node {
     virtual void handle_camera_status(MonotonicTime now, const CameraStatus& status) = 0;
     // The camera recalls being pinned, and set_pinned() has not been called for it.
     virtual void handle_recalled_pin(MonotonicTime /*now*/, CameraId /*camera*/) {}
+    // Repeats with each status until set_archive_answer() is called; see StatusMessage::archive_query.
+    virtual void handle_archive_query(MonotonicTime /*now*/, CameraId /*camera*/, BlockId /*query*/) {}
     // `payload` has not been verified.
     virtual void handle_steering_report(MonotonicTime /*now*/, CameraId /*camera*/, ByteView /*payload*/) {}
     virtual void handle_relay_telemetry(MonotonicTime now, const RelayTelemetry& telemetry) = 0;
@@ -74,6 +80,7 @@ class CameraReceiver : public Node {
   virtual void send_steering_command(MonotonicTime /*now*/, CameraId /*camera*/, ByteView /*payload*/) {}
   // Two archive nodes hold the block, so the camera may delete its copy.
   virtual void mark_saved(CameraId camera, BlockId block) = 0;
+  virtual void set_archive_answer(MonotonicTime /*now*/, CameraId /*camera*/, const ArchiveAnswer& /*answer*/) {}
   // Another gateway or the archive has seen `epoch`. Later grants exceed it.
   virtual void observe_epoch(CameraId camera, std::uint32_t epoch) = 0;
   // Whether most wired nodes have agreed with context.wall_clock. Initially true.

@@ -1,6 +1,7 @@
 #include "gateway/radio/camera_session.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace ridgeline {
 namespace {
@@ -35,8 +36,7 @@ bool CameraSession::accept_status(SealNonce nonce, const StatusMessage& status, 
   if (status.echo && status.echo->gateway_boot_id == gateway_boot_id) {
     boot.clock.add_sample(status.echo->gateway_time, status.echo->camera_time);
   }
-  // A disk without any epoch is new, and so is the footage on it.
-  boot.is_disk_outdated = !status.has_epoch && status.next_block.epoch != 0 && status.next_block.epoch < highest_epoch_;
+  if (std::exchange(boot.archive_query, status.archive_query) != status.archive_query) boot.archive_answer.reset();
   observe_epoch(status.next_block.epoch);
 
   // A running boot has an outdated epoch only if it was granted without knowledge of an earlier one.
@@ -60,8 +60,8 @@ FeedbackMessage CameraSession::make_feedback() {
                            .granted_epoch = boot.granted_epoch,
                            .has_clock_bound = boot.clock.compute_earliest_local_time({}).has_value(),
                            .reports = {reports_.begin(), reports_.end()},
-                           .is_disk_outdated = boot.is_disk_outdated,
-                           .confirmations = boot.confirmations};
+                           .confirmations = boot.confirmations,
+                           .archive_answer = boot.archive_answer};
   for (PendingRange& pending : saved_ranges_) {
     if (feedback.saved_ranges.size() == kMaxSavedRanges) break;
     if (pending.report_count == kRangeRepeatCount) continue;
@@ -69,6 +69,16 @@ FeedbackMessage CameraSession::make_feedback() {
     feedback.saved_ranges.push_back(pending.range);
   }
   return feedback;
+}
+
+std::optional<BlockId> CameraSession::find_unanswered_query() const {
+  return boots_.front().archive_answer ? std::nullopt : boots_.front().archive_query;
+}
+
+bool CameraSession::set_archive_answer(const ArchiveAnswer& answer) {
+  if (boots_.empty() || boots_.front().archive_query != answer.query) return false;
+  boots_.front().archive_answer = answer;
+  return true;
 }
 
 void CameraSession::confirm_block(const BlockHeader& header) {

@@ -24,6 +24,11 @@ class CameraSession {
   // Answers the last accepted status, except for the fields that describe the gateway.
   FeedbackMessage make_feedback();
 
+  // The query of the last accepted status, unless it has been answered.
+  [[nodiscard]] std::optional<BlockId> find_unanswered_query() const;
+  // Returns false if the last accepted status has another query.
+  bool set_archive_answer(const ArchiveAnswer& answer);
+
   void observe_epoch(std::uint32_t epoch) { highest_epoch_ = std::max(highest_epoch_, epoch); }
   // For a live block whose age is known.
   void confirm_block(const BlockHeader& header);
@@ -41,7 +46,8 @@ class CameraSession {
     // An offer that the camera has not answered.
     std::uint32_t granted_epoch = 0;
     ClockBound clock;
-    bool is_disk_outdated = false;
+    std::optional<BlockId> archive_query;
+    std::optional<ArchiveAnswer> archive_answer;
     PerStream<Confirmations> confirmations;
   };
   struct PendingRange {

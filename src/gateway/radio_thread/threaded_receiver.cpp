@@ -84,6 +84,12 @@ class RadioSide final : public Node, private CameraReceiver::Listener, private O
   void handle_block(MonotonicTime /*now*/, const Block& block, std::optional<MonotonicTime> capture_time) override {
     notify_listener(&Listener::handle_block, block, capture_time);
   }
+  void handle_provisional_block(MonotonicTime /*now*/, const Block& block, MonotonicTime capture_time) override {
+    notify_listener(&Listener::handle_provisional_block, block, capture_time);
+  }
+  void handle_archive_query(MonotonicTime /*now*/, CameraId camera, BlockId query) override {
+    notify_listener(&Listener::handle_archive_query, camera, query);
+  }
   void handle_early_frame(MonotonicTime /*now*/, const EarlyFrame& frame, MonotonicTime capture_time) override {
     notify_listener(&Listener::handle_early_frame, frame, capture_time);
   }
@@ -169,6 +175,9 @@ class ProtocolSide final : public ThreadedReceiver {
   }
   void mark_saved(CameraId camera, BlockId block) override {
     call_receiver(&CameraReceiver::mark_saved, camera, block);
+  }
+  void set_archive_answer(MonotonicTime /*now*/, CameraId camera, const ArchiveAnswer& answer) override {
+    call_receiver(&CameraReceiver::set_archive_answer, camera, answer);
   }
   void observe_epoch(CameraId camera, std::uint32_t epoch) override {
     call_receiver(&CameraReceiver::observe_epoch, camera, epoch);

@@ -1,0 +1,12 @@
+# Confirmed time did not correct an error under 2 s
+
+- **Found by** a model that tested the camera node.
+- **Symptom.** After a 12 h outage at 40 ppm, or a boot beside a clock that was 1.8 s off, dates stayed over 1 s wrong for minutes.
+  The slew was 0.2%.
+- **Cause.** The step threshold was 2 s, because a sample's delay was unknown. Each gateway slewed by 0.1% on its own.
+- **Fix.** A sample is an interval, bounded by the status's round trip, so the threshold can be 0.5 s. The first confirmed sample after
+  an outage of over 60 s corrects at once what 200 ppm can explain, and the spooled blocks get a linear share of that. A block that
+  starts before that sample is provisional; see bug 24. The gateways share the slew rate.
+- **Tests.** Four cases of `UtcAnchorTest`, and `SpoolTest.DateCorrectionsApplyToTheirRangesAndSurviveAReboot`.
+- **Cost.** The date can now step without the 60 s wait, by at most the outage's possible drift plus 0.5 s. A boot that ends within
+  the outage keeps its drift.
