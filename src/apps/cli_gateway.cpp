@@ -52,8 +52,10 @@ RemoteClient::RemoteClient(const Endpoints& endpoints, bool is_archive_only)
                                        .is_archive_only = is_archive_only})) {
   // The WebSocket client retries without end, so plain requests find the mistakes.
   const ApiReply reply = fetch_json(endpoints, "/api/v1/cameras");
-  for (const auto& camera : reply.body.at("cameras"))
+  for (const auto& camera : reply.body.at("cameras")) {
     camera_names_[camera.at("id")] = {camera.at("name"), camera.at("site_id")};
+    if (camera.value("has_substream", false)) cameras_with_substream_.insert(camera.at("id").get<CameraId>());
+  }
   // A camera whose key is revoked has only its site.
   Endpoints responsive_endpoint = endpoints;
   responsive_endpoint.gateway_urls = {endpoints.gateway_urls[reply.gateway_index]};

@@ -37,6 +37,8 @@ class RemoteClient final : public ClientHost {
   [[nodiscard]] CameraId resolve_camera(const std::string& text) const;
   [[nodiscard]] const std::string& get_camera_name(CameraId camera) const { return camera_names_.at(camera).name; }
 
+  // As of the construction.
+  [[nodiscard]] bool has_substream(CameraId camera) const { return cameras_with_substream_.contains(camera); }
   // The index of the first gateway that answered.
   [[nodiscard]] std::size_t get_responsive_gateway() const { return config_.gateways.front(); }
 
@@ -62,6 +64,7 @@ class RemoteClient final : public ClientHost {
   Observer observer_;
   ViewerClientConfig config_;
   std::map<CameraId, CameraNames> camera_names_;
+  std::set<CameraId> cameras_with_substream_;
   // The gateways that have failed since one was last active.
   std::set<GatewayId> failed_gateways_;
   std::optional<std::string> refusal_;

@@ -3,9 +3,9 @@
 #include <map>
 
 #include "apps/cli_gateway.h"
-#include "client/playout.h"
+#include "client/overload_policy.h"
+#include "gateway/http/live_muxing.h"
 #include "gateway/http/utc_text.h"
-#include "media/ffmpeg/muxer.h"
 
 namespace ridgeline {
 namespace {
@@ -30,12 +30,28 @@ std::string describe_reduction(std::optional<GapCause> cause) {
 // Prints each camera's state once a second, and every gap as it is reported.
 class Watcher final : public ViewerClient::Listener {
  public:
-  Watcher(const WatchOptions& options, const std::vector<CameraId>& cameras)
+  Watcher(const WatchOptions& options, const RemoteClient& host)
       : choice_(kStreamChoices.at(options.stream)),
+        is_recording_(options.is_recording),
         prints_json_(options.prints_json),
         report_file_(options.writes_video ? stderr : stdout),
         muxer_(options.writes_video ? make_muxer(Container::kMpegTs) : nullptr) {
-    for (const CameraId camera : cameras) cameras_[camera].playout = Playout(choice_);
+    for (const std::string& text : options.cameras) {
+      const CameraId camera = host.resolve_camera(text);
+      cameras_[camera] = {.playout = Playout(choice_), .has_substream = host.has_substream(camera)};
+    }
+  }
+
+  // A camera sends its substream only if the mesh needs it, so on a slow line the best stream has to request it.
+  void update_subscriptions(MonotonicTime now, ViewerClient& client) {
+    for (auto& [id, camera] : cameras_) {
+      if (camera.stall_cause == GapCause::kSlowConnection) record_slow_connection(now, camera);
+      const StreamChoice choice = camera.overload_policy.is_overloaded(now) ? StreamChoice::kSubstream : choice_;
+      if (std::exchange(camera.subscription, choice) == choice) continue;
+      SubscriptionOptions options = Playout::make_options(choice);
+      options.is_recording = is_recording_;
+      client.subscribe(now, id, options);
+    }
   }
 
   void handle_live_block(MonotonicTime now, const Block& block, Duration age) override {
@@ -63,13 +79,15 @@ class Watcher final : public ViewerClient::Listener {
     play_frames(now, camera);
   }
 
-  void handle_missing(MonotonicTime /*now*/, CameraId camera, BlockId first, BlockId last, GapCause cause) override {
+  void handle_missing(MonotonicTime now, CameraId camera, BlockId first, BlockId last, GapCause cause) override {
+    if (cause == GapCause::kSlowConnection) record_slow_connection(now, cameras_[camera]);
     print_gap(camera, StreamKind::kMain, first, last, cause);
   }
 
   void handle_missing_substream(MonotonicTime /*now*/, CameraId camera, BlockId first, BlockId last,
                                 GapCause cause) override {
-    const bool is_played = choice_ == StreamChoice::kSubstream || cameras_[camera].stream == StreamKind::kSubstream;
+    const CameraState& state = cameras_[camera];
+    const bool is_played = state.subscription == StreamChoice::kSubstream || state.stream == StreamKind::kSubstream;
     if (is_played) print_gap(camera, StreamKind::kSubstream, first, last, cause);
   }
 
@@ -95,6 +113,7 @@ class Watcher final : public ViewerClient::Listener {
       std::string_view state = is_live ? "live" : "waiting_for_keyframe";
       if (camera.stall_cause && !is_reduced) state = to_string(*camera.stall_cause);
       if (!gateway) state = "no_gateway";
+      const auto reduction_cause = camera.subscription == choice_ ? camera.stall_cause : GapCause::kSlowConnection;
       print_event({{"event", "state"},
                    {"camera", id},
                    {"state", state},
@@ -103,7 +122,7 @@ class Watcher final : public ViewerClient::Listener {
                    {"max_latency_ms", latency_ms},
                    {"picture_age_ms", age ? nlohmann::ordered_json(to_milliseconds(*age)) : nullptr}},
                   fmt::format("camera {}: {}{}, {:.0f} kbit/s, {}", id, state,
-                              is_reduced ? describe_reduction(camera.stall_cause) : "", bitrate_kbit_s,
+                              is_reduced ? describe_reduction(reduction_cause) : "", bitrate_kbit_s,
                               age ? fmt::format("picture {:.2f} s old", to_seconds(*age)) : "no picture yet"));
     }
   }
@@ -111,6 +130,10 @@ class Watcher final : public ViewerClient::Listener {
  private:
   struct CameraState {
     Playout playout;
+    bool has_substream = false;
+    OverloadPolicy overload_policy;
+    // Empty before the first.
+    std::optional<StreamChoice> subscription;
     std::optional<GapCause> stall_cause;
     // Of the newest frames that decode.
     StreamKind stream = StreamKind::kMain;
@@ -119,6 +142,10 @@ class Watcher final : public ViewerClient::Listener {
     std::size_t received_bytes = 0;
     Duration latency{};
   };
+
+  static void record_slow_connection(MonotonicTime now, CameraState& camera) {
+    if (camera.subscription == StreamChoice::kBest && camera.has_substream) camera.overload_policy.record_overload(now);
+  }
 
   void print_gap(CameraId camera, StreamKind stream, BlockId first, BlockId last, GapCause cause) const {
     const bool is_main = stream == StreamKind::kMain;
@@ -134,7 +161,8 @@ class Watcher final : public ViewerClient::Listener {
 
   void play_live_frames(MonotonicTime now, const BlockHeader& header) {
     CameraState& camera = cameras_[header.camera];
-    if (header.stream == StreamKind::kMain || choice_ == StreamChoice::kSubstream) camera.stall_cause.reset();
+    if (header.stream == StreamKind::kMain || camera.subscription == StreamChoice::kSubstream)
+      camera.stall_cause.reset();
     play_frames(now, camera);
   }
 
@@ -143,7 +171,7 @@ class Watcher final : public ViewerClient::Listener {
     while (const std::optional<Playout::Piece> piece = camera.playout.take_piece(now)) {
       camera.stream = piece->frames.header.stream;
       camera.last_capture_time = piece->capture_time;
-      if (muxer_) muxer_->write_block(piece->frames, output);
+      if (muxer_) mux_live_piece(*muxer_, *piece, output);
     }
     if (!output.empty()) write_all(STDOUT_FILENO, output);
   }
@@ -156,6 +184,7 @@ class Watcher final : public ViewerClient::Listener {
   }
 
   StreamChoice choice_;
+  bool is_recording_;
   bool prints_json_;
   std::FILE* report_file_;
   std::unique_ptr<Muxer> muxer_;
@@ -167,7 +196,11 @@ Task<> report_periodically(RemoteClient& host, Watcher& watcher, Duration durati
     watcher.report_cameras(now, client.get_active_gateway());
   };
   asio::steady_timer timer(host.get_executor());
-  const ClientHost::Action play = [&](ViewerClient& /*client*/, MonotonicTime now) { watcher.play_due_frames(now); };
+  const ClientHost::Action play = [&](ViewerClient& client, MonotonicTime now) {
+    watcher.update_subscriptions(now, client);
+    watcher.play_due_frames(now);
+  };
+  host.use_client(play);
   for (Duration elapsed{}; duration == Duration::zero() || elapsed < duration; elapsed += kReportInterval) {
     const auto report_time = std::chrono::steady_clock::now() + kReportInterval;
     for (auto time = std::chrono::steady_clock::now(); time < report_time; time = std::chrono::steady_clock::now()) {
@@ -184,16 +217,8 @@ int watch_cameras(const WatchOptions& options) {
     throw ConfigError("--video writes MPEG-TS to standard output; pipe it to a player, as in `| vlc -`");
   }
   RemoteClient host(options.gateway.resolve_endpoints());
-  std::vector<CameraId> cameras;
-  cameras.reserve(options.cameras.size());
-  for (const std::string& text : options.cameras) cameras.push_back(host.resolve_camera(text));
-  Watcher watcher(options, cameras);
+  Watcher watcher(options, host);
   host.start(watcher);
-  SubscriptionOptions subscription = Playout::make_options(kStreamChoices.at(options.stream));
-  subscription.is_recording = options.is_recording;
-  host.use_client([&](ViewerClient& client, MonotonicTime now) {
-    for (const CameraId camera : cameras) client.subscribe(now, camera, subscription);
-  });
   try {
     host.run_task(report_periodically(host, watcher, from_seconds(options.duration_s)));
   } catch (const std::system_error& error) {

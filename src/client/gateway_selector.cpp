@@ -224,7 +224,9 @@ GatewaySelector::Link* GatewaySelector::choose_replacement(MonotonicTime now) {
     return is_waiting_for_preferred ? nullptr : best;
   }
   if (healthy == nullptr) return nullptr;
-  const bool is_failback_due = healthy < active_ && now - healthy->healthy_since >= kFailbackDelay;
+  // On a slow line, a new connection would start a large message again.
+  const bool is_failback_due =
+      healthy < active_ && now - healthy->healthy_since >= kFailbackDelay && !is_line_slow(now);
   return active_->heartbeat->is_isolated || is_failback_due ? healthy : nullptr;
 }
 

@@ -145,8 +145,8 @@ std::optional<Playout::Piece> Playout::take_piece(MonotonicTime now) {
     }
   }
   if (!next) return std::nullopt;
-  position_ = next;
-  Piece piece = get_piece(*position_).piece;
+  Piece piece = get_piece(*next).piece;
+  piece.follows_gap = std::exchange(position_, next) != next;
   if (piece.frames.header.is_keyframe) codec_ = blocks_[position_->stream].at(position_->block).codec;
   ++position_->piece_index;
   unplayed_blocks_[position_->stream] = position_->block.get_successor();

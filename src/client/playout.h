@@ -23,6 +23,8 @@ class Playout : public ViewerClient::Listener {
     Block frames;
     // Of the first of them. Never later than the truth.
     MonotonicTime capture_time;
+    // The piece starts with a keyframe, and does not continue the previous one.
+    bool follows_gap = false;
   };
 
   Playout() = default;
@@ -70,6 +72,7 @@ class Playout : public ViewerClient::Listener {
     std::size_t piece_index = 0;
     // The block has expired unfinished. If it is added again, its pieces differ.
     bool is_expired = false;
+    bool operator==(const Position&) const = default;
   };
 
   void add_block(MonotonicTime now, const Block& block, Duration age);

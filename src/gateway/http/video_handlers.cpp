@@ -2,10 +2,10 @@
 
 #include "client/playout.h"
 #include "gateway/http/handlers.h"
+#include "gateway/http/live_muxing.h"
 #include "gateway/http/live_writer.h"
 #include "gateway/http/local_client.h"
 #include "gateway/http/request_parameters.h"
-#include "media/ffmpeg/muxer.h"
 
 namespace ridgeline {
 namespace {
@@ -56,7 +56,7 @@ Task<> handle_live_ts(Exchange& exchange) {
     const MonotonicTime now = exchange.server.get_now();
     if (const auto piece = playout.take_piece(now)) {
       output.clear();
-      muxer->write_block(piece->frames, output);
+      mux_live_piece(*muxer, *piece, output);
       co_await write_live_video(connection, output, now, piece->capture_time, get_now);
     } else {
       connection.check_client();

@@ -150,6 +150,8 @@ class LibavMuxer final : public Muxer {
     avio_flush(io_.get());
   }
 
+  void mark_gap() override { leading_pictures_.resume(); }
+
   [[nodiscard]] bool matches_format(const Block& block) const override {
     if (!context_ || !block.header.is_keyframe) return true;
     const VideoFrame keyframe = parse_leading_keyframe(block.media);

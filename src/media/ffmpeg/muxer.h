@@ -35,6 +35,8 @@ class Muxer {
   // Throws MediaError if the block is malformed, its codec differs from the first block's, or the container cannot
   // hold the codec; finish() may still be called then.
   virtual void write_block(const Block& block, Bytes& output, std::optional<Duration> position = std::nullopt) = 0;
+  // Frames are absent before the next block, although its header may not show that.
+  virtual void mark_gap() = 0;
   // Whether the container's header still describes the video from `block` on. If not, it needs a new stream.
   [[nodiscard]] virtual bool matches_format(const Block& block) const = 0;
   // Appends the rest of the stream. Must be the last call.

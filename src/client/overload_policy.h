@@ -1,0 +1,40 @@
+#pragma once
+
+#include <algorithm>
+
+#include "core/units.h"
+
+namespace ridgeline {
+
+// Decides when a viewer gives up a camera's main stream for its substream, because the viewer's connection cannot carry
+// it. The counterpart of web/src/video/overload_policy.ts.
+class OverloadPolicy {
+ public:
+  // Video of the main stream is missing or stalled because of a slow connection.
+  void record_overload(MonotonicTime now) {
+    const Duration elapsed = now - incident_time_;
+    if (elapsed < kIncidentDuration) return;
+    incident_time_ = now;
+    if (elapsed > kOverloadWindow) return;
+    const bool has_retry_failed = now - retry_time_ < kMinRetryDelay;
+    retry_delay_ = has_retry_failed ? std::min(2 * retry_delay_, kMaxRetryDelay) : kMinRetryDelay;
+    retry_time_ = now + retry_delay_;
+  }
+
+  // False while the main stream is to be tried.
+  [[nodiscard]] bool is_overloaded(MonotonicTime now) const { return now < retry_time_; }
+
+ private:
+  // Reports closer together than this are one incident.
+  static constexpr Duration kIncidentDuration = 1s;
+  // Two incidents within this time are an overload.
+  static constexpr Duration kOverloadWindow = 10s;
+  static constexpr Duration kMinRetryDelay = 30s;
+  static constexpr Duration kMaxRetryDelay = 480s;
+
+  MonotonicTime incident_time_ = kDistantPast;
+  MonotonicTime retry_time_ = kDistantPast;
+  Duration retry_delay_ = kMinRetryDelay;
+};
+
+}  // namespace ridgeline

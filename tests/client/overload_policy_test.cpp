@@ -1,0 +1,23 @@
+#include "client/overload_policy.h"
+
+#include <gtest/gtest.h>
+
+namespace ridgeline {
+namespace {
+
+TEST(OverloadPolicyTest, NeedsTwoIncidentsAndDoublesTheDelayAfterAFailedRetry) {
+  OverloadPolicy policy;
+  for (const Duration time : {0ms, 900ms, 20'000ms}) {
+    policy.record_overload(MonotonicTime{time});
+    EXPECT_FALSE(policy.is_overloaded(MonotonicTime{time}));
+  }
+  policy.record_overload(MonotonicTime{22s});
+  EXPECT_TRUE(policy.is_overloaded(MonotonicTime{51s}));
+  EXPECT_FALSE(policy.is_overloaded(MonotonicTime{52s}));
+  for (const Duration time : {54s, 56s}) policy.record_overload(MonotonicTime{time});
+  EXPECT_TRUE(policy.is_overloaded(MonotonicTime{115s}));
+  EXPECT_FALSE(policy.is_overloaded(MonotonicTime{116s}));
+}
+
+}  // namespace
+}  // namespace ridgeline
