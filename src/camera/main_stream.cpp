@@ -54,7 +54,7 @@ void MainStream::open_block(MonotonicTime now, BlockHeader header, const Capture
   if (first_frame.follows_damage) {
     // The unused sequence number makes viewers and the archive show the gap.
     ++sequence_;
-    ++skipped_counts_[GapCause::kSourceDamaged];
+    ++skipped_counts_[first_frame.damage_cause];
   }
   header.id.sequence = sequence_;
   store_.label_header(header);

@@ -12,6 +12,7 @@ class BitReader {
   // Returns the last 32 of the `bit_count` bits.
   std::uint32_t read_bits(std::size_t bit_count) {
     std::uint32_t value = 0;
+    bit_offset_ += bit_count;
     for (; bit_count > 0; --bit_count) {
       if (remaining_bit_count_ == 0) load_byte();
       value = value << 1 | (recent_bytes_ >> --remaining_bit_count_ & 1);
@@ -33,6 +34,7 @@ class BitReader {
     const std::uint32_t value = read_exp_golomb();
     return bytes_.require(value <= max_value) ? value : 0;
   }
+  [[nodiscard]] std::size_t get_bit_offset() const { return bit_offset_; }
   [[nodiscard]] bool is_valid() const { return bytes_.is_valid(); }
 
  private:
@@ -46,6 +48,7 @@ class BitReader {
   ByteReader bytes_;
   std::uint32_t recent_bytes_ = 0xFFFFFFFF;
   int remaining_bit_count_ = 0;
+  std::size_t bit_offset_ = 0;
 };
 
 }  // namespace ridgeline

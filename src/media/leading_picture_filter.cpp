@@ -11,10 +11,13 @@ bool LeadingPictureFilter::filter_frame(VideoFrame& frame) {
     return true;
   }
   keyframe_ticks_.reset();
+  const bool is_first = !std::exchange(has_output_, true);
   if (frame.codec == Codec::kSynthetic || contains_nal_kind(frame.codec, frame.data.view(), NalKind::kIdrSlice)) {
     return true;
   }
   keyframe_ticks_ = frame.presentation_ticks;
+  // A decoder that starts here needs no reset, and some players cannot start at a BLA picture.
+  if (is_first) return true;
   Bytes data(frame.data.view().begin(), frame.data.view().end());
   convert_to_broken_link(frame.codec, data);
   frame.data = SharedBytes(std::move(data));
@@ -29,7 +32,10 @@ void LeadingPictureFilter::filter_block(const BlockHeader& header, std::vector<V
   if (header.is_keyframe && follows_gap) resume();
   std::vector<VideoFrame> kept_frames;
   for (VideoFrame& frame : frames) {
-    if (filter_frame(frame)) kept_frames.push_back(std::move(frame));
+    const bool is_resuming = is_resuming_;
+    if (!filter_frame(frame)) continue;
+    renumberer_.renumber_frame(frame, is_resuming);
+    kept_frames.push_back(std::move(frame));
   }
   frames = std::move(kept_frames);
 }

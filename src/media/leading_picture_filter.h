@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "media/video_source.h"
+#include "media/picture_renumberer.h"
 
 namespace ridgeline {
 
@@ -18,12 +18,15 @@ class LeadingPictureFilter {
   [[nodiscard]] bool is_leading(std::int64_t presentation_ticks) const {
     return keyframe_ticks_ && presentation_ticks < *keyframe_ticks_;
   }
-  // Filters the `frames` of a camera's next block, and resumes if that does not continue the previous one.
+  // Filters the `frames` of a camera's next block, and resumes if that does not continue the previous one. Also
+  // renumbers H.264 pictures after a gap, which suits only the last step before a decoder.
   void filter_block(const BlockHeader& header, std::vector<VideoFrame>& frames);
 
  private:
   BlockHeader previous_header_;
+  PictureRenumberer renumberer_;
   bool is_resuming_ = true;
+  bool has_output_ = false;
   // Set from an open GOP's keyframe after a gap until the first picture that is displayed after it.
   std::optional<std::int64_t> keyframe_ticks_;
 };

@@ -14,6 +14,8 @@ class ParameterSetStore {
   bool update(Codec codec, const std::vector<ByteView>& nal_units);
   // Appends every set as Annex B, in the order in which a decoder needs them.
   void append_to(Bytes& stream) const;
+  // Erases all sets but those that the first slice of `nal_units` uses, if an avcC record cannot hold them all.
+  void fit_h264_record(const std::vector<ByteView>& nal_units);
 
  private:
   std::map<std::pair<NalKind, unsigned>, Bytes> parameter_sets_;

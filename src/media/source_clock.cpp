@@ -112,17 +112,12 @@ FrameTimes SourceClock::assign_times(const UndatedFrame& frame) {
   if (!frame.arrival_time) {
     return {MonotonicTime{from_ticks(source.decode_ticks)}, from_ticks(frame.interval_ticks), source};
   }
-  const bool starts_sequence = frame.is_idr || !stream_.dated_source_time;
   const MonotonicTime capture_time = advance_capture_time(frame);
   if (!origin_) origin_ = capture_time;
   const std::int64_t decode_ticks = to_ticks(capture_time - *origin_);
   const auto reorder_ticks = static_cast<double>(source.presentation_ticks - source.decode_ticks);
-  std::int64_t presentation_ticks = decode_ticks + std::llround(reorder_ticks * stream_.scale);
-  if (starts_sequence) {
-    presentation_shift_ticks_ = std::max<std::int64_t>(max_presentation_ticks_ + 1 - presentation_ticks, 0);
-  }
-  presentation_ticks += presentation_shift_ticks_;
-  max_presentation_ticks_ = std::max(max_presentation_ticks_, presentation_ticks);
+  const std::int64_t presentation_ticks = presentation_.map_ticks(
+      source.presentation_ticks, decode_ticks + std::llround(reorder_ticks * stream_.scale), decode_ticks);
   return {capture_time,
           scale_duration(from_ticks(frame.interval_ticks), stream_.scale),
           {decode_ticks, presentation_ticks, source.jump_ticks}};
@@ -133,6 +128,7 @@ void SourceClock::restart() {
   stream_.recent.samples.empty() ? timeline_.restart() : timeline_.reset();
   late_stream_count_ = stream_.needs_reconnection ? std::min(late_stream_count_ + 1, kMaxBackoffCount) : 0;
   stream_ = {};
+  presentation_.restart();
 }
 
 void SourceClock::add_round_trip(Duration round_trip_time) {
@@ -156,7 +152,9 @@ bool SourceClock::is_start_uncertain() const {
 bool SourceClock::needs_round_trip() const { return get_delay() >= kMinProbedDelay; }
 
 bool SourceClock::can_drain_backlog() const {
-  return stream_.recent.is_full() && stream_.recent.compute_mean_scale() < stream_.scale * kMaxDrainedScale;
+  return stream_.recent.is_full() &&
+         std::min(stream_.recent.compute_mean_scale(), stream_.history.compute_median_scale()) <
+             stream_.scale * kMaxDrainedScale;
 }
 
 bool SourceClock::is_undated_burst() const {

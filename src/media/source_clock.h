@@ -3,6 +3,7 @@
 #include <deque>
 #include <vector>
 
+#include "media/presentation_mapper.h"
 #include "media/source_timeline.h"
 
 namespace ridgeline {
@@ -217,9 +218,7 @@ class SourceClock {
 
   std::optional<MonotonicTime> origin_;
   MonotonicTime capture_time_ = kDistantPast;
-  std::int64_t max_presentation_ticks_ = -1;
-  // Keeps a GOP behind the previous one in display order if the reorder delay has shrunk.
-  std::int64_t presentation_shift_ticks_ = 0;
+  PresentationMapper presentation_;
 };
 
 }  // namespace ridgeline

@@ -37,6 +37,8 @@ struct CapturedFrame {
   Duration duration{};
   // Frames just before this one were damaged or lost at ingest, and were dropped. Implies frame.is_keyframe.
   bool follows_damage = false;
+  // kCameraSilent if they were lost only because the source's connection had ended.
+  GapCause damage_cause = GapCause::kSourceDamaged;
 };
 
 // Never blocks. Capture starts at the first read_frame() call, and the first frame is a keyframe.

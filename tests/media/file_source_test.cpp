@@ -118,11 +118,26 @@ TEST_F(FileSourceTest, SkipsFramesBeforeTheFirstIdr) {
   expect_pictures(pack_blocks(read_file_frames("video.h264", 40)), concatenate(loop_hashes, loop_hashes));
 }
 
-TEST_F(FileSourceTest, RelabelsACraPictureSoThatItResetsTheDecoder) {
-  encode_video("video.h265", kH265WithCra, 11);
-  EXPECT_EQ(classify_nal_unit(Codec::kH265, split_annex_b(read_file("video.h265")).back()), NalKind::kOpenGopSlice);
-  const Frames frames = read_file_frames("video.h265", 11);
-  EXPECT_EQ(classify_nal_unit(Codec::kH265, split_annex_b(frames.back().frame.data.view()).back()), NalKind::kIdrSlice);
+TEST_F(FileSourceTest, RelabelsACraPictureOnlyAfterAGap) {
+  encode_video("video.h265", kH265WithCra, 40);
+  const Hashes source_hashes = hash_pictures("video.h265");
+  const Frames frames = read_file_frames("video.h265", 40);
+  const auto classify_keyframes = [&](const Frames& muxed_frames) {
+    write_file("video.ts", mux_blocks(pack_blocks(muxed_frames), Container::kMpegTs));
+    run_command("ffmpeg -nostdin -y -v error -i video.ts -c copy remuxed.h265");
+    const Bytes stream = read_file("remuxed.h265");
+    std::vector<NalKind> kinds;
+    for (const ByteView nal_unit : split_annex_b(stream)) {
+      const NalKind kind = classify_nal_unit(Codec::kH265, nal_unit);
+      if (is_slice(kind) && kind != NalKind::kOtherSlice) kinds.push_back(kind);
+    }
+    return kinds;
+  };
+  EXPECT_THAT(classify_keyframes(slice(frames, 10, 40)),
+              testing::AllOf(testing::SizeIs(3), testing::Each(NalKind::kOpenGopSlice)));
+  const Frames resumed = concatenate(slice(frames, 0, 5), slice(frames, 20, 40));
+  EXPECT_THAT(classify_keyframes(resumed), ElementsAre(NalKind::kIdrSlice, NalKind::kIdrSlice, NalKind::kOpenGopSlice));
+  expect_pictures(pack_blocks(resumed), concatenate(slice(source_hashes, 0, 5), slice(source_hashes, 20, 40)));
 }
 
 TEST_F(FileSourceTest, StartsAndResumesAtAnOpenGopWithoutItsLeadingPictures) {

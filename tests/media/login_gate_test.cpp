@@ -42,5 +42,26 @@ TEST(LoginGateTest, AStreamWithoutPermissionDelaysTheOtherOnlyOnce) {
   EXPECT_TRUE(main_gate.try_begin_attempt(now));
 }
 
+TEST(LoginGateTest, TwoPlayingStreamsThatAreRejectedTogetherBackOffOnce) {
+  for (const bool do_attempts_overlap : {false, true}) {
+    std::array gates{make_gate("rtsp://localhost/main"), make_gate("rtsp://localhost/sub")};
+    MonotonicTime now;
+    for (LoginGate& gate : gates) {
+      ASSERT_TRUE(gate.try_begin_attempt(now));
+      gate.end_attempt(now, Outcome::kAccepted);
+    }
+    ASSERT_TRUE(gates[0].try_begin_attempt(now));
+    now += 5s;
+    ASSERT_TRUE(!do_attempts_overlap || gates[1].try_begin_attempt(now));
+    gates[0].end_attempt(now, Outcome::kRejected);
+    if (do_attempts_overlap) gates[1].end_attempt(now, Outcome::kRejected);
+    for (LoginGate& gate : gates) {
+      EXPECT_FALSE(gate.try_begin_attempt(now + 119s));
+      EXPECT_EQ(gate.get_remaining_backoff(now), 2min);
+    }
+    EXPECT_TRUE(gates[0].try_begin_attempt(now + 121s));
+  }
+}
+
 }  // namespace
 }  // namespace ridgeline

@@ -1,8 +1,6 @@
-// Real video through the depacketizer and ingest, with arrival times that the test chooses.
+// Dates and damage in sessions whose camera does not state its clock.
 
-#include "media/ffmpeg/rtp_stream.h"
-
-#include "media/video_fixture.h"
+#include "media/rtp_stream_fixture.h"
 
 namespace ridgeline {
 namespace {
@@ -10,54 +8,6 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
-
-constexpr MonotonicTime kStartTime{100s};
-
-MonotonicTime get_capture_time(std::size_t frame_index, double scale = 1) {
-  return kStartTime + from_seconds(static_cast<double>(frame_index) * scale / 30);
-}
-
-void append_words(std::initializer_list<std::uint64_t> words, Bytes& packet) {
-  for (const std::uint64_t word : words) {
-    for (const int shift : {24, 16, 8, 0}) packet.push_back(static_cast<std::uint8_t>(word >> shift));
-  }
-}
-
-class RtpStreamTest : public VideoFixture {
- protected:
-  void start_stream(int frame_count, Bytes declared_parameter_sets = {}) {
-    encode_video("video.mp4", kH264, frame_count);
-    source_frames = read_file_frames("video.mp4", frame_count);
-    stream.emplace(SessionDescription{.payload_type = 96, .parameter_sets = std::move(declared_parameter_sets)},
-                   ingest);
-  }
-
-  void send_frame(std::size_t index, MonotonicTime arrival_time) {
-    take_frames(arrival_time);
-    const std::vector<ByteView> nal_units = split_annex_b(source_frames.at(index).frame.data.view());
-    for (const ByteView& nal_unit : nal_units) {
-      Bytes packet;
-      const std::uint32_t marker = &nal_unit == &nal_units.back() ? 0x80'0000 : 0;
-      append_words({0x8060'0000 | marker | sequence_number++, index * kFrameTicks, 1}, packet);
-      ByteWriter(packet).write_bytes(nal_unit);
-      stream->push_packet(arrival_time, packet);
-    }
-    take_frames(arrival_time);
-  }
-  void take_frames(MonotonicTime now) { frames = concatenate(frames, stream->take_frames(now)); }
-  void expect_true_dates(std::size_t frame_count, Duration tolerance = 1ms) const {
-    ASSERT_EQ(frames.size(), frame_count);
-    for (std::size_t index = 0; index < frame_count; ++index) {
-      ASSERT_LE(std::chrono::abs(frames[index].capture_time - get_capture_time(index)), tolerance) << index;
-    }
-  }
-
-  Ingest ingest{[this](const std::string& message) { warnings.push_back(message); }};
-  std::optional<RtpStream> stream;
-  std::uint16_t sequence_number = 0;
-  Frames source_frames;
-  Frames frames;
-};
 
 TEST_F(RtpStreamTest, DatesACachedGopAndAStallByTheirTimestamps) {
   start_stream(90);
@@ -170,13 +120,7 @@ TEST_F(RtpStreamTest, CorrectsSlowTimestampsBySenderReports) {
   for (std::size_t index = 0; index < 300; ++index) {
     const MonotonicTime now = get_capture_time(index, 1.1);
     send_frame(index, now);
-    if (index % 60 != 5) continue;
-    const auto time_us = static_cast<std::uint64_t>(now.time_since_epoch().count());
-    Bytes report;
-    append_words(
-        {0x80C8'0006, 1, time_us / 1'000'000, (time_us % 1'000'000 << 32) / 1'000'000, index * kFrameTicks, 0, 0},
-        report);
-    stream->push_packet(now, report);
+    if (index % 60 == 5) send_report(now, static_cast<std::int64_t>(index) * kFrameTicks);
   }
   EXPECT_LE(std::chrono::abs(frames.back().capture_time - get_capture_time(299, 1.1)), 20ms);
   EXPECT_THAT(warnings, ElementsAre(HasSubstr("timestamps run too slowly")));

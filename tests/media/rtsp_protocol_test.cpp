@@ -164,6 +164,28 @@ TEST(RtpDepacketizerTest, ReadsExtensionsPaddingAggregatesAndEmbeddedStartCodes)
   EXPECT_THAT(sender.frames, ElementsAre(expected, expected, expected));
 }
 
+TEST(RtpDepacketizerTest, IgnoresAnyNumberOfZerosAfterAnAggregate) {
+  for (std::size_t zero_count = 0; zero_count < 6; ++zero_count) {
+    RtpSender sender;
+    Bytes aggregate{0x78, 0, 2, 0x67, 0x42};
+    aggregate.resize(aggregate.size() + zero_count);
+    sender.send_payload(aggregate, 0, false);
+    sender.send_payload(kIdr, 0, true);
+    sender.send_payload(kSps, 1, false);
+    EXPECT_THAT(sender.frames, ElementsAre(join_nal_units({kSps, kIdr}))) << zero_count;
+  }
+}
+
+TEST(RtpDepacketizerTest, CondemnsTheFrameOfAPacketThatTheFramingShowsToBeIncomplete) {
+  RtpSender sender;
+  sender.send_payload(kIdrFragments[0], 0, false);
+  sender.depacketizer.record_loss();
+  sender.send_payload(kIdrFragments[2], 0, true);
+  sender.send_payload(kSps, 1, false);
+  EXPECT_EQ(sender.damaged_count, 1);
+  EXPECT_THAT(sender.frames, ElementsAre());
+}
+
 TEST(RtpDepacketizerTest, RefusesAFrameWithoutAnEnd) {
   RtpSender sender;
   sender.send_payload(kIdrFragments[0], 0, false);

@@ -41,11 +41,31 @@ char read_payload(RtspSession& session) {
   }
 }
 
-// Answers each request of one connection with the next reply.
+// With an RTP header, whose SSRC is "ssrc".
+std::string make_rtp_packet(char payload, std::size_t payload_bytes = 60) {
+  return std::string{'$', 0, 0, static_cast<char>(12 + payload_bytes), '\x80', 96} + "sqtimessrc" +
+         std::string(payload_bytes, payload);
+}
+
+template <typename T>
+T read_until_input(RtspSession& session) {
+  while (true) {
+    const RtspSession::Input input = session.read_input();
+    if (const auto* value = std::get_if<T>(&input)) return *value;
+  }
+}
+
+// At the end of a reply, makes the camera close the connection and accept another.
+const std::string kClose = "<close>";
+
+// Answers each request with the next reply.
 class ScriptedCamera {
  public:
   explicit ScriptedCamera(const std::vector<std::string>& replies)
-      : thread_([this, replies] { serve_connection(replies); }) {}
+      : thread_([this, replies] {
+          while (serve_connection(replies)) {
+          }
+        }) {}
 
   RtspSession open_session() {
     return {{parse_rtsp_url(get_origin() + "/video"), "user", "password"}, keep_alive_, [](Duration silence) {
@@ -60,15 +80,19 @@ class ScriptedCamera {
   }
 
  private:
-  void serve_connection(const std::vector<std::string>& replies) {
+  // Returns whether the camera has closed the connection.
+  bool serve_connection(const std::vector<std::string>& replies) {
     asio::ip::tcp::socket socket = acceptor_.accept();
     std::string input;
     boost::system::error_code error;
     while (const std::size_t size_bytes = asio::read_until(socket, asio::dynamic_buffer(input), "\r\n\r\n", error)) {
-      if (requests_.size() < replies.size()) asio::write(socket, asio::buffer(replies[requests_.size()]), error);
+      const std::string reply = requests_.size() < replies.size() ? replies[requests_.size()] : "";
+      asio::write(socket, asio::buffer(boost::replace_all_copy(reply, kClose, "")), error);
       requests_.push_back(input.substr(0, size_bytes));
       input.erase(0, size_bytes);
+      if (reply.ends_with(kClose)) return true;
     }
+    return false;
   }
 
   asio::io_context io_context_;
@@ -180,6 +204,101 @@ TEST(RtspSessionTest, KeepsTheSessionAliveWithAnAcceptedMethodAndRenewsAnExpired
   const std::vector<std::string> requests = camera.collect_requests();
   EXPECT_THAT(requests.at(5), StartsWith("GET_PARAMETER"));
   EXPECT_THAT(requests.at(8), AllOf(StartsWith("OPTIONS"), HasSubstr(R"(nonce="new")")));
+}
+
+TEST(RtspSessionTest, SkipsAPacketWhoseFramingIsBroken) {
+  const std::string packet = make_rtp_packet('x');
+  std::vector<std::string> broken_inputs{packet + "xxx"};
+  for (std::size_t offset = 1; offset < packet.size(); ++offset) {
+    broken_inputs.push_back(packet.substr(0, offset) + kOk + packet.substr(offset));
+    // A header that is cut short takes its length from the next packet.
+    if (offset > 4) broken_inputs.push_back(packet.substr(0, offset));
+  }
+  for (const std::string& broken_input : broken_inputs) {
+    ScriptedCamera camera({kOk, kDescription, kOk,
+                           kOk + make_rtp_packet('a') + kOk + broken_input + make_rtp_packet('b') +
+                               make_rtp_packet('c') + std::string(100, '\0')});
+    RtspSession session = camera.open_session();
+    EXPECT_EQ(read_payload(session), 'a');
+    const ByteView next = read_until_input<ByteView>(session);
+    EXPECT_THAT(std::string(next.begin(), next.end()),
+                testing::AnyOf(make_rtp_packet('b').substr(4), make_rtp_packet('c').substr(4)))
+        << testing::PrintToString(broken_input);
+  }
+}
+
+TEST(RtspSessionTest, ReportsALossIfStrayBytesFollowAPacketLater) {
+  ScriptedCamera camera({kOk, kDescription, kOk, kOk + make_rtp_packet('a'), "aaa" + kOk});
+  RtspSession session = camera.open_session();
+  EXPECT_EQ(read_payload(session), 'a');
+  session.request_round_trip();
+  read_until_input<RtspSession::Loss>(session);
+}
+
+TEST(RtspSessionTest, ReadsTheStreamClockUntilTheCameraRefusesARepeatedPlay) {
+  const std::string first_reply =
+      "RTSP/1.0 200 OK\r\nRTP-Info: url=audio;rtptime=1, url=/video;seq=2;rtptime=4000000000\r\n\r\n";
+  for (const std::string& play_reply : {first_reply, make_packet(0, 'a') + first_reply}) {
+    ScriptedCamera camera({kOk, kDescription, kOk, play_reply, "RTSP/1.0 200 OK\r\nRTP-Info: rtptime=7\r\n\r\n",
+                           "RTSP/1.0 455 Method Not Valid in This State\r\n\r\n"});
+    RtspSession session = camera.open_session();
+    const auto start = read_until_input<RtspSession::StreamClock>(session);
+    EXPECT_EQ(std::tie(start.timestamp, start.is_start), std::tuple(4'000'000'000, true));
+    ASSERT_TRUE(session.request_stream_clock());
+    const auto probe = read_until_input<RtspSession::StreamClock>(session);
+    EXPECT_EQ(std::tie(probe.timestamp, probe.is_start), std::tuple(7, false));
+    ASSERT_TRUE(session.request_stream_clock());
+    read_until_input<RtspSession::RoundTrip>(session);
+    EXPECT_FALSE(session.request_stream_clock());
+  }
+}
+
+TEST(RtspSessionTest, AnswersAChallengeOnANewConnectionIfTheCameraClosesItsOwn) {
+  ScriptedCamera camera({kOk, make_challenge("n") + kClose, kDescription, kOk, kOk});
+  camera.open_session();
+  EXPECT_THAT(camera.collect_requests().at(2), AllOf(StartsWith("DESCRIBE"), HasSubstr(R"(nonce="n")")));
+}
+
+TEST(RtspSessionTest, FallsBackToUdpHoweverTheCameraRefusesTcp) {
+  const std::vector<std::vector<std::string>> refusals{
+      {"RTSP/1.0 461 Unsupported Transport\r\n\r\n" + kClose},
+      {kClose},
+      {"RTSP/1.0 200 OK\r\nSession: 1\r\nTransport: RTP/AVP;unicast;server_port=2-3\r\n\r\n", kClose}};
+  for (std::vector<std::string> replies : refusals) {
+    replies.insert(replies.begin(), {kOk, kDescription});
+    const std::size_t setup_index = replies.size();
+    replies.insert(replies.end(), {kOk, kOk});
+    ScriptedCamera camera(replies);
+    camera.open_session();
+    EXPECT_THAT(camera.collect_requests().at(setup_index), AllOf(StartsWith("SETUP"), HasSubstr("client_port=")));
+  }
+}
+
+TEST(RtspSessionTest, SendsReceiverReportsToACameraThatSendsNoRtcp) {
+  ScriptedCamera camera({kOk, kDescription, kOk, kOk + make_packet(0, 'a'), kOk});
+  {
+    RtspSession session = camera.open_session();
+    EXPECT_EQ(read_payload(session), 'a');
+    session.request_round_trip();
+    read_until_input<RtspSession::RoundTrip>(session);
+  }
+  EXPECT_THAT(camera.collect_requests().at(4), StartsWith("$\1"));
+}
+
+// The kernel drops the SYNs of a listener whose queue is full.
+TEST(RtspConnectionTest, GivesUpAConnectionAttemptThatGetsNoAnswer) {
+  asio::io_context io_context;
+  asio::ip::tcp::acceptor acceptor(io_context, asio::ip::tcp::v4());
+  acceptor.bind({asio::ip::address_v4::loopback(), 0});
+  acceptor.listen(0);
+  asio::ip::tcp::socket queued_socket(io_context);
+  queued_socket.connect(acceptor.local_endpoint());
+  const RtspUrl url = parse_rtsp_url(fmt::format("rtsp://127.0.0.1:{}/", acceptor.local_endpoint().port()));
+  Duration max_silence{};
+  const auto should_interrupt = [&](Duration silence) { return (max_silence = std::max(max_silence, silence)) > 10s; };
+  EXPECT_THAT([&] { RtspConnection(url, "", should_interrupt); },
+              testing::ThrowsMessage<MediaError>(HasSubstr("timed out")));
+  EXPECT_LT(max_silence, 10s);
 }
 
 TEST(KeepAlivePolicyTest, AlternatesOfferedMethodsAndFallsBackToEveryOtherMeans) {

@@ -72,19 +72,27 @@ std::optional<AcceptedFrame> Ingest::accept_packet(const SourcePacket& packet) {
 }
 
 std::optional<CapturedFrame> Ingest::date_frame(AcceptedFrame accepted) {
+  GapCause damage_cause = GapCause::kSourceDamaged;
   if (const std::optional<MonotonicTime> arrival_time = accepted.timing.arrival_time) {
-    // The frames that the previous session lost at its end follow now.
-    has_unreported_damage_ = (has_unreported_damage_ && !repeats_.has_rejoined()) || accepted.follows_damage;
+    // If so, the frames that the previous stream lost at its end follow now.
+    const bool has_rejoined = repeats_.has_rejoined();
+    has_unreported_damage_ = (has_unreported_damage_ && !has_rejoined) || accepted.follows_damage;
     const MonotonicTime capture_time = clock_.estimate_capture_time(accepted.timing);
     if (!repeats_.filter_frame(accepted.frame, {capture_time, *arrival_time - capture_time, accepted.source_ticks})) {
       return std::nullopt;
     }
-    accepted.follows_damage = std::exchange(has_unreported_damage_, false);
+    // Any keyframe but an IDR needs the gap, at which viewers reset their decoders.
+    const bool follows_outage = std::exchange(is_new_stream_, false) && end_time_ && !has_rejoined &&
+                                (capture_time - *end_time_ >= kMinHoleDuration || !accepted.timing.is_idr);
+    if (!has_unreported_damage_) damage_cause = GapCause::kCameraSilent;
+    accepted.follows_damage = std::exchange(has_unreported_damage_, false) || follows_outage;
   }
   const FrameTimes times = clock_.assign_times(accepted.timing);
+  end_time_ = times.capture_time + times.duration;
   accepted.frame.decode_ticks = times.timestamps.decode_ticks;
   accepted.frame.presentation_ticks = times.timestamps.presentation_ticks;
-  return CapturedFrame{std::move(accepted.frame), times.capture_time, times.duration, accepted.follows_damage};
+  return CapturedFrame{std::move(accepted.frame), times.capture_time, times.duration, accepted.follows_damage,
+                       damage_cause};
 }
 
 std::optional<CapturedFrame> Ingest::process_packet(const SourcePacket& packet) {
@@ -115,6 +123,7 @@ void Ingest::restart_stream() {
   reference_tracker_.reset();
   skip_detector_ = {};
   repeats_.restart();
+  is_new_stream_ = true;
   last_keyframe_ticks_.reset();
   stream_start_ticks_.reset();
 }
@@ -165,8 +174,6 @@ std::optional<VideoFrame> Ingest::build_frame(const SourcePacket& packet) {
     is_keyframe = probe_sequence(packet.codec, nal_units);
   }
   Bytes data = assemble_access_unit(packet.codec, nal_units, is_keyframe);
-  // Without reordering there are no leading pictures, so a CRA picture can be made as good as an IDR.
-  if (kind == NalKind::kOpenGopSlice && declared_reorder_depth_ == 0U) convert_to_broken_link(packet.codec, data);
   return VideoFrame{.codec = packet.codec, .is_keyframe = is_keyframe, .data = SharedBytes(std::move(data))};
 }
 

@@ -85,6 +85,10 @@ class Ingest {
   RepeatFilter repeats_;
   // A frame that repeats_ has dropped had follows_damage.
   bool has_unreported_damage_ = false;
+  // No frame of the current live stream has been dated yet.
+  bool is_new_stream_ = true;
+  // Of the last frame that was dated.
+  std::optional<MonotonicTime> end_time_;
   // What the current sequence parameter sets declare. Empty until a keyframe has been decoded with them.
   std::optional<std::size_t> declared_reorder_depth_;
   std::optional<std::int64_t> last_keyframe_ticks_;

@@ -95,13 +95,20 @@ AVRational read_sample_aspect_ratio(const VideoFrame& keyframe) try {
   return {0, 1};
 }
 
-void describe_video_track(const VideoFrame& keyframe, const ParameterSetStore& parameter_sets,
-                          AVCodecParameters& parameters) {
+// Version 0.5.0 stored the recovery points of an intra refresh stream even before it had their parameter sets.
+bool is_start_point(const VideoFrame& frame) {
+  return frame.is_keyframe && (frame.codec != Codec::kH264 ||
+                               (contains_nal_kind(frame.codec, frame.data.view(), NalKind::kSequenceParameterSet) &&
+                                contains_nal_kind(frame.codec, frame.data.view(), NalKind::kPictureParameterSet)));
+}
+
+void describe_video_track(const VideoFrame& keyframe, ParameterSetStore parameter_sets, AVCodecParameters& parameters) {
   const PictureHeader header = PictureParser(keyframe.codec).parse_access_unit(keyframe.data.view());
   if (header.width <= 0 || header.height <= 0) throw MediaError("the first keyframe has no valid parameter sets");
   parameters.width = header.width;
   parameters.height = header.height;
 
+  if (keyframe.codec == Codec::kH264) parameter_sets.fit_h264_record(split_annex_b(keyframe.data.view()));
   Bytes extradata;
   parameter_sets.append_to(extradata);
   parameters.extradata_size = static_cast<int>(extradata.size());
@@ -138,7 +145,7 @@ class LibavMuxer final : public Muxer {
   void write_block(const Block& block, Bytes& output, std::optional<Duration> position) override {
     std::optional<std::vector<VideoFrame>> frames = parse_frame_records(block.media);
     if (!frames || frames->empty()) throw MediaError("the block's frame records are malformed or of a newer version");
-    if (!context_ && !frames->front().is_keyframe) return;
+    if (!context_ && !is_start_point(frames->front())) return;
     leading_pictures_.filter_block(block.header, *frames);
     if (frames->empty()) return;
 

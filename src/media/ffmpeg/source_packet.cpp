@@ -52,13 +52,29 @@ std::optional<SourcePacket> PacketInspector::add_access_unit(SourcePacket packet
       return std::nullopt;
     }
   }
-  packet.timing.is_in_order = check_display_order(packet);
-  packet.timing.reorder_depth = measure_reorder_depth(packet);
+  if (header.width == 0 && packet.timing.presentation_ticks) {
+    packet.timing.reorder_depth = estimate_reorder_depth(*packet.timing.presentation_ticks);
+  } else {
+    packet.timing.is_in_order = check_display_order(packet);
+    packet.timing.reorder_depth = measure_reorder_depth(packet);
+  }
   // The raw demuxers report a default frame rate, so the bitstream's goes first. AVI has only the container's.
   packet.timing.nominal_interval_ticks =
       to_interval_ticks(header.frame_rate)
           .value_or(to_interval_ticks(container_frame_rate_).value_or(kDefaultIntervalTicks));
   return packet;
+}
+
+std::size_t PacketInspector::estimate_reorder_depth(std::int64_t presentation_ticks) {
+  // A smaller step back is a repeated timestamp, and a larger one is a jump.
+  constexpr std::int64_t kMinStepTicks = kTicksPerSecond / 250;
+  constexpr std::int64_t kMaxStepTicks = 4 * kTicksPerSecond;
+  const auto depth = std::ranges::count_if(recent_ticks_, [&](std::int64_t ticks) {
+    return ticks > presentation_ticks + kMinStepTicks && ticks <= presentation_ticks + kMaxStepTicks;
+  });
+  if (recent_ticks_.size() == kMaxReorderDepth) recent_ticks_.pop_front();
+  recent_ticks_.push_back(presentation_ticks);
+  return static_cast<std::size_t>(depth);
 }
 
 // A frame's order count exceeds the previous frame's by 1 or 2. A larger step leaves room for frames that follow it.

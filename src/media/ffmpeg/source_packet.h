@@ -38,12 +38,15 @@ class PacketInspector {
 
  private:
   std::size_t measure_reorder_depth(const SourcePacket& packet);
+  std::size_t estimate_reorder_depth(std::int64_t presentation_ticks);
   bool check_display_order(const SourcePacket& packet);
 
   Codec codec_;
   PictureParser parser_;
   AVRational container_frame_rate_;
   std::deque<int> recent_order_counts_;
+  // Of the frames before the first parameter sets, whose order counts cannot be parsed.
+  std::deque<std::int64_t> recent_ticks_;
   // The last step between order counts, and how many frames in a row have been in display order with it.
   std::int64_t order_step_ = 0;
   int in_order_count_ = 0;

@@ -1,0 +1,308 @@
+// Dates in sessions whose camera states its clock in RTP-Info or sender reports, rightly or wrongly.
+
+#include <functional>
+
+#include "media/rtp_stream_fixture.h"
+#include "support/known_bug.h"
+
+namespace ridgeline {
+namespace {
+
+constexpr Duration kTolerance = 60ms;
+constexpr std::size_t kFrameCount = 600;
+
+// Frame 0 is captured at kStartTime, and 30 follow in each second.
+struct Camera {
+  MonotonicTime play_time = kStartTime;
+  std::function<MonotonicTime(MonotonicTime capture_time)> get_send_time = std::identity{};
+  // Real seconds per second of the timestamps.
+  double scale = 1;
+  bool has_rtp_info = true;
+  // RTP-Info states this instead of the clock.
+  std::optional<std::int64_t> wrong_rtp_time;
+  std::optional<Duration> report_interval;
+  Duration first_report_delay = 100ms;
+  std::int64_t report_error_ticks = 0;
+};
+
+auto make_queue(Duration stall, double speed) {
+  return [=](MonotonicTime time) {
+    return std::max(time, kStartTime + stall + std::chrono::round<Duration>((time - kStartTime) / speed));
+  };
+}
+
+class ClockReadingTest : public RtpStreamTest {
+ protected:
+  ClockReadingTest() { start_stream(kFrameCount); }
+
+  // Requests and reports bypass the camera's queue. Ends early if the clock asks for a new connection.
+  void play(const Camera& camera, std::size_t first_index = 0, std::size_t end_index = kFrameCount) {
+    const auto get_ticks = [&](MonotonicTime time) {
+      return to_ticks(std::chrono::round<Duration>((time - kStartTime) / camera.scale) + 1h);
+    };
+    const auto answer_play = [&](MonotonicTime now, bool is_start) {
+      send_play_reply(now, camera.wrong_rtp_time.value_or(get_ticks(now)), is_start);
+    };
+    const MonotonicTime first_send_time = camera.get_send_time(get_capture_time(first_index));
+    if (camera.has_rtp_info) answer_play(camera.play_time, true);
+    stream->record_reply(std::max(camera.play_time, first_send_time - 400ms));
+    MonotonicTime report_time = camera.report_interval ? camera.play_time + camera.first_report_delay : kNever;
+    const SourceClock& clock = ingest.get_clock();
+    for (std::size_t index = first_index; index < end_index && !clock.needs_reconnection(); ++index) {
+      const MonotonicTime now = camera.get_send_time(get_capture_time(index));
+      for (; report_time <= now; report_time += camera.report_interval.value()) {
+        send_report(report_time, get_ticks(report_time) + camera.report_error_ticks);
+      }
+      send_frame(index, now, get_ticks(get_capture_time(index)));
+      if (clock.needs_round_trip()) stream->push_input(now, RtspSession::RoundTrip{1ms});
+      if (clock.needs_probe()) {
+        ++probe_count;
+        answer_play(now, false);
+      }
+    }
+  }
+
+  // Returns the range of the date errors, from `first_index` on.
+  [[nodiscard]] std::pair<Duration, Duration> measure_errors(std::size_t first_index = 0) const {
+    EXPECT_GT(frames.size(), first_index + 100);
+    std::pair<Duration, Duration> errors;
+    for (std::size_t index = first_index; index < frames.size(); ++index) {
+      const Duration error = frames[index].capture_time - get_capture_time(index);
+      errors = {std::min(errors.first, error), std::max(errors.second, error)};
+    }
+    return errors;
+  }
+  void expect_errors_within(Duration max_early, std::size_t first_index = 0) const {
+    const auto [min_error, max_error] = measure_errors(first_index);
+    EXPECT_GE(min_error / 1ms, -max_early / 1ms);
+    EXPECT_LE(max_error / 1ms, kTolerance / 1ms);
+  }
+  // Plays with RTP-Info alone, with sender reports alone, and with both.
+  void expect_true_dates_by_any_reading(Camera camera, Duration max_early = kTolerance) {
+    for (const int evidence : {1, 2, 3}) {
+      SCOPED_TRACE(evidence);
+      camera.has_rtp_info = (evidence & 1) != 0;
+      camera.report_interval = (evidence & 2) != 0 ? std::optional(5s) : std::nullopt;
+      reset_receiver();
+      play(camera);
+      expect_errors_within(max_early);
+    }
+  }
+
+  int probe_count = 0;
+};
+
+TEST_F(ClockReadingTest, KeepsTheAgeOfAStallBeforeTheFirstFrame) {
+  for (const double speed : {1.0, 1.02, 1.2})
+    expect_true_dates_by_any_reading({.get_send_time = make_queue(4s, speed)});
+}
+
+TEST_F(ClockReadingTest, ReplacesASessionThatCatchesUpTooSlowly) {
+  play({.get_send_time = make_queue(4s, 1.02), .report_interval = 5s});
+  EXPECT_TRUE(ingest.get_clock().needs_reconnection());
+}
+
+TEST_F(ClockReadingTest, KeepsAConstantDelayAndReconnectsEverMoreRarely) {
+  expect_true_dates_by_any_reading({.play_time = kStartTime + 3s, .get_send_time = make_queue(3s, 1)});
+  ASSERT_TRUE(ingest.get_clock().needs_reconnection());
+  reconnect();
+  play({.play_time = kStartTime + 3s, .get_send_time = make_queue(3s, 1)});
+  EXPECT_FALSE(ingest.get_clock().needs_reconnection());
+}
+
+TEST_F(ClockReadingTest, DatesACachedGopThatIsPacedOrStalls) {
+  expect_true_dates_by_any_reading({.play_time = kStartTime + 3500ms, .get_send_time = make_queue(3500ms, 2)});
+  expect_true_dates_by_any_reading({.play_time = kStartTime + 1s, .get_send_time = make_queue(4s, 1.2)});
+}
+
+TEST_F(ClockReadingTest, DatesAPacedCachedGopWithoutReadings) {
+  for (const double speed : {2.0, 4.0}) {
+    reset_receiver();
+    play({.play_time = kStartTime + 3500ms, .get_send_time = make_queue(3500ms, speed), .has_rtp_info = false});
+    expect_errors_within(kTolerance);
+  }
+}
+
+TEST_F(ClockReadingTest, TellsAGrowingQueueFromSlowTimestamps) {
+  for (const double speed : {0.6, 0.8, 0.95}) {
+    expect_true_dates_by_any_reading({.get_send_time = make_queue(0s, speed)});
+    EXPECT_TRUE(ingest.get_clock().needs_reconnection());
+  }
+  for (const double scale : {1.1, 1.5}) {
+    expect_true_dates_by_any_reading({.scale = scale}, 800ms);
+    expect_errors_within(kTolerance, 400);
+    EXPECT_FALSE(ingest.get_clock().needs_reconnection());
+  }
+}
+
+// Without readings, this camera's packets and replies are those of one whose timestamps are slow by a third.
+TEST_F(ClockReadingTest, TakesAFastGrowingQueueWithoutReadingsForSlowTimestamps) {
+  play({.get_send_time = make_queue(0s, 1 / 1.5), .has_rtp_info = false});
+  EXPECT_KNOWN_BUG(86, measure_errors().second <= kTolerance);
+}
+
+// Without readings, this camera's packets and replies are those of one that is slow to start.
+TEST_F(ClockReadingTest, TakesAStallBeforeTheFirstFrameWithoutReadingsForASlowStart) {
+  play({.get_send_time = make_queue(4s, 1), .has_rtp_info = false});
+  EXPECT_KNOWN_BUG(83, measure_errors().second <= kTolerance);
+}
+
+TEST_F(ClockReadingTest, DatesASlowStart) {
+  for (const double scale : {1.0, 1.5}) {
+    reset_receiver();
+    play({.play_time = kStartTime - 3s, .scale = scale, .report_interval = 5s});
+    expect_errors_within(kTolerance);
+  }
+}
+
+TEST_F(ClockReadingTest, DatesASlowStartDuringRepeatedPausesOrBeforeADisconnection) {
+  for (const std::size_t frame_count : {30, 600}) {
+    reset_receiver();
+    send_play_reply(kStartTime - 1600ms, -to_ticks(1600ms));
+    for (std::size_t index = 0; index < frame_count; ++index) {
+      const std::size_t phase = (index + 45) % 120;
+      send_frame(index, get_capture_time(phase < 63 ? index + 63 - phase : index));
+    }
+    reconnect();
+    expect_true_dates(frame_count, kTolerance);
+  }
+}
+
+TEST_F(ClockReadingTest, PlaysDespiteWrongReadings) {
+  for (const std::int64_t rtp_time : {std::int64_t{0}, to_ticks(1h), to_ticks(1h - 1400ms), to_ticks(5h)}) {
+    for (const std::int64_t report_error_ticks : {to_ticks(-2s), to_ticks(2h), to_ticks(-2h)}) {
+      for (const bool has_reports : {false, true}) {
+        SCOPED_TRACE(testing::Message() << rtp_time << " " << report_error_ticks << " " << has_reports);
+        reset_receiver();
+        play({.play_time = kStartTime - 3s,
+              .wrong_rtp_time = rtp_time,
+              .report_interval = has_reports ? std::optional(5s) : std::nullopt,
+              .report_error_ticks = report_error_ticks});
+        EXPECT_EQ(frames.size(), kFrameCount);
+        expect_errors_within(400ms);
+        expect_errors_within(kTolerance, 400);
+      }
+    }
+  }
+}
+
+TEST_F(ClockReadingTest, DoesNotProbeACameraThatIsOnTimeOrSendsReports) {
+  play({});
+  reset_receiver();
+  play({.get_send_time = make_queue(0s, 0.8), .report_interval = 5s});
+  EXPECT_EQ(probe_count, 0);
+}
+
+TEST_F(ClockReadingTest, KeepsASessionWithSlowTimestampsAndRareReports) {
+  for (const Duration first_report_delay : {3s, 9s}) {
+    reset_receiver();
+    play({.scale = 1.5, .has_rtp_info = false, .report_interval = 10s, .first_report_delay = first_report_delay});
+    EXPECT_FALSE(ingest.get_clock().needs_reconnection());
+    reconnect();
+    play({.scale = 1.5, .has_rtp_info = false, .report_interval = 10s, .first_report_delay = 10s});
+    EXPECT_FALSE(ingest.get_clock().needs_reconnection());
+    EXPECT_LE(ingest.get_clock().get_delay(), kTolerance);
+  }
+}
+
+TEST_F(ClockReadingTest, KeepsTheAgeOfAStallInWhichTheTimestampsJump) {
+  for (const bool has_reports : {false, true}) {
+    reset_receiver();
+    for (std::size_t index = 0; index < 400; ++index) {
+      const std::int64_t jump_ticks = index >= 180 ? to_ticks(2500ms) : 0;
+      const MonotonicTime now = index < 180
+                                    ? get_capture_time(index)
+                                    : std::max(get_capture_time(index), get_capture_time(index - 180, 0.5) + 9s);
+      send_frame(index, now, static_cast<std::int64_t>(index) * kFrameTicks + jump_ticks);
+      if (has_reports && index % 100 == 0) send_report(now, to_ticks(now - kStartTime) + jump_ticks);
+    }
+    expect_errors_within(kTolerance);
+  }
+}
+
+TEST_F(ClockReadingTest, DatesAFrameByItsOwnArrivalWithoutAMarkerBit) {
+  sets_marker = false;
+  for (std::size_t index = 0; index < 10; ++index) {
+    send_frame(index, get_capture_time(index, 60), static_cast<std::int64_t>(index) * 60 * kFrameTicks);
+  }
+  reconnect();
+  ASSERT_EQ(frames.size(), 9);
+  for (std::size_t index = 0; index < 9; ++index) {
+    EXPECT_LE(std::chrono::abs(frames[index].capture_time - get_capture_time(index, 60)), kTolerance) << index;
+  }
+}
+
+TEST_F(ClockReadingTest, UsesTheDeclaredClockRate) {
+  ticks_per_second = 3000;
+  open_session();
+  for (std::size_t index = 0; index < 150; ++index) {
+    send_frame(index, get_capture_time(index), static_cast<std::int64_t>(index) * 100);
+  }
+  expect_true_dates(150);
+}
+
+TEST_F(RtpStreamTest, DatesAChangeOfTheFrameRateWithAnUnusedReorderDepth) {
+  encoder_options = kH264WithBFrames + " -x264-params b-adapt=1:b-bias=-100";
+  start_stream(90);
+  std::vector<Duration> offsets;
+  for (std::size_t index = 0; index < 90; ++index) {
+    offsets.push_back(index == 0 ? 0s : offsets.back() + (index > 30 && index < 50 ? 1000ms : 40ms));
+    send_frame(index, kStartTime + offsets.back(), to_ticks(offsets.back()));
+  }
+  ASSERT_EQ(frames.size(), 90);
+  for (std::size_t index = 0; index < 90; ++index) {
+    EXPECT_LE(std::chrono::abs(frames[index].capture_time - kStartTime - offsets[index]), kTolerance) << index;
+  }
+  expect_pictures(pack_blocks(frames), hash_pictures("video.mp4"));
+}
+
+TEST_F(RtpStreamTest, KeepsTheTimesOfBFramesAfterJoiningAGopWithoutItsParameterSets) {
+  for (const std::string& options : {kH264WithBFrames + " -g 90", kH265WithBFrames + ":keyint=90:scenecut=0"}) {
+    encoder_options = options;
+    start_stream(180);
+    for (std::size_t first_index = 8; first_index < 12; ++first_index) {
+      SCOPED_TRACE(testing::Message() << options << " from " << first_index);
+      reset_receiver();
+      for (std::size_t index = first_index; index < 180; ++index) {
+        send_frame(index, get_capture_time(index), source_frames[index].frame.presentation_ticks);
+      }
+      ASSERT_EQ(frames.size(), 90);
+      for (std::size_t index = 0; index < 90; ++index) {
+        EXPECT_NEAR(frames[index].frame.presentation_ticks - frames[0].frame.presentation_ticks,
+                    source_frames[90 + index].frame.presentation_ticks - source_frames[90].frame.presentation_ticks,
+                    200);
+      }
+      EXPECT_LE(std::chrono::abs(frames[0].capture_time - get_capture_time(90)), 200ms);
+      EXPECT_THAT(warnings, testing::IsEmpty());
+    }
+  }
+}
+
+TEST_F(RtpStreamTest, KeepsTheDisplayOrderWhileItCorrectsFastTimestamps) {
+  encoder_options = kH264WithBFrames;
+  start_stream(240);
+  for (std::size_t index = 0; index < 240; ++index) {
+    const std::size_t fast_count = std::max<std::size_t>(index, 60) - 60;
+    send_frame(index, get_capture_time(index) - static_cast<int>(fast_count) * 22ms,
+               source_frames[index].frame.presentation_ticks);
+  }
+  expect_pictures(pack_blocks(frames), hash_pictures("video.mp4"));
+}
+
+TEST(SourceClockRestartTest, ThePreviousStreamsFrameRateHidesNoDelay) {
+  SourceClock clock;
+  clock.reserve_reorder_depth(2);
+  for (int index = 0; index < 10; ++index) {
+    clock.date_frame({to_ticks(index * 1s), to_ticks(20ms), 0, index == 0, MonotonicTime{index * 1s}});
+  }
+  clock.restart();
+  clock.set_earliest_start(MonotonicTime{10s});
+  for (int index = 0; index < 100; ++index) {
+    const MonotonicTime arrival_time{13s + index * 15ms};
+    const FrameTimes times = clock.date_frame({to_ticks(index * 20ms), to_ticks(20ms), 0, index == 0, arrival_time});
+    ASSERT_LE(times.capture_time - MonotonicTime{10s + index * 20ms}, kTolerance) << index;
+  }
+}
+
+}  // namespace
+}  // namespace ridgeline

@@ -1,0 +1,174 @@
+// What is delivered around a reconnection or a restart.
+
+#include <fmt/format.h>
+
+#include <atomic>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read_until.hpp>
+#include <boost/asio/write.hpp>
+#include <set>
+#include <thread>
+
+#include "media/rtp_stream_fixture.h"
+#include "media/rtsp/camera_session.h"
+#include "support/wait.h"
+
+namespace ridgeline {
+namespace {
+
+namespace asio = boost::asio;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class ReconnectionTest : public RtpStreamTest {
+ protected:
+  ReconnectionTest() {
+    encoder_options = kH264 + " -g 60";
+    start_stream(180);
+  }
+
+  // The frames before `play_index` are cached, and arrive at once.
+  void play(std::size_t first_index, std::size_t play_index, std::size_t end_index, std::int64_t offset_ticks = 0) {
+    for (std::size_t index = first_index; index < end_index; ++index) {
+      send_frame(index, get_capture_time(std::max(index, play_index)),
+                 static_cast<std::int64_t>(index) * kFrameTicks + offset_ticks);
+    }
+    reconnect();
+  }
+};
+
+TEST_F(ReconnectionTest, ContinuesBehindTheDeliveredPartOfACachedGop) {
+  for (const std::int64_t offset_ticks : {0, 123'456'789}) {
+    reset_receiver();
+    play(0, 0, 100);
+    play(60, 110, 180, offset_ticks);
+    expect_true_dates(180);
+    EXPECT_EQ(join_frame_data(frames), join_frame_data(source_frames));
+    EXPECT_THAT(find_damage_indexes(frames), IsEmpty());
+  }
+}
+
+TEST_F(ReconnectionTest, DropsACachedGopFromBeforeTheProcessStarted) {
+  ingest.set_start_time(get_capture_time(100));
+  play(60, 110, 180);
+  EXPECT_EQ(join_frame_data(frames), join_frame_data(slice(source_frames, 120, 180)));
+}
+
+TEST_F(ReconnectionTest, DeliversAStaleGopAtMostOnce) {
+  for (const bool is_paced : {false, true}) {
+    reset_receiver();
+    for (std::size_t session_index = 0; session_index < 5; ++session_index) {
+      for (std::size_t index = 0; index < 30; ++index) {
+        send_frame(index, get_capture_time(session_index * 90 + (is_paced ? index : 0)));
+      }
+      take_frames(get_capture_time(session_index * 90 + 45));
+      reconnect();
+    }
+    EXPECT_EQ(frames.size(), is_paced ? 30 : 0);
+  }
+}
+
+TEST_F(ReconnectionTest, ReportsAnOutageWithoutDamageAsASilentCamera) {
+  play(0, 0, 30);
+  play(120, 120, 180);
+  ASSERT_THAT(find_damage_indexes(frames), ElementsAre(30));
+  EXPECT_EQ(frames[30].damage_cause, GapCause::kCameraSilent);
+}
+
+// Serves one running encoder to two sessions. The first falls 3 s behind after its first second, and stays there.
+class LaggingCamera {
+ public:
+  explicit LaggingCamera(Frames frames) : frames_(std::move(frames)) {
+    for (const bool is_lagging : {true, false})
+      threads_.emplace_back([this, is_lagging] { serve_session(is_lagging); });
+  }
+  ~LaggingCamera() {
+    // Ends a wait for a connection.
+    for (std::size_t index = 0; index < threads_.size(); ++index) {
+      boost::system::error_code error;
+      asio::ip::tcp::socket(io_context_).connect(endpoint_, error);
+    }
+  }
+
+  [[nodiscard]] std::string get_url() const { return fmt::format("rtsp://127.0.0.1:{}/", endpoint_.port()); }
+  // Where the second session has joined, or 0.
+  [[nodiscard]] std::size_t get_join_index() const { return join_index_; }
+
+ private:
+  void serve_session(bool is_lagging) try {
+    has_first_session_.wait(is_lagging);
+    asio::ip::tcp::socket socket = acceptor_.accept();
+    answer_requests(socket);
+    if (is_lagging) {
+      start_time_ = read_steady_clock();
+      has_first_session_ = true;
+      has_first_session_.notify_all();
+    } else {
+      join_index_ = static_cast<std::size_t>(to_ticks(read_steady_clock() - start_time_) / kFrameTicks);
+    }
+    std::uint16_t sequence_number = 0;
+    for (std::size_t index = is_lagging ? 0 : get_join_index();; ++index) {
+      const std::int64_t ticks = static_cast<std::int64_t>(index) * kFrameTicks;
+      std::this_thread::sleep_for(start_time_ + from_ticks(ticks) + (is_lagging && index >= 30 ? 3s : 0s) -
+                                  read_steady_clock());
+      for (const Bytes& packet : packetize_frame(frames_[index % frames_.size()].frame, ticks, sequence_number)) {
+        Bytes header;
+        append_words({std::uint64_t{'$'} << 24 | packet.size()}, header);
+        asio::write(socket, asio::buffer(concatenate(header, packet)));
+      }
+    }
+  } catch (const boost::system::system_error&) {
+    has_first_session_ = true;
+    has_first_session_.notify_all();
+  }
+
+  // Up to PLAY.
+  static void answer_requests(asio::ip::tcp::socket& socket) {
+    const std::string sdp = "m=video 0 RTP/AVP 96\r\n";
+    for (std::string request; !request.starts_with("PLAY");) {
+      request.clear();
+      asio::read_until(socket, asio::dynamic_buffer(request), "\r\n\r\n");
+      asio::write(socket,
+                  asio::buffer(fmt::format("RTSP/1.0 200 OK\r\nContent-Length: {}\r\n\r\n{}", sdp.size(), sdp)));
+    }
+  }
+
+  Frames frames_;
+  asio::io_context io_context_;
+  asio::ip::tcp::acceptor acceptor_{io_context_, {asio::ip::address_v4::loopback(), 0}};
+  asio::ip::tcp::endpoint endpoint_ = acceptor_.local_endpoint();
+  MonotonicTime start_time_;
+  std::atomic<bool> has_first_session_ = false;
+  std::atomic<std::size_t> join_index_ = 0;
+  std::vector<std::jthread> threads_;
+};
+
+using BacklogTest = VideoFixture;
+
+TEST_F(BacklogTest, SavesTheBacklogOfALateSessionThatItReplaces) {
+  constexpr std::size_t kFrameCount = 3000;
+  encode_video("video.mp4", kH264, kFrameCount);
+  const Frames source_frames = read_file_frames("video.mp4", kFrameCount);
+  const LaggingCamera camera(source_frames);
+  const auto source = open_source({.location = camera.get_url(), .stall_timeout = kTestTimeout});
+  std::set<std::size_t> indexes;
+  std::size_t index = 0;
+  const auto read_indexes = [&] {
+    while (const std::optional<CapturedFrame> captured = source->read_frame(read_steady_clock())) {
+      const auto is_equal = [&](const CapturedFrame& other) {
+        return std::ranges::equal(other.frame.data.view(), captured->frame.data.view());
+      };
+      while (index < kFrameCount && !is_equal(source_frames[index])) ++index;
+      indexes.insert(index++);
+    }
+    return index;
+  };
+  ASSERT_TRUE(wait_until([&] { return read_indexes() > 200; }));
+  ASSERT_TRUE(wait_until([&] { return read_indexes() > camera.get_join_index() + 30 && camera.get_join_index() > 0; }));
+  ASSERT_LT(index, kFrameCount) << "a frame was repeated, or out of order";
+  // The backlog is the 90 frames before the second session. The dates at its end are only as exact as the host.
+  for (std::size_t age = 45; age < 90; ++age) EXPECT_TRUE(indexes.contains(camera.get_join_index() - age)) << age;
+}
+
+}  // namespace
+}  // namespace ridgeline

@@ -1,0 +1,82 @@
+// Outputs of H.264 whose keyframes are not IDRs, or whose parameter sets are unusual.
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "media/nal_unit.h"
+#include "media/video_fixture.h"
+#include "support/known_bug.h"
+
+namespace ridgeline {
+namespace {
+
+class RecoveryPointTest : public VideoFixture {
+ protected:
+  // Returns each decoded picture's index in the source, or -1.
+  std::vector<std::ptrdiff_t> find_source_indexes(const Frames& frames, const Hashes& source_hashes) {
+    std::vector<std::ptrdiff_t> indexes;
+    for (const std::string& hash : hash_remuxed_pictures(pack_blocks(frames))) {
+      const auto match = std::ranges::find(source_hashes, hash);
+      indexes.push_back(match == source_hashes.end() ? -1 : match - source_hashes.begin());
+    }
+    return indexes;
+  }
+};
+
+// The order count wraps after 32 frames or fewer, so the gaps reach all of its phases.
+TEST_F(RecoveryPointTest, ResumesAnOpenGopWithTheSourcesPicturesInOrder) {
+  decoder_log_level = "fatal";
+  for (const char* options : {"-g 48", "-g 50 -slices 2", "-g 47 -b-pyramid none -coder vlc"}) {
+    encode_video("video.mp4", fmt::format("{} -x264-params open-gop=1 {}", kH264WithBFrames, options), 220);
+    const Hashes source_hashes = hash_pictures("video.mp4");
+    const Frames frames = read_file_frames("video.mp4", 220);
+    const std::vector<std::size_t> keyframe_indexes = find_keyframe_indexes(frames);
+    const auto second_index = static_cast<std::ptrdiff_t>(keyframe_indexes.at(2));
+    const auto third_index = static_cast<std::ptrdiff_t>(keyframe_indexes.at(4));
+    for (std::ptrdiff_t end_index = 52; end_index < 85; end_index += 5) {
+      SCOPED_TRACE(testing::Message() << options << ", up to frame " << end_index);
+      const Frames resumed =
+          concatenate(concatenate(slice(frames, 0, end_index), slice(frames, second_index, end_index + 100)),
+                      slice(frames, third_index, 220));
+      const std::vector<std::ptrdiff_t> indexes = find_source_indexes(resumed, source_hashes);
+      EXPECT_THAT(indexes, testing::Each(testing::Ge(0)));
+      EXPECT_TRUE(std::ranges::is_sorted(indexes)) << testing::PrintToString(indexes);
+      // Each gap costs up to three leading pictures.
+      EXPECT_GE(indexes.size() + 6, resumed.size());
+    }
+  }
+}
+
+TEST_F(RecoveryPointTest, ShowsNoPartlyRefreshedPictureAfterAGap) {
+  encode_video("video.mp4", kH264 + " -g 20 -refs 1 -intra-refresh 1", 100);
+  const Frames frames = read_file_frames("video.mp4", 100);
+  const auto keyframe_index = static_cast<std::ptrdiff_t>(find_keyframe_indexes(frames).at(3));
+  const std::vector<std::ptrdiff_t> indexes = find_source_indexes(
+      concatenate(slice(frames, 0, 25), slice(frames, keyframe_index, 100)), hash_pictures("video.mp4"));
+  ASSERT_THAT(indexes, testing::Contains(24));
+  ASSERT_THAT(indexes, testing::Contains(99));
+  EXPECT_KNOWN_BUG(89, std::ranges::count(indexes, -1) == 0);
+}
+
+TEST_F(RecoveryPointTest, StartsAnOutputBehindStoredKeyframesWithoutParameterSets) {
+  encode_video("video.mp4", kH264, 30);
+  Frames frames = read_file_frames("video.mp4", 30);
+  Bytes slice_data;
+  append_nal_unit(split_annex_b(frames.front().frame.data.view()).back(), slice_data);
+  frames.front().frame.data = SharedBytes(std::move(slice_data));
+  expect_pictures(pack_blocks(frames), slice(hash_pictures("video.mp4"), 10, 30));
+}
+
+TEST_F(RecoveryPointTest, ExportsAStreamThatHasUsedEverySequenceParameterSetId) {
+  std::string command = "ffmpeg -nostdin -v error -f lavfi -i testsrc2=s=160x96:r=30";
+  for (int id = 0; id < 32; ++id) {
+    command += fmt::format(" {} -threads 1 -frames:v 2 -x264-params sps-id={} part{:02}.h264", kH264, id, id);
+  }
+  run_command(command + " && cat part*.h264 part*.h264 >video.h264");
+  expect_pictures(pack_blocks(slice(read_file_frames("video.h264", 80), 70, 80)),
+                  slice(hash_pictures("video.h264"), 70, 80));
+}
+
+}  // namespace
+}  // namespace ridgeline
