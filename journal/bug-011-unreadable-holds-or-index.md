@@ -4,7 +4,10 @@
 
 **Cause.** Only wrong content counted as damage.
 
-**Fix.** Three failed reads of `holds` count as damage, which a peer repairs. A read error in the index discards its
-files and rebuilds it, in memory if the new file fails too.
+**Fix.** An unreadable `holds` counts as damaged until a peer restores it or a retry succeeds. A read error in the index
+discards its files and rebuilds it, in memory if the new file fails too.
 
 **Tests.** `ArchiveHolds.UnreadableFileIsRestoredByAPeer` and `ArchiveIndexFile.IsNotNeededIfUnreadable`.
+
+**What failed.** Giving up after three reads left a sole node without its holds after a brief error
+(`TransientReadErrorOnASoleNodeLosesNoHold`).

@@ -10,7 +10,6 @@ namespace ridgeline::archive {
 namespace {
 
 constexpr std::uint8_t kFormatVersion = 1;
-constexpr int kReadAttemptCount = 3;
 
 struct SavedHold {
   Hold hold;
@@ -18,30 +17,29 @@ struct SavedHold {
 };
 using SavedHolds = std::variant<std::vector<SavedHold>>;
 
-// Empty if the file is unreadable.
-SharedBytes read_hold_file(FileSystem& file_system) {
-  for (int attempt = 0; attempt < kReadAttemptCount; ++attempt) {
-    try {
-      const std::unique_ptr<File> file = file_system.open_file(std::string(kHoldFileName));
-      return file->read(0, file->get_size());
-    } catch (const std::system_error& error) {
-      if (!is_damage_error(error)) throw;
-    }
-  }
-  return {};
-}
-
 }  // namespace
 
 HoldStore::HoldStore(FileSystem& file_system) : file_system_(file_system) {
   if (!std::ranges::binary_search(file_system.list_files(), kHoldFileName)) return;
-  is_damaged_ = !load_records(read_hold_file(file_system).view());
+  is_damaged_ = is_unread_ = true;
+  try {
+    load_file();
+  } catch (const std::system_error& error) {
+    if (!is_damage_error(error)) throw;
+  }
   has_changes_ = false;
   if (!is_damaged_) return;
   spdlog::error(
-      "the file \"{}\" is damaged, so no footage is deleted until a peer restores it; without a peer, delete the "
+      "the file \"{}\" is damaged or unreadable, so no footage is deleted until a peer restores it; without a peer, "
+      "delete the "
       "file, restart, and add the holds again",
       kHoldFileName);
+}
+
+void HoldStore::load_file() {
+  const std::unique_ptr<File> file = file_system_.open_file(std::string(kHoldFileName));
+  is_damaged_ = !load_records(file->read(0, file->get_size()).view());
+  is_unread_ = false;
 }
 
 bool HoldStore::load_records(ByteView content) {
@@ -77,6 +75,7 @@ bool HoldStore::merge_record(const HoldRecord& record) {
 void HoldStore::mark_restored() { has_changes_ = std::exchange(is_damaged_, false) || has_changes_; }
 
 void HoldStore::save_changes() {
+  if (is_damaged_ && is_unread_) load_file();
   if (!has_changes_ || is_damaged_) return;
   std::vector<SavedHold> saved;
   saved.reserve(records_.size());

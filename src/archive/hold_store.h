@@ -26,7 +26,7 @@ class HoldStore {
   bool merge_record(const HoldRecord& record);
   // Records that a peer's complete list has been merged, which replaces a damaged file.
   void mark_restored();
-  // Makes the changes durable. Does nothing while the file is damaged.
+  // Makes the changes durable. Saves nothing while the file is damaged, and tries again to read an unreadable one.
   void save_changes();
 
   [[nodiscard]] const std::map<std::uint64_t, HoldRecord>& get_records() const { return records_; }
@@ -40,6 +40,7 @@ class HoldStore {
   [[nodiscard]] std::uint64_t get_release_count() const { return release_count_; }
 
  private:
+  void load_file();
   // Returns false if `content` is damaged.
   bool load_records(ByteView content);
 
@@ -50,6 +51,7 @@ class HoldStore {
   std::uint64_t release_count_ = 0;
   bool has_changes_ = false;
   bool is_damaged_ = false;
+  bool is_unread_ = false;
 };
 
 }  // namespace ridgeline::archive

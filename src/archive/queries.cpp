@@ -11,6 +11,14 @@ constexpr std::size_t kMaxTimelineRows = 32768;
 constexpr int kInventoryRows = 8192;
 constexpr int kHoldCostRows = 32;
 
+std::vector<BlockRange> list_held_blocks(Storage& storage, CameraId camera) {
+  std::vector<BlockRange> ranges;
+  for (const TimeRange& times : merge_time_ranges(storage.get_holds().list_held_times(camera), {}, {})) {
+    ranges.push_back(storage.get_store().find_block_bounds(camera, times));
+  }
+  return ranges;
+}
+
 }  // namespace
 
 ListReply list_blocks(Storage& storage, const ListRequest& request) {
@@ -66,6 +74,8 @@ InventoryReply list_inventory(Storage& storage, MonotonicTime now, const Invento
   InventoryReply reply{.next = request.start};
   if (!storage.is_index_complete()) return reply;
   BlockStore& store = storage.get_store();
+  // Of the current camera. Found once, since there may be thousands of both holds and runs.
+  std::optional<std::vector<BlockRange>> held_ranges;
   for (int row_budget = kInventoryRows; row_budget > 0; --row_budget) {
     const CameraId camera = reply.next.camera;
     const std::optional<BlockRange> run = placement.is_replica(requester, camera)
@@ -75,15 +85,17 @@ InventoryReply list_inventory(Storage& storage, MonotonicTime now, const Invento
       const StorageTime time = storage.get_time(now);
       const Duration age = time - std::min(time, store.estimate_stored_at({camera, run->end - 1}).value_or(time));
       reply.ranges.push_back({camera, *run, age});
-      for (const TimeRange& times : storage.get_holds().list_held_times(camera)) {
-        const BlockRange held = store.find_block_bounds(camera, times);
-        row_budget -= kHoldCostRows;
+      if (!held_ranges) held_ranges = list_held_blocks(storage, camera);
+      for (const BlockRange& held : *held_ranges) {
         if (!held.overlaps(*run)) continue;
         reply.ranges.push_back({camera, {std::max(held.begin, run->begin), std::min(held.end, run->end)}, age, true});
+        --row_budget;
       }
       reply.next.number = run->end;
       continue;
     }
+    if (held_ranges) row_budget -= kHoldCostRows * static_cast<int>(held_ranges->size());
+    held_ranges.reset();
     const std::optional<CameraId> next_camera =
         camera < kMaxNodeIndex ? store.find_next_camera(camera + 1) : std::nullopt;
     reply.is_last = !next_camera;

@@ -199,9 +199,12 @@ TEST(ArchiveHolds, UnreadableFileIsRestoredByAPeer) {
 TEST(ArchiveHolds, TransientReadErrorOnASoleNodeLosesNoHold) {
   ArchiveCluster cluster({.archive_count = 1});
   const Hold hold = add_hold(cluster, make_hold(1, 0, 20));
-  cluster.fail_reads(0, 2);
+  cluster.set_unreadable_file(0, kHoldFileName);
   cluster.restart_node(0);
-  ASSERT_TRUE(cluster.run_until_reconciled());
+  cluster.run_for(5s);
+  EXPECT_EQ(list_holds(cluster).status, HoldStatus::kUnavailable);
+  cluster.set_unreadable_file(0, "");
+  cluster.run_for(1s);
   EXPECT_THAT(list_holds(cluster), FieldsAre(HoldStatus::kOk, ElementsAre(hold)));
 }
 

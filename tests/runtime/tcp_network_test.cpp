@@ -1,6 +1,10 @@
 #include "runtime/tcp/tcp_network.h"
 
+#include <spdlog/sinks/ostream_sink.h>
+#include <spdlog/spdlog.h>
+
 #include <boost/asio/write.hpp>
+#include <sstream>
 
 #include "runtime/test_support.h"
 #include "testbed/node/isolating_network.h"
@@ -123,6 +127,20 @@ TEST_P(TcpNetworkTest, RefusesWrongKeyWrongServerNameAndOtherProtocols) {
   EXPECT_THAT(server.node.events, ElementsAre("+gateway:0"));
   EXPECT_THAT(wrong_key.node.events, IsEmpty());
   EXPECT_THAT(wrong_name.node.events, IsEmpty());
+}
+
+TEST_P(TcpNetworkTest, BothSidesLogAWrongKey) {
+  std::ostringstream log;
+  const std::shared_ptr<spdlog::logger> previous_logger = spdlog::default_logger();
+  spdlog::set_default_logger(
+      std::make_shared<spdlog::logger>("test", std::make_shared<spdlog::sinks::ostream_sink_mt>(log)));
+  Endpoint wrong_key = make_client(Key{2});
+  wrong_key.network.connect(kArchive);
+  for (const char* text :
+       {"archive:1: the handshake with gateway:0 failed", "gateway:0: the handshake with archive:1 failed"}) {
+    EXPECT_TRUE(run_until([&] { return log.str().find(text) != std::string::npos; })) << log.str();
+  }
+  spdlog::set_default_logger(previous_logger);
 }
 
 TEST_P(TcpNetworkTest, DisconnectsPeerWhoseBacklogExceedsTheLimit) {

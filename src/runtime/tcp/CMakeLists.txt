@@ -1,1 +1,1 @@
-ridgeline_add_library(runtime_tcp ridgeline_runtime OpenSSL::SSL)
+ridgeline_add_library(runtime_tcp ridgeline_runtime OpenSSL::SSL spdlog::spdlog)

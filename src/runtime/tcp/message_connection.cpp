@@ -94,6 +94,7 @@ void MessageConnection::start_handshake() {
 
 void MessageConnection::continue_handshake() {
   const Status status = stream_->continue_handshake();
+  if (stream_->is_refused()) post_to_owner([this, peer = stream_->get_peer()] { refused_peer_ = peer; });
   if (status != Status::kDone) return resume_step(status, &MessageConnection::continue_handshake);
   io_->handshake_timer.cancel();
   post_to_owner([this, peer = stream_->get_peer()] {

@@ -43,6 +43,8 @@ class MessageConnection : public std::enable_shared_from_this<MessageConnection>
   void close();
   // Empty on the accepting side until handle_open().
   [[nodiscard]] std::optional<NodeId> get_peer() const { return peer_; }
+  // In handle_failure(), the peer if SecureStream::is_refused(). Its name is not authenticated.
+  [[nodiscard]] std::optional<NodeId> get_refused_peer() const { return refused_peer_; }
   [[nodiscard]] std::size_t get_backlog_bytes() const { return backlog_bytes_; }
 
  private:
@@ -88,6 +90,7 @@ class MessageConnection : public std::enable_shared_from_this<MessageConnection>
   // These belong to the owner's thread. The listener is null after close().
   Listener* listener_;
   std::optional<NodeId> peer_;
+  std::optional<NodeId> refused_peer_;
   std::vector<OutgoingMessage> unflushed_output_;
   bool is_overflowed_ = false;
 

@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 #include <sstream>
 #include <utility>
@@ -95,7 +96,12 @@ SecureStream::Status SecureStream::convert_tls_result(int result) const {
 
 SecureStream::Status SecureStream::continue_handshake() {
   ERR_clear_error();
-  const Status status = convert_tls_result(SSL_do_handshake(session_.get()));
+  const int result = SSL_do_handshake(session_.get());
+  // The first is the server's reason. The others are the alerts that its client gets.
+  constexpr std::array kRefusals{SSL_R_BINDER_DOES_NOT_VERIFY, SSL_R_SSLV3_ALERT_ILLEGAL_PARAMETER,
+                                 SSL_R_TLSV1_ALERT_DECRYPT_ERROR, SSL_R_SSLV3_ALERT_HANDSHAKE_FAILURE};
+  is_refused_ = std::ranges::find(kRefusals, ERR_GET_REASON(ERR_peek_error())) != kRefusals.end();
+  const Status status = convert_tls_result(result);
   if (status == Status::kDone && !is_plaintext_) SSL_set_read_ahead(session_.get(), 1);
   // A server that presented a certificate instead of using the PSK has not proved that it holds the key.
   return status == Status::kDone && SSL_session_reused(session_.get()) != 1 ? Status::kFailed : status;

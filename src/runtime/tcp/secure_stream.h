@@ -46,6 +46,8 @@ class SecureStream {
   // Repeat while the status is kNeedsRead or kNeedsWrite. The other methods require that it returned kDone.
   Status continue_handshake();
   [[nodiscard]] NodeId get_peer() const { return peer_; }
+  // Whether the handshake with another node has failed because of the key or a name.
+  [[nodiscard]] bool is_refused() const { return is_refused_; }
 
   Result read_some(MutableByteView output);
   // After kNeedsWrite, the next call must start with the same bytes. The kernel may hold back the written bytes until
@@ -63,6 +65,7 @@ class SecureStream {
   const WiredCredentials& credentials_;
   int socket_;
   bool is_plaintext_;
+  bool is_refused_ = false;
   bool is_corked_ = false;
   NodeId peer_;
   std::unique_ptr<ssl_st, void (*)(ssl_st*)> session_;

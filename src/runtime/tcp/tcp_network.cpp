@@ -1,5 +1,7 @@
 #include "runtime/tcp/tcp_network.h"
 
+#include <spdlog/spdlog.h>
+
 namespace ridgeline {
 namespace {
 
@@ -7,6 +9,7 @@ using boost::asio::ip::tcp;
 using boost::system::error_code;
 
 constexpr Duration kRetryInterval = 200ms;
+constexpr Duration kRefusalLogInterval = 10s;
 constexpr std::size_t kMaxPendingConnectionCount = 256;
 
 }  // namespace
@@ -133,6 +136,11 @@ void TcpNetwork::handle_message(MessageConnection& connection, const Message& me
 }
 
 void TcpNetwork::handle_failure(MessageConnection& connection) {
+  if (connection.get_refused_peer() && loop_.get_now() >= next_refusal_log_time_) {
+    next_refusal_log_time_ = loop_.get_now() + kRefusalLogInterval;
+    spdlog::error("{}: the handshake with {} failed: its wired_key differs, or another node has its address",
+                  to_string(config_.id), to_string(*connection.get_refused_peer()));
+  }
   if (std::erase(pending_connections_, connection.shared_from_this()) > 0) return;
   const NodeId peer = *connection.get_peer();
   open_connections_.erase(peer);

@@ -75,6 +75,7 @@ class TcpNetwork final : public WiredNetwork, private MessageConnection::Listene
   boost::asio::ip::tcp::acceptor acceptor_;
   boost::asio::steady_timer accept_timer_;
   boost::asio::steady_timer redial_timer_;
+  MonotonicTime next_refusal_log_time_ = kDistantPast;
   std::set<NodeId> dialed_peers_;
   // Before the end of their handshake, oldest first.
   std::deque<ConnectionPointer> pending_connections_;
