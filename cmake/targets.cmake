@@ -26,3 +26,9 @@ function(ridgeline_add_test name)
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
                        PROPERTIES LABELS ${name})
 endfunction()
+
+# For every target that parses with Beast. Valid input fails an assertion in Beast 1.81's chunk parser, whose code is
+# right without it. The linker keeps one copy of each template, so the targets of a program must agree.
+function(ridgeline_disable_boost_assertions target)
+  target_compile_definitions(${target} PRIVATE BOOST_DISABLE_ASSERTS)
+endfunction()

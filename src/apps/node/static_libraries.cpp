@@ -1,6 +1,8 @@
 // Debian ships fmt and toml++ as shared libraries only. This builds their compiled parts for the static relay.
 #define TOML_HEADER_ONLY 0
 #define TOML_IMPLEMENTATION
+// Syntax errors fail assertions that precede the parser's own checks. NDEBUG would turn them into assumptions.
+#define TOML_ASSERT(expression) static_assert(true)
 #include <fmt/format-inl.h>
 #include <toml++/toml.h>
 

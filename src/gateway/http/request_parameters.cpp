@@ -23,6 +23,14 @@ FootageSpan check_range(FootageSpan range) {
   return range;
 }
 
+// Copying a value recurses.
+void check_depth(const nlohmann::json& value, int depth) {
+  if (depth > kMaxJsonDepth)
+    throw make_bad_request(fmt::format("the body is nested over {} levels deep", kMaxJsonDepth));
+  if (!value.is_structured()) return;
+  for (const nlohmann::json& element : value) check_depth(element, depth + 1);
+}
+
 }  // namespace
 
 UtcTime get_utc_parameter(const ParsedRequest& request, const std::string& name) {
@@ -52,21 +60,20 @@ bool get_boolean_parameter(const ParsedRequest& request, const std::string& name
   return text == "true";
 }
 
+// A parser callback, and the insertion of keys into an ordered_json, would each take quadratic time.
 Json parse_json_body(const ParsedRequest& request) {
-  const auto limit_depth = [](int depth, Json::parse_event_t /*event*/, Json& /*value*/) {
-    if (depth > kMaxJsonDepth)
-      throw make_bad_request(fmt::format("the body is nested over {} levels deep", kMaxJsonDepth));
-    return true;
-  };
-  Json body = Json::parse(request.message.body(), limit_depth, /*allow_exceptions=*/false);
+  const auto body = nlohmann::json::parse(request.message.body(), nullptr, /*allow_exceptions=*/false);
   if (!body.is_object()) throw make_bad_request("the body must be a JSON object");
+  check_depth(body, 0);
   return body;
 }
 
-std::string get_string_field(const Json& object, const char* name, std::size_t max_size_bytes) {
+std::string get_string_field(const Json& object, const char* name, std::size_t max_character_count) {
   std::string text = object.contains(name) && object[name].is_string() ? object[name].get<std::string>() : "";
-  if (text.empty() || text.size() > max_size_bytes) {
-    throw make_bad_request(fmt::format("{} must be a string of 1 to {} bytes", name, max_size_bytes));
+  // The parser has validated the UTF-8.
+  const auto character_count = std::ranges::count_if(text, [](unsigned char byte) { return (byte & 0xC0) != 0x80; });
+  if (text.empty() || std::cmp_greater(character_count, max_character_count)) {
+    throw make_bad_request(fmt::format("{} must be a string of 1 to {} characters", name, max_character_count));
   }
   return text;
 }

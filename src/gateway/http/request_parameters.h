@@ -14,7 +14,7 @@ bool get_boolean_parameter(const ParsedRequest& request, const std::string& name
 
 // The body must be a JSON object.
 Json parse_json_body(const ParsedRequest& request);
-// Not empty, and at most `max_size_bytes` long.
+// Not empty, and at most `max_character_count` long.
 std::string get_string_field(const Json& object, const char* name, std::size_t max_size_bytes);
 // From `begin` and `end`.
 FootageSpan get_range_fields(const Json& object);

@@ -19,11 +19,18 @@ std::shared_ptr<TlsIdentity> load_tls_identity(const HttpConfig& config) {
     return ConfigError(fmt::format("cannot use tls_certificate_file {} with tls_private_key_file {}: {}",
                                    config.tls_certificate_file.string(), config.tls_private_key_file.string(), reason));
   };
+  // OpenSSL's own callback would wait for the passphrase on the terminal.
+  const auto is_encrypted = std::make_shared<bool>(false);
+  identity->context.set_password_callback([is_encrypted](std::size_t /*max_size*/, auto /*purpose*/) {
+    *is_encrypted = true;
+    return std::string();
+  });
   try {
     identity->context.use_certificate_chain_file(config.tls_certificate_file);
     identity->context.use_private_key_file(config.tls_private_key_file, boost::asio::ssl::context::pem);
   } catch (const boost::system::system_error& error) {
-    throw make_error(error.code().message());
+    throw make_error(*is_encrypted ? "the key has a passphrase; remove it with `openssl pkey`"
+                                   : error.code().message());
   }
   // OpenSSL accepts a key of another algorithm as the start of a second identity.
   if (SSL_CTX_check_private_key(context) != 1) throw make_error("the key does not belong to the certificate");
