@@ -1,10 +1,9 @@
 #include "gateway/archive_proxy.h"
 
+#include <algorithm>
+
 namespace ridgeline {
 namespace {
-
-// A page delays the live blocks on its connection, so it is small.
-constexpr std::size_t kPageBytes = std::size_t{1} << 20;
 
 ReadQuery make_read_query(const ArchiveQuery& query) {
   return {.camera = query.camera,
@@ -14,7 +13,7 @@ ReadQuery make_read_query(const ArchiveQuery& query) {
           .start_at_keyframe = query.start_at_keyframe,
           .keyframes_only = query.keyframe_spacing.has_value(),
           .keyframe_spacing = query.keyframe_spacing.value_or(Duration::zero()),
-          .page_bytes = kPageBytes};
+          .page_bytes = ArchiveProxy::kPageBytes};
 }
 
 }  // namespace
@@ -23,15 +22,28 @@ ArchiveProxy::~ArchiveProxy() {
   for (const auto& [request, archive_request] : open_requests_) archive_.cancel_request(archive_request);
 }
 
-void ArchiveProxy::handle_request(MonotonicTime now, const ArchiveRequest& request) {
-  if (open_requests_.contains(request.request)) return;
+void ArchiveProxy::add_request(const ArchiveRequest& request) {
+  if (open_requests_.contains(request.request) ||
+      std::ranges::count(waiting_requests_, request.request, &ArchiveRequest::request) > 0) {
+    return;
+  }
   const ArchiveQuery& query = request.query;
-  const bool is_refused = open_requests_.size() >= kMaxOpenRequestCount || query.end < query.begin;
+  const bool is_refused =
+      open_requests_.size() + waiting_requests_.size() >= kMaxOpenRequestCount || query.end < query.begin;
   if (is_refused && request.is_timeline) {
     send_timeline(request.request, {{query.begin, query.end, FootageState::kUnavailable}});
   } else if (is_refused) {
     send_page(request, {});
-  } else if (request.is_timeline) {
+  } else {
+    waiting_requests_.push_back(request);
+  }
+}
+
+void ArchiveProxy::start_next_request(MonotonicTime now) {
+  const ArchiveRequest request = waiting_requests_.front();
+  waiting_requests_.pop_front();
+  const ArchiveQuery& query = request.query;
+  if (request.is_timeline) {
     open_requests_[request.request] = archive_.query_timeline(
         now, query.camera, query.begin, query.end,
         [this, id = request.request](MonotonicTime, const auto& ranges) { send_timeline(id, ranges); });

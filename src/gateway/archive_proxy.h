@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "archive/archive_client.h"
@@ -10,12 +11,20 @@ namespace ridgeline {
 // Answers one viewer's archive requests. Destroying it cancels those that are open.
 class ArchiveProxy {
  public:
+  // A page delays the live blocks on its connection, so it is small.
+  static constexpr std::size_t kPageBytes = std::size_t{1} << 20;
+
   ArchiveProxy(ArchiveClient& archive, Subscriber& viewer) : archive_(archive), viewer_(viewer) {}
   ArchiveProxy(const ArchiveProxy&) = delete;
   ArchiveProxy& operator=(const ArchiveProxy&) = delete;
   ~ArchiveProxy();
 
-  void handle_request(MonotonicTime now, const ArchiveRequest& request);
+  // Unless it is refused, `request` waits for start_next_request().
+  void add_request(const ArchiveRequest& request);
+  // Requires has_waiting_request().
+  void start_next_request(MonotonicTime now);
+  [[nodiscard]] bool has_waiting_request() const { return !waiting_requests_.empty(); }
+  [[nodiscard]] std::size_t count_open_requests() const { return open_requests_.size(); }
 
  private:
   // Appends the result of `query` to `earlier`.
@@ -26,6 +35,7 @@ class ArchiveProxy {
 
   ArchiveClient& archive_;
   Subscriber& viewer_;
+  std::deque<ArchiveRequest> waiting_requests_;
   std::map<RequestId, ArchiveClient::RequestId> open_requests_;
 };
 

@@ -8,8 +8,11 @@ namespace {
 // Redialing avoids TCP's retransmission backoff after a partition.
 constexpr Duration kPeerTimeout = 3s;
 constexpr Duration kViewerTimeout = 10s;
-// Reached only by a client that requests archive pages, or acks, without reading.
+// Reached only by a client that acks without reading.
 constexpr std::size_t kMaxBacklogBytes = std::size_t{128} << 20;
+// Of one connection, and of all.
+constexpr std::size_t kMaxWaitingSubscriptionCount = 16384;
+constexpr std::size_t kMaxTotalWaitingSubscriptionCount = 16 * kMaxWaitingSubscriptionCount;
 
 template <typename Iterator>
 struct IteratorRange {
@@ -24,6 +27,16 @@ struct IteratorRange {
 auto ConnectionTable::get_connections(Role role) {
   using Iterator = decltype(connections_)::iterator;
   return IteratorRange<Iterator>{connections_.lower_bound({role, 0}), connections_.upper_bound({role, UINT32_MAX})};
+}
+
+void ConnectionTable::add_camera(MonotonicTime now, CameraId camera) {
+  if (!known_cameras_.insert(camera).second) return;
+  for (auto& [node, connection] : get_connections(Role::kViewer)) {
+    const auto waiting = connection.waiting_subscriptions.extract(camera);
+    if (!waiting) continue;
+    --waiting_subscription_count_;
+    services_.hub.subscribe(now, connection.subscriber, waiting.mapped().request, waiting.mapped().kind);
+  }
 }
 
 void ConnectionTable::open_connection(MonotonicTime now, NodeId node) {
@@ -48,6 +61,8 @@ void ConnectionTable::remove_connection(MonotonicTime now, NodeId node) {
   if (entry == connections_.end()) return;
   if (entry->second.subscriber.is_peer()) services_.directory.remove_source(node.index);
   services_.hub.remove_subscriber(now, entry->second.subscriber);
+  waiting_subscription_count_ -= entry->second.waiting_subscriptions.size();
+  reply_budget_.remove_viewer(node);
   connections_.erase(entry);
 }
 
@@ -78,6 +93,7 @@ bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, 
   Subscriber& subscriber = connection.subscriber;
   const bool is_first = !subscriber.has_clock();
   if (!subscriber.handle_heartbeat(now, heartbeat)) return false;
+  if (connection.archive_proxy.has_waiting_request()) update_reply_budget(now, connection);
   if (is_first && subscriber.is_peer()) {
     queue_updates(now, connection, services_.directory.make_initial_updates(services_.hub));
     send_peer_heartbeat(now, connection);
@@ -98,25 +114,44 @@ bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, 
                                      Subscriber::Kind kind) {
   Subscriber& subscriber = connection.subscriber;
   if (!subscriber.has_clock()) return false;
-  const auto& subscriptions = subscriber.get_subscriptions();
-  if (subscriptions.size() < max_subscription_count_ || subscriptions.contains(request.camera) ||
-      subscriber.is_peer()) {
+  if (subscriber.is_peer() || known_cameras_.contains(request.camera)) {
     services_.hub.subscribe(now, subscriber, request, kind);
   } else {
-    subscriber.send(StallNotice{request.camera, request.subscription, GapCause::kSlowConnection});
+    defer_subscription(connection, {request, kind});
   }
   return true;
 }
 
+void ConnectionTable::defer_subscription(Connection& connection, const WaitingSubscription& subscription) {
+  const SubscribeStreams& request = subscription.request;
+  waiting_subscription_count_ -= connection.waiting_subscriptions.erase(request.camera);
+  const bool has_room = connection.waiting_subscriptions.size() < kMaxWaitingSubscriptionCount &&
+                        waiting_subscription_count_ < kMaxTotalWaitingSubscriptionCount;
+  if (has_room) {
+    connection.waiting_subscriptions.emplace(request.camera, subscription);
+    ++waiting_subscription_count_;
+  }
+  connection.subscriber.send(
+      StallNotice{request.camera, request.subscription, has_room ? GapCause::kNoRoute : GapCause::kSlowConnection});
+}
+
 bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, const Unsubscribe& request) {
+  waiting_subscription_count_ -= connection.waiting_subscriptions.erase(request.camera);
   services_.hub.unsubscribe(now, connection.subscriber, request.camera);
   return true;
 }
 
 bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, const ArchiveRequest& request) {
   if (connection.subscriber.is_peer()) return false;
-  connection.archive_proxy.handle_request(now, request);
+  connection.archive_proxy.add_request(request);
+  update_reply_budget(now, connection);
   return true;
+}
+
+void ConnectionTable::update_reply_budget(MonotonicTime now, Connection& connection) {
+  const Subscriber& viewer = connection.subscriber;
+  reply_budget_.update_viewer(now, viewer, services_.network.get_backlog_bytes(viewer.get_node()),
+                              connection.archive_proxy);
 }
 
 bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, const StreamMedia& message) {
@@ -145,6 +180,7 @@ bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, 
   const DirectoryUpdate& update = heartbeat.update;
   services_.directory.merge_update(peer, update, heartbeat.receiver_time - heartbeat.sender_time, services_.hub);
   for (const CameraReport& report : update.cameras) {
+    add_camera(now, report.camera);
     if (report.picture) services_.receiver.observe_epoch(report.camera, report.picture->block.epoch);
     if (report.status) services_.receiver.observe_epoch(report.camera, report.status->status.next_block.epoch);
   }
@@ -201,6 +237,7 @@ void ConnectionTable::expire_connections(MonotonicTime now) {
   for (auto& [node, connection] : connections_) {
     Subscriber& subscriber = connection.subscriber;
     subscriber.flush(now);
+    if (!subscriber.is_peer()) update_reply_budget(now, connection);
     const Duration timeout = subscriber.is_peer() ? kPeerTimeout : kViewerTimeout;
     const bool is_silent = now - subscriber.get_last_heartbeat_time() > timeout;
     if ((is_silent && !services_.monitor.is_in_grace_period(now)) ||
@@ -208,12 +245,15 @@ void ConnectionTable::expire_connections(MonotonicTime now) {
       expired.push_back(node);
     }
   }
-  for (const NodeId node : expired) {
-    ++timeout_count_;
-    close_connection(now, node);
-    services_.network.disconnect(node);
-    if (node.role == Role::kGateway && node.index > self_) services_.network.connect(node);
-  }
+  for (const NodeId node : expired) expire_connection(now, node);
+  for (const NodeId node : reply_budget_.list_evictions(now)) expire_connection(now, node);
+}
+
+void ConnectionTable::expire_connection(MonotonicTime now, NodeId node) {
+  ++timeout_count_;
+  close_connection(now, node);
+  services_.network.disconnect(node);
+  if (node.role == Role::kGateway && node.index > self_) services_.network.connect(node);
 }
 
 int ConnectionTable::count_viewers() const {

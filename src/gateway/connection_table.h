@@ -1,9 +1,11 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "gateway/archive_proxy.h"
 #include "gateway/radio/majority_clock.h"
+#include "gateway/reply_budget.h"
 #include "gateway/stream_hub.h"
 #include "wire/ack_sender.h"
 
@@ -12,9 +14,6 @@ namespace ridgeline {
 // A gateway's connections to viewers and peers: their life cycle, their heartbeats and the dispatch of their messages.
 class ConnectionTable {
  public:
-  // Per viewer connection, unless there are more cameras. Further subscriptions are answered with a stall notice.
-  static constexpr std::size_t kMaxSubscriptionCount = 16384;
-
   struct Services {
     WiredNetwork& network;
     CameraReceiver& receiver;
@@ -27,7 +26,8 @@ class ConnectionTable {
 
   ConnectionTable(GatewayId self, const Services& services) : self_(self), services_(services) {}
 
-  void set_camera_count(std::size_t count) { max_subscription_count_ = std::max(kMaxSubscriptionCount, count); }
+  // Lets viewers' subscriptions to `camera` start, for good. A peer's report of a camera does the same.
+  void add_camera(MonotonicTime now, CameraId camera);
 
   // Replaces any connection to `node`, which does not count as a failure of that node.
   void open_connection(MonotonicTime now, NodeId node);
@@ -46,12 +46,18 @@ class ConnectionTable {
   void visit_metrics(const MetricVisitor& visitor) const;
 
  private:
+  struct WaitingSubscription {
+    SubscribeStreams request;
+    Subscriber::Kind kind{};
+  };
   struct Connection {
     Connection(MonotonicTime now, NodeId node, const Services& services, SubscriberCounters& counters)
         : subscriber(now, node, services.network, counters), archive_proxy(services.archive, subscriber) {}
 
     Subscriber subscriber;
     ArchiveProxy archive_proxy;
+    // To cameras that no gateway is known to have. The hub would spend time on each of them at every poll.
+    std::map<CameraId, WaitingSubscription> waiting_subscriptions;
     // For the blocks that a peer sends to this gateway.
     AckSender ack_sender;
     // For a peer: what its next heartbeat carries, and when that is due.
@@ -72,13 +78,18 @@ class ConnectionTable {
   bool handle_content(MonotonicTime now, Connection& connection, const SubscribeRelayed& message);
   bool handle_content(MonotonicTime now, Connection& connection, const WatcherCount& message);
   bool handle_content(MonotonicTime now, Connection& connection, const PeerHeartbeat& heartbeat);
+  void defer_subscription(Connection& connection, const WaitingSubscription& subscription);
+  void update_reply_budget(MonotonicTime now, Connection& connection);
+  void expire_connection(MonotonicTime now, NodeId node);
   void queue_updates(MonotonicTime now, Connection& connection, const std::vector<DirectoryUpdate>& updates);
   void send_peer_heartbeat(MonotonicTime now, Connection& connection);
   auto get_connections(Role role);
 
   GatewayId self_;
   Services services_;
-  std::size_t max_subscription_count_ = kMaxSubscriptionCount;
+  std::set<CameraId> known_cameras_;
+  std::size_t waiting_subscription_count_ = 0;
+  ReplyBudget reply_budget_;
   SubscriberCounters counters_;
   std::uint64_t malformed_count_ = 0;
   std::uint64_t timeout_count_ = 0;

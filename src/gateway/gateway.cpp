@@ -275,12 +275,12 @@ void Gateway::visit_metrics(const MetricVisitor& visitor) const { implementation
 
 void Gateway::set_camera_keys(MonotonicTime now, const std::map<CameraId, Key>& camera_keys) {
   implementation_->receiver->set_camera_keys(camera_keys);
-  implementation_->connections.set_camera_count(camera_keys.size());
   implementation_->steering.set_camera_keys(camera_keys);
   implementation_->cameras.clear();
   implementation_->writable_archives.reset();
   for (const auto& [camera, key] : camera_keys) {
     implementation_->cameras.insert(camera);
+    implementation_->connections.add_camera(now, camera);
     implementation_->hub.update_watched(now, camera);
   }
 }

@@ -165,9 +165,11 @@ void Subscriber::send(Message encoded) {
 
 MonotonicTime Subscriber::convert_time(MonotonicTime time) const { return *clock_.compute_earliest_local_time(time); }
 
-bool Subscriber::is_window_open() const {
-  return sent_bytes_ - acked_bytes_ < std::max(kMinWindowBytes, acked_bytes_ - ack_history_.front().acked_bytes);
+std::uint64_t Subscriber::get_window_bytes() const {
+  return std::max(kMinWindowBytes, has_clock() ? acked_bytes_ - ack_history_.front().acked_bytes : 0);
 }
+
+bool Subscriber::is_window_open() const { return sent_bytes_ - acked_bytes_ < get_window_bytes(); }
 
 bool Subscriber::has_expired(MonotonicTime now, const QueueEntry& entry) const {
   // A block must not expire before the first picture that precedes it.

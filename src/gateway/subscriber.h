@@ -84,6 +84,8 @@ class Subscriber {
   }
   [[nodiscard]] const std::map<CameraId, Subscription>& get_subscriptions() const { return subscriptions_; }
   [[nodiscard]] MonotonicTime get_last_heartbeat_time() const { return last_heartbeat_time_; }
+  // How many unacked bytes the connection may have.
+  [[nodiscard]] std::uint64_t get_window_bytes() const;
   // Whether the first heartbeat has arrived.
   [[nodiscard]] bool has_clock() const { return !ack_history_.empty(); }
   // Returns a time on the subscriber's clock that is not later than `time`. Requires has_clock().

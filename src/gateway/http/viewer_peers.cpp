@@ -8,6 +8,9 @@ namespace {
 // The gateway bounds a viewer's video by age. This bounds the replies to a client that asks and never reads.
 constexpr std::size_t kMaxBacklogBytes = std::size_t{256} << 20;
 
+// For the shortest messages, the queue entry and the allocations outweigh the bytes.
+std::size_t estimate_memory_bytes(const Message& message) { return get_size_bytes(message) + 2 * sizeof(Message); }
+
 }  // namespace
 
 void ViewerPeers::disconnect(NodeId peer) {
@@ -17,7 +20,7 @@ void ViewerPeers::disconnect(NodeId peer) {
 void ViewerPeers::send(NodeId peer, Message message) {
   const auto entry = peers_.find(peer);
   if (entry == peers_.end()) return;
-  if (entry->second.backlog_bytes->fetch_add(get_size_bytes(message)) > kMaxBacklogBytes) {
+  if (entry->second.backlog_bytes->fetch_add(estimate_memory_bytes(message)) > kMaxBacklogBytes) {
     disconnect(peer);
     asio::post(loop_.get_io_context(), [this, peer] { report_disconnected(peer); });
     return;
@@ -52,7 +55,7 @@ ViewerLink::~ViewerLink() {
   });
 }
 
-void ViewerLink::mark_sent(const Message& message) { *backlog_bytes_ -= get_size_bytes(message); }
+void ViewerLink::mark_sent(const Message& message) { *backlog_bytes_ -= estimate_memory_bytes(message); }
 
 void ViewerLink::post_to_gateway(Message message) {
   asio::post(peers_.loop_.get_io_context(), [&peers = peers_, id = id_, posted = std::move(message)] {
