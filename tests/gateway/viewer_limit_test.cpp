@@ -78,7 +78,8 @@ TEST_F(ViewerLimit, SubscriptionToAnUnknownCameraCostsNothingUntilTheCameraExist
   viewer.subscribe(kNewCamera, {.requests_substream = true});
   cluster.run_for(5s);
   EXPECT_EQ(viewer.get_records(ViewerRecord::Kind::kStall).size(), 1);
-  for (const GatewayId gateway : {0, 1}) EXPECT_FALSE(cluster.get_receiver(gateway).watcher_counts.contains(kNewCamera));
+  for (const GatewayId gateway : {0, 1})
+    EXPECT_FALSE(cluster.get_receiver(gateway).watcher_counts.contains(kNewCamera));
 
   // Only the other gateway has its key so far.
   cluster.get_gateway(1).set_camera_keys(cluster.get_time(1), {{kNewCamera, {}}});

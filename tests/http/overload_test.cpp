@@ -105,6 +105,17 @@ TEST(StreamAdmissionTest, LateVideoStopsAdmissionAndThenClosesStreams) {
   EXPECT_NEAR(model.closed_ids.size(), 0.16 * model.tickets.size(), 1);
 }
 
+TEST(StreamAdmissionTest, FullUplinkNeitherRefusesNorClosesTheFirstStreamsOfUsers) {
+  AdmissionModel model;
+  const auto fill_uplink = [&] {
+    for (int count = 0; count < 100; ++count) model.admission.record_load({.network_utilization = 2});
+  };
+  fill_uplink();
+  EXPECT_EQ(model.add_streams(200, /*is_preferred=*/true), 128);
+  fill_uplink();
+  EXPECT_THAT(model.closed_ids, testing::IsEmpty());
+}
+
 class OverloadTest : public ServerFixture {
  protected:
   void expect_probes_to_answer() {

@@ -36,6 +36,7 @@ class RawConnection {
   // Stops early if the connection ends, and fails the test after kTestTimeout.
   std::string read_until(const std::function<bool(const std::string&)>& is_done);
   std::string read_to_end();
+  int get_descriptor() { return socket_.native_handle(); }
 
  private:
   boost::asio::io_context io_context_;

@@ -145,5 +145,87 @@ TEST_F(SessionTest, StaleOrMalformedGroupsReplaceNothing) {
   EXPECT_EQ(get_groups(kViewerToken, 0), saved);
 }
 
+TEST_F(SessionTest, OnlyFailedLoginsCountTowardTheLimit) {
+  config.limits.max_failed_logins_per_minute = 2;
+  start_cluster();
+  const auto send_concurrent_logins = [&](const std::string& password) {
+    const std::string body = Json{{"name", "ann"}, {"password", password}}.dump();
+    std::vector<std::future<unsigned>> statuses(6);
+    for (auto& status : statuses) {
+      status = std::async(std::launch::async,
+                          [&] { return send_request(http::verb::post, kSessionPath, "", {}, body).result_int(); });
+    }
+    std::map<unsigned, int> counts;
+    for (auto& status : statuses) ++counts[status.get()];
+    return counts;
+  };
+  EXPECT_EQ(send_concurrent_logins("password"), (std::map<unsigned, int>{{200, 6}}));
+  EXPECT_EQ(send_concurrent_logins("wrong"), (std::map<unsigned, int>{{401, 2}, {429, 4}}));
+}
+
+TEST_F(SessionTest, LogoutEndsEverySessionOnAFullDiskAndIsStoredLater) {
+  start_cluster();
+  const std::array tokens{log_in(), log_in()};
+  // This makes every save fail.
+  std::filesystem::create_directories(get_path("gateway0/records.json.next/file"));
+  EXPECT_EQ(send_request(http::verb::delete_, kSessionPath + "?token=" + tokens[1], tokens[0]).result_int(), 503);
+  for (const std::string& token : tokens) EXPECT_FALSE(is_accepted(token, 0));
+  std::filesystem::remove_all(get_path("gateway0/records.json.next"));
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(get_path("gateway0/records.json")); }));
+  stop_first_gateway();
+  start_first_gateway();
+  for (const std::string& token : tokens) EXPECT_FALSE(is_accepted(token, 0));
+}
+
+TEST_F(SessionTest, ConcurrentEditsOfGroupsAtTwoGatewaysLoseNoConfirmedOne) {
+  start_cluster(2);
+  int conflict_count = 0;
+  for (int round = 0; round < 20; ++round) {
+    ASSERT_TRUE(wait_until([&] { return get_groups(kViewerToken, 0) == get_groups(kViewerToken, 1); }));
+    const Json version = get_groups(kViewerToken, 0)["version"];
+    const auto put_group = [&](std::size_t index) {
+      const Json group{{"name", fmt::format("{}.{}", round, index)}, {"cameras", {3}}};
+      return put_groups(kViewerToken, version, Json::array({group}), index);
+    };
+    std::future<Json> first_reply = std::async(std::launch::async, put_group, 0);
+    const std::array replies{put_group(1), first_reply.get()};
+    // An overloaded host can delay a gateway until its peer decides alone. Then the edits are merged.
+    for (const Json& reply : replies) {
+      conflict_count += reply.value("error", "") == "conflict" ? 1 : 0;
+      if (reply.contains("error")) continue;
+      ASSERT_TRUE(wait_until(
+          [&] { return std::ranges::count(get_groups(kViewerToken, 0)["groups"], reply["groups"][0]) == 1; }));
+    }
+  }
+  EXPECT_GE(conflict_count, 16);
+}
+
+TEST_F(SessionTest, EditsOfGroupsAtGatewaysThatWereDownInTurnAreMerged) {
+  const auto make_groups = [](const std::vector<std::string>& names) {
+    Json groups = Json::array();
+    for (const std::string& name : names) groups.push_back({{"name", name}, {"cameras", {3}}});
+    return groups;
+  };
+  const auto restart_gateways = [&](std::uint32_t count) {
+    gateways.clear();
+    start_cluster(count);
+  };
+  start_cluster();
+  const Json version = put_groups(kViewerToken, 0, make_groups({"Kept", "Deleted"}), 0)["version"];
+  std::filesystem::copy(get_path("gateway0"), get_path("backup"));
+  put_groups(kViewerToken, version, make_groups({"Kept", "First"}), 0);
+  gateways.clear();
+  std::filesystem::rename(get_path("gateway0"), get_path("gateway1"));
+  std::filesystem::rename(get_path("backup"), get_path("gateway0"));
+  restart_gateways(1);
+  put_groups(kViewerToken, version, make_groups({"Kept", "Deleted", "Second"}), 0);
+  restart_gateways(2);
+  for (const std::size_t index : {0, 1}) {
+    EXPECT_TRUE(wait_until([&] {
+      return get_groups(kViewerToken, index)["groups"] == make_groups({"Kept", "Second", "First"});
+    }));
+  }
+}
+
 }  // namespace
 }  // namespace ridgeline

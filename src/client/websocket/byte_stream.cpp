@@ -5,6 +5,7 @@
 #include <boost/asio/connect.hpp>
 
 #include "core/error.h"
+#include "runtime/file_descriptor.h"
 #include "runtime/tcp_cork.h"
 
 namespace ridgeline {
@@ -42,7 +43,11 @@ void ByteStream::close() {
 
 void ByteStream::set_executor(const executor_type& executor) {
   const asio::ip::tcp protocol = socket_.local_endpoint().protocol();
-  socket_ = Socket(executor, protocol, socket_.release());
+  Socket moved(executor);
+  FileDescriptor descriptor(socket_.release());
+  moved.assign(protocol, descriptor.get());
+  descriptor.release();
+  socket_ = std::move(moved);
 }
 
 void ByteStream::set_corked(bool is_corked) { set_tcp_cork(socket_.native_handle(), is_corked); }

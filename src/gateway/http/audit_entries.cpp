@@ -17,7 +17,9 @@ void audit_request(const Exchange& exchange, std::string_view action, const Json
   Json entry{{"time", format_utc(now)}};
   entry.update(describe_actor(exchange, action));
   entry.update(details);
-  exchange.server.audit_log.append_line(now, format_json(entry));
+  AuditLog& log = exchange.server.audit_log;
+  log.append_line(now, format_json(entry));
+  exchange.connection.delay_next_write([&log] { return log.wait_until_written(); });
 }
 
 void audit_repeated_request(const Exchange& exchange, std::string_view action, const Json& details, const Json& key) {

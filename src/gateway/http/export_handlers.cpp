@@ -45,23 +45,44 @@ Json describe_export(CameraId camera, FootageSpan range) {
   return {{"camera", camera}, {"begin", format_utc(range.begin)}, {"end", format_utc(range.end)}};
 }
 
+// Ends an export at its next read of the archive if the client has left. Once the response has begun, writes show that.
+class ExportHost final : public ClientHost {
+ public:
+  explicit ExportHost(Exchange& exchange)
+      : exchange_(exchange), client_(exchange.server, exchange.connection.get_executor()) {}
+
+  void start(ViewerClient::Listener& listener) override { client_.start(listener); }
+  void use_client(const Action& action) override {
+    if (!exchange_.connection.has_begun_response() &&
+        exchange_.server.get_now() - exchange_.start_time >= kHalfCloseGracePeriod)
+      exchange_.connection.check_client();
+    client_.use_client(action);
+  }
+  asio::any_io_executor get_executor() override { return client_.get_executor(); }
+
+ private:
+  // A client that closes its sending side after the request looks like one that has left, but gets a quick export.
+  static constexpr Duration kHalfCloseGracePeriod = 1s;
+
+  Exchange& exchange_;
+  LocalClient client_;
+};
+
 // An export through this process's gateway.
 struct LocalExport {
-  LocalExport(Exchange& exchange, const ExportRequest& request)
-      : host(exchange.server, exchange.connection.get_executor()), source(host, request) {}
+  LocalExport(Exchange& exchange, const ExportRequest& request) : host(exchange), source(host, request) {}
 
-  LocalClient host;
+  ExportHost host;
   ArchiveExport source;
 };
 
 // Produces the export and discards it. Returns false if it exceeds `max_size_bytes`.
-Task<bool> discard_export(Exchange& exchange, ArchiveExport& source, std::uint64_t max_size_bytes) {
+Task<bool> discard_export(ArchiveExport& source, std::uint64_t max_size_bytes) {
   std::uint64_t size_bytes = 0;
   while (co_await source.begin_part()) {
     for (ByteView bytes = co_await source.read_bytes(); !bytes.empty(); bytes = co_await source.read_bytes()) {
       size_bytes += bytes.size();
       if (size_bytes > max_size_bytes) co_return false;
-      if (size_bytes > kMaxSurveyBytes) exchange.connection.check_client();
     }
   }
   co_return true;
@@ -77,7 +98,7 @@ struct Survey {
 Task<std::optional<Survey>> survey_export(Exchange& exchange, const ExportRequest& request) {
   LocalExport local(exchange, request);
   local.source.record_block_ids();
-  const bool is_short = co_await discard_export(exchange, local.source, kMaxSurveyBytes);
+  const bool is_short = co_await discard_export(local.source, kMaxSurveyBytes);
   if (!is_short) co_return std::nullopt;
   co_return Survey{local.source.get_manifest(), local.source.get_block_ids()};
 }
@@ -175,7 +196,7 @@ Task<> handle_export_manifest(Exchange& exchange) {
   const ExportRequest request = parse_export_request(exchange, get_format_parameter(exchange));
   const SlotPool::Slot slot = acquire_slot(exchange.server.export_slots);
   LocalExport local(exchange, request);
-  co_await discard_export(exchange, local.source, std::numeric_limits<std::uint64_t>::max());
+  co_await discard_export(local.source, std::numeric_limits<std::uint64_t>::max());
   const Json body = describe_manifest(local.source.get_manifest());
   co_await exchange.connection.send_json(body);
 }

@@ -31,6 +31,7 @@ struct Exchange {
   ServerState& server;
   HttpConnection& connection;
   std::shared_ptr<const DirectoryIndex> directory;
+  MonotonicTime start_time = server.get_now();
   // Set once the request is authenticated.
   std::string credential;
   std::optional<Principal> principal;
@@ -57,7 +58,8 @@ Task<> check_request(Exchange& exchange, const Route& route);
 // The request's bearer token, `token` parameter and session cookie, as far as it has them, in that order.
 std::vector<std::string> list_credentials(const ParsedRequest& request);
 
-// Appends who did `action`, when and from where to the audit log, with the fields of `details`.
+// Appends who did `action`, when and from where to the audit log, with the fields of `details`. The
+// response waits for the entry, so that no stop of the gateway loses the entry of a confirmed request.
 void audit_request(const Exchange& exchange, std::string_view action, const Json& details = Json::object());
 // The same, unless the same user and address have had the same `key`, or else `details`, in the last minutes.
 void audit_repeated_request(const Exchange& exchange, std::string_view action, const Json& details,
@@ -69,6 +71,9 @@ bool has_stream_room(const Exchange& exchange);
 Task<> admit_stream(Exchange& exchange);
 // Counts the refusal, and throws a 503.
 [[noreturn]] void refuse_stream(ServerState& server);
+
+// Returns once a change of the shared records is on disk, or throws a 503.
+Task<> confirm_records(ServerState& server);
 
 // Throws a 404 if the gateway has no key for exchange.camera.
 Task<CameraSnapshot> read_camera(Exchange& exchange);

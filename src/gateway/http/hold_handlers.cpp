@@ -11,7 +11,7 @@
 namespace ridgeline {
 namespace {
 
-constexpr std::size_t kMaxNameBytes = 200;
+constexpr std::size_t kMaxNameLength = 200;
 constexpr std::size_t kMaxRequestIdBytes = 64;
 
 using HoldAction = std::function<void(ArchiveClient&, MonotonicTime, ArchiveClient::HoldCallback)>;
@@ -88,7 +88,7 @@ Task<> handle_list_holds(Exchange& exchange) {
 Task<> handle_add_hold(Exchange& exchange) {
   const Json body = parse_json_body(exchange.connection.get_request());
   const FootageSpan range = get_range_fields(body);
-  Hold hold{.name = get_string_field(body, "name", kMaxNameBytes),
+  Hold hold{.name = get_string_field(body, "name", kMaxNameLength),
             .created_by = exchange.principal->name,
             .created_utc = exchange.server.get_utc(),
             .cameras = get_cameras_field(body),

@@ -20,6 +20,7 @@ constexpr unsigned kHttp11 = 11;
 constexpr std::uint32_t kMinRetrySeconds = 2;
 constexpr std::uint32_t kRetrySpreadSeconds = 7;
 constexpr Duration kMaxAcknowledgementPollInterval = 100ms;
+constexpr int kProbeCount = 5;
 constexpr std::string_view kLineEnd = "\r\n";
 constexpr std::string_view kLastChunk = "0\r\n\r\n";
 
@@ -36,6 +37,10 @@ constexpr std::string_view kLastChunk = "0\r\n\r\n";
     throw make_bad_request("malformed HTTP request: " + error.message());
   }
   throw boost::system::system_error(error);
+}
+
+void set_tcp_option(ByteStream& stream, int name, int value) {
+  ::setsockopt(stream.next_layer().native_handle(), IPPROTO_TCP, name, &value, sizeof value);
 }
 
 void parse_target(ParsedRequest& request) {
@@ -63,6 +68,16 @@ HttpConnection::HttpConnection(ByteStream::Socket socket, Duration io_timeout)
       read_buffer_(2 * kMaxRequestHeaderBytes) {
   boost::system::error_code ignored_error;
   stream_.next_layer().set_option(asio::ip::tcp::no_delay(true), ignored_error);
+  // A client can vanish without a FIN while there is nothing to write. The probes also keep a NAT's mapping alive.
+  const auto probe_interval_s = static_cast<int>(std::max<std::int64_t>(io_timeout / 1s / (kProbeCount + 1), 1));
+  stream_.next_layer().set_option(asio::socket_base::keep_alive(true), ignored_error);
+  set_tcp_option(stream_, TCP_KEEPIDLE, probe_interval_s);
+  set_tcp_option(stream_, TCP_KEEPINTVL, probe_interval_s);
+  set_tcp_option(stream_, TCP_KEEPCNT, kProbeCount);
+}
+
+void HttpConnection::limit_retransmissions() {
+  set_tcp_option(stream_, TCP_USER_TIMEOUT, static_cast<int>(io_timeout_ / 1ms));
 }
 
 Task<> HttpConnection::accept_tls(asio::ssl::context& tls_context) {
@@ -147,8 +162,7 @@ Task<> HttpConnection::end_stream() {
 
 Task<> HttpConnection::wait_until_drained() {
   // With this threshold, the socket is writable only while it holds no unsent byte.
-  const int threshold_bytes = 1;
-  ::setsockopt(stream_.next_layer().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &threshold_bytes, sizeof(int));
+  set_tcp_option(stream_, TCP_NOTSENT_LOWAT, 1);
   start_timeout();
   co_await stream_.next_layer().async_wait(ByteStream::Socket::wait_write, asio::use_awaitable);
   stop_timeout();
@@ -241,6 +255,8 @@ Task<> HttpConnection::write_header(http::status status, std::string_view conten
 }
 
 Task<> HttpConnection::write_buffers(std::span<const asio::const_buffer> buffers) {
+  const std::function<Task<>()> wait = std::exchange(write_delay_, nullptr);
+  if (wait) co_await wait();
   start_timeout();
   // The default condition limits each system call to 64 KiB.
   const auto get_max_size = [](const boost::system::error_code& error, std::size_t) { return error ? 0 : SIZE_MAX; };

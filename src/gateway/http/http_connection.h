@@ -81,6 +81,10 @@ class HttpConnection {
   void move_to_executor(const asio::any_io_executor& executor);
   // Adds the size of each later chunk to `counter`.
   void count_chunk_bytes(std::atomic<std::uint64_t>& counter) { chunk_byte_counter_ = &counter; }
+  // The next write of a response first awaits `wait`.
+  void delay_next_write(std::function<Task<>()> wait) { write_delay_ = std::move(wait); }
+  // For a stream that can stay silent: ends it if the client's host does not acknowledge its last bytes.
+  void limit_retransmissions();
   void close_after_response() { is_reusable_ = false; }
 
   // Whether another request may follow.
@@ -109,6 +113,7 @@ class HttpConnection {
   std::atomic<std::uint64_t>* chunk_byte_counter_ = nullptr;
   std::chrono::steady_clock::time_point deadline_ = std::chrono::steady_clock::time_point::max();
   boost::beast::flat_buffer read_buffer_;
+  std::function<Task<>()> write_delay_;
   ParsedRequest request_;
   http::response_header<> response_header_;
   bool has_begun_response_ = false;

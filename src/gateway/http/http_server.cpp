@@ -47,11 +47,12 @@ class Server final : public HttpServer {
     state_.gateway = &gateway;
     state_.records.start(std::bind_front(&Gateway::send_to_peer, &gateway),
                          gateway.get_health(state_.get_now()).peers.size(),
-                         [this] { asio::co_spawn(acceptor_->get_executor(), save_records(), asio::detached); });
+                         [this] { asio::co_spawn(acceptor_->get_executor(), state_.save_records(), asio::detached); });
     gateway.set_peer_extension(state_.records);
     asio::co_spawn(acceptor_->get_executor(), accept_connections(), asio::detached);
     asio::co_spawn(acceptor_->get_executor(), monitor_load(state_, threads_.video.list_executors()), asio::detached);
     asio::co_spawn(acceptor_->get_executor(), monitor_fleet(), asio::detached);
+    asio::co_spawn(acceptor_->get_executor(), retry_writes(), asio::detached);
     asio::co_spawn(acceptor_->get_executor(), state_.follow_gateway_utc(), asio::detached);
     for (IoThreads* threads : list_threads()) threads->start_threads();
   }
@@ -77,11 +78,13 @@ class Server final : public HttpServer {
     return {&threads_.requests, &threads_.video, &threads_.exports, &state_.workers, &state_.picture_workers};
   }
 
-  Task<> save_records() {
-    try {
-      co_await state_.save_records();
-    } catch (const std::system_error& error) {
-      spdlog::error("{}", error.what());
+  // Repeats the writes that a full or failing disk has refused.
+  Task<> retry_writes() {
+    asio::steady_timer timer(acceptor_->get_executor());
+    while (true) {
+      co_await wait_for_timer(timer, 1s);
+      state_.audit_log.retry_pending_lines();
+      if (state_.records.has_unsaved_changes()) co_await state_.save_records();
     }
   }
 

@@ -8,7 +8,10 @@
 namespace ridgeline {
 
 IoThreads::IoThreads(std::size_t count, const char* name, int niceness) : name_(name), niceness_(niceness) {
-  while (io_contexts_.size() < count) io_contexts_.emplace_back(/*concurrency_hint=*/1);
+  while (io_contexts_.size() < count) {
+    // A context opens its descriptors for its first timer or socket. Later, the process may have none left.
+    const asio::steady_timer timer(io_contexts_.emplace_back(/*concurrency_hint=*/1));
+  }
 }
 
 IoThreads::~IoThreads() {

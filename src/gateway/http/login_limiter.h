@@ -14,28 +14,26 @@ class LoginLimiter {
  public:
   explicit LoginLimiter(int max_failure_count) : max_failure_count_(max_failure_count) {}
 
-  // Counts the attempt as failed until record_success(), so that parallel attempts cannot exceed the limit.
-  [[nodiscard]] bool admit_attempt(MonotonicTime now, const boost::asio::ip::address& address) {
+  [[nodiscard]] bool is_blocked(MonotonicTime now, const boost::asio::ip::address& address) const {
     const std::scoped_lock lock(mutex_);
-    if (now - window_start_ >= 1min) {
+    const auto entry = failure_counts_.find(get_limited_address(address));
+    return now - window_start_ < kWindow && entry != failure_counts_.end() && entry->second >= max_failure_count_;
+  }
+
+  void record_failure(MonotonicTime now, const boost::asio::ip::address& address) {
+    const std::scoped_lock lock(mutex_);
+    if (now - window_start_ >= kWindow) {
       window_start_ = now;
       failure_counts_.clear();
     }
-    int& failure_count = failure_counts_[get_limited_address(address)];
-    if (failure_count >= max_failure_count_) return false;
-    ++failure_count;
-    return true;
-  }
-
-  void record_success(const boost::asio::ip::address& address) {
-    const std::scoped_lock lock(mutex_);
-    int& failure_count = failure_counts_[get_limited_address(address)];
-    failure_count = std::max(failure_count - 1, 0);
+    ++failure_counts_[get_limited_address(address)];
   }
 
  private:
+  static constexpr Duration kWindow = 1min;
+
   int max_failure_count_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   MonotonicTime window_start_ = kDistantPast;
   std::map<boost::asio::ip::address, int> failure_counts_;
 };

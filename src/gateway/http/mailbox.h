@@ -83,9 +83,11 @@ class Mailbox {
   asio::steady_timer timer_;
 };
 
-// Runs `function` on `executor`, and returns its result or rethrows its exception.
+// Runs `function` on `executor`, and returns its result or rethrows its exception. Empty after `timeout`, though
+// `function` still runs.
 template <typename Function, typename Result = std::invoke_result_t<Function>>
-Task<Result> call_on(asio::any_io_executor executor, Function function) {
+Task<std::optional<Result>> try_call_on(asio::any_io_executor executor, Function function,
+                                        std::chrono::nanoseconds timeout) {
   Mailbox<std::variant<std::exception_ptr, Result>> mailbox(co_await asio::this_coro::executor);
   asio::post(executor, [sender = mailbox.get_sender(), call = std::move(function)] {
     try {
@@ -94,9 +96,18 @@ Task<Result> call_on(asio::any_io_executor executor, Function function) {
       sender.push(std::current_exception());
     }
   });
-  auto outcome = co_await mailbox.pop();
-  if (outcome.index() == 0) std::rethrow_exception(std::get<0>(outcome));
-  co_return std::get<1>(std::move(outcome));
+  auto outcome = co_await mailbox.pop(timeout);
+  if (!outcome) co_return std::nullopt;
+  if (outcome->index() == 0) std::rethrow_exception(std::get<0>(*outcome));
+  co_return std::optional<Result>(std::in_place, std::get<1>(*std::move(outcome)));
+}
+
+// The same without a timeout.
+template <typename Function, typename Result = std::invoke_result_t<Function>>
+Task<Result> call_on(asio::any_io_executor executor, Function function) {
+  std::optional<Result> result =
+      co_await try_call_on(std::move(executor), std::move(function), std::chrono::years{100});
+  co_return std::move(result).value();
 }
 
 }  // namespace ridgeline

@@ -40,6 +40,13 @@ void refuse_stream(ServerState& server) {
       fmt::format("the gateway has no room for more than its {} live streams", server.admission.count_streams()));
 }
 
+Task<> confirm_records(ServerState& server) {
+  const bool is_saved = co_await server.save_records();
+  if (is_saved) co_return;
+  throw HttpError(http::status::service_unavailable, "unavailable",
+                  "the change has taken effect, but this gateway cannot write it to its data_directory yet");
+}
+
 HttpError make_busy_error(const SlotPool& pool) {
   return {http::status::service_unavailable, "busy",
           fmt::format("the gateway is at its limit of {} {}", pool.get_capacity(), pool.get_name())};

@@ -105,10 +105,10 @@ const Route& find_route(HttpConnection& connection) {
   const http::verb method = connection.get_request().message.method();
   if (method == http::verb::options) return kPreflightRoute;
   std::vector<std::string> segments = connection.get_request().path_segments;
+  if (segments.size() > kIdSegmentIndex) segments[kIdSegmentIndex] = "{id}";
   if (std::ranges::any_of(segments, [](const std::string& text) { return text.find('/') != std::string::npos; })) {
     return kStaticFileRoute;
   }
-  if (segments.size() > kIdSegmentIndex) segments[kIdSegmentIndex] = "{id}";
   const std::string path = "/" + boost::join(segments, "/");
 
   std::vector<std::string> methods;
@@ -156,7 +156,6 @@ Task<> check_request(Exchange& exchange, const Route& route) {
   }
   co_await admit_stream(exchange);
   exchange.connection.count_chunk_bytes(exchange.server.counters.stream_sent_bytes);
-  audit_request(exchange, "watch", {{"camera", exchange.camera}});
 }
 
 std::vector<std::string> list_credentials(const ParsedRequest& request) {

@@ -1,5 +1,7 @@
 #include "gateway/http/server_state.h"
 
+#include <spdlog/spdlog.h>
+
 #include "gateway/http/credentials.h"
 
 namespace ridgeline {
@@ -7,6 +9,7 @@ namespace {
 
 // Longer than a peer's delay between dials.
 constexpr Duration kRecordTimeout = 2s;
+constexpr Duration kSaveTimeout = 20s;
 constexpr Duration kRecordPollInterval = 10ms;
 constexpr Duration kUtcPollInterval = 100ms;
 // An ended session is remembered this long after its expiry, in case a gateway's clock is wrong.
@@ -53,7 +56,6 @@ Task<> ServerState::end_session(std::string token, UtcTime expiry) {
     return records.put_record(key, {.expiry = expiry + kClockMargin});
   };
   co_await call_gateway(put_record);
-  co_await save_records();
 }
 
 Task<> ServerState::wait_for_records() const {
@@ -63,13 +65,19 @@ Task<> ServerState::wait_for_records() const {
   }
 }
 
-Task<> ServerState::save_records() {
+Task<bool> ServerState::save_records() {
   const auto save = [this] {
-    // A clock that is ahead would expire the records of logouts.
-    records.save_records(is_utc_confirmed_ ? get_utc() : UtcTime::min());
-    return true;
+    try {
+      // A clock that is ahead would expire the records of logouts.
+      records.save_records(is_utc_confirmed_ ? get_utc() : UtcTime::min());
+      has_save_failed_ = false;
+    } catch (const std::system_error& error) {
+      if (!std::exchange(has_save_failed_, true)) spdlog::error("{}", error.what());
+    }
+    return !has_save_failed_;
   };
-  co_await call_on(record_writer.get_executor(), save);
+  const std::optional<bool> is_saved = co_await try_call_on(record_writer.get_executor(), save, kSaveTimeout);
+  co_return is_saved.value_or(false);
 }
 
 }  // namespace ridgeline

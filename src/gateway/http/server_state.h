@@ -65,12 +65,12 @@ class ServerState {
 
   // `credential` is an API token, or the token of a session that has not been ended.
   [[nodiscard]] std::optional<Principal> authenticate(const std::string& credential) const;
-  // Ends the session on every gateway. Requires a session's `token` and `expiry`.
+  // Ends the session on every gateway. Requires a session's `token` and `expiry`. Call save_records() after it.
   Task<> end_session(std::string token, UtcTime expiry);
   // After a start, waits until the peers have sent the records that changed meanwhile, or are taken to be down.
   Task<> wait_for_records() const;
-  // Returns once the records are on disk.
-  Task<> save_records();
+  // Returns true once the records are on disk, or false if the disk fails or hangs.
+  Task<bool> save_records();
 
   EventLoop& loop;
   const HttpConfig config;
@@ -80,6 +80,7 @@ class ServerState {
   ServerCounters counters;
   LoginLimiter login_limiter{config.limits.max_failed_logins_per_minute};
   SharedRecords records{config.data_directory};
+  ListWriter list_writer{static_cast<std::uint64_t>(draw_boot_id())};
   AuditLog audit_log{config.data_directory};
   FleetMonitor fleet_monitor;
   SharedResponse camera_list;
@@ -109,6 +110,8 @@ class ServerState {
   std::atomic<Duration> utc_offset_ =
       loop.get_clock().get_utc(start_time_).time_since_epoch() - start_time_.time_since_epoch();
   std::atomic<bool> is_utc_confirmed_ = false;
+  // Used on record_writer only.
+  bool has_save_failed_ = false;
   mutable std::mutex reload_mutex_;
   std::shared_ptr<const DirectoryIndex> directory_;
   std::shared_ptr<TlsIdentity> tls_identity_;

@@ -22,6 +22,13 @@ std::string get_login_field(const Json& body, const char* name) {
   return body[name];
 }
 
+[[noreturn]] void refuse_login(Exchange& exchange) {
+  exchange.connection.set_header("Retry-After", "60");
+  throw HttpError(http::status::too_many_requests, "too_many_logins",
+                  fmt::format("the limit is {} failed logins a minute from one address",
+                              exchange.server.config.limits.max_failed_logins_per_minute));
+}
+
 }  // namespace
 
 Task<> handle_login(Exchange& exchange) {
@@ -30,26 +37,25 @@ Task<> handle_login(Exchange& exchange) {
   const std::string name = get_login_field(body, "name");
   const std::string password = get_login_field(body, "password");
 
-  const SlotPool::Slot slot = acquire_slot(server.login_slots);
   const asio::ip::address address = exchange.connection.get_client_address();
-  if (!server.login_limiter.admit_attempt(server.get_now(), address)) {
-    exchange.connection.set_header("Retry-After", "60");
-    throw HttpError(http::status::too_many_requests, "too_many_logins",
-                    fmt::format("the limit is {} failed logins a minute from one address",
-                                server.config.limits.max_failed_logins_per_minute));
-  }
-  const auto verify = [directory = exchange.directory, name, password] {
-    return directory->verify_login(name, password);
+  if (server.login_limiter.is_blocked(server.get_now(), address)) refuse_login(exchange);
+  const SlotPool::Slot slot = acquire_slot(server.login_slots);
+  // The worker takes one attempt at a time, so parallel ones cannot exceed the limit. Empty if the address is blocked.
+  const auto verify = [&server, directory = exchange.directory, address, name, password]() -> std::optional<bool> {
+    if (server.login_limiter.is_blocked(server.get_now(), address)) return std::nullopt;
+    const bool is_correct = directory->verify_login(name, password);
+    if (!is_correct) server.login_limiter.record_failure(server.get_now(), address);
+    return is_correct;
   };
-  const bool is_verified = co_await call_on(server.password_worker.get_executor(), verify);
-  if (!is_verified) {
+  const std::optional<bool> is_verified = co_await call_on(server.password_worker.get_executor(), verify);
+  if (!is_verified.has_value()) refuse_login(exchange);
+  if (!*is_verified) {
     ++server.counters.failed_login_count;
     // The name is not logged, because users sometimes type the password there.
     spdlog::warn("failed login from {}", address.to_string());
     audit_request(exchange, "failed_login");
     throw HttpError(http::status::unauthorized, "unauthorized", "the name or the password is wrong");
   }
-  server.login_limiter.record_success(address);
   spdlog::info("{} logged in from {}", name, address.to_string());
 
   const UtcTime now = server.get_utc();
@@ -73,10 +79,12 @@ Task<> handle_get_session(Exchange& exchange) {
 
 Task<> handle_logout(Exchange& exchange) {
   set_session_cookie(exchange, 0s);
+  bool has_session = false;
   for (const std::string& credential : list_credentials(exchange.connection.get_request())) {
     // A session that has expired here may still be valid at a gateway with another time.
     const std::optional<Principal> principal = exchange.directory->authenticate(credential, UtcTime::min());
     if (!principal || !principal->is_session()) continue;
+    has_session = true;
     const bool is_repeat = !exchange.server.authenticate(credential);
     co_await exchange.server.end_session(credential, *principal->expiry);
     exchange.principal = principal;
@@ -84,6 +92,7 @@ Task<> handle_logout(Exchange& exchange) {
     // The connection of a principal that has lost its credentials is closed.
     exchange.principal.reset();
   }
+  if (has_session) co_await confirm_records(exchange.server);
   const Json body = Json::object();
   co_await exchange.connection.send_json(body);
 }

@@ -15,11 +15,16 @@ using nlohmann::json;
 
 constexpr int kFileVersion = 1;
 // A message is this version and type, and then one record as JSON. One without a record ends the whole table.
+// A proposal has its record under "proposal", so 0.5.0 drops it.
 constexpr std::array<std::uint8_t, 2> kMessagePrefix{1, 192};
 
 json describe_record(const std::string& key, const SharedRecord& record) {
   json result{{"key", key}, {"version", record.version}, {"value", record.value}};
   if (record.expiry) result["expiry_us"] = record.expiry->time_since_epoch().count();
+  if (!record.seen_edits.empty()) {
+    result["item_ids"] = record.item_ids;
+    result["seen_edits"] = record.seen_edits;
+  }
   return result;
 }
 
@@ -27,6 +32,10 @@ json describe_record(const std::string& key, const SharedRecord& record) {
 std::pair<std::string, SharedRecord> parse_record(const json& entry) {
   SharedRecord record{entry.at("version"), entry.at("value")};
   if (entry.contains("expiry_us")) record.expiry = UtcTime{Duration{entry["expiry_us"].get<std::int64_t>()}};
+  if (entry.contains("seen_edits")) {
+    entry.at("item_ids").get_to(record.item_ids);
+    entry["seen_edits"].get_to(record.seen_edits);
+  }
   return {entry.at("key"), std::move(record)};
 }
 
@@ -73,27 +82,47 @@ bool SharedRecords::handle_peer_message(NodeId peer, const Message& message) {
     return true;
   }
   try {
-    const auto [key, record] = parse_record(json::parse(text.begin(), text.end()));
-    if (put_record(key, record)) on_change_();
+    const json content = json::parse(text.begin(), text.end());
+    const bool is_proposal = content.contains("proposal");
+    const auto [key, record] = parse_record(is_proposal ? content["proposal"] : content);
+    if (is_proposal ? replace_record(key, content.at("base_version"), record) : put_record(key, record)) on_change_();
     return true;
   } catch (const json::exception&) {
+    return false;
+  } catch (const std::out_of_range&) {
     return false;
   }
 }
 
 bool SharedRecords::put_record(const std::string& key, const SharedRecord& record) {
-  const Message message = make_message(describe_record(key, record).dump());
+  const std::optional<SharedRecord> stored = find_record(key);
+  std::optional<SharedRecord> merged = stored ? merge_records(*stored, record) : record;
+  if (!merged) return false;
+  const Message message = make_message(describe_record(key, *merged).dump());
   {
     const std::scoped_lock lock(mutex_);
-    const auto [entry, is_new] = records_.try_emplace(key, record);
-    SharedRecord& stored = entry->second;
-    if (!is_new && std::tie(record.version, record.value) <= std::tie(stored.version, stored.value)) return false;
-    stored = record;
+    records_[key] = *std::move(merged);
     ++change_count_;
   }
   // A peer's change is passed on too, since that peer may fail before it has told the others.
   for (const NodeId peer : peers_) send_(peer, message);
   return true;
+}
+
+bool SharedRecords::replace_record(const std::string& key, std::uint64_t base_version, const SharedRecord& record) {
+  const SharedRecord stored = find_record(key).value_or(SharedRecord{});
+  return stored.version == base_version ? put_record(key, record) : stored.seen_edits == record.seen_edits;
+}
+
+void SharedRecords::propose_record(NodeId peer, const std::string& key, std::uint64_t base_version,
+                                   const SharedRecord& record) {
+  send_(peer, make_message(json{{"proposal", describe_record(key, record)}, {"base_version", base_version}}.dump()));
+}
+
+std::uint64_t SharedRecords::get_version(const std::string& key) const {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = records_.find(key);
+  return entry == records_.end() ? 0 : entry->second.version;
 }
 
 std::optional<SharedRecord> SharedRecords::find_record(const std::string& key) const {
@@ -105,7 +134,7 @@ std::optional<SharedRecord> SharedRecords::find_record(const std::string& key) c
 void SharedRecords::save_records(UtcTime now) {
   std::unique_lock lock(mutex_);
   std::erase_if(records_, [now](const auto& entry) { return entry.second.expiry && *entry.second.expiry < now; });
-  if (path_.empty() || change_count_ == saved_change_count_) return;
+  if (!has_unsaved_changes()) return;
   const std::map<std::string, SharedRecord> records = records_;
   const std::uint64_t change_count = change_count_;
   lock.unlock();

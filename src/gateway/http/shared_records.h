@@ -7,16 +7,9 @@
 #include <set>
 
 #include "gateway/gateway.h"
+#include "gateway/http/shared_record.h"
 
 namespace ridgeline {
-
-struct SharedRecord {
-  // The greatest (version, value) wins.
-  std::uint64_t version = 0;
-  std::string value;
-  // When it may be forgotten. Empty for never.
-  std::optional<UtcTime> expiry;
-};
 
 // A small key-value table that every gateway holds in memory and on disk: ended sessions and users' camera groups.
 // A gateway sends a peer the whole table when they connect, and passes on each change.
@@ -31,11 +24,19 @@ class SharedRecords final : public PeerExtension {
   void start(Send send, std::size_t peer_count, std::function<void()> on_change);
   void handle_peer_connected(NodeId peer) override;
   bool handle_peer_message(NodeId peer, const Message& message) override;
-  // Returns false if the table has a greater version.
+  // Merges `record` into the table. Returns false if that changes nothing.
   bool put_record(const std::string& key, const SharedRecord& record);
+  // Puts the list `record` if the table has `base_version`. Returns whether the table now has `record`.
+  bool replace_record(const std::string& key, std::uint64_t base_version, const SharedRecord& record);
+  // Asks `peer` to call replace_record(). There is no reply: the version that `peer` then has arrives as any change
+  // does.
+  void propose_record(NodeId peer, const std::string& key, std::uint64_t base_version, const SharedRecord& record);
 
   // On any thread.
   [[nodiscard]] std::optional<SharedRecord> find_record(const std::string& key) const;
+  // 0 without a record.
+  [[nodiscard]] std::uint64_t get_version(const std::string& key) const;
+  [[nodiscard]] bool has_unsaved_changes() const { return !path_.empty() && change_count_ != saved_change_count_; }
   // True once every peer has sent its table.
   [[nodiscard]] bool is_caught_up() const { return is_caught_up_; }
   // Blocks until the table is durable, without its expired records. One call at a time. Throws std::system_error.
@@ -54,8 +55,8 @@ class SharedRecords final : public PeerExtension {
 
   mutable std::mutex mutex_;
   std::map<std::string, SharedRecord> records_;
-  std::uint64_t change_count_ = 0;
-  std::uint64_t saved_change_count_ = 0;
+  std::atomic<std::uint64_t> change_count_ = 0;
+  std::atomic<std::uint64_t> saved_change_count_ = 0;
 };
 
 }  // namespace ridgeline

@@ -54,7 +54,8 @@ void StreamAdmission::record_load(const LoadSample& sample) {
   if (overloaded_sample_count_ < kOverloadedSampleCount) return;
   overloaded_sample_count_ = 0;
   const auto kept_count = static_cast<std::size_t>(static_cast<double>(count) * kTargetLoad / kMaxLoad);
-  close_newest_streams(std::max(kept_count, is_network_overloaded ? 1 : guaranteed_count_));
+  close_newest_streams(std::max(
+      {kept_count, is_network_overloaded ? 1 : guaranteed_count_, std::min(preferred_count_, kReservedCount)}));
 }
 
 StreamAdmission::Ticket StreamAdmission::try_admit(bool is_preferred, std::function<void()> close) {
@@ -83,10 +84,8 @@ std::uint64_t StreamAdmission::get_closed_count() const {
   return closed_count_;
 }
 
-// A preferred stream beyond the limit takes the resources of one that is not, which the next samples close.
-bool StreamAdmission::has_reserve(bool is_preferred) const {
-  return is_preferred && preferred_count_ < std::min(kReservedCount, streams_.size());
-}
+// A preferred stream beyond the limit displaces one that is not, or else the preferred streams share what there is.
+bool StreamAdmission::has_reserve(bool is_preferred) const { return is_preferred && preferred_count_ < kReservedCount; }
 
 void StreamAdmission::close_newest_streams(std::size_t kept_count) {
   while (streams_.size() > kept_count) {

@@ -27,25 +27,38 @@ constexpr Duration kAuditResolution = 10min;
 constexpr Duration kMaxTimelyAge = 150ms;
 constexpr Duration kPrimingDuration = 2s;
 
-// Records `message` in the audit log. Returns whether it is a subscription.
-bool audit_message(const Exchange& exchange, const Message& message) {
+// Records a read of the archive in the audit log. Returns the camera if `message` is a subscription.
+std::optional<CameraId> audit_message(const Exchange& exchange, const Message& message) {
   const std::optional<ViewerMessage> parsed = parse_viewer_message(message);
-  const auto audit_content = [&]<typename Content>(const Content& content) {
-    constexpr bool kIsSubscription = requires { content.lookback; };
-    if constexpr (kIsSubscription) {
-      audit_repeated_request(exchange, "watch", {{"camera", content.camera}});
+  const auto audit_content = [&]<typename Content>(const Content& content) -> std::optional<CameraId> {
+    if constexpr (requires { content.lookback; }) {
+      return content.camera;
     } else if constexpr (std::is_same_v<Content, ArchiveRequest>) {
       const ArchiveQuery& query = content.query;
-      if (content.is_timeline) return false;
+      if (content.is_timeline) return std::nullopt;
       audit_repeated_request(
           exchange, "read_archive",
           {{"camera", query.camera}, {"begin", format_utc(query.begin)}, {"end", format_utc(query.end)}},
           {query.camera, query.begin.time_since_epoch() / kAuditResolution,
            query.end.time_since_epoch() / kAuditResolution});
     }
-    return kIsSubscription;
+    return std::nullopt;
   };
-  return parsed && std::visit(audit_content, *parsed);
+  return parsed ? std::visit(audit_content, *parsed) : std::nullopt;
+}
+
+// With an entry for every number, one client could fill the disk. So cameras that this gateway does not know yet are
+// logged only up to a limit, and then as null.
+Task<> audit_subscription(Exchange& exchange, CameraId camera, int& unknown_camera_count) {
+  constexpr int kMaxUnknownCameraCount = 16;
+  const auto has_key = [camera](Gateway& gateway, MonotonicTime now) {
+    return gateway.get_camera(now, camera).has_value();
+  };
+  bool is_known = exchange.server.get_directory()->get_sites().contains({Role::kCamera, camera});
+  if (!is_known) is_known = co_await exchange.server.call_gateway(has_key);
+  if (!is_known && unknown_camera_count <= kMaxUnknownCameraCount) ++unknown_camera_count;
+  const bool is_named = is_known || unknown_camera_count <= kMaxUnknownCameraCount;
+  audit_repeated_request(exchange, "watch", {{"camera", is_named ? Json(camera) : Json()}});
 }
 
 bool is_archive_block(const Message& message) {
@@ -66,16 +79,19 @@ bool is_late_video(const Message& message) {
 Task<> forward_to_gateway(Exchange& exchange, MessageSocket& socket, ViewerLink& link,
                           MonotonicTime& subscription_time) {
   constexpr int kMaxUnhandledMessageCount = 32;
+  int unknown_camera_count = 0;
   try {
     for (std::uint64_t message_count = 1;; ++message_count) {
       // A client sends heartbeats, so silence means that it has gone.
       exchange.connection.start_timeout();
       Message message = co_await socket.read_message();
-      if (audit_message(exchange, message)) {
+      const std::optional<CameraId> subscribed_camera = audit_message(exchange, message);
+      if (subscribed_camera) {
         if (!exchange.stream_ticket) co_await admit_stream(exchange);
         subscription_time = exchange.server.get_now();
       }
       link.post_to_gateway(std::move(message));
+      if (subscribed_camera) co_await audit_subscription(exchange, *subscribed_camera, unknown_camera_count);
       if (message_count % kMaxUnhandledMessageCount == 0) co_await link.wait_for_gateway();
     }
   } catch (const std::runtime_error&) {

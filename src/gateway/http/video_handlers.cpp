@@ -51,6 +51,8 @@ Task<> handle_live_ts(Exchange& exchange) {
   const std::unique_ptr<Muxer> muxer = make_muxer(Container::kMpegTs);
   Bytes output;
   const std::function<MonotonicTime()> get_now = [&] { return exchange.server.get_now(); };
+  audit_repeated_request(exchange, "watch", {{"camera", exchange.camera}});
+  connection.limit_retransmissions();
   co_await connection.begin_stream(kMpegTsType);
   while (true) {
     const MonotonicTime now = exchange.server.get_now();
