@@ -14,6 +14,14 @@ bool TimeLapseSampler::admit_keyframe(UtcTime time) {
   return true;
 }
 
+std::optional<std::pair<UtcTime, UtcTime>> TimeLapseSampler::find_hidden_times(std::optional<UtcTime> next_time) const {
+  if (!next_interval_start_) return std::nullopt;
+  const bool is_continued = next_time >= previous_time_ && next_time < *next_interval_start_ + interval_;
+  const UtcTime end = previous_time_ + get_keyframe_spacing();
+  if (is_continued || end <= *next_interval_start_) return std::nullopt;
+  return std::pair(*next_interval_start_, end);
+}
+
 std::optional<VideoFrame> make_independent_keyframe(VideoFrame keyframe) {
   if (keyframe.codec == Codec::kSynthetic) return keyframe;
   Bytes data;

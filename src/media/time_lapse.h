@@ -15,9 +15,12 @@ class TimeLapseSampler {
   // Requires interval >= 1s.
   explicit TimeLapseSampler(Duration interval) : interval_(interval) {}
 
-  // Keyframes that are thinned to at least this spacing still include one in every interval.
+  // Keyframes that are thinned to at least this spacing still include one in every whole interval.
   [[nodiscard]] Duration get_keyframe_spacing() const { return interval_ / 2 - kMaxJitter; }
   [[nodiscard]] bool admit_keyframe(UtcTime time);
+  // Thinning can hide all keyframes of an interval in which the footage ends. Returns the times of those, if the next
+  // keyframe, which is at `next_time` or absent, would leave an interval without one.
+  [[nodiscard]] std::optional<std::pair<UtcTime, UtcTime>> find_hidden_times(std::optional<UtcTime> next_time) const;
 
  private:
   static constexpr Duration kMaxJitter = 250ms;

@@ -128,5 +128,28 @@ TEST_F(ArchiveReadTest, LatestSnapshotIsAtLeastAsOldAsTheLastLiveBlock) {
   EXPECT_EQ(get_latest_snapshot(2).result_int(), 503);
 }
 
+TEST_F(ArchiveReadTest, TimeLapseHasTheLastIntervalBeforeAGapAndBeforeTheEnd) {
+  // The archive's spacing of 9.75 s selects 0, 19 and 100, 119, and hides the keyframes after them.
+  const std::vector<Block> blocks = make_blocks(1);
+  std::uint32_t epoch = 0;
+  for (const Duration shift : {0s, 19s, 21s, 100s, 119s, 121s}) archive_blocks(move_to_epoch(blocks, ++epoch, shift));
+  const std::string query = "&time_lapse_s=20";
+  const Json manifest = parse_body(send_get(make_range_target("export.json", 0s, 1h) + query));
+  std::vector<Duration> times;
+  for (const Json& time : manifest["picture_times"]) times.push_back(parse_utc(time).value() - kFootageStart);
+  EXPECT_THAT(times, testing::ElementsAre(0s, 21s, 100s, 121s));
+  EXPECT_EQ(hash_video(send_get(make_range_target("export.mp4", 0s, 1h) + query).body()).size(), 4);
+}
+
+TEST_F(ArchiveReadTest, BothMomentsOfAClockStepStartAtAKeyframeBeforeBegin) {
+  std::vector<Block> blocks = make_blocks(120);
+  for (std::size_t index = 18; index < blocks.size(); ++index) blocks[index].header.capture_utc -= 2s;
+  archive_blocks(blocks);
+  const Hashes source = hash_pictures("source.mp4");
+  const std::string target = make_range_target("export.mp4", 1200ms, 1990ms);
+  EXPECT_EQ(hash_video(send_get(target).body()), slice(source, 30, 60));
+  EXPECT_EQ(hash_video(send_get(target + "&part=2").body()), slice(source, 90, 120));
+}
+
 }  // namespace
 }  // namespace ridgeline

@@ -100,8 +100,26 @@ Task<std::optional<TimedBlock>> ArchiveExport::read_video_block() {
   co_return timed;
 }
 
+Task<std::optional<Block>> ArchiveExport::read_keyframe() {
+  std::optional<Block> block = std::exchange(postponed_keyframe_, std::nullopt);
+  if (!block) block = co_await read_block();
+  if (const auto times = sampler_->find_hidden_times(block ? std::optional(block->header.capture_utc) : std::nullopt)) {
+    const ArchiveQuery query{.camera = manifest_.request.camera,
+                             .begin = std::min(times->first, manifest_.request.end),
+                             .end = std::min(times->second, manifest_.request.end),
+                             .first_block = last_keyframe_.get_successor(),
+                             .keyframe_spacing = sampler_->get_keyframe_spacing()};
+    std::vector<Block> hidden = co_await reader_.read_first_blocks(query, 1);
+    if (!hidden.empty() && (!block || hidden.front().header.id < block->header.id)) {
+      postponed_keyframe_ = std::exchange(block, std::move(hidden.front()));
+    }
+  }
+  if (block) last_keyframe_ = block->header.id;
+  co_return block;
+}
+
 Task<std::optional<TimedBlock>> ArchiveExport::read_time_lapse_block() {
-  while (const std::optional<Block> block = co_await read_block()) {
+  while (const std::optional<Block> block = co_await read_keyframe()) {
     UtcTime time = block->header.capture_utc;
     if (!sampler_->admit_keyframe(time)) continue;
     VideoFrame keyframe = parse_leading_keyframe(block->media);

@@ -36,6 +36,7 @@ class ArchiveExport {
  private:
   Task<std::optional<Block>> read_allowed_block();
   Task<std::optional<Block>> read_block();
+  Task<std::optional<Block>> read_keyframe();
   Task<std::optional<TimedBlock>> read_video_block();
   Task<std::optional<TimedBlock>> read_time_lapse_block();
   Task<> advance_block();
@@ -51,6 +52,9 @@ class ArchiveExport {
   std::optional<std::vector<BlockId>> allowed_blocks_;
   FootageTimer timer_;
   std::optional<TimeLapseSampler> sampler_;
+  BlockId last_keyframe_;
+  // Follows a keyframe that the archive's thinning had hidden.
+  std::optional<Block> postponed_keyframe_;
   std::int64_t picture_count_ = 0;
   // The next block to write. Empty at the end of the range.
   std::optional<TimedBlock> block_;

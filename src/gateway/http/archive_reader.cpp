@@ -41,6 +41,8 @@ void ArchiveReader::select_range(UtcTime begin, UtcTime end, std::optional<Durat
                                  BlockId first_block) {
   ready_blocks_.clear();
   filter_ = {};
+  last_block_.reset();
+  lead_in_block_.reset();
   next_page_ = request_page({.camera = camera_,
                              .begin = begin,
                              .end = end,
@@ -53,14 +55,30 @@ Task<std::optional<Block>> ArchiveReader::read_block() {
   while (ready_blocks_.empty()) {
     if (!next_page_) co_return std::nullopt;
     ArchivePage page = co_await wait_for_page(*next_page_);
-    next_page_ = page.next ? std::optional(request_page(*page.next)) : std::nullopt;
-    for (Block& block : page.blocks) {
-      if (filter_.admit_block(block.header)) ready_blocks_.push_back(std::move(block));
-    }
+    const std::optional<ArchiveQuery> next = admit_page(next_page_->query, std::move(page));
+    next_page_ = next ? std::optional(request_page(*next)) : std::nullopt;
   }
   Block block = std::move(ready_blocks_.front());
   ready_blocks_.pop_front();
   co_return block;
+}
+
+std::optional<ArchiveQuery> ArchiveReader::admit_page(ArchiveQuery query, ArchivePage page) {
+  for (Block& block : page.blocks) {
+    const BlockId id = block.header.id;
+    if (filter_.admit_block(block.header)) {
+      ready_blocks_.push_back(std::move(block));
+    } else if (last_block_ && id != last_block_->get_successor() && block.header.capture_utc <= query.begin &&
+               lead_in_block_ < id) {
+      lead_in_block_ = id;
+      // After a step back of its clock, the footage enters the range again, and needs another lead-in.
+      query.first_block = last_block_->get_successor();
+      query.start_at_keyframe = true;
+      return query;
+    }
+    last_block_ = id;
+  }
+  return page.next;
 }
 
 Task<std::vector<Block>> ArchiveReader::read_first_blocks(ArchiveQuery query, std::size_t min_count) {

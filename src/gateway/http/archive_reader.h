@@ -62,6 +62,8 @@ class ArchiveReader final : private ViewerClient::Listener {
 
   PageRequest request_page(const ArchiveQuery& query);
   Task<ArchivePage> wait_for_page(PageRequest request);
+  // Queues the blocks of `page` that decode. Returns the query that follows `query`, if any.
+  std::optional<ArchiveQuery> admit_page(ArchiveQuery query, ArchivePage page);
 
   ClientHost& host_;
   CameraId camera_;
@@ -75,6 +77,9 @@ class ArchiveReader final : private ViewerClient::Listener {
   // The page that has been requested. Empty after the last one.
   std::optional<PageRequest> next_page_;
   KeyframeFilter filter_;
+  // The last block that filter_ has judged, and the last for which a lead-in has been requested.
+  std::optional<BlockId> last_block_;
+  std::optional<BlockId> lead_in_block_;
   std::deque<Block> ready_blocks_;
 };
 
