@@ -1,7 +1,7 @@
 // The HTTP API of docs/openapi.yaml.
 import type { WireCause } from "../stream/messages";
 
-const REQUEST_TIMEOUT_MS = 10_000;
+export const REQUEST_TIMEOUT_MS = 10_000;
 
 export interface Session {
   name: string;
@@ -53,6 +53,8 @@ export interface Site {
   latitude_deg: number;
   longitude_deg: number;
   bearing_deg: number | null;
+  /** Only of a steerable camera, in Backend.sites. */
+  tilt_deg?: number;
   field_of_view_deg: number | null;
 }
 
@@ -118,24 +120,28 @@ export class ApiError extends Error {
   }
 }
 
+export const hasErrorCode = (error: unknown, code: string): boolean => error instanceof ApiError && error.code === code;
+
 export interface RequestOptions {
   method?: "POST" | "PUT" | "DELETE";
   body?: object;
   /** Without one, the browser presents its session cookie. */
   token?: string;
   credentials?: "omit";
+  /** Replaces the default timeout. */
+  signal?: AbortSignal;
 }
 
 /** Throws ApiError unless the status is 2xx. */
 export async function sendRequest(url: string, options: RequestOptions = {}): Promise<Response> {
-  const { method, body, token, credentials } = options;
+  const { method, body, token, credentials, signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS) } = options;
   const response = await fetch(url, {
     method,
     credentials,
     body: body && JSON.stringify(body),
     headers: token ? { Authorization: `Bearer ${token}` } : {},
     cache: "no-store",
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+    signal,
   }).catch(() => {
     throw new ApiError("unreachable", "the gateway does not answer");
   });

@@ -9,7 +9,9 @@ import {
   type Camera,
   type FleetNode,
   type GatewayStatus,
+  hasErrorCode,
   type Relay,
+  REQUEST_TIMEOUT_MS,
   type RequestOptions,
   requestJson,
   type Session,
@@ -25,6 +27,7 @@ const NODES_INTERVAL_MS = 10_000;
 const GROUPS_INTERVAL_MS = 10_000;
 const SITES_INTERVAL_MS = 60_000;
 const RETRY_INTERVAL_MS = 2000;
+const FAILOVER_RETRY_INTERVAL_MS = 250;
 const nameCollator = new Intl.Collator(undefined, { numeric: true });
 
 /** One session's connection to the gateways, and what they last reported. */
@@ -35,14 +38,15 @@ export class Backend {
   /** Sorted by name; null until loaded. */
   readonly cameras = signal<Camera[] | null>(null);
   readonly camerasById = computed(() => new Map(this.cameras.value?.map((camera) => [camera.id, camera])));
-  private readonly listedSites = signal<Site[]>([]);
+  /** A steerable camera's site has its widest field of view. */
+  readonly listedSites = signal<Site[]>([]);
   /** A steerable camera's site has its current bearing and field of view. */
   readonly sites = computed<ReadonlyMap<string, Site>>(() => {
     const sites = indexByNode(this.listedSites.value);
     for (const { id, steering } of this.cameras.value ?? []) {
       const site = sites.get(`camera:${id}`);
-      const { bearing_deg = null, field_of_view_deg = null } = steering?.pose ?? {};
-      if (site && steering) sites.set(site.node, { ...site, bearing_deg, field_of_view_deg });
+      const { bearing_deg = null, field_of_view_deg = null, tilt_deg } = steering?.pose ?? {};
+      if (site && steering) sites.set(site.node, { ...site, bearing_deg, field_of_view_deg, tilt_deg });
     }
     return sites;
   });
@@ -114,6 +118,25 @@ export class Backend {
     }
   }
 
+  /** As callApi, for a request that may be repeated: after a failover it continues at the next gateway. */
+  async callApiWithFailover<T>(path: string, options?: RequestOptions): Promise<T> {
+    const deadlineMs = getNowMs() + REQUEST_TIMEOUT_MS;
+    for (;;) {
+      const [origin, controller] = [this.origin.peek(), new AbortController()];
+      const unsubscribe = this.origin.subscribe((current) => current !== origin && controller.abort());
+      const timer = setTimeout(() => controller.abort(), deadlineMs - getNowMs());
+      try {
+        return await this.callApi<T>(path, { ...options, signal: controller.signal });
+      } catch (error) {
+        if (!hasErrorCode(error, "unreachable") || getNowMs() + FAILOVER_RETRY_INTERVAL_MS >= deadlineMs) throw error;
+      } finally {
+        unsubscribe();
+        clearTimeout(timer);
+      }
+      await new Promise((resolve) => setTimeout(resolve, FAILOVER_RETRY_INTERVAL_MS));
+    }
+  }
+
   /** Calls `load` now, after each interval and after a failover. Returns a function that stops. */
   startPolling(intervalMs: number, load: () => Promise<void>): () => void {
     let timer: number | undefined;
@@ -150,7 +173,7 @@ export class Backend {
   }
 
   async setPinned(camera: number, isPinned: boolean): Promise<void> {
-    await this.callApi(`cameras/${camera}/pin`, { method: isPinned ? "PUT" : "DELETE" });
+    await this.callApiWithFailover(`cameras/${camera}/pin`, { method: isPinned ? "PUT" : "DELETE" });
     await this.loadCameras();
   }
 

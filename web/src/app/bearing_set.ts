@@ -15,6 +15,9 @@ export const isBearingMode = createUserSignal(false);
 const lastSpotHash = createUserSignal("");
 const addTimesMs = new WeakMap<Bearing, number>();
 
+const isExpired = (bearing: Bearing): boolean => Date.now() - (addTimesMs.get(bearing) ?? 0) > MAX_BEARING_AGE_MS;
+export const hasRecentBearing = (): boolean => !bearings.peek().every(isExpired);
+
 function stampBearings(added: Bearing[]): Bearing[] {
   for (const bearing of added) addTimesMs.set(bearing, Date.now());
   return added;
@@ -34,7 +37,7 @@ function removeBearings(removed: Bearing[]): void {
 export function setBearing(camera: number, bearing?: Bearing): void {
   const others = bearings.peek().filter((other) => other.camera !== camera);
   bearings.value = [...others, ...stampBearings(bearing ? [bearing] : [])];
-  if (bearing) removeBearings(others.filter((other) => Date.now() - (addTimesMs.get(other) ?? 0) > MAX_BEARING_AGE_MS));
+  if (bearing) removeBearings(others.filter(isExpired));
 }
 
 /** Locate starts without bearings, unless `current` shows them on the map. */

@@ -1,5 +1,5 @@
 import type { TimelineReply } from "./api";
-import { DAY_MS, getZoneOffsetMs, HOUR_MS, MINUTE_MS, SECOND_MS } from "./time_text";
+import { DAY_MS, formatDuration, getZoneOffsetMs, HOUR_MS, MINUTE_MS, SECOND_MS } from "./time_text";
 
 /** Adjacent blocks' times differ by rounding and jitter. */
 const MIN_GAP_MS = 20;
@@ -48,6 +48,20 @@ export function parseFootage(reply: TimelineReply, range: Span): Footage {
     beginUtcMs = Math.max(beginUtcMs, span.endUtcMs);
   }
   return footage;
+}
+
+/** `futureMs` is the length of the range's part after the present, if positive. */
+export function describeFootage({ saved, gaps, unavailable }: Footage, futureMs: number): string {
+  const formatTotal = (spans: Span[]): string =>
+    formatDuration(spans.reduce((sum, span) => sum + getDurationMs(span), 0));
+  return [
+    saved.length > 0 ? `${formatTotal(saved)} of footage.` : unavailable.length === 0 && "No footage.",
+    gaps.length > 0 && `${formatTotal(gaps)} missing in ${gaps.length} ${gaps.length === 1 ? "gap" : "gaps"}.`,
+    unavailable.length > 0 && `The archive cannot confirm ${formatTotal(unavailable)}.`,
+    futureMs > 0 && `The last ${formatDuration(futureMs)} are in the future.`,
+  ]
+    .filter(Boolean)
+    .join(" ");
 }
 
 /** Returns at most `maxCount` + 1 round local times in `range`. */

@@ -36,10 +36,10 @@ export class GroupStore {
   /** Applies `change` to the gateway's current list, so that it keeps what another window has saved. */
   async update(change: (groups: Group[]) => Group[]): Promise<void> {
     for (let attempt = 1; ; ++attempt) {
-      const { version, groups } = await this.backend.callApi<GroupList>("groups");
+      const { version, groups } = await this.backend.callApiWithFailover<GroupList>("groups");
       const body = { version, groups: change(groups) };
       try {
-        const reply = await this.backend.callApi<GroupList>("groups", { method: "PUT", body });
+        const reply = await this.backend.callApiWithFailover<GroupList>("groups", { method: "PUT", body });
         this.accept({ ...body, version: reply.version });
         return;
       } catch (error) {

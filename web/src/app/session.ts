@@ -24,6 +24,8 @@ export const userName = computed(() => session.value?.name);
 export const loginMessage = signal("");
 /** The gateways whose windows the latest logout has not reached. */
 export const pendingLogoutOrigins = signal<string[]>([]);
+/** Those that the page's Content-Security-Policy allows; null if unknown. */
+export const pageGateways = signal<string[] | null>(null);
 /** The value of LOGOUT_KEY when the session started. */
 let sessionLogoutId = "";
 
@@ -72,6 +74,8 @@ function loadToken(): string | null {
   return localStorage.getItem(TOKEN_KEY);
 }
 
+export const hasSessionCookie = (): boolean => !loadToken() && !getHostValue(STALE_COOKIE_KEY);
+
 export const requestGateways = async (origin = ""): Promise<string[]> =>
   (await requestJson<{ gateways: string[] }>(`${origin}/api/v1/gateways`)).gateways;
 
@@ -91,10 +95,18 @@ export async function logInWithToken(token: string): Promise<void> {
 
 /** Uses `#token=` in the address, else a stored token, else the cookie. */
 export async function restoreSession(): Promise<void> {
-  const addressToken = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (addressToken !== null) history.replaceState(null, "", location.pathname);
+  const parameters = new URLSearchParams(location.hash.slice(1));
+  const addressToken = parameters.get("token");
+  const viewHash = /^#\/.*/.exec(parameters.get("view") ?? "")?.[0] ?? "";
+  if (addressToken !== null) history.replaceState(null, "", location.pathname + viewHash);
   const token = addressToken ?? loadToken();
-  requestGateways().then(storeGateways, () => undefined);
+  requestGateways().then(
+    (gateways) => {
+      storeGateways(gateways);
+      pageGateways.value ??= gateways;
+    },
+    () => undefined,
+  );
   try {
     if (token) await logInWithToken(token);
     else if (!getHostValue(STALE_COOKIE_KEY)) startSession(await requestJson<Session>(SESSION_PATH));

@@ -37,10 +37,10 @@ function parseAngle(text: string): Angle | undefined {
   return { degrees: isNegative ? -magnitude : magnitude, hemisphere };
 }
 
-/** The latitude is first, unless the hemispheres say otherwise. */
-function combineAngles(first: Angle, second: Angle): GeoPoint | undefined {
+/** The latitude is first, unless the hemispheres or `isSwapped` say otherwise. */
+function combineAngles(first: Angle, second: Angle, isSwapped: boolean): GeoPoint | undefined {
   const isLongitude = ({ hemisphere }: Angle): boolean => hemisphere === "E" || hemisphere === "W";
-  const [lat, lng] = isLongitude(first) ? [second, first] : [first, second];
+  const [lat, lng] = isSwapped || isLongitude(first) ? [second, first] : [first, second];
   if (isLongitude(lat) || (lng.hemisphere && !isLongitude(lng))) return;
   return Math.abs(lat.degrees) <= 90 && Math.abs(lng.degrees) <= 180
     ? { lat: lat.degrees, lng: lng.degrees }
@@ -55,10 +55,11 @@ export function parseGeoPoint(text: string): GeoPoint | undefined {
   if (text.length > MAX_TEXT_LENGTH) return;
   const normalized = normalizeText(text);
   if (parseAngle(normalized)) return;
+  const isSwapped = /(LNG|LON).*LAT/is.test(text);
   const readings = new Map<string, GeoPoint>();
   for (const { 0: separator, index } of normalized.matchAll(/[,;/ ]|(?=[NSEW+-])|(?<=[NSEW])/g)) {
     const [first, second] = [normalized.slice(0, index), normalized.slice(index + separator.length)].map(parseAngle);
-    const point = first && second && combineAngles(first, second);
+    const point = first && second && combineAngles(first, second, isSwapped);
     if (point) readings.set(`${point.lat} ${point.lng}`, point);
   }
   return readings.size === 1 ? [...readings.values()][0] : undefined;

@@ -6,6 +6,11 @@ export const RADIANS_PER_DEGREE = Math.PI / 180;
 /** A spot that is further from every site has probably been mistyped. */
 export const MAX_SPOT_DISTANCE_KM = 150;
 
+/** Of a picture's height to its width. */
+const PICTURE_ASPECT = 9 / 16;
+/** Sites have no elevation, so a spot is taken to lie between these heights relative to a hilltop camera. */
+const SPOT_HEIGHTS_KM = { min: -1, max: 0.2 };
+
 export interface GeoPoint {
   lat: number;
   lng: number;
@@ -63,6 +68,14 @@ export function subtractAngles(leftDeg: number, rightDeg: number): number {
   return ((leftDeg - rightDeg + 540) % 360) - 180;
 }
 
+/** Whether the picture's rows can hold a spot at `distanceKm`. A fixed camera is level. */
+function isInVerticalView({ tilt_deg = 0, field_of_view_deg }: Site, distanceKm: number): boolean {
+  const halfWidth = Math.tan((Math.min(field_of_view_deg ?? 180, 179) / 2) * RADIANS_PER_DEGREE);
+  const [tilt, halfHeight] = [tilt_deg * RADIANS_PER_DEGREE, Math.atan(halfWidth * PICTURE_ASPECT)];
+  const { min, max } = SPOT_HEIGHTS_KM;
+  return tilt - halfHeight <= Math.atan2(max, distanceKm) && tilt + halfHeight >= Math.atan2(min, distanceKm);
+}
+
 /** Lists the cameras whose view cone holds `spot`, nearest first, and then those that may face it. Ignores terrain. */
 export function findSightings(sites: Iterable<Site>, spot: GeoPoint, rangeKm: number): Sighting[] {
   const sightings: Sighting[] = [];
@@ -73,7 +86,9 @@ export function findSightings(sites: Iterable<Site>, spot: GeoPoint, rangeKm: nu
     const isDirectionUnknown =
       site.field_of_view_deg === null || (site.bearing_deg === null && site.field_of_view_deg < 360);
     const offAxisDeg = Math.abs(subtractAngles(course.bearingDeg, site.bearing_deg ?? 0));
-    const isInView = isDirectionUnknown || offAxisDeg <= (site.field_of_view_deg ?? 360) / 2;
+    const isInView =
+      isDirectionUnknown ||
+      (offAxisDeg <= (site.field_of_view_deg ?? 360) / 2 && isInVerticalView(site, course.distanceKm));
     if (isInView && course.distanceKm <= rangeKm) sightings.push({ camera, ...course, isDirectionUnknown });
   }
   return sightings.sort(

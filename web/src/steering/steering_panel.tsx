@@ -131,16 +131,16 @@ export function SteeringPanel({ camera, steering, isLive, onStart }: Props): JSX
   }, [backend, camera, isOpen]);
   return (
     <section class="steering" aria-label="Steering">
+      {canSteer && (
+        <button aria-pressed={isOpen} onClick={({ detail }) => detail < 2 && toggleSteering()}>
+          {isOpen ? "Stop steering" : "Steer"}
+        </button>
+      )}
       {isOpen && <MovePad camera={camera} />}
       <p class={pose ? "muted" : "error"}>{pose ? formatPose(pose) : `Direction unknown: ${error}`}</p>
       {isHeldByOther && <strong>{holder} is steering</strong>}
       {isOpen && <p class="muted">Click the picture to center a point.</p>}
       {isOpen && <PresetList camera={camera} />}
-      {canSteer && (
-        <button aria-pressed={isOpen} onClick={toggleSteering}>
-          {isOpen ? "Stop steering" : "Steer"}
-        </button>
-      )}
     </section>
   );
 }

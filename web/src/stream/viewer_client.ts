@@ -38,7 +38,7 @@ interface ArchiveRequest {
   handlePage: (page: ArchivePage) => void;
 }
 
-/** A stall of the substream only says that it is idle, which is no fault. */
+/** Beside the main stream, a stall of the substream only says that it is idle, which is no fault. */
 export type StreamListener = (event: StreamEvent, stream: StreamKind) => void;
 
 export interface Subscription {
@@ -55,6 +55,10 @@ export interface Subscription {
 
 const listStreams = (options: SubscriptionOptions): StreamKind[] =>
   STREAM_KINDS.filter((stream) => (stream === "main" ? options.hasMainStream : options.hasSubstream));
+
+/** The stream that stall notices concern. */
+export const getPrimaryStream = (options: SubscriptionOptions): StreamKind =>
+  options.hasMainStream ? "main" : "substream";
 
 /** Carries all subscriptions and archive reads of the page, and repeats them after a failover. */
 export class ViewerClient implements ConnectionListener {
@@ -154,8 +158,7 @@ export class ViewerClient implements ConnectionListener {
     const subscription = this.subscriptions.get("block" in message ? message.block.camera : message.camera);
     if (subscription?.id !== message.subscription || subscription.connection !== connection) return;
     if (message.type === "stallNotice") {
-      // Otherwise the notice concerns the substream, and no main block would end the stall.
-      if (subscription.options.hasMainStream) subscription.cursors.main.setStalled(message.cause);
+      subscription.cursors[getPrimaryStream(subscription.options)].setStalled(message.cause);
     } else if (message.type === "cameraLocation") {
       // A still's subscription ends with its first keyframe, which is already on its way.
       if (!subscription.options.isKeyframesOnly) subscription.location = message.gateway;
@@ -206,15 +209,16 @@ export class ViewerClient implements ConnectionListener {
   /** Covers the stalls that no gateway reports. */
   private reportStalls(nowMs: number, subscription: Subscription): void {
     const { connection, options, cursors } = subscription;
-    if (options.hasMainStream && !options.isKeyframesOnly) {
+    if (!options.isKeyframesOnly) {
       const isSilent = this.selector.getSilenceMs(nowMs, connection) >= NO_GATEWAY_TIMEOUT_MS;
       const isSlow = (open: Connection): boolean =>
         this.selector.isLineSlow || this.selector.isReported(nowMs, open, "reachable");
       const hasFailed = !connection?.isOpen || (isSilent && !isSlow(connection));
-      if (isSilent && hasFailed) cursors.main.setStalled("gateway_failover");
-      cursors.main.poll(nowMs, hasFailed || cursors.main.isFailingOver ? "gateway_failover" : "slow_connection");
+      if (isSilent && hasFailed) cursors[getPrimaryStream(options)].setStalled("gateway_failover");
+      const overdueCause = hasFailed || cursors.main.isFailingOver ? "gateway_failover" : "slow_connection";
+      if (options.hasMainStream) cursors.main.poll(nowMs, overdueCause);
     }
-    // No gateway sends a notice for the substream, so a block of it that never completes has the commonest cause.
+    // A gateway sends no notice if only the substream stops, so that has the commonest cause.
     if (options.hasSubstream) cursors.substream.poll(nowMs, "radio_loss");
     this.reportEvents(subscription);
   }

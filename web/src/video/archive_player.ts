@@ -22,6 +22,10 @@ const MAX_GOP_MS = 15_000;
 const MAX_LEADING_MS = 300;
 /** Covers the rounding of a picture's timestamp. */
 const ROUNDING_MS = 0.01;
+/** Less than any frame interval. */
+const FRAME_STEP_MS = 1;
+/** Of the pictures up to the position. Further steps back take another read. */
+const MAX_PAST_TIME_COUNT = 300;
 
 export type PlaybackStatus = {
   /** A paused player that starts here shows the same picture. */
@@ -64,15 +68,27 @@ export class ArchivePlayer {
   private gapElapsedMs = 0;
   private decodedUtcMs: number | null = null;
   private restartUtcMs = -Infinity;
+  /** The presentation times of the latest frames that have been read, in order. */
+  private frameTimesUtcMs: number[] = [];
+  /** Steps back that wait for frameTimesUtcMs. */
+  private pendingStepCount = 0;
+  private canSkipToFirstPicture = true;
+  /** Of the picture before a gap in which the reading started. */
+  private searchState: "not_started" | "running" | "finished" = "not_started";
+  private readingNumber = 0;
 
-  /** `surface` outlives the player, so that a seek does not blank the screen. */
+  /**
+   * `surface` outlives the player, so that a seek does not blank the screen. `findFootageEnd` gives the end of the last
+   * footage before a time, or null.
+   */
   constructor(
     private readonly client: ViewerClient,
     private readonly camera: number,
     private readonly startUtcMs: number,
     private readonly speed: number,
-    private readonly surface: Surface,
+    private readonly surface: Surface & { clear(): void },
     private readonly getNowMs: () => number,
+    private readonly findFootageEnd: (utcMs: number) => Promise<number | null> = () => Promise.resolve(null),
   ) {
     this.isTimeLapse = speed >= MIN_TIME_LAPSE_SPEED;
     this.positionUtcMs = this.admittedEndUtcMs = startUtcMs;
@@ -87,6 +103,10 @@ export class ArchivePlayer {
     const nowMs = this.getNowMs();
     if (!this.isPaused) this.advancePosition(Math.min(nowMs - this.lastRenderTimeMs, MAX_STEP_MS));
     this.lastRenderTimeMs = nowMs;
+    if (this.hasReadPosition()) {
+      this.searchPreviousPicture();
+      this.applyPendingSteps();
+    }
     this.requestPage(nowMs);
     this.probeNextGap(nowMs);
     this.feedDecoder();
@@ -94,28 +114,33 @@ export class ArchivePlayer {
     return this.getStatus();
   }
 
-  /** The time of this player's latest picture. */
-  get pictureUtcMs(): number | null {
-    return this.decodedUtcMs;
+  /** Moves the position to the previous picture, as soon as its time is known. */
+  stepBackward(): void {
+    ++this.pendingStepCount;
   }
 
   /** Moves the position to the next picture, if that has been read. */
   stepForward(): void {
+    if (this.pendingStepCount > 0) {
+      --this.pendingStepCount;
+      return;
+    }
     const candidates = [...this.heldTimesUtcMs, ...this.queue.map((frame) => frame.presentationTimeMs)];
     const nextUtcMs = candidates.reduce((min, timeMs) => (this.isDue(timeMs) ? min : Math.min(min, timeMs)), Infinity);
     if (nextUtcMs < Infinity) this.positionUtcMs = nextUtcMs;
   }
 
   close(): void {
+    ++this.readingNumber;
     this.cancelRequest?.();
     this.gapProbe.cancel();
     this.decoder.close();
   }
 
-  private makeFirstQuery(): ArchiveQuery {
+  private makeFirstQuery(beginUtcMs = this.positionUtcMs): ArchiveQuery {
     return {
       camera: this.camera,
-      beginUtcMs: this.positionUtcMs - (this.isTimeLapse ? 0 : MAX_LEADING_MS),
+      beginUtcMs: beginUtcMs - (this.isTimeLapse ? 0 : MAX_LEADING_MS),
       endUtcMs: Date.UTC(2200, 0),
       firstBlock: 0n,
       startsAtKeyframe: !this.isTimeLapse,
@@ -123,17 +148,54 @@ export class ArchivePlayer {
     };
   }
 
-  private restartReading(): void {
+  private restartReading(beginUtcMs = this.positionUtcMs): void {
     this.close();
     this.restartUtcMs = this.decodedUtcMs ?? -Infinity;
     this.filter.reset();
     this.queue = [];
     this.heldTimesUtcMs = [];
-    this.query = this.makeFirstQuery();
+    this.frameTimesUtcMs = [];
+    this.searchState = "not_started";
+    this.query = this.makeFirstQuery(beginUtcMs);
     this.cancelRequest = this.nextBlock = null;
     this.admittedEndUtcMs = this.positionUtcMs;
     this.isAtEnd = false;
     this.retryTimeMs = 0;
+  }
+
+  private hasReadPosition(): boolean {
+    return this.isAtEnd || (this.frameTimesUtcMs.at(-1) ?? -Infinity) > this.positionUtcMs + MAX_LEADING_MS;
+  }
+
+  /** In a gap the screen shows the last picture before it, however the position got there. */
+  private searchPreviousPicture(): void {
+    const hasPicture = (): boolean => this.isDue(this.frameTimesUtcMs[0] ?? Infinity);
+    if (this.searchState !== "not_started" || hasPicture()) return;
+    this.surface.clear();
+    this.decodedUtcMs = null;
+    this.searchState = this.isTimeLapse ? "finished" : "running";
+    if (this.isTimeLapse) return;
+    const { readingNumber } = this;
+    const handleEnd = (endUtcMs: number | null): void => {
+      if (readingNumber !== this.readingNumber) return;
+      if (endUtcMs !== null && !hasPicture()) this.restartReading(Math.min(endUtcMs, this.positionUtcMs));
+      this.searchState = "finished";
+    };
+    this.findFootageEnd(this.positionUtcMs).then(handleEnd, () => handleEnd(null));
+  }
+
+  /** Counts frames, not decoded pictures: the decoder passes through the whole GOP after every step. */
+  private applyPendingSteps(): void {
+    if (this.pendingStepCount === 0 || this.searchState === "running") return;
+    const dueTimesUtcMs = this.frameTimesUtcMs.filter((utcMs) => this.isDue(utcMs));
+    const [firstUtcMs] = dueTimesUtcMs;
+    const targetUtcMs = dueTimesUtcMs.at(-1 - this.pendingStepCount);
+    this.pendingStepCount = firstUtcMs === undefined ? 0 : Math.max(0, this.pendingStepCount - dueTimesUtcMs.length);
+    if (firstUtcMs === undefined) return;
+    this.positionUtcMs = targetUtcMs ?? firstUtcMs - FRAME_STEP_MS;
+    this.canSkipToFirstPicture = false;
+    this.restartReading();
+    this.restartUtcMs = (targetUtcMs ?? -Infinity) - ROUNDING_MS;
   }
 
   private isDue(utcMs: number): boolean {
@@ -187,6 +249,10 @@ export class ArchivePlayer {
       this.enqueueBlock(block);
     }
     if (next) this.query = next;
+    const pastCount = this.frameTimesUtcMs
+      .sort((left, right) => left - right)
+      .findLastIndex((utcMs) => this.isDue(utcMs));
+    this.frameTimesUtcMs.splice(0, pastCount - MAX_PAST_TIME_COUNT);
   };
 
   private enqueueBlock(block: Block): void {
@@ -197,13 +263,14 @@ export class ArchivePlayer {
     const toleranceMs = spacingMs !== null ? spacingMs + MAX_GOP_MS : isContiguous ? MAX_FRAME_INTERVAL_MS : 0;
     const followsGap = first.decodeTimeMs - this.admittedEndUtcMs > toleranceMs;
     this.queue.push(followsGap ? { ...first, gapBeginUtcMs: this.admittedEndUtcMs } : first);
+    this.frameTimesUtcMs.push(...[first, ...(this.isTimeLapse ? [] : rest)].map((frame) => frame.presentationTimeMs));
     if (!this.isTimeLapse) {
       this.queue.push(...rest);
       this.decoder.measureReordering([first, ...rest]);
     }
     this.admittedEndUtcMs = block.captureUtcMs + block.durationMs;
     // A paused player must get a picture even if the first one is just after the position.
-    if (this.nextBlock === null && !followsGap) {
+    if (this.nextBlock === null && !followsGap && this.canSkipToFirstPicture) {
       this.positionUtcMs = Math.max(this.positionUtcMs, first.presentationTimeMs);
     }
     this.nextBlock = block.id + 1n;

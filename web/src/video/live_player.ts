@@ -3,7 +3,7 @@ import { NO_OPTIONS, type SubscriptionOptions } from "../stream/messages";
 import type { StreamListener, Subscription, ViewerClient } from "../stream/viewer_client";
 import { OverloadPolicy } from "./overload_policy";
 import type { Cause, PictureStatus } from "./picture_status";
-import { MAX_PLAYOUT_DELAY_MS, StreamTrack, type TrackListener } from "./stream_track";
+import { findMainCause, MAX_PLAYOUT_DELAY_MS, StreamTrack, type TrackListener } from "./stream_track";
 import type { Surface } from "./surface";
 
 const COMMON_OPTIONS = { ...NO_OPTIONS, hasEarlyFrames: true, hasRecoveredBlocks: true, hasSubstream: true };
@@ -25,6 +25,10 @@ const MIN_MAIN_RUN_MS = 2000;
 const MAX_RETURN_LAG_MS = 200;
 /** The streams' capture times of one moment differ by jitter, so a switch skips this much rather than repeat it. */
 const SWITCH_MARGIN_MS = 50;
+/** A congested camera still sends a main keyframe every 10 s. In between, late statuses suggest other causes. */
+const CONGESTION_MEMORY_MS = 15_000;
+/** Frames that are closer than this many frame intervals have none missing between them. */
+const MIN_GAP_INTERVAL_COUNT = 1.5;
 
 /** The open players of each page, which compete for its processors. */
 const playersByClient = new WeakMap<ViewerClient, Set<LivePlayer>>();
@@ -47,6 +51,7 @@ export class LivePlayer implements TrackListener {
   /** Pictures between these capture times are from the substream. */
   private reducedSpan = { beginTimeMs: Infinity, endTimeMs: Infinity };
   private reductionCause: Cause = "congestion";
+  private congestionTimeMs = -Infinity;
 
   constructor(
     private readonly client: ViewerClient,
@@ -67,7 +72,7 @@ export class LivePlayer implements TrackListener {
     const cause = this.prefersSubstream ? "low_bandwidth" : this.overloadPolicy.getCause(this.getNowMs());
     const options = cause && this.hasSubstream ? ONLY_SUBSTREAM : BOTH_STREAMS;
     if (options !== this.subscription.options) {
-      if (cause && this.hasSubstream) this.main.openGap(cause).cause = cause;
+      if (cause && this.hasSubstream) this.main.setGapCause(cause);
       this.subscription = this.client.subscribe(this.camera, options, this.handleEvent);
     }
     this.main.feedDecoder();
@@ -113,21 +118,35 @@ export class LivePlayer implements TrackListener {
   }
 
   private get stallCause(): Cause | null {
-    return this.subscription.cursors.main.stallCause;
+    const { options, cursors } = this.subscription;
+    if (options.hasMainStream) return cursors.main.stallCause;
+    // Until a requested substream starts, its cursor is overdue without any fault.
+    const { stallCause } = cursors.substream;
+    return stallCause === "radio_loss" && !this.substream.hasLiveMedia ? null : stallCause;
   }
 
   private readonly handleEvent: StreamListener = (event, stream) => {
     const { main, substream } = this;
     // A stall lasts until a newer picture is painted, not only until media arrives.
-    if (stream === "main" && event.type === "stall") main.openGap(event.cause).cause = event.cause;
+    if (stream === "main" && event.type === "stall") main.setGapCause(event.cause);
     if (stream === "main" && "cause" in event && event.cause === "slow_connection") this.handleOverload(event.cause);
     // The choice precedes decoding, so that the first picture of the other stream is not discarded.
     const track = stream === "main" ? main : substream;
     track.handleEvent(event);
     this.chooseTrack();
     track.feedDecoder();
-    if (main.gap?.endTimeMs === Infinity) this.reductionCause = main.gap.cause;
+    const isCongested = this.stallCause === "congestion" || ("cause" in event && event.cause === "congestion");
+    if (isCongested) this.congestionTimeMs = this.getNowMs();
+    if (main.gap?.endTimeMs === Infinity) this.updateReductionCause(main.gap.cause);
   };
+
+  private updateReductionCause(gapCause: Cause): void {
+    // These stop the substream too, so they cannot explain why only the substream arrives.
+    if (gapCause === "no_route" || gapCause === "gateway_failover") return;
+    const isGuess = gapCause === "camera_silent" || gapCause === "waiting_for_keyframe";
+    const wasCongested = this.getNowMs() - this.congestionTimeMs < CONGESTION_MEMORY_MS;
+    this.reductionCause = isGuess && wasCongested ? "congestion" : gapCause;
+  }
 
   private chooseTrack(): void {
     const { main, substream } = this;
@@ -167,7 +186,8 @@ export class LivePlayer implements TrackListener {
     const wasFilled = gap !== null && this.reducedSpan.endTimeMs > gap.beginTimeMs;
     const endTimeMs = Math.min(gap?.endTimeMs ?? -Infinity, wasFilled ? this.reducedSpan.beginTimeMs : Infinity);
     const durationMs = gap && nowMs - endTimeMs < RECENT_GAP_DISPLAY_MS ? endTimeMs - gap.beginTimeMs : 0;
-    return { state: "live", ageMs, recentGap: gap && durationMs > 0 ? { cause: gap.cause, durationMs } : null };
+    const hasGap = gap && durationMs > MIN_GAP_INTERVAL_COUNT * track.frameIntervalMs;
+    return { state: "live", ageMs, recentGap: hasGap ? { cause: findMainCause(gap), durationMs } : null };
   }
 
   private explainOldPicture(nowMs: number, ageMs: number): PictureStatus {

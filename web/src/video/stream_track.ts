@@ -13,11 +13,24 @@ const MAX_BACKLOG_MS = 300;
 const MAX_QUEUED_FRAME_COUNT = 2000;
 
 export interface Gap {
+  /** The latest one. */
   cause: Cause;
+  /** When `cause` took effect, and how long each earlier one lasted. */
+  causeTimeMs: number;
+  causeDurationsMs: Map<Cause, number>;
   /** The capture time of the last frame before it. */
   beginTimeMs: number;
   /** The capture time of the first frame after it; Infinity until that has arrived. */
   endTimeMs: number;
+}
+
+/** The cause that covers most of a gap that has ended. A route that has just recovered looks congested, for example. */
+export function findMainCause({ cause, causeTimeMs, causeDurationsMs, endTimeMs }: Gap): Cause {
+  const durationsMs = new Map(causeDurationsMs).set(
+    cause,
+    (causeDurationsMs.get(cause) ?? 0) + endTimeMs - causeTimeMs,
+  );
+  return [...durationsMs].reduce((longest, entry) => (entry[1] > longest[1] ? entry : longest))[0];
 }
 
 export interface TrackListener {
@@ -42,6 +55,7 @@ export class StreamTrack {
   /** The capture times of the first and the latest frame that can be shown since the latest gap. */
   runBeginTimeMs = Infinity;
   newestTimeMs = -Infinity;
+  frameIntervalMs = 0;
   private readonly sequencer = new FrameSequencer();
   private queue: SequencedFrame[] = [];
   private playoutDelayMs = 0;
@@ -70,10 +84,19 @@ export class StreamTrack {
   openGap(cause: Cause): Gap {
     if (this.gap?.endTimeMs !== Infinity) {
       const beginTimeMs = this.newestTimeMs > -Infinity ? this.newestTimeMs : this.getNowMs();
-      this.gap = { cause, beginTimeMs, endTimeMs: Infinity };
+      this.gap = { cause, causeTimeMs: beginTimeMs, causeDurationsMs: new Map(), beginTimeMs, endTimeMs: Infinity };
       this.runBeginTimeMs = Infinity;
     }
     return this.gap;
+  }
+
+  /** Opens a gap, or changes the cause of the open one. */
+  setGapCause(cause: Cause): void {
+    const gap = this.openGap(cause);
+    if (gap.cause === cause) return;
+    const durationMs = (gap.causeDurationsMs.get(gap.cause) ?? 0) + this.getNowMs() - gap.causeTimeMs;
+    gap.causeDurationsMs.set(gap.cause, durationMs);
+    Object.assign(gap, { cause, causeTimeMs: this.getNowMs() });
   }
 
   readonly feedDecoder = (): void => {
@@ -90,6 +113,7 @@ export class StreamTrack {
   private acceptMedia(event: MediaEvent): void {
     const isLive = event.type === "live" || event.type === "earlyFrame";
     this.hasLiveMedia ||= isLive;
+    this.frameIntervalMs = event.block.durationMs / Math.max(event.block.frameCount, 1);
     const frames = this.sequencer.acceptMedia(event);
     this.decoder.measureReordering(frames);
     if (frames[0]?.isKeyframe) this.dropBacklog(frames[0]);

@@ -48,6 +48,14 @@ export class CanvasSurface implements Surface {
     this.pending = null;
   }
 
+  clear(): void {
+    this.pending?.close();
+    this.pending = this.pictureTimeMs = null;
+    this.context?.clearRect(0, 0, this.canvas.width, this.canvas.height);
+    // No bearing can be taken without a picture.
+    picturePoses.set(this.container, null);
+  }
+
   close(): void {
     this.pending?.close();
     this.canvas.width = 0;

@@ -24,8 +24,15 @@ const DECODER_COUNT = 6;
 const PENDING_TIMEOUT_MS = 500;
 /** In overload, a camera still delivers a keyframe every 10 s. */
 const MAX_KEYFRAME_AGE_MS = 15_000;
+/** A keyframe's presentation time exceeds its capture time by at most this. */
+const MAX_REORDER_MS = 300;
+/** A status stays on display for this long, and up to one call of poll() longer. */
+export const THUMBNAIL_LABEL_INTERVAL_MS = 1000;
+/** Keeps a displayed age an upper bound until it is replaced. */
+const AGE_MARGIN_MS = THUMBNAIL_LABEL_INTERVAL_MS + 100;
 
 export class Thumbnail {
+  stream: StreamKind = "main";
   subscription: Subscription | null = null;
   nextBlock = 0n;
   requestTimeMs = -Infinity;
@@ -39,7 +46,6 @@ export class Thumbnail {
     readonly camera: number,
     readonly surface: Surface,
     readonly handleStatus: (status: PictureStatus) => void,
-    readonly stream: StreamKind,
   ) {}
 }
 
@@ -67,15 +73,18 @@ export class ThumbnailPoller {
     return Math.max(MIN_REFRESH_INTERVAL_MS, (1000 * this.thumbnails.size) / MAX_REFRESHES_PER_S);
   }
 
-  addThumbnail(
-    camera: number,
-    surface: Surface,
-    handleStatus: Thumbnail["handleStatus"],
-    stream: StreamKind = "main",
-  ): Thumbnail {
-    const thumbnail = new Thumbnail(camera, surface, handleStatus, stream);
+  addThumbnail(camera: number, surface: Surface, handleStatus: Thumbnail["handleStatus"]): Thumbnail {
+    const thumbnail = new Thumbnail(camera, surface, handleStatus);
     this.thumbnails.add(thumbnail);
     return thumbnail;
+  }
+
+  /** Keeps the picture and any stall: a camera that has just died is briefly reported to have only its substream. */
+  setStream(thumbnail: Thumbnail, stream: StreamKind): void {
+    if (thumbnail.stream === stream) return;
+    thumbnail.stallCause = thumbnail.subscription?.cursors[thumbnail.stream].stallCause ?? thumbnail.stallCause;
+    Object.assign(thumbnail, { stream, nextBlock: 0n });
+    if (thumbnail.subscription) this.requestKeyframe(this.getNowMs(), thumbnail);
   }
 
   removeThumbnail(thumbnail: Thumbnail): void {
@@ -112,13 +121,13 @@ export class ThumbnailPoller {
 
   private getStatus(thumbnail: Thumbnail): PictureStatus {
     const { pictureTimeMs } = thumbnail.surface;
-    const ageMs = pictureTimeMs === null ? null : Math.max(0, this.getNowMs() - pictureTimeMs);
+    const ageMs = pictureTimeMs === null ? null : Math.max(0, this.getNowMs() - pictureTimeMs) + AGE_MARGIN_MS;
     const stallCause = this.client.state === "disconnected" ? "gateway_failover" : thumbnail.stallCause;
     if (stallCause) return { state: "stalled", cause: stallCause, ageMs };
     if (thumbnail.problem) return { state: "unsupported", problem: thumbnail.problem, ageMs: null };
     if (thumbnail.hasFailed) return { state: "gap", cause: "decode_error", ageMs };
     if (ageMs === null) return { state: "starting", ageMs };
-    if (ageMs <= this.refreshIntervalMs + MAX_KEYFRAME_AGE_MS) return { state: "still", ageMs };
+    if (ageMs <= this.refreshIntervalMs + MAX_KEYFRAME_AGE_MS + AGE_MARGIN_MS) return { state: "still", ageMs };
     // A thumbnail that is still waiting for its turn is not the camera's fault.
     return thumbnail.isRequested
       ? { state: "waiting_for_keyframe", ageMs }
@@ -153,7 +162,8 @@ export class ThumbnailPoller {
       );
     }
     const keyframe = parseFrames(block.media, captureTimeMs)?.[0];
-    if (!keyframe) return;
+    // The other stream's cached keyframe may be older than the picture.
+    if (!keyframe || captureTimeMs < (thumbnail.surface.pictureTimeMs ?? -Infinity) - MAX_REORDER_MS) return;
     this.decodeQueue.push({ thumbnail, keyframe });
     const worker = this.workers.find((candidate) => !candidate.thumbnail);
     if (worker) void this.decodeKeyframes(worker);

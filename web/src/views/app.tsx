@@ -3,6 +3,7 @@ import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import { describeError, type Session } from "../app/api";
 import { Backend, BackendContext } from "../app/backend";
 import { toggleBearingMode } from "../app/bearing_set";
+import { watchGatewayList } from "../app/gateway_list";
 import { focusSearchField, isPageVisible, useShortcuts } from "../app/hooks";
 import { navigateTo, navigationCount, route } from "../app/navigation";
 import { formatRoute } from "../app/route";
@@ -29,6 +30,7 @@ export function App(): JSX.Element | null {
 function Console({ session }: { session: Session }): JSX.Element {
   const backend = useMemo(() => new Backend(session), [session]);
   useLayoutEffect(() => backend.connect(), [backend]);
+  useLayoutEffect(() => watchGatewayList(backend), [backend]);
   const [isHelpOpen, setHelpOpen] = useState(false);
   useGroupShortcuts(backend);
   useShortcuts({

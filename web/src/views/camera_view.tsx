@@ -20,8 +20,6 @@ import { ZoomArea } from "./zoom_area";
 
 const SPEEDS = [1, 4, 20, 60, 300, 1800];
 const SKIP_MS = 10 * SECOND_MS;
-/** Less than any frame interval. */
-const FRAME_STEP_MS = 1;
 /** Newer video may not have reached the archive. */
 const ARCHIVE_DELAY_MS = 1500;
 /** A speed chosen while live replays as much footage as it shows in this time. */
@@ -44,7 +42,7 @@ export function CameraView({ camera, atUtcMs }: { camera: number; atUtcMs?: numb
   const [selection, setSelection] = useState<Span | null>(null);
   const [dialog, setDialog] = useState<{ kind: "export" | "hold"; range: Span } | null>(null);
   const player = useRef<ArchivePlayer>(null);
-  const { holds, reloadHolds } = useHolds(camera);
+  const { holds, holdsError, reloadHolds } = useHolds(camera);
 
   const getPosition = (): number => positionUtcMs.peek() ?? backend.getUtcMs() - ARCHIVE_DELAY_MS;
   const playLive = (): void => {
@@ -69,7 +67,7 @@ export function CameraView({ camera, atUtcMs }: { camera: number; atUtcMs?: numb
   const stepFrame = (direction: 1 | -1): void => {
     if (!isPaused) togglePause();
     else if (direction > 0) player.current?.stepForward();
-    else seekTo((player.current?.pictureUtcMs ?? getPosition()) - FRAME_STEP_MS);
+    else player.current?.stepBackward();
   };
   const openDialog = (kind: "export" | "hold"): void =>
     setDialog({ kind, range: selection ?? { beginUtcMs: getPosition() - MINUTE_MS, endUtcMs: getPosition() } });
@@ -155,7 +153,7 @@ export function CameraView({ camera, atUtcMs }: { camera: number; atUtcMs?: numb
             The gateway accepts no camera {camera}. If it was revoked, its footage is still available.
           </p>
         )}
-        <HoldList camera={camera} holds={holds} onChange={reloadHolds} />
+        <HoldList camera={camera} holds={holds} error={holdsError} onChange={reloadHolds} />
       </aside>
       {dialog?.kind === "export" && (
         <ExportDialog camera={camera} range={dialog.range} onClose={() => setDialog(null)} />

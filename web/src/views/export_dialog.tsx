@@ -1,45 +1,16 @@
 import type { JSX } from "preact";
-import { useEffect, useState } from "preact/hooks";
-import { ApiError, describeError, sendRequest } from "../app/api";
-import { type Backend, useBackend } from "../app/backend";
-import { type Footage, formatSpanQuery, getDurationMs, type Span } from "../app/footage";
-import { formatDuration } from "../app/time_text";
+import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { describeError, hasErrorCode } from "../app/api";
+import { useBackend } from "../app/backend";
+import { downloadExport } from "../app/download";
+import { describeFootage, type Span } from "../app/footage";
+import { session } from "../app/session";
 import { showToast } from "../app/toast";
 import { Dialog } from "./dialog";
 import { formatRange, parseRange, RangeFields } from "./range_fields";
 import { loadFootage } from "./timeline";
 
 const TIME_LAPSE_INTERVALS_S = [2, 10, 60];
-
-function describeFootage({ saved, gaps, unavailable }: Footage): string {
-  const formatTotal = (spans: Span[]): string =>
-    formatDuration(spans.reduce((sum, span) => sum + getDurationMs(span), 0));
-  return [
-    saved.length > 0 ? `${formatTotal(saved)} of footage.` : "No footage.",
-    gaps.length > 0 ? `${formatTotal(gaps)} missing in ${gaps.length} ${gaps.length === 1 ? "gap" : "gaps"}.` : "",
-    unavailable.length > 0 ? `The archive cannot confirm ${formatTotal(unavailable)}.` : "",
-  ].join(" ");
-}
-
-/** The browser's download manager streams the file to disk, so its size is not limited by memory. */
-async function startDownload(
-  backend: Backend,
-  camera: number,
-  range: Span,
-  extension: string,
-  parameters: Record<string, string | false>,
-): Promise<void> {
-  const { token, expires } = backend.session;
-  const url = new URL(backend.makeUrl(`cameras/${camera}/export.${extension}?${formatSpanQuery(range)}`));
-  for (const [name, value] of Object.entries(parameters)) if (value) url.searchParams.set(name, value);
-  // A download cannot report an error's message, so a first request checks the status.
-  await (await sendRequest(url.href, { token })).body?.cancel();
-  const hasCookie = expires !== null && url.origin === location.origin;
-  if (!hasCookie) url.searchParams.set("token", token);
-  // A link to another gateway is a navigation, which must not replace the console.
-  const target = url.origin === location.origin ? "" : "_blank";
-  Object.assign(document.createElement("a"), { href: url.href, download: "", target }).click();
-}
 
 export function ExportDialog(props: { camera: number; range: Span; onClose: () => void }): JSX.Element {
   const { camera, onClose } = props;
@@ -49,20 +20,25 @@ export function ExportDialog(props: { camera: number; range: Span; onClose: () =
   const [timeLapseSeconds, setTimeLapseSeconds] = useState("");
   const [summary, setSummary] = useState("");
   const [failure, setFailure] = useState<unknown>(null);
-  const [isBusy, setBusy] = useState(false);
+  /** The downloaded fraction; null without a download. */
+  const [progress, setProgress] = useState<number | null>(null);
+  const isOpen = useRef(true);
+  useLayoutEffect(() => () => void (isOpen.current = false), []);
+  const name = backend.getCameraName(camera);
   useEffect(() => {
     setSummary("");
     setFailure(null);
     const range = parseRange(rangeText);
     if (range instanceof Error) return;
     let isCurrent = true;
-    void loadFootage(backend, camera, range)
-      .then(describeFootage, describeError)
+    const nowUtcMs = backend.getUtcMs();
+    void loadFootage(backend, camera, range, { ...range, endUtcMs: Math.min(range.endUtcMs, nowUtcMs) })
+      .then((footage) => describeFootage(footage, range.endUtcMs - Math.max(range.beginUtcMs, nowUtcMs)), describeError)
       .then((text) => isCurrent && setSummary(text));
     return () => (isCurrent = false);
   }, [backend, camera, rangeText]);
 
-  const isArchiveIncomplete = failure instanceof ApiError && failure.code === "unavailable";
+  const isArchiveIncomplete = hasErrorCode(failure, "unavailable");
   const handleSubmit = (event: Event): void => {
     event.preventDefault();
     const range = parseRange(rangeText);
@@ -70,19 +46,24 @@ export function ExportDialog(props: { camera: number; range: Span; onClose: () =
       setFailure(range);
       return;
     }
-    setBusy(true);
-    startDownload(backend, camera, range, extension, {
-      allow_incomplete: isArchiveIncomplete && "true",
-      time_lapse_s: timeLapseSeconds,
-    })
-      .then(() => {
-        showToast("The download has started.");
-        onClose();
-      }, setFailure)
-      .finally(() => setBusy(false));
+    setFailure(null);
+    setProgress(0);
+    const request = { camera, range, extension, allowsIncomplete: isArchiveIncomplete, timeLapseSeconds };
+    // The download continues if the dialog is closed.
+    const handleSuccess = (message: string): void => {
+      showToast(message);
+      if (isOpen.current) onClose();
+    };
+    const handleFailure = (error: unknown): void => {
+      if (isOpen.current) setFailure(error);
+      else if (session.peek() === backend.session) alert(`The export of ${name} failed. ${describeError(error)}`);
+    };
+    downloadExport(backend, request, setProgress)
+      .then(handleSuccess, handleFailure)
+      .finally(() => setProgress(null));
   };
   return (
-    <Dialog title={`Export ${backend.getCameraName(camera)}`} onClose={onClose}>
+    <Dialog title={`Export ${name}`} onClose={onClose}>
       <form class="stack" onSubmit={handleSubmit}>
         <RangeFields text={rangeText} onInput={setRangeText} />
         <label>
@@ -91,7 +72,7 @@ export function ExportDialog(props: { camera: number; range: Span; onClose: () =
             <option value="">All, at normal speed</option>
             {TIME_LAPSE_INTERVALS_S.map((seconds) => (
               <option key={seconds} value={seconds}>
-                Time-lapse: one every {seconds} s
+                Time-lapse: a keyframe about every {seconds} s
               </option>
             ))}
           </select>
@@ -106,7 +87,8 @@ export function ExportDialog(props: { camera: number; range: Span; onClose: () =
         <p class={failure ? "error" : "muted"} role="status">
           {failure ? describeError(failure) : summary}
         </p>
-        <button class="primary" disabled={isBusy}>
+        {progress !== null && <progress aria-label="Download" value={progress || undefined} />}
+        <button class="primary" disabled={progress !== null}>
           {isArchiveIncomplete ? "Download what is available" : `Download ${extension.toUpperCase()}`}
         </button>
       </form>

@@ -32,9 +32,11 @@ export function GroupList(): JSX.Element {
   const changeGroup = async (name: string, next: Group | null, verb: string): Promise<void> => {
     const removed: { group?: Group; index: number } = { index: 0 };
     await store.update((current) => {
-      removed.index = current.findIndex((group) => group.name === name);
-      removed.group = current[removed.index];
-      return current.toSpliced(removed.group ? removed.index : current.length, 1, ...(next ? [next] : []));
+      const index = current.findIndex((group) => group.name === name);
+      const group = current[index];
+      // After a failover, `current` may already hold this change.
+      if (group && !(next && isSameWall(group.cameras, next.cameras))) Object.assign(removed, { group, index });
+      return current.toSpliced(group ? index : current.length, 1, ...(next ? [next] : []));
     });
     const { group, index } = removed;
     if (!group) return;

@@ -1,7 +1,7 @@
 // Incident holds, which keep footage beyond the archive's retention and quota.
 import type { JSX } from "preact";
 import { useEffect, useState } from "preact/hooks";
-import { describeError, type Hold } from "../app/api";
+import { describeError, hasErrorCode, type Hold } from "../app/api";
 import { useBackend } from "../app/backend";
 import { getDurationMs, parseSpan, type Span } from "../app/footage";
 import { formatRoute } from "../app/route";
@@ -13,35 +13,55 @@ import { formatRange, parseRange, RangeFields } from "./range_fields";
 
 const HOLDS_INTERVAL_MS = 15_000;
 
-export function useHolds(camera: number): { holds: Hold[]; reloadHolds: () => void } {
+export function useHolds(camera: number): { holds: Hold[]; holdsError: string; reloadHolds: () => void } {
   const backend = useBackend();
   const [holds, setHolds] = useState<Hold[]>([]);
+  const [holdsError, setHoldsError] = useState("");
   const [changeCount, setChangeCount] = useState(0);
   useEffect(() => {
-    const load = async (): Promise<void> => setHolds((await backend.callApi<{ holds: Hold[] }>("holds")).holds);
+    const load = async (): Promise<void> => {
+      try {
+        setHolds((await backend.callApiWithFailover<{ holds: Hold[] }>("holds")).holds);
+        setHoldsError("");
+      } catch (error) {
+        setHoldsError(describeError(error));
+        throw error;
+      }
+    };
     return backend.startPolling(HOLDS_INTERVAL_MS, load);
   }, [backend, changeCount]);
   return {
     holds: holds.filter((hold) => hold.cameras.includes(camera)),
+    holdsError,
     reloadHolds: () => setChangeCount((count) => count + 1),
   };
 }
 
 const formatCameraCount = (count: number): string => `${count} ${count === 1 ? "camera" : "cameras"}`;
 
-export function HoldList(props: { camera: number; holds: Hold[]; onChange: () => void }): JSX.Element | null {
-  const { camera, holds, onChange } = props;
+export function HoldList(props: {
+  camera: number;
+  holds: Hold[];
+  error: string;
+  onChange: () => void;
+}): JSX.Element | null {
+  const { camera, holds, error, onChange } = props;
   const backend = useBackend();
   // Expired footage is deleted at once, so a release cannot be undone.
   const releaseHold = ({ id, name, cameras }: Hold): void => {
     if (!confirm(`Release "${name}" for ${formatCameraCount(cameras.length)}? Its footage may be deleted at once.`))
       return;
-    backend.callApi(`holds/${encodeURIComponent(id)}`, { method: "DELETE" }).then(onChange, showError);
+    backend
+      .callApiWithFailover(`holds/${encodeURIComponent(id)}`, { method: "DELETE" })
+      // Someone else has released an unknown hold.
+      .catch((failure: unknown) => !hasErrorCode(failure, "unknown_hold") && showError(failure))
+      .finally(onChange);
   };
-  if (holds.length === 0) return null;
+  if (holds.length === 0 && !error) return null;
   return (
     <section>
       <h3>Holds</h3>
+      {error && <p class="error">Holds may be missing here. {error}</p>}
       {holds.map((hold) => {
         const span = parseSpan(hold);
         return (
@@ -81,6 +101,8 @@ export function HoldDialog({ camera, range: initialRange, onChange, onClose }: D
   const [includesWall, setIncludesWall] = useState(false);
   const [message, setMessage] = useState("");
   const [isBusy, setBusy] = useState(false);
+  // With it, a repeat of the same fields gives the same hold.
+  const [request_id] = useState(() => crypto.getRandomValues(new Uint32Array(4)).join());
   const otherCameras = (wall.value ?? []).filter((id) => id !== camera);
 
   const createHold = async (): Promise<void> => {
@@ -88,7 +110,10 @@ export function HoldDialog({ camera, range: initialRange, onChange, onClose }: D
     if (range instanceof Error) throw range;
     const cameras = includesWall ? [camera, ...otherCameras] : [camera];
     const [begin, end] = [range.beginUtcMs, range.endUtcMs].map((utcMs) => new Date(utcMs).toISOString());
-    await backend.callApi("holds", { method: "POST", body: { name: name.trim(), cameras, begin, end } });
+    await backend.callApiWithFailover("holds", {
+      method: "POST",
+      body: { name: name.trim(), cameras, begin, end, request_id },
+    });
     showToast(`Holding ${formatDuration(getDurationMs(range))} of ${formatCameraCount(cameras.length)}.`);
     onChange();
     onClose();

@@ -9,7 +9,7 @@ import { createUserSignal } from "../app/session";
 import { formatDuration } from "../app/time_text";
 import { copyLink } from "../app/toast";
 import { formatRelayLoad, listBottlenecks, listRouteNodes } from "../map/diagnosis";
-import { describeNodeProblems, listNodeFacts } from "../map/fleet";
+import { describeNodeProblems, listNodeFacts, listUnhealthyNodes } from "../map/fleet";
 import { formatGeoPoint, parseGeoPoint } from "../map/coordinates";
 import {
   computeCourse,
@@ -163,33 +163,35 @@ export function SpotPanel({ sightings }: { sightings: Sighting[] }): JSX.Element
   );
 }
 
-/** Lets an operator aim the steerable cameras in range that do not face `spot`. */
+/** Lets an operator aim the steerable cameras in range at `spot`. A camera that faces it keeps its row, so that no row moves under the pointer. */
 export function AimPanel({ spot, sightings }: { spot: GeoPoint; sightings: Sighting[] }): JSX.Element | null {
   const backend = useBackend();
   const candidates = (backend.cameras.value ?? [])
     .flatMap(({ id, name, steering }) => {
       const site = backend.sites.value.get(`camera:${id}`);
-      if (!site || !steering?.pose || sightings.some(({ camera }) => camera === id)) return [];
+      if (!site || !steering) return [];
       return { id, name, holder: steering.holder, ...computeCourse(getPosition(site), spot) };
     })
     .filter(({ distanceKm }) => distanceKm <= rangeKm.value)
     .sort((left, right) => left.distanceKm - right.distanceKm);
+  const turnCamera = (camera: number, bearing_deg: number): void => {
+    const site = backend.listedSites.peek().find(({ node }) => node === `camera:${camera}`);
+    const field_of_view_deg = site?.field_of_view_deg ?? undefined;
+    void sendCommand(backend, camera, { action: "aim", bearing_deg, tilt_deg: 0, field_of_view_deg });
+  };
   if (backend.session.role !== "operator" || candidates.length === 0) return null;
   return (
     <>
       <h3>Turn a camera to this spot</h3>
-      <div class="rows">
-        {candidates.slice(0, MAX_WALL_SIZE).map(({ id, name, holder, distanceKm, bearingDeg }) => {
+      <div class="rows aim-rows">
+        {candidates.map(({ id, name, holder, distanceKm, bearingDeg }) => {
           const isHeldByOther = holder !== null && holder !== backend.session.name;
+          const isFacing = sightings.some(({ camera, isDirectionUnknown }) => camera === id && !isDirectionUnknown);
+          const detail = `${distanceKm.toFixed(1)} km${isFacing ? ", faces it" : ""}`;
           return (
-            <button
-              key={id}
-              class="row"
-              disabled={isHeldByOther}
-              onClick={() => void sendCommand(backend, id, { action: "aim", bearing_deg: bearingDeg })}
-            >
+            <button key={id} class="row" disabled={isHeldByOther} onClick={() => turnCamera(id, bearingDeg)}>
               <span class="name">{name}</span>
-              <span class="muted">{isHeldByOther ? `${holder} is steering` : `${distanceKm.toFixed(1)} km`}</span>
+              <span class="muted">{isHeldByOther ? `${holder} is steering` : detail}</span>
             </button>
           );
         })}
@@ -273,7 +275,7 @@ export function FaultPanel(): JSX.Element {
   const bottlenecks = listBottlenecks(backend.relays.value.values());
   const reducedCameras = backend.cameras.value?.filter((camera) => camera.reduced_quality_cause) ?? [];
   const darkCameras = backend.cameras.value?.filter((camera) => camera.stall_cause) ?? [];
-  const unhealthyNodes = [...backend.nodes.value.values()].filter(describeNodeProblems);
+  const unhealthyNodes = listUnhealthyNodes(backend.nodes.value, backend.cameras.value ?? []);
   return (
     <>
       <p class="muted">Click a spot to find the cameras that face it, or a camera or relay to see its state.</p>

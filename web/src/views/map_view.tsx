@@ -77,8 +77,8 @@ export function MapView({ node, spot: typedSpot, bearings = [] }: MapRoute): JSX
         <SpotForm spot={typedSpot} />
         {typedSpot && !spot && <RemoteSpotPanel spot={typedSpot} distanceKm={siteDistanceKm} />}
         {bearings.length > 0 && sites.size > 0 && <FixPanel bearings={bearings} fix={fixResult} />}
-        {spot && sites.size > 0 && <SpotPanel sightings={sightings} />}
         {spot && <AimPanel spot={spot} sightings={sightings} />}
+        {spot && sites.size > 0 && <SpotPanel sightings={sightings} />}
         {camera && <CameraPanel key={camera.id} camera={camera} />}
         {node && !camera && <NodePanel node={node} />}
         {!typedSpot && !node && bearings.length === 0 && <FaultPanel />}

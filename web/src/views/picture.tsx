@@ -7,10 +7,10 @@ import { getNowMs } from "../stream/clock";
 import { LivePlayer } from "../video/live_player";
 import { CAUSE_TEXTS, type PictureStatus, STARTING_STATUS } from "../video/picture_status";
 import { CanvasSurface, createLiveSurface } from "../video/surface";
+import { type Thumbnail, THUMBNAIL_LABEL_INTERVAL_MS } from "../video/thumbnail_poller";
 import { BearingOverlay } from "./bearings";
 
 const LIVE_LABEL_INTERVAL_MS = 500;
-const THUMBNAIL_LABEL_INTERVAL_MS = 1000;
 
 const roundAgeUp = (ageMs: number): number =>
   ageMs <= 9900 ? 100 * Math.ceil(ageMs / 100) : 1000 * Math.ceil(ageMs / 1000);
@@ -170,17 +170,20 @@ export function ThumbnailPicture({ camera }: { camera: number }): JSX.Element {
   const getDeviceWidth = useDeviceWidth(screen);
   const [status, setStatus] = useState(STARTING_STATUS);
   const isVisible = useIsOnScreen(screen) && isPageVisible.value;
+  const thumbnail = useRef<Thumbnail | null>(null);
   useLayoutEffect(() => {
     setStatus(STARTING_STATUS);
     if (!screen.current || !isVisible) return;
     const publishStatus = throttleStatus<PictureStatus>(THUMBNAIL_LABEL_INTERVAL_MS, setStatus);
-    const thumbnail = thumbnails.addThumbnail(
-      camera,
-      new CanvasSurface(screen.current, getDeviceWidth),
-      publishStatus,
-      stream,
-    );
-    return () => thumbnails.removeThumbnail(thumbnail);
-  }, [thumbnails, camera, stream, isVisible, getDeviceWidth]);
+    const added = thumbnails.addThumbnail(camera, new CanvasSurface(screen.current, getDeviceWidth), publishStatus);
+    thumbnail.current = added;
+    return () => {
+      thumbnail.current = null;
+      thumbnails.removeThumbnail(added);
+    };
+  }, [thumbnails, camera, isVisible, getDeviceWidth]);
+  useLayoutEffect(() => {
+    if (thumbnail.current) thumbnails.setStream(thumbnail.current, stream);
+  });
   return <Picture camera={camera} status={status} screen={screen} />;
 }

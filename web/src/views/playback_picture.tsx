@@ -1,17 +1,20 @@
 import type { Signal } from "@preact/signals";
 import type { JSX, RefObject } from "preact";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
-import { useBackend } from "../app/backend";
+import { type Backend, useBackend } from "../app/backend";
 import { isPageVisible, startFrameLoop, useLatest } from "../app/hooks";
-import { formatDuration, formatTime } from "../app/time_text";
+import { DAY_MS, formatDuration, formatTime, SECOND_MS } from "../app/time_text";
 import { getNowMs } from "../stream/clock";
 import { ArchivePlayer, MIN_TIME_LAPSE_SPEED, type PlaybackStatus } from "../video/archive_player";
 import { CAUSE_TEXTS } from "../video/picture_status";
 import { CanvasSurface } from "../video/surface";
 import { BearingOverlay } from "./bearings";
 import { Notice, throttleStatus } from "./picture";
+import { loadFootage } from "./timeline";
 
 const LABEL_INTERVAL_MS = 100;
+/** Most gaps are short, and a short timeline is cheap. */
+const LOOKBACKS_MS = [60 * SECOND_MS, DAY_MS, 30 * DAY_MS];
 
 interface Props {
   camera: number;
@@ -24,6 +27,15 @@ interface Props {
   player: RefObject<ArchivePlayer>;
   /** Called when playback faster than real time runs out of footage. */
   onEnd: () => void;
+}
+
+async function findFootageEnd(backend: Backend, camera: number, endUtcMs: number): Promise<number | null> {
+  for (const lookbackMs of LOOKBACKS_MS) {
+    const { saved } = await loadFootage(backend, camera, { beginUtcMs: endUtcMs - lookbackMs, endUtcMs });
+    const last = saved.at(-1);
+    if (last) return last.endUtcMs;
+  }
+  return null;
 }
 
 function PlaybackNotice({ status }: { status: PlaybackStatus }): JSX.Element | null {
@@ -66,10 +78,13 @@ export function PlaybackPicture(props: Props): JSX.Element {
     setStatus(null);
     const startUtcMs = positionUtcMs.peek();
     if (!surface || !isVisible || startUtcMs === null) return;
-    const player = new ArchivePlayer(backend.client, camera, startUtcMs, playerSpeed, surface, getNowMs);
+    const player = new ArchivePlayer(backend.client, camera, startUtcMs, playerSpeed, surface, getNowMs, (utcMs) =>
+      findFootageEnd(backend, camera, utcMs),
+    );
     latest.current.player.current = player;
     let publishedUtcMs = startUtcMs;
     const publishStatus = throttleStatus<PlaybackStatus>(LABEL_INTERVAL_MS, setStatus);
+    let labelSecond: number | null = null;
     const stopLoop = startFrameLoop(() => {
       // A seek sets the position before this effect is replaced.
       if (positionUtcMs.peek() !== publishedUtcMs) return;
@@ -77,6 +92,10 @@ export function PlaybackPicture(props: Props): JSX.Element {
       const next = player.renderFrame();
       positionUtcMs.value = publishedUtcMs = next.positionUtcMs;
       publishStatus(next);
+      // The time label is rendered before the repaint that shows its picture.
+      const second = next.pictureUtcMs === null ? null : Math.floor(next.pictureUtcMs / SECOND_MS);
+      if (second !== labelSecond) setStatus(next);
+      labelSecond = second;
       if (next.state === "ended" && playerSpeed > 1 && !next.isIncomplete && !player.isPaused) latest.current.onEnd();
     });
     return () => {
@@ -86,14 +105,18 @@ export function PlaybackPicture(props: Props): JSX.Element {
   }, [backend, camera, positionUtcMs, seekCount, playerSpeed, surface, isVisible, latest]);
 
   const pictureUtcMs = surface?.pictureTimeMs ?? null;
+  const isFuture = backend.status.value !== null && (status?.positionUtcMs ?? 0) > backend.getUtcMs();
   const mode = isPaused ? "Paused" : speed >= MIN_TIME_LAPSE_SPEED ? `Time-lapse ${speed}×` : `Playback ${speed}×`;
   return (
     <div class="picture recorded" data-camera={camera} data-state={status?.state ?? "loading"}>
       <div class="screen" ref={screen} />
       <BearingOverlay camera={camera} screen={screen.current} />
-      {status && <PlaybackNotice status={status} />}
+      {isFuture && <Notice title="No footage" detail="This time is in the future" />}
+      {status && !isFuture && <PlaybackNotice status={status} />}
       <span class="recorded-time">Recorded {pictureUtcMs !== null && formatTime(pictureUtcMs)}</span>
-      {status?.isIncomplete && <span class="recent-gap">Too few archive nodes answer; footage may be left out</span>}
+      {status?.isIncomplete && !isFuture && (
+        <span class="recent-gap">Too few archive nodes answer; footage may be left out</span>
+      )}
       <div class="caption">
         <span class="name">{backend.getCameraName(camera)}</span>
         <span class="state">{!status || status.state === "loading" ? "Loading" : mode}</span>

@@ -91,7 +91,9 @@ interface Props {
 }
 
 export function Timeline(props: Props): JSX.Element {
-  const nowUtcMs = useBackend().getUtcMs();
+  const backend = useBackend();
+  const nowUtcMs = backend.getUtcMs();
+  const hasGatewayTime = backend.status.value !== null;
   useRenderInterval(SECOND_MS);
   const [view, setView] = useState<View>({ durationMs: DURATIONS_MS["5 min"], endUtcMs: null });
   const footage = useFootage(props.camera, view);
@@ -110,6 +112,7 @@ export function Timeline(props: Props): JSX.Element {
   // The view follows a position that leaves it, but the user may pan away from the position.
   const previousPosition = useRef<number | null>(null);
   useLayoutEffect(() => {
+    if (!hasGatewayTime) return;
     const previous = previousPosition.current;
     previousPosition.current = positionUtcMs;
     const isInView = (utcMs: number | null): boolean =>

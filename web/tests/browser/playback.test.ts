@@ -159,6 +159,92 @@ describe("playback", () => {
     assert.deepEqual((await cluster.callApi("holds")).holds, []);
   });
 
+  it("says when holds are unknown, repeats a hold without a copy, and releases a released one", async (test) => {
+    const page = await fixture.openConsole(test, "#/wall");
+    await page.route("**/api/v1/holds", async (route) => {
+      if (route.request().method() === "POST") await route.fetch();
+      await route.fulfill({ status: 503, json: { error: "unavailable", message: "too few archive nodes answered" } });
+    });
+    await page.goto(`${cluster.gateways[0]}/#/camera/2`);
+    await page.getByText("Holds may be missing").waitFor();
+    await page.keyboard.press("h");
+    await page.getByLabel("Incident").fill("W".repeat(100));
+    await page.click("text=Hold footage");
+    await page.waitForSelector("dialog .error");
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+    await page.click("text=Hold footage");
+    await page.waitForSelector("dialog", { state: "detached" });
+    const { holds } = await cluster.callApi("holds");
+    assert.equal(holds.length, 1);
+
+    const release = page.getByRole("button", { name: "Release" });
+    const { x, width } = (await release.boundingBox())!;
+    assert.ok(x + width <= page.viewportSize()!.width);
+    // Another operator is first.
+    page.once("dialog", async (dialog) => {
+      await cluster.callApi(`holds/${holds[0].id}`, { method: "DELETE" });
+      await dialog.accept();
+    });
+    await release.click();
+    await page.waitForSelector(".hold", { state: "detached" });
+    assert.doesNotMatch((await page.textContent(".toast"))!, /no hold/);
+  });
+
+  it("downloads a range of several parts as ZIP, and marks a file that may be incomplete", async (test) => {
+    const { page } = await openFootage(test, 5000);
+    await page.route("**/export.json?*", (route) =>
+      route.request().url().includes("allow_incomplete")
+        ? route.fulfill({ json: { parts: [{ bytes: 1000 }, { bytes: 1000 }] } })
+        : route.fulfill({ status: 503, json: { error: "unavailable", message: "too few archive nodes answered" } }),
+    );
+    await page.keyboard.press("e");
+    await page.click("text=Download MP4");
+    const [download] = await Promise.all([page.waitForEvent("download"), page.click("text=Download what is")]);
+    assert.match(download.suggestedFilename(), /^camera-2-.*-incomplete\.zip$/);
+  });
+
+  it("reports a download that breaks off", async (test) => {
+    const { page } = await openFootage(test, 5000);
+    await page.evaluate(`{
+      const fetchResponse = fetch;
+      const breakOff = () => new Response(new ReadableStream({ pull: (output) => output.error(new TypeError()) }));
+      window.fetch = async (url, options) => (url.includes("export.mp4") ? breakOff() : fetchResponse(url, options));
+    }`);
+    await page.keyboard.press("e");
+    await page.click("text=Download MP4");
+    await page.waitForSelector(`dialog .error:has-text("The download was interrupted")`);
+  });
+
+  it("changes the time label before the repaint that shows its picture", async (test) => {
+    const { page } = await openFootage(test, 30_000);
+    // The timer runs after the microtasks of the frame that drew the picture.
+    await page.evaluate(`{
+      window.labelErrors = [];
+      const { drawImage } = CanvasRenderingContext2D.prototype;
+      let pictureUtcMs;
+      CanvasRenderingContext2D.prototype.drawImage = function (picture, ...rest) {
+        drawImage.call(this, picture, ...rest);
+        if (!(picture instanceof VideoFrame) || !this.canvas.closest(".recorded")) return;
+        pictureUtcMs = picture.timestamp / 1000;
+        setTimeout(() => {
+          const text = document.querySelector(".recorded-time")?.textContent.replace(/Recorded (.*) (.*) /, "$1T$2");
+          if (text) labelErrors.push(Math.floor(pictureUtcMs / 1000) - Date.parse(text) / 1000);
+        });
+      };
+    }`);
+    await waitUntil("a time-lapse has shown 4 pictures", async () => {
+      await page.getByRole("button", { name: "60×" }).click();
+      await page.waitForSelector("[data-state=live]");
+      return page.evaluate<boolean>("labelErrors.length >= 4");
+    });
+    assert.deepEqual([...new Set(await page.evaluate<number[]>("labelErrors"))], [0]);
+  });
+
+  it("says that a link's time is in the future", async (test) => {
+    const page = await fixture.openConsole(test, "#/camera/2?at=2300-01-01T00:00:00Z");
+    await page.getByText("This time is in the future").waitFor();
+  });
+
   it("exports evidence with a manifest", async (test) => {
     const { page } = await openFootage(test, 5000);
     await page.keyboard.press("e");

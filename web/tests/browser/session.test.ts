@@ -127,6 +127,26 @@ describe("sessions", () => {
     await tab.waitForSelector(`.user:text-is("day")`);
   });
 
+  it("fails over to a gateway that was added while the console was open", async (test) => {
+    await fixture.setGatewayUrls([cluster.gateways[0]!]);
+    const page = await logIn(test, "night", "#/camera/1");
+    test.after(() => fixture.setGatewayUrls(cluster.gateways));
+    await Promise.all([page.waitForEvent("load"), fixture.setGatewayUrls(cluster.gateways)]);
+    await page.waitForSelector(".camera-view [data-state=live]");
+    cluster.pauseNodes("gateway:0");
+    await page.waitForSelector(`.indicator[title*="Connected to ${cluster.gateways[1]}"]`);
+  });
+
+  it("moves to another gateway, with its session and view, when its own is removed", async (test) => {
+    const page = await logIn(test, "night", "#/camera/1");
+    test.after(() => fixture.setGatewayUrls(cluster.gateways));
+    cluster.pauseNodes("gateway:0");
+    await page.waitForSelector(`.indicator[title*="Connected to ${cluster.gateways[1]}"]`);
+    await fixture.setGatewayUrls([cluster.gateways[1]!], [1]);
+    await page.waitForURL(`${cluster.gateways[1]}/#/camera/1`);
+    await page.waitForSelector(".camera-view [data-state=live]");
+  });
+
   it("logs in through the surviving gateway", async (test) => {
     const page = await fixture.openPage(test);
     await Promise.all([page.waitForResponse("**/api/v1/gateways"), page.goto(`${cluster.gateways[0]}/#/camera/1`)]);

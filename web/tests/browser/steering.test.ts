@@ -79,6 +79,15 @@ describe("steering", () => {
     await getButton(page, name).waitFor({ state: "detached" });
   });
 
+  it("keeps the Steer button under the pointer on a double click", async (test) => {
+    const page = await fixture.openConsole(test, "#/camera/1");
+    await page.getByText("° wide").waitFor();
+    const box = await getButton(page, "Steer").boundingBox();
+    await getButton(page, "Steer").dblclick();
+    await getButton(page, "Home").waitFor();
+    assert.equal((await getButton(page, "Stop steering").boundingBox())!.y, box!.y);
+  });
+
   it("names the holder at the other gateway, and steers on after a failover", async (test) => {
     await fixture.addUser("tower", "operator");
     const login = { method: "POST", body: JSON.stringify({ name: "tower", password: PASSWORD }) };
@@ -114,6 +123,9 @@ describe("a smoke report", () => {
 
   it("turns two cameras to the reported spot, and locates the smoke in their pictures", async (test) => {
     const page = await fixture.openConsole(test, "#/map?spot=45.09,-119.76");
+    const aimedCamera = { action: "aim", tilt_deg: 20, field_of_view_deg: 10 };
+    await fixture.cluster.callApi("cameras/0/steering", { method: "POST", body: JSON.stringify(aimedCamera) });
+    await waitForPose(0, "the camera looks at the sky", (pose) => isNear(pose.tilt_deg, 20));
     await page.getByLabel("Range").selectOption("40");
     for (const [camera, name] of ["Cañon Butte", "& Peak"].entries()) {
       await page.getByRole("button", { name: new RegExp(`${name} [\\d.]+ km`) }).click();
@@ -158,5 +170,16 @@ describe("steering on a phone", () => {
     await page.getByText(/Bearing ([6-9]\d|\d{3})\./).waitFor();
     await session.send("Input.dispatchTouchEvent", { type: "touchEnd", touchPoints: [] });
     await waitForPose(0, "the camera has stopped", (pose) => pose.bearing_deg >= 60);
+  });
+
+  it("keeps the picture beside the controls in landscape", async (test) => {
+    const page = await openControls(test, 1);
+    await page.setViewportSize({ width: 844, height: 390 });
+    for (const selector of [".zoom-area", ".move-pad"]) {
+      await waitUntil(`${selector} is on the screen`, async () => {
+        const { y, height } = (await page.locator(selector).boundingBox())!;
+        return y >= 0 && height > 80 && y + height <= 391;
+      });
+    }
   });
 });

@@ -157,6 +157,29 @@ describe("workflows", () => {
     await waitForTiles(page, [2, 0]);
   });
 
+  it("deletes only one group on a double click", async (test) => {
+    const page = await fixture.openConsole(test, "#/wall?cameras=2");
+    for (const name of ["First", "Second"]) await saveGroup(page, name);
+    await page.getByLabel("Delete the group First").hover();
+    for (const clickCount of [1, 2]) {
+      await page.mouse.down({ clickCount });
+      await page.mouse.up({ clickCount });
+      await page.getByLabel("Delete the group First").waitFor({ state: "detached" });
+    }
+    await saveGroup(page, "Third");
+    assert.deepEqual(await page.locator(".group .name").allTextContents(), ["Second", "Third"]);
+  });
+
+  it("saves a group at the next gateway if its own hangs", async (test) => {
+    const page = await fixture.openConsole(test, "#/wall?cameras=2");
+    await page.waitForSelector("[data-state=live]");
+    await page.route(`${cluster.gateways[0]}/api/v1/groups`, (route) => {
+      if (route.request().method() === "PUT") cluster.pauseNodes("gateway:0");
+      else void route.continue();
+    });
+    await saveGroup(page, "Ridge");
+  });
+
   it("questions a spot that is far from every site, and leaves the map where it is", async (test) => {
     const page = await fixture.openConsole(test, "#/overview");
     await page.keyboard.press("m");

@@ -114,9 +114,24 @@ export class FakeSocket implements Socket {
     );
   }
 
-  /** Answers the latest archive request with its last page. */
-  sendPage(indices: number[], isComplete = true) {
-    const request = [...this.sent.findLast((header) => header[1] === 3)!.subarray(2, 6)];
+  /** Answers every new archive request from an archive that holds the blocks `indices`. */
+  serveArchive(indices: number[]) {
+    for (const query of this.sent.splice(0).filter((header) => header[1] === 3)) {
+      const [beginMs, endMs] = [11, 19].map((offset) => Number(query.readBigInt64LE(offset)) / 1000);
+      const later = indices.filter((index) => FIRST_ID + BigInt(index) >= query.readBigUInt64LE(27));
+      const first = later.find((index) => (index + 1) * BLOCK_MS > beginMs!) ?? Infinity;
+      const start = query[35] ? 10 * Math.floor(first / 10) : first;
+      this.sendPage(
+        later.filter((index) => index >= start && index * BLOCK_MS < endMs!),
+        true,
+        query,
+      );
+    }
+  }
+
+  /** Answers `query`, by default the latest archive request, with its last page. */
+  sendPage(indices: number[], isComplete = true, query = this.sent.findLast((header) => header[1] === 3)!) {
+    const request = [...query.subarray(2, 6)];
     for (const { header, body } of indices.map((index) => encodeBlock(index))) {
       this.receive(encodeFrame([1, 7, ...request, ...header], body));
     }
@@ -129,6 +144,7 @@ export class FakeSurface implements Surface {
   readonly pictureTimes: number[] = [];
   offerPicture = (picture: VideoFrame) => void this.pictureTimes.push((this.pictureTimeMs = picture.timestamp / 1000));
   paint() {}
+  clear = () => void (this.pictureTimeMs = null);
   close() {}
 }
 

@@ -66,10 +66,11 @@ export class Fixture {
     }
   }
 
-  /** Changes `http.gateway_urls` at every gateway. */
-  async setGatewayUrls(urls: string[]) {
+  /** Changes `http.gateway_urls` at the gateways `indices`. */
+  async setGatewayUrls(urls: string[], indices = [...this.cluster.gateways.keys()]) {
     this.extraOrigins.push(...urls);
-    for (const [index, origin] of this.cluster.gateways.entries()) {
+    for (const index of indices) {
+      const origin = this.cluster.gateways[index];
       const path = this.cluster.getConfigPath(`gateway:${index}`);
       const line = `gateway_urls = ${JSON.stringify(urls)}`;
       writeFileSync(path, readFileSync(path, "utf8").replace(/gateway_urls = \[[^\]]*\]/, line));

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { it } from "node:test";
-import { listTickTimes, parseFootage } from "../../src/app/footage";
+import { describeFootage, listTickTimes, parseFootage } from "../../src/app/footage";
 import { insertGroup } from "../../src/app/groups";
 import { formatRoute, parseRoute, type Route } from "../../src/app/route";
 import { searchSites } from "../../src/app/search";
@@ -126,4 +126,13 @@ it("lays tiles out to suit the screen", () => {
   assert.deepEqual(chooseLayout(16, 1920, 1080), { columnCount: 4, tileWidth: 480 });
   assert.deepEqual(chooseLayout(16, 390, 600, 170), { columnCount: 2, tileWidth: 195 });
   assert.deepEqual(chooseLayout(3, 1080, 1920), { columnCount: 1, tileWidth: 1080 });
+});
+
+it("calls neither an unanswered range empty nor a future one missing", () => {
+  const spans = [{ beginUtcMs: 0, endUtcMs: 20_000 }];
+  assert.equal(describeFootage({ saved: [], gaps: [], unavailable: spans }, 0), "The archive cannot confirm 20 s.");
+  assert.equal(
+    describeFootage({ saved: spans, gaps: [], unavailable: [] }, 30_000),
+    "20 s of footage. The last 30 s are in the future.",
+  );
 });

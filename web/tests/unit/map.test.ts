@@ -1,8 +1,9 @@
 import assert from "node:assert/strict";
 import { it } from "node:test";
-import type { Camera, Relay } from "../../src/app/api";
+import type { Camera, FleetNode, Relay, Site } from "../../src/app/api";
 import { diagnoseRoute } from "../../src/map/diagnosis";
 import { parseGeoPoint } from "../../src/map/coordinates";
+import { listUnhealthyNodes } from "../../src/map/fleet";
 import { computeCourse, findSightings } from "../../src/map/geometry";
 
 it("computes the course from Land's End to John o' Groats", () => {
@@ -29,6 +30,46 @@ it("finds the cameras that face a spot, across north, with those of unknown dire
     findSightings(sites, { lat: 45, lng: 0 }, 20).map(({ camera }) => camera),
     [3, 1, 0],
   );
+});
+
+it("does not count a camera that looks above or below a spot as facing it", () => {
+  const isFacing = (tilt_deg: number, field_of_view_deg: number) => {
+    const site = {
+      node: "camera:0",
+      latitude_deg: 44.9,
+      longitude_deg: 0,
+      bearing_deg: 0,
+      field_of_view_deg,
+      tilt_deg,
+    };
+    return findSightings([site as Site], { lat: 45, lng: 0 }, 20).length === 1;
+  };
+  assert.deepEqual(
+    [isFacing(20, 10), isFacing(-45, 70), isFacing(-3, 5), isFacing(10, 70)],
+    [false, false, true, true],
+  );
+});
+
+it("lists the relay at a cut, and of the nodes behind it only those with a fault of their own", () => {
+  const makeNode = (node: string, up: boolean, battery_percent = 90) =>
+    [node, { node, up, battery_percent, temperature_c: 20 } as FleetNode] as const;
+  const nodes = new Map([
+    makeNode("camera:0", false),
+    makeNode("relay:1", false, 5),
+    makeNode("relay:2", false),
+    makeNode("relay:3", false),
+    makeNode("relay:4", true),
+  ]);
+  const camera = { id: 0, gateway: 0, stall_cause: "no_route", route: [...nodes.keys()].slice(1) } as Camera;
+  assert.deepEqual(
+    listUnhealthyNodes(nodes, [camera]).map(({ node }) => node),
+    ["relay:1", "relay:3"],
+  );
+});
+
+it("follows the labels of coordinates", () => {
+  for (const text of ["Long: -81.76 Lat: 34.13", "lng=-81.76, lat=34.13", "Lat: 34.13 Long: -81.76"])
+    assert.deepEqual(parseGeoPoint(text), { lat: 34.13, lng: -81.76 }, text);
 });
 
 it("parses coordinates as callers give them", () => {

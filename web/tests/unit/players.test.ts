@@ -1,8 +1,10 @@
 import assert from "node:assert/strict";
 import { describe, it } from "node:test";
+import { setImmediate } from "node:timers/promises";
 import { ArchivePlayer } from "../../src/video/archive_player";
 import { LivePlayer } from "../../src/video/live_player";
-import { ThumbnailPoller } from "../../src/video/thumbnail_poller";
+import type { PictureStatus } from "../../src/video/picture_status";
+import { THUMBNAIL_LABEL_INTERVAL_MS, ThumbnailPoller } from "../../src/video/thumbnail_poller";
 import { BLOCK_MS, FakeNetwork, FakeSurface, type MediaOptions } from "../support/fake_gateway";
 
 const listRange = (begin: number, end: number) => Array.from({ length: end - begin }, (_, index) => begin + index);
@@ -183,6 +185,55 @@ describe("LivePlayer", () => {
     assert.deepEqual([describeStatus(), retryTimesS], ["reduced slow_connection", [30, 90, 210]]);
   });
 
+  it("names the gateway's cause, and a gateway's failure, in low bandwidth mode", () => {
+    const { network, player, playBlocks, runUntil, describeStatus } = startPlayer();
+    player.hasSubstream = player.prefersSubstream = true;
+    runUntil(2000);
+    assert.equal(describeStatus(), "gap low_bandwidth");
+    network.socket.sendStall(3);
+    assert.equal(describeStatus(), "stalled no_route");
+    playBlocks([10, 11], 300, { stream: "substream" });
+    assert.equal(describeStatus(), "reduced low_bandwidth");
+    runUntil(4000);
+    network.socket.sendStall(3);
+    runUntil(10_000);
+    assert.equal(describeStatus(), "stalled no_route");
+    for (const gateway of network.gateways) gateway.isUp = false;
+    runUntil(12_000);
+    assert.equal(describeStatus(), "stalled gateway_failover");
+  });
+
+  it("keeps congestion as the cause of reduced quality between a congested camera's keyframes", () => {
+    const { network, playBlocks, describeStatus } = startPlayer();
+    for (const [index, cause] of [1, 2, 6, 7, 3].entries()) {
+      network.socket.sendStall(cause);
+      playBlocks([2 * index, 2 * index + 1], 300, { stream: "substream" });
+      assert.equal(describeStatus(), "reduced congestion");
+    }
+  });
+
+  it("names a past gap after the cause that lasted longest", () => {
+    const { network, player, playBlocks, runUntil } = startPlayer();
+    playBlocks([0]);
+    network.socket.sendStall(3);
+    runUntil(51_000);
+    network.socket.sendStall(1);
+    playBlocks([260]);
+    assert.deepEqual(player.renderFrame(), {
+      state: "live",
+      ageMs: 300,
+      recentGap: { cause: "no_route", durationMs: 51_900 },
+    });
+  });
+
+  it("shows no past gap after a stall that lost no frame", () => {
+    const { network, player, playBlocks } = startPlayer();
+    playBlocks([0]);
+    network.socket.sendStall(6);
+    playBlocks([1]);
+    assert.deepEqual(player.renderFrame(), { state: "live", ageMs: 300, recentGap: null });
+  });
+
   it("reports a slow decoder, and then skips its backlog", () => {
     const { network, surface, playBlocks, describeStatus } = startPlayer();
     playBlocks([0]);
@@ -255,6 +306,59 @@ describe("ArchivePlayer", () => {
     }
   });
 
+  /** A paused player. The archive answers each request with those `indices` that it selects. */
+  function startPausedPlayer(positionUtcMs: number, indices: number[]) {
+    const [network, surface] = [new FakeNetwork(), new FakeSurface()];
+    const findFootageEnd = async (utcMs: number) => {
+      const last = indices.findLast((index) => index * BLOCK_MS < utcMs);
+      return last === undefined ? null : (last + 1) * BLOCK_MS;
+    };
+    const player = new ArchivePlayer(network.client, 7, positionUtcMs, 1, surface, network.getNowMs, findFootageEnd);
+    player.isPaused = true;
+    const runFrames = async (count = 20) => {
+      for (let frame = 0; frame < count; ++frame) {
+        player.renderFrame();
+        network.socket.serveArchive(indices);
+        await setImmediate();
+      }
+      return surface.pictureTimeMs;
+    };
+    return { surface, player, runFrames };
+  }
+
+  it("goes back one picture per step, however far the decoder is", async () => {
+    for (const frameCount of [0, 1, 2]) {
+      const { player, runFrames } = startPausedPlayer(2450, listRange(0, 40));
+      for (let step = 0; step < 10; ++step) {
+        player.stepBackward();
+        await runFrames(frameCount);
+      }
+      assert.equal(await runFrames(), 1400);
+    }
+  });
+
+  it("steps back across a gap", async () => {
+    for (const resumeIndex of [10, 1000]) {
+      const { player, runFrames } = startPausedPlayer(resumeIndex * BLOCK_MS, [0, 1, resumeIndex]);
+      for (const expectedMs of [300, 200]) {
+        player.stepBackward();
+        assert.equal(await runFrames(), expectedMs);
+      }
+    }
+  });
+
+  it("shows the last picture before a gap or the end, and never that of the previous position", async () => {
+    for (const [indices, expectedMs] of [
+      [[0, 1, 1000], 300],
+      [[0, 1], 300],
+      [[1000], null],
+    ] as const) {
+      const { surface, runFrames } = startPausedPlayer(100_000, [...indices]);
+      surface.pictureTimeMs = 900_000;
+      assert.equal(await runFrames(), expectedMs);
+    }
+  });
+
   it("does not take an unavailable archive for an empty one", () => {
     const { network, player, runUntil } = startPlayer(0, 1, [0], false);
     runUntil(500);
@@ -278,6 +382,26 @@ describe("ThumbnailPoller", () => {
       network.socket.listSubscriptions().map(({ camera }) => camera),
       listRange(0, 400),
     );
+  });
+
+  it("gives an age that holds until the next label, and keeps a stall when the stream changes", () => {
+    const network = new FakeNetwork();
+    const poller = new ThumbnailPoller(network.client, network.getNowMs);
+    const statuses: PictureStatus[] = [];
+    const thumbnail = poller.addThumbnail(7, new FakeSurface(), (status) => statuses.push(status));
+    const runUntil = (timeMs: number) => network.runUntil(timeMs, () => poller.poll());
+    runUntil(300);
+    network.socket.sendBlock(0);
+    runUntil(2000);
+    assert.ok(statuses.at(-1)!.ageMs! >= 2000 + THUMBNAIL_LABEL_INTERVAL_MS);
+    network.socket.sendStall(3);
+    poller.setStream(thumbnail, "substream");
+    network.socket.sendBlock(0, { stream: "substream", minAgeMs: 1900 });
+    runUntil(3200);
+    assert.equal(statuses.at(-1)!.state, "stalled");
+    network.socket.sendBlock(15, { stream: "substream" });
+    runUntil(3300);
+    assert.equal(statuses.at(-1)!.state, "still");
   });
 
   it("keeps a stall on display until a new keyframe arrives", () => {

@@ -1,0 +1,14 @@
+# Bug 103: wrong causes and states in the console
+
+**Found** by a model that used the console in Chromium.
+
+| symptom | cause | fix |
+| --- | --- | --- |
+| Low bandwidth said "Radio loss" for a dead camera. | The client dropped a substream subscription's stall notices. | It uses them, as the C++ client does. |
+| The overview showed a dead camera as Still. | The API briefly reports only a substream, and the change of stream made a new thumbnail. | A thumbnail keeps its stall until a live keyframe arrives. |
+| Overview ages were up to 0.95 s too low. | A label stays for 1 s. | The age includes that time. |
+| "Reduced quality" named unrelated causes. | It took the main stream's latest cause. | Causes that stop the substream too are ignored, and congestion outlasts guesses for 15 s. |
+| A 52 s outage became "gap: congestion"; a failover left "0.0 s gap". | The last cause won, and any stall was a gap. | The longest cause wins, and a gap needs a missing frame. |
+| The map listed nodes behind a cut as down. | The gateway knows only that they are unreachable. | It says so, and omits those behind an unreachable relay on a camera's route. |
+
+**Tests.** `web/tests/unit/players.test.ts` and `map.test.ts`.
