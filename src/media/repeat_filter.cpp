@@ -55,10 +55,9 @@ void RepeatFilter::follow_repeat(const Identity& identity) {
 
 // A still scene or a looped file repeats its bytes too, but in real time and with new timestamps.
 void RepeatFilter::check_keyframe(const Identity& identity, const Arrival& arrival) {
-  const bool is_backlog = arrival.delay >= kDateTolerance;
   const auto match = std::find_if(delivered_.rbegin(), delivered_.rend(), [&](const Identity& delivered) {
     return delivered.content_hash == identity.content_hash &&
-           (is_backlog || delivered.source_ticks == identity.source_ticks ||
+           (arrival.is_cached || delivered.source_ticks == identity.source_ticks ||
             identity.capture_time < delivered.capture_time + kMaxDateError);
   });
   if (match != delivered_.rend()) {

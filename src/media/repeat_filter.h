@@ -12,7 +12,8 @@ class RepeatFilter {
  public:
   struct Arrival {
     MonotonicTime capture_time;
-    Duration delay{};
+    // The frame was captured before its session was requested.
+    bool is_cached = false;
     // As the source stamped it.
     std::optional<std::int64_t> source_ticks;
   };

@@ -55,6 +55,8 @@ constexpr int kMaxBackoffCount = 6;
 }  // namespace
 
 UndatedFrame SourceClock::add_frame(const SourceTiming& timing) {
+  if (timing.presentation_ticks && timing.arrival_time)
+    confirm_unrelated_reading(*timing.presentation_ticks, *timing.arrival_time);
   const FrameTimestamps source = timeline_.append_frame(
       timing, timing.arrival_time ? compute_max_step_ticks(*timing.arrival_time) : to_ticks(kMaxFileStep));
   const UndatedFrame frame{source, timeline_.get_frame_interval_ticks(), timing.is_idr, timing.arrival_time};
@@ -62,6 +64,7 @@ UndatedFrame SourceClock::add_frame(const SourceTiming& timing) {
 
   add_sample(*timing.arrival_time, from_ticks(source.decode_ticks));
   if (timing.presentation_ticks) {
+    stream_.last_source_ticks = *timing.presentation_ticks;
     for (const ClockReading& reading : std::exchange(stream_.pending_readings, {})) {
       const Duration frame_lead = from_ticks(*timing.presentation_ticks - reading.source_ticks);
       apply_reading(reading, frame_lead, from_ticks(source.decode_ticks) - frame_lead);
@@ -124,9 +127,14 @@ FrameTimes SourceClock::assign_times(const UndatedFrame& frame) {
 }
 
 void SourceClock::restart() {
-  // A live stream is dated by its own arrivals, and must not inherit another frame rate's reorder delay.
-  stream_.recent.samples.empty() ? timeline_.restart() : timeline_.reset();
-  late_stream_count_ = stream_.needs_reconnection ? std::min(late_stream_count_ + 1, kMaxBackoffCount) : 0;
+  if (stream_.recent.samples.empty()) {
+    timeline_.restart();
+  } else {
+    // A live stream is dated by its own arrivals, and must not inherit another frame rate's reorder delay.
+    timeline_.reset();
+    late_stream_count_ = stream_.needs_reconnection ? std::min(late_stream_count_ + 1, kMaxBackoffCount) : 0;
+    follows_hidden_delay_ = stream_.has_hidden_delay;
+  }
   stream_ = {};
   presentation_.restart();
 }
@@ -135,6 +143,15 @@ void SourceClock::add_round_trip(Duration round_trip_time) {
   if (round_trip_time <= kMaxPromptRoundTrip && needs_round_trip()) {
     stream_.prompt_reply_time = stream_.recent.samples.back().arrival_time;
   }
+}
+
+void SourceClock::set_earliest_start(MonotonicTime time) {
+  stream_.earliest_start_time = time;
+  stream_.request_time = std::min(stream_.request_time, time);
+}
+
+bool SourceClock::precedes_stream(MonotonicTime capture_time) const {
+  return capture_time + kMinProbedDelay < std::min(stream_.request_time, stream_.start.arrival_time);
 }
 
 void SourceClock::record_pause(MonotonicTime now) {
@@ -222,7 +239,7 @@ void SourceClock::add_sample(MonotonicTime arrival_time, Duration source_time) {
     stream_.assumed_delay = arrival_time - std::min(arrival_time, stream_.earliest_start_time);
     stream_.start = {arrival_time, source_time, stream_.assumed_delay};
     stream_.min_delay = stream_.assumed_delay;
-    stream_.is_start_unverified = stream_.assumed_delay > kMinHeldDelay;
+    stream_.is_start_unverified = stream_.assumed_delay > kMinHeldDelay || follows_hidden_delay_;
     stream_.start_hold_deadline = arrival_time + kMaxStartHoldDuration;
   }
   const Duration delay = compute_delay(arrival_time, source_time);
@@ -271,7 +288,7 @@ void SourceClock::update_catch_up(const Sample& sample) {
   stream_.catch_up.reset();
   const double scale = std::max(stream_.recent.compute_mean_scale(), measure_steady_scale());
   if (get_delay() >= kMaxJitter || scale >= stream_.scale * kMaxFastScale) return;
-  reduce_delay(get_delay());
+  for (Sample& earlier : stream_.recent.samples) earlier.delay = 0s;
   set_scale(scale);
 }
 
@@ -366,9 +383,12 @@ void SourceClock::set_scale(double scale) { stream_.scale = std::abs(scale - 1) 
 
 // `excess` is a part of the delay that wrong timestamps have caused.
 void SourceClock::reduce_delay(Duration excess) {
-  const Duration delay = get_delay() - std::clamp<Duration>(excess, 0s, get_delay());
+  excess = std::clamp<Duration>(excess, 0s, get_delay());
+  const Duration delay = get_delay() - excess;
+  // Earlier frames keep a larger delay, or their catch-up would look like fast timestamps.
   for (Window* window : {&stream_.recent, &stream_.history}) {
-    for (Sample& sample : window->samples) sample.delay = std::min(sample.delay, delay);
+    for (Sample& sample : window->samples)
+      sample.delay = std::max(std::min(sample.delay, delay), sample.delay - excess);
   }
 }
 
@@ -383,8 +403,12 @@ void SourceClock::check_slow_rate() {
   const Sample& last = stream_.recent.samples.back();
   stream_.probed_delay = std::min(stream_.probed_delay, last.delay);
   stream_.is_delay_verified &= needs_round_trip();
-  if (stream_.is_delay_verified || last.delay < kMinHeldDelay ||
-      measure_steady_scale() < stream_.scale * (1 + kScaleTolerance)) {
+  // Slow timestamps also shorten a delay that readings state. Frames this late lose nothing by waiting for the rate.
+  const bool awaits_rate =
+      !stream_.has_measured_rate && stream_.has_known_delay && last.delay > kLiveDeadline - kMaxSteadyDelay;
+  const bool is_growing = !stream_.is_delay_verified && last.delay >= kMinHeldDelay &&
+                          measure_steady_scale() >= stream_.scale * (1 + kScaleTolerance);
+  if (!awaits_rate && !is_growing) {
     stream_.slow_rate_time.reset();
   } else if (!stream_.slow_rate_time) {
     stream_.slow_rate_time = last.arrival_time;

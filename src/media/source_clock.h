@@ -71,7 +71,7 @@ class SourceClock {
   // The source has answered a request on the video's connection, behind any video that was queued there.
   void add_round_trip(Duration round_trip_time);
   // The stream's first frame is not captured before `time`. If it arrives later, it may have waited since then.
-  void set_earliest_start(MonotonicTime time) { stream_.earliest_start_time = time; }
+  void set_earliest_start(MonotonicTime time);
   // The receiver has not run for a while, so the evidence about the stream's start needs its whole time again.
   void record_pause(MonotonicTime now);
   // The current stream will give no reading of kind kProbe.
@@ -87,6 +87,8 @@ class SourceClock {
   [[nodiscard]] bool can_drain_backlog() const;
   // Whether the stream so far is one burst that nothing has dated, such as a cached GOP of any age.
   [[nodiscard]] bool is_undated_burst() const;
+  // Whether a frame with `capture_time` is older than the request for the current stream.
+  [[nodiscard]] bool precedes_stream(MonotonicTime capture_time) const;
   // From the last frame's capture to its arrival.
   [[nodiscard]] Duration get_delay() const {
     return stream_.recent.samples.empty() ? 0s : stream_.recent.samples.back().delay;
@@ -124,6 +126,7 @@ class SourceClock {
     ClockReading::Kind kind{};
     Duration source_time{};
     Duration sender_time{};
+    MonotonicTime arrival_time;
     // The source time that has been dated without the evidence of a pair of readings.
     Duration unverified_duration{};
   };
@@ -144,6 +147,8 @@ class SourceClock {
     std::optional<CatchUp> catch_up;
 
     MonotonicTime earliest_start_time = kNever;
+    // The first value of earliest_start_time.
+    MonotonicTime request_time = kNever;
     Sample start;
     // The first frame's delay, until the next frames have shown whether it was a stall or a slow start.
     Duration assumed_delay{};
@@ -153,11 +158,20 @@ class SourceClock {
     bool has_extended_hold = false;
     bool has_had_full_window = false;
 
+    // Of the last frame, as the source stamped it.
+    std::int64_t last_source_ticks = 0;
     std::vector<ClockReading> pending_readings;
     std::optional<std::int64_t> start_reading_ticks;
+    // The last reading that was too far ahead of the frames to be believed.
+    std::optional<ClockReading> unrelated_reading;
     bool has_known_delay = false;
+    // A reading has shown a large delay that the frames had not.
+    bool has_hidden_delay = false;
     bool can_probe = false;
     bool has_probed_rate = false;
+    bool has_measured_rate = false;
+    // A reading has been ahead of the frames, so the source states its clock and not its last packet.
+    bool has_independent_clock = false;
     MonotonicTime probe_time = kDistantPast;
     Duration probed_delay{};
 
@@ -203,6 +217,7 @@ class SourceClock {
   // source_clock_readings.cpp: the source's statements.
   void apply_reading(const ClockReading& reading, Duration frame_lead, Duration source_time);
   void apply_start_reading(const ClockReading& reading, Duration frame_lead);
+  void confirm_unrelated_reading(std::int64_t source_ticks, MonotonicTime arrival_time);
   void measure_rate(const ClockReading& reading, Duration source_time);
   void require_delay(Duration min_delay);
   [[nodiscard]] bool has_sender_reports() const;
@@ -213,6 +228,7 @@ class SourceClock {
   MonotonicTime sender_report_time_ = kDistantPast;
   // What readings have last shown, in any stream.
   double reported_scale_ = 1;
+  bool follows_hidden_delay_ = false;
   // How many streams in a row have needed a reconnection.
   int late_stream_count_ = 0;
 

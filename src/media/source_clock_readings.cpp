@@ -56,11 +56,13 @@ void SourceClock::apply_reading(const ClockReading& reading, Duration frame_lead
            scale_duration(frame_lead, stream_.scale);
   };
   const bool is_unrelated = std::chrono::abs(frame_lead) > kMaxStatedDelay + get_delay();
+  if (is_unrelated && frame_lead < 0s) stream_.unrelated_reading = reading;
   if (reading.kind == Kind::kStart) return apply_start_reading(reading, frame_lead);
   if (reading.kind == Kind::kProbe &&
       (is_unrelated || reading.source_ticks == stream_.start_reading_ticks || compute_min_delay() < -kMaxLead)) {
     return disable_probes();
   }
+  stream_.has_independent_clock |= !is_unrelated && compute_min_delay() > kMinProbedDelay;
   if (reading.kind == Kind::kSenderReport ||
       reading.arrival_time.time_since_epoch() - reading.sender_time <= kMaxPromptRoundTrip) {
     measure_rate(reading, source_time);
@@ -84,14 +86,25 @@ void SourceClock::apply_start_reading(const ClockReading& reading, Duration fram
   const Duration wait = stream_.start.arrival_time.time_since_epoch() - reading.sender_time;
   const bool is_plausible = start_lead > 0s && start_lead < wait + kMinProbedDelay;
   const Duration unexplained_wait = std::max<Duration>(wait - (is_plausible ? start_lead : 0s), 0s);
-  stream_.is_start_unverified = unexplained_wait > kMinHeldDelay;
+  stream_.is_start_unverified = unexplained_wait > kMinHeldDelay || follows_hidden_delay_;
   if (get_assumed_delay() <= unexplained_wait) return;
   reduce_delay(get_assumed_delay() - unexplained_wait);
   stream_.assumed_delay = unexplained_wait;
 }
 
+// If the timestamps jump to where the reading was, then the frames before the jump were as old as it stated.
+void SourceClock::confirm_unrelated_reading(std::int64_t source_ticks, MonotonicTime arrival_time) {
+  if (!stream_.unrelated_reading || stream_.dated_source_time) return;
+  const ClockReading& reading = *stream_.unrelated_reading;
+  const Duration delay = arrival_time - reading.arrival_time - from_ticks(source_ticks - reading.source_ticks);
+  if (std::chrono::abs(delay) > kMaxStatedDelay / 2) return;
+  const Duration frame_lead = from_ticks(stream_.last_source_ticks - reading.source_ticks);
+  require_delay(stream_.recent.samples.back().arrival_time - reading.arrival_time - frame_lead);
+  stream_.unrelated_reading.reset();
+}
+
 void SourceClock::measure_rate(const ClockReading& reading, Duration source_time) {
-  const RateReading current{reading.kind, source_time, reading.sender_time};
+  const RateReading current{reading.kind, source_time, reading.sender_time, reading.arrival_time};
   if (!stream_.rate_reading || stream_.rate_reading->kind != reading.kind) {
     const bool is_first = !stream_.rate_reading;
     stream_.rate_reading = current;
@@ -108,15 +121,18 @@ void SourceClock::measure_rate(const ClockReading& reading, Duration source_time
   if (source_step <= 0s || reading.sender_time < previous.sender_time) return;
 
   const double reported_scale = divide_durations(reading.sender_time - previous.sender_time, source_step);
+  stream_.has_measured_rate = true;
   stream_.has_probed_rate |= reading.kind == Kind::kProbe;
   // The readings refute a scale that rested on prompt replies, so frames have been dated too late.
   stream_.needs_reconnection |=
       previous.unverified_duration > 0s && stream_.scale >= kMinSlowScale && reported_scale < 1 + kScaleTolerance;
-  // The frames must agree. A step of the camera's clock, or a report that pairs the time of sending with a queued
-  // frame, would otherwise hide a stall.
-  const double steady_scale = measure_steady_scale();
-  const bool is_drift = reported_scale < std::min(stream_.scale, steady_scale) * (1 + kMeasurementError / 2);
-  const double scale = is_drift ? reported_scale : std::min(reported_scale, steady_scale);
+  // The arrivals must agree. A step of the camera's clock, or a report that pairs the time of sending with a queued
+  // frame, would otherwise hide a stall. A backlog distorts those of the frames, but not of readings that bypass it.
+  const double arrival_scale = stream_.has_independent_clock
+                                   ? divide_durations(reading.arrival_time - previous.arrival_time, source_step)
+                                   : measure_steady_scale();
+  const bool is_drift = reported_scale < std::min(stream_.scale, arrival_scale) * (1 + kMeasurementError / 2);
+  const double scale = is_drift ? reported_scale : std::min(reported_scale, arrival_scale);
   const bool is_slower = scale >= stream_.scale * (1 + kMeasurementError / 2);
   reported_scale_ = scale;
   if (is_drift || is_slower) {
@@ -131,6 +147,7 @@ void SourceClock::require_delay(Duration min_delay) {
   const Duration increase = min_delay - get_delay();
   stream_.assumed_delay = std::min(stream_.assumed_delay, std::max<Duration>(-increase, 0s));
   stream_.is_start_unverified = false;
+  stream_.has_hidden_delay |= increase > kMinHeldDelay && stream_.recent.samples.size() > 1;
   if (increase > 0s) increase_delay(increase);
   if (increase > kMinProbedDelay) stream_.min_delay = get_delay();
   // A source that states its last packet's timestamp never shows a delay, so only a delay is informative.

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "core/random.h"
 #include "media/rtp_stream_fixture.h"
 #include "support/known_bug.h"
 
@@ -110,6 +111,21 @@ TEST_F(ClockReadingTest, KeepsAConstantDelayAndReconnectsEverMoreRarely) {
   EXPECT_FALSE(ingest.get_clock().needs_reconnection());
 }
 
+TEST_F(ClockReadingTest, WaitsForTheFirstReportOfACameraWhoseReportsHaveShownADelay) {
+  Camera camera{.play_time = kStartTime + 3s,
+                .get_send_time = make_queue(3s, 1),
+                .has_rtp_info = false,
+                .report_interval = 5s,
+                .first_report_delay = 4s};
+  play(camera, 0, 300);
+  reconnect();
+  const std::size_t first_count = frames.size();
+  camera.play_time = get_capture_time(300) + 3s;
+  play(camera, 300, 600);
+  ASSERT_EQ(first_count, 300);
+  expect_errors_within(kTolerance, 300);
+}
+
 TEST_F(ClockReadingTest, DatesACachedGopThatIsPacedOrStalls) {
   expect_true_dates_by_any_reading({.play_time = kStartTime + 3500ms, .get_send_time = make_queue(3500ms, 2)});
   expect_true_dates_by_any_reading({.play_time = kStartTime + 1s, .get_send_time = make_queue(4s, 1.2)});
@@ -166,6 +182,51 @@ TEST_F(ClockReadingTest, DatesASlowStartDuringRepeatedPausesOrBeforeADisconnecti
     reconnect();
     expect_true_dates(frame_count, kTolerance);
   }
+}
+
+TEST_F(ClockReadingTest, UnderstatesNoAgeInRandomSessionsOfACameraThatStatesItsClock) {
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    Random random(seed);
+    const auto draw_duration = [&](Duration max) {
+      return random.draw_unit() < 0.5 ? 0s : std::chrono::round<Duration>(max * random.draw_unit());
+    };
+    const auto draw_speed = [&] { return std::exp(std::pow(random.draw_unit(), 3) * 4 - 0.1); };
+    const Duration start_offset = draw_duration(4s) - draw_duration(4s);
+    const Duration stall = std::max<Duration>(start_offset, 0s) + draw_duration(4s);
+    const double speed = draw_speed();
+    const MonotonicTime pause_time = kStartTime + draw_duration(15s);
+    const Duration pause_duration = draw_duration(5s);
+    const double pause_speed = draw_speed();
+    const auto get_send_time = [&](MonotonicTime capture_time) {
+      const MonotonicTime time = make_queue(stall, speed)(capture_time);
+      if (time < pause_time) return time;
+      return std::max(time,
+                      pause_time + pause_duration + std::chrono::round<Duration>((time - pause_time) / pause_speed));
+    };
+    const Camera camera{.play_time = kStartTime + start_offset,
+                        .get_send_time = get_send_time,
+                        .report_interval = seed % 3 == 0 ? std::nullopt : std::optional(5s),
+                        .first_report_delay = draw_duration(5s)};
+    SCOPED_TRACE(seed);
+    reset_receiver();
+    play(camera);
+    reconnect();
+    const auto [min_error, max_error] = measure_errors();
+    EXPECT_GE(min_error / 1ms, -1000);
+    EXPECT_LE(max_error / 1ms, 500);
+  }
+}
+
+TEST_F(ClockReadingTest, DatesAStallWithSlowTimestampsOnceTheirRateIsKnown) {
+  play({.get_send_time = make_queue(4s, 1.1), .scale = 1.5, .report_interval = 5s});
+  expect_errors_within(kTolerance);
+}
+
+// The burst has ended, and is released as live video, before a second reading can give the rate.
+TEST_F(ClockReadingTest, DatesACachedGopWithSlowTimestamps) {
+  play({.play_time = kStartTime + 4s, .get_send_time = make_queue(4s, 1000), .scale = 1.5, .report_interval = 5s});
+  expect_errors_within(kTolerance, 400);
+  EXPECT_KNOWN_BUG(87, measure_errors().second <= 1s);
 }
 
 TEST_F(ClockReadingTest, PlaysDespiteWrongReadings) {

@@ -68,6 +68,19 @@ TEST_F(ReconnectionTest, DeliversAStaleGopAtMostOnce) {
   }
 }
 
+TEST_F(ReconnectionTest, DropsAStaleGopThatLiveFramesFollow) {
+  for (const Duration age : {30s, 600s, 7200s}) {
+    reset_receiver();
+    ingest.set_start_time(kStartTime - 1s);
+    send_play_reply(get_capture_time(60), 60 * kFrameTicks);
+    for (std::size_t index = 0; index < 180; ++index) {
+      send_frame(index, get_capture_time(std::max<std::size_t>(index, 60)),
+                 static_cast<std::int64_t>(index) * kFrameTicks - (index < 60 ? to_ticks(age) : 0));
+    }
+    EXPECT_EQ(join_frame_data(frames), join_frame_data(slice(source_frames, 60, 180))) << age.count();
+  }
+}
+
 TEST_F(ReconnectionTest, ReportsAnOutageWithoutDamageAsASilentCamera) {
   play(0, 0, 30);
   play(120, 120, 180);
@@ -84,10 +97,7 @@ class LaggingCamera {
   }
   ~LaggingCamera() {
     // Ends a wait for a connection.
-    for (std::size_t index = 0; index < threads_.size(); ++index) {
-      boost::system::error_code error;
-      asio::ip::tcp::socket(io_context_).connect(endpoint_, error);
-    }
+    shutdown(acceptor_.native_handle(), SHUT_RDWR);
   }
 
   [[nodiscard]] std::string get_url() const { return fmt::format("rtsp://127.0.0.1:{}/", endpoint_.port()); }

@@ -215,9 +215,9 @@ TEST(RtspSessionTest, SkipsAPacketWhoseFramingIsBroken) {
     if (offset > 4) broken_inputs.push_back(packet.substr(0, offset));
   }
   for (const std::string& broken_input : broken_inputs) {
-    ScriptedCamera camera({kOk, kDescription, kOk,
-                           kOk + make_rtp_packet('a') + kOk + broken_input + make_rtp_packet('b') +
-                               make_rtp_packet('c') + std::string(100, '\0')});
+    const std::string video = fmt::format("{0}{1}{0}{2}{3}{4}{5}", kOk, make_rtp_packet('a'), broken_input,
+                                          make_rtp_packet('b'), make_rtp_packet('c'), std::string(100, '\0'));
+    ScriptedCamera camera({kOk, kDescription, kOk, video});
     RtspSession session = camera.open_session();
     EXPECT_EQ(read_payload(session), 'a');
     const ByteView next = read_until_input<ByteView>(session);

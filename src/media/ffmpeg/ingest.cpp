@@ -73,12 +73,13 @@ std::optional<AcceptedFrame> Ingest::accept_packet(const SourcePacket& packet) {
 
 std::optional<CapturedFrame> Ingest::date_frame(AcceptedFrame accepted) {
   GapCause damage_cause = GapCause::kSourceDamaged;
-  if (const std::optional<MonotonicTime> arrival_time = accepted.timing.arrival_time) {
+  if (accepted.timing.arrival_time) {
     // If so, the frames that the previous stream lost at its end follow now.
     const bool has_rejoined = repeats_.has_rejoined();
     has_unreported_damage_ = (has_unreported_damage_ && !has_rejoined) || accepted.follows_damage;
     const MonotonicTime capture_time = clock_.estimate_capture_time(accepted.timing);
-    if (!repeats_.filter_frame(accepted.frame, {capture_time, *arrival_time - capture_time, accepted.source_ticks})) {
+    if (!repeats_.filter_frame(accepted.frame,
+                               {capture_time, clock_.precedes_stream(capture_time), accepted.source_ticks})) {
       return std::nullopt;
     }
     // Any keyframe but an IDR needs the gap, at which viewers reset their decoders.
