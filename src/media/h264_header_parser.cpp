@@ -76,11 +76,11 @@ Counter read_counter(BitReader& reader, std::size_t bit_count) {
 }  // namespace
 
 // 7.3.2.1.1.
-void H264HeaderParser::add_sequence_parameter_set(BitReader reader) {
+H264HeaderParser::SequenceParameters H264HeaderParser::read_sequence_parameters(BitReader& reader) {
   SequenceParameters sequence;
   const std::uint32_t profile = reader.read_bits(16) & 0xFF;
   reader.read_bits(16);
-  const std::uint32_t id = reader.read_bounded(31);
+  sequence.id = reader.read_bounded(31);
   if (std::ranges::count(kProfilesWithChromaFormat, profile) > 0) {
     const std::uint32_t chroma_format = reader.read_bounded(3);
     sequence.has_color_planes = chroma_format == 3 && reader.read_flag();
@@ -105,7 +105,14 @@ void H264HeaderParser::add_sequence_parameter_set(BitReader reader) {
   sequence.allows_gaps = reader.read_flag();
   reader.skip_exp_golomb(2);
   sequence.has_only_frames = reader.read_flag();
-  if (reader.is_valid()) sequences_[id] = sequence;
+  reader.read_bits(sequence.has_only_frames ? 1 : 2);
+  if (reader.read_flag()) reader.skip_exp_golomb(4);  // The cropping rectangle.
+  return sequence;
+}
+
+void H264HeaderParser::add_sequence_parameter_set(BitReader reader) {
+  const SequenceParameters sequence = read_sequence_parameters(reader);
+  if (reader.is_valid()) sequences_[sequence.id] = sequence;
 }
 
 // 7.3.2.2.
@@ -133,7 +140,10 @@ std::optional<H264SliceHeader> H264HeaderParser::parse_slice_header(BitReader re
   if (type == 3 || type == 4) return std::nullopt;
   header.is_idr = type == kIdrType;
   reader.skip_exp_golomb(1);
-  const std::uint32_t slice_type = reader.read_bounded(9) % 5;
+  // By slice_type: P, B, I, SP, SI.
+  constexpr std::array<std::size_t, 5> kListCounts{1, 2, 0, 1, 0};
+  const std::size_t list_count = kListCounts.at(reader.read_bounded(9) % kListCounts.size());
+  header.is_intra = list_count == 0;
   const auto match = pictures_.find(reader.read_exp_golomb());
   if (match == pictures_.end() || !sequences_.contains(match->second.sequence_id)) return std::nullopt;
   const PictureParameters& picture = match->second;
@@ -152,9 +162,6 @@ std::optional<H264SliceHeader> H264HeaderParser::parse_slice_header(BitReader re
   if (sequence.has_order_count_delta) reader.skip_exp_golomb(1);
   if (has_bottom_delta && (sequence.order_count_type == 0 || sequence.has_order_count_delta)) reader.skip_exp_golomb(1);
   if (picture.has_redundant_count) reader.skip_exp_golomb(1);
-  // By slice_type: P, B, I, SP, SI.
-  constexpr std::array<std::size_t, 5> kListCounts{1, 2, 0, 1, 0};
-  const std::size_t list_count = kListCounts.at(slice_type);
   if (list_count > 0) skip_reference_lists(reader, list_count, sequence.has_chroma, picture);
   header.resets_counters = read_reset_operation(reader);
   return header;

@@ -22,6 +22,7 @@ struct H264SliceHeader {
 
   bool is_reference = false;
   bool is_idr = false;
+  bool is_intra = false;
   bool allows_gaps = false;
   // Memory management control operation 5, after which both counters restart.
   bool resets_counters = false;
@@ -33,6 +34,7 @@ struct H264SliceHeader {
 class H264HeaderParser {
  public:
   struct SequenceParameters {
+    std::uint32_t id = 0;
     bool has_color_planes = false;
     bool has_chroma = true;
     std::uint32_t frame_number_bits = 0;
@@ -52,6 +54,8 @@ class H264HeaderParser {
     bool has_redundant_count = false;
   };
 
+  // Leaves `reader` at vui_parameters_present_flag.
+  static SequenceParameters read_sequence_parameters(BitReader& reader);
   // These ignore a malformed parameter set.
   void add_sequence_parameter_set(BitReader reader);
   void add_picture_parameter_set(BitReader reader);

@@ -26,15 +26,20 @@ bool LeadingPictureFilter::filter_frame(VideoFrame& frame) {
 
 void LeadingPictureFilter::filter_block(const BlockHeader& header, std::vector<VideoFrame>& frames) {
   const BlockHeader previous = std::exchange(previous_header_, header);
-  const bool follows_gap = header.boot_id != previous.boot_id || header.stream != previous.stream ||
-                           header.id.sequence > previous.id.sequence + 1 ||
-                           header.capture_time - previous.capture_time - previous.duration >= kMinHoleDuration;
-  if (header.is_keyframe && follows_gap) resume();
+  const bool lacks_block = header.boot_id != previous.boot_id || header.stream != previous.stream ||
+                           header.id.sequence > previous.id.sequence + 1;
+  if (header.is_keyframe && lacks_block) resume();
+  using Gap = PictureRenumberer::Gap;
+  Gap gap = is_resuming_ ? Gap::kCertain : Gap::kNone;
+  if (header.is_keyframe && !is_resuming_ &&
+      header.capture_time - previous.capture_time - previous.duration >= kMinHoleDuration) {
+    resume();
+    gap = Gap::kPossible;
+  }
   std::vector<VideoFrame> kept_frames;
   for (VideoFrame& frame : frames) {
-    const bool is_resuming = is_resuming_;
     if (!filter_frame(frame)) continue;
-    renumberer_.renumber_frame(frame, is_resuming);
+    renumberer_.renumber_frame(frame, std::exchange(gap, Gap::kNone));
     kept_frames.push_back(std::move(frame));
   }
   frames = std::move(kept_frames);

@@ -8,6 +8,7 @@ namespace ridgeline {
 namespace {
 
 constexpr std::array<std::uint8_t, 3> kStartCode = {0, 0, 1};
+constexpr std::uint8_t kEmulationPreventionByte = 3;
 
 // H.264 table 7-1.
 NalKind classify_h264_type(unsigned type) {
@@ -93,6 +94,31 @@ std::optional<unsigned> parse_parameter_set_id(Codec codec, ByteView nal_unit) {
   const unsigned id = kind == NalKind::kVideoParameterSet ? reader.read_bits(4) : reader.read_exp_golomb();
   if (!reader.is_valid() || id >= id_limit) return std::nullopt;
   return id;
+}
+
+Bytes remove_emulation_prevention(ByteView nal_unit) {
+  Bytes payload;
+  int zero_count = 0;
+  for (const std::uint8_t byte : nal_unit) {
+    if (zero_count < 2 || byte != kEmulationPreventionByte) payload.push_back(byte);
+    zero_count = byte == 0 ? zero_count + 1 : 0;
+  }
+  return payload;
+}
+
+Bytes add_emulation_prevention(ByteView payload) {
+  Bytes output;
+  int zero_count = 0;
+  for (const std::uint8_t byte : payload) {
+    if (zero_count == 2 && byte <= kEmulationPreventionByte) {
+      output.push_back(kEmulationPreventionByte);
+      zero_count = 0;
+    }
+    output.push_back(byte);
+    zero_count = byte == 0 ? zero_count + 1 : 0;
+  }
+  if (output.back() == 0) output.push_back(kEmulationPreventionByte);
+  return output;
 }
 
 bool contains_nal_kind(Codec codec, ByteView stream, NalKind kind) {

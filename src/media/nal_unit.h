@@ -40,6 +40,9 @@ NalKind classify_nal_unit(Codec codec, ByteView nal_unit);
 bool is_first_slice(Codec codec, ByteView nal_unit);
 // Requires a parameter set. Empty if it is truncated or its id is out of range.
 std::optional<unsigned> parse_parameter_set_id(Codec codec, ByteView nal_unit);
+// H.264 7.4.1 and H.265 7.4.2.
+Bytes remove_emulation_prevention(ByteView nal_unit);
+Bytes add_emulation_prevention(ByteView payload);
 
 // `access_unit` and `stream` are Annex B.
 bool contains_nal_kind(Codec codec, ByteView stream, NalKind kind);

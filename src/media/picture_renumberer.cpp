@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "media/aspect_ratio_variant.h"
 #include "media/nal_unit.h"
 
 namespace ridgeline {
@@ -9,7 +10,6 @@ namespace {
 
 using Counter = H264SliceHeader::Counter;
 
-constexpr std::uint8_t kEmulationPreventionByte = 3;
 // The order counts of a frame's two fields.
 constexpr std::int64_t kFrameOrderStep = 2;
 
@@ -17,14 +17,9 @@ void shift_counter(std::int64_t shift, Counter& counter) {
   counter.value = (counter.value + shift) & (counter.get_period() - 1);
 }
 
-// Returns `slice` with the counters of `header` (7.4.1).
+// Returns `slice` with the counters of `header`.
 Bytes write_counters(const H264SliceHeader& header, ByteView slice) {
-  Bytes payload;
-  int zero_count = 0;
-  for (const std::uint8_t byte : slice) {
-    if (zero_count < 2 || byte != kEmulationPreventionByte) payload.push_back(byte);
-    zero_count = byte == 0 ? zero_count + 1 : 0;
-  }
+  Bytes payload = remove_emulation_prevention(slice);
   for (const Counter& counter : {header.frame_number, header.order_count}) {
     for (std::size_t index = 0; index < counter.bit_count; ++index) {
       const std::size_t offset = counter.bit_offset + index;
@@ -33,26 +28,15 @@ Bytes write_counters(const H264SliceHeader& header, ByteView slice) {
       byte = (counter.value >> (counter.bit_count - 1 - index) & 1) != 0 ? byte | mask : byte & ~mask;
     }
   }
-  Bytes output;
-  zero_count = 0;
-  for (const std::uint8_t byte : payload) {
-    if (zero_count == 2 && byte <= kEmulationPreventionByte) {
-      output.push_back(kEmulationPreventionByte);
-      zero_count = 0;
-    }
-    output.push_back(byte);
-    zero_count = byte == 0 ? zero_count + 1 : 0;
-  }
-  if (output.back() == 0) output.push_back(kEmulationPreventionByte);
-  return output;
+  return add_emulation_prevention(payload);
 }
 
 }  // namespace
 
-void PictureRenumberer::renumber_frame(VideoFrame& frame, bool follows_gap) {
+void PictureRenumberer::renumber_frame(VideoFrame& frame, Gap gap) {
   if (frame.codec != Codec::kH264) return;
   std::vector<ByteView> nal_units = split_annex_b(frame.data.view());
-  std::vector<Bytes> new_slices;
+  std::vector<Bytes> new_units;
   for (ByteView& nal_unit : nal_units) {
     const NalKind kind = classify_nal_unit(frame.codec, nal_unit);
     if (kind == NalKind::kSequenceParameterSet) parser_.add_sequence_parameter_set(BitReader(nal_unit));
@@ -61,16 +45,24 @@ void PictureRenumberer::renumber_frame(VideoFrame& frame, bool follows_gap) {
         is_slice(kind) ? parser_.parse_slice_header(BitReader(nal_unit)) : std::nullopt;
     if (!header) continue;
     const bool follows_reset = reference_ && reference_->resets_counters && is_first_slice(frame.codec, nal_unit);
-    const bool is_resuming = std::exchange(follows_gap, false) && !is_continuous(*header);
+    const bool is_resuming = gap == Gap::kCertain || (gap == Gap::kPossible && !is_continuous(*header));
+    gap = Gap::kNone;
+    if (is_resuming && reference_ && !header->is_intra) varies_aspect_ratio_ = !varies_aspect_ratio_;
+    varies_aspect_ratio_ &= !header->is_idr;
     if (header->is_idr || follows_reset || is_resuming) frame_number_shift_ = order_count_shift_ = 0;
     if (is_resuming && !header->is_idr) continue_numbers(*header);
     shift_counter(frame_number_shift_, header->frame_number);
     shift_counter(order_count_shift_, header->order_count);
     record_picture(*header);
     if (frame_number_shift_ != 0 || order_count_shift_ != 0)
-      nal_unit = new_slices.emplace_back(write_counters(*header, nal_unit));
+      nal_unit = new_units.emplace_back(write_counters(*header, nal_unit));
   }
-  if (new_slices.empty()) return;
+  for (ByteView& nal_unit : nal_units) {
+    if (varies_aspect_ratio_ && classify_nal_unit(frame.codec, nal_unit) == NalKind::kSequenceParameterSet) {
+      nal_unit = new_units.emplace_back(vary_aspect_ratio(nal_unit));
+    }
+  }
+  if (new_units.empty()) return;
   Bytes data;
   for (const ByteView nal_unit : nal_units) append_nal_unit(nal_unit, data);
   frame.data = SharedBytes(std::move(data));
@@ -81,8 +73,10 @@ bool PictureRenumberer::is_continuous(H264SliceHeader header) const {
   if (!reference_) return false;
   shift_counter(frame_number_shift_ - reference_->frame_number.value, header.frame_number);
   shift_counter(order_count_shift_ - reference_->order_count.value, header.order_count);
-  return header.frame_number.value == 1 && header.order_count.value > order_count_lead_ &&
-         header.order_count.value <= header.order_count.get_period() / 2;
+  const Counter& order_count = header.order_count;
+  return header.frame_number.value == 1 &&
+         (order_count.bit_count == 0 ||
+          (order_count.value > order_count_lead_ && order_count.value <= order_count.get_period() / 2));
 }
 
 // An order count that is not in the header follows frame_num, and never goes back.

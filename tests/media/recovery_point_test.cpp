@@ -6,7 +6,6 @@
 
 #include "media/nal_unit.h"
 #include "media/video_fixture.h"
-#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -49,14 +48,26 @@ TEST_F(RecoveryPointTest, ResumesAnOpenGopWithTheSourcesPicturesInOrder) {
 }
 
 TEST_F(RecoveryPointTest, ShowsNoPartlyRefreshedPictureAfterAGap) {
-  encode_video("video.mp4", kH264 + " -g 20 -refs 1 -intra-refresh 1", 100);
-  const Frames frames = read_file_frames("video.mp4", 100);
-  const auto keyframe_index = static_cast<std::ptrdiff_t>(find_keyframe_indexes(frames).at(3));
-  const std::vector<std::ptrdiff_t> indexes = find_source_indexes(
-      concatenate(slice(frames, 0, 25), slice(frames, keyframe_index, 100)), hash_pictures("video.mp4"));
-  ASSERT_THAT(indexes, testing::Contains(24));
-  ASSERT_THAT(indexes, testing::Contains(99));
-  EXPECT_KNOWN_BUG(89, std::ranges::count(indexes, -1) == 0);
+  for (const char* options : {"", "-vf setsar=0", "-vf setsar=4/3 -flags +ildct", "-vf setsar=7/5,crop=150:90"}) {
+    SCOPED_TRACE(options);
+    encode_video("video.mp4", fmt::format("{} -g 20 -refs 1 -intra-refresh 1 {}", kH264, options), 160);
+    const Frames frames = read_file_frames("video.mp4", 160);
+    ASSERT_THAT(find_keyframe_indexes(frames), testing::IsSupersetOf({60, 120}));
+    const Frames resumed =
+        concatenate(concatenate(slice(frames, 0, 25), slice(frames, 60, 95)), slice(frames, 120, 160));
+    const std::vector<std::ptrdiff_t> indexes = find_source_indexes(resumed, hash_pictures("video.mp4"));
+    EXPECT_THAT(indexes, testing::Each(testing::Ge(0)));
+    EXPECT_THAT(indexes, testing::IsSupersetOf({24, 85, 94, 145, 159}));
+    write_file("export.mp4", mux_blocks(pack_blocks(resumed), Container::kMp4));
+    EXPECT_EQ(hash_pictures("export.mp4"), hash_remuxed_pictures(pack_blocks(resumed)));
+  }
+}
+
+TEST_F(RecoveryPointTest, HidesNoPictureAfterAPauseOfAnIntraRefreshEncoder) {
+  encode_video("video.mp4", kH264 + " -g 20 -refs 1 -intra-refresh 1", 60);
+  Frames frames = read_file_frames("video.mp4", 60);
+  for (std::size_t index = find_keyframe_indexes(frames).at(1); index < 60; ++index) frames[index].capture_time += 1s;
+  expect_pictures(pack_blocks(frames), hash_pictures("video.mp4"));
 }
 
 TEST_F(RecoveryPointTest, StartsAnOutputBehindStoredKeyframesWithoutParameterSets) {
