@@ -137,7 +137,13 @@ paths:
       summary: Pan, tilt or zoom, and hold the camera for 30 s (operator role)
       description: >-
         After command_expired or camera_held, the command was not applied. After command_unconfirmed or superseded, it
-        may have been.
+        may have been. An aim beyond the pan range fails with steering_failed. release ends a move, but not an aim or
+        a preset.
+      parameters:
+        - name: sent_at
+          in: query
+          description: When the client sent the request, by the clock of this gateway's status. It expires 1 s later.
+          schema: {type: string, format: date-time}
       requestBody:
         required: true
         content:
@@ -650,7 +656,7 @@ components:
     Steering:
       type: object
       nullable: true
-      description: The camera's last report. Null if it is fixed, or has not reported since the gateway started.
+      description: The camera's last report, whose pose expires after 20 s. Null if it is fixed, or has not reported since the gateway started.
       properties:
         pose:
           type: object
@@ -672,6 +678,11 @@ components:
         longitude_deg: {type: number}
         bearing_deg: {type: number, nullable: true, description: Clockwise from true north.}
         field_of_view_deg: {type: number, nullable: true}
+        realigned_at:
+          type: string
+          format: date-time
+          nullable: true
+          description: Earlier footage was taken from another position or, by a fixed camera, in another direction.
     Relay:
       type: object
       properties:

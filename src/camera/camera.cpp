@@ -84,8 +84,14 @@ class Camera final : public Node {
   }
 
   MonotonicTime poll_steering(MonotonicTime now) {
-    const bool is_congested = main_stream_.find_pause_cause(now) == GapCause::kCongestion;
-    return steering_->poll(now, {uplink_.gateway_client.get_primary(), store_.get_epoch(), is_congested});
+    const std::optional<GapCause> source_cause = main_stream_.capture.find_pause_cause(now);
+    return steering_->poll(now, {.primary = uplink_.gateway_client.get_primary(),
+                                 .epoch = store_.get_epoch(),
+                                 .is_congested = uplink_.rate_controller.is_congested(),
+                                 .is_shedding = uplink_.rate_controller.is_shedding(),
+                                 .is_source_waiting = source_cause == GapCause::kSourceDamaged ||
+                                                      source_cause == GapCause::kWaitingForKeyframe,
+                                 .is_watched = uplink_.gateway_client.is_watched(now)});
   }
 
   void handle_packet(MonotonicTime now, const DataFrame& frame) {

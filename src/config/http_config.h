@@ -39,6 +39,8 @@ struct MapSite {
   // Cameras only. The bearing is clockwise from true north.
   std::optional<double> bearing_deg;
   std::optional<double> field_of_view_deg;
+  // When the camera's position or a fixed camera's view last changed. Earlier pictures do not match these fields.
+  std::optional<UtcTime> realignment_time;
 };
 
 // The part of the configuration that HttpServer::reload() replaces.

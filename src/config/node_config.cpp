@@ -259,12 +259,14 @@ NodeId read_node_id(const TomlTable& table, std::string_view key) {
 
 MapSite read_map_site(const TomlTable& table) {
   const NodeId id = read_node_id(table, "node");
+  const std::optional<std::int64_t> realignment_s = table.find_integer("realigned_unix_s", 0, std::int64_t{1} << 36);
   return {.id = id,
           .name = table.find_string("name").value_or(to_string(id)),
           .latitude_deg = get_number(table, "latitude", -90, 90),
           .longitude_deg = get_number(table, "longitude", -180, 180),
           .bearing_deg = table.find_number("bearing_deg", 0, 360),
-          .field_of_view_deg = table.find_number("field_of_view_deg", 0, 360)};
+          .field_of_view_deg = table.find_number("field_of_view_deg", 0, 360),
+          .realignment_time = realignment_s ? std::optional(UtcTime(*realignment_s * 1s)) : std::nullopt};
 }
 
 void read_accounts(const TomlTable& table, HttpDirectory& directory) {

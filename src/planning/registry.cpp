@@ -3,6 +3,7 @@
 #include <sodium.h>
 
 #include <boost/algorithm/hex.hpp>
+#include <cmath>
 
 #include "config/config_fields.h"
 #include "config/placement_config.h"
@@ -42,6 +43,19 @@ std::map<std::string, std::string> read_files(const TomlTable& table) {
   return files;
 }
 
+// Whether a bearing in a picture from `previous` would be wrong at `site`. A steerable camera's pictures hold their own
+// direction, and an angle that was missing before is a first survey.
+bool is_realigned(const MapSite& previous, const MapSite& site, bool is_steerable) {
+  // About 10 m.
+  constexpr double kMaxPositionCorrectionDeg = 1e-4;
+  const auto has_changed = [&](std::optional<double> MapSite::*angle) {
+    return !is_steerable && previous.*angle && previous.*angle != site.*angle;
+  };
+  return std::hypot(site.latitude_deg - previous.latitude_deg, site.longitude_deg - previous.longitude_deg) >
+             kMaxPositionCorrectionDeg ||
+         has_changed(&MapSite::bearing_deg) || has_changed(&MapSite::field_of_view_deg);
+}
+
 // Returns the IDs of the plan's sites.
 std::set<NodeId> register_sites(Registry& registry, Plan& plan) {
   std::map<std::pair<Role, std::string>, NodeId> ids_by_label;
@@ -64,9 +78,16 @@ std::set<NodeId> register_sites(Registry& registry, Plan& plan) {
     listed_ids.insert(site.id);
     RegistryEntry& entry = registry.entries[site.id];
     const auto [latitude, longitude] = site.geographic_position;
+    const MapSite previous = entry.site;
     entry = {.label = site.label,
              .site = {site.id, site.name, latitude, longitude, site.bearing_degrees, site.field_of_view_degrees},
              .camera_key = entry.camera_key};
+    entry.site.realignment_time = previous.realignment_time;
+    if (role == Role::kCamera && known != ids_by_label.end() &&
+        is_realigned(previous, entry.site, site.steering.has_value())) {
+      entry.site.realignment_time =
+          UtcTime(std::chrono::ceil<std::chrono::seconds>(std::chrono::system_clock::now().time_since_epoch()));
+    }
     if (role == Role::kCamera && !entry.camera_key) entry.camera_key = generate_key();
   }
   return listed_ids;

@@ -19,6 +19,10 @@ double convert_to_coordinate(const Range& range, double angle_deg) {
 
 }  // namespace
 
+double compute_angle_difference(double first_deg, double second_deg) {
+  return std::abs(std::remainder(first_deg - second_deg, 360));
+}
+
 double compute_half_width(double field_of_view_deg) { return std::tan(field_of_view_deg / 2 * kRadiansPerDegree); }
 
 Pose PtzCalibration::compute_pose(PtzVector position) const {

@@ -46,6 +46,8 @@ struct PtzCalibration {
   [[nodiscard]] PtzVector scale_velocity(PtzVector velocity, double field_deg) const;
 };
 
+// The smaller angle between two directions, in [0, 180].
+double compute_angle_difference(double first_deg, double second_deg);
 // Half the picture's width, in focal lengths.
 double compute_half_width(double field_of_view_deg);
 // The pose whose center is the point that `pose` shows `right` and `up` picture widths from its center.

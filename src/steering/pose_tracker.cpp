@@ -1,5 +1,6 @@
 #include "steering/pose_tracker.h"
 
+#include <algorithm>
 #include <cmath>
 
 namespace ridgeline {
@@ -7,49 +8,88 @@ namespace {
 
 constexpr Duration kMovingSampleInterval = 100ms;
 // Finds motion that another client or the camera's own tour has started.
-constexpr Duration kIdleSampleInterval = 1s;
-// Covers the motors' start, and the encoder's delay after they stop.
+constexpr Duration kIdleSampleInterval = 200ms;
+// Leaves a failing or slow device free for commands.
+constexpr Duration kBackoffSampleInterval = 1s;
+// From an accepted operation to the first changed position.
+constexpr Duration kMotorStartTime = 1500ms;
+// Covers the encoder's delay after the motors stop.
 constexpr Duration kSettlingTime = 500ms;
-// 0.04 degrees of pan. A position sensor at rest jitters.
-constexpr double kMinPositionChange = 2e-4;
-// Over a minute of motion, for frames that arrive late.
+// Some cameras report their start position until they arrive. One with a pan limit of its own never arrives.
+constexpr Duration kArrivalTimeout = 10s;
+constexpr double kArrivalToleranceDeg = 2;
+// Some cameras always report MOVING.
+constexpr Duration kStuckStatusTimeout = 10s;
+// A position sensor at rest jitters by up to 0.1 degrees either way.
+constexpr double kMinAngleChangeDeg = 0.25;
+constexpr double kMinFieldChangeRatio = 0.005;
+// Over a minute, for frames that arrive late.
 constexpr std::size_t kMaxHistorySize = 1000;
 
 }  // namespace
 
-void PoseTracker::add_sample(MonotonicTime now, std::optional<PtzVector> position) {
-  if (!position || !position_) {
-    position_ = position;
-  } else if (std::hypot(position->pan - position_->pan, position->tilt - position_->tilt,
-                        position->zoom - position_->zoom) >= kMinPositionChange) {
-    position_ = position;
-    motion_time_ = now;
+void PoseTracker::add_sample(MonotonicTime now, std::optional<PtzVector> position, SampleDetails details) {
+  const MonotonicTime sample_time = now - details.latency;
+  const Entry previous = history_.empty() ? Entry{} : history_.rbegin()->second;
+  const bool was_at_rest = previous.pose && !previous.pose->is_moving;
+  std::optional<Pose> pose;
+  if (position) {
+    pose = calibration_.compute_pose(*position);
+    if (detect_motion(now, *pose, details.reports_motion)) {
+      rest_time_ = std::max(rest_time_, now + kSettlingTime);
+      if (was_at_rest) mark_moving(previous.sample_time);
+    }
+    pose->is_moving = sample_time < rest_time_;
+    // Jitter must not add an SEI message and a report for each sample.
+    if (was_at_rest && !pose->is_moving) pose = previous.pose;
   }
-  const bool is_moving = now - motion_time_ < kSettlingTime;
-  if (is_moving) position_ = position;
-  next_sample_time_ = now + (is_moving ? kMovingSampleInterval : kIdleSampleInterval);
-  record_pose(now);
+  history_[now] = {pose, sample_time};
+  while (history_.size() > kMaxHistorySize) history_.erase(history_.begin());
+
+  // The next response is due before this sample expires.
+  const Duration slack = std::max<Duration>(kMaxSampleAge - kMovingSampleInterval - 2 * details.latency, 1ms);
+  const Duration interval = std::min(slack, pose && pose->is_moving ? kMovingSampleInterval : kIdleSampleInterval);
+  next_sample_time_ = now + (pose && details.latency < kMaxSampleAge ? interval : kBackoffSampleInterval);
+}
+
+bool PoseTracker::detect_motion(MonotonicTime now, const Pose& pose, bool reports_motion) {
+  const Pose reference = reference_pose_.value_or(pose);
+  const bool has_changed = compute_angle_difference(pose.bearing_deg, reference.bearing_deg) >= kMinAngleChangeDeg ||
+                           std::abs(pose.tilt_deg - reference.tilt_deg) >= kMinAngleChangeDeg ||
+                           std::abs(pose.field_of_view_deg / reference.field_of_view_deg - 1) >= kMinFieldChangeRatio;
+  reference_pose_ = has_changed ? pose : reference;
+  status_trust_end_time_ = reports_motion ? status_trust_end_time_.value_or(now + kStuckStatusTimeout) : kNever;
+  if (target_ && (compute_angle_difference(pose.bearing_deg, target_->bearing_deg) <= kArrivalToleranceDeg ||
+                  now >= target_time_ + kArrivalTimeout)) {
+    target_.reset();
+  }
+  return has_changed || target_ || (reports_motion && now < *status_trust_end_time_);
 }
 
 void PoseTracker::expect_motion(MonotonicTime now) {
-  motion_time_ = now;
+  rest_time_ = std::max(rest_time_, now + kMotorStartTime);
   next_sample_time_ = std::min(next_sample_time_, now + kMovingSampleInterval);
-  record_pose(now);
+  mark_moving(now);
 }
 
-void PoseTracker::record_pose(MonotonicTime now) {
-  std::optional<Pose> pose;
-  if (position_) {
-    pose = calibration_.compute_pose(*position_);
-    pose->is_moving = now - motion_time_ < kSettlingTime;
+void PoseTracker::set_target(MonotonicTime now, std::optional<Pose> target) {
+  target_ = target;
+  target_time_ = now;
+}
+
+void PoseTracker::mark_moving(MonotonicTime begin_time) {
+  auto entry = history_.upper_bound(begin_time);
+  if (entry != history_.begin()) entry = history_.emplace(begin_time, std::prev(entry)->second).first;
+  for (; entry != history_.end(); ++entry) {
+    if (entry->second.pose) entry->second.pose->is_moving = true;
   }
-  if (pose != find_pose(now)) history_[now] = pose;
-  if (history_.size() > kMaxHistorySize) history_.erase(history_.begin());
 }
 
-std::optional<Pose> PoseTracker::find_pose(MonotonicTime time) const {
+std::optional<Pose> PoseTracker::find_pose(MonotonicTime time, Duration max_age) const {
   const auto next = history_.upper_bound(time);
-  return next == history_.begin() ? std::nullopt : std::prev(next)->second;
+  if (next == history_.begin()) return std::nullopt;
+  const Entry& entry = std::prev(next)->second;
+  return time - entry.sample_time <= max_age ? entry.pose : std::nullopt;
 }
 
 }  // namespace ridgeline

@@ -30,6 +30,9 @@ struct PtzOperation {
   // The velocity of kMove, or the position of kAim.
   PtzVector vector;
   std::string preset;
+  // The camera must not receive the operation from then on.
+  MonotonicTime expiry_time = kNever;
+  bool has_zoom = true;
 };
 
 struct PtzResult {
@@ -37,6 +40,10 @@ struct PtzResult {
   std::string error;
   PtzVector position;
   std::vector<std::string> presets;
+  // For kReadPosition: the camera says that it is moving.
+  bool is_moving = false;
+  // The operation was not sent, because its expiry_time had passed.
+  bool is_expired = false;
 };
 
 // A camera's motors and presets. Never blocks, and runs one operation at a time.

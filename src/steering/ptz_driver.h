@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <variant>
 
 #include "steering/pose_tracker.h"
 #include "steering/steering_messages.h"
@@ -29,21 +30,30 @@ class PtzDriver {
   MonotonicTime poll(MonotonicTime now);
 
   [[nodiscard]] std::optional<Pose> find_pose(MonotonicTime time) const { return tracker_.find_pose(time); }
-  // Why the current pose is unknown.
-  [[nodiscard]] const std::string& get_position_error() const { return position_error_; }
+  // For display and for commands, which tolerate the sample interval of a slow device.
+  [[nodiscard]] std::optional<Pose> find_recent_pose(MonotonicTime now) const;
+  // Why find_recent_pose() is empty.
+  [[nodiscard]] std::string get_position_error(MonotonicTime now) const;
 
  private:
   // Returns false if nothing is due.
   bool start_next_operation(MonotonicTime now);
   void start_command(MonotonicTime now, const SteeringCommand& command);
-  void start_operation(MonotonicTime now, const PtzOperation& operation);
+  // Returns the position, or why the camera cannot go there.
+  [[nodiscard]] std::variant<PtzVector, std::string> compute_aim_position(MonotonicTime now,
+                                                                          const AimTarget& target) const;
+  void start_operation(MonotonicTime now, PtzOperation operation);
+  void finish_motion(MonotonicTime now, const PtzOperation& operation, bool is_applied);
   void finish_operation(MonotonicTime now, PtzResult result);
 
   PtzCamera camera_;
   ResultHandler on_result_;
   PoseTracker tracker_;
   std::deque<SteeringCommand> queue_;
-  std::optional<PtzAction> running_action_;
+  std::optional<PtzOperation> running_operation_;
+  MonotonicTime operation_time_;
+  // The kAim or kGoToPreset whose motion has not ended yet.
+  std::optional<PtzOperation> unfinished_motion_;
   // Empty if the running operation needs no result.
   std::optional<SteeringCommand> running_command_;
   MonotonicTime stop_time_ = kNever;

@@ -12,6 +12,8 @@ constexpr Duration kMinReportInterval = 100ms;
 constexpr Duration kMaxReportInterval = 5s;
 constexpr std::size_t kMaxClientCount = 1024;
 constexpr Duration kMinClientRetention = 60s;
+// Exceeds SteeringRouter::kResultTimeout.
+constexpr Duration kMinAnonymousRetention = 5s;
 
 }  // namespace
 
@@ -33,9 +35,8 @@ void SteeringController::handle_packet(MonotonicTime now, GatewayId gateway, Byt
   const std::optional<SteeringCommand> command = cipher_.open_command(nonce_.sender_boot_id, payload);
   if (!command) return;
   if (command->action == PtzAction::kRequestKeyframe) {
-    if (now >= command->expiry_time || now < next_keyframe_time_) return;
-    next_keyframe_time_ = now + kMinKeyframeInterval;
-    return driver_.enqueue_command(*command);
+    if (now < command->expiry_time) request_keyframe(now);
+    return;
   }
   const auto match = clients_.find(command->id.client);
   Client* const client = match == clients_.end() ? nullptr : &match->second;
@@ -51,9 +52,15 @@ void SteeringController::handle_packet(MonotonicTime now, GatewayId gateway, Byt
   }
 }
 
+void SteeringController::request_keyframe(MonotonicTime now) {
+  if (!has_video_ || now < next_keyframe_time_) return;
+  next_keyframe_time_ = now + kMinKeyframeInterval;
+  driver_.enqueue_command({.action = PtzAction::kRequestKeyframe});
+}
+
 void SteeringController::accept_command(MonotonicTime now, GatewayId gateway, const SteeringCommand& command) {
   clients_[command.id.client] = {command.id.sequence, now, gateway};
-  if (!has_video_) return handle_result(now, {command.id, SteeringOutcome::kFailed, driver_.get_position_error()});
+  if (!has_video_) return handle_result(now, {command.id, SteeringOutcome::kFailed, driver_.get_position_error(now)});
   if (command.action != PtzAction::kListPresets) {
     if (now < lease_end_time_ && command.operator_name != holder_) {
       return handle_result(now, {command.id, SteeringOutcome::kHeld});
@@ -74,13 +81,21 @@ void SteeringController::handle_result(MonotonicTime now, const SteeringResult& 
 
 bool SteeringController::reserve_client_entry(MonotonicTime now) {
   if (clients_.size() < kMaxClientCount) return true;
-  return std::erase_if(clients_,
-                       [&](const auto& entry) { return now - entry.second.arrival_time > kMinClientRetention; }) > 0;
+  const auto evict_clients = [&](std::uint64_t min_sequence, Duration retention) {
+    return std::erase_if(clients_, [&](const auto& entry) {
+      return entry.second.sequence >= min_sequence && now - entry.second.arrival_time > retention;
+    });
+  };
+  return evict_clients(kAnonymousSequence, kMinAnonymousRetention) > 0 || evict_clients(0, kMinClientRetention) > 0;
 }
 
 MonotonicTime SteeringController::poll(MonotonicTime now, const Conditions& conditions) {
   const Conditions previous = std::exchange(conditions_, conditions);
-  if (conditions.is_congested) next_keyframe_time_ = now + kMinKeyframeInterval;
+  if (conditions.is_congested || (conditions.is_shedding && !previous.is_shedding)) {
+    next_keyframe_time_ = now + kMinKeyframeInterval;
+  }
+  // No later block reveals these gaps to the gateway.
+  if (conditions.is_watched && (conditions.is_shedding || conditions.is_source_waiting)) request_keyframe(now);
   // Video proves the password. Trying a wrong one here as well would double the failed logins, and lock the camera.
   const MonotonicTime deadline = has_video_ ? driver_.poll(now) : kNever;
   if (!conditions.primary || conditions.epoch == 0) return deadline;
@@ -99,7 +114,7 @@ MonotonicTime SteeringController::poll(MonotonicTime now, const Conditions& cond
 }
 
 SteeringState SteeringController::get_state(MonotonicTime now) const {
-  return {driver_.find_pose(now), driver_.get_position_error(), now < lease_end_time_ ? holder_ : ""};
+  return {driver_.find_recent_pose(now), driver_.get_position_error(now), now < lease_end_time_ ? holder_ : ""};
 }
 
 void SteeringController::send_report(MonotonicTime now, GatewayId gateway,

@@ -20,6 +20,11 @@ class SteeringController {
     // 0 before the handshake.
     std::uint32_t epoch = 0;
     bool is_congested = false;
+    // The node sends nothing of the main stream until its next keyframe, because of congestion that may have ended.
+    bool is_shedding = false;
+    // The main stream's source drops frames until its next keyframe.
+    bool is_source_waiting = false;
+    bool is_watched = false;
   };
 
   SteeringController(const SteeringCipher& cipher, BootId boot_id, PtzCamera camera, PacketSender send_packet);
@@ -43,6 +48,7 @@ class SteeringController {
     std::optional<SteeringResult> result;
   };
 
+  void request_keyframe(MonotonicTime now);
   void accept_command(MonotonicTime now, GatewayId gateway, const SteeringCommand& command);
   void handle_result(MonotonicTime now, const SteeringResult& result);
   // Returns false if the table is full of clients that may still retransmit.

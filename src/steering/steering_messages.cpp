@@ -8,6 +8,8 @@ template <>
 inline constexpr PtzAction kLastEnumValue<PtzAction> = PtzAction::kRequestKeyframe;
 template <>
 inline constexpr SteeringOutcome kLastEnumValue<SteeringOutcome> = SteeringOutcome::kFailed;
+template <>
+inline constexpr BootId kLastEnumValue<BootId> = BootId{std::numeric_limits<std::underlying_type_t<BootId>>::max()};
 
 namespace {
 
@@ -46,6 +48,12 @@ std::optional<std::pair<SealNonce, SteeringReport>> SteeringCipher::open_report(
   if (!opened) return std::nullopt;
   const auto report = parse_value<SteeringReport>({opened->plaintext});
   return report ? std::optional(std::pair(opened->nonce, *report)) : std::nullopt;
+}
+
+Bytes encode_peer_record(const PeerRecord& record) { return encode_message(kFormat, record).header; }
+
+std::optional<PeerRecord> parse_peer_record(const Bytes& payload) {
+  return parse_message<PeerRecord>(kFormat, {payload});
 }
 
 Message encode_forwarded_steering(const ForwardedSteering& forwarded) { return encode_value(forwarded); }

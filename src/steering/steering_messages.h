@@ -2,6 +2,9 @@
 // wire/message_codec.h describes, so changing one needs a new version.
 #pragma once
 
+#include <limits>
+#include <variant>
+
 #include "core/wired_network.h"
 #include "steering/ptz_device.h"
 #include "wire/sealing.h"
@@ -16,6 +19,9 @@ inline constexpr std::size_t kMaxResultTextBytes = 600;
 // A continuous move ends this long after its last command.
 inline constexpr Duration kMoveDuration = 1s;
 
+// That of a command without a client of its own, which only its gateway repeats.
+inline constexpr std::uint64_t kAnonymousSequence = std::numeric_limits<std::uint64_t>::max();
+
 // A camera node applies a command only if its sequence exceeds all that it has accepted from the client.
 struct CommandId {
   std::uint64_t client = 0;
@@ -23,7 +29,7 @@ struct CommandId {
   bool operator==(const CommandId&) const = default;
 };
 
-// The point `right` and `up` picture widths from the center of a pose. An absent angle is the camera's current one.
+// The point `right` and `up` picture widths from the center of a pose. An absent angle stays.
 struct AimTarget {
   std::optional<double> bearing_deg;
   std::optional<double> tilt_deg;
@@ -87,11 +93,27 @@ struct SteeringReport {
   std::optional<SteeringResult> result;
 };
 
-// A sealed message on its way between two gateways.
+// A command that a gateway has sent to one boot of a camera node.
+struct CommandRecord {
+  CommandId id;
+  BootId camera_boot_id{};
+  // False if that is unknown.
+  bool is_applied = false;
+};
+
+// The camera node sends video in this epoch, but no report.
+struct FixedCameraRecord {
+  std::uint32_t epoch = 0;
+};
+
+// What a gateway tells its peers about a camera. It takes a report's place, where version 0.5.0 ignores it.
+using PeerRecord = std::variant<CommandRecord, FixedCameraRecord>;
+
+// A sealed message or a PeerRecord on its way between two gateways.
 struct ForwardedSteering {
   CameraId camera = 0;
   bool is_command = false;
-  // How long the sender has held a report.
+  // How long the sender has held a report or a record.
   Duration age{};
   Bytes payload;
 };
@@ -106,6 +128,9 @@ struct SteeringCipher {
   Key camera_key{};
   CameraId camera = 0;
 };
+
+Bytes encode_peer_record(const PeerRecord& record);
+std::optional<PeerRecord> parse_peer_record(const Bytes& payload);
 
 Message encode_forwarded_steering(const ForwardedSteering& forwarded);
 // Empty if `message` is malformed, or has another version or type.

@@ -11,8 +11,10 @@ constexpr Duration kRetransmitInterval = 50ms;
 constexpr int kInitialCopyCount = 8;
 // An expired command is sent only to fetch its result.
 constexpr Duration kResultQueryInterval = 250ms;
-// Refreshes the peers' clock bounds, which loosen by 6 ms in this time.
-constexpr Duration kForwardInterval = 30s;
+// A camera node reports at least every 5 s.
+constexpr Duration kReportTimeout = 20s;
+// A steerable camera's node reports five times within this time of getting an epoch.
+constexpr Duration kFirstReportTimeout = 3s;
 // Commands have the mesh's highest priority, so a client must not be able to send many.
 constexpr std::ptrdiff_t kMaxRequestsPerCamera = 32;
 
@@ -24,13 +26,25 @@ void SteeringRouter::set_camera_keys(const std::map<CameraId, Key>& camera_keys)
 }
 
 void SteeringRouter::submit_command(MonotonicTime now, CameraId camera, const SteeringCommand& command,
-                                    ReplyHandler on_reply) {
-  const auto match = cameras_.find(camera);
-  if (match == cameras_.end()) return on_reply({{command.id, SteeringOutcome::kNotSteerable}});
+                                    ReplyHandler on_reply, Duration age) {
+  const std::optional<SteeringState> state = find_state(now, camera);
+  if (!state) return on_reply({{command.id, SteeringOutcome::kNotSteerable}});
+  Camera& entry = cameras_.at(camera);
+  const BootId boot_id = entry.nonce.sender_boot_id;
+  if (const auto result = entry.command_log.find_result(boot_id, command.id)) return on_reply({*result, *state});
+  const std::string holder = entry.get_inherited_holder(now);
+  if (!holder.empty() && holder != command.operator_name && command.action != PtzAction::kListPresets) {
+    return on_reply({{command.id, SteeringOutcome::kHeld}, *state});
+  }
   if (std::ranges::count(requests_, camera, &Request::camera) >= kMaxRequestsPerCamera) {
     return on_reply({{command.id, SteeringOutcome::kFailed, "too many commands are waiting for this camera"}});
   }
-  requests_.push_back({camera, match->second.nonce.sender_boot_id, command, now, now, std::move(on_reply)});
+  const CommandRecord record{command.id, boot_id};
+  if (command.id.sequence != kAnonymousSequence && entry.command_log.add_record(now, record)) {
+    send_to_peers({camera, false, {}, encode_peer_record(record)});
+  }
+  // A command that has expired is sent too, because it may repeat one that was applied.
+  requests_.push_back({camera, boot_id, command, now, now - age + kCommandLifetime, now, std::move(on_reply)});
 }
 
 void SteeringRouter::handle_camera_packet(MonotonicTime now, CameraId camera, ByteView payload) {
@@ -50,9 +64,34 @@ bool SteeringRouter::handle_peer_message(MonotonicTime now, GatewayId peer, cons
 
 void SteeringRouter::handle_peer_connected(MonotonicTime now, GatewayId peer) {
   for (const auto& [id, camera] : cameras_) {
-    if (camera.gateway != self_) continue;
-    transport_.send_to_peer(peer,
-                            encode_forwarded_steering({id, false, now - camera.arrival_time, camera.sealed_report}));
+    const auto send_payload = [&, camera_id = id](MonotonicTime time, Bytes payload) {
+      transport_.send_to_peer(peer, encode_forwarded_steering({camera_id, false, now - time, std::move(payload)}));
+    };
+    if (camera.fixed_epoch > camera.report.epoch) {
+      send_payload(now, encode_peer_record(FixedCameraRecord{camera.fixed_epoch}));
+    } else if (camera.is_steerable() && camera.gateway == self_) {
+      send_payload(camera.arrival_time, camera.sealed_report);
+    }
+    for (const auto& [time, record] : camera.command_log.list_records(now)) {
+      send_payload(time, encode_peer_record(record));
+    }
+  }
+}
+
+void SteeringRouter::send_to_peers(const ForwardedSteering& forwarded) const {
+  for (GatewayId peer = 0; peer < gateway_count_; ++peer) {
+    if (peer != self_) transport_.send_to_peer(peer, encode_forwarded_steering(forwarded));
+  }
+}
+
+void SteeringRouter::handle_peer_record(MonotonicTime now, const ForwardedSteering& forwarded) {
+  const std::optional<PeerRecord> record = parse_peer_record(forwarded.payload);
+  if (!record) return;
+  Camera& camera = cameras_[forwarded.camera];
+  if (const auto* command = std::get_if<CommandRecord>(&*record)) {
+    camera.command_log.add_record(now - forwarded.age, *command);
+  } else {
+    camera.fixed_epoch = std::max(camera.fixed_epoch, std::get<FixedCameraRecord>(*record).epoch);
   }
 }
 
@@ -60,22 +99,27 @@ void SteeringRouter::handle_report(MonotonicTime now, GatewayId gateway, Forward
   const auto key = camera_keys_.find(forwarded.camera);
   if (key == camera_keys_.end()) return;
   const auto opened = SteeringCipher{key->second, key->first}.open_report(forwarded.payload);
+  // A record is not sealed, so only a peer may send one.
+  if (!opened && gateway != self_) handle_peer_record(now, forwarded);
   if (!opened) return;
   const auto& [nonce, report] = *opened;
 
   Camera& camera = cameras_[forwarded.camera];
   const bool is_same_boot = nonce.sender_boot_id == camera.nonce.sender_boot_id;
   const bool is_newest = is_same_boot ? nonce.counter > camera.nonce.counter : report.epoch >= camera.report.epoch;
-  const bool has_change = !is_same_boot || gateway != camera.gateway || report.state != camera.report.state;
-  const bool is_forward_due = is_newest && (has_change || now - camera.forward_time >= kForwardInterval);
-  if (gateway == self_ && (report.result || is_forward_due)) {
-    camera.forward_time = now;
-    for (GatewayId peer = 0; peer < gateway_count_; ++peer) {
-      if (peer != self_) transport_.send_to_peer(peer, encode_forwarded_steering(forwarded));
-    }
-  }
+  if (gateway == self_ && (report.result || is_newest)) send_to_peers(forwarded);
   if (is_newest) {
-    if (!is_same_boot) camera.clock = {};
+    if (!is_same_boot) {
+      if (!camera.report.state.holder.empty()) {
+        camera.inherited_holder = camera.report.state.holder;
+        camera.inherited_lease_end_time =
+            camera.arrival_time + (camera.report.lease_end_time - camera.report.camera_time);
+      }
+      camera.clock = {};
+    }
+    // Once this boot has granted a lease, the node decides again.
+    if (report.lease_end_time > kDistantPast) camera.inherited_holder.clear();
+    camera.unreported_boot_time.reset();
     camera.nonce = nonce;
     camera.report = report;
     camera.sealed_report = std::move(forwarded.payload);
@@ -83,7 +127,9 @@ void SteeringRouter::handle_report(MonotonicTime now, GatewayId gateway, Forward
     camera.gateway = gateway;
     camera.clock.add_sample(report.camera_time, camera.arrival_time);
   }
-  if (report.result) handle_result(now, key->first, nonce.sender_boot_id, report);
+  if (!report.result) return;
+  camera.command_log.add_result(nonce.sender_boot_id, *report.result);
+  handle_result(now, key->first, nonce.sender_boot_id, report);
 }
 
 void SteeringRouter::handle_result(MonotonicTime now, CameraId camera, BootId boot_id, const SteeringReport& report) {
@@ -92,8 +138,7 @@ void SteeringRouter::handle_result(MonotonicTime now, CameraId camera, BootId bo
       return false;
     }
     // A tighter clock bound gives a later copy a later expiry_time, so that copy may still be applied.
-    const bool may_start =
-        now < request.submit_time + kCommandLifetime || report.camera_time < request.command.expiry_time;
+    const bool may_start = now < request.expiry_time || report.camera_time < request.command.expiry_time;
     if (report.result->outcome == SteeringOutcome::kExpired && may_start) return false;
     request.on_reply({*report.result, report.state});
     return true;
@@ -102,11 +147,20 @@ void SteeringRouter::handle_result(MonotonicTime now, CameraId camera, BootId bo
 
 void SteeringRouter::handle_block(MonotonicTime now, const BlockHeader& header, bool is_watched) {
   const auto match = cameras_.find(header.camera);
-  if (match == cameras_.end() || header.stream != StreamKind::kMain) return;
+  if (match == cameras_.end() || !match->second.is_steerable() || header.stream != StreamKind::kMain) return;
+  detect_fixed_camera(now, header, match->second);
   if (!match->second.gap_detector.add_block(header) || !is_watched) return;
   // It needs no retransmission, because the next block repeats it.
-  Request request{header.camera, header.boot_id, {.action = PtzAction::kRequestKeyframe}, now};
+  Request request{header.camera, header.boot_id, {.action = PtzAction::kRequestKeyframe}, now, now + kCommandLifetime};
   send_command(now, request);
+}
+
+void SteeringRouter::detect_fixed_camera(MonotonicTime now, const BlockHeader& header, Camera& camera) {
+  if (header.boot_id == camera.nonce.sender_boot_id || header.id.epoch <= camera.report.epoch) return;
+  camera.unreported_boot_time = camera.unreported_boot_time.value_or(now);
+  if (now - *camera.unreported_boot_time < kFirstReportTimeout) return;
+  camera.fixed_epoch = header.id.epoch;
+  send_to_peers({header.camera, false, {}, encode_peer_record(FixedCameraRecord{camera.fixed_epoch})});
 }
 
 MonotonicTime SteeringRouter::poll(MonotonicTime now) {
@@ -125,11 +179,10 @@ MonotonicTime SteeringRouter::poll(MonotonicTime now) {
 }
 
 void SteeringRouter::send_command(MonotonicTime now, Request& request) {
-  const MonotonicTime expiry_time = request.submit_time + kCommandLifetime;
-  request.send_time = now + (now < expiry_time ? kRetransmitInterval : kResultQueryInterval);
+  request.send_time = now + (now < request.expiry_time ? kRetransmitInterval : kResultQueryInterval);
   const Camera& camera = cameras_.at(request.camera);
-  if (camera.nonce.sender_boot_id != request.camera_boot_id) return;
-  request.command.expiry_time = *camera.clock.compute_earliest_local_time(expiry_time);
+  if (!camera.is_steerable() || camera.nonce.sender_boot_id != request.camera_boot_id) return;
+  request.command.expiry_time = *camera.clock.compute_earliest_local_time(request.expiry_time);
   ++nonce_.counter;
   const SteeringCipher cipher{camera_keys_.at(request.camera), request.camera};
   const Bytes payload = cipher.seal_command(nonce_, request.camera_boot_id, request.command);
@@ -139,9 +192,16 @@ void SteeringRouter::send_command(MonotonicTime now, Request& request) {
 
 std::optional<SteeringState> SteeringRouter::find_state(MonotonicTime now, CameraId camera) const {
   const auto match = cameras_.find(camera);
-  if (match == cameras_.end()) return std::nullopt;
-  SteeringState state = match->second.report.state;
-  if (match->second.clock.compute_earliest_local_time(now) >= match->second.report.lease_end_time) state.holder.clear();
+  if (match == cameras_.end() || !match->second.is_steerable()) return std::nullopt;
+  const Camera& entry = match->second;
+  SteeringState state = entry.report.state;
+  if (entry.clock.compute_earliest_local_time(now) >= entry.report.lease_end_time) {
+    state.holder = entry.get_inherited_holder(now);
+  }
+  if (now - entry.arrival_time > kReportTimeout) {
+    state.pose.reset();
+    state.error = "the camera node has stopped reporting";
+  }
   return state;
 }
 

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "core/clock_bound.h"
+#include "steering/command_log.h"
 #include "steering/gap_detector.h"
 #include "steering/steering_messages.h"
 
@@ -16,10 +17,10 @@ struct SteeringReply {
 };
 
 // A gateway's side of steering. It seals a command, and retransmits it by radio or through the peer that the camera
-// reports to. That peer passes sealed messages on, and keeps nothing about a command.
+// reports to. That peer passes sealed messages on, and every gateway logs the command for a restart of the node.
 class SteeringRouter {
  public:
-  // A command can start only this long after its submission.
+  // A command can start only this long after its client has sent it.
   static constexpr Duration kCommandLifetime = 1s;
   static constexpr Duration kResultTimeout = 4s;
 
@@ -34,7 +35,9 @@ class SteeringRouter {
 
   void set_camera_keys(const std::map<CameraId, Key>& camera_keys);
   // Calls `on_reply` once, perhaps before it returns. Ignores command.expiry_time. poll() must follow.
-  void submit_command(MonotonicTime now, CameraId camera, const SteeringCommand& command, ReplyHandler on_reply);
+  // `age` is the time since the client sent the command.
+  void submit_command(MonotonicTime now, CameraId camera, const SteeringCommand& command, ReplyHandler on_reply,
+                      Duration age = {});
 
   void handle_camera_packet(MonotonicTime now, CameraId camera, ByteView payload);
   // Returns false if `message` does not concern steering.
@@ -45,11 +48,17 @@ class SteeringRouter {
   // Returns when to call again.
   MonotonicTime poll(MonotonicTime now);
 
-  // Empty unless `camera` has reported that it is steerable.
+  // Empty unless `camera` has reported that it is steerable, and has not restarted as a fixed one.
   [[nodiscard]] std::optional<SteeringState> find_state(MonotonicTime now, CameraId camera) const;
 
  private:
   struct Camera {
+    [[nodiscard]] bool is_steerable() const { return !sealed_report.empty() && report.epoch >= fixed_epoch; }
+    // Who holds the lease that a previous boot granted, or empty.
+    [[nodiscard]] std::string get_inherited_holder(MonotonicTime now) const {
+      return now < inherited_lease_end_time ? inherited_holder : "";
+    }
+
     // The newest report, and the gateway that received it by radio.
     SealNonce nonce;
     SteeringReport report;
@@ -58,7 +67,12 @@ class SteeringRouter {
     GatewayId gateway = 0;
     // Converts this gateway's times to the camera's, never too late.
     ClockBound clock;
-    MonotonicTime forward_time = kDistantPast;
+    std::string inherited_holder;
+    MonotonicTime inherited_lease_end_time = kDistantPast;
+    CommandLog command_log;
+    // Since when blocks of a later boot than the report's have arrived.
+    std::optional<MonotonicTime> unreported_boot_time;
+    std::uint32_t fixed_epoch = 0;
     GapDetector gap_detector;
   };
   struct Request {
@@ -67,11 +81,15 @@ class SteeringRouter {
     BootId camera_boot_id{};
     SteeringCommand command;
     MonotonicTime submit_time;
+    MonotonicTime expiry_time;
     MonotonicTime send_time;
     ReplyHandler on_reply;
   };
 
   void handle_report(MonotonicTime now, GatewayId gateway, ForwardedSteering forwarded);
+  void handle_peer_record(MonotonicTime now, const ForwardedSteering& forwarded);
+  void detect_fixed_camera(MonotonicTime now, const BlockHeader& header, Camera& camera);
+  void send_to_peers(const ForwardedSteering& forwarded) const;
   void handle_result(MonotonicTime now, CameraId camera, BootId boot_id, const SteeringReport& report);
   void send_command(MonotonicTime now, Request& request);
 

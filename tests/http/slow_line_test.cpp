@@ -6,8 +6,10 @@
 #include <boost/asio/use_future.hpp>
 #include <boost/asio/write.hpp>
 #include <list>
+#include <thread>
 
 #include "gateway/http/live_writer.h"
+#include "gateway/http/tcp_progress.h"
 #include "http/server_fixture.h"
 
 namespace ridgeline {
@@ -64,6 +66,42 @@ TEST_F(SlowClientTest, TimeoutRestartsOnlyWhileTheClientReads) {
   EXPECT_TRUE(run_until([&] { return connection->is_overdue(now += kTimeout); }));
   connection->abort();
   EXPECT_TRUE(run_until([&] { return is_done(result); }));
+}
+
+class RequestAgeTest : public SlowClientTest {
+ protected:
+  void send_request() { asio::write(client, asio::buffer(std::string("GET / HTTP/1.1\r\n\r\n"))); }
+  Duration read_request_age() {
+    const std::future<void> read = start_task(connection->read_request());
+    EXPECT_TRUE(run_until([&] { return is_done(read); }));
+    return connection->measure_request_age();
+  }
+
+  // A sleep can only last longer, and the kernel's clock is far finer.
+  static constexpr Duration kPause = 200ms;
+};
+
+TEST_F(RequestAgeTest, IncludesTheWaitForTheConnectionAndInTheSocket) {
+  std::this_thread::sleep_for(kPause);
+  send_request();
+  const Duration round_trip_time = read_tcp_progress(client.native_handle()).min_round_trip_time;
+  EXPECT_GE(read_request_age() + 2 * round_trip_time, kPause / 2);
+  send_request();
+  std::this_thread::sleep_for(kPause);
+  EXPECT_GE(read_request_age(), kPause / 2);
+}
+
+TEST_F(RequestAgeTest, IsNotHiddenByLaterInput) {
+  send_request();
+  read_request_age();
+  const std::future<void> read = start_task(connection->read_request());
+  io_context.restart();
+  io_context.poll();
+  send_request();
+  std::this_thread::sleep_for(kPause);
+  send_request();
+  ASSERT_TRUE(run_until([&] { return is_done(read); }));
+  EXPECT_GE(connection->measure_request_age(), kPause / 2);
 }
 
 TEST_F(SlowClientTest, BytesInTheKernelAreNotAcknowledged) {

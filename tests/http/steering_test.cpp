@@ -56,6 +56,18 @@ TEST_F(SteeringApiTest, ARequestThatIsRepeatedAtAnotherGatewayIsAppliedOnce) {
   EXPECT_EQ(post_command(removal.dump())["message"], "the camera has no preset with this name");
 }
 
+TEST_F(SteeringApiTest, ACommandThatWasSentLongAgoExpiresUnlessItRepeatsAnAppliedOne) {
+  start_gateways();
+  const auto post_late_command = [&](const std::string& body) {
+    const std::string target = kCameraPath + "/steering?sent_at=2020-01-01T00:00:00Z";
+    return parse_body(send_request(http::verb::post, target, kOperatorToken, {}, body));
+  };
+  EXPECT_EQ(post_late_command(R"({"action": "aim", "bearing_deg": 90})")["error"], "command_expired");
+  const std::string command = R"({"action": "stop", "client": "a", "sequence": 1})";
+  EXPECT_EQ(post_command(command)["holder"], "desk");
+  EXPECT_EQ(post_late_command(command)["holder"], "desk");
+}
+
 TEST_F(SteeringApiTest, RefusesBadCommandsAndFixedCameras) {
   start_gateways();
   const std::map<std::string, std::string> expected_messages{

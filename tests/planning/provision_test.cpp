@@ -420,6 +420,24 @@ TEST_F(ProvisionTest, ASteerableCameraNeedsItsWholeCalibration) {
   EXPECT_THAT([&] { provision_sites(sites + "215,62,32,20,20"); }, throws_config_error("tilt_end must differ"));
 }
 
+TEST_F(ProvisionTest, RecordsWhenACameraWasTurnedOrMoved) {
+  const auto list_realigned_cameras = [&](const std::string& cameras) {
+    provision_sites("id,role,lat,lon,bearing,field_of_view\ng,gateway,0,0\n" + cameras);
+    std::vector<std::uint32_t> indexes;
+    for (const MapSite& site : load_node("gateway-0").http.directory.sites) {
+      if (site.realignment_time) indexes.push_back(site.id.index);
+    }
+    return indexes;
+  };
+  EXPECT_THAT(list_realigned_cameras("a,camera,0,0,90,60\nb,camera,0,0,90,60\nc,camera,0,0,90,60\n"
+                                     "d,camera,0,0,90,60\ne,camera,0,0\n"),
+              testing::IsEmpty());
+  const std::string edited_cameras =
+      "a,camera,0,0,200,60\nb,camera,0,0,90,30\nc,camera,0.001,0,90,60\n"
+      "d,camera,0,0,90,60\ne,camera,0,0,90,60\nf,camera,0.002,0,90,60\n";
+  for (int run = 0; run < 2; ++run) EXPECT_THAT(list_realigned_cameras(edited_cameras), testing::ElementsAre(0, 1, 2));
+}
+
 TEST_F(ProvisionTest, TheDefaultSubstreamGoesOnlyWithTheDefaultSource) {
   provision_sites(
       "id,role,lat,lon,video_source,Substream\ng,gateway,0,0\nc0,camera,0,0\nc1,camera,0,0,/a.mp4\n"

@@ -1,2 +1,2 @@
-ridgeline_add_test(steering ridgeline_steering_panorama ridgeline_testbed_simulator)
+ridgeline_add_test(steering ridgeline_steering_onvif ridgeline_steering_panorama ridgeline_testbed_simulator)
 target_sources(steering_test PRIVATE ../media/video_fixture.cpp)

@@ -167,6 +167,36 @@ TEST_F(SteeringControllerTest, KeyframeRequestsAreRateLimitedAndIgnoredInCongest
   EXPECT_EQ(state.holder, "");
 }
 
+TEST_F(SteeringControllerTest, RequestsAKeyframeWhileItDropsTheRestOfAWatchedGop) {
+  start_video();
+  conditions.is_source_waiting = true;
+  run_for(6s);
+  EXPECT_EQ(device->count_operations(kRequestKeyframe), 0);
+  conditions.is_watched = true;
+  run_for(1s);
+  EXPECT_EQ(device->count_operations(kRequestKeyframe), 1);
+  conditions.is_source_waiting = false;
+  run_for(10s);
+  conditions.is_shedding = true;
+  run_for(4s);
+  EXPECT_EQ(device->count_operations(kRequestKeyframe), 1);
+  run_for(2s);
+  EXPECT_EQ(device->count_operations(kRequestKeyframe), 2);
+}
+
+TEST_F(SteeringControllerTest, AnonymousCommandsDoNotFillTheClientTable) {
+  start_video();
+  const Bytes packet = seal_command({{5, 1}, "ana", kAim});
+  deliver_packet(packet);
+  constexpr int kCommandCount = 7000;
+  for (std::uint64_t index = 0; index < kCommandCount; ++index) {
+    deliver_packet(seal_command({{100 + index, kAnonymousSequence}, "ana", kMove}));
+  }
+  EXPECT_EQ(device->count_operations(kMove), kCommandCount);
+  deliver_packet(packet);
+  EXPECT_EQ(outcomes.back(), kApplied);
+}
+
 TEST_F(SteeringControllerTest, ListsManyPresetsInPagesThatFitAPacket) {
   start_video();
   std::vector<std::string> expected_names;

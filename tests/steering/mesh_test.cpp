@@ -40,7 +40,7 @@ class SteeringMeshTest : public testing::Test {
         [this](SimulatedHost& /*host*/, const NodeContext& context) {
           return make_camera(context, make_camera_config(scenario_, topology_, 0),
                              std::make_unique<SyntheticSource>(make_synthetic_source_config(scenario_, topology_, 0)),
-                             nullptr, {device, kCalibration});
+                             nullptr, {is_steerable ? device : nullptr, kCalibration});
         };
     prepare_output_directory(directory_.get_path());
     injector_.emplace(scenario_, schedule_.emplace(scenario_, topology_),
@@ -70,6 +70,11 @@ class SteeringMeshTest : public testing::Test {
   void submit_command(const std::vector<GatewayId>& gateways, PtzAction action, const std::string& name = "ana") {
     const std::size_t index = submissions.size();
     submissions.push_back({cluster_->get_time()});
+    repeat_command(index, gateways, action, name);
+  }
+
+  void repeat_command(std::size_t index, const std::vector<GatewayId>& gateways, PtzAction action,
+                      const std::string& name = "ana") {
     const SteeringCommand command{{index}, name, action, {0.2}, {.right = 0.1}, std::to_string(index)};
     for (const GatewayId gateway : gateways) {
       use_router(gateway, [&](SteeringRouter& router, MonotonicTime now) {
@@ -110,6 +115,8 @@ class SteeringMeshTest : public testing::Test {
 
   std::shared_ptr<RecordingDevice> device = std::make_shared<RecordingDevice>();
   std::vector<Submission> submissions;
+  // As of the camera node's next boot.
+  bool is_steerable = true;
 
  private:
   TemporaryDirectory directory_;
@@ -201,6 +208,38 @@ TEST_F(SteeringMeshTest, TheLeaseAndThePoseOutliveEachGateway) {
   for (const GatewayId gateway : {0, 1}) EXPECT_EQ(get_state(gateway), expected_state);
   run_for(11s);
   for (const GatewayId gateway : {0, 1}) EXPECT_EQ(get_state(gateway).holder, "");
+}
+
+TEST_F(SteeringMeshTest, SequencesAndTheLeaseOutliveTheCameraNodeAndAGateway) {
+  start_cluster(kSmallValley + make_event("kill", "gateway:1", 2, "duration_s = 1") +
+                    make_event("kill", "camera:0", 8, "duration_s = 1"),
+                {"duration_s=60"});
+  submit_command({0}, kAim, "ana");
+  run_for(16s);
+  for (const GatewayId gateway : {0, 1}) {
+    EXPECT_EQ(get_state(gateway).holder, "ana");
+    repeat_command(0, {gateway}, kAim);
+    submit_command({gateway}, kAim, "ben");
+  }
+  EXPECT_EQ(check_submissions(), 1);
+  EXPECT_EQ(count_outcomes(kHeld), 2);
+  run_for(10s);
+  submit_command({1}, kAim, "ben");
+  EXPECT_EQ(check_submissions(), 2);
+}
+
+TEST_F(SteeringMeshTest, ThePoseOfADeadNodeExpiresAndACameraThatReturnsFixedHasNone) {
+  start_cluster(kSmallValley + make_event("kill", "camera:0", 1, "duration_s = 25"), {"duration_s=60"});
+  is_steerable = false;
+  for (const GatewayId gateway : {0, 1}) EXPECT_TRUE(get_state(gateway).pose);
+  run_for(24s);
+  for (const GatewayId gateway : {0, 1}) EXPECT_FALSE(get_state(gateway).pose);
+  run_for(15s);
+  for (const GatewayId gateway : {0, 1}) {
+    use_router(gateway, [](SteeringRouter& router, MonotonicTime now) { EXPECT_FALSE(router.find_state(now, 0)); });
+    submit_command({gateway}, kAim);
+  }
+  EXPECT_EQ(count_outcomes(kNotSteerable), 2);
 }
 
 TEST_F(SteeringMeshTest, OnlyAGapRequestsAKeyframe) {

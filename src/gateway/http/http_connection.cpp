@@ -21,6 +21,8 @@ constexpr std::uint32_t kMinRetrySeconds = 2;
 constexpr std::uint32_t kRetrySpreadSeconds = 7;
 constexpr Duration kMaxAcknowledgementPollInterval = 100ms;
 constexpr int kProbeCount = 5;
+// A connection whose first request comes later was opened in advance.
+constexpr Duration kMaxFirstRequestDelay = 1s;
 constexpr std::string_view kLineEnd = "\r\n";
 constexpr std::string_view kLastChunk = "0\r\n\r\n";
 
@@ -65,7 +67,9 @@ HttpConnection::HttpConnection(ByteStream::Socket socket, Duration io_timeout)
     : stream_(std::move(socket)),
       client_address_(stream_.next_layer().remote_endpoint().address()),
       io_timeout_(io_timeout),
-      read_buffer_(2 * kMaxRequestHeaderBytes) {
+      read_buffer_(2 * kMaxRequestHeaderBytes),
+      first_input_time_(std::chrono::steady_clock::now() -
+                        read_tcp_progress(stream_.next_layer().native_handle()).input_age) {
   boost::system::error_code ignored_error;
   stream_.next_layer().set_option(asio::ip::tcp::no_delay(true), ignored_error);
   // A client can vanish without a FIN while there is nothing to write. The probes also keep a NAT's mapping alive.
@@ -86,6 +90,7 @@ Task<> HttpConnection::accept_tls(asio::ssl::context& tls_context) {
 }
 
 Task<> HttpConnection::read_request() {
+  if (std::exchange(read_start_time_, std::chrono::steady_clock::now())) first_input_time_.reset();
   request_ = {};
   response_header_ = {};
   has_begun_response_ = false;
@@ -107,6 +112,23 @@ Task<> HttpConnection::read_request() {
   request_.message = parser.release();
   is_reusable_ = request_.message.keep_alive() && request_.message.version() == kHttp11;
   parse_target(request_);
+}
+
+Duration HttpConnection::measure_request_age() {
+  const int socket = stream_.next_layer().native_handle();
+  const TcpProgress progress = read_tcp_progress(socket);
+  const auto now = std::chrono::steady_clock::now();
+  const auto read_start_time = read_start_time_.value();
+  auto send_time = now - progress.input_age;
+  // Later input, such as a client's close_notify after its timeout, hides when the request arrived.
+  pollfd descriptor{.fd = socket, .events = POLLIN | POLLRDHUP};
+  if (read_buffer_.size() > 0 || ::poll(&descriptor, 1, 0) > 0) send_time = std::min(send_time, read_start_time);
+  if (first_input_time_ && send_time < read_start_time + kMaxFirstRequestDelay) {
+    // The client has waited for the accept and the TLS handshake, of which two round trips are unavoidable.
+    const auto setup_delay = read_start_time - *first_input_time_ - 2 * progress.min_round_trip_time;
+    send_time = std::min(send_time, std::max(send_time, read_start_time) - setup_delay);
+  }
+  return std::chrono::ceil<Duration>(now - send_time);
 }
 
 void HttpConnection::set_header(std::string_view name, std::string value) {

@@ -53,6 +53,9 @@ class HttpConnection {
   // Throws HttpError for a malformed or oversized request.
   Task<> read_request();
   [[nodiscard]] const ParsedRequest& get_request() const { return request_; }
+  // The time since the client tried to send the request, as far as this host can tell. It includes a pause of this
+  // process, during which the request or its connection has waited in the kernel.
+  [[nodiscard]] Duration measure_request_age();
 
   // Applies to the next response. Line breaks in `value` are replaced.
   void set_header(std::string_view name, std::string value);
@@ -115,6 +118,10 @@ class HttpConnection {
   boost::beast::flat_buffer read_buffer_;
   std::function<Task<>()> write_delay_;
   ParsedRequest request_;
+  // When the client's first bytes arrived; empty after the first request.
+  std::optional<std::chrono::steady_clock::time_point> first_input_time_;
+  // When read_request() was last called.
+  std::optional<std::chrono::steady_clock::time_point> read_start_time_;
   http::response_header<> response_header_;
   bool has_begun_response_ = false;
   bool is_reusable_ = false;

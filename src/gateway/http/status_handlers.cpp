@@ -77,7 +77,8 @@ Json describe_site(const DirectoryIndex& directory, const std::pair<const NodeId
           {"latitude_deg", site.latitude_deg},
           {"longitude_deg", site.longitude_deg},
           {"bearing_deg", convert_optional(site.bearing_deg)},
-          {"field_of_view_deg", convert_optional(site.field_of_view_deg)}};
+          {"field_of_view_deg", convert_optional(site.field_of_view_deg)},
+          {"realigned_at", convert_optional(site.realignment_time, format_utc)}};
 }
 
 Json describe_peer(const DirectoryIndex& directory, const WiredNodeSnapshot& peer) {

@@ -37,7 +37,7 @@ std::optional<double> find_number_field(const Json& body, const char* name, doub
 
 // Without `client`, each request is a client of its own.
 CommandId make_command_id(const std::string& operator_name, const Json& body) {
-  CommandId id;
+  CommandId id{.sequence = kAnonymousSequence};
   if (!body.contains("client") && !body.contains("sequence")) {
     randombytes_buf(&id.client, sizeof id.client);
     return id;
@@ -48,7 +48,8 @@ CommandId make_command_id(const std::string& operator_name, const Json& body) {
   const std::string text = operator_name + '\0' + get_string_field(body, "client", kMaxFieldBytes);
   Bytes digest(crypto_generichash_BYTES);
   crypto_generichash(digest.data(), digest.size(), Bytes(text.begin(), text.end()).data(), text.size(), nullptr, 0);
-  return {ByteReader(digest).read<std::uint64_t>(), body["sequence"]};
+  return {ByteReader(digest).read<std::uint64_t>(),
+          std::min(body["sequence"].get<std::uint64_t>(), kAnonymousSequence - 1)};
 }
 
 const ActionSyntax& check_syntax(const Json& body) {
@@ -85,12 +86,22 @@ SteeringCommand parse_command(const std::string& operator_name, const Json& body
       .ends_lease = syntax.name == "release"};
 }
 
-Task<SteeringReply> send_command(Exchange& exchange, SteeringCommand command) {
+// The earliest evidence of when the client sent the request.
+MonotonicTime estimate_send_time(Exchange& exchange) {
+  const ParsedRequest& request = exchange.connection.get_request();
+  Duration age = exchange.connection.measure_request_age();
+  if (request.find_parameter("sent_at")) {
+    age = std::max(age, exchange.server.get_utc() - get_utc_parameter(request, "sent_at"));
+  }
+  return exchange.server.get_now() - std::min<Duration>(age, SteeringRouter::kCommandLifetime);
+}
+
+Task<SteeringReply> send_command(Exchange& exchange, SteeringCommand command, MonotonicTime send_time) {
   Mailbox<SteeringReply> replies(co_await asio::this_coro::executor);
-  const auto submit_command = [&loop = exchange.server.loop, camera = exchange.camera, command,
+  const auto submit_command = [&loop = exchange.server.loop, camera = exchange.camera, command, send_time,
                                sender = replies.get_sender()](Gateway& gateway, MonotonicTime now) {
-    gateway.get_steering().submit_command(now, camera, command,
-                                          [sender](SteeringReply reply) { sender.push(std::move(reply)); });
+    gateway.get_steering().submit_command(
+        now, camera, command, [sender](SteeringReply reply) { sender.push(std::move(reply)); }, now - send_time);
     loop.request_poll();
     return true;
   };
@@ -139,7 +150,7 @@ Json describe_steering(const SteeringState& state) {
 Task<> handle_steer(Exchange& exchange) {
   Json body = parse_json_body(exchange.connection.get_request());
   const SteeringCommand command = parse_command(exchange.principal->name, body);
-  const SteeringReply reply = co_await send_command(exchange, command);
+  const SteeringReply reply = co_await send_command(exchange, command, estimate_send_time(exchange));
   const std::optional<HttpError> error = find_error(reply);
   body.erase("client");
   body.erase("sequence");
@@ -156,9 +167,10 @@ Task<> handle_steer(Exchange& exchange) {
 
 Task<> handle_list_presets(Exchange& exchange) {
   Json body{{"presets", Json::array()}};
-  SteeringCommand command{.id = make_command_id("", Json::object()), .action = PtzAction::kListPresets};
-  for (bool has_more = true; has_more && command.first_preset_index < kMaxPresetCount; ++command.id.sequence) {
-    const SteeringReply reply = co_await send_command(exchange, command);
+  SteeringCommand command{.action = PtzAction::kListPresets};
+  for (bool has_more = true; has_more && command.first_preset_index < kMaxPresetCount;) {
+    command.id = make_command_id("", Json::object());
+    const SteeringReply reply = co_await send_command(exchange, command, exchange.server.get_now());
     if (const std::optional<HttpError> error = find_error(reply)) throw HttpError(*error);
     for (const std::string& name : reply.result.presets) body["presets"].push_back(name);
     command.first_preset_index = body["presets"].size();

@@ -4,7 +4,7 @@
 
 namespace ridgeline {
 
-// What the kernel has done with the bytes written to a TCP socket.
+// What the kernel has done with the bytes of a TCP socket.
 struct TcpProgress {
   std::uint64_t acknowledged_bytes = 0;
   // The peer's host has acknowledged all of them.
@@ -13,6 +13,9 @@ struct TcpProgress {
   bool is_closed = true;
   // Since the last transmission, if none is left unsent.
   Duration idle_duration{};
+  // Since the last byte from the peer arrived, read or not.
+  Duration input_age{};
+  Duration min_round_trip_time{};
 };
 
 // Returns the defaults if `descriptor` is not open.

@@ -1,6 +1,7 @@
 #include "media/rtsp/rtsp_connection.h"
 
 #include <fmt/format.h>
+#include <netinet/tcp.h>
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl.hpp>
@@ -92,6 +93,11 @@ class RtspConnection::Socket {
     tls_stream_->async_handshake(asio::ssl::stream_base::client, make_handler());
     wait_for_completion("the TLS handshake failed");
     return session;
+  }
+
+  void set_delivery_timeout(Duration timeout) {
+    const auto timeout_ms = static_cast<unsigned>(timeout / 1ms);
+    ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms, sizeof timeout_ms);
   }
 
   void start_write(const std::string& text) {
@@ -189,6 +195,8 @@ void RtspConnection::reconnect() {
   socket_->connect_to_host(url_);
   if (url_.uses_tls) verify_certificate(socket_->start_tls(url_.host), certificate_sha256_);
 }
+
+void RtspConnection::set_delivery_timeout(Duration timeout) { socket_->set_delivery_timeout(timeout); }
 
 void RtspConnection::write_text(const std::string& text) {
   socket_->start_write(text);

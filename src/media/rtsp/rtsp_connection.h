@@ -27,6 +27,8 @@ class RtspConnection {
 
   // Replaces the connection, and keeps the UDP ports.
   void reconnect();
+  // The kernel stops retransmitting written bytes after `timeout`, also once the connection is closed.
+  void set_delivery_timeout(Duration timeout);
   void write_text(const std::string& text);
   // Sends `text` if that is possible without waiting, also after an interruption. Ignores errors.
   void write_final_text(const std::string& text);

@@ -2,16 +2,31 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/url/parse.hpp>
 #include <cmath>
 #include <future>
 
 #include "media/media_error.h"
+#include "runtime/process_clock.h"
 #include "steering/onvif/soap_client.h"
 #include "steering/steering_messages.h"
 
 namespace ridgeline {
 namespace {
+
+// A slower GetPresets would use up much of a command's lifetime, so a command takes its token from a recent listing.
+constexpr Duration kSlowListingTime = 250ms;
+constexpr Duration kSlowListingRetention = 60s;
+
+// The form in which the API accepts a name.
+std::string shorten_preset_name(std::string name) {
+  std::size_t size_bytes = std::min(name.size(), kMaxPresetNameBytes);
+  const auto is_utf8_continuation = [](char byte) { return (static_cast<unsigned char>(byte) & 0xC0) == 0x80; };
+  while (size_bytes > 0 && (is_utf8_continuation(name[size_bytes]) || name[size_bytes - 1] == ' ')) --size_bytes;
+  name.resize(size_bytes);
+  return name;
+}
 
 // `kind` is "Position" or "Velocity". Every PTZ camera must support the generic spaces.
 std::string make_space_uri(std::string_view axis, std::string_view kind) {
@@ -32,16 +47,22 @@ class OnvifDevice final : public PtzDevice {
  public:
   explicit OnvifDevice(const RtspCamera& camera) : client_(camera) {}
 
-  void start_operation(MonotonicTime /*now*/, const PtzOperation& operation) override {
-    result_ = std::async(std::launch::async, &OnvifDevice::run_operation, this, operation);
+  void start_operation(MonotonicTime now, const PtzOperation& operation) override {
+    operation_ = operation;
+    if (operation.expiry_time != kNever) {
+      operation_.expiry_time = MonotonicTime(read_steady_clock()) + (operation.expiry_time - now);
+    }
+    result_ = std::async(std::launch::async, &OnvifDevice::run_operation, this, operation_);
   }
 
   std::optional<PtzResult> take_result(MonotonicTime /*now*/) override try {
     if (result_.wait_for(0s) != std::future_status::ready) return std::nullopt;
     return result_.get();
+  } catch (const ExpiryError&) {
+    return PtzResult{.is_expired = true};
   } catch (const std::runtime_error& error) {
     // The camera may have been replaced or reconfigured.
-    profile_argument_.clear();
+    if (operation_.action == PtzAction::kReadPosition) profile_argument_.clear();
     return PtzResult{.error = fmt::format("ONVIF: {}", error.what())};
   }
 
@@ -57,25 +78,24 @@ class OnvifDevice final : public PtzDevice {
     PtzResult result;
     switch (operation.action) {
       case PtzAction::kMove:
-        call_ptz("ContinuousMove", format_vector("Velocity", operation.vector) +
-                                       fmt::format("<Timeout>PT{}S</Timeout>", kDeviceMoveTimeout.count()));
+        start_continuous_move(operation.vector);
         break;
       case PtzAction::kStop:
-        call_ptz("Stop", "<PanTilt>true</PanTilt><Zoom>true</Zoom>");
+        stop_motion();
         break;
       case PtzAction::kAim:
-        call_ptz("AbsoluteMove", format_vector("Position", operation.vector));
+        send_command("AbsoluteMove", format_vector("Position", operation.vector));
         break;
       case PtzAction::kGoToPreset:
       case PtzAction::kRemovePreset: {
         const std::string argument = find_preset_argument(operation.preset);
         if (argument.empty()) return {.error = "the camera has no preset with this name"};
-        call_ptz(operation.action == PtzAction::kGoToPreset ? "GotoPreset" : "RemovePreset", argument);
+        send_command(operation.action == PtzAction::kGoToPreset ? "GotoPreset" : "RemovePreset", argument);
         break;
       }
       case PtzAction::kSavePreset:
-        call_ptz("SetPreset", fmt::format("<PresetName>{}</PresetName>{}", escape_xml(operation.preset),
-                                          find_preset_argument(operation.preset)));
+        send_command("SetPreset", fmt::format("<PresetName>{}</PresetName>{}", escape_xml(operation.preset),
+                                              find_preset_argument(operation.preset)));
         break;
       case PtzAction::kListPresets:
         for (const Preset& preset : list_presets()) result.presets.push_back(preset.name);
@@ -84,7 +104,7 @@ class OnvifDevice final : public PtzDevice {
         client_.call_operation(media_service_, "SetSynchronizationPoint", profile_argument_);
         break;
       case PtzAction::kReadPosition:
-        result.position = read_position();
+        return read_status();
     }
     return result;
   }
@@ -111,38 +131,68 @@ class OnvifDevice final : public PtzDevice {
     return client_.call_operation(ptz_service_, operation, profile_argument_ + arguments);
   }
 
+  void send_command(std::string_view operation, const std::string& arguments) {
+    client_.call_operation(ptz_service_, operation, profile_argument_ + arguments, operation_.expiry_time);
+    if (operation == "SetPreset" || operation == "RemovePreset") presets_.clear();
+  }
+
+  void start_continuous_move(PtzVector velocity) {
+    send_command("ContinuousMove", format_vector("Velocity", velocity) +
+                                       fmt::format("<Timeout>PT{}S</Timeout>", kDeviceMoveTimeout.count()));
+  }
+
+  // Some cameras have no Stop.
+  void stop_motion() try {
+    send_command("Stop", fmt::format("<PanTilt>true</PanTilt><Zoom>{}</Zoom>", has_zoom()));
+  } catch (const RefusalError&) {
+    start_continuous_move({});
+  }
+
+  [[nodiscard]] bool has_zoom() const { return reports_zoom_ && operation_.has_zoom; }
+
   [[nodiscard]] std::string format_vector(std::string_view kind, PtzVector vector) const {
     std::string axes = fmt::format(R"(<tt:PanTilt x="{:.6f}" y="{:.6f}" space="{}"/>)", vector.pan, vector.tilt,
                                    make_space_uri("PanTilt", kind));
-    if (has_zoom_)
+    if (has_zoom())
       axes += fmt::format(R"(<tt:Zoom x="{:.6f}" space="{}"/>)", vector.zoom, make_space_uri("Zoom", kind));
     return fmt::format("<{0}>{1}</{0}>", kind, axes);
   }
 
-  PtzVector read_position() {
-    const pugi::xml_node position = find_element(call_ptz("GetStatus"), "Position");
-    PtzVector vector{read_coordinate(position, "PanTilt", "x"), read_coordinate(position, "PanTilt", "y")};
-    has_zoom_ = !find_element(position, "Zoom").empty();
-    if (has_zoom_) vector.zoom = std::max(read_coordinate(position, "Zoom", "x"), 0.0);
-    return vector;
+  PtzResult read_status() {
+    const pugi::xml_node status = call_ptz("GetStatus");
+    const pugi::xml_node position = find_element(status, "Position");
+    PtzResult result{
+        .position = {read_coordinate(position, "PanTilt", "x"), read_coordinate(position, "PanTilt", "y")}};
+    reports_zoom_ = !find_element(position, "Zoom").empty();
+    if (has_zoom()) result.position.zoom = std::max(read_coordinate(position, "Zoom", "x"), 0.0);
+    // Some cameras give one text for both axes.
+    const pugi::xml_node move_status = find_element(status, "MoveStatus");
+    for (const pugi::xml_node axis :
+         {move_status, find_element(move_status, "PanTilt"), find_element(move_status, "Zoom")}) {
+      result.is_moving |= boost::algorithm::iequals(axis.child_value(), "MOVING");
+    }
+    return result;
   }
 
-  std::vector<Preset> list_presets() {
-    std::vector<Preset> presets;
+  const std::vector<Preset>& list_presets() {
+    const Duration request_time = read_steady_clock();
+    presets_.clear();
     for (const pugi::xml_node element : find_elements(call_ptz("GetPresets"), "Preset")) {
       const char* const token = element.attribute("token").value();
-      const std::string name = find_element(element, "Name").text().as_string(token);
-      presets.push_back(
-          {name.substr(0, kMaxPresetNameBytes), fmt::format("<PresetToken>{}</PresetToken>", escape_xml(token))});
+      presets_.push_back({shorten_preset_name(find_element(element, "Name").text().as_string(token)),
+                          fmt::format("<PresetToken>{}</PresetToken>", escape_xml(token))});
     }
-    return presets;
+    const Duration response_time = read_steady_clock();
+    listing_expiry_time_ =
+        response_time + (response_time - request_time > kSlowListingTime ? kSlowListingRetention : 0s);
+    return presets_;
   }
 
   // Empty if no preset has `name`.
   std::string find_preset_argument(const std::string& name) {
-    const std::vector<Preset> presets = list_presets();
-    const auto match = std::ranges::find(presets, name, &Preset::name);
-    return match == presets.end() ? "" : match->argument;
+    if (read_steady_clock() >= listing_expiry_time_ || presets_.empty()) list_presets();
+    const auto match = std::ranges::find(presets_, name, &Preset::name);
+    return match == presets_.end() ? "" : match->argument;
   }
 
   SoapClient client_;
@@ -150,7 +200,11 @@ class OnvifDevice final : public PtzDevice {
   SoapService ptz_service_{"http://www.onvif.org/ver20/ptz/wsdl"};
   // A ProfileToken element. Empty until the services are known.
   std::string profile_argument_;
-  bool has_zoom_ = true;
+  bool reports_zoom_ = true;
+  // Its expiry_time is on read_steady_clock().
+  PtzOperation operation_;
+  std::vector<Preset> presets_;
+  Duration listing_expiry_time_{};
   // Last, because its destructor waits for the operation.
   std::future<PtzResult> result_;
 };

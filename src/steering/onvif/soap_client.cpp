@@ -6,6 +6,7 @@
 
 #include <boost/beast/http.hpp>
 #include <boost/url/parse.hpp>
+#include <regex>
 #include <sstream>
 
 #include "media/media_error.h"
@@ -19,6 +20,10 @@ namespace http = boost::beast::http;
 
 constexpr Duration kRequestTimeout = 3s;
 constexpr std::size_t kMaxResponseBytes = std::size_t{1} << 20;
+// A camera may delay its TCP acknowledgement by 200 ms.
+constexpr Duration kMinDeliveryTimeout = 250ms;
+// After two rejected tokens, which LoginGate counts as one. It keeps to at most 4 in any 30 minutes.
+constexpr Duration kDoubleRejectionBackoff = 16min;
 
 MonotonicTime get_now() { return MonotonicTime(read_steady_clock()); }
 UtcTime get_utc() { return UtcTime(read_wall_clock()); }
@@ -85,6 +90,32 @@ http::response<http::string_body> read_response(RtspConnection& connection) {
   return parser.release();
 }
 
+std::optional<UtcTime> read_date_time(pugi::xml_node element) {
+  const auto read_field = [&](const char* name) {
+    return std::clamp(find_element(element, name).text().as_int(), 0, 9999);
+  };
+  const auto date = std::chrono::year(read_field("Year")) / read_field("Month") / read_field("Day");
+  if (!date.ok()) return std::nullopt;
+  return UtcTime(std::chrono::sys_days(date).time_since_epoch() + read_field("Hour") * 1h +
+                 read_field("Minute") * 1min + read_field("Second") * 1s);
+}
+
+// UTC minus standard time, from a POSIX TZ value such as "CST-8"; 0 if it is malformed.
+Duration parse_zone_offset(const std::string& text) {
+  const std::string prefix = text.substr(0, 32);
+  std::smatch match;
+  if (!std::regex_search(prefix, match, std::regex(R"(^[A-Za-z]+([+-]?)(\d\d?)(?::(\d\d))?)"))) return 0s;
+  const Duration offset = std::stoi(match[2]) * 1h + (match[3].matched ? std::stoi(match[3]) : 0) * 1min;
+  return match[1] == "-" ? -offset : offset;
+}
+
+// Whether a clock that is ahead by `offset` may be right, and show local time.
+bool is_zone_offset(Duration offset) {
+  const Duration margin = 30s;
+  const Duration magnitude = std::chrono::abs(offset) + margin;
+  return magnitude > 15min && magnitude < 15h && magnitude % 15min < 2 * margin;
+}
+
 }  // namespace
 
 std::vector<pugi::xml_node> find_elements(pugi::xml_node node, std::string_view name) {
@@ -119,12 +150,16 @@ SoapClient::SoapClient(const RtspCamera& camera)
       login_gate_(camera) {}
 
 pugi::xml_node SoapClient::call_operation(const SoapService& service, std::string_view operation,
-                                          std::string_view arguments) {
+                                          std::string_view arguments, MonotonicTime expiry_time) {
   using enum LoginGate::Outcome;
+  const Request request{service, std::string(operation), std::string(arguments), expiry_time};
   Response response{.is_unauthorized = true};
-  if (login_gate_.try_begin_attempt(get_now())) {
+  if (get_now() >= login_retry_time_ && login_gate_.try_begin_attempt(get_now())) {
     try {
-      response = send_with_login(service, operation, arguments);
+      response = send_with_login(request);
+      if (response.is_unauthorized && is_operation_denied(request)) {
+        throw RefusalError(fmt::format("the camera denies {} to video_user; give that user the right", operation));
+      }
     } catch (const std::exception&) {
       login_gate_.end_attempt(get_now(), kUnknown);
       throw;
@@ -137,28 +172,50 @@ pugi::xml_node SoapClient::call_operation(const SoapService& service, std::strin
     throw MediaError("the camera rejects video_user and video_password; give that user ONVIF and PTZ rights");
   }
   if (const pugi::xml_node fault = find_element(document_, "Fault")) {
-    throw MediaError(fmt::format("{} failed: {}", operation, find_element(fault, "Text").child_value()));
+    throw RefusalError(fmt::format("{} failed: {}", operation, find_element(fault, "Text").child_value()));
   }
   const pugi::xml_node result = find_element(document_, "Body").first_child();
   if (response.status != 200 || !result) {
-    throw MediaError(fmt::format("the response to {} is not SOAP (HTTP {})", operation, response.status));
+    throw RefusalError(fmt::format("the response to {} is not SOAP (HTTP {})", operation, response.status));
   }
   return result;
 }
 
 // The first refusal may be for an expired nonce, or a camera clock that has stepped.
-SoapClient::Response SoapClient::send_with_login(const SoapService& service, std::string_view operation,
-                                                 std::string_view arguments) {
-  Response response = send_request(service, operation, arguments);
+SoapClient::Response SoapClient::send_with_login(const Request& request) {
+  Response response = send_request(request);
   if (!response.is_unauthorized) return response;
+  const bool had_login = authenticator_ || token_clock_offset_;
   reset_login();
-  if (!authenticator_.emplace(camera_.user, camera_.password).select_challenge(response.challenges)) {
+  if (authenticator_.emplace(camera_.user, camera_.password).select_challenge(response.challenges)) {
+    response = send_request(request);
+  } else {
     authenticator_.reset();
-    token_clock_offset_ = measure_clock_offset();
+    const std::vector<Duration> offsets = measure_clock_offsets();
+    token_clock_offset_ = offsets.at(prefers_second_offset_ ? offsets.size() - 1 : 0);
+    response = send_request(request);
+    // With a login before, the camera has refused two tokens already.
+    if (response.is_unauthorized && offsets.size() > 1 && !had_login) {
+      token_clock_offset_ = offsets.at(prefers_second_offset_ ? 0 : 1);
+      response = send_request(request);
+      if (!response.is_unauthorized) prefers_second_offset_ = !prefers_second_offset_;
+      if (response.is_unauthorized) login_retry_time_ = get_now() + kDoubleRejectionBackoff;
+    }
   }
-  response = send_request(service, operation, arguments);
-  if (response.is_unauthorized) reset_login();
+  if (response.is_unauthorized) {
+    reset_login();
+  } else if (!had_login && request.operation.starts_with("Get")) {
+    login_probe_ = request;
+  }
   return response;
+}
+
+bool SoapClient::is_operation_denied(const Request& request) {
+  // A probe that is accepted becomes login_probe_ again.
+  const std::optional<Request> probe = std::exchange(login_probe_, std::nullopt);
+  if (!probe || probe->operation == request.operation || send_with_login(*probe).is_unauthorized) return false;
+  login_retry_time_ = kDistantPast;
+  return true;
 }
 
 void SoapClient::reset_login() {
@@ -166,20 +223,21 @@ void SoapClient::reset_login() {
   token_clock_offset_.reset();
 }
 
-Duration SoapClient::measure_clock_offset() {
-  send_request(device_service_, "GetSystemDateAndTime", "");
-  const pugi::xml_node utc = find_element(document_, "UTCDateTime");
-  const auto read_field = [&](const char* name) {
-    return std::clamp(find_element(utc, name).text().as_int(), 0, 9999);
-  };
-  const auto date = std::chrono::year(read_field("Year")) / read_field("Month") / read_field("Day");
-  if (!date.ok()) return 0s;
-  return std::chrono::sys_days(date) + read_field("Hour") * 1h + read_field("Minute") * 1min +
-         read_field("Second") * 1s - get_utc();
+std::vector<Duration> SoapClient::measure_clock_offsets() {
+  send_request({device_service_, "GetSystemDateAndTime"});
+  const std::optional<UtcTime> utc = read_date_time(find_element(document_, "UTCDateTime"));
+  const std::optional<UtcTime> local = read_date_time(find_element(document_, "LocalDateTime"));
+  if (!utc && !local) return {0s};
+  const Duration offset = (utc ? *utc : *local) - get_utc();
+  // Some cameras give only local time, or call it UTC.
+  if (is_zone_offset(offset)) return {offset, 0s};
+  const Duration zone_offset = parse_zone_offset(find_element(document_, "TZ").child_value());
+  if (zone_offset != 0s && (!utc || utc == local)) return {offset, offset + zone_offset};
+  return {offset};
 }
 
-SoapClient::Response SoapClient::send_request(const SoapService& service, std::string_view operation,
-                                              std::string_view arguments) {
+SoapClient::Response SoapClient::send_request(const Request& soap_request) {
+  const auto& [service, operation, arguments, expiry_time] = soap_request;
   http::request<http::string_body> request(http::verb::post, service.target, 11);
   request.set(http::field::host, camera_.url.origin.substr(camera_.url.origin.rfind('/') + 1));
   request.set(http::field::content_type,
@@ -196,6 +254,12 @@ SoapClient::Response SoapClient::send_request(const SoapService& service, std::s
   const MonotonicTime deadline = get_now() + kRequestTimeout;
   RtspConnection connection(camera_.url, camera_.certificate_sha256,
                             [deadline](Duration /*silence*/) { return get_now() >= deadline; });
+  if (expiry_time != kNever) {
+    // Discovery, the login and the connection have all taken time.
+    const Duration lifetime = expiry_time - get_now();
+    if (lifetime <= 0s) throw ExpiryError();
+    connection.set_delivery_timeout(std::max(lifetime, kMinDeliveryTimeout));
+  }
   connection.write_text((std::ostringstream() << request).str());
   const http::response<http::string_body> message = read_response(connection);
 
@@ -206,7 +270,8 @@ SoapClient::Response SoapClient::send_request(const SoapService& service, std::s
     if (field.name() == http::field::www_authenticate) response.challenges.emplace_back(field.value());
   }
   for (const pugi::xml_node code : find_elements(find_element(document_, "Fault"), "Value")) {
-    response.is_unauthorized |= std::string_view(code.child_value()).ends_with("NotAuthorized");
+    const std::string_view text = code.child_value();
+    response.is_unauthorized |= text.ends_with("NotAuthorized") || text.ends_with("FailedAuthentication");
   }
   return response;
 }

@@ -56,6 +56,8 @@ export interface Site {
   /** Only of a steerable camera, in Backend.sites. */
   tilt_deg?: number;
   field_of_view_deg: number | null;
+  /** Earlier pictures were taken from another position, or in another direction. */
+  realigned_at?: string | null;
 }
 
 export interface Relay {

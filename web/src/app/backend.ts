@@ -64,6 +64,8 @@ export class Backend {
   readonly origin = signal(location.origin);
   readonly connectionState = signal<ViewerClient["state"]>("connected");
   private utcOffsetMs = Date.now() - getNowMs();
+  /** By origin. Unlike `utcOffsetMs`, a response that has waited behind video does not lower it. */
+  private readonly maxUtcOffsetsMs = new Map<string, number>();
 
   constructor(readonly session: Session) {
     const origins = listOrigins(session.gateways);
@@ -94,6 +96,12 @@ export class Backend {
   /** The gateway's UTC, which dates the footage. This computer's may differ. */
   getUtcMs(): number {
     return getNowMs() + this.utcOffsetMs;
+  }
+
+  /** The query with which the gateway counts a request's delay on the way; empty until its clock is known. */
+  makeSendTimeQuery(): string {
+    const offsetMs = this.maxUtcOffsetsMs.get(this.origin.peek());
+    return offsetMs === undefined ? "" : `?sent_at=${new Date(getNowMs() + offsetMs).toISOString()}`;
   }
 
   getNodeName(node: string): string {
@@ -200,7 +208,9 @@ export class Backend {
   }
 
   private async loadStatus(): Promise<void> {
+    const [origin, requestTimeMs] = [this.origin.peek(), getNowMs()];
     const status = await this.callApi<GatewayStatus>("status");
+    this.maxUtcOffsetsMs.set(origin, Date.parse(status.time) - requestTimeMs);
     this.utcOffsetMs = Date.parse(status.time) - getNowMs();
     this.status.value = status;
   }

@@ -26,7 +26,8 @@ let sequence = 0;
 export async function sendCommand(backend: Backend, camera: number, command: Command): Promise<boolean> {
   try {
     const body = { ...command, client, sequence: ++sequence };
-    const steering = await backend.callApi<Steering>(`cameras/${camera}/steering`, { method: "POST", body });
+    const path = `cameras/${camera}/steering${backend.makeSendTimeQuery()}`;
+    const steering = await backend.callApi<Steering>(path, { method: "POST", body });
     backend.cameras.value =
       backend.cameras.value?.map((other) => (other.id === camera ? { ...other, steering } : other)) ?? null;
     return true;

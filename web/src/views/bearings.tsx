@@ -17,6 +17,7 @@ import {
 } from "../map/triangulation";
 import { centerPoint, steeredCamera } from "../steering/commands";
 import { type PicturePose, picturePoses } from "../steering/picture_pose";
+import type { Surface } from "../video/surface";
 
 /** Toward the nadir, a small error in the click or the tilt is a large one in the bearing. */
 const MAX_BEARING_TILT_DEG = 30;
@@ -40,45 +41,49 @@ function computeLevelPose({ bearing_deg, tilt_deg, field_of_view_deg }: CameraPo
   return { bearingDeg: bearing_deg, fieldOfViewDeg: (2 * Math.atan2(halfWidth, forward)) / RADIANS_PER_DEGREE };
 }
 
+interface Props {
+  camera: number;
+  /** The surface of a recorded picture, whose time is UTC. */
+  recording?: Surface | null;
+}
+
 /** Returns the level pose of a picture, or why it gives no bearing. */
-function findLevelPose(backend: Backend, camera: number, pose: PicturePose, up = 0): Pose | string {
+function findLevelPose(backend: Backend, { camera, recording }: Props, pose: PicturePose, up = 0): Pose | string {
   const name = backend.getCameraName(camera);
+  const site = backend.sites.value.get(`camera:${camera}`);
+  if (site?.realigned_at && (recording?.pictureTimeMs ?? Infinity) < Date.parse(site.realigned_at)) {
+    return `This picture is from before ${name} was turned or moved.`;
+  }
   if (pose?.moving) return `${name} is moving in this picture.`;
   if (pose && Math.abs(pose.tilt_deg) > MAX_BEARING_TILT_DEG) return `${name} is tilted too far for a bearing.`;
   if (pose) return computeLevelPose(pose, up);
   if (pose === null) return `The direction of ${name} is unknown in this picture.`;
-  const site = backend.sites.value.get(`camera:${camera}`);
   if (backend.camerasById.value.get(camera)?.steering) return `This picture is from before ${name} was steerable.`;
   return getPose(site) ?? `The site list gives no bearing or no field of view for ${name}.`;
 }
 
 /** Marks the camera's bearing in its picture. A click takes a new one, or else steers the camera. */
-export function BearingOverlay({ camera, screen }: { camera: number; screen: Element | null }): JSX.Element | null {
+export function BearingOverlay({ screen, ...props }: Props & { screen: Element | null }): JSX.Element | null {
   // A component that reads signals skips its parent's renders unless a prop has changed, so this one reads none.
   const aspectRatio = getAspectRatio(screen);
   if (!screen || !aspectRatio) return null;
-  return <BearingLayer camera={camera} screen={screen} aspectRatio={aspectRatio} pose={picturePoses.get(screen)} />;
+  return <BearingLayer {...props} screen={screen} aspectRatio={aspectRatio} pose={picturePoses.get(screen)} />;
 }
 
-function BearingLayer(props: {
-  camera: number;
-  screen: Element;
-  aspectRatio: number;
-  pose: PicturePose;
-}): JSX.Element | null {
+function BearingLayer(props: Props & { screen: Element; aspectRatio: number; pose: PicturePose }): JSX.Element | null {
   const { camera, screen, aspectRatio } = props;
   const backend = useBackend();
   const bearing = bearings.value.find((other) => other.camera === camera);
   const isActive = isBearingMode.value || steeredCamera.value === camera;
   if (!bearing && !isActive) return null;
-  const pose = findLevelPose(backend, camera, props.pose);
+  const pose = findLevelPose(backend, props, props.pose);
   const column = bearing && typeof pose !== "string" ? convertBearingToColumn(pose, bearing.bearingDeg) : undefined;
   const handleClick = (event: TargetedMouseEvent<HTMLElement>): void => {
     event.preventDefault();
     const { left, top, width, height } = event.currentTarget.getBoundingClientRect();
     const [fraction, up] = [(event.clientX - left) / width, (top + height / 2 - event.clientY) / width];
     const picturePose = picturePoses.get(screen);
-    const levelPose = findLevelPose(backend, camera, picturePose, up);
+    const levelPose = findLevelPose(backend, props, picturePose, up);
     if (!isBearingMode.value && picturePose) centerPoint(backend, camera, picturePose, fraction - 0.5, up);
     else if (typeof levelPose === "string") showToast(levelPose);
     else setBearing(camera, convertColumnToBearing(camera, levelPose, fraction));

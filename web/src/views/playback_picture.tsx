@@ -110,7 +110,7 @@ export function PlaybackPicture(props: Props): JSX.Element {
   return (
     <div class="picture recorded" data-camera={camera} data-state={status?.state ?? "loading"}>
       <div class="screen" ref={screen} />
-      <BearingOverlay camera={camera} screen={screen.current} />
+      <BearingOverlay camera={camera} screen={screen.current} recording={surface} />
       {isFuture && <Notice title="No footage" detail="This time is in the future" />}
       {status && !isFuture && <PlaybackNotice status={status} />}
       <span class="recorded-time">Recorded {pictureUtcMs !== null && formatTime(pictureUtcMs)}</span>

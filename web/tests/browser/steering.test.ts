@@ -63,6 +63,36 @@ describe("steering", () => {
     await waitForBearing(QUARTER_WIDTH_DEG);
   });
 
+  it("refuses a bearing in footage from before a camera was realigned", async (test) => {
+    const recordedUtcMs = await fixture.waitForFootage(0, 1000);
+    const { sites } = await cluster.callApi("sites");
+    const realignedSites = sites.map((site: object) => ({ ...site, realigned_at: "2100-01-01T00:00:00Z" }));
+    const page = await fixture.openConsole(test, `#/camera/0?at=${new Date(recordedUtcMs).toISOString()}`, (blank) =>
+      blank.route("**/api/v1/sites", (request) => request.fulfill({ json: { sites: realignedSites } })),
+    );
+    await page.waitForSelector(".recorded");
+    await page.keyboard.press("b");
+    await waitUntil("a click is refused", async () => {
+      await page.locator(".recorded .bearing-overlay > div").click();
+      return page.getByText("was turned or moved").first().isVisible();
+    });
+  });
+
+  it("tells the gateway when it sent a command", async (test) => {
+    const page = await openControls(test, 0);
+    const sendTimes: (string | null)[] = [];
+    page.on("request", (request) => {
+      const url = new URL(request.url());
+      if (url.pathname.endsWith("/steering")) sendTimes.push(url.searchParams.get("sent_at"));
+    });
+    const clickTimeMs = Date.now();
+    await waitUntil("a command has sent_at", async () => {
+      await getButton(page, "Home").click();
+      return sendTimes.at(-1);
+    });
+    assert.ok(Date.parse(sendTimes.at(-1)!) >= clickTimeMs - 1000);
+  });
+
   it("saves, recalls and removes a preset", async (test) => {
     const page = await openControls(test, 1);
     const name = "<b>Fork & ridge";

@@ -1,0 +1,193 @@
+#include <fmt/chrono.h>
+#include <gmock/gmock.h>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+#include <mutex>
+#include <thread>
+
+#include "steering/onvif/onvif_device.h"
+#include "steering/onvif/soap_client.h"
+
+namespace ridgeline {
+namespace {
+
+namespace http = boost::beast::http;
+using Tcp = boost::asio::ip::tcp;
+using enum PtzAction;
+using testing::HasSubstr;
+using testing::Not;
+
+std::string make_fault(const std::string& code) {
+  return fmt::format("<Fault><Value>{0}</Value><Text>{0}</Text></Fault>", code);
+}
+
+std::string format_time(const char* pattern, Duration offset) {
+  const std::time_t time = std::chrono::system_clock::to_time_t(std::chrono::system_clock::now() + offset);
+  return fmt::format(fmt::runtime(pattern), fmt::gmtime(time));
+}
+
+std::string format_clock(const std::string& element, Duration offset) {
+  const std::string fields = format_time(
+      "<Year>{0:%Y}</Year><Month>{0:%m}</Month><Day>{0:%d}</Day>"
+      "<Hour>{0:%H}</Hour><Minute>{0:%M}</Minute><Second>{0:%S}</Second>",
+      offset);
+  return fmt::format("<{0}>{1}</{0}>", element, fields);
+}
+
+// A camera that needs a WS-Security token with about its own time.
+class OnvifDeviceTest : public testing::Test {
+ protected:
+  ~OnvifDeviceTest() override {
+    io_context_.stop();
+    thread_.join();
+  }
+
+  PtzResult run_operation(const PtzOperation& operation) {
+    device->start_operation({}, operation);
+    for (;; std::this_thread::sleep_for(1ms)) {
+      if (std::optional<PtzResult> result = device->take_result({})) return *result;
+    }
+  }
+
+  void set_response(const std::string& operation, const std::string& content, Duration delay = {}) {
+    const std::scoped_lock lock(mutex_);
+    responses_[operation] = content;
+    delays_[operation] = delay;
+  }
+  // The last request that had a valid token, or empty.
+  std::string get_request(const std::string& operation) {
+    const std::scoped_lock lock(mutex_);
+    return requests_[operation];
+  }
+  void restart_device() {
+    device.reset();
+    device = make_onvif_device(origin_ + "/device", "lookout", "secret", "");
+  }
+
+  std::atomic<Duration> clock_offset{};
+  std::atomic<int> rejected_token_count = 0;
+
+ private:
+  void accept_connection() {
+    acceptor_.async_accept([this](boost::system::error_code error, Tcp::socket socket) {
+      boost::beast::flat_buffer buffer;
+      http::request<http::string_body> request;
+      if (!error) http::read(socket, buffer, request, error);
+      if (!error) {
+        const std::string body = "<Envelope><Body>" + handle_request(request.body()) + "</Body></Envelope>";
+        http::write(socket, http::response<http::string_body>(http::status::ok, 10, body), error);
+      }
+      accept_connection();
+    });
+  }
+
+  std::string handle_request(const std::string& body) {
+    pugi::xml_document document;
+    document.load_string(body.c_str());
+    const std::string operation = find_element(document, "Body").first_child().name();
+    const std::string created = find_element(document, "Created").child_value();
+    const std::scoped_lock lock(mutex_);
+    if (operation != "GetSystemDateAndTime" && (created < format_time("{:%FT%TZ}", clock_offset.load() - 5min) ||
+                                                created > format_time("{:%FT%TZ}", clock_offset.load() + 5min))) {
+      rejected_token_count += created.empty() ? 0 : 1;
+      return make_fault("ter:NotAuthorized");
+    }
+    requests_[operation] = body;
+    std::this_thread::sleep_for(delays_[operation]);
+    return "<Response>" + responses_[operation] + "</Response>";
+  }
+
+  boost::asio::io_context io_context_;
+  Tcp::acceptor acceptor_{io_context_, {boost::asio::ip::address_v4::loopback(), 0}};
+  std::string origin_ = fmt::format("http://127.0.0.1:{}", acceptor_.local_endpoint().port());
+  std::mutex mutex_;
+  std::map<std::string, std::string> responses_{
+      {"GetCapabilities",
+       fmt::format("<Media><XAddr>{0}/media</XAddr></Media><PTZ><XAddr>{0}/ptz</XAddr></PTZ>", origin_)},
+      {"GetProfiles", "<Profiles token='main'><PTZConfiguration/></Profiles>"},
+      {"GetPresets", "<Preset token='1'><Name>Lake</Name></Preset>"},
+      {"GetStatus", "<Position><PanTilt x='0.5' y='0'/><Zoom x='0'/></Position>"}};
+  std::map<std::string, Duration> delays_;
+  std::map<std::string, std::string> requests_;
+  std::thread thread_{[this] {
+    accept_connection();
+    io_context_.run();
+  }};
+
+ protected:
+  std::unique_ptr<PtzDevice> device = make_onvif_device(origin_ + "/device", "lookout", "secret", "");
+};
+
+TEST_F(OnvifDeviceTest, ACommandThatExpiresDuringALookupIsNotSent) {
+  set_response("GetProfiles", "<Profiles token='main'><PTZConfiguration/></Profiles>", 300ms);
+  EXPECT_TRUE(run_operation({.action = kAim, .expiry_time = MonotonicTime{200ms}}).is_expired);
+  EXPECT_EQ(get_request("AbsoluteMove"), "");
+
+  set_response("GetPresets", "<Preset token='1'><Name>Lake</Name></Preset>", 300ms);
+  EXPECT_TRUE(run_operation({.action = kGoToPreset, .preset = "Lake", .expiry_time = MonotonicTime{200ms}}).is_expired);
+  EXPECT_EQ(get_request("GotoPreset"), "");
+  // The next attempt needs no lookup.
+  set_response("GetPresets", make_fault("ter:Action"));
+  EXPECT_EQ(run_operation({.action = kGoToPreset, .preset = "Lake"}).error, "");
+}
+
+TEST_F(OnvifDeviceTest, ReadsMoveStatus) {
+  for (const std::string status : {"IDLE", "MOVING", "UNKNOWN"}) {
+    set_response("GetStatus", "<Position><PanTilt x='0' y='0'/></Position><MoveStatus><PanTilt>" + status +
+                                  "</PanTilt><Zoom>IDLE</Zoom></MoveStatus>");
+    EXPECT_EQ(run_operation({kReadPosition}).is_moving, status == "MOVING");
+  }
+}
+
+TEST_F(OnvifDeviceTest, StopsWithZeroVelocityIfTheCameraHasNoStop) {
+  set_response("Stop", make_fault("ter:ActionNotSupported"));
+  EXPECT_EQ(run_operation({kStop}).error, "");
+  EXPECT_THAT(get_request("ContinuousMove"), HasSubstr(R"(x="0.000000" y="0.000000")"));
+}
+
+TEST_F(OnvifDeviceTest, ADeniedOperationBlocksNoOther) {
+  for (const char* operation : {"SetPreset", "SetSynchronizationPoint"}) {
+    set_response(operation, make_fault("ter:NotAuthorized"));
+  }
+  EXPECT_THAT(run_operation({.action = kSavePreset, .preset = "Ridge"}).error, HasSubstr("denies SetPreset"));
+  EXPECT_THAT(run_operation({kRequestKeyframe}).error, HasSubstr("denies SetSynchronizationPoint"));
+  EXPECT_EQ(run_operation({kAim}).error, "");
+}
+
+TEST_F(OnvifDeviceTest, ALoginThatStopsWorkingDoesNotLockTheAccount) {
+  EXPECT_EQ(run_operation({kReadPosition}).error, "");
+  clock_offset = 1h;
+  for (int index = 0; index < 5; ++index) EXPECT_THAT(run_operation({kAim}).error, HasSubstr("rejects video_user"));
+  EXPECT_LT(rejected_token_count, 5);
+}
+
+TEST_F(OnvifDeviceTest, LogsInIfTheCameraGivesOnlyLocalTime) {
+  const Duration wrong_offset = -1000h;
+  const std::vector<std::pair<Duration, std::string>> clocks{
+      {wrong_offset, format_clock("LocalDateTime", wrong_offset)},
+      {wrong_offset, "<TZ>CST-8</TZ>" + format_clock("LocalDateTime", wrong_offset + 8h)},
+      {0s, format_clock("UTCDateTime", -7h)},
+      {-7h, format_clock("UTCDateTime", -7h)}};
+  for (const auto& [offset, clock] : clocks) {
+    clock_offset = offset;
+    set_response("GetSystemDateAndTime", clock);
+    restart_device();
+    EXPECT_EQ(run_operation({kAim}).error, "") << clock;
+  }
+}
+
+TEST_F(OnvifDeviceTest, NamesNoZoomSpaceForACameraWithoutZoom) {
+  run_operation({.action = kAim, .has_zoom = false});
+  EXPECT_THAT(get_request("AbsoluteMove"), testing::AllOf(HasSubstr("PanTilt"), Not(HasSubstr("Zoom"))));
+}
+
+TEST_F(OnvifDeviceTest, ShortensALongPresetNameToWholeCharacters) {
+  const std::string prefix(63, 'a');
+  set_response("GetPresets", "<Preset token='1'><Name>" + prefix + "\xC3\xA9</Name></Preset>");
+  EXPECT_THAT(run_operation({kListPresets}).presets, testing::ElementsAre(prefix));
+}
+
+}  // namespace
+}  // namespace ridgeline
