@@ -8,7 +8,6 @@ namespace {
 // The window is what was acked in this interval, which is also the longest round trip that gets the full rate.
 constexpr Duration kWindowInterval = 400ms;
 constexpr Duration kAckSampleInterval = 50ms;
-constexpr std::uint64_t kMinWindowBytes = 2 * kAckIntervalBytes;
 // An entry expires after `max_delay`, but only once the backlog has lasted too long to be a burst or a stall.
 struct ExpiryPolicy {
   Duration max_burst_duration;
@@ -41,6 +40,9 @@ Subscriber::Subscriber(MonotonicTime now, NodeId node, WiredNetwork& network, Su
 bool Subscriber::handle_heartbeat(MonotonicTime now, const ClientHeartbeat& heartbeat) {
   if (heartbeat.received_bytes < acked_bytes_ || heartbeat.received_bytes > sent_bytes_) return false;
   clock_.add_sample(heartbeat.send_time, now);
+  // A client sends its first heartbeat as soon as it is connected.
+  if (!has_clock()) window_floor_.record_round_trip(now - last_heartbeat_time_);
+  window_floor_.record_ack(now, heartbeat.received_bytes);
   last_heartbeat_time_ = now;
   if (ack_history_.empty() || now - ack_history_.back().time >= kAckSampleInterval) {
     ack_history_.push_back({now, acked_bytes_});
@@ -101,8 +103,11 @@ void Subscriber::offer_frames(MonotonicTime now, const StreamBuffer::OpenBlocks&
   const SubscriptionOptions& options = subscription.options;
   if (!options.has_early_frames || options.is_keyframes_only || !options.has_stream(any_header.stream)) return;
   Cursor& cursor = subscription.cursors[any_header.stream];
-  for (auto entry = blocks.lower_bound(cursor.next_block); entry != blocks.end() && !cursor.is_skipping; ++entry) {
+  for (auto entry = blocks.lower_bound(cursor.next_block); entry != blocks.end(); ++entry) {
     const LiveBlock& first = entry->second.front().live;
+    // On a slow line a keyframe arrives in time only if it leaves before its block is complete.
+    const bool can_resume = first.block.header.is_keyframe && !is_peer() && queue_.empty() && is_window_open();
+    if (cursor.is_skipping && !can_resume) break;
     if (now - first.earliest_capture_time > kMaxReleaseAge) continue;
     if (!is_peer()) {
       if (!is_next_sent_block(cursor.next_block, first.block.header)) continue;
@@ -153,7 +158,9 @@ void Subscriber::send_location(CameraId camera, GatewayId gateway) {
 void Subscriber::flush(MonotonicTime now) {
   flush_queue(now, first_picture_queue_);
   flush_queue(now, queue_);
-  const bool has_backlog = !queue_.empty() || !first_picture_queue_.empty() || now - expiry_time_ < kExpiryMemory;
+  // A slow line cannot catch up after a burst.
+  const bool has_backlog = !queue_.empty() || !first_picture_queue_.empty() || now - expiry_time_ < kExpiryMemory ||
+                           window_floor_.is_line_slow();
   backlog_start_time_ = has_backlog ? std::min(backlog_start_time_, now) : kNever;
 }
 
@@ -166,7 +173,7 @@ void Subscriber::send(Message encoded) {
 MonotonicTime Subscriber::convert_time(MonotonicTime time) const { return *clock_.compute_earliest_local_time(time); }
 
 std::uint64_t Subscriber::get_window_bytes() const {
-  return std::max(kMinWindowBytes, has_clock() ? acked_bytes_ - ack_history_.front().acked_bytes : 0);
+  return std::max(window_floor_.get_size_bytes(), has_clock() ? acked_bytes_ - ack_history_.front().acked_bytes : 0);
 }
 
 bool Subscriber::is_window_open() const { return sent_bytes_ - acked_bytes_ < get_window_bytes(); }
@@ -181,7 +188,9 @@ void Subscriber::flush_queue(MonotonicTime now, std::deque<QueueEntry>& queue) {
   for (; !queue.empty(); queue.pop_front()) {
     const bool is_expired = has_expired(now, queue.front());
     if (!is_expired && !is_window_open()) return;
+    const std::uint64_t earlier_sent_bytes = sent_bytes_;
     dispatch_entry(now, queue.front(), is_expired);
+    if (!is_peer() && sent_bytes_ > earlier_sent_bytes) window_floor_.record_send(now, sent_bytes_, acked_bytes_);
   }
 }
 
@@ -215,7 +224,9 @@ void Subscriber::dispatch_block(MonotonicTime now, Subscription& subscription, L
 void Subscriber::dispatch_frame(MonotonicTime now, Subscription& subscription, LiveFrame& frame) {
   Cursor& cursor = subscription.cursors[frame.live.block.header.stream];
   const auto progress = cursor.open_blocks.find(frame.live.block.header.id);
-  if (cursor.is_skipping || progress == cursor.open_blocks.end() || progress->second.sent_bytes != frame.offset) return;
+  if (progress == cursor.open_blocks.end() || progress->second.sent_bytes != frame.offset) return;
+  if (cursor.is_skipping && (is_peer() || !frame.live.block.header.is_keyframe)) return;
+  if (std::exchange(cursor.is_skipping, false)) frame.live.gap_cause = GapCause::kSlowConnection;
   progress->second.sent_bytes = frame.get_end();
   ++counters_.sent_frame_count;
   StreamMedia message = make_media(now, subscription.id, std::move(frame.live));

@@ -5,6 +5,7 @@
 
 #include "core/clock_bound.h"
 #include "gateway/stream_buffer.h"
+#include "gateway/window_floor.h"
 #include "wire/viewer_messages.h"
 
 namespace ridgeline {
@@ -134,6 +135,7 @@ class Subscriber {
   std::uint64_t sent_bytes_ = 0;
   std::uint64_t acked_bytes_ = 0;
   std::deque<AckSample> ack_history_;
+  WindowFloor window_floor_;
 };
 
 }  // namespace ridgeline
