@@ -9,7 +9,7 @@ namespace {
 constexpr std::size_t kMaxPipelinedBytes = std::size_t{128} << 20;
 constexpr std::size_t kMaxTotalBytes = std::size_t{256} << 20;
 constexpr std::size_t kTotalBytesAfterEviction = std::size_t{192} << 20;
-// Of one viewer, beyond the window of its live video.
+// Of one viewer.
 constexpr std::size_t kMaxPipelinedBacklogBytes = 2 * ArchiveProxy::kPageBytes;
 // Below the budget's share of each of 8,192 connections, so that an exhausted budget always has a viewer to close.
 constexpr std::size_t kMaxDrainedBytes = std::size_t{16} << 10;
@@ -20,16 +20,17 @@ constexpr Duration kMinEvictionDelay = 2s;
 void ReplyBudget::update_viewer(MonotonicTime now, const Subscriber& viewer, std::size_t backlog_bytes,
                                 ArchiveProxy& proxy) {
   Usage& usage = usages_.try_emplace(viewer.get_node(), Usage{.drain_time = now}).first->second;
-  if (backlog_bytes <= kMaxDrainedBytes) usage.drain_time = now;
+  // Live video stays within the window, and all its viewers share one copy.
+  const std::size_t excess_bytes = backlog_bytes - std::min<std::size_t>(backlog_bytes, viewer.get_window_bytes());
+  if (excess_bytes <= kMaxDrainedBytes) usage.drain_time = now;
   while (true) {
     total_bytes_ -= usage.size_bytes;
-    usage.size_bytes = backlog_bytes + proxy.count_open_requests() * ArchiveProxy::kPageBytes;
+    usage.size_bytes = excess_bytes + proxy.count_open_requests() * ArchiveProxy::kPageBytes;
     total_bytes_ += usage.size_bytes;
     if (!proxy.has_waiting_request()) return;
-    const std::size_t window_bytes = viewer.get_window_bytes();
-    const bool is_idle = proxy.count_open_requests() == 0 && backlog_bytes <= window_bytes;
+    const bool is_idle = proxy.count_open_requests() == 0 && excess_bytes == 0;
     if (total_bytes_ >= (is_idle ? kMaxTotalBytes : kMaxPipelinedBytes)) return;
-    if (backlog_bytes >= window_bytes + kMaxPipelinedBacklogBytes) return;
+    if (excess_bytes >= kMaxPipelinedBacklogBytes) return;
     proxy.start_next_request(now);
   }
 }

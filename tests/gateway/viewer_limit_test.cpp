@@ -1,3 +1,4 @@
+#include "gateway/reply_budget.h"
 #include "gateway/test_cluster.h"
 
 namespace ridgeline {
@@ -70,6 +71,19 @@ TEST_F(ViewerLimit, ViewersThatDoNotReadAreClosedToMakeRoomForOneThatDoes) {
   ASSERT_TRUE(reader.pages.contains(request));
   EXPECT_EQ(reader.pages.at(request).outcome, ArchiveOutcome::kComplete);
   EXPECT_GT(read_metric("subscriber_timeouts_total"), 0);
+}
+
+TEST_F(ViewerLimit, BatchedLiveVideoOfACrowdIsNoReasonToCloseViewers) {
+  WiredEndpoint network;
+  SubscriberCounters counters;
+  ReplyBudget budget;
+  const MonotonicTime now = cluster.get_time(0);
+  for (std::uint32_t index = 0; index < 8000; ++index) {
+    Subscriber viewer(now, {Role::kViewer, index}, network, counters);
+    ArchiveProxy proxy(cluster.get_gateway(0).get_archive(), viewer);
+    budget.update_viewer(now, viewer, viewer.get_window_bytes(), proxy);
+  }
+  EXPECT_EQ(budget.list_evictions(now + 1min).size(), 0);
 }
 
 TEST_F(ViewerLimit, SubscriptionToAnUnknownCameraCostsNothingUntilTheCameraExists) {
