@@ -52,6 +52,23 @@ TEST(StreamAdmissionTest, FillsTheCapacityWithoutExceedingIt) {
   }
 }
 
+// A new subscription gets its early frames from the next block on.
+TEST(StreamAdmissionTest, AdmitsNoMoreThanFitIfTheirLoadStartsABlockLater) {
+  for (const double fixed_load : {0.01, 0.3}) {
+    for (const double stream_load : {0.0002, 0.001, 0.003}) {
+      AdmissionModel model;
+      std::deque<double> loads(6, fixed_load);
+      for (int index = 0; index < 100; ++index, loads.pop_front()) {
+        model.admission.record_load({.thread_utilization = std::min(loads.front(), 1.0)});
+        model.add_streams(3000);
+        loads.push_back(fixed_load + stream_load * model.admission.count_streams());
+      }
+      EXPECT_EQ(model.closed_ids.size(), 0) << fixed_load << ", " << stream_load;
+      EXPECT_NEAR(loads.back(), 0.8, 0.03) << fixed_load << ", " << stream_load;
+    }
+  }
+}
+
 TEST(StreamAdmissionTest, AdmitsAFailoverWithinASecond) {
   AdmissionModel model;
   model.stream_load = 0.0002;

@@ -19,6 +19,8 @@ constexpr int kOverloadedSampleCount = 3;
 constexpr double kLoadGain = 0.3;
 // A new stream starts with its cameras' cached GOPs, which cost as much as this many samples of its video.
 constexpr double kStartupCost = 8;
+// A new stream's load is complete after this many samples, which cover one block.
+constexpr std::size_t kSettlingSampleCount = 6;
 constexpr double kMaxAdmissionRate = 250;
 // One for each dispatcher, twice.
 constexpr std::size_t kReservedCount = 128;
@@ -44,8 +46,10 @@ void StreamAdmission::record_load(const LoadSample& sample) {
   const double thread_load = std::max(thread_load_, busy_share);
   const std::size_t thread_rate =
       std::max(compute_admission_rate(count, thread_load), guaranteed_count_ - std::min(count, guaranteed_count_));
-  allowance_ = admission_rate_ =
+  admission_rate_ =
       std::min(thread_rate, compute_admission_rate(count, std::max(network_load_, sample.network_utilization)));
+  const std::size_t proven_count = std::max({estimate_capacity(thread_load), guaranteed_count_, kReservedCount});
+  allowance_ = std::min(admission_rate_, proven_count - std::min(count, proven_count));
 
   const bool is_network_overloaded = std::min(network_load_, sample.network_utilization) > kMaxLoad;
   const bool are_threads_overloaded = std::min(thread_load_, sample.thread_utilization) > kMaxLoad ||
@@ -82,6 +86,14 @@ std::size_t StreamAdmission::count_streams() const {
 std::uint64_t StreamAdmission::get_closed_count() const {
   const std::scoped_lock lock(mutex_);
   return closed_count_;
+}
+
+// Charges the whole load to the streams that have settled. While newer ones add to it, the recent best estimate holds.
+std::size_t StreamAdmission::estimate_capacity(double load) {
+  const double settled_count = history_.size() < kSettlingSampleCount ? 0 : history_[1].stream_count;
+  history_.push_back({static_cast<double>(streams_.size()), settled_count * kTargetLoad / std::max(load, 0.001)});
+  if (history_.size() > kSettlingSampleCount) history_.pop_front();
+  return static_cast<std::size_t>(std::ranges::max(history_, {}, &Estimate::capacity).capacity);
 }
 
 // A preferred stream beyond the limit displaces one that is not, or else the preferred streams share what there is.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -51,6 +52,13 @@ class StreamAdmission {
   [[nodiscard]] std::uint64_t get_closed_count() const;
 
  private:
+  struct Estimate {
+    double stream_count = 0;
+    double capacity = 0;
+  };
+
+  // Call once for each sample. Returns how many streams are known to fit.
+  std::size_t estimate_capacity(double load);
   [[nodiscard]] bool has_reserve(bool is_preferred) const;
   void close_newest_streams(std::size_t kept_count);
 
@@ -62,6 +70,7 @@ class StreamAdmission {
   std::uint64_t closed_count_ = 0;
   double thread_load_ = 0;
   double network_load_ = 0;
+  std::deque<Estimate> history_;
   int overloaded_sample_count_ = 0;
   // New streams per kSampleInterval, and what is left of that.
   std::size_t admission_rate_ = guaranteed_count_;
