@@ -2,7 +2,7 @@ openapi: 3.0.3
 info:
   title: Ridgeline gateway API
   version: "1"
-  description: Any gateway serves any camera. See api.md for behavior, limits and each error code's HTTP status.
+  description: Any gateway serves any camera. See api.md for behavior and limits.
 servers:
   - url: http://127.0.0.1:8080
 security:
@@ -42,6 +42,7 @@ paths:
       security: []
       responses:
         "200": {description: An empty object}
+        default: {$ref: "#/components/responses/Error"}
 
   /api/v1/gateways:
     get:
@@ -532,6 +533,21 @@ components:
             properties:
               error:
                 type: string
+                description: |
+                  By HTTP status:
+                  - 400: bad_request
+                  - 401: unauthorized
+                  - 403: forbidden, forbidden_origin
+                  - 404: not_found, unknown_camera, unknown_hold, no_footage, no_substream
+                  - 405: method_not_allowed
+                  - 409: conflict, camera_held, superseded, not_steerable, steering_failed
+                  - 413 for a body, 431 for a header: too_large
+                  - 422: unsupported_video
+                  - 426: upgrade_required
+                  - 429: too_many_logins, too_many_connections
+                  - 500: internal_error
+                  - 503: unavailable, no_picture, busy, not_ready
+                  - 504: command_expired, command_unconfirmed
                 enum: [bad_request, too_large, unauthorized, forbidden, forbidden_origin, unknown_camera, not_found,
                        no_footage, method_not_allowed, conflict, upgrade_required, unsupported_video, too_many_logins,
                        too_many_connections, unknown_hold, unavailable, no_picture, no_substream, busy, not_ready, internal_error,

@@ -70,6 +70,19 @@ TEST(MalformedInputTest, DeeplyNestedJsonIsRefused) {
   EXPECT_THROW(parse_text(make_body(30'000)), HttpError);
 }
 
+using MalformedRequestTest = ServerFixture;
+
+TEST_F(MalformedRequestTest, InvalidWebSocketHandshakeGetsAJsonError) {
+  start_cluster();
+  Headers headers{{"Connection", "Upgrade"}, {"Upgrade", "websocket"}};
+  const auto request_error = [&] {
+    return parse_body(send_request(http::verb::get, std::string(kStreamPath), kViewerToken, headers))["error"];
+  };
+  EXPECT_EQ(request_error(), "bad_request");
+  headers["Sec-WebSocket-Key"] = std::string(22, 'A') + "==";
+  EXPECT_EQ(request_error(), "upgrade_required");
+}
+
 using DocumentedNameTest = ServerFixture;
 
 TEST_F(DocumentedNameTest, LimitOfAHoldsNameCountsCharacters) {

@@ -1,4 +1,5 @@
 #include <boost/asio/experimental/awaitable_operators.hpp>
+#include <boost/beast/websocket/rfc6455.hpp>
 #include <boost/mp11/algorithm.hpp>
 
 #include "gateway/http/handlers.h"
@@ -149,12 +150,28 @@ Task<> forward_to_client(Exchange& exchange, MessageSocket& socket, ViewerLink& 
   exchange.connection.abort();
 }
 
+// Beast would refuse these in plain text.
+void check_handshake(HttpConnection& connection) {
+  constexpr std::size_t kMaxKeyLength = 24;
+  const ParsedRequest& request = connection.get_request();
+  if (!boost::beast::websocket::is_upgrade(request.message) || request.get_header(http::field::host).empty() ||
+      request.get_header(http::field::sec_websocket_key).empty() ||
+      request.get_header(http::field::sec_websocket_key).size() > kMaxKeyLength) {
+    throw make_bad_request("a WebSocket handshake needs HTTP/1.1, Host, Connection, Upgrade and Sec-WebSocket-Key");
+  }
+  if (request.get_header(http::field::sec_websocket_version) != "13") {
+    connection.set_header("Sec-WebSocket-Version", "13");
+    throw HttpError(http::status::upgrade_required, "upgrade_required", "Sec-WebSocket-Version must be 13");
+  }
+}
+
 }  // namespace
 
 Task<> handle_stream(Exchange& exchange) {
   if (exchange.connection.get_request().get_header(http::field::upgrade).empty()) {
     throw HttpError(http::status::upgrade_required, "upgrade_required", "this path takes only WebSocket connections");
   }
+  check_handshake(exchange.connection);
   const std::unique_ptr<MessageSocket> socket =
       co_await exchange.connection.upgrade_to_websocket(kMaxClientMessageBytes);
   ViewerLink link(exchange.server.viewer_peers, exchange.connection.get_executor());
