@@ -253,6 +253,13 @@ TEST(RtspSessionTest, ReadsTheStreamClockUntilTheCameraRefusesARepeatedPlay) {
   }
 }
 
+TEST(RtspSessionTest, TearsDownASessionThatDoesNotPlay) {
+  const std::string refusal = "RTSP/1.0 503 Service Unavailable\r\n\r\n";
+  ScriptedCamera camera({kOk, kDescription, kOk, refusal, refusal, refusal});
+  EXPECT_THROW(camera.open_session(), MediaError);
+  EXPECT_THAT(camera.collect_requests().back(), StartsWith("TEARDOWN"));
+}
+
 TEST(RtspSessionTest, AnswersAChallengeOnANewConnectionIfTheCameraClosesItsOwn) {
   ScriptedCamera camera({kOk, make_challenge("n") + kClose, kDescription, kOk, kOk});
   camera.open_session();

@@ -93,6 +93,7 @@ RtspSession::RtspSession(RtspCamera camera, KeepAlivePolicy& keep_alive, Interru
     description_.session_url = description_.track_urls.front();
     play = exchange_request("PLAY", description_.session_url);
   }
+  if (play.status / 100 != 2) connection_->write_final_text(format_request("TEARDOWN", description_.session_url));
   require_success("PLAY", play);
   pending_requests_.push_back({request_count_, "PLAY", play_time, /*starts_stream=*/true});
   // The reply is to this request, whatever its CSeq says.
