@@ -12,3 +12,6 @@ the camera died, and the clocks have caught up with the step, only the date rema
 `LatestSnapshotIsAtLeastAsOldAsTheLastLiveBlock`.
 
 **Cost.** One more read for a latest snapshot that comes from the archive.
+
+**Open.** `LatestSnapshotOfACameraThatWasNeverLiveKeepsItsAge` shows the remaining case, as an expected failure. A fix
+needs the archive nodes to report for how long they have had a block, which was not tried.

@@ -171,9 +171,9 @@ TEST_F(PlayoutTest, ReturnsToALateMainStreamWithoutGoingBack) {
       std::ranges::copy(take_frames(), std::back_inserter(frames));
     }
     const int first_main_index = lag == 1 ? 12 : 16;
-    std::vector<std::string> expected;
-    for (int index = 0; index < 24 - 2 * static_cast<int>(lag); ++index) {
-      expected.push_back(fmt::format("{}{}", index < first_main_index ? 's' : 'm', index));
+    std::vector<std::string> expected(24 - 2 * lag);
+    for (int index = 0; index < std::ssize(expected); ++index) {
+      expected[index] = fmt::format("{}{}", index < first_main_index ? 's' : 'm', index);
     }
     EXPECT_EQ(frames, expected);
   }

@@ -3,6 +3,7 @@
 
 #include "gateway/http/utc_text.h"
 #include "http/server_fixture.h"
+#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -149,6 +150,18 @@ TEST_F(ArchiveReadTest, BothMomentsOfAClockStepStartAtAKeyframeBeforeBegin) {
   const std::string target = make_range_target("export.mp4", 1200ms, 1990ms);
   EXPECT_EQ(hash_video(send_get(target).body()), slice(source, 30, 60));
   EXPECT_EQ(hash_video(send_get(target + "&part=2").body()), slice(source, 90, 120));
+}
+
+// As after a step back of 3 s, if no gateway has had a live block of the camera since its start.
+TEST_F(ArchiveReadTest, LatestSnapshotOfACameraThatWasNeverLiveKeepsItsAge) {
+  const std::vector<Block> blocks = make_blocks(4);
+  const Duration offset = get_confirmed_offset();
+  const MonotonicTime capture_time = gateways[0]->clock.get_now();
+  archive_blocks(move_to_epoch(blocks, 1, offset + 3s));
+  HttpResponse response;
+  ASSERT_TRUE(wait_until([&] { return (response = get_latest_snapshot(300)).result_int() == 200; }));
+  const Duration true_age = gateways[0]->clock.get_now() - capture_time;
+  EXPECT_KNOWN_BUG(47, std::stoi(response["Ridgeline-Age-Ms"]) * 1ms >= true_age - 1s);
 }
 
 }  // namespace

@@ -49,7 +49,7 @@ TEST_F(LiveMuxingTest, DropsLeadingPicturesAfterTheUnfinishedEndOfABlock) {
     // Under 100 ms are lost.
     const std::vector<VideoFrame> frames = parse_frame_records(block->media).value();
     ASSERT_GE(frames.size(), 3);
-    for (std::uint16_t count = 1; count <= frames.size() - 2; ++count) {
+    for (std::uint16_t count = 1; count <= block->header.frame_count - 2; ++count) {
       Block part{block->header};
       Bytes record;
       append_frame_record(frames[count - 1], record);
