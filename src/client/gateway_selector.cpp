@@ -67,7 +67,12 @@ void GatewaySelector::handle_heartbeat(MonotonicTime now, NodeId gateway, Gatewa
   if (link == nullptr || !link->is_connected()) return;
   if (!link->heartbeat || link->heartbeat->is_isolated != heartbeat.is_isolated) has_changed_ = true;
   link->heartbeat = std::move(heartbeat);
+  link->is_identified = true;
   send_heartbeat(now, *link);
+}
+
+void GatewaySelector::handle_identity(NodeId gateway, GatewayId id) {
+  if (Link* link = find_link(gateway)) link->id = id;
 }
 
 bool GatewaySelector::poll(MonotonicTime now) {
@@ -89,17 +94,14 @@ bool GatewaySelector::poll(MonotonicTime now) {
 
 std::optional<GatewaySelector::Connection> GatewaySelector::choose_connection(
     MonotonicTime now, std::optional<GatewayId> location, const std::optional<Connection>& current) {
-  const auto use_link = [&](NodeId gateway) -> const Link* {
-    const auto link = std::ranges::find(links_, gateway, &Link::gateway);
-    if (link == links_.end()) return nullptr;
-    link->use_time = now;
-    return &*link;
-  };
-  const Link* nearest = location ? use_link({Role::kGateway, *location}) : nullptr;
+  const Link* nearest = location ? use_location(now, *location) : nullptr;
   if (nearest != nullptr && nearest->healthy_since != kNever &&
       (nearest == active_ || now - nearest->failure_time >= kFollowBackoff) && is_usable(nearest->get_connection()))
     return nearest->get_connection();
-  if (current && is_usable(*current)) return use_link(current->gateway)->get_connection();
+  if (current && is_usable(*current)) {
+    find_link(current->gateway)->use_time = now;
+    return current;
+  }
   return active_ == nullptr ? std::nullopt : std::optional(active_->get_connection());
 }
 
@@ -117,7 +119,7 @@ bool GatewaySelector::is_usable(const Connection& connection) const {
 bool GatewaySelector::is_reported_reachable(MonotonicTime now, const Connection& connection) const {
   return std::ranges::any_of(links_, [&](const Link& other) {
     return other.gateway != connection.gateway && other.is_responsive(now) &&
-           std::ranges::count(other.heartbeat->unreachable_gateways, connection.gateway.index) == 0;
+           std::ranges::count(other.heartbeat->unreachable_gateways, connection.id) == 0;
   });
 }
 
@@ -148,6 +150,18 @@ GatewaySelector::Link* GatewaySelector::find_link(NodeId gateway) {
   return link == links_.end() || link->dial_time == kNever ? nullptr : &*link;
 }
 
+// Returns the link to the gateway `location`, or null. Without one, it dials the links whose IDs are only assumed.
+const GatewaySelector::Link* GatewaySelector::use_location(MonotonicTime now, GatewayId location) {
+  Link* found = nullptr;
+  for (Link& link : links_) {
+    if (link.id == location && (found == nullptr || (link.is_identified && !found->is_identified))) found = &link;
+  }
+  for (Link& link : links_) {
+    if (found != nullptr ? &link == found : !link.is_identified) link.use_time = now;
+  }
+  return found;
+}
+
 void GatewaySelector::dial(MonotonicTime now, Link& link) {
   link.dial_time = now;
   network_.connect(link.gateway);
@@ -161,6 +175,8 @@ void GatewaySelector::send_heartbeat(MonotonicTime now, Link& link) {
 void GatewaySelector::reset_link(Link& link) {
   if (&link == active_) active_ = nullptr;
   link = {.gateway = link.gateway,
+          .id = link.id,
+          .is_identified = link.is_identified,
           .dial_time = link.dial_time,
           .use_time = link.use_time,
           .failure_time = link.failure_time};
@@ -205,8 +221,7 @@ void GatewaySelector::maintain_connections(MonotonicTime now) {
 // Whether the link has answered and gone silent, and another gateway does not reach its gateway either.
 bool GatewaySelector::has_failed(MonotonicTime now, const Link& link) const {
   return link.heartbeat && !link.is_responsive(now) && std::ranges::any_of(links_, [&](const Link& other) {
-           return other.is_responsive(now) &&
-                  std::ranges::count(other.heartbeat->unreachable_gateways, link.gateway.index) > 0;
+           return other.is_responsive(now) && std::ranges::count(other.heartbeat->unreachable_gateways, link.id) > 0;
          });
 }
 

@@ -16,10 +16,12 @@ class GatewaySelector {
   struct Connection {
     NodeId gateway;
     std::uint64_t number = 0;
+    // As in CameraLocation.
+    GatewayId id = 0;
     bool operator==(const Connection&) const = default;
   };
 
-  // `gateways` is in order of preference.
+  // `gateways` holds the indices of the network's addresses, in order of preference.
   GatewaySelector(WiredNetwork& network, MonotonicTime now, const std::vector<GatewayId>& gateways);
 
   void handle_connected(MonotonicTime now, NodeId gateway);
@@ -27,6 +29,7 @@ class GatewaySelector {
   // Call for every message, and handle_heartbeat() as well for a heartbeat.
   void count_message(MonotonicTime now, NodeId gateway, const Message& message);
   void handle_heartbeat(MonotonicTime now, NodeId gateway, GatewayHeartbeat heartbeat);
+  void handle_identity(NodeId gateway, GatewayId id);
   // A gateway has skipped blocks because this client read too slowly.
   void record_slow_line(MonotonicTime now) { slow_line_time_ = now; }
 
@@ -63,6 +66,10 @@ class GatewaySelector {
  private:
   struct Link {
     NodeId gateway;
+    // From GatewayIdentity, or else assumed to be the address's index.
+    GatewayId id = gateway.index;
+    // The gateway has answered on some connection, so it has stated its ID if it ever does.
+    bool is_identified = false;
     // kNever while the link is not dialed.
     MonotonicTime dial_time = kNever;
     // When choose_connection() last needed it.
@@ -80,11 +87,12 @@ class GatewaySelector {
 
     [[nodiscard]] bool is_connected() const { return connection_number != 0; }
     [[nodiscard]] bool is_responsive(MonotonicTime now) const;
-    [[nodiscard]] Connection get_connection() const { return {gateway, connection_number}; }
+    [[nodiscard]] Connection get_connection() const { return {gateway, connection_number, id}; }
   };
 
   Link* find_link(NodeId gateway);
   [[nodiscard]] const Link* find_link(const Connection& connection) const;
+  const Link* use_location(MonotonicTime now, GatewayId location);
   void send_heartbeat(MonotonicTime now, Link& link);
   void reset_link(Link& link);
   void dial(MonotonicTime now, Link& link);

@@ -135,6 +135,10 @@ class ViewerClient::Implementation {
     route_subscription(now, message.camera, *subscription);
   }
 
+  void handle_content(MonotonicTime /*now*/, NodeId sender, const GatewayIdentity& identity) {
+    selector.handle_identity(sender, identity.gateway);
+  }
+
   template <typename Content>
   void handle_content(MonotonicTime now, NodeId sender, const Content& content) {
     if constexpr (requires { requests.handle_reply(now, content); }) {
@@ -188,7 +192,7 @@ class ViewerClient::Implementation {
   // Moves the subscription to the best connection, from where its cursors stand.
   void route_subscription(MonotonicTime now, CameraId camera, Subscription& subscription) {
     const bool has_failed = subscription.connection && !selector.is_usable(*subscription.connection);
-    if (has_failed && subscription.location == subscription.connection->gateway.index) subscription.location.reset();
+    if (has_failed && subscription.location == subscription.connection->id) subscription.location.reset();
     const auto connection = selector.choose_connection(now, subscription.location, subscription.connection);
     if (!connection || connection == subscription.connection) return;
     selector.send(subscription.connection, Unsubscribe{camera});

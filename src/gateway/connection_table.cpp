@@ -47,6 +47,7 @@ void ConnectionTable::open_connection(MonotonicTime now, NodeId node) {
     connection.ack_sender.send_heartbeat(now, services_.network, node);
     services_.hub.add_peer(connection.subscriber);
   } else {
+    connection.subscriber.send(GatewayIdentity{services_.monitor.get_self().node.index});
     connection.subscriber.send(services_.monitor.get_viewer_heartbeat());
   }
 }

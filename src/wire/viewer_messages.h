@@ -130,6 +130,11 @@ struct GatewayHeartbeat {
   std::vector<GatewayId> unreachable_gateways;
 };
 
+// Precedes a viewer's first GatewayHeartbeat. Other messages name gateways by this ID, which no address reveals.
+struct GatewayIdentity {
+  GatewayId gateway = 0;
+};
+
 // One early frame, or the rest of a block. The body of `block` is the media from `offset` on.
 struct StreamMedia {
   SubscriptionId subscription = 0;
@@ -198,7 +203,7 @@ struct TimelineReply {
 // The index of an alternative is its message type on the wire, so new ones go last.
 using ViewerMessage = std::variant<ClientHeartbeat, Subscribe, Unsubscribe, ArchiveRequest, GatewayHeartbeat,
                                    StreamBlock, StallNotice, ArchiveBlock, ArchivePageEnd, TimelineReply,
-                                   SubscribeStreams, StreamMedia, CameraLocation, ArchivePageFailure>;
+                                   SubscribeStreams, StreamMedia, CameraLocation, ArchivePageFailure, GatewayIdentity>;
 
 Message encode_viewer_message(const ViewerMessage& message);
 // Empty if `message` is malformed or has another version.

@@ -24,7 +24,8 @@ std::vector<Message> make_viewer_messages() {
       SubscribeStreams{1, 2, {.has_early_frames = true}, {{{7, 3}, 5}, {{7, 9}, 0}}, 1s},
       StreamMedia{2, StreamKind::kSubstream, false, 5, 1ms, MonotonicTime{4s}, 3ms, GapCause::kNoRoute, block},
       CameraLocation{1, 2, 3},
-      ArchivePageFailure{4}};
+      ArchivePageFailure{4},
+      GatewayIdentity{3}};
   std::vector<Message> encoded(messages.size());
   std::ranges::transform(messages, encoded.begin(), encode_viewer_message);
   return encoded;
@@ -46,7 +47,7 @@ TEST(ViewerMessages, HaveTheDocumentedLayout) {
               ElementsAre(1, 1, 1, 0, 0, 0, 2, 0, 0, 0, 1, 0, 3, 0, 0, 0, 7, 0, 0, 0, 0x40, 0x42, 0x0F, 0, 0, 0, 0, 0));
   std::vector<std::size_t> sizes(messages.size());
   std::ranges::transform(messages, sizes.begin(), [](const Message& message) { return message.header.size(); });
-  EXPECT_THAT(sizes, ElementsAre(18, 28, 6, 45, 15, 69, 11, 52, 46, 47, 49, 83, 14, 6));
+  EXPECT_THAT(sizes, ElementsAre(18, 28, 6, 45, 15, 69, 11, 52, 46, 47, 49, 83, 14, 6, 6));
   EXPECT_EQ(make_peer_heartbeat().header.size(), 306);
 }
 

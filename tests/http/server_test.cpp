@@ -77,6 +77,19 @@ TEST_F(ServerTest, BadRequestsGetErrorsThatNameTheCause) {
   }
 }
 
+TEST_F(ServerTest, StreamStartsWithTheGatewaysId) {
+  start_cluster(2);
+  RawConnection connection(gateways[1]->server->get_url());
+  connection.write_text(fmt::format(
+      "GET /api/v1/stream?token={} HTTP/1.1\r\nHost: gateway\r\nUpgrade: websocket\r\n"
+      "Connection: Upgrade\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n",
+      kViewerToken));
+  // The end of the response's header, and a frame of 10 bytes: the header's size, the version, the type and the ID.
+  const std::string expected("\r\n\r\n\x82\x0a\6\0\0\0\1\x0e\1\0\0\0", 16);
+  const auto has_identity = [&](const std::string& text) { return text.find(expected) != std::string::npos; };
+  EXPECT_TRUE(has_identity(connection.read_until(has_identity)));
+}
+
 TEST_F(ServerTest, RefusesOversizedAndMalformedRequests) {
   start_cluster();
   EXPECT_EQ(send_request(http::verb::get, "/", "", {{"Padding", std::string(17'000, 'x')}}).result_int(), 431);

@@ -8,12 +8,19 @@ import {
 
 /** Three heartbeat intervals. */
 export const RESPONSE_TIMEOUT_MS = 300;
+/** On a slow line, the gateway's heartbeats wait behind archive pages for longer than its timeout. */
+const MAX_HEARTBEAT_INTERVAL_MS = 1000;
 const ACK_INTERVAL_BYTES = 64 << 10;
 
 export interface GatewayAddress {
   origin: string;
-  /** As in GatewayHeartbeat.unreachableGateways; -1 if the origin is not one of the configured gateway URLs. */
+  /**
+   * The gateway's ID, as in GatewayHeartbeat.unreachableGateways. Until the gateway states it, this is the origin's index
+   * in the configured gateway URLs, or -1.
+   */
   index: number;
+  /** The gateway has answered on some connection, so it has stated its ID if it ever does. */
+  isIdentified?: boolean;
 }
 
 export type Socket = Pick<WebSocket, "send" | "close" | "onopen" | "onmessage" | "onclose">;
@@ -42,6 +49,7 @@ export class Connection {
   private readonly socket: Socket;
   private receivedBytes = 0;
   private ackedBytes = 0;
+  private heartbeatSendTimeMs = Infinity;
 
   constructor(
     readonly address: GatewayAddress,
@@ -68,6 +76,10 @@ export class Connection {
     if (this.heartbeat) this.socket.send(encodeMessage(message));
   }
 
+  sendDueHeartbeat(nowMs: number): void {
+    if (this.heartbeat && nowMs - this.heartbeatSendTimeMs >= MAX_HEARTBEAT_INTERVAL_MS) this.sendHeartbeat();
+  }
+
   close(): void {
     this.socket.onopen = this.socket.onmessage = this.socket.onclose = null;
     this.socket.close();
@@ -79,6 +91,7 @@ export class Connection {
   private sendHeartbeat(): void {
     const { receivedBytes } = this;
     this.ackedBytes = receivedBytes;
+    this.heartbeatSendTimeMs = this.transport.getNowMs();
     this.socket.send(encodeMessage({ type: "heartbeat", sendTimeMs: this.transport.getNowMs(), receivedBytes }));
   }
 
@@ -88,7 +101,11 @@ export class Connection {
     const silenceMs = this.transport.getNowMs() - this.lastInputTimeMs;
     this.lastInputTimeMs += silenceMs;
     if ("block" in message) this.receivedBytes += message.block.media.length;
-    if (message.type === "heartbeat") this.heartbeat = message;
+    if (message.type === "identity") this.address.index = message.gateway;
+    if (message.type === "heartbeat") {
+      this.heartbeat = message;
+      this.address.isIdentified = true;
+    }
     if (message.type === "heartbeat" || this.receivedBytes - this.ackedBytes >= ACK_INTERVAL_BYTES)
       this.sendHeartbeat();
     this.listener.handleMessage(this, message, silenceMs);

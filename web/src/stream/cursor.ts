@@ -54,8 +54,8 @@ function joinMedia(open: OpenBlock, offset: number, rest: Uint8Array): Uint8Arra
 /** A subscription's position in one stream. It outlives connections, so it alone decides what is delivered. */
 export class StreamCursor {
   stallCause: WireCause | null = null;
-  /** Attributes a gap before the next live media to the change of gateway. */
-  isFailingOver = false;
+  /** Why the connection changed, which explains a gap before the next live media. */
+  failoverCause: WireCause | null = null;
   private isPriming = true;
   /** The block that continues the priming blocks that were delivered. */
   private nextPrimingBlock: bigint | null = null;
@@ -140,7 +140,7 @@ export class StreamCursor {
       this.overdueTimeMs = Math.min(nowMs + OVERDUE_TIMEOUT_MS, captureTimeMs + LIVE_DEADLINE_MS);
       if (nowMs - captureTimeMs <= MAX_DELIVERY_AGE_MS && block.frameCount === open.liveFrameCount + 1) {
         ++open.liveFrameCount;
-        this.isFailingOver = false;
+        this.failoverCause = null;
         this.events.push({ type: "earlyFrame", block, captureTimeMs, captureOffsetMs });
       }
     }
@@ -168,10 +168,10 @@ export class StreamCursor {
       this.advanceToBlock(message);
       this.overdueTimeMs = Math.min(Math.max(nowMs, endTimeMs) + OVERDUE_TIMEOUT_MS, endTimeMs + LIVE_DEADLINE_MS);
       if (nowMs - event.captureTimeMs <= MAX_DELIVERY_AGE_MS) {
-        this.isFailingOver = false;
+        this.failoverCause = null;
         this.events.push({ type: "live", ...event });
       } else {
-        this.reportMissing(block.id, block.id, this.isFailingOver ? "gateway_failover" : "slow_connection");
+        this.reportMissing(block.id, block.id, this.failoverCause ?? "slow_connection");
         this.recoverBlock(event);
       }
     }
@@ -183,7 +183,7 @@ export class StreamCursor {
     const { block, earliestCaptureTimeMs } = message;
     const skipStart = block.id - BigInt(block.skippedCount);
     const firstSkipped = skipStart > this.nextBlock ? skipStart : this.nextBlock;
-    this.reportMissing(this.nextBlock, firstSkipped - 1n, this.isFailingOver ? "gateway_failover" : message.gapCause);
+    this.reportMissing(this.nextBlock, firstSkipped - 1n, this.failoverCause ?? message.gapCause);
     this.reportMissing(firstSkipped, block.id - 1n, block.skippedCause);
     this.nextBlock = block.id;
     this.isPriming = false;

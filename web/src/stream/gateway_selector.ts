@@ -6,6 +6,7 @@ import {
   RESPONSE_TIMEOUT_MS,
   type Transport,
 } from "./connection";
+import type { WireCause } from "./messages";
 
 /** Whatever is still in transit after this long is too old to show. */
 const SILENCE_TIMEOUT_MS = 3000;
@@ -13,6 +14,8 @@ const SILENCE_TIMEOUT_MS = 3000;
 const SLOW_SILENCE_TIMEOUT_MS = 8000;
 /** Leaves time for a TLS handshake on a slow link. */
 const CONNECT_TIMEOUT_MS = 10_000;
+/** A gateway closes a connection after 10 s without a heartbeat, and the last may have been sent 1 s before a pause. */
+const LONG_PAUSE_MS = 9000;
 const REDIAL_DELAY_MS = 1000;
 const FAILBACK_DELAY_MS = 3000;
 /** An overloaded gateway closes a connection at its first subscription, so each attempt delays the video. */
@@ -41,6 +44,7 @@ export class GatewaySelector {
   private lastActive: Connection | null = null;
   private readonly startTimeMs: number;
   private lastPollTimeMs: number;
+  private longPauseEndTimeMs = -Infinity;
 
   /** `addresses` is in order of preference. */
   constructor(
@@ -67,6 +71,11 @@ export class GatewaySelector {
     return nowMs - ((connection?.isOpen ? connection : this.lastActive)?.lastInputTimeMs ?? this.startTimeMs);
   }
 
+  /** To what a connection that fails now is attributed. Gateways close those of a page that has been frozen. */
+  getFailureCause(nowMs: number): WireCause {
+    return nowMs - this.longPauseEndTimeMs < SILENCE_TIMEOUT_MS ? "slow_connection" : "gateway_failover";
+  }
+
   isUsable(connection: Connection): boolean {
     return connection.heartbeat !== null && (connection === this.active || !connection.heartbeat.isIsolated);
   }
@@ -88,8 +97,7 @@ export class GatewaySelector {
    * `current` while that is usable, and otherwise the active one. Regular calls keep these connections open.
    */
   chooseConnection(nowMs: number, location: number | null, current: Connection | null): Connection | null {
-    const nearest = this.links.find((link) => link.address.index === location);
-    if (nearest) nearest.useTimeMs = nowMs;
+    const nearest = location === null ? undefined : this.useLocation(nowMs, location);
     const isAllowed =
       nearest && (nearest.connection === this.active || nowMs - nearest.failureTimeMs >= FOLLOW_BACKOFF_MS);
     const connection = isAllowed ? nearest.connection : null;
@@ -116,6 +124,15 @@ export class GatewaySelector {
     for (const connection of this.listConnections()) connection.close();
   }
 
+  /** Returns the link to the gateway `location`. Without one, it dials the links whose IDs are only assumed. */
+  private useLocation(nowMs: number, location: number): Link | undefined {
+    const matches = this.links.filter(({ address }) => address.index === location);
+    const found = matches.find(({ address }) => address.isIdentified) ?? matches[0];
+    for (const link of found ? [found] : this.links.filter(({ address }) => !address.isIdentified))
+      link.useTimeMs = nowMs;
+    return found;
+  }
+
   private listConnections(): Connection[] {
     return this.links.flatMap(({ connection }) => (connection?.isOpen ? [connection] : []));
   }
@@ -125,6 +142,7 @@ export class GatewaySelector {
     const pauseMs = nowMs - this.lastPollTimeMs;
     this.lastPollTimeMs = nowMs;
     if (pauseMs < RESPONSE_TIMEOUT_MS) return;
+    if (pauseMs >= LONG_PAUSE_MS) this.longPauseEndTimeMs = nowMs;
     for (const connection of this.listConnections()) {
       connection.lastInputTimeMs = Math.min(nowMs, connection.lastInputTimeMs + pauseMs);
     }
@@ -143,6 +161,7 @@ export class GatewaySelector {
         link.connection = new Connection(link.address, this.transport, this.listener);
       }
       const { connection } = link;
+      connection?.sendDueHeartbeat(nowMs);
       const isHealthy = connection?.isResponsive(nowMs) && !connection.heartbeat?.isIsolated;
       if (connection) connection.healthySinceMs = isHealthy ? Math.min(connection.healthySinceMs, nowMs) : Infinity;
       if (isHealthy || nowMs - this.startTimeMs < RESPONSE_TIMEOUT_MS) ++usableCount;
@@ -174,7 +193,8 @@ export class GatewaySelector {
     }
     if (!healthy) return;
     const isEarlier = connections.indexOf(healthy) < connections.indexOf(active);
-    const isFailbackDue = isEarlier && nowMs - healthy.healthySinceMs >= FAILBACK_DELAY_MS;
+    // On a slow line, a new connection would start a large message again.
+    const isFailbackDue = isEarlier && !this.isLineSlow && nowMs - healthy.healthySinceMs >= FAILBACK_DELAY_MS;
     return active.heartbeat?.isIsolated || isFailbackDue ? healthy : undefined;
   }
 }

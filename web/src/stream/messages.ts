@@ -104,6 +104,7 @@ export interface StreamMedia {
 
 export type GatewayMessage =
   | GatewayHeartbeat
+  | { type: "identity"; gateway: number }
   | StreamMedia
   | { type: "cameraLocation"; camera: number; subscription: number; gateway: number }
   | { type: "stallNotice"; camera: number; subscription: number; cause: WireCause }
@@ -292,6 +293,8 @@ function readMessage(reader: Reader): GatewayMessage | null {
         subscription: reader.readU32(),
         gateway: reader.readU32(),
       };
+    case 14:
+      return { type: "identity", gateway: reader.readU32() };
     default:
       return null;
   }

@@ -147,7 +147,7 @@ export class ViewerClient implements ConnectionListener {
     // Timers are throttled in a hidden tab, but messages are not.
     if (message.type === "heartbeat") this.poll();
     else if ("subscription" in message) this.handleStreamMessage(nowMs, connection, message);
-    else if (connection === this.selector.active) this.handleArchiveMessage(message);
+    else if ("request" in message && connection === this.selector.active) this.handleArchiveMessage(message);
   }
 
   private handleStreamMessage(
@@ -198,7 +198,7 @@ export class ViewerClient implements ConnectionListener {
     if (!connection || connection === current) return;
     current?.send({ type: "unsubscribe", camera });
     subscription.connection = connection;
-    if (hasFailed) cursors.main.isFailingOver = cursors.substream.isFailingOver = true;
+    if (hasFailed) cursors.main.failoverCause = cursors.substream.failoverCause = this.selector.getFailureCause(nowMs);
     // No later block ends a still's stall, but the new gateway repeats one that still applies.
     if (hasFailed && options.isKeyframesOnly) cursors.main.stallCause = null;
     const positions = STREAM_KINDS.map((stream) => cursors[stream].getPosition());
@@ -214,8 +214,9 @@ export class ViewerClient implements ConnectionListener {
       const isSlow = (open: Connection): boolean =>
         this.selector.isLineSlow || this.selector.isReported(nowMs, open, "reachable");
       const hasFailed = !connection?.isOpen || (isSilent && !isSlow(connection));
-      if (isSilent && hasFailed) cursors[getPrimaryStream(options)].setStalled("gateway_failover");
-      const overdueCause = hasFailed || cursors.main.isFailingOver ? "gateway_failover" : "slow_connection";
+      const failureCause = this.selector.getFailureCause(nowMs);
+      if (isSilent && hasFailed) cursors[getPrimaryStream(options)].setStalled(failureCause);
+      const overdueCause = hasFailed ? failureCause : (cursors.main.failoverCause ?? "slow_connection");
       if (options.hasMainStream) cursors.main.poll(nowMs, overdueCause);
     }
     // A gateway sends no notice if only the substream stops, so that has the commonest cause.

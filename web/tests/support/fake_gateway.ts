@@ -173,7 +173,7 @@ export class FakeNetwork {
   }
 
   get socket() {
-    return this.gateways[this.client.selector.active!.address.index]!.socket;
+    return this.gateways[Number(this.client.selector.active!.address.origin)]!.socket;
   }
 
   /** Advances in steps of 50 ms. */

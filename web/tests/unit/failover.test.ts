@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { it } from "node:test";
 import { getNowMs } from "../../src/stream/clock";
 import { NO_OPTIONS } from "../../src/stream/messages";
-import { FakeNetwork, FIRST_ID } from "../support/fake_gateway";
+import { encodeFrame, encodeInteger, FakeNetwork, FIRST_ID } from "../support/fake_gateway";
 
 function startStream() {
   const network = new FakeNetwork();
@@ -46,6 +46,42 @@ it("leaves a silent gateway after 300 ms if the standby confirms, and otherwise 
     network.runUntil(500 + timeoutMs);
     assert.equal(getActiveIndex(), 1);
   }
+});
+
+it("knows a gateway by the ID that it states, not by its index in the list", () => {
+  const { network, first, second } = startStream();
+  for (const [index, { socket }] of network.gateways.entries())
+    socket.receive(encodeFrame([1, 14, ...encodeInteger(index + 1, 4)]));
+  const { id } = first.socket.listSubscriptions()[0]!;
+  first.socket.receive(encodeFrame([1, 12, ...[7, id, 2].flatMap((value) => encodeInteger(value, 4))]));
+  assert.equal(second.socket.listSubscriptions().length, 1);
+  first.isUp = false;
+  second.unreachable = [1];
+  network.runUntil(800);
+  assert.equal(network.client.selector.active?.address.origin, "1");
+});
+
+it("does not blame the gateway for closing the connection of a frozen page", () => {
+  const network = new FakeNetwork();
+  const causes = new Set<string>();
+  network.client.subscribe(7, { ...NO_OPTIONS, hasMainStream: true }, (event) => {
+    if ("cause" in event && event.first > 0n) causes.add(event.cause);
+  });
+  network.runUntil(300);
+  network.socket.sendBlock(0);
+  network.nowMs += 15_000;
+  for (const { socket } of network.gateways) socket.onclose!();
+  network.runUntil(16_300);
+  network.socket.sendBlock(80);
+  assert.deepEqual([...causes], ["slow_connection"]);
+});
+
+it("sends heartbeats while the gateway's wait behind a large message", () => {
+  const { network, first } = startStream();
+  first.isUp = false;
+  first.socket.sent.length = 0;
+  network.runUntil(3000);
+  assert.equal(first.socket.sent.filter((header) => header[1] === 0).length, 2);
 });
 
 it("leaves an isolated gateway only for one that is not", () => {
