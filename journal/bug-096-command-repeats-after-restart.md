@@ -11,10 +11,14 @@ when one connects. A command for which another boot is on record is answered fro
 superseded. Gateways also enforce the previous boot's lease until it ends or the new boot grants one. The records travel
 in a report's place, where 0.5.0 ignores them, so no format changes.
 
-**Test.** `SteeringMeshTest.SequencesAndTheLeaseOutliveTheCameraNodeAndAGateway`.
+That alone failed if the node and all gateways restarted. So the node also copies its sequences, results and lease to the
+file `steering`, in the background.
 
-**Rejected.** A record on the node's disk: it needs a sync before each command, four times a second during a move, on a
-disk that may stall, be full or be read-only.
+**Tests.** `SteeringMeshTest.SequencesAndTheLeaseOutliveTheCameraNodesDiskAndAGateway` and
+`SequencesAndTheLeaseOutliveTheCameraNodeAndAllGateways`, one for each copy.
 
-**Cost.** One small message per command and peer. A command can still run twice if the node and every gateway that knew of
-it restart before its repetition.
+**Rejected.** The disk alone: it needs a sync before each command, four times a second during a move, on a disk that may
+stall, be full or be read-only.
+
+**Cost.** One small message per command and peer, and up to two synced writes per command. Both copies are lost only if the
+node dies before its write completes, or loses its disk, and every gateway that knew of the command restarts too.

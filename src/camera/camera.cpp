@@ -1,6 +1,7 @@
 #include "camera/camera.h"
 
 #include "camera/main_stream.h"
+#include "camera/steering_store.h"
 #include "camera/substream.h"
 #include "steering/steering_controller.h"
 
@@ -18,6 +19,7 @@ class Camera final : public Node {
         main_stream_(context, attach_source(std::move(source)), uplink_, store_),
         get_node_info_(context.get_node_info),
         poll_time_(context.boot_time) {
+    if (steering_) steering_store_.emplace(context, *steering_);
     if (substream_source) substream_.emplace(context, attach_source(std::move(substream_source)), uplink_, store_);
   }
 
@@ -37,7 +39,7 @@ class Camera final : public Node {
                           substream_->poll(now, is_needed ? break_time.value_or(now) : std::optional<MonotonicTime>()));
     }
     deadline = std::min({deadline, store_.poll(now), uplink_.gateway_client.send_statuses(now, make_status(now))});
-    if (steering_) deadline = std::min(deadline, poll_steering(now));
+    if (steering_) deadline = std::min({deadline, poll_steering(now), steering_store_->poll(now)});
     return std::min(deadline, uplink_.mesh.poll(now));
   }
 
@@ -48,6 +50,7 @@ class Camera final : public Node {
     main_stream_.capture.poll(now);
     main_stream_.capture.close_block(now);
     store_.stop();
+    if (steering_store_) steering_store_->flush(now);
   }
 
   void visit_metrics(const MetricVisitor& visitor) const override {
@@ -148,6 +151,7 @@ class Camera final : public Node {
   FootageStore store_;
   // Null for a fixed camera.
   std::unique_ptr<SteeringController> steering_;
+  std::optional<SteeringStore> steering_store_;
   MainStream main_stream_;
   std::optional<Substream> substream_;
   std::function<NodeInfo()> get_node_info_;

@@ -6,8 +6,8 @@
 
 namespace ridgeline {
 
-// The last command of each client of one camera. A camera node forgets these when it restarts, so the gateways keep
-// a command from reaching a second boot.
+// The last command of each client of one camera. A camera node writes these to its disk only afterwards, so the
+// gateways keep a command from reaching a second boot.
 class CommandLog {
  public:
   static constexpr Duration kRetention = 1h;

@@ -60,6 +60,7 @@ void SteeringController::request_keyframe(MonotonicTime now) {
 
 void SteeringController::accept_command(MonotonicTime now, GatewayId gateway, const SteeringCommand& command) {
   clients_[command.id.client] = {command.id.sequence, now, gateway};
+  has_new_history_ = true;
   if (!has_video_) return handle_result(now, {command.id, SteeringOutcome::kFailed, driver_.get_position_error(now)});
   if (command.action != PtzAction::kListPresets) {
     if (now < lease_end_time_ && command.operator_name != holder_) {
@@ -76,6 +77,7 @@ void SteeringController::handle_result(MonotonicTime now, const SteeringResult& 
   if (match == clients_.end()) return;
   Client& client = match->second;
   if (client.sequence == result.id.sequence) client.result = result;
+  has_new_history_ = true;
   send_report(now, client.gateway, result);
 }
 
@@ -111,6 +113,32 @@ MonotonicTime SteeringController::poll(MonotonicTime now, const Conditions& cond
     report_interval_ = std::min(2 * report_interval_, kMaxReportInterval);
   }
   return std::min(deadline, report_time_ + report_interval_);
+}
+
+void SteeringController::restore_history(MonotonicTime now, UtcTime utc, const SteeringHistory& history) {
+  for (const SteeringResult& result : history.results) {
+    clients_[result.id.client] = {.sequence = result.id.sequence, .arrival_time = kDistantPast, .result = result};
+  }
+  // Any other value means that the lease has ended, or that the clock has stepped.
+  const Duration remaining_lease = history.lease_end_utc - utc;
+  if (remaining_lease <= 0s || remaining_lease > kLeaseDuration) return;
+  holder_ = history.holder;
+  lease_end_time_ = now + remaining_lease;
+}
+
+SteeringHistory SteeringController::take_history(MonotonicTime now, UtcTime utc) {
+  has_new_history_ = false;
+  SteeringHistory history;
+  if (now < lease_end_time_) history = {.holder = holder_, .lease_end_utc = utc + (lease_end_time_ - now)};
+  for (const auto& [id, client] : clients_) {
+    if (client.sequence == kAnonymousSequence) continue;
+    history.results.push_back(client.result.value_or(
+        SteeringResult{{id, client.sequence},
+                       SteeringOutcome::kFailed,
+                       "the camera node has restarted, and may or may not have applied the command"}));
+    history.results.back().presets.clear();
+  }
+  return history;
 }
 
 SteeringState SteeringController::get_state(MonotonicTime now) const {

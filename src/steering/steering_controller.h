@@ -38,6 +38,12 @@ class SteeringController {
   // Returns when to call again.
   MonotonicTime poll(MonotonicTime now, const Conditions& conditions);
 
+  // Call before any command. `utc` is the node's own wall clock at `now`.
+  void restore_history(MonotonicTime now, UtcTime utc, const SteeringHistory& history);
+  // Whether it has changed since take_history().
+  [[nodiscard]] bool has_new_history() const { return has_new_history_; }
+  SteeringHistory take_history(MonotonicTime now, UtcTime utc);
+
  private:
   // A client's last accepted command.
   struct Client {
@@ -62,6 +68,7 @@ class SteeringController {
   PtzDriver driver_;
   Conditions conditions_;
   bool has_video_ = false;
+  bool has_new_history_ = false;
   std::map<std::uint64_t, Client> clients_;
   std::string holder_;
   MonotonicTime lease_end_time_ = kDistantPast;

@@ -50,6 +50,12 @@ std::optional<std::pair<SealNonce, SteeringReport>> SteeringCipher::open_report(
   return report ? std::optional(std::pair(opened->nonce, *report)) : std::nullopt;
 }
 
+Bytes encode_steering_history(const SteeringHistory& history) { return encode_value(history).header; }
+
+std::optional<SteeringHistory> parse_steering_history(const Bytes& bytes) {
+  return parse_value<SteeringHistory>({bytes});
+}
+
 Bytes encode_peer_record(const PeerRecord& record) { return encode_message(kFormat, record).header; }
 
 std::optional<PeerRecord> parse_peer_record(const Bytes& payload) {

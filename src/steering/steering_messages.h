@@ -93,6 +93,14 @@ struct SteeringReport {
   std::optional<SteeringResult> result;
 };
 
+// What a camera node keeps on its disk for its next boot.
+struct SteeringHistory {
+  // Of each client's last command.
+  std::vector<SteeringResult> results;
+  std::string holder;
+  UtcTime lease_end_utc;
+};
+
 // A command that a gateway has sent to one boot of a camera node.
 struct CommandRecord {
   CommandId id;
@@ -128,6 +136,9 @@ struct SteeringCipher {
   Key camera_key{};
   CameraId camera = 0;
 };
+
+Bytes encode_steering_history(const SteeringHistory& history);
+std::optional<SteeringHistory> parse_steering_history(const Bytes& bytes);
 
 Bytes encode_peer_record(const PeerRecord& record);
 std::optional<PeerRecord> parse_peer_record(const Bytes& payload);

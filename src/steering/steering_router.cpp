@@ -117,7 +117,7 @@ void SteeringRouter::handle_report(MonotonicTime now, GatewayId gateway, Forward
       }
       camera.clock = {};
     }
-    // Once this boot has granted a lease, the node decides again.
+    // Once this boot has granted or restored a lease, the node decides again.
     if (report.lease_end_time > kDistantPast) camera.inherited_holder.clear();
     camera.unreported_boot_time.reset();
     camera.nonce = nonce;

@@ -38,6 +38,9 @@ class SteeringMeshTest : public testing::Test {
     std::vector<Cluster::HostSpec> hosts = make_host_specs(scenario_, topology_);
     std::ranges::find(hosts, NodeId{Role::kCamera, 0}, &Cluster::HostSpec::id)->make_node =
         [this](SimulatedHost& /*host*/, const NodeContext& context) {
+          if (loses_history && std::ranges::count(context.file_system->list_files(), "steering") > 0) {
+            context.file_system->remove_file("steering");
+          }
           return make_camera(context, make_camera_config(scenario_, topology_, 0),
                              std::make_unique<SyntheticSource>(make_synthetic_source_config(scenario_, topology_, 0)),
                              nullptr, {is_steerable ? device : nullptr, kCalibration});
@@ -117,6 +120,7 @@ class SteeringMeshTest : public testing::Test {
   std::vector<Submission> submissions;
   // As of the camera node's next boot.
   bool is_steerable = true;
+  bool loses_history = false;
 
  private:
   TemporaryDirectory directory_;
@@ -210,10 +214,11 @@ TEST_F(SteeringMeshTest, TheLeaseAndThePoseOutliveEachGateway) {
   for (const GatewayId gateway : {0, 1}) EXPECT_EQ(get_state(gateway).holder, "");
 }
 
-TEST_F(SteeringMeshTest, SequencesAndTheLeaseOutliveTheCameraNodeAndAGateway) {
+TEST_F(SteeringMeshTest, SequencesAndTheLeaseOutliveTheCameraNodesDiskAndAGateway) {
   start_cluster(kSmallValley + make_event("kill", "gateway:1", 2, "duration_s = 1") +
                     make_event("kill", "camera:0", 8, "duration_s = 1"),
                 {"duration_s=60"});
+  loses_history = true;
   submit_command({0}, kAim, "ana");
   run_for(16s);
   for (const GatewayId gateway : {0, 1}) {
@@ -225,6 +230,20 @@ TEST_F(SteeringMeshTest, SequencesAndTheLeaseOutliveTheCameraNodeAndAGateway) {
   EXPECT_EQ(count_outcomes(kHeld), 2);
   run_for(10s);
   submit_command({1}, kAim, "ben");
+  EXPECT_EQ(check_submissions(), 2);
+}
+
+TEST_F(SteeringMeshTest, SequencesAndTheLeaseOutliveTheCameraNodeAndAllGateways) {
+  start_cluster(kChain + make_event("kill", "gateway:0", 2, "duration_s = 1") +
+                make_event("kill", "camera:0", 2, "duration_s = 1"));
+  submit_command({0}, kAim, "ana");
+  run_for(20s);
+  repeat_command(0, {0}, kAim);
+  submit_command({0}, kAim, "ben");
+  EXPECT_EQ(check_submissions(), 1);
+  EXPECT_EQ(count_outcomes(kHeld), 1);
+  run_for(6s);
+  submit_command({0}, kAim, "ben");
   EXPECT_EQ(check_submissions(), 2);
 }
 

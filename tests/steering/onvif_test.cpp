@@ -66,7 +66,7 @@ class OnvifDeviceTest : public testing::Test {
     device = make_onvif_device(origin_ + "/device", "lookout", "secret", "");
   }
 
-  std::atomic<Duration> clock_offset{};
+  std::atomic<Duration> clock_offset = Duration::zero();
   std::atomic<int> rejected_token_count = 0;
 
  private:
