@@ -18,6 +18,8 @@ class Radio {
 
   virtual void send(MonotonicTime now, NodeId neighbor, ByteView frame) = 0;
   virtual void broadcast(MonotonicTime now, ByteView frame) = 0;
+  // Whether `neighbor` acks this node's frames, which proves that its hardware address is right. Initially false.
+  virtual void set_link_state(NodeId /*neighbor*/, bool /*is_up*/) {}
 };
 
 }  // namespace ridgeline

@@ -81,7 +81,6 @@ bool BeaconScheduler::poll(MonotonicTime now, bool has_route) {
   const bool is_gateway = role_ == Role::kGateway;
   if (is_gateway ? now - reception_time_ < kGatewayIdleTimeout : has_route) {
     soliciting_since_ = kNever;
-    if (role_ == Role::kCamera) deadline_ = beacon_time_ + kCameraInterval;
   } else {
     soliciting_since_ = std::min(soliciting_since_, now);
     request(now, is_gateway ? kGatewaySolicitationInterval
@@ -94,7 +93,7 @@ bool BeaconScheduler::poll(MonotonicTime now, bool has_route) {
 void BeaconScheduler::record_beacon(MonotonicTime now, const RoutingTable::Routes& routes) {
   announced_routes_ = routes;
   beacon_time_ = now;
-  deadline_ = now + add_jitter(interval_);
+  deadline_ = now + (role_ == Role::kCamera ? kCameraInterval : add_jitter(interval_));
   interval_ = std::min(interval_ * 3, kMaxInterval);
 }
 

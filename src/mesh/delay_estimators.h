@@ -18,11 +18,14 @@ class BaseDelayFilter {
       previous_min_ = current_min_ = one_way_delay;
     } else {
       // Only whole microseconds are added, so the rest of the time is kept for the next sample.
-      const Duration drift = (now - drift_time_) / kInverseMaxDrift;
+      const Duration elapsed = now - drift_time_;
+      const Duration drift =
+          elapsed / kInverseTypicalDrift + std::max(0us, elapsed - kMaxBusyInterval) / kInverseMaxDrift;
+      run_length_ = elapsed > kMaxRunInterval ? 0 : std::min(run_length_ + 1, kMinSampleCount);
       previous_min_ += drift;
       current_min_ = std::min(current_min_ + drift, one_way_delay);
     }
-    drift_time_ = sample_count_ == 0 ? now : now - (now - drift_time_) % kInverseMaxDrift;
+    drift_time_ = sample_count_ == 0 ? now : now - (now - drift_time_) % kInverseTypicalDrift;
     if (++sample_count_ > kMinSampleCount && now - window_time_ > kWindow) {
       previous_min_ = std::exchange(current_min_, one_way_delay);
       window_time_ = now;
@@ -32,19 +35,27 @@ class BaseDelayFilter {
   }
 
   [[nodiscard]] Duration get_base() const { return std::min(previous_min_, current_min_); }
+  // With few recent samples, the base may include a queue, and every excess is then too low.
+  [[nodiscard]] bool is_settled() const { return run_length_ == kMinSampleCount; }
 
  private:
-  // Two crystals differ by at most 100 ppm.
-  static constexpr int kInverseMaxDrift = 10'000;
+  // The base of a busy link follows 100 ppm, since more would hide a standing queue, and its windows make up the rest.
+  static constexpr int kInverseTypicalDrift = 10'000;
+  // An idle link has too few samples for that. Its clocks may each be off by 200 ppm, and NTP slews by 500 ppm.
+  static constexpr int kInverseMaxDrift = 1000;
+  static constexpr Duration kMaxBusyInterval = 200ms;
   // A rise of the base delay, as after a change of modulation, passes for a queue for one to two windows.
   static constexpr Duration kWindow = 5s;
   static constexpr int kMinSampleCount = 16;
+  static constexpr Duration kMaxRunInterval = 1s;
 
   Duration previous_min_{};
   Duration current_min_{};
   MonotonicTime window_time_;
   MonotonicTime drift_time_;
   int sample_count_ = 0;
+  // The samples since the link was last idle for kMaxRunInterval.
+  int run_length_ = 0;
 };
 
 // The smoothed round-trip time and probe timeout of RFC 9002, sections 5.3 and 6.2.

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "wire/radio_frame.h"
+#include "wire/radio_node_id.h"
 
 namespace ridgeline {
 
@@ -12,7 +13,8 @@ class DuplicateFilter {
   // Records `frame`, and returns whether a copy of it was recorded earlier.
   bool check_and_insert(MonotonicTime now, const DataFrame& frame) {
     Entry& entry = entries_[frame.digest % entries_.size()];
-    const auto fingerprint = static_cast<std::uint32_t>(frame.digest >> 32);
+    // Two relays can report the same telemetry.
+    const auto fingerprint = static_cast<std::uint32_t>(frame.digest >> 32) ^ pack_radio_node_id(frame.header.endpoint);
     const auto second = static_cast<std::uint8_t>(now.time_since_epoch() / 1s);
     // After a detour or a route change, the only copy can return to a node, at least two hops later.
     if (entry.fingerprint == fingerprint && static_cast<std::uint8_t>(second - entry.second) <= kRetentionSeconds &&

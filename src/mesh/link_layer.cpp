@@ -52,6 +52,9 @@ void LinkLayer::remove_departed_neighbors(MonotonicTime now) {
   const auto is_gone = [&](const auto& neighbor) {
     return !neighbor->is_active && now - neighbor->last_heard_time > kNeighborTimeout;
   };
+  for (const auto& neighbor : neighbors_) {
+    if (is_gone(neighbor)) radio_.set_link_state(neighbor->id, /*is_up=*/false);
+  }
   if (std::erase_if(neighbors_, is_gone) == 0) return;
   neighbor_ids_.clear();
   for (const auto& neighbor : neighbors_) neighbor_ids_.push_back(neighbor->id);
@@ -91,7 +94,8 @@ bool LinkLayer::handle_frame(MonotonicTime now, MonotonicTime arrival_time, Byte
   const bool is_recent =
       clock_offset && frame->time - expected_time + kMaxLinkTimeError.count() <= 2 * kMaxLinkTimeError.count();
   const Reception reception{now, arrival_time, *neighbor, frame->time, is_recent};
-  if (!std::visit([&](auto& body) { return handle_body(reception, body); }, frame->body)) {
+  if ((is_recent && !neighbor->replay_filter.accept_frame(*frame)) ||
+      !std::visit([&](auto& body) { return handle_body(reception, body); }, frame->body)) {
     ++counters_.stale;
   } else if (!is_recent || subtract_link_times(frame->time, neighbor->clock_link_time) > 0us) {
     // Follows the drift between the clocks. A repeated frame would hold the neighbor's clock back, and never expire.
@@ -129,6 +133,7 @@ bool LinkLayer::handle_body(const Reception& reception, const ProbeFrame& frame)
     return false;
   }
   if (frame.via) {
+    neighbor.common_neighbor = frame.via;
     if (transmitter_.pacer.get_backlog(reception.now) > kMaxIndirectBacklog) return true;
     send_indirectly(reception.now, *frame.via, neighbor.id,
                     neighbor.receiver.answer_indirect_probe(reception.send_time, frame.request,
@@ -150,6 +155,7 @@ bool LinkLayer::handle_body(const Reception& reception, const AckFrame& frame) {
       return false;
     }
     neighbor.receiver = {};
+    neighbor.replay_filter = {};
     neighbor.sender.reset_base_delay();
     neighbor.ack_link_time = neighbor.advertisement_link_time = reception.send_time;
     neighbor.base_link_offset = reception.send_time - frame.echo_time;
@@ -165,8 +171,12 @@ bool LinkLayer::handle_body(const Reception& reception, const AckFrame& frame) {
       .one_way_delay =
           subtract_link_times(reception.send_time - neighbor.base_link_offset, frame.echo_time) - frame.min_ack_delay};
   const bool was_up = neighbor.sender.is_up();
+  const std::uint32_t penalty_m = neighbor.get_penalty_m();
   neighbor.sender.handle_ack(timing, frame, transmitter_);
-  if (was_up != neighbor.sender.is_up()) listener_.handle_topology_change();
+  if (!frame.is_indirect && neighbor.sender.get_health().record_echo(frame.echo_time))
+    send_test_probe(reception.now, neighbor);
+  if (was_up != neighbor.sender.is_up()) radio_.set_link_state(neighbor.id, /*is_up=*/true);
+  if (was_up != neighbor.sender.is_up() || penalty_m != neighbor.get_penalty_m()) listener_.handle_topology_change();
   store_advertisement(reception, frame.advertisement, frame.is_indirect);
   return true;
 }
@@ -178,7 +188,8 @@ bool LinkLayer::handle_body(const Reception& reception, const BeaconFrame& frame
   if (is_new || neighbor.link_length_m == 0) store_position(neighbor, frame.position);
   if (!is_new) return false;
   neighbor.sender.get_estimator().add_beacon(frame.sequence);
-  if (frame.is_solicitation) listener_.handle_solicitation(reception.now);
+  if (neighbor.sender.get_health().is_degraded()) send_test_probe(reception.now, neighbor);
+  if (frame.is_solicitation) listener_.handle_solicitation(reception.now, neighbor.id);
   return true;
 }
 
@@ -212,6 +223,7 @@ void LinkLayer::handle_timeouts(MonotonicTime now, Duration price) {
     const bool was_up = neighbor->sender.is_up();
     neighbor->sender.handle_timeout(now, price, transmitter_);
     if (!was_up || neighbor->sender.is_up()) continue;
+    radio_.set_link_state(neighbor->id, /*is_up=*/false);
     counters_.link_failures += neighbor->sent_count > 0 ? 1 : 0;
     listener_.handle_topology_change();
   }
@@ -248,11 +260,15 @@ void LinkLayer::send_indirectly(MonotonicTime now, NodeId via, NodeId destinatio
   send_frame(now, via, ForwardedFrame{destination, frame});
 }
 
-Neighbor* LinkLayer::draw_common_neighbor(const Neighbor& target) {
+Neighbor* LinkLayer::draw_common_neighbor(const Neighbor& target, std::optional<NodeId> excluded) {
   Neighbor* best = nullptr;
   double best_length_m = std::numeric_limits<double>::max();
   for (const auto& neighbor : neighbors_) {
-    if (neighbor.get() == &target || neighbor->id.role != Role::kRelay || !neighbor->is_responsive()) continue;
+    if (neighbor.get() == &target || neighbor->id == excluded || neighbor->id.role != Role::kRelay ||
+        !neighbor->is_responsive())
+      continue;
+    // While the link is down, the target's indirect probes are the best evidence.
+    if (!target.sender.is_up() && neighbor->id == target.common_neighbor) return neighbor.get();
     // The longer of the two links is the one that may not exist. The noise varies the choice among similar relays.
     const double length_m =
         std::max<double>(neighbor->link_length_m, compute_distance_m(neighbor->position, target.position));
@@ -313,6 +329,13 @@ void LinkLayer::send_probe(MonotonicTime now, Neighbor& neighbor) {
   probe.via = neighbor.last_probe_via = via->id;
   ++counters_.indirect_probes;
   send_indirectly(now, via->id, neighbor.id, probe);
+}
+
+void LinkLayer::send_test_probe(MonotonicTime now, Neighbor& neighbor) {
+  ++counters_.probes;
+  neighbor.sender.get_health().record_test_probe(get_link_time(now));
+  send_frame(now, neighbor.id,
+             ProbeFrame{.request = neighbor.sender.make_probe_request(), .position = position_, .is_padded = true});
 }
 
 Pacer::Prediction LinkLayer::send_frame(MonotonicTime now, NodeId receiver, const FrameBody& body) {

@@ -19,8 +19,8 @@ class LinkLayer {
     // May be a duplicate. `frame` is valid during the call.
     virtual void handle_data(MonotonicTime now, MonotonicTime arrival_time, const Neighbor& sender,
                              DataFrame& frame) = 0;
-    virtual void handle_solicitation(MonotonicTime now) = 0;
-    // A link has gone up or down, a neighbor has moved or gone, or its routes differ in more than their prices.
+    virtual void handle_solicitation(MonotonicTime now, NodeId sender) = 0;
+    // A link has changed its state, a neighbor has moved or gone, or its routes differ in more than their prices.
     virtual void handle_topology_change() = 0;
     [[nodiscard]] virtual Advertisement make_advertisement(MonotonicTime now) const = 0;
   };
@@ -45,8 +45,8 @@ class LinkLayer {
 
   [[nodiscard]] const NeighborList& get_neighbors() const { return neighbors_; }
   [[nodiscard]] Neighbor* find_neighbor(NodeId id) const;
-  // A responsive relay that probably has a link to `target` as well. Null if there is none.
-  Neighbor* draw_common_neighbor(const Neighbor& target);
+  // A responsive relay other than `excluded` that probably has a link to `target` as well. Null if there is none.
+  Neighbor* draw_common_neighbor(const Neighbor& target, std::optional<NodeId> excluded = {});
   void remove_departed_neighbors(MonotonicTime now);
 
   [[nodiscard]] Pacer& get_pacer() { return transmitter_.pacer; }
@@ -94,6 +94,7 @@ class LinkLayer {
   void store_position(Neighbor& neighbor, Position position);
   bool store_advertisement(const Reception& reception, const Advertisement& advertisement, bool is_indirect);
   void send_probe(MonotonicTime now, Neighbor& neighbor);
+  void send_test_probe(MonotonicTime now, Neighbor& neighbor);
   void send_indirectly(MonotonicTime now, NodeId via, NodeId destination, const FrameBody& body);
   Pacer::Prediction send_frame(MonotonicTime now, NodeId receiver, const FrameBody& body);
 

@@ -10,10 +10,12 @@ namespace ridgeline {
 // The receiving half of a link: which of the neighbor's recent frames arrived, and when.
 class LinkReceiver {
  public:
-  // Records a probe, or the data frame numbered request.sequence. Returns false, and records nothing, if a later frame
-  // has already arrived: this one is a replay, or the sender has been told that it was lost.
+  // Records a probe, or the data frame numbered request.sequence. Returns false, and records nothing, if it or a later
+  // frame has already arrived: this one is a replay, or the sender has been told that it was lost.
   bool record_frame(MonotonicTime arrival_time, LinkTime send_time, AckRequest request, bool is_data) {
-    if (!advance_window(send_time, request)) return false;
+    const bool is_repetition =
+        is_data && request.sequence == range_.sequence && send_time == send_time_ && received_[0];
+    if (is_repetition || !advance_window(send_time, request)) return false;
     received_[0] = received_[0] || is_data;
     echo_time_ = send_time;
     arrival_time_ = arrival_time;

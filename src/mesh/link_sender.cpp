@@ -37,6 +37,11 @@ constexpr Duration kMaxProbeDuration = 5s;
 // A neighbor that acks later than this is short of CPU time, and more frames would only wait in its socket.
 constexpr Duration kMaxAckDelay = 45ms;
 constexpr std::size_t kMinWindowSize = 16;
+// A slow link's queue drains once it is avoided, but would return with the next burst.
+constexpr Duration kLagLifetime = 10s;
+constexpr Duration kMaxLag = 200ms;
+// After that lag, the link gets no whole burst until its window has grown again.
+constexpr std::size_t kSlowLinkWindowSize = 4;
 
 }  // namespace
 
@@ -83,10 +88,15 @@ void LinkSender::handle_ack(const AckTiming& timing, const AckFrame& ack, Transm
   }
 
   int received_count = 0;
+  std::size_t received_bytes = 0;
+  std::size_t lost_bytes = 0;
   for (std::size_t bit = resolved_count; bit-- > 0; frames_.pop_front()) {
     SentFrame& frame = frames_.front();
     abandoned_count_ -= frame.is_abandoned ? 1 : 0;
-    if (bit < ack.range.span && ack.received[bit]) {
+    const bool is_received = bit < ack.range.span && ack.received[bit];
+    (is_received ? received_bytes : lost_bytes) += frame.packet->payload.size();
+    detect_overflow(timing.now, frame, is_received, transmitter);
+    if (is_received) {
       frame.packet->is_acked = true;
       transmitter.resend_budget.record_delivery();
       ++received_count;
@@ -98,6 +108,7 @@ void LinkSender::handle_ack(const AckTiming& timing, const AckFrame& ack, Transm
     }
   }
   if (resolved_count > 0) estimator_.add_data(timing.now, received_count, static_cast<int>(resolved_count));
+  health_.record_ack(timing.now, ack.is_indirect, received_bytes, lost_bytes);
 
   if (ack.is_direct_probe_lost && is_silent()) return;
   is_up_ = true;
@@ -110,21 +121,44 @@ void LinkSender::handle_ack(const AckTiming& timing, const AckFrame& ack, Transm
                   : std::max(departure_time + round_trip_.get_timeout(), timing.now + round_trip_.get_timeout() / 2);
 }
 
+void LinkSender::detect_overflow(MonotonicTime now, const SentFrame& frame, bool is_received,
+                                 Transmitter& transmitter) {
+  // Control packets lead a batch, and being short, they are lost less often.
+  if (frame.packet->header.kind > PacketKind::kBackfill) return;
+  if (frame.prediction.send_time != batch_.send_time) {
+    if (transmitter.overflow_detector.add_batch(batch_.is_first_received, batch_.is_last_received))
+      transmitter.pacer.record_overflow(now);
+    batch_ = {frame.prediction.send_time, is_received};
+  }
+  batch_.is_last_received = is_received;
+}
+
 void LinkSender::add_delay_samples(const AckTiming& timing, const AckFrame& ack, const SentFrame* echoed_frame,
                                    Pacer& pacer) {
   const Duration excess_delay = base_delay_.add_sample(timing.now, timing.one_way_delay);
-  if (echoed_frame) pacer.add_delay_sample(timing.now, echoed_frame->prediction, excess_delay);
   // When the radio slows, every link falls silent, and most acks answer probes. A long ack delay may have been clamped.
   const std::optional<Pacer::Prediction> probe = take_probe(timing.echo_time);
-  if (probe && !echoed_frame && ack.min_ack_delay <= kMaxAckDelay)
-    pacer.add_delay_sample(timing.now, *probe, excess_delay);
+  const Pacer::Prediction* prediction = probe && ack.min_ack_delay <= kMaxAckDelay ? &*probe : nullptr;
+  if (echoed_frame) prediction = &echoed_frame->prediction;
+  const Duration lag =
+      prediction ? pacer.add_delay_sample(timing.now, *prediction, excess_delay, base_delay_.is_settled()) : 0us;
+  if (lag > get_lag(timing.now)) {
+    lag_ = std::min(lag, kMaxLag);
+    lag_time_ = timing.now;
+    if (lag_ == kMaxLag) window_size_ = kSlowLinkWindowSize;
+  }
   // The timer runs for the oldest unacked frame, which waited longest for this ack.
   const MonotonicTime departure_time = echoed_frame ? echoed_frame->prediction.departure_time : timing.echo_time;
   base_round_trip_.add_sample(timing.now, timing.now - timing.echo_time - ack.min_ack_delay);
-  const Duration round_trip =
-      std::min(timing.now - departure_time - ack.min_ack_delay, get_base_round_trip() + kMaxExcessRoundTrip);
+  const Duration round_trip = std::min(timing.now - departure_time - ack.min_ack_delay,
+                                       get_base_round_trip() + kMaxExcessRoundTrip + pacer.get_ambient_delay());
   const Duration ack_delay = std::min(ack.max_ack_delay, round_trip_.get_timeout() + kMaxExcessAckDelay);
   round_trip_.add_sample(std::max(0us, round_trip) + ack_delay);
+}
+
+Duration LinkSender::get_lag(MonotonicTime now) const {
+  const Duration age = now - lag_time_;
+  return age < kLagLifetime ? lag_ - lag_ * age.count() / kLagLifetime.count() : 0us;
 }
 
 std::optional<Pacer::Prediction> LinkSender::take_probe(MonotonicTime echo_time) {

@@ -5,6 +5,8 @@
 
 #include "mesh/delay_estimators.h"
 #include "mesh/link_estimator.h"
+#include "mesh/link_health.h"
+#include "mesh/overflow_detector.h"
 #include "mesh/pacer.h"
 #include "mesh/packet.h"
 
@@ -48,6 +50,7 @@ class LinkSender {
   struct Transmitter {
     Pacer pacer;
     ResendBudget resend_budget;
+    OverflowDetector overflow_detector;
     // Packets that were lost or timed out, to be queued again.
     std::vector<PacketPointer> retries;
     std::uint64_t speculative_resend_count = 0;
@@ -66,8 +69,12 @@ class LinkSender {
   // The unacked frames that have not been queued again.
   [[nodiscard]] std::size_t get_in_flight_count() const { return frames_.size() - abandoned_count_; }
   [[nodiscard]] Duration get_base_round_trip() const { return base_round_trip_.get_base(); }
+  // The recent wait in a queue that the node's other links do not share, as that of a second, slower radio.
+  [[nodiscard]] Duration get_lag(MonotonicTime now) const;
   [[nodiscard]] LinkEstimator& get_estimator() { return estimator_; }
   [[nodiscard]] const LinkEstimator& get_estimator() const { return estimator_; }
+  [[nodiscard]] LinkHealth& get_health() { return health_; }
+  [[nodiscard]] const LinkHealth& get_health() const { return health_; }
 
   // The request for the next data frame, which record_transmission() must follow.
   [[nodiscard]] AckRequest make_data_request() const;
@@ -95,6 +102,14 @@ class LinkSender {
     bool is_abandoned = false;
   };
 
+  // The frames with one send time, as far as they have been resolved.
+  struct ResolvedBatch {
+    MonotonicTime send_time = kDistantPast;
+    bool is_first_received = false;
+    bool is_last_received = false;
+  };
+
+  void detect_overflow(MonotonicTime now, const SentFrame& frame, bool is_received, Transmitter& transmitter);
   void add_delay_samples(const AckTiming& timing, const AckFrame& ack, const SentFrame* echoed_frame, Pacer& pacer);
   // Removes the probes up to the one that was sent at `echo_time`, and returns that one, if any.
   std::optional<Pacer::Prediction> take_probe(MonotonicTime echo_time);
@@ -118,6 +133,10 @@ class LinkSender {
   BaseDelayFilter base_delay_;
   BaseDelayFilter base_round_trip_;
   LinkEstimator estimator_;
+  Duration lag_{};
+  MonotonicTime lag_time_ = kDistantPast;
+  LinkHealth health_;
+  ResolvedBatch batch_;
 };
 
 }  // namespace ridgeline

@@ -16,9 +16,14 @@ constexpr Duration kRepriceInterval = 20ms;
 constexpr Duration kNegligiblePrice = 5ms;
 // A shorter wait in the socket is for the node's next wake-up, and not behind other frames. Load does not lengthen it.
 constexpr Duration kMaxWakeupDelay = 12ms;
+// Most infeasible offers are updated by then, as a change spreads through the mesh.
+constexpr Duration kFirstSequenceRequestDelay = 20ms;
 constexpr Duration kSequenceRequestInterval = 200ms;
 // A block that is this long gets the mark if any of its packets were dropped.
 constexpr Duration kCongestionMarkDuration = 500ms;
+constexpr Duration kLongRoundTrip = 50ms;
+// A node with a higher price has no airtime to spare for a second copy.
+constexpr Duration kMaxCopyPrice = 15ms;
 
 }  // namespace
 
@@ -61,7 +66,9 @@ void MeshNode::handle_data(MonotonicTime now, MonotonicTime arrival_time, const 
   }
 }
 
-void MeshNode::handle_solicitation(MonotonicTime now) {
+void MeshNode::handle_solicitation(MonotonicTime now, NodeId sender) {
+  // A camera offers no route, but a gateway solicits to find out whether its radio works.
+  if (self_.role == Role::kCamera && sender.role != Role::kGateway) return;
   if (!routing_table_.get_routes().empty()) beacon_scheduler_.answer_solicitation(now);
 }
 
@@ -105,7 +112,6 @@ MonotonicTime MeshNode::poll(MonotonicTime now) {
   scheduler_.drop_expired_packets(now);
   // The order matters: each step may give the next one work.
   MonotonicTime deadline = update_routes(now);
-  deadline = std::min(deadline, request_sequences(now));
   deadline = std::min(deadline, send_batch(now));
   socket_delay_ = 0us;
   return std::max(links_.get_pacer().get_batch_time(), std::min(deadline, links_.get_deadline()));
@@ -131,18 +137,27 @@ MonotonicTime MeshNode::update_routes(MonotonicTime now) {
   return load_.get_price() > kNegligiblePrice ? now + kRescoreInterval : kNever;
 }
 
+// As in Babel, a request goes to the neighbor whose offer it would make feasible. That also tests the link to it.
 MonotonicTime MeshNode::request_sequences(MonotonicTime now) {
-  if (!std::ranges::any_of(routing_table_.get_routes(), &Route::needs_sequence)) return kNever;
+  if (!std::ranges::any_of(routing_table_.get_routes(), &Route::needs_sequence)) {
+    sequence_request_time_ = kNever;
+    return kNever;
+  }
+  sequence_request_time_ = std::min(sequence_request_time_, now + kFirstSequenceRequestDelay);
   if (now < sequence_request_time_) return sequence_request_time_;
   for (const Route& route : routing_table_.get_routes()) {
-    if (!route.needs_sequence) continue;
+    Neighbor* const neighbor = route.needs_sequence ? links_.find_neighbor(route.request.next_hop) : nullptr;
+    if (!neighbor || neighbor->sender.is_window_full()) continue;
     Bytes payload;
     ByteWriter writer(payload);
-    writer.write(route.sequence);
+    writer.write(route.request.stale_sequence);
     // Distinguishes this request from earlier ones in duplicate filters.
     writer.write(random_(), 4);
     ++counters_.sequence_requests;
-    send_packet(now, {.kind = PacketKind::kSequenceRequest, .gateway = route.gateway, .endpoint = self_}, payload);
+    links_.send_packet(now, *neighbor,
+                       make_packet({.kind = PacketKind::kSequenceRequest, .gateway = route.gateway, .endpoint = self_},
+                                   payload, now, links_.compute_digest(payload), self_),
+                       /*is_sole_link=*/false);
   }
   sequence_request_time_ = now + kSequenceRequestInterval;
   return sequence_request_time_;
@@ -157,6 +172,7 @@ MonotonicTime MeshNode::send_batch(MonotonicTime now) {
     beacon_scheduler_.record_beacon(now, routing_table_.get_routes());
   }
   send_feedback_packets(now);
+  const MonotonicTime request_time = request_sequences(now);
   bool has_sent = true;
   while (has_sent && !scheduler_.empty() && pacer.has_room(now)) {
     has_sent = std::ranges::any_of(scheduler_.list_gateways(), [&](GatewayId id) { return send_to_next_hop(now, id); });
@@ -164,7 +180,8 @@ MonotonicTime MeshNode::send_batch(MonotonicTime now) {
   scheduler_.record_batch(now, pacer.get_bytes_per_second());
   links_.send_probes(now);
 
-  MonotonicTime deadline = beacon_scheduler_.get_deadline(now);
+  MonotonicTime deadline = std::min(request_time, beacon_scheduler_.get_deadline(now));
+  if (!links_.get_retries().empty()) deadline = std::min(deadline, now + 1ms);
   if (!has_sent || !feedback_packets_.empty()) deadline = std::min(deadline, now + kRepriceInterval);
   return has_sent && !scheduler_.empty() ? std::min(deadline, pacer.defer_packets(now)) : deadline;
 }
@@ -197,9 +214,10 @@ Neighbor* MeshNode::find_feedback_hop(Packet& packet) {
     }
     if (!silent_hop) silent_hop = neighbor;
   }
-  Neighbor* const detour =
-      silent_hop && header.detour_count < kMaxDetourCount ? links_.draw_common_neighbor(*silent_hop) : nullptr;
-  if (!detour || detour->id == packet.previous_hop || detour->sender.is_window_full()) return nullptr;
+  Neighbor* const detour = silent_hop && header.detour_count < kMaxDetourCount
+                               ? links_.draw_common_neighbor(*silent_hop, packet.previous_hop)
+                               : nullptr;
+  if (!detour || detour->sender.is_window_full()) return nullptr;
   ++header.detour_count;
   return detour;
 }
@@ -214,18 +232,32 @@ bool MeshNode::send_to_next_hop(MonotonicTime now, GatewayId gateway) {
   for (int count = 0; count < kMaxPacketsPerDraw && !hop.neighbor->sender.is_window_full(); ++count) {
     const Packet* const next = scheduler_.peek(gateway);
     // The draw holds for another packet unless that one's own detours rule it out.
-    if (count > 0 && (!next || !pacer.has_room(now) || next->previous_hop == hop.neighbor->id ||
-                      (hop.is_detour && next->header.detour_count == kMaxDetourCount))) {
+    if (count > 0 &&
+        (!next || !pacer.has_room(now) || next->previous_hop == hop.neighbor->id ||
+         next->avoided_hop == hop.neighbor->id || (hop.is_detour && next->header.detour_count == kMaxDetourCount))) {
       break;
     }
     PacketPointer packet = scheduler_.pop(gateway);
     if (packet->is_acked) continue;
     packet->header.detour_count += hop.is_detour ? 1 : 0;
     counters_.detoured += hop.is_detour ? 1 : 0;
-    packet->header.is_congested |= now - scheduler_.get_drop_time() < kCongestionMarkDuration;
+    packet->header.is_congested |=
+        now - std::max(scheduler_.get_drop_time(), pacer.get_overflow_time()) < kCongestionMarkDuration;
+    packet->avoided_hop.reset();
+    if (needs_second_copy(*packet, hop)) {
+      packet->avoided_hop = hop.neighbor->id;
+      links_.get_retries().push_back(packet);
+    }
     links_.send_packet(now, *hop.neighbor, std::move(packet), hop.is_sole_link);
   }
   return true;
+}
+
+// Each loss on a link with a long delay takes so long to detect that a third one would make the packet's block late.
+bool MeshNode::needs_second_copy(const Packet& packet, const Router::NextHop& hop) const {
+  return packet.transmission_count == 2 && link_retry_limit_ < 0 && !hop.is_sole_link &&
+         packet.header.kind == PacketKind::kVideo && hop.neighbor->sender.get_base_round_trip() > kLongRoundTrip &&
+         load_.get_price() < kMaxCopyPrice;
 }
 
 // Any gateway can decode video. The other kinds are meant for one gateway.

@@ -52,7 +52,7 @@ class MeshNode : public Node, private LinkLayer::Listener {
   };
 
   void handle_data(MonotonicTime now, MonotonicTime arrival_time, const Neighbor& sender, DataFrame& frame) override;
-  void handle_solicitation(MonotonicTime now) override;
+  void handle_solicitation(MonotonicTime now, NodeId sender) override;
   void handle_topology_change() override { is_routing_stale_ = true; }
   [[nodiscard]] Advertisement make_advertisement(MonotonicTime now) const override;
 
@@ -65,6 +65,7 @@ class MeshNode : public Node, private LinkLayer::Listener {
   Neighbor* find_feedback_hop(Packet& packet);
   // Returns false if the packets for `gateway` must wait.
   bool send_to_next_hop(MonotonicTime now, GatewayId gateway);
+  [[nodiscard]] bool needs_second_copy(const Packet& packet, const Router::NextHop& hop) const;
   bool redirect_packet(MonotonicTime now, GatewayId gateway);
 
   NodeId self_;
@@ -81,7 +82,7 @@ class MeshNode : public Node, private LinkLayer::Listener {
   // The longest wait in the socket since the last poll.
   Duration socket_delay_{};
   bool is_routing_stale_ = true;
-  MonotonicTime sequence_request_time_ = kDistantPast;
+  MonotonicTime sequence_request_time_ = kNever;
   MonotonicTime rescore_time_ = kDistantPast;
   MonotonicTime reprice_time_ = kDistantPast;
   Counters counters_;

@@ -6,8 +6,12 @@
 
 #include "mesh/link_receiver.h"
 #include "mesh/link_sender.h"
+#include "mesh/replay_filter.h"
 
 namespace ridgeline {
+
+// Longer than any detour, and shorter than the distance that an isolated gateway adds.
+inline constexpr std::uint32_t kDegradedLinkPenaltyM = 100'000;
 
 struct Neighbor {
   NodeId id;
@@ -33,6 +37,9 @@ struct Neighbor {
   MonotonicTime last_heard_time;
   // The common neighbor that the latest indirect probe went through.
   std::optional<NodeId> last_probe_via;
+  // The relay that its latest indirect probe came through, which is known to have links to both nodes.
+  std::optional<NodeId> common_neighbor;
+  ReplayFilter replay_filter;
   // Data frames sent since the last telemetry report.
   std::uint32_t sent_count = 0;
   // The link has an ack to send or awaits one.
@@ -49,6 +56,10 @@ struct Neighbor {
     return route && route->distance_m != kInfiniteDistance ? route : nullptr;
   }
 
+  // Adds to the distances that the neighbor offers, so that a degraded link is used only if there is no other way.
+  [[nodiscard]] std::uint32_t get_penalty_m() const {
+    return sender.get_health().is_degraded() ? kDegradedLinkPenaltyM : 0;
+  }
   [[nodiscard]] bool is_responsive() const { return sender.is_up() && !sender.is_silent(); }
 };
 

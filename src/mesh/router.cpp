@@ -38,6 +38,8 @@ constexpr double kLastHopDistanceWeight = 0.35;
 // A detour costs a whole hop, and a silent link probably a resend. They are equally bad when the silence begins.
 constexpr double kDetourWeight = 1e-5;
 constexpr double kSilentWeight = 1e-5;
+// A second copy on the same link is little better than either.
+constexpr double kAvoidedWeight = 1e-4;
 // A detour spends the airtime of other relays, so it becomes rare where they are loaded, and after earlier detours.
 constexpr double kDetourCostWeight = 3;
 constexpr double kRepeatedDetourWeight = 0.05;
@@ -56,8 +58,8 @@ constexpr std::size_t kMaxCandidateCount = 16;
 double compute_link_cost(MonotonicTime now, const Neighbor& neighbor, Duration frame_time) {
   const Duration advertisement_age = now - neighbor.advertisement_time;
   // The neighbor's queue is assumed to drain at half speed until it is advertised again.
-  Duration delay =
-      std::max(0us, neighbor.advertisement.queue_delay - advertisement_age / 2) + neighbor.sender.get_silence(now);
+  Duration delay = std::max(0us, neighbor.advertisement.queue_delay - advertisement_age / 2) +
+                   neighbor.sender.get_silence(now) + neighbor.sender.get_lag(now);
   double cost = advertisement_age + neighbor.sender.get_base_round_trip() / 2 < kFreshLinkAge ? -kFreshLinkGain : 0;
   if (neighbor.is_advertisement_indirect) cost = advertisement_age < kFadedLinkAge ? kFreshLinkGain : 0;
   if (neighbor.id.role == Role::kRelay) {
@@ -67,8 +69,8 @@ double compute_link_cost(MonotonicTime now, const Neighbor& neighbor, Duration f
   return delay == 0us ? cost : cost + kDelayExponent * std::log1p(to_seconds(delay) / to_seconds(kDelayScale));
 }
 
-bool is_forward(const Route& route, const RouteAdvertisement& offer) {
-  return route.is_feasible(offer) && offer.distance_m < route.distance_m;
+bool is_forward(const Route& route, const Neighbor& neighbor, const RouteAdvertisement& offer) {
+  return route.is_feasible(offer) && offer.distance_m + neighbor.get_penalty_m() < route.distance_m;
 }
 
 }  // namespace
@@ -85,7 +87,7 @@ void Router::update_candidates(MonotonicTime now, RoutingTable::Routes& routes, 
     route.is_last_hop = std::ranges::any_of(neighbors, [&](const auto& neighbor) {
       const RouteAdvertisement* const offer =
           neighbor->id.role == Role::kGateway ? neighbor->find_usable_route(route.gateway) : nullptr;
-      return offer && is_forward(route, *offer);
+      return offer && is_forward(route, *neighbor, *offer);
     });
     forward_sets_[index].gateway = route.gateway;
     score_neighbors(now, route, neighbors, forward_sets_[index].candidates);
@@ -101,10 +103,14 @@ void Router::score_neighbors(MonotonicTime now, const Route& route, const Neighb
     const RouteAdvertisement* const offer = neighbor->find_usable_route(route.gateway);
     if (!offer) continue;
     // From a gateway's neighbor, every other path ends on another link into the gateway, and so gains nothing.
-    const bool is_detour = !is_forward(route, *offer) || (route.is_last_hop && neighbor->id.role != Role::kGateway);
-    if (is_detour && offer->distance_m + kMinDetourGainM > route.feasibility_distance_m + neighbor->link_length_m)
+    const bool is_detour =
+        !is_forward(route, *neighbor, *offer) || (route.is_last_hop && neighbor->id.role != Role::kGateway);
+    const std::uint32_t penalty_m = neighbor->get_penalty_m();
+    if (is_detour &&
+        offer->distance_m + penalty_m + kMinDetourGainM > route.feasibility_distance_m + neighbor->link_length_m)
       continue;
-    const double remaining_m = (offer->is_last_hop && !is_greedy_ ? kLastHopDistanceWeight : 1) * offer->distance_m;
+    const double remaining_m =
+        (offer->is_last_hop && !is_greedy_ ? kLastHopDistanceWeight : 1) * offer->distance_m + penalty_m;
     const double progress_m = route.distance_m - remaining_m;
     const double reception_rate = neighbor->sender.get_estimator().get_reception_rate(now);
     const double weight =
@@ -146,6 +152,7 @@ Router::NextHop Router::draw_next_hop(MonotonicTime now, const Packet& packet, c
     if (!is_greedy_) cost += routing_cost + compute_link_cost(now, neighbor, frame_time);
     double weight = candidate.weight * (candidate.is_detour ? detour_factor : 1) * std::exp(-cost);
     in_flight_count += static_cast<int>(neighbor.sender.get_in_flight_count());
+    if (neighbor.id == packet.avoided_hop) weight *= kAvoidedWeight;
     if (neighbor.sender.is_silent()) weight *= kSilentWeight;
     // The only way on may lead back through the node that sent this packet on a detour.
     if (neighbor.id == packet.previous_hop) weight *= candidate.is_detour ? 0 : kDetourWeight * kDetourWeight;
@@ -161,7 +168,8 @@ Router::NextHop Router::draw_next_hop(MonotonicTime now, const Packet& packet, c
   // Without retries, whatever is sent into a fade is lost for good.
   if (sender.is_window_full() || (sender.is_silent() && !has_retries_)) return {};
   if (in_flight_count > kMinInFlightLimit &&
-      in_flight_count * frame_time > kMaxInFlightTime - pacer.get_unpredicted_delay() + sender.get_base_round_trip()) {
+      in_flight_count * frame_time >
+          kMaxInFlightTime - pacer.get_unpredicted_delay() + pacer.get_ambient_delay() + sender.get_base_round_trip()) {
     return {};
   }
   return {drawn.neighbor, drawn.is_detour, candidates.size() == 1};

@@ -18,7 +18,8 @@ struct Offer {
 };
 
 Offer make_offer(const Neighbor& neighbor, const RouteAdvertisement& route) {
-  return {route.sequence, std::min(route.distance_m + neighbor.link_length_m, kInfiniteDistance)};
+  return {route.sequence,
+          std::min(route.distance_m + neighbor.get_penalty_m() + neighbor.link_length_m, kInfiniteDistance)};
 }
 
 std::uint32_t find_highest_sequence(GatewayId gateway, const NeighborList& neighbors) {
@@ -88,8 +89,12 @@ void RoutingTable::update_route(Route& route, const NeighborList& neighbors) con
           (offer.sequence == newest.sequence && offer.distance_m < newest.distance_m)) {
         newest = offer;
       }
-    } else if (offer.sequence == route.sequence) {
-      shortest_infeasible_m = std::min(shortest_infeasible_m, offer.distance_m);
+    } else if (offer.distance_m < shortest_infeasible_m) {
+      shortest_infeasible_m = offer.distance_m;
+      // An older offer is either about to be updated, or comes from a gateway that has restarted. A request for the
+      // number that this node holds has no effect in the first case.
+      const bool is_older = offer.sequence != route.sequence && !route.is_retracted();
+      route.request = {neighbor->id, route.sequence - (is_older ? 1 : 0)};
     }
   }
 
@@ -136,7 +141,8 @@ void RoutingTable::add_nearer_gateways(const NeighborList& neighbors) {
 void RoutingTable::handle_sequence_request(MonotonicTime now, std::uint32_t stale_sequence) {
   if (is_newer_sequence(routes_.front().sequence, stale_sequence) || now - last_issue_time_ < kMinIssueInterval) return;
   last_issue_time_ = now;
-  routes_.front().sequence = advance_sequence(routes_.front().sequence);
+  // Also skips the number of an earlier boot, under which the requester may have held a shorter distance.
+  routes_.front().sequence = advance_sequence(stale_sequence + 1);
 }
 
 void RoutingTable::retract_gateway(GatewayId gateway, const NeighborList& neighbors) {

@@ -10,11 +10,20 @@ constexpr bool is_newer_sequence(std::uint32_t sequence, std::uint32_t other) {
   return sequence != 0 && (other == 0 || static_cast<std::int32_t>(sequence - other) > 0);
 }
 
+// Asks a gateway for a sequence number that is newer than `stale_sequence`.
+struct SequenceRequest {
+  // Its offer is not feasible, so no route leads through it, but it has one of its own.
+  NodeId next_hop;
+  std::uint32_t stale_sequence = 0;
+};
+
 struct Route : RouteAdvertisement {
   // The least distance held under `sequence`. Forwarding only to nodes below it keeps routes free of loops.
   std::uint32_t feasibility_distance_m = kInfiniteDistance;
   // A neighbor offers a much better route, which only a new sequence number would make feasible.
   bool needs_sequence = false;
+  // Valid if `needs_sequence`.
+  SequenceRequest request;
 
   [[nodiscard]] bool is_reachable() const { return distance_m != kInfiniteDistance; }
   [[nodiscard]] bool is_retracted() const { return sequence % 2 == 1; }
@@ -52,7 +61,7 @@ class RoutingTable {
 
   // The remaining methods are for gateways only.
 
-  // Issues a new sequence number, unless `stale_sequence` is already outdated or one was just issued.
+  // Issues a number that is newer than `stale_sequence`, unless the present one is, or one was just issued.
   void handle_sequence_request(MonotonicTime now, std::uint32_t stale_sequence);
   void retract_gateway(GatewayId gateway, const NeighborList& neighbors);
   void set_isolation(Isolation isolation);

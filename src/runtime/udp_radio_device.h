@@ -23,6 +23,7 @@ class UdpRadioDevice : public RadioDevice {
     for (const NodeId receiver : receivers) transport_.queue_datagram(receiver, frame);
   }
   std::optional<ReceivedFrame> read_frame(MonotonicTime now) override { return transport_.read_datagram(now); }
+  void set_link_state(NodeId neighbor, bool is_up) override { transport_.set_confirmed(neighbor, is_up); }
 
   // Passes one batch of frames through get_radio() to `node`.
   Batch deliver_batch(const ProcessClock& clock, Node& node) {

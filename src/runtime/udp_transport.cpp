@@ -17,9 +17,6 @@ constexpr std::size_t kSendBufferBytes = 65'000;
 constexpr std::size_t kMaxPacketBytes = 65'536;
 // The kernel caps this at net.core.rmem_max and net.core.wmem_max.
 constexpr int kSocketBufferBytes = 4 << 20;
-// Otherwise the kernel revalidates a neighbor's MAC address twice a minute, and holds all frames when its probes are
-// lost. Replaced hardware still updates the entry, with the ARP request that precedes its first beacon.
-constexpr int kSendFlags = MSG_CONFIRM;
 
 // One packet's buffers for sendmmsg() or recvmsg().
 struct PacketSlot {
@@ -65,7 +62,13 @@ UdpTransport::UdpTransport(const SocketAddress& address, const AddressBook& neig
   set_option(socket_.get(), SOL_UDP, UDP_GRO, 1);
   set_option(socket_.get(), SOL_SOCKET, SO_TIMESTAMP, 1);
   const std::string operation = "cannot bind UDP address " + to_string(address);
-  check_system_call(::bind(socket_.get(), address.data(), address.size()), operation);
+  int result = ::bind(socket_.get(), address.data(), address.size());
+  was_address_missing_ = result < 0 && errno == EADDRNOTAVAIL;
+  if (was_address_missing_) {
+    set_option(socket_.get(), SOL_IP, IP_FREEBIND, 1);
+    result = ::bind(socket_.get(), address.data(), address.size());
+  }
+  check_system_call(result, operation);
   set_neighbors(neighbors);
 }
 
@@ -77,6 +80,18 @@ void UdpTransport::set_neighbors(const AddressBook& neighbors) {
     neighbors_.push_back(neighbor);
     addresses_.push_back(address);
   }
+}
+
+void UdpTransport::set_confirmed(NodeId neighbor, bool is_confirmed) {
+  if (is_confirmed) {
+    confirmed_neighbors_.insert(neighbor);
+  } else {
+    confirmed_neighbors_.erase(neighbor);
+  }
+}
+
+int UdpTransport::get_send_flags(NodeId neighbor) const {
+  return confirmed_neighbors_.contains(neighbor) ? MSG_CONFIRM : 0;
 }
 
 const SocketAddress* UdpTransport::find_address(NodeId neighbor) {
@@ -99,7 +114,8 @@ void UdpTransport::queue_datagram(NodeId neighbor, ByteView datagram) {
   const SocketAddress* const address = find_address(neighbor);
   if (address == nullptr) return;
   if (send_buffer_.size() + size > kSendBufferBytes || runs_.size() == kMaxRunCount) flush();
-  if (!can_extend_last_run(address, size)) runs_.push_back({address, send_buffer_.size(), 0, size});
+  if (!can_extend_last_run(address, size))
+    runs_.push_back({address, send_buffer_.size(), 0, size, get_send_flags(neighbor)});
   runs_.back().size_bytes += size;
   send_buffer_.insert(send_buffer_.end(), datagram.begin(), datagram.end());
 }
@@ -120,8 +136,11 @@ void UdpTransport::flush() {
     }
   }
   for (std::size_t index = 0; index < runs_.size();) {
-    const int sent_count = ::sendmmsg(socket_.get(), &headers[index], runs_.size() - index, kSendFlags);
     const Run& run = runs_[index];
+    // The flags apply to a whole call.
+    std::size_t end_index = index + 1;
+    while (end_index < runs_.size() && runs_[end_index].send_flags == run.send_flags) ++end_index;
+    const int sent_count = ::sendmmsg(socket_.get(), &headers[index], end_index - index, run.send_flags);
     if (sent_count < 0) count_send_error((run.size_bytes + run.segment_size - 1) / run.segment_size);
     index += std::max(sent_count, 1);
   }
@@ -132,7 +151,8 @@ void UdpTransport::flush() {
 void UdpTransport::send_datagram(NodeId neighbor, ByteView datagram) {
   const SocketAddress* const address = find_address(neighbor);
   if (address == nullptr) return;
-  if (::sendto(socket_.get(), datagram.data(), datagram.size(), kSendFlags, address->data(), address->size()) < 0) {
+  if (::sendto(socket_.get(), datagram.data(), datagram.size(), get_send_flags(neighbor), address->data(),
+               address->size()) < 0) {
     count_send_error(1);
   }
 }

@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <boost/container/flat_set.hpp>
 #include <memory>
 #include <vector>
 
@@ -20,11 +21,16 @@ class UdpTransport {
   // A dropped packet of several datagrams counts once.
   static constexpr const char* kKernelDropMetric = "frames_dropped_kernel_total";
 
-  // Throws std::system_error if `address` cannot be bound.
+  // Throws std::system_error if `address` cannot be bound. The host need not have that address yet, because a camera
+  // node must record while its radio is down.
   UdpTransport(const SocketAddress& address, const AddressBook& neighbors);
 
+  [[nodiscard]] bool was_address_missing() const { return was_address_missing_; }
   void set_neighbors(const AddressBook& neighbors);
   [[nodiscard]] const std::vector<NodeId>& get_neighbors() const { return neighbors_; }
+  // The kernel revalidates a neighbor's MAC address twice a minute, and holds all datagrams when its ARP probes are
+  // lost. It does not for a confirmed neighbor, and so would never learn that the address has changed.
+  void set_confirmed(NodeId neighbor, bool is_confirmed);
 
   // Counts and drops `datagram` if `neighbor` has no address. Requires at most kMaxFrameBytes.
   void queue_datagram(NodeId neighbor, ByteView datagram);
@@ -48,18 +54,22 @@ class UdpTransport {
     std::size_t offset = 0;
     std::size_t size_bytes = 0;
     std::size_t segment_size = 0;
+    int send_flags = 0;
   };
 
   // Counts an unsendable datagram and returns null if `neighbor` has no address.
   const SocketAddress* find_address(NodeId neighbor);
+  [[nodiscard]] int get_send_flags(NodeId neighbor) const;
   [[nodiscard]] bool can_extend_last_run(const SocketAddress* address, std::size_t datagram_size) const;
   void count_send_error(std::size_t datagram_count);
   bool receive_packet(MonotonicTime now);
 
   FileDescriptor socket_;
+  bool was_address_missing_ = false;
   // Sorted, with the addresses at the same indexes.
   std::vector<NodeId> neighbors_;
   std::vector<SocketAddress> addresses_;
+  boost::container::flat_set<NodeId> confirmed_neighbors_;
   std::vector<Run> runs_;
   Bytes send_buffer_;
   // Left uninitialized, so that only the pages that the kernel writes become resident.

@@ -261,6 +261,8 @@ ByteView FrameCodec::encode(NodeId receiver, LinkTime time, const FrameBody& bod
   write_radio_node_id(writer, self_);
   writer.write(time, is_time_whole ? 8 : 2);
   std::visit([&](const auto& frame) { write_fields(writer, frame); }, body);
+  if (const auto* const probe = std::get_if<ProbeFrame>(&body); probe && probe->is_padded)
+    buffer_.resize(kMaxFrameBytes - kTagBytes);
   const std::uint64_t tag = compute_tag(keys_, buffer_, receiver, time, body);
   if (const auto* const data = std::get_if<DataFrame>(&body)) writer.write_bytes(data->payload);
   writer.write(tag);
@@ -290,8 +292,9 @@ std::optional<RadioFrame> FrameCodec::decode(ByteView frame, LinkTime own_time, 
     data->digest = compute_digest(data->payload);
     header = header.first(header.size() - data->payload.size());
   }
-  const auto is_authentic = [&, tag = ByteReader(frame.last(kTagBytes)).read<std::uint64_t>()](const Subkeys& keys) {
-    return compute_tag(keys, header, self_, result.time, result.body) == tag;
+  result.tag = ByteReader(frame.last(kTagBytes)).read<std::uint64_t>();
+  const auto is_authentic = [&](const Subkeys& keys) {
+    return compute_tag(keys, header, self_, result.time, result.body) == result.tag;
   };
   if (!is_authentic(keys_) && (!accepted_keys_ || !is_authentic(*accepted_keys_))) return std::nullopt;
   return result;

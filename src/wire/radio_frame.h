@@ -128,6 +128,8 @@ struct ProbeFrame {
   Position position;
   // The common neighbor that passes on an indirect probe, and is to pass on its answer.
   std::optional<NodeId> via;
+  // Zero bytes fill the frame to kMaxFrameBytes. A receiver skips them, and never sets this.
+  bool is_padded = false;
 };
 
 struct AckFrame {
@@ -166,6 +168,8 @@ struct RadioFrame {
   NodeId sender;
   LinkTime time = 0;
   FrameBody body;
+  // Tells apart frames of one time.
+  std::uint64_t tag = 0;
 };
 
 // Names `mesh_key` without revealing it. Never 0.

@@ -8,7 +8,7 @@
 
 namespace ridgeline {
 
-// A lossless transmitter that holds each frame until its airtime has elapsed.
+// A transmitter that holds each frame until its airtime has elapsed, and loses only what overflows its queue.
 class FakeRadio final : public Radio {
  public:
   struct Transmission {
@@ -22,6 +22,7 @@ class FakeRadio final : public Radio {
   void broadcast(MonotonicTime now, ByteView frame) override { enqueue_frame(now, std::nullopt, frame); }
 
   void set_rate(DataRate rate) { rate_ = rate; }
+  void set_capacity(std::size_t frame_count) { capacity_ = frame_count; }
   [[nodiscard]] Duration compute_backlog(MonotonicTime now) const { return std::max(0us, idle_time_ - now); }
 
   std::optional<Transmission> take_transmission(MonotonicTime now) {
@@ -33,12 +34,14 @@ class FakeRadio final : public Radio {
 
  private:
   void enqueue_frame(MonotonicTime now, std::optional<NodeId> receiver, ByteView frame) {
+    if (queue_.size() >= capacity_) return;
     idle_time_ = std::max(idle_time_, now) +
                  std::chrono::ceil<Duration>(compute_transmission_time(frame.size() + kFrameOverheadBytes, rate_));
     queue_.push_back({idle_time_, receiver, Bytes(frame.begin(), frame.end())});
   }
 
   std::deque<Transmission> queue_;
+  std::size_t capacity_ = SIZE_MAX;
   DataRate rate_{60'000'000};
   MonotonicTime idle_time_;
 };

@@ -281,6 +281,37 @@ TEST_F(ForwardingTest, CountsAndDropsRandomDatagrams) {
   EXPECT_EQ(get_metric(kRelay0, "frames_malformed_total"), malformed_count + 1500);
 }
 
+TEST_F(ForwardingTest, AReplayedProbeOrForwardedFrameCausesNoTransmission) {
+  boot_columns({1, 2});
+  stream_video(500ms);
+  std::vector<std::pair<NodeId, Bytes>> recorded_frames;
+  frame_observer = [&](NodeId /*sender*/, NodeId receiver, const Bytes& frame) {
+    recorded_frames.emplace_back(receiver, frame);
+  };
+  cut_links = {{kRelay1, kRelay0}, {kGateway, kRelay2}};
+  stream_video(300ms);
+  ASSERT_GT(get_metric(kRelay0, "indirect_probes_sent_total") + get_metric(kRelay2, "indirect_probes_sent_total"), 0);
+  cut_links.clear();
+  run_for(300ms);
+
+  int frame_count = 0;
+  frame_observer = [&](NodeId /*sender*/, NodeId /*receiver*/, const Bytes& frame) {
+    const bool is_beacon = (frame.front() & 7) == 3;
+    frame_count += is_beacon ? 0 : 1;
+  };
+  for (const auto& [receiver, frame] : recorded_frames) stations.at(receiver).socket.emplace_front(now, frame);
+  run_for(50ms);
+  EXPECT_EQ(frame_count, 0);
+}
+
+TEST_F(ForwardingTest, ACameraAnswersAnIdleGateway) {
+  boot_columns({});
+  run_for(5s, [&] { ASSERT_TRUE(get_mesh_node(kGateway).is_radio_working(now)); });
+  stations.erase(kCamera);
+  run_for(1s);
+  EXPECT_FALSE(get_mesh_node(kGateway).is_radio_working(now));
+}
+
 class ReplayTest : public ForwardingTest {
  protected:
   // Records everything that reaches relay 0 while the route is first absent, and then carries video.

@@ -78,6 +78,15 @@ TEST(BaseDelayFilterTest, ShowsAQueueButNotDriftOrALastingChange) {
   }
 }
 
+TEST(BaseDelayFilterTest, DriftOnAnIdleLinkIsNoQueue) {
+  for (const Duration interval : {5s, 20s, 450s}) {
+    BaseDelayFilter filter;
+    // One clock is 200 ppm fast, and the other as slow.
+    for (Duration elapsed{}; elapsed < 1h; elapsed += interval)
+      ASSERT_LT(filter.add_sample(kNow + elapsed, elapsed * 400 / 1'000'000), 1ms);
+  }
+}
+
 DataFrame make_frame(std::uint8_t hop_count, std::uint8_t detour_count = 0) {
   return {.header = {.detour_count = detour_count, .hop_count = hop_count}, .digest = 0x1234'5678'9ABC'DEF0};
 }
@@ -88,6 +97,14 @@ TEST(DuplicateFilterTest, RecognizesACopyUntilItsEntryExpires) {
   EXPECT_TRUE(filter.check_and_insert(kNow + 1s, make_frame(5)));
   EXPECT_TRUE(filter.check_and_insert(kNow + 1s, make_frame(6)));
   EXPECT_FALSE(filter.check_and_insert(kNow + 10s, make_frame(5)));
+}
+
+TEST(DuplicateFilterTest, PassesAnEqualPayloadFromAnotherSource) {
+  DuplicateFilter filter;
+  DataFrame frame = make_frame(5);
+  filter.check_and_insert(kNow, frame);
+  ++frame.header.endpoint.index;
+  EXPECT_FALSE(filter.check_and_insert(kNow, frame));
 }
 
 TEST(DuplicateFilterTest, PassesAReturningPacketAndAnIndexCollision) {

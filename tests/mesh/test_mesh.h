@@ -18,6 +18,9 @@ class TestMesh {
   static constexpr NodeId kGateway{Role::kGateway, 0};
   static constexpr NodeId get_relay_id(std::uint32_t index) { return {Role::kRelay, index}; }
 
+  // A sender and a receiver.
+  using Link = std::pair<NodeId, NodeId>;
+
   struct Delivery {
     MonotonicTime time;
     PacketHeader header;
@@ -70,18 +73,31 @@ class TestMesh {
       now += 1ms;
       before_step();
       for (auto& [id, station] : stations) transmit_frames(id, station);
+      for (auto& [link, radio] : link_radios) {
+        while (const auto transmission = radio.take_transmission(now)) deliver_frame(link, transmission->frame);
+      }
       for (auto& [id, station] : stations) run_node(station);
     }
   }
 
-  // Sends a packet with a unique payload from `source`, which is not a relay.
-  void send_packet(PacketHeader header, std::size_t size_bytes = 1300, NodeId source = kCamera) {
+  // Sends a packet with a unique payload from `source`, which is not a relay. Returns the number that the
+  // payload starts with.
+  std::uint64_t send_packet(PacketHeader header, std::size_t size_bytes = 1300, NodeId source = kCamera) {
     Bytes payload;
-    ByteWriter(payload).write(packet_count_++);
+    ByteWriter(payload).write(packet_count_);
     payload.resize(size_bytes);
-    header.endpoint = kCamera;
+    header.endpoint = source.role == Role::kCamera ? source : kCamera;
     get_mesh_node(source).send_packet(now, std::move(header), payload);
     stations.at(source).deadline = now;
+    return packet_count_++;
+  }
+
+  [[nodiscard]] bool is_linked(NodeId sender, NodeId receiver) const {
+    if (sender == receiver || cut_links.contains({sender, receiver})) return false;
+    if (!listed_links.empty()) return listed_links.contains({sender, receiver});
+    const Position from = stations.at(sender).config.position;
+    const Position to = stations.at(receiver).config.position;
+    return std::hypot(to.x_m - from.x_m, to.y_m - from.y_m) <= 1000;
   }
 
   MeshNode& get_mesh_node(NodeId id) { return dynamic_cast<MeshNode&>(*stations.at(id).node); }
@@ -96,8 +112,14 @@ class TestMesh {
 
   MonotonicTime now{100s};
   std::map<NodeId, Station> stations;
-  // Pairs of sender and receiver that lose every frame.
-  std::set<std::pair<NodeId, NodeId>> cut_links;
+  // If there are any, they replace the links that follow from the range.
+  std::set<Link> listed_links;
+  // These lose every frame.
+  std::set<Link> cut_links;
+  // The queues of links that have a radio of their own.
+  std::map<Link, FakeRadio> link_radios;
+  std::function<bool(NodeId sender, NodeId receiver, const Bytes& frame)> is_frame_lost;
+  std::function<Duration()> draw_extra_delay;
   // Sees each frame that will reach a socket.
   std::function<void(NodeId sender, NodeId receiver, const Bytes& frame)> frame_observer;
 
@@ -106,17 +128,29 @@ class TestMesh {
 
   void transmit_frames(NodeId sender, Station& station) {
     while (const auto transmission = station.radio->take_transmission(now)) {
-      const Position from = station.config.position;
-      for (auto& [id, other] : stations) {
-        const bool is_in_range =
-            std::hypot(other.config.position.x_m - from.x_m, other.config.position.y_m - from.y_m) <= 1000;
-        if (id == sender || !is_in_range || transmission->receiver.value_or(id) != id ||
-            cut_links.contains({sender, id}))
-          continue;
-        if (frame_observer) frame_observer(sender, id, transmission->frame);
-        other.socket.emplace_back(now + kHopDelay, transmission->frame);
+      for (const auto& [id, other] : stations) {
+        if (transmission->receiver.value_or(id) != id || !is_linked(sender, id)) continue;
+        if (const auto radio = link_radios.find({sender, id}); radio != link_radios.end()) {
+          radio->second.send(now, id, transmission->frame);
+        } else {
+          deliver_frame({sender, id}, transmission->frame);
+        }
       }
     }
+  }
+
+  void deliver_frame(const Link& link, const Bytes& frame) {
+    const auto& [sender, receiver] = link;
+    if (is_frame_lost && is_frame_lost(sender, receiver, frame)) return;
+    if (frame_observer) frame_observer(sender, receiver, frame);
+    MonotonicTime arrival_time = now + kHopDelay;
+    // A link keeps its order, and the frames of one step share a draw.
+    auto& [last_send_time, last_arrival_time] = last_frame_times_[link];
+    if (std::exchange(last_send_time, now) != now && draw_extra_delay) arrival_time += draw_extra_delay();
+    arrival_time = last_arrival_time = std::max(arrival_time, last_arrival_time);
+    auto& socket = stations.at(receiver).socket;
+    socket.emplace(std::ranges::upper_bound(socket, arrival_time, {}, &std::pair<MonotonicTime, Bytes>::first),
+                   arrival_time, frame);
   }
 
   void run_node(Station& station) const {
@@ -128,6 +162,8 @@ class TestMesh {
     if (station.deadline <= now) station.deadline = station.node->poll(now);
   }
 
+  // When each link's last frame was sent, and when it arrives.
+  std::map<Link, std::pair<MonotonicTime, MonotonicTime>> last_frame_times_;
   std::uint64_t boot_count_ = 0;
   std::uint64_t packet_count_ = 0;
 };

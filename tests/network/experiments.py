@@ -58,30 +58,49 @@ def measure_slow_radio(directory: Path, true_mbit_s: str, configured_mbit_s: str
     return {"live_mbit_s": sum(state["bitrate_kbit_s"] for state in states) / MEASURED_S / 1000}
 
 
-def measure_arp_loss(directory: Path) -> dict[str, Any]:
-    """The gateway stops answering ARP, as if every probe were lost, and later comes back with a new MAC address."""
-    def set_parameter(site: str, name: str, value: int) -> None:
-        run_command("ip", "netns", "exec", site, "sysctl", f"net.ipv4.{name}={value}")
+def set_parameter(site: str, name: str, value: int) -> None:
+    run_command("ip", "netns", "exec", site, "sysctl", f"net.ipv4.{name}={value}")
 
-    def read_entry() -> dict[str, Any]:
-        return dict(json.loads(run_command("ip", "-json", "-netns", "R1", "neighbor", "show", gateway_address))[0])
 
+def read_arp_entry(address: str) -> dict[str, Any]:
+    """The relay's entry for `address`."""
+    return dict(json.loads(run_command("ip", "-json", "-netns", "R1", "neighbor", "show", address))[0])
+
+
+def start_with_short_arp_timers(directory: Path) -> str:
+    """Returns the gateway's address. An entry of the relay that is not confirmed fails within 5 s."""
     installation = provision_installation(directory, None)
-    gateway_address = installation.nodes["G1"]["address"].partition(":")[0]
-    # An entry that is not confirmed fails within 5 s.
     for name, value in {"base_reachable_time_ms": 2000, "delay_first_probe_time": 1, "retrans_time_ms": 100}.items():
         set_parameter("R1", f"neigh.radio.{name}", value)
     start_nodes(installation)
+    return str(installation.nodes["G1"]["address"].partition(":")[0])
+
+
+def measure_stale_mac_address(directory: Path) -> dict[str, str]:
+    """The relay holds the MAC address of the gateway's replaced hardware, and still hears the gateway."""
+    gateway_address = start_with_short_arp_timers(directory)
+    true_address = read_arp_entry(gateway_address)["lladdr"]
+    run_command("ip", "-netns", "R1", "neighbor", "replace", gateway_address, "dev", "radio", "lladdr",
+                "02:00:00:00:00:01", "nud", "reachable")
+    wait_until(lambda: read_arp_entry(gateway_address).get("lladdr") == true_address,
+               "the relay has resolved the gateway's address again")
+    return {"expected": true_address, "actual": read_arp_entry(gateway_address)["lladdr"]}
+
+
+def measure_arp_loss(directory: Path) -> dict[str, Any]:
+    """The gateway stops answering ARP, as if every probe were lost, and later comes back with a new MAC address."""
+    gateway_address = start_with_short_arp_timers(directory)
     set_parameter("G1", "conf.radio.arp_ignore", 8)
     states = set()
     for _ in range(80):
         time.sleep(0.1)
-        states.update(read_entry()["state"])
+        states.update(read_arp_entry(gateway_address)["state"])
 
     set_parameter("G1", "conf.radio.arp_ignore", 0)
     new_address = "02:00:00:00:00:01"
     run_command("ip", "-netns", "G1", "link", "set", "radio", "address", new_address)
-    wait_until(lambda: read_entry().get("lladdr") == new_address, "the relay has learned the new MAC address")
+    wait_until(lambda: read_arp_entry(gateway_address).get("lladdr") == new_address,
+               "the relay has learned the new MAC address")
     return {"states": sorted(states)}
 
 

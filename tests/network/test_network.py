@@ -38,3 +38,7 @@ class NetworkTest(unittest.TestCase):
         states = run_experiment("measure_arp_loss")["states"]
         self.assertIn("REACHABLE", states)
         self.assertFalse({"FAILED", "INCOMPLETE"} & set(states), states)
+
+    def test_stale_mac_address_is_resolved_again(self) -> None:
+        addresses = run_experiment("measure_stale_mac_address")
+        self.assertEqual(addresses["actual"], addresses["expected"])

@@ -30,6 +30,12 @@ TEST(SocketAddress, ParsesOnlyNumericAddressesWithPorts) {
     EXPECT_FALSE(SocketAddress::parse(text)->is_loopback());
 }
 
+TEST(UdpTransport, BindsAnAddressThatTheHostDoesNotHaveYet) {
+  // Reserved for documentation (RFC 5737). Nothing is sent.
+  EXPECT_TRUE(UdpTransport(*SocketAddress::parse("203.0.113.7:0"), {}).was_address_missing());
+  EXPECT_FALSE(UdpTransport(kAnyLoopbackPort, {}).was_address_missing());
+}
+
 class UdpTest : public testing::Test {
  protected:
   bool receive_frames(UdpRadioDevice& radio, std::size_t frame_count, MonotonicTime now = kStart) {

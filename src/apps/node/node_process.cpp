@@ -54,6 +54,10 @@ NodeProcess::NodeProcess(std::filesystem::path config_path, NodeConfig config, s
                                                                make_recorder_name(config_.id))
                            : std::make_unique<Platform>();
   if (transport_) radio_ = platform_->make_radio_device(*transport_);
+  if (transport_ && transport_->was_address_missing()) {
+    log_message(fmt::format("the radio is down until this host has the address of radio.listen, {}",
+                            to_string(config_.radio.listen_address)));
+  }
   info_.version = {RIDGELINE_VERSION_NUMBERS};
   store_key_ids(config_.mesh.get_keys());
   if (!testbed_slot) sensors_.emplace();
