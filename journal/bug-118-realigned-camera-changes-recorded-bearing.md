@@ -9,6 +9,10 @@
 **Fix.** `provision` records when a camera's position changes by over about 10 m, or a fixed camera's bearing or field of
 view changes. `/sites` gives it as `realigned_at`, and the console refuses a bearing in earlier footage.
 
+**Failed on the way.** The tester's script still got 200°: it clicks before the first picture is decoded, and a picture
+without a time passed for a live one. That click is now refused too, also in the script's control. A copy that waits 2 s
+before it clicks got a refusal, and 90° in the control.
+
 **Rejected.** Keeping the earlier values: an edit may correct a typing error, and nobody records when the camera was
 turned, so either value could be the wrong one.
 

@@ -139,7 +139,7 @@ Subcommand::Action define_steer(CLI::App& app) {
         ->required();
   }
   add_action("stop", "stop", "Stop moving");
-  add_action("release", "release", "Stop, and let other operators steer at once");
+  add_action("release", "release", "End a move, and let other operators steer at once");
   app.add_subcommand("presets", "List the presets")->fallthrough()->parse_complete_callback([=] {
     options->lists_presets = true;
   });

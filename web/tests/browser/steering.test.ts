@@ -78,6 +78,16 @@ describe("steering", () => {
     });
   });
 
+  it("refuses a bearing before a recorded picture is shown", async (test) => {
+    const page = await fixture.openConsole(test, "#/camera/0?at=2100-01-01T00:00:00Z");
+    await page.waitForSelector(".recorded");
+    await page.keyboard.press("b");
+    await waitUntil("a click is refused", async () => {
+      await page.locator(".recorded .bearing-overlay > div").dispatchEvent("click");
+      return page.getByText("is shown yet").first().isVisible();
+    });
+  });
+
   it("tells the gateway when it sent a command", async (test) => {
     const page = await openControls(test, 0);
     const sendTimes: (string | null)[] = [];
