@@ -4,12 +4,12 @@ namespace ridgeline {
 namespace {
 
 // The parameter is the line's rate in bit/s. The camera sends 1.5 Mbit/s, with keyframes of 720 kbit.
-using SlowLine = ::testing::TestWithParam<std::uint64_t>;
+using SlowLine = ::testing::TestWithParam<std::int64_t>;
 
 TEST_P(SlowLine, ViewerOfOneCameraGetsALivePictureEveryFiveSeconds) {
   PacedWall wall(1);
   wall.cameras[0].has_substream = false;
-  wall.set_read_rate(DataRate(GetParam()));
+  wall.set_read_rate({GetParam()});
   wall.run_for(3s);
   wall.subscribe_cameras(0, 1, StreamChoice::kMain);
   wall.run_for(60s);
