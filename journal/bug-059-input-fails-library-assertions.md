@@ -12,7 +12,8 @@ its next lines report as a syntax error.
 with an empty `TOML_ASSERT`. `NDEBUG` would have made those assumptions under Clang. The first attempt still aborted in
 the tests, because the linker took the parser from a test's object file that had assertions.
 
-**Checked.** 150,000 mutated TOML files crash neither this build of toml++ nor Debian's, and both refuse the same number.
+**Checked.** Under the sanitizers, 400,000 mutated and fragmented requests showed no fault in Beast or Boost.URL without
+their assertions. 150,000 mutated TOML files crash neither this build of toml++ nor Debian's, and both refuse the same number.
 The sanitizers report one place: for a letter such as "é" outside a string, toml++ 3.3 reaches `__builtin_unreachable()`
 in its test for whitespace. Both builds still report the syntax error, and the test includes that case.
 

@@ -16,6 +16,8 @@ the budget with bytes that it shares.
 A subscription to a camera that no gateway has gets a stall notice, and waits outside the hub. It starts when a reload
 or a peer's report makes the camera known. A connection names at most 16 such cameras in the audit log.
 
-**Tests.** `ViewerLimit.*`, `AuditTest.SubscriptionsToUnknownCamerasHaveFewEntries`.
+A token could also keep all 128 export slots by reading slowly. Users' first 32 exports now start regardless.
+
+**Tests.** `OverloadTest.ExportsOfATokenDoNotLockOutUsers`, `ViewerLimit.*`, `AuditTest.SubscriptionsToUnknownCamerasHaveFewEntries`.
 
 **Cost.** With more than about 250 pages unread, archive reads wait, and the slowest readers must reconnect.

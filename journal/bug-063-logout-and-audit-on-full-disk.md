@@ -12,7 +12,9 @@ left, and a failed write was neither undone nor repeated.
 repeated every second. A response waits until its audit line is written, which also covers SIGKILL; a signal handler
 would not. Syncs have their own thread. A failed write is truncated away, goes to the process's log, and is repeated.
 A line that a power loss tore is ended before the next, and each line goes to the file of its own day.
+An unreadable `records.json` stopped the start; it is now moved aside like a damaged one.
 
-**Tests.** `SessionTest.LogoutEndsEverySessionOnAFullDiskAndIsStoredLater`, `AuditTest.*`.
+**Tests.** `SessionTest.UnreadableRecordsAreRestoredFromAPeer`,
+`SessionTest.LogoutEndsEverySessionOnAFullDiskAndIsStoredLater`, `AuditTest.*`.
 
 **Cost.** When the disk starts to hang, responses wait 2 s for it; later ones do not.

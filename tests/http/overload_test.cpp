@@ -280,6 +280,24 @@ TEST_F(OverloadTest, RefusesExportsBeyondTheLimit) {
   EXPECT_EQ(parse_body(send_get(make_range_target("export.zip", 0s, 1s)))["error"], "busy");
 }
 
+TEST_F(OverloadTest, ExportsOfATokenDoNotLockOutUsers) {
+  config.directory.users = {{"ann", AccessRole::kViewer, hash_password("password")}};
+  config.limits.max_export_count = 1;
+  start_cluster(1, 3);
+  const HttpResponse login =
+      send_request(http::verb::post, "/api/v1/session", "", {}, R"({"name":"ann","password":"password"})");
+  // An export now keeps its slot while it retries.
+  for (const auto& archive : archives) archive->stop();
+  const std::string target = make_range_target("export.mp4", 0s, 1s);
+  std::list<RawConnection> connections;
+  ASSERT_TRUE(wait_until([&] {
+    connections.emplace_back(get_url()).write_text(
+        fmt::format("GET {}&token={} HTTP/1.0\r\n\r\n", target, kViewerToken));
+    return send_get("/metrics").body().find(R"({kind="exports"} 1)") != std::string::npos;
+  }));
+  EXPECT_EQ(parse_body(send_get(target, parse_body(login)["token"]))["error"], "unavailable");
+}
+
 TEST_F(OverloadTest, SnapshotsThatWaitForAPictureOccupyNoDecoder) {
   config.limits.max_snapshot_count = 1;
   start_cluster();

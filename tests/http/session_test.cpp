@@ -88,6 +88,16 @@ TEST_F(SessionTest, DamagedRecordsAreRestoredFromAPeer) {
   EXPECT_THROW(start_first_gateway(), ConfigError);
 }
 
+TEST_F(SessionTest, UnreadableRecordsAreRestoredFromAPeer) {
+  start_cluster(2);
+  put_groups(kViewerToken, 0, kGroups, 1);
+  stop_first_gateway();
+  std::filesystem::remove(get_path("gateway0/records.json"));
+  std::filesystem::create_directory(get_path("gateway0/records.json"));
+  start_first_gateway();
+  EXPECT_TRUE(wait_until([&] { return get_groups(kViewerToken, 0)["groups"] == kGroups; }));
+}
+
 TEST_F(SessionTest, GroupsAndLoginFollowAUserToTheSurvivingGateway) {
   start_cluster(2);
   EXPECT_EQ(parse_body(send_get("/api/v1/gateways", ""))["gateways"], Json(config.directory.gateway_urls));

@@ -45,6 +45,14 @@ Json describe_export(CameraId camera, FootageSpan range) {
   return {{"camera", camera}, {"begin", format_utc(range.begin)}, {"end", format_utc(range.end)}};
 }
 
+// A token can keep every slot by reading slowly, so a user needs either one of those or one of the users' own.
+std::array<SlotPool::Slot, 2> acquire_export_slots(Exchange& exchange) {
+  ServerState& server = exchange.server;
+  SlotPool::Slot user_slot = exchange.principal->is_session() ? server.user_export_slots.try_acquire() : nullptr;
+  SlotPool::Slot slot = user_slot ? server.export_slots.try_acquire() : acquire_slot(server.export_slots);
+  return {std::move(user_slot), std::move(slot)};
+}
+
 // Ends an export at its next read of the archive if the client has left. Once the response has begun, writes show that.
 class ExportHost final : public ClientHost {
  public:
@@ -147,7 +155,7 @@ Task<> stream_export(Exchange& exchange, Container container) {
   const ExportRequest request = parse_export_request(exchange, container);
   const bool has_part_parameter = connection.get_request().find_parameter("part").has_value();
   const std::size_t part_number = get_integer_parameter(connection.get_request(), "part", 1, 1, 1'000'000);
-  const SlotPool::Slot slot = acquire_slot(exchange.server.export_slots);
+  const auto slots = acquire_export_slots(exchange);
   std::optional<Survey> survey = co_await survey_export(exchange, request);
 
   LocalExport local(exchange, request);
@@ -194,7 +202,7 @@ Task<> handle_export_mp4(Exchange& exchange) { return stream_export(exchange, Co
 
 Task<> handle_export_manifest(Exchange& exchange) {
   const ExportRequest request = parse_export_request(exchange, get_format_parameter(exchange));
-  const SlotPool::Slot slot = acquire_slot(exchange.server.export_slots);
+  const auto slots = acquire_export_slots(exchange);
   LocalExport local(exchange, request);
   co_await discard_export(local.source, std::numeric_limits<std::uint64_t>::max());
   const Json body = describe_manifest(local.source.get_manifest());
@@ -204,7 +212,7 @@ Task<> handle_export_manifest(Exchange& exchange) {
 Task<> handle_export_zip(Exchange& exchange) {
   HttpConnection& connection = exchange.connection;
   const ExportRequest request = parse_export_request(exchange, get_format_parameter(exchange));
-  const SlotPool::Slot slot = acquire_slot(exchange.server.export_slots);
+  const auto slots = acquire_export_slots(exchange);
   LocalExport local(exchange, request);
   const ExportManifest& manifest = local.source.get_manifest();
   ZipWriter zip;

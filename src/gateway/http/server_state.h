@@ -91,6 +91,7 @@ class ServerState {
   SlotPool admission_wait_slots{config.limits.max_connection_count, "waiting streams"};
   SlotPool connection_slots{config.limits.max_connection_count, "connections"};
   SlotPool export_slots{config.limits.max_export_count, "exports"};
+  SlotPool user_export_slots{(config.limits.max_export_count + 3) / 4, "exports of users"};
   SlotPool snapshot_slots{config.limits.max_snapshot_count, "snapshots"};
   SlotPool login_slots{kMaxPendingLoginCount, "logins"};
 

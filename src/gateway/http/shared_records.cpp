@@ -149,18 +149,26 @@ void SharedRecords::save_records(UtcTime now) {
   saved_change_count_ = change_count;
 }
 
-void SharedRecords::load_records() try {
-  const json document = json::parse(read_text_file(path_));
-  if (const int version = document.at("version"); version != kFileVersion) {
+void SharedRecords::load_records() {
+  int version = kFileVersion;
+  try {
+    const json document = json::parse(read_text_file(path_));
+    version = document.at("version");
+    if (version == kFileVersion) {
+      for (const json& entry : document.at("records")) records_.insert(parse_record(entry));
+    }
+  } catch (const std::exception& error) {
+    const std::string damaged_path = path_.string() + ".damaged";
+    spdlog::error("moving {} to {}; its records will come from the other gateways: {}", path_.string(), damaged_path,
+                  error.what());
+    // A failing disk must not keep the gateway from carrying video.
+    std::error_code ignored_error;
+    std::filesystem::rename(path_, damaged_path, ignored_error);
+  }
+  if (version != kFileVersion) {
     throw ConfigError(
         fmt::format("{} has version {}, but this program reads {}", path_.string(), version, kFileVersion));
   }
-  for (const json& entry : document.at("records")) records_.insert(parse_record(entry));
-} catch (const json::exception& error) {
-  const std::string damaged_path = path_.string() + ".damaged";
-  spdlog::error("moving {} to {}; its records will come from the other gateways: {}", path_.string(), damaged_path,
-                error.what());
-  std::filesystem::rename(path_, damaged_path);
 }
 
 }  // namespace ridgeline
