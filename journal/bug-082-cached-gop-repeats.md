@@ -17,4 +17,8 @@ own start.
 repeats: 165 of 3,500 frames were lost at one change of session. The hash now covers SEI, and the date is that of the
 matching frame.
 
+The campaign's seed 271 found that a known delay, caught up just as the 5 s hold ended, was taken for fast timestamps for
+good. That now needs 0.5 s of gain beyond the known delay, and 4.5 s of frames at their timestamps' rate undo it
+(`SourceClockTest.KeepsTheRateIfAKnownDelayIsCaughtUpJustAsTheHoldEnds` and the test after it).
+
 **Cost.** Each session's first frames wait 0.4 s, or 5 s with fast timestamps. The first connection waits 250 ms.

@@ -251,7 +251,10 @@ void SourceClock::add_sample(MonotonicTime arrival_time, Duration source_time) {
   }
   update_catch_up(sample);
   // The earlier frames were older than they seemed.
-  if (stream_.catch_up && delay < 0s) increase_delay(-delay);
+  if (stream_.catch_up && delay < 0s) {
+    increase_delay(-delay);
+    stream_.catch_up->excess_gain -= delay;
+  }
   for (Window* window : {&stream_.recent, &stream_.history}) window->add_sample(sample);
 }
 
@@ -285,9 +288,10 @@ void SourceClock::update_catch_up(const Sample& sample) {
   if (compute_gain(catch_up.leader, sample) >= kMinGain) catch_up.leader = sample;
   if (sample.arrival_time >= catch_up.leader.arrival_time + get_settling_duration()) return stream_.catch_up.reset();
   if (sample.arrival_time < catch_up.first.arrival_time + kMaxCatchUpDuration) return;
+  const Duration excess_gain = catch_up.excess_gain;
   stream_.catch_up.reset();
   const double scale = std::max(stream_.recent.compute_mean_scale(), measure_steady_scale());
-  if (get_delay() >= kMaxJitter || scale >= stream_.scale * kMaxFastScale) return;
+  if (excess_gain < kMaxSteadyDelay || get_delay() >= kMaxJitter || scale >= stream_.scale * kMaxFastScale) return;
   for (Sample& earlier : stream_.recent.samples) earlier.delay = 0s;
   set_scale(scale);
 }
@@ -347,6 +351,12 @@ void SourceClock::update_scale() {
   const Sample& first = stream_.recent.samples.front();
   const Sample& last = stream_.recent.samples.back();
   const double mean_scale = stream_.recent.compute_mean_scale();
+  // Frames that keep to their timestamps again show that the faster rate was a long catch-up, or has ended.
+  if (stream_.scale < 1 && stream_.history.is_full() && stream_.history.is_regular() &&
+      std::abs(stream_.history.compute_mean_scale() - 1) < kMeasurementError &&
+      std::abs(stream_.history.compute_median_scale() - 1) < kMeasurementError) {
+    return raise_scale(stream_.history, 1);
+  }
   const bool is_trusted = stream_.scale == 1;
   const double slow_threshold = is_trusted ? kMinSlowScale : stream_.scale;
   const double fast_threshold = is_trusted ? kMaxFastScale : stream_.scale;

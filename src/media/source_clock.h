@@ -137,6 +137,8 @@ class SourceClock {
     Sample first;
     // The last frame that has gained.
     Sample leader;
+    // How much more the frames have gained than their known delay.
+    Duration excess_gain{};
   };
 
   // What a new connection invalidates.

@@ -314,6 +314,27 @@ TEST(SourceClockTest, KeepsTheDelayOfASlowlyGrowingQueueWithSenderReports) {
   }
 }
 
+TEST(SourceClockTest, KeepsTheRateIfAKnownDelayIsCaughtUpJustAsTheHoldEnds) {
+  for (Duration stall = 2s; stall < 3s; stall += 10ms) {
+    SimulatedCamera camera{.speed = 1.5, .jitter = 0s};
+    camera.clock.set_earliest_start(camera.capture_time);
+    camera.stall(stall);
+    camera.send_frames(20s);
+    expect_true_dates(camera);
+  }
+}
+
+TEST(SourceClockTest, ReturnsToTheTimestampsRateWithoutRepliesAfterALongCatchUpOfUnknownDelay) {
+  SourceClock clock;
+  for (int index = 0; index < 750; ++index) {
+    clock.date_frame({.presentation_ticks = to_ticks(index * kInterval),
+                      .nominal_interval_ticks = to_ticks(kInterval),
+                      .arrival_time = MonotonicTime{std::max(4s + index * kInterval * 2 / 3, index * kInterval)}});
+  }
+  EXPECT_EQ(clock.get_scale(), 1);
+  EXPECT_LE(clock.get_delay(), kTolerance);
+}
+
 TEST(SourceClockTest, AJumpOfTheTimestampsNeitherHidesADelayNorMakesAHole) {
   for (const Duration jump : {-1h, 1h}) {
     SimulatedCamera camera{.speed = 1.2};
