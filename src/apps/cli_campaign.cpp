@@ -68,8 +68,7 @@ int run_campaign(const CampaignArguments& arguments) {
   }
   if (!failed_seeds.empty()) {
     const std::uint64_t seed = *failed_seeds.begin();
-    fmt::print("{}\nFailed seeds: {}\nThe first one's scenario is above. To repeat it: ridgeline simulate {}\n",
-               generate_campaign_scenario(seed), fmt::join(failed_seeds, " "),
+    fmt::print("Failed seeds: {}\nTo repeat the first: ridgeline simulate {}\n", fmt::join(failed_seeds, " "),
                (arguments.get_seed_directory(seed) / "scenario.toml").string());
   }
   fmt::print("{} of {} seeds passed\n", arguments.seed_count - failed_seeds.size(), arguments.seed_count);

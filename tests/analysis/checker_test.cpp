@@ -16,7 +16,7 @@ class CheckerTest : public SampleHistoryTest {
     const std::map<std::string, std::size_t> promise_numbers{
         {"corrupt", 1},      {"unreported_missing", 1}, {"duplicate", 2},  {"out_of_order", 2},
         {"late", 2},         {"held_back", 2},          {"saved_lost", 3}, {"saved_without_quorum", 3},
-        {"slow_reroute", 5}, {"understated_age", 2},    {"wrong_date", 1}};
+        {"slow_reroute", 5}, {"understated_age", 2},    {"wrong_date", 1}, {"never_saved", 3}};
     json expected_json;
     std::array<Status, 5> expected_statuses{Status::kHolds, Status::kHolds, Status::kHolds, Status::kNotApplicable,
                                             Status::kHolds};
@@ -262,30 +262,59 @@ TEST_F(CheckerTest, FindsSavedBeforeTwoDifferentNodesAreDurable) {
   expect_violations({{"saved_without_quorum", 3}});
 }
 
+// Blocks 8 and 12 are keyframes, so the picture is absent from block 7 or 6 until block 12.
 TEST_F(CheckerTest, FindsSlowRerouteOnlyPastFiveSeconds) {
-  lose_blocks(kSecondRecorder, 0, 8, 12);
+  lose_blocks(kSecondRecorder, 0, 7, 11);
   expect_violations({});
-  lose_blocks(kSecondRecorder, 0, 13, 13);
+  lose_blocks(kFirstRecorder, 0, 6, 11);
   expect_violations({{"slow_reroute", 1}});
-  lose_blocks(kFirstRecorder, 0, 8, 13);
+  lose_blocks(kSecondRecorder, 0, 6, 6);
   expect_violations({{"slow_reroute", 1}});
 }
 
-TEST_F(CheckerTest, ShedVideoExcusesAtMostOneGopAndOnlyWithoutSubstream) {
-  lose_blocks(kFirstRecorder, 0, 8, 16);
-  for (const int index : {8, 9, 10}) update_events(match_block("sent", 0, index), {{"shed", true}});
-  expect_violations({{"slow_reroute", 1}});
-  for (const int index : {11, 12, 13}) update_events(match_block("sent", 0, index), {{"shed", true}});
+TEST_F(CheckerTest, BlocksWithoutTheirKeyframeAreNoPicture) {
+  lose_blocks(kFirstRecorder, 0, 8, 8);
   expect_violations({});
-  lose_blocks(kSecondRecorder, 0, 8, 17);
+  lose_blocks(kFirstRecorder, 0, 12, 12);
   expect_violations({{"slow_reroute", 1}});
-  add_delivery(kSecondRecorder, 0, 17, 18150ms);
-  set_time({{"viewer", kSecondRecorder}, {"last_block", get_block_number(17)}}, 18s);
-  expect_violations({});
+}
+
+TEST_F(CheckerTest, ShedVideoExcusesNoGap) {
+  lose_blocks(kFirstRecorder, 0, 10, 15);
+  for (int index = 10; index <= 15; ++index) update_events(match_block("sent", 0, index), {{"shed", true}});
+  expect_violations({{"slow_reroute", 1}});
   add_substream(0);
   expect_violations({{"slow_reroute", 1}});
-  for (const int viewer : {kFirstRecorder, kSecondRecorder}) add_substream_deliveries(viewer, 0, 12, 12);
+  add_substream_deliveries(kFirstRecorder, 0, 12, 12);
   expect_violations({});
+}
+
+TEST_F(CheckerTest, FindsFootageThatIsNeverSavedDespiteSpareCapacity) {
+  remove_events(match_block("saved", 0, 6));
+  expect_violations({{"never_saved", 1}});
+  update_events(match_block("sent", 1, 20), {{"shed", true}});
+  expect_violations({});
+  update_events(match_block("sent", 1, 20), {{"shed", false}});
+  set_time(match_block("saved", 0, 5), 20s);
+  expect_violations({});
+}
+
+TEST_F(CheckerTest, ACameraFaultExcusesOnlyTheFootageThatItCanLose) {
+  remove_events(match_block("saved", 0, 4));
+  for (const char* action : {"disk_full", "pause"}) {
+    add_fault(5s, action, "camera:0");
+    add_fault(6s, action, "camera:0", true);
+  }
+  add_fault(12s, "kill", "camera:0");
+  add_fault(12s, "kill", "camera:0", true);
+  expect_violations({{"never_saved", 1}});
+  add_fault(7s, "fsync_failure", "camera:0");
+  expect_violations({});
+}
+
+TEST_F(CheckerTest, FindsARunThatSavesNothing) {
+  remove_events({{"event", "saved"}});
+  expect_violations({{"never_saved", 1}});
 }
 
 TEST_F(CheckerTest, JudgesSubstreamByItsOwnBlocks) {
@@ -399,6 +428,17 @@ TEST_F(CheckerTest, FindsWrongDateUnlessNoHealthyMajorityCouldOutvoteAClock) {
   add_fault(6s, "clock_step", "gateway:1");
   expect_violations({{"wrong_date", 2}});
   add_fault(12s, "isolate", "archive:1");
+  expect_violations({{"wrong_date", 1}});
+}
+
+TEST_F(CheckerTest, AWrongClockExcusesDatesOnlyWhileItCannotBeOutvoted) {
+  update_events({{"event", "interval"}}, {{"origin_utc_us", 0}});
+  for (const int index : {7, 20}) update_events(match_block("read_back", 0, index), {{"capture_utc_us", to_us(1h)}});
+  add_fault(5s, "clock_step", "gateway:0");
+  for (const char* action : {"kill", "isolate"}) add_fault(6s, action, "archive:2");
+  expect_violations({{"wrong_date", 2}});
+  add_fault(6s, "isolate_wired", "gateway:0");
+  add_fault(8s, "isolate_wired", "gateway:0", true);
   expect_violations({{"wrong_date", 1}});
 }
 

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "runtime/text_file.h"
 #include "support/temporary_directory.h"
 #include "testbed/model/fault_schedule.h"
 
@@ -13,10 +14,12 @@ namespace {
 TEST(CampaignScenario, IsValidForEverySeedAndCoversEveryAction) {
   std::set<Action> actions;
   for (std::uint64_t seed = 1; seed <= 2000; ++seed) {
-    const Scenario scenario = parse_scenario(generate_campaign_scenario(seed));
-    const Topology topology = build_topology(scenario);
-    const FaultSchedule schedule(scenario, topology);
-    for (const Event& event : scenario.events) actions.insert(event.action);
+    for (const std::string& text : {generate_campaign_scenario(seed), generate_sparse_scenario(seed)}) {
+      const Scenario scenario = parse_scenario(text);
+      const Topology topology = build_topology(scenario);
+      const FaultSchedule schedule(scenario, topology);
+      for (const Event& event : scenario.events) actions.insert(event.action);
+    }
   }
   EXPECT_EQ(actions.size(), static_cast<std::size_t>(Action::kSlowSource) + 1);
 }
@@ -26,7 +29,7 @@ class Campaign : public testing::TestWithParam<std::uint64_t> {};
 TEST_P(Campaign, KeepsThePromises) {
   const TemporaryDirectory directory;
   const std::optional<std::string> failure = run_campaign_seed(GetParam(), directory.get_path());
-  EXPECT_FALSE(failure) << failure.value_or("") << generate_campaign_scenario(GetParam());
+  EXPECT_FALSE(failure) << failure.value_or("") << read_text_file(directory.get_path() / "scenario.toml");
 }
 
 INSTANTIATE_TEST_SUITE_P(FirstSeeds, Campaign, testing::Range<std::uint64_t>(1, 25), testing::PrintToStringParamName());

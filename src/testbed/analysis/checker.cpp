@@ -72,7 +72,7 @@ CheckResult check_history(const std::filesystem::path& output_directory) {
     return {find_incompleteness(history),
             {judge_violations(violations, {kCorrupt, kUnreportedMissing, kWrongDate}),
              judge_violations(violations, {kDuplicate, kOutOfOrder, kLate, kHeldBack, kUnderstatedAge}),
-             judge_violations(violations, {kSavedLost, kSavedWithoutQuorum}), judge_decoding(history),
+             judge_violations(violations, {kSavedLost, kSavedWithoutQuorum, kNeverSaved}), judge_decoding(history),
              judge_violations(violations, {kSlowReroute})}};
   } catch (const HistoryError& error) {
     return {.history_error = error.what()};

@@ -95,15 +95,12 @@ Reception compute_reception(const CameraHistory& camera, std::span<const ViewerE
                             std::span<const ViewerEvent> substream_events) {
   const std::vector<Outcome> substream_outcomes = compute_outcomes(camera.substream, substream_events);
   Reception reception{.outcomes = compute_outcomes(camera.main, main_events),
-                      .delivered_periods = list_periods(camera.substream, substream_outcomes, &Outcome::is_delivered),
                       .shown_periods = list_periods(camera.substream, substream_outcomes, &Outcome::is_shown)};
   for (std::size_t index = 0; index < reception.outcomes.size(); ++index) {
     const Period period = camera.main.captured[index].capture.get_period();
     reception.live_durations.push_back(
         reception.outcomes[index].is_shown ? period.get_length() : measure_overlap(period, reception.shown_periods));
   }
-  std::ranges::copy(list_periods(camera.main, reception.outcomes, &Outcome::is_delivered),
-                    std::back_inserter(reception.delivered_periods));
   std::ranges::copy(list_periods(camera.main, reception.outcomes, &Outcome::is_shown),
                     std::back_inserter(reception.shown_periods));
   return reception;
@@ -168,7 +165,6 @@ std::vector<Gap> find_gaps(const History& history, CameraId camera_id, std::vect
     for (auto block = first_block; block != stream.captured.end() && block->capture.time < period.end; ++block) {
       const Duration overlap = period.intersect(block->capture.get_period()).get_length();
       gap.video_duration += overlap;
-      if (block->is_shed) gap.shed_duration += overlap;
       if (block->is_exempt) gap.exempt_duration += overlap;
     }
   }

@@ -26,8 +26,7 @@ struct Reception {
   // For each captured block of the main stream: its outcome, and how much of it a shown block of either stream covers.
   std::vector<Outcome> outcomes;
   std::vector<Duration> live_durations;
-  // The capture periods of the blocks of both streams.
-  std::vector<Period> delivered_periods;
+  // The capture periods of the shown blocks of both streams.
   std::vector<Period> shown_periods;
 };
 
@@ -56,9 +55,8 @@ std::vector<Period> find_down_periods(const History& history, NodeId node);
 // A part of the measured interval in which a viewer had no video of a running, reachable camera.
 struct Gap {
   Period period;
-  // Captured video within `period`, and the parts of it that are shed and exempt.
+  // Captured video within `period`, and the part of it that is exempt.
   Duration video_duration{};
-  Duration shed_duration{};
   Duration exempt_duration{};
 };
 

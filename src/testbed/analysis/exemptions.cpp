@@ -27,24 +27,34 @@ Time find_retention_start(const History& history) {
   return history.retention_start;
 }
 
-Time find_clock_majority_end(const History& history) {
-  // By wired node, the faults in force.
+std::vector<Period> find_periods_without_majority(const History& history) {
+  // Until the wired nodes have voted again, and a camera has had their answer.
+  constexpr Duration kSettlingTime = 5s;
+  // By wired node, the faults in force, and those of them that move its clock.
   std::map<NodeId, int> fault_counts;
-  int wrong_clock_count = 0;
+  std::map<NodeId, int> step_counts;
+  std::vector<Period> periods;
   for (const Fault& fault : history.faults) {
-    const int change = fault.is_undo ? -1 : 1;
     for (const NodeId node : fault.nodes) {
       if (!is_wired(node.role)) continue;
-      fault_counts[node] += change;
-      if (fault_counts[node] == 0) fault_counts.erase(node);
-      if (fault.action == "clock_step") wrong_clock_count += change;
+      const auto count_fault = [&](std::map<NodeId, int>& counts) {
+        if ((counts[node] += fault.is_undo ? -1 : 1) == 0) counts.erase(node);
+      };
+      count_fault(fault_counts);
+      if (fault.action == "clock_step") count_fault(step_counts);
     }
     // A gateway that is cut off has only its own clock.
-    const bool has_lone_clock = std::ranges::any_of(fault_counts, [](const auto& entry) { return entry.second > 1; });
+    const bool has_lone_clock =
+        std::ranges::any_of(step_counts, [&](const auto& entry) { return fault_counts[entry.first] > entry.second; });
     const bool has_majority = 2 * fault_counts.size() < history.gateway_count + history.archive_count;
-    if (wrong_clock_count > 0 && (has_lone_clock || !has_majority)) return fault.time;
+    const bool is_open = !periods.empty() && periods.back().end == kEndOfTime;
+    if (!step_counts.empty() && (has_lone_clock || !has_majority)) {
+      if (!is_open) periods.push_back({fault.time, kEndOfTime});
+    } else if (is_open) {
+      periods.back().end = fault.time + kSettlingTime;
+    }
   }
-  return kEndOfTime;
+  return periods;
 }
 
 }  // namespace
@@ -52,7 +62,7 @@ Time find_clock_majority_end(const History& history) {
 Exemptions::Exemptions(const History& history)
     : history_(history),
       retention_start_(find_retention_start(history)),
-      clock_majority_end_(find_clock_majority_end(history)) {}
+      periods_without_majority_(find_periods_without_majority(history)) {}
 
 bool Exemptions::may_be_absent(const BlockHistory& block) const {
   const auto is_down = [&](const NodeEvent& copy) {
@@ -67,12 +77,40 @@ bool Exemptions::may_be_absent(const BlockHistory& block) const {
 }
 
 bool Exemptions::may_be_misdated(CameraId camera, const BlockHistory& block) const {
-  if (!block.has_late_epoch) return block.capture.get_period().end >= clock_majority_end_;
+  const auto lacks_majority = [&](Period window) {
+    return std::ranges::any_of(periods_without_majority_,
+                               [&](Period period) { return period.intersect(window).get_length() > Duration{}; });
+  };
+  if (!block.has_late_epoch) return lacks_majority(block.capture.get_period());
   // A camera has no clock that runs while it is down, so a boot without a handshake never learns the date.
   const Period pending_period{block.capture.time, get_arrival_time(block)};
-  return pending_period.end > clock_majority_end_ ||
+  return lacks_majority(pending_period) ||
          std::ranges::any_of(find_down_periods(history_, {Role::kCamera, camera}),
                              [&](Period period) { return pending_period.contains(period.start); });
+}
+
+bool Exemptions::may_be_lost_with_camera(CameraId camera, const BlockHistory& block) const {
+  constexpr Duration kMaxTimeInMemory = 4500ms;
+  // A simulated node runs for up to this long after the recorded time of its power loss.
+  constexpr Duration kPowerLossDelay = 100ms;
+  const NodeId node{Role::kCamera, camera};
+  const std::vector<Period> unwritable_periods = find_fault_periods(
+      history_, node, [](std::string_view action) { return action == "disk_full" || action == "fsync_failure"; });
+  return std::ranges::any_of(history_.faults, [&](const Fault& fault) {
+    if (std::ranges::count(fault.nodes, node) == 0) return false;
+    // A block without an epoch is also discarded if an earlier fault has left the disk outdated.
+    if (fault.action == "wipe" || fault.action == "rollback" || fault.action == "bit_rot")
+      return fault.time >= block.capture.time || !block.has_epoch;
+    if ((fault.action != "kill" && fault.action != "power_loss") || fault.is_undo ||
+        fault.time + kPowerLossDelay < block.capture.time)
+      return false;
+    // It stays in memory for as long as the disk fails.
+    Time write_time = block.close_time;
+    for (const Period period : unwritable_periods) {
+      if (period.start < write_time + kMaxTimeInMemory) write_time = std::max(write_time, period.end);
+    }
+    return fault.time < write_time + kMaxTimeInMemory;
+  });
 }
 
 Time find_quorum_time(const BlockHistory& block, std::size_t copy_count) {

@@ -14,13 +14,16 @@ class Exemptions {
   [[nodiscard]] bool may_be_absent(const BlockHistory& block) const;
   // Whether no node could know the true date of `block`.
   [[nodiscard]] bool may_be_misdated(CameraId camera, const BlockHistory& block) const;
+  // Whether the only copy of `block` may have been in the camera node's memory when it stopped, or on a disk that
+  // failed.
+  [[nodiscard]] bool may_be_lost_with_camera(CameraId camera, const BlockHistory& block) const;
 
  private:
   const History& history_;
   // The earliest arrival time that neither the retention period nor the quota lets the archive delete.
   Time retention_start_;
-  // When a wired node's clock was first wrong without a healthy majority to outvote it.
-  Time clock_majority_end_;
+  // When a wired node's clock was wrong without a healthy majority to outvote it.
+  std::vector<Period> periods_without_majority_;
 };
 
 // Returns when `copy_count` different archive nodes first had the block on disk, or kEndOfTime.

@@ -19,6 +19,10 @@ constexpr Duration kRerouteLimit = 5s;
 // Ingest cannot see the shortest delay from the IP camera, nor a camera node that of the route from its gateway.
 constexpr Duration kAgeTolerance = 100ms;
 constexpr Duration kDateTolerance = 1s;
+// A block that is saved later than this after its capture was backfilled.
+constexpr Duration kSaveLimit = 3s;
+// Backfill that saves nothing for this long has stalled.
+constexpr Duration kBackfillStallLimit = 15s;
 
 // When a viewer was first told about a block.
 struct NoticeTimes {
@@ -50,15 +54,21 @@ std::vector<NoticeTimes> find_notice_times(const StreamHistory& stream, std::spa
   return times;
 }
 
-// Returns the most video from one keyframe to the next.
-Duration find_longest_gop(const StreamHistory& stream) {
-  Duration longest_gop{};
-  Duration gop{};
-  for (const BlockHistory& block : stream.captured) {
-    gop = (block.capture.is_keyframe ? Duration{} : gop) + block.capture.duration;
-    longest_gop = std::max(longest_gop, gop);
+// Whether the camera's route and the archive had capacity to spare in `window`: no camera shed video, and all of this
+// one's was saved.
+bool has_spare_capacity(const History& history, const StreamHistory& stream, Period window) {
+  for (const auto& [camera_id, camera] : history.cameras) {
+    const auto is_shed = [&](const BlockHistory& block) {
+      return block.is_shed && window.contains(block.capture.time);
+    };
+    if (std::ranges::any_of(camera.main.captured, is_shed)) return false;
   }
-  return longest_gop;
+  Duration saved_duration{};
+  for (const BlockHistory& block : stream.captured) {
+    if (block.saved_time && *block.saved_time - block.capture.time <= kSaveLimit)
+      saved_duration += window.intersect(block.capture.get_period()).get_length();
+  }
+  return saved_duration >= window.get_length() * 95 / 100;
 }
 
 // Adds the violations of one stream of one camera to `violations`.
@@ -92,6 +102,7 @@ class StreamChecker {
       }
     }
     check_gaps();
+    check_backfill();
   }
 
  private:
@@ -303,23 +314,37 @@ class StreamChecker {
   void check_gaps() {
     std::vector<Gap> worst_gaps;
     std::uint32_t worst_viewer = 0;
-    // Without a substream, a camera that sheds can resume only at a keyframe.
-    const Duration max_excused_duration = camera_.substream.captured.empty() ? find_longest_gop(stream_) : Duration{};
     for (const std::uint32_t viewer : history_.recording_viewers) {
-      auto gaps = find_gaps(history_, camera_id_, compute_reception(camera_, viewer).delivered_periods);
-      std::erase_if(gaps, [&](const Gap& gap) {
-        return gap.period.get_length() - gap.exempt_duration - std::min(gap.shed_duration, max_excused_duration) <=
-               kRerouteLimit;
-      });
+      auto gaps = find_gaps(history_, camera_id_, compute_reception(camera_, viewer).shown_periods);
+      std::erase_if(gaps,
+                    [&](const Gap& gap) { return gap.period.get_length() - gap.exempt_duration <= kRerouteLimit; });
       if (gaps.size() <= worst_gaps.size()) continue;
       worst_gaps = std::move(gaps);
       worst_viewer = viewer;
     }
     for (const Gap& gap : worst_gaps) {
       add(Violation::kSlowReroute, gap.period.start,
-          "viewer {} got no video for {:.3f} s while the camera was reachable", worst_viewer,
+          "viewer {} had no picture for {:.3f} s while the camera was reachable", worst_viewer,
           to_seconds(gap.period.get_length()));
     }
+  }
+
+  // Footage may wait for airtime, but not beyond the end of a run whose last seconds had some to spare.
+  void check_backfill() {
+    const Period window{history_.drain_end - kSaveLimit - kBackfillStallLimit, history_.drain_end - kSaveLimit};
+    const auto is_backfilled = [&](const BlockHistory& block) {
+      return block.saved_time >= window.start &&
+             block.capture.time<window.start&& * block.saved_time - block.capture.time> kSaveLimit;
+    };
+    const auto unsaved = std::ranges::find_if(stream_.captured, [&](const BlockHistory& block) {
+      return history_.is_measured(block) && block.capture.time < window.start && !block.saved_time &&
+             !exemptions_.may_be_lost_with_camera(camera_id_, block);
+    });
+    if (unsaved == stream_.captured.end() || std::ranges::any_of(stream_.captured, is_backfilled) ||
+        !has_spare_capacity(history_, stream_, window))
+      return;
+    add(Violation::kNeverSaved, unsaved->capture.time, "block {} was never saved, although there was spare capacity",
+        unsaved->number);
   }
 
   const History& history_;
@@ -342,6 +367,22 @@ std::optional<BlockNumber> find_delivery_without_gateway_events(const CameraHist
   return std::nullopt;
 }
 
+// A system that saves nothing would otherwise keep promise 3.
+bool is_nothing_saved(const History& history) {
+  const auto is_on_wired_node = [](const Fault& fault) {
+    return std::ranges::any_of(fault.nodes, is_wired, &NodeId::role);
+  };
+  if (history.archive_count == 0 || std::ranges::any_of(history.faults, is_on_wired_node)) return false;
+  bool is_any_due = false;
+  for (const auto& [camera_id, camera] : history.cameras) {
+    for (const BlockHistory& block : camera.main.captured) {
+      if (block.saved_time) return false;
+      is_any_due |= !block.decoded.empty() && block.decoded.front().time + kSaveLimit < history.drain_end;
+    }
+  }
+  return is_any_due;
+}
+
 }  // namespace
 
 Violations find_violations(const History& history) {
@@ -351,6 +392,9 @@ Violations find_violations(const History& history) {
     for (const bool is_substream : {false, true}) {
       StreamChecker(history, camera_id, is_substream, exemptions, violations).check_all();
     }
+  }
+  if (is_nothing_saved(history)) {
+    violations[static_cast<std::size_t>(Violation::kNeverSaved)] = {1, history.interval.start, "no block was saved"};
   }
   return violations;
 }

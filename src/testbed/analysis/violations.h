@@ -18,13 +18,14 @@ enum class Violation : std::uint8_t {
   kSlowReroute,
   kUnderstatedAge,
   kWrongDate,
+  kNeverSaved,
 };
 
 // The keys of the report's `violations`, indexed by Violation.
-inline constexpr std::array<std::string_view, 11> kViolationNames = {
+inline constexpr std::array<std::string_view, 12> kViolationNames = {
     "corrupt",      "duplicate",          "out_of_order", "late",
     "held_back",    "unreported_missing", "saved_lost",   "saved_without_quorum",
-    "slow_reroute", "understated_age",    "wrong_date"};
+    "slow_reroute", "understated_age",    "wrong_date",   "never_saved"};
 
 struct ViolationTally {
   std::uint64_t count = 0;

@@ -185,6 +185,7 @@ void read_document(const TomlTable& root, Scenario& scenario, std::optional<std:
   read_video(open_table("video"), scenario.video);
   read_viewers(open_table("viewers"), scenario.viewers);
   read_archive(open_table("archive"), scenario.archive);
+  read_number(open_table("wired"), "delay_ms", 0, 1000, scenario.wired_delay, 1e-3);
   scenario.gateway_thread_count = open_table("gateway").find_integer("thread_count", 1, 256);
   if (root.has_key("event")) scenario.events.clear();
   for (const TomlTable& table : root.get_tables("event")) scenario.events.push_back(parse_event(table));

@@ -175,6 +175,8 @@ struct Scenario {
   VideoSettings video;
   ViewerSettings viewers;
   ArchiveSettings archive;
+  // Added to each message between two of the gateways and archive nodes.
+  Duration wired_delay{};
   // HttpConfig::io_thread_count of each gateway in `up`.
   std::optional<std::size_t> gateway_thread_count;
   std::vector<Event> events;

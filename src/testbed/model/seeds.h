@@ -17,6 +17,7 @@ enum class SeedStream : std::uint8_t {
   kBoots,
   kDisks,
   kCampaign,
+  kSparseCampaign,
 };
 
 constexpr std::uint64_t derive_seed(std::uint64_t seed, SeedStream stream) {

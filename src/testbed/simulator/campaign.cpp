@@ -6,8 +6,8 @@
 #include "runtime/text_file.h"
 #include "testbed/analysis/checker.h"
 #include "testbed/analysis/delivery.h"
+#include "testbed/analysis/exemptions.h"
 #include "testbed/analysis/violations.h"
-#include "testbed/simulator/fault_injector.h"
 #include "testbed/simulator/simulation.h"
 
 namespace ridgeline {
@@ -15,22 +15,6 @@ namespace {
 
 using analysis::BlockHistory;
 using analysis::History;
-
-// Whether the block's only copy may have been in the camera's memory when it stopped, or on its disk when that failed.
-// A block without an epoch is also discarded if an earlier fault has left that disk outdated.
-bool is_lost_with_camera(const History& history, CameraId camera, const BlockHistory& block) {
-  constexpr Duration kMaxTimeInMemory = 4500ms;
-  static const std::set<std::string> kStopActions{"kill", "power_loss", "pause"};
-  static const std::set<std::string> kDiskActions{"wipe", "rollback", "bit_rot", "disk_full", "fsync_failure"};
-  return std::ranges::any_of(history.faults, [&](const analysis::Fault& fault) {
-    const bool may_be_in_memory = fault.time - block.close_time < kMaxTimeInMemory;
-    const analysis::Time stop_time =
-        fault.time + (fault.action == "power_loss" && !fault.is_undo ? kPowerLossWindow : 0us);
-    return (stop_time >= block.capture.time || (!block.has_epoch && kDiskActions.contains(fault.action))) &&
-           std::ranges::count(fault.nodes, NodeId{Role::kCamera, camera}) > 0 &&
-           (kDiskActions.contains(fault.action) || (kStopActions.contains(fault.action) && may_be_in_memory));
-  });
-}
 
 bool has_weather(const History& history, analysis::Time time) {
   int active_count = 0;
@@ -57,6 +41,7 @@ bool has_gap_apart_from_weather_loss(History history) {
 // The promises forbid wrong answers. This adds that, once the faults have ended, video is live again and the archive
 // gets what it missed.
 std::optional<std::string> check_recovery(const History& history) {
+  const analysis::Exemptions exemptions(history);
   const analysis::Period last_period{history.drain_end - 15s, history.drain_end - 5s};
   for (const auto& [id, camera] : history.cameras) {
     const auto outcomes =
@@ -65,7 +50,7 @@ std::optional<std::string> check_recovery(const History& history) {
     for (std::size_t index = 0; index < outcomes.size(); ++index) {
       const BlockHistory& block = camera.main.captured[index];
       if (outcomes[index].is_on_time) live_duration += last_period.intersect(block.capture.get_period()).get_length();
-      if (history.is_measured(block) && !block.saved_time && !is_lost_with_camera(history, id, block)) {
+      if (history.is_measured(block) && !block.saved_time && !exemptions.may_be_lost_with_camera(id, block)) {
         return fmt::format("camera {}: block {}, captured at time_us {}, was never saved\n", id, block.number,
                            block.capture.time.count());
       }
@@ -80,12 +65,13 @@ std::optional<std::string> check_recovery(const History& history) {
 
 }  // namespace
 
-std::optional<std::string> run_campaign_seed(std::uint64_t seed, const std::filesystem::path& output_directory) {
+std::optional<std::string> run_campaign_scenario(const std::string& text,
+                                                 const std::filesystem::path& output_directory) {
   // The nodes would log every injected I/O error.
   spdlog::set_level(spdlog::level::off);
   const std::filesystem::path scenario_path = output_directory / "scenario.toml";
   std::filesystem::create_directories(output_directory);
-  write_text_file(scenario_path, generate_campaign_scenario(seed));
+  write_text_file(scenario_path, text);
   const Scenario scenario = load_scenario(scenario_path);
   const nlohmann::ordered_json report = run_simulation(scenario, {output_directory, 1});
 
@@ -102,8 +88,15 @@ std::optional<std::string> run_campaign_seed(std::uint64_t seed, const std::file
   }
   // A system that saves nothing would keep promise 3.
   if (report["saved_ratio"] == 0) return "no block was saved\n";
-  if (scenario.drain < kRecoveryDrain || !has_retries) return std::nullopt;
+  if (scenario.drain < kRecoveryDrain) return std::nullopt;
   return check_recovery(analysis::read_history(output_directory));
+}
+
+std::optional<std::string> run_campaign_seed(std::uint64_t seed, const std::filesystem::path& output_directory) {
+  for (const auto generate_scenario : {generate_campaign_scenario, generate_sparse_scenario}) {
+    if (auto failure = run_campaign_scenario(generate_scenario(seed), output_directory)) return failure;
+  }
+  return std::nullopt;
 }
 
 }  // namespace ridgeline

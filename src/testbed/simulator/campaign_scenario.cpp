@@ -14,10 +14,12 @@ constexpr double kShortDrainS = 6;
 
 class ScenarioGenerator {
  public:
-  explicit ScenarioGenerator(std::uint64_t seed)
-      : random_(derive_seed(seed, SeedStream::kCampaign)),
-        drain_s_(seed % 3 == 0 ? to_seconds(kRecoveryDrain) : kShortDrainS) {
+  ScenarioGenerator(std::uint64_t seed, SeedStream stream, double drain_s)
+      : random_(derive_seed(seed, stream)), drain_s_(drain_s) {
     append("seed = {}\nduration_s = {}\nwarmup_s = 4\ndrain_s = {}\n", seed, kDurationS, drain_s_);
+  }
+
+  void append_dense_scenario(std::uint64_t seed) {
     append_map();
     append_workload();
     for (int count = draw_integer(1, 4); count > 0; --count) append_mesh_fault();
@@ -32,6 +34,15 @@ class ScenarioGenerator {
     append_wired_faults();
     for (int count = choose({0, 0, 1, 3}); count > 0; --count) append_partition();
     if (seed % 10 == 3) append_reboots_without_a_route();
+  }
+
+  void append_sparse_scenario() {
+    append_sparse_map();
+    append_workload();
+    for (int count = draw_integer(1, 3); count > 0; --count) append_lasting_mesh_fault();
+    if (random_.draw_bernoulli(0.5)) append_site_restart();
+    if (random_.draw_bernoulli(0.5)) append_lasting_archive_fault();
+    if (random_.draw_bernoulli(0.3)) append_camera_fault();
   }
 
   std::string take_text() { return std::move(text_); }
@@ -86,6 +97,57 @@ class ScenarioGenerator {
     append("mac_retry_limit = {}\n", choose({0, 0, 3, 7}));
     append("hop_delay_ms = {}\n", choose({"2", "2", "[0.5, 3]", "[2.5, 7.5]"}));
     if (!has_retries) append("\n[protocol]\nlink_retry_limit = 0\n");
+  }
+
+  // Relays stand about 1 km apart, so each has few neighbors and a detour is long.
+  void append_sparse_map() {
+    const bool is_ring = random_.draw_bernoulli(0.6);
+    width_km_ = is_ring ? draw_integer(7, 10) : draw_integer(15, 30);
+    height_km_ = is_ring ? width_km_ : 1;
+    camera_count_ = draw_integer(2, 4);
+    gateway_count_ = choose({1, 2, 2});
+    archive_count_ = 3;
+    append("\n[topology]\nwidth_km = {}\nheight_km = {}\nrelay_count = {}\n", width_km_, height_km_,
+           is_ring ? 4 * (width_km_ - 1) : width_km_);
+    append("camera_count = {}\ncamera_hops = [2, 15]\ngateway_positions_km = [[0.5, 0.5]", camera_count_);
+    if (gateway_count_ == 2) append(", [{}, 0.5]", choose({2.0, width_km_ - 0.5}));
+    append("]\n");
+    if (is_ring)
+      append("void = [{{polygon_km = [[1.2, 1.2], [{0}, 1.2], [{0}, {0}], [1.2, {0}]]}}]\n", width_km_ - 1.2);
+    append("\n[radio]\nrate_mbit_s = {}\n", choose({5, 20, 60}));
+    append("configured_rate_factor = {}\n", choose({1, 0}));
+    append("hop_delay_ms = {}\n", choose({"2", "2", "15", "30", "[1, 10]", "[2, 30]"}));
+    append("\n[wired]\ndelay_ms = {}\n", choose({0, 0, 20, 60}));
+  }
+
+  void append_lasting_mesh_fault() {
+    const std::string_view action = choose({"kill", "kill", "isolate", "one_way_links"});
+    const std::string_view target = choose({"busiest_relays:1", "busiest_relays:2", "random_relays:3"});
+    // A permanent fault could leave a camera without a path, and so without a recovery.
+    const double duration_s = choose({0.5, 12.0, 20.0});
+    append_event(action, target, random_.draw_uniform(0, kDurationS / 2), duration_s);
+  }
+
+  // A power loss at the gateways' site, which may include the archive nodes and the nearest relays.
+  void append_site_restart() {
+    const double start_s = random_.draw_uniform(0, kDurationS / 2);
+    const double duration_s = choose({0.5, 4.0, 15.0});
+    const auto restart_nodes = [&](std::string_view role, int count) {
+      for (int index = 0; index < count; ++index) {
+        append_event("power_loss", fmt::format("{}:{}", role, index), start_s, duration_s + random_.draw_uniform(0, 2));
+      }
+    };
+    restart_nodes("gateway", gateway_count_);
+    if (random_.draw_bernoulli(0.5)) restart_nodes("archive", archive_count_);
+    if (random_.draw_bernoulli(0.5)) append_event("kill", "area:0.5:0.5:4", start_s, duration_s);
+  }
+
+  // Longer than a quota holds, or for good.
+  void append_lasting_archive_fault() {
+    const std::string_view action = choose({"kill", "isolate", "disk_full"});
+    const std::string target = draw_node("archive", archive_count_);
+    const double start_s = random_.draw_uniform(0, kDurationS / 2);
+    append_event(action, target, start_s, choose({30.0, 50.0, -1.0}));
   }
 
   void append_workload() {
@@ -281,6 +343,16 @@ class ScenarioGenerator {
 
 }  // namespace
 
-std::string generate_campaign_scenario(std::uint64_t seed) { return ScenarioGenerator(seed).take_text(); }
+std::string generate_campaign_scenario(std::uint64_t seed) {
+  ScenarioGenerator generator(seed, SeedStream::kCampaign, seed % 3 == 0 ? to_seconds(kRecoveryDrain) : kShortDrainS);
+  generator.append_dense_scenario(seed);
+  return generator.take_text();
+}
+
+std::string generate_sparse_scenario(std::uint64_t seed) {
+  ScenarioGenerator generator(seed, SeedStream::kSparseCampaign, to_seconds(kRecoveryDrain));
+  generator.append_sparse_scenario();
+  return generator.take_text();
+}
 
 }  // namespace ridgeline

@@ -11,7 +11,9 @@ constexpr std::size_t kViewersPerTask = 4;
 
 Cluster::Cluster(const Scenario& scenario, const Topology& topology, const std::vector<HostSpec>& hosts,
                  const std::filesystem::path& output_directory, std::size_t thread_count)
-    : medium_(topology, scenario.radio.hop_delay[0]), gateway_count_(topology.gateway_count) {
+    : medium_(topology, scenario.radio.hop_delay[0]),
+      fabric_(scenario.wired_delay),
+      gateway_count_(topology.gateway_count) {
   for (const HostSpec& spec : hosts) {
     SimulatedHost::Config config{spec.id, scenario.seed, output_directory, spec.make_node, spec.first_boot_time};
     if (has_radio(spec.id.role)) {

@@ -111,7 +111,11 @@ void WiredFabric::exchange_messages(Duration now) {
   }
   // What a small flow leaves of its share goes to the larger ones.
   std::ranges::stable_sort(flows_, {}, &Flow::demand_bytes);
-  for (const Flow& flow : flows_) transfer_messages(flow);
+  for (const Flow& flow : flows_) transfer_messages(flow, now);
+  for (; !delayed_events_.empty() && delayed_events_.front().first <= now; delayed_events_.pop_front()) {
+    WiredEndpoint::Event& event = delayed_events_.front().second;
+    event.socket->owner->events_.push_back(std::move(event));
+  }
   for (auto& [id, endpoint] : endpoints_) {
     if (!endpoint.pending_dials_.empty()) complete_dials(id, endpoint, now);
   }
@@ -148,7 +152,7 @@ void WiredFabric::add_flow(WiredEndpoint::Socket& sender, const SocketPointer& r
   ++endpoint.receive_budget_.flow_count;
 }
 
-void WiredFabric::transfer_messages(const Flow& flow) {
+void WiredFabric::transfer_messages(const Flow& flow, Duration now) {
   using Kind = WiredEndpoint::Event::Kind;
   WiredEndpoint::Socket& sender = *flow.sender;
   const SocketPointer& receiver = *flow.receiver;
@@ -158,16 +162,21 @@ void WiredFabric::transfer_messages(const Flow& flow) {
   for (auto* budget : budgets) share_bytes = std::min(share_bytes, budget->size_bytes / budget->flow_count--);
   for (auto* budget : budgets) budget->size_bytes -= share_bytes;
 
+  const bool is_delayed = delay_ > Duration{} && is_wired(sender.peer.role) && is_wired(receiver->peer.role);
+  const auto deliver_event = [&](WiredEndpoint::Event event) {
+    is_delayed ? delayed_events_.push_back({now + delay_, std::move(event)})
+               : endpoint.events_.push_back(std::move(event));
+  };
   sender.transferred_bytes += share_bytes;
   for (; !sender.outgoing.empty(); sender.outgoing.pop_front()) {
     const std::size_t size_bytes = get_wire_size(sender.outgoing.front());
     if (sender.transferred_bytes < size_bytes) return;
     sender.transferred_bytes -= size_bytes;
     sender.outgoing_bytes -= size_bytes;
-    endpoint.events_.push_back({Kind::kMessage, receiver, std::move(sender.outgoing.front())});
+    deliver_event({Kind::kMessage, receiver, std::move(sender.outgoing.front())});
   }
   sender.is_finished = sender.is_closed;
-  if (sender.is_closed) endpoint.events_.push_back({Kind::kClosed, receiver});
+  if (sender.is_closed) deliver_event({Kind::kClosed, receiver});
 }
 
 }  // namespace ridgeline

@@ -88,6 +88,9 @@ class WiredEndpoint final : public WiredNetwork {
 // loses nothing, like TCP, so a close reaches the peer only after the partition has healed.
 class WiredFabric {
  public:
+  // `delay` applies between any two of the gateways and archive nodes.
+  explicit WiredFabric(Duration delay = {}) : delay_(delay) {}
+
   // The endpoint lives as long as the fabric.
   WiredEndpoint& add_endpoint(NodeId id) { return endpoints_[id]; }
   void exchange_messages(Duration now);
@@ -104,8 +107,11 @@ class WiredFabric {
 
   void complete_dials(NodeId id, WiredEndpoint& dialer, Duration now);
   void add_flow(WiredEndpoint::Socket& sender, const SocketPointer& receiver);
-  static void transfer_messages(const Flow& flow);
+  void transfer_messages(const Flow& flow, Duration now);
 
+  Duration delay_;
+  // With their arrival times, in order.
+  std::deque<std::pair<Duration, WiredEndpoint::Event>> delayed_events_;
   std::map<NodeId, WiredEndpoint> endpoints_;
   std::vector<std::pair<SocketPointer, SocketPointer>> connections_;
   std::vector<Flow> flows_;

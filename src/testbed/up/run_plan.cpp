@@ -30,6 +30,8 @@ RunPlan::RunPlan(Scenario run_scenario, UpOptions run_options)
       secret(options.secret_file),
       fingerprint(compute_fingerprint()) {
   options.output_directory = std::filesystem::absolute(options.output_directory);
+  if (scenario.wired_delay > Duration{})
+    scenario.throw_error("wired.delay_ms", "needs a simulated network; use `simulate`");
   for (const Event& event : scenario.events) {
     if (!is_simulation_only(event.action)) continue;
     throw ConfigError(fmt::format("{}: the action {} needs a simulated disk or network; use `simulate`",
