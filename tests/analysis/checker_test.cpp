@@ -189,9 +189,9 @@ TEST_F(CheckerTest, BlockWithoutEpochMustBeReportedMissing) {
   remove_blocks(0, 8, 8);
   add_event("captured_without_epoch", 9s, R"({"camera": 0, "capture_us": 8000000, "duration_us": 1000000,
                                               "bytes": 1, "keyframe": true, "digest": "lost"})"_json);
-  expect_violations({{"unreported_missing", 2}});
+  expect_violations({{"unreported_missing", 2}, {"never_saved", 1}});
   for (const int viewer : {kFirstRecorder, kSecondRecorder}) add_missing(viewer, 0, 8, 8, 10s);
-  expect_violations({});
+  expect_violations({{"never_saved", 1}});
 }
 
 TEST_F(CheckerTest, BlockWithoutEpochMayBeRecordedAgainButOnlyUnderOneNumber) {
