@@ -91,8 +91,6 @@ bool Exemptions::may_be_misdated(CameraId camera, const BlockHistory& block) con
 
 bool Exemptions::may_be_lost_with_camera(CameraId camera, const BlockHistory& block) const {
   constexpr Duration kMaxTimeInMemory = 4500ms;
-  // A simulated node runs for up to this long after the recorded time of its power loss.
-  constexpr Duration kPowerLossDelay = 100ms;
   const NodeId node{Role::kCamera, camera};
   const std::vector<Period> unwritable_periods = find_fault_periods(
       history_, node, [](std::string_view action) { return action == "disk_full" || action == "fsync_failure"; });

@@ -5,6 +5,9 @@
 
 namespace ridgeline::analysis {
 
+// A simulated node runs for up to this long after the recorded time of its power loss.
+inline constexpr Duration kPowerLossDelay = 100ms;
+
 class Exemptions {
  public:
   // `history` must outlive it.

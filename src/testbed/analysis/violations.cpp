@@ -280,7 +280,7 @@ class StreamChecker {
       // Nor has one that was stopped in between.
       const auto down_periods = find_down_periods(history_, {Role::kGateway, release.index});
       if (std::ranges::any_of(down_periods, [&](Period period) {
-            return Period{decode->time, release.time}.contains(period.start);
+            return Period{decode->time - kPowerLossDelay, release.time}.contains(period.start);
           })) {
         continue;
       }
