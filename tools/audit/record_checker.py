@@ -18,8 +18,6 @@ from rtsp_camera import FrameId
 
 # Allows for scheduling delays between the source's write and the camera node's read, and in the audit's clients.
 TOLERANCE_S = 0.3
-# openapi.yaml: when `best` returns to the main stream, it repeats up to this much of what the substream has shown.
-MAX_RETURN_OVERLAP_S = 0.7
 STOPPING_ACTIONS = ("kill", "wipe", "rollback", "pause")
 Period = tuple[float, float]
 
@@ -163,17 +161,15 @@ class RecordChecker:
                 continue
             frame_stream = "substream" if frame.session in source.substream_sessions else "main"
             send_time = source.get_send_time(frame)
-            overlap_s = MAX_RETURN_OVERLAP_S if frame_stream == "main" else 0
             if stream not in (frame_stream, "best"):
                 self.report("wrong_stream", send_time, camera, f"{kind} of stream {stream} has {frame}")
-            elif send_time <= last_times[frame_stream] or send_time + overlap_s < max(last_times.values()):
+            elif send_time <= last_times[frame_stream] or send_time < max(last_times.values()):
                 self.report("out_of_order", send_time, camera, f"{kind} has {frame} after {previous}")
             elif not source.is_keyframe(frame) and not is_successor(previous, frame):
                 self.report("undecodable", send_time, camera, f"{kind} has {frame} after {previous}")
             last_times[frame_stream] = send_time
 
     def check_streams(self) -> None:
-        pauses = self.find_fault_periods("gateway:", ["pause"])
         for stream in self.record.streams:
             self.check_frame_sequence(stream.kind, self.window[0], stream.camera, stream.frames, stream.stream)
             if any(timestamp <= previous for previous, timestamp in pairwise(stream.timestamps)):
@@ -182,9 +178,7 @@ class RecordChecker:
             self.figures[name] = self.figures.get(name, 0) + len(stream.frames)
             for frame, time in zip(stream.frames, stream.times):
                 age_s = time - self.record.source.get_send_time(frame) if frame else 0
-                # live.ts has no client that could discard a block whose write a pause has interrupted.
-                is_exempt = stream.kind == "live.ts" and any(abs(time - end) < TOLERANCE_S for _, end in pauses)
-                if age_s > 2 + TOLERANCE_S and not is_exempt and not self.follows_own_stall(time):
+                if age_s > 2 + TOLERANCE_S and not self.follows_own_stall(time):
                     self.report("late", time, stream.camera, f"{stream.kind} has {frame} at an age of {age_s:.2f} s")
 
     def check_snapshots(self) -> None:
