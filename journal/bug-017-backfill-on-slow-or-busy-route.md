@@ -8,7 +8,8 @@
   it after one that was. The retry delay counts from the attempt's end. The pacing interval grows with the window, since 33 ms
   could not send less than half a symbol per interval. After about 35 s without spare capacity, backfill sends one block at a time.
 - **What failed.** Multiplying the limit by the load factor counted a slow route twice: at 120 kbit/s, two of an outage's
-  blocks were still unsaved after 400 s. The lower of the two rates applies now, and they were saved after 350 s.
+  blocks were still unsaved after 400 s. The lower of the two rates applies now, and they were saved after 350 s. Rising
+  straight back to a rate that had failed wasted every other attempt; with a slower rise near it, they took 235 s.
 - **Tests.** `Backfill.SavesKeyframeBlocksOverARouteFarSlowerThanTheVideoWas` and
   `RateControllerTest.BackfillContinuesOneBlockAtATimeOnARouteThatStaysBusy`.
 - **Cost.** A failed attempt is wasted whole, so a very slow route is used far below its rate. A route that has no airtime left

@@ -108,6 +108,7 @@ class Client final : public ArchiveClient {
                         pong.is_retention_shortened, pong.used_bytes, pong.oldest_footage_age});
       health.back().info = pong.info;
       if (link.is_responsive() && pong.utc) health.back().utc = *pong.utc + (now - link.pong_time);
+      health.back().utc_uncertainty = link.pong_time - pong.ping_time;
     }
     return health;
   }

@@ -76,9 +76,10 @@ struct ArchiveHealth {
   bool is_retention_shortened = false;
   std::uint64_t used_bytes = 0;
   Duration oldest_footage_age{};
-  // The node's wall clock at the time of the call, within half a round trip. Empty unless the node is reachable.
+  // The node's wall clock at the time of the call, or up to `utc_uncertainty` less. Empty unless the node is reachable.
   std::optional<UtcTime> utc;
   NodeInfo info;
+  Duration utc_uncertainty{};
 };
 
 using archive::Hold;

@@ -10,6 +10,8 @@ constexpr Duration kSaveTimeout = 2500ms;
 constexpr Duration kLogInterval = 60s;
 // Many statuses reach a gateway that answers for this long.
 constexpr Duration kLossReportDuration = 10s;
+// After an outage. A route that carries video but no feedback must not keep that video out of the archive.
+constexpr Duration kMaxFeedbackWait = 10s;
 // For a gateway that can save but gives no ArchiveAnswer. A repeat in the archive is better than a loss.
 constexpr Duration kVerificationTimeout = 120s;
 // A longer time between two boots is taken for a wall clock that has been set.
@@ -73,7 +75,7 @@ void FootageStore::update_dates(MonotonicTime now, GatewayId gateway, const Feed
 }
 
 bool FootageStore::are_dates_provisional(MonotonicTime now) const {
-  return !has_final_time_ || now - feedback_time_ > UtcAnchor::kMinOutage;
+  return !has_final_time_ || (now - feedback_time_ > UtcAnchor::kMinOutage && now - outage_time_ < kMaxFeedbackWait);
 }
 
 void FootageStore::adopt_epoch(MonotonicTime now, std::uint32_t epoch) {
@@ -116,6 +118,7 @@ void FootageStore::add_block(MonotonicTime now, Block block, bool is_sent_live) 
 }
 
 MonotonicTime FootageStore::poll(MonotonicTime now) {
+  if (!uplink_.gateway_client.get_primary()) outage_time_ = now;
   spool_.flush(now);
   report_losses(now);
   MonotonicTime deadline = kNever;

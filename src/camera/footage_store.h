@@ -64,6 +64,8 @@ class FootageStore {
   // Of the last feedback, and end_sequence_ then.
   MonotonicTime feedback_time_ = kDistantPast;
   std::uint32_t feedback_sequence_ = 0;
+  // When the camera last had no route.
+  MonotonicTime outage_time_ = kDistantPast;
   std::optional<PendingVerifier> verifier_;
   MonotonicTime verification_deadline_ = kNever;
   std::uint64_t earlier_loss_count_ = spool_.get_stored_loss_count();

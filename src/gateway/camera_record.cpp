@@ -68,6 +68,8 @@ std::optional<GapCause> CameraRecord::find_stall_cause(MonotonicTime now, const 
     return lateness < Duration::zero() || loss_cause == GapCause::kGatewayFailover ? loss_cause : GapCause::kNoRoute;
   }
   if (!picture || status->status.next_block > picture->block.get_successor()) return loss_cause;
+  // A status that was held up by the gateway's outage says nothing about the source.
+  if (loss_cause == GapCause::kGatewayFailover) return loss_cause;
   if (status->arrival_time >= quiet_since + kMaxFillTime) return GapCause::kCameraSilent;
   if (lateness < kMaxVerdictDelay && !is_overdue) return std::nullopt;
   return loss_cause == GapCause::kRadioLoss ? GapCause::kNoRoute : loss_cause;
@@ -78,7 +80,11 @@ GapCause CameraRecord::find_loss_cause(MonotonicTime now, const PeerMonitor& mon
   if (!gateway) return GapCause::kNoRoute;
   const MonotonicTime quiet_since = picture ? picture->arrival_time : monitor.get_boot_time();
   // A camera that has left a failed gateway and still loses its blocks has another problem.
-  const MonotonicTime outage_time = monitor.has_failed(*gateway) ? quiet_since : monitor.get_outage_time(*gateway);
+  MonotonicTime outage_time = monitor.has_failed(*gateway) ? quiet_since : monitor.get_outage_time(*gateway);
+  // A pause of this gateway also interrupts its peers' reports.
+  if (quiet_since + kStatusTimeout > monitor.get_pause_start_time()) {
+    outage_time = std::max(outage_time, monitor.get_outage_time(monitor.get_self_id()));
+  }
   if (outage_time >= quiet_since && now - outage_time < kMaxFailoverDuration) return GapCause::kGatewayFailover;
   // A late source's blocks can miss their deadline at any time, with no status since the last one that met it.
   if (now - source_late_time < kStatusTimeout) return GapCause::kSourceLate;

@@ -177,7 +177,8 @@ bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, 
   const GatewayId peer = connection.subscriber.get_node().index;
   services_.monitor.record_heartbeat(now, peer, heartbeat.health);
   services_.monitor.record_info(peer, heartbeat.info);
-  services_.clock.add_vote({Role::kGateway, peer}, heartbeat.receiver_time, heartbeat.sender_utc);
+  services_.clock.add_vote({Role::kGateway, peer}, now, heartbeat.sender_utc,
+                           std::max(0us, now - heartbeat.receiver_time));
   const DirectoryUpdate& update = heartbeat.update;
   services_.directory.merge_update(peer, update, heartbeat.receiver_time - heartbeat.sender_time, services_.hub);
   for (const CameraReport& report : update.cameras) {

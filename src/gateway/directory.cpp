@@ -41,7 +41,12 @@ void Directory::record_media(MonotonicTime now, CameraId camera, StreamKind stre
 
 void Directory::record_status(MonotonicTime now, const CameraStatus& status) {
   record_input(now, status.camera);
-  cameras_[status.camera].record.merge_status({self_, now, status});
+  merge_status(cameras_[status.camera], {self_, now, status});
+}
+
+void Directory::merge_status(Camera& camera, const StatusReport& report) {
+  camera.record.merge_status(report);
+  highest_epoch_ = std::max(highest_epoch_, report.status.next_block.epoch);
 }
 
 void Directory::record_relay(MonotonicTime now, const RelayTelemetry& telemetry) {
@@ -66,10 +71,14 @@ void Directory::set_pinned(CameraId camera, bool is_pinned, UtcTime utc) {
   get_open_update(pending_).pins.push_back({camera, version});
 }
 
+void Directory::merge_pin(const PinReport& pin) {
+  std::uint64_t& version = cameras_[pin.camera].pin_version;
+  version = std::max(version, pin.version);
+}
+
 void Directory::restore_pin(CameraId camera) {
-  std::uint64_t& version = cameras_[camera].pin_version;
-  version = std::max<std::uint64_t>(version, 1);
-  get_open_update(pending_).pins.push_back({camera, version});
+  merge_pin({camera, 1});
+  get_open_update(pending_).pins.push_back({camera, get_pin_version(camera)});
 }
 
 void Directory::merge_update(GatewayId peer, const DirectoryUpdate& update, Duration clock_offset, Listener& listener) {
@@ -83,7 +92,7 @@ void Directory::merge_update(GatewayId peer, const DirectoryUpdate& update, Dura
     }
     if (report.status) {
       report.status->arrival_time += clock_offset;
-      camera.record.merge_status(*report.status);
+      merge_status(camera, *report.status);
     }
     const bool has_changed = report.source ? camera.peer_sources.insert_or_assign(peer, *report.source).second
                                            : camera.peer_sources.erase(peer) > 0;
@@ -96,10 +105,7 @@ void Directory::merge_update(GatewayId peer, const DirectoryUpdate& update, Dura
     RelayReport& known = relays_.try_emplace(report.telemetry.relay, Relay{report}).first->second.report;
     if (report.arrival_time >= known.arrival_time) known = report;
   }
-  for (const PinReport& pin : update.pins) {
-    std::uint64_t& version = cameras_[pin.camera].pin_version;
-    version = std::max(version, pin.version);
-  }
+  for (const PinReport& pin : update.pins) merge_pin(pin);
 }
 
 void Directory::remove_source(GatewayId peer) {

@@ -32,6 +32,8 @@ class Directory {
   // From any gateway.
   void record_picture(const PictureReport& picture);
   void set_pinned(CameraId camera, bool is_pinned, UtcTime utc);
+  // Ignores a change that is older than the known one.
+  void merge_pin(const PinReport& pin);
   // Pins `camera`, unless any change by an operator is or becomes known.
   void restore_pin(CameraId camera);
 
@@ -57,6 +59,9 @@ class Directory {
   [[nodiscard]] GapCause find_gap_cause(MonotonicTime now, CameraId camera) const;
   // Empty if no change to the pin is known.
   [[nodiscard]] std::optional<bool> find_pin(CameraId camera) const;
+  [[nodiscard]] std::uint64_t get_pin_version(CameraId camera) const { return find_camera(camera).pin_version; }
+  // Of any camera, in a status to any gateway.
+  [[nodiscard]] std::uint32_t get_highest_epoch() const { return highest_epoch_; }
   // Leaves out this gateway's own demand.
   [[nodiscard]] CameraSnapshot get_camera(MonotonicTime now, CameraId camera) const;
   [[nodiscard]] std::vector<RelaySnapshot> get_relays(MonotonicTime now) const;
@@ -88,6 +93,7 @@ class Directory {
 
   [[nodiscard]] const Camera& find_camera(CameraId camera) const;
   LocalSource& record_input(MonotonicTime now, CameraId camera);
+  void merge_status(Camera& camera, const StatusReport& report);
   // The state of the peer that judges the camera; null if this gateway must.
   [[nodiscard]] const SourceState* find_remote_verdict(const Camera& camera) const;
   [[nodiscard]] SourceState compute_state(MonotonicTime now, const Camera& camera, const LocalSource& source) const;
@@ -99,6 +105,7 @@ class Directory {
   std::map<CameraId, LocalSource> local_sources_;
   std::map<NodeId, Relay> relays_;
   std::vector<DirectoryUpdate> pending_{1};
+  std::uint32_t highest_epoch_ = 0;
   bool has_new_camera_ = false;
 };
 

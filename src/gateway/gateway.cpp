@@ -5,6 +5,7 @@
 
 #include "gateway/connection_table.h"
 #include "gateway/peer_router.h"
+#include "gateway/radio/camera_session.h"
 
 namespace ridgeline {
 namespace {
@@ -12,6 +13,8 @@ namespace {
 constexpr Duration kViewerTickInterval = 100ms;
 // Live video starts after this long even if a peer or an archive node has not reported its epochs.
 constexpr Duration kEpochTimeout = 1s;
+// One camera that reports an epoch further ahead of the time must not raise those of all others.
+constexpr Duration kMaxEpochFloorLead = 1h;
 
 NodeContext replace_network(NodeContext context, WiredNetwork& network) {
   context.network = &network;
@@ -87,7 +90,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   }
 
   void set_pinned(MonotonicTime now, CameraId camera, bool is_pinned) {
-    directory.set_pinned(camera, is_pinned, context_.wall_clock->get_utc(now));
+    directory.set_pinned(camera, is_pinned, clock.get_utc(now));
     hub.update_watched(now, camera);
     // The peers must know of the pin before the operator is told, in case this gateway fails.
     connections.send_peer_heartbeats(now, /*is_urgent=*/true);
@@ -175,6 +178,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   }
 
   void handle_camera_status(MonotonicTime now, const CameraStatus& status) override {
+    monitor.detect_pause(now);
     directory.record_status(now, status);
   }
 
@@ -202,7 +206,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
 
   void update_clock(MonotonicTime now, const std::vector<ArchiveHealth>& archives) {
     for (const ArchiveHealth& health : archives) {
-      if (health.utc) clock.add_vote(health.node, now, *health.utc);
+      if (health.utc) clock.add_vote(health.node, now, *health.utc, health.utc_uncertainty);
     }
     clock.count_votes(now);
     receiver->set_clock_confirmed(clock.is_confirmed());
@@ -290,6 +294,23 @@ bool Gateway::set_pinned(MonotonicTime now, CameraId camera, bool is_pinned) {
   implementation_->set_pinned(now, camera, is_pinned);
   return true;
 }
+
+std::uint64_t Gateway::get_pin_version(CameraId camera) const {
+  return implementation_->directory.get_pin_version(camera);
+}
+
+void Gateway::restore_pin(MonotonicTime now, const PinReport& pin) {
+  implementation_->directory.merge_pin(pin);
+  implementation_->hub.update_watched(now, pin.camera);
+}
+
+std::uint32_t Gateway::get_epoch_floor(MonotonicTime now) const {
+  // In whole hours, so that such a camera does not change the result every second.
+  const UtcTime limit = std::chrono::ceil<std::chrono::hours>(implementation_->clock.get_utc(now)) + kMaxEpochFloorLead;
+  return std::min(implementation_->directory.get_highest_epoch(), convert_to_epoch(limit));
+}
+
+void Gateway::restore_epoch_floor(std::uint32_t epoch) { implementation_->receiver->set_epoch_floor(epoch); }
 
 void Gateway::set_peer_extension(PeerExtension& extension) { implementation_->peer_extension = &extension; }
 

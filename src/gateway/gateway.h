@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "core/node.h"
+#include "gateway/peer_messages.h"
 #include "gateway/radio/camera_receiver.h"
 #include "gateway/snapshots.h"
 #include "steering/steering_router.h"
@@ -53,6 +54,13 @@ class Gateway final : public Node {
   void set_camera_keys(MonotonicTime now, const std::map<CameraId, Key>& camera_keys);
   // A pinned camera counts as watched, on every gateway. Returns false if `camera` is unknown.
   bool set_pinned(MonotonicTime now, CameraId camera, bool is_pinned);
+
+  // What a gateway with a disk stores, and restores before any peer or camera connects.
+  [[nodiscard]] std::uint64_t get_pin_version(CameraId camera) const;
+  void restore_pin(MonotonicTime now, const PinReport& pin);
+  // An epoch that later grants to any camera should exceed, even if the wall clock has gone back.
+  [[nodiscard]] std::uint32_t get_epoch_floor(MonotonicTime now) const;
+  void restore_epoch_floor(std::uint32_t epoch);
 
   // Call before any peer connects. `extension` must exist whenever the gateway runs.
   void set_peer_extension(PeerExtension& extension);

@@ -91,7 +91,9 @@ void PeerMonitor::update_monitoring(MonotonicTime now) {
 void PeerMonitor::record_disconnection(GatewayId gateway) { peers_[gateway].is_connected = false; }
 
 void PeerMonitor::detect_pause(MonotonicTime now) {
-  if (now - std::exchange(last_poll_time_, now) <= kPauseThreshold) return;
+  const MonotonicTime previous_time = std::exchange(last_poll_time_, now);
+  if (now - previous_time <= kPauseThreshold) return;
+  if (previous_time != kDistantPast) pause_start_time_ = previous_time;
   grace_end_time_ = now + kGracePeriod;
   peers_[self_].outage_time = now;
 }

@@ -56,6 +56,9 @@ class PeerMonitor {
   [[nodiscard]] bool has_failed(GatewayId gateway) const;
   // When `gateway`, which may be this one, was last known to be failed, paused or not started.
   [[nodiscard]] MonotonicTime get_outage_time(GatewayId gateway) const;
+  // When this gateway last stopped running. kNever before its first pause.
+  [[nodiscard]] MonotonicTime get_pause_start_time() const { return pause_start_time_; }
+  [[nodiscard]] GatewayId get_self_id() const { return self_; }
   [[nodiscard]] MonotonicTime get_boot_time() const { return boot_time_; }
   [[nodiscard]] bool has_heard_all_peers() const;
   [[nodiscard]] std::vector<WiredNodeSnapshot> get_peers() const;
@@ -104,6 +107,7 @@ class PeerMonitor {
   std::vector<MonotonicTime> archive_input_times_;
   std::set<NodeId> retired_nodes_;
   MonotonicTime last_poll_time_ = kDistantPast;
+  MonotonicTime pause_start_time_ = kNever;
   MonotonicTime last_input_time_ = kDistantPast;
   MonotonicTime grace_end_time_ = kNever;
   MonotonicTime refusal_time_ = kDistantPast;

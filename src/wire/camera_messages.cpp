@@ -27,7 +27,7 @@ void read_list_size(ByteReader& reader, std::size_t max_size, std::vector<Item>&
 }
 
 // A message ends with any number of extensions, each a type, a size and that many bytes.
-enum class ExtensionType : std::uint8_t { kArchiveLookup = 1 };
+enum class ExtensionType : std::uint8_t { kUnused, kArchiveLookup };
 
 void write_extension_prefix(ByteWriter& writer, ExtensionType type, std::size_t size_bytes) {
   writer.write(type);

@@ -68,6 +68,19 @@ TEST_F(MajorityClockTest, StepsOnlyWithAMajorityThatPersists) {
   EXPECT_EQ(run_for(1s, {1h, 1h, 1h, 0s}), 1h);
 }
 
+TEST_F(MajorityClockTest, IsNotPulledByVotesThatWaitedInAQueue) {
+  for (const Duration delay : {1700ms, 900ms, 0ms, 900ms, 1700ms}) {
+    for (const MonotonicTime end_time = now + 10s; now < end_time; now += 50ms) {
+      for (std::uint32_t index = 0; index < 3; ++index) {
+        clock.add_vote({Role::kArchive, index}, now, own_clock.get_utc(now - delay), delay + 1ms);
+      }
+      clock.count_votes(now);
+      ASSERT_EQ(clock.get_utc(now), own_clock.get_utc(now));
+    }
+  }
+  EXPECT_TRUE(clock.is_confirmed());
+}
+
 TEST_F(MajorityClockTest, IsNotPulledByAClockThatDriftsAway) {
   for (Duration error{}; error < 5s; error += 10ms) {
     own_clock.error = error;

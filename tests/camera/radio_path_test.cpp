@@ -9,6 +9,7 @@
 #include "media/frame_record.h"
 #include "mesh/fake_radio.h"
 #include "mesh/relay.h"
+#include "support/known_bug.h"
 #include "testbed/simulator/simulated_file_system.h"
 #include "wire/byte_mutations.h"
 #include "wire/radio_frame.h"
@@ -400,6 +401,54 @@ TEST_F(RadioPathTest, FootageIsNotArchivedWithTheTimeOfAGatewayThatHasNeitherAMa
   const BlockHeader& last = headers.rbegin()->second;
   expect_archived_frames(last.boot_id,
                          static_cast<int>((last.capture_time + last.duration - boot_time) / kFrameDuration));
+}
+
+TEST_F(RadioPathTest, NewDiskGetsAnEpochAboveTheFloorOfAGatewayWhoseClockWentBack) {
+  time += 5s;
+  start_network();
+  run_for(3s);
+  const std::uint32_t previous_epoch = last_status.next_block.epoch;
+  ASSERT_NE(previous_epoch, 0U);
+  file_system.wipe();
+  wall_clocks[2].error = -10min;
+  last_status = {};
+  start_network();
+  receiver->set_epoch_floor(previous_epoch);
+  run_for(8s);
+  EXPECT_GT(last_status.next_block.epoch, previous_epoch);
+}
+
+// No node that takes part knows the last epoch.
+TEST_F(RadioPathTest, NewDiskGetsTooLowAnEpochFromANewGatewayWhoseClockIsBehind) {
+  time += 5s;
+  start_network();
+  run_for(3s);
+  const std::uint32_t previous_epoch = last_status.next_block.epoch;
+  file_system.wipe();
+  wall_clocks[2].error = -10min;
+  last_status = {};
+  start_network();
+  run_for(8s);
+  ASSERT_NE(previous_epoch, 0U);
+  ASSERT_NE(last_status.next_block.epoch, 0U);
+  EXPECT_KNOWN_BUG(21, last_status.next_block.epoch > previous_epoch);
+}
+
+TEST_F(RadioPathTest, BootThatEndsBesideAWrongGatewayKeepsItsDates) {
+  time += 5s;
+  wall_clocks[2].error = -1h;
+  start_network();
+  receiver->set_clock_confirmed(false);
+  receiver->set_cameras_without_quorum({kNodeIds[0].index});
+  run_for(8s);
+  camera->stop(time);
+  const MonotonicTime stop_time = time;
+  wall_clocks[2].error = 0s;
+  start_network();
+  run_for(20s);
+  ASSERT_FALSE(headers.empty());
+  ASSERT_LT(headers.begin()->second.capture_time, stop_time);
+  EXPECT_KNOWN_BUG(24, compute_date_error_s(headers.begin()->second) == 0);
 }
 
 TEST_F(RadioPathTest, GatewayWithAnotherCameraKeyAcceptsNothing) {

@@ -85,6 +85,28 @@ TEST_P(StallCause, PauseOfTheCamerasGatewayIsAFailover) {
   EXPECT_THAT(list_causes(Kind::kStall), ::testing::Each(GapCause::kGatewayFailover));
 }
 
+TEST_P(StallCause, StatusThatWaitedForAPausedGatewayDoesNotBlameTheSource) {
+  camera.next_capture_time = Duration::max();
+  camera.sends_statuses = false;
+  cluster.run_for(100ms);
+  cluster.get_status(0).is_running = false;
+  cluster.run_for(1500ms);
+  cluster.get_status(0).is_running = true;
+  cluster.send_status(0, 0);
+  cluster.run_for(500ms);
+  EXPECT_THAT(list_causes(Kind::kStall), ElementsAre(GapCause::kGatewayFailover));
+}
+
+TEST_P(StallCause, GatewayThatResumesDoesNotBlameTheRouteOfAPeersCamera) {
+  cluster.get_status(1).is_running = false;
+  cluster.run_for(5s);
+  cluster.get_status(1).is_running = true;
+  for (int count = 0; count < 100; ++count) {
+    cluster.run_for(10ms);
+    ASSERT_NE(cluster.get_gateway(1).get_camera(cluster.get_time(1), 0).value().stall_cause, GapCause::kNoRoute);
+  }
+}
+
 TEST_P(StallCause, OutageStaysNoRouteWhenTheCameraReturnsCongestedAtAnotherGateway) {
   camera.gateway.reset();
   cluster.run_for(3s);

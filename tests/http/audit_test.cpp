@@ -30,7 +30,8 @@ TEST_F(AuditTest, EntryIsInTheFileBeforeTheResponse) {
 TEST_F(AuditTest, EntriesOutlastADiskFailure) {
   start_cluster();
   std::filesystem::rename(get_path("gateway0"), get_path("unmounted"));
-  EXPECT_EQ(send_request(http::verb::put, kCameraPath + "/pin", kOperatorToken).result_int(), 200);
+  // The pin takes effect, but is not confirmed.
+  EXPECT_EQ(send_request(http::verb::put, kCameraPath + "/pin", kOperatorToken).result_int(), 503);
   std::filesystem::rename(get_path("unmounted"), get_path("gateway0"));
   EXPECT_TRUE(wait_until([&] { return count_entries("pin") == 1; }));
 }

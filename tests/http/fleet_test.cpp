@@ -61,6 +61,16 @@ TEST_F(FleetMonitorTest, ReportsEachLastingOutageOnce) {
   EXPECT_EQ(add_reading(13s, up).size(), 3);
 }
 
+TEST_F(FleetMonitorTest, CameraNodeIsUpWhileItReportsThatItsSourceSendsNothing) {
+  for (const GapCause cause : {GapCause::kCameraSilent, GapCause::kLoginRejected, GapCause::kCongestion}) {
+    const FleetReading reading{.cameras = {{2, cause}}};
+    EXPECT_THAT(add_reading(0s, reading), IsEmpty());
+    EXPECT_THAT(add_reading(60s, reading), IsEmpty());
+    const std::vector<FleetNode> nodes = monitor_.get_nodes();
+    EXPECT_EQ(std::ranges::find(nodes, NodeId{Role::kCamera, 2}, &FleetNode::id)->is_up, true);
+  }
+}
+
 using SiteIdTest = ServerFixture;
 
 TEST_F(SiteIdTest, WorksInTheApiTheMetricsAndTheCommandLine) {

@@ -101,7 +101,7 @@ class TestGateway final : public NodeThread, private Observer {
         gateway(make_context({Role::kGateway, index}, *server, *this), config,
                 [this](const NodeContext&, const MeshConfig&, CameraReceiver::Listener& listener) {
                   radio_listener = &listener;
-                  return std::make_unique<IdleReceiver>(steering_);
+                  return std::make_unique<IdleReceiver>(steering_, epoch_floor);
                 }) {
     addresses[{Role::kGateway, index}] = network_.get_listen_address();
     loop.start(gateway);
@@ -137,7 +137,8 @@ class TestGateway final : public NodeThread, private Observer {
   static constexpr SteeringController::Conditions kSteeringConditions{.primary = 0, .epoch = 1};
 
   struct IdleReceiver final : CameraReceiver {
-    explicit IdleReceiver(std::optional<SteeringController>& controller) : steering(controller) {}
+    IdleReceiver(std::optional<SteeringController>& controller, std::uint32_t& floor)
+        : steering(controller), epoch_floor(floor) {}
 
     MonotonicTime poll(MonotonicTime now) override {
       return steering ? steering->poll(now, kSteeringConditions) : kNever;
@@ -150,12 +151,14 @@ class TestGateway final : public NodeThread, private Observer {
     void set_pinned(CameraId /*camera*/, bool /*is_pinned*/) override {}
     void mark_saved(CameraId /*camera*/, BlockId /*block*/) override {}
     void observe_epoch(CameraId /*camera*/, std::uint32_t /*epoch*/) override {}
+    void set_epoch_floor(std::uint32_t epoch) override { epoch_floor = epoch; }
     void enable_epoch_grants() override {}
     void retract_gateway(MonotonicTime /*now*/, GatewayId /*gateway*/) override {}
     void set_isolation(MonotonicTime /*now*/, Isolation /*isolation*/) override {}
     [[nodiscard]] bool is_radio_working(MonotonicTime /*now*/) const override { return true; }
 
     std::optional<SteeringController>& steering;
+    std::uint32_t& epoch_floor;
   };
 
   void on_saved(CameraId /*camera*/, BlockId /*block*/) override { ++saved_count_; }
@@ -166,6 +169,8 @@ class TestGateway final : public NodeThread, private Observer {
 
  public:
   // Used on the gateway's thread only.
+  // What the gateway has restored.
+  std::uint32_t epoch_floor = 0;
   CameraReceiver::Listener* radio_listener = nullptr;
   std::unique_ptr<HttpServer> server;
   Gateway gateway;

@@ -27,8 +27,10 @@ std::vector<Observation> list_observations(const DirectoryIndex& directory, cons
       observations.push_back({node.node, node.is_up, kWiredTimeout, "no answer", node.info});
   }
   for (const CameraSnapshot& camera : reading.cameras) {
+    // The node itself reports any other cause.
+    const bool is_up = camera.stall_cause != GapCause::kNoRoute && camera.stall_cause != GapCause::kGatewayFailover;
     observations.push_back({{Role::kCamera, camera.camera},
-                            !camera.stall_cause,
+                            is_up,
                             kCameraTimeout,
                             camera.stall_cause ? to_string(*camera.stall_cause) : "",
                             camera.info});

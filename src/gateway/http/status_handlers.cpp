@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "gateway/http/handlers.h"
+#include "gateway/http/persistent_state.h"
 #include "gateway/http/utc_text.h"
 
 namespace ridgeline {
@@ -170,14 +171,10 @@ Task<> handle_get_camera(Exchange& exchange) {
 
 Task<> handle_set_pin(Exchange& exchange) {
   const bool is_pinned = exchange.connection.get_request().message.method() == http::verb::put;
-  const auto set_pinned = [id = exchange.camera, is_pinned, &loop = exchange.server.loop](Gateway& gateway,
-                                                                                          MonotonicTime now) {
-    loop.request_poll();
-    return gateway.set_pinned(now, id, is_pinned);
-  };
   co_await read_camera(exchange);
-  co_await exchange.server.call_gateway(set_pinned);
+  co_await put_pin(exchange.server, exchange.camera, is_pinned);
   audit_request(exchange, is_pinned ? "pin" : "unpin", {{"camera", exchange.camera}});
+  co_await confirm_records(exchange.server);
   co_await handle_get_camera(exchange);
 }
 

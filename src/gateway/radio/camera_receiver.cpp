@@ -16,6 +16,8 @@ constexpr Duration kRouteLifetime = 6s;
 constexpr std::size_t kRecentRouteCount = 8;
 // A status needs no answer while confirmations flow, one for each block.
 constexpr Duration kMaxConfirmationInterval = 600ms;
+// A status that has waited longer for a paused gateway no longer describes its camera.
+constexpr Duration kMaxStatusWait = 500ms;
 // A gateway that may have missed epochs, or whose time may be wrong, lets the others answer a new boot first.
 constexpr Duration kUnreliableGrantDelay = 2s;
 
@@ -31,6 +33,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
   void set_mesh_keys(const MeshKeys& keys) override { mesh_.set_mesh_keys(keys); }
 
   void handle_frame(MonotonicTime now, MonotonicTime arrival_time, ByteView frame) override {
+    socket_wait_ = now - arrival_time;
     mesh_.handle_frame(now, arrival_time, frame);
   }
 
@@ -97,6 +100,9 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     if (Camera* const camera = find_camera(id)) camera->session.observe_epoch(epoch);
   }
 
+  void set_epoch_floor(std::uint32_t epoch) override {
+    min_grant_utc_ = kEpochOrigin + std::chrono::seconds{epoch} + 1s;
+  }
   void set_clock_confirmed(bool is_confirmed) override { is_clock_confirmed_ = is_confirmed; }
   void set_cameras_without_quorum(const std::set<CameraId>& cameras) override { cameras_without_quorum_ = cameras; }
   void enable_epoch_grants() override { are_grants_enabled_ = true; }
@@ -221,7 +227,8 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     const std::optional<StatusMessage> status = opened ? decode_status(opened->plaintext) : std::nullopt;
     if (!status) return false;
     if ((!status->has_epoch && !may_grant_epoch(now, camera, opened->nonce.sender_boot_id)) ||
-        !camera.session.accept_status(opened->nonce, *status, context_.boot_id, context_.wall_clock->get_utc(now))) {
+        !camera.session.accept_status(opened->nonce, *status, context_.boot_id,
+                                      std::max(min_grant_utc_, context_.wall_clock->get_utc(now)))) {
       return true;
     }
     camera.knows_it_is_watched = status->is_watched;
@@ -234,7 +241,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     if (now - camera.confirmation_time > kMaxConfirmationInterval || !camera.session.is_current_boot()) {
       send_feedback(now, id, camera);
     }
-    if (status->is_primary && camera.session.is_current_boot()) {
+    if (status->is_primary && camera.session.is_current_boot() && socket_wait_ < kMaxStatusWait) {
       listener_.handle_camera_status(
           now, {id, status->next_block, status->pause_cause, camera.route, status->symbol_loss, status->gop_duration,
                 status->unsaved_bytes, status->lost_block_count, status->has_substream, status->frame_interval,
@@ -291,9 +298,12 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
   // By camera ID, since a search of `cameras_` for every symbol would miss the CPU cache.
   std::vector<bool> needs_early_frames_;
   bool are_grants_enabled_ = false;
+  UtcTime min_grant_utc_ = kEpochOrigin;
   bool is_clock_confirmed_ = true;
   std::set<CameraId> cameras_without_quorum_;
   Isolation isolation_ = Isolation::kNone;
+  // Of the frame that is being handled.
+  Duration socket_wait_{};
   std::uint64_t feedback_counter_ = 0;
   MonotonicTime sweep_time_ = kDistantPast;
   std::uint64_t rejected_count_ = 0;

@@ -83,6 +83,8 @@ class CameraReceiver : public Node {
   virtual void set_archive_answer(MonotonicTime /*now*/, CameraId /*camera*/, const ArchiveAnswer& /*answer*/) {}
   // Another gateway or the archive has seen `epoch`. Later grants exceed it.
   virtual void observe_epoch(CameraId camera, std::uint32_t epoch) = 0;
+  // Later grants to every camera exceed `epoch`.
+  virtual void set_epoch_floor(std::uint32_t /*epoch*/) {}
   // Whether most wired nodes have agreed with context.wall_clock. Initially true.
   virtual void set_clock_confirmed(bool /*is_confirmed*/) {}
   // The cameras of which this gateway reaches too few writable archive nodes to save a block. Initially none.

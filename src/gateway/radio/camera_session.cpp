@@ -12,12 +12,11 @@ constexpr std::size_t kMaxPendingRanges = 64;
 // If all of these are lost, the camera backfills a block that is already saved, which is harmless.
 constexpr int kRangeRepeatCount = 4;
 
-// Epochs start from the time, so that they still increase when every node that knew the last one is down.
+}  // namespace
+
 std::uint32_t convert_to_epoch(UtcTime utc) {
   return static_cast<std::uint32_t>(std::clamp<std::int64_t>((utc - kEpochOrigin) / 1s, 1, 0xF0000000));
 }
-
-}  // namespace
 
 bool CameraSession::accept_status(SealNonce nonce, const StatusMessage& status, BootId gateway_boot_id, UtcTime utc) {
   const auto match = std::ranges::find(boots_, nonce.sender_boot_id, &Boot::id);

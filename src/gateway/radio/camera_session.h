@@ -11,10 +11,14 @@ namespace ridgeline {
 // Precedes every release, so an earlier wall clock is wrong.
 inline constexpr std::chrono::sys_days kEpochOrigin{std::chrono::January / 1 / 2026};
 
+// Epochs start from the time, so that they still increase when every node that knew the last one is down.
+std::uint32_t convert_to_epoch(UtcTime utc);
+
 // What a gateway knows about one camera's boots, and what it has to tell the camera. All of it is soft state.
 class CameraSession {
  public:
-  // Returns false if `status` is a replay or has been overtaken. `gateway_boot_id` is this gateway's.
+  // Returns false if `status` is a replay or has been overtaken. `gateway_boot_id` is this gateway's. No epoch is
+  // granted below that of `utc`.
   bool accept_status(SealNonce nonce, const StatusMessage& status, BootId gateway_boot_id, UtcTime utc);
   // Whether the sender of the last accepted status has the newest epoch.
   [[nodiscard]] bool is_current_boot() const;

@@ -8,6 +8,8 @@ namespace ridgeline {
 namespace {
 
 constexpr Duration kVoteLifetime = 2s;
+// A vote that has waited longer in a queue could confirm a time that misdates footage.
+constexpr Duration kMaxUncertainty = 1s;
 
 // Requires sorted `offsets`.
 std::span<const Duration> find_agreeing(std::span<const Duration> offsets, Duration offset) {
@@ -17,15 +19,19 @@ std::span<const Duration> find_agreeing(std::span<const Duration> offsets, Durat
 
 }  // namespace
 
-void MajorityClock::add_vote(NodeId node, MonotonicTime time, UtcTime utc) {
-  votes_[node] = {time, utc.time_since_epoch() - time.time_since_epoch()};
+void MajorityClock::add_vote(NodeId node, MonotonicTime time, UtcTime utc, Duration uncertainty) {
+  const Duration offset = utc.time_since_epoch() - time.time_since_epoch();
+  if (uncertainty >= 0us && uncertainty < kMaxUncertainty) votes_[node] = {time, offset, offset + uncertainty};
 }
 
 void MajorityClock::count_votes(MonotonicTime now) {
   std::erase_if(votes_, [&](const auto& entry) { return now - entry.second.time > kVoteLifetime; });
   const Duration own_offset = own_clock_.get_utc(now).time_since_epoch() - now.time_since_epoch();
   std::vector<Duration> offsets{own_offset};
-  for (const auto& [node, vote] : votes_) offsets.push_back(vote.offset);
+  // A delay on the way is no evidence against the present time.
+  const Duration present_offset = is_confirmed_ ? offset_.value_or(own_offset) : own_offset;
+  for (const auto& [node, vote] : votes_)
+    offsets.push_back(std::clamp(present_offset, vote.min_offset, vote.max_offset));
   std::ranges::sort(offsets);
 
   // The own clock wins a tie.

@@ -19,8 +19,8 @@ class MajorityClock final : public WallClock {
   // `node_count` counts the gateways and archive nodes, this one included.
   MajorityClock(const WallClock& own_clock, std::size_t node_count) : own_clock_(own_clock), node_count_(node_count) {}
 
-  // The wall clock of `node` read `utc` at `time` on this gateway's monotonic clock.
-  void add_vote(NodeId node, MonotonicTime time, UtcTime utc);
+  // The wall clock of `node` read `utc` at `time` on this gateway's monotonic clock, or up to `uncertainty` earlier.
+  void add_vote(NodeId node, MonotonicTime time, UtcTime utc, Duration uncertainty = 0us);
   void count_votes(MonotonicTime now);
 
   [[nodiscard]] UtcTime get_utc(MonotonicTime now) const override;
@@ -33,7 +33,8 @@ class MajorityClock final : public WallClock {
   // Offsets are UTC minus this gateway's monotonic time.
   struct Vote {
     MonotonicTime time;
-    Duration offset{};
+    Duration min_offset{};
+    Duration max_offset{};
   };
 
   const WallClock& own_clock_;
