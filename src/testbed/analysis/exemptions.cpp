@@ -38,7 +38,8 @@ std::vector<Period> find_periods_without_majority(const History& history) {
     for (const NodeId node : fault.nodes) {
       if (!is_wired(node.role)) continue;
       const auto count_fault = [&](std::map<NodeId, int>& counts) {
-        if ((counts[node] += fault.is_undo ? -1 : 1) == 0) counts.erase(node);
+        counts[node] += fault.is_undo ? -1 : 1;
+        if (counts[node] == 0) counts.erase(node);
       };
       count_fault(fault_counts);
       if (fault.action == "clock_step") count_fault(step_counts);
