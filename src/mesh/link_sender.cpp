@@ -12,6 +12,8 @@ constexpr Duration kUrgentLateAge = 15ms;
 constexpr Duration kRelaxedLateAge = 80ms;
 constexpr Duration kMaxSpeculationPrice = 15ms;
 constexpr Duration kMaxSpeculationJitter = 11ms;
+// Beyond this, three probes take half of a block's duration, so a route without a queue resends at the first timeout.
+constexpr Duration kLongTimeout = 60ms;
 // An essential packet that needs more transmissions is on links that also lose most probes, so it waits for none.
 constexpr int kMaxProbedTransmissions = 2;
 // A round trip or ack delay that exceeds the usual one by more is a stall. Counted in full, it would hide the next
@@ -156,6 +158,8 @@ void LinkSender::add_delay_samples(const AckTiming& timing, const AckFrame& ack,
   round_trip_.add_sample(std::max(0us, round_trip) + ack_delay);
 }
 
+bool LinkSender::has_long_timeout() const { return round_trip_.get_timeout() > kLongTimeout; }
+
 Duration LinkSender::get_lag(MonotonicTime now) const {
   const Duration age = now - lag_time_;
   return age < kLagLifetime ? lag_ - lag_ * age.count() / kLagLifetime.count() : 0us;
@@ -189,6 +193,7 @@ void LinkSender::handle_timeout(MonotonicTime now, Duration price, Transmitter& 
   const bool may_speculate =
       price < kMaxSpeculationPrice &&
       jitter < std::max(kMaxSpeculationJitter, 2 * get_base_round_trip() - kMaxSpeculationJitter);
+  const bool is_probing_too_slow = price < kMaxSpeculationPrice && has_long_timeout();
   for (SentFrame& frame : frames_) {
     if (frame.is_abandoned) continue;
     const bool is_urgent = frame.packet->is_urgent();
@@ -196,7 +201,7 @@ void LinkSender::handle_timeout(MonotonicTime now, Duration price, Transmitter& 
         may_speculate && now - frame.packet->origin_time > (is_urgent ? kUrgentLateAge : kRelaxedLateAge);
     const bool is_urgent_on_sole_link = is_urgent && frame.is_sole_link;
     const bool is_essential = frame.packet->is_essential();
-    const bool skips_probes = is_urgent_on_sole_link || is_late ||
+    const bool skips_probes = is_probing_too_slow || is_urgent_on_sole_link || is_late ||
                               (is_essential && frame.packet->transmission_count > kMaxProbedTransmissions);
     const bool repeats = is_urgent_on_sole_link && is_late;
     const bool is_overdue = now >= frame.prediction.departure_time + round_trip_.get_timeout();

@@ -21,7 +21,6 @@ constexpr Duration kFirstSequenceRequestDelay = 20ms;
 constexpr Duration kSequenceRequestInterval = 200ms;
 // A block that is this long gets the mark if any of its packets were dropped.
 constexpr Duration kCongestionMarkDuration = 500ms;
-constexpr Duration kLongRoundTrip = 50ms;
 // A node with a higher price has no airtime to spare for a second copy.
 constexpr Duration kMaxCopyPrice = 15ms;
 
@@ -253,10 +252,10 @@ bool MeshNode::send_to_next_hop(MonotonicTime now, GatewayId gateway) {
   return true;
 }
 
-// Each loss on a link with a long delay takes so long to detect that a third one would make the packet's block late.
+// Each loss on a link with a long timeout takes so long to detect that a third one would make the packet's block late.
 bool MeshNode::needs_second_copy(const Packet& packet, const Router::NextHop& hop) const {
   return packet.transmission_count == 2 && link_retry_limit_ < 0 && !hop.is_sole_link &&
-         packet.header.kind == PacketKind::kVideo && hop.neighbor->sender.get_base_round_trip() > kLongRoundTrip &&
+         packet.header.kind == PacketKind::kVideo && hop.neighbor->sender.has_long_timeout() &&
          load_.get_price() < kMaxCopyPrice;
 }
 

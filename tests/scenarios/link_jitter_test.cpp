@@ -1,0 +1,25 @@
+#include "scenarios/scenario_run.h"
+
+namespace ridgeline {
+namespace {
+
+constexpr const char* kNightChain = R"(
+warmup_s = 10
+duration_s = 60
+topology = {layout = "chain", hop_count = 8, camera_count = 1}
+radio = {loss = [0.05, 0.15], hop_delay_ms = [5, 50]}
+video.bitrate_kbit_s = 100
+viewers = {count = 1, cameras_per_viewer = 1}
+)";
+
+TEST(LinkJitter, DoesNotThrottleAnIdleRoute) {
+  for (const char* seed : {"seed=1", "seed=2", "seed=3"}) {
+    SCOPED_TRACE(seed);
+    const ScenarioRun run(kNightChain, {seed});
+    EXPECT_GE(run.get_figure("/on_time_ratio"), 0.95);
+    EXPECT_EQ(run.get_figure("/saved_ratio"), 1);
+  }
+}
+
+}  // namespace
+}  // namespace ridgeline
