@@ -55,6 +55,10 @@ void MeshNode::handle_data(MonotonicTime now, MonotonicTime arrival_time, const 
 
   if (self_.role == Role::kRelay) {
     if (header.kind == PacketKind::kStatus) header.route.push_back(self_);
+    if (header.kind == PacketKind::kSequenceRequest) {
+      routing_table_.record_forwarded_request(header.gateway, ByteReader(frame.payload).read<std::uint32_t>());
+      is_routing_stale_ = true;
+    }
     enqueue(now, make_packet(std::move(header), frame.payload, arrival_time - frame.age, frame.digest, sender.id));
   } else if (header.kind == PacketKind::kSequenceRequest && self_ == NodeId{Role::kGateway, header.gateway}) {
     routing_table_.handle_sequence_request(now, ByteReader(frame.payload).read<std::uint32_t>());

@@ -99,10 +99,12 @@ void RoutingTable::update_route(Route& route, const NeighborList& neighbors) con
   }
 
   const bool prefers_newest =
-      newest.distance_m != kInfiniteDistance && newest.distance_m <= shortest.distance_m + kNewSequenceToleranceM;
+      newest.distance_m != kInfiniteDistance &&
+      (route.is_sequence_awaited || newest.distance_m <= shortest.distance_m + kNewSequenceToleranceM);
   const Offer selected = prefers_newest ? newest : shortest;
   if (is_newer_sequence(selected.sequence, route.sequence)) {
     route.sequence = selected.sequence;
+    route.is_sequence_awaited = false;
     route.feasibility_distance_m = kInfiniteDistance;
   }
   route.distance_m = selected.distance_m;
@@ -136,6 +138,12 @@ void RoutingTable::add_nearer_gateways(const NeighborList& neighbors) {
   }
   // A retracted gateway has returned.
   if (count_reachable() > kMaxReachableRoutes) routes_.erase(find_farthest_reachable());
+}
+
+// The shortest offer may be that of a dead neighbor on an idle link, which would never bring the new number.
+void RoutingTable::record_forwarded_request(GatewayId gateway, std::uint32_t stale_sequence) {
+  const auto route = std::ranges::find(routes_, gateway, &Route::gateway);
+  if (route != routes_.end() && !is_newer_sequence(route->sequence, stale_sequence)) route->is_sequence_awaited = true;
 }
 
 void RoutingTable::handle_sequence_request(MonotonicTime now, std::uint32_t stale_sequence) {

@@ -24,6 +24,8 @@ struct Route : RouteAdvertisement {
   bool needs_sequence = false;
   // Valid if `needs_sequence`.
   SequenceRequest request;
+  // Another node waits for a number newer than `sequence`, so the next one is adopted whatever its distance.
+  bool is_sequence_awaited = false;
 
   [[nodiscard]] bool is_reachable() const { return distance_m != kInfiniteDistance; }
   [[nodiscard]] bool is_retracted() const { return sequence % 2 == 1; }
@@ -58,6 +60,9 @@ class RoutingTable {
   [[nodiscard]] const Route* find_route(GatewayId gateway) const;
   // Null if no gateway is reachable.
   [[nodiscard]] const Route* find_nearest_route() const;
+
+  // Call when a relay passes on a sequence request.
+  void record_forwarded_request(GatewayId gateway, std::uint32_t stale_sequence);
 
   // The remaining methods are for gateways only.
 

@@ -229,6 +229,8 @@ TEST_P(RandomRouteRecoveryTest, EveryCameraWithAPathDeliversWithinFiveSeconds) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomRouteRecoveryTest, testing::Range(0, 40));
+// A relay's shortest offer is that of a dead neighbor, and its packets take another link.
+INSTANTIATE_TEST_SUITE_P(StaleOffer, RandomRouteRecoveryTest, testing::Values(791));
 
 }  // namespace
 }  // namespace ridgeline

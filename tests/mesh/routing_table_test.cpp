@@ -59,6 +59,19 @@ TEST_F(RoutingTableTest, NewerSequenceNumberOverAFailedLinkSuppressesNoRequest) 
   EXPECT_TRUE(get_route().needs_sequence);
 }
 
+TEST_F(RoutingTableTest, ForwardedRequestAdoptsANewerNumberOnALongerRoute) {
+  advertise_route(0, {0, 2, 500});
+  advertise_route(1, {0, 4, 1000});
+  EXPECT_EQ(get_route().sequence, 2U);
+  table->record_forwarded_request(0, 2);
+  table->update(neighbors);
+  EXPECT_EQ(get_route().sequence, 4U);
+
+  table->record_forwarded_request(0, 2);
+  advertise_route(2, {0, 6, 2000});
+  EXPECT_EQ(get_route().sequence, 4U);
+}
+
 TEST_F(RoutingTableTest, CameraIgnoresTheFeasibilityDistance) {
   table.emplace(NodeId{Role::kCamera, 0});
   advertise_route(0, {0, 2, 500});
