@@ -14,6 +14,9 @@ constexpr Duration kMaxSpeculationPrice = 15ms;
 constexpr Duration kMaxSpeculationJitter = 11ms;
 // Beyond this, three probes take half of a block's duration, so a route without a queue resends at the first timeout.
 constexpr Duration kLongTimeout = 60ms;
+// A timeout within the airtime of this many frames comes from a slow radio, which has none to spare for needless
+// resends.
+constexpr std::size_t kLongTimeoutFrames = 40;
 // An essential packet that needs more transmissions is on links that also lose most probes, so it waits for none.
 constexpr int kMaxProbedTransmissions = 2;
 // A round trip or ack delay that exceeds the usual one by more is a stall. Counted in full, it would hide the next
@@ -158,7 +161,9 @@ void LinkSender::add_delay_samples(const AckTiming& timing, const AckFrame& ack,
   round_trip_.add_sample(std::max(0us, round_trip) + ack_delay);
 }
 
-bool LinkSender::has_long_timeout() const { return round_trip_.get_timeout() > kLongTimeout; }
+bool LinkSender::has_long_timeout(const Pacer& pacer) const {
+  return round_trip_.get_timeout() > std::max(kLongTimeout, pacer.compute_airtime(kLongTimeoutFrames * kMaxFrameBytes));
+}
 
 Duration LinkSender::get_lag(MonotonicTime now) const {
   const Duration age = now - lag_time_;
@@ -193,7 +198,7 @@ void LinkSender::handle_timeout(MonotonicTime now, Duration price, Transmitter& 
   const bool may_speculate =
       price < kMaxSpeculationPrice &&
       jitter < std::max(kMaxSpeculationJitter, 2 * get_base_round_trip() - kMaxSpeculationJitter);
-  const bool is_probing_too_slow = price < kMaxSpeculationPrice && has_long_timeout();
+  const bool is_probing_too_slow = price < kMaxSpeculationPrice && has_long_timeout(transmitter.pacer);
   for (SentFrame& frame : frames_) {
     if (frame.is_abandoned) continue;
     const bool is_urgent = frame.packet->is_urgent();

@@ -70,7 +70,7 @@ class LinkSender {
   [[nodiscard]] std::size_t get_in_flight_count() const { return frames_.size() - abandoned_count_; }
   [[nodiscard]] Duration get_base_round_trip() const { return base_round_trip_.get_base(); }
   // Its delay or jitter is so long that a few losses in a row would make a block late.
-  [[nodiscard]] bool has_long_timeout() const;
+  [[nodiscard]] bool has_long_timeout(const Pacer& pacer) const;
   // The recent wait in a queue that the node's other links do not share, as that of a second, slower radio.
   [[nodiscard]] Duration get_lag(MonotonicTime now) const;
   [[nodiscard]] LinkEstimator& get_estimator() { return estimator_; }

@@ -1,0 +1,38 @@
+# Bug 29: the pacer fell to its floor and barely recovered
+
+**Found by** models that tested the camera and the mesh. Jitter of 5 to 50 ms left 0% of the video on time. A file copy over
+the radio, or clock drift on an idle link, kept a relay dark for half a minute after the cause had ended.
+
+**Cause.** Every delay over 4 ms counted as the node's own queue. At 50 kbit/s a sample raised the rate by 0.2%, and a
+modelled backlog was never lowered, so almost nothing left that could give a sample.
+
+**Fix.**
+
+- `AmbientDelay` estimates the delay that own frames cannot have caused, and the pacer tolerates it.
+- After four frames in a row that take half the predicted time, the rate rises by up to half per sample.
+- A backlog that blocks packets for 250 ms is discarded. The configured rate still holds.
+- The base delay of an idle link follows 1,000 ppm.
+- On a link whose timeout exceeds 60 ms, a resend waits for no probe, and video that was lost twice takes two links. That
+  also made `KeepsThePromisesWithALongHopDelay` pass on 24 of 24 seeds; just before, it missed on 4.
+
+The scripts: 99% on time under jitter, live at once after the copy, and a gap of 0.7 s after the drift.
+
+**What failed.** A slow radio and a stalling one both look like ambient delay.
+
+| attempt | result |
+| --- | --- |
+| Any delay of a lone long frame is ambient, and acks do not count as queued | Freezes of 20 s in severe overload on slow radios |
+| Any sample proves a rate | False on rarely used links, whose base delay includes a queue |
+| Jitter counts at any rate | `field_radio` fell from 0.992 to 0.968 viewable |
+| Fast increase after any four samples without a correction | `live_ratio` in severe overload fell from about 0.80 to 0.76 |
+| Early resends on slow radios too | `Overload.WithoutSubstreams…` failed, with 0.667 viewable |
+
+**Tests.** `PacerRecoveryTest`, on 12 seeds: video flows through jitter and beside foreign traffic, and 70% of the true rate is
+back within 5 s of a throttle, jitter, foreign traffic or a step in delay. `LinkJitter.DoesNotThrottleAnIdleRoute`.
+`BaseDelayFilterTest.DriftOnAnIdleLinkIsNoQueue`.
+
+**Left.** Recovery held on 120 of 120 seeds. While jitter lasts, 2 of 120 seeds missed, both with 4.4 Mbit/s in bursts; one
+delivered 67% within 1 s. With 5 to 120 ms on each of 8 hops, 50 to 86% of blocks were on time.
+
+**Cost.** One run each of `simulate`, for the fixes of bugs 27 to 67 together, without the last refinements of the resends
+and of bug 27. The later runs also include that day's changes to the camera and gateway.
