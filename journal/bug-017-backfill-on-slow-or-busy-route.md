@@ -14,3 +14,6 @@
   `RateControllerTest.BackfillContinuesOneBlockAtATimeOnARouteThatStaysBusy`.
 - **Cost.** A failed attempt is wasted whole, so a very slow route is used far below its rate. A route that has no airtime left
   beside live video still cannot drain a spool.
+- **Cost in `simulate`**, for bugs 13, 14, 16, 17 and 18 together. `overload_recovery`'s viewable ratio fell from 0.8522 to 0.8463, below its
+  target of 0.85, and by 0.002 on each of two other seeds. The cause was not traced. `overload`, `overload_no_retry`, `valley_no_retry`,
+  `chain_30_percent`, `slow_cpu`, `camera_outage` and `night_backfill` met their targets.
