@@ -11,3 +11,10 @@ named the same kind of view.
 
 **Test.** `web/tests/unit/navigation.test.ts` puts the timer's call between the change and its event. The browser test is
 unchanged.
+
+## A second flaky test
+
+"switches to the substream and back" failed in 4 of 32 runs at a load average near 70: frame 819 followed frame 822. A camera
+node dates each stream separately, and takes a slow start for a delay, so the main stream's dates were up to 400 ms earlier than
+the substream's. A switch skipped only 50 ms. It now skips the old stream's apparent transit time, which bounds that error, from
+50 to 750 ms; the picture stands still for that long. `players.test.ts` has the case, and the browser test is unchanged.

@@ -23,8 +23,11 @@ const SWITCH_LEAD_MS = 600;
 const MIN_MAIN_RUN_MS = 2000;
 /** It must also have nearly caught up, or a lag around SWITCH_LEAD_MS would alternate the streams. */
 const MAX_RETURN_LAG_MS = 200;
-/** The streams' capture times of one moment differ by jitter, so a switch skips this much rather than repeat it. */
-const SWITCH_MARGIN_MS = 50;
+/**
+ * Each stream is dated separately, and a date may be too early by up to its frame's apparent transit time. A switch skips
+ * that much rather than repeat it: at least the dates' jitter, and at most the doubt that a camera node lets pass.
+ */
+const SWITCH_MARGINS_MS = { min: 50, max: 750 };
 /** A congested camera still sends a main keyframe every 10 s. In between, late statuses suggest other causes. */
 const CONGESTION_MEMORY_MS = 15_000;
 /** Frames that are closer than this many frame intervals have none missing between them. */
@@ -48,6 +51,8 @@ export class LivePlayer implements TrackListener {
   private readonly startTimeMs: number;
   /** Older pictures are not shown. */
   private minPictureTimeMs = -Infinity;
+  /** The source of the latest picture. */
+  private pictureTrack: StreamTrack | null = null;
   /** Pictures between these capture times are from the substream. */
   private reducedSpan = { beginTimeMs: Infinity, endTimeMs: Infinity };
   private reductionCause: Cause = "congestion";
@@ -91,11 +96,15 @@ export class LivePlayer implements TrackListener {
 
   handlePicture(track: StreamTrack, picture: VideoFrame): void {
     const timeMs = picture.timestamp / 1000;
-    if (track !== this.shownTrack || timeMs <= this.minPictureTimeMs) {
+    const previous = this.pictureTrack ?? track;
+    const { min, max } = SWITCH_MARGINS_MS;
+    const marginMs = track === previous ? 0 : Math.min(Math.max(previous.transitMs, min), max);
+    if (track !== this.shownTrack || timeMs <= this.minPictureTimeMs + marginMs) {
       picture.close();
       return;
     }
     this.minPictureTimeMs = timeMs;
+    this.pictureTrack = track;
     const wasReduced = this.isReduced(Number.MAX_VALUE);
     if (track === this.substream && !wasReduced) this.reducedSpan = { beginTimeMs: timeMs, endTimeMs: Infinity };
     if (track === this.main && wasReduced) this.reducedSpan.endTimeMs = timeMs;
@@ -155,7 +164,6 @@ export class LivePlayer implements TrackListener {
     let next = this.shownTrack;
     if (-mainLeadMs > (main.runBeginTimeMs === Infinity ? 0 : SWITCH_LEAD_MS)) next = substream;
     else if (mainLeadMs > SWITCH_LEAD_MS || (isMainSteady && -mainLeadMs < MAX_RETURN_LAG_MS)) next = main;
-    if (next !== this.shownTrack) this.minPictureTimeMs += SWITCH_MARGIN_MS;
     this.shownTrack = next;
   }
 

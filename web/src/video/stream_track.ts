@@ -55,6 +55,8 @@ export class StreamTrack {
   /** The capture times of the first and the latest frame that can be shown since the latest gap. */
   runBeginTimeMs = Infinity;
   newestTimeMs = -Infinity;
+  /** From newestTimeMs to that frame's arrival. */
+  transitMs = 0;
   frameIntervalMs = 0;
   private readonly sequencer = new FrameSequencer();
   private queue: SequencedFrame[] = [];
@@ -129,6 +131,7 @@ export class StreamTrack {
     if (first && last) {
       if (isLive) this.updatePlayoutDelay(event, first, last);
       this.newestTimeMs = last.decodeTimeMs;
+      this.transitMs = this.getNowMs() - last.decodeTimeMs;
       // A recovered block may close only one of several holes.
       if (this.sequencer.isBlocked) return;
       if (this.gap?.endTimeMs === Infinity) this.gap.endTimeMs = first.decodeTimeMs;

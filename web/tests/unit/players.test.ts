@@ -160,6 +160,16 @@ describe("LivePlayer", () => {
     assert.ok(Math.min(...intervals) > 50 && Math.max(...intervals) < 600, `intervals ${intervals}`);
   });
 
+  it("does not go back in time at a switch from a stream whose capture times are too early", () => {
+    const { surface, playBlocks } = startPlayer();
+    // The main stream's frames arrive 500 ms or more after their dates, so they may be that much younger.
+    playBlocks([0, 1], 600);
+    playBlocks([0, 1, 2, 3, 4, 5, 6], 100, { stream: "substream" });
+    playBlocks([7, 8, 9, 10], 100, { stream: "substream" });
+    const lastMainTimeMs = Math.max(...surface.pictureTimes.filter((timeMs) => timeMs % 100 === 0));
+    assert.ok(surface.pictureTimes.find((timeMs) => timeMs % 100 === 1)! > lastMainTimeMs + 500);
+  });
+
   it("is stalled when the substream stops too", () => {
     const { network, playBlocks, runUntil, describeStatus } = startPlayer();
     network.socket.sendStall(1);
