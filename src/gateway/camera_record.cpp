@@ -32,6 +32,7 @@ void CameraRecord::merge_picture(const PictureReport& report) {
 
 void CameraRecord::merge_status(const StatusReport& report) {
   if (status && report.arrival_time < status->arrival_time) return;
+  if (report.status.next_block.epoch != epoch_start_block.epoch) epoch_start_block = report.status.next_block;
   if (status && status->status.pause_cause && !report.status.pause_cause) {
     ended_pause_cause = *status->status.pause_cause;
     resume_time = report.arrival_time;
@@ -62,11 +63,14 @@ std::optional<GapCause> CameraRecord::find_stall_cause(MonotonicTime now, const 
   if (has_status && resume_time > quiet_since && now < resume_time + kMaxFillTime) return ended_pause_cause;
   const GapCause loss_cause = find_loss_cause(now, monitor);
   if (!has_status) {
-    if (!picture) return GapCause::kNoRoute;
+    if (!picture || picture->block == unreachable_block) return GapCause::kNoRoute;
     // The camera may still be sending to a failed gateway, so nothing is known about its route.
     if (monitor.has_failed(picture->gateway)) return GapCause::kGatewayFailover;
     return lateness < Duration::zero() || loss_cause == GapCause::kGatewayFailover ? loss_cause : GapCause::kNoRoute;
   }
+  // A restarted camera's IDs jump although it may have captured nothing yet.
+  if (picture && picture->block.epoch < epoch_start_block.epoch && status->status.next_block == epoch_start_block)
+    return GapCause::kWaitingForKeyframe;
   if (!picture || status->status.next_block > picture->block.get_successor()) return loss_cause;
   // A status that was held up by the gateway's outage says nothing about the source.
   if (loss_cause == GapCause::kGatewayFailover) return loss_cause;

@@ -16,6 +16,10 @@ struct CameraRecord {
   // The cause of the last pause that has ended, and when a status first said so.
   GapCause ended_pause_cause = GapCause::kCameraSilent;
   MonotonicTime resume_time = kDistantPast;
+  // The next block in the first status of the latest epoch.
+  BlockId epoch_start_block;
+  // The last picture when the camera's gateway found no route to it.
+  std::optional<BlockId> unreachable_block;
 
   // These ignore what is older than the record.
   void merge_picture(const PictureReport& report);

@@ -97,7 +97,12 @@ void Directory::merge_update(GatewayId peer, const DirectoryUpdate& update, Dura
     const bool has_changed = report.source ? camera.peer_sources.insert_or_assign(peer, *report.source).second
                                            : camera.peer_sources.erase(peer) > 0;
     if (report.source && report.source->is_primary) camera.is_watched = report.has_demand;
-    if (const SourceState* verdict = find_remote_verdict(camera)) camera.remember_cause(verdict->stall_cause);
+    if (const SourceState* verdict = find_remote_verdict(camera)) {
+      camera.remember_cause(verdict->stall_cause);
+      // This outlasts the verdict, which ends if its gateway fails.
+      camera.record.unreachable_block =
+          verdict->stall_cause == GapCause::kNoRoute ? std::optional(verdict->last_block) : std::nullopt;
+    }
     if (has_changed) listener.handle_source_change(report.camera);
   }
   for (RelayReport report : update.relays) {

@@ -131,6 +131,29 @@ TEST_P(StallCause, SubstreamAloneIsReducedQualityUntilItStopsToo) {
   EXPECT_EQ(get_snapshot().reduced_quality_cause, std::nullopt);
 }
 
+TEST_P(StallCause, RestartedCameraThatHasCapturedNothingIsNoRadioLoss) {
+  camera.gateway.reset();
+  camera.next_capture_time = Duration::max();
+  cluster.run_for(3s);
+  ++camera.next_block.epoch;
+  for (int index = 0; index < 3; ++index) {
+    cluster.send_status(0, 0, std::nullopt);
+    cluster.run_for(400ms);
+    EXPECT_EQ(get_snapshot().stall_cause, GapCause::kWaitingForKeyframe);
+  }
+}
+
+TEST(DarkCamera, StaysWithoutARouteWhenItsLastGatewayFails) {
+  TestCluster cluster(2);
+  TestCamera& camera = cluster.add_camera(0, 0);
+  cluster.run_for(4s);
+  camera.gateway.reset();
+  cluster.run_for(4s);
+  cluster.get_status(0).is_running = false;
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.get_gateway(1).get_camera(cluster.get_time(1), 0).value().stall_cause, GapCause::kNoRoute);
+}
+
 TEST(SlowViewer, LargeBlocksOnASlowLineAreNoGatewayFailure) {
   TestCluster cluster(2);
   TestCamera& camera = cluster.add_camera(0, 0);

@@ -5,6 +5,7 @@ import { after, before, describe, it, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { waitUntil } from "../support/cluster";
 import { Fixture, PixelLog } from "../support/fixture";
+import { expectKnownBug } from "../support/known_bug";
 import { FRAME_RATE, LOOP_FRAME_COUNT, readFileCells, readFrameIndex } from "../support/pattern";
 
 describe("playback", () => {
@@ -201,6 +202,22 @@ describe("playback", () => {
     await page.click("text=Download MP4");
     const [download] = await Promise.all([page.waitForEvent("download"), page.click("text=Download what is")]);
     assert.match(download.suggestedFilename(), /^camera-2-.*-incomplete\.zip$/);
+  });
+
+  it("gives an export of over 1 GiB to the browser's download manager", async (test) => {
+    const { page } = await openFootage(test, 5000);
+    await page.route("**/export.json?*", (route) =>
+      route.request().url().includes("allow_incomplete")
+        ? route.fulfill({ json: { parts: [{ bytes: 2 ** 31 }] } })
+        : route.fulfill({ status: 503, json: { error: "unavailable", message: "too few archive nodes answered" } }),
+    );
+    await page.keyboard.press("e");
+    await page.click("text=Download MP4");
+    await page.waitForSelector("dialog .error");
+    const [download] = await Promise.all([page.waitForEvent("download"), page.click("text=Download what is")]);
+    assert.match(download.suggestedFilename(), /^camera-2-.*\.mp4$/);
+    await page.getByText("It may lack footage").waitFor();
+    expectKnownBug(104, download.suggestedFilename().includes("incomplete"));
   });
 
   it("reports a download that breaks off", async (test) => {

@@ -3,6 +3,7 @@ import { after, before, describe, it, type TestContext } from "node:test";
 import type { Page } from "playwright-core";
 import { waitUntil } from "../support/cluster";
 import { Fixture, PASSWORD, waitForTiles } from "../support/fixture";
+import { expectKnownBug } from "../support/known_bug";
 
 async function submitLogin(page: Page, name: string, password = PASSWORD) {
   await page.getByLabel("Name", { exact: true }).fill(name);
@@ -115,6 +116,23 @@ describe("sessions", () => {
       });
     }
   }
+
+  it("names a host that a logout has not reached, and logs out there on request", async (test) => {
+    const otherOrigin = cluster.gateways[1]!.replace("127.0.0.1", "localhost");
+    await fixture.setGatewayUrls([cluster.gateways[0]!, otherOrigin]);
+    const page = await logIn(test, "night", "#/wall");
+    test.after(() => fixture.setGatewayUrls(cluster.gateways));
+    const otherWindow = await page.context().newPage();
+    await otherWindow.goto(`${otherOrigin}/#token=${cluster.token}`);
+    await otherWindow.waitForSelector("[data-camera]");
+    await page.context().route(`${otherOrigin}/`, (route) => route.abort());
+    await page.click("text=Log out");
+    await page.getByText(`may still be logged in at ${otherOrigin}`).waitFor();
+    expectKnownBug(101, await otherWindow.getByLabel("Password").isVisible());
+    await page.context().unrouteAll();
+    await page.click("text=Try again");
+    await otherWindow.getByLabel("Password").waitFor();
+  });
 
   it("keeps the next user's session at the other gateway when a tab opens at the first", async (test) => {
     const page = await logIn(test, "night", "#/wall");
