@@ -1,6 +1,7 @@
 // A page may contact only the gateways that were listed when it was loaded, and only while its own origin is listed.
 // It therefore loads itself again after a gateway is added, or after its own is removed.
 import { steeredCamera } from "../steering/commands";
+import { hasErrorCode } from "./api";
 import type { Backend } from "./backend";
 import { hasRecentBearing, isBearingMode } from "./bearing_set";
 import { isDownloading } from "./download";
@@ -13,11 +14,19 @@ async function isPageOutdated(origin: string, knownGateways: string[]): Promise<
     (await requestGateways(origin)).some((gateway) => !knownGateways.includes(gateway));
   if (origin === location.origin) return findNewGateway();
   // To a script, a refused origin looks like an unreachable gateway, except that a request without CORS succeeds.
-  const probeGateway = (): Promise<unknown> =>
-    fetch(`${origin}/healthz`, { mode: "no-cors", cache: "no-store", signal: AbortSignal.timeout(POLL_INTERVAL_MS) });
-  return findNewGateway().catch(async () => {
-    await probeGateway();
-    return findNewGateway().catch(() => probeGateway().then(() => true));
+  const probeGateway = async (error: unknown): Promise<true> => {
+    if (!hasErrorCode(error, "unreachable")) throw error;
+    await fetch(`${origin}/healthz`, {
+      mode: "no-cors",
+      cache: "no-store",
+      signal: AbortSignal.timeout(POLL_INTERVAL_MS),
+    });
+    return true;
+  };
+  // The gateway may have come back between the first request and its probe.
+  return findNewGateway().catch(async (error: unknown) => {
+    await probeGateway(error);
+    return findNewGateway().catch(probeGateway);
   });
 }
 
