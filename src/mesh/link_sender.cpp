@@ -17,6 +17,8 @@ constexpr Duration kLongTimeout = 60ms;
 // A timeout within the airtime of this many frames comes from a slow radio, which has none to spare for needless
 // resends.
 constexpr std::size_t kLongTimeoutFrames = 40;
+// Below this price it does, since no node of the route has a queue.
+constexpr Duration kIdlePrice = 1ms;
 // An essential packet that needs more transmissions is on links that also lose most probes, so it waits for none.
 constexpr int kMaxProbedTransmissions = 2;
 // A round trip or ack delay that exceeds the usual one by more is a stall. Counted in full, it would hide the next
@@ -161,8 +163,10 @@ void LinkSender::add_delay_samples(const AckTiming& timing, const AckFrame& ack,
   round_trip_.add_sample(std::max(0us, round_trip) + ack_delay);
 }
 
-bool LinkSender::has_long_timeout(const Pacer& pacer) const {
-  return round_trip_.get_timeout() > std::max(kLongTimeout, pacer.compute_airtime(kLongTimeoutFrames * kMaxFrameBytes));
+bool LinkSender::has_long_timeout(const Pacer& pacer, Duration price) const {
+  const Duration slow_radio_timeout =
+      price < kIdlePrice ? 0us : pacer.compute_airtime(kLongTimeoutFrames * kMaxFrameBytes);
+  return round_trip_.get_timeout() > std::max(kLongTimeout, slow_radio_timeout);
 }
 
 Duration LinkSender::get_lag(MonotonicTime now) const {
@@ -198,7 +202,7 @@ void LinkSender::handle_timeout(MonotonicTime now, Duration price, Transmitter& 
   const bool may_speculate =
       price < kMaxSpeculationPrice &&
       jitter < std::max(kMaxSpeculationJitter, 2 * get_base_round_trip() - kMaxSpeculationJitter);
-  const bool is_probing_too_slow = price < kMaxSpeculationPrice && has_long_timeout(transmitter.pacer);
+  const bool is_probing_too_slow = price < kMaxSpeculationPrice && has_long_timeout(transmitter.pacer, price);
   for (SentFrame& frame : frames_) {
     if (frame.is_abandoned) continue;
     const bool is_urgent = frame.packet->is_urgent();

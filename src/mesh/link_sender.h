@@ -69,8 +69,9 @@ class LinkSender {
   // The unacked frames that have not been queued again.
   [[nodiscard]] std::size_t get_in_flight_count() const { return frames_.size() - abandoned_count_; }
   [[nodiscard]] Duration get_base_round_trip() const { return base_round_trip_.get_base(); }
-  // Its delay or jitter is so long that a few losses in a row would make a block late.
-  [[nodiscard]] bool has_long_timeout(const Pacer& pacer) const;
+  // Its delay or jitter is so long that a few losses in a row would make a block late, and the route, whose price is
+  // `price`, has airtime to spare for resends.
+  [[nodiscard]] bool has_long_timeout(const Pacer& pacer, Duration price) const;
   // The recent wait in a queue that the node's other links do not share, as that of a second, slower radio.
   [[nodiscard]] Duration get_lag(MonotonicTime now) const;
   [[nodiscard]] LinkEstimator& get_estimator() { return estimator_; }

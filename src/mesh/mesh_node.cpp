@@ -259,7 +259,9 @@ bool MeshNode::send_to_next_hop(MonotonicTime now, GatewayId gateway) {
 // Each loss on a link with a long timeout takes so long to detect that a third one would make the packet's block late.
 bool MeshNode::needs_second_copy(const Packet& packet, const Router::NextHop& hop) const {
   return packet.transmission_count == 2 && link_retry_limit_ < 0 && !hop.is_sole_link &&
-         packet.header.kind == PacketKind::kVideo && hop.neighbor->sender.has_long_timeout(links_.get_pacer()) &&
+         packet.header.kind == PacketKind::kVideo &&
+         hop.neighbor->sender.has_long_timeout(links_.get_pacer(),
+                                               routing_table_.find_route(packet.header.gateway)->price) &&
          load_.get_price() < kMaxCopyPrice;
 }
 

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "mesh/test_mesh.h"
+#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -39,6 +40,14 @@ class PacerRecoveryTest : public testing::TestWithParam<int>, protected TestMesh
     while (radio.compute_backlog(now) < backlog) radio.send(now, kRelay, Bytes(1400));
   }
 
+  double measure_share_under_jitter() {
+    boot_columns({1, 1});
+    stream_video(1s, packet_count);
+    set_jitter(draw_duration(20ms, 60ms));
+    stream_video(5s, packet_count);
+    return stream_video(15s, packet_count, 1s);
+  }
+
   void set_jitter(Duration max_jitter) {
     draw_extra_delay = [this, max_jitter] { return Duration{random.draw_index(max_jitter.count())}; };
   }
@@ -52,13 +61,7 @@ class PacerRecoveryTest : public testing::TestWithParam<int>, protected TestMesh
   int packet_count = 1 + GetParam() % 4 * 11 / 3;
 };
 
-TEST_P(PacerRecoveryTest, VideoFlowsThroughJitter) {
-  boot_columns({1, 1});
-  stream_video(1s, packet_count);
-  set_jitter(draw_duration(20ms, 60ms));
-  stream_video(5s, packet_count);
-  EXPECT_GT(stream_video(15s, packet_count, 1s), 0.99);
-}
+TEST_P(PacerRecoveryTest, VideoFlowsThroughJitter) { EXPECT_GT(measure_share_under_jitter(), 0.99); }
 
 TEST_P(PacerRecoveryTest, VideoFlowsBesideForeignTraffic) {
   boot_columns({1});
@@ -100,6 +103,16 @@ TEST_P(PacerRecoveryTest, ASlowRadioDoesNotThrottleTheNodesOtherRadio) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PacerRecoveryTest, testing::Range(0, 12));
+
+class HeavyJitterTest : public PacerRecoveryTest {};
+
+TEST_P(HeavyJitterTest, BurstsOfSeveralMegabitsPerSecondFlow) {
+  const double share = measure_share_under_jitter();
+  ASSERT_GT(share, 0.1);
+  EXPECT_KNOWN_BUG(29, share > 0.99);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, HeavyJitterTest, testing::Values(79));
 
 class ShortRadioQueueTest : public testing::TestWithParam<int>, protected TestMesh {};
 
