@@ -136,6 +136,10 @@ class ArchiveNode final : public Node {
 
   void handle_corrupt_index(MonotonicTime now, const CorruptIndexError& error) {
     environment_.report_error(now, error);
+    if (environment_.files.is_disk_offline()) {
+      reopen_time_ = now + kReopenDelay;
+      return;
+    }
     ++environment_.counters.index_resets;
     reopen_time_ = std::exchange(is_index_corrupt_, true) ? now + kReopenDelay : now;
   }

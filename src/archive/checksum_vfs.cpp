@@ -20,14 +20,15 @@ constexpr int kReservedSizeOffset = 20;
 // Follows the base VFS's own state of a database file. sqlite3_file::pMethods points to it.
 struct FileState : sqlite3_io_methods {
   const sqlite3_io_methods* base = nullptr;
-  bool has_checksums = false;
+  // Until the header says otherwise. VACUUM writes the header of a large new file after other pages.
+  bool has_checksums = true;
 };
 
 FileState& get_state(sqlite3_file* file) {
   return *static_cast<FileState*>(const_cast<sqlite3_io_methods*>(file->pMethods));
 }
 
-// Returns whether `bytes` is a page with a checksum. SQLite reads the header before any page.
+// Returns whether `bytes` is a page with a checksum. SQLite reads an existing file's header before any page.
 bool inspect_page(FileState& state, ByteView bytes, sqlite3_int64 offset) {
   if (offset == 0 && bytes.size() > kReservedSizeOffset)
     state.has_checksums = bytes[kReservedSizeOffset] == kChecksumBytes;

@@ -17,6 +17,7 @@ constexpr std::size_t kMaxOpenFiles = 64;
 constexpr std::size_t kMaxReadErrorLocations = 4096;
 constexpr int kReadAttemptCount = 3;
 constexpr Duration kReadErrorGracePeriod = 30s;
+constexpr std::size_t kProbeBytes = 4096;
 // The location of the errors in opening a file.
 constexpr std::uint64_t kInodeOffset = std::numeric_limits<std::uint64_t>::max();
 // Twice a commit of 400 cameras. Smaller commits stay in the page cache, where replays of the last minutes find them
@@ -72,6 +73,31 @@ std::uint64_t DataFiles::get_free_bytes() {
   } catch (const std::system_error&) {
     return 0;
   }
+}
+
+// The probe has a new name each time, so it avoids damaged inodes. A boot deletes those that are left.
+bool DataFiles::is_disk_offline() {
+  if (online_time_ == now_) return false;
+  const std::string name = format_file_name(allocate_number({}), FileKind::kPartial);
+  const auto fails_as_damaged = [](const auto& operation) {
+    try {
+      operation();
+      return false;
+    } catch (const std::system_error& error) {
+      return is_damage_error(error);
+    }
+  };
+  const bool has_failed = fails_as_damaged([&] {
+    const SharedBytes content{Bytes(kProbeBytes)};
+    const std::unique_ptr<File> file = file_system_.open_file(name);
+    file->append({&content, 1});
+    file->sync();
+    file->evict_pages(kProbeBytes);
+    file->read(0, kProbeBytes);
+  });
+  if (fails_as_damaged([&] { file_system_.remove_file(name); }) || has_failed) return true;
+  online_time_ = now_;
+  return false;
 }
 
 void DataFiles::set_size(FileNumber number, std::uint64_t size_bytes) {
@@ -131,7 +157,7 @@ void DataFiles::remove_file(FileNumber number) {
   try {
     file_system_.remove_file(format_file_name(number, files_.at(number).kind));
   } catch (const std::system_error& error) {
-    if (error.code() != std::errc::no_such_file_or_directory && !is_damage_error(error)) throw;
+    if (error.code() != std::errc::no_such_file_or_directory && (!is_damage_error(error) || is_disk_offline())) throw;
   }
   first_error_times_.erase(number);
   set_size(number, 0);
@@ -169,9 +195,13 @@ std::optional<SharedBytes> DataFiles::try_read_bytes(FileNumber number, std::uin
   return bytes;
 }
 
-void DataFiles::require_persistent_errors(FileNumber number) const {
+void DataFiles::require_persistent_errors(FileNumber number) {
   const auto first = first_error_times_.find(number);
-  if (first == first_error_times_.end() || now_ >= first->second + kReadErrorGracePeriod) return;
+  if (first == first_error_times_.end()) return;
+  if (now_ >= first->second + kReadErrorGracePeriod) {
+    if (!is_disk_offline()) return;
+    first->second = now_;
+  }
   throw std::system_error(EIO, std::generic_category(), "read " + format_file_name(number, files_.at(number).kind));
 }
 

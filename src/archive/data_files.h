@@ -45,6 +45,8 @@ class DataFiles {
   [[nodiscard]] std::uint64_t get_used_bytes() const { return used_bytes_; }
   // 0 if the file system does not tell.
   std::uint64_t get_free_bytes();
+  // Whether a new file also fails as if it were damaged. If so, an error says nothing about the file that it names.
+  bool is_disk_offline();
   // Excludes holes.
   [[nodiscard]] std::uint64_t get_size(FileNumber number) const { return files_.at(number).size_bytes; }
   // Whether most of the file was appended past the page cache.
@@ -68,8 +70,8 @@ class DataFiles {
   // Throws on the first two errors at one location, and is empty after further ones.
   std::optional<SharedBytes> try_read_bytes(FileNumber number, std::uint64_t offset, std::size_t size_bytes);
   // Call before giving up bytes for which try_read_bytes() was empty. Throws until the file's errors have lasted 30 s,
-  // since they may be those of a bus reset.
-  void require_persistent_errors(FileNumber number) const;
+  // since they may be those of a bus reset, and while the disk is offline.
+  void require_persistent_errors(FileNumber number);
   // Like try_read_bytes() with require_persistent_errors(). The result has no bytes if they are lost.
   SharedBytes read_bytes(FileNumber number, std::uint64_t offset, std::size_t size_bytes);
   ReadFunction make_reader(FileNumber number);
@@ -95,6 +97,8 @@ class DataFiles {
   // Of the files with errors at a location that has not been read since.
   std::map<FileNumber, MonotonicTime> first_error_times_;
   MonotonicTime now_;
+  // Spares a scan of a damaged file one probe per read.
+  std::optional<MonotonicTime> online_time_;
   FileNumber last_number_ = 0;
   std::uint64_t used_bytes_ = 0;
 };

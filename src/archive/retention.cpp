@@ -20,7 +20,8 @@ std::uint64_t subtract_saturating(std::uint64_t value, std::uint64_t amount) { r
 }  // namespace
 
 StorageTime Retention::poll(StorageTime now, const std::optional<ChunkFile>& unfinished_file) {
-  peak_bytes_ = std::max(peak_bytes_, files_.get_used_bytes());
+  // The unfinished file counts as used even if the disk has no room for it.
+  peak_bytes_ = std::max(peak_bytes_, files_.get_used_bytes() - (unfinished_file ? unfinished_file->size_bytes : 0));
   hold_keeper_.apply_releases(is_freeing_disk_space() || has_recent_disk_full_error(now));
   const StorageTime deadline = delete_due_file(now, unfinished_file);
   return std::min(deadline, check_free_space(now));
@@ -81,7 +82,8 @@ StorageTime Retention::check_free_space(StorageTime now) {
     has_regained_space_ = true;
   }
   SqliteDatabase& database = index_.get_database();
-  if (database.has_deferred_writes()) database.flush_deferred_writes(files_.get_free_bytes());
+  if (database.has_deferred_writes() && !files_.is_disk_offline())
+    database.flush_deferred_writes(files_.get_free_bytes());
   return next_space_check_time_;
 }
 
@@ -120,7 +122,6 @@ void Retention::handle_disk_full(StorageTime now) {
     return;
   }
   const std::uint64_t used_bytes = files_.get_used_bytes();
-  peak_bytes_ = std::max(peak_bytes_, used_bytes);
   const std::uint64_t needed_bytes = log_.get_needed_free_bytes();
   const std::uint64_t max_deleted_bytes = std::max(peak_bytes_ / 10, 2 * needed_bytes);
   disk_full_target_bytes_ =

@@ -24,7 +24,8 @@ SqliteDatabase::SqliteDatabase(std::string path, bool is_discarded)
 }
 
 // A power loss may drop the last transactions. The exclusive lock comes first, since otherwise the first read creates
-// a shared-memory file, which needs free space.
+// a shared-memory file, which needs free space. The default write-ahead log of 4 MB would take all that retention may
+// free on a small disk.
 void SqliteDatabase::open_connection(const std::string& path) {
   close_connection();
   sqlite3* connection = nullptr;
@@ -38,6 +39,7 @@ void SqliteDatabase::open_connection(const std::string& path) {
       PRAGMA locking_mode = EXCLUSIVE;
       PRAGMA journal_mode = WAL;
       PRAGMA synchronous = NORMAL;
+      PRAGMA wal_autocheckpoint = 100;
       PRAGMA cache_size = -65536;
       PRAGMA cache_spill = OFF;
       PRAGMA temp_store = MEMORY;)");

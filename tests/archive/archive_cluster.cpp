@@ -22,6 +22,7 @@ class FailingFileSystem final : public FileSystem {
   std::vector<std::string> list_files() override { return inner_.list_files(); }
   void rename_file(const std::string& from, const std::string& to) override { inner_.rename_file(from, to); }
   void remove_file(const std::string& name) override {
+    check_online();
     check_inode(name);
     inner_.remove_file(name);
   }
@@ -32,6 +33,9 @@ class FailingFileSystem final : public FileSystem {
   }
 
  private:
+  void check_online() const {
+    if (limits_.is_offline) throw std::system_error(EIO, std::generic_category(), "the disk is offline");
+  }
   void check_inode(const std::string& name) const {
     if (name == limits_.damaged_inode_name) throw std::system_error(EUCLEAN, std::generic_category(), name);
   }
@@ -58,12 +62,16 @@ class FailingFileSystem final : public FileSystem {
       inner->write_at(offset, pieces);
     }
     SharedBytes read(std::uint64_t offset, std::size_t size_bytes) override {
+      owner.check_online();
       const bool is_unreadable = name == owner.limits_.unreadable_file_name;
       if (owner.limits_.failing_read_count == 0 && !is_unreadable) return inner->read(offset, size_bytes);
       if (!is_unreadable) --owner.limits_.failing_read_count;
       throw std::system_error(std::make_error_code(std::errc::io_error), "read");
     }
-    void sync() override { inner->sync(); }
+    void sync() override {
+      owner.check_online();
+      inner->sync();
+    }
     bool punch_hole(std::uint64_t offset, std::uint64_t size_bytes) override {
       return inner->punch_hole(offset, size_bytes);
     }

@@ -41,6 +41,8 @@ struct DiskLimits {
   std::string unreadable_file_name;
   // This file can be neither opened nor removed.
   std::string damaged_inode_name;
+  // No file can be read, synced or removed.
+  bool is_offline = false;
 };
 
 struct ReadResult {
@@ -87,6 +89,7 @@ class ArchiveCluster final : private Observer, private ArchiveClient::Listener {
     archives_[node]->limits.unreadable_file_name = name;
   }
   void damage_inode(std::uint32_t node, std::string_view name) { archives_[node]->limits.damaged_inode_name = name; }
+  void set_disk_offline(std::uint32_t node, bool is_offline) { archives_[node]->limits.is_offline = is_offline; }
   void set_disk_capacity(std::uint32_t node, std::optional<std::uint64_t> size_bytes) {
     archives_[node]->limits.capacity_bytes = size_bytes;
   }

@@ -156,6 +156,40 @@ TEST(ArchiveSmallDisk, DeletesATenthAtMostAndKeepsRecordingWithTheDefaultSegment
   EXPECT_GT(min_bytes, kCapacityBytes * 85 / 100);
 }
 
+// Stores the blocks [begin, end) with 100 KB each.
+void store_large_blocks(ArchiveCluster& cluster, std::uint32_t begin, std::uint32_t end, Duration interval) {
+  const SharedBytes media(Bytes(100'000));
+  for (std::uint32_t sequence = begin; sequence < end; ++sequence) {
+    cluster.get_client().store_block(cluster.get_time(), {make_block(0, sequence).header, media});
+    cluster.run_for(interval);
+  }
+}
+
+TEST(ArchiveSmallDisk, KeepsRecordingAfterALargeSegmentHadNoRoomForItsCompaction) {
+  ArchiveCluster cluster({.archive_count = 1});
+  store_large_blocks(cluster, 0, 300, 100ms);
+  cluster.restart_node(0);
+  cluster.run_for(2s);
+  store_large_blocks(cluster, 300, 400, 10ms);
+  cluster.fill_disk(0);
+  cluster.restart_node(0);
+  store_large_blocks(cluster, 400, 800, 300ms);
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.saved_counts.size() == 800; }, 60s));
+}
+
+TEST(ArchiveSmallDisk, KeepsRecordingBesideTheWriteAheadLogOfTheIndex) {
+  constexpr std::uint64_t kCapacityBytes = 30'000'000;
+  const TemporaryDirectory directory;
+  ArchiveCluster cluster({.archive_count = 1, .index_path = directory.get_path() / "index.sqlite"});
+  for (std::uint32_t begin = 0; begin < 1500; begin += 10) {
+    std::uint64_t index_bytes = 0;
+    for (const auto& file : std::filesystem::directory_iterator(directory.get_path())) index_bytes += file.file_size();
+    cluster.set_disk_capacity(0, kCapacityBytes - index_bytes);
+    store_large_blocks(cluster, begin, begin + 10, 300ms);
+  }
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.saved_counts.size() == 1500; }, 60s));
+}
+
 TEST(ArchiveRefill, ResumesWhenAFullDiskHasRoomAgain) {
   for (const bool is_restarted : {false, true}) {
     const TemporaryDirectory directory;

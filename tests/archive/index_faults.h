@@ -26,6 +26,7 @@ class IndexFaults {
   // While it returns true, no file can grow.
   std::function<bool()> is_disk_full = [] { return false; };
   bool is_unreadable = false;
+  bool is_unwritable = false;
 
  private:
   static void replace_call(const char* name, sqlite3_syscall_ptr function) {
@@ -34,6 +35,10 @@ class IndexFaults {
   }
 
   static ssize_t write_bytes(int file, const void* bytes, std::size_t size_bytes, off_t offset) {
+    if (instance_->is_unwritable) {
+      errno = EIO;
+      return -1;
+    }
     struct stat status {};
     ::fstat(file, &status);
     if (offset + static_cast<off_t>(size_bytes) <= status.st_size || !instance_->is_disk_full()) {

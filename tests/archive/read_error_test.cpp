@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "archive/archive_cluster.h"
+#include "archive/index_faults.h"
 #include "support/temporary_directory.h"
 
 namespace ridgeline::archive {
@@ -102,6 +103,56 @@ TEST(ArchiveReadError, DamagedInodeIsRepairedAndDoesNotStopRetention) {
     EXPECT_TRUE(cluster.run_until([&] { return cluster.saved_counts.size() == 1000; }));
     EXPECT_LE(cluster.get_disk(0).get_used_bytes(), 440'000);
   }
+}
+
+// A sole node, whose index shares the disk.
+class ArchiveDiskOutage : public testing::Test {
+ protected:
+  ArchiveDiskOutage() { cluster.store_blocks(0, 0, kBlockCount, 4ms); }
+
+  void set_disk_offline(bool is_offline) {
+    cluster.set_disk_offline(0, is_offline);
+    faults.is_unreadable = faults.is_unwritable = is_offline;
+  }
+  void expect_no_loss_after_outage() {
+    cluster.run_for(100s);
+    set_disk_offline(false);
+    cluster.run_for(3s);
+    expect_all_blocks(cluster);
+    EXPECT_EQ(cluster.get_metric(0, "archive_index_resets_total"), 0);
+  }
+
+  IndexFaults faults;
+  TemporaryDirectory directory;
+  ArchiveCluster cluster{
+      {.archive_count = 1, .index_path = directory.get_path() / "index.sqlite", .segment_bytes = 40'000}};
+};
+
+TEST_F(ArchiveDiskOutage, LosesNothingDuringABoot) {
+  cluster.stop_node(0);
+  set_disk_offline(true);
+  cluster.start_node(0);
+  expect_no_loss_after_outage();
+}
+
+TEST_F(ArchiveDiskOutage, LosesNothingDuringARebuild) {
+  cluster.stop_node(0);
+  cluster.get_config(0).index_path.clear();
+  cluster.start_node(0);
+  set_disk_offline(true);
+  expect_no_loss_after_outage();
+}
+
+TEST_F(ArchiveDiskOutage, KeepsTheIndexAndHeldFootageWhileFilesAreDue) {
+  cluster.add_hold(make_hold(0, 0, kBlockCount));
+  cluster.get_config(0).retention = 10s;
+  cluster.restart_node(0);
+  ASSERT_TRUE(cluster.run_until_reconciled());
+  cluster.store_blocks(1, 0, kBlockCount, 4ms);
+  ASSERT_TRUE(cluster.saved_counts.contains(make_key(1, 0)));
+  set_disk_offline(true);
+  expect_no_loss_after_outage();
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.list_sequences_on_disk(0, 1).empty(); }));
 }
 
 TEST(ArchiveScrub, FindsDamageWithinItsPeriodDespiteRecordingAndRestarts) {

@@ -2,10 +2,12 @@
 // programs of 612a236 and 9fc46da left, the latter after a checkpoint of its index. Never regenerate them.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <sqlite3.h>
 
 #include <fstream>
 
 #include "archive/archive_cluster.h"
+#include "archive/sqlite_database.h"
 #include "camera/spool.h"
 #include "media/frame_record.h"
 #include "runtime/text_file.h"
@@ -116,6 +118,23 @@ TEST_F(ReleasedArchiveWithHolds, OpensWholeAndKeepsTheHeldFootage) {
   EXPECT_EQ(cluster.get_metric(0, "archive_index_resets_total"), 0);
   EXPECT_THAT(cluster.list_sequences_on_disk(0, 0), testing::IsEmpty());
   EXPECT_THAT(cluster.list_sequences_on_disk(0, 1), testing::IsSupersetOf(make_sequences(0, 5)));
+}
+
+// SQLite writes the pages that overflow its cache before the header.
+TEST_F(ReleasedArchiveWithHolds, IndexLargerThanThePageCacheIsUpgradedIntact) {
+  sqlite3* connection = nullptr;
+  ASSERT_EQ(sqlite3_open(index_path.c_str(), &connection), SQLITE_OK);
+  EXPECT_EQ(sqlite3_exec(connection,
+                         "PRAGMA synchronous = OFF; PRAGMA journal_mode = OFF; "
+                         "CREATE TABLE padding AS SELECT zeroblob(80000000) AS content",
+                         nullptr, nullptr, nullptr),
+            SQLITE_OK);
+  sqlite3_close(connection);
+  cluster.start_node(0);
+  EXPECT_EQ(describe_blocks(cluster), read_text_file(fixture / "blocks.txt"));
+  EXPECT_EQ(cluster.get_metric(0, "archive_index_resets_total"), 0);
+  cluster.stop_node(0);
+  EXPECT_NO_THROW(SqliteDatabase(index_path, /*is_discarded=*/false).execute_script("SELECT content FROM padding"));
 }
 
 TEST_F(ReleasedArchiveWithHolds, DamagedIndexIsRebuiltInsteadOfUpgraded) {
