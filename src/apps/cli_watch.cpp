@@ -46,8 +46,12 @@ class Watcher final : public ViewerClient::Listener {
   void update_subscriptions(MonotonicTime now, ViewerClient& client) {
     for (auto& [id, camera] : cameras_) {
       if (camera.stall_cause == GapCause::kSlowConnection) record_slow_connection(now, camera);
-      const StreamChoice choice = camera.overload_policy.is_overloaded(now) ? StreamChoice::kSubstream : choice_;
+      if (camera.stall_cause == GapCause::kNoRoute || camera.stall_cause == GapCause::kGatewayFailover)
+        camera.overload_policy.restart_substream_timeout(now);
+      const bool is_fallback = camera.overload_policy.should_use_substream(now) && camera.playout.can_play_substream();
+      const StreamChoice choice = is_fallback ? StreamChoice::kSubstream : choice_;
       if (std::exchange(camera.subscription, choice) == choice) continue;
+      camera.has_substream_started = false;
       SubscriptionOptions options = Playout::make_options(choice);
       options.is_recording = is_recording_;
       client.subscribe(now, id, options);
@@ -88,7 +92,7 @@ class Watcher final : public ViewerClient::Listener {
                                 GapCause cause) override {
     const CameraState& state = cameras_[camera];
     const bool is_played = state.subscription == StreamChoice::kSubstream || state.stream == StreamKind::kSubstream;
-    if (is_played) print_gap(camera, StreamKind::kSubstream, first, last, cause);
+    if (is_played && state.has_substream_started) print_gap(camera, StreamKind::kSubstream, first, last, cause);
   }
 
   void handle_stall(MonotonicTime /*now*/, CameraId camera, BlockId /*first*/, GapCause cause) override {
@@ -134,6 +138,8 @@ class Watcher final : public ViewerClient::Listener {
     OverloadPolicy overload_policy;
     // Empty before the first.
     std::optional<StreamChoice> subscription;
+    // Since the subscription. A camera skips a substream that nobody requests, so the range before its start is no gap.
+    bool has_substream_started = false;
     std::optional<GapCause> stall_cause;
     // Of the newest frames that decode.
     StreamKind stream = StreamKind::kMain;
@@ -163,6 +169,10 @@ class Watcher final : public ViewerClient::Listener {
     CameraState& camera = cameras_[header.camera];
     if (header.stream == StreamKind::kMain || camera.subscription == StreamChoice::kSubstream)
       camera.stall_cause.reset();
+    if (header.stream == StreamKind::kSubstream) {
+      camera.has_substream_started = true;
+      camera.overload_policy.restart_substream_timeout(now);
+    }
     play_frames(now, camera);
   }
 

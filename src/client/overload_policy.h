@@ -13,16 +13,24 @@ class OverloadPolicy {
   // Video of the main stream is missing or stalled because of a slow connection.
   void record_overload(MonotonicTime now) {
     const Duration elapsed = now - incident_time_;
-    if (elapsed < kIncidentDuration) return;
+    if (elapsed < kIncidentDuration || now - overload_time_ < kMinRetryDelay) return;
     incident_time_ = now;
     if (elapsed > kOverloadWindow) return;
     const bool has_retry_failed = now - retry_time_ < kMinRetryDelay;
     retry_delay_ = has_retry_failed ? std::min(2 * retry_delay_, kMaxRetryDelay) : kMinRetryDelay;
     retry_time_ = now + retry_delay_;
+    overload_time_ = substream_time_ = now;
   }
+
+  // The substream arrives, or a fault has stopped both streams.
+  void restart_substream_timeout(MonotonicTime now) { substream_time_ = now; }
 
   // False while the main stream is to be tried.
   [[nodiscard]] bool is_overloaded(MonotonicTime now) const { return now < retry_time_; }
+  // A part of the main stream is better than a substream that does not arrive.
+  [[nodiscard]] bool should_use_substream(MonotonicTime now) const {
+    return is_overloaded(now) && now - substream_time_ < kSubstreamTimeout;
+  }
 
  private:
   // Reports closer together than this are one incident.
@@ -31,8 +39,12 @@ class OverloadPolicy {
   static constexpr Duration kOverloadWindow = 10s;
   static constexpr Duration kMinRetryDelay = 30s;
   static constexpr Duration kMaxRetryDelay = 480s;
+  // For the line to drain, and for the request to reach the camera.
+  static constexpr Duration kSubstreamTimeout = 5s;
 
   MonotonicTime incident_time_ = kDistantPast;
+  MonotonicTime overload_time_ = kDistantPast;
+  MonotonicTime substream_time_ = kDistantPast;
   MonotonicTime retry_time_ = kDistantPast;
   Duration retry_delay_ = kMinRetryDelay;
 };

@@ -52,6 +52,7 @@ void Playout::add_piece(MonotonicTime now, const BlockHeader& header, SharedByte
   if (is_first && header.is_keyframe) {
     const auto frames = parse_frame_records(media);
     if (frames && !frames->empty()) buffered.codec = frames->front().codec;
+    if (header.stream == StreamKind::kSubstream) substream_codec_ = buffered.codec;
   }
   if (!media.empty()) {
     buffered.size_bytes += media.size();
@@ -66,6 +67,11 @@ void Playout::add_piece(MonotonicTime now, const BlockHeader& header, SharedByte
   }
   remove_expired(now);
   handle_input();
+}
+
+// No container continues in another codec. Only the main stream is worth ending the consumer's output for.
+bool Playout::can_play_substream(Codec codec) const {
+  return !position_ || position_->stream == StreamKind::kSubstream || codec == codec_;
 }
 
 void Playout::remove_expired(MonotonicTime now) {
@@ -110,9 +116,7 @@ MonotonicTime Playout::compute_release_time(const Position& position) const {
 std::optional<Playout::Position> Playout::find_keyframe(StreamKind stream, MonotonicTime earliest_time) const {
   for (auto entry = blocks_[stream].lower_bound(unplayed_blocks_[stream]); entry != blocks_[stream].end(); ++entry) {
     const BufferedBlock& block = entry->second;
-    // No container continues in another codec. Only the main stream is worth ending the consumer's output for.
-    const bool is_playable = block.codec && (stream == StreamKind::kMain || !position_ || position_->stream == stream ||
-                                             block.codec == codec_);
+    const bool is_playable = block.codec && (stream == StreamKind::kMain || can_play_substream(*block.codec));
     if (is_playable && block.capture_time >= earliest_time) return Position{stream, entry->first};
   }
   return std::nullopt;

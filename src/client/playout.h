@@ -46,6 +46,8 @@ class Playout : public ViewerClient::Listener {
   std::optional<Piece> take_piece(MonotonicTime now);
   // When the piece that the last take_piece() has delayed is due; kNever if there is none.
   [[nodiscard]] MonotonicTime get_release_time() const { return release_time_; }
+  // False if the substream's last keyframe had another codec than the main stream that is being played.
+  [[nodiscard]] bool can_play_substream() const { return !substream_codec_ || can_play_substream(*substream_codec_); }
 
  protected:
   // take_piece() may have a result.
@@ -78,6 +80,7 @@ class Playout : public ViewerClient::Listener {
   void add_block(MonotonicTime now, const Block& block, Duration age);
   // `media` follows the bytes held of the block, and `header` ends with it.
   void add_piece(MonotonicTime now, const BlockHeader& header, SharedBytes media, Duration age);
+  [[nodiscard]] bool can_play_substream(Codec codec) const;
   void remove_expired(MonotonicTime now);
   // Advances position_ past whole blocks. Returns whether its piece exists.
   [[nodiscard]] bool advance_to_next_piece();
@@ -98,6 +101,7 @@ class Playout : public ViewerClient::Listener {
   MonotonicTime last_arrival_time_ = kDistantPast;
   MonotonicTime last_frame_time_ = kDistantPast;
   MonotonicTime output_end_time_ = kDistantPast;
+  std::optional<Codec> substream_codec_;
   MonotonicTime release_time_ = kNever;
 };
 

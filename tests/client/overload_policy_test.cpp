@@ -19,5 +19,18 @@ TEST(OverloadPolicyTest, NeedsTwoIncidentsAndDoublesTheDelayAfterAFailedRetry) {
   EXPECT_FALSE(policy.is_overloaded(MonotonicTime{116s}));
 }
 
+TEST(OverloadPolicyTest, ReturnsToTheMainStreamWhileTheSubstreamDoesNotArrive) {
+  OverloadPolicy policy;
+  for (const Duration time : {0s, 2s}) policy.record_overload(MonotonicTime{time});
+  policy.restart_substream_timeout(MonotonicTime{6s});
+  EXPECT_TRUE(policy.should_use_substream(MonotonicTime{10s}));
+  for (Duration time = 11s; time < 32s; time += 1s) {
+    policy.record_overload(MonotonicTime{time});
+    EXPECT_FALSE(policy.should_use_substream(MonotonicTime{time}));
+  }
+  for (const Duration time : {32s, 33s}) policy.record_overload(MonotonicTime{time});
+  EXPECT_TRUE(policy.should_use_substream(MonotonicTime{33s}));
+}
+
 }  // namespace
 }  // namespace ridgeline

@@ -158,6 +158,18 @@ TEST_F(PlayoutTest, NeverMixesCodecs) {
   EXPECT_THAT(take_frames(), IsEmpty());
 }
 
+TEST_F(PlayoutTest, CannotPlayASubstreamWhileItsCodecDiffers) {
+  add_block(0);
+  take_frames();
+  EXPECT_TRUE(playout.can_play_substream());
+  substream_codec = Codec::kH265;
+  add_block(2, StreamKind::kSubstream);
+  EXPECT_FALSE(playout.can_play_substream());
+  substream_codec = Codec::kH264;
+  add_block(4, StreamKind::kSubstream);
+  EXPECT_TRUE(playout.can_play_substream());
+}
+
 TEST_F(PlayoutTest, ReturnsToALateMainStreamWithoutGoingBack) {
   // The main stream resumes at block 6, and is one or two blocks behind the substream.
   for (const std::uint32_t lag : {1, 2}) {

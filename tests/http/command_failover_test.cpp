@@ -54,6 +54,21 @@ TEST_F(CommandFailoverTest, WatchExitsOnceItsTokenIsRefused) {
   EXPECT_THAT(output.get(), HasSubstr("the gateway refused the token\nexit=2"));
 }
 
+TEST_F(CommandFailoverTest, WatchReportsGapsOfTheSubstreamOnlyAfterItsStart) {
+  start_cluster();
+  Block block = move_to_epoch(make_blocks(4), 2, 0s)[0];
+  block.header.stream = StreamKind::kSubstream;
+  auto output = std::async(
+      [&] { return run_ridgeline("watch 3 --stream substream --json --duration-s 4 --endpoints endpoints.json"); });
+  ASSERT_TRUE(wait_for_viewer_count(1));
+  while (output.wait_for(200ms) != std::future_status::ready) {
+    block.header.id.sequence += 2;
+    gateways[0]->inject_live_block(block);
+  }
+  EXPECT_THAT(output.get(),
+              testing::AllOf(HasSubstr(R"("event":"missing")"), testing::Not(HasSubstr(R"("first_block":"0")"))));
+}
+
 TEST_F(CommandFailoverTest, MoveLastsItsDurationIfTheFirstGatewayHangs) {
   for (ApiToken& token : config.directory.tokens) token.role = AccessRole::kOperator;
   start_cluster();
