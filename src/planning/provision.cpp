@@ -200,6 +200,7 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
   const NodeWriter writer(plan, registry, network, prepare_accounts(output_directory));
   if (changes.replaces_all_keys) revoke_certificates(output_directory, network);
   registry.files = collect_files(output_directory, network);
+  registry.file_hashes.clear();
   // No node file may hold a key or an ID that a later run would not know.
   save_registry(registry_path, registry);
 
@@ -228,7 +229,8 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
   write_client_files(output_directory, plan, network, certificates);
   registry.files = collect_files(output_directory, network);
   save_registry(registry_path, registry);
-  write_gateway_copies(output_directory, registry, network);
+  write_gateway_copies(output_directory, registry, network,
+                       [&](NodeId id) { record_change(id, {NodeAction::kReload}); });
 
   if (!renewed_labels.empty() && !previous_registry.entries.empty()) {
     result.warnings.push_back(

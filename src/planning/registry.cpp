@@ -43,6 +43,12 @@ std::map<std::string, std::string> read_files(const TomlTable& table) {
   return files;
 }
 
+toml::table make_files_table(const std::map<std::string, std::string>& files) {
+  toml::table table;
+  for (const auto& [name, text] : files) table.insert(name, boost::algorithm::hex_lower(text));
+  return table;
+}
+
 // Whether a bearing in a picture from `previous` would be wrong at `site`. A steerable camera's pictures hold their own
 // direction, and an angle that was missing before is a first survey.
 bool is_realigned(const MapSite& previous, const MapSite& site, bool is_steerable) {
@@ -173,6 +179,7 @@ Registry load_registry(const std::filesystem::path& path) {
       registry.placement.retired_nodes.insert(entry.site.id.index);
   }
   registry.files = read_files(root.get_table("files"));
+  registry.file_hashes = read_files(root.get_table("file_hashes"));
   registry.serial = root.find_integer("serial", 0, std::numeric_limits<std::int64_t>::max() - 1).value_or(0);
   root.reject_unknown_keys();
   return registry;
@@ -187,16 +194,15 @@ std::string format_registry(const Registry& registry) {
     if (entry.camera_key) table.insert("camera_key", format_key(*entry.camera_key));
     sites.push_back(std::move(table));
   }
-  toml::table files;
-  for (const auto& [name, text] : registry.files) files.insert(name, boost::algorithm::hex_lower(text));
   toml::table root{{"version", kFormatVersion},
                    {"serial", registry.serial},
-                   {"files", std::move(files)},
+                   {"files", make_files_table(registry.files)},
                    {"origin", toml::array{registry.origin.latitude, registry.origin.longitude}},
                    {"mesh_key", format_key(registry.mesh_key)},
                    {"wired_key", format_key(registry.wired_key)},
                    {"site", std::move(sites)}};
   add_placement(registry.placement, root);
+  if (!registry.file_hashes.empty()) root.insert("file_hashes", make_files_table(registry.file_hashes));
   if (registry.next_mesh_key) root.insert("next_mesh_key", format_key(*registry.next_mesh_key));
   if (registry.previous_mesh_key) root.insert("previous_mesh_key", format_key(*registry.previous_mesh_key));
   return "# Every node's identity and keys, and the accounts. Keep it secret, and back it up.\n" + format_table(root);

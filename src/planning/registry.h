@@ -29,6 +29,8 @@ struct Registry {
   std::optional<Key> previous_mesh_key;
   // The accounts, tokens and TLS files, by their path in the output directory.
   std::map<std::string, std::string> files;
+  // Only in a gateway's copy, which replaces each of `files` but the accounts by its hash.
+  std::map<std::string, std::string> file_hashes;
   // Rises with every change, so that it orders a backup and a gateway's copy.
   std::int64_t serial = 0;
 

@@ -1,5 +1,6 @@
 #include "planning/registry_recovery.h"
 
+#include "gateway/http/credentials.h"
 #include "planning/client_files.h"
 #include "planning/gateway_certificates.h"
 #include "planning/generated_file.h"
@@ -11,10 +12,21 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kRecoveryAdvice = "copy a running gateway's /etc/ridgeline/gateway-N into nodes/";
+constexpr const char* kRecoveryAdvice = "copy every gateway's /etc/ridgeline/gateway-N into nodes/";
 
 // Every run ends by writing this file.
 bool has_finished_run(const fs::path& output_directory) { return fs::exists(output_directory / kNodeListFile); }
+
+fs::path get_copy_path(const fs::path& output_directory, NodeId gateway) {
+  return output_directory / "nodes" / make_directory_name(gateway) / kRegistryFile;
+}
+
+bool is_gateway_copy(const Registry& registry) { return !registry.file_hashes.empty(); }
+
+// Otherwise a missing token's file was deleted to replace it, and an unknown site is new.
+bool is_restored(const fs::path& output_directory, const Registry& registry) {
+  return !has_finished_run(output_directory) || is_gateway_copy(registry);
+}
 
 std::vector<fs::path> list_node_directories(const fs::path& output_directory) {
   std::vector<fs::path> directories;
@@ -54,9 +66,42 @@ void check_sites_are_registered(const Registry& registry, const Plan& plan) {
   }
   if (labels.empty()) return;
   throw ConfigError(
-      fmt::format("the restored {} lacks {}, and may be older than the installation; {}. If no gateway "
-                  "runs and these sites were never installed, provision once without their rows",
+      fmt::format("the restored {} lacks {}, and may be older than the installation; {}. If that is "
+                  "impossible and these sites were never installed, provision once without their rows",
                   kRegistryFile, format_list(labels, 10), kRecoveryAdvice));
+}
+
+// Any gateway may have missed the last actions, so only all copies together show what the nodes run.
+std::vector<std::string> list_gateways_without_copy(const fs::path& output_directory, const Registry& registry,
+                                                    const Plan& plan) {
+  std::set<std::string> labels;
+  for (const PlannedSite& site : plan.sites) {
+    if (site.id.role == Role::kGateway) labels.insert(site.label);
+  }
+  for (const auto& [id, entry] : registry.entries) {
+    if (id.role == Role::kGateway && fs::exists(get_copy_path(output_directory, id))) labels.erase(entry.label);
+  }
+  return {labels.begin(), labels.end()};
+}
+
+// The backup may have been one of the whole directory, with tokens, TLS keys and accounts that were revoked since.
+void discard_outdated_files(const fs::path& output_directory, const Registry& copy,
+                            std::vector<std::string>& warnings) {
+  fs::remove(output_directory / kTrustedCertificatesFile);
+  for (const auto& [name, hash] : copy.file_hashes) {
+    if (hash_api_token(read_generated_file(output_directory / name)) != hash) fs::remove(output_directory / name);
+  }
+  const fs::path path = output_directory / kAccountsFile;
+  const auto accounts = copy.files.find(kAccountsFile);
+  if (accounts == copy.files.end() || !fs::exists(path) || read_text_file(path) == accounts->second) return;
+  fs::rename(path, path.string() + ".old");
+  warnings.push_back(fmt::format("{0} differs from the gateway's copy, and is moved to {0}.old", kAccountsFile));
+}
+
+std::string erase_serial(std::string text) {
+  const std::size_t begin = text.find("\nserial = ");
+  if (begin != std::string::npos) text.erase(begin, text.find('\n', begin + 1) - begin);
+  return text;
 }
 
 }  // namespace
@@ -70,6 +115,7 @@ Registry open_registry(const fs::path& output_directory, const Plan& plan, std::
                                   path.string(), (output_directory / "nodes").string()));
   }
   Registry registry = load_registry(path);
+  const std::map<std::string, std::string> backup_files = registry.files;
   std::set<std::string> copy_texts;
   for (const fs::path& directory : directories) {
     const fs::path copy_path = directory / kRegistryFile;
@@ -85,12 +131,17 @@ Registry open_registry(const fs::path& output_directory, const Plan& plan, std::
     }
   }
   check_directories_are_registered(registry, directories);
-  if (copy_texts.empty() && !has_finished_run(output_directory)) {
+  for (const auto& [name, text] : backup_files) {
+    const auto hash = registry.file_hashes.find(name);
+    if (hash != registry.file_hashes.end() && hash->second == hash_api_token(text)) registry.files[name] = text;
+  }
+  const std::vector<std::string> labels = list_gateways_without_copy(output_directory, registry, plan);
+  if (is_restored(output_directory, registry) && !labels.empty()) {
     check_sites_are_registered(registry, plan);
     warnings.push_back(
-        fmt::format("changes since the backup of {} are undone, revocations too. To keep them, restore "
-                    "it again, and {}",
-                    kRegistryFile, kRecoveryAdvice));
+        fmt::format("nodes/ has no {} of {}, so changes since the backup may be undone, revocations too. To keep them, "
+                    "restore it again, and {}",
+                    kRegistryFile, format_list(labels, 10), kRecoveryAdvice));
   }
   return registry;
 }
@@ -102,14 +153,16 @@ void restore_files(const fs::path& output_directory, const Registry& registry, b
     throw ConfigError(fmt::format("{} is missing, and {} has no copy of the accounts; restore it, or create it again",
                                   (output_directory / kAccountsFile).string(), kRegistryFile));
   }
-  // Otherwise a token's file was deleted to replace it.
-  const bool is_restored = !has_finished_run(output_directory);
+  if (is_gateway_copy(registry)) discard_outdated_files(output_directory, registry, warnings);
+  const bool restores_secrets = is_restored(output_directory, registry);
   for (const auto& [name, text] : registry.files) {
-    if (fs::exists(output_directory / name) || (name != kAccountsFile && (!is_restored || replaces_secrets))) continue;
+    if (name != kAccountsFile && (!restores_secrets || replaces_secrets)) continue;
+    // A gateway that has not applied its last action may have supplied a revoked TLS key.
+    if (fs::exists(output_directory / name) && !name.starts_with("nodes/")) continue;
     write_generated_file(output_directory / name, text, FileAccess::kOwner);
     if (name == kAccountsFile) warnings.push_back(fmt::format("{} is restored from {}", name, kRegistryFile));
   }
-  if (!is_restored) return;
+  if (!restores_secrets) return;
   std::vector<std::string> lost_names;
   std::ranges::copy_if(list_token_files(), std::back_inserter(lost_names),
                        [&](const std::string& name) { return !fs::exists(output_directory / name); });
@@ -130,13 +183,18 @@ std::map<std::string, std::string> collect_files(const fs::path& output_director
   return files;
 }
 
-void write_gateway_copies(const fs::path& output_directory, Registry registry, const NetworkMap& network) {
+void write_gateway_copies(const fs::path& output_directory, Registry registry, const NetworkMap& network,
+                          const std::function<void(NodeId)>& record_change) {
   // A gateway holds only the hashes of tokens, and only its own private key.
+  for (const auto& [name, text] : registry.files) {
+    if (name != kAccountsFile) registry.file_hashes[name] = hash_api_token(text);
+  }
   std::erase_if(registry.files, [](const auto& file) { return file.first != kAccountsFile; });
   const std::string text = format_registry(registry);
   for (const auto& [id, gateway] : network.gateways) {
-    write_generated_file(output_directory / "nodes" / make_directory_name(id) / kRegistryFile, text,
-                         FileAccess::kOwner);
+    const fs::path path = get_copy_path(output_directory, id);
+    if (erase_serial(read_generated_file(path)) != erase_serial(text)) record_change(id);
+    write_generated_file(path, text, FileAccess::kOwner);
   }
 }
 

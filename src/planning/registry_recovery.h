@@ -1,6 +1,8 @@
 // Makes a restored registry.toml, of any age, safe to provision from. docs/deployment.md has the procedure.
 #pragma once
 
+#include <functional>
+
 #include "planning/network_map.h"
 #include "planning/registry.h"
 
@@ -11,8 +13,9 @@ namespace ridgeline {
 Registry open_registry(const std::filesystem::path& output_directory, const Plan& plan,
                        std::vector<std::string>& warnings);
 
-// Writes the lost ones of `registry.files`. With `replaces_secrets`, only the accounts. Throws ConfigError if the
-// accounts are lost and the registry has no copy.
+// Writes the lost ones of `registry.files`. With `replaces_secrets`, only the accounts. If `registry` is a gateway's
+// copy, first discards the files that contradict it. Throws ConfigError if the accounts are lost and the registry has
+// no copy.
 void restore_files(const std::filesystem::path& output_directory, const Registry& registry, bool replaces_secrets,
                    std::vector<std::string>& warnings);
 
@@ -20,7 +23,8 @@ void restore_files(const std::filesystem::path& output_directory, const Registry
 std::map<std::string, std::string> collect_files(const std::filesystem::path& output_directory,
                                                  const NetworkMap& network);
 
-// Every change of an identity, a key or an account reaches the gateways, so their copies outlive the workstation.
-void write_gateway_copies(const std::filesystem::path& output_directory, Registry registry, const NetworkMap& network);
+// The gateways' copies outlive the workstation. Calls `record_change` before it changes the content of one.
+void write_gateway_copies(const std::filesystem::path& output_directory, Registry registry, const NetworkMap& network,
+                          const std::function<void(NodeId)>& record_change);
 
 }  // namespace ridgeline

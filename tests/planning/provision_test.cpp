@@ -51,6 +51,15 @@ class ProvisionTest : public PlanFixture {
     return files;
   }
 
+  // Writes those of `files` whose path in the output directory starts with `prefix`.
+  void write_files(const std::map<fs::path, std::string>& files, const std::string& prefix = "") const {
+    for (const auto& [path, text] : files) {
+      if (!path.string().starts_with((output_directory / prefix).string())) continue;
+      fs::create_directories(path.parent_path());
+      write_secret_file(path, text);
+    }
+  }
+
   // Leaves only `backup` as registry.toml, and the directory of `kept_node` unless that is empty.
   void restore_backup(const std::string& backup, const std::string& kept_node = "") const {
     const fs::path lost_directory = directory.get_path() / "lost";
@@ -317,6 +326,78 @@ TEST_F(ProvisionTest, AnOldBackupChangesNoIdentityAndUndoesNoRevocation) {
 
   restore_backup(backup);
   EXPECT_THAT([&] { provision_sites(sites); }, throws_config_error("lacks c3, c4"));
+}
+
+TEST_F(ProvisionTest, RefusesUnknownCamerasAfterARestoreUnlessEveryGatewaysCopyIsPresent) {
+  const std::string sites = kSites + "g2,gateway,0.01,0\n";
+  provision_sites(sites);
+  const auto old_files = read_files();
+  provision_sites(sites + "c4,camera,0,0.03\n");
+  const std::string more_sites = sites + "c3,camera,0,0.03\nc4,camera,0,0.03\n";
+  provision_sites(more_sites);
+  const auto current_files = read_files();
+
+  // gateway-0 has applied neither addition.
+  restore_backup(old_files.at(output_directory / "registry.toml"));
+  write_files(old_files, "nodes/gateway-0/");
+  EXPECT_THAT([&] { provision_sites(more_sites); }, throws_config_error("lacks c3, c4"));
+  write_files(current_files, "nodes/gateway-1/");
+  EXPECT_THAT(provision_sites(more_sites + "c5,camera,0,0.03\n"), testing::Contains("install camera-4"));
+  EXPECT_EQ(load_node("gateway-0").http.directory.site_ids.at({Role::kCamera, 2}), "c4");
+}
+
+TEST_F(ProvisionTest, AnOldBackupOfTheWholeDirectoryUndoesNoRevocation) {
+  const std::string sites = kSites + "g2,gateway,0.01,0\n";
+  provision_sites(sites);
+  write_token_account("revoked");
+  provision_sites(sites);
+  const auto old_files = read_files();
+  write_token_account("current");
+  fs::remove(output_directory / "operator.token");
+  provision_sites(sites, {.replaces_all_keys = true});
+  const auto current_files = read_files();
+
+  write_files(old_files);
+  write_files(current_files, "nodes/gateway-0/");
+  provision_sites(sites);
+  EXPECT_EQ(load_node("gateway-0").http.directory.tokens.back().name, "current");
+  EXPECT_EQ(read_file("accounts.toml.old"), old_files.at(output_directory / "accounts.toml"));
+  for (const char* name : {"operator.token", "nodes/gateway-1/private_key.pem"})
+    EXPECT_NE(read_file(name), old_files.at(output_directory / name)) << name;
+  for (const char* name : {"prometheus/ridgeline.token", "nodes/gateway-0/private_key.pem"})
+    EXPECT_EQ(read_file(name), current_files.at(output_directory / name)) << name;
+  EXPECT_THAT(read_file("gateways.pem"),
+              Not(HasSubstr(old_files.at(output_directory / "nodes/gateway-1/certificate.pem"))));
+}
+
+TEST_F(ProvisionTest, AnOldBackupRestoresOnlyTheTokensThatAreStillCurrent) {
+  provision_sites(kSites);
+  const auto old_files = read_files();
+  fs::remove(output_directory / "mediamtx/password");
+  EXPECT_THAT(provision_sites(kSites), ElementsAre("reload gateway-0"));
+  restore_backup(old_files.at(output_directory / "registry.toml"), "gateway-0");
+  provision_sites(kSites);
+  EXPECT_NE(read_file("mediamtx/password"), old_files.at(output_directory / "mediamtx/password"));
+  EXPECT_EQ(read_file("operator.token"), old_files.at(output_directory / "operator.token"));
+}
+
+TEST_F(ProvisionTest, AGatewayThatIsOlderThanTheBackupRestoresNoRevokedTlsKey) {
+  provision_sites(kSites);
+  const auto old_files = read_files();
+  provision_sites(kSites, {.replaces_all_keys = true});
+  const std::string current_key = read_file("nodes/gateway-0/private_key.pem");
+  restore_backup(read_file("registry.toml"));
+  write_files(old_files, "nodes/gateway-0/");
+  EXPECT_THAT(provision_sites(kSites), testing::Contains("restart gateway-0"));
+  EXPECT_EQ(read_file("nodes/gateway-0/private_key.pem"), current_key);
+}
+
+TEST_F(ProvisionTest, AGatewayWithoutACopyOfTheRegistryGetsAnAction) {
+  provision_sites(kSites);
+  // As 0.5.0 left the directory.
+  fs::remove(output_directory / "nodes/gateway-0/registry.toml");
+  EXPECT_THAT(provision_sites(kSites), ElementsAre("reload gateway-0"));
+  EXPECT_THAT(provision_sites(kSites), IsEmpty());
 }
 
 TEST_F(ProvisionTest, RefusesAnOldBackupBesideNodesWithoutACopy) {
