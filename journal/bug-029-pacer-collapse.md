@@ -25,14 +25,27 @@ The scripts: 99% on time under jitter, live at once after the copy, and a gap of
 | Any sample proves a rate | False on rarely used links, whose base delay includes a queue |
 | Jitter counts at any rate | `field_radio` fell from 0.992 to 0.968 viewable |
 | Fast increase after any four samples without a correction | `live_ratio` in severe overload fell from about 0.80 to 0.76 |
-| Early resends on slow radios too | `Overload.WithoutSubstreams…` failed, with 0.667 viewable |
+| No early resends at any low pacer rate | Jitter lowers an idle node's rate too, and 3% of its blocks were overtaken |
+| Early resends on loaded slow radios too | `Overload.WithoutSubstreams…` failed, with 0.667 viewable |
 
 **Tests.** `PacerRecoveryTest`, on 12 seeds: video flows through jitter and beside foreign traffic, and 70% of the true rate is
 back within 5 s of a throttle, jitter, foreign traffic or a step in delay. `LinkJitter.DoesNotThrottleAnIdleRoute`.
 `BaseDelayFilterTest.DriftOnAnIdleLinkIsNoQueue`.
 
 **Left.** Recovery held on 120 of 120 seeds. While jitter lasts, 2 of 120 seeds missed, both with 4.4 Mbit/s in bursts; one
-delivered 67% within 1 s. With 5 to 120 ms on each of 8 hops, 50 to 86% of blocks were on time.
+delivered 67% within 1 s, and `HeavyJitterTest` shows it as an expected failure. With 5 to 120 ms on each of 8 hops, 50 to 86% of blocks were on time.
 
-**Cost.** One run each of `simulate`, for the fixes of bugs 27 to 67 together, without the last refinements of the resends
-and of bug 27. The later runs also include that day's changes to the camera and gateway.
+**Cost.** One run each of `simulate`, for all of the mesh's fixes together. The later runs also include that day's changes to
+the camera and gateway. Only `field_radio` was rerun after the last changes to early resends and to bug 27's fix.
+
+| scenario | figure | 0.5.0 | after |
+| --- | --- | --- | --- |
+| `valley` | `viewable_ratio`; p99 latency in ms | 1; 152 | 1; 150 |
+| `weather` | The same | 1; 303 | 1; 302 |
+| `relay_failures` | The same | 0.99965; 164 | 0.99948; 169 |
+| `field_radio` | The same | 0.9920; 664 | 0.9958; 657 |
+| `overload` | `goodput_over_bound`; `live_ratio_p1`; longest freeze in ms | 0.763; 1; 367 | 0.776; 0.992; 533 |
+
+Every target is met, except `field_radio`'s 600 ms, as before. Airtime changed by at most 1.1%. A harsher case does lose:
+170 cameras at one gateway on field radios that suddenly slow to 35%. With limits of 24 and 36 tolerated frames, on either side
+of the chosen 32, 0.52 to 0.61 was viewable, against 0.63 to 0.64 with the pacer's changes off.
