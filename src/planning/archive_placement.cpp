@@ -7,17 +7,20 @@
 namespace ridgeline {
 namespace {
 
-// Reads of a hashed camera ask only its present nodes, so one of those must have each block that was saved before.
-void check_added_nodes(const Registry& registry, std::uint32_t previous_count, std::uint32_t archive_count) {
-  const archive::PlacementConfig& config = registry.placement;
-  if (previous_count == 0 || archive_count <= previous_count) return;
-  archive::ArchiveIds previous_nodes;
+// Those of the first `archive_count` that are not removed.
+archive::ArchiveIds list_present_nodes(const archive::PlacementConfig& config, std::size_t archive_count) {
   archive::ArchiveIds nodes;
   for (archive::ArchiveId node = 0; node < archive_count; ++node) {
-    if (config.retired_nodes.contains(node)) continue;
-    nodes.push_back(node);
-    if (node < previous_count) previous_nodes.push_back(node);
+    if (!config.retired_nodes.contains(node)) nodes.push_back(node);
   }
+  return nodes;
+}
+
+// Reads of a hashed camera ask only its present nodes, so one of those must have each block that was saved before.
+void check_added_nodes(const Registry& registry, const archive::ArchiveIds& previous_nodes,
+                       const archive::ArchiveIds& nodes) {
+  const archive::PlacementConfig& config = registry.placement;
+  if (previous_nodes.empty()) return;
   for (const auto& [id, entry] : registry.entries) {
     if (id.role != Role::kCamera || config.cameras.contains(id.index)) continue;
     const archive::ArchiveIds holders = archive::select_by_hash(id.index, nodes);
@@ -28,7 +31,7 @@ void check_added_nodes(const Registry& registry, std::uint32_t previous_count, s
     throw ConfigError(fmt::format(
         R"(adding {} archive nodes at once would hide footage of camera "{}" until it is copied; add one row, apply the )"
         "actions, and wait until all archive nodes are reconciled before adding the next",
-        archive_count - previous_count, entry.label));
+        nodes.size() - previous_nodes.size(), entry.label));
   }
 }
 
@@ -46,6 +49,7 @@ void update_placement(Registry& registry, const Plan& plan, const RegistryChange
     }
     placement.retiring_nodes.insert(site->id.index);
   }
+  const archive::ArchiveIds previous_nodes = list_present_nodes(placement, previous_archive_count);
   bool has_coordinates = true;
   for (const PlannedSite& site : plan.sites) {
     if (site.id.role != Role::kArchive) continue;
@@ -67,7 +71,8 @@ void update_placement(Registry& registry, const Plan& plan, const RegistryChange
     }
   }
   std::vector<Position> node_positions(plan.count_sites(Role::kArchive) + placement.retired_nodes.size());
-  check_added_nodes(registry, previous_archive_count, static_cast<std::uint32_t>(node_positions.size()));
+  const archive::ArchiveIds nodes = list_present_nodes(placement, node_positions.size());
+  check_added_nodes(registry, previous_nodes, nodes);
   for (const PlannedSite& site : plan.sites) {
     if (site.id.role != Role::kArchive || camera_positions.empty()) continue;
     node_positions.at(site.id.index) = project_position(
@@ -75,7 +80,7 @@ void update_placement(Registry& registry, const Plan& plan, const RegistryChange
         {site.record.require_degrees("latitude", -90, 90), site.record.require_degrees("longitude", -180, 180)});
   }
   placement = archive::place_cameras(placement, node_positions, camera_positions, !is_new_installation);
-  if (!is_new_installation && (changes.places_cameras || node_positions.size() > previous_archive_count)) {
+  if (!is_new_installation && (changes.places_cameras || nodes.size() > previous_nodes.size())) {
     placement = archive::balance_cameras(placement, node_positions, camera_positions);
   }
 }
