@@ -127,7 +127,8 @@ class Camera final : public Node {
             .gop_duration = main_stream_.capture.get_builder().get_gop_duration(),
             .has_overdue_block = main_stream_.sender.has_overdue_block(now),
             .confirmation_wait = main_stream_.sender.get_confirmation_wait(now),
-            .confirmation_timeout = main_stream_.sender.get_confirmation_timeout()};
+            .confirmation_timeout = main_stream_.sender.get_confirmation_timeout(),
+            .picture_time = main_stream_.sender.get_picture_time()};
   }
 
   [[nodiscard]] StatusMessage make_status(MonotonicTime now) const {

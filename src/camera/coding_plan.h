@@ -7,6 +7,10 @@ namespace ridgeline {
 
 // Long enough that a block is hardly ever overtaken. Early frames keep the latency independent of it.
 inline constexpr Duration kBlockDuration = 500ms;
+// On a route that keeps up, only the newest block is unconfirmed.
+inline constexpr Duration kStalePictureAge = kBlockDuration * 3 / 2;
+// Beyond this age of the picture, a refresh keyframe may overtake its predecessor, which is then not shown.
+inline constexpr Duration kFrozenPictureAge = 1900ms;
 
 // How one block is coded and sent.
 struct CodingPlan {

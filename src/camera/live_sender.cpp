@@ -42,7 +42,6 @@ void LiveSender::open_block(MonotonicTime now, const Opening& opening) {
   entries_.push_back({.header = header,
                       .block = OutgoingBlock(std::move(sealer), plan, end_time),
                       .gateway = uplink_.gateway_client.get_primary().value(),
-                      .is_essential = opening.is_essential,
                       .stale_picture_age = opening.stale_picture_age});
 }
 
@@ -65,7 +64,7 @@ void LiveSender::skip_block(const BlockHeader& header) {
 PacketClass LiveSender::get_packet_class(const Entry& entry) const {
   const RateController& controller = uplink_.rate_controller;
   PacketClass packet_class =
-      stream_ == StreamKind::kMain ? controller.get_main_class(entry.is_essential) : controller.get_substream_class();
+      stream_ == StreamKind::kMain ? controller.get_main_class(entry.is_refresh()) : controller.get_substream_class();
   const Duration bid = entry.stale_picture_age ? kMinRefreshBid + *entry.stale_picture_age / 2 : packet_class.bid;
   // Relays serve the oldest packet first, but cannot see that a resent block is nearer its deadline.
   packet_class.bid = std::chrono::floor<Bid>(std::clamp<Duration>(bid + entry.restart_age, 0us, Bid::max()));
@@ -175,7 +174,8 @@ bool LiveSender::can_arrive(MonotonicTime now, MonotonicTime capture_time, Durat
 
 bool LiveSender::may_repair(MonotonicTime now, const Entry& entry, bool is_small) const {
   const RateController& controller = uplink_.rate_controller;
-  if (entry.is_refresh())
+  // A keyframe of the main stream is so large that its repair would prolong the congestion.
+  if (entry.is_refresh() && stream_ == StreamKind::kSubstream)
     return controller.is_repair_enabled() && can_arrive(now, entry.header.capture_time, kMaxReleaseAge);
   return controller.may_repair(is_small) && can_arrive(now, entry.header.capture_time, kMaxRepairAge);
 }

@@ -11,9 +11,6 @@ namespace ridgeline {
 // Sends one stream's live blocks in order, tracks their confirmations, and repairs them after a failure.
 class LiveSender {
  public:
-  // Beyond this age of the picture, a refresh keyframe may overtake its predecessor, which is then not shown.
-  static constexpr Duration kFrozenPictureAge = 1900ms;
-
   // Reports the main stream's blocks to `observer`.
   LiveSender(StreamKind stream, Uplink& uplink, Observer& observer)
       : stream_(stream), uplink_(uplink), observer_(observer) {}
@@ -23,9 +20,8 @@ class LiveSender {
     std::size_t estimated_media_size = 0;
     // When the last frame is expected.
     MonotonicTime close_time;
-    bool is_essential = false;
-    // Set for a refresh keyframe, which replaces a stale picture of this age. It outbids other essential video, and
-    // is repaired on a congested route too.
+    // Set for a refresh keyframe, which replaces a stale picture of this age. It outbids other essential video. That of
+    // a substream is repaired on a congested route too.
     std::optional<Duration> stale_picture_age;
     bool has_provisional_date = false;
   };
@@ -63,7 +59,6 @@ class LiveSender {
     // Empty if the block was skipped or has been confirmed.
     std::optional<OutgoingBlock> block;
     GatewayId gateway = 0;
-    bool is_essential = false;
     std::optional<Duration> stale_picture_age;
     bool is_confirmed = false;
     bool is_reported = false;

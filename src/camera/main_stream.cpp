@@ -50,6 +50,12 @@ bool MainStream::handle_frame(MonotonicTime now, const CapturedFrame& frame) {
   return !skip_cause_ && (uplink_.rate_controller.is_shedding() || !sender.has_room(frame.frame));
 }
 
+// Without the frames after it, a refresh keyframe needs less airtime and is complete sooner.
+bool MainStream::needs_own_block(const CapturedFrame& /*frame*/) const {
+  const RateController& controller = uplink_.rate_controller;
+  return admission_ == Admission::kSendEssential && (controller.is_shedding() || controller.is_congested());
+}
+
 void MainStream::open_block(MonotonicTime now, BlockHeader header, const CapturedFrame& first_frame) {
   if (first_frame.follows_damage) {
     // The unused sequence number makes viewers and the archive show the gap.
@@ -74,8 +80,13 @@ void MainStream::open_block(MonotonicTime now, BlockHeader header, const Capture
   if (now - header.capture_time >= kLiveDeadline) skip_cause_ = GapCause::kCameraSilent;
   if (skip_cause_) return sender.skip_block(header);
   const BlockBuilder& builder = capture.get_builder();
-  sender.open_block(now, {header, builder.estimate_final_size(), builder.get_planned_close_time(),
-                          admission_ == Admission::kSendEssential, std::nullopt, store_.are_dates_provisional(now)});
+  LiveSender::Opening opening{.header = header,
+                              .estimated_media_size = builder.estimate_final_size(),
+                              .close_time = builder.get_planned_close_time(),
+                              .has_provisional_date = store_.are_dates_provisional(now)};
+  if (admission_ == Admission::kSendEssential)
+    opening.stale_picture_age = header.capture_time - sender.get_picture_time();
+  sender.open_block(now, opening);
 }
 
 void MainStream::append_segment(const MediaSegment& segment) {

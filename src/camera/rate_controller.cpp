@@ -56,8 +56,12 @@ constexpr Duration kSubstreamHold = 10s;
 // On a saturated route a slow block is usually only queued, and a needless substream displaces main video.
 constexpr Duration kMaxSaturatedConfirmationTimeout = 800ms;
 constexpr Duration kSaturatedSubstreamHold = 2s;
-// Half of the longest gap allowed, so that one lost keyframe does not exceed it.
-constexpr Duration kMaxKeyframeInterval = 5s;
+// Promise 5's limit. A frozen picture is refreshed within half of it, so that one lost keyframe does not exceed it.
+constexpr Duration kMaxPictureAge = 5s;
+// Leaves time for the previous essential keyframe's confirmation.
+constexpr Duration kMinKeyframeInterval = 900ms;
+// Longer than a usual GOP.
+constexpr Duration kShedDecisionLifetime = 5s;
 
 // A route with less CPU delay has CPU time to spare.
 constexpr Duration kFreeCpuDelay = 20ms;
@@ -157,11 +161,11 @@ RateController::Admission RateController::admit_main_frame(MonotonicTime now, bo
 
 bool RateController::take_essential_keyframe(MonotonicTime now) {
   if (is_substream_enabled_ && conditions_.has_substream) return false;
-  // A random phase, or cameras that start together would send these keyframes together.
-  if (!essential_keyframe_time_) {
-    essential_keyframe_time_ = now - from_seconds(to_seconds(kMaxKeyframeInterval) * random_.draw_unit());
-  }
-  if (now + conditions_.gop_duration - *essential_keyframe_time_ <= kMaxKeyframeInterval) return false;
+  const Duration picture_age = now - conditions_.picture_time;
+  if (picture_age <= kStalePictureAge || now - essential_keyframe_time_ < kMinKeyframeInterval) return false;
+  // Otherwise the blocks are probably only queued, and a keyframe that overtook them would discard them.
+  const bool is_frozen = is_shedding_ || picture_age > kFrozenPictureAge;
+  if (picture_age + conditions_.gop_duration <= (is_frozen ? kMaxPictureAge / 2 : kMaxPictureAge)) return false;
   essential_keyframe_time_ = now;
   return true;
 }
@@ -205,7 +209,7 @@ bool RateController::may_repair(bool is_small) const {
 
 bool RateController::has_spare_capacity() const {
   // Only a keyframe ends shedding, so the state says nothing about the route once the source has stopped sending those.
-  const bool has_shed_recently = is_shedding_ && conditions_time_ - shed_decision_time_ < kMaxKeyframeInterval;
+  const bool has_shed_recently = is_shedding_ && conditions_time_ - shed_decision_time_ < kShedDecisionLifetime;
   const bool has_late_block =
       conditions_.has_overdue_block && conditions_.confirmation_wait >= conditions_.confirmation_timeout;
   return conditions_.price <= kMaxSparePrice && conditions_.cpu_delay <= kFreeCpuDelay && !has_shed_recently &&

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <limits>
-#include <optional>
 
 #include "camera/coding_plan.h"
 #include "core/random.h"
@@ -44,7 +43,10 @@ class RateController {
     // LiveSender::get_confirmation_wait() and get_confirmation_timeout() of the main stream.
     Duration confirmation_wait{};
     Duration confirmation_timeout{};
+    // LiveSender::get_picture_time() of the main stream.
+    MonotonicTime picture_time = kDistantPast;
   };
+  // kSendEssential is for the refresh keyframes of a camera without a substream.
   enum class Admission { kShed, kSend, kSendEssential };
 
   RateController(const ProtocolOptions& options, std::uint64_t random_seed);
@@ -121,7 +123,7 @@ class RateController {
   // When a block was last overdue, and the route last idle.
   MonotonicTime overdue_time_ = kDistantPast;
   MonotonicTime idle_time_ = kDistantPast;
-  std::optional<MonotonicTime> essential_keyframe_time_;
+  MonotonicTime essential_keyframe_time_ = kDistantPast;
   double backfill_rate_limit_ = std::numeric_limits<double>::infinity();
   MonotonicTime backfill_deadline_ = kDistantPast;
   MonotonicTime backfill_time_ = kDistantPast;

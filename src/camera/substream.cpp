@@ -7,8 +7,6 @@ namespace {
 
 // Blocks that are too late to be shown still let viewers decode the rest of their GOP.
 constexpr Duration kRetention = 3500ms;
-// On a route that keeps up, only the newest block is unconfirmed.
-constexpr Duration kStalePictureAge = kBlockDuration * 3 / 2;
 
 }  // namespace
 
@@ -73,7 +71,7 @@ Duration Substream::compute_picture_age(MonotonicTime capture_time) const {
 
 // Without the frames after it, a keyframe needs less airtime and is complete sooner.
 bool Substream::needs_own_block(const CapturedFrame& frame) const {
-  return frame.frame.is_keyframe && compute_picture_age(frame.capture_time) > LiveSender::kFrozenPictureAge;
+  return frame.frame.is_keyframe && compute_picture_age(frame.capture_time) > kFrozenPictureAge;
 }
 
 bool Substream::handle_frame(MonotonicTime /*now*/, const CapturedFrame& frame) {

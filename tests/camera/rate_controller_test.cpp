@@ -228,7 +228,7 @@ TEST(RateControllerTest, OnASaturatedRouteTheSubstreamStartsLaterAndStopsSooner)
   EXPECT_FALSE(controller.is_substream_needed(true));
 }
 
-TEST(RateControllerTest, WithoutASubstreamSendsOneKeyframeEveryFiveSecondsAtAnyPrice) {
+TEST(RateControllerTest, WithoutASubstreamSendsEveryOtherKeyframeAtAnyPrice) {
   for (const bool has_substream : {false, true}) {
     RateController controller({}, 1);
     Conditions conditions = make_failing_conditions();
@@ -237,11 +237,29 @@ TEST(RateControllerTest, WithoutASubstreamSendsOneKeyframeEveryFiveSecondsAtAnyP
     controller.set_conditions(kNow, conditions);
     int count = 0;
     for (int second = 0; second < 60; ++second) {
-      count += controller.admit_main_frame(kNow + second * 1s, true) == Admission::kSendEssential ? 1 : 0;
+      if (controller.admit_main_frame(kNow + second * 1s, true) == Admission::kSendEssential) {
+        ++count;
+        conditions.picture_time = kNow + second * 1s;
+        controller.set_conditions(kNow, conditions);
+      }
       EXPECT_EQ(controller.admit_main_frame(kNow + second * 1s + 40ms, false), Admission::kShed);
     }
-    EXPECT_EQ(count, has_substream ? 0 : 12);
+    EXPECT_EQ(count, has_substream ? 0 : 30);
   }
+}
+
+TEST(RateControllerTest, WithoutASubstreamRepeatsAnUnconfirmedKeyframeOncePerSecond) {
+  RateController controller({}, 1);
+  Conditions conditions = make_failing_conditions();
+  conditions.price = kExtremePrice;
+  conditions.has_substream = false;
+  conditions.gop_duration = 100ms;
+  controller.set_conditions(kNow, conditions);
+  int count = 0;
+  for (Duration elapsed{}; elapsed < 9s; elapsed += conditions.gop_duration) {
+    count += controller.admit_main_frame(kNow + elapsed, true) == Admission::kSendEssential ? 1 : 0;
+  }
+  EXPECT_EQ(count, 10);
 }
 
 TEST(RateControllerTest, RepairsNeitherInCongestionNorWithoutRetransmissionNorWhenSwitchedOff) {

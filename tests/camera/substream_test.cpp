@@ -45,11 +45,12 @@ class SubstreamTest : public testing::Test, public CameraReceiver::Listener, pub
     return {id, BootId{100}, mesh.now, mesh.stations.at(id).radio.get(), nullptr, &file_system, this, this};
   }
 
-  void start_network(DataRate rate = {10'000'000}) {
+  void start_network(DataRate rate = {10'000'000}, bool has_substream = true) {
     mesh.boot_columns({1}, {.max_rate = rate});
     TestMesh::Station& camera = mesh.stations.at(TestMesh::kCamera);
     auto [source, substream_source] =
         make_synthetic_camera({.bitrate = {1'000'000}}, 0.1, {}, [] { return SourceConditions{}; });
+    if (!has_substream) substream_source.reset();
     camera.node = make_camera(make_context(TestMesh::kCamera), {camera.config, kCameraKey}, std::move(source),
                               std::move(substream_source));
     TestMesh::Station& gateway = mesh.stations.at(TestMesh::kGateway);
@@ -68,7 +69,11 @@ class SubstreamTest : public testing::Test, public CameraReceiver::Listener, pub
   void record_frame(ByteView frame) {
     if ((frame[0] & 7) != 0 || PacketKind(frame[8] & 15) != PacketKind::kVideo) return;
     const Symbol symbol = decode_symbol(frame.subspan(17, frame.size() - kDataFrameOverheadBytes)).value();
-    if (symbol.sealed_block.stream != StreamKind::kSubstream) return;
+    if (symbol.sealed_block.stream != StreamKind::kSubstream) {
+      const bool is_essential = Priority(frame[8] >> 4 & 3) == Priority::kEssential;
+      if (is_essential && symbol.id == 0) essential_main_bids[symbol.sealed_block.block] = Bid{frame[9]};
+      return;
+    }
     SentBlock& block = blocks[symbol.sealed_block.block];
     if (symbol.id == 0) block.bid = Bid{frame[9]};
     if (symbol.id + 1U == symbol.source_count) block.complete_time = std::min(block.complete_time, mesh.now);
@@ -96,6 +101,7 @@ class SubstreamTest : public testing::Test, public CameraReceiver::Listener, pub
   SimulatedFileSystem file_system;
   TestMesh mesh;
   std::map<BlockId, SentBlock> blocks;
+  std::map<BlockId, Bid> essential_main_bids;
 };
 
 TEST_F(SubstreamTest, AConfirmedPictureNeedsNoRefresh) {
@@ -117,6 +123,18 @@ TEST_F(SubstreamTest, OnlyKeyframesBidMoreAsThePictureAges) {
     if (block.header.frame_count == 0 || block.header.is_keyframe) continue;
     EXPECT_EQ(block.bid, Bid{});
   }
+}
+
+TEST_F(SubstreamTest, WithoutOneEveryMainKeyframeOfAStalePictureBidsAsARefreshKeyframe) {
+  start_network({10'000'000}, /*has_substream=*/false);
+  essential_main_bids.clear();
+  mesh.run_for(6s);
+  EXPECT_TRUE(essential_main_bids.empty());
+  stop_confirmations();
+  mesh.run_for(9s);
+  ASSERT_GE(essential_main_bids.size(), 4);
+  for (const auto& [id, bid] : essential_main_bids) EXPECT_GT(bid, kLiveDeadline);
+  EXPECT_EQ(essential_main_bids.rbegin()->second, Bid::max());
 }
 
 TEST_F(SubstreamTest, ARefreshKeyframeLeavesAtOnceAsABlockOfItsOwn) {
