@@ -728,7 +728,7 @@ components:
         time: {$ref: "#/components/schemas/Time"}
         ready: {type: boolean}
         radio_working: {type: boolean}
-        isolated: {type: boolean, description: The gateway reaches neither a majority of the gateways nor one of the archive nodes.}
+        isolated: {type: boolean, description: The gateway has too slow a wired link or reaches neither a majority of the gateways nor one of the archive nodes.}
         overloaded: {type: boolean, description: A new live stream of the caller would be refused.}
         viewer_connection_count: {type: integer}
         peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}

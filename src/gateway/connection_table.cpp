@@ -190,6 +190,11 @@ bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, 
   return true;
 }
 
+bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, const SaveLag& message) {
+  services_.uplink.record_peer_lag(now, connection.subscriber.get_node().index, message.lag);
+  return true;
+}
+
 void ConnectionTable::send_peer_heartbeats(MonotonicTime now, bool is_urgent) {
   const std::vector<DirectoryUpdate> updates = services_.directory.take_updates(now, services_.hub);
   for (auto& [node, connection] : get_connections(Role::kGateway)) {
@@ -220,6 +225,8 @@ void ConnectionTable::send_peer_heartbeat(MonotonicTime now, Connection& connect
                              now, peer.convert_time(now), services_.monitor.make_health(now, peer.get_node().index),
                              std::exchange(connection.unsent_update, {}), services_.clock.get_own_clock().get_utc(now),
                              services_.monitor.get_self().info}));
+  if (const std::optional<Duration> lag = services_.uplink.find_reported_lag(now))
+    services_.network.send(peer.get_node(), encode_peer_message(SaveLag{*lag}));
 }
 
 void ConnectionTable::send_viewer_heartbeats() {

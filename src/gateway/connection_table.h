@@ -7,6 +7,7 @@
 #include "gateway/radio/majority_clock.h"
 #include "gateway/reply_budget.h"
 #include "gateway/stream_hub.h"
+#include "gateway/uplink_monitor.h"
 #include "wire/ack_sender.h"
 
 namespace ridgeline {
@@ -22,6 +23,7 @@ class ConnectionTable {
     Directory& directory;
     StreamHub& hub;
     MajorityClock& clock;
+    UplinkMonitor& uplink;
   };
 
   ConnectionTable(GatewayId self, const Services& services) : self_(self), services_(services) {}
@@ -78,6 +80,7 @@ class ConnectionTable {
   bool handle_content(MonotonicTime now, Connection& connection, const SubscribeRelayed& message);
   bool handle_content(MonotonicTime now, Connection& connection, const WatcherCount& message);
   bool handle_content(MonotonicTime now, Connection& connection, const PeerHeartbeat& heartbeat);
+  bool handle_content(MonotonicTime now, Connection& connection, const SaveLag& message);
   void defer_subscription(Connection& connection, const WaitingSubscription& subscription);
   void update_reply_budget(MonotonicTime now, Connection& connection);
   void expire_connection(MonotonicTime now, NodeId node);

@@ -42,7 +42,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
                 *receiver),
         directory(context.id.index, monitor),
         hub(context, config.gateway_count, directory, monitor, *receiver),
-        connections(context.id.index, {router, *receiver, *archive, monitor, directory, hub, clock}),
+        connections(context.id.index, {router, *receiver, *archive, monitor, directory, hub, clock, uplink}),
         steering(context.id.index, context.boot_id, config.gateway_count,
                  {std::bind_front(&CameraReceiver::send_steering_command, receiver.get()),
                   [this](GatewayId peer, Message message) {
@@ -68,6 +68,8 @@ class Gateway::Implementation final : private PeerRouter::Listener,
       const std::vector<ArchiveHealth> archives = archive->get_health(now);
       update_clock(now, archives);
       update_quorums(archives);
+      uplink.poll(now, monitor.list_working_peers(now), /*may_judge=*/!monitor.is_in_grace_period(now));
+      monitor.set_uplink_too_slow(uplink.is_too_slow());
       hub.poll(now);
     }
     connections.send_acks(now);
@@ -101,6 +103,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   std::unique_ptr<CameraReceiver> receiver;
   std::unique_ptr<ArchiveClient> archive;
   PeerMonitor monitor;
+  UplinkMonitor uplink;
   Directory directory;
   StreamHub hub;
   ConnectionTable connections;
@@ -141,7 +144,9 @@ class Gateway::Implementation final : private PeerRouter::Listener,
 
   void handle_block(MonotonicTime now, const Block& block, std::optional<MonotonicTime> capture_time) override {
     if (capture_time) release_block(now, block, *capture_time);
-    if (block.header.stream == StreamKind::kMain) archive->store_block(now, block);
+    if (block.header.stream != StreamKind::kMain) return;
+    uplink.record_store(now, block.header.camera, block.header.id);
+    archive->store_block(now, block);
   }
 
   void handle_provisional_block(MonotonicTime now, const Block& block, MonotonicTime capture_time) override {
@@ -198,6 +203,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   void handle_saved(MonotonicTime /*now*/, CameraId camera, BlockId block, int /*copy_count*/) override {
     context_.observer->on_saved(camera, block);
     receiver->mark_saved(camera, block);
+    uplink.record_saved(camera, block);
   }
 
   void handle_stored_epoch(MonotonicTime /*now*/, CameraId camera, std::uint32_t epoch) override {
@@ -225,6 +231,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
         cameras_without_quorum.insert(camera);
       }
     }
+    uplink.set_quorum(cameras_without_quorum.empty());
     receiver->set_cameras_without_quorum(cameras_without_quorum);
   }
 

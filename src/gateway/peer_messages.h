@@ -109,7 +109,12 @@ struct WatcherCount {
   std::uint8_t count = 1;
 };
 
-using PeerMessage = std::variant<PeerHeartbeat, SubscribeRelayed, WatcherCount>;
+// Accompanies the heartbeats while the sender's blocks are saved this late; see UplinkMonitor.
+struct SaveLag {
+  Duration lag{};
+};
+
+using PeerMessage = std::variant<PeerHeartbeat, SubscribeRelayed, WatcherCount, SaveLag>;
 
 Message encode_peer_message(const PeerMessage& message);
 // Empty if `message` is malformed, or has another version or type.

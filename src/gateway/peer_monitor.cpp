@@ -22,6 +22,8 @@ constexpr Duration kGracePeriod = 1s;
 constexpr Duration kWitnessMargin = 150ms;
 // A peer repeats its refusal at each probe.
 constexpr Duration kRefusalTimeout = 1s;
+// Covers the retransmissions and the redial of a congested connection.
+constexpr Duration kCongestedSilenceTimeout = 5s;
 
 }  // namespace
 
@@ -133,7 +135,8 @@ void PeerMonitor::update_isolation(MonotonicTime now) {
   is_offline_ = is_silent && (is_offline_ || !is_in_grace_period(now));
 
   const bool is_refused = now - refusal_time_ < kRefusalTimeout;
-  Isolation isolation = is_refused || is_in_minority(now) ? Isolation::kMinority : Isolation::kNone;
+  Isolation isolation =
+      is_refused || is_uplink_too_slow_ || is_in_minority(now) ? Isolation::kMinority : Isolation::kNone;
   if (is_offline_) isolation = Isolation::kOffline;
   if (isolation == isolation_ || (isolation_ == Isolation::kNone && is_in_grace_period(now) && !is_refused)) return;
   isolation_ = isolation;
@@ -180,6 +183,15 @@ bool PeerMonitor::is_peer(NodeId node) const {
 
 bool PeerMonitor::has_failed(GatewayId gateway) const {
   return is_peer({Role::kGateway, gateway}) && (peers_[gateway].is_unreachable || peers_[gateway].is_retracted);
+}
+
+std::vector<GatewayId> PeerMonitor::list_working_peers(MonotonicTime now) const {
+  std::vector<GatewayId> gateways;
+  for (GatewayId gateway = 0; gateway < peers_.size(); ++gateway) {
+    const Peer& peer = peers_[gateway];
+    if (peer.is_radio_working && now - peer.last_input_time < kCongestedSilenceTimeout) gateways.push_back(gateway);
+  }
+  return gateways;
 }
 
 MonotonicTime PeerMonitor::get_outage_time(GatewayId gateway) const {

@@ -32,6 +32,8 @@ class PeerMonitor {
   void record_disconnection(GatewayId gateway);
   // This gateway is new or removed, and some peer does not accept it. It is isolated until the refusals stop.
   void record_refusal(MonotonicTime now) { refusal_time_ = now; }
+  // It is isolated too while its wired link cannot carry its cameras.
+  void set_uplink_too_slow(bool is_too_slow) { is_uplink_too_slow_ = is_too_slow; }
   // Monitors `gateway` until the calls have stopped for a few kInterval.
   void monitor_peer(MonotonicTime now, GatewayId gateway);
 
@@ -54,6 +56,8 @@ class PeerMonitor {
   [[nodiscard]] bool is_peer(NodeId node) const;
   // Whether `gateway` is a peer that is unreachable or has lost its radio.
   [[nodiscard]] bool has_failed(GatewayId gateway) const;
+  // The peers with a working radio that have been heard in the last seconds, however badly the link works.
+  [[nodiscard]] std::vector<GatewayId> list_working_peers(MonotonicTime now) const;
   // When `gateway`, which may be this one, was last known to be failed, paused or not started.
   [[nodiscard]] MonotonicTime get_outage_time(GatewayId gateway) const;
   // When this gateway last stopped running. kNever before its first pause.
@@ -113,6 +117,7 @@ class PeerMonitor {
   MonotonicTime refusal_time_ = kDistantPast;
   // No wired node at all is heard.
   bool is_offline_ = false;
+  bool is_uplink_too_slow_ = false;
   Isolation isolation_ = Isolation::kNone;
   GatewayHeartbeat viewer_heartbeat_;
 };

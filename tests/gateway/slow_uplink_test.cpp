@@ -1,0 +1,72 @@
+#include "gateway/test_cluster.h"
+
+namespace ridgeline {
+namespace {
+
+// Each camera needs 0.5 Mbit/s for three copies.
+constexpr DataRate kSlowRate{600'000};
+
+// Two gateways, and four cameras that prefer gateway 1 unless it is a last resort.
+class SlowUplink : public ::testing::Test {
+ protected:
+  SlowUplink() {
+    for (CameraId camera = 0; camera < 4; ++camera) cluster.add_camera(camera, 1);
+    cluster.run_for(8s);
+  }
+
+  bool is_last_resort(GatewayId gateway) { return cluster.get_receiver(gateway).isolation != Isolation::kNone; }
+
+  // Returns the times, from the call, at which the cameras changed their gateway.
+  std::vector<Duration> run_cameras(Duration duration) {
+    std::vector<Duration> switch_times;
+    for (Duration elapsed{}; elapsed < duration; elapsed += 100ms) {
+      cluster.run_for(100ms);
+      const GatewayId gateway = is_last_resort(1) && !is_last_resort(0) ? 0 : 1;
+      if (cluster.cameras.at(0).gateway != gateway) switch_times.push_back(elapsed);
+      for (auto& [id, camera] : cluster.cameras) camera.gateway = gateway;
+    }
+    return switch_times;
+  }
+
+  TestCluster cluster{2};
+};
+
+TEST_F(SlowUplink, CamerasLeaveAndRetryEverMoreRarelyUntilTheLinkHeals) {
+  cluster.get_status(1).link_rate = kSlowRate;
+  const std::vector<Duration> switch_times = run_cameras(140s);
+  ASSERT_EQ(switch_times.size(), 3);
+  EXPECT_LT(switch_times[0], 3s);
+  EXPECT_LT(switch_times[2] - switch_times[1], 3s);
+  EXPECT_FALSE(is_last_resort(0));
+
+  cluster.get_status(1).link_rate.reset();
+  EXPECT_EQ(run_cameras(40s).size(), 1);
+  EXPECT_FALSE(is_last_resort(1));
+}
+
+TEST_F(SlowUplink, TheOnlyRunningGatewayIsNotIsolated) {
+  cluster.get_status(1).link_rate = kSlowRate;
+  run_cameras(5s);
+  ASSERT_TRUE(is_last_resort(1));
+  cluster.get_status(1).link_rate.reset();
+  cluster.kill_gateway(0);
+  cluster.run_for(6s);
+  EXPECT_FALSE(is_last_resort(1));
+}
+
+TEST_F(SlowUplink, CamerasReturnAndStayIfThePeerIsNoFaster) {
+  for (const GatewayId gateway : {0, 1}) cluster.get_status(gateway).link_rate = kSlowRate;
+  EXPECT_EQ(run_cameras(40s).size(), 2);
+}
+
+TEST_F(SlowUplink, AnArchiveOutageAndItsBacklogMoveNoCamera) {
+  for (const GatewayId gateway : {0, 1})
+    cluster.get_partitioned_peers(gateway) = {{Role::kArchive, 0}, {Role::kArchive, 1}};
+  EXPECT_THAT(run_cameras(20s), ::testing::IsEmpty());
+  cluster.get_status(1).link_rate = DataRate{4'000'000};
+  for (const GatewayId gateway : {0, 1}) cluster.get_partitioned_peers(gateway).clear();
+  EXPECT_THAT(run_cameras(30s), ::testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace ridgeline
