@@ -28,7 +28,7 @@ LinkLayer::LinkLayer(const NodeContext& context, const MeshConfig& config, Liste
       random_(static_cast<std::uint64_t>(context.boot_id)),
       clock_origin_(random_()),
       codec_(context.id, config.mesh_key),
-      transmitter_{Pacer(config.max_rate)},
+      transmitter_{Pacer(config.max_rate), config.protocol.link_retry_limit != 0},
       log_warning_(context.log_warning) {
   set_keys(config.get_keys());
 }

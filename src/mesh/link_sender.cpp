@@ -39,6 +39,10 @@ constexpr int kMaxProbeCount = 10;
 constexpr int kInverseProbeBackoff = 4;
 // Six times the mean of the longest fades. The link then goes down, and routes avoid it.
 constexpr Duration kLinkTimeout = 600ms;
+// The same for a link that packets wait for. A probe needs both directions, so rare ones miss the gaps between fades,
+// and a route that has been withdrawn takes far longer to return than its link.
+constexpr int kAwaitedInverseProbeBackoff = 16;
+constexpr Duration kAwaitedLinkTimeout = 1600ms;
 // A link that is down is probed for this long. After that, the neighbor's beacons or data start the probes again.
 constexpr Duration kMaxProbeDuration = 5s;
 // A neighbor that acks later than this is short of CPU time, and more frames would only wait in its socket.
@@ -76,8 +80,8 @@ void LinkSender::record_probe(const Pacer::Prediction& prediction) {
   const Duration timeout = round_trip_.get_timeout() - std::max(0us, get_base_round_trip() - kMaxProbeRoundTrip);
   const auto interval =
       std::chrono::duration_cast<Duration>(timeout * (std::exchange(is_repeating_, false) ? kRepeatGain : kProbeGain));
-  deadline_ = departure_time +
-              std::max(std::clamp(interval, kMinProbeInterval, kMaxProbeInterval), silence / kInverseProbeBackoff);
+  const Duration backoff = silence / (is_awaited_ ? kAwaitedInverseProbeBackoff : kInverseProbeBackoff);
+  deadline_ = departure_time + std::max(std::clamp(interval, kMinProbeInterval, kMaxProbeInterval), backoff);
 }
 
 void LinkSender::request_probe(MonotonicTime now) {
@@ -197,7 +201,9 @@ void LinkSender::resize_window(MonotonicTime now, Duration ack_delay) {
 void LinkSender::handle_timeout(MonotonicTime now, Duration price, Transmitter& transmitter) {
   if (now < deadline_) return;
   silence_time_ = std::min(silence_time_, now);
-  const bool has_failed = get_silence(now) > kLinkTimeout && probe_count_ > kResendProbeCount;
+  if (!frames_.empty()) is_awaited_ = !transmitter.has_retries && frames_.back().is_sole_link;
+  const bool has_failed =
+      get_silence(now) > (is_awaited_ ? kAwaitedLinkTimeout : kLinkTimeout) && probe_count_ > kResendProbeCount;
   const Duration jitter = round_trip_.get_timeout() - get_base_round_trip();
   const bool may_speculate =
       price < kMaxSpeculationPrice &&

@@ -49,6 +49,7 @@ class LinkSender {
   // What an ack or a timeout acts on, shared by the links of a node.
   struct Transmitter {
     Pacer pacer;
+    bool has_retries = true;
     ResendBudget resend_budget;
     OverflowDetector overflow_detector;
     // Packets that were lost or timed out, to be queued again.
@@ -123,6 +124,8 @@ class LinkSender {
   // The latest probes that no direct ack has answered, oldest first.
   boost::circular_buffer_space_optimized<Pacer::Prediction> probes_{{32, 2}};
   std::size_t abandoned_count_ = 0;
+  // Packets wait for the end of this link's silence, since they have neither another link nor a retry.
+  bool is_awaited_ = false;
   std::uint16_t sequence_ = 0;
   std::size_t window_size_ = kAckWindowSize;
   MonotonicTime window_time_ = kDistantPast;

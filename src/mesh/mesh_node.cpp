@@ -23,6 +23,7 @@ constexpr Duration kSequenceRequestInterval = 200ms;
 constexpr Duration kCongestionMarkDuration = 500ms;
 // A node with a higher price has no airtime to spare for a second copy.
 constexpr Duration kMaxCopyPrice = 15ms;
+constexpr double kMaxSpareUtilization = 0.5;
 
 }  // namespace
 
@@ -112,7 +113,9 @@ MonotonicTime MeshNode::poll(MonotonicTime now) {
   beacon_scheduler_.set_cpu_delay(route ? route->cpu_delay : 0us);
   links_.handle_timeouts(now, route ? route->price : 0us);
   enqueue_retries(now);
-  scheduler_.drop_expired_packets(now);
+  // Without retries, video waits out fades. Where airtime and CPU time are spare, sending it late delays nothing.
+  const bool has_spare_capacity = load_.get_utilization() < kMaxSpareUtilization && (!route || route->cpu_delay == 0us);
+  scheduler_.drop_expired_packets(now, /*keeps_late_video=*/link_retry_limit_ == 0 && has_spare_capacity);
   // The order matters: each step may give the next one work.
   MonotonicTime deadline = update_routes(now);
   deadline = std::min(deadline, send_batch(now));

@@ -8,6 +8,8 @@ namespace {
 
 // An older packet's block can no longer be in time, and sending it would delay one that can.
 constexpr Duration kMaxVideoAge = 1500ms;
+// Covers a series of long fades.
+constexpr Duration kMaxLateVideoAge = 4s;
 constexpr Duration kExpiryInterval = 50ms;
 // Longer than most fades.
 constexpr Duration kRateSmoothingTime = 300ms;
@@ -76,11 +78,13 @@ PacketPointer Scheduler::pop_first(Destination& destination) {
   return packet;
 }
 
-void Scheduler::drop_expired_packets(MonotonicTime now) {
+void Scheduler::drop_expired_packets(MonotonicTime now, bool keeps_late_video) {
   if (empty() || now < expiry_time_) return;
   expiry_time_ = now + kExpiryInterval;
   expired_count_ += drop_packets(now, [&](const Entry& entry) {
     const Packet& packet = *entry.packet;
+    if (keeps_late_video && packet.header.kind == PacketKind::kVideo)
+      return now - packet.origin_time > kMaxLateVideoAge;
     return classify_packet(packet.header) <= TrafficClass::kEssential ? packet.is_expired(now)
                                                                       : now - packet.origin_time > kMaxVideoAge;
   });

@@ -17,7 +17,8 @@ class Scheduler {
 
   // A full scheduler drops the packets that would leave last.
   void push(MonotonicTime now, PacketPointer packet);
-  void drop_expired_packets(MonotonicTime now);
+  // If `keeps_late_video`, a block that is too late to be shown may still be decoded and saved.
+  void drop_expired_packets(MonotonicTime now, bool keeps_late_video = false);
 
   [[nodiscard]] bool empty() const { return packet_count_ == 0; }
   // The gateways that have packets, in the order of their first packets.

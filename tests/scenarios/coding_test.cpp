@@ -40,6 +40,24 @@ TEST(Coding, DecodesJustAboveThirtyPercentSymbolLossInLongFades) {
   EXPECT_LE(run.get_figure("/camera_send_ratio"), 2.6);
 }
 
+TEST(Coding, DecodesWithTheWholeLossOnTwoLinks) {
+  for (const int burst_ms : {100, 250}) {
+    for (const char* seed : {"seed=1", "seed=2", "seed=3"}) {
+      SCOPED_TRACE(fmt::format("{} ms, {}", burst_ms, seed));
+      const ScenarioRun run(kChain, {format_links(burst_ms, 0.35), seed, "duration_s=300", "topology.hop_count=2",
+                                     "topology.camera_count=4", "topology.gateway_count=1"});
+      EXPECT_EQ(run.get_check_result().verdicts[3].status, Verdict::Status::kHolds);
+      EXPECT_GE(run.get_figure("/route_symbol_loss/p50"), 0.17);
+    }
+  }
+}
+
+TEST(Coding, DecodesInFadesOf250Milliseconds) {
+  const ScenarioRun run(kChain, {format_links(250, 0.1), "duration_s=300"});
+  EXPECT_EQ(run.get_check_result().verdicts[3].status, Verdict::Status::kHolds);
+  EXPECT_GE(run.get_figure("/route_symbol_loss/p50"), 0.26);
+}
+
 // A camera sends less repair here, so the cases above do not imply these.
 TEST(Coding, DecodesAtLowerSymbolLossWithoutRetransmission) {
   for (const int burst_ms : {5, 25, 100}) {
