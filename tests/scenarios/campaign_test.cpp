@@ -34,7 +34,8 @@ TEST_P(Campaign, KeepsThePromises) {
 
 INSTANTIATE_TEST_SUITE_P(FirstSeeds, Campaign, testing::Range<std::uint64_t>(1, 25), testing::PrintToStringParamName());
 // 2313 loses power while the camera node holds a block that a stalled source has delivered 4 s after its capture.
-INSTANTIATE_TEST_SUITE_P(Regressions, Campaign, testing::Values<std::uint64_t>(2313),
+// 5307 and 12310 reroute cameras without a substream over radios of 0.5 Mbit/s.
+INSTANTIATE_TEST_SUITE_P(Regressions, Campaign, testing::Values<std::uint64_t>(2313, 5307, 12310),
                          testing::PrintToStringParamName());
 
 }  // namespace
