@@ -3,6 +3,7 @@
 
 #include "gateway/http/io_threads.h"
 #include "http/server_fixture.h"
+#include "wire/viewer_messages.h"
 
 namespace ridgeline {
 namespace {
@@ -43,6 +44,29 @@ TEST_F(ConnectionLeakTest, AbandonedExportStopsReadingTheArchive) {
   // To the gateway, this is the same as a close.
   ::shutdown(connection.get_descriptor(), SHUT_WR);
   EXPECT_EQ(connection.read_to_end(), "");
+}
+
+TEST_F(ConnectionLeakTest, DroppedViewerIsClosedAlthoughItKeepsSendingAndNeverReads) {
+  start_cluster();
+  RawConnection connection(get_url(), /*receive_buffer_bytes=*/4096);
+  connection.write_text(fmt::format(
+      "GET /api/v1/stream?token={} HTTP/1.1\r\nHost: gateway\r\nUpgrade: websocket\r\n"
+      "Connection: Upgrade\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n",
+      kViewerToken));
+  connection.read_until([](const std::string& text) { return text.find("\r\n\r\n") != std::string::npos; });
+  // A range that ends before it begins is answered at once.
+  const Message request = encode_viewer_message(
+      ArchiveRequest{.is_timeline = true, .query = {.begin = kFootageStart, .end = kFootageStart - 1s}});
+  // A binary frame with a zero mask, and the size of the message's header.
+  const auto size_bytes = static_cast<std::uint8_t>(request.header.size());
+  Bytes frame{0x82, static_cast<std::uint8_t>(0x84 + size_bytes), 0, 0, 0, 0, size_bytes, 0, 0, 0};
+  std::ranges::copy(request.header, std::back_inserter(frame));
+  const auto send_request = [&] {
+    return ::send(connection.get_descriptor(), frame.data(), frame.size(), MSG_NOSIGNAL) >= 0;
+  };
+  // The replies exceed the largest send buffer. Without heartbeats, the gateway then drops the viewer.
+  for (int count = 0; count < 200'000; ++count) send_request();
+  EXPECT_TRUE(wait_until([&] { return !send_request(); }));
 }
 
 // A thread that needed descriptors for its first connection would fail when the process has none left.

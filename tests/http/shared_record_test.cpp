@@ -36,6 +36,21 @@ TEST(SharedRecordTest, EditAfterTheLossOfADiskReplacesNothing) {
   EXPECT_EQ(merge_values(earlier, later), (ordered_json{make_group("B"), make_group("A")}));
 }
 
+TEST(SharedRecordTest, CopyWhoseHistoryRelease050DroppedUndoesNoLaterEdit) {
+  ListWriter writer(1);
+  const SharedRecord earlier = writer.replace_items({}, {make_group("A"), make_group("B")}, 10);
+  const SharedRecord later = writer.replace_items(earlier, ordered_json::array({make_group("A", 1)}), 20);
+  const SharedRecord copy{.version = earlier.version, .value = earlier.value};
+  EXPECT_EQ(merge_records(copy, later).value().value, later.value);
+  const SharedRecord restored = merge_records(copy, earlier).value();
+  EXPECT_EQ(restored.version, earlier.version);
+  EXPECT_EQ(restored.seen_edits, earlier.seen_edits);
+
+  const SharedRecord released_edit{.version = 15, .value = ordered_json::array({make_group("C")}).dump()};
+  EXPECT_EQ(ordered_json::parse(merge_records(released_edit, later).value().value),
+            (ordered_json{make_group("A", 1), make_group("C")}));
+}
+
 TEST(SharedRecordTest, GatewaysConvergeOnAllAdditionsAndRemovals) {
   for (unsigned seed = 0; seed < 100; ++seed) {
     std::mt19937 random(seed);

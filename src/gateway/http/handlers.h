@@ -41,7 +41,7 @@ struct Exchange {
   StreamAdmission::Ticket stream_ticket;
   // The stream is beyond the guaranteed ones and not a user's, so its latency counts less than its cost.
   bool is_batched = false;
-  // Set on any thread once the stream has lost its admission.
+  // Set on any thread once the stream has lost its admission, or the gateway has dropped its viewer.
   std::shared_ptr<std::atomic<bool>> is_evicted = std::make_shared<std::atomic<bool>>(false);
 };
 

@@ -9,6 +9,13 @@ namespace {
 
 using nlohmann::ordered_json;
 
+// Ends the value of each list that has a history. A gateway of 0.5.0 drops the history, but keeps the value.
+constexpr char kHistoryMarker = '\n';
+
+bool has_lost_history(const SharedRecord& record) {
+  return record.seen_edits.empty() && record.value.ends_with(kHistoryMarker);
+}
+
 bool is_newer(const SharedRecord& first, const SharedRecord& second) {
   return std::tie(first.version, first.value) > std::tie(second.version, second.value);
 }
@@ -59,7 +66,7 @@ SharedRecord merge_lists(const SharedRecord& newer, const SharedRecord& older) {
     items.push_back(item);
     merged.item_ids.push_back(id);
   }
-  merged.value = items.dump();
+  merged.value = items.dump() + kHistoryMarker;
   return merged;
 }
 
@@ -73,7 +80,7 @@ SharedRecord ListWriter::replace_items(SharedRecord base, const ordered_json& it
       base_ids.emplace(item.dump(), base.item_ids.at(base_ids.size()));
   }
   SharedRecord record{.version = std::max(base.version + 1, min_version),
-                      .value = items.dump(),
+                      .value = items.dump() + kHistoryMarker,
                       .seen_edits = std::move(base.seen_edits)};
   for (const ordered_json& item : items) {
     const auto unchanged = base_ids.extract(item.dump());
@@ -86,6 +93,8 @@ SharedRecord ListWriter::replace_items(SharedRecord base, const ordered_json& it
 std::optional<SharedRecord> merge_records(const SharedRecord& stored, const SharedRecord& incoming) {
   if (incoming.seen_edits.empty() || incoming.seen_edits == stored.seen_edits)
     return is_newer(incoming, stored) ? std::optional(incoming) : std::nullopt;
+  // The gateway that wrote it still has the history, and merges it with any independent edit.
+  if (has_lost_history(stored)) return is_newer(stored, incoming) ? std::nullopt : std::optional(incoming);
   const SharedRecord own = add_history(stored);
   if (has_seen_all(own, incoming)) return std::nullopt;
   if (has_seen_all(incoming, own)) return incoming;

@@ -174,7 +174,7 @@ Task<> handle_stream(Exchange& exchange) {
   check_handshake(exchange.connection);
   const std::unique_ptr<MessageSocket> socket =
       co_await exchange.connection.upgrade_to_websocket(kMaxClientMessageBytes);
-  ViewerLink link(exchange.server.viewer_peers, exchange.connection.get_executor());
+  ViewerLink link(exchange.server.viewer_peers, exchange.connection.get_executor(), exchange.is_evicted);
   MonotonicTime subscription_time = kDistantPast;
   using asio::experimental::awaitable_operators::operator&&;
   co_await (forward_to_gateway(exchange, *socket, link, subscription_time) &&

@@ -14,7 +14,10 @@ std::size_t estimate_memory_bytes(const Message& message) { return get_size_byte
 }  // namespace
 
 void ViewerPeers::disconnect(NodeId peer) {
-  if (const auto entry = peers_.extract(peer)) entry.mapped().sender.push(std::nullopt);
+  const auto entry = peers_.extract(peer);
+  if (!entry) return;
+  if (entry.mapped().is_evicted) *entry.mapped().is_evicted = true;
+  entry.mapped().sender.push(std::nullopt);
 }
 
 void ViewerPeers::send(NodeId peer, Message message) {
@@ -38,9 +41,10 @@ void ViewerPeers::report_disconnected(NodeId peer) {
   loop_.request_poll();
 }
 
-ViewerLink::ViewerLink(ViewerPeers& peers, const asio::any_io_executor& executor)
+ViewerLink::ViewerLink(ViewerPeers& peers, const asio::any_io_executor& executor,
+                       std::shared_ptr<std::atomic<bool>> is_evicted)
     : peers_(peers), id_{Role::kViewer, peers.next_index_++}, mailbox_(executor) {
-  const ViewerPeers::Peer peer{mailbox_.get_sender(), backlog_bytes_};
+  const ViewerPeers::Peer peer{mailbox_.get_sender(), backlog_bytes_, std::move(is_evicted)};
   asio::post(peers.loop_.get_io_context(), [&peers, id = id_, peer] {
     peers.peers_.emplace(id, peer);
     peers.loop_.get_node().handle_connected(peers.loop_.get_now(), id);

@@ -25,6 +25,8 @@ class ViewerPeers {
     // An empty item closes the connection.
     Mailbox<std::optional<Message>>::Sender sender;
     std::shared_ptr<std::atomic<std::size_t>> backlog_bytes;
+    // May be null.
+    std::shared_ptr<std::atomic<bool>> is_evicted;
   };
 
   void report_disconnected(NodeId peer);
@@ -37,7 +39,10 @@ class ViewerPeers {
 // An I/O thread's end of one client connection. The gateway sees a Role::kViewer peer for as long as it exists.
 class ViewerLink {
  public:
-  ViewerLink(ViewerPeers& peers, const asio::any_io_executor& executor);
+  // `is_evicted` is set when the gateway closes the connection. A reader whose write is blocked would never reach the
+  // empty item, and would keep the messages before it.
+  ViewerLink(ViewerPeers& peers, const asio::any_io_executor& executor,
+             std::shared_ptr<std::atomic<bool>> is_evicted = nullptr);
   ~ViewerLink();  // NOLINT(bugprone-exception-escape)
 
   // The gateway's messages. An empty item means that the connection has ended.
