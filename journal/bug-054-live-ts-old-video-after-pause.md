@@ -7,7 +7,7 @@
 **Fix.** Video is written in slices of one TLS record, each to an empty socket. Before each, if the video is over 2 s
 old and the socket has been idle for 250 ms, the delay was the gateway's, and it resets the connection: a truncated
 frame would be garbled. A pause between that check and its system call can still release one slice of 16 kB. No program
-can exclude that.
+can exclude that. This bound did not hold at first: see bug 155.
 
 **Tests.** `SlowClientTest.LiveVideoIsNotContinuedAfterAPauseOfTheProcess`, which calls the new function.
 

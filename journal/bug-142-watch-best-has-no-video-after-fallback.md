@@ -8,7 +8,7 @@ replace it. A playout never mixes codecs.
 
 **Fix.** There is no fallback while the substream's codec differs. A fallback also ends when the substream has not
 arrived for 5 s, and is then not tried again until 30 s after its start. The script's longest interval without video is
-now 0.1 s. The timeout was not run on the programs.
+now 0.1 s. With a substream that had stopped, the main stream was back after 6 s.
 
 **Tests.** `PlayoutTest.CannotPlayASubstreamWhileItsCodecDiffers` and
 `OverloadPolicyTest.ReturnsToTheMainStreamWhileTheSubstreamDoesNotArrive`. Both call new methods, so they could not run

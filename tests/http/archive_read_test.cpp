@@ -1,6 +1,8 @@
 // Exports and snapshots across pages, gaps, clock steps and changes of the archive.
 #include <fmt/format.h>
 
+#include <fstream>
+
 #include "gateway/http/utc_text.h"
 #include "http/server_fixture.h"
 #include "support/known_bug.h"
@@ -36,6 +38,21 @@ class ArchiveReadTest : public ServerFixture {
     return connection.read_to_end().ends_with("\r\n0\r\n\r\n");
   }
 
+  // Damages every copy of every block of make_large_footage().
+  void corrupt_archive_files() {
+    constexpr std::uintmax_t kStrideBytes = 100'000;
+    for (const char* name : {"archive0", "archive1", "archive2"}) {
+      for (const auto& entry : std::filesystem::recursive_directory_iterator(get_path(name))) {
+        std::error_code error;
+        const std::uintmax_t size_bytes = entry.file_size(error);
+        if (error || size_bytes < (1 << 20)) continue;
+        std::fstream file(entry.path(), std::ios::in | std::ios::out | std::ios::binary);
+        for (std::uintmax_t offset = kStrideBytes; offset + kStrideBytes < size_bytes; offset += kStrideBytes)
+          file.seekp(static_cast<std::streamoff>(offset)) << "damage";
+      }
+    }
+  }
+
   HttpResponse get_snapshot(UtcTime time) { return send_get(kCameraPath + "/snapshot.jpg?at=" + format_utc(time)); }
   HttpResponse get_latest_snapshot(int max_age_s) {
     return send_get(fmt::format("{}/snapshot.jpg?max_age_s={}", kCameraPath, max_age_s));
@@ -68,6 +85,12 @@ TEST_F(ArchiveReadTest, IncompleteExportFailsIfItLacksFootageThatItsHeadersAnnou
                                       [&] { archives.clear(); }));
 }
 
+TEST_F(ArchiveReadTest, IncompleteExportFailsIfItsSecondPassHasAnotherHash) {
+  archive_blocks(make_large_footage());
+  EXPECT_FALSE(is_download_terminated(make_range_target("export.ts", 0s, 1h) + "&allow_incomplete=true",
+                                      [&] { corrupt_archive_files(); }));
+}
+
 TEST_F(ArchiveReadTest, ExportOmitsFootageThatIsBackfilledAfterItsHeaders) {
   const std::vector<Block> blocks = make_large_footage();
   archive_blocks(concatenate(slice(blocks, 0, 55), slice(blocks, 58, 60)));
@@ -94,6 +117,16 @@ TEST_F(ArchiveReadTest, SnapshotInAGapIsNotALaterPicture) {
   EXPECT_EQ(get_snapshot(kFootageStart - 500ms).result_int(), 404);
   // A client may have rounded the start of the footage down.
   EXPECT_EQ(get_snapshot(kFootageStart - 1ms).result_int(), 200);
+}
+
+TEST_F(ArchiveReadTest, SnapshotAtTheEdgeOfAGapIsNotOfTheAdjacentGop) {
+  std::vector<Block> blocks = make_blocks(30);
+  // A hole of 50 ms between consecutive blocks is no gap.
+  blocks[0].header.duration -= 50ms;
+  archive_blocks(concatenate(slice(blocks, 0, 3), slice(blocks, 6, 9)));
+  EXPECT_EQ(get_snapshot(blocks[1].header.capture_utc - 20ms).result_int(), 200);
+  EXPECT_EQ(get_snapshot(blocks[3].header.capture_utc + 20ms).result_int(), 404);
+  EXPECT_EQ(get_snapshot(blocks[6].header.capture_utc - 20ms).result_int(), 404);
 }
 
 TEST_F(ArchiveReadTest, SnapshotAtAKeyframesTimeIsThatKeyframeEvenIfThePreviousBlockOverlapsIt) {

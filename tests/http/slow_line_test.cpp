@@ -129,15 +129,25 @@ TEST_F(SlowClientTest, LiveVideoIsNotContinuedAfterAPauseOfTheProcess) {
   const std::function<MonotonicTime()> get_now = [&] { return now; };
   std::future<void> result = start_task(write_live_video(*connection, video, now, now, get_now));
   ASSERT_TRUE(run_until([&] { return read_available() > 0; }));
-  // The connection does not run, as in a pause, while the client reads all that it has been sent.
-  ASSERT_TRUE(repeat_until([&] { read_available(); }, [&] { return connection->get_idle_duration() >= 300ms; }));
-  now += 5s;
+  // The socket has only just sent bytes, as when a pause ends inside a slice.
+  now += 1h;
   ASSERT_TRUE(run_until([&] {
     read_available();
     return is_done(result);
   }));
   EXPECT_THROW(result.get(), boost::system::system_error);
   EXPECT_LT(received_bytes, video.size());
+}
+
+TEST_F(SlowClientTest, LiveVideoIsContinuedAfterAPauseOfTheClient) {
+  const Bytes video(100'000);
+  MonotonicTime now;
+  const std::function<MonotonicTime()> get_now = [&] { return now; };
+  std::future<void> result = start_task(write_live_video(*connection, video, now, now - 5s, get_now));
+  ASSERT_TRUE(run_until([&] { return connection->get_busy_duration() >= 300ms; }));
+  now += 300ms;
+  ASSERT_TRUE(run_until([&] { return read_available() >= video.size() && is_done(result); }));
+  EXPECT_NO_THROW(result.get());
 }
 
 // Forwards connections to one port, with a limit on the rate of each direction.

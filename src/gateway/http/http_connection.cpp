@@ -202,8 +202,8 @@ Task<> HttpConnection::wait_until_acknowledged() {
   stop_timeout();
 }
 
-Duration HttpConnection::get_idle_duration() {
-  return read_tcp_progress(stream_.next_layer().native_handle()).idle_duration;
+Duration HttpConnection::get_busy_duration() {
+  return read_tcp_progress(stream_.next_layer().native_handle()).busy_duration;
 }
 
 bool HttpConnection::is_overdue(std::chrono::steady_clock::time_point now) {

@@ -72,8 +72,8 @@ class HttpConnection {
   Task<> wait_until_drained();
   // Returns once the client's host has acknowledged everything written so far.
   Task<> wait_until_acknowledged();
-  // For how long the kernel has had nothing to transmit.
-  [[nodiscard]] Duration get_idle_duration();
+  // The total time for which written bytes have waited for the client.
+  [[nodiscard]] Duration get_busy_duration();
   // For a stream that has had nothing to write: throws if the client has gone.
   void check_client();
 

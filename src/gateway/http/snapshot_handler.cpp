@@ -21,12 +21,20 @@ constexpr int kMaxWidth = 8192;
 constexpr std::size_t kMaxNearbyBlockCount = 16;
 // By how much a camera's dates can be ahead of a gateway's while both are right.
 constexpr Duration kMaxDateLead = 1s;
+// A client may have rounded the start of the footage down.
+constexpr Duration kMaxRoundingError = 1ms;
 
-// The last of `blocks` that starts by `time`, or else the first.
-const BlockHeader& find_nearest_block(const std::vector<Block>& blocks, UtcTime time) {
-  const auto block = std::find_if(blocks.rbegin(), blocks.rend(),
-                                  [&](const Block& candidate) { return candidate.header.capture_utc <= time; });
-  return (block == blocks.rend() ? blocks.front() : *block).header;
+// The last of `blocks` that starts by `time` and lasts until it, or until its successor. Null if `time` is in a gap.
+const BlockHeader* find_block_at(const std::vector<Block>& blocks, UtcTime time) {
+  const BlockHeader* found = nullptr;
+  for (std::size_t index = 0; index < blocks.size(); ++index) {
+    const BlockHeader& header = blocks[index].header;
+    const bool has_successor = index + 1 < blocks.size() && blocks[index + 1].header.id == header.id.get_successor();
+    const UtcTime end = std::max(header.capture_utc + std::max<Duration>(header.duration, 1us),
+                                 has_successor ? blocks[index + 1].header.capture_utc : UtcTime::min());
+    if (header.capture_utc - (found == nullptr ? kMaxRoundingError : 0us) <= time && time < end) found = &header;
+  }
+  return found;
 }
 
 class SnapshotRequest {
@@ -42,10 +50,10 @@ class SnapshotRequest {
     // Consecutive blocks can overlap, or be apart, by less than a hole.
     const ArchiveQuery query{exchange_.camera, time - kMinHoleDuration, time + kMinHoleDuration};
     const std::vector<Block> blocks = co_await reader.read_first_blocks(query, kMaxNearbyBlockCount);
-    if (blocks.empty()) throw_for_empty_range(reader);
-    const BlockHeader& header = find_nearest_block(blocks, time);
-    time = std::max(header.capture_utc, std::min(time, header.capture_utc + header.duration - 1us));
-    reader.select_range(time, time + 1us, std::nullopt, header.is_keyframe ? header.id : BlockId{});
+    const BlockHeader* header = find_block_at(blocks, time);
+    if (header == nullptr) throw_for_empty_range(reader);
+    time = std::max(header->capture_utc, std::min(time, header->capture_utc + header->duration - 1us));
+    reader.select_range(time, time + 1us, std::nullopt, header->is_keyframe ? header->id : BlockId{});
     std::optional<Snapshot> picture;
     if (const std::optional<Block> keyframe = co_await reader.read_block())
       picture = co_await decode_archived(*keyframe);

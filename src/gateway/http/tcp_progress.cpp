@@ -21,7 +21,7 @@ TcpProgress read_tcp_progress(int descriptor) {
           // A reset empties the queue.
           .is_acknowledged = !is_closed && is_sent && info.tcpi_unacked == 0,
           .is_closed = is_closed,
-          .idle_duration = is_sent ? info.tcpi_last_data_sent * 1ms : 0ms,
+          .busy_duration = static_cast<std::int64_t>(info.tcpi_busy_time) * 1us,
           .input_age = info.tcpi_last_data_recv * 1ms,
           .min_round_trip_time = std::min(info.tcpi_min_rtt, info.tcpi_rtt) * 1us};
 }

@@ -11,8 +11,8 @@ struct TcpProgress {
   bool is_acknowledged = false;
   // The connection has been reset or closed, so no more will be.
   bool is_closed = true;
-  // Since the last transmission, if none is left unsent.
-  Duration idle_duration{};
+  // The total time for which some have been unsent or unacknowledged.
+  Duration busy_duration{};
   // Since the last byte from the peer arrived, read or not.
   Duration input_age{};
   Duration min_round_trip_time{};
