@@ -18,3 +18,11 @@ unchanged.
 node dates each stream separately, and takes a slow start for a delay, so the main stream's dates were up to 400 ms earlier than
 the substream's. A switch skipped only 50 ms. It now skips the old stream's apparent transit time, which bounds that error, from
 50 to 750 ms; the picture stands still for that long. `players.test.ts` has the case, and the browser test is unchanged.
+After the fix, no run went back in time. Of 30 runs at the lowest priority, 7 failed otherwise while the load average rose to 95,
+by timeouts or by a picture older than its label; their cause was not established. At normal priority, the 8 that ran to their end passed.
+
+## A third
+
+"shows no leading picture after a gap" failed in 3 of 9 runs under load. The test's proxy dropped every third block, and nobody
+acknowledged those bytes, so the gateway's window closed for good after about 5 s. The test passed only if it had its 90 pictures
+by then. The proxy now adds the bytes that it drops to the page's acknowledgments. With that, a copy of the test got 400 pictures.

@@ -93,7 +93,8 @@ describe("sources", { concurrency: 3 }, () => {
         await suite.test("steps frame by frame", (test) => checkFrameSteps(test, fixture));
         await suite.test("shows no leading picture after a gap", async (test) => {
           const proxy = new StreamProxy();
-          proxy.forward = (frame, send) => void ((readStreamMedia(frame)?.block.id ?? 1n) % 3n !== 0n && send());
+          proxy.forward = (frame, send, drop) =>
+            (readStreamMedia(frame)?.block.id ?? 1n) % 3n !== 0n ? send() : drop();
           const log = new PixelLog(await fixture.openConsole(test, "#/wall?cameras=1", proxy.install), 1);
           await log.waitForPictures("live", 90);
           log.assertPicturesCorrect();

@@ -40,10 +40,11 @@ describe("live video", () => {
       const dropBlocks = async (page: Page, log: PixelLog) => {
         assert.equal(await page.locator(`.screen ${element}`).count(), 1);
         let keyframeId = -1n;
-        proxy.forward = (frame, send) => {
+        proxy.forward = (frame, send, drop) => {
           const block = readStreamMedia(frame)?.block;
           if (block?.isKeyframe) keyframeId = block.id;
           if (block?.id !== keyframeId + 1n) send();
+          else drop();
         };
         await log.waitForPictures("gap", 4, "Radio loss");
         proxy.forward = (_, send) => send();
