@@ -412,6 +412,7 @@ void SourceClock::increase_delay(Duration increase) {
 void SourceClock::check_slow_rate() {
   const Sample& last = stream_.recent.samples.back();
   stream_.probed_delay = std::min(stream_.probed_delay, last.delay);
+  stream_.start_reading_delay = std::min(stream_.start_reading_delay, last.delay);
   stream_.is_delay_verified &= needs_round_trip();
   // Slow timestamps also shorten a delay that readings state. Frames this late lose nothing by waiting for the rate.
   const bool awaits_rate =

@@ -164,6 +164,8 @@ class SourceClock {
     std::int64_t last_source_ticks = 0;
     std::vector<ClockReading> pending_readings;
     std::optional<std::int64_t> start_reading_ticks;
+    // The part of the delay that only the reading of kind kStart has shown.
+    Duration start_reading_delay{};
     // The last reading that was too far ahead of the frames to be believed.
     std::optional<ClockReading> unrelated_reading;
     bool has_known_delay = false;
@@ -219,6 +221,7 @@ class SourceClock {
   // source_clock_readings.cpp: the source's statements.
   void apply_reading(const ClockReading& reading, Duration frame_lead, Duration source_time);
   void apply_start_reading(const ClockReading& reading, Duration frame_lead);
+  void retract_start_reading();
   void confirm_unrelated_reading(std::int64_t source_ticks, MonotonicTime arrival_time);
   void measure_rate(const ClockReading& reading, Duration source_time);
   void require_delay(Duration min_delay);

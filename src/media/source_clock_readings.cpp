@@ -35,7 +35,11 @@ void SourceClock::add_reading(const ClockReading& reading) {
 }
 
 bool SourceClock::needs_probe() const {
-  if (!stream_.can_probe || stream_.recent.samples.empty() || has_sender_reports()) return false;
+  if (!stream_.can_probe || stream_.recent.samples.empty()) return false;
+  // Reports cannot refute a delay, since they may state the last packet's timestamp.
+  if (has_sender_reports() &&
+      (stream_.start_reading_delay < kMinHeldDelay || !stream_.recent.is_full() || stream_.probe_time != kDistantPast))
+    return false;
   const Sample& last = stream_.recent.samples.back();
   if (last.arrival_time < stream_.probe_time + kMinWindowDuration + kMaxPromptRoundTrip) return false;
   // Without a prompt reply, the delay is in the connection.
@@ -58,10 +62,10 @@ void SourceClock::apply_reading(const ClockReading& reading, Duration frame_lead
   const bool is_unrelated = std::chrono::abs(frame_lead) > kMaxStatedDelay + get_delay();
   if (is_unrelated && frame_lead < 0s) stream_.unrelated_reading = reading;
   if (reading.kind == Kind::kStart) return apply_start_reading(reading, frame_lead);
-  if (reading.kind == Kind::kProbe &&
-      (is_unrelated || reading.source_ticks == stream_.start_reading_ticks || compute_min_delay() < -kMaxLead)) {
-    return disable_probes();
+  if (reading.kind == Kind::kProbe && reading.source_ticks == stream_.start_reading_ticks) {
+    return retract_start_reading();
   }
+  if (reading.kind == Kind::kProbe && (is_unrelated || compute_min_delay() < -kMaxLead)) return disable_probes();
   stream_.has_independent_clock |= !is_unrelated && compute_min_delay() > kMinProbedDelay;
   if (reading.kind == Kind::kSenderReport ||
       reading.arrival_time.time_since_epoch() - reading.sender_time <= kMaxPromptRoundTrip) {
@@ -79,7 +83,10 @@ void SourceClock::apply_start_reading(const ClockReading& reading, Duration fram
   const Sample& last = stream_.recent.samples.back();
   const Duration start_lead = frame_lead - (last.source_time - stream_.start.source_time);
   if (start_lead < -kMinStatedAge && start_lead > -kMaxStatedDelay) {
-    return require_delay(last.arrival_time - reading.arrival_time - frame_lead);
+    const Duration previous_delay = get_delay();
+    require_delay(last.arrival_time - reading.arrival_time - frame_lead);
+    stream_.start_reading_delay = get_delay() - previous_delay;
+    return;
   }
   // The clock has advanced by `start_lead` between the request and the first frame, so that much of the wait was a slow
   // start. If it has not advanced, the source has either stalled or stated its first packet's timestamp.
@@ -90,6 +97,16 @@ void SourceClock::apply_start_reading(const ClockReading& reading, Duration fram
   if (get_assumed_delay() <= unexplained_wait) return;
   reduce_delay(get_assumed_delay() - unexplained_wait);
   stream_.assumed_delay = unexplained_wait;
+}
+
+// An `rtptime` that does not advance is a constant, not a clock. Only the frames can then show a backlog.
+void SourceClock::retract_start_reading() {
+  disable_probes();
+  if (stream_.start_reading_delay == 0s) return;
+  reduce_delay(std::exchange(stream_.start_reading_delay, 0s));
+  stream_.assumed_delay = std::min(stream_.start.delay, get_delay());
+  stream_.has_known_delay = false;
+  stream_.catch_up = {stream_.recent.samples.back(), stream_.recent.samples.back()};
 }
 
 // If the timestamps jump to where the reading was, then the frames before the jump were as old as it stated.
@@ -146,6 +163,7 @@ void SourceClock::measure_rate(const ClockReading& reading, Duration source_time
 void SourceClock::require_delay(Duration min_delay) {
   const Duration increase = min_delay - get_delay();
   stream_.assumed_delay = std::min(stream_.assumed_delay, std::max<Duration>(-increase, 0s));
+  stream_.start_reading_delay = std::min(stream_.start_reading_delay, std::max<Duration>(-increase, 0s));
   stream_.is_start_unverified = false;
   stream_.has_hidden_delay |= increase > kMinHeldDelay && stream_.recent.samples.size() > 1;
   if (increase > 0s) increase_delay(increase);

@@ -247,6 +247,40 @@ TEST_F(ClockReadingTest, PlaysDespiteWrongReadings) {
   }
 }
 
+TEST_F(ClockReadingTest, RetractsTheDelayOfAnRtpTimeThatNeverAdvances) {
+  for (const Duration lead : {3s, 38s}) {
+    for (const Duration start_delay : {0s, 1s}) {
+      for (const bool has_reports : {false, true}) {
+        SCOPED_TRACE(testing::Message() << lead.count() << " " << start_delay.count() << " " << has_reports);
+        reset_receiver();
+        ingest.set_start_time(kStartTime - 2s);
+        play({.play_time = kStartTime - start_delay,
+              .wrong_rtp_time = to_ticks(1h + lead),
+              .report_interval = has_reports ? std::optional(5s) : std::nullopt});
+        EXPECT_EQ(frames.size(), kFrameCount);
+        expect_errors_within(400ms);
+        expect_errors_within(kTolerance, 400);
+      }
+    }
+  }
+}
+
+// These packets and reports are those of a camera that sends every frame 5 s after its capture.
+TEST_F(ClockReadingTest, TakesReportsThatAreWronglyAheadForADelay) {
+  play({.has_rtp_info = false, .report_interval = 5s, .report_error_ticks = to_ticks(5s)});
+  reconnect();
+  EXPECT_KNOWN_BUG(152, measure_errors().first > -kLiveDeadline);
+}
+
+TEST_F(ClockReadingTest, MeasuresSlowTimestampsWithoutReportsOnceTheReportsHaveStopped) {
+  send_report(kStartTime - 2min, 0);
+  send_frame(0, kStartTime - 2min, 0);
+  reconnect();
+  play({.scale = 1.25, .has_rtp_info = false});
+  EXPECT_FALSE(ingest.get_clock().needs_reconnection());
+  EXPECT_NEAR(ingest.get_clock().get_scale(), 1.25, 0.01);
+}
+
 TEST_F(ClockReadingTest, DoesNotProbeACameraThatIsOnTimeOrSendsReports) {
   play({});
   reset_receiver();

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read.hpp>
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
 #include <set>
@@ -88,6 +89,52 @@ TEST_F(ReconnectionTest, ReportsAnOutageWithoutDamageAsASilentCamera) {
   EXPECT_EQ(frames[30].damage_cause, GapCause::kCameraSilent);
 }
 
+TEST_F(ReconnectionTest, ReportsASessionThatEndsInsideAFrameAsDamage) {
+  for (std::size_t index = 0; index < 30; ++index) send_frame(index, get_capture_time(index));
+  // The first fragment of a slice.
+  Bytes packet;
+  append_words({0x8060'0000U | sequence_number++, 30 * kFrameTicks, 1, 0x7C81'8000}, packet);
+  stream->push_packet(get_capture_time(30), packet);
+  reconnect();
+  play(120, 120, 180);
+  ASSERT_THAT(find_damage_indexes(frames), ElementsAre(30));
+  EXPECT_EQ(frames[30].damage_cause, GapCause::kSourceDamaged);
+}
+
+TEST_F(ReconnectionTest, KeepsARenumberedKeyframeThatStartsWithSei) {
+  const Bytes sei{0, 0, 0, 1, 6, 200, 1, 0xFF, 0x80};
+  for (std::size_t index = 0; index < 180; ++index) {
+    VideoFrame& frame = source_frames[index].frame;
+    if (frame.is_keyframe) {
+      sequence_number += 10'000;
+      frame.data = SharedBytes(concatenate(sei, Bytes(frame.data.view().begin(), frame.data.view().end())));
+    }
+    send_frame(index, get_capture_time(index));
+  }
+  expect_true_dates(180);
+  EXPECT_THAT(find_damage_indexes(frames), IsEmpty());
+}
+
+// Answers the requests up to the next PLAY.
+void answer_requests(asio::ip::tcp::socket& socket, std::string_view headers = {}) {
+  const std::string sdp = "m=video 0 RTP/AVP 96\r\n";
+  for (std::string request; !request.starts_with("PLAY");) {
+    request.clear();
+    asio::read_until(socket, asio::dynamic_buffer(request), "\r\n\r\n");
+    asio::write(socket, asio::buffer(fmt::format("RTSP/1.0 200 OK\r\n{}Content-Length: {}\r\n\r\n{}", headers,
+                                                 sdp.size(), sdp)));
+  }
+}
+
+void write_frame(asio::ip::tcp::socket& socket, const VideoFrame& frame, std::int64_t ticks,
+                 std::uint16_t& sequence_number) {
+  for (const Bytes& packet : packetize_frame(frame, ticks, sequence_number)) {
+    Bytes header;
+    append_words({std::uint64_t{'$'} << 24 | packet.size()}, header);
+    asio::write(socket, asio::buffer(concatenate(header, packet)));
+  }
+}
+
 // Serves one running encoder to two sessions. The first falls 3 s behind after its first second, and stays there.
 class LaggingCamera {
  public:
@@ -121,26 +168,11 @@ class LaggingCamera {
       const std::int64_t ticks = static_cast<std::int64_t>(index) * kFrameTicks;
       std::this_thread::sleep_for(start_time_ + from_ticks(ticks) + (is_lagging && index >= 30 ? 3s : 0s) -
                                   read_steady_clock());
-      for (const Bytes& packet : packetize_frame(frames_[index % frames_.size()].frame, ticks, sequence_number)) {
-        Bytes header;
-        append_words({std::uint64_t{'$'} << 24 | packet.size()}, header);
-        asio::write(socket, asio::buffer(concatenate(header, packet)));
-      }
+      write_frame(socket, frames_[index % frames_.size()].frame, ticks, sequence_number);
     }
   } catch (const boost::system::system_error&) {
     has_first_session_ = true;
     has_first_session_.notify_all();
-  }
-
-  // Up to PLAY.
-  static void answer_requests(asio::ip::tcp::socket& socket) {
-    const std::string sdp = "m=video 0 RTP/AVP 96\r\n";
-    for (std::string request; !request.starts_with("PLAY");) {
-      request.clear();
-      asio::read_until(socket, asio::dynamic_buffer(request), "\r\n\r\n");
-      asio::write(socket,
-                  asio::buffer(fmt::format("RTSP/1.0 200 OK\r\nContent-Length: {}\r\n\r\n{}", sdp.size(), sdp)));
-    }
   }
 
   Frames frames_;
@@ -178,6 +210,69 @@ TEST_F(BacklogTest, SavesTheBacklogOfALateSessionThatItReplaces) {
   ASSERT_LT(index, kFrameCount) << "a frame was repeated, or out of order";
   // The backlog is the 90 frames before the second session. The dates at its end are only as exact as the host.
   for (std::size_t age = 45; age < 90; ++age) EXPECT_TRUE(indexes.contains(camera.get_join_index() - age)) << age;
+}
+
+// Starts each session slowly, so that the client asks for its clock. After a repeated PLAY it sends every frame twice.
+class DuplicatingCamera {
+ public:
+  explicit DuplicatingCamera(Frames frames) : frames_(std::move(frames)), thread_([this] { serve_sessions(); }) {}
+  ~DuplicatingCamera() { shutdown(acceptor_.native_handle(), SHUT_RDWR); }
+
+  [[nodiscard]] std::string get_url() const { return fmt::format("rtsp://127.0.0.1:{}/", endpoint_.port()); }
+  // In the current session, without duplicates.
+  [[nodiscard]] int get_intact_frame_count() const { return intact_frame_count_; }
+
+ private:
+  void serve_sessions() {
+    for (boost::system::error_code error; !error;) {
+      asio::ip::tcp::socket socket = acceptor_.accept(error);
+      if (!error) serve_session(socket);
+    }
+  }
+
+  void serve_session(asio::ip::tcp::socket& socket) try {
+    intact_frame_count_ = 0;
+    answer_requests(socket, "RTP-Info: rtptime=0\r\n");
+    std::this_thread::sleep_for(1500ms);
+    std::uint16_t sequence_number = 0;
+    bool is_duplicating = false;
+    std::string input;
+    for (std::int64_t ticks = 0;; ticks += kFrameTicks) {
+      asio::read(socket, asio::dynamic_buffer(input), asio::transfer_exactly(socket.available()));
+      is_duplicating |= input.find("PLAY ") != std::string::npos;
+      if (input.ends_with("\r\n\r\n")) {
+        input.clear();
+        asio::write(socket, asio::buffer(std::string("RTSP/1.0 200 OK\r\nRTP-Info: rtptime=0\r\n\r\n")));
+      }
+      const VideoFrame& frame = frames_[frame_index_++ % frames_.size()].frame;
+      for (int count = is_duplicating ? 2 : 1; count > 0; --count) write_frame(socket, frame, ticks, sequence_number);
+      intact_frame_count_ += is_duplicating ? 0 : 1;
+      std::this_thread::sleep_for(from_ticks(kFrameTicks));
+    }
+  } catch (const boost::system::system_error&) {
+    intact_frame_count_ = 0;
+  }
+
+  Frames frames_;
+  std::size_t frame_index_ = 0;
+  asio::io_context io_context_;
+  asio::ip::tcp::acceptor acceptor_{io_context_, {asio::ip::address_v4::loopback(), 0}};
+  asio::ip::tcp::endpoint endpoint_ = acceptor_.local_endpoint();
+  std::atomic<int> intact_frame_count_ = 0;
+  std::jthread thread_;
+};
+
+using RepeatedPlayTest = VideoFixture;
+
+TEST_F(RepeatedPlayTest, ReplacesASessionThatARepeatedPlayHasDamaged) {
+  encode_video("video.mp4", kH264, 300);
+  const DuplicatingCamera camera(read_file_frames("video.mp4", 300));
+  const auto source = open_source({.location = camera.get_url(), .stall_timeout = kTestTimeout});
+  EXPECT_TRUE(wait_until([&] {
+    while (source->read_frame(read_steady_clock())) {
+    }
+    return camera.get_intact_frame_count() > 60;
+  }));
 }
 
 }  // namespace

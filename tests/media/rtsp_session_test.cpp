@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "media/media_error.h"
+#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -66,6 +67,7 @@ class ScriptedCamera {
           while (serve_connection(replies)) {
           }
         }) {}
+  ~ScriptedCamera() { stop_accepting(); }
 
   RtspSession open_session() {
     return {{parse_rtsp_url(get_origin() + "/video"), "user", "password"}, keep_alive_, [](Duration silence) {
@@ -75,16 +77,20 @@ class ScriptedCamera {
   [[nodiscard]] std::string get_origin() const { return fmt::format("rtsp://127.0.0.1:{}", port_); }
   // Waits for the end of the connection.
   std::vector<std::string> collect_requests() {
+    stop_accepting();
     thread_.join();
     return requests_;
   }
 
  private:
+  // Makes a test whose client does not reconnect fail instead of hang.
+  void stop_accepting() { shutdown(acceptor_.native_handle(), SHUT_RDWR); }
+
   // Returns whether the camera has closed the connection.
   bool serve_connection(const std::vector<std::string>& replies) {
-    asio::ip::tcp::socket socket = acceptor_.accept();
-    std::string input;
     boost::system::error_code error;
+    asio::ip::tcp::socket socket = acceptor_.accept(error);
+    std::string input;
     while (const std::size_t size_bytes = asio::read_until(socket, asio::dynamic_buffer(input), "\r\n\r\n", error)) {
       const std::string reply = requests_.size() < replies.size() ? replies[requests_.size()] : "";
       asio::write(socket, asio::buffer(boost::replace_all_copy(reply, kClose, "")), error);
@@ -225,6 +231,50 @@ TEST(RtspSessionTest, SkipsAPacketWhoseFramingIsBroken) {
                 testing::AnyOf(make_rtp_packet('b').substr(4), make_rtp_packet('c').substr(4)))
         << testing::PrintToString(broken_input);
   }
+}
+
+// Returns whether packet 'a' is delivered, and no loss is reported, if `extra_bytes` separate it from packet 'b'. The
+// camera sends those from `split_offset` on only after packet 'a' has been read.
+bool is_packet_kept(const std::string& extra_bytes, std::size_t split_offset) {
+  ScriptedCamera camera({kOk, kDescription, kOk, kOk + make_rtp_packet('a') + extra_bytes.substr(0, split_offset),
+                         extra_bytes.substr(split_offset) + make_rtp_packet('b')});
+  RtspSession session = camera.open_session();
+  std::string payloads;
+  for (int input_count = 0; !payloads.ends_with('b'); ++input_count) {
+    // The first input is the reply to PLAY, and the second is packet 'a'.
+    if (input_count == 2) session.request_round_trip();
+    const RtspSession::Input input = session.read_input();
+    if (std::holds_alternative<RtspSession::Loss>(input)) payloads += '!';
+    if (const auto* packet = std::get_if<ByteView>(&input)) payloads += static_cast<char>(packet->back());
+  }
+  return payloads == "ab";
+}
+
+TEST(RtspSessionTest, KeepsAPacketThatInterleavedDataOtherThanRtpFollows) {
+  const std::string empty_data{'$', 0, 0, 0};
+  const std::string vendor_data = std::string{'$', 6, 0, 4} + "DATA";
+  for (const std::string& data : {empty_data, vendor_data, fmt::format("{}\r\n{}", vendor_data, empty_data)}) {
+    for (std::size_t split_offset = 0; split_offset <= data.size(); ++split_offset) {
+      EXPECT_TRUE(is_packet_kept(data, split_offset)) << testing::PrintToString(data) << " at " << split_offset;
+    }
+  }
+  const std::string high_channel_data = std::string{'$', 100, 0, 2, '\x80', 96};
+  EXPECT_TRUE(is_packet_kept(high_channel_data, high_channel_data.size()));
+}
+
+TEST(RtspSessionTest, DropsAPacketThatInterleavedDataWithAWrongLengthFollows) {
+  for (const char size_bytes : {'\3', '\5'}) {
+    const std::string data = std::string{'$', 6, 0, size_bytes} + "DATA";
+    for (const std::size_t split_offset : {std::size_t{0}, data.size()}) {
+      EXPECT_FALSE(is_packet_kept(data, split_offset)) << int{size_bytes} << " at " << split_offset;
+    }
+  }
+}
+
+// These are also the bytes of a packet whose length is 3 bytes too short.
+TEST(RtspSessionTest, DropsAnIntactPacketThatUnframedBytesFollow) {
+  ASSERT_TRUE(is_packet_kept("\r\n", 2));
+  EXPECT_KNOWN_BUG(151, is_packet_kept("xyz", 3));
 }
 
 TEST(RtspSessionTest, ReportsALossIfStrayBytesFollowAPacketLater) {

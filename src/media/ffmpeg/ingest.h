@@ -43,6 +43,7 @@ class Ingest {
   void report_ignored_tracks();
   void report_undeclared_codec(Codec codec);
   SourceClock& get_clock() { return clock_; }
+  [[nodiscard]] std::uint64_t get_damage_count() const { return damage_count_; }
   // Why the packets that arrive give no live frames.
   [[nodiscard]] GapCause get_pause_cause() const;
 

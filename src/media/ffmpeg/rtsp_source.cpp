@@ -22,6 +22,8 @@ constexpr int kMaxTimeoutFactor = 4;
 constexpr int kSteadyFrameCount = 1000;
 // Beyond twice the backlog's duration, for the new session's first keyframe.
 constexpr Duration kDrainTimeout = 10s;
+// Damage this soon after a repeated PLAY may be its result. Covers a restart of the stream at the next keyframe.
+constexpr Duration kProbeDamageWindow = 10s;
 constexpr Duration kMinReconnectDelay = 250ms;
 constexpr Duration kMaxReconnectDelay = 8s;
 constexpr Duration kLoginPollInterval = 100ms;
@@ -146,6 +148,10 @@ class RtspSource final : public VideoSource {
         standby_ ? std::exchange(standby_, nullptr)->finish() : StandbySession::Recording{make_session_opener()()};
     session_ = std::move(recording.session);
     picture_count_ = 0;
+    has_probed_ = false;
+    probe_damage_deadline_ = kDistantPast;
+    allows_probes_ = !std::exchange(has_probe_damage_, false);
+    initial_damage_count_ = ingest_.get_damage_count();
     stream_.emplace(session_->get_rtsp_session().get_description(), ingest_).record_reply(session_->get_play_time());
     for (const auto& recorded : recording.inputs) handle_input(recorded.arrival_time, recorded.get_input());
   }
@@ -167,8 +173,22 @@ class RtspSource final : public VideoSource {
     handle_input(read_steady_clock(), input);
     SourceClock& clock = ingest_.get_clock();
     RtspSession& session = session_->get_rtsp_session();
-    if (clock.needs_probe() && !session.request_stream_clock()) clock.disable_probes();
+    check_probe_damage();
+    if (clock.needs_probe()) {
+      if (!allows_probes_ || !session.request_stream_clock()) {
+        clock.disable_probes();
+      } else if (!std::exchange(has_probed_, true) && ingest_.get_damage_count() == initial_damage_count_) {
+        probe_damage_deadline_ = read_steady_clock() + kProbeDamageWindow;
+      }
+    }
     if (clock.needs_round_trip()) session.request_round_trip();
+  }
+
+  // Some cameras answer a repeated PLAY by starting a second stream on the same connection.
+  void check_probe_damage() {
+    if (ingest_.get_damage_count() == initial_damage_count_ || read_steady_clock() >= probe_damage_deadline_) return;
+    has_probe_damage_ = true;
+    throw MediaError("video was damaged after a repeated PLAY, which the next session will not send");
   }
 
   void handle_input(MonotonicTime arrival_time, const RtspSession::Input& input) {
@@ -226,6 +246,12 @@ class RtspSource final : public VideoSource {
   std::unique_ptr<CameraSession> session_;
   std::optional<RtpStream> stream_;
   std::int64_t picture_count_ = 0;
+  std::uint64_t initial_damage_count_ = 0;
+  bool allows_probes_ = true;
+  bool has_probed_ = false;
+  // Set at the session's first probe, unless the session had damage before.
+  MonotonicTime probe_damage_deadline_ = kDistantPast;
+  bool has_probe_damage_ = false;
   // The next session, if it was opened while the current one was late.
   std::unique_ptr<StandbySession> standby_;
   int timeout_factor_ = 1;

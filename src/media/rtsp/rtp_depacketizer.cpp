@@ -29,6 +29,10 @@ std::optional<Codec> detect_codec(ByteView payload) {
   return is_h264 ? std::optional(Codec::kH264) : std::nullopt;
 }
 
+bool is_prefix_sei(Codec codec, ByteView payload) {
+  return !payload.empty() && (codec == Codec::kH264 ? (payload[0] & 0x1F) == 6 : payload[0] >> 1 == 39);
+}
+
 bool is_suffix_sei(Codec codec, ByteView nal_unit) { return codec == Codec::kH265 && nal_unit[0] >> 1 == 40; }
 
 // Returns the kind of a single NAL unit, or of the first in an aggregate.
@@ -117,7 +121,8 @@ void RtpDepacketizer::check_sequence(const RtpPacket& packet) {
   const NalKind first_kind = unit_.codec == Codec::kH264 ? NalKind::kSequenceParameterSet : NalKind::kVideoParameterSet;
   const bool may_start_keyframe =
       kind == first_kind ||
-      (is_restart && (kind == NalKind::kPadding || kind == NalKind::kIdrSlice || detect_codec(packet.payload)));
+      (is_restart && (kind == NalKind::kPadding || kind == NalKind::kIdrSlice || detect_codec(packet.payload) ||
+                      is_prefix_sei(unit_.codec, packet.payload)));
   if (!may_start_keyframe) {
     follows_loss_ = unit_.is_damaged = true;
     return;

@@ -73,11 +73,23 @@ std::optional<std::size_t> find_intrusion(ByteView bytes, std::size_t size_bytes
   return end_offset < size_bytes ? std::optional(end_offset) : std::nullopt;
 }
 
-// Whether `bytes`, which may end anywhere, start with something other than padding, a packet or a message.
+// Skips padding, and complete interleaved data that is not RTP, such as an empty keep-alive or a vendor's metadata.
+ByteView skip_ignored_bytes(ByteView bytes) {
+  while (true) {
+    bytes = bytes.subspan(std::min(view_as_text(bytes).find_first_not_of(kPadding), bytes.size()));
+    if (bytes.size() < kInterleavedHeaderBytes || bytes[0] != '$') return bytes;
+    const std::size_t size_bytes = kInterleavedHeaderBytes + (bytes[2] << 8 | bytes[3]);
+    if (size_bytes > bytes.size() || (bytes.size() > kInterleavedHeaderBytes && starts_packet(bytes))) return bytes;
+    bytes = bytes.subspan(size_bytes);
+  }
+}
+
+// Whether `bytes`, which may end anywhere, start with something other than padding, interleaved data or a message.
 bool starts_stray_bytes(ByteView bytes) {
-  bytes = bytes.subspan(std::min(view_as_text(bytes).find_first_not_of(kPadding), bytes.size()));
+  bytes = skip_ignored_bytes(bytes);
   const std::string_view text = view_as_text(bytes);
-  if (text.starts_with('$')) return bytes.size() > kInterleavedHeaderBytes && !starts_packet(bytes);
+  // read_rtsp_input() checks the length of incomplete data once it has arrived.
+  if (text.starts_with('$')) return bytes.size() > 1 && bytes[1] > kMaxChannel;
   const auto may_start = [&](std::string_view prefix) { return prefix.starts_with(text.substr(0, prefix.size())); };
   return !may_start(kReplyPrefix) && std::ranges::none_of(kRequestPrefixes, may_start);
 }
@@ -144,15 +156,14 @@ std::string RtspMessage::get_header(const std::string& name, const std::string& 
 }
 
 std::variant<RtspMessage, InterleavedPacket, StrayBytes> read_rtsp_input(RtspConnection& connection) {
-  bool has_stray_bytes = false;
-  for (std::size_t skipped_bytes = 0; skipped_bytes < kMaxStrayBytes && !is_text_next(connection, "HTTP/1.");
-       ++skipped_bytes) {
+  Bytes skipped;
+  while (skipped.size() < kMaxStrayBytes && !is_text_next(connection, "HTTP/1.")) {
     const bool is_packet = is_packet_next(connection);
     if (!is_packet && !is_message_next(connection)) {
-      has_stray_bytes |= kPadding.find(view_as_text(connection.read_bytes(1))) == std::string_view::npos;
+      skipped.push_back(connection.read_bytes(1).front());
       continue;
     }
-    if (has_stray_bytes) return StrayBytes{.may_end_packet = true};
+    if (!skip_ignored_bytes(skipped).empty()) return StrayBytes{.may_end_packet = true};
     if (!is_packet) return read_message(connection);
     if (const std::optional<InterleavedPacket> packet = read_packet(connection)) return *packet;
     return StrayBytes{};

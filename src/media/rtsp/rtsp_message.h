@@ -30,7 +30,8 @@ struct StrayBytes {
   bool may_end_packet = false;
 };
 
-// Reads the next message, packet or run of stray bytes, and skips padding. Throws MediaError.
+// Reads the next message, packet or run of stray bytes. Skips padding, and interleaved data that is not RTP or RTCP.
+// Throws MediaError.
 std::variant<RtspMessage, InterleavedPacket, StrayBytes> read_rtsp_input(RtspConnection& connection);
 
 }  // namespace ridgeline
