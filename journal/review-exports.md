@@ -30,3 +30,9 @@ Bugs 142 and 143 were regressions, from the fixes of 124 and 53. Bugs 148 and 15
 - The session's expiry in `access_test.cpp`: the same statuses in the same order, so expiry is checked as strictly. It no
   longer requires an immediate effect of a step of the host's clock, which was bug 49.
 - `paced_wall.h`: no assertion changed. Each playout gets its stream choice, as in the programs.
+
+## Still open
+
+The rest of bug 47 also shows on the programs: after a step back of 50 s and a restart of both gateways, a picture 54.2 s
+old had an age of 4.2 s. No fix was built. A gateway that has restarted has only the picture's date, so steps would have to
+be stored, and one that occurs while every gateway is down would still be missed.
