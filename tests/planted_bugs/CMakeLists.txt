@@ -47,7 +47,7 @@ ridgeline_plant_bug(wrong_byte_in_early_frame src/client/stream_cursor.cpp Strea
   });]] "got early frame 2")
 
 ridgeline_plant_bug(early_frames_repeat_after_failover src/client/stream_cursor.cpp StreamCursor::get_position
-                    "if (is_failing_over_) const_cast<StreamCursor*>(this)->open_blocks_.clear();" "got frame 0 of block")
+                    "if (failover_cause_) const_cast<StreamCursor*>(this)->open_blocks_.clear();" "got frame 0 of block")
 
 # One block waits for the next one.
 ridgeline_plant_bug(decoded_block_held_back src/gateway/stream_hub.cpp StreamHub::handle_local_block [[
