@@ -16,8 +16,9 @@ Bugs 144, 145 and 146 in the restore, 154 in the memory limit, and 156 in the me
 - 15 malformed chunked bodies, JSON bodies and paths. The gateway answered or waited for more input, and kept running.
 - 300 simultaneous streams of one token on an idle gateway were all admitted, as by 0.5.0.
 - With 400 WebSockets that never read their pages, a user's timeline took at most 1.5 s, and an export 0.3 s.
+- The scripts of bugs 39, 55, 58 to 60, 63 to 66, 68 to 72 and 75 to 78 found the product right after these fixes.
 
-Only read: bugs 39, 58, 62 to 66, 114, 116 and 122. Not tried: systemd, a real SSH server, and IPv6 hosts.
+Only read: bugs 62, 114, 116 and 122. Not tried: systemd, a real SSH server, and IPv6 hosts.
 
 ## Remaining limits
 
