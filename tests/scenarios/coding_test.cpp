@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "scenarios/scenario_run.h"
+#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -56,6 +57,18 @@ TEST(Coding, DecodesInFadesOf250Milliseconds) {
   const ScenarioRun run(kChain, {format_links(250, 0.1), "duration_s=300"});
   EXPECT_EQ(run.get_check_result().verdicts[3].status, Verdict::Status::kHolds);
   EXPECT_GE(run.get_figure("/route_symbol_loss/p50"), 0.26);
+}
+
+// Fades this long are few, so some seeds pass, and others exceed the promise's symbol loss.
+TEST(Coding, MissesTheDecodeRatioInFadesOfOneSecond) {
+  bool is_violated = false;
+  for (int seed = 1; seed <= 16 && !is_violated; ++seed) {
+    const TemporaryDirectory directory;
+    const std::vector<std::string> overrides{format_links(1000, 0.05), "duration_s=100", fmt::format("seed={}", seed)};
+    run_simulation(parse_scenario(kChain, "scenario.toml", overrides), {directory.get_path(), 1});
+    is_violated = check_history(directory.get_path()).verdicts[3].status == Verdict::Status::kViolated;
+  }
+  EXPECT_KNOWN_BUG(36, !is_violated);
 }
 
 // A camera sends less repair here, so the cases above do not imply these.

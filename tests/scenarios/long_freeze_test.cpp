@@ -1,0 +1,45 @@
+// The conditions in which a picture still freezes for over 5 s. Each runs in several variants, since a few pass by
+// chance.
+#include "scenarios/scenario_run.h"
+#include "support/known_bug.h"
+#include "testbed/simulator/campaign.h"
+
+namespace ridgeline {
+namespace {
+
+// Fails the test unless promises 1 to 3 hold in every run.
+bool keeps_rerouting_promise(const std::string& text, std::vector<std::string> overrides = {}) {
+  overrides.emplace_back();
+  for (int variant = 0; variant < 12; ++variant) {
+    overrides.back() = fmt::format("video.bitrate_spread={}", 0.3 + 0.002 * variant);
+    const TemporaryDirectory directory;
+    run_simulation(parse_scenario(text, "scenario.toml", overrides), {directory.get_path(), 1});
+    const CheckResult result = check_history(directory.get_path());
+    EXPECT_FALSE(result.history_error) << format_check_result(result);
+    for (const std::size_t index : {0, 1, 2})
+      EXPECT_NE(result.verdicts[index].status, Verdict::Status::kViolated) << format_check_result(result);
+    if (result.verdicts[4].status == Verdict::Status::kViolated) return false;
+  }
+  return true;
+}
+
+TEST(LongFreeze, WithoutASubstreamOnRadiosThatControlTrafficNearlyFills) {
+  EXPECT_KNOWN_BUG(35, keeps_rerouting_promise(generate_campaign_scenario(17156)));
+}
+
+TEST(LongFreeze, WhenRelaysAreVeryShortOfCpuTime) {
+  const std::string text = kSmallValley + make_event("slow_cpu", "all_relays", 2, "wakeup_us = 500\nframe_us = 9000") +
+                           make_event("kill", "busiest_relays:4", 8);
+  EXPECT_KNOWN_BUG(35, keeps_rerouting_promise(text, {"duration_s=24"}));
+}
+
+TEST(LongFreeze, InSuddenHeavyWeatherWithoutLinkRetries) {
+  const std::string text = std::string(kSmallValley) +
+                           "[[event]]\nat_s = 4\naction = 'weather'\ncenter_km = [7, 4]\nradius_km = 10\nextra_loss = "
+                           "0.5\nduration_s = 15\n";
+  EXPECT_KNOWN_BUG(
+      35, keeps_rerouting_promise(text, {"duration_s=24", "protocol.link_retry_limit=0", "radio.loss=[0.01, 0.05]"}));
+}
+
+}  // namespace
+}  // namespace ridgeline
