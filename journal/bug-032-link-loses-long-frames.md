@@ -13,3 +13,4 @@ padding. The script's gap is 0.8 s.
 The second passes without the fix; it guards against the rejected design.
 
 **Cost.** One frame of 1,400 bytes per beacon on a degraded link. Its return takes until the next beacon, 5 s on average.
+[Bug 158](bug-158-lossy-link-stays-degraded.md) replaced this test of a degraded link.

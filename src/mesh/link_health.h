@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <optional>
-#include <utility>
 
 #include "core/units.h"
 
@@ -10,7 +9,7 @@ namespace ridgeline {
 
 // Recognizes a link that stays up but does not do its job. Either it loses nearly all data while short probes pass, or
 // its acks arrive only through a common neighbor, so that feedback cannot return over it. Such a link is degraded until
-// several probes of full size in a row have been answered directly.
+// it passes a test, in which probes of full size must be answered directly.
 class LinkHealth {
  public:
   [[nodiscard]] bool is_degraded() const { return is_degraded_; }
@@ -25,15 +24,28 @@ class LinkHealth {
     is_degraded_ |= indirect_run_.is_lasting(now) || (lost_bytes > 0 && loss_run_.is_lasting(now));
   }
 
-  void record_test_probe(std::uint64_t link_time) {
-    if (std::exchange(test_time_, link_time)) passed_test_count_ = 0;
+  // When the next test probe is due. kNever unless the link is degraded.
+  [[nodiscard]] MonotonicTime get_test_time() const { return is_degraded_ ? test_time_ : kNever; }
+  // Call at get_test_time(). Returns true, and postpones the next probe, if too many in a row were unanswered.
+  bool end_failed_test(MonotonicTime now) {
+    if (unanswered_count_ < kMaxUnansweredCount) return false;
+    unanswered_count_ = answered_count_ = 0;
+    test_time_ = now + kTestInterval;
+    return true;
   }
-  // Returns whether the direct ack answers a test probe, and another one is due.
-  bool record_echo(std::uint64_t echo_time) {
-    if (test_time_ != echo_time) return false;
-    test_time_.reset();
-    if (++passed_test_count_ == kTestCount) *this = {};
-    return is_degraded_;
+  // `answer_time` is when the ack would arrive without any queue or jitter.
+  void record_test_probe(std::uint64_t link_time, MonotonicTime answer_time) {
+    probe_link_time_ = link_time;
+    test_time_ = answer_time + kAnswerTolerance;
+    ++unanswered_count_;
+  }
+  // Call for a direct ack that answers a probe.
+  void record_echo(MonotonicTime now, std::uint64_t echo_time) {
+    if (probe_link_time_ != echo_time) return;
+    probe_link_time_.reset();
+    test_time_ = now;
+    unanswered_count_ = 0;
+    if (++answered_count_ == kRequiredAnswerCount) *this = {};
   }
 
  private:
@@ -41,7 +53,11 @@ class LinkHealth {
   static constexpr Duration kMinRunDuration = 600ms;
   static constexpr int kMinRunAckCount = 16;
   static constexpr int kMaxLossPerDelivery = 9;
-  static constexpr int kTestCount = 4;
+  // With 40% loss in each direction, 80% of the tests pass. With 95% loss of long frames, 0.02% do.
+  static constexpr int kRequiredAnswerCount = 8;
+  static constexpr int kMaxUnansweredCount = 8;
+  static constexpr Duration kAnswerTolerance = 100ms;
+  static constexpr Duration kTestInterval = 2s;
 
   // Acks that show the same defect.
   struct Run {
@@ -60,9 +76,12 @@ class LinkHealth {
   bool is_degraded_ = false;
   Run indirect_run_;
   Run loss_run_;
-  // The link time of the test probe that awaits its ack.
-  std::optional<std::uint64_t> test_time_;
-  int passed_test_count_ = 0;
+  MonotonicTime test_time_ = kDistantPast;
+  // Of the test probe that awaits its ack.
+  std::optional<std::uint64_t> probe_link_time_;
+  // The present test's answers, and its probes since the last of them.
+  int answered_count_ = 0;
+  int unanswered_count_ = 0;
 };
 
 }  // namespace ridgeline

@@ -19,6 +19,10 @@ constexpr Duration kNeighborTimeout = 120s;
 
 double compute_distance_m(Position from, Position to) { return std::hypot(to.x_m - from.x_m, to.y_m - from.y_m); }
 
+MonotonicTime get_test_time(const Neighbor& neighbor) {
+  return neighbor.sender.is_up() ? neighbor.sender.get_health().get_test_time() : kNever;
+}
+
 }  // namespace
 
 LinkLayer::LinkLayer(const NodeContext& context, const MeshConfig& config, Listener& listener)
@@ -173,8 +177,9 @@ bool LinkLayer::handle_body(const Reception& reception, const AckFrame& frame) {
   const bool was_up = neighbor.sender.is_up();
   const std::uint32_t penalty_m = neighbor.get_penalty_m();
   neighbor.sender.handle_ack(timing, frame, transmitter_);
-  if (!frame.is_indirect && neighbor.sender.get_health().record_echo(frame.echo_time))
-    send_test_probe(reception.now, neighbor);
+  if (!frame.is_indirect && frame.answers_probe)
+    neighbor.sender.get_health().record_echo(reception.now, frame.echo_time);
+  if (get_test_time(neighbor) != kNever) activate(neighbor);
   if (was_up != neighbor.sender.is_up()) radio_.set_link_state(neighbor.id, /*is_up=*/true);
   if (was_up != neighbor.sender.is_up() || penalty_m != neighbor.get_penalty_m()) listener_.handle_topology_change();
   store_advertisement(reception, frame.advertisement, frame.is_indirect);
@@ -188,7 +193,6 @@ bool LinkLayer::handle_body(const Reception& reception, const BeaconFrame& frame
   if (is_new || neighbor.link_length_m == 0) store_position(neighbor, frame.position);
   if (!is_new) return false;
   neighbor.sender.get_estimator().add_beacon(frame.sequence);
-  if (neighbor.sender.get_health().is_degraded()) send_test_probe(reception.now, neighbor);
   if (frame.is_solicitation) listener_.handle_solicitation(reception.now, neighbor.id);
   return true;
 }
@@ -237,7 +241,8 @@ MonotonicTime LinkLayer::get_deadline() const {
   const Duration ack_delay = compute_ack_delay();
   MonotonicTime deadline = kNever;
   for (const Neighbor* const neighbor : active_neighbors_) {
-    deadline = std::min({deadline, neighbor->receiver.get_ack_time(ack_delay), neighbor->sender.get_deadline()});
+    deadline = std::min({deadline, neighbor->receiver.get_ack_time(ack_delay), neighbor->sender.get_deadline(),
+                         get_test_time(*neighbor)});
   }
   return deadline;
 }
@@ -306,8 +311,14 @@ void LinkLayer::send_beacon(MonotonicTime now, bool is_solicitation) {
 void LinkLayer::send_probes(MonotonicTime now) {
   std::erase_if(active_neighbors_, [&](Neighbor* neighbor) {
     LinkSender& sender = neighbor->sender;
-    if (sender.is_probe_due(now)) send_probe(now, *neighbor);
-    neighbor->is_active = !sender.is_idle() || neighbor->receiver.is_ack_pending();
+    // An ack could not tell apart two probes of one batch.
+    if (sender.is_probe_due(now)) {
+      send_probe(now, *neighbor);
+    } else if (now >= get_test_time(*neighbor)) {
+      continue_test(now, *neighbor);
+    }
+    neighbor->is_active =
+        !sender.is_idle() || neighbor->receiver.is_ack_pending() || get_test_time(*neighbor) != kNever;
     return !neighbor->is_active;
   });
   if (std::exchange(is_grouping_, false)) frame_grouper_.flush_frames(now, radio_, {});
@@ -331,11 +342,14 @@ void LinkLayer::send_probe(MonotonicTime now, Neighbor& neighbor) {
   send_indirectly(now, via->id, neighbor.id, probe);
 }
 
-void LinkLayer::send_test_probe(MonotonicTime now, Neighbor& neighbor) {
+void LinkLayer::continue_test(MonotonicTime now, Neighbor& neighbor) {
+  LinkSender& sender = neighbor.sender;
+  // Short probes take the link down if the neighbor is gone, which ends the tests.
+  if (sender.get_health().end_failed_test(now)) return sender.request_probe(now);
   ++counters_.probes;
-  neighbor.sender.get_health().record_test_probe(get_link_time(now));
-  send_frame(now, neighbor.id,
-             ProbeFrame{.request = neighbor.sender.make_probe_request(), .position = position_, .is_padded = true});
+  const Pacer::Prediction prediction = send_frame(
+      now, neighbor.id, ProbeFrame{.request = sender.make_probe_request(), .position = position_, .is_padded = true});
+  sender.get_health().record_test_probe(get_link_time(now), prediction.departure_time + sender.get_base_round_trip());
 }
 
 Pacer::Prediction LinkLayer::send_frame(MonotonicTime now, NodeId receiver, const FrameBody& body) {

@@ -94,7 +94,8 @@ class LinkLayer {
   void store_position(Neighbor& neighbor, Position position);
   bool store_advertisement(const Reception& reception, const Advertisement& advertisement, bool is_indirect);
   void send_probe(MonotonicTime now, Neighbor& neighbor);
-  void send_test_probe(MonotonicTime now, Neighbor& neighbor);
+  // Sends a degraded link's next test probe, unless the test has failed.
+  void continue_test(MonotonicTime now, Neighbor& neighbor);
   void send_indirectly(MonotonicTime now, NodeId via, NodeId destination, const FrameBody& body);
   Pacer::Prediction send_frame(MonotonicTime now, NodeId receiver, const FrameBody& body);
 

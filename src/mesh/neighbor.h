@@ -42,7 +42,7 @@ struct Neighbor {
   ReplayFilter replay_filter;
   // Data frames sent since the last telemetry report.
   std::uint32_t sent_count = 0;
-  // The link has an ack to send or awaits one.
+  // The link has an ack to send, awaits one, or is being tested.
   bool is_active = false;
 
   [[nodiscard]] const RouteAdvertisement* find_route(GatewayId gateway) const {

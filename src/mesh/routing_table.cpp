@@ -15,11 +15,13 @@ constexpr std::uint32_t kDistancePerIsolationM = 300'000;
 struct Offer {
   std::uint32_t sequence = 0;
   std::uint32_t distance_m = kInfiniteDistance;
+  NodeId neighbor;
 };
 
 Offer make_offer(const Neighbor& neighbor, const RouteAdvertisement& route) {
   return {route.sequence,
-          std::min(route.distance_m + neighbor.get_penalty_m() + neighbor.link_length_m, kInfiniteDistance)};
+          std::min(route.distance_m + neighbor.get_penalty_m() + neighbor.link_length_m, kInfiniteDistance),
+          neighbor.id};
 }
 
 std::uint32_t find_highest_sequence(GatewayId gateway, const NeighborList& neighbors) {
@@ -29,6 +31,13 @@ std::uint32_t find_highest_sequence(GatewayId gateway, const NeighborList& neigh
     if (route && is_newer_sequence(route->sequence, sequence)) sequence = route->sequence;
   }
   return sequence;
+}
+
+bool has_neighbor_without_route(const Route& route, const NeighborList& neighbors) {
+  return std::ranges::any_of(neighbors, [&](const auto& neighbor) {
+    const RouteAdvertisement* const advertised = neighbor->find_route(route.gateway);
+    return advertised && advertised->sequence == route.sequence && advertised->distance_m == kInfiniteDistance;
+  });
 }
 
 // The next even number.
@@ -110,8 +119,15 @@ void RoutingTable::update_route(Route& route, const NeighborList& neighbors) con
   route.distance_m = selected.distance_m;
   route.feasibility_distance_m = std::min(route.feasibility_distance_m, route.distance_m);
   // A newer number is about to spread, unless only neighbors without a working link have it.
-  route.needs_sequence = !is_newer_sequence(newest.sequence, route.sequence) &&
-                         shortest_infeasible_m + kSignificantGainM < route.distance_m;
+  const bool is_newest = !is_newer_sequence(newest.sequence, route.sequence);
+  route.needs_sequence = is_newest && shortest_infeasible_m + kSignificantGainM < route.distance_m;
+  // A risen distance, as over a degraded link, may be infeasible for a child. One of 0.5.0 cannot request a number
+  // then.
+  if (is_newest && !route.needs_sequence && route.is_reachable() && route.distance_m > route.feasibility_distance_m &&
+      has_neighbor_without_route(route, neighbors)) {
+    route.needs_sequence = true;
+    route.request = {selected.neighbor, route.sequence};
+  }
 }
 
 void RoutingTable::add_nearer_gateways(const NeighborList& neighbors) {

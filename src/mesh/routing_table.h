@@ -12,7 +12,7 @@ constexpr bool is_newer_sequence(std::uint32_t sequence, std::uint32_t other) {
 
 // Asks a gateway for a sequence number that is newer than `stale_sequence`.
 struct SequenceRequest {
-  // Its offer is not feasible, so no route leads through it, but it has one of its own.
+  // It has a route to the gateway, though its offer need not be feasible.
   NodeId next_hop;
   std::uint32_t stale_sequence = 0;
 };
@@ -20,7 +20,7 @@ struct SequenceRequest {
 struct Route : RouteAdvertisement {
   // The least distance held under `sequence`. Forwarding only to nodes below it keeps routes free of loops.
   std::uint32_t feasibility_distance_m = kInfiniteDistance;
-  // A neighbor offers a much better route, which only a new sequence number would make feasible.
+  // Only a new sequence number would make a much better offer feasible, or this route feasible for a neighbor.
   bool needs_sequence = false;
   // Valid if `needs_sequence`.
   SequenceRequest request;

@@ -169,6 +169,51 @@ TEST_F(RouteRecoveryTest, FeedbackPassesALinkThatWorksOnlyTowardTheGateway) {
   EXPECT_EQ(list_deliveries(PacketKind::kFeedback, kCamera).size(), 20U);
 }
 
+class DegradedLinkTest : public testing::TestWithParam<int>, protected SparseMesh {
+ protected:
+  // Relay 2 reaches relay 0 through relay 1, and on a longer route through relays 3 and 4.
+  DegradedLinkTest() {
+    add_ring(5);
+    add_camera(kCamera, get_relay_id(2));
+    is_frame_lost = [&](NodeId sender, NodeId receiver, const Bytes& frame) {
+      if (sender == get_relay_id(2) && frame.size() > 300 && random.draw_bernoulli(long_frame_losses[receiver]))
+        return true;
+      return std::set{sender, receiver} == std::set{get_relay_id(2), get_relay_id(3)} && random.draw_bernoulli(0.35);
+    };
+    stream_video(2s);
+  }
+
+  [[nodiscard]] std::uint32_t get_distance_m() {
+    return get_mesh_node(get_relay_id(2)).get_routing_table().get_routes().at(0).distance_m;
+  }
+
+  Random random{static_cast<std::uint64_t>(GetParam())};
+  // By the receiver of relay 2's frames.
+  std::map<NodeId, double> long_frame_losses;
+};
+
+TEST_P(DegradedLinkTest, ALinkWithOrdinaryLossReturnsAfterItsRecovery) {
+  long_frame_losses = {{get_relay_id(1), 1}, {get_relay_id(3), 1}};
+  stream_video(6s);
+  ASSERT_GT(get_distance_m(), kDegradedLinkPenaltyM);
+  long_frame_losses.erase(get_relay_id(3));
+  stream_video(kRerouteLimit - 500ms);
+  expect_recovery();
+}
+
+TEST_P(DegradedLinkTest, ALinkThatLosesNearlyAllLongFramesStaysDegraded) {
+  long_frame_losses = {{get_relay_id(1), 0.97}};
+  stream_video(kRerouteLimit);
+  const std::uint32_t detour_distance_m = get_distance_m();
+  for (int step = 0; step < 300; ++step) {
+    stream_video(100ms);
+    ASSERT_GE(get_distance_m(), detour_distance_m);
+  }
+  EXPECT_EQ(list_deliveries(PacketKind::kVideo).back().header.hop_count, 5);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DegradedLinkTest, testing::Range(0, 10));
+
 class RandomRouteRecoveryTest : public testing::TestWithParam<int>, protected SparseMesh {
  protected:
   // A ring with a few chords and spurs, one to five gateways, and three cameras.

@@ -59,6 +59,28 @@ TEST_F(RoutingTableTest, NewerSequenceNumberOverAFailedLinkSuppressesNoRequest) 
   EXPECT_TRUE(get_route().needs_sequence);
 }
 
+// A relay of 0.5.0 cannot send a request to a neighbor whose distance has risen by more than two link lengths.
+TEST_F(RoutingTableTest, RisenDistanceRequestsASequenceNumberForAChildWithoutARoute) {
+  advertise_route(0, {0, 2, 500});
+  advertise_route(1, {0, 2, 590});
+  advertise_route(2, {0, 2, kInfiniteDistance});
+  EXPECT_FALSE(get_route().needs_sequence);
+  advertise_route(2, {0, 2, 700});
+  advertise_route(0, {0, 2, 800});
+  EXPECT_FALSE(get_route().needs_sequence);
+
+  advertise_route(2, {0, 2, kInfiniteDistance});
+  ASSERT_TRUE(get_route().needs_sequence);
+  EXPECT_EQ(get_route().request.next_hop, neighbors[1]->id);
+  EXPECT_EQ(get_route().request.stale_sequence, 2U);
+
+  advertise_route(1, {0, 4, 590});
+  EXPECT_FALSE(get_route().needs_sequence);
+  // The child has not adopted number 4, so its route is no evidence against that number.
+  advertise_route(1, {0, 4, 595});
+  EXPECT_FALSE(get_route().needs_sequence);
+}
+
 TEST_F(RoutingTableTest, ForwardedRequestAdoptsANewerNumberOnALongerRoute) {
   advertise_route(0, {0, 2, 500});
   advertise_route(1, {0, 4, 1000});
