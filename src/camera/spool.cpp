@@ -258,9 +258,11 @@ void Spool::start_metadata_write() {
 void Spool::start_write(const Entry& entry) {
   // A block's file implies its epoch, which must not become durable before its grant.
   start_metadata_write();
+  // If syncs succeed, but so slowly that blocks would soon be discarded, those blocks are safer in the page cache.
+  const bool should_sync = writes_.empty() || has_last_write_failed_ || unwritten_bytes_ <= kMaxUnwrittenBytes / 2;
   writes_.insert(entry.file_id);
-  disk_.push([this, file_id = entry.file_id, block = entry.block.value(), owns_file = entry.owns_file] {
-    return [this, file_id, result = write_block_file(file_system_, file_id, block, owns_file)] {
+  disk_.push([this, file_id = entry.file_id, block = entry.block.value(), owns_file = entry.owns_file, should_sync] {
+    return [this, file_id, result = write_block_file(file_system_, file_id, block, owns_file, should_sync)] {
       finish_write(file_id, result);
     };
   });
@@ -269,6 +271,7 @@ void Spool::start_write(const Entry& entry) {
 // The block may have been saved, discarded or numbered meanwhile.
 void Spool::finish_write(BlockId file_id, const WriteResult& result) {
   writes_.erase(file_id);
+  has_last_write_failed_ = !result.error.empty();
   const auto key = std::ranges::find(unwritten_, file_id, [&](BlockId id) { return entries_.at(id).file_id; });
   if (key == unwritten_.end()) {
     if (result.error.empty()) remove_file(file_id);

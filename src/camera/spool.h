@@ -140,6 +140,7 @@ class Spool {
   std::uint64_t unwritten_bytes_ = 0;
   // The file IDs of the writes in progress.
   std::set<BlockId> writes_;
+  bool has_last_write_failed_ = false;
   MonotonicTime flush_time_ = kDistantPast;
   MonotonicTime write_retry_time_ = kDistantPast;
   MonotonicTime metadata_retry_time_ = kDistantPast;

@@ -197,7 +197,8 @@ std::uint64_t compute_block_file_size(const Block& block) {
   return block.media.size() + kBlockHeaderBytes + kFileTrailerBytes;
 }
 
-WriteResult write_block_file(FileSystem& file_system, BlockId file_id, const Block& block, bool owns_file) {
+WriteResult write_block_file(FileSystem& file_system, BlockId file_id, const Block& block, bool owns_file,
+                             bool should_sync) {
   const std::string name = make_block_file_name(file_id);
   if (owns_file) remove_block_file(file_system, file_id);
   WriteResult result{.owns_file = owns_file};
@@ -207,7 +208,7 @@ WriteResult write_block_file(FileSystem& file_system, BlockId file_id, const Blo
     result.owns_file = true;
     const SharedBytes content = encode_block_file(block);
     file->append({&content, 1});
-    sync_file(file_system, *file, result);
+    if (should_sync) sync_file(file_system, *file, result);
   });
   if (!result.error.empty() && result.owns_file) remove_block_file(file_system, file_id);
   return result;

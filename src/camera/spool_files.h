@@ -76,8 +76,9 @@ struct WriteResult {
 WriteResult store_metadata(FileSystem& file_system, const SpoolMetadata& metadata, std::set<std::string>& stored_names);
 
 std::uint64_t compute_block_file_size(const Block& block);
-// Replaces an existing file only if `owns_file`.
-WriteResult write_block_file(FileSystem& file_system, BlockId file_id, const Block& block, bool owns_file);
+// Replaces an existing file only if `owns_file`. Unless `should_sync`, the kernel's writeback makes the file durable.
+WriteResult write_block_file(FileSystem& file_system, BlockId file_id, const Block& block, bool owns_file,
+                             bool should_sync);
 
 struct BlockReadResult {
   // Empty after an I/O error, or if the content is invalid.

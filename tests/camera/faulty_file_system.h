@@ -31,6 +31,7 @@ class FaultyFileSystem final : public FileSystem {
   }
   void sync_directory() override {
     fail_if(is_read_only);
+    ++directory_sync_count;
     target_.sync_directory();
   }
 
@@ -39,6 +40,7 @@ class FaultyFileSystem final : public FileSystem {
   // The directory cannot be listed, and no existing file can be opened.
   bool is_unreadable = false;
   int call_count = 0;
+  std::uint32_t directory_sync_count = 0;
 
  private:
   void fail_if(bool has_fault) {

@@ -271,6 +271,19 @@ TEST_F(SpoolTest, ABootThatCannotListTheDirectoryLosesNoPendingBlock) {
             (DatedIds{{{kEpoch, 0}, UtcTime{10s}}, {{kEpoch, unlisted.get_first_sequence()}, UtcTime{20s}}}));
 }
 
+TEST_F(SpoolTest, WriteDoesNotRemoveTheFileOfAnEarlierBoot) {
+  FaultyFileSystem faulty(file_system);
+  for (const UtcTime capture_utc : {UtcTime{10s}, UtcTime{20s}}) {
+    faulty.is_unreadable = true;
+    Spool unlisted(faulty, kQuotaBytes);
+    faulty.is_unreadable = false;
+    write_pending_block(unlisted, capture_utc);
+  }
+  Spool recovered(file_system, kQuotaBytes);
+  recovered.assign_epoch(kEpoch, 0s);
+  EXPECT_EQ(take_due_headers(recovered).at(0).second, UtcTime{10s});
+}
+
 TEST_F(SpoolTest, UsesTheDiskOnlyInBackgroundTasks) {
   write_blocks(spool, {0, 1});
   FaultyFileSystem faulty(file_system);
@@ -294,6 +307,33 @@ TEST_F(SpoolTest, UsesTheDiskOnlyInBackgroundTasks) {
   EXPECT_EQ(recovered.take_due_block(kNow, kNever).value().header, make_block(0).header);
   Spool next(file_system, kQuotaBytes);
   EXPECT_EQ(take_due_blocks(next), (Sequences{0, 3}));
+}
+
+// The disk completes one synced write for every two blocks that are captured.
+TEST_F(SpoolTest, DiskWithSlowSyncsDiscardsNoBlock) {
+  constexpr std::uint32_t kBlockCount = 100;
+  FaultyFileSystem faulty(file_system);
+  bool is_slow = false;
+  std::function<void()> task;
+  Spool slow(faulty, std::uint64_t{1} << 30, {}, [&](std::function<void()> next_task) {
+    if (!is_slow) return next_task();
+    task = std::move(next_task);
+  });
+  is_slow = true;
+  const SharedBytes media{Bytes(std::size_t{1} << 20)};
+  for (std::uint32_t sequence = 0; sequence < kBlockCount; ++sequence) {
+    slow.add({{.id = {kEpoch, sequence}}, media}, kNow);
+    slow.flush(kNow);
+    while (task && faulty.directory_sync_count <= sequence / 2) {
+      std::exchange(task, {})();
+      slow.flush(kNow);
+    }
+  }
+  is_slow = false;
+  if (task) task();
+  slow.flush_all();
+  EXPECT_EQ(slow.get_losses().block_count, 0U);
+  EXPECT_EQ(file_system.list_files().size(), kBlockCount);
 }
 
 TEST(SpoolPermissionTest, BackfillsAFileThatCannotBeOpenedForWriting) {
