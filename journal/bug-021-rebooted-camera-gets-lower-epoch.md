@@ -5,7 +5,7 @@
   up. It was listed as live, `watch` got no frame in 20 s, and the export went back by 26.5 s.
 - **Cause.** A gateway kept epochs only in memory, so its wall clock was all that it had.
 - **Fix.** Gateways store the highest epoch of any camera in their shared records, and grant above it after a restart. The stored
-  value leads the gateway's time by at most two hours, so that one camera cannot exhaust the epochs of all.
+  value leads the gateway's time, or the value at its start (bug 160), by at most two hours, so that one camera cannot exhaust the epochs of all.
 - **Tests.** `PersistentStateTest.HighestEpochSurvivesARestart` and
   `RadioPathTest.NewDiskGetsAnEpochAboveTheFloorOfAGatewayWhoseClockWentBack`.
 - **Cost.** `records.json` is rewritten up to twice a second while cameras boot.

@@ -53,12 +53,16 @@ void FootageStore::handle_feedback(MonotonicTime now, GatewayId gateway, const F
     if (spool_.remove_saved(range)) uplink_.rate_controller.record_saved(now);
     backfill_.handle_saved(range);
   }
+  // The route has carried these, so they must not lower the rate.
+  for (const BlockId block : feedback.unsaved_backfill) backfill_.handle_saved({block, 1});
 }
 
 void FootageStore::update_dates(MonotonicTime now, GatewayId gateway, const FeedbackMessage& feedback) {
   const bool is_final = feedback.is_utc_confirmed || !feedback.lacks_archive_quorum;
   if (is_final && !std::exchange(has_final_time_, true)) utc_anchor_.allow_step();
   const bool was_confirmed = utc_anchor_.is_confirmed();
+  // The anchor ignores such a sample, so the outage's drift remains to be corrected.
+  if (was_confirmed && !feedback.is_utc_confirmed) return;
   const UtcTime previous_utc = get_epoch() == 0 ? UtcTime{} : utc_anchor_.convert(now);
   utc_anchor_.add_sample(now, gateway, feedback.gateway_utc, feedback.is_utc_confirmed, feedback.utc_uncertainty);
   const Duration step = utc_anchor_.convert(now) - previous_utc;
@@ -118,7 +122,8 @@ void FootageStore::add_block(MonotonicTime now, Block block, bool is_sent_live) 
 }
 
 MonotonicTime FootageStore::poll(MonotonicTime now) {
-  if (!uplink_.gateway_client.get_primary()) outage_time_ = now;
+  const GatewayClient& client = uplink_.gateway_client;
+  if (!client.get_primary() || (client.is_connected() && !client.can_save())) outage_time_ = now;
   spool_.flush(now);
   report_losses(now);
   MonotonicTime deadline = kNever;

@@ -61,10 +61,10 @@ class FootageStore {
   std::uint32_t end_sequence_ = spool_.get_first_sequence();
   // A gateway has stated a time that is confirmed, or the best that it knows while it reaches the archive.
   bool has_final_time_ = false;
-  // Of the last feedback, and end_sequence_ then.
+  // Of the last feedback whose time utc_anchor_ has used, and end_sequence_ then.
   MonotonicTime feedback_time_ = kDistantPast;
   std::uint32_t feedback_sequence_ = 0;
-  // When the camera last had no route.
+  // When the camera last had no route, or a gateway that could not save.
   MonotonicTime outage_time_ = kDistantPast;
   std::optional<PendingVerifier> verifier_;
   MonotonicTime verification_deadline_ = kNever;

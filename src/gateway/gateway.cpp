@@ -112,6 +112,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   // As the receiver was last told. Empty if it must be told again.
   std::optional<std::set<archive::ArchiveId>> writable_archives;
   PeerExtension* peer_extension = nullptr;
+  std::uint32_t restored_epoch_floor = 0;
   bool is_ready = false;
 
  private:
@@ -314,10 +315,16 @@ void Gateway::restore_pin(MonotonicTime now, const PinReport& pin) {
 std::uint32_t Gateway::get_epoch_floor(MonotonicTime now) const {
   // In whole hours, so that such a camera does not change the result every second.
   const UtcTime limit = std::chrono::ceil<std::chrono::hours>(implementation_->clock.get_utc(now)) + kMaxEpochFloorLead;
-  return std::min(implementation_->directory.get_highest_epoch(), convert_to_epoch(limit));
+  // Grants exceed a restored floor even if that is ahead of the time.
+  const UtcTime restored_limit =
+      kEpochOrigin + std::chrono::seconds{implementation_->restored_epoch_floor} + 2 * kMaxEpochFloorLead;
+  return std::min(implementation_->directory.get_highest_epoch(), convert_to_epoch(std::max(limit, restored_limit)));
 }
 
-void Gateway::restore_epoch_floor(std::uint32_t epoch) { implementation_->receiver->set_epoch_floor(epoch); }
+void Gateway::restore_epoch_floor(std::uint32_t epoch) {
+  implementation_->restored_epoch_floor = epoch;
+  implementation_->receiver->set_epoch_floor(epoch);
+}
 
 void Gateway::set_peer_extension(PeerExtension& extension) { implementation_->peer_extension = &extension; }
 

@@ -27,7 +27,7 @@ void read_list_size(ByteReader& reader, std::size_t max_size, std::vector<Item>&
 }
 
 // A message ends with any number of extensions, each a type, a size and that many bytes.
-enum class ExtensionType : std::uint8_t { kUnused, kArchiveLookup };
+enum class ExtensionType : std::uint8_t { kUnused, kArchiveLookup, kUnsavedBackfill };
 
 void write_extension_prefix(ByteWriter& writer, ExtensionType type, std::size_t size_bytes) {
   writer.write(type);
@@ -146,7 +146,8 @@ std::optional<StatusMessage> decode_status(ByteView plaintext) {
 
 Bytes encode_feedback(const FeedbackMessage& feedback) {
   RIDGELINE_CHECK(feedback.reports.size() <= kMaxReceptionReports && feedback.saved_ranges.size() <= kMaxSavedRanges &&
-                  feedback.overdue_blocks.size() <= kMaxOverdueBlocks);
+                  feedback.overdue_blocks.size() <= kMaxOverdueBlocks &&
+                  feedback.unsaved_backfill.size() <= kMaxUnsavedBackfillBlocks);
   Bytes plaintext;
   ByteWriter writer(plaintext);
   // Bit 2 makes a camera of 0.5.0 discard its pending blocks.
@@ -185,6 +186,11 @@ Bytes encode_feedback(const FeedbackMessage& feedback) {
                            sizeof(std::uint64_t) + (answer->header ? kBlockHeaderBytes : 0));
     writer.write(answer->query.to_number());
     if (answer->header) write_block_header(writer, *answer->header);
+  }
+  if (!feedback.unsaved_backfill.empty()) {
+    write_extension_prefix(writer, ExtensionType::kUnsavedBackfill,
+                           feedback.unsaved_backfill.size() * sizeof(std::uint64_t));
+    for (const BlockId block : feedback.unsaved_backfill) writer.write(block.to_number());
   }
   return plaintext;
 }
@@ -227,6 +233,11 @@ std::optional<FeedbackMessage> decode_feedback(ByteView plaintext) {
         feedback.archive_answer.emplace(ArchiveAnswer{BlockId::from_number(extension->read<std::uint64_t>())});
     if (extension->get_remaining_size() > 0) answer.header = read_block_header(*extension);
     reader.require(extension->is_valid());
+  }
+  if (auto extension = find_extension(reader, ExtensionType::kUnsavedBackfill)) {
+    feedback.unsaved_backfill.resize(
+        std::min(extension->get_remaining_size() / sizeof(std::uint64_t), kMaxUnsavedBackfillBlocks));
+    for (BlockId& block : feedback.unsaved_backfill) block = BlockId::from_number(extension->read<std::uint64_t>());
   }
   return reader.is_valid() ? std::optional(std::move(feedback)) : std::nullopt;
 }

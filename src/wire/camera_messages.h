@@ -121,6 +121,7 @@ struct SavedRange {
 inline constexpr std::size_t kMaxReceptionReports = 8;
 inline constexpr std::size_t kMaxSavedRanges = 8;
 inline constexpr std::size_t kMaxOverdueBlocks = 8;
+inline constexpr std::size_t kMaxUnsavedBackfillBlocks = 8;
 
 struct ArchiveAnswer {
   // As in StatusMessage::archive_query.
@@ -153,6 +154,8 @@ struct FeedbackMessage {
   // The gateway reaches too few writable archive nodes to save this camera's blocks.
   bool lacks_archive_quorum = false;
   std::optional<ArchiveAnswer> archive_answer;
+  // Backfilled blocks that the gateway has decoded, but that the archive has refused or not saved yet.
+  std::vector<BlockId> unsaved_backfill;
   // Not encoded. The camera sets how much later than `gateway_utc` the gateway's time may be.
   Duration utc_uncertainty{};
 };

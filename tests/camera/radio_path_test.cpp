@@ -6,6 +6,7 @@
 #include "camera/camera.h"
 #include "camera/faulty_file_system.h"
 #include "gateway/radio/camera_receiver.h"
+#include "gateway/radio/camera_session.h"
 #include "media/frame_record.h"
 #include "mesh/fake_radio.h"
 #include "mesh/relay.h"
@@ -40,7 +41,8 @@ struct Period {
   [[nodiscard]] bool contains(MonotonicTime time) const { return start <= time && time < end; }
 };
 
-// decode_ticks is the frame's index. The frames of `stall` arrive after it, at 20 times real time.
+// decode_ticks is the frame's index. The frames of `stall` arrive after it, at 20 times real time. A time step of
+// over an hour has no frames.
 class ScriptedSource final : public VideoSource {
  public:
   ScriptedSource(MonotonicTime start_time, Period stall)
@@ -48,6 +50,7 @@ class ScriptedSource final : public VideoSource {
 
   std::optional<CapturedFrame> read_frame(MonotonicTime now) override {
     if (now < get_next_read_time(now)) return std::nullopt;
+    if (now - get_next_read_time(now) > 1h) frame_count_ = (now - kStartTime) / kFrameDuration;
     const std::int64_t index = frame_count_++;
     return CapturedFrame{
         {Codec::kSynthetic, index % kGopFrameCount == 0, index, index, SharedBytes(make_frame_data(index))},
@@ -75,6 +78,7 @@ class RadioPathTest : public testing::Test, public CameraReceiver::Listener {
  protected:
   void handle_block(MonotonicTime now, const Block& block, std::optional<MonotonicTime> capture_time) override {
     if (block.header.stream == StreamKind::kSubstream) return substream_headers.push_back(block.header);
+    if (refuses_block(block.header.id)) return;
     headers.emplace(block.header.id, block.header);
     const std::vector<VideoFrame> frames = parse_frame_records(block.media).value();
     for (const VideoFrame& frame : frames) {
@@ -84,6 +88,7 @@ class RadioPathTest : public testing::Test, public CameraReceiver::Listener {
     receiver->mark_saved(block.header.camera, block.header.id);
   }
   void handle_archive_query(MonotonicTime now, CameraId camera_id, BlockId query) override {
+    if (!answers_archive_queries) return;
     const auto first = headers.lower_bound(query);
     receiver->set_archive_answer(now, camera_id,
                                  {query, first == headers.end() ? std::nullopt : std::optional(first->second)});
@@ -114,7 +119,7 @@ class RadioPathTest : public testing::Test, public CameraReceiver::Listener {
                                 warnings.push_back(message);
                               }};
     NodeContext context = make_context(0);
-    context.run_in_background = {};
+    context.run_in_background = run_disk_task;
     camera = make_camera(context, config, std::make_unique<ScriptedSource>(time, stall),
                          has_substream ? std::make_unique<ScriptedSource>(time, Period{}) : nullptr);
   }
@@ -141,7 +146,7 @@ class RadioPathTest : public testing::Test, public CameraReceiver::Listener {
         while (const auto transmission = radios[sender].take_transmission(time)) {
           for (const std::size_t index : {sender - 1, sender + 1}) {
             if (index >= nodes.size() || transmission->receiver.value_or(kNodeIds[index]) != kNodeIds[index]) continue;
-            const MonotonicTime arrival_time = time;
+            const MonotonicTime arrival_time = time - (index == 2 ? gateway_socket_wait : 0s);
             if (index == 0 && is_feedback(transmission->frame)) time += std::exchange(pause_on_first_feedback, 0s);
             if (!random.draw_bernoulli(loss_rate)) nodes[index]->handle_frame(time, arrival_time, transmission->frame);
           }
@@ -211,6 +216,10 @@ class RadioPathTest : public testing::Test, public CameraReceiver::Listener {
 
   MonotonicTime time = kStartTime;
   Duration pause_on_first_feedback{};
+  Duration gateway_socket_wait{};
+  bool answers_archive_queries = true;
+  std::function<bool(BlockId)> refuses_block = [](BlockId /*block*/) { return false; };
+  BackgroundRunner run_disk_task;
   Random random{1};
   std::uint64_t boot_count = 0;
   std::array<FakeRadio, 3> radios;
@@ -385,6 +394,115 @@ TEST_P(UnrecalledBootTest, PendingBlocksOfAReadOnlyDiskAreArchivedOnceAndInOrder
   expect_archived_frames(offline_boot, frame_count);
 }
 
+TEST_F(RadioPathTest, PendingBlocksOfANewDiskDoNotGetTheEpochOfEarlierFootageWhoseStartHasExpired) {
+  time += 5s;
+  start_network();
+  run_for(12s);
+  headers.erase(headers.begin(), std::prev(headers.end(), 4));
+  file_system.wipe();
+  time += 2s;
+  const int frame_count = run_offline_boot(4s);
+  const BootId offline_boot{boot_count};
+  boot_camera();
+  run_for(15s);
+  expect_archived_frames(offline_boot, frame_count);
+}
+
+TEST_F(RadioPathTest, ArchiveLookupTimesOutOnlyAtAGatewayThatCanSave) {
+  time += 5s;
+  answers_archive_queries = false;
+  start_network();
+  receiver->set_cameras_without_quorum({kNodeIds[0].index});
+  const int frame_count = run_offline_boot(4s);
+  const BootId offline_boot{boot_count};
+  boot_camera();
+  run_for(40s);
+  receiver->set_cameras_without_quorum({});
+  run_for(110s);
+  expect_archived_frames(offline_boot, 0);
+  run_for(25s);
+  expect_archived_frames(offline_boot, frame_count);
+}
+
+TEST_F(RadioPathTest, ArchiveOutageDoesNotLowerTheBackfillRate) {
+  time += 5s;
+  start_network();
+  receiver->set_cameras_without_quorum({kNodeIds[0].index});
+  refuses_block = [](BlockId /*block*/) { return true; };
+  run_for(60s);
+  receiver->set_cameras_without_quorum({});
+  refuses_block = [](BlockId /*block*/) { return false; };
+  run_for(50s);
+  EXPECT_LT(last_status.unsaved_bytes, 100'000U);
+}
+
+TEST_F(RadioPathTest, LiveVideoContinuesWhileTheDiskStalls) {
+  time += 5s;
+  bool is_stalled = false;
+  std::function<void()> stalled_task;
+  run_disk_task = [&](std::function<void()> task) {
+    if (!is_stalled) return task();
+    stalled_task = std::move(task);
+  };
+  run_network(kCameraKey, 0);
+  run_for(5s, 1);
+  is_stalled = true;
+  const int call_count = disk.call_count;
+  run_for(10s);
+  EXPECT_EQ(disk.call_count, call_count);
+  EXPECT_TRUE(live_latencies.contains((time - 1s - kStartTime) / kFrameDuration));
+  if (stalled_task) stalled_task();
+  camera.reset();
+}
+
+TEST_F(RadioPathTest, StatusThatWaitedInTheGatewaysSocketIsNotRecorded) {
+  run_network(kCameraKey, 0);
+  for (const Duration wait : {400ms, 600ms}) {
+    gateway_socket_wait = wait;
+    last_status = {};
+    run_for(1500ms);
+    EXPECT_EQ(last_status.next_block.epoch != 0, wait < 500ms);
+  }
+}
+
+// The parameter is the number of seconds for which the returning gateway has neither a confirmed time nor the archive.
+class OutageDriftTest : public RadioPathTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Durations, OutageDriftTest, testing::Values(0, 20));
+
+TEST_P(OutageDriftTest, IsCorrectedInTheFootageOfTheOutage) {
+  run_network(kCameraKey, 0);
+  run_for(4s, 1);
+  time += 4h;
+  // 139 ppm.
+  wall_clocks[2].error = 2s;
+  const MonotonicTime begin_time = time;
+  run_for(8s, 1);
+  receiver->set_clock_confirmed(false);
+  receiver->set_cameras_without_quorum({kNodeIds[0].index});
+  run_for(GetParam() * 1s);
+  receiver->set_clock_confirmed(true);
+  receiver->set_cameras_without_quorum({});
+  const MonotonicTime end_time = time;
+  run_for(30s);
+  Duration archived_duration{};
+  for (const auto& [id, header] : headers) {
+    // The gateway's clock had no error before the time step.
+    EXPECT_EQ(compute_date_error_s(header), header.capture_time < begin_time ? -2 : 0);
+    if (Period{begin_time, end_time}.contains(header.capture_time)) archived_duration += header.duration;
+  }
+  EXPECT_GE(archived_duration, end_time - begin_time - 1s);
+}
+
+TEST_F(RadioPathTest, BlockThatTheArchiveRefusesDoesNotThrottleBackfill) {
+  time += 5s;
+  refuses_block = [](BlockId block) { return block.sequence < 4; };
+  start_network();
+  run_for(120s);
+  run_for(20s, 1);
+  run_for(60s);
+  EXPECT_LT(last_status.unsaved_bytes, 250'000U);
+}
+
 TEST_F(RadioPathTest, FootageIsNotArchivedWithTheTimeOfAGatewayThatHasNeitherAMajorityNorTheArchive) {
   time += 5s;
   const MonotonicTime boot_time = time;
@@ -416,6 +534,22 @@ TEST_F(RadioPathTest, NewDiskGetsAnEpochAboveTheFloorOfAGatewayWhoseClockWentBac
   receiver->set_epoch_floor(previous_epoch);
   run_for(8s);
   EXPECT_GT(last_status.next_block.epoch, previous_epoch);
+}
+
+// The archive would refuse the second boot's blocks, since they would have the IDs of the first one's.
+TEST_F(RadioPathTest, GatewaysWhoseClocksAreBehindOneEpochFloorGrantDifferentEpochs) {
+  time += 5s;
+  const std::uint32_t floor = convert_to_epoch(wall_clocks[2].get_utc(time) + 24h);
+  std::set<std::uint32_t> epochs;
+  for (int count = 0; count < 2; ++count) {
+    file_system.wipe();
+    start_network();
+    receiver->set_epoch_floor(floor);
+    run_for(8s);
+    EXPECT_GT(last_status.next_block.epoch, floor);
+    epochs.insert(last_status.next_block.epoch);
+  }
+  EXPECT_EQ(epochs.size(), 2U);
 }
 
 // No node that takes part knows the last epoch.

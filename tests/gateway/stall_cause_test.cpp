@@ -101,7 +101,11 @@ TEST_P(StallCause, GatewayThatResumesDoesNotBlameTheRouteOfAPeersCamera) {
   cluster.get_status(1).is_running = false;
   cluster.run_for(5s);
   cluster.get_status(1).is_running = true;
+  // The peer has closed the connection, and its reports resume only over a new one.
+  cluster.run_for(1ms);
+  cluster.get_partitioned_peers(1).insert({Role::kGateway, 0});
   for (int count = 0; count < 100; ++count) {
+    if (count == 20) cluster.get_partitioned_peers(1).clear();
     cluster.run_for(10ms);
     ASSERT_NE(cluster.get_gateway(1).get_camera(cluster.get_time(1), 0).value().stall_cause, GapCause::kNoRoute);
   }

@@ -140,6 +140,12 @@ TEST(ArchiveLookupTest, RoundTripsAfterAnUnknownExtension) {
   }
 }
 
+TEST(FeedbackTest, RoundTripsUnsavedBackfillAfterAnArchiveAnswer) {
+  const std::vector<BlockId> blocks(kMaxUnsavedBackfillBlocks, kBlockId);
+  const Bytes plaintext = encode_feedback({.archive_answer = ArchiveAnswer{kBlockId}, .unsaved_backfill = blocks});
+  EXPECT_EQ(decode_feedback(plaintext).value().unsaved_backfill, blocks);
+}
+
 TEST(TelemetryTest, RoundTripsAndRejectsPartialLinks) {
   constexpr NodeId kRelay{Role::kRelay, 4};
   constexpr NodeId kNeighbor{Role::kGateway, 1};

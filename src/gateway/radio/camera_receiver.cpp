@@ -186,6 +186,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     const bool is_main = header.stream == StreamKind::kMain;
     if (decoded.is_live && is_main) context_.observer->on_decoded(header.camera, header.id);
     const auto capture_time = decoded.is_live ? camera->session.compute_capture_time(header) : std::nullopt;
+    if (!decoded.is_live) camera->session.record_backfill(header.id);
     if (decoded.has_provisional_date) {
       if (capture_time) listener_.handle_provisional_block(now, decoded.block, *capture_time);
     } else if (capture_time || is_main) {
@@ -215,6 +216,14 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     return is_clock_confirmed_ && context_.wall_clock->get_utc(now) >= kEpochOrigin;
   }
 
+  // Behind the floor, the result still varies with the time. Otherwise gateways that share the floor, or one that
+  // restarts, would grant one epoch to two boots.
+  [[nodiscard]] UtcTime compute_grant_utc(MonotonicTime now) const {
+    const UtcTime utc = context_.wall_clock->get_utc(now);
+    if (!min_grant_utc_ || utc >= *min_grant_utc_) return utc;
+    return *min_grant_utc_ + (utc - std::chrono::floor<std::chrono::hours>(utc));
+  }
+
   bool may_grant_epoch(MonotonicTime now, Camera& camera, BootId boot) const {
     if (std::exchange(camera.requesting_boot, boot) != boot) camera.request_time = now;
     const bool is_reliable = isolation_ == Isolation::kNone && is_clock_reliable(now);
@@ -227,8 +236,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     const std::optional<StatusMessage> status = opened ? decode_status(opened->plaintext) : std::nullopt;
     if (!status) return false;
     if ((!status->has_epoch && !may_grant_epoch(now, camera, opened->nonce.sender_boot_id)) ||
-        !camera.session.accept_status(opened->nonce, *status, context_.boot_id,
-                                      std::max(min_grant_utc_, context_.wall_clock->get_utc(now)))) {
+        !camera.session.accept_status(opened->nonce, *status, context_.boot_id, compute_grant_utc(now))) {
       return true;
     }
     camera.knows_it_is_watched = status->is_watched;
@@ -298,7 +306,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
   // By camera ID, since a search of `cameras_` for every symbol would miss the CPU cache.
   std::vector<bool> needs_early_frames_;
   bool are_grants_enabled_ = false;
-  UtcTime min_grant_utc_ = kEpochOrigin;
+  std::optional<UtcTime> min_grant_utc_;
   bool is_clock_confirmed_ = true;
   std::set<CameraId> cameras_without_quorum_;
   Isolation isolation_ = Isolation::kNone;

@@ -34,6 +34,8 @@ class CameraSession {
   bool set_archive_answer(const ArchiveAnswer& answer);
 
   void observe_epoch(std::uint32_t epoch) { highest_epoch_ = std::max(highest_epoch_, epoch); }
+  // Feedback lists `block` in unsaved_backfill unless mark_saved() follows soon.
+  void record_backfill(BlockId block);
   // For a live block whose age is known.
   void confirm_block(const BlockHeader& header);
   void add_report(const ReceptionReport& report);
@@ -59,6 +61,11 @@ class CameraSession {
     int report_count = 0;
   };
 
+  struct DecodedBackfill {
+    BlockId block;
+    int feedback_count = 0;
+  };
+
   // The most recently heard first. Several are kept so that a replayed status cannot displace the running boot.
   std::deque<Boot> boots_;
   std::uint32_t highest_epoch_ = 0;
@@ -66,6 +73,8 @@ class CameraSession {
   std::deque<ReceptionReport> reports_;
   // The most recently extended first.
   std::deque<PendingRange> saved_ranges_;
+  // Oldest first.
+  std::deque<DecodedBackfill> unsaved_backfill_;
 };
 
 }  // namespace ridgeline
