@@ -4,7 +4,8 @@ By a model that wrote none of it. It covers bugs 13 to 26, 40, 74 and 131 to 133
 
 ## Found
 
-Bugs 159, 160 and 161 were regressions, and 162 is a variant of 23. All four are fixed, and have files of their own.
+Bugs 159, 160 and 161 were regressions, and 162 is a variant of 23. All four are fixed, and have files of their own. Part of bug 23 is
+open: `RadioPathTest.BootThatEndsInALongOutageKeepsItsDrift`. No fix was tried.
 
 ## Mixed versions
 
@@ -22,8 +23,9 @@ On the real programs, one run each. "Old" is 0.5.0.
 
 ## Tests against undone fixes
 
-39 parts of the fixes were undone, one at a time; bugs 14, 16 and 18 were not, since their tests had been seen to fail. The fixes'
-tests caught 28. The other 11 now have tests that fail without them:
+39 parts of the fixes were undone, one at a time; bugs 14, 16 and 18 were not, since their tests had been seen to fail. The tests
+that their journal files name, the camera suite and one scenario caught 28. The other 11 now have tests that fail
+without them:
 
 - 17: an outage of the archive does not lower the backfill rate. The fix of bug 161 also ensures that.
 - 20: the date check that keeps a new disk out of an old epoch, the lookup's timeout, and its suspension without a quorum.
@@ -55,6 +57,6 @@ tests caught 28. The other 11 now have tests that fail without them:
 
 ## Read, but not run
 
-- A boot that begins or ends within a long outage keeps that outage's drift in its dates.
+- A boot that begins within a long outage has that outage's drift in its earliest dates.
 - If two boots in a row cannot list the spool and reach no gateway, the second cannot write blocks whose names the first has used.
 - A hung read of one file suspends backfill, also of the blocks in memory.

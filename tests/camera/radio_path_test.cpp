@@ -493,6 +493,22 @@ TEST_P(OutageDriftTest, IsCorrectedInTheFootageOfTheOutage) {
   EXPECT_GE(archived_duration, end_time - begin_time - 1s);
 }
 
+TEST_F(RadioPathTest, BootThatEndsInALongOutageKeepsItsDrift) {
+  run_network(kCameraKey, 0);
+  run_for(4s, 1);
+  time += 4h;
+  wall_clocks[2].error = 2s;
+  const Period outage_end{time, time + 8s};
+  run_for(8s, 1);
+  camera->stop(time);
+  boot_camera();
+  run_for(30s);
+  const auto block =
+      std::ranges::find_if(headers, [&](const auto& entry) { return outage_end.contains(entry.second.capture_time); });
+  ASSERT_NE(block, headers.end());
+  EXPECT_KNOWN_BUG(23, compute_date_error_s(block->second) == 0);
+}
+
 TEST_F(RadioPathTest, BlockThatTheArchiveRefusesDoesNotThrottleBackfill) {
   time += 5s;
   refuses_block = [](BlockId block) { return block.sequence < 4; };
