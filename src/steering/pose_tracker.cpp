@@ -20,6 +20,8 @@ constexpr Duration kArrivalTimeout = 10s;
 constexpr double kArrivalToleranceDeg = 2;
 // Some cameras always report MOVING.
 constexpr Duration kStuckStatusTimeout = 10s;
+// Others keep reporting it after a turn. This exceeds a turn of a camera that reports its target position throughout.
+constexpr Duration kStuckAfterTurnTimeout = 30s;
 // A position sensor at rest jitters by up to 0.1 degrees either way.
 constexpr double kMinAngleChangeDeg = 0.25;
 constexpr double kMinFieldChangeRatio = 0.005;
@@ -59,6 +61,9 @@ bool PoseTracker::detect_motion(MonotonicTime now, const Pose& pose, bool report
                            std::abs(pose.field_of_view_deg / reference.field_of_view_deg - 1) >= kMinFieldChangeRatio;
   reference_pose_ = has_changed ? pose : reference;
   status_trust_end_time_ = reports_motion ? status_trust_end_time_.value_or(now + kStuckStatusTimeout) : kNever;
+  if (reports_motion && has_changed && now < *status_trust_end_time_) {
+    status_trust_end_time_ = now + kStuckAfterTurnTimeout;
+  }
   if (target_ && (compute_angle_difference(pose.bearing_deg, target_->bearing_deg) <= kArrivalToleranceDeg ||
                   now >= target_time_ + kArrivalTimeout)) {
     target_.reset();

@@ -52,7 +52,7 @@ class PoseTracker {
   std::optional<Pose> target_;
   MonotonicTime target_time_;
   MonotonicTime rest_time_ = kDistantPast;
-  // MoveStatus is ignored from then on, unless it has ever been other than MOVING.
+  // MOVING is ignored from then on, until MoveStatus has another value.
   std::optional<MonotonicTime> status_trust_end_time_;
   MonotonicTime next_sample_time_ = kDistantPast;
   // By the time from which each holds.

@@ -68,9 +68,8 @@ void PtzDriver::start_command(MonotonicTime now, const SteeringCommand& command)
       return on_result_(now, {command.id, SteeringOutcome::kSuperseded});
     }
     const PtzCalibration& calibration = camera_.calibration;
-    const std::optional<Pose> pose = find_recent_pose(now);
     operation.vector =
-        calibration.scale_velocity(command.velocity, pose ? pose->field_of_view_deg : calibration.field_of_view_deg);
+        calibration.scale_velocity(command.velocity, calibration.compute_pose(last_position_).field_of_view_deg);
   } else if (command.action == PtzAction::kAim) {
     const auto position = compute_aim_position(now, command.target);
     if (const auto* error = std::get_if<std::string>(&position)) {
@@ -128,6 +127,7 @@ void PtzDriver::finish_operation(MonotonicTime now, PtzResult result) {
   result.error.resize(std::min(result.error.size(), kMaxResultTextBytes / 3));
   if (operation.action == PtzAction::kReadPosition) {
     position_error_ = result.error;
+    if (is_applied) last_position_ = result.position;
     tracker_.add_sample(now, is_applied ? std::optional(result.position) : std::nullopt,
                         {now - operation_time_, result.is_moving});
     if (const std::optional<Pose> pose = find_recent_pose(now); pose && !pose->is_moving) unfinished_motion_.reset();

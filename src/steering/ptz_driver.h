@@ -52,6 +52,8 @@ class PtzDriver {
   std::deque<SteeringCommand> queue_;
   std::optional<PtzOperation> running_operation_;
   MonotonicTime operation_time_;
+  // Scales a move's speed. It does not expire, because the renewals leave a slow device no time for samples.
+  PtzVector last_position_;
   // The kAim or kGoToPreset whose motion has not ended yet.
   std::optional<PtzOperation> unfinished_motion_;
   // Empty if the running operation needs no result.

@@ -148,6 +148,35 @@ TEST_F(PtzDriverTest, JitterAndAStuckMoveStatusAreNotMotion) {
   expect_rest_at(90);
 }
 
+TEST_F(PtzDriverTest, AMoveStatusThatSticksAfterATurnIsNotMotion) {
+  device->is_status_stuck = true;
+  leave_home();
+  run_for(30s);
+  expect_rest_at(225);
+  run_command({.action = kGoToPreset, .preset = "Home"});
+  expect_rest_at(90);
+  EXPECT_EQ(aim_camera({.field_of_view_deg = 10}), kApplied);
+}
+
+TEST_F(PtzDriverTest, MoveStatusIsTrustedWhileThePositionHasNotChanged) {
+  device->is_status_stuck = true;
+  run_for(60s);
+  EXPECT_TRUE(driver->find_pose(now).value().is_moving);
+}
+
+TEST_F(PtzDriverTest, AMoveKeepsItsSpeedWhileThePoseIsUnknown) {
+  aim_camera({.field_of_view_deg = 10});
+  run_for(5s);
+  run_command({.action = kMove, .velocity = {1}});
+  const double expected_speed = device->motors.operations.back().vector.pan;
+  device->latency = 300ms;
+  for (int renewal_index = 0; renewal_index < 40; ++renewal_index) {
+    driver->enqueue_command({.action = kMove, .velocity = {1}, .expiry_time = now + 1s});
+    run_for(250ms);
+  }
+  EXPECT_EQ(device->motors.operations.back().vector.pan, expected_speed);
+}
+
 TEST_F(PtzDriverTest, AnOmittedAngleKeepsThatOfAnUnfinishedAim) {
   aim_camera({215, 10});
   EXPECT_EQ(aim_camera({.field_of_view_deg = 10}), kApplied);

@@ -9,6 +9,7 @@
 
 #include "steering/onvif/onvif_device.h"
 #include "steering/onvif/soap_client.h"
+#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -131,6 +132,43 @@ TEST_F(OnvifDeviceTest, ACommandThatExpiresDuringALookupIsNotSent) {
   // The next attempt needs no lookup.
   set_response("GetPresets", make_fault("ter:Action"));
   EXPECT_EQ(run_operation({.action = kGoToPreset, .preset = "Lake"}).error, "");
+}
+
+TEST_F(OnvifDeviceTest, ASlowCameraIsNotSentTheTokenOfAReplacedPreset) {
+  for (const PtzAction action : {kGoToPreset, kRemovePreset, kSavePreset}) {
+    restart_device();
+    set_response("GetPresets", "<Preset token='1'><Name>Lake</Name></Preset>", 300ms);
+    run_operation({kListPresets});
+    set_response("GetPresets", "<Preset token='1'><Name>Town</Name></Preset>", 300ms);
+    // Only a recall may use an earlier listing for lack of time.
+    const MonotonicTime expiry_time = action == kGoToPreset ? kNever : MonotonicTime{200ms};
+    run_operation({.action = action, .preset = "Lake", .expiry_time = expiry_time});
+  }
+  for (const char* operation : {"GotoPreset", "RemovePreset", "SetPreset"}) EXPECT_EQ(get_request(operation), "");
+}
+
+TEST_F(OnvifDeviceTest, ARecallWithoutTimeForALookupUsesTheLastListing) {
+  set_response("GetPresets", "<Preset token='1'><Name>Lake</Name></Preset>", 300ms);
+  set_response("SetPreset", "<PresetToken>2</PresetToken>");
+  run_operation({.action = kSavePreset, .preset = "Town"});
+  set_response("GetPresets", make_fault("ter:Action"));
+  // On a loaded machine it may expire, which is no error.
+  for (const char* name : {"Lake", "Town"}) {
+    EXPECT_EQ(run_operation({.action = kGoToPreset, .preset = name, .expiry_time = MonotonicTime{200ms}}).error, "");
+  }
+}
+
+TEST_F(OnvifDeviceTest, ARecallWithoutTimeForALookupAvoidsAReplacedPreset) {
+  // A loaded machine may let an attempt expire.
+  for (bool is_expired = true; is_expired;) {
+    restart_device();
+    set_response("GetPresets", "<Preset token='1'><Name>Lake</Name></Preset>", 500ms);
+    ASSERT_EQ(run_operation({kListPresets}).error, "");
+    set_response("GetPresets", "<Preset token='1'><Name>Town</Name></Preset>");
+    is_expired =
+        run_operation({.action = kGoToPreset, .preset = "Lake", .expiry_time = MonotonicTime{500ms}}).is_expired;
+  }
+  EXPECT_KNOWN_BUG(163, get_request("GotoPreset").empty());
 }
 
 TEST_F(OnvifDeviceTest, ReadsMoveStatus) {

@@ -15,9 +15,11 @@
 namespace ridgeline {
 namespace {
 
-// A slower GetPresets would use up much of a command's lifetime, so a command takes its token from a recent listing.
-constexpr Duration kSlowListingTime = 250ms;
-constexpr Duration kSlowListingRetention = 60s;
+// How old a listing may be for a command that has no time for GetPresets, and for one that has just expired after it.
+constexpr Duration kMaxListingAge = 60s;
+constexpr Duration kMaxRepeatedListingAge = 10s;
+// From the end of GetPresets to the command's sending, including the variation of the camera's response time.
+constexpr Duration kListingMargin = 100ms;
 
 // The form in which the API accepts a name.
 std::string shorten_preset_name(std::string name) {
@@ -26,6 +28,10 @@ std::string shorten_preset_name(std::string name) {
   while (size_bytes > 0 && (is_utf8_continuation(name[size_bytes]) || name[size_bytes - 1] == ' ')) --size_bytes;
   name.resize(size_bytes);
   return name;
+}
+
+std::string format_preset_argument(const std::string& token) {
+  return fmt::format("<PresetToken>{}</PresetToken>", escape_xml(token));
 }
 
 // `kind` is "Position" or "Velocity". Every PTZ camera must support the generic spaces.
@@ -59,8 +65,11 @@ class OnvifDevice final : public PtzDevice {
     if (result_.wait_for(0s) != std::future_status::ready) return std::nullopt;
     return result_.get();
   } catch (const ExpiryError&) {
+    expired_preset_ = operation_.preset;
     return PtzResult{.is_expired = true};
   } catch (const std::runtime_error& error) {
+    // An operation that has timed out may have changed the presets.
+    listing_time_ = kDistantPast;
     // The camera may have been replaced or reconfigured.
     if (operation_.action == PtzAction::kReadPosition) profile_argument_.clear();
     return PtzResult{.error = fmt::format("ONVIF: {}", error.what())};
@@ -91,11 +100,11 @@ class OnvifDevice final : public PtzDevice {
         const std::string argument = find_preset_argument(operation.preset);
         if (argument.empty()) return {.error = "the camera has no preset with this name"};
         send_command(operation.action == PtzAction::kGoToPreset ? "GotoPreset" : "RemovePreset", argument);
+        if (operation.action == PtzAction::kRemovePreset) listing_time_ = kDistantPast;
         break;
       }
       case PtzAction::kSavePreset:
-        send_command("SetPreset", fmt::format("<PresetName>{}</PresetName>{}", escape_xml(operation.preset),
-                                              find_preset_argument(operation.preset)));
+        save_preset(operation.preset);
         break;
       case PtzAction::kListPresets:
         for (const Preset& preset : list_presets()) result.presets.push_back(preset.name);
@@ -131,9 +140,21 @@ class OnvifDevice final : public PtzDevice {
     return client_.call_operation(ptz_service_, operation, profile_argument_ + arguments);
   }
 
-  void send_command(std::string_view operation, const std::string& arguments) {
-    client_.call_operation(ptz_service_, operation, profile_argument_ + arguments, operation_.expiry_time);
-    if (operation == "SetPreset" || operation == "RemovePreset") presets_.clear();
+  pugi::xml_node send_command(std::string_view operation, const std::string& arguments) {
+    return client_.call_operation(ptz_service_, operation, profile_argument_ + arguments, operation_.expiry_time);
+  }
+
+  // Adds the preset to the listing, so that a slow camera can recall it without a lookup.
+  void save_preset(const std::string& name) {
+    const std::string argument = find_preset_argument(name);
+    const pugi::xml_node response =
+        send_command("SetPreset", fmt::format("<PresetName>{}</PresetName>{}", escape_xml(name), argument));
+    const std::string token = find_element(response, "PresetToken").child_value();
+    if (token.empty()) listing_time_ = kDistantPast;
+    const Preset saved{name, format_preset_argument(token)};
+    std::erase_if(presets_,
+                  [&](const Preset& preset) { return preset.name == name || preset.argument == saved.argument; });
+    presets_.push_back(saved);
   }
 
   void start_continuous_move(PtzVector velocity) {
@@ -179,18 +200,27 @@ class OnvifDevice final : public PtzDevice {
     presets_.clear();
     for (const pugi::xml_node element : find_elements(call_ptz("GetPresets"), "Preset")) {
       const char* const token = element.attribute("token").value();
-      presets_.push_back({shorten_preset_name(find_element(element, "Name").text().as_string(token)),
-                          fmt::format("<PresetToken>{}</PresetToken>", escape_xml(token))});
+      presets_.push_back(
+          {shorten_preset_name(find_element(element, "Name").text().as_string(token)), format_preset_argument(token)});
     }
-    const Duration response_time = read_steady_clock();
-    listing_expiry_time_ =
-        response_time + (response_time - request_time > kSlowListingTime ? kSlowListingRetention : 0s);
+    listing_time_ = MonotonicTime(read_steady_clock());
+    listing_latency_ = read_steady_clock() - request_time;
     return presets_;
+  }
+
+  // Another client may have given a token to another preset since, so only a command that would expire reuses a
+  // listing. One that deletes or overwrites a preset does so only when it is repeated.
+  bool can_reuse_listing(const std::string& name) {
+    const MonotonicTime now(read_steady_clock());
+    if (std::exchange(expired_preset_, "") == name && now < listing_time_ + kMaxRepeatedListingAge) return true;
+    const bool is_listed = std::ranges::count(presets_, name, &Preset::name) > 0;
+    return operation_.action == (is_listed ? PtzAction::kGoToPreset : PtzAction::kSavePreset) &&
+           now < listing_time_ + kMaxListingAge && now + listing_latency_ + kListingMargin >= operation_.expiry_time;
   }
 
   // Empty if no preset has `name`.
   std::string find_preset_argument(const std::string& name) {
-    if (read_steady_clock() >= listing_expiry_time_ || presets_.empty()) list_presets();
+    if (!can_reuse_listing(name)) list_presets();
     const auto match = std::ranges::find(presets_, name, &Preset::name);
     return match == presets_.end() ? "" : match->argument;
   }
@@ -204,7 +234,10 @@ class OnvifDevice final : public PtzDevice {
   // Its expiry_time is on read_steady_clock().
   PtzOperation operation_;
   std::vector<Preset> presets_;
-  Duration listing_expiry_time_{};
+  MonotonicTime listing_time_ = kDistantPast;
+  Duration listing_latency_{};
+  // That of the last operation that expired, until the next lookup.
+  std::string expired_preset_;
   // Last, because its destructor waits for the operation.
   std::future<PtzResult> result_;
 };
