@@ -12,7 +12,7 @@ Bugs 142 and 143 were regressions, from the fixes of 124 and 53. Bugs 148 and 15
   148, the checker reported:
   - Freezes over 5 s in overload: 25 of 332, up to 10 s with a GOP of 5 s. The same seed on 0.5.0 gave 17 of 313, up to 15 s.
   - `live` false while video arrived in overload: 6 of 9,498 (1 of 2,820 on 0.5.0). `camera_silent` in overload: 4 of 383
-    stall causes (none on 0.5.0). Neither was traced.
+    stall causes (none on 0.5.0). They became bugs 167 and 166.
   - One older list of groups, while the only gateway that had the edit was down.
 - 70 random exports and time-lapses, of closed and open GOPs, gradual refresh and keyframes of 1 MB. Each file matched the
   other gateway's manifest and the output of `ridgeline export`.

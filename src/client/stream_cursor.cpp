@@ -56,6 +56,7 @@ void StreamCursor::accept_frame(MonotonicTime now, const StreamMedia& message, E
   OpenBlock& open = open_blocks_[id];
   append_bytes(open.media, frame.record);
   open.capture_time = message.earliest_capture_time;
+  open.gap_cause = message.gap_cause;
   if (id >= next_block_ && !may_be_repeated(message)) {
     advance_to_block(now, message, events);
     overdue_time_ = std::min(overdue_time_, message.earliest_capture_time + kLiveDeadline);
@@ -153,6 +154,11 @@ void StreamCursor::poll(MonotonicTime now, GapCause overdue_cause, Events& event
 StreamPosition StreamCursor::get_position() const {
   const auto open = open_blocks_.find(next_block_);
   return {next_block_, open == open_blocks_.end() ? 0 : static_cast<std::uint32_t>(open->second.media.size())};
+}
+
+std::optional<GapCause> StreamCursor::find_open_block_cause() const {
+  const auto open = open_blocks_.find(next_block_);
+  return open == open_blocks_.end() ? std::nullopt : std::optional(open->second.gap_cause);
 }
 
 Duration StreamCursor::compute_lookback(MonotonicTime now) const {

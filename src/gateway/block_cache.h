@@ -27,6 +27,13 @@ struct LiveFrame {
   Duration capture_offset{};
 
   [[nodiscard]] std::uint32_t get_end() const { return offset + static_cast<std::uint32_t>(live.block.media.size()); }
+  // Until when this frame, arriving at `now`, shows that its stream is not stalled.
+  [[nodiscard]] MonotonicTime compute_timeout_time(MonotonicTime now) const {
+    constexpr Duration kFrameTimeout = 1s;
+    // The notice about an incomplete block must arrive before the viewer gives up on that block.
+    constexpr Duration kMaxOpenBlockAge = kLiveDeadline - 300ms;
+    return std::min(now + kFrameTimeout, live.earliest_capture_time + kMaxOpenBlockAge);
+  }
 };
 
 // One stream's recent blocks in capture order: enough to prime a new subscriber's decoder, and to replay to a

@@ -11,8 +11,9 @@ constexpr Duration kStallSlack = 500ms;
 // A status sent just after the last block says nothing about a route that broke with that block.
 constexpr Duration kMinStatusDelay = 300ms;
 // A status this long after the last block that names no later one shows that the source has paused. Until then the
-// next block may be filling.
+// next block may be filling. A slow source's next block is due only after its frame interval, plus kFillSlack.
 constexpr Duration kMaxFillTime = 700ms;
+constexpr Duration kFillSlack = 200ms;
 // How much longer a stall notice waits for such a status.
 constexpr Duration kMaxVerdictDelay = 400ms;
 constexpr Duration kStatusTimeout = 2s;
@@ -74,7 +75,8 @@ std::optional<GapCause> CameraRecord::find_stall_cause(MonotonicTime now, const 
   if (!picture || status->status.next_block > picture->block.get_successor()) return loss_cause;
   // A status that was held up by the gateway's outage says nothing about the source.
   if (loss_cause == GapCause::kGatewayFailover) return loss_cause;
-  if (status->arrival_time >= quiet_since + kMaxFillTime) return GapCause::kCameraSilent;
+  if (status->arrival_time >= quiet_since + std::max(kMaxFillTime, interval + kFillSlack))
+    return GapCause::kCameraSilent;
   if (lateness < kMaxVerdictDelay && !is_overdue) return std::nullopt;
   return loss_cause == GapCause::kRadioLoss ? GapCause::kNoRoute : loss_cause;
 }

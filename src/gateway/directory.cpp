@@ -17,6 +17,11 @@ DirectoryUpdate& get_open_update(std::vector<DirectoryUpdate>& updates) {
   return updates.back().count_reports() < kMaxReportsPerUpdate ? updates.back() : updates.emplace_back();
 }
 
+// Whether the early frames of `header`'s block start with a keyframe or continue `last_block`.
+bool is_frame_decodable(const BlockHeader& header, BlockId last_block) {
+  return header.is_keyframe ? header.id > last_block : header.id == last_block.get_successor();
+}
+
 }  // namespace
 
 void Directory::Camera::remember_cause(std::optional<GapCause> stall_cause) {
@@ -34,9 +39,12 @@ Directory::LocalSource& Directory::record_input(MonotonicTime now, CameraId came
   return entry->second;
 }
 
-void Directory::record_media(MonotonicTime now, CameraId camera, StreamKind stream) {
-  LocalSource& source = record_input(now, camera);
-  if (stream == StreamKind::kSubstream) source.substream_time = now;
+void Directory::record_media(MonotonicTime now, const BlockHeader& header, MonotonicTime capture_time,
+                             bool is_complete) {
+  LocalSource& source = record_input(now, header.camera);
+  if (header.stream != StreamKind::kSubstream || now - capture_time > kMaxReleaseAge) return;
+  if (is_complete) source.substream_block = std::max(source.substream_block, header.id);
+  if (is_complete || is_frame_decodable(header, source.substream_block)) source.substream_time = now;
 }
 
 void Directory::record_status(MonotonicTime now, const CameraStatus& status) {
@@ -61,6 +69,14 @@ void Directory::record_picture(const PictureReport& picture) {
   Camera& camera = cameras_[picture.camera];
   if (!camera.record.picture || picture.block > camera.record.picture->block) camera.gap_cause.reset();
   camera.record.merge_picture(picture);
+}
+
+void Directory::record_frame(const BlockHeader& header, MonotonicTime timeout_time) {
+  Camera& camera = cameras_[header.camera];
+  const std::optional<PictureReport>& picture = camera.record.picture;
+  if (picture && is_frame_decodable(header, picture->block)) {
+    camera.frame_timeout_time = std::max(camera.frame_timeout_time, timeout_time);
+  }
 }
 
 // The time orders this change after earlier ones that this gateway has missed, during a restart or a partition.
@@ -232,6 +248,8 @@ CameraSnapshot Directory::get_camera(MonotonicTime now, CameraId id) const {
   } else if (!snapshot.stall_cause) {
     snapshot.stall_cause = GapCause::kNoRoute;
   }
+  // Viewers of early frames have video, although the block is overdue for viewers of whole blocks.
+  if (now < camera.frame_timeout_time) snapshot.stall_cause.reset();
   if (has_substream_video(now, id)) snapshot.reduced_quality_cause = std::exchange(snapshot.stall_cause, std::nullopt);
   if (camera.record.status) {
     const CameraStatus& status = camera.record.status->status;

@@ -26,11 +26,13 @@ class Directory {
   Directory(GatewayId self, const PeerMonitor& monitor) : self_(self), monitor_(monitor) {}
 
   // These record what this gateway has received.
-  void record_media(MonotonicTime now, CameraId camera, StreamKind stream);
+  void record_media(MonotonicTime now, const BlockHeader& header, MonotonicTime capture_time, bool is_complete);
   void record_status(MonotonicTime now, const CameraStatus& status);
   void record_relay(MonotonicTime now, const RelayTelemetry& telemetry);
   // From any gateway.
   void record_picture(const PictureReport& picture);
+  // An early frame of the main stream, from any gateway. If it is decodable, the camera is live until `timeout_time`.
+  void record_frame(const BlockHeader& header, MonotonicTime timeout_time);
   void set_pinned(CameraId camera, bool is_pinned, UtcTime utc);
   // Ignores a change that is older than the known one.
   void merge_pin(const PinReport& pin);
@@ -73,6 +75,8 @@ class Directory {
     std::map<GatewayId, SourceState> peer_sources;
     // The most specific cause seen during the current stall.
     std::optional<GapCause> gap_cause;
+    // As given to record_frame().
+    MonotonicTime frame_timeout_time = kDistantPast;
     std::uint64_t pin_version = 0;
     // As its primary source last reported.
     bool is_watched = false;
@@ -82,7 +86,9 @@ class Directory {
   // This gateway as a source.
   struct LocalSource {
     MonotonicTime input_time;
+    // When substream video last arrived that a viewer can show, and the last such block that was complete.
     MonotonicTime substream_time = kDistantPast;
+    BlockId substream_block;
     MonotonicTime report_time = kDistantPast;
     std::optional<SourceState> reported_state;
   };

@@ -183,6 +183,9 @@ void StreamHub::forward_block(MonotonicTime now, Camera& camera, const LiveBlock
 void StreamHub::add_frame(MonotonicTime now, Camera& camera, const LiveFrame& frame) {
   StreamBuffer& buffer = camera.buffers[frame.live.block.header.stream];
   const Audience audience = buffer.add_frame(frame);
+  if (audience == Audience::kAll && frame.live.block.header.stream == StreamKind::kMain) {
+    directory_.record_frame(frame.live.block.header, frame.compute_timeout_time(now));
+  }
   for (Subscriber* subscriber : camera.subscribers) {
     if (is_addressed(*subscriber, audience, frame.live)) subscriber->offer_frames(now, buffer.get_open_blocks());
   }

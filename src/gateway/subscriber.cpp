@@ -23,9 +23,6 @@ constexpr Duration kSubstreamTimeout = 1s;
 constexpr Duration kExpiryMemory = 3s;
 // Behind a longer queue a viewer gets whole blocks, so that no bytes go to frames of a block that then expires.
 constexpr Duration kMaxFrameQueueDelay = 100ms;
-constexpr Duration kFrameTimeout = 1s;
-// The notice about an incomplete block must arrive before the viewer gives up on that block.
-constexpr Duration kMaxOpenBlockAge = kLiveDeadline - 300ms;
 
 // Whether the camera sent no block from `next_block` up to this one.
 bool is_next_sent_block(BlockId next_block, const BlockHeader& header) {
@@ -129,8 +126,7 @@ void Subscriber::queue_frames(MonotonicTime now, Subscription& subscription, con
     queue_.push_back({now, header.camera, subscription.id, *frame});
     if (header.stream != StreamKind::kMain) continue;
     subscription.stall_cause.reset();
-    subscription.frame_timeout_time =
-        std::min(now + kFrameTimeout, frame->live.earliest_capture_time + kMaxOpenBlockAge);
+    subscription.frame_timeout_time = frame->compute_timeout_time(now);
   }
   if (cursor.open_blocks.size() > kMaxOpenBlockCount) cursor.open_blocks.erase(cursor.open_blocks.begin());
 }
