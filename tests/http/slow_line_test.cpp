@@ -11,6 +11,7 @@
 #include "gateway/http/live_writer.h"
 #include "gateway/http/tcp_progress.h"
 #include "http/server_fixture.h"
+#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -137,6 +138,22 @@ TEST_F(SlowClientTest, LiveVideoIsNotContinuedAfterAPauseOfTheProcess) {
   }));
   EXPECT_THROW(result.get(), boost::system::system_error);
   EXPECT_LT(received_bytes, video.size());
+}
+
+TEST_F(SlowClientTest, APauseBetweenTheCheckAndTheWriteReleasesOldVideo) {
+  const Bytes video(100'000);
+  MonotonicTime now;
+  // The process is paused just after each reading of the clock.
+  const std::function<MonotonicTime()> get_now = [&] { return std::exchange(now, now + 1h); };
+  std::future<void> result = start_task(write_live_video(*connection, video, now, now, get_now));
+  ASSERT_TRUE(run_until([&] {
+    read_available();
+    return is_done(result);
+  }));
+  ASSERT_THROW(result.get(), boost::system::system_error);
+  read_available();
+  ASSERT_LT(received_bytes, video.size());
+  EXPECT_KNOWN_BUG(54, received_bytes == 0);
 }
 
 TEST_F(SlowClientTest, LiveVideoIsContinuedAfterAPauseOfTheClient) {

@@ -71,6 +71,16 @@ TEST(Coding, MissesTheDecodeRatioInFadesOfOneSecond) {
   EXPECT_KNOWN_BUG(36, !is_violated);
 }
 
+// The case above meets its airtime limit on its own seed, but not on every one.
+TEST(Coding, ExceedsTheSendRatioInLongFadesOnSomeSeeds) {
+  double max_send_ratio = 0;
+  for (int seed = 77; seed <= 88 && max_send_ratio <= 2.6; ++seed) {
+    const ScenarioRun run(kChain, {format_links(100, 0.078), "duration_s=200", fmt::format("seed={}", seed)});
+    max_send_ratio = std::max(max_send_ratio, run.get_figure("/camera_send_ratio"));
+  }
+  EXPECT_KNOWN_BUG(109, max_send_ratio <= 2.6);
+}
+
 // A camera sends less repair here, so the cases above do not imply these.
 TEST(Coding, DecodesAtLowerSymbolLossWithoutRetransmission) {
   for (const int burst_ms : {5, 25, 100}) {

@@ -1,7 +1,7 @@
 """Checks the clients' record against the promises.
 
 Content, order and capture times come from the RTSP source. The run's history supplies only what no client can see: when
-faults were applied, which cameras had a radio path, and which blocks were shed or confirmed as saved.
+faults were applied, which cameras had a radio path, and which blocks were shed, decoded live or confirmed as saved.
 """
 
 import json
@@ -302,12 +302,12 @@ class RecordChecker:
         self.figures["live_ratio"] = live_s / (self.window[1] - self.window[0]) / len(self.record.final_reads)
 
     def check_decoding(self) -> None:
-        """Promise 4. Without retransmission, the archive holds exactly the blocks that were decoded."""
-        decoded_count = sent_count = 0
-        for read in self.record.final_reads:
-            block_ids = [block.id for block in read.blocks if self.get_capture_time(block) > self.window[0]]
-            decoded_count += len(block_ids)
-            sent_count += block_ids[-1] - block_ids[0] + 1 if block_ids else 0
+        """Promise 4, over the blocks that were sent live. The archive also has those that backfill repeated."""
+        sent = {(event["camera"], event["block"]) for event in self.history["sent"]
+                if not event["shed"] and self.window[0] < self.get_event_time(event) < self.window[1]}
+        decoded = {(event["camera"], event["block"]) for event in self.history["decoded"]
+                   if event["block"] in self.blocks[event["camera"]]}
+        decoded_count, sent_count = len(sent & decoded), len(sent)
         self.figures["decoded_ratio"] = decoded_count / max(sent_count, 1)
         if self.figures["decoded_ratio"] < 0.99:
             self.findings["undecoded"].append(f"{decoded_count} of {sent_count} blocks were decoded")
