@@ -1,7 +1,7 @@
 # Bug 166: a healthy camera was reported as `camera_silent` in overload
 
 **Found by** a model that reviewed the exports, in a recorded load run: 4 of 383 stall notices. In three more runs of that
-seed, one had 8 such notices, all for a camera of 1 frame per second as an overload began. Another had one such `missing`
+seed, one had 8 such notices, all for a camera of 1 frame per second as an overload began. Two had one such `missing`
 event in `ridgeline watch --stream substream`.
 
 **Cause.** There were two. The gateway took a status that came 700 ms after the last block, and named no later one, as proof

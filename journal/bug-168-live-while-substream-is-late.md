@@ -1,7 +1,7 @@
 # Bug 168: `live` was true while no viewer got a picture
 
-**Found by** a model that fixed bug 167, in one of three recorded load runs in overload. Two answers called a camera live,
-with reduced quality, during 5 s in which no viewer got any of its video.
+**Found by** a model that fixed bug 167, in two of three recorded load runs in overload. 13 answers called a camera live
+while no viewer got any of its video, in one case for 5 s.
 
 **Cause.** Any substream media counted: also blocks past their deadline, and frames that follow a lost block. The record does
 not show which of these arrived. Both reproduce in virtual time.
