@@ -169,9 +169,12 @@ void GatewayClient::select_primary(MonotonicTime now, Duration elapsed) {
   const double rate_per_metre =
       kLoadedSwitchRate + kIdleSwitchRate * std::exp(-contacts_[best->gateway].peak_cost / kIdleCostScale -
                                                      contacts_[best->gateway].peak_price_s / to_seconds(kPriceScale));
-  const double switch_probability =
-      to_seconds(elapsed) * (is_starting ? 1 : rate_per_metre * (gain_m - kSwitchMarginM));
-  if (gain_m > kImmediateSwitchMarginM || random_.draw_bernoulli(switch_probability)) {
+  const double switch_rate = is_starting ? 1 : rate_per_metre * (gain_m - kSwitchMarginM);
+  // A uniform threshold spreads the cameras as independent draws would, but bounds each one's wait to 1 / switch_rate.
+  if (switch_progress_ == 0) switch_threshold_ = random_.draw_unit();
+  switch_progress_ = switch_rate > 0 ? switch_progress_ + to_seconds(elapsed) * switch_rate : 0;
+  if (gain_m > kImmediateSwitchMarginM || switch_progress_ > switch_threshold_) {
+    switch_progress_ = 0;
     primary_ = best->gateway;
     contacts_[*primary_].primary_time = now;
     request_status();

@@ -71,6 +71,9 @@ class GatewayClient {
   int max_unanswered_count_;
   MeshNode& mesh_;
   Random random_;
+  // The integral of the switch rate since another gateway became the better one.
+  double switch_progress_ = 0;
+  double switch_threshold_ = 0;
   std::map<GatewayId, Contact> contacts_;
   std::optional<GatewayId> primary_;
   // When a gateway was last reachable.
