@@ -341,6 +341,8 @@ std::vector<CameraSnapshot> Gateway::get_cameras(MonotonicTime now) const {
   return snapshots;
 }
 
+std::set<CameraId> Gateway::list_camera_ids() const { return implementation_->cameras; }
+
 std::optional<CameraSnapshot> Gateway::get_camera(MonotonicTime now, CameraId camera) const {
   if (!implementation_->cameras.contains(camera)) return std::nullopt;
   CameraSnapshot snapshot = implementation_->directory.get_camera(now, camera);

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "core/node.h"
 #include "gateway/peer_messages.h"
@@ -72,6 +73,7 @@ class Gateway final : public Node {
 
   // Sorted by camera.
   [[nodiscard]] std::vector<CameraSnapshot> get_cameras(MonotonicTime now) const;
+  [[nodiscard]] std::set<CameraId> list_camera_ids() const;
   [[nodiscard]] std::optional<CameraSnapshot> get_camera(MonotonicTime now, CameraId camera) const;
   // The latest report of each relay to any gateway, sorted by relay.
   [[nodiscard]] std::vector<RelaySnapshot> get_relays(MonotonicTime now) const;

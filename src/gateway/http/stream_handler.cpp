@@ -48,17 +48,28 @@ std::optional<CameraId> audit_message(const Exchange& exchange, const Message& m
   return parsed ? std::visit(audit_content, *parsed) : std::nullopt;
 }
 
+// What one connection has learned about the cameras that have no site.
+struct CameraLookup {
+  int unknown_count = 0;
+  std::set<CameraId> known_cameras;
+  MonotonicTime refresh_time = kDistantPast;
+};
+
 // With an entry for every number, one client could fill the disk. So cameras that this gateway does not know yet are
 // logged only up to a limit, and then as null.
-Task<> audit_subscription(Exchange& exchange, CameraId camera, int& unknown_camera_count) {
+Task<> audit_subscription(Exchange& exchange, CameraId camera, CameraLookup& lookup) {
   constexpr int kMaxUnknownCameraCount = 16;
-  const auto has_key = [camera](Gateway& gateway, MonotonicTime now) {
-    return gateway.get_camera(now, camera).has_value();
-  };
-  bool is_known = exchange.server.get_directory()->get_sites().contains({Role::kCamera, camera});
-  if (!is_known) is_known = co_await exchange.server.call_gateway(has_key);
-  if (!is_known && unknown_camera_count <= kMaxUnknownCameraCount) ++unknown_camera_count;
-  const bool is_named = is_known || unknown_camera_count <= kMaxUnknownCameraCount;
+  // A round trip to the gateway's thread for each of thousands would delay the client's heartbeats past their timeout.
+  constexpr Duration kRefreshInterval = 1s;
+  const auto list_cameras = [](Gateway& gateway, MonotonicTime /*now*/) { return gateway.list_camera_ids(); };
+  const bool has_site = exchange.server.get_directory()->get_sites().contains({Role::kCamera, camera});
+  if (!has_site && exchange.server.get_now() - lookup.refresh_time >= kRefreshInterval) {
+    lookup.known_cameras = co_await exchange.server.call_gateway(list_cameras);
+    lookup.refresh_time = exchange.server.get_now();
+  }
+  const bool is_known = has_site || lookup.known_cameras.contains(camera);
+  if (!is_known && lookup.unknown_count <= kMaxUnknownCameraCount) ++lookup.unknown_count;
+  const bool is_named = is_known || lookup.unknown_count <= kMaxUnknownCameraCount;
   audit_repeated_request(exchange, "watch", {{"camera", is_named ? Json(camera) : Json()}});
 }
 
@@ -80,7 +91,7 @@ bool is_late_video(const Message& message) {
 Task<> forward_to_gateway(Exchange& exchange, MessageSocket& socket, ViewerLink& link,
                           MonotonicTime& subscription_time) {
   constexpr int kMaxUnhandledMessageCount = 32;
-  int unknown_camera_count = 0;
+  CameraLookup camera_lookup;
   try {
     for (std::uint64_t message_count = 1;; ++message_count) {
       // A client sends heartbeats, so silence means that it has gone.
@@ -92,7 +103,7 @@ Task<> forward_to_gateway(Exchange& exchange, MessageSocket& socket, ViewerLink&
         subscription_time = exchange.server.get_now();
       }
       link.post_to_gateway(std::move(message));
-      if (subscribed_camera) co_await audit_subscription(exchange, *subscribed_camera, unknown_camera_count);
+      if (subscribed_camera) co_await audit_subscription(exchange, *subscribed_camera, camera_lookup);
       if (message_count % kMaxUnhandledMessageCount == 0) co_await link.wait_for_gateway();
     }
   } catch (const std::runtime_error&) {
