@@ -36,3 +36,7 @@ Bugs 142 and 143 were regressions, from the fixes of 124 and 53. Bugs 148 and 15
 The rest of bug 47 also shows on the programs: after a step back of 50 s and a restart of both gateways, a picture 54.2 s
 old had an age of 4.2 s. No fix was built. A gateway that has restarted has only the picture's date, so steps would have to
 be stored, and one that occurs while every gateway is down would still be missed.
+
+Seven later load runs in overload left leads that nobody has traced: `best` failed the check that it never goes back in two
+runs; every run had freezes over 5 s (bug 35); one `slow_connection` and two live gaps had no matching fault; and once, before
+bug 161's fix, a camera of 1 frame per second still had 3.2 MB unsaved 133 s after the last fault.

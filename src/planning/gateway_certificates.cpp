@@ -11,7 +11,7 @@ namespace fs = std::filesystem;
 void revoke_certificates(const fs::path& output_directory, const NetworkMap& network) {
   fs::remove(output_directory / kTrustedCertificatesFile);
   for (const auto& [id, gateway] : network.gateways)
-    fs::remove(output_directory / "nodes" / make_directory_name(id) / kPrivateKeyFileName);
+    fs::remove(output_directory / "nodes" / make_directory_name(id) / kGatewayPrivateKeyFile);
 }
 
 std::string write_certificates(const fs::path& output_directory, const NetworkMap& network,
@@ -23,14 +23,14 @@ std::string write_certificates(const fs::path& output_directory, const NetworkMa
   for (const auto& [id, gateway] : network.gateways) {
     const fs::path directory = output_directory / "nodes" / make_directory_name(id);
     const std::set<std::string> hosts{gateway.host, network.wired.at(id).format_host()};
-    ServerCertificate server{read_generated_file(directory / kCertificateFileName),
-                             read_generated_file(directory / kPrivateKeyFileName)};
+    ServerCertificate server{read_generated_file(directory / kGatewayCertificateFile),
+                             read_generated_file(directory / kGatewayPrivateKeyFile)};
     if (!is_certificate_usable(server, hosts)) {
       record_renewal(id);
       keeps_previous = true;
       server = generate_certificate("Ridgeline " + to_string(id), hosts);
-      write_generated_file(directory / kPrivateKeyFileName, server.private_key, FileAccess::kOwner);
-      write_generated_file(directory / kCertificateFileName, server.certificate, FileAccess::kAll);
+      write_generated_file(directory / kGatewayPrivateKeyFile, server.private_key, FileAccess::kOwner);
+      write_generated_file(directory / kGatewayCertificateFile, server.certificate, FileAccess::kAll);
     }
     certificates.push_back(server.certificate);
   }

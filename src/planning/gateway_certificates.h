@@ -6,8 +6,8 @@
 
 namespace ridgeline {
 
-inline constexpr const char* kCertificateFileName = "certificate.pem";
-inline constexpr const char* kPrivateKeyFileName = "private_key.pem";
+inline constexpr const char* kGatewayCertificateFile = "certificate.pem";
+inline constexpr const char* kGatewayPrivateKeyFile = "private_key.pem";
 
 // The next write_certificates() then replaces every certificate, even if this run is interrupted.
 void revoke_certificates(const std::filesystem::path& output_directory, const NetworkMap& network);

@@ -107,8 +107,8 @@ class NodeWriter {
     http.bind_address = address.format_host();
     http.port = address.get_port();
     if (http.tls_certificate_file.empty()) {
-      http.tls_certificate_file = kCertificateFileName;
-      http.tls_private_key_file = kPrivateKeyFileName;
+      http.tls_certificate_file = kGatewayCertificateFile;
+      http.tls_private_key_file = kGatewayPrivateKeyFile;
     }
     http.directory = http_directory_;
     config.camera_keys = camera_keys_;

@@ -173,7 +173,7 @@ std::map<std::string, std::string> collect_files(const fs::path& output_director
   std::vector<std::string> names = list_token_files();
   names.emplace_back(kAccountsFile);
   for (const auto& [id, gateway] : network.gateways) {
-    for (const char* name : {kCertificateFileName, kPrivateKeyFileName})
+    for (const char* name : {kGatewayCertificateFile, kGatewayPrivateKeyFile})
       names.push_back(fs::path("nodes") / make_directory_name(id) / name);
   }
   std::map<std::string, std::string> files;

@@ -11,7 +11,7 @@
 #include <thread>
 
 #include "media/rtp_stream_fixture.h"
-#include "media/rtsp/camera_session.h"
+#include "media/rtsp/ingest_session.h"
 #include "support/wait.h"
 
 namespace ridgeline {

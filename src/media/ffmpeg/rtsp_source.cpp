@@ -109,7 +109,7 @@ class RtspSource final : public VideoSource {
   // Returns a function for any thread, which ends the login gate's attempt.
   auto make_session_opener() {
     return [this, timeout = stall_timeout_ * timeout_factor_, keep_alive = keep_alive_] {
-      auto session = std::make_unique<CameraSession>(timeout, keep_alive, stop_token_);
+      auto session = std::make_unique<IngestSession>(timeout, keep_alive, stop_token_);
       try {
         session->open(camera_);
       } catch (const std::runtime_error& error) {
@@ -243,7 +243,7 @@ class RtspSource final : public VideoSource {
   Ingest ingest_;
   KeepAlivePolicy keep_alive_;
   std::stop_token stop_token_;
-  std::unique_ptr<CameraSession> session_;
+  std::unique_ptr<IngestSession> session_;
   std::optional<RtpStream> stream_;
   std::int64_t picture_count_ = 0;
   std::uint64_t initial_damage_count_ = 0;

@@ -17,7 +17,7 @@ bool is_start_point(const AccessUnit& unit) {
 
 }  // namespace
 
-StandbySession::StandbySession(std::function<std::unique_ptr<CameraSession>()> open_session)
+StandbySession::StandbySession(std::function<std::unique_ptr<IngestSession>()> open_session)
     : recording_(
           std::async(std::launch::async, [this, open = std::move(open_session)] { return record_session(open()); })) {}
 
@@ -26,7 +26,7 @@ StandbySession::Recording StandbySession::finish() {
   return recording_.get();
 }
 
-StandbySession::Recording StandbySession::record_session(std::unique_ptr<CameraSession> session) {
+StandbySession::Recording StandbySession::record_session(std::unique_ptr<IngestSession> session) {
   const SessionDescription& description = session->get_rtsp_session().get_description();
   RtpDepacketizer depacketizer(description.codec, description.payload_type);
   std::vector<RecordedInput> inputs;

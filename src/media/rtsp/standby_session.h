@@ -3,7 +3,7 @@
 #include <atomic>
 #include <future>
 
-#include "media/rtsp/camera_session.h"
+#include "media/rtsp/ingest_session.h"
 
 namespace ridgeline {
 
@@ -21,12 +21,12 @@ class StandbySession {
     Bytes packet;
   };
   struct Recording {
-    std::unique_ptr<CameraSession> session;
+    std::unique_ptr<IngestSession> session;
     std::vector<RecordedInput> inputs;
   };
 
   // `open_session` returns an open session, or throws.
-  explicit StandbySession(std::function<std::unique_ptr<CameraSession>()> open_session);
+  explicit StandbySession(std::function<std::unique_ptr<IngestSession>()> open_session);
   ~StandbySession() { is_finishing_ = true; }
 
   // When the first keyframe arrived, or kNever.
@@ -37,7 +37,7 @@ class StandbySession {
   Recording finish();
 
  private:
-  Recording record_session(std::unique_ptr<CameraSession> session);
+  Recording record_session(std::unique_ptr<IngestSession> session);
 
   std::atomic<bool> is_finishing_ = false;
   std::atomic<MonotonicTime> keyframe_time_ = kNever;

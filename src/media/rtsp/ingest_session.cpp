@@ -1,4 +1,4 @@
-#include "media/rtsp/camera_session.h"
+#include "media/rtsp/ingest_session.h"
 
 #include <fmt/format.h>
 
@@ -20,7 +20,7 @@ MonotonicTime read_steady_clock() {
   return MonotonicTime{std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch())};
 }
 
-void CameraSession::open(const RtspCamera& camera) try {
+void IngestSession::open(const RtspCamera& camera) try {
   session_.emplace(camera, keep_alive_, [this](Duration silence) { return should_interrupt(silence); });
   play_time_ = picture_time_ = read_steady_clock();
 } catch (const MediaError&) {
@@ -28,7 +28,7 @@ void CameraSession::open(const RtspCamera& camera) try {
   throw;
 }
 
-RtspSession::Input CameraSession::read_input() {
+RtspSession::Input IngestSession::read_input() {
   RtspSession& session = session_.value();
   // A reply tells a slow start or a low frame rate from a stalled connection.
   const Duration max_quiet_duration = has_picture_ ? std::min(stall_timeout_ / 2, kMaxQuietDuration) : kStartProbeDelay;
@@ -42,7 +42,7 @@ RtspSession::Input CameraSession::read_input() {
   }
 }
 
-bool CameraSession::should_interrupt(Duration silence) {
+bool IngestSession::should_interrupt(Duration silence) {
   const MonotonicTime now = read_steady_clock();
   // A pause of this process restarts the timeout: closing the connection would discard the frames that it buffers.
   if (now - std::exchange(interrupt_check_time_, now) > kPauseThreshold) picture_time_ = now;
@@ -52,7 +52,7 @@ bool CameraSession::should_interrupt(Duration silence) {
   return expired_timeout_ || stop_token_.stop_requested();
 }
 
-void CameraSession::throw_if_silent() const {
+void IngestSession::throw_if_silent() const {
   if (expired_timeout_)
     throw SilenceError(fmt::format("camera silent: no video for {} s", to_seconds(*expired_timeout_)));
 }

@@ -16,10 +16,10 @@ class SilenceError : public MediaError {
 };
 
 // An RTSP session with timeouts. Blocks, and is used by one thread at a time. Throws MediaError.
-class CameraSession {
+class IngestSession {
  public:
   // `stall_timeout` is the wait for a byte from a playing camera. The other timeouts are multiples of it.
-  CameraSession(Duration stall_timeout, const KeepAlivePolicy& keep_alive, std::stop_token stop_token)
+  IngestSession(Duration stall_timeout, const KeepAlivePolicy& keep_alive, std::stop_token stop_token)
       : stall_timeout_(stall_timeout), keep_alive_(keep_alive), stop_token_(std::move(stop_token)) {}
 
   void open(const RtspCamera& camera);
