@@ -5,6 +5,7 @@
 #include <set>
 
 #include "runtime/text_file.h"
+#include "support/known_bug.h"
 #include "support/temporary_directory.h"
 #include "testbed/model/fault_schedule.h"
 
@@ -22,6 +23,14 @@ TEST(CampaignScenario, IsValidForEverySeedAndCoversEveryAction) {
     }
   }
   EXPECT_EQ(actions.size(), static_cast<std::size_t>(Action::kSlowSource) + 1);
+}
+
+// A block is backfilled after more than a quota of newer footage.
+TEST(CampaignScenario, CheckMissesABackfilledBlockThatTheQuotaDeletesFirst) {
+  const TemporaryDirectory directory;
+  const std::string failure =
+      run_campaign_scenario(generate_campaign_scenario(810395), directory.get_path()).value_or("");
+  EXPECT_KNOWN_BUG(172, failure.find("1 saved_lost") == std::string::npos);
 }
 
 class Campaign : public testing::TestWithParam<std::uint64_t> {};

@@ -27,6 +27,10 @@ TEST(LongFreeze, WithoutASubstreamOnRadiosThatControlTrafficNearlyFills) {
   EXPECT_KNOWN_BUG(35, keeps_rerouting_promise(generate_campaign_scenario(17156)));
 }
 
+TEST(LongFreeze, WithoutASubstreamAndWithALongGop) {
+  EXPECT_KNOWN_BUG(35, keeps_rerouting_promise(generate_campaign_scenario(810447)));
+}
+
 TEST(LongFreeze, WhenRelaysAreVeryShortOfCpuTime) {
   const std::string text = kSmallValley + make_event("slow_cpu", "all_relays", 2, "wakeup_us = 500\nframe_us = 9000") +
                            make_event("kill", "busiest_relays:4", 8);
