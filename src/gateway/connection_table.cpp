@@ -10,9 +10,9 @@ constexpr Duration kPeerTimeout = 3s;
 constexpr Duration kViewerTimeout = 10s;
 // Reached only by a client that acks without reading.
 constexpr std::size_t kMaxBacklogBytes = std::size_t{128} << 20;
-// Of one connection, and of all.
+// Of one connection, and of all. The total has room for as many streams as a gateway always admits.
 constexpr std::size_t kMaxWaitingSubscriptionCount = 16384;
-constexpr std::size_t kMaxTotalWaitingSubscriptionCount = 16 * kMaxWaitingSubscriptionCount;
+constexpr std::size_t kMaxTotalWaitingSubscriptionCount = 128 * kMaxWaitingSubscriptionCount;
 
 template <typename Iterator>
 struct IteratorRange {
@@ -126,8 +126,7 @@ bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, 
 void ConnectionTable::defer_subscription(Connection& connection, const WaitingSubscription& subscription) {
   const SubscribeStreams& request = subscription.request;
   waiting_subscription_count_ -= connection.waiting_subscriptions.erase(request.camera);
-  const bool has_room = connection.waiting_subscriptions.size() < kMaxWaitingSubscriptionCount &&
-                        waiting_subscription_count_ < kMaxTotalWaitingSubscriptionCount;
+  const bool has_room = connection.waiting_subscriptions.size() < kMaxWaitingSubscriptionCount;
   if (has_room) {
     connection.waiting_subscriptions.emplace(request.camera, subscription);
     ++waiting_subscription_count_;
@@ -256,6 +255,9 @@ void ConnectionTable::expire_connections(MonotonicTime now) {
   }
   for (const NodeId node : expired) expire_connection(now, node);
   for (const NodeId node : reply_budget_.list_evictions(now)) expire_connection(now, node);
+  const auto count_waiting = [](const auto& entry) { return entry.second.waiting_subscriptions.size(); };
+  while (waiting_subscription_count_ > kMaxTotalWaitingSubscriptionCount)
+    expire_connection(now, std::ranges::max_element(connections_, {}, count_waiting)->first);
 }
 
 void ConnectionTable::expire_connection(MonotonicTime now, NodeId node) {

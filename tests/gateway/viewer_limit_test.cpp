@@ -27,16 +27,20 @@ struct RawViewer final : Node {
 
 class ViewerLimit : public ::testing::Test {
  protected:
-  // Each viewer requests a page every 100 ms, and reads nothing.
-  void request_unread_pages(std::size_t viewer_count, RequestId page_count) {
+  std::vector<RawViewer*> add_raw_viewers(std::size_t viewer_count) {
     std::vector<RawViewer*> viewers;
     while (viewers.size() < viewer_count) {
       TestHost& host = cluster.add_viewer({0}).host;
       auto viewer = std::make_unique<RawViewer>(*host.endpoint);
       viewers.push_back(viewer.get());
       host.node = std::move(viewer);
-      host.endpoint->status.read_rate = {80'000};
     }
+    return viewers;
+  }
+  // Each viewer requests a page every 100 ms, and reads nothing.
+  void request_unread_pages(std::size_t viewer_count, RequestId page_count) {
+    const std::vector<RawViewer*> viewers = add_raw_viewers(viewer_count);
+    for (RawViewer* viewer : viewers) viewer->endpoint.status.read_rate = {80'000};
     cluster.run_for(500ms);
     for (RequestId request = 0; request < page_count; ++request) {
       for (RawViewer* viewer : viewers) viewer->send_message(ArchiveRequest{request, false, query});
@@ -98,6 +102,30 @@ TEST_F(ViewerLimit, SubscriptionToAnUnknownCameraCostsNothingUntilTheCameraExist
   // Only the other gateway has its key so far.
   cluster.get_gateway(1).set_camera_keys(cluster.get_time(1), {{kNewCamera, {}}});
   cluster.add_camera(kNewCamera, 1);
+  cluster.run_for(3s);
+  EXPECT_THAT(viewer.get_records(ViewerRecord::Kind::kLive), ::testing::Not(::testing::IsEmpty()));
+}
+
+TEST_F(ViewerLimit, OthersSubscriptionsToUnknownCamerasDoNotCostAViewerItsOwn) {
+  constexpr CameraId kNewCamera = 100;
+  constexpr CameraId kSubscriptionCount = 16384;
+  TestViewer& viewer = cluster.add_viewer({0});
+  const std::vector<RawViewer*> crowd = add_raw_viewers(129);
+  cluster.run_for(500ms);
+  const auto subscribe_to_unknown_cameras = [&](RawViewer& member) {
+    for (CameraId index = 0; index < kSubscriptionCount; ++index) member.send_message(Subscribe{1000 + index, index});
+    cluster.run_for(10ms);
+  };
+  for (RawViewer* member : std::span(crowd).first(128)) subscribe_to_unknown_cameras(*member);
+  cluster.run_for(1s);
+  EXPECT_EQ(read_metric("subscriber_timeouts_total"), 0);
+
+  viewer.subscribe(kNewCamera, {});
+  subscribe_to_unknown_cameras(*crowd.back());
+  cluster.run_for(1s);
+  EXPECT_EQ(read_metric("subscriber_timeouts_total"), 2);
+  cluster.get_gateway(0).set_camera_keys(cluster.get_time(0), {{kNewCamera, {}}});
+  cluster.add_camera(kNewCamera, 0);
   cluster.run_for(3s);
   EXPECT_THAT(viewer.get_records(ViewerRecord::Kind::kLive), ::testing::Not(::testing::IsEmpty()));
 }
