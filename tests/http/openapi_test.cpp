@@ -30,7 +30,7 @@ TEST_F(OpenApiTest, DescriptionIsValidAndMatchesEveryRouteAndResponse) {
   std::vector<std::string> operations;
   boost::split(operations, boost::trim_copy(output), boost::is_any_of("\n"));
   std::vector<std::string> routes;
-  for (const Route& route : get_routes()) {
+  for (const HttpRoute& route : get_routes()) {
     routes.push_back(fmt::format("{} {} {}", std::string(http::to_string(route.method)), route.path,
                                  route.required_role ? "protected" : "public"));
   }

@@ -85,7 +85,7 @@ class ConnectionSession {
   Task<> serve_request() {
     std::optional<HttpError> error;
     try {
-      const Route* route = std::exchange(moved_route_, nullptr);
+      const HttpRoute* route = std::exchange(moved_route_, nullptr);
       if (route == nullptr) {
         route = co_await read_request();
         if (route->kind == RouteKind::kLiveVideo || route->kind == RouteKind::kExport) moved_route_ = route;
@@ -103,12 +103,12 @@ class ConnectionSession {
     co_await connection_.send_error(*error);
   }
 
-  Task<const Route*> read_request() {
+  Task<const HttpRoute*> read_request() {
     co_await connection_.read_request();
     if (slots_.is_overflow) connection_.close_after_response();
     exchange_.emplace(Exchange{server_, connection_, server_.get_directory()});
     check_origin(*exchange_);
-    const Route& route = find_route(connection_);
+    const HttpRoute& route = find_route(connection_);
     if (slots_.is_overflow) check_overflow(route.kind);
     co_await check_request(*exchange_, route);
     co_return &route;
@@ -137,7 +137,7 @@ class ConnectionSession {
   HttpConnection connection_;
   std::optional<Exchange> exchange_;
   // The route of exchange_, while the session moves to the thread that runs it.
-  const Route* moved_route_ = nullptr;
+  const HttpRoute* moved_route_ = nullptr;
 };
 
 }  // namespace

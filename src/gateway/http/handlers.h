@@ -17,7 +17,7 @@ enum class RouteKind : std::uint8_t {
   kExport,
 };
 
-struct Route {
+struct HttpRoute {
   http::verb method;
   std::string_view path;
   // Empty if the route needs no credentials.
@@ -45,16 +45,16 @@ struct Exchange {
   std::shared_ptr<std::atomic<bool>> is_evicted = std::make_shared<std::atomic<bool>>(false);
 };
 
-std::span<const Route> get_routes();
+std::span<const HttpRoute> get_routes();
 
 // Throws a 405 if only other methods have the request's path. Any other path leads to the static files.
-const Route& find_route(HttpConnection& connection);
+const HttpRoute& find_route(HttpConnection& connection);
 // Adds the CORS headers, and throws a 403 for a foreign origin.
 void check_origin(Exchange& exchange);
 // Sets exchange.camera, and throws a 404 if the gateway has neither a key nor a site for it.
 Task<> check_camera(Exchange& exchange, CameraId camera);
 // Checks the request's credentials, role and camera, and whether there is room for it.
-Task<> check_request(Exchange& exchange, const Route& route);
+Task<> check_request(Exchange& exchange, const HttpRoute& route);
 // The request's bearer token, `token` parameter and session cookie, as far as it has them, in that order.
 std::vector<std::string> list_credentials(const ParsedRequest& request);
 

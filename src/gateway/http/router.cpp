@@ -16,7 +16,7 @@ constexpr auto kPut = http::verb::put;
 constexpr auto kDelete = http::verb::delete_;
 constexpr auto kViewer = AccessRole::kViewer;
 constexpr auto kOperator = AccessRole::kOperator;
-constexpr auto kRoutes = std::to_array<Route>({
+constexpr auto kRoutes = std::to_array<HttpRoute>({
     {kGet, "/healthz", std::nullopt, handle_liveness, kProbe},
     {kGet, "/readyz", std::nullopt, handle_readiness, kProbe},
     {kGet, "/metrics", kViewer, handle_metrics, kProbe},
@@ -58,10 +58,10 @@ Task<> handle_preflight(Exchange& exchange) {
   co_await exchange.connection.send_response(http::status::ok, "text/plain", "");
 }
 
-constexpr Route kPreflightRoute{http::verb::options, "*", std::nullopt, handle_preflight};
-constexpr Route kStaticFileRoute{kGet, "*", std::nullopt, handle_static_file};
+constexpr HttpRoute kPreflightRoute{http::verb::options, "*", std::nullopt, handle_preflight};
+constexpr HttpRoute kStaticFileRoute{kGet, "*", std::nullopt, handle_static_file};
 
-bool accepts_method(const Route& route, http::verb method) {
+bool accepts_method(const HttpRoute& route, http::verb method) {
   const bool has_whole_body = route.kind == kProbe || route.kind == kRequest;
   return route.method == method || (method == http::verb::head && route.method == kGet && has_whole_body);
 }
@@ -99,9 +99,9 @@ Task<> resolve_camera(Exchange& exchange) {
 
 }  // namespace
 
-std::span<const Route> get_routes() { return kRoutes; }
+std::span<const HttpRoute> get_routes() { return kRoutes; }
 
-const Route& find_route(HttpConnection& connection) {
+const HttpRoute& find_route(HttpConnection& connection) {
   const http::verb method = connection.get_request().message.method();
   if (method == http::verb::options) return kPreflightRoute;
   std::vector<std::string> segments = connection.get_request().path_segments;
@@ -112,7 +112,7 @@ const Route& find_route(HttpConnection& connection) {
   const std::string path = "/" + boost::join(segments, "/");
 
   std::vector<std::string> methods;
-  for (const Route& route : kRoutes) {
+  for (const HttpRoute& route : kRoutes) {
     if (route.path != path) continue;
     if (accepts_method(route, method)) return route;
     methods.emplace_back(http::to_string(route.method));
@@ -144,7 +144,7 @@ Task<> check_camera(Exchange& exchange, CameraId camera) {
   if (!exchange.directory->get_sites().contains({Role::kCamera, camera})) co_await read_camera(exchange);
 }
 
-Task<> check_request(Exchange& exchange, const Route& route) {
+Task<> check_request(Exchange& exchange, const HttpRoute& route) {
   if (route.required_role) co_await authorize_request(exchange, *route.required_role);
   if (route.path.starts_with("/api/v1/cameras/")) co_await resolve_camera(exchange);
   if (route.kind != kLiveVideo) co_return;
