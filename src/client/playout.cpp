@@ -52,7 +52,7 @@ void Playout::add_piece(MonotonicTime now, const BlockHeader& header, SharedByte
   if (is_first && header.is_keyframe) {
     const auto frames = parse_frame_records(media);
     if (frames && !frames->empty()) buffered.codec = frames->front().codec;
-    if (header.stream == StreamKind::kSubstream) substream_codec_ = buffered.codec;
+    if (buffered.codec) codecs_[header.stream] = buffered.codec;
   }
   if (!media.empty()) {
     buffered.size_bytes += media.size();
@@ -71,7 +71,8 @@ void Playout::add_piece(MonotonicTime now, const BlockHeader& header, SharedByte
 
 // No container continues in another codec. Only the main stream is worth ending the consumer's output for.
 bool Playout::can_play_substream(Codec codec) const {
-  return !position_ || position_->stream == StreamKind::kSubstream || codec == codec_;
+  if (position_ && position_->stream == StreamKind::kSubstream) return true;
+  return codec == codecs_.main.value_or(codec);
 }
 
 void Playout::remove_expired(MonotonicTime now) {
@@ -151,7 +152,6 @@ std::optional<Playout::Piece> Playout::take_piece(MonotonicTime now) {
   if (!next) return std::nullopt;
   Piece piece = get_piece(*next).piece;
   piece.follows_gap = std::exchange(position_, next) != next;
-  if (piece.frames.header.is_keyframe) codec_ = blocks_[position_->stream].at(position_->block).codec;
   ++position_->piece_index;
   unplayed_blocks_[position_->stream] = position_->block.get_successor();
   last_arrival_time_ = get_piece(*next).arrival_time;

@@ -46,8 +46,8 @@ class Playout : public ViewerClient::Listener {
   std::optional<Piece> take_piece(MonotonicTime now);
   // When the piece that the last take_piece() has delayed is due; kNever if there is none.
   [[nodiscard]] MonotonicTime get_release_time() const { return release_time_; }
-  // False if the substream's last keyframe had another codec than the main stream that is being played.
-  [[nodiscard]] bool can_play_substream() const { return !substream_codec_ || can_play_substream(*substream_codec_); }
+  // False if the substream's last keyframe had another codec than the main stream's.
+  [[nodiscard]] bool can_play_substream() const { return !codecs_.substream || can_play_substream(*codecs_.substream); }
 
  protected:
   // take_piece() may have a result.
@@ -96,12 +96,12 @@ class Playout : public ViewerClient::Listener {
   std::optional<Position> position_;
   // The successor of the last block of each stream that a piece was returned from.
   PerStream<BlockId> unplayed_blocks_;
-  std::optional<Codec> codec_;
+  // Of the last keyframe of each stream, even if that was too old to play.
+  PerStream<std::optional<Codec>> codecs_;
   // Of the last piece that has been returned.
   MonotonicTime last_arrival_time_ = kDistantPast;
   MonotonicTime last_frame_time_ = kDistantPast;
   MonotonicTime output_end_time_ = kDistantPast;
-  std::optional<Codec> substream_codec_;
   MonotonicTime release_time_ = kNever;
 };
 

@@ -158,6 +158,18 @@ TEST_F(PlayoutTest, NeverMixesCodecs) {
   EXPECT_THAT(take_frames(), IsEmpty());
 }
 
+TEST_F(PlayoutTest, DoesNotStartOnASubstreamWhoseCodecDiffersFromAnExpiredMainKeyframe) {
+  substream_codec = Codec::kH265;
+  advance_to_end_of(6);
+  add_block(0);
+  for (const std::uint32_t sequence : {6, 7, 8, 9}) {
+    add_block(sequence, StreamKind::kSubstream);
+    EXPECT_THAT(take_frames(), IsEmpty());
+  }
+  add_block(10);
+  EXPECT_THAT(take_frames(), ElementsAre("m20", "m21"));
+}
+
 TEST_F(PlayoutTest, CannotPlayASubstreamWhileItsCodecDiffers) {
   add_block(0);
   take_frames();
