@@ -360,10 +360,10 @@ class Clients:
 
     async def record_own_stalls(self) -> None:
         while True:
-            start_time = time.monotonic()
-            await asyncio.sleep(0.05)
-            if time.monotonic() - start_time > 0.25:
-                self.record.own_stalls.append((start_time, time.monotonic()))
+            wake_time = time.monotonic() + 0.02
+            await asyncio.sleep(0.02)
+            if time.monotonic() - wake_time > 0.02:
+                self.record.own_stalls.append((wake_time, time.monotonic()))
 
     async def read_whole_archive(self) -> None:
         for camera in range(self.camera_count):

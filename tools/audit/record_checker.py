@@ -75,9 +75,6 @@ class RecordChecker:
         frame = block.frames[frame_index]
         return self.record.source.get_send_time(frame) if frame else math.nan
 
-    def follows_own_stall(self, time: float) -> bool:
-        return any(start < time < end + TOLERANCE_S for start, end in self.record.own_stalls)
-
     def find_fault_periods(self, node_prefix: str, actions: Iterable[str]) -> list[Period]:
         """`node_prefix` is a node followed by a space, or a role followed by a colon."""
         faults = [event for event in self.history["fault"]
@@ -131,7 +128,7 @@ class RecordChecker:
                     self.report("out_of_order", event.time, event.camera, f"{label} got old block {event.block.id}")
                 cursors[event.camera] = event.block.id + 1
                 age_s = event.time - self.get_capture_time(event.block)
-                if event.time - event.earliest_capture_time <= 2 < age_s - TOLERANCE_S:
+                if event.time - event.earliest_capture_time <= 2 < age_s:
                     self.report("late", event.time, event.camera,
                                 f"{label} got block {event.block.id} as live at an age of {age_s:.2f} s")
             if connection.viewer == "slow" or not connection.heartbeat_times:
@@ -178,7 +175,8 @@ class RecordChecker:
             self.figures[name] = self.figures.get(name, 0) + len(stream.frames)
             for frame, time in zip(stream.frames, stream.times):
                 age_s = time - self.record.source.get_send_time(frame) if frame else 0
-                if age_s > 2 + TOLERANCE_S and not self.follows_own_stall(time):
+                # The time for which the audit itself did not run is not the product's delay.
+                if age_s > 2 and measure_uncovered_time((time - age_s, time), self.record.own_stalls) > 2:
                     self.report("late", time, stream.camera, f"{stream.kind} has {frame} at an age of {age_s:.2f} s")
 
     def check_snapshots(self) -> None:
@@ -260,7 +258,7 @@ class RecordChecker:
             if session in self.record.source.substream_sessions:
                 continue
             node = f"camera:{camera} "
-            exempt = [(start - 4, end) for start, end in self.find_fault_periods(node, STOPPING_ACTIONS)]
+            exempt = [(start - 4, end) for start, end in self.find_fault_periods(node, ["kill"])]
             exempt += [(0, end) for _, end in self.find_fault_periods(node, ["wipe", "rollback"])]
             lost_times = [time for number, time in enumerate(self.record.source.send_times[session])
                           if self.window[0] < time < self.window[1] and (session, number) not in archived and
