@@ -9,6 +9,7 @@
 #include "planning/pending_actions.h"
 #include "planning/registry_recovery.h"
 #include "planning/report_text.h"
+#include "planning/settings_record.h"
 #include "runtime/directory_lock.h"
 #include "sites/projection.h"
 
@@ -199,6 +200,7 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
   restore_files(output_directory, previous_registry, changes.replaces_all_keys, result.warnings);
   const NodeWriter writer(plan, registry, network, prepare_accounts(output_directory));
   if (changes.replaces_all_keys) revoke_certificates(output_directory, network);
+  record_settings(output_directory, plan.settings);
   registry.files = collect_files(output_directory, network);
   registry.file_hashes.clear();
   // No node file may hold a key or an ID that a later run would not know.

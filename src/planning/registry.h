@@ -27,9 +27,9 @@ struct Registry {
   // In the first and the second step of a rotation, nodes also accept one of these.
   std::optional<Key> next_mesh_key;
   std::optional<Key> previous_mesh_key;
-  // The accounts, tokens and TLS files, by their path in the output directory.
+  // The accounts, tokens, TLS files and settings, by their path in the output directory.
   std::map<std::string, std::string> files;
-  // Only in a gateway's copy, which replaces each of `files` but the accounts by its hash.
+  // Only in a gateway's copy, which replaces each token and TLS file of `files` by its hash.
   std::map<std::string, std::string> file_hashes;
   // Rises with every change, so that it orders a backup and a gateway's copy.
   std::int64_t serial = 0;

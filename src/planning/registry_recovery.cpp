@@ -6,13 +6,15 @@
 #include "planning/generated_file.h"
 #include "planning/provision.h"
 #include "planning/report_text.h"
+#include "planning/settings_record.h"
 
 namespace ridgeline {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kRecoveryAdvice = "copy every gateway's /etc/ridgeline/gateway-N into nodes/";
+constexpr const char* kRecoveryAdvice =
+    "delete nodes.csv and nodes/gateway-*/registry.toml, and copy every gateway's /etc/ridgeline/gateway-N into nodes/";
 
 // Every run ends by writing this file.
 bool has_finished_run(const fs::path& output_directory) { return fs::exists(output_directory / kNodeListFile); }
@@ -71,15 +73,18 @@ void check_sites_are_registered(const Registry& registry, const Plan& plan) {
                   kRegistryFile, format_list(labels, 10), kRecoveryAdvice));
 }
 
-// Any gateway may have missed the last actions, so only all copies together show what the nodes run.
+// Any gateway may have missed the last actions, so only all copies together show what the nodes run. A backup of the
+// whole directory brings copies of its own, which do not count.
 std::vector<std::string> list_gateways_without_copy(const fs::path& output_directory, const Registry& registry,
-                                                    const Plan& plan) {
+                                                    const Plan& plan, std::int64_t backup_serial) {
   std::set<std::string> labels;
   for (const PlannedSite& site : plan.sites) {
     if (site.id.role == Role::kGateway) labels.insert(site.label);
   }
   for (const auto& [id, entry] : registry.entries) {
-    if (id.role == Role::kGateway && fs::exists(get_copy_path(output_directory, id))) labels.erase(entry.label);
+    const fs::path path = get_copy_path(output_directory, id);
+    if (id.role != Role::kGateway || !fs::exists(path)) continue;
+    if (!has_finished_run(output_directory) || load_registry(path).serial > backup_serial) labels.erase(entry.label);
   }
   return {labels.begin(), labels.end()};
 }
@@ -116,6 +121,7 @@ Registry open_registry(const fs::path& output_directory, const Plan& plan, std::
   }
   Registry registry = load_registry(path);
   const std::map<std::string, std::string> backup_files = registry.files;
+  const std::int64_t backup_serial = registry.serial;
   std::set<std::string> copy_texts;
   for (const fs::path& directory : directories) {
     const fs::path copy_path = directory / kRegistryFile;
@@ -135,8 +141,10 @@ Registry open_registry(const fs::path& output_directory, const Plan& plan, std::
     const auto hash = registry.file_hashes.find(name);
     if (hash != registry.file_hashes.end() && hash->second == hash_api_token(text)) registry.files[name] = text;
   }
-  const std::vector<std::string> labels = list_gateways_without_copy(output_directory, registry, plan);
-  if (is_restored(output_directory, registry) && !labels.empty()) {
+  check_settings(output_directory, registry, plan.settings, is_restored(output_directory, registry));
+  if (!is_restored(output_directory, registry)) return registry;
+  const std::vector<std::string> labels = list_gateways_without_copy(output_directory, registry, plan, backup_serial);
+  if (!labels.empty()) {
     check_sites_are_registered(registry, plan);
     warnings.push_back(
         fmt::format("nodes/ has no {} of {}, so changes since the backup may be undone, revocations too. To keep them, "
@@ -171,7 +179,7 @@ void restore_files(const fs::path& output_directory, const Registry& registry, b
 
 std::map<std::string, std::string> collect_files(const fs::path& output_directory, const NetworkMap& network) {
   std::vector<std::string> names = list_token_files();
-  names.emplace_back(kAccountsFile);
+  names.insert(names.end(), {kAccountsFile, kLastSettingsFile});
   for (const auto& [id, gateway] : network.gateways) {
     for (const char* name : {kGatewayCertificateFile, kGatewayPrivateKeyFile})
       names.push_back(fs::path("nodes") / make_directory_name(id) / name);
@@ -187,9 +195,9 @@ void write_gateway_copies(const fs::path& output_directory, Registry registry, c
                           const std::function<void(NodeId)>& record_change) {
   // A gateway holds only the hashes of tokens, and only its own private key.
   for (const auto& [name, text] : registry.files) {
-    if (name != kAccountsFile) registry.file_hashes[name] = hash_api_token(text);
+    if (name != kAccountsFile && name != kLastSettingsFile) registry.file_hashes[name] = hash_api_token(text);
   }
-  std::erase_if(registry.files, [](const auto& file) { return file.first != kAccountsFile; });
+  std::erase_if(registry.files, [&](const auto& file) { return registry.file_hashes.contains(file.first); });
   const std::string text = format_registry(registry);
   for (const auto& [id, gateway] : network.gateways) {
     const fs::path path = get_copy_path(output_directory, id);

@@ -9,7 +9,7 @@
 namespace ridgeline {
 
 // Returns the newest of registry.toml and the gateways' copies, or a new registry for an unused directory. Throws
-// ConfigError if the result could give a node's number to another site of `plan`.
+// ConfigError if the result could give a node's number to another site of `plan`, or its settings could lose footage.
 Registry open_registry(const std::filesystem::path& output_directory, const Plan& plan,
                        std::vector<std::string>& warnings);
 

@@ -346,6 +346,62 @@ TEST_F(ProvisionTest, RefusesUnknownCamerasAfterARestoreUnlessEveryGatewaysCopyI
   EXPECT_EQ(load_node("gateway-0").http.directory.site_ids.at({Role::kCamera, 2}), "c4");
 }
 
+TEST_F(ProvisionTest, AGatewaysCopyInABackupOfTheWholeDirectoryIsNotItsCurrentOne) {
+  const std::string sites = kSites + "g2,gateway,0.01,0\n";
+  provision_sites(sites);
+  const auto backup_files = read_files();
+  provision_sites(sites + "c5,camera,0,0.03\n");
+  const auto lagging_files = read_files();
+  provision_sites(sites + "c4,camera,0,0.03\nc5,camera,0,0.03\n");
+
+  fs::remove_all(output_directory);
+  write_files(backup_files);
+  write_files(lagging_files, "nodes/gateway-0/");
+  EXPECT_THAT([&] { provision_sites(sites + "c3,camera,0,0.03\nc4,camera,0,0.03\nc5,camera,0,0.03\n"); },
+              throws_config_error("lacks c3, c4"));
+}
+
+TEST_F(ProvisionTest, RefusesToReplaceLostSettingsByTheDefaults) {
+  const std::string settings = kSettings + "archive.retention_days = 90\n";
+  const auto provision_without_settings = [&] {
+    fs::remove(directory.get_path() / "settings.toml");
+    provision_nodes(load_plan(directory.get_path() / "sites.csv"), output_directory, {});
+  };
+  provision_sites(kSites, {}, settings);
+  EXPECT_THAT(provision_without_settings, throws_config_error("last-settings.toml"));
+  // As written by a release that recorded no settings.
+  const std::string backup = read_file("registry.toml");
+  const std::string old_backup = std::regex_replace(backup, std::regex(".*last-settings.*\n"), "");
+  write_secret_file(output_directory / "registry.toml", old_backup);
+  EXPECT_THAT(provision_without_settings, throws_config_error("archive-0/node.toml"));
+  restore_backup(old_backup);
+  EXPECT_THAT(provision_without_settings, throws_config_error("does not record them"));
+
+  restore_backup(backup);
+  EXPECT_THAT(provision_without_settings, throws_config_error("last-settings.toml"));
+  EXPECT_EQ(read_file("last-settings.toml"), settings);
+  provision_sites(kSites, {}, settings);
+  provision_sites(kSites, {}, "");
+  EXPECT_NO_THROW(provision_without_settings());
+}
+
+TEST_F(ProvisionTest, RefusesOutdatedSettingsThatWouldLoseFootageAfterARestore) {
+  provision_sites(kSites);
+  const std::string backup = read_file("registry.toml");
+  const std::string retention = kSettings + "archive.retention_days = 90\n";
+  provision_sites(kSites, {}, retention);
+  restore_backup(backup, "gateway-0");
+  for (const auto& [settings, key] :
+       {std::pair(kSettings, "retention_days"), std::pair(retention + "archive.quota_mib = 100000", "quota_mib"),
+        std::pair(retention + "data_directory = '/srv'", "data_directory")}) {
+    const auto provision_with_settings = [this, text = settings] { provision_sites(kSites, {}, text); };
+    EXPECT_THAT(provision_with_settings, throws_config_error(key));
+  }
+  provision_sites(kSites, {}, retention);
+  provision_sites(kSites);
+  EXPECT_EQ(load_node("archive-0").archive.retention, 30 * 24h);
+}
+
 TEST_F(ProvisionTest, AnOldBackupOfTheWholeDirectoryUndoesNoRevocation) {
   const std::string sites = kSites + "g2,gateway,0.01,0\n";
   provision_sites(sites);

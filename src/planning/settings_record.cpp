@@ -1,0 +1,63 @@
+#include "planning/settings_record.h"
+
+#include <fmt/format.h>
+
+#include "planning/generated_file.h"
+#include "planning/provision.h"
+
+namespace ridgeline {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Returns the key whose change would delete or hide footage.
+std::optional<std::string_view> find_destructive_change(const PlanSettings& previous, const PlanSettings& next) {
+  // A quota of 0 is no limit, and wraps to the largest value.
+  if (next.archive.quota_bytes - 1 < previous.archive.quota_bytes - 1) return "archive.quota_mib";
+  if (next.archive.retention < previous.archive.retention) return "archive.retention_days";
+  if (next.data_directory / "" != previous.data_directory / "") return "data_directory";
+  return std::nullopt;
+}
+
+// For a registry of a release that recorded no settings.
+std::optional<PlanSettings> read_archive_node_settings(const fs::path& output_directory, const Registry& registry) {
+  for (const auto& [id, entry] : registry.entries) {
+    const fs::path path = output_directory / "nodes" / make_directory_name(id) / "node.toml";
+    if (id.role != Role::kArchive || !fs::exists(path)) continue;
+    const NodeConfig config = load_node_config(path);
+    return PlanSettings{.path = path, .archive = config.archive, .data_directory = config.data_directory.parent_path()};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void check_settings(const fs::path& output_directory, const Registry& registry, const PlanSettings& settings,
+                    bool is_restored) {
+  // An edit of the settings file is deliberate.
+  if (registry.entries.empty() || (!settings.path.empty() && !is_restored)) return;
+  const fs::path path = output_directory / kLastSettingsFile;
+  const auto record = registry.files.find(kLastSettingsFile);
+  const bool is_recorded = record != registry.files.end();
+  if (is_recorded) write_generated_file(path, record->second, FileAccess::kOwner);
+  const std::optional<PlanSettings> previous =
+      is_recorded ? load_plan_settings(path) : read_archive_node_settings(output_directory, registry);
+  const std::optional<std::string_view> key = previous ? find_destructive_change(*previous, settings) : std::nullopt;
+  if (settings.path.empty() && (key || (is_recorded ? !record->second.empty() : is_restored && !previous))) {
+    throw ConfigError(fmt::format(
+        "there is no settings.toml beside the site list, and the default settings could delete footage. {}. Put them "
+        "there, or pass --settings FILE; an empty file selects the defaults",
+        previous ? "The last run's are in " + previous->path.string() : "The restored registry does not record them"));
+  }
+  if (!key) return;
+  throw ConfigError(
+      fmt::format("{} may be older than the installation: its {} would delete or hide footage. Provision once with "
+                  "the value in {}",
+                  settings.path.string(), *key, previous->path.string()));
+}
+
+void record_settings(const fs::path& output_directory, const PlanSettings& settings) {
+  write_secret_file(output_directory / kLastSettingsFile, settings.path.empty() ? "" : read_text_file(settings.path));
+}
+
+}  // namespace ridgeline
