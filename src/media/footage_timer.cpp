@@ -13,8 +13,8 @@ constexpr Duration kMaxTimeError = 40ms;
 // A source that catches up at 1.2 times real time after a stall of 5 s is late for 25 s.
 constexpr Duration kMaxLookahead = 30s;
 constexpr std::size_t kMaxLookaheadBytes = std::size_t{16} << 20;
-// A camera node slews its UTC by at most 1/1000, and steps it by at least 2 s.
-constexpr Duration kMinClockStep = 1s;
+// A camera node slews its UTC by at most 1/1000, and steps it by at least 500 ms.
+constexpr Duration kMinClockStep = 250ms;
 constexpr int kInverseSlewRate = 1000;
 
 std::vector<TimedBlock::Interval> find_intervals(const BlockHeader& header, const std::vector<VideoFrame>& frames) {

@@ -105,6 +105,11 @@ TEST(FootageTimerTest, ReportsAClockStepAtTheNextKeyframe) {
   EXPECT_THAT(time_blocks({{0, 9000}, {0, 0, 0, true, BootId{2}}}), ElementsAre("9000", "!0"));
 }
 
+TEST(FootageTimerTest, ReportsTheSmallestStepOfACameraNode) {
+  EXPECT_THAT(time_blocks({{0, 0}, {200, 200, 500}}), ElementsAre("0", "!700"));
+  EXPECT_THAT(time_blocks({{0, 0}, {200, 200, -500}}), ElementsAre("0", "!-300"));
+}
+
 TEST(TimeLapseSamplerTest, KeepsOnePicturePerIntervalWhateverTheGop) {
   for (const Duration interval : {2s, 60s}) {
     for (const Duration gop : {33ms, 1000ms, 1500ms, 2000ms}) {
