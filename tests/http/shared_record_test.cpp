@@ -51,6 +51,14 @@ TEST(SharedRecordTest, CopyWhoseHistoryRelease050DroppedUndoesNoLaterEdit) {
             (ordered_json{make_group("A", 1), make_group("C")}));
 }
 
+TEST(SharedRecordTest, ListOfRelease050YieldsToTheSuccessorOfALaterOne) {
+  const SharedRecord earlier{.version = 10, .value = ordered_json{make_group("A"), make_group("B")}.dump()};
+  const SharedRecord later{.version = 20, .value = ordered_json::array({make_group("A")}).dump()};
+  const SharedRecord edited = ListWriter(1000).replace_items(later, ordered_json::array({make_group("A", 1)}), 30);
+  EXPECT_EQ(merge_records(earlier, edited).value().value, edited.value);
+  EXPECT_FALSE(merge_records(edited, earlier));
+}
+
 TEST(SharedRecordTest, GatewaysConvergeOnAllAdditionsAndRemovals) {
   for (unsigned seed = 0; seed < 100; ++seed) {
     std::mt19937 random(seed);

@@ -38,6 +38,12 @@ SharedRecord add_history(SharedRecord record) {
   return record;
 }
 
+// Whether `record` was edited from a list of 0.5.0 that had replaced `released`. Other writers are random numbers.
+bool is_derived_from_successor(const SharedRecord& record, const SharedRecord& released) {
+  const auto writer = record.seen_edits.upper_bound(released.version);
+  return released.seen_edits.empty() && writer != record.seen_edits.end() && writer->first < record.version;
+}
+
 SharedRecord merge_lists(const SharedRecord& newer, const SharedRecord& older) {
   SharedRecord merged{.version = newer.version + 1, .seen_edits = newer.seen_edits};
   for (const auto& [writer, counter] : older.seen_edits)
@@ -95,6 +101,7 @@ std::optional<SharedRecord> merge_records(const SharedRecord& stored, const Shar
     return is_newer(incoming, stored) ? std::optional(incoming) : std::nullopt;
   // The gateway that wrote it still has the history, and merges it with any independent edit.
   if (has_lost_history(stored)) return is_newer(stored, incoming) ? std::nullopt : std::optional(incoming);
+  if (is_derived_from_successor(incoming, stored)) return incoming;
   const SharedRecord own = add_history(stored);
   if (has_seen_all(own, incoming)) return std::nullopt;
   if (has_seen_all(incoming, own)) return incoming;
