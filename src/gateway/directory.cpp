@@ -211,14 +211,17 @@ std::optional<GapCause> Directory::find_stall_cause(MonotonicTime now, CameraId 
   return verdict != nullptr ? verdict->stall_cause : camera.record.find_stall_cause(now, monitor_);
 }
 
-GapCause Directory::find_gap_cause(MonotonicTime now, CameraId id) const {
-  const Camera& camera = find_camera(id);
+GapCause Directory::find_gap_cause(MonotonicTime now, const BlockHeader& next_header) const {
+  const Camera& camera = find_camera(next_header.camera);
+  const std::optional<PictureReport>& picture = camera.record.picture;
   const GapCause cause = camera.gap_cause.value_or(camera.record.find_loss_cause(now, monitor_));
   // A gap's cause is sent in StreamBlock too, and blocks are missing whatever made the source late or silent.
   if (cause > GapCause::kWaitingForKeyframe) return GapCause::kCameraSilent;
+  if (cause != GapCause::kRadioLoss || !picture) return cause;
+  // The camera node restarted too quickly for a stall.
+  if (next_header.id.epoch > picture->block.epoch) return GapCause::kNoRoute;
   // A camera can leave a failed gateway before that gateway's peers know of the failure.
-  const bool has_moved = camera.record.picture && camera.record.picture->gateway != self_;
-  return cause == GapCause::kRadioLoss && has_moved ? GapCause::kGatewayFailover : cause;
+  return picture->gateway != self_ ? GapCause::kGatewayFailover : cause;
 }
 
 std::optional<bool> Directory::find_pin(CameraId camera) const {

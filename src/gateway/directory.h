@@ -57,8 +57,8 @@ class Directory {
   [[nodiscard]] const CameraRecord& get_record(CameraId camera) const { return find_camera(camera).record; }
   // Empty while the camera's main stream arrives at some gateway.
   [[nodiscard]] std::optional<GapCause> find_stall_cause(MonotonicTime now, CameraId camera) const;
-  // The most likely reason for a gap before the block of `camera` that this gateway has just decoded.
-  [[nodiscard]] GapCause find_gap_cause(MonotonicTime now, CameraId camera) const;
+  // The most likely reason for a gap before the block that this gateway has just decoded.
+  [[nodiscard]] GapCause find_gap_cause(MonotonicTime now, const BlockHeader& next_header) const;
   // Empty if no change to the pin is known.
   [[nodiscard]] std::optional<bool> find_pin(CameraId camera) const;
   [[nodiscard]] std::uint64_t get_pin_version(CameraId camera) const { return find_camera(camera).pin_version; }

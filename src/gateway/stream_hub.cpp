@@ -104,7 +104,7 @@ void StreamHub::remove_subscriber(MonotonicTime now, Subscriber& subscriber) {
 }
 
 LiveBlock StreamHub::make_local_block(MonotonicTime now, Block block, MonotonicTime capture_time) const {
-  const GapCause cause = directory_.find_gap_cause(now, block.header.camera);
+  const GapCause cause = directory_.find_gap_cause(now, block.header);
   return {std::move(block), capture_time, now, cause, /*is_local=*/true};
 }
 

@@ -147,6 +147,15 @@ TEST_P(StallCause, RestartedCameraThatHasCapturedNothingIsNoRadioLoss) {
   }
 }
 
+TEST_P(StallCause, QuickRestartOfTheCameraIsNeitherRadioLossNorAFailover) {
+  for (const GatewayId gateway : {0, 1}) {
+    camera.next_block = {camera.next_block.epoch + 1, 0};
+    camera.gateway = gateway;
+    cluster.run_for(3s);
+  }
+  EXPECT_THAT(list_causes(Kind::kMissing), ElementsAre(GapCause::kNoRoute));
+}
+
 TEST(DarkCamera, StaysWithoutARouteWhenItsLastGatewayFails) {
   TestCluster cluster(2);
   TestCamera& camera = cluster.add_camera(0, 0);
