@@ -80,8 +80,10 @@ void StreamCursor::accept_block(MonotonicTime now, const StreamMedia& message, c
 
   // With few frames a second, the next block starts long after this one has arrived.
   const MonotonicTime end_time = message.earliest_capture_time + header.duration;
-  // Only a block that is certainly older than the subscription may end a gap without a report.
-  if (is_priming_ && (now - message.min_age < subscribe_time_ || may_be_repeated(message))) {
+  // Only a block that is older than the subscription may end a gap without a report. min_age lacks the time that the
+  // block took on a slow line.
+  const bool is_delayed_history = end_time < subscribe_time_ && (next_block_ == BlockId{} || age > kMaxDeliveryAge);
+  if (is_priming_ && (now - message.min_age < subscribe_time_ || is_delayed_history || may_be_repeated(message))) {
     if (priming_filter_.admit_block(header)) events.emplace_back(BlockEvent{Delivery::kPriming, block, age});
     overdue_time_ = std::max(overdue_time_, end_time + kOverdueTimeout);
   } else {

@@ -157,8 +157,13 @@ export class StreamCursor {
     }
     // With few frames a second, the next block starts long after this one has arrived.
     const endTimeMs = event.captureTimeMs + block.durationMs;
-    // Only a block that is certainly older than the subscription may end a gap without a report.
-    if (this.isPriming && (nowMs - message.minAgeMs < this.subscribeTimeMs || this.mayBeRepeated(message))) {
+    const isLate = nowMs - event.captureTimeMs > MAX_DELIVERY_AGE_MS;
+    // Only a block that is older than the subscription may end a gap without a report. minAgeMs lacks the time that the
+    // block took on a slow line.
+    const isHistory =
+      nowMs - message.minAgeMs < this.subscribeTimeMs ||
+      (endTimeMs < this.subscribeTimeMs && (this.nextBlock === 0n || isLate));
+    if (this.isPriming && (isHistory || this.mayBeRepeated(message))) {
       if (block.isKeyframe || block.id === this.nextPrimingBlock) {
         this.nextPrimingBlock = block.id + 1n;
         this.events.push({ type: "priming", ...event });
@@ -167,7 +172,7 @@ export class StreamCursor {
     } else {
       this.advanceToBlock(message);
       this.overdueTimeMs = Math.min(Math.max(nowMs, endTimeMs) + OVERDUE_TIMEOUT_MS, endTimeMs + LIVE_DEADLINE_MS);
-      if (nowMs - event.captureTimeMs <= MAX_DELIVERY_AGE_MS) {
+      if (!isLate) {
         this.failoverCause = null;
         this.events.push({ type: "live", ...event });
       } else {
