@@ -1,11 +1,13 @@
-# Bug 172: a quota deletes a backfilled block soon after it is saved (open)
+# Bug 172: a quota deleted a backfilled block soon after it was saved
 
-- **Found by** the campaign, on seed 810395, one of 4,000.
-- **Symptom.** `check` reports `saved_lost` for a block that was captured at 12.4 s, saved at 25.9 s and absent at 30 s.
-  0.5.0 passes this scenario.
-- **Cause.** Since bug 2's fix a quota deletes the earliest footage first, while `check` expects the last half of the
-  quota in order of arrival. 3.1 MB of newer footage had been saved under a quota of 2 MiB, so the deletion follows
-  docs/archive.md.
-- **Open.** Nothing was tried. Either `check` must count by capture time, which needs an independent check, or late
-  footage must be kept for a while.
-- **Test.** `CampaignScenario.CheckMissesABackfilledBlockThatTheQuotaDeletesFirst` is the expected failure.
+- **Found by** the campaign, on seed 810395, one of 4,000. A regression from the fix of bug 2.
+- **Symptom.** `check` reported `saved_lost` for a block that was captured at 12.4 s, saved at 25.9 s and absent at 30 s.
+- **Cause.** Bug 2's fix let a file with earlier capture times go before the oldest file by age, since an outage of the node
+  distorts ages. A file of late backfill has earlier capture times too.
+- **Decision.** The product was wrong. Retention counts from a block's first arrival (A20, A21), and the camera deletes its copy once
+  the block is saved. A `check` by capture time could not be as strict: files that mix backfill with live footage displace newer
+  footage, so it would have to excuse both orders.
+- **Fix.** Capture times decide only where the order of arrival is in doubt. It is not if the other file's newest block arrived after
+  the oldest file was written. That needs no new state, and holds across restarts.
+- **Tests.** `ArchiveRetention.QuotaKeepsLateBackfillAsLongAsLiveFootageThatArrivedWithIt`, and the seed in `Regressions/Campaign`.
+- **Limit.** A node that copies its whole store onto a new disk orders all of it by capture time. The other two keep the backfill.

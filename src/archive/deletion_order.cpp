@@ -36,13 +36,19 @@ bool is_earlier(const FileEnd& first, const FileEnd& second) {
   return balance > 0 && first.utc < second.utc;
 }
 
-std::optional<ChunkFile> find_earlier_file(ExtentIndex& index, FileNumber file) {
+// A file's number is its creation time, which no downtime distorts.
+bool has_arrived_after(const ChunkFile& file, const ChunkFile& other) {
+  return file.newest_stored_at.time_since_epoch().count() > other.number;
+}
+
+std::optional<ChunkFile> find_earlier_file(ExtentIndex& index, FileNumber file, const ChunkFile& oldest) {
   const FileEnd end = find_file_end(index, file);
   std::set<FileNumber> compared_files{file};
   int camera_count = 0;
   for (const auto& [camera, end_block] : end.blocks) {
     if (++camera_count > kMaxCameraCount) break;
     for (const ChunkFile& other : index.list_files_below({camera, end_block}, kMaxFilesPerCamera)) {
+      if (has_arrived_after(other, oldest)) continue;
       if (compared_files.insert(other.number).second && is_earlier(find_file_end(index, other.number), end))
         return other;
     }
@@ -55,7 +61,7 @@ std::optional<ChunkFile> find_earlier_file(ExtentIndex& index, FileNumber file) 
 ChunkFile find_earliest_file(ExtentIndex& index, const ChunkFile& oldest) {
   ChunkFile earliest = oldest;
   for (int round = 0; round < kMaxRoundCount; ++round) {
-    const std::optional<ChunkFile> earlier = find_earlier_file(index, earliest.number);
+    const std::optional<ChunkFile> earlier = find_earlier_file(index, earliest.number, oldest);
     if (!earlier) break;
     earliest = *earlier;
   }

@@ -107,6 +107,20 @@ TEST(ArchiveRetention, QuotaDeletesFootageFromBeforeAnOutageFirst) {
   }
 }
 
+TEST(ArchiveRetention, QuotaKeepsLateBackfillAsLongAsLiveFootageThatArrivedWithIt) {
+  ArchiveCluster cluster({.quota_bytes = 1'600'000, .segment_bytes = 40'000});
+  cluster.store_cameras(2, 200, 1200, 20ms);
+  cluster.store_cameras(2, 0, 200, 20ms);
+  for (const std::uint32_t node : {0, 1, 2}) cluster.restart_node(node);
+  cluster.store_cameras(2, 1200, 1400, 20ms);
+  cluster.run_for(1s);
+  for (const std::uint32_t node : {0, 1, 2}) {
+    EXPECT_THAT(cluster.list_sequences_on_disk(node, 0), IsSupersetOf(make_sequences(0, 200))) << node;
+  }
+  cluster.store_cameras(2, 1400, 2400, 20ms);
+  EXPECT_GT(cluster.list_sequences_on_disk(0, 0).at(0), 1400U);
+}
+
 TEST(ArchiveRetention, QuotaKeepsTheNewestFootageIfOnlyItsEpochOrOnlyItsDateIsLower) {
   for (const bool is_epoch_lower : {false, true}) {
     ArchiveCluster cluster({.archive_count = 1, .quota_bytes = 200'000});

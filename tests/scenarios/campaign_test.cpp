@@ -5,7 +5,6 @@
 #include <set>
 
 #include "runtime/text_file.h"
-#include "support/known_bug.h"
 #include "support/temporary_directory.h"
 #include "testbed/model/fault_schedule.h"
 
@@ -25,14 +24,6 @@ TEST(CampaignScenario, IsValidForEverySeedAndCoversEveryAction) {
   EXPECT_EQ(actions.size(), static_cast<std::size_t>(Action::kSlowSource) + 1);
 }
 
-// A block is backfilled after more than a quota of newer footage.
-TEST(CampaignScenario, CheckMissesABackfilledBlockThatTheQuotaDeletesFirst) {
-  const TemporaryDirectory directory;
-  const std::string failure =
-      run_campaign_scenario(generate_campaign_scenario(810395), directory.get_path()).value_or("");
-  EXPECT_KNOWN_BUG(172, failure.find("1 saved_lost") == std::string::npos);
-}
-
 class Campaign : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(Campaign, KeepsThePromises) {
@@ -44,7 +35,8 @@ TEST_P(Campaign, KeepsThePromises) {
 INSTANTIATE_TEST_SUITE_P(FirstSeeds, Campaign, testing::Range<std::uint64_t>(1, 25), testing::PrintToStringParamName());
 // 2313 loses power while the camera node holds a block that a stalled source has delivered 4 s after its capture.
 // 5307 and 12310 reroute cameras without a substream over radios of 0.5 Mbit/s.
-INSTANTIATE_TEST_SUITE_P(Regressions, Campaign, testing::Values<std::uint64_t>(2313, 5307, 12310),
+// 810395 backfills a block after more than a quota of newer footage.
+INSTANTIATE_TEST_SUITE_P(Regressions, Campaign, testing::Values<std::uint64_t>(2313, 5307, 12310, 810395),
                          testing::PrintToStringParamName());
 
 }  // namespace
