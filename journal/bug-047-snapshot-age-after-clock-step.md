@@ -5,13 +5,16 @@
 **Cause.** An archived picture's age came from its date alone.
 
 **Fix.** It is also at least the monotonic age of the camera's last live block, plus its distance from that block. The
-archive is not used if the next keyframes are dated before the picture or in the future. If every gateway restarts after
-the camera died, and the clocks have caught up with the step, only the date remains.
+archive is not used if the next keyframes are dated before the picture or in the future. That left the case in which
+every gateway restarts after the camera died. So the age is also at least the time for which any archive node has had the
+block. Their replies already carried it, for repair, so no format changes. All holders are asked, since a node's ages
+exclude its downtime.
 
 **Tests.** `ArchiveReadTest.LatestSnapshotIsNotAgedByADateFromBeforeAClockStep`,
-`LatestSnapshotIsAtLeastAsOldAsTheLastLiveBlock`.
+`LatestSnapshotIsAtLeastAsOldAsTheLastLiveBlock`, `LatestSnapshotOfACameraThatWasNeverLiveKeepsItsAge`, and
+`ArchiveRead.ArrivalTimeIsIndependentOfWallClocksAndOfOneNodesDowntime`.
 
-**Cost.** One more read for a latest snapshot that comes from the archive.
+**Cost.** A latest snapshot that comes from the archive reads one more block, and its own from each holder.
 
-**Open.** `LatestSnapshotOfACameraThatWasNeverLiveKeepsItsAge` shows the remaining case, as an expected failure. A fix
-needs the archive nodes to report for how long they have had a block, which was not tried.
+**Limit.** If the clocks step back and every gateway and every holder has been down, no clock has measured that downtime,
+and the age can lack as much of it as the step. The same holds for the time that a backfilled block waited in its camera.

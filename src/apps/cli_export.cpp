@@ -135,6 +135,10 @@ void print_summary(const ExportOptions& options, const ExportManifest& manifest,
   for (const FootageSpan& gap : is_time_lapse ? std::vector<FootageSpan>() : list_gaps(manifest)) {
     fmt::print("gap of {:.1f} s from {}\n", to_seconds(gap.end - gap.begin), format_utc(gap.begin));
   }
+  for (const FootageSpan& span : manifest.estimated_spans) {
+    fmt::print("estimated dates from {} to {}: the camera node did not know the time\n", format_utc(span.begin),
+               format_utc(span.end));
+  }
   if (!manifest.is_complete) fmt::print("incomplete: archive nodes that did not answer may hold more\n");
   fmt::print("{}: hashes and gaps; done in {:.1f} s\n", make_manifest_path(options), elapsed_s);
 }

@@ -79,6 +79,13 @@ class Client final : public ArchiveClient {
     return id;
   }
 
+  RequestId query_arrival_time(MonotonicTime /*now*/, CameraId camera, BlockId block,
+                               ArrivalCallback callback) override {
+    const RequestId id = ++last_request_;
+    requests_[id] = make_arrival_request(links_, id, {camera, block.to_number()}, std::move(callback));
+    return id;
+  }
+
   RequestId add_hold(MonotonicTime /*now*/, Hold hold, HoldCallback callback) override {
     RIDGELINE_CHECK(!find_hold_error(hold));
     if (hold.id == 0) hold.id = random_();

@@ -123,6 +123,7 @@ class ArchiveClient : public Node {
   using RequestId = std::uint64_t;
   using PageCallback = std::function<void(MonotonicTime now, ReadPage page)>;
   using TimelineCallback = std::function<void(MonotonicTime now, std::vector<TimelineRange> ranges)>;
+  using ArrivalCallback = std::function<void(MonotonicTime now, std::optional<MonotonicTime> arrival_time)>;
   using HoldCallback = std::function<void(MonotonicTime now, HoldResult result)>;
 
   // Sends `block` to its camera's archive nodes, and retries until it is saved. Idempotent.
@@ -135,6 +136,9 @@ class ArchiveClient : public Node {
   // shorter than kMinHoleDuration count as footage. With over 4096 gaps, so do those under 1/4096 of the interval.
   virtual RequestId query_timeline(MonotonicTime now, CameraId camera, UtcTime start_utc, UtcTime end_utc,
                                    TimelineCallback callback) = 0;
+  // Calls `callback` exactly once, unless cancelled, with a time by which the archive had `block`, or with nothing if
+  // no node sends it. No wall clock affects the result.
+  virtual RequestId query_arrival_time(MonotonicTime now, CameraId camera, BlockId block, ArrivalCallback callback) = 0;
   // Each calls `callback` exactly once, unless cancelled. kOk for a change means that it is durable on a quorum of each
   // camera's nodes. add_hold() assigns `hold.id` if that is 0, and requires that find_hold_error() finds nothing. It
   // gives kNotFound for the id of a released hold.

@@ -8,7 +8,7 @@ namespace ridgeline::archive {
 // An exchange number is the RequestId, followed by this many bits that count the request's rounds.
 inline constexpr int kRoundBits = 20;
 
-// A read, a timeline query or a hold request in progress.
+// A read, a query or a hold request in progress.
 class ClientRequest {
  public:
   virtual ~ClientRequest() = default;
@@ -23,6 +23,8 @@ std::unique_ptr<ClientRequest> make_page_request(ArchiveLinks& links, ArchiveCli
                                                  const ReadQuery& query, ArchiveClient::PageCallback callback);
 std::unique_ptr<ClientRequest> make_timeline_request(ArchiveLinks& links, ArchiveClient::RequestId id, CameraId camera,
                                                      TimeRange times, ArchiveClient::TimelineCallback callback);
+std::unique_ptr<ClientRequest> make_arrival_request(ArchiveLinks& links, ArchiveClient::RequestId id, BlockKey key,
+                                                    ArchiveClient::ArrivalCallback callback);
 // Without `change`, lists the holds.
 std::unique_ptr<ClientRequest> make_hold_request(ArchiveLinks& links, ArchiveClient::RequestId id,
                                                  std::optional<HoldRecord> change,

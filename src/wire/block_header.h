@@ -12,4 +12,12 @@ inline constexpr std::size_t kBlockHeaderBytes = 46;
 void write_block_header(ByteWriter& writer, const BlockHeader& header);
 BlockHeader read_block_header(ByteReader& reader);
 
+// A backfilled block whose date may be off by over 1 s. The mark replaces skipped_count and skipped_cause, which only
+// live blocks need, with a cause that no camera has. So every version stores it and passes it on.
+inline void mark_date_as_estimated(BlockHeader& header) {
+  header.skipped_count = 0;
+  header.skipped_cause = GapCause::kSlowConnection;
+}
+inline bool has_estimated_date(const BlockHeader& header) { return header.skipped_cause == GapCause::kSlowConnection; }
+
 }  // namespace ridgeline

@@ -5,7 +5,7 @@
 
 #include "gateway/http/utc_text.h"
 #include "http/server_fixture.h"
-#include "support/known_bug.h"
+#include "wire/block_header.h"
 
 namespace ridgeline {
 namespace {
@@ -189,12 +189,33 @@ TEST_F(ArchiveReadTest, BothMomentsOfAClockStepStartAtAKeyframeBeforeBegin) {
 TEST_F(ArchiveReadTest, LatestSnapshotOfACameraThatWasNeverLiveKeepsItsAge) {
   const std::vector<Block> blocks = make_blocks(4);
   const Duration offset = get_confirmed_offset();
-  const MonotonicTime capture_time = gateways[0]->clock.get_now();
   archive_blocks(move_to_epoch(blocks, 1, offset + 3s));
+  const MonotonicTime saved_time = gateways[0]->clock.get_now();
   HttpResponse response;
-  ASSERT_TRUE(wait_until([&] { return (response = get_latest_snapshot(300)).result_int() == 200; }));
-  const Duration true_age = gateways[0]->clock.get_now() - capture_time;
-  EXPECT_KNOWN_BUG(47, std::stoi(response["Ridgeline-Age-Ms"]) * 1ms >= true_age - 1s);
+  Duration true_age{};
+  ASSERT_TRUE(wait_until([&] {
+    true_age = gateways[0]->clock.get_now() - saved_time;
+    return (response = get_latest_snapshot(300)).result_int() == 200;
+  }));
+  EXPECT_GE(std::stoi(response["Ridgeline-Age-Ms"]) * 1ms, true_age - 1s);
+}
+
+TEST_F(ArchiveReadTest, EstimatedDatesAreMarkedAndGiveNoAge) {
+  std::vector<Block> blocks = make_blocks(20);
+  const Duration offset = get_confirmed_offset() - 10s;
+  archive_blocks(blocks);
+  for (Block& block : blocks) mark_date_as_estimated(block.header);
+  archive_blocks(move_to_epoch(blocks, blocks[0].header.id.epoch + 1, offset));
+  for (const bool is_estimated : {false, true}) {
+    const Duration begin = is_estimated ? offset : 0s;
+    const std::string_view expected = is_estimated ? "true" : "";
+    EXPECT_EQ(std::string(get_snapshot(kFootageStart + begin + 100ms)["Ridgeline-Dates-Estimated"]), expected);
+    EXPECT_EQ(std::string(send_get(make_range_target("export.ts", begin, begin + 2s))["Ridgeline-Dates-Estimated"]),
+              expected);
+    const Json manifest = parse_body(send_get(make_range_target("export.json", begin, begin + 2s)));
+    EXPECT_EQ(manifest.value("estimated_dates", Json::array()).size(), is_estimated ? 1 : 0);
+  }
+  EXPECT_EQ(get_latest_snapshot(300).result_int(), 503);
 }
 
 }  // namespace

@@ -6,12 +6,20 @@
 #include "gateway/http/utc_text.h"
 #include "media/ffmpeg/snapshot.h"
 #include "media/frame_record.h"
+#include "wire/block_header.h"
 
 namespace ridgeline {
 namespace {
 
 // MPEG-TS timestamps wrap after 26.5 hours, so a step of over half of that reads as a step back.
 constexpr Duration kMaxTransportStreamGap = 13h;
+
+void record_estimated_date(const BlockHeader& header, std::vector<FootageSpan>& spans) {
+  if (!has_estimated_date(header)) return;
+  if (spans.empty() || std::chrono::abs(header.capture_utc - spans.back().end) >= kMinHoleDuration)
+    spans.push_back({header.capture_utc, header.capture_utc});
+  spans.back().end = header.capture_utc + header.duration;
+}
 
 }  // namespace
 
@@ -86,6 +94,7 @@ Task<std::optional<Block>> ArchiveExport::read_block() {
     block = co_await read_allowed_block();
   }
   if (block && is_recording_) block_ids_.push_back(block->header.id);
+  if (block) record_estimated_date(block->header, manifest_.estimated_spans);
   co_return block;
 }
 
@@ -111,6 +120,7 @@ Task<std::optional<Block>> ArchiveExport::read_keyframe() {
                              .keyframe_spacing = sampler_->get_keyframe_spacing()};
     std::vector<Block> hidden = co_await reader_.read_first_blocks(query, 1);
     if (!hidden.empty() && (!block || hidden.front().header.id < block->header.id)) {
+      record_estimated_date(hidden.front().header, manifest_.estimated_spans);
       postponed_keyframe_ = std::exchange(block, std::move(hidden.front()));
     }
   }

@@ -44,6 +44,8 @@ struct ExportManifest {
   // False if archive nodes that did not answer may hold more.
   bool is_complete = true;
   std::vector<ExportPart> parts;
+  // The blocks whose dates their camera could only estimate.
+  std::vector<FootageSpan> estimated_spans;
 };
 
 // Without the dot.

@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "gateway/http/archive_call.h"
 #include "gateway/http/archive_reader.h"
 #include "gateway/http/credentials.h"
 #include "gateway/http/handlers.h"
@@ -37,19 +38,6 @@ HttpError make_unknown_hold_error() {
   return {http::status::not_found, "unknown_hold", "there is no hold with this id"};
 }
 
-Task<HoldResult> call_archive(ServerState& server, HoldAction action) {
-  Mailbox<HoldResult> results(co_await asio::this_coro::executor);
-  const auto start_request = [&loop = server.loop, action, sender = results.get_sender()](Gateway& gateway,
-                                                                                          MonotonicTime now) {
-    action(gateway.get_archive(), now,
-           [sender](MonotonicTime /*now*/, HoldResult result) { sender.push(std::move(result)); });
-    loop.request_poll();
-    return true;
-  };
-  co_await server.call_gateway(start_request);
-  co_return co_await results.pop();
-}
-
 // Returns the one hold of a successful `result`.
 const Hold& check_change(const HoldResult& result) {
   if (result.status == HoldStatus::kNotFound) throw make_unknown_hold_error();
@@ -64,7 +52,7 @@ const Hold& check_change(const HoldResult& result) {
 
 // `subject` is what the audit log gets if the archive does not confirm the change.
 Task<> change_hold(Exchange& exchange, std::string_view audit_action, Json subject, HoldAction action) {
-  const HoldResult result = co_await call_archive(exchange.server, std::move(action));
+  const HoldResult result = co_await call_archive<HoldResult>(exchange.server, std::move(action));
   if (result.status == HoldStatus::kUnavailable) {
     audit_request(exchange, audit_action, {{"hold", subject}, {"unconfirmed", true}});
   }
@@ -77,7 +65,7 @@ Task<> change_hold(Exchange& exchange, std::string_view audit_action, Json subje
 
 Task<> handle_list_holds(Exchange& exchange) {
   const HoldAction list_holds = std::mem_fn(&ArchiveClient::list_holds);
-  const HoldResult result = co_await call_archive(exchange.server, list_holds);
+  const HoldResult result = co_await call_archive<HoldResult>(exchange.server, list_holds);
   if (result.status != HoldStatus::kOk)
     throw ArchiveUnavailableError("too few archive nodes answered to list every hold");
   Json body{{"holds", Json::array()}};

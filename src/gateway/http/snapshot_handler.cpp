@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "gateway/http/archive_call.h"
 #include "gateway/http/archive_reader.h"
 #include "gateway/http/handlers.h"
 #include "gateway/http/live_queue.h"
@@ -7,6 +8,7 @@
 #include "gateway/http/request_parameters.h"
 #include "gateway/http/utc_text.h"
 #include "media/ffmpeg/snapshot.h"
+#include "wire/block_header.h"
 
 namespace ridgeline {
 namespace {
@@ -52,6 +54,7 @@ class SnapshotRequest {
     const std::vector<Block> blocks = co_await reader.read_first_blocks(query, kMaxNearbyBlockCount);
     const BlockHeader* header = find_block_at(blocks, time);
     if (header == nullptr) throw_for_empty_range(reader);
+    if (has_estimated_date(*header)) exchange_.connection.set_header("Ridgeline-Dates-Estimated", "true");
     time = std::max(header->capture_utc, std::min(time, header->capture_utc + header->duration - 1us));
     reader.select_range(time, time + 1us, std::nullopt, header->is_keyframe ? header->id : BlockId{});
     std::optional<Snapshot> picture;
@@ -139,6 +142,14 @@ class SnapshotRequest {
     });
   }
 
+  Task<std::optional<MonotonicTime>> read_arrival_time(BlockId block) {
+    const auto query = [camera = exchange_.camera, block](ArchiveClient& archive, MonotonicTime now,
+                                                          ArchiveClient::ArrivalCallback callback) {
+      archive.query_arrival_time(now, camera, block, std::move(callback));
+    };
+    return call_archive<std::optional<MonotonicTime>>(server_, query);
+  }
+
   Task<> search_archive(const CameraSnapshot& camera, Duration max_age) {
     try {
       co_await read_newer_picture(camera, max_age);
@@ -168,9 +179,14 @@ class SnapshotRequest {
       const std::optional<Block> keyframe = co_await reader.read_block();
       if (!keyframe || keyframe->header.capture_utc < oldest || (picture_ && keyframe->header.id <= picture_block_))
         co_return;
+      if (has_estimated_date(keyframe->header)) co_return;
       if (!co_await is_date_consistent(keyframe->header, utc + (server_.get_now() - now))) co_return;
       if (std::optional<Snapshot> picture = co_await decode_archived(*keyframe)) {
-        capture_time_ = now - (utc - picture->capture_utc);
+        // The clocks may have stepped back since the picture was dated, but it was captured before it was archived.
+        const std::optional<MonotonicTime> arrival_time = co_await read_arrival_time(keyframe->header.id);
+        if (!arrival_time) co_return;
+        const Duration offset = picture->capture_utc - keyframe->header.capture_utc;
+        capture_time_ = std::min(now - (utc - picture->capture_utc), *arrival_time + offset);
         // The last live block's age is monotonic, so it holds after a step of the clocks.
         if (camera.last_picture_age && keyframe->header.id <= camera.last_picture_block) {
           const Duration distance = std::max<Duration>(*camera.last_picture_utc - picture->capture_utc, 0s);

@@ -35,6 +35,11 @@ export interface Block {
   media: Uint8Array;
 }
 
+/** Whether the date of an archived block may be off by over 1 s. See "Record" in docs/disk-format.md. */
+export function hasEstimatedDate(block: Block): boolean {
+  return block.skippedCause === "slow_connection";
+}
+
 export interface ArchiveQuery {
   camera: number;
   beginUtcMs: number;

@@ -1,4 +1,4 @@
-import type { ArchiveQuery, Block } from "../stream/messages";
+import { type ArchiveQuery, type Block, hasEstimatedDate } from "../stream/messages";
 import type { ArchivePage, ViewerClient } from "../stream/viewer_client";
 import { Decoder, type DecoderProblem } from "./decoder";
 import { type Frame, KeyframeFilter } from "./frames";
@@ -33,6 +33,8 @@ export type PlaybackStatus = {
   pictureUtcMs: number | null;
   /** Too few archive nodes answered to rule out other footage. */
   isIncomplete: boolean;
+  /** The camera node did not know the time when it captured the picture. */
+  isDateEstimated: boolean;
 } & (
   | { state: "loading" | "playing" | "ended" | "decode_error" }
   | { state: "gap"; resumeUtcMs: number }
@@ -62,6 +64,8 @@ export class ArchivePlayer {
   /** Pages are read ahead, so a complete one must not vouch for the gaps before it. */
   private incompleteUntilUtcMs = -Infinity;
   private admittedEndUtcMs: number;
+  /** The times of the admitted blocks whose dates are estimates. */
+  private readonly estimatedSpans: { beginUtcMs: number; endUtcMs: number }[] = [];
   /** The block that continues the admitted ones; null before the first. */
   private nextBlock: bigint | null = null;
   private lastRenderTimeMs: number;
@@ -255,6 +259,13 @@ export class ArchivePlayer {
     this.frameTimesUtcMs.splice(0, pastCount - MAX_PAST_TIME_COUNT);
   };
 
+  private addEstimatedSpan({ captureUtcMs, durationMs }: Block): void {
+    const last = this.estimatedSpans.at(-1);
+    const endUtcMs = captureUtcMs + durationMs;
+    if (last?.endUtcMs === this.admittedEndUtcMs && captureUtcMs >= last.beginUtcMs) last.endUtcMs = endUtcMs;
+    else this.estimatedSpans.push({ beginUtcMs: captureUtcMs, endUtcMs });
+  }
+
   private enqueueBlock(block: Block): void {
     const [first, ...rest] = this.filter.admitBlock(block, block.captureUtcMs) ?? [];
     if (!first) return;
@@ -268,6 +279,7 @@ export class ArchivePlayer {
       this.queue.push(...rest);
       this.decoder.measureReordering([first, ...rest]);
     }
+    if (hasEstimatedDate(block)) this.addEstimatedSpan(block);
     this.admittedEndUtcMs = block.captureUtcMs + block.durationMs;
     // A paused player must get a picture even if the first one is just after the position.
     if (this.nextBlock === null && !followsGap && this.canSkipToFirstPicture) {
@@ -305,7 +317,11 @@ export class ArchivePlayer {
   private getStatus(): PlaybackStatus {
     const { positionUtcMs, decoder } = this;
     const isIncomplete = positionUtcMs < this.incompleteUntilUtcMs;
-    const common = { positionUtcMs, isIncomplete, pictureUtcMs: this.surface.pictureTimeMs };
+    const pictureUtcMs = this.surface.pictureTimeMs;
+    const isDateEstimated =
+      pictureUtcMs !== null &&
+      this.estimatedSpans.some((span) => span.beginUtcMs - ROUNDING_MS <= pictureUtcMs && pictureUtcMs < span.endUtcMs);
+    const common = { positionUtcMs, isIncomplete, pictureUtcMs, isDateEstimated };
     const gapEnd = this.findGapEnd();
     if (gapEnd) return { ...common, state: "gap", resumeUtcMs: gapEnd.decodeTimeMs };
     // A time-lapse's clock runs up to minutes ahead of its picture.

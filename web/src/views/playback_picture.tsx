@@ -113,7 +113,10 @@ export function PlaybackPicture(props: Props): JSX.Element {
       <BearingOverlay camera={camera} screen={screen.current} recording={surface} />
       {isFuture && <Notice title="No footage" detail="This time is in the future" />}
       {status && !isFuture && <PlaybackNotice status={status} />}
-      <span class="recorded-time">Recorded {pictureUtcMs !== null && formatTime(pictureUtcMs)}</span>
+      <span class="recorded-time">
+        Recorded {pictureUtcMs !== null && formatTime(pictureUtcMs)}
+        {status?.isDateEstimated && " (estimated time)"}
+      </span>
       {status?.isIncomplete && !isFuture && (
         <span class="recent-gap">Too few archive nodes answer; footage may be left out</span>
       )}

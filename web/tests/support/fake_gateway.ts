@@ -28,6 +28,7 @@ export interface MediaOptions {
   isEarly?: boolean;
   minAgeMs?: number;
   skippedCount?: number;
+  skippedCause?: number;
   gapCause?: number;
   paddingBytes?: number;
 }
@@ -37,7 +38,7 @@ export interface MediaOptions {
  * block, and every fifth of the substream, which is captured 1 ms later.
  */
 function encodeBlock(index: number, options: MediaOptions = {}) {
-  const { frames = [0, 1], isEarly, skippedCount = 0, paddingBytes = 0 } = options;
+  const { frames = [0, 1], isEarly, skippedCount = 0, skippedCause = 1, paddingBytes = 0 } = options;
   const isKeyframe = index % (options.stream === "substream" ? 5 : 10) === 0;
   const frameCount = isEarly ? frames[0]! + 1 : 2;
   const header = [
@@ -48,7 +49,7 @@ function encodeBlock(index: number, options: MediaOptions = {}) {
       encodeTime(index * BLOCK_MS),
     ],
     ...[encodeInteger((frameCount * BLOCK_MS * 1000) / 2, 4), encodeInteger(frameCount, 2), [Number(isKeyframe)]],
-    ...[encodeInteger(skippedCount, 2), [1]],
+    ...[encodeInteger(skippedCount, 2), [skippedCause]],
   ].flat();
   const ticks = index * BLOCK_MS * 90;
   const records = [
@@ -129,10 +130,13 @@ export class FakeSocket implements Socket {
     }
   }
 
+  /** By the index of an archived block. */
+  readonly archiveOptions = new Map<number, MediaOptions>();
+
   /** Answers `query`, by default the latest archive request, with its last page. */
   sendPage(indices: number[], isComplete = true, query = this.sent.findLast((header) => header[1] === 3)!) {
     const request = [...query.subarray(2, 6)];
-    for (const { header, body } of indices.map((index) => encodeBlock(index))) {
+    for (const { header, body } of indices.map((index) => encodeBlock(index, this.archiveOptions.get(index)))) {
       this.receive(encodeFrame([1, 7, ...request, ...header], body));
     }
     this.receive(encodeFrame([1, 8, ...request, Number(!isComplete), 0]));

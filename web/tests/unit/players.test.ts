@@ -281,9 +281,24 @@ describe("ArchivePlayer", () => {
       positionUtcMs: 500,
       pictureUtcMs: 100,
       isIncomplete: false,
+      isDateEstimated: false,
     });
     runUntil(2000);
     assert.deepEqual([player.renderFrame().state, surface.pictureTimes], ["ended", [0, 100, 200_000, 200_100]]);
+  });
+
+  it("marks the pictures whose dates are estimates", () => {
+    const network = new FakeNetwork();
+    const player = new ArchivePlayer(network.client, 7, 0, 1, new FakeSurface(), network.getNowMs);
+    player.renderFrame();
+    for (const index of [1, 2]) network.socket.archiveOptions.set(index, { skippedCause: 4 });
+    network.socket.sendPage(listRange(0, 5));
+    const markedTimes = new Set<number | null>();
+    network.runUntil(1500, () => {
+      const { isDateEstimated, pictureUtcMs } = player.renderFrame();
+      if (isDateEstimated) markedTimes.add(pictureUtcMs);
+    });
+    assert.deepEqual([...markedTimes], [200, 300, 400, 500]);
   });
 
   it("shows one picture per keyframe block in time-lapse", () => {
