@@ -9,7 +9,20 @@
 - **Tests.** `PersistentStateTest.HighestEpochSurvivesARestart` and
   `RadioPathTest.NewDiskGetsAnEpochAboveTheFloorOfAGatewayWhoseClockWentBack`.
 - **Cost.** `records.json` is rewritten up to twice a second while cameras boot.
-- **Still open.** If that gateway has also lost its data directory, or was down when the last epoch was granted, no node that takes
-  part knows the epoch: `RadioPathTest.NewDiskGetsTooLowAnEpochFromANewGatewayWhoseClockIsBehind`. Taking the epoch from a viewer's
-  position was rejected, because any viewer could then raise it. Renumbering the spooled blocks at the next grant would repair the
-  archive's order, but not live video; it was not tried.
+
+## A gateway without records
+
+The first fix left one case: the gateway has also lost its data directory, or was down when the last epoch was granted. Three
+other sources now cover it.
+
+- **The archive, later.** Blocks stay pending in the spool until a gateway with a majority or the archive has accepted the epoch, so
+  they are archived under the right one, also after a further reboot. That gateway's first such feedback carries the higher grant.
+- **The viewer.** Only a viewer that has seen the last epoch discards a lower one, and it states that epoch when it subscribes. A
+  gateway without a confirmed time grants above it. The first attempt rejected this, since any viewer could raise the epoch. It is
+  now bounded by 2^31, which leaves as many epochs again, and no footage depends on the value.
+- **The camera node's wall clock**, with a new disk or an unconfirmed gateway, if it leads the gateway's by at most 30 days.
+- **Tests.** `LowEpochTest`, `EpochFloor.LoneGatewayLearnsTheEpochThatAViewerHasSeenUnlessItIsImplausible`,
+  `RadioPathTest.NewDiskTakesItsEpochFromItsWallClockIfANewGatewaysClockIsBehind` and
+  `BlocksOfADiskThatIsRestoredToATimeOfProvisionalDatesAreArchivedOnce`.
+- **Cost.** A block can be live under one number and archived under a higher one. `check` accepts that only for a block that was
+  recorded as provisional and is not durable under the first number, and checks the order of both numberings.

@@ -8,6 +8,20 @@
 - **Rejected on paper.** Waiting for a confirmed time alone: one gateway and one archive node whose clocks differ would never save.
 - **Test.** `RadioPathTest.FootageIsNotArchivedWithTheTimeOfAGatewayThatHasNeitherAMajorityNorTheArchive`.
 - **Cost.** Those blocks cross the radio twice. A new segment type, which a gateway of 0.5.0 skips.
-- **Still open.** A boot that ends before any such gateway answers, on a node whose wall clock does not keep running or beside a wrong
-  gateway, is misdated without a mark. No node knows that date. A mark needs a field in the block header, and so new versions of
-  the archive's records and of every wired format; that was not tried.
+
+## A boot that never learns the time
+
+- **Cause.** Its blocks kept a wrong gateway's date, or one by the node's wall clock, and nothing showed that.
+- **Fix.** The next boot with a final time dates them from the file `clocks`. They are exact if the host has kept running on either
+  side of that boot, or if the wall clock agrees with the confirmed times before and after. Otherwise the date is an estimate between
+  those times, and is marked in the console's playback, the manifest, the command line and a header. A latest snapshot never takes
+  its age from one.
+- **The mark** is a skip cause that no camera has, in fields that only live blocks use. So no format changes, and 0.5.0 and 0.6.0
+  store it and pass it on. A bit beside the keyframe flag would have read as a keyframe there.
+- **Rejected on paper.** The kernel's boot ID as proof that the host kept running: the unit's `ProcSubset=pid` hides it. The offset
+  between the wall and monotonic clocks serves instead. Always preferring the wall clock to an unconfirmed gateway: a host without a
+  real-time clock resumes its saved time, which looks like a running clock, and a lone gateway is usually right.
+- **Tests.** `ClockHistoryTest`, `RadioPathTest.BootThatEndsBesideAWrongGatewayIsDatedByTheNextBoot`,
+  `ArchiveReadTest.EstimatedDatesAreMarkedAndGiveNoAge`, and a case of the console's `ArchivePlayer`.
+- **Limits.** Timelines do not show the mark, nor do the headers of an export of over 32 MiB. Footage that 0.6.0 spooled has no
+  recorded clocks, and is dated as before.

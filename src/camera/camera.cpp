@@ -49,7 +49,7 @@ class Camera final : public Node {
   void stop(MonotonicTime now) override {
     main_stream_.capture.poll(now);
     main_stream_.capture.close_block(now);
-    store_.stop();
+    store_.stop(now);
     if (steering_store_) steering_store_->flush(now);
   }
 

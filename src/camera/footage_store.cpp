@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "wire/epoch.h"
+
 namespace ridgeline {
 namespace {
 
@@ -16,6 +18,8 @@ constexpr Duration kMaxFeedbackWait = 10s;
 constexpr Duration kVerificationTimeout = 120s;
 // A longer time between two boots is taken for a wall clock that has been set.
 constexpr Duration kMaxDowntime = 30 * 24h;
+// A wall clock that is further ahead of a gateway's plausible time is taken for the wrong one of the two.
+constexpr Duration kMaxWallClockLead = 30 * 24h;
 
 // Provisional time dates pending blocks relative to each other, across reboots. It is the node's wall clock, of which
 // only differences matter. If that clock has not kept running, the boot continues where the last pending block ends.
@@ -38,14 +42,29 @@ FootageStore::FootageStore(const NodeContext& context, const CameraConfig& confi
       uplink_(uplink),
       spool_(*context.file_system, config.spool_quota_bytes, std::bind_front(&Observer::on_captured, context.observer),
              context.run_in_background),
-      provisional_offset_(compute_provisional_offset(context, spool_.find_pending_end_time())) {}
+      provisional_offset_(compute_provisional_offset(context, spool_.find_pending_end_time())),
+      clock_recorder_(context, spool_.find_newest_header()) {
+  spool_.set_date_mapper([this](BlockHeader& header) { clock_recorder_.map_date(header); });
+}
 
 void FootageStore::handle_feedback(MonotonicTime now, GatewayId gateway, const FeedbackMessage& feedback) {
-  update_dates(now, gateway, feedback);
-  if (feedback.granted_epoch > get_epoch() && (get_epoch() == 0 || feedback.has_clock_bound)) {
-    adopt_epoch(now, feedback.granted_epoch);
+  const bool is_grant_accepted = feedback.granted_epoch > get_epoch() && (get_epoch() == 0 || feedback.has_clock_bound);
+  const bool is_epoch_current = is_grant_accepted || (get_epoch() != 0 && feedback.granted_epoch <= get_epoch());
+  const bool is_final =
+      has_final_time_ || (is_epoch_current && (feedback.is_utc_confirmed || !feedback.lacks_archive_quorum));
+  update_dates(now, gateway, feedback, is_final);
+  if (is_grant_accepted) adopt_epoch(get_epoch() == 0 ? choose_first_epoch(now, feedback) : feedback.granted_epoch);
+  if (is_final && !std::exchange(has_final_time_, true)) {
+    spool_.require_verification();
+    spool_.assign_epoch(get_epoch(), utc_anchor_.convert(now) - get_provisional_time(now));
+  } else if (is_grant_accepted && is_final) {
+    spool_.store_epoch(get_epoch());
+  } else if (is_grant_accepted) {
+    spool_.store_provisional_epoch(get_epoch());
   }
+  if (is_final && !mapping_end_) mapping_end_ = {get_epoch(), end_sequence_};
   if (verifier_ && feedback.archive_answer && verifier_->handle_answer(*feedback.archive_answer)) {
+    if (feedback.archive_answer->header) clock_recorder_.adopt_archived_date(*feedback.archive_answer->header);
     verification_deadline_ = now + kVerificationTimeout;
     uplink_.gateway_client.request_status();
   }
@@ -57,16 +76,15 @@ void FootageStore::handle_feedback(MonotonicTime now, GatewayId gateway, const F
   for (const BlockId block : feedback.unsaved_backfill) backfill_.handle_saved({block, 1});
 }
 
-void FootageStore::update_dates(MonotonicTime now, GatewayId gateway, const FeedbackMessage& feedback) {
-  const bool is_final = feedback.is_utc_confirmed || !feedback.lacks_archive_quorum;
-  if (is_final && !std::exchange(has_final_time_, true)) utc_anchor_.allow_step();
+void FootageStore::update_dates(MonotonicTime now, GatewayId gateway, const FeedbackMessage& feedback, bool is_final) {
+  if (is_final && !has_final_time_) utc_anchor_.allow_step();
   const bool was_confirmed = utc_anchor_.is_confirmed();
   // The anchor ignores such a sample, so the outage's drift remains to be corrected.
   if (was_confirmed && !feedback.is_utc_confirmed) return;
-  const UtcTime previous_utc = get_epoch() == 0 ? UtcTime{} : utc_anchor_.convert(now);
+  const UtcTime previous_utc = has_final_time_ ? utc_anchor_.convert(now) : UtcTime{};
   utc_anchor_.add_sample(now, gateway, feedback.gateway_utc, feedback.is_utc_confirmed, feedback.utc_uncertainty);
   const Duration step = utc_anchor_.convert(now) - previous_utc;
-  if (get_epoch() != 0 && std::chrono::abs(step) >= kMinHoleDuration) {
+  if (has_final_time_ && std::chrono::abs(step) >= kMinHoleDuration) {
     if (!was_confirmed) {
       for (const std::uint32_t epoch : boot_epochs_) spool_.correct_dates({{epoch, 0}, end_sequence_, step});
     } else if (now - feedback_time_ > UtcAnchor::kMinOutage) {
@@ -74,6 +92,8 @@ void FootageStore::update_dates(MonotonicTime now, GatewayId gateway, const Feed
       spool_.correct_dates({{get_epoch(), feedback_sequence_}, end_sequence_, step, feedback_time_, now});
     }
   }
+  clock_recorder_.add_sample(now, utc_anchor_.convert(now), utc_anchor_.is_confirmed(), is_final);
+  if (utc_anchor_.is_confirmed() && !was_confirmed) mapping_end_.reset();
   feedback_time_ = now;
   feedback_sequence_ = end_sequence_;
 }
@@ -82,13 +102,16 @@ bool FootageStore::are_dates_provisional(MonotonicTime now) const {
   return !has_final_time_ || (now - feedback_time_ > UtcAnchor::kMinOutage && now - outage_time_ < kMaxFeedbackWait);
 }
 
-void FootageStore::adopt_epoch(MonotonicTime now, std::uint32_t epoch) {
-  if (get_epoch() == 0) {
-    spool_.require_verification();
-    spool_.assign_epoch(epoch, utc_anchor_.convert(now) - get_provisional_time(now));
-  } else {
-    spool_.store_epoch(epoch);
-  }
+// If the disk is new or old, and the gateway has lost its records, only the wall clocks can order this boot.
+std::uint32_t FootageStore::choose_first_epoch(MonotonicTime now, const FeedbackMessage& feedback) const {
+  const UtcTime wall_clock = context_.wall_clock->get_utc(now);
+  const bool is_plausible = feedback.gateway_utc < kEpochOrigin ? convert_to_epoch(wall_clock) < kMaxSuggestedEpoch
+                                                                : wall_clock < feedback.gateway_utc + kMaxWallClockLead;
+  const bool may_be_too_low = spool_.get_epoch() == 0 || !feedback.is_utc_confirmed;
+  return std::max(feedback.granted_epoch, is_plausible && may_be_too_low ? convert_to_epoch(wall_clock) : 0);
+}
+
+void FootageStore::adopt_epoch(std::uint32_t epoch) {
   boot_epochs_.push_back(epoch);
   uplink_.gateway_client.request_status();
 }
@@ -106,19 +129,34 @@ void FootageStore::label_header(BlockHeader& header) {
     return;
   }
   header.capture_utc = utc_anchor_.convert(header.capture_time);
-  if (header.stream == StreamKind::kMain) end_sequence_ = header.id.sequence + 1;
+  if (header.stream != StreamKind::kMain) return;
+  is_open_block_final_ = has_final_time_;
+  if (has_final_time_) end_sequence_ = header.id.sequence + 1;
 }
 
 void FootageStore::add_block(MonotonicTime now, Block block, bool is_sent_live) {
-  if (block.header.id.epoch == 0) label_header(block.header);
-  end_sequence_ = block.header.id.sequence + 1;
-  const bool is_pending = block.header.id.epoch == 0;
-  if (is_pending) {
-    context_.observer->on_captured_without_epoch(block);
-  } else {
-    context_.observer->on_captured(block);
+  BlockHeader& header = block.header;
+  Observer& observer = *context_.observer;
+  if (!is_open_block_final_) {
+    const BlockId live_id = header.id;
+    label_header(header);
+    // Viewers may have got it under another ID than the archive will.
+    const bool is_renumbered = live_id.epoch != 0 && (!has_final_time_ || live_id != header.id);
+    if (!has_final_time_ || is_renumbered) observer.on_captured_without_epoch(block);
+    if (is_renumbered) {
+      Block live_block = block;
+      live_block.header.id = live_id;
+      observer.on_captured(live_block);
+    }
   }
-  spool_.add(block, is_sent_live || is_pending ? now + kSaveTimeout : now);
+  end_sequence_ = header.id.sequence + 1;
+  if (has_final_time_) {
+    observer.on_captured(block);
+  } else {
+    header.id.epoch = 0;
+    header.capture_utc = get_provisional_time(header.capture_time);
+  }
+  spool_.add(block, is_sent_live || !has_final_time_ ? now + kSaveTimeout : now);
 }
 
 MonotonicTime FootageStore::poll(MonotonicTime now) {
@@ -126,10 +164,11 @@ MonotonicTime FootageStore::poll(MonotonicTime now) {
   if (!client.get_primary() || (client.is_connected() && !client.can_save())) outage_time_ = now;
   spool_.flush(now);
   report_losses(now);
-  MonotonicTime deadline = kNever;
-  if (get_epoch() != 0 && !are_dates_provisional(now)) {
+  if (mapping_end_ && !spool_.has_blocks_before(*mapping_end_)) clock_recorder_.remove_mappings();
+  MonotonicTime deadline = clock_recorder_.poll(now);
+  if (!are_dates_provisional(now)) {
     verify_pending_blocks(now);
-    deadline = backfill_.poll(now);
+    deadline = std::min(deadline, backfill_.poll(now));
   }
   return std::min(deadline, spool_.get_deadline());
 }
@@ -161,8 +200,9 @@ void FootageStore::store_unreported_losses() {
   spool_.store_loss_count(loss_count_);
 }
 
-void FootageStore::stop() {
+void FootageStore::stop(MonotonicTime now) {
   spool_.flush_all();
+  clock_recorder_.flush(now);
   store_unreported_losses();
   spool_.flush_all();
   if (count_faults(spool_.get_losses()) != logged_fault_count_) log_losses();

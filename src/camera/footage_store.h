@@ -2,6 +2,7 @@
 
 #include "camera/backfill_sender.h"
 #include "camera/camera.h"
+#include "camera/clock_recorder.h"
 #include "camera/pending_verifier.h"
 #include "camera/spool.h"
 #include "camera/uplink.h"
@@ -9,7 +10,9 @@
 
 namespace ridgeline {
 
-// Gives the boot's footage its epoch and its dates, keeps it until the archive has saved it, and backfills it.
+// Gives the boot's footage its epoch and its dates, keeps it until the archive has saved it, and backfills it. A
+// gateway with neither a confirmed time nor the archive may be wrong about both, so its grant serves only for live
+// video, and the spooled blocks stay pending.
 class FootageStore {
  public:
   FootageStore(const NodeContext& context, const CameraConfig& config, Uplink& uplink);
@@ -20,12 +23,13 @@ class FootageStore {
   void label_header(BlockHeader& header);
   // Whether the next feedback may still correct the dates, so that no block may be archived with them.
   [[nodiscard]] bool are_dates_provisional(MonotonicTime now) const;
-  // Reports the block as captured. It gets the current epoch if it has none.
+  // Reports the block as captured. It gets the final epoch and date, or becomes pending, if it was labeled without
+  // them.
   void add_block(MonotonicTime now, Block block, bool is_sent_live);
   // Returns when to call again.
   MonotonicTime poll(MonotonicTime now);
   // Writes every unsaved block to the disk.
-  void stop();
+  void stop(MonotonicTime now);
 
   // 0 until a gateway has granted one.
   [[nodiscard]] std::uint32_t get_epoch() const { return boot_epochs_.empty() ? 0 : boot_epochs_.back(); }
@@ -40,8 +44,9 @@ class FootageStore {
   }
 
  private:
-  void update_dates(MonotonicTime now, GatewayId gateway, const FeedbackMessage& feedback);
-  void adopt_epoch(MonotonicTime now, std::uint32_t epoch);
+  void update_dates(MonotonicTime now, GatewayId gateway, const FeedbackMessage& feedback, bool is_final);
+  [[nodiscard]] std::uint32_t choose_first_epoch(MonotonicTime now, const FeedbackMessage& feedback) const;
+  void adopt_epoch(std::uint32_t epoch);
   [[nodiscard]] UtcTime get_provisional_time(MonotonicTime time) const;
   void verify_pending_blocks(MonotonicTime now);
   void report_losses(MonotonicTime now);
@@ -55,12 +60,18 @@ class FootageStore {
   BackfillSender backfill_{spool_, uplink_};
   Duration provisional_offset_;
   UtcAnchor utc_anchor_;
+  ClockRecorder clock_recorder_;
+  // No block from here on needs the date mappings of clock_recorder_.
+  std::optional<BlockId> mapping_end_;
   // Ascending.
   std::vector<std::uint32_t> boot_epochs_;
   // Follows the blocks of the main stream that have a date from utc_anchor_, or get one with the grant.
   std::uint32_t end_sequence_ = spool_.get_first_sequence();
-  // A gateway has stated a time that is confirmed, or the best that it knows while it reaches the archive.
+  // A gateway has stated a time that is confirmed, or the best that it knows while it reaches the archive, and has
+  // accepted the epoch.
   bool has_final_time_ = false;
+  // has_final_time_ when label_header() last gave a block of the main stream an epoch.
+  bool is_open_block_final_ = false;
   // Of the last feedback whose time utc_anchor_ has used, and end_sequence_ then.
   MonotonicTime feedback_time_ = kDistantPast;
   std::uint32_t feedback_sequence_ = 0;

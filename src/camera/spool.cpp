@@ -1,6 +1,7 @@
 #include "camera/spool.h"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 namespace ridgeline {
@@ -122,6 +123,13 @@ void Spool::store_epoch(std::uint32_t epoch) {
   request_metadata_write();
 }
 
+// A disk that is restored to this moment does not recall the grant, so the archive lookup must include `epoch`.
+void Spool::store_provisional_epoch(std::uint32_t epoch) {
+  metadata_.unverified = {metadata_.unverified ? metadata_.unverified->previous_epoch : metadata_.epoch,
+                          std::numeric_limits<std::uint32_t>::max()};
+  store_epoch(epoch);
+}
+
 void Spool::store_loss_count(std::uint64_t count) {
   if (std::exchange(metadata_.lost_block_count, count) != count) request_metadata_write();
 }
@@ -131,14 +139,23 @@ void Spool::correct_dates(const DateCorrection& correction) {
   request_metadata_write();
 }
 
-std::optional<UtcTime> Spool::find_pending_end_time() {
+std::optional<BlockHeader> Spool::find_newest_header() {
   disk_.wait_until_idle();
-  for (auto entry = entries_.rbegin(); entry != entries_.rend() && entry->first.epoch == kPendingEpoch; ++entry) {
-    const std::optional<Block> block =
-        entry->second.block ? entry->second.block : read_block_file(file_system_, entry->first).block;
-    if (block) return block->header.capture_utc + block->header.duration;
+  int read_count = 0;
+  for (auto position = entries_.rbegin(); position != entries_.rend(); ++position) {
+    const Entry& entry = position->second;
+    // An unreadable disk must not delay the boot by a read of every file.
+    if (entry.file_id.epoch != kPendingEpoch && ++read_count > kReadAttemptCount) break;
+    const std::optional<Block> block = entry.block ? entry.block : read_block_file(file_system_, entry.file_id).block;
+    if (block) return block->header;
   }
   return std::nullopt;
+}
+
+std::optional<UtcTime> Spool::find_pending_end_time() {
+  const std::optional<BlockHeader> header = find_newest_header();
+  if (!header || header->id.epoch != 0 || !entries_.contains({kPendingEpoch, header->id.sequence})) return std::nullopt;
+  return header->capture_utc + header->duration;
 }
 
 void Spool::assign_epoch(std::uint32_t epoch, Duration utc_offset) {
@@ -150,7 +167,7 @@ void Spool::assign_epoch(std::uint32_t epoch, Duration utc_offset) {
 }
 
 void Spool::require_verification() {
-  if (earlier_boots_.empty()) return;
+  if (earlier_boots_.empty()) return metadata_.unverified.reset();
   metadata_.unverified = {metadata_.unverified ? metadata_.unverified->previous_epoch : metadata_.epoch,
                           earlier_boots_.back().end_sequence};
 }
@@ -311,6 +328,7 @@ std::optional<Block> Spool::take_due_block(MonotonicTime now, MonotonicTime retr
   const bool is_granted = entry.file_id.epoch == kPendingEpoch;
   block->header.id = position->first;
   block->header.capture_utc += compute_utc_offset(position->first, is_granted, block->header.capture_time);
+  if (date_mapper_) date_mapper_(block->header);
   if (is_granted && !std::exchange(entry.was_taken, true) && on_numbered_) on_numbered_(*block);
   return block;
 }

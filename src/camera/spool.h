@@ -10,8 +10,8 @@ namespace ridgeline {
 // first retry time, which spares the flash. While the disk fails, the newest blocks wait in memory instead. A file is
 // removed only if its block is saved, if its content is invalid, or for the quota.
 //
-// A pending block is one that was captured without an epoch. Its capture_utc is provisional, and it is not due until
-// assign_epoch() has numbered and dated it, in this boot or a later one. No file is ever rewritten.
+// A pending block is one that was captured without a final epoch. Its capture_utc is provisional, and it is not due
+// until assign_epoch() has numbered and dated it, in this boot or a later one. No file is ever rewritten.
 class Spool {
  public:
   using BlockHandler = std::function<void(const Block& block)>;
@@ -38,21 +38,28 @@ class Spool {
   };
 
   // Recovers the blocks and the epoch of earlier boots. Calls `on_numbered` before it first returns a formerly pending
-  // block. Given `run_in_background`, only the constructor, find_pending_end_time() and flush_all() wait for the disk.
+  // block. Given `run_in_background`, only the constructor, the find methods and flush_all() wait for the disk.
   Spool(FileSystem& file_system, std::uint64_t quota_bytes, BlockHandler on_numbered = {},
         BackgroundRunner run_in_background = {});
 
   // The highest epoch that the disk recalls, or 0.
   [[nodiscard]] std::uint32_t get_epoch() const { return metadata_.epoch; }
   void store_epoch(std::uint32_t epoch);
+  // Stores an epoch that assign_epoch() may yet give to the pending blocks, including those that are added later.
+  void store_provisional_epoch(std::uint32_t epoch);
 
   // Where this boot's sequence numbers must start, to follow those of earlier boots' pending blocks.
   [[nodiscard]] std::uint32_t get_first_sequence() const { return first_sequence_; }
+  // The header of the newest readable block, as it was added.
+  std::optional<BlockHeader> find_newest_header();
   // The provisional time at which the newest readable pending block ends.
   std::optional<UtcTime> find_pending_end_time();
   // Gives every pending block `epoch`, and adds `utc_offset` to its provisional time. Also stores `epoch`.
   void assign_epoch(std::uint32_t epoch, Duration utc_offset);
   void correct_dates(const DateCorrection& correction);
+  // `mapper` may change each block's header after the corrections.
+  void set_date_mapper(std::function<void(BlockHeader& header)> mapper) { date_mapper_ = std::move(mapper); }
+  [[nodiscard]] bool has_blocks_before(BlockId end) const { return !entries_.empty() && entries_.begin()->first < end; }
 
   // Keeps the pending blocks of earlier boots from being due until finish_verification(), in this boot or a later one.
   // Call it before assign_epoch().
@@ -128,6 +135,7 @@ class Spool {
   FileSystem& file_system_;
   std::uint64_t quota_bytes_;
   BlockHandler on_numbered_;
+  std::function<void(BlockHeader& header)> date_mapper_;
   SpoolMetadata metadata_;
   std::set<std::string> stored_names_;
   bool is_metadata_stale_ = false;

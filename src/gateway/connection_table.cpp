@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/epoch.h"
+
 namespace ridgeline {
 namespace {
 
@@ -115,6 +117,12 @@ bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, 
                                      Subscriber::Kind kind) {
   Subscriber& subscriber = connection.subscriber;
   if (!subscriber.has_clock()) return false;
+  // Without the other wired nodes, only a viewer may know the camera's last epoch. It would discard lower ones.
+  for (const StreamKind stream : kStreamKinds) {
+    const std::uint32_t epoch = request.positions[stream].block.epoch;
+    if (!services_.clock.is_confirmed() && epoch < kMaxSuggestedEpoch)
+      services_.receiver.observe_epoch(request.camera, epoch);
+  }
   if (subscriber.is_peer() || known_cameras_.contains(request.camera)) {
     services_.hub.subscribe(now, subscriber, request, kind);
   } else {

@@ -209,6 +209,29 @@ TEST_F(CheckerTest, BlockWithoutEpochMayBeRecordedAgainButOnlyUnderOneNumber) {
   expect_violations({{"duplicate", 1}});
 }
 
+TEST_F(CheckerTest, BlockWithAProvisionalEpochMayBeArchivedUnderAHigherNumberButOnlyOnceAndInOrder) {
+  const auto add_block = [&](Duration capture_time, int live_index, int archive_index) {
+    json capture{{"camera", 0},
+                 {"capture_us", to_us(capture_time)},
+                 {"duration_us", to_us(1s)},
+                 {"bytes", 1},
+                 {"keyframe", true},
+                 {"digest", std::to_string(live_index)},
+                 {"block", get_block_number(live_index)}};
+    for (const char* event : {"captured_without_epoch", "captured"}) add_event(event, capture_time + 1s, capture);
+    capture["block"] = get_block_number(archive_index);
+    add_event("captured", 95s, capture);
+    add_event("durable", 96s, {{"camera", 0}, {"block", get_block_number(archive_index)}, {"archive", 0}});
+  };
+  add_block(90s, 100, 200);
+  expect_violations({});
+  add_event("durable", 92s, {{"camera", 0}, {"block", get_block_number(100)}, {"archive", 0}});
+  expect_violations({{"duplicate", 1}});
+  remove_events({{"event", "durable"}, {"time_us", to_us(92s)}});
+  add_block(91s, 101, 199);
+  expect_violations({{"out_of_order", 1}});
+}
+
 TEST_F(CheckerTest, FindsSavedBlockNotReadBack) {
   remove_events(match_block("read_back", 0, 2));
   expect_violations({{"saved_lost", 1}});

@@ -10,8 +10,8 @@
 #include "media/frame_record.h"
 #include "mesh/fake_radio.h"
 #include "mesh/relay.h"
-#include "support/known_bug.h"
 #include "testbed/simulator/simulated_file_system.h"
+#include "wire/block_header.h"
 #include "wire/byte_mutations.h"
 #include "wire/radio_frame.h"
 
@@ -493,7 +493,7 @@ TEST_P(OutageDriftTest, IsCorrectedInTheFootageOfTheOutage) {
   EXPECT_GE(archived_duration, end_time - begin_time - 1s);
 }
 
-TEST_F(RadioPathTest, BootThatEndsInALongOutageKeepsItsDrift) {
+TEST_F(RadioPathTest, DriftOfABootThatEndsInALongOutageIsCorrectedByTheNextBoot) {
   run_network(kCameraKey, 0);
   run_for(4s, 1);
   time += 4h;
@@ -506,7 +506,8 @@ TEST_F(RadioPathTest, BootThatEndsInALongOutageKeepsItsDrift) {
   const auto block =
       std::ranges::find_if(headers, [&](const auto& entry) { return outage_end.contains(entry.second.capture_time); });
   ASSERT_NE(block, headers.end());
-  EXPECT_KNOWN_BUG(23, compute_date_error_s(block->second) == 0);
+  EXPECT_EQ(compute_date_error_s(block->second), 0);
+  EXPECT_FALSE(has_estimated_date(block->second));
 }
 
 TEST_F(RadioPathTest, BlockThatTheArchiveRefusesDoesNotThrottleBackfill) {
@@ -569,7 +570,7 @@ TEST_F(RadioPathTest, GatewaysWhoseClocksAreBehindOneEpochFloorGrantDifferentEpo
 }
 
 // No node that takes part knows the last epoch.
-TEST_F(RadioPathTest, NewDiskGetsTooLowAnEpochFromANewGatewayWhoseClockIsBehind) {
+TEST_F(RadioPathTest, NewDiskTakesItsEpochFromItsWallClockIfANewGatewaysClockIsBehind) {
   time += 5s;
   start_network();
   run_for(3s);
@@ -581,10 +582,64 @@ TEST_F(RadioPathTest, NewDiskGetsTooLowAnEpochFromANewGatewayWhoseClockIsBehind)
   run_for(8s);
   ASSERT_NE(previous_epoch, 0U);
   ASSERT_NE(last_status.next_block.epoch, 0U);
-  EXPECT_KNOWN_BUG(21, last_status.next_block.epoch > previous_epoch);
+  EXPECT_GT(last_status.next_block.epoch, previous_epoch);
 }
 
-TEST_F(RadioPathTest, BootThatEndsBesideAWrongGatewayKeepsItsDates) {
+// The parameter is whether the camera node restarts before the gateway reaches the archive.
+class LowEpochTest : public RadioPathTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Restarts, LowEpochTest, testing::Bool());
+
+TEST_P(LowEpochTest, FootageIsArchivedUnderTheEpochThatIsGrantedOnceTheArchiveAnswers) {
+  time += 5s;
+  start_network();
+  run_for(5s);
+  const std::uint32_t previous_epoch = last_status.next_block.epoch;
+  file_system.wipe();
+  wall_clocks[0].error = wall_clocks[2].error = -10min;
+  const MonotonicTime boot_time = time;
+  start_network();
+  const BootId boot{boot_count - 2};
+  receiver->set_clock_confirmed(false);
+  receiver->set_cameras_without_quorum({kNodeIds[0].index});
+  run_for(10s);
+  ASSERT_LT(last_status.next_block.epoch, previous_epoch);
+  if (GetParam()) {
+    camera->stop(time);
+    time += 2s;
+    boot_camera();
+  }
+  wall_clocks[2].error = 0s;
+  receiver->observe_epoch(kNodeIds[0].index, previous_epoch);
+  receiver->set_clock_confirmed(true);
+  receiver->set_cameras_without_quorum({});
+  run_for(25s);
+  const BlockHeader& last = headers.rbegin()->second;
+  const Duration duration = GetParam() ? 10s + kFrameDuration : last.capture_time + last.duration - boot_time;
+  expect_archived_frames(boot, static_cast<int>(duration / kFrameDuration));
+}
+
+TEST_F(RadioPathTest, BlocksOfADiskThatIsRestoredToATimeOfProvisionalDatesAreArchivedOnce) {
+  time += 5s;
+  start_network();
+  const BootId boot{boot_count - 2};
+  receiver->set_clock_confirmed(false);
+  receiver->set_cameras_without_quorum({kNodeIds[0].index});
+  run_for(10s);
+  const SimulatedFileSystem::Snapshot backup = file_system.take_snapshot();
+  receiver->set_clock_confirmed(true);
+  receiver->set_cameras_without_quorum({});
+  run_for(20s);
+  int frame_count = 0;
+  for (const auto& [id, header] : headers) frame_count += header.frame_count;
+  camera.reset();
+  file_system.restore_snapshot(backup);
+  time += 2s;
+  boot_camera();
+  run_for(20s);
+  expect_archived_frames(boot, frame_count);
+}
+
+TEST_F(RadioPathTest, BootThatEndsBesideAWrongGatewayIsDatedByTheNextBoot) {
   time += 5s;
   wall_clocks[2].error = -1h;
   start_network();
@@ -598,7 +653,8 @@ TEST_F(RadioPathTest, BootThatEndsBesideAWrongGatewayKeepsItsDates) {
   run_for(20s);
   ASSERT_FALSE(headers.empty());
   ASSERT_LT(headers.begin()->second.capture_time, stop_time);
-  EXPECT_KNOWN_BUG(24, compute_date_error_s(headers.begin()->second) == 0);
+  EXPECT_EQ(compute_date_error_s(headers.begin()->second), 0);
+  EXPECT_FALSE(has_estimated_date(headers.begin()->second));
 }
 
 TEST_F(RadioPathTest, GatewayWithAnotherCameraKeyAcceptsNothing) {
@@ -615,6 +671,7 @@ TEST_F(RadioPathTest, BootsWithoutAHandshakeAreDatedByAWallClockThatIsWrongButKe
 TEST_F(RadioPathTest, BootsWithoutAHandshakeAreDatedBackToBackIfTheWallClockIsResetOrSet) {
   // Each reboot takes 2 s, and loses the last 2.5 s of video.
   EXPECT_EQ(run_reboots_without_a_route({-10s, 24h * 365 * 50}), (std::vector{9, 4, 0}));
+  for (const auto& [id, header] : headers) EXPECT_EQ(has_estimated_date(header), compute_date_error_s(header) != 0);
 }
 
 TEST_F(RadioPathTest, FeedbackThatWaitedForAPausedCameraDoesNotDateFootage) {

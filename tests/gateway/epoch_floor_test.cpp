@@ -17,5 +17,20 @@ TEST(EpochFloor, ThatIsAheadOfTheTimeFollowsTheGrantsAboveItButNoFarHigherEpoch)
   }
 }
 
+TEST(EpochFloor, LoneGatewayLearnsTheEpochThatAViewerHasSeenUnlessItIsImplausible) {
+  for (const std::uint32_t epoch : {5000U, kMaxSuggestedEpoch}) {
+    TestCluster cluster{2, 0};
+    cluster.add_camera(0, 0).next_block = {epoch, 0};
+    TestViewer& viewer = cluster.add_viewer({0, 1});
+    cluster.run_for(2s);
+    viewer.subscribe(0);
+    cluster.run_for(2s);
+    for (const GatewayId gateway : {0, 1}) cluster.kill_gateway(gateway);
+    cluster.start_gateway(1);
+    cluster.run_for(5s);
+    EXPECT_EQ(cluster.get_receiver(1).epochs[0], epoch < kMaxSuggestedEpoch ? epoch : 0);
+  }
+}
+
 }  // namespace
 }  // namespace ridgeline

@@ -16,10 +16,6 @@ constexpr int kSaveFeedbackCount = 2;
 
 }  // namespace
 
-std::uint32_t convert_to_epoch(UtcTime utc) {
-  return static_cast<std::uint32_t>(std::clamp<std::int64_t>((utc - kEpochOrigin) / 1s, 1, 0xF0000000));
-}
-
 bool CameraSession::accept_status(SealNonce nonce, const StatusMessage& status, BootId gateway_boot_id, UtcTime utc) {
   const auto match = std::ranges::find(boots_, nonce.sender_boot_id, &Boot::id);
   if (match == boots_.end()) {
@@ -39,15 +35,20 @@ bool CameraSession::accept_status(SealNonce nonce, const StatusMessage& status, 
   }
   if (std::exchange(boot.archive_query, status.archive_query) != status.archive_query) boot.archive_answer.reset();
   observe_epoch(status.next_block.epoch);
+  min_granted_epoch_ = convert_to_epoch(utc);
+  update_grant();
+  return true;
+}
 
-  // A running boot has an outdated epoch only if it was granted without knowledge of an earlier one.
+// A running boot has an outdated epoch only if it was granted without knowledge of an earlier one.
+void CameraSession::update_grant() {
+  Boot& boot = boots_.front();
   if (is_current_boot()) {
     boot.granted_epoch = 0;
   } else if (boot.granted_epoch <= highest_epoch_) {
     boot.granted_epoch = highest_granted_epoch_ =
-        std::max(convert_to_epoch(utc), std::max(highest_epoch_, highest_granted_epoch_) + 1);
+        std::max(min_granted_epoch_, std::max(highest_epoch_, highest_granted_epoch_) + 1);
   }
-  return true;
 }
 
 bool CameraSession::is_current_boot() const {
@@ -56,6 +57,8 @@ bool CameraSession::is_current_boot() const {
 }
 
 FeedbackMessage CameraSession::make_feedback() {
+  // The feedback that lets a camera archive its footage must not leave it with an epoch that is known to be too low.
+  if (boots_.front().granted_epoch == 0) update_grant();
   const Boot& boot = boots_.front();
   FeedbackMessage feedback{.status_counter = static_cast<std::uint32_t>(boot.status_counter),
                            .granted_epoch = boot.granted_epoch,
@@ -97,7 +100,9 @@ bool CameraSession::set_archive_answer(const ArchiveAnswer& answer) {
 
 void CameraSession::confirm_block(const BlockHeader& header) {
   const auto boot = std::ranges::find(boots_, header.boot_id, &Boot::id);
-  if (boot != boots_.end()) boot->confirmations[header.stream].add_block(header.id.sequence);
+  if (boot == boots_.end()) return;
+  boot->confirmations[header.stream].add_block(header.id.sequence);
+  boot->epoch = std::max(boot->epoch, header.id.epoch);
 }
 
 void CameraSession::add_report(const ReceptionReport& report) {

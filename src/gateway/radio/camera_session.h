@@ -4,15 +4,10 @@
 
 #include "core/clock_bound.h"
 #include "wire/camera_messages.h"
+#include "wire/epoch.h"
 #include "wire/sealing.h"
 
 namespace ridgeline {
-
-// Precedes every release, so an earlier wall clock is wrong.
-inline constexpr std::chrono::sys_days kEpochOrigin{std::chrono::January / 1 / 2026};
-
-// Epochs start from the time, so that they still increase when every node that knew the last one is down.
-std::uint32_t convert_to_epoch(UtcTime utc);
 
 // What a gateway knows about one camera's boots, and what it has to tell the camera. All of it is soft state.
 class CameraSession {
@@ -66,10 +61,14 @@ class CameraSession {
     int feedback_count = 0;
   };
 
+  void update_grant();
+
   // The most recently heard first. Several are kept so that a replayed status cannot displace the running boot.
   std::deque<Boot> boots_;
   std::uint32_t highest_epoch_ = 0;
   std::uint32_t highest_granted_epoch_ = 0;
+  // That of the time of the last accepted status.
+  std::uint32_t min_granted_epoch_ = 0;
   std::deque<ReceptionReport> reports_;
   // The most recently extended first.
   std::deque<PendingRange> saved_ranges_;

@@ -67,6 +67,8 @@ struct ReadBack {
 struct BlockHistory {
   // A block that never got an epoch has the number that follows its predecessor's.
   BlockNumber number = 0;
+  // Replaces `number` in the archive.
+  std::optional<BlockNumber> archive_number;
   bool has_epoch = true;
   // It was captured before the handshake, and got its epoch later.
   bool has_late_epoch = false;

@@ -189,8 +189,36 @@ bool merge_capture_without_epoch(StreamEvents& events, BlockHistory& block) {
   return true;
 }
 
+// A block that was captured without a final epoch can be live under one number and archived under a higher one. This
+// files the archive's events under the first. A block that is durable under both numbers remains a duplicate.
+void merge_renumbered_blocks(StreamEvents& events) {
+  // The camera records the live number together with `captured_without_epoch`.
+  const auto has_live_number = [&](const BlockHistory& block) {
+    const Time close_time = events.blocks_without_epoch.find(block.capture.digest)->second.close_time;
+    return std::chrono::abs(block.close_time - close_time) < 500ms;
+  };
+  std::map<BlockNumber, BlockHistory*> pending_blocks;
+  for (auto& [number, block] : events.blocks) {
+    if (events.blocks_without_epoch.contains(block.capture.digest)) pending_blocks.emplace(number, &block);
+  }
+  std::map<Digest, BlockHistory*> first_blocks;
+  for (const auto& [number, block] : pending_blocks) {
+    BlockHistory* first = first_blocks.try_emplace(block->capture.digest, block).first->second;
+    if (first == block || !has_live_number(*first) || !first->durable.empty() || !block->released.empty() ||
+        !is_same_capture(first->capture, block->capture) || block->capture_count != block->repeat_count + 1) {
+      continue;
+    }
+    first->durable = std::move(block->durable);
+    first->saved_time = block->saved_time;
+    first->read_backs = std::move(block->read_backs);
+    first->archive_number = number;
+    events.blocks.erase(number);
+  }
+}
+
 // Sorts the blocks into `stream.captured` and `stream.uncaptured`, and indexes them.
 void arrange_blocks(StreamEvents& events, StreamHistory& stream) {
+  merge_renumbered_blocks(events);
   for (auto& [number, block] : events.blocks) {
     block.number = number;
     for (auto* node_events : {&block.decoded, &block.released, &block.durable}) sort_by_time(*node_events);

@@ -118,6 +118,7 @@ class StreamChecker {
 
   void check_numbering() {
     const BlockHistory* previous = nullptr;
+    BlockNumber last_archive_number = 0;
     for (const BlockHistory& block : stream_.captured) {
       if (!block.has_epoch) continue;
       if (block.capture_count > 1) {
@@ -130,6 +131,14 @@ class StreamChecker {
       if (previous && block.number < previous->number) {
         add(Violation::kOutOfOrder, block.capture.time, "block {} was captured after block {}", block.number,
             previous->number);
+      }
+      if (!block.durable.empty()) {
+        const BlockNumber number = block.archive_number.value_or(block.number);
+        if (number < last_archive_number && previous && block.number >= previous->number) {
+          add(Violation::kOutOfOrder, block.capture.time, "block {} was archived before block {}", number,
+              last_archive_number);
+        }
+        last_archive_number = number;
       }
       previous = &block;
     }

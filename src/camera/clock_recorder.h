@@ -1,0 +1,44 @@
+#pragma once
+
+#include "camera/clock_history.h"
+#include "camera/disk_queue.h"
+
+namespace ridgeline {
+
+// Keeps the ClockHistory current and on the disk, so that a later boot can date what this one could not.
+class ClockRecorder {
+ public:
+  // `newest_block` is the spool's.
+  ClockRecorder(const NodeContext& context, const std::optional<BlockHeader>& newest_block);
+
+  // `is_final` is true from the first sample on with which footage may be archived.
+  void add_sample(MonotonicTime now, UtcTime utc, bool is_confirmed, bool is_final);
+  // For a block that is about to be backfilled. Marks a date that may be off by over 1 s as an estimate.
+  void map_date(BlockHeader& header) const;
+  // Dates the other blocks of that boot in line with one that the archive has.
+  void adopt_archived_date(const BlockHeader& header);
+  // Call it once the spool has no block from before the first final sample, nor from before a later confirmed one.
+  void remove_mappings();
+
+  // Returns when to call again.
+  MonotonicTime poll(MonotonicTime now);
+  // Blocks until the history is written.
+  void flush(MonotonicTime now);
+
+ private:
+  void measure_drift(const UtcSample& sample);
+  void request_write() { write_time_ = kDistantPast; }
+
+  NodeContext context_;
+  UtcTime boot_wall_clock_;
+  ClockHistory history_;
+  bool has_final_sample_ = false;
+  // The drift is measured from the last sample before `settling_end_time_`.
+  UtcSample drift_origin_;
+  MonotonicTime settling_end_time_ = kNever;
+  MonotonicTime write_time_ = kDistantPast;
+  // Last, so that its destructor waits for the disk before any other member is destroyed.
+  DiskQueue disk_;
+};
+
+}  // namespace ridgeline
