@@ -653,7 +653,7 @@ components:
         id: {type: integer}
         site_id: {$ref: "#/components/schemas/SiteId"}
         name: {type: string}
-        live: {type: boolean, description: Either stream arrives.}
+        live: {type: boolean, description: Either stream arrives and can be decoded.}
         stall_cause:
           type: string
           nullable: true

@@ -12,6 +12,8 @@ constexpr Duration kMinRefreshInterval = 250ms;
 // A camera between two gateways may alternate between them, and then costs no change of subscriptions.
 constexpr Duration kSourceTimeout = 30s;
 constexpr Duration kSubstreamTimeout = 1500ms;
+// Leaves time to recover a block that was only overtaken.
+constexpr Duration kMaxBreakDuration = 1s;
 
 DirectoryUpdate& get_open_update(std::vector<DirectoryUpdate>& updates) {
   return updates.back().count_reports() < kMaxReportsPerUpdate ? updates.back() : updates.emplace_back();
@@ -42,9 +44,16 @@ Directory::LocalSource& Directory::record_input(MonotonicTime now, CameraId came
 void Directory::record_media(MonotonicTime now, const BlockHeader& header, MonotonicTime capture_time,
                              bool is_complete) {
   LocalSource& source = record_input(now, header.camera);
-  if (header.stream != StreamKind::kSubstream || now - capture_time > kMaxReleaseAge) return;
-  if (is_complete) source.substream_block = std::max(source.substream_block, header.id);
-  if (is_complete || is_frame_decodable(header, source.substream_block)) source.substream_time = now;
+  if (now - capture_time > kMaxReleaseAge) return;
+  DecodableChain& chain = source.chains[header.stream];
+  if (header.stream == StreamKind::kSubstream) {
+    if (is_frame_decodable(header, chain.get_last_block())) source.substream_time = now;
+  } else if (const std::optional<PictureReport>& picture = get_record(header.camera).picture;
+             picture && picture->gateway != self_ && !is_undecodable(now, header.camera)) {
+    // A camera that moves here continues the blocks that a peer has decoded.
+    chain.add_block(now, picture->block, /*is_keyframe=*/true);
+  }
+  if (is_complete) chain.add_block(now, header.id, header.is_keyframe);
 }
 
 void Directory::record_status(MonotonicTime now, const CameraStatus& status) {
@@ -139,8 +148,9 @@ SourceState Directory::compute_state(MonotonicTime now, const Camera& camera, co
                     .has_substream_video = now - source.substream_time < kSubstreamTimeout};
   if (!state.is_primary) return state;
   state.stall_cause = record.find_stall_cause(now, monitor_);
-  if (record.picture)
-    state.last_block = state.stall_cause ? record.picture->block : BlockId{record.picture->block.epoch};
+  if (!record.picture) return state;
+  state.last_block = record.picture->block;
+  if (!state.stall_cause) state.last_block.sequence = is_undecodable(now, record.picture->camera) ? 1 : 0;
   return state;
 }
 
@@ -229,6 +239,12 @@ std::optional<bool> Directory::find_pin(CameraId camera) const {
   return version == 0 ? std::nullopt : std::optional(version % 2 == 1);
 }
 
+bool Directory::is_undecodable(MonotonicTime now, CameraId id) const {
+  if (const SourceState* verdict = find_remote_verdict(find_camera(id))) return verdict->is_undecodable();
+  const auto local = local_sources_.find(id);
+  return local != local_sources_.end() && local->second.chains.main.get_break_duration(now) > kMaxBreakDuration;
+}
+
 bool Directory::has_substream_video(MonotonicTime now, CameraId camera) const {
   const auto local = local_sources_.find(camera);
   return (local != local_sources_.end() && now - local->second.substream_time < kSubstreamTimeout) ||
@@ -253,6 +269,8 @@ CameraSnapshot Directory::get_camera(MonotonicTime now, CameraId id) const {
   }
   // Viewers of early frames have video, although the block is overdue for viewers of whole blocks.
   if (now < camera.frame_timeout_time) snapshot.stall_cause.reset();
+  if (!snapshot.stall_cause && is_undecodable(now, id))
+    snapshot.stall_cause = camera.record.find_loss_cause(now, monitor_);
   if (has_substream_video(now, id)) snapshot.reduced_quality_cause = std::exchange(snapshot.stall_cause, std::nullopt);
   if (camera.record.status) {
     const CameraStatus& status = camera.record.status->status;

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "gateway/camera_record.h"
+#include "gateway/decodable_chain.h"
 #include "gateway/snapshots.h"
 
 namespace ridgeline {
@@ -86,9 +87,9 @@ class Directory {
   // This gateway as a source.
   struct LocalSource {
     MonotonicTime input_time;
-    // When substream video last arrived that a viewer can show, and the last such block that was complete.
+    // When substream video last arrived that a viewer can show.
     MonotonicTime substream_time = kDistantPast;
-    BlockId substream_block;
+    PerStream<DecodableChain> chains;
     MonotonicTime report_time = kDistantPast;
     std::optional<SourceState> reported_state;
   };
@@ -103,6 +104,8 @@ class Directory {
   // The state of the peer that judges the camera; null if this gateway must.
   [[nodiscard]] const SourceState* find_remote_verdict(const Camera& camera) const;
   [[nodiscard]] SourceState compute_state(MonotonicTime now, const Camera& camera, const LocalSource& source) const;
+  // Whether the main stream arrives, but after a lost block.
+  [[nodiscard]] bool is_undecodable(MonotonicTime now, CameraId id) const;
   [[nodiscard]] bool has_substream_video(MonotonicTime now, CameraId camera) const;
 
   GatewayId self_;

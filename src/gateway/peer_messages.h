@@ -38,10 +38,12 @@ struct SourceState {
   bool is_primary = false;
   bool has_substream_video = false;
   std::optional<GapCause> stall_cause;
-  // The newest block. Unless the camera is stalled, only its epoch.
+  // The newest block. Unless the camera is stalled, only its epoch, with sequence 1 if it cannot be decoded, else 0.
   BlockId last_block;
   // So many peers subscribe that they must share relaying gateways.
   bool is_popular = false;
+
+  [[nodiscard]] bool is_undecodable() const { return !stall_cause && last_block.sequence == 1; }
   bool operator==(const SourceState&) const = default;
 };
 

@@ -93,6 +93,39 @@ TEST_P(OverloadState, FramesAfterALostBlockAreLiveOnlyFromAKeyframeOn) {
   }
 }
 
+TEST_P(OverloadState, BlocksAfterALostBlockAreLiveOnlyOnceItIsRecoveredOrAKeyframeArrives) {
+  const auto capture_delta_block = [&] {
+    Block block = capture_block(500ms);
+    block.header.is_keyframe = false;
+    return block;
+  };
+  for (const bool is_recovered : {true, false}) {
+    const Block lost_block = capture_delta_block();
+    for (int index = 0; index < 3; ++index) {
+      cluster.decode_block(0, capture_delta_block());
+      cluster.run_for(500ms);
+    }
+    EXPECT_EQ(get_snapshot().stall_cause, GapCause::kRadioLoss);
+    Block block = capture_block(500ms);
+    block.header.is_keyframe = !is_recovered;
+    if (is_recovered) cluster.decode_block(0, lost_block);
+    cluster.decode_block(0, block);
+    cluster.run_for(300ms);
+    EXPECT_EQ(get_snapshot().stall_cause, std::nullopt);
+  }
+}
+
+TEST_P(OverloadState, CameraThatChangesItsGatewayWithinAGopStaysLive) {
+  camera.gop_block_count = 1000;
+  camera.next_capture_time = cluster.get_time();
+  cluster.run_for(2s);
+  camera.gateway = 1;
+  for (int index = 0; index < 30; ++index) {
+    cluster.run_for(100ms);
+    EXPECT_EQ(get_snapshot().stall_cause, std::nullopt);
+  }
+}
+
 TEST_P(OverloadState, FramesPastTheirDeadlineAreNotLive) {
   const Block block = capture_block(500ms);
   cluster.run_for(kLiveDeadline);

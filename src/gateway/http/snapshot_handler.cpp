@@ -73,14 +73,15 @@ class SnapshotRequest {
     live_host.use_client([&](ViewerClient& client, MonotonicTime now) {
       client.subscribe(now, camera.camera, {.is_keyframes_only = true, .is_recording = true});
     });
-    const bool has_recent_video =
-        !camera.stall_cause || (camera.last_picture_age && *camera.last_picture_age <= max_age);
-    if (has_recent_video) co_await wait_for_keyframe(queue, camera.gop_duration, kCachedKeyframeTimeout);
+    const auto has_recent_video = [&](Duration age_limit) {
+      return !camera.stall_cause || (camera.last_picture_age && *camera.last_picture_age <= age_limit);
+    };
+    if (has_recent_video(max_age)) co_await wait_for_keyframe(queue, camera.gop_duration, kCachedKeyframeTimeout);
     // A keyframe that missed its live deadline reaches only the archive.
     if (!picture_ || get_age() > camera.gop_duration + kLiveDeadline) co_await search_archive(camera, max_age);
     // A picture also ages during the waits and its decoding.
     const auto has_picture = [&] { return picture_ && get_age() <= max_age; };
-    if (!has_picture() && !camera.stall_cause)
+    if (!has_picture() && has_recent_video(kLiveDeadline))
       co_await wait_for_keyframe(queue, camera.gop_duration, kNextKeyframeTimeout);
     const Duration age = get_age();
     if (!has_picture()) {
