@@ -1,17 +1,20 @@
 # Bug 151: bytes between intact packets cost the rest of a GOP
 
 **Found by** a model that reviewed the fixes of RTSP ingest and wrote none of them. With one empty interleaved packet in each
-GOP, 35 of 250 frames were live, against 250 with 0.5.0. Vendor data on another channel, and random bytes, also cost the
-rest of each GOP.
+GOP, 35 of 250 frames were live, against 250 with 0.5.0. Vendor data on another channel, and unframed bytes, did the same.
 
-**Cause.** The fix of bug 80 takes anything but padding after a packet for its displaced end.
+**Cause.** The fix of bug 80 took anything but padding after a packet for its displaced end.
 
-**Fix.** Interleaved data whose length leads exactly to the next packet or message is skipped, whatever it holds.
+**Fix.** Interleaved data with a correct length is skipped. After unframed bytes the frame decides, because the framing
+cannot: `SliceVerifier` keeps it if each slice decodes to its last block and ends at its stop bit. A fragment must also be as
+long as the previous one. Bytes that have followed five complete frames in a row need no further check.
 
-**Tests.** `RtspSessionTest.KeepsAPacketThatInterleavedDataOtherThanRtpFollows` and
-`DropsAPacketThatInterleavedDataWithAWrongLengthFollows`.
+**Tests.** `StrayBytesTest`, and `RtspSessionTest.KeepsAPacketThatInterleavedDataOtherThanRtpFollows`.
 
-**Open.** Unframed bytes still cost the rest of the GOP: 32 of 250 frames were live. A packet whose length is too short
-has the same framing, and passing that on garbles the GOP without a gap, which is worse. Decoding the frame with and
-without the bytes might tell the two apart, and was not tried. `DropsAnIntactPacketThatUnframedBytesFollow` is the
-expected failure.
+**Failed on the way.** Recurrence alone does not cover random bytes. Increasing the arithmetic code by only 2 to 6 units
+refused 29% of a moving H.265 clip's intact frames, and 99% of a still one's: neighboring codes give the same picture.
+
+**Cost.** In nine CABAC clips, 96 to 100% of the intact frames passed; a refused one costs the rest of its GOP. A check took
+12 ms at 320x180 and 170 ms at 1080p on a busy machine. The check is not a checksum. With bytes inserted anywhere in a
+slice, 7 of 1,056 frames passed, and with bytes inserted into its last 30 bytes 50 of 1,053. So after one failure, only
+the third success in a row counts.

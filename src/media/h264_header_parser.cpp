@@ -120,7 +120,7 @@ void H264HeaderParser::add_picture_parameter_set(BitReader reader) {
   reader.read_bits(8);
   const std::uint32_t id = reader.read_bounded(255);
   PictureParameters picture{.sequence_id = reader.read_bounded(31)};
-  reader.read_flag();
+  picture.uses_cabac = reader.read_flag();
   picture.has_bottom_field_order_count = reader.read_flag();
   skip_slice_groups(reader);
   for (std::uint32_t& max_index : picture.max_reference_indexes) max_index = reader.read_bounded(kMaxReferenceIndex);
@@ -149,6 +149,7 @@ std::optional<H264SliceHeader> H264HeaderParser::parse_slice_header(BitReader re
   const PictureParameters& picture = match->second;
   const SequenceParameters& sequence = sequences_.at(picture.sequence_id);
   header.allows_gaps = sequence.allows_gaps;
+  header.uses_cabac = picture.uses_cabac;
   reader.read_bits(sequence.has_color_planes ? 2 : 0);
   header.frame_number = read_counter(reader, sequence.frame_number_bits);
   const bool is_field = !sequence.has_only_frames && reader.read_flag();

@@ -24,6 +24,7 @@ struct H264SliceHeader {
   bool is_idr = false;
   bool is_intra = false;
   bool allows_gaps = false;
+  bool uses_cabac = false;
   // Memory management control operation 5, after which both counters restart.
   bool resets_counters = false;
   Counter frame_number;
@@ -47,6 +48,7 @@ class H264HeaderParser {
 
   struct PictureParameters {
     std::uint32_t sequence_id = 0;
+    bool uses_cabac = false;
     bool has_bottom_field_order_count = false;
     std::array<std::uint32_t, 2> max_reference_indexes{};
     bool weights_p_slices = false;

@@ -13,7 +13,6 @@
 #include <thread>
 
 #include "media/media_error.h"
-#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -272,9 +271,11 @@ TEST(RtspSessionTest, DropsAPacketThatInterleavedDataWithAWrongLengthFollows) {
 }
 
 // These are also the bytes of a packet whose length is 3 bytes too short.
-TEST(RtspSessionTest, DropsAnIntactPacketThatUnframedBytesFollow) {
-  ASSERT_TRUE(is_packet_kept("\r\n", 2));
-  EXPECT_KNOWN_BUG(151, is_packet_kept("xyz", 3));
+TEST(RtspSessionTest, PassesOnAPacketThatUnframedBytesFollowAsUnverified) {
+  ScriptedCamera camera({kOk, kDescription, kOk, kOk + make_rtp_packet('a') + "xyz" + make_rtp_packet('b')});
+  RtspSession session = camera.open_session();
+  EXPECT_THAT(read_until_input<RtspSession::UnverifiedPacket>(session).data.back(), 'a');
+  EXPECT_EQ(read_payload(session), 'b');
 }
 
 TEST(RtspSessionTest, ReportsALossIfStrayBytesFollowAPacketLater) {

@@ -1,12 +1,6 @@
 #include "media/ffmpeg/bitstream.h"
 
 namespace ridgeline {
-namespace {
-
-// Bounds the memory that a camera's sequence parameter set can make the decoder allocate.
-constexpr std::int64_t kMaxPixelCount = 8192 * 8192;
-
-}  // namespace
 
 PictureParser::PictureParser(Codec codec)
     : parser_(take_ownership(av_parser_init(to_codec_id(codec)))),

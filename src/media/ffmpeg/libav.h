@@ -19,6 +19,8 @@ extern "C" {
 namespace ridgeline {
 
 inline constexpr AVRational kTickTimeBase{1, kTicksPerSecond};
+// Bounds the memory that a camera's sequence parameter set can make a decoder allocate.
+inline constexpr std::int64_t kMaxPixelCount = 8192 * 8192;
 
 struct LibavDeleter {
   void operator()(AVCodecContext* context) const { avcodec_free_context(&context); }

@@ -9,6 +9,7 @@ constexpr Duration kStartTolerance = 50ms;
 constexpr Duration kMinPauseDuration = 2s;
 constexpr std::size_t kMaxHeldBytes = std::size_t{16} << 20;
 constexpr std::size_t kMaxPendingReadingCount = 16;
+constexpr int kMinVerifiedFrameCount = 5;
 
 Bytes select_nal_units(Codec codec, ByteView stream, NalKind kind) {
   Bytes selected;
@@ -24,6 +25,7 @@ RtpStream::RtpStream(const SessionDescription& description, Ingest& ingest)
     : ingest_(ingest),
       depacketizer_(description.codec, description.payload_type),
       inspector_(description.codec),
+      verifier_(description.codec),
       ticks_per_second_(description.ticks_per_second),
       declared_parameter_sets_(description.parameter_sets) {
   if (description.has_other_tracks) ingest_.report_ignored_tracks();
@@ -31,7 +33,13 @@ RtpStream::RtpStream(const SessionDescription& description, Ingest& ingest)
 
 bool RtpStream::push_input(MonotonicTime now, const RtspSession::Input& input) {
   if (const auto* packet = std::get_if<ByteView>(&input)) return push_packet(now, *packet);
-  if (std::holds_alternative<RtspSession::Loss>(input)) depacketizer_.record_loss();
+  if (const auto* packet = std::get_if<RtspSession::UnverifiedPacket>(&input)) {
+    return push_packet(now, packet->data, /*is_unverified=*/!record_stray_bytes(packet->stray_bytes));
+  }
+  if (const auto* loss = std::get_if<RtspSession::Loss>(&input);
+      loss != nullptr && !record_stray_bytes(loss->stray_bytes)) {
+    verify_last_packet();
+  }
   if (const auto* round_trip = std::get_if<RtspSession::RoundTrip>(&input)) {
     ingest_.get_clock().add_round_trip(round_trip->duration);
     record_reply(now - round_trip->duration);
@@ -45,12 +53,12 @@ bool RtpStream::push_input(MonotonicTime now, const RtspSession::Input& input) {
   return false;
 }
 
-bool RtpStream::push_packet(MonotonicTime now, ByteView packet) {
-  if (const std::optional<RtcpSenderReport> report = parse_sender_report(packet)) {
+bool RtpStream::push_packet(MonotonicTime now, ByteView packet, bool is_unverified) {
+  if (const std::optional<RtcpSenderReport> report = parse_sender_report(packet); report && !is_unverified) {
     add_reading({ClockReading::Kind::kSenderReport, report->timestamp, report->sender_time, now}, report->ssrc);
     return false;
   }
-  depacketizer_.push_packet(packet, now);
+  depacketizer_.push_packet(packet, now, is_unverified);
   for (const PendingReading& pending : std::exchange(readings_, {})) add_reading(pending.reading, pending.ssrc);
   bool has_picture = false;
   while (std::optional<AccessUnit> unit = depacketizer_.pop_access_unit()) {
@@ -100,12 +108,30 @@ std::int64_t RtpStream::convert_ticks(std::int64_t rtp_ticks) const {
   return av_rescale(rtp_ticks, kTicksPerSecond, ticks_per_second_);
 }
 
+// Returns whether the same bytes have followed so many complete frames that they are the camera's own separator.
+bool RtpStream::record_stray_bytes(const Bytes& stray_bytes) {
+  if (stray_bytes != std::exchange(last_stray_bytes_, stray_bytes)) verified_frame_count_ = 0;
+  return verified_frame_count_ >= kMinVerifiedFrameCount;
+}
+
+bool RtpStream::verify_last_frame() {
+  const bool is_complete = verifier_.verify_last_frame();
+  verified_frame_count_ = is_complete ? verified_frame_count_ + 1 : 0;
+  return is_complete;
+}
+
+void RtpStream::verify_last_packet() {
+  if (depacketizer_.mark_last_packet_unverified()) return;
+  if (!can_verify_last_unit_ || !verify_last_frame()) depacketizer_.record_loss();
+}
+
 void RtpStream::add_access_unit(AccessUnit unit) {
   // A session that joins a running stream can start inside a frame.
   if (std::exchange(is_first_unit_, false) && unit.is_damaged) return;
   if (unit.codec != inspector_.get_codec()) {
     ingest_.report_undeclared_codec(unit.codec);
     inspector_ = PacketInspector(unit.codec);
+    verifier_ = SliceVerifier(unit.codec);
     declared_parameter_sets_.clear();
     replaces_parameter_sets_ = true;
   }
@@ -114,8 +140,14 @@ void RtpStream::add_access_unit(AccessUnit unit) {
       {.data = std::move(unit.data),
        .timing = {.presentation_ticks = convert_ticks(unit.presentation_ticks), .arrival_time = unit.arrival_time},
        .is_damaged = unit.is_damaged,
+       .is_unverified = unit.is_unverified,
        .follows_loss = unit.follows_loss,
        .replaces_parameter_sets = std::exchange(replaces_parameter_sets_, false)});
+  can_verify_last_unit_ = packet && !packet->is_damaged;
+  if (packet && !packet->is_damaged) {
+    verifier_.add_frame(packet->data);
+    packet->is_damaged = packet->is_unverified && !verify_last_frame();
+  }
   std::optional<AcceptedFrame> accepted = packet ? ingest_.accept_packet(*packet) : std::nullopt;
   if (!accepted) return;
   held_bytes_ += accepted->frame.data.size();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "media/ffmpeg/ingest.h"
+#include "media/ffmpeg/slice_verifier.h"
 #include "media/rtsp/rtp_depacketizer.h"
 #include "media/rtsp/rtsp_session.h"
 
@@ -14,7 +15,7 @@ class RtpStream {
 
   // These return whether the input completed a picture, usable or not. They throw MediaError.
   bool push_input(MonotonicTime now, const RtspSession::Input& input);
-  bool push_packet(MonotonicTime now, ByteView packet);
+  bool push_packet(MonotonicTime now, ByteView packet, bool is_unverified = false);
   // The camera has answered a request that was sent at `time`, so a first frame that is yet to come was not waiting.
   void record_reply(MonotonicTime time);
   // Returns the frames that are ready. Call it after each input.
@@ -31,6 +32,9 @@ class RtpStream {
   };
 
   void add_reading(const ClockReading& reading, std::optional<std::uint32_t> ssrc);
+  bool record_stray_bytes(const Bytes& stray_bytes);
+  bool verify_last_frame();
+  void verify_last_packet();
   void add_access_unit(AccessUnit unit);
   void apply_declared_parameter_sets(AccessUnit& unit);
   [[nodiscard]] std::int64_t convert_ticks(std::int64_t rtp_ticks) const;
@@ -39,6 +43,12 @@ class RtpStream {
   Ingest& ingest_;
   RtpDepacketizer depacketizer_;
   PacketInspector inspector_;
+  SliceVerifier verifier_;
+  // The last access unit is the last frame of verifier_.
+  bool can_verify_last_unit_ = false;
+  // The last stray bytes, and how many frames in a row have proved complete with them.
+  Bytes last_stray_bytes_;
+  int verified_frame_count_ = 0;
   std::int64_t ticks_per_second_;
   // Timestamps can be unwrapped only beside a packet's.
   std::vector<PendingReading> readings_;

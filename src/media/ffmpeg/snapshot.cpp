@@ -12,7 +12,6 @@ constexpr std::string_view kErrorContext = "cannot encode the picture";
 // On FFmpeg's scale from 2 (best) to 31. Thin smoke needs fine quantization.
 constexpr int kQuantizer = 3;
 
-constexpr std::int64_t kMaxPixelCount = 8192 * 8192;
 constexpr std::int64_t kMaxDisplaySize = 16384;
 
 // Null if no picture of `frames` is whole. libavcodec withholds the pictures between a recovery point and its end.

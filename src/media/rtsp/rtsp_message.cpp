@@ -94,7 +94,16 @@ bool starts_stray_bytes(ByteView bytes) {
   return !may_start(kReplyPrefix) && std::ranges::none_of(kRequestPrefixes, may_start);
 }
 
-// Empty if the packet's length is wrong. What it has displaced is then the next input.
+// Returns the stray bytes that `bytes` start with, up to the next packet.
+ByteView find_stray_bytes(ByteView bytes) {
+  if (!starts_stray_bytes(bytes)) return {};
+  for (std::size_t offset = 1; offset + kInterleavedHeaderBytes < bytes.size(); ++offset) {
+    if (starts_packet(bytes.subspan(offset))) return bytes.first(offset);
+  }
+  return bytes;
+}
+
+// Empty if the packet holds another packet or a message, which is then the next input.
 std::optional<InterleavedPacket> read_packet(RtspConnection& connection) {
   const ByteView header = connection.read_bytes(kInterleavedHeaderBytes);
   const unsigned channel = header[1];
@@ -102,9 +111,9 @@ std::optional<InterleavedPacket> read_packet(RtspConnection& connection) {
   connection.peek_bytes(size_bytes);
   const ByteView received = connection.peek_received_bytes();
   const std::optional<std::size_t> intrusion_offset = find_intrusion(received, size_bytes);
-  const bool is_broken = intrusion_offset || starts_stray_bytes(received.subspan(size_bytes));
+  const ByteView stray_bytes = find_stray_bytes(received.subspan(size_bytes));
   const ByteView data = connection.read_bytes(intrusion_offset.value_or(size_bytes));
-  return is_broken ? std::nullopt : std::optional(InterleavedPacket{channel, data});
+  return intrusion_offset ? std::nullopt : std::optional(InterleavedPacket{channel, data, stray_bytes});
 }
 
 std::string read_line(RtspConnection& connection) {
@@ -163,7 +172,7 @@ std::variant<RtspMessage, InterleavedPacket, StrayBytes> read_rtsp_input(RtspCon
       skipped.push_back(connection.read_bytes(1).front());
       continue;
     }
-    if (!skip_ignored_bytes(skipped).empty()) return StrayBytes{.may_end_packet = true};
+    if (!skip_ignored_bytes(skipped).empty()) return StrayBytes{std::move(skipped)};
     if (!is_packet) return read_message(connection);
     if (const std::optional<InterleavedPacket> packet = read_packet(connection)) return *packet;
     return StrayBytes{};

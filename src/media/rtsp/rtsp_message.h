@@ -22,12 +22,15 @@ struct RtspMessage {
 struct InterleavedPacket {
   unsigned channel = 0;
   ByteView data;
+  // Those that have arrived behind the packet. They may be its own end, if its length is too short or other bytes
+  // were inserted.
+  ByteView stray_bytes;
 };
 
 // Bytes that were skipped.
 struct StrayBytes {
-  // They may be the end of the previous packet. Otherwise they are a packet with broken framing.
-  bool may_end_packet = false;
+  // They may be the end of the previous packet. Empty if they were a packet with broken framing.
+  Bytes data;
 };
 
 // Reads the next message, packet or run of stray bytes. Skips padding, and interleaved data that is not RTP or RTCP.

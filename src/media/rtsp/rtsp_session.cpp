@@ -121,7 +121,8 @@ RtspSession::Input RtspSession::read_input() {
   if (const auto* packet = std::get_if<InterleavedPacket>(&input)) return handle_packet(*packet);
   if (const auto* message = std::get_if<RtspMessage>(&input)) return handle_message(*message);
   // The sequence numbers show the loss of a packet that was itself skipped.
-  return follows_video && std::get<StrayBytes>(input).may_end_packet ? Input{Loss{}} : Input{};
+  const Bytes& stray_bytes = std::get<StrayBytes>(input).data;
+  return follows_video && !stray_bytes.empty() ? Input{Loss{stray_bytes}} : Input{};
 }
 
 void RtspSession::request_round_trip() {
@@ -277,6 +278,10 @@ RtspSession::Input RtspSession::handle_packet(const InterleavedPacket& packet) {
   is_channel_confirmed_ |= packet.channel == rtp_channel_;
   has_rtcp_ |= packet.channel == rtp_channel_ + 1;
   if (is_channel_confirmed_ && packet.channel != rtp_channel_ && packet.channel != rtp_channel_ + 1) return {};
+  if (!packet.stray_bytes.empty()) {
+    return UnverifiedPacket{{packet.data.begin(), packet.data.end()},
+                            {packet.stray_bytes.begin(), packet.stray_bytes.end()}};
+  }
   follows_video_ = !is_channel_confirmed_ || packet.channel == rtp_channel_;
   return packet.data;
 }

@@ -31,10 +31,17 @@ class RtspSession {
     // Otherwise the reply is to request_stream_clock().
     bool is_start = false;
   };
-  // The framing has shown that the last packet of the track may have been incomplete.
-  struct Loss {};
+  // Stray bytes have arrived after the last packet of the track, so it may have been incomplete.
+  struct Loss {
+    Bytes stray_bytes;
+  };
+  // A packet that may be incomplete, because stray bytes have arrived with it.
+  struct UnverifiedPacket {
+    Bytes data;
+    Bytes stray_bytes;
+  };
   // The ByteView is a packet of the track or of its RTCP.
-  using Input = std::variant<std::monostate, ByteView, RoundTrip, StreamClock, Loss>;
+  using Input = std::variant<std::monostate, ByteView, RoundTrip, StreamClock, Loss, UnverifiedPacket>;
 
   // `should_interrupt` is given the time for which the camera has sent nothing. `keep_alive` must outlive the session.
   RtspSession(RtspCamera camera, KeepAlivePolicy& keep_alive, InterruptCheck should_interrupt);

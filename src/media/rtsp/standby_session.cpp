@@ -37,6 +37,10 @@ StandbySession::Recording StandbySession::record_session(std::unique_ptr<IngestS
       recorded.packet.assign(packet->begin(), packet->end());
       depacketizer.push_packet(*packet, recorded.arrival_time);
     }
+    if (const auto* packet = std::get_if<RtspSession::UnverifiedPacket>(&input)) {
+      size_bytes += packet->data.size() + packet->stray_bytes.size();
+      depacketizer.push_packet(packet->data, recorded.arrival_time, /*is_unverified=*/true);
+    }
     size_bytes += sizeof(recorded) + recorded.packet.size();
     while (const std::optional<AccessUnit> unit = depacketizer.pop_access_unit()) {
       session->record_picture();
