@@ -55,8 +55,15 @@ constexpr int kMaxBackoffCount = 6;
 }  // namespace
 
 UndatedFrame SourceClock::add_frame(const SourceTiming& timing) {
-  if (timing.presentation_ticks && timing.arrival_time)
+  bool is_rebased = false;
+  if (timing.presentation_ticks && timing.arrival_time) {
     confirm_unrelated_reading(*timing.presentation_ticks, *timing.arrival_time);
+    is_rebased = is_rebased_by_probe(*timing.presentation_ticks, *timing.arrival_time);
+  }
+  if (is_rebased) {
+    apply_pending_readings();
+    timeline_.restart();
+  }
   const FrameTimestamps source = timeline_.append_frame(
       timing, timing.arrival_time ? compute_max_step_ticks(*timing.arrival_time) : to_ticks(kMaxFileStep));
   const UndatedFrame frame{source, timeline_.get_frame_interval_ticks(), timing.is_idr, timing.arrival_time};
@@ -65,10 +72,8 @@ UndatedFrame SourceClock::add_frame(const SourceTiming& timing) {
   add_sample(*timing.arrival_time, from_ticks(source.decode_ticks));
   if (timing.presentation_ticks) {
     stream_.last_source_ticks = *timing.presentation_ticks;
-    for (const ClockReading& reading : std::exchange(stream_.pending_readings, {})) {
-      const Duration frame_lead = from_ticks(*timing.presentation_ticks - reading.source_ticks);
-      apply_reading(reading, frame_lead, from_ticks(source.decode_ticks) - frame_lead);
-    }
+    if (stream_.report_check) stream_.report_check->detector.add_frame(stream_.last_source_ticks);
+    apply_pending_readings();
   }
   if (stream_.recent.is_full()) {
     verify_assumed_delay();
@@ -88,6 +93,7 @@ MonotonicTime SourceClock::get_hold_deadline() const {
     deadline = std::max(deadline, has_backlog ? catch_up->first.arrival_time + kMaxCatchUpDuration
                                               : catch_up->leader.arrival_time + get_settling_duration());
   }
+  if (stream_.report_check) deadline = std::max(deadline, stream_.report_check->deadline);
   if (stream_.slow_rate_time && expects_reading()) {
     deadline = std::max(deadline, *stream_.slow_rate_time + kMaxRateHoldDuration);
   }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "media/presentation_mapper.h"
+#include "media/running_clock_detector.h"
 #include "media/source_timeline.h"
 
 namespace ridgeline {
@@ -79,7 +80,8 @@ class SourceClock {
 
   // Whether add_round_trip() could explain the current delay.
   [[nodiscard]] bool needs_round_trip() const;
-  // Whether only a reading of kind kProbe can tell a queue inside the source from a slow start or slow timestamps.
+  // Whether only a reading of kind kProbe can tell a queue inside the source from a slow start, slow timestamps
+  // or a wrong report.
   [[nodiscard]] bool needs_probe() const;
   // Whether the delay is large, unexplained and not shrinking, so that only a new connection can give live video.
   [[nodiscard]] bool needs_reconnection() const { return stream_.needs_reconnection; }
@@ -93,6 +95,8 @@ class SourceClock {
   [[nodiscard]] Duration get_delay() const {
     return stream_.recent.samples.empty() ? 0s : stream_.recent.samples.back().delay;
   }
+  // Whether most of the delay may yet be retracted.
+  [[nodiscard]] bool is_checking_report() const { return stream_.report_check.has_value(); }
   // When the capture of the stream's next frame is expected. kDistantPast before its first frame.
   [[nodiscard]] MonotonicTime estimate_next_capture_time() const;
   // Real seconds per second of the source's timestamps.
@@ -141,6 +145,23 @@ class SourceClock {
     Duration excess_gain{};
   };
 
+  // A sender report has shown a large delay, which probes may yet refute.
+  struct ReportCheck {
+    ClockReading report;
+    MonotonicTime first_probe_time;
+    MonotonicTime deadline;
+    // What the report has changed.
+    Duration delay_increase{};
+    Duration assumed_delay{};
+    bool had_known_delay = false;
+    bool had_hidden_delay = false;
+
+    RunningClockDetector detector;
+    ClockReading last_probe;
+    // How far the report is ahead of every probe.
+    Duration report_lead = Duration::max();
+  };
+
   // What a new connection invalidates.
   struct Stream {
     Window recent{kMinWindowDuration};
@@ -168,6 +189,9 @@ class SourceClock {
     Duration start_reading_delay{};
     // The last reading that was too far ahead of the frames to be believed.
     std::optional<ClockReading> unrelated_reading;
+    std::optional<ReportCheck> report_check;
+    // What probes have shown the reports' RTP time to be ahead of the source's clock.
+    std::int64_t report_error_ticks = 0;
     bool has_known_delay = false;
     // A reading has shown a large delay that the frames had not.
     bool has_hidden_delay = false;
@@ -219,7 +243,10 @@ class SourceClock {
   MonotonicTime advance_capture_time(const UndatedFrame& frame);
 
   // source_clock_readings.cpp: the source's statements.
-  void apply_reading(const ClockReading& reading, Duration frame_lead, Duration source_time);
+  void apply_pending_readings();
+  [[nodiscard]] bool is_rebased_by_probe(std::int64_t source_ticks, MonotonicTime arrival_time) const;
+  void apply_reading(const ClockReading& reading);
+  [[nodiscard]] Duration compute_stated_delay(const ClockReading& reading) const;
   void apply_start_reading(const ClockReading& reading, Duration frame_lead);
   void retract_start_reading();
   void confirm_unrelated_reading(std::int64_t source_ticks, MonotonicTime arrival_time);
@@ -227,6 +254,12 @@ class SourceClock {
   void require_delay(Duration min_delay);
   [[nodiscard]] bool has_sender_reports() const;
   [[nodiscard]] bool expects_reading() const { return has_sender_reports() || stream_.can_probe; }
+
+  // source_clock_report_check.cpp: reports that contradict the frames.
+  void start_report_check(const ClockReading& report, Duration increase);
+  [[nodiscard]] bool needs_report_check_probe() const;
+  void add_report_check_probe(const ClockReading& probe);
+  void update_report_check();
 
   SourceTimeline timeline_;
   Stream stream_;

@@ -36,6 +36,7 @@ void SourceClock::add_reading(const ClockReading& reading) {
 
 bool SourceClock::needs_probe() const {
   if (!stream_.can_probe || stream_.recent.samples.empty()) return false;
+  if (stream_.report_check) return needs_report_check_probe();
   // Reports cannot refute a delay, since they may state the last packet's timestamp.
   if (has_sender_reports() &&
       (stream_.start_reading_delay < kMinHeldDelay || !stream_.recent.is_full() || stream_.probe_time != kDistantPast))
@@ -53,28 +54,55 @@ bool SourceClock::has_sender_reports() const {
          stream_.recent.samples.back().arrival_time < sender_report_time_ + kSenderReportTimeout;
 }
 
-// `frame_lead` is the last frame's timestamp minus the reading's, and `source_time` is the reading on timeline_.
-void SourceClock::apply_reading(const ClockReading& reading, Duration frame_lead, Duration source_time) {
-  const auto compute_min_delay = [&] {
-    return stream_.recent.samples.back().arrival_time - reading.arrival_time -
-           scale_duration(frame_lead, stream_.scale);
+// Some sources, such as those built on live555, give the next frame the `rtptime` of their reply as its timestamp,
+// however long it has waited. That step of the timestamps is no catch-up.
+bool SourceClock::is_rebased_by_probe(std::int64_t source_ticks, MonotonicTime arrival_time) const {
+  const auto states_frame = [&](const ClockReading& reading) {
+    return reading.kind == Kind::kProbe && reading.source_ticks == source_ticks;
   };
+  if (stream_.recent.samples.empty() || std::ranges::none_of(stream_.pending_readings, states_frame)) return false;
+  const Duration step = from_ticks(timeline_.compute_step_ticks(source_ticks));
+  return step > arrival_time - stream_.recent.samples.back().arrival_time + kMinProbedDelay / 2;
+}
+
+void SourceClock::apply_pending_readings() {
+  for (ClockReading& reading : std::exchange(stream_.pending_readings, {})) {
+    if (reading.kind == Kind::kSenderReport) reading.source_ticks -= stream_.report_error_ticks;
+    apply_reading(reading);
+  }
+  update_report_check();
+}
+
+// The least delay of the last frame that agrees with `reading`.
+Duration SourceClock::compute_stated_delay(const ClockReading& reading) const {
+  return stream_.recent.samples.back().arrival_time - reading.arrival_time -
+         scale_duration(from_ticks(stream_.last_source_ticks - reading.source_ticks), stream_.scale);
+}
+
+void SourceClock::apply_reading(const ClockReading& reading) {
+  const Duration frame_lead = from_ticks(stream_.last_source_ticks - reading.source_ticks);
+  // The reading on timeline_.
+  const Duration source_time = stream_.recent.samples.back().source_time - frame_lead;
   const bool is_unrelated = std::chrono::abs(frame_lead) > kMaxStatedDelay + get_delay();
   if (is_unrelated && frame_lead < 0s) stream_.unrelated_reading = reading;
   if (reading.kind == Kind::kStart) return apply_start_reading(reading, frame_lead);
   if (reading.kind == Kind::kProbe && reading.source_ticks == stream_.start_reading_ticks) {
     return retract_start_reading();
   }
-  if (reading.kind == Kind::kProbe && (is_unrelated || compute_min_delay() < -kMaxLead)) return disable_probes();
-  stream_.has_independent_clock |= !is_unrelated && compute_min_delay() > kMinProbedDelay;
-  if (reading.kind == Kind::kSenderReport ||
-      reading.arrival_time.time_since_epoch() - reading.sender_time <= kMaxPromptRoundTrip) {
+  if (reading.kind == Kind::kProbe && (is_unrelated || compute_stated_delay(reading) < -kMaxLead))
+    return disable_probes();
+  stream_.has_independent_clock |= !is_unrelated && compute_stated_delay(reading) > kMinProbedDelay;
+  if (reading.kind == Kind::kProbe && stream_.report_check) {
+    add_report_check_probe(reading);
+  } else if (reading.kind == Kind::kSenderReport ||
+             reading.arrival_time.time_since_epoch() - reading.sender_time <= kMaxPromptRoundTrip) {
     measure_rate(reading, source_time);
   }
   const bool follows_start = reading.arrival_time >= stream_.start.arrival_time;
   if (follows_start) stream_.is_start_unverified = false;
   if (!is_unrelated && (follows_start || source_time > stream_.start.source_time + kMinStatedAge)) {
-    require_delay(compute_min_delay());
+    if (reading.kind == Kind::kSenderReport) start_report_check(reading, compute_stated_delay(reading) - get_delay());
+    require_delay(compute_stated_delay(reading));
   }
   stream_.probed_delay = get_delay();
 }

@@ -57,6 +57,14 @@ FrameTimestamps SourceTimeline::append_frame(const SourceTiming& timing, std::in
           previous_offset_ticks ? *previous_offset_ticks - *offset_ticks_ : 0};
 }
 
+std::int64_t SourceTimeline::compute_step_ticks(std::int64_t source_ticks) const {
+  return offset_ticks_ ? source_ticks + *offset_ticks_ - max_presentation_ticks_ - compute_max_reorder_ticks() : 0;
+}
+
+std::int64_t SourceTimeline::compute_max_reorder_ticks() const {
+  return reorder_depth_ > 0 ? std::min(interval_ticks_ * std::int64_t{kMaxReorderDepth}, kMaxReorderTicks) : 0;
+}
+
 void SourceTimeline::shift_pending_ticks(std::int64_t shift_ticks) {
   for (const std::int64_t ticks : std::exchange(pending_ticks_, {})) pending_ticks_.insert(ticks + shift_ticks);
 }
@@ -67,8 +75,7 @@ std::int64_t SourceTimeline::map_presentation_ticks(const SourceTiming& timing, 
   if (timing.presentation_ticks) {
     const std::int64_t ticks = *timing.presentation_ticks + *offset_ticks_;
     const std::int64_t step_ticks = ticks - max_presentation_ticks_;
-    const std::int64_t reorder_ticks = reorder_depth_ > 0 ? interval_ticks_ * std::int64_t{kMaxReorderDepth} : 0;
-    if (step_ticks > 0 && step_ticks <= max_step_ticks + std::min(reorder_ticks, kMaxReorderTicks)) return ticks;
+    if (step_ticks > 0 && step_ticks <= max_step_ticks + compute_max_reorder_ticks()) return ticks;
     if (step_ticks < 0 && timing.reorder_depth > 0) return ticks;
     // An isolated repeat keeps the offset; otherwise every repeat would stretch the timeline by a frame.
     if (step_ticks <= 0 && step_ticks > -interval_ticks_ / 2 && frames_since_rebase_ > 1) {

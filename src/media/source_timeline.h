@@ -46,6 +46,9 @@ class SourceTimeline {
   void restart() { offset_ticks_.reset(); }
   // Starts a new timeline at 0, with the same reorder depth.
   void reset();
+  // How far a frame with the source's timestamp `source_ticks` is ahead of all earlier frames, beyond what reordering
+  // explains.
+  [[nodiscard]] std::int64_t compute_step_ticks(std::int64_t source_ticks) const;
   // Announces how many frames the stream may reorder, before a keyframe. Without it, the depth is learned from the
   // first reordered frame, whose presentation time is then too late.
   void reserve_reorder_depth(std::size_t depth);
@@ -56,6 +59,7 @@ class SourceTimeline {
   [[nodiscard]] std::uint64_t get_repair_count() const { return repair_count_; }
 
  private:
+  [[nodiscard]] std::int64_t compute_max_reorder_ticks() const;
   std::int64_t map_presentation_ticks(const SourceTiming& timing, std::int64_t max_step_ticks);
   void shift_pending_ticks(std::int64_t shift_ticks);
   std::int64_t rebase(const SourceTiming& timing);

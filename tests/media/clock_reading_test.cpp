@@ -24,6 +24,12 @@ struct Camera {
   std::optional<Duration> report_interval;
   Duration first_report_delay = 100ms;
   std::int64_t report_error_ticks = 0;
+  // A repeated PLAY states the last frame's timestamp plus this, instead of the clock.
+  std::optional<std::int64_t> probe_offset_ticks;
+  // The frame after a repeated PLAY gets its rtptime as the timestamp, and the clock moves with it.
+  bool rebases_at_probe = false;
+  // The time to answer a repeated PLAY varies up to this.
+  Duration max_probe_latency{};
 };
 
 auto make_queue(Duration stall, double speed) {
@@ -38,8 +44,9 @@ class ClockReadingTest : public RtpStreamTest {
 
   // Requests and reports bypass the camera's queue. Ends early if the clock asks for a new connection.
   void play(const Camera& camera, std::size_t first_index = 0, std::size_t end_index = kFrameCount) {
+    std::int64_t base_ticks = 0;
     const auto get_ticks = [&](MonotonicTime time) {
-      return to_ticks(std::chrono::round<Duration>((time - kStartTime) / camera.scale) + 1h);
+      return base_ticks + to_ticks(std::chrono::round<Duration>((time - kStartTime) / camera.scale) + 1h);
     };
     const auto answer_play = [&](MonotonicTime now, bool is_start) {
       send_play_reply(now, camera.wrong_rtp_time.value_or(get_ticks(now)), is_start);
@@ -58,7 +65,13 @@ class ClockReadingTest : public RtpStreamTest {
       if (clock.needs_round_trip()) stream->push_input(now, RtspSession::RoundTrip{1ms});
       if (clock.needs_probe()) {
         ++probe_count;
-        answer_play(now, false);
+        const MonotonicTime reply_time = now + camera.max_probe_latency * (probe_count % 4) / 3;
+        if (camera.probe_offset_ticks) {
+          send_play_reply(reply_time, get_ticks(get_capture_time(index)) + *camera.probe_offset_ticks, false);
+        } else {
+          answer_play(reply_time, false);
+        }
+        if (camera.rebases_at_probe) base_ticks += get_ticks(reply_time) - get_ticks(get_capture_time(index + 1));
       }
     }
   }
@@ -262,6 +275,59 @@ TEST_F(ClockReadingTest, RetractsTheDelayOfAnRtpTimeThatNeverAdvances) {
         expect_errors_within(kTolerance, 400);
       }
     }
+  }
+}
+
+TEST_F(ClockReadingTest, CorrectsReportsThatAreAheadOfARunningRtpTime) {
+  for (const Duration report_error : {1s, 5s, 50s}) {
+    for (const Duration first_report_delay : {0ms, 100ms, 4000ms}) {
+      for (const Duration start_offset : {-2s, 0s, 2s}) {
+        SCOPED_TRACE(testing::Message() << report_error / 1s << " " << first_report_delay / 1ms << " "
+                                        << start_offset / 1s);
+        reset_receiver();
+        play({.play_time = kStartTime + start_offset,
+              .get_send_time = make_queue(std::max<Duration>(start_offset, 0s), 1000),
+              .report_interval = 5s,
+              .first_report_delay = first_report_delay,
+              .report_error_ticks = to_ticks(report_error),
+              .max_probe_latency = 3ms});
+        EXPECT_EQ(frames.size(), kFrameCount);
+        expect_errors_within(kTolerance);
+      }
+    }
+  }
+}
+
+TEST_F(ClockReadingTest, KeepsTheAgeOfAQueueInACameraWhoseReportsWereCorrected) {
+  play({.get_send_time = [](MonotonicTime time) { return time < kStartTime + 8s ? time : time + 3s; },
+        .report_interval = 5s,
+        .report_error_ticks = to_ticks(5s),
+        .max_probe_latency = 3ms});
+  expect_errors_within(kTolerance);
+}
+
+// The first rtptime is the first frame's timestamp, so only the reports show the delay.
+TEST_F(ClockReadingTest, KeepsAReportedDelayUnlessARunningRtpTimeRefutesIt) {
+  Camera camera{.play_time = kStartTime + 3s,
+                .get_send_time = make_queue(3s, 1),
+                .wrong_rtp_time = to_ticks(1h),
+                .report_interval = 5s,
+                .max_probe_latency = 3ms};
+  for (const std::int64_t offset_ticks :
+       {std::int64_t{0}, std::int64_t{1}, std::int64_t{900}, kFrameTicks, -kFrameTicks, to_ticks(3s)}) {
+    SCOPED_TRACE(offset_ticks);
+    camera.probe_offset_ticks = offset_ticks;
+    reset_receiver();
+    play(camera);
+    expect_errors_within(kTolerance);
+  }
+}
+
+TEST_F(ClockReadingTest, KeepsTheAgeIfAProbeRebasesTheTimestamps) {
+  for (const auto& get_send_time : {make_queue(4s, 1), make_queue(0s, 0.8), make_queue(0s, 0.6)}) {
+    reset_receiver();
+    play({.get_send_time = get_send_time, .rebases_at_probe = true});
+    expect_errors_within(kTolerance);
   }
 }
 
