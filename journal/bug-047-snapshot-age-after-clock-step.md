@@ -12,7 +12,7 @@ exclude its downtime.
 
 **Tests.** `ArchiveReadTest.LatestSnapshotIsNotAgedByADateFromBeforeAClockStep`,
 `LatestSnapshotIsAtLeastAsOldAsTheLastLiveBlock`, `LatestSnapshotOfACameraThatWasNeverLiveKeepsItsAge`, and
-`ArchiveRead.ArrivalTimeIsIndependentOfWallClocksAndOfOneNodesDowntime`.
+`ArchiveArrivalTime.IsIndependentOfWallClocksAndOfOneNodesDowntime`.
 
 **Cost.** A latest snapshot that comes from the archive reads one more block, and its own from each holder.
 

@@ -228,7 +228,7 @@ TEST(ArchiveTimes, ReadStartsAtAKeyframeFromBeforeAClockStep) {
   }
 }
 
-TEST(ArchiveRead, ArrivalTimeIsIndependentOfWallClocksAndOfOneNodesDowntime) {
+TEST(ArchiveArrivalTime, IsIndependentOfWallClocksAndOfOneNodesDowntime) {
   ArchiveCluster cluster;
   ASSERT_TRUE(cluster.run_until_reconciled());
   const MonotonicTime store_time = cluster.get_time();
