@@ -12,6 +12,8 @@ constexpr std::uint64_t kDiskBlockBytes = 4096;
 constexpr std::uint64_t kMaxUnwrittenBytes = std::uint64_t{32} << 20;
 // Bounds the memory that a stalled disk holds beyond that.
 constexpr std::size_t kMaxWriteCount = 8;
+// More than a disk that keeps up leaves unsynced. Bounds the time that a slow one takes to stop.
+constexpr std::size_t kMaxFinalSyncCount = 16;
 constexpr Duration kWriteRetryDelay = 1s;
 constexpr Duration kDiskPollInterval = 10ms;
 constexpr std::string_view kQuotaReason = "the unsaved footage exceeds video.spool_quota_mib";
@@ -216,9 +218,7 @@ void Spool::add(const Block& block, MonotonicTime retry_time) {
   unwritten_.insert(key);
   unwritten_bytes_ += size_bytes;
   size_bytes_ += size_bytes;
-  while (unwritten_bytes_ > kMaxUnwrittenBytes) {
-    discard(entries_.find(*unwritten_.begin()), "too many blocks wait for the disk");
-  }
+  while (unwritten_bytes_ > kMaxUnwrittenBytes) evict_oldest_block("too many blocks wait for the disk");
   while (size_bytes_ > quota_bytes_) discard(entries_.begin(), kQuotaReason);
 }
 
@@ -236,7 +236,11 @@ void Spool::flush(MonotonicTime now) {
   for (auto key = unwritten_.begin();
        key != unwritten_.end() && now >= write_retry_time_ && writes_.size() < kMaxWriteCount;) {
     const Entry& entry = entries_.at(*key++);
-    if (now >= entry.retry_time && !writes_.contains(entry.file_id)) start_write(entry);
+    if (now >= entry.retry_time && !entry.is_written && !writes_.contains(entry.file_id)) start_write(entry);
+  }
+  for (const BlockId file_id : list_unsynced_files()) {
+    if (is_syncing_ || !writes_.empty() || now < sync_retry_time_) break;
+    start_sync({file_id});
   }
 }
 
@@ -245,9 +249,21 @@ MonotonicTime Spool::get_deadline() const { return disk_.is_idle() ? kNever : fl
 void Spool::flush_all() {
   disk_.wait_until_idle();
   start_metadata_write();
-  for (auto key = unwritten_.begin(); key != unwritten_.end();) start_write(entries_.at(*key++));
+  for (const BlockId key : unwritten_) {
+    if (const Entry& entry = entries_.at(key); !entry.is_written) start_write(entry);
+  }
   disk_.wait_until_idle();
-  while (!unwritten_.empty()) discard(entries_.find(*unwritten_.begin()), std::string(losses_.last_reason));
+  std::vector<BlockId> file_ids = list_unsynced_files();
+  if (file_ids.size() > kMaxFinalSyncCount) file_ids.erase(file_ids.begin(), file_ids.end() - kMaxFinalSyncCount);
+  if (!file_ids.empty()) start_sync(std::move(file_ids));
+  disk_.wait_until_idle();
+  while (!unwritten_.empty()) evict_oldest_block(std::string(losses_.last_reason));
+}
+
+// The kernel's writeback makes a written file durable without a sync.
+void Spool::evict_oldest_block(std::string_view reason) {
+  const auto position = entries_.find(*unwritten_.begin());
+  position->second.is_written ? release_memory(position) : discard(position, reason);
 }
 
 void Spool::request_metadata_write() {
@@ -275,31 +291,63 @@ void Spool::start_metadata_write() {
 void Spool::start_write(const Entry& entry) {
   // A block's file implies its epoch, which must not become durable before its grant.
   start_metadata_write();
-  // If syncs succeed, but so slowly that blocks would soon be discarded, those blocks are safer in the page cache.
-  const bool should_sync = writes_.empty() || has_last_write_failed_ || unwritten_bytes_ <= kMaxUnwrittenBytes / 2;
   writes_.insert(entry.file_id);
-  disk_.push([this, file_id = entry.file_id, block = entry.block.value(), owns_file = entry.owns_file, should_sync] {
-    return [this, file_id, result = write_block_file(file_system_, file_id, block, owns_file, should_sync)] {
+  disk_.push([this, file_id = entry.file_id, block = entry.block.value(), owns_file = entry.owns_file] {
+    return [this, file_id, result = write_block_file(file_system_, file_id, block, owns_file)] {
       finish_write(file_id, result);
     };
   });
 }
 
-// The block may have been saved, discarded or numbered meanwhile.
+// The block may have been saved, discarded or numbered since its write or sync began.
+Spool::Entries::iterator Spool::find_unwritten_entry(BlockId file_id) {
+  const auto key = std::ranges::find(unwritten_, file_id, [&](BlockId id) { return entries_.at(id).file_id; });
+  return key == unwritten_.end() ? entries_.end() : entries_.find(*key);
+}
+
 void Spool::finish_write(BlockId file_id, const WriteResult& result) {
   writes_.erase(file_id);
-  has_last_write_failed_ = !result.error.empty();
-  const auto key = std::ranges::find(unwritten_, file_id, [&](BlockId id) { return entries_.at(id).file_id; });
-  if (key == unwritten_.end()) {
+  const auto position = find_unwritten_entry(file_id);
+  if (position == entries_.end()) {
     if (result.error.empty()) remove_file(file_id);
     return;
   }
-  const auto position = entries_.find(*key);
-  if (result.error.empty()) return release_memory(position);
   position->second.owns_file = result.owns_file;
+  position->second.is_written = true;
+  if (!result.error.empty()) handle_failed_write(position->second, result);
+}
+
+std::vector<BlockId> Spool::list_unsynced_files() const {
+  std::vector<BlockId> file_ids;
+  for (const BlockId key : unwritten_) {
+    if (const Entry& entry = entries_.at(key); entry.is_written) file_ids.push_back(entry.file_id);
+  }
+  return file_ids;
+}
+
+void Spool::start_sync(std::vector<BlockId> file_ids) {
+  is_syncing_ = true;
+  disk_.push([this, file_ids = std::move(file_ids)] {
+    return [this, file_ids, result = sync_block_files(file_system_, file_ids)] {
+      is_syncing_ = false;
+      for (const BlockId file_id : file_ids) finish_sync(file_id, result);
+    };
+  });
+}
+
+void Spool::finish_sync(BlockId file_id, const WriteResult& result) {
+  const auto position = find_unwritten_entry(file_id);
+  if (position == entries_.end()) return;
+  if (result.error.empty()) return release_memory(position);
+  // The kernel may have dropped the pages, so the block is written again.
+  handle_failed_write(position->second, result);
+}
+
+void Spool::handle_failed_write(Entry& entry, const WriteResult& result) {
+  entry.is_written = false;
   count_failure(result);
-  count_loss(position->second, result.error);
-  write_retry_time_ = flush_time_ + kWriteRetryDelay;
+  count_loss(entry, result.error);
+  (result.is_sync_error ? sync_retry_time_ : write_retry_time_) = flush_time_ + kWriteRetryDelay;
 }
 
 void Spool::count_failure(const WriteResult& result) {
@@ -374,11 +422,8 @@ void Spool::release_memory(Entries::iterator position) {
 }
 
 Spool::Entries::iterator Spool::erase(Entries::iterator position) {
-  if (position->second.block) {
-    release_memory(position);
-  } else {
-    remove_file(position->second.file_id);
-  }
+  if (!position->second.block || position->second.owns_file) remove_file(position->second.file_id);
+  if (position->second.block) release_memory(position);
   size_bytes_ -= position->second.size_bytes;
   return entries_.erase(position);
 }

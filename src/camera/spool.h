@@ -8,7 +8,8 @@ namespace ridgeline {
 
 // Holds each block until the archive has saved it. A block is written to disk only if that has not happened by its
 // first retry time, which spares the flash. While the disk fails, the newest blocks wait in memory instead. A file is
-// removed only if its block is saved, if its content is invalid, or for the quota.
+// removed only if its block is saved, if its content is invalid, or for the quota. Writes go before syncs, so that a
+// disk with slow syncs leaves no backlog that would end with the process.
 //
 // A pending block is one that was captured without a final epoch. Its capture_utc is provisional, and it is not due
 // until assign_epoch() has numbered and dated it, in this boot or a later one. No file is ever rewritten.
@@ -101,10 +102,12 @@ class Spool {
     BlockId file_id;
     std::uint64_t size_bytes = 0;
     MonotonicTime retry_time = kDistantPast;
-    // Empty once the block is on disk.
+    // Empty once the block is durable.
     std::optional<Block> block;
     int failed_read_count = 0;
     bool owns_file = false;
+    // Only the sync is left.
+    bool is_written = false;
     bool was_taken = false;
     bool is_counted_as_lost = false;
   };
@@ -124,6 +127,13 @@ class Spool {
   void start_metadata_write();
   void start_write(const Entry& entry);
   void finish_write(BlockId file_id, const WriteResult& result);
+  // The file IDs of the blocks that wait for a sync, oldest first.
+  [[nodiscard]] std::vector<BlockId> list_unsynced_files() const;
+  void start_sync(std::vector<BlockId> file_ids);
+  void finish_sync(BlockId file_id, const WriteResult& result);
+  Entries::iterator find_unwritten_entry(BlockId file_id);
+  void handle_failed_write(Entry& entry, const WriteResult& result);
+  void evict_oldest_block(std::string_view reason);
   void count_failure(const WriteResult& result);
   void start_load(MonotonicTime now, MonotonicTime retry_time);
   void remove_file(BlockId file_id);
@@ -143,14 +153,15 @@ class Spool {
   std::uint32_t first_sequence_ = 0;
   std::vector<UnverifiedBoot> earlier_boots_;
   Entries entries_;
-  // The entries that are not on disk.
+  // The entries that are not durable.
   std::set<BlockId> unwritten_;
   std::uint64_t unwritten_bytes_ = 0;
   // The file IDs of the writes in progress.
   std::set<BlockId> writes_;
-  bool has_last_write_failed_ = false;
+  bool is_syncing_ = false;
   MonotonicTime flush_time_ = kDistantPast;
   MonotonicTime write_retry_time_ = kDistantPast;
+  MonotonicTime sync_retry_time_ = kDistantPast;
   MonotonicTime metadata_retry_time_ = kDistantPast;
   std::optional<Load> load_;
   BlockId cursor_;

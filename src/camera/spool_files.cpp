@@ -197,8 +197,7 @@ std::uint64_t compute_block_file_size(const Block& block) {
   return block.media.size() + kBlockHeaderBytes + kFileTrailerBytes;
 }
 
-WriteResult write_block_file(FileSystem& file_system, BlockId file_id, const Block& block, bool owns_file,
-                             bool should_sync) {
+WriteResult write_block_file(FileSystem& file_system, BlockId file_id, const Block& block, bool owns_file) {
   const std::string name = make_block_file_name(file_id);
   if (owns_file) remove_block_file(file_system, file_id);
   WriteResult result{.owns_file = owns_file};
@@ -208,10 +207,17 @@ WriteResult write_block_file(FileSystem& file_system, BlockId file_id, const Blo
     result.owns_file = true;
     const SharedBytes content = encode_block_file(block);
     file->append({&content, 1});
-    if (should_sync) sync_file(file_system, *file, result);
   });
   if (!result.error.empty() && result.owns_file) remove_block_file(file_system, file_id);
   return result;
+}
+
+WriteResult sync_block_files(FileSystem& file_system, const std::vector<BlockId>& file_ids) {
+  const std::string error = try_io([&] {
+    for (const BlockId file_id : file_ids) file_system.open_file(make_block_file_name(file_id))->sync();
+    file_system.sync_directory();
+  });
+  return {.error = error, .is_sync_error = true};
 }
 
 BlockReadResult read_block_file(FileSystem& file_system, BlockId file_id) {

@@ -65,7 +65,7 @@ struct SpoolListing {
 SpoolListing list_spool_files(FileSystem& file_system);
 
 struct WriteResult {
-  // Empty if the files are durable.
+  // Empty on success.
   std::string error;
   bool is_sync_error = false;
   // The block file's name was free, so whatever remains under it belongs to this block.
@@ -76,9 +76,10 @@ struct WriteResult {
 WriteResult store_metadata(FileSystem& file_system, const SpoolMetadata& metadata, std::set<std::string>& stored_names);
 
 std::uint64_t compute_block_file_size(const Block& block);
-// Replaces an existing file only if `owns_file`. Unless `should_sync`, the kernel's writeback makes the file durable.
-WriteResult write_block_file(FileSystem& file_system, BlockId file_id, const Block& block, bool owns_file,
-                             bool should_sync);
+// Replaces an existing file only if `owns_file`. The file survives the process, but a power loss only after a sync or
+// the kernel's writeback.
+WriteResult write_block_file(FileSystem& file_system, BlockId file_id, const Block& block, bool owns_file);
+WriteResult sync_block_files(FileSystem& file_system, const std::vector<BlockId>& file_ids);
 
 struct BlockReadResult {
   // Empty after an I/O error, or if the content is invalid.

@@ -309,6 +309,35 @@ TEST_F(SpoolTest, UsesTheDiskOnlyInBackgroundTasks) {
   EXPECT_EQ(take_due_blocks(next), (Sequences{0, 3}));
 }
 
+TEST_F(SpoolTest, DiskWithSlowSyncsHasEachBlockSoonAndNeedsFewSyncsToStop) {
+  constexpr std::uint32_t kBlockCount = 100;
+  FaultyFileSystem faulty(file_system);
+  bool is_slow = false;
+  std::function<void()> task;
+  Spool slow(faulty, std::uint64_t{1} << 30, {}, [&](std::function<void()> next_task) {
+    if (!is_slow) return next_task();
+    task = std::move(next_task);
+  });
+  is_slow = true;
+  for (std::uint32_t sequence = 0; sequence < kBlockCount; ++sequence) {
+    slow.add({{.id = {kEpoch, sequence}}, SharedBytes(Bytes(1000))}, kNow);
+    slow.flush(kNow);
+    // One sync lasts as long as four blocks.
+    while (task && faulty.directory_sync_count <= sequence / 4) {
+      std::exchange(task, {})();
+      slow.flush(kNow);
+    }
+    // A crash of the process would lose only the blocks of two syncs.
+    ASSERT_GE(file_system.list_files().size() + 8, sequence);
+  }
+  is_slow = false;
+  if (task) task();
+  const std::uint32_t sync_count = faulty.directory_sync_count;
+  slow.flush_all();
+  EXPECT_LE(faulty.directory_sync_count, sync_count + 1);
+  EXPECT_EQ(file_system.list_files().size(), kBlockCount);
+}
+
 // The disk completes one synced write for every two blocks that are captured.
 TEST_F(SpoolTest, DiskWithSlowSyncsDiscardsNoBlock) {
   constexpr std::uint32_t kBlockCount = 100;
