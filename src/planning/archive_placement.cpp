@@ -16,18 +16,37 @@ archive::ArchiveIds list_present_nodes(const archive::PlacementConfig& config, s
   return nodes;
 }
 
+archive::ArchiveIds list_active_nodes(const archive::PlacementConfig& config, archive::ArchiveIds nodes) {
+  std::erase_if(nodes, [&](archive::ArchiveId node) { return config.retiring_nodes.contains(node); });
+  return nodes;
+}
+
+// Whether `holders` lacks enough of `former_holders` to miss a saved block.
+bool hides_footage(const archive::ArchiveIds& former_holders, const archive::ArchiveIds& holders) {
+  const auto displaced_count = std::ranges::count_if(
+      former_holders, [&](archive::ArchiveId node) { return std::ranges::find(holders, node) == holders.end(); });
+  return displaced_count > 0 && displaced_count >= std::min<std::ptrdiff_t>(std::ssize(former_holders), 2);
+}
+
 // Reads of a hashed camera ask only its present nodes, so one of those must have each block that was saved before.
+// During a retirement, blocks are saved on the replicas among `previous_active_nodes`.
 void check_added_nodes(const Registry& registry, const archive::ArchiveIds& previous_nodes,
-                       const archive::ArchiveIds& nodes) {
+                       const archive::ArchiveIds& previous_active_nodes, const archive::ArchiveIds& nodes) {
   const archive::PlacementConfig& config = registry.placement;
   if (previous_nodes.empty()) return;
   for (const auto& [id, entry] : registry.entries) {
     if (id.role != Role::kCamera || config.cameras.contains(id.index)) continue;
-    const archive::ArchiveIds holders = archive::select_by_hash(id.index, nodes);
-    const auto displaced_count = std::ranges::count_if(
-        archive::select_by_hash(id.index, previous_nodes),
-        [&](archive::ArchiveId node) { return std::ranges::find(holders, node) == holders.end(); });
-    if (displaced_count < std::min<std::ptrdiff_t>(std::ssize(previous_nodes), 2)) continue;
+    archive::ArchiveIds holders = archive::select_by_hash(id.index, nodes);
+    const bool hides_earlier_footage = hides_footage(archive::select_by_hash(id.index, previous_nodes), holders);
+    std::ranges::copy(archive::select_by_hash(id.index, list_active_nodes(config, nodes)), std::back_inserter(holders));
+    if (!hides_earlier_footage && !hides_footage(archive::select_by_hash(id.index, previous_active_nodes), holders))
+      continue;
+    if (nodes.size() == previous_nodes.size()) {
+      throw ConfigError(fmt::format(
+          R"(this change of archive nodes would hide footage of camera "{}" until it is copied; finish the running )"
+          "retirement first, and retire one node at a time",
+          entry.label));
+    }
     throw ConfigError(fmt::format(
         R"(adding {} archive nodes at once would hide footage of camera "{}" until it is copied; add one row, apply the )"
         "actions, and wait until all archive nodes are reconciled before adding the next",
@@ -40,6 +59,8 @@ void check_added_nodes(const Registry& registry, const archive::ArchiveIds& prev
 void update_placement(Registry& registry, const Plan& plan, const RegistryChanges& changes, bool is_new_installation,
                       std::uint32_t previous_archive_count) {
   archive::PlacementConfig& placement = registry.placement;
+  const archive::ArchiveIds previous_nodes = list_present_nodes(placement, previous_archive_count);
+  const archive::ArchiveIds previous_active_nodes = list_active_nodes(placement, previous_nodes);
   for (const std::string& label : changes.retiring_labels) {
     const auto site = std::ranges::find_if(plan.sites, [&](const PlannedSite& candidate) {
       return candidate.id.role == Role::kArchive && candidate.label == label;
@@ -49,7 +70,6 @@ void update_placement(Registry& registry, const Plan& plan, const RegistryChange
     }
     placement.retiring_nodes.insert(site->id.index);
   }
-  const archive::ArchiveIds previous_nodes = list_present_nodes(placement, previous_archive_count);
   bool has_coordinates = true;
   for (const PlannedSite& site : plan.sites) {
     if (site.id.role != Role::kArchive) continue;
@@ -72,7 +92,7 @@ void update_placement(Registry& registry, const Plan& plan, const RegistryChange
   }
   std::vector<Position> node_positions(plan.count_sites(Role::kArchive) + placement.retired_nodes.size());
   const archive::ArchiveIds nodes = list_present_nodes(placement, node_positions.size());
-  check_added_nodes(registry, previous_nodes, nodes);
+  check_added_nodes(registry, previous_nodes, previous_active_nodes, nodes);
   for (const PlannedSite& site : plan.sites) {
     if (site.id.role != Role::kArchive || camera_positions.empty()) continue;
     node_positions.at(site.id.index) = project_position(

@@ -652,6 +652,18 @@ TEST_F(ProvisionTest, RefusesToAddSoManyArchiveNodesThatFootageWouldBeHidden) {
   EXPECT_THAT(provision_sites(sites + "a3,archive\n"), testing::Contains("install archive-3"));
 }
 
+TEST_F(ProvisionTest, RefusesToHideFootageThatWasSavedDuringARetirement) {
+  std::string sites = kHeader + "g1,gateway,0,0\n";
+  for (int node = 0; node < 6; ++node) sites += fmt::format("a{},archive\n", node);
+  // This camera's hash ranks the nodes 4, 1, 3, 0, 2, 5.
+  sites += "c0,camera,0,0.01\n";
+  provision_sites(sites);
+  provision_sites(sites, {.retiring_labels = {"a4", "a1"}});
+  const auto retire_replacements = [&] { provision_sites(sites, {.retiring_labels = {"a0", "a2"}}); };
+  EXPECT_THAT(retire_replacements, throws_config_error("finish the running retirement first"));
+  EXPECT_THAT(provision_sites(sites, {.retiring_labels = {"a2"}}), testing::Not(testing::IsEmpty()));
+}
+
 TEST_F(ProvisionTest, RefusesChangesThatWouldLoseAnIdentity) {
   provision_sites(kSites + "g2,gateway,0.01,0\n");
   EXPECT_THAT([&] { provision_sites(kSites); }, throws_config_error("--remove ID"));

@@ -1,0 +1,7 @@
+# Bug 189: a second change during a retirement could hide footage
+
+- **Found by** a model that reviewed the archive's fixes, as a lead. A variant of bug 120, confirmed from the placement alone.
+- **Cause.** While a node retires, a hashed camera's blocks go to replacements. `provision` did not check that a further retirement
+  or addition leaves enough of those among the nodes that reads ask.
+- **Fix.** It does, and otherwise asks to finish the running retirement first.
+- **Test.** `ProvisionTest.RefusesToHideFootageThatWasSavedDuringARetirement`.
