@@ -5,6 +5,7 @@
 
 #include <boost/align/align_up.hpp>
 #include <boost/endian/conversion.hpp>
+#include <map>
 #include <new>
 
 #include "core/bytes.h"
@@ -17,11 +18,14 @@ constexpr int kMinPageBytes = 512;
 // The byte of the database header that tells how many bytes of each page SQLite leaves unused.
 constexpr int kReservedSizeOffset = 20;
 
-// Follows the base VFS's own state of a database file. sqlite3_file::pMethods points to it.
+// Follows the base VFS's own state of a database file or its write-ahead log. sqlite3_file::pMethods points to it.
 struct FileState : sqlite3_io_methods {
   const sqlite3_io_methods* base = nullptr;
   // Until the header says otherwise. VACUUM writes the header of a large new file after other pages.
   bool has_checksums = true;
+  // For a write-ahead log: the checksums of the pages that this connection has written, by offset and size. SQLite
+  // verifies a log only when it recovers it.
+  std::map<std::pair<sqlite3_int64, int>, std::uint64_t> log_checksums;
 };
 
 FileState& get_state(sqlite3_file* file) {
@@ -58,6 +62,28 @@ int write_page(sqlite3_file* file, const void* buffer, int size_bytes, sqlite3_i
   return state.base->xWrite(file, copy.data(), size_bytes, offset);
 }
 
+int read_log(sqlite3_file* file, void* buffer, int size_bytes, sqlite3_int64 offset) {
+  FileState& state = get_state(file);
+  const int result = state.base->xRead(file, buffer, size_bytes, offset);
+  const auto checksum = state.log_checksums.find({offset, size_bytes});
+  if (result != SQLITE_OK || checksum == state.log_checksums.end()) return result;
+  return checksum->second == XXH3_64bits(buffer, static_cast<std::size_t>(size_bytes)) ? SQLITE_OK : SQLITE_IOERR_DATA;
+}
+
+int write_log(sqlite3_file* file, const void* buffer, int size_bytes, sqlite3_int64 offset) {
+  FileState& state = get_state(file);
+  if (size_bytes >= kMinPageBytes)
+    state.log_checksums[{offset, size_bytes}] = XXH3_64bits(buffer, static_cast<std::size_t>(size_bytes));
+  return state.base->xWrite(file, buffer, size_bytes, offset);
+}
+
+int close_file(sqlite3_file* file) {
+  FileState& state = get_state(file);
+  file->pMethods = state.base;
+  state.~FileState();
+  return file->pMethods->xClose(file);
+}
+
 sqlite3_vfs& get_base_vfs() { return *sqlite3_vfs_find("unix"); }
 
 std::size_t get_state_offset() {
@@ -66,12 +92,14 @@ std::size_t get_state_offset() {
 
 int open_file(sqlite3_vfs* /*vfs*/, const char* name, sqlite3_file* file, int flags, int* output_flags) {
   const int result = get_base_vfs().xOpen(&get_base_vfs(), name, file, flags, output_flags);
-  if (result != SQLITE_OK || (flags & SQLITE_OPEN_MAIN_DB) == 0) return result;
+  if (result != SQLITE_OK || (flags & (SQLITE_OPEN_MAIN_DB | SQLITE_OPEN_WAL)) == 0) return result;
   auto* state = new (reinterpret_cast<char*>(file) + get_state_offset()) FileState{*file->pMethods, file->pMethods};
   // Version 3 adds memory mapping, which would bypass read_page().
   state->iVersion = 2;
-  state->xRead = read_page;
-  state->xWrite = write_page;
+  const bool is_log = (flags & SQLITE_OPEN_WAL) != 0;
+  state->xRead = is_log ? read_log : read_page;
+  state->xWrite = is_log ? write_log : write_page;
+  state->xClose = close_file;
   file->pMethods = state;
   return SQLITE_OK;
 }

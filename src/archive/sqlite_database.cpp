@@ -10,6 +10,12 @@
 #include "archive/checksum_vfs.h"
 
 namespace ridgeline::archive {
+namespace {
+
+// The default of 4 MB would take all that retention may free on a small disk.
+constexpr int kMaxLogPageCount = 100;
+
+}  // namespace
 
 std::int64_t SqliteDatabase::Row::operator[](int column) const { return sqlite3_column_int64(statement_, column); }
 
@@ -23,9 +29,17 @@ SqliteDatabase::SqliteDatabase(std::string path, bool is_discarded)
   if (!has_checksums(connection_.get())) add_checksums();
 }
 
+// The checkpoint that closing starts would leave a mix of old and new pages if it found a damaged one.
+SqliteDatabase::~SqliteDatabase() {
+  if (!connection_ || sqlite3_wal_checkpoint(connection_.get(), "main") != SQLITE_IOERR) return;
+  if (sqlite3_extended_errcode(connection_.get()) != SQLITE_IOERR_DATA) return;
+  close_connection();
+  std::error_code error;
+  std::filesystem::remove(path_, error);
+}
+
 // A power loss may drop the last transactions. The exclusive lock comes first, since otherwise the first read creates
-// a shared-memory file, which needs free space. The default write-ahead log of 4 MB would take all that retention may
-// free on a small disk.
+// a shared-memory file, which needs free space.
 void SqliteDatabase::open_connection(const std::string& path) {
   close_connection();
   sqlite3* connection = nullptr;
@@ -35,11 +49,16 @@ void SqliteDatabase::open_connection(const std::string& path) {
   connection_.reset(connection);
   check_result(result);
   request_checksums(connection);
+  const auto record_log_size = [](void* count, sqlite3* /*connection*/, const char* /*name*/, int page_count) {
+    *static_cast<int*>(count) = page_count;
+    return SQLITE_OK;
+  };
+  log_page_count_ = 0;
+  sqlite3_wal_hook(connection, record_log_size, &log_page_count_);
   execute_script(R"(
       PRAGMA locking_mode = EXCLUSIVE;
       PRAGMA journal_mode = WAL;
       PRAGMA synchronous = NORMAL;
-      PRAGMA wal_autocheckpoint = 100;
       PRAGMA cache_size = -65536;
       PRAGMA cache_spill = OFF;
       PRAGMA temp_store = MEMORY;)");
@@ -104,7 +123,7 @@ void SqliteDatabase::run_transaction(const std::function<void()>& body) {
     try {
       execute("BEGIN", {});
       body();
-      execute("COMMIT", {});
+      commit_transaction();
       return;
     } catch (const std::system_error& error) {
       spdlog::warn("{}; its changes stay in memory until the disk has room", error.what());
@@ -120,6 +139,19 @@ void SqliteDatabase::run_transaction(const std::function<void()>& body) {
   }
 }
 
+// Recovery ends at a damaged frame, and the frames before it would hide the newer pages that a checkpoint has copied.
+// So a write that changes nothing restarts the log at once. After another error, the next commit tries again.
+void SqliteDatabase::commit_transaction() {
+  execute("COMMIT", {});
+  if (log_page_count_ < kMaxLogPageCount) return;
+  const int result = sqlite3_wal_checkpoint(connection_.get(), "main");
+  if (result == SQLITE_OK) {
+    sqlite3_exec(connection_.get(), "PRAGMA application_id = 0", nullptr, nullptr, nullptr);
+  } else if (sqlite3_extended_errcode(connection_.get()) == SQLITE_IOERR_DATA) {
+    check_result(result);
+  }
+}
+
 // A COMMIT that fails rolls back.
 void SqliteDatabase::flush_deferred_writes(std::uint64_t free_bytes) {
   int cache_bytes = 0;
@@ -127,7 +159,7 @@ void SqliteDatabase::flush_deferred_writes(std::uint64_t free_bytes) {
   sqlite3_db_status(connection_.get(), SQLITE_DBSTATUS_CACHE_USED, &cache_bytes, &unused, 0);
   if (free_bytes < 2 * static_cast<std::uint64_t>(cache_bytes)) return;
   try {
-    execute("COMMIT", {});
+    commit_transaction();
   } catch (const std::system_error& error) {
     if (error.code() == std::errc::no_space_on_device) throw StaleIndexError(error.what());
     throw CorruptIndexError(error.what());

@@ -42,6 +42,9 @@ class SqliteDatabase {
 
   // An empty `path` gives an in-memory database. If `is_discarded`, acts like reset().
   SqliteDatabase(std::string path, bool is_discarded);
+  SqliteDatabase(const SqliteDatabase&) = delete;
+  SqliteDatabase& operator=(const SqliteDatabase&) = delete;
+  ~SqliteDatabase();
 
   void execute_script(const char* sql);
   // `sql` must be a string literal: its address identifies the cached statement. `visitor` must not run the same one.
@@ -58,6 +61,7 @@ class SqliteDatabase {
   void open_connection(const std::string& path);
   void close_connection();
   void remove_files() const;
+  void commit_transaction();
   // Verifies and rewrites a file of an earlier release.
   void add_checksums();
   void check_result(int result) const;
@@ -65,6 +69,8 @@ class SqliteDatabase {
   std::string path_;
   std::unique_ptr<sqlite3, int (*)(sqlite3*)> connection_;
   std::map<const char*, std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)>> statements_;
+  // As of the last commit.
+  int log_page_count_ = 0;
   // If so, a transaction is open.
   bool has_deferred_writes_ = false;
 };
