@@ -206,6 +206,18 @@ void DataFiles::require_persistent_errors(FileNumber number) {
 }
 
 SharedBytes DataFiles::read_bytes(FileNumber number, std::uint64_t offset, std::size_t size_bytes) {
+  // Once the grace period has passed, each further bad sector must not cost a pause and another scan of the file.
+  const auto first_error = first_error_times_.find(number);
+  if (first_error != first_error_times_.end() && now_ >= first_error->second + kReadErrorGracePeriod) {
+    for (int attempt = 1; attempt < kReadAttemptCount; ++attempt) {
+      try {
+        if (std::optional<SharedBytes> bytes = try_read_bytes(number, offset, size_bytes)) return *std::move(bytes);
+        break;
+      } catch (const std::system_error& error) {
+        if (!is_damage_error(error)) throw;
+      }
+    }
+  }
   std::optional<SharedBytes> bytes = try_read_bytes(number, offset, size_bytes);
   if (!bytes) require_persistent_errors(number);
   return std::move(bytes).value_or(SharedBytes());

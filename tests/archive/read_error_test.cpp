@@ -62,6 +62,18 @@ TEST_P(ArchiveTransientReadError, LosesNothingDuringABoot) {
 
 INSTANTIATE_TEST_SUITE_P(, ArchiveTransientReadError, testing::Values(kCompactedBlock, kLoggedBlock));
 
+TEST(ArchiveReadError, ManyBadSectorsInASegmentDelayABootOnlyByTheGracePeriod) {
+  ArchiveCluster cluster({.archive_count = 1});
+  cluster.store_blocks(0, 0, 1);
+  cluster.stop_node(0);
+  const std::string name = find_file_name(cluster, 0);
+  const SharedBytes padding{Bytes(std::size_t{16} << 20)};
+  cluster.get_disk(0).open_file(name)->append({&padding, 1});
+  cluster.set_unreadable_file(0, name);
+  cluster.start_node(0);
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.get_metric(0, "archive_writable") == 1; }, 40s));
+}
+
 TEST(ArchiveReadError, KeepsHeldFootageWhoseFileIsDue) {
   ArchiveCluster cluster({.archive_count = 1, .retention = 4s});
   cluster.store_cameras(2, 0, kBlockCount);
