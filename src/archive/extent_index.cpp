@@ -87,7 +87,8 @@ void ExtentIndex::clear() {
 }
 
 // Losing the last transactions is safe: a boot indexes the files that the index does not list. In `expired_blocks`,
-// the rows with `is_early` have a `capacity_bytes`, and a row without an `end_block` only records its epoch.
+// `capacity_bytes` holds the retention period in microseconds unless `is_early`, or 0 if that is unknown. A row without
+// an `end_block` only records its epoch.
 void ExtentIndex::create_schema(std::int64_t version) {
   if (version == 1) {
     database_.execute_script("ALTER TABLE files ADD COLUMN is_held INTEGER DEFAULT 0; DROP INDEX files_by_age");
@@ -142,7 +143,7 @@ void ExtentIndex::remove_file(FileNumber number) {
   database_.run_transaction([&] { delete_file_rows(number); });
 }
 
-void ExtentIndex::expire_file(FileNumber number, std::optional<std::uint64_t> capacity_bytes) {
+void ExtentIndex::expire_file(FileNumber number, ExpiryLimit limit) {
   database_.run_transaction([&] {
     // The expression for `epoch` undoes the inverted top bit.
     database_.execute(
@@ -151,7 +152,8 @@ void ExtentIndex::expire_file(FileNumber number, std::optional<std::uint64_t> ca
         "end_block = coalesce(max(end_block, excluded.end_block), excluded.end_block), "
         "end_utc = coalesce(max(end_utc, excluded.end_utc), excluded.end_utc), "
         "capacity_bytes = coalesce(min(capacity_bytes, ?3), ?3)",
-        {number, capacity_bytes ? 1 : 0, static_cast<std::int64_t>(capacity_bytes.value_or(0))});
+        {number, limit.capacity_bytes ? 1 : 0,
+         static_cast<std::int64_t>(limit.capacity_bytes.value_or(limit.max_age / 1us))});
     delete_file_rows(number);
   });
 }
@@ -160,6 +162,19 @@ std::optional<std::uint64_t> ExtentIndex::find_early_expiry_capacity() {
   return find_row(database_,
                   "SELECT capacity_bytes FROM expired_blocks WHERE is_early AND end_block NOT NULL ORDER BY 1 LIMIT 1",
                   {}, [](Row row) { return static_cast<std::uint64_t>(row[0]); });
+}
+
+bool ExtentIndex::withdraw_expiry_by_age(Duration max_age) {
+  if (!find_row(database_, "SELECT 1 FROM expired_blocks WHERE NOT is_early AND capacity_bytes < ?", {max_age / 1us},
+                parse_integer))
+    return false;
+  database_.run_transaction([&] {
+    database_.execute(
+        "UPDATE expired_blocks SET end_block = NULL, end_utc = NULL, capacity_bytes = NULL "
+        "WHERE NOT is_early AND capacity_bytes < ?",
+        {max_age / 1us});
+  });
+  return true;
 }
 
 void ExtentIndex::withdraw_early_expiry() {

@@ -28,6 +28,13 @@ struct ChunkFile {
   StorageTime newest_stored_at = StorageTime::min();
 };
 
+// What made a file expire.
+struct ExpiryLimit {
+  Duration max_age{};
+  // If it went early for lack of space, the space that there was.
+  std::optional<std::uint64_t> capacity_bytes;
+};
+
 // Locates the blocks in chunk files. A camera's extents never overlap. Methods throw like SqliteDatabase's.
 class ExtentIndex {
  public:
@@ -40,10 +47,12 @@ class ExtentIndex {
   // Where `extents` overlap existing ones, they replace them.
   void add_file(const ChunkFile& file, std::span<const Extent> extents);
   void remove_file(FileNumber number);
-  // Removes the file, and records how far each camera's epochs have expired. If the file goes early for lack of space,
-  // `capacity_bytes` is the space that there was.
-  void expire_file(FileNumber number, std::optional<std::uint64_t> capacity_bytes = std::nullopt);
-  // The least `capacity_bytes` since the last withdraw_early_expiry().
+  // Removes the file, and records how far each camera's epochs have expired.
+  void expire_file(FileNumber number, ExpiryLimit limit);
+  // The blocks that expired under a shorter retention period than `max_age` no longer count as expired. Returns whether
+  // there were any.
+  bool withdraw_expiry_by_age(Duration max_age);
+  // The least ExpiryLimit::capacity_bytes since the last withdraw_early_expiry().
   std::optional<std::uint64_t> find_early_expiry_capacity();
   // The blocks that went for lack of space no longer count as expired.
   void withdraw_early_expiry();

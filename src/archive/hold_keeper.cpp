@@ -76,8 +76,7 @@ void HoldKeeper::copy_next_block() {
   }
 }
 
-std::uint64_t HoldKeeper::shrink_file(const ChunkFile& file, StorageTime now,
-                                      std::optional<std::uint64_t> capacity_bytes) {
+std::uint64_t HoldKeeper::shrink_file(const ChunkFile& file, StorageTime now, ExpiryLimit limit) {
   std::unique_ptr<File> handle;
   std::uint64_t end_offset = 0;
   std::vector<Extent> extents = index_.list_file_extents(file.number);
@@ -111,7 +110,7 @@ std::uint64_t HoldKeeper::shrink_file(const ChunkFile& file, StorageTime now,
 
   kept.number = files_.renumber_file(file.number, now);
   for (Extent& extent : extents) extent.file = kept.number;
-  index_.expire_file(file.number, capacity_bytes);
+  index_.expire_file(file.number, limit);
   index_.add_file(kept, extents);
   keep_file(kept);
   files_.get_file_system().sync_directory();

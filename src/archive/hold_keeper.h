@@ -30,8 +30,8 @@ class HoldKeeper {
   // Does a bounded step toward the deletion of `file`.
   Progress release_file(const ChunkFile& file, bool is_disk_full);
   // Replaces the records without held extents by holes, which needs no free space, and keeps the rest. Returns the
-  // bytes freed. `capacity_bytes` is as in ExtentIndex::expire_file().
-  std::uint64_t shrink_file(const ChunkFile& file, StorageTime now, std::optional<std::uint64_t> capacity_bytes);
+  // bytes freed.
+  std::uint64_t shrink_file(const ChunkFile& file, StorageTime now, ExpiryLimit limit);
 
   // The size of the kept files.
   [[nodiscard]] std::uint64_t get_held_bytes() const { return held_bytes_; }

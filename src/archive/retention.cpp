@@ -20,6 +20,8 @@ std::uint64_t subtract_saturating(std::uint64_t value, std::uint64_t amount) { r
 }  // namespace
 
 StorageTime Retention::poll(StorageTime now, const std::optional<ChunkFile>& unfinished_file) {
+  if (!has_checked_max_age_ && index_.withdraw_expiry_by_age(limits_.max_age)) has_regained_space_ = true;
+  has_checked_max_age_ = true;
   // The unfinished file counts as used even if the disk has no room for it.
   peak_bytes_ = std::max(peak_bytes_, files_.get_used_bytes() - (unfinished_file ? unfinished_file->size_bytes : 0));
   hold_keeper_.apply_releases(is_freeing_disk_space() || has_recent_disk_full_error(now));
@@ -55,13 +57,14 @@ StorageTime Retention::delete_file(StorageTime now, const ChunkFile& file, bool 
     if (is_early) pending_file_ = file;
     return progress == kWait ? now + kHoldPollInterval : now;
   }
-  const auto capacity_bytes = is_early ? std::optional(limit_to_quota(measure_disk_capacity())) : std::nullopt;
+  const ExpiryLimit limit{limits_.max_age,
+                          is_early ? std::optional(limit_to_quota(measure_disk_capacity())) : std::nullopt};
   if (progress == kMustShrink) {
-    deleted_bytes_ += hold_keeper_.shrink_file(file, now, capacity_bytes);
+    deleted_bytes_ += hold_keeper_.shrink_file(file, now, limit);
   } else {
     // The file goes first, because the index may need the space.
     files_.remove_file(file.number);
-    index_.expire_file(file.number, capacity_bytes);
+    index_.expire_file(file.number, limit);
     deleted_bytes_ += file.size_bytes;
   }
   is_shortened_ = is_early;

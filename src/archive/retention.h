@@ -25,7 +25,7 @@ class Retention {
   // more.
   void handle_disk_full(StorageTime now);
 
-  // Whether footage that was deleted for lack of space would fit again. True once per occurrence.
+  // Whether deleted footage would fit again, or be within the retention period. True once per occurrence.
   bool take_regained_space() { return std::exchange(has_regained_space_, false); }
   // Whether the last file deleted was younger than `max_age`.
   [[nodiscard]] bool is_shortened() const { return is_shortened_; }
@@ -55,6 +55,7 @@ class Retention {
   // The capacity at which the errors last persisted.
   std::optional<std::uint64_t> full_disk_capacity_;
   StorageTime next_space_check_time_ = StorageTime::min();
+  bool has_checked_max_age_ = false;
   bool has_regained_space_ = false;
   std::optional<ChunkFile> oldest_file_;
   // Chosen for lack of space, while its held extents are being copied.

@@ -142,7 +142,7 @@ TEST(ArchiveExtentIndex, BlockBoundsAreExactDespiteClockStepsAndAnyInsertionOrde
   std::ranges::shuffle(extents, random);
   ExtentIndex index("", false);
   index.add_file({.number = 1}, extents);
-  index.expire_file(1);
+  index.expire_file(1, {});
   for (int query = 0; query < 2000; ++query) {
     const UtcTime begin = kStartUtc + from_seconds(random.draw_uniform(-200, 2200));
     const TimeRange times{begin, begin + from_seconds(random.draw_uniform(1, 300))};

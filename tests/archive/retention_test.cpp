@@ -149,6 +149,24 @@ TEST(ArchiveRetention, RaisedQuotaIsFilledFromPeers) {
   EXPECT_EQ(cluster.list_sequences_on_disk(0, 0), make_sequences(0, 300));
 }
 
+TEST(ArchiveRetention, RaisedRetentionPeriodIsFilledFromPeersButAnUnchangedOneIsNot) {
+  ArchiveCluster cluster;
+  const TemporaryDirectory directory;
+  cluster.get_config(0).index_path = directory.get_path() / "index.sqlite";
+  cluster.get_config(0).retention = 4s;
+  cluster.restart_node(0);
+  cluster.store_blocks(0, 0, 100, 10ms);
+  cluster.run_for(6s);
+  ASSERT_THAT(cluster.list_sequences_on_disk(0, 0), IsEmpty());
+  for (const Duration retention : {4s, 3600s}) {
+    cluster.get_config(0).retention = retention;
+    cluster.restart_node(0);
+    ASSERT_TRUE(cluster.run_until_reconciled());
+    EXPECT_EQ(cluster.get_metric(0, "archive_blocks_repaired_total"), retention == 4s ? 0 : 100);
+  }
+  EXPECT_EQ(cluster.list_sequences_on_disk(0, 0), make_sequences(0, 100));
+}
+
 TEST(ArchiveRetention, IgnoresCaptureTimesAndWallClocks) {
   ArchiveCluster cluster({.retention = 16s});
   for (std::uint32_t sequence = 0; sequence < 30; ++sequence) {
