@@ -10,4 +10,4 @@
   a regression of the ingest fixes.
 - **Test.** `Campaign.KeepsThePromises`.
 - **Cost.** A seed takes about twice as long.
-- **Unchanged.** No campaign draws the retirement of an archive node.
+- **Added later.** `ArchiveMembershipCampaign` adds, retires and removes archive nodes under load, pauses, power losses and wipes.

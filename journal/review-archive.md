@@ -30,10 +30,9 @@ Bugs 2, 5, 9 and 134 were only read.
 | Bug 129's script | Accepted. It injects errors into every chunk file instead of the only one, with the same verdict. |
 | Bug 8's scripts | They no longer test the flipped bit, since their own checkpoint causes a rebuild. `FlippedBitNeverChangesAnAnswer` replaces them. |
 
-## Untried leads
+## Leads
 
-- Pages that are read from the write-ahead log have no page checksum. A flipped bit there after a checkpoint and a crash
-  could mix old and new pages.
-- A scan of a segment with many bad sectors opens the storage again twice per failing read, a second apart.
-- Adding several nodes while another is retiring: `provision` does not check the replicas that the retirement chose.
+Three became bugs [187](bug-187-flipped-bit-in-write-ahead-log.md), [188](bug-188-bad-sectors-delay-boot.md) and
+[189](bug-189-retirement-hides-footage.md). Untried:
+
 - Hole punching on a full ext4 or XFS disk.

@@ -126,7 +126,6 @@ std::vector<std::uint32_t> make_sequences(std::uint32_t begin, std::uint32_t end
 ArchiveCluster::ArchiveCluster(ArchiveConfig config, std::uint64_t seed, ArchiveClientConfig client_config)
     : client_config_(std::move(client_config)), random_(seed) {
   spdlog::set_level(spdlog::level::off);
-  client_config_.archive_count = config.archive_count;
   const auto make_host = [&](NodeId id) {
     auto host = std::make_unique<Host>(Host{id, &fabric_.add_endpoint(id), config, SimulatedFileSystem(random_())});
     host->file_system = std::make_unique<FailingFileSystem>(host->disk, host->limits);
@@ -178,6 +177,7 @@ void ArchiveCluster::restart_gateway(GatewayId gateway) {
   Host& host = *gateways_[gateway];
   host.endpoint->reset();
   ArchiveClientConfig config = client_config_;
+  config.archive_count = host.config.archive_count;
   config.placement = host.config.placement;
   host.node = make_archive_client(prepare_boot(host), config, *this);
 }

@@ -80,6 +80,10 @@ class ArchiveCluster final : private Observer, private ArchiveClient::Listener {
   // Each restarts only the given one.
   void set_node_placement(std::uint32_t node, const PlacementConfig& placement);
   void set_gateway_placement(GatewayId gateway, const PlacementConfig& placement);
+  // Applies to the gateway's next boot.
+  void set_gateway_archive_count(GatewayId gateway, std::uint32_t count) {
+    gateways_[gateway]->config.archive_count = count;
+  }
   // Applies to the node's next boot.
   ArchiveConfig& get_config(std::uint32_t node) { return archives_[node]->config; }
   void step_wall_clock(std::uint32_t node, Duration step) { archives_[node]->wall_clock.offset += step; }
