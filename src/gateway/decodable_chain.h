@@ -11,20 +11,19 @@ class DecodableChain {
  public:
   void add_block(MonotonicTime now, BlockId id, bool is_keyframe) {
     if (id <= last_block_) return;
-    if (later_blocks_.empty()) break_time_ = now;
     if (is_keyframe) last_block_ = id;
     later_blocks_.insert(id);
     if (later_blocks_.size() > kMaxLaterBlockCount) later_blocks_.erase(std::prev(later_blocks_.end()));
     while (!later_blocks_.empty() && *later_blocks_.begin() <= last_block_.get_successor()) {
       last_block_ = std::max(last_block_, later_blocks_.extract(later_blocks_.begin()).value());
-      break_time_ = now;
+      advance_time_ = now;
     }
   }
 
   [[nodiscard]] BlockId get_last_block() const { return last_block_; }
-  // For how long only undecodable blocks have arrived.
+  // The time since the last decodable block, if undecodable ones have followed it.
   [[nodiscard]] Duration get_break_duration(MonotonicTime now) const {
-    return later_blocks_.empty() ? Duration::zero() : now - break_time_;
+    return later_blocks_.empty() ? Duration::zero() : now - advance_time_;
   }
 
  private:
@@ -33,7 +32,7 @@ class DecodableChain {
 
   BlockId last_block_;
   std::set<BlockId> later_blocks_;
-  MonotonicTime break_time_;
+  MonotonicTime advance_time_ = kDistantPast;
 };
 
 }  // namespace ridgeline

@@ -13,7 +13,7 @@ constexpr Duration kMinRefreshInterval = 250ms;
 constexpr Duration kSourceTimeout = 30s;
 constexpr Duration kSubstreamTimeout = 1500ms;
 // Leaves time to recover a block that was only overtaken.
-constexpr Duration kMaxBreakDuration = 1s;
+constexpr Duration kMaxBreakDuration = 1500ms;
 
 DirectoryUpdate& get_open_update(std::vector<DirectoryUpdate>& updates) {
   return updates.back().count_reports() < kMaxReportsPerUpdate ? updates.back() : updates.emplace_back();
@@ -51,7 +51,7 @@ void Directory::record_media(MonotonicTime now, const BlockHeader& header, Monot
   } else if (const std::optional<PictureReport>& picture = get_record(header.camera).picture;
              picture && picture->gateway != self_ && !is_undecodable(now, header.camera)) {
     // A camera that moves here continues the blocks that a peer has decoded.
-    chain.add_block(now, picture->block, /*is_keyframe=*/true);
+    chain.add_block(picture->arrival_time, picture->block, /*is_keyframe=*/true);
   }
   if (is_complete) chain.add_block(now, header.id, header.is_keyframe);
 }

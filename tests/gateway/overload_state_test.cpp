@@ -100,6 +100,7 @@ TEST_P(OverloadState, BlocksAfterALostBlockAreLiveOnlyOnceItIsRecoveredOrAKeyfra
     return block;
   };
   for (const bool is_recovered : {true, false}) {
+    cluster.run_for(300ms);
     const Block lost_block = capture_delta_block();
     for (int index = 0; index < 3; ++index) {
       cluster.decode_block(0, capture_delta_block());
