@@ -19,6 +19,8 @@ class BackfillSender {
 
  private:
   struct Transfer {
+    // It began while live video was congested.
+    bool is_contended = false;
     BlockId block;
     OutgoingBlock outgoing;
     GatewayId gateway = 0;
@@ -29,12 +31,17 @@ class BackfillSender {
     bool is_saved = false;
   };
 
+  [[nodiscard]] bool is_contended(MonotonicTime now) const { return now < contention_end_time_; }
+  void update_rate_limit(MonotonicTime now);
   void start_transfer(MonotonicTime now, const Block& block);
   void send_symbols(MonotonicTime now);
 
   Spool& spool_;
   Uplink& uplink_;
+  // Attempts fail while live video fills the route, which says nothing about its rate afterwards.
   BackfillRateLimit rate_limit_;
+  BackfillRateLimit contended_rate_limit_;
+  MonotonicTime contention_end_time_ = kDistantPast;
   std::optional<Transfer> transfer_;
   std::uint8_t attempt_ = 0;
   std::uint64_t sent_bytes_ = 0;

@@ -37,6 +37,14 @@ TEST(Backfill, SavesKeyframeBlocksOverARouteFarSlowerThanTheVideoWas) {
   }
 }
 
+TEST(Backfill, ReturnsToItsFullRateAfterALongOverload) {
+  const ScenarioRun run(
+      make_chain(3, 130, 170) + make_event("throttle", "all_relays", 1, "factor = 0.025\nduration_s = 128"),
+      {"topology.camera_count=3"});
+  EXPECT_LT(run.get_figure("/viewable_ratio"), 0.4);
+  EXPECT_EQ(run.get_figure("/saved_ratio"), 1);
+}
+
 TEST(Backfill, SavesAnOutageWithoutLinkRetries) {
   const ScenarioRun run(make_chain(3, 12, 40) + make_event("isolate_radio", "camera:0", 2, "duration_s = 8"),
                         {"protocol.link_retry_limit=0"});
