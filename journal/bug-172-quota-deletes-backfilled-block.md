@@ -7,7 +7,9 @@
 - **Decision.** The product was wrong. Retention counts from a block's first arrival (A20, A21), and the camera deletes its copy once
   the block is saved. A `check` by capture time could not be as strict: files that mix backfill with live footage displace newer
   footage, so it would have to excuse both orders.
-- **Fix.** Capture times decide only where the order of arrival is in doubt. It is not if the other file's newest block arrived after
-  the oldest file was written. That needs no new state, and holds across restarts.
-- **Tests.** `ArchiveRetention.QuotaKeepsLateBackfillAsLongAsLiveFootageThatArrivedWithIt`, and the seed in `Regressions/Campaign`.
+- **Fix.** A file is not deleted ahead of the oldest one while it is among the last half of the capacity to arrive, if its newest block
+  arrived after the oldest file was written. No downtime distorts that comparison. It needs no new state, and holds across restarts.
+- **What failed.** Without the limit of one half, seed 14 of `ArchiveCapacityCampaign` lost footage of 20 s before: a backlog of 30 s
+  had arrived after it, on disks that hold 50 s.
+- **Tests.** `ArchiveRetention.QuotaKeepsLateBackfillUntilHalfOfItHasArrivedSince`, and the seed in `Regressions/Campaign`.
 - **Limit.** A node that copies its whole store onto a new disk orders all of it by capture time. The other two keep the backfill.

@@ -33,6 +33,5 @@ Bugs 2, 5, 9 and 134 were only read.
 ## Leads
 
 Three became bugs [187](bug-187-flipped-bit-in-write-ahead-log.md), [188](bug-188-bad-sectors-delay-boot.md) and
-[189](bug-189-retirement-hides-footage.md). Untried:
-
-- Hole punching on a full ext4 or XFS disk.
+[189](bug-189-retirement-hides-footage.md). 400 holes in one file of a full ext4 image, refilled meanwhile, gave no
+error for an unprivileged process. XFS is untried.

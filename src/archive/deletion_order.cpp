@@ -41,15 +41,16 @@ bool has_arrived_after(const ChunkFile& file, const ChunkFile& other) {
   return file.newest_stored_at.time_since_epoch().count() > other.number;
 }
 
-std::optional<ChunkFile> find_earlier_file(ExtentIndex& index, FileNumber file, const ChunkFile& oldest) {
+std::optional<ChunkFile> find_earlier_file(ExtentIndex& index, FileNumber file,
+                                           const std::function<bool(const ChunkFile&)>& is_protected) {
   const FileEnd end = find_file_end(index, file);
   std::set<FileNumber> compared_files{file};
   int camera_count = 0;
   for (const auto& [camera, end_block] : end.blocks) {
     if (++camera_count > kMaxCameraCount) break;
     for (const ChunkFile& other : index.list_files_below({camera, end_block}, kMaxFilesPerCamera)) {
-      if (has_arrived_after(other, oldest)) continue;
-      if (compared_files.insert(other.number).second && is_earlier(find_file_end(index, other.number), end))
+      if (compared_files.insert(other.number).second && is_earlier(find_file_end(index, other.number), end) &&
+          !is_protected(other))
         return other;
     }
   }
@@ -58,10 +59,16 @@ std::optional<ChunkFile> find_earlier_file(ExtentIndex& index, FileNumber file, 
 
 }  // namespace
 
-ChunkFile find_earliest_file(ExtentIndex& index, const ChunkFile& oldest) {
+ChunkFile find_earliest_file(ExtentIndex& index, const ChunkFile& oldest, std::uint64_t capacity_bytes) {
+  std::optional<StorageTime> recent_time;
+  const auto is_protected = [&](const ChunkFile& file) {
+    if (!has_arrived_after(file, oldest)) return false;
+    if (!recent_time) recent_time = index.find_start_of_newest_bytes(capacity_bytes / 2);
+    return file.newest_stored_at >= *recent_time;
+  };
   ChunkFile earliest = oldest;
   for (int round = 0; round < kMaxRoundCount; ++round) {
-    const std::optional<ChunkFile> earlier = find_earlier_file(index, earliest.number, oldest);
+    const std::optional<ChunkFile> earlier = find_earlier_file(index, earliest.number, is_protected);
     if (!earlier) break;
     earliest = *earlier;
   }

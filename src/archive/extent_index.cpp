@@ -219,6 +219,18 @@ std::optional<ChunkFile> ExtentIndex::find_oldest_file() {
   return find_row(database_, "SELECT * FROM files WHERE is_held = 0 ORDER BY newest_stored_at, number", {}, parse_file);
 }
 
+StorageTime ExtentIndex::find_start_of_newest_bytes(std::uint64_t size_bytes) {
+  StorageTime start = StorageTime::min();
+  std::uint64_t total_bytes = 0;
+  database_.execute("SELECT * FROM files WHERE is_held = 0 ORDER BY newest_stored_at DESC", {}, [&](Row row) {
+    const ChunkFile file = parse_file(row);
+    start = file.newest_stored_at;
+    total_bytes += file.size_bytes;
+    return total_bytes <= size_bytes;
+  });
+  return start;
+}
+
 std::optional<Extent> ExtentIndex::find_extent_in_file(FileNumber number, BlockKey key) {
   return find_row(database_,
                   "SELECT * FROM extents INDEXED BY extents_by_file WHERE file = ? AND (camera, end_block) > (?, ?) "

@@ -65,6 +65,8 @@ class ExtentIndex {
 
   std::vector<ChunkFile> list_files();
   std::optional<ChunkFile> find_oldest_file();
+  // The `newest_stored_at` of the oldest file that is not held, and has at most `size_bytes` in such files after it.
+  StorageTime find_start_of_newest_bytes(std::uint64_t size_bytes);
   // Of the file that holds block `key`.
   std::optional<StorageTime> find_newest_stored_at(BlockKey key);
   // The file's first extent, in key order, with a block at or after `key`.

@@ -107,7 +107,7 @@ TEST(ArchiveRetention, QuotaDeletesFootageFromBeforeAnOutageFirst) {
   }
 }
 
-TEST(ArchiveRetention, QuotaKeepsLateBackfillAsLongAsLiveFootageThatArrivedWithIt) {
+TEST(ArchiveRetention, QuotaKeepsLateBackfillUntilHalfOfItHasArrivedSince) {
   ArchiveCluster cluster({.quota_bytes = 1'600'000, .segment_bytes = 40'000});
   cluster.store_cameras(2, 200, 1200, 20ms);
   cluster.store_cameras(2, 0, 200, 20ms);
@@ -117,8 +117,9 @@ TEST(ArchiveRetention, QuotaKeepsLateBackfillAsLongAsLiveFootageThatArrivedWithI
   for (const std::uint32_t node : {0, 1, 2}) {
     EXPECT_THAT(cluster.list_sequences_on_disk(node, 0), IsSupersetOf(make_sequences(0, 200))) << node;
   }
-  cluster.store_cameras(2, 1400, 2400, 20ms);
-  EXPECT_GT(cluster.list_sequences_on_disk(0, 0).at(0), 1400U);
+  // It then goes before live footage that arrived earlier.
+  cluster.store_cameras(2, 1400, 1700, 20ms);
+  EXPECT_THAT(cluster.list_sequences_on_disk(0, 0), IsSupersetOf(make_sequences(1130, 1690)));
 }
 
 TEST(ArchiveRetention, QuotaKeepsTheNewestFootageIfOnlyItsEpochOrOnlyItsDateIsLower) {
