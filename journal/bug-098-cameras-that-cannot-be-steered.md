@@ -10,7 +10,7 @@
 | Commands without `client` filled the node's table | Each kept an entry for 60 s | They carry a reserved sequence, and go first, after 5 s |
 
 From the leads: `FailedAuthentication` counts as a challenge (no test), and a long preset name is cut between characters.
-Not done: a camera that offers Digest but takes only tokens, and a service on another port.
+A camera that offers Digest but takes only tokens, and a service on another port, are bug 200.
 
 **Tests.** `tests/steering/onvif_test.cpp` and `SteeringControllerTest.AnonymousCommandsDoNotFillTheClientTable`. The test
 of each row failed on the old sources.

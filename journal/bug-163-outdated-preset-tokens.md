@@ -1,20 +1,29 @@
 # 163: a slow camera was sent the token of a replaced preset
 
-**Found by** a model that tested the steering fixes. The fix of bug 95 caused it; 0.5.0 is right.
+**Found by** a model that tested the steering fixes. The fix of bug 95 caused it; 0.5.0 is right, but starts recalls late.
 
-**Symptom.** GetPresets took 0.3 s, and a preset was replaced in the camera's own web page. For up to 60 s the new name was
-unknown, the old name turned the camera to the new preset, and `remove_preset` with the old name deleted the new one.
+**Symptom.** A preset was replaced in the camera's own web page. For up to 60 s the old name turned the camera to the new
+preset: in 3 of 4 recalls on a camera that answers in 0.7 s. At first `remove_preset` also deleted the new one.
 
-**Cause.** Any listing that took over 250 ms served every preset command for 60 s.
+**Cause.** A command has 1 s, and waited for a pending GetStatus before its GetPresets. To fit, it reused an old listing.
+The first fix limited that to recalls without time for a lookup; without any listing, 3 of 5 recalls expired.
 
-**Fix.** A command looks its name up again. It reuses a listing only if it repeats a command that expired in the last 10 s,
-or if it has no time for a lookup and destroys nothing: a recall of a listed name, or a save of a new one. A saved preset
-joins the listing; before, 3 of 5 recalls after a save expired on a camera that answers in 0.7 s.
+**Fix.** The listing is gone. Every preset command looks its name up, and no longer waits for GetStatus (bug 199), so the
+lookup fits. If it still does not, the command expires with `Retry-After: 0`, and the same command may use that one
+lookup for 3 s. The console and `ridgeline steer` repeat it once.
 
-**Tests.** `OnvifDeviceTest.ASlowCameraIsNotSentTheTokenOfAReplacedPreset` (failed without the fix), and
-`ARecallWithoutTimeForALookupUsesTheLastListing`.
+| mock camera | first API recall applied | after one repetition | wrong preset, 0.6.0 | now |
+| --- | --- | --- | --- | --- |
+| 0.45 s | 8 of 8 | | 1 of 4 | 0 |
+| 0.7 s | 8 of 8 | | 3 of 4 | 0 |
+| 0.7 s, one request at a time | 3 of 8 | 8 of 8 | 3 of 4 | 0 |
+| 1.2 s | 0 of 8 | 8 of 8 | 4 of 4 | 0 |
 
-**Cost.** On a camera that answers in over about 0.5 s, removing or overwriting a preset may expire once.
+**Tests.** `PtzDriverTest.ASlowCameraIsNeverSentTheTokenOfAReplacedPreset`, `ASlowCameraRecallsAPresetAtTheFirstAttempt`
+and `OnlyAPromptRepetitionUsesTheLookupOfAnExpiredCommand`.
 
-**Open.** A recall on such a camera may still use a token that is up to 60 s old. Without the listing, 3 of 5 recalls
-expired. Expected-failure test: `OnvifDeviceTest.ARecallWithoutTimeForALookupAvoidsAReplacedPreset`.
+**Rejected.** Polling GetPresets only shortens the window, and loads a slow camera. A repetition by the gateway would start
+an API command after its second.
+
+**Cost.** The last two rows: 0.6.0 applied 8 of 8 at once, after a listing. ONVIF has no conditional recall, so an edit
+between a lookup and its command is still unseen.

@@ -8,7 +8,7 @@ Three regressions from 0.5.0, each with its own file: 163 (outdated preset token
 (a jump in pan speed). Two more were measured and not changed:
 
 - A camera that answers in 0.7 s has a pose in 40% of its pictures (102 of 250; 0.5.0: all), so Locate often refuses it. This
-  is the recorded cost of bug 94. A fix needs overlapping GetStatus requests.
+  is the recorded cost of bug 94. It was fixed later, as bug 199.
 - A 0.5.0 gateway forwards an unchanged report every 30 s, and a new one drops a pose after 20 s. While the two run side by
   side, the new one said "the camera node has stopped reporting" in 11 of 45 polls. Commands worked.
 
@@ -22,7 +22,7 @@ Three regressions from 0.5.0, each with its own file: 163 (outdated preset token
 - Exports as MP4 and ZIP, as a time-lapse, and into the future. 40 quick steps back and 25 forward. Gateways with different lists.
 
 A step forward 30 ms after a step back was dropped in 2 of 3 sequences; the picture was then one frame earlier than expected.
-That was not compared with 0.5.0.
+That is bug 201.
 
 Only read, or not checked: 99, 113, 118, the tiles' causes, holds, and the phone layout.
 

@@ -15,6 +15,8 @@ using Json = nlohmann::ordered_json;
 
 constexpr Duration kMoveRenewalInterval = 250ms;
 constexpr Duration kPosePollInterval = 100ms;
+// For a command that has expired while a slow camera looked up its preset.
+constexpr Duration kRepetitionTimeout = 4s;
 constexpr Duration kSettlingTimeout = 15s;
 
 struct SteerOptions {
@@ -57,7 +59,15 @@ Json send_commands(const SteerOptions& options, const ApiCall& call_api) {
     command.update({{"client", client}, {"sequence", ++sequence}});
     return call_api(http::verb::post, "/steering", command);
   };
-  if (options.command["action"] != "move") return send_command(options.command);
+  if (options.command["action"] != "move") {
+    const Duration deadline = read_steady_clock() + kRepetitionTimeout;
+    try {
+      return send_command(options.command);
+    } catch (const RetryRequestedError&) {
+      if (read_steady_clock() >= deadline) throw;
+      return send_command(options.command);
+    }
+  }
   // The time for which the camera has moved. It stops by itself while a failover delays a renewal.
   Duration moved_duration{};
   const Duration duration = from_seconds(options.duration_s);

@@ -7,8 +7,6 @@ namespace ridgeline {
 namespace {
 
 constexpr Duration kMovingSampleInterval = 100ms;
-// Finds motion that another client or the camera's own tour has started.
-constexpr Duration kIdleSampleInterval = 200ms;
 // Leaves a failing or slow device free for commands.
 constexpr Duration kBackoffSampleInterval = 1s;
 // From an accepted operation to the first changed position.

@@ -13,6 +13,8 @@ class PoseTracker {
  public:
   // A sample says nothing about a picture that was captured more than this after it was requested.
   static constexpr Duration kMaxSampleAge = 1s;
+  // Finds motion that another client or the camera's own tour has started.
+  static constexpr Duration kIdleSampleInterval = 200ms;
 
   struct SampleDetails {
     // From the request to the response. The camera may have read its position at any time in between.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -30,6 +32,8 @@ struct PtzOperation {
   // The velocity of kMove, or the position of kAim.
   PtzVector vector;
   std::string preset;
+  // The device's identifier of `preset`, from kListPresets. Without one, kSavePreset adds a preset.
+  std::optional<std::string> preset_token;
   // The camera must not receive the operation from then on.
   MonotonicTime expiry_time = kNever;
   bool has_zoom = true;
@@ -44,17 +48,19 @@ struct PtzResult {
   bool is_moving = false;
   // The operation was not sent, because its expiry_time had passed.
   bool is_expired = false;
+  // By the names in `presets`.
+  std::map<std::string, std::string> preset_tokens;
 };
 
-// A camera's motors and presets. Never blocks, and runs one operation at a time.
+// Returns nullopt while its operation runs. Its destructor waits for the operation, and the device must outlive it.
+using PendingPtzResult = std::function<std::optional<PtzResult>(MonotonicTime now)>;
+
+// A camera's motors and presets. Never blocks. Operations may overlap, and then take effect in any order.
 class PtzDevice {
  public:
   virtual ~PtzDevice() = default;
 
-  // Requires that the previous operation's result has been taken.
-  virtual void start_operation(MonotonicTime now, const PtzOperation& operation) = 0;
-  // Empty while the operation runs.
-  virtual std::optional<PtzResult> take_result(MonotonicTime now) = 0;
+  virtual PendingPtzResult start_operation(MonotonicTime now, const PtzOperation& operation) = 0;
 };
 
 }  // namespace ridgeline

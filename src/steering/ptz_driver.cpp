@@ -11,6 +11,10 @@ constexpr Duration kResultPollInterval = 5ms;
 constexpr Duration kStopRetryInterval = 500ms;
 // Exceeds the time between two responses of the slowest device that does not time out.
 constexpr Duration kMaxRecentPoseAge = 8s;
+// From a lookup to the command that may use it. Another client may give the token to another preset meanwhile.
+constexpr Duration kMaxLookupAge = 3s;
+// The time for which a device is kept free for the repetition of a command that has expired in its lookup.
+constexpr Duration kRepetitionTimeout = 1s;
 // An aim may exceed the pan or tilt range by this much, as a rounded pose does.
 constexpr double kRangeToleranceDeg = 0.5;
 
@@ -18,6 +22,14 @@ bool is_motion(PtzAction action) {
   using enum PtzAction;
   return action == kMove || action == kStop || action == kAim || action == kGoToPreset;
 }
+
+bool needs_lookup(PtzAction action) {
+  using enum PtzAction;
+  return action == kGoToPreset || action == kSavePreset || action == kRemovePreset;
+}
+
+// A report may hold two errors.
+std::string shorten_error(const std::string& error) { return error.substr(0, kMaxResultTextBytes / 3); }
 
 void add_preset_page(const std::vector<std::string>& presets, std::size_t first_index, SteeringResult& result) {
   std::size_t size_bytes = 0;
@@ -32,12 +44,17 @@ void add_preset_page(const std::vector<std::string>& presets, std::size_t first_
 }  // namespace
 
 MonotonicTime PtzDriver::poll(MonotonicTime now) {
-  while (running_operation_ || start_next_operation(now)) {
-    std::optional<PtzResult> result = camera_.device->take_result(now);
-    if (!result) return now + kResultPollInterval;
-    finish_operation(now, *std::move(result));
+  for (;;) {
+    if (take_results(now) || start_next_command(now)) continue;
+    const bool is_busy = running_operation_ || running_stop_;
+    const MonotonicTime reserved_time = expired_lookup_ ? lookup_end_time_ + kRepetitionTimeout : now;
+    MonotonicTime sample_time = reserved_time;
+    if (sampler_.can_overlap(now) || (!is_busy && now >= reserved_time)) {
+      sample_time = sampler_.start_requests(now, tracker_.get_next_sample_time(), *camera_.device, has_zoom());
+      if (sample_time == now) continue;
+    }
+    return is_busy || !sampler_.is_idle() ? now + kResultPollInterval : std::min(stop_time_, sample_time);
   }
-  return std::min(stop_time_, tracker_.get_next_sample_time());
 }
 
 std::optional<Pose> PtzDriver::find_recent_pose(MonotonicTime now) const {
@@ -48,25 +65,77 @@ std::string PtzDriver::get_position_error(MonotonicTime now) const {
   return position_error_.empty() && !find_recent_pose(now) ? "waiting for the camera's position" : position_error_;
 }
 
-bool PtzDriver::start_next_operation(MonotonicTime now) {
-  if (now >= stop_time_) start_operation(now, {PtzAction::kStop});
-  for (; !running_operation_ && !queue_.empty(); queue_.pop_front()) start_command(now, queue_.front());
-  if (!running_operation_ && now >= tracker_.get_next_sample_time()) start_operation(now, {PtzAction::kReadPosition});
-  return running_operation_.has_value();
+bool PtzDriver::take_results(MonotonicTime now) {
+  bool has_result = false;
+  for (std::optional<RunningOperation>* running : {&running_stop_, &running_operation_}) {
+    const std::optional<PtzResult> result = *running ? (*running)->take_result(now) : std::nullopt;
+    if (result) finish_operation(now, std::exchange(*running, std::nullopt).value(), *result);
+    has_result |= result.has_value();
+  }
+  const std::optional<PositionSampler::Sample> sample = sampler_.take_sample(now);
+  if (sample) add_sample(now, *sample);
+  return has_result || sample;
+}
+
+bool PtzDriver::start_next_command(MonotonicTime now) {
+  using enum PtzAction;
+  // A move whose response is overdue is stopped now, and again after the response.
+  const bool is_move_running = running_operation_ && running_operation_->operation.action == kMove;
+  if (now >= stop_time_ && (can_start(now, kStop) || (is_move_running && !running_stop_))) {
+    start_operation(now, {kStop});
+    return true;
+  }
+  if (finished_lookup_ && can_start(now, finished_lookup_->command.action)) {
+    start_preset_command(now, std::exchange(finished_lookup_, std::nullopt).value());
+    return true;
+  }
+  if (queue_.empty()) return false;
+  const SteeringCommand command = queue_.front();
+  const std::optional<SteeringOutcome> outcome = find_early_outcome(now, command);
+  const bool delays_stop = outcome && queue_.back().action == kStop && can_start(now, kStop);
+  if (!delays_stop && !can_start(now, command.action)) return false;
+  queue_.pop_front();
+  if (outcome) {
+    on_result_(now, {command.id, *outcome});
+  } else {
+    start_command(now, command);
+  }
+  return true;
+}
+
+bool PtzDriver::can_start(MonotonicTime now, PtzAction action) const {
+  if (running_stop_) return false;
+  if (action == PtzAction::kStop) return !running_operation_ || !is_motion(running_operation_->operation.action);
+  // A command that waited inside the device could start after its expiry.
+  return !running_operation_ && (sampler_.is_idle() || sampler_.can_overlap(now));
+}
+
+std::optional<SteeringOutcome> PtzDriver::find_early_outcome(MonotonicTime now, const SteeringCommand& command) const {
+  if (command.action == PtzAction::kRequestKeyframe) return std::nullopt;
+  if (now >= command.expiry_time) return SteeringOutcome::kExpired;
+  // A release ends a continuous move, but lets the camera reach an aim or a preset.
+  if (command.ends_lease && stop_time_ == kNever) return SteeringOutcome::kApplied;
+  // A stop must not wait for the renewals that a slow device has yet to take.
+  if (command.action == PtzAction::kMove && queue_.size() > 1 && is_motion(queue_.back().action)) {
+    return SteeringOutcome::kSuperseded;
+  }
+  return std::nullopt;
 }
 
 void PtzDriver::start_command(MonotonicTime now, const SteeringCommand& command) {
   if (command.action == PtzAction::kRequestKeyframe) return start_operation(now, {command.action});
-  if (now >= command.expiry_time) return on_result_(now, {command.id, SteeringOutcome::kExpired});
-  // A release ends a continuous move, but lets the camera reach an aim or a preset.
-  if (command.ends_lease && stop_time_ == kNever) return on_result_(now, {command.id, SteeringOutcome::kApplied});
+  if (needs_lookup(command.action)) {
+    const std::optional<PresetLookup> lookup = std::exchange(expired_lookup_, std::nullopt);
+    if (lookup && lookup->command.action == command.action && lookup->command.preset == command.preset &&
+        now < lookup_end_time_ + kMaxLookupAge) {
+      return start_preset_command(now, {command, lookup->token});
+    }
+    return start_operation(now, {PtzAction::kListPresets}, command);
+  }
+  if (command.action == PtzAction::kStop && !command.ends_lease) supersede_recall(now);
 
   PtzOperation operation{.action = command.action, .preset = command.preset, .expiry_time = command.expiry_time};
   if (command.action == PtzAction::kMove) {
-    // A stop must not wait for the renewals that a slow device has yet to take.
-    if (queue_.size() > 1 && is_motion(queue_.back().action)) {
-      return on_result_(now, {command.id, SteeringOutcome::kSuperseded});
-    }
     const PtzCalibration& calibration = camera_.calibration;
     operation.vector =
         calibration.scale_velocity(command.velocity, calibration.compute_pose(last_position_).field_of_view_deg);
@@ -77,8 +146,33 @@ void PtzDriver::start_command(MonotonicTime now, const SteeringCommand& command)
     }
     operation.vector = std::get<PtzVector>(position);
   }
-  running_command_ = command;
-  start_operation(now, operation);
+  start_operation(now, operation, command);
+}
+
+void PtzDriver::start_preset_command(MonotonicTime now, const PresetLookup& lookup) {
+  const SteeringCommand& command = lookup.command;
+  if (!lookup.token && command.action != PtzAction::kSavePreset) {
+    return on_result_(now, {command.id, SteeringOutcome::kFailed, "the camera has no preset with this name"});
+  }
+  if (now >= command.expiry_time) return expire_lookup(now, lookup);
+  start_operation(now, {command.action, {}, command.preset, lookup.token, command.expiry_time}, command);
+}
+
+void PtzDriver::expire_lookup(MonotonicTime now, const PresetLookup& lookup) {
+  expired_lookup_ = lookup;
+  on_result_(now, {lookup.command.id, SteeringOutcome::kExpired, "the camera took too long to look up the preset"});
+}
+
+// A recall whose lookup a stop has overtaken must not move the camera afterwards.
+void PtzDriver::supersede_recall(MonotonicTime now) {
+  std::optional<SteeringCommand> recall;
+  if (finished_lookup_ && finished_lookup_->command.action == PtzAction::kGoToPreset) {
+    recall = std::exchange(finished_lookup_, std::nullopt).value().command;
+  } else if (running_operation_ && running_operation_->command &&
+             running_operation_->command->action == PtzAction::kGoToPreset) {
+    recall = std::exchange(running_operation_->command, std::nullopt);
+  }
+  if (recall) on_result_(now, {recall->id, SteeringOutcome::kSuperseded});
 }
 
 std::variant<PtzVector, std::string> PtzDriver::compute_aim_position(MonotonicTime now, const AimTarget& target) const {
@@ -112,43 +206,60 @@ std::variant<PtzVector, std::string> PtzDriver::compute_aim_position(MonotonicTi
   return position;
 }
 
-void PtzDriver::start_operation(MonotonicTime now, PtzOperation operation) {
-  if (is_motion(operation.action) && operation.action != PtzAction::kStop) tracker_.expect_motion(now);
-  operation.has_zoom = camera_.calibration.optical_zoom > 1;
-  operation_time_ = now;
-  camera_.device->start_operation(now, running_operation_.emplace(std::move(operation)));
+void PtzDriver::start_operation(MonotonicTime now, PtzOperation operation, std::optional<SteeringCommand> command) {
+  const bool is_stop = operation.action == PtzAction::kStop;
+  if (is_motion(operation.action) && !is_stop) tracker_.expect_motion(now);
+  if (operation.action == PtzAction::kMove) stop_time_ = now + kMoveDuration;
+  operation.has_zoom = has_zoom();
+  std::optional<RunningOperation>& running = is_stop ? running_stop_ : running_operation_;
+  // GCC 12 miscompiles the assignment of a braced list to a conditional expression.
+  running = RunningOperation{operation, now, camera_.device->start_operation(now, operation), std::move(command)};
 }
 
-void PtzDriver::finish_operation(MonotonicTime now, PtzResult result) {
+void PtzDriver::add_sample(MonotonicTime now, const PositionSampler::Sample& sample) {
+  const PtzResult& result = sample.result;
+  position_error_ = shorten_error(result.error);
+  if (result.error.empty()) last_position_ = result.position;
+  if (running_operation_ && is_motion(running_operation_->operation.action)) tracker_.expect_motion(now);
+  tracker_.add_sample(now, result.error.empty() ? std::optional(result.position) : std::nullopt,
+                      {sample.latency, result.is_moving});
+  if (const std::optional<Pose> pose = find_recent_pose(now); pose && !pose->is_moving) unfinished_motion_.reset();
+}
+
+void PtzDriver::finish_operation(MonotonicTime now, const RunningOperation& running, const PtzResult& result) {
   using enum SteeringOutcome;
-  const PtzOperation operation = *std::exchange(running_operation_, std::nullopt);
   const bool is_applied = result.error.empty() && !result.is_expired;
-  // A report may hold two errors.
-  result.error.resize(std::min(result.error.size(), kMaxResultTextBytes / 3));
-  if (operation.action == PtzAction::kReadPosition) {
-    position_error_ = result.error;
-    if (is_applied) last_position_ = result.position;
-    tracker_.add_sample(now, is_applied ? std::optional(result.position) : std::nullopt,
-                        {now - operation_time_, result.is_moving});
-    if (const std::optional<Pose> pose = find_recent_pose(now); pose && !pose->is_moving) unfinished_motion_.reset();
-  } else if (is_motion(operation.action) && !result.is_expired) {
-    finish_motion(now, operation, is_applied);
-  }
-  if (const std::optional<SteeringCommand> command = std::exchange(running_command_, std::nullopt)) {
-    SteeringResult reply{command->id, is_applied ? kApplied : result.is_expired ? kExpired : kFailed, result.error};
-    add_preset_page(result.presets, command->first_preset_index, reply);
+  if (is_motion(running.operation.action) && !result.is_expired) finish_motion(now, running, is_applied);
+  if (!running.command) return;
+  const SteeringCommand& command = *running.command;
+  if (is_applied && needs_lookup(command.action) && running.operation.action == PtzAction::kListPresets) {
+    const auto match = result.preset_tokens.find(command.preset);
+    finished_lookup_ = {command, match == result.preset_tokens.end() ? std::nullopt : std::optional(match->second)};
+    lookup_end_time_ = now;
+  } else if (result.is_expired && needs_lookup(command.action)) {
+    expire_lookup(now, {command, running.operation.preset_token});
+  } else {
+    SteeringResult reply{command.id,
+                         is_applied          ? kApplied
+                         : result.is_expired ? kExpired
+                                             : kFailed,
+                         shorten_error(result.error)};
+    add_preset_page(result.presets, command.first_preset_index, reply);
     on_result_(now, reply);
   }
 }
 
 // An operation that has failed, as by a timeout, may move the camera too.
-void PtzDriver::finish_motion(MonotonicTime now, const PtzOperation& operation, bool is_applied) {
+void PtzDriver::finish_motion(MonotonicTime now, const RunningOperation& running, bool is_applied) {
   using enum PtzAction;
+  const PtzOperation& operation = running.operation;
   if (operation.action != kStop) tracker_.expect_motion(now);
   if (operation.action == kMove) {
-    stop_time_ = operation_time_ + kMoveDuration;
+    stop_time_ = running.start_time + kMoveDuration;
+    move_end_time_ = now;
   } else if (is_applied) {
-    stop_time_ = kNever;
+    // A stop that overlapped a move may have taken effect first.
+    if (running.start_time >= move_end_time_) stop_time_ = kNever;
   } else if (operation.action == kStop && stop_time_ != kNever) {
     stop_time_ = now + kStopRetryInterval;
   }

@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "steering/pose_tracker.h"
+#include "steering/position_sampler.h"
 #include "steering/steering_messages.h"
 
 namespace ridgeline {
@@ -16,7 +17,8 @@ struct PtzCamera {
   PtzCalibration calibration;
 };
 
-// Runs accepted commands on a device in order, samples its position, and stops a move that is not renewed.
+// Runs accepted commands on a device in order, samples its position, and stops a move that is not renewed. A stop does
+// not wait for operations that move nothing.
 class PtzDriver {
  public:
   using ResultHandler = std::function<void(MonotonicTime now, const SteeringResult& result)>;
@@ -36,29 +38,60 @@ class PtzDriver {
   [[nodiscard]] std::string get_position_error(MonotonicTime now) const;
 
  private:
-  // Returns false if nothing is due.
-  bool start_next_operation(MonotonicTime now);
+  struct RunningOperation {
+    PtzOperation operation;
+    MonotonicTime start_time;
+    PendingPtzResult take_result;
+    // Empty if the operation needs no result.
+    std::optional<SteeringCommand> command;
+  };
+  // The token of a command's preset.
+  struct PresetLookup {
+    SteeringCommand command;
+    std::optional<std::string> token;
+  };
+
+  // These return false if nothing has happened.
+  bool take_results(MonotonicTime now);
+  bool start_next_command(MonotonicTime now);
+  [[nodiscard]] bool can_start(MonotonicTime now, PtzAction action) const;
+  // The outcome of a command that needs no operation.
+  [[nodiscard]] std::optional<SteeringOutcome> find_early_outcome(MonotonicTime now,
+                                                                  const SteeringCommand& command) const;
   void start_command(MonotonicTime now, const SteeringCommand& command);
+  void start_preset_command(MonotonicTime now, const PresetLookup& lookup);
+  void expire_lookup(MonotonicTime now, const PresetLookup& lookup);
+  void supersede_recall(MonotonicTime now);
   // Returns the position, or why the camera cannot go there.
   [[nodiscard]] std::variant<PtzVector, std::string> compute_aim_position(MonotonicTime now,
                                                                           const AimTarget& target) const;
-  void start_operation(MonotonicTime now, PtzOperation operation);
-  void finish_motion(MonotonicTime now, const PtzOperation& operation, bool is_applied);
-  void finish_operation(MonotonicTime now, PtzResult result);
+  void start_operation(MonotonicTime now, PtzOperation operation, std::optional<SteeringCommand> command = {});
+  void finish_operation(MonotonicTime now, const RunningOperation& running, const PtzResult& result);
+  void finish_motion(MonotonicTime now, const RunningOperation& running, bool is_applied);
+  void add_sample(MonotonicTime now, const PositionSampler::Sample& sample);
+  [[nodiscard]] bool has_zoom() const { return camera_.calibration.optical_zoom > 1; }
 
   PtzCamera camera_;
   ResultHandler on_result_;
   PoseTracker tracker_;
   std::deque<SteeringCommand> queue_;
-  std::optional<PtzOperation> running_operation_;
-  MonotonicTime operation_time_;
+  PositionSampler sampler_;
+  std::optional<RunningOperation> running_stop_;
+  // Any other but a position request.
+  std::optional<RunningOperation> running_operation_;
+  MonotonicTime lookup_end_time_;
+  // Its command is the next to start.
+  std::optional<PresetLookup> finished_lookup_;
+  // Its command has expired, and a prompt repetition needs no other lookup.
+  std::optional<PresetLookup> expired_lookup_;
   // Scales a move's speed. It does not expire, because the renewals leave a slow device no time for samples.
   PtzVector last_position_;
   // The kAim or kGoToPreset whose motion has not ended yet.
   std::optional<PtzOperation> unfinished_motion_;
-  // Empty if the running operation needs no result.
-  std::optional<SteeringCommand> running_command_;
+  // When to stop a continuous move; kNever once a stop or another motion has ended it.
   MonotonicTime stop_time_ = kNever;
+  // Of the last kMove operation.
+  MonotonicTime move_end_time_ = kDistantPast;
   std::string position_error_ = "waiting for the camera's video and position";
 };
 

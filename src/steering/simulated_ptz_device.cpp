@@ -11,13 +11,18 @@ constexpr PtzVector kPositioningSpeeds{0.6, 3, 1};
 
 }  // namespace
 
-void SimulatedPtzDevice::start_operation(MonotonicTime now, const PtzOperation& operation) {
-  const PtzVector position = compute_position(now);
+PendingPtzResult SimulatedPtzDevice::start_operation(MonotonicTime now, const PtzOperation& operation) {
+  PtzResult result{.position = compute_position(now)};
+  run_operation(now, operation, result);
+  return [result = std::move(result)](MonotonicTime /*now*/) { return result; };
+}
+
+void SimulatedPtzDevice::run_operation(MonotonicTime now, const PtzOperation& operation, PtzResult& result) {
+  const PtzVector position = result.position;
   const auto aim_at = [&](PtzVector target) {
     target.pan = position.pan + std::remainder(target.pan - position.pan, 2);
     start_move(now, target, kPositioningSpeeds);
   };
-  result_ = {.position = position};
   switch (operation.action) {
     case PtzAction::kMove: {
       PtzVector target = position;
@@ -35,7 +40,7 @@ void SimulatedPtzDevice::start_operation(MonotonicTime now, const PtzOperation& 
     case PtzAction::kGoToPreset:
     case PtzAction::kRemovePreset:
       if (!presets_.contains(operation.preset)) {
-        result_.error = "the camera has no preset with this name";
+        result.error = "the camera has no preset with this name";
       } else if (operation.action == PtzAction::kGoToPreset) {
         aim_at(presets_.at(operation.preset));
       } else {
@@ -46,7 +51,10 @@ void SimulatedPtzDevice::start_operation(MonotonicTime now, const PtzOperation& 
       presets_[operation.preset] = position;
       return;
     case PtzAction::kListPresets:
-      for (const auto& [name, preset] : presets_) result_.presets.push_back(name);
+      for (const auto& [name, preset] : presets_) {
+        result.presets.push_back(name);
+        result.preset_tokens[name] = name;
+      }
       return;
     case PtzAction::kRequestKeyframe:
     case PtzAction::kReadPosition:

@@ -9,12 +9,12 @@ namespace ridgeline {
 // Motors with a limited speed, for the demo and for tests. Presets last as long as the object.
 class SimulatedPtzDevice : public PtzDevice {
  public:
-  void start_operation(MonotonicTime now, const PtzOperation& operation) override;
-  std::optional<PtzResult> take_result(MonotonicTime /*now*/) override { return result_; }
+  PendingPtzResult start_operation(MonotonicTime now, const PtzOperation& operation) override;
 
   [[nodiscard]] PtzVector compute_position(MonotonicTime now) const;
 
  private:
+  void run_operation(MonotonicTime now, const PtzOperation& operation, PtzResult& result);
   void start_move(MonotonicTime now, PtzVector target, PtzVector speeds);
 
   MonotonicTime start_time_;
@@ -22,8 +22,8 @@ class SimulatedPtzDevice : public PtzDevice {
   PtzVector target_;
   // In coordinates per second.
   PtzVector speeds_;
+  // A preset's token is its name.
   std::map<std::string, PtzVector> presets_{{"Home", {}}};
-  PtzResult result_;
 };
 
 }  // namespace ridgeline

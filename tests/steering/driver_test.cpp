@@ -12,33 +12,43 @@ using testing::HasSubstr;
 
 // Motors that may start late, and a status that may mislead.
 struct QuirkyDevice final : PtzDevice {
-  void start_operation(MonotonicTime now, const PtzOperation& operation) override {
+  PendingPtzResult start_operation(MonotonicTime now, const PtzOperation& operation) override {
     const bool is_read = operation.action == kReadPosition;
-    result_time = now + (is_read ? read_latency : latency);
-    if (!is_read) pending_operation.emplace(result_time + motor_delay, operation);
+    const bool is_listing = operation.action == kListPresets;
+    const MonotonicTime start_time = is_serial ? std::max(now, last_end_time) : now;
+    last_end_time = start_time + (is_read ? read_latency : is_listing ? listing_latency : latency);
+    if (!is_read && !is_listing) pending_operations.emplace(last_end_time + motor_delay, operation);
+    return [this, end_time = last_end_time](MonotonicTime time) {
+      return time < end_time ? std::nullopt : std::optional(read_state(time));
+    };
   }
-  std::optional<PtzResult> take_result(MonotonicTime now) override {
-    if (now < result_time) return std::nullopt;
+  PtzResult read_state(MonotonicTime now) {
     const bool is_moving = motors.compute_position(now) != motors.compute_position(now + 1ms);
     if (!is_moving || !reports_start_position) position = motors.compute_position(now);
     jitter = -jitter;
-    return PtzResult{.position = {position.pan + jitter, position.tilt, position.zoom},
-                     .is_moving = is_status_stuck || (is_moving && has_status)};
+    return {.position = {position.pan + jitter, position.tilt, position.zoom},
+            .is_moving = is_status_stuck || (is_moving && has_status),
+            .preset_tokens = preset_tokens};
   }
   void run_motors(MonotonicTime now) {
-    if (!pending_operation || now < pending_operation->first) return;
-    motors.start_operation(now, std::exchange(pending_operation, std::nullopt)->second);
+    while (!pending_operations.empty() && now >= pending_operations.begin()->first) {
+      motors.start_operation(now, pending_operations.extract(pending_operations.begin()).mapped());
+    }
   }
 
   RecordingDevice motors;
-  std::optional<std::pair<MonotonicTime, PtzOperation>> pending_operation;
-  MonotonicTime result_time;
+  std::multimap<MonotonicTime, PtzOperation> pending_operations;
+  MonotonicTime last_end_time;
+  std::map<std::string, std::string> preset_tokens{{"Home", "1"}};
   PtzVector position;
   Duration latency{};
   Duration read_latency{};
+  Duration listing_latency{};
   Duration motor_delay{};
   double jitter = 0;
   bool reports_start_position = false;
+  // It serves one request at a time.
+  bool is_serial = false;
   bool has_status = false;
   bool is_status_stuck = false;
 };
@@ -51,7 +61,7 @@ class PtzDriverTest : public testing::Test {
     driver.emplace(PtzCamera{device, calibration},
                    [this](MonotonicTime /*time*/, const SteeringResult& reply) { result = reply; });
     run_for(2s);
-    wrong_pose_duration = {};
+    wrong_pose_duration = unknown_pose_duration = {};
   }
 
   void run_for(Duration duration) {
@@ -59,6 +69,7 @@ class PtzDriverTest : public testing::Test {
       device->run_motors(now);
       driver->poll(now);
       const std::optional<Pose> pose = driver->find_pose(now);
+      if (!pose) unknown_pose_duration += 5ms;
       if (pose && !pose->is_moving && std::abs(pose->bearing_deg - get_true_bearing()) > 0.5) {
         wrong_pose_duration += 5ms;
       }
@@ -70,6 +81,19 @@ class PtzDriverTest : public testing::Test {
     driver->enqueue_command(command);
     run_for(device->latency + 20ms);
     return result.outcome;
+  }
+  // Waits for the result, however slow the device is.
+  SteeringOutcome await_command(SteeringCommand command) {
+    command.id.sequence = result.id.sequence + 1;
+    command.expiry_time = now + 900ms;
+    driver->enqueue_command(command);
+    while (result.id != command.id) run_for(5ms);
+    return result.outcome;
+  }
+  void slow_down_device(Duration latency) {
+    device->latency = device->read_latency = device->listing_latency = latency;
+    run_for(10s);
+    unknown_pose_duration = {};
   }
   SteeringOutcome aim_camera(const AimTarget& target) { return run_command({.action = kAim, .target = target}); }
   // To the bearing 225.
@@ -95,6 +119,7 @@ class PtzDriverTest : public testing::Test {
   std::optional<PtzDriver> driver;
   SteeringResult result;
   Duration wrong_pose_duration{};
+  Duration unknown_pose_duration{};
 };
 
 TEST_F(PtzDriverTest, ATurnThatStartsLateIsNeverAtRest) {
@@ -197,6 +222,100 @@ TEST_F(PtzDriverTest, AReleaseStopsAContinuousMove) {
   run_command({.action = kMove, .velocity = {1}});
   run_command({.action = kStop, .ends_lease = true});
   EXPECT_EQ(device->motors.count_operations(kStop), 1);
+}
+
+TEST_F(PtzDriverTest, AStopWaitsForNoOperationThatMovesNothing) {
+  for (const bool is_automatic : {true, false}) {
+    for (const PtzAction slow_action : {kReadPosition, kListPresets, kGoToPreset, kSavePreset}) {
+      device->read_latency = device->listing_latency = 0s;
+      run_for(10s);
+      device->motors.operations.clear();
+      run_command({.action = kMove, .velocity = {1}});
+      (slow_action == kReadPosition ? device->read_latency : device->listing_latency) = 2500ms;
+      if (slow_action != kReadPosition) run_command({.action = slow_action, .preset = "Home"});
+      run_for(is_automatic ? kMoveDuration : 300ms);
+      if (!is_automatic) run_command({.action = kStop});
+      EXPECT_EQ(device->motors.count_operations(kStop), 1) << is_automatic << static_cast<int>(slow_action);
+    }
+  }
+}
+
+TEST_F(PtzDriverTest, AMoveWhoseResponseIsLateIsStoppedBeforeAndAfterIt) {
+  device->latency = 2500ms;
+  driver->enqueue_command({.action = kMove, .velocity = {1}, .expiry_time = now + 1s});
+  run_for(5ms);
+  device->latency = 0s;
+  run_for(kMoveDuration + 20ms);
+  EXPECT_EQ(device->motors.count_operations(kStop), 1);
+  run_for(1520ms);
+  EXPECT_EQ(device->motors.operations.back().action, kStop);
+}
+
+TEST_F(PtzDriverTest, ARecallThatAStopHasOvertakenMovesNothing) {
+  device->listing_latency = 500ms;
+  run_command({.action = kGoToPreset, .preset = "Home"});
+  run_command({.action = kStop});
+  run_for(5s);
+  EXPECT_EQ(device->motors.count_operations(kGoToPreset), 0);
+}
+
+TEST_F(PtzDriverTest, EveryPictureOfASlowCameraHasAPoseFromTheLastSecond) {
+  slow_down_device(700ms);
+  run_for(60s);
+  turn_camera_externally();
+  expect_rest_at(225);
+  EXPECT_EQ(unknown_pose_duration, 0s);
+  EXPECT_LE(wrong_pose_duration, PoseTracker::kMaxSampleAge);
+}
+
+TEST_F(PtzDriverTest, RequestsDoNotQueueInACameraThatServesOneAtATime) {
+  slow_down_device(400ms);
+  device->is_serial = true;
+  run_for(200s);
+  unknown_pose_duration = {};
+  for (int index = 0; index < 20; ++index) {
+    run_for(1030ms);
+    EXPECT_LE(device->last_end_time, now + 400ms);
+  }
+  EXPECT_EQ(unknown_pose_duration, 0s);
+}
+
+TEST_F(PtzDriverTest, ASlowCameraRecallsAPresetAtTheFirstAttempt) {
+  slow_down_device(700ms);
+  for (int index = 0; index < 20; ++index) {
+    EXPECT_EQ(await_command({.action = kGoToPreset, .preset = "Home"}), kApplied);
+    run_for(index * 70ms);
+  }
+}
+
+TEST_F(PtzDriverTest, ASlowCameraIsNeverSentTheTokenOfAReplacedPreset) {
+  for (const Duration latency : {300ms, 700ms, 1200ms}) {
+    for (const PtzAction action : {kGoToPreset, kRemovePreset, kSavePreset}) {
+      slow_down_device(latency);
+      device->preset_tokens = {{"Home", "1"}};
+      while (await_command({.action = kListPresets}) != kApplied) run_for(100ms);
+      device->preset_tokens = {{"Town", "1"}};
+      for (int index = 0; index < 2; ++index) await_command({.action = action, .preset = "Home"});
+    }
+  }
+  EXPECT_GT(device->motors.count_operations(kSavePreset), 0);
+  for (const PtzOperation& operation : device->motors.operations) EXPECT_EQ(operation.preset_token, std::nullopt);
+}
+
+TEST_F(PtzDriverTest, OnlyAPromptRepetitionUsesTheLookupOfAnExpiredCommand) {
+  device->listing_latency = 1500ms;
+  EXPECT_EQ(await_command({.action = kGoToPreset, .preset = "Home"}), kExpired);
+  EXPECT_THAT(result.error, HasSubstr("look up the preset"));
+  device->preset_tokens = {{"Home", "2"}};
+  run_for(3s);
+  EXPECT_EQ(await_command({.action = kGoToPreset, .preset = "Home"}), kExpired);
+  // No position request may get in the repetition's way.
+  device->read_latency = 2s;
+  run_for(500ms);
+  EXPECT_EQ(await_command({.action = kGoToPreset, .preset = "Home"}), kApplied);
+  run_for(20ms);
+  ASSERT_EQ(device->motors.operations.size(), 1);
+  EXPECT_EQ(device->motors.operations[0].preset_token, "2");
 }
 
 TEST_F(PtzDriverTest, RefusesAnAimBeyondThePanOrTiltRange) {

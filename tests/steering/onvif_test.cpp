@@ -9,7 +9,6 @@
 
 #include "steering/onvif/onvif_device.h"
 #include "steering/onvif/soap_client.h"
-#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -45,11 +44,13 @@ class OnvifDeviceTest : public testing::Test {
     thread_.join();
   }
 
-  PtzResult run_operation(const PtzOperation& operation) {
-    device->start_operation({}, operation);
+  static PtzResult wait_for_result(const PendingPtzResult& take_result) {
     for (;; std::this_thread::sleep_for(1ms)) {
-      if (std::optional<PtzResult> result = device->take_result({})) return *result;
+      if (std::optional<PtzResult> result = take_result({})) return *result;
     }
+  }
+  PtzResult run_operation(const PtzOperation& operation) {
+    return wait_for_result(device->start_operation({}, operation));
   }
 
   void set_response(const std::string& operation, const std::string& content, Duration delay = {}) {
@@ -67,21 +68,54 @@ class OnvifDeviceTest : public testing::Test {
     device = make_onvif_device(origin_ + "/device", "lookout", "secret", "");
   }
 
+  void announce_second_port(const std::string& device_origin) {
+    set_response("GetCapabilities",
+                 fmt::format("<Device><XAddr>{0}/device</XAddr></Device><Media><XAddr>{1}/media</XAddr></Media>"
+                             "<PTZ><XAddr>{1}/ptz</XAddr></PTZ>",
+                             device_origin.empty() ? origin_ : device_origin,
+                             fmt::format("http://127.0.0.1:{}", second_acceptor_.local_endpoint().port())));
+  }
+
   std::atomic<Duration> clock_offset = Duration::zero();
   std::atomic<int> rejected_token_count = 0;
+  // Its refusals have a Digest challenge, whose answer it never accepts.
+  std::atomic<bool> offers_digest = false;
+  std::atomic<int> rejected_digest_count = 0;
+  // Only the second port serves the media and PTZ services.
+  std::atomic<bool> needs_second_port = false;
+  // The next GetStatus gets no response, and its connection stays open until the next Stop.
+  std::atomic<bool> withholds_status = false;
+  std::atomic<bool> has_withheld_status = false;
 
  private:
-  void accept_connection() {
-    acceptor_.async_accept([this](boost::system::error_code error, Tcp::socket socket) {
+  void accept_connection(Tcp::acceptor& acceptor) {
+    acceptor.async_accept([this, &acceptor](boost::system::error_code error, Tcp::socket socket) {
       boost::beast::flat_buffer buffer;
       http::request<http::string_body> request;
       if (!error) http::read(socket, buffer, request, error);
-      if (!error) {
-        const std::string body = "<Envelope><Body>" + handle_request(request.body()) + "</Body></Envelope>";
-        http::write(socket, http::response<http::string_body>(http::status::ok, 10, body), error);
+      if (request.body().find("<Stop") != std::string::npos) withheld_socket_.reset();
+      if (request.body().find("<GetStatus") != std::string::npos && withholds_status.exchange(false)) {
+        withheld_socket_ = std::move(socket);
+        has_withheld_status = true;
+      } else if (!error) {
+        http::write(socket, make_response(request, &acceptor == &second_acceptor_), error);
       }
-      accept_connection();
+      accept_connection(acceptor);
     });
+  }
+
+  http::response<http::string_body> make_response(const http::request<http::string_body>& request,
+                                                  bool is_second_port) {
+    if (request.target() != "/device" && is_second_port != needs_second_port) return {http::status::not_found, 10};
+    const std::string content = handle_request(request.body());
+    http::response<http::string_body> response(http::status::ok, 10,
+                                               "<Envelope><Body>" + content + "</Body></Envelope>");
+    if (offers_digest && content.starts_with("<Fault>")) {
+      rejected_digest_count += request[http::field::authorization].empty() ? 0 : 1;
+      response.result(http::status::unauthorized);
+      response.set(http::field::www_authenticate, R"(Digest realm="camera", nonce="1", qop="auth")");
+    }
+    return response;
   }
 
   std::string handle_request(const std::string& body) {
@@ -102,6 +136,8 @@ class OnvifDeviceTest : public testing::Test {
 
   boost::asio::io_context io_context_;
   Tcp::acceptor acceptor_{io_context_, {boost::asio::ip::address_v4::loopback(), 0}};
+  Tcp::acceptor second_acceptor_{io_context_, {boost::asio::ip::address_v4::loopback(), 0}};
+  std::optional<Tcp::socket> withheld_socket_;
   std::string origin_ = fmt::format("http://127.0.0.1:{}", acceptor_.local_endpoint().port());
   std::mutex mutex_;
   std::map<std::string, std::string> responses_{
@@ -113,7 +149,8 @@ class OnvifDeviceTest : public testing::Test {
   std::map<std::string, Duration> delays_;
   std::map<std::string, std::string> requests_;
   std::thread thread_{[this] {
-    accept_connection();
+    accept_connection(acceptor_);
+    accept_connection(second_acceptor_);
     io_context_.run();
   }};
 
@@ -125,50 +162,60 @@ TEST_F(OnvifDeviceTest, ACommandThatExpiresDuringALookupIsNotSent) {
   set_response("GetProfiles", "<Profiles token='main'><PTZConfiguration/></Profiles>", 300ms);
   EXPECT_TRUE(run_operation({.action = kAim, .expiry_time = MonotonicTime{200ms}}).is_expired);
   EXPECT_EQ(get_request("AbsoluteMove"), "");
-
-  set_response("GetPresets", "<Preset token='1'><Name>Lake</Name></Preset>", 300ms);
-  EXPECT_TRUE(run_operation({.action = kGoToPreset, .preset = "Lake", .expiry_time = MonotonicTime{200ms}}).is_expired);
-  EXPECT_EQ(get_request("GotoPreset"), "");
-  // The next attempt needs no lookup.
-  set_response("GetPresets", make_fault("ter:Action"));
-  EXPECT_EQ(run_operation({.action = kGoToPreset, .preset = "Lake"}).error, "");
 }
 
-TEST_F(OnvifDeviceTest, ASlowCameraIsNotSentTheTokenOfAReplacedPreset) {
-  for (const PtzAction action : {kGoToPreset, kRemovePreset, kSavePreset}) {
-    restart_device();
-    set_response("GetPresets", "<Preset token='1'><Name>Lake</Name></Preset>", 300ms);
-    run_operation({kListPresets});
-    set_response("GetPresets", "<Preset token='1'><Name>Town</Name></Preset>", 300ms);
-    // Only a recall may use an earlier listing for lack of time.
-    const MonotonicTime expiry_time = action == kGoToPreset ? kNever : MonotonicTime{200ms};
-    run_operation({.action = action, .preset = "Lake", .expiry_time = expiry_time});
+TEST_F(OnvifDeviceTest, ListsAndSendsPresetTokens) {
+  EXPECT_THAT(run_operation({kListPresets}).preset_tokens, testing::ElementsAre(testing::Pair("Lake", "1")));
+  for (const auto& [action, name] :
+       {std::pair(kGoToPreset, "GotoPreset"), {kRemovePreset, "RemovePreset"}, {kSavePreset, "SetPreset"}}) {
+    run_operation({.action = action, .preset = "Lake", .preset_token = "1"});
+    EXPECT_THAT(get_request(name), HasSubstr("<PresetToken>1</PresetToken>"));
   }
-  for (const char* operation : {"GotoPreset", "RemovePreset", "SetPreset"}) EXPECT_EQ(get_request(operation), "");
-}
-
-TEST_F(OnvifDeviceTest, ARecallWithoutTimeForALookupUsesTheLastListing) {
-  set_response("GetPresets", "<Preset token='1'><Name>Lake</Name></Preset>", 300ms);
-  set_response("SetPreset", "<PresetToken>2</PresetToken>");
   run_operation({.action = kSavePreset, .preset = "Town"});
-  set_response("GetPresets", make_fault("ter:Action"));
-  // On a loaded machine it may expire, which is no error.
-  for (const char* name : {"Lake", "Town"}) {
-    EXPECT_EQ(run_operation({.action = kGoToPreset, .preset = name, .expiry_time = MonotonicTime{200ms}}).error, "");
+  EXPECT_THAT(get_request("SetPreset"), Not(HasSubstr("PresetToken")));
+}
+
+TEST_F(OnvifDeviceTest, SendsAStopWhileAnotherRequestIsUnanswered) {
+  ASSERT_EQ(run_operation({kReadPosition}).error, "");
+  withholds_status = true;
+  const PendingPtzResult status = device->start_operation({}, {kReadPosition});
+  while (!has_withheld_status) std::this_thread::sleep_for(1ms);
+  EXPECT_EQ(run_operation({kStop}).error, "");
+  EXPECT_NE(wait_for_result(status).error, "");
+}
+
+TEST_F(OnvifDeviceTest, OverlappingRequestsShareOneNewLogin) {
+  ASSERT_EQ(run_operation({kReadPosition}).error, "");
+  set_response("GetSystemDateAndTime", format_clock("UTCDateTime", 1000h + 7min));
+  clock_offset = 1000h + 7min;
+  std::vector<PendingPtzResult> requests(3);
+  for (PendingPtzResult& request : requests) request = device->start_operation({}, {kReadPosition});
+  for (const PendingPtzResult& request : requests) EXPECT_EQ(wait_for_result(request).error, "");
+  EXPECT_LE(rejected_token_count, 3);
+}
+
+TEST_F(OnvifDeviceTest, LogsInWithATokenIfTheCameraRefusesTheDigestThatItOffers) {
+  offers_digest = true;
+  EXPECT_EQ(run_operation({kAim}).error, "");
+  clock_offset = 1000h + 7min;
+  set_response("GetSystemDateAndTime", format_clock("UTCDateTime", clock_offset));
+  EXPECT_EQ(run_operation({kAim}).error, "");
+  EXPECT_EQ(rejected_digest_count, 1);
+}
+
+TEST_F(OnvifDeviceTest, FindsTheServicesOnWhicheverPortServesThem) {
+  announce_second_port("");
+  for (const bool is_second_port : {false, true}) {
+    needs_second_port = is_second_port;
+    restart_device();
+    EXPECT_EQ(run_operation({kAim}).error, "");
   }
 }
 
-TEST_F(OnvifDeviceTest, ARecallWithoutTimeForALookupAvoidsAReplacedPreset) {
-  // A loaded machine may let an attempt expire.
-  for (bool is_expired = true; is_expired;) {
-    restart_device();
-    set_response("GetPresets", "<Preset token='1'><Name>Lake</Name></Preset>", 500ms);
-    ASSERT_EQ(run_operation({kListPresets}).error, "");
-    set_response("GetPresets", "<Preset token='1'><Name>Town</Name></Preset>");
-    is_expired =
-        run_operation({.action = kGoToPreset, .preset = "Lake", .expiry_time = MonotonicTime{500ms}}).is_expired;
-  }
-  EXPECT_KNOWN_BUG(163, get_request("GotoPreset").empty());
+TEST_F(OnvifDeviceTest, TriesNoOtherPortOfAHostThatForwardsPorts) {
+  announce_second_port("http://127.0.0.1");
+  needs_second_port = true;
+  EXPECT_THAT(run_operation({kAim}).error, HasSubstr("HTTP 404"));
 }
 
 TEST_F(OnvifDeviceTest, ReadsMoveStatus) {

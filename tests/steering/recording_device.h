@@ -11,14 +11,14 @@ inline constexpr PtzCalibration kCalibration{
 
 // Records every operation but position reads.
 struct RecordingDevice final : SimulatedPtzDevice {
-  void start_operation(MonotonicTime now, const PtzOperation& operation) override {
+  PendingPtzResult start_operation(MonotonicTime now, const PtzOperation& operation) override {
     if (operation.action != PtzAction::kReadPosition) operations.push_back(operation);
     result_time = now + latency;
-    if (error.empty()) SimulatedPtzDevice::start_operation(now, operation);
-  }
-  std::optional<PtzResult> take_result(MonotonicTime now) override {
-    if (now < result_time) return std::nullopt;
-    return error.empty() ? SimulatedPtzDevice::take_result(now) : PtzResult{error};
+    const PtzResult result =
+        error.empty() ? SimulatedPtzDevice::start_operation(now, operation)(now).value() : PtzResult{error};
+    return [result, end_time = result_time](MonotonicTime time) {
+      return time < end_time ? std::nullopt : std::optional(result);
+    };
   }
   [[nodiscard]] std::ptrdiff_t count_operations(PtzAction action) const {
     return std::ranges::count(operations, action, &PtzOperation::action);

@@ -73,6 +73,7 @@ ApiReply request_json(const Endpoints& endpoints, http::verb method, const std::
       if (response.result() == http::status::ok && reply.is_object()) return {index, std::move(reply)};
       const std::string message = reply.is_object() ? reply.value("message", "") : "not a Ridgeline response";
       failures.push_back(fmt::format("{}: {} (HTTP {})", url, message, response.result_int()));
+      if (response[http::field::retry_after] == "0") throw RetryRequestedError(failures.back());
       if (is_gateway_specific(response.result())) continue;
       // The request is valid, but the state of a camera or of the archive does not allow it.
       const bool is_fixed_camera = reply.is_object() && reply.value("error", "") == "not_steerable";

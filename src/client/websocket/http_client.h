@@ -15,6 +15,12 @@ using HttpResponse = http::response<http::string_body>;
 HttpResponse send_http_request(const Endpoints& endpoints, std::size_t gateway_index, HttpRequest request,
                                Duration timeout);
 
+// The response has "Retry-After: 0": the request had no effect, and is likely to succeed now.
+class RetryRequestedError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
 struct ApiReply {
   std::size_t gateway_index = 0;
   nlohmann::ordered_json body;

@@ -123,7 +123,9 @@ std::optional<HttpError> find_error(const SteeringReply& reply) {
     case SteeringOutcome::kFailed:
       return HttpError(conflict, "steering_failed", reply.result.error);
     case SteeringOutcome::kExpired:
-      return HttpError(gateway_timeout, "command_expired", "the command reached the camera too late to be applied");
+      return HttpError(
+          gateway_timeout, "command_expired",
+          reply.result.error.empty() ? "the command reached the camera too late to be applied" : reply.result.error);
     case SteeringOutcome::kUnconfirmed:
       return HttpError(gateway_timeout, "command_unconfirmed",
                        "the camera does not answer, and may or may not have applied the command");
@@ -159,6 +161,10 @@ Task<> handle_steer(Exchange& exchange) {
     audit_repeated_request(exchange, "steer", details, Json::array({exchange.camera, details["outcome"]}));
   } else {
     audit_request(exchange, "steer", details);
+  }
+  // Only a preset's lookup gives an expiry a reason. The camera node keeps its result for a prompt repetition.
+  if (reply.result.outcome == SteeringOutcome::kExpired && !reply.result.error.empty()) {
+    exchange.connection.set_header("Retry-After", "0");
   }
   if (error) throw HttpError(*error);
   const Json state = describe_steering(reply.state);

@@ -2,10 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <atomic>
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/url/parse.hpp>
 #include <cmath>
 #include <future>
+#include <mutex>
 
 #include "media/media_error.h"
 #include "runtime/process_clock.h"
@@ -14,12 +16,6 @@
 
 namespace ridgeline {
 namespace {
-
-// How old a listing may be for a command that has no time for GetPresets, and for one that has just expired after it.
-constexpr Duration kMaxListingAge = 60s;
-constexpr Duration kMaxRepeatedListingAge = 10s;
-// From the end of GetPresets to the command's sending, including the variation of the camera's response time.
-constexpr Duration kListingMargin = 100ms;
 
 // The form in which the API accepts a name.
 std::string shorten_preset_name(std::string name) {
@@ -30,8 +26,8 @@ std::string shorten_preset_name(std::string name) {
   return name;
 }
 
-std::string format_preset_argument(const std::string& token) {
-  return fmt::format("<PresetToken>{}</PresetToken>", escape_xml(token));
+std::string format_preset_argument(const std::optional<std::string>& token) {
+  return token ? fmt::format("<PresetToken>{}</PresetToken>", escape_xml(*token)) : "";
 }
 
 // `kind` is "Position" or "Velocity". Every PTZ camera must support the generic spaces.
@@ -49,145 +45,171 @@ double read_coordinate(pugi::xml_node position, std::string_view axis, const cha
   return value;
 }
 
+std::string format_vector(std::string_view kind, PtzVector vector, bool has_zoom) {
+  std::string axes = fmt::format(R"(<tt:PanTilt x="{:.6f}" y="{:.6f}" space="{}"/>)", vector.pan, vector.tilt,
+                                 make_space_uri("PanTilt", kind));
+  if (has_zoom) axes += fmt::format(R"(<tt:Zoom x="{:.6f}" space="{}"/>)", vector.zoom, make_space_uri("Zoom", kind));
+  return fmt::format("<{0}>{1}</{0}>", kind, axes);
+}
+
+// Empty if `url` is malformed.
+std::string get_url_port(const std::string& url) {
+  const auto parsed = boost::urls::parse_uri(url);
+  if (!parsed) return "";
+  if (parsed->has_port()) return parsed->port();
+  return parsed->scheme_id() == boost::urls::scheme::https ? "443" : "80";
+}
+
+std::string get_service_address(pugi::xml_node capabilities, std::string_view name) {
+  return find_element(find_element(capabilities, name), "XAddr").child_value();
+}
+
+// Each operation runs on a thread of its own.
 class OnvifDevice final : public PtzDevice {
  public:
-  explicit OnvifDevice(const RtspCamera& camera) : client_(camera) {}
+  explicit OnvifDevice(const RtspCamera& camera) : url_(camera.url), client_(camera) {}
 
-  void start_operation(MonotonicTime now, const PtzOperation& operation) override {
-    operation_ = operation;
+  PendingPtzResult start_operation(MonotonicTime now, const PtzOperation& operation) override {
+    PtzOperation timed_operation = operation;
     if (operation.expiry_time != kNever) {
-      operation_.expiry_time = MonotonicTime(read_steady_clock()) + (operation.expiry_time - now);
+      timed_operation.expiry_time = MonotonicTime(read_steady_clock()) + (operation.expiry_time - now);
     }
-    result_ = std::async(std::launch::async, &OnvifDevice::run_operation, this, operation_);
-  }
-
-  std::optional<PtzResult> take_result(MonotonicTime /*now*/) override try {
-    if (result_.wait_for(0s) != std::future_status::ready) return std::nullopt;
-    return result_.get();
-  } catch (const ExpiryError&) {
-    expired_preset_ = operation_.preset;
-    return PtzResult{.is_expired = true};
-  } catch (const std::runtime_error& error) {
-    // An operation that has timed out may have changed the presets.
-    listing_time_ = kDistantPast;
-    // The camera may have been replaced or reconfigured.
-    if (operation_.action == PtzAction::kReadPosition) profile_argument_.clear();
-    return PtzResult{.error = fmt::format("ONVIF: {}", error.what())};
+    return [result = std::async(std::launch::async, &OnvifDevice::try_operation, this, timed_operation).share()](
+               MonotonicTime /*now*/) {
+      return result.wait_for(0s) == std::future_status::ready ? std::optional(result.get()) : std::nullopt;
+    };
   }
 
  private:
-  struct Preset {
-    std::string name;
-    // A PresetToken element.
+  struct Profile {
+    SoapService media_service{"http://www.onvif.org/ver10/media/wsdl"};
+    SoapService ptz_service{"http://www.onvif.org/ver20/ptz/wsdl"};
+    // A ProfileToken element.
     std::string argument;
   };
 
-  PtzResult run_operation(const PtzOperation& operation) {
-    if (profile_argument_.empty()) find_profile();
-    PtzResult result;
+  // The expiry_time of `operation` is on read_steady_clock().
+  PtzResult try_operation(const PtzOperation& operation) try {
+    return run_operation(load_profile(operation.action), operation);
+  } catch (const ExpiryError&) {
+    return {.is_expired = true};
+  } catch (const std::runtime_error& error) {
+    // The camera may have been replaced or reconfigured.
+    if (operation.action == PtzAction::kReadPosition) is_profile_current_ = false;
+    return {.error = fmt::format("ONVIF: {}", error.what())};
+  }
+
+  PtzResult run_operation(const Profile& profile, const PtzOperation& operation) {
+    const bool has_zoom = reports_zoom_ && operation.has_zoom;
+    const auto send_command = [&](std::string_view name, const std::string& arguments) {
+      client_.call_operation(profile.ptz_service, name, profile.argument + arguments, operation.expiry_time);
+    };
+    const auto start_continuous_move = [&](PtzVector velocity) {
+      send_command("ContinuousMove", format_vector("Velocity", velocity, has_zoom) +
+                                         fmt::format("<Timeout>PT{}S</Timeout>", kDeviceMoveTimeout.count()));
+    };
     switch (operation.action) {
       case PtzAction::kMove:
         start_continuous_move(operation.vector);
         break;
       case PtzAction::kStop:
-        stop_motion();
+        try {
+          send_command("Stop", fmt::format("<PanTilt>true</PanTilt><Zoom>{}</Zoom>", has_zoom));
+        } catch (const RefusalError&) {
+          // Some cameras have no Stop.
+          start_continuous_move({});
+        }
         break;
       case PtzAction::kAim:
-        send_command("AbsoluteMove", format_vector("Position", operation.vector));
+        send_command("AbsoluteMove", format_vector("Position", operation.vector, has_zoom));
         break;
       case PtzAction::kGoToPreset:
-      case PtzAction::kRemovePreset: {
-        const std::string argument = find_preset_argument(operation.preset);
-        if (argument.empty()) return {.error = "the camera has no preset with this name"};
-        send_command(operation.action == PtzAction::kGoToPreset ? "GotoPreset" : "RemovePreset", argument);
-        if (operation.action == PtzAction::kRemovePreset) listing_time_ = kDistantPast;
+        send_command("GotoPreset", format_preset_argument(operation.preset_token));
         break;
-      }
+      case PtzAction::kRemovePreset:
+        send_command("RemovePreset", format_preset_argument(operation.preset_token));
+        break;
       case PtzAction::kSavePreset:
-        save_preset(operation.preset);
+        send_command("SetPreset", fmt::format("<PresetName>{}</PresetName>{}", escape_xml(operation.preset),
+                                              format_preset_argument(operation.preset_token)));
         break;
       case PtzAction::kListPresets:
-        for (const Preset& preset : list_presets()) result.presets.push_back(preset.name);
-        break;
+        return list_presets(profile);
       case PtzAction::kRequestKeyframe:
-        client_.call_operation(media_service_, "SetSynchronizationPoint", profile_argument_);
+        client_.call_operation(profile.media_service, "SetSynchronizationPoint", profile.argument);
         break;
       case PtzAction::kReadPosition:
-        return read_status();
+        return read_status(profile, operation.has_zoom);
     }
-    return result;
+    return {};
+  }
+
+  // A stop does not wait for the profile to be confirmed.
+  Profile load_profile(PtzAction action) {
+    std::unique_lock lock(profile_mutex_);
+    if (profile_ && (is_profile_current_ || action == PtzAction::kStop)) return *profile_;
+    lock.unlock();
+    Profile profile = find_profile();
+    lock.lock();
+    profile_ = profile;
+    is_profile_current_ = true;
+    return profile;
   }
 
   // A service address's host is ignored. It is wrong behind NAT, and must not redirect the credentials.
-  void find_profile() {
-    const pugi::xml_node capabilities =
+  Profile find_profile() {
+    Profile profile;
+    const SoapResult capabilities =
         client_.call_operation(client_.get_device_service(), "GetCapabilities", "<Category>All</Category>");
-    for (const auto& [name, service] : {std::pair("Media", &media_service_), {"PTZ", &ptz_service_}}) {
-      service->target = get_url_target(find_element(find_element(capabilities, name), "XAddr").child_value());
+    for (const auto& [name, service] : {std::pair("Media", &profile.media_service), {"PTZ", &profile.ptz_service}}) {
+      service->target = get_url_target(get_service_address(capabilities.element, name));
       if (service->target.empty()) throw MediaError(fmt::format("the camera has no {} service", name));
     }
-    for (const pugi::xml_node profile :
-         find_elements(client_.call_operation(media_service_, "GetProfiles"), "Profiles")) {
-      if (!find_element(profile, "PTZConfiguration")) continue;
-      profile_argument_ =
-          fmt::format("<ProfileToken>{}</ProfileToken>", escape_xml(profile.attribute("token").value()));
-      return;
+    const SoapResult profiles =
+        call_on_either_port(profile.media_service, find_other_port(capabilities.element, "Media"), "GetProfiles", "");
+    for (const pugi::xml_node element : find_elements(profiles.element, "Profiles")) {
+      if (!find_element(element, "PTZConfiguration")) continue;
+      profile.argument = fmt::format("<ProfileToken>{}</ProfileToken>", escape_xml(element.attribute("token").value()));
+      if (const std::string port = find_other_port(capabilities.element, "PTZ"); !port.empty()) {
+        call_on_either_port(profile.ptz_service, port, "GetStatus", profile.argument);
+      }
+      return profile;
     }
     throw MediaError("none of the camera's media profiles has a PTZ configuration");
   }
 
-  pugi::xml_node call_ptz(std::string_view operation, const std::string& arguments = "") {
-    return client_.call_operation(ptz_service_, operation, profile_argument_ + arguments);
+  // Empty unless the service's port differs from that of onvif_url. If the device service's differs too, ports are
+  // forwarded, and that port of this host may be another camera's.
+  [[nodiscard]] std::string find_other_port(pugi::xml_node capabilities, std::string_view name) const {
+    const std::string address = get_service_address(capabilities, name);
+    const std::string device_port = get_url_port(get_service_address(capabilities, "Device"));
+    const auto parsed = boost::urls::parse_uri(address);
+    if (!parsed || (parsed->scheme_id() == boost::urls::scheme::https) != url_.uses_tls) return "";
+    const bool is_direct = device_port.empty() ? parsed->host_address() == url_.host : device_port == url_.port;
+    const std::string port = get_url_port(address);
+    return is_direct && port != url_.port ? port : "";
   }
 
-  pugi::xml_node send_command(std::string_view operation, const std::string& arguments) {
-    return client_.call_operation(ptz_service_, operation, profile_argument_ + arguments, operation_.expiry_time);
+  // Moves `service` to `other_port` if the port of onvif_url does not serve it. Some cameras announce a wrong port.
+  SoapResult call_on_either_port(SoapService& service, const std::string& other_port, std::string_view operation,
+                                 const std::string& arguments) try {
+    return client_.call_operation(service, operation, arguments);
+  } catch (const MediaError&) {
+    if (other_port.empty()) throw;
+    service.port = other_port;
+    return client_.call_operation(service, operation, arguments);
   }
 
-  // Adds the preset to the listing, so that a slow camera can recall it without a lookup.
-  void save_preset(const std::string& name) {
-    const std::string argument = find_preset_argument(name);
-    const pugi::xml_node response =
-        send_command("SetPreset", fmt::format("<PresetName>{}</PresetName>{}", escape_xml(name), argument));
-    const std::string token = find_element(response, "PresetToken").child_value();
-    if (token.empty()) listing_time_ = kDistantPast;
-    const Preset saved{name, format_preset_argument(token)};
-    std::erase_if(presets_,
-                  [&](const Preset& preset) { return preset.name == name || preset.argument == saved.argument; });
-    presets_.push_back(saved);
-  }
-
-  void start_continuous_move(PtzVector velocity) {
-    send_command("ContinuousMove", format_vector("Velocity", velocity) +
-                                       fmt::format("<Timeout>PT{}S</Timeout>", kDeviceMoveTimeout.count()));
-  }
-
-  // Some cameras have no Stop.
-  void stop_motion() try {
-    send_command("Stop", fmt::format("<PanTilt>true</PanTilt><Zoom>{}</Zoom>", has_zoom()));
-  } catch (const RefusalError&) {
-    start_continuous_move({});
-  }
-
-  [[nodiscard]] bool has_zoom() const { return reports_zoom_ && operation_.has_zoom; }
-
-  [[nodiscard]] std::string format_vector(std::string_view kind, PtzVector vector) const {
-    std::string axes = fmt::format(R"(<tt:PanTilt x="{:.6f}" y="{:.6f}" space="{}"/>)", vector.pan, vector.tilt,
-                                   make_space_uri("PanTilt", kind));
-    if (has_zoom())
-      axes += fmt::format(R"(<tt:Zoom x="{:.6f}" space="{}"/>)", vector.zoom, make_space_uri("Zoom", kind));
-    return fmt::format("<{0}>{1}</{0}>", kind, axes);
-  }
-
-  PtzResult read_status() {
-    const pugi::xml_node status = call_ptz("GetStatus");
-    const pugi::xml_node position = find_element(status, "Position");
+  PtzResult read_status(const Profile& profile, bool has_zoom) {
+    const SoapResult status = client_.call_operation(profile.ptz_service, "GetStatus", profile.argument);
+    const pugi::xml_node position = find_element(status.element, "Position");
     PtzResult result{
         .position = {read_coordinate(position, "PanTilt", "x"), read_coordinate(position, "PanTilt", "y")}};
-    reports_zoom_ = !find_element(position, "Zoom").empty();
-    if (has_zoom()) result.position.zoom = std::max(read_coordinate(position, "Zoom", "x"), 0.0);
+    const bool reports_zoom = !find_element(position, "Zoom").empty();
+    reports_zoom_ = reports_zoom;
+    if (reports_zoom && has_zoom) result.position.zoom = std::max(read_coordinate(position, "Zoom", "x"), 0.0);
     // Some cameras give one text for both axes.
-    const pugi::xml_node move_status = find_element(status, "MoveStatus");
+    const pugi::xml_node move_status = find_element(status.element, "MoveStatus");
     for (const pugi::xml_node axis :
          {move_status, find_element(move_status, "PanTilt"), find_element(move_status, "Zoom")}) {
       result.is_moving |= boost::algorithm::iequals(axis.child_value(), "MOVING");
@@ -195,51 +217,23 @@ class OnvifDevice final : public PtzDevice {
     return result;
   }
 
-  const std::vector<Preset>& list_presets() {
-    const Duration request_time = read_steady_clock();
-    presets_.clear();
-    for (const pugi::xml_node element : find_elements(call_ptz("GetPresets"), "Preset")) {
+  PtzResult list_presets(const Profile& profile) {
+    const SoapResult listing = client_.call_operation(profile.ptz_service, "GetPresets", profile.argument);
+    PtzResult result;
+    for (const pugi::xml_node element : find_elements(listing.element, "Preset")) {
       const char* const token = element.attribute("token").value();
-      presets_.push_back(
-          {shorten_preset_name(find_element(element, "Name").text().as_string(token)), format_preset_argument(token)});
+      result.presets.push_back(shorten_preset_name(find_element(element, "Name").text().as_string(token)));
+      result.preset_tokens.emplace(result.presets.back(), token);
     }
-    listing_time_ = MonotonicTime(read_steady_clock());
-    listing_latency_ = read_steady_clock() - request_time;
-    return presets_;
+    return result;
   }
 
-  // Another client may have given a token to another preset since, so only a command that would expire reuses a
-  // listing. One that deletes or overwrites a preset does so only when it is repeated.
-  bool can_reuse_listing(const std::string& name) {
-    const MonotonicTime now(read_steady_clock());
-    if (std::exchange(expired_preset_, "") == name && now < listing_time_ + kMaxRepeatedListingAge) return true;
-    const bool is_listed = std::ranges::count(presets_, name, &Preset::name) > 0;
-    return operation_.action == (is_listed ? PtzAction::kGoToPreset : PtzAction::kSavePreset) &&
-           now < listing_time_ + kMaxListingAge && now + listing_latency_ + kListingMargin >= operation_.expiry_time;
-  }
-
-  // Empty if no preset has `name`.
-  std::string find_preset_argument(const std::string& name) {
-    if (!can_reuse_listing(name)) list_presets();
-    const auto match = std::ranges::find(presets_, name, &Preset::name);
-    return match == presets_.end() ? "" : match->argument;
-  }
-
+  const RtspUrl url_;
   SoapClient client_;
-  SoapService media_service_{"http://www.onvif.org/ver10/media/wsdl"};
-  SoapService ptz_service_{"http://www.onvif.org/ver20/ptz/wsdl"};
-  // A ProfileToken element. Empty until the services are known.
-  std::string profile_argument_;
-  bool reports_zoom_ = true;
-  // Its expiry_time is on read_steady_clock().
-  PtzOperation operation_;
-  std::vector<Preset> presets_;
-  MonotonicTime listing_time_ = kDistantPast;
-  Duration listing_latency_{};
-  // That of the last operation that expired, until the next lookup.
-  std::string expired_preset_;
-  // Last, because its destructor waits for the operation.
-  std::future<PtzResult> result_;
+  std::mutex profile_mutex_;
+  std::optional<Profile> profile_;
+  std::atomic<bool> is_profile_current_ = false;
+  std::atomic<bool> reports_zoom_ = true;
 };
 
 }  // namespace
@@ -254,10 +248,9 @@ std::unique_ptr<PtzDevice> make_onvif_device(const std::string& url, const std::
       (parsed->has_port() && parsed->port_number() == 0)) {
     throw ConfigError("onvif_url must be like http://192.0.2.1/onvif/device_service, without a user or a password");
   }
-  const std::string port = parsed->has_port() ? std::string(parsed->port()) : uses_tls ? "443" : "80";
-  return std::make_unique<OnvifDevice>(
-      make_camera_login({uses_tls, parsed->host_address(), port, std::string(parsed->encoded_origin()), url}, user,
-                        password, certificate_sha256));
+  return std::make_unique<OnvifDevice>(make_camera_login(
+      {uses_tls, parsed->host_address(), get_url_port(url), std::string(parsed->encoded_origin()), url}, user, password,
+      certificate_sha256));
 }
 
 }  // namespace ridgeline

@@ -6,6 +6,7 @@
 
 #include <boost/beast/http.hpp>
 #include <boost/url/parse.hpp>
+#include <boost/url/url.hpp>
 #include <regex>
 #include <sstream>
 
@@ -22,7 +23,7 @@ constexpr Duration kRequestTimeout = 3s;
 constexpr std::size_t kMaxResponseBytes = std::size_t{1} << 20;
 // A camera may delay its TCP acknowledgement by 200 ms.
 constexpr Duration kMinDeliveryTimeout = 250ms;
-// After two rejected tokens, which LoginGate counts as one. It keeps to at most 4 in any 30 minutes.
+// After two rejected logins, which LoginGate counts as one. It keeps to at most 4 in any 30 minutes.
 constexpr Duration kDoubleRejectionBackoff = 16min;
 
 MonotonicTime get_now() { return MonotonicTime(read_steady_clock()); }
@@ -149,61 +150,95 @@ SoapClient::SoapClient(const RtspCamera& camera)
       device_service_{"http://www.onvif.org/ver10/device/wsdl", get_url_target(camera.url.text)},
       login_gate_(camera) {}
 
-pugi::xml_node SoapClient::call_operation(const SoapService& service, std::string_view operation,
-                                          std::string_view arguments, MonotonicTime expiry_time) {
-  using enum LoginGate::Outcome;
+SoapResult SoapClient::call_operation(const SoapService& service, std::string_view operation,
+                                      std::string_view arguments, MonotonicTime expiry_time) {
   const Request request{service, std::string(operation), std::string(arguments), expiry_time};
-  Response response{.is_unauthorized = true};
-  if (get_now() >= login_retry_time_ && login_gate_.try_begin_attempt(get_now())) {
-    try {
-      response = send_with_login(request);
-      if (response.is_unauthorized && is_operation_denied(request)) {
-        throw RefusalError(fmt::format("the camera denies {} to video_user; give that user the right", operation));
-      }
-    } catch (const std::exception&) {
-      login_gate_.end_attempt(get_now(), kUnknown);
-      throw;
-    }
-    // An operation that needs no login proves nothing about the password.
-    const bool has_login = authenticator_ || token_clock_offset_;
-    login_gate_.end_attempt(get_now(), response.is_unauthorized ? kRejected : has_login ? kAccepted : kUnknown);
-  }
-  if (response.is_unauthorized) {
+  std::optional<Response> response = send_overlapping(request);
+  if (!response) response = send_exclusively(request, /*may_overlap=*/true);
+  if (!response) response = send_overlapping(request);
+  if (!response) response = send_exclusively(request, /*may_overlap=*/false);
+  if (!response || response->is_unauthorized) {
     throw MediaError("the camera rejects video_user and video_password; give that user ONVIF and PTZ rights");
   }
-  if (const pugi::xml_node fault = find_element(document_, "Fault")) {
+  if (const pugi::xml_node fault = find_element(*response->document, "Fault")) {
     throw RefusalError(fmt::format("{} failed: {}", operation, find_element(fault, "Text").child_value()));
   }
-  const pugi::xml_node result = find_element(document_, "Body").first_child();
-  if (response.status != 200 || !result) {
-    throw RefusalError(fmt::format("the response to {} is not SOAP (HTTP {})", operation, response.status));
+  const pugi::xml_node element = find_element(*response->document, "Body").first_child();
+  if (response->status != 200 || !element) {
+    throw RefusalError(fmt::format("the response to {} is not SOAP (HTTP {})", operation, response->status));
   }
-  return result;
+  return {response->document, element};
+}
+
+std::optional<SoapClient::Response> SoapClient::send_overlapping(const Request& request) {
+  const std::shared_lock login_lock(login_mutex_);
+  if (!is_login_accepted_) return std::nullopt;
+  Response response = send_request(request);
+  if (!response.is_unauthorized) return response;
+  const std::scoped_lock lock(request_mutex_);
+  is_login_accepted_ = false;
+  refusal_ = std::move(response);
+  return std::nullopt;
+}
+
+std::optional<SoapClient::Response> SoapClient::send_exclusively(const Request& request, bool may_overlap) {
+  using enum LoginGate::Outcome;
+  const std::scoped_lock turn_lock(login_turn_mutex_);
+  if (may_overlap && is_login_accepted_) return std::nullopt;
+  // No further request starts, so the pending ones release login_mutex_.
+  is_login_accepted_ = false;
+  const std::scoped_lock login_lock(login_mutex_);
+  Response response{.is_unauthorized = true};
+  if (get_now() < login_retry_time_ || !login_gate_.try_begin_attempt(get_now())) return response;
+  try {
+    const std::optional<Response> refusal = std::exchange(refusal_, std::nullopt);
+    response = refusal ? send_with_new_login(request, *refusal) : send_with_login(request);
+    if (response.is_unauthorized && is_operation_denied(request)) {
+      throw RefusalError(
+          fmt::format("the camera denies {} to video_user; give that user the right", request.operation));
+    }
+  } catch (const std::exception&) {
+    login_gate_.end_attempt(get_now(), kUnknown);
+    throw;
+  }
+  // An operation that needs no login proves nothing about the password.
+  const bool has_login = authenticator_ || token_clock_offset_;
+  login_gate_.end_attempt(get_now(), response.is_unauthorized ? kRejected : has_login ? kAccepted : kUnknown);
+  is_login_accepted_ = !response.is_unauthorized;
+  return response;
 }
 
 // The first refusal may be for an expired nonce, or a camera clock that has stepped.
 SoapClient::Response SoapClient::send_with_login(const Request& request) {
-  Response response = send_request(request);
-  if (!response.is_unauthorized) return response;
+  const Response response = send_request(request);
+  return response.is_unauthorized ? send_with_new_login(request, response) : response;
+}
+
+// Tries two logins, or one if the camera has just refused the previous login.
+SoapClient::Response SoapClient::send_with_new_login(const Request& request, const Response& refusal) {
   const bool had_login = authenticator_ || token_clock_offset_;
+  const int max_attempt_count = had_login ? 1 : 2;
+  int attempt_count = 0;
+  Response response = refusal;
+  const auto can_try = [&] { return response.is_unauthorized && attempt_count < max_attempt_count; };
   reset_login();
-  if (authenticator_.emplace(camera_.user, camera_.password).select_challenge(response.challenges)) {
+  if (!prefers_token_ && authenticator_.emplace(camera_.user, camera_.password).select_challenge(refusal.challenges)) {
     response = send_request(request);
-  } else {
+    ++attempt_count;
+  }
+  if (can_try()) {
     authenticator_.reset();
     const std::vector<Duration> offsets = measure_clock_offsets();
-    token_clock_offset_ = offsets.at(prefers_second_offset_ ? offsets.size() - 1 : 0);
-    response = send_request(request);
-    // With a login before, the camera has refused two tokens already.
-    if (response.is_unauthorized && offsets.size() > 1 && !had_login) {
-      token_clock_offset_ = offsets.at(prefers_second_offset_ ? 0 : 1);
+    for (std::size_t index = 0; index < offsets.size() && can_try(); ++index, ++attempt_count) {
+      token_clock_offset_ = prefers_second_offset_ ? offsets.back() : offsets.front();
       response = send_request(request);
-      if (!response.is_unauthorized) prefers_second_offset_ = !prefers_second_offset_;
-      if (response.is_unauthorized) login_retry_time_ = get_now() + kDoubleRejectionBackoff;
+      if (response.is_unauthorized && !had_login) prefers_second_offset_ = !prefers_second_offset_;
     }
+    if (!had_login) prefers_token_ = !response.is_unauthorized;
   }
   if (response.is_unauthorized) {
     reset_login();
+    if (attempt_count > 1) login_retry_time_ = get_now() + kDoubleRejectionBackoff;
   } else if (!had_login && request.operation.starts_with("Get")) {
     login_probe_ = request;
   }
@@ -215,6 +250,7 @@ bool SoapClient::is_operation_denied(const Request& request) {
   const std::optional<Request> probe = std::exchange(login_probe_, std::nullopt);
   if (!probe || probe->operation == request.operation || send_with_login(*probe).is_unauthorized) return false;
   login_retry_time_ = kDistantPast;
+  is_login_accepted_ = true;
   return true;
 }
 
@@ -224,14 +260,15 @@ void SoapClient::reset_login() {
 }
 
 std::vector<Duration> SoapClient::measure_clock_offsets() {
-  send_request({device_service_, "GetSystemDateAndTime"});
-  const std::optional<UtcTime> utc = read_date_time(find_element(document_, "UTCDateTime"));
-  const std::optional<UtcTime> local = read_date_time(find_element(document_, "LocalDateTime"));
+  const Response response = send_request({device_service_, "GetSystemDateAndTime"});
+  const pugi::xml_document& document = *response.document;
+  const std::optional<UtcTime> utc = read_date_time(find_element(document, "UTCDateTime"));
+  const std::optional<UtcTime> local = read_date_time(find_element(document, "LocalDateTime"));
   if (!utc && !local) return {0s};
   const Duration offset = (utc ? *utc : *local) - get_utc();
   // Some cameras give only local time, or call it UTC.
   if (is_zone_offset(offset)) return {offset, 0s};
-  const Duration zone_offset = parse_zone_offset(find_element(document_, "TZ").child_value());
+  const Duration zone_offset = parse_zone_offset(find_element(document, "TZ").child_value());
   if (zone_offset != 0s && (!utc || utc == local)) return {offset, offset + zone_offset};
   return {offset};
 }
@@ -239,10 +276,16 @@ std::vector<Duration> SoapClient::measure_clock_offsets() {
 SoapClient::Response SoapClient::send_request(const Request& soap_request) {
   const auto& [service, operation, arguments, expiry_time] = soap_request;
   http::request<http::string_body> request(http::verb::post, service.target, 11);
-  request.set(http::field::host, camera_.url.origin.substr(camera_.url.origin.rfind('/') + 1));
+  RtspUrl url = camera_.url;
+  if (!service.port.empty()) {
+    url.port = service.port;
+    url.origin = boost::urls::url(url.origin).set_port(service.port).buffer();
+  }
+  request.set(http::field::host, url.origin.substr(url.origin.rfind('/') + 1));
   request.set(http::field::content_type,
               fmt::format(R"(application/soap+xml; charset=utf-8; action="{}/{}")", service.xml_namespace, operation));
   if (authenticator_) {
+    const std::scoped_lock lock(request_mutex_);
     request.set(http::field::authorization,
                 authenticator_->make_authorization("POST", service.target, encode_base64(draw_nonce())));
   }
@@ -252,7 +295,7 @@ SoapClient::Response SoapClient::send_request(const Request& soap_request) {
   request.prepare_payload();
 
   const MonotonicTime deadline = get_now() + kRequestTimeout;
-  RtspConnection connection(camera_.url, camera_.certificate_sha256,
+  RtspConnection connection(url, camera_.certificate_sha256,
                             [deadline](Duration /*silence*/) { return get_now() >= deadline; });
   if (expiry_time != kNever) {
     // Discovery, the login and the connection have all taken time.
@@ -264,12 +307,13 @@ SoapClient::Response SoapClient::send_request(const Request& soap_request) {
   const http::response<http::string_body> message = read_response(connection);
 
   constexpr unsigned kParseOptions = pugi::parse_default | pugi::parse_trim_pcdata;
-  if (!document_.load_buffer(message.body().data(), message.body().size(), kParseOptions)) document_.reset();
   Response response{.status = message.result_int(), .is_unauthorized = message.result() == http::status::unauthorized};
+  pugi::xml_document& document = *response.document;
+  if (!document.load_buffer(message.body().data(), message.body().size(), kParseOptions)) document.reset();
   for (const auto& field : message) {
     if (field.name() == http::field::www_authenticate) response.challenges.emplace_back(field.value());
   }
-  for (const pugi::xml_node code : find_elements(find_element(document_, "Fault"), "Value")) {
+  for (const pugi::xml_node code : find_elements(find_element(document, "Fault"), "Value")) {
     const std::string_view text = code.child_value();
     response.is_unauthorized |= text.ends_with("NotAuthorized") || text.ends_with("FailedAuthentication");
   }

@@ -1,6 +1,10 @@
 #pragma once
 
+#include <atomic>
+#include <memory>
+#include <mutex>
 #include <pugixml.hpp>
+#include <shared_mutex>
 
 #include "media/media_error.h"
 #include "media/rtsp/login_gate.h"
@@ -18,6 +22,14 @@ struct SoapService {
   std::string_view xml_namespace;
   // The path and query on the camera.
   std::string target;
+  // Empty for that of the device service.
+  std::string port;
+};
+
+struct SoapResult {
+  std::shared_ptr<const pugi::xml_document> document;
+  // The response element, in `document`.
+  pugi::xml_node element;
 };
 
 // The camera has not received the operation.
@@ -32,17 +44,18 @@ class RefusalError : public MediaError {
   using MediaError::MediaError;
 };
 
-// Blocking SOAP 1.2 calls. It answers with HTTP authentication or a WS-Security token, whichever the camera asks for.
+// Blocking SOAP 1.2 calls. It answers with HTTP authentication or a WS-Security token, whichever the camera accepts.
+// Calls from several threads overlap, except for one that logs in.
 class SoapClient {
  public:
   // `camera.url` is the device service's.
   explicit SoapClient(const RtspCamera& camera);
 
   [[nodiscard]] const SoapService& get_device_service() const { return device_service_; }
-  // `arguments` is XML. Returns the response element, which is valid until the next call. Throws MediaError.
+  // `arguments` is XML. Throws MediaError.
   // Throws ExpiryError instead of sending the operation at or after `expiry_time`, which is on read_steady_clock().
-  pugi::xml_node call_operation(const SoapService& service, std::string_view operation, std::string_view arguments = "",
-                                MonotonicTime expiry_time = kNever);
+  SoapResult call_operation(const SoapService& service, std::string_view operation, std::string_view arguments = "",
+                            MonotonicTime expiry_time = kNever);
 
  private:
   struct Request {
@@ -55,9 +68,15 @@ class SoapClient {
     unsigned status = 0;
     std::vector<std::string> challenges;
     bool is_unauthorized = false;
+    std::shared_ptr<pugi::xml_document> document = std::make_shared<pugi::xml_document>();
   };
 
-  // These leave the body in `document_`.
+  // Empty unless the camera has accepted the current login so far, and does so again.
+  std::optional<Response> send_overlapping(const Request& request);
+  // With `may_overlap`, it is empty if another call has logged in meanwhile.
+  std::optional<Response> send_exclusively(const Request& request, bool may_overlap);
+  // `refusal` is the response to a request with the current login.
+  Response send_with_new_login(const Request& request, const Response& refusal);
   Response send_with_login(const Request& request);
   Response send_request(const Request& request);
   // Whether the camera accepts the login, though it has refused `request`.
@@ -68,15 +87,25 @@ class SoapClient {
 
   RtspCamera camera_;
   SoapService device_service_;
+  // Held by the one call that may log in. The others wait for its outcome.
+  std::mutex login_turn_mutex_;
+  // Guards the rest. Requests share it, and a change of the login excludes them.
+  std::shared_mutex login_mutex_;
+  // Lets requests change authenticator_'s nonce count and refusal_ under a shared login_mutex_.
+  std::mutex request_mutex_;
+  std::atomic<bool> is_login_accepted_ = false;
+  // The latest refusal of the current login, which must not be tried again.
+  std::optional<Response> refusal_;
   LoginGate login_gate_;
   // At most one of these two is set.
   std::optional<RtspAuthenticator> authenticator_;
   std::optional<Duration> token_clock_offset_;
   // An operation without effect that the camera has refused without a login, and accepted with one.
   std::optional<Request> login_probe_;
+  // The camera offers HTTP authentication, but accepts only tokens.
+  bool prefers_token_ = false;
   bool prefers_second_offset_ = false;
   MonotonicTime login_retry_time_ = kDistantPast;
-  pugi::xml_document document_;
 };
 
 // The path and query of `url`; empty if it is malformed.

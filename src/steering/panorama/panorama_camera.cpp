@@ -31,9 +31,9 @@ constexpr std::size_t kNoiseBytes = std::size_t{1} << 14;
 
 class PanoramaDevice final : public SimulatedPtzDevice {
  public:
-  void start_operation(MonotonicTime now, const PtzOperation& operation) override {
+  PendingPtzResult start_operation(MonotonicTime now, const PtzOperation& operation) override {
     keyframe_request_count += operation.action == PtzAction::kRequestKeyframe ? 1 : 0;
-    SimulatedPtzDevice::start_operation(now, operation);
+    return SimulatedPtzDevice::start_operation(now, operation);
   }
 
   int keyframe_request_count = 0;

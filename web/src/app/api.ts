@@ -117,6 +117,8 @@ export class ApiError extends Error {
   constructor(
     readonly code: string,
     message: string,
+    /** The request had no effect, and is likely to succeed now. */
+    readonly isRetryRequested = false,
   ) {
     super(message);
   }
@@ -150,7 +152,7 @@ export async function sendRequest(url: string, options: RequestOptions = {}): Pr
   if (response.ok) return response;
   const fallback = { error: "internal_error", message: `HTTP status ${response.status}` };
   const { error, message } = (await response.json().catch(() => fallback)) as typeof fallback;
-  throw new ApiError(error, message);
+  throw new ApiError(error, message, response.headers.get("Retry-After") === "0");
 }
 
 export async function requestJson<T>(url: string, options?: RequestOptions): Promise<T> {

@@ -7,6 +7,8 @@ import { showError } from "../app/toast";
 const MOVE_RENEWAL_INTERVAL_MS = 250;
 /** How long a tap moves the camera. */
 const MIN_MOVE_DURATION_MS = 120;
+/** For a command that has expired while a slow camera looked up its preset. */
+const REPETITION_TIMEOUT_MS = 4000;
 
 export type Velocity = Partial<Record<"pan" | "tilt" | "zoom", number>>;
 type Command =
@@ -22,12 +24,26 @@ export const steeredCamera = createUserSignal<number | null>(null);
 const client = crypto.getRandomValues(new Uint32Array(4)).join();
 let sequence = 0;
 
+/** The sequence of each camera's latest command. */
+const latestSequences = new Map<number, number>();
+
+function postCommand(backend: Backend, camera: number, command: Command): Promise<Steering> {
+  latestSequences.set(camera, ++sequence);
+  const path = `cameras/${camera}/steering${backend.makeSendTimeQuery()}`;
+  return backend.callApi<Steering>(path, { method: "POST", body: { ...command, client, sequence } });
+}
+
 /** Shows any error, and returns whether the command was applied or replaced by a later one. */
 export async function sendCommand(backend: Backend, camera: number, command: Command): Promise<boolean> {
+  const deadlineMs = performance.now() + REPETITION_TIMEOUT_MS;
+  const firstSequence = sequence + 1;
   try {
-    const body = { ...command, client, sequence: ++sequence };
-    const path = `cameras/${camera}/steering${backend.makeSendTimeQuery()}`;
-    const steering = await backend.callApi<Steering>(path, { method: "POST", body });
+    const steering = await postCommand(backend, camera, command).catch((error: unknown) => {
+      const isCurrent = latestSequences.get(camera) === firstSequence && performance.now() < deadlineMs;
+      if (error instanceof ApiError && error.isRetryRequested && isCurrent)
+        return postCommand(backend, camera, command);
+      throw error;
+    });
     backend.cameras.value =
       backend.cameras.value?.map((other) => (other.id === camera ? { ...other, steering } : other)) ?? null;
     return true;
