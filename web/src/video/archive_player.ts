@@ -74,7 +74,7 @@ export class ArchivePlayer {
   private restartUtcMs = -Infinity;
   /** The presentation times of the latest frames that have been read, in order. */
   private frameTimesUtcMs: number[] = [];
-  /** Steps back that wait for frameTimesUtcMs. */
+  /** Steps that wait for frameTimesUtcMs: back if positive, forward if negative. */
   private pendingStepCount = 0;
   private canSkipToFirstPicture = true;
   /** Of the picture before a gap in which the reading started. */
@@ -123,15 +123,9 @@ export class ArchivePlayer {
     ++this.pendingStepCount;
   }
 
-  /** Moves the position to the next picture, if that has been read. */
+  /** Moves the position to the next picture, as soon as its time is known. */
   stepForward(): void {
-    if (this.pendingStepCount > 0) {
-      --this.pendingStepCount;
-      return;
-    }
-    const candidates = [...this.heldTimesUtcMs, ...this.queue.map((frame) => frame.presentationTimeMs)];
-    const nextUtcMs = candidates.reduce((min, timeMs) => (this.isDue(timeMs) ? min : Math.min(min, timeMs)), Infinity);
-    if (nextUtcMs < Infinity) this.positionUtcMs = nextUtcMs;
+    --this.pendingStepCount;
   }
 
   close(): void {
@@ -191,6 +185,12 @@ export class ArchivePlayer {
   /** Counts frames, not decoded pictures: the decoder passes through the whole GOP after every step. */
   private applyPendingSteps(): void {
     if (this.pendingStepCount === 0 || this.searchState === "running") return;
+    while (this.pendingStepCount < 0 && this.hasReadPosition()) {
+      const nextUtcMs = this.frameTimesUtcMs.find((utcMs) => !this.isDue(utcMs));
+      this.pendingStepCount = nextUtcMs === undefined ? 0 : this.pendingStepCount + 1;
+      this.positionUtcMs = nextUtcMs ?? this.positionUtcMs;
+    }
+    if (this.pendingStepCount <= 0) return;
     const dueTimesUtcMs = this.frameTimesUtcMs.filter((utcMs) => this.isDue(utcMs));
     const [firstUtcMs] = dueTimesUtcMs;
     const targetUtcMs = dueTimesUtcMs.at(-1 - this.pendingStepCount);

@@ -362,6 +362,17 @@ describe("ArchivePlayer", () => {
     }
   });
 
+  it("drops no step forward that comes before its picture is read", async () => {
+    for (const frameCount of [0, 1, 2]) {
+      const { player, runFrames } = startPausedPlayer(2400, listRange(0, 80));
+      await runFrames();
+      player.stepBackward();
+      await runFrames(frameCount);
+      for (let step = 0; step < 40; ++step) player.stepForward();
+      assert.equal(await runFrames(60), 6300);
+    }
+  });
+
   it("steps back across a gap", async () => {
     for (const resumeIndex of [10, 1000]) {
       const { player, runFrames } = startPausedPlayer(resumeIndex * BLOCK_MS, [0, 1, resumeIndex]);
