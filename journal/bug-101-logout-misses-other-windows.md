@@ -15,7 +15,17 @@ computers, and does nothing for an API token.
 
 **Tests.** `web/tests/browser/session.test.ts` (password and token, one host and two), and `navigation.test.ts`.
 
-**Limit.** A host that is unreachable at the logout serves no page, so the browser's login there remains. The login form names
-that gateway, and offers to try again.
+**An unreachable host** served no page, so the browser stayed logged in there. Now each login installs a service worker
+that serves only the logout page, from a cache. That page ends the login in the browser, and hands the session's token to
+the window that logs out. This revokes it at the gateways that run, whose shared records reach the other when it returns.
+Four tests pause the gateway, with a password and a token, and its window open and closed; another computer's session of
+the same user survives.
 
-**Cost.** The stored Low bandwidth choice is reset once.
+Matching sessions by user, address and User-Agent was rejected: it would log out a colleague behind the same NAT.
+
+**Open.** A browser refuses the worker if it only has an exception for the gateway's certificate, which also prevents
+failover. The login form then names that gateway, also after a reload, and offers to try again. The same holds if the
+pop-up is blocked. Expected-failure test: "names an unreachable host without a service worker".
+
+**Cost.** The stored Low bandwidth choice is reset once. A session's token is in `localStorage` until the logout; the
+origin's scripts could already read it from `/api/v1/session`.

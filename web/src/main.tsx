@@ -9,12 +9,12 @@ import { render } from "preact";
 import { guardDoubleClicks } from "./app/double_click";
 import { RELAY_HASH, serveLogoutRelay } from "./app/logout";
 import { startNavigation } from "./app/navigation";
-import { acceptRelayedLogout, requestGateways, restoreSession, watchLogouts } from "./app/session";
+import { acceptRelayedLogout, isGateway, restoreSession, watchLogouts } from "./app/session";
 import { App } from "./views/app";
 
 if (location.hash === RELAY_HASH && opener) {
   render(<p class="empty">Logging out…</p>, document.body);
-  void requestGateways().then((gateways) => serveLogoutRelay(gateways, acceptRelayedLogout));
+  serveLogoutRelay(isGateway, acceptRelayedLogout);
 } else {
   // A restarted demo prints the same address with a new token, which does not reload the page.
   addEventListener("hashchange", () => location.hash.startsWith("#token=") && void restoreSession());

@@ -2,9 +2,10 @@
 import { ApiError, requestJson, sendRequest } from "./api";
 import type { Backend } from "./backend";
 import { formatSpanQuery, getDurationMs, type Span } from "./footage";
-import { hasSessionCookie, session } from "./session";
+import { saveStream, startDownloadWorker } from "./service_worker_client";
+import { session } from "./session";
 
-/** The browser's storage may not hold a larger file, so its download manager streams that to disk. */
+/** The browser's storage may not hold a larger file, so that is streamed to disk where possible. */
 const MAX_BUFFERED_BYTES = 1 << 30;
 /** Without a byte from the gateway. */
 const IDLE_TIMEOUT_MS = 60_000;
@@ -33,11 +34,25 @@ function makeExportUrl(backend: Backend, request: ExportRequest, extension: stri
   return url;
 }
 
-const clickLink = (properties: Partial<HTMLAnchorElement>): void =>
-  Object.assign(document.createElement("a"), properties).click();
+async function saveWholeFile(name: string, content: ReadableStream<Uint8Array>, signal: AbortSignal): Promise<void> {
+  const file = await new Response(content).blob();
+  signal.throwIfAborted();
+  const href = URL.createObjectURL(file);
+  Object.assign(document.createElement("a"), { href, download: name }).click();
+  setTimeout(() => URL.revokeObjectURL(href), OBJECT_URL_LIFETIME_MS);
+}
 
-async function fetchFile(url: URL, token: string, onProgress: (sizeBytes: number) => void): Promise<File> {
+/** Returns the file's name. A logout ends the download. */
+async function downloadFile(
+  backend: Backend,
+  url: URL,
+  isLarge: boolean,
+  onProgress: (sizeBytes: number) => void,
+): Promise<string> {
+  const worker = isLarge ? await startDownloadWorker() : null;
   const controller = new AbortController();
+  const { signal } = controller;
+  const unsubscribe = session.subscribe((current) => current !== backend.session && controller.abort());
   const startTimer = (): ReturnType<typeof setTimeout> => setTimeout(() => controller.abort(), IDLE_TIMEOUT_MS);
   let timer = startTimer();
   let sizeBytes = 0;
@@ -48,16 +63,22 @@ async function fetchFile(url: URL, token: string, onProgress: (sizeBytes: number
       onProgress((sizeBytes += chunk.length));
       output.enqueue(chunk);
     },
+    flush: () => clearTimeout(timer),
   });
   try {
-    const response = await sendRequest(url.href, { token, signal: controller.signal });
-    const content = await new Response(response.body?.pipeThrough(counter)).blob().catch(() => {
-      throw new ApiError("interrupted", "the download was interrupted, so no file is saved");
+    const response = await sendRequest(url.href, { token: backend.session.token, signal });
+    const givenName = /filename="(.*)"/.exec(response.headers.get("Content-Disposition") ?? "")?.[1];
+    const suffix = url.searchParams.has("allow_incomplete") ? "-incomplete" : "";
+    const name = (givenName ?? url.pathname.replace(/.*\//, "")).replace(/(?=\.\w+$)/, suffix);
+    const content = (response.body ?? new Blob().stream()).pipeThrough(counter);
+    await (worker ? saveStream(worker, name, content, signal) : saveWholeFile(name, content, signal)).catch(() => {
+      const advice = isLarge && !worker ? "; if the browser's storage is too small, export a shorter range" : "";
+      throw new ApiError("interrupted", `the download was interrupted, so no file is saved${advice}`);
     });
-    const name = /filename="(.*)"/.exec(response.headers.get("Content-Disposition") ?? "")?.[1];
-    return new File([content], name ?? url.pathname.replace(/.*\//, ""));
+    return name;
   } finally {
     clearTimeout(timer);
+    unsubscribe();
   }
 }
 
@@ -77,22 +98,9 @@ async function saveExport(
     parts.length > 1 ? ` The range needs ${parts.length} MP4 files, which are in one ZIP file.` : "",
     request.allowsIncomplete ? " It may lack footage, since too few archive nodes answered." : "",
   ].join("");
-  const file =
-    totalBytes > MAX_BUFFERED_BYTES
-      ? null
-      : await fetchFile(url, token, (sizeBytes) => onProgress(Math.min(1, sizeBytes / totalBytes)));
-  if (session.peek() !== backend.session) throw new ApiError("unauthorized", "the session has ended");
-  if (!file) {
-    const isOwnOrigin = url.origin === location.origin;
-    if (!isOwnOrigin || !hasSessionCookie()) url.searchParams.set("token", token);
-    // A link to another gateway is a navigation, which must not replace the console.
-    clickLink({ href: url.href, download: "", target: isOwnOrigin ? "" : "_blank" });
-    return `The download has started. The browser's download list shows whether it completes.${notes}`;
-  }
-  const name = request.allowsIncomplete ? file.name.replace(/(?=\.\w+$)/, "-incomplete") : file.name;
-  const href = URL.createObjectURL(file);
-  clickLink({ href, download: name });
-  setTimeout(() => URL.revokeObjectURL(href), OBJECT_URL_LIFETIME_MS);
+  const name = await downloadFile(backend, url, totalBytes > MAX_BUFFERED_BYTES, (sizeBytes) =>
+    onProgress(Math.min(1, sizeBytes / totalBytes)),
+  );
   return `Downloaded ${name}.${notes}`;
 }
 

@@ -1,4 +1,5 @@
 // Makes a logout known to the browser's other windows, which another gateway may have served.
+import { LOGOUT_SCOPE } from "./service_worker_client";
 
 /** These are cookies, because all ports of a host share them, as they share the session cookie. */
 export type HostValueName = "ridgeline_logout_id" | "ridgeline_stale_cookie";
@@ -18,7 +19,7 @@ export function setHostValue(name: HostValueName, value: string): void {
 }
 
 /** Resolves to whether the page at `origin` has confirmed the logout. */
-function requestLogout(popup: Window, origin: string): Promise<boolean> {
+function requestLogout(popup: Window, origin: string, onSessionToken: (token: string) => void): Promise<boolean> {
   return new Promise((resolve) => {
     const finish = (isConfirmed: boolean): void => {
       removeEventListener("message", handleMessage);
@@ -26,37 +27,46 @@ function requestLogout(popup: Window, origin: string): Promise<boolean> {
     };
     const handleMessage = (event: MessageEvent): void => {
       if (event.source !== popup || event.origin !== origin) return;
-      if (event.data === "ready") popup.postMessage("log_out", origin);
-      else finish(true);
+      if (event.data === "ready") {
+        popup.postMessage("log_out", origin);
+        return;
+      }
+      const { sessionToken } = event.data as { sessionToken?: string | null };
+      if (sessionToken) onSessionToken(sessionToken);
+      finish(true);
     };
     addEventListener("message", handleMessage);
     setTimeout(() => finish(false), RELAY_TIMEOUT_MS);
-    if (!popup.closed) popup.location.replace(`${origin}/${RELAY_HASH}`);
+    if (!popup.closed) popup.location.replace(`${origin}${LOGOUT_SCOPE}${RELAY_HASH}`);
   });
 }
 
 /**
  * Logs out at the `origins` on other hosts, and returns those that did not confirm it. Only a top-level window reaches
- * another site's cookies and storage, so call this during a click, which may open one.
+ * another site's cookies and storage, so call this during a click, which may open one. A host's page passes on its
+ * session's token, since its own gateway may be unreachable.
  */
-export async function relayLogout(origins: string[]): Promise<string[]> {
+export async function relayLogout(origins: string[], onSessionToken: (token: string) => void): Promise<string[]> {
   let pending = origins.filter((origin) => new URL(origin).hostname !== location.hostname);
   const popup = pending.length > 0 ? open("", "_blank", "popup,width=320,height=120") : null;
   if (!popup) return pending;
   for (const origin of [...pending]) {
-    if (!pending.includes(origin) || !(await requestLogout(popup, origin))) continue;
+    if (!pending.includes(origin) || !(await requestLogout(popup, origin, onSessionToken))) continue;
     pending = pending.filter((other) => new URL(other).hostname !== new URL(origin).hostname);
   }
   popup.close();
   return pending;
 }
 
-/** Runs in the window that relayLogout() opens. Only a page from one of `gateways` can request the logout. */
-export function serveLogoutRelay(gateways: string[], logOut: () => Promise<void>): void {
+/** Runs in the window that relayLogout() opens. `logOut` resolves to the token of the session, if any. */
+export function serveLogoutRelay(
+  isGateway: (origin: string) => Promise<boolean>,
+  logOut: () => Promise<string | null>,
+): void {
   const parentWindow = opener as Window | null;
-  addEventListener("message", ({ origin, data }) => {
-    if (data !== "log_out" || !gateways.includes(origin)) return;
-    void logOut().finally(() => parentWindow?.postMessage("logged_out", origin));
-  });
+  const handleRequest = async (origin: string): Promise<void> => {
+    if (await isGateway(origin)) parentWindow?.postMessage({ sessionToken: await logOut() }, origin);
+  };
+  addEventListener("message", ({ origin, data }) => data === "log_out" && void handleRequest(origin));
   parentWindow?.postMessage("ready", "*");
 }

@@ -1,6 +1,7 @@
 import { computed, type Signal, signal } from "@preact/signals";
 import { ApiError, describeError, type RequestOptions, requestJson, sendRequest, type Session } from "./api";
 import { getHostValue, relayLogout, setHostValue } from "./logout";
+import { cacheLogoutPage } from "./service_worker_client";
 
 const SESSION_PATH = "/api/v1/session";
 /** Holds a token that was typed or in the address. A password login lives in an HttpOnly cookie. */
@@ -11,11 +12,18 @@ const TOKEN_LOGOUT_KEY = "ridgeline.token_logout_id";
 const STALE_COOKIE_KEY = "ridgeline_stale_cookie";
 /** Changes at each logout, which tells the other windows. */
 const LOGOUT_KEY = "ridgeline_logout_id";
+/** The token of the latest password login, only to revoke it while the gateway that can read the cookie is down. */
+const SESSION_TOKEN_KEY = "ridgeline.session_token";
+const PENDING_LOGOUTS_KEY = "ridgeline.pending_logouts";
 const GATEWAYS_KEY = "ridgeline.gateways";
 const LOGOUT_POLL_INTERVAL_MS = 200;
 const LOGOUT_RETRY_INTERVAL_MS = 2000;
+/** The window that requested the logout revokes the session anyway. */
+const RELAYED_REVOCATION_TIMEOUT_MS = 2000;
 /** A gateway that has not answered a login by then may hang, so the next one is tried beside it. */
 const NEXT_GATEWAY_DELAY_MS = 2000;
+
+const loadList = (key: string): string[] => localStorage.getItem(key)?.match(/\S+/g) ?? [];
 
 /** Undefined until the gateway has answered. */
 export const session = signal<Session | null | undefined>(undefined);
@@ -23,7 +31,8 @@ export const userName = computed(() => session.value?.name);
 /** Why the login form is shown. */
 export const loginMessage = signal("");
 /** The gateways whose windows the latest logout has not reached. */
-export const pendingLogoutOrigins = signal<string[]>([]);
+export const pendingLogoutOrigins = signal(loadList(PENDING_LOGOUTS_KEY));
+pendingLogoutOrigins.subscribe((origins) => localStorage.setItem(PENDING_LOGOUTS_KEY, origins.join(" ")));
 /** Those that the page's Content-Security-Policy allows; null if unknown. */
 export const pageGateways = signal<string[] | null>(null);
 /** The value of LOGOUT_KEY when the session started. */
@@ -37,7 +46,7 @@ export function createUserSignal<T>(initialValue: T): Signal<T> {
 }
 
 export const listOrigins = (gateways: string[]): string[] => [...new Set([location.origin, ...gateways])];
-const loadGateways = (): string[] => localStorage.getItem(GATEWAYS_KEY)?.match(/\S+/g) ?? [];
+const loadGateways = (): string[] => loadList(GATEWAYS_KEY);
 const storeGateways = (gateways: string[]): void => localStorage.setItem(GATEWAYS_KEY, gateways.join(" "));
 const isUnreachable = (error: unknown): boolean => error instanceof ApiError && error.code === "unreachable";
 
@@ -65,7 +74,10 @@ function startSession(next: Session): void {
   storeGateways(next.gateways);
   sessionLogoutId = getHostValue(LOGOUT_KEY);
   pendingLogoutOrigins.value = [];
+  if (next.expires !== null) localStorage.setItem(SESSION_TOKEN_KEY, next.token);
   session.value = next;
+  // Without it, the login form of another host warns that its logout has not reached this one.
+  cacheLogoutPage().catch(() => undefined);
 }
 
 function loadToken(): string | null {
@@ -78,6 +90,9 @@ export const hasSessionCookie = (): boolean => !loadToken() && !getHostValue(STA
 
 export const requestGateways = async (origin = ""): Promise<string[]> =>
   (await requestJson<{ gateways: string[] }>(`${origin}/api/v1/gateways`)).gateways;
+
+export const isGateway = async (origin: string): Promise<boolean> =>
+  loadGateways().includes(origin) || (await requestGateways().catch((): string[] => [])).includes(origin);
 
 export async function logInWithPassword(name: string, password: string): Promise<void> {
   const next = await requestSession({ method: "POST", body: { name, password } });
@@ -141,6 +156,7 @@ function closeSession(): void {
 
 function recordLogout(): void {
   localStorage.removeItem(TOKEN_KEY);
+  localStorage.removeItem(SESSION_TOKEN_KEY);
   setHostValue(STALE_COOKIE_KEY, "true");
   setHostValue(LOGOUT_KEY, String(Date.now()));
 }
@@ -148,7 +164,9 @@ function recordLogout(): void {
 /** Call during a click. */
 export async function logOutAtOtherHosts(origins: string[]): Promise<void> {
   pendingLogoutOrigins.value = [];
-  pendingLogoutOrigins.value = await relayLogout(origins);
+  pendingLogoutOrigins.value = await relayLogout(origins, (token) => {
+    for (const origin of listOrigins(loadGateways())) revokeToken(origin, token);
+  });
 }
 
 /** Takes effect in every window at once, and at each gateway as soon as that is reachable. */
@@ -159,10 +177,13 @@ export function logOut(): void {
   void logOutAtOtherHosts(gateways);
 }
 
-/** Ends this host's login for a window of another host. The request revokes the cookie's session. */
-export async function acceptRelayedLogout(): Promise<void> {
+/** Ends this host's login for a window of another host, and returns its session's token. */
+export async function acceptRelayedLogout(): Promise<string | null> {
+  const sessionToken = localStorage.getItem(SESSION_TOKEN_KEY);
   recordLogout();
-  await sendRequest(SESSION_PATH, { method: "DELETE" }).catch(() => undefined);
+  const timeout = AbortSignal.timeout(RELAYED_REVOCATION_TIMEOUT_MS);
+  await sendRequest(SESSION_PATH, { method: "DELETE", signal: timeout }).catch(() => undefined);
+  return sessionToken;
 }
 
 /** Ends the session after a logout in another window. */

@@ -5,7 +5,6 @@ import { after, before, describe, it, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { waitUntil } from "../support/cluster";
 import { Fixture, PixelLog } from "../support/fixture";
-import { expectKnownBug } from "../support/known_bug";
 import { FRAME_RATE, LOOP_FRAME_COUNT, readFileCells, readFrameIndex } from "../support/pattern";
 
 describe("playback", () => {
@@ -204,21 +203,57 @@ describe("playback", () => {
     assert.match(download.suggestedFilename(), /^camera-2-.*-incomplete\.zip$/);
   });
 
-  it("gives an export of over 1 GiB to the browser's download manager", async (test) => {
-    const { page } = await openFootage(test, 5000);
-    await page.route("**/export.json?*", (route) =>
-      route.request().url().includes("allow_incomplete")
-        ? route.fulfill({ json: { parts: [{ bytes: 2 ** 31 }] } })
-        : route.fulfill({ status: 503, json: { error: "unavailable", message: "too few archive nodes answered" } }),
-    );
-    await page.keyboard.press("e");
-    await page.click("text=Download MP4");
-    await page.waitForSelector("dialog .error");
-    const [download] = await Promise.all([page.waitForEvent("download"), page.click("text=Download what is")]);
-    assert.match(download.suggestedFilename(), /^camera-2-.*\.mp4$/);
-    await page.getByText("It may lack footage").waitFor();
-    expectKnownBug(104, download.suggestedFilename().includes("incomplete"));
-  });
+  for (const hasWorker of [true, false]) {
+    const openLargeExport = async (test: TestContext) => {
+      const { page } = await openFootage(test, 5000);
+      if (!hasWorker) await page.evaluate("void (navigator.serviceWorker.register = () => Promise.reject(Error()))");
+      await page.route("**/export.json?*", (route) =>
+        route.request().url().includes("allow_incomplete")
+          ? route.fulfill({ json: { parts: [{ bytes: 2 ** 31 }] } })
+          : route.fulfill({ status: 503, json: { error: "unavailable", message: "too few archive nodes answered" } }),
+      );
+      await page.keyboard.press("e");
+      await page.click("text=Download MP4");
+      await page.waitForSelector("dialog .error");
+      return page;
+    };
+    const variant = hasWorker ? "through the service worker" : "without a service worker";
+
+    it(`saves an export of over 1 GiB ${variant}, and marks it if it may be incomplete`, async (test) => {
+      const page = await openLargeExport(test);
+      const [download, request] = await Promise.all([
+        page.waitForEvent("download"),
+        page.waitForRequest("**/export.mp4?*"),
+        page.click("text=Download what is"),
+      ]);
+      assert.match(download.suggestedFilename(), /^camera-2-.*-incomplete\.mp4$/);
+      assert.equal(download.url().startsWith("blob:"), !hasWorker);
+      await page.getByText("It may lack footage").waitFor();
+      const expected = await (await fetch(`${request.url()}&token=${cluster.token}`)).arrayBuffer();
+      assert.ok(readFileSync(await download.path()).equals(Buffer.from(expected)));
+    });
+
+    it(`reports an export of over 1 GiB that breaks off ${variant}`, async (test) => {
+      const page = await openLargeExport(test);
+      await page.evaluate(`{
+        const fetchResponse = fetch;
+        const start = (output) => {
+          output.enqueue(new Uint8Array(1 << 20));
+          window.breakOff = () => output.error(new TypeError());
+        };
+        window.fetch = async (url, options) =>
+          url.includes("export.mp4") ? new Response(new ReadableStream({ start })) : fetchResponse(url, options);
+      }`);
+      const [download] = await Promise.all([
+        hasWorker ? page.waitForEvent("download") : null,
+        page.click("text=Download what is"),
+      ]);
+      await waitUntil("the export has begun", () => page.evaluate<boolean>("'breakOff' in window"));
+      await page.evaluate("breakOff()");
+      await page.waitForSelector(`dialog .error:has-text("The download was interrupted")`);
+      if (download) assert.notEqual(await download.failure(), null);
+    });
+  }
 
   it("reports a download that breaks off", async (test) => {
     const { page } = await openFootage(test, 5000);

@@ -117,18 +117,57 @@ describe("sessions", () => {
     }
   }
 
-  it("names a host that a logout has not reached, and logs out there on request", async (test) => {
+  for (const credential of ["password", "token"]) {
+    for (const isWindowOpen of [true, false]) {
+      it(`logs a ${credential} out of an unreachable host whose window is ${isWindowOpen ? "open" : "closed"}`, async (test) => {
+        const otherOrigin = cluster.gateways[1]!.replace("127.0.0.1", "localhost");
+        await fixture.setGatewayUrls([cluster.gateways[0]!, otherOrigin]);
+        const page = await logIn(test, "night", "#/wall");
+        test.after(() => fixture.setGatewayUrls(cluster.gateways));
+        const otherComputer = await logIn(test, "night", "#/wall");
+        const otherWindow = await page.context().newPage();
+        await otherWindow.goto(`${otherOrigin}/${credential === "token" ? `#token=${cluster.token}` : ""}`);
+        if (credential === "password") await submitLogin(otherWindow, "night");
+        await waitUntil("the service worker runs", () =>
+          otherWindow.evaluate<boolean>(
+            "navigator.serviceWorker.getRegistration('/?logout').then((entry) => entry?.active?.state === 'activated')",
+          ),
+        );
+        const [cookie] = await page.context().cookies(otherOrigin);
+        if (!isWindowOpen) await otherWindow.goto("about:blank");
+        cluster.pauseNodes("gateway:1");
+        const [popup] = await Promise.all([page.waitForEvent("popup"), page.click("text=Log out")]);
+        await waitUntil("the pop-up window has closed", () => popup.isClosed());
+        if (isWindowOpen) await otherWindow.getByLabel("Password").waitFor();
+        cluster.resumeNodes();
+        if (credential === "password") await waitForRevocation(cookie!.value);
+        await otherWindow.goto("about:blank");
+        await otherWindow.goto(otherOrigin);
+        await otherWindow.getByLabel("Password").waitFor();
+        await otherComputer.reload();
+        await otherComputer.waitForSelector("[data-camera]");
+      });
+    }
+  }
+
+  it("names an unreachable host without a service worker, and logs out there on request", async (test) => {
     const otherOrigin = cluster.gateways[1]!.replace("127.0.0.1", "localhost");
     await fixture.setGatewayUrls([cluster.gateways[0]!, otherOrigin]);
     const page = await logIn(test, "night", "#/wall");
     test.after(() => fixture.setGatewayUrls(cluster.gateways));
     const otherWindow = await page.context().newPage();
+    await otherWindow.addInitScript("navigator.serviceWorker.register = () => Promise.reject(Error())");
     await otherWindow.goto(`${otherOrigin}/#token=${cluster.token}`);
     await otherWindow.waitForSelector("[data-camera]");
-    await page.context().route(`${otherOrigin}/`, (route) => route.abort());
+    await page.context().route(
+      (url) => url.origin === otherOrigin && url.pathname === "/",
+      (route) => route.abort(),
+    );
     await page.click("text=Log out");
     await page.getByText(`may still be logged in at ${otherOrigin}`).waitFor();
     expectKnownBug(101, await otherWindow.getByLabel("Password").isVisible());
+    await page.reload();
+    await page.getByText(`may still be logged in at ${otherOrigin}`).waitFor();
     await page.context().unrouteAll();
     await page.click("text=Try again");
     await otherWindow.getByLabel("Password").waitFor();
