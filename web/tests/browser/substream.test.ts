@@ -33,7 +33,7 @@ describe("a camera with a substream", () => {
     injectFaults: (log: PixelLog, proxy: StreamProxy, page: Page) => Promise<void>,
   ) {
     const proxy = new StreamProxy();
-    test.after(() => camera.pausedStreams.clear());
+    test.after(() => camera.setPausedStreams());
     const page = await fixture.openConsole(test, "#/wall?cameras=0", proxy.install);
     const log = new PixelLog(page, 0);
     await log.waitForPictures("live");
@@ -68,11 +68,11 @@ describe("a camera with a substream", () => {
         await log.waitForPictures(state, 30);
         cluster.resumeNodes();
       };
-      camera.pausedStreams.add("main");
+      camera.setPausedStreams("main");
       await log.waitForPictures("reduced", 30);
       await page.waitForSelector("text=Reduced quality: camera silent");
       await failOver("reduced");
-      camera.pausedStreams.clear();
+      camera.setPausedStreams();
       await log.waitForPictures("live", 30);
       await failOver("live");
     }));
@@ -115,8 +115,8 @@ describe("a camera with a substream", () => {
     }));
 
   it("shows stills of the substream while the main stream is silent", async (test) => {
-    test.after(() => camera.pausedStreams.clear());
-    camera.pausedStreams.add("main");
+    test.after(() => camera.setPausedStreams());
+    camera.setPausedStreams("main");
     const page = await fixture.openConsole(test, "#/overview");
     await page.waitForSelector("text=3 cameras live, 3 reduced");
     const log = new PixelLog(page, 0);

@@ -1,15 +1,9 @@
 // A stand-in IP camera with a main stream and a substream of one scene. Unlike a server that plays a file from its
-// start, it derives the frame index from the wall clock, so any picture's pixels tell when it was captured.
+// start, it derives the frame index from the wall clock, so any picture's pixels tell when it was captured. It runs in
+// a process of its own, because the test's event loop, which carries the browser's messages, would delay the frames.
+import { type ChildProcess, fork } from "node:child_process";
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
-import { type AddressInfo, createServer, type Socket } from "node:net";
-import { splitNalUnits } from "../../src/video/bitstream";
 import { FRAME_RATE, LOOP_FRAME_COUNT, LOOP_MS } from "./pattern";
-
-const MAX_PAYLOAD_BYTES = 1400;
-const TICKS_PER_FRAME = 90_000 / FRAME_RATE;
-const SDP =
-  "v=0\r\ns=-\r\nt=0 0\r\nm=video 0 RTP/AVP 96\r\na=rtpmap:96 H264/90000\r\na=fmtp:96 packetization-mode=1\r\n";
 
 /** Returns the milliseconds from the capture of a frame to `utcMs`. */
 export function computeAgeMs(frameIndex: number, utcMs: number, phaseIntervalFrames = LOOP_FRAME_COUNT) {
@@ -17,92 +11,28 @@ export function computeAgeMs(frameIndex: number, utcMs: number, phaseIntervalFra
   return (utcMs - (1000 * frameIndex) / FRAME_RATE) % periodMs;
 }
 
-/** The video must have one slice per frame. */
-function readAccessUnits(path: string) {
-  const accessUnits: Uint8Array[][] = [[]];
-  for (const unit of splitNalUnits(readFileSync(path))) {
-    accessUnits.at(-1)!.push(unit);
-    if ((unit[0]! & 31) <= 5) accessUnits.push([]);
-  }
-  return accessUnits;
-}
-
-/** RFC 6184: a single NAL unit packet, or FU-A packets. */
-function fragmentUnit(unit: Uint8Array) {
-  if (unit.length <= MAX_PAYLOAD_BYTES) return [unit];
-  const count = Math.ceil((unit.length - 1) / MAX_PAYLOAD_BYTES);
-  return Array.from({ length: count }, (_, index) => {
-    const flags = (index === 0 ? 0x80 : 0) | (index === count - 1 ? 0x40 : 0);
-    const part = unit.subarray(1 + index * MAX_PAYLOAD_BYTES, 1 + (index + 1) * MAX_PAYLOAD_BYTES);
-    return Buffer.concat([Buffer.from([(unit[0]! & 0xe0) | 28, flags | (unit[0]! & 31)]), part]);
-  });
-}
-
 export class RtspCamera {
-  /** These streams send nothing, and resume at a keyframe. */
-  readonly pausedStreams = new Set<string>();
-  private readonly streams: Map<string, Uint8Array[][]>;
-  private readonly server = createServer((socket) => this.serveClient(socket));
-  private sessionCount = 0;
+  private readonly server: ChildProcess;
 
   /** Each session leads the previous one by `phaseIntervalFrames`, which staggers the cameras' keyframes. */
-  constructor(
-    paths: Record<string, string>,
-    private readonly phaseIntervalFrames = 0,
-  ) {
-    this.streams = new Map(Object.entries(paths).map(([name, path]) => [name, readAccessUnits(path)]));
-  }
-
-  /** Returns the URL to which a stream's name is appended. */
-  async listen() {
-    await once(this.server.listen(0, "127.0.0.1").unref(), "listening");
-    return `rtsp://127.0.0.1:${(this.server.address() as AddressInfo).port}/`;
-  }
-
-  private serveClient(socket: Socket) {
-    let input = "";
-    socket.setNoDelay().on("error", () => socket.destroy());
-    socket.on("data", (data) => {
-      const requests = (input + data.toString("latin1")).split("\r\n\r\n");
-      input = requests.pop()!;
-      for (const request of requests) {
-        const [, method, stream] = /([A-Z_]+) rtsp:\/\/[^/]+\/(\w+)/.exec(request)!;
-        const body = method === "DESCRIBE" ? SDP : "";
-        const headers = [/CSeq: \d+/.exec(request)![0], "Session: 1", `Content-Length: ${body.length}`];
-        if (method === "SETUP") headers.push("Transport: RTP/AVP/TCP;unicast;interleaved=0-1");
-        socket.write(["RTSP/1.0 200 OK", ...headers, "", body].join("\r\n"));
-        if (method === "PLAY") this.sendVideo(socket, stream!);
-      }
+  constructor(paths: Record<string, string>, phaseIntervalFrames = 0) {
+    const serverArguments = [JSON.stringify(paths), String(phaseIntervalFrames)];
+    this.server = fork(new URL("rtsp_server.ts", import.meta.url), serverArguments, {
+      execArgv: ["--import", "tsx"],
+      stdio: ["ignore", "ignore", "inherit", "ipc"],
     });
   }
 
-  private sendVideo(socket: Socket, stream: string) {
-    const phase = this.phaseIntervalFrames * this.sessionCount++;
-    let frameNumber = Math.ceil((Date.now() * FRAME_RATE) / 1000);
-    let sequence = 0;
-    let isSending = false;
-    const sendFrame = () => {
-      const units = this.streams.get(stream)![(frameNumber + phase) % LOOP_FRAME_COUNT]!;
-      isSending = !this.pausedStreams.has(stream) && (isSending || (units.at(-1)![0]! & 31) === 5);
-      const packets = (isSending ? units.flatMap(fragmentUnit) : []).flatMap((payload, index, payloads) => {
-        const header = Buffer.from([
-          0x24,
-          0,
-          0,
-          0,
-          0x80,
-          index === payloads.length - 1 ? 0xe0 : 0x60,
-          ...Array(10).fill(1),
-        ]);
-        header.writeUInt16BE(12 + payload.length, 2);
-        header.writeUInt16BE(sequence++ % 2 ** 16, 6);
-        header.writeUInt32BE((frameNumber * TICKS_PER_FRAME) % 2 ** 32, 8);
-        return [header, payload];
-      });
-      if (socket.destroyed) return;
-      socket.write(Buffer.concat(packets));
-      setTimeout(sendFrame, (1000 * ++frameNumber) / FRAME_RATE - Date.now() + 1);
-    };
-    setTimeout(sendFrame, 1000 / FRAME_RATE);
+  /** Returns the URL to which a stream's name is appended. The server ends with this process. */
+  async listen() {
+    const [url] = await once(this.server, "message");
+    this.server.unref();
+    this.server.channel?.unref();
+    return url as string;
+  }
+
+  /** These streams send nothing, and the others resume at a keyframe. */
+  setPausedStreams(...streams: string[]) {
+    this.server.send(streams);
   }
 }
