@@ -243,7 +243,7 @@ bool SourceClock::Window::is_regular() const {
 void SourceClock::add_sample(MonotonicTime arrival_time, Duration source_time) {
   if (stream_.recent.samples.empty()) {
     stream_.assumed_delay = arrival_time - std::min(arrival_time, stream_.earliest_start_time);
-    stream_.start = {arrival_time, source_time, stream_.assumed_delay};
+    stream_.start = stream_.fastest = stream_.start_leader = {arrival_time, source_time, stream_.assumed_delay};
     stream_.min_delay = stream_.assumed_delay;
     stream_.is_start_unverified = stream_.assumed_delay > kMinHeldDelay || follows_hidden_delay_;
     stream_.start_hold_deadline = arrival_time + kMaxStartHoldDuration;
@@ -255,6 +255,8 @@ void SourceClock::add_sample(MonotonicTime arrival_time, Duration source_time) {
   if (follows_stall && is_start_uncertain() && !std::exchange(stream_.has_extended_timeout, true)) {
     stream_.progress.value().arrival_time = arrival_time;
   }
+  if (compute_gain(stream_.fastest, sample) > 0s) stream_.fastest = sample;
+  if (compute_gain(stream_.start_leader, sample) >= kMinGain) stream_.start_leader = sample;
   update_catch_up(sample);
   // The earlier frames were older than they seemed.
   if (stream_.catch_up && delay < 0s) {
@@ -415,6 +417,17 @@ void SourceClock::increase_delay(Duration increase) {
   if (stream_.progress) stream_.progress->delay += increase;
 }
 
+// A backlog's dates depend on the timestamps' rate, which shows only once the frames arrive as they are captured.
+bool SourceClock::is_start_rate_uncertain() const {
+  if (stream_.dated_source_time || stream_.has_measured_rate || stream_.scale != 1) return false;
+  const Sample& last = stream_.recent.samples.back();
+  if (last.arrival_time < stream_.start_leader.arrival_time + get_settling_duration()) return true;
+  const Duration loss = -compute_gain(stream_.fastest, last);
+  return loss > scale_duration(last.arrival_time - stream_.fastest.arrival_time, kScaleTolerance) &&
+         (last.arrival_time < stream_.fastest.arrival_time + kMinWindowDuration ||
+          measure_steady_scale() >= 1 + kScaleTolerance);
+}
+
 void SourceClock::check_slow_rate() {
   const Sample& last = stream_.recent.samples.back();
   stream_.probed_delay = std::min(stream_.probed_delay, last.delay);
@@ -425,7 +438,7 @@ void SourceClock::check_slow_rate() {
       !stream_.has_measured_rate && stream_.has_known_delay && last.delay > kLiveDeadline - kMaxSteadyDelay;
   const bool is_growing = !stream_.is_delay_verified && last.delay >= kMinHeldDelay &&
                           measure_steady_scale() >= stream_.scale * (1 + kScaleTolerance);
-  if (!awaits_rate && !is_growing) {
+  if (!awaits_rate && !is_growing && !is_start_rate_uncertain()) {
     stream_.slow_rate_time.reset();
   } else if (!stream_.slow_rate_time) {
     stream_.slow_rate_time = last.arrival_time;

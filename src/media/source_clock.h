@@ -180,6 +180,9 @@ class SourceClock {
     MonotonicTime start_hold_deadline = kDistantPast;
     bool has_extended_hold = false;
     bool has_had_full_window = false;
+    // The frame that has gained most since the start, and the last one that has gained markedly.
+    Sample fastest;
+    Sample start_leader;
 
     // Of the last frame, as the source stamped it.
     std::int64_t last_source_ticks = 0;
@@ -238,6 +241,7 @@ class SourceClock {
   void set_scale(double scale);
   void reduce_delay(Duration excess);
   void increase_delay(Duration increase);
+  [[nodiscard]] bool is_start_rate_uncertain() const;
   void check_slow_rate();
   void check_progress();
   MonotonicTime advance_capture_time(const UndatedFrame& frame);

@@ -151,12 +151,15 @@ void SourceClock::confirm_unrelated_reading(std::int64_t source_ticks, Monotonic
 void SourceClock::measure_rate(const ClockReading& reading, Duration source_time) {
   const RateReading current{reading.kind, source_time, reading.sender_time, reading.arrival_time};
   if (!stream_.rate_reading || stream_.rate_reading->kind != reading.kind) {
-    const bool is_first = !stream_.rate_reading;
+    // An occasional probe must not interrupt the measurement by reports.
+    if (stream_.rate_reading && reading.kind == Kind::kProbe && has_sender_reports()) return;
     stream_.rate_reading = current;
-    if (is_first) {
-      stream_.rate_reading->unverified_duration =
-          std::clamp<Duration>(source_time - stream_.start.source_time, 0s,
-                               stream_.recent.samples.back().source_time - stream_.start.source_time);
+    if (!stream_.has_measured_rate) {
+      // A clock that is ahead of the frames also covers their wait, and its next reading restores a true delay.
+      const Duration end_time = stream_.has_independent_clock
+                                    ? source_time
+                                    : std::min(source_time, stream_.recent.samples.back().source_time);
+      stream_.rate_reading->unverified_duration = std::max<Duration>(end_time - stream_.start.source_time, 0s);
     }
     return;
   }

@@ -235,11 +235,39 @@ TEST_F(ClockReadingTest, DatesAStallWithSlowTimestampsOnceTheirRateIsKnown) {
   expect_errors_within(kTolerance);
 }
 
-// The burst has ended, and is released as live video, before a second reading can give the rate.
+// The burst ends before a second reading can give the rate.
 TEST_F(ClockReadingTest, DatesACachedGopWithSlowTimestamps) {
   play({.play_time = kStartTime + 4s, .get_send_time = make_queue(4s, 1000), .scale = 1.5, .report_interval = 5s});
-  expect_errors_within(kTolerance, 400);
-  EXPECT_KNOWN_BUG(87, measure_errors().second <= 1s);
+  expect_errors_within(kTolerance);
+}
+
+TEST_F(ClockReadingTest, DatesAStalledCachedGopWithSlowTimestamps) {
+  for (const std::optional<Duration> report_interval : {std::optional<Duration>(), std::optional<Duration>(5s)}) {
+    reset_receiver();
+    play({.play_time = kStartTime + 5s,
+          .get_send_time = make_queue(9s, 1000),
+          .scale = 1.6,
+          .report_interval = report_interval,
+          .first_report_delay = 3s});
+    expect_errors_within(kTolerance);
+  }
+}
+
+TEST_F(ClockReadingTest, RemovesTheWholeErrorOfSlowTimestampsIfReportsFollowAProbe) {
+  play({.play_time = kStartTime + 7s,
+        .get_send_time = make_queue(10s, 1000),
+        .scale = 2,
+        .report_interval = 5s,
+        .first_report_delay = 4s});
+  expect_errors_within(kTolerance);
+}
+
+TEST_F(ClockReadingTest, HoldsTheFirstFramesOfACameraWithRightTimestampsOnlyBriefly) {
+  send_play_reply(kStartTime + 2s, to_ticks(2s));
+  for (std::size_t index = 0; index < 80; ++index) {
+    send_frame(index, get_capture_time(std::max<std::size_t>(index, 60)) + static_cast<int>(index % 3) * 10ms);
+  }
+  expect_true_dates(80, kTolerance);
 }
 
 TEST_F(ClockReadingTest, PlaysDespiteWrongReadings) {
