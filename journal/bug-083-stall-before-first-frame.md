@@ -14,9 +14,19 @@ dates but no live frame.
 `PlaysDespiteWrongReadings` and `UnderstatesNoAgeInRandomSessionsOfACameraThatStatesItsClock`. In 1,125 such random
 sessions with right timestamps, the largest understatement was 383 ms, and two were over 250 ms.
 
-**Open.** Take a camera without readings that answers requests, sends its first frame 4 s after PLAY, and the rest in
-real time. If it started slowly, its video is live and must play. If it queues, the video is 4 s old. Every byte and
-arrival time is the same, in every session, so one answer is wrong. Treating it as old would refuse all on-demand
-relays, so it plays. `TakesAStallBeforeTheFirstFrameWithoutReadingsForASlowStart` is the expected failure.
+**Second fix.** The first analysis called the rest impossible, but assumed that all sessions behave alike. If a camera
+without readings takes over 1.5 s for its first frame, the node now opens a parallel session, whose timestamps count as a
+reading if they are ahead. With a stall of 4 s in the first session, and no readings, 0 of 703 frames were misdated.
+The test is `FindsAQueueWithoutReadingsByAParallelSession`. The first frames wait up to 2.5 s for it. A camera that ended
+its first session for the second played after one reconnection, and was not asked again.
+
+**Open.** Take a camera without readings that sends its first frame 4 s after PLAY in every session, or gives each
+session's timestamps another origin. If it started slowly, its video is live and must play. If it queues, the video is 4 s
+old. Every byte and arrival time is the same. The answer that is safe for both would refuse every camera that waits for
+its next keyframe, so it plays. `TakesAStallBeforeTheFirstFrameWithoutReadingsForASlowStart` is the expected failure.
+
+Other evidence, by reading only: the `Date` header and ONVIF's `GetSystemDateAndTime` give a clock that nothing ties to a
+frame, and ONVIF's RTP header extension does so only in replay. The time from `SetSynchronizationPoint` to a keyframe could
+show a queue behind the encoder, but needs ONVIF and a map from the URL to a profile. It was not tried.
 
 **Cost.** Reports that are wrongly 2 to 60 s ahead of the frames now keep a camera from being live.

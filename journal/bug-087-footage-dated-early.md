@@ -12,8 +12,15 @@ two readings. While the order counts show no reordering, the reorder delay keeps
 `DatesAStallWithSlowTimestampsOnceTheirRateIsKnown` and
 `RtpStreamTest.DatesAChangeOfTheFrameRateWithAnUnusedReorderDepth`.
 
-**Open.** Of 375 random sessions with timestamps up to twice too slow, and stalls or caches of up to 8 s, 202 had a date
-over 250 ms late or 1 s early. Taking the rate from readings that bypass a backlog, and holding very late frames for it,
-left 93: 11 with a date over 1 s late (at most 2.2 s), and 17 over 1 s early. Those that I read have a backlog that ends
-before the second reading. Holding on would freeze every camera with a cached GOP for 5 to 10 s at each connection, and
-was not tried. `DatesACachedGopWithSlowTimestamps` is the expected failure.
+**Second fix.** A session's first frames are held while they gain on their timestamps or fall behind them, until the rate is
+known. The first measurement of the rate removes the whole earlier error, also if reports follow a probe. Of 375 random
+sessions with timestamps up to twice too slow, stalls of up to 4 s and caches of up to 8 s, 126 had a date over 250 ms late or
+1 s early, and now 5 have. The worst late date went from 3.5 s to 1.2 s. The tests are `DatesACachedGopWithSlowTimestamps`,
+`DatesAStalledCachedGopWithSlowTimestamps`, `RemovesTheWholeErrorOfSlowTimestampsIfReportsFollowAProbe` and
+`DatesTheFirstFramesOfSlowTimestampsWithoutReadings`.
+
+**Cost.** A camera with slow timestamps, or a paced cache, starts later: by 4.5 s without readings, and by up to 12 s with them.
+
+**Open.** All five have a paced backlog. Its pace can cancel the timestamps' error, so that the frames seem to be on time.
+Holding every session for two readings would cover that, and freeze ordinary cameras for 5 to 10 s at each connection.
+`DatesAPacedCachedGopWhosePaceHidesSlowTimestamps` is the expected failure.

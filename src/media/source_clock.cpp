@@ -93,10 +93,12 @@ MonotonicTime SourceClock::get_hold_deadline() const {
     deadline = std::max(deadline, has_backlog ? catch_up->first.arrival_time + kMaxCatchUpDuration
                                               : catch_up->leader.arrival_time + get_settling_duration());
   }
+  deadline = std::max(deadline, stream_.parallel_hold_deadline);
   if (stream_.report_check) deadline = std::max(deadline, stream_.report_check->deadline);
   if (stream_.slow_rate_time && expects_reading()) {
     deadline = std::max(deadline, *stream_.slow_rate_time + kMaxRateHoldDuration);
   }
+  deadline = std::max(deadline, compute_start_rate_deadline());
   // Dates cannot go back. Frames that are known to be older than the last date must not pass as live with it.
   if (stream_.dated_source_time && estimate_next_capture_time() + kMaxSteadyDelay < capture_time_) {
     deadline = std::max(deadline, capture_time_ + kLiveDeadline);
@@ -372,7 +374,7 @@ void SourceClock::update_scale() {
   const bool awaits_readings = stream_.has_probed_rate || has_sender_reports();
   const bool is_reported =
       !stream_.is_delay_verified && is_trusted && std::abs(mean_scale / reported_scale_ - 1) < kScaleTolerance;
-  if (mean_scale > slow_threshold && (!awaits_readings || is_reported) &&
+  if (mean_scale > slow_threshold && (!awaits_readings || is_reported) && !stream_.has_proven_queue &&
       stream_.prompt_reply_time >= first.arrival_time) {
     const double scale = std::min(mean_scale, measure_steady_scale());
     if (scale <= slow_threshold) return;
@@ -418,14 +420,20 @@ void SourceClock::increase_delay(Duration increase) {
 }
 
 // A backlog's dates depend on the timestamps' rate, which shows only once the frames arrive as they are captured.
-bool SourceClock::is_start_rate_uncertain() const {
-  if (stream_.dated_source_time || stream_.has_measured_rate || stream_.scale != 1) return false;
+MonotonicTime SourceClock::compute_start_rate_deadline() const {
+  if (stream_.dated_source_time || stream_.has_measured_rate || stream_.has_proven_queue || stream_.scale != 1) {
+    return kDistantPast;
+  }
   const Sample& last = stream_.recent.samples.back();
-  if (last.arrival_time < stream_.start_leader.arrival_time + get_settling_duration()) return true;
-  const Duration loss = -compute_gain(stream_.fastest, last);
-  return loss > scale_duration(last.arrival_time - stream_.fastest.arrival_time, kScaleTolerance) &&
-         (last.arrival_time < stream_.fastest.arrival_time + kMinWindowDuration ||
-          measure_steady_scale() >= 1 + kScaleTolerance);
+  const Duration elapsed = last.arrival_time - stream_.fastest.arrival_time;
+  const bool is_slow = -compute_gain(stream_.fastest, last) > scale_duration(elapsed, kScaleTolerance) &&
+                       (elapsed < kMinWindowDuration || measure_steady_scale() >= 1 + kScaleTolerance);
+  // Silence ends the hold, since it gives no evidence.
+  const MonotonicTime deadline = is_slow ? last.arrival_time + 2 * get_settling_duration()
+                                         : stream_.start_leader.arrival_time + get_settling_duration();
+  if (expects_reading()) return std::min(deadline, stream_.start.arrival_time + kMaxRateHoldDuration);
+  // Without readings, the longer window gives the rate, but only a large error.
+  return measure_steady_scale() >= kMinSlowScale ? std::min(deadline, stream_.start_hold_deadline) : kDistantPast;
 }
 
 void SourceClock::check_slow_rate() {
@@ -438,7 +446,7 @@ void SourceClock::check_slow_rate() {
       !stream_.has_measured_rate && stream_.has_known_delay && last.delay > kLiveDeadline - kMaxSteadyDelay;
   const bool is_growing = !stream_.is_delay_verified && last.delay >= kMinHeldDelay &&
                           measure_steady_scale() >= stream_.scale * (1 + kScaleTolerance);
-  if (!awaits_rate && !is_growing && !is_start_rate_uncertain()) {
+  if (!awaits_rate && !is_growing) {
     stream_.slow_rate_time.reset();
   } else if (!stream_.slow_rate_time) {
     stream_.slow_rate_time = last.arrival_time;

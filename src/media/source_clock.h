@@ -35,6 +35,8 @@ struct ClockReading {
     // RTP-Info in the reply to a repeated PLAY.
     kProbe,
     kSenderReport,
+    // A frame of a second session, whose timestamps may or may not have the same origin.
+    kParallelSession,
   };
 
   Kind kind = Kind::kSenderReport;
@@ -78,6 +80,13 @@ class SourceClock {
   // The current stream will give no reading of kind kProbe.
   void disable_probes() { stream_.can_probe = false; }
 
+  // A reading of kind kParallelSession has been requested for the current stream, which gets only one.
+  void record_parallel_session(MonotonicTime now);
+  // That request has failed.
+  void end_parallel_session() { stream_.parallel_hold_deadline = kDistantPast; }
+
+  // Whether the source states no clock, and may have a queue that looks like a slow start or slow timestamps.
+  [[nodiscard]] bool needs_parallel_session() const;
   // Whether add_round_trip() could explain the current delay.
   [[nodiscard]] bool needs_round_trip() const;
   // Whether only a reading of kind kProbe can tell a queue inside the source from a slow start, slow timestamps
@@ -205,6 +214,10 @@ class SourceClock {
     bool has_independent_clock = false;
     MonotonicTime probe_time = kDistantPast;
     Duration probed_delay{};
+    bool has_opened_parallel_session = false;
+    MonotonicTime parallel_hold_deadline = kDistantPast;
+    // A parallel session was ahead of this one, so the delay is not caused by the timestamps.
+    bool has_proven_queue = false;
 
     double scale = 1;
     std::optional<RateReading> rate_reading;
@@ -241,7 +254,7 @@ class SourceClock {
   void set_scale(double scale);
   void reduce_delay(Duration excess);
   void increase_delay(Duration increase);
-  [[nodiscard]] bool is_start_rate_uncertain() const;
+  [[nodiscard]] MonotonicTime compute_start_rate_deadline() const;
   void check_slow_rate();
   void check_progress();
   MonotonicTime advance_capture_time(const UndatedFrame& frame);
@@ -253,6 +266,7 @@ class SourceClock {
   [[nodiscard]] Duration compute_stated_delay(const ClockReading& reading) const;
   void apply_start_reading(const ClockReading& reading, Duration frame_lead);
   void retract_start_reading();
+  void apply_parallel_reading(const ClockReading& reading);
   void confirm_unrelated_reading(std::int64_t source_ticks, MonotonicTime arrival_time);
   void measure_rate(const ClockReading& reading, Duration source_time);
   void require_delay(Duration min_delay);

@@ -21,6 +21,11 @@ constexpr Duration kMaxStatedDelay = 60s;
 constexpr Duration kMinStatedAge = 50ms;
 // Several times the longest usual interval between sender reports.
 constexpr Duration kSenderReportTimeout = 70s;
+// A parallel session's lead must exceed that of a reordered frame.
+constexpr Duration kMinParallelLead = 400ms;
+// A shorter wait for the first frame cannot hide enough age to make old video live.
+constexpr Duration kMinParallelStartWait = 1500ms;
+constexpr Duration kMaxParallelHoldDuration = 2500ms;
 
 }  // namespace
 
@@ -47,6 +52,32 @@ bool SourceClock::needs_probe() const {
   return stream_.is_start_unverified ||
          (needs_round_trip() && last.arrival_time < stream_.prompt_reply_time + kReplyValidity &&
           (!stream_.is_delay_verified || last.delay > stream_.probed_delay + kMinProgress));
+}
+
+bool SourceClock::needs_parallel_session() const {
+  if (stream_.recent.samples.empty() || stream_.has_opened_parallel_session || expects_reading()) return false;
+  if (stream_.start.arrival_time - kMinParallelStartWait > stream_.request_time) return true;
+  // Without a prompt reply, the delay is in the connection.
+  return stream_.recent.is_full() && get_delay() >= kMinParallelLead + kMinProbedDelay &&
+         stream_.recent.samples.back().arrival_time < stream_.prompt_reply_time + kReplyValidity &&
+         measure_steady_scale() >= kMinSlowScale;
+}
+
+void SourceClock::record_parallel_session(MonotonicTime now) {
+  stream_.has_opened_parallel_session = true;
+  if (!stream_.dated_source_time) stream_.parallel_hold_deadline = now + kMaxParallelHoldDuration;
+}
+
+// A session that is not ahead proves nothing: it may have the same queue, or timestamps with another origin.
+void SourceClock::apply_parallel_reading(const ClockReading& reading) {
+  end_parallel_session();
+  const Duration frame_lead = from_ticks(stream_.last_source_ticks - reading.source_ticks);
+  // The margin covers slow timestamps since the reading.
+  const Duration elapsed = stream_.recent.samples.back().arrival_time - reading.arrival_time;
+  if (-frame_lead > kMaxStatedDelay || compute_stated_delay(reading) < kMinParallelLead + elapsed / 2) return;
+  if (!stream_.has_measured_rate && stream_.scale > 1) stream_.scale = 1;
+  stream_.has_proven_queue = true;
+  require_delay(compute_stated_delay(reading));
 }
 
 bool SourceClock::has_sender_reports() const {
@@ -80,6 +111,7 @@ Duration SourceClock::compute_stated_delay(const ClockReading& reading) const {
 }
 
 void SourceClock::apply_reading(const ClockReading& reading) {
+  if (reading.kind == Kind::kParallelSession) return apply_parallel_reading(reading);
   const Duration frame_lead = from_ticks(stream_.last_source_ticks - reading.source_ticks);
   // The reading on timeline_.
   const Duration source_time = stream_.recent.samples.back().source_time - frame_lead;

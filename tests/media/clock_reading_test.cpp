@@ -30,6 +30,8 @@ struct Camera {
   bool rebases_at_probe = false;
   // The time to answer a repeated PLAY varies up to this.
   Duration max_probe_latency{};
+  // A parallel session has no queue, and its timestamps have this offset. Empty if the camera refuses one.
+  std::optional<std::int64_t> parallel_offset_ticks;
 };
 
 auto make_queue(Duration stall, double speed) {
@@ -53,9 +55,10 @@ class ClockReadingTest : public RtpStreamTest {
     };
     const MonotonicTime first_send_time = camera.get_send_time(get_capture_time(first_index));
     if (camera.has_rtp_info) answer_play(camera.play_time, true);
+    stream->record_reply(camera.play_time);
     stream->record_reply(std::max(camera.play_time, first_send_time - 400ms));
     MonotonicTime report_time = camera.report_interval ? camera.play_time + camera.first_report_delay : kNever;
-    const SourceClock& clock = ingest.get_clock();
+    SourceClock& clock = ingest.get_clock();
     for (std::size_t index = first_index; index < end_index && !clock.needs_reconnection(); ++index) {
       const MonotonicTime now = camera.get_send_time(get_capture_time(index));
       for (; report_time <= now; report_time += camera.report_interval.value()) {
@@ -63,6 +66,10 @@ class ClockReadingTest : public RtpStreamTest {
       }
       send_frame(index, now, get_ticks(get_capture_time(index)));
       if (clock.needs_round_trip()) stream->push_input(now, RtspSession::RoundTrip{1ms});
+      if (camera.parallel_offset_ticks && clock.needs_parallel_session()) {
+        clock.record_parallel_session(now);
+        stream->add_parallel_reading({static_cast<std::uint32_t>(get_ticks(now) + *camera.parallel_offset_ticks), now});
+      }
       if (clock.needs_probe()) {
         ++probe_count;
         const MonotonicTime reply_time = now + camera.max_probe_latency * (probe_count % 4) / 3;
@@ -164,6 +171,38 @@ TEST_F(ClockReadingTest, TellsAGrowingQueueFromSlowTimestamps) {
   }
 }
 
+TEST_F(ClockReadingTest, FindsAQueueWithoutReadingsByAParallelSession) {
+  for (const auto& get_send_time :
+       {make_queue(4s, 1), make_queue(4s, 1.02), make_queue(0s, 0.8), make_queue(0s, 0.5)}) {
+    reset_receiver();
+    play({.get_send_time = get_send_time, .has_rtp_info = false, .parallel_offset_ticks = 0});
+    expect_errors_within(kTolerance);
+    EXPECT_TRUE(ingest.get_clock().needs_reconnection());
+  }
+}
+
+TEST_F(ClockReadingTest, PlaysASlowStartOrSlowTimestampsWhateverAParallelSessionsOrigin) {
+  for (const std::int64_t offset_ticks : {std::int64_t{0}, to_ticks(-3s), to_ticks(2h)}) {
+    for (const double scale : {1.0, 1.5}) {
+      reset_receiver();
+      play({.play_time = kStartTime - (scale == 1 ? 3s : 0s),
+            .scale = scale,
+            .has_rtp_info = false,
+            .parallel_offset_ticks = offset_ticks});
+      EXPECT_FALSE(ingest.get_clock().needs_reconnection());
+      expect_errors_within(kTolerance, 400);
+    }
+  }
+}
+
+TEST_F(ClockReadingTest, OpensNoParallelSessionToACameraThatIsOnTimeOrStatesItsClock) {
+  for (const Camera& camera : {Camera{.has_rtp_info = false}, Camera{.play_time = kStartTime - 3s}}) {
+    reset_receiver();
+    play(camera);
+    EXPECT_FALSE(ingest.get_clock().needs_parallel_session());
+  }
+}
+
 // Without readings, this camera's packets and replies are those of one whose timestamps are slow by a third.
 TEST_F(ClockReadingTest, TakesAFastGrowingQueueWithoutReadingsForSlowTimestamps) {
   play({.get_send_time = make_queue(0s, 1 / 1.5), .has_rtp_info = false});
@@ -260,6 +299,25 @@ TEST_F(ClockReadingTest, RemovesTheWholeErrorOfSlowTimestampsIfReportsFollowAPro
         .report_interval = 5s,
         .first_report_delay = 4s});
   expect_errors_within(kTolerance);
+}
+
+TEST_F(ClockReadingTest, DatesTheFirstFramesOfSlowTimestampsWithoutReadings) {
+  for (const double scale : {1.2, 1.5, 2.0}) {
+    reset_receiver();
+    play({.scale = scale, .has_rtp_info = false});
+    expect_errors_within(200ms);
+  }
+}
+
+// The backlog drains as much faster than real time as the timestamps are slow, so the frames seem to be on time.
+TEST_F(ClockReadingTest, DatesAPacedCachedGopWhosePaceHidesSlowTimestamps) {
+  play({.play_time = kStartTime + 1700ms,
+        .get_send_time = make_queue(1700ms, 2.1),
+        .scale = 2,
+        .report_interval = 5s,
+        .first_report_delay = 3400ms});
+  expect_errors_within(kTolerance, 400);
+  EXPECT_KNOWN_BUG(87, measure_errors().second <= 500ms);
 }
 
 TEST_F(ClockReadingTest, HoldsTheFirstFramesOfACameraWithRightTimestampsOnlyBriefly) {

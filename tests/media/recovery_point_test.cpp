@@ -6,6 +6,7 @@
 
 #include "media/nal_unit.h"
 #include "media/video_fixture.h"
+#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -45,6 +46,18 @@ TEST_F(RecoveryPointTest, ResumesAnOpenGopWithTheSourcesPicturesInOrder) {
       EXPECT_GE(indexes.size() + 6, resumed.size());
     }
   }
+}
+
+// MediaMTX starts an HLS segment only at an IDR picture.
+TEST_F(RecoveryPointTest, GivesHlsAnIdrPictureInAnOpenGopStream) {
+  encode_video("video.mp4", kH264WithBFrames + " -x264-params open-gop=1", 60);
+  const Frames frames = read_file_frames("video.mp4", 60);
+  const auto first_index = static_cast<std::ptrdiff_t>(find_keyframe_indexes(frames).at(1));
+  write_file("output.ts", mux_blocks(pack_blocks(slice(frames, first_index, 60)), Container::kMpegTs));
+  run_command("ffmpeg -nostdin -v fatal -i output.ts -c copy output.h264");
+  const Bytes stream = read_file("output.h264");
+  ASSERT_TRUE(contains_nal_kind(Codec::kH264, stream, NalKind::kOtherSlice));
+  EXPECT_KNOWN_BUG(197, contains_nal_kind(Codec::kH264, stream, NalKind::kIdrSlice));
 }
 
 TEST_F(RecoveryPointTest, ShowsNoPartlyRefreshedPictureAfterAGap) {

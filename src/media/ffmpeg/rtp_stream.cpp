@@ -72,6 +72,10 @@ void RtpStream::record_reply(MonotonicTime time) {
   if (is_first_unit_) ingest_.get_clock().set_earliest_start(time + kStartTolerance);
 }
 
+void RtpStream::add_parallel_reading(const ParallelSessionReading& reading) {
+  add_reading({ClockReading::Kind::kParallelSession, reading.timestamp, {}, reading.arrival_time}, std::nullopt);
+}
+
 std::vector<CapturedFrame> RtpStream::take_frames(MonotonicTime now) {
   SourceClock& clock = ingest_.get_clock();
   if (now - std::exchange(poll_time_, now) > kMinPauseDuration) clock.record_pause(now);

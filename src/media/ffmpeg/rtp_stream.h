@@ -2,6 +2,7 @@
 
 #include "media/ffmpeg/ingest.h"
 #include "media/ffmpeg/slice_verifier.h"
+#include "media/rtsp/parallel_session.h"
 #include "media/rtsp/rtp_depacketizer.h"
 #include "media/rtsp/rtsp_session.h"
 
@@ -18,6 +19,7 @@ class RtpStream {
   bool push_packet(MonotonicTime now, ByteView packet, bool is_unverified = false);
   // The camera has answered a request that was sent at `time`, so a first frame that is yet to come was not waiting.
   void record_reply(MonotonicTime time);
+  void add_parallel_reading(const ParallelSessionReading& reading);
   // Returns the frames that are ready. Call it after each input.
   std::vector<CapturedFrame> take_frames(MonotonicTime now);
   // At the session's end, returns the frames that are still held. A first burst that lasted until then is discarded,

@@ -24,6 +24,8 @@ constexpr int kSteadyFrameCount = 1000;
 constexpr Duration kDrainTimeout = 10s;
 // Damage this soon after a repeated PLAY may be its result. Covers a restart of the stream at the next keyframe.
 constexpr Duration kProbeDamageWindow = 10s;
+// A session that ends this soon after a parallel one was requested may have been displaced. Covers a stall timeout.
+constexpr Duration kParallelDamageWindow = 30s;
 constexpr Duration kMinReconnectDelay = 250ms;
 constexpr Duration kMaxReconnectDelay = 8s;
 constexpr Duration kLoginPollInterval = 100ms;
@@ -94,6 +96,9 @@ class RtspSource final : public VideoSource {
         continue;
       }
       const std::string failure = run_session();
+      // Some cameras end a session when another one starts or ends.
+      allows_parallel_sessions_ &= ingest_.get_clock().needs_reconnection() ||
+                                   read_steady_clock() >= parallel_session_time_ + kParallelDamageWindow;
       if (stream_) queue_frames(stream_->take_held_frames());
       stream_.reset();
       if (session_) keep_alive_ = std::exchange(session_, nullptr)->get_keep_alive_policy();
@@ -184,6 +189,30 @@ class RtspSource final : public VideoSource {
     if (clock.needs_round_trip()) session.request_round_trip();
   }
 
+  // A queue that belongs to one session shows in how far a second one is ahead of it.
+  void update_parallel_session() {
+    SourceClock& clock = ingest_.get_clock();
+    if (parallel_reading_.valid()) {
+      if (parallel_reading_.wait_for(0s) != std::future_status::ready) return;
+      try {
+        const ParallelSessionReading reading = parallel_reading_.get();
+        if (parallel_session_time_ >= session_->get_play_time()) stream_.value().add_parallel_reading(reading);
+      } catch (const std::runtime_error& error) {
+        // A camera may refuse a second session as it refuses a login, so asking again could lock the account.
+        allows_parallel_sessions_ &= dynamic_cast<const LoginError*>(&error) == nullptr;
+        clock.end_parallel_session();
+      }
+    }
+    if (!allows_parallel_sessions_ || standby_ || !clock.needs_parallel_session() ||
+        !login_gate_.try_begin_attempt(read_steady_clock())) {
+      return;
+    }
+    parallel_session_time_ = read_steady_clock();
+    clock.record_parallel_session(parallel_session_time_);
+    parallel_reading_ =
+        std::async(std::launch::async, [open = make_session_opener()] { return read_parallel_session(*open()); });
+  }
+
   // Some cameras answer a repeated PLAY by starting a second stream on the same connection.
   void check_probe_damage() {
     if (ingest_.get_damage_count() == initial_damage_count_ || read_steady_clock() >= probe_damage_deadline_) return;
@@ -194,6 +223,7 @@ class RtspSource final : public VideoSource {
   void handle_input(MonotonicTime arrival_time, const RtspSession::Input& input) {
     RtpStream& stream = stream_.value();
     const bool has_picture = stream.push_input(arrival_time, input);
+    update_parallel_session();
     queue_frames(stream.take_frames(arrival_time));
     if (has_picture) {
       session_->record_picture();
@@ -254,6 +284,10 @@ class RtspSource final : public VideoSource {
   bool has_probe_damage_ = false;
   // The next session, if it was opened while the current one was late.
   std::unique_ptr<StandbySession> standby_;
+  // Valid while a parallel session is open, or its result is unread.
+  std::future<ParallelSessionReading> parallel_reading_;
+  MonotonicTime parallel_session_time_ = kDistantPast;
+  bool allows_parallel_sessions_ = true;
   int timeout_factor_ = 1;
   Duration reconnect_delay_ = kMinReconnectDelay;
   std::string last_failure_;
