@@ -42,8 +42,9 @@ SocketAddress read_address(const TomlTable& table, std::string_view key) {
   const std::string text = get_string(table, key);
   const std::optional<SocketAddress> address = SocketAddress::parse(text);
   if (!address || address->get_port() == 0) {
-    table.throw_error(key,
-                      fmt::format(R"(must be an IP address and a port, such as "192.0.2.1:7400", got "{}")", text));
+    table.throw_error(
+        key, fmt::format(R"(must be an IP address and a port, such as "192.0.2.1:7400", outside fe80::/10, got "{}")",
+                         text));
   }
   return *address;
 }

@@ -28,8 +28,8 @@ SocketAddress read_address(const PlannedSite& site, const AddressColumn& column)
   if (!text) site.record.throw_error(column.name + " is missing; fill it in every row that uses it, or in none");
   const std::optional<SocketAddress> address = parse_address(*text, column.default_port);
   if (address) return *address;
-  site.record.throw_error(
-      fmt::format(R"({} must be an IP address, with or without a port, got "{}")", column.name, *text));
+  site.record.throw_error(fmt::format(
+      R"({} must be an IP address, with or without a port, outside fe80::/10, got "{}")", column.name, *text));
 }
 
 AddressBook read_addresses(const Plan& plan, const AddressColumn& column) {

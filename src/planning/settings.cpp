@@ -43,7 +43,8 @@ void read_http(const TomlTable& table, HttpConfig& http) {
   read_http_settings(table, http);
   if (const auto text = table.find_string("bind_address")) {
     const std::optional<SocketAddress> address = parse_address(*text, 1);
-    if (!address || address->get_port() != 1) table.throw_error("bind_address", "must be an IP address, with no port");
+    if (!address || address->get_port() != 1)
+      table.throw_error("bind_address", "must be an IP address, with no port, outside fe80::/10");
     http.bind_address = address->format_host();
   }
   read_node_path(table, "console_directory", http.console_directory);

@@ -28,6 +28,8 @@ std::optional<SocketAddress> SocketAddress::parse(std::string_view text) {
     address.storage_.ipv6.sin6_family = AF_INET6;
     const std::string unbracketed_host = host.substr(1, host.size() - 2);
     if (::inet_pton(AF_INET6, unbracketed_host.c_str(), &address.storage_.ipv6.sin6_addr) != 1) return std::nullopt;
+    // No socket can use it without an interface.
+    if (IN6_IS_ADDR_LINKLOCAL(&address.storage_.ipv6.sin6_addr)) return std::nullopt;
   } else {
     address.storage_.ipv4.sin_family = AF_INET;
     if (::inet_pton(AF_INET, host.c_str(), &address.storage_.ipv4.sin_addr) != 1) return std::nullopt;

@@ -531,6 +531,12 @@ TEST_F(ProvisionTest, RefusesArchiveSettingsWithWhichANodeCannotStart) {
   }
 }
 
+TEST_F(ProvisionTest, RefusesALinkLocalAddress) {
+  const std::string sites = "id,role,lat,lon,address\nc1,camera,0,0.01,fd00::2\ng1,gateway,0,0,";
+  EXPECT_THAT([&] { provision_sites(sites + "fe80::1\n"); }, throws_config_error("outside fe80::/10"));
+  EXPECT_THAT(provision_sites(sites + "fd00::1\n"), testing::Contains("install gateway-0"));
+}
+
 TEST_F(ProvisionTest, LimitsARadioOnlyIfItHasARate) {
   const std::string sites = "id,role,lat,lon,rate_mbit_s\ng,gateway,0,0\nc,camera,0,0,12";
   provision_sites(sites);
