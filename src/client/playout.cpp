@@ -101,17 +101,29 @@ const Playout::BufferedPiece& Playout::get_piece(const Position& position) const
   return blocks_[position.stream].at(position.block).pieces.at(position.piece_index);
 }
 
+// How much later than its date a frame of the substream may have been captured. None arrives before its capture.
+Duration Playout::compute_substream_skew() const {
+  Duration skew = kMaxDateSkew;
+  for (const auto& [id, block] : blocks_.substream) {
+    for (const auto& [piece, arrival_time] : block.pieces)
+      skew = std::min(skew, arrival_time - get_last_frame_time(piece));
+  }
+  return std::max(skew, 1us);
+}
+
 // For a piece of the substream: by then a keyframe of the main stream that precedes it has probably arrived.
 MonotonicTime Playout::compute_release_time(const Position& position) const {
   const auto& [piece, arrival_time] = get_piece(position);
   const MonotonicTime limit = blocks_.substream.at(position.block).capture_time + kMaxDelayedAge;
+  const Duration skew = compute_substream_skew();
   if (!blocks_.main.empty()) {
     // A main stream that arrives, but is further behind, would miss every keyframe.
     const auto& [id, newest] = *blocks_.main.rbegin();
-    if (id >= unplayed_blocks_.main && newest.capture_time + newest.header.duration <= get_last_frame_time(piece))
+    if (id >= unplayed_blocks_.main &&
+        newest.capture_time + newest.header.duration <= get_last_frame_time(piece) + skew)
       return limit;
   }
-  return std::min(arrival_time + kMaxMainLag, limit);
+  return std::min(arrival_time + kMaxMainLag + skew, limit);
 }
 
 std::optional<Playout::Position> Playout::find_keyframe(StreamKind stream, MonotonicTime earliest_time) const {
@@ -141,8 +153,9 @@ std::optional<Playout::Piece> Playout::take_piece(MonotonicTime now) {
   std::optional<Position> next = advance_to_next_piece() ? position_ : find_restart(now);
   // The first piece after the main stream is not delayed, since the picture is frozen until then.
   if (choice_ == StreamChoice::kBest && (!position_ || position_->stream == StreamKind::kSubstream)) {
-    if (const std::optional<Position> keyframe = find_keyframe(StreamKind::kMain, last_frame_time_ + 1us)) {
-      if (!next || get_last_frame_time(get_piece(*next).piece) >= get_piece(*keyframe).piece.capture_time)
+    if (const std::optional<Position> keyframe = find_keyframe(StreamKind::kMain, min_return_time_)) {
+      if (!next || get_last_frame_time(get_piece(*next).piece) + compute_substream_skew() >
+                       get_piece(*keyframe).piece.capture_time)
         next = keyframe;
     } else if (next && now < compute_release_time(*next)) {
       release_time_ = compute_release_time(*next);
@@ -155,7 +168,7 @@ std::optional<Playout::Piece> Playout::take_piece(MonotonicTime now) {
   ++position_->piece_index;
   unplayed_blocks_[position_->stream] = position_->block.get_successor();
   last_arrival_time_ = get_piece(*next).arrival_time;
-  last_frame_time_ = get_last_frame_time(piece);
+  if (next->stream == StreamKind::kSubstream) min_return_time_ = get_last_frame_time(piece) + compute_substream_skew();
   output_end_time_ = piece.capture_time + piece.frames.header.duration;
   return piece;
 }

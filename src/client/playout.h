@@ -85,6 +85,7 @@ class Playout : public ViewerClient::Listener {
   // Advances position_ past whole blocks. Returns whether its piece exists.
   [[nodiscard]] bool advance_to_next_piece();
   [[nodiscard]] const BufferedPiece& get_piece(const Position& position) const;
+  [[nodiscard]] Duration compute_substream_skew() const;
   [[nodiscard]] MonotonicTime compute_release_time(const Position& position) const;
   // The first keyframe block of `stream` that has not been returned and was captured at `earliest_time` or later.
   [[nodiscard]] std::optional<Position> find_keyframe(StreamKind stream, MonotonicTime earliest_time) const;
@@ -100,8 +101,9 @@ class Playout : public ViewerClient::Listener {
   PerStream<std::optional<Codec>> codecs_;
   // Of the last piece that has been returned.
   MonotonicTime last_arrival_time_ = kDistantPast;
-  MonotonicTime last_frame_time_ = kDistantPast;
   MonotonicTime output_end_time_ = kDistantPast;
+  // A main frame of this date or later follows every substream frame that has been returned.
+  MonotonicTime min_return_time_ = kDistantPast;
   MonotonicTime release_time_ = kNever;
 };
 

@@ -134,7 +134,8 @@ TEST_F(PlayoutTest, PlaysTheSubstreamOnlyWhileTheMainStreamIsAbsent) {
   EXPECT_THAT(take_frames(), IsEmpty());
   for (const std::uint32_t sequence : {4, 5}) add_block(sequence, StreamKind::kSubstream);
   EXPECT_THAT(take_frames(), ElementsAre("s8", "s9"));
-  EXPECT_EQ(playout.get_release_time(), now + 700ms);
+  // No frame has arrived sooner than kFrameInterval after its date, so the dates may be that early.
+  EXPECT_EQ(playout.get_release_time(), now + 700ms + kFrameInterval);
   add_block(6, StreamKind::kSubstream);
   add_block(6);
   EXPECT_THAT(take_frames(), ElementsAre("s10", "s11", "m12", "m13"));
@@ -201,6 +202,20 @@ TEST_F(PlayoutTest, ReturnsToALateMainStreamWithoutGoingBack) {
     }
     EXPECT_EQ(frames, expected);
   }
+}
+
+TEST_F(PlayoutTest, ReturnsWithoutGoingBackFromASubstreamThatIsDatedEarly) {
+  // Frame N of the substream has the date of main frame N, but was captured after main frame N + 1.
+  std::vector<std::string> frames;
+  for (std::uint32_t sequence = 2; sequence < 10; ++sequence) {
+    now = MonotonicTime{650ms + sequence * 500ms};
+    add_block(sequence, StreamKind::kSubstream);
+    if (sequence >= 6) add_block(sequence);
+    for (int step = 0; step < 5; ++step, now += 100ms) std::ranges::copy(take_frames(), std::back_inserter(frames));
+  }
+  const auto first_main_frame = std::ranges::find(frames, "m12");
+  ASSERT_NE(first_main_frame, frames.end());
+  EXPECT_THAT(std::vector(frames.begin(), first_main_frame), ElementsAre("s4", "s5", "s6", "s7", "s8", "s9"));
 }
 
 }  // namespace
