@@ -24,5 +24,7 @@ other sources now cover it.
 - **Tests.** `LowEpochTest`, `EpochFloor.LoneGatewayLearnsTheEpochThatAViewerHasSeenUnlessItIsImplausible`,
   `RadioPathTest.NewDiskTakesItsEpochFromItsWallClockIfANewGatewaysClockIsBehind` and
   `BlocksOfADiskThatIsRestoredToATimeOfProvisionalDatesAreArchivedOnce`.
+- **On the programs**, with the gateway's records deleted and the camera node's clock as slow: 0.6.0 gave no live frame in 20 s and an
+  export that went back by 26.5 s. Now there are 259 frames, and the export is in order.
 - **Cost.** A block can be live under one number and archived under a higher one. `check` accepts that only for a block that was
   recorded as provisional and is not durable under the first number, and checks the order of both numberings.

@@ -19,4 +19,5 @@
 - **Limit.** After a restart of the host nothing verifies that rate, so footage from over 83 minutes into the outage, which is 1 s at
   200 ppm, is marked as estimated; see bug 24.
 - **Tests.** `RadioPathTest.DriftOfABootThatEndsInALongOutageIsCorrectedByTheNextBoot`, and two cases of `ClockHistoryTest`.
+- **On the programs**, with the node killed after 12 h at 40 ppm: 39 of 132 blocks were misdated by 1.73 s in 0.6.0, and none now.
 - **Cost.** A small write to the flash at each boot, and hourly.

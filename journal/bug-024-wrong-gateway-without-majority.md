@@ -23,5 +23,7 @@
   real-time clock resumes its saved time, which looks like a running clock, and a lone gateway is usually right.
 - **Tests.** `ClockHistoryTest`, `RadioPathTest.BootThatEndsBesideAWrongGatewayIsDatedByTheNextBoot`,
   `ArchiveReadTest.EstimatedDatesAreMarkedAndGiveNoAge`, and a case of the console's `ArchivePlayer`.
+- **On the programs**, with a restart beside a gateway that is an hour slow: 30 of 79 blocks were misdated in 0.6.0, and none of 80
+  now. If the node's wall clock is also reset, that boot keeps the gateway's date, and the manifest lists exactly its footage.
 - **Limits.** Timelines do not show the mark, nor do the headers of an export of over 32 MiB. Footage that 0.6.0 spooled has no
   recorded clocks, and is dated as before.

@@ -11,3 +11,4 @@
 - **Test.** `Campaign.KeepsThePromises`.
 - **Cost.** A seed takes about twice as long.
 - **Added later.** `ArchiveMembershipCampaign` adds, retires and removes archive nodes under load, pauses, power losses and wipes.
+  Every fourth seed of the fault campaign does so for the whole system. 150 seeds of each found nothing.

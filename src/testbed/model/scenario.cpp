@@ -166,6 +166,9 @@ void read_archive(const TomlTable& table, ArchiveSettings& archive) {
   read_number(table, "quota_mib", 0.01, 1e10, archive.quota_bytes, kBytesPerMebibyte);
   read_number(table, "retention_s", 1, 10 * kMaxScenarioSeconds, archive.retention);
   read_number(table, "segment_mib", 0.001, 2048, archive.segment_bytes, kBytesPerMebibyte);
+  read_number(table, "add_at_s", 0, kMaxScenarioSeconds, archive.add_time);
+  read_number(table, "retire_at_s", 0, kMaxScenarioSeconds, archive.retire_time);
+  read_number(table, "remove_at_s", 0, kMaxScenarioSeconds, archive.remove_time);
 }
 
 void read_document(const TomlTable& root, Scenario& scenario, std::optional<std::size_t>& gateway_count) {

@@ -90,6 +90,13 @@ struct ArchiveSettings {
   std::optional<std::uint64_t> quota_bytes;
   std::optional<Duration> retention;
   std::optional<std::uint64_t> segment_bytes;
+  // Each applies to the wired nodes that boot from that time of the measured interval on. The added node is the last
+  // one, and the retired one is archive:0.
+  std::optional<Duration> add_time;
+  std::optional<Duration> retire_time;
+  std::optional<Duration> remove_time;
+
+  [[nodiscard]] bool changes_nodes() const { return add_time || retire_time || remove_time; }
 };
 
 enum class Action : std::uint8_t {

@@ -18,6 +18,7 @@ enum class SeedStream : std::uint8_t {
   kDisks,
   kCampaign,
   kSparseCampaign,
+  kMembershipCampaign,
 };
 
 constexpr std::uint64_t derive_seed(std::uint64_t seed, SeedStream stream) {

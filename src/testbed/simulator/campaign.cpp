@@ -96,7 +96,7 @@ std::optional<std::string> run_campaign_seed(std::uint64_t seed, const std::file
   for (const auto generate_scenario : {generate_campaign_scenario, generate_sparse_scenario}) {
     if (auto failure = run_campaign_scenario(generate_scenario(seed), output_directory)) return failure;
   }
-  return std::nullopt;
+  return seed % 4 == 0 ? run_campaign_scenario(generate_membership_scenario(seed), output_directory) : std::nullopt;
 }
 
 }  // namespace ridgeline

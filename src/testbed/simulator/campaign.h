@@ -1,4 +1,4 @@
-// The fault campaign: each seed stands for two small random scenarios whose faults the five promises cover.
+// The fault campaign: each seed stands for two or three small random scenarios whose faults the five promises cover.
 #pragma once
 
 #include <filesystem>
@@ -12,16 +12,18 @@ namespace ridgeline {
 // A scenario with a drain this long must also recover fully from its faults.
 inline constexpr Duration kRecoveryDrain = 60s;
 
-// Both return the text of a scenario file. The first has a dense map and short faults of every kind.
+// Each returns the text of a scenario file. The first has a dense map and short faults of every kind.
 std::string generate_campaign_scenario(std::uint64_t seed);
 // A ring or a ridge line with long delays, and faults that last or that strike a whole site.
 std::string generate_sparse_scenario(std::uint64_t seed);
+// The same maps, whose archive gains or loses a node.
+std::string generate_membership_scenario(std::uint64_t seed);
 
 // Writes `text` to OUTPUT_DIRECTORY/scenario.toml and simulates it there, on the calling thread.
 // Returns what is wrong with the run, if anything. Throws what run_simulation() throws.
 std::optional<std::string> run_campaign_scenario(const std::string& text,
                                                  const std::filesystem::path& output_directory);
-// Runs the seed's two scenarios, up to the first failure.
+// Runs the seed's scenarios, up to the first failure.
 std::optional<std::string> run_campaign_seed(std::uint64_t seed, const std::filesystem::path& output_directory);
 
 }  // namespace ridgeline

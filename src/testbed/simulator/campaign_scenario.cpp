@@ -11,6 +11,8 @@ namespace {
 
 constexpr double kDurationS = 20;
 constexpr double kShortDrainS = 6;
+// A retiring node has long been drained by then.
+constexpr double kRemovalS = 45;
 
 class ScenarioGenerator {
  public:
@@ -37,11 +39,35 @@ class ScenarioGenerator {
   }
 
   void append_sparse_scenario() {
-    append_sparse_map();
+    append_sparse_map(3);
     append_workload();
     for (int count = draw_integer(1, 3); count > 0; --count) append_lasting_mesh_fault();
     if (random_.draw_bernoulli(0.5)) append_site_restart();
     if (random_.draw_bernoulli(0.5)) append_lasting_archive_fault();
+    if (random_.draw_bernoulli(0.3)) append_camera_fault();
+  }
+
+  // Adds an archive node or retires one, or replaces one by both, while other faults strike.
+  void append_membership_scenario() {
+    const bool adds_node = random_.draw_bernoulli(0.6);
+    const bool retires_node = !adds_node || random_.draw_bernoulli(0.5);
+    append_sparse_map(draw_integer(3, 5));
+    append_workload();
+    const double add_s = random_.draw_uniform(0, 4);
+    const double retire_s = random_.draw_uniform(8, 12);
+    if (adds_node) append("add_at_s = {:.3f}\n", add_s);
+    if (retires_node) append("retire_at_s = {:.3f}\nremove_at_s = {}\n", retire_s, kRemovalS);
+    if (adds_node) append_rolling_restart(add_s);
+    if (retires_node) {
+      append_rolling_restart(retire_s);
+      append_event("wipe", "archive:0", kRemovalS, -1);
+      append_rolling_restart(kRemovalS);
+    }
+    for (int count = draw_integer(0, 2); count > 0; --count) {
+      const std::string_view action = choose({"kill", "power_loss", "pause", "isolate", "disk_full", "fsync_failure"});
+      append_transient_event(action, draw_node("archive", archive_count_));
+    }
+    if (random_.draw_bernoulli(0.3)) append_partition();
     if (random_.draw_bernoulli(0.3)) append_camera_fault();
   }
 
@@ -100,15 +126,16 @@ class ScenarioGenerator {
   }
 
   // Relays stand about 1 km apart, so each has few neighbors and a detour is long.
-  void append_sparse_map() {
+  void append_sparse_map(int archive_count) {
     const bool is_ring = random_.draw_bernoulli(0.6);
     width_km_ = is_ring ? draw_integer(7, 10) : draw_integer(15, 30);
     height_km_ = is_ring ? width_km_ : 1;
     camera_count_ = draw_integer(2, 4);
     gateway_count_ = choose({1, 2, 2});
-    archive_count_ = 3;
+    archive_count_ = archive_count;
     append("\n[topology]\nwidth_km = {}\nheight_km = {}\nrelay_count = {}\n", width_km_, height_km_,
            is_ring ? 4 * (width_km_ - 1) : width_km_);
+    append("archive_count = {}\n", archive_count_);
     append("camera_count = {}\ncamera_hops = [2, 15]\ngateway_positions_km = [[0.5, 0.5]", camera_count_);
     if (gateway_count_ == 2) append(", [{}, 0.5]", choose({2.0, width_km_ - 0.5}));
     append("]\n");
@@ -140,6 +167,19 @@ class ScenarioGenerator {
     restart_nodes("gateway", gateway_count_);
     if (random_.draw_bernoulli(0.5)) restart_nodes("archive", archive_count_);
     if (random_.draw_bernoulli(0.5)) append_event("kill", "area:0.5:0.5:4", start_s, duration_s);
+  }
+
+  // Of the gateways and archive nodes, in a random order.
+  void append_rolling_restart(double start_s) {
+    std::vector<std::string> nodes;
+    nodes.reserve(gateway_count_ + archive_count_);
+    for (int index = 0; index < gateway_count_; ++index) nodes.push_back(fmt::format("gateway:{}", index));
+    for (int index = 0; index < archive_count_; ++index) nodes.push_back(fmt::format("archive:{}", index));
+    std::ranges::shuffle(nodes, random_);
+    for (const std::string& node : nodes) {
+      start_s += random_.draw_uniform(0.1, 1);
+      append_event("kill", node, start_s, 0.1);
+    }
   }
 
   // Longer than a quota holds, or for good.
@@ -346,6 +386,12 @@ class ScenarioGenerator {
 std::string generate_campaign_scenario(std::uint64_t seed) {
   ScenarioGenerator generator(seed, SeedStream::kCampaign, seed % 3 == 0 ? to_seconds(kRecoveryDrain) : kShortDrainS);
   generator.append_dense_scenario(seed);
+  return generator.take_text();
+}
+
+std::string generate_membership_scenario(std::uint64_t seed) {
+  ScenarioGenerator generator(seed, SeedStream::kMembershipCampaign, to_seconds(kRecoveryDrain));
+  generator.append_membership_scenario();
   return generator.take_text();
 }
 

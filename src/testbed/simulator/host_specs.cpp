@@ -47,6 +47,24 @@ std::unique_ptr<Node> make_viewer(const Scenario& scenario, const Topology& topo
   return make_archive_read_back(context, config, host.get_history(), host);
 }
 
+// Gives the configuration of a gateway or archive node the archive nodes as of its boot. They place cameras by hash.
+template <typename Config>
+Config apply_archive_changes(Config config, const Scenario& scenario, NodeId id, Duration boot_time) {
+  const ArchiveSettings& archive = scenario.archive;
+  if (!archive.changes_nodes()) return config;
+  const auto has_passed = [&](std::optional<Duration> time) { return time && boot_time >= scenario.warmup + *time; };
+  config.placement = {};
+  if (archive.add_time && !has_passed(archive.add_time) && id != NodeId{Role::kArchive, config.archive_count - 1})
+    --config.archive_count;
+  if (has_passed(archive.remove_time) && id != NodeId{Role::kArchive, 0}) {
+    config.placement.retired_nodes = {0};
+    if constexpr (requires { config.retired_nodes; }) config.retired_nodes = {{Role::kArchive, 0}};
+  } else if (has_passed(archive.retire_time)) {
+    config.placement.retiring_nodes = {0};
+  }
+  return config;
+}
+
 std::unique_ptr<Node> make_node(const Scenario& scenario, const Topology& topology, SimulatedHost& host,
                                 const NodeContext& context) {
   switch (context.id.role) {
@@ -55,9 +73,12 @@ std::unique_ptr<Node> make_node(const Scenario& scenario, const Topology& topolo
     case Role::kCamera:
       return make_simulated_camera(scenario, topology, host, context);
     case Role::kGateway:
-      return std::make_unique<Gateway>(context, make_gateway_config(scenario, topology, context.id.index));
+      return std::make_unique<Gateway>(
+          context, apply_archive_changes(make_gateway_config(scenario, topology, context.id.index), scenario,
+                                         context.id, host.get_testbed_time()));
     case Role::kArchive:
-      return make_archive_node(context, make_archive_config(scenario, topology));
+      return make_archive_node(context, apply_archive_changes(make_archive_config(scenario, topology), scenario,
+                                                              context.id, host.get_testbed_time()));
     case Role::kViewer:
       break;
   }
@@ -72,6 +93,8 @@ std::vector<Cluster::HostSpec> make_host_specs(const Scenario& scenario, const T
   if (is_rtsp_url(scenario.video.source) || is_rtsp_url(scenario.video.substream_source)) {
     scenario.throw_error("video.source", "is an RTSP URL, which needs real time; use `up`, or a media file");
   }
+  if (scenario.archive.changes_nodes() && topology.archive_count < 3)
+    scenario.throw_error("topology.archive_count", "must be at least 3 to add, retire or remove a node");
   std::vector<Cluster::HostSpec> specs;
   const auto add_host = [&](NodeId id) -> Cluster::HostSpec& {
     return specs.emplace_back(
