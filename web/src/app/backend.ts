@@ -28,6 +28,8 @@ const GROUPS_INTERVAL_MS = 10_000;
 const SITES_INTERVAL_MS = 60_000;
 const RETRY_INTERVAL_MS = 2000;
 const FAILOVER_RETRY_INTERVAL_MS = 250;
+/** A smaller difference between a camera's dates and the gateway's UTC is the uncertainty of the two estimates. */
+const MIN_CAMERA_CLOCK_ERROR_MS = 3000;
 const nameCollator = new Intl.Collator(undefined, { numeric: true });
 
 /** One session's connection to the gateways, and what they last reported. */
@@ -96,6 +98,12 @@ export class Backend {
   /** The gateway's UTC, which dates the footage. This computer's may differ. */
   getUtcMs(): number {
     return getNowMs() + this.utcOffsetMs;
+  }
+
+  /** The date that `camera` gives its footage now. It follows a step of the gateways' clocks only a minute later. */
+  getCameraUtcMs(camera: number): number {
+    const utcMs = this.client.findCameraUtcMs(camera);
+    return utcMs !== null && Math.abs(utcMs - this.getUtcMs()) >= MIN_CAMERA_CLOCK_ERROR_MS ? utcMs : this.getUtcMs();
   }
 
   /** The query with which the gateway counts a request's delay on the way; empty until its clock is known. */

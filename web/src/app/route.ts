@@ -18,7 +18,8 @@ export type Route =
   | { view: "wall"; cameras?: number[] }
   | { view: "overview" }
   | MapRoute
-  | { view: "camera"; camera: number; atUtcMs?: number };
+  /** `block` tells apart two moments of the same date, after a clock has stepped back. */
+  | { view: "camera"; camera: number; atUtcMs?: number; block?: bigint };
 
 /** An address that names a view but not a valid moment or position in it. */
 export interface InvalidRoute {
@@ -74,7 +75,9 @@ export function parseRoute(hash: string): Route | InvalidRoute {
     const timeText = parameters.get("at");
     if (timeText === null) return live;
     const atUtcMs = parseTime(timeText);
-    return atUtcMs instanceof Error ? { view: "invalid", error: atUtcMs, fallback: live } : { ...live, atUtcMs };
+    if (atUtcMs instanceof Error) return { view: "invalid", error: atUtcMs, fallback: live };
+    const blockText = parameters.get("block") ?? "";
+    return /^\d{1,20}$/.test(blockText) ? { ...live, atUtcMs, block: BigInt(blockText) } : { ...live, atUtcMs };
   }
   if (path === "#/overview") return { view: "overview" };
   if (path === "#/map") return parseMapRoute(parameters);
@@ -98,7 +101,7 @@ export function formatRoute(route: Route): string {
       return route.node ? `#/map?node=${route.node}` : "#/map";
     case "camera": {
       const query = route.atUtcMs === undefined ? "" : `?at=${new Date(Math.ceil(route.atUtcMs)).toISOString()}`;
-      return `#/camera/${route.camera}${query}`;
+      return `#/camera/${route.camera}${query}${query && route.block ? `&block=${String(route.block)}` : ""}`;
     }
   }
 }

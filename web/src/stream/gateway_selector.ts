@@ -124,6 +124,12 @@ export class GatewaySelector {
     for (const connection of this.listConnections()) connection.close();
   }
 
+  /** Replaces all connections, and blames no gateway for that. */
+  closeAfterOwnPause(nowMs: number): void {
+    this.longPauseEndTimeMs = nowMs;
+    this.close();
+  }
+
   /** Returns the link to the gateway `location`. Without one, it dials the links whose IDs are only assumed. */
   private useLocation(nowMs: number, location: number): Link | undefined {
     const matches = this.links.filter(({ address }) => address.index === location);

@@ -14,6 +14,7 @@ import {
   type GatewayMessage,
   STREAM_KINDS,
   type StreamKind,
+  type StreamMedia,
   type SubscriptionOptions,
 } from "./messages";
 
@@ -24,6 +25,12 @@ const NO_GATEWAY_TIMEOUT_MS = 1500;
 const SLOW_CONNECTION_MEMORY_MS = 10_000;
 /** A body of this size that ends a silence has probably caused it. */
 const LARGE_BODY_BYTES = 32 << 10;
+/** Tolerates the rounding of this computer's clock. */
+const MAX_CLOCK_ERROR_MS = 50;
+/** A clock that keeps losing time must not interrupt the video all the time. */
+const MIN_CLOCK_RESET_INTERVAL_MS = 60_000;
+/** A camera follows a step of the gateways' clocks within this time. */
+const MAX_CAMERA_DATE_AGE_MS = 60_000;
 
 export interface ArchivePage {
   blocks: Block[];
@@ -51,6 +58,8 @@ export interface Subscription {
   connection: Connection | null;
   /** The gateway that decodes the camera. */
   location: number | null;
+  /** The least by which the capture times from `connection` are too late. */
+  clockErrorMs: number;
 }
 
 const listStreams = (options: SubscriptionOptions): StreamKind[] =>
@@ -66,11 +75,14 @@ export class ViewerClient implements ConnectionListener {
   private readonly subscriptions = new Map<number, Subscription>();
   /** By camera, of subscriptions that have ended too. */
   private readonly latestCursors = new Map<number, Subscription["cursors"]>();
+  /** By camera: the date and the capture time of its latest live media. */
+  private readonly latestDates = new Map<number, { utcMs: number; timeMs: number }>();
   private readonly requests = new Map<number, ArchiveRequest>();
   private nextSubscriptionId = 1;
   private nextRequestId = 1;
   private nextTickTimeMs = -Infinity;
   private slowConnectionTimeMs = -Infinity;
+  private clockResetTimeMs = -Infinity;
 
   constructor(
     addresses: GatewayAddress[],
@@ -93,7 +105,15 @@ export class ViewerClient implements ConnectionListener {
     const makeCursor = (stream: StreamKind): StreamCursor =>
       new StreamCursor(nowMs, options, firstBlock, this.latestCursors.get(camera)?.[stream].getFirstUnseenBlock());
     const subscription: Subscription = {
-      ...{ id: this.nextSubscriptionId++, camera, options, handleEvent, connection: null, location: null },
+      ...{
+        id: this.nextSubscriptionId++,
+        camera,
+        options,
+        handleEvent,
+        connection: null,
+        location: null,
+        clockErrorMs: 0,
+      },
       cursors: { main: makeCursor("main"), substream: makeCursor("substream") },
     };
     this.latestCursors.set(camera, subscription.cursors);
@@ -117,6 +137,13 @@ export class ViewerClient implements ConnectionListener {
     this.requests.set(request, { query, blocks: [], handlePage });
     this.selector.active?.send({ type: "archiveRequest", request, query });
     return () => this.requests.delete(request);
+  }
+
+  /** The present by the dates of the camera's live video; null without recent video. */
+  findCameraUtcMs(camera: number): number | null {
+    const { utcMs = 0, timeMs = -Infinity } = this.latestDates.get(camera) ?? {};
+    const ageMs = this.transport.getNowMs() - timeMs;
+    return ageMs < MAX_CAMERA_DATE_AGE_MS ? utcMs + ageMs : null;
   }
 
   /** Call every TICK_INTERVAL_MS. */
@@ -165,9 +192,31 @@ export class ViewerClient implements ConnectionListener {
       this.routeSubscription(nowMs, subscription);
     } else if (listStreams(subscription.options).includes(message.stream)) {
       if (message.gapCause === "slow_connection") this.slowConnectionTimeMs = nowMs;
+      if (!this.checkCaptureTime(nowMs, subscription, message)) return;
+      const { block, earliestCaptureTimeMs } = message;
+      if (message.isComplete && message.stream === "main")
+        this.latestDates.set(block.camera, { utcMs: block.captureUtcMs, timeMs: earliestCaptureTimeMs });
       subscription.cursors[message.stream].acceptMedia(nowMs, message);
     }
     this.reportEvents(subscription);
+  }
+
+  /**
+   * A capture time that is impossibly late proves that this computer's clock has lost time. A gateway's bound on that
+   * clock lasts as long as its connection, so this closes all connections and returns false. Soon after that, it only
+   * corrects `message`.
+   */
+  private checkCaptureTime(nowMs: number, subscription: Subscription, message: StreamMedia): boolean {
+    const errorMs = message.earliestCaptureTimeMs + message.minAgeMs - nowMs;
+    if (errorMs > MAX_CLOCK_ERROR_MS && nowMs - this.clockResetTimeMs >= MIN_CLOCK_RESET_INTERVAL_MS) {
+      this.clockResetTimeMs = nowMs;
+      this.selector.closeAfterOwnPause(nowMs);
+      this.poll();
+      return false;
+    }
+    subscription.clockErrorMs = Math.max(subscription.clockErrorMs, errorMs);
+    message.earliestCaptureTimeMs -= subscription.clockErrorMs;
+    return true;
   }
 
   private handleArchiveMessage(message: Extract<GatewayMessage, { request: number }>): void {
@@ -198,6 +247,7 @@ export class ViewerClient implements ConnectionListener {
     if (!connection || connection === current) return;
     current?.send({ type: "unsubscribe", camera });
     subscription.connection = connection;
+    subscription.clockErrorMs = 0;
     if (hasFailed) cursors.main.failoverCause = cursors.substream.failoverCause = this.selector.getFailureCause(nowMs);
     // No later block ends a still's stall, but the new gateway repeats one that still applies.
     if (hasFailed && options.isKeyframesOnly) cursors.main.stallCause = null;

@@ -1,5 +1,6 @@
 import { type ArchiveQuery, type Block, hasEstimatedDate } from "../stream/messages";
 import type { ArchivePage, ViewerClient } from "../stream/viewer_client";
+import { findPassStart } from "./clock_step";
 import { Decoder, type DecoderProblem } from "./decoder";
 import { type Frame, KeyframeFilter } from "./frames";
 import { GapProbe } from "./gap_probe";
@@ -26,6 +27,8 @@ const ROUNDING_MS = 0.01;
 const FRAME_STEP_MS = 1;
 /** Of the pictures up to the position. Further steps back take another read. */
 const MAX_PAST_TIME_COUNT = 300;
+/** A block that starts this much before the end of its predecessor follows a step of the clock. */
+const MIN_CLOCK_STEP_MS = 500;
 
 export type PlaybackStatus = {
   /** A paused player that starts here shows the same picture. */
@@ -41,7 +44,14 @@ export type PlaybackStatus = {
   | { state: "unsupported"; problem: DecoderProblem }
 );
 
+export interface CurrentBlock {
+  id: bigint;
+  /** Its date may have been recorded before, so a link needs `id`. */
+  followsClockStep: boolean;
+}
+
 interface QueuedFrame extends Frame {
+  block: bigint;
   /** Where the missing footage before this frame begins. */
   gapBeginUtcMs?: number;
 }
@@ -80,6 +90,12 @@ export class ArchivePlayer {
   /** Of the picture before a gap in which the reading started. */
   private searchState: "not_started" | "running" | "finished" = "not_started";
   private readingNumber = 0;
+  /** The first block since the clock step that precedes the position, or 0. */
+  private passStartBlock = 0n;
+  /** "ahead": the queue ends at a clock step. "crossing": the next block that is read sets the position. */
+  private clockStepState: "none" | "ahead" | "crossing" = "none";
+  private isChoosingPass = false;
+  private decodedBlock: bigint | null = null;
 
   /**
    * `surface` outlives the player, so that a seek does not blank the screen. `findFootageEnd` gives the end of the last
@@ -102,11 +118,25 @@ export class ArchivePlayer {
     this.query = this.makeFirstQuery();
   }
 
+  /** Call before renderFrame(). If the position's date was recorded twice, this plays the footage nearest to `block`. */
+  async choosePass(block: bigint): Promise<void> {
+    this.isChoosingPass = true;
+    this.passStartBlock = await findPassStart(this.client, this.camera, this.positionUtcMs, block);
+    this.query = this.makeFirstQuery();
+    this.isChoosingPass = false;
+  }
+
+  /** Null until a frame is decoded. */
+  getCurrentBlock(): CurrentBlock | null {
+    return this.decodedBlock === null ? null : { id: this.decodedBlock, followsClockStep: this.passStartBlock > 0n };
+  }
+
   /** Call once per animation frame. */
   renderFrame(): PlaybackStatus {
     const nowMs = this.getNowMs();
     if (!this.isPaused) this.advancePosition(Math.min(nowMs - this.lastRenderTimeMs, MAX_STEP_MS));
     this.lastRenderTimeMs = nowMs;
+    if (!this.isPaused && this.queue.length === 0) this.crossClockStep();
     if (this.hasReadPosition()) {
       this.searchPreviousPicture();
       this.applyPendingSteps();
@@ -140,7 +170,7 @@ export class ArchivePlayer {
       camera: this.camera,
       beginUtcMs: beginUtcMs - (this.isTimeLapse ? 0 : MAX_LEADING_MS),
       endUtcMs: Date.UTC(2200, 0),
-      firstBlock: 0n,
+      firstBlock: this.passStartBlock,
       startsAtKeyframe: !this.isTimeLapse,
       keyframeSpacingMs: this.isTimeLapse ? this.speed * TIME_LAPSE_FRAME_INTERVAL_MS : null,
     };
@@ -154,6 +184,7 @@ export class ArchivePlayer {
     this.heldTimesUtcMs = [];
     this.frameTimesUtcMs = [];
     this.searchState = "not_started";
+    this.clockStepState = "none";
     this.query = this.makeFirstQuery(beginUtcMs);
     this.cancelRequest = this.nextBlock = null;
     this.admittedEndUtcMs = this.positionUtcMs;
@@ -161,7 +192,24 @@ export class ArchivePlayer {
     this.retryTimeMs = 0;
   }
 
+  /** The dates after the step precede the position, so the next blocks are read by their IDs alone. */
+  private crossClockStep(): void {
+    if (this.clockStepState !== "ahead") return;
+    this.clockStepState = "crossing";
+    this.frameTimesUtcMs = [];
+    this.query = { ...this.query, beginUtcMs: 0 };
+  }
+
+  private startPass(block: Block): void {
+    this.clockStepState = "none";
+    this.passStartBlock = block.id;
+    this.positionUtcMs = this.admittedEndUtcMs = block.captureUtcMs;
+    this.restartUtcMs = -Infinity;
+    this.heldTimesUtcMs = [];
+  }
+
   private hasReadPosition(): boolean {
+    if (this.clockStepState !== "none") return this.clockStepState === "ahead";
     return this.isAtEnd || (this.frameTimesUtcMs.at(-1) ?? -Infinity) > this.positionUtcMs + MAX_LEADING_MS;
   }
 
@@ -187,7 +235,10 @@ export class ArchivePlayer {
     if (this.pendingStepCount === 0 || this.searchState === "running") return;
     while (this.pendingStepCount < 0 && this.hasReadPosition()) {
       const nextUtcMs = this.frameTimesUtcMs.find((utcMs) => !this.isDue(utcMs));
-      this.pendingStepCount = nextUtcMs === undefined ? 0 : this.pendingStepCount + 1;
+      const isAtClockStep = nextUtcMs === undefined && this.clockStepState === "ahead";
+      if (isAtClockStep && this.queue.length > 0) return;
+      if (isAtClockStep) this.crossClockStep();
+      this.pendingStepCount = nextUtcMs === undefined && !isAtClockStep ? 0 : this.pendingStepCount + 1;
       this.positionUtcMs = nextUtcMs ?? this.positionUtcMs;
     }
     if (this.pendingStepCount <= 0) return;
@@ -222,6 +273,7 @@ export class ArchivePlayer {
   }
 
   private requestPage(nowMs: number): void {
+    if (this.isChoosingPass || this.clockStepState === "ahead") return;
     const hasEnough = this.queue.length > 1 && this.admittedEndUtcMs - this.positionUtcMs > READ_AHEAD_MS * this.speed;
     if (hasEnough || this.cancelRequest || nowMs < this.retryTimeMs) return;
     this.cancelRequest = this.client.readArchivePage(this.query, this.handlePage);
@@ -247,12 +299,25 @@ export class ArchivePlayer {
     this.isAtEnd = next === null;
     if (this.isAtEnd) this.retryTimeMs = this.getNowMs() + RETRY_DELAY_MS;
     for (const block of blocks) {
+      if (this.clockStepState === "crossing") this.startPass(block);
+      if (
+        !this.isTimeLapse &&
+        this.nextBlock !== null &&
+        block.captureUtcMs < this.admittedEndUtcMs - MIN_CLOCK_STEP_MS
+      ) {
+        this.clockStepState = "ahead";
+        this.isAtEnd = false;
+        this.retryTimeMs = 0;
+        break;
+      }
       const spacingMs = this.query.keyframeSpacingMs;
       this.query = { ...this.query, firstBlock: block.id + 1n, startsAtKeyframe: false };
       if (spacingMs !== null) this.query.beginUtcMs = block.captureUtcMs + spacingMs;
       this.enqueueBlock(block);
     }
-    if (next) this.query = next;
+    if (next && this.clockStepState !== "ahead") this.query = next;
+    // Whether the archive is complete depends on the range.
+    if (this.query.beginUtcMs === 0 && this.clockStepState === "none") this.query.beginUtcMs = this.positionUtcMs;
     const pastCount = this.frameTimesUtcMs
       .sort((left, right) => left - right)
       .findLastIndex((utcMs) => this.isDue(utcMs));
@@ -267,7 +332,8 @@ export class ArchivePlayer {
   }
 
   private enqueueBlock(block: Block): void {
-    const [first, ...rest] = this.filter.admitBlock(block, block.captureUtcMs) ?? [];
+    const frames = this.filter.admitBlock(block, block.captureUtcMs) ?? [];
+    const [first, ...rest] = frames.map((frame) => ({ ...frame, block: block.id }));
     if (!first) return;
     const spacingMs = this.query.keyframeSpacingMs;
     const isContiguous = block.id === (this.nextBlock ?? block.id);
@@ -298,6 +364,7 @@ export class ArchivePlayer {
         this.heldTimesUtcMs.push(frame.presentationTimeMs);
       }
       this.queue.shift();
+      this.decodedBlock = frame.block;
       this.decoder.decodeFrame(frame);
       if (this.isTimeLapse) void this.decoder.flush();
     }

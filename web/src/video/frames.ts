@@ -2,7 +2,7 @@
 import type { Block } from "../stream/messages";
 
 const RECORD_VERSION = 1;
-const TICKS_PER_MS = 90;
+export const TICKS_PER_MS = 90;
 /** In wire order. */
 const CODECS = ["synthetic", "H.264", "H.265"] as const;
 export type Codec = (typeof CODECS)[number];

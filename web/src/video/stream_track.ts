@@ -1,6 +1,7 @@
 import type { MediaEvent, StreamEvent } from "../stream/cursor";
 import { Decoder } from "./decoder";
 import { FrameSequencer, type SequencedFrame } from "./frame_sequencer";
+import { TICKS_PER_MS } from "./frames";
 import type { Cause } from "./picture_status";
 
 export const MAX_PLAYOUT_DELAY_MS = 1400;
@@ -11,6 +12,8 @@ const EARLY_FRAME_DELAY_DECAY = 1;
 /** A decoder that is further behind skips to the newest keyframe. */
 const MAX_BACKLOG_MS = 300;
 const MAX_QUEUED_FRAME_COUNT = 2000;
+/** A gap that is this much longer by the page's clock than by the video's own times holds a step of that clock. */
+const MIN_CLOCK_STEP_MS = 1000;
 
 export interface Gap {
   /** The latest one. */
@@ -62,6 +65,8 @@ export class StreamTrack {
   private queue: SequencedFrame[] = [];
   private playoutDelayMs = 0;
   private hiddenUntilMs = -Infinity;
+  /** The date and the source's time of the last frame before the latest gap, or of the newest frame since. */
+  private newestVideoTimes: { utcMs: number; sourceMs: number } | null = null;
 
   constructor(
     private readonly listener: TrackListener,
@@ -134,8 +139,23 @@ export class StreamTrack {
       this.transitMs = this.getNowMs() - last.decodeTimeMs;
       // A recovered block may close only one of several holes.
       if (this.sequencer.isBlocked) return;
-      if (this.gap?.endTimeMs === Infinity) this.gap.endTimeMs = first.decodeTimeMs;
+      const getVideoTimes = (frame: SequencedFrame): { utcMs: number; sourceMs: number } => ({
+        utcMs: event.block.captureUtcMs + frame.decodeTimeMs - event.captureTimeMs,
+        sourceMs: frame.presentationTicks / TICKS_PER_MS,
+      });
+      if (this.gap?.endTimeMs === Infinity) this.closeGap(this.gap, first.decodeTimeMs, getVideoTimes(first));
+      this.newestVideoTimes = getVideoTimes(last);
       this.runBeginTimeMs = Math.min(this.runBeginTimeMs, first.decodeTimeMs);
+    }
+  }
+
+  /** The date steps with the gateways' clocks, and the source's time with a restart, so the longer interval counts. */
+  private closeGap(gap: Gap, endTimeMs: number, { utcMs, sourceMs }: { utcMs: number; sourceMs: number }): void {
+    gap.endTimeMs = endTimeMs;
+    const previous = this.newestVideoTimes;
+    const durationMs = previous ? Math.max(utcMs - previous.utcMs, sourceMs - previous.sourceMs) : Infinity;
+    if (durationMs >= 0 && endTimeMs - gap.beginTimeMs > durationMs + MIN_CLOCK_STEP_MS) {
+      gap.beginTimeMs = endTimeMs - durationMs;
     }
   }
 

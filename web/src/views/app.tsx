@@ -71,7 +71,14 @@ function CurrentView(): JSX.Element {
     case "map":
       return <MapView {...current} />;
     case "camera":
-      return <CameraView key={navigationCount.value} camera={current.camera} atUtcMs={current.atUtcMs} />;
+      return (
+        <CameraView
+          key={navigationCount.value}
+          camera={current.camera}
+          atUtcMs={current.atUtcMs}
+          block={current.block}
+        />
+      );
     case "invalid":
       return (
         <main>

@@ -10,6 +10,7 @@ import { MINUTE_MS, SECOND_MS } from "../app/time_text";
 import { copyLink } from "../app/toast";
 import { SteeringPanel } from "../steering/steering_panel";
 import type { ArchivePlayer } from "../video/archive_player";
+import { LATEST_BLOCK } from "../video/clock_step";
 import { CameraDetails } from "./camera_details";
 import { ExportDialog } from "./export_dialog";
 import { HoldDialog, HoldList, useHolds } from "./holds";
@@ -29,7 +30,8 @@ const REPLAY_DURATION_MS = 15 * SECOND_MS;
 const ADDRESS_INTERVAL_MS = 400;
 
 /** A link to a moment opens paused. */
-export function CameraView({ camera, atUtcMs }: { camera: number; atUtcMs?: number }): JSX.Element {
+export function CameraView(props: { camera: number; atUtcMs?: number; block?: bigint }): JSX.Element {
+  const { camera, atUtcMs, block } = props;
   const backend = useBackend();
   /** Null while live. It changes with every frame, so only the timeline subscribes to it. */
   const positionUtcMs = useSignal(atUtcMs ?? null);
@@ -42,18 +44,20 @@ export function CameraView({ camera, atUtcMs }: { camera: number; atUtcMs?: numb
   const [selection, setSelection] = useState<Span | null>(null);
   const [dialog, setDialog] = useState<{ kind: "export" | "hold"; range: Span } | null>(null);
   const player = useRef<ArchivePlayer>(null);
+  const nearBlock = useRef(block === undefined ? null : { id: block, followsClockStep: true });
   const { holds, holdsError, reloadHolds } = useHolds(camera);
 
-  const getPosition = (): number => positionUtcMs.peek() ?? backend.getUtcMs() - ARCHIVE_DELAY_MS;
+  const getPosition = (): number => positionUtcMs.peek() ?? backend.getCameraUtcMs(camera) - ARCHIVE_DELAY_MS;
   const playLive = (): void => {
     positionUtcMs.value = null;
     setPlayback({ isLive: true, isPaused: false, speed: 1, seekCount });
   };
   const seekTo = (utcMs: number, changes: { isPaused?: boolean; speed?: number } = {}): void => {
-    if (utcMs > backend.getUtcMs() - ARCHIVE_DELAY_MS) {
+    if (utcMs > backend.getCameraUtcMs(camera) - ARCHIVE_DELAY_MS) {
       playLive();
       return;
     }
+    if (isLive) nearBlock.current = { id: LATEST_BLOCK, followsClockStep: false };
     positionUtcMs.value = utcMs;
     setPlayback({ isLive: false, isPaused, speed, seekCount: seekCount + 1, ...changes });
   };
@@ -71,7 +75,12 @@ export function CameraView({ camera, atUtcMs }: { camera: number; atUtcMs?: numb
   };
   const openDialog = (kind: "export" | "hold"): void =>
     setDialog({ kind, range: selection ?? { beginUtcMs: getPosition() - MINUTE_MS, endUtcMs: getPosition() } });
-  const getRoute = useLatest((): Route => ({ view: "camera", camera, atUtcMs: positionUtcMs.peek() ?? undefined }));
+  const getRoute = useLatest((): Route => ({
+    view: "camera",
+    camera,
+    atUtcMs: positionUtcMs.peek() ?? undefined,
+    block: nearBlock.current?.followsClockStep ? nearBlock.current.id : undefined,
+  }));
   const copyAddress = (): void =>
     copyLink(backend.origin.peek(), formatRoute(getRoute.current()), isLive ? "the live camera" : "this moment");
   useEffect(() => {
@@ -105,7 +114,10 @@ export function CameraView({ camera, atUtcMs }: { camera: number; atUtcMs?: numb
           {isLive ? (
             <LivePicture camera={camera} isFullSize />
           ) : (
-            <PlaybackPicture {...{ camera, positionUtcMs, seekCount, speed, isPaused, player }} onEnd={playLive} />
+            <PlaybackPicture
+              {...{ camera, positionUtcMs, nearBlock, seekCount, speed, isPaused, player }}
+              onEnd={playLive}
+            />
           )}
         </ZoomArea>
         <div class="toolbar">

@@ -5,7 +5,7 @@ import { type Backend, useBackend } from "../app/backend";
 import { isPageVisible, startFrameLoop, useLatest } from "../app/hooks";
 import { DAY_MS, formatDuration, formatTime, SECOND_MS } from "../app/time_text";
 import { getNowMs } from "../stream/clock";
-import { ArchivePlayer, MIN_TIME_LAPSE_SPEED, type PlaybackStatus } from "../video/archive_player";
+import { ArchivePlayer, type CurrentBlock, MIN_TIME_LAPSE_SPEED, type PlaybackStatus } from "../video/archive_player";
 import { CAUSE_TEXTS } from "../video/picture_status";
 import { CanvasSurface } from "../video/surface";
 import { BearingOverlay } from "./bearings";
@@ -20,6 +20,8 @@ interface Props {
   camera: number;
   /** The position to start from. The player advances it; a change of `seekCount` makes it restart there. */
   positionUtcMs: Signal<number | null>;
+  /** Chooses among footage of the same date. The player keeps it at its position. */
+  nearBlock: { current: CurrentBlock | null };
   seekCount: number;
   speed: number;
   isPaused: boolean;
@@ -82,6 +84,8 @@ export function PlaybackPicture(props: Props): JSX.Element {
       findFootageEnd(backend, camera, utcMs),
     );
     latest.current.player.current = player;
+    const { nearBlock } = latest.current;
+    if (nearBlock.current) void player.choosePass(nearBlock.current.id);
     let publishedUtcMs = startUtcMs;
     const publishStatus = throttleStatus<PlaybackStatus>(LABEL_INTERVAL_MS, setStatus);
     let labelSecond: number | null = null;
@@ -91,6 +95,7 @@ export function PlaybackPicture(props: Props): JSX.Element {
       player.isPaused = latest.current.isPaused;
       const next = player.renderFrame();
       positionUtcMs.value = publishedUtcMs = next.positionUtcMs;
+      nearBlock.current = player.getCurrentBlock() ?? nearBlock.current;
       publishStatus(next);
       // The time label is rendered before the repaint that shows its picture.
       const second = next.pictureUtcMs === null ? null : Math.floor(next.pictureUtcMs / SECOND_MS);
@@ -105,7 +110,7 @@ export function PlaybackPicture(props: Props): JSX.Element {
   }, [backend, camera, positionUtcMs, seekCount, playerSpeed, surface, isVisible, latest]);
 
   const pictureUtcMs = surface?.pictureTimeMs ?? null;
-  const isFuture = backend.status.value !== null && (status?.positionUtcMs ?? 0) > backend.getUtcMs();
+  const isFuture = backend.status.value !== null && (status?.positionUtcMs ?? 0) > backend.getCameraUtcMs(camera);
   const mode = isPaused ? "Paused" : speed >= MIN_TIME_LAPSE_SPEED ? `Time-lapse ${speed}×` : `Playback ${speed}×`;
   return (
     <div class="picture recorded" data-camera={camera} data-state={status?.state ?? "loading"}>
@@ -123,7 +128,9 @@ export function PlaybackPicture(props: Props): JSX.Element {
       <div class="caption">
         <span class="name">{backend.getCameraName(camera)}</span>
         <span class="state">{!status || status.state === "loading" ? "Loading" : mode}</span>
-        {pictureUtcMs !== null && <span class="age">{formatDuration(backend.getUtcMs() - pictureUtcMs)} ago</span>}
+        {pictureUtcMs !== null && (
+          <span class="age">{formatDuration(backend.getCameraUtcMs(camera) - pictureUtcMs)} ago</span>
+        )}
       </div>
     </div>
   );

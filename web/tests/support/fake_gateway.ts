@@ -31,6 +31,10 @@ export interface MediaOptions {
   skippedCause?: number;
   gapCause?: number;
   paddingBytes?: number;
+  /** Added to the block's date. */
+  dateOffsetMs?: number;
+  /** Added to its capture time on the client's clock. */
+  clockOffsetMs?: number;
 }
 
 /**
@@ -46,7 +50,7 @@ function encodeBlock(index: number, options: MediaOptions = {}) {
       encodeInteger(7, 4),
       encodeInteger(FIRST_ID + BigInt(index), 8),
       Array(16).fill(0),
-      encodeTime(index * BLOCK_MS),
+      encodeTime(index * BLOCK_MS + (options.dateOffsetMs ?? 0)),
     ],
     ...[encodeInteger((frameCount * BLOCK_MS * 1000) / 2, 4), encodeInteger(frameCount, 2), [Number(isKeyframe)]],
     ...[encodeInteger(skippedCount, 2), [skippedCause]],
@@ -69,7 +73,11 @@ export function encodeStreamMedia(subscription: number, index: number, options: 
   const prefix = [
     [1, 11, ...encodeInteger(subscription, 4), streamIndex, Number(!options.isEarly), ...encodeInteger(offset, 4)],
     encodeTime(options.isEarly ? (options.frames![0]! * BLOCK_MS) / 2 : 0),
-    [...encodeTime(index * BLOCK_MS + streamIndex), ...encodeTime(options.minAgeMs ?? 0), options.gapCause ?? 0],
+    [
+      ...encodeTime(index * BLOCK_MS + streamIndex + (options.clockOffsetMs ?? 0)),
+      ...encodeTime(options.minAgeMs ?? 0),
+      options.gapCause ?? 0,
+    ],
   ];
   return encodeFrame([...prefix.flat(), ...header], body);
 }
@@ -120,10 +128,12 @@ export class FakeSocket implements Socket {
     for (const query of this.sent.splice(0).filter((header) => header[1] === 3)) {
       const [beginMs, endMs] = [11, 19].map((offset) => Number(query.readBigInt64LE(offset)) / 1000);
       const later = indices.filter((index) => FIRST_ID + BigInt(index) >= query.readBigUInt64LE(27));
-      const first = later.find((index) => (index + 1) * BLOCK_MS > beginMs!) ?? Infinity;
+      const getDateMs = (index: number) => index * BLOCK_MS + (this.archiveOptions.get(index)?.dateOffsetMs ?? 0);
+      const isAfterBegin = (index: number) => getDateMs(index) + BLOCK_MS > beginMs!;
+      const first = later.find(isAfterBegin) ?? Infinity;
       const start = query[35] ? 10 * Math.floor(first / 10) : first;
       this.sendPage(
-        later.filter((index) => index >= start && index * BLOCK_MS < endMs!),
+        later.filter((index) => index >= start && (index < first || isAfterBegin(index)) && getDateMs(index) < endMs!),
         true,
         query,
       );

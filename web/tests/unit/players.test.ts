@@ -2,10 +2,11 @@ import assert from "node:assert/strict";
 import { describe, it } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { ArchivePlayer } from "../../src/video/archive_player";
+import { LATEST_BLOCK } from "../../src/video/clock_step";
 import { LivePlayer } from "../../src/video/live_player";
 import type { PictureStatus } from "../../src/video/picture_status";
 import { THUMBNAIL_LABEL_INTERVAL_MS, ThumbnailPoller } from "../../src/video/thumbnail_poller";
-import { BLOCK_MS, FakeNetwork, FakeSurface, type MediaOptions } from "../support/fake_gateway";
+import { BLOCK_MS, FakeNetwork, FakeSurface, FIRST_ID, type MediaOptions } from "../support/fake_gateway";
 
 const listRange = (begin: number, end: number) => Array.from({ length: end - begin }, (_, index) => begin + index);
 
@@ -48,6 +49,37 @@ describe("LivePlayer", () => {
       ageMs: 300,
       recentGap: { cause: "radio_loss", durationMs: 1700 },
     });
+  });
+
+  it("replaces its connections when capture times show that the computer's clock has lost time", () => {
+    const { network, player, playBlocks, runUntil } = startPlayer();
+    playBlocks(listRange(0, 10));
+    const sockets = network.gateways.map(({ socket }) => socket);
+    playBlocks([10], 300, { clockOffsetMs: 6000 });
+    assert.ok(sockets.every((socket) => socket.isClosed));
+    runUntil(3500);
+    playBlocks(listRange(20, 25));
+    assert.equal(player.renderFrame().ageMs, 300);
+    // Another loss soon afterwards is only corrected, so the next pictures are not taken for older ones.
+    playBlocks(listRange(25, 30), 300, { clockOffsetMs: 6000, minAgeMs: 300 });
+    assert.equal(player.renderFrame().ageMs, 300);
+  });
+
+  it("measures a gap without a forward step of the computer's clock", () => {
+    const { network, player, playBlocks, runUntil } = startPlayer();
+    playBlocks(listRange(0, 9));
+    network.nowMs += 3600_000;
+    runUntil(3600_000 + 2300);
+    network.socket.sendBlock(10, { clockOffsetMs: 3600_000 });
+    runUntil(3600_000 + 2350);
+    const status = player.renderFrame();
+    assert.equal(status.state === "live" && status.recentGap?.durationMs, 300);
+  });
+
+  it("tells the camera's present by the dates of its video", () => {
+    const { network, playBlocks } = startPlayer();
+    playBlocks([0], 300, { dateOffsetMs: 40_000 });
+    assert.equal(network.client.findCameraUtcMs(7), 40_300);
   });
 
   it("gives the camera's cause for blocks that the camera skipped", () => {
@@ -348,8 +380,52 @@ describe("ArchivePlayer", () => {
       }
       return surface.pictureTimeMs;
     };
-    return { surface, player, runFrames };
+    return { network, surface, player, runFrames };
   }
+
+  /** The clock steps back by 8 s at block 60, whose date is 4 s. */
+  function startSteppedPlayer(positionUtcMs: number) {
+    const context = startPausedPlayer(positionUtcMs, listRange(0, 120));
+    for (const index of listRange(60, 120)) context.network.socket.archiveOptions.set(index, { dateOffsetMs: -8000 });
+    const getBlockIndex = () => Number(context.player.getCurrentBlock()!.id - FIRST_ID);
+    return { ...context, getBlockIndex };
+  }
+
+  it("shows that footage of a repeated date which is nearest to a block, also after a step back", async () => {
+    for (const [nearBlock, expectedIndex] of [
+      [LATEST_BLOCK, 85],
+      [FIRST_ID + 90n, 85],
+      [FIRST_ID + 50n, 45],
+    ] as const) {
+      const { player, runFrames, getBlockIndex } = startSteppedPlayer(9000);
+      void player.choosePass(nearBlock);
+      assert.equal(await runFrames(), 9000);
+      assert.equal(getBlockIndex(), expectedIndex);
+      player.stepBackward();
+      assert.equal(await runFrames(), 8900);
+      assert.equal(getBlockIndex(), expectedIndex - 1);
+    }
+  });
+
+  it("plays every picture across a step back of the clock, in the order of capture", async () => {
+    const { network, surface, player, runFrames } = startSteppedPlayer(11_000);
+    await runFrames();
+    surface.pictureTimes.length = 0;
+    player.isPaused = false;
+    for (let frame = 0; frame < 80; ++frame) {
+      network.runUntil(network.nowMs + 50);
+      await runFrames(1);
+    }
+    const expectedTimes = [...listRange(111, 120), ...listRange(40, 60)].map((index) => 100 * index);
+    assert.deepEqual(surface.pictureTimes.slice(0, expectedTimes.length), expectedTimes);
+    assert.ok(surface.pictureTimeMs! < 8000);
+  });
+
+  it("steps forward across a step back of the clock", async () => {
+    const { player, runFrames } = startSteppedPlayer(11_000);
+    for (let step = 0; step < 12; ++step) player.stepForward();
+    assert.equal(await runFrames(), 4200);
+  });
 
   it("goes back one picture per step, however far the decoder is", async () => {
     for (const frameCount of [0, 1, 2]) {
