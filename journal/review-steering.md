@@ -22,7 +22,7 @@ Three regressions from 0.5.0, each with its own file: 163 (outdated preset token
 - Exports as MP4 and ZIP, as a time-lapse, and into the future. 40 quick steps back and 25 forward. Gateways with different lists.
 
 A step forward 30 ms after a step back was dropped in 2 of 3 sequences; the picture was then one frame earlier than expected.
-That is bug 201.
+That is bug 195.
 
 Only read, or not checked: 99, 113, 118, the tiles' causes, holds, and the phone layout.
 

@@ -70,6 +70,10 @@ export function listTickTimes(range: Span, maxCount: number): number[] {
   const offsetMs = getZoneOffsetMs(range.beginUtcMs);
   const times: number[] = [];
   let timeMs = Math.ceil((range.beginUtcMs + offsetMs) / stepMs) * stepMs - offsetMs;
-  for (; timeMs <= range.endUtcMs; timeMs += stepMs) times.push(timeMs);
+  for (; timeMs <= range.endUtcMs + HOUR_MS; timeMs += stepMs) {
+    // Longer steps stay on round times after a change of the zone's offset.
+    const shiftMs = stepMs > HOUR_MS ? offsetMs - getZoneOffsetMs(timeMs) : 0;
+    if (timeMs + shiftMs <= range.endUtcMs) times.push(timeMs + shiftMs);
+  }
   return times;
 }

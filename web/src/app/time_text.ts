@@ -68,9 +68,12 @@ export function parseTimeNear(text: string, referenceUtcMs: number, nowUtcMs: nu
   const hour = meridiem && Number(hours) <= 12 ? (Number(hours) % 12) + (/p/i.test(meridiem) ? 12 : 0) : hours;
   const candidates = [0, -1, 1].map((dayOffset) => {
     const date = new Date(Date.parse(formatDate(referenceUtcMs)) + dayOffset * DAY_MS).toISOString().slice(0, 10);
-    return parseTime(`${date} ${hour}:${minutes}${seconds}${offset}`);
+    const result = parseTime(`${date} ${hour}:${minutes}${seconds}${offset}`);
+    // A time that is skipped or repeated is near enough to be meant, and then needs its error.
+    const estimate = parseTime(`${date} ${hour}:${minutes}${seconds}${formatZoneOffset(referenceUtcMs - DAY_MS)}`);
+    return { result, utcMs: [result, estimate].find((time) => typeof time === "number") ?? -Infinity };
   });
-  const past = candidates.filter((utcMs) => utcMs instanceof Error || utcMs <= nowUtcMs);
-  const nearby = past.find((utcMs) => !(utcMs instanceof Error) && Math.abs(utcMs - referenceUtcMs) <= NEARBY_MS);
-  return nearby ?? past[0] ?? new Error(`${text} is in the future`);
+  const past = candidates.filter(({ utcMs }) => utcMs <= nowUtcMs);
+  const nearby = past.find(({ utcMs }) => Math.abs(utcMs - referenceUtcMs) <= NEARBY_MS);
+  return (nearby ?? past[0])?.result ?? new Error(`${text} is in the future`);
 }

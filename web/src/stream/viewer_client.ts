@@ -82,6 +82,8 @@ export class ViewerClient implements ConnectionListener {
   private nextRequestId = 1;
   private nextTickTimeMs = -Infinity;
   private slowConnectionTimeMs = -Infinity;
+  /** When this page last missed its gateway's heartbeats, because of its line or because it did not run. */
+  private delayTimeMs = -Infinity;
   private clockResetTimeMs = -Infinity;
 
   constructor(
@@ -158,6 +160,7 @@ export class ViewerClient implements ConnectionListener {
     }
     for (const subscription of this.subscriptions.values()) this.routeSubscription(nowMs, subscription);
     if (nowMs < this.nextTickTimeMs) return;
+    if (this.nextTickTimeMs > -Infinity && nowMs - this.nextTickTimeMs >= RESPONSE_TIMEOUT_MS) this.delayTimeMs = nowMs;
     this.nextTickTimeMs = nowMs + TICK_INTERVAL_MS;
     for (const subscription of [...this.subscriptions.values()]) this.reportStalls(nowMs, subscription);
   }
@@ -171,6 +174,7 @@ export class ViewerClient implements ConnectionListener {
     if ("block" in message && message.block.media.length >= LARGE_BODY_BYTES && silenceMs >= RESPONSE_TIMEOUT_MS) {
       this.slowConnectionTimeMs = nowMs;
     }
+    if ("block" in message && silenceMs >= RESPONSE_TIMEOUT_MS) this.delayTimeMs = nowMs;
     // Timers are throttled in a hidden tab, but messages are not.
     if (message.type === "heartbeat") this.poll();
     else if ("subscription" in message) this.handleStreamMessage(nowMs, connection, message);
@@ -269,8 +273,12 @@ export class ViewerClient implements ConnectionListener {
       const overdueCause = hasFailed ? failureCause : (cursors.main.failoverCause ?? "slow_connection");
       if (options.hasMainStream) cursors.main.poll(nowMs, overdueCause);
     }
-    // A gateway sends no notice if only the substream stops, so that has the commonest cause.
-    if (options.hasSubstream) cursors.substream.poll(nowMs, "radio_loss");
+    // A gateway sends no notice if only the substream stops, so that has the commonest cause unless input is delayed.
+    const isDelayed =
+      this.selector.isLineSlow ||
+      nowMs - this.delayTimeMs < SLOW_CONNECTION_MEMORY_MS ||
+      this.selector.getSilenceMs(nowMs, connection) >= RESPONSE_TIMEOUT_MS;
+    if (options.hasSubstream) cursors.substream.poll(nowMs, isDelayed ? "slow_connection" : "radio_loss");
     this.reportEvents(subscription);
   }
 }

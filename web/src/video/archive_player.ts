@@ -23,6 +23,7 @@ const MAX_GOP_MS = 15_000;
 const MAX_LEADING_MS = 300;
 /** Covers the rounding of a picture's timestamp. */
 const ROUNDING_MS = 0.01;
+const TIMELINE_ROUNDING_MS = 2;
 /** Less than any frame interval. */
 const FRAME_STEP_MS = 1;
 /** Of the pictures up to the position. Further steps back take another read. */
@@ -78,6 +79,10 @@ export class ArchivePlayer {
   private readonly estimatedSpans: { beginUtcMs: number; endUtcMs: number }[] = [];
   /** The block that continues the admitted ones; null before the first. */
   private nextBlock: bigint | null = null;
+  /** Of the first block that this reading has admitted. */
+  private firstBlockUtcMs = Infinity;
+  /** The frame before which the decoder was last flushed. */
+  private flushedFrame: QueuedFrame | null = null;
   private lastRenderTimeMs: number;
   private gapElapsedMs = 0;
   private decodedUtcMs: number | null = null;
@@ -187,6 +192,7 @@ export class ArchivePlayer {
     this.clockStepState = "none";
     this.query = this.makeFirstQuery(beginUtcMs);
     this.cancelRequest = this.nextBlock = null;
+    this.firstBlockUtcMs = Infinity;
     this.admittedEndUtcMs = this.positionUtcMs;
     this.isAtEnd = false;
     this.retryTimeMs = 0;
@@ -216,18 +222,26 @@ export class ArchivePlayer {
   /** In a gap the screen shows the last picture before it, however the position got there. */
   private searchPreviousPicture(): void {
     const hasPicture = (): boolean => this.isDue(this.frameTimesUtcMs[0] ?? Infinity);
-    if (this.searchState !== "not_started" || hasPicture()) return;
+    if (hasPicture()) return;
+    // A step back from the first picture of all returns to it.
+    if (this.searchState === "finished" && !this.canSkipToFirstPicture) {
+      this.positionUtcMs = this.frameTimesUtcMs[0] ?? this.positionUtcMs;
+      this.pendingStepCount = Math.min(this.pendingStepCount, 0);
+    }
+    if (this.searchState !== "not_started") return;
     this.surface.clear();
     this.decodedUtcMs = null;
     this.searchState = this.isTimeLapse ? "finished" : "running";
     if (this.isTimeLapse) return;
     const { readingNumber } = this;
-    const handleEnd = (endUtcMs: number | null): void => {
+    const handleEnd = (footageEndUtcMs: number | null): void => {
       if (readingNumber !== this.readingNumber) return;
-      if (endUtcMs !== null && !hasPicture()) this.restartReading(Math.min(endUtcMs, this.positionUtcMs));
+      if (footageEndUtcMs !== null && !hasPicture()) this.restartReading(Math.min(footageEndUtcMs, this.positionUtcMs));
       this.searchState = "finished";
     };
-    this.findFootageEnd(this.positionUtcMs).then(handleEnd, () => handleEnd(null));
+    // With reordering, footage begins before its first picture.
+    const endUtcMs = Math.min(this.positionUtcMs, this.firstBlockUtcMs - TIMELINE_ROUNDING_MS);
+    this.findFootageEnd(endUtcMs).then(handleEnd, () => handleEnd(null));
   }
 
   /** Counts frames, not decoded pictures: the decoder passes through the whole GOP after every step. */
@@ -260,7 +274,9 @@ export class ArchivePlayer {
   /** Returns the frame that ends the gap in which the position lies. */
   private findGapEnd(): QueuedFrame | undefined {
     const next = this.queue[0];
-    return next && this.isDue(next.gapBeginUtcMs ?? Infinity) && !this.isDue(next.decodeTimeMs) ? next : undefined;
+    return next && this.isDue(next.gapBeginUtcMs ?? Infinity) && !this.isDue(next.presentationTimeMs)
+      ? next
+      : undefined;
   }
 
   private advancePosition(elapsedMs: number): void {
@@ -351,6 +367,7 @@ export class ArchivePlayer {
     if (this.nextBlock === null && !followsGap && this.canSkipToFirstPicture) {
       this.positionUtcMs = Math.max(this.positionUtcMs, first.presentationTimeMs);
     }
+    if (this.nextBlock === null) this.firstBlockUtcMs = block.captureUtcMs;
     this.nextBlock = block.id + 1n;
   }
 
@@ -360,6 +377,7 @@ export class ArchivePlayer {
     for (let frame; (frame = this.queue[0]) && !this.decoder.isBusy;) {
       if (!this.isDue(frame.presentationTimeMs)) {
         const canHold = !this.isTimeLapse && frame.gapBeginUtcMs === undefined;
+        if (!canHold && frame.followsGap) this.flushBeforeGap(frame);
         if (!canHold || this.heldTimesUtcMs.length >= this.decoder.reorderDepth) return;
         this.heldTimesUtcMs.push(frame.presentationTimeMs);
       }
@@ -369,6 +387,13 @@ export class ArchivePlayer {
       if (this.isTimeLapse) void this.decoder.flush();
     }
   };
+
+  /** No later frame pushes the last pictures before a gap out of a decoder that reorders. */
+  private flushBeforeGap(gapEnd: QueuedFrame): void {
+    if (this.isTimeLapse || this.heldTimesUtcMs.length > 0 || this.flushedFrame === gapEnd) return;
+    this.flushedFrame = gapEnd;
+    void this.decoder.flush();
+  }
 
   private readonly handlePicture = (picture: VideoFrame): void => {
     const utcMs = picture.timestamp / 1000;

@@ -31,6 +31,8 @@ export interface MediaOptions {
   skippedCause?: number;
   gapCause?: number;
   paddingBytes?: number;
+  /** From each frame's decoding to its presentation. */
+  presentationDelayMs?: number;
   /** Added to the block's date. */
   dateOffsetMs?: number;
   /** Added to its capture time on the client's clock. */
@@ -60,6 +62,10 @@ function encodeBlock(index: number, options: MediaOptions = {}) {
     encodeRecord(0x24 | Number(isKeyframe), ticks, SPS),
     encodeRecord(0x24, ticks + 9000, Array(1 + paddingBytes).fill(0)),
   ];
+  for (const record of options.presentationDelayMs ? records : []) {
+    record[0]! |= 2;
+    record.splice(10, 0, ...encodeInteger(options.presentationDelayMs! * 90, 4));
+  }
   return {
     header,
     body: frames.flatMap((frame) => records[frame]!),

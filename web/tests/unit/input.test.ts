@@ -122,6 +122,19 @@ it("puts ticks on round local times", () => {
   assert.deepEqual(listTickTimes(range, 5).map(formatClock), ["18:00:00", "00:00:00", "06:00:00", "12:00:00"]);
 });
 
+it("keeps ticks on midnight across a change of the zone's offset", () => {
+  for (const beginUtcMs of [Date.UTC(2026, 9, 20), Date.UTC(2026, 1, 20)]) {
+    const times = listTickTimes({ beginUtcMs, endUtcMs: beginUtcMs + 30 * 86_400_000 }, 30);
+    assert.deepEqual(times.map(formatClock), Array(30).fill("00:00:00"));
+  }
+});
+
+it("questions a nearby time of day that is repeated or skipped", () => {
+  const nowUtcMs = Date.UTC(2027, 0, 1);
+  assert.match(String(parseTimeNear("01:30", Date.parse("2026-10-31T23:50-07:00"), nowUtcMs)), /occurs twice/);
+  assert.match(String(parseTimeNear("02:30", Date.parse("2026-03-07T23:50-08:00"), nowUtcMs)), /does not exist/);
+});
+
 it("lays tiles out to suit the screen", () => {
   assert.deepEqual(chooseLayout(16, 1920, 1080), { columnCount: 4, tileWidth: 480 });
   assert.deepEqual(chooseLayout(16, 390, 600, 170), { columnCount: 2, tileWidth: 195 });

@@ -76,6 +76,18 @@ describe("LivePlayer", () => {
     assert.equal(status.state === "live" && status.recentGap?.durationMs, 300);
   });
 
+  it("does not blame the radio for a substream that a slow line holds back", () => {
+    for (const isLineSlow of [false, true]) {
+      const { network, player, playBlocks, runUntil, describeStatus } = startPlayer();
+      player.hasSubstream = player.prefersSubstream = true;
+      player.renderFrame();
+      playBlocks(listRange(0, 5), 300, { stream: "substream" });
+      playBlocks([5], 300, { stream: "substream", gapCause: isLineSlow ? 4 : 0 });
+      runUntil(network.nowMs + 2500);
+      assert.equal(describeStatus(), isLineSlow ? "stalled slow_connection" : "stalled radio_loss");
+    }
+  });
+
   it("tells the camera's present by the dates of its video", () => {
     const { network, playBlocks } = startPlayer();
     playBlocks([0], 300, { dateOffsetMs: 40_000 });
@@ -447,6 +459,21 @@ describe("ArchivePlayer", () => {
       for (let step = 0; step < 40; ++step) player.stepForward();
       assert.equal(await runFrames(60), 6300);
     }
+  });
+
+  it("steps back across a gap whose next picture is shown later than it is decoded", async () => {
+    const { network, player, runFrames } = startPausedPlayer(200_060, [0, 1, 1000, 1001]);
+    for (const index of [0, 1, 1000, 1001]) network.socket.archiveOptions.set(index, { presentationDelayMs: 60 });
+    assert.equal(await runFrames(), 200_060);
+    player.stepBackward();
+    assert.equal(await runFrames(), 360);
+  });
+
+  it("stays on the first picture of all after a step back", async () => {
+    const { player, runFrames } = startPausedPlayer(2000, listRange(10, 20));
+    await runFrames();
+    player.stepBackward();
+    assert.equal(await runFrames(), 2000);
   });
 
   it("steps back across a gap", async () => {
