@@ -5,7 +5,6 @@ import { getNowMs } from "../stream/clock";
 import { ViewerClient } from "../stream/viewer_client";
 import { ThumbnailPoller } from "../video/thumbnail_poller";
 import {
-  ApiError,
   type Camera,
   type FleetNode,
   type GatewayStatus,
@@ -26,6 +25,7 @@ const RELAYS_INTERVAL_MS = 4000;
 const NODES_INTERVAL_MS = 10_000;
 const GROUPS_INTERVAL_MS = 10_000;
 const SITES_INTERVAL_MS = 60_000;
+const SESSION_CHECK_TIMEOUT_MS = 3000;
 const RETRY_INTERVAL_MS = 2000;
 const FAILOVER_RETRY_INTERVAL_MS = 250;
 /** A smaller difference between a camera's dates and the gateway's UTC is the uncertainty of the two estimates. */
@@ -83,6 +83,7 @@ export class Backend {
     const stops = [
       this.startPolling(STATUS_INTERVAL_MS, () => this.loadStatus()),
       this.startPolling(STATUS_INTERVAL_MS, () => this.loadCameras()),
+      this.startPolling(STATUS_INTERVAL_MS, () => this.checkSession()),
       this.startPolling(GROUPS_INTERVAL_MS, () => this.groups.load()),
       this.startPolling(SITES_INTERVAL_MS, async () => {
         this.listedSites.value = (await this.callApi<{ sites: Site[] }>("sites")).sites;
@@ -128,8 +129,7 @@ export class Backend {
     try {
       return await requestJson<T>(this.makeUrl(path), { ...options, token: this.session.token });
     } catch (error) {
-      const isCurrent = session.peek() === this.session;
-      if (isCurrent && error instanceof ApiError && error.code === "unauthorized") endSession("The session has ended.");
+      if (hasErrorCode(error, "unauthorized")) this.reportSessionEnd();
       throw error;
     }
   }
@@ -198,6 +198,22 @@ export class Backend {
     this.thumbnails.poll();
     this.origin.value = this.client.selector.active?.address.origin ?? this.origin.peek();
     this.connectionState.value = this.client.state;
+  }
+
+  /** To a script, a gateway that refuses the session's WebSocket looks like one that is down. */
+  private async checkSession(): Promise<void> {
+    if (this.client.state !== "disconnected") return;
+    const options = { token: this.session.token, signal: AbortSignal.timeout(SESSION_CHECK_TIMEOUT_MS) };
+    const results = await Promise.allSettled(
+      listOrigins(this.session.gateways).map((origin) => requestJson(`${origin}/api/v1/session`, options)),
+    );
+    const isAccepted = results.some(({ status }) => status === "fulfilled");
+    const isRefused = results.some((result) => "reason" in result && hasErrorCode(result.reason, "unauthorized"));
+    if (isRefused && !isAccepted) this.reportSessionEnd();
+  }
+
+  private reportSessionEnd(): void {
+    if (session.peek() === this.session) endSession("The session has ended.");
   }
 
   private openSocket(origin: string): WebSocket {

@@ -204,6 +204,22 @@ describe("sessions", () => {
     await page.waitForSelector(".camera-view [data-state=live]");
   });
 
+  it("offers the login if its gateway is down and the other refuses the session", async (test) => {
+    const page = await logIn(test, "night", "#/camera/1");
+    const token = await readToken(page);
+    // The other gateway must not take over before the session ends.
+    await page.routeWebSocket(
+      (url) => url.port === new URL(cluster.gateways[1]!).port,
+      (socket) => socket.close(),
+    );
+    await page.reload();
+    await page.waitForSelector("[data-state=live]");
+    cluster.pauseNodes("gateway:0");
+    await page.getByText("No gateway answers").first().waitFor();
+    await fetch(`${cluster.gateways[1]}/api/v1/session?token=${token}`, { method: "DELETE" });
+    await page.getByText("The session has ended.").waitFor();
+  });
+
   it("logs in through the surviving gateway", async (test) => {
     const page = await fixture.openPage(test);
     await Promise.all([page.waitForResponse("**/api/v1/gateways"), page.goto(`${cluster.gateways[0]}/#/camera/1`)]);

@@ -455,7 +455,7 @@ describe("ArchivePlayer", () => {
       const { player, runFrames } = startPausedPlayer(2400, listRange(0, 80));
       await runFrames();
       player.stepBackward();
-      await runFrames(frameCount);
+      for (let frame = 0; frame < frameCount; ++frame) player.renderFrame();
       for (let step = 0; step < 40; ++step) player.stepForward();
       assert.equal(await runFrames(60), 6300);
     }
