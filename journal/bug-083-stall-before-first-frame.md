@@ -17,7 +17,7 @@ sessions with right timestamps, the largest understatement was 383 ms, and two w
 **Second fix.** The first analysis called the rest impossible, but assumed that all sessions behave alike. If a camera
 without readings takes over 1.5 s for its first frame, the node now opens a parallel session, whose timestamps count as a
 reading if they are ahead. With a stall of 4 s in the first session, and no readings, 0 of 703 frames were misdated.
-The test is `FindsAQueueWithoutReadingsByAParallelSession`. The first frames wait up to 2.5 s for it. A camera that ended
+The test is `FindsAQueueWithoutReadingsByAParallelSession`. The first frames wait up to 3 s for it. A camera that ended
 its first session for the second played after one reconnection, and was not asked again.
 
 **Open.** Take a camera without readings that sends its first frame 4 s after PLAY in every session, or gives each

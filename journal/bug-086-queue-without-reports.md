@@ -12,10 +12,11 @@ session, the tests against GStreamer's server passed.
 `RtspSessionTest.ReadsTheStreamClockUntilTheCameraRefusesARepeatedPlay`.
 
 **Second fix.** A camera without readings gets a parallel session once its frames fall steadily behind, as in bug 83. If that
-is ahead, the delay is a queue. With RTP-Info removed from the script's camera, 0 of 703 frames were misdated. The test is
+is ahead and runs in real time, the delay is a queue. Being ahead alone was not enough: a camera with slow timestamps that
+starts each session's at its clock was reconnected again and again. With RTP-Info removed from the script's camera, 0 of 703 frames were misdated. The test is
 `FindsAQueueWithoutReadingsByAParallelSession`.
 
-**Open.** Take a camera without readings that sends 10 frames a second stamped as 15, from one queue for all sessions. It
+**Open.** Take a camera without readings that sends 10 frames a second stamped as 15, in every session. It
 may capture 10 and be live, or capture 15 and queue them. Every byte and arrival time is the same, and a frame rate in the
 SDP or in ONVIF says 15 in both cases. The answer that is safe for both is never to call it live, but the first camera is a
 supported one, so it plays. Below 17%, both count as a queue (bug 81).

@@ -71,6 +71,7 @@ UndatedFrame SourceClock::add_frame(const SourceTiming& timing) {
 
   add_sample(*timing.arrival_time, from_ticks(source.decode_ticks));
   if (timing.presentation_ticks) {
+    update_join(timing, source);
     stream_.last_source_ticks = *timing.presentation_ticks;
     if (stream_.report_check) stream_.report_check->detector.add_frame(stream_.last_source_ticks);
     apply_pending_readings();
@@ -260,6 +261,12 @@ void SourceClock::add_sample(MonotonicTime arrival_time, Duration source_time) {
   if (compute_gain(stream_.fastest, sample) > 0s) stream_.fastest = sample;
   if (compute_gain(stream_.start_leader, sample) >= kMinGain) stream_.start_leader = sample;
   update_catch_up(sample);
+  if (stream_.join && delay < 0s) {
+    // The decode times have skipped frames from before the stream, and may fall back by as much again.
+    const std::int64_t skipped_ticks =
+        to_ticks(source_time - stream_.recent.samples.back().source_time) - timeline_.get_frame_interval_ticks();
+    stream_.join->max_lead_ticks -= std::clamp<std::int64_t>(skipped_ticks, 0, to_ticks(-delay));
+  }
   // The earlier frames were older than they seemed.
   if (stream_.catch_up && delay < 0s) {
     increase_delay(-delay);
@@ -282,6 +289,22 @@ Duration SourceClock::compute_delay(MonotonicTime arrival_time, Duration source_
   const Duration capture_step = scale_duration(
       source_time - last.source_time, stream_.scale * (1 + (is_measurement_error ? kMeasurementError : kCrystalDrift)));
   return last.delay + (arrival_time - last.arrival_time) - capture_step;
+}
+
+// The decode times fall back against the timestamps while the timeline learns the depth. That is no delay.
+void SourceClock::update_join(const SourceTiming& timing, const FrameTimestamps& source) {
+  const std::int64_t lead_ticks = timing.presentation_ticks.value() - source.decode_ticks;
+  if (stream_.history.samples.size() == 1 && !timing.is_idr) stream_.join = {lead_ticks};
+  if (!stream_.join) return;
+  Join& join = *stream_.join;
+  join.has_idr |= timing.is_idr;
+  join.max_lead_ticks += source.jump_ticks;
+  if (lead_ticks > join.max_lead_ticks && join.has_reordered_frame) {
+    reduce_delay(scale_duration(from_ticks(lead_ticks - join.max_lead_ticks), stream_.scale));
+  }
+  join.max_lead_ticks = std::max(join.max_lead_ticks, lead_ticks);
+  join.has_reordered_frame |= timing.reorder_depth > 0 && !join.has_idr;
+  if (++join.frame_count == 2 * kMaxReorderDepth) stream_.join.reset();
 }
 
 // `sample` is not yet in the windows.

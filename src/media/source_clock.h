@@ -82,7 +82,7 @@ class SourceClock {
 
   // A reading of kind kParallelSession has been requested for the current stream, which gets only one.
   void record_parallel_session(MonotonicTime now);
-  // That request has failed.
+  // That request has ended without a reading.
   void end_parallel_session() { stream_.parallel_hold_deadline = kDistantPast; }
 
   // Whether the source states no clock, and may have a queue that looks like a slow start or slow timestamps.
@@ -171,12 +171,22 @@ class SourceClock {
     Duration report_lead = Duration::max();
   };
 
+  // A stream that starts inside a GOP has an unknown reorder depth, so its first decode times can be too late.
+  struct Join {
+    // The most that a frame's source timestamp has been ahead of its decode time.
+    std::int64_t max_lead_ticks = 0;
+    bool has_reordered_frame = false;
+    bool has_idr = false;
+    std::size_t frame_count = 0;
+  };
+
   // What a new connection invalidates.
   struct Stream {
     Window recent{kMinWindowDuration};
     // A starved camera can be regular by chance for as long as `recent`.
     Window history{3 * kMinWindowDuration};
     std::optional<CatchUp> catch_up;
+    std::optional<Join> join;
 
     MonotonicTime earliest_start_time = kNever;
     // The first value of earliest_start_time.
@@ -241,6 +251,7 @@ class SourceClock {
   [[nodiscard]] std::int64_t compute_max_step_ticks(MonotonicTime arrival_time) const;
   void add_sample(MonotonicTime arrival_time, Duration source_time);
   [[nodiscard]] Duration compute_delay(MonotonicTime arrival_time, Duration source_time) const;
+  void update_join(const SourceTiming& timing, const FrameTimestamps& source);
   void update_catch_up(const Sample& sample);
   [[nodiscard]] Duration compute_gain(const Sample& from, const Sample& to) const;
   [[nodiscard]] Duration get_settling_duration() const;

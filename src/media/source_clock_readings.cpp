@@ -25,7 +25,7 @@ constexpr Duration kSenderReportTimeout = 70s;
 constexpr Duration kMinParallelLead = 400ms;
 // A shorter wait for the first frame cannot hide enough age to make old video live.
 constexpr Duration kMinParallelStartWait = 1500ms;
-constexpr Duration kMaxParallelHoldDuration = 2500ms;
+constexpr Duration kMaxParallelHoldDuration = 3s;
 
 }  // namespace
 

@@ -26,6 +26,14 @@ void SourceTimeline::reset() {
 FrameTimestamps SourceTimeline::append_frame(const SourceTiming& timing, std::int64_t max_step_ticks) {
   if (recent_steps_.empty()) interval_ticks_ = timing.nominal_interval_ticks;
   if (last_decode_ticks_ < 0) max_presentation_ticks_ = -interval_ticks_;
+  // The first steps of a stream that starts inside a GOP can span frames that are displayed between the received ones.
+  if (timing.arrival_time && timing.presentation_ticks && offset_ticks_ &&
+      recent_steps_.size() < kIntervalSampleCount) {
+    const std::int64_t distance_ticks = *timing.presentation_ticks + *offset_ticks_ - max_presentation_ticks_;
+    const bool is_reordered = distance_ticks < 0 && timing.reorder_depth > 0;
+    const bool adds_depth = distance_ticks > 0 && timing.is_idr && pending_ticks_.size() < reorder_depth_;
+    if (is_reordered || adds_depth) interval_ticks_ = std::min(interval_ticks_, std::abs(distance_ticks));
+  }
   // Each frame of added reorder depth delays presentation by one interval.
   while (pending_ticks_.size() < reorder_depth_) {
     max_presentation_ticks_ += interval_ticks_;
@@ -48,8 +56,11 @@ FrameTimestamps SourceTimeline::append_frame(const SourceTiming& timing, std::in
   if (presentation_ticks < decode_ticks && timing.reorder_depth > reorder_depth_) {
     reserve_reorder_depth(reorder_depth_ + 1);
   } else {
-    decode_ticks = std::max(decode_ticks, pending_ticks_.extract(pending_ticks_.begin()).value());
-    if (frames_since_rebase_++ > reorder_depth_) measure_interval(decode_ticks - last_decode_ticks_);
+    const std::int64_t earliest_ticks = pending_ticks_.extract(pending_ticks_.begin()).value();
+    // A step that only keeps the decode times increasing says nothing about the frame rate.
+    const bool is_forced = timing.arrival_time && earliest_ticks < decode_ticks;
+    decode_ticks = std::max(decode_ticks, earliest_ticks);
+    if (frames_since_rebase_++ > reorder_depth_ && !is_forced) measure_interval(decode_ticks - last_decode_ticks_);
   }
   last_decode_ticks_ = decode_ticks;
   max_presentation_ticks_ = std::max({max_presentation_ticks_, presentation_ticks, decode_ticks});

@@ -195,6 +195,23 @@ TEST_F(ClockReadingTest, PlaysASlowStartOrSlowTimestampsWhateverAParallelSession
   }
 }
 
+TEST(ParallelSessionMeterTest, GivesAReadingOnlyIfTheTimestampsKeepUpWithRealTime) {
+  for (const std::size_t cached_count : {0, 60}) {
+    for (const double scale : {1.0, 1.17, 1.5}) {
+      ParallelSessionMeter meter(kTicksPerSecond);
+      for (std::size_t index = 0; !meter.add_frame(static_cast<std::int64_t>(index) * kFrameTicks,
+                                                   get_capture_time(std::max(index, cached_count), scale));
+           ++index) {
+      }
+      const std::optional<ParallelSessionReading> reading = meter.get_reading();
+      ASSERT_EQ(reading.has_value(), scale == 1) << cached_count << " " << scale;
+      if (reading) {
+        EXPECT_LE(std::chrono::abs(reading->arrival_time - kStartTime - from_ticks(reading->timestamp)), 1ms);
+      }
+    }
+  }
+}
+
 TEST_F(ClockReadingTest, OpensNoParallelSessionToACameraThatIsOnTimeOrStatesItsClock) {
   for (const Camera& camera : {Camera{.has_rtp_info = false}, Camera{.play_time = kStartTime - 3s}}) {
     reset_receiver();
@@ -523,6 +540,39 @@ TEST_F(RtpStreamTest, KeepsTheTimesOfBFramesAfterJoiningAGopWithoutItsParameterS
       EXPECT_THAT(warnings, testing::IsEmpty());
     }
   }
+}
+
+// At 5 frames a second, after joining at each position of a GOP.
+TEST_F(RtpStreamTest, FindsNoDelayInPunctualBFramesAfterJoiningAGop) {
+  constexpr int kSlowdown = 6;
+  for (const char* options : {" -bf 2 -b-pyramid none", " -bf 2", " -bf 3"}) {
+    encoder_options = kH264WithBFrames + options + " -r 5";
+    start_stream(60);
+    for (std::size_t first_index = 0; first_index < 10; ++first_index) {
+      SCOPED_TRACE(testing::Message() << options << " from " << first_index);
+      reset_receiver();
+      for (std::size_t index = first_index; index < 60; ++index) {
+        send_frame(index, get_capture_time(index, kSlowdown), source_frames[index].frame.presentation_ticks);
+      }
+      ASSERT_EQ(frames.size(), first_index == 0 ? 60 : 50);
+      for (std::size_t index = 0; index < frames.size(); ++index) {
+        const Duration error = frames[index].capture_time - get_capture_time(60 - frames.size() + index, kSlowdown);
+        ASSERT_LE(std::chrono::abs(error) / 1ms, kTolerance / 1ms) << index;
+      }
+    }
+  }
+}
+
+TEST_F(RtpStreamTest, KeepsTheAgeOfAStallAmongBFramesBeforeTheFirstKeyframe) {
+  encoder_options = kH264WithBFrames + " -r 5";
+  start_stream(40);
+  for (std::size_t index = 1; index < 40; ++index) {
+    send_frame(index, get_capture_time(index, 6) + (index > 6 ? 3s : 0s),
+               source_frames[index].frame.presentation_ticks);
+  }
+  reconnect();
+  ASSERT_EQ(frames.size(), 30);
+  EXPECT_LE(std::chrono::abs(frames.back().capture_time - get_capture_time(39, 6)), kTolerance);
 }
 
 TEST_F(RtpStreamTest, KeepsTheDisplayOrderWhileItCorrectsFastTimestamps) {

@@ -194,12 +194,16 @@ class RtspSource final : public VideoSource {
     SourceClock& clock = ingest_.get_clock();
     if (parallel_reading_.valid()) {
       if (parallel_reading_.wait_for(0s) != std::future_status::ready) return;
+      std::optional<ParallelSessionReading> reading;
       try {
-        const ParallelSessionReading reading = parallel_reading_.get();
-        if (parallel_session_time_ >= session_->get_play_time()) stream_.value().add_parallel_reading(reading);
+        reading = parallel_reading_.get();
       } catch (const std::runtime_error& error) {
         // A camera may refuse a second session as it refuses a login, so asking again could lock the account.
         allows_parallel_sessions_ &= dynamic_cast<const LoginError*>(&error) == nullptr;
+      }
+      if (reading && parallel_session_time_ >= session_->get_play_time()) {
+        stream_.value().add_parallel_reading(*reading);
+      } else {
         clock.end_parallel_session();
       }
     }
@@ -285,7 +289,7 @@ class RtspSource final : public VideoSource {
   // The next session, if it was opened while the current one was late.
   std::unique_ptr<StandbySession> standby_;
   // Valid while a parallel session is open, or its result is unread.
-  std::future<ParallelSessionReading> parallel_reading_;
+  std::future<std::optional<ParallelSessionReading>> parallel_reading_;
   MonotonicTime parallel_session_time_ = kDistantPast;
   bool allows_parallel_sessions_ = true;
   int timeout_factor_ = 1;

@@ -5,29 +5,43 @@
 namespace ridgeline {
 namespace {
 
-// Covers the burst of a cached GOP.
-constexpr Duration kReadingDuration = 400ms;
+// The early frames cover the burst of a cached GOP.
+constexpr Duration kEarlyDuration = 800ms;
+constexpr Duration kMeasurementDuration = 1100ms;
+// Timestamps that are slow by 17% lose over twice as much in kEarlyDuration.
+constexpr Duration kMaxLeadLoss = 50ms;
 
 }  // namespace
 
-ParallelSessionReading read_parallel_session(IngestSession& session) {
+bool ParallelSessionMeter::add_frame(std::int64_t presentation_ticks, MonotonicTime arrival_time) {
+  start_time_ = std::min(start_time_, arrival_time);
+  const double lead_s = static_cast<double>(presentation_ticks) / static_cast<double>(ticks_per_second_) -
+                        to_seconds(arrival_time - start_time_);
+  if (arrival_time < start_time_ + kEarlyDuration) {
+    early_lead_s_ = std::max(early_lead_s_, lead_s);
+  } else if (lead_s > late_lead_s_) {
+    late_lead_s_ = lead_s;
+    reading_ = {static_cast<std::uint32_t>(presentation_ticks), arrival_time};
+  }
+  return arrival_time >= start_time_ + kMeasurementDuration;
+}
+
+std::optional<ParallelSessionReading> ParallelSessionMeter::get_reading() const {
+  return late_lead_s_ > early_lead_s_ - to_seconds(kMaxLeadLoss) ? std::optional(reading_) : std::nullopt;
+}
+
+std::optional<ParallelSessionReading> read_parallel_session(IngestSession& session) {
   const SessionDescription& description = session.get_rtsp_session().get_description();
   RtpDepacketizer depacketizer(description.codec, description.payload_type);
-  const auto compute_lead_s = [&](const AccessUnit& unit) {
-    return static_cast<double>(unit.presentation_ticks) / static_cast<double>(description.ticks_per_second) -
-           to_seconds(unit.arrival_time.time_since_epoch());
-  };
-  std::optional<AccessUnit> soonest;
-  for (MonotonicTime deadline = kNever; read_steady_clock() < deadline;) {
+  ParallelSessionMeter meter(description.ticks_per_second);
+  while (true) {
     const RtspSession::Input input = session.read_input();
     if (const auto* packet = std::get_if<ByteView>(&input)) depacketizer.push_packet(*packet, read_steady_clock());
-    while (std::optional<AccessUnit> unit = depacketizer.pop_access_unit()) {
+    while (const std::optional<AccessUnit> unit = depacketizer.pop_access_unit()) {
       session.record_picture();
-      deadline = std::min(deadline, unit->arrival_time + kReadingDuration);
-      if (!soonest || compute_lead_s(*unit) > compute_lead_s(*soonest)) soonest = std::move(unit);
+      if (meter.add_frame(unit->presentation_ticks, unit->arrival_time)) return meter.get_reading();
     }
   }
-  return {static_cast<std::uint32_t>(soonest.value().presentation_ticks), soonest.value().arrival_time};
 }
 
 }  // namespace ridgeline

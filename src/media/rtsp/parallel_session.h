@@ -1,5 +1,7 @@
 #pragma once
 
+#include <limits>
+
 #include "media/rtsp/ingest_session.h"
 
 namespace ridgeline {
@@ -10,8 +12,27 @@ struct ParallelSessionReading {
   MonotonicTime arrival_time;
 };
 
-// Receives the first frames of an open `session`, and returns the one that arrived soonest relative to its timestamp.
-// Blocks. Throws MediaError.
-ParallelSessionReading read_parallel_session(IngestSession& session);
+// Selects the reading among a session's first frames.
+class ParallelSessionMeter {
+ public:
+  explicit ParallelSessionMeter(std::int64_t ticks_per_second) : ticks_per_second_(ticks_per_second) {}
+
+  // Returns whether the measurement is complete.
+  bool add_frame(std::int64_t presentation_ticks, MonotonicTime arrival_time);
+  // Empty if the frames fall behind their timestamps. A camera with slow timestamps may start each session's at its
+  // clock, so being ahead of an older session then shows no queue.
+  [[nodiscard]] std::optional<ParallelSessionReading> get_reading() const;
+
+ private:
+  std::int64_t ticks_per_second_;
+  MonotonicTime start_time_ = kNever;
+  // The largest timestamp minus arrival time, among the early and the late frames.
+  double early_lead_s_ = std::numeric_limits<double>::lowest();
+  double late_lead_s_ = std::numeric_limits<double>::lowest();
+  ParallelSessionReading reading_;
+};
+
+// Receives the first frames of an open `session`. Blocks. Throws MediaError.
+std::optional<ParallelSessionReading> read_parallel_session(IngestSession& session);
 
 }  // namespace ridgeline
