@@ -67,6 +67,7 @@ std::optional<const Record*> BlockStore::load_directory(const Extent& extent) {
     return std::nullopt;
   }
   if (!record) return nullptr;
+  files_.convert_times(extent.file, *record);
   if (directories_.size() >= kMaxCachedDirectories) directories_.clear();
   return &directories_.emplace(location, std::move(*record)).first->second;
 }

@@ -51,12 +51,20 @@ void DataFiles::load_directory() {
   files_.clear();
   open_files_.clear();
   used_bytes_ = 0;
-  for (const std::string& name : file_system_.list_files()) {
+  const std::vector<std::string> names = file_system_.list_files();
+  std::set<StorageTime> file_times;
+  for (const std::string& name : names) {
     const auto parsed = parse_file_name(name);
     if (!parsed) continue;
     files_.emplace(parsed->first, DataFile{.kind = parsed->second});
-    last_number_ = std::max(last_number_, parsed->first);
+    file_times.insert(get_creation_time(parsed->first));
   }
+  last_number_ = std::max(last_number_, clock_markers_.load_markers(names, file_times).time_since_epoch().count());
+}
+
+void DataFiles::convert_times(FileNumber number, Record& record) const {
+  const Duration offset = clock_markers_.compute_offset(get_creation_time(number));
+  for (RecordEntry& entry : record.entries) entry.stored_at += offset;
 }
 
 std::vector<FileNumber> DataFiles::list_files(FileKind kind) const {
@@ -78,7 +86,7 @@ std::uint64_t DataFiles::get_free_bytes() {
 // The probe has a new name each time, so it avoids damaged inodes. A boot deletes those that are left.
 bool DataFiles::is_disk_offline() {
   if (online_time_ == now_) return false;
-  const std::string name = format_file_name(allocate_number({}), FileKind::kPartial);
+  const std::string name = format_file_name(++last_number_, FileKind::kPartial);
   const auto fails_as_damaged = [](const auto& operation) {
     try {
       operation();
@@ -110,6 +118,7 @@ FileNumber DataFiles::add_file(FileKind kind, StorageTime now) {
 
 FileNumber DataFiles::allocate_number(StorageTime now) {
   last_number_ = std::max(last_number_ + 1, now.time_since_epoch().count());
+  clock_markers_.advance_marker(get_creation_time(last_number_));
   return last_number_;
 }
 
@@ -162,6 +171,7 @@ void DataFiles::remove_file(FileNumber number) {
   first_error_times_.erase(number);
   set_size(number, 0);
   files_.erase(number);
+  if (files_.empty()) clock_markers_.remove_marker();
 }
 
 bool DataFiles::try_access(FileNumber number, std::uint64_t offset, const std::function<void(File&)>& access) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <system_error>
 
+#include "archive/clock_markers.h"
 #include "archive/record.h"
 #include "core/file_system.h"
 
@@ -41,6 +42,12 @@ class DataFiles {
   [[nodiscard]] std::vector<FileNumber> list_files(FileKind kind) const;
   [[nodiscard]] bool has_file(FileNumber number) const { return files_.contains(number); }
   [[nodiscard]] StorageTime get_last_creation_time() const { return get_creation_time(last_number_); }
+  // Converts the times of a record that was read from the file to the present storage clock.
+  void convert_times(FileNumber number, Record& record) const;
+  // Whether an index may have the file's times from before a jump of the storage clock.
+  [[nodiscard]] bool has_new_times(FileNumber number) const {
+    return clock_markers_.has_new_jumps() && clock_markers_.compute_offset(get_creation_time(number)) > 0us;
+  }
   // Counts the files whose size has been measured or set.
   [[nodiscard]] std::uint64_t get_used_bytes() const { return used_bytes_; }
   // 0 if the file system does not tell.
@@ -91,6 +98,7 @@ class DataFiles {
   bool try_access(FileNumber number, std::uint64_t offset, const std::function<void(File&)>& access);
 
   FileSystem& file_system_;
+  ClockMarkers clock_markers_{file_system_};
   std::map<FileNumber, DataFile> files_;
   std::map<FileNumber, std::unique_ptr<File>> open_files_;
   std::map<std::pair<FileNumber, std::uint64_t>, int> read_error_counts_;

@@ -20,13 +20,15 @@ IndexRebuilder::IndexRebuilder(DataFiles& files, ExtentIndex& index) : files_(fi
     index.clear();
     indexed.clear();
   }
+  const auto is_outdated = [&](const ChunkFile& file) { return is_absent(file) || files.has_new_times(file.number); };
   for (const ChunkFile& file : indexed) {
-    if (is_absent(file)) {
+    if (is_outdated(file)) {
       index.remove_file(file.number);
     } else {
       files.set_size(file.number, file.size_bytes);
     }
   }
+  std::erase_if(indexed, is_outdated);
   for (const FileNumber number : present) {
     if (!std::ranges::binary_search(indexed, number, {}, &ChunkFile::number)) unindexed_files_.push_back(number);
   }
@@ -41,8 +43,9 @@ void IndexRebuilder::run_step() {
     newest_stored_at_ = StorageTime::min();
   }
   for (int step = 0; step < kRecordsPerStep && !scanner_->is_finished(); ++step) {
-    const std::optional<Record> record = scanner_->scan_next();
+    std::optional<Record> record = scanner_->scan_next();
     if (!record || record->entries.empty()) continue;
+    files_.convert_times(number, *record);
     record_bytes_ += record->entries.back().get_media_end() - record->offset;
     for (const RecordEntry& entry : record->entries) {
       add_to_extents(extents_, entry, number, record->offset);

@@ -33,7 +33,8 @@ class OldestFootage {
       scanner_ = files_.make_scanner(file.number);
     }
     if (!scanner_ || scanner_->is_finished()) return false;
-    const Record record = scanner_->scan_next().value_or(Record{});
+    Record record = scanner_->scan_next().value_or(Record{});
+    files_.convert_times(file.number, record);
     for (const RecordEntry& entry : record.entries) time_ = std::min(time_.value_or(entry.stored_at), entry.stored_at);
     return true;
   }

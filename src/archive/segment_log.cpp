@@ -29,8 +29,9 @@ SegmentLog::SegmentLog(DataFiles& files, SegmentLimits limits)
 void SegmentLog::recover_segment(FileNumber number) {
   sealed_segments_.push_back(number);
   for (RecordScanner scanner = files_.make_scanner(number); !scanner.is_finished();) {
-    const std::optional<Record> record = scanner.scan_next();
+    std::optional<Record> record = scanner.scan_next();
     if (!record) continue;
+    files_.convert_times(number, *record);
     for (const RecordEntry& entry : record->entries) {
       recovered_time_ = std::max(recovered_time_, entry.stored_at);
       const auto [position, is_new] = blocks_.try_emplace(get_key(entry.header), StoredBlock{entry, number});

@@ -170,7 +170,9 @@ TEST(ArchiveCompaction, StoresEachCamerasBlocksContiguously) {
     EXPECT_THAT(copy.file_name, testing::EndsWith(".chunks"));
     EXPECT_EQ(copy.entry.media_offset, copies.at(make_key(4, sequence - 1)).entry.get_media_end());
   }
-  EXPECT_THAT(cluster.get_disk(0).list_files(), testing::SizeIs(2));
+  EXPECT_EQ(std::ranges::count_if(cluster.get_disk(0).list_files(),
+                                  [](const std::string& name) { return !name.starts_with("clock-"); }),
+            2);
 }
 
 // Stores blocks 0 to `block_count` - 1 of camera 0, each dated later by `get_offset(sequence)`.

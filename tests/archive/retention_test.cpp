@@ -168,6 +168,40 @@ TEST(ArchiveRetention, RaisedRetentionPeriodIsFilledFromPeersButAnUnchangedOneIs
   EXPECT_EQ(cluster.list_sequences_on_disk(0, 0), make_sequences(0, 100));
 }
 
+// The parameter is whether the backup has clock markers, which 0.6.0 did not write.
+class ArchiveRestoredBackup : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(, ArchiveRestoredBackup, testing::Bool());
+
+TEST_P(ArchiveRestoredBackup, DoesNotAgeTheFootageOfTheReplacementDisk) {
+  const TemporaryDirectory directory;
+  ArchiveCluster cluster({.archive_count = 1, .retention = 160s, .segment_bytes = 20'000});
+  SimulatedFileSystem& disk = cluster.get_disk(0);
+  disk.open_file(format_file_name(40 * 24h / 1us, FileKind::kPartial));
+  cluster.restart_node(0);
+  cluster.store_blocks(0, 0, 100);
+  cluster.run_for(100ms);
+  std::map<std::string, SharedBytes> backup;
+  for (const std::string& name : disk.list_files()) {
+    if (GetParam() || !name.starts_with("clock-")) backup[name] = disk.open_file(name)->read(0, 1 << 20);
+  }
+  cluster.get_config(0).index_path = directory.get_path() / "index.sqlite";
+  cluster.wipe_node(0);
+  cluster.store_blocks(0, 100, 200);
+  cluster.run_for(100ms);
+  cluster.stop_node(0);
+  for (const auto& [name, content] : backup) disk.open_file(name)->append({&content, 1});
+
+  // The second boot comes before the jump is recorded, and the third after it.
+  for (const Duration duration : {5s, 70s, 40s}) {
+    cluster.restart_node(0);
+    cluster.run_for(duration);
+    cluster.store_blocks(1, duration / 1s * 100, duration / 1s * 100 + 50);
+    ASSERT_EQ(cluster.read_blocks({}).sequences, make_sequences(0, 200));
+  }
+  cluster.run_for(120s);
+  EXPECT_THAT(cluster.read_blocks({}).sequences, IsEmpty());
+}
+
 TEST(ArchiveRetention, IgnoresCaptureTimesAndWallClocks) {
   ArchiveCluster cluster({.retention = 16s});
   for (std::uint32_t sequence = 0; sequence < 30; ++sequence) {
