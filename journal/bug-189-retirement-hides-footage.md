@@ -4,4 +4,5 @@
 - **Cause.** While a node retires, a hashed camera's blocks go to replacements. `provision` did not check that a further retirement
   or addition leaves enough of those among the nodes that reads ask.
 - **Fix.** It does, and otherwise asks to finish the running retirement first.
+- **Also** bug 215, which a tester showed with added rows.
 - **Test.** `ProvisionTest.RefusesToHideFootageThatWasSavedDuringARetirement`.

@@ -105,4 +105,31 @@ void update_placement(Registry& registry, const Plan& plan, const RegistryChange
   }
 }
 
+void check_archive_steps_applied(const Registry& previous, const Registry& registry,
+                                 const PendingActions& pending_actions) {
+  std::size_t node_count = 0;
+  bool adds_node = false;
+  bool has_hashed_camera = false;
+  bool is_installed = false;
+  std::optional<std::string> unapplied_label;
+  for (const auto& [id, entry] : registry.entries) {
+    const auto earlier = previous.entries.find(id);
+    const bool is_new = earlier == previous.entries.end() || earlier->second.is_removed;
+    has_hashed_camera |= id.role == Role::kCamera && !is_new && !registry.placement.cameras.contains(id.index);
+    if (entry.is_removed) continue;
+    node_count += id.role == Role::kArchive ? 1 : 0;
+    adds_node |= id.role == Role::kArchive && is_new;
+    if (is_new) continue;
+    const bool needs_restart = pending_actions.read_action(id) > NodeAction::kReload;
+    is_installed |= !needs_restart;
+    if (needs_restart && (id.role == Role::kArchive || id.role == Role::kGateway)) unapplied_label = entry.label;
+  }
+  if (!adds_node || node_count <= archive::kMaxReplicaCount || !has_hashed_camera || !is_installed || !unapplied_label)
+    return;
+  throw ConfigError(fmt::format(
+      R"(adding an archive node could hide footage, because the last action for "{}" is not confirmed; leave the row )"
+      "out, apply each action, delete its file in pending/, and wait until all archive nodes are reconciled",
+      *unapplied_label));
+}
+
 }  // namespace ridgeline

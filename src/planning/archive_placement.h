@@ -1,5 +1,6 @@
 #pragma once
 
+#include "planning/pending_actions.h"
 #include "planning/registry.h"
 
 namespace ridgeline {
@@ -9,5 +10,10 @@ namespace ridgeline {
 // cameras. Requires the permanent IDs in `plan`. Throws ConfigError.
 void update_placement(Registry& registry, const Plan& plan, const RegistryChanges& changes, bool is_new_installation,
                       std::uint32_t previous_archive_count);
+
+// update_placement() checks one step from `previous`. This throws ConfigError if `registry` adds an archive
+// node while the running installation may not have taken an earlier step.
+void check_archive_steps_applied(const Registry& previous, const Registry& registry,
+                                 const PendingActions& pending_actions);
 
 }  // namespace ridgeline

@@ -34,6 +34,10 @@ PendingAction read_pending_action(const std::filesystem::path& path) {
 PendingActions::PendingActions(const std::filesystem::path& output_directory)
     : directory_(output_directory / "pending"), lock_(lock_directory(directory_, LockMode::kWait)) {}
 
+NodeAction PendingActions::read_action(NodeId id) const {
+  return read_pending_action(directory_ / make_directory_name(id)).action;
+}
+
 PendingAction PendingActions::add_change(NodeId id, const std::string& host, PendingAction change) const {
   const std::filesystem::path path = directory_ / make_directory_name(id);
   PendingAction earlier = read_pending_action(path);

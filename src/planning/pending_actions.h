@@ -23,6 +23,8 @@ class PendingActions {
   // or of a revocation that is still pending. Throws ConfigError for a damaged file.
   PendingAction add_change(NodeId id, const std::string& host, PendingAction change) const;
   [[nodiscard]] bool contains(NodeId id) const { return std::filesystem::exists(directory_ / make_directory_name(id)); }
+  // Throws ConfigError for a damaged file.
+  [[nodiscard]] NodeAction read_action(NodeId id) const;
   void remove_node(NodeId id) const { std::filesystem::remove(directory_ / make_directory_name(id)); }
 
  private:

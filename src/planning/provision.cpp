@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "config/config_fields.h"
+#include "planning/archive_placement.h"
 #include "planning/client_files.h"
 #include "planning/gateway_certificates.h"
 #include "planning/generated_file.h"
@@ -195,6 +196,7 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
   const Registry previous_registry = open_registry(output_directory, plan, result.warnings);
   Registry registry = previous_registry;
   update_registry(registry, plan, changes);
+  check_archive_steps_applied(previous_registry, registry, pending_actions);
   if (changes.rotates_mesh_key) check_rotation_step(previous_registry, plan, nodes_directory, pending_actions);
   const NetworkMap network = build_network_map(plan);
   restore_files(output_directory, previous_registry, changes.replaces_all_keys, result.warnings);

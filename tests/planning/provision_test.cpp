@@ -658,6 +658,19 @@ TEST_F(ProvisionTest, RefusesToAddSoManyArchiveNodesThatFootageWouldBeHidden) {
   EXPECT_THAT(provision_sites(sites + "a3,archive\n"), testing::Contains("install archive-3"));
 }
 
+TEST_F(ProvisionTest, AddsAnArchiveNodeOnlyOnceTheLastOneIsAppliedOrBeforeTheInstallation) {
+  std::string sites = kHeader + "g1,gateway,0,0\nc0,camera,0,0.01\na0,archive\na1,archive\na2,archive\n";
+  confirms_actions = false;
+  provision_sites(sites);
+  provision_sites(sites += "a3,archive\n");
+  fs::remove_all(output_directory / "pending");
+  provision_sites(sites += "a4,archive\n");
+  sites += "a5,archive\n";
+  EXPECT_THAT([&] { provision_sites(sites); }, throws_config_error("is not confirmed"));
+  fs::remove_all(output_directory / "pending");
+  EXPECT_THAT(provision_sites(sites), testing::Contains("install archive-5"));
+}
+
 TEST_F(ProvisionTest, RefusesToHideFootageThatWasSavedDuringARetirement) {
   std::string sites = kHeader + "g1,gateway,0,0\n";
   for (int node = 0; node < 6; ++node) sites += fmt::format("a{},archive\n", node);
