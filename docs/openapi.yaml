@@ -236,7 +236,7 @@ paths:
           description: The picture
           headers:
             Ridgeline-Capture-Time: {schema: {$ref: "#/components/schemas/Time"}}
-            Ridgeline-Dates-Estimated: {description: Only if the capture time is an estimate., schema: {type: boolean}}
+            Ridgeline-Dates-Estimated: {description: Whether the capture time is an estimate., schema: {type: boolean}}
             Ridgeline-Age-Ms: {description: Absent with `at`., schema: {type: integer}}
           content:
             image/jpeg: {schema: {type: string, format: binary}}
@@ -297,7 +297,7 @@ paths:
             Link: {description: "The manifest as `describedby`, and a further part as `next`.", schema: {type: string}}
             Ridgeline-Part-Count: {description: This and those below are absent above 32 MiB., schema: {type: integer}}
             Ridgeline-Complete: {description: As `complete` in the manifest., schema: {type: boolean}}
-            Ridgeline-Dates-Estimated: {description: Only if the manifest has `estimated_dates`., schema: {type: boolean}}
+            Ridgeline-Dates-Estimated: {description: Whether the manifest lists any `estimated_dates`., schema: {type: boolean}}
             Ridgeline-Footage-S: {description: This and those below are absent in a time-lapse., schema: {type: number}}
             Ridgeline-Gap-Count: {schema: {type: integer}}
             Ridgeline-Gaps: {description: "The first 50, if any, as BEGIN/END, BEGIN/END.", schema: {type: string}}
@@ -632,7 +632,7 @@ components:
         spans: {$ref: "#/components/schemas/Spans"}
         gaps: {$ref: "#/components/schemas/Spans"}
         estimated_dates:
-          description: The footage whose camera could not learn the time of its capture to within 1 s. Absent if there is none.
+          description: The footage whose camera could not learn the time of its capture to within 1 s.
           allOf: [{$ref: "#/components/schemas/Spans"}]
         parts:
           type: array

@@ -162,6 +162,22 @@ TEST_F(ArchiveReadTest, LatestSnapshotIsAtLeastAsOldAsTheLastLiveBlock) {
   EXPECT_EQ(get_latest_snapshot(2).result_int(), 503);
 }
 
+// The clocks have stepped back by 4 s, and the camera's blocks have since been too late to be live.
+TEST_F(ArchiveReadTest, LatestSnapshotAfterTheLastLiveBlockIsAgedByItsDistanceFromThatBlock) {
+  const std::vector<Block> blocks = move_to_epoch(make_blocks(4), 1, get_confirmed_offset() + 4s);
+  gateways[0]->inject_live_block(blocks[0]);
+  const MonotonicTime live_time = gateways[0]->clock.get_now();
+  Block late = blocks[0];
+  late.header.id.sequence += 5;
+  late.header.capture_utc += 1s;
+  std::this_thread::sleep_for(5500ms);
+  archive_blocks({late});
+  const Duration true_age = gateways[0]->clock.get_now() - live_time - 1s;
+  const HttpResponse response = get_latest_snapshot(300);
+  ASSERT_EQ(response.result_int(), 200);
+  EXPECT_GE(std::stoi(response["Ridgeline-Age-Ms"]) * 1ms, true_age - 200ms);
+}
+
 TEST_F(ArchiveReadTest, TimeLapseHasTheLastIntervalBeforeAGapAndBeforeTheEnd) {
   // The archive's spacing of 9.75 s selects 0, 19 and 100, 119, and hides the keyframes after them.
   const std::vector<Block> blocks = make_blocks(1);
@@ -208,12 +224,12 @@ TEST_F(ArchiveReadTest, EstimatedDatesAreMarkedAndGiveNoAge) {
   archive_blocks(move_to_epoch(blocks, blocks[0].header.id.epoch + 1, offset));
   for (const bool is_estimated : {false, true}) {
     const Duration begin = is_estimated ? offset : 0s;
-    const std::string_view expected = is_estimated ? "true" : "";
+    const std::string_view expected = is_estimated ? "true" : "false";
     EXPECT_EQ(std::string(get_snapshot(kFootageStart + begin + 100ms)["Ridgeline-Dates-Estimated"]), expected);
     EXPECT_EQ(std::string(send_get(make_range_target("export.ts", begin, begin + 2s))["Ridgeline-Dates-Estimated"]),
               expected);
     const Json manifest = parse_body(send_get(make_range_target("export.json", begin, begin + 2s)));
-    EXPECT_EQ(manifest.value("estimated_dates", Json::array()).size(), is_estimated ? 1 : 0);
+    EXPECT_EQ(manifest.at("estimated_dates").size(), is_estimated ? 1 : 0);
   }
   EXPECT_EQ(get_latest_snapshot(300).result_int(), 503);
 }

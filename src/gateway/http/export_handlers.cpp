@@ -124,7 +124,7 @@ void check_against_survey(const ExportManifest& sent, const ExportManifest& surv
 void set_survey_headers(HttpConnection& connection, const ExportManifest& manifest, const ExportPart& part) {
   connection.set_header("Ridgeline-Part-Count", std::to_string(manifest.parts.size()));
   connection.set_header("Ridgeline-Complete", manifest.is_complete ? "true" : "false");
-  if (!manifest.estimated_spans.empty()) connection.set_header("Ridgeline-Dates-Estimated", "true");
+  connection.set_header("Ridgeline-Dates-Estimated", manifest.estimated_spans.empty() ? "false" : "true");
   if (manifest.request.time_lapse_spacing) return;
   const std::vector<FootageSpan> gaps = manifest.parts.size() == 1 ? list_gaps(manifest) : list_gaps(part);
   std::vector<std::string> intervals;

@@ -107,7 +107,7 @@ Json describe_manifest(const ExportManifest& manifest) {
                    {"spans", describe_spans(spans)},
                    {"gaps", describe_spans(list_gaps(manifest))}});
   }
-  if (!manifest.estimated_spans.empty()) result["estimated_dates"] = describe_spans(manifest.estimated_spans);
+  result["estimated_dates"] = describe_spans(manifest.estimated_spans);
   for (const ExportPart& part : manifest.parts) {
     result["parts"].push_back(describe_part(part, request.time_lapse_spacing.has_value()));
   }

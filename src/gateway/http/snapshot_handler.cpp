@@ -54,7 +54,7 @@ class SnapshotRequest {
     const std::vector<Block> blocks = co_await reader.read_first_blocks(query, kMaxNearbyBlockCount);
     const BlockHeader* header = find_block_at(blocks, time);
     if (header == nullptr) throw_for_empty_range(reader);
-    if (has_estimated_date(*header)) exchange_.connection.set_header("Ridgeline-Dates-Estimated", "true");
+    is_date_estimated_ = has_estimated_date(*header);
     time = std::max(header->capture_utc, std::min(time, header->capture_utc + header->duration - 1us));
     reader.select_range(time, time + 1us, std::nullopt, header->is_keyframe ? header->id : BlockId{});
     std::optional<Snapshot> picture;
@@ -91,6 +91,8 @@ class SnapshotRequest {
     exchange_.connection.set_header("Ridgeline-Age-Ms", std::to_string(age / 1ms));
     co_return *std::move(picture_);
   }
+
+  [[nodiscard]] bool is_date_estimated() const { return is_date_estimated_; }
 
  private:
   [[nodiscard]] Duration get_age() const { return server_.get_now() - capture_time_; }
@@ -188,9 +190,12 @@ class SnapshotRequest {
         if (!arrival_time) co_return;
         const Duration offset = picture->capture_utc - keyframe->header.capture_utc;
         capture_time_ = std::min(now - (utc - picture->capture_utc), *arrival_time + offset);
-        // The last live block's age is monotonic, so it holds after a step of the clocks.
-        if (camera.last_picture_age && keyframe->header.id <= camera.last_picture_block) {
-          const Duration distance = std::max<Duration>(*camera.last_picture_utc - picture->capture_utc, 0s);
+        // The last live block's age is monotonic, so it holds after a step of the clocks. The dates of one epoch share
+        // the camera's clock, which follows such a step only later.
+        const BlockId block = keyframe->header.id;
+        if (camera.last_picture_age && block.epoch <= camera.last_picture_block.epoch) {
+          Duration distance = *camera.last_picture_utc - picture->capture_utc;
+          if (block <= camera.last_picture_block) distance = std::max<Duration>(distance, 0s);
           capture_time_ = std::min(capture_time_, start_time_ - *camera.last_picture_age - distance);
         }
         picture_ = std::move(picture);
@@ -209,6 +214,7 @@ class SnapshotRequest {
   // Of picture_.
   MonotonicTime capture_time_;
   BlockId picture_block_;
+  bool is_date_estimated_ = false;
   // Not later than the reading of the camera's state.
   MonotonicTime start_time_ = server_.get_now();
 };
@@ -228,6 +234,7 @@ Task<> handle_snapshot(Exchange& exchange) {
     audit_repeated_request(exchange, "snapshot", {{"camera", exchange.camera}});
   }
   exchange.connection.set_header("Ridgeline-Capture-Time", format_utc(picture.capture_utc));
+  exchange.connection.set_header("Ridgeline-Dates-Estimated", source.is_date_estimated() ? "true" : "false");
   const std::string_view body(reinterpret_cast<const char*>(picture.file.data()), picture.file.size());
   co_await exchange.connection.send_response(http::status::ok, "image/jpeg", body);
 }
