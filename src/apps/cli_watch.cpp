@@ -38,7 +38,7 @@ class Watcher final : public ViewerClient::Listener {
         muxer_(options.writes_video ? make_muxer(Container::kMpegTs) : nullptr) {
     for (const std::string& text : options.cameras) {
       const CameraId camera = host.resolve_camera(text);
-      cameras_[camera] = {.playout = Playout(choice_), .has_substream = host.has_substream(camera)};
+      cameras_[camera] = {.playout = Playout(choice_), .overload_policy = OverloadPolicy(host.has_substream(camera))};
     }
   }
 
@@ -46,13 +46,18 @@ class Watcher final : public ViewerClient::Listener {
   void update_subscriptions(MonotonicTime now, ViewerClient& client) {
     for (auto& [id, camera] : cameras_) {
       if (camera.stall_cause == GapCause::kSlowConnection) record_slow_connection(now, camera);
-      if (camera.stall_cause == GapCause::kNoRoute || camera.stall_cause == GapCause::kGatewayFailover)
-        camera.overload_policy.restart_substream_timeout(now);
-      const bool is_fallback = camera.overload_policy.should_use_substream(now) && camera.playout.can_play_substream();
-      const StreamChoice choice = is_fallback ? StreamChoice::kSubstream : choice_;
-      if (std::exchange(camera.subscription, choice) == choice) continue;
+      const bool is_dark = camera.stall_cause == GapCause::kNoRoute || camera.stall_cause == GapCause::kGatewayFailover;
+      OverloadPolicy& policy = camera.overload_policy;
+      if (is_dark && camera.subscription == StreamChoice::kSubstream) policy.restart_substream_timeout(now);
+      const bool requests_substream = policy.is_overloaded(now) && camera.playout.can_play_substream();
+      const StreamChoice choice =
+          requests_substream && policy.should_use_substream(now) ? StreamChoice::kSubstream : choice_;
+      if (camera.subscription == choice && camera.requests_substream == requests_substream) continue;
+      camera.subscription = choice;
+      camera.requests_substream = requests_substream;
       camera.has_substream_started = false;
       SubscriptionOptions options = Playout::make_options(choice);
+      options.requests_substream = options.requests_substream || requests_substream;
       options.is_recording = is_recording_;
       client.subscribe(now, id, options);
     }
@@ -79,6 +84,8 @@ class Watcher final : public ViewerClient::Listener {
 
   void handle_recovered_block(MonotonicTime now, const Block& block, Duration age) override {
     CameraState& camera = cameras_[block.header.camera];
+    // Beside the main stream, a slow line makes the substream late too.
+    if (block.header.stream == StreamKind::kSubstream) camera.overload_policy.restart_substream_timeout(now);
     camera.playout.handle_recovered_block(now, block, age);
     play_frames(now, camera);
   }
@@ -117,7 +124,7 @@ class Watcher final : public ViewerClient::Listener {
       std::string_view state = is_live ? "live" : "waiting_for_keyframe";
       if (camera.stall_cause && !is_reduced) state = to_string(*camera.stall_cause);
       if (!gateway) state = "no_gateway";
-      const auto reduction_cause = camera.subscription == choice_ ? camera.stall_cause : GapCause::kSlowConnection;
+      const auto reduction_cause = camera.requests_substream ? GapCause::kSlowConnection : camera.stall_cause;
       print_event({{"event", "state"},
                    {"camera", id},
                    {"state", state},
@@ -134,10 +141,11 @@ class Watcher final : public ViewerClient::Listener {
  private:
   struct CameraState {
     Playout playout;
-    bool has_substream = false;
-    OverloadPolicy overload_policy;
+    OverloadPolicy overload_policy{};
     // Empty before the first.
     std::optional<StreamChoice> subscription;
+    // Because of an overload.
+    bool requests_substream = false;
     // Since the subscription. A camera skips a substream that nobody requests, so the range before its start is no gap.
     bool has_substream_started = false;
     std::optional<GapCause> stall_cause;
@@ -149,8 +157,8 @@ class Watcher final : public ViewerClient::Listener {
     Duration latency{};
   };
 
-  static void record_slow_connection(MonotonicTime now, CameraState& camera) {
-    if (camera.subscription == StreamChoice::kBest && camera.has_substream) camera.overload_policy.record_overload(now);
+  void record_slow_connection(MonotonicTime now, CameraState& camera) const {
+    if (choice_ == StreamChoice::kBest && camera.subscription == choice_) camera.overload_policy.record_overload(now);
   }
 
   void print_gap(CameraId camera, StreamKind stream, BlockId first, BlockId last, GapCause cause) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "core/units.h"
 
@@ -10,6 +11,8 @@ namespace ridgeline {
 // it. The counterpart of web/src/video/overload_policy.ts.
 class OverloadPolicy {
  public:
+  explicit OverloadPolicy(bool has_substream = true) : has_substream_(has_substream) {}
+
   // Video of the main stream is missing or stalled because of a slow connection.
   void record_overload(MonotonicTime now) {
     const Duration elapsed = now - incident_time_;
@@ -19,17 +22,21 @@ class OverloadPolicy {
     const bool has_retry_failed = now - retry_time_ < kMinRetryDelay;
     retry_delay_ = has_retry_failed ? std::min(2 * retry_delay_, kMaxRetryDelay) : kMinRetryDelay;
     retry_time_ = now + retry_delay_;
-    overload_time_ = substream_time_ = now;
+    overload_time_ = now;
+    if (std::exchange(has_substream_, false)) substream_deadline_ = now + kSubstreamTimeout;
   }
 
   // The substream arrives, or a fault has stopped both streams.
-  void restart_substream_timeout(MonotonicTime now) { substream_time_ = now; }
+  void restart_substream_timeout(MonotonicTime now) {
+    has_substream_ = true;
+    substream_deadline_ = now + kSubstreamTimeout;
+  }
 
   // False while the main stream is to be tried.
   [[nodiscard]] bool is_overloaded(MonotonicTime now) const { return now < retry_time_; }
   // A part of the main stream is better than a substream that does not arrive.
   [[nodiscard]] bool should_use_substream(MonotonicTime now) const {
-    return is_overloaded(now) && now - substream_time_ < kSubstreamTimeout;
+    return is_overloaded(now) && now < substream_deadline_;
   }
 
  private:
@@ -39,12 +46,14 @@ class OverloadPolicy {
   static constexpr Duration kOverloadWindow = 10s;
   static constexpr Duration kMinRetryDelay = 30s;
   static constexpr Duration kMaxRetryDelay = 480s;
-  // For the line to drain, and for the request to reach the camera.
-  static constexpr Duration kSubstreamTimeout = 5s;
+  // For the line to drain, the request to reach the camera, and a long GOP to end, also after a lost block.
+  static constexpr Duration kSubstreamTimeout = 15s;
 
+  // As stated at the start, or seen since the last overload.
+  bool has_substream_;
   MonotonicTime incident_time_ = kDistantPast;
   MonotonicTime overload_time_ = kDistantPast;
-  MonotonicTime substream_time_ = kDistantPast;
+  MonotonicTime substream_deadline_ = kDistantPast;
   MonotonicTime retry_time_ = kDistantPast;
   Duration retry_delay_ = kMinRetryDelay;
 };

@@ -11,10 +11,45 @@ constexpr Duration kMaxMainLag = 700ms;
 constexpr Duration kMaxDateSkew = 400ms;
 // No piece is delayed beyond this age of its block.
 constexpr Duration kMaxDelayedAge = kLiveDeadline - 300ms;
+// A slow consumer takes a piece whole, so a longer one is divided between its frames.
+constexpr std::size_t kMaxPieceBytes = 16'000;
 
 MonotonicTime get_last_frame_time(const Playout::Piece& piece) {
   const BlockHeader& header = piece.frames.header;
   return piece.capture_time + header.duration - header.duration / std::max<int>(header.frame_count, 1);
+}
+
+// Removes the first `frame_count` frames, of `size_bytes` and `duration`, from `piece`.
+void skip_frames(Playout::Piece& piece, int frame_count, std::size_t size_bytes, Duration duration) {
+  auto& [header, media] = piece.frames;
+  media = media.slice(size_bytes, media.size() - size_bytes);
+  piece.capture_time += duration;
+  header.capture_time += duration;
+  header.capture_utc += duration;
+  header.duration -= duration;
+  header.frame_count -= frame_count;
+  header.is_keyframe = header.is_keyframe && frame_count == 0;
+}
+
+std::vector<Playout::Piece> split_piece(Playout::Piece rest) {
+  std::vector<Playout::Piece> pieces;
+  const auto frames = rest.frames.media.size() > kMaxPieceBytes ? parse_frame_records(rest.frames.media) : std::nullopt;
+  for (std::size_t first = 0, next = 1; frames && next < frames->size(); ++next) {
+    const auto measure_bytes_through = [&](std::size_t index) {
+      const ByteView data = (*frames)[index].data.view();
+      return static_cast<std::size_t>(data.data() + data.size() - rest.frames.media.view().data());
+    };
+    if (measure_bytes_through(next) <= kMaxPieceBytes) continue;
+    auto& [header, media] = pieces.emplace_back(rest).frames;
+    media = media.slice(0, measure_bytes_through(next - 1));
+    header.frame_count = next - first;
+    header.duration = std::max(
+        0us, std::min(header.duration, from_ticks((*frames)[next].decode_ticks - (*frames)[first].decode_ticks)));
+    skip_frames(rest, header.frame_count, media.size(), header.duration);
+    first = next;
+  }
+  pieces.push_back(std::move(rest));
+  return pieces;
 }
 
 }  // namespace
@@ -56,14 +91,9 @@ void Playout::add_piece(MonotonicTime now, const BlockHeader& header, SharedByte
   }
   if (!media.empty()) {
     buffered.size_bytes += media.size();
-    Piece piece{{header, std::move(media)}, buffered.capture_time + previous.duration};
-    BlockHeader& part = piece.frames.header;
-    part.capture_time += previous.duration;
-    part.capture_utc += previous.duration;
-    part.duration -= previous.duration;
-    part.frame_count -= previous.frame_count;
-    part.is_keyframe = header.is_keyframe && is_first;
-    buffered.pieces.push_back({std::move(piece), now});
+    Piece piece{{header, std::move(media)}, buffered.capture_time};
+    skip_frames(piece, previous.frame_count, 0, previous.duration);
+    for (Piece& part : split_piece(std::move(piece))) buffered.pieces.push_back({std::move(part), now});
   }
   remove_expired(now);
   handle_input();

@@ -23,13 +23,24 @@ TEST(OverloadPolicyTest, ReturnsToTheMainStreamWhileTheSubstreamDoesNotArrive) {
   OverloadPolicy policy;
   for (const Duration time : {0s, 2s}) policy.record_overload(MonotonicTime{time});
   policy.restart_substream_timeout(MonotonicTime{6s});
-  EXPECT_TRUE(policy.should_use_substream(MonotonicTime{10s}));
-  for (Duration time = 11s; time < 32s; time += 1s) {
+  EXPECT_TRUE(policy.should_use_substream(MonotonicTime{20s}));
+  for (Duration time = 21s; time < 32s; time += 1s) {
     policy.record_overload(MonotonicTime{time});
     EXPECT_FALSE(policy.should_use_substream(MonotonicTime{time}));
   }
   for (const Duration time : {32s, 33s}) policy.record_overload(MonotonicTime{time});
   EXPECT_TRUE(policy.should_use_substream(MonotonicTime{33s}));
+}
+
+TEST(OverloadPolicyTest, WaitsForALongGopOfAKnownSubstreamAndUsesAnUnknownOneOnceItArrives) {
+  for (const bool has_substream : {true, false}) {
+    OverloadPolicy policy(has_substream);
+    for (const Duration time : {0s, 2s}) policy.record_overload(MonotonicTime{time});
+    EXPECT_EQ(policy.should_use_substream(MonotonicTime{14s}), has_substream);
+    EXPECT_FALSE(policy.should_use_substream(MonotonicTime{20s}));
+    policy.restart_substream_timeout(MonotonicTime{21s});
+    EXPECT_TRUE(policy.should_use_substream(MonotonicTime{21s}));
+  }
 }
 
 }  // namespace

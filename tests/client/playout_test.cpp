@@ -22,7 +22,7 @@ class PlayoutTest : public ::testing::Test {
     Bytes media;
     for (int index = 0; index < frame_count; ++index) {
       const std::int64_t ticks = 2 * sequence + index;
-      append_frame_record({codec, is_keyframe && index == 0, ticks, ticks, SharedBytes(Bytes(10))}, media);
+      append_frame_record({codec, is_keyframe && index == 0, ticks, ticks, SharedBytes(Bytes(frame_bytes))}, media);
     }
     return {{.id = {1, sequence},
              .duration = frame_count * kFrameInterval,
@@ -61,6 +61,7 @@ class PlayoutTest : public ::testing::Test {
   }
 
   MonotonicTime now;
+  std::size_t frame_bytes = 10;
   Codec substream_codec = Codec::kH264;
   Playout playout;
 };
@@ -149,6 +150,21 @@ TEST_F(PlayoutTest, DelaysTheSubstreamOnlyIfTheMainStreamCanReplaceIt) {
   playout = Playout(StreamChoice::kSubstream);
   add_block(2, StreamKind::kSubstream);
   EXPECT_THAT(take_frames(), ElementsAre("s4", "s5"));
+}
+
+TEST_F(PlayoutTest, SlowConsumerStartsNoFrameOfALargeBlockAfterItsDeadline) {
+  frame_bytes = 20'000;
+  add_block(0);
+  add_block(1);
+  for (std::int64_t index = 0; index < 3; ++index) {
+    const Block frames = playout.take_piece(now).value().frames;
+    EXPECT_EQ(frames.header.frame_count, 1);
+    EXPECT_EQ(frames.header.is_keyframe, index == 0);
+    EXPECT_THAT(parse_frame_records(frames.media).value(),
+                ElementsAre(testing::Field(&VideoFrame::decode_ticks, index)));
+  }
+  now += kLiveDeadline;
+  EXPECT_THAT(take_frames(), IsEmpty());
 }
 
 TEST_F(PlayoutTest, NeverMixesCodecs) {

@@ -1,0 +1,10 @@
+# Bug 204: on a slow line, `live.ts` began frames that were up to 5 s old
+
+- **Found by** a model that checked a record of clients' requests.
+- **Symptom.** At 300 kbit/s, 84 of 121 frames were over 3 s old when their first byte arrived.
+- **Cause.** The age was checked once for a whole block of 15 frames.
+- **Fix.** A block is divided between its frames into pieces of at most 16 kB or one frame, and each has its own check.
+- **Test.** `PlayoutTest.SlowConsumerStartsNoFrameOfALargeBlockAfterItsDeadline`, which failed without the fix.
+- **Cost.** The frame records of a whole block are parsed once more.
+- **Result.** The oldest frame fell from 5.0 to 5.6 s to 3.4 to 3.5 s in three runs on a busy host, so the script, which allows
+  3 s, still fails for up to 4 of 67 frames. Those frames left the gateway within 2 s, and then waited in TCP or on the line.
