@@ -3,6 +3,7 @@
 #include "gateway/http/live_queue.h"
 #include "http/server_fixture.h"
 #include "http/test_viewer.h"
+#include "media/frame_record.h"
 
 namespace ridgeline {
 namespace {
@@ -193,13 +194,17 @@ TEST_F(LiveTest, StalledReaderSkipsToFreshVideo) {
   std::this_thread::sleep_for(kLiveDeadline + 200ms);
   for (const Block& block : slice(blocks, 30, 33)) gateways[0]->inject_live_block(block);
 
-  // The kernel could hold all 30 old blocks, but gets only the one that was being written.
-  const std::vector<Block> expected_blocks = concatenate(slice(blocks, 0, 1), slice(blocks, 30, 33));
+  // The kernel could hold all 30 old blocks, but gets only the frame that was being written.
+  Bytes first_frame;
+  append_frame_record(parse_leading_keyframe(blocks[0].media), first_frame);
+  std::vector<Block> expected_blocks = concatenate(slice(blocks, 0, 1), slice(blocks, 30, 33));
+  expected_blocks[0].media = SharedBytes(std::move(first_frame));
+  expected_blocks[0].header.frame_count = 1;
   const Bytes expected = mux_blocks(expected_blocks, Container::kMpegTs);
   const std::string video =
       connection.read_until([&](const std::string& text) { return text.size() >= expected.size(); });
   const Hashes source = hash_pictures("source.mp4");
-  EXPECT_EQ(hash_video(video), concatenate(slice(source, 0, 4), slice(source, 100, 110)));
+  EXPECT_EQ(hash_video(video), concatenate(slice(source, 0, 1), slice(source, 100, 110)));
 }
 
 TEST_F(LiveTest, SnapshotIsTheLatestKeyframe) {
