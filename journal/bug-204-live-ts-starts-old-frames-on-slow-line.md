@@ -7,4 +7,5 @@
 - **Test.** `PlayoutTest.SlowConsumerStartsNoFrameOfALargeBlockAfterItsDeadline`, which failed without the fix.
 - **Cost.** The frame records of a whole block are parsed once more.
 - **Result.** The oldest frame fell from 5.0 to 5.6 s to 3.4 to 3.5 s in three runs on a busy host, so the script, which allows
-  3 s, still fails for up to 4 of 67 frames. Those frames left the gateway within 2 s, and then waited in TCP or on the line.
+  3 s, still fails for up to 4 of 67 frames. Each piece now enters an empty socket within 2 s, so the rest is
+  probably the line and its retransmissions. Waiting for each piece's ack was rejected on paper: it would cap a distant client's rate.

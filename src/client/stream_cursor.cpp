@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kMaxDeliveryAge = kLiveDeadline - 40ms;
 // Longer than the gateway's stall timeout, since the gateway knows the cause.
 constexpr Duration kOverdueTimeout = 1700ms;
+// A gateway starts a subscription with a block that has been cached for this long, if it has one.
+constexpr Duration kMinCachedAge = 50ms;
 constexpr std::size_t kMaxRecoverableRangeCount = 32;
 
 BlockId get_predecessor(BlockId block) { return BlockId::from_number(block.to_number() - 1); }
@@ -80,10 +82,11 @@ void StreamCursor::accept_block(MonotonicTime now, const StreamMedia& message, c
 
   // With few frames a second, the next block starts long after this one has arrived.
   const MonotonicTime end_time = message.earliest_capture_time + header.duration;
-  // Only a block that is older than the subscription may end a gap without a report. min_age lacks the time that the
-  // block took on a slow line.
-  const bool is_delayed_history = end_time < subscribe_time_ && (next_block_ == BlockId{} || age > kMaxDeliveryAge);
-  if (is_priming_ && (now - message.min_age < subscribe_time_ || is_delayed_history || may_be_repeated(message))) {
+  // Only a block that is certainly older than the subscription may end a gap without a report. On a slow line, that
+  // can often be proved only of the first block's first frame.
+  const bool is_first = next_block_ == BlockId{};
+  const Duration fill_time = is_first ? header.duration - header.duration / std::max<int>(header.frame_count, 1) : 0us;
+  if (is_priming_ && (now - message.min_age - fill_time < subscribe_time_ || may_be_repeated(message))) {
     if (priming_filter_.admit_block(header)) events.emplace_back(BlockEvent{Delivery::kPriming, block, age});
     overdue_time_ = std::max(overdue_time_, end_time + kOverdueTimeout);
   } else {
@@ -106,7 +109,9 @@ void StreamCursor::advance_to_block(MonotonicTime now, const StreamMedia& messag
   const BlockId first_skipped =
       BlockId::from_number(header.id.to_number() - std::min<std::uint64_t>(header.skipped_count, gap_size));
   if (next_block_ < first_skipped) {
-    const GapCause cause = failover_cause_.value_or(message.gap_cause);
+    // The block is from the cache, and would have been priming on a faster line.
+    const bool is_delayed = next_block_ == BlockId{} && message.min_age >= kMinCachedAge;
+    const GapCause cause = failover_cause_.value_or(is_delayed ? GapCause::kSlowConnection : message.gap_cause);
     report_missing({next_block_, get_predecessor(first_skipped), cause}, events);
   }
   if (first_skipped < header.id)

@@ -7,6 +7,8 @@ export const LIVE_DEADLINE_MS = 2000;
 const MAX_DELIVERY_AGE_MS = LIVE_DEADLINE_MS - 40;
 /** Longer than the gateway's stall timeout, since the gateway knows the cause. */
 const OVERDUE_TIMEOUT_MS = 1700;
+/** A gateway starts a subscription with a block that has been cached for this long, if it has one. */
+const MIN_CACHED_AGE_MS = 50;
 const MAX_RECOVERABLE_RANGE_COUNT = 32;
 const MAX_OPEN_BLOCK_COUNT = 8;
 
@@ -157,12 +159,10 @@ export class StreamCursor {
     }
     // With few frames a second, the next block starts long after this one has arrived.
     const endTimeMs = event.captureTimeMs + block.durationMs;
-    const isLate = nowMs - event.captureTimeMs > MAX_DELIVERY_AGE_MS;
-    // Only a block that is older than the subscription may end a gap without a report. minAgeMs lacks the time that the
-    // block took on a slow line.
-    const isHistory =
-      nowMs - message.minAgeMs < this.subscribeTimeMs ||
-      (endTimeMs < this.subscribeTimeMs && (this.nextBlock === 0n || isLate));
+    // Only a block that is certainly older than the subscription may end a gap without a report. On a slow line, that
+    // can often be proved only of the first block's first frame.
+    const fillTimeMs = this.nextBlock === 0n ? block.durationMs * (1 - 1 / Math.max(block.frameCount, 1)) : 0;
+    const isHistory = nowMs - message.minAgeMs - fillTimeMs < this.subscribeTimeMs;
     if (this.isPriming && (isHistory || this.mayBeRepeated(message))) {
       if (block.isKeyframe || block.id === this.nextPrimingBlock) {
         this.nextPrimingBlock = block.id + 1n;
@@ -172,7 +172,7 @@ export class StreamCursor {
     } else {
       this.advanceToBlock(message);
       this.overdueTimeMs = Math.min(Math.max(nowMs, endTimeMs) + OVERDUE_TIMEOUT_MS, endTimeMs + LIVE_DEADLINE_MS);
-      if (!isLate) {
+      if (nowMs - event.captureTimeMs <= MAX_DELIVERY_AGE_MS) {
         this.failoverCause = null;
         this.events.push({ type: "live", ...event });
       } else {
@@ -188,7 +188,10 @@ export class StreamCursor {
     const { block, earliestCaptureTimeMs } = message;
     const skipStart = block.id - BigInt(block.skippedCount);
     const firstSkipped = skipStart > this.nextBlock ? skipStart : this.nextBlock;
-    this.reportMissing(this.nextBlock, firstSkipped - 1n, this.failoverCause ?? message.gapCause);
+    // The block is from the cache, and would have been priming on a faster line.
+    const isDelayed = this.nextBlock === 0n && message.minAgeMs >= MIN_CACHED_AGE_MS;
+    const cause = this.failoverCause ?? (isDelayed ? "slow_connection" : message.gapCause);
+    this.reportMissing(this.nextBlock, firstSkipped - 1n, cause);
     this.reportMissing(firstSkipped, block.id - 1n, block.skippedCause);
     this.nextBlock = block.id;
     this.isPriming = false;
