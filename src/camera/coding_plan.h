@@ -11,6 +11,8 @@ inline constexpr Duration kBlockDuration = 500ms;
 inline constexpr Duration kStalePictureAge = kBlockDuration * 3 / 2;
 // Beyond this age of the picture, a refresh keyframe may overtake its predecessor, which is then not shown.
 inline constexpr Duration kFrozenPictureAge = 1900ms;
+// A block of this age still reaches the gateway in time to let viewers decode the rest of its GOP.
+inline constexpr Duration kMaxCatchUpAge = 3500ms;
 
 // How one block is coded and sent.
 struct CodingPlan {

@@ -27,22 +27,25 @@ constexpr Duration kRefreshProbeDelay = 300ms;
 }  // namespace
 
 void LiveSender::open_block(MonotonicTime now, const Opening& opening) {
+  entries_.push_back(make_entry(now, opening, entries_.empty() ? nullptr : &entries_.back()));
+}
+
+LiveSender::Entry LiveSender::make_entry(MonotonicTime now, const Opening& opening, const Entry* previous) {
   const BlockHeader& header = opening.header;
   const CodingPlan plan = uplink_.redundancy.make_plan(opening.estimated_media_size, header.is_keyframe);
   send_ratio_ = plan.send_ratio;
   MonotonicTime end_time = opening.close_time;
   if (plan.is_paced()) {
     end_time = std::max(header.capture_time + plan.pacing_window, now + kMinPacingWindow);
-    if (!entries_.empty() && entries_.back().block) {
-      end_time = std::max(end_time, entries_.back().block->get_end_time() + entries_.back().header.duration / 2);
-    }
+    if (previous && previous->block)
+      end_time = std::max(end_time, previous->block->get_end_time() + previous->header.duration / 2);
   }
   BlockSealer sealer = uplink_.make_sealer(header, 0, opening.estimated_media_size);
   if (opening.has_provisional_date) sealer.mark_date_provisional();
-  entries_.push_back({.header = header,
-                      .block = OutgoingBlock(std::move(sealer), plan, end_time),
-                      .gateway = uplink_.gateway_client.get_primary().value(),
-                      .stale_picture_age = opening.stale_picture_age});
+  return {.header = header,
+          .block = OutgoingBlock(std::move(sealer), plan, end_time),
+          .gateway = uplink_.gateway_client.get_primary().value(),
+          .stale_picture_age = opening.stale_picture_age};
 }
 
 void LiveSender::append_segment(const MediaSegment& segment, std::size_t estimated_media_size) {
@@ -59,6 +62,17 @@ bool LiveSender::has_room(const VideoFrame& frame) const {
 
 void LiveSender::skip_block(const BlockHeader& header) {
   entries_.push_back({.header = header, .overdue_time = kDistantPast});
+}
+
+void LiveSender::send_skipped_block(MonotonicTime now, const Block& block) {
+  const BlockHeader& header = block.header;
+  auto entry = std::ranges::lower_bound(entries_, header.id.sequence, {},
+                                        [](const Entry& other) { return other.header.id.sequence; });
+  if (entry == entries_.end() || entry->header.id.sequence != header.id.sequence) entry = entries_.emplace(entry);
+  // The spool has the block, and backfill gives it its final date.
+  *entry = make_entry(now, {header, block.media.size(), now, std::nullopt, /*has_provisional_date=*/true}, nullptr);
+  entry->block.value().append_segment({block.media.view(), header.frame_count, header.duration, 0us, true},
+                                      block.media.size(), {});
 }
 
 PacketClass LiveSender::get_packet_class(const Entry& entry) const {

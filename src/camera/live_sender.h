@@ -32,6 +32,8 @@ class LiveSender {
   [[nodiscard]] bool has_room(const VideoFrame& frame) const;
   // Records a block that is not sent. Only the main stream needs to.
   void skip_block(const BlockHeader& header);
+  // Sends a skipped block after all, for viewers only. Requires a primary gateway, and an age below kMaxCatchUpAge.
+  void send_skipped_block(MonotonicTime now, const Block& block);
 
   void handle_feedback(MonotonicTime now, GatewayId gateway, const FeedbackMessage& feedback);
   // Returns when to call again.
@@ -74,6 +76,7 @@ class LiveSender {
     [[nodiscard]] bool is_refresh() const { return stale_picture_age.has_value(); }
   };
 
+  Entry make_entry(MonotonicTime now, const Opening& opening, const Entry* previous);
   [[nodiscard]] PacketClass get_packet_class(const Entry& entry) const;
   OutgoingBlock::SymbolSink make_sink(MonotonicTime now, const Entry& entry);
   [[nodiscard]] static MonotonicTime compute_hold_time(const Entry& entry, const Entry* previous);

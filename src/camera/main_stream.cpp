@@ -22,7 +22,22 @@ MainStream::MainStream(const NodeContext& context, std::unique_ptr<VideoSource> 
 
 MonotonicTime MainStream::poll(MonotonicTime now) {
   const MonotonicTime deadline = capture.poll(now);
+  send_unsent_blocks(now);
   return std::min(deadline, sender.poll(now));
+}
+
+// Without a substream, the picture would otherwise stay frozen for up to a GOP after the route has returned.
+void MainStream::send_unsent_blocks(MonotonicTime now) {
+  if (!unsent_blocks_ || unsent_blocks_->empty()) return;
+  if (now - unsent_blocks_->front().header.capture_time > kMaxCatchUpAge) return unsent_blocks_.reset();
+  const RateController& controller = uplink_.rate_controller;
+  if (store_.get_epoch() == 0 || !uplink_.gateway_client.is_connected() || controller.is_congested()) return;
+  if (controller.has_substream()) return unsent_blocks_.reset();
+  for (Block& block : *unsent_blocks_) {
+    if (block.header.id.epoch == 0) store_.label_header(block.header);
+    sender.send_skipped_block(now, block);
+  }
+  unsent_blocks_->clear();
 }
 
 std::optional<MonotonicTime> MainStream::find_break_time(MonotonicTime now) const {
@@ -78,6 +93,8 @@ void MainStream::open_block(MonotonicTime now, BlockHeader header, const Capture
   if (admission_ == Admission::kShed) skip_cause_ = GapCause::kCongestion;
   // After a stall, frames that cannot arrive in time are left to backfill, which is paced.
   if (now - header.capture_time >= kLiveDeadline) skip_cause_ = GapCause::kCameraSilent;
+  if (header.is_keyframe) unsent_blocks_.emplace();
+  if (skip_cause_ && skip_cause_ != GapCause::kNoRoute) unsent_blocks_.reset();
   if (skip_cause_) return sender.skip_block(header);
   const BlockBuilder& builder = capture.get_builder();
   LiveSender::Opening opening{.header = header,
@@ -102,6 +119,7 @@ void MainStream::close_block(MonotonicTime now, SharedBytes media) {
   const double duration_s = to_seconds(header_.duration);
   bytes_per_second_ +=
       (static_cast<double>(size) - bytes_per_second_ * duration_s) / (kRateTimeConstantSeconds + duration_s);
+  if (skip_cause_ && unsent_blocks_) unsent_blocks_->push_back({header_, media});
   store_.add_block(now, {header_, std::move(media)}, !skip_cause_);
   if (!skip_cause_) return skipped_counts_.clear();
   ++skipped_counts_[*skip_cause_];

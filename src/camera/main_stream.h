@@ -34,6 +34,7 @@ class MainStream final : private StreamCapture::Listener {
   void open_block(MonotonicTime now, BlockHeader header, const CapturedFrame& first_frame) override;
   void append_segment(const MediaSegment& segment) override;
   void close_block(MonotonicTime now, SharedBytes media) override;
+  void send_unsent_blocks(MonotonicTime now);
 
   Observer& observer_;
   Uplink& uplink_;
@@ -47,6 +48,8 @@ class MainStream final : private StreamCapture::Listener {
   std::optional<GapCause> skip_cause_;
   // The blocks since the last one that was sent.
   std::map<GapCause, std::uint64_t> skipped_counts_;
+  // The current GOP's blocks that had no route. Empty if sending them would not let viewers decode the rest.
+  std::optional<std::vector<Block>> unsent_blocks_;
   double bytes_per_second_ = 1.5e6 / 8;
   std::uint64_t captured_bytes_ = 0;
 };

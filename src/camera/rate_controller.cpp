@@ -160,7 +160,7 @@ RateController::Admission RateController::admit_main_frame(MonotonicTime now, bo
 }
 
 bool RateController::take_essential_keyframe(MonotonicTime now) {
-  if (is_substream_enabled_ && conditions_.has_substream) return false;
+  if (has_substream()) return false;
   const Duration picture_age = now - conditions_.picture_time;
   if (picture_age <= kStalePictureAge || now - essential_keyframe_time_ < kMinKeyframeInterval) return false;
   // Otherwise the blocks are probably only queued, and a keyframe that overtook them would discard them.

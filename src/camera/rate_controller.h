@@ -65,6 +65,8 @@ class RateController {
   // For both streams.
   [[nodiscard]] BurstPolicy get_burst_policy() const;
 
+  // False if viewers get a picture only from the main stream.
+  [[nodiscard]] bool has_substream() const { return is_substream_enabled_ && conditions_.has_substream; }
   // The longest wait for a confirmation before a block counts as overdue.
   [[nodiscard]] Duration get_max_confirmation_timeout() const;
   // Whether to send the substream, given whether viewers can decode the main stream.

@@ -3,12 +3,6 @@
 #include <algorithm>
 
 namespace ridgeline {
-namespace {
-
-// Blocks that are too late to be shown still let viewers decode the rest of their GOP.
-constexpr Duration kRetention = 3500ms;
-
-}  // namespace
 
 Substream::Substream(const NodeContext& context, std::unique_ptr<VideoSource> source, Uplink& uplink,
                      FootageStore& store)
@@ -21,9 +15,20 @@ Substream::Substream(const NodeContext& context, std::unique_ptr<VideoSource> so
 MonotonicTime Substream::poll(MonotonicTime now, std::optional<MonotonicTime> start_time) {
   start_time_ = start_time;
   const MonotonicTime deadline = capture.poll(now);
-  while (blocks_.size() > 1 && now - blocks_.front().header.capture_time > kRetention) blocks_.pop_front();
+  while (blocks_.size() > 1 && now - blocks_.front().header.capture_time > kMaxCatchUpAge) blocks_.pop_front();
+  label_early_blocks();
   if (start_time && uplink_.gateway_client.get_primary()) send_blocks(now, *start_time);
   return std::min(deadline, sender.poll(now));
+}
+
+// Otherwise a boot would have no picture until the first keyframe after its handshake.
+void Substream::label_early_blocks() {
+  if (store_.get_epoch() == 0) return;
+  for (RecentBlock& block : blocks_) {
+    if (block.header.id.epoch != 0) continue;
+    store_.label_header(block.header);
+    if (!block.unlabeled_media.empty()) observer_.on_captured({block.header, std::exchange(block.unlabeled_media, {})});
+  }
 }
 
 void Substream::send_blocks(MonotonicTime now, MonotonicTime start_time) {
@@ -38,7 +43,7 @@ void Substream::send_blocks(MonotonicTime now, MonotonicTime start_time) {
   const auto is_decodable = [&](const RecentBlock& block) {
     return block.header.is_keyframe || block.header.id.sequence == sent_end_sequence_;
   };
-  while (!is_decodable(*first) && first != blocks_.begin() && std::prev(first)->header.id.epoch != 0) --first;
+  while (!is_decodable(*first) && first != blocks_.begin()) --first;
   // Without its keyframe, a GOP is useless.
   for (first = std::find_if(first, blocks_.end(), is_decodable); first != blocks_.end(); ++first) {
     send_block(now, *first);
@@ -96,8 +101,12 @@ void Substream::append_segment(const MediaSegment& segment) {
 }
 
 void Substream::close_block(MonotonicTime /*now*/, SharedBytes media) {
-  const BlockHeader& header = blocks_.back().header;
-  if (header.id.epoch != 0) observer_.on_captured({header, std::move(media)});
+  RecentBlock& block = blocks_.back();
+  if (block.header.id.epoch == 0) {
+    block.unlabeled_media = std::move(media);
+  } else {
+    observer_.on_captured({block.header, std::move(media)});
+  }
 }
 
 }  // namespace ridgeline

@@ -27,6 +27,8 @@ class Substream final : private StreamCapture::Listener {
     std::vector<MediaSegment> segments;
     std::vector<SharedBytes> records;
     bool is_sent = false;
+    // Of a block that has closed without an epoch, for the observer.
+    SharedBytes unlabeled_media;
   };
 
   bool handle_frame(MonotonicTime now, const CapturedFrame& frame) override;
@@ -34,6 +36,7 @@ class Substream final : private StreamCapture::Listener {
   void open_block(MonotonicTime now, BlockHeader header, const CapturedFrame& first_frame) override;
   void append_segment(const MediaSegment& segment) override;
   void close_block(MonotonicTime now, SharedBytes media) override;
+  void label_early_blocks();
   void send_blocks(MonotonicTime now, MonotonicTime start_time);
   void send_block(MonotonicTime now, RecentBlock& block);
   // How long before `capture_time` the picture of both streams ends, as far as confirmations show.

@@ -27,8 +27,12 @@ TEST(LongFreeze, WithoutASubstreamOnRadiosThatControlTrafficNearlyFills) {
   EXPECT_KNOWN_BUG(35, keeps_rerouting_promise(generate_campaign_scenario(17156)));
 }
 
+// A keyframe precedes a camera node's handshake, or in the last case a restarted gateway's.
 TEST(LongFreeze, WithoutASubstreamAndWithALongGop) {
-  EXPECT_KNOWN_BUG(35, keeps_rerouting_promise(generate_campaign_scenario(810447)));
+  for (const std::string& text : {generate_campaign_scenario(810391), generate_campaign_scenario(810447),
+                                  generate_campaign_scenario(810637), generate_sparse_scenario(811241)}) {
+    EXPECT_TRUE(keeps_rerouting_promise(text)) << text;
+  }
 }
 
 TEST(LongFreeze, WhenRelaysAreVeryShortOfCpuTime) {

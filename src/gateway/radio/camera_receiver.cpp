@@ -14,6 +14,8 @@ constexpr Duration kStatusTimeout = 2s;
 // Covers the interval of a standby gateway's statuses, so that it can confirm blocks at once.
 constexpr Duration kRouteLifetime = 6s;
 constexpr std::size_t kRecentRouteCount = 8;
+// Covers the live deadline for both streams.
+constexpr std::size_t kMaxWaitingBlockCount = 12;
 // A status needs no answer while confirmations flow, one for each block.
 constexpr Duration kMaxConfirmationInterval = 600ms;
 // A status that has waited longer for a paused gateway no longer describes its camera.
@@ -43,6 +45,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
       for (auto& [id, camera] : cameras_) {
         promote_camera(now, id, camera);
         probe_silent_route(now, id, camera);
+        release_waiting_blocks(now, camera);
       }
     }
     return std::min({decoder_.poll(now), mesh_.poll(now), sweep_time_});
@@ -114,6 +117,10 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
   [[nodiscard]] bool is_radio_working(MonotonicTime now) const override { return mesh_.is_radio_working(now); }
 
  private:
+  struct WaitingBlock {
+    Block block;
+    MonotonicTime arrival_time;
+  };
   struct Camera {
     Key key{};
     CameraSession session;
@@ -122,6 +129,8 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     std::optional<bool> is_pinned;
     // The newest block that has lost an early frame because its age was unknown.
     PerStream<BlockId> withheld_blocks;
+    // Live blocks that have arrived before the handshake that bounds their age, oldest first.
+    std::vector<WaitingBlock> waiting_blocks;
     MonotonicTime confirmation_time = kDistantPast;
     // A packet to the camera waits out every fade on its route, so the copies of a command take different ones.
     std::deque<std::vector<NodeId>> recent_routes;
@@ -184,20 +193,42 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     if (!camera) return;
     camera->session.observe_epoch(header.id.epoch);
     const bool is_main = header.stream == StreamKind::kMain;
-    if (decoded.is_live && is_main) context_.observer->on_decoded(header.camera, header.id);
     const auto capture_time = decoded.is_live ? camera->session.compute_capture_time(header) : std::nullopt;
+    if (decoded.is_live && !capture_time && camera->waiting_blocks.size() < kMaxWaitingBlockCount) {
+      camera->waiting_blocks.push_back({decoded.block, now});
+    } else if (decoded.is_live && is_main) {
+      context_.observer->on_decoded(header.camera, header.id);
+    }
     if (!decoded.is_live) camera->session.record_backfill(header.id);
     if (decoded.has_provisional_date) {
       if (capture_time) listener_.handle_provisional_block(now, decoded.block, *capture_time);
     } else if (capture_time || is_main) {
       listener_.handle_block(now, decoded.block, capture_time);
     }
+    if (capture_time) confirm_block(now, *camera, header, *capture_time);
+  }
+
+  void confirm_block(MonotonicTime now, Camera& camera, const BlockHeader& header, MonotonicTime capture_time) {
     // A camera whose blocks arrive too late must react as if they were lost.
-    if (!capture_time || now - *capture_time > kMaxReleaseAge) return;
-    camera->session.confirm_block(header);
-    if (now - camera->status_time >= kRouteLifetime) return;
-    camera->confirmation_time = now;
-    send_feedback(now, header.camera, *camera);
+    if (now - capture_time > kMaxReleaseAge) return;
+    camera.session.confirm_block(header);
+    if (now - camera.status_time >= kRouteLifetime) return;
+    camera.confirmation_time = now;
+    send_feedback(now, header.camera, camera);
+  }
+
+  // After this gateway's restart, video overtakes the handshake. Discarding it would cost viewers the rest of its GOP.
+  void release_waiting_blocks(MonotonicTime now, Camera& camera) {
+    std::erase_if(camera.waiting_blocks, [&](const WaitingBlock& waiting) {
+      const BlockHeader& header = waiting.block.header;
+      const auto capture_time = camera.session.compute_capture_time(header);
+      if (!capture_time && now - waiting.arrival_time < kLiveDeadline) return false;
+      if (header.stream == StreamKind::kMain) context_.observer->on_decoded(header.camera, header.id);
+      if (!capture_time) return true;
+      listener_.handle_provisional_block(now, waiting.block, *capture_time);
+      confirm_block(now, camera, header, *capture_time);
+      return true;
+    });
   }
 
   void handle_event(MonotonicTime /*now*/, const BlockAssembler::Summary& summary) override {
@@ -245,6 +276,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     camera.recent_routes.push_back(camera.route);
     if (camera.recent_routes.size() > kRecentRouteCount) camera.recent_routes.pop_front();
     camera.status_time = now;
+    release_waiting_blocks(now, camera);
     if (status->is_pinned && !camera.is_pinned.has_value()) listener_.handle_recalled_pin(now, id);
     if (now - camera.confirmation_time > kMaxConfirmationInterval || !camera.session.is_current_boot()) {
       send_feedback(now, id, camera);

@@ -50,7 +50,8 @@ class CameraReceiver : public Node {
     // clock and never later than the truth. It is empty for backfill and for blocks of unknown age, which go only to
     // the archive.
     virtual void handle_block(MonotonicTime now, const Block& block, std::optional<MonotonicTime> capture_time) = 0;
-    // As handle_block(), for a live block that must not be archived, because the camera may still correct its date.
+    // As handle_block(), for a live block that must not be archived: the camera may still correct its date, or
+    // handle_block() has had it while its age was unknown.
     virtual void handle_provisional_block(MonotonicTime /*now*/, const Block& /*block*/,
                                           MonotonicTime /*capture_time*/) {}
     // A verified frame of a live block of either stream that has not decoded yet. A block's early frames come in order
