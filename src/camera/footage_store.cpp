@@ -134,6 +134,13 @@ void FootageStore::label_header(BlockHeader& header) {
   if (has_final_time_) end_sequence_ = header.id.sequence + 1;
 }
 
+void FootageStore::label_pending_block(Block& block) const {
+  block.header.id.epoch = get_epoch();
+  block.header.capture_utc = utc_anchor_.convert(block.header.capture_time);
+  // Otherwise the spool has given it the same ID, and reports it.
+  if (!has_final_time_) context_.observer->on_captured(block);
+}
+
 void FootageStore::add_block(MonotonicTime now, Block block, bool is_sent_live) {
   BlockHeader& header = block.header;
   Observer& observer = *context_.observer;

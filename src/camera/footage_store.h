@@ -21,6 +21,9 @@ class FootageStore {
   // Sets the fields that name the camera and its boot, the epoch and the date. Requires the stream and the sequence
   // number.
   void label_header(BlockHeader& header);
+  // Gives a copy of a pending block of the main stream the epoch and date under which viewers get it. Requires an
+  // epoch.
+  void label_pending_block(Block& block) const;
   // Whether the next feedback may still correct the dates, so that no block may be archived with them.
   [[nodiscard]] bool are_dates_provisional(MonotonicTime now) const;
   // Reports the block as captured. It gets the final epoch and date, or becomes pending, if it was labeled without

@@ -6,6 +6,8 @@ namespace {
 constexpr Duration kHandshakeInterval = 200ms;
 constexpr Duration kPrimaryInterval = 500ms;
 constexpr Duration kStandbyInterval = 5s;
+constexpr int kIntervalPerPrice = 3;
+constexpr Duration kMaxQueueInterval = 1200ms;
 // The previous gateway still has to report its last blocks as saved.
 constexpr Duration kPrimaryLinger = 2s;
 // Covers a gateway switch, after which the new gateway may not yet know the demand.
@@ -109,8 +111,11 @@ bool GatewayClient::is_cut_off_from_archive(const Contact& contact) const {
 
 Duration GatewayClient::get_status_interval(MonotonicTime now, const Contact& contact) const {
   const bool is_in_use = now - contact.primary_time < kPrimaryLinger;
-  if (is_in_handshake(contact)) return kHandshakeInterval;
-  return is_in_use || contact.unanswered_count > 1 ? kPrimaryInterval : kStandbyInterval;
+  // On a route with queues an answer takes longer, and statuses and their answers pass the video.
+  const Duration queue_interval = std::min(kIntervalPerPrice * get_route().price, kMaxQueueInterval);
+  if (is_in_handshake(contact)) return std::max(kHandshakeInterval, queue_interval / 2);
+  if (is_in_use) return kPrimaryInterval;
+  return contact.unanswered_count > 1 ? std::max(kPrimaryInterval, 3 * queue_interval) : kStandbyInterval;
 }
 
 MonotonicTime GatewayClient::send_statuses(MonotonicTime now, StatusMessage status) {

@@ -188,9 +188,12 @@ bool LiveSender::can_arrive(MonotonicTime now, MonotonicTime capture_time, Durat
 
 bool LiveSender::may_repair(MonotonicTime now, const Entry& entry, bool is_small) const {
   const RateController& controller = uplink_.rate_controller;
-  // A keyframe of the main stream is so large that its repair would prolong the congestion.
-  if (entry.is_refresh() && stream_ == StreamKind::kSubstream)
+  // A keyframe of the main stream is so large that its repair would prolong the congestion, unless little is missing.
+  if (entry.is_refresh() && (is_small || stream_ == StreamKind::kSubstream))
     return controller.is_repair_enabled() && can_arrive(now, entry.header.capture_time, kMaxReleaseAge);
+  // The GOP has already broken, and the repair would pass the keyframe that ends the freeze.
+  const bool is_frozen = picture_time_ != kDistantPast && now - picture_time_ > kMaxRepairAge;
+  if (is_frozen && controller.is_congested() && !controller.has_substream() && !entry.header.is_keyframe) return false;
   return controller.may_repair(is_small) && can_arrive(now, entry.header.capture_time, kMaxRepairAge);
 }
 

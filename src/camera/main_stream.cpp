@@ -34,7 +34,7 @@ void MainStream::send_unsent_blocks(MonotonicTime now) {
   if (store_.get_epoch() == 0 || !uplink_.gateway_client.is_connected() || controller.is_congested()) return;
   if (controller.has_substream()) return unsent_blocks_.reset();
   for (Block& block : *unsent_blocks_) {
-    if (block.header.id.epoch == 0) store_.label_header(block.header);
+    if (block.header.id.epoch == 0) store_.label_pending_block(block);
     sender.send_skipped_block(now, block);
   }
   unsent_blocks_->clear();
@@ -68,7 +68,9 @@ bool MainStream::handle_frame(MonotonicTime now, const CapturedFrame& frame) {
 // Without the frames after it, a refresh keyframe needs less airtime and is complete sooner.
 bool MainStream::needs_own_block(const CapturedFrame& /*frame*/) const {
   const RateController& controller = uplink_.rate_controller;
-  return admission_ == Admission::kSendEssential && (controller.is_shedding() || controller.is_congested());
+  const bool follows_shedding = skip_cause_ == GapCause::kCongestion;
+  return admission_ == Admission::kSendEssential &&
+         (follows_shedding || controller.is_shedding() || controller.is_congested());
 }
 
 void MainStream::open_block(MonotonicTime now, BlockHeader header, const CapturedFrame& first_frame) {

@@ -60,6 +60,9 @@ constexpr Duration kSaturatedSubstreamHold = 2s;
 constexpr Duration kMaxPictureAge = 5s;
 // Leaves time for the previous essential keyframe's confirmation.
 constexpr Duration kMinKeyframeInterval = 900ms;
+// Once essential keyframes have failed for this long, their interval doubles up to the second duration.
+constexpr Duration kMaxUnconfirmedDuration = 9500ms;
+constexpr Duration kMaxKeyframeInterval = 30s;
 // Longer than a usual GOP.
 constexpr Duration kShedDecisionLifetime = 5s;
 
@@ -166,11 +169,21 @@ bool RateController::take_essential_keyframe(MonotonicTime now) {
   // Otherwise the blocks are probably only queued, and a keyframe that overtook them would discard them.
   const bool is_frozen = is_shedding_ || picture_age > kFrozenPictureAge;
   if (picture_age + conditions_.gop_duration <= (is_frozen ? kMaxPictureAge / 2 : kMaxPictureAge)) return false;
+  if (conditions_.picture_time > first_attempt_time_ || !conditions_.is_connected) first_attempt_time_ = kNever;
+  first_attempt_time_ = std::min(first_attempt_time_, now);
+  // The route cannot carry these keyframes in time, so they only displace the other cameras' substreams.
+  if (now - first_attempt_time_ >= kMaxUnconfirmedDuration &&
+      now - essential_keyframe_time_ < std::min(essential_keyframe_time_ - first_attempt_time_, kMaxKeyframeInterval)) {
+    return false;
+  }
   essential_keyframe_time_ = now;
   return true;
 }
 
-bool RateController::is_congested() const { return conditions_.price > kCongestedPrice; }
+// Without a substream, the refresh keyframes need the CPU time that late blocks and their repairs would take.
+bool RateController::is_congested() const {
+  return conditions_.price > kCongestedPrice || (conditions_.cpu_delay > kFreeCpuDelay && !has_substream());
+}
 
 bool RateController::is_saturated() const { return mean_load_cost_ > kFreeCost; }
 

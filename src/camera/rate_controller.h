@@ -126,6 +126,8 @@ class RateController {
   MonotonicTime overdue_time_ = kDistantPast;
   MonotonicTime idle_time_ = kDistantPast;
   MonotonicTime essential_keyframe_time_ = kDistantPast;
+  // Of the first essential keyframe since the last confirmed picture.
+  MonotonicTime first_attempt_time_ = kNever;
   double backfill_rate_limit_ = std::numeric_limits<double>::infinity();
   MonotonicTime backfill_deadline_ = kDistantPast;
   MonotonicTime backfill_time_ = kDistantPast;

@@ -28,8 +28,20 @@ constexpr double kMaxThrottledBytesPerSecond = 10e6 / 8;
 constexpr std::uint64_t kMaxThrottledBytes = 16 * kFrameBytes;
 // A wrong estimate lengthens the radio's queue by at most this, at the rate at which it was made.
 constexpr double kMaxToleratedBytes = 32 * kFrameBytes;
+// The same once an ambient delay is known. It then grows with the load, since a link keeps its order.
+constexpr double kMaxKnownToleratedBytes = 256 * kFrameBytes;
+constexpr std::uint64_t kMaxShortBurstBytes = 10 * kFrameBytes;
+constexpr Duration kShortPeakLifetime = 1s;
+// A radio's own retries and its receptions lengthen a burst by at most this factor.
+constexpr int kMaxStallGain = 4;
 // The error of a link's base delay.
 constexpr Duration kBaseError = 1ms;
+
+// Of `size_bytes`, at the least rate that explains `sample`. Requires sample.min_queued_bytes > hidden_bytes.
+Duration compute_max_airtime(std::uint64_t size_bytes, const AmbientDelay::Sample& sample, std::uint64_t hidden_bytes) {
+  return from_seconds(to_seconds(sample.excess_delay + kBaseError) * static_cast<double>(size_bytes) /
+                      static_cast<double>(sample.min_queued_bytes - hidden_bytes));
+}
 
 }  // namespace
 
@@ -42,10 +54,31 @@ void AmbientDelay::add_sample(MonotonicTime now, const Sample& sample) {
   const Duration confirmed = is_saturated ? 0us : from_seconds(kMarginGain * to_seconds(sample.prediction_error));
   estimate_ = std::clamp(confirmed, decayed, std::max(decayed, estimate_));
 
+  raise_estimate(measure_short_burst_jitter(now, sample), kMaxEstimate);
   const Duration delay = std::max(measure_jitter(now, sample), measure_standing_delay(now, sample));
-  if (sample.bytes_per_second > kMaxThrottledBytesPerSecond) return;
-  const double estimate_s = std::min(kMarginGain * to_seconds(delay), kMaxToleratedBytes / sample.bytes_per_second);
-  estimate_ = std::clamp(from_seconds(estimate_s), estimate_, kMaxEstimate);
+  if (get_delay() > 0us) {
+    raise_estimate(delay, from_seconds(kMaxKnownToleratedBytes / sample.bytes_per_second));
+  } else if (sample.bytes_per_second <= kMaxThrottledBytesPerSecond) {
+    raise_estimate(delay, from_seconds(kMaxToleratedBytes / sample.bytes_per_second));
+  }
+}
+
+void AmbientDelay::raise_estimate(Duration delay, Duration max_estimate) {
+  estimate_ =
+      std::clamp(std::min(from_seconds(kMarginGain * to_seconds(delay)), max_estimate), estimate_, kMaxEstimate);
+}
+
+// A stall delays a frame by a multiple of the airtime ahead of it. A few frames that take far longer show jitter,
+// however busy the node is.
+Duration AmbientDelay::measure_short_burst_jitter(MonotonicTime now, const Sample& sample) {
+  if (now - short_peak_time_ > kShortPeakLifetime) short_peak_ = {};
+  if (sample.max_queued_bytes <= kMaxShortBurstBytes && sample.prediction_error > short_peak_.prediction_error) {
+    short_peak_ = sample;
+    short_peak_time_ = now;
+  }
+  if (sample.min_queued_bytes <= kFrameBytes) return 0us;
+  const Duration max_airtime = compute_max_airtime(short_peak_.max_queued_bytes, sample, kFrameBytes);
+  return short_peak_.excess_delay - kMaxStallGain * max_airtime > kMinDelay ? short_peak_.excess_delay : 0us;
 }
 
 // A later frame shows that the radio is too fast to explain the peak's delay. An earlier one would not, because the
@@ -59,9 +92,7 @@ Duration AmbientDelay::measure_jitter(MonotonicTime now, const Sample& sample) {
   // The base delay may include the airtime of one frame.
   const std::uint64_t hidden_bytes = peak_.max_queued_bytes <= kNegligibleBytes ? 0 : kFrameBytes;
   if (sample.min_queued_bytes <= hidden_bytes) return 0us;
-  const double bytes_per_second =
-      static_cast<double>(sample.min_queued_bytes - hidden_bytes) / to_seconds(sample.excess_delay + kBaseError);
-  return peak_.excess_delay - from_seconds(static_cast<double>(peak_.max_queued_bytes) / bytes_per_second);
+  return peak_.excess_delay - compute_max_airtime(peak_.max_queued_bytes, sample, hidden_bytes);
 }
 
 // No frame is faster, although the radio has carried more during the same delay than the node now has in flight.

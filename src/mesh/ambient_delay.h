@@ -27,8 +27,10 @@ class AmbientDelay {
   [[nodiscard]] Duration get_delay() const;
 
  private:
+  void raise_estimate(Duration delay, Duration max_estimate);
   // Each returns 0 if `sample` is no evidence of such a delay.
   Duration measure_jitter(MonotonicTime now, const Sample& sample);
+  Duration measure_short_burst_jitter(MonotonicTime now, const Sample& sample);
   Duration measure_standing_delay(MonotonicTime now, const Sample& sample);
 
   Duration estimate_{};
@@ -36,6 +38,9 @@ class AmbientDelay {
   // Of the recent samples with few queued bytes, that with the largest error.
   Sample peak_;
   MonotonicTime peak_time_ = kDistantPast;
+  // The same for short bursts.
+  Sample short_peak_;
+  MonotonicTime short_peak_time_ = kDistantPast;
   // The time and the departed bytes at the start of the present window.
   MonotonicTime window_time_ = kDistantPast;
   std::uint64_t window_bytes_ = 0;

@@ -58,6 +58,30 @@ class BaseDelayFilter {
   int run_length_ = 0;
 };
 
+// The part of a link's round trip that is spent in lasting queues: those of both radios, and the neighbor's socket.
+class StandingDelayFilter {
+ public:
+  // `excess_delay` is beyond the least round trip. The lesser of two samples counts, since one may be a stall.
+  void add_sample(MonotonicTime now, Duration excess_delay) {
+    const Duration delay = std::min({excess_delay, std::exchange(previous_delay_, excess_delay), kMaxDelay});
+    delay_ += (delay - delay_) / 4;
+    sample_time_ = now;
+  }
+  void expire_samples(MonotonicTime now) {
+    if (now - sample_time_ > kLifetime) *this = {};
+  }
+
+  [[nodiscard]] Duration get_delay() const { return delay_; }
+
+ private:
+  static constexpr Duration kMaxDelay = 1s;
+  static constexpr Duration kLifetime = 5s;
+
+  Duration delay_{};
+  Duration previous_delay_{};
+  MonotonicTime sample_time_ = kDistantPast;
+};
+
 // The smoothed round-trip time and probe timeout of RFC 9002, sections 5.3 and 6.2.
 class RoundTripEstimator {
  public:

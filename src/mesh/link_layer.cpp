@@ -222,8 +222,10 @@ bool LinkLayer::store_advertisement(const Reception& reception, const Advertisem
   return true;
 }
 
-void LinkLayer::handle_timeouts(MonotonicTime now, Duration price) {
+void LinkLayer::handle_timeouts(MonotonicTime now, Duration price, Duration node_delay) {
+  node_delay_ = node_delay;
   for (Neighbor* const neighbor : active_neighbors_) {
+    neighbor->sender.set_node_delay(node_delay);
     const bool was_up = neighbor->sender.is_up();
     neighbor->sender.handle_timeout(now, price, transmitter_);
     if (!was_up || neighbor->sender.is_up()) continue;
@@ -295,6 +297,7 @@ void LinkLayer::send_packet(MonotonicTime now, Neighbor& neighbor, PacketPointer
       send_frame(now, neighbor.id,
                  DataFrame{neighbor.sender.make_data_request(), packet->header, now - packet->origin_time,
                            packet->get_payload(), packet->digest});
+  neighbor.sender.set_node_delay(node_delay_);
   neighbor.sender.record_transmission(prediction, std::move(packet), is_sole_link);
   activate(neighbor);
 }
@@ -335,7 +338,7 @@ void LinkLayer::send_probe(MonotonicTime now, Neighbor& neighbor) {
   const LinkSender& sender = neighbor.sender;
   const bool needs_link = neighbor.id.role == Role::kGateway || sender.get_silence(now) > kLongSilence;
   const std::size_t frame_count = needs_link ? sender.get_unacked_count() : sender.get_in_flight_count();
-  const Neighbor* const via = frame_count > 0 ? draw_common_neighbor(neighbor) : nullptr;
+  const Neighbor* const via = frame_count > 0 && !sender.is_slow() ? draw_common_neighbor(neighbor) : nullptr;
   if (!via) return;
   probe.via = neighbor.last_probe_via = via->id;
   ++counters_.indirect_probes;

@@ -30,8 +30,8 @@ class LinkLayer {
   void set_keys(const MeshKeys& keys) { codec_.set_keys(keys); }
   // Returns false if the frame is malformed or not authentic.
   bool handle_frame(MonotonicTime now, MonotonicTime arrival_time, ByteView bytes);
-  // `price` is that of the node's route.
-  void handle_timeouts(MonotonicTime now, Duration price);
+  // `price` is that of the node's route. For `node_delay`, see LinkSender::set_node_delay().
+  void handle_timeouts(MonotonicTime now, Duration price, Duration node_delay);
   // The packets that were lost or timed out. The caller empties the list.
   [[nodiscard]] std::vector<PacketPointer>& get_retries() { return transmitter_.retries; }
 
@@ -113,6 +113,7 @@ class LinkLayer {
   // A compact copy of Neighbor::id, for the search.
   std::vector<NodeId> neighbor_ids_;
   std::vector<Neighbor*> active_neighbors_;
+  Duration node_delay_{};
   std::uint8_t beacon_sequence_ = 0;
   // Of the latest ack on any link. The pacer needs a time that never decreases.
   MonotonicTime ack_arrival_time_ = kDistantPast;

@@ -47,7 +47,18 @@ constexpr Duration kAwaitedLinkTimeout = 1600ms;
 constexpr Duration kMaxProbeDuration = 5s;
 // A neighbor that acks later than this is short of CPU time, and more frames would only wait in its socket.
 constexpr Duration kMaxAckDelay = 45ms;
-constexpr std::size_t kMinWindowSize = 16;
+constexpr std::size_t kMinWindowSize = 4;
+// With fewer frames, another program's queue in the radio would keep the Pacer's rate from rising.
+constexpr std::size_t kMinRadioWindowSize = 8;
+constexpr Duration kSlowFrameAirtime = 8ms;
+// A link is slow from either of these delays on. An ack waits in the nodes at both ends, and behind a burst.
+constexpr Duration kMinStandingDelay = 60ms;
+constexpr Duration kMinNodeDelay = 7ms;
+constexpr int kAckWaitPerNodeDelay = 3;
+// These keep the time until a dead neighbor's link goes down below 2 s.
+constexpr Duration kMaxSlowTimeout = 600ms;
+constexpr Duration kMaxSlowLinkTimeoutIncrease = 1s;
+constexpr Duration kMaxSlowProbeInterval = 300ms;
 // A slow link's queue drains once it is avoided, but would return with the next burst.
 constexpr Duration kLagLifetime = 10s;
 constexpr Duration kMaxLag = 200ms;
@@ -63,7 +74,8 @@ AckRequest LinkSender::make_data_request() const {
 
 void LinkSender::record_transmission(const Pacer::Prediction& prediction, PacketPointer packet, bool is_sole_link) {
   sequence_ = make_data_request().sequence;
-  if (is_idle()) deadline_ = prediction.departure_time + round_trip_.get_timeout();
+  standing_delay_.expire_samples(prediction.send_time);
+  if (is_idle()) deadline_ = prediction.departure_time + get_timeout();
   frames_.push_back({std::move(packet), prediction, is_sole_link});
 }
 
@@ -81,7 +93,8 @@ void LinkSender::record_probe(const Pacer::Prediction& prediction) {
   const auto interval =
       std::chrono::duration_cast<Duration>(timeout * (std::exchange(is_repeating_, false) ? kRepeatGain : kProbeGain));
   const Duration backoff = silence / (is_awaited_ ? kAwaitedInverseProbeBackoff : kInverseProbeBackoff);
-  deadline_ = departure_time + std::max(std::clamp(interval, kMinProbeInterval, kMaxProbeInterval), backoff);
+  deadline_ = departure_time + std::max({std::clamp(interval, kMinProbeInterval, kMaxProbeInterval), backoff,
+                                         std::min(get_slow_delay(), kMaxSlowProbeInterval)});
 }
 
 void LinkSender::request_probe(MonotonicTime now) {
@@ -95,7 +108,7 @@ void LinkSender::handle_ack(const AckTiming& timing, const AckFrame& ack, Transm
   const bool echoes_data = resolved_count > 0 && ack.received[0] && !ack.answers_probe;
   if (!ack.is_indirect) {
     add_delay_samples(timing, ack, echoes_data ? &frames_[resolved_count - 1] : nullptr, transmitter.pacer);
-    resize_window(timing.now, ack.max_ack_delay);
+    resize_window(timing.now, ack.max_ack_delay, transmitter.pacer);
   }
 
   int received_count = 0;
@@ -127,9 +140,7 @@ void LinkSender::handle_ack(const AckTiming& timing, const AckFrame& ack, Transm
   probe_count_ = 0;
   // The oldest unacked frame arrived after the acked one, however long the radio has held both.
   const MonotonicTime departure_time = frames_.empty() ? kNever : frames_.front().prediction.departure_time;
-  deadline_ = frames_.empty()
-                  ? kNever
-                  : std::max(departure_time + round_trip_.get_timeout(), timing.now + round_trip_.get_timeout() / 2);
+  deadline_ = frames_.empty() ? kNever : std::max(departure_time + get_timeout(), timing.now + get_timeout() / 2);
 }
 
 void LinkSender::detect_overflow(MonotonicTime now, const SentFrame& frame, bool is_received,
@@ -161,6 +172,7 @@ void LinkSender::add_delay_samples(const AckTiming& timing, const AckFrame& ack,
   // The timer runs for the oldest unacked frame, which waited longest for this ack.
   const MonotonicTime departure_time = echoed_frame ? echoed_frame->prediction.departure_time : timing.echo_time;
   base_round_trip_.add_sample(timing.now, timing.now - timing.echo_time - ack.min_ack_delay);
+  standing_delay_.add_sample(timing.now, timing.now - timing.echo_time - get_base_round_trip());
   const Duration round_trip = std::min(timing.now - departure_time - ack.min_ack_delay,
                                        get_base_round_trip() + kMaxExcessRoundTrip + pacer.get_ambient_delay());
   const Duration ack_delay = std::min(ack.max_ack_delay, round_trip_.get_timeout() + kMaxExcessAckDelay);
@@ -171,6 +183,16 @@ bool LinkSender::has_long_timeout(const Pacer& pacer, Duration price) const {
   const Duration slow_radio_timeout =
       price < kIdlePrice ? 0us : pacer.compute_airtime(kLongTimeoutFrames * kMaxFrameBytes);
   return round_trip_.get_timeout() > std::max(kLongTimeout, slow_radio_timeout);
+}
+
+Duration LinkSender::get_slow_delay() const {
+  const Duration standing_delay = standing_delay_.get_delay();
+  return std::max(standing_delay > kMinStandingDelay ? standing_delay : 0us,
+                  node_delay_ > kMinNodeDelay ? kAckWaitPerNodeDelay * node_delay_ : 0us);
+}
+
+Duration LinkSender::get_timeout() const {
+  return std::max(round_trip_.get_timeout(), std::min(get_slow_delay() * 3 / 2, kMaxSlowTimeout));
 }
 
 Duration LinkSender::get_lag(MonotonicTime now) const {
@@ -189,12 +211,16 @@ std::optional<Pacer::Prediction> LinkSender::take_probe(MonotonicTime echo_time)
 }
 
 // Additive increase and multiplicative decrease, so that the senders to one slow node share it evenly.
-void LinkSender::resize_window(MonotonicTime now, Duration ack_delay) {
+void LinkSender::resize_window(MonotonicTime now, Duration ack_delay, const Pacer& pacer) {
+  const std::size_t min_size = ack_delay > kMaxAckDelay ? kMinWindowSize : kMinRadioWindowSize;
+  // A slow radio's rate is uncertain, and its own retries hide from the Pacer, so the window bounds its queue too.
+  if (standing_delay_.get_delay() > kMinStandingDelay && pacer.compute_airtime(kMaxFrameBytes) > kSlowFrameAirtime)
+    ack_delay = std::max(ack_delay, standing_delay_.get_delay());
   if (ack_delay <= kMaxAckDelay) {
     window_size_ = std::min(window_size_ + 1, kAckWindowSize);
   } else if (now - window_time_ > ack_delay) {
     window_time_ = now;
-    window_size_ = std::max(window_size_ * 3 / 4, kMinWindowSize);
+    window_size_ = std::max(std::min(window_size_, frames_.size()) * 3 / 4, min_size);
   }
 }
 
@@ -202,8 +228,9 @@ void LinkSender::handle_timeout(MonotonicTime now, Duration price, Transmitter& 
   if (now < deadline_) return;
   silence_time_ = std::min(silence_time_, now);
   if (!frames_.empty()) is_awaited_ = !transmitter.has_retries && frames_.back().is_sole_link;
-  const bool has_failed =
-      get_silence(now) > (is_awaited_ ? kAwaitedLinkTimeout : kLinkTimeout) && probe_count_ > kResendProbeCount;
+  const Duration link_timeout =
+      (is_awaited_ ? kAwaitedLinkTimeout : kLinkTimeout) + std::min(2 * get_slow_delay(), kMaxSlowLinkTimeoutIncrease);
+  const bool has_failed = get_silence(now) > link_timeout && probe_count_ > kResendProbeCount;
   const Duration jitter = round_trip_.get_timeout() - get_base_round_trip();
   const bool may_speculate =
       price < kMaxSpeculationPrice &&
@@ -216,10 +243,11 @@ void LinkSender::handle_timeout(MonotonicTime now, Duration price, Transmitter& 
         may_speculate && now - frame.packet->origin_time > (is_urgent ? kUrgentLateAge : kRelaxedLateAge);
     const bool is_urgent_on_sole_link = is_urgent && frame.is_sole_link;
     const bool is_essential = frame.packet->is_essential();
-    const bool skips_probes = is_probing_too_slow || is_urgent_on_sole_link || is_late ||
-                              (is_essential && frame.packet->transmission_count > kMaxProbedTransmissions);
+    const bool skips_probes =
+        !is_slow() && (is_probing_too_slow || is_urgent_on_sole_link || is_late ||
+                       (is_essential && frame.packet->transmission_count > kMaxProbedTransmissions));
     const bool repeats = is_urgent_on_sole_link && is_late;
-    const bool is_overdue = now >= frame.prediction.departure_time + round_trip_.get_timeout();
+    const bool is_overdue = now >= frame.prediction.departure_time + get_timeout();
     is_repeating_ |= repeats;
     frame.is_abandoned = has_failed || repeats ||
                          (is_overdue && (skips_probes || probe_count_ >= kResendProbeCount) &&

@@ -73,6 +73,11 @@ class LinkSender {
   // Its delay or jitter is so long that a few losses in a row would make a block late, and the route, whose price is
   // `price`, has airtime to spare for resends.
   [[nodiscard]] bool has_long_timeout(const Pacer& pacer, Duration price) const;
+  // Its acks wait in lasting queues, or CPU time or airtime is scarce. A silence is then more likely such a wait than
+  // a fade, and the usual probes and early resends would crowd out the video.
+  [[nodiscard]] bool is_slow() const { return get_slow_delay() > 0us; }
+  // The route's CPU delay, or the airtime of two frames if that is longer.
+  void set_node_delay(Duration delay) { node_delay_ = delay; }
   // The recent wait in a queue that the node's other links do not share, as that of a second, slower radio.
   [[nodiscard]] Duration get_lag(MonotonicTime now) const;
   [[nodiscard]] LinkEstimator& get_estimator() { return estimator_; }
@@ -117,7 +122,10 @@ class LinkSender {
   void add_delay_samples(const AckTiming& timing, const AckFrame& ack, const SentFrame* echoed_frame, Pacer& pacer);
   // Removes the probes up to the one that was sent at `echo_time`, and returns that one, if any.
   std::optional<Pacer::Prediction> take_probe(MonotonicTime echo_time);
-  void resize_window(MonotonicTime now, Duration ack_delay);
+  void resize_window(MonotonicTime now, Duration ack_delay, const Pacer& pacer);
+  // How long an ack may wait in queues. 0 unless the link is slow.
+  [[nodiscard]] Duration get_slow_delay() const;
+  [[nodiscard]] Duration get_timeout() const;
 
   // Oldest first. The newest has the number sequence_.
   boost::circular_buffer_space_optimized<SentFrame> frames_{{kAckWindowSize, 16}};
@@ -138,6 +146,8 @@ class LinkSender {
   RoundTripEstimator round_trip_;
   BaseDelayFilter base_delay_;
   BaseDelayFilter base_round_trip_;
+  StandingDelayFilter standing_delay_;
+  Duration node_delay_{};
   LinkEstimator estimator_;
   Duration lag_{};
   MonotonicTime lag_time_ = kDistantPast;

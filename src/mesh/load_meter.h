@@ -18,7 +18,9 @@ class LoadMeter {
     const Duration delay = std::min(std::exchange(queue_delay_, queue_delay), queue_delay);
     price_s_ += (to_seconds(delay) - price_s_) * elapsed_s / window_s;
     // A wait in the socket does describe the time before it, for as long as it lasted.
-    const double socket_s = to_seconds(std::clamp(socket_delay, 0us, kMaxSocketDelay));
+    const Duration max_delay =
+        std::clamp(std::exchange(previous_socket_delay_, socket_delay), kMaxLoneSocketDelay, kMaxSocketDelay);
+    const double socket_s = to_seconds(std::clamp(socket_delay, 0us, max_delay));
     socket_delay_s_ += (socket_s * std::min(socket_s, elapsed_s) - socket_delay_s_ * elapsed_s) /
                        (elapsed_s + to_seconds(kSocketSmoothingTime));
     utilization_ += (to_seconds(busy_time - std::exchange(busy_time_, busy_time)) - utilization_ * elapsed_s) /
@@ -43,13 +45,15 @@ class LoadMeter {
   static constexpr Duration kSocketSmoothingTime = 500ms;
   // The longest tick of the runtime.
   static constexpr Duration kFreeSocketDelay = 4ms;
-  // A longer wait is a pause of the process, which says nothing about its load.
-  static constexpr Duration kMaxSocketDelay = 100ms;
+  // A longer wait is a pause of the process, which says nothing about its load, unless the next wait is as long.
+  static constexpr Duration kMaxLoneSocketDelay = 100ms;
+  static constexpr Duration kMaxSocketDelay = 300ms;
 
   double price_s_ = 0;
   double socket_delay_s_ = 0;
   double utilization_ = 0;
   Duration queue_delay_{};
+  Duration previous_socket_delay_{};
   Duration busy_time_{};
   MonotonicTime sample_time_ = kDistantPast;
 };

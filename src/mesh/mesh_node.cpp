@@ -18,7 +18,7 @@ constexpr Duration kNegligiblePrice = 5ms;
 constexpr Duration kMaxWakeupDelay = 12ms;
 // Most infeasible offers are updated by then, as a change spreads through the mesh.
 constexpr Duration kFirstSequenceRequestDelay = 20ms;
-constexpr Duration kSequenceRequestInterval = 200ms;
+constexpr Duration kMaxSequenceRequestInterval = 200ms;
 // A block that is this long gets the mark if any of its packets were dropped.
 constexpr Duration kCongestionMarkDuration = 500ms;
 // A node with a higher price has no airtime to spare for a second copy.
@@ -57,8 +57,10 @@ void MeshNode::handle_data(MonotonicTime now, MonotonicTime arrival_time, const 
   if (self_.role == Role::kRelay) {
     if (header.kind == PacketKind::kStatus) header.route.push_back(self_);
     if (header.kind == PacketKind::kSequenceRequest) {
-      routing_table_.record_forwarded_request(header.gateway, ByteReader(frame.payload).read<std::uint32_t>());
+      const auto stale_sequence = ByteReader(frame.payload).read<std::uint32_t>();
+      routing_table_.record_forwarded_request(header.gateway, stale_sequence);
       is_routing_stale_ = true;
+      if (!routing_table_.admit_request(now, header.gateway, stale_sequence)) return;
     }
     enqueue(now, make_packet(std::move(header), frame.payload, arrival_time - frame.age, frame.digest, sender.id));
   } else if (header.kind == PacketKind::kSequenceRequest && self_ == NodeId{Role::kGateway, header.gateway}) {
@@ -110,11 +112,14 @@ MonotonicTime MeshNode::poll(MonotonicTime now) {
     return batch_time;
   }
   const Route* const route = routing_table_.find_nearest_route();
-  beacon_scheduler_.set_cpu_delay(route ? route->cpu_delay : 0us);
-  links_.handle_timeouts(now, route ? route->price : 0us);
+  const Duration cpu_delay = route ? route->cpu_delay : 0us;
+  // A slow radio can spare beacons and probes no more than a busy processor can.
+  const Duration node_delay = std::max(cpu_delay, links_.get_pacer().compute_airtime(2 * kMaxFrameBytes));
+  beacon_scheduler_.set_cpu_delay(node_delay);
+  links_.handle_timeouts(now, route ? route->price : 0us, node_delay);
   enqueue_retries(now);
   // Without retries, video waits out fades. Where airtime and CPU time are spare, sending it late delays nothing.
-  const bool has_spare_capacity = load_.get_utilization() < kMaxSpareUtilization && (!route || route->cpu_delay == 0us);
+  const bool has_spare_capacity = load_.get_utilization() < kMaxSpareUtilization && cpu_delay == 0us;
   scheduler_.drop_expired_packets(now, /*keeps_late_video=*/link_retry_limit_ == 0 && has_spare_capacity);
   // The order matters: each step may give the next one work.
   MonotonicTime deadline = update_routes(now);
@@ -149,7 +154,10 @@ MonotonicTime MeshNode::request_sequences(MonotonicTime now) {
     sequence_request_time_ = kNever;
     return kNever;
   }
-  sequence_request_time_ = std::min(sequence_request_time_, now + kFirstSequenceRequestDelay);
+  if (sequence_request_time_ == kNever) {
+    sequence_request_interval_ = kFirstSequenceRequestDelay;
+    sequence_request_time_ = now + sequence_request_interval_;
+  }
   if (now < sequence_request_time_) return sequence_request_time_;
   for (const Route& route : routing_table_.get_routes()) {
     Neighbor* const neighbor = route.needs_sequence ? links_.find_neighbor(route.request.next_hop) : nullptr;
@@ -165,7 +173,8 @@ MonotonicTime MeshNode::request_sequences(MonotonicTime now) {
                                    payload, now, links_.compute_digest(payload), self_),
                        /*is_sole_link=*/false);
   }
-  sequence_request_time_ = now + kSequenceRequestInterval;
+  sequence_request_interval_ = std::min(2 * sequence_request_interval_, kMaxSequenceRequestInterval);
+  sequence_request_time_ = now + sequence_request_interval_;
   return sequence_request_time_;
 }
 
@@ -220,6 +229,8 @@ Neighbor* MeshNode::find_feedback_hop(Packet& packet) {
     }
     if (!silent_hop) silent_hop = neighbor;
   }
+  // Its ack is probably only queued, and the copies would lengthen that queue.
+  if (silent_hop && silent_hop->sender.is_up() && silent_hop->sender.is_slow()) return nullptr;
   Neighbor* const detour = silent_hop && header.detour_count < kMaxDetourCount
                                ? links_.draw_common_neighbor(*silent_hop, packet.previous_hop)
                                : nullptr;
@@ -235,7 +246,8 @@ bool MeshNode::send_to_next_hop(MonotonicTime now, GatewayId gateway) {
   const Pacer& pacer = links_.get_pacer();
   const Router::NextHop hop = router_.draw_next_hop(now, *scheduler_.peek(gateway), pacer);
   if (!hop.neighbor) return false;
-  for (int count = 0; count < kMaxPacketsPerDraw && !hop.neighbor->sender.is_window_full(); ++count) {
+  for (int count = 0; count < (hop.is_trial ? 1 : kMaxPacketsPerDraw) && !hop.neighbor->sender.is_window_full();
+       ++count) {
     const Packet* const next = scheduler_.peek(gateway);
     // The draw holds for another packet unless that one's own detours rule it out.
     if (count > 0 &&

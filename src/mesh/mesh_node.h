@@ -83,6 +83,7 @@ class MeshNode : public Node, private LinkLayer::Listener {
   Duration socket_delay_{};
   bool is_routing_stale_ = true;
   MonotonicTime sequence_request_time_ = kNever;
+  Duration sequence_request_interval_{};
   MonotonicTime rescore_time_ = kDistantPast;
   MonotonicTime reprice_time_ = kDistantPast;
   Counters counters_;

@@ -140,7 +140,7 @@ Duration Pacer::add_delay_sample(MonotonicTime now, const Prediction& prediction
   const bool is_early = excess_delay < (prediction.departure_time - prediction.send_time) / 2 + ambient_delay;
   early_count_ = is_early ? std::min(early_count_ + 1, kFastIncreaseSampleCount) : 0;
   if (prediction_error < (was_limited ? kIncreaseTolerance + ambient_delay : -kIncreaseTolerance))
-    increase_rate(now, elapsed);
+    increase_rate(now, elapsed, now - prediction.send_time);
   const MonotonicTime departure_time = prediction.send_time + excess_delay - ambient_delay;
   const auto earliest_idle_time = departure_time - kDelayTolerance + (total_airtime_ - prediction.total_airtime);
   if (const Nanoseconds correction = earliest_idle_time - idle_time_; correction > 0ns) {
@@ -156,11 +156,12 @@ Duration Pacer::add_delay_sample(MonotonicTime now, const Prediction& prediction
   return 0us;
 }
 
-void Pacer::increase_rate(MonotonicTime now, Duration elapsed) {
+void Pacer::increase_rate(MonotonicTime now, Duration elapsed, Duration round_trip) {
   const bool is_fast = early_count_ == kFastIncreaseSampleCount && now - decrease_time_ > kFastIncreaseDelay;
+  // A rate that rose faster than its effect is reported would overshoot many times over.
   const Duration increase_time =
-      std::max(now - overflow_time_ < kOverflowIncreaseTime ? kOverflowIncreaseTime : kRateIncreaseTime,
-               is_fast ? 0us : kRateIncreaseFrames * compute_airtime(kMaxFrameBytes));
+      std::max({now - overflow_time_ < kOverflowIncreaseTime ? kOverflowIncreaseTime : kRateIncreaseTime,
+                is_fast ? 0us : kRateIncreaseFrames * compute_airtime(kMaxFrameBytes), 2 * round_trip});
   bytes_per_second_ *=
       1 + to_seconds(std::min(elapsed, is_fast ? kRateIncreaseTime / 2 : kMaxCatchUp)) / to_seconds(increase_time);
 }

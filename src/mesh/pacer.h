@@ -61,7 +61,7 @@ class Pacer {
 
   [[nodiscard]] Duration compute_batch_interval() const;
   void discard_stale_backlog(MonotonicTime now);
-  void increase_rate(MonotonicTime now, Duration elapsed);
+  void increase_rate(MonotonicTime now, Duration elapsed, Duration round_trip);
   void decrease_rate(MonotonicTime now, MonotonicTime send_time, Nanoseconds correction);
   void limit_rate(const Prediction& prediction, MonotonicTime departure_time);
 

@@ -52,6 +52,7 @@ constexpr std::uint32_t kMinDetourGainM = 20;
 constexpr Duration kMaxInFlightTime = 30ms;
 // With fewer frames, one link in a fade would stop a slow radio.
 constexpr int kMinInFlightLimit = 16;
+constexpr Duration kUnverifiedLinkAge = 100ms;
 constexpr std::size_t kMaxCandidateCount = 16;
 
 // The logarithm of the factor by which the neighbor's present state lowers its weight.
@@ -145,6 +146,7 @@ Router::NextHop Router::draw_next_hop(MonotonicTime now, const Packet& packet, c
   boost::container::static_vector<double, kMaxCandidateCount> cumulative_weights;
   double total_weight = 0;
   int in_flight_count = 0;
+  int silent_link_count = 0;
   for (const Candidate& candidate : candidates) {
     const Neighbor& neighbor = *candidate.neighbor;
     const double routing_cost = neighbor.find_route(header.gateway)->routing_cost;
@@ -152,6 +154,7 @@ Router::NextHop Router::draw_next_hop(MonotonicTime now, const Packet& packet, c
     if (!is_greedy_) cost += routing_cost + compute_link_cost(now, neighbor, frame_time);
     double weight = candidate.weight * (candidate.is_detour ? detour_factor : 1) * std::exp(-cost);
     in_flight_count += static_cast<int>(neighbor.sender.get_in_flight_count());
+    silent_link_count += neighbor.sender.is_silent() && neighbor.sender.get_unacked_count() > 0 ? 1 : 0;
     if (neighbor.id == packet.avoided_hop) weight *= kAvoidedWeight;
     if (neighbor.sender.is_silent()) weight *= kSilentWeight;
     // The only way on may lead back through the node that sent this packet on a detour.
@@ -172,7 +175,12 @@ Router::NextHop Router::draw_next_hop(MonotonicTime now, const Packet& packet, c
           kMaxInFlightTime - pacer.get_unpredicted_delay() + pacer.get_ambient_delay() + sender.get_base_round_trip()) {
     return {};
   }
-  return {drawn.neighbor, drawn.is_detour, candidates.size() == 1};
+  // Several silent links suggest dead neighbors, or a radio that has slowed. Whole bursts to each of the others in
+  // turn could fill it for seconds.
+  const bool is_trial =
+      silent_link_count >= 2 && (sender.is_silent() || now - drawn.neighbor->advertisement_time > kUnverifiedLinkAge);
+  if (is_trial && sender.get_unacked_count() > 0) return {};
+  return {drawn.neighbor, drawn.is_detour, candidates.size() == 1, is_trial};
 }
 
 void Router::update_costs(Route& route, const LoadMeter& own_load, const Pacer& pacer) const {

@@ -19,6 +19,8 @@ class Router {
     bool is_detour = false;
     // No other neighbor could have been drawn.
     bool is_sole_link = false;
+    // The link may be dead, so it gets one packet.
+    bool is_trial = false;
   };
 
   Router(const ProtocolOptions& options, std::uint64_t random_seed);

@@ -10,6 +10,8 @@ constexpr std::uint32_t kNewSequenceToleranceM = 200;
 // A gain that justifies a new sequence number, or replacing a gateway in the table.
 constexpr std::uint32_t kSignificantGainM = 1000;
 constexpr Duration kMinIssueInterval = 300ms;
+// Shorter than the interval at which one node repeats its request.
+constexpr Duration kMinForwardInterval = 150ms;
 constexpr std::uint32_t kDistancePerIsolationM = 300'000;
 
 struct Offer {
@@ -160,6 +162,17 @@ void RoutingTable::add_nearer_gateways(const NeighborList& neighbors) {
 void RoutingTable::record_forwarded_request(GatewayId gateway, std::uint32_t stale_sequence) {
   const auto route = std::ranges::find(routes_, gateway, &Route::gateway);
   if (route != routes_.end() && !is_newer_sequence(route->sequence, stale_sequence)) route->is_sequence_awaited = true;
+}
+
+bool RoutingTable::admit_request(MonotonicTime now, GatewayId gateway, std::uint32_t stale_sequence) {
+  const auto route = std::ranges::find(routes_, gateway, &Route::gateway);
+  if (route == routes_.end()) return true;
+  const bool is_repetition =
+      now - route->forward_time < kMinForwardInterval && !is_newer_sequence(stale_sequence, route->forwarded_sequence);
+  if (is_repetition || is_newer_sequence(route->sequence, stale_sequence)) return false;
+  route->forward_time = now;
+  route->forwarded_sequence = stale_sequence;
+  return true;
 }
 
 void RoutingTable::handle_sequence_request(MonotonicTime now, std::uint32_t stale_sequence) {

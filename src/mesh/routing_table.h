@@ -26,6 +26,9 @@ struct Route : RouteAdvertisement {
   SequenceRequest request;
   // Another node waits for a number newer than `sequence`, so the next one is adopted whatever its distance.
   bool is_sequence_awaited = false;
+  // Of the last request that this relay has passed on.
+  std::uint32_t forwarded_sequence = 0;
+  MonotonicTime forward_time = kDistantPast;
 
   [[nodiscard]] bool is_reachable() const { return distance_m != kInfiniteDistance; }
   [[nodiscard]] bool is_retracted() const { return sequence % 2 == 1; }
@@ -63,6 +66,8 @@ class RoutingTable {
 
   // Call when a relay passes on a sequence request.
   void record_forwarded_request(GatewayId gateway, std::uint32_t stale_sequence);
+  // Whether to pass a request on. One serves all the nodes behind this relay, and so does a newer number that it holds.
+  bool admit_request(MonotonicTime now, GatewayId gateway, std::uint32_t stale_sequence);
 
   // The remaining methods are for gateways only.
 

@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kMaxVideoAge = 1500ms;
 // Covers a series of long fades.
 constexpr Duration kMaxLateVideoAge = 4s;
+// A status or sequence request that waits longer has no route, and soon a successor. Those of an outage would take a
+// slow radio's first second.
+constexpr Duration kMaxRepeatedPacketWait = 250ms;
 constexpr Duration kExpiryInterval = 50ms;
 // Longer than most fades.
 constexpr Duration kRateSmoothingTime = 300ms;
@@ -53,7 +56,7 @@ void Scheduler::push(MonotonicTime now, PacketPointer packet) {
   ++packet_count_;
   airtime_bytes_ += count_delaying_bytes(*packet);
   const MonotonicTime rank = compute_rank(*packet);
-  destination->heap.push_back({rank, arrival_count_++, std::move(packet)});
+  destination->heap.push_back({rank, arrival_count_++, std::move(packet), now});
   std::ranges::push_heap(destination->heap, is_later);
   if (packet_count_ > kCapacity) drop_last_packets(now);
 }
@@ -83,6 +86,9 @@ void Scheduler::drop_expired_packets(MonotonicTime now, bool keeps_late_video) {
   expiry_time_ = now + kExpiryInterval;
   expired_count_ += drop_packets(now, [&](const Entry& entry) {
     const Packet& packet = *entry.packet;
+    const bool is_repeated =
+        packet.header.kind == PacketKind::kStatus || packet.header.kind == PacketKind::kSequenceRequest;
+    if (is_repeated && now - entry.push_time > kMaxRepeatedPacketWait) return true;
     if (keeps_late_video && packet.header.kind == PacketKind::kVideo)
       return now - packet.origin_time > kMaxLateVideoAge;
     return classify_packet(packet.header) <= TrafficClass::kEssential ? packet.is_expired(now)

@@ -45,6 +45,7 @@ class Scheduler {
     // Keeps the order of packets of equal rank.
     std::uint64_t arrival_index = 0;
     PacketPointer packet;
+    MonotonicTime push_time;
   };
   struct Destination {
     GatewayId gateway = 0;

@@ -262,6 +262,26 @@ TEST(RateControllerTest, WithoutASubstreamRepeatsAnUnconfirmedKeyframeOncePerSec
   EXPECT_EQ(count, 10);
 }
 
+TEST(RateControllerTest, WithoutASubstreamSendsEverRarerKeyframesWhileNoneIsConfirmed) {
+  RateController controller({}, 1);
+  Conditions conditions = make_failing_conditions();
+  conditions.price = kExtremePrice;
+  conditions.has_substream = false;
+  conditions.is_connected = true;
+  controller.set_conditions(kNow, conditions);
+  const auto list_keyframe_seconds = [&](int begin_s, int end_s) {
+    std::vector<int> seconds;
+    for (int second = begin_s; second < end_s; second += 2) {
+      if (controller.admit_main_frame(kNow + second * 1s, true) == Admission::kSendEssential) seconds.push_back(second);
+    }
+    return seconds;
+  };
+  EXPECT_EQ(list_keyframe_seconds(0, 94), (std::vector{0, 2, 4, 6, 8, 16, 32, 62, 92}));
+  conditions.picture_time = kNow + 92s;
+  controller.set_conditions(kNow, conditions);
+  EXPECT_EQ(list_keyframe_seconds(96, 102), (std::vector{96, 98, 100}));
+}
+
 TEST(RateControllerTest, RepairsNeitherInCongestionNorWithoutRetransmissionNorWhenSwitchedOff) {
   const auto may_repair = [](const ProtocolOptions& options, Duration price) {
     RateController controller(options, 1);

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "mesh/test_mesh.h"
-#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -106,13 +105,9 @@ INSTANTIATE_TEST_SUITE_P(Seeds, PacerRecoveryTest, testing::Range(0, 12));
 
 class HeavyJitterTest : public PacerRecoveryTest {};
 
-TEST_P(HeavyJitterTest, BurstsOfSeveralMegabitsPerSecondFlow) {
-  const double share = measure_share_under_jitter();
-  ASSERT_GT(share, 0.1);
-  EXPECT_KNOWN_BUG(29, share > 0.99);
-}
+TEST_P(HeavyJitterTest, BurstsOfSeveralMegabitsPerSecondFlow) { EXPECT_GT(measure_share_under_jitter(), 0.99); }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, HeavyJitterTest, testing::Values(79));
+INSTANTIATE_TEST_SUITE_P(Seeds, HeavyJitterTest, testing::Values(31, 43, 63, 75, 79));
 
 class ShortRadioQueueTest : public testing::TestWithParam<int>, protected TestMesh {};
 

@@ -1,5 +1,5 @@
-// The conditions in which a picture still freezes for over 5 s. Each runs in several variants, since a few pass by
-// chance.
+// The conditions that are most likely to freeze a picture for over 5 s. Each runs in several variants, since a few pass
+// by chance.
 #include "scenarios/scenario_run.h"
 #include "support/known_bug.h"
 #include "testbed/simulator/campaign.h"
@@ -24,7 +24,7 @@ bool keeps_rerouting_promise(const std::string& text, std::vector<std::string> o
 }
 
 TEST(LongFreeze, WithoutASubstreamOnRadiosThatControlTrafficNearlyFills) {
-  EXPECT_KNOWN_BUG(35, keeps_rerouting_promise(generate_campaign_scenario(17156)));
+  EXPECT_TRUE(keeps_rerouting_promise(generate_campaign_scenario(17156)));
 }
 
 // A keyframe precedes a camera node's handshake, or in the last case a restarted gateway's.
@@ -38,15 +38,23 @@ TEST(LongFreeze, WithoutASubstreamAndWithALongGop) {
 TEST(LongFreeze, WhenRelaysAreVeryShortOfCpuTime) {
   const std::string text = kSmallValley + make_event("slow_cpu", "all_relays", 2, "wakeup_us = 500\nframe_us = 9000") +
                            make_event("kill", "busiest_relays:4", 8);
-  EXPECT_KNOWN_BUG(35, keeps_rerouting_promise(text, {"duration_s=24"}));
+  EXPECT_TRUE(keeps_rerouting_promise(text, {"duration_s=24"}));
 }
 
+bool keeps_rerouting_promise_in_weather(double extra_loss) {
+  const std::string text =
+      kSmallValley + fmt::format(
+                         "[[event]]\nat_s = 4\naction = 'weather'\ncenter_km = [7, 4]\nradius_km = 10\n"
+                         "extra_loss = {}\nduration_s = 15\n",
+                         extra_loss);
+  return keeps_rerouting_promise(text, {"duration_s=24", "protocol.link_retry_limit=0", "radio.loss=[0.01, 0.05]"});
+}
+
+TEST(LongFreeze, InSuddenWeatherWithoutLinkRetries) { EXPECT_TRUE(keeps_rerouting_promise_in_weather(0.35)); }
+
+// The longest routes lose over 95% of the symbols, which no permitted send ratio repairs.
 TEST(LongFreeze, InSuddenHeavyWeatherWithoutLinkRetries) {
-  const std::string text = std::string(kSmallValley) +
-                           "[[event]]\nat_s = 4\naction = 'weather'\ncenter_km = [7, 4]\nradius_km = 10\nextra_loss = "
-                           "0.5\nduration_s = 15\n";
-  EXPECT_KNOWN_BUG(
-      35, keeps_rerouting_promise(text, {"duration_s=24", "protocol.link_retry_limit=0", "radio.loss=[0.01, 0.05]"}));
+  EXPECT_KNOWN_BUG(35, keeps_rerouting_promise_in_weather(0.5));
 }
 
 }  // namespace

@@ -8,6 +8,10 @@ namespace {
 // Two streams of 30 keyframes a second need 168.
 constexpr std::size_t kMaxLiveAssemblyCount = 256;
 constexpr std::size_t kMaxBackfillAssemblyCount = 128;
+// A camera has sent all of a block's symbols by then.
+constexpr Duration kHeavyLossDelay = 1100ms;
+constexpr std::size_t kMinHeavyLossSymbolCount = 8;
+constexpr double kMaxHeavyLossReceivedShare = 0.4;
 
 }  // namespace
 
@@ -115,6 +119,8 @@ void BlockAssembler::sweep_assemblies(MonotonicTime now, Events& events) {
 
   OverdueReport report{camera_};
   for (Assembly& assembly : live_assemblies_) {
+    if (has_heavy_loss(now, assembly) && !std::exchange(assembly.is_loss_reported, true))
+      events.emplace_back(HeavyLossReport{camera_, make_report(assembly)});
     if (!assembly.decoding || !assembly.is_closed || now < assembly.overdue_time) continue;
     if (report.blocks.size() == kMaxOverdueBlocks) break;
     assembly.overdue_time = now + kOverdueReportInterval;
@@ -122,6 +128,15 @@ void BlockAssembler::sweep_assemblies(MonotonicTime now, Events& events) {
         {assembly.id.stream, static_cast<std::uint16_t>(assembly.id.block.sequence), assembly.received_count});
   }
   if (!report.blocks.empty()) events.emplace_back(std::move(report));
+}
+
+// Unlike a low count, gaps before the highest symbol ID are no sign of a queue.
+bool BlockAssembler::has_heavy_loss(MonotonicTime now, const Assembly& assembly) {
+  const std::size_t sent_count = assembly.is_received.size();
+  return assembly.decoding && assembly.id.stream == StreamKind::kMain && !assembly.is_congested &&
+         now - (assembly.expiry_time - kAssemblyLifetime) >= kHeavyLossDelay &&
+         sent_count >= kMinHeavyLossSymbolCount &&
+         assembly.received_count < kMaxHeavyLossReceivedShare * static_cast<double>(sent_count);
 }
 
 ReceptionReport BlockAssembler::make_report(const Assembly& assembly) {

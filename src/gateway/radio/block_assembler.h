@@ -35,7 +35,12 @@ class BlockAssembler {
     CameraId camera = 0;
     std::vector<OverdueBlock> blocks;
   };
-  using Events = std::vector<std::variant<EarlyFrame, DecodedBlock, Summary, OverdueReport>>;
+  // Precedes the Summary of a block that has lost most of its symbols to the radio.
+  struct HeavyLossReport {
+    CameraId camera = 0;
+    ReceptionReport report;
+  };
+  using Events = std::vector<std::variant<EarlyFrame, DecodedBlock, Summary, OverdueReport, HeavyLossReport>>;
 
   struct Arrival {
     MonotonicTime time;
@@ -76,12 +81,14 @@ class BlockAssembler {
     bool is_closed = false;
     bool is_congested = false;
     bool is_verified = false;
+    bool is_loss_reported = false;
   };
 
   Assembly* find_assembly(const SealedBlockId& id);
   Assembly* add_assembly(MonotonicTime now, const Symbol& symbol);
   bool decode_symbol(Assembly& assembly, const Symbol& symbol, bool needs_early_frames, Events& events);
   void end_decoding(Assembly& assembly);
+  [[nodiscard]] static bool has_heavy_loss(MonotonicTime now, const Assembly& assembly);
   [[nodiscard]] static ReceptionReport make_report(const Assembly& assembly);
 
   CameraId camera_;

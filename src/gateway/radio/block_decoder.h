@@ -22,6 +22,7 @@ class BlockDecoder {
     virtual void handle_event(MonotonicTime now, const BlockAssembler::DecodedBlock& decoded) = 0;
     virtual void handle_event(MonotonicTime now, const BlockAssembler::Summary& summary) = 0;
     virtual void handle_event(MonotonicTime now, const BlockAssembler::OverdueReport& report) = 0;
+    virtual void handle_event(MonotonicTime /*now*/, const BlockAssembler::HeavyLossReport& /*report*/) {}
   };
 
   // Bounds the tasks that run at once.

@@ -20,6 +20,12 @@ constexpr std::size_t kMaxWaitingBlockCount = 12;
 constexpr Duration kMaxConfirmationInterval = 600ms;
 // A status that has waited longer for a paused gateway no longer describes its camera.
 constexpr Duration kMaxStatusWait = 500ms;
+constexpr Duration kFreeStatusDelay = 20ms;
+constexpr int kOverdueIntervalPerStatusDelay = 8;
+constexpr Duration kMaxOverdueInterval = 1200ms;
+// At 90% loss, two reports a second then arrive.
+constexpr int kLossReportsPerSweep = 4;
+constexpr Duration kLossReportDuration = 1s;
 // A gateway that may have missed epochs, or whose time may be wrong, lets the others answer a new boot first.
 constexpr Duration kUnreliableGrantDelay = 2s;
 
@@ -46,6 +52,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
         promote_camera(now, id, camera);
         probe_silent_route(now, id, camera);
         release_waiting_blocks(now, camera);
+        repeat_loss_reports(now, id, camera);
       }
     }
     return std::min({decoder_.poll(now), mesh_.poll(now), sweep_time_});
@@ -86,7 +93,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
   void send_steering_command(MonotonicTime now, CameraId id, ByteView payload) override {
     Camera* const camera = find_camera(id);
     if (camera && now - camera->status_time < kRouteLifetime && payload.size() <= kMaxRoutedPayloadBytes) {
-      send_to_camera(now, id, camera->recent_routes[camera->command_count++ % camera->recent_routes.size()], payload);
+      send_to_camera(now, id, take_next_route(*camera), payload);
     }
   }
 
@@ -132,9 +139,14 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     // Live blocks that have arrived before the handshake that bounds their age, oldest first.
     std::vector<WaitingBlock> waiting_blocks;
     MonotonicTime confirmation_time = kDistantPast;
+    // When a block was last reported as overdue, and when one last had heavy loss.
+    MonotonicTime overdue_time = kDistantPast;
+    MonotonicTime heavy_loss_time = kDistantPast;
+    // The smoothed wait of the statuses in the mesh.
+    Duration status_delay{};
     // A packet to the camera waits out every fade on its route, so the copies of a command take different ones.
     std::deque<std::vector<NodeId>> recent_routes;
-    std::size_t command_count = 0;
+    std::size_t route_index = 0;
     // From the last status.
     bool knows_it_is_watched = false;
     bool is_status_expected = false;
@@ -238,9 +250,31 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
 
   void handle_event(MonotonicTime now, const BlockAssembler::OverdueReport& report) override {
     Camera* const camera = find_camera(report.camera);
-    if (is_repair_enabled_ && camera && now - camera->status_time < kRouteLifetime) {
-      send_feedback(now, report.camera, *camera, report.blocks);
+    if (!is_repair_enabled_ || !camera || now - camera->status_time >= kRouteLifetime) return;
+    // Where even statuses wait, the symbols are only late, and neither reports nor repairs can pass them.
+    const Duration min_interval = kOverdueIntervalPerStatusDelay * (camera->status_delay - kFreeStatusDelay);
+    if (now - camera->overdue_time < std::min(min_interval, kMaxOverdueInterval)) return;
+    camera->overdue_time = now;
+    send_feedback(now, report.camera, *camera, report.blocks);
+  }
+
+  void handle_event(MonotonicTime now, const BlockAssembler::HeavyLossReport& loss) override {
+    Camera* const camera = find_camera(loss.camera);
+    if (is_repair_enabled_ || !camera || camera->recent_routes.empty()) return;
+    camera->session.add_report(loss.report);
+    camera->heavy_loss_time = now;
+  }
+
+  // The way back loses as much, and without link retries the camera would not learn of the loss for many seconds.
+  void repeat_loss_reports(MonotonicTime now, CameraId id, Camera& camera) {
+    if (now - camera.heavy_loss_time > kLossReportDuration) return;
+    for (int count = 0; count < kLossReportsPerSweep; ++count) {
+      send_to_camera(now, id, take_next_route(camera), make_sealed_feedback(now, id, camera, {}));
     }
+  }
+
+  static const std::vector<NodeId>& take_next_route(Camera& camera) {
+    return camera.recent_routes[camera.route_index++ % camera.recent_routes.size()];
   }
 
   [[nodiscard]] bool is_clock_reliable(MonotonicTime now) const {
@@ -276,6 +310,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     camera.recent_routes.push_back(camera.route);
     if (camera.recent_routes.size() > kRecentRouteCount) camera.recent_routes.pop_front();
     camera.status_time = now;
+    camera.status_delay += (frame.age - camera.status_delay) / 4;
     release_waiting_blocks(now, camera);
     if (status->is_pinned && !camera.is_pinned.has_value()) listener_.handle_recalled_pin(now, id);
     if (now - camera.confirmation_time > kMaxConfirmationInterval || !camera.session.is_current_boot()) {
@@ -292,6 +327,10 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
   }
 
   void send_feedback(MonotonicTime now, CameraId id, Camera& camera, std::vector<OverdueBlock> overdue_blocks = {}) {
+    send_to_camera(now, id, camera.route, make_sealed_feedback(now, id, camera, std::move(overdue_blocks)));
+  }
+
+  Bytes make_sealed_feedback(MonotonicTime now, CameraId id, Camera& camera, std::vector<OverdueBlock> overdue_blocks) {
     FeedbackMessage feedback = camera.session.make_feedback();
     feedback.gateway_time = now;
     feedback.gateway_utc = context_.wall_clock->get_utc(now);
@@ -302,8 +341,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     feedback.is_pinned = camera.is_pinned;
     feedback.overdue_blocks = std::move(overdue_blocks);
     const SealScope scope{camera.key, id, SealPurpose::kFeedback, camera.session.get_boot_id()};
-    send_to_camera(now, id, camera.route,
-                   seal_message(scope, {context_.boot_id, ++feedback_counter_}, encode_feedback(feedback)));
+    return seal_message(scope, {context_.boot_id, ++feedback_counter_}, encode_feedback(feedback));
   }
 
   void send_to_camera(MonotonicTime now, CameraId id, const std::vector<NodeId>& route, ByteView payload) {
