@@ -23,6 +23,9 @@ constexpr int kExtraSymbolCount = 1;
 constexpr std::size_t kMinSymbolBytes = 528;
 // A small block is divided into at least this many symbols, so that its repair symbols are small too.
 constexpr std::size_t kMinSourceCount = 4;
+// Where the send ratio nears its limit, more and shorter symbols decode more often.
+constexpr double kHeavySymbolLoss = 0.5;
+constexpr std::size_t kMinHeavyLossSourceCount = 12;
 constexpr std::size_t kMinSmallSymbolBytes = 128;
 constexpr std::size_t kMaxTrackedBlocks = 256;
 
@@ -84,7 +87,8 @@ std::size_t RedundancyController::choose_symbol_size(std::size_t media_size) con
   const double best_size = std::sqrt(kOverheadBytes / std::max(1e-9, estimator_.get_loss_per_byte()));
   const auto size = static_cast<std::size_t>(std::clamp<double>(best_size, kMinSymbolBytes, kMaxSymbolBytes));
   if (media_size > size * kMaxSourceSymbolCount / 2) return kMaxSymbolBytes;
-  return std::clamp(media_size / kMinSourceCount, kMinSmallSymbolBytes, size) / kSymbolSizeUnit * kSymbolSizeUnit;
+  const std::size_t min_count = get_symbol_loss() > kHeavySymbolLoss ? kMinHeavyLossSourceCount : kMinSourceCount;
+  return std::clamp(media_size / min_count, kMinSmallSymbolBytes, size) / kSymbolSizeUnit * kSymbolSizeUnit;
 }
 
 }  // namespace ridgeline

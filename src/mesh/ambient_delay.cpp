@@ -47,14 +47,18 @@ Duration compute_max_airtime(std::uint64_t size_bytes, const AmbientDelay::Sampl
 
 void AmbientDelay::add_sample(MonotonicTime now, const Sample& sample) {
   const double elapsed_s = to_seconds(now - std::exchange(sample_time_, now));
-  // A saturated radio's queue fills up to the estimate, and so is no evidence for it.
-  const bool is_saturated = sample.was_limited && sample.prediction_error > estimate_;
+  // A saturated radio's queue fills up to the estimate, and so is no evidence for it, unless jitter is proven.
+  const bool is_saturated =
+      sample.was_limited && sample.prediction_error > estimate_ && now - jitter_time_ > kDecayTime;
   const Duration decay_time = is_saturated ? kSaturatedDecayTime : kDecayTime;
   const Duration decayed = from_seconds(to_seconds(estimate_) / (1 + elapsed_s / to_seconds(decay_time)));
   const Duration confirmed = is_saturated ? 0us : from_seconds(kMarginGain * to_seconds(sample.prediction_error));
   estimate_ = std::clamp(confirmed, decayed, std::max(decayed, estimate_));
 
-  raise_estimate(measure_short_burst_jitter(now, sample), kMaxEstimate);
+  if (const Duration jitter = measure_short_burst_jitter(now, sample); jitter > 0us) {
+    jitter_time_ = now;
+    raise_estimate(jitter, kMaxEstimate);
+  }
   const Duration delay = std::max(measure_jitter(now, sample), measure_standing_delay(now, sample));
   if (get_delay() > 0us) {
     raise_estimate(delay, from_seconds(kMaxKnownToleratedBytes / sample.bytes_per_second));

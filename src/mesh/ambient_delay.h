@@ -41,6 +41,8 @@ class AmbientDelay {
   // The same for short bursts.
   Sample short_peak_;
   MonotonicTime short_peak_time_ = kDistantPast;
+  // When a short burst last showed jitter.
+  MonotonicTime jitter_time_ = kDistantPast;
   // The time and the departed bytes at the start of the present window.
   MonotonicTime window_time_ = kDistantPast;
   std::uint64_t window_bytes_ = 0;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <algorithm>
-#include <optional>
+#include <vector>
 
 #include "core/units.h"
 
@@ -30,19 +30,21 @@ class LinkHealth {
   bool end_failed_test(MonotonicTime now) {
     if (unanswered_count_ < kMaxUnansweredCount) return false;
     unanswered_count_ = answered_count_ = 0;
+    probe_link_times_.clear();
     test_time_ = now + kTestInterval;
     return true;
   }
   // `answer_time` is when the ack would arrive without any queue or jitter.
   void record_test_probe(std::uint64_t link_time, MonotonicTime answer_time) {
-    probe_link_time_ = link_time;
+    probe_link_times_.push_back(link_time);
     test_time_ = answer_time + kAnswerTolerance;
     ++unanswered_count_;
   }
   // Call for a direct ack that answers a probe.
   void record_echo(MonotonicTime now, std::uint64_t echo_time) {
-    if (probe_link_time_ != echo_time) return;
-    probe_link_time_.reset();
+    const auto probe = std::ranges::find(probe_link_times_, echo_time);
+    if (probe == probe_link_times_.end()) return;
+    probe_link_times_.erase(probe_link_times_.begin(), probe + 1);
     test_time_ = now;
     unanswered_count_ = 0;
     if (++answered_count_ == kRequiredAnswerCount) *this = {};
@@ -77,8 +79,8 @@ class LinkHealth {
   Run indirect_run_;
   Run loss_run_;
   MonotonicTime test_time_ = kDistantPast;
-  // Of the test probe that awaits its ack.
-  std::optional<std::uint64_t> probe_link_time_;
+  // Of the test probes that await their acks, oldest first. A link's delay may have risen beyond their interval.
+  std::vector<std::uint64_t> probe_link_times_;
   // The present test's answers, and its probes since the last of them.
   int answered_count_ = 0;
   int unanswered_count_ = 0;

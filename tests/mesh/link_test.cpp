@@ -2,6 +2,7 @@
 
 #include "mesh/delay_estimators.h"
 #include "mesh/duplicate_filter.h"
+#include "mesh/link_health.h"
 #include "mesh/link_receiver.h"
 #include "mesh/link_sender.h"
 
@@ -115,6 +116,18 @@ TEST(DuplicateFilterTest, PassesAReturningPacketAndAnIndexCollision) {
     filter.check_and_insert(kNow, make_frame(5));
     EXPECT_FALSE(filter.check_and_insert(kNow, frame));
   }
+}
+
+TEST(LinkHealthTest, PassesATestWhoseAnswersArriveAfterTheNextProbe) {
+  LinkHealth health;
+  MonotonicTime now{100s};
+  for (; !health.is_degraded(); now += 50ms) health.record_ack(now, /*is_indirect=*/true, 0, 0);
+  for (std::uint64_t link_time = 0; link_time < 11; ++link_time, now += 100ms) {
+    ASSERT_FALSE(health.end_failed_test(now));
+    health.record_test_probe(link_time, now);
+    health.record_echo(now, link_time - 3);
+  }
+  EXPECT_FALSE(health.is_degraded());
 }
 
 }  // namespace
