@@ -11,7 +11,7 @@ class PendingVerifier {
  public:
   // `previous_epoch` is as in UnverifiedRange.
   PendingVerifier(std::vector<Spool::UnverifiedBoot> boots, std::uint32_t previous_epoch)
-      : boots_(std::move(boots)), epoch_(previous_epoch + 1) {}
+      : boots_(std::move(boots)), is_disk_new_(previous_epoch == 0), epoch_(previous_epoch + 1) {}
 
   // The next StatusMessage::archive_query. Empty once the search has ended.
   [[nodiscard]] std::optional<BlockId> get_query() const;
@@ -22,7 +22,10 @@ class PendingVerifier {
 
  private:
   std::vector<Spool::UnverifiedBoot> boots_;
+  bool is_disk_new_;
   std::size_t boot_index_ = 0;
+  // An unused epoch before footage that another disk has recorded after the present boot of the search.
+  std::optional<std::uint32_t> free_epoch_;
   // No lower epoch can be that of the remaining boots.
   std::uint32_t epoch_;
   EpochGrants grants_;

@@ -394,6 +394,27 @@ TEST_P(UnrecalledBootTest, PendingBlocksOfAReadOnlyDiskAreArchivedOnceAndInOrder
   expect_archived_frames(offline_boot, frame_count);
 }
 
+TEST_F(RadioPathTest, PendingBlocksOfADiskThatIsPutBackAreArchivedBeforeTheFootageOfItsReplacement) {
+  time += 5s;
+  start_network();
+  run_for(5s);
+  std::map<BootId, int> frame_counts;
+  for (int count = 0; count < 2; ++count) {
+    const int frame_count = run_offline_boot(4s);
+    frame_counts[BootId{boot_count}] = frame_count;
+  }
+  const SimulatedFileSystem::Snapshot old_disk = file_system.take_snapshot();
+  file_system.wipe();
+  boot_camera();
+  run_for(20s);
+  camera.reset();
+  file_system.restore_snapshot(old_disk);
+  time += 2s;
+  boot_camera();
+  run_for(30s);
+  for (const auto& [boot, frame_count] : frame_counts) expect_archived_frames(boot, frame_count);
+}
+
 TEST_F(RadioPathTest, PendingBlocksOfANewDiskDoNotGetTheEpochOfEarlierFootageWhoseStartHasExpired) {
   time += 5s;
   start_network();
