@@ -68,7 +68,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
       const std::vector<ArchiveHealth> archives = archive->get_health(now);
       update_clock(now, archives);
       update_quorums(archives);
-      uplink.poll(now, monitor.list_working_peers(now), /*may_judge=*/!monitor.is_in_grace_period(now));
+      uplink.poll(now, monitor.list_working_peers(now));
       monitor.set_uplink_too_slow(uplink.is_too_slow());
       hub.poll(now);
     }
@@ -201,10 +201,10 @@ class Gateway::Implementation final : private PeerRouter::Listener,
     directory.record_relay(now, telemetry);
   }
 
-  void handle_saved(MonotonicTime /*now*/, CameraId camera, BlockId block, int /*copy_count*/) override {
+  void handle_saved(MonotonicTime now, CameraId camera, BlockId block, int /*copy_count*/) override {
     context_.observer->on_saved(camera, block);
     receiver->mark_saved(camera, block);
-    uplink.record_saved(camera, block);
+    uplink.record_saved(now, camera, block);
   }
 
   void handle_stored_epoch(MonotonicTime /*now*/, CameraId camera, std::uint32_t epoch) override {

@@ -111,8 +111,13 @@ struct WatcherCount {
   std::uint8_t count = 1;
 };
 
-// Accompanies the heartbeats while the sender's blocks are saved this late; see UplinkMonitor.
+// Accompanies the heartbeats while the sender's blocks are saved late or not at all; see UplinkMonitor.
 struct SaveLag {
+  // The values that are sent. Any other below kTooSlow means kLagging.
+  static constexpr Duration kNoQuorum = 500ms;
+  static constexpr Duration kLagging = 1s;
+  static constexpr Duration kTooSlow = 1500ms;
+
   Duration lag{};
 };
 

@@ -1,16 +1,29 @@
 #include "gateway/uplink_monitor.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "gateway/peer_messages.h"
 
 namespace ridgeline {
 namespace {
 
-constexpr Duration kSlightLag = 500ms;
-// Longer than a slow sync, and short enough that the cameras have moved within promise 5's limit.
-constexpr Duration kSevereLag = 1500ms;
-constexpr Duration kSlightLagMemory = 5s;
+constexpr Duration kMinReportedLag = 500ms;
+// Short enough that the cameras have moved within promise 5's limit.
+constexpr Duration kSevereLatencyGrowth = 1500ms;
+// Of that, apart from its largest step. More than connections lose while they regain their speed after an outage.
+constexpr Duration kMinGradualGrowth = 1s;
+// More than the time to notice an outage plus that to save a block after it.
+constexpr Duration kSevereStallDuration = 2s;
+// A longer interval between polls means that this process did not run.
+constexpr Duration kMaxPollInterval = 100ms;
+// Longer than the interval between any two heartbeats, which the reports accompany.
+constexpr Duration kMaxReportInterval = 1500ms;
+constexpr Duration kLagMemory = 5s;
 // A peer that could not carry the cameras either is not tried again for this long.
-constexpr Duration kSevereLagMemory = 60s;
+constexpr Duration kSlowPeerMemory = 60s;
+// Gateways notice the failure and the return of the archive itself at different times.
+constexpr Duration kMinCutOffDuration = 2s;
 constexpr Duration kMinHoldDuration = 30s;
 constexpr Duration kMaxHoldDuration = 8min;
 constexpr int kHoldGrowthFactor = 4;
@@ -21,52 +34,76 @@ constexpr std::size_t kMaxBlockCount = 4096;
 
 }  // namespace
 
+bool UplinkMonitor::Slowdown::is_severe() const {
+  return (latency_growth >= kSevereLatencyGrowth && latency_growth - largest_step >= kMinGradualGrowth) ||
+         stall_duration >= kSevereStallDuration;
+}
+
+bool UplinkMonitor::has_backlog(MonotonicTime now) const {
+  return !unsaved_blocks_.empty() && now - unsaved_blocks_.back().time <= kIdleTimeout;
+}
+
 void UplinkMonitor::record_store(MonotonicTime now, CameraId camera, BlockId block) {
-  if (!unsaved_blocks_.empty() && now - unsaved_blocks_.back().time > kIdleTimeout) unsaved_blocks_.clear();
+  if (!has_backlog(now)) unsaved_blocks_.clear();
   if (unsaved_blocks_.size() == kMaxBlockCount) unsaved_blocks_.pop_front();
   unsaved_blocks_.push_back({now, camera, block});
 }
 
-void UplinkMonitor::record_saved(CameraId camera, BlockId block) {
+void UplinkMonitor::record_saved(MonotonicTime now, CameraId camera, BlockId block) {
+  slowdown_.stall_duration = {};
   const auto match = std::ranges::find_if(
       unsaved_blocks_, [&](const StoredBlock& stored) { return stored.camera == camera && stored.id == block; });
-  if (match != unsaved_blocks_.end()) unsaved_blocks_.erase(unsaved_blocks_.begin(), match + 1);
+  if (match == unsaved_blocks_.end()) return;
+  const Duration latency = now - match->time;
+  const Duration step = latency - std::exchange(save_latency_, latency);
+  slowdown_.latency_growth = std::max(slowdown_.latency_growth + step, Duration::zero());
+  slowdown_.largest_step = std::min(std::max(slowdown_.largest_step, step), slowdown_.latency_growth);
+  unsaved_blocks_.erase(unsaved_blocks_.begin(), match + 1);
 }
 
 void UplinkMonitor::record_peer_lag(MonotonicTime now, GatewayId peer, Duration lag) {
-  peer_lags_[peer].slight_end_time = now + kSlightLagMemory;
-  if (lag >= kSevereLag) peer_lags_[peer].severe_end_time = now + kSevereLagMemory;
-}
-
-Duration UplinkMonitor::get_lag(MonotonicTime now) const {
-  if (unsaved_blocks_.empty() || now - unsaved_blocks_.back().time > kIdleTimeout) return 0us;
-  return unsaved_blocks_.back().time - unsaved_blocks_.front().time;
-}
-
-// Without a quorum the archive is at fault, which a gateway without cameras must report too.
-std::optional<Duration> UplinkMonitor::find_reported_lag(MonotonicTime now) const {
-  if (!has_quorum_) return kSlightLag;
-  const Duration lag = get_lag(now);
-  return lag >= kSlightLag ? std::optional(lag) : std::nullopt;
-}
-
-void UplinkMonitor::poll(MonotonicTime now, const std::vector<GatewayId>& working_peers, bool may_judge) {
-  const auto is_majority_without = [&](MonotonicTime PeerLag::*end_time) {
-    const auto has_no_lag = [&](GatewayId peer) { return now >= peer_lags_[peer].*end_time; };
-    return 2 * std::ranges::count_if(working_peers, has_no_lag) > std::ssize(working_peers);
-  };
-  const bool can_peers_take_over = is_majority_without(&PeerLag::severe_end_time);
-  if (!can_peers_take_over && !working_peers.empty()) hold_end_time_ = std::min(hold_end_time_, now);
-
-  const Duration lag = get_lag(now);
-  const bool is_own_fault = may_judge && can_peers_take_over && is_majority_without(&PeerLag::slight_end_time);
-  base_lag_ = is_own_fault && now >= hold_end_time_ ? std::min(base_lag_, lag) : lag;
-  if (lag - base_lag_ >= kSevereLag) {
-    const bool is_repeated = now - hold_end_time_ < kMaxHoldDuration;
-    hold_duration_ = is_repeated ? std::min(kHoldGrowthFactor * hold_duration_, kMaxHoldDuration) : kMinHoldDuration;
-    hold_end_time_ = now + hold_duration_;
+  PeerState& state = peers_[peer];
+  state.lag_end_time = now + kLagMemory;
+  if (lag >= SaveLag::kTooSlow) state.slow_end_time = now + kSlowPeerMemory;
+  if (lag != SaveLag::kNoQuorum) return;
+  if (!has_quorum_ || now - state.last_no_quorum_time > kMaxReportInterval) state.first_no_quorum_time = now;
+  state.last_no_quorum_time = now;
+  // The cameras that return can congest the link so much that this gateway loses its own quorum.
+  if (now < state.cut_off_end_time || now - state.first_no_quorum_time >= kMinCutOffDuration) {
+    state.cut_off_end_time = now + kLagMemory;
   }
-  is_too_slow_ = now < hold_end_time_ && can_peers_take_over;
+}
+
+// Without a quorum the archive may be at fault, which a gateway without cameras must report too.
+std::optional<Duration> UplinkMonitor::find_reported_lag(MonotonicTime now) const {
+  if (now < slow_report_end_time_) return SaveLag::kTooSlow;
+  if (!has_quorum_) return SaveLag::kNoQuorum;
+  const bool is_lagging =
+      has_backlog(now) && unsaved_blocks_.back().time - unsaved_blocks_.front().time >= kMinReportedLag;
+  return is_lagging ? std::optional(SaveLag::kLagging) : std::nullopt;
+}
+
+void UplinkMonitor::poll(MonotonicTime now, const std::vector<GatewayId>& working_peers) {
+  const auto is_majority_without = [&](auto... end_times) {
+    const auto has_no_report = [&](GatewayId peer) { return ((now >= peers_[peer].*end_times) && ...); };
+    return 2 * std::ranges::count_if(working_peers, has_no_report) > std::ssize(working_peers);
+  };
+  if (!working_peers.empty() && !is_majority_without(&PeerState::slow_end_time)) {
+    hold_end_time_ = std::min(hold_end_time_, now);
+  }
+
+  const Duration elapsed = std::min(now - std::exchange(poll_time_, now), kMaxPollInterval);
+  if (has_quorum_ && has_backlog(now)) slowdown_.stall_duration += elapsed;
+  if (slowdown_.is_severe()) {
+    slowdown_ = {};
+    slow_report_end_time_ = now + kMaxReportInterval;
+    if (now >= hold_end_time_ && is_majority_without(&PeerState::lag_end_time, &PeerState::slow_end_time)) {
+      const bool is_repeated = now - hold_end_time_ < kMaxHoldDuration;
+      hold_duration_ = is_repeated ? std::min(kHoldGrowthFactor * hold_duration_, kMaxHoldDuration) : kMinHoldDuration;
+      hold_end_time_ = now + hold_duration_;
+    }
+  }
+  is_too_slow_ = now < hold_end_time_ && is_majority_without(&PeerState::slow_end_time, &PeerState::cut_off_end_time);
 }
 
 }  // namespace ridgeline

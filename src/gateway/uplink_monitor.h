@@ -10,20 +10,22 @@
 namespace ridgeline {
 
 // Detects that this gateway's wired link is too slow for its cameras: its blocks are saved ever later, while those of
-// its peers are not. The link looks healthy as soon as the cameras have left, so the verdict lasts for a hold-down
-// time, which grows when the link fails again.
+// its peers are not. An outage or a pause, wherever it is, delays saving in one step, and so never counts. The link
+// looks healthy as soon as the cameras have left, so the verdict lasts for a hold-down time, which grows when the link
+// fails again.
 class UplinkMonitor {
  public:
   void record_store(MonotonicTime now, CameraId camera, BlockId block);
-  void record_saved(CameraId camera, BlockId block);
+  void record_saved(MonotonicTime now, CameraId camera, BlockId block);
+  // `lag` is the peer's find_reported_lag().
   void record_peer_lag(MonotonicTime now, GatewayId peer, Duration lag);
   // Whether enough archive nodes are writable for every camera.
   void set_quorum(bool has_quorum) { has_quorum_ = has_quorum; }
 
-  // `working_peers` could take over the cameras. Unless `may_judge`, a pause or an outage explains the lag.
-  void poll(MonotonicTime now, const std::vector<GatewayId>& working_peers, bool may_judge);
+  // `working_peers` could take over the cameras.
+  void poll(MonotonicTime now, const std::vector<GatewayId>& working_peers);
 
-  // What peers must be told. Empty while saving works normally.
+  // What peers must be told, as in SaveLag. Empty while saving works normally.
   [[nodiscard]] std::optional<Duration> find_reported_lag(MonotonicTime now) const;
   [[nodiscard]] bool is_too_slow() const { return is_too_slow_; }
 
@@ -33,20 +35,38 @@ class UplinkMonitor {
     CameraId camera = 0;
     BlockId id;
   };
-  // Until when a peer's reports count.
-  struct PeerLag {
-    MonotonicTime slight_end_time = kDistantPast;
-    MonotonicTime severe_end_time = kDistantPast;
+  struct PeerState {
+    // Until when any report counts, and one of a link that is too slow.
+    MonotonicTime lag_end_time = kDistantPast;
+    MonotonicTime slow_end_time = kDistantPast;
+    // The first and last of the consecutive reports of no quorum during which this gateway had one.
+    MonotonicTime first_no_quorum_time = kDistantPast;
+    MonotonicTime last_no_quorum_time = kDistantPast;
+    // Until when the peer counts as cut off from a working archive.
+    MonotonicTime cut_off_end_time = kDistantPast;
+  };
+  // The evidence since the link was last found slow.
+  struct Slowdown {
+    // How much the save latency has grown since its minimum, and the largest step of that growth.
+    Duration latency_growth{};
+    Duration largest_step{};
+    // For how long, since the last save, blocks have waited although the archive answered.
+    Duration stall_duration{};
+
+    [[nodiscard]] bool is_severe() const;
   };
 
-  // How far saving is behind storing. A block that later ones have overtaken does not count.
-  [[nodiscard]] Duration get_lag(MonotonicTime now) const;
+  // Whether blocks are waiting, of which the newest is recent.
+  [[nodiscard]] bool has_backlog(MonotonicTime now) const;
 
-  // Those after the last one that was saved, oldest first.
+  // Those after the last one that was saved, oldest first. A block that later ones have overtaken does not count.
   std::deque<StoredBlock> unsaved_blocks_;
-  std::map<GatewayId, PeerLag> peer_lags_;
-  // The least lag since another cause could explain it. A backlog that drains is no fault.
-  Duration base_lag_{};
+  std::map<GatewayId, PeerState> peers_;
+  Slowdown slowdown_;
+  // Of the last saved block.
+  Duration save_latency_{};
+  MonotonicTime poll_time_ = kDistantPast;
+  MonotonicTime slow_report_end_time_ = kDistantPast;
   Duration hold_duration_{};
   MonotonicTime hold_end_time_ = kDistantPast;
   bool has_quorum_ = true;

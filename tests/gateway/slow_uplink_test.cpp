@@ -68,5 +68,66 @@ TEST_F(SlowUplink, AnArchiveOutageAndItsBacklogMoveNoCamera) {
   EXPECT_THAT(run_cameras(30s), ::testing::IsEmpty());
 }
 
+TEST_F(SlowUplink, IsolationEndsWithAWiredOutageOfAnyDuration) {
+  for (const Duration outage_duration : {1600ms, 2000ms, 2000ms, 4000ms, 12'000ms}) {
+    cluster.get_status(1).is_isolated = true;
+    cluster.run_for(outage_duration);
+    cluster.get_status(1).is_isolated = false;
+    cluster.run_for(2s);
+    EXPECT_THAT(run_cameras(8s), ::testing::IsEmpty()) << to_seconds(outage_duration);
+  }
+}
+
+// Like a gateway of 0.5.0, the peer reports nothing.
+TEST_F(SlowUplink, AnArchiveOutageThatNoPeerReportsIsolatesNoGateway) {
+  for (const Duration outage_duration : {2s, 8s}) {
+    cluster.get_partitioned_peers(1) = {{Role::kArchive, 0}, {Role::kArchive, 1}};
+    EXPECT_THAT(run_cameras(outage_duration), ::testing::IsEmpty());
+    cluster.get_partitioned_peers(1).clear();
+    EXPECT_THAT(run_cameras(10s), ::testing::IsEmpty());
+  }
+}
+
+TEST_F(SlowUplink, ALinkOnWhichNoBlockIsSavedIsTooSlow) {
+  for (auto& [id, camera] : cluster.cameras) camera.block_bytes = 100'000;
+  cluster.get_status(1).link_rate = DataRate{300'000};
+  EXPECT_EQ(run_cameras(30s).size(), 1);
+}
+
+// Gateway 1 is isolated for a link that has healed since.
+class HealedUplink : public SlowUplink {
+ protected:
+  void SetUp() override {
+    cluster.get_status(1).link_rate = kSlowRate;
+    run_cameras(4s);
+    cluster.get_status(1).link_rate.reset();
+    ASSERT_TRUE(is_last_resort(1));
+  }
+};
+
+TEST_F(HealedUplink, CamerasReturnWhileThePeerLacksTheArchive) {
+  cluster.get_partitioned_peers(0) = {{Role::kArchive, 0}, {Role::kArchive, 1}};
+  const std::vector<Duration> switch_times = run_cameras(20s);
+  ASSERT_EQ(switch_times.size(), 1);
+  EXPECT_LT(switch_times[0], 4s);
+}
+
+TEST_F(HealedUplink, AnArchiveOutageDoesNotEndTheIsolation) {
+  for (const GatewayId gateway : {0, 1})
+    cluster.get_partitioned_peers(gateway) = {{Role::kArchive, 0}, {Role::kArchive, 1}};
+  EXPECT_THAT(run_cameras(8s), ::testing::IsEmpty());
+  for (const GatewayId gateway : {0, 1}) cluster.get_partitioned_peers(gateway).clear();
+  EXPECT_THAT(run_cameras(8s), ::testing::IsEmpty());
+}
+
+TEST_F(HealedUplink, ABriefWiredOutageOfThePeerDoesNotEndTheIsolation) {
+  cluster.get_status(0).is_isolated = true;
+  cluster.run_for(2s);
+  cluster.get_status(0).is_isolated = false;
+  cluster.run_for(8s);
+  EXPECT_TRUE(is_last_resort(1));
+  EXPECT_FALSE(is_last_resort(0));
+}
+
 }  // namespace
 }  // namespace ridgeline
