@@ -8,6 +8,9 @@
 namespace ridgeline {
 namespace {
 
+// A late source can pause before each frame, which must not cause a status each time.
+constexpr Duration kMinPauseSpacing = 1s;
+
 class Camera final : public Node {
  public:
   Camera(const NodeContext& context, const CameraConfig& config, std::unique_ptr<VideoSource> source,
@@ -38,6 +41,7 @@ class Camera final : public Node {
       deadline = std::min(deadline,
                           substream_->poll(now, is_needed ? break_time.value_or(now) : std::optional<MonotonicTime>()));
     }
+    report_source_pause(now);
     deadline = std::min({deadline, store_.poll(now), uplink_.gateway_client.send_statuses(now, make_status(now))});
     if (steering_) deadline = std::min({deadline, poll_steering(now), steering_store_->poll(now)});
     return std::min(deadline, uplink_.mesh.poll(now));
@@ -84,6 +88,12 @@ class Camera final : public Node {
 
   std::unique_ptr<VideoSource> attach_source(std::unique_ptr<VideoSource> source) {
     return steering_ ? steering_->attach_source(std::move(source)) : std::move(source);
+  }
+
+  // The gateway must name the cause of a stall by the next block's deadline, which a periodic status can miss.
+  void report_source_pause(MonotonicTime now) {
+    if (!main_stream_.capture.find_pause_cause(now)) return;
+    if (now - std::exchange(source_pause_time_, now) > kMinPauseSpacing) uplink_.gateway_client.request_status();
   }
 
   MonotonicTime poll_steering(MonotonicTime now) {
@@ -157,6 +167,8 @@ class Camera final : public Node {
   std::optional<Substream> substream_;
   std::function<NodeInfo()> get_node_info_;
   MonotonicTime poll_time_;
+  // When the main source was last found paused.
+  MonotonicTime source_pause_time_ = kDistantPast;
   // Held for the gateways, which learn it back after they have all restarted.
   bool is_pinned_ = false;
 };

@@ -12,7 +12,8 @@ constexpr Duration kSourceSilenceTimeout = 1s;
 MonotonicTime StreamCapture::poll(MonotonicTime now) {
   while (const std::optional<CapturedFrame> frame = source_->read_frame(now)) add_frame(now, *frame);
   if (now >= builder_.get_timeout()) close_block(now);
-  return std::min(source_->get_next_read_time(now), builder_.get_timeout());
+  const MonotonicTime pause_time = find_pause_cause(now) ? kNever : end_time_ + kSourceSilenceTimeout + 1us;
+  return std::min({source_->get_next_read_time(now), builder_.get_timeout(), pause_time});
 }
 
 void StreamCapture::close_block(MonotonicTime now) {

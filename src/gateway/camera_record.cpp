@@ -10,12 +10,8 @@ constexpr Duration kMinStallTimeout = 1s;
 constexpr Duration kStallSlack = 500ms;
 // A status sent just after the last block says nothing about a route that broke with that block.
 constexpr Duration kMinStatusDelay = 300ms;
-// A status this long after the last block that names no later one shows that the source has paused. Until then the
-// next block may be filling. A slow source's next block is due only after its frame interval, plus kFillSlack.
+// From the status that ends a pause to the arrival of the first block.
 constexpr Duration kMaxFillTime = 700ms;
-constexpr Duration kFillSlack = 200ms;
-// How much longer a stall notice waits for such a status.
-constexpr Duration kMaxVerdictDelay = 400ms;
 constexpr Duration kStatusTimeout = 2s;
 // Blocks still reach the old gateway for this long after the first status has reached the new one.
 constexpr Duration kHandoverDuration = 1s;
@@ -73,11 +69,9 @@ std::optional<GapCause> CameraRecord::find_stall_cause(MonotonicTime now, const 
   if (picture && picture->block.epoch < epoch_start_block.epoch && status->status.next_block == epoch_start_block)
     return GapCause::kWaitingForKeyframe;
   if (!picture || status->status.next_block > picture->block.get_successor()) return loss_cause;
-  // A status that was held up by the gateway's outage says nothing about the source.
   if (loss_cause == GapCause::kGatewayFailover) return loss_cause;
-  if (status->arrival_time >= quiet_since + std::max(kMaxFillTime, interval + kFillSlack))
-    return GapCause::kCameraSilent;
-  if (lateness < kMaxVerdictDelay && !is_overdue) return std::nullopt;
+  // This status may have waited in the mesh, so only the camera can tell that its source has paused. Wait for that.
+  if (!is_overdue) return std::nullopt;
   return loss_cause == GapCause::kRadioLoss ? GapCause::kNoRoute : loss_cause;
 }
 

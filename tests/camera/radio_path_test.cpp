@@ -753,5 +753,17 @@ TEST_F(RadioPathTest, BurstAfterAStallFormsWholeBlocksAndExpiredOnesAreBackfille
   EXPECT_GE(frame_count * kFrameDuration, stall.end - stall.start);
 }
 
+TEST_F(RadioPathTest, SourcePauseIsReportedWithoutWaitingForThePeriodicStatus) {
+  start_network();
+  for (const Duration offset : {0ms, 160ms, 320ms}) {
+    const MonotonicTime pause_time = time + 4s + offset;
+    boot_camera({pause_time, kNever - 1h});
+    run_for(pause_time + 950ms - time);
+    EXPECT_EQ(last_status.pause_cause, std::nullopt);
+    run_for(150ms);
+    EXPECT_EQ(last_status.pause_cause, GapCause::kCameraSilent);
+  }
+}
+
 }  // namespace
 }  // namespace ridgeline

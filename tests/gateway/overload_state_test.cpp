@@ -57,9 +57,25 @@ TEST_P(OverloadState, StatusBetweenTheFramesOfASlowSourceDoesNotShowThatItIsSile
   EXPECT_THAT(list_stall_causes(), Each(Ne(GapCause::kCameraSilent)));
 }
 
+TEST_P(OverloadState, StatusThatWaitedOutAFadeDoesNotShowThatTheSourceIsSilent) {
+  for (const Duration fade_duration : {750ms, 1000ms, 1300ms, 1700ms}) {
+    cluster.decode_block(0, cluster.capture_block(0));
+    cluster.run_for(fade_duration);
+    // It was sent before the next block closed, and has overtaken that block.
+    cluster.send_status(0, 0);
+    cluster.run_for(1500ms);
+  }
+  EXPECT_THAT(list_stall_causes(), Not(IsEmpty()));
+  EXPECT_THAT(list_stall_causes(), Each(Ne(GapCause::kCameraSilent)));
+}
+
 TEST_P(OverloadState, SlowSourceThatMissesAFrameIsSilent) {
   cluster.decode_block(0, capture_block(2s));
-  send_statuses(7);
+  send_statuses(6);
+  // The first periodic status after the camera's timeout, 1 s after the end of the frame.
+  cluster.run_for(490ms);
+  cluster.send_status(0, 0, GapCause::kCameraSilent);
+  cluster.run_for(1s);
   EXPECT_THAT(list_stall_causes(), ::testing::ElementsAre(GapCause::kCameraSilent));
 }
 

@@ -33,7 +33,7 @@ class StallCause : public ::testing::TestWithParam<GatewayId> {
 
 INSTANTIATE_TEST_SUITE_P(ViewerGateway, StallCause, ::testing::Values(0, 1));
 
-TEST_P(StallCause, SourceThatPausesIsSilentBeforeItsStatusSaysSo) {
+TEST_P(StallCause, SourceThatPausesIsSilentFromTheFirstNotice) {
   for (int round = 0; round < 5; ++round) {
     camera.next_capture_time = cluster.get_time() + 2s;
     cluster.run_for(4100ms);

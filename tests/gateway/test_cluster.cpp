@@ -244,7 +244,11 @@ NodeContext TestCluster::boot_host(TestHost& host) {
 
 void TestCluster::run_cameras() {
   for (auto& [id, camera] : cameras) {
-    if (camera.sends_statuses && camera.gateway && time_ % 500ms < kStep) send_status(*camera.gateway, id);
+    if (camera.sends_statuses && camera.gateway && time_ % 500ms < kStep) {
+      const bool is_paused = time_ < camera.next_capture_time && !camera.capture_times.empty() &&
+                             time_ > camera.capture_times.rbegin()->second + camera.block_duration + 1s;
+      send_status(*camera.gateway, id, is_paused ? std::optional(GapCause::kCameraSilent) : std::nullopt);
+    }
     if (time_ - camera.block_duration < camera.next_capture_time) continue;
     camera.next_capture_time = time_;
     for (const StreamKind stream : kStreamKinds) {

@@ -32,7 +32,7 @@ struct TestCamera {
   // If set, a substream block accompanies each automatic block.
   std::optional<std::size_t> substream_block_bytes;
   std::uint32_t gop_block_count = 20;
-  // Sends one every 500 ms while it has a gateway.
+  // Sends one every 500 ms while it has a gateway. Like a real camera's, they report a pause 1 s after the last frame.
   bool sends_statuses = false;
   BlockId next_block{7, 0};
   BlockId next_substream_block{7, 1'000'000};
