@@ -68,7 +68,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
       const std::vector<ArchiveHealth> archives = archive->get_health(now);
       update_clock(now, archives);
       update_quorums(archives);
-      uplink.poll(now, monitor.list_working_peers(now));
+      uplink.poll(now, monitor.list_working_peers(now), monitor.is_interrupted(now));
       monitor.set_uplink_too_slow(uplink.is_too_slow());
       hub.poll(now);
     }

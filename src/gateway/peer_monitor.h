@@ -53,6 +53,8 @@ class PeerMonitor {
   [[nodiscard]] const GatewayHeartbeat& get_viewer_heartbeat() const { return viewer_heartbeat_; }
   // Whether this gateway has just started, resumed or regained its network, so that silence means nothing yet.
   [[nodiscard]] bool is_in_grace_period(MonotonicTime now) const { return now < grace_end_time_; }
+  // Whether it hears no wired node, or is in the grace period.
+  [[nodiscard]] bool is_interrupted(MonotonicTime now) const { return is_offline_ || is_in_grace_period(now); }
   [[nodiscard]] bool is_peer(NodeId node) const;
   // Whether `gateway` is a peer that is unreachable or has lost its radio.
   [[nodiscard]] bool has_failed(GatewayId gateway) const;

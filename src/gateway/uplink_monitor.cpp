@@ -14,7 +14,7 @@ constexpr Duration kSevereLatencyGrowth = 1500ms;
 // Of that, apart from its largest step. More than connections lose while they regain their speed after an outage.
 constexpr Duration kMinGradualGrowth = 1s;
 // More than the time to notice an outage plus that to save a block after it.
-constexpr Duration kSevereStallDuration = 2s;
+constexpr Duration kSevereStallDuration = 1500ms;
 // A longer interval between polls means that this process did not run.
 constexpr Duration kMaxPollInterval = 100ms;
 // Longer than the interval between any two heartbeats, which the reports accompany.
@@ -27,8 +27,12 @@ constexpr Duration kMinCutOffDuration = 2s;
 constexpr Duration kMinHoldDuration = 30s;
 constexpr Duration kMaxHoldDuration = 8min;
 constexpr int kHoldGrowthFactor = 4;
+// The evidence takes seconds, which would freeze the cameras at each retry. So for this long after a hold-down, a
+// block that has waited for kMaxRetryLatency without an interruption is enough.
+constexpr Duration kRetryDuration = 30s;
+constexpr Duration kMaxRetryLatency = 1s;
 // Without new blocks for this long, the old ones say nothing about the link.
-constexpr Duration kIdleTimeout = 3s;
+constexpr Duration kIdleTimeout = 15s;
 // Five seconds of 400 cameras.
 constexpr std::size_t kMaxBlockCount = 4096;
 
@@ -43,16 +47,22 @@ bool UplinkMonitor::has_backlog(MonotonicTime now) const {
   return !unsaved_blocks_.empty() && now - unsaved_blocks_.back().time <= kIdleTimeout;
 }
 
+std::deque<UplinkMonitor::StoredBlock>::iterator UplinkMonitor::find_block(CameraId camera, BlockId block) {
+  return std::ranges::find_if(unsaved_blocks_,
+                              [&](const StoredBlock& stored) { return stored.camera == camera && stored.id == block; });
+}
+
 void UplinkMonitor::record_store(MonotonicTime now, CameraId camera, BlockId block) {
   if (!has_backlog(now)) unsaved_blocks_.clear();
+  // A block that is backfilled while it waits is saved only once.
+  if (find_block(camera, block) != unsaved_blocks_.end()) return;
   if (unsaved_blocks_.size() == kMaxBlockCount) unsaved_blocks_.pop_front();
   unsaved_blocks_.push_back({now, camera, block});
 }
 
 void UplinkMonitor::record_saved(MonotonicTime now, CameraId camera, BlockId block) {
   slowdown_.stall_duration = {};
-  const auto match = std::ranges::find_if(
-      unsaved_blocks_, [&](const StoredBlock& stored) { return stored.camera == camera && stored.id == block; });
+  const auto match = find_block(camera, block);
   if (match == unsaved_blocks_.end()) return;
   const Duration latency = now - match->time;
   const Duration step = latency - std::exchange(save_latency_, latency);
@@ -83,7 +93,7 @@ std::optional<Duration> UplinkMonitor::find_reported_lag(MonotonicTime now) cons
   return is_lagging ? std::optional(SaveLag::kLagging) : std::nullopt;
 }
 
-void UplinkMonitor::poll(MonotonicTime now, const std::vector<GatewayId>& working_peers) {
+void UplinkMonitor::poll(MonotonicTime now, const std::vector<GatewayId>& working_peers, bool is_interrupted) {
   const auto is_majority_without = [&](auto... end_times) {
     const auto has_no_report = [&](GatewayId peer) { return ((now >= peers_[peer].*end_times) && ...); };
     return 2 * std::ranges::count_if(working_peers, has_no_report) > std::ssize(working_peers);
@@ -93,11 +103,17 @@ void UplinkMonitor::poll(MonotonicTime now, const std::vector<GatewayId>& workin
   }
 
   const Duration elapsed = std::min(now - std::exchange(poll_time_, now), kMaxPollInterval);
-  if (has_quorum_ && has_backlog(now)) slowdown_.stall_duration += elapsed;
-  if (slowdown_.is_severe()) {
+  if (has_quorum_) slowdown_.stall_duration += elapsed;
+  if (!has_backlog(now)) slowdown_.stall_duration = {};
+  if (is_interrupted) interruption_time_ = now;
+  const bool has_retry_failed = now >= hold_end_time_ && now - hold_end_time_ < kRetryDuration && has_backlog(now) &&
+                                unsaved_blocks_.front().time > interruption_time_ &&
+                                now - unsaved_blocks_.front().time >= kMaxRetryLatency;
+  const bool is_own_fault = is_majority_without(&PeerState::lag_end_time, &PeerState::slow_end_time);
+  if (slowdown_.is_severe() || (has_retry_failed && is_own_fault)) {
     slowdown_ = {};
     slow_report_end_time_ = now + kMaxReportInterval;
-    if (now >= hold_end_time_ && is_majority_without(&PeerState::lag_end_time, &PeerState::slow_end_time)) {
+    if (now >= hold_end_time_ && is_own_fault) {
       const bool is_repeated = now - hold_end_time_ < kMaxHoldDuration;
       hold_duration_ = is_repeated ? std::min(kHoldGrowthFactor * hold_duration_, kMaxHoldDuration) : kMinHoldDuration;
       hold_end_time_ = now + hold_duration_;

@@ -22,8 +22,8 @@ class UplinkMonitor {
   // Whether enough archive nodes are writable for every camera.
   void set_quorum(bool has_quorum) { has_quorum_ = has_quorum; }
 
-  // `working_peers` could take over the cameras.
-  void poll(MonotonicTime now, const std::vector<GatewayId>& working_peers);
+  // `working_peers` could take over the cameras. `is_interrupted` is PeerMonitor::is_interrupted().
+  void poll(MonotonicTime now, const std::vector<GatewayId>& working_peers, bool is_interrupted);
 
   // What peers must be told, as in SaveLag. Empty while saving works normally.
   [[nodiscard]] std::optional<Duration> find_reported_lag(MonotonicTime now) const;
@@ -56,6 +56,7 @@ class UplinkMonitor {
     [[nodiscard]] bool is_severe() const;
   };
 
+  [[nodiscard]] std::deque<StoredBlock>::iterator find_block(CameraId camera, BlockId block);
   // Whether blocks are waiting, of which the newest is recent.
   [[nodiscard]] bool has_backlog(MonotonicTime now) const;
 
@@ -66,6 +67,7 @@ class UplinkMonitor {
   // Of the last saved block.
   Duration save_latency_{};
   MonotonicTime poll_time_ = kDistantPast;
+  MonotonicTime interruption_time_ = kDistantPast;
   MonotonicTime slow_report_end_time_ = kDistantPast;
   Duration hold_duration_{};
   MonotonicTime hold_end_time_ = kDistantPast;

@@ -94,6 +94,15 @@ TEST_F(SlowUplink, ALinkOnWhichNoBlockIsSavedIsTooSlow) {
   EXPECT_EQ(run_cameras(30s).size(), 1);
 }
 
+TEST_F(SlowUplink, ABlockThatIsStoredTwiceAndSavedOnceIsNoStall) {
+  for (auto& [id, camera] : cluster.cameras) camera.gateway = 0;
+  cluster.run_for(1s);
+  const Block block = cluster.capture_block(0);
+  for (int count = 0; count < 2; ++count) cluster.decode_block(1, block);
+  cluster.run_for(5s);
+  EXPECT_FALSE(is_last_resort(1));
+}
+
 // Gateway 1 is isolated for a link that has healed since.
 class HealedUplink : public SlowUplink {
  protected:
@@ -118,6 +127,23 @@ TEST_F(HealedUplink, AnArchiveOutageDoesNotEndTheIsolation) {
   EXPECT_THAT(run_cameras(8s), ::testing::IsEmpty());
   for (const GatewayId gateway : {0, 1}) cluster.get_partitioned_peers(gateway).clear();
   EXPECT_THAT(run_cameras(8s), ::testing::IsEmpty());
+}
+
+TEST_F(HealedUplink, AnOutageDuringTheRetryStartsNoHoldDown) {
+  ASSERT_EQ(run_cameras(32s).size(), 1);
+  cluster.get_status(1).is_isolated = true;
+  cluster.run_for(2s);
+  cluster.get_status(1).is_isolated = false;
+  cluster.run_for(2s);
+  EXPECT_FALSE(is_last_resort(1));
+}
+
+TEST_F(HealedUplink, ARetryOnALinkThatSavesNothingEndsAfterOneSecond) {
+  for (auto& [id, camera] : cluster.cameras) camera.block_bytes = 100'000;
+  cluster.get_status(1).link_rate = DataRate{300'000};
+  const std::vector<Duration> switch_times = run_cameras(60s);
+  ASSERT_EQ(switch_times.size(), 2);
+  EXPECT_LT(switch_times[1] - switch_times[0], 1500ms);
 }
 
 TEST_F(HealedUplink, ABriefWiredOutageOfThePeerDoesNotEndTheIsolation) {
