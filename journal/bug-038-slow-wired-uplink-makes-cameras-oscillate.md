@@ -17,3 +17,5 @@ The reproduction now shows at most 2 changes per camera, and freezes of 1.3 and 
 
 **Cost.** All cameras leave a gateway that could carry some, as if it were dead. Each retry can freeze them briefly, and after
 the link has healed they stay away for up to 8 minutes. A link that is slow only between the two gateways is not detected.
+
+This fix caused bugs 207 and 208, whose files describe the present rules.

@@ -15,5 +15,5 @@ the cause that the gateway sent with its frames.
 and `SubstreamBlockThatNeverCompletesDoesNotShowThatItsSourceIsSilent`. Four load runs with the gateway's fix had no such
 notice among 1,139. The client's fix ran only in virtual time.
 
-**Limits,** by reading. A status carries no send time, so one that the radios delay by over 200 ms more than the last block can
-still give this cause until the next status. So can a substream of which nothing arrives while the main stream does.
+**Limits.** A status that the radios delayed still gave this cause, so the fix of bug 213 deleted the gateway's rule. By
+reading, a substream of which nothing arrives while the main stream does can still give it.
