@@ -34,10 +34,11 @@ TEST_P(Campaign, KeepsThePromises) {
 }
 
 INSTANTIATE_TEST_SUITE_P(FirstSeeds, Campaign, testing::Range<std::uint64_t>(1, 25), testing::PrintToStringParamName());
+// 783 saves pending blocks whose lookup the archive cannot answer.
 // 2313 loses power while the camera node holds a block that a stalled source has delivered 4 s after its capture.
 // 5307 and 12310 reroute cameras without a substream over radios of 0.5 Mbit/s.
 // 810395 backfills a block after more than a quota of newer footage.
-INSTANTIATE_TEST_SUITE_P(Regressions, Campaign, testing::Values<std::uint64_t>(2313, 5307, 12310, 810395),
+INSTANTIATE_TEST_SUITE_P(Regressions, Campaign, testing::Values<std::uint64_t>(783, 2313, 5307, 12310, 810395),
                          testing::PrintToStringParamName());
 
 }  // namespace

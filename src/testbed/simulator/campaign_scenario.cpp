@@ -13,12 +13,14 @@ constexpr double kDurationS = 20;
 constexpr double kShortDrainS = 6;
 // A retiring node has long been drained by then.
 constexpr double kRemovalS = 45;
+// While one archive node is down and another has rebooted, pending blocks wait this long for their lookup.
+constexpr double kLookupTimeoutS = 120;
 
 class ScenarioGenerator {
  public:
   ScenarioGenerator(std::uint64_t seed, SeedStream stream, double drain_s)
       : random_(derive_seed(seed, stream)), drain_s_(drain_s) {
-    append("seed = {}\nduration_s = {}\nwarmup_s = 4\ndrain_s = {}\n", seed, kDurationS, drain_s_);
+    append("seed = {}\nduration_s = {}\nwarmup_s = 4\n", seed, kDurationS);
   }
 
   void append_dense_scenario(std::uint64_t seed) {
@@ -71,7 +73,7 @@ class ScenarioGenerator {
     if (random_.draw_bernoulli(0.3)) append_camera_fault();
   }
 
-  std::string take_text() { return std::move(text_); }
+  std::string take_text() { return fmt::format("drain_s = {}\n{}", drain_s_, text_); }
 
  private:
   template <typename... Arguments>
@@ -322,8 +324,9 @@ class ScenarioGenerator {
     }
     for (int count = draw_integer(0, 2); count > 0; --count)
       append_transient_event(choose({"wipe", "rollback", "bit_rot"}), archives[0]);
-    if (random_.draw_bernoulli(0.3))
-      append_event("kill", archives[0], random_.draw_uniform(0, kDurationS + drain_s_ - 1), -1);
+    if (!random_.draw_bernoulli(0.3)) return;
+    append_event("kill", archives[0], random_.draw_uniform(0, kDurationS + drain_s_ - 1), -1);
+    if (drain_s_ > kShortDrainS) drain_s_ += kLookupTimeoutS;
   }
 
   // Saved blocks survive only if each node restores its copies before the next one loses its own.
