@@ -3,6 +3,7 @@
 #include <map>
 
 #include "apps/cli_gateway.h"
+#include "client/gap_filter.h"
 #include "client/overload_policy.h"
 #include "gateway/http/live_muxing.h"
 #include "gateway/http/utc_text.h"
@@ -49,7 +50,7 @@ class Watcher final : public ViewerClient::Listener {
       const bool is_dark = camera.stall_cause == GapCause::kNoRoute || camera.stall_cause == GapCause::kGatewayFailover;
       OverloadPolicy& policy = camera.overload_policy;
       if (is_dark && camera.subscription == StreamChoice::kSubstream) policy.restart_substream_timeout(now);
-      const bool requests_substream = policy.is_overloaded(now) && camera.playout.can_play_substream();
+      const bool requests_substream = policy.should_request_substream(now) && camera.playout.can_play_substream();
       const StreamChoice choice =
           requests_substream && policy.should_use_substream(now) ? StreamChoice::kSubstream : choice_;
       if (camera.subscription == choice && camera.requests_substream == requests_substream) continue;
@@ -67,6 +68,7 @@ class Watcher final : public ViewerClient::Listener {
     CameraState& camera = cameras_[block.header.camera];
     camera.received_bytes += block.media.size();
     camera.latency = std::max(camera.latency, age);
+    if (block.header.stream == StreamKind::kMain) camera.gap_filter.record_block(block.header.id);
     camera.playout.handle_live_block(now, block, age);
     play_live_frames(now, block.header);
   }
@@ -78,6 +80,7 @@ class Watcher final : public ViewerClient::Listener {
 
   void handle_priming_block(MonotonicTime now, const Block& block, Duration age) override {
     CameraState& camera = cameras_[block.header.camera];
+    if (block.header.stream == StreamKind::kMain) camera.gap_filter.record_block(block.header.id);
     camera.playout.handle_priming_block(now, block, age);
     play_frames(now, camera);
   }
@@ -92,7 +95,8 @@ class Watcher final : public ViewerClient::Listener {
 
   void handle_missing(MonotonicTime now, CameraId camera, BlockId first, BlockId last, GapCause cause) override {
     if (cause == GapCause::kSlowConnection) record_slow_connection(now, cameras_[camera]);
-    print_gap(camera, StreamKind::kMain, first, last, cause);
+    if (const std::optional<BlockId> first_unreported = cameras_[camera].gap_filter.admit_gap(first, last))
+      print_gap(camera, StreamKind::kMain, *first_unreported, last, cause);
   }
 
   void handle_missing_substream(MonotonicTime /*now*/, CameraId camera, BlockId first, BlockId last,
@@ -142,6 +146,8 @@ class Watcher final : public ViewerClient::Listener {
   struct CameraState {
     Playout playout;
     OverloadPolicy overload_policy{};
+    // Of the main stream.
+    GapFilter gap_filter{};
     // Empty before the first.
     std::optional<StreamChoice> subscription;
     // Because of an overload.

@@ -34,6 +34,10 @@ class OverloadPolicy {
 
   // False while the main stream is to be tried.
   [[nodiscard]] bool is_overloaded(MonotonicTime now) const { return now < retry_time_; }
+  // A request for an absent substream outlasts the overload: it costs nothing, and each new subscription repeats a GOP.
+  [[nodiscard]] bool should_request_substream(MonotonicTime now) const {
+    return is_overloaded(now) || (overload_time_ != kDistantPast && !has_substream_);
+  }
   // A part of the main stream is better than a substream that does not arrive.
   [[nodiscard]] bool should_use_substream(MonotonicTime now) const {
     return is_overloaded(now) && now < substream_deadline_;

@@ -11,6 +11,8 @@ constexpr Duration kMaxMainLag = 700ms;
 constexpr Duration kMaxDateSkew = 400ms;
 // No piece is delayed beyond this age of its block.
 constexpr Duration kMaxDelayedAge = kLiveDeadline - 300ms;
+// After this long without it, the main stream has stopped, and its codec no longer restricts a new output.
+constexpr Duration kMainStreamTimeout = 5s;
 // A slow consumer takes a piece whole, so a longer one is divided between its frames.
 constexpr std::size_t kMaxPieceBytes = 16'000;
 
@@ -83,6 +85,7 @@ void Playout::add_piece(MonotonicTime now, const BlockHeader& header, SharedByte
   BufferedBlock& buffered = blocks_[header.stream][header.id];
   const BlockHeader previous = std::exchange(buffered.header, header);
   const bool is_first = buffered.pieces.empty();
+  input_times_[header.stream] = now;
   if (is_first) buffered.capture_time = now - age;
   if (is_first && header.is_keyframe) {
     const auto frames = parse_frame_records(media);
@@ -102,6 +105,7 @@ void Playout::add_piece(MonotonicTime now, const BlockHeader& header, SharedByte
 // No container continues in another codec. Only the main stream is worth ending the consumer's output for.
 bool Playout::can_play_substream(Codec codec) const {
   if (position_ && position_->stream == StreamKind::kSubstream) return true;
+  if (!position_ && input_times_.substream > input_times_.main + kMainStreamTimeout) return true;
   return codec == codecs_.main.value_or(codec);
 }
 

@@ -46,7 +46,7 @@ class Playout : public ViewerClient::Listener {
   std::optional<Piece> take_piece(MonotonicTime now);
   // When the piece that the last take_piece() has delayed is due; kNever if there is none.
   [[nodiscard]] MonotonicTime get_release_time() const { return release_time_; }
-  // False if the substream's last keyframe had another codec than the main stream's.
+  // False if the substream's last keyframe had another codec than the main stream that plays or is awaited.
   [[nodiscard]] bool can_play_substream() const { return !codecs_.substream || can_play_substream(*codecs_.substream); }
 
  protected:
@@ -99,6 +99,8 @@ class Playout : public ViewerClient::Listener {
   PerStream<BlockId> unplayed_blocks_;
   // Of the last keyframe of each stream, even if that was too old to play.
   PerStream<std::optional<Codec>> codecs_;
+  // When media of each stream last arrived.
+  PerStream<MonotonicTime> input_times_{kDistantPast, kDistantPast};
   // Of the last piece that has been returned.
   MonotonicTime last_arrival_time_ = kDistantPast;
   MonotonicTime output_end_time_ = kDistantPast;

@@ -43,5 +43,15 @@ TEST(OverloadPolicyTest, WaitsForALongGopOfAKnownSubstreamAndUsesAnUnknownOneOnc
   }
 }
 
+TEST(OverloadPolicyTest, KeepsRequestingAnAbsentSubstreamUntilItArrives) {
+  OverloadPolicy policy(/*has_substream=*/false);
+  EXPECT_FALSE(policy.should_request_substream(MonotonicTime{0s}));
+  for (const Duration time : {0s, 2s}) policy.record_overload(MonotonicTime{time});
+  EXPECT_TRUE(policy.should_request_substream(MonotonicTime{2s}));
+  EXPECT_TRUE(policy.should_request_substream(MonotonicTime{40s}));
+  policy.restart_substream_timeout(MonotonicTime{41s});
+  EXPECT_FALSE(policy.should_request_substream(MonotonicTime{41s}));
+}
+
 }  // namespace
 }  // namespace ridgeline

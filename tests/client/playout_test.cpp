@@ -187,6 +187,24 @@ TEST_F(PlayoutTest, DoesNotStartOnASubstreamWhoseCodecDiffersFromAnExpiredMainKe
   EXPECT_THAT(take_frames(), ElementsAre("m20", "m21"));
 }
 
+TEST_F(PlayoutTest, StartsOnASubstreamOfAnotherCodecOnlyAfterTheMainStreamHasStopped) {
+  substream_codec = Codec::kH265;
+  advance_to_end_of(6);
+  add_block(0);
+  for (std::uint32_t sequence = 7; sequence < 40; ++sequence) {
+    // A long GOP continues until block 29.
+    if (sequence < 30 && sequence % 2 == 1) add_block(sequence);
+    add_block(sequence, StreamKind::kSubstream);
+    EXPECT_THAT(take_frames(), IsEmpty());
+  }
+  std::vector<std::string> frames;
+  for (std::uint32_t sequence = 40; sequence < 44; ++sequence) {
+    add_block(sequence, StreamKind::kSubstream);
+    std::ranges::copy(take_frames(), std::back_inserter(frames));
+  }
+  EXPECT_THAT(frames, testing::Contains("s80"));
+}
+
 TEST_F(PlayoutTest, CannotPlayASubstreamWhileItsCodecDiffers) {
   add_block(0);
   take_frames();
