@@ -58,12 +58,13 @@ GatewayAddress read_gateway_url(const PlannedSite& site, const SocketAddress& wi
   const std::string url = boost::to_lower_copy(site.record.find_field("gateway_url").value_or(default_url));
   try {
     GatewayAddress address = parse_gateway_url(url);
-    const bool is_plain_host = boost::all(address.host, boost::is_alnum() || boost::is_any_of(".-:"));
-    if (url.starts_with("https://") && is_plain_host && address.port != "0") return address;
+    const bool is_valid_host = boost::all(address.host, boost::is_alnum() || boost::is_any_of(".-")) ||
+                               parse_address(address.host, kHttpsPort).has_value();
+    if (url.starts_with("https://") && is_valid_host && address.port != "0") return address;
   } catch (const ConfigError&) {
     // Reported below, with the location.
   }
-  site.record.throw_error("gateway_url must be https://HOST or https://HOST:PORT");
+  site.record.throw_error("gateway_url must be https://HOST or https://HOST:PORT, outside fe80::/10");
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include "config/config_fields.h"
 #include "media/rtsp/rtsp_camera.h"
 #include "planning/addresses.h"
+#include "runtime/text_file.h"
 
 namespace ridgeline {
 namespace {
@@ -83,8 +84,9 @@ std::optional<std::string> find_video_problem(const VideoConfig& video) {
 }
 
 PlanSettings load_plan_settings(const std::filesystem::path& path) {
-  const TomlTable root = TomlTable::parse_file(path);
-  PlanSettings settings{.path = path, .protocol = read_protocol_options(root.get_table("protocol"))};
+  const std::string text = read_text_file(path);
+  const TomlTable root = TomlTable::parse_text(text, path);
+  PlanSettings settings{.path = path, .text = text, .protocol = read_protocol_options(root.get_table("protocol"))};
   read_node_path(root, "data_directory", settings.data_directory);
   read_radio(root.get_table("radio"), settings);
   read_video(root.get_table("video"), settings);

@@ -14,6 +14,8 @@ inline constexpr double kMaxVideoRateMbitS = 100;
 struct PlanSettings {
   // Empty if there is no settings file.
   std::filesystem::path path;
+  // The file's content. `path` may be a pipe, which can be read only once.
+  std::string text;
 
   double range_m = 3200;
   // A limit for the nodes, which otherwise measure their radios.

@@ -57,7 +57,7 @@ void check_settings(const fs::path& output_directory, const Registry& registry, 
 }
 
 void record_settings(const fs::path& output_directory, const PlanSettings& settings) {
-  write_secret_file(output_directory / kLastSettingsFile, settings.path.empty() ? "" : read_text_file(settings.path));
+  write_secret_file(output_directory / kLastSettingsFile, settings.text);
 }
 
 }  // namespace ridgeline

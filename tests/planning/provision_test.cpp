@@ -385,6 +385,15 @@ TEST_F(ProvisionTest, RefusesToReplaceLostSettingsByTheDefaults) {
   EXPECT_NO_THROW(provision_without_settings());
 }
 
+TEST_F(ProvisionTest, RecordsTheSettingsThatItHasParsed) {
+  const std::string settings = kSettings + "archive.retention_days = 90\n";
+  Plan plan = make_plan(kSites, settings);
+  // A pipe is empty when it is read again.
+  write_secret_file(plan.settings.path, "");
+  provision_nodes(std::move(plan), output_directory, {});
+  EXPECT_EQ(read_file("last-settings.toml"), settings);
+}
+
 TEST_F(ProvisionTest, RefusesOutdatedSettingsThatWouldLoseFootageAfterARestore) {
   provision_sites(kSites);
   const std::string backup = read_file("registry.toml");
@@ -535,6 +544,12 @@ TEST_F(ProvisionTest, RefusesALinkLocalAddress) {
   const std::string sites = "id,role,lat,lon,address\nc1,camera,0,0.01,fd00::2\ng1,gateway,0,0,";
   EXPECT_THAT([&] { provision_sites(sites + "fe80::1\n"); }, throws_config_error("outside fe80::/10"));
   EXPECT_THAT(provision_sites(sites + "fd00::1\n"), testing::Contains("install gateway-0"));
+}
+
+TEST_F(ProvisionTest, RefusesALinkLocalAddressInAGatewayUrl) {
+  const std::string sites = "id,role,lat,lon,gateway_url\nc1,camera,0,0.01\ng1,gateway,0,0,";
+  EXPECT_THAT([&] { provision_sites(sites + "https://[fe80::1]:8443\n"); }, throws_config_error("outside fe80::/10"));
+  EXPECT_THAT(provision_sites(sites + "https://[fd00::1]:8443\n"), testing::Contains("install gateway-0"));
 }
 
 TEST_F(ProvisionTest, LimitsARadioOnlyIfItHasARate) {
