@@ -64,6 +64,16 @@ TimelineReply list_footage(Storage& storage, const TimelineRequest& request) {
     }
     return !is_full;
   });
+  if (reply.end < request.times.end) {
+    // After a step back of the clock, an extent that ends later can begin before `reply.end`. No later reply has that
+    // part.
+    TimeRange overlap{reply.end, reply.end};
+    storage.get_index().visit_extents(request.camera, TimeRange{reply.end, reply.end + 1us}, [&](const Extent& extent) {
+      overlap.begin = std::min(overlap.begin, extent.times.begin);
+      return true;
+    });
+    if (overlap.begin < overlap.end) footage.push_back(overlap);
+  }
   for (const Extent& extent : storage.get_store().list_log_extents(request.camera)) footage.push_back(extent.times);
   reply.footage = merge_time_ranges(std::move(footage), request.times, kMinHoleDuration);
   return reply;

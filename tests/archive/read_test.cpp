@@ -205,6 +205,18 @@ TEST(ArchiveTimes, TimelineWithTooManyHolesKeepsTheLongOnes) {
   EXPECT_EQ(cluster.query_timeline(0, kStartUtc, kStartUtc + 2h).size(), 4);
 }
 
+TEST(ArchiveTimes, TimelineKeepsFootageThatSpansTheEndOfAReply) {
+  // A reply has 32,768 extents. The first blocks are one extent, dated 1 s to 21 s. Each later block is an extent of
+  // its own, dated 18 s to 20 s.
+  constexpr std::uint32_t kContinuousBlockCount = 100;
+  ArchiveCluster cluster({.segment_bytes = 1'000'000});
+  store_shifted_blocks(cluster, 35'000, [](std::uint32_t sequence) -> Duration {
+    return sequence < kContinuousBlockCount ? 1s : 18s + sequence * 40us - sequence * kBlockDuration;
+  });
+  EXPECT_THAT(cluster.query_timeline(0, kStartUtc + 1s, kStartUtc + 21s),
+              ElementsAre(TimelineRange{kStartUtc + 1s, kStartUtc + 21s, FootageState::kFootage}));
+}
+
 TEST(ArchiveTimes, TimeLapseAndTimelineContinueAfterAClockStepsForwardAndBack) {
   ArchiveCluster cluster({.segment_bytes = 50'000});
   store_shifted_blocks(cluster, 300, [](std::uint32_t sequence) { return sequence / 100 == 1 ? 2h : 0h; });

@@ -129,6 +129,14 @@ TEST_F(ArchiveReadTest, SnapshotAtTheEdgeOfAGapIsNotOfTheAdjacentGop) {
   EXPECT_EQ(get_snapshot(blocks[6].header.capture_utc - 20ms).result_int(), 404);
 }
 
+TEST_F(ArchiveReadTest, SnapshotInAShortGapBetweenConsecutiveBlocksHasNoFootage) {
+  std::vector<Block> blocks = make_blocks(20);
+  for (std::size_t index = 3; index < blocks.size(); ++index) blocks[index].header.capture_utc += 150ms;
+  archive_blocks(blocks);
+  EXPECT_EQ(get_snapshot(blocks[3].header.capture_utc - 170ms).result_int(), 200);
+  EXPECT_EQ(get_snapshot(blocks[3].header.capture_utc - 75ms).result_int(), 404);
+}
+
 TEST_F(ArchiveReadTest, SnapshotAtAKeyframesTimeIsThatKeyframeEvenIfThePreviousBlockOverlapsIt) {
   std::vector<Block> blocks = make_blocks(20);
   blocks[2].header.duration += 5ms;

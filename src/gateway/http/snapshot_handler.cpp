@@ -26,14 +26,16 @@ constexpr Duration kMaxDateLead = 1s;
 // A client may have rounded the start of the footage down.
 constexpr Duration kMaxRoundingError = 1ms;
 
-// The last of `blocks` that starts by `time` and lasts until it, or until its successor. Null if `time` is in a gap.
+// The last of `blocks` that starts by `time` and lasts until it, or until a successor that follows without a hole.
+// Null if `time` is in a gap.
 const BlockHeader* find_block_at(const std::vector<Block>& blocks, UtcTime time) {
   const BlockHeader* found = nullptr;
   for (std::size_t index = 0; index < blocks.size(); ++index) {
     const BlockHeader& header = blocks[index].header;
     const bool has_successor = index + 1 < blocks.size() && blocks[index + 1].header.id == header.id.get_successor();
-    const UtcTime end = std::max(header.capture_utc + std::max<Duration>(header.duration, 1us),
-                                 has_successor ? blocks[index + 1].header.capture_utc : UtcTime::min());
+    UtcTime end = header.capture_utc + std::max<Duration>(header.duration, 1us);
+    if (has_successor && blocks[index + 1].header.capture_utc - end < kMinHoleDuration)
+      end = std::max(end, blocks[index + 1].header.capture_utc);
     if (header.capture_utc - (found == nullptr ? kMaxRoundingError : 0us) <= time && time < end) found = &header;
   }
   return found;
