@@ -139,7 +139,8 @@ paths:
       description: >-
         After command_expired or camera_held, the command was not applied. After command_unconfirmed or superseded, it
         may have been. An aim beyond the pan range fails with steering_failed. release ends a move, but not an aim or
-        a preset.
+        a preset. command_expired has "Retry-After: 0" if a slow camera's preset lookup took the time; repeat the
+        command at once, with a new sequence.
       parameters:
         - name: sent_at
           in: query

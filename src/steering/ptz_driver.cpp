@@ -49,7 +49,8 @@ MonotonicTime PtzDriver::poll(MonotonicTime now) {
     const bool is_busy = running_operation_ || running_stop_;
     const MonotonicTime reserved_time = expired_lookup_ ? lookup_end_time_ + kRepetitionTimeout : now;
     MonotonicTime sample_time = reserved_time;
-    if (sampler_.can_overlap(now) || (!is_busy && now >= reserved_time)) {
+    if ((sampler_.can_overlap(now) && !must_stop_alone_) ||
+        (!is_busy && now >= reserved_time && (!must_stop_alone_ || sampler_.is_idle()))) {
       sample_time = sampler_.start_requests(now, tracker_.get_next_sample_time(), *camera_.device, has_zoom());
       if (sample_time == now) continue;
     }
@@ -81,7 +82,7 @@ bool PtzDriver::start_next_command(MonotonicTime now) {
   using enum PtzAction;
   // A move whose response is overdue is stopped now, and again after the response.
   const bool is_move_running = running_operation_ && running_operation_->operation.action == kMove;
-  if (now >= stop_time_ && (can_start(now, kStop) || (is_move_running && !running_stop_))) {
+  if (now >= stop_time_ && (can_start(now, kStop) || (is_move_running && !running_stop_ && !must_stop_alone_))) {
     start_operation(now, {kStop});
     return true;
   }
@@ -105,6 +106,7 @@ bool PtzDriver::start_next_command(MonotonicTime now) {
 
 bool PtzDriver::can_start(MonotonicTime now, PtzAction action) const {
   if (running_stop_) return false;
+  if (must_stop_alone_) return !running_operation_ && sampler_.is_idle();
   if (action == PtzAction::kStop) return !running_operation_ || !is_motion(running_operation_->operation.action);
   // A command that waited inside the device could start after its expiry.
   return !running_operation_ && (sampler_.is_idle() || sampler_.can_overlap(now));
@@ -213,7 +215,9 @@ void PtzDriver::start_operation(MonotonicTime now, PtzOperation operation, std::
   operation.has_zoom = has_zoom();
   std::optional<RunningOperation>& running = is_stop ? running_stop_ : running_operation_;
   // GCC 12 miscompiles the assignment of a braced list to a conditional expression.
-  running = RunningOperation{operation, now, camera_.device->start_operation(now, operation), std::move(command)};
+  const bool is_overlapping = running_operation_ || !sampler_.is_idle();
+  running = RunningOperation{operation, now, camera_.device->start_operation(now, operation), std::move(command),
+                             is_overlapping};
 }
 
 void PtzDriver::add_sample(MonotonicTime now, const PositionSampler::Sample& sample) {
@@ -229,6 +233,15 @@ void PtzDriver::add_sample(MonotonicTime now, const PositionSampler::Sample& sam
 void PtzDriver::finish_operation(MonotonicTime now, const RunningOperation& running, const PtzResult& result) {
   using enum SteeringOutcome;
   const bool is_applied = result.error.empty() && !result.is_expired;
+  if (running.operation.action == PtzAction::kStop) {
+    must_stop_alone_ = running.is_overlapping && !result.error.empty();
+    if (must_stop_alone_) {
+      // The automatic stop follows even if the command expires first.
+      stop_time_ = now;
+      if (running.command) queue_.push_front(*running.command);
+      return;
+    }
+  }
   if (is_motion(running.operation.action) && !result.is_expired) finish_motion(now, running, is_applied);
   if (!running.command) return;
   const SteeringCommand& command = *running.command;

@@ -44,6 +44,8 @@ class PtzDriver {
     PendingPtzResult take_result;
     // Empty if the operation needs no result.
     std::optional<SteeringCommand> command;
+    // Another request was pending at its start.
+    bool is_overlapping = false;
   };
   // The token of a command's preset.
   struct PresetLookup {
@@ -90,6 +92,8 @@ class PtzDriver {
   std::optional<PtzOperation> unfinished_motion_;
   // When to stop a continuous move; kNever once a stop or another motion has ended it.
   MonotonicTime stop_time_ = kNever;
+  // A stop has failed beside another request, as on a device that takes one connection.
+  bool must_stop_alone_ = false;
   // Of the last kMove operation.
   MonotonicTime move_end_time_ = kDistantPast;
   std::string position_error_ = "waiting for the camera's video and position";

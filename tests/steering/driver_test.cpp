@@ -13,6 +13,7 @@ using testing::HasSubstr;
 // Motors that may start late, and a status that may mislead.
 struct QuirkyDevice final : PtzDevice {
   PendingPtzResult start_operation(MonotonicTime now, const PtzOperation& operation) override {
+    if (refuses_overlap && now < last_end_time) return [](MonotonicTime /*time*/) { return PtzResult{"busy"}; };
     const bool is_read = operation.action == kReadPosition;
     const bool is_listing = operation.action == kListPresets;
     const MonotonicTime start_time = is_serial ? std::max(now, last_end_time) : now;
@@ -49,6 +50,7 @@ struct QuirkyDevice final : PtzDevice {
   bool reports_start_position = false;
   // It serves one request at a time.
   bool is_serial = false;
+  bool refuses_overlap = false;
   bool has_status = false;
   bool is_status_stuck = false;
 };
@@ -249,6 +251,16 @@ TEST_F(PtzDriverTest, AMoveWhoseResponseIsLateIsStoppedBeforeAndAfterIt) {
   EXPECT_EQ(device->motors.count_operations(kStop), 1);
   run_for(1520ms);
   EXPECT_EQ(device->motors.operations.back().action, kStop);
+}
+
+TEST_F(PtzDriverTest, AStopThatIsRefusedBesideAnotherRequestFollowsThatRequest) {
+  device->refuses_overlap = true;
+  device->listing_latency = 500ms;
+  aim_camera({260});
+  run_command({.action = kListPresets});
+  EXPECT_EQ(await_command({.action = kStop}), kApplied);
+  run_for(20ms);
+  EXPECT_GE(device->motors.count_operations(kStop), 1);
 }
 
 TEST_F(PtzDriverTest, ARecallThatAStopHasOvertakenMovesNothing) {

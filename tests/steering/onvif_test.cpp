@@ -86,6 +86,7 @@ class OnvifDeviceTest : public testing::Test {
   // The next GetStatus gets no response, and its connection stays open until the next Stop.
   std::atomic<bool> withholds_status = false;
   std::atomic<bool> has_withheld_status = false;
+  std::atomic<bool> has_begun_listing = false;
 
  private:
   void accept_connection(Tcp::acceptor& acceptor) {
@@ -130,6 +131,7 @@ class OnvifDeviceTest : public testing::Test {
       return make_fault("ter:NotAuthorized");
     }
     requests_[operation] = body;
+    if (operation == "GetPresets") has_begun_listing = true;
     std::this_thread::sleep_for(delays_[operation]);
     return "<Response>" + responses_[operation] + "</Response>";
   }
@@ -192,6 +194,19 @@ TEST_F(OnvifDeviceTest, OverlappingRequestsShareOneNewLogin) {
   for (PendingPtzResult& request : requests) request = device->start_operation({}, {kReadPosition});
   for (const PendingPtzResult& request : requests) EXPECT_EQ(wait_for_result(request).error, "");
   EXPECT_LE(rejected_token_count, 3);
+}
+
+TEST_F(OnvifDeviceTest, OverlappingRequestsWhoseLoginStopsWorkingDoNotLockTheAccount) {
+  ASSERT_EQ(run_operation({kReadPosition}).error, "");
+  // The camera is busy with this one until the others have been sent.
+  set_response("GetPresets", "", 300ms);
+  const PendingPtzResult listing = device->start_operation({}, {kListPresets});
+  while (!has_begun_listing) std::this_thread::sleep_for(1ms);
+  clock_offset = 1h;
+  std::vector<PendingPtzResult> requests(3);
+  for (PendingPtzResult& request : requests) request = device->start_operation({}, {kReadPosition});
+  for (const PendingPtzResult& request : requests) EXPECT_THAT(wait_for_result(request).error, HasSubstr("rejects"));
+  EXPECT_LT(rejected_token_count, 5);
 }
 
 TEST_F(OnvifDeviceTest, LogsInWithATokenIfTheCameraRefusesTheDigestThatItOffers) {

@@ -25,6 +25,8 @@ constexpr std::size_t kMaxResponseBytes = std::size_t{1} << 20;
 constexpr Duration kMinDeliveryTimeout = 250ms;
 // After two rejected logins, which LoginGate counts as one. It keeps to at most 4 in any 30 minutes.
 constexpr Duration kDoubleRejectionBackoff = 16min;
+// After overlapping requests and one new login were rejected, which may be those 4.
+constexpr Duration kOverlappedRejectionBackoff = 31min;
 
 MonotonicTime get_now() { return MonotonicTime(read_steady_clock()); }
 UtcTime get_utc() { return UtcTime(read_wall_clock()); }
@@ -178,6 +180,7 @@ std::optional<SoapClient::Response> SoapClient::send_overlapping(const Request& 
   const std::scoped_lock lock(request_mutex_);
   is_login_accepted_ = false;
   refusal_ = std::move(response);
+  ++refusal_count_;
   return std::nullopt;
 }
 
@@ -192,8 +195,11 @@ std::optional<SoapClient::Response> SoapClient::send_exclusively(const Request& 
   if (get_now() < login_retry_time_ || !login_gate_.try_begin_attempt(get_now())) return response;
   try {
     const std::optional<Response> refusal = std::exchange(refusal_, std::nullopt);
+    const int refusal_count = std::exchange(refusal_count_, 0);
     response = refusal ? send_with_new_login(request, *refusal) : send_with_login(request);
-    if (response.is_unauthorized && is_operation_denied(request)) {
+    if (response.is_unauthorized && refusal_count > 1) {
+      login_retry_time_ = get_now() + kOverlappedRejectionBackoff;
+    } else if (response.is_unauthorized && is_operation_denied(request)) {
       throw RefusalError(
           fmt::format("the camera denies {} to video_user; give that user the right", request.operation));
     }
@@ -225,8 +231,9 @@ SoapClient::Response SoapClient::send_with_new_login(const Request& request, con
   if (!prefers_token_ && authenticator_.emplace(camera_.user, camera_.password).select_challenge(refusal.challenges)) {
     response = send_request(request);
     ++attempt_count;
+    accepts_http_login_ |= !response.is_unauthorized;
   }
-  if (can_try()) {
+  if (can_try() && !(accepts_http_login_ && attempt_count > 0)) {
     authenticator_.reset();
     const std::vector<Duration> offsets = measure_clock_offsets();
     for (std::size_t index = 0; index < offsets.size() && can_try(); ++index, ++attempt_count) {

@@ -91,17 +91,21 @@ class SoapClient {
   std::mutex login_turn_mutex_;
   // Guards the rest. Requests share it, and a change of the login excludes them.
   std::shared_mutex login_mutex_;
-  // Lets requests change authenticator_'s nonce count and refusal_ under a shared login_mutex_.
+  // Lets requests change authenticator_'s nonce count and the refusals under a shared login_mutex_.
   std::mutex request_mutex_;
   std::atomic<bool> is_login_accepted_ = false;
   // The latest refusal of the current login, which must not be tried again.
   std::optional<Response> refusal_;
+  // How many overlapping requests the camera has refused.
+  int refusal_count_ = 0;
   LoginGate login_gate_;
   // At most one of these two is set.
   std::optional<RtspAuthenticator> authenticator_;
   std::optional<Duration> token_clock_offset_;
   // An operation without effect that the camera has refused without a login, and accepted with one.
   std::optional<Request> login_probe_;
+  // The camera has accepted HTTP authentication, so a token would only be one more failed login.
+  bool accepts_http_login_ = false;
   // The camera offers HTTP authentication, but accepts only tokens.
   bool prefers_token_ = false;
   bool prefers_second_offset_ = false;

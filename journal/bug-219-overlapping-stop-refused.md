@@ -1,0 +1,7 @@
+# 219: a camera that takes one connection refused a stop
+
+**Found by** a model that tested the fix of bug 198, which caused it. 3 of 8 stops failed beside a GetStatus of 0.3 s.
+
+**Fix.** A stop that fails beside another request is sent again as soon as the camera is free: 8 of 8.
+
+**Test.** `PtzDriverTest.AStopThatIsRefusedBesideAnotherRequestFollowsThatRequest`.
