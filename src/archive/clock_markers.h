@@ -25,6 +25,10 @@ class ClockMarkers {
 
   // What to add to the times that a file of this creation time contains.
   [[nodiscard]] Duration compute_offset(StorageTime creation_time) const;
+  // Where the last jump ended. The times of earlier files do not tell the order in which their blocks arrived.
+  [[nodiscard]] StorageTime get_last_jump_time() const {
+    return jumps_.empty() ? StorageTime::min() : jumps_.rbegin()->second;
+  }
   // Whether the index may still have times without their offsets.
   [[nodiscard]] bool has_new_jumps() const { return !new_jumps_.empty(); }
 

@@ -42,6 +42,7 @@ class DataFiles {
   [[nodiscard]] std::vector<FileNumber> list_files(FileKind kind) const;
   [[nodiscard]] bool has_file(FileNumber number) const { return files_.contains(number); }
   [[nodiscard]] StorageTime get_last_creation_time() const { return get_creation_time(last_number_); }
+  [[nodiscard]] StorageTime get_last_jump_time() const { return clock_markers_.get_last_jump_time(); }
   // Converts the times of a record that was read from the file to the present storage clock.
   void convert_times(FileNumber number, Record& record) const;
   // Whether an index may have the file's times from before a jump of the storage clock.

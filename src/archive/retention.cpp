@@ -43,8 +43,9 @@ StorageTime Retention::delete_due_file(StorageTime now, const std::optional<Chun
   const StorageTime expiry_time = oldest->newest_stored_at + limits_.max_age;
   if (now >= expiry_time) return delete_file(now, *oldest, /*is_early=*/false);
   if (needs_space) {
-    const ChunkFile file =
-        pending_file ? *pending_file : find_earliest_file(index_, *oldest, limit_to_quota(measure_disk_capacity()));
+    const ChunkFile file = pending_file ? *pending_file
+                                        : find_earliest_file(index_, *oldest, limit_to_quota(measure_disk_capacity()),
+                                                             files_.get_last_jump_time());
     return delete_file(now, file, /*is_early=*/true);
   }
   oldest_file_ = oldest;

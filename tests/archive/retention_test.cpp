@@ -202,6 +202,25 @@ TEST_P(ArchiveRestoredBackup, DoesNotAgeTheFootageOfTheReplacementDisk) {
   EXPECT_THAT(cluster.read_blocks({}).sequences, IsEmpty());
 }
 
+// The quota holds about 1400 blocks. The backup is from the same disk, or from the one that it has replaced.
+TEST_P(ArchiveRestoredBackup, DoesNotDisplaceNewerFootageFromAQuota) {
+  ArchiveCluster cluster({.archive_count = 1, .quota_bytes = 1'600'000, .segment_bytes = 40'000});
+  SimulatedFileSystem& disk = cluster.get_disk(0);
+  cluster.store_blocks(0, 0, 2000, 200ms);
+  std::map<std::string, SharedBytes> backup;
+  for (const std::string& name : disk.list_files()) backup[name] = disk.open_file(name)->read(0, 1 << 20);
+  if (GetParam()) cluster.wipe_node(0);
+  cluster.store_blocks(0, 2000, 3200, 200ms);
+  cluster.stop_node(0);
+  for (const std::string& name : disk.list_files()) backup.erase(name);
+  for (const auto& [name, content] : backup) disk.open_file(name)->append({&content, 1});
+  cluster.start_node(0);
+  cluster.run_for(5s);
+  const std::vector<std::uint32_t> sequences = cluster.read_blocks({}).sequences;
+  EXPECT_THAT(sequences, SizeIs(testing::Gt(1200)));
+  expect_newest_blocks(sequences, 3200);
+}
+
 TEST(ArchiveRetention, IgnoresCaptureTimesAndWallClocks) {
   ArchiveCluster cluster({.retention = 16s});
   for (std::uint32_t sequence = 0; sequence < 30; ++sequence) {
