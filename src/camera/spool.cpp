@@ -255,7 +255,12 @@ void Spool::flush_all() {
   disk_.wait_until_idle();
   std::vector<BlockId> file_ids = list_unsynced_files();
   if (file_ids.size() > kMaxFinalSyncCount) file_ids.erase(file_ids.begin(), file_ids.end() - kMaxFinalSyncCount);
-  if (!file_ids.empty()) start_sync(std::move(file_ids));
+  if (!file_ids.empty()) start_sync(file_ids);
+  disk_.wait_until_idle();
+  // One failed sync invalidates all of these files.
+  for (const BlockId file_id : file_ids) {
+    if (const auto position = find_unwritten_entry(file_id); position != entries_.end()) start_write(position->second);
+  }
   disk_.wait_until_idle();
   while (!unwritten_.empty()) evict_oldest_block(std::string(losses_.last_reason));
 }

@@ -246,6 +246,16 @@ TEST_F(SpoolTest, RewritesABlockAndTheEpochAfterAFailedSync) {
   EXPECT_EQ(take_due_blocks(recovered), Sequences{0});
 }
 
+TEST_F(SpoolTest, RewritesTheBlocksWhoseSyncFailsDuringAStop) {
+  for (const std::uint32_t sequence : {0, 1, 2}) spool.add(make_block(sequence), kNow);
+  file_system.set_sync_failing(true);
+  spool.flush_all();
+  EXPECT_EQ(spool.get_losses().discarded_count, 0U);
+  file_system.set_sync_failing(false);
+  Spool recovered(file_system, kQuotaBytes);
+  EXPECT_EQ(take_due_blocks(recovered), (Sequences{0, 1, 2}));
+}
+
 TEST_F(SpoolTest, RetriesTheEpochWithoutAnyBlockToWrite) {
   FaultyFileSystem faulty(file_system);
   faulty.is_read_only = true;
