@@ -48,7 +48,7 @@ class DateResolver {
         sample_(sample),
         shifts_(boots_.size()),
         drift_(history.measured_drift.value_or(0)),
-        is_wall_clock_verified_(was_wall_clock_right) {
+        was_wall_clock_right_(was_wall_clock_right) {
     DowntimeSource weakest_source = DowntimeSource::kMonotonicClock;
     for (std::size_t index = boots_.size() - 1; index > 0; --index) {
       const BootClock& boot = boots_[index];
@@ -62,7 +62,8 @@ class DateResolver {
     const Duration elapsed = std::max<Duration>(sample.time - (reference_->time + shifts_.front()), 1s);
     const Duration error = sample.utc - reference_->utc - elapsed;
     const bool is_drift = std::chrono::abs(error) <= kSampleError + scale_by_drift(elapsed, kMaxClockDrift);
-    is_wall_clock_verified_ = std::chrono::abs(error - scale_by_drift(elapsed, drift_)) < kMaxDateError;
+    is_wall_clock_verified_ =
+        std::chrono::abs(error - scale_by_drift(elapsed, drift_)) < kMaxDateError && !has_later_gateway_time();
     // Across a restart of the host, `error` includes that of the wall clock, so it gives only an estimate.
     const bool is_exact = is_drift && sample.is_confirmed && weakest_source == DowntimeSource::kMonotonicClock;
     if (is_exact) exact_distance_ = kAnyDistance;
@@ -102,6 +103,17 @@ class DateResolver {
     return make_mapping(index, reference_->time + shifts_.front(), reference_->utc);
   }
 
+  // A wall clock that has stopped and been set later agrees with both ends too, but is behind in between.
+  [[nodiscard]] bool has_later_gateway_time() const {
+    for (std::size_t index = 1; index + 1 < boots_.size(); ++index) {
+      const std::optional<UtcSample>& sample = boots_[index].sample;
+      if (sample && sample->utc < sample_.utc &&
+          sample->utc >= map_from_sample(index, sample_.utc).convert(sample->time) + kMaxDateError)
+        return true;
+    }
+    return false;
+  }
+
   [[nodiscard]] bool shares_clock_with_reference(std::size_t index) const {
     return reference_ != nullptr && std::ranges::all_of(std::span(boots_).subspan(1, index), [](const BootClock& boot) {
              return boot.downtime_source == DowntimeSource::kMonotonicClock;
@@ -139,8 +151,12 @@ class DateResolver {
       const UtcTime gateway_start = boot.sample->utc - (boot.sample->time - boot.start_time);
       // Two independent clocks agree.
       if (std::chrono::abs(gateway_start - timeline_start) < kMaxDateError) return mapping;
-      // An unconfirmed gateway is right more often than a wall clock that nothing has verified.
-      if (gateway_start > earliest_start - kMaxDateError && gateway_start < latest_start + kMaxDateError)
+      // An unconfirmed gateway is right more often than a wall clock that nothing has verified. One that is right now
+      // may have been behind, but hardly ahead.
+      const bool is_gateway_behind =
+          was_wall_clock_right_ && next_boot.downtime_source != DowntimeSource::kNone && gateway_start < timeline_start;
+      if (!is_gateway_behind && gateway_start > earliest_start - kMaxDateError &&
+          gateway_start < latest_start + kMaxDateError)
         start = std::min(gateway_start, latest_start);
     }
     mapping.origin_utc += start - timeline_start;
@@ -154,7 +170,9 @@ class DateResolver {
   std::vector<Duration> shifts_;
   const UtcSample* reference_ = nullptr;
   double drift_;
-  bool is_wall_clock_verified_;
+  // At the running boot's start, which proves nothing about earlier boots.
+  bool was_wall_clock_right_;
+  bool is_wall_clock_verified_ = false;
   Duration exact_distance_ = scale_by_drift(kMaxDateError, 1 / kMaxClockDrift);
 };
 

@@ -13,7 +13,9 @@ namespace {
 constexpr const char* kFileName = "clocks";
 constexpr Duration kDiskPollInterval = 20ms;
 constexpr Duration kWriteRetryDelay = 10s;
-constexpr Duration kMinWriteInterval = 1min;
+// A host without a real-time clock can boot with the same wall clock each time. Then only a start before the stored
+// end of the previous boot shows that it has restarted.
+constexpr Duration kMinWriteInterval = 2s;
 constexpr Duration kMaxWriteInterval = 1h;
 // A smaller change of a clock's offset waits for the next regular write.
 constexpr Duration kMinClockStep = 250ms;

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "camera/clock_recorder.h"
+#include "support/known_bug.h"
 #include "testbed/simulator/simulated_file_system.h"
 #include "wire/block_header.h"
 
@@ -118,6 +119,55 @@ TEST_F(ClockHistoryTest, RealTimeClockThatAgreesWithBothConfirmedTimesOverrulesA
   EXPECT_EQ(map_date(block), std::pair(0, false));
 }
 
+TEST_F(ClockHistoryTest, StoppedWallClockThatIsSetBeforeTheNextBootDoesNotOverruleAGateway) {
+  wall_clock = true_utc;
+  start_process();
+  run_online(1min);
+  restart_host(8h, /*has_real_time_clock=*/false);
+  run_online(1min, 0s);
+  const Footage block = capture_block();
+  wall_clock = true_utc;
+  restart_host(1h, /*has_real_time_clock=*/true);
+  run_online(10s);
+  EXPECT_EQ(map_date(block), std::pair(0, true));
+}
+
+TEST_F(ClockHistoryTest, StoppedWallClockThatIsSetAfterAnOfflineBootIsNotDetected) {
+  wall_clock = true_utc;
+  start_process();
+  run_online(1min);
+  restart_host(8h, /*has_real_time_clock=*/false);
+  run_offline(1min);
+  const Footage block = capture_block();
+  wall_clock = true_utc;
+  restart_host(1h, /*has_real_time_clock=*/true);
+  run_online(10s);
+  const auto [error, is_marked] = map_date(block);
+  ASSERT_TRUE(error == 0 || error == -288'000) << error;
+  EXPECT_KNOWN_BUG(237, error == 0 || is_marked);
+}
+
+TEST_F(ClockHistoryTest, WallClockThatIsRightOnlyInTheLastBootGivesAnEstimate) {
+  struct Case {
+    Duration wall_clock_error;
+    std::optional<Duration> gateway_error;
+    std::pair<int, bool> expected;
+  };
+  for (const Case& each :
+       {Case{-1h, std::nullopt, {-36'000, true}}, {-1h, 0s, {0, true}}, {0s, -1h, {0, true}}, {0s, 0s, {0, false}}}) {
+    recorder.reset();
+    disk.wipe();
+    wall_clock = true_utc + each.wall_clock_error;
+    restart_host(1h, /*has_real_time_clock=*/true);
+    each.gateway_error ? run_online(1min, each.gateway_error) : run_offline(1min);
+    const Footage block = capture_block();
+    wall_clock = true_utc;
+    restart_host(1h, /*has_real_time_clock=*/true);
+    run_online(10s);
+    EXPECT_EQ(map_date(block), each.expected);
+  }
+}
+
 TEST_F(ClockHistoryTest, StoppedWallClockLeavesAnEstimateBetweenTheConfirmedTimes) {
   run_online(1min);
   std::vector<Footage> blocks;
@@ -142,6 +192,38 @@ TEST_F(ClockHistoryTest, OfflineBootIsDatedByTheEarlierBootOnTheSameHost) {
   restart_host(8h, /*has_real_time_clock=*/false);
   run_online(10s);
   EXPECT_EQ(map_date(block), std::pair(0, false));
+}
+
+class ResetWallClockTest : public ClockHistoryTest {
+ protected:
+  // Every boot of the host has the same wall clock. After a confirmed boot of `uptime`, an offline one starts its node
+  // 15 s later. Returns the result of map_date() for that boot.
+  std::pair<int, bool> map_date_after_boot(Duration uptime) {
+    const UtcTime boot_wall_clock = wall_clock;
+    const auto boot_host = [&](Duration start_delay) {
+      true_utc += 1h + start_delay;
+      now = kHostBootTime + start_delay;
+      wall_clock = boot_wall_clock + start_delay;
+      start_process();
+    };
+    run_online(uptime);
+    boot_host(15s);
+    run_offline(10min);
+    const Footage block = capture_block();
+    boot_host(0s);
+    run_online(10s);
+    return map_date(block);
+  }
+};
+
+TEST_F(ResetWallClockTest, RestartedHostIsNotTakenForOneThatKeptRunning) {
+  EXPECT_TRUE(map_date_after_boot(50s).second);
+}
+
+TEST_F(ResetWallClockTest, RestartAfterABootOfSecondsIsNotDetected) {
+  const auto [error, is_marked] = map_date_after_boot(10s);
+  ASSERT_LE(std::abs(error), 37'000);
+  EXPECT_KNOWN_BUG(240, error == 0 || is_marked);
 }
 
 TEST_F(ClockHistoryTest, DatesSurviveFurtherBootsBeforeTheirBackfill) {

@@ -460,10 +460,10 @@ TEST_F(RadioPathTest, ArchiveOutageDoesNotLowerTheBackfillRate) {
 TEST_F(RadioPathTest, LiveVideoContinuesWhileTheDiskStalls) {
   time += 5s;
   bool is_stalled = false;
-  std::function<void()> stalled_task;
+  std::vector<std::function<void()>> stalled_tasks;
   run_disk_task = [&](std::function<void()> task) {
     if (!is_stalled) return task();
-    stalled_task = std::move(task);
+    stalled_tasks.push_back(std::move(task));
   };
   run_network(kCameraKey, 0);
   run_for(5s, 1);
@@ -472,7 +472,7 @@ TEST_F(RadioPathTest, LiveVideoContinuesWhileTheDiskStalls) {
   run_for(10s);
   EXPECT_EQ(disk.call_count, call_count);
   EXPECT_TRUE(live_latencies.contains((time - 1s - kStartTime) / kFrameDuration));
-  if (stalled_task) stalled_task();
+  for (const auto& task : stalled_tasks) task();
   camera.reset();
 }
 
