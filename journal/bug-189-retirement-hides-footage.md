@@ -6,3 +6,5 @@
 - **Fix.** It does, and otherwise asks to finish the running retirement first.
 - **Also** bug 215, which a tester showed with added rows.
 - **Test.** `ProvisionTest.RefusesToHideFootageThatWasSavedDuringARetirement`.
+- **Variant**, found by a model that wrote none of the fix, with `provision` alone: the refused retirement of two replacements was accepted
+  in two runs. With hashed cameras, a later run now retires no further node while three are retiring.

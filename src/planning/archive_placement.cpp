@@ -34,14 +34,19 @@ void check_added_nodes(const Registry& registry, const archive::ArchiveIds& prev
                        const archive::ArchiveIds& previous_active_nodes, const archive::ArchiveIds& nodes) {
   const archive::PlacementConfig& config = registry.placement;
   if (previous_nodes.empty()) return;
+  // Two replacements may both have a block that reads miss if they retire too, also in separate runs.
+  const std::size_t previous_retiring_count = previous_nodes.size() - previous_active_nodes.size();
+  const std::size_t retiring_count = nodes.size() - list_active_nodes(config, nodes).size();
+  const bool may_retire_two_replacements = previous_retiring_count >= 3 && retiring_count > previous_retiring_count;
   for (const auto& [id, entry] : registry.entries) {
     if (id.role != Role::kCamera || config.cameras.contains(id.index)) continue;
     archive::ArchiveIds holders = archive::select_by_hash(id.index, nodes);
     const bool hides_earlier_footage = hides_footage(archive::select_by_hash(id.index, previous_nodes), holders);
     std::ranges::copy(archive::select_by_hash(id.index, list_active_nodes(config, nodes)), std::back_inserter(holders));
-    if (!hides_earlier_footage && !hides_footage(archive::select_by_hash(id.index, previous_active_nodes), holders))
+    if (!hides_earlier_footage && !may_retire_two_replacements &&
+        !hides_footage(archive::select_by_hash(id.index, previous_active_nodes), holders))
       continue;
-    if (nodes.size() == previous_nodes.size()) {
+    if (may_retire_two_replacements || nodes.size() == previous_nodes.size()) {
       throw ConfigError(fmt::format(
           R"(this change of archive nodes would hide footage of camera "{}" until it is copied; finish the running )"
           "retirement first, and retire one node at a time",

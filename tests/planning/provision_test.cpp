@@ -696,6 +696,8 @@ TEST_F(ProvisionTest, RefusesToHideFootageThatWasSavedDuringARetirement) {
   const auto retire_replacements = [&] { provision_sites(sites, {.retiring_labels = {"a0", "a2"}}); };
   EXPECT_THAT(retire_replacements, throws_config_error("finish the running retirement first"));
   EXPECT_THAT(provision_sites(sites, {.retiring_labels = {"a2"}}), testing::Not(testing::IsEmpty()));
+  EXPECT_THAT([&] { provision_sites(sites, {.retiring_labels = {"a0"}}); },
+              throws_config_error("finish the running retirement first"));
 }
 
 TEST_F(ProvisionTest, RefusesChangesThatWouldLoseAnIdentity) {
