@@ -228,6 +228,9 @@ TEST_F(CheckerTest, BlockWithAProvisionalEpochMayBeArchivedUnderAHigherNumberBut
   add_event("durable", 92s, {{"camera", 0}, {"block", get_block_number(100)}, {"archive", 0}});
   expect_violations({{"duplicate", 1}});
   remove_events({{"event", "durable"}, {"time_us", to_us(92s)}});
+  add_event("saved", 92s, {{"camera", 0}, {"block", get_block_number(100)}});
+  expect_violations({{"duplicate", 1}, {"saved_without_quorum", 1}});
+  remove_events({{"event", "saved"}, {"time_us", to_us(92s)}});
   add_block(91s, 101, 199);
   expect_violations({{"out_of_order", 1}});
 }

@@ -190,12 +190,15 @@ bool merge_capture_without_epoch(StreamEvents& events, BlockHistory& block) {
 }
 
 // A block that was captured without a final epoch can be live under one number and archived under a higher one. This
-// files the archive's events under the first. A block that is durable under both numbers remains a duplicate.
+// files the archive's events under the first. A block with such events under both numbers remains a duplicate.
 void merge_renumbered_blocks(StreamEvents& events) {
   // The camera records the live number together with `captured_without_epoch`.
   const auto has_live_number = [&](const BlockHistory& block) {
     const Time close_time = events.blocks_without_epoch.find(block.capture.digest)->second.close_time;
     return std::chrono::abs(block.close_time - close_time) < 500ms;
+  };
+  const auto is_archived = [](const BlockHistory& block) {
+    return !block.durable.empty() || block.saved_time || !block.read_backs.empty();
   };
   std::map<BlockNumber, BlockHistory*> pending_blocks;
   for (auto& [number, block] : events.blocks) {
@@ -204,7 +207,7 @@ void merge_renumbered_blocks(StreamEvents& events) {
   std::map<Digest, BlockHistory*> first_blocks;
   for (const auto& [number, block] : pending_blocks) {
     BlockHistory* first = first_blocks.try_emplace(block->capture.digest, block).first->second;
-    if (first == block || !has_live_number(*first) || !first->durable.empty() || !block->released.empty() ||
+    if (first == block || !has_live_number(*first) || is_archived(*first) || !block->released.empty() ||
         !is_same_capture(first->capture, block->capture) || block->capture_count != block->repeat_count + 1) {
       continue;
     }
