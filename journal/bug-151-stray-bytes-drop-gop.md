@@ -5,16 +5,18 @@ GOP, 35 of 250 frames were live, against 250 with 0.5.0. Vendor data on another 
 
 **Cause.** The fix of bug 80 took anything but padding after a packet for its displaced end.
 
-**Fix.** Interleaved data with a correct length is skipped. After unframed bytes the frame decides, because the framing
-cannot: `SliceVerifier` keeps it if each slice decodes to its last block and ends at its stop bit. A fragment must also be as
-long as the previous one. Bytes that have followed five complete frames in a row need no further check.
+**Fix.** Interleaved data with a correct length is skipped. Unframed bytes are skipped once `SeparatorDetector` has learned
+them: they have followed five frames of the session, and four of those ended differently and decoded exactly to their stop
+bits. With the same 3 bytes in each GOP, 242 of 250 frames were live from the tenth second on.
 
 **Tests.** `StrayBytesTest`, and `RtspSessionTest.KeepsAPacketThatInterleavedDataOtherThanRtpFollows`.
 
-**Failed on the way.** Recurrence alone does not cover random bytes. Increasing the arithmetic code by only 2 to 6 units
-refused 29% of a moving H.265 clip's intact frames, and 99% of a still one's: neighboring codes give the same picture.
+**Failed on the way.** Keeping every frame that decodes to its stop bits passed garbled video (bug 226) and stalled ingest
+(bug 227). Increasing the arithmetic code by only 2 to 6 units refused 29% of a moving H.265 clip's intact frames, and 99%
+of a still one's: neighboring codes give the same picture.
 
-**Cost.** In nine CABAC clips, 96 to 100% of the intact frames passed; a refused one costs the rest of its GOP. A check took
-12 ms at 320x180 and 170 ms at 1080p on a busy machine. The check is not a checksum. With bytes inserted anywhere in a
-slice, 7 of 1,056 frames passed, and with bytes inserted into its last 30 bytes 50 of 1,053. So after one failure, only
-the third success in a row counts.
+**Open.** Bytes that vary, or never follow a frame's last packet, still cost the rest of the GOP, and so does a separator
+until it is learned in each session. A packet into which bytes were inserted has the same framing, and can decode without
+an error. `StrayBytesTest.DropsAnIntactFrameThatOtherStrayBytesFollow` is the expected failure.
+
+**Cost.** Up to 32 verifications for each session, of 2 to 10 decodes each, on a thread of their own.

@@ -73,7 +73,6 @@ UndatedFrame SourceClock::add_frame(const SourceTiming& timing) {
   if (timing.presentation_ticks) {
     update_join(timing, source);
     stream_.last_source_ticks = *timing.presentation_ticks;
-    if (stream_.report_check) stream_.report_check->detector.add_frame(stream_.last_source_ticks);
     apply_pending_readings();
   }
   if (stream_.recent.is_full()) {
@@ -95,7 +94,6 @@ MonotonicTime SourceClock::get_hold_deadline() const {
                                               : catch_up->leader.arrival_time + get_settling_duration());
   }
   deadline = std::max(deadline, stream_.parallel_hold_deadline);
-  if (stream_.report_check) deadline = std::max(deadline, stream_.report_check->deadline);
   if (stream_.slow_rate_time && expects_reading()) {
     deadline = std::max(deadline, *stream_.slow_rate_time + kMaxRateHoldDuration);
   }

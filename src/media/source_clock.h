@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "media/presentation_mapper.h"
-#include "media/running_clock_detector.h"
 #include "media/source_timeline.h"
 
 namespace ridgeline {
@@ -89,8 +88,7 @@ class SourceClock {
   [[nodiscard]] bool needs_parallel_session() const;
   // Whether add_round_trip() could explain the current delay.
   [[nodiscard]] bool needs_round_trip() const;
-  // Whether only a reading of kind kProbe can tell a queue inside the source from a slow start, slow timestamps
-  // or a wrong report.
+  // Whether only a reading of kind kProbe can tell a queue inside the source from a slow start or slow timestamps.
   [[nodiscard]] bool needs_probe() const;
   // Whether the delay is large, unexplained and not shrinking, so that only a new connection can give live video.
   [[nodiscard]] bool needs_reconnection() const { return stream_.needs_reconnection; }
@@ -104,8 +102,6 @@ class SourceClock {
   [[nodiscard]] Duration get_delay() const {
     return stream_.recent.samples.empty() ? 0s : stream_.recent.samples.back().delay;
   }
-  // Whether most of the delay may yet be retracted.
-  [[nodiscard]] bool is_checking_report() const { return stream_.report_check.has_value(); }
   // When the capture of the stream's next frame is expected. kDistantPast before its first frame.
   [[nodiscard]] MonotonicTime estimate_next_capture_time() const;
   // Real seconds per second of the source's timestamps.
@@ -154,23 +150,6 @@ class SourceClock {
     Duration excess_gain{};
   };
 
-  // A sender report has shown a large delay, which probes may yet refute.
-  struct ReportCheck {
-    ClockReading report;
-    MonotonicTime first_probe_time;
-    MonotonicTime deadline;
-    // What the report has changed.
-    Duration delay_increase{};
-    Duration assumed_delay{};
-    bool had_known_delay = false;
-    bool had_hidden_delay = false;
-
-    RunningClockDetector detector;
-    ClockReading last_probe;
-    // How far the report is ahead of every probe.
-    Duration report_lead = Duration::max();
-  };
-
   // A stream that starts inside a GOP has an unknown reorder depth, so its first decode times can be too late.
   struct Join {
     // The most that a frame's source timestamp has been ahead of its decode time.
@@ -211,9 +190,6 @@ class SourceClock {
     Duration start_reading_delay{};
     // The last reading that was too far ahead of the frames to be believed.
     std::optional<ClockReading> unrelated_reading;
-    std::optional<ReportCheck> report_check;
-    // What probes have shown the reports' RTP time to be ahead of the source's clock.
-    std::int64_t report_error_ticks = 0;
     bool has_known_delay = false;
     // A reading has shown a large delay that the frames had not.
     bool has_hidden_delay = false;
@@ -283,12 +259,6 @@ class SourceClock {
   void require_delay(Duration min_delay);
   [[nodiscard]] bool has_sender_reports() const;
   [[nodiscard]] bool expects_reading() const { return has_sender_reports() || stream_.can_probe; }
-
-  // source_clock_report_check.cpp: reports that contradict the frames.
-  void start_report_check(const ClockReading& report, Duration increase);
-  [[nodiscard]] bool needs_report_check_probe() const;
-  void add_report_check_probe(const ClockReading& probe);
-  void update_report_check();
 
   SourceTimeline timeline_;
   Stream stream_;

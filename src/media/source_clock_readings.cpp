@@ -41,7 +41,6 @@ void SourceClock::add_reading(const ClockReading& reading) {
 
 bool SourceClock::needs_probe() const {
   if (!stream_.can_probe || stream_.recent.samples.empty()) return false;
-  if (stream_.report_check) return needs_report_check_probe();
   // Reports cannot refute a delay, since they may state the last packet's timestamp.
   if (has_sender_reports() &&
       (stream_.start_reading_delay < kMinHeldDelay || !stream_.recent.is_full() || stream_.probe_time != kDistantPast))
@@ -97,11 +96,7 @@ bool SourceClock::is_rebased_by_probe(std::int64_t source_ticks, MonotonicTime a
 }
 
 void SourceClock::apply_pending_readings() {
-  for (ClockReading& reading : std::exchange(stream_.pending_readings, {})) {
-    if (reading.kind == Kind::kSenderReport) reading.source_ticks -= stream_.report_error_ticks;
-    apply_reading(reading);
-  }
-  update_report_check();
+  for (const ClockReading& reading : std::exchange(stream_.pending_readings, {})) apply_reading(reading);
 }
 
 // The least delay of the last frame that agrees with `reading`.
@@ -124,16 +119,13 @@ void SourceClock::apply_reading(const ClockReading& reading) {
   if (reading.kind == Kind::kProbe && (is_unrelated || compute_stated_delay(reading) < -kMaxLead))
     return disable_probes();
   stream_.has_independent_clock |= !is_unrelated && compute_stated_delay(reading) > kMinProbedDelay;
-  if (reading.kind == Kind::kProbe && stream_.report_check) {
-    add_report_check_probe(reading);
-  } else if (reading.kind == Kind::kSenderReport ||
-             reading.arrival_time.time_since_epoch() - reading.sender_time <= kMaxPromptRoundTrip) {
+  if (reading.kind == Kind::kSenderReport ||
+      reading.arrival_time.time_since_epoch() - reading.sender_time <= kMaxPromptRoundTrip) {
     measure_rate(reading, source_time);
   }
   const bool follows_start = reading.arrival_time >= stream_.start.arrival_time;
   if (follows_start) stream_.is_start_unverified = false;
   if (!is_unrelated && (follows_start || source_time > stream_.start.source_time + kMinStatedAge)) {
-    if (reading.kind == Kind::kSenderReport) start_report_check(reading, compute_stated_delay(reading) - get_delay());
     require_delay(compute_stated_delay(reading));
   }
   stream_.probed_delay = get_delay();

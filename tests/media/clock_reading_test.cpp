@@ -21,6 +21,7 @@ struct Camera {
   bool has_rtp_info = true;
   // RTP-Info states this instead of the clock.
   std::optional<std::int64_t> wrong_rtp_time;
+  std::int64_t rtp_time_error_ticks = 0;
   std::optional<Duration> report_interval;
   Duration first_report_delay = 100ms;
   std::int64_t report_error_ticks = 0;
@@ -51,7 +52,7 @@ class ClockReadingTest : public RtpStreamTest {
       return base_ticks + to_ticks(std::chrono::round<Duration>((time - kStartTime) / camera.scale) + 1h);
     };
     const auto answer_play = [&](MonotonicTime now, bool is_start) {
-      send_play_reply(now, camera.wrong_rtp_time.value_or(get_ticks(now)), is_start);
+      send_play_reply(now, camera.wrong_rtp_time.value_or(get_ticks(now) + camera.rtp_time_error_ticks), is_start);
     };
     const MonotonicTime first_send_time = camera.get_send_time(get_capture_time(first_index));
     if (camera.has_rtp_info) answer_play(camera.play_time, true);
@@ -381,36 +382,24 @@ TEST_F(ClockReadingTest, RetractsTheDelayOfAnRtpTimeThatNeverAdvances) {
   }
 }
 
-TEST_F(ClockReadingTest, CorrectsReportsThatAreAheadOfARunningRtpTime) {
-  for (const Duration report_error : {1s, 5s, 50s}) {
-    for (const Duration first_report_delay : {0ms, 100ms, 4000ms}) {
-      for (const Duration start_offset : {-2s, 0s, 2s}) {
-        SCOPED_TRACE(testing::Message() << report_error / 1s << " " << first_report_delay / 1ms << " "
-                                        << start_offset / 1s);
-        reset_receiver();
-        play({.play_time = kStartTime + start_offset,
-              .get_send_time = make_queue(std::max<Duration>(start_offset, 0s), 1000),
-              .report_interval = 5s,
-              .first_report_delay = first_report_delay,
-              .report_error_ticks = to_ticks(report_error),
-              .max_probe_latency = 3ms});
-        EXPECT_EQ(frames.size(), kFrameCount);
-        expect_errors_within(kTolerance);
-      }
-    }
-  }
-}
-
-TEST_F(ClockReadingTest, KeepsTheAgeOfAQueueInACameraWhoseReportsWereCorrected) {
-  play({.get_send_time = [](MonotonicTime time) { return time < kStartTime + 8s ? time : time + 3s; },
+// Its packets, reports and replies are those of the next test's camera, so both get the answer that is safe for this
+// one.
+TEST_F(ClockReadingTest, KeepsAReportedDelayIfRtpTimeIsExtrapolatedFromTheLastPacket) {
+  play({.play_time = kStartTime + 5s,
+        .get_send_time = make_queue(5s, 1),
+        .rtp_time_error_ticks = to_ticks(-5s),
         .report_interval = 5s,
-        .report_error_ticks = to_ticks(5s),
         .max_probe_latency = 3ms});
   expect_errors_within(kTolerance);
 }
 
+TEST_F(ClockReadingTest, TakesReportsThatAreAheadOfARunningRtpTimeForADelay) {
+  play({.report_interval = 5s, .report_error_ticks = to_ticks(5s), .max_probe_latency = 3ms});
+  EXPECT_KNOWN_BUG(152, measure_errors().first >= -kTolerance);
+}
+
 // The first rtptime is the first frame's timestamp, so only the reports show the delay.
-TEST_F(ClockReadingTest, KeepsAReportedDelayUnlessARunningRtpTimeRefutesIt) {
+TEST_F(ClockReadingTest, KeepsAReportedDelayWhateverARepeatedPlayStates) {
   Camera camera{.play_time = kStartTime + 3s,
                 .get_send_time = make_queue(3s, 1),
                 .wrong_rtp_time = to_ticks(1h),

@@ -63,5 +63,20 @@ TEST(LoginGateTest, TwoPlayingStreamsThatAreRejectedTogetherBackOffOnce) {
   }
 }
 
+TEST(LoginGateTest, ARejectedSecondSessionStartsNoBackoffButCountsAsAFailure) {
+  for (const bool is_login_valid : {false, true}) {
+    LoginGate gate = make_gate("rtsp://localhost/main");
+    const MonotonicTime now;
+    std::vector outcomes{Outcome::kAccepted, Outcome::kSecondSessionRejected};
+    if (is_login_valid) outcomes.push_back(Outcome::kAccepted);
+    outcomes.push_back(Outcome::kRejected);
+    for (const Outcome outcome : outcomes) {
+      ASSERT_TRUE(gate.try_begin_attempt(now));
+      gate.end_attempt(now, outcome);
+    }
+    EXPECT_EQ(gate.get_remaining_backoff(now), is_login_valid ? 2min : 6min);
+  }
+}
+
 }  // namespace
 }  // namespace ridgeline

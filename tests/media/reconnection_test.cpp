@@ -275,5 +275,74 @@ TEST_F(RepeatedPlayTest, ReplacesASessionThatARepeatedPlayHasDamaged) {
   }));
 }
 
+// Starts slowly and gives no readings, so that the client opens a parallel session. It rejects that session's login,
+// ends the first session, and serves the third.
+class SingleSessionCamera {
+ public:
+  explicit SingleSessionCamera(Frames frames) : frames_(std::move(frames)), thread_([this] { serve_sessions(); }) {}
+  ~SingleSessionCamera() { shutdown(acceptor_.native_handle(), SHUT_RDWR); }
+
+  [[nodiscard]] std::string get_url() const { return fmt::format("rtsp://127.0.0.1:{}/", endpoint_.port()); }
+  [[nodiscard]] bool has_third_session() const { return has_third_session_; }
+
+ private:
+  void serve_sessions() try {
+    asio::ip::tcp::socket first_socket = acceptor_.accept();
+    answer_requests(first_socket);
+    std::jthread sender([&](const std::stop_token& stop_token) { send_frames(first_socket, stop_token); });
+    asio::ip::tcp::socket second_socket = acceptor_.accept();
+    std::string request;
+    asio::read_until(second_socket, asio::dynamic_buffer(request), "\r\n\r\n");
+    asio::write(second_socket, asio::buffer(std::string("RTSP/1.0 401 Unauthorized\r\n\r\n")));
+    boost::system::error_code end_of_file;
+    asio::read(second_socket, asio::dynamic_buffer(request), end_of_file);
+    // The client closes the connection before it records the rejection.
+    std::this_thread::sleep_for(500ms);
+    sender = {};
+    first_socket.close();
+    asio::ip::tcp::socket third_socket = acceptor_.accept();
+    answer_requests(third_socket);
+    has_third_session_ = true;
+  } catch (const boost::system::system_error&) {
+    has_third_session_ = false;
+  }
+
+  void send_frames(asio::ip::tcp::socket& socket, const std::stop_token& stop_token) try {
+    // Longer than the wait that needs a parallel session, by a margin for a client that is not scheduled.
+    std::this_thread::sleep_for(5s);
+    std::uint16_t sequence_number = 0;
+    for (std::size_t index = 0; !stop_token.stop_requested(); ++index) {
+      write_frame(socket, frames_[index % frames_.size()].frame, static_cast<std::int64_t>(index) * kFrameTicks,
+                  sequence_number);
+      std::this_thread::sleep_for(from_ticks(kFrameTicks));
+    }
+  } catch (const boost::system::system_error&) {
+    return;
+  }
+
+  Frames frames_;
+  asio::io_context io_context_;
+  asio::ip::tcp::acceptor acceptor_{io_context_, {asio::ip::address_v4::loopback(), 0}};
+  asio::ip::tcp::endpoint endpoint_ = acceptor_.local_endpoint();
+  std::atomic<bool> has_third_session_ = false;
+  std::jthread thread_;
+};
+
+using SecondSessionTest = VideoFixture;
+
+TEST_F(SecondSessionTest, ReconnectsWithoutALoginBackoffAfterASecondSessionWasRejected) {
+  encode_video("video.mp4", kH264, 300);
+  const SingleSessionCamera camera(read_file_frames("video.mp4", 300));
+  const auto source = open_source({.location = camera.get_url(), .stall_timeout = kTestTimeout});
+  bool has_login_backoff = false;
+  EXPECT_TRUE(wait_until([&] {
+    while (source->read_frame(read_steady_clock())) {
+    }
+    has_login_backoff = source->get_pause_cause() == GapCause::kLoginRejected;
+    return has_login_backoff || camera.has_third_session();
+  }));
+  EXPECT_FALSE(has_login_backoff);
+}
+
 }  // namespace
 }  // namespace ridgeline

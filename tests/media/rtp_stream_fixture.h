@@ -44,7 +44,7 @@ class RtpStreamTest : public VideoFixture {
                                       .payload_type = 96,
                                       .ticks_per_second = ticks_per_second,
                                       .parameter_sets = std::move(declared_parameter_sets)},
-                   ingest);
+                   ingest, verification_policy);
   }
   void reconnect() {
     frames = concatenate(frames, stream->take_held_frames());
@@ -93,6 +93,7 @@ class RtpStreamTest : public VideoFixture {
   std::string encoder_options = kH264;
   std::int64_t ticks_per_second = kTicksPerSecond;
   bool sets_marker = true;
+  std::launch verification_policy = std::launch::deferred;
   Ingest ingest{[this](const std::string& message) { warnings.push_back(message); }};
   std::optional<RtpStream> stream;
   std::uint16_t sequence_number = 0;

@@ -270,11 +270,27 @@ TEST(RtspSessionTest, DropsAPacketThatInterleavedDataWithAWrongLengthFollows) {
   }
 }
 
+TEST(RtspSessionTest, TakesALineEndForPaddingButNotASpace) {
+  for (const std::size_t split_offset : {0, 1}) {
+    EXPECT_TRUE(is_packet_kept("\r\n", split_offset));
+    EXPECT_FALSE(is_packet_kept(" ", split_offset));
+  }
+}
+
+TEST(RtspSessionTest, HoldsAPacketUntilTheBytesBehindItProveToBeAMessage) {
+  for (const char* text : {"A", "R", "GE"}) {
+    ScriptedCamera camera({kOk, kDescription, kOk, fmt::format("{}{}{}{}", kOk, make_rtp_packet('a'), text, kClose)});
+    RtspSession session = camera.open_session();
+    EXPECT_THROW(read_payload(session), MediaError) << text;
+  }
+}
+
 // These are also the bytes of a packet whose length is 3 bytes too short.
 TEST(RtspSessionTest, PassesOnAPacketThatUnframedBytesFollowAsUnverified) {
   ScriptedCamera camera({kOk, kDescription, kOk, kOk + make_rtp_packet('a') + "xyz" + make_rtp_packet('b')});
   RtspSession session = camera.open_session();
   EXPECT_THAT(read_until_input<RtspSession::UnverifiedPacket>(session).data.back(), 'a');
+  EXPECT_THAT(read_until_input<RtspSession::Loss>(session).stray_bytes, testing::ElementsAre('x', 'y', 'z'));
   EXPECT_EQ(read_payload(session), 'b');
 }
 

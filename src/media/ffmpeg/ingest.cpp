@@ -237,8 +237,7 @@ void Ingest::report_delay() {
               fmt::format("the source's timestamps run too {}; frames are dated by their measured rate instead",
                           clock_.get_scale() > 1 ? "slowly" : "fast"));
   }
-  if (clock_.get_delay() < kMinReportedDelay || clock_.is_checking_report() || now_ticks_ < next_delay_warning_ticks_)
-    return;
+  if (clock_.get_delay() < kMinReportedDelay || now_ticks_ < next_delay_warning_ticks_) return;
   next_delay_warning_ticks_ = now_ticks_ + to_ticks(kWarningInterval);
   on_warning_(fmt::format("video arrives {:.1f} s late; check the camera's cable, or lower its bitrate",
                           to_seconds(clock_.get_delay())));

@@ -9,7 +9,6 @@ constexpr Duration kStartTolerance = 50ms;
 constexpr Duration kMinPauseDuration = 2s;
 constexpr std::size_t kMaxHeldBytes = std::size_t{16} << 20;
 constexpr std::size_t kMaxPendingReadingCount = 16;
-constexpr int kMinVerifiedFrameCount = 5;
 
 Bytes select_nal_units(Codec codec, ByteView stream, NalKind kind) {
   Bytes selected;
@@ -21,25 +20,23 @@ Bytes select_nal_units(Codec codec, ByteView stream, NalKind kind) {
 
 }  // namespace
 
-RtpStream::RtpStream(const SessionDescription& description, Ingest& ingest)
+RtpStream::RtpStream(const SessionDescription& description, Ingest& ingest, std::launch verification_policy)
     : ingest_(ingest),
       depacketizer_(description.codec, description.payload_type),
       inspector_(description.codec),
-      verifier_(description.codec),
+      separator_detector_(description, verification_policy),
       ticks_per_second_(description.ticks_per_second),
       declared_parameter_sets_(description.parameter_sets) {
   if (description.has_other_tracks) ingest_.report_ignored_tracks();
 }
 
 bool RtpStream::push_input(MonotonicTime now, const RtspSession::Input& input) {
+  if (const auto* loss = std::get_if<RtspSession::Loss>(&input)) return push_stray_bytes(loss->stray_bytes);
+  // The next sequence number shows the loss.
+  held_packet_.reset();
   if (const auto* packet = std::get_if<ByteView>(&input)) return push_packet(now, *packet);
-  if (const auto* packet = std::get_if<RtspSession::UnverifiedPacket>(&input)) {
-    return push_packet(now, packet->data, /*is_unverified=*/!record_stray_bytes(packet->stray_bytes));
-  }
-  if (const auto* loss = std::get_if<RtspSession::Loss>(&input);
-      loss != nullptr && !record_stray_bytes(loss->stray_bytes)) {
-    verify_last_packet();
-  }
+  if (const auto* packet = std::get_if<RtspSession::UnverifiedPacket>(&input))
+    return push_unverified_packet(now, *packet);
   if (const auto* round_trip = std::get_if<RtspSession::RoundTrip>(&input)) {
     ingest_.get_clock().add_round_trip(round_trip->duration);
     record_reply(now - round_trip->duration);
@@ -53,12 +50,33 @@ bool RtpStream::push_input(MonotonicTime now, const RtspSession::Input& input) {
   return false;
 }
 
-bool RtpStream::push_packet(MonotonicTime now, ByteView packet, bool is_unverified) {
-  if (const std::optional<RtcpSenderReport> report = parse_sender_report(packet); report && !is_unverified) {
+bool RtpStream::push_packet(MonotonicTime now, ByteView packet) {
+  separator_detector_.add_packet(packet);
+  return depacketize_packet(now, packet);
+}
+
+bool RtpStream::push_unverified_packet(MonotonicTime now, const RtspSession::UnverifiedPacket& packet) {
+  separator_detector_.add_packet(packet.data);
+  if (separator_detector_.is_separator(packet.stray_bytes)) return depacketize_packet(now, packet.data);
+  held_packet_ = {now, packet.data};
+  return false;
+}
+
+bool RtpStream::push_stray_bytes(const Bytes& stray_bytes) {
+  const std::optional<HeldPacket> packet = std::exchange(held_packet_, std::nullopt);
+  if (separator_detector_.is_separator(stray_bytes))
+    return packet && depacketize_packet(packet->arrival_time, packet->data);
+  separator_detector_.add_stray_bytes(stray_bytes);
+  if (!packet) depacketizer_.record_loss();
+  return false;
+}
+
+bool RtpStream::depacketize_packet(MonotonicTime now, ByteView packet) {
+  if (const std::optional<RtcpSenderReport> report = parse_sender_report(packet)) {
     add_reading({ClockReading::Kind::kSenderReport, report->timestamp, report->sender_time, now}, report->ssrc);
     return false;
   }
-  depacketizer_.push_packet(packet, now, is_unverified);
+  depacketizer_.push_packet(packet, now);
   for (const PendingReading& pending : std::exchange(readings_, {})) add_reading(pending.reading, pending.ssrc);
   bool has_picture = false;
   while (std::optional<AccessUnit> unit = depacketizer_.pop_access_unit()) {
@@ -112,30 +130,12 @@ std::int64_t RtpStream::convert_ticks(std::int64_t rtp_ticks) const {
   return av_rescale(rtp_ticks, kTicksPerSecond, ticks_per_second_);
 }
 
-// Returns whether the same bytes have followed so many complete frames that they are the camera's own separator.
-bool RtpStream::record_stray_bytes(const Bytes& stray_bytes) {
-  if (stray_bytes != std::exchange(last_stray_bytes_, stray_bytes)) verified_frame_count_ = 0;
-  return verified_frame_count_ >= kMinVerifiedFrameCount;
-}
-
-bool RtpStream::verify_last_frame() {
-  const bool is_complete = verifier_.verify_last_frame();
-  verified_frame_count_ = is_complete ? verified_frame_count_ + 1 : 0;
-  return is_complete;
-}
-
-void RtpStream::verify_last_packet() {
-  if (depacketizer_.mark_last_packet_unverified()) return;
-  if (!can_verify_last_unit_ || !verify_last_frame()) depacketizer_.record_loss();
-}
-
 void RtpStream::add_access_unit(AccessUnit unit) {
   // A session that joins a running stream can start inside a frame.
   if (std::exchange(is_first_unit_, false) && unit.is_damaged) return;
   if (unit.codec != inspector_.get_codec()) {
     ingest_.report_undeclared_codec(unit.codec);
     inspector_ = PacketInspector(unit.codec);
-    verifier_ = SliceVerifier(unit.codec);
     declared_parameter_sets_.clear();
     replaces_parameter_sets_ = true;
   }
@@ -144,14 +144,8 @@ void RtpStream::add_access_unit(AccessUnit unit) {
       {.data = std::move(unit.data),
        .timing = {.presentation_ticks = convert_ticks(unit.presentation_ticks), .arrival_time = unit.arrival_time},
        .is_damaged = unit.is_damaged,
-       .is_unverified = unit.is_unverified,
        .follows_loss = unit.follows_loss,
        .replaces_parameter_sets = std::exchange(replaces_parameter_sets_, false)});
-  can_verify_last_unit_ = packet && !packet->is_damaged;
-  if (packet && !packet->is_damaged) {
-    verifier_.add_frame(packet->data);
-    packet->is_damaged = packet->is_unverified && !verify_last_frame();
-  }
   std::optional<AcceptedFrame> accepted = packet ? ingest_.accept_packet(*packet) : std::nullopt;
   if (!accepted) return;
   held_bytes_ += accepted->frame.data.size();

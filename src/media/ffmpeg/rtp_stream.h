@@ -1,7 +1,7 @@
 #pragma once
 
 #include "media/ffmpeg/ingest.h"
-#include "media/ffmpeg/slice_verifier.h"
+#include "media/ffmpeg/separator_detector.h"
 #include "media/rtsp/parallel_session.h"
 #include "media/rtsp/rtp_depacketizer.h"
 #include "media/rtsp/rtsp_session.h"
@@ -12,11 +12,13 @@ namespace ridgeline {
 class RtpStream {
  public:
   // `ingest` must outlive this object.
-  RtpStream(const SessionDescription& description, Ingest& ingest);
+  // `verification_policy` is SeparatorDetector's.
+  RtpStream(const SessionDescription& description, Ingest& ingest,
+            std::launch verification_policy = std::launch::async);
 
   // These return whether the input completed a picture, usable or not. They throw MediaError.
   bool push_input(MonotonicTime now, const RtspSession::Input& input);
-  bool push_packet(MonotonicTime now, ByteView packet, bool is_unverified = false);
+  bool push_packet(MonotonicTime now, ByteView packet);
   // The camera has answered a request that was sent at `time`, so a first frame that is yet to come was not waiting.
   void record_reply(MonotonicTime time);
   void add_parallel_reading(const ParallelSessionReading& reading);
@@ -33,10 +35,15 @@ class RtpStream {
     std::optional<std::uint32_t> ssrc;
   };
 
+  struct HeldPacket {
+    MonotonicTime arrival_time;
+    Bytes data;
+  };
+
   void add_reading(const ClockReading& reading, std::optional<std::uint32_t> ssrc);
-  bool record_stray_bytes(const Bytes& stray_bytes);
-  bool verify_last_frame();
-  void verify_last_packet();
+  bool push_unverified_packet(MonotonicTime now, const RtspSession::UnverifiedPacket& packet);
+  bool push_stray_bytes(const Bytes& stray_bytes);
+  bool depacketize_packet(MonotonicTime now, ByteView packet);
   void add_access_unit(AccessUnit unit);
   void apply_declared_parameter_sets(AccessUnit& unit);
   [[nodiscard]] std::int64_t convert_ticks(std::int64_t rtp_ticks) const;
@@ -45,12 +52,9 @@ class RtpStream {
   Ingest& ingest_;
   RtpDepacketizer depacketizer_;
   PacketInspector inspector_;
-  SliceVerifier verifier_;
-  // The last access unit is the last frame of verifier_.
-  bool can_verify_last_unit_ = false;
-  // The last stray bytes, and how many frames in a row have proved complete with them.
-  Bytes last_stray_bytes_;
-  int verified_frame_count_ = 0;
+  SeparatorDetector separator_detector_;
+  // The last packet, if only the whole run of the stray bytes behind it can show that it is intact.
+  std::optional<HeldPacket> held_packet_;
   std::int64_t ticks_per_second_;
   // Timestamps can be unwrapped only beside a packet's.
   std::vector<PendingReading> readings_;

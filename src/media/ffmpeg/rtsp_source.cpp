@@ -112,13 +112,18 @@ class RtspSource final : public VideoSource {
   }
 
   // Returns a function for any thread, which ends the login gate's attempt.
-  auto make_session_opener() {
-    return [this, timeout = stall_timeout_ * timeout_factor_, keep_alive = keep_alive_] {
+  auto make_session_opener(bool is_second_session) {
+    return [this, is_second_session, timeout = stall_timeout_ * timeout_factor_, keep_alive = keep_alive_] {
       auto session = std::make_unique<IngestSession>(timeout, keep_alive, stop_token_);
       try {
         session->open(camera_);
       } catch (const std::runtime_error& error) {
         const bool is_rejected = dynamic_cast<const LoginError*>(&error) != nullptr;
+        if (is_rejected && is_second_session) {
+          rejects_second_sessions_ = true;
+          login_gate_.end_attempt(read_steady_clock(), LoginGate::Outcome::kSecondSessionRejected);
+          throw MediaError("the camera rejected the login of a second session");
+        }
         login_gate_.end_attempt(read_steady_clock(),
                                 is_rejected ? LoginGate::Outcome::kRejected : LoginGate::Outcome::kUnknown);
         throw;
@@ -150,7 +155,8 @@ class RtspSource final : public VideoSource {
 
   void start_session() {
     StandbySession::Recording recording =
-        standby_ ? std::exchange(standby_, nullptr)->finish() : StandbySession::Recording{make_session_opener()()};
+        standby_ ? std::exchange(standby_, nullptr)->finish()
+                 : StandbySession::Recording{make_session_opener(/*is_second_session=*/false)()};
     session_ = std::move(recording.session);
     picture_count_ = 0;
     has_probed_ = false;
@@ -164,8 +170,9 @@ class RtspSource final : public VideoSource {
   // Receives the late session's frames up to the first keyframe of the session that replaces it.
   void drain_backlog() {
     const SourceClock& clock = ingest_.get_clock();
-    if (!clock.can_drain_backlog() || !login_gate_.try_begin_attempt(read_steady_clock())) return;
-    standby_ = std::make_unique<StandbySession>(make_session_opener());
+    if (rejects_second_sessions_ || !clock.can_drain_backlog() || !login_gate_.try_begin_attempt(read_steady_clock()))
+      return;
+    standby_ = std::make_unique<StandbySession>(make_session_opener(/*is_second_session=*/true));
     const MonotonicTime deadline = read_steady_clock() + 2 * clock.get_delay() + kDrainTimeout;
     while (clock.estimate_next_capture_time() < standby_->get_keyframe_time() && !standby_->has_ended() &&
            read_steady_clock() < deadline) {
@@ -198,8 +205,7 @@ class RtspSource final : public VideoSource {
       try {
         reading = parallel_reading_.get();
       } catch (const std::runtime_error& error) {
-        // A camera may refuse a second session as it refuses a login, so asking again could lock the account.
-        allows_parallel_sessions_ &= dynamic_cast<const LoginError*>(&error) == nullptr;
+        queue_warning(fmt::format("cannot check the video's age with a second session: {}", error.what()));
       }
       if (reading && parallel_session_time_ >= session_->get_play_time()) {
         stream_.value().add_parallel_reading(*reading);
@@ -207,14 +213,15 @@ class RtspSource final : public VideoSource {
         clock.end_parallel_session();
       }
     }
-    if (!allows_parallel_sessions_ || standby_ || !clock.needs_parallel_session() ||
+    if (!allows_parallel_sessions_ || rejects_second_sessions_ || standby_ || !clock.needs_parallel_session() ||
         !login_gate_.try_begin_attempt(read_steady_clock())) {
       return;
     }
     parallel_session_time_ = read_steady_clock();
     clock.record_parallel_session(parallel_session_time_);
-    parallel_reading_ =
-        std::async(std::launch::async, [open = make_session_opener()] { return read_parallel_session(*open()); });
+    parallel_reading_ = std::async(std::launch::async, [open = make_session_opener(/*is_second_session=*/true)] {
+      return read_parallel_session(*open());
+    });
   }
 
   // Some cameras answer a repeated PLAY by starting a second stream on the same connection.
@@ -265,6 +272,8 @@ class RtspSource final : public VideoSource {
   const RtspCamera camera_;
   const Duration stall_timeout_;
   LoginGate login_gate_;
+  // A camera may refuse a second session as it refuses a login, so asking again could lock the account.
+  std::atomic<bool> rejects_second_sessions_ = false;
 
   // Used by the caller's thread.
   WarningHandler on_warning_;

@@ -28,8 +28,6 @@ constexpr std::size_t kSuffixBytes = 16;
 constexpr unsigned kMaxH264Increment = 64;
 constexpr unsigned kMaxH265Increment = 8192;
 constexpr unsigned kIncrementCount = 8;
-// After a failure, the source is likely to damage frames, so a single success may be chance.
-constexpr int kRequiredSuccessCount = 3;
 
 // Calls `function` with each row of each plane.
 template <typename Function>
@@ -161,12 +159,7 @@ void SliceVerifier::add_frame(ByteView frame) {
   last_frame_.assign(frame.begin(), frame.end());
 }
 
-bool SliceVerifier::verify_last_frame() {
-  missing_success_count_ = is_last_frame_complete() ? std::max(missing_success_count_ - 1, 0) : kRequiredSuccessCount;
-  return missing_success_count_ == 0;
-}
-
-bool SliceVerifier::is_last_frame_complete() const {
+bool SliceVerifier::verify_last_frame() const {
   Bytes parameter_sets;
   parameter_sets_.append_to(parameter_sets);
   const auto prepend_sets = [&](const Bytes& frame) {
@@ -178,34 +171,26 @@ bool SliceVerifier::is_last_frame_complete() const {
   std::ranges::transform(slice_headers_, std::back_inserter(preamble), prepend_sets);
   const Bytes frame = prepend_sets(last_frame_);
   const std::vector<ByteView> nal_units = split_annex_b(frame);
+  if (nal_units.empty() || !is_slice(classify_nal_unit(codec_, nal_units.back()))) return false;
   const bool is_cabac = uses_cabac(codec_, frame);
-  const auto is_cabac_slice = [&](ByteView nal_unit) {
-    return is_cabac && is_slice(classify_nal_unit(codec_, nal_unit));
-  };
-  // Adds `increment` to `slice` alone.
-  const auto hash_altered_frame = [&](std::uint32_t seed, std::uint8_t suffix_value, ByteView slice = {},
-                                      unsigned increment = 0) {
+  const auto hash_altered_frame = [&](std::uint32_t seed, std::uint8_t suffix_value, unsigned increment = 0) {
     Bytes altered;
-    for (const ByteView nal_unit : nal_units) {
-      const unsigned own_increment = nal_unit.data() == slice.data() ? increment : 0;
-      append_nal_unit(
-          is_cabac_slice(nal_unit) ? ByteView(alter_slice(nal_unit, own_increment, suffix_value)) : nal_unit, altered);
+    for (const ByteView& nal_unit : nal_units) {
+      const bool is_altered = is_cabac && &nal_unit == &nal_units.back();
+      append_nal_unit(is_altered ? ByteView(alter_slice(nal_unit, increment, suffix_value)) : nal_unit, altered);
     }
     return IsolatedDecoder(codec_, preamble, seed).hash_picture(altered);
   };
 
-  // The decoder itself checks where a CAVLC slice ends.
   const std::optional<std::size_t> hash = hash_altered_frame(/*seed=*/1, 0x00);
   if (!hash || hash != hash_altered_frame(/*seed=*/2, 0xFF)) return false;
-  const auto ends_at_stop_bit = [&](ByteView slice) {
-    const unsigned max_increment = codec_ == Codec::kH264 ? kMaxH264Increment : kMaxH265Increment;
-    for (unsigned count = kIncrementCount; count > 0; --count) {
-      if (hash != hash_altered_frame(/*seed=*/1, 0xA7, slice, max_increment / kIncrementCount * count)) return true;
-    }
-    return false;
-  };
-  return std::ranges::all_of(
-      nal_units, [&](ByteView nal_unit) { return !is_cabac_slice(nal_unit) || ends_at_stop_bit(nal_unit); });
+  // The decoder itself checks where a CAVLC slice ends.
+  if (!is_cabac) return true;
+  const unsigned max_increment = codec_ == Codec::kH264 ? kMaxH264Increment : kMaxH265Increment;
+  for (unsigned count = kIncrementCount; count > 0; --count) {
+    if (hash != hash_altered_frame(/*seed=*/1, 0xA7, max_increment / kIncrementCount * count)) return true;
+  }
+  return false;
 }
 
 }  // namespace ridgeline

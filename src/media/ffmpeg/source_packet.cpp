@@ -42,7 +42,6 @@ std::optional<SourcePacket> PacketInspector::add_access_unit(SourcePacket packet
       packet.timing.is_idr || (packet.is_flagged_key && first_field && !first_field->is_flagged_key);
   if (is_field && first_field && header.structure != first_field_structure_ && !starts_keyframe) {
     ByteWriter(first_field->data).write_bytes(packet.data);
-    first_field->is_unverified |= packet.is_unverified;
     packet = std::move(*first_field);
   } else {
     // A field without its complement is dropped.

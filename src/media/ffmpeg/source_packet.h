@@ -19,8 +19,6 @@ struct SourcePacket {
   bool is_flagged_key = false;
   bool is_intra = false;
   bool is_damaged = false;
-  // The transport leaves open whether `data` is complete.
-  bool is_unverified = false;
   // Frames before this one were lost.
   bool follows_loss = false;
   // The parameter sets before this packet were wrong.

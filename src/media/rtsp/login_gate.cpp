@@ -56,10 +56,14 @@ void LoginGate::end_attempt(MonotonicTime now, Outcome outcome) {
     if (last_outcome_ == Outcome::kAccepted) account_->shared_retry_time = now + kMinBackoff;
     account_->retry_time = now + account_->next_backoff;
     account_->next_backoff = std::min(kBackoffFactor * account_->next_backoff, kMaxBackoff);
-  } else if (outcome == Outcome::kAccepted && last_outcome_ == Outcome::kRejected) {
+  } else if (outcome == Outcome::kSecondSessionRejected) {
+    account_->next_backoff = std::min(kBackoffFactor * account_->next_backoff, kMaxBackoff);
+  } else if (outcome == Outcome::kAccepted && has_lengthened_backoff_) {
     account_->next_backoff = kMinBackoff;
   }
-  if (outcome != Outcome::kUnknown) last_outcome_ = outcome;
+  if (outcome == Outcome::kUnknown) return;
+  has_lengthened_backoff_ = outcome != Outcome::kAccepted;
+  if (outcome != Outcome::kSecondSessionRejected) last_outcome_ = outcome;
 }
 
 Duration LoginGate::get_remaining_backoff(MonotonicTime now) const {

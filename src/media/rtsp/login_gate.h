@@ -11,7 +11,14 @@ namespace ridgeline {
 // account after 5 failures. Each source has its own instance. Reads no clock.
 class LoginGate {
  public:
-  enum class Outcome : std::uint8_t { kAccepted, kRejected, kUnknown };
+  enum class Outcome : std::uint8_t {
+    kAccepted,
+    kRejected,
+    // While this source had a session, so the cause may be a limit of sessions. It starts no backoff but lengthens the
+    // next one, and the source must open no further second session.
+    kSecondSessionRejected,
+    kUnknown,
+  };
 
   explicit LoginGate(const RtspCamera& camera);
 
@@ -27,6 +34,8 @@ class LoginGate {
   std::shared_ptr<Account> account_;
   // A source whose last login was accepted does not wait for one that lacks the permission for its stream.
   Outcome last_outcome_ = Outcome::kUnknown;
+  // This source has lengthened the account's backoff since its last accepted login.
+  bool has_lengthened_backoff_ = false;
 };
 
 }  // namespace ridgeline

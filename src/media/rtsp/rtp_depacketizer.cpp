@@ -47,11 +47,17 @@ NalKind classify_payload(Codec codec, ByteView payload) {
 
 }  // namespace
 
-void RtpDepacketizer::push_packet(ByteView bytes, MonotonicTime arrival_time, bool is_unverified) {
+// A recovery point has no NAL unit type of its own, but cameras send the parameter sets with it.
+bool is_start_point(const AccessUnit& unit) {
+  return !unit.is_damaged && (contains_nal_kind(unit.codec, unit.data, NalKind::kIdrSlice) ||
+                              contains_nal_kind(unit.codec, unit.data, NalKind::kOpenGopSlice) ||
+                              contains_nal_kind(unit.codec, unit.data, NalKind::kSequenceParameterSet));
+}
+
+void RtpDepacketizer::push_packet(ByteView bytes, MonotonicTime arrival_time) {
   // If an ignored packet belonged to the track, the next sequence number shows the loss.
   const std::optional<RtpPacket> packet = parse_rtp_packet(bytes);
-  // Bytes that were inserted into the header have displaced the SSRC, which is its last field.
-  if (!packet || (is_unverified && ssrc_ && packet->ssrc != ssrc_) || !select_packet(*packet)) return;
+  if (!packet || !select_packet(*packet)) return;
 
   arrival_time_ = arrival_time;
   if (const std::optional<Codec> codec = detect_codec(packet->payload); codec && codec != unit_.codec) {
@@ -67,10 +73,7 @@ void RtpDepacketizer::push_packet(ByteView bytes, MonotonicTime arrival_time, bo
   }
   if (!has_slice_) unit_.presentation_ticks = ticks_;
   if (!has_slice_ && fragment_.empty()) unit_.arrival_time = arrival_time;
-  has_unverified_bytes_ = is_unverified || (has_unverified_bytes_ && !fragment_.empty());
-  is_fragment_short_ = false;
   if (!packet->payload.empty()) handle_payload(packet->payload);
-  if (is_unverified && is_fragment_short_) discard_fragment();
   if (unit_.data.size() + fragment_.size() > kMaxAccessUnitBytes) {
     throw MediaError(fmt::format("the camera sent a frame of over {} bytes", kMaxAccessUnitBytes));
   }
@@ -79,13 +82,6 @@ void RtpDepacketizer::push_packet(ByteView bytes, MonotonicTime arrival_time, bo
   has_marker_ = true;
   // Otherwise only the next frame shows that this one is complete, a frame interval later.
   if (marker_reliability_ == MarkerReliability::kReliable) finish_access_unit();
-}
-
-bool RtpDepacketizer::mark_last_packet_unverified() {
-  if (is_fragment_short_) discard_fragment();
-  has_unverified_bytes_ = true;
-  unit_.is_unverified |= fragment_.empty() && !unit_.data.empty();
-  return !fragment_.empty() || !unit_.data.empty() || unit_.is_damaged;
 }
 
 std::optional<AccessUnit> RtpDepacketizer::pop_access_unit() {
@@ -182,9 +178,7 @@ void RtpDepacketizer::handle_fragment(ByteView payload) {
     return;
   }
   ByteWriter(fragment_).write_bytes(payload.subspan(header_bytes + 1));
-  if ((fragment_header & 0x40) != 0) return handle_nal_units(std::exchange(fragment_, {}));
-  std::size_t& previous_bytes = (fragment_header & 0x80) != 0 ? first_fragment_bytes_ : middle_fragment_bytes_;
-  is_fragment_short_ = payload.size() < std::exchange(previous_bytes, payload.size());
+  if ((fragment_header & 0x40) != 0) handle_nal_units(std::exchange(fragment_, {}));
 }
 
 // Some cameras send a keyframe and its parameter sets as one NAL unit, with start codes between them.
@@ -201,7 +195,6 @@ void RtpDepacketizer::handle_nal_unit(ByteView nal_unit) {
   if (has_slice_ && (is_first || kind <= NalKind::kSequenceParameterSet)) finish_access_unit();
   // A suffix SEI that follows the marker bit belongs to a frame that has been passed on.
   if (has_slice_ || !is_suffix_sei(unit_.codec, nal_unit)) append_nal_unit(nal_unit, unit_.data);
-  unit_.is_unverified |= has_unverified_bytes_;
   if (!is_slice(kind)) return;
   if (has_marker_ && !is_first && !unit_.is_damaged) marker_reliability_ = MarkerReliability::kUnreliable;
   unit_.is_damaged |= !is_first && !has_slice_;

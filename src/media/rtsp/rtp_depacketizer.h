@@ -19,9 +19,10 @@ struct AccessUnit {
   bool is_damaged = false;
   // This keyframe is intact, but frames before it were lost.
   bool follows_loss = false;
-  // Stray bytes followed one of its packets, so only its slices can show whether it is complete.
-  bool is_unverified = false;
 };
+
+// Whether `unit` is an undamaged keyframe.
+bool is_start_point(const AccessUnit& unit);
 
 // Assembles access units from the RTP packets of H.264 (RFC 6184) or H.265 (RFC 7798), which arrive in order.
 // It follows the stream if its codec or payload type is not the declared one.
@@ -30,11 +31,8 @@ class RtpDepacketizer {
   RtpDepacketizer(Codec codec, unsigned payload_type)
       : unit_{.codec = codec}, declared_payload_type_(payload_type), payload_type_(payload_type) {}
 
-  // Stray bytes follow a packet that `is_unverified`. Throws MediaError if an access unit grows far beyond the largest
-  // frame.
-  void push_packet(ByteView packet, MonotonicTime arrival_time = {}, bool is_unverified = false);
-  // Stray bytes have followed the last packet. Returns false if its access unit is already finished.
-  bool mark_last_packet_unverified();
+  // Throws MediaError if an access unit grows far beyond the largest frame.
+  void push_packet(ByteView packet, MonotonicTime arrival_time = {});
   // The last packet may have been cut short, so the next one is treated as if it followed a loss.
   void record_loss() { has_recorded_loss_ = true; }
   // Whether a frame has begun, and is known to lack its end.
@@ -70,13 +68,6 @@ class RtpDepacketizer {
   std::deque<AccessUnit> finished_units_;
   // The NAL unit that is being reassembled. Empty between NAL units.
   Bytes fragment_;
-  // Applies to the NAL units of the current packet, and to fragment_.
-  bool has_unverified_bytes_ = false;
-  // The payload sizes of the last first and middle fragments.
-  std::size_t first_fragment_bytes_ = 0;
-  std::size_t middle_fragment_bytes_ = 0;
-  // The last packet is a fragment that is neither its NAL unit's last nor as long as the previous such fragment.
-  bool is_fragment_short_ = false;
   std::optional<std::uint32_t> ssrc_;
   std::uint16_t next_sequence_number_ = 0;
   // How many packets of other payload types have since continued the track's numbers.

@@ -17,7 +17,8 @@ constexpr std::size_t kMaxBodyBytes = 64 << 10;
 constexpr std::size_t kMaxStrayBytes = 128 << 10;
 constexpr std::size_t kInterleavedHeaderBytes = 4;
 constexpr unsigned kMaxChannel = 31;
-constexpr std::string_view kPadding{"\0\r\n ", 4};
+// Without the space, which is often the last byte of a slice: two bits of data, the stop bit and five zeros.
+constexpr std::string_view kPadding{"\0\r\n", 3};
 constexpr std::string_view kReplyPrefix = "RTSP/1.";
 constexpr std::array<std::string_view, 5> kRequestPrefixes{"OPTIONS ", "GET_PARAMETER ", "SET_PARAMETER ", "ANNOUNCE ",
                                                            "REDIRECT "};
@@ -94,6 +95,13 @@ bool starts_stray_bytes(ByteView bytes) {
   return !may_start(kReplyPrefix) && std::ranges::none_of(kRequestPrefixes, may_start);
 }
 
+// Whether only further bytes can show that `bytes` start a message. The last byte of a packet is often such a letter.
+bool is_partial_message_prefix(ByteView bytes) {
+  const std::string_view text = view_as_text(bytes);
+  const auto continues_text = [&](std::string_view prefix) { return prefix != text && prefix.starts_with(text); };
+  return !text.empty() && (continues_text(kReplyPrefix) || std::ranges::any_of(kRequestPrefixes, continues_text));
+}
+
 // Returns the stray bytes that `bytes` start with, up to the next packet.
 ByteView find_stray_bytes(ByteView bytes) {
   if (!starts_stray_bytes(bytes)) return {};
@@ -109,6 +117,9 @@ std::optional<InterleavedPacket> read_packet(RtspConnection& connection) {
   const unsigned channel = header[1];
   const std::size_t size_bytes = header[2] << 8 | header[3];
   connection.peek_bytes(size_bytes);
+  while (is_partial_message_prefix(connection.peek_received_bytes().subspan(size_bytes))) {
+    connection.peek_bytes(connection.peek_received_bytes().size() + 1);
+  }
   const ByteView received = connection.peek_received_bytes();
   const std::optional<std::size_t> intrusion_offset = find_intrusion(received, size_bytes);
   const ByteView stray_bytes = find_stray_bytes(received.subspan(size_bytes));

@@ -278,11 +278,11 @@ RtspSession::Input RtspSession::handle_packet(const InterleavedPacket& packet) {
   is_channel_confirmed_ |= packet.channel == rtp_channel_;
   has_rtcp_ |= packet.channel == rtp_channel_ + 1;
   if (is_channel_confirmed_ && packet.channel != rtp_channel_ && packet.channel != rtp_channel_ + 1) return {};
+  follows_video_ = !is_channel_confirmed_ || packet.channel == rtp_channel_;
   if (!packet.stray_bytes.empty()) {
     return UnverifiedPacket{{packet.data.begin(), packet.data.end()},
                             {packet.stray_bytes.begin(), packet.stray_bytes.end()}};
   }
-  follows_video_ = !is_channel_confirmed_ || packet.channel == rtp_channel_;
   return packet.data;
 }
 

@@ -35,7 +35,8 @@ class RtspSession {
   struct Loss {
     Bytes stray_bytes;
   };
-  // A packet that may be incomplete, because stray bytes have arrived with it.
+  // A packet that may be incomplete, because stray bytes have arrived with it. If it is the track's, a Loss with the
+  // whole run of those bytes follows.
   struct UnverifiedPacket {
     Bytes data;
     Bytes stray_bytes;

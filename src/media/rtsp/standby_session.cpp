@@ -1,19 +1,11 @@
 #include "media/rtsp/standby_session.h"
 
-#include "media/nal_unit.h"
 #include "media/rtsp/rtp_depacketizer.h"
 
 namespace ridgeline {
 namespace {
 
 constexpr std::size_t kMaxRecordedBytes = std::size_t{32} << 20;
-
-// A recovery point has no NAL unit type of its own, but cameras send the parameter sets with it.
-bool is_start_point(const AccessUnit& unit) {
-  return !unit.is_damaged && (contains_nal_kind(unit.codec, unit.data, NalKind::kIdrSlice) ||
-                              contains_nal_kind(unit.codec, unit.data, NalKind::kOpenGopSlice) ||
-                              contains_nal_kind(unit.codec, unit.data, NalKind::kSequenceParameterSet));
-}
 
 }  // namespace
 
@@ -39,7 +31,7 @@ StandbySession::Recording StandbySession::record_session(std::unique_ptr<IngestS
     }
     if (const auto* packet = std::get_if<RtspSession::UnverifiedPacket>(&input)) {
       size_bytes += packet->data.size() + packet->stray_bytes.size();
-      depacketizer.push_packet(packet->data, recorded.arrival_time, /*is_unverified=*/true);
+      depacketizer.push_packet(packet->data, recorded.arrival_time);
     }
     size_bytes += sizeof(recorded) + recorded.packet.size();
     while (const std::optional<AccessUnit> unit = depacketizer.pop_access_unit()) {
