@@ -407,8 +407,15 @@ void SourceClock::update_scale() {
   } else if (mean_scale < fast_threshold && !stream_.catch_up && std::max(first.delay, last.delay) < kMaxJitter) {
     // No link delivers faster than real time without a backlog, so this needs no evidence.
     const double scale = std::max(mean_scale, measure_steady_scale());
-    if (scale < fast_threshold) set_scale(scale);
+    if (scale < fast_threshold && !(is_trusted && is_gain_within_burst())) set_scale(scale);
   }
+}
+
+// A server that paces by presentation time sends reordered frames in bursts, so one may gain that much on another.
+bool SourceClock::is_gain_within_burst() const {
+  const auto depth = static_cast<std::int64_t>(timeline_.get_reorder_depth());
+  return depth > 0 && compute_gain(stream_.history.samples.front(), stream_.history.samples.back()) <=
+                          from_ticks((depth + 1) * timeline_.get_frame_interval_ticks());
 }
 
 // Also removes the delay that the previous scale has caused during `window`.

@@ -237,6 +237,7 @@ class SourceClock {
   [[nodiscard]] bool is_start_uncertain() const;
   void verify_assumed_delay();
   void update_scale();
+  [[nodiscard]] bool is_gain_within_burst() const;
   void raise_scale(const Window& window, double scale);
   void set_scale(double scale);
   void reduce_delay(Duration excess);

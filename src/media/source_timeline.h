@@ -55,6 +55,7 @@ class SourceTimeline {
 
   // The expected interval to the next frame. Valid after the first frame.
   [[nodiscard]] std::int64_t get_frame_interval_ticks() const { return interval_ticks_; }
+  [[nodiscard]] std::size_t get_reorder_depth() const { return reorder_depth_; }
   // Counts timestamps that were absent, repeated or jumped.
   [[nodiscard]] std::uint64_t get_repair_count() const { return repair_count_; }
 

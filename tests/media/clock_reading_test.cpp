@@ -552,6 +552,34 @@ TEST_F(RtpStreamTest, FindsNoDelayInPunctualBFramesAfterJoiningAGop) {
   }
 }
 
+// A server that paces by presentation time sends each reference frame together with the B-frames before it.
+TEST_F(RtpStreamTest, TakesNoBurstsOfBFramesForFastTimestamps) {
+  constexpr int kSlowdown = 6;
+  for (const char* options : {" -bf 2 -b-pyramid none", " -bf 2", " -bf 3"}) {
+    encoder_options = kH264WithBFrames + options + " -r 5";
+    start_stream(120);
+    for (const Duration first_gop_delay : {0ms, 100ms, 200ms}) {
+      SCOPED_TRACE(testing::Message() << options << " " << first_gop_delay / 1ms);
+      reset_receiver();
+      std::int64_t max_ticks = 0;
+      for (std::size_t index = 0; index < 120; ++index) {
+        const std::int64_t ticks =
+            source_frames[index].frame.presentation_ticks - source_frames[0].frame.presentation_ticks;
+        max_ticks = std::max(max_ticks, ticks);
+        const MonotonicTime now = kStartTime + from_ticks(max_ticks) + (index < 10 ? first_gop_delay : 0s);
+        send_frame(index, now, ticks);
+        if (index % 25 == 9) send_report(now, to_ticks(now - kStartTime));
+      }
+      ASSERT_EQ(frames.size(), 120);
+      EXPECT_THAT(warnings, testing::IsEmpty());
+      for (std::size_t index = 0; index < frames.size(); ++index) {
+        ASSERT_LE(std::chrono::abs(frames[index].capture_time - get_capture_time(index, kSlowdown)) / 1ms, 250)
+            << index;
+      }
+    }
+  }
+}
+
 TEST_F(RtpStreamTest, KeepsTheAgeOfAStallAmongBFramesBeforeTheFirstKeyframe) {
   encoder_options = kH264WithBFrames + " -r 5";
   start_stream(40);
