@@ -145,9 +145,9 @@ class Watcher final : public ViewerClient::Listener {
  private:
   struct CameraState {
     Playout playout;
-    OverloadPolicy overload_policy{};
+    OverloadPolicy overload_policy;
     // Of the main stream.
-    GapFilter gap_filter{};
+    GapFilter gap_filter;
     // Empty before the first.
     std::optional<StreamChoice> subscription;
     // Because of an overload.
