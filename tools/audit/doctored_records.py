@@ -25,7 +25,9 @@ def generate_media_edits(record: Record) -> Iterator[Edit]:
         yield name, check, "corrupt", {"media": [replace(early, block=block)]}
     yield "repeated early frame", check, "out_of_order", {"media": [early, early]}
     yield "understated age", check, "understated_age", {"media": [replace(early, earliest_capture_time=early.time + 1)]}
-    yield "no picture", MediaChecker.check_freezes, "slow_reroute", {"media": []}
+    # One camera may be unreachable throughout, so all others lose their pictures.
+    yield "pictures of only one camera", MediaChecker.check_freezes, "slow_reroute", {
+        "media": [event for event in record.media if event.block.camera == early.block.camera]}
 
     blocks = [event for event in record.media
               if event.is_substream and event.is_complete and not event.is_recovered and event.block.camera == 0]
