@@ -49,7 +49,8 @@ void Directory::record_media(MonotonicTime now, const BlockHeader& header, Monot
   if (header.stream == StreamKind::kSubstream) {
     if (is_frame_decodable(header, chain.get_last_block())) source.substream_time = now;
   } else if (const std::optional<PictureReport>& picture = get_record(header.camera).picture;
-             picture && picture->gateway != self_ && !is_undecodable(now, header.camera)) {
+             picture && picture->gateway != self_ && !find_camera(header.camera).was_undecodable_at_peer &&
+             !is_undecodable(now, header.camera)) {
     // A camera that moves here continues the blocks that a peer has decoded.
     chain.add_block(picture->arrival_time, picture->block, /*is_keyframe=*/true);
   }
@@ -121,7 +122,10 @@ void Directory::merge_update(GatewayId peer, const DirectoryUpdate& update, Dura
     }
     const bool has_changed = report.source ? camera.peer_sources.insert_or_assign(peer, *report.source).second
                                            : camera.peer_sources.erase(peer) > 0;
-    if (report.source && report.source->is_primary) camera.is_watched = report.has_demand;
+    if (report.source && report.source->is_primary) {
+      camera.is_watched = report.has_demand;
+      if (!report.source->stall_cause) camera.was_undecodable_at_peer = report.source->is_undecodable();
+    }
     if (const SourceState* verdict = find_remote_verdict(camera)) {
       camera.remember_cause(verdict->stall_cause);
       // This outlasts the verdict, which ends if its gateway fails.

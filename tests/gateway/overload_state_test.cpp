@@ -143,6 +143,26 @@ TEST_P(OverloadState, CameraThatChangesItsGatewayWithinAGopStaysLive) {
   }
 }
 
+TEST_P(OverloadState, CameraThatChangesItsGatewayAfterALostBlockIsLiveOnlyAtAKeyframe) {
+  const auto decode_block = [&](GatewayId gateway, bool is_keyframe) {
+    Block block = capture_block(500ms);
+    block.header.is_keyframe = is_keyframe;
+    cluster.decode_block(gateway, block);
+    cluster.run_for(500ms);
+  };
+  decode_block(0, /*is_keyframe=*/true);
+  std::ignore = capture_block(500ms);
+  for (int index = 0; index < 4; ++index) decode_block(0, /*is_keyframe=*/false);
+  // The first gateway now reports a stall.
+  cluster.run_for(1s);
+  for (int index = 0; index < 4; ++index) {
+    decode_block(1, /*is_keyframe=*/false);
+    EXPECT_NE(get_snapshot().stall_cause, std::nullopt);
+  }
+  decode_block(1, /*is_keyframe=*/true);
+  EXPECT_EQ(get_snapshot().stall_cause, std::nullopt);
+}
+
 TEST_P(OverloadState, FramesPastTheirDeadlineAreNotLive) {
   const Block block = capture_block(500ms);
   cluster.run_for(kLiveDeadline);
