@@ -23,7 +23,7 @@ constexpr Duration kMaxSequenceRequestInterval = 200ms;
 constexpr Duration kCongestionMarkDuration = 500ms;
 // A node with a higher price has no airtime to spare for a second copy.
 constexpr Duration kMaxCopyPrice = 15ms;
-constexpr double kMaxSpareUtilization = 0.5;
+constexpr double kMaxSpareUtilization = 0.8;
 
 }  // namespace
 

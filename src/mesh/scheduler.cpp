@@ -8,8 +8,8 @@ namespace {
 
 // An older packet's block can no longer be in time, and sending it would delay one that can.
 constexpr Duration kMaxVideoAge = 1500ms;
-// Covers a series of long fades.
-constexpr Duration kMaxLateVideoAge = 4s;
+// Covers a series of long fades, and fits into a packet's age field.
+constexpr Duration kMaxLateVideoAge = 8s;
 // A status or sequence request that waits longer has no route, and soon a successor. Those of an outage would take a
 // slow radio's first second.
 constexpr Duration kMaxRepeatedPacketWait = 250ms;
@@ -88,7 +88,7 @@ void Scheduler::drop_expired_packets(MonotonicTime now, bool keeps_late_video) {
     const Packet& packet = *entry.packet;
     const bool is_repeated =
         packet.header.kind == PacketKind::kStatus || packet.header.kind == PacketKind::kSequenceRequest;
-    if (is_repeated && now - entry.push_time > kMaxRepeatedPacketWait) return true;
+    if (is_repeated && !keeps_late_video && now - entry.push_time > kMaxRepeatedPacketWait) return true;
     if (keeps_late_video && packet.header.kind == PacketKind::kVideo)
       return now - packet.origin_time > kMaxLateVideoAge;
     return classify_packet(packet.header) <= TrafficClass::kEssential ? packet.is_expired(now)

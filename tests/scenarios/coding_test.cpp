@@ -59,16 +59,25 @@ TEST(Coding, DecodesInFadesOf250Milliseconds) {
   EXPECT_GE(run.get_figure("/route_symbol_loss/p50"), 0.26);
 }
 
-// Fades this long are few, so some seeds pass, and others exceed the promise's symbol loss.
-TEST(Coding, MissesTheDecodeRatioInFadesOfOneSecond) {
-  bool is_violated = false;
-  for (int seed = 1; seed <= 16 && !is_violated; ++seed) {
+// Such fades also freeze pictures for as long as they last, so only promise 4 is judged.
+void expect_decode_ratio(std::vector<std::string> overrides, int seed_count) {
+  overrides.emplace_back();
+  for (int seed = 1; seed <= seed_count; ++seed) {
+    overrides.back() = fmt::format("seed={}", seed);
     const TemporaryDirectory directory;
-    const std::vector<std::string> overrides{format_links(1000, 0.05), "duration_s=100", fmt::format("seed={}", seed)};
     run_simulation(parse_scenario(kChain, "scenario.toml", overrides), {directory.get_path(), 1});
-    is_violated = check_history(directory.get_path()).verdicts[3].status == Verdict::Status::kViolated;
+    const CheckResult result = check_history(directory.get_path());
+    EXPECT_EQ(result.verdicts[3].status, Verdict::Status::kHolds)
+        << "seed " << seed << ": " << format_check_result(result);
   }
-  EXPECT_KNOWN_BUG(36, !is_violated);
+}
+
+TEST(Coding, DecodesInFadesOfOneSecond) { expect_decode_ratio({format_links(1000, 0.05), "duration_s=100"}, 8); }
+
+TEST(Coding, DecodesInLongFadesOnARadioWithLittleSpareAirtime) {
+  expect_decode_ratio({format_links(250, 0.37), "radio.rate_mbit_s=5", "video.bitrate_kbit_s=400", "duration_s=90",
+                       "topology.hop_count=2", "topology.camera_count=1", "topology.gateway_count=1"},
+                      12);
 }
 
 // The case above meets its airtime limit on its own seed, but not on every one.

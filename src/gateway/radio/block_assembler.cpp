@@ -8,6 +8,8 @@ namespace {
 // Two streams of 30 keyframes a second need 168.
 constexpr std::size_t kMaxLiveAssemblyCount = 256;
 constexpr std::size_t kMaxBackfillAssemblyCount = 128;
+constexpr Duration kMaxFadeWait = 6s;
+constexpr std::uint64_t kMaxOverlappingBlockCount = 3;
 // A camera has sent all of a block's symbols by then.
 constexpr Duration kHeavyLossDelay = 1100ms;
 constexpr std::size_t kMinHeavyLossSymbolCount = 8;
@@ -107,7 +109,7 @@ void BlockAssembler::abandon_largest_block() {
 void BlockAssembler::sweep_assemblies(MonotonicTime now, Events& events) {
   for (std::vector<Assembly>* const assemblies : {&backfill_assemblies_, &live_assemblies_}) {
     auto assembly = assemblies->begin();
-    for (; assembly != assemblies->end() && assembly->expiry_time <= now; ++assembly) {
+    for (; assembly != assemblies->end() && is_expired(now, *assembly); ++assembly) {
       end_decoding(*assembly);
       const auto& [stream, block, attempt] = assembly->id;
       if (!assembly->id.is_live()) continue;
@@ -128,6 +130,18 @@ void BlockAssembler::sweep_assemblies(MonotonicTime now, Events& events) {
         {assembly.id.stream, static_cast<std::uint16_t>(assembly.id.block.sequence), assembly.received_count});
   }
   if (!report.blocks.empty()) events.emplace_back(std::move(report));
+}
+
+bool BlockAssembler::is_expired(MonotonicTime now, const Assembly& assembly) const {
+  if (now < assembly.expiry_time) return false;
+  const SealedBlockId& id = assembly.id;
+  const bool may_complete = awaits_late_symbols_ && assembly.decoding && id.is_live() && id.stream == StreamKind::kMain;
+  if (!may_complete || now >= assembly.expiry_time + kMaxFadeWait) return true;
+  // Relays send the oldest packets first, so no more symbols follow those of a much later block.
+  return std::ranges::any_of(live_assemblies_, [&](const Assembly& other) {
+    return other.id.stream == id.stream &&
+           other.id.block.to_number() > id.block.to_number() + kMaxOverlappingBlockCount;
+  });
 }
 
 // Unlike a low count, gaps before the highest symbol ID are no sign of a queue.

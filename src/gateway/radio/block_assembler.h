@@ -50,7 +50,9 @@ class BlockAssembler {
   };
   enum class Outcome { kAdded, kDuplicate, kRejected };
 
-  explicit BlockAssembler(CameraId camera) : camera_(camera) {}
+  // If `awaits_late_symbols`, relays keep video through long fades, and so an interrupted block may still complete.
+  explicit BlockAssembler(CameraId camera, bool awaits_late_symbols = false)
+      : camera_(camera), awaits_late_symbols_(awaits_late_symbols) {}
 
   void set_key(const Key& camera_key) { camera_key_ = camera_key; }
   Outcome add_symbol(const Arrival& arrival, const Symbol& symbol, Events& events);
@@ -88,10 +90,12 @@ class BlockAssembler {
   Assembly* add_assembly(MonotonicTime now, const Symbol& symbol);
   bool decode_symbol(Assembly& assembly, const Symbol& symbol, bool needs_early_frames, Events& events);
   void end_decoding(Assembly& assembly);
+  [[nodiscard]] bool is_expired(MonotonicTime now, const Assembly& assembly) const;
   [[nodiscard]] static bool has_heavy_loss(MonotonicTime now, const Assembly& assembly);
   [[nodiscard]] static ReceptionReport make_report(const Assembly& assembly);
 
   CameraId camera_;
+  bool awaits_late_symbols_;
   Key camera_key_{};
   // Oldest first. Backfill has its own limit, so it cannot displace live blocks.
   std::vector<Assembly> live_assemblies_;

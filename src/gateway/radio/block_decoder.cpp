@@ -19,8 +19,9 @@ constexpr std::size_t kMaxBatchSymbolCount = 250'000;
 
 }  // namespace
 
-BlockDecoder::BlockDecoder(const NodeContext& context, Listener& listener)
-    : run_in_background_(context.run_in_background),
+BlockDecoder::BlockDecoder(const NodeContext& context, Listener& listener, bool awaits_late_symbols)
+    : awaits_late_symbols_(awaits_late_symbols),
+      run_in_background_(context.run_in_background),
       listener_(listener),
       shards_(run_in_background_ ? kShardCount : 1),
       next_batches_(shards_.size()) {
@@ -37,7 +38,7 @@ void BlockDecoder::set_camera_keys(const std::map<CameraId, Key>& camera_keys) {
     });
   }
   for (const auto& [id, key] : camera_keys) {
-    shards_[id % shards_.size()].assemblers.try_emplace(id, id).first->second.set_key(key);
+    shards_[id % shards_.size()].assemblers.try_emplace(id, id, awaits_late_symbols_).first->second.set_key(key);
   }
 }
 

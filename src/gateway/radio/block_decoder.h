@@ -30,7 +30,8 @@ class BlockDecoder {
   // For undecoded blocks, in equal parts for the shards. A camera of 1.5 Mbit/s needs about 120 KiB.
   static constexpr std::size_t kMaxMemoryBytes = std::size_t{1} << 30;
 
-  BlockDecoder(const NodeContext& context, Listener& listener);
+  // For `awaits_late_symbols`, see BlockAssembler.
+  BlockDecoder(const NodeContext& context, Listener& listener, bool awaits_late_symbols = false);
   ~BlockDecoder() { wait_for_batch(); }
 
   void set_camera_keys(const std::map<CameraId, Key>& camera_keys);
@@ -83,6 +84,7 @@ class BlockDecoder {
   void report_events(MonotonicTime now, Shard& shard);
   [[nodiscard]] Counters sum_counters() const;
 
+  bool awaits_late_symbols_;
   BackgroundRunner run_in_background_;
   Listener& listener_;
   std::vector<Shard> shards_;

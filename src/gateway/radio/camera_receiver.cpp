@@ -36,7 +36,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
         listener_(listener),
         is_repair_enabled_(config.protocol.link_retry_limit != 0),
         mesh_(context, config, [this](MonotonicTime now, const DataFrame& frame) { handle_packet(now, frame); }),
-        decoder_(context, *this) {}
+        decoder_(context, *this, /*awaits_late_symbols=*/!is_repair_enabled_) {}
 
   void set_mesh_keys(const MeshKeys& keys) override { mesh_.set_mesh_keys(keys); }
 
