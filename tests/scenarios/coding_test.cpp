@@ -2,7 +2,6 @@
 #include <fmt/format.h>
 
 #include "scenarios/scenario_run.h"
-#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -80,14 +79,11 @@ TEST(Coding, DecodesInLongFadesOnARadioWithLittleSpareAirtime) {
                       12);
 }
 
-// The case above meets its airtime limit on its own seed, but not on every one.
-TEST(Coding, ExceedsTheSendRatioInLongFadesOnSomeSeeds) {
-  double max_send_ratio = 0;
-  for (int seed = 77; seed <= 88 && max_send_ratio <= 2.6; ++seed) {
+TEST(Coding, KeepsTheSendRatioInLongFadesOnOtherSeeds) {
+  for (int seed = 77; seed <= 88; ++seed) {
     const ScenarioRun run(kChain, {format_links(100, 0.078), "duration_s=200", fmt::format("seed={}", seed)});
-    max_send_ratio = std::max(max_send_ratio, run.get_figure("/camera_send_ratio"));
+    EXPECT_LE(run.get_figure("/camera_send_ratio"), 2.6) << "seed " << seed;
   }
-  EXPECT_KNOWN_BUG(109, max_send_ratio <= 2.6);
 }
 
 // A camera sends less repair here, so the cases above do not imply these.

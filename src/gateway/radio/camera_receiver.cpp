@@ -26,6 +26,8 @@ constexpr Duration kMaxOverdueInterval = 1200ms;
 // At 90% loss, two reports a second then arrive.
 constexpr int kLossReportsPerSweep = 4;
 constexpr Duration kLossReportDuration = 1s;
+// Short against a block's pacing window, and long enough for a fade to be noticed.
+constexpr Duration kConfirmationRepeatDelay = 50ms;
 // A gateway that may have missed epochs, or whose time may be wrong, lets the others answer a new boot first.
 constexpr Duration kUnreliableGrantDelay = 2s;
 
@@ -55,7 +57,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
         repeat_loss_reports(now, id, camera);
       }
     }
-    return std::min({decoder_.poll(now), mesh_.poll(now), sweep_time_});
+    return std::min({decoder_.poll(now), repeat_confirmations(now), mesh_.poll(now), sweep_time_});
   }
 
   void visit_metrics(const MetricVisitor& visitor) const override {
@@ -227,6 +229,17 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     if (now - camera.status_time >= kRouteLifetime) return;
     camera.confirmation_time = now;
     send_feedback(now, header.camera, camera);
+    if (!is_repair_enabled_) confirmation_repeats_.emplace_back(now + kConfirmationRepeatDelay, header.camera);
+  }
+
+  // Without link retries many confirmations are lost, and the camera then sends all of the block's repair symbols.
+  MonotonicTime repeat_confirmations(MonotonicTime now) {
+    for (; !confirmation_repeats_.empty(); confirmation_repeats_.pop_front()) {
+      const auto [time, id] = confirmation_repeats_.front();
+      if (now < time) return time;
+      if (Camera* const camera = find_camera(id)) send_feedback(now, id, *camera);
+    }
+    return kNever;
   }
 
   // After this gateway's restart, video overtakes the handshake. Discarding it would cost viewers the rest of its GOP.
@@ -375,6 +388,8 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
   std::map<CameraId, Camera> cameras_;
   // By camera ID, since a search of `cameras_` for every symbol would miss the CPU cache.
   std::vector<bool> needs_early_frames_;
+  // In time order.
+  std::deque<std::pair<MonotonicTime, CameraId>> confirmation_repeats_;
   bool are_grants_enabled_ = false;
   std::optional<UtcTime> min_grant_utc_;
   bool is_clock_confirmed_ = true;
