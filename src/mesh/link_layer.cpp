@@ -15,6 +15,7 @@ constexpr Duration kMaxAckWait = 10ms;
 constexpr double kRepeatedViaFactor = 1.8;
 // Longer than most fades, and leaves time for several probes before the link goes down.
 constexpr Duration kLongSilence = 250ms;
+constexpr Duration kLateAckDelay = 120ms;
 constexpr Duration kNeighborTimeout = 120s;
 
 double compute_distance_m(Position from, Position to) { return std::hypot(to.x_m - from.x_m, to.y_m - from.y_m); }
@@ -177,6 +178,8 @@ bool LinkLayer::handle_body(const Reception& reception, const AckFrame& frame) {
   const bool was_up = neighbor.sender.is_up();
   const std::uint32_t penalty_m = neighbor.get_penalty_m();
   neighbor.sender.handle_ack(timing, frame, transmitter_);
+  if (!frame.is_indirect && timing.now - timing.echo_time > neighbor.sender.get_base_round_trip() + kLateAckDelay)
+    late_ack_time_ = reception.now;
   if (!frame.is_indirect && frame.answers_probe)
     neighbor.sender.get_health().record_echo(reception.now, frame.echo_time);
   if (get_test_time(neighbor) != kNever) activate(neighbor);

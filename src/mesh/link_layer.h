@@ -54,6 +54,8 @@ class LinkLayer {
   [[nodiscard]] std::uint64_t compute_digest(ByteView payload) const { return codec_.compute_digest(payload); }
   // How often a link has gone down whose Neighbor::sent_count was not 0.
   [[nodiscard]] std::uint64_t get_link_failure_count() const { return counters_.link_failures; }
+  // When an ack last came later than jitter usually explains.
+  [[nodiscard]] MonotonicTime get_late_ack_time() const { return late_ack_time_; }
   void visit_metrics(const MetricVisitor& visitor) const;
 
  private:
@@ -117,6 +119,7 @@ class LinkLayer {
   std::uint8_t beacon_sequence_ = 0;
   // Of the latest ack on any link. The pacer needs a time that never decreases.
   MonotonicTime ack_arrival_time_ = kDistantPast;
+  MonotonicTime late_ack_time_ = kDistantPast;
   Counters counters_;
   MismatchDetector mismatch_detector_;
   decltype(NodeContext::log_warning) log_warning_;

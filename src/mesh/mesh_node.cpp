@@ -23,6 +23,7 @@ constexpr Duration kMaxSequenceRequestInterval = 200ms;
 constexpr Duration kCongestionMarkDuration = 500ms;
 // A node with a higher price has no airtime to spare for a second copy.
 constexpr Duration kMaxCopyPrice = 15ms;
+constexpr Duration kLateAckMemory = 3s;
 constexpr double kMaxSpareUtilization = 0.8;
 
 }  // namespace
@@ -116,7 +117,9 @@ MonotonicTime MeshNode::poll(MonotonicTime now) {
   // A slow radio can spare beacons and probes no more than a busy processor can.
   const Duration node_delay = std::max(cpu_delay, links_.get_pacer().compute_airtime(2 * kMaxFrameBytes));
   beacon_scheduler_.set_cpu_delay(node_delay);
-  links_.handle_timeouts(now, route ? route->price : 0us, node_delay);
+  // Jitter also lowers an idle node's rate, so that counts only with a queue in a radio.
+  const bool has_queue = now - links_.get_late_ack_time() < kLateAckMemory;
+  links_.handle_timeouts(now, route ? route->price : 0us, has_queue ? node_delay : cpu_delay);
   enqueue_retries(now);
   // Without retries, video waits out fades. Where airtime and CPU time are spare, sending it late delays nothing.
   const bool has_spare_capacity = load_.get_utilization() < kMaxSpareUtilization && cpu_delay == 0us;
