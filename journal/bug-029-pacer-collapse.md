@@ -32,8 +32,13 @@ The scripts: 99% on time under jitter, live at once after the copy, and a gap of
 back within 5 s of a throttle, jitter, foreign traffic or a step in delay. `LinkJitter.DoesNotThrottleAnIdleRoute`.
 `BaseDelayFilterTest.DriftOnAnIdleLinkIsNoQueue`.
 
-**Left.** Recovery held on 120 of 120 seeds. While jitter lasts, 2 of 120 seeds missed, both with 4.4 Mbit/s in bursts; one
-delivered 67% within 1 s, and `HeavyJitterTest` shows it as an expected failure. With 5 to 120 ms on each of 8 hops, 50 to 86% of blocks were on time.
+**Busy links.** The estimate counted only below 10 Mbit/s and for 32 frames, so jitter held radios of 60 Mbit/s to about 5. Lifting those
+limits cost field radios, whose stalls look alike: 0.88 viewable against 0.94. Now a burst of at most 10 frames that takes four times its
+proven airtime shows jitter at any rate, and a known ambient delay may grow to 256 frames. For 12 Mbit/s over three hops of 2 to 80 ms,
+the viewable ratio rose from 0.19 to 0.93. The tests are `LinkJitter.DoesNotThrottleABusyRoute` and `HeavyJitterTest`.
+
+**Left.** With 5 to 120 ms on each of 8 lossy hops, only about half of a 100 kbit/s stream is viewable, and a tenth of 1.5 Mbit/s. The hops' mean delays alone add
+up to 0.5 s there. Shortly before the last change, `VideoFlowsThroughJitter` missed on 1 of 200 seeds.
 
 **Cost.** One run each of `simulate`, for all of the mesh's fixes together. The later runs also include that day's changes to
 the camera and gateway. Only `field_radio` was rerun after the last changes to early resends and to bug 27's fix.

@@ -1,6 +1,6 @@
 # Bug 36: promise 4 failed on two hops and in long fades
 
-**Found by** a model that tested the mesh. **Partly open.**
+**Found by** a model that tested the mesh.
 
 **Symptom.** Without link retries, two links of 35% loss in fades of 100 ms decoded 97.0 to 97.9% of the blocks.
 
@@ -24,7 +24,9 @@ Keeping assemblies longer at the gateway added nothing.
 
 **Tests.** `Coding.DecodesWithTheWholeLossOnTwoLinks`, `Coding.DecodesInFadesOf250Milliseconds`.
 
-**Open.** Two links of 45% loss in fades of 250 ms are at the limit, with 99.0%. Longer fades miss it:
-`Coding.MissesTheDecodeRatioInFadesOfOneSecond` is the expected failure.
+**Longer fades.** Relays dropped waiting video after 4 s, and the gateway dropped a half-received block after 2.8 s. Relays now keep it
+for 8 s, and the gateway waits until a much later block arrives. With fades of 1 s on 12 hops, all 16 seeds decode at least 99.5%, against
+one before, and the send ratio fell from 2.1-6.2 to 1.8-2.2. A longer link timeout gained little, and made more blocks late. The test is
+`Coding.DecodesInFadesOfOneSecond`. A packet's age field ends at 8.2 s, so a longer outage leaves its blocks to backfill.
 
 **Cost.** Without link retries, a sole next hop's death is noticed 1 s later.

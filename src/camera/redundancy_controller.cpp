@@ -18,6 +18,9 @@ constexpr Duration kPacingWindow = 1100ms;
 constexpr double kDeviationCount = 3.1;
 constexpr double kKeyframeDeviationCount = 3.3;
 constexpr double kMaxSendRatio = 8;
+// Rare long fades have a heavier tail than the model's. A block that is cheap enough gets a wider margin for them.
+constexpr double kSpareDeviationCount = 0.2;
+constexpr double kMaxSpareSendRatio = 2;
 // Protects a block that is far smaller than planned.
 constexpr int kExtraSymbolCount = 1;
 constexpr std::size_t kMinSymbolBytes = 528;
@@ -73,10 +76,13 @@ CodingPlan RedundancyController::make_plan(std::size_t estimated_media_size, boo
   if (!is_enabled(Adaptation::kBurstiness)) model.fade_s = 0;
   const std::size_t symbol_size = choose_symbol_size(estimated_media_size);
   const bool is_paced = is_enabled(Adaptation::kPacing);
+  const auto compute_ratio = [&](double extra_deviation_count) {
+    return model.compute_send_ratio(is_paced ? kPacingWindow : kBlockDuration,
+                                    static_cast<double>(estimated_media_size) / static_cast<double>(symbol_size),
+                                    (is_keyframe ? kKeyframeDeviationCount : kDeviationCount) + extra_deviation_count);
+  };
   const double send_ratio =
-      model.compute_send_ratio(is_paced ? kPacingWindow : kBlockDuration,
-                               static_cast<double>(estimated_media_size) / static_cast<double>(symbol_size),
-                               is_keyframe ? kKeyframeDeviationCount : kDeviationCount);
+      std::max(compute_ratio(0), std::min(compute_ratio(kSpareDeviationCount), kMaxSpareSendRatio));
   return {symbol_size, std::min(kMaxSendRatio, send_ratio), kExtraSymbolCount, is_paced ? kPacingWindow : 0us};
 }
 

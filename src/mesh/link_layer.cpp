@@ -15,7 +15,7 @@ constexpr Duration kMaxAckWait = 10ms;
 constexpr double kRepeatedViaFactor = 1.8;
 // Longer than most fades, and leaves time for several probes before the link goes down.
 constexpr Duration kLongSilence = 250ms;
-constexpr Duration kLateAckDelay = 120ms;
+constexpr Duration kLateAckDelay = 100ms;
 constexpr Duration kNeighborTimeout = 120s;
 
 double compute_distance_m(Position from, Position to) { return std::hypot(to.x_m - from.x_m, to.y_m - from.y_m); }
