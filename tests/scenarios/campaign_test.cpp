@@ -5,6 +5,8 @@
 #include <set>
 
 #include "runtime/text_file.h"
+#include "scenarios/scenario_run.h"
+#include "support/known_bug.h"
 #include "support/temporary_directory.h"
 #include "testbed/model/fault_schedule.h"
 
@@ -40,6 +42,17 @@ INSTANTIATE_TEST_SUITE_P(FirstSeeds, Campaign, testing::Range<std::uint64_t>(1, 
 // 810395 backfills a block after more than a quota of newer footage.
 INSTANTIATE_TEST_SUITE_P(Regressions, Campaign, testing::Values<std::uint64_t>(783, 2313, 5307, 12310, 810395),
                          testing::PrintToStringParamName());
+
+// This seed's farthest camera can fail the recovery check, because 30 ms on each lossy hop make its blocks late even
+// without the faults.
+TEST(CampaignScenario, MissesTheLiveDeadlineOnALongRouteWithoutFaults) {
+  const ScenarioRun run(generate_membership_scenario(930268),
+                        {"event=[]", "warmup_s=10", "duration_s=100", "drain_s=6"});
+  ASSERT_GE(run.get_figure("/hop_count/max"), 12);
+  ASSERT_EQ(run.get_figure("/shed_ratio"), 0);
+  ASSERT_GT(run.get_figure("/diagnosis/worst_cameras/0/on_time_ratio"), 0.5);
+  EXPECT_KNOWN_BUG(246, run.get_figure("/diagnosis/worst_cameras/0/on_time_ratio") >= 0.99);
+}
 
 }  // namespace
 }  // namespace ridgeline

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "scenarios/scenario_run.h"
+#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -58,25 +59,31 @@ TEST(Coding, DecodesInFadesOf250Milliseconds) {
   EXPECT_GE(run.get_figure("/route_symbol_loss/p50"), 0.26);
 }
 
-// Such fades also freeze pictures for as long as they last, so only promise 4 is judged.
-void expect_decode_ratio(std::vector<std::string> overrides, int seed_count) {
+// Such fades also freeze pictures for as long as they last, so only promise 4 is judged. Its verdict counts only the
+// blocks that were sent, so this returns the highest share of shed video.
+double expect_decode_ratio(std::vector<std::string> overrides, int seed_count) {
+  double max_shed_ratio = 0;
   overrides.emplace_back();
   for (int seed = 1; seed <= seed_count; ++seed) {
     overrides.back() = fmt::format("seed={}", seed);
     const TemporaryDirectory directory;
-    run_simulation(parse_scenario(kChain, "scenario.toml", overrides), {directory.get_path(), 1});
+    const auto report = run_simulation(parse_scenario(kChain, "scenario.toml", overrides), {directory.get_path(), 1});
+    max_shed_ratio = std::max(max_shed_ratio, report.at("shed_ratio").get<double>());
     const CheckResult result = check_history(directory.get_path());
     EXPECT_EQ(result.verdicts[3].status, Verdict::Status::kHolds)
         << "seed " << seed << ": " << format_check_result(result);
   }
+  return max_shed_ratio;
 }
 
 TEST(Coding, DecodesInFadesOfOneSecond) { expect_decode_ratio({format_links(1000, 0.05), "duration_s=100"}, 8); }
 
 TEST(Coding, DecodesInLongFadesOnARadioWithLittleSpareAirtime) {
-  expect_decode_ratio({format_links(250, 0.37), "radio.rate_mbit_s=5", "video.bitrate_kbit_s=400", "duration_s=90",
-                       "topology.hop_count=2", "topology.camera_count=1", "topology.gateway_count=1"},
-                      12);
+  const double max_shed_ratio =
+      expect_decode_ratio({format_links(250, 0.37), "radio.rate_mbit_s=5", "video.bitrate_kbit_s=400", "duration_s=90",
+                           "topology.hop_count=2", "topology.camera_count=1", "topology.gateway_count=1"},
+                          12);
+  EXPECT_KNOWN_BUG(217, max_shed_ratio <= 0.01);
 }
 
 TEST(Coding, KeepsTheSendRatioInLongFadesOnOtherSeeds) {

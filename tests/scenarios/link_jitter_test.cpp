@@ -1,4 +1,5 @@
 #include "scenarios/scenario_run.h"
+#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -19,6 +20,14 @@ TEST(LinkJitter, DoesNotThrottleAnIdleRoute) {
     EXPECT_GE(run.get_figure("/on_time_ratio"), 0.95);
     EXPECT_EQ(run.get_figure("/saved_ratio"), 1);
   }
+}
+
+// The route's delays add up to at most 960 ms, under half of the live deadline.
+TEST(LinkJitter, DelaysVideoWithOver100MillisecondsOnEachOfEightHops) {
+  const ScenarioRun run(kNightChain, {"seed=1", "radio.hop_delay_ms=[5, 120]"});
+  ASSERT_EQ(run.get_figure("/saved_ratio"), 1);
+  ASSERT_GT(run.get_figure("/on_time_ratio"), 0);
+  EXPECT_KNOWN_BUG(29, run.get_figure("/on_time_ratio") >= 0.95);
 }
 
 // 12 Mbit/s on radios of 60 Mbit/s.

@@ -8,9 +8,10 @@ namespace ridgeline {
 namespace {
 
 // Fails the test unless promises 1 to 3 hold in every run.
-bool keeps_rerouting_promise(const std::string& text, std::vector<std::string> overrides = {}) {
+bool keeps_rerouting_promise(const std::string& text, std::vector<std::string> overrides = {}, int first_variant = 0,
+                             int variant_count = 12) {
   overrides.emplace_back();
-  for (int variant = 0; variant < 12; ++variant) {
+  for (int variant = first_variant; variant < first_variant + variant_count; ++variant) {
     overrides.back() = fmt::format("video.bitrate_spread={}", 0.3 + 0.002 * variant);
     const TemporaryDirectory directory;
     run_simulation(parse_scenario(text, "scenario.toml", overrides), {directory.get_path(), 1});
@@ -39,6 +40,14 @@ TEST(LongFreeze, WhenRelaysAreVeryShortOfCpuTime) {
   const std::string text = kSmallValley + make_event("slow_cpu", "all_relays", 2, "wakeup_us = 500\nframe_us = 9000") +
                            make_event("kill", "busiest_relays:4", 8);
   EXPECT_TRUE(keeps_rerouting_promise(text, {"duration_s=24"}));
+}
+
+// About one variant in nine freezes, and any change to the mesh's timing changes which. The search ends at the first.
+TEST(LongFreeze, WithoutASubstreamWhenRelaysAreShortOfCpuTime) {
+  const std::string text = kSmallValley + make_event("slow_cpu", "all_relays", 2, "wakeup_us = 500\nframe_us = 5000") +
+                           make_event("kill", "busiest_relays:4", 8);
+  EXPECT_KNOWN_BUG(35, keeps_rerouting_promise(text, {"duration_s=24", "video.substream_ratio=0"},
+                                               /*first_variant=*/5, /*variant_count=*/60));
 }
 
 bool keeps_rerouting_promise_in_weather(double extra_loss) {
