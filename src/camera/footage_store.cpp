@@ -18,8 +18,6 @@ constexpr Duration kMaxFeedbackWait = 10s;
 constexpr Duration kVerificationTimeout = 120s;
 // A longer time between two boots is taken for a wall clock that has been set.
 constexpr Duration kMaxDowntime = 30 * 24h;
-// A wall clock that is further ahead of a gateway's plausible time is taken for the wrong one of the two.
-constexpr Duration kMaxWallClockLead = 30 * 24h;
 
 // Provisional time dates pending blocks relative to each other, across reboots. It is the node's wall clock, of which
 // only differences matter. If that clock has not kept running, the boot continues where the last pending block ends.
@@ -104,11 +102,10 @@ bool FootageStore::are_dates_provisional(MonotonicTime now) const {
 
 // If the disk is new or old, and the gateway has lost its records, only the wall clocks can order this boot.
 std::uint32_t FootageStore::choose_first_epoch(MonotonicTime now, const FeedbackMessage& feedback) const {
-  const UtcTime wall_clock = context_.wall_clock->get_utc(now);
-  const bool is_plausible = feedback.gateway_utc < kEpochOrigin ? convert_to_epoch(wall_clock) < kMaxSuggestedEpoch
-                                                                : wall_clock < feedback.gateway_utc + kMaxWallClockLead;
+  const std::uint32_t epoch = convert_to_epoch(context_.wall_clock->get_utc(now));
+  const bool is_plausible = is_epoch_plausible(epoch, feedback.gateway_utc);
   const bool may_be_too_low = spool_.get_epoch() == 0 || !feedback.is_utc_confirmed;
-  return std::max(feedback.granted_epoch, is_plausible && may_be_too_low ? convert_to_epoch(wall_clock) : 0);
+  return std::max(feedback.granted_epoch, is_plausible && may_be_too_low ? epoch : 0);
 }
 
 void FootageStore::adopt_epoch(std::uint32_t epoch) {

@@ -121,7 +121,7 @@ bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, 
   for (const StreamKind stream : kStreamKinds) {
     const std::uint32_t epoch = request.positions[stream].block.epoch;
     if (!services_.clock.is_confirmed() && epoch < kMaxSuggestedEpoch)
-      services_.receiver.observe_epoch(request.camera, epoch);
+      services_.receiver.observe_viewer_epoch(now, request.camera, epoch);
   }
   if (subscriber.is_peer() || known_cameras_.contains(request.camera)) {
     services_.hub.subscribe(now, subscriber, request, kind);

@@ -16,4 +16,10 @@ inline std::uint32_t convert_to_epoch(UtcTime utc) {
   return static_cast<std::uint32_t>(std::clamp<std::int64_t>((utc - kEpochOrigin) / 1s, 1, 0xF0000000));
 }
 
+// Whether to accept `epoch` from a source that may be wrong. If it is over 30 days ahead of a possible `gateway_utc`,
+// the source is taken for the wrong one of the two.
+inline bool is_epoch_plausible(std::uint32_t epoch, UtcTime gateway_utc) {
+  return epoch < (gateway_utc < kEpochOrigin ? kMaxSuggestedEpoch : convert_to_epoch(gateway_utc + 30 * 24h));
+}
+
 }  // namespace ridgeline

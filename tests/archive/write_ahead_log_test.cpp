@@ -67,6 +67,8 @@ TEST_F(ArchiveWriteAheadLog, FlippedBitAndACrashNeverMixOldAndNewPages) {
 }
 
 TEST_F(ArchiveWriteAheadLog, FlippedBitIsNotCheckpointedIntoTheIndex) {
+  // Reopening empties the log, so that its last frame is a current one.
+  database.emplace(path, false);
   run_step(0);
   damage_frame(path + "-wal", fs::file_size(path + "-wal") / kFrameBytes - 1);
   database.reset();

@@ -51,6 +51,17 @@ TEST_F(CameraSessionTest, EpochsIncreaseAlthoughUtcStepsBack) {
   }
 }
 
+TEST_F(CameraSessionTest, ViewerRaisesNoEpochAtAStandbyGatewayOrOfABootThatAlreadyHadOne) {
+  for (const bool is_primary : {false, true}) {
+    session = {};
+    if (!is_primary) send_status({kFirstBoot, 1}, 0);
+    session.observe_viewer_epoch(convert_to_epoch(utc + 1h), utc);
+    const StatusMessage status{.has_epoch = true, .is_primary = is_primary, .next_block = {convert_to_epoch(utc), 0}};
+    session.accept_status({kFirstBoot, 2}, status, kGatewayBoot, utc);
+    EXPECT_EQ(session.make_feedback().granted_epoch, 0U) << is_primary;
+  }
+}
+
 TEST_F(CameraSessionTest, EpochsIncreaseAcrossAGatewayRestart) {
   const std::uint32_t epoch = complete_handshake(kFirstBoot);
   session = {};

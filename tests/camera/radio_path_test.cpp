@@ -559,6 +559,30 @@ TEST_F(RadioPathTest, FootageIsNotArchivedWithTheTimeOfAGatewayThatHasNeitherAMa
                          static_cast<int>((last.capture_time + last.duration - boot_time) / kFrameDuration));
 }
 
+TEST_F(RadioPathTest, ViewerRaisesOnlyAProvisionalEpochAndOnlyAFewTimes) {
+  const auto is_epoch_raised = [&](Duration lead) {
+    const auto epoch = static_cast<std::uint32_t>(last_status.next_block.epoch + lead / 1s);
+    receiver->observe_viewer_epoch(time, kNodeIds[0].index, epoch);
+    run_for(4s);
+    return last_status.next_block.epoch > epoch;
+  };
+  const auto set_gateway_alone = [&](bool is_alone) {
+    receiver->set_clock_confirmed(!is_alone);
+    receiver->set_cameras_without_quorum(is_alone ? std::set{kNodeIds[0].index} : std::set<CameraId>{});
+  };
+  time += 5s;
+  start_network();
+  run_for(4s);
+  set_gateway_alone(true);
+  EXPECT_FALSE(is_epoch_raised(1h));
+
+  start_network();
+  set_gateway_alone(true);
+  run_for(10s);
+  EXPECT_FALSE(is_epoch_raised(31 * 24h));
+  for (const bool expected : {true, true, true, false}) EXPECT_EQ(is_epoch_raised(1h), expected);
+}
+
 TEST_F(RadioPathTest, NewDiskGetsAnEpochAboveTheFloorOfAGatewayWhoseClockWentBack) {
   time += 5s;
   start_network();

@@ -21,6 +21,9 @@ struct FakeReceiver : CameraReceiver {
   void observe_epoch(CameraId camera, std::uint32_t epoch) override {
     epochs[camera] = std::max(epochs[camera], epoch);
   }
+  void observe_viewer_epoch(MonotonicTime /*now*/, CameraId camera, std::uint32_t epoch) override {
+    observe_epoch(camera, epoch);
+  }
   void enable_epoch_grants() override { epochs_at_first_grant = epochs; }
   void retract_gateway(MonotonicTime /*now*/, GatewayId gateway) override { retracted.push_back(gateway); }
   void set_isolation(MonotonicTime /*now*/, Isolation value) override { isolation = value; }

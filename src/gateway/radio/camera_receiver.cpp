@@ -112,6 +112,10 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     if (Camera* const camera = find_camera(id)) camera->session.observe_epoch(epoch);
   }
 
+  void observe_viewer_epoch(MonotonicTime now, CameraId id, std::uint32_t epoch) override {
+    if (Camera* const camera = find_camera(id)) camera->session.observe_viewer_epoch(epoch, compute_grant_utc(now));
+  }
+
   void set_epoch_floor(std::uint32_t epoch) override {
     min_grant_utc_ = kEpochOrigin + std::chrono::seconds{epoch} + 1s;
   }
@@ -349,6 +353,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     feedback.gateway_utc = context_.wall_clock->get_utc(now);
     feedback.is_utc_confirmed = is_clock_reliable(now);
     feedback.lacks_archive_quorum = cameras_without_quorum_.contains(id);
+    if (feedback.is_utc_confirmed || !feedback.lacks_archive_quorum) camera.session.finalize_epoch();
     feedback.watcher_count = static_cast<std::uint8_t>(std::min(camera.watcher_count, kMaxWatcherCount));
     feedback.is_substream_requested = camera.is_substream_requested;
     feedback.is_pinned = camera.is_pinned;

@@ -84,6 +84,8 @@ class CameraReceiver : public Node {
   virtual void set_archive_answer(MonotonicTime /*now*/, CameraId /*camera*/, const ArchiveAnswer& /*answer*/) {}
   // Another gateway or the archive has seen `epoch`. Later grants exceed it.
   virtual void observe_epoch(CameraId camera, std::uint32_t epoch) = 0;
+  // A viewer claims to have seen `epoch`. See CameraSession::observe_viewer_epoch().
+  virtual void observe_viewer_epoch(MonotonicTime /*now*/, CameraId /*camera*/, std::uint32_t /*epoch*/) {}
   // Later grants to every camera exceed `epoch`.
   virtual void set_epoch_floor(std::uint32_t /*epoch*/) {}
   // Whether most wired nodes have agreed with context.wall_clock. Initially true.

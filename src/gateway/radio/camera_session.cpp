@@ -13,6 +13,8 @@ constexpr std::size_t kMaxPendingRanges = 64;
 constexpr int kRangeRepeatCount = 4;
 // A block is usually saved within this many feedback messages, and then costs no bytes in unsaved_backfill.
 constexpr int kSaveFeedbackCount = 2;
+// Each new epoch interrupts the video. Viewers may have seen different ones.
+constexpr int kMaxViewerGrantCount = 3;
 
 }  // namespace
 
@@ -20,7 +22,8 @@ bool CameraSession::accept_status(SealNonce nonce, const StatusMessage& status, 
   const auto match = std::ranges::find(boots_, nonce.sender_boot_id, &Boot::id);
   if (match == boots_.end()) {
     if (boots_.size() == kMaxBootCount) boots_.erase(std::ranges::min_element(boots_, {}, &Boot::epoch));
-    boots_.push_front({nonce.sender_boot_id});
+    boots_.push_front(
+        {.id = nonce.sender_boot_id, .allowed_viewer_grant_count = status.has_epoch ? 0 : kMaxViewerGrantCount});
   } else if (nonce.counter <= match->status_counter) {
     return false;
   } else {
@@ -35,9 +38,22 @@ bool CameraSession::accept_status(SealNonce nonce, const StatusMessage& status, 
   }
   if (std::exchange(boot.archive_query, status.archive_query) != status.archive_query) boot.archive_answer.reset();
   observe_epoch(status.next_block.epoch);
+  if (viewer_epoch_ > highest_epoch_ && status.is_primary && boot.allowed_viewer_grant_count > 0) {
+    --boot.allowed_viewer_grant_count;
+    observe_epoch(viewer_epoch_);
+  }
   min_granted_epoch_ = convert_to_epoch(utc);
   update_grant();
   return true;
+}
+
+void CameraSession::observe_viewer_epoch(std::uint32_t epoch, UtcTime utc) {
+  if (is_epoch_plausible(epoch, utc)) viewer_epoch_ = std::max(viewer_epoch_, epoch);
+}
+
+void CameraSession::finalize_epoch() {
+  boots_.front().allowed_viewer_grant_count = 0;
+  viewer_epoch_ = 0;
 }
 
 // A running boot has an outdated epoch only if it was granted without knowledge of an earlier one.

@@ -29,6 +29,10 @@ class CameraSession {
   bool set_archive_answer(const ArchiveAnswer& answer);
 
   void observe_epoch(std::uint32_t epoch) { highest_epoch_ = std::max(highest_epoch_, epoch); }
+  // A viewer is not trusted, so its epoch counts only for a boot whose own is provisional, and only a few times.
+  void observe_viewer_epoch(std::uint32_t epoch, UtcTime utc);
+  // The sender of the last accepted status gets feedback with a confirmed time or an archive quorum.
+  void finalize_epoch();
   // Feedback lists `block` in unsaved_backfill unless mark_saved() follows soon.
   void record_backfill(BlockId block);
   // For a live block whose age is known.
@@ -46,6 +50,8 @@ class CameraSession {
     std::uint32_t epoch = 0;
     // An offer that the camera has not answered.
     std::uint32_t granted_epoch = 0;
+    // 0 once the epoch is final, or if the boot had one when it was first heard.
+    int allowed_viewer_grant_count = 0;
     ClockBound clock;
     std::optional<BlockId> archive_query;
     std::optional<ArchiveAnswer> archive_answer;
@@ -67,6 +73,7 @@ class CameraSession {
   std::deque<Boot> boots_;
   std::uint32_t highest_epoch_ = 0;
   std::uint32_t highest_granted_epoch_ = 0;
+  std::uint32_t viewer_epoch_ = 0;
   // That of the time of the last accepted status.
   std::uint32_t min_granted_epoch_ = 0;
   std::deque<ReceptionReport> reports_;

@@ -182,6 +182,9 @@ class ProtocolSide final : public ThreadedReceiver {
   void observe_epoch(CameraId camera, std::uint32_t epoch) override {
     call_receiver(&CameraReceiver::observe_epoch, camera, epoch);
   }
+  void observe_viewer_epoch(MonotonicTime /*now*/, CameraId camera, std::uint32_t epoch) override {
+    call_receiver(&CameraReceiver::observe_viewer_epoch, camera, epoch);
+  }
   void set_epoch_floor(std::uint32_t epoch) override { call_receiver(&CameraReceiver::set_epoch_floor, epoch); }
   void set_clock_confirmed(bool is_confirmed) override {
     call_receiver(&CameraReceiver::set_clock_confirmed, is_confirmed);
