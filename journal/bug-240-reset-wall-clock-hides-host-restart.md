@@ -12,3 +12,6 @@
 - **Cost.** Five more small writes in a boot's first minute.
 - **Open.** A boot that lasts less than about twice the difference between the two start delays. The kernel's boot ID would settle it,
   if the unit passed it in.
+- **Also failed.** The writes first woke the node, which shifted the simulation, and a camera of `GatewayFailure/WiredSide` had not
+  returned to its gateway by 19 s. They now wait for the next poll. That test also fails on 9 of 20 other
+  seeds, since each camera draws its wait at random.

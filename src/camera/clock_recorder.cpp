@@ -104,7 +104,7 @@ MonotonicTime ClockRecorder::poll(MonotonicTime now) {
       };
     });
   }
-  return disk_.is_idle() ? write_time_ : now + kDiskPollInterval;
+  return disk_.is_idle() ? kNever : now + kDiskPollInterval;
 }
 
 void ClockRecorder::flush(MonotonicTime now) {

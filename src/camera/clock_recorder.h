@@ -20,7 +20,7 @@ class ClockRecorder {
   // Call it once the spool has no block from before the first final sample, nor from before a later confirmed one.
   void remove_mappings();
 
-  // Returns when to call again.
+  // Returns when to call again for the disk. A regular write waits for the node's next poll, which the mesh causes.
   MonotonicTime poll(MonotonicTime now);
   // Blocks until the history is written.
   void flush(MonotonicTime now);
