@@ -4,4 +4,8 @@
 
 **Fix.** A stop that fails beside another request is sent again as soon as the camera is free: 8 of 8.
 
-**Test.** `PtzDriverTest.AStopThatIsRefusedBesideAnotherRequestFollowsThatRequest`.
+The probe of bug 199 also failed on such a camera, which discarded the profile. Its discovery let 1 of 12 moves expire on a
+camera that answers in 0.4 s. A successful GetStatus now confirms the profile.
+
+**Tests.** `PtzDriverTest.AStopThatIsRefusedBesideAnotherRequestFollowsThatRequest`, `RepeatsAStopThatABusyCameraHasRefused`
+and `OnvifDeviceTest.KeepsTheProfileIfOnlyOneOfTwoOverlappingRequestsFails`.

@@ -263,6 +263,23 @@ TEST_F(PtzDriverTest, AStopThatIsRefusedBesideAnotherRequestFollowsThatRequest) 
   EXPECT_GE(device->motors.count_operations(kStop), 1);
 }
 
+TEST_F(PtzDriverTest, RepeatsAStopThatABusyCameraHasRefused) {
+  device->refuses_overlap = true;
+  slow_down_device(150ms);
+  for (int index = 0; index < 20; ++index) {
+    for (const bool is_automatic : {true, false}) {
+      ASSERT_EQ(await_command({.action = kMove, .velocity = {0.1}}), kApplied);
+      run_for(is_automatic ? kMoveDuration + 200ms : index * 20ms);
+      if (!is_automatic) {
+        EXPECT_EQ(await_command({.action = kStop}), kApplied) << index;
+      }
+      run_for(10ms);
+      EXPECT_EQ(device->motors.operations.back().action, kStop) << index;
+      run_for(2s + index * 15ms);
+    }
+  }
+}
+
 TEST_F(PtzDriverTest, ARecallThatAStopHasOvertakenMovesNothing) {
   device->listing_latency = 500ms;
   run_command({.action = kGoToPreset, .preset = "Home"});

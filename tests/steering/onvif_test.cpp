@@ -9,6 +9,7 @@
 
 #include "steering/onvif/onvif_device.h"
 #include "steering/onvif/soap_client.h"
+#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -83,9 +84,11 @@ class OnvifDeviceTest : public testing::Test {
   std::atomic<int> rejected_digest_count = 0;
   // Only the second port serves the media and PTZ services.
   std::atomic<bool> needs_second_port = false;
-  // The next GetStatus gets no response, and its connection stays open until the next Stop.
+  // The next GetStatus gets no response, and its connection stays open until the next accepted Stop.
   std::atomic<bool> withholds_status = false;
   std::atomic<bool> has_withheld_status = false;
+  // A GetStatus closes the connection of the withheld one, and is answered once this is false.
+  std::atomic<bool> delays_status = false;
   std::atomic<bool> has_begun_listing = false;
 
  private:
@@ -94,7 +97,6 @@ class OnvifDeviceTest : public testing::Test {
       boost::beast::flat_buffer buffer;
       http::request<http::string_body> request;
       if (!error) http::read(socket, buffer, request, error);
-      if (request.body().find("<Stop") != std::string::npos) withheld_socket_.reset();
       if (request.body().find("<GetStatus") != std::string::npos && withholds_status.exchange(false)) {
         withheld_socket_ = std::move(socket);
         has_withheld_status = true;
@@ -130,6 +132,8 @@ class OnvifDeviceTest : public testing::Test {
       rejected_token_count += created.empty() ? 0 : 1;
       return make_fault("ter:NotAuthorized");
     }
+    if (operation == "Stop" || delays_status) withheld_socket_.reset();
+    while (delays_status) std::this_thread::sleep_for(1ms);
     requests_[operation] = body;
     if (operation == "GetPresets") has_begun_listing = true;
     std::this_thread::sleep_for(delays_[operation]);
@@ -184,6 +188,33 @@ TEST_F(OnvifDeviceTest, SendsAStopWhileAnotherRequestIsUnanswered) {
   while (!has_withheld_status) std::this_thread::sleep_for(1ms);
   EXPECT_EQ(run_operation({kStop}).error, "");
   EXPECT_NE(wait_for_result(status).error, "");
+}
+
+TEST_F(OnvifDeviceTest, SendsAStopThatNeedsANewLoginWhileAnotherRequestIsUnanswered) {
+  ASSERT_EQ(run_operation({kReadPosition}).error, "");
+  withholds_status = true;
+  const PendingPtzResult status = device->start_operation({}, {kReadPosition});
+  while (!has_withheld_status) std::this_thread::sleep_for(1ms);
+  set_response("GetSystemDateAndTime", format_clock("UTCDateTime", 1000h + 7min));
+  clock_offset = 1000h + 7min;
+  ASSERT_EQ(run_operation({kStop}).error, "");
+  const std::string status_error = wait_for_result(status).error;
+  ASSERT_NE(status_error, "");
+  EXPECT_KNOWN_BUG(223, !status_error.ends_with("timeout"));
+}
+
+TEST_F(OnvifDeviceTest, KeepsTheProfileIfOnlyOneOfTwoOverlappingRequestsFails) {
+  ASSERT_EQ(run_operation({kReadPosition}).error, "");
+  withholds_status = true;
+  const PendingPtzResult first_status = device->start_operation({}, {kReadPosition});
+  while (!has_withheld_status) std::this_thread::sleep_for(1ms);
+  delays_status = true;
+  const PendingPtzResult second_status = device->start_operation({}, {kReadPosition});
+  EXPECT_NE(wait_for_result(first_status).error, "");
+  delays_status = false;
+  ASSERT_EQ(wait_for_result(second_status).error, "");
+  set_response("GetCapabilities", make_fault("ter:Action"));
+  EXPECT_EQ(run_operation({kAim}).error, "");
 }
 
 TEST_F(OnvifDeviceTest, OverlappingRequestsShareOneNewLogin) {

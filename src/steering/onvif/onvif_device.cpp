@@ -202,6 +202,8 @@ class OnvifDevice final : public PtzDevice {
 
   PtzResult read_status(const Profile& profile, bool has_zoom) {
     const SoapResult status = client_.call_operation(profile.ptz_service, "GetStatus", profile.argument);
+    // A camera may have failed an overlapping request only because it was serving this one.
+    is_profile_current_ = true;
     const pugi::xml_node position = find_element(status.element, "Position");
     PtzResult result{
         .position = {read_coordinate(position, "PanTilt", "x"), read_coordinate(position, "PanTilt", "y")}};
