@@ -1,6 +1,6 @@
 import { type ArchiveQuery, type Block, hasEstimatedDate } from "../stream/messages";
 import type { ArchivePage, ViewerClient } from "../stream/viewer_client";
-import { findPassStart } from "./clock_step";
+import { findNextPassStart, findPassStart } from "./clock_step";
 import { Decoder, type DecoderProblem } from "./decoder";
 import { type Frame, KeyframeFilter } from "./frames";
 import { GapProbe } from "./gap_probe";
@@ -119,7 +119,7 @@ export class ArchivePlayer {
     this.positionUtcMs = this.admittedEndUtcMs = startUtcMs;
     this.lastRenderTimeMs = getNowMs();
     this.decoder = new Decoder(this.handlePicture, this.feedDecoder);
-    this.gapProbe = new GapProbe(client, () => this.restartReading());
+    this.gapProbe = new GapProbe(client, (block) => void this.handleGapFootage(block));
     this.query = this.makeFirstQuery();
   }
 
@@ -295,9 +295,34 @@ export class ArchivePlayer {
     this.cancelRequest = this.client.readArchivePage(this.query, this.handlePage);
   }
 
-  /** A time-lapse passes a gap within seconds of reading it, and is never paused. */
+  private isInitialGap(gapEnd: QueuedFrame): boolean {
+    return (gapEnd.gapBeginUtcMs ?? Infinity) <= this.firstBlockUtcMs;
+  }
+
+  /** A time-lapse passes any later gap within seconds of reading it, and is never paused. */
+  private findProbedGapEnd(): QueuedFrame | undefined {
+    const gapEnd = this.queue.find((frame) => frame.gapBeginUtcMs !== undefined);
+    return gapEnd && (!this.isTimeLapse || this.isInitialGap(gapEnd)) ? gapEnd : undefined;
+  }
+
+  /**
+   * `block` is backfill, unless it was captured after the gap's end: then a clock has stepped back into the gap. Playback
+   * keeps the order of capture, but a reading that starts in the gap must skip the blocks before that step.
+   */
+  private async handleGapFootage(block: Block): Promise<void> {
+    const gapEnd = this.findProbedGapEnd();
+    if (gapEnd && block.id > gapEnd.block) {
+      if (!this.isInitialGap(gapEnd)) return;
+      const startBlock = await findNextPassStart(this.client, this.camera, gapEnd.decodeTimeMs, gapEnd.block);
+      if (startBlock === undefined || startBlock <= this.passStartBlock || this.isDue(gapEnd.decodeTimeMs)) return;
+      this.passStartBlock = startBlock;
+      if (this.isTimeLapse) this.positionUtcMs = this.startUtcMs;
+    }
+    this.restartReading();
+  }
+
   private probeNextGap(nowMs: number): void {
-    const gapEnd = this.isTimeLapse ? undefined : this.queue.find((frame) => frame.gapBeginUtcMs !== undefined);
+    const gapEnd = this.findProbedGapEnd();
     const beginUtcMs = Math.max(gapEnd?.gapBeginUtcMs ?? Infinity, this.positionUtcMs);
     if (gapEnd && beginUtcMs - this.positionUtcMs <= READ_AHEAD_MS * this.speed) {
       this.gapProbe.poll(nowMs, { ...this.makeFirstQuery(), beginUtcMs, endUtcMs: gapEnd.decodeTimeMs });

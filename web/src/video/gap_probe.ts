@@ -1,4 +1,4 @@
-import type { ArchiveQuery } from "../stream/messages";
+import type { ArchiveQuery, Block } from "../stream/messages";
 import type { ViewerClient } from "../stream/viewer_client";
 import { KeyframeFilter } from "./frames";
 
@@ -11,10 +11,10 @@ export class GapProbe {
   private cancelRequest: (() => void) | null = null;
   private nextProbeTimeMs = -Infinity;
 
-  /** `handleFootage` is called when a part of the gap has become playable. */
+  /** `handleFootage` gets the first playable block whose date is in the gap. */
   constructor(
     private readonly client: ViewerClient,
-    private readonly handleFootage: () => void,
+    private readonly handleFootage: (block: Block) => void,
   ) {}
 
   /** `gap` spans the missing footage, and starts at the keyframe before it. */
@@ -25,20 +25,22 @@ export class GapProbe {
   }
 
   cancel(): void {
-    this.cancelRequest?.();
+    if (!this.cancelRequest) return;
+    this.cancelRequest();
+    this.nextProbeTimeMs = -Infinity;
     this.cancelRequest = null;
   }
 
   private readPage(gap: ArchiveQuery, query: ArchiveQuery, filter: KeyframeFilter): void {
     this.cancelRequest = this.client.readArchivePage(query, ({ blocks, next }) => {
       this.cancelRequest = null;
-      const hasFootage = blocks.some(
+      const footage = blocks.find(
         (block) =>
           filter.admitBlock(block, block.captureUtcMs) &&
           block.captureUtcMs + block.durationMs > gap.beginUtcMs + MIN_OVERLAP_MS &&
           block.captureUtcMs < gap.endUtcMs - MIN_OVERLAP_MS,
       );
-      if (hasFootage) this.handleFootage();
+      if (footage) this.handleFootage(footage);
       else if (next) this.readPage(gap, next, filter);
     });
   }

@@ -376,13 +376,21 @@ describe("ArchivePlayer", () => {
   });
 
   /** A paused player. The archive answers each request with those `indices` that it selects. */
-  function startPausedPlayer(positionUtcMs: number, indices: number[]) {
+  function startPausedPlayer(positionUtcMs: number, indices: number[], speed = 1) {
     const [network, surface] = [new FakeNetwork(), new FakeSurface()];
     const findFootageEnd = async (utcMs: number) => {
       const last = indices.findLast((index) => index * BLOCK_MS < utcMs);
       return last === undefined ? null : (last + 1) * BLOCK_MS;
     };
-    const player = new ArchivePlayer(network.client, 7, positionUtcMs, 1, surface, network.getNowMs, findFootageEnd);
+    const player = new ArchivePlayer(
+      network.client,
+      7,
+      positionUtcMs,
+      speed,
+      surface,
+      network.getNowMs,
+      findFootageEnd,
+    );
     player.isPaused = true;
     const runFrames = async (count = 20) => {
       for (let frame = 0; frame < count; ++frame) {
@@ -431,6 +439,31 @@ describe("ArchivePlayer", () => {
     const expectedTimes = [...listRange(111, 120), ...listRange(40, 60)].map((index) => 100 * index);
     assert.deepEqual(surface.pictureTimes.slice(0, expectedTimes.length), expectedTimes);
     assert.ok(surface.pictureTimeMs! < 8000);
+  });
+
+  for (const speed of [1, 60]) {
+    it(`finds footage behind earlier blocks with future dates at ${speed}×`, async () => {
+      const { network, runFrames } = startPausedPlayer(20_000, listRange(0, 120), speed);
+      for (const index of listRange(30, 60)) network.socket.archiveOptions.set(index, { dateOffsetMs: 3600_000 });
+      assert.equal(await runFrames(), 20_000);
+    });
+  }
+
+  it("plays blocks with future dates in the order of capture", async () => {
+    const { network, surface, player, runFrames } = startPausedPlayer(5000, listRange(0, 120));
+    for (const index of listRange(30, 40)) network.socket.archiveOptions.set(index, { dateOffsetMs: 3600_000 });
+    await runFrames();
+    surface.pictureTimes.length = 0;
+    player.isPaused = false;
+    for (let frame = 0; frame < 120; ++frame) {
+      network.runUntil(network.nowMs + 50);
+      await runFrames(1);
+    }
+    const indices = [...listRange(51, 60), ...listRange(36_060, 36_080), ...listRange(80, 85)];
+    assert.deepEqual(
+      surface.pictureTimes.slice(0, indices.length),
+      indices.map((index) => 100 * index),
+    );
   });
 
   it("steps forward across a step back of the clock", async () => {
