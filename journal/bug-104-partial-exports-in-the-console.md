@@ -15,6 +15,6 @@ adds `-incomplete` to the name. The summary no longer calls unanswered time empt
 
 **Over 1 GiB,** the file still went to the download manager as a link, with the gateway's name and no report of a failure. Now
 the page fetches it too, and streams it to the download manager through a service worker, so it names the file and learns
-the outcome. If the browser refuses the worker, the page buffers the file like a small one, and reports if that fails. No
-token is in the download history any more. A mocked body of 1,300 MiB arrived whole in Chromium, and a cancellation in the
+the outcome. If the browser refuses the worker, the page buffers the file like a small one (but see bug 222). No
+token is in the download history otherwise. A mocked body of 1,300 MiB arrived whole in Chromium, and a cancellation in the
 browser was reported. `showSaveFilePicker` needs a second click, and the origin's file system twice the disk space.

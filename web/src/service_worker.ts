@@ -12,7 +12,7 @@ const offers = new Map<string, DownloadOffer>();
 
 function serveDownload(path: string): Response {
   const offer = offers.get(path);
-  if (!offer) return new Response(null, { status: 204 });
+  if (!offer) return new Response("");
   offers.delete(path);
   return new Response(offer.content, {
     headers: {

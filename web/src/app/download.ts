@@ -3,7 +3,7 @@ import { ApiError, requestJson, sendRequest } from "./api";
 import type { Backend } from "./backend";
 import { formatSpanQuery, getDurationMs, type Span } from "./footage";
 import { saveStream, startDownloadWorker } from "./service_worker_client";
-import { session } from "./session";
+import { hasSessionCookie, session } from "./session";
 
 /** The browser's storage may not hold a larger file, so that is streamed to disk where possible. */
 const MAX_BUFFERED_BYTES = 1 << 30;
@@ -34,25 +34,55 @@ function makeExportUrl(backend: Backend, request: ExportRequest, extension: stri
   return url;
 }
 
-async function saveWholeFile(name: string, content: ReadableStream<Uint8Array>, signal: AbortSignal): Promise<void> {
-  const file = await new Response(content).blob();
+const clickLink = (properties: Partial<HTMLAnchorElement>): void =>
+  Object.assign(document.createElement("a"), properties).click();
+
+/** Returns false if the browser's storage cannot hold `content`. */
+async function saveWholeFile(name: string, content: ReadableStream<Uint8Array>, signal: AbortSignal): Promise<boolean> {
+  const { readable, writable } = new TransformStream<Uint8Array, Uint8Array>();
+  // The browser reports a failure of `content` and of its storage alike.
+  const contentFailure = new Promise<never>((_, reject) => {
+    const output = writable.getWriter();
+    const sink: UnderlyingSink<Uint8Array> = {
+      write: (chunk) => output.write(chunk),
+      close: () => output.close(),
+      abort(error: Error) {
+        reject(error);
+        return output.abort(error);
+      },
+    };
+    content.pipeTo(new WritableStream(sink)).catch(() => undefined);
+  });
+  const file = await Promise.race([contentFailure, new Response(readable).blob().catch(() => null)]);
   signal.throwIfAborted();
+  if (!file) return false;
   const href = URL.createObjectURL(file);
-  Object.assign(document.createElement("a"), { href, download: name }).click();
+  clickLink({ href, download: name });
   setTimeout(() => URL.revokeObjectURL(href), OBJECT_URL_LIFETIME_MS);
+  return true;
 }
 
-/** Returns the file's name. A logout ends the download. */
+/** The download manager takes a file of any size, but names it itself and tells the page no outcome. */
+function startLinkDownload(url: URL, token: string): void {
+  const isOwnOrigin = url.origin === location.origin;
+  if (!isOwnOrigin || !hasSessionCookie()) url.searchParams.set("token", token);
+  // A link to another gateway is a navigation, which must not replace the console.
+  clickLink({ href: url.href, download: "", target: isOwnOrigin ? "" : "_blank" });
+}
+
+/** Returns the file's name, or null if the browser's storage cannot hold it. A logout ends the download. */
 async function downloadFile(
   backend: Backend,
   url: URL,
   isLarge: boolean,
   onProgress: (sizeBytes: number) => void,
-): Promise<string> {
+): Promise<string | null> {
   const worker = isLarge ? await startDownloadWorker() : null;
   const controller = new AbortController();
   const { signal } = controller;
   const unsubscribe = session.subscribe((current) => current !== backend.session && controller.abort());
+  // The download manager would wait for the rest for ever.
+  addEventListener("pagehide", () => controller.abort(), { signal });
   const startTimer = (): ReturnType<typeof setTimeout> => setTimeout(() => controller.abort(), IDLE_TIMEOUT_MS);
   let timer = startTimer();
   let sizeBytes = 0;
@@ -71,14 +101,17 @@ async function downloadFile(
     const suffix = url.searchParams.has("allow_incomplete") ? "-incomplete" : "";
     const name = (givenName ?? url.pathname.replace(/.*\//, "")).replace(/(?=\.\w+$)/, suffix);
     const content = (response.body ?? new Blob().stream()).pipeThrough(counter);
-    await (worker ? saveStream(worker, name, content, signal) : saveWholeFile(name, content, signal)).catch(() => {
-      const advice = isLarge && !worker ? "; if the browser's storage is too small, export a shorter range" : "";
-      throw new ApiError("interrupted", `the download was interrupted, so no file is saved${advice}`);
+    const saving = worker
+      ? saveStream(worker, name, content, signal).then(() => true)
+      : saveWholeFile(name, content, signal);
+    const isSaved = await saving.catch(() => {
+      throw new ApiError("interrupted", "the download was interrupted, so no file is saved");
     });
-    return name;
+    return isSaved ? name : null;
   } finally {
     clearTimeout(timer);
     unsubscribe();
+    controller.abort();
   }
 }
 
@@ -101,7 +134,9 @@ async function saveExport(
   const name = await downloadFile(backend, url, totalBytes > MAX_BUFFERED_BYTES, (sizeBytes) =>
     onProgress(Math.min(1, sizeBytes / totalBytes)),
   );
-  return `Downloaded ${name}.${notes}`;
+  if (name !== null) return `Downloaded ${name}.${notes}`;
+  startLinkDownload(url, token);
+  return `The download has started. The browser's download list shows whether it completes.${notes}`;
 }
 
 /** Returns a message for the user. The browser asks before it leaves the page meanwhile. */

@@ -17,7 +17,10 @@ export interface DownloadOffer {
 }
 
 async function startWorker(scope: string): Promise<ServiceWorker> {
-  const registration = await navigator.serviceWorker.register("/service_worker.js", { scope });
+  // register() waits for any update check, which hangs while the page's own gateway is unreachable.
+  const registration =
+    (await navigator.serviceWorker.getRegistration(scope)) ??
+    (await navigator.serviceWorker.register("/service_worker.js", { scope }));
   const worker = registration.active ?? registration.waiting ?? registration.installing;
   while (worker?.state !== "activated") {
     if (!worker || worker.state === "redundant") throw new Error("the service worker has not started");
@@ -26,13 +29,18 @@ async function startWorker(scope: string): Promise<ServiceWorker> {
   return worker;
 }
 
-export async function cacheLogoutPage(): Promise<void> {
+/** Both scopes must work while the page's own gateway is unreachable. */
+export async function installWorkers(): Promise<void> {
+  await startWorker(DOWNLOAD_SCOPE);
   await (await caches.open("logout")).addAll(LOGOUT_FILES);
   await startWorker(LOGOUT_SCOPE);
 }
 
 /** Resolves to null if the browser refuses it. */
 export const startDownloadWorker = (): Promise<ServiceWorker | null> => startWorker(DOWNLOAD_SCOPE).catch(() => null);
+
+const createFrame = (src: string): HTMLIFrameElement =>
+  Object.assign(document.createElement("iframe"), { hidden: true, src });
 
 /** Passes `content` to the browser's download manager. If `content` fails, so do that download and this call. */
 export async function saveStream(
@@ -44,7 +52,9 @@ export async function saveStream(
   const { readable, writable } = new TransformStream<Uint8Array, Uint8Array>();
   const offer: DownloadOffer = { path: DOWNLOAD_SCOPE + crypto.randomUUID(), name, content: readable };
   const { port1, port2 } = new MessageChannel();
-  const frame = Object.assign(document.createElement("iframe"), { hidden: true, src: offer.path });
+  const frame = createFrame(offer.path);
+  // After an upgrade, the browser replaces a worker that controls no page within 5 minutes, which ends its downloads.
+  const controlledFrame = document.body.appendChild(createFrame(DOWNLOAD_SCOPE));
   const hasStarted = new Promise((resolve) => (port1.onmessage = resolve)).then(() => document.body.append(frame));
   // A pipe ignores an abort while a write is blocked.
   const aborted = new Promise((_, reject) => signal.addEventListener("abort", () => reject(new Error("aborted"))));
@@ -54,6 +64,6 @@ export async function saveStream(
     await Promise.race([Promise.all([hasStarted, content.pipeTo(writable, { signal })]), aborted]);
   } finally {
     clearInterval(timer);
-    setTimeout(() => frame.remove(), FRAME_LIFETIME_MS);
+    setTimeout(() => [frame, controlledFrame].forEach((element) => element.remove()), FRAME_LIFETIME_MS);
   }
 }

@@ -1,7 +1,7 @@
 import { computed, type Signal, signal } from "@preact/signals";
 import { ApiError, describeError, type RequestOptions, requestJson, sendRequest, type Session } from "./api";
 import { getHostValue, relayLogout, setHostValue } from "./logout";
-import { cacheLogoutPage } from "./service_worker_client";
+import { installWorkers } from "./service_worker_client";
 
 const SESSION_PATH = "/api/v1/session";
 /** Holds a token that was typed or in the address. A password login lives in an HttpOnly cookie. */
@@ -76,8 +76,8 @@ function startSession(next: Session): void {
   pendingLogoutOrigins.value = [];
   if (next.expires !== null) localStorage.setItem(SESSION_TOKEN_KEY, next.token);
   session.value = next;
-  // Without it, the login form of another host warns that its logout has not reached this one.
-  cacheLogoutPage().catch(() => undefined);
+  // Without them, the login form of another host warns that its logout has not reached this one.
+  installWorkers().catch(() => undefined);
 }
 
 function loadToken(): string | null {

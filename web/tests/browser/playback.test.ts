@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, before, describe, it, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import type { Page } from "playwright-core";
 import { waitUntil } from "../support/cluster";
 import { Fixture, PixelLog } from "../support/fixture";
 import { FRAME_RATE, LOOP_FRAME_COUNT, readFileCells, readFrameIndex } from "../support/pattern";
@@ -206,7 +207,7 @@ describe("playback", () => {
   for (const hasWorker of [true, false]) {
     const openLargeExport = async (test: TestContext) => {
       const { page } = await openFootage(test, 5000);
-      if (!hasWorker) await page.evaluate("void (navigator.serviceWorker.register = () => Promise.reject(Error()))");
+      if (!hasWorker) await page.evaluate("void delete Navigator.prototype.serviceWorker");
       await page.route("**/export.json?*", (route) =>
         route.request().url().includes("allow_incomplete")
           ? route.fulfill({ json: { parts: [{ bytes: 2 ** 31 }] } })
@@ -254,6 +255,63 @@ describe("playback", () => {
       if (download) assert.notEqual(await download.failure(), null);
     });
   }
+
+  it("gives an export that the browser's storage cannot hold to the download manager", async (test) => {
+    const { page } = await openFootage(test, 5000);
+    await page.evaluate("void (Response.prototype.blob = () => Promise.reject(new TypeError()))");
+    await page.keyboard.press("e");
+    const [download] = await Promise.all([page.waitForEvent("download"), page.click("text=Download MP4")]);
+    await page.getByText("The browser's download list shows whether it completes").waitFor();
+    const expected = await (await fetch(download.url())).arrayBuffer();
+    assert.ok(readFileSync(await download.path()).equals(Buffer.from(expected)));
+  });
+
+  /** Starts an export of over 1 GiB whose body never ends. `prepare` runs once the login has installed the workers. */
+  async function startEndlessExport(test: TestContext, prepare?: (page: Page) => Promise<unknown>) {
+    const { page } = await openFootage(test, 5000);
+    await waitUntil("the service workers are installed", () =>
+      page.evaluate<boolean>("navigator.serviceWorker.getRegistration('/?logout').then(Boolean)"),
+    );
+    await prepare?.(page);
+    await page.route("**/export.json?*", (route) => route.fulfill({ json: { parts: [{ bytes: 2 ** 31 }] } }));
+    await page.evaluate(`{
+      const fetchResponse = fetch;
+      const pull = (output) => new Promise((resolve) => setTimeout(() => resolve(output.enqueue(new Uint8Array(4096))), 100));
+      window.fetch = async (url, options) => {
+        if (!url.includes("export.mp4")) return fetchResponse(url, options);
+        return new Response(new ReadableStream({ pull }));
+      };
+    }`);
+    await page.keyboard.press("e");
+    const [download] = await Promise.all([page.waitForEvent("download"), page.click("text=Download MP4")]);
+    return { page, download };
+  }
+
+  it("streams a large export although its own gateway no longer serves the service worker", async (test) => {
+    const { download } = await startEndlessExport(test, (page) =>
+      page.evaluate("void (navigator.serviceWorker.register = () => new Promise(() => undefined))"),
+    );
+    assert.match(download.url(), /\/download\//);
+  });
+
+  it("keeps a page under the control of the service worker of a large export", async (test) => {
+    const { page } = await startEndlessExport(test);
+    await waitUntil("a frame is controlled", () =>
+      page.evaluate<boolean>("Array.from(frames).some((frame) => frame.navigator.serviceWorker.controller)"),
+    );
+  });
+
+  it("cancels a large export when the user leaves the page", async (test) => {
+    const { page, download } = await startEndlessExport(test);
+    let failure: string | null = null;
+    void download.failure().then(
+      (reason) => (failure = reason),
+      () => undefined,
+    );
+    page.on("dialog", (dialog) => void dialog.accept());
+    await page.reload();
+    await waitUntil("the download has failed", () => failure);
+  });
 
   it("reports a download that breaks off", async (test) => {
     const { page } = await openFootage(test, 5000);
