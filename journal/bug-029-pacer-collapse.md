@@ -38,7 +38,8 @@ proven airtime shows jitter at any rate, and a known ambient delay may grow to 2
 the viewable ratio rose from 0.19 to 0.93. The tests are `LinkJitter.DoesNotThrottleABusyRoute` and `HeavyJitterTest`.
 
 **Left.** With 5 to 120 ms on each of 8 lossy hops, only about half of a 100 kbit/s stream is viewable, and a tenth of 1.5 Mbit/s. The hops' mean delays alone add
-up to 0.5 s there. Shortly before the last change, `VideoFlowsThroughJitter` missed on 1 of 200 seeds.
+up to 0.5 s there. Of 26 undelivered blocks in one run, 14 were decoded and then withheld, as in [bug 246](bug-246-late-blocks-on-long-route.md), and 10 overtaken.
+The expected failure is `LinkJitter.DelaysVideoWithOver100MillisecondsOnEachOfEightHops`. Shortly before the last change, `VideoFlowsThroughJitter` missed on 1 of 200 seeds.
 
 **Cost.** One run each of `simulate`, for all of the mesh's fixes together. The later runs also include that day's changes to
 the camera and gateway. Only `field_radio` was rerun after the last changes to early resends and to bug 27's fix.

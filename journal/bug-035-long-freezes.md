@@ -44,7 +44,9 @@ Taking every low pacer rate for a slow radio was wrong: idle routes with jitter 
 | 5 ms per frame, no substream | 20 of 20, mean 14.7 s | 1 of 12, with 8.0 s |
 
 On the real programs the longest freeze is 2.9 s. **Left:** the rare variants above. In those that were traced, a keyframe took about
-2 s or more on a route that had just returned, which is the promise's own limit.
+2 s or more on a route that had just returned, which is the promise's own limit. The expected failure is
+`LongFreeze.WithoutASubstreamWhenRelaysAreShortOfCpuTime`, the table's last case, where 4 of 36 variants freeze for 5.5 to 6 s. In the first, the two
+keyframes after the kill took 1.99 and 2.16 s, and the later ones 0.9 to 1.3 s.
 
 ## Weather without link retries
 
@@ -68,5 +70,5 @@ One run each, for all of the mesh's fixes together, before the last changes to l
 | `overload_recovery` | viewable; longest freeze in ms | 0.8427; 1,467 | 0.8503; 1,667 |
 
 `overload_recovery` meets its target by chance: four intermediate builds gave 0.844 to 0.849. Backfill is not the cause of the miss, since
-almost turning it off gave 0.844. Campaign seeds 940000 to 940499 passed, before two constants changed. Seed 930268 failed its recovery check: on 15 hops
-of 30 ms at 5 Mbit/s, 0.9948 of the video is on time, against 0.9969 before.
+almost turning it off gave 0.844. Campaign seeds 940000 to 940499 passed, before two constants changed. Seed 930268 failed its recovery check,
+which is [bug 246](bug-246-late-blocks-on-long-route.md).
