@@ -5,4 +5,4 @@
 - **Cause.** Every keyframe of a frozen picture was sent with the highest bid, although none could arrive in time.
 - **Fix.** Once none has been confirmed for 10 s, their interval doubles up to 30 s. The three now show 32 to 35 blocks.
 - **Test.** `RateControllerTest.WithoutASubstreamSendsEverRarerKeyframesWhileNoneIsConfirmed`.
-- **Cost.** Each attempt still freezes the others, for up to 4 s. On a route that stays congested, such a camera may wait 30 s for its next attempt.
+- **Cost.** Each attempt still freezes the others, for up to 4 s. Withholding the keyframes in between caused [bug 243](bug-243-keyframe-backoff-prolongs-freeze.md).

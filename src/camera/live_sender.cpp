@@ -45,7 +45,8 @@ LiveSender::Entry LiveSender::make_entry(MonotonicTime now, const Opening& openi
   return {.header = header,
           .block = OutgoingBlock(std::move(sealer), plan, end_time),
           .gateway = uplink_.gateway_client.get_primary().value(),
-          .stale_picture_age = opening.stale_picture_age};
+          .stale_picture_age = opening.stale_picture_age,
+          .is_demoted = opening.is_demoted};
 }
 
 void LiveSender::append_segment(const MediaSegment& segment, std::size_t estimated_media_size) {
@@ -77,8 +78,9 @@ void LiveSender::send_skipped_block(MonotonicTime now, const Block& block) {
 
 PacketClass LiveSender::get_packet_class(const Entry& entry) const {
   const RateController& controller = uplink_.rate_controller;
-  PacketClass packet_class =
-      stream_ == StreamKind::kMain ? controller.get_main_class(entry.is_refresh()) : controller.get_substream_class();
+  PacketClass packet_class = stream_ == StreamKind::kMain
+                                 ? controller.get_main_class(entry.is_refresh() && !entry.is_demoted)
+                                 : controller.get_substream_class();
   const Duration bid = entry.stale_picture_age ? kMinRefreshBid + *entry.stale_picture_age / 2 : packet_class.bid;
   // Relays serve the oldest packet first, but cannot see that a resent block is nearer its deadline.
   packet_class.bid = std::chrono::floor<Bid>(std::clamp<Duration>(bid + entry.restart_age, 0us, Bid::max()));

@@ -24,6 +24,8 @@ class LiveSender {
     // a substream is repaired on a congested route too.
     std::optional<Duration> stale_picture_age;
     bool has_provisional_date = false;
+    // A refresh keyframe that is not sent as essential video.
+    bool is_demoted = false;
   };
   // Requires a primary gateway, and that the previous block has had its last segment.
   void open_block(MonotonicTime now, const Opening& opening);
@@ -62,6 +64,7 @@ class LiveSender {
     std::optional<OutgoingBlock> block;
     GatewayId gateway = 0;
     std::optional<Duration> stale_picture_age;
+    bool is_demoted = false;
     bool is_confirmed = false;
     bool is_reported = false;
     // When the last source symbol left for `gateway`.

@@ -32,7 +32,10 @@ void MainStream::send_unsent_blocks(MonotonicTime now) {
   if (now - unsent_blocks_->front().header.capture_time > kMaxCatchUpAge) return unsent_blocks_.reset();
   const RateController& controller = uplink_.rate_controller;
   if (store_.get_epoch() == 0 || !uplink_.gateway_client.is_connected() || controller.is_congested()) return;
-  if (controller.has_substream()) return unsent_blocks_.reset();
+  const Duration gop_duration = capture.get_builder().get_gop_duration();
+  const Duration keyframe_wait =
+      gop_duration > 0us ? unsent_blocks_->front().header.capture_time + gop_duration - now : Duration::max();
+  if (!controller.is_catch_up_needed(keyframe_wait)) return unsent_blocks_.reset();
   for (Block& block : *unsent_blocks_) {
     if (block.header.id.epoch == 0) store_.label_pending_block(block);
     sender.send_skipped_block(now, block);
@@ -65,12 +68,15 @@ bool MainStream::handle_frame(MonotonicTime now, const CapturedFrame& frame) {
   return !skip_cause_ && (uplink_.rate_controller.is_shedding() || !sender.has_room(frame.frame));
 }
 
+bool MainStream::is_refresh_admitted() const {
+  return admission_ == Admission::kSendEssential || admission_ == Admission::kSendDemoted;
+}
+
 // Without the frames after it, a refresh keyframe needs less airtime and is complete sooner.
 bool MainStream::needs_own_block(const CapturedFrame& /*frame*/) const {
   const RateController& controller = uplink_.rate_controller;
   const bool follows_shedding = skip_cause_ == GapCause::kCongestion;
-  return admission_ == Admission::kSendEssential &&
-         (follows_shedding || controller.is_shedding() || controller.is_congested());
+  return is_refresh_admitted() && (follows_shedding || controller.is_shedding() || controller.is_congested());
 }
 
 void MainStream::open_block(MonotonicTime now, BlockHeader header, const CapturedFrame& first_frame) {
@@ -102,9 +108,9 @@ void MainStream::open_block(MonotonicTime now, BlockHeader header, const Capture
   LiveSender::Opening opening{.header = header,
                               .estimated_media_size = builder.estimate_final_size(),
                               .close_time = builder.get_planned_close_time(),
-                              .has_provisional_date = store_.are_dates_provisional(now)};
-  if (admission_ == Admission::kSendEssential)
-    opening.stale_picture_age = header.capture_time - sender.get_picture_time();
+                              .has_provisional_date = store_.are_dates_provisional(now),
+                              .is_demoted = admission_ == Admission::kSendDemoted};
+  if (is_refresh_admitted()) opening.stale_picture_age = header.capture_time - sender.get_picture_time();
   sender.open_block(now, opening);
 }
 

@@ -35,6 +35,7 @@ class MainStream final : private StreamCapture::Listener {
   void append_segment(const MediaSegment& segment) override;
   void close_block(MonotonicTime now, SharedBytes media) override;
   void send_unsent_blocks(MonotonicTime now);
+  [[nodiscard]] bool is_refresh_admitted() const;
 
   Observer& observer_;
   Uplink& uplink_;

@@ -63,6 +63,8 @@ constexpr Duration kMinKeyframeInterval = 900ms;
 // Once essential keyframes have failed for this long, their interval doubles up to the second duration.
 constexpr Duration kMaxUnconfirmedDuration = 9500ms;
 constexpr Duration kMaxKeyframeInterval = 30s;
+// A shorter wait leaves 2 s of kMaxPictureAge for rerouting and for the keyframe's arrival.
+constexpr Duration kMinCatchUpKeyframeWait = 3s;
 // Longer than a usual GOP.
 constexpr Duration kShedDecisionLifetime = 5s;
 
@@ -158,31 +160,39 @@ RateController::Admission RateController::admit_main_frame(MonotonicTime now, bo
     const double min_pressure = has_reliable_feedback_ || is_watched() ? 0 : kMinPacedPressure;
     is_shedding_ = !random_.draw_bernoulli(std::exp(-std::max(min_pressure, compute_pressure()) - cpu_pressure));
   }
-  if (is_keyframe && take_essential_keyframe(now)) return Admission::kSendEssential;
+  if (const std::optional<Admission> admission = is_keyframe ? admit_refresh_keyframe(now) : std::nullopt)
+    return *admission;
   return is_shedding_ ? Admission::kShed : Admission::kSend;
 }
 
-bool RateController::take_essential_keyframe(MonotonicTime now) {
-  if (has_substream()) return false;
+std::optional<RateController::Admission> RateController::admit_refresh_keyframe(MonotonicTime now) {
+  if (has_substream()) return std::nullopt;
   const Duration picture_age = now - conditions_.picture_time;
-  if (picture_age <= kStalePictureAge || now - essential_keyframe_time_ < kMinKeyframeInterval) return false;
+  if (picture_age <= kStalePictureAge || now - refresh_keyframe_time_ < kMinKeyframeInterval) return std::nullopt;
   // Otherwise the blocks are probably only queued, and a keyframe that overtook them would discard them.
   const bool is_frozen = is_shedding_ || picture_age > kFrozenPictureAge;
-  if (picture_age + conditions_.gop_duration <= (is_frozen ? kMaxPictureAge / 2 : kMaxPictureAge)) return false;
+  if (picture_age + conditions_.gop_duration <= (is_frozen ? kMaxPictureAge / 2 : kMaxPictureAge)) return std::nullopt;
   if (conditions_.picture_time > first_attempt_time_ || !conditions_.is_connected) first_attempt_time_ = kNever;
   first_attempt_time_ = std::min(first_attempt_time_, now);
-  // The route cannot carry these keyframes in time, so they only displace the other cameras' substreams.
+  refresh_keyframe_time_ = now;
+  // The route cannot carry these keyframes in time, so they must not displace the other cameras' substreams. They are
+  // still sent, since nothing else shows when the route has recovered.
   if (now - first_attempt_time_ >= kMaxUnconfirmedDuration &&
       now - essential_keyframe_time_ < std::min(essential_keyframe_time_ - first_attempt_time_, kMaxKeyframeInterval)) {
-    return false;
+    return Admission::kSendDemoted;
   }
   essential_keyframe_time_ = now;
-  return true;
+  return Admission::kSendEssential;
 }
 
 // Without a substream, the refresh keyframes need the CPU time that late blocks and their repairs would take.
 bool RateController::is_congested() const {
   return conditions_.price > kCongestedPrice || (conditions_.cpu_delay > kFreeCpuDelay && !has_substream());
+}
+
+// Without reliable feedback the burst's price makes a busy route's cameras shed, and they resume only slowly.
+bool RateController::is_catch_up_needed(Duration keyframe_wait) const {
+  return !has_substream() && (has_reliable_feedback_ || keyframe_wait >= kMinCatchUpKeyframeWait);
 }
 
 bool RateController::is_saturated() const { return mean_load_cost_ > kFreeCost; }

@@ -46,8 +46,9 @@ class RateController {
     // LiveSender::get_picture_time() of the main stream.
     MonotonicTime picture_time = kDistantPast;
   };
-  // kSendEssential is for the refresh keyframes of a camera without a substream.
-  enum class Admission { kShed, kSend, kSendEssential };
+  // The last two are for the refresh keyframes of a camera without a substream. With kSendDemoted they have the main
+  // stream's priority, below that of all substreams.
+  enum class Admission { kShed, kSend, kSendEssential, kSendDemoted };
 
   RateController(const ProtocolOptions& options, std::uint64_t random_seed);
 
@@ -62,6 +63,8 @@ class RateController {
   // Queues rather than the radio explain a missing block.
   [[nodiscard]] bool is_congested() const;
   [[nodiscard]] PacketClass get_main_class(bool is_essential) const;
+  // Whether to send the blocks that an outage has skipped, if viewers would otherwise wait for `keyframe_wait`.
+  [[nodiscard]] bool is_catch_up_needed(Duration keyframe_wait) const;
   // For both streams.
   [[nodiscard]] BurstPolicy get_burst_policy() const;
 
@@ -101,7 +104,7 @@ class RateController {
   [[nodiscard]] double compute_pressure() const;
   bool draw_cpu_shedding(bool is_keyframe);
   [[nodiscard]] PacketClass make_live_class(Priority priority) const;
-  bool take_essential_keyframe(MonotonicTime now);
+  std::optional<Admission> admit_refresh_keyframe(MonotonicTime now);
   [[nodiscard]] bool has_spare_capacity() const;
   // In bytes per second. Each unit of `pressure` makes it e times lower.
   [[nodiscard]] double compute_backfill_rate(double pressure) const;
@@ -125,6 +128,7 @@ class RateController {
   // When a block was last overdue, and the route last idle.
   MonotonicTime overdue_time_ = kDistantPast;
   MonotonicTime idle_time_ = kDistantPast;
+  MonotonicTime refresh_keyframe_time_ = kDistantPast;
   MonotonicTime essential_keyframe_time_ = kDistantPast;
   // Of the first essential keyframe since the last confirmed picture.
   MonotonicTime first_attempt_time_ = kNever;

@@ -272,7 +272,9 @@ TEST(RateControllerTest, WithoutASubstreamSendsEverRarerKeyframesWhileNoneIsConf
   const auto list_keyframe_seconds = [&](int begin_s, int end_s) {
     std::vector<int> seconds;
     for (int second = begin_s; second < end_s; second += 2) {
-      if (controller.admit_main_frame(kNow + second * 1s, true) == Admission::kSendEssential) seconds.push_back(second);
+      const Admission admission = controller.admit_main_frame(kNow + second * 1s, true);
+      if (admission == Admission::kSendEssential) seconds.push_back(second);
+      EXPECT_TRUE(admission == Admission::kSendEssential || admission == Admission::kSendDemoted) << second;
     }
     return seconds;
   };

@@ -76,7 +76,7 @@ double expect_decode_ratio(std::vector<std::string> overrides, int seed_count) {
   return max_shed_ratio;
 }
 
-TEST(Coding, DecodesInFadesOfOneSecond) { expect_decode_ratio({format_links(1000, 0.05), "duration_s=100"}, 8); }
+TEST(Coding, DecodesInFadesOfOneSecond) { expect_decode_ratio({format_links(1000, 0.05), "duration_s=100"}, 16); }
 
 TEST(Coding, DecodesInLongFadesOnARadioWithLittleSpareAirtime) {
   const double max_shed_ratio =

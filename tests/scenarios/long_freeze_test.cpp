@@ -36,6 +36,49 @@ TEST(LongFreeze, WithoutASubstreamAndWithALongGop) {
   }
 }
 
+// Four cameras behind the same two relays.
+constexpr const char* kChainWithoutSubstreams = R"(
+topology = {layout = "chain", hop_count = 3, camera_count = 4, gateway_count = 1}
+viewers = {count = 1, cameras_per_viewer = 1}
+video.substream_ratio = 0
+)";
+
+// No keyframe can arrive for 36 s, which `check` counts as a violation. From then on, the route carries each one.
+TEST(LongFreeze, EndsWhenAnOverloadedRouteCarriesKeyframesAgain) {
+  const std::string text = kChainWithoutSubstreams + make_event("throttle", "all_relays", 2, "factor = 0.07") +
+                           make_event("throttle", "all_relays", 2, "factor = 0.05\nduration_s = 36");
+  for (const char* seed : {"seed=1", "seed=2", "seed=3"}) {
+    const TemporaryDirectory directory;
+    const auto report = run_simulation(parse_scenario(text, "scenario.toml", {seed}), {directory.get_path(), 1});
+    EXPECT_LE(report.at("longest_freeze_ms").get<double>(), 36'000 + 5000) << seed;
+  }
+}
+
+// The mean of 16 seeds on a busy route without link retries. The outage alone leaves 0.8.
+double measure_viewable_ratio_with_outage(int gop_s) {
+  const std::string text = kChainWithoutSubstreams + make_event("isolate_radio", "relay:0", 5, "duration_s = 6");
+  constexpr int kSeedCount = 16;
+  double ratio_sum = 0;
+  for (int seed = 1; seed <= kSeedCount; ++seed) {
+    const TemporaryDirectory directory;
+    const Scenario scenario = parse_scenario(
+        text, "scenario.toml",
+        {fmt::format("seed={}", seed), fmt::format("video.gop_s={}", gop_s), "warmup_s=8", "duration_s=30",
+         "radio.rate_mbit_s=4", "radio.loss=[0.02, 0.02]", "video.bitrate_kbit_s=400", "protocol.link_retry_limit=0"});
+    ratio_sum += run_simulation(scenario, {directory.get_path(), 1}).at("viewable_ratio").get<double>();
+  }
+  return ratio_sum / kSeedCount;
+}
+
+// A burst of the blocks that the outage has skipped would overload the route, and the cameras would shed.
+TEST(CatchUp, DoesNotOverloadABusyRouteWithoutLinkRetries) { EXPECT_GE(measure_viewable_ratio_with_outage(2), 0.67); }
+
+TEST(CatchUp, OfALongGopOverloadsABusyRouteWithoutLinkRetries) {
+  const double viewable_ratio = measure_viewable_ratio_with_outage(8);
+  ASSERT_GT(viewable_ratio, 0.1);
+  EXPECT_KNOWN_BUG(245, viewable_ratio >= 0.45);
+}
+
 TEST(LongFreeze, WhenRelaysAreVeryShortOfCpuTime) {
   const std::string text = kSmallValley + make_event("slow_cpu", "all_relays", 2, "wakeup_us = 500\nframe_us = 9000") +
                            make_event("kill", "busiest_relays:4", 8);
