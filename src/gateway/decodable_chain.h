@@ -9,14 +9,15 @@ namespace ridgeline {
 // How far a viewer can decode one stream of a camera, given the whole blocks that have arrived in any order.
 class DecodableChain {
  public:
-  void add_block(MonotonicTime now, BlockId id, bool is_keyframe) {
+  // `picture_time` is when the block gave a live picture, or kDistantPast if it gave none or that time is unknown.
+  void add_block(MonotonicTime picture_time, BlockId id, bool is_keyframe) {
     if (id <= last_block_) return;
     if (is_keyframe) last_block_ = id;
     later_blocks_.insert(id);
     if (later_blocks_.size() > kMaxLaterBlockCount) later_blocks_.erase(std::prev(later_blocks_.end()));
     while (!later_blocks_.empty() && *later_blocks_.begin() <= last_block_.get_successor()) {
       last_block_ = std::max(last_block_, later_blocks_.extract(later_blocks_.begin()).value());
-      advance_time_ = now;
+      advance_time_ = std::max(advance_time_, picture_time);
     }
   }
 

@@ -41,20 +41,25 @@ Directory::LocalSource& Directory::record_input(MonotonicTime now, CameraId came
   return entry->second;
 }
 
-void Directory::record_media(MonotonicTime now, const BlockHeader& header, MonotonicTime capture_time,
-                             bool is_complete) {
-  LocalSource& source = record_input(now, header.camera);
-  if (now - capture_time > kMaxReleaseAge) return;
-  DecodableChain& chain = source.chains[header.stream];
-  if (header.stream == StreamKind::kSubstream) {
-    if (is_frame_decodable(header, chain.get_last_block())) source.substream_time = now;
-  } else if (const std::optional<PictureReport>& picture = get_record(header.camera).picture;
-             picture && picture->gateway != self_ && !find_camera(header.camera).was_undecodable_at_peer &&
-             !is_undecodable(now, header.camera)) {
-    // A camera that moves here continues the blocks that a peer has decoded.
-    chain.add_block(picture->arrival_time, picture->block, /*is_keyframe=*/true);
+void Directory::record_media(MonotonicTime now, const BlockHeader& header) {
+  record_input(now, header.camera);
+  Camera& camera = cameras_[header.camera];
+  // A camera that moves here continues the blocks that a peer has decoded.
+  if (const std::optional<PictureReport>& picture = camera.record.picture;
+      header.stream == StreamKind::kMain && picture && picture->gateway != self_ && !camera.was_undecodable_at_peer) {
+    camera.chains.main.add_block(picture->arrival_time, picture->block, /*is_keyframe=*/true);
   }
-  if (is_complete) chain.add_block(now, header.id, header.is_keyframe);
+}
+
+void Directory::record_forwarded_media(MonotonicTime now, const BlockHeader& header, MonotonicTime capture_time,
+                                       bool is_complete) {
+  Camera& camera = cameras_[header.camera];
+  DecodableChain& chain = camera.chains[header.stream];
+  // A late block gives no live picture, but a viewer decodes the later blocks with it.
+  const bool is_late = now - capture_time > kMaxReleaseAge;
+  if (header.stream == StreamKind::kSubstream && !is_late && is_frame_decodable(header, chain.get_last_block()))
+    camera.substream_time = now;
+  if (is_complete) chain.add_block(is_late ? kDistantPast : now, header.id, header.is_keyframe);
 }
 
 void Directory::record_status(MonotonicTime now, const CameraStatus& status) {
@@ -125,6 +130,8 @@ void Directory::merge_update(GatewayId peer, const DirectoryUpdate& update, Dura
     if (report.source && report.source->is_primary) {
       camera.is_watched = report.has_demand;
       if (!report.source->stall_cause) camera.was_undecodable_at_peer = report.source->is_undecodable();
+    } else if (report.source) {
+      camera.chains.main.add_block(kDistantPast, report.source->last_block, /*is_keyframe=*/true);
     }
     if (const SourceState* verdict = find_remote_verdict(camera)) {
       camera.remember_cause(verdict->stall_cause);
@@ -149,8 +156,12 @@ void Directory::remove_source(GatewayId peer) {
 SourceState Directory::compute_state(MonotonicTime now, const Camera& camera, const LocalSource& source) const {
   const CameraRecord& record = camera.record;
   SourceState state{.is_primary = record.find_gateway() == self_,
-                    .has_substream_video = now - source.substream_time < kSubstreamTimeout};
-  if (!state.is_primary) return state;
+                    .has_substream_video = now - camera.substream_time < kSubstreamTimeout};
+  if (!state.is_primary) {
+    // The new primary gateway may not subscribe here, and needs the blocks that this one completes after the move.
+    if (now - source.input_time < kLiveDeadline) state.last_block = camera.chains.main.get_last_block();
+    return state;
+  }
   state.stall_cause = record.find_stall_cause(now, monitor_);
   if (!record.picture) return state;
   state.last_block = record.picture->block;
@@ -244,14 +255,13 @@ std::optional<bool> Directory::find_pin(CameraId camera) const {
 }
 
 bool Directory::is_undecodable(MonotonicTime now, CameraId id) const {
-  if (const SourceState* verdict = find_remote_verdict(find_camera(id))) return verdict->is_undecodable();
-  const auto local = local_sources_.find(id);
-  return local != local_sources_.end() && local->second.chains.main.get_break_duration(now) > kMaxBreakDuration;
+  const Camera& camera = find_camera(id);
+  if (const SourceState* verdict = find_remote_verdict(camera)) return verdict->is_undecodable();
+  return is_local_source(id) && camera.chains.main.get_break_duration(now) > kMaxBreakDuration;
 }
 
 bool Directory::has_substream_video(MonotonicTime now, CameraId camera) const {
-  const auto local = local_sources_.find(camera);
-  return (local != local_sources_.end() && now - local->second.substream_time < kSubstreamTimeout) ||
+  return now - find_camera(camera).substream_time < kSubstreamTimeout ||
          std::ranges::any_of(find_camera(camera).peer_sources, [&](const auto& entry) {
            return entry.second.has_substream_video && !monitor_.has_failed(entry.first);
          });

@@ -27,11 +27,14 @@ class Directory {
   Directory(GatewayId self, const PeerMonitor& monitor) : self_(self), monitor_(monitor) {}
 
   // These record what this gateway has received.
-  void record_media(MonotonicTime now, const BlockHeader& header, MonotonicTime capture_time, bool is_complete);
+  void record_media(MonotonicTime now, const BlockHeader& header);
   void record_status(MonotonicTime now, const CameraStatus& status);
   void record_relay(MonotonicTime now, const RelayTelemetry& telemetry);
   // From any gateway.
   void record_picture(const PictureReport& picture);
+  // A block or an early frame, from any gateway, that this gateway offers to its viewers.
+  void record_forwarded_media(MonotonicTime now, const BlockHeader& header, MonotonicTime capture_time,
+                              bool is_complete);
   // An early frame of the main stream, from any gateway. If it is decodable, the camera is live until `timeout_time`.
   void record_frame(const BlockHeader& header, MonotonicTime timeout_time);
   void set_pinned(CameraId camera, bool is_pinned, UtcTime utc);
@@ -78,6 +81,9 @@ class Directory {
     std::optional<GapCause> gap_cause;
     // As given to record_frame().
     MonotonicTime frame_timeout_time = kDistantPast;
+    // When substream video last arrived that a viewer can show.
+    MonotonicTime substream_time = kDistantPast;
+    PerStream<DecodableChain> chains;
     std::uint64_t pin_version = 0;
     // As its primary source last reported.
     bool is_watched = false;
@@ -89,9 +95,6 @@ class Directory {
   // This gateway as a source.
   struct LocalSource {
     MonotonicTime input_time;
-    // When substream video last arrived that a viewer can show.
-    MonotonicTime substream_time = kDistantPast;
-    PerStream<DecodableChain> chains;
     MonotonicTime report_time = kDistantPast;
     std::optional<SourceState> reported_state;
   };

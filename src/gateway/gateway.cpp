@@ -156,7 +156,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
 
   void release_block(MonotonicTime now, const Block& block, MonotonicTime capture_time) {
     monitor.detect_pause(now);
-    directory.record_media(now, block.header, capture_time, /*is_complete=*/true);
+    directory.record_media(now, block.header);
     hub.handle_local_block(now, block, capture_time);
     steering.handle_block(now, block.header, hub.has_demand(block.header.camera));
   }
@@ -179,7 +179,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   }
 
   void handle_early_frame(MonotonicTime now, const EarlyFrame& frame, MonotonicTime capture_time) override {
-    directory.record_media(now, frame.header, capture_time, /*is_complete=*/false);
+    directory.record_media(now, frame.header);
     hub.handle_local_frame(now, frame, capture_time);
   }
 

@@ -34,11 +34,12 @@ struct StatusReport {
 
 // What a source of a camera reports whenever it changes.
 struct SourceState {
-  // The camera sends its main stream here, so `stall_cause` and `last_block` are set.
+  // The camera sends its main stream here, so `stall_cause` is set.
   bool is_primary = false;
   bool has_substream_video = false;
   std::optional<GapCause> stall_cause;
   // The newest block. Unless the camera is stalled, only its epoch, with sequence 1 if it cannot be decoded, else 0.
+  // Unless `is_primary`, the last decodable block while media still arrives here, and otherwise zero.
   BlockId last_block;
   // So many peers subscribe that they must share relaying gateways.
   bool is_popular = false;

@@ -173,6 +173,7 @@ void StreamHub::add_block(MonotonicTime now, Camera& camera, GatewayId gateway, 
 void StreamHub::forward_block(MonotonicTime now, Camera& camera, const LiveBlock& block) {
   StreamBuffer& buffer = camera.buffers[block.block.header.stream];
   const Audience audience = buffer.add_block(now, block);
+  directory_.record_forwarded_media(now, block.block.header, block.earliest_capture_time, /*is_complete=*/true);
   for (Subscriber* subscriber : camera.subscribers) {
     if (!is_addressed(*subscriber, audience, block)) continue;
     subscriber->offer_block(now, block);
@@ -183,8 +184,9 @@ void StreamHub::forward_block(MonotonicTime now, Camera& camera, const LiveBlock
 void StreamHub::add_frame(MonotonicTime now, Camera& camera, const LiveFrame& frame) {
   StreamBuffer& buffer = camera.buffers[frame.live.block.header.stream];
   const Audience audience = buffer.add_frame(frame);
-  if (audience == Audience::kAll && frame.live.block.header.stream == StreamKind::kMain) {
-    directory_.record_frame(frame.live.block.header, frame.compute_timeout_time(now));
+  if (const BlockHeader& header = frame.live.block.header; audience == Audience::kAll) {
+    directory_.record_forwarded_media(now, header, frame.live.earliest_capture_time, /*is_complete=*/false);
+    if (header.stream == StreamKind::kMain) directory_.record_frame(header, frame.compute_timeout_time(now));
   }
   for (Subscriber* subscriber : camera.subscribers) {
     if (is_addressed(*subscriber, audience, frame.live)) subscriber->offer_frames(now, buffer.get_open_blocks());

@@ -28,6 +28,23 @@ class OverloadState : public ::testing::TestWithParam<GatewayId> {
     block.header.duration = duration;
     return block;
   }
+  Block capture_stream_block(StreamKind stream, bool is_keyframe) {
+    Block block = cluster.capture_block(0, stream);
+    block.header.is_keyframe = is_keyframe;
+    return block;
+  }
+  // Decodes `block_count` blocks without a keyframe at `gateway`, in real time.
+  void decode_delta_blocks(GatewayId gateway, StreamKind stream, int block_count) {
+    for (int index = 0; index < block_count; ++index) {
+      cluster.decode_block(gateway, capture_stream_block(stream, /*is_keyframe=*/false));
+      cluster.run_for(500ms);
+    }
+  }
+  // Returns the stall cause of camera 0 at each gateway.
+  std::vector<std::optional<GapCause>> list_snapshot_causes() {
+    return {cluster.get_gateway(0).get_camera(cluster.get_time(0), 0).value().stall_cause,
+            cluster.get_gateway(1).get_camera(cluster.get_time(1), 0).value().stall_cause};
+  }
   void send_statuses(int count) {
     for (int index = 0; index < count; ++index) {
       cluster.run_for(490ms);
@@ -161,6 +178,64 @@ TEST_P(OverloadState, CameraThatChangesItsGatewayAfterALostBlockIsLiveOnlyAtAKey
   }
   decode_block(1, /*is_keyframe=*/true);
   EXPECT_EQ(get_snapshot().stall_cause, std::nullopt);
+}
+
+TEST_P(OverloadState, BlockThatThePreviousGatewayDecodesLastKeepsTheCameraLive) {
+  decode_delta_blocks(0, StreamKind::kMain, 1);
+  const Block overtaken_block = capture_stream_block(StreamKind::kMain, /*is_keyframe=*/true);
+  cluster.send_status(1, 0);
+  decode_delta_blocks(1, StreamKind::kMain, 1);
+  cluster.decode_block(0, overtaken_block);
+  decode_delta_blocks(1, StreamKind::kMain, 5);
+  EXPECT_THAT(list_snapshot_causes(), Each(std::nullopt));
+}
+
+TEST_P(OverloadState, CameraThatReturnsToAGatewayIsLiveDespiteAnEarlierLossThere) {
+  std::ignore = capture_stream_block(StreamKind::kMain, /*is_keyframe=*/false);
+  decode_delta_blocks(0, StreamKind::kMain, 4);
+  ASSERT_THAT(list_snapshot_causes(), Each(Ne(std::nullopt)));
+  cluster.send_status(1, 0);
+  cluster.decode_block(1, capture_stream_block(StreamKind::kMain, /*is_keyframe=*/true));
+  decode_delta_blocks(1, StreamKind::kMain, 4);
+  cluster.kill_gateway(1);
+  cluster.send_status(0, 0);
+  decode_delta_blocks(0, StreamKind::kMain, 5);
+  EXPECT_EQ(cluster.get_gateway(0).get_camera(cluster.get_time(0), 0).value().stall_cause, std::nullopt);
+}
+
+TEST_P(OverloadState, SubstreamThatChangesItsGatewayIsLiveUntilABlockIsLost) {
+  viewer.subscribe(0, {.has_early_frames = true, .has_substream = true});
+  cluster.run_for(500ms);
+  cluster.decode_block(0, capture_stream_block(StreamKind::kSubstream, /*is_keyframe=*/true));
+  decode_delta_blocks(0, StreamKind::kSubstream, 4);
+  cluster.send_status(1, 0, GapCause::kCongestion);
+  decode_delta_blocks(1, StreamKind::kSubstream, 5);
+  EXPECT_THAT(list_snapshot_causes(), Each(std::nullopt));
+  std::ignore = capture_stream_block(StreamKind::kSubstream, /*is_keyframe=*/false);
+  cluster.send_status(0, 0, GapCause::kCongestion);
+  decode_delta_blocks(0, StreamKind::kSubstream, 5);
+  EXPECT_THAT(list_snapshot_causes(), Each(Ne(std::nullopt)));
+}
+
+TEST_P(OverloadState, BlockThatIsRecoveredAfterItsDeadlineMakesLaterBlocksLive) {
+  for (const StreamKind stream : kStreamKinds) {
+    const Block late_block = capture_stream_block(stream, /*is_keyframe=*/true);
+    cluster.run_for(1s);
+    decode_delta_blocks(0, stream, 4);
+    ASSERT_THAT(list_snapshot_causes(), Each(Ne(std::nullopt)));
+    cluster.decode_block(0, late_block);
+    decode_delta_blocks(0, stream, 1);
+    EXPECT_THAT(list_snapshot_causes(), Each(std::nullopt));
+  }
+}
+
+TEST_P(OverloadState, LateBlockThatRepairsOnlyPartOfAGapIsNotLive) {
+  const Block late_block = capture_stream_block(StreamKind::kMain, /*is_keyframe=*/true);
+  std::ignore = capture_stream_block(StreamKind::kMain, /*is_keyframe=*/false);
+  decode_delta_blocks(0, StreamKind::kMain, 5);
+  cluster.decode_block(0, late_block);
+  decode_delta_blocks(0, StreamKind::kMain, 1);
+  EXPECT_THAT(list_snapshot_causes(), Each(Ne(std::nullopt)));
 }
 
 TEST_P(OverloadState, FramesPastTheirDeadlineAreNotLive) {
