@@ -10,3 +10,6 @@
   without a report.
 - **Test.** Three cases after the first in `tests/client/vectors.json`. The first of them failed without the fix.
 - **Cost.** None.
+- **Open.** On such a line the range still starts at block 0, since the client cannot prove that the first block is cached.
+  `StreamCursorTest.ReportsThePastAsMissingIfTheFirstCachedBlockTakesASecond` is the expected failure. A mark from the gateway
+  needs a new message, and was not tried.

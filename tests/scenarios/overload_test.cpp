@@ -1,4 +1,5 @@
 #include "scenarios/scenario_run.h"
+#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -15,6 +16,17 @@ TEST(Overload, SpendsSomeMainVideoOnSubstreamsThatKeepPicturesMoving) {
   EXPECT_GE(run.get_figure("/live_ratio"), 0.97);
   EXPECT_GE(run.get_figure("/viewable_ratio"), 0.58);
   EXPECT_GE(run.get_figure("/viewable_ratio"), 0.9 * run.get_figure("/on_time_ratio"));
+}
+
+TEST(Overload, LeavesLessMainVideoViewableOnOtherSeeds) {
+  double viewable_ratio = 1;
+  for (int seed = 2; seed <= 6 && viewable_ratio >= 0.58; ++seed) {
+    std::vector<std::string> overrides = kSlowRadios;
+    overrides.push_back(fmt::format("seed={}", seed));
+    viewable_ratio = ScenarioRun(kThrottledValley, overrides).get_figure("/viewable_ratio");
+    ASSERT_GT(viewable_ratio, 0.2);
+  }
+  EXPECT_KNOWN_BUG(109, viewable_ratio >= 0.58);
 }
 
 TEST(Overload, WithoutSubstreamsCostsTheEndsOfGopsAndLeavesTheRestViewable) {
