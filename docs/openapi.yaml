@@ -296,9 +296,13 @@ paths:
           headers:
             Ridgeline-Capture-Time: {description: Of the first frame., schema: {$ref: "#/components/schemas/Time"}}
             Link: {description: "The manifest as `describedby`, and a further part as `next`.", schema: {type: string}}
+            Ridgeline-Dates-Estimated:
+              description: >-
+                Whether the manifest lists any `estimated_dates`. Above 32 MiB it is `true` if the first frame's date is
+                an estimate, and can otherwise be absent.
+              schema: {type: boolean}
             Ridgeline-Part-Count: {description: This and those below are absent above 32 MiB., schema: {type: integer}}
             Ridgeline-Complete: {description: As `complete` in the manifest., schema: {type: boolean}}
-            Ridgeline-Dates-Estimated: {description: Whether the manifest lists any `estimated_dates`., schema: {type: boolean}}
             Ridgeline-Footage-S: {description: This and those below are absent in a time-lapse., schema: {type: number}}
             Ridgeline-Gap-Count: {schema: {type: integer}}
             Ridgeline-Gaps: {description: "The first 50, if any, as BEGIN/END, BEGIN/END.", schema: {type: string}}

@@ -25,5 +25,10 @@
   `ArchiveReadTest.EstimatedDatesAreMarkedAndGiveNoAge`, and a case of the console's `ArchivePlayer`.
 - **On the programs**, with a restart beside a gateway that is an hour slow: 30 of 79 blocks were misdated in 0.6.0, and none of 80
   now. If the node's wall clock is also reset, that boot keeps the gateway's date, and the manifest lists exactly its footage.
-- **Limits.** Timelines do not show the mark, nor do the headers of an export of over 32 MiB. Footage that 0.6.0 spooled has no
+- **Later**, a review found that an export of over 32 MiB stated an estimated `Ridgeline-Capture-Time` without the mark, and that the
+  console saved an MP4 file without it. Both show it now: `ArchiveReadTest.ExportWithoutASurveyMarksAnEstimatedCaptureTime`, and a
+  case in `playback.test.ts`.
+- **Open.** Timelines do not show the mark, since the archive's timeline replies lack it. No fix was tried.
+  `ArchiveReadTest.TimelineDoesNotMarkEstimatedDates` expects that failure.
+- **Limits.** Above 32 MiB, only the manifest lists estimates that begin after the first frames. Footage that 0.6.0 spooled has no
   recorded clocks, and is dated as before.

@@ -18,3 +18,4 @@ exclude its downtime.
 
 **Limit.** If the clocks step back and every gateway and every holder has been down, no clock has measured that downtime,
 and the age can lack as much of it as the step. The same holds for the time that a backfilled block waited in its camera.
+`ArchiveArrivalTime.OmitsTheDowntimeOfAllNodes` expects that failure.

@@ -8,3 +8,4 @@
 - **Test.** `ArchiveReadTest.LatestSnapshotAfterTheLastLiveBlockIsAgedByItsDistanceFromThatBlock`.
 - **Cost.** Once such a camera has followed the step, its age is overstated by it until a block is live again.
 - **Limit.** A camera that has not been live in its epoch has only the second bound, which omits its lateness.
+  `ArchiveReadTest.LatestSnapshotOfACameraThatWasNeverLiveOmitsItsDelayAfterAClockStep` expects that failure.

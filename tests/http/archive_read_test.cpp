@@ -5,6 +5,7 @@
 
 #include "gateway/http/utc_text.h"
 #include "http/server_fixture.h"
+#include "support/known_bug.h"
 #include "wire/block_header.h"
 
 namespace ridgeline {
@@ -224,6 +225,19 @@ TEST_F(ArchiveReadTest, LatestSnapshotOfACameraThatWasNeverLiveKeepsItsAge) {
   EXPECT_GE(std::stoi(response["Ridgeline-Age-Ms"]) * 1ms, true_age - 1s);
 }
 
+// The clocks step back by 2 s after the capture, and the block reaches the archive 2.5 s late.
+TEST_F(ArchiveReadTest, LatestSnapshotOfACameraThatWasNeverLiveOmitsItsDelayAfterAClockStep) {
+  const std::vector<Block> blocks = make_blocks(4);
+  const Duration offset = get_confirmed_offset();
+  const MonotonicTime capture_time = gateways[0]->clock.get_now();
+  std::this_thread::sleep_for(2500ms);
+  archive_blocks(move_to_epoch(blocks, 1, offset + 2s));
+  const HttpResponse response = get_latest_snapshot(300);
+  const Duration true_age = gateways[0]->clock.get_now() - capture_time;
+  ASSERT_EQ(response.result_int(), 200);
+  EXPECT_KNOWN_BUG(211, std::stoi(response["Ridgeline-Age-Ms"]) * 1ms >= true_age - 1s);
+}
+
 TEST_F(ArchiveReadTest, EstimatedDatesAreMarkedAndGiveNoAge) {
   std::vector<Block> blocks = make_blocks(20);
   const Duration offset = get_confirmed_offset() - 10s;
@@ -240,6 +254,28 @@ TEST_F(ArchiveReadTest, EstimatedDatesAreMarkedAndGiveNoAge) {
     EXPECT_EQ(manifest.at("estimated_dates").size(), is_estimated ? 1 : 0);
   }
   EXPECT_EQ(get_latest_snapshot(300).result_int(), 503);
+}
+
+TEST_F(ArchiveReadTest, ExportWithoutASurveyMarksAnEstimatedCaptureTime) {
+  std::vector<Block> blocks = make_large_footage();
+  archive_blocks(move_to_epoch(blocks, 2, 12s));
+  for (Block& block : blocks) mark_date_as_estimated(block.header);
+  archive_blocks(move_to_epoch(blocks, 1, 0s));
+  for (const char* name : {"export.ts", "export.zip"}) {
+    const HttpResponse response = send_get(make_range_target(name, 0s, 1h));
+    ASSERT_GT(response.body().size(), 32 << 20) << name;
+    EXPECT_EQ(response["Ridgeline-Dates-Estimated"], "true") << name;
+  }
+  EXPECT_EQ(send_get(make_range_target("export.zip", 20s, 21s)).count("Ridgeline-Dates-Estimated"), 0);
+}
+
+TEST_F(ArchiveReadTest, TimelineDoesNotMarkEstimatedDates) {
+  std::vector<Block> blocks = make_blocks(20);
+  for (Block& block : blocks) mark_date_as_estimated(block.header);
+  archive_blocks(blocks);
+  const Json timeline = parse_body(send_get(make_range_target("timeline", 0s, 1h)));
+  ASSERT_EQ(timeline.at("spans").size(), 1);
+  EXPECT_KNOWN_BUG(24, timeline.contains("estimated_dates"));
 }
 
 }  // namespace

@@ -141,6 +141,8 @@ Task<> begin_download(Exchange& exchange, const ExportManifest& manifest, const 
   const ExportRequest& request = manifest.request;
   audit_request(exchange, "export", describe_export(request.camera, {request.begin, request.end}));
   exchange.connection.set_header("Ridgeline-Capture-Time", format_utc(manifest.parts.back().spans.front().begin));
+  // Without a survey, `manifest` covers only the blocks read so far, so "false" would be unfounded.
+  if (!manifest.estimated_spans.empty()) exchange.connection.set_header("Ridgeline-Dates-Estimated", "true");
   exchange.connection.set_header("Content-Disposition", fmt::format(R"(attachment; filename="{}")", file_name));
   return exchange.connection.begin_stream(content_type);
 }

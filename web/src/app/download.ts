@@ -22,6 +22,11 @@ export interface ExportRequest {
   timeLapseSeconds: string;
 }
 
+interface ExportManifest {
+  parts?: { bytes: number }[];
+  estimated_dates?: unknown[];
+}
+
 let activeCount = 0;
 export const isDownloading = (): boolean => activeCount > 0;
 
@@ -123,13 +128,15 @@ async function saveExport(
   const { token } = backend.session;
   const signal = AbortSignal.timeout(Math.ceil(IDLE_TIMEOUT_MS + getDurationMs(request.range) / MIN_READ_SPEED));
   const manifestUrl = makeExportUrl(backend, request, "json").href;
-  const { parts = [] } = await requestJson<{ parts?: { bytes: number }[] }>(manifestUrl, { token, signal });
+  const manifest = await requestJson<ExportManifest>(manifestUrl, { token, signal });
+  const { parts = [] } = manifest;
   const totalBytes = parts.reduce((sum, part) => sum + part.bytes, 0);
   // An MP4 file ends at a change of format, and a browser may block all but the first of several downloads.
   const url = makeExportUrl(backend, request, parts.length > 1 ? "zip" : request.extension);
   const notes = [
     parts.length > 1 ? ` The range needs ${parts.length} MP4 files, which are in one ZIP file.` : "",
     request.allowsIncomplete ? " It may lack footage, since too few archive nodes answered." : "",
+    manifest.estimated_dates?.length ? " It has estimated times, which a ZIP export's manifest lists." : "",
   ].join("");
   const name = await downloadFile(backend, url, totalBytes > MAX_BUFFERED_BYTES, (sizeBytes) =>
     onProgress(Math.min(1, sizeBytes / totalBytes)),

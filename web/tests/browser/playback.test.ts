@@ -204,6 +204,17 @@ describe("playback", () => {
     assert.match(download.suggestedFilename(), /^camera-2-.*-incomplete\.zip$/);
   });
 
+  it("reports estimated dates after the download of an MP4 file", async (test) => {
+    const { page } = await openFootage(test, 5000);
+    const span = { begin: "2026-01-01T00:00:00Z", end: "2026-01-01T00:00:01Z" };
+    await page.route("**/export.json?*", (route) =>
+      route.fulfill({ json: { parts: [{ bytes: 1000 }], estimated_dates: [span] } }),
+    );
+    await page.keyboard.press("e");
+    await page.click("text=Download MP4");
+    await page.getByText(/Downloaded .*\.mp4\. It has estimated times/).waitFor();
+  });
+
   for (const hasWorker of [true, false]) {
     const openLargeExport = async (test: TestContext) => {
       const { page } = await openFootage(test, 5000);
