@@ -44,3 +44,22 @@ use. It damages a current one now, and fails without them.
 - A new disk beside a wall clock that is up to 30 days ahead gets such an epoch. A second new disk then depends on a gateway or an
   archive node that recalls it.
 - A spool with over 256 boots in one outage dates the surplus ones as 0.6.0 did, unmarked.
+
+## Second review: bugs 232, 237 to 240 and 242
+
+By a model that wrote none of it. It found no fault in these fixes. Their six scripts pass on the programs, as do these variants:
+
+- 232: settings from a process substitution, a FIFO, the record itself, invalid ones, and a directory that 0.6.0 provisioned from a pipe.
+- 237: a wall clock that is an hour ahead.
+- 239: the stop's first sync fails, or all of them.
+
+Bugs 238, 240 and 242 got no new variant, and no mixed versions were run. Undoing each of the six fixes failed its test.
+
+| Replaced test | Verdict |
+| --- | --- |
+| `LiveVideoContinuesWhileTheDiskStalls` | As strict. The old mock dropped a stalled task when a second one came. |
+| `FlippedBitIsNotCheckpointedIntoTheIndex` | Stricter. It fails if the log's checksums are not compared. |
+| The script of 238 | The old limit of 8 s was too tight: 67 of 75 s stayed, beside 4 s of the backup. The new one is less strict, since it would pass if all footage were deleted. `DoesNotDisplaceNewerFootageFromAQuota` does require the newest blocks. |
+
+The limits of bugs 24, 47 and 211 had no test, and each gives a wrong answer. Large exports and the console's downloads now mark
+estimated dates. Timelines and a snapshot's age have expected failures, which the bugs' files name.
