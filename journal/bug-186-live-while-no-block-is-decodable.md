@@ -8,5 +8,4 @@
   peers in an unused value of an existing field. Stall notices are unchanged, since a viewer knows what it can decode.
 - **Test.** `OverloadState.BlocksAfterALostBlockAreLiveOnlyOnceItIsRecoveredOrAKeyframeArrives`, which failed without
   the fix, and `CameraThatChangesItsGatewayWithinAGopStaysLive`.
-- **Cost.** After a late block, a camera can be listed as not live until its next keyframe, although a viewer that
-  kept all blocks still plays it.
+- **Cost.** A late block or a change of gateway made a decodable camera not live until its next keyframe: bug 247.
