@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "media/media_error.h"
+#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -57,6 +58,8 @@ T read_until_input(RtspSession& session) {
 
 // At the end of a reply, makes the camera close the connection and accept another.
 const std::string kClose = "<close>";
+// Inside a reply, makes the camera send the rest in a later TCP segment.
+const std::string kPause = "<pause>";
 
 // Answers each request with the next reply.
 class ScriptedCamera {
@@ -92,7 +95,13 @@ class ScriptedCamera {
     std::string input;
     while (const std::size_t size_bytes = asio::read_until(socket, asio::dynamic_buffer(input), "\r\n\r\n", error)) {
       const std::string reply = requests_.size() < replies.size() ? replies[requests_.size()] : "";
-      asio::write(socket, asio::buffer(boost::replace_all_copy(reply, kClose, "")), error);
+      std::string output = boost::replace_all_copy(reply, kClose, "");
+      if (const std::size_t pause_offset = output.find(kPause); pause_offset != std::string::npos) {
+        asio::write(socket, asio::buffer(output.substr(0, pause_offset)), error);
+        output.erase(0, pause_offset + kPause.size());
+        std::this_thread::sleep_for(100ms);
+      }
+      asio::write(socket, asio::buffer(output), error);
       requests_.push_back(input.substr(0, size_bytes));
       input.erase(0, size_bytes);
       if (reply.ends_with(kClose)) return true;
@@ -233,10 +242,13 @@ TEST(RtspSessionTest, SkipsAPacketWhoseFramingIsBroken) {
 }
 
 // Returns whether packet 'a' is delivered, and no loss is reported, if `extra_bytes` separate it from packet 'b'. The
-// camera sends those from `split_offset` on only after packet 'a' has been read.
+// camera sends those from `split_offset` on only after packet 'a' has been read, or after a pause if it is held.
 bool is_packet_kept(const std::string& extra_bytes, std::size_t split_offset) {
-  ScriptedCamera camera({kOk, kDescription, kOk, kOk + make_rtp_packet('a') + extra_bytes.substr(0, split_offset),
-                         extra_bytes.substr(split_offset) + make_rtp_packet('b')});
+  const std::string first_part = kOk + make_rtp_packet('a') + extra_bytes.substr(0, split_offset);
+  const std::string second_part = extra_bytes.substr(split_offset) + make_rtp_packet('b');
+  const bool is_held = extra_bytes.substr(0, split_offset) == "$";
+  ScriptedCamera camera(
+      {kOk, kDescription, kOk, is_held ? first_part + kPause + second_part : first_part, is_held ? "" : second_part});
   RtspSession session = camera.open_session();
   std::string payloads;
   for (int input_count = 0; !payloads.ends_with('b'); ++input_count) {
@@ -277,8 +289,22 @@ TEST(RtspSessionTest, TakesALineEndForPaddingButNotASpace) {
   }
 }
 
+// A camera that pads its intact packets with one of these bytes sends the same data.
+TEST(RtspSessionTest, TakesADisplacedCarriageReturnOrLineFeedForPadding) {
+  ASSERT_TRUE(is_packet_kept("", 0));
+  for (const char* displaced_byte : {"\r", "\n"}) EXPECT_KNOWN_BUG(236, !is_packet_kept(displaced_byte, 1));
+}
+
+TEST(RtspSessionTest, PassesOnAPacketThatADisplacedDollarSignFollowsAsUnverified) {
+  ScriptedCamera camera(
+      {kOk, kDescription, kOk, kOk + make_rtp_packet('a') + "$" + kPause + make_rtp_packet('b') + kClose});
+  RtspSession session = camera.open_session();
+  EXPECT_EQ(read_until_input<RtspSession::UnverifiedPacket>(session).data.back(), 'a');
+  EXPECT_EQ(read_payload(session), 'b');
+}
+
 TEST(RtspSessionTest, HoldsAPacketUntilTheBytesBehindItProveToBeAMessage) {
-  for (const char* text : {"A", "R", "GE"}) {
+  for (const char* text : {"A", "R", "GE", "$"}) {
     ScriptedCamera camera({kOk, kDescription, kOk, fmt::format("{}{}{}{}", kOk, make_rtp_packet('a'), text, kClose)});
     RtspSession session = camera.open_session();
     EXPECT_THROW(read_payload(session), MediaError) << text;
@@ -317,6 +343,22 @@ TEST(RtspSessionTest, ReadsTheStreamClockUntilTheCameraRefusesARepeatedPlay) {
     ASSERT_TRUE(session.request_stream_clock());
     read_until_input<RtspSession::RoundTrip>(session);
     EXPECT_FALSE(session.request_stream_clock());
+  }
+}
+
+TEST(RtspSessionTest, StopsRepeatingPlayOnlyIfTheCameraSkipsItsReply) {
+  // The requests with CSeq 5 and 6 are the repeated PLAY and the keep-alive.
+  const std::string play_reply = "RTSP/1.0 200 OK\r\nCSeq: 5\r\nRTP-Info: rtptime=7\r\n\r\n";
+  const std::string keep_alive_reply = "RTSP/1.0 200 OK\r\nCSeq: 6\r\n\r\n";
+  for (const bool answers_play : {false, true}) {
+    ScriptedCamera camera({kOk, kDescription, kOk, "RTSP/1.0 200 OK\r\nRTP-Info: rtptime=1\r\n\r\n", "",
+                           answers_play ? play_reply + keep_alive_reply : keep_alive_reply});
+    RtspSession session = camera.open_session();
+    read_until_input<RtspSession::StreamClock>(session);
+    ASSERT_TRUE(session.request_stream_clock());
+    session.request_round_trip();
+    read_until_input<RtspSession::RoundTrip>(session);
+    EXPECT_EQ(session.request_stream_clock(), answers_play);
   }
 }
 

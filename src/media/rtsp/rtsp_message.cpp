@@ -95,9 +95,11 @@ bool starts_stray_bytes(ByteView bytes) {
   return !may_start(kReplyPrefix) && std::ranges::none_of(kRequestPrefixes, may_start);
 }
 
-// Whether only further bytes can show that `bytes` start a message. The last byte of a packet is often such a letter.
-bool is_partial_message_prefix(ByteView bytes) {
+// Whether only further bytes can show that `bytes` start a message or interleaved data. The last byte of a packet is
+// often such a letter, or '$'.
+bool is_partial_prefix(ByteView bytes) {
   const std::string_view text = view_as_text(bytes);
+  if (text == "$") return true;
   const auto continues_text = [&](std::string_view prefix) { return prefix != text && prefix.starts_with(text); };
   return !text.empty() && (continues_text(kReplyPrefix) || std::ranges::any_of(kRequestPrefixes, continues_text));
 }
@@ -117,7 +119,7 @@ std::optional<InterleavedPacket> read_packet(RtspConnection& connection) {
   const unsigned channel = header[1];
   const std::size_t size_bytes = header[2] << 8 | header[3];
   connection.peek_bytes(size_bytes);
-  while (is_partial_message_prefix(connection.peek_received_bytes().subspan(size_bytes))) {
+  while (is_partial_prefix(connection.peek_received_bytes().subspan(size_bytes))) {
     connection.peek_bytes(connection.peek_received_bytes().size() + 1);
   }
   const ByteView received = connection.peek_received_bytes();

@@ -126,7 +126,8 @@ RtspSession::Input RtspSession::read_input() {
 }
 
 void RtspSession::request_round_trip() {
-  if (pending_requests_.empty())
+  // The reply to a later request shows whether the camera ignores a repeated PLAY.
+  if (pending_requests_.empty() || pending_requests_.back().is_repeated_play())
     keep_alive_time_ = std::min(keep_alive_time_, last_request_time_ + kMinRequestInterval);
 }
 
@@ -297,6 +298,10 @@ RtspSession::Input RtspSession::handle_message(const RtspMessage& message) {
   });
   if (message.status < 200 || match == pending_requests_.end()) return {};
   const PendingRequest request = *match;
+  // Replies are in the order of their requests, so the earlier requests will get none.
+  if (std::any_of(pending_requests_.begin(), match, std::mem_fn(&PendingRequest::is_repeated_play))) {
+    keep_alive_.record_refusal("PLAY");
+  }
   pending_requests_.erase(pending_requests_.begin(), match + 1);
 
   if (message.status == kUnauthorized) {

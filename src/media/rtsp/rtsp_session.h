@@ -51,10 +51,10 @@ class RtspSession {
   [[nodiscard]] const SessionDescription& get_description() const { return description_; }
   // Returns nothing if the camera is idle for a moment. A packet is valid until the next call. Keeps the session alive.
   Input read_input();
-  // Sends a keep-alive request early, unless one is recent or unanswered.
+  // Sends a keep-alive request early, unless a request is recent, or one other than a repeated PLAY is unanswered.
   void request_round_trip();
   // Repeats PLAY, which leaves a playing stream as it is (RFC 2326, section 10.5), unless a request is unanswered.
-  // Returns false if the camera has refused that, or has answered without an rtptime.
+  // Returns false if the camera has refused that, has skipped its reply, or has answered without an rtptime.
   bool request_stream_clock();
   // Tells the keep-alive policy that the camera has ended the session.
   void record_disconnection();
@@ -67,6 +67,8 @@ class RtspSession {
     std::string_view method;
     SteadyClock::time_point send_time;
     bool starts_stream = false;
+
+    [[nodiscard]] bool is_repeated_play() const { return method == "PLAY" && !starts_stream; }
   };
 
   RtspMessage request_description();
