@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "media/media_error.h"
+#include "media/rtsp/parallel_session.h"
 #include "support/known_bug.h"
 
 namespace ridgeline {
@@ -360,6 +361,21 @@ TEST(RtspSessionTest, StopsRepeatingPlayOnlyIfTheCameraSkipsItsReply) {
     read_until_input<RtspSession::RoundTrip>(session);
     EXPECT_EQ(session.request_stream_clock(), answers_play);
   }
+}
+
+TEST(ParallelSessionTest, MeasuresFramesThatASeparatorFollows) {
+  std::vector<std::string> replies{kOk, kDescription, kOk};
+  // The PLAY and each keep-alive get two frames of one IDR slice.
+  for (char index = 0; index < 10; ++index) {
+    if (index % 2 == 0) replies.push_back(index == 0 ? kOk : "");
+    replies.back() += std::string{'$', 0, 0, 14, '\x80', '\xE0', 0, index, 0, 0, index, 0} + "ssrc\x65\x88xyz";
+    if (index % 2 == 1) replies.back() += kOk;
+  }
+  replies.back() += kClose;
+  const ScriptedCamera camera(replies);
+  IngestSession session(/*stall_timeout=*/30s, KeepAlivePolicy{}, std::stop_token{});
+  session.open({parse_rtsp_url(camera.get_origin() + "/video"), "user", "password"});
+  EXPECT_NO_THROW(read_parallel_session(session));
 }
 
 TEST(RtspSessionTest, TearsDownASessionThatDoesNotPlay) {

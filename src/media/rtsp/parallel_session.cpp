@@ -37,6 +37,10 @@ std::optional<ParallelSessionReading> read_parallel_session(IngestSession& sessi
   while (true) {
     const RtspSession::Input input = session.read_input();
     if (const auto* packet = std::get_if<ByteView>(&input)) depacketizer.push_packet(*packet, read_steady_clock());
+    // Only the timestamps are used, so a packet's end need not be intact.
+    if (const auto* packet = std::get_if<RtspSession::UnverifiedPacket>(&input)) {
+      depacketizer.push_packet(packet->data, read_steady_clock());
+    }
     while (const std::optional<AccessUnit> unit = depacketizer.pop_access_unit()) {
       session.record_picture();
       if (meter.add_frame(unit->presentation_ticks, unit->arrival_time)) return meter.get_reading();
