@@ -11,7 +11,11 @@ are a message's whole first word.
 
 **Tests.** `RtspSessionTest.TakesALineEndForPaddingButNotASpace` and `HoldsAPacketUntilTheBytesBehindItProveToBeAMessage`.
 
-**Limit.** A single displaced line end still passes for padding, and a `$` shows only after its frame has been passed on.
-One of the 200 slices ended with such a byte.
+**Second fix.** A displaced `$` showed only after its frame had been passed on. A packet that a lone `$` follows now waits
+for the next byte. The test is `PassesOnAPacketThatADisplacedDollarSignFollowsAsUnverified`.
+
+**Open.** A single displaced CR or LF still passes for padding. A camera that pads intact packets with that byte sends the
+same data, and would lose video if it counted as stray. `TakesADisplacedCarriageReturnOrLineFeedForPadding` is the expected
+failure. One of the 200 slices ended with CR, LF or `$`.
 
 **Cost.** A camera that pads with spaces loses its first GOPs in each session.

@@ -36,3 +36,29 @@ expected failure), `KeepsTheAgeOfAQueueInACameraWhoseReportsWereCorrected`, and 
 Tests failed without the parallel session's reading (83, 86), the hold for the rate (87), the bridged step after a PLAY (152)
 and the correction after joining a GOP (190). They also failed without the fixes of bugs 228, 229, 236 and 241, and when
 ingest admitted an unlearned separator or ignored a failed verification (226).
+
+## Check of bugs 226 to 229, 236 and 241
+
+By another model, which wrote none of those fixes. It found and fixed bug 248, and fixed the displaced `$` (236) and the
+unanswered PLAY (86). Nobody else has checked these three changes.
+
+| change | verdict |
+| --- | --- |
+| `StrayBytesTest`, rewritten | Right. The old tests required keeping any frame that decodes, which is bug 226. The new ones are stricter on damage: 288 cases, compared byte by byte. The lost promise is an expected failure. Bytes inserted into an RTP header have no case any more, but that packet is now dropped unread. |
+| `CorrectsReportsThatAreAheadOfARunningRtpTime`, now an expected failure | Right: bug 228's camera sends the same data. It has 1 of the 27 cases, and bug 152 is listed as open. |
+| `KeepsTheAgeOfAQueueInACameraWhoseReportsWereCorrected`, removed | Right: no report is corrected any more. |
+| `KeepsAReportedDelayWhateverARepeatedPlayStates` | Only the name changed. |
+
+This check changed one test helper. If `is_packet_kept` splits its data right after a `$`, the camera sends the rest after
+a pause, because the packet now waits for it. The assertions are the same.
+
+**Background verification.** No data race or lifetime error was found. The task owns a copy of the verifier and its own
+decoders, and the future's destructor joins it. The parallel session's task uses only members that outlive its future.
+`LearnsTheSeparatorInTheBackground` passed 11 times each with ThreadSanitizer and AddressSanitizer, which instrumented the
+detector, the verifier, `RtpStream` and the NAL unit code, but not libavcodec.
+
+**Real programs.** Bug 236's script had 0 of 164 pictures garbled. A camera that never answers a repeated PLAY had no
+misdated frame at 60% or 80% of real time, after a stall of 4 s, or with timestamps that are slow by a third. The scripts
+of bugs 226 to 229 and 241 were not run again.
+
+**Undone fixes.** Tests failed when a failed verification was ignored (226), and without the check for bursts (241).
