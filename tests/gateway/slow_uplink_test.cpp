@@ -1,4 +1,5 @@
 #include "gateway/test_cluster.h"
+#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -119,6 +120,14 @@ TEST_F(HealedUplink, CamerasReturnWhileThePeerLacksTheArchive) {
   const std::vector<Duration> switch_times = run_cameras(20s);
   ASSERT_EQ(switch_times.size(), 1);
   EXPECT_LT(switch_times[0], 4s);
+}
+
+TEST_F(HealedUplink, CamerasReturnLateIfThePeersLinkIsTooSlowForItsReports) {
+  ASSERT_THAT(run_cameras(5s), ::testing::IsEmpty());
+  cluster.get_status(0).link_rate = DataRate{60'000};
+  const std::vector<Duration> switch_times = run_cameras(20s);
+  ASSERT_EQ(switch_times.size(), 1);
+  EXPECT_KNOWN_BUG(249, switch_times[0] < 5s);
 }
 
 TEST_F(HealedUplink, AnArchiveOutageDoesNotEndTheIsolation) {
