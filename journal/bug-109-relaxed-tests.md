@@ -15,4 +15,4 @@
   expected failure. `WiredSide` fails on 9 of 20 other seeds.
 - **The audit** now allows live video 2 s, less only the audit's own stalls, and no longer excuses footage that a paused camera node loses.
   Its self-test no longer depends on one camera. Its load stays 0.12, above which there is no airtime for backfill.
-- **Test.** `Coding.KeepsTheSendRatioInLongFadesOnOtherSeeds`.
+- **Test.** `CodingSeed.KeepsTheSendRatioInLongFades`.

@@ -86,11 +86,14 @@ TEST(Coding, DecodesInLongFadesOnARadioWithLittleSpareAirtime) {
   EXPECT_KNOWN_BUG(217, max_shed_ratio <= 0.01);
 }
 
-TEST(Coding, KeepsTheSendRatioInLongFadesOnOtherSeeds) {
-  for (int seed = 77; seed <= 88; ++seed) {
-    const ScenarioRun run(kChain, {format_links(100, 0.078), "duration_s=200", fmt::format("seed={}", seed)});
-    EXPECT_LE(run.get_figure("/camera_send_ratio"), 2.6) << "seed " << seed;
-  }
+// One test for all seeds would come near the timeout under the sanitizers.
+class CodingSeed : public testing::TestWithParam<int> {};
+
+INSTANTIATE_TEST_SUITE_P(OtherSeeds, CodingSeed, testing::Range(77, 89), testing::PrintToStringParamName());
+
+TEST_P(CodingSeed, KeepsTheSendRatioInLongFades) {
+  const ScenarioRun run(kChain, {format_links(100, 0.078), "duration_s=200", fmt::format("seed={}", GetParam())});
+  EXPECT_LE(run.get_figure("/camera_send_ratio"), 2.6);
 }
 
 // A camera sends less repair here, so the cases above do not imply these.
