@@ -9,7 +9,8 @@
 - **Rejected.** Judging by `earliest_capture_time`. It is only a lower bound, and campaign seed 20 then had a gap
   without a report.
 - **Test.** Three cases after the first in `tests/client/vectors.json`. The first of them failed without the fix.
-- **Cost.** None.
-- **Open.** On such a line the range still starts at block 0, since the client cannot prove that the first block is cached.
-  `StreamCursorTest.ReportsThePastAsMissingIfTheFirstCachedBlockTakesASecond` is the expected failure. A mark from the gateway
-  needs a new message, and was not tried.
+- **Second fix.** On a slower line, or behind other cameras' first blocks, the range still began at block 0. The gateway now sends
+  StreamStart ahead of the video. It bounds the first block's capture on the client's clock, by the connection's clock bound plus
+  its first round trip, so the block's transfer time no longer matters. A gap cannot begin before such a block.
+- **Tests.** `SlowLine.SubscriptionsDoNotReportTheCamerasPastAsMissing` and three more vectors. Both suites fail without the fix.
+- **Cost.** One message of 27 bytes per subscription and stream. Earlier clients drop it, and count it as malformed.

@@ -17,8 +17,7 @@ constexpr Duration kMainStreamTimeout = 5s;
 constexpr std::size_t kMaxPieceBytes = 16'000;
 
 MonotonicTime get_last_frame_time(const Playout::Piece& piece) {
-  const BlockHeader& header = piece.frames.header;
-  return piece.capture_time + header.duration - header.duration / std::max<int>(header.frame_count, 1);
+  return piece.capture_time + compute_last_frame_offset(piece.frames.header);
 }
 
 // Removes the first `frame_count` frames, of `size_bytes` and `duration`, from `piece`.

@@ -32,6 +32,10 @@ bool StreamCursor::may_be_repeated(const StreamMedia& message) const {
   return message.block.header.id < first_unseen_block_ && message.earliest_capture_time < subscribe_time_;
 }
 
+void StreamCursor::accept_start(const StreamStart& start) {
+  if (start.latest_capture_time < subscribe_time_) start_block_ = std::max(start_block_, start.block);
+}
+
 void StreamCursor::accept_media(MonotonicTime now, const StreamMedia& message, Events& events) {
   const auto open = open_blocks_.find(message.block.header.id);
   const std::size_t held_bytes = open == open_blocks_.end() ? 0 : open->second.media.size();
@@ -84,9 +88,9 @@ void StreamCursor::accept_block(MonotonicTime now, const StreamMedia& message, c
   const MonotonicTime end_time = message.earliest_capture_time + header.duration;
   // Only a block that is certainly older than the subscription may end a gap without a report. On a slow line, that
   // can often be proved only of the first block's first frame.
-  const bool is_first = next_block_ == BlockId{};
-  const Duration fill_time = is_first ? header.duration - header.duration / std::max<int>(header.frame_count, 1) : 0us;
-  if (is_priming_ && (now - message.min_age - fill_time < subscribe_time_ || may_be_repeated(message))) {
+  const Duration fill_time = next_block_ == BlockId{} ? compute_last_frame_offset(header) : 0us;
+  const bool is_history = header.id <= start_block_ || now - message.min_age - fill_time < subscribe_time_;
+  if (is_priming_ && (is_history || may_be_repeated(message))) {
     if (priming_filter_.admit_block(header)) events.emplace_back(BlockEvent{Delivery::kPriming, block, age});
     overdue_time_ = std::max(overdue_time_, end_time + kOverdueTimeout);
   } else {
@@ -105,6 +109,7 @@ void StreamCursor::accept_block(MonotonicTime now, const StreamMedia& message, c
 
 void StreamCursor::advance_to_block(MonotonicTime now, const StreamMedia& message, Events& events) {
   const BlockHeader& header = message.block.header;
+  next_block_ = std::max(next_block_, std::min(start_block_, header.id));
   const std::uint64_t gap_size = header.id.to_number() - next_block_.to_number();
   const BlockId first_skipped =
       BlockId::from_number(header.id.to_number() - std::min<std::uint64_t>(header.skipped_count, gap_size));

@@ -40,6 +40,7 @@ class StreamCursor {
   // Earlier subscriptions to the stream may have delivered the blocks before `first_unseen_block`.
   StreamCursor(MonotonicTime now, SubscriptionOptions options, BlockId first_unseen_block);
 
+  void accept_start(const StreamStart& start);
   // The methods with `events` append to it what the application must be told.
   void accept_media(MonotonicTime now, const StreamMedia& message, Events& events);
   void set_stalled(GapCause cause, Events& events);
@@ -79,6 +80,8 @@ class StreamCursor {
   MonotonicTime overdue_time_;
   BlockId first_unseen_block_;
   BlockId next_block_;
+  // The newest block that a StreamStart has shown to predate the subscription.
+  BlockId start_block_;
   std::map<BlockId, OpenBlock> open_blocks_;
   // Reported missing and not recovered, in order.
   std::deque<MissingRange> recoverable_ranges_;

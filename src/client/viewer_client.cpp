@@ -119,6 +119,11 @@ class ViewerClient::Implementation {
     report_events(now, {camera, message.subscription, message.stream}, events);
   }
 
+  void handle_content(MonotonicTime /*now*/, NodeId sender, const StreamStart& start) {
+    if (Subscription* subscription = find_subscription(sender, start.camera, start.subscription))
+      subscription->cursors[start.stream].accept_start(start);
+  }
+
   void handle_content(MonotonicTime now, NodeId sender, const StallNotice& notice) {
     Subscription* subscription = find_subscription(sender, notice.camera, notice.subscription);
     if (subscription == nullptr) return;

@@ -38,7 +38,10 @@ bool Subscriber::handle_heartbeat(MonotonicTime now, const ClientHeartbeat& hear
   if (heartbeat.received_bytes < acked_bytes_ || heartbeat.received_bytes > sent_bytes_) return false;
   clock_.add_sample(heartbeat.send_time, now);
   // A client sends its first heartbeat as soon as it is connected.
-  if (!has_clock()) window_floor_.record_round_trip(now - last_heartbeat_time_);
+  if (!has_clock()) {
+    first_round_trip_time_ = now - last_heartbeat_time_;
+    window_floor_.record_round_trip(first_round_trip_time_);
+  }
   window_floor_.record_ack(now, heartbeat.received_bytes);
   last_heartbeat_time_ = now;
   if (ack_history_.empty() || now - ack_history_.back().time >= kAckSampleInterval) {
@@ -75,6 +78,8 @@ void Subscriber::offer_block(MonotonicTime now, const LiveBlock& block) {
     if (!options.has_recovered_blocks) return;
     queue_.push_back({now, header.camera, subscription.id, RecoveredBlock{block}});
   } else {
+    if (cursor.next_block == BlockId{} && subscription.kind == Kind::kStreams && !is_peer())
+      send_stream_start(subscription.id, block);
     cursor.next_block = header.id.get_successor();
     if (header.stream == StreamKind::kMain) {
       subscription.stall_cause.reset();
@@ -149,6 +154,13 @@ void Subscriber::offer_stall(MonotonicTime now, CameraId camera, GapCause cause)
 void Subscriber::send_location(CameraId camera, GatewayId gateway) {
   const Subscription& subscription = subscriptions_.at(camera);
   if (subscription.kind == Kind::kStreams) send(CameraLocation{camera, subscription.id, gateway});
+}
+
+void Subscriber::send_stream_start(SubscriptionId subscription, const LiveBlock& live) {
+  const BlockHeader& header = live.block.header;
+  const MonotonicTime latest_decode_time = convert_time(live.decode_time) + first_round_trip_time_;
+  send(StreamStart{header.camera, subscription, header.stream, header.id,
+                   latest_decode_time - compute_last_frame_offset(header)});
 }
 
 void Subscriber::flush(MonotonicTime now) {

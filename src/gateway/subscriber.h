@@ -110,6 +110,7 @@ class Subscriber {
 
   [[nodiscard]] bool is_window_open() const;
   [[nodiscard]] bool has_expired(MonotonicTime now, const QueueEntry& entry) const;
+  void send_stream_start(SubscriptionId subscription, const LiveBlock& live);
   void flush_queue(MonotonicTime now, std::deque<QueueEntry>& queue);
   void queue_frames(MonotonicTime now, Subscription& subscription, const std::vector<LiveFrame>& frames);
   void dispatch_entry(MonotonicTime now, QueueEntry& entry, bool is_expired);
@@ -123,6 +124,8 @@ class Subscriber {
   SubscriberCounters& counters_;
   // Here the subscriber's clock is the "local" one.
   ClockBound clock_;
+  // Exceeds the error of clock_, which is the delay of the fastest heartbeat.
+  Duration first_round_trip_time_{};
   MonotonicTime last_heartbeat_time_;
   std::map<CameraId, Subscription> subscriptions_;
   // A keyframe that starts a subscription is its first picture, so it overtakes the other cameras' blocks.

@@ -2,6 +2,7 @@
 // other. Every MonotonicTime is on the subscriber's clock.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <variant>
 #include <vector>
@@ -21,6 +22,11 @@ inline constexpr std::size_t kMaxOpenBlockCount = 8;
 
 using SubscriptionId = std::uint32_t;
 using RequestId = std::uint32_t;
+
+// From a block's first frame to its last, which no gateway can have before its capture.
+inline Duration compute_last_frame_offset(const BlockHeader& header) {
+  return header.duration - header.duration / std::max<int>(header.frame_count, 1);
+}
 
 struct SubscriptionOptions {
   bool is_keyframes_only = false;
@@ -167,6 +173,17 @@ struct CameraLocation {
   GatewayId gateway = 0;
 };
 
+// Names the first block for a subscription that has no position in `stream`. It does not wait behind video, so the
+// subscriber can tell that the block predates the subscription however long the block takes.
+struct StreamStart {
+  CameraId camera = 0;
+  SubscriptionId subscription = 0;
+  StreamKind stream = StreamKind::kMain;
+  BlockId block;
+  // Of the block's first frame.
+  MonotonicTime latest_capture_time;
+};
+
 // Concerns the main stream, or the substream if the subscription has no other.
 struct StallNotice {
   CameraId camera = 0;
@@ -201,9 +218,10 @@ struct TimelineReply {
 };
 
 // The index of an alternative is its message type on the wire, so new ones go last.
-using ViewerMessage = std::variant<ClientHeartbeat, Subscribe, Unsubscribe, ArchiveRequest, GatewayHeartbeat,
-                                   StreamBlock, StallNotice, ArchiveBlock, ArchivePageEnd, TimelineReply,
-                                   SubscribeStreams, StreamMedia, CameraLocation, ArchivePageFailure, GatewayIdentity>;
+using ViewerMessage =
+    std::variant<ClientHeartbeat, Subscribe, Unsubscribe, ArchiveRequest, GatewayHeartbeat, StreamBlock, StallNotice,
+                 ArchiveBlock, ArchivePageEnd, TimelineReply, SubscribeStreams, StreamMedia, CameraLocation,
+                 ArchivePageFailure, GatewayIdentity, StreamStart>;
 
 Message encode_viewer_message(const ViewerMessage& message);
 // Empty if `message` is malformed or has another version.

@@ -105,6 +105,12 @@ class VectorRunner final : private WiredNetwork, private ViewerClient::Listener 
                          .has_recovered_blocks = options.value("has_recovered_blocks", false),
                          .has_substream = options.value("has_substream", false)});
     }
+    if (step.contains("start")) {
+      const json& start = step["start"];
+      deliver_message(index,
+                      StreamStart{kCamera, subscription_, StreamKind::kMain, BlockId::from_number(start.at("block")),
+                                  MonotonicTime{start.at("latest_capture_ms").get<int>() * 1ms}});
+    }
     if (step.contains("media")) deliver_message(index, make_message(step["media"], subscription_));
     if (step.contains("stall")) deliver_message(index, StallNotice{kCamera, subscription_, parse_cause(step["stall"])});
     if (step.contains("location")) deliver_message(index, CameraLocation{kCamera, subscription_, step["location"]});

@@ -31,6 +31,8 @@ class PacedWall final : public ViewerClient::Listener {
     std::vector<BlockHeader> played_headers;
     // Of the main stream, without the range that precedes a subscription's first block.
     std::vector<ViewerRecord> missing_ranges;
+    // That range has been reported.
+    bool has_unbounded_gap = false;
   };
 
   // The cameras' keyframes are spread evenly over `keyframe_spread`.
@@ -110,7 +112,10 @@ class PacedWall final : public ViewerClient::Listener {
     record_delivery(now, frame.header, false);
   }
   void handle_missing(MonotonicTime /*now*/, CameraId id, BlockId first, BlockId last, GapCause cause) override {
-    if (first == BlockId{}) return;
+    if (first == BlockId{}) {
+      cameras[id].has_unbounded_gap = true;
+      return;
+    }
     cameras[id].missing_ranges.push_back({ViewerRecord::Kind::kMissing, cluster.get_time(), id, first, last, cause});
   }
 };

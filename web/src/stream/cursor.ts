@@ -1,5 +1,5 @@
 // The counterpart of src/client/stream_cursor.cpp. docs/wired-protocol.md states the rules.
-import type { Block, StreamMedia, StreamPosition, SubscriptionOptions, WireCause } from "./messages";
+import type { Block, StreamMedia, StreamPosition, StreamStart, SubscriptionOptions, WireCause } from "./messages";
 
 /** A picture is live for this long after its capture. */
 export const LIVE_DEADLINE_MS = 2000;
@@ -61,6 +61,8 @@ export class StreamCursor {
   private isPriming = true;
   /** The block that continues the priming blocks that were delivered. */
   private nextPrimingBlock: bigint | null = null;
+  /** The newest block that a StreamStart has shown to predate the subscription. */
+  private startBlock = 0n;
   private resumeTimeMs: number;
   private overdueTimeMs: number;
   private readonly openBlocks = new Map<bigint, OpenBlock>();
@@ -95,6 +97,10 @@ export class StreamCursor {
   computeLookbackMs(nowMs: number): number {
     // A keyframes-only subscriber needs only the newest picture.
     return this.options.isKeyframesOnly ? 0 : Math.min(Math.max(nowMs - this.resumeTimeMs, 0), LIVE_DEADLINE_MS);
+  }
+
+  acceptStart({ firstBlock, latestCaptureTimeMs }: StreamStart): void {
+    if (latestCaptureTimeMs < this.subscribeTimeMs && firstBlock > this.startBlock) this.startBlock = firstBlock;
   }
 
   acceptMedia(nowMs: number, message: StreamMedia): void {
@@ -162,7 +168,7 @@ export class StreamCursor {
     // Only a block that is certainly older than the subscription may end a gap without a report. On a slow line, that
     // can often be proved only of the first block's first frame.
     const fillTimeMs = this.nextBlock === 0n ? block.durationMs * (1 - 1 / Math.max(block.frameCount, 1)) : 0;
-    const isHistory = nowMs - message.minAgeMs - fillTimeMs < this.subscribeTimeMs;
+    const isHistory = block.id <= this.startBlock || nowMs - message.minAgeMs - fillTimeMs < this.subscribeTimeMs;
     if (this.isPriming && (isHistory || this.mayBeRepeated(message))) {
       if (block.isKeyframe || block.id === this.nextPrimingBlock) {
         this.nextPrimingBlock = block.id + 1n;
@@ -186,6 +192,7 @@ export class StreamCursor {
   /** Reports the blocks before that of `message`, and ends priming and any stall. */
   private advanceToBlock(message: StreamMedia): void {
     const { block, earliestCaptureTimeMs } = message;
+    if (this.nextBlock < this.startBlock) this.nextBlock = this.startBlock < block.id ? this.startBlock : block.id;
     const skipStart = block.id - BigInt(block.skippedCount);
     const firstSkipped = skipStart > this.nextBlock ? skipStart : this.nextBlock;
     // The block is from the cache, and would have been priming on a faster line.

@@ -107,10 +107,20 @@ export interface StreamMedia {
   block: Block;
 }
 
+export interface StreamStart {
+  type: "streamStart";
+  camera: number;
+  subscription: number;
+  stream: StreamKind;
+  firstBlock: bigint;
+  latestCaptureTimeMs: number;
+}
+
 export type GatewayMessage =
   | GatewayHeartbeat
   | { type: "identity"; gateway: number }
   | StreamMedia
+  | StreamStart
   | { type: "cameraLocation"; camera: number; subscription: number; gateway: number }
   | { type: "stallNotice"; camera: number; subscription: number; cause: WireCause }
   | { type: "archiveBlock"; request: number; block: Block }
@@ -300,6 +310,15 @@ function readMessage(reader: Reader): GatewayMessage | null {
       };
     case 14:
       return { type: "identity", gateway: reader.readU32() };
+    case 15:
+      return {
+        type: "streamStart",
+        camera: reader.readU32(),
+        subscription: reader.readU32(),
+        stream: reader.readEnum(STREAM_KINDS),
+        firstBlock: reader.readU64(),
+        latestCaptureTimeMs: reader.readTime(),
+      };
     default:
       return null;
   }

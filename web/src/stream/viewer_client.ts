@@ -190,6 +190,8 @@ export class ViewerClient implements ConnectionListener {
     if (subscription?.id !== message.subscription || subscription.connection !== connection) return;
     if (message.type === "stallNotice") {
       subscription.cursors[getPrimaryStream(subscription.options)].setStalled(message.cause);
+    } else if (message.type === "streamStart") {
+      subscription.cursors[message.stream].acceptStart(message);
     } else if (message.type === "cameraLocation") {
       // A still's subscription ends with its first keyframe, which is already on its way.
       if (!subscription.options.isKeyframesOnly) subscription.location = message.gateway;

@@ -32,6 +32,7 @@ interface Step {
   subscribe?: Partial<Record<"has_early_frames" | "has_recovered_blocks" | "has_substream", boolean>>;
   unsubscribe?: boolean;
   media?: MediaInput;
+  start?: { block: number; latest_capture_ms: number };
   stall?: WireCause;
   location?: number;
   unreachable_gateways?: number[];
@@ -135,6 +136,12 @@ class VectorRunner {
       };
     }
     const ids = [CAMERA, this.subscription].flatMap(encodeU32);
+    if (step.start) {
+      const fields = [step.start.block, step.start.latest_capture_ms * 1000].flatMap((value) =>
+        encodeInteger(value, 8),
+      );
+      gateway.socket?.receive(encodeFrame([1, 15, ...ids, 0, ...fields]));
+    }
     if (step.media) gateway.socket?.receive(encodeMedia(this.subscription, step.media));
     if (step.stall) gateway.socket?.receive(encodeFrame([1, 6, ...ids, encodeCause(step.stall)]));
     if (step.location !== undefined) gateway.socket?.receive(encodeFrame([1, 12, ...ids, ...encodeU32(step.location)]));
