@@ -27,5 +27,9 @@ Matching sessions by user, address and User-Agent was rejected: it would log out
 failover. The login form then names that gateway, also after a reload, and offers to try again. The same holds if the
 pop-up is blocked. Expected-failure test: "names an unreachable host without a service worker".
 
+No fix remains for that case. With its gateway down and no worker, no code of the other host's origin can be started, and browsers
+share nothing else between sites. A gateway sees the same requests from that host's session as from one on a colleague's computer.
+Ending both would stop the colleague's video during an outage.
+
 **Cost.** The stored Low bandwidth choice is reset once. A session's token is in `localStorage` until the logout; the
 origin's scripts could already read it from `/api/v1/session`.

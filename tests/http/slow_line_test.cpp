@@ -156,6 +156,20 @@ TEST_F(SlowClientTest, APauseBetweenTheCheckAndTheWriteReleasesOldVideo) {
   EXPECT_KNOWN_BUG(54, received_bytes == 0);
 }
 
+TEST_F(SlowClientTest, VideoThatTheSocketHasTakenInTimeArrivesAfterItsDeadline) {
+  const Bytes video(16'000);
+  MonotonicTime now;
+  const std::function<MonotonicTime()> get_now = [&] { return now; };
+  const std::future<void> result = start_task(write_live_video(*connection, video, now, now - 1900ms, get_now));
+  ASSERT_TRUE(run_until([&] { return read_available() > 0; }));
+  ASSERT_LT(received_bytes, video.size());
+  now += 1500ms;
+  ASSERT_TRUE(
+      run_until([&] { return read_available() >= video.size() || read_error == asio::error::connection_reset; }));
+  ASSERT_TRUE(run_until([&] { return is_done(result); }));
+  EXPECT_KNOWN_BUG(204, received_bytes < video.size());
+}
+
 TEST_F(SlowClientTest, LiveVideoIsContinuedAfterAPauseOfTheClient) {
   const Bytes video(100'000);
   MonotonicTime now;
