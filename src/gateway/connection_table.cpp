@@ -183,6 +183,7 @@ bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, 
 bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, const PeerHeartbeat& heartbeat) {
   const GatewayId peer = connection.subscriber.get_node().index;
   services_.monitor.record_heartbeat(now, peer, heartbeat.health);
+  services_.uplink.record_peer_heartbeat(peer, heartbeat.receiver_time);
   services_.monitor.record_info(peer, heartbeat.info);
   services_.clock.add_vote({Role::kGateway, peer}, now, heartbeat.sender_utc,
                            std::max(0us, now - heartbeat.receiver_time));

@@ -24,6 +24,11 @@ constexpr Duration kLagMemory = 5s;
 constexpr Duration kSlowPeerMemory = 60s;
 // Gateways notice the failure and the return of the archive itself at different times.
 constexpr Duration kMinCutOffDuration = 2s;
+// A peer is delayed once its newest heartbeat is this old, or kMaxReportInterval if it has also reported a lag. That
+// outlasts a brief outage, and leaves the cameras 2 s of promise 5's limit.
+constexpr Duration kDelayedHeartbeatAge = 3s;
+// It recovers after kMaxReportInterval below this age, since even a slow link passes a new connection's first messages.
+constexpr Duration kTimelyHeartbeatAge = 1s;
 constexpr Duration kMinHoldDuration = 30s;
 constexpr Duration kMaxHoldDuration = 8min;
 constexpr int kHoldGrowthFactor = 4;
@@ -93,6 +98,22 @@ std::optional<Duration> UplinkMonitor::find_reported_lag(MonotonicTime now) cons
   return is_lagging ? std::optional(SaveLag::kLagging) : std::nullopt;
 }
 
+// A link can be too slow to carry the report of its slowness in time.
+void UplinkMonitor::update_delayed_peers(MonotonicTime now, bool is_interrupted) {
+  if (is_interrupted || find_reported_lag(now)) own_delay_time_ = now;
+  for (auto& [peer, state] : peers_) {
+    if (!state.heartbeat_time) continue;
+    const Duration age = now - *state.heartbeat_time;
+    const Duration max_age = now < state.lag_end_time ? kMaxReportInterval : kDelayedHeartbeatAge;
+    const bool is_newly_delayed = age >= max_age && now - own_delay_time_ >= kDelayedHeartbeatAge;
+    if (now < slow_report_end_time_) {
+      state.delay_end_time = kDistantPast;
+    } else if (is_newly_delayed || (now < state.delay_end_time && age > kTimelyHeartbeatAge)) {
+      state.delay_end_time = now + kMaxReportInterval;
+    }
+  }
+}
+
 void UplinkMonitor::poll(MonotonicTime now, const std::vector<GatewayId>& working_peers, bool is_interrupted) {
   const auto is_majority_without = [&](auto... end_times) {
     const auto has_no_report = [&](GatewayId peer) { return ((now >= peers_[peer].*end_times) && ...); };
@@ -119,7 +140,9 @@ void UplinkMonitor::poll(MonotonicTime now, const std::vector<GatewayId>& workin
       hold_end_time_ = now + hold_duration_;
     }
   }
-  is_too_slow_ = now < hold_end_time_ && is_majority_without(&PeerState::slow_end_time, &PeerState::cut_off_end_time);
+  update_delayed_peers(now, is_interrupted);
+  is_too_slow_ = now < hold_end_time_ && is_majority_without(&PeerState::slow_end_time, &PeerState::cut_off_end_time,
+                                                             &PeerState::delay_end_time);
 }
 
 }  // namespace ridgeline

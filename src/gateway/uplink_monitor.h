@@ -19,6 +19,8 @@ class UplinkMonitor {
   void record_saved(MonotonicTime now, CameraId camera, BlockId block);
   // `lag` is the peer's find_reported_lag().
   void record_peer_lag(MonotonicTime now, GatewayId peer, Duration lag);
+  // `send_time` is a lower bound, on this gateway's clock.
+  void record_peer_heartbeat(GatewayId peer, MonotonicTime send_time) { peers_[peer].heartbeat_time = send_time; }
   // Whether enough archive nodes are writable for every camera.
   void set_quorum(bool has_quorum) { has_quorum_ = has_quorum; }
 
@@ -44,6 +46,10 @@ class UplinkMonitor {
     MonotonicTime last_no_quorum_time = kDistantPast;
     // Until when the peer counts as cut off from a working archive.
     MonotonicTime cut_off_end_time = kDistantPast;
+    // When its last heartbeat was sent. Empty before the first.
+    std::optional<MonotonicTime> heartbeat_time;
+    // Until when its heartbeats, and so its reports, count as queued on its own link.
+    MonotonicTime delay_end_time = kDistantPast;
   };
   // The evidence since the link was last found slow.
   struct Slowdown {
@@ -59,6 +65,7 @@ class UplinkMonitor {
   [[nodiscard]] std::deque<StoredBlock>::iterator find_block(CameraId camera, BlockId block);
   // Whether blocks are waiting, of which the newest is recent.
   [[nodiscard]] bool has_backlog(MonotonicTime now) const;
+  void update_delayed_peers(MonotonicTime now, bool is_interrupted);
 
   // Those after the last one that was saved, oldest first. A block that later ones have overtaken does not count.
   std::deque<StoredBlock> unsaved_blocks_;
@@ -68,6 +75,8 @@ class UplinkMonitor {
   Duration save_latency_{};
   MonotonicTime poll_time_ = kDistantPast;
   MonotonicTime interruption_time_ = kDistantPast;
+  // When this gateway's own link or process could last have delayed the peers' heartbeats.
+  MonotonicTime own_delay_time_ = kDistantPast;
   MonotonicTime slow_report_end_time_ = kDistantPast;
   Duration hold_duration_{};
   MonotonicTime hold_end_time_ = kDistantPast;

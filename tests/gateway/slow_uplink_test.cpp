@@ -1,5 +1,4 @@
 #include "gateway/test_cluster.h"
-#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -122,12 +121,32 @@ TEST_F(HealedUplink, CamerasReturnWhileThePeerLacksTheArchive) {
   EXPECT_LT(switch_times[0], 4s);
 }
 
-TEST_F(HealedUplink, CamerasReturnLateIfThePeersLinkIsTooSlowForItsReports) {
+// The parameter is the rate of the peer's link in kbit/s.
+class HealedUplinkWithSlowPeer : public HealedUplink, public ::testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Rates, HealedUplinkWithSlowPeer, ::testing::Values(10, 20, 30, 45, 60, 80, 300),
+                         ::testing::PrintToStringParamName());
+
+TEST_P(HealedUplinkWithSlowPeer, CamerasReturnEvenIfThePeersReportsAreQueued) {
   ASSERT_THAT(run_cameras(5s), ::testing::IsEmpty());
-  cluster.get_status(0).link_rate = DataRate{60'000};
+  cluster.get_status(0).link_rate = DataRate{std::int64_t{1000} * GetParam()};
   const std::vector<Duration> switch_times = run_cameras(20s);
   ASSERT_EQ(switch_times.size(), 1);
-  EXPECT_KNOWN_BUG(249, switch_times[0] < 5s);
+  EXPECT_LT(switch_times[0], 5s);
+}
+
+TEST_F(SlowUplink, HeartbeatsThatTheOwnLinkDelaysDoNotSuspendTheIsolation) {
+  cluster.get_status(1).link_rate = DataRate{150'000};
+  EXPECT_EQ(run_cameras(28s).size(), 1);
+}
+
+TEST_F(HealedUplink, TheIsolationResumesAfterALongOutageOfThePeer) {
+  ASSERT_THAT(run_cameras(5s), ::testing::IsEmpty());
+  cluster.get_status(0).is_isolated = true;
+  cluster.run_for(4s);
+  cluster.get_status(0).is_isolated = false;
+  cluster.run_for(2s);
+  EXPECT_TRUE(is_last_resort(1));
 }
 
 TEST_F(HealedUplink, AnArchiveOutageDoesNotEndTheIsolation) {
