@@ -6,6 +6,8 @@ namespace {
 constexpr Duration kHandshakeInterval = 200ms;
 constexpr Duration kPrimaryInterval = 500ms;
 constexpr Duration kStandbyInterval = 5s;
+// Only feedback tells a camera that the gateway which it had to leave reaches the archive again.
+constexpr Duration kRecoveryInterval = 1s;
 constexpr int kIntervalPerPrice = 3;
 constexpr Duration kMaxQueueInterval = 1200ms;
 // The previous gateway still has to report its last blocks as saved.
@@ -32,6 +34,9 @@ constexpr double kPeakCostDecaySeconds = 4;
 constexpr std::uint64_t kStartupStatusCount = 16;
 // A difference that load cannot explain: the gateway has made itself a last resort.
 constexpr double kImmediateSwitchMarginM = 150'000;
+// A camera that has left a failed gateway returns as if it gained at least this, so within 7 s if that one is idle.
+// The gateway has carried it before, and it returns once per failure, so this causes no oscillation.
+constexpr double kMinReturnGainM = 5000;
 // Forces a switch, but ranks the gateway above one that is silent.
 constexpr double kArchivePenaltyM = 250'000;
 // Gateways notice the failure and the return of the archive itself at different times, which must move no camera.
@@ -109,13 +114,16 @@ bool GatewayClient::is_cut_off_from_archive(const Contact& contact) const {
          });
 }
 
-Duration GatewayClient::get_status_interval(MonotonicTime now, const Contact& contact) const {
+Duration GatewayClient::get_status_interval(MonotonicTime now, GatewayId gateway) const {
+  const Contact& contact = contacts_.at(gateway);
   const bool is_in_use = now - contact.primary_time < kPrimaryLinger;
   // On a route with queues an answer takes longer, and statuses and their answers pass the video.
   const Duration queue_interval = std::min(kIntervalPerPrice * get_route().price, kMaxQueueInterval);
   if (is_in_handshake(contact)) return std::max(kHandshakeInterval, queue_interval / 2);
   if (is_in_use) return kPrimaryInterval;
-  return contact.unanswered_count > 1 ? std::max(kPrimaryInterval, 3 * queue_interval) : kStandbyInterval;
+  if (contact.unanswered_count > 1) return std::max(kPrimaryInterval, 3 * queue_interval);
+  return gateway == failed_primary_ && contact.lacks_archive_quorum ? std::max(kRecoveryInterval, 3 * queue_interval)
+                                                                    : kStandbyInterval;
 }
 
 MonotonicTime GatewayClient::send_statuses(MonotonicTime now, StatusMessage status) {
@@ -125,7 +133,7 @@ MonotonicTime GatewayClient::send_statuses(MonotonicTime now, StatusMessage stat
     Contact& contact = contacts_[route.gateway];
     status.is_primary = route.gateway == primary_;
     if (status.is_primary) contact.primary_time = now;
-    if (now >= contact.status_time + get_status_interval(now, contact)) {
+    if (now >= contact.status_time + get_status_interval(now, route.gateway)) {
       contact.status_time = now;
       ++contact.unanswered_count;
       status.is_watched = is_watched(now);
@@ -134,7 +142,7 @@ MonotonicTime GatewayClient::send_statuses(MonotonicTime now, StatusMessage stat
       mesh_.send_packet(now, {.kind = PacketKind::kStatus, .gateway = route.gateway, .endpoint = self_},
                         seal_message(status_scope_, {boot_id_, status_counter_}, encode_status(status)));
     }
-    deadline = std::min(deadline, contact.status_time + get_status_interval(now, contact));
+    deadline = std::min(deadline, contact.status_time + get_status_interval(now, route.gateway));
   }
   return deadline;
 }
@@ -174,12 +182,19 @@ void GatewayClient::select_primary(MonotonicTime now, Duration elapsed) {
   const double rate_per_metre =
       kLoadedSwitchRate + kIdleSwitchRate * std::exp(-contacts_[best->gateway].peak_cost / kIdleCostScale -
                                                      contacts_[best->gateway].peak_price_s / to_seconds(kPriceScale));
-  const double switch_rate = is_starting ? 1 : rate_per_metre * (gain_m - kSwitchMarginM);
+  const bool is_returning = best->gateway == failed_primary_ && gain_m > 0;
+  const double switch_rate =
+      is_starting ? 1 : rate_per_metre * std::max(gain_m - kSwitchMarginM, is_returning ? kMinReturnGainM : 0);
   // A uniform threshold spreads the cameras as independent draws would, but bounds each one's wait to 1 / switch_rate.
   if (switch_progress_ == 0) switch_threshold_ = random_.draw_unit();
   switch_progress_ = switch_rate > 0 ? switch_progress_ + to_seconds(elapsed) * switch_rate : 0;
   if (gain_m > kImmediateSwitchMarginM || switch_progress_ > switch_threshold_) {
     switch_progress_ = 0;
+    if (best->gateway == failed_primary_) {
+      failed_primary_.reset();
+    } else if (!failed_primary_ && gain_m > kImmediateSwitchMarginM && status_counter_ >= kStartupStatusCount) {
+      failed_primary_ = primary_;
+    }
     primary_ = best->gateway;
     contacts_[*primary_].primary_time = now;
     request_status();

@@ -62,7 +62,7 @@ class GatewayClient {
   [[nodiscard]] bool is_answering(const Contact& contact) const;
   // Whether the gateway cannot save while another one can.
   [[nodiscard]] bool is_cut_off_from_archive(const Contact& contact) const;
-  [[nodiscard]] Duration get_status_interval(MonotonicTime now, const Contact& contact) const;
+  [[nodiscard]] Duration get_status_interval(MonotonicTime now, GatewayId gateway) const;
 
   NodeId self_;
   BootId boot_id_;
@@ -76,6 +76,8 @@ class GatewayClient {
   double switch_threshold_ = 0;
   std::map<GatewayId, Contact> contacts_;
   std::optional<GatewayId> primary_;
+  // The gateway that the camera had to leave, until it has returned.
+  std::optional<GatewayId> failed_primary_;
   // When a gateway was last reachable.
   MonotonicTime route_time_ = kDistantPast;
   std::uint64_t status_counter_ = 0;

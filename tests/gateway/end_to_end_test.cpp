@@ -100,6 +100,19 @@ TEST_P(GatewayFailure, CamerasAndViewersMoveToTheSurvivorAndBack) {
   }
 }
 
+class GatewayRecovery : public ::testing::TestWithParam<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, GatewayRecovery, ::testing::Range(2, 14), ::testing::PrintToStringParamName());
+
+TEST_P(GatewayRecovery, CamerasReturnWithinTenSecondsOfAWiredOutage) {
+  const ScenarioRun run(kTwoSites + make_fault("isolate_wired", "gateway:1"), {fmt::format("seed={}", GetParam())});
+  const std::set<CameraId> own_cameras = list_cameras(run, 1, 1s, 2s);
+  ASSERT_THAT(own_cameras, ::testing::SizeIs(::testing::Ge(2)));
+  EXPECT_EQ(list_cameras(run, 0, 4s, 5s).size(), 8);
+  EXPECT_THAT(list_cameras(run, 1, 19s, 20s), ::testing::IsSupersetOf(own_cameras));
+  EXPECT_LE(run.get_figure("/longest_gap_ms"), 1500);
+}
+
 TEST(EndToEnd, BlocksOfASlowSourceConnectionAreNotBlamedOnTheRadio) {
   for (const double speed : {0.9, 0.85, 0.8, 0.5, 0.2}) {
     SCOPED_TRACE(speed);
