@@ -138,6 +138,122 @@ TEST_F(StrayBytesTest, LearnsNoSeparatorOfOneByteButASpace) {
   EXPECT_GE(std::ssize(frames), std::ssize(source_frames) - kLearnedIndex);
 }
 
+// Splits the slices of H.264 frames into fragments (RFC 6184, section 5.8).
+class PaddingTest : public RtpStreamTest {
+ protected:
+  // `alter_packet` takes every packet, and returns the stray bytes that follow it.
+  void play(const std::function<Bytes(std::size_t index, Bytes& packet)>& alter_packet) {
+    reset_receiver();
+    for (std::size_t index = 0; index < kFrameCount; ++index) {
+      const MonotonicTime now = get_capture_time(index);
+      for (Bytes& packet : fragment_frame(source_frames.at(index).frame)) {
+        const Bytes stray_bytes = alter_packet(index, packet);
+        if (stray_bytes.empty()) {
+          stream->push_packet(now, packet);
+        } else {
+          stream->push_input(now, RtspSession::UnverifiedPacket{packet, stray_bytes});
+          stream->push_input(now, RtspSession::Loss{stray_bytes});
+        }
+        take_frames(now);
+      }
+    }
+    reconnect();
+  }
+
+  static bool is_last_packet(const Bytes& packet) { return (packet.at(1) & 0x80) != 0; }
+  static bool is_inner_fragment(const Bytes& packet) { return (packet.at(12) & 0x1F) == 28 && !is_last_packet(packet); }
+
+  void expect_every_frame() {
+    EXPECT_EQ(join_frame_data(frames), join_frame_data(source_frames));
+    expect_true_dates(kFrameCount);
+  }
+
+ private:
+  std::vector<Bytes> fragment_frame(const VideoFrame& frame) {
+    constexpr std::ptrdiff_t kHeaderBytes = 12;
+    constexpr std::ptrdiff_t kFragmentBytes = 16;
+    std::vector<Bytes> packets = packetize_frame(frame, frame.presentation_ticks, sequence_number);
+    const Bytes whole = packets.back();
+    packets.pop_back();
+    --sequence_number;
+    for (std::ptrdiff_t offset = kHeaderBytes + 1; offset < std::ssize(whole); offset += kFragmentBytes) {
+      const std::ptrdiff_t end_offset = std::min(offset + kFragmentBytes, std::ssize(whole));
+      const bool is_last = end_offset == std::ssize(whole);
+      Bytes& packet = packets.emplace_back();
+      append_words({(is_last ? 0x80E0'0000 : 0x8060'0000) | sequence_number++,
+                    static_cast<std::uint64_t>(frame.presentation_ticks), 1},
+                   packet);
+      packet.push_back((whole[kHeaderBytes] & 0xE0) | 28);
+      packet.push_back((whole[kHeaderBytes] & 0x1F) | (offset == kHeaderBytes + 1 ? 0x80 : 0) | (is_last ? 0x40 : 0));
+      packet.insert(packet.end(), whole.begin() + offset, whole.begin() + end_offset);
+    }
+    return packets;
+  }
+};
+
+TEST_F(PaddingTest, KeepsEveryFrameOfACameraThatAlwaysWritesTheSameBytes) {
+  start_stream(kFrameCount);
+  for (const Bytes& separator : {Bytes{'\n'}, Bytes{'\r'}, Bytes{0}, Bytes{' '}, Bytes{'\n', '\r'}, kSeparator}) {
+    SCOPED_TRACE(testing::PrintToString(separator));
+    play([&](std::size_t /*index*/, Bytes& /*packet*/) { return separator; });
+    expect_every_frame();
+    play([&](std::size_t /*index*/, Bytes& packet) { return is_last_packet(packet) ? separator : Bytes{}; });
+    expect_every_frame();
+    play([&](std::size_t /*index*/, Bytes& packet) { return is_inner_fragment(packet) ? separator : Bytes{}; });
+    expect_every_frame();
+  }
+}
+
+TEST_F(PaddingTest, KeepsEveryFrameOfACameraThatAlignsItsPacketsWithZeros) {
+  start_stream(kFrameCount);
+  for (const std::size_t alignment_bytes : {2, 4, 5}) {
+    play([&](std::size_t /*index*/, Bytes& packet) {
+      return Bytes((alignment_bytes - packet.size() % alignment_bytes) % alignment_bytes);
+    });
+    expect_every_frame();
+  }
+}
+
+// The verifier rejects a frame that ends with filler data.
+TEST_F(StrayBytesTest, LearnsPaddingBehindEveryFrameWithoutADecoder) {
+  start_stream(kFrameCount);
+  play([](std::size_t /*index*/, Bytes& packet) {
+    packet.insert(packet.end(), {0, 0, 1, 12, 0xFF, 0x80});
+    return Bytes{'\n'};
+  });
+  EXPECT_EQ(frames.size(), kFrameCount);
+}
+
+TEST_F(PaddingTest, PassesOnNoFrameWhoseDisplacedByteLooksLikePadding) {
+  start_stream(kFrameCount);
+  for (const std::uint8_t displaced_byte : {'\n', '\r', '\0'}) {
+    SCOPED_TRACE(int{displaced_byte});
+    int damaged_count = 0;
+    play([&](std::size_t index, Bytes& packet) {
+      if (index % 10 == 0 || packet.back() != displaced_byte) return Bytes{};
+      ++damaged_count;
+      packet.insert(packet.end() - 2, 0x91);
+      return remove_suffix(packet, 1);
+    });
+    ASSERT_GT(damaged_count, 0);
+    ASSERT_GE(frames.size(), kFrameCount / 10);
+    for (const CapturedFrame& captured : frames) {
+      EXPECT_TRUE(std::ranges::any_of(source_frames, [&](const CapturedFrame& source) {
+        return std::ranges::equal(source.frame.data.view(), captured.frame.data.view());
+      }));
+    }
+  }
+}
+
+TEST_F(StrayBytesTest, DelaysNoKeyframeBehindAPacketThatIsHeld) {
+  start_stream(kFrameCount);
+  for (std::size_t index = 0; index <= 30; ++index) {
+    send_altered_frame(index, [](std::size_t frame_index, Bytes&) { return frame_index == 28 ? kSeparator : Bytes{}; });
+  }
+  ASSERT_EQ(frames.size(), 29);
+  EXPECT_TRUE(frames.back().frame.is_keyframe);
+}
+
 // These are also the bytes of a packet into which 3 bytes were inserted, and that may decode without an error.
 TEST_F(StrayBytesTest, DropsAnIntactFrameThatOtherStrayBytesFollow) {
   start_stream(kFrameCount);

@@ -24,19 +24,18 @@ RtpStream::RtpStream(const SessionDescription& description, Ingest& ingest, std:
     : ingest_(ingest),
       depacketizer_(description.codec, description.payload_type),
       inspector_(description.codec),
-      separator_detector_(description, verification_policy),
+      stray_bytes_filter_(description, verification_policy),
       ticks_per_second_(description.ticks_per_second),
       declared_parameter_sets_(description.parameter_sets) {
   if (description.has_other_tracks) ingest_.report_ignored_tracks();
 }
 
 bool RtpStream::push_input(MonotonicTime now, const RtspSession::Input& input) {
-  if (const auto* loss = std::get_if<RtspSession::Loss>(&input)) return push_stray_bytes(loss->stray_bytes);
-  // The next sequence number shows the loss.
-  held_packet_.reset();
   if (const auto* packet = std::get_if<ByteView>(&input)) return push_packet(now, *packet);
   if (const auto* packet = std::get_if<RtspSession::UnverifiedPacket>(&input))
-    return push_unverified_packet(now, *packet);
+    stray_bytes_filter_.push_packet(now, packet->data, packet->stray_bytes);
+  if (const auto* loss = std::get_if<RtspSession::Loss>(&input))
+    stray_bytes_filter_.push_stray_bytes(now, loss->stray_bytes);
   if (const auto* round_trip = std::get_if<RtspSession::RoundTrip>(&input)) {
     ingest_.get_clock().add_round_trip(round_trip->duration);
     record_reply(now - round_trip->duration);
@@ -47,28 +46,24 @@ bool RtpStream::push_input(MonotonicTime now, const RtspSession::Input& input) {
                  stream_clock->timestamp, (now - stream_clock->duration).time_since_epoch(), now},
                 std::nullopt);
   }
-  return false;
+  return release_packets(now);
 }
 
 bool RtpStream::push_packet(MonotonicTime now, ByteView packet) {
-  separator_detector_.add_packet(packet);
-  return depacketize_packet(now, packet);
+  stray_bytes_filter_.push_packet(now, packet, {});
+  return release_packets(now);
 }
 
-bool RtpStream::push_unverified_packet(MonotonicTime now, const RtspSession::UnverifiedPacket& packet) {
-  separator_detector_.add_packet(packet.data);
-  if (separator_detector_.is_separator(packet.stray_bytes)) return depacketize_packet(now, packet.data);
-  held_packet_ = {now, packet.data};
-  return false;
-}
-
-bool RtpStream::push_stray_bytes(const Bytes& stray_bytes) {
-  const std::optional<HeldPacket> packet = std::exchange(held_packet_, std::nullopt);
-  if (separator_detector_.is_separator(stray_bytes))
-    return packet && depacketize_packet(packet->arrival_time, packet->data);
-  separator_detector_.add_stray_bytes(stray_bytes);
-  if (!packet) depacketizer_.record_loss();
-  return false;
+bool RtpStream::release_packets(MonotonicTime now) {
+  bool has_picture = false;
+  while (const std::optional<StrayBytesFilter::Packet> packet = stray_bytes_filter_.pop_packet(now)) {
+    if (packet->data.empty()) {
+      depacketizer_.record_loss();
+    } else {
+      has_picture |= depacketize_packet(packet->arrival_time, packet->data);
+    }
+  }
+  return has_picture;
 }
 
 bool RtpStream::depacketize_packet(MonotonicTime now, ByteView packet) {
@@ -87,7 +82,8 @@ bool RtpStream::depacketize_packet(MonotonicTime now, ByteView packet) {
 }
 
 void RtpStream::record_reply(MonotonicTime time) {
-  if (is_first_unit_) ingest_.get_clock().set_earliest_start(time + kStartTolerance);
+  if (is_first_unit_ && stray_bytes_filter_.get_held_arrival_time() == kNever)
+    ingest_.get_clock().set_earliest_start(time + kStartTolerance);
 }
 
 void RtpStream::add_parallel_reading(const ParallelSessionReading& reading) {
@@ -97,11 +93,14 @@ void RtpStream::add_parallel_reading(const ParallelSessionReading& reading) {
 std::vector<CapturedFrame> RtpStream::take_frames(MonotonicTime now) {
   SourceClock& clock = ingest_.get_clock();
   if (now - std::exchange(poll_time_, now) > kMinPauseDuration) clock.record_pause(now);
-  if (now >= clock.get_hold_deadline() || held_bytes_ >= kMaxHeldBytes) release_frames();
+  // The clock has yet to observe the held packets.
+  const MonotonicTime observed_time = std::min(now, stray_bytes_filter_.get_held_arrival_time());
+  if (observed_time >= clock.get_hold_deadline() || held_bytes_ >= kMaxHeldBytes) release_frames();
   return std::exchange(frames_, {});
 }
 
 std::vector<CapturedFrame> RtpStream::take_held_frames() {
+  release_packets(kNever);
   if (!ingest_.get_clock().is_undated_burst()) release_frames();
   if (depacketizer_.has_partial_frame()) ingest_.drop_until_keyframe();
   return std::exchange(frames_, {});

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "media/ffmpeg/ingest.h"
-#include "media/ffmpeg/separator_detector.h"
+#include "media/ffmpeg/stray_bytes_filter.h"
 #include "media/rtsp/parallel_session.h"
 #include "media/rtsp/rtp_depacketizer.h"
 #include "media/rtsp/rtsp_session.h"
@@ -35,14 +35,8 @@ class RtpStream {
     std::optional<std::uint32_t> ssrc;
   };
 
-  struct HeldPacket {
-    MonotonicTime arrival_time;
-    Bytes data;
-  };
-
   void add_reading(const ClockReading& reading, std::optional<std::uint32_t> ssrc);
-  bool push_unverified_packet(MonotonicTime now, const RtspSession::UnverifiedPacket& packet);
-  bool push_stray_bytes(const Bytes& stray_bytes);
+  bool release_packets(MonotonicTime now);
   bool depacketize_packet(MonotonicTime now, ByteView packet);
   void add_access_unit(AccessUnit unit);
   void apply_declared_parameter_sets(AccessUnit& unit);
@@ -52,9 +46,7 @@ class RtpStream {
   Ingest& ingest_;
   RtpDepacketizer depacketizer_;
   PacketInspector inspector_;
-  SeparatorDetector separator_detector_;
-  // The last packet, if only the whole run of the stray bytes behind it can show that it is intact.
-  std::optional<HeldPacket> held_packet_;
+  StrayBytesFilter stray_bytes_filter_;
   std::int64_t ticks_per_second_;
   // Timestamps can be unwrapped only beside a packet's.
   std::vector<PendingReading> readings_;

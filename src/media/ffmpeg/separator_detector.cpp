@@ -2,14 +2,18 @@
 
 #include <algorithm>
 
+#include "media/nal_unit.h"
+
 namespace ridgeline {
 namespace {
 
-// The displaced last byte of a packet would equal a separator of one byte too often. A space is exempt, because a
-// camera that pads with it would otherwise have no video.
+// The displaced last byte of a packet would equal a separator of one byte too often. A space and padding are exempt,
+// because a camera that writes them would otherwise have no video.
 constexpr std::size_t kMinSeparatorBytes = 2;
 constexpr std::size_t kSuffixBytes = 4;
 constexpr std::size_t kMinVerifiedFrameCount = 4;
+// Needs no decoder. Displaced bytes would have to be the same in each of these consecutive frames.
+constexpr std::uint64_t kMinPaddedFrameCount = 8;
 // For each session. Bounds the processor time, and the chance that damaged frames pass several times in a row.
 constexpr int kMaxVerificationCount = 32;
 
@@ -17,6 +21,8 @@ Bytes copy_suffix(ByteView bytes) {
   const ByteView suffix = bytes.last(std::min(bytes.size(), kSuffixBytes));
   return {suffix.begin(), suffix.end()};
 }
+
+bool is_zero_padding(ByteView bytes) { return !bytes.empty() && bytes.front() == 0 && is_padding(bytes); }
 
 }  // namespace
 
@@ -29,39 +35,66 @@ SeparatorDetector::SeparatorDetector(const SessionDescription& description, std:
 }
 
 void SeparatorDetector::add_packet(ByteView packet) {
-  if (!is_active_) return;
   collect_verification();
   packet_suffix_ = copy_suffix(packet);
   depacketizer_.push_packet(packet);
+  const std::optional<RtpPacket> header = parse_rtp_packet(packet);
+  is_rtp_packet_ = header.has_value();
+  if (header) {
+    has_marker_ = header->has_marker;
+    const std::int64_t ticks = depacketizer_.unwrap_timestamp(header->timestamp);
+    if (std::exchange(packet_ticks_, ticks) != ticks) ++frame_index_;
+  }
   while (const std::optional<AccessUnit> unit = depacketizer_.pop_access_unit()) {
     if (unit->codec != std::exchange(codec_, unit->codec)) verifier_ = SliceVerifier(codec_);
-    has_start_point_ |= is_start_point(*unit);
-    if (unit->is_damaged || !has_start_point_) continue;
+    if (is_start_point(*unit)) start_point_ticks_ = unit->presentation_ticks;
+    if (unit->is_damaged || !start_point_ticks_) continue;
     verifier_.add_frame(unit->data);
-    frame_suffix_ = copy_suffix(unit->data);
+    const std::vector<ByteView> nal_units = split_annex_b(unit->data);
+    if (nal_units.empty()) continue;
+    last_nal_unit_.assign(nal_units.back().begin(), nal_units.back().end());
     // Without reliable marker bits, a frame ends only with the packet after its stray bytes.
     start_verification();
   }
 }
 
 void SeparatorDetector::add_stray_bytes(const Bytes& stray_bytes) {
-  is_active_ = true;
-  if (stray_bytes != std::exchange(candidate_, stray_bytes)) {
+  check_zero_padding(stray_bytes);
+  if (is_separator(stray_bytes)) return;
+  const bool is_repeat = stray_bytes == std::exchange(candidate_, stray_bytes);
+  if (!is_repeat || frame_index_ > last_candidate_frame_index_ + 1) first_candidate_frame_index_ = frame_index_;
+  last_candidate_frame_index_ = frame_index_;
+  if (!is_repeat) {
     candidate_packet_suffix_.clear();
     verified_suffixes_.clear();
-  } else if (candidate_.size() >= kMinSeparatorBytes || candidate_ == Bytes{' '}) {
+  } else if (is_padding(candidate_) && frame_index_ + 1 >= first_candidate_frame_index_ + kMinPaddedFrameCount) {
+    separator_ = candidate_;
+  } else if (candidate_.size() >= kMinSeparatorBytes || candidate_ == Bytes{' '} || is_padding(candidate_)) {
     candidate_packet_suffix_ = packet_suffix_;
     start_verification();
   }
 }
 
+// A NAL unit never ends with a zero (H.264 7.4.1, H.265 7.4.2.1), but one fragment in 256 does.
+void SeparatorDetector::check_zero_padding(const Bytes& stray_bytes) {
+  pads_with_zeros_ |= is_rtp_packet_ && is_zero_padding(stray_bytes) &&
+                      (has_marker_ || (stray_bytes.size() >= kMinSeparatorBytes && stray_bytes[1] == 0));
+}
+
+bool SeparatorDetector::is_separator(const Bytes& stray_bytes) const {
+  return (!separator_.empty() && stray_bytes == separator_) || (pads_with_zeros_ && is_zero_padding(stray_bytes));
+}
+
+// The verifier checks only the last slice, so the candidate must have followed one of its packets.
 void SeparatorDetector::start_verification() {
   if (verification_.valid() || verification_count_ == kMaxVerificationCount || candidate_packet_suffix_.empty() ||
-      frame_suffix_ != candidate_packet_suffix_ || std::ranges::count(verified_suffixes_, frame_suffix_) > 0) {
+      std::ranges::search(last_nal_unit_, candidate_packet_suffix_).empty() ||
+      std::ranges::count(verified_suffixes_, copy_suffix(last_nal_unit_)) > 0) {
     return;
   }
+  candidate_packet_suffix_.clear();
   ++verification_count_;
-  verified_suffixes_.push_back(std::exchange(candidate_packet_suffix_, {}));
+  verified_suffixes_.push_back(copy_suffix(last_nal_unit_));
   verification_ = std::async(verification_policy_, [verifier = verifier_] { return verifier.verify_last_frame(); });
 }
 

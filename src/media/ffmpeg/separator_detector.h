@@ -10,7 +10,7 @@ namespace ridgeline {
 
 // Learns the constant bytes that a camera writes between its interleaved packets. Other stray bytes may be the
 // displaced end of a packet, and no check of a single frame rules that out. A separator has followed several frames
-// that end differently, and whose last slices are complete without it.
+// that end differently, and whose last slices are complete without it. Padding also qualifies by following every frame.
 class SeparatorDetector {
  public:
   // With std::launch::async, no method waits for a decoder, though the destructor does. With std::launch::deferred,
@@ -21,9 +21,12 @@ class SeparatorDetector {
   void add_packet(ByteView packet);
   // Takes the whole run of stray bytes behind the last packet.
   void add_stray_bytes(const Bytes& stray_bytes);
-  [[nodiscard]] bool is_separator(const Bytes& stray_bytes) const {
-    return !separator_.empty() && stray_bytes == separator_;
-  }
+  // Takes any part of that run from its start.
+  void check_zero_padding(const Bytes& stray_bytes);
+  [[nodiscard]] bool is_separator(const Bytes& stray_bytes) const;
+  // The unwrapped timestamp of the last RTP packet.
+  [[nodiscard]] std::int64_t get_packet_ticks() const { return packet_ticks_; }
+  [[nodiscard]] bool has_start_point_after(std::int64_t ticks) const { return start_point_ticks_ > ticks; }
 
  private:
   void start_verification();
@@ -33,19 +36,29 @@ class SeparatorDetector {
   RtpDepacketizer depacketizer_;
   Codec codec_;
   SliceVerifier verifier_;
-  // Packets are ignored until the session's first stray bytes.
-  bool is_active_ = false;
-  // Frames before it may lack their parameter sets, and would use up the verifications.
-  bool has_start_point_ = false;
+  // Frames before the first may lack their parameter sets, and would use up the verifications.
+  std::optional<std::int64_t> start_point_ticks_;
   Bytes separator_;
+  // In runs of any length, as for alignment.
+  bool pads_with_zeros_ = false;
+
+  bool is_rtp_packet_ = false;
+  bool has_marker_ = false;
+  std::int64_t packet_ticks_ = 0;
+  // Counts the changes of packet_ticks_.
+  std::uint64_t frame_index_ = 0;
 
   // The last stray bytes.
   Bytes candidate_;
-  // The last bytes of the last packet, of the last one that a repeat of candidate_ followed, and of verifier_'s frame.
+  // The range of consecutive frames in which it has last occurred.
+  std::uint64_t first_candidate_frame_index_ = 0;
+  std::uint64_t last_candidate_frame_index_ = 0;
+  // The last bytes of the last packet, and of the last one that a repeat of candidate_ followed.
   Bytes packet_suffix_;
   Bytes candidate_packet_suffix_;
-  Bytes frame_suffix_;
-  // Of the frames that have proved complete before candidate_, and of the one that is being verified.
+  // Of verifier_'s frame.
+  Bytes last_nal_unit_;
+  // The last bytes of the frames that have proved complete before candidate_, and of the one that is being verified.
   std::vector<Bytes> verified_suffixes_;
   std::future<bool> verification_;
   int verification_count_ = 0;

@@ -19,6 +19,7 @@ constexpr std::size_t kInterleavedHeaderBytes = 4;
 constexpr unsigned kMaxChannel = 31;
 // Without the space, which is often the last byte of a slice: two bits of data, the stop bit and five zeros.
 constexpr std::string_view kPadding{"\0\r\n", 3};
+constexpr std::string_view kTwoZeros{"\0\0", 2};
 constexpr std::string_view kReplyPrefix = "RTSP/1.";
 constexpr std::array<std::string_view, 5> kRequestPrefixes{"OPTIONS ", "GET_PARAMETER ", "SET_PARAMETER ", "ANNOUNCE ",
                                                            "REDIRECT "};
@@ -85,8 +86,16 @@ ByteView skip_ignored_bytes(ByteView bytes) {
   }
 }
 
+// Whether `bytes` start with a byte of padding that may as well be the last byte of the packet before them.
+bool starts_ambiguous_padding(ByteView bytes) {
+  const std::string_view text = view_as_text(bytes);
+  return !text.empty() && kPadding.find(text.front()) != std::string_view::npos && !text.starts_with("\r\n");
+}
+
 // Whether `bytes`, which may end anywhere, start with something other than padding, interleaved data or a message.
 bool starts_stray_bytes(ByteView bytes) {
+  // Two zeros are padding. read_rtsp_input() reports them even so, since the first may have arrived alone.
+  if (starts_ambiguous_padding(bytes) && !view_as_text(bytes).starts_with(kTwoZeros)) return true;
   bytes = skip_ignored_bytes(bytes);
   const std::string_view text = view_as_text(bytes);
   // read_rtsp_input() checks the length of incomplete data once it has arrived.
@@ -95,11 +104,11 @@ bool starts_stray_bytes(ByteView bytes) {
   return !may_start(kReplyPrefix) && std::ranges::none_of(kRequestPrefixes, may_start);
 }
 
-// Whether only further bytes can show that `bytes` start a message or interleaved data. The last byte of a packet is
-// often such a letter, or '$'.
+// Whether only further bytes can show that `bytes` start a message, interleaved data or a line end. The last byte of a
+// packet is often such a letter, '$' or CR.
 bool is_partial_prefix(ByteView bytes) {
   const std::string_view text = view_as_text(bytes);
-  if (text == "$") return true;
+  if (text == "$" || text == "\r") return true;
   const auto continues_text = [&](std::string_view prefix) { return prefix != text && prefix.starts_with(text); };
   return !text.empty() && (continues_text(kReplyPrefix) || std::ranges::any_of(kRequestPrefixes, continues_text));
 }
@@ -177,6 +186,8 @@ std::string RtspMessage::get_header(const std::string& name, const std::string& 
   return values.empty() ? default_value : values.front();
 }
 
+bool is_padding(ByteView bytes) { return skip_ignored_bytes(bytes).empty(); }
+
 std::variant<RtspMessage, InterleavedPacket, StrayBytes> read_rtsp_input(RtspConnection& connection) {
   Bytes skipped;
   while (skipped.size() < kMaxStrayBytes && !is_text_next(connection, "HTTP/1.")) {
@@ -185,7 +196,7 @@ std::variant<RtspMessage, InterleavedPacket, StrayBytes> read_rtsp_input(RtspCon
       skipped.push_back(connection.read_bytes(1).front());
       continue;
     }
-    if (!skip_ignored_bytes(skipped).empty()) return StrayBytes{std::move(skipped)};
+    if (starts_ambiguous_padding(skipped) || !is_padding(skipped)) return StrayBytes{std::move(skipped)};
     if (!is_packet) return read_message(connection);
     if (const std::optional<InterleavedPacket> packet = read_packet(connection)) return *packet;
     return StrayBytes{};

@@ -33,7 +33,9 @@ struct StrayBytes {
   Bytes data;
 };
 
-// Reads the next message, packet or run of stray bytes. Skips padding, and interleaved data that is not RTP or RTCP.
+// Whether `bytes` are only zeros, CR, LF, and complete interleaved data that is not RTP or RTCP.
+bool is_padding(ByteView bytes);
+// Reads the next message, packet or run of stray bytes. Skips padding that starts with CRLF or with interleaved data.
 // Throws MediaError.
 std::variant<RtspMessage, InterleavedPacket, StrayBytes> read_rtsp_input(RtspConnection& connection);
 
