@@ -20,6 +20,7 @@ struct WatchOptions {
   std::string stream = "main";
   double duration_s = 0;
   bool writes_video = false;
+  bool needs_idr_keyframes = false;
   bool prints_json = false;
   bool is_recording = false;
 };
@@ -36,7 +37,9 @@ class Watcher final : public ViewerClient::Listener {
         is_recording_(options.is_recording),
         prints_json_(options.prints_json),
         report_file_(options.writes_video ? stderr : stdout),
-        muxer_(options.writes_video ? make_muxer(Container::kMpegTs) : nullptr) {
+        muxer_(options.writes_video
+                   ? make_muxer(options.needs_idr_keyframes ? Container::kMpegTsWithIdrKeyframes : Container::kMpegTs)
+                   : nullptr) {
     for (const std::string& text : options.cameras) {
       const CameraId camera = host.resolve_camera(text);
       cameras_[camera] = {.playout = Playout(choice_), .overload_policy = OverloadPolicy(host.has_substream(camera))};
@@ -255,7 +258,10 @@ int watch_cameras(const WatchOptions& options) {
 const Subcommand kWatch("watch", "Follow live cameras, failing over between gateways", [](CLI::App& app) {
   auto options = std::make_shared<WatchOptions>();
   app.add_option("CAMERA", options->cameras, "Camera ids or names")->required();
-  app.add_flag("--video", options->writes_video, "Write MPEG-TS to standard output, and reports to standard error");
+  CLI::Option* const video =
+      app.add_flag("--video", options->writes_video, "Write MPEG-TS to standard output, and reports to standard error");
+  app.add_flag("--idr-keyframes", options->needs_idr_keyframes, "Transcode H.264 with open GOPs, as HLS requires")
+      ->needs(video);
   app.add_option("--stream", options->stream, "main, substream, or best: the substream while the main stream is absent")
       ->check(CLI::IsMember(kStreamChoices))
       ->capture_default_str();

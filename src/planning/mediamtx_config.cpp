@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <array>
 #include <nlohmann/json.hpp>
 #include <regex>
 
@@ -28,6 +29,11 @@ pathDefaults:
   runOnNotReady: sh resume.sh lost
 paths:
 )";
+
+// Each path's prefix, and its options of `ridgeline watch`. MediaMTX starts an HLS segment only at an IDR picture, and
+// serves one stream to all readers of a path.
+constexpr std::array<std::pair<const char*, const char*>, 3> kPathKinds{
+    {{"", " --idr-keyframes --recording"}, {"watch/", " --idr-keyframes"}, {"original/", " --recording"}}};
 
 // MediaMTX allows few characters in a path, and reserves two names.
 std::string make_path_name(const PlannedSite& site) {
@@ -56,14 +62,14 @@ std::string format_mediamtx_config(const Plan& plan, const MediaMtxPasswords& pa
                                  nlohmann::json(passwords.publisher).dump());
   for (const PlannedSite& site : plan.sites) {
     if (site.id.role != Role::kCamera) continue;
-    for (const bool is_watched : {false, true}) {
+    for (const auto& [prefix, options] : kPathKinds) {
       text += fmt::format(
           "  \"{}{}\":\n"
           "    runOnDemand: sh -c 'ridgeline watch {} --video --endpoints endpoints.json{}{} |\n"
           "      ffmpeg -v error -analyzeduration 1 -f mpegts -i - -c copy -f rtsp -rtsp_transport tcp\n"
           "      rtsp://publisher:{}@127.0.0.1:$RTSP_PORT/$MTX_PATH'\n",
-          is_watched ? "watch/" : "", make_path_name(site), to_string(site.id),
-          has_certificates ? " --ca-file gateways.pem" : "", is_watched ? "" : " --recording", passwords.publisher);
+          prefix, make_path_name(site), to_string(site.id), has_certificates ? " --ca-file gateways.pem" : "", options,
+          passwords.publisher);
     }
   }
   return text;

@@ -343,6 +343,29 @@ class DeploymentTest(unittest.TestCase):
         wait_until(lambda: "[WebRTC]" in installation.get_log_path("mediamtx").read_text(), "MediaMTX listens")
         return "ridgeline:" + (directory / "password").read_text().strip()
 
+    def test_mediamtx_gives_hls_of_open_gops_and_keeps_the_original(self):
+        installation = self.installation
+        clip_path, video_path = installation.directory / "open-gop.ts", installation.directory / "no-idr.ts"
+        run_command("ffmpeg", "-v", "error", "-f", "lavfi", "-i", "testsrc2=size=320x180:rate=15:duration=20", "-c:v",
+                    "libx264", "-b:v", "200k", "-x264-params", "keyint=15:scenecut=0:open-gop=1", clip_path)
+        run_command("ffmpeg", "-v", "error", "-i", clip_path, "-ss", "1.5", "-c", "copy", video_path)
+        self.addCleanup(installation.deploy_sites)
+        self.addCleanup(installation.sites.update, C1=installation.sites["C1"])
+        installation.sites["C1"] += f",{video_path}"
+        installation.deploy_sites()
+        installation.wait_until_live("C1")
+        login = self.start_mediamtx()
+
+        def hash_pictures(url, *options):
+            output = run_command("ffmpeg", "-v", "fatal", "-i", url, *options, "-f", "framehash", "-")
+            return re.findall(r"[0-9a-f]{64}$", output, re.MULTILINE)
+
+        pictures = hash_pictures(f"http://{login}@127.0.0.1:8888/C1/index.m3u8", "-xerror", "-frames:v", "40")
+        self.assertEqual(len(pictures), 40)
+        pictures = hash_pictures(f"rtsp://{login}@127.0.0.1:8554/original/C1", "-frames:v", "20")
+        self.assertEqual(len(pictures), 20)
+        self.assertLessEqual(set(pictures), set(hash_pictures(clip_path)))
+
     def test_mediamtx_resumes_hls_after_its_video_was_lost(self):
         url = f"http://{self.start_mediamtx()}@127.0.0.1:8888/C1/index.m3u8"
 

@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "media/nal_unit.h"
 #include "media/video_fixture.h"
-#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -48,16 +48,86 @@ TEST_F(RecoveryPointTest, ResumesAnOpenGopWithTheSourcesPicturesInOrder) {
   }
 }
 
+class IdrKeyframeTest : public VideoFixture {
+ protected:
+  static constexpr std::size_t kPictureBytes = std::size_t{160} * 96;
+
+  // The luma planes, in display order.
+  Bytes decode_pictures(const std::string& name) {
+    run_command(
+        fmt::format("ffmpeg -nostdin -y -v fatal -i {} -fps_mode passthrough -pix_fmt gray -f rawvideo luma", name));
+    return read_file("luma");
+  }
+
+  // Writes output.ts. Expects the pictures and times of the untranscoded output, except for `omitted_count` that
+  // precede the last `compared_count`, and an IDR picture for each of `idr_count` keyframes.
+  void expect_transcoded_pictures(const Frames& frames, std::size_t idr_count, std::size_t omitted_count = 0,
+                                  std::optional<std::size_t> compared_count = std::nullopt) {
+    write_file("original.ts", mux_blocks(pack_blocks(frames), Container::kMpegTs));
+    write_file("output.ts", mux_blocks(pack_blocks(frames), Container::kMpegTsWithIdrKeyframes));
+    const Bytes expected = decode_pictures("original.ts");
+    const Bytes actual = decode_pictures("output.ts");
+    ASSERT_GT(actual.size(), 20 * kPictureBytes);
+    ASSERT_EQ(actual.size() / kPictureBytes + omitted_count, expected.size() / kPictureBytes);
+    for (std::size_t count = 1; count <= compared_count.value_or(actual.size() / kPictureBytes); ++count) {
+      double squared_error = 0;
+      for (std::size_t offset = 0; offset < kPictureBytes; ++offset) {
+        squared_error += std::pow(actual[actual.size() - count * kPictureBytes + offset] -
+                                      expected[expected.size() - count * kPictureBytes + offset],
+                                  2);
+      }
+      // A PSNR of 35 dB.
+      EXPECT_LT(squared_error / kPictureBytes, 20) << count << " pictures from the end";
+    }
+    EXPECT_EQ(probe_presentation_ticks("output.ts").back(), probe_presentation_ticks("original.ts").back());
+
+    run_command("ffmpeg -nostdin -y -v fatal -i output.ts -c copy output.h264");
+    const Bytes stream = read_file("output.h264");
+    EXPECT_EQ(std::ranges::count_if(split_annex_b(stream),
+                                    [](ByteView nal_unit) {
+                                      return classify_nal_unit(Codec::kH264, nal_unit) == NalKind::kIdrSlice &&
+                                             is_first_slice(Codec::kH264, nal_unit);
+                                    }),
+              idr_count);
+  }
+};
+
 // MediaMTX starts an HLS segment only at an IDR picture.
-TEST_F(RecoveryPointTest, GivesHlsAnIdrPictureInAnOpenGopStream) {
-  encode_video("video.mp4", kH264WithBFrames + " -x264-params open-gop=1", 60);
-  const Frames frames = read_file_frames("video.mp4", 60);
-  const auto first_index = static_cast<std::ptrdiff_t>(find_keyframe_indexes(frames).at(1));
-  write_file("output.ts", mux_blocks(pack_blocks(slice(frames, first_index, 60)), Container::kMpegTs));
-  run_command("ffmpeg -nostdin -v fatal -i output.ts -c copy output.h264");
-  const Bytes stream = read_file("output.h264");
-  ASSERT_TRUE(contains_nal_kind(Codec::kH264, stream, NalKind::kOtherSlice));
-  EXPECT_KNOWN_BUG(197, contains_nal_kind(Codec::kH264, stream, NalKind::kIdrSlice));
+TEST_F(IdrKeyframeTest, GivesAnIdrPictureForEachKeyframeOfAnOpenGopStream) {
+  decoder_log_level = "fatal";
+  encode_video("video.mp4", kH264WithBFrames + " -x264-params open-gop=1", 90);
+  const Frames frames = read_file_frames("video.mp4", 90);
+  const std::vector<std::size_t> indexes = find_keyframe_indexes(frames);
+  const auto get_index = [&](std::size_t gop_index) { return static_cast<std::ptrdiff_t>(indexes.at(gop_index)); };
+  expect_transcoded_pictures(slice(frames, get_index(1), 90), 8);
+  expect_transcoded_pictures(
+      concatenate(slice(frames, get_index(1), get_index(3) + 5), slice(frames, get_index(5), 90)), 7);
+  // The first GOP is closed, and is copied. Only the second one's leading picture is omitted.
+  expect_transcoded_pictures(frames, 9, 1, 80);
+}
+
+TEST_F(IdrKeyframeTest, GivesIdrPicturesForAnIntraRefreshStream) {
+  decoder_log_level = "fatal";
+  encode_video("video.mp4", kH264 + " -g 20 -refs 1 -intra-refresh 1", 100);
+  expect_transcoded_pictures(slice(read_file_frames("video.mp4", 100), 20, 100), 4);
+}
+
+TEST_F(IdrKeyframeTest, FollowsAChangeOfResolution) {
+  encode_video("small.h264", kH264WithBFrames + " -x264-params open-gop=1", 30);
+  encode_video("large.h264", kH264WithBFrames + " -x264-params open-gop=1", 30, "320x192");
+  run_command("cat small.h264 large.h264 >video.h264");
+  write_file("output.ts",
+             mux_blocks(pack_blocks(read_file_frames("video.h264", 60)), Container::kMpegTsWithIdrKeyframes));
+  const std::string widths = run_command("ffprobe -v error -show_entries frame=width -of default=nw=1:nk=1 output.ts");
+  EXPECT_THAT(widths, testing::MatchesRegex("(160\n){29}(320\n){30}"));
+}
+
+TEST_F(IdrKeyframeTest, CopiesClosedGopsAndH265) {
+  for (const std::string& options : {kH264WithBFrames, kH265WithCra}) {
+    encode_video("video.mp4", options);
+    const std::vector<Block> blocks = pack_blocks(read_file_frames("video.mp4", 30));
+    EXPECT_EQ(mux_blocks(blocks, Container::kMpegTsWithIdrKeyframes), mux_blocks(blocks, Container::kMpegTs));
+  }
 }
 
 TEST_F(RecoveryPointTest, ShowsNoPartlyRefreshedPictureAfterAGap) {

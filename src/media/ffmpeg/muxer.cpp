@@ -9,6 +9,7 @@ extern "C" {
 }
 
 #include "media/ffmpeg/bitstream.h"
+#include "media/ffmpeg/idr_transcoder.h"
 #include "media/frame_record.h"
 #include "media/leading_picture_filter.h"
 #include "media/parameter_set_store.h"
@@ -153,7 +154,7 @@ class LibavMuxer final : public Muxer {
     if (!context_) write_header(frames->front());
     timeline_.begin_block(block.header, *frames, position);
     for (const VideoFrame& frame : *frames) write_frame(frame);
-    if (container_ == Container::kMpegTs) check_result(av_write_frame(context_.get(), nullptr), "cannot flush MPEG-TS");
+    if (container_ != Container::kMp4) check_result(av_write_frame(context_.get(), nullptr), "cannot flush MPEG-TS");
     avio_flush(io_.get());
   }
 
@@ -170,6 +171,7 @@ class LibavMuxer final : public Muxer {
   void finish(Bytes& output) override {
     if (!context_) return;
     output_ = &output;
+    if (transcoder_) write_packets(transcoder_->finish());
     check_result(av_write_trailer(context_.get()), "cannot finish the container");
   }
 
@@ -234,7 +236,18 @@ class LibavMuxer final : public Muxer {
       begin_discontinuous_fragment(previous_ticks + 1);
     }
     last_duration_ticks_ = packet->duration;
-    check_result(av_write_frame(context_.get(), packet.get()), "cannot remux a frame");
+    if (container_ == Container::kMpegTsWithIdrKeyframes && !transcoder_ && frame.is_keyframe &&
+        codec_ == Codec::kH264 && !contains_nal_kind(codec_, frame.data.view(), NalKind::kIdrSlice)) {
+      transcoder_.emplace();
+    }
+    if (transcoder_) return write_packets(transcoder_->transcode_packet(*packet));
+    write_packet(*packet);
+  }
+
+  void write_packet(AVPacket& packet) { check_result(av_write_frame(context_.get(), &packet), "cannot remux a frame"); }
+
+  void write_packets(const std::vector<LibavPointer<AVPacket>>& packets) {
+    for (const auto& packet : packets) write_packet(*packet);
   }
 
   // The next fragment states its own start time, so that no sample has to span the gap before it.
@@ -255,6 +268,7 @@ class LibavMuxer final : public Muxer {
   Codec codec_ = Codec::kSynthetic;
   LeadingPictureFilter leading_pictures_;
   OutputTimeline timeline_;
+  std::optional<IdrTranscoder> transcoder_;
   // Valid during write_block() and finish().
   Bytes* output_ = nullptr;
   LibavPointer<AVIOContext> io_;

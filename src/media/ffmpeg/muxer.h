@@ -14,6 +14,8 @@ enum class Container : std::uint8_t {
   kMpegTs,
   // Fragmented, so that it is written without seeking. Cannot hold synthetic frames.
   kMp4,
+  // MPEG-TS for an HLS segmenter, which needs IDR pictures. H.264 is transcoded from its first other keyframe on.
+  kMpegTsWithIdrKeyframes,
 };
 
 // Written into the container's header. Empty values are left out.
@@ -23,7 +25,7 @@ struct ContainerTags {
   std::string capture_time;
 };
 
-// Remuxes one camera's blocks into a byte stream without transcoding. Not thread-safe.
+// Remuxes one camera's blocks into a byte stream. Not thread-safe.
 class Muxer {
  public:
   virtual ~Muxer() = default;
