@@ -70,6 +70,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
       update_quorums(archives);
       uplink.poll(now, monitor.list_working_peers(now), monitor.is_interrupted(now));
       monitor.set_uplink_too_slow(uplink.is_too_slow());
+      monitor.set_peer_count_without_quorum(uplink.count_peers_without_quorum(now));
       hub.poll(now);
     }
     connections.send_acks(now);

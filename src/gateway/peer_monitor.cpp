@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "archive/archive_links.h"
+#include "wire/radio_frame.h"
 
 namespace ridgeline {
 namespace {
@@ -22,6 +23,8 @@ constexpr Duration kGracePeriod = 1s;
 constexpr Duration kWitnessMargin = 150ms;
 // A peer repeats its refusal at each probe.
 constexpr Duration kRefusalTimeout = 1s;
+// Gateways notice the failure and the return of the archive itself at different times.
+constexpr Duration kMinHidingDuration = 2s;
 // Covers the retransmissions and the redial of a congested connection.
 constexpr Duration kCongestedSilenceTimeout = 5s;
 
@@ -118,15 +121,29 @@ bool PeerMonitor::poll(MonotonicTime now) {
   return was_isolated != viewer_heartbeat_.is_isolated || unreachable != viewer_heartbeat_.unreachable_gateways;
 }
 
-// Two gateways that both reach a majority of the archive nodes share one, through which PeerRouter connects them.
-bool PeerMonitor::is_in_minority(MonotonicTime now) const {
-  const auto peer_count = std::ranges::count_if(peers_, [&](const Peer& peer) { return peer.is_reachable(now); });
+std::ptrdiff_t PeerMonitor::count_gateways() const {
+  return std::ssize(peers_) - std::ranges::count(retired_nodes_, Role::kGateway, &NodeId::role);
+}
+
+bool PeerMonitor::reaches_archive_majority(MonotonicTime now) const {
   const Duration timeout = kArchiveSilenceTimeout + archive::get_idle_ping_delay(archive_input_times_.size());
   const auto archive_count =
       std::ranges::count_if(archive_input_times_, [&](MonotonicTime input_time) { return now - input_time < timeout; });
-  const auto count_retired = [&](Role role) { return std::ranges::count(retired_nodes_, role, &NodeId::role); };
-  return 2 * (peer_count + 1) <= std::ssize(peers_) - count_retired(Role::kGateway) &&
-         2 * archive_count <= std::ssize(archive_input_times_) - count_retired(Role::kArchive);
+  return 2 * archive_count >
+         std::ssize(archive_input_times_) - std::ranges::count(retired_nodes_, Role::kArchive, &NodeId::role);
+}
+
+// Two gateways that both reach a majority of the archive nodes share one, through which PeerRouter connects them.
+bool PeerMonitor::is_in_minority(MonotonicTime now) const {
+  const auto peer_count = std::ranges::count_if(peers_, [&](const Peer& peer) { return peer.is_reachable(now); });
+  return 2 * (peer_count + 1) <= count_gateways() && !reaches_archive_majority(now);
+}
+
+// A camera chooses a gateway that can save, but only among the few that it has routes to.
+bool PeerMonitor::may_hide_saving_gateway(MonotonicTime now) const {
+  const int count_without_quorum = peer_count_without_quorum_ + 1;
+  return std::cmp_greater_equal(count_without_quorum, kMaxReachableRoutes) && count_without_quorum < count_gateways() &&
+         !reaches_archive_majority(now);
 }
 
 void PeerMonitor::update_isolation(MonotonicTime now) {
@@ -135,12 +152,13 @@ void PeerMonitor::update_isolation(MonotonicTime now) {
   is_offline_ = is_silent && (is_offline_ || !is_in_grace_period(now));
 
   const bool is_refused = now - refusal_time_ < kRefusalTimeout;
-  Isolation isolation =
-      is_refused || is_uplink_too_slow_ || is_in_minority(now) ? Isolation::kMinority : Isolation::kNone;
+  hiding_start_time_ = may_hide_saving_gateway(now) ? std::min(hiding_start_time_, now) : kNever;
+  Isolation isolation = hiding_start_time_ <= now - kMinHidingDuration ? Isolation::kNoArchive : Isolation::kNone;
+  if (is_refused || is_uplink_too_slow_ || is_in_minority(now)) isolation = Isolation::kMinority;
   if (is_offline_) isolation = Isolation::kOffline;
-  if (isolation == isolation_ || (isolation_ == Isolation::kNone && is_in_grace_period(now) && !is_refused)) return;
+  if (isolation == isolation_ || (!viewer_heartbeat_.is_isolated && is_in_grace_period(now) && !is_refused)) return;
   isolation_ = isolation;
-  viewer_heartbeat_.is_isolated = isolation != Isolation::kNone;
+  viewer_heartbeat_.is_isolated = isolation >= Isolation::kMinority;
   receiver_.set_isolation(now, isolation);
 }
 
@@ -163,7 +181,7 @@ void PeerMonitor::update_peer(MonotonicTime now, GatewayId gateway) {
 
 PeerHealth PeerMonitor::make_health(MonotonicTime now, GatewayId receiver) const {
   // A gateway that has just started, resumed or been cut off suspects everyone.
-  const bool is_reliable = !is_in_grace_period(now) && isolation_ == Isolation::kNone;
+  const bool is_reliable = !is_in_grace_period(now) && !viewer_heartbeat_.is_isolated;
   return {receiver_.is_radio_working(now), peers_[receiver].monitoring_start_time != kNever, position_,
           is_reliable ? suspects_ : std::vector<GatewayId>()};
 }

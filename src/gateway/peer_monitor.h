@@ -34,6 +34,7 @@ class PeerMonitor {
   void record_refusal(MonotonicTime now) { refusal_time_ = now; }
   // It is isolated too while its wired link cannot carry its cameras.
   void set_uplink_too_slow(bool is_too_slow) { is_uplink_too_slow_ = is_too_slow; }
+  void set_peer_count_without_quorum(int count) { peer_count_without_quorum_ = count; }
   // Monitors `gateway` until the calls have stopped for a few kInterval.
   void monitor_peer(MonotonicTime now, GatewayId gateway);
 
@@ -94,7 +95,10 @@ class PeerMonitor {
     [[nodiscard]] bool is_reachable(MonotonicTime now) const;
   };
 
+  [[nodiscard]] std::ptrdiff_t count_gateways() const;
+  [[nodiscard]] bool reaches_archive_majority(MonotonicTime now) const;
   [[nodiscard]] bool is_in_minority(MonotonicTime now) const;
+  [[nodiscard]] bool may_hide_saving_gateway(MonotonicTime now) const;
   void find_near_peers();
   void update_monitoring(MonotonicTime now);
   void update_isolation(MonotonicTime now);
@@ -120,6 +124,9 @@ class PeerMonitor {
   // No wired node at all is heard.
   bool is_offline_ = false;
   bool is_uplink_too_slow_ = false;
+  int peer_count_without_quorum_ = 0;
+  // Since when may_hide_saving_gateway() has been true.
+  MonotonicTime hiding_start_time_ = kNever;
   Isolation isolation_ = Isolation::kNone;
   GatewayHeartbeat viewer_heartbeat_;
 };

@@ -7,6 +7,9 @@ namespace {
 
 using Audience = StreamBuffer::Audience;
 
+// Long enough to connect to a gateway. A dark camera's viewers cross a partition at most this often.
+constexpr Duration kSuggestionInterval = 1s;
+
 const SubscriptionOptions& get_options(const Subscriber& subscriber, CameraId camera) {
   return subscriber.get_subscriptions().at(camera).options;
 }
@@ -214,16 +217,27 @@ void StreamHub::update_watched(MonotonicTime now, CameraId id) {
       now, id, entry != cameras_.end() && std::ranges::any_of(entry->second.kinds, requests_substream));
 }
 
-void StreamHub::notify_viewers(MonotonicTime now, CameraId id, Camera& camera) {
+void StreamHub::notify_viewers(MonotonicTime now, CameraId id, Camera& camera, std::optional<GatewayId> suggestion) {
   const std::optional<GapCause> cause = directory_.find_stall_cause(now, id);
-  const std::optional<GatewayId> location = directory_.get_record(id).find_gateway();
+  // A viewer may reach a peer that this gateway does not, and only it can tell a partition from a failure.
+  const bool may_be_elsewhere = (cause == GapCause::kNoRoute || cause == GapCause::kGatewayFailover) &&
+                                !monitor_.get_viewer_heartbeat().unreachable_gateways.empty();
+  const std::optional<GatewayId> location = may_be_elsewhere ? std::nullopt : directory_.get_record(id).find_gateway();
   const bool has_moved = std::exchange(camera.location, location) != location && location;
   if (!cause && !has_moved) return;
   for (Subscriber* subscriber : camera.subscribers) {
     if (subscriber->is_peer()) continue;
     if (has_moved) subscriber->send_location(id, *location);
     if (cause) subscriber->offer_stall(now, id, *cause);
+    if (may_be_elsewhere && suggestion) subscriber->send_location(id, *suggestion);
   }
+}
+
+std::optional<GatewayId> StreamHub::take_suggestion(MonotonicTime now) {
+  const std::vector<GatewayId>& unreachable = monitor_.get_viewer_heartbeat().unreachable_gateways;
+  if (unreachable.empty() || now < next_suggestion_time_) return std::nullopt;
+  next_suggestion_time_ = now + kSuggestionInterval;
+  return unreachable[suggestion_count_++ % unreachable.size()];
 }
 
 void StreamHub::discard_outdated(MonotonicTime now, CameraId id, Camera& camera) const {
@@ -238,12 +252,13 @@ void StreamHub::discard_outdated(MonotonicTime now, CameraId id, Camera& camera)
 }
 
 void StreamHub::poll(MonotonicTime now) {
+  const std::optional<GatewayId> suggestion = take_suggestion(now);
   for (auto& [id, camera] : cameras_) {
     discard_outdated(now, id, camera);
     if (!camera.upstream) continue;
     router_.send_requests(*camera.upstream, camera.buffers, kLiveDeadline);
     router_.monitor_peers(now, *camera.upstream);
-    notify_viewers(now, id, camera);
+    notify_viewers(now, id, camera, suggestion);
   }
   std::erase_if(cameras_, [](const auto& entry) {
     const PerStream<StreamBuffer>& buffers = entry.second.buffers;

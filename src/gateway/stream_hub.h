@@ -15,6 +15,7 @@ class StreamHub final : public Directory::Listener {
       : self_(context.id.index),
         observer_(*context.observer),
         directory_(directory),
+        monitor_(monitor),
         receiver_(receiver),
         router_(self_, gateway_count, directory, monitor) {}
 
@@ -66,7 +67,9 @@ class StreamHub final : public Directory::Listener {
   void forward_block(MonotonicTime now, Camera& camera, const LiveBlock& block);
   void add_frame(MonotonicTime now, Camera& camera, const LiveFrame& frame);
   static void replay_stream(MonotonicTime now, Subscriber& subscriber, const StreamBuffer& buffer, Duration lookback);
-  void notify_viewers(MonotonicTime now, CameraId id, Camera& camera);
+  // `suggestion` is where viewers should look for a camera that may have moved to an unreachable peer.
+  void notify_viewers(MonotonicTime now, CameraId id, Camera& camera, std::optional<GatewayId> suggestion = {});
+  [[nodiscard]] std::optional<GatewayId> take_suggestion(MonotonicTime now);
   void discard_outdated(MonotonicTime now, CameraId id, Camera& camera) const;
   static void count_subscription(CameraId id, Camera& camera, const Subscriber& subscriber, int increment);
   void update_upstream(CameraId id, Camera& camera, Duration lookback);
@@ -75,10 +78,13 @@ class StreamHub final : public Directory::Listener {
   GatewayId self_;
   Observer& observer_;
   Directory& directory_;
+  const PeerMonitor& monitor_;
   CameraReceiver& receiver_;
   UpstreamRouter router_;
   std::map<CameraId, Camera> cameras_;
   SubscriptionId last_upstream_id_ = 0;
+  MonotonicTime next_suggestion_time_ = kDistantPast;
+  std::size_t suggestion_count_ = 0;
   // Blocks of the main stream that this gateway has decoded.
   std::uint64_t released_count_ = 0;
   std::uint64_t late_count_ = 0;

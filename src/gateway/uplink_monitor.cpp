@@ -114,6 +114,11 @@ void UplinkMonitor::update_delayed_peers(MonotonicTime now, bool is_interrupted)
   }
 }
 
+int UplinkMonitor::count_peers_without_quorum(MonotonicTime now) const {
+  return static_cast<int>(std::ranges::count_if(
+      peers_, [&](const auto& entry) { return now - entry.second.last_no_quorum_time <= kMaxReportInterval; }));
+}
+
 void UplinkMonitor::poll(MonotonicTime now, const std::vector<GatewayId>& working_peers, bool is_interrupted) {
   const auto is_majority_without = [&](auto... end_times) {
     const auto has_no_report = [&](GatewayId peer) { return ((now >= peers_[peer].*end_times) && ...); };

@@ -29,6 +29,7 @@ class UplinkMonitor {
 
   // What peers must be told, as in SaveLag. Empty while saving works normally.
   [[nodiscard]] std::optional<Duration> find_reported_lag(MonotonicTime now) const;
+  [[nodiscard]] int count_peers_without_quorum(MonotonicTime now) const;
   [[nodiscard]] bool is_too_slow() const { return is_too_slow_; }
 
  private:

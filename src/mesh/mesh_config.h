@@ -10,7 +10,8 @@
 namespace ridgeline {
 
 // How much of the wired network a gateway has lost. Cameras use the least isolated gateway that they reach.
-enum class Isolation : std::uint8_t { kNone, kMinority, kOffline };
+// The values are proportional to the distance that it adds. kNoArchive concerns only the mesh.
+enum class Isolation : std::uint8_t { kNone = 0, kNoArchive = 2, kMinority = 3, kOffline = 6 };
 
 // The [protocol] table of a scenario or of a node's configuration.
 struct ProtocolOptions {

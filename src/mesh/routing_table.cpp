@@ -3,8 +3,6 @@
 namespace ridgeline {
 namespace {
 
-// One more table entry remains for a retraction.
-constexpr std::size_t kMaxReachableRoutes = kMaxAdvertisedRoutes - 1;
 // A route this much longer is adopted for its newer sequence number, so that the number spreads past lost beacons.
 constexpr std::uint32_t kNewSequenceToleranceM = 200;
 // A gain that justifies a new sequence number, or replacing a gateway in the table.
@@ -12,7 +10,7 @@ constexpr std::uint32_t kSignificantGainM = 1000;
 constexpr Duration kMinIssueInterval = 300ms;
 // Shorter than the interval at which one node repeats its request.
 constexpr Duration kMinForwardInterval = 150ms;
-constexpr std::uint32_t kDistancePerIsolationM = 300'000;
+constexpr std::uint32_t kDistancePerIsolationM = 100'000;
 
 struct Offer {
   std::uint32_t sequence = 0;

@@ -23,6 +23,8 @@ inline constexpr std::size_t kMaxHopCount = 96;
 // The payload limit of a packet that carries a route.
 inline constexpr std::size_t kMaxRoutedPayloadBytes = kMaxPacketPayloadBytes - 1 - 3 * (kMaxHopCount + 1);
 inline constexpr std::size_t kMaxAdvertisedRoutes = 4;
+// One more remains for a retraction.
+inline constexpr std::size_t kMaxReachableRoutes = kMaxAdvertisedRoutes - 1;
 inline constexpr std::size_t kAckWindowSize = 512;
 // Link sequence numbers wrap at this value.
 inline constexpr unsigned kLinkSequenceCount = 4096;

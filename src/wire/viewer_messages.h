@@ -166,7 +166,7 @@ struct StreamBlock {
   Block block;
 };
 
-// The gateway that decodes `camera`, where a subscription has the shortest path.
+// The gateway that decodes `camera`, where a subscription has the shortest path, or one that may have it.
 struct CameraLocation {
   CameraId camera = 0;
   SubscriptionId subscription = 0;

@@ -93,6 +93,79 @@ TEST_F(Partition, WithoutACommonArchiveNodeTheMinorityIsIsolatedAndStallsNameThe
   EXPECT_EQ(viewers[1]->records.back().kind, Kind::kLive);
 }
 
+// Separates `gateways` from the archive, and from `peers`.
+void cut_off(TestCluster& cluster, const std::vector<GatewayId>& gateways, const std::vector<GatewayId>& peers = {}) {
+  for (const GatewayId gateway : gateways) {
+    std::multiset<NodeId>& nodes = cluster.get_partitioned_peers(gateway);
+    nodes = {to_archive(0), to_archive(1), to_archive(2)};
+    for (const GatewayId peer : peers) nodes.insert({Role::kGateway, peer});
+  }
+}
+
+TEST(SitePartition, ViewersFindEachCameraOnItsSide) {
+  TestCluster cluster(3);
+  cluster.add_camera(0, 0);
+  cluster.add_camera(1, 1);
+  const std::vector<TestViewer*> viewers{&cluster.add_viewer({0, 1, 2}), &cluster.add_viewer({2, 0, 1})};
+  cluster.run_for(2s);
+  for (TestViewer* viewer : viewers) viewer->subscribe(0);
+  cluster.run_for(2s);
+  cut_off(cluster, {0, 1}, {2});
+  cluster.run_for(2s);
+  cluster.cameras[0].gateway = 2;
+  for (TestViewer* viewer : viewers) viewer->subscribe(1);
+  cluster.run_for(4s);
+  for (TestViewer* viewer : viewers) {
+    viewer->check_promises();
+    viewer->records.clear();
+  }
+  cluster.run_for(5s);
+  for (const TestViewer* viewer : viewers) {
+    for (const CameraId camera : {0, 1})
+      EXPECT_GE(std::ranges::count(viewer->get_records(Kind::kLive), camera, &ViewerRecord::camera), 49);
+  }
+}
+
+TEST(SitePartition, ViewersReturnToTheCamerasGatewayAfterLookingElsewhere) {
+  TestCluster cluster(3);
+  cluster.add_camera(0, 0);
+  TestViewer& viewer = cluster.add_viewer({0, 1, 2});
+  cluster.run_for(2s);
+  viewer.subscribe(0);
+  cut_off(cluster, {0, 1}, {2});
+  for (Duration outage = 3s; outage < 5s; outage += 300ms) {
+    cluster.cameras[0].gateway.reset();
+    cluster.run_for(outage);
+    cluster.cameras[0].gateway = 0;
+    cluster.run_for(2s);
+    EXPECT_EQ(viewer.records.back().kind, Kind::kLive);
+  }
+  viewer.check_promises();
+}
+
+TEST(SitePartition, ThreeGatewaysWithoutTheArchiveYieldToAFourthUnlessItLacksItToo) {
+  TestCluster cluster(4);
+  const auto expect_isolation = [&](Isolation expected) {
+    cluster.run_for(5s);
+    for (const GatewayId gateway : {0, 1, 2}) {
+      EXPECT_EQ(cluster.get_receiver(gateway).isolation, expected);
+      EXPECT_FALSE(cluster.get_gateway(gateway).get_health(cluster.get_time(gateway)).is_isolated);
+    }
+    EXPECT_EQ(cluster.get_receiver(3).isolation, Isolation::kNone);
+  };
+  cluster.add_camera(0, 0);
+  cluster.run_for(2s);
+  cut_off(cluster, {0, 1});
+  expect_isolation(Isolation::kNone);
+  cut_off(cluster, {2});
+  expect_isolation(Isolation::kNoArchive);
+  cut_off(cluster, {3});
+  expect_isolation(Isolation::kNone);
+  cluster.get_partitioned_peers(3).clear();
+  cut_off(cluster, {0, 1, 2}, {3});
+  expect_isolation(Isolation::kNoArchive);
+}
+
 TEST(TunnelMessage, RoundTripsAndRejectsATruncatedHeader) {
   Message encoded = encode_tunnel_message({TunnelMessageKind::kData, 3, 4, 5, {{6, 7}, SharedBytes(Bytes{8})}});
   const TunnelMessage parsed = parse_tunnel_message(encoded).value();

@@ -308,7 +308,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
 
   bool may_grant_epoch(MonotonicTime now, Camera& camera, BootId boot) const {
     if (std::exchange(camera.requesting_boot, boot) != boot) camera.request_time = now;
-    const bool is_reliable = isolation_ == Isolation::kNone && is_clock_reliable(now);
+    const bool is_reliable = isolation_ < Isolation::kMinority && is_clock_reliable(now);
     return are_grants_enabled_ && (is_reliable || now - camera.request_time >= kUnreliableGrantDelay);
   }
 
