@@ -25,9 +25,15 @@ foreach(role ${roles})
   if(role STREQUAL "gateway")
     set(capabilities CAP_NET_BIND_SERVICE)
   endif()
+  # A camera node reads /proc/sys/kernel/random/boot_id.
+  set(proc_subset pid)
+  if(role STREQUAL "camera")
+    set(proc_subset all)
+  endif()
   # The program's path depends on the prefix, which `cmake --install --prefix` may still change.
   install(CODE "
     set(role ${role})
+    set(proc_subset ${proc_subset})
     set(role_settings \"${role_settings}\")
     set(capabilities \"${capabilities}\")
     configure_file(\"${CMAKE_CURRENT_SOURCE_DIR}/systemd/node.service.in\"

@@ -16,6 +16,8 @@ struct CameraConfig {
   std::uint64_t spool_quota_bytes = std::uint64_t{1} << 30;
   // Receives a line for the log when the spool loses footage.
   std::function<void(const std::string& message)> on_warning;
+  // Differs in every boot of the host. If empty, a restart of the host is inferred from its clocks.
+  std::string host_boot_id;
 };
 
 // Uses context.radio, context.file_system, context.wall_clock and, for the disk, context.run_in_background. Reports a

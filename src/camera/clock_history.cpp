@@ -62,7 +62,7 @@ class DateResolver {
     const Duration elapsed = std::max<Duration>(sample.time - (reference_->time + shifts_.front()), 1s);
     const Duration error = sample.utc - reference_->utc - elapsed;
     const bool is_drift = std::chrono::abs(error) <= kSampleError + scale_by_drift(elapsed, kMaxClockDrift);
-    is_wall_clock_verified_ =
+    is_wall_clock_plausible_ =
         std::chrono::abs(error - scale_by_drift(elapsed, drift_)) < kMaxDateError && !has_later_gateway_time();
     // Across a restart of the host, `error` includes that of the wall clock, so it gives only an estimate.
     const bool is_exact = is_drift && sample.is_confirmed && weakest_source == DowntimeSource::kMonotonicClock;
@@ -103,7 +103,7 @@ class DateResolver {
     return make_mapping(index, reference_->time + shifts_.front(), reference_->utc);
   }
 
-  // A wall clock that has stopped and been set later agrees with both ends too, but is behind in between.
+  // If so, the wall clock has probably stopped and been set later.
   [[nodiscard]] bool has_later_gateway_time() const {
     for (std::size_t index = 1; index + 1 < boots_.size(); ++index) {
       const std::optional<UtcSample>& sample = boots_[index].sample;
@@ -133,9 +133,7 @@ class DateResolver {
     const BootClock& boot = boots_[index];
     const BootClock& next_boot = boots_[index + 1];
     DateMapping mapping = make_mapping(index, next.origin_time + shifts_[index + 1], next.origin_utc);
-    const bool is_exact = next.exact_distance > 0s &&
-                          (next_boot.downtime_source == DowntimeSource::kMonotonicClock ||
-                           (next_boot.downtime_source == DowntimeSource::kWallClock && is_wall_clock_verified_));
+    const bool is_exact = next.exact_distance > 0s && next_boot.downtime_source == DowntimeSource::kMonotonicClock;
     if (is_exact) mapping.exact_distance = next.exact_distance;
     // The monotonic clock does not drift while the host is off.
     if (next_boot.downtime_source == DowntimeSource::kWallClock) mapping.exact_distance += next_boot.downtime;
@@ -143,24 +141,30 @@ class DateResolver {
     if (shares_clock_with_reference(index)) return map_from_reference(index);
     if (is_exact) return mapping;
 
+    const std::optional<UtcTime> gateway_start =
+        boot.sample ? std::optional(boot.sample->utc - (boot.sample->time - boot.start_time)) : std::nullopt;
+    // Two independent clocks agree. `next` is not independent: the same gateway may have dated it.
+    DateMapping own_mapping = map_from_sample(index, sample_.utc);
+    own_mapping.exact_distance = mapping.exact_distance;
+    if (gateway_start && std::chrono::abs(*gateway_start - own_mapping.convert(boot.start_time)) < kMaxDateError)
+      return own_mapping;
+    mapping.exact_distance = 0s;
+    if (is_wall_clock_plausible_) return mapping;
+
     const UtcTime latest_start = next.convert(next_boot.start_time) - get_uptime(boot);
     const UtcTime earliest_start = compute_earliest_start(index);
     const UtcTime timeline_start = mapping.convert(boot.start_time);
     UtcTime start = earliest_start <= latest_start ? std::max(timeline_start, earliest_start) : timeline_start;
-    if (boot.sample) {
-      const UtcTime gateway_start = boot.sample->utc - (boot.sample->time - boot.start_time);
-      // Two independent clocks agree.
-      if (std::chrono::abs(gateway_start - timeline_start) < kMaxDateError) return mapping;
+    if (gateway_start) {
       // An unconfirmed gateway is right more often than a wall clock that nothing has verified. One that is right now
       // may have been behind, but hardly ahead.
-      const bool is_gateway_behind =
-          was_wall_clock_right_ && next_boot.downtime_source != DowntimeSource::kNone && gateway_start < timeline_start;
-      if (!is_gateway_behind && gateway_start > earliest_start - kMaxDateError &&
-          gateway_start < latest_start + kMaxDateError)
-        start = std::min(gateway_start, latest_start);
+      const bool is_gateway_behind = was_wall_clock_right_ && next_boot.downtime_source != DowntimeSource::kNone &&
+                                     *gateway_start < timeline_start;
+      if (!is_gateway_behind && *gateway_start > earliest_start - kMaxDateError &&
+          *gateway_start < latest_start + kMaxDateError)
+        start = std::min(*gateway_start, latest_start);
     }
     mapping.origin_utc += start - timeline_start;
-    mapping.exact_distance = 0s;
     return mapping;
   }
 
@@ -172,7 +176,8 @@ class DateResolver {
   double drift_;
   // At the running boot's start, which proves nothing about earlier boots.
   bool was_wall_clock_right_;
-  bool is_wall_clock_verified_ = false;
+  // It agrees with both ends. That proves no date in between: a clock that has stopped and been set agrees too.
+  bool is_wall_clock_plausible_ = false;
   Duration exact_distance_ = scale_by_drift(kMaxDateError, 1 / kMaxClockDrift);
 };
 
@@ -187,7 +192,7 @@ UtcTime DateMapping::convert(MonotonicTime time) const {
 }
 
 void ClockHistory::add_boot(BootId boot_id, MonotonicTime start_time, UtcTime wall_clock,
-                            const std::optional<BlockHeader>& newest_block) {
+                            const std::optional<BlockHeader>& newest_block, bool may_share_host_boot) {
   BootClock boot{boot_id, start_time, start_time, wall_clock - start_time.time_since_epoch()};
   if (boots.empty()) return boots.push_back(boot);
 
@@ -196,7 +201,7 @@ void ClockHistory::add_boot(BootId boot_id, MonotonicTime start_time, UtcTime wa
   if (has_blocks) previous.end_time = std::max(previous.end_time, newest_block->capture_time + newest_block->duration);
   const Duration downtime = wall_clock - (previous.wall_clock_origin + previous.end_time.time_since_epoch());
   // A block's duration can reach beyond its boot's end.
-  if (std::chrono::abs(boot.wall_clock_origin - previous.wall_clock_origin) < kSampleError &&
+  if (may_share_host_boot && std::chrono::abs(boot.wall_clock_origin - previous.wall_clock_origin) < kSampleError &&
       start_time > std::max(previous.start_time, previous.end_time - kMaxDateError)) {
     previous.end_time = std::min(previous.end_time, start_time);
     boot.downtime_source = DowntimeSource::kMonotonicClock;

@@ -66,9 +66,10 @@ struct ClockHistory {
   // Of the host's monotonic clock, from the last boot that had a confirmed time for hours.
   std::optional<double> measured_drift;
 
-  // Appends the running boot. `newest_block` is the spool's.
+  // Appends the running boot. `newest_block` is the spool's. Unless `may_share_host_boot`, the host may have restarted
+  // since the last boot, whatever its clocks suggest.
   void add_boot(BootId boot_id, MonotonicTime start_time, UtcTime wall_clock,
-                const std::optional<BlockHeader>& newest_block);
+                const std::optional<BlockHeader>& newest_block, bool may_share_host_boot);
   // Maps the footage since the last confirmed sample of an earlier boot, given a `sample` of the running boot.
   // `was_wall_clock_right` refers to the running boot's start.
   void resolve_dates(const UtcSample& sample, bool was_wall_clock_right);

@@ -11,10 +11,12 @@ namespace ridgeline {
 namespace {
 
 constexpr const char* kFileName = "clocks";
+// Written after `clocks`, so the last boot in that file has run in this boot of the host or in a later one.
+constexpr const char* kHostBootFileName = "host-boot.v1";
 constexpr Duration kDiskPollInterval = 20ms;
 constexpr Duration kWriteRetryDelay = 10s;
-// A host without a real-time clock can boot with the same wall clock each time. Then only a start before the stored
-// end of the previous boot shows that it has restarted.
+// A host without a real-time clock can boot with the same wall clock each time. Without its boot ID, only a start
+// before the stored end of the previous boot then shows that it has restarted.
 constexpr Duration kMinWriteInterval = 2s;
 constexpr Duration kMaxWriteInterval = 1h;
 // A smaller change of a clock's offset waits for the next regular write.
@@ -31,13 +33,18 @@ Duration compute_offset_change(const UtcSample& first, const UtcSample& second) 
 
 }  // namespace
 
-ClockRecorder::ClockRecorder(const NodeContext& context, const std::optional<BlockHeader>& newest_block)
+ClockRecorder::ClockRecorder(const NodeContext& context, const std::string& host_boot_id,
+                             const std::optional<BlockHeader>& newest_block)
     : context_(context),
       boot_wall_clock_(context.wall_clock->get_utc(context.boot_time)),
       disk_(context.run_in_background) {
   if (const std::optional<SharedBytes> content = read_state_file(*context.file_system, kFileName))
     history_ = parse_clock_history(content->view()).value_or(ClockHistory{});
-  history_.add_boot(context.boot_id, context.boot_time, boot_wall_clock_, newest_block);
+  Bytes boot_id(host_boot_id.begin(), host_boot_id.end());
+  const SharedBytes stored_boot_id = read_state_file(*context.file_system, kHostBootFileName).value_or(SharedBytes());
+  const bool may_share_host_boot = boot_id.empty() || std::ranges::equal(boot_id, stored_boot_id.view());
+  if (!may_share_host_boot) unwritten_host_boot_id_ = SharedBytes(std::move(boot_id));
+  history_.add_boot(context.boot_id, context.boot_time, boot_wall_clock_, newest_block, may_share_host_boot);
 }
 
 void ClockRecorder::add_sample(MonotonicTime now, UtcTime utc, bool is_confirmed, bool is_final) {
@@ -64,7 +71,7 @@ void ClockRecorder::measure_drift(const UtcSample& sample) {
   if (std::abs(drift) <= kMaxClockDrift) history_.measured_drift = drift;
 }
 
-void ClockRecorder::map_date(BlockHeader& header) const {
+void ClockRecorder::map_date(BlockHeader& header, bool was_pending) const {
   for (const DateMapping& mapping : history_.mappings) {
     if (!mapping.covers(header)) continue;
     header.capture_utc = mapping.convert(header.capture_time);
@@ -72,6 +79,8 @@ void ClockRecorder::map_date(BlockHeader& header) const {
       mark_date_as_estimated(header);
     return;
   }
+  // The history lacks that boot, so only the wall clock has dated it.
+  if (was_pending && header.boot_id != context_.boot_id) mark_date_as_estimated(header);
 }
 
 void ClockRecorder::adopt_archived_date(const BlockHeader& header) {
@@ -98,8 +107,12 @@ MonotonicTime ClockRecorder::poll(MonotonicTime now) {
     boot.end_time = now;
     boot.wall_clock_origin = wall_clock_origin;
     write_time_ = now + std::clamp(now - boot.start_time, kMinWriteInterval, kMaxWriteInterval);
-    disk_.push([this, now, content = encode_clock_history(history_)] {
-      return [this, now, is_written = replace_state_file(*context_.file_system, kFileName, content)] {
+    disk_.push([this, now, content = encode_clock_history(history_), boot_id = unwritten_host_boot_id_] {
+      const bool is_written =
+          replace_state_file(*context_.file_system, kFileName, content) &&
+          (boot_id.empty() || replace_state_file(*context_.file_system, kHostBootFileName, boot_id));
+      return [this, now, is_written] {
+        if (is_written) unwritten_host_boot_id_ = {};
         if (!is_written) write_time_ = std::min(write_time_, now + kWriteRetryDelay);
       };
     });

@@ -8,13 +8,14 @@ namespace ridgeline {
 // Keeps the ClockHistory current and on the disk, so that a later boot can date what this one could not.
 class ClockRecorder {
  public:
-  // `newest_block` is the spool's.
-  ClockRecorder(const NodeContext& context, const std::optional<BlockHeader>& newest_block);
+  // `host_boot_id` is CameraConfig's, and `newest_block` the spool's.
+  ClockRecorder(const NodeContext& context, const std::string& host_boot_id,
+                const std::optional<BlockHeader>& newest_block);
 
   // `is_final` is true from the first sample on with which footage may be archived.
   void add_sample(MonotonicTime now, UtcTime utc, bool is_confirmed, bool is_final);
   // For a block that is about to be backfilled. Marks a date that may be off by over 1 s as an estimate.
-  void map_date(BlockHeader& header) const;
+  void map_date(BlockHeader& header, bool was_pending) const;
   // Dates the other blocks of that boot in line with one that the archive has.
   void adopt_archived_date(const BlockHeader& header);
   // Call it once the spool has no block from before the first final sample, nor from before a later confirmed one.
@@ -31,6 +32,8 @@ class ClockRecorder {
 
   NodeContext context_;
   UtcTime boot_wall_clock_;
+  // Empty if it is unknown or on the disk.
+  SharedBytes unwritten_host_boot_id_;
   ClockHistory history_;
   bool has_final_sample_ = false;
   // The drift is measured from the last sample before `settling_end_time_`.

@@ -41,8 +41,8 @@ FootageStore::FootageStore(const NodeContext& context, const CameraConfig& confi
       spool_(*context.file_system, config.spool_quota_bytes, std::bind_front(&Observer::on_captured, context.observer),
              context.run_in_background),
       provisional_offset_(compute_provisional_offset(context, spool_.find_pending_end_time())),
-      clock_recorder_(context, spool_.find_newest_header()) {
-  spool_.set_date_mapper([this](BlockHeader& header) { clock_recorder_.map_date(header); });
+      clock_recorder_(context, config.host_boot_id, spool_.find_newest_header()) {
+  spool_.set_date_mapper(std::bind_front(&ClockRecorder::map_date, &clock_recorder_));
 }
 
 void FootageStore::handle_feedback(MonotonicTime now, GatewayId gateway, const FeedbackMessage& feedback) {

@@ -381,7 +381,7 @@ std::optional<Block> Spool::take_due_block(MonotonicTime now, MonotonicTime retr
   const bool is_granted = entry.file_id.epoch == kPendingEpoch;
   block->header.id = position->first;
   block->header.capture_utc += compute_utc_offset(position->first, is_granted, block->header.capture_time);
-  if (date_mapper_) date_mapper_(block->header);
+  if (date_mapper_) date_mapper_(block->header, is_granted);
   if (is_granted && !std::exchange(entry.was_taken, true) && on_numbered_) on_numbered_(*block);
   return block;
 }

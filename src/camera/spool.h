@@ -58,8 +58,9 @@ class Spool {
   // Gives every pending block `epoch`, and adds `utc_offset` to its provisional time. Also stores `epoch`.
   void assign_epoch(std::uint32_t epoch, Duration utc_offset);
   void correct_dates(const DateCorrection& correction);
-  // `mapper` may change each block's header after the corrections.
-  void set_date_mapper(std::function<void(BlockHeader& header)> mapper) { date_mapper_ = std::move(mapper); }
+  // `mapper` may change each block's header after the corrections. `was_pending` means that a grant has dated it.
+  using DateMapper = std::function<void(BlockHeader& header, bool was_pending)>;
+  void set_date_mapper(DateMapper mapper) { date_mapper_ = std::move(mapper); }
   [[nodiscard]] bool has_blocks_before(BlockId end) const { return !entries_.empty() && entries_.begin()->first < end; }
 
   // Keeps the pending blocks of earlier boots from being due until finish_verification(), in this boot or a later one.
@@ -145,7 +146,7 @@ class Spool {
   FileSystem& file_system_;
   std::uint64_t quota_bytes_;
   BlockHandler on_numbered_;
-  std::function<void(BlockHeader& header)> date_mapper_;
+  DateMapper date_mapper_;
   SpoolMetadata metadata_;
   std::set<std::string> stored_names_;
   bool is_metadata_stale_ = false;

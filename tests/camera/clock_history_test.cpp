@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "camera/clock_recorder.h"
-#include "support/known_bug.h"
 #include "testbed/simulator/simulated_file_system.h"
 #include "wire/block_header.h"
 
@@ -28,7 +27,7 @@ class ClockHistoryTest : public testing::Test, public WallClock {
   void start_process() {
     boot_id = BootId{++boot_count};
     recorder.emplace(NodeContext{.boot_id = boot_id, .boot_time = now, .file_system = &disk, .wall_clock = this},
-                     newest_block);
+                     host_boot_id, newest_block);
     recorder->poll(now);
   }
 
@@ -38,6 +37,7 @@ class ClockHistoryTest : public testing::Test, public WallClock {
     true_utc += downtime;
     if (has_real_time_clock) wall_clock += downtime;
     now = kHostBootTime;
+    host_boot_id += "+";
     start_process();
   }
 
@@ -65,7 +65,7 @@ class ClockHistoryTest : public testing::Test, public WallClock {
 
   // The date's error in tenths of a second, and whether it is marked.
   [[nodiscard]] std::pair<int, bool> map_date(Footage footage) const {
-    recorder.value().map_date(footage.header);
+    recorder.value().map_date(footage.header, /*was_pending=*/true);
     return {static_cast<int>(std::lround(10 * to_seconds(footage.header.capture_utc - footage.true_utc))),
             has_estimated_date(footage.header)};
   }
@@ -77,6 +77,7 @@ class ClockHistoryTest : public testing::Test, public WallClock {
   UtcSample sample;
   std::uint64_t boot_count = 0;
   BootId boot_id{};
+  std::string host_boot_id = "host";
   std::optional<BlockHeader> newest_block;
   SimulatedFileSystem disk;
   std::optional<ClockRecorder> recorder;
@@ -116,7 +117,55 @@ TEST_F(ClockHistoryTest, RealTimeClockThatAgreesWithBothConfirmedTimesOverrulesA
   const Footage block = capture_block();
   restart_host(8h, /*has_real_time_clock=*/true);
   run_online(10s);
+  // The same files result if the wall clock has stopped, and has been set during the last downtime.
+  EXPECT_EQ(map_date(block), std::pair(0, true));
+}
+
+TEST_F(ClockHistoryTest, RealTimeClockAndAGatewayThatAgreeGiveAnExactDate) {
+  run_online(1min);
+  restart_host(8h, /*has_real_time_clock=*/true);
+  run_online(1min, 0s);
+  const Footage block = capture_block();
+  restart_host(8h, /*has_real_time_clock=*/true);
+  run_online(10s);
   EXPECT_EQ(map_date(block), std::pair(0, false));
+}
+
+TEST_F(ClockHistoryTest, WrongGatewayDoesNotConfirmItsOwnDateAcrossARestartOfTheProcess) {
+  run_online(1min);
+  restart_host(8h, /*has_real_time_clock=*/false);
+  run_online(1min, -1h);
+  const Footage first = capture_block();
+  run_offline(1s);
+  start_process();
+  run_online(1min, -1h);
+  const Footage second = capture_block();
+  restart_host(8h, /*has_real_time_clock=*/false);
+  run_online(10s);
+  EXPECT_EQ(map_date(first), std::pair(-36'000, true));
+  EXPECT_EQ(map_date(second), std::pair(-36'000, true));
+}
+
+TEST_F(ClockHistoryTest, EveryBootOfAnOutageIsMarkedEvenIfTheHistoryOverflows) {
+  run_online(1min);
+  std::vector<Footage> blocks;
+  for (int count = 0; count < 300; ++count) {
+    restart_host(1h, /*has_real_time_clock=*/false);
+    run_offline(1min);
+    blocks.push_back(capture_block());
+  }
+  restart_host(1h, /*has_real_time_clock=*/false);
+  run_online(10s);
+  for (const Footage& block : blocks) ASSERT_TRUE(map_date(block).second);
+}
+
+TEST_F(ClockHistoryTest, PendingBlockOfAnEarlierBootIsMarkedIfTheHistoryIsLost) {
+  run_offline(1min);
+  const Footage block = capture_block();
+  disk.wipe();
+  restart_host(1h, /*has_real_time_clock=*/false);
+  run_online(10s);
+  EXPECT_TRUE(map_date(block).second);
 }
 
 TEST_F(ClockHistoryTest, StoppedWallClockThatIsSetBeforeTheNextBootDoesNotOverruleAGateway) {
@@ -132,7 +181,7 @@ TEST_F(ClockHistoryTest, StoppedWallClockThatIsSetBeforeTheNextBootDoesNotOverru
   EXPECT_EQ(map_date(block), std::pair(0, true));
 }
 
-TEST_F(ClockHistoryTest, StoppedWallClockThatIsSetAfterAnOfflineBootIsNotDetected) {
+TEST_F(ClockHistoryTest, StoppedWallClockThatIsSetAfterAnOfflineBootGivesAnEstimate) {
   wall_clock = true_utc;
   start_process();
   run_online(1min);
@@ -144,7 +193,7 @@ TEST_F(ClockHistoryTest, StoppedWallClockThatIsSetAfterAnOfflineBootIsNotDetecte
   run_online(10s);
   const auto [error, is_marked] = map_date(block);
   ASSERT_TRUE(error == 0 || error == -288'000) << error;
-  EXPECT_KNOWN_BUG(237, error == 0 || is_marked);
+  EXPECT_TRUE(is_marked);
 }
 
 TEST_F(ClockHistoryTest, WallClockThatIsRightOnlyInTheLastBootGivesAnEstimate) {
@@ -204,6 +253,7 @@ class ResetWallClockTest : public ClockHistoryTest {
       true_utc += 1h + start_delay;
       now = kHostBootTime + start_delay;
       wall_clock = boot_wall_clock + start_delay;
+      if (!host_boot_id.empty()) host_boot_id += "+";
       start_process();
     };
     run_online(uptime);
@@ -217,13 +267,14 @@ class ResetWallClockTest : public ClockHistoryTest {
 };
 
 TEST_F(ResetWallClockTest, RestartedHostIsNotTakenForOneThatKeptRunning) {
+  host_boot_id.clear();
   EXPECT_TRUE(map_date_after_boot(50s).second);
 }
 
-TEST_F(ResetWallClockTest, RestartAfterABootOfSecondsIsNotDetected) {
+TEST_F(ResetWallClockTest, BootIdShowsARestartAfterABootOfSeconds) {
   const auto [error, is_marked] = map_date_after_boot(10s);
   ASSERT_LE(std::abs(error), 37'000);
-  EXPECT_KNOWN_BUG(240, error == 0 || is_marked);
+  EXPECT_TRUE(is_marked);
 }
 
 TEST_F(ClockHistoryTest, DatesSurviveFurtherBootsBeforeTheirBackfill) {
@@ -239,7 +290,7 @@ TEST_F(ClockHistoryTest, DatesSurviveFurtherBootsBeforeTheirBackfill) {
 
 TEST(ClockHistoryFile, EveryFlippedBitIsDetected) {
   ClockHistory history;
-  history.add_boot(BootId{1}, kHostBootTime, kFirstBootUtc, std::nullopt);
+  history.add_boot(BootId{1}, kHostBootTime, kFirstBootUtc, std::nullopt, /*may_share_host_boot=*/true);
   history.resolve_dates({kHostBootTime + 1s, kFirstBootUtc, true}, false);
   const SharedBytes content = encode_clock_history(history);
   ASSERT_EQ(parse_clock_history(content.view()).value().mappings.size(), 1U);

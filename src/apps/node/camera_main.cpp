@@ -4,6 +4,7 @@
 #include "apps/node/node_process.h"
 #include "media/ffmpeg/open_source.h"
 #include "media/synthetic_camera.h"
+#include "runtime/text_file.h"
 #include "steering/onvif/onvif_device.h"
 #include "steering/panorama/panorama_camera.h"
 
@@ -28,6 +29,13 @@ void check_camera(const NodeConfig& config) {
   if (config.video.source == kSyntheticSourceName || config.video.source == kPanoramaSourceName) return;
   open_configured_source(config.video, config.video.source);
   if (!config.video.substream_source.empty()) open_configured_source(config.video, config.video.substream_source);
+}
+
+std::string read_host_boot_id(NodeProcess& process) try {
+  return read_text_file("/proc/sys/kernel/random/boot_id");
+} catch (const ConfigError& error) {
+  process.log_message(std::string(error.what()) + "; a restart of the host can go unnoticed and misdate footage");
+  return {};
 }
 
 void run_camera(NodeProcess& process) {
@@ -59,7 +67,8 @@ void run_camera(NodeProcess& process) {
     }
   }
   const CameraConfig camera_config{config.mesh, config.camera_key, config.spool_quota_bytes,
-                                   [&process](const std::string& message) { process.log_message(message); }};
+                                   [&process](const std::string& message) { process.log_message(message); },
+                                   read_host_boot_id(process)};
   process.run_radio_node(*make_camera(context, camera_config, std::move(source), std::move(substream_source), ptz));
 }
 
