@@ -99,8 +99,8 @@ Duration time_seek(LoopbackCluster& cluster, std::int64_t file_index, Duration w
 Duration time_timeline(LoopbackCluster& cluster, CameraId camera, Duration window) {
   return time_request(cluster, [&](bool& is_done) {
     cluster.get_client().query_timeline(cluster.get_now(), camera, kStartUtc, kStartUtc + window,
-                                        [&](MonotonicTime, const std::vector<TimelineRange>& ranges) {
-                                          RIDGELINE_CHECK(ranges.at(0).state == FootageState::kFootage);
+                                        [&](MonotonicTime, const ArchiveTimeline& timeline) {
+                                          RIDGELINE_CHECK(timeline.ranges.at(0).state == FootageState::kFootage);
                                           is_done = true;
                                         });
   });

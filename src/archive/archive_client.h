@@ -63,6 +63,14 @@ struct TimelineRange {
   bool operator==(const TimelineRange&) const = default;
 };
 
+struct ArchiveTimeline {
+  // Consecutive, and cover the whole query.
+  std::vector<TimelineRange> ranges;
+  // Footage with estimated dates, and footage of which no node that answered can tell, as during an upgrade.
+  std::vector<archive::TimeRange> estimated_dates;
+  std::vector<archive::TimeRange> unchecked_dates;
+};
+
 // One archive node, as of its last heartbeat.
 struct ArchiveHealth {
   NodeId node;
@@ -122,7 +130,7 @@ class ArchiveClient : public Node {
 
   using RequestId = std::uint64_t;
   using PageCallback = std::function<void(MonotonicTime now, ReadPage page)>;
-  using TimelineCallback = std::function<void(MonotonicTime now, std::vector<TimelineRange> ranges)>;
+  using TimelineCallback = std::function<void(MonotonicTime now, ArchiveTimeline timeline)>;
   using ArrivalCallback = std::function<void(MonotonicTime now, std::optional<MonotonicTime> arrival_time)>;
   using HoldCallback = std::function<void(MonotonicTime now, HoldResult result)>;
 
@@ -132,7 +140,7 @@ class ArchiveClient : public Node {
   // Calls `callback` exactly once, unless cancelled. No state is kept between pages, so the caller controls the flow
   // by when it asks for ReadPage::next. Requests beyond 32 wait their turn; the caller bounds their number.
   virtual RequestId read_page(MonotonicTime now, const ReadQuery& query, PageCallback callback) = 0;
-  // Calls `callback` exactly once, unless cancelled, with consecutive ranges that cover [start_utc, end_utc). Gaps
+  // Calls `callback` exactly once, unless cancelled, with the timeline of [start_utc, end_utc). Gaps
   // shorter than kMinHoleDuration count as footage. With over 4096 gaps, so do those under 1/4096 of the interval.
   virtual RequestId query_timeline(MonotonicTime now, CameraId camera, UtcTime start_utc, UtcTime end_utc,
                                    TimelineCallback callback) = 0;

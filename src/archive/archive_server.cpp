@@ -155,7 +155,10 @@ bool ArchiveServer::dispatch_gateway_message(MonotonicTime now, NodeId peer, con
     return send_reply(list_blocks(storage_, *request), request->camera, request->times);
   }
   const auto* request = std::get_if<TimelineRequest>(&message);
-  return request != nullptr && send_reply(list_footage(storage_, *request), request->camera, request->times);
+  if (request == nullptr) return false;
+  TimelineReply reply = list_footage(storage_, *request);
+  send_message(peer, list_estimates(storage_, *request, reply));
+  return send_reply(std::move(reply), request->camera, request->times);
 }
 
 bool ArchiveServer::dispatch_peer_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message) {

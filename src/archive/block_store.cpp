@@ -9,6 +9,17 @@ constexpr std::size_t kMaxCachedDirectories = 128;
 // Starting an index query costs about as much as stepping through this many rows.
 constexpr int kLookupCostRows = 8;
 
+// The extents that the blocks of `extent` form in its `record`, without `omitted_block`.
+std::vector<Extent> split_extent(const Extent& extent, const Record& record, std::optional<BlockNumber> omitted_block) {
+  std::vector<Extent> parts;
+  for (const RecordEntry& entry : record.entries) {
+    const BlockNumber number = entry.get_number();
+    if (number < extent.blocks.begin || number >= extent.blocks.end || number == omitted_block) continue;
+    add_to_extents(parts, entry, extent.file, extent.record_offset);
+  }
+  return parts;
+}
+
 }  // namespace
 
 std::optional<StoredBlock> BlockStore::find_first_block(CameraId camera, BlockRange blocks, TimeRange times,
@@ -49,6 +60,15 @@ std::optional<StoredBlock> BlockStore::find_block_in_extent(const Extent& extent
   index_.replace_extent(extent, {});
   report_loss(extent.camera, extent.blocks);
   return std::nullopt;
+}
+
+bool BlockStore::index_estimated_dates(const Extent& extent) {
+  take_unreadable_file();
+  // This drops the extent if its directory is damaged.
+  if (!find_block_in_extent(extent, extent.blocks.begin)) return !take_unreadable_file();
+  const std::vector<Extent> parts = split_extent(extent, *load_directory(extent).value(), std::nullopt);
+  if (std::ranges::any_of(parts, &Extent::has_estimated_dates)) index_.replace_extent(extent, parts);
+  return true;
 }
 
 std::optional<const Record*> BlockStore::load_directory(const Extent& extent) {
@@ -105,15 +125,7 @@ void BlockStore::remove_damaged_block(const StoredBlock& block) {
   log_.remove_block(block);
   const std::optional<Extent> extent = find_first_extent(key.camera, damaged, {}, kNoTimes);
   const Record* record = extent && extent->file == block.file ? load_directory(*extent).value_or(nullptr) : nullptr;
-  if (record != nullptr) {
-    std::vector<Extent> intact;
-    for (const RecordEntry& entry : record->entries) {
-      const BlockNumber number = entry.get_number();
-      if (number < extent->blocks.begin || number >= extent->blocks.end || number == key.number) continue;
-      add_to_extents(intact, entry, extent->file, extent->record_offset);
-    }
-    index_.replace_extent(*extent, intact);
-  }
+  if (record != nullptr) index_.replace_extent(*extent, split_extent(*extent, *record, key.number));
   report_loss(key.camera, damaged);
 }
 

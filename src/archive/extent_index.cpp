@@ -2,12 +2,14 @@
 
 #include <algorithm>
 
+#include "wire/block_header.h"
+
 namespace ridgeline::archive {
 namespace {
 
 using Row = SqliteDatabase::Row;
 
-constexpr std::int64_t kSchemaVersion = 3;
+constexpr std::int64_t kSchemaVersion = 4;
 // Exceeds the longest block. It bounds how far past its end a time query has to scan.
 constexpr Duration kMaxExtentDuration = 2h;
 
@@ -32,11 +34,14 @@ Extent parse_extent(Row row) {
   Extent extent = parse_ranges(row);
   extent.file = row[5];
   extent.record_offset = static_cast<std::uint64_t>(row[6]);
+  extent.has_estimated_dates = row[7] != 0;
   if (extent.blocks.is_empty()) throw CorruptIndexError("the index has an extent without blocks");
   return extent;
 }
 
-ChunkFile parse_file(Row row) { return {row[0], static_cast<std::uint64_t>(row[1]), StorageTime{Duration{row[2]}}}; }
+ChunkFile parse_file(Row row) {
+  return {row[0], static_cast<std::uint64_t>(row[1]), StorageTime{Duration{row[2]}}, row[4] != 0};
+}
 
 template <typename Parse>
 auto find_row(SqliteDatabase& database, const char* sql, std::initializer_list<std::int64_t> parameters,
@@ -49,6 +54,18 @@ auto find_row(SqliteDatabase& database, const char* sql, std::initializer_list<s
   return result;
 }
 
+// `sql` selects begin_utc and end_utc, and has the parameters of visit_extents() by time.
+std::vector<TimeRange> select_times(SqliteDatabase& database, const char* sql, CameraId camera, TimeRange times) {
+  std::vector<TimeRange> ranges;
+  database.execute(sql,
+                   {camera, to_column(times.begin), to_column(times.end + kMaxExtentDuration), to_column(times.end)},
+                   [&](Row row) {
+                     ranges.push_back({UtcTime{Duration{row[0]}}, UtcTime{Duration{row[1]}}});
+                     return true;
+                   });
+  return ranges;
+}
+
 std::int64_t parse_integer(Row row) { return row[0]; }
 BlockNumber parse_block_number(Row row) { return to_block_number(row[0]); }
 
@@ -58,18 +75,19 @@ void add_to_extents(std::vector<Extent>& extents, const RecordEntry& entry, File
                     std::uint64_t record_offset) {
   const BlockNumber number = entry.get_number();
   const TimeRange times = entry.get_times();
+  const bool is_estimated = has_estimated_date(entry.header);
   if (!extents.empty()) {
     Extent& last = extents.back();
     const TimeRange merged{std::min(last.times.begin, times.begin), std::max(last.times.end, times.end)};
     if (last.camera == entry.header.camera && last.record_offset == record_offset && last.blocks.end == number &&
         entry.header.id.sequence != 0 && std::chrono::abs(times.begin - last.times.end) < kMinHoleDuration &&
-        merged.end - merged.begin <= kMaxExtentDuration) {
+        merged.end - merged.begin <= kMaxExtentDuration && last.has_estimated_dates == is_estimated) {
       ++last.blocks.end;
       last.times = merged;
       return;
     }
   }
-  extents.push_back({entry.header.camera, {number, number + 1}, times, file, record_offset});
+  extents.push_back({entry.header.camera, {number, number + 1}, times, file, record_offset, is_estimated});
 }
 
 ExtentIndex::ExtentIndex(const std::string& path, bool is_discarded) : database_(path, is_discarded) {
@@ -86,10 +104,21 @@ void ExtentIndex::clear() {
   database_.run_transaction([&] { create_schema(0); });
 }
 
+// New columns rewrite no row, so the upgrade needs little space.
+void ExtentIndex::create_schema(std::int64_t version) {
+  if (version < 3) create_version_3_schema(version);
+  database_.execute_script(R"(
+      ALTER TABLE files ADD COLUMN has_unchecked_dates INTEGER DEFAULT 1;
+      CREATE INDEX unchecked_files ON files (number) WHERE has_unchecked_dates;
+      ALTER TABLE extents ADD COLUMN has_estimated_dates INTEGER DEFAULT 0;
+      CREATE INDEX estimated_extents ON extents (camera, end_utc, begin_utc) WHERE has_estimated_dates;)");
+  database_.execute_script(("PRAGMA user_version = " + std::to_string(kSchemaVersion)).c_str());
+}
+
 // Losing the last transactions is safe: a boot indexes the files that the index does not list. In `expired_blocks`,
 // `capacity_bytes` holds the retention period in microseconds unless `is_early`, or 0 if that is unknown. A row without
 // an `end_block` only records its epoch.
-void ExtentIndex::create_schema(std::int64_t version) {
+void ExtentIndex::create_version_3_schema(std::int64_t version) {
   if (version == 1) {
     database_.execute_script("ALTER TABLE files ADD COLUMN is_held INTEGER DEFAULT 0; DROP INDEX files_by_age");
   }
@@ -113,13 +142,13 @@ void ExtentIndex::create_schema(std::int64_t version) {
         "INSERT INTO expired_blocks (camera, epoch, is_early) SELECT camera, epoch, 0 FROM expired; DROP TABLE "
         "expired");
   }
-  database_.execute_script(("PRAGMA user_version = " + std::to_string(kSchemaVersion)).c_str());
 }
 
 void ExtentIndex::add_file(const ChunkFile& file, std::span<const Extent> extents) {
   database_.run_transaction([&] {
-    database_.execute("INSERT OR REPLACE INTO files VALUES (?, ?, ?, 0)",
-                      {file.number, static_cast<std::int64_t>(file.size_bytes), to_column(file.newest_stored_at)});
+    database_.execute("INSERT OR REPLACE INTO files VALUES (?, ?, ?, 0, ?)",
+                      {file.number, static_cast<std::int64_t>(file.size_bytes), to_column(file.newest_stored_at),
+                       file.has_unchecked_dates ? 1 : 0});
     for (const Extent& extent : extents) {
       std::vector<Extent> overlapping;
       visit_extents(extent.camera, extent.blocks, [&](const Extent& other) {
@@ -197,6 +226,18 @@ void ExtentIndex::mark_file_held(FileNumber number) {
 
 void ExtentIndex::unmark_held_files() {
   database_.run_transaction([&] { database_.execute("UPDATE files SET is_held = 0 WHERE is_held = 1", {}); });
+}
+
+void ExtentIndex::mark_file_checked(FileNumber number) {
+  database_.run_transaction(
+      [&] { database_.execute("UPDATE files SET has_unchecked_dates = 0 WHERE number = ?", {number}); });
+}
+
+std::optional<FileNumber> ExtentIndex::find_unchecked_file_below(FileNumber number) {
+  return find_row(database_,
+                  "SELECT number FROM files INDEXED BY unchecked_files WHERE has_unchecked_dates AND number < ? ORDER "
+                  "BY number DESC",
+                  {number}, parse_integer);
 }
 
 std::optional<StorageTime> ExtentIndex::find_newest_stored_at(BlockKey key) {
@@ -277,6 +318,23 @@ void ExtentIndex::visit_extents(CameraId camera, TimeRange times, const ExtentVi
       [&](Row row) { return visitor(parse_ranges(row)); });
 }
 
+std::vector<TimeRange> ExtentIndex::list_estimated_times(CameraId camera, TimeRange times) {
+  return select_times(database_,
+                      "SELECT begin_utc, end_utc FROM extents INDEXED BY estimated_extents "
+                      "WHERE camera = ? AND end_utc > ? AND end_utc < ? AND begin_utc < ? AND has_estimated_dates",
+                      camera, times);
+}
+
+std::vector<TimeRange> ExtentIndex::list_unchecked_times(CameraId camera, TimeRange times) {
+  if (!find_unchecked_file_below(std::numeric_limits<FileNumber>::max())) return {};
+  return select_times(
+      database_,
+      "SELECT begin_utc, end_utc FROM extents INDEXED BY extents_by_time CROSS JOIN files ON number = file "
+      "WHERE camera = ? AND end_utc > ? AND end_utc < ? AND begin_utc < ? AND has_unchecked_dates "
+      "AND NOT has_estimated_dates",
+      camera, times);
+}
+
 // Outside reversals, time order is block order, so the first and last extents in time give the bounds.
 BlockRange ExtentIndex::find_block_bounds(CameraId camera, TimeRange times) {
   BlockRange bounds{kEndBlockNumber, 0};
@@ -335,10 +393,10 @@ std::vector<CameraEpoch> ExtentIndex::list_expired_epochs() {
 }
 
 void ExtentIndex::insert_extent(const Extent& extent) {
-  database_.execute(
-      "INSERT INTO extents VALUES (?, ?, ?, ?, ?, ?, ?)",
-      {extent.camera, to_column(extent.blocks.begin), to_column(extent.blocks.end), to_column(extent.times.begin),
-       to_column(extent.times.end), extent.file, static_cast<std::int64_t>(extent.record_offset)});
+  database_.execute("INSERT INTO extents VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
+                    {extent.camera, to_column(extent.blocks.begin), to_column(extent.blocks.end),
+                     to_column(extent.times.begin), to_column(extent.times.end), extent.file,
+                     static_cast<std::int64_t>(extent.record_offset), extent.has_estimated_dates ? 1 : 0});
   record_reversals(extent);
 }
 

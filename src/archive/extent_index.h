@@ -12,6 +12,8 @@ struct Extent {
   TimeRange times;
   FileNumber file = 0;
   std::uint64_t record_offset = 0;
+  // Holds for all of the blocks or for none. Unreliable if the file `has_unchecked_dates`.
+  bool has_estimated_dates = false;
 };
 
 constexpr BlockRange compute_hull(BlockRange first, BlockRange second) {
@@ -26,6 +28,8 @@ struct ChunkFile {
   FileNumber number = 0;
   std::uint64_t size_bytes = 0;
   StorageTime newest_stored_at = StorageTime::min();
+  // It was indexed by a version that did not record estimated dates.
+  bool has_unchecked_dates = false;
 };
 
 // What made a file expire.
@@ -60,6 +64,8 @@ class ExtentIndex {
   // Hides the file from find_oldest_file().
   void mark_file_held(FileNumber number);
   void unmark_held_files();
+  // Clears ChunkFile::has_unchecked_dates.
+  void mark_file_checked(FileNumber number);
   void clear();
   SqliteDatabase& get_database() { return database_; }
 
@@ -69,6 +75,8 @@ class ExtentIndex {
   StorageTime find_start_of_newest_bytes(std::uint64_t size_bytes);
   // Of the file that holds block `key`.
   std::optional<StorageTime> find_newest_stored_at(BlockKey key);
+  // The highest file below `number` that has unchecked dates.
+  std::optional<FileNumber> find_unchecked_file_below(FileNumber number);
   // The file's first extent, in key order, with a block at or after `key`.
   std::optional<Extent> find_extent_in_file(FileNumber number, BlockKey key);
 
@@ -79,8 +87,11 @@ class ExtentIndex {
 
   // Visits the extents that overlap `blocks`, in block order.
   void visit_extents(CameraId camera, BlockRange blocks, const ExtentVisitor& visitor);
-  // Visits the extents that overlap `times`, in order of their end times. Omits `file` and `record_offset`.
+  // Visits the extents that overlap `times`, in order of their end times. Omits the fields after `times`.
   void visit_extents(CameraId camera, TimeRange times, const ExtentVisitor& visitor);
+  // The times of the extents that overlap `times` and have estimated dates, and of those that may have.
+  std::vector<TimeRange> list_estimated_times(CameraId camera, TimeRange times);
+  std::vector<TimeRange> list_unchecked_times(CameraId camera, TimeRange times);
   // The least range that contains the extents that overlap `times`; {kEndBlockNumber, 0} if there are none.
   BlockRange find_block_bounds(CameraId camera, TimeRange times);
   // The lowest camera at or above `camera` that has extents.
@@ -97,6 +108,7 @@ class ExtentIndex {
  private:
   // Upgrades from `version`, which is 0 for an empty database.
   void create_schema(std::int64_t version);
+  void create_version_3_schema(std::int64_t version);
   void insert_extent(const Extent& extent);
   void record_reversals(const Extent& extent);
   bool is_in_reversal(const Extent& extent);

@@ -79,6 +79,16 @@ TimelineReply list_footage(Storage& storage, const TimelineRequest& request) {
   return reply;
 }
 
+EstimateNotice list_estimates(Storage& storage, const TimelineRequest& request, const TimelineReply& reply) {
+  const TimeRange times{request.times.begin, reply.end};
+  std::vector<TimeRange> estimated = storage.get_index().list_estimated_times(request.camera, times);
+  for (const Extent& extent : storage.get_store().list_log_extents(request.camera)) {
+    if (extent.has_estimated_dates) estimated.push_back(extent.times);
+  }
+  return {request.exchange, merge_time_ranges(std::move(estimated), times, kMinHoleDuration),
+          merge_time_ranges(storage.get_index().list_unchecked_times(request.camera, times), times, kMinHoleDuration)};
+}
+
 InventoryReply list_inventory(Storage& storage, MonotonicTime now, const InventoryRequest& request, ArchiveId requester,
                               const Placement& placement) {
   InventoryReply reply{.next = request.start};

@@ -47,6 +47,7 @@ MonotonicTime Storage::run_maintenance(MonotonicTime now, bool defers_scrub) {
   // Compaction waits until retention has made room for its output.
   if (retention_deadline > time) deadline = std::min(deadline, compactor_.poll(time));
   if (oldest_footage_.run_step(retention_.get_oldest_file())) deadline = time;
+  if (!defers_scrub) deadline = std::min(deadline, estimate_scanner_.poll(time));
   return clock_origin_ +
          std::min(deadline, defers_scrub ? time + kScrubDeferral : scrubber_.poll(time)).time_since_epoch();
 }

@@ -2,6 +2,7 @@
 
 #include "archive/archive_node.h"
 #include "archive/compactor.h"
+#include "archive/estimate_scanner.h"
 #include "archive/hold_store.h"
 #include "archive/index_rebuilder.h"
 #include "archive/oldest_footage.h"
@@ -53,6 +54,7 @@ class Storage {
   Retention retention_;
   OldestFootage oldest_footage_;
   Scrubber scrubber_;
+  EstimateScanner estimate_scanner_{index_, store_};
 };
 
 }  // namespace ridgeline::archive

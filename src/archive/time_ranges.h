@@ -23,6 +23,21 @@ inline std::vector<TimeRange> merge_time_ranges(std::vector<TimeRange> ranges, T
   return merged;
 }
 
+// The parts of `ranges` outside `removed`. Both must be sorted and disjoint.
+inline std::vector<TimeRange> subtract_time_ranges(const std::vector<TimeRange>& ranges,
+                                                   const std::vector<TimeRange>& removed) {
+  std::vector<TimeRange> parts;
+  for (TimeRange range : ranges) {
+    auto other = std::ranges::upper_bound(removed, range.begin, {}, &TimeRange::end);
+    for (; other != removed.end() && other->begin < range.end; ++other) {
+      if (range.begin < other->begin) parts.push_back({range.begin, other->begin});
+      range.begin = other->end;
+    }
+    if (range.begin < range.end) parts.push_back(range);
+  }
+  return parts;
+}
+
 // The capture times that a time-lapse skips. Earlier ones are not among them: the clock has then stepped back.
 inline TimeRange get_skipped_times(std::optional<UtcTime> previous_keyframe_utc, Duration spacing) {
   if (!previous_keyframe_utc) return kNoTimes;

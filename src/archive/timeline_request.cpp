@@ -1,3 +1,5 @@
+#include <map>
+
 #include "archive/client_request.h"
 #include "archive/time_ranges.h"
 
@@ -5,6 +7,30 @@ namespace ridgeline::archive {
 namespace {
 
 constexpr std::ptrdiff_t kMaxRangeCount = 4096;
+
+// A union of ranges inside `bounds`. Beyond kMaxRangeCount ranges, it joins those that are close.
+class BoundedRangeSet {
+ public:
+  explicit BoundedRangeSet(TimeRange bounds) : bounds_(bounds) {}
+
+  void add_ranges(const std::vector<TimeRange>& ranges) {
+    ranges_.insert(ranges_.end(), ranges.begin(), ranges.end());
+    ranges_ = merge_time_ranges(std::move(ranges_), bounds_, resolution_);
+    if (std::ssize(ranges_) <= kMaxRangeCount) return;
+    resolution_ = std::max(resolution_, (bounds_.end - bounds_.begin) / kMaxRangeCount);
+    ranges_ = merge_time_ranges(std::move(ranges_), bounds_, resolution_);
+  }
+  [[nodiscard]] const std::vector<TimeRange>& get_ranges() const { return ranges_; }
+
+ private:
+  TimeRange bounds_;
+  std::vector<TimeRange> ranges_;
+  Duration resolution_ = kMinHoleDuration;
+};
+
+void append_ranges(std::vector<TimeRange>& target, const std::vector<TimeRange>& ranges) {
+  target.insert(target.end(), ranges.begin(), ranges.end());
+}
 
 class TimelineRequestState final : public ClientRequest {
  public:
@@ -15,23 +41,21 @@ class TimelineRequestState final : public ClientRequest {
         callback_(std::move(callback)),
         query_(links, {id << kRoundBits, camera, times_}) {}
 
-  void handle_reply(ArchiveId node, const ArchiveMessage& message) override { query_.handle_reply(node, message); }
+  void handle_reply(ArchiveId node, const ArchiveMessage& message) override {
+    const auto* notice = std::get_if<EstimateNotice>(&message);
+    if (notice != nullptr && notice->exchange == query_.get_request().exchange) notices_[node] = *notice;
+    query_.handle_reply(node, message);
+  }
 
   bool advance(MonotonicTime now) override {
     while (query_.advance(now)) {
       TimelineRequest next = query_.get_request();
       UtcTime end = times_.end;
       for (const auto& member : query_.get_members()) {
-        if (!member.reply) continue;
-        footage_.insert(footage_.end(), member.reply->footage.begin(), member.reply->footage.end());
-        end = std::min(end, member.reply->end);
-      }
-      footage_ = merge_time_ranges(std::move(footage_), times_, resolution_);
-      if (std::ssize(footage_) > kMaxRangeCount) {
-        resolution_ = std::max(resolution_, (times_.end - times_.begin) / kMaxRangeCount);
-        footage_ = merge_time_ranges(std::move(footage_), times_, resolution_);
+        if (member.reply) end = std::min(end, member.reply->end);
       }
       const bool has_progressed = end > next.times.begin;
+      merge_replies({next.times.begin, has_progressed ? end : times_.end});
       is_complete_ = is_complete_ && query_.is_complete() && has_progressed;
       if (end == times_.end || !has_progressed) return true;
       ++next.exchange;
@@ -45,22 +69,49 @@ class TimelineRequestState final : public ClientRequest {
     const FootageState gap_state = is_complete_ ? FootageState::kNoFootage : FootageState::kUnavailable;
     std::vector<TimelineRange> ranges;
     UtcTime position = times_.begin;
-    for (const TimeRange& range : footage_) {
+    for (const TimeRange& range : footage_.get_ranges()) {
       if (position < range.begin) ranges.push_back({position, range.begin, gap_state});
       ranges.push_back({range.begin, range.end, FootageState::kFootage});
       position = range.end;
     }
     if (position < times_.end) ranges.push_back({position, times_.end, gap_state});
-    callback_(now, std::move(ranges));
+    callback_(now, {std::move(ranges), estimated_.get_ranges(), unchecked_.get_ranges()});
   }
 
  private:
+  // No later round covers `times`.
+  void merge_replies(TimeRange times) {
+    const auto normalize = [&](const std::vector<TimeRange>& ranges) {
+      return merge_time_ranges(ranges, times, kMinHoleDuration);
+    };
+    std::vector<TimeRange> footage;
+    std::vector<TimeRange> estimated;
+    std::vector<TimeRange> checked;
+    for (const auto& member : query_.get_members()) {
+      if (!member.reply) continue;
+      append_ranges(footage, member.reply->footage);
+      const auto notice = notices_.find(member.node);
+      if (notice == notices_.end()) continue;
+      append_ranges(estimated, notice->second.estimated);
+      const std::vector<TimeRange> covered =
+          merge_time_ranges(member.reply->footage, {times.begin, member.reply->end}, kMinHoleDuration);
+      append_ranges(checked, subtract_time_ranges(covered, normalize(notice->second.unchecked)));
+    }
+    notices_.clear();
+    footage_.add_ranges(footage);
+    estimated_.add_ranges(estimated);
+    unchecked_.add_ranges(subtract_time_ranges(normalize(footage), normalize(checked)));
+  }
+
   ArchiveLinks& links_;
   TimeRange times_;
   ArchiveClient::TimelineCallback callback_;
   QuorumQuery<TimelineRequest, TimelineReply> query_;
-  std::vector<TimeRange> footage_;
-  Duration resolution_ = kMinHoleDuration;
+  // Of the current round.
+  std::map<ArchiveId, EstimateNotice> notices_;
+  BoundedRangeSet footage_{times_};
+  BoundedRangeSet estimated_{times_};
+  BoundedRangeSet unchecked_{times_};
   bool is_complete_ = true;
 };
 

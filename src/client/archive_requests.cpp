@@ -33,8 +33,14 @@ void ArchiveRequests::handle_reply(MonotonicTime now, const ArchivePageEnd& mess
   listener_.handle_archive_page(now, message.request, page);
 }
 
+void ArchiveRequests::handle_reply(MonotonicTime /*now*/, const TimelineDates& message) {
+  const auto request = requests_.find(message.request);
+  if (request != requests_.end()) request->second.dates = message;
+}
+
 void ArchiveRequests::handle_reply(MonotonicTime now, const TimelineReply& message) {
-  if (requests_.erase(message.request) > 0) listener_.handle_timeline(now, message.request, message);
+  const auto request = requests_.extract(message.request);
+  if (!request.empty()) listener_.handle_timeline(now, message.request, message, request.mapped().dates);
 }
 
 void ArchiveRequests::handle_failover() {
@@ -42,6 +48,7 @@ void ArchiveRequests::handle_failover() {
     request.is_sent = false;
     request.blocks.clear();
     request.failure.reset();
+    request.dates = {};
   }
 }
 

@@ -17,6 +17,7 @@ class ArchiveRequests {
   void handle_reply(MonotonicTime now, const ArchiveBlock& message);
   void handle_reply(MonotonicTime now, const ArchivePageFailure& message);
   void handle_reply(MonotonicTime now, const ArchivePageEnd& message);
+  void handle_reply(MonotonicTime now, const TimelineDates& message);
   void handle_reply(MonotonicTime now, const TimelineReply& message);
   void handle_failover();
   // Sends the requests that the gateway's limit allows, and fails those that no gateway answers.
@@ -30,6 +31,7 @@ class ArchiveRequests {
     int attempt_count = 0;
     std::vector<Block> blocks;
     std::optional<ReadFailure> failure;
+    TimelineDates dates;
   };
 
   void fail_request(MonotonicTime now, const ArchiveRequest& request);

@@ -52,7 +52,8 @@ class ViewerClient final : public Node {
 
     // One page in reply to read_archive(), in capture order.
     virtual void handle_archive_page(MonotonicTime /*now*/, RequestId /*request*/, const ArchivePage& /*page*/) {}
-    virtual void handle_timeline(MonotonicTime /*now*/, RequestId /*request*/, const TimelineReply& /*reply*/) {}
+    virtual void handle_timeline(MonotonicTime /*now*/, RequestId /*request*/, const TimelineReply& /*reply*/,
+                                 const TimelineDates& /*dates*/) {}
   };
 
   // `listener` must outlive the client.

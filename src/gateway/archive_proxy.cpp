@@ -31,7 +31,7 @@ void ArchiveProxy::add_request(const ArchiveRequest& request) {
   const bool is_refused =
       open_requests_.size() + waiting_requests_.size() >= kMaxOpenRequestCount || query.end < query.begin;
   if (is_refused && request.is_timeline) {
-    send_timeline(request.request, {{query.begin, query.end, FootageState::kUnavailable}});
+    send_timeline(request.request, {.ranges = {{query.begin, query.end, FootageState::kUnavailable}}});
   } else if (is_refused) {
     send_page(request, {});
   } else {
@@ -46,7 +46,7 @@ void ArchiveProxy::start_next_request(MonotonicTime now) {
   if (request.is_timeline) {
     open_requests_[request.request] = archive_.query_timeline(
         now, query.camera, query.begin, query.end,
-        [this, id = request.request](MonotonicTime, const auto& ranges) { send_timeline(id, ranges); });
+        [this, id = request.request](MonotonicTime, const auto& timeline) { send_timeline(id, timeline); });
   } else {
     read_page(now, request, make_read_query(query), {.is_complete = true});
   }
@@ -89,10 +89,14 @@ void ArchiveProxy::send_page(const ArchiveRequest& request, const ReadPage& page
   viewer_.send(end);
 }
 
-void ArchiveProxy::send_timeline(RequestId request, const std::vector<TimelineRange>& ranges) {
+void ArchiveProxy::send_timeline(RequestId request, const ArchiveTimeline& timeline) {
   open_requests_.erase(request);
+  TimelineDates dates{.request = request};
+  for (const auto& [begin, end] : timeline.estimated_dates) dates.estimated_spans.push_back({begin, end});
+  for (const auto& [begin, end] : timeline.unchecked_dates) dates.unchecked_spans.push_back({begin, end});
+  if (!dates.estimated_spans.empty() || !dates.unchecked_spans.empty()) viewer_.send(dates);
   TimelineReply reply{.request = request};
-  for (const auto& [begin, end, state] : ranges) {
+  for (const auto& [begin, end, state] : timeline.ranges) {
     if (state == FootageState::kFootage) reply.spans.push_back({begin, end});
     if (state == FootageState::kUnavailable) reply.unavailable_spans.push_back({begin, end});
   }

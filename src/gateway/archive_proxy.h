@@ -31,7 +31,7 @@ class ArchiveProxy {
   void read_page(MonotonicTime now, const ArchiveRequest& request, const ReadQuery& query, ReadPage earlier);
   void finish_page(MonotonicTime now, const ArchiveRequest& request, ReadPage page);
   void send_page(const ArchiveRequest& request, const ReadPage& page);
-  void send_timeline(RequestId request, const std::vector<TimelineRange>& ranges);
+  void send_timeline(RequestId request, const ArchiveTimeline& timeline);
 
   ArchiveClient& archive_;
   Subscriber& viewer_;

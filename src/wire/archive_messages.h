@@ -233,11 +233,20 @@ struct ExpiryNotice {
   std::uint64_t exchange = 0;
 };
 
+// Precedes every TimelineReply, and covers the same times. Without it, all of that reply's footage is unchecked.
+struct EstimateNotice {
+  std::uint64_t exchange = 0;
+  // Footage that has estimated dates.
+  std::vector<TimeRange> estimated;
+  // Footage of which the node does not know that yet.
+  std::vector<TimeRange> unchecked;
+};
+
 // A message's type byte is its index here.
 using ArchiveMessage =
     std::variant<Ping, Pong, EpochReport, StoreRequest, StoreReply, ListRequest, ListReply, FetchRequest, FetchedBlock,
                  FetchEnd, TimelineRequest, TimelineReply, InventoryRequest, InventoryReply, Announcement, HoldRecord,
-                 HoldListRequest, HoldsEnd, PlacementNotice, ExpiryNotice>;
+                 HoldListRequest, HoldsEnd, PlacementNotice, ExpiryNotice, EstimateNotice>;
 
 Message encode_message(const ArchiveMessage& message);
 // Empty if `message` is malformed or of another version.

@@ -217,11 +217,19 @@ struct TimelineReply {
   std::vector<FootageSpan> unavailable_spans;
 };
 
+// Precedes a TimelineReply if it has a span.
+struct TimelineDates {
+  RequestId request = 0;
+  // Footage whose dates are estimates, and footage of which the archive cannot tell yet, as during an upgrade.
+  std::vector<FootageSpan> estimated_spans;
+  std::vector<FootageSpan> unchecked_spans;
+};
+
 // The index of an alternative is its message type on the wire, so new ones go last.
 using ViewerMessage =
     std::variant<ClientHeartbeat, Subscribe, Unsubscribe, ArchiveRequest, GatewayHeartbeat, StreamBlock, StallNotice,
                  ArchiveBlock, ArchivePageEnd, TimelineReply, SubscribeStreams, StreamMedia, CameraLocation,
-                 ArchivePageFailure, GatewayIdentity, StreamStart>;
+                 ArchivePageFailure, GatewayIdentity, StreamStart, TimelineDates>;
 
 Message encode_viewer_message(const ViewerMessage& message);
 // Empty if `message` is malformed or has another version.

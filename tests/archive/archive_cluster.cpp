@@ -301,9 +301,13 @@ HoldResult ArchiveCluster::add_hold(const Hold& hold) {
 }
 
 std::vector<TimelineRange> ArchiveCluster::query_timeline(CameraId camera, UtcTime start_utc, UtcTime end_utc) {
-  std::optional<std::vector<TimelineRange>> result;
+  return query_dated_timeline(camera, start_utc, end_utc).ranges;
+}
+
+ArchiveTimeline ArchiveCluster::query_dated_timeline(CameraId camera, UtcTime start_utc, UtcTime end_utc) {
+  std::optional<ArchiveTimeline> result;
   get_client().query_timeline(now_, camera, start_utc, end_utc,
-                              [&](MonotonicTime, std::vector<TimelineRange> ranges) { result = std::move(ranges); });
+                              [&](MonotonicTime, ArchiveTimeline timeline) { result = std::move(timeline); });
   EXPECT_TRUE(run_until([&] { return result.has_value(); }));
   return result.value();
 }

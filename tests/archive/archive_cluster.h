@@ -111,6 +111,7 @@ class ArchiveCluster final : private Observer, private ArchiveClient::Listener {
   // Follows ReadPage::next to the end.
   ReadResult read_blocks(const ReadQuery& query, GatewayId gateway = 0);
   std::vector<TimelineRange> query_timeline(CameraId camera, UtcTime start_utc, UtcTime end_utc);
+  ArchiveTimeline query_dated_timeline(CameraId camera, UtcTime start_utc, UtcTime end_utc);
   // Parses the node's files, without asking the node.
   std::map<BlockKey, DiskCopy> find_intact_copies(std::uint32_t node);
   std::vector<std::uint32_t> list_sequences_on_disk(std::uint32_t node, CameraId camera);

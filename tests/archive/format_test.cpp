@@ -96,7 +96,8 @@ std::vector<ArchiveMessage> make_sample_messages() {
           HoldListRequest{9},
           HoldsEnd{9, true},
           PlacementNotice{5},
-          ExpiryNotice{9}};
+          ExpiryNotice{9},
+          EstimateNotice{9, {times}, {times}}};
 }
 
 TEST(ArchiveMessages, RoundTripAndRejectTruncationAndOtherVersions) {

@@ -1,5 +1,6 @@
 // release_0.1.0/ holds files that commit c219824 wrote. release_0.4.0/ and release_0.5.0/ are data directories that the
-// programs of 612a236 and 9fc46da left, the latter after a checkpoint of its index. Never regenerate them.
+// programs of 612a236 and 9fc46da left, the latter after a checkpoint of its index. The archive node of dfa9cce
+// compacted and indexed release_0.7.0/. Never regenerate them.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <sqlite3.h>
@@ -146,6 +147,35 @@ TEST_F(ReleasedArchiveWithHolds, DamagedIndexIsRebuiltInsteadOfUpgraded) {
   cluster.run_for(2s);
   EXPECT_EQ(cluster.get_metric(0, "archive_index_resets_total"), 1);
   EXPECT_EQ(describe_blocks(cluster), read_text_file(fixture / "blocks.txt"));
+}
+
+// Two chunk files with 20 blocks of each of two cameras. Blocks 15 to 24 of camera 0 have estimated dates.
+TEST(ReleasedFormat, EstimatedDatesOfAnUpgradedIndexAreUncheckedUntilTheirFileHasBeenRead) {
+  const std::filesystem::path fixture = RIDGELINE_SOURCE_DIRECTORY "/tests/archive/release_0.7.0/archive";
+  const TemporaryDirectory directory;
+  std::filesystem::copy(fixture, directory.get_path());
+  ArchiveCluster cluster({.archive_count = 1});
+  cluster.stop_node(0);
+  copy_files(fixture, cluster.get_disk(0));
+  cluster.get_config(0).index_path = directory.get_path() / "index.sqlite";
+  cluster.set_unreadable_file(0, "0000000002010475.v1.chunks");
+  cluster.start_node(0);
+  EXPECT_EQ(cluster.get_metric(0, "archive_unindexed_files"), 0) << "the index should be upgraded in place";
+  cluster.run_for(2s);
+  ArchiveTimeline timeline = cluster.query_dated_timeline(0, kStartUtc, get_capture_utc(40));
+  EXPECT_THAT(timeline.estimated_dates, ElementsAre(TimeRange{get_capture_utc(20), get_capture_utc(25)}));
+  EXPECT_THAT(timeline.unchecked_dates, ElementsAre(TimeRange{kStartUtc, get_capture_utc(20)}));
+
+  cluster.set_unreadable_file(0, "");
+  cluster.restart_node(0);
+  cluster.run_for(2s);
+  timeline = cluster.query_dated_timeline(0, kStartUtc, get_capture_utc(40));
+  EXPECT_THAT(timeline.ranges, ElementsAre(TimelineRange{kStartUtc, get_capture_utc(40), FootageState::kFootage}));
+  EXPECT_THAT(timeline.estimated_dates, ElementsAre(TimeRange{get_capture_utc(15), get_capture_utc(25)}));
+  EXPECT_THAT(timeline.unchecked_dates, testing::IsEmpty());
+  EXPECT_THAT(cluster.query_dated_timeline(1, kStartUtc, get_capture_utc(40)).estimated_dates, testing::IsEmpty());
+  EXPECT_EQ(std::ranges::count(describe_blocks(cluster), '\n'), 80);
+  EXPECT_EQ(cluster.get_metric(0, "archive_index_resets_total"), 0);
 }
 
 TEST(ReleasedFormat, SpoolAndItsFrameRecordsOpenWhole) {

@@ -26,7 +26,8 @@ std::vector<Message> make_viewer_messages() {
       CameraLocation{1, 2, 3},
       ArchivePageFailure{4},
       GatewayIdentity{3},
-      StreamStart{1, 2, StreamKind::kSubstream, {7, 3}, MonotonicTime{4s}}};
+      StreamStart{1, 2, StreamKind::kSubstream, {7, 3}, MonotonicTime{4s}},
+      TimelineDates{4, {span}, {span}}};
   std::vector<Message> encoded(messages.size());
   std::ranges::transform(messages, encoded.begin(), encode_viewer_message);
   return encoded;
@@ -48,7 +49,7 @@ TEST(ViewerMessages, HaveTheDocumentedLayout) {
               ElementsAre(1, 1, 1, 0, 0, 0, 2, 0, 0, 0, 1, 0, 3, 0, 0, 0, 7, 0, 0, 0, 0x40, 0x42, 0x0F, 0, 0, 0, 0, 0));
   std::vector<std::size_t> sizes(messages.size());
   std::ranges::transform(messages, sizes.begin(), [](const Message& message) { return message.header.size(); });
-  EXPECT_THAT(sizes, ElementsAre(18, 28, 6, 45, 15, 69, 11, 52, 46, 47, 49, 83, 14, 6, 6, 27));
+  EXPECT_THAT(sizes, ElementsAre(18, 28, 6, 45, 15, 69, 11, 52, 46, 47, 49, 83, 14, 6, 6, 27, 46));
   EXPECT_EQ(make_peer_heartbeat().header.size(), 306);
 }
 

@@ -123,7 +123,8 @@ void TestViewer::handle_archive_page(MonotonicTime /*now*/, RequestId request, c
   EXPECT_TRUE(pages.emplace(request, page).second);
 }
 
-void TestViewer::handle_timeline(MonotonicTime /*now*/, RequestId request, const TimelineReply& reply) {
+void TestViewer::handle_timeline(MonotonicTime /*now*/, RequestId request, const TimelineReply& reply,
+                                 const TimelineDates& /*dates*/) {
   EXPECT_TRUE(timelines.emplace(request, reply).second);
 }
 

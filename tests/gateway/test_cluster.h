@@ -78,7 +78,8 @@ struct TestViewer final : ViewerClient::Listener {
   void handle_missing(MonotonicTime now, CameraId camera, BlockId first, BlockId last, GapCause cause) override;
   void handle_stall(MonotonicTime now, CameraId camera, BlockId first, GapCause cause) override;
   void handle_archive_page(MonotonicTime now, RequestId request, const ArchivePage& page) override;
-  void handle_timeline(MonotonicTime now, RequestId request, const TimelineReply& reply) override;
+  void handle_timeline(MonotonicTime now, RequestId request, const TimelineReply& reply,
+                       const TimelineDates& dates) override;
 
   // Checks the bytes and the age of a block, or of its early frame `block.media`.
   void check_media(const Block& block, std::size_t offset, Duration age) const;

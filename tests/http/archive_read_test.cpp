@@ -269,13 +269,17 @@ TEST_F(ArchiveReadTest, ExportWithoutASurveyMarksAnEstimatedCaptureTime) {
   EXPECT_EQ(send_get(make_range_target("export.zip", 20s, 21s)).count("Ridgeline-Dates-Estimated"), 0);
 }
 
-TEST_F(ArchiveReadTest, TimelineDoesNotMarkEstimatedDates) {
+TEST_F(ArchiveReadTest, TimelineMarksEstimatedDates) {
   std::vector<Block> blocks = make_blocks(20);
-  for (Block& block : blocks) mark_date_as_estimated(block.header);
+  for (Block& block : std::span(blocks).first(3)) mark_date_as_estimated(block.header);
   archive_blocks(blocks);
   const Json timeline = parse_body(send_get(make_range_target("timeline", 0s, 1h)));
   ASSERT_EQ(timeline.at("spans").size(), 1);
-  EXPECT_KNOWN_BUG(24, timeline.contains("estimated_dates"));
+  ASSERT_EQ(timeline.at("estimated_dates").size(), 1);
+  EXPECT_EQ(timeline["estimated_dates"],
+            parse_body(send_get(make_range_target("export.json", 0s, 1h)))["estimated_dates"]);
+  EXPECT_NE(timeline["estimated_dates"], timeline["spans"]);
+  EXPECT_EQ(timeline.at("unchecked_dates"), Json::array());
 }
 
 }  // namespace

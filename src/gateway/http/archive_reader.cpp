@@ -26,15 +26,16 @@ ArchiveReader::ArchiveReader(ClientHost& host, CameraId camera, bool allows_inco
   host.start(*this);
 }
 
-Task<TimelineReply> ArchiveReader::read_timeline(UtcTime begin, UtcTime end) {
+Task<ArchiveReader::Timeline> ArchiveReader::read_timeline(UtcTime begin, UtcTime end) {
   const ArchiveQuery query{.camera = camera_, .begin = begin, .end = end};
   host_.use_client([query](ViewerClient& client, MonotonicTime now) { client.read_timeline(now, query); });
-  TimelineReply reply = co_await timelines_.pop();
+  Timeline timeline = co_await timelines_.pop();
+  TimelineReply& reply = timeline.reply;
   // A request that no gateway answered says nothing about any part of the range.
   if (reply.outcome == ArchiveOutcome::kUnavailable && reply.spans.empty() && reply.unavailable_spans.empty()) {
     reply.unavailable_spans = {{begin, end}};
   }
-  co_return reply;
+  co_return timeline;
 }
 
 void ArchiveReader::select_range(UtcTime begin, UtcTime end, std::optional<Duration> keyframe_spacing,
@@ -115,8 +116,9 @@ void ArchiveReader::handle_archive_page(MonotonicTime /*now*/, RequestId request
   pages_.get_sender().push({request, page});
 }
 
-void ArchiveReader::handle_timeline(MonotonicTime /*now*/, RequestId /*request*/, const TimelineReply& reply) {
-  timelines_.get_sender().push(reply);
+void ArchiveReader::handle_timeline(MonotonicTime /*now*/, RequestId /*request*/, const TimelineReply& reply,
+                                    const TimelineDates& dates) {
+  timelines_.get_sender().push({reply, dates});
 }
 
 ArchiveReader::PageRequest ArchiveReader::request_page(const ArchiveQuery& query) {

@@ -28,11 +28,16 @@ class IncompleteFootageError : public ArchiveUnavailableError {
 // Reads one camera's footage block by block, one page ahead of its caller.
 class ArchiveReader final : private ViewerClient::Listener {
  public:
+  struct Timeline {
+    TimelineReply reply;
+    TimelineDates dates;
+  };
+
   // Starts `host`. Reads of blocks throw ArchiveUnavailableError if no archive node answers and, unless
   // `allows_incomplete`, where footage may be hidden.
   ArchiveReader(ClientHost& host, CameraId camera, bool allows_incomplete);
 
-  Task<TimelineReply> read_timeline(UtcTime begin, UtcTime end);
+  Task<Timeline> read_timeline(UtcTime begin, UtcTime end);
 
   // Replaces the range of read_block(). `keyframe_spacing` selects only keyframe blocks, at least that far apart.
   void select_range(UtcTime begin, UtcTime end, std::optional<Duration> keyframe_spacing = std::nullopt,
@@ -53,7 +58,8 @@ class ArchiveReader final : private ViewerClient::Listener {
 
  private:
   void handle_archive_page(MonotonicTime now, RequestId request, const ArchivePage& page) override;
-  void handle_timeline(MonotonicTime now, RequestId request, const TimelineReply& reply) override;
+  void handle_timeline(MonotonicTime now, RequestId request, const TimelineReply& reply,
+                       const TimelineDates& dates) override;
 
   struct PageRequest {
     RequestId id = 0;
@@ -72,7 +78,7 @@ class ArchiveReader final : private ViewerClient::Listener {
   Mailbox<std::pair<RequestId, ArchivePage>> pages_;
   // Those that arrived while another was awaited.
   std::map<RequestId, ArchivePage> early_pages_;
-  Mailbox<TimelineReply> timelines_;
+  Mailbox<Timeline> timelines_;
 
   // The page that has been requested. Empty after the last one.
   std::optional<PageRequest> next_page_;

@@ -256,10 +256,13 @@ Task<> handle_timeline(Exchange& exchange) {
   const FootageSpan range = get_range_parameters(exchange.connection.get_request());
   LocalClient host(exchange.server, exchange.connection.get_executor());
   ArchiveReader reader(host, exchange.camera, /*allows_incomplete=*/true);
-  const TimelineReply reply = co_await reader.read_timeline(range.begin, range.end);
+  const ArchiveReader::Timeline timeline = co_await reader.read_timeline(range.begin, range.end);
+  const auto& [reply, dates] = timeline;
   const Json body{{"complete", reply.outcome == ArchiveOutcome::kComplete},
                   {"spans", describe_spans(reply.spans)},
-                  {"unavailable", describe_spans(reply.unavailable_spans)}};
+                  {"unavailable", describe_spans(reply.unavailable_spans)},
+                  {"estimated_dates", describe_spans(dates.estimated_spans)},
+                  {"unchecked_dates", describe_spans(dates.unchecked_spans)}};
   co_await exchange.connection.send_json(body);
 }
 

@@ -175,9 +175,9 @@ class SnapshotRequest {
     const UtcTime utc = *confirmed_utc;
     ArchiveReader& reader = open_archive();
     const UtcTime oldest = picture_ ? picture_->capture_utc + 1us : utc - max_age;
-    const TimelineReply timeline = co_await reader.read_timeline(oldest, utc);
-    if (timeline.spans.empty()) co_return;
-    UtcTime end = timeline.spans.back().end;
+    const ArchiveReader::Timeline timeline = co_await reader.read_timeline(oldest, utc);
+    if (timeline.reply.spans.empty()) co_return;
+    UtcTime end = timeline.reply.spans.back().end;
     // The newest keyframe of a gradual refresh may not have a whole picture yet.
     for (int attempt_count = 0; attempt_count < 2; ++attempt_count) {
       reader.select_range(end - kMinHoleDuration, end);

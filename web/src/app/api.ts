@@ -111,7 +111,15 @@ export interface Hold {
   end: string;
 }
 
-export type TimelineReply = Record<"spans" | "unavailable", { begin: string; end: string }[]>;
+type Spans = { begin: string; end: string }[];
+
+export interface TimelineReply {
+  spans: Spans;
+  unavailable: Spans;
+  /** A gateway of 0.7.0 or earlier sends neither. */
+  estimated_dates?: Spans;
+  unchecked_dates?: Spans;
+}
 
 export class ApiError extends Error {
   constructor(

@@ -21,6 +21,10 @@ export interface Footage {
   unavailable: Span[];
   /** The archive has confirmed that it holds nothing. */
   gaps: Span[];
+  /** Saved footage whose dates are estimates. */
+  estimated: Span[];
+  /** Saved footage whose dates may be estimates: during an upgrade, the archive cannot tell. */
+  unchecked: Span[];
 }
 
 export const getDurationMs = (span: Span): number => span.endUtcMs - span.beginUtcMs;
@@ -39,6 +43,8 @@ export function parseFootage(reply: TimelineReply, range: Span): Footage {
     saved: reply.spans.map(parseSpan),
     unavailable: reply.unavailable.map(parseSpan),
     gaps: [],
+    estimated: (reply.estimated_dates ?? []).map(parseSpan),
+    unchecked: (reply.unchecked_dates ?? reply.spans).map(parseSpan),
   };
   const listed = [...footage.saved, ...footage.unavailable].sort((left, right) => left.beginUtcMs - right.beginUtcMs);
   let beginUtcMs = range.beginUtcMs;
@@ -51,13 +57,15 @@ export function parseFootage(reply: TimelineReply, range: Span): Footage {
 }
 
 /** `futureMs` is the length of the range's part after the present, if positive. */
-export function describeFootage({ saved, gaps, unavailable }: Footage, futureMs: number): string {
+export function describeFootage({ saved, gaps, unavailable, estimated, unchecked }: Footage, futureMs: number): string {
   const formatTotal = (spans: Span[]): string =>
     formatDuration(spans.reduce((sum, span) => sum + getDurationMs(span), 0));
   return [
     saved.length > 0 ? `${formatTotal(saved)} of footage.` : unavailable.length === 0 && "No footage.",
     gaps.length > 0 && `${formatTotal(gaps)} missing in ${gaps.length} ${gaps.length === 1 ? "gap" : "gaps"}.`,
     unavailable.length > 0 && `The archive cannot confirm ${formatTotal(unavailable)}.`,
+    estimated.length > 0 && `The times of ${formatTotal(estimated)} are estimates.`,
+    unchecked.length > 0 && `The times of ${formatTotal(unchecked)} may be estimates.`,
     futureMs > 0 && `The last ${formatDuration(futureMs)} are in the future.`,
   ]
     .filter(Boolean)

@@ -72,9 +72,9 @@ export function TimelineTrack({
   };
 
   const slackMs = MIN_GAP_WIDTH_PX * msPerPixel;
-  const hoveredGap = footage?.gaps.find(
-    (gap) => hoverUtcMs !== null && hoverUtcMs >= gap.beginUtcMs - slackMs && hoverUtcMs <= gap.endUtcMs + slackMs,
-  );
+  const isHovered = (span: Span): boolean =>
+    hoverUtcMs !== null && hoverUtcMs >= span.beginUtcMs - slackMs && hoverUtcMs <= span.endUtcMs + slackMs;
+  const hoveredGap = footage?.gaps.find(isHovered);
   const tickTimes = listTickTimes(range, width / 110);
   const hasSeconds = tickTimes.some((utcMs) => utcMs % MINUTE_MS !== 0);
   const formatTick = (utcMs: number): string =>
@@ -93,6 +93,8 @@ export function TimelineTrack({
       <svg>
         <rect class="background" width="100%" height={TRACK_HEIGHT_PX} />
         <path class="saved" d={formatPath(footage?.saved)} />
+        <path class="unchecked" d={formatPath(footage?.unchecked)} />
+        <path class="estimated" d={formatPath(footage?.estimated, MIN_GAP_WIDTH_PX)} />
         <path class="unavailable" d={formatPath(footage?.unavailable, MIN_GAP_WIDTH_PX)} />
         <path class="gaps" d={formatPath(footage?.gaps, MIN_GAP_WIDTH_PX)} />
         <path class="held" transform="scale(1 0.2)" d={formatPath(holds.map(parseSpan), MIN_GAP_WIDTH_PX)} />
@@ -110,6 +112,9 @@ export function TimelineTrack({
       {hoverUtcMs !== null && (
         <span class="hover" style={{ left: getX(hoverUtcMs), translate: `${(-100 * getX(hoverUtcMs)) / width}%` }}>
           {formatTime(hoverUtcMs)}
+          {footage?.estimated.some(isHovered)
+            ? ", estimated time"
+            : footage?.unchecked.some(isHovered) && ", time may be an estimate"}
           {hoveredGap && `, gap of ${formatDuration(getDurationMs(hoveredGap))}`}
         </span>
       )}

@@ -117,6 +117,17 @@ it("counts as a gap only what is neither saved nor unavailable", () => {
   ]);
 });
 
+it("marks estimated dates, and does not vouch for those of a gateway that does not list them", () => {
+  const makeSpans = (end: number) => [{ begin: new Date(0).toISOString(), end: new Date(end).toISOString() }];
+  const range = { beginUtcMs: 0, endUtcMs: 20_000 };
+  const reply = { spans: makeSpans(20_000), unavailable: [] };
+  assert.equal(
+    describeFootage(parseFootage({ ...reply, estimated_dates: makeSpans(5000), unchecked_dates: [] }, range), 0),
+    "20 s of footage. The times of 5 s are estimates.",
+  );
+  assert.equal(describeFootage(parseFootage(reply, range), 0), "20 s of footage. The times of 20 s may be estimates.");
+});
+
 it("puts ticks on round local times", () => {
   const range = { beginUtcMs: Date.UTC(2027, 0, 8, 1), endUtcMs: Date.UTC(2027, 0, 9, 1) };
   assert.deepEqual(listTickTimes(range, 5).map(formatClock), ["18:00:00", "00:00:00", "06:00:00", "12:00:00"]);
@@ -143,9 +154,10 @@ it("lays tiles out to suit the screen", () => {
 
 it("calls neither an unanswered range empty nor a future one missing", () => {
   const spans = [{ beginUtcMs: 0, endUtcMs: 20_000 }];
-  assert.equal(describeFootage({ saved: [], gaps: [], unavailable: spans }, 0), "The archive cannot confirm 20 s.");
+  const empty = { saved: [], gaps: [], unavailable: [], estimated: [], unchecked: [] };
+  assert.equal(describeFootage({ ...empty, unavailable: spans }, 0), "The archive cannot confirm 20 s.");
   assert.equal(
-    describeFootage({ saved: spans, gaps: [], unavailable: [] }, 30_000),
+    describeFootage({ ...empty, saved: spans }, 30_000),
     "20 s of footage. The last 30 s are in the future.",
   );
 });
