@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "archive/camera_clock_exchange.h"
 #include "archive/client_request.h"
 #include "archive/replicator.h"
 #include "core/random.h"
@@ -18,10 +19,13 @@ class Client final : public ArchiveClient {
       : listener_(listener),
         random_(mix_seed(static_cast<std::uint64_t>(context.boot_id), context.id.index)),
         links_(context, config.archive_count, config.placement),
-        replicator_(links_, config.max_queue_bytes, listener) {}
+        replicator_(links_, config.max_queue_bytes, listener),
+        camera_clocks_(*context.network) {}
 
   void handle_connected(MonotonicTime now, NodeId peer) override {
-    if (links_.is_peer(peer)) links_.handle_connected(now, peer.index);
+    if (!links_.is_peer(peer)) return;
+    camera_clocks_.remove_node(peer.index);
+    links_.handle_connected(now, peer.index);
   }
 
   void handle_disconnected(MonotonicTime now, NodeId peer) override {
@@ -40,6 +44,10 @@ class Client final : public ArchiveClient {
     } else if (const auto* report = std::get_if<EpochReport>(&*parsed)) {
       nodes_with_epochs_.insert(peer.index);
       for (const auto& [camera, epoch] : report->epochs) listener_.handle_stored_epoch(now, camera, epoch);
+    } else if (const auto* pong = std::get_if<Pong>(&*parsed)) {
+      camera_clocks_.handle_pong(now, peer.index, *pong);
+    } else if (const auto* clocks = std::get_if<CameraClockReport>(&*parsed)) {
+      camera_clocks_.handle_report(now, peer.index, *clocks);
     } else {
       route_reply(peer.index, *parsed);
     }
@@ -79,13 +87,6 @@ class Client final : public ArchiveClient {
     return id;
   }
 
-  RequestId query_arrival_time(MonotonicTime /*now*/, CameraId camera, BlockId block,
-                               ArrivalCallback callback) override {
-    const RequestId id = ++last_request_;
-    requests_[id] = make_arrival_request(links_, id, {camera, block.to_number()}, std::move(callback));
-    return id;
-  }
-
   RequestId add_hold(MonotonicTime /*now*/, Hold hold, HoldCallback callback) override {
     RIDGELINE_CHECK(!find_hold_error(hold));
     if (hold.id == 0) hold.id = random_();
@@ -101,6 +102,14 @@ class Client final : public ArchiveClient {
   }
 
   void cancel_request(RequestId request) override { requests_.erase(request); }
+
+  void add_camera_clock(MonotonicTime now, const CameraClockSample& sample) override {
+    camera_clocks_.get_table().add_sample(now, sample);
+  }
+
+  std::optional<MonotonicTime> find_capture_time(const BlockHeader& header) override {
+    return camera_clocks_.get_table().find_capture_time(header);
+  }
 
   [[nodiscard]] bool has_learned_epochs() const override {
     return nodes_with_epochs_.size() == links_.get_placement().get_nodes().size();
@@ -156,6 +165,7 @@ class Client final : public ArchiveClient {
   Random random_;
   ArchiveLinks links_;
   Replicator replicator_;
+  CameraClockExchange camera_clocks_;
   std::set<ArchiveId> nodes_with_epochs_;
   std::map<RequestId, std::unique_ptr<ClientRequest>> requests_;
   RequestId last_request_ = 0;

@@ -131,7 +131,6 @@ class ArchiveClient : public Node {
   using RequestId = std::uint64_t;
   using PageCallback = std::function<void(MonotonicTime now, ReadPage page)>;
   using TimelineCallback = std::function<void(MonotonicTime now, ArchiveTimeline timeline)>;
-  using ArrivalCallback = std::function<void(MonotonicTime now, std::optional<MonotonicTime> arrival_time)>;
   using HoldCallback = std::function<void(MonotonicTime now, HoldResult result)>;
 
   // Sends `block` to its camera's archive nodes, and retries until it is saved. Idempotent.
@@ -144,9 +143,6 @@ class ArchiveClient : public Node {
   // shorter than kMinHoleDuration count as footage. With over 4096 gaps, so do those under 1/4096 of the interval.
   virtual RequestId query_timeline(MonotonicTime now, CameraId camera, UtcTime start_utc, UtcTime end_utc,
                                    TimelineCallback callback) = 0;
-  // Calls `callback` exactly once, unless cancelled, with a time by which the archive had `block`, or with nothing if
-  // no node sends it. No wall clock affects the result.
-  virtual RequestId query_arrival_time(MonotonicTime now, CameraId camera, BlockId block, ArrivalCallback callback) = 0;
   // Each calls `callback` exactly once, unless cancelled. kOk for a change means that it is durable on a quorum of each
   // camera's nodes. add_hold() assigns `hold.id` if that is 0, and requires that find_hold_error() finds nothing. It
   // gives kNotFound for the id of a released hold.
@@ -155,6 +151,12 @@ class ArchiveClient : public Node {
   virtual RequestId list_holds(MonotonicTime now, HoldCallback callback) = 0;
   // Does nothing if the request has finished.
   virtual void cancel_request(RequestId request) = 0;
+
+  // Shares `sample` with the archive nodes, and through them with the other gateways.
+  virtual void add_camera_clock(MonotonicTime now, const archive::CameraClockSample& sample) = 0;
+  // On this gateway's clock, and never later than the truth, whatever the wall clocks do. Empty unless a node that has
+  // had a sample of the block's boot has passed it on.
+  virtual std::optional<MonotonicTime> find_capture_time(const BlockHeader& header) = 0;
 
   // True once every archive node has reported its epochs. Stays false while one is down, so use it with a timeout.
   [[nodiscard]] virtual bool has_learned_epochs() const = 0;

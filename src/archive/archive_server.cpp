@@ -75,6 +75,7 @@ void ArchiveServer::handle_disconnected(NodeId peer) {
   fetch_server_.remove_peer(peer);
   gateway_monitor_.remove_gateway(peer);
   pending_acks_.erase(peer);
+  sent_clock_versions_.erase(peer);
   gateways_with_other_placement_.erase(peer);
 }
 
@@ -112,6 +113,9 @@ bool ArchiveServer::dispatch_message(MonotonicTime now, NodeId peer, const Archi
     if (const WallClock* clock = environment_.context.wall_clock) pong.utc = clock->get_utc(now);
     pong.info = environment_.context.get_node_info();
     send_message(peer, pong);
+    if (peer.role != Role::kGateway) return true;
+    const CameraClockReport report{environment_.camera_clocks.list_changes(sent_clock_versions_[peer])};
+    if (!report.samples.empty()) send_message(peer, report);
     return true;
   }
   if (dispatch_hold_message(peer, message)) return true;
@@ -145,6 +149,10 @@ bool ArchiveServer::dispatch_gateway_message(MonotonicTime now, NodeId peer, con
     return true;
   };
   if (const auto* request = std::get_if<StoreRequest>(&message)) return store_block(now, peer, *request);
+  if (const auto* report = std::get_if<CameraClockReport>(&message)) {
+    for (const CameraClockSample& sample : report->samples) environment_.camera_clocks.add_sample(now, sample);
+    return true;
+  }
   if (const auto* notice = std::get_if<PlacementNotice>(&message)) {
     if (notice->placement_digest != environment_.links.get_placement().get_digest())
       gateways_with_other_placement_.insert(peer);

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "archive/camera_clock_table.h"
 #include "archive/fetch_server.h"
 #include "archive/gateway_monitor.h"
 #include "archive/hold_server.h"
@@ -31,6 +32,7 @@ class ArchiveServer {
     ArchiveLinks links;
     std::set<NodeId> gateways;
     Counters counters;
+    CameraClockTable camera_clocks;
     MonotonicTime next_log_time = kDistantPast;
 
     // Makes the peer repeat whatever it had outstanding.
@@ -83,6 +85,8 @@ class ArchiveServer {
   // The blocks to acknowledge after the next commit.
   std::map<NodeId, std::vector<BlockKey>> pending_acks_;
   std::set<NodeId> gateways_with_other_placement_;
+  // The version of Environment::camera_clocks that each gateway has.
+  std::map<NodeId, std::uint64_t> sent_clock_versions_;
   MonotonicTime next_commit_time_ = kDistantPast;
   MonotonicTime maintenance_retry_time_ = kDistantPast;
   MonotonicTime hold_retry_time_ = kDistantPast;

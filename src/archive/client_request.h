@@ -23,8 +23,6 @@ std::unique_ptr<ClientRequest> make_page_request(ArchiveLinks& links, ArchiveCli
                                                  const ReadQuery& query, ArchiveClient::PageCallback callback);
 std::unique_ptr<ClientRequest> make_timeline_request(ArchiveLinks& links, ArchiveClient::RequestId id, CameraId camera,
                                                      TimeRange times, ArchiveClient::TimelineCallback callback);
-std::unique_ptr<ClientRequest> make_arrival_request(ArchiveLinks& links, ArchiveClient::RequestId id, BlockKey key,
-                                                    ArchiveClient::ArrivalCallback callback);
 // Without `change`, lists the holds.
 std::unique_ptr<ClientRequest> make_hold_request(ArchiveLinks& links, ArchiveClient::RequestId id,
                                                  std::optional<HoldRecord> change,

@@ -275,7 +275,6 @@ CameraSnapshot Directory::get_camera(MonotonicTime now, CameraId id) const {
                           .is_watched = camera.is_watched && camera.record.find_gateway() != self_,
                           .is_pinned = find_pin(id).value_or(false)};
   if (const std::optional<PictureReport>& picture = camera.record.picture) {
-    snapshot.last_picture_block = picture->block;
     snapshot.last_picture_utc = picture->capture_utc;
     snapshot.last_picture_age = now - picture->capture_time;
   } else if (!snapshot.stall_cause) {

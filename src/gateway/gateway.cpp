@@ -189,6 +189,11 @@ class Gateway::Implementation final : private PeerRouter::Listener,
     directory.record_status(now, status);
   }
 
+  void handle_camera_clock(MonotonicTime now, CameraId camera, BootId boot_id, MonotonicTime camera_time,
+                           MonotonicTime gateway_time) override {
+    archive->add_camera_clock(now, {camera, static_cast<std::uint64_t>(boot_id), camera_time, gateway_time});
+  }
+
   void handle_recalled_pin(MonotonicTime now, CameraId camera) override {
     directory.restore_pin(camera);
     hub.update_watched(now, camera);

@@ -22,7 +22,6 @@ struct CameraSnapshot {
   // The capture time and the age of the newest block. Empty if there is none.
   std::optional<UtcTime> last_picture_utc;
   std::optional<Duration> last_picture_age;
-  BlockId last_picture_block;
   // From the camera's last CameraStatus.
   std::vector<NodeId> route;
   double symbol_loss = 0;

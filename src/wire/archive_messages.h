@@ -242,11 +242,25 @@ struct EstimateNotice {
   std::vector<TimeRange> unchecked;
 };
 
+// The monotonic clock of a camera node's boot read `camera_time` at or after `local_time`.
+struct CameraClockSample {
+  CameraId camera = 0;
+  std::uint64_t boot_id = 0;
+  MonotonicTime camera_time;
+  MonotonicTime local_time;
+};
+
+// Between a gateway and an archive node, in either direction, after a Pong. Local times are on the archive node's
+// clock.
+struct CameraClockReport {
+  std::vector<CameraClockSample> samples;
+};
+
 // A message's type byte is its index here.
 using ArchiveMessage =
     std::variant<Ping, Pong, EpochReport, StoreRequest, StoreReply, ListRequest, ListReply, FetchRequest, FetchedBlock,
                  FetchEnd, TimelineRequest, TimelineReply, InventoryRequest, InventoryReply, Announcement, HoldRecord,
-                 HoldListRequest, HoldsEnd, PlacementNotice, ExpiryNotice, EstimateNotice>;
+                 HoldListRequest, HoldsEnd, PlacementNotice, ExpiryNotice, EstimateNotice, CameraClockReport>;
 
 Message encode_message(const ArchiveMessage& message);
 // Empty if `message` is malformed or of another version.

@@ -97,7 +97,8 @@ std::vector<ArchiveMessage> make_sample_messages() {
           HoldsEnd{9, true},
           PlacementNotice{5},
           ExpiryNotice{9},
-          EstimateNotice{9, {times}, {times}}};
+          EstimateNotice{9, {times}, {times}},
+          CameraClockReport{{{1, 2, MonotonicTime{3s}, MonotonicTime{4s}}}}};
 }
 
 TEST(ArchiveMessages, RoundTripAndRejectTruncationAndOtherVersions) {

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "archive/archive_cluster.h"
-#include "support/known_bug.h"
 
 namespace ridgeline::archive {
 namespace {
@@ -241,51 +240,6 @@ TEST(ArchiveTimes, ReadStartsAtAKeyframeFromBeforeAClockStep) {
                   .sequences,
               make_sequences(40, 48));
   }
-}
-
-TEST(ArchiveArrivalTime, IsIndependentOfWallClocksAndOfOneNodesDowntime) {
-  ArchiveCluster cluster;
-  ASSERT_TRUE(cluster.run_until_reconciled());
-  const MonotonicTime store_time = cluster.get_time();
-  cluster.store_blocks(0, 0, 1, 100ms);
-  for (const std::uint32_t node : {0, 2}) {
-    cluster.stop_node(node);
-    cluster.run_for(10s);
-    cluster.step_wall_clock(node, -1h);
-    cluster.start_node(node);
-  }
-  cluster.restart_gateway(0);
-  cluster.run_for(3s);
-  std::vector<std::optional<MonotonicTime>> times;
-  for (const std::uint32_t sequence : {0, 1}) {
-    cluster.get_client().query_arrival_time(cluster.get_time(), 0, {kEpoch, sequence},
-                                            [&](MonotonicTime /*now*/, auto time) { times.push_back(time); });
-    cluster.run_for(1s);
-  }
-  ASSERT_EQ(times.size(), 2U);
-  EXPECT_LT(std::chrono::abs(times[0].value() - store_time), 100ms);
-  EXPECT_FALSE(times[1]);
-}
-
-// After a step back of the wall clocks, this time is the only bound on the age of a dead camera's snapshot.
-TEST(ArchiveArrivalTime, OmitsTheDowntimeOfAllNodes) {
-  ArchiveCluster cluster;
-  ASSERT_TRUE(cluster.run_until_reconciled());
-  const MonotonicTime store_time = cluster.get_time();
-  cluster.store_blocks(0, 0, 1, 100ms);
-  for (const std::uint32_t node : {0, 1, 2}) cluster.stop_node(node);
-  cluster.run_for(60s);
-  for (const std::uint32_t node : {0, 1, 2}) {
-    cluster.step_wall_clock(node, -60s);
-    cluster.start_node(node);
-  }
-  cluster.restart_gateway(0);
-  cluster.run_for(3s);
-  std::optional<MonotonicTime> arrival_time;
-  cluster.get_client().query_arrival_time(cluster.get_time(), 0, {kEpoch, 0},
-                                          [&](MonotonicTime /*now*/, auto time) { arrival_time = time; });
-  cluster.run_for(1s);
-  EXPECT_KNOWN_BUG(47, arrival_time.value() < store_time + 1s);
 }
 
 }  // namespace

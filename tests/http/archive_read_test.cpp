@@ -5,7 +5,6 @@
 
 #include "gateway/http/utc_text.h"
 #include "http/server_fixture.h"
-#include "support/known_bug.h"
 #include "wire/block_header.h"
 
 namespace ridgeline {
@@ -57,6 +56,11 @@ class ArchiveReadTest : public ServerFixture {
   HttpResponse get_snapshot(UtcTime time) { return send_get(kCameraPath + "/snapshot.jpg?at=" + format_utc(time)); }
   HttpResponse get_latest_snapshot(int max_age_s) {
     return send_get(fmt::format("{}/snapshot.jpg?max_age_s={}", kCameraPath, max_age_s));
+  }
+  // The last of `blocks` was captured `age` ago.
+  void archive_recent_blocks(const std::vector<Block>& blocks, Duration age = 0s) {
+    gateways[0]->report_capture_time(blocks.back().header, gateways[0]->clock.get_now() - age);
+    archive_blocks(blocks);
   }
   // From kFootageStart to now, once the gateway has confirmed its time.
   Duration get_confirmed_offset() {
@@ -158,15 +162,17 @@ TEST_F(ArchiveReadTest, TimeLapseContinuesAfterFootageThatIsDatedAhead) {
 TEST_F(ArchiveReadTest, LatestSnapshotIsNotAgedByADateFromBeforeAClockStep) {
   const std::vector<Block> blocks = make_blocks(20);
   const Duration now = get_confirmed_offset();
-  archive_blocks(move_to_epoch(blocks, 1, now - 10s));
+  archive_recent_blocks(move_to_epoch(blocks, 1, now - 10s));
   EXPECT_EQ(get_latest_snapshot(300).result_int(), 200);
-  archive_blocks(move_to_epoch(blocks, 2, now + 1h));
+  archive_recent_blocks(move_to_epoch(blocks, 2, now + 1h));
   EXPECT_EQ(get_latest_snapshot(300).result_int(), 503);
 }
 
 TEST_F(ArchiveReadTest, LatestSnapshotIsAtLeastAsOldAsTheLastLiveBlock) {
-  const Block block = make_blocks(4)[0];
-  gateways[0]->inject_live_block(move_to_epoch({block}, 1, get_confirmed_offset() + 2s)[0]);
+  Block block = make_blocks(4)[0];
+  block = move_to_epoch({block}, 1, get_confirmed_offset() + 2s)[0];
+  gateways[0]->report_capture_time(block.header, gateways[0]->clock.get_now());
+  gateways[0]->inject_live_block(block);
   std::this_thread::sleep_for(2500ms);
   EXPECT_EQ(get_latest_snapshot(2).result_int(), 503);
 }
@@ -174,11 +180,13 @@ TEST_F(ArchiveReadTest, LatestSnapshotIsAtLeastAsOldAsTheLastLiveBlock) {
 // The clocks have stepped back by 4 s, and the camera's blocks have since been too late to be live.
 TEST_F(ArchiveReadTest, LatestSnapshotAfterTheLastLiveBlockIsAgedByItsDistanceFromThatBlock) {
   const std::vector<Block> blocks = move_to_epoch(make_blocks(4), 1, get_confirmed_offset() + 4s);
+  gateways[0]->report_capture_time(blocks[0].header, gateways[0]->clock.get_now());
   gateways[0]->inject_live_block(blocks[0]);
   const MonotonicTime live_time = gateways[0]->clock.get_now();
   Block late = blocks[0];
   late.header.id.sequence += 5;
   late.header.capture_utc += 1s;
+  late.header.capture_time += 1s;
   std::this_thread::sleep_for(5500ms);
   archive_blocks({late});
   const Duration true_age = gateways[0]->clock.get_now() - live_time - 1s;
@@ -214,7 +222,7 @@ TEST_F(ArchiveReadTest, BothMomentsOfAClockStepStartAtAKeyframeBeforeBegin) {
 TEST_F(ArchiveReadTest, LatestSnapshotOfACameraThatWasNeverLiveKeepsItsAge) {
   const std::vector<Block> blocks = make_blocks(4);
   const Duration offset = get_confirmed_offset();
-  archive_blocks(move_to_epoch(blocks, 1, offset + 3s));
+  archive_recent_blocks(move_to_epoch(blocks, 1, offset + 3s));
   const MonotonicTime saved_time = gateways[0]->clock.get_now();
   HttpResponse response;
   Duration true_age{};
@@ -226,16 +234,29 @@ TEST_F(ArchiveReadTest, LatestSnapshotOfACameraThatWasNeverLiveKeepsItsAge) {
 }
 
 // The clocks step back by 2 s after the capture, and the block reaches the archive 2.5 s late.
-TEST_F(ArchiveReadTest, LatestSnapshotOfACameraThatWasNeverLiveOmitsItsDelayAfterAClockStep) {
+TEST_F(ArchiveReadTest, LatestSnapshotOfACameraThatWasNeverLiveIncludesItsDelayAfterAClockStep) {
   const std::vector<Block> blocks = make_blocks(4);
   const Duration offset = get_confirmed_offset();
   const MonotonicTime capture_time = gateways[0]->clock.get_now();
   std::this_thread::sleep_for(2500ms);
-  archive_blocks(move_to_epoch(blocks, 1, offset + 2s));
+  archive_recent_blocks(move_to_epoch(blocks, 1, offset + 2s), gateways[0]->clock.get_now() - capture_time);
   const HttpResponse response = get_latest_snapshot(300);
   const Duration true_age = gateways[0]->clock.get_now() - capture_time;
   ASSERT_EQ(response.result_int(), 200);
-  EXPECT_KNOWN_BUG(211, std::stoi(response["Ridgeline-Age-Ms"]) * 1ms >= true_age - 1s);
+  EXPECT_GE(std::stoi(response["Ridgeline-Age-Ms"]) * 1ms, true_age - 1s);
+}
+
+TEST_F(ArchiveReadTest, LatestSnapshotIsAgedByItsCamerasClockOrRefused) {
+  std::vector<Block> blocks = make_blocks(4);
+  blocks = move_to_epoch(blocks, 1, get_confirmed_offset() - 10s);
+  archive_blocks(blocks);
+  EXPECT_EQ(get_latest_snapshot(7200).result_int(), 503);
+  // The clocks have stepped back by an hour.
+  gateways[0]->report_capture_time(blocks[0].header, gateways[0]->clock.get_now() - 1h);
+  EXPECT_EQ(get_latest_snapshot(300).result_int(), 503);
+  const HttpResponse response = get_latest_snapshot(7200);
+  ASSERT_EQ(response.result_int(), 200);
+  EXPECT_GE(std::stoi(response["Ridgeline-Age-Ms"]) * 1ms, 1h);
 }
 
 TEST_F(ArchiveReadTest, EstimatedDatesAreMarkedAndGiveNoAge) {
@@ -243,7 +264,7 @@ TEST_F(ArchiveReadTest, EstimatedDatesAreMarkedAndGiveNoAge) {
   const Duration offset = get_confirmed_offset() - 10s;
   archive_blocks(blocks);
   for (Block& block : blocks) mark_date_as_estimated(block.header);
-  archive_blocks(move_to_epoch(blocks, blocks[0].header.id.epoch + 1, offset));
+  archive_recent_blocks(move_to_epoch(blocks, blocks[0].header.id.epoch + 1, offset));
   for (const bool is_estimated : {false, true}) {
     const Duration begin = is_estimated ? offset : 0s;
     const std::string_view expected = is_estimated ? "true" : "false";

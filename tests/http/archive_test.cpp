@@ -116,6 +116,7 @@ TEST_F(ArchiveApiTest, LatestSnapshotFindsAKeyframeThatCameByBackfill) {
   const Duration shift = gateways[0]->clock.get_utc(gateways[0]->clock.get_now()) - 10s - kFootageStart;
   const std::vector<Block> blocks = move_to_epoch(make_blocks(20), 2, shift);
   archive_blocks(slice(blocks, 0, 5));
+  gateways[0]->report_capture_time(blocks[5].header, gateways[0]->clock.get_now());
   gateways[0]->inject_live_block(blocks[5]);
   const HttpResponse response = send_get(kCameraPath + "/snapshot.jpg?max_age_s=300");
   EXPECT_EQ(parse_utc(response["Ridgeline-Capture-Time"]), blocks[3].header.capture_utc);
@@ -125,7 +126,10 @@ TEST_F(ArchiveApiTest, LatestSnapshotFindsAKeyframeThatCameByBackfill) {
 
 TEST_F(ArchiveApiTest, LatestSnapshotIsAgedByTheMajoritysClockOrNotTakenFromTheArchive) {
   const Duration shift = gateways[0]->clock.get_utc(gateways[0]->clock.get_now()) - 1h - kFootageStart;
-  archive_blocks(move_to_epoch(make_blocks(20), 2, shift));
+  const std::vector<Block> blocks = move_to_epoch(make_blocks(20), 2, shift);
+  // So only the date shows the age.
+  gateways[0]->report_capture_time(blocks.back().header, gateways[0]->clock.get_now());
+  archive_blocks(blocks);
   const auto expect_no_recent_picture = [&] {
     gateways[0]->clock.utc_step = -1h + 5s;
     EXPECT_EQ(send_get(kCameraPath + "/snapshot.jpg?max_age_s=300").result_int(), 503);

@@ -163,7 +163,9 @@ TEST_F(ExportTest, RecoveryPointsGiveExportsTimeLapsesAndSnapshots) {
     // Recent enough for the latest snapshot. Only its first keyframe is an IDR.
     const Duration start =
         gateways[0]->clock.get_utc(gateways[0]->clock.get_now()) - kFootageStart - (4 - ++epoch) * 10s;
-    archive_blocks(move_to_epoch(make_blocks(150, "160x96", options), epoch, start));
+    const std::vector<Block> blocks = move_to_epoch(make_blocks(150, "160x96", options), epoch, start);
+    gateways[0]->report_capture_time(blocks.back().header, gateways[0]->clock.get_now());
+    archive_blocks(blocks);
     const Hashes source = hash_pictures("source.mp4");
     // Returns the PSNR of the first picture of "received" against the source's picture of `time`.
     const auto compare_picture = [&](const std::string& time) {

@@ -111,6 +111,12 @@ class TestGateway final : public NodeThread, private Observer {
   ~TestGateway() override { stop(); }
 
   // As if `block` had been captured and decoded just now.
+  // As a status of the block's camera node does.
+  void report_capture_time(const BlockHeader& header, MonotonicTime capture_time) {
+    call([&](MonotonicTime now) {
+      radio_listener->handle_camera_clock(now, header.camera, header.boot_id, header.capture_time, capture_time);
+    });
+  }
   void inject_live_block(const Block& block) {
     call([&](MonotonicTime now) { radio_listener->handle_block(now, block, now); });
   }

@@ -1,6 +1,5 @@
 #include <fmt/format.h>
 
-#include "gateway/http/archive_call.h"
 #include "gateway/http/archive_reader.h"
 #include "gateway/http/handlers.h"
 #include "gateway/http/live_queue.h"
@@ -80,7 +79,7 @@ class SnapshotRequest {
     };
     if (has_recent_video(max_age)) co_await wait_for_keyframe(queue, camera.gop_duration, kCachedKeyframeTimeout);
     // A keyframe that missed its live deadline reaches only the archive.
-    if (!picture_ || get_age() > camera.gop_duration + kLiveDeadline) co_await search_archive(camera, max_age);
+    if (!picture_ || get_age() > camera.gop_duration + kLiveDeadline) co_await search_archive(max_age);
     // A picture also ages during the waits and its decoding.
     const auto has_picture = [&] { return picture_ && get_age() <= max_age; };
     if (!has_picture() && has_recent_video(kLiveDeadline))
@@ -88,7 +87,8 @@ class SnapshotRequest {
     const Duration age = get_age();
     if (!has_picture()) {
       throw HttpError(http::status::service_unavailable, "no_picture",
-                      fmt::format("camera {} has sent no keyframe in the last {} s", camera.camera, max_age / 1s));
+                      fmt::format("camera {} has sent no keyframe that is known to be from the last {} s",
+                                  camera.camera, max_age / 1s));
     }
     exchange_.connection.set_header("Ridgeline-Age-Ms", std::to_string(age / 1ms));
     co_return *std::move(picture_);
@@ -147,26 +147,25 @@ class SnapshotRequest {
     });
   }
 
-  Task<std::optional<MonotonicTime>> read_arrival_time(BlockId block) {
-    const auto query = [camera = exchange_.camera, block](ArchiveClient& archive, MonotonicTime now,
-                                                          ArchiveClient::ArrivalCallback callback) {
-      archive.query_arrival_time(now, camera, block, std::move(callback));
+  Task<std::optional<MonotonicTime>> find_capture_time(BlockHeader header) {
+    const auto find_time = [header](Gateway& gateway, MonotonicTime /*now*/) {
+      return gateway.get_archive().find_capture_time(header);
     };
-    return call_archive<std::optional<MonotonicTime>>(server_, query);
+    co_return co_await server_.call_gateway(find_time);
   }
 
-  Task<> search_archive(const CameraSnapshot& camera, Duration max_age) {
+  Task<> search_archive(Duration max_age) {
     try {
-      co_await read_newer_picture(camera, max_age);
+      co_await read_newer_picture(max_age);
     } catch (const ArchiveUnavailableError&) {
       // The camera's next keyframe may still come.
     }
   }
 
   // Replaces picture_ if the archive has a newer one.
-  Task<> read_newer_picture(const CameraSnapshot& camera, Duration max_age) {
+  Task<> read_newer_picture(Duration max_age) {
     const MonotonicTime now = server_.get_now();
-    // Only a date gives an archived picture's age, so this gateway's own clock will not do.
+    // Only a date finds an archived picture, so this gateway's own clock will not do.
     const auto find_utc = [now](Gateway& gateway, MonotonicTime /*call_time*/) {
       return gateway.find_confirmed_utc(now);
     };
@@ -186,20 +185,12 @@ class SnapshotRequest {
         co_return;
       if (has_estimated_date(keyframe->header)) co_return;
       if (!co_await is_date_consistent(keyframe->header, utc + (server_.get_now() - now))) co_return;
+      // The wall clocks may have stepped back since the picture was dated, so only its camera's clock bounds its age.
+      const std::optional<MonotonicTime> capture_time = co_await find_capture_time(keyframe->header);
+      if (!capture_time) co_return;
       if (std::optional<Snapshot> picture = co_await decode_archived(*keyframe)) {
-        // The clocks may have stepped back since the picture was dated, but it was captured before it was archived.
-        const std::optional<MonotonicTime> arrival_time = co_await read_arrival_time(keyframe->header.id);
-        if (!arrival_time) co_return;
         const Duration offset = picture->capture_utc - keyframe->header.capture_utc;
-        capture_time_ = std::min(now - (utc - picture->capture_utc), *arrival_time + offset);
-        // The last live block's age is monotonic, so it holds after a step of the clocks. The dates of one epoch share
-        // the camera's clock, which follows such a step only later.
-        const BlockId block = keyframe->header.id;
-        if (camera.last_picture_age && block.epoch <= camera.last_picture_block.epoch) {
-          Duration distance = *camera.last_picture_utc - picture->capture_utc;
-          if (block <= camera.last_picture_block) distance = std::max<Duration>(distance, 0s);
-          capture_time_ = std::min(capture_time_, start_time_ - *camera.last_picture_age - distance);
-        }
+        capture_time_ = std::min(now - (utc - picture->capture_utc), *capture_time + offset);
         picture_ = std::move(picture);
         co_return;
       }
@@ -217,8 +208,6 @@ class SnapshotRequest {
   MonotonicTime capture_time_;
   BlockId picture_block_;
   bool is_date_estimated_ = false;
-  // Not later than the reading of the camera's state.
-  MonotonicTime start_time_ = server_.get_now();
 };
 
 }  // namespace

@@ -321,6 +321,8 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
         !camera.session.accept_status(opened->nonce, *status, context_.boot_id, compute_grant_utc(now))) {
       return true;
     }
+    if (const auto& echo = status->echo; echo && echo->gateway_boot_id == context_.boot_id)
+      listener_.handle_camera_clock(now, id, opened->nonce.sender_boot_id, echo->camera_time, echo->gateway_time);
     camera.knows_it_is_watched = status->is_watched;
     camera.is_status_expected = status->is_primary;
     camera.route = frame.header.route;

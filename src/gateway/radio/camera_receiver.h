@@ -60,6 +60,10 @@ class CameraReceiver : public Node {
     virtual void handle_early_frame(MonotonicTime /*now*/, const EarlyFrame& /*frame*/,
                                     MonotonicTime /*capture_time*/) {}
     virtual void handle_camera_status(MonotonicTime now, const CameraStatus& status) = 0;
+    // The clock of that boot of `camera`, which times its blocks' capture, read `camera_time` at or after
+    // `gateway_time`.
+    virtual void handle_camera_clock(MonotonicTime /*now*/, CameraId /*camera*/, BootId /*boot_id*/,
+                                     MonotonicTime /*camera_time*/, MonotonicTime /*gateway_time*/) {}
     // The camera recalls being pinned, and set_pinned() has not been called for it.
     virtual void handle_recalled_pin(MonotonicTime /*now*/, CameraId /*camera*/) {}
     // Repeats with each status until set_archive_answer() is called; see StatusMessage::archive_query.

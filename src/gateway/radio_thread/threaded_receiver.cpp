@@ -96,6 +96,10 @@ class RadioSide final : public Node, private CameraReceiver::Listener, private O
   void handle_camera_status(MonotonicTime /*now*/, const CameraStatus& status) override {
     notify_listener(&Listener::handle_camera_status, status);
   }
+  void handle_camera_clock(MonotonicTime /*now*/, CameraId camera, BootId boot_id, MonotonicTime camera_time,
+                           MonotonicTime gateway_time) override {
+    notify_listener(&Listener::handle_camera_clock, camera, boot_id, camera_time, gateway_time);
+  }
   void handle_recalled_pin(MonotonicTime /*now*/, CameraId camera) override {
     notify_listener(&Listener::handle_recalled_pin, camera);
   }
