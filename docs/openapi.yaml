@@ -253,7 +253,7 @@ paths:
       summary: List where the archive has footage
       responses:
         "200":
-          description: Whatever is in neither list has no footage.
+          description: Whatever is in neither `spans` nor `unavailable` has no footage.
           content:
             application/json:
               schema:
@@ -262,6 +262,12 @@ paths:
                   complete: {type: boolean, description: Enough archive nodes answered for the whole range.}
                   spans: {$ref: "#/components/schemas/Spans"}
                   unavailable: {$ref: "#/components/schemas/Spans"}
+                  estimated_dates:
+                    description: The footage whose camera could not learn the time of its capture to within 1 s.
+                    allOf: [{$ref: "#/components/schemas/Spans"}]
+                  unchecked_dates:
+                    description: The footage of which the archive cannot tell that yet, during an upgrade.
+                    allOf: [{$ref: "#/components/schemas/Spans"}]
         default: {$ref: "#/components/responses/Error"}
 
   /api/v1/cameras/{id}/export.ts:

@@ -13,13 +13,13 @@
 
 - **Cause.** Its blocks kept a wrong gateway's date, or one by the node's wall clock, and nothing showed that.
 - **Fix.** The next boot with a final time dates them from the file `clocks`. They are exact if the host has kept running on either
-  side of that boot, or if the wall clock agrees with the confirmed times before and after. Otherwise the date is an estimate between
+  side of that boot, or, until bug 237, if the wall clock agreed with the confirmed times before and after. Otherwise the date is an estimate between
   those times, and is marked in the console's playback, the manifest, the command line and a header. A latest snapshot never takes
   its age from one.
 - **The mark** is a skip cause that no camera has, in fields that only live blocks use. So no format changes, and 0.5.0 and 0.6.0
   store it and pass it on. A bit beside the keyframe flag would have read as a keyframe there.
-- **Rejected on paper.** The kernel's boot ID as proof that the host kept running: the unit's `ProcSubset=pid` hides it. The offset
-  between the wall and monotonic clocks serves instead. Always preferring the wall clock to an unconfirmed gateway: a host without a
+- **Rejected on paper.** The kernel's boot ID as proof that the host kept running: the unit's `ProcSubset=pid` hid it.
+  Bug 240 added it after all. Always preferring the wall clock to an unconfirmed gateway: a host without a
   real-time clock resumes its saved time, which looks like a running clock, and a lone gateway is usually right.
 - **Tests.** `ClockHistoryTest`, `RadioPathTest.BootThatEndsBesideAWrongGatewayIsDatedByTheNextBoot`,
   `ArchiveReadTest.EstimatedDatesAreMarkedAndGiveNoAge`, and a case of the console's `ArchivePlayer`.
@@ -28,7 +28,19 @@
 - **Later**, a review found that an export of over 32 MiB stated an estimated `Ridgeline-Capture-Time` without the mark, and that the
   console saved an MP4 file without it. Both show it now: `ArchiveReadTest.ExportWithoutASurveyMarksAnEstimatedCaptureTime`, and a
   case in `playback.test.ts`.
-- **Open.** Timelines do not show the mark, since the archive's timeline replies lack it. No fix was tried.
-  `ArchiveReadTest.TimelineDoesNotMarkEstimatedDates` expects that failure.
-- **Limits.** Above 32 MiB, only the manifest lists estimates that begin after the first frames. Footage that 0.6.0 spooled has no
-  recorded clocks, and is dated as before.
+- **Limit.** Above 32 MiB, only the manifest lists estimates that begin after the first frames.
+
+## Timelines
+
+- **Cause.** The index has one row for a run of blocks, and neither it nor the replies had the mark.
+- **Fix.** A run ends where the mark changes, and its row records it. New messages, `EstimateNotice` and `TimelineDates`, precede the
+  old replies, so earlier versions skip them. The API has `estimated_dates`, and the console a color, a legend and a label. The
+  command line has no timeline.
+- **Upgrade.** Index version 4 adds columns without rewriting rows. The node then reads the directories of the old files, newest
+  first. Footage that no checked file of a new node lists is `unchecked_dates`, and so is, in the console, all that an old gateway lists.
+- **Rejected on paper.** Rebuilding the index makes gaps unavailable meanwhile, and forgets what has expired. Calling unchecked footage
+  estimated would be false for nearly all of it.
+- **Tests.** `ArchiveReadTest.TimelineMarksEstimatedDates`, `ArchiveEstimatedDates`, a case in `input.test.ts`, and
+  `ReleasedFormat.EstimatedDatesOfAnUpgradedIndexAreUncheckedUntilTheirFileHasBeenRead`, on an index that 0.7.0 wrote.
+- **Cost.** One read of each record's directory after the upgrade. After a downgrade, the index is rebuilt. Earlier versions count the
+  new messages as malformed.

@@ -4,18 +4,25 @@
 
 **Cause.** An archived picture's age came from its date alone.
 
-**Fix.** It is also at least the monotonic age of the camera's last live block, plus its distance from that block. The
-archive is not used if the next keyframes are dated before the picture or in the future. That left the case in which
-every gateway restarts after the camera died. So the age is also at least the time for which any archive node has had the
-block. Their replies already carried it, for repair, so no format changes. All holders are asked, since a node's ages
-exclude its downtime.
+**What failed.** 0.6.0 added the age of the last live block plus a distance in dates, and 0.7.0 the time for which an archive node had
+had the block. The first is lost when all gateways restart. The second omits the block's delay (bug 211) and the nodes' downtime.
+Both are removed.
 
-**Tests.** `ArchiveReadTest.LatestSnapshotIsNotAgedByADateFromBeforeAClockStep`,
-`LatestSnapshotIsAtLeastAsOldAsTheLastLiveBlock`, `LatestSnapshotOfACameraThatWasNeverLiveKeepsItsAge`, and
-`ArchiveArrivalTime.IsIndependentOfWallClocksAndOfOneNodesDowntime`.
+**Fix.** Each block has its capture time on its camera node's monotonic clock, and each status gives a gateway a bound of that clock.
+Gateways and archive nodes now exchange these bounds, and every conversion errs on the old side. The age is the greater of that by the
+bound and that by the date. Without a bound, the answer is 503. The archive is still not used if the next keyframes are dated
+before the picture or in the future.
 
-**Cost.** A latest snapshot that comes from the archive reads one more block, and its own from each holder.
+**Why 503.** A camera dies. Then all wired hosts restart at once, or else they are off for a day and resume with the time at which they
+stopped. Every disk and clock is the same afterwards, and the day could be a year, so no age is safe for both. While any one wired node
+runs, as in a rolling upgrade, the bounds survive.
 
-**Limit.** If the clocks step back and every gateway and every holder has been down, no clock has measured that downtime,
-and the age can lack as much of it as the step. The same holds for the time that a backfilled block waited in its camera.
-`ArchiveArrivalTime.OmitsTheDowntimeOfAllNodes` expects that failure.
+**Not built.** Storing the bounds with the kernel's boot ID would also keep the picture when all wired processes, but not their hosts,
+are down at once. That gains availability only.
+
+**Tests.** `ArchiveCameraClocks`, `CameraClockTable`, `RadioPathTest.StatusesBoundTheCaptureTimeOfEveryBlock`, and
+`ArchiveReadTest.LatestSnapshot*`.
+
+**Cost.** A new archive message, which earlier versions skip, with 28 bytes per camera and link about every 100 s. No latest snapshot
+comes from a camera node's boot that no gateway of this version has heard, or that ended before all wired nodes were down at once.
+`at` still gives those pictures. The allowance for drift can overstate an age by 0.02% for each conversion.

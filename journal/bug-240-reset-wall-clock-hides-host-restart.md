@@ -10,8 +10,15 @@
   kept a wrong gateway's dates, and two tests of bugs 21 and 24 failed.
 - **Tests.** `ResetWallClockTest`. `LiveVideoContinuesWhileTheDiskStalls` now holds several stalled tasks, with the same assertions.
 - **Cost.** Five more small writes in a boot's first minute.
-- **Open.** A boot that lasts less than about twice the difference between the two start delays. The kernel's boot ID would settle it,
-  if the unit passed it in.
 - **Also failed.** The writes first woke the node, which shifted the simulation, and a camera of `GatewayFailure/WiredSide` had not
   returned to its gateway by 19 s. They now wait for the next poll. That test also fails on 9 of 20 other
   seeds, since each camera draws its wait at random.
+
+## The boot ID
+
+- **Symptom.** That left a boot that lasts less than about twice the difference between the two start delays.
+- **Fix.** The host counts as having kept running only if the kernel's boot ID also equals the stored one. The camera's unit no longer
+  sets `ProcSubset=pid`. The ID has its own file, so 0.7.0 still reads `clocks`. It is written second, so a crash in between
+  looks like a restart. The clocks' conditions stay, for a node that cannot read the ID, which logs that.
+- **Test.** `ResetWallClockTest.BootIdShowsARestartAfterABootOfSeconds`.
+- **Cost.** One small write per boot of the host. The first start after the upgrade counts as a restart of the host.

@@ -5,6 +5,7 @@
 
 #include "camera/camera.h"
 #include "camera/faulty_file_system.h"
+#include "core/clock_bound.h"
 #include "gateway/radio/camera_receiver.h"
 #include "gateway/radio/camera_session.h"
 #include "media/frame_record.h"
@@ -106,6 +107,10 @@ class RadioPathTest : public testing::Test, public CameraReceiver::Listener {
   void handle_camera_status(MonotonicTime /*now*/, const CameraStatus& status) override {
     route = status.route;
     last_status = status;
+  }
+  void handle_camera_clock(MonotonicTime /*now*/, CameraId /*camera*/, BootId boot_id, MonotonicTime camera_time,
+                           MonotonicTime gateway_time) override {
+    camera_clocks[boot_id].add_sample(gateway_time, camera_time);
   }
   void handle_relay_telemetry(MonotonicTime /*now*/, const RelayTelemetry& /*telemetry*/) override {}
 
@@ -227,6 +232,7 @@ class RadioPathTest : public testing::Test, public CameraReceiver::Listener {
   SimulatedFileSystem file_system;
   FaultyFileSystem disk{file_system};
   int provisional_block_count = 0;
+  std::map<BootId, ClockBound> camera_clocks;
   Observer observer;
   BackgroundRunner run_in_background;
   // Runs between two steps of the network, while the receiver waits for it.
@@ -700,6 +706,23 @@ TEST_F(RadioPathTest, BootThatEndsBesideAWrongGatewayIsDatedByTheNextBoot) {
   ASSERT_LT(headers.begin()->second.capture_time, stop_time);
   EXPECT_EQ(compute_date_error_s(headers.begin()->second), 0);
   EXPECT_FALSE(has_estimated_date(headers.begin()->second));
+}
+
+// All nodes share one monotonic clock here.
+TEST_F(RadioPathTest, StatusesBoundTheCaptureTimeOfEveryBlock) {
+  start_network();
+  run_for(8s, 1);
+  run_for(10s);
+  boot_camera();
+  run_for(10s);
+  ASSERT_EQ(camera_clocks.size(), 2U);
+  ASSERT_FALSE(headers.empty());
+  for (const auto& [id, header] : headers) {
+    const MonotonicTime bound =
+        camera_clocks.at(header.boot_id).compute_earliest_local_time(header.capture_time).value();
+    EXPECT_LE(bound, header.capture_time);
+    EXPECT_GT(bound, header.capture_time - 100ms);
+  }
 }
 
 TEST_F(RadioPathTest, GatewayWithAnotherCameraKeyAcceptsNothing) {

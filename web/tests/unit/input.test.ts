@@ -122,8 +122,8 @@ it("marks estimated dates, and does not vouch for those of a gateway that does n
   const range = { beginUtcMs: 0, endUtcMs: 20_000 };
   const reply = { spans: makeSpans(20_000), unavailable: [] };
   assert.equal(
-    describeFootage(parseFootage({ ...reply, estimated_dates: makeSpans(5000), unchecked_dates: [] }, range), 0),
-    "20 s of footage. The times of 5 s are estimates.",
+    describeFootage(parseFootage({ ...reply, estimated_dates: makeSpans(15_000), unchecked_dates: [] }, range), 0),
+    "20 s of footage. The times of 15 s are estimates.",
   );
   assert.equal(describeFootage(parseFootage(reply, range), 0), "20 s of footage. The times of 20 s may be estimates.");
 });
