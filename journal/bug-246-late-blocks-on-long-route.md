@@ -1,20 +1,36 @@
-# Bug 246: a long route with 30 ms per hop misses the live deadline (open)
+# Bug 246: routes with long links missed the live deadline
 
-- **Found by** the fault campaign: seed 930268 failed its recovery check, with 8.9 of 10 s live.
-- **Symptom.** On a ridge line of about 15 lossy hops of 30 ms at 5 Mbit/s, 5 to 12% of the farthest camera's blocks are reported missing. It needs no fault,
-  and `up` shows it too (11%). The blocks are saved, the longest freeze is 1 s, and the five promises hold.
-- **Not a regression.** The failing scenario is the seed's third, which 0.6.0 does not generate. Both versions ran it without `archive.add_at_s`,
-  in 18 variants of `bitrate_spread`:
+- **Found by** the fault campaign. Five seeds failed its recovery check, each with under 9 of 10 s live.
+- **Symptom.** On lossy hops of up to 30 ms, 5 to 12% of a distant camera's blocks were reported missing, and only saved. It needed no fault.
+- **Cause.** A block waits for its slowest packet, and each loss costs that packet a link timeout of 70 to 130 ms. On seed 930268's route the median packet took
+  700 ms, and one in a hundred 1,220. A repair on request needs a round trip of 1 s, so it cannot help. The traces showed three outcomes:
 
-  | farthest camera, after the faults | 0.6.0 | now |
-  | --- | --- | --- |
-  | Undelivered, of 1,872 blocks | 143 | 157 |
-  | Capture to decoding, p50 and p99 in ms | 1,339; 1,765 | 1,349; 1,795 |
-  | Variants with 3 or more undelivered blocks in the checked 10 s | 2 | 3 |
+  | seeds | the slowest packet… |
+  | --- | --- |
+  | 930268, 1200009 | made the block's age bound exceed the deadline |
+  | 1200587, 1201622 | let the next block overtake it, once on a route of only three hops |
+  | 1201619 | delayed a confirmation by 1.3 s, so that the camera shed |
 
-- **Cause.** A gateway bounds a block's age by the echo of its own time, so the bound includes the delay from the gateway to the camera, here 350 to 390 ms.
-  It therefore withholds a block that is decoded after about 1.63 s. A block takes 0.47 s to fill, and its slowest packet needs link retries on many
-  hops, so one block in twelve is withheld or overtaken.
-- **No fix was tried.** Subtracting half of the round trip would understate the age on an asymmetric route, and break promise 2. Repair symbols on long routes,
-  with link retries on, might shorten the wait for the slowest packet.
-- **Test.** `CampaignScenario.MissesTheLiveDeadlineOnALongRouteWithoutFaults` is the expected failure. The recovery check is unchanged, so a campaign can still fail on such a map.
+- **The age bound is not at fault.** It already uses the fastest echo: its excess of 345 ms is that route's least delay. The waits that relays report could shorten
+  it a little, but a stolen relay could forge them. It is unchanged.
+- **Fix.** `TailRepair` follows each block with half as many repair symbols, at least 3, in three bursts 30 ms apart and in the lowest queue class. It acts only where a
+  tenth of the confirmations take over 300 ms, and fades out with the route's cost. No format changes.
+
+Each option ran on 81 of the campaign's hardest maps without faults, for 100 s, which is 50,100 blocks:
+
+| option | undelivered blocks | periods of 10 s that fail the check | airtime per video byte |
+| --- | --- | --- | --- |
+| 0.7.0 | 310 | 41 | 22.4 |
+| Short lone frames do not lower the pacer's rate | 289 | 39 | 22.3 |
+| Early link resends up to a price of 100 ms | 296 | 38 | 22.4 |
+| Looser limits on frames in flight and silent links | 248 | 30 | 22.7 |
+| Two links after one loss instead of two | 112 | 15 | 29.9 |
+| Repair symbols, 30% of the block | 25 | 0 | 30.9 |
+| Repair symbols, as committed | 15 | 0 | 34.1 |
+
+- **What failed.** Limiting the repair by the load cost. That misses the airtime of a radio's own retries, and field radios near saturation fell from 0.968 viewable to 0.886,
+  or 0.919 in the lowest class. A fixed limit on the routing cost either left the longest route unrepaired (6) or still loaded those radios (8). The limit
+  now grows with the route's least delay. Over three seeds those radios then had 0.947 against 0.950, and in overload 0.57 against 0.62, where
+  nearly equal settings gave 0.56 to 0.65.
+- **Tests.** `LongLinks/Campaign` has the five seeds. `CampaignScenario.MeetsTheLiveDeadlineOnALongRouteWithoutFaults`, `TailRepairTest`.
+- **Cost.** About half as much airtime again on such routes while they have it to spare, and more at very low bitrates.

@@ -115,6 +115,8 @@ void LiveSender::handle_feedback(MonotonicTime now, GatewayId gateway, const Fee
 void LiveSender::confirm_block(MonotonicTime now, Entry& entry) {
   // Karn's rule: a repaired block gives no sample.
   if (entry.repair_time == kDistantPast) timer_.add_sample(now - entry.complete_time);
+  if (entry.restart_age == 0us && entry.complete_time != kNever)
+    tail_repair_.add_confirmation_delay(now - entry.complete_time);
   report_sent(entry);
   const BlockHeader& header = entry.header;
   if (header.is_keyframe || header.capture_time < picture_time_ + kMinHoleDuration) {
@@ -160,7 +162,7 @@ MonotonicTime LiveSender::compute_hold_time(const Entry& entry, const Entry* pre
 
 MonotonicTime LiveSender::send_symbols(MonotonicTime now, Entry& entry, const Entry* previous) {
   OutgoingBlock& block = entry.block.value();
-  if (block.is_finished()) return kNever;
+  if (block.is_finished()) return send_tail_repair(now, entry);
   const MonotonicTime hold_time = compute_hold_time(entry, previous);
   block.send_due_symbols(now, now < hold_time, make_sink(now, entry));
   if (block.has_sent_source_symbols() && entry.complete_time == kNever) {
@@ -171,9 +173,24 @@ MonotonicTime LiveSender::send_symbols(MonotonicTime now, Entry& entry, const En
     const Duration max_timeout =
         block.get_plan().is_paced() ? timeout : uplink_.rate_controller.get_max_confirmation_timeout();
     entry.overdue_time = std::min(entry.overdue_time, now + std::min(timeout, max_timeout));
+    if (stream_ == StreamKind::kMain && !block.get_plan().is_paced()) {
+      entry.tail_schedule =
+          tail_repair_.plan_repair(now, block.count_source_symbols(), uplink_.gateway_client.get_route().routing_cost);
+    }
   }
   if (block.is_finished()) report_sent(entry);
-  return std::min(block.get_deadline(), now < hold_time ? hold_time : kNever);
+  return std::min({block.get_deadline(), now < hold_time ? hold_time : kNever, entry.tail_schedule.get_deadline()});
+}
+
+MonotonicTime LiveSender::send_tail_repair(MonotonicTime now, Entry& entry) {
+  const std::size_t symbol_count = entry.tail_schedule.take_due_symbols(now);
+  if (symbol_count > 0 && may_repair(now, entry)) {
+    // In the lowest queue class, so that it delays no camera's video. Its bid puts it ahead of the backfill.
+    const PacketClass packet_class{.kind = PacketKind::kBackfill, .bid = get_packet_class(entry).bid};
+    entry.block.value().send_repair_symbols(symbol_count,
+                                            uplink_.make_sink(now, entry.gateway, packet_class, sent_bytes_));
+  }
+  return entry.tail_schedule.get_deadline();
 }
 
 void LiveSender::report_sent(Entry& entry) {
@@ -252,6 +269,7 @@ void LiveSender::restart_block(MonotonicTime now, Entry& entry) {
   entry.block.value().restart();
   entry.restart_age = now - entry.header.capture_time;
   entry.complete_time = kNever;
+  entry.tail_schedule = {};
   entry.repair_time = now;
 }
 

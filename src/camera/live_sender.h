@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "camera/confirmation_timer.h"
+#include "camera/tail_repair.h"
 #include "camera/uplink.h"
 #include "media/video_source.h"
 
@@ -75,6 +76,7 @@ class LiveSender {
     MonotonicTime repair_time = kDistantPast;
     // The block's age at its last restart.
     Duration restart_age{};
+    TailRepair::Schedule tail_schedule;
 
     [[nodiscard]] bool is_refresh() const { return stale_picture_age.has_value(); }
   };
@@ -84,6 +86,7 @@ class LiveSender {
   OutgoingBlock::SymbolSink make_sink(MonotonicTime now, const Entry& entry);
   [[nodiscard]] static MonotonicTime compute_hold_time(const Entry& entry, const Entry* previous);
   MonotonicTime send_symbols(MonotonicTime now, Entry& entry, const Entry* previous);
+  MonotonicTime send_tail_repair(MonotonicTime now, Entry& entry);
   void report_sent(Entry& entry);
   void confirm_block(MonotonicTime now, Entry& entry);
   [[nodiscard]] bool may_repair(MonotonicTime now, const Entry& entry, bool is_small = false) const;
@@ -98,6 +101,7 @@ class LiveSender {
   Uplink& uplink_;
   Observer& observer_;
   ConfirmationTimer timer_;
+  TailRepair tail_repair_;
   // Oldest first.
   std::deque<Entry> entries_;
   // find_break_time() for the entries that have been removed.

@@ -6,7 +6,6 @@
 
 #include "runtime/text_file.h"
 #include "scenarios/scenario_run.h"
-#include "support/known_bug.h"
 #include "support/temporary_directory.h"
 #include "testbed/model/fault_schedule.h"
 
@@ -43,15 +42,20 @@ INSTANTIATE_TEST_SUITE_P(FirstSeeds, Campaign, testing::Range<std::uint64_t>(1, 
 INSTANTIATE_TEST_SUITE_P(Regressions, Campaign, testing::Values<std::uint64_t>(783, 2313, 5307, 12310, 810395),
                          testing::PrintToStringParamName());
 
-// This seed's farthest camera can fail the recovery check, because 30 ms on each lossy hop make its blocks late even
-// without the faults.
-TEST(CampaignScenario, MissesTheLiveDeadlineOnALongRouteWithoutFaults) {
+// Link retries on hops of up to 30 ms make a block late, let its successor overtake it, or cause shedding.
+INSTANTIATE_TEST_SUITE_P(LongLinks, Campaign,
+                         testing::Values<std::uint64_t>(930268, 1200009, 1200587, 1201619, 1201622),
+                         testing::PrintToStringParamName());
+
+// Its farthest camera is about 15 lossy hops of 30 ms away.
+TEST(CampaignScenario, MeetsTheLiveDeadlineOnALongRouteWithoutFaults) {
   const ScenarioRun run(generate_membership_scenario(930268),
                         {"event=[]", "warmup_s=10", "duration_s=100", "drain_s=6"});
   ASSERT_GE(run.get_figure("/hop_count/max"), 12);
   ASSERT_EQ(run.get_figure("/shed_ratio"), 0);
-  ASSERT_GT(run.get_figure("/diagnosis/worst_cameras/0/on_time_ratio"), 0.5);
-  EXPECT_KNOWN_BUG(246, run.get_figure("/diagnosis/worst_cameras/0/on_time_ratio") >= 0.99);
+  // The list omits cameras without a loss.
+  const bool has_loss = run.get_figure("/on_time_ratio") < 1;
+  EXPECT_GE(has_loss ? run.get_figure("/diagnosis/worst_cameras/0/on_time_ratio") : 1, 0.99);
 }
 
 }  // namespace

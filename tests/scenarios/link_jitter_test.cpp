@@ -24,10 +24,17 @@ TEST(LinkJitter, DoesNotThrottleAnIdleRoute) {
 
 // The route's delays add up to at most 960 ms, under half of the live deadline.
 TEST(LinkJitter, DelaysVideoWithOver100MillisecondsOnEachOfEightHops) {
-  const ScenarioRun run(kNightChain, {"seed=1", "radio.hop_delay_ms=[5, 120]"});
-  ASSERT_EQ(run.get_figure("/saved_ratio"), 1);
-  ASSERT_GT(run.get_figure("/on_time_ratio"), 0);
-  EXPECT_KNOWN_BUG(29, run.get_figure("/on_time_ratio") >= 0.95);
+  constexpr int kSeedCount = 8;
+  double mean_ratio = 0;
+  double min_ratio = 1;
+  for (int seed = 1; seed <= kSeedCount; ++seed) {
+    const ScenarioRun run(kNightChain, {fmt::format("seed={}", seed), "radio.hop_delay_ms=[5, 120]"});
+    ASSERT_EQ(run.get_figure("/saved_ratio"), 1);
+    mean_ratio += run.get_figure("/on_time_ratio") / kSeedCount;
+    min_ratio = std::min(min_ratio, run.get_figure("/on_time_ratio"));
+  }
+  ASSERT_GE(mean_ratio, 0.85);
+  EXPECT_KNOWN_BUG(29, min_ratio >= 0.95);
 }
 
 // 12 Mbit/s on radios of 60 Mbit/s.
