@@ -32,6 +32,9 @@ void Substream::label_early_blocks() {
 }
 
 void Substream::send_blocks(MonotonicTime now, MonotonicTime start_time) {
+  if (blocks_.empty()) return;
+  // Frames arrive after their capture, so even the newest block can end before a `start_time` of `now`.
+  start_time = std::min(start_time, blocks_.back().header.capture_time);
   const auto is_needed = [&](const RecentBlock& block) {
     const BlockHeader& header = block.header;
     return header.id.epoch != 0 && header.id.sequence >= sent_end_sequence_ &&

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "camera/camera.h"
+#include "camera/coding_plan.h"
 #include "gateway/radio/camera_receiver.h"
 #include "media/synthetic_camera.h"
 #include "mesh/test_mesh.h"
@@ -14,6 +15,22 @@ constexpr Key kCameraKey{2};
 // Carries the substream, but not the main stream.
 constexpr DataRate kSlowRate{400'000};
 constexpr NodeId kRelay = TestMesh::get_relay_id(0);
+
+// Delivers each frame `latency` after its capture, as an encoder does whose sender reports date the frames.
+class EncoderLatencySource final : public VideoSource {
+ public:
+  EncoderLatencySource(std::unique_ptr<VideoSource> source, Duration latency)
+      : source_(std::move(source)), latency_(latency) {}
+
+  std::optional<CapturedFrame> read_frame(MonotonicTime now) override { return source_->read_frame(now - latency_); }
+  [[nodiscard]] MonotonicTime get_next_read_time(MonotonicTime now) const override {
+    return source_->get_next_read_time(now - latency_) + latency_;
+  }
+
+ private:
+  std::unique_ptr<VideoSource> source_;
+  Duration latency_;
+};
 
 // A camera with a substream of 100 kbit/s and a GOP of 1 s, one relay and a gateway.
 class SubstreamTest : public testing::Test, public CameraReceiver::Listener, public Observer, public WallClock {
@@ -50,6 +67,10 @@ class SubstreamTest : public testing::Test, public CameraReceiver::Listener, pub
     TestMesh::Station& camera = mesh.stations.at(TestMesh::kCamera);
     auto [source, substream_source] =
         make_synthetic_camera({.bitrate = {1'000'000}}, 0.1, {}, [] { return SourceConditions{}; });
+    if (encoder_latency > 0us) {
+      source = std::make_unique<EncoderLatencySource>(std::move(source), encoder_latency);
+      substream_source = std::make_unique<EncoderLatencySource>(std::move(substream_source), encoder_latency);
+    }
     if (!has_substream) substream_source.reset();
     camera.node = make_camera(make_context(TestMesh::kCamera), {camera.config, kCameraKey}, std::move(source),
                               std::move(substream_source));
@@ -100,6 +121,7 @@ class SubstreamTest : public testing::Test, public CameraReceiver::Listener, pub
 
   SimulatedFileSystem file_system;
   TestMesh mesh;
+  Duration encoder_latency{};
   std::map<BlockId, SentBlock> blocks;
   std::map<BlockId, Bid> essential_main_bids;
 };
@@ -109,6 +131,17 @@ TEST_F(SubstreamTest, AConfirmedPictureNeedsNoRefresh) {
   for (const SentBlock& keyframe : capture_keyframes(4s)) {
     EXPECT_EQ(keyframe.bid, Bid{});
     EXPECT_GT(keyframe.header.frame_count, 1);
+  }
+}
+
+TEST_F(SubstreamTest, IsSentOnRequestIfFramesArriveLongAfterTheirCapture) {
+  encoder_latency = 300ms;
+  start_network();
+  // Outlasts any hold after an overdue block of the start.
+  mesh.run_for(10s);
+  for (const SentBlock& keyframe : capture_keyframes(4s)) {
+    EXPECT_LT(keyframe.complete_time, keyframe.header.capture_time + kBlockDuration + encoder_latency + 100ms);
+    EXPECT_EQ(keyframe.bid, Bid{});
   }
 }
 
