@@ -39,12 +39,22 @@ StreamBuffer::Audience StreamBuffer::add_frame(const LiveFrame& frame) {
 
 void StreamBuffer::add_late_block(const LiveBlock& block) { late_blocks_.push_back(block); }
 
+std::vector<LiveBlock> StreamBuffer::take_late_blocks(BlockId live_block) {
+  const auto is_earlier = [&](const LiveBlock& late) { return late.block.header.id < live_block; };
+  std::vector<LiveBlock> blocks;
+  std::ranges::copy_if(late_blocks_, std::back_inserter(blocks), is_earlier);
+  std::erase_if(late_blocks_, is_earlier);
+  return blocks;
+}
+
 void StreamBuffer::remove_expired(MonotonicTime now) {
   std::erase_if(recent_blocks_, [&](const auto& entry) { return now - entry.second.arrival_time > kRetention; });
   std::erase_if(open_blocks_,
                 [&](const auto& entry) { return now - entry.second.front().live.earliest_capture_time > kRetention; });
   std::erase_if(late_blocks_,
                 [&](const LiveBlock& block) { return now - block.earliest_capture_time > kMaxRecoveryAge; });
+  std::erase_if(recovered_blocks_,
+                [&](const auto& entry) { return now - entry.second.earliest_capture_time > kMaxRecoveryAge; });
 }
 
 void StreamBuffer::clear_cache() {

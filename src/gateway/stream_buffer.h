@@ -23,7 +23,10 @@ class StreamBuffer {
   Audience add_frame(const LiveFrame& frame);
   // Keeps an in-order block that is too old to be live. It is useful only once a later block is.
   void add_late_block(const LiveBlock& block);
-  std::vector<LiveBlock> take_late_blocks() { return std::exchange(late_blocks_, {}); }
+  // Removes and returns those before `live_block`.
+  std::vector<LiveBlock> take_late_blocks(BlockId live_block);
+  // Keeps a block that was forwarded only as a repair, for subscribers that move here and have missed it.
+  void add_recovered_block(const LiveBlock& block) { recovered_blocks_.try_emplace(block.block.header.id, block); }
   void remove_expired(MonotonicTime now);
   // Forgets the complete blocks, so that they can be added again.
   void clear_cache();
@@ -36,8 +39,11 @@ class StreamBuffer {
 
   // Whether neither `block` nor a later one has been added.
   [[nodiscard]] bool is_in_order(BlockId block) const { return block >= cache_.get_next_block(); }
-  [[nodiscard]] bool is_idle() const { return recent_blocks_.empty() && open_blocks_.empty() && late_blocks_.empty(); }
+  [[nodiscard]] bool is_idle() const {
+    return recent_blocks_.empty() && open_blocks_.empty() && late_blocks_.empty() && recovered_blocks_.empty();
+  }
   [[nodiscard]] const BlockCache& get_cache() const { return cache_; }
+  [[nodiscard]] const std::map<BlockId, LiveBlock>& get_recovered_blocks() const { return recovered_blocks_; }
   [[nodiscard]] const OpenBlocks& get_open_blocks() const { return open_blocks_; }
 
  private:
@@ -51,6 +57,7 @@ class StreamBuffer {
   std::map<BlockId, RecentBlock> recent_blocks_;
   OpenBlocks open_blocks_;
   std::vector<LiveBlock> late_blocks_;
+  std::map<BlockId, LiveBlock> recovered_blocks_;
 };
 
 }  // namespace ridgeline

@@ -71,10 +71,19 @@ void StreamHub::subscribe(MonotonicTime now, Subscriber& subscriber, const Subsc
 
 void StreamHub::replay_stream(MonotonicTime now, Subscriber& subscriber, const StreamBuffer& buffer,
                               Duration lookback) {
+  const auto get_next_block = [&](const BlockHeader& header) {
+    return subscriber.get_subscriptions().at(header.camera).cursors[header.stream].next_block;
+  };
+  // The subscriber may have left its previous gateway before these arrived there.
+  for (const auto& [id, block] : buffer.get_recovered_blocks()) {
+    const BlockHeader& header = block.block.header;
+    if (id < get_next_block(header) && (block.is_local || !subscriber.is_local_only(header.camera)))
+      subscriber.offer_block(now, block);
+  }
   const std::span<const LiveBlock> cached = buffer.get_cache().get_blocks(now, lookback);
   for (const LiveBlock& block : cached) {
     const BlockHeader& header = block.block.header;
-    if (header.id < subscriber.get_subscriptions().at(header.camera).cursors[header.stream].next_block) continue;
+    if (header.id < get_next_block(header)) continue;
     // Only the camera's current gateway passes on what others decoded, or a peer would get one copy from each.
     if (!subscriber.is_local_only(header.camera) || block.is_local || cached.back().is_local)
       subscriber.offer_block(now, block);
@@ -131,6 +140,9 @@ void StreamHub::handle_local_block(MonotonicTime now, const Block& block, Monoto
   const LiveBlock live =
       make_local_block(now, block, is_late ? std::min(capture_time, now - kLiveDeadline) : capture_time);
   if (is_late && is_in_order) return buffer.add_late_block(live);
+  // Without a subscription at the camera's new gateway, only the directory shows that this block was overtaken.
+  const std::optional<PictureReport>& picture = directory_.get_record(header.camera).picture;
+  if (header.stream == StreamKind::kMain && picture && picture->block > header.id) buffer.add_recovered_block(live);
   add_block(now, camera, self_, live);
 }
 
@@ -161,16 +173,29 @@ void StreamHub::add_block(MonotonicTime now, Camera& camera, GatewayId gateway, 
   const BlockHeader& header = block.block.header;
   StreamBuffer& buffer = camera.buffers[header.stream];
   if (!buffer.is_in_order(header.id)) {
-    if (now - block.earliest_capture_time <= kMaxRecoveryAge) forward_block(now, camera, block);
+    if (now - block.earliest_capture_time <= kMaxRecoveryAge) recover_block(now, camera, block);
     return;
   }
   forward_block(now, camera, block);
-  for (const LiveBlock& late : buffer.take_late_blocks()) {
-    if (!buffer.is_in_order(late.block.header.id)) forward_block(now, camera, late);
-  }
+  for (const LiveBlock& late : buffer.take_late_blocks(header.id)) recover_block(now, camera, late);
   if (header.stream == StreamKind::kMain) {
     directory_.record_picture(make_picture_report(header, gateway, block.decode_time, block.earliest_capture_time));
   }
+}
+
+// After the camera's move, the live block that makes these useful is decoded by a peer. add_block() gets that block
+// only if this gateway subscribes to the whole main stream, and the peer's viewers need the late blocks in any case.
+void StreamHub::release_late_blocks(MonotonicTime now, CameraId id, Camera& camera) {
+  if (camera.upstream && camera.upstream->options.has_main_stream && !camera.upstream->options.is_keyframes_only)
+    return;
+  const std::optional<PictureReport>& picture = directory_.get_record(id).picture;
+  if (!picture) return;
+  for (const LiveBlock& late : camera.buffers.main.take_late_blocks(picture->block)) recover_block(now, camera, late);
+}
+
+void StreamHub::recover_block(MonotonicTime now, Camera& camera, const LiveBlock& block) {
+  camera.buffers[block.block.header.stream].add_recovered_block(block);
+  forward_block(now, camera, block);
 }
 
 void StreamHub::forward_block(MonotonicTime now, Camera& camera, const LiveBlock& block) {
@@ -254,6 +279,7 @@ void StreamHub::discard_outdated(MonotonicTime now, CameraId id, Camera& camera)
 void StreamHub::poll(MonotonicTime now) {
   const std::optional<GatewayId> suggestion = take_suggestion(now);
   for (auto& [id, camera] : cameras_) {
+    release_late_blocks(now, id, camera);
     discard_outdated(now, id, camera);
     if (!camera.upstream) continue;
     router_.send_requests(*camera.upstream, camera.buffers, kLiveDeadline);

@@ -64,6 +64,8 @@ class StreamHub final : public Directory::Listener {
   LiveBlock make_local_block(MonotonicTime now, Block block, MonotonicTime capture_time) const;
   // `gateway` has decoded `block`.
   void add_block(MonotonicTime now, Camera& camera, GatewayId gateway, const LiveBlock& block);
+  void release_late_blocks(MonotonicTime now, CameraId id, Camera& camera);
+  void recover_block(MonotonicTime now, Camera& camera, const LiveBlock& block);
   void forward_block(MonotonicTime now, Camera& camera, const LiveBlock& block);
   void add_frame(MonotonicTime now, Camera& camera, const LiveFrame& frame);
   static void replay_stream(MonotonicTime now, Subscriber& subscriber, const StreamBuffer& buffer, Duration lookback);

@@ -97,6 +97,33 @@ TEST_P(ScriptedStream, LateBlockIsRecoveredOnceALaterOneIsLive) {
   EXPECT_THAT(cluster.released_blocks, Not(Contains(late.header.id)));
 }
 
+TEST_P(ScriptedStream, LateBlockIsRecoveredFromAGatewayThatTheCameraHasLeft) {
+  const Block late = cluster.capture_block(0);
+  cluster.run_for(2s);
+  decode_block(2, late);
+  decode_block(GetParam(), cluster.capture_block(0));
+  cluster.run_for(1s);
+  EXPECT_THAT(viewer.recovered_blocks, ElementsAre(std::pair(0U, late.header.id)));
+  EXPECT_THAT(cluster.released_blocks, Not(Contains(late.header.id)));
+  viewer.check_promises();
+}
+
+TEST_P(ScriptedStream, ViewerThatFailsOverGetsTheBlocksThatWereRecoveredMeanwhile) {
+  const GatewayId first_gateway = GetParam() + 1;
+  TestViewer& moving_viewer = cluster.add_viewer({first_gateway, 0});
+  cluster.run_for(500ms);
+  moving_viewer.subscribe(0, kEverything);
+  cluster.run_for(500ms);
+  const Block overtaken = cluster.capture_block(0);
+  decode_block(first_gateway, cluster.capture_block(0));
+  cluster.run_for(200ms);
+  ASSERT_EQ(moving_viewer.get_records(Kind::kMissing).at(0).first, overtaken.header.id);
+  cluster.kill_gateway(first_gateway);
+  cluster.decode_block(0, overtaken);
+  cluster.run_for(2s);
+  EXPECT_THAT(moving_viewer.recovered_blocks, ElementsAre(std::pair(0U, overtaken.header.id)));
+}
+
 TEST_P(ScriptedStream, BlockThatNeverCompletesIsMissingAtItsDeadline) {
   const Block block = cluster.capture_block(0);
   decode_frames(0, block, 0, 2);
