@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <random>
 
 #include "apps/cli_gateway.h"
@@ -51,19 +52,41 @@ int add_hold(const HoldOptions& options) {
             {"end", format_utc(parse_time_option("--end", options.end))}};
   const RemoteClient client(endpoints);
   for (const std::string& camera : options.cameras) body["cameras"].push_back(client.resolve_camera(camera));
-  return print_holds(options, request_json(endpoints, http::verb::post, kHoldsPath, body).body);
+  return print_holds(options,
+                     request_json(endpoints, http::verb::post, kHoldsPath, body, client.get_responsive_gateway()).body);
 }
 
 int list_holds(const HoldOptions& options) {
   return print_holds(options, fetch_json(options.gateway.resolve_endpoints(), kHoldsPath).body);
 }
 
+// The body is null unless a gateway lists the hold.
+ApiReply find_listed_hold(const Endpoints& endpoints, const std::string& id) try {
+  const ApiReply reply = fetch_json(endpoints, kHoldsPath);
+  for (const Json& hold : reply.body.at("holds")) {
+    if (boost::iequals(hold.at("id").get<std::string>(), id)) return {reply.gateway_index, hold};
+  }
+  return {reply.gateway_index, nullptr};
+} catch (const std::runtime_error&) {
+  // A release needs fewer archive nodes than a list, and reports its own errors.
+  return {};
+}
+
 int release_hold(const HoldOptions& options) {
   if (options.id.empty() || options.id.find_first_not_of("0123456789abcdefABCDEF") != std::string::npos) {
     throw ConfigError("ID must be the hexadecimal id that `ridgeline hold list` prints");
   }
-  const std::string target = kHoldsPath + "/" + options.id;
-  return print_holds(options, request_json(options.gateway.resolve_endpoints(), http::verb::delete_, target).body);
+  const Endpoints endpoints = options.gateway.resolve_endpoints();
+  const ApiReply listed = find_listed_hold(endpoints, options.id);
+  try {
+    const std::string target = kHoldsPath + "/" + options.id;
+    return print_holds(options,
+                       request_json(endpoints, http::verb::delete_, target, nullptr, listed.gateway_index).body);
+  } catch (const UnknownResourceError&) {
+    // A gateway has released the hold without confirming it, and request_json() has repeated the request at the next.
+    if (listed.body.is_null()) throw;
+    return print_holds(options, listed.body);
+  }
 }
 
 const Subcommand kHold("hold", "Keep an incident's footage beyond retention and quota", [](CLI::App& app) {

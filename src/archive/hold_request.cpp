@@ -42,8 +42,9 @@ class HoldRequest final : public ClientRequest {
       deadline_ = now + kTimeout;
     }
     const bool is_waiting = write_query_->ask_members(now) && now < *deadline_;
-    result_.status = is_write_durable() ? HoldStatus::kOk : HoldStatus::kUnavailable;
-    return result_.status == HoldStatus::kOk || !is_waiting;
+    if (!is_write_durable()) return !is_waiting;
+    result_.status = was_released_ ? HoldStatus::kNotFound : HoldStatus::kOk;
+    return true;
   }
 
   void deliver_result(MonotonicTime now) override { callback_(now, std::move(result_)); }
@@ -59,10 +60,11 @@ class HoldRequest final : public ClientRequest {
 
   // Returns false if `result_` is final without a write.
   bool prepare_write() {
-    const bool is_released = change_ && records_.contains(change_->hold.id) && records_[change_->hold.id].is_released;
-    if (is_released) {
-      result_.status = HoldStatus::kNotFound;
-      return false;
+    was_released_ = change_ && records_.contains(change_->hold.id) && records_[change_->hold.id].is_released;
+    if (was_released_) {
+      // That release may be on too few nodes to last, so it is written again.
+      change_ = HoldRecord{.hold = {.id = change_->hold.id}, .is_released = true};
+      return true;
     }
     std::erase_if(records_, [](const auto& entry) { return entry.second.is_released; });
     if (!change_) {
@@ -92,6 +94,10 @@ class HoldRequest final : public ClientRequest {
       return std::ranges::lower_bound(members, node, {}, [](const auto& member) { return member.node; })
           ->reply.has_value();
     };
+    // A released hold's cameras are unknown. Every complete list includes one node of any quorum.
+    if (was_released_)
+      return std::ranges::count_if(links_.get_placement().get_nodes(), has_acked) >=
+             links_.get_placement().get_quorum_size();
     return std::ranges::all_of(change_->hold.cameras, [&](CameraId camera) {
       return std::ranges::count_if(links_.get_placement().list_replicas(camera), has_acked) >=
              links_.get_placement().get_quorum_size();
@@ -104,6 +110,8 @@ class HoldRequest final : public ClientRequest {
   NodeQuery<HoldListRequest, HoldsEnd> list_query_;
   std::optional<NodeQuery<HoldRecord, HoldsEnd>> write_query_;
   std::map<std::uint64_t, HoldRecord> records_;
+  // A node already had the release of change_'s hold.
+  bool was_released_ = false;
   // Of the current phase.
   std::optional<MonotonicTime> deadline_;
   HoldResult result_;

@@ -3,6 +3,8 @@
 
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
 
 #include "gateway/http/credentials.h"
 #include "http/server_fixture.h"
@@ -67,6 +69,28 @@ TEST_F(CommandFailoverTest, WatchReportsGapsOfTheSubstreamOnlyAfterItsStart) {
   }
   EXPECT_THAT(output.get(),
               testing::AllOf(HasSubstr(R"("event":"missing")"), testing::Not(HasSubstr(R"("first_block":"0")"))));
+}
+
+TEST_F(CommandFailoverTest, ReleaseSucceedsIfItsResponseIsLost) {
+  for (ApiToken& token : config.directory.tokens) token.role = AccessRole::kOperator;
+  start_cluster(1, 3);
+  const std::string added =
+      run_ridgeline("hold add fire 3 --begin 2026-01-01T00:00Z --end 2026-01-02T00:00Z --endpoints endpoints.json");
+  ASSERT_THAT(added, HasSubstr("exit=0"));
+  const std::string release = "hold release " + added.substr(0, 16);
+  const std::string options = get_gateway_options();
+  // Forwards requests to gateway 0, and drops the response to the release.
+  const std::jthread proxy([&] {
+    for (HttpRequest request; request.method() != http::verb::delete_;) {
+      Tcp::socket socket = mock_gateway.accept();
+      boost::beast::flat_buffer buffer;
+      http::read(socket, buffer, request = {});
+      const HttpResponse response = send_http_request(get_endpoints(), 0, request, kTestTimeout);
+      if (request.method() != http::verb::delete_) http::write(socket, response);
+    }
+  });
+  EXPECT_EQ(run_ridgeline(release + options), added);
+  EXPECT_THAT(run_ridgeline(release + " --endpoints endpoints.json"), HasSubstr("exit=2"));
 }
 
 TEST_F(CommandFailoverTest, MoveLastsItsDurationIfTheFirstGatewayHangs) {

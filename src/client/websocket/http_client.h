@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "client/websocket/message_socket.h"
+#include "core/error.h"
 #include "core/units.h"
 
 namespace ridgeline {
@@ -19,6 +20,12 @@ HttpResponse send_http_request(const Endpoints& endpoints, std::size_t gateway_i
 class RetryRequestedError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
+};
+
+// The response has status 404.
+class UnknownResourceError : public ConfigError {
+ public:
+  using ConfigError::ConfigError;
 };
 
 struct ApiReply {
