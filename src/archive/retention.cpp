@@ -42,14 +42,15 @@ StorageTime Retention::delete_due_file(StorageTime now, const std::optional<Chun
   const bool needs_space = is_over_size_limit(needs_headroom);
   const StorageTime expiry_time = oldest->newest_stored_at + limits_.max_age;
   if (now >= expiry_time) return delete_file(now, *oldest, /*is_early=*/false);
-  if (needs_space) {
+  if (!needs_space) is_quota_excess_confirmed_ = false;
+  if (needs_space && (is_freeing_disk_space() || confirm_quota_excess(now, needs_headroom))) {
     const ChunkFile file = pending_file ? *pending_file
                                         : find_earliest_file(index_, *oldest, limit_to_quota(measure_disk_capacity()),
                                                              files_.get_last_jump_time());
     return delete_file(now, file, /*is_early=*/true);
   }
   oldest_file_ = oldest;
-  return expiry_time;
+  return needs_space ? std::min(expiry_time, next_quota_check_time_) : expiry_time;
 }
 
 StorageTime Retention::delete_file(StorageTime now, const ChunkFile& file, bool is_early) {
@@ -71,6 +72,7 @@ StorageTime Retention::delete_file(StorageTime now, const ChunkFile& file, bool 
     deleted_bytes_ += file.size_bytes;
   }
   is_shortened_ = is_early;
+  is_quota_excess_confirmed_ = false;
   return now;
 }
 
@@ -107,13 +109,29 @@ std::uint64_t Retention::limit_to_quota(std::uint64_t size_bytes) const {
 }
 
 bool Retention::is_over_size_limit(bool needs_headroom) {
-  const std::uint64_t used_bytes = files_.get_used_bytes();
-  if (disk_full_target_bytes_ && used_bytes > *disk_full_target_bytes_) return true;
+  if (disk_full_target_bytes_ && files_.get_used_bytes() > *disk_full_target_bytes_) return true;
   disk_full_target_bytes_.reset();
-  const std::uint64_t headroom_bytes = needs_headroom ? std::min(log_.get_target_bytes(), kMaxHeadroomBytes) : 0;
+  return is_over_quota(hold_keeper_.get_held_bytes(), needs_headroom);
+}
+
+bool Retention::confirm_quota_excess(StorageTime now, bool needs_headroom) {
+  if (is_quota_excess_confirmed_) return true;
+  if (now < next_quota_check_time_) return false;
+  const std::optional<std::uint64_t> held_bytes = held_size_meter_.measure_bytes();
+  is_quota_excess_confirmed_ = held_bytes && is_over_quota(*held_bytes, needs_headroom);
+  if (!is_quota_excess_confirmed_)
+    next_quota_check_time_ = now + (held_bytes ? kSpaceCheckInterval : kHoldPollInterval);
+  return is_quota_excess_confirmed_;
+}
+
+bool Retention::is_over_quota(std::uint64_t held_bytes, bool needs_headroom) const {
   // Holds displace other footage from half of the quota at most.
-  const std::uint64_t exempt_bytes = subtract_saturating(hold_keeper_.get_held_bytes(), limits_.quota_bytes / 2);
-  return limits_.quota_bytes != 0 && used_bytes - exempt_bytes + headroom_bytes > limits_.quota_bytes;
+  const std::uint64_t exempt_bytes = subtract_saturating(held_bytes, limits_.quota_bytes / 2);
+  // The headroom only keeps the size under the quota, so it must not shrink the other half once holds exceed the quota.
+  const std::uint64_t headroom_bytes =
+      needs_headroom ? subtract_saturating(std::min(log_.get_target_bytes(), kMaxHeadroomBytes), exempt_bytes) : 0;
+  return limits_.quota_bytes != 0 &&
+         subtract_saturating(files_.get_used_bytes(), exempt_bytes) + headroom_bytes > limits_.quota_bytes;
 }
 
 void Retention::handle_disk_full(StorageTime now) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "archive/held_size_meter.h"
 #include "archive/hold_keeper.h"
 
 namespace ridgeline::archive {
@@ -13,9 +14,14 @@ struct RetentionLimits {
 // Deletes chunk files, oldest first, by age, by quota, or because the disk is full.
 class Retention {
  public:
-  Retention(DataFiles& files, const SegmentLog& log, ExtentIndex& index, HoldKeeper& hold_keeper,
-            RetentionLimits limits)
-      : files_(files), log_(log), index_(index), hold_keeper_(hold_keeper), limits_(limits) {}
+  Retention(DataFiles& files, const SegmentLog& log, ExtentIndex& index, const HoldStore& holds,
+            HoldKeeper& hold_keeper, RetentionLimits limits)
+      : files_(files),
+        log_(log),
+        index_(index),
+        hold_keeper_(hold_keeper),
+        held_size_meter_(log, index, holds),
+        limits_(limits) {}
 
   // Deletes at most one file. Returns when to call again if nothing is written meanwhile. `unfinished_file` is the
   // output of the running compaction.
@@ -40,6 +46,10 @@ class Retention {
   std::uint64_t measure_disk_capacity();
   [[nodiscard]] std::uint64_t limit_to_quota(std::uint64_t size_bytes) const;
   bool is_over_size_limit(bool needs_headroom);
+  [[nodiscard]] bool is_over_quota(std::uint64_t held_bytes, bool needs_headroom) const;
+  // Whether the quota is still exceeded with all held footage counted, and not only the kept files. If not, or if that
+  // is not known yet, sets `next_quota_check_time_`.
+  bool confirm_quota_excess(StorageTime now, bool needs_headroom);
   // These three return when to call again.
   StorageTime check_free_space(StorageTime now);
   StorageTime delete_due_file(StorageTime now, const std::optional<ChunkFile>& unfinished_file);
@@ -49,7 +59,11 @@ class Retention {
   const SegmentLog& log_;
   ExtentIndex& index_;
   HoldKeeper& hold_keeper_;
+  HeldSizeMeter held_size_meter_;
   RetentionLimits limits_;
+  // Until the next deletion, or until the size is within the limit.
+  bool is_quota_excess_confirmed_ = false;
+  StorageTime next_quota_check_time_ = StorageTime::min();
   std::uint64_t peak_bytes_ = 0;
   std::optional<std::uint64_t> disk_full_target_bytes_;
   // The capacity at which the errors last persisted.

@@ -25,7 +25,7 @@ Storage::Storage(MonotonicTime now, DataFiles& files, const ArchiveConfig& confi
       store_(files, log_, index_),
       compactor_(files, log_, index_, store_, get_max_age_spread(config), context.run_in_background),
       hold_keeper_(files, log_, index_, store_, holds_),
-      retention_(files, log_, index_, hold_keeper_, {config.retention, config.quota_bytes}),
+      retention_(files, log_, index_, holds_, hold_keeper_, {config.retention, config.quota_bytes}),
       oldest_footage_(files),
       scrubber_(files, index_, store_, config.scrub_period, get_time(now)) {}
 

@@ -73,6 +73,20 @@ TEST(ArchiveHolds, AreUnavailableWithoutAQuorum) {
   EXPECT_EQ(release_hold(cluster, 123), HoldStatus::kUnavailable);
 }
 
+TEST(ArchiveHolds, RepeatedReleaseIsUnavailableUntilAQuorumHasIt) {
+  ArchiveCluster cluster;
+  const Hold hold = add_hold(cluster, make_hold(1, 0, 10));
+  cluster.stop_node(1);
+  cluster.stop_node(2);
+  EXPECT_EQ(release_hold(cluster, hold.id), HoldStatus::kUnavailable);
+  EXPECT_EQ(release_hold(cluster, hold.id), HoldStatus::kUnavailable);
+  EXPECT_EQ(cluster.add_hold(hold).status, HoldStatus::kUnavailable);
+  cluster.start_node(1);
+  cluster.run_for(2s);
+  EXPECT_EQ(release_hold(cluster, hold.id), HoldStatus::kNotFound);
+  EXPECT_EQ(cluster.add_hold(hold).status, HoldStatus::kNotFound);
+}
+
 TEST(ArchiveHolds, ValidationNamesTheField) {
   Hold hold = make_hold(1, 0, 10);
   EXPECT_EQ(find_hold_error(hold), std::nullopt);
@@ -121,6 +135,31 @@ TEST(ArchiveHolds, KeepFutureFootageBeyondTheQuotaWithoutDisplacingAllOtherFoota
   for (std::uint32_t node = 0; node < 3; ++node) expect_blocks_on_disk(cluster, node, 0, 600);
   EXPECT_THAT(cluster.read_blocks({.camera = 0}).sequences,
               testing::SizeIs(testing::AllOf(testing::Gt(40), testing::Lt(200))));
+}
+
+// A block takes about 1,060 bytes. A hold begins 150 blocks early.
+TEST(ArchiveHolds, DisplaceEarlierFootageFromHalfOfTheQuotaAtMost) {
+  for (const bool restarts : {false, true}) {
+    ArchiveCluster cluster({.archive_count = 1, .quota_bytes = 1'000'000, .segment_bytes = 40'000});
+    Hold hold = make_hold(1, 300, 1500);
+    hold.cameras = {0, 1};
+    hold = add_hold(cluster, hold);
+    cluster.store_cameras(2, 0, 1400);
+    if (restarts) cluster.restart_node(0);
+    cluster.run_for(3s);
+    for (const CameraId camera : {0, 1})
+      EXPECT_EQ(cluster.read_blocks({.camera = camera}).sequences, make_sequences(0, 1400));
+
+    // Other footage is still limited to its half, and a release restores the quota.
+    cluster.store_blocks(2, 0, 1000, 10ms);
+    cluster.run_for(3s);
+    EXPECT_THAT(cluster.read_blocks({.camera = 2}).sequences,
+                testing::SizeIs(testing::AllOf(testing::Gt(300), testing::Lt(480))));
+    expect_blocks_on_disk(cluster, 0, 150, 1400);
+    EXPECT_EQ(release_hold(cluster, hold.id), HoldStatus::kOk);
+    cluster.run_for(3s);
+    EXPECT_LE(cluster.get_metric(0, "archive_used_bytes"), 1'000'000);
+  }
 }
 
 TEST(ArchiveHolds, KeepFootageOnAFullDiskWhileRecordingContinues) {
