@@ -43,7 +43,7 @@ use. It damages a current one now, and fails without them.
 - Bug 202's check takes an installation in which every node has a restart pending for one that is not installed.
 - A new disk beside a wall clock that is up to 30 days ahead gets such an epoch. A second new disk then depends on a gateway or an
   archive node that recalls it.
-- A spool with over 256 boots in one outage dates the surplus ones as 0.6.0 did, unmarked. Since reproduced, and fixed with bug 237.
+- A spool with over 256 boots in one outage dates the surplus ones as 0.6.0 did, unmarked. Since reproduced and fixed, as bug 263.
 
 ## Second review: bugs 232, 237 to 240 and 242
 

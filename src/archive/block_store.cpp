@@ -57,7 +57,7 @@ std::optional<StoredBlock> BlockStore::find_block_in_extent(const Extent& extent
       return StoredBlock{*entry, extent.file};
     }
   }
-  index_.replace_extent(extent, {});
+  index_.replace_damaged_extent(extent, {});
   report_loss(extent.camera, extent.blocks);
   return std::nullopt;
 }
@@ -125,7 +125,7 @@ void BlockStore::remove_damaged_block(const StoredBlock& block) {
   log_.remove_block(block);
   const std::optional<Extent> extent = find_first_extent(key.camera, damaged, {}, kNoTimes);
   const Record* record = extent && extent->file == block.file ? load_directory(*extent).value_or(nullptr) : nullptr;
-  if (record != nullptr) index_.replace_extent(*extent, split_extent(*extent, *record, key.number));
+  if (record != nullptr) index_.replace_damaged_extent(*extent, split_extent(*extent, *record, key.number));
   report_loss(key.camera, damaged);
 }
 

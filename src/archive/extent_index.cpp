@@ -39,8 +39,21 @@ Extent parse_extent(Row row) {
   return extent;
 }
 
+// -1 stands for none.
+std::int64_t to_offset_column(std::optional<std::uint64_t> offset) {
+  return offset ? static_cast<std::int64_t>(*offset) : -1;
+}
+std::optional<std::uint64_t> parse_offset(std::int64_t column) {
+  return column < 0 ? std::nullopt : std::optional<std::uint64_t>(column);
+}
+
 ChunkFile parse_file(Row row) {
-  return {row[0], static_cast<std::uint64_t>(row[1]), StorageTime{Duration{row[2]}}, row[4] != 0};
+  return {row[0],
+          static_cast<std::uint64_t>(row[1]),
+          StorageTime{Duration{row[2]}},
+          row[4] != 0,
+          parse_offset(row[5]),
+          parse_offset(row[6])};
 }
 
 template <typename Parse>
@@ -109,6 +122,8 @@ void ExtentIndex::create_schema(std::int64_t version) {
   if (version < 3) create_version_3_schema(version);
   database_.execute_script(R"(
       ALTER TABLE files ADD COLUMN has_unchecked_dates INTEGER DEFAULT 1;
+      ALTER TABLE files ADD COLUMN scanned_length INTEGER DEFAULT -1;
+      ALTER TABLE files ADD COLUMN damage_offset INTEGER DEFAULT -1;
       CREATE INDEX unchecked_files ON files (number) WHERE has_unchecked_dates;
       ALTER TABLE extents ADD COLUMN has_estimated_dates INTEGER DEFAULT 0;
       CREATE INDEX estimated_extents ON extents (camera, end_utc, begin_utc) WHERE has_estimated_dates;)");
@@ -146,9 +161,10 @@ void ExtentIndex::create_version_3_schema(std::int64_t version) {
 
 void ExtentIndex::add_file(const ChunkFile& file, std::span<const Extent> extents) {
   database_.run_transaction([&] {
-    database_.execute("INSERT OR REPLACE INTO files VALUES (?, ?, ?, 0, ?)",
+    database_.execute("INSERT OR REPLACE INTO files VALUES (?, ?, ?, 0, ?, ?, ?)",
                       {file.number, static_cast<std::int64_t>(file.size_bytes), to_column(file.newest_stored_at),
-                       file.has_unchecked_dates ? 1 : 0});
+                       file.has_unchecked_dates ? 1 : 0, to_offset_column(file.scanned_length),
+                       to_offset_column(file.damage_offset)});
     for (const Extent& extent : extents) {
       std::vector<Extent> overlapping;
       visit_extents(extent.camera, extent.blocks, [&](const Extent& other) {
@@ -218,6 +234,14 @@ void ExtentIndex::replace_extent(const Extent& old_extent, std::span<const Exten
     delete_extent(old_extent);
     for (const Extent& extent : new_extents) insert_extent(extent);
   });
+}
+
+void ExtentIndex::replace_damaged_extent(const Extent& old_extent, std::span<const Extent> new_extents) {
+  database_.run_transaction([&] {
+    database_.execute("UPDATE files SET damage_offset = ? WHERE number = ?",
+                      {to_offset_column(old_extent.record_offset), old_extent.file});
+  });
+  replace_extent(old_extent, new_extents);
 }
 
 void ExtentIndex::mark_file_held(FileNumber number) {

@@ -30,6 +30,10 @@ struct ChunkFile {
   StorageTime newest_stored_at = StorageTime::min();
   // It was indexed by a version that did not record estimated dates.
   bool has_unchecked_dates = false;
+  // These show that a restore has replaced the file: its length, with holes, if a scan has indexed it, and the offset
+  // of a record that was not intact.
+  std::optional<std::uint64_t> scanned_length;
+  std::optional<std::uint64_t> damage_offset;
 };
 
 // What made a file expire.
@@ -61,6 +65,8 @@ class ExtentIndex {
   // The blocks that went for lack of space no longer count as expired.
   void withdraw_early_expiry();
   void replace_extent(const Extent& old_extent, std::span<const Extent> new_extents);
+  // As replace_extent(), and sets the file's `damage_offset`.
+  void replace_damaged_extent(const Extent& old_extent, std::span<const Extent> new_extents);
   // Hides the file from find_oldest_file().
   void mark_file_held(FileNumber number);
   void unmark_held_files();

@@ -58,6 +58,7 @@ class RecordScanner {
   // Reads a bounded amount, so it may return nothing before the end. Omits entries whose media is cut off.
   std::optional<Record> scan_next();
   [[nodiscard]] bool is_finished() const { return offset_ >= file_size_; }
+  [[nodiscard]] std::uint64_t get_file_size() const { return file_size_; }
 
  private:
   ReadFunction read_;

@@ -44,7 +44,7 @@ TEST(ArchiveEstimatedDates, FootageThatOnlyAnEarlierVersionListsIsUnchecked) {
   cluster.get_status(1).is_running = false;
   std::optional<ArchiveTimeline> timeline;
   const ArchiveClient::RequestId id = cluster.get_client().query_timeline(
-      cluster.get_time(), 0, kStartUtc, kStartUtc + 1h, [&](MonotonicTime, auto result) { timeline = result; });
+      cluster.get_time(), 0, kStartUtc, kStartUtc + 1h, [&](MonotonicTime, const auto& result) { timeline = result; });
   cluster.run_for(50ms);
   // Such a node sends no EstimateNotice.
   const TimelineReply reply{id << kRoundBits, {true, true}, kStartUtc + 1h, {get_block_times(0, 30)}};
