@@ -21,8 +21,14 @@ of 721 saved frames were dated over 1 s late. A keep-alive now follows after 0.5
 counts as refused: 0 of 752 were misdated. A timeout alone would also have ended the probes after a stalled connection. The
 test is `RtspSessionTest.StopsRepeatingPlayOnlyIfTheCameraSkipsItsReply`.
 
-**Open.** Take a camera without readings that sends 10 frames a second stamped as 15, in every session. It
-may capture 10 and be live, or capture 15 and queue them. Every byte and arrival time is the same, and a frame rate in the
-SDP or in ONVIF says 15 in both cases. The answer that is safe for both is never to call it live, but the first camera is a
-supported one, so it plays. Below 17%, both count as a queue (bug 81).
-`TakesAFastGrowingQueueWithoutReadingsForSlowTimestamps` is the expected failure.
+**Fourth fix.** A parallel session showed nothing if it had a queue of its own, or timestamps of another origin. But its queue
+starts empty, and sessions usually share one encoder. `FrameMatcher` now compares the slices of both sessions, and a picture
+that the parallel one delivered 0.4 s sooner proves a queue. The tests are
+`FindsAQueueThatGrowsInEverySessionByTheFramesOfAParallelOne` and `FindsNoQueueInVideoThatRepeats`.
+
+**Open, and no fix is possible** for a camera without readings whose queue precedes all its sessions. One camera captures 15
+frames a second at night, stamps them as 30, and is live. Another captures 30, and its queue sends 15.
+`TakesAFastGrowingQueueWithoutReadingsForSlowTimestamps` plays both, each with a parallel session, and asserts identical input
+before its expected failure. A frame rate in the SDP or in ONVIF says 30 for both. No date is right for both, and "never live"
+would blind the first camera every night, so it plays. A queue cannot grow for ever, so the second camera is the rarer one. Below
+17%, both count as a queue (bug 81). A queue also stays hidden if each session has its own encoder and gives no usable timestamps.

@@ -19,8 +19,15 @@ sessions with timestamps up to twice too slow, stalls of up to 4 s and caches of
 `DatesAStalledCachedGopWithSlowTimestamps`, `RemovesTheWholeErrorOfSlowTimestampsIfReportsFollowAProbe` and
 `DatesTheFirstFramesOfSlowTimestampsWithoutReadings`.
 
-**Cost.** A camera with slow timestamps, or a paced cache, starts later: by 4.5 s without readings, and by up to 12 s with them.
+**Third fix.** A sweep with many paced backlogs showed two more causes, and dates up to 4.8 s late. The first measurement of
+the rate flattened the delays of the earlier frames, so the end of their backlog looked like fast timestamps, which undid the
+rate. Those delays are now computed again. And a backlog's pace can cancel the timestamps' error, so a session whose readings
+show a delay of 0.5 s or more is held until the rate is known. Of 1,500 sessions, 128 had a date over 250 ms late and 14 one over
+1 s early; now 6 and 0 have. The tests are `DatesAPacedCachedGopWhosePaceHidesSlowTimestamps`,
+`KeepsAMeasuredRateAfterABurstOfCachedFrames` and `DatesRandomBacklogsWithSlowTimestamps`.
 
-**Open.** All five have a paced backlog. Its pace can cancel the timestamps' error, so that the frames seem to be on time.
-Holding every session for two readings would cover that, and freeze ordinary cameras for 5 to 10 s at each connection.
-`DatesAPacedCachedGopWhosePaceHidesSlowTimestamps` is the expected failure.
+**Limit.** The six had a stated delay under 0.5 s, as ordinary encoders do, and were up to 465 ms late. A backlog that no reading
+states is bug 83.
+
+**Cost.** A camera with slow timestamps, or a paced cache, starts later: by 4.5 s without readings, and by up to 12 s with them.
+So does one that states a delay of 0.5 s or more, except after a reconnection because of that delay.

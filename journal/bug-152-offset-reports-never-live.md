@@ -10,7 +10,8 @@ script then had 250 of 250 frames live, but a queueing camera was live too (bug 
 a repeated PLAY can make the timestamps jump to the camera's clock, as live555 does. That step was taken for a catch-up,
 and is now bridged (`ClockReadingTest.KeepsTheAgeIfAProbeRebasesTheTimestamps`).
 
-**Open.** A camera that queues its video for 5 s sends the same bytes at the same times, both without RTP-Info and if it
+**Open, and no fix is possible.** A camera that queues its video for 5 s sends the same bytes at the same times, both without RTP-Info and if it
 extrapolates `rtptime` from its last packet. Packet and octet counts do not help: they match what has arrived in both cases
-if the queue precedes the packetizer. The safe answer for both is "not live". The expected failures are
-`ClockReadingTest.TakesReportsThatAreWronglyAheadForADelay` and `TakesReportsThatAreAheadOfARunningRtpTimeForADelay`.
+if the queue precedes the packetizer. The safe answer for both is "not live". A parallel session does not help either, since the queue
+may precede all sessions. `ClockReadingTest.TakesReportsThatAreWronglyAheadForADelay` and
+`TakesReportsThatAreAheadOfARunningRtpTimeForADelay` play both cameras, and assert identical input before their expected failure.

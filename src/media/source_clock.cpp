@@ -93,7 +93,7 @@ MonotonicTime SourceClock::get_hold_deadline() const {
     deadline = std::max(deadline, has_backlog ? catch_up->first.arrival_time + kMaxCatchUpDuration
                                               : catch_up->leader.arrival_time + get_settling_duration());
   }
-  deadline = std::max(deadline, stream_.parallel_hold_deadline);
+  deadline = std::max({deadline, stream_.parallel_hold_deadline, stream_.match_hold_deadline});
   if (stream_.slow_rate_time && expects_reading()) {
     deadline = std::max(deadline, *stream_.slow_rate_time + kMaxRateHoldDuration);
   }
@@ -141,6 +141,7 @@ void SourceClock::restart() {
     timeline_.reset();
     late_stream_count_ = stream_.needs_reconnection ? std::min(late_stream_count_ + 1, kMaxBackoffCount) : 0;
     follows_hidden_delay_ = stream_.has_hidden_delay;
+    follows_true_delay_ = stream_.needs_reconnection && stream_.has_measured_rate && stream_.scale == 1;
   }
   stream_ = {};
   presentation_.restart();
@@ -453,6 +454,10 @@ MonotonicTime SourceClock::compute_start_rate_deadline() const {
     return kDistantPast;
   }
   const Sample& last = stream_.recent.samples.back();
+  // A paced backlog can cancel the timestamps' error. With a smaller delay, the dates are off by less than it.
+  if (stream_.has_known_delay && last.delay >= kMaxSteadyDelay && expects_reading() && !follows_true_delay_) {
+    return stream_.start.arrival_time + kMaxRateHoldDuration;
+  }
   const Duration elapsed = last.arrival_time - stream_.fastest.arrival_time;
   const bool is_slow = -compute_gain(stream_.fastest, last) > scale_duration(elapsed, kScaleTolerance) &&
                        (elapsed < kMinWindowDuration || measure_steady_scale() >= 1 + kScaleTolerance);

@@ -36,6 +36,8 @@ struct ClockReading {
     kSenderReport,
     // A frame of a second session, whose timestamps may or may not have the same origin.
     kParallelSession,
+    // A frame of this stream that a second session has delivered markedly sooner, at arrival_time.
+    kMatchingFrame,
   };
 
   Kind kind = Kind::kSenderReport;
@@ -83,6 +85,9 @@ class SourceClock {
   void record_parallel_session(MonotonicTime now);
   // That request has ended without a reading.
   void end_parallel_session() { stream_.parallel_hold_deadline = kDistantPast; }
+  // The stream has yet to deliver that session's frames, which may give readings of kind kMatchingFrame.
+  void await_matching_frames(MonotonicTime now);
+  void end_frame_matching() { stream_.match_hold_deadline = kDistantPast; }
 
   // Whether the source states no clock, and may have a queue that looks like a slow start or slow timestamps.
   [[nodiscard]] bool needs_parallel_session() const;
@@ -202,6 +207,7 @@ class SourceClock {
     Duration probed_delay{};
     bool has_opened_parallel_session = false;
     MonotonicTime parallel_hold_deadline = kDistantPast;
+    MonotonicTime match_hold_deadline = kDistantPast;
     // A parallel session was ahead of this one, so the delay is not caused by the timestamps.
     bool has_proven_queue = false;
 
@@ -255,8 +261,10 @@ class SourceClock {
   void apply_start_reading(const ClockReading& reading, Duration frame_lead);
   void retract_start_reading();
   void apply_parallel_reading(const ClockReading& reading);
+  void apply_proven_queue(const ClockReading& reading);
   void confirm_unrelated_reading(std::int64_t source_ticks, MonotonicTime arrival_time);
   void measure_rate(const ClockReading& reading, Duration source_time);
+  void restore_backlog_delays();
   void require_delay(Duration min_delay);
   [[nodiscard]] bool has_sender_reports() const;
   [[nodiscard]] bool expects_reading() const { return has_sender_reports() || stream_.can_probe; }
@@ -267,6 +275,8 @@ class SourceClock {
   // What readings have last shown, in any stream.
   double reported_scale_ = 1;
   bool follows_hidden_delay_ = false;
+  // The last stream was replaced for its delay, and readings had shown that its timestamps were right.
+  bool follows_true_delay_ = false;
   // How many streams in a row have needed a reconnection.
   int late_stream_count_ = 0;
 

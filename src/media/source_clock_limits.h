@@ -13,6 +13,10 @@ inline constexpr Duration kMaxLead = 1s;
 inline constexpr Duration kMinProbedDelay = 200ms;
 // A smaller error of a date does not justify holding frames.
 inline constexpr Duration kMinHeldDelay = 750ms;
+// A reading that is further ahead of the frames is taken to be unrelated to their timestamps.
+inline constexpr Duration kMaxStatedDelay = 60s;
+// A parallel session's lead must exceed that of a reordered frame.
+inline constexpr Duration kMinParallelLead = 400ms;
 inline constexpr Duration kMinProgress = 100ms;
 inline constexpr Duration kMaxPromptRoundTrip = 60ms;
 inline constexpr Duration kReplyValidity = 1s;

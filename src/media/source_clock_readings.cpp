@@ -15,17 +15,15 @@ namespace {
 using Kind = ClockReading::Kind;
 
 constexpr std::size_t kMaxPendingReadingCount = 16;
-// A reading that is further ahead of the frames is taken to be unrelated to their timestamps.
-constexpr Duration kMaxStatedDelay = 60s;
 // Before the first frame, a source may state that frame's timestamp instead of its clock.
 constexpr Duration kMinStatedAge = 50ms;
 // Several times the longest usual interval between sender reports.
 constexpr Duration kSenderReportTimeout = 70s;
-// A parallel session's lead must exceed that of a reordered frame.
-constexpr Duration kMinParallelLead = 400ms;
 // A shorter wait for the first frame cannot hide enough age to make old video live.
 constexpr Duration kMinParallelStartWait = 1500ms;
-constexpr Duration kMaxParallelHoldDuration = 3s;
+// Covers a wait of 2 s for the parallel session's first keyframe, and its measurement.
+constexpr Duration kMaxParallelHoldDuration = 3500ms;
+constexpr Duration kMaxMatchHoldDuration = 7s;
 
 }  // namespace
 
@@ -67,6 +65,16 @@ void SourceClock::record_parallel_session(MonotonicTime now) {
   if (!stream_.dated_source_time) stream_.parallel_hold_deadline = now + kMaxParallelHoldDuration;
 }
 
+// The stream needs this long to deliver its backlog, if all the time that its timestamps do not cover is one.
+void SourceClock::await_matching_frames(MonotonicTime now) {
+  if (stream_.dated_source_time || stream_.recent.samples.empty()) return;
+  const Sample& last = stream_.recent.samples.back();
+  const Duration max_backlog = last.arrival_time - std::min(stream_.request_time, stream_.start.arrival_time) -
+                               (last.source_time - stream_.start.source_time);
+  stream_.match_hold_deadline =
+      now + std::min(scale_duration(max_backlog, std::max(measure_steady_scale(), 1.0)), kMaxMatchHoldDuration);
+}
+
 // A session that is not ahead proves nothing: it may have the same queue, or timestamps with another origin.
 void SourceClock::apply_parallel_reading(const ClockReading& reading) {
   end_parallel_session();
@@ -74,6 +82,11 @@ void SourceClock::apply_parallel_reading(const ClockReading& reading) {
   // The margin covers slow timestamps since the reading.
   const Duration elapsed = stream_.recent.samples.back().arrival_time - reading.arrival_time;
   if (-frame_lead > kMaxStatedDelay || compute_stated_delay(reading) < kMinParallelLead + elapsed / 2) return;
+  end_frame_matching();
+  apply_proven_queue(reading);
+}
+
+void SourceClock::apply_proven_queue(const ClockReading& reading) {
   if (!stream_.has_measured_rate && stream_.scale > 1) stream_.scale = 1;
   stream_.has_proven_queue = true;
   require_delay(compute_stated_delay(reading));
@@ -107,6 +120,7 @@ Duration SourceClock::compute_stated_delay(const ClockReading& reading) const {
 
 void SourceClock::apply_reading(const ClockReading& reading) {
   if (reading.kind == Kind::kParallelSession) return apply_parallel_reading(reading);
+  if (reading.kind == Kind::kMatchingFrame) return apply_proven_queue(reading);
   const Duration frame_lead = from_ticks(stream_.last_source_ticks - reading.source_ticks);
   // The reading on timeline_.
   const Duration source_time = stream_.recent.samples.back().source_time - frame_lead;
@@ -211,7 +225,18 @@ void SourceClock::measure_rate(const ClockReading& reading, Duration source_time
     reduce_delay(scale_duration(source_step + previous.unverified_duration, scale - stream_.scale));
   }
   if (is_slower) stream_.scale = scale;
+  if (is_slower && previous.unverified_duration > 0s) restore_backlog_delays();
   stream_.is_delay_verified = !is_slower;
+}
+
+// At the new scale, the earlier frames may prove to be a backlog. Without their delays, its end would look like fast
+// timestamps, and undo that scale.
+void SourceClock::restore_backlog_delays() {
+  const Sample last = stream_.recent.samples.back();
+  for (Window* window : {&stream_.recent, &stream_.history}) {
+    for (Sample& sample : window->samples)
+      sample.delay = std::max(sample.delay, last.delay + compute_gain(sample, last));
+  }
 }
 
 // The source has stated that the last frame is at least `min_delay` old.

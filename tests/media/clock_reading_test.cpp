@@ -12,7 +12,18 @@ namespace {
 constexpr Duration kTolerance = 60ms;
 constexpr std::size_t kFrameCount = 600;
 
-// Frame 0 is captured at kStartTime, and 30 follow in each second.
+// A parallel session that gets the frames of the same encoder, with timestamps of an unrelated origin.
+struct SharedEncoder {
+  // Of the parallel session's own queue, which starts empty.
+  double speed = 1;
+  // Instead, both sessions get each frame at the same time.
+  bool shares_queue = false;
+};
+
+// What the node receives: the kind of input, its arrival time, its timestamp, and the index of a frame's data.
+using Transcript = std::vector<std::tuple<std::string, MonotonicTime, std::int64_t, std::size_t>>;
+
+// By default, frame 0 is captured at kStartTime, and 30 follow in each second.
 struct Camera {
   MonotonicTime play_time = kStartTime;
   std::function<MonotonicTime(MonotonicTime capture_time)> get_send_time = std::identity{};
@@ -33,6 +44,11 @@ struct Camera {
   Duration max_probe_latency{};
   // A parallel session has no queue, and its timestamps have this offset. Empty if the camera refuses one.
   std::optional<std::int64_t> parallel_offset_ticks;
+  std::optional<SharedEncoder> shared_encoder;
+  // Of every capture. The timestamps start with the first.
+  Duration capture_offset{};
+  // Multiplies the interval between captures.
+  int capture_slowdown = 1;
 };
 
 auto make_queue(Duration stall, double speed) {
@@ -48,14 +64,21 @@ class ClockReadingTest : public RtpStreamTest {
   // Requests and reports bypass the camera's queue. Ends early if the clock asks for a new connection.
   void play(const Camera& camera, std::size_t first_index = 0, std::size_t end_index = kFrameCount) {
     std::int64_t base_ticks = 0;
+    const MonotonicTime origin = kStartTime + camera.capture_offset;
+    const auto get_capture_time = [&](std::size_t index) { return compute_capture_time(camera, index); };
+    std::optional<std::pair<MonotonicTime, ParallelSessionResult>> parallel_result;
+    transcript.clear();
     const auto get_ticks = [&](MonotonicTime time) {
-      return base_ticks + to_ticks(std::chrono::round<Duration>((time - kStartTime) / camera.scale) + 1h);
+      return base_ticks + to_ticks(std::chrono::round<Duration>((time - origin) / camera.scale) + 1h);
     };
     const auto answer_play = [&](MonotonicTime now, bool is_start) {
-      send_play_reply(now, camera.wrong_rtp_time.value_or(get_ticks(now) + camera.rtp_time_error_ticks), is_start);
+      const std::int64_t ticks = camera.wrong_rtp_time.value_or(get_ticks(now) + camera.rtp_time_error_ticks);
+      transcript.emplace_back("rtptime", now, ticks, 0);
+      send_play_reply(now, ticks, is_start);
     };
     const MonotonicTime first_send_time = camera.get_send_time(get_capture_time(first_index));
     if (camera.has_rtp_info) answer_play(camera.play_time, true);
+    transcript.emplace_back("reply", camera.play_time, 0, 0);
     stream->record_reply(camera.play_time);
     stream->record_reply(std::max(camera.play_time, first_send_time - 400ms));
     MonotonicTime report_time = camera.report_interval ? camera.play_time + camera.first_report_delay : kNever;
@@ -63,13 +86,24 @@ class ClockReadingTest : public RtpStreamTest {
     for (std::size_t index = first_index; index < end_index && !clock.needs_reconnection(); ++index) {
       const MonotonicTime now = camera.get_send_time(get_capture_time(index));
       for (; report_time <= now; report_time += camera.report_interval.value()) {
+        transcript.emplace_back("report", report_time, get_ticks(report_time) + camera.report_error_ticks, 0);
         send_report(report_time, get_ticks(report_time) + camera.report_error_ticks);
       }
+      if (parallel_result && parallel_result->first <= now) {
+        stream->add_parallel_result(parallel_result->first, std::move(parallel_result->second));
+        parallel_result.reset();
+      }
+      transcript.emplace_back("frame", now, get_ticks(get_capture_time(index)), index);
       send_frame(index, now, get_ticks(get_capture_time(index)));
       if (clock.needs_round_trip()) stream->push_input(now, RtspSession::RoundTrip{1ms});
       if (camera.parallel_offset_ticks && clock.needs_parallel_session()) {
         clock.record_parallel_session(now);
-        stream->add_parallel_reading({static_cast<std::uint32_t>(get_ticks(now) + *camera.parallel_offset_ticks), now});
+        const auto timestamp = static_cast<std::uint32_t>(get_ticks(now) + *camera.parallel_offset_ticks);
+        stream->add_parallel_result(now, {ParallelSessionReading{timestamp, now}});
+      }
+      if (camera.shared_encoder && clock.needs_parallel_session()) {
+        clock.record_parallel_session(now);
+        parallel_result = play_parallel_session(camera, *camera.shared_encoder, now);
       }
       if (clock.needs_probe()) {
         ++probe_count;
@@ -82,6 +116,52 @@ class ClockReadingTest : public RtpStreamTest {
         if (camera.rebases_at_probe) base_ticks += get_ticks(reply_time) - get_ticks(get_capture_time(index + 1));
       }
     }
+  }
+
+  static MonotonicTime compute_capture_time(const Camera& camera, std::size_t index) {
+    return kStartTime + camera.capture_offset + (get_capture_time(index) - kStartTime) * camera.capture_slowdown;
+  }
+
+  // Starts at the next keyframe after `now`. Returns when the measurement ends, and its result.
+  std::pair<MonotonicTime, ParallelSessionResult> play_parallel_session(const Camera& camera, SharedEncoder encoder,
+                                                                        MonotonicTime now) {
+    const auto get_source_time = [&](std::size_t index) {
+      const MonotonicTime capture_time = compute_capture_time(camera, index);
+      return encoder.shares_queue ? camera.get_send_time(capture_time) : capture_time;
+    };
+    std::size_t index = 0;
+    while (get_source_time(index) < now) index += 10;
+    const MonotonicTime start_time = get_source_time(index);
+    ParallelSessionMeter meter(kTicksPerSecond);
+    std::vector<FrameFingerprint> fingerprints;
+    for (;; ++index) {
+      const ByteView data = source_frames.at(index).frame.data.view();
+      const AccessUnit unit{.data = {data.begin(), data.end()},
+                            .presentation_ticks = static_cast<std::int64_t>(index) * kFrameTicks,
+                            .arrival_time = start_time + std::chrono::round<Duration>(
+                                                             (get_source_time(index) - start_time) / encoder.speed)};
+      transcript.emplace_back("parallel frame", unit.arrival_time, unit.presentation_ticks, index);
+      if (const auto fingerprint = compute_fingerprint(unit)) fingerprints.push_back(*fingerprint);
+      if (meter.add_frame(unit.presentation_ticks, unit.arrival_time)) {
+        return {unit.arrival_time, {meter.get_reading(), fingerprints}};
+      }
+    }
+  }
+
+  // Expects the same input from both cameras, and true dates for `ordinary_camera`. Leaves `other_camera`'s frames.
+  void expect_identical_input(const Camera& ordinary_camera, const Camera& other_camera) {
+    reset_receiver();
+    play(ordinary_camera);
+    reconnect();
+    ASSERT_GT(frames.size(), 100);
+    for (std::size_t index = 0; index < frames.size(); ++index) {
+      ASSERT_LE(std::chrono::abs(frames[index].capture_time - compute_capture_time(ordinary_camera, index)), 400ms);
+    }
+    const Transcript first_transcript = transcript;
+    reset_receiver();
+    play(other_camera);
+    reconnect();
+    ASSERT_TRUE(transcript == first_transcript);
   }
 
   // Returns the range of the date errors, from `first_index` on.
@@ -112,6 +192,8 @@ class ClockReadingTest : public RtpStreamTest {
   }
 
   int probe_count = 0;
+  // Of the last session. Replies to keep-alives are always prompt, and are left out.
+  Transcript transcript;
 };
 
 TEST_F(ClockReadingTest, KeepsTheAgeOfAStallBeforeTheFirstFrame) {
@@ -196,6 +278,32 @@ TEST_F(ClockReadingTest, PlaysASlowStartOrSlowTimestampsWhateverAParallelSession
   }
 }
 
+TEST_F(ClockReadingTest, FindsAQueueByTheFramesOfAParallelSessionWithAnotherOrigin) {
+  for (const Duration stall : {2s, 4s, 6s}) {
+    reset_receiver();
+    play({.get_send_time = make_queue(stall, 1), .has_rtp_info = false, .shared_encoder = SharedEncoder{}});
+    expect_errors_within(kTolerance);
+    EXPECT_TRUE(ingest.get_clock().needs_reconnection());
+  }
+}
+
+TEST_F(ClockReadingTest, FindsAQueueThatGrowsInEverySessionByTheFramesOfAParallelOne) {
+  for (const double speed : {0.84, 0.8, 1 / 1.5, 0.5}) {
+    SCOPED_TRACE(speed);
+    reset_receiver();
+    play({.get_send_time = make_queue(0s, speed), .has_rtp_info = false, .shared_encoder = SharedEncoder{speed}});
+    expect_errors_within(kTolerance);
+    EXPECT_TRUE(ingest.get_clock().needs_reconnection());
+  }
+}
+
+TEST_F(ClockReadingTest, FindsNoQueueInVideoThatRepeats) {
+  for (std::size_t index = 30; index < kFrameCount; ++index) source_frames[index] = source_frames[index % 30];
+  play({.play_time = kStartTime - 3s, .has_rtp_info = false, .shared_encoder = SharedEncoder{}});
+  EXPECT_EQ(frames.size(), kFrameCount);
+  expect_errors_within(400ms);
+}
+
 TEST(ParallelSessionMeterTest, GivesAReadingOnlyIfTheTimestampsKeepUpWithRealTime) {
   for (const std::size_t cached_count : {0, 60}) {
     for (const double scale : {1.0, 1.17, 1.5}) {
@@ -221,15 +329,22 @@ TEST_F(ClockReadingTest, OpensNoParallelSessionToACameraThatIsOnTimeOrStatesItsC
   }
 }
 
-// Without readings, this camera's packets and replies are those of one whose timestamps are slow by a third.
+// The first camera has halved its frame rate for the night, and stamps the day's. The second queues ahead of all
+// sessions.
 TEST_F(ClockReadingTest, TakesAFastGrowingQueueWithoutReadingsForSlowTimestamps) {
-  play({.get_send_time = make_queue(0s, 1 / 1.5), .has_rtp_info = false});
+  const SharedEncoder encoder{.shares_queue = true};
+  ASSERT_NO_FATAL_FAILURE(
+      expect_identical_input({.scale = 2, .has_rtp_info = false, .shared_encoder = encoder, .capture_slowdown = 2},
+                             {.get_send_time = make_queue(0s, 0.5), .has_rtp_info = false, .shared_encoder = encoder}));
   EXPECT_KNOWN_BUG(86, measure_errors().second <= kTolerance);
 }
 
-// Without readings, this camera's packets and replies are those of one that is slow to start.
+// The first camera waits 4 s for its next keyframe. The second delays the frames of all sessions by 4 s.
 TEST_F(ClockReadingTest, TakesAStallBeforeTheFirstFrameWithoutReadingsForASlowStart) {
-  play({.get_send_time = make_queue(4s, 1), .has_rtp_info = false});
+  const SharedEncoder encoder{.shares_queue = true};
+  ASSERT_NO_FATAL_FAILURE(
+      expect_identical_input({.has_rtp_info = false, .shared_encoder = encoder, .capture_offset = 4s},
+                             {.get_send_time = make_queue(4s, 1), .has_rtp_info = false, .shared_encoder = encoder}));
   EXPECT_KNOWN_BUG(83, measure_errors().second <= kTolerance);
 }
 
@@ -335,7 +450,47 @@ TEST_F(ClockReadingTest, DatesAPacedCachedGopWhosePaceHidesSlowTimestamps) {
         .report_interval = 5s,
         .first_report_delay = 3400ms});
   expect_errors_within(kTolerance, 400);
-  EXPECT_KNOWN_BUG(87, measure_errors().second <= 500ms);
+  expect_errors_within(100ms);
+}
+
+TEST_F(ClockReadingTest, KeepsAMeasuredRateAfterABurstOfCachedFrames) {
+  play({.play_time = kStartTime + 1500ms, .get_send_time = make_queue(1500ms, 5), .scale = 1.9});
+  expect_errors_within(100ms);
+}
+
+TEST_F(ClockReadingTest, DatesRandomBacklogsWithSlowTimestamps) {
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    const double scale = seed % 3 == 0 ? 1 : 1 + random.draw_unit();
+    const auto draw_duration = [&](Duration max) { return std::chrono::round<Duration>(max * random.draw_unit()); };
+    const Duration cache_duration = draw_duration(seed % 2 == 1 ? 8s : 2s);
+    const Duration stall = random.draw_unit() < 0.7 ? 0s : draw_duration(4s);
+    // In half of the sessions, the backlog's pace nearly cancels the timestamps' error.
+    const double speed = random.draw_unit() < 0.5 ? scale * (0.95 + 0.3 * random.draw_unit())
+                                                  : std::exp(std::pow(random.draw_unit(), 3) * 4);
+    reset_receiver();
+    play({.play_time = kStartTime + cache_duration,
+          .get_send_time = make_queue(cache_duration + stall, speed),
+          .scale = scale,
+          .report_interval = random.draw_unit() < 0.6 ? std::optional(5s) : std::nullopt,
+          .first_report_delay = draw_duration(5s)});
+    reconnect();
+    const auto [min_error, max_error] = measure_errors();
+    EXPECT_GE(min_error / 1ms, -1000);
+    EXPECT_LE(max_error / 1ms, 500);
+  }
+}
+
+TEST_F(ClockReadingTest, HoldsAConstantDelayForItsRateOnlyInTheFirstSession) {
+  const Camera camera{.play_time = kStartTime + 800ms, .get_send_time = make_queue(800ms, 1), .report_interval = 5s};
+  play(camera);
+  ASSERT_TRUE(ingest.get_clock().needs_reconnection());
+  reconnect();
+  frames.clear();
+  play({.play_time = get_capture_time(400) + 800ms, .get_send_time = camera.get_send_time, .report_interval = 5s}, 400,
+       430);
+  EXPECT_EQ(frames.size(), 30);
 }
 
 TEST_F(ClockReadingTest, HoldsTheFirstFramesOfACameraWithRightTimestampsOnlyBriefly) {
@@ -394,7 +549,13 @@ TEST_F(ClockReadingTest, KeepsAReportedDelayIfRtpTimeIsExtrapolatedFromTheLastPa
 }
 
 TEST_F(ClockReadingTest, TakesReportsThatAreAheadOfARunningRtpTimeForADelay) {
-  play({.report_interval = 5s, .report_error_ticks = to_ticks(5s), .max_probe_latency = 3ms});
+  ASSERT_NO_FATAL_FAILURE(
+      expect_identical_input({.get_send_time = [](MonotonicTime time) { return time + 5s; },
+                              .rtp_time_error_ticks = to_ticks(-5s),
+                              .report_interval = 5s,
+                              .max_probe_latency = 3ms,
+                              .capture_offset = -5s},
+                             {.report_interval = 5s, .report_error_ticks = to_ticks(5s), .max_probe_latency = 3ms}));
   EXPECT_KNOWN_BUG(152, measure_errors().first >= -kTolerance);
 }
 
@@ -423,10 +584,14 @@ TEST_F(ClockReadingTest, KeepsTheAgeIfAProbeRebasesTheTimestamps) {
   }
 }
 
-// These packets and reports are those of a camera that sends every frame 5 s after its capture.
+// The first camera sends every frame 5 s after its capture, and says so. The second is live, and its reports are wrong.
 TEST_F(ClockReadingTest, TakesReportsThatAreWronglyAheadForADelay) {
-  play({.has_rtp_info = false, .report_interval = 5s, .report_error_ticks = to_ticks(5s)});
-  reconnect();
+  ASSERT_NO_FATAL_FAILURE(
+      expect_identical_input({.get_send_time = [](MonotonicTime time) { return time + 5s; },
+                              .has_rtp_info = false,
+                              .report_interval = 5s,
+                              .capture_offset = -5s},
+                             {.has_rtp_info = false, .report_interval = 5s, .report_error_ticks = to_ticks(5s)}));
   EXPECT_KNOWN_BUG(152, measure_errors().first > -kLiveDeadline);
 }
 

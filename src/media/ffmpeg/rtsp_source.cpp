@@ -201,16 +201,14 @@ class RtspSource final : public VideoSource {
     SourceClock& clock = ingest_.get_clock();
     if (parallel_reading_.valid()) {
       if (parallel_reading_.wait_for(0s) != std::future_status::ready) return;
-      std::optional<ParallelSessionReading> reading;
+      ParallelSessionResult result;
       try {
-        reading = parallel_reading_.get();
+        result = parallel_reading_.get();
       } catch (const std::runtime_error& error) {
         queue_warning(fmt::format("cannot check the video's age with a second session: {}", error.what()));
       }
-      if (reading && parallel_session_time_ >= session_->get_play_time()) {
-        stream_.value().add_parallel_reading(*reading);
-      } else {
-        clock.end_parallel_session();
+      if (parallel_session_time_ >= session_->get_play_time()) {
+        stream_.value().add_parallel_result(read_steady_clock(), std::move(result));
       }
     }
     if (!allows_parallel_sessions_ || rejects_second_sessions_ || standby_ || !clock.needs_parallel_session() ||
@@ -298,7 +296,7 @@ class RtspSource final : public VideoSource {
   // The next session, if it was opened while the current one was late.
   std::unique_ptr<StandbySession> standby_;
   // Valid while a parallel session is open, or its result is unread.
-  std::future<std::optional<ParallelSessionReading>> parallel_reading_;
+  std::future<ParallelSessionResult> parallel_reading_;
   MonotonicTime parallel_session_time_ = kDistantPast;
   bool allows_parallel_sessions_ = true;
   int timeout_factor_ = 1;

@@ -2,6 +2,7 @@
 
 #include <limits>
 
+#include "media/rtsp/frame_matcher.h"
 #include "media/rtsp/ingest_session.h"
 
 namespace ridgeline {
@@ -10,6 +11,11 @@ namespace ridgeline {
 struct ParallelSessionReading {
   std::uint32_t timestamp = 0;
   MonotonicTime arrival_time;
+};
+
+struct ParallelSessionResult {
+  std::optional<ParallelSessionReading> reading;
+  std::vector<FrameFingerprint> frames;
 };
 
 // Selects the reading among a session's first frames.
@@ -33,6 +39,6 @@ class ParallelSessionMeter {
 };
 
 // Receives the first frames of an open `session`. Blocks. Throws MediaError.
-std::optional<ParallelSessionReading> read_parallel_session(IngestSession& session);
+ParallelSessionResult read_parallel_session(IngestSession& session);
 
 }  // namespace ridgeline
