@@ -18,3 +18,8 @@ three requests: after a password change all are rejected, and cameras lock an ac
 
 **Cost.** 4.1 requests a second to that camera instead of 1.4. One that takes 0.7 s and serves one request at a time gains
 nothing, and the first probes cost it a little: 154 of 425, from 175.
+
+**A camera that serves one request at a time** was examined again, and not changed. It reads its position at an unknown
+moment of the 0.7 s. From 1 s after one request until the next response, 1.4 s after it, the node's input is the same whether the camera
+rests or another client has turned it. A pose for those pictures would break the promise to notice motion within 1 s. Holding each
+frame for the next response would give one, and delay live video by up to 0.4 s. So their pose stays unknown.

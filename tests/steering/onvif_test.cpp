@@ -9,7 +9,6 @@
 
 #include "steering/onvif/onvif_device.h"
 #include "steering/onvif/soap_client.h"
-#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -90,6 +89,11 @@ class OnvifDeviceTest : public testing::Test {
   // A GetStatus closes the connection of the withheld one, and is answered once this is false.
   std::atomic<bool> delays_status = false;
   std::atomic<bool> has_begun_listing = false;
+  // It needs Digest instead of a token, and accepts only its last challenge's nonce, once. A withheld GetStatus is one
+  // with that nonce, and is answered after the next Stop with that nonce.
+  std::atomic<bool> needs_fresh_nonce = false;
+  std::atomic<bool> refuses_withheld_status = false;
+  std::atomic<bool> rejects_password = false;
 
  private:
   void accept_connection(Tcp::acceptor& acceptor) {
@@ -97,7 +101,9 @@ class OnvifDeviceTest : public testing::Test {
       boost::beast::flat_buffer buffer;
       http::request<http::string_body> request;
       if (!error) http::read(socket, buffer, request, error);
-      if (request.body().find("<GetStatus") != std::string::npos && withholds_status.exchange(false)) {
+      if (needs_fresh_nonce) {
+        serve_digest_request(request, std::move(socket));
+      } else if (request.body().find("<GetStatus") != std::string::npos && withholds_status.exchange(false)) {
         withheld_socket_ = std::move(socket);
         has_withheld_status = true;
       } else if (!error) {
@@ -105,6 +111,38 @@ class OnvifDeviceTest : public testing::Test {
       }
       accept_connection(acceptor);
     });
+  }
+
+  void serve_digest_request(const http::request<http::string_body>& request, Tcp::socket socket) {
+    const auto write_response = [&](Tcp::socket& output, const std::string& operation, bool is_accepted) {
+      http::response<http::string_body> response(is_accepted ? http::status::ok : http::status::unauthorized, 10);
+      if (is_accepted) {
+        response.body() =
+            fmt::format("<Envelope><Body><Response>{}</Response></Body></Envelope>", responses_[operation]);
+      } else {
+        response.set(http::field::www_authenticate, fmt::format(R"(Digest realm="camera", nonce="{}")", ++nonce_));
+      }
+      boost::system::error_code error;
+      http::write(output, response, error);
+    };
+    pugi::xml_document document;
+    document.load_string(request.body().c_str());
+    const std::string operation = find_element(document, "Body").first_child().name();
+    const std::string authorization(request[http::field::authorization]);
+    const bool has_nonce = authorization.find(fmt::format(R"(nonce="{}")", nonce_)) != std::string::npos;
+    if (has_nonce) ++nonce_;
+    rejected_digest_count += rejects_password && !authorization.empty() ? 1 : 0;
+    rejected_token_count += find_element(document, "Created") ? 1 : 0;
+    if (has_nonce && operation == "GetStatus" && withholds_status.exchange(false)) {
+      withheld_socket_ = std::move(socket);
+      has_withheld_status = true;
+      return;
+    }
+    write_response(socket, operation, has_nonce && !rejects_password);
+    if (has_nonce && operation == "Stop" && withheld_socket_) {
+      write_response(*withheld_socket_, "GetStatus", !refuses_withheld_status);
+      withheld_socket_.reset();
+    }
   }
 
   http::response<http::string_body> make_response(const http::request<http::string_body>& request,
@@ -144,6 +182,7 @@ class OnvifDeviceTest : public testing::Test {
   Tcp::acceptor acceptor_{io_context_, {boost::asio::ip::address_v4::loopback(), 0}};
   Tcp::acceptor second_acceptor_{io_context_, {boost::asio::ip::address_v4::loopback(), 0}};
   std::optional<Tcp::socket> withheld_socket_;
+  int nonce_ = 0;
   std::string origin_ = fmt::format("http://127.0.0.1:{}", acceptor_.local_endpoint().port());
   std::mutex mutex_;
   std::map<std::string, std::string> responses_{
@@ -200,7 +239,34 @@ TEST_F(OnvifDeviceTest, SendsAStopThatNeedsANewLoginWhileAnotherRequestIsUnanswe
   ASSERT_EQ(run_operation({kStop}).error, "");
   const std::string status_error = wait_for_result(status).error;
   ASSERT_NE(status_error, "");
-  EXPECT_KNOWN_BUG(223, !status_error.ends_with("timeout"));
+  EXPECT_THAT(status_error, Not(testing::EndsWith("timeout")));
+}
+
+TEST_F(OnvifDeviceTest, SendsAStopWhileANewLoginIsUnanswered) {
+  needs_fresh_nonce = true;
+  ASSERT_EQ(run_operation({kReadPosition}).error, "");
+  for (const bool is_refused : {false, true}) {
+    has_withheld_status = false;
+    refuses_withheld_status = is_refused;
+    withholds_status = true;
+    const PendingPtzResult status = device->start_operation({}, {kReadPosition});
+    while (!has_withheld_status) std::this_thread::sleep_for(1ms);
+    EXPECT_EQ(run_operation({kStop}).error, "");
+    EXPECT_EQ(wait_for_result(status).error, "");
+  }
+}
+
+TEST_F(OnvifDeviceTest, AStopThatOvertakesARejectedLoginDoesNotLockTheAccount) {
+  needs_fresh_nonce = true;
+  ASSERT_EQ(run_operation({kReadPosition}).error, "");
+  refuses_withheld_status = withholds_status = true;
+  const PendingPtzResult status = device->start_operation({}, {kReadPosition});
+  while (!has_withheld_status) std::this_thread::sleep_for(1ms);
+  rejects_password = true;
+  for (int index = 0; index < 3; ++index) EXPECT_THAT(run_operation({kStop}).error, HasSubstr("rejects"));
+  EXPECT_NE(wait_for_result(status).error, "");
+  // The two logins of the GetStatus would have been rejected too.
+  EXPECT_LT(rejected_digest_count + rejected_token_count + 2, 5);
 }
 
 TEST_F(OnvifDeviceTest, KeepsTheProfileIfOnlyOneOfTwoOverlappingRequestsFails) {

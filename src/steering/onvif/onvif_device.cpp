@@ -102,6 +102,9 @@ class OnvifDevice final : public PtzDevice {
   PtzResult run_operation(const Profile& profile, const PtzOperation& operation) {
     const bool has_zoom = reports_zoom_ && operation.has_zoom;
     const auto send_command = [&](std::string_view name, const std::string& arguments) {
+      if (operation.action == PtzAction::kStop) {
+        return client_.call_stop(profile.ptz_service, name, profile.argument + arguments, operation.expiry_time);
+      }
       client_.call_operation(profile.ptz_service, name, profile.argument + arguments, operation.expiry_time);
     };
     const auto start_continuous_move = [&](PtzVector velocity) {

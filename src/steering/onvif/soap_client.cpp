@@ -11,7 +11,6 @@
 #include <sstream>
 
 #include "media/media_error.h"
-#include "media/rtsp/rtsp_connection.h"
 #include "runtime/process_clock.h"
 
 namespace ridgeline {
@@ -154,12 +153,26 @@ SoapClient::SoapClient(const RtspCamera& camera)
 
 SoapResult SoapClient::call_operation(const SoapService& service, std::string_view operation,
                                       std::string_view arguments, MonotonicTime expiry_time) {
-  const Request request{service, std::string(operation), std::string(arguments), expiry_time};
-  std::optional<Response> response = send_overlapping(request);
-  if (!response) response = send_exclusively(request, /*may_overlap=*/true);
-  if (!response) response = send_overlapping(request);
-  if (!response) response = send_exclusively(request, /*may_overlap=*/false);
-  if (!response || response->is_unauthorized) {
+  return run_request({service, std::string(operation), std::string(arguments), expiry_time, /*is_stop=*/false,
+                      /*is_preemptible=*/true});
+}
+
+void SoapClient::call_stop(const SoapService& service, std::string_view operation, std::string_view arguments,
+                           MonotonicTime expiry_time) {
+  const auto end_stop = [](std::atomic<int>* count) {
+    --*count;
+    count->notify_all();
+  };
+  ++pending_stop_count_;
+  const std::unique_ptr<std::atomic<int>, decltype(end_stop)> guard(&pending_stop_count_);
+  run_request({service, std::string(operation), std::string(arguments), expiry_time, /*is_stop=*/true});
+}
+
+SoapResult SoapClient::run_request(const Request& request) {
+  const std::string& operation = request.operation;
+  std::optional<Response> response;
+  while (!response) response = send_authorized(request);
+  if (response->is_unauthorized) {
     throw MediaError("the camera rejects video_user and video_password; give that user ONVIF and PTZ rights");
   }
   if (const pugi::xml_node fault = find_element(*response->document, "Fault")) {
@@ -172,10 +185,28 @@ SoapResult SoapClient::call_operation(const SoapService& service, std::string_vi
   return {response->document, element};
 }
 
+std::optional<SoapClient::Response> SoapClient::send_authorized(const Request& request) try {
+  std::optional<Response> response = send_overlapping(request);
+  if (!response) response = send_exclusively(request, /*may_overlap=*/true);
+  if (!response) response = send_overlapping(request);
+  return response ? response : send_exclusively(request, /*may_overlap=*/false);
+} catch (const Preemption& preemption) {
+  // The stop's challenge may have invalidated this request's nonce, so a refusal says nothing about the password.
+  Response response = receive_response(*preemption.connection);
+  return response.is_unauthorized ? std::nullopt : std::optional(std::move(response));
+}
+
 std::optional<SoapClient::Response> SoapClient::send_overlapping(const Request& request) {
   const std::shared_lock login_lock(login_mutex_);
   if (!is_login_accepted_) return std::nullopt;
-  Response response = send_request(request);
+  Response response;
+  try {
+    response = send_request(request);
+  } catch (const Preemption&) {
+    const std::scoped_lock lock(request_mutex_);
+    ++refusal_count_;
+    throw;
+  }
   if (!response.is_unauthorized) return response;
   const std::scoped_lock lock(request_mutex_);
   is_login_accepted_ = false;
@@ -185,12 +216,21 @@ std::optional<SoapClient::Response> SoapClient::send_overlapping(const Request& 
 }
 
 std::optional<SoapClient::Response> SoapClient::send_exclusively(const Request& request, bool may_overlap) {
+  while (true) {
+    for (int count = 0; !request.is_stop && (count = pending_stop_count_) > 0;) pending_stop_count_.wait(count);
+    const std::scoped_lock turn_lock(login_turn_mutex_);
+    if (may_overlap && is_login_accepted_) return std::nullopt;
+    // No further request starts, so the pending ones release login_mutex_.
+    is_login_accepted_ = false;
+    const std::scoped_lock login_lock(login_mutex_);
+    if (request.is_stop || pending_stop_count_ == 0) return run_login_attempt(request);
+  }
+}
+
+SoapClient::Response SoapClient::run_login_attempt(Request request) {
   using enum LoginGate::Outcome;
-  const std::scoped_lock turn_lock(login_turn_mutex_);
-  if (may_overlap && is_login_accepted_) return std::nullopt;
-  // No further request starts, so the pending ones release login_mutex_.
-  is_login_accepted_ = false;
-  const std::scoped_lock login_lock(login_mutex_);
+  // A stop tries up to two more logins, and the account must not lock if all are rejected.
+  request.is_preemptible &= refusal_count_ <= 1 && (authenticator_ || token_clock_offset_);
   Response response{.is_unauthorized = true};
   if (get_now() < login_retry_time_ || !login_gate_.try_begin_attempt(get_now())) return response;
   try {
@@ -203,6 +243,11 @@ std::optional<SoapClient::Response> SoapClient::send_exclusively(const Request& 
       throw RefusalError(
           fmt::format("the camera denies {} to video_user; give that user the right", request.operation));
     }
+  } catch (const Preemption&) {
+    // This login and the one before it.
+    refusal_count_ = 2;
+    login_gate_.end_attempt(get_now(), kUnknown);
+    throw;
   } catch (const std::exception&) {
     login_gate_.end_attempt(get_now(), kUnknown);
     throw;
@@ -247,7 +292,7 @@ SoapClient::Response SoapClient::send_with_new_login(const Request& request, con
     reset_login();
     if (attempt_count > 1) login_retry_time_ = get_now() + kDoubleRejectionBackoff;
   } else if (!had_login && request.operation.starts_with("Get")) {
-    login_probe_ = request;
+    login_probe_.emplace(request).is_preemptible = false;
   }
   return response;
 }
@@ -281,7 +326,7 @@ std::vector<Duration> SoapClient::measure_clock_offsets() {
 }
 
 SoapClient::Response SoapClient::send_request(const Request& soap_request) {
-  const auto& [service, operation, arguments, expiry_time] = soap_request;
+  const auto& [service, operation, arguments, expiry_time, is_stop, is_preemptible] = soap_request;
   http::request<http::string_body> request(http::verb::post, service.target, 11);
   RtspUrl url = camera_.url;
   if (!service.port.empty()) {
@@ -302,17 +347,23 @@ SoapClient::Response SoapClient::send_request(const Request& soap_request) {
   request.prepare_payload();
 
   const MonotonicTime deadline = get_now() + kRequestTimeout;
-  RtspConnection connection(url, camera_.certificate_sha256,
-                            [deadline](Duration /*silence*/) { return get_now() >= deadline; });
+  const auto connection = std::make_shared<RtspConnection>(
+      url, camera_.certificate_sha256, [deadline](Duration /*silence*/) { return get_now() >= deadline; });
   if (expiry_time != kNever) {
     // Discovery, the login and the connection have all taken time.
     const Duration lifetime = expiry_time - get_now();
     if (lifetime <= 0s) throw ExpiryError();
-    connection.set_delivery_timeout(std::max(lifetime, kMinDeliveryTimeout));
+    connection->set_delivery_timeout(std::max(lifetime, kMinDeliveryTimeout));
   }
-  connection.write_text((std::ostringstream() << request).str());
-  const http::response<http::string_body> message = read_response(connection);
+  connection->write_text((std::ostringstream() << request).str());
+  while (is_preemptible && !connection->wait_for_input()) {
+    if (pending_stop_count_ > 0 && !is_login_accepted_) throw Preemption(connection);
+  }
+  return receive_response(*connection);
+}
 
+SoapClient::Response SoapClient::receive_response(RtspConnection& connection) {
+  const http::response<http::string_body> message = read_response(connection);
   constexpr unsigned kParseOptions = pugi::parse_default | pugi::parse_trim_pcdata;
   Response response{.status = message.result_int(), .is_unauthorized = message.result() == http::status::unauthorized};
   pugi::xml_document& document = *response.document;

@@ -9,6 +9,7 @@
 #include "media/media_error.h"
 #include "media/rtsp/login_gate.h"
 #include "media/rtsp/rtsp_authenticator.h"
+#include "media/rtsp/rtsp_connection.h"
 
 namespace ridgeline {
 
@@ -45,7 +46,8 @@ class RefusalError : public MediaError {
 };
 
 // Blocking SOAP 1.2 calls. It answers with HTTP authentication or a WS-Security token, whichever the camera accepts.
-// Calls from several threads overlap, except for one that logs in.
+// Calls from several threads overlap, except for one that logs in. A stop logs in first, and waits for no slow
+// response.
 class SoapClient {
  public:
   // `camera.url` is the device service's.
@@ -56,6 +58,9 @@ class SoapClient {
   // Throws ExpiryError instead of sending the operation at or after `expiry_time`, which is on read_steady_clock().
   SoapResult call_operation(const SoapService& service, std::string_view operation, std::string_view arguments = "",
                             MonotonicTime expiry_time = kNever);
+  // Like call_operation(), for an operation that stops the camera.
+  void call_stop(const SoapService& service, std::string_view operation, std::string_view arguments,
+                 MonotonicTime expiry_time);
 
  private:
   struct Request {
@@ -63,6 +68,15 @@ class SoapClient {
     std::string operation;
     std::string arguments;
     MonotonicTime expiry_time = kNever;
+    bool is_stop = false;
+    // Whether it awaits its response without the locks once a stop needs a new login.
+    bool is_preemptible = false;
+  };
+  // Thrown with a preemptible request that has been sent.
+  struct Preemption : std::exception {
+    explicit Preemption(std::shared_ptr<RtspConnection> pending) : connection(std::move(pending)) {}
+
+    std::shared_ptr<RtspConnection> connection;
   };
   struct Response {
     unsigned status = 0;
@@ -71,14 +85,20 @@ class SoapClient {
     std::shared_ptr<pugi::xml_document> document = std::make_shared<pugi::xml_document>();
   };
 
+  SoapResult run_request(const Request& request);
+  // Empty if the camera has refused a preempted request, which must then be repeated.
+  std::optional<Response> send_authorized(const Request& request);
   // Empty unless the camera has accepted the current login so far, and does so again.
   std::optional<Response> send_overlapping(const Request& request);
   // With `may_overlap`, it is empty if another call has logged in meanwhile.
   std::optional<Response> send_exclusively(const Request& request, bool may_overlap);
+  // Requires the locks of send_exclusively().
+  Response run_login_attempt(Request request);
   // `refusal` is the response to a request with the current login.
   Response send_with_new_login(const Request& request, const Response& refusal);
   Response send_with_login(const Request& request);
   Response send_request(const Request& request);
+  static Response receive_response(RtspConnection& connection);
   // Whether the camera accepts the login, though it has refused `request`.
   bool is_operation_denied(const Request& request);
   void reset_login();
@@ -94,9 +114,10 @@ class SoapClient {
   // Lets requests change authenticator_'s nonce count and the refusals under a shared login_mutex_.
   std::mutex request_mutex_;
   std::atomic<bool> is_login_accepted_ = false;
+  std::atomic<int> pending_stop_count_ = 0;
   // The latest refusal of the current login, which must not be tried again.
   std::optional<Response> refusal_;
-  // How many overlapping requests the camera has refused.
+  // How many overlapping requests the camera has refused, or may yet refuse because they were preempted.
   int refusal_count_ = 0;
   LoginGate login_gate_;
   // At most one of these two is set.
