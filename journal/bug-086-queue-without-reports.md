@@ -24,7 +24,10 @@ test is `RtspSessionTest.StopsRepeatingPlayOnlyIfTheCameraSkipsItsReply`.
 **Fourth fix.** A parallel session showed nothing if it had a queue of its own, or timestamps of another origin. But its queue
 starts empty, and sessions usually share one encoder. `FrameMatcher` now compares the slices of both sessions, and a picture
 that the parallel one delivered 0.4 s sooner proves a queue. The tests are
-`FindsAQueueThatGrowsInEverySessionByTheFramesOfAParallelOne` and `FindsNoQueueInVideoThatRepeats`.
+`FindsAQueueThatGrowsInEverySessionByTheFramesOfAParallelOne` and `FindsNoQueueInVideoThatRepeats`. At first, a frame that
+the session had lost matched its repeat in a looped clip, and bug 248's script had dates 4.5 s early. So a loss ends the matching
+(`MatchesNoRepeatOfAFrameThatTheSessionHasLost`). With a shared encoder whose every session sent at 75% of real time, 0 of 675 saved
+frames were misdated, against 481 of 558 with 0.7.0.
 
 **Open, and no fix is possible** for a camera without readings whose queue precedes all its sessions. One camera captures 15
 frames a second at night, stamps them as 30, and is live. Another captures 30, and its queue sends 15.

@@ -15,8 +15,12 @@ bits. With the same 3 bytes in each GOP, 242 of 250 frames were live from the te
 (bug 227). Increasing the arithmetic code by only 2 to 6 units refused 29% of a moving H.265 clip's intact frames, and 99%
 of a still one's: neighboring codes give the same picture.
 
-**Open.** Bytes that vary, or never follow a frame's last packet, still cost the rest of the GOP, and so does a separator
-until it is learned in each session. A packet into which bytes were inserted has the same framing, and can decode without
-an error. `StrayBytesTest.DropsAnIntactFrameThatOtherStrayBytesFollow` is the expected failure.
+**Second fix.** A separator is also learned from the inner packets of a frame, and packets are held for up to 1 s while it is
+learned (bug 236). A camera that writes it at least five times a second now loses nothing, instead of its first GOPs in each
+session. `PaddingTest.KeepsEveryFrameOfACameraThatAlwaysWritesTheSameBytes` is the test. Bug 257 added separators of one byte.
+
+**Open.** Bytes that vary still cost the rest of the GOP, and so does a rarer separator until it is learned in each session. A
+packet into which bytes were inserted has the same framing, and about 5% decode exactly to their end, so keeping it could
+garble video. `StrayBytesTest.DropsAnIntactFrameThatOtherStrayBytesFollow` is the expected failure.
 
 **Cost.** Up to 32 verifications for each session, of 2 to 10 decodes each, on a thread of their own.

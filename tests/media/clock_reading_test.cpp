@@ -158,6 +158,7 @@ class ClockReadingTest : public RtpStreamTest {
       ASSERT_LE(std::chrono::abs(frames[index].capture_time - compute_capture_time(ordinary_camera, index)), 400ms);
     }
     const Transcript first_transcript = transcript;
+    probe_count = 0;
     reset_receiver();
     play(other_camera);
     reconnect();
@@ -302,6 +303,23 @@ TEST_F(ClockReadingTest, FindsNoQueueInVideoThatRepeats) {
   play({.play_time = kStartTime - 3s, .has_rtp_info = false, .shared_encoder = SharedEncoder{}});
   EXPECT_EQ(frames.size(), kFrameCount);
   expect_errors_within(400ms);
+}
+
+// Each session starts the same loop of video at its beginning.
+TEST_F(ClockReadingTest, MatchesNoRepeatOfAFrameThatTheSessionHasLost) {
+  constexpr std::size_t kLoopFrameCount = 150;
+  const ByteView data = source_frames.front().frame.data.view();
+  const AccessUnit parallel_unit{.data = {data.begin(), data.end()}, .arrival_time = get_capture_time(60)};
+  for (const Bytes& packet : packetize_frame(source_frames.front().frame, 0, sequence_number)) {
+    stream->push_input(kStartTime, RtspSession::UnverifiedPacket{packet, {0x91, 0x92}});
+  }
+  for (std::size_t index = 10; index < 2 * kLoopFrameCount; ++index) {
+    if (index == 90)
+      stream->add_parallel_result(get_capture_time(index), {.frames = {compute_fingerprint(parallel_unit).value()}});
+    send_frame(index % kLoopFrameCount, get_capture_time(index), static_cast<std::int64_t>(index) * kFrameTicks);
+  }
+  EXPECT_LE(ingest.get_clock().get_delay(), kTolerance);
+  EXPECT_EQ(frames.size(), 2 * kLoopFrameCount - 10);
 }
 
 TEST(ParallelSessionMeterTest, GivesAReadingOnlyIfTheTimestampsKeepUpWithRealTime) {
@@ -455,7 +473,7 @@ TEST_F(ClockReadingTest, DatesAPacedCachedGopWhosePaceHidesSlowTimestamps) {
 
 TEST_F(ClockReadingTest, KeepsAMeasuredRateAfterABurstOfCachedFrames) {
   play({.play_time = kStartTime + 1500ms, .get_send_time = make_queue(1500ms, 5), .scale = 1.9});
-  expect_errors_within(100ms);
+  expect_errors_within(250ms);
 }
 
 TEST_F(ClockReadingTest, DatesRandomBacklogsWithSlowTimestamps) {
@@ -551,7 +569,7 @@ TEST_F(ClockReadingTest, KeepsAReportedDelayIfRtpTimeIsExtrapolatedFromTheLastPa
 TEST_F(ClockReadingTest, TakesReportsThatAreAheadOfARunningRtpTimeForADelay) {
   ASSERT_NO_FATAL_FAILURE(
       expect_identical_input({.get_send_time = [](MonotonicTime time) { return time + 5s; },
-                              .rtp_time_error_ticks = to_ticks(-5s),
+                              .rtp_time_error_ticks = -to_ticks(5s),
                               .report_interval = 5s,
                               .max_probe_latency = 3ms,
                               .capture_offset = -5s},

@@ -130,12 +130,27 @@ TEST_F(StrayBytesTest, LearnsNoSeparatorFromIncompleteFrames) {
   }
 }
 
-TEST_F(StrayBytesTest, LearnsNoSeparatorOfOneByteButASpace) {
+// The displaced last byte of a packet without that separator would look the same.
+TEST_F(StrayBytesTest, KeepsNoFrameThatAnIrregularByteFollowsButASpace) {
   start_stream(kFrameCount);
-  play([](std::size_t /*index*/, Bytes& /*packet*/) { return Bytes{0x80}; });
-  EXPECT_THAT(frames, testing::IsEmpty());
-  play([](std::size_t /*index*/, Bytes& /*packet*/) { return Bytes{' '}; });
+  play([](std::size_t index, Bytes& /*packet*/) { return index % 10 == 0 || index % 10 == 5 ? Bytes{} : Bytes{0x80}; });
+  for (const CapturedFrame& captured : frames) EXPECT_TRUE(captured.frame.is_keyframe);
+  play([](std::size_t index, Bytes& /*packet*/) { return index % 10 == 0 || index % 10 == 5 ? Bytes{} : Bytes{' '}; });
   EXPECT_GE(std::ssize(frames), std::ssize(source_frames) - kLearnedIndex);
+}
+
+TEST_F(StrayBytesTest, DropsTheRestOfTheGopAfterBytesInAnRtpHeader) {
+  start_stream(kFrameCount);
+  for (std::ptrdiff_t offset = 1; offset <= 12; ++offset) {
+    SCOPED_TRACE(offset);
+    play([&](std::size_t index, Bytes& packet) {
+      if (index != 34) return kSeparator;
+      packet.insert(packet.begin() + offset, 3, 0x91);
+      return concatenate(remove_suffix(packet, 3), kSeparator);
+    });
+    EXPECT_EQ(join_frame_data(frames),
+              join_frame_data(concatenate(slice(source_frames, 0, 34), slice(source_frames, 40, 60))));
+  }
 }
 
 // Splits the slices of H.264 frames into fragments (RFC 6184, section 5.8).
@@ -201,6 +216,30 @@ TEST_F(PaddingTest, KeepsEveryFrameOfACameraThatAlwaysWritesTheSameBytes) {
     expect_every_frame();
     play([&](std::size_t /*index*/, Bytes& packet) { return is_inner_fragment(packet) ? separator : Bytes{}; });
     expect_every_frame();
+  }
+}
+
+TEST_F(PaddingTest, KeepsEveryFrameIfOneByteFollowsEveryPacketOrEveryFrame) {
+  start_stream(kFrameCount);
+  for (const Bytes& separator : {Bytes{0xFF}, Bytes{0x80}}) {
+    play([&](std::size_t /*index*/, Bytes& /*packet*/) { return separator; });
+    expect_every_frame();
+    play([&](std::size_t /*index*/, Bytes& packet) { return is_last_packet(packet) ? separator : Bytes{}; });
+    expect_every_frame();
+  }
+}
+
+TEST_F(PaddingTest, DropsAPacketWhoseDisplacedByteEqualsTheSeparator) {
+  start_stream(kFrameCount);
+  for (const bool follows_every_packet : {false, true}) {
+    play([&](std::size_t index, Bytes& packet) {
+      const Bytes separator = follows_every_packet || is_last_packet(packet) ? Bytes{0x80} : Bytes{};
+      if (index != 34 || !is_inner_fragment(packet) || (packet.at(13) & 0x80) == 0) return separator;
+      packet.back() = 0x91;
+      return concatenate(Bytes{0x80}, separator);
+    });
+    EXPECT_EQ(join_frame_data(frames),
+              join_frame_data(concatenate(slice(source_frames, 0, 34), slice(source_frames, 40, 60))));
   }
 }
 

@@ -98,6 +98,8 @@ void RtpStream::add_parallel_result(MonotonicTime now, ParallelSessionResult res
 
 void RtpStream::match_frame(const AccessUnit& unit) {
   SourceClock& clock = ingest_.get_clock();
+  // No sequence number shows the loss of a session's first packets.
+  if (stray_bytes_filter_.has_removed_packet()) frame_matcher_.record_loss();
   for (const FrameFingerprint& frame : frame_matcher_.add_frame(unit)) {
     clock.add_reading(
         {ClockReading::Kind::kMatchingFrame, convert_ticks(frame.presentation_ticks), {}, frame.arrival_time});

@@ -7,13 +7,14 @@
 namespace ridgeline {
 namespace {
 
-// The displaced last byte of a packet would equal a separator of one byte too often. A space and padding are exempt,
-// because a camera that writes them would otherwise have no video.
+// The displaced last byte of a packet would equal a shorter separator too often.
 constexpr std::size_t kMinSeparatorBytes = 2;
 constexpr std::size_t kSuffixBytes = 4;
 constexpr std::size_t kMinVerifiedFrameCount = 4;
 // Needs no decoder. Displaced bytes would have to be the same in each of these consecutive frames.
 constexpr std::uint64_t kMinPaddedFrameCount = 8;
+// As rare by chance as the repeats that kMinVerifiedFrameCount needs.
+constexpr std::size_t kMinRepeatCount = kMinVerifiedFrameCount + 1;
 // For each session. Bounds the processor time, and the chance that damaged frames pass several times in a row.
 constexpr int kMaxVerificationCount = 32;
 
@@ -41,6 +42,7 @@ void SeparatorDetector::add_packet(ByteView packet) {
   const std::optional<RtpPacket> header = parse_rtp_packet(packet);
   is_rtp_packet_ = header.has_value();
   if (header) {
+    if (std::exchange(lacks_stray_bytes_, true)) missing_repeat_counts_.at(has_marker_ ? 1 : 0) = kMinRepeatCount;
     has_marker_ = header->has_marker;
     const std::int64_t ticks = depacketizer_.unwrap_timestamp(header->timestamp);
     if (std::exchange(packet_ticks_, ticks) != ticks) ++frame_index_;
@@ -60,7 +62,9 @@ void SeparatorDetector::add_packet(ByteView packet) {
 
 void SeparatorDetector::add_stray_bytes(const Bytes& stray_bytes) {
   check_zero_padding(stray_bytes);
-  if (is_separator(stray_bytes)) return;
+  std::size_t& missing_count = missing_repeat_counts_.at(has_marker_ ? 1 : 0);
+  if (std::exchange(lacks_stray_bytes_, false) && missing_count > 0) --missing_count;
+  if (stray_bytes == separator_ || is_separator(stray_bytes, has_marker_)) return;
   const bool is_repeat = stray_bytes == std::exchange(candidate_, stray_bytes);
   if (!is_repeat || frame_index_ > last_candidate_frame_index_ + 1) first_candidate_frame_index_ = frame_index_;
   last_candidate_frame_index_ = frame_index_;
@@ -69,7 +73,7 @@ void SeparatorDetector::add_stray_bytes(const Bytes& stray_bytes) {
     verified_suffixes_.clear();
   } else if (is_padding(candidate_) && frame_index_ + 1 >= first_candidate_frame_index_ + kMinPaddedFrameCount) {
     separator_ = candidate_;
-  } else if (candidate_.size() >= kMinSeparatorBytes || candidate_ == Bytes{' '} || is_padding(candidate_)) {
+  } else {
     candidate_packet_suffix_ = packet_suffix_;
     start_verification();
   }
@@ -81,8 +85,12 @@ void SeparatorDetector::check_zero_padding(const Bytes& stray_bytes) {
                       (has_marker_ || (stray_bytes.size() >= kMinSeparatorBytes && stray_bytes[1] == 0));
 }
 
-bool SeparatorDetector::is_separator(const Bytes& stray_bytes) const {
-  return (!separator_.empty() && stray_bytes == separator_) || (pads_with_zeros_ && is_zero_padding(stray_bytes));
+bool SeparatorDetector::is_separator(const Bytes& stray_bytes, bool has_marker) const {
+  if (pads_with_zeros_ && is_zero_padding(stray_bytes)) return true;
+  if (separator_.empty() || stray_bytes != separator_) return false;
+  // Where one byte follows every packet, a displaced byte makes two. Cameras pad with the others irregularly too.
+  return separator_.size() >= kMinSeparatorBytes || missing_repeat_counts_.at(has_marker ? 1 : 0) == 0 ||
+         separator_ == Bytes{' '} || is_padding(separator_);
 }
 
 // The verifier checks only the last slice, so the candidate must have followed one of its packets.

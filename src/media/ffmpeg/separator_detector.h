@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <future>
 
 #include "media/ffmpeg/slice_verifier.h"
@@ -23,7 +24,10 @@ class SeparatorDetector {
   void add_stray_bytes(const Bytes& stray_bytes);
   // Takes any part of that run from its start.
   void check_zero_padding(const Bytes& stray_bytes);
-  [[nodiscard]] bool is_separator(const Bytes& stray_bytes) const;
+  // `has_marker` is that of the packet before `stray_bytes`.
+  [[nodiscard]] bool is_separator(const Bytes& stray_bytes, bool has_marker) const;
+  // Of the last RTP packet.
+  [[nodiscard]] bool has_marker() const { return has_marker_; }
   // The unwrapped timestamp of the last RTP packet.
   [[nodiscard]] std::int64_t get_packet_ticks() const { return packet_ticks_; }
   [[nodiscard]] bool has_start_point_after(std::int64_t ticks) const { return start_point_ticks_ > ticks; }
@@ -44,6 +48,9 @@ class SeparatorDetector {
 
   bool is_rtp_packet_ = false;
   bool has_marker_ = false;
+  bool lacks_stray_bytes_ = false;
+  // By the marker bit: how many more packets in a row stray bytes must follow, to count as following every such packet.
+  std::array<std::size_t, 2> missing_repeat_counts_{};
   std::int64_t packet_ticks_ = 0;
   // Counts the changes of packet_ticks_.
   std::uint64_t frame_index_ = 0;

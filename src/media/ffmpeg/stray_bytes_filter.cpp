@@ -14,12 +14,13 @@ void StrayBytesFilter::push_packet(MonotonicTime now, ByteView data, const Bytes
   detector_.add_packet(data);
   detector_.check_zero_padding(stray_bytes);
   held_bytes_ += data.size();
-  held_packets_.push_back({{now, {data.begin(), data.end()}}, stray_bytes, detector_.get_packet_ticks()});
+  held_packets_.push_back(
+      {{now, {data.begin(), data.end()}}, stray_bytes, detector_.get_packet_ticks(), detector_.has_marker()});
 }
 
 void StrayBytesFilter::push_stray_bytes(MonotonicTime now, const Bytes& stray_bytes) {
   detector_.add_stray_bytes(stray_bytes);
-  if (held_packets_.empty()) held_packets_.push_back({{now}, {}, detector_.get_packet_ticks()});
+  if (held_packets_.empty()) held_packets_.push_back({{now}, {}, detector_.get_packet_ticks(), detector_.has_marker()});
   held_packets_.back().stray_bytes = stray_bytes;
 }
 
@@ -35,6 +36,7 @@ std::optional<StrayBytesFilter::Packet> StrayBytesFilter::pop_packet(MonotonicTi
     Packet packet = std::move(held_packets_.front().packet);
     held_packets_.pop_front();
     held_bytes_ -= packet.data.size();
+    has_removed_packet_ |= !is_kept;
     // The next sequence number shows the loss of a removed packet.
     if (is_kept != packet.data.empty()) return packet;
   }
@@ -42,7 +44,7 @@ std::optional<StrayBytesFilter::Packet> StrayBytesFilter::pop_packet(MonotonicTi
 }
 
 bool StrayBytesFilter::is_intact(const HeldPacket& held) const {
-  if (held.stray_bytes.empty() || detector_.is_separator(held.stray_bytes)) return true;
+  if (held.stray_bytes.empty() || detector_.is_separator(held.stray_bytes, held.has_marker)) return true;
   // A camera may pad only its RTCP, which holds no video.
   return is_padding(held.stray_bytes) && parse_sender_report(held.packet.data);
 }

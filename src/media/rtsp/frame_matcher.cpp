@@ -27,6 +27,8 @@ std::optional<FrameFingerprint> compute_fingerprint(const AccessUnit& unit) {
 }
 
 std::vector<FrameFingerprint> FrameMatcher::add_frame(const AccessUnit& unit) {
+  if (unit.is_damaged || unit.follows_loss) record_loss();
+  if (has_loss_) return {};
   if (const std::optional<FrameFingerprint> frame = compute_fingerprint(unit)) {
     if (recent_frames_.size() == kMaxRecentFrameCount) recent_frames_.pop_front();
     recent_frames_.push_back(*frame);
