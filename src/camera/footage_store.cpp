@@ -134,8 +134,8 @@ void FootageStore::label_header(BlockHeader& header) {
 void FootageStore::label_pending_block(Block& block) const {
   block.header.id.epoch = get_epoch();
   block.header.capture_utc = utc_anchor_.convert(block.header.capture_time);
-  // Otherwise the spool has given it the same ID, and reports it.
-  if (!has_final_time_) context_.observer->on_captured(block);
+  // The spool reports a pending block only once backfill reaches it, which can be long after viewers have it.
+  if (block.header.id.sequence < pending_end_sequence_) context_.observer->on_captured(block);
 }
 
 void FootageStore::add_block(MonotonicTime now, Block block, bool is_sent_live) {
@@ -157,6 +157,7 @@ void FootageStore::add_block(MonotonicTime now, Block block, bool is_sent_live) 
   if (has_final_time_) {
     observer.on_captured(block);
   } else {
+    pending_end_sequence_ = end_sequence_;
     header.id.epoch = 0;
     header.capture_utc = get_provisional_time(header.capture_time);
   }

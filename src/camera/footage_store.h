@@ -70,6 +70,8 @@ class FootageStore {
   std::vector<std::uint32_t> boot_epochs_;
   // Follows the blocks of the main stream that have a date from utc_anchor_, or get one with the grant.
   std::uint32_t end_sequence_ = spool_.get_first_sequence();
+  // Follows this boot's pending blocks.
+  std::uint32_t pending_end_sequence_ = 0;
   // A gateway has stated a time that is confirmed, or the best that it knows while it reaches the archive, and has
   // accepted the epoch.
   bool has_final_time_ = false;

@@ -39,7 +39,8 @@ INSTANTIATE_TEST_SUITE_P(FirstSeeds, Campaign, testing::Range<std::uint64_t>(1, 
 // 2313 loses power while the camera node holds a block that a stalled source has delivered 4 s after its capture.
 // 5307 and 12310 reroute cameras without a substream over radios of 0.5 Mbit/s.
 // 810395 backfills a block after more than a quota of newer footage.
-INSTANTIATE_TEST_SUITE_P(Regressions, Campaign, testing::Values<std::uint64_t>(783, 2313, 5307, 12310, 810395),
+// 1300493 ends before the backfill of a pending block that viewers have got.
+INSTANTIATE_TEST_SUITE_P(Regressions, Campaign, testing::Values<std::uint64_t>(783, 2313, 5307, 12310, 810395, 1300493),
                          testing::PrintToStringParamName());
 
 // Link retries on hops of up to 30 ms make a block late, let its successor overtake it, or cause shedding.
