@@ -17,29 +17,65 @@ struct SavedHold {
 };
 using SavedHolds = std::variant<std::vector<SavedHold>>;
 
+// A restore overwrites or skips the file `holds`. A copy that is named by its checksum survives either way.
+constexpr std::string_view kCopyPrefix = "holds-";
+
+std::string format_copy_name(ByteView content) {
+  return fmt::format("{}{:016x}", kCopyPrefix, ByteReader(content).read<std::uint64_t>());
+}
+
+std::vector<std::string> list_copy_names(FileSystem& file_system) {
+  std::vector<std::string> names = file_system.list_files();
+  std::erase_if(names, [](const std::string& name) { return !name.starts_with(kCopyPrefix); });
+  return names;
+}
+
+SharedBytes read_hold_file(FileSystem& file_system, const std::string& name) {
+  const std::unique_ptr<File> file = file_system.open_file(name);
+  return file->read(0, file->get_size());
+}
+
+void replace_hold_file(FileSystem& file_system, const std::string& name, const SharedBytes& content) {
+  const std::string next_name = fmt::format("{}.next", kHoldFileName);
+  if (std::ranges::binary_search(file_system.list_files(), next_name)) file_system.remove_file(next_name);
+  const std::unique_ptr<File> file = file_system.open_file(next_name);
+  file->append({&content, 1});
+  file->sync();
+  file_system.rename_file(next_name, name);
+  file_system.sync_directory();
+}
+
 }  // namespace
 
 HoldStore::HoldStore(FileSystem& file_system) : file_system_(file_system) {
-  if (!std::ranges::binary_search(file_system.list_files(), kHoldFileName)) return;
   is_damaged_ = is_unread_ = true;
   try {
-    load_file();
+    has_changes_ = !load_files();
   } catch (const std::system_error& error) {
     if (!is_damage_error(error)) throw;
   }
-  has_changes_ = false;
   if (!is_damaged_) return;
   spdlog::error(
-      "the file \"{}\" is damaged or unreadable, so no footage is deleted until a peer restores it; without a peer, "
-      "delete the "
-      "file, restart, and add the holds again",
+      "the file \"{0}\" or a copy \"{0}-*\" is damaged or unreadable, so no footage is deleted until a peer restores "
+      "it; "
+      "without a peer, delete the damaged file, restart, and add any missing holds again",
       kHoldFileName);
 }
 
-void HoldStore::load_file() {
-  const std::unique_ptr<File> file = file_system_.open_file(std::string(kHoldFileName));
-  is_damaged_ = !load_records(file->read(0, file->get_size()).view());
+bool HoldStore::load_files() {
+  std::vector<std::string> copy_names = list_copy_names(file_system_);
+  bool is_intact = true;
+  bool has_copy = true;
+  if (const std::string name(kHoldFileName); std::ranges::binary_search(file_system_.list_files(), name)) {
+    const SharedBytes content = read_hold_file(file_system_, name);
+    is_intact = load_records(content.view());
+    has_copy = is_intact && std::erase(copy_names, format_copy_name(content.view())) > 0;
+  }
+  for (const std::string& name : copy_names)
+    is_intact = load_records(read_hold_file(file_system_, name).view()) && is_intact;
+  is_damaged_ = !is_intact;
   is_unread_ = false;
+  return has_copy && copy_names.empty();
 }
 
 bool HoldStore::load_records(ByteView content) {
@@ -75,7 +111,7 @@ bool HoldStore::merge_record(const HoldRecord& record) {
 void HoldStore::mark_restored() { has_changes_ = std::exchange(is_damaged_, false) || has_changes_; }
 
 void HoldStore::save_changes() {
-  if (is_damaged_ && is_unread_) load_file();
+  if (is_damaged_ && is_unread_ && !load_files()) has_changes_ = true;
   if (!has_changes_ || is_damaged_) return;
   std::vector<SavedHold> saved;
   saved.reserve(records_.size());
@@ -86,14 +122,15 @@ void HoldStore::save_changes() {
   writer.write(compute_checksum(encoded));
   writer.write_bytes(encoded);
 
-  const std::string next_name = fmt::format("{}.next", kHoldFileName);
-  if (std::ranges::binary_search(file_system_.list_files(), next_name)) file_system_.remove_file(next_name);
-  const std::unique_ptr<File> file = file_system_.open_file(next_name);
-  file->append(std::array{SharedBytes(std::move(content))});
-  file->sync();
-  file_system_.rename_file(next_name, std::string(kHoldFileName));
-  file_system_.sync_directory();
+  const std::string copy_name = format_copy_name(content);
+  const SharedBytes shared_content(std::move(content));
+  replace_hold_file(file_system_, std::string(kHoldFileName), shared_content);
+  replace_hold_file(file_system_, copy_name, shared_content);
   has_changes_ = false;
+  // A copy that stays only repeats these records.
+  for (const std::string& name : list_copy_names(file_system_)) {
+    if (name != copy_name) file_system_.remove_file(name);
+  }
 }
 
 std::vector<TimeRange> HoldStore::list_held_times(CameraId camera) const {

@@ -40,7 +40,8 @@ class HoldStore {
   [[nodiscard]] std::uint64_t get_release_count() const { return release_count_; }
 
  private:
-  void load_file();
+  // Merges the file and its copies. Returns whether they are equal, and so need not be written again.
+  bool load_files();
   // Returns false if `content` is damaged.
   bool load_records(ByteView content);
 

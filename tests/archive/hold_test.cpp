@@ -235,6 +235,37 @@ TEST(ArchiveHolds, UnreadableFileIsRestoredByAPeer) {
   expect_blocks_on_disk(cluster, 0, 0, 20);
 }
 
+TEST(ArchiveHolds, RestoreBesideNewerFilesKeepsTheHoldsAndReleasesOfBoth) {
+  for (const bool is_new_disk : {false, true}) {
+    for (const bool overwrites : {false, true}) {
+      ArchiveCluster cluster({.archive_count = 1});
+      SimulatedFileSystem& disk = cluster.get_disk(0);
+      std::vector<Hold> expected{add_hold(cluster, make_hold(1, 0, 20))};
+      std::map<std::string, SharedBytes> backup;
+      for (const std::string& name : disk.list_files()) backup[name] = disk.open_file(name)->read(0, 1 << 20);
+      if (is_new_disk) {
+        wipe_node(cluster, 0);
+      } else {
+        ASSERT_EQ(release_hold(cluster, expected[0].id), HoldStatus::kOk);
+        expected.clear();
+      }
+      expected.push_back(add_hold(cluster, make_hold(1, 500, 520)));
+      cluster.stop_node(0);
+      for (const auto& [name, content] : backup) {
+        const bool exists = std::ranges::count(disk.list_files(), name) > 0;
+        if (exists && overwrites) disk.remove_file(name);
+        if (!exists || overwrites) disk.open_file(name)->append({&content, 1});
+      }
+      cluster.start_node(0);
+      cluster.run_for(1s);
+      cluster.restart_node(0);
+      ASSERT_TRUE(cluster.run_until_reconciled());
+      EXPECT_THAT(list_holds(cluster), FieldsAre(HoldStatus::kOk, testing::UnorderedElementsAreArray(expected)));
+      EXPECT_THAT(disk.list_files(), testing::Contains(testing::StartsWith("holds")).Times(2));
+    }
+  }
+}
+
 TEST(ArchiveHolds, TransientReadErrorOnASoleNodeLosesNoHold) {
   ArchiveCluster cluster({.archive_count = 1});
   const Hold hold = add_hold(cluster, make_hold(1, 0, 20));
