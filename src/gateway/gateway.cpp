@@ -50,7 +50,9 @@ class Gateway::Implementation final : private PeerRouter::Listener,
                   }}),
         context_(context),
         placement_(config.archive_count, config.placement),
-        gateway_count_(config.gateway_count) {}
+        gateway_count_(config.gateway_count),
+        active_gateway_count_(gateway_count_ -
+                              std::ranges::count(config.retired_nodes, Role::kGateway, &NodeId::role)) {}
 
   MonotonicTime poll(MonotonicTime now) {
     if (!std::exchange(has_dialed_, true)) dial_peers();
@@ -222,7 +224,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
       if (health.utc) clock.add_vote(health.node, now, *health.utc, health.utc_uncertainty);
     }
     clock.count_votes(now);
-    receiver->set_clock_confirmed(clock.is_confirmed());
+    receiver->set_clock_confirmed(clock.is_confirmed() && !clock.may_be_outvoted(active_gateway_count_));
   }
 
   void update_quorums(const std::vector<ArchiveHealth>& archives) {
@@ -257,6 +259,8 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   NodeContext context_;
   archive::Placement placement_;
   std::uint32_t gateway_count_;
+  // Without the retired ones.
+  std::size_t active_gateway_count_;
   // Those whose archive query is in progress.
   std::set<CameraId> querying_cameras_;
   bool has_dialed_ = false;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <span>
+#include <utility>
 #include <vector>
 
 namespace ridgeline {
@@ -52,6 +53,12 @@ void MajorityClock::count_votes(MonotonicTime now) {
   offset_ = offset;
   own_error_ = own_offset - offset;
   disagreeing_count_ = offsets.size() - find_agreeing(offsets, offset).size();
+}
+
+bool MajorityClock::may_be_outvoted(std::size_t gateway_count) const {
+  const auto peer_count =
+      std::ranges::count(votes_, Role::kGateway, [](const auto& entry) { return entry.first.role; });
+  return 2 * (votes_.size() + 1) < node_count_ && std::cmp_less(peer_count + 1, gateway_count);
 }
 
 UtcTime MajorityClock::get_utc(MonotonicTime now) const {

@@ -27,6 +27,9 @@ class MajorityClock final : public WallClock {
   [[nodiscard]] const WallClock& get_own_clock() const { return own_clock_; }
   // A majority of all nodes has agreed on the time in this boot.
   [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
+  // Whether the nodes without a current vote are a majority that includes one of the `gateway_count` gateways. That one
+  // may be giving cameras a corrected time.
+  [[nodiscard]] bool may_be_outvoted(std::size_t gateway_count) const;
   void visit_metrics(const MetricVisitor& visitor) const;
 
  private:
