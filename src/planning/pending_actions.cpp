@@ -25,8 +25,9 @@ PendingAction read_pending_action(const std::filesystem::path& path) {
   std::string action;
   std::string host;
   std::string revocation;
-  std::istringstream(read_text_file(path)) >> action >> host >> revocation;
-  return {parse_action(action, path), parse_action(revocation, path)};
+  std::string previous_host;
+  std::istringstream(read_text_file(path)) >> action >> host >> revocation >> previous_host;
+  return {parse_action(action, path), parse_action(revocation, path), previous_host};
 }
 
 }  // namespace
@@ -38,14 +39,20 @@ NodeAction PendingActions::read_action(NodeId id) const {
   return read_pending_action(directory_ / make_directory_name(id)).action;
 }
 
-PendingAction PendingActions::add_change(NodeId id, const std::string& host, PendingAction change) const {
+PendingAction PendingActions::add_change(NodeId id, const std::string& host, const PendingAction& change) const {
   const std::filesystem::path path = directory_ / make_directory_name(id);
   PendingAction earlier = read_pending_action(path);
   // The row of a removed node is restored, and the node may still run with its old keys.
-  if (earlier.action == NodeAction::kRemove) earlier = {NodeAction::kRestart};
-  const PendingAction merged{std::max(earlier.action, change.action), std::max(earlier.revocation, change.revocation)};
+  if (earlier.action == NodeAction::kRemove) earlier = {NodeAction::kRestart, NodeAction::kNone, earlier.previous_host};
+  PendingAction merged{std::max(earlier.action, change.action), std::max(earlier.revocation, change.revocation),
+                       earlier.previous_host};
+  // An address that was never confirmed may be mistyped, so the node is where it was before.
+  const bool is_installed = earlier.action != NodeAction::kInstall;
+  if (merged.previous_host.empty() && is_installed) merged.previous_host = change.previous_host;
+  if (merged.previous_host == host) merged.previous_host.clear();
   if (change.action != NodeAction::kNone) {
-    write_text_file(path, fmt::format("{} {} {}\n", to_string(merged.action), host, to_string(merged.revocation)));
+    write_text_file(path, fmt::format("{} {} {}{}{}\n", to_string(merged.action), host, to_string(merged.revocation),
+                                      merged.previous_host.empty() ? "" : " ", merged.previous_host));
   }
   return change.action != NodeAction::kNone || merged.revocation != NodeAction::kNone ? merged : PendingAction{};
 }

@@ -10,6 +10,8 @@ struct PendingAction {
   NodeAction action = NodeAction::kNone;
   // The part of `action` without which the node keeps a revoked key or account.
   NodeAction revocation = NodeAction::kNone;
+  // Where the node may still run, if it has a new address.
+  std::string previous_host{};
 };
 
 // The apply loop of docs/deployment.md deletes a file only if it is still the one that it opened. So every change
@@ -21,7 +23,7 @@ class PendingActions {
 
   // Merges `change` into the node's file. Returns the merged action if this run must report it, because of the change
   // or of a revocation that is still pending. Throws ConfigError for a damaged file.
-  PendingAction add_change(NodeId id, const std::string& host, PendingAction change) const;
+  PendingAction add_change(NodeId id, const std::string& host, const PendingAction& change) const;
   [[nodiscard]] bool contains(NodeId id) const { return std::filesystem::exists(directory_ / make_directory_name(id)); }
   // Throws ConfigError for a damaged file.
   [[nodiscard]] NodeAction read_action(NodeId id) const;

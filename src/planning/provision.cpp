@@ -35,6 +35,15 @@ PendingAction compare_configs(const NodeConfigText& before, const NodeConfigText
   return {action, has_revocation(before, after) ? action : NodeAction::kNone};
 }
 
+// Returns the host of the node's files in `directory`, or "" if they do not tell it.
+std::string read_host(NodeId id, const fs::path& directory) try {
+  const TomlTable table =
+      TomlTable::parse_file(directory / "node.toml").get_table(is_wired(id.role) ? "wired" : "radio");
+  return table.require("listen", SocketAddress::parse(table.find_string("listen").value_or(""))).format_host();
+} catch (const ConfigError&) {
+  return "";
+}
+
 class NodeWriter {
  public:
   NodeWriter(const Plan& plan, const Registry& registry, const NetworkMap& network, HttpDirectory accounts)
@@ -51,12 +60,14 @@ class NodeWriter {
 
   // Calls `record_change` before it writes, so that an interrupted run loses no action.
   void write_node(const PlannedSite& site, const fs::path& directory, bool is_registered,
-                  const std::function<void(PendingAction)>& record_change) const {
+                  const std::function<void(const PendingAction&)>& record_change) const {
     NodeConfigText text = format_node_config(make_config(site));
     text.node.insert(0, kGeneratedNotice);
     const NodeConfigText previous{read_generated_file(directory / "node.toml"),
                                   read_generated_file(directory / "keys.toml")};
-    record_change(compare_configs(previous, text, is_registered));
+    PendingAction change = compare_configs(previous, text, is_registered);
+    if (change.action == NodeAction::kRestart) change.previous_host = read_host(site.id, directory);
+    record_change(change);
     write_generated_file(directory / "keys.toml", text.keys, FileAccess::kOwner);
     write_generated_file(directory / "node.toml", text.node, FileAccess::kAll);
   }
@@ -124,16 +135,30 @@ class NodeWriter {
 };
 
 // Returns the node's host, or "" if its files do not tell it.
-std::string record_removal(NodeId id, const fs::path& directory, const PendingActions& pending_actions) try {
-  const TomlTable table =
-      TomlTable::parse_file(directory / "node.toml").get_table(is_wired(id.role) ? "wired" : "radio");
-  std::string host =
-      table.require("listen", SocketAddress::parse(table.find_string("listen").value_or(""))).format_host();
-  pending_actions.add_change(id, host, {NodeAction::kRemove});
+std::string record_removal(NodeId id, const fs::path& directory, const PendingActions& pending_actions) {
+  std::string host = read_host(id, directory);
+  if (host.empty()) {
+    pending_actions.remove_node(id);
+  } else {
+    pending_actions.add_change(id, host, {NodeAction::kRemove});
+  }
   return host;
-} catch (const ConfigError&) {
-  pending_actions.remove_node(id);
-  return "";
+}
+
+// The loop of docs/deployment.md removes the node from its previous host, unless both addresses are one host's.
+void warn_of_moves(const Plan& plan, const std::map<NodeId, PendingAction>& actions,
+                   std::vector<std::string>& warnings) {
+  std::vector<std::string> moves;
+  for (const PlannedSite& site : plan.sites) {
+    const std::string& host = actions.at(site.id).previous_host;
+    if (!host.empty()) moves.push_back(fmt::format("{} (was {})", site.label, host));
+  }
+  if (moves.empty()) return;
+  warnings.push_back(
+      fmt::format("new address for {}. A node that moves to another host must stop on the old one first, and leaves "
+                  "its disk there. "
+                  "Move no second archive node while `ridgeline status` says \"catching up\"",
+                  format_list(moves, 10)));
 }
 
 // Nodes that are two steps of a rotation apart reject each other's frames.
@@ -215,7 +240,7 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
   const auto was_registered = [&](NodeId id) {
     return previous_registry.entries.contains(id) && !previous_registry.entries.at(id).is_removed;
   };
-  const auto record_change = [&](NodeId id, PendingAction change) {
+  const auto record_change = [&](NodeId id, const PendingAction& change) {
     actions[id] = pending_actions.add_change(id, get_host(id), change);
   };
   for (const PlannedSite& site : plan.sites) {
@@ -242,6 +267,7 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
                     "and import it in the browsers",
                     format_list(renewed_labels, 10)));
   }
+  warn_of_moves(plan, actions, result.warnings);
   if (registry.find_accepted_mesh_key()) result.warnings.push_back(describe_rotation(registry));
   for (const auto& [id, entry] : registry.entries) {
     if (!entry.is_removed) {

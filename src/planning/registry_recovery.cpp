@@ -73,6 +73,34 @@ void check_sites_are_registered(const Registry& registry, const Plan& plan) {
                   kRegistryFile, format_list(labels, 10), kRecoveryAdvice));
 }
 
+// A site list that is as old as the backup would give a stolen node the new keys, and undo a camera's survey.
+void check_site_list_is_current(const Registry& registry, const Plan& plan, bool is_backup_outdated) {
+  std::map<std::pair<Role, std::string>, const RegistryEntry*> entries;
+  for (const auto& [id, entry] : registry.entries) entries[{id.role, entry.label}] = &entry;
+  std::vector<std::string> differences;
+  for (const PlannedSite& site : plan.sites) {
+    const auto match = entries.find({site.id.role, site.label});
+    if (match == entries.end()) continue;
+    const MapSite& known = match->second->site;
+    const auto [latitude, longitude] = site.geographic_position;
+    if (match->second->is_removed) {
+      differences.push_back(fmt::format("{} is removed", site.label));
+    } else if (is_backup_outdated && site.id.role == Role::kCamera &&
+               std::tie(latitude, longitude, site.bearing_degrees, site.field_of_view_degrees) !=
+                   std::tie(known.latitude_deg, known.longitude_deg, known.bearing_deg, known.field_of_view_deg)) {
+      const auto format_angle = [](std::optional<double> angle) { return angle ? fmt::to_string(*angle) : "empty"; };
+      differences.push_back(fmt::format("{} has latitude {}, longitude {}, bearing {} and field_of_view {}", site.label,
+                                        known.latitude_deg, known.longitude_deg, format_angle(known.bearing_deg),
+                                        format_angle(known.field_of_view_deg)));
+    }
+  }
+  if (differences.empty()) return;
+  throw ConfigError(
+      fmt::format("the site list may be older than the installation, in which {}. Make the list match, "
+                  "and provision once before you change these rows",
+                  fmt::join(differences, "; ")));
+}
+
 // Any gateway may have missed the last actions, so only all copies together show what the nodes run. A backup of the
 // whole directory brings copies of its own, which do not count.
 std::vector<std::string> list_gateways_without_copy(const fs::path& output_directory, const Registry& registry,
@@ -143,6 +171,7 @@ Registry open_registry(const fs::path& output_directory, const Plan& plan, std::
   }
   check_settings(output_directory, registry, plan.settings, is_restored(output_directory, registry));
   if (!is_restored(output_directory, registry)) return registry;
+  check_site_list_is_current(registry, plan, registry.serial > backup_serial);
   const std::vector<std::string> labels = list_gateways_without_copy(output_directory, registry, plan, backup_serial);
   if (!labels.empty()) {
     check_sites_are_registered(registry, plan);

@@ -15,19 +15,28 @@ std::optional<std::string_view> find_destructive_change(const PlanSettings& prev
   // A quota of 0 is no limit, and wraps to the largest value.
   if (next.archive.quota_bytes - 1 < previous.archive.quota_bytes - 1) return "archive.quota_mib";
   if (next.archive.retention < previous.archive.retention) return "archive.retention_days";
+  if (next.spool_quota_bytes < previous.spool_quota_bytes) return "video.spool_quota_mib";
   if (next.data_directory / "" != previous.data_directory / "") return "data_directory";
   return std::nullopt;
 }
 
 // For a registry of a release that recorded no settings.
-std::optional<PlanSettings> read_archive_node_settings(const fs::path& output_directory, const Registry& registry) {
-  for (const auto& [id, entry] : registry.entries) {
-    const fs::path path = output_directory / "nodes" / make_directory_name(id) / "node.toml";
-    if (id.role != Role::kArchive || !fs::exists(path)) continue;
-    const NodeConfig config = load_node_config(path);
-    return PlanSettings{.path = path, .archive = config.archive, .data_directory = config.data_directory.parent_path()};
-  }
-  return std::nullopt;
+std::optional<PlanSettings> read_node_settings(const fs::path& output_directory, const Registry& registry) {
+  const auto find_file = [&](Role role) -> std::optional<fs::path> {
+    for (const auto& [id, entry] : registry.entries) {
+      const fs::path path = output_directory / "nodes" / make_directory_name(id) / "node.toml";
+      if (id.role == role && fs::exists(path)) return path;
+    }
+    return std::nullopt;
+  };
+  const std::optional<fs::path> path = find_file(Role::kArchive);
+  if (!path) return std::nullopt;
+  const NodeConfig config = load_node_config(*path);
+  PlanSettings settings{
+      .path = *path, .archive = config.archive, .data_directory = config.data_directory.parent_path()};
+  const std::optional<fs::path> camera_path = find_file(Role::kCamera);
+  settings.spool_quota_bytes = camera_path ? load_node_config(*camera_path).spool_quota_bytes : 0;
+  return settings;
 }
 
 }  // namespace
@@ -41,7 +50,7 @@ void check_settings(const fs::path& output_directory, const Registry& registry, 
   const bool is_recorded = record != registry.files.end();
   if (is_recorded) write_generated_file(path, record->second, FileAccess::kOwner);
   const std::optional<PlanSettings> previous =
-      is_recorded ? load_plan_settings(path) : read_archive_node_settings(output_directory, registry);
+      is_recorded ? load_plan_settings(path) : read_node_settings(output_directory, registry);
   const std::optional<std::string_view> key = previous ? find_destructive_change(*previous, settings) : std::nullopt;
   if (settings.path.empty() && (key || (is_recorded ? !record->second.empty() : is_restored && !previous))) {
     throw ConfigError(fmt::format(

@@ -60,6 +60,29 @@ class ApplyLoopTest(unittest.TestCase):
         self.run_loop("rm valley/operator.token && ridgeline provision sites.csv valley")
         self.assertEqual(self.list_pending_nodes(), ["gateway-0"])
 
+    def test_stops_a_moved_node_on_its_old_host_before_it_starts_on_the_new_one(self):
+        self.run_loop()
+        for address in ("2001:db8:1::bad", "2001:db8:1::7"):
+            self.provision_sites(SITES.replace("2001:db8:1::2", address) + FIRST_CAMERA)
+        self.assertNotIn("disable", self.run_loop('[ "$1" != root@2001:db8:1::7 ] || exit 255'))
+        is_empty_host = 'case "$*" in *"test -d"*) exit 1;; esac'
+        self.assertNotIn("archive-0/", self.run_loop(f'{is_empty_host}; [ "$1" != root@2001:db8:1::2 ]'))
+        self.assertEqual(self.list_pending_nodes(), ["archive-0"])
+        calls = self.run_loop(is_empty_host)
+        self.assertRegex(calls, "(?s)root@2001:db8:1::2 systemctl disable --now ridgeline-archive@0 .*::7 systemctl")
+        self.assertEqual(self.list_pending_nodes(), [])
+
+    def test_does_not_remove_a_node_whose_host_has_a_new_address(self):
+        self.run_loop()
+        self.provision_sites(SITES + FIRST_CAMERA.replace("::2", "::7"))
+        self.assertNotIn("disable", self.run_loop())
+        self.assertEqual(self.list_pending_nodes(), [])
+
+    def test_does_not_contact_an_address_at_which_a_node_was_never_installed(self):
+        self.provision_sites(SITES + FIRST_CAMERA.replace("::2", "::7"))
+        self.assertNotIn("2001:db8::2", self.run_loop('case "$*" in *"test -d"*) exit 1;; esac'))
+        self.assertEqual(self.list_pending_nodes(), [])
+
     def test_stops_a_removed_node(self):
         self.run_loop()
         self.provision_sites(SITES + SECOND_CAMERA, "--remove C1")

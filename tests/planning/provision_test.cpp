@@ -394,6 +394,20 @@ TEST_F(ProvisionTest, RecordsTheSettingsThatItHasParsed) {
   EXPECT_EQ(read_file("last-settings.toml"), settings);
 }
 
+TEST_F(ProvisionTest, RefusesASiteListThatWouldUndoARemovalOrASurveyAfterARestore) {
+  const std::string old_sites = kSites + "r2,relay,0,0.03\nc3,camera,0,0.03\n";
+  provision_sites(old_sites);
+  const std::string backup = read_file("registry.toml");
+  const std::string sites = kSites + "c3,camera,0,0.035\n";
+  provision_sites(sites, {.removed_labels = {"r2"}, .replaces_mesh_key = true});
+  restore_backup(backup, "gateway-0");
+  EXPECT_THAT([&] { provision_sites(old_sites); },
+              throws_config_error("r2 is removed; c3 has latitude 0, longitude 0.035,"));
+  EXPECT_FALSE(fs::exists(output_directory / "nodes/relay-1"));
+  provision_sites(sites);
+  EXPECT_THAT(provision_sites(old_sites), testing::Contains("install relay-1"));
+}
+
 TEST_F(ProvisionTest, RefusesOutdatedSettingsThatWouldLoseFootageAfterARestore) {
   provision_sites(kSites);
   const std::string backup = read_file("registry.toml");
@@ -402,6 +416,7 @@ TEST_F(ProvisionTest, RefusesOutdatedSettingsThatWouldLoseFootageAfterARestore) 
   restore_backup(backup, "gateway-0");
   for (const auto& [settings, key] :
        {std::pair(kSettings, "retention_days"), std::pair(retention + "archive.quota_mib = 100000", "quota_mib"),
+        std::pair(retention + "video.spool_quota_mib = 10", "spool_quota_mib"),
         std::pair(retention + "data_directory = '/srv'", "data_directory")}) {
     const auto provision_with_settings = [this, text = settings] { provision_sites(kSites, {}, text); };
     EXPECT_THAT(provision_with_settings, throws_config_error(key));

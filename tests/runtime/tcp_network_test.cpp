@@ -76,6 +76,19 @@ TEST_P(TcpNetworkTest, CarriesMessagesOfEverySizeInBothDirections) {
   EXPECT_TRUE(run_until([&] { return client.network.get_backlog_bytes(kArchive) == 0; }));
 }
 
+TEST_P(TcpNetworkTest, LeavesAPeersOldAddressWhenItChanges) {
+  Endpoint client = make_client();
+  connect_client(client);
+  client.network.set_peers({{kArchive, server.network.get_listen_address()}});
+  EXPECT_EQ(client.node.events.size(), 1);
+  Endpoint new_server{io_context, {kArchive, kWiredKey, kAnyLoopbackPort, {}, GetParam(), kThreadCount}};
+  client.network.set_peers({{kArchive, new_server.network.get_listen_address()}});
+  ASSERT_TRUE(run_until([&] { return client.node.events.size() == 3; }));
+  client.network.send(kArchive, {{1}, {}});
+  EXPECT_TRUE(run_until([&] { return new_server.node.messages.size() == 1; }));
+  EXPECT_THAT(server.node.messages, IsEmpty());
+}
+
 TEST_P(TcpNetworkTest, SendsTheEndOfALargeMessageAtOnce) {
   Endpoint client = make_client();
   connect_client(client);

@@ -59,6 +59,18 @@ void TcpNetwork::disconnect(NodeId peer) {
   });
 }
 
+void TcpNetwork::set_peers(AddressBook peers) {
+  std::swap(peers, config_.peers);
+  for (const auto& [peer, old_address] : peers) {
+    const auto address = config_.peers.find(peer);
+    if (address == config_.peers.end() || address->second == old_address || !dialed_peers_.contains(peer)) continue;
+    const bool was_open = open_connections_.contains(peer);
+    disconnect(peer);
+    connect(peer);
+    if (was_open) loop_.get_node().handle_disconnected(loop_.get_now(), peer);
+  }
+}
+
 void TcpNetwork::send(NodeId peer, Message message) {
   const auto entry = open_connections_.find(peer);
   if (entry != open_connections_.end()) entry->second->send(std::move(message));

@@ -36,8 +36,8 @@ class TcpNetwork final : public WiredNetwork, private MessageConnection::Listene
   void send(NodeId peer, Message message) override;
   [[nodiscard]] std::size_t get_backlog_bytes(NodeId peer) const override;
 
-  // Later dials use the new addresses. Open connections stay.
-  void set_peers(AddressBook peers) { config_.peers = std::move(peers); }
+  // Dials a peer again if its address has changed. Other connections stay.
+  void set_peers(AddressBook peers);
   SocketAddress get_listen_address() { return get_local_address(acceptor_.native_handle()); }
 
  private:
