@@ -66,7 +66,10 @@ export class Backend {
   readonly origin = signal(location.origin);
   readonly connectionState = signal<ViewerClient["state"]>("connected");
   private utcOffsetMs = Date.now() - getNowMs();
-  /** By origin. Unlike `utcOffsetMs`, a response that has waited behind video does not lower it. */
+  /**
+   * By origin. Unlike `utcOffsetMs`, a response that has waited behind video does not lower it. It counts from
+   * performance.now(), since getNowMs() takes a step of the clock for a suspension, which would hide a request's delay.
+   */
   private readonly maxUtcOffsetsMs = new Map<string, number>();
 
   constructor(readonly session: Session) {
@@ -110,7 +113,7 @@ export class Backend {
   /** The query with which the gateway counts a request's delay on the way; empty until its clock is known. */
   makeSendTimeQuery(): string {
     const offsetMs = this.maxUtcOffsetsMs.get(this.origin.peek());
-    return offsetMs === undefined ? "" : `?sent_at=${new Date(getNowMs() + offsetMs).toISOString()}`;
+    return offsetMs === undefined ? "" : `?sent_at=${new Date(performance.now() + offsetMs).toISOString()}`;
   }
 
   getNodeName(node: string): string {
@@ -232,7 +235,7 @@ export class Backend {
   }
 
   private async loadStatus(): Promise<void> {
-    const [origin, requestTimeMs] = [this.origin.peek(), getNowMs()];
+    const [origin, requestTimeMs] = [this.origin.peek(), performance.now()];
     const status = await this.callApi<GatewayStatus>("status");
     this.maxUtcOffsetsMs.set(origin, Date.parse(status.time) - requestTimeMs);
     this.utcOffsetMs = Date.parse(status.time) - getNowMs();

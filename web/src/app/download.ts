@@ -4,6 +4,7 @@ import type { Backend } from "./backend";
 import { formatSpanQuery, getDurationMs, type Span } from "./footage";
 import { saveStream, startDownloadWorker } from "./service_worker_client";
 import { hasSessionCookie, session } from "./session";
+import type { Toast } from "./toast";
 
 /** The browser's storage may not hold a larger file, so that is streamed to disk where possible. */
 const MAX_BUFFERED_BYTES = 1 << 30;
@@ -68,11 +69,14 @@ async function saveWholeFile(name: string, content: ReadableStream<Uint8Array>, 
 }
 
 /** The download manager takes a file of any size, but names it itself and tells the page no outcome. */
-function startLinkDownload(url: URL, token: string): void {
+function startLinkDownload(url: URL, token: string, notes: string): Toast {
   const isOwnOrigin = url.origin === location.origin;
   if (!isOwnOrigin || !hasSessionCookie()) url.searchParams.set("token", token);
-  // A link to another gateway is a navigation, which must not replace the console.
-  clickLink({ href: url.href, download: "", target: isOwnOrigin ? "" : "_blank" });
+  // A link to another gateway is a navigation, which needs a new window. A browser opens one only during a click.
+  if (!isOwnOrigin)
+    return { text: `The export is too large for this page, and is not saved yet.${notes}`, link: url.href };
+  clickLink({ href: url.href, download: "" });
+  return { text: `The download has started. The browser's download list shows whether it completes.${notes}` };
 }
 
 /** Returns the file's name, or null if the browser's storage cannot hold it. A logout ends the download. */
@@ -124,7 +128,7 @@ async function saveExport(
   backend: Backend,
   request: ExportRequest,
   onProgress: (fraction: number) => void,
-): Promise<string> {
+): Promise<Toast> {
   const { token } = backend.session;
   const signal = AbortSignal.timeout(Math.ceil(IDLE_TIMEOUT_MS + getDurationMs(request.range) / MIN_READ_SPEED));
   const manifestUrl = makeExportUrl(backend, request, "json").href;
@@ -141,13 +145,11 @@ async function saveExport(
   const name = await downloadFile(backend, url, totalBytes > MAX_BUFFERED_BYTES, (sizeBytes) =>
     onProgress(Math.min(1, sizeBytes / totalBytes)),
   );
-  if (name !== null) return `Downloaded ${name}.${notes}`;
-  startLinkDownload(url, token);
-  return `The download has started. The browser's download list shows whether it completes.${notes}`;
+  return name === null ? startLinkDownload(url, token, notes) : { text: `Downloaded ${name}.${notes}` };
 }
 
 /** Returns a message for the user. The browser asks before it leaves the page meanwhile. */
-export async function downloadExport(...parameters: Parameters<typeof saveExport>): Promise<string> {
+export async function downloadExport(...parameters: Parameters<typeof saveExport>): Promise<Toast> {
   const confirmUnload = (event: Event): void => event.preventDefault();
   addEventListener("beforeunload", confirmUnload);
   ++activeCount;

@@ -6,16 +6,20 @@ const TOAST_DURATION_MS = 10_000;
 export interface Toast {
   text: string;
   undo?: () => void;
+  /** A download that the user must start. The toast stays until then. */
+  link?: string;
 }
 
 export const toast = createUserSignal<Toast | null>(null);
 let timer: number | undefined;
 
-export function showToast(text: string, undo?: () => void): void {
-  toast.value = { text, undo };
+export function setToast(next: Toast): void {
+  toast.value = next;
   clearTimeout(timer);
-  timer = setTimeout(() => (toast.value = null), TOAST_DURATION_MS);
+  if (!next.link) timer = setTimeout(() => (toast.value = null), TOAST_DURATION_MS);
 }
+
+export const showToast = (text: string, undo?: () => void): void => setToast({ text, undo });
 
 export function showError(error: unknown): void {
   showToast(describeError(error));

@@ -100,6 +100,8 @@ export class ArchivePlayer {
   /** "ahead": the queue ends at a clock step. "crossing": the next block that is read sets the position. */
   private clockStepState: "none" | "ahead" | "crossing" = "none";
   private isChoosingPass = false;
+  /** A probe has found nothing to play in a gap since this reading started. */
+  private isGapConfirmed = false;
   private decodedBlock: bigint | null = null;
 
   /**
@@ -194,7 +196,7 @@ export class ArchivePlayer {
     this.cancelRequest = this.nextBlock = null;
     this.firstBlockUtcMs = Infinity;
     this.admittedEndUtcMs = this.positionUtcMs;
-    this.isAtEnd = false;
+    this.isAtEnd = this.isGapConfirmed = false;
     this.retryTimeMs = 0;
   }
 
@@ -279,8 +281,14 @@ export class ArchivePlayer {
       : undefined;
   }
 
+  /** A reading returns earlier blocks with future dates first, so it may start with a gap that is none. */
+  private isAwaitingProbe(gapEnd: QueuedFrame | undefined): boolean {
+    return !!gapEnd && this.isInitialGap(gapEnd) && !this.isGapConfirmed && this.positionUtcMs < gapEnd.decodeTimeMs;
+  }
+
   private advancePosition(elapsedMs: number): void {
     const gapEnd = this.findGapEnd();
+    if (this.isAwaitingProbe(gapEnd)) return;
     this.gapElapsedMs = gapEnd ? this.gapElapsedMs + elapsedMs : 0;
     // The position waits for the archive and for the decoder.
     if (this.queue.length === 0 || this.decoder.isBusy) return;
@@ -309,12 +317,20 @@ export class ArchivePlayer {
    * `block` is backfill, unless it was captured after the gap's end: then a clock has stepped back into the gap. Playback
    * keeps the order of capture, but a reading that starts in the gap must skip the blocks before that step.
    */
-  private async handleGapFootage(block: Block): Promise<void> {
+  private async handleGapFootage(block: Block | undefined): Promise<void> {
     const gapEnd = this.findProbedGapEnd();
+    if (!block) {
+      this.isGapConfirmed = true;
+      return;
+    }
     if (gapEnd && block.id > gapEnd.block) {
       if (!this.isInitialGap(gapEnd)) return;
+      const { readingNumber } = this;
       const startBlock = await findNextPassStart(this.client, this.camera, gapEnd.decodeTimeMs, gapEnd.block);
-      if (startBlock === undefined || startBlock <= this.passStartBlock || this.isDue(gapEnd.decodeTimeMs)) return;
+      if (startBlock === undefined || startBlock <= this.passStartBlock || this.isDue(gapEnd.decodeTimeMs)) {
+        this.isGapConfirmed ||= readingNumber === this.readingNumber;
+        return;
+      }
       this.passStartBlock = startBlock;
       if (this.isTimeLapse) this.positionUtcMs = this.startUtcMs;
     }
@@ -440,6 +456,7 @@ export class ArchivePlayer {
       this.estimatedSpans.some((span) => span.beginUtcMs - ROUNDING_MS <= pictureUtcMs && pictureUtcMs < span.endUtcMs);
     const common = { positionUtcMs, isIncomplete, pictureUtcMs, isDateEstimated };
     const gapEnd = this.findGapEnd();
+    if (this.isAwaitingProbe(gapEnd)) return { ...common, state: "loading" };
     if (gapEnd) return { ...common, state: "gap", resumeUtcMs: gapEnd.decodeTimeMs };
     // A time-lapse's clock runs up to minutes ahead of its picture.
     if (this.isTimeLapse) common.positionUtcMs = this.decodedUtcMs ?? this.startUtcMs;

@@ -11,10 +11,10 @@ export class GapProbe {
   private cancelRequest: (() => void) | null = null;
   private nextProbeTimeMs = -Infinity;
 
-  /** `handleFootage` gets the first playable block whose date is in the gap. */
+  /** `handleFootage` gets the first playable block whose date is in the gap, or undefined if there is none. */
   constructor(
     private readonly client: ViewerClient,
-    private readonly handleFootage: (block: Block) => void,
+    private readonly handleFootage: (block: Block | undefined) => void,
   ) {}
 
   /** `gap` spans the missing footage, and starts at the keyframe before it. */
@@ -40,8 +40,8 @@ export class GapProbe {
           block.captureUtcMs + block.durationMs > gap.beginUtcMs + MIN_OVERLAP_MS &&
           block.captureUtcMs < gap.endUtcMs - MIN_OVERLAP_MS,
       );
-      if (footage) this.handleFootage(footage);
-      else if (next) this.readPage(gap, next, filter);
+      if (footage || !next) this.handleFootage(footage);
+      else this.readPage(gap, next, filter);
     });
   }
 }

@@ -8,7 +8,7 @@ import { focusSearchField, isPageVisible, useShortcuts } from "../app/hooks";
 import { navigateTo, navigationCount, route } from "../app/navigation";
 import { formatRoute } from "../app/route";
 import { session } from "../app/session";
-import { toast } from "../app/toast";
+import { showToast, toast } from "../app/toast";
 import { BearingBar } from "./bearings";
 import { CameraView } from "./camera_view";
 import { useGroupShortcuts } from "./group_list";
@@ -95,7 +95,7 @@ function CurrentView(): JSX.Element {
 }
 
 function ToastBar(): JSX.Element {
-  const { text, undo } = toast.value ?? {};
+  const { text, undo, link } = toast.value ?? {};
   const handleUndo = (): void => {
     toast.value = null;
     undo?.();
@@ -104,6 +104,16 @@ function ToastBar(): JSX.Element {
     <div class="toast" role="status">
       {text}
       {undo && <button onClick={handleUndo}>Undo</button>}
+      {link && (
+        <a
+          href={link}
+          target="_blank"
+          rel="noreferrer"
+          onClick={() => showToast("The browser's download list shows whether it completes.")}
+        >
+          Save it with the browser
+        </a>
+      )}
     </div>
   );
 }

@@ -5,7 +5,7 @@ import { useBackend } from "../app/backend";
 import { downloadExport } from "../app/download";
 import { describeFootage, type Span } from "../app/footage";
 import { session } from "../app/session";
-import { showToast } from "../app/toast";
+import { setToast, type Toast } from "../app/toast";
 import { Dialog } from "./dialog";
 import { formatRange, parseRange, RangeFields } from "./range_fields";
 import { loadFootage } from "./timeline";
@@ -50,8 +50,8 @@ export function ExportDialog(props: { camera: number; range: Span; onClose: () =
     setProgress(0);
     const request = { camera, range, extension, allowsIncomplete: isArchiveIncomplete, timeLapseSeconds };
     // The download continues if the dialog is closed.
-    const handleSuccess = (message: string): void => {
-      showToast(message);
+    const handleSuccess = (result: Toast): void => {
+      setToast(result);
       if (isOpen.current) onClose();
     };
     const handleFailure = (error: unknown): void => {

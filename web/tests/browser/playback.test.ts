@@ -277,6 +277,20 @@ describe("playback", () => {
     assert.ok(readFileSync(await download.path()).equals(Buffer.from(expected)));
   });
 
+  it("offers a link to an export that the browser's storage cannot hold after a failover", async (test) => {
+    const { page } = await openFootage(test, 5000);
+    await page.evaluate("void (Response.prototype.blob = () => Promise.reject(new TypeError()))");
+    test.after(() => cluster.resumeNodes());
+    cluster.pauseNodes("gateway:0");
+    await page.waitForSelector(`.indicator[title*="Connected to ${cluster.gateways[1]}"]`);
+    await page.keyboard.press("e");
+    await page.click("text=Download MP4");
+    const link = page.getByRole("link", { name: "Save it with the browser" });
+    const response = await fetch((await link.getAttribute("href"))!);
+    assert.equal(response.headers.get("Content-Type"), "video/mp4");
+    await response.arrayBuffer();
+  });
+
   /** Starts an export of over 1 GiB whose body never ends. `prepare` runs once the login has installed the workers. */
   async function startEndlessExport(test: TestContext, prepare?: (page: Page) => Promise<unknown>) {
     const { page } = await openFootage(test, 5000);

@@ -101,6 +101,16 @@ describe("steering", () => {
       return sendTimes.at(-1);
     });
     assert.ok(Date.parse(sendTimes.at(-1)!) >= clickTimeMs - 1000);
+
+    // No status corrects a forward step of the computer's clock.
+    await page.route("**/api/v1/status", () => undefined);
+    await page.evaluate("{ const getTime = Date.now; Date.now = () => getTime() + 3600_000; }");
+    sendTimes.length = 0;
+    await waitUntil("another command is sent", async () => {
+      await getButton(page, "Home").click();
+      return sendTimes.at(-1);
+    });
+    assert.ok(Date.parse(sendTimes.at(-1)!) < Date.now() + 600_000);
   });
 
   it("saves, recalls and removes a preset", async (test) => {

@@ -449,6 +449,17 @@ describe("ArchivePlayer", () => {
     });
   }
 
+  it("does not skip to earlier blocks with future dates while a slow line delays the search", async () => {
+    const { network, surface, player, runFrames } = startPausedPlayer(20_000, listRange(0, 120));
+    for (const index of listRange(30, 60)) network.socket.archiveOptions.set(index, { dateOffsetMs: 3600_000 });
+    player.isPaused = false;
+    for (let reply = 0; reply < 12 && !surface.pictureTimes.includes(20_000); ++reply) {
+      network.runUntil(network.nowMs + 1500, () => assert.notEqual(player.renderFrame().state, "gap"));
+      await runFrames(1);
+    }
+    assert.ok(surface.pictureTimes.includes(20_000) && Math.max(...surface.pictureTimes) < 3600_000);
+  });
+
   it("plays blocks with future dates in the order of capture", async () => {
     const { network, surface, player, runFrames } = startPausedPlayer(5000, listRange(0, 120));
     for (const index of listRange(30, 40)) network.socket.archiveOptions.set(index, { dateOffsetMs: 3600_000 });
