@@ -42,7 +42,7 @@ class ArchiveNode final : public Node {
   void handle_connected(MonotonicTime now, NodeId peer) override {
     if (environment_.links.is_peer(peer)) {
       environment_.links.handle_connected(now, peer.index);
-    } else if (peer.role == Role::kGateway) {
+    } else if (peer.role == Role::kGateway && !environment_.config.retired_nodes.contains(peer)) {
       environment_.gateways.insert(peer);
     } else {
       environment_.context.network->disconnect(peer);

@@ -32,6 +32,8 @@ struct ArchiveConfig {
   // The time in which the background scrub verifies all stored blocks once.
   Duration scrub_period = 14 * 24h;
   archive::PlacementConfig placement;
+  // Refused, since one whose host still runs has an outdated placement for good.
+  std::set<NodeId> retired_nodes;
 };
 
 // Uses context.network and context.file_system, and reports on_durable(). Throws ConfigError if `config` is invalid.

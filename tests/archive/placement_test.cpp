@@ -176,6 +176,17 @@ TEST(ArchivePlacement, NodeIsNotDrainedWhileAGatewayStillWritesToIt) {
   expect_three_copies(cluster, Placement(4, config), 30);
 }
 
+TEST(ArchivePlacement, RemovedGatewayThatStillRunsDoesNotPreventDraining) {
+  ArchiveCluster cluster({.archive_count = 4, .retired_nodes = {{Role::kGateway, 1}}});
+  store_all_cameras(cluster, 0, 30);
+  const PlacementConfig config{.retiring_nodes = {3}};
+  cluster.set_placement(config);
+  cluster.set_gateway_placement(1, {});
+  cluster.run_for(5s);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_metric(3, "archive_drained") == 1; }));
+  expect_three_copies(cluster, Placement(4, config), 30);
+}
+
 TEST(ArchivePlacement, CompleteReadsHaveEverySavedBlockInAnyOrderOfRestarts) {
   const PlacementConfig config = move_all_replicas();
   for (std::uint64_t seed = 0; seed < 6; ++seed) {

@@ -15,7 +15,9 @@ int main(int argument_count, char** arguments) {
     context.run_in_background = [&](std::function<void()> task) {
       boost::asio::post(compactor_thread, std::move(task));
     };
-    const std::unique_ptr<Node> node = make_archive_node(context, process.get_config().archive);
+    ArchiveConfig config = process.get_config().archive;
+    config.retired_nodes = process.get_config().wired.retired;
+    const std::unique_ptr<Node> node = make_archive_node(context, config);
     runtime.start_node(*node);
     runtime.run_loop();
   });
