@@ -22,6 +22,7 @@ class DecodableChain {
   }
 
   [[nodiscard]] BlockId get_last_block() const { return last_block_; }
+  [[nodiscard]] bool has_gap() const { return !later_blocks_.empty(); }
   // The time since the last decodable block, if undecodable ones have followed it.
   [[nodiscard]] Duration get_break_duration(MonotonicTime now) const {
     return later_blocks_.empty() ? Duration::zero() : now - advance_time_;

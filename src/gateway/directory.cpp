@@ -129,9 +129,12 @@ void Directory::merge_update(GatewayId peer, const DirectoryUpdate& update, Dura
                                            : camera.peer_sources.erase(peer) > 0;
     if (report.source && report.source->is_primary) {
       camera.is_watched = report.has_demand;
-      if (!report.source->stall_cause) camera.was_undecodable_at_peer = report.source->is_undecodable();
+      if (!report.source->stall_cause)
+        camera.was_undecodable_at_peer = report.source->last_block.sequence != SourceState::kWhole;
     } else if (report.source) {
       camera.chains.main.add_block(kDistantPast, report.source->last_block, /*is_keyframe=*/true);
+      if (report.picture && report.picture->gateway == peer && report.source->last_block != BlockId{})
+        camera.was_undecodable_at_peer = report.source->last_block < report.picture->block;
     }
     if (const SourceState* verdict = find_remote_verdict(camera)) {
       camera.remember_cause(verdict->stall_cause);
@@ -165,7 +168,9 @@ SourceState Directory::compute_state(MonotonicTime now, const Camera& camera, co
   state.stall_cause = record.find_stall_cause(now, monitor_);
   if (!record.picture) return state;
   state.last_block = record.picture->block;
-  if (!state.stall_cause) state.last_block.sequence = is_undecodable(now, record.picture->camera) ? 1 : 0;
+  if (state.stall_cause) return state;
+  state.last_block.sequence = camera.chains.main.has_gap() ? SourceState::kWaiting : SourceState::kWhole;
+  if (is_undecodable(now, record.picture->camera)) state.last_block.sequence = SourceState::kBroken;
   return state;
 }
 

@@ -87,7 +87,7 @@ class Directory {
     std::uint64_t pin_version = 0;
     // As its primary source last reported.
     bool is_watched = false;
-    // In a primary peer's last report without a stall. It outlasts that peer's stall or failure.
+    // In the last report without a stall of the peer with the newest block. It outlasts that peer's stall or failure.
     bool was_undecodable_at_peer = false;
 
     void remember_cause(std::optional<GapCause> stall_cause);

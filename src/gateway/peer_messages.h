@@ -34,17 +34,20 @@ struct StatusReport {
 
 // What a source of a camera reports whenever it changes.
 struct SourceState {
+  // Whether the newest block can be decoded. kWaiting: a block before it is missing, but may only have been overtaken.
+  enum ChainState : std::uint8_t { kWhole, kBroken, kWaiting };
+
   // The camera sends its main stream here, so `stall_cause` is set.
   bool is_primary = false;
   bool has_substream_video = false;
   std::optional<GapCause> stall_cause;
-  // The newest block. Unless the camera is stalled, only its epoch, with sequence 1 if it cannot be decoded, else 0.
+  // The newest block. Unless the camera is stalled, only its epoch, with a ChainState as its sequence.
   // Unless `is_primary`, the last decodable block while media still arrives here, and otherwise zero.
   BlockId last_block;
   // So many peers subscribe that they must share relaying gateways.
   bool is_popular = false;
 
-  [[nodiscard]] bool is_undecodable() const { return !stall_cause && last_block.sequence == 1; }
+  [[nodiscard]] bool is_undecodable() const { return !stall_cause && last_block.sequence == kBroken; }
   bool operator==(const SourceState&) const = default;
 };
 

@@ -180,6 +180,26 @@ TEST_P(OverloadState, CameraThatChangesItsGatewayAfterALostBlockIsLiveOnlyAtAKey
   EXPECT_EQ(get_snapshot().stall_cause, std::nullopt);
 }
 
+TEST_P(OverloadState, CameraThatChangesItsGatewayJustAfterALostBlockIsNotLive) {
+  cluster.decode_block(0, capture_stream_block(StreamKind::kMain, /*is_keyframe=*/true));
+  std::ignore = capture_stream_block(StreamKind::kMain, /*is_keyframe=*/false);
+  decode_delta_blocks(0, StreamKind::kMain, 1);
+  cluster.send_status(1, 0);
+  decode_delta_blocks(1, StreamKind::kMain, 5);
+  EXPECT_THAT(list_snapshot_causes(), Each(Ne(std::nullopt)));
+}
+
+TEST_P(OverloadState, BlockAfterALostOneThatAStandbyGatewayDecodesIsNotLive) {
+  cluster.decode_block(0, capture_stream_block(StreamKind::kMain, /*is_keyframe=*/true));
+  cluster.run_for(2s);
+  std::ignore = capture_stream_block(StreamKind::kMain, /*is_keyframe=*/false);
+  cluster.send_status(1, 0);
+  cluster.run_for(100ms);
+  decode_delta_blocks(0, StreamKind::kMain, 1);
+  decode_delta_blocks(1, StreamKind::kMain, 5);
+  EXPECT_THAT(list_snapshot_causes(), Each(Ne(std::nullopt)));
+}
+
 TEST_P(OverloadState, BlockThatThePreviousGatewayDecodesLastKeepsTheCameraLive) {
   decode_delta_blocks(0, StreamKind::kMain, 1);
   const Block overtaken_block = capture_stream_block(StreamKind::kMain, /*is_keyframe=*/true);
