@@ -57,15 +57,13 @@ RemoteClient::RemoteClient(const Endpoints& endpoints, bool is_archive_only)
     if (camera.value("has_substream", false)) cameras_with_substream_.insert(camera.at("id").get<CameraId>());
   }
   // A camera whose key is revoked has only its site.
-  Endpoints responsive_endpoint = endpoints;
-  responsive_endpoint.gateway_urls = {endpoints.gateway_urls[reply.gateway_index]};
-  const ApiReply sites = fetch_json(responsive_endpoint, "/api/v1/sites");
+  const ApiReply sites = fetch_json(endpoints, "/api/v1/sites", reply.gateway_index);
   for (const auto& site : sites.body.at("sites")) {
     const std::optional<NodeId> id = parse_node_id(site.at("node").get<std::string>());
     if (id && id->role == Role::kCamera) camera_names_[id->index] = {site.at("name"), site.at("site_id")};
   }
   for (std::size_t offset = 0; offset < endpoints.gateway_urls.size(); ++offset) {
-    config_.gateways.push_back(static_cast<GatewayId>((reply.gateway_index + offset) % endpoints.gateway_urls.size()));
+    config_.gateways.push_back(static_cast<GatewayId>((sites.gateway_index + offset) % endpoints.gateway_urls.size()));
   }
 }
 

@@ -139,12 +139,14 @@ void print_cameras(const Json& cameras, bool lists_all) {
 }
 
 int show_status(const StatusOptions& options) {
-  Endpoints endpoints = options.gateway.resolve_endpoints();
-  const ApiReply status = fetch_json(endpoints, "/api/v1/status");
+  const Endpoints endpoints = options.gateway.resolve_endpoints();
+  const ApiReply camera_reply = fetch_json(endpoints, "/api/v1/cameras");
+  const ApiReply node_reply = fetch_json(endpoints, "/api/v1/nodes", camera_reply.gateway_index);
+  // Last, so that it names a gateway that still answers.
+  const ApiReply status = fetch_json(endpoints, "/api/v1/status", node_reply.gateway_index);
   const std::string url = endpoints.gateway_urls[status.gateway_index];
-  endpoints.gateway_urls = {url};
-  const Json cameras = fetch_json(endpoints, "/api/v1/cameras").body.at("cameras");
-  const Json nodes = fetch_json(endpoints, "/api/v1/nodes").body.at("nodes");
+  const Json& cameras = camera_reply.body.at("cameras");
+  const Json& nodes = node_reply.body.at("nodes");
   if (options.prints_json) {
     print_json({{"url", url}, {"status", status.body}, {"cameras", cameras}, {"nodes", nodes}});
   } else {

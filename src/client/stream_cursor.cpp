@@ -11,6 +11,8 @@ constexpr Duration kMaxDeliveryAge = kLiveDeadline - 40ms;
 constexpr Duration kOverdueTimeout = 1700ms;
 // A gateway starts a subscription with a block that has been cached for this long, if it has one.
 constexpr Duration kMinCachedAge = 50ms;
+// A camera starts a requested substream at a keyframe. One that takes longer has none.
+constexpr Duration kMaxGopDuration = 15s;
 constexpr std::size_t kMaxRecoverableRangeCount = 32;
 
 BlockId get_predecessor(BlockId block) { return BlockId::from_number(block.to_number() - 1); }
@@ -153,6 +155,8 @@ void StreamCursor::set_stalled(GapCause cause, Events& events) {
 
 void StreamCursor::poll(MonotonicTime now, GapCause overdue_cause, Events& events) {
   if (options_.is_keyframes_only || now < overdue_time_) return;
+  if (is_priming_ && stall_cause_ == GapCause::kWaitingForKeyframe && overdue_cause == GapCause::kCameraSilent)
+    stall_cause_.reset();
   const GapCause cause = stall_cause_.value_or(overdue_cause);
   const auto open = open_blocks_.find(next_block_);
   if (open != open_blocks_.end() && now - open->second.capture_time > kLiveDeadline) {
@@ -168,9 +172,11 @@ StreamPosition StreamCursor::get_position() const {
   return {next_block_, open == open_blocks_.end() ? 0 : static_cast<std::uint32_t>(open->second.media.size())};
 }
 
-std::optional<GapCause> StreamCursor::find_open_block_cause() const {
-  const auto open = open_blocks_.find(next_block_);
-  return open == open_blocks_.end() ? std::nullopt : std::optional(open->second.gap_cause);
+GapCause StreamCursor::infer_silence_cause(MonotonicTime now) const {
+  // A camera completes every block that it has begun, even if the source stops.
+  if (const auto open = open_blocks_.find(next_block_); open != open_blocks_.end()) return open->second.gap_cause;
+  return is_priming_ && now - subscribe_time_ < kMaxGopDuration ? GapCause::kWaitingForKeyframe
+                                                                : GapCause::kCameraSilent;
 }
 
 Duration StreamCursor::compute_lookback(MonotonicTime now) const {

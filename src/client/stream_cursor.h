@@ -55,8 +55,8 @@ class StreamCursor {
   [[nodiscard]] Duration compute_lookback(MonotonicTime now) const;
   [[nodiscard]] BlockId get_first_unseen_block() const { return std::max(first_unseen_block_, next_block_); }
   [[nodiscard]] std::optional<GapCause> get_failover_cause() const { return failover_cause_; }
-  // If the next block has begun to arrive, the gateway's most likely cause for a loss of its remainder.
-  [[nodiscard]] std::optional<GapCause> find_open_block_cause() const;
+  // Why a substream sends nothing although its gateway reports no stall.
+  [[nodiscard]] GapCause infer_silence_cause(MonotonicTime now) const;
 
  private:
   struct OpenBlock {

@@ -242,9 +242,7 @@ class ViewerClient::Implementation {
     if (is_silent && has_failed) cursor.set_stalled(selector.get_failure_cause(now), events);
     // A gateway sends no notice while the main stream arrives, even if the camera has no working substream.
     const bool is_source_silent = stream == StreamKind::kSubstream && !is_silent && !selector.is_line_slow(now);
-    // A camera completes every block that it has begun, even if the source stops.
-    const GapCause cause =
-        is_source_silent ? cursor.find_open_block_cause().value_or(GapCause::kCameraSilent) : GapCause::kSlowConnection;
+    const GapCause cause = is_source_silent ? cursor.infer_silence_cause(now) : GapCause::kSlowConnection;
     cursor.poll(now, has_failed ? selector.get_failure_cause(now) : cursor.get_failover_cause().value_or(cause),
                 events);
     return events;

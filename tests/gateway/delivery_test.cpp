@@ -229,6 +229,16 @@ TEST_P(Delivery, PauseOfTheViewerBeyondTheGatewaysTimeoutIsNoFailover) {
   EXPECT_EQ(viewer.records.back().kind, Kind::kLive);
 }
 
+TEST_P(Delivery, SubstreamThatHasNotStartedWaitsForAKeyframeBeforeItIsSilent) {
+  viewer.subscribe(0, {.has_main_stream = false, .has_substream = true, .requests_substream = true});
+  for (const GapCause expected : {GapCause::kWaitingForKeyframe, GapCause::kCameraSilent}) {
+    viewer.records.clear();
+    cluster.run_for(10s);
+    EXPECT_THAT(viewer.get_records(Kind::kStall),
+                ::testing::ElementsAre(::testing::Field(&ViewerRecord::cause, expected)));
+  }
+}
+
 TEST_P(Delivery, SubscriberOfOnlyTheSubstreamLearnsTheCauseOfEachStall) {
   camera.substream_block_bytes = 200;
   viewer.subscribe(0, {.has_main_stream = false, .has_substream = true, .requests_substream = true});

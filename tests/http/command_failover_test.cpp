@@ -22,12 +22,13 @@ class CommandFailoverTest : public ServerFixture {
     return fmt::format(" --endpoints endpoints.json --gateway http://127.0.0.1:{},{}",
                        mock_gateway.local_endpoint().port(), get_url());
   }
-  std::jthread answer_one_request(int status) {
-    return std::jthread([this, status] {
+  std::jthread answer_one_request(int status, std::string body = "{}") {
+    return std::jthread([this, status, body] {
       Tcp::socket socket = mock_gateway.accept();
       std::string request;
       asio::read_until(socket, asio::dynamic_buffer(request), "\r\n\r\n");
-      asio::write(socket, asio::buffer(fmt::format("HTTP/1.1 {} Refused\r\nContent-Length: 2\r\n\r\n{{}}", status)));
+      asio::write(socket, asio::buffer(fmt::format("HTTP/1.1 {} Refused\r\nContent-Length: {}\r\n\r\n{}", status,
+                                                   body.size(), body)));
     });
   }
   [[nodiscard]] bool wait_for_overload(bool is_overloaded) {
@@ -44,6 +45,19 @@ TEST_F(CommandFailoverTest, OnlyBadInputHasExitStatus2) {
   for (const auto& [status, expected] : {std::pair{429, "exit=0"}, {409, "exit=1"}, {400, "exit=2"}}) {
     const std::jthread server = answer_one_request(status);
     EXPECT_THAT(run_ridgeline("hold list" + get_gateway_options()), HasSubstr(expected)) << status;
+  }
+}
+
+TEST_F(CommandFailoverTest, CommandsContinueAtTheNextGatewayIfTheFirstFailsBetweenTwoRequests) {
+  start_cluster(1, 3);
+  for (const std::string command : {"status", "watch 3 --duration-s 0.1"}) {
+    mock_gateway = Tcp::acceptor(io_context, {asio::ip::address_v4::loopback(), 0});
+    const std::string options = get_gateway_options();
+    const std::string cameras = send_get("/api/v1/cameras").body();
+    auto output = std::async(std::launch::async, [&] { return run_ridgeline(command + options); });
+    answer_one_request(200, cameras).join();
+    mock_gateway.close();
+    EXPECT_THAT(output.get(), HasSubstr("exit=0")) << command;
   }
 }
 

@@ -83,6 +83,23 @@ TEST_F(LiveTest, ReloadReplacesTheCertificateUnlessItIsInvalid) {
   EXPECT_THAT(send_get("/metrics").body(), testing::HasSubstr("\nridgeline_tls_certificate_expiry_seconds 259"));
 }
 
+TEST_F(LiveTest, RunningClientTrustsACertificateThatIsAddedToItsFile) {
+  enable_tls("IP:127.0.0.1");
+  run_command("cp certificate.pem trusted.pem");
+  enable_tls("IP:127.0.0.1");
+  start_cluster();
+  Endpoints endpoints = get_endpoints();
+  endpoints.certificate_authority_file = get_path("trusted.pem");
+  BlockRecorder recorder;
+  std::atomic<bool> has_failed = false;
+  TestViewer viewer(endpoints, recorder, {.on_error = [&](GatewayId, const std::string&, bool) { has_failed = true; }});
+  viewer.subscribe(kCamera);
+  ASSERT_TRUE(wait_until([&] { return has_failed.load(); }));
+  run_command("cat certificate.pem >> trusted.pem");
+  EXPECT_TRUE(wait_for_viewer_count(1));
+  viewer.stop();
+}
+
 TEST_F(LiveTest, TlsNeedsTheRightName) {
   enable_tls("DNS:north.test");
   start_cluster();

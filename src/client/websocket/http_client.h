@@ -38,8 +38,8 @@ struct ApiReply {
 ApiReply request_json(const Endpoints& endpoints, http::verb method, const std::string& target,
                       const nlohmann::ordered_json& body = nullptr, std::size_t first_index = 0);
 
-inline ApiReply fetch_json(const Endpoints& endpoints, const std::string& target) {
-  return request_json(endpoints, http::verb::get, target);
+inline ApiReply fetch_json(const Endpoints& endpoints, const std::string& target, std::size_t first_index = 0) {
+  return request_json(endpoints, http::verb::get, target, nullptr, first_index);
 }
 
 }  // namespace ridgeline

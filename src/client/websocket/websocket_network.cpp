@@ -8,6 +8,7 @@
 #include <map>
 
 #include "client/websocket/message_socket.h"
+#include "core/error.h"
 
 namespace ridgeline {
 namespace {
@@ -56,7 +57,7 @@ class WebSocketNetwork final : public WiredNetwork {
   WebSocketNetwork(EventLoop& loop, const Endpoints& endpoints, WebSocketOptions options)
       : loop_(loop),
         options_(std::move(options)),
-        token_(endpoints.token),
+        endpoints_(endpoints),
         tls_context_(make_client_tls_context(endpoints)) {
     for (const std::string& url : endpoints.gateway_urls) addresses_.push_back(parse_gateway_url(url));
   }
@@ -136,10 +137,18 @@ class WebSocketNetwork final : public WiredNetwork {
     });
     // Copies, because the network may be destroyed during any wait.
     const GatewayAddress address = addresses_[peer.index];
-    const std::string token = token_;
+    const std::string token = endpoints_.token;
     const bool is_archive_only = options_.is_archive_only;
+    reload_certificates();
     co_await connection->stream.connect(address, tls_context_);
     co_return co_await connection->socket.request_upgrade(address, token, is_archive_only);
+  }
+
+  // A recorder runs for longer than a gateway's certificate lasts.
+  void reload_certificates() try {
+    if (!endpoints_.certificate_authority_file.empty()) tls_context_ = make_client_tls_context(endpoints_);
+  } catch (const ConfigError&) {
+    // The file is being replaced, so the previous certificates stay.
   }
 
   Task<> deliver_messages(NodeId peer, Connection& connection) {
@@ -173,7 +182,7 @@ class WebSocketNetwork final : public WiredNetwork {
 
   EventLoop& loop_;
   WebSocketOptions options_;
-  std::string token_;
+  Endpoints endpoints_;
   asio::ssl::context tls_context_;
   std::vector<GatewayAddress> addresses_;
   std::map<NodeId, std::shared_ptr<Connection>> connections_;
