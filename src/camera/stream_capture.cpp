@@ -6,13 +6,15 @@ namespace ridgeline {
 namespace {
 
 constexpr Duration kSourceSilenceTimeout = 1s;
+// With a higher latency, a block is too old by the time that it has filled.
+constexpr Duration kMaxSourceLatency = kMaxReleaseAge - kBlockDuration;
 
 }  // namespace
 
 MonotonicTime StreamCapture::poll(MonotonicTime now) {
   while (const std::optional<CapturedFrame> frame = source_->read_frame(now)) add_frame(now, *frame);
   if (now >= builder_.get_timeout()) close_block(now);
-  const MonotonicTime pause_time = find_pause_cause(now) ? kNever : end_time_ + kSourceSilenceTimeout + 1us;
+  const MonotonicTime pause_time = find_pause_cause(now) ? kNever : get_pause_time() + 1us;
   return std::min({source_->get_next_read_time(now), builder_.get_timeout(), pause_time});
 }
 
@@ -20,13 +22,22 @@ void StreamCapture::close_block(MonotonicTime now) {
   if (builder_.is_open()) end_segment(now, {}, {}, true);
 }
 
+MonotonicTime StreamCapture::get_pause_time() const {
+  return std::min(due_time_ + kSourceSilenceTimeout, end_time_ + kMaxSourceLatency);
+}
+
 std::optional<GapCause> StreamCapture::find_pause_cause(MonotonicTime now) const {
-  return now - end_time_ > kSourceSilenceTimeout ? std::optional(source_->get_pause_cause()) : std::nullopt;
+  return now > get_pause_time() ? std::optional(source_->get_pause_cause()) : std::nullopt;
+}
+
+std::optional<GapCause> StreamCapture::find_latency_cause(MonotonicTime now) const {
+  return now - end_time_ > kLiveDeadline / 2 ? std::optional(source_->get_pause_cause()) : std::nullopt;
 }
 
 void StreamCapture::add_frame(MonotonicTime now, const CapturedFrame& frame) {
   if (listener_.handle_frame(now, frame) || builder_.must_close_before(frame)) close_block(now);
   end_time_ = frame.capture_time + frame.duration;
+  due_time_ = now + frame.duration;
   const bool opens_block = !builder_.is_open();
   const ByteView record = builder_.add_frame(now, frame, listener_.needs_own_block(frame) ? 0us : kBlockDuration);
   if (opens_block) listener_.open_block(now, builder_.get_header(), frame);

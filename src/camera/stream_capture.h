@@ -26,7 +26,7 @@ class StreamCapture {
   };
 
   StreamCapture(std::unique_ptr<VideoSource> source, MonotonicTime boot_time, Listener& listener)
-      : source_(std::move(source)), listener_(listener), end_time_(boot_time) {}
+      : source_(std::move(source)), listener_(listener), end_time_(boot_time), due_time_(boot_time) {}
 
   // Returns when to call again.
   MonotonicTime poll(MonotonicTime now);
@@ -36,10 +36,13 @@ class StreamCapture {
   [[nodiscard]] const BlockBuilder& get_builder() const { return builder_; }
   // Where the newest frame ends, or the boot time.
   [[nodiscard]] MonotonicTime get_end_time() const { return end_time_; }
-  // Empty while the source delivers frames.
+  // Empty while the source delivers frames that are recent enough for their blocks to be live.
   [[nodiscard]] std::optional<GapCause> find_pause_cause(MonotonicTime now) const;
+  // Empty unless the source's latency takes over half of kLiveDeadline.
+  [[nodiscard]] std::optional<GapCause> find_latency_cause(MonotonicTime now) const;
 
  private:
+  [[nodiscard]] MonotonicTime get_pause_time() const;
   void add_frame(MonotonicTime now, const CapturedFrame& frame);
   void end_segment(MonotonicTime now, ByteView records, Duration capture_offset, bool is_last);
 
@@ -47,6 +50,8 @@ class StreamCapture {
   Listener& listener_;
   BlockBuilder builder_;
   MonotonicTime end_time_;
+  // When the next frame is expected to arrive.
+  MonotonicTime due_time_;
 };
 
 }  // namespace ridgeline

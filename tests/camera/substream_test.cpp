@@ -49,7 +49,7 @@ class SubstreamTest : public testing::Test, public CameraReceiver::Listener, pub
                     std::optional<MonotonicTime> /*capture_time*/) override {}
   void handle_early_frame(MonotonicTime /*now*/, const EarlyFrame& /*frame*/, MonotonicTime /*capture_time*/) override {
   }
-  void handle_camera_status(MonotonicTime /*now*/, const CameraStatus& /*status*/) override {}
+  void handle_camera_status(MonotonicTime /*now*/, const CameraStatus& status) override { last_status = status; }
   void handle_relay_telemetry(MonotonicTime /*now*/, const RelayTelemetry& /*telemetry*/) override {}
   void on_captured(const Block& block) override {
     if (block.header.stream == StreamKind::kSubstream) blocks[block.header.id].header = block.header;
@@ -122,6 +122,7 @@ class SubstreamTest : public testing::Test, public CameraReceiver::Listener, pub
   SimulatedFileSystem file_system;
   TestMesh mesh;
   Duration encoder_latency{};
+  CameraStatus last_status;
   std::map<BlockId, SentBlock> blocks;
   std::map<BlockId, Bid> essential_main_bids;
 };
@@ -143,6 +144,24 @@ TEST_F(SubstreamTest, IsSentOnRequestIfFramesArriveLongAfterTheirCapture) {
     EXPECT_LT(keyframe.complete_time, keyframe.header.capture_time + kBlockDuration + encoder_latency + 100ms);
     EXPECT_EQ(keyframe.bid, Bid{});
   }
+}
+
+TEST_F(SubstreamTest, IsNotSentUnrequestedWhileTheMainStreamIsLiveDespiteItsLatency) {
+  encoder_latency = 1200ms;
+  start_network();
+  get_receiver().set_substream_requested(mesh.now, 0, false);
+  mesh.run_for(15s);
+  const double sent_bytes = mesh.get_metric(TestMesh::kCamera, "substream_bytes_sent_total");
+  mesh.run_for(5s);
+  EXPECT_EQ(mesh.get_metric(TestMesh::kCamera, "substream_bytes_sent_total"), sent_bytes);
+  EXPECT_TRUE(last_status.has_substream);
+  EXPECT_EQ(last_status.pause_cause, std::nullopt);
+}
+
+TEST_F(SubstreamTest, SourceWhoseLatencyLeavesNoBlockLiveCountsAsPaused) {
+  encoder_latency = 1600ms;
+  start_network();
+  EXPECT_NE(last_status.pause_cause, std::nullopt);
 }
 
 TEST_F(SubstreamTest, OnlyKeyframesBidMoreAsThePictureAges) {
