@@ -52,6 +52,7 @@ void StreamHub::subscribe(MonotonicTime now, Subscriber& subscriber, const Subsc
                           Subscriber::Kind kind) {
   Camera& camera = cameras_[request.camera];
   discard_outdated(now, request.camera, camera);
+  if (!request.options.is_keyframes_only) discard_keyframe_cache(request.camera, camera);
   if (subscriber.get_subscriptions().contains(request.camera)) {
     count_subscription(request.camera, camera, subscriber, -1);
   } else {
@@ -274,6 +275,16 @@ void StreamHub::discard_outdated(MonotonicTime now, CameraId id, Camera& camera)
   camera.location.reset();
   const std::optional<PictureReport>& picture = directory_.get_record(id).picture;
   if (picture && picture->gateway != self_) camera.buffers.main.clear_cache();
+}
+
+// A keyframes-only subscription at a peer fills the cache with holes, and has moved the peer's cursor past them. A new
+// subscription makes the peer send its own cache.
+void StreamHub::discard_keyframe_cache(CameraId id, Camera& camera) {
+  if (!camera.upstream || !camera.upstream->options.is_keyframes_only || camera.upstream->requests.empty()) return;
+  const std::optional<PictureReport>& picture = directory_.get_record(id).picture;
+  if (!picture || picture->gateway == self_) return;
+  router_.cancel_requests(*std::exchange(camera.upstream, std::nullopt));
+  for (const StreamKind stream : kStreamKinds) camera.buffers[stream].clear_cache();
 }
 
 void StreamHub::poll(MonotonicTime now) {

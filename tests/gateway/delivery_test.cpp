@@ -195,6 +195,26 @@ TEST_P(Delivery, KeyframesOnlySubscriptionGetsEveryKeyframeAndNothingElse) {
   full_viewer.check_promises();
 }
 
+// The first viewer fails over to a gateway whose only viewer takes keyframes, and one of those passes meanwhile.
+TEST(Lookback, HasNoHoleAfterAKeyframesOnlySubscription) {
+  TestCluster cluster(3);
+  cluster.add_camera(0, 0).gop_block_count = 3;
+  TestViewer& keyframe_viewer = cluster.add_viewer({2});
+  TestViewer& viewer = cluster.add_viewer({1, 2});
+  cluster.run_for(3s);
+  keyframe_viewer.subscribe(0, {.is_keyframes_only = true});
+  viewer.subscribe(0);
+  cluster.run_for(2s);
+  cluster.get_status(1).is_running = false;
+  cluster.run_for(3s);
+  EXPECT_GT(viewer.get_records(Kind::kLive).back().time, cluster.get_time() - 200ms);
+  EXPECT_THAT(viewer.get_records(Kind::kMissing), IsEmpty());
+  viewer.check_promises();
+  const std::vector<ViewerRecord>& keyframes = keyframe_viewer.records;
+  for (std::size_t index = 1; index < keyframes.size(); ++index)
+    EXPECT_EQ(keyframes[index].first.sequence, keyframes[index - 1].first.sequence + 3);
+}
+
 TEST_P(Delivery, ResubscribingPrimesFromCurrentVideo) {
   start_watching();
   viewer.get_client().unsubscribe(viewer.get_time(), 0);
