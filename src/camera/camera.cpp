@@ -33,6 +33,7 @@ class Camera final : public Node {
   MonotonicTime poll(MonotonicTime now) override {
     uplink_.gateway_client.select_primary(now, std::min(now - poll_time_, kBlockDuration));
     poll_time_ = now;
+    if (uplink_.gateway_client.get_route().distance_m == kInfiniteDistance) uplink_.redundancy.record_outage();
     uplink_.rate_controller.set_conditions(now, measure_conditions(now));
     MonotonicTime deadline = main_stream_.poll(now);
     if (substream_) {

@@ -24,6 +24,8 @@ struct CodingPlan {
   Duration pacing_window{};
   // Short against the pacing window, and long enough that relays handle several frames per wake-up.
   Duration pacing_interval = 33ms;
+  // Further symbols per source symbol, which follow after a pause in which the confirmation usually cancels them.
+  double reserve_ratio = 0;
 
   [[nodiscard]] bool is_paced() const { return pacing_window > 0us; }
 };

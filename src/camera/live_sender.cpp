@@ -32,7 +32,12 @@ void LiveSender::open_block(MonotonicTime now, const Opening& opening) {
 
 LiveSender::Entry LiveSender::make_entry(MonotonicTime now, const Opening& opening, const Entry* previous) {
   const BlockHeader& header = opening.header;
-  const CodingPlan plan = uplink_.redundancy.make_plan(opening.estimated_media_size, header.is_keyframe);
+  const RateController& controller = uplink_.rate_controller;
+  if (header.is_keyframe) keyframe_sequence_ = header.id.sequence;
+  using Margin = RedundancyController::Margin;
+  const Margin margin =
+      controller.is_draining_catch_up() && !opening.stale_picture_age ? Margin::kNarrow : Margin::kFull;
+  const CodingPlan plan = uplink_.redundancy.make_plan(opening.estimated_media_size, header.is_keyframe, margin);
   send_ratio_ = plan.send_ratio;
   MonotonicTime end_time = opening.close_time;
   if (plan.is_paced()) {
@@ -46,7 +51,9 @@ LiveSender::Entry LiveSender::make_entry(MonotonicTime now, const Opening& openi
           .block = OutgoingBlock(std::move(sealer), plan, end_time),
           .gateway = uplink_.gateway_client.get_primary().value(),
           .stale_picture_age = opening.stale_picture_age,
-          .is_demoted = opening.is_demoted};
+          .is_demoted = opening.is_demoted,
+          .is_in_gop_head = stream_ == StreamKind::kMain && controller.is_in_gop_head(header.capture_time),
+          .reserve_ratio = plan.reserve_ratio};
 }
 
 void LiveSender::append_segment(const MediaSegment& segment, std::size_t estimated_media_size) {
@@ -81,6 +88,7 @@ PacketClass LiveSender::get_packet_class(const Entry& entry) const {
   PacketClass packet_class = stream_ == StreamKind::kMain
                                  ? controller.get_main_class(entry.is_refresh() && !entry.is_demoted)
                                  : controller.get_substream_class();
+  if (entry.is_in_gop_head && !entry.is_refresh()) packet_class = controller.get_gop_head_class();
   const Duration bid = entry.stale_picture_age ? kMinRefreshBid + *entry.stale_picture_age / 2 : packet_class.bid;
   // Relays serve the oldest packet first, but cannot see that a resent block is nearer its deadline.
   packet_class.bid = std::chrono::floor<Bid>(std::clamp<Duration>(bid + entry.restart_age, 0us, Bid::max()));
@@ -117,7 +125,7 @@ void LiveSender::confirm_block(MonotonicTime now, Entry& entry) {
   if (entry.repair_time == kDistantPast) timer_.add_sample(now - entry.complete_time);
   if (entry.restart_age == 0us && entry.complete_time != kNever)
     tail_repair_.add_confirmation_delay(now - entry.complete_time);
-  report_sent(entry);
+  report_final_count(entry);
   const BlockHeader& header = entry.header;
   if (header.is_keyframe || header.capture_time < picture_time_ + kMinHoleDuration) {
     picture_time_ = std::max(picture_time_, header.capture_time + header.duration);
@@ -128,8 +136,10 @@ void LiveSender::confirm_block(MonotonicTime now, Entry& entry) {
 
 MonotonicTime LiveSender::poll(MonotonicTime now) {
   // The last entry may still be filling.
-  while (entries_.size() > 1 && now - entries_.front().header.capture_time > kRetention &&
+  while (entries_.size() > 1 &&
+         now - entries_.front().header.capture_time > std::max(kRetention, get_max_repair_age(entries_.front())) &&
          (!entries_.front().block || entries_.front().block->is_finished())) {
+    if (entries_.front().block) report_final_count(entries_.front());
     update_break_time(now, entries_.front(), earlier_break_time_);
     entries_.pop_front();
   }
@@ -139,6 +149,7 @@ MonotonicTime LiveSender::poll(MonotonicTime now) {
     if (entry.block) {
       follow_primary(now, entry);
       deadline = std::min(deadline, send_symbols(now, entry, previous));
+      send_reserve_symbols(now, entry);
       deadline = std::min({deadline, probe_block(now, entry), now < entry.overdue_time ? entry.overdue_time : kNever});
     }
     previous = &entry;
@@ -193,27 +204,48 @@ MonotonicTime LiveSender::send_tail_repair(MonotonicTime now, Entry& entry) {
   return entry.tail_schedule.get_deadline();
 }
 
+// The observer gets a block's count once it is final.
 void LiveSender::report_sent(Entry& entry) {
-  if (stream_ != StreamKind::kMain || std::exchange(entry.is_reported, true)) return;
+  if (stream_ != StreamKind::kMain || entry.is_reported) return;
   const OutgoingBlock& block = entry.block.value();
-  const auto sent_count = static_cast<int>(block.get_sent_count());
-  uplink_.redundancy.record_sent(entry.header.id, sent_count, block.get_plan());
+  const auto sent_count = static_cast<int>(block.get_sent_count() + entry.reserve_sent_count);
+  uplink_.redundancy.record_sent(entry.header.id, sent_count, block.get_plan(),
+                                 uplink_.rate_controller.may_expire_video());
+  entry.is_reported = entry.reserve_ratio <= 0;
+  if (!entry.is_reported) return;
   observer_.on_sent(entry.header.id, static_cast<int>(block.count_source_symbols()), sent_count, false);
+}
+
+void LiveSender::report_final_count(Entry& entry) {
+  entry.reserve_ratio = 0;
+  report_sent(entry);
 }
 
 bool LiveSender::can_arrive(MonotonicTime now, MonotonicTime capture_time, Duration max_age) const {
   return now + std::min(timer_.get_mean_delay(), kMaxRoundTrip) / 2 - capture_time < max_age;
 }
 
+// Whether the rest of a long GOP depends on the block, which is then worth repairing after it has ceased to be live.
+bool LiveSender::is_in_long_gop(const Entry& entry) const {
+  return stream_ == StreamKind::kMain && entry.header.id.sequence >= keyframe_sequence_ &&
+         uplink_.rate_controller.has_long_gop();
+}
+
+Duration LiveSender::get_max_repair_age(const Entry& entry) const {
+  return is_in_long_gop(entry) ? kMaxCatchUpAge : kMaxRepairAge;
+}
+
 bool LiveSender::may_repair(MonotonicTime now, const Entry& entry, bool is_small) const {
   const RateController& controller = uplink_.rate_controller;
   // A keyframe of the main stream is so large that its repair would prolong the congestion, unless little is missing.
-  if (entry.is_refresh() && (is_small || stream_ == StreamKind::kSubstream))
-    return controller.is_repair_enabled() && can_arrive(now, entry.header.capture_time, kMaxReleaseAge);
+  if ((entry.is_refresh() || entry.is_in_gop_head) && (is_small || stream_ == StreamKind::kSubstream)) {
+    return controller.is_repair_enabled() &&
+           can_arrive(now, entry.header.capture_time, is_in_long_gop(entry) ? kMaxCatchUpAge : kMaxReleaseAge);
+  }
   // The GOP has already broken, and the repair would pass the keyframe that ends the freeze.
   const bool is_frozen = picture_time_ != kDistantPast && now - picture_time_ > kMaxRepairAge;
   if (is_frozen && controller.is_congested() && !controller.has_substream() && !entry.header.is_keyframe) return false;
-  return controller.may_repair(is_small) && can_arrive(now, entry.header.capture_time, kMaxRepairAge);
+  return controller.may_repair(is_small) && can_arrive(now, entry.header.capture_time, get_max_repair_age(entry));
 }
 
 // After a change of primary, a block stays with a gateway that still works.
@@ -226,6 +258,19 @@ void LiveSender::follow_primary(MonotonicTime now, Entry& entry) {
   restart_block(now, entry);
 }
 
+// A block whose confirmation is overdue gets the rest of its plan, if the route has room for that in time.
+void LiveSender::send_reserve_symbols(MonotonicTime now, Entry& entry) {
+  OutgoingBlock& block = entry.block.value();
+  if (entry.reserve_ratio <= 0 || !block.is_finished() || now < entry.overdue_time) return;
+  if (can_arrive(now, entry.header.capture_time, get_max_repair_age(entry))) {
+    if (uplink_.rate_controller.is_congested()) return;
+    entry.reserve_sent_count =
+        static_cast<std::size_t>(std::ceil(entry.reserve_ratio * static_cast<double>(block.count_source_symbols())));
+    block.send_repair_symbols(entry.reserve_sent_count, make_sink(now, entry));
+  }
+  report_final_count(entry);
+}
+
 // One symbol makes the gateway report how many it has, even if it has none or does not know that the block has closed.
 MonotonicTime LiveSender::probe_block(MonotonicTime now, Entry& entry) {
   OutgoingBlock& block = entry.block.value();
@@ -235,7 +280,7 @@ MonotonicTime LiveSender::probe_block(MonotonicTime now, Entry& entry) {
     // The interval doubles, since probes pass the queues and would otherwise grow with them.
     entry.probe_time = now + std::max(timer_.get_timeout(), now - std::max(entry.complete_time, entry.repair_time));
   }
-  return can_arrive(now, entry.header.capture_time, kMaxRepairAge) ? entry.probe_time : kNever;
+  return can_arrive(now, entry.header.capture_time, get_max_repair_age(entry)) ? entry.probe_time : kNever;
 }
 
 void LiveSender::repair_block(MonotonicTime now, Entry& entry, std::size_t received_count) {

@@ -66,6 +66,10 @@ class LiveSender {
     GatewayId gateway = 0;
     std::optional<Duration> stale_picture_age;
     bool is_demoted = false;
+    bool is_in_gop_head = false;
+    // CodingPlan::reserve_ratio until those symbols have been sent or cancelled.
+    double reserve_ratio = 0;
+    std::size_t reserve_sent_count = 0;
     bool is_confirmed = false;
     bool is_reported = false;
     // When the last source symbol left for `gateway`.
@@ -88,9 +92,14 @@ class LiveSender {
   MonotonicTime send_symbols(MonotonicTime now, Entry& entry, const Entry* previous);
   MonotonicTime send_tail_repair(MonotonicTime now, Entry& entry);
   void report_sent(Entry& entry);
+  // Cancels the reserve symbols, unless they have been sent.
+  void report_final_count(Entry& entry);
   void confirm_block(MonotonicTime now, Entry& entry);
+  [[nodiscard]] bool is_in_long_gop(const Entry& entry) const;
+  [[nodiscard]] Duration get_max_repair_age(const Entry& entry) const;
   [[nodiscard]] bool may_repair(MonotonicTime now, const Entry& entry, bool is_small = false) const;
   void follow_primary(MonotonicTime now, Entry& entry);
+  void send_reserve_symbols(MonotonicTime now, Entry& entry);
   MonotonicTime probe_block(MonotonicTime now, Entry& entry);
   void repair_block(MonotonicTime now, Entry& entry, std::size_t received_count);
   bool send_repair(MonotonicTime now, Entry& entry, std::size_t symbol_count);
@@ -107,6 +116,8 @@ class LiveSender {
   // find_break_time() for the entries that have been removed.
   std::optional<MonotonicTime> earlier_break_time_;
   MonotonicTime picture_time_ = kDistantPast;
+  // Of the newest keyframe block that was sent.
+  std::uint32_t keyframe_sequence_ = 0;
   double send_ratio_ = 1;
   std::uint64_t sent_bytes_ = 0;
 };

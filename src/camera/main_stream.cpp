@@ -36,6 +36,7 @@ void MainStream::send_unsent_blocks(MonotonicTime now) {
   const Duration keyframe_wait =
       gop_duration > 0us ? unsent_blocks_->front().header.capture_time + gop_duration - now : Duration::max();
   if (!controller.is_catch_up_needed(keyframe_wait)) return unsent_blocks_.reset();
+  uplink_.rate_controller.record_catch_up(now);
   for (Block& block : *unsent_blocks_) {
     if (block.header.id.epoch == 0) store_.label_pending_block(block);
     sender.send_skipped_block(now, block);
@@ -51,13 +52,16 @@ std::optional<MonotonicTime> MainStream::find_break_time(MonotonicTime now) cons
 std::optional<GapCause> MainStream::find_pause_cause(MonotonicTime now) const {
   if (const std::optional<GapCause> cause = capture.find_pause_cause(now)) return cause;
   const RateController& controller = uplink_.rate_controller;
-  return controller.is_shedding() || controller.is_congested() ? std::optional(GapCause::kCongestion) : std::nullopt;
+  if (controller.is_shedding() || controller.is_congested()) return GapCause::kCongestion;
+  // The source's latency may have left too little of the deadline for this route.
+  return sender.has_overdue_block(now) ? capture.find_latency_cause(now) : std::nullopt;
 }
 
 // When shedding starts, the block ends early, so the frames that have been sent are not wasted.
 bool MainStream::handle_frame(MonotonicTime now, const CapturedFrame& frame) {
   const GatewayClient& client = uplink_.gateway_client;
   admission_.reset();
+  if (frame.frame.is_keyframe) uplink_.rate_controller.start_gop(frame.capture_time);
   if (store_.get_epoch() == 0 || !client.get_primary()) {
     uplink_.rate_controller.record_outage();
   } else {

@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
 #include <utility>
+
+#include "mesh/router.h"
 
 namespace ridgeline {
 namespace {
@@ -31,6 +34,8 @@ constexpr Duration kShedDelayRange = 600ms;
 constexpr double kMinShedShare = 0.01;
 // Below this price, a failure rather than a queue explains a missing block.
 constexpr Duration kCongestedPrice = 100ms;
+// Busy relays drop video that has waited this long.
+constexpr Duration kMinExpiryPrice = 1500ms;
 // The terms of the pressure, in units of load cost. kFreeCost is that of a route whose last relays are saturated.
 constexpr Duration kPriceUnit = 80ms;
 constexpr double kFreeCost = 11;
@@ -44,9 +49,14 @@ constexpr Duration kMaxSparePrice = 15ms;
 constexpr double kShedPressure = 5;
 // A route's cameras then shed together. If the unwatched ones also resumed together, they would overload it again.
 constexpr double kMinPacedPressure = 1.5;
-// A route whose cost was this low this recently is in a fade, which shedding would not shorten.
+// That limit is per this much time, and doubles with each such time for which the route's radios are idle.
+constexpr Duration kResumeInterval = 2s;
+// A route whose radios cost this little this recently is in a fade, which shedding would not shorten.
 constexpr double kIdleCost = 3;
 constexpr Duration kMaxFadeDuration = 4s;
+// Relays keep video through fades for 8 s. A queue that outlasts that by kMaxFadeDuration has a bottleneck that
+// utilization does not show, such as a second radio.
+constexpr Duration kMaxIdleQueueDuration = 12s;
 // Pacing leaves a block less of its deadline for queues.
 constexpr double kPacedPriceWeight = 4;
 // Leaves time for the substream to replace an overdue block.
@@ -65,6 +75,14 @@ constexpr Duration kMaxUnconfirmedDuration = 9500ms;
 constexpr Duration kMaxKeyframeInterval = 30s;
 // A shorter wait leaves 2 s of kMaxPictureAge for rerouting and for the keyframe's arrival.
 constexpr Duration kMinCatchUpKeyframeWait = 3s;
+// A catch-up's burst has raised the route's price by then, and its blocks have been confirmed on a route with room.
+constexpr Duration kCatchUpDuration = 2s;
+// Each GOP's head ends this long before the next keyframe.
+constexpr Duration kMaxGopTail = kMaxPictureAge - kBlockDuration;
+// Passes the queue of an unwatched camera that has not shed yet.
+constexpr Duration kMinGopHeadBid = kProbation + kBidRange + kShedDelay;
+// Beyond this wait for a confirmation, the head is broken, and its rest is not worth sending.
+constexpr Duration kMaxGopHeadWait = kLiveDeadline + kBlockDuration;
 // Longer than a usual GOP.
 constexpr Duration kShedDecisionLifetime = 5s;
 
@@ -107,7 +125,8 @@ void RateController::set_conditions(MonotonicTime now, const Conditions& conditi
   conditions_ = conditions;
   const double elapsed_s = to_seconds(now - std::exchange(conditions_time_, now));
   rank_phase_ = std::fmod(rank_phase_ + elapsed_s / to_seconds(kRotationPeriod), 1);
-  shed_share_ = std::lerp(is_shedding_ ? 1.0 : 0.0, shed_share_, std::exp(-elapsed_s / to_seconds(kShedMemory)));
+  shed_share_ = std::lerp(is_shedding_ || is_shedding_deferred_ ? 1.0 : 0.0, shed_share_,
+                          std::exp(-elapsed_s / to_seconds(kShedMemory)));
   mean_load_cost_ = std::lerp(conditions.load_cost, mean_load_cost_, std::exp(-elapsed_s / to_seconds(kLoadMemory)));
   const bool is_busy = conditions.is_connected && !has_spare_capacity();
   // One call says nothing about a long time before it.
@@ -115,7 +134,24 @@ void RateController::set_conditions(MonotonicTime now, const Conditions& conditi
       std::lerp(is_busy ? 1.0 : 0.0, busy_share_, std::exp(-std::min(elapsed_s, 1.0) / to_seconds(kBusyMemory)));
   // Without link retries, a lost confirmation is the usual cause, and predicts no loss.
   if (conditions.has_overdue_block && has_reliable_feedback_) overdue_time_ = now;
-  if (conditions.load_cost < kIdleCost) idle_time_ = now;
+  // The sender in a fade has a queue but an idle radio, so the price explains the whole load cost.
+  const bool is_idle = conditions.load_cost < kIdleCost ||
+                       std::abs(conditions.load_cost - compute_price_cost(conditions.price)) < kIdleCost;
+  (is_idle ? idle_time_ : busy_time_) = now;
+  if (conditions.price <= kCongestedPrice) low_price_time_ = now;
+}
+
+bool RateController::has_lasting_overload() const {
+  return (conditions_time_ - idle_time_ > kMaxFadeDuration ||
+          conditions_time_ - low_price_time_ > kMaxIdleQueueDuration) &&
+         compute_pressure() > kShedPressure;
+}
+
+double RateController::compute_min_pressure() const {
+  if (has_reliable_feedback_ || is_watched()) return 0;
+  const double interval_count = std::max(1.0, to_seconds(conditions_.gop_duration) / to_seconds(kResumeInterval));
+  const double doubling_count = to_seconds(conditions_time_ - busy_time_) / to_seconds(kResumeInterval);
+  return std::max(0.0, kMinPacedPressure - std::log(interval_count) - doubling_count * std::numbers::ln2);
 }
 
 double RateController::compute_rank() const {
@@ -144,25 +180,39 @@ bool RateController::draw_cpu_shedding(bool is_keyframe) {
   return probability >= 1 || (is_keyframe && probability > 0 && random_.draw_bernoulli(probability));
 }
 
+// The GOP is expected to be as long as the previous one.
+void RateController::start_gop(MonotonicTime capture_time) {
+  const MonotonicTime previous_time = std::min(std::exchange(gop_start_time_, capture_time), capture_time);
+  gop_head_end_time_ = capture_time + (capture_time - previous_time) - kMaxGopTail;
+}
+
+// No bid shortens a wait for the CPU.
+bool RateController::is_in_gop_head(MonotonicTime capture_time) const {
+  return !has_substream() && capture_time >= gop_start_time_ && capture_time < gop_head_end_time_ &&
+         conditions_.cpu_delay < kMinShedCpuDelay;
+}
+
 RateController::Admission RateController::admit_main_frame(MonotonicTime now, bool is_keyframe) {
+  const bool can_continue = !is_shedding_ && conditions_.confirmation_wait < kMaxGopHeadWait;
+  is_shedding_ = is_shedding_ || is_shedding_deferred_;
   if (!is_shedding_ || is_keyframe) shed_decision_time_ = now;
   if (!is_shedding_) {
     const bool is_overloaded = is_saturated() && shed_share_ > kMinShedShare;
     const Duration shed_delay =
         kShedDelay - from_seconds(is_overloaded ? (1 - compute_rank()) * to_seconds(kShedDelayRange) : 0);
     // A price is a mean over paths and bids, so a camera's own delay is the better signal, if it can measure that.
-    is_shedding_ = has_reliable_feedback_
-                       ? conditions_.confirmation_wait > shed_delay && is_congested()
-                       : is_keyframe && now - idle_time_ > kMaxFadeDuration && compute_pressure() > kShedPressure;
+    is_shedding_ = has_reliable_feedback_ ? conditions_.confirmation_wait > shed_delay && is_congested()
+                                          : is_keyframe && has_lasting_overload();
     is_shedding_ = is_shedding_ || draw_cpu_shedding(is_keyframe);
   } else if (is_keyframe) {
     const double cpu_pressure = to_seconds(conditions_.cpu_delay) / to_seconds(kCpuDelayUnit);
-    const double min_pressure = has_reliable_feedback_ || is_watched() ? 0 : kMinPacedPressure;
-    is_shedding_ = !random_.draw_bernoulli(std::exp(-std::max(min_pressure, compute_pressure()) - cpu_pressure));
+    is_shedding_ =
+        !random_.draw_bernoulli(std::exp(-std::max(compute_min_pressure(), compute_pressure()) - cpu_pressure));
   }
-  if (const std::optional<Admission> admission = is_keyframe ? admit_refresh_keyframe(now) : std::nullopt)
-    return *admission;
-  return is_shedding_ ? Admission::kShed : Admission::kSend;
+  const std::optional<Admission> refresh_admission = is_keyframe ? admit_refresh_keyframe(now) : std::nullopt;
+  is_shedding_deferred_ = is_shedding_ && is_in_gop_head(now) && (is_keyframe || can_continue);
+  is_shedding_ = is_shedding_ && !is_shedding_deferred_;
+  return refresh_admission.value_or(is_shedding_ ? Admission::kShed : Admission::kSend);
 }
 
 std::optional<RateController::Admission> RateController::admit_refresh_keyframe(MonotonicTime now) {
@@ -190,9 +240,23 @@ bool RateController::is_congested() const {
   return conditions_.price > kCongestedPrice || (conditions_.cpu_delay > kFreeCpuDelay && !has_substream());
 }
 
-// Without reliable feedback the burst's price makes a busy route's cameras shed, and they resume only slowly.
+// Without reliable feedback the burst and its repair symbols can make a busy route's cameras shed.
 bool RateController::is_catch_up_needed(Duration keyframe_wait) const {
   return !has_substream() && (has_reliable_feedback_ || keyframe_wait >= kMinCatchUpKeyframeWait);
+}
+
+void RateController::record_catch_up(MonotonicTime now) {
+  if (has_reliable_feedback_) return;
+  catch_up_time_ = now;
+  backfill_deadline_ = std::max(backfill_deadline_, now + kCatchUpDuration);
+}
+
+bool RateController::is_draining_catch_up() const { return low_price_time_ < catch_up_time_ + kCatchUpDuration; }
+
+bool RateController::may_expire_video() const { return conditions_.price >= kMinExpiryPrice; }
+
+bool RateController::has_long_gop() const {
+  return !has_substream() && (conditions_.gop_duration == 0us || conditions_.gop_duration > kMinCatchUpKeyframeWait);
 }
 
 bool RateController::is_saturated() const { return mean_load_cost_ > kFreeCost; }
@@ -206,6 +270,14 @@ PacketClass RateController::make_live_class(Priority priority) const {
 PacketClass RateController::get_main_class(bool is_essential) const {
   if (is_essential) return make_live_class(Priority::kEssential);
   return make_live_class(is_watched() ? Priority::kWatched : Priority::kNormal);
+}
+
+// Where the heads alone overload the route, the ranks keep those of some cameras whole.
+PacketClass RateController::get_gop_head_class() const {
+  PacketClass packet_class = get_main_class(/*is_essential=*/false);
+  const Duration bid = kMinGopHeadBid + from_seconds(compute_rank() * to_seconds(kBidRange));
+  packet_class.bid = std::max(packet_class.bid, std::chrono::floor<Bid>(bid));
+  return packet_class;
 }
 
 BurstPolicy RateController::get_burst_policy() const {

@@ -55,16 +55,30 @@ class RateController {
   // Precedes the calls below in each poll.
   void set_conditions(MonotonicTime now, const Conditions& conditions);
 
+  // Called for each keyframe of the main stream, before admit_main_frame().
+  void start_gop(MonotonicTime capture_time);
   // Called for each frame of the main stream that has a route. After kShed, only a keyframe is admitted.
   Admission admit_main_frame(MonotonicTime now, bool is_keyframe);
   // The frames since the last call to admit_main_frame() had no route, so they were not shed.
-  void record_outage() { is_shedding_ = false; }
+  void record_outage() { is_shedding_ = is_shedding_deferred_ = false; }
   [[nodiscard]] bool is_shedding() const { return is_shedding_; }
   // Queues rather than the radio explain a missing block.
   [[nodiscard]] bool is_congested() const;
+  // The queues are so long that relays may drop what is sent now.
+  [[nodiscard]] bool may_expire_video() const;
   [[nodiscard]] PacketClass get_main_class(bool is_essential) const;
+  // Without a substream, a long GOP has a head: the video that viewers need so that the next keyframe follows within
+  // promise 5's limit. The head outbids ordinary main video, and shedding starts only at its end.
+  [[nodiscard]] bool is_in_gop_head(MonotonicTime capture_time) const;
+  [[nodiscard]] PacketClass get_gop_head_class() const;
+  // One lost block can freeze the picture beyond promise 5's limit, since viewers must wait for the next keyframe.
+  [[nodiscard]] bool has_long_gop() const;
   // Whether to send the blocks that an outage has skipped, if viewers would otherwise wait for `keyframe_wait`.
   [[nodiscard]] bool is_catch_up_needed(Duration keyframe_wait) const;
+  // With limited link retries, pauses backfill, which would send the same blocks and their repair symbols again.
+  void record_catch_up(MonotonicTime now);
+  // The route may still have the queue that such a catch-up has caused.
+  [[nodiscard]] bool is_draining_catch_up() const;
   // For both streams.
   [[nodiscard]] BurstPolicy get_burst_policy() const;
 
@@ -102,6 +116,9 @@ class RateController {
   [[nodiscard]] Duration compute_bid() const;
   // The route's load beyond what this camera tolerates. Each unit makes resuming e times less likely.
   [[nodiscard]] double compute_pressure() const;
+  // For a route without reliable feedback.
+  [[nodiscard]] bool has_lasting_overload() const;
+  [[nodiscard]] double compute_min_pressure() const;
   bool draw_cpu_shedding(bool is_keyframe);
   [[nodiscard]] PacketClass make_live_class(Priority priority) const;
   std::optional<Admission> admit_refresh_keyframe(MonotonicTime now);
@@ -119,15 +136,23 @@ class RateController {
   Conditions conditions_;
   MonotonicTime conditions_time_ = kDistantPast;
   bool is_shedding_ = false;
+  // Shedding starts at the end of the GOP's head.
+  bool is_shedding_deferred_ = false;
+  MonotonicTime gop_start_time_ = kNever;
+  MonotonicTime gop_head_end_time_ = kDistantPast;
+  MonotonicTime catch_up_time_ = kDistantPast;
   // When a frame last started shedding or could have ended it.
   MonotonicTime shed_decision_time_ = kDistantPast;
   // Of the recent time.
   double shed_share_ = 0;
   double busy_share_ = 0;
   double mean_load_cost_ = 0;
-  // When a block was last overdue, and the route last idle.
+  // When a block was last overdue.
   MonotonicTime overdue_time_ = kDistantPast;
+  // When the route's radios were last idle and last busy, and when its price last showed no congestion.
   MonotonicTime idle_time_ = kDistantPast;
+  MonotonicTime busy_time_ = kDistantPast;
+  MonotonicTime low_price_time_ = kDistantPast;
   MonotonicTime refresh_keyframe_time_ = kDistantPast;
   MonotonicTime essential_keyframe_time_ = kDistantPast;
   // Of the first essential keyframe since the last confirmed picture.

@@ -17,10 +17,9 @@ constexpr Duration kPacingWindow = 1100ms;
 // At 30% loss in fades of 100 ms, 0.5% of blocks then fail, half of what promise 4 allows (journal/redundancy.md).
 constexpr double kDeviationCount = 3.1;
 constexpr double kKeyframeDeviationCount = 3.3;
+// Five of six blocks need no more.
+constexpr double kNarrowDeviationCount = 1;
 constexpr double kMaxSendRatio = 8;
-// Rare long fades have a heavier tail than the model's. A block that is cheap enough gets a wider margin for them.
-constexpr double kSpareDeviationCount = 0.2;
-constexpr double kMaxSpareSendRatio = 2;
 // Protects a block that is far smaller than planned.
 constexpr int kExtraSymbolCount = 1;
 constexpr std::size_t kMinSymbolBytes = 528;
@@ -39,8 +38,12 @@ RedundancyController::RedundancyController(const ProtocolOptions& options)
       link_retry_limit_(options.link_retry_limit),
       estimator_(link_retry_limit_ != 0 ? LossModel{} : kPromiseLimit) {}
 
-void RedundancyController::record_sent(BlockId block, int symbol_count, const CodingPlan& plan) {
-  sent_blocks_.push_back({static_cast<std::uint16_t>(block.sequence), {.sent_count = symbol_count, .plan = plan}});
+void RedundancyController::record_sent(BlockId block, int symbol_count, const CodingPlan& plan, bool may_expire) {
+  // A block is recorded again after its reserve symbols.
+  std::erase_if(sent_blocks_,
+                [&](const SentBlock& sent) { return sent.sequence == static_cast<std::uint16_t>(block.sequence); });
+  sent_blocks_.push_back(
+      {static_cast<std::uint16_t>(block.sequence), {.sent_count = symbol_count, .plan = plan}, may_expire});
   if (sent_blocks_.size() > kMaxTrackedBlocks) sent_blocks_.pop_front();
 }
 
@@ -48,11 +51,12 @@ void RedundancyController::handle_report(const ReceptionReport& report) {
   const auto match = std::ranges::find(sent_blocks_, report.sequence, &SentBlock::sequence);
   if (match == sent_blocks_.end()) return;
   LossEstimator::Sample sample = match->sample;
+  // A relay marks only what it sends soon after a drop, which a fade can prevent.
+  const bool is_congested = report.is_congested || match->may_expire;
   sent_blocks_.erase(match);
   sample.received_count = report.received_count;
   sample.isolated_loss_count = report.isolated_loss_count;
-  if (report.is_congested && switches_.redundancy == Switches::Redundancy::kRadioLoss)
-    return add_congested_sample(sample);
+  if (is_congested && switches_.redundancy == Switches::Redundancy::kRadioLoss) return add_congested_sample(sample);
   estimator_.add_sample(sample);
 }
 
@@ -70,20 +74,27 @@ void RedundancyController::add_congested_sample(const LossEstimator::Sample& sam
 
 double RedundancyController::get_symbol_loss() const { return -std::expm1(-estimator_.get_model().mean_log_loss); }
 
-CodingPlan RedundancyController::make_plan(std::size_t estimated_media_size, bool is_keyframe) const {
+CodingPlan RedundancyController::make_plan(std::size_t estimated_media_size, bool is_keyframe, Margin margin) const {
   if (link_retry_limit_ < 0) return {};
   LossModel model = is_enabled(Adaptation::kRepairCount) ? estimator_.get_model() : kPromiseLimit;
   if (!is_enabled(Adaptation::kBurstiness)) model.fade_s = 0;
   const std::size_t symbol_size = choose_symbol_size(estimated_media_size);
   const bool is_paced = is_enabled(Adaptation::kPacing);
-  const auto compute_ratio = [&](double extra_deviation_count) {
-    return model.compute_send_ratio(is_paced ? kPacingWindow : kBlockDuration,
-                                    static_cast<double>(estimated_media_size) / static_cast<double>(symbol_size),
-                                    (is_keyframe ? kKeyframeDeviationCount : kDeviationCount) + extra_deviation_count);
+  const auto compute_ratio = [&](const LossModel& loss, double deviation_count) {
+    const double source_count = static_cast<double>(estimated_media_size) / static_cast<double>(symbol_size);
+    return std::min(kMaxSendRatio,
+                    loss.compute_send_ratio(is_paced ? kPacingWindow : kBlockDuration, source_count, deviation_count));
   };
-  const double send_ratio =
-      std::max(compute_ratio(0), std::min(compute_ratio(kSpareDeviationCount), kMaxSpareSendRatio));
-  return {symbol_size, std::min(kMaxSendRatio, send_ratio), kExtraSymbolCount, is_paced ? kPacingWindow : 0us};
+  const double deviation_count = is_keyframe ? kKeyframeDeviationCount : kDeviationCount;
+  const double send_ratio = compute_ratio(model, margin == Margin::kNarrow ? kNarrowDeviationCount : deviation_count);
+  double total_ratio = compute_ratio(model, deviation_count);
+  // Rare long fades have a heavier tail than the model's, so the reserve assumes the promise's limit.
+  if (link_retry_limit_ == 0) total_ratio = std::max(total_ratio, compute_ratio(kPromiseLimit, deviation_count));
+  return {.symbol_size = symbol_size,
+          .send_ratio = send_ratio,
+          .extra_symbol_count = kExtraSymbolCount,
+          .pacing_window = is_paced ? kPacingWindow : 0us,
+          .reserve_ratio = total_ratio - send_ratio};
 }
 
 // Maximizes size / (size + overhead) x exp(-loss_per_byte x size), and ignores gains too small to pay for more frames.

@@ -13,16 +13,24 @@ class RedundancyController {
  public:
   explicit RedundancyController(const ProtocolOptions& options);
 
-  void record_sent(BlockId block, int symbol_count, const CodingPlan& plan);
+  // `may_expire` tells that the route's queues are long enough for relays to drop the block's symbols.
+  void record_sent(BlockId block, int symbol_count, const CodingPlan& plan, bool may_expire = false);
   void handle_report(const ReceptionReport& report);
 
-  [[nodiscard]] CodingPlan make_plan(std::size_t estimated_media_size, bool is_keyframe) const;
+  // Ignores the reports of the blocks sent so far. An outage, unlike the radios' loss, says nothing about later blocks.
+  void record_outage() { sent_blocks_.clear(); }
+
+  // kNarrow is for a route whose queue delays the confirmations that would cancel most repair symbols.
+  enum class Margin : std::uint8_t { kFull, kNarrow };
+  [[nodiscard]] CodingPlan make_plan(std::size_t estimated_media_size, bool is_keyframe,
+                                     Margin margin = Margin::kFull) const;
   [[nodiscard]] double get_symbol_loss() const;
 
  private:
   struct SentBlock {
     std::uint16_t sequence = 0;
     LossEstimator::Sample sample;
+    bool may_expire = false;
   };
 
   void add_congested_sample(const LossEstimator::Sample& sample);

@@ -76,6 +76,10 @@ bool is_forward(const Route& route, const Neighbor& neighbor, const RouteAdverti
 
 }  // namespace
 
+double compute_price_cost(Duration price) {
+  return kPriceExponent * std::log1p(to_seconds(price) / to_seconds(kDelayScale));
+}
+
 Router::Router(const ProtocolOptions& options, std::uint64_t random_seed)
     : is_greedy_(parse_switches(options).forwarding == Switches::Forwarding::kGreedy),
       has_retries_(options.link_retry_limit != 0),
@@ -208,8 +212,8 @@ void Router::update_costs(Route& route, const LoadMeter& own_load, const Pacer& 
   const Duration hidden_delay =
       pacer.get_unpredicted_delay() - pacer.compute_airtime(kRateErrorFrames * kMaxFrameBytes);
   const double hidden_share = std::clamp(to_seconds(hidden_delay) / to_seconds(kHiddenAirtimeDelay), 0.0, 1.0);
-  const double own_cost = kUtilizationCost * std::pow(own_load.get_utilization(), 3) +
-                          kPriceExponent * std::log1p(to_seconds(own_load.get_price()) / to_seconds(kDelayScale));
+  const double own_cost =
+      kUtilizationCost * std::pow(own_load.get_utilization(), 3) + compute_price_cost(own_load.get_price());
   // The soft minimum of the next hops' costs.
   route.load_cost = static_cast<float>(own_cost + std::log(total_score / total_weight));
   route.routing_cost = static_cast<float>(own_cost + kHiddenAirtimeCost * hidden_share * own_load.get_utilization() +

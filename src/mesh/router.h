@@ -7,6 +7,9 @@
 
 namespace ridgeline {
 
+// The part of a node's load cost that its price causes. The rest is from its utilization.
+double compute_price_cost(Duration price);
+
 // Geographic forwarding. Each batch of packets goes to a neighbor that is drawn with the weight
 //   reception rate^14 x progress^8 x exp(-its routing cost) / (1 + its queueing delay / 100 ms)^20.
 // A link that has just been heard weighs more, and each frame in flight on it less.

@@ -136,6 +136,27 @@ TEST_F(BlockAssemblerTest, OnlyAVerifiedBlockSuppressesLateLiveSymbols) {
   EXPECT_EQ(add_payload(make_payloads({.block = kBlockId, .attempt = 1})[0]), Outcome::kAdded);
 }
 
+TEST_F(BlockAssemblerTest, WithoutLinkRetriesCountsTheSymbolsOfADecodedBlockThatAFadeDelays) {
+  assembler = BlockAssembler(kCamera, /*awaits_late_symbols=*/true);
+  assembler.set_key(kCameraKey);
+  add_symbols({0, 1, 2, 3, 4, 5});
+  assembler.sweep_assemblies(kExpiryTime, events);
+  add_symbols({6, 7, 8, 9});
+  add_payload(make_payloads({.block = {kBlockId.epoch, kBlockId.sequence + 4}})[0]);
+  assembler.sweep_assemblies(kExpiryTime, events);
+  ASSERT_EQ(list_events<BlockAssembler::Summary>().size(), 1U);
+  EXPECT_EQ(list_events<BlockAssembler::Summary>()[0].report.received_count, 10);
+}
+
+TEST_F(BlockAssemblerTest, ReportsHeavyLossOnlyOnceALaterBlockShowsThatTheSymbolsAreNotDelayed) {
+  add_symbols({0, 9});
+  assembler.sweep_assemblies(kNow + 2s, events);
+  EXPECT_TRUE(list_events<BlockAssembler::HeavyLossReport>().empty());
+  add_payload(make_payloads({.block = {kBlockId.epoch, kBlockId.sequence + 2}})[0]);
+  assembler.sweep_assemblies(kNow + 2s, events);
+  EXPECT_EQ(list_events<BlockAssembler::HeavyLossReport>().size(), 1U);
+}
+
 TEST_F(BlockAssemblerTest, BackfillOfManySmallBlocksDisplacesNeitherLiveBlocksNorItself) {
   constexpr std::uint32_t kBackfillCount = 1000;
   add_symbols({0, 1, 2});

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "mesh/router.h"
+
 namespace ridgeline {
 namespace {
 
@@ -123,6 +125,43 @@ TEST(RateControllerTest, WithoutLinkRetriesOnlyWatchedCamerasResumeTogether) {
       resumed_count += admit_frame(controller, idle, true) == Admission::kSend ? 1 : 0;
     }
     EXPECT_NEAR(resumed_count, watcher_count == 0 ? 22 : 100, 10);
+  }
+}
+
+TEST(RateControllerTest, WithoutLinkRetriesToleratesALongerQueueWhileTheRadiosAreIdle) {
+  RateController controller({.link_retry_limit = 0}, 1);
+  controller.set_conditions(kNow, make_conditions(0ms));
+  Conditions conditions = make_conditions(kExtremePrice);
+  conditions.load_cost = compute_price_cost(kExtremePrice);
+  for (const Duration elapsed : {5s, 11s, 13s}) {
+    controller.set_conditions(kNow + elapsed, conditions);
+    EXPECT_EQ(controller.admit_main_frame(kNow + elapsed, true), elapsed < 12s ? Admission::kSend : Admission::kShed);
+  }
+}
+
+TEST(RateControllerTest, WithoutLinkRetriesEveryCameraResumesOnARouteThatStaysIdle) {
+  Conditions overloaded = make_conditions(0ms);
+  overloaded.load_cost = 60;
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    RateController controller({.link_retry_limit = 0}, seed);
+    ASSERT_EQ(admit_frame(controller, overloaded, true), Admission::kShed);
+    controller.set_conditions(kNow + 5s, make_conditions(0ms));
+    EXPECT_EQ(controller.admit_main_frame(kNow + 5s, true), Admission::kSend);
+  }
+}
+
+TEST(RateControllerTest, WithoutASubstreamShedsOnlyTheLastSecondsOfALongGop) {
+  for (const bool has_substream : {false, true}) {
+    RateController controller({}, 1);
+    Conditions conditions = make_failing_conditions();
+    conditions.price = kExtremePrice;
+    conditions.has_substream = has_substream;
+    ASSERT_EQ(admit_frame(controller, conditions, false), Admission::kShed);
+    controller.start_gop(kNow - 8s);
+    controller.start_gop(kNow);
+    EXPECT_EQ(controller.admit_main_frame(kNow, true) == Admission::kShed, has_substream);
+    EXPECT_EQ(controller.admit_main_frame(kNow + 3400ms, false) == Admission::kShed, has_substream);
+    EXPECT_EQ(controller.admit_main_frame(kNow + 3600ms, false), Admission::kShed);
   }
 }
 

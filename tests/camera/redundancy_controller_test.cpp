@@ -52,6 +52,17 @@ TEST(RedundancyControllerTest, StartsSafeAndThenSpendsLittleOnACleanRoute) {
   EXPECT_LT(plan.send_ratio, 1.15);
 }
 
+TEST(RedundancyControllerTest, NeitherAnOutageNorAQueueThatExpiresVideoRaisesTheSendRatio) {
+  for (const bool is_outage : {true, false}) {
+    RedundancyController controller({.link_retry_limit = 0});
+    const CodingPlan plan = controller.make_plan(kBlockBytes, false);
+    controller.record_sent({1, 1}, 100, plan, /*may_expire=*/!is_outage);
+    if (is_outage) controller.record_outage();
+    controller.handle_report({.sequence = 1, .received_count = 5});
+    EXPECT_EQ(controller.make_plan(kBlockBytes, false).send_ratio, plan.send_ratio);
+  }
+}
+
 TEST(RedundancyControllerTest, LossAndBurstinessEachRaiseTheSendRatio) {
   const CodingPlan light = FeedbackLoop().send_blocks(300, 0.05);
   const CodingPlan heavy = FeedbackLoop().send_blocks(300, 0.3);

@@ -36,6 +36,12 @@ TEST(LongFreeze, WithoutASubstreamAndWithALongGop) {
   }
 }
 
+// The keyframe is decoded late, by a gateway that the camera or the viewer has just left, or needs a repair after 2.5
+// s.
+TEST(LongFreeze, WithALongGopWhenTheCameraAlternatesBetweenGateways) {
+  EXPECT_TRUE(keeps_rerouting_promise(generate_sparse_scenario(1200055)));
+}
+
 // Four cameras behind the same two relays.
 constexpr const char* kChainWithoutSubstreams = R"(
 topology = {layout = "chain", hop_count = 3, camera_count = 4, gateway_count = 1}
@@ -54,9 +60,8 @@ TEST(LongFreeze, EndsWhenAnOverloadedRouteCarriesKeyframesAgain) {
   }
 }
 
-// The mean of 16 seeds on a busy route without link retries. The outage alone leaves 0.8.
-double measure_viewable_ratio_with_outage(int gop_s) {
-  const std::string text = kChainWithoutSubstreams + make_event("isolate_radio", "relay:0", 5, "duration_s = 6");
+// The mean of 16 seeds on a busy route without link retries.
+double measure_viewable_ratio(const std::string& text, int gop_s) {
   constexpr int kSeedCount = 16;
   double ratio_sum = 0;
   for (int seed = 1; seed <= kSeedCount; ++seed) {
@@ -70,13 +75,22 @@ double measure_viewable_ratio_with_outage(int gop_s) {
   return ratio_sum / kSeedCount;
 }
 
+// The outage alone leaves 0.8.
+double measure_viewable_ratio_with_outage(int gop_s) {
+  return measure_viewable_ratio(kChainWithoutSubstreams + make_event("isolate_radio", "relay:0", 5, "duration_s = 6"),
+                                gop_s);
+}
+
 // A burst of the blocks that the outage has skipped would overload the route, and the cameras would shed.
 TEST(CatchUp, DoesNotOverloadABusyRouteWithoutLinkRetries) { EXPECT_GE(measure_viewable_ratio_with_outage(2), 0.67); }
 
-TEST(CatchUp, OfALongGopOverloadsABusyRouteWithoutLinkRetries) {
-  const double viewable_ratio = measure_viewable_ratio_with_outage(8);
-  ASSERT_GT(viewable_ratio, 0.1);
-  EXPECT_KNOWN_BUG(245, viewable_ratio >= 0.45);
+TEST(CatchUp, OfALongGopDoesNotOverloadABusyRouteWithoutLinkRetries) {
+  EXPECT_GE(measure_viewable_ratio_with_outage(8), 0.45);
+}
+
+// The first keyframe precedes the handshake, so every camera catches up, with the redundancy of an unknown route.
+TEST(CatchUp, AfterTheBootDoesNotOverloadABusyRouteWithoutLinkRetries) {
+  EXPECT_GE(measure_viewable_ratio(kChainWithoutSubstreams, 8), 0.9);
 }
 
 TEST(LongFreeze, WhenRelaysAreVeryShortOfCpuTime) {

@@ -12,6 +12,8 @@ constexpr Duration kMaxFadeWait = 6s;
 constexpr std::uint64_t kMaxOverlappingBlockCount = 3;
 // A camera has sent all of a block's symbols by then.
 constexpr Duration kHeavyLossDelay = 1100ms;
+// That later block starts when the camera has sent nearly all of them. Until it arrives, a fade may only delay them.
+constexpr std::uint64_t kHeavyLossBlockDistance = 2;
 constexpr std::size_t kMinHeavyLossSymbolCount = 8;
 constexpr double kMaxHeavyLossReceivedShare = 0.4;
 
@@ -135,22 +137,27 @@ void BlockAssembler::sweep_assemblies(MonotonicTime now, Events& events) {
 bool BlockAssembler::is_expired(MonotonicTime now, const Assembly& assembly) const {
   if (now < assembly.expiry_time) return false;
   const SealedBlockId& id = assembly.id;
-  const bool may_complete = awaits_late_symbols_ && assembly.decoding && id.is_live() && id.stream == StreamKind::kMain;
-  if (!may_complete || now >= assembly.expiry_time + kMaxFadeWait) return true;
-  // Relays send the oldest packets first, so no more symbols follow those of a much later block.
+  // A decoded block waits too, since its report would count the symbols that a fade has delayed as lost.
+  const bool may_get_symbols = awaits_late_symbols_ && id.is_live() && id.stream == StreamKind::kMain;
+  if (!may_get_symbols || now >= assembly.expiry_time + kMaxFadeWait) return true;
+  return has_later_block(id, kMaxOverlappingBlockCount + 1);
+}
+
+// Relays send the oldest packets first, so no more symbols follow those of a much later block.
+bool BlockAssembler::has_later_block(const SealedBlockId& id, std::uint64_t min_distance) const {
   return std::ranges::any_of(live_assemblies_, [&](const Assembly& other) {
-    return other.id.stream == id.stream &&
-           other.id.block.to_number() > id.block.to_number() + kMaxOverlappingBlockCount;
+    return other.id.stream == id.stream && other.id.block.to_number() >= id.block.to_number() + min_distance;
   });
 }
 
 // Unlike a low count, gaps before the highest symbol ID are no sign of a queue.
-bool BlockAssembler::has_heavy_loss(MonotonicTime now, const Assembly& assembly) {
+bool BlockAssembler::has_heavy_loss(MonotonicTime now, const Assembly& assembly) const {
   const std::size_t sent_count = assembly.is_received.size();
   return assembly.decoding && assembly.id.stream == StreamKind::kMain && !assembly.is_congested &&
          now - (assembly.expiry_time - kAssemblyLifetime) >= kHeavyLossDelay &&
          sent_count >= kMinHeavyLossSymbolCount &&
-         assembly.received_count < kMaxHeavyLossReceivedShare * static_cast<double>(sent_count);
+         assembly.received_count < kMaxHeavyLossReceivedShare * static_cast<double>(sent_count) &&
+         has_later_block(assembly.id, kHeavyLossBlockDistance);
 }
 
 ReceptionReport BlockAssembler::make_report(const Assembly& assembly) {

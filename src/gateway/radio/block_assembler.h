@@ -91,7 +91,8 @@ class BlockAssembler {
   bool decode_symbol(Assembly& assembly, const Symbol& symbol, bool needs_early_frames, Events& events);
   void end_decoding(Assembly& assembly);
   [[nodiscard]] bool is_expired(MonotonicTime now, const Assembly& assembly) const;
-  [[nodiscard]] static bool has_heavy_loss(MonotonicTime now, const Assembly& assembly);
+  [[nodiscard]] bool has_later_block(const SealedBlockId& id, std::uint64_t min_distance) const;
+  [[nodiscard]] bool has_heavy_loss(MonotonicTime now, const Assembly& assembly) const;
   [[nodiscard]] static ReceptionReport make_report(const Assembly& assembly);
 
   CameraId camera_;
