@@ -93,7 +93,7 @@ class Camera final : public Node {
 
   // The gateway must name the cause of a stall by the next block's deadline, which a periodic status can miss.
   void report_source_pause(MonotonicTime now) {
-    if (!main_stream_.capture.find_pause_cause(now)) return;
+    if (!main_stream_.capture.find_latency_cause(now)) return;
     if (now - std::exchange(source_pause_time_, now) > kMinPauseSpacing) uplink_.gateway_client.request_status();
   }
 

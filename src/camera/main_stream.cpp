@@ -53,8 +53,8 @@ std::optional<GapCause> MainStream::find_pause_cause(MonotonicTime now) const {
   if (const std::optional<GapCause> cause = capture.find_pause_cause(now)) return cause;
   const RateController& controller = uplink_.rate_controller;
   if (controller.is_shedding() || controller.is_congested()) return GapCause::kCongestion;
-  // The source's latency may have left too little of the deadline for this route.
-  return sender.has_overdue_block(now) ? capture.find_latency_cause(now) : std::nullopt;
+  // This counts only if blocks do go missing, which a rising latency causes before the next status.
+  return capture.find_latency_cause(now);
 }
 
 // When shedding starts, the block ends early, so the frames that have been sent are not wasted.

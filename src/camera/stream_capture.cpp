@@ -6,6 +6,7 @@ namespace ridgeline {
 namespace {
 
 constexpr Duration kSourceSilenceTimeout = 1s;
+constexpr Duration kMaxNormalLatency = kLiveDeadline / 2;
 // With a higher latency, a block is too old by the time that it has filled.
 constexpr Duration kMaxSourceLatency = kMaxReleaseAge - kBlockDuration;
 
@@ -14,8 +15,11 @@ constexpr Duration kMaxSourceLatency = kMaxReleaseAge - kBlockDuration;
 MonotonicTime StreamCapture::poll(MonotonicTime now) {
   while (const std::optional<CapturedFrame> frame = source_->read_frame(now)) add_frame(now, *frame);
   if (now >= builder_.get_timeout()) close_block(now);
-  const MonotonicTime pause_time = find_pause_cause(now) ? kNever : get_pause_time() + 1us;
-  return std::min({source_->get_next_read_time(now), builder_.get_timeout(), pause_time});
+  MonotonicTime deadline = std::min(source_->get_next_read_time(now), builder_.get_timeout());
+  for (const MonotonicTime time : {end_time_ + kMaxNormalLatency, get_pause_time()}) {
+    if (now <= time) deadline = std::min(deadline, time + 1us);
+  }
+  return deadline;
 }
 
 void StreamCapture::close_block(MonotonicTime now) {
@@ -31,7 +35,7 @@ std::optional<GapCause> StreamCapture::find_pause_cause(MonotonicTime now) const
 }
 
 std::optional<GapCause> StreamCapture::find_latency_cause(MonotonicTime now) const {
-  return now - end_time_ > kLiveDeadline / 2 ? std::optional(source_->get_pause_cause()) : std::nullopt;
+  return now - end_time_ > kMaxNormalLatency ? std::optional(source_->get_pause_cause()) : std::nullopt;
 }
 
 void StreamCapture::add_frame(MonotonicTime now, const CapturedFrame& frame) {

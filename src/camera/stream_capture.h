@@ -38,7 +38,7 @@ class StreamCapture {
   [[nodiscard]] MonotonicTime get_end_time() const { return end_time_; }
   // Empty while the source delivers frames that are recent enough for their blocks to be live.
   [[nodiscard]] std::optional<GapCause> find_pause_cause(MonotonicTime now) const;
-  // Empty unless the source's latency takes over half of kLiveDeadline.
+  // Empty unless the newest frame's age takes over half of kLiveDeadline, as it does in every pause.
   [[nodiscard]] std::optional<GapCause> find_latency_cause(MonotonicTime now) const;
 
  private:

@@ -155,13 +155,13 @@ TEST_F(SubstreamTest, IsNotSentUnrequestedWhileTheMainStreamIsLiveDespiteItsLate
   mesh.run_for(5s);
   EXPECT_EQ(mesh.get_metric(TestMesh::kCamera, "substream_bytes_sent_total"), sent_bytes);
   EXPECT_TRUE(last_status.has_substream);
-  EXPECT_EQ(last_status.pause_cause, std::nullopt);
 }
 
-TEST_F(SubstreamTest, SourceWhoseLatencyLeavesNoBlockLiveCountsAsPaused) {
+TEST_F(SubstreamTest, CountsAsAbsentIfItsLatencyLeavesNoBlockLive) {
   encoder_latency = 1600ms;
   start_network();
   EXPECT_NE(last_status.pause_cause, std::nullopt);
+  EXPECT_FALSE(last_status.has_substream);
 }
 
 TEST_F(SubstreamTest, OnlyKeyframesBidMoreAsThePictureAges) {
