@@ -38,6 +38,33 @@ TEST(Overload, WithoutSubstreamsCostsTheEndsOfGopsAndLeavesTheRestViewable) {
   EXPECT_GE(run.get_figure("/viewable_ratio"), 0.9 * run.get_figure("/on_time_ratio"));
 }
 
+// Counts the cameras, of at most ten in each run, whose picture freezes for over 5 s when the overload begins.
+int count_frozen_cameras(const char* load_factor, int seed_count) {
+  int frozen_count = 0;
+  for (int seed = 1; seed <= seed_count; ++seed) {
+    std::vector<std::string> overrides = kSlowRadios;
+    overrides.insert(overrides.end(), {"video.substream_ratio=0", "video.gop_s=8", "warmup_s=17", load_factor,
+                                       fmt::format("seed={}", seed)});
+    const TemporaryDirectory directory;
+    const auto report =
+        run_simulation(parse_scenario(kThrottledValley, "scenario.toml", overrides), {directory.get_path(), 1});
+    EXPECT_GT(report.at("shed_ratio").get<double>(), 0.01);
+    for (const auto& camera : report.at("diagnosis").at("longest_freezes"))
+      frozen_count += camera.at("longest_freeze_ms").get<double>() > 5000 ? 1 : 0;
+  }
+  return frozen_count;
+}
+
+// Shedding whole GOPs freezes about five cameras in each run.
+TEST(Overload, WithALongGopAndNoSubstreamRarelyFreezesAPictureForFiveSeconds) {
+  EXPECT_LE(count_frozen_cameras("radio.load_factor=0.1", 2), 3);
+}
+
+// The route cannot carry the first 3.5 s of every GOP.
+TEST(Overload, WithALongGopAndNoSubstreamFreezesPicturesIfItIsSevere) {
+  EXPECT_KNOWN_BUG(35, count_frozen_cameras("radio.load_factor=0.16", 1) == 0);
+}
+
 TEST(Overload, AfterRelayFailuresLeavesNoLongGapThatIsNotShed) {
   for (const char* seed : {"seed=1", "seed=2", "seed=3"}) {
     SCOPED_TRACE(seed);
