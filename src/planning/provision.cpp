@@ -241,9 +241,15 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
     return previous_registry.entries.contains(id) && !previous_registry.entries.at(id).is_removed;
   };
   const auto record_change = [&](NodeId id, const PendingAction& change) {
-    actions[id] = pending_actions.add_change(id, get_host(id), change);
+    const PendingAction merged = pending_actions.add_change(id, get_host(id), change);
+    if (merged.action != NodeAction::kNone || !actions.contains(id)) actions[id] = merged;
   };
+  const bool is_restored = !has_finished_run(output_directory);
   for (const PlannedSite& site : plan.sites) {
+    // A node may have applied a change that neither the backup nor any gateway has.
+    if (is_restored && was_registered(site.id) && !has_registry_copy(output_directory, site.id) &&
+        pending_actions.read_action(site.id) != NodeAction::kInstall)
+      record_change(site.id, {NodeAction::kRestart});
     writer.write_node(site, nodes_directory / make_directory_name(site.id), was_registered(site.id),
                       std::bind_front(record_change, site.id));
   }

@@ -16,9 +16,6 @@ namespace fs = std::filesystem;
 constexpr const char* kRecoveryAdvice =
     "delete nodes.csv and nodes/gateway-*/registry.toml, and copy every gateway's /etc/ridgeline/gateway-N into nodes/";
 
-// Every run ends by writing this file.
-bool has_finished_run(const fs::path& output_directory) { return fs::exists(output_directory / kNodeListFile); }
-
 fs::path get_copy_path(const fs::path& output_directory, NodeId gateway) {
   return output_directory / "nodes" / make_directory_name(gateway) / kRegistryFile;
 }
@@ -138,6 +135,13 @@ std::string erase_serial(std::string text) {
 }
 
 }  // namespace
+
+// Every run ends by writing this file.
+bool has_finished_run(const fs::path& output_directory) { return fs::exists(output_directory / kNodeListFile); }
+
+bool has_registry_copy(const fs::path& output_directory, NodeId node) {
+  return fs::exists(get_copy_path(output_directory, node));
+}
 
 Registry open_registry(const fs::path& output_directory, const Plan& plan, std::vector<std::string>& warnings) {
   const fs::path path = output_directory / kRegistryFile;

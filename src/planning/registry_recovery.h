@@ -8,6 +8,11 @@
 
 namespace ridgeline {
 
+// False after a restore, and until the first run has finished.
+bool has_finished_run(const std::filesystem::path& output_directory);
+// Only a gateway has one, and after a restore only if its files came from its host.
+bool has_registry_copy(const std::filesystem::path& output_directory, NodeId node);
+
 // Returns the newest of registry.toml and the gateways' copies, or a new registry for an unused directory. Throws
 // ConfigError if the result could give a node's number to another site of `plan`, or its settings could lose footage.
 Registry open_registry(const std::filesystem::path& output_directory, const Plan& plan,

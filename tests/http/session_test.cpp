@@ -3,6 +3,7 @@
 #include "gateway/http/credentials.h"
 #include "http/server_fixture.h"
 #include "runtime/text_file.h"
+#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -62,6 +63,18 @@ TEST_F(SessionTest, GatewayLearnsOfALogoutDuringItsOutageBeforeItAnswers) {
   log_out(token, 1);
   start_first_gateway();
   EXPECT_FALSE(is_accepted(token, 0));
+}
+
+TEST_F(SessionTest, GatewayThatReturnsAloneAcceptsASessionThatEndedDuringItsOutage) {
+  start_cluster(2);
+  const std::string token = log_in();
+  stop_first_gateway();
+  log_out(token, 1);
+  ASSERT_FALSE(is_accepted(token, 1));
+  gateways[1].reset();
+  start_first_gateway();
+  ASSERT_TRUE(is_accepted(log_in(), 0));
+  EXPECT_KNOWN_BUG(281, !is_accepted(token, 0));
 }
 
 TEST_F(SessionTest, LogoutAndGroupsSurviveTheRestartOfTheOnlyGateway) {

@@ -450,6 +450,18 @@ TEST_F(ProvisionTest, AnOldBackupOfTheWholeDirectoryUndoesNoRevocation) {
               Not(HasSubstr(old_files.at(output_directory / "nodes/gateway-1/certificate.pem"))));
 }
 
+TEST_F(ProvisionTest, NodesMayBeAheadOfABackupOfTheWholeDirectoryAndOfTheGateways) {
+  provision_sites(kSites);
+  const auto old_files = read_files();
+  provision_sites(kSites, {.replaces_wired_key = true});
+  // No gateway has applied the new key.
+  fs::remove_all(output_directory);
+  write_files(old_files);
+  fs::remove(output_directory / "nodes.csv");
+  EXPECT_THAT(provision_sites(kSites), testing::IsSupersetOf({"restart archive-0", "restart camera-0"}));
+  EXPECT_THAT(provision_sites(kSites), IsEmpty());
+}
+
 TEST_F(ProvisionTest, AnOldBackupRestoresOnlyTheTokensThatAreStillCurrent) {
   provision_sites(kSites);
   const auto old_files = read_files();
