@@ -53,6 +53,6 @@ No promise is weaker, but promise 5's known miss names cases that 0.5.0's did no
 | --- | --- |
 | `is_packet_kept` (a58ba38) | As strict: the same inputs and assertions. After a lone `$` it no longer requires the packet before the rest arrives, which is the intended change, and two other cases assert the hold. Under load the 100 ms pause may not split the data, which cannot fail the test. |
 | dfa9cce | As strict: seeds 77 to 88, the same scenario and the limit of 2.6. All 12 are listed as tests. Each now has its own timeout. |
-| The audit's self-test (b05c910) | Stricter than ac46953, but slightly weaker than 0.5.0. That removed one camera's pictures, and this removes all but one's, so a checker that reported only simultaneous freezes would pass. `check_freezes` is right today. Removing the pictures of one camera that was reachable would restore it. |
+| The audit's self-test (b05c910) | Stricter than ac46953, but slightly weaker than 0.5.0. That removed one camera's pictures, and this removes all but one's, so a checker that reported only simultaneous freezes would pass. `check_freezes` is right today. Removing the pictures of one camera that was reachable would restore it, and has since been done. |
 | `rtsp_camera.ts` (6f76deb) | As strict: the same packets, and no assertion changed. Overdue frames are now sent together, so the schedule is the same only while timers are on time. |
 | Deleting `navigator.serviceWorker` (b8b6eb4) | As strict: the same assertions, and the same `catch` is reached. No export test has a refused `register()` any more, which a certificate exception causes. That path worked in Chromium, apart from bug 254. |

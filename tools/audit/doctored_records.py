@@ -4,7 +4,7 @@ import copy
 import io
 import json
 import zipfile
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import replace
 from typing import Any
@@ -25,9 +25,10 @@ def generate_media_edits(record: Record) -> Iterator[Edit]:
         yield name, check, "corrupt", {"media": [replace(early, block=block)]}
     yield "repeated early frame", check, "out_of_order", {"media": [early, early]}
     yield "understated age", check, "understated_age", {"media": [replace(early, earliest_capture_time=early.time + 1)]}
-    # One camera may be unreachable throughout, so all others lose their pictures.
-    yield "pictures of only one camera", MediaChecker.check_freezes, "slow_reroute", {
-        "media": [event for event in record.media if event.block.camera == early.block.camera]}
+    # Another camera may be unreachable throughout, which excuses its freeze.
+    camera = Counter(event.block.camera for event in record.media).most_common(1)[0][0]
+    yield "no picture of one camera", MediaChecker.check_freezes, "slow_reroute", {
+        "media": [event for event in record.media if event.block.camera != camera]}
 
     blocks = [event for event in record.media
               if event.is_substream and event.is_complete and not event.is_recovered and event.block.camera == 0]
