@@ -183,6 +183,8 @@ bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, 
 bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, const PeerHeartbeat& heartbeat) {
   const GatewayId peer = connection.subscriber.get_node().index;
   services_.monitor.record_heartbeat(now, peer, heartbeat.health);
+  // The peer's bound of this gateway's clock lags by the delay toward it.
+  connection.subscriber.record_round_trip(std::max(0us, now - heartbeat.receiver_time));
   services_.uplink.record_peer_heartbeat(peer, heartbeat.receiver_time);
   services_.monitor.record_info(peer, heartbeat.info);
   services_.clock.add_vote({Role::kGateway, peer}, now, heartbeat.sender_utc,

@@ -5,7 +5,7 @@
 namespace ridgeline {
 namespace {
 
-// The window is what was acked in this interval, which is also the longest round trip that gets the full rate.
+// The window is what was acked in this interval, unless WindowFloor or RoundTripWindow allows more.
 constexpr Duration kWindowInterval = 400ms;
 constexpr Duration kAckSampleInterval = 50ms;
 // An entry expires after `max_delay`, but only once the backlog has lasted too long to be a burst or a stall.
@@ -40,9 +40,11 @@ bool Subscriber::handle_heartbeat(MonotonicTime now, const ClientHeartbeat& hear
   // A client sends its first heartbeat as soon as it is connected.
   if (!has_clock()) {
     first_round_trip_time_ = now - last_heartbeat_time_;
-    window_floor_.record_round_trip(first_round_trip_time_);
+    // A peer's first heartbeat does not wait for any message of this gateway.
+    if (!is_peer()) record_round_trip(first_round_trip_time_);
   }
   window_floor_.record_ack(now, heartbeat.received_bytes);
+  round_trip_window_.record_ack(now, heartbeat.received_bytes, window_floor_.get_round_trip());
   last_heartbeat_time_ = now;
   if (ack_history_.empty() || now - ack_history_.back().time >= kAckSampleInterval) {
     ack_history_.push_back({now, acked_bytes_});
@@ -181,7 +183,8 @@ void Subscriber::send(Message encoded) {
 MonotonicTime Subscriber::convert_time(MonotonicTime time) const { return *clock_.compute_earliest_local_time(time); }
 
 std::uint64_t Subscriber::get_window_bytes() const {
-  return std::max(window_floor_.get_size_bytes(), has_clock() ? acked_bytes_ - ack_history_.front().acked_bytes : 0);
+  return std::max({window_floor_.get_size_bytes(), round_trip_window_.get_size_bytes(),
+                   has_clock() ? acked_bytes_ - ack_history_.front().acked_bytes : 0});
 }
 
 bool Subscriber::is_window_open() const { return sent_bytes_ - acked_bytes_ < get_window_bytes(); }
@@ -198,7 +201,9 @@ void Subscriber::flush_queue(MonotonicTime now, std::deque<QueueEntry>& queue) {
     if (!is_expired && !is_window_open()) return;
     const std::uint64_t earlier_sent_bytes = sent_bytes_;
     dispatch_entry(now, queue.front(), is_expired);
-    if (!is_peer() && sent_bytes_ > earlier_sent_bytes) window_floor_.record_send(now, sent_bytes_, acked_bytes_);
+    if (sent_bytes_ == earlier_sent_bytes) continue;
+    if (!is_peer()) window_floor_.record_send(now, sent_bytes_, acked_bytes_);
+    round_trip_window_.record_send(now, sent_bytes_, acked_bytes_, window_floor_.get_round_trip());
   }
 }
 

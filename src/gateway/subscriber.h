@@ -4,6 +4,7 @@
 #include <map>
 
 #include "core/clock_bound.h"
+#include "gateway/round_trip_window.h"
 #include "gateway/stream_buffer.h"
 #include "gateway/window_floor.h"
 #include "wire/viewer_messages.h"
@@ -58,6 +59,8 @@ class Subscriber {
 
   // Returns false if `heartbeat` acks more than was sent, or less than before.
   [[nodiscard]] bool handle_heartbeat(MonotonicTime now, const ClientHeartbeat& heartbeat);
+  // `round_trip` may include waits in queues.
+  void record_round_trip(Duration round_trip) { window_floor_.record_round_trip(round_trip); }
   // A peer's request with the ID of the current subscription changes its options, and repeats nothing.
   void set_subscription(const SubscribeStreams& request, Kind kind);
   // Requires a subscription to `camera`.
@@ -139,6 +142,7 @@ class Subscriber {
   std::uint64_t acked_bytes_ = 0;
   std::deque<AckSample> ack_history_;
   WindowFloor window_floor_;
+  RoundTripWindow round_trip_window_;
 };
 
 }  // namespace ridgeline

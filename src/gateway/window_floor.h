@@ -28,6 +28,8 @@ class WindowFloor {
   }
 
   void record_round_trip(Duration round_trip) { round_trip_ = std::min(round_trip_, round_trip); }
+  // The least so far.
+  [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
   [[nodiscard]] bool is_line_slow() const { return size_bytes_ < kDefaultBytes; }
   [[nodiscard]] std::uint64_t get_size_bytes() const { return size_bytes_; }
 

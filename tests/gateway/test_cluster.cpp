@@ -128,8 +128,8 @@ void TestViewer::handle_timeline(MonotonicTime /*now*/, RequestId request, const
   EXPECT_TRUE(timelines.emplace(request, reply).second);
 }
 
-TestCluster::TestCluster(std::uint32_t gateway_count, std::uint32_t archive_count)
-    : archive_count_(archive_count), receivers_(gateway_count) {
+TestCluster::TestCluster(std::uint32_t gateway_count, std::uint32_t archive_count, Duration wired_delay)
+    : archive_count_(archive_count), fabric_(wired_delay), receivers_(gateway_count) {
   for (std::uint32_t index = 0; index < archive_count; ++index) {
     TestHost& host = add_host({Role::kArchive, index});
     host.node = make_archive_node(boot_host(host), {.archive_count = archive_count});

@@ -104,7 +104,7 @@ class TestCluster final : private WallClock, private Observer {
   static constexpr CameraId kCameraCount = 32;
   static constexpr UtcTime kStartUtc{1'800'000'000s};
 
-  explicit TestCluster(std::uint32_t gateway_count, std::uint32_t archive_count = 3);
+  explicit TestCluster(std::uint32_t gateway_count, std::uint32_t archive_count = 3, Duration wired_delay = {});
 
   TestCamera& add_camera(CameraId camera, GatewayId gateway);
   // If `listener` is set, it gets the client's callbacks instead of the returned viewer.
