@@ -23,6 +23,8 @@ constexpr Duration kMinPacingWindow = 200ms;
 constexpr Duration kMinRefreshBid = kLiveDeadline;
 // A refresh keyframe has few symbols, so an early probe on another path often completes it.
 constexpr Duration kRefreshProbeDelay = 300ms;
+// From a gateway's loss of its wired link until the camera leaves it, which takes about 1 s.
+constexpr Duration kMaxIsolationDelay = 2s;
 
 }  // namespace
 
@@ -104,8 +106,8 @@ void LiveSender::handle_feedback(MonotonicTime now, GatewayId gateway, const Fee
   for (Entry& entry : entries_) {
     if (!entry.block || entry.overdue_time == kNever) continue;
     const std::uint32_t sequence = entry.header.id.sequence;
-    if (confirmations.contains(sequence)) {
-      confirm_block(now, entry);
+    if (confirmations.contains(sequence) && !has_left_failed_gateway(gateway)) {
+      confirm_block(now, gateway, entry);
       continue;
     }
     // The block has been overtaken, so it will not be shown.
@@ -120,7 +122,7 @@ void LiveSender::handle_feedback(MonotonicTime now, GatewayId gateway, const Fee
 }
 
 // Also cancels the repair symbols that have not left yet.
-void LiveSender::confirm_block(MonotonicTime now, Entry& entry) {
+void LiveSender::confirm_block(MonotonicTime now, GatewayId gateway, Entry& entry) {
   // Karn's rule: a repaired block gives no sample.
   if (entry.repair_time == kDistantPast) timer_.add_sample(now - entry.complete_time);
   if (entry.restart_age == 0us && entry.complete_time != kNever)
@@ -131,7 +133,25 @@ void LiveSender::confirm_block(MonotonicTime now, Entry& entry) {
     picture_time_ = std::max(picture_time_, header.capture_time + header.duration);
   }
   entry.is_confirmed = true;
+  entry.gateway = gateway;
+  entry.confirmation_time = now;
+  if (is_in_long_gop(entry)) entry.confirmed_block = std::move(entry.block);
   entry.block.reset();
+}
+
+bool LiveSender::has_left_failed_gateway(GatewayId gateway) const {
+  const std::optional<GatewayId> primary = uplink_.gateway_client.get_primary();
+  return primary && primary != gateway && uplink_.gateway_client.has_failed(gateway);
+}
+
+// A gateway confirms blocks until it notices that it is cut off from its viewers. The main stream then counts as
+// broken, which starts the substream. Without one, the blocks of a long GOP are sent again.
+void LiveSender::revoke_confirmation(MonotonicTime now, Entry& entry) {
+  if (stream_ != StreamKind::kMain || !entry.is_confirmed || now - entry.confirmation_time > kMaxIsolationDelay) return;
+  if (!has_left_failed_gateway(entry.gateway)) return;
+  entry.is_confirmed = false;
+  entry.overdue_time = now;
+  if (is_in_long_gop(entry) && may_repair(now, entry)) entry.block = std::exchange(entry.confirmed_block, std::nullopt);
 }
 
 MonotonicTime LiveSender::poll(MonotonicTime now) {
@@ -146,6 +166,7 @@ MonotonicTime LiveSender::poll(MonotonicTime now) {
   MonotonicTime deadline = kNever;
   const Entry* previous = nullptr;
   for (Entry& entry : entries_) {
+    revoke_confirmation(now, entry);
     if (entry.block) {
       follow_primary(now, entry);
       deadline = std::min(deadline, send_symbols(now, entry, previous));

@@ -63,6 +63,7 @@ class LiveSender {
     BlockHeader header;
     // Empty if the block was skipped or has been confirmed.
     std::optional<OutgoingBlock> block;
+    // Once the block is confirmed, the gateway that has done so.
     GatewayId gateway = 0;
     std::optional<Duration> stale_picture_age;
     bool is_demoted = false;
@@ -72,6 +73,9 @@ class LiveSender {
     std::size_t reserve_sent_count = 0;
     bool is_confirmed = false;
     bool is_reported = false;
+    MonotonicTime confirmation_time = kDistantPast;
+    // In a long GOP, the block after its confirmation, in case that is revoked.
+    std::optional<OutgoingBlock> confirmed_block;
     // When the last source symbol left for `gateway`.
     MonotonicTime complete_time = kNever;
     // When the block counts as lost unless it is confirmed. A restart does not postpone it.
@@ -94,7 +98,9 @@ class LiveSender {
   void report_sent(Entry& entry);
   // Cancels the reserve symbols, unless they have been sent.
   void report_final_count(Entry& entry);
-  void confirm_block(MonotonicTime now, Entry& entry);
+  void confirm_block(MonotonicTime now, GatewayId gateway, Entry& entry);
+  [[nodiscard]] bool has_left_failed_gateway(GatewayId gateway) const;
+  void revoke_confirmation(MonotonicTime now, Entry& entry);
   [[nodiscard]] bool is_in_long_gop(const Entry& entry) const;
   [[nodiscard]] Duration get_max_repair_age(const Entry& entry) const;
   [[nodiscard]] bool may_repair(MonotonicTime now, const Entry& entry, bool is_small = false) const;

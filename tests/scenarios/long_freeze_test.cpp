@@ -42,6 +42,20 @@ TEST(LongFreeze, WithALongGopWhenTheCameraAlternatesBetweenGateways) {
   EXPECT_TRUE(keeps_rerouting_promise(generate_sparse_scenario(1200055)));
 }
 
+// The gateway confirms blocks until it notices its isolation, and no viewer gets those.
+TEST(LongFreeze, WithALongGopWhenTheGatewayLosesItsWiredLink) {
+  for (const char* substream_ratio : {"video.substream_ratio=0.1", "video.substream_ratio=0"}) {
+    for (const char* gateway : {"gateway:0", "gateway:1"}) {
+      for (const double start_s : {2.0, 2.17, 2.33}) {
+        SCOPED_TRACE(fmt::format("{}, {}, start_s {}", substream_ratio, gateway, start_s));
+        const ScenarioRun run(kSmallValley + make_event("isolate_wired", gateway, start_s),
+                              {substream_ratio, "video.gop_s=10", "warmup_s=12", "duration_s=14"});
+        EXPECT_LE(run.get_figure("/longest_freeze_ms"), 2500);
+      }
+    }
+  }
+}
+
 // Four cameras behind the same two relays.
 constexpr const char* kChainWithoutSubstreams = R"(
 topology = {layout = "chain", hop_count = 3, camera_count = 4, gateway_count = 1}
@@ -58,6 +72,12 @@ TEST(LongFreeze, EndsWhenAnOverloadedRouteCarriesKeyframesAgain) {
     const auto report = run_simulation(parse_scenario(text, "scenario.toml", {seed}), {directory.get_path(), 1});
     EXPECT_LE(report.at("longest_freeze_ms").get<double>(), 36'000 + 5000) << seed;
   }
+}
+
+// The outage outlasts the age up to which a GOP's blocks are recovered, so viewers wait for the next keyframe.
+TEST(LongFreeze, AfterALongOutageWithinAVeryLongGop) {
+  const std::string text = kChainWithoutSubstreams + make_event("isolate_radio", "relay:0", 2, "duration_s = 5");
+  EXPECT_KNOWN_BUG(35, keeps_rerouting_promise(text, {"video.gop_s=12", "video.bitrate_kbit_s=400", "duration_s=24"}));
 }
 
 // The mean of 16 seeds on a busy route without link retries.

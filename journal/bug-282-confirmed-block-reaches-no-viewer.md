@@ -1,0 +1,17 @@
+# Bug 282: a gateway without its wired link confirmed blocks that no viewer got
+
+- **Found by** a model that tested the core on the real programs. 0.6.0 has it too.
+- **Symptom.** With a main GOP of 10 s, the picture froze until the next keyframe, although the camera had a substream and moved within 1 s.
+- **Cause.** A gateway confirms blocks until it notices its isolation. The camera took its main stream for intact.
+- **Fix.** A camera that leaves a failed gateway revokes that gateway's confirmations of the last 2 s, and ignores its later ones. The main stream then counts as
+  broken, so the substream runs until the next confirmed keyframe. Without a substream and with a GOP of over 3 s, the blocks are sent again.
+
+| runs of 12 with a freeze of over 5 s, in `simulate` | before | after |
+| --- | --- | --- |
+| With a substream | 8 | 0 |
+| Without one | 10 | 0 |
+| With one, and without link retries | 11 | 0 |
+
+- **Test.** `LongFreeze.WithALongGopWhenTheGatewayLosesItsWiredLink`.
+- **Limit.** Without a substream, the blocks are not sent again without link retries or on a congested route.
+- **Cost.** A camera cannot tell this fault from a crash, after which it resends needlessly: its send ratio over 14 s rose from 1.06 to 1.12.
