@@ -13,6 +13,35 @@ In seeds 810391, 810447, 810637 and 811241 a keyframe preceded a handshake, so t
 
 All 48 variants pass, with at most 2.8 s. Players of MPEG-TS gain only if the keyframe arrives within 2 s, since they are given no older frame.
 
+## A late keyframe at a change of gateway
+
+Campaign seed 1200055 has a GOP of 4.8 s, and a camera that alternates between its gateways after a reroute. Its keyframe was decoded at an age of 2.2 to 2.7 s,
+at one gateway only. 0.6.0 passes that seed by chance, and has the same causes.
+
+| variants with a freeze of 5.2 s | |
+| --- | --- |
+| 0.6.0 | 2 of 30 |
+| 0.7.0 | 12 of 30 |
+| A gateway passes on a late block once its directory shows a later live one. It used to wait for one of its own. | 3 of 30 |
+| And a viewer that moves gets the blocks that its new gateway has just recovered | 1 of 60 |
+| And without a substream, a GOP of over 3 s is repaired for 3.5 s, not 2.5 s | 0 of 60 |
+
+## Overload with a long GOP
+
+A camera without a substream shed whole GOPs but for their keyframes, so its picture froze for a GOP. Now all but the last 4.5 s of a GOP are its **head**, which outbids
+ordinary main video, gets small repairs, and is shed only once it has waited 2.5 s for a confirmation.
+
+| 10 maps of 24 cameras, throttled | cameras that freeze for over 5 s: 0.7.0 | now | viewable: 0.7.0 | now |
+| --- | --- | --- | --- | --- |
+| GOP of 6 s, 30% shed | at least 79 | 9 | 0.61 | 0.57 |
+| GOP of 8 s, 11% shed | at least 52 | 2 | 0.81 | 0.79 |
+
+A head that bids only 1.3 s, or is shed at the usual wait, gained little. Raising its bid only once the route was congested left up to three times as many freezes.
+
+**Open.** A route that cannot carry every head still freezes some pictures for a GOP, and a boot's first GOP has no head, since its length is unknown.
+`Overload.WithALongGopAndNoSubstreamFreezesPicturesIfItIsSevere` is the expected failure. An outage of over 3.5 s also costs the rest of its GOP
+(`LongFreeze.AfterALongOutageWithinAVeryLongGop`). Recovering a whole GOP would need every gateway and player to keep it, which was not tried. **Cost:** heads also outbid cameras with few watchers.
+
 ## Slow radios, and relays short of CPU time
 
 Both were a collapse of the control traffic, which passes the queues. Single changes drown in the noise, which defeated the first

@@ -1,35 +1,33 @@
-# Bug 217: long fades on a 5 Mbit/s radio missed promise 4 (partly open)
+# Bug 217: long fades on a 5 Mbit/s radio made a camera shed (partly open)
 
 - **Found by** a model that tested the core. A variant of [bug 36](bug-036-decode-ratio-in-long-fades.md).
-- **Symptom.** Without link retries, a 400 kbit/s camera decoded 48 to 85% of its blocks in fades of 250 ms.
-- **Cause.** Catching up after a fade took over half of the airtime, so relays expired late video. That counted as loss, and the camera shed.
-- **Fix.** Relays keep late video up to 80% utilization, and bug 36's fix keeps it longer. In `simulate`, 12 of 12 seeds decode at least 99.4%,
-  against 9 before.
-- **Test.** `Coding.DecodesInLongFadesOnARadioWithLittleSpareAirtime`.
-- **Open.** The camera still sheds in such fades. The same test holds the expected failure.
+- **Symptom.** Without link retries, a 400 kbit/s camera decoded 48 to 85% of its captured blocks in fades of 250 ms, although the route had 2.4 Mbit/s on
+  average. 0.7.0 kept late video longer, after which nearly all blocks that were sent decoded, but the camera shed up to 74%.
 
-## Why the reproduction fails while `simulate` passes
+## Causes and fixes
 
-They count different blocks. The script counts all that were captured, and `check` only those that were sent. `simulate` sheds too: 7 to 46%
-of the video in 6 of the test's 12 seeds. In `up`, two seeds shed 23 and 31%, and decoded 137 of 137 and 124 of 124 sent blocks.
+| cause | fix |
+| --- | --- |
+| A fade's queue raises the load cost, which counted as overload after 4 s. | A cost that the price explains shows idle radios. Such a queue causes shedding only after 12 s. |
+| The gateway reported a decoded block before a fade had let its last symbols through. They counted as lost, and the send ratio rose to 8, which did overload the route. | The report waits for a much later block, as that of an undecoded block did. |
+| The early report of heavy loss had the same error. | It waits for the second block after it. |
+| Symbols that expired in a queue counted as loss if no packet carried the relay's mark. | A block that is sent at a price of 1.5 s counts as congested. |
+| An unwatched camera resumed with a probability of 0.22 per GOP, even on an idle route. | That doubles with every 2 s of idle radios. |
 
-The symbol headers were traced in four runs of the script, whose own figure was 117 to 152 of 180:
-
-| blocks numbered | on the air | with fewer than K symbols at the gateway | symbol loss | camera's airtime, Mbit/s |
+| 72 seeds in `simulate` | shed: mean | highest | on time | seeds that miss promise 4 |
 | --- | --- | --- | --- | --- |
-| 209 | 117 | 1 | 0.13 | 1.35 |
-| 202 | 146 | 0 | 0.10 | 1.02 |
-| 207 | 147 | 0 | 0.11 | 1.11 |
-| 196 | 140 | 0 | 0.10 | 0.71 |
+| 0.7.0 | 0.201 | 0.74 | 0.72 | 8 |
+| The first two fixes and the last | 0.025 | 0.59 | 0.87 | 8 |
+| And the third | 0.008 | 0.36 | 0.89 | 9 |
+| And the fourth | 0.006 | 0.18 | 0.90 | 11 |
+| And the [reserve](bug-109-relaxed-tests.md) | 0.005 | 0.08 | 0.90 | 8 |
 
-Every gap has the pattern of shedding: whole GOPs, of which only the refresh keyframe was sent.
+**What failed.** Judging a fade by a low price alone left 0.11 shed. A narrower margin in long queues shed less, but missed promise 4 in 21 of 36 seeds.
+Resuming faster whenever the price was low made an overloaded route's cameras resume together: the live ratio fell from 0.998 to 0.983.
 
-**Promise 4 holds for the blocks that are sent:** 549 of 550 got enough symbols. But the shedding is a real defect, since the route has airtime to spare on average. Both
-directions are clear for 49% of the time, which leaves about 2.4 Mbit/s. Read as covering every captured block, the promise is still missed.
+**Tests.** `Coding.DecodesInLongFadesOnARadioWithLittleSpareAirtime`, and those of `RateControllerTest`, `RedundancyControllerTest` and `BlockAssemblerTest`.
 
-The backlog of a series of fades raises the route's price, which was sampled at up to 2 s. `RateController::admit_main_frame` takes that for overload once the
-load cost has been high for 4 s. An unwatched camera then resumes with a probability of at most 0.22 per GOP, even on an idle route (`kMinPacedPressure`), so one episode
-cost up to 14 GOPs. Shed blocks are left to backfill.
+**Open.** The first of these holds the expected failure: one of its 12 seeds sheds one GOP. In the traced runs, a series of fades left a backlog of several
+seconds, which then kept the radios busy. That looks like overload to the camera, and to relays, which expire video. So 8 of the 72 runs of 180 blocks decode only 96 to 98.9%.
 
-**Tried.** Waiting 12 s before shedding raised the share on time by 0.2, but would delay shedding in real overload, so it was not kept.
-**Not tried.** Resuming sooner on a route that stays idle. The limit keeps an overloaded route's cameras from resuming together.
+**Cost.** A bottleneck that utilization does not show can cause shedding 8 s later. A camera that stops sending gets its last reports up to 6 s later.

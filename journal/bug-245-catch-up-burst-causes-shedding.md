@@ -1,19 +1,30 @@
-# Bug 245: catching up on a GOP made cameras shed (partly open)
+# Bug 245: catching up on a GOP made cameras shed
 
-- **Found by** a model that tested the mesh's fixes. [Bug 35's fix](bug-035-long-freezes.md) caused it, and was never released.
-- **Symptom.** Without link retries, four cameras of 400 kbit/s without a substream shared radios of 4 Mbit/s. After an outage of 6 s, the
-  real programs delivered only 38 to 71% of the video in 5 of 10 runs, and in none of 10 on 0.6.0.
-- **Cause.** When the route returned, each camera sent its GOP's skipped blocks at once. In this mode the route's price decides shedding, and cameras resume slowly.
-- **Fix.** With limited link retries, a camera catches up only if its next keyframe is at least 3 s away. It then showed in 1 of 10 runs.
+- **Found by** a model that tested the mesh's fixes. [Bug 35's fix](bug-035-long-freezes.md) caused it in 0.7.0.
+- **Symptom.** Without link retries, four cameras of 400 kbit/s without a substream shared radios of 4 Mbit/s. After an outage of 6 s they
+  shed for tens of seconds. With a GOP of 8 s, a boot was enough.
+- **Causes.** A confirmation normally cancels most of a block's repair symbols. The catch-up's queue delayed the confirmations, so every block went out
+  in full, at 3.5 times its size after a boot, and the queue stayed. Backfill sent the same blocks meanwhile. And the blocks that the outage had cut
+  counted as radio loss, which raised the send ratio to 8.
+- **Fix.** After a catch-up, backfill pauses for 2 s, and blocks get a margin of one deviation until the queue is gone. The rest of the margin joins
+  the [reserve](bug-109-relaxed-tests.md). Reports of blocks from before an outage are ignored. The limit on resuming is per time, not per GOP. As in 0.7.0, a
+  camera with limited link retries catches up only if its next keyframe is at least 3 s away.
 
-| GOP | viewable in `simulate`, mean of 16 seeds: 0.6.0 | before | after |
+| viewable in `simulate` | 0.6.0 | 0.7.0 | now |
 | --- | --- | --- | --- |
-| 2 s | 0.72 | 0.60 | 0.73 |
-| 4 s | 0.67 | 0.35 | 0.56 |
-| 8 s | 0.51 | 0.22 | 0.22 |
+| Outage, GOP of 2 s | 0.70 | 0.69 | 0.74 |
+| 4 s | 0.63 | 0.53 | 0.69 |
+| 8 s | 0.44 | 0.22 | 0.61 |
+| No outage, 8 s | 0.975 | 0.54 | 0.967 |
 
-- **Test.** `CatchUp.DoesNotOverloadABusyRouteWithoutLinkRetries`.
-- **Open.** A long GOP still catches up. Never doing so gave only 0.31, and on radios of 8 Mbit/s it raised the freezes of over 5 s from 3 to 23. An earlier build
-  without catching up gave 0.52, so the wider coding margin of bug 109 probably explains the rest. `CatchUp.OfALongGopOverloadsABusyRouteWithoutLinkRetries`
-  is the expected failure.
-- **Cost.** Without link retries and with a GOP of 2 s, the picture returns about 1 s later, as on 0.6.0.
+Each is the mean of 16 to 32 seeds, with a standard error of at most 0.04, and 0.01 in the last column. In the last row, 0.6.0 does not show the
+first GOP, which is not measured.
+
+With a GOP of 8 s and the outage, leaving out one part gave 0.51 for the ignored reports, and 0.45 for the narrow margin, with a slower catch-up
+instead. Two deviations gave 0.57.
+
+- **What failed.** Narrowing the margin in every long queue broke promise 4 in fades, in 21 of 36 seeds of [bug 217](bug-217-fades-on-a-slower-radio.md).
+  Spreading the burst over 1.1 s, or shedding within a GOP, gained nothing.
+- **Tests.** `CatchUp.*`.
+- **Cost.** On radios of 12 Mbit/s that lose 10% on each hop, the catch-up fails more often: 8 of 32 seeds freeze for over 5 s, against 4 on 0.7.0 and 27 on
+  0.6.0. Without the reserve it was 12.
