@@ -9,5 +9,6 @@
   gateway. Cameras of every version then ignore its time, and one that starts beside it keeps its footage pending.
 - **Rejected on paper.** Withdrawing it without any majority would make footage pending in every outage of the archive. Withdrawing it
   only when isolated misses two gateways that are cut off together.
+- **What failed.** The first version confirmed the old time again as soon as the votes returned, 2 s before it followed them; see bug 279.
 - **Tests.** `ConfirmedTime`.
 - **Cost.** A camera that hears only such a gateway dates its footage as in an outage, so a restart of its host can leave estimates.

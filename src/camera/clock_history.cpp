@@ -75,8 +75,10 @@ class DateResolver {
     DateMapping next = map_from_sample(boots_.size() - 1, sample_.utc);
     next.end_time = sample_.time;
     std::vector<DateMapping> mappings;
-    // The running boot's other dates follow an unconfirmed time's corrections, which a mapping would hide.
-    if (sample_.is_confirmed) mappings.push_back(next);
+    mappings.push_back(next);
+    // The running boot's dates follow an unconfirmed time's corrections, which a mapping would hide. So it covers only
+    // the estimates.
+    if (!sample_.is_confirmed) mappings.back().end_time -= next.exact_distance;
     for (std::size_t next_index = boots_.size() - 1; next_index > (reference_ != nullptr ? 1 : 0); --next_index) {
       next = map_earlier_boot(next_index - 1, next);
       mappings.push_back(next);

@@ -14,6 +14,10 @@ constexpr Duration kLogInterval = 60s;
 constexpr Duration kLossReportDuration = 10s;
 // After an outage. A route that carries video but no feedback must not keep that video out of the archive.
 constexpr Duration kMaxFeedbackWait = 10s;
+// The anchor ignores an error of up to 500 ms beyond a sample's range, and a date may be off by 1 s.
+constexpr Duration kMaxCorrectionUncertainty = 500ms;
+// The drift of a shorter outage is within that, at 200 ppm.
+constexpr Duration kMinDriftingOutage = 5000 * kMaxCorrectionUncertainty;
 // For a gateway that can save but gives no ArchiveAnswer. A repeat in the archive is better than a loss.
 constexpr Duration kVerificationTimeout = 120s;
 // A longer time between two boots is taken for a wall clock that has been set.
@@ -48,9 +52,10 @@ FootageStore::FootageStore(const NodeContext& context, const CameraConfig& confi
 void FootageStore::handle_feedback(MonotonicTime now, GatewayId gateway, const FeedbackMessage& feedback) {
   const bool is_grant_accepted = feedback.granted_epoch > get_epoch() && (get_epoch() == 0 || feedback.has_clock_bound);
   const bool is_epoch_current = is_grant_accepted || (get_epoch() != 0 && feedback.granted_epoch <= get_epoch());
-  const bool is_final =
-      has_final_time_ || (is_epoch_current && (feedback.is_utc_confirmed || !feedback.lacks_archive_quorum));
-  update_dates(now, gateway, feedback, is_final);
+  const bool is_time_usable = feedback.is_utc_confirmed || !feedback.lacks_archive_quorum;
+  const bool is_deferred = is_time_usable && defer_imprecise_time(now, feedback);
+  const bool is_final = has_final_time_ || (is_epoch_current && is_time_usable && !is_deferred);
+  if (!is_deferred) update_dates(now, gateway, feedback, is_final);
   if (is_grant_accepted) adopt_epoch(get_epoch() == 0 ? choose_first_epoch(now, feedback) : feedback.granted_epoch);
   if (is_final && !std::exchange(has_final_time_, true)) {
     spool_.require_verification();
@@ -74,13 +79,28 @@ void FootageStore::handle_feedback(MonotonicTime now, GatewayId gateway, const F
   for (const BlockId block : feedback.unsaved_backfill) backfill_.handle_saved({block, 1});
 }
 
+bool FootageStore::defer_imprecise_time(MonotonicTime now, const FeedbackMessage& feedback) {
+  const bool is_first_final = !utc_anchor_.is_confirmed() && (feedback.is_utc_confirmed || !has_final_time_);
+  // GatewayClient bounds the round trip of a boot's first feedback.
+  if (feedback_time_ == kDistantPast || (!is_first_final && now - feedback_time_ < kMinDriftingOutage)) return false;
+  if (now > precision_deadline_ + UtcAnchor::kMinOutage) precision_deadline_ = now + kMaxFeedbackWait;
+  if (feedback.utc_uncertainty > kMaxCorrectionUncertainty && now < precision_deadline_) return true;
+  precision_deadline_ = kDistantPast;
+  return false;
+}
+
 void FootageStore::update_dates(MonotonicTime now, GatewayId gateway, const FeedbackMessage& feedback, bool is_final) {
   if (is_final && !has_final_time_) utc_anchor_.allow_step();
   const bool was_confirmed = utc_anchor_.is_confirmed();
-  // The anchor ignores such a sample, so the outage's drift remains to be corrected.
-  if (was_confirmed && !feedback.is_utc_confirmed) return;
   const UtcTime previous_utc = has_final_time_ ? utc_anchor_.convert(now) : UtcTime{};
-  utc_anchor_.add_sample(now, gateway, feedback.gateway_utc, feedback.is_utc_confirmed, feedback.utc_uncertainty);
+  const bool is_weaker = was_confirmed && !feedback.is_utc_confirmed;
+  if (!is_weaker) {
+    utc_anchor_.add_sample(now, gateway, feedback.gateway_utc, feedback.is_utc_confirmed, feedback.utc_uncertainty);
+  } else if (feedback.lacks_archive_quorum ||
+             !utc_anchor_.correct_drift(now, feedback.gateway_utc, feedback.utc_uncertainty)) {
+    // The outage's drift remains to be corrected. With a gateway that saves, that cannot wait for a confirmed time.
+    return;
+  }
   const Duration step = utc_anchor_.convert(now) - previous_utc;
   if (has_final_time_ && std::chrono::abs(step) >= kMinHoleDuration) {
     if (!was_confirmed) {
@@ -90,14 +110,15 @@ void FootageStore::update_dates(MonotonicTime now, GatewayId gateway, const Feed
       spool_.correct_dates({{get_epoch(), feedback_sequence_}, end_sequence_, step, feedback_time_, now});
     }
   }
-  clock_recorder_.add_sample(now, utc_anchor_.convert(now), utc_anchor_.is_confirmed(), is_final);
+  if (!is_weaker) clock_recorder_.add_sample(now, utc_anchor_.convert(now), utc_anchor_.is_confirmed(), is_final);
   if (utc_anchor_.is_confirmed() && !was_confirmed) mapping_end_.reset();
   feedback_time_ = now;
   feedback_sequence_ = end_sequence_;
 }
 
 bool FootageStore::are_dates_provisional(MonotonicTime now) const {
-  return !has_final_time_ || (now - feedback_time_ > UtcAnchor::kMinOutage && now - outage_time_ < kMaxFeedbackWait);
+  return !has_final_time_ || now < precision_deadline_ ||
+         (now - feedback_time_ > UtcAnchor::kMinOutage && now - outage_time_ < kMaxFeedbackWait);
 }
 
 // If the disk is new or old, and the gateway has lost its records, only the wall clocks can order this boot.

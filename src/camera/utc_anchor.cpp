@@ -17,6 +17,11 @@ constexpr Duration kMaxSampleInterval = 5s;
 // This much of a sample's uncertainty usually lies before the feedback was sent, and so is no delay.
 constexpr Duration kUsualUncertainty = 700ms;
 
+// `interval` is the time without a sample.
+bool is_outage_drift(Duration error, Duration interval) {
+  return interval > UtcAnchor::kMinOutage && error < kStepThreshold + interval / kInverseMaxDrift;
+}
+
 }  // namespace
 
 Duration UtcAnchor::OffsetRange::compute_distance(const OffsetRange& other) const {
@@ -39,10 +44,9 @@ void UtcAnchor::add_sample(MonotonicTime now, GatewayId gateway, UtcTime gateway
   const Duration slew_interval = std::min(contact_time_ - clock.sample_time, kMaxSampleInterval);
   clock = {offsets, contact_time_, has_stepped ? contact_time_ : clock.step_time};
 
-  const Duration target =
-      std::clamp(offset_.value_or(offset), offset, offset + std::max(0us, uncertainty - kUsualUncertainty));
+  const Duration target = compute_target(offsets);
   const Duration error = offset_ ? compute_error(offsets) : Duration::max();
-  const bool is_drift = is_confirmed && interval > kMinOutage && error < kStepThreshold + interval / kInverseMaxDrift;
+  const bool is_drift = is_confirmed && is_outage_drift(error, interval);
   if (error < kStepThreshold) {
     // The gateways share the slew rate equally, however often each answers.
     const auto gateway_count =
@@ -55,6 +59,21 @@ void UtcAnchor::add_sample(MonotonicTime now, GatewayId gateway, UtcTime gateway
   } else if (contact_time_ - clock.step_time > kStepDelay && !agrees_with_any_gateway()) {
     offset_ = target;
   }
+}
+
+bool UtcAnchor::correct_drift(MonotonicTime now, UtcTime gateway_utc, Duration uncertainty) {
+  const Duration offset = gateway_utc.time_since_epoch() - now.time_since_epoch();
+  const OffsetRange offsets{offset, offset + uncertainty};
+  const Duration error = compute_error(offsets);
+  if (!is_outage_drift(error, now - sample_time_)) return false;
+  if (error >= kStepThreshold) offset_ = compute_target(offsets);
+  sample_time_ = now;
+  is_step_allowed_ = true;
+  return true;
+}
+
+Duration UtcAnchor::compute_target(const OffsetRange& offsets) const {
+  return std::clamp(offset_.value_or(offsets.min), offsets.min, std::max(offsets.min, offsets.max - kUsualUncertainty));
 }
 
 Duration UtcAnchor::compute_error(const OffsetRange& offsets) const {

@@ -19,6 +19,9 @@ class UtcAnchor {
   // by the wired majority corrects the time at once. From then on, other samples are ignored.
   void add_sample(MonotonicTime now, GatewayId gateway, UtcTime gateway_utc, bool is_confirmed,
                   Duration uncertainty = 0us);
+  // Ends an outage of a confirmed anchor with a time that is not confirmed, if drift can explain it. Returns whether it
+  // did. The next confirmed sample then corrects the time at once.
+  bool correct_drift(MonotonicTime now, UtcTime gateway_utc, Duration uncertainty);
   // Lets the next sample correct the time at once, even if it is not confirmed.
   void allow_step() { is_step_allowed_ = true; }
   // Requires a sample.
@@ -40,6 +43,8 @@ class UtcAnchor {
     Duration step_time{};
   };
 
+  // The value to which a sample moves the offset.
+  [[nodiscard]] Duration compute_target(const OffsetRange& offsets) const;
   [[nodiscard]] Duration compute_error(const OffsetRange& offsets) const;
   [[nodiscard]] bool is_recent(const GatewayClock& clock) const;
   [[nodiscard]] bool agrees_with_any_gateway() const;

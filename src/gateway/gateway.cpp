@@ -34,7 +34,8 @@ class Gateway::Implementation final : private PeerRouter::Listener,
  public:
   Implementation(const NodeContext& context, const GatewayConfig& config, const CameraReceiverFactory& make_receiver)
       : router(context, config.gateway_count, *this),
-        clock(*context.wall_clock, config.gateway_count + config.archive_count - config.retired_nodes.size()),
+        clock(*context.wall_clock, config.gateway_count + config.archive_count - config.retired_nodes.size(),
+              config.gateway_count - std::ranges::count(config.retired_nodes, Role::kGateway, &NodeId::role)),
         receiver(make_receiver(replace_wall_clock(context, clock), config.mesh, *this)),
         archive(make_archive_client(replace_network(context, router),
                                     {.archive_count = config.archive_count, .placement = config.placement}, *this)),
@@ -50,9 +51,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
                   }}),
         context_(context),
         placement_(config.archive_count, config.placement),
-        gateway_count_(config.gateway_count),
-        active_gateway_count_(gateway_count_ -
-                              std::ranges::count(config.retired_nodes, Role::kGateway, &NodeId::role)) {}
+        gateway_count_(config.gateway_count) {}
 
   MonotonicTime poll(MonotonicTime now) {
     if (!std::exchange(has_dialed_, true)) dial_peers();
@@ -224,7 +223,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
       if (health.utc) clock.add_vote(health.node, now, *health.utc, health.utc_uncertainty);
     }
     clock.count_votes(now);
-    receiver->set_clock_confirmed(clock.is_confirmed() && !clock.may_be_outvoted(active_gateway_count_));
+    receiver->set_clock_confirmed(clock.is_current());
   }
 
   void update_quorums(const std::vector<ArchiveHealth>& archives) {
@@ -259,8 +258,6 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   NodeContext context_;
   archive::Placement placement_;
   std::uint32_t gateway_count_;
-  // Without the retired ones.
-  std::size_t active_gateway_count_;
   // Those whose archive query is in progress.
   std::set<CameraId> querying_cameras_;
   bool has_dialed_ = false;

@@ -217,6 +217,18 @@ TEST_F(ClockHistoryTest, WallClockThatIsRightOnlyInTheLastBootGivesAnEstimate) {
   }
 }
 
+TEST_F(ClockHistoryTest, FinalTimeThatIsNotConfirmedMarksTheDistantDatesOfItsBoot) {
+  drift = 40e-6;
+  const Footage early = capture_block();
+  run_offline(12h);
+  Footage late = capture_block();
+  late.header.capture_utc = true_utc;
+  run_offline(1min);
+  recorder.value().add_sample(now, true_utc, /*is_confirmed=*/false, /*is_final=*/true);
+  EXPECT_EQ(map_date(early), std::pair(17, true));
+  EXPECT_EQ(map_date(late), std::pair(0, false));
+}
+
 TEST_F(ClockHistoryTest, StoppedWallClockLeavesAnEstimateBetweenTheConfirmedTimes) {
   run_online(1min);
   std::vector<Footage> blocks;

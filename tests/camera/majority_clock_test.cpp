@@ -60,6 +60,18 @@ TEST_F(MajorityClockTest, IsUnconfirmedWithoutAMajorityAndThenFollowsItAtOnce) {
   EXPECT_EQ(run_for(50ms, {0s, 0s, 0s}), 0s);
 }
 
+TEST_F(MajorityClockTest, IsNotCurrentAfterALongHoldoverUntilItHasFollowedTheMajority) {
+  run_for(1s, {0s, 0s, 0s, 0s});
+  run_for(40min, {});
+  EXPECT_TRUE(clock.is_current());
+  run_for(3min, {});
+  EXPECT_FALSE(clock.is_current());
+  EXPECT_EQ(run_for(1s, {2s, 2s, 2s}), 0s);
+  EXPECT_FALSE(clock.is_current());
+  EXPECT_EQ(run_for(2s, {2s, 2s, 2s}), 2s);
+  EXPECT_TRUE(clock.is_current());
+}
+
 TEST_F(MajorityClockTest, StepsOnlyWithAMajorityThatPersists) {
   run_for(1s, {0s, 0s, 0s, 0s});
   EXPECT_EQ(run_for(1s, {-5s, -5s, -5s, -5s}), 0s);

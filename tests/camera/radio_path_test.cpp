@@ -520,6 +520,44 @@ TEST_P(OutageDriftTest, IsCorrectedInTheFootageOfTheOutage) {
   EXPECT_GE(archived_duration, end_time - begin_time - 1s);
 }
 
+class OutageEndTest : public RadioPathTest {
+ protected:
+  // The camera's clock loses 2 s in 4 hours.
+  void run_outage() {
+    run_network(kCameraKey, 0);
+    run_for(4s, 1);
+    time += 4h;
+    wall_clocks[2].error = 2s;
+    outage_end = {time, time + 8s};
+    run_for(8s, 1);
+  }
+
+  void expect_corrected_dates() {
+    run_for(30s);
+    int block_count = 0;
+    for (const auto& [id, header] : headers) {
+      if (!outage_end.contains(header.capture_time)) continue;
+      ++block_count;
+      EXPECT_EQ(compute_date_error_s(header), 0);
+    }
+    EXPECT_GT(block_count, 0);
+  }
+
+  Period outage_end;
+};
+
+TEST_F(OutageEndTest, GatewayThatSavesWithoutAMajorityCorrectsTheDrift) {
+  run_outage();
+  receiver->set_clock_confirmed(false);
+  expect_corrected_dates();
+}
+
+TEST_F(OutageEndTest, SlowFirstExchangeDoesNotHideTheDrift) {
+  run_outage();
+  pause_on_first_feedback = 3s;
+  expect_corrected_dates();
+}
+
 TEST_F(RadioPathTest, DriftOfABootThatEndsInALongOutageIsCorrectedByTheNextBoot) {
   run_network(kCameraKey, 0);
   run_for(4s, 1);

@@ -81,6 +81,15 @@ TEST_F(UtcAnchorTest, CorrectsTheDriftOfAnOutageAtOnce) {
   EXPECT_LT(run_for(1s, 0s, 0s), 200ms);
 }
 
+TEST_F(UtcAnchorTest, UnconfirmedTimeCorrectsOnlyDriftAndYieldsToAConfirmedOne) {
+  run_for(10s, 0s, 0s);
+  EXPECT_FALSE(anchor.correct_drift(now, get_true_utc(), 0s));
+  now += 4h;
+  EXPECT_FALSE(anchor.correct_drift(now, get_true_utc() + 1h, 0s));
+  EXPECT_TRUE(anchor.correct_drift(now, get_true_utc() + 1s, 0s));
+  EXPECT_LT(run_for(1s, 0s, std::nullopt), 200ms);
+}
+
 TEST_F(UtcAnchorTest, SlewsByAtMostAThousandthWithTwoGateways) {
   run_for(10s, 0s, 0s);
   const UtcTime previous_origin = anchor.convert({});

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kVoteLifetime = 2s;
 // A vote that has waited longer in a queue could confirm a time that misdates footage.
 constexpr Duration kMaxUncertainty = 1s;
+// At 200 ppm.
+constexpr Duration kMaxHoldover = 5000 * MajorityClock::kTolerance;
 
 // Requires sorted `offsets`.
 std::span<const Duration> find_agreeing(std::span<const Duration> offsets, Duration offset) {
@@ -42,8 +44,9 @@ void MajorityClock::count_votes(MonotonicTime now) {
     if (group.size() > winners.size()) winners = group;
   }
   const bool has_majority = 2 * winners.size() > node_count_;
+  const Duration winning_offset = winners[winners.size() / 2];
   if (offset_ && is_confirmed_) {
-    const bool is_outvoted = has_majority && std::chrono::abs(winners[winners.size() / 2] - *offset_) >= kTolerance;
+    const bool is_outvoted = has_majority && std::chrono::abs(winning_offset - *offset_) >= kTolerance;
     outvoted_time_ = is_outvoted ? std::min(outvoted_time_, now) : kNever;
     // Following the clocks that agree corrects the drift of the monotonic clock.
     if (!is_outvoted || now - outvoted_time_ < kStepDelay) winners = find_agreeing(offsets, *offset_);
@@ -51,14 +54,20 @@ void MajorityClock::count_votes(MonotonicTime now) {
   is_confirmed_ |= has_majority;
   const Duration offset = winners.empty() ? offset_.value_or(own_offset) : winners[winners.size() / 2];
   offset_ = offset;
+  if (has_majority && std::chrono::abs(winning_offset - offset) < kTolerance) {
+    agreement_time_ = now;
+    is_current_ = true;
+  } else if (may_be_outvoted() || now - agreement_time_ > kMaxHoldover) {
+    is_current_ = false;
+  }
   own_error_ = own_offset - offset;
   disagreeing_count_ = offsets.size() - find_agreeing(offsets, offset).size();
 }
 
-bool MajorityClock::may_be_outvoted(std::size_t gateway_count) const {
+bool MajorityClock::may_be_outvoted() const {
   const auto peer_count =
       std::ranges::count(votes_, Role::kGateway, [](const auto& entry) { return entry.first.role; });
-  return 2 * (votes_.size() + 1) < node_count_ && std::cmp_less(peer_count + 1, gateway_count);
+  return 2 * (votes_.size() + 1) < node_count_ && std::cmp_less(peer_count + 1, gateway_count_);
 }
 
 UtcTime MajorityClock::get_utc(MonotonicTime now) const {

@@ -16,8 +16,9 @@ class MajorityClock final : public WallClock {
   // Outlasts the stale votes that a gateway reads after it has been paused.
   static constexpr Duration kStepDelay = 2s;
 
-  // `node_count` counts the gateways and archive nodes, this one included.
-  MajorityClock(const WallClock& own_clock, std::size_t node_count) : own_clock_(own_clock), node_count_(node_count) {}
+  // `node_count` counts the gateways and archive nodes, and `gateway_count` the former. Both include this one.
+  MajorityClock(const WallClock& own_clock, std::size_t node_count, std::size_t gateway_count = 1)
+      : own_clock_(own_clock), node_count_(node_count), gateway_count_(gateway_count) {}
 
   // The wall clock of `node` read `utc` at `time` on this gateway's monotonic clock, or up to `uncertainty` earlier.
   void add_vote(NodeId node, MonotonicTime time, UtcTime utc, Duration uncertainty = 0us);
@@ -27,9 +28,9 @@ class MajorityClock final : public WallClock {
   [[nodiscard]] const WallClock& get_own_clock() const { return own_clock_; }
   // A majority of all nodes has agreed on the time in this boot.
   [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
-  // Whether the nodes without a current vote are a majority that includes one of the `gateway_count` gateways. That one
-  // may be giving cameras a corrected time.
-  [[nodiscard]] bool may_be_outvoted(std::size_t gateway_count) const;
+  // Whether cameras may date footage by this time. That ends once it may have drifted by kTolerance, or another gateway
+  // may have a majority without this one, and resumes when a majority agrees with it.
+  [[nodiscard]] bool is_current() const { return is_current_; }
   void visit_metrics(const MetricVisitor& visitor) const;
 
  private:
@@ -40,11 +41,18 @@ class MajorityClock final : public WallClock {
     Duration max_offset{};
   };
 
+  // Whether the nodes without a vote are a majority that includes a gateway.
+  [[nodiscard]] bool may_be_outvoted() const;
+
   const WallClock& own_clock_;
   std::size_t node_count_;
+  std::size_t gateway_count_;
   std::map<NodeId, Vote> votes_;
   std::optional<Duration> offset_;
   bool is_confirmed_ = false;
+  bool is_current_ = false;
+  // When a majority last agreed with offset_.
+  MonotonicTime agreement_time_ = kDistantPast;
   // Since when a majority has disagreed with offset_.
   MonotonicTime outvoted_time_ = kNever;
   Duration own_error_{};

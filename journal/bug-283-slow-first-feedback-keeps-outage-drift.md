@@ -1,0 +1,10 @@
+# Bug 283: one slow exchange after an outage left the spool with the outage's drift
+
+- **Found by** a model that tested the dates. A variant of bug 23.
+- **Symptom.** With a gateway that paused for 3 s, 20 of 20 blocks were 1.73 s late, unmarked.
+- **Cause.** The slow sample's range contained the drifted time, so it corrected nothing, but it ended the outage.
+- **Fix.** After an outage of over 42 minutes, and for the first final or confirmed time after an unconfirmed one, the camera waits up to
+  10 s for a sample that is certain to within 0.5 s. Its dates are provisional meanwhile.
+- **Test.** `OutageEndTest.SlowFirstExchangeDoesNotHideTheDrift`.
+- **Cost.** Up to 10 s of video cross the radio twice.
+- **Limit.** If no exchange in those 10 s is that quick, the next one is used, and its uncertainty remains in the dates.
