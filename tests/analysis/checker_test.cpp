@@ -338,6 +338,18 @@ TEST_F(CheckerTest, ACameraFaultExcusesOnlyTheFootageThatItCanLose) {
   expect_violations({});
 }
 
+TEST_F(CheckerTest, APauseExcusesOnlyFootageThatHadNoTimeToBeWritten) {
+  remove_events(match_block("saved", 0, 4));
+  add_fault(10s, "pause", "camera:0");
+  add_fault(14s, "pause", "camera:0", true);
+  add_fault(14s, "kill", "camera:0");
+  add_fault(14s, "kill", "camera:0", true);
+  expect_violations({{"never_saved", 1}});
+  add_fault(6s, "pause", "camera:0");
+  add_fault(9s, "pause", "camera:0", true);
+  expect_violations({});
+}
+
 TEST_F(CheckerTest, FindsARunThatSavesNothing) {
   remove_events({{"event", "saved"}});
   expect_violations({{"never_saved", 1}});

@@ -40,7 +40,9 @@ INSTANTIATE_TEST_SUITE_P(FirstSeeds, Campaign, testing::Range<std::uint64_t>(1, 
 // 5307 and 12310 reroute cameras without a substream over radios of 0.5 Mbit/s.
 // 810395 backfills a block after more than a quota of newer footage.
 // 1300493 ends before the backfill of a pending block that viewers have got.
-INSTANTIATE_TEST_SUITE_P(Regressions, Campaign, testing::Values<std::uint64_t>(783, 2313, 5307, 12310, 810395, 1300493),
+// 1301073 loses power while the camera node is paused with blocks in memory.
+INSTANTIATE_TEST_SUITE_P(Regressions, Campaign,
+                         testing::Values<std::uint64_t>(783, 2313, 5307, 12310, 810395, 1300493, 1301073),
                          testing::PrintToStringParamName());
 
 // Link retries on hops of up to 30 ms make a block late, let its successor overtake it, or cause shedding.

@@ -95,6 +95,8 @@ bool Exemptions::may_be_lost_with_camera(CameraId camera, const BlockHistory& bl
   const NodeId node{Role::kCamera, camera};
   const std::vector<Period> unwritable_periods = find_fault_periods(
       history_, node, [](std::string_view action) { return action == "disk_full" || action == "fsync_failure"; });
+  const std::vector<Period> pauses =
+      find_fault_periods(history_, node, [](std::string_view action) { return action == "pause"; });
   return std::ranges::any_of(history_.faults, [&](const Fault& fault) {
     if (std::ranges::count(fault.nodes, node) == 0) return false;
     // A block without an epoch is also discarded if an earlier fault has left the disk outdated.
@@ -108,7 +110,10 @@ bool Exemptions::may_be_lost_with_camera(CameraId camera, const BlockHistory& bl
     for (const Period period : unwritable_periods) {
       if (period.start < write_time + kMaxTimeInMemory) write_time = std::max(write_time, period.end);
     }
-    return fault.time < write_time + kMaxTimeInMemory;
+    // A stopped process cannot write.
+    Duration paused_duration{};
+    for (const Period pause : pauses) paused_duration += pause.intersect({write_time, fault.time}).get_length();
+    return fault.time - paused_duration < write_time + kMaxTimeInMemory;
   });
 }
 
