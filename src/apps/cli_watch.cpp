@@ -21,6 +21,7 @@ struct WatchOptions {
   double duration_s = 0;
   bool writes_video = false;
   bool needs_idr_keyframes = false;
+  bool terminates_frames = false;
   bool prints_json = false;
   bool is_recording = false;
 };
@@ -36,6 +37,7 @@ class Watcher final : public ViewerClient::Listener {
       : choice_(kStreamChoices.at(options.stream)),
         is_recording_(options.is_recording),
         prints_json_(options.prints_json),
+        terminates_frames_(options.terminates_frames),
         report_file_(options.writes_video ? stderr : stdout),
         muxer_(options.writes_video
                    ? make_muxer(options.needs_idr_keyframes ? Container::kMpegTsWithIdrKeyframes : Container::kMpegTs)
@@ -200,6 +202,7 @@ class Watcher final : public ViewerClient::Listener {
       camera.last_capture_time = piece->capture_time;
       if (muxer_) mux_live_piece(*muxer_, *piece, output);
     }
+    if (terminates_frames_) terminate_last_frame(output);
     if (!output.empty()) write_all(STDOUT_FILENO, output);
   }
 
@@ -213,6 +216,7 @@ class Watcher final : public ViewerClient::Listener {
   StreamChoice choice_;
   bool is_recording_;
   bool prints_json_;
+  bool terminates_frames_;
   std::FILE* report_file_;
   std::unique_ptr<Muxer> muxer_;
   std::map<CameraId, CameraState> cameras_;
@@ -261,6 +265,8 @@ const Subcommand kWatch("watch", "Follow live cameras, failing over between gate
   CLI::Option* const video =
       app.add_flag("--video", options->writes_video, "Write MPEG-TS to standard output, and reports to standard error");
   app.add_flag("--idr-keyframes", options->needs_idr_keyframes, "Transcode H.264 with open GOPs, as HLS requires")
+      ->needs(video);
+  app.add_flag("--terminate-frames", options->terminates_frames, "Mark the end of each frame for FFmpeg's demuxer")
       ->needs(video);
   app.add_option("--stream", options->stream, "main, substream, or best: the substream while the main stream is absent")
       ->check(CLI::IsMember(kStreamChoices))

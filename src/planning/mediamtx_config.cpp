@@ -44,13 +44,30 @@ std::string make_path_name(const PlannedSite& site) {
 }  // namespace
 
 const char* const kMediaMtxResumeScript = R"script(# Written by `ridgeline provision`, which overwrites changes.
-# MediaMTX stops a path's command 10 s after its video is lost, and forgets the requests that arrived meanwhile. An HLS
-# muxer among them would block the path for good, so one more request starts the command again.
+# Once a path's video is lost, MediaMTX holds its requests, and later numbers its HLS segments from the start again. A
+# player would wait for its old number, unless three requests in a row fail. So the path is blocked for a moment.
+edit_config() {
+  flock . sed -i "$1" mediamtx.yml || return
+  # MediaMTX ignores a change within 1 s of another.
+  sleep 2
+  flock . sed -i '' mediamtx.yml
+  exit 0
+}
+if [ "$1" = blocked ]; then
+  # Covers a wait of 4 s for the player's next request, and its retries after 1 s and 2 s.
+  sleep 7
+  edit_config "\\|^  \"$MTX_PATH\": {|d; s|^  \"blocked/$MTX_PATH\":|  \"$MTX_PATH\":|"
+  exit 1
+fi
 lock="${TMPDIR:-/tmp}/ridgeline-mediamtx-$(id -u)-$RTSP_PORT-$(echo "$MTX_PATH" | tr / .)"
 # A path without readers is stopped and lost at once, and must stay stopped.
 [ "$1" = lost ] || exec flock "$lock" sleep 3
 sleep 1
 flock --nonblock "$lock" true || exit 0
+# runOnInit ends the block, also if MediaMTX is restarted meanwhile.
+edit_config "s|^  \"$MTX_PATH\":\$|& {runOnInit: sh resume.sh blocked}\\n  \"blocked/$MTX_PATH\":|"
+# The directory is read-only. MediaMTX stops the command after 10 s, and forgets the held requests. An HLS muxer among
+# them would block the path for good, so one more request starts the command again.
 sleep 11
 # The pipe keeps the password out of the process list.
 echo "file rtsp://ridgeline:$(cat password)@127.0.0.1:$RTSP_PORT/$MTX_PATH" |
@@ -63,10 +80,12 @@ std::string format_mediamtx_config(const Plan& plan, const MediaMtxPasswords& pa
   for (const PlannedSite& site : plan.sites) {
     if (site.id.role != Role::kCamera) continue;
     for (const auto& [prefix, options] : kPathKinds) {
+      // FFmpeg's parser would hold each frame until the next one. Without it, a frame must fit max_packet_size.
       text += fmt::format(
           "  \"{}{}\":\n"
-          "    runOnDemand: sh -c 'ridgeline watch {} --video --endpoints endpoints.json{}{} |\n"
-          "      ffmpeg -v error -analyzeduration 1 -f mpegts -i - -c copy -f rtsp -rtsp_transport tcp\n"
+          "    runOnDemand: sh -c 'ridgeline watch {} --video --terminate-frames --endpoints endpoints.json{}{} |\n"
+          "      ffmpeg -v error -probesize 32 -fflags +noparse+nofillin -max_packet_size 16M -f mpegts -i -\n"
+          "      -c copy -copyinkf -f rtsp -rtsp_transport tcp\n"
           "      rtsp://publisher:{}@127.0.0.1:$RTSP_PORT/$MTX_PATH'\n",
           prefix, make_path_name(site), to_string(site.id), has_certificates ? " --ca-file gateways.pem" : "", options,
           passwords.publisher);

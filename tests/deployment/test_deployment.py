@@ -366,9 +366,8 @@ class DeploymentTest(unittest.TestCase):
         self.assertEqual(len(pictures), 20)
         self.assertLessEqual(set(pictures), set(hash_pictures(clip_path)))
 
-    def test_mediamtx_resumes_hls_after_its_video_was_lost(self):
-        url = f"http://{self.start_mediamtx()}@127.0.0.1:8888/C1/index.m3u8"
-
+    def interrupt_hls(self, url):
+        """Makes MediaMTX lose the video of `url`. Returns functions that request it, and that also search the log."""
         def request_playlist():
             command = ["curl", "--silent", "--location", "--cookie", "", "--noproxy", "*", "--max-time", "2", url]
             return "#EXTM3U" in subprocess.run(command, capture_output=True, text=True).stdout
@@ -383,6 +382,32 @@ class DeploymentTest(unittest.TestCase):
         os.kill(watcher_id, signal.SIGSTOP)
         self.addCleanup(subprocess.run, ["kill", "-KILL", str(watcher_id)])
         wait_until(lambda: has_logged("destroyed"), "MediaMTX drops the publisher")
+        return request_playlist, has_logged
+
+    def test_mediamtx_resumes_hls_after_its_video_was_lost(self):
+        url = f"http://{self.start_mediamtx()}@127.0.0.1:8888/C1/index.m3u8"
+        config_path = self.installation.output_directory / "mediamtx/mediamtx.yml"
+        config = config_path.read_text()
+
+        def request_status():
+            command = ["curl", "--silent", "--location", "--cookie", "", "--noproxy", "*", "--max-time", "2",
+                       "--output", os.devnull, "--write-out", "%{http_code}", url]
+            return subprocess.run(command, capture_output=True, text=True).stdout
+
+        request_playlist, has_logged = self.interrupt_hls(url)
+        # A player starts again only after three failed requests.
+        for _ in range(3):
+            wait_until(lambda: request_status() == "404", "the request fails")
+        wait_until(lambda: has_logged("runOnDemand command stopped"), "MediaMTX stops the command")
+        wait_until(request_playlist, "HLS plays again")
+        self.assertEqual(config_path.read_text(), config)
+
+    def test_mediamtx_resumes_hls_if_its_configuration_is_read_only(self):
+        directory = self.installation.output_directory / "mediamtx"
+        run_command("mount", "--bind", "--read-only", directory, directory)
+        self.addCleanup(run_command, "umount", "--lazy", directory)
+        url = f"http://{self.start_mediamtx()}@127.0.0.1:8888/C1/index.m3u8"
+        request_playlist, has_logged = self.interrupt_hls(url)
         wait_until(lambda: has_logged("not needed by anyone"), "MediaMTX stops the command")
         wait_until(request_playlist, "HLS plays again")
 

@@ -223,5 +223,28 @@ TEST_F(SnapshotTest, RejectsBlocksWithoutADecodablePicture) {
   EXPECT_THROW(make_jpeg(pack_blocks(truncated).front()), MediaError);
 }
 
+class FrameTerminatorTest : public VideoFixture {};
+
+// The input stays open until FFmpeg has exited, as during an outage.
+TEST_F(FrameTerminatorTest, LetsFfmpegReadALargeFrameBeforeTheNextOneBegins) {
+  encode_video("video.mp4", kH264 + " -vf noise=alls=100:allf=t -qp 5", 8, "640x360");
+  const Frames frames = read_file_frames("video.mp4", 8);
+  ASSERT_GT(frames.back().frame.data.size(), 256 << 10);
+  const std::unique_ptr<Muxer> muxer = make_muxer(Container::kMpegTs);
+  Bytes output;
+  for (const Block& block : pack_blocks(frames)) {
+    muxer->write_block(block, output);
+    terminate_last_frame(output);
+  }
+  write_file("live.ts", output);
+  EXPECT_THAT(
+      run_command("mkfifo input && exec 3<>input && (cat live.ts 3>&- >input &) && timeout -s KILL 60 ffmpeg -nostdin "
+                  "-v warning "
+                  "-probesize 32 -fflags +noparse+nofillin -max_packet_size 16M -f mpegts -i pipe:3 -c copy "
+                  "-copyinkf -frames:v 8 output.h264"),
+      testing::Not(testing::HasSubstr("orrupt")));
+  EXPECT_EQ(hash_pictures("output.h264"), hash_pictures("video.mp4"));
+}
+
 }  // namespace
 }  // namespace ridgeline

@@ -233,7 +233,7 @@ TEST_F(PaddingTest, DropsAPacketWhoseDisplacedByteEqualsTheSeparator) {
   start_stream(kFrameCount);
   for (const bool follows_every_packet : {false, true}) {
     play([&](std::size_t index, Bytes& packet) {
-      const Bytes separator = follows_every_packet || is_last_packet(packet) ? Bytes{0x80} : Bytes{};
+      Bytes separator = follows_every_packet || is_last_packet(packet) ? Bytes{0x80} : Bytes{};
       if (index != 34 || !is_inner_fragment(packet) || (packet.at(13) & 0x80) == 0) return separator;
       packet.back() = 0x91;
       return concatenate(Bytes{0x80}, separator);

@@ -281,4 +281,21 @@ std::unique_ptr<Muxer> make_muxer(Container container, ContainerTags tags) {
   return std::make_unique<LibavMuxer>(container, std::move(tags));
 }
 
+// The packet starts a PES packet of the padding stream on the video's PID (H.222.0, 2.4.3). libavformat owns the
+// continuity counter, so it is repeated, with the discontinuity indicator.
+void terminate_last_frame(Bytes& output) {
+  constexpr std::size_t kPacketBytes = 188;
+  if (output.size() < kPacketBytes) return;
+  const ByteView last = ByteView(output).last(kPacketBytes);
+  Bytes packet{0x47,    static_cast<std::uint8_t>(0x40 | (last[1] & 0x1F)),
+               last[2], static_cast<std::uint8_t>(0x30 | (last[3] & 0x0F)),
+               1,       0x80,
+               0,       0,
+               1,       0xBE,
+               0};
+  packet.push_back(static_cast<std::uint8_t>(kPacketBytes - packet.size() - 1));
+  packet.resize(kPacketBytes, 0xFF);
+  output.insert(output.end(), packet.begin(), packet.end());
+}
+
 }  // namespace ridgeline

@@ -47,4 +47,8 @@ class Muxer {
 
 std::unique_ptr<Muxer> make_muxer(Container container, ContainerTags tags = {});
 
+// Lets FFmpeg read the last frame of the MPEG-TS `output` at once. A frame of over 64 KiB has no PES length, so it
+// would end only with the next one. Other demuxers may take the appended packet for a discontinuity.
+void terminate_last_frame(Bytes& output);
+
 }  // namespace ridgeline
