@@ -5,6 +5,7 @@
 - **Cause.** The slow sample's range contained the drifted time, so it corrected nothing, but it ended the outage.
 - **Fix.** After an outage of over 42 minutes, and for the first final or confirmed time after an unconfirmed one, the camera waits up to
   10 s for a sample that is certain to within 0.5 s. Its dates are provisional meanwhile.
-- **Test.** `OutageEndTest.SlowFirstExchangeDoesNotHideTheDrift`.
+- **Test.** `OutageEndTest.SlowFirstExchangeDoesNotHideTheDrift`. Its first version paused the camera, and passed without the
+  fix; it now holds back a status.
 - **Cost.** Up to 10 s of video cross the radio twice.
 - **Limit.** If no exchange in those 10 s is that quick, the next one is used, and its uncertainty remains in the dates.

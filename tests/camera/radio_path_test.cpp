@@ -33,7 +33,7 @@ Bytes make_frame_data(std::int64_t index) {
 }
 
 // Reads the frame's type and the packet's kind, since decoding needs the sender's clock.
-bool is_feedback(ByteView bytes) { return (bytes[0] & 7) == 0 && PacketKind(bytes[8] & 15) == PacketKind::kFeedback; }
+bool has_kind(ByteView bytes, PacketKind kind) { return (bytes[0] & 7) == 0 && PacketKind(bytes[8] & 15) == kind; }
 
 struct Period {
   MonotonicTime start = kNever;
@@ -151,8 +151,13 @@ class RadioPathTest : public testing::Test, public CameraReceiver::Listener {
         while (const auto transmission = radios[sender].take_transmission(time)) {
           for (const std::size_t index : {sender - 1, sender + 1}) {
             if (index >= nodes.size() || transmission->receiver.value_or(kNodeIds[index]) != kNodeIds[index]) continue;
+            if (index == 2 && held_statuses && has_kind(transmission->frame, PacketKind::kStatus)) {
+              held_statuses->emplace_back(transmission->frame.begin(), transmission->frame.end());
+              continue;
+            }
             const MonotonicTime arrival_time = time - (index == 2 ? gateway_socket_wait : 0s);
-            if (index == 0 && is_feedback(transmission->frame)) time += std::exchange(pause_on_first_feedback, 0s);
+            if (index == 0 && has_kind(transmission->frame, PacketKind::kFeedback))
+              time += std::exchange(pause_on_first_feedback, 0s);
             if (!random.draw_bernoulli(loss_rate)) nodes[index]->handle_frame(time, arrival_time, transmission->frame);
           }
         }
@@ -221,6 +226,8 @@ class RadioPathTest : public testing::Test, public CameraReceiver::Listener {
 
   MonotonicTime time = kStartTime;
   Duration pause_on_first_feedback{};
+  // If set, the frames with statuses go here instead of to the gateway.
+  std::optional<std::vector<Bytes>> held_statuses;
   Duration gateway_socket_wait{};
   bool answers_archive_queries = true;
   std::function<bool(BlockId)> refuses_block = [](BlockId /*block*/) { return false; };
@@ -522,12 +529,12 @@ TEST_P(OutageDriftTest, IsCorrectedInTheFootageOfTheOutage) {
 
 class OutageEndTest : public RadioPathTest {
  protected:
-  // The camera's clock loses 2 s in 4 hours.
+  // The camera's clock gains 2 s in 4 hours.
   void run_outage() {
     run_network(kCameraKey, 0);
     run_for(4s, 1);
     time += 4h;
-    wall_clocks[2].error = 2s;
+    wall_clocks[2].error = -2s;
     outage_end = {time, time + 8s};
     run_for(8s, 1);
   }
@@ -554,7 +561,11 @@ TEST_F(OutageEndTest, GatewayThatSavesWithoutAMajorityCorrectsTheDrift) {
 
 TEST_F(OutageEndTest, SlowFirstExchangeDoesNotHideTheDrift) {
   run_outage();
-  pause_on_first_feedback = 3s;
+  held_statuses.emplace();
+  run_for(3s);
+  const std::vector<Bytes> statuses = std::exchange(held_statuses, std::nullopt).value();
+  ASSERT_FALSE(statuses.empty());
+  receiver->handle_frame(time, time, statuses.front());
   expect_corrected_dates();
 }
 
