@@ -37,9 +37,24 @@ limits cost field radios, whose stalls look alike: 0.88 viewable against 0.94. N
 proven airtime shows jitter at any rate, and a known ambient delay may grow to 256 frames. For 12 Mbit/s over three hops of 2 to 80 ms,
 the viewable ratio rose from 0.19 to 0.93. The tests are `LinkJitter.DoesNotThrottleABusyRoute` and `HeavyJitterTest`.
 
-**Left.** With 5 to 120 ms on each of 8 lossy hops, only about half of a 100 kbit/s stream is viewable, and a tenth of 1.5 Mbit/s. The hops' mean delays alone add
-up to 0.5 s there. Of 26 undelivered blocks in one run, 14 were decoded and then withheld, as in [bug 246](bug-246-late-blocks-on-long-route.md), and 10 overtaken.
-The expected failure is `LinkJitter.DelaysVideoWithOver100MillisecondsOnEachOfEightHops`. Shortly before the last change, `VideoFlowsThroughJitter` missed on 1 of 200 seeds.
+**Left.** With 5 to 120 ms on each of 8 lossy hops, much video was late. [Bug 246's repair symbols](bug-246-late-blocks-on-long-route.md) help, but a link keeps its order, so
+a busy one delays by nearly its maximum. Those delays, the block's filling and the age bound then take about 1.6 s, and each retry 0.2 to 0.5 s more. On time, over 12 seeds:
+
+| | 100 kbit/s | 1.5 Mbit/s | 100 kbit/s on radios of 2 Mbit/s |
+| --- | --- | --- | --- |
+| 0.7.0 | 0.77 | 0.29 | 0.43 |
+| With repair symbols | 0.93 | 0.61 | 0.40 |
+
+On slow radios no burst proves jitter, so a saturated node's ambient delay decays, and its rate falls to the floor. These attempts were undone:
+
+| attempt | result |
+| --- | --- |
+| Repeating video on a sole link after 40 ms | 0.945 against 0.924 in the first column, but 0.34 against 0.41 in the last, and 40% more airtime |
+| The ambient delay does not make a link slow | 0.96 and 0.74 in those columns together with the next row, but loaded field radios fell from 0.94 to 0.85 in a similar pair |
+| No fast decay while a recent frame took under half of the ambient delay | 0.66 in the last column. Overload's mean stayed at 0.70, but `Overload.SpendsSomeMainVideo…` fell from 0.59 to 0.53 on its seed. Worth retrying once that test has a margin. |
+| The same, counting only frames of a node that holds packets back | 0.51 in the last column, and no gain in the others |
+
+The expected failure is `LinkJitter.DelaysVideoWithOver100MillisecondsOnEachOfEightHops`, on eight seeds. `VideoFlowsThroughJitter` once missed on 1 of 200 seeds.
 
 **Cost.** One run each of `simulate`, for all of the mesh's fixes together. The later runs also include that day's changes to
 the camera and gateway. Only `field_radio` was rerun after the last changes to early resends and to bug 27's fix.

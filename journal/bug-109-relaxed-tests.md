@@ -11,8 +11,8 @@
   ratio is below 2 gets 0.2 deviations more.
 - **Open.** `Overload.SpendsSomeMainVideo…` is still marginal: it gave 0.56 to 0.58 against its limit of 0.58 with five of nine values of
   `kLateAckDelay` from 70 to 120 ms, without a trend, and a passing value was chosen. The weather and two-link tests are near their limits
-  too. `GatewayFailure…/WiredSide` and seed 12310 pass, but their variants were not measured again. `Overload.LeavesLessMainVideoViewableOnOtherSeeds` is the
-  expected failure. `WiredSide` fails on 9 of 20 other seeds.
+  too. Seed 12310 passes, but its variants were not measured again. `Overload.LeavesLessMainVideoViewableOnOtherSeeds` is the
+  expected failure. `GatewayFailure…/WiredSide`'s failures on other seeds [are fixed](bug-109-slow-return-to-a-gateway.md).
 - **The audit** now allows live video 2 s, less only the audit's own stalls, and no longer excuses footage that a paused camera node loses.
   Its self-test no longer depends on one camera. Its load stays 0.12, above which there is no airtime for backfill.
 - **Test.** `CodingSeed.KeepsTheSendRatioInLongFades`.
