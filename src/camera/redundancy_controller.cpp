@@ -19,6 +19,10 @@ constexpr double kDeviationCount = 3.1;
 constexpr double kKeyframeDeviationCount = 3.3;
 // Five of six blocks need no more.
 constexpr double kNarrowDeviationCount = 1;
+// Rare long fades have a heavier tail than the model's. The reserve widens the margin for them, up to the plan for the
+// promise's limit. Lost confirmations release it too, so that whole plan would waste airtime on a route with little
+// loss.
+constexpr double kReserveDeviationFactor = 1.5;
 constexpr double kMaxSendRatio = 8;
 // Protects a block that is far smaller than planned.
 constexpr int kExtraSymbolCount = 1;
@@ -88,8 +92,10 @@ CodingPlan RedundancyController::make_plan(std::size_t estimated_media_size, boo
   const double deviation_count = is_keyframe ? kKeyframeDeviationCount : kDeviationCount;
   const double send_ratio = compute_ratio(model, margin == Margin::kNarrow ? kNarrowDeviationCount : deviation_count);
   double total_ratio = compute_ratio(model, deviation_count);
-  // Rare long fades have a heavier tail than the model's, so the reserve assumes the promise's limit.
-  if (link_retry_limit_ == 0) total_ratio = std::max(total_ratio, compute_ratio(kPromiseLimit, deviation_count));
+  if (link_retry_limit_ == 0) {
+    total_ratio = std::max(total_ratio, std::min(compute_ratio(model, kReserveDeviationFactor * deviation_count),
+                                                 compute_ratio(kPromiseLimit, deviation_count)));
+  }
   return {.symbol_size = symbol_size,
           .send_ratio = send_ratio,
           .extra_symbol_count = kExtraSymbolCount,
