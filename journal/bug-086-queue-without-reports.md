@@ -29,9 +29,12 @@ the session had lost matched its repeat in a looped clip, and bug 248's script h
 (`MatchesNoRepeatOfAFrameThatTheSessionHasLost`). With a shared encoder whose every session sent at 75% of real time, 0 of 675 saved
 frames were misdated, against 481 of 558 with 0.7.0.
 
+A parallel session that keeps to its timestamps while the first falls behind also proves a queue, with any encoder and origin
+(`FindsAGrowingQueueByTheRateOfAParallelSessionWithItsOwnEncoder`).
+
 **Open, and no fix is possible** for a camera without readings whose queue precedes all its sessions. One camera captures 15
 frames a second at night, stamps them as 30, and is live. Another captures 30, and its queue sends 15.
 `TakesAFastGrowingQueueWithoutReadingsForSlowTimestamps` plays both, each with a parallel session, and asserts identical input
 before its expected failure. A frame rate in the SDP or in ONVIF says 30 for both. No date is right for both, and "never live"
 would blind the first camera every night, so it plays. A queue cannot grow for ever, so the second camera is the rarer one. Below
-17%, both count as a queue (bug 81). A queue also stays hidden if each session has its own encoder and gives no usable timestamps.
+17%, both count as a queue (bug 81). A queue also stays hidden if it grows in every session, and each has its own encoder.

@@ -85,6 +85,8 @@ class SourceClock {
   void record_parallel_session(MonotonicTime now);
   // That request has ended without a reading.
   void end_parallel_session() { stream_.parallel_hold_deadline = kDistantPast; }
+  // That session's frames have kept to their timestamps, whatever the origin of those.
+  void record_true_parallel_rate();
   // The stream has yet to deliver that session's frames, which may give readings of kind kMatchingFrame.
   void await_matching_frames(MonotonicTime now);
   void end_frame_matching() { stream_.match_hold_deadline = kDistantPast; }

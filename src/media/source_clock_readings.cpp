@@ -65,6 +65,15 @@ void SourceClock::record_parallel_session(MonotonicTime now) {
   if (!stream_.dated_source_time) stream_.parallel_hold_deadline = now + kMaxParallelHoldDuration;
 }
 
+// Slow timestamps would be slow in both sessions, so this one falls behind because of a queue.
+void SourceClock::record_true_parallel_rate() {
+  if (!stream_.recent.is_full() || stream_.has_measured_rate || measure_steady_scale() < kMinSlowScale) return;
+  stream_.scale = 1;
+  stream_.has_proven_queue = true;
+  end_frame_matching();
+  require_delay(-compute_gain(stream_.fastest, stream_.recent.samples.back()));
+}
+
 // The stream needs this long to deliver its backlog, if all the time that its timestamps do not cover is one.
 void SourceClock::await_matching_frames(MonotonicTime now) {
   if (stream_.dated_source_time || stream_.recent.samples.empty()) return;

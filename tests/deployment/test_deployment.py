@@ -381,7 +381,7 @@ class DeploymentTest(unittest.TestCase):
         watcher_id = int(run_command("pgrep", "--full", "^ridgeline watch .* --recording"))
         os.kill(watcher_id, signal.SIGSTOP)
         self.addCleanup(subprocess.run, ["kill", "-KILL", str(watcher_id)])
-        wait_until(lambda: has_logged("destroyed"), "MediaMTX drops the publisher")
+        wait_until(lambda: has_logged("[muxer C1] destroyed"), "MediaMTX drops the publisher")
         return request_playlist, has_logged
 
     def test_mediamtx_resumes_hls_after_its_video_was_lost(self):
@@ -394,6 +394,11 @@ class DeploymentTest(unittest.TestCase):
                        "--output", os.devnull, "--write-out", "%{http_code}", url]
             return subprocess.run(command, capture_output=True, text=True).stdout
 
+        other_url = url.replace("http:", "rtsp:").replace("8888/C1/index.m3u8", "8554/watch/C2")
+        self.installation.start_process("reader", "ffmpeg", "-nostdin", "-i", other_url, "-c", "copy", "-f", "null",
+                                        "-")
+        # tearDown() checks that the reloads have not disconnected it.
+        self.addCleanup(self.installation.stop_process, "reader")
         request_playlist, has_logged = self.interrupt_hls(url)
         # A player starts again only after three failed requests.
         for _ in range(3):

@@ -18,6 +18,8 @@ struct SharedEncoder {
   double speed = 1;
   // Instead, both sessions get each frame at the same time.
   bool shares_queue = false;
+  // Otherwise the sessions share only the sensor.
+  bool has_same_frames = true;
 };
 
 // What the node receives: the kind of input, its arrival time, its timestamp, and the index of a frame's data.
@@ -141,9 +143,10 @@ class ClockReadingTest : public RtpStreamTest {
                             .arrival_time = start_time + std::chrono::round<Duration>(
                                                              (get_source_time(index) - start_time) / encoder.speed)};
       transcript.emplace_back("parallel frame", unit.arrival_time, unit.presentation_ticks, index);
-      if (const auto fingerprint = compute_fingerprint(unit)) fingerprints.push_back(*fingerprint);
+      if (const auto fingerprint = compute_fingerprint(unit); fingerprint && encoder.has_same_frames)
+        fingerprints.push_back(*fingerprint);
       if (meter.add_frame(unit.presentation_ticks, unit.arrival_time)) {
-        return {unit.arrival_time, {meter.get_reading(), fingerprints}};
+        return {unit.arrival_time, {meter.get_reading(), fingerprints, meter.has_true_rate()}};
       }
     }
   }
@@ -298,6 +301,21 @@ TEST_F(ClockReadingTest, FindsAQueueThatGrowsInEverySessionByTheFramesOfAParalle
   }
 }
 
+TEST_F(ClockReadingTest, FindsAGrowingQueueByTheRateOfAParallelSessionWithItsOwnEncoder) {
+  const SharedEncoder encoder{.has_same_frames = false};
+  for (const double speed : {0.84, 0.8, 0.5}) {
+    SCOPED_TRACE(speed);
+    reset_receiver();
+    play({.get_send_time = make_queue(0s, speed), .has_rtp_info = false, .shared_encoder = encoder});
+    expect_errors_within(kTolerance);
+    EXPECT_TRUE(ingest.get_clock().needs_reconnection());
+  }
+  reset_receiver();
+  play({.scale = 2, .has_rtp_info = false, .shared_encoder = encoder, .capture_slowdown = 2});
+  EXPECT_FALSE(ingest.get_clock().needs_reconnection());
+  EXPECT_LE(ingest.get_clock().get_delay(), kTolerance);
+}
+
 TEST_F(ClockReadingTest, FindsNoQueueInVideoThatRepeats) {
   for (std::size_t index = 30; index < kFrameCount; ++index) source_frames[index] = source_frames[index % 30];
   play({.play_time = kStartTime - 3s, .has_rtp_info = false, .shared_encoder = SharedEncoder{}});
@@ -331,6 +349,7 @@ TEST(ParallelSessionMeterTest, GivesAReadingOnlyIfTheTimestampsKeepUpWithRealTim
            ++index) {
       }
       const std::optional<ParallelSessionReading> reading = meter.get_reading();
+      EXPECT_EQ(meter.has_true_rate(), scale == 1 && cached_count == 0);
       ASSERT_EQ(reading.has_value(), scale == 1) << cached_count << " " << scale;
       if (reading) {
         EXPECT_LE(std::chrono::abs(reading->arrival_time - kStartTime - from_ticks(reading->timestamp)), 1ms);

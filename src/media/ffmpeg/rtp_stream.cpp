@@ -92,6 +92,7 @@ void RtpStream::add_parallel_result(MonotonicTime now, ParallelSessionResult res
   } else {
     ingest_.get_clock().end_parallel_session();
   }
+  if (result.has_true_rate) ingest_.get_clock().record_true_parallel_rate();
   frame_matcher_.set_parallel_frames(std::move(result.frames));
   if (frame_matcher_.is_pending()) ingest_.get_clock().await_matching_frames(now);
 }

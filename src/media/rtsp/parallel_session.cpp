@@ -19,6 +19,7 @@ bool ParallelSessionMeter::add_frame(std::int64_t presentation_ticks, MonotonicT
   start_time_ = std::min(start_time_, arrival_time);
   const double lead_s = static_cast<double>(presentation_ticks) / static_cast<double>(ticks_per_second_) -
                         to_seconds(arrival_time - start_time_);
+  min_lead_s_ = std::min(min_lead_s_, lead_s);
   if (arrival_time < start_time_ + kEarlyDuration) {
     early_lead_s_ = std::max(early_lead_s_, lead_s);
   } else if (lead_s > late_lead_s_) {
@@ -30,6 +31,10 @@ bool ParallelSessionMeter::add_frame(std::int64_t presentation_ticks, MonotonicT
 
 std::optional<ParallelSessionReading> ParallelSessionMeter::get_reading() const {
   return late_lead_s_ > early_lead_s_ - to_seconds(kMaxLeadLoss) ? std::optional(reading_) : std::nullopt;
+}
+
+bool ParallelSessionMeter::has_true_rate() const {
+  return std::max(early_lead_s_, late_lead_s_) - min_lead_s_ < to_seconds(kMaxLeadLoss);
 }
 
 ParallelSessionResult read_parallel_session(IngestSession& session) {
@@ -51,7 +56,7 @@ ParallelSessionResult read_parallel_session(IngestSession& session) {
         frames.push_back(*frame);
       }
       if (meter.add_frame(unit->presentation_ticks, unit->arrival_time))
-        return {meter.get_reading(), std::move(frames)};
+        return {meter.get_reading(), std::move(frames), meter.has_true_rate()};
     }
   }
 }

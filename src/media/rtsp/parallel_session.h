@@ -16,6 +16,7 @@ struct ParallelSessionReading {
 struct ParallelSessionResult {
   std::optional<ParallelSessionReading> reading;
   std::vector<FrameFingerprint> frames;
+  bool has_true_rate = false;
 };
 
 // Selects the reading among a session's first frames.
@@ -28,6 +29,8 @@ class ParallelSessionMeter {
   // Empty if the frames fall behind their timestamps. A camera with slow timestamps may start each session's at its
   // clock, so being ahead of an older session then shows no queue.
   [[nodiscard]] std::optional<ParallelSessionReading> get_reading() const;
+  // Whether all frames have kept to their timestamps. A cached GOP could make up for slow ones only on average.
+  [[nodiscard]] bool has_true_rate() const;
 
  private:
   std::int64_t ticks_per_second_;
@@ -35,6 +38,7 @@ class ParallelSessionMeter {
   // The largest timestamp minus arrival time, among the early and the late frames.
   double early_lead_s_ = std::numeric_limits<double>::lowest();
   double late_lead_s_ = std::numeric_limits<double>::lowest();
+  double min_lead_s_ = std::numeric_limits<double>::max();
   ParallelSessionReading reading_;
 };
 
