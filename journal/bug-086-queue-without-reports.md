@@ -30,7 +30,8 @@ the session had lost matched its repeat in a looped clip, and bug 248's script h
 frames were misdated, against 481 of 558 with 0.7.0.
 
 A parallel session that keeps to its timestamps while the first falls behind also proves a queue, with any encoder and origin
-(`FindsAGrowingQueueByTheRateOfAParallelSessionWithItsOwnEncoder`).
+(`FindsAGrowingQueueByTheRateOfAParallelSessionWithItsOwnEncoder`). Behind GStreamer's server, that took the
+misdated frames from 428 of 560 to 0 of 694.
 
 **Open, and no fix is possible** for a camera without readings whose queue precedes all its sessions. One camera captures 15
 frames a second at night, stamps them as 30, and is live. Another captures 30, and its queue sends 15.

@@ -62,3 +62,10 @@ misdated frame at 60% or 80% of real time, after a stall of 4 s, or with timesta
 of bugs 226 to 229 and 241 were not run again.
 
 **Undone fixes.** Tests failed when a failed verification was ignored (226), and without the check for bursts (241).
+
+## Later work on these leads
+
+- GStreamer without RTCP and RTP-Info: a growing queue is now found (bug 86). A stall of 4 s still misdates every frame if each
+  session has its own encoder (bug 83).
+- The scripts of bugs 226 to 229 and 241 were run again, and found the product right.
+- Bytes in an RTP header have a case again: `StrayBytesTest.DropsTheRestOfTheGopAfterBytesInAnRtpHeader`.

@@ -71,7 +71,7 @@ void SourceClock::record_true_parallel_rate() {
   stream_.scale = 1;
   stream_.has_proven_queue = true;
   end_frame_matching();
-  require_delay(-compute_gain(stream_.fastest, stream_.recent.samples.back()));
+  require_delay(-compute_gain(stream_.start_leader, stream_.recent.samples.back()));
 }
 
 // The stream needs this long to deliver its backlog, if all the time that its timestamps do not cover is one.

@@ -31,9 +31,11 @@ paths:
 )";
 
 // Each path's prefix, and its options of `ridgeline watch`. MediaMTX starts an HLS segment only at an IDR picture, and
-// serves one stream to all readers of a path.
-constexpr std::array<std::pair<const char*, const char*>, 3> kPathKinds{
-    {{"", " --idr-keyframes --recording"}, {"watch/", " --idr-keyframes"}, {"original/", " --recording"}}};
+// serves one stream to all readers of a path, so transcoding needs paths of its own.
+constexpr std::array<std::pair<const char*, const char*>, 4> kPathKinds{{{"", " --recording"},
+                                                                         {"watch/", ""},
+                                                                         {"hls/", " --idr-keyframes --recording"},
+                                                                         {"watch/hls/", " --idr-keyframes"}}};
 
 // MediaMTX allows few characters in a path, and reserves two names.
 std::string make_path_name(const PlannedSite& site) {

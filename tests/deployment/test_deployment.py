@@ -360,9 +360,9 @@ class DeploymentTest(unittest.TestCase):
             output = run_command("ffmpeg", "-v", "fatal", "-i", url, *options, "-f", "framehash", "-")
             return re.findall(r"[0-9a-f]{64}$", output, re.MULTILINE)
 
-        pictures = hash_pictures(f"http://{login}@127.0.0.1:8888/C1/index.m3u8", "-xerror", "-frames:v", "40")
+        pictures = hash_pictures(f"http://{login}@127.0.0.1:8888/hls/C1/index.m3u8", "-xerror", "-frames:v", "40")
         self.assertEqual(len(pictures), 40)
-        pictures = hash_pictures(f"rtsp://{login}@127.0.0.1:8554/original/C1", "-frames:v", "20")
+        pictures = hash_pictures(f"rtsp://{login}@127.0.0.1:8554/C1", "-frames:v", "20")
         self.assertEqual(len(pictures), 20)
         self.assertLessEqual(set(pictures), set(hash_pictures(clip_path)))
 
