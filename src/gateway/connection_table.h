@@ -4,6 +4,7 @@
 #include <set>
 
 #include "gateway/archive_proxy.h"
+#include "gateway/peer_router.h"
 #include "gateway/radio/majority_clock.h"
 #include "gateway/reply_budget.h"
 #include "gateway/stream_hub.h"
@@ -16,7 +17,7 @@ namespace ridgeline {
 class ConnectionTable {
  public:
   struct Services {
-    WiredNetwork& network;
+    PeerRouter& network;
     CameraReceiver& receiver;
     ArchiveClient& archive;
     PeerMonitor& monitor;

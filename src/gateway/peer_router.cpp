@@ -9,24 +9,50 @@ namespace {
 constexpr Duration kProbeDelay = 150ms;
 // Per silent peer and interval. The archive nodes take turns.
 constexpr std::size_t kMaxProbeCount = 5;
+// A saturated connection queues its whole window, which adds at least this much to the round trip; see Subscriber.
+constexpr Duration kMinLag = 200ms;
+// Half of the backlog after which Subscriber drops video.
+constexpr Duration kMaxDirectLagDuration = 500ms;
+// Longer, because tunnels often share their bottleneck.
+constexpr Duration kMaxTunnelLagDuration = 2s;
+// Of an EventRun. Each archive node in turn gets a probe, and some may not answer.
+constexpr Duration kMaxEventInterval = 300ms;
+// A tunnel that no other has replaced by then gives way to the direct link. Silence retracts routes after 300 ms.
+constexpr Duration kTunnelSilenceTimeout = 250ms;
+constexpr Duration kTunnelLagTimeout = 2 * kMaxTunnelLagDuration;
+constexpr Duration kMinRedialDelay = 10s;
+constexpr Duration kMaxRedialDelay = 160s;
+constexpr int kRedialDelayFactor = 4;
+// In a probe reply, instead of a lag.
+constexpr std::uint64_t kSilenceMarker = UINT64_MAX;
 
 std::uint64_t to_sequence(MonotonicTime time) { return time.time_since_epoch().count(); }
 
-Message make_probe(MonotonicTime now, GatewayId gateway) {
-  return encode_tunnel_message({.kind = TunnelMessageKind::kProbe, .gateway = gateway, .sequence = to_sequence(now)});
+Message make_probe(MonotonicTime now, GatewayId gateway, Duration lag = {}) {
+  return encode_tunnel_message(
+      {TunnelMessageKind::kProbe, gateway, static_cast<std::uint64_t>(lag.count()), to_sequence(now)});
 }
 
 }  // namespace
+
+Duration PeerRouter::EventRun::record_event(MonotonicTime now) {
+  if (now - std::exchange(last_time, now) > kMaxEventInterval) first_time = now;
+  return now - first_time;
+}
 
 PeerRouter::PeerRouter(const NodeContext& context, std::uint32_t gateway_count, Listener& listener)
     : self_(context.id.index),
       transport_(*context.network),
       listener_(listener),
       peers_(gateway_count, Peer{context.boot_time}),
+      backoffs_(gateway_count),
       next_tunnel_id_(static_cast<std::uint64_t>(context.boot_id)) {}
 
 void PeerRouter::disconnect(NodeId node) {
-  if (is_peer(node)) peers_[node.index].tunnel.reset();
+  if (is_peer(node)) {
+    peers_[node.index].tunnel.reset();
+    peers_[node.index].needs_redial = false;
+  }
   connected_archives_.erase(node);
   transport_.disconnect(node);
 }
@@ -66,12 +92,40 @@ void PeerRouter::handle_message(MonotonicTime now, NodeId node, const Message& m
 void PeerRouter::send_probes(MonotonicTime now) {
   const std::size_t archive_count = connected_archives_.size();
   for (std::size_t count = 0; count < std::min(kMaxProbeCount, archive_count); ++count) {
-    const auto index = static_cast<std::ptrdiff_t>(next_probe_index_++ % archive_count);
-    const NodeId archive = *std::next(connected_archives_.begin(), index);
+    const NodeId archive = get_archive(next_probe_index_++);
     for (GatewayId gateway = 0; gateway < peers_.size(); ++gateway) {
       if (needs_tunnel(now, gateway)) transport_.send(archive, make_probe(now, gateway));
     }
   }
+  ++lag_probe_index_;
+  for (GatewayId gateway = 0; gateway < peers_.size(); ++gateway) {
+    if (gateway != self_) poll_peer(now, gateway);
+  }
+}
+
+void PeerRouter::record_heartbeat(GatewayId gateway, Duration age) {
+  Peer& peer = peers_[gateway];
+  peer.heartbeat_age = age;
+  peer.min_heartbeat_age = std::min(peer.min_heartbeat_age, age);
+}
+
+void PeerRouter::poll_peer(MonotonicTime now, GatewayId gateway) {
+  const bool is_silent = needs_tunnel(now, gateway);
+  if (const Duration lag = get_lag(now, gateway); lag > 0us && !is_silent) {
+    record_lag(now, gateway);
+    if (!connected_archives_.empty()) transport_.send(get_archive(lag_probe_index_), make_probe(now, gateway, lag));
+  }
+  if (now >= backoffs_[gateway].end_time ||
+      (is_silent && now - peers_[gateway].last_input_time >= kTunnelSilenceTimeout))
+    redial_peer(gateway);
+}
+
+void PeerRouter::record_lag(MonotonicTime now, GatewayId gateway) {
+  if (peers_[gateway].lag.record_event(now) >= kTunnelLagTimeout) redial_peer(gateway);
+}
+
+void PeerRouter::redial_peer(GatewayId gateway) {
+  if (std::exchange(peers_[gateway].needs_redial, false)) transport_.connect({Role::kGateway, gateway});
 }
 
 int PeerRouter::count_tunnels() const {
@@ -88,25 +142,74 @@ bool PeerRouter::needs_tunnel(MonotonicTime now, GatewayId gateway) const {
          now - peer.last_input_time >= kProbeDelay;
 }
 
+// The age of the peer's last heartbeat, or zero if that is usual for the connection, or out of date.
+Duration PeerRouter::get_lag(MonotonicTime now, GatewayId gateway) const {
+  const Peer& peer = peers_[gateway];
+  const bool is_current = now - peer.last_input_time < kProbeDelay;
+  return is_current && peer.heartbeat_age - kMinLag >= peer.min_heartbeat_age ? peer.heartbeat_age : 0us;
+}
+
+NodeId PeerRouter::get_archive(std::size_t index) const {
+  return *std::next(connected_archives_.begin(), static_cast<std::ptrdiff_t>(index % connected_archives_.size()));
+}
+
+void PeerRouter::handle_probe(MonotonicTime now, NodeId archive, const TunnelMessage& probe) {
+  if (probe.gateway < self_) {
+    const std::uint64_t lag = needs_tunnel(now, probe.gateway) ? kSilenceMarker : get_lag(now, probe.gateway).count();
+    return transport_.send(archive,
+                           encode_tunnel_message({TunnelMessageKind::kProbeReply, probe.gateway, lag, probe.sequence}));
+  }
+  Peer& peer = peers_[probe.gateway];
+  record_lag(now, probe.gateway);
+  const bool reports_silence = probe.tunnel_id == 0;
+  if (reports_silence && now - std::exchange(peer.probe_time, now) >= kProbeDelay) peer.first_probe_time = now;
+  transport_.send(archive, make_probe(now, probe.gateway));
+}
+
+// The fastest archive node wins.
+void PeerRouter::handle_probe_reply(MonotonicTime now, NodeId archive, const TunnelMessage& reply) {
+  if (reply.gateway < self_) return;
+  Peer& peer = peers_[reply.gateway];
+  if (reply.sequence < to_sequence(peer.open_time) || reply.sequence > to_sequence(now)) return;
+  const MonotonicTime send_time{Duration{reply.sequence}};
+  // Only a probe that was sent during the silence shows that a message is overdue, and not on its way. After a mere
+  // pause of either gateway, the message has arrived by now.
+  const bool is_input_silent = needs_tunnel(now, reply.gateway) && send_time >= peer.last_input_time + kProbeDelay;
+  // Until its first message, the peer may still be reporting on the previous connection.
+  const bool is_output_silent = reply.tunnel_id == kSilenceMarker && send_time >= peer.first_probe_time &&
+                                now - peer.probe_time < kProbeDelay && peer.last_input_time > peer.open_time;
+  const bool is_silent = is_input_silent || is_output_silent;
+  if (!is_silent) {
+    const auto lag = std::max<std::uint64_t>(reply.tunnel_id, get_lag(now, reply.gateway).count());
+    if (std::cmp_less(lag, (now - send_time + kMinLag).count())) return;
+    if (peer.faster_replies.record_event(now) < (peer.tunnel ? kMaxTunnelLagDuration : kMaxDirectLagDuration)) return;
+  }
+  if (!peer.tunnel) start_backoff(now, reply.gateway, is_silent);
+  open_tunnel(now, {Role::kGateway, reply.gateway}, {archive, next_tunnel_id_++});
+}
+
+void PeerRouter::start_backoff(MonotonicTime now, GatewayId gateway, bool is_silent) {
+  RedialBackoff& backoff = backoffs_[gateway];
+  if (backoff.delay && now - peers_[gateway].open_time < kMinRedialDelay) {
+    backoff.delay = std::clamp(kRedialDelayFactor * *backoff.delay, kMinRedialDelay, kMaxRedialDelay);
+  } else {
+    // A dead link accepts no redial until it works again.
+    backoff.delay = is_silent ? 0us : kMinRedialDelay;
+  }
+  backoff.end_time = now + *backoff.delay;
+}
+
 void PeerRouter::open_tunnel(MonotonicTime now, NodeId node, const Tunnel& tunnel) {
-  peers_[node.index] = {now, tunnel};
+  peers_[node.index] = {.last_input_time = now, .tunnel = tunnel, .needs_redial = peers_[node.index].needs_redial};
   listener_.handle_connected(now, node);
 }
 
 void PeerRouter::handle_tunnel_message(MonotonicTime now, NodeId archive, const TunnelMessage& message) {
   switch (message.kind) {
     case TunnelMessageKind::kProbe:
-      if (message.gateway < self_)
-        return transport_.send(
-            archive, encode_tunnel_message({TunnelMessageKind::kProbeReply, message.gateway, 0, message.sequence}));
-      peers_[message.gateway].probe_time = now;
-      return transport_.send(archive, make_probe(now, message.gateway));
+      return handle_probe(now, archive, message);
     case TunnelMessageKind::kProbeReply:
-      // The fastest archive node wins. A peer that was only paused has been heard directly by now.
-      if (message.gateway < self_ || !needs_tunnel(now, message.gateway)) return;
-      // Only a probe that was sent during the silence shows that the peer's message is overdue, and not on its way.
-      if (message.sequence < to_sequence(peers_[message.gateway].last_input_time + kProbeDelay)) return;
-      return open_tunnel(now, {Role::kGateway, message.gateway}, {archive, next_tunnel_id_++});
+      return handle_probe_reply(now, archive, message);
     case TunnelMessageKind::kData:
       return handle_tunnel_data(now, archive, message);
     case TunnelMessageKind::kRefusal:
@@ -123,10 +226,11 @@ void PeerRouter::handle_tunnel_data(MonotonicTime now, NodeId archive, const Tun
   if (!peer.tunnel || peer.tunnel->id != message.tunnel_id || peer.tunnel->received_count != message.sequence) return;
   ++peer.tunnel->received_count;
   peer.last_input_time = now;
-  if (message.sequence == 0) {
-    // Only now has the peer switched too, so that it does not take the close for a crash.
+  if (is_dialer && message.sequence == 0) {
+    // Only now has the peer switched too, so that it does not take the close for a crash. A close by the peer would
+    // make the transport redial, regardless of the backoff.
     transport_.disconnect(node);
-    if (is_dialer) transport_.connect(node);
+    peer.needs_redial = true;
   }
   listener_.handle_message(now, node, message.payload);
 }

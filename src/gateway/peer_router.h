@@ -8,9 +8,9 @@
 
 namespace ridgeline {
 
-// A gateway's view of the wired network. When the direct link to a peer gateway fails, it replaces that connection by
-// a tunnel through an archive node, and replaces the tunnel again once a redial succeeds. The listener sees each
-// replacement as a new connection. Everything else passes through.
+// A gateway's view of the wired network. When the direct link to a peer gateway fails or lags, it replaces that
+// connection by a tunnel through an archive node, and replaces the tunnel again once a redial succeeds. The listener
+// sees each replacement as a new connection. Everything else passes through.
 class PeerRouter final : public WiredNetwork {
  public:
   class Listener {
@@ -41,7 +41,10 @@ class PeerRouter final : public WiredNetwork {
   void handle_disconnected(MonotonicTime now, NodeId node);
   void handle_message(MonotonicTime now, NodeId node, const Message& message);
 
-  // Looks for a tunnel to each silent peer. Call it at the interval of peer heartbeats.
+  // `age` is an upper bound on the time that the peer's heartbeat took.
+  void record_heartbeat(GatewayId gateway, Duration age);
+  // Looks for a tunnel to each silent or lagging peer, and redials when that is due. Call it at the interval of peer
+  // heartbeats.
   void send_probes(MonotonicTime now);
   [[nodiscard]] int count_tunnels() const;
 
@@ -52,17 +55,49 @@ class PeerRouter final : public WiredNetwork {
     std::uint64_t sent_count = 0;
     std::uint64_t received_count = 0;
   };
+  // Consecutive events, without a long interval between them.
+  struct EventRun {
+    MonotonicTime first_time = kDistantPast;
+    MonotonicTime last_time = kDistantPast;
+
+    // Returns how long the run has lasted.
+    Duration record_event(MonotonicTime now);
+  };
   struct Peer {
     MonotonicTime last_input_time;
     // While it is set, the events of the previous direct connection are ignored.
     std::optional<Tunnel> tunnel;
-    // When it last probed this gateway. With rare heartbeats, either side may notice a partition first.
+    // When it last probed this gateway for silence. With rare heartbeats, either side may notice a partition first.
     MonotonicTime probe_time = kDistantPast;
+    // Of the first of its consecutive probes.
+    MonotonicTime first_probe_time = kNever;
+    MonotonicTime open_time = last_input_time;
+    Duration heartbeat_age{};
+    Duration min_heartbeat_age = Duration::max();
+    // Signs that the connection lags in either direction, and probe replies that were faster than it.
+    EventRun lag;
+    EventRun faster_replies;
+    // The tunnel works, and the direct link has not been dialed since.
+    bool needs_redial = false;
+  };
+  // A slow or lossy link accepts a redial at once, and fails only under load.
+  struct RedialBackoff {
+    // Empty before the first failure.
+    std::optional<Duration> delay;
+    MonotonicTime end_time = kDistantPast;
   };
 
   [[nodiscard]] bool is_peer(NodeId node) const;
   [[nodiscard]] bool is_tunneled(NodeId node) const { return is_peer(node) && peers_[node.index].tunnel; }
   [[nodiscard]] bool needs_tunnel(MonotonicTime now, GatewayId gateway) const;
+  [[nodiscard]] Duration get_lag(MonotonicTime now, GatewayId gateway) const;
+  [[nodiscard]] NodeId get_archive(std::size_t index) const;
+  void poll_peer(MonotonicTime now, GatewayId gateway);
+  void record_lag(MonotonicTime now, GatewayId gateway);
+  void redial_peer(GatewayId gateway);
+  void handle_probe(MonotonicTime now, NodeId archive, const TunnelMessage& probe);
+  void handle_probe_reply(MonotonicTime now, NodeId archive, const TunnelMessage& reply);
+  void start_backoff(MonotonicTime now, GatewayId gateway, bool is_silent);
   void open_tunnel(MonotonicTime now, NodeId node, const Tunnel& tunnel);
   void handle_tunnel_message(MonotonicTime now, NodeId archive, const TunnelMessage& message);
   void handle_tunnel_data(MonotonicTime now, NodeId archive, const TunnelMessage& message);
@@ -72,10 +107,12 @@ class PeerRouter final : public WiredNetwork {
   Listener& listener_;
   // By gateway ID. The entry of this gateway is unused.
   std::vector<Peer> peers_;
+  std::vector<RedialBackoff> backoffs_;
   std::set<NodeId> connected_archives_;
   std::uint64_t next_tunnel_id_;
-  // Indexes `connected_archives_`, modulo its size.
+  // For get_archive().
   std::size_t next_probe_index_ = 0;
+  std::size_t lag_probe_index_ = 0;
 };
 
 }  // namespace ridgeline

@@ -13,7 +13,7 @@ struct TunnelMessage {
   TunnelMessageKind kind = TunnelMessageKind::kProbe;
   // The destination on the way to the archive node, and the source on the way from it.
   GatewayId gateway = 0;
-  // Only for kData.
+  // Of kData. A probe or its reply has the lag of the connection here, as docs/wired-protocol.md describes.
   std::uint64_t tunnel_id = 0;
   // Each direction of a tunnel numbers its kData from 0. A probe has its sender's time here, which the reply repeats.
   std::uint64_t sequence = 0;

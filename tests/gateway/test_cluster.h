@@ -116,6 +116,7 @@ class TestCluster final : private WallClock, private Observer {
   // For pausing and isolating.
   WiredEndpoint::Status& get_status(GatewayId gateway) { return gateways_[gateway]->endpoint->status; }
 
+  WiredEndpoint& get_endpoint(GatewayId gateway) { return *gateways_[gateway]->endpoint; }
   std::multiset<NodeId>& get_partitioned_peers(GatewayId gateway) {
     return gateways_[gateway]->endpoint->partitioned_peers;
   }

@@ -145,9 +145,10 @@ void WiredFabric::add_flow(WiredEndpoint::Socket& sender, const SocketPointer& r
   WiredEndpoint& endpoint = *receiver->owner;
   if (receiver->is_closed || !endpoint.status.is_running) return;
   if (sender.outgoing.empty()) sender.transferred_bytes = 0;
+  const auto peer_rate = endpoint.peer_read_rates.find(receiver->peer);
+  const DataRate rate = peer_rate == endpoint.peer_read_rates.end() ? endpoint.status.read_rate : peer_rate->second;
   flows_.push_back(
-      {&sender, &receiver,
-       std::min(sender.outgoing_bytes - sender.transferred_bytes, count_bytes_per_step(endpoint.status.read_rate))});
+      {&sender, &receiver, std::min(sender.outgoing_bytes - sender.transferred_bytes, count_bytes_per_step(rate))});
   ++sender.owner->send_budget_.flow_count;
   ++endpoint.receive_budget_.flow_count;
 }

@@ -29,6 +29,8 @@ class WiredEndpoint final : public WiredNetwork {
   Status status;
   // Nothing passes between this endpoint and these, in either direction. One entry per partition in force.
   std::multiset<NodeId> partitioned_peers;
+  // Replaces Status::read_rate for what these peers send.
+  std::map<NodeId, DataRate> peer_read_rates;
 
   void connect(NodeId peer) override;
   void disconnect(NodeId peer) override;
