@@ -21,6 +21,16 @@ constexpr Duration kLongPauseDuration = 10s - kMaxHeartbeatInterval;
 constexpr Duration kFailbackDelay = 3s;
 // An overloaded gateway closes a connection at its first subscription, so each attempt delays the video.
 constexpr Duration kFollowBackoff = 10s;
+// Twice the interval at which the transport reports the progress of a large message. Another gateway can then still
+// deliver the video within kLiveDeadline.
+constexpr Duration kDeadPathTimeout = 1s;
+// Only video shows whether a path has recovered, and each attempt can freeze it for kLiveDeadline.
+constexpr Duration kMinAvoidance = 30s;
+constexpr Duration kMaxAvoidance = 480s;
+constexpr int kAvoidanceFactor = 4;
+// For this long after its own fault, a path is no alternative. That ends the attempts on a line that is slow as a
+// whole.
+constexpr Duration kPathFaultMemory = 120s;
 // A camera that has left a gateway often returns to it.
 constexpr Duration kUnusedLinkTimeout = 10s;
 // The active gateway and one standby.
@@ -75,6 +85,10 @@ void GatewaySelector::handle_identity(NodeId gateway, GatewayId id) {
   if (Link* link = find_link(gateway)) link->id = id;
 }
 
+void GatewaySelector::record_delay(const Connection& connection) {
+  if (is_open(connection)) find_link(connection.gateway)->has_new_delay = true;
+}
+
 bool GatewaySelector::poll(MonotonicTime now) {
   discount_own_pause(now);
   maintain_connections(now);
@@ -96,7 +110,8 @@ std::optional<GatewaySelector::Connection> GatewaySelector::choose_connection(
     MonotonicTime now, std::optional<GatewayId> location, const std::optional<Connection>& current) {
   const Link* nearest = location ? use_location(now, *location) : nullptr;
   if (nearest != nullptr && nearest->healthy_since != kNever &&
-      (nearest == active_ || now - nearest->failure_time >= kFollowBackoff) && is_usable(nearest->get_connection()))
+      (nearest == active_ || (now - nearest->failure_time >= kFollowBackoff && !is_avoided(now, *nearest))) &&
+      is_usable(nearest->get_connection()))
     return nearest->get_connection();
   if (current && is_usable(*current)) {
     find_link(current->gateway)->use_time = now;
@@ -108,12 +123,26 @@ std::optional<GatewaySelector::Connection> GatewaySelector::choose_connection(
 bool GatewaySelector::is_line_slow(MonotonicTime now) const { return now - slow_line_time_ < kSlowLineMemory; }
 
 GapCause GatewaySelector::get_failure_cause(MonotonicTime now) const {
-  return now - long_pause_end_time_ < kRedialTimeout ? GapCause::kSlowConnection : GapCause::kGatewayFailover;
+  return now - slow_failure_time_ < kRedialTimeout ? GapCause::kSlowConnection : GapCause::kGatewayFailover;
+}
+
+bool GatewaySelector::is_failure_presumed(MonotonicTime now) const {
+  return now - presumed_failure_time_ < kResponseTimeout;
+}
+
+bool GatewaySelector::is_delayed(MonotonicTime now, const Connection& connection) const {
+  const Link* link = find_link(connection);
+  return link != nullptr && (is_line_slow(now) || !link->is_responsive(now));
 }
 
 bool GatewaySelector::is_usable(const Connection& connection) const {
   const Link* link = find_link(connection);
   return link != nullptr && link->heartbeat && (link == active_ || !link->heartbeat->is_isolated);
+}
+
+bool GatewaySelector::is_retry(MonotonicTime now, const Connection& connection) const {
+  const Link* link = find_link(connection);
+  return link != nullptr && now - link->path.avoidance_end_time < kMinAvoidance;
 }
 
 bool GatewaySelector::is_reported_reachable(MonotonicTime now, const Connection& connection) const {
@@ -179,7 +208,8 @@ void GatewaySelector::reset_link(Link& link) {
           .is_identified = link.is_identified,
           .dial_time = link.dial_time,
           .use_time = link.use_time,
-          .failure_time = link.failure_time};
+          .failure_time = link.failure_time,
+          .path = link.path};
   has_changed_ = true;
 }
 
@@ -193,7 +223,8 @@ void GatewaySelector::close(Link& link) {
 void GatewaySelector::discount_own_pause(MonotonicTime now) {
   const Duration pause = now - std::exchange(last_poll_time_, now);
   if (pause < kResponseTimeout) return;
-  if (pause >= kLongPauseDuration) long_pause_end_time_ = now;
+  pause_end_time_ = now;
+  if (pause >= kLongPauseDuration) slow_failure_time_ = now;
   last_active_input_time_ = std::min(now, last_active_input_time_ + pause);
   for (Link& link : links_) link.last_input_time = std::min(now, link.last_input_time + pause);
 }
@@ -207,15 +238,44 @@ void GatewaySelector::maintain_connections(MonotonicTime now) {
         usable_count < kTargetLinkCount || &link == active_ || now - link.use_time < kUnusedLinkTimeout;
     const bool is_expired = link.is_connected() && (now - link.last_input_time >= redial_timeout ||
                                                     (&link != active_ && has_failed(now, link)));
-    if (link.dial_time != kNever && (!is_needed || is_expired)) close(link);
+    const bool has_bad_path = detect_bad_path(now, link, is_expired);
+    if (link.dial_time != kNever && (!is_needed || is_expired || has_bad_path)) close(link);
     if (link.dial_time == kNever && is_needed) dial(now, link);
     if (link.ack_sender.is_ack_due() || link.last_input_time - link.heartbeat_send_time >= kMaxHeartbeatInterval)
       send_heartbeat(now, link);
 
     const bool is_healthy = link.is_responsive(now) && !link.heartbeat->is_isolated;
     link.healthy_since = is_healthy ? std::min(link.healthy_since, now) : kNever;
-    if (is_healthy || now - start_time_ < kResponseTimeout) ++usable_count;
+    if ((is_healthy && !is_avoided(now, link)) || now - start_time_ < kResponseTimeout) ++usable_count;
   }
+}
+
+// Returns true, and starts to avoid the link, if it is slow or silent while another one could replace it.
+bool GatewaySelector::detect_bad_path(MonotonicTime now, Link& link, bool is_expired) {
+  const bool has_delay = std::exchange(link.has_new_delay, false) && now - pause_end_time_ >= kRedialTimeout;
+  const bool is_dead = is_expired || (now - link.last_input_time >= kDeadPathTimeout && !is_line_slow(now));
+  if (!link.heartbeat || (!has_delay && !is_dead) || has_failed(now, link)) return false;
+  const bool has_alternative = std::ranges::any_of(links_, [&](const Link& other) {
+    return &other != &link && other.is_responsive(now) && other.healthy_since <= now - kFailbackDelay &&
+           now - other.path.fault_time >= kPathFaultMemory && !is_avoided(now, other);
+  });
+  PathHistory& path = link.path;
+  if (has_delay || has_alternative) path.fault_time = now;
+  if (!has_alternative) return false;
+  path.avoidance_duration = is_retry(now, link.get_connection())
+                                ? std::min(kAvoidanceFactor * path.avoidance_duration, kMaxAvoidance)
+                                : kMinAvoidance;
+  path.avoidance_end_time = now + path.avoidance_duration;
+  (is_dead ? presumed_failure_time_ : slow_failure_time_) = now;
+  return true;
+}
+
+// A bad path is better than none, so only while another gateway can forward the video.
+bool GatewaySelector::is_avoided(MonotonicTime now, const Link& link) const {
+  return now < link.path.avoidance_end_time && std::ranges::any_of(links_, [&](const Link& other) {
+           return &other != &link && other.heartbeat && !other.heartbeat->is_isolated &&
+                  std::ranges::count(other.heartbeat->unreachable_gateways, link.id) == 0;
+         });
 }
 
 // Whether the link has answered and gone silent, and another gateway does not reach its gateway either.
@@ -231,7 +291,8 @@ GatewaySelector::Link* GatewaySelector::choose_replacement(MonotonicTime now) {
     const auto link = std::ranges::find_if(links_, predicate);
     return link == links_.end() ? nullptr : &*link;
   };
-  Link* healthy = find_first([](const Link& link) { return link.healthy_since != kNever; });
+  Link* healthy = find_first([&](const Link& link) { return link.healthy_since != kNever && !is_avoided(now, link); });
+  if (healthy == nullptr) healthy = find_first([](const Link& link) { return link.healthy_since != kNever; });
 
   if (active_ == nullptr || has_failed(now, *active_)) {
     Link* best = healthy != nullptr ? healthy : find_first([&](const Link& link) { return link.is_responsive(now); });
@@ -240,8 +301,8 @@ GatewaySelector::Link* GatewaySelector::choose_replacement(MonotonicTime now) {
   }
   if (healthy == nullptr) return nullptr;
   // On a slow line, a new connection would start a large message again.
-  const bool is_failback_due =
-      healthy < active_ && now - healthy->healthy_since >= kFailbackDelay && !is_line_slow(now);
+  const bool is_failback_due = healthy < active_ && now - healthy->healthy_since >= kFailbackDelay &&
+                               !is_line_slow(now) && !is_avoided(now, *healthy);
   return active_->heartbeat->is_isolated || is_failback_due ? healthy : nullptr;
 }
 

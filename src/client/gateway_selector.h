@@ -10,6 +10,7 @@ namespace ridgeline {
 // Keeps a viewer's connections, and chooses the active gateway. On one connection, a hung gateway looks like a slow
 // link. The selector therefore keeps a standby connection, and fails over early only if the standby gateway cannot
 // reach the active one either. Further connections lead to the gateways that decode the viewer's cameras.
+// A slow line also looks like a bad path to one gateway, so the selector tries another gateway, and avoids the first.
 class GatewaySelector {
  public:
   // One connection to a gateway. The next one to the same gateway has another `number`.
@@ -32,6 +33,8 @@ class GatewaySelector {
   void handle_identity(NodeId gateway, GatewayId id);
   // A gateway has skipped blocks because this client read too slowly.
   void record_slow_line(MonotonicTime now) { slow_line_time_ = now; }
+  // Video on `connection` is missing or stalled as GapCause::kSlowConnection.
+  void record_delay(const Connection& connection);
 
   // Call at least every 100 ms. Returns true if a new connection became active, so that all requests must be
   // sent again.
@@ -52,8 +55,14 @@ class GatewaySelector {
   [[nodiscard]] bool is_line_slow(MonotonicTime now) const;
   // To what a connection that fails now is attributed. Gateways close those of a client that has paused for long.
   [[nodiscard]] GapCause get_failure_cause(MonotonicTime now) const;
+  // Whether a connection that fails now may only have been carrying a large message.
+  [[nodiscard]] bool is_failure_presumed(MonotonicTime now) const;
+  // Whether `connection` is open, and its messages wait behind large ones.
+  [[nodiscard]] bool is_delayed(MonotonicTime now, const Connection& connection) const;
   // Open, and its gateway is active or not isolated.
   [[nodiscard]] bool is_usable(const Connection& connection) const;
+  // Whether its gateway was avoided until lately.
+  [[nodiscard]] bool is_retry(MonotonicTime now, const Connection& connection) const;
   // Whether another gateway answers, and reaches that of `connection`.
   [[nodiscard]] bool is_reported_reachable(MonotonicTime now, const Connection& connection) const;
   // The time since the last message on `connection` or, unless that is open, from an active gateway.
@@ -64,6 +73,13 @@ class GatewaySelector {
   void send(const std::optional<Connection>& connection, const ViewerMessage& message);
 
  private:
+  // What the earlier connections to a gateway have shown about the path to it.
+  struct PathHistory {
+    // When a connection last was slow, or was closed for its path.
+    MonotonicTime fault_time = kDistantPast;
+    MonotonicTime avoidance_end_time = kDistantPast;
+    Duration avoidance_duration{};
+  };
   struct Link {
     NodeId gateway;
     // From GatewayIdentity, or else assumed to be the address's index.
@@ -76,6 +92,9 @@ class GatewaySelector {
     MonotonicTime use_time = kDistantPast;
     // When the gateway last closed a connection on which it had answered.
     MonotonicTime failure_time = kDistantPast;
+    PathHistory path;
+    // record_delay() has been called since the last poll.
+    bool has_new_delay = false;
     // 0 while it is not connected.
     std::uint64_t connection_number = 0;
     MonotonicTime last_input_time = kDistantPast;
@@ -99,6 +118,8 @@ class GatewaySelector {
   void close(Link& link);
   void discount_own_pause(MonotonicTime now);
   void maintain_connections(MonotonicTime now);
+  [[nodiscard]] bool detect_bad_path(MonotonicTime now, Link& link, bool is_expired);
+  [[nodiscard]] bool is_avoided(MonotonicTime now, const Link& link) const;
   [[nodiscard]] bool has_failed(MonotonicTime now, const Link& link) const;
   Link* choose_replacement(MonotonicTime now);
 
@@ -109,7 +130,10 @@ class GatewaySelector {
   Link* active_ = nullptr;
   MonotonicTime last_active_input_time_;
   MonotonicTime slow_line_time_ = kDistantPast;
-  MonotonicTime long_pause_end_time_ = kDistantPast;
+  MonotonicTime pause_end_time_ = kDistantPast;
+  // When this client's long pause or a slow connection last ended a connection.
+  MonotonicTime slow_failure_time_ = kDistantPast;
+  MonotonicTime presumed_failure_time_ = kDistantPast;
   std::uint64_t connection_count_ = 0;
   bool has_changed_ = false;
 };

@@ -94,6 +94,10 @@ class ViewerClient::Implementation {
     std::optional<GatewaySelector::Connection> connection;
     // The gateway that decodes the camera.
     std::optional<GatewayId> location;
+    // A failback hides the cause of a stall, so a path that was bad must deliver media or a notice by this time.
+    MonotonicTime resume_deadline = kNever;
+    // As GatewaySelector::is_failure_presumed() was at the last move.
+    bool is_failure_presumed = false;
   };
 
   Subscription* find_subscription(CameraId camera, SubscriptionId id) {
@@ -113,9 +117,18 @@ class ViewerClient::Implementation {
     const CameraId camera = message.block.header.camera;
     Subscription* subscription = find_subscription(sender, camera, message.subscription);
     if (subscription == nullptr || !subscription->options.has_stream(message.stream)) return;
-    if (message.gap_cause == GapCause::kSlowConnection) selector.record_slow_line(now);
+    subscription->resume_deadline = kNever;
+    if (message.gap_cause == GapCause::kSlowConnection) {
+      selector.record_slow_line(now);
+      selector.record_delay(*subscription->connection);
+    }
     StreamCursor::Events events;
-    subscription->cursors[message.stream].accept_media(now, message, events);
+    revise_failover_cause(now, *subscription);
+    StreamCursor& cursor = subscription->cursors[message.stream];
+    cursor.accept_media(now, message, events);
+    // Later blocks are late because of this connection.
+    if (message.gap_cause == GapCause::kSlowConnection && cursor.get_failover_cause())
+      cursor.mark_failover(GapCause::kSlowConnection);
     report_events(now, {camera, message.subscription, message.stream}, events);
   }
 
@@ -127,6 +140,7 @@ class ViewerClient::Implementation {
   void handle_content(MonotonicTime now, NodeId sender, const StallNotice& notice) {
     Subscription* subscription = find_subscription(sender, notice.camera, notice.subscription);
     if (subscription == nullptr) return;
+    subscription->resume_deadline = kNever;
     StreamCursor::Events events;
     const StreamKind stream = get_primary_stream(subscription->options);
     subscription->cursors[stream].set_stalled(notice.cause, events);
@@ -183,15 +197,25 @@ class ViewerClient::Implementation {
   }
 
   void report_event(MonotonicTime now, const StreamKey& key, const StreamCursor::MissingRange& range) {
+    record_gap_cause(key, range.cause);
     const auto handle =
         key.stream == StreamKind::kMain ? &Listener::handle_missing : &Listener::handle_missing_substream;
     (listener_.*handle)(now, key.camera, range.first, range.last, range.cause);
   }
 
   void report_event(MonotonicTime now, const StreamKey& key, const StreamCursor::Stall& stall) {
-    if (key.stream == get_primary_stream(subscriptions_.at(key.camera).options))
-      return listener_.handle_stall(now, key.camera, stall.first, stall.cause);
-    listener_.handle_idle_substream(now, key.camera, stall.first);
+    if (key.stream != get_primary_stream(subscriptions_.at(key.camera).options))
+      return listener_.handle_idle_substream(now, key.camera, stall.first);
+    record_gap_cause(key, stall.cause);
+    listener_.handle_stall(now, key.camera, stall.first, stall.cause);
+  }
+
+  void record_gap_cause(const StreamKey& key, GapCause cause) {
+    const Subscription& subscription = subscriptions_.at(key.camera);
+    // Until video resumes after a failover, gaps are those of the previous connection.
+    if (cause == GapCause::kSlowConnection && subscription.connection &&
+        !subscription.cursors[key.stream].get_failover_cause())
+      selector.record_delay(*subscription.connection);
   }
 
   // Moves the subscription to the best connection, from where its cursors stand.
@@ -202,6 +226,10 @@ class ViewerClient::Implementation {
     if (!connection || connection == subscription.connection) return;
     selector.send(subscription.connection, Unsubscribe{camera});
     subscription.connection = connection;
+    subscription.is_failure_presumed = has_failed && selector.is_failure_presumed(now);
+    const bool expects_media = subscription.options.has_main_stream && !subscription.options.is_keyframes_only;
+    const bool is_retry = has_failed && selector.is_retry(now, *connection);
+    subscription.resume_deadline = is_retry && expects_media ? now + kLiveDeadline : kNever;
     SubscribeStreams request{camera, subscription.id, subscription.options};
     for (const StreamKind stream : kStreamKinds) {
       StreamCursor& cursor = subscription.cursors[stream];
@@ -213,10 +241,24 @@ class ViewerClient::Implementation {
     selector.send(connection, request);
   }
 
+  // If the next connection is delayed too, the previous one was slow, and not dead.
+  void revise_failover_cause(MonotonicTime now, Subscription& subscription) const {
+    if (!subscription.is_failure_presumed || !subscription.connection ||
+        !selector.is_delayed(now, *subscription.connection))
+      return;
+    for (const StreamKind stream : kStreamKinds) {
+      StreamCursor& cursor = subscription.cursors[stream];
+      if (cursor.get_failover_cause()) cursor.mark_failover(GapCause::kSlowConnection);
+    }
+  }
+
   // Covers the stalls that no gateway reports.
   void report_stalls(MonotonicTime now) {
     std::vector<std::pair<StreamKey, StreamCursor::Events>> reports;
     for (auto& [camera, subscription] : subscriptions_) {
+      revise_failover_cause(now, subscription);
+      if (subscription.connection && now >= subscription.resume_deadline)
+        selector.record_delay(*subscription.connection);
       for (const StreamKind stream : kStreamKinds) {
         if (!subscription.options.has_stream(stream)) continue;
         StreamCursor::Events events = poll_cursor(now, subscription, stream);

@@ -46,6 +46,8 @@ export class Connection {
   lastInputTimeMs: number;
   /** Since when it has been responsive and its gateway not isolated; Infinity if it is not. */
   healthySinceMs = Infinity;
+  /** Since the selector's last poll, video on it has been missing or stalled as "slow_connection". */
+  hasNewDelay = false;
   private readonly socket: Socket;
   private receivedBytes = 0;
   private ackedBytes = 0;

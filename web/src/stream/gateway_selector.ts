@@ -20,6 +20,12 @@ const REDIAL_DELAY_MS = 1000;
 const FAILBACK_DELAY_MS = 3000;
 /** An overloaded gateway closes a connection at its first subscription, so each attempt delays the video. */
 const FOLLOW_BACKOFF_MS = 10_000;
+/** Only video shows whether a path has recovered, and each attempt can freeze it for 2 s. */
+const MIN_AVOIDANCE_MS = 30_000;
+const MAX_AVOIDANCE_MS = 480_000;
+const AVOIDANCE_FACTOR = 4;
+/** For this long after its own fault, a path is no alternative. That ends the attempts on a line that is slow as a whole. */
+const PATH_FAULT_MEMORY_MS = 120_000;
 /** A camera that has left a gateway often returns to it. */
 const UNUSED_LINK_TIMEOUT_MS = 10_000;
 /** The active gateway and one standby. */
@@ -33,6 +39,10 @@ interface Link {
   useTimeMs: number;
   /** When the gateway last closed a connection on which it had answered. */
   failureTimeMs: number;
+  /** When a connection last was slow, or was closed for its path. */
+  pathFaultTimeMs: number;
+  avoidanceEndTimeMs: number;
+  avoidanceMs: number;
 }
 
 /** Keeps an active connection, a standby, and those to the gateways that decode the subscribed cameras. */
@@ -44,7 +54,9 @@ export class GatewaySelector {
   private lastActive: Connection | null = null;
   private readonly startTimeMs: number;
   private lastPollTimeMs: number;
-  private longPauseEndTimeMs = -Infinity;
+  private pauseEndTimeMs = -Infinity;
+  /** When this page's long pause or a slow connection last ended a connection. */
+  private slowFailureTimeMs = -Infinity;
 
   /** `addresses` is in order of preference. */
   constructor(
@@ -58,6 +70,9 @@ export class GatewaySelector {
       dialTimeMs: -Infinity,
       useTimeMs: -Infinity,
       failureTimeMs: -Infinity,
+      pathFaultTimeMs: -Infinity,
+      avoidanceEndTimeMs: -Infinity,
+      avoidanceMs: 0,
     }));
     this.startTimeMs = this.lastPollTimeMs = transport.getNowMs();
   }
@@ -73,11 +88,18 @@ export class GatewaySelector {
 
   /** To what a connection that fails now is attributed. Gateways close those of a page that has been frozen. */
   getFailureCause(nowMs: number): WireCause {
-    return nowMs - this.longPauseEndTimeMs < SILENCE_TIMEOUT_MS ? "slow_connection" : "gateway_failover";
+    return nowMs - this.slowFailureTimeMs < SILENCE_TIMEOUT_MS ? "slow_connection" : "gateway_failover";
   }
 
   isUsable(connection: Connection): boolean {
     return connection.heartbeat !== null && (connection === this.active || !connection.heartbeat.isIsolated);
+  }
+
+  /** Whether its gateway was avoided until lately. */
+  isRetry(nowMs: number, connection: Connection): boolean {
+    return this.links.some(
+      (link) => link.connection === connection && nowMs - link.avoidanceEndTimeMs < MIN_AVOIDANCE_MS,
+    );
   }
 
   /** Whether another gateway answers, and says that it does or does not reach the gateway of `connection`. */
@@ -99,7 +121,9 @@ export class GatewaySelector {
   chooseConnection(nowMs: number, location: number | null, current: Connection | null): Connection | null {
     const nearest = location === null ? undefined : this.useLocation(nowMs, location);
     const isAllowed =
-      nearest && (nearest.connection === this.active || nowMs - nearest.failureTimeMs >= FOLLOW_BACKOFF_MS);
+      nearest &&
+      (nearest.connection === this.active ||
+        (nowMs - nearest.failureTimeMs >= FOLLOW_BACKOFF_MS && !this.isAvoided(nowMs, nearest.connection)));
     const connection = isAllowed ? nearest.connection : null;
     if (connection && connection.healthySinceMs < Infinity && this.isUsable(connection)) return connection;
     const currentLink = current && this.isUsable(current) && this.links.find((link) => link.connection === current);
@@ -126,7 +150,7 @@ export class GatewaySelector {
 
   /** Replaces all connections, and blames no gateway for that. */
   closeAfterOwnPause(nowMs: number): void {
-    this.longPauseEndTimeMs = nowMs;
+    this.pauseEndTimeMs = this.slowFailureTimeMs = nowMs;
     this.close();
   }
 
@@ -148,7 +172,8 @@ export class GatewaySelector {
     const pauseMs = nowMs - this.lastPollTimeMs;
     this.lastPollTimeMs = nowMs;
     if (pauseMs < RESPONSE_TIMEOUT_MS) return;
-    if (pauseMs >= LONG_PAUSE_MS) this.longPauseEndTimeMs = nowMs;
+    this.pauseEndTimeMs = nowMs;
+    if (pauseMs >= LONG_PAUSE_MS) this.slowFailureTimeMs = nowMs;
     for (const connection of this.listConnections()) {
       connection.lastInputTimeMs = Math.min(nowMs, connection.lastInputTimeMs + pauseMs);
     }
@@ -161,7 +186,10 @@ export class GatewaySelector {
       if (link.connection?.isClosedByGateway) link.failureTimeMs = link.connection.lastInputTimeMs;
       const isActive = link.connection !== null && link.connection === this.active;
       const isNeeded = usableCount < TARGET_LINK_COUNT || isActive || nowMs - link.useTimeMs < UNUSED_LINK_TIMEOUT_MS;
-      if (link.connection?.isOpen && (!isNeeded || this.isExpired(nowMs, link.connection))) link.connection.close();
+      if (link.connection?.isOpen) {
+        const isExpired = this.isExpired(nowMs, link.connection);
+        if (this.detectBadPath(nowMs, link, isExpired) || isExpired || !isNeeded) link.connection.close();
+      }
       if (!link.connection?.isOpen && isNeeded && nowMs - link.dialTimeMs >= REDIAL_DELAY_MS) {
         link.dialTimeMs = nowMs;
         link.connection = new Connection(link.address, this.transport, this.listener);
@@ -170,8 +198,51 @@ export class GatewaySelector {
       connection?.sendDueHeartbeat(nowMs);
       const isHealthy = connection?.isResponsive(nowMs) && !connection.heartbeat?.isIsolated;
       if (connection) connection.healthySinceMs = isHealthy ? Math.min(connection.healthySinceMs, nowMs) : Infinity;
-      if (isHealthy || nowMs - this.startTimeMs < RESPONSE_TIMEOUT_MS) ++usableCount;
+      if ((isHealthy && !this.isAvoided(nowMs, connection)) || nowMs - this.startTimeMs < RESPONSE_TIMEOUT_MS)
+        ++usableCount;
     }
+  }
+
+  /**
+   * Returns true, and starts to avoid the link, if it is slow or silent while another one could replace it. A browser
+   * does not report the progress of a large message, so a dead path looks slow until it expires.
+   */
+  private detectBadPath(nowMs: number, link: Link, isExpired: boolean): boolean {
+    const { connection } = link;
+    if (!connection?.heartbeat) return false;
+    const isDelayed = connection.hasNewDelay && nowMs - this.pauseEndTimeMs >= SILENCE_TIMEOUT_MS;
+    connection.hasNewDelay = false;
+    if ((!isDelayed && !isExpired) || this.hasFailed(nowMs, connection)) return false;
+    const hasAlternative = this.links.some(
+      (other) =>
+        other !== link &&
+        other.connection?.isResponsive(nowMs) &&
+        nowMs - other.connection.healthySinceMs >= FAILBACK_DELAY_MS &&
+        nowMs - other.pathFaultTimeMs >= PATH_FAULT_MEMORY_MS &&
+        !this.isAvoided(nowMs, other.connection),
+    );
+    if (isDelayed || hasAlternative) link.pathFaultTimeMs = nowMs;
+    if (!hasAlternative) return false;
+    link.avoidanceMs = this.isRetry(nowMs, connection)
+      ? Math.min(AVOIDANCE_FACTOR * link.avoidanceMs, MAX_AVOIDANCE_MS)
+      : MIN_AVOIDANCE_MS;
+    link.avoidanceEndTimeMs = nowMs + link.avoidanceMs;
+    if (!isExpired) this.slowFailureTimeMs = nowMs;
+    return true;
+  }
+
+  /** A bad path is better than none, so only while another gateway can forward the video. */
+  private isAvoided(nowMs: number, connection: Connection | null): boolean {
+    return (
+      connection !== null &&
+      this.links.some((link) => link.connection === connection && nowMs < link.avoidanceEndTimeMs) &&
+      this.listConnections().some(
+        (other) =>
+          other !== connection &&
+          other.heartbeat?.isIsolated === false &&
+          !other.heartbeat.unreachableGateways.includes(connection.address.index),
+      )
+    );
   }
 
   private isExpired(nowMs: number, connection: Connection): boolean {
@@ -191,14 +262,15 @@ export class GatewaySelector {
   private chooseReplacement(nowMs: number): Connection | undefined {
     const { active } = this;
     const connections = this.listConnections();
-    const healthy = connections.find((connection) => connection.healthySinceMs < Infinity);
+    const candidates = connections.filter((connection) => connection.healthySinceMs < Infinity);
+    const healthy = candidates.find((connection) => !this.isAvoided(nowMs, connection)) ?? candidates[0];
     if (!active || this.hasFailed(nowMs, active)) {
       const best = healthy ?? connections.find((connection) => connection.isResponsive(nowMs));
       const isPreferred = best === this.links[0]?.connection;
       return isPreferred || nowMs - this.startTimeMs >= RESPONSE_TIMEOUT_MS ? best : undefined;
     }
     if (!healthy) return;
-    const isEarlier = connections.indexOf(healthy) < connections.indexOf(active);
+    const isEarlier = connections.indexOf(healthy) < connections.indexOf(active) && !this.isAvoided(nowMs, healthy);
     // On a slow line, a new connection would start a large message again.
     const isFailbackDue = isEarlier && !this.isLineSlow && nowMs - healthy.healthySinceMs >= FAILBACK_DELAY_MS;
     return active.heartbeat?.isIsolated || isFailbackDue ? healthy : undefined;

@@ -6,7 +6,7 @@ import {
   RESPONSE_TIMEOUT_MS,
   type Transport,
 } from "./connection";
-import { StreamCursor, type StreamEvent } from "./cursor";
+import { LIVE_DEADLINE_MS, StreamCursor, type StreamEvent } from "./cursor";
 import { GatewaySelector } from "./gateway_selector";
 import {
   type ArchiveQuery,
@@ -60,6 +60,8 @@ export interface Subscription {
   location: number | null;
   /** The least by which the capture times from `connection` are too late. */
   clockErrorMs: number;
+  /** A failback hides the cause of a stall, so a path that was bad must deliver media or a notice by this time. */
+  resumeDeadlineMs: number;
 }
 
 const listStreams = (options: SubscriptionOptions): StreamKind[] =>
@@ -115,6 +117,7 @@ export class ViewerClient implements ConnectionListener {
         connection: null,
         location: null,
         clockErrorMs: 0,
+        resumeDeadlineMs: Infinity,
       },
       cursors: { main: makeCursor("main"), substream: makeCursor("substream") },
     };
@@ -188,6 +191,7 @@ export class ViewerClient implements ConnectionListener {
   ): void {
     const subscription = this.subscriptions.get("block" in message ? message.block.camera : message.camera);
     if (subscription?.id !== message.subscription || subscription.connection !== connection) return;
+    if (message.type === "stallNotice" || "block" in message) subscription.resumeDeadlineMs = Infinity;
     if (message.type === "stallNotice") {
       subscription.cursors[getPrimaryStream(subscription.options)].setStalled(message.cause);
     } else if (message.type === "streamStart") {
@@ -197,12 +201,18 @@ export class ViewerClient implements ConnectionListener {
       if (!subscription.options.isKeyframesOnly) subscription.location = message.gateway;
       this.routeSubscription(nowMs, subscription);
     } else if (listStreams(subscription.options).includes(message.stream)) {
-      if (message.gapCause === "slow_connection") this.slowConnectionTimeMs = nowMs;
+      if (message.gapCause === "slow_connection") {
+        this.slowConnectionTimeMs = nowMs;
+        connection.hasNewDelay = true;
+      }
       if (!this.checkCaptureTime(nowMs, subscription, message)) return;
       const { block, earliestCaptureTimeMs } = message;
       if (message.isComplete && message.stream === "main")
         this.latestDates.set(block.camera, { utcMs: block.captureUtcMs, timeMs: earliestCaptureTimeMs });
-      subscription.cursors[message.stream].acceptMedia(nowMs, message);
+      const cursor = subscription.cursors[message.stream];
+      cursor.acceptMedia(nowMs, message);
+      // Later blocks are late because of this connection.
+      if (message.gapCause === "slow_connection") cursor.failoverCause &&= "slow_connection";
     }
     this.reportEvents(subscription);
   }
@@ -237,7 +247,12 @@ export class ViewerClient implements ConnectionListener {
 
   private reportEvents(subscription: Subscription): void {
     for (const stream of STREAM_KINDS) {
-      for (const event of subscription.cursors[stream].takeEvents()) {
+      const { connection, cursors, options } = subscription;
+      for (const event of cursors[stream].takeEvents()) {
+        const isGap = event.type === "missing" || (event.type === "stall" && stream === getPrimaryStream(options));
+        // Until video resumes after a failover, gaps are those of the previous connection.
+        if (isGap && event.cause === "slow_connection" && connection && !cursors[stream].failoverCause)
+          connection.hasNewDelay = true;
         // A listener may unsubscribe in any call.
         if (this.subscriptions.get(subscription.camera) === subscription) subscription.handleEvent(event, stream);
       }
@@ -254,6 +269,9 @@ export class ViewerClient implements ConnectionListener {
     current?.send({ type: "unsubscribe", camera });
     subscription.connection = connection;
     subscription.clockErrorMs = 0;
+    const expectsMedia = options.hasMainStream && !options.isKeyframesOnly;
+    const isRetry = hasFailed && this.selector.isRetry(nowMs, connection);
+    subscription.resumeDeadlineMs = isRetry && expectsMedia ? nowMs + LIVE_DEADLINE_MS : Infinity;
     if (hasFailed) cursors.main.failoverCause = cursors.substream.failoverCause = this.selector.getFailureCause(nowMs);
     // No later block ends a still's stall, but the new gateway repeats one that still applies.
     if (hasFailed && options.isKeyframesOnly) cursors.main.stallCause = null;
@@ -265,6 +283,7 @@ export class ViewerClient implements ConnectionListener {
   /** Covers the stalls that no gateway reports. */
   private reportStalls(nowMs: number, subscription: Subscription): void {
     const { connection, options, cursors } = subscription;
+    if (connection && nowMs >= subscription.resumeDeadlineMs) connection.hasNewDelay = true;
     if (!options.isKeyframesOnly) {
       const isSilent = this.selector.getSilenceMs(nowMs, connection) >= NO_GATEWAY_TIMEOUT_MS;
       const isSlow = (open: Connection): boolean =>

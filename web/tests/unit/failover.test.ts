@@ -1,8 +1,8 @@
 import assert from "node:assert/strict";
 import { it } from "node:test";
 import { getNowMs } from "../../src/stream/clock";
-import { NO_OPTIONS } from "../../src/stream/messages";
-import { encodeFrame, encodeInteger, FakeNetwork, FIRST_ID } from "../support/fake_gateway";
+import { NO_OPTIONS, WIRE_CAUSES } from "../../src/stream/messages";
+import { BLOCK_MS, encodeFrame, encodeInteger, FakeNetwork, FIRST_ID } from "../support/fake_gateway";
 
 function startStream() {
   const network = new FakeNetwork();
@@ -46,6 +46,33 @@ it("leaves a silent gateway after 300 ms if the standby confirms, and otherwise 
     network.runUntil(500 + timeoutMs);
     assert.equal(getActiveIndex(), 1);
   }
+});
+
+/** Runs until `endTimeMs`, with a block every 200 ms from the active gateway, unless its index is in `stalledIndices`. */
+function listActiveIndices(network: FakeNetwork, endTimeMs: number, stalledIndices: number[], gapCause = 0) {
+  const indices = [network.client.selector.active!.address.index];
+  network.runUntil(endTimeMs, () => {
+    const { index } = network.client.selector.active!.address;
+    if (index !== indices.at(-1)) indices.push(index);
+    if (network.nowMs % BLOCK_MS === 0 && !stalledIndices.includes(index))
+      network.socket.sendBlock(network.nowMs / BLOCK_MS - 1, { gapCause });
+  });
+  return indices;
+}
+
+it("avoids a gateway whose path carries only heartbeats, and retries it ever more rarely", () => {
+  const { network } = startStream();
+  assert.deepEqual(listActiveIndices(network, 5000, []), [0]);
+  assert.deepEqual(listActiveIndices(network, 7500, [0]), [0, 1]);
+  assert.deepEqual(listActiveIndices(network, 35_000, [0]), [1]);
+  assert.deepEqual(listActiveIndices(network, 150_000, [0]), [1, 0, 1]);
+  assert.deepEqual(listActiveIndices(network, 170_000, []), [1, 0]);
+});
+
+it("tries the other gateway only once on a line that is slow as a whole", () => {
+  const { network } = startStream();
+  listActiveIndices(network, 5000, []);
+  assert.deepEqual(listActiveIndices(network, 100_000, [], WIRE_CAUSES.indexOf("slow_connection")), [0, 1]);
 });
 
 it("knows a gateway by the ID that it states, not by its index in the list", () => {

@@ -1,0 +1,101 @@
+// One wired path is slow or dead, while the others work.
+#include "gateway/test_cluster.h"
+
+namespace ridgeline {
+namespace {
+
+using Kind = ViewerRecord::Kind;
+using ::testing::Each;
+using ::testing::Field;
+using ::testing::IsEmpty;
+
+// 1.6 Mbit/s.
+constexpr std::size_t kBlockBytes = 20'000;
+
+constexpr NodeId get_gateway_node(GatewayId gateway) { return {Role::kGateway, gateway}; }
+
+// The parameters are the camera's gateway and the bad path's rate in bit/s.
+class BadPath : public ::testing::TestWithParam<std::tuple<GatewayId, std::int64_t>> {
+ protected:
+  TestViewer& start_viewer(const std::vector<GatewayId>& gateways) {
+    cluster.add_camera(0, source).block_bytes = kBlockBytes;
+    TestViewer& viewer = cluster.add_viewer(gateways);
+    cluster.run_for(2s);
+    viewer.subscribe(0);
+    cluster.run_for(3s);
+    return viewer;
+  }
+
+  // Runs for `duration`, and returns the fraction of the camera's blocks that were live at `viewer`.
+  double measure_live_ratio(const TestViewer& viewer, Duration duration) {
+    const std::size_t initial_count = viewer.get_records(Kind::kLive).size();
+    cluster.run_for(duration);
+    return static_cast<double>(viewer.get_records(Kind::kLive).size() - initial_count) /
+           static_cast<double>(duration / cluster.cameras.at(0).block_duration);
+  }
+
+  GatewayId source = std::get<0>(GetParam());
+  GatewayId other = 1 - source;
+  DataRate rate{std::get<1>(GetParam())};
+  TestCluster cluster{2};
+};
+
+TEST_P(BadPath, GatewaysTunnelAroundTheirSlowLinkUntilItHeals) {
+  const TestViewer& viewer = start_viewer({other});
+  cluster.get_endpoint(other).peer_read_rates[get_gateway_node(source)] = rate;
+  cluster.run_for(100s);
+  EXPECT_EQ(get_metric(cluster.get_gateway(0), "peer_tunnels"), 1);
+  cluster.get_endpoint(other).peer_read_rates.clear();
+  cluster.run_for(120s);
+  EXPECT_EQ(get_metric(cluster.get_gateway(0), "peer_tunnels"), 0);
+  EXPECT_THAT(viewer.get_records(Kind::kMissing), IsEmpty());
+  viewer.check_promises();
+}
+
+TEST_P(BadPath, GatewaysReturnToTheirLinkAtOnceIfNoTunnelWorks) {
+  start_viewer({other});
+  cluster.get_endpoint(other).peer_read_rates[get_gateway_node(source)] = rate;
+  cluster.run_for(6s);
+  ASSERT_EQ(get_metric(cluster.get_gateway(0), "peer_tunnels"), 1);
+  cluster.get_endpoint(other).peer_read_rates.clear();
+  cluster.get_partitioned_peers(0) = {{Role::kArchive, 0}, {Role::kArchive, 1}, {Role::kArchive, 2}};
+  cluster.run_for(400ms);
+  EXPECT_EQ(get_metric(cluster.get_gateway(0), "peer_tunnels"), 0);
+}
+
+TEST_P(BadPath, ViewerAvoidsTheCamerasGatewayUntilThePathHeals) {
+  const TestViewer& viewer = start_viewer({0, 1});
+  viewer.host.endpoint->peer_read_rates[get_gateway_node(source)] = rate;
+  EXPECT_GT(measure_live_ratio(viewer, 100s), 0.9);
+  viewer.host.endpoint->peer_read_rates.clear();
+  cluster.run_for(80s);
+  EXPECT_EQ(cluster.get_gateway(source).get_camera(cluster.get_time(source), 0)->viewer_count, 1);
+  viewer.check_promises();
+}
+
+TEST_P(BadPath, ViewerReportsADeadPathAsAFailover) {
+  const TestViewer& viewer = start_viewer({0, 1});
+  viewer.host.endpoint->partitioned_peers = {get_gateway_node(source)};
+  EXPECT_GT(measure_live_ratio(viewer, 20s), 0.95);
+  for (const Kind kind : {Kind::kStall, Kind::kMissing})
+    EXPECT_THAT(viewer.get_records(kind), Each(Field(&ViewerRecord::cause, GapCause::kGatewayFailover)));
+  viewer.check_promises();
+}
+
+TEST_P(BadPath, ViewerOnALineThatIsSlowAsAWholeBlamesNoGatewayForLong) {
+  TestViewer& viewer = start_viewer({0, 1});
+  cluster.cameras.at(0).extra_keyframe_bytes = 3 * kBlockBytes;
+  viewer.host.endpoint->status.link_rate = rate;
+  cluster.run_for(20s);
+  viewer.check_promises();
+  viewer.records.clear();
+  cluster.run_for(10s);
+  ASSERT_THAT(viewer.get_records(Kind::kMissing), ::testing::Not(IsEmpty()));
+  EXPECT_THAT(viewer.get_records(Kind::kMissing), Each(Field(&ViewerRecord::cause, GapCause::kSlowConnection)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Rates, BadPath,
+                         ::testing::Combine(::testing::Values(0, 1), ::testing::Values(300'000, 700'000, 1'300'000)));
+
+}  // namespace
+}  // namespace ridgeline
