@@ -20,19 +20,17 @@ reading if they are ahead. With a stall of 4 s in the first session, and no read
 The test is `FindsAQueueWithoutReadingsByAParallelSession`. The first frames wait up to 3 s for it. A camera that ended
 its first session for the second played after one reconnection, and was not asked again.
 
-**Third fix.** The parallel session's pictures are compared too (bug 86), so the origin of its timestamps no longer matters
-if the sessions share an encoder. The test is `FindsAQueueByTheFramesOfAParallelSessionWithAnotherOrigin`. With a stall of 4 s
-in the first session, 0 of 725 saved frames were misdated, against all 625 with 0.7.0.
+**Tried and undone.** Matching both sessions' pictures found a stall whatever the origin of their timestamps, but misdated
+looped video (bug 297).
 
 **Open, and no fix is possible** for a camera without readings that delays all its sessions alike. One camera waits 4 s for its
 next keyframe, and is live. Another delays every frame by 4 s. `TakesAStallBeforeTheFirstFrameWithoutReadingsForASlowStart`
 plays both, each with a parallel session, and asserts identical input before its expected failure. The answer that is safe for
 both would refuse every camera that waits for its next keyframe, so it plays. A delay also stays hidden if each session has its
-own encoder and its own origin of timestamps.
+own origin of timestamps.
 
 Other evidence, by reading only: the `Date` header and ONVIF's `GetSystemDateAndTime` give a clock that nothing ties to a
 frame, and ONVIF's RTP header extension does so only in replay. The time from `SetSynchronizationPoint` to a keyframe could
 show a queue behind the encoder, but needs ONVIF and a map from the URL to a profile. It was not tried.
 
-**Cost.** Reports that are wrongly 2 to 60 s ahead of the frames now keep a camera from being live. A camera without readings
-that is slow to start, and has an encoder for each session, starts up to 7 s later.
+**Cost.** Reports that are wrongly 2 to 60 s ahead of the frames now keep a camera from being live.

@@ -21,16 +21,11 @@ of 721 saved frames were dated over 1 s late. A keep-alive now follows after 0.5
 counts as refused: 0 of 752 were misdated. A timeout alone would also have ended the probes after a stalled connection. The
 test is `RtspSessionTest.StopsRepeatingPlayOnlyIfTheCameraSkipsItsReply`.
 
-**Fourth fix.** A parallel session showed nothing if it had a queue of its own, or timestamps of another origin. But its queue
-starts empty, and sessions usually share one encoder. `FrameMatcher` now compares the slices of both sessions, and a picture
-that the parallel one delivered 0.4 s sooner proves a queue. The tests are
-`FindsAQueueThatGrowsInEverySessionByTheFramesOfAParallelOne` and `FindsNoQueueInVideoThatRepeats`. At first, a frame that
-the session had lost matched its repeat in a looped clip, and bug 248's script had dates 4.5 s early. So a loss ends the matching
-(`MatchesNoRepeatOfAFrameThatTheSessionHasLost`). With a shared encoder whose every session sent at 75% of real time, 0 of 675 saved
-frames were misdated, against 481 of 558 with 0.7.0.
+**Tried and undone.** Matching both sessions' pictures found a queue that grows in every session of a shared encoder, but
+misdated looped video (bug 297).
 
-A parallel session that keeps to its timestamps while the first falls behind also proves a queue, with any encoder and origin
-(`FindsAGrowingQueueByTheRateOfAParallelSessionWithItsOwnEncoder`). Behind GStreamer's server, that took the
+**Fourth fix.** A parallel session that keeps to its timestamps while the first falls behind proves a queue, with any encoder and origin
+(`FindsAGrowingQueueByTheRateOfAParallelSessionWithAnotherOrigin`). Behind GStreamer's server, that took the
 misdated frames from 428 of 560 to 0 of 694.
 
 **Open, and no fix is possible** for a camera without readings whose queue precedes all its sessions. One camera captures 15
@@ -38,4 +33,4 @@ frames a second at night, stamps them as 30, and is live. Another captures 30, a
 `TakesAFastGrowingQueueWithoutReadingsForSlowTimestamps` plays both, each with a parallel session, and asserts identical input
 before its expected failure. A frame rate in the SDP or in ONVIF says 30 for both. No date is right for both, and "never live"
 would blind the first camera every night, so it plays. A queue cannot grow for ever, so the second camera is the rarer one. Below
-17%, both count as a queue (bug 81). A queue also stays hidden if it grows in every session, and each has its own encoder.
+17%, both count as a queue (bug 81). A queue also stays hidden if it grows in every session, and their timestamps have different origins.

@@ -65,7 +65,7 @@ of bugs 226 to 229 and 241 were not run again.
 
 ## Later work on these leads
 
-- GStreamer without RTCP and RTP-Info: a growing queue is now found (bug 86). A stall of 4 s still misdates every frame if each
-  session has its own encoder (bug 83).
+- GStreamer without RTCP and RTP-Info: a growing queue is now found (bug 86). A stall of 4 s still misdates every frame
+  (bug 83).
 - The scripts of bugs 226 to 229 and 241 were run again, and found the product right.
 - Bytes in an RTP header have a case again: `StrayBytesTest.DropsTheRestOfTheGopAfterBytesInAnRtpHeader`.

@@ -93,7 +93,7 @@ MonotonicTime SourceClock::get_hold_deadline() const {
     deadline = std::max(deadline, has_backlog ? catch_up->first.arrival_time + kMaxCatchUpDuration
                                               : catch_up->leader.arrival_time + get_settling_duration());
   }
-  deadline = std::max({deadline, stream_.parallel_hold_deadline, stream_.match_hold_deadline});
+  deadline = std::max(deadline, stream_.parallel_hold_deadline);
   if (stream_.slow_rate_time && expects_reading()) {
     deadline = std::max(deadline, *stream_.slow_rate_time + kMaxRateHoldDuration);
   }

@@ -36,8 +36,6 @@ struct ClockReading {
     kSenderReport,
     // A frame of a second session, whose timestamps may or may not have the same origin.
     kParallelSession,
-    // A frame of this stream that a second session has delivered markedly sooner, at arrival_time.
-    kMatchingFrame,
   };
 
   Kind kind = Kind::kSenderReport;
@@ -87,9 +85,6 @@ class SourceClock {
   void end_parallel_session() { stream_.parallel_hold_deadline = kDistantPast; }
   // That session's frames have kept to their timestamps, whatever the origin of those.
   void record_true_parallel_rate();
-  // The stream has yet to deliver that session's frames, which may give readings of kind kMatchingFrame.
-  void await_matching_frames(MonotonicTime now);
-  void end_frame_matching() { stream_.match_hold_deadline = kDistantPast; }
 
   // Whether the source states no clock, and may have a queue that looks like a slow start or slow timestamps.
   [[nodiscard]] bool needs_parallel_session() const;
@@ -209,7 +204,6 @@ class SourceClock {
     Duration probed_delay{};
     bool has_opened_parallel_session = false;
     MonotonicTime parallel_hold_deadline = kDistantPast;
-    MonotonicTime match_hold_deadline = kDistantPast;
     // A parallel session was ahead of this one, so the delay is not caused by the timestamps.
     bool has_proven_queue = false;
 
@@ -263,7 +257,6 @@ class SourceClock {
   void apply_start_reading(const ClockReading& reading, Duration frame_lead);
   void retract_start_reading();
   void apply_parallel_reading(const ClockReading& reading);
-  void apply_proven_queue(const ClockReading& reading);
   void confirm_unrelated_reading(std::int64_t source_ticks, MonotonicTime arrival_time);
   void measure_rate(const ClockReading& reading, Duration source_time);
   void restore_backlog_delays();

@@ -23,7 +23,6 @@ constexpr Duration kSenderReportTimeout = 70s;
 constexpr Duration kMinParallelStartWait = 1500ms;
 // Covers a wait of 2 s for the parallel session's first keyframe, and its measurement.
 constexpr Duration kMaxParallelHoldDuration = 3500ms;
-constexpr Duration kMaxMatchHoldDuration = 7s;
 
 }  // namespace
 
@@ -70,18 +69,7 @@ void SourceClock::record_true_parallel_rate() {
   if (!stream_.recent.is_full() || stream_.has_measured_rate || measure_steady_scale() < kMinSlowScale) return;
   stream_.scale = 1;
   stream_.has_proven_queue = true;
-  end_frame_matching();
   require_delay(-compute_gain(stream_.start_leader, stream_.recent.samples.back()));
-}
-
-// The stream needs this long to deliver its backlog, if all the time that its timestamps do not cover is one.
-void SourceClock::await_matching_frames(MonotonicTime now) {
-  if (stream_.dated_source_time || stream_.recent.samples.empty()) return;
-  const Sample& last = stream_.recent.samples.back();
-  const Duration max_backlog = last.arrival_time - std::min(stream_.request_time, stream_.start.arrival_time) -
-                               (last.source_time - stream_.start.source_time);
-  stream_.match_hold_deadline =
-      now + std::min(scale_duration(max_backlog, std::max(measure_steady_scale(), 1.0)), kMaxMatchHoldDuration);
 }
 
 // A session that is not ahead proves nothing: it may have the same queue, or timestamps with another origin.
@@ -91,11 +79,6 @@ void SourceClock::apply_parallel_reading(const ClockReading& reading) {
   // The margin covers slow timestamps since the reading.
   const Duration elapsed = stream_.recent.samples.back().arrival_time - reading.arrival_time;
   if (-frame_lead > kMaxStatedDelay || compute_stated_delay(reading) < kMinParallelLead + elapsed / 2) return;
-  end_frame_matching();
-  apply_proven_queue(reading);
-}
-
-void SourceClock::apply_proven_queue(const ClockReading& reading) {
   if (!stream_.has_measured_rate && stream_.scale > 1) stream_.scale = 1;
   stream_.has_proven_queue = true;
   require_delay(compute_stated_delay(reading));
@@ -129,7 +112,6 @@ Duration SourceClock::compute_stated_delay(const ClockReading& reading) const {
 
 void SourceClock::apply_reading(const ClockReading& reading) {
   if (reading.kind == Kind::kParallelSession) return apply_parallel_reading(reading);
-  if (reading.kind == Kind::kMatchingFrame) return apply_proven_queue(reading);
   const Duration frame_lead = from_ticks(stream_.last_source_ticks - reading.source_ticks);
   // The reading on timeline_.
   const Duration source_time = stream_.recent.samples.back().source_time - frame_lead;

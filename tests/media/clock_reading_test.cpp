@@ -14,12 +14,8 @@ constexpr std::size_t kFrameCount = 600;
 
 // A parallel session that gets the frames of the same encoder, with timestamps of an unrelated origin.
 struct SharedEncoder {
-  // Of the parallel session's own queue, which starts empty.
-  double speed = 1;
-  // Instead, both sessions get each frame at the same time.
+  // Otherwise it has no queue. If so, both sessions get each frame at the same time.
   bool shares_queue = false;
-  // Otherwise the sessions share only the sensor.
-  bool has_same_frames = true;
 };
 
 // What the node receives: the kind of input, its arrival time, its timestamp, and the index of a frame's data.
@@ -92,7 +88,7 @@ class ClockReadingTest : public RtpStreamTest {
         send_report(report_time, get_ticks(report_time) + camera.report_error_ticks);
       }
       if (parallel_result && parallel_result->first <= now) {
-        stream->add_parallel_result(parallel_result->first, std::move(parallel_result->second));
+        stream->add_parallel_result(parallel_result->second);
         parallel_result.reset();
       }
       transcript.emplace_back("frame", now, get_ticks(get_capture_time(index)), index);
@@ -101,7 +97,7 @@ class ClockReadingTest : public RtpStreamTest {
       if (camera.parallel_offset_ticks && clock.needs_parallel_session()) {
         clock.record_parallel_session(now);
         const auto timestamp = static_cast<std::uint32_t>(get_ticks(now) + *camera.parallel_offset_ticks);
-        stream->add_parallel_result(now, {ParallelSessionReading{timestamp, now}});
+        stream->add_parallel_result({ParallelSessionReading{timestamp, now}});
       }
       if (camera.shared_encoder && clock.needs_parallel_session()) {
         clock.record_parallel_session(now);
@@ -133,20 +129,13 @@ class ClockReadingTest : public RtpStreamTest {
     };
     std::size_t index = 0;
     while (get_source_time(index) < now) index += 10;
-    const MonotonicTime start_time = get_source_time(index);
     ParallelSessionMeter meter(kTicksPerSecond);
-    std::vector<FrameFingerprint> fingerprints;
     for (;; ++index) {
-      const ByteView data = source_frames.at(index).frame.data.view();
-      const AccessUnit unit{.data = {data.begin(), data.end()},
-                            .presentation_ticks = static_cast<std::int64_t>(index) * kFrameTicks,
-                            .arrival_time = start_time + std::chrono::round<Duration>(
-                                                             (get_source_time(index) - start_time) / encoder.speed)};
+      const AccessUnit unit{.presentation_ticks = static_cast<std::int64_t>(index) * kFrameTicks,
+                            .arrival_time = get_source_time(index)};
       transcript.emplace_back("parallel frame", unit.arrival_time, unit.presentation_ticks, index);
-      if (const auto fingerprint = compute_fingerprint(unit); fingerprint && encoder.has_same_frames)
-        fingerprints.push_back(*fingerprint);
       if (meter.add_frame(unit.presentation_ticks, unit.arrival_time)) {
-        return {unit.arrival_time, {meter.get_reading(), fingerprints, meter.has_true_rate()}};
+        return {unit.arrival_time, {meter.get_reading(), meter.has_true_rate()}};
       }
     }
   }
@@ -282,27 +271,8 @@ TEST_F(ClockReadingTest, PlaysASlowStartOrSlowTimestampsWhateverAParallelSession
   }
 }
 
-TEST_F(ClockReadingTest, FindsAQueueByTheFramesOfAParallelSessionWithAnotherOrigin) {
-  for (const Duration stall : {2s, 4s, 6s}) {
-    reset_receiver();
-    play({.get_send_time = make_queue(stall, 1), .has_rtp_info = false, .shared_encoder = SharedEncoder{}});
-    expect_errors_within(kTolerance);
-    EXPECT_TRUE(ingest.get_clock().needs_reconnection());
-  }
-}
-
-TEST_F(ClockReadingTest, FindsAQueueThatGrowsInEverySessionByTheFramesOfAParallelOne) {
-  for (const double speed : {0.84, 0.8, 1 / 1.5, 0.5}) {
-    SCOPED_TRACE(speed);
-    reset_receiver();
-    play({.get_send_time = make_queue(0s, speed), .has_rtp_info = false, .shared_encoder = SharedEncoder{speed}});
-    expect_errors_within(kTolerance);
-    EXPECT_TRUE(ingest.get_clock().needs_reconnection());
-  }
-}
-
-TEST_F(ClockReadingTest, FindsAGrowingQueueByTheRateOfAParallelSessionWithItsOwnEncoder) {
-  const SharedEncoder encoder{.has_same_frames = false};
+TEST_F(ClockReadingTest, FindsAGrowingQueueByTheRateOfAParallelSessionWithAnotherOrigin) {
+  const SharedEncoder encoder{};
   for (const double speed : {0.84, 0.8, 0.5}) {
     SCOPED_TRACE(speed);
     reset_receiver();
@@ -314,30 +284,6 @@ TEST_F(ClockReadingTest, FindsAGrowingQueueByTheRateOfAParallelSessionWithItsOwn
   play({.scale = 2, .has_rtp_info = false, .shared_encoder = encoder, .capture_slowdown = 2});
   EXPECT_FALSE(ingest.get_clock().needs_reconnection());
   EXPECT_LE(ingest.get_clock().get_delay(), kTolerance);
-}
-
-TEST_F(ClockReadingTest, FindsNoQueueInVideoThatRepeats) {
-  for (std::size_t index = 30; index < kFrameCount; ++index) source_frames[index] = source_frames[index % 30];
-  play({.play_time = kStartTime - 3s, .has_rtp_info = false, .shared_encoder = SharedEncoder{}});
-  EXPECT_EQ(frames.size(), kFrameCount);
-  expect_errors_within(400ms);
-}
-
-// Each session starts the same loop of video at its beginning.
-TEST_F(ClockReadingTest, MatchesNoRepeatOfAFrameThatTheSessionHasLost) {
-  constexpr std::size_t kLoopFrameCount = 150;
-  const ByteView data = source_frames.front().frame.data.view();
-  const AccessUnit parallel_unit{.data = {data.begin(), data.end()}, .arrival_time = get_capture_time(60)};
-  for (const Bytes& packet : packetize_frame(source_frames.front().frame, 0, sequence_number)) {
-    stream->push_input(kStartTime, RtspSession::UnverifiedPacket{packet, {0x91, 0x92}});
-  }
-  for (std::size_t index = 10; index < 2 * kLoopFrameCount; ++index) {
-    if (index == 90)
-      stream->add_parallel_result(get_capture_time(index), {.frames = {compute_fingerprint(parallel_unit).value()}});
-    send_frame(index % kLoopFrameCount, get_capture_time(index), static_cast<std::int64_t>(index) * kFrameTicks);
-  }
-  EXPECT_LE(ingest.get_clock().get_delay(), kTolerance);
-  EXPECT_EQ(frames.size(), 2 * kLoopFrameCount - 10);
 }
 
 TEST(ParallelSessionMeterTest, GivesAReadingOnlyIfTheTimestampsKeepUpWithRealTime) {

@@ -86,26 +86,13 @@ void RtpStream::record_reply(MonotonicTime time) {
     ingest_.get_clock().set_earliest_start(time + kStartTolerance);
 }
 
-void RtpStream::add_parallel_result(MonotonicTime now, ParallelSessionResult result) {
+void RtpStream::add_parallel_result(const ParallelSessionResult& result) {
   if (const std::optional<ParallelSessionReading>& reading = result.reading) {
     add_reading({ClockReading::Kind::kParallelSession, reading->timestamp, {}, reading->arrival_time}, std::nullopt);
   } else {
     ingest_.get_clock().end_parallel_session();
   }
   if (result.has_true_rate) ingest_.get_clock().record_true_parallel_rate();
-  frame_matcher_.set_parallel_frames(std::move(result.frames));
-  if (frame_matcher_.is_pending()) ingest_.get_clock().await_matching_frames(now);
-}
-
-void RtpStream::match_frame(const AccessUnit& unit) {
-  SourceClock& clock = ingest_.get_clock();
-  // No sequence number shows the loss of a session's first packets.
-  if (stray_bytes_filter_.has_removed_packet()) frame_matcher_.record_loss();
-  for (const FrameFingerprint& frame : frame_matcher_.add_frame(unit)) {
-    clock.add_reading(
-        {ClockReading::Kind::kMatchingFrame, convert_ticks(frame.presentation_ticks), {}, frame.arrival_time});
-  }
-  if (!frame_matcher_.is_pending()) clock.end_frame_matching();
 }
 
 std::vector<CapturedFrame> RtpStream::take_frames(MonotonicTime now) {
@@ -150,7 +137,6 @@ std::int64_t RtpStream::convert_ticks(std::int64_t rtp_ticks) const {
 void RtpStream::add_access_unit(AccessUnit unit) {
   // A session that joins a running stream can start inside a frame.
   if (std::exchange(is_first_unit_, false) && unit.is_damaged) return;
-  match_frame(unit);
   if (unit.codec != inspector_.get_codec()) {
     ingest_.report_undeclared_codec(unit.codec);
     inspector_ = PacketInspector(unit.codec);

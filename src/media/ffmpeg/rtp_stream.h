@@ -21,7 +21,7 @@ class RtpStream {
   bool push_packet(MonotonicTime now, ByteView packet);
   // The camera has answered a request that was sent at `time`, so a first frame that is yet to come was not waiting.
   void record_reply(MonotonicTime time);
-  void add_parallel_result(MonotonicTime now, ParallelSessionResult result);
+  void add_parallel_result(const ParallelSessionResult& result);
   // Returns the frames that are ready. Call it after each input.
   std::vector<CapturedFrame> take_frames(MonotonicTime now);
   // At the session's end, returns the frames that are still held. A first burst that lasted until then is discarded,
@@ -39,7 +39,6 @@ class RtpStream {
   bool release_packets(MonotonicTime now);
   bool depacketize_packet(MonotonicTime now, ByteView packet);
   void add_access_unit(AccessUnit unit);
-  void match_frame(const AccessUnit& unit);
   void apply_declared_parameter_sets(AccessUnit& unit);
   [[nodiscard]] std::int64_t convert_ticks(std::int64_t rtp_ticks) const;
   void release_frames();
@@ -48,7 +47,6 @@ class RtpStream {
   RtpDepacketizer depacketizer_;
   PacketInspector inspector_;
   StrayBytesFilter stray_bytes_filter_;
-  FrameMatcher frame_matcher_;
   std::int64_t ticks_per_second_;
   // Timestamps can be unwrapped only beside a packet's.
   std::vector<PendingReading> readings_;

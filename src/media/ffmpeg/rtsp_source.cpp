@@ -208,7 +208,7 @@ class RtspSource final : public VideoSource {
         queue_warning(fmt::format("cannot check the video's age with a second session: {}", error.what()));
       }
       if (parallel_session_time_ >= session_->get_play_time()) {
-        stream_.value().add_parallel_result(read_steady_clock(), std::move(result));
+        stream_.value().add_parallel_result(result);
       }
     }
     if (!allows_parallel_sessions_ || rejects_second_sessions_ || standby_ || !clock.needs_parallel_session() ||

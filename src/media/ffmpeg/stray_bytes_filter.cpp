@@ -36,7 +36,6 @@ std::optional<StrayBytesFilter::Packet> StrayBytesFilter::pop_packet(MonotonicTi
     Packet packet = std::move(held_packets_.front().packet);
     held_packets_.pop_front();
     held_bytes_ -= packet.data.size();
-    has_removed_packet_ |= !is_kept;
     // The next sequence number shows the loss of a removed packet.
     if (is_kept != packet.data.empty()) return packet;
   }

@@ -24,7 +24,6 @@ class StrayBytesFilter {
   void push_stray_bytes(MonotonicTime now, const Bytes& stray_bytes);
   // With a `now` of kNever, no packet stays held.
   std::optional<Packet> pop_packet(MonotonicTime now);
-  [[nodiscard]] bool has_removed_packet() const { return has_removed_packet_; }
   // Of the oldest held packet, or kNever.
   [[nodiscard]] MonotonicTime get_held_arrival_time() const {
     return held_packets_.empty() ? kNever : held_packets_.front().packet.arrival_time;
@@ -43,7 +42,6 @@ class StrayBytesFilter {
   SeparatorDetector detector_;
   std::deque<HeldPacket> held_packets_;
   std::size_t held_bytes_ = 0;
-  bool has_removed_packet_ = false;
 };
 
 }  // namespace ridgeline

@@ -10,8 +10,6 @@ constexpr Duration kEarlyDuration = 800ms;
 constexpr Duration kMeasurementDuration = 1100ms;
 // Timestamps that are slow by 17% lose over twice as much in kEarlyDuration.
 constexpr Duration kMaxLeadLoss = 50ms;
-// kMeasurementDuration at 60 frames a second. Earlier frames are from a cache.
-constexpr std::size_t kMaxFingerprintCount = 66;
 
 }  // namespace
 
@@ -41,7 +39,6 @@ ParallelSessionResult read_parallel_session(IngestSession& session) {
   const SessionDescription& description = session.get_rtsp_session().get_description();
   RtpDepacketizer depacketizer(description.codec, description.payload_type);
   ParallelSessionMeter meter(description.ticks_per_second);
-  std::vector<FrameFingerprint> frames;
   while (true) {
     const RtspSession::Input input = session.read_input();
     if (const auto* packet = std::get_if<ByteView>(&input)) depacketizer.push_packet(*packet, read_steady_clock());
@@ -51,12 +48,8 @@ ParallelSessionResult read_parallel_session(IngestSession& session) {
     }
     while (const std::optional<AccessUnit> unit = depacketizer.pop_access_unit()) {
       session.record_picture();
-      if (const std::optional<FrameFingerprint> frame = compute_fingerprint(*unit)) {
-        if (frames.size() == kMaxFingerprintCount) frames.erase(frames.begin());
-        frames.push_back(*frame);
-      }
       if (meter.add_frame(unit->presentation_ticks, unit->arrival_time))
-        return {meter.get_reading(), std::move(frames), meter.has_true_rate()};
+        return {meter.get_reading(), meter.has_true_rate()};
     }
   }
 }

@@ -2,7 +2,6 @@
 
 #include <limits>
 
-#include "media/rtsp/frame_matcher.h"
 #include "media/rtsp/ingest_session.h"
 
 namespace ridgeline {
@@ -15,7 +14,6 @@ struct ParallelSessionReading {
 
 struct ParallelSessionResult {
   std::optional<ParallelSessionReading> reading;
-  std::vector<FrameFingerprint> frames;
   bool has_true_rate = false;
 };
 
