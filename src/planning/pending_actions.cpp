@@ -44,14 +44,16 @@ PendingAction PendingActions::add_change(NodeId id, const std::string& host, con
   PendingAction earlier = read_pending_action(path);
   // The row of a removed node is restored, and the node may still run with its old keys.
   if (earlier.action == NodeAction::kRemove) earlier = {NodeAction::kRestart, NodeAction::kNone, earlier.previous_host};
-  PendingAction merged{std::max(earlier.action, change.action), std::max(earlier.revocation, change.revocation),
-                       earlier.previous_host};
+  PendingAction merged{std::max({earlier.action, earlier.revocation, change.action}),
+                       std::max(earlier.revocation, change.revocation), earlier.previous_host};
   // An address that was never confirmed may be mistyped, so the node is where it was before.
   const bool is_installed = earlier.action != NodeAction::kInstall;
   if (merged.previous_host.empty() && is_installed) merged.previous_host = change.previous_host;
   if (merged.previous_host == host) merged.previous_host.clear();
   if (change.action != NodeAction::kNone) {
-    write_text_file(path, fmt::format("{} {} {}{}{}\n", to_string(merged.action), host, to_string(merged.revocation),
+    // The loop applies both actions alike, and a later run must still know that the node was never installed.
+    const NodeAction action = !is_installed && merged.action == NodeAction::kRestart ? earlier.action : merged.action;
+    write_text_file(path, fmt::format("{} {} {}{}{}\n", to_string(action), host, to_string(merged.revocation),
                                       merged.previous_host.empty() ? "" : " ", merged.previous_host));
   }
   return change.action != NodeAction::kNone || merged.revocation != NodeAction::kNone ? merged : PendingAction{};

@@ -70,8 +70,16 @@ void check_sites_are_registered(const Registry& registry, const Plan& plan) {
                   kRegistryFile, format_list(labels, 10), kRecoveryAdvice));
 }
 
+void refuse_site_list_if_different(const std::vector<std::string>& differences) {
+  if (differences.empty()) return;
+  throw ConfigError(
+      fmt::format("the site list may be older than the installation, in which {}. Make the list match, "
+                  "and provision once before you change these rows",
+                  fmt::join(differences, "; ")));
+}
+
 // A site list that is as old as the backup would give a stolen node the new keys, and undo a camera's survey.
-void check_site_list_is_current(const Registry& registry, const Plan& plan, bool is_backup_outdated) {
+void check_site_list_is_current(const Registry& registry, const Plan& plan, bool has_gateway_copy) {
   std::map<std::pair<Role, std::string>, const RegistryEntry*> entries;
   for (const auto& [id, entry] : registry.entries) entries[{id.role, entry.label}] = &entry;
   std::vector<std::string> differences;
@@ -82,7 +90,7 @@ void check_site_list_is_current(const Registry& registry, const Plan& plan, bool
     const auto [latitude, longitude] = site.geographic_position;
     if (match->second->is_removed) {
       differences.push_back(fmt::format("{} is removed", site.label));
-    } else if (is_backup_outdated && site.id.role == Role::kCamera &&
+    } else if (has_gateway_copy && site.id.role == Role::kCamera &&
                std::tie(latitude, longitude, site.bearing_degrees, site.field_of_view_degrees) !=
                    std::tie(known.latitude_deg, known.longitude_deg, known.bearing_deg, known.field_of_view_deg)) {
       const auto format_angle = [](std::optional<double> angle) { return angle ? fmt::to_string(*angle) : "empty"; };
@@ -91,11 +99,7 @@ void check_site_list_is_current(const Registry& registry, const Plan& plan, bool
                                         format_angle(known.field_of_view_deg)));
     }
   }
-  if (differences.empty()) return;
-  throw ConfigError(
-      fmt::format("the site list may be older than the installation, in which {}. Make the list match, "
-                  "and provision once before you change these rows",
-                  fmt::join(differences, "; ")));
+  refuse_site_list_if_different(differences);
 }
 
 // Any gateway may have missed the last actions, so only all copies together show what the nodes run. A backup of the
@@ -175,7 +179,7 @@ Registry open_registry(const fs::path& output_directory, const Plan& plan, std::
   }
   check_settings(output_directory, registry, plan.settings, is_restored(output_directory, registry));
   if (!is_restored(output_directory, registry)) return registry;
-  check_site_list_is_current(registry, plan, registry.serial > backup_serial);
+  check_site_list_is_current(registry, plan, is_gateway_copy(registry) || !copy_texts.empty());
   const std::vector<std::string> labels = list_gateways_without_copy(output_directory, registry, plan, backup_serial);
   if (!labels.empty()) {
     check_sites_are_registered(registry, plan);
@@ -185,6 +189,29 @@ Registry open_registry(const fs::path& output_directory, const Plan& plan, std::
                     kRegistryFile, format_list(labels, 10), kRecoveryAdvice));
   }
   return registry;
+}
+
+void check_wired_addresses(const fs::path& output_directory, const Registry& registry, const Plan& plan,
+                           const NetworkMap& network) {
+  if (!is_restored(output_directory, registry)) return;
+  // By node name. The gateways disagree if one has missed its last action.
+  std::map<std::string, std::set<std::string>> addresses;
+  for (const fs::path& directory : list_node_directories(output_directory)) {
+    if (!fs::exists(directory / kRegistryFile)) continue;
+    const TomlTable root = TomlTable::parse_file(directory / "node.toml");
+    const TomlTable wired = root.get_table("wired");
+    addresses[root.require("node", root.find_string("node"))].insert(
+        wired.require("listen", wired.find_string("listen")));
+    const TomlTable peers = wired.get_table("peers");
+    for (const std::string& name : peers.list_keys()) addresses[name].insert(*peers.find_string(name));
+  }
+  std::vector<std::string> differences;
+  for (const PlannedSite& site : plan.sites) {
+    const auto known = addresses.find(to_string(site.id));
+    if (known != addresses.end() && !known->second.contains(to_string(network.wired.at(site.id))))
+      differences.push_back(fmt::format("{} has wired_address {}", site.label, fmt::join(known->second, " or ")));
+  }
+  refuse_site_list_if_different(differences);
 }
 
 void restore_files(const fs::path& output_directory, const Registry& registry, bool replaces_secrets,

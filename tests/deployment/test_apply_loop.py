@@ -83,6 +83,12 @@ class ApplyLoopTest(unittest.TestCase):
         self.assertNotIn("2001:db8::2", self.run_loop('case "$*" in *"test -d"*) exit 1;; esac'))
         self.assertEqual(self.list_pending_nodes(), [])
 
+    def test_does_not_contact_such_an_address_after_several_changes(self):
+        for address, options in (("::2", "--new-keys"), ("::7", ""), ("::8", "")):
+            self.provision_sites(SITES + FIRST_CAMERA.replace("::2", address), options)
+        self.assertNotIn("disable", self.run_loop('case "$*" in *"test -d"*) exit 1;; esac'))
+        self.assertEqual(self.list_pending_nodes(), [])
+
     def test_stops_a_removed_node(self):
         self.run_loop()
         self.provision_sites(SITES + SECOND_CAMERA, "--remove C1")

@@ -225,7 +225,7 @@ TEST_F(ProvisionTest, ARevocationIsListedUntilEachNodeIsConfirmed) {
   EXPECT_THAT(provision_sites(kSites), IsEmpty());
   const auto restarts = provision_sites(kSites, {.replaces_mesh_key = true});
   EXPECT_EQ(provision_sites(kSites), restarts);
-  EXPECT_EQ(read_text_file(output_directory / "pending/relay-0"), "restart 10.64.0.1 restart\n");
+  EXPECT_EQ(read_text_file(output_directory / "pending/relay-0"), "install 10.64.0.1 restart\n");
   EXPECT_EQ(read_text_file(output_directory / "pending/archive-0"), "install 10.84.0.1 none\n");
 
   for (const char* name : {"camera-0", "camera-1", "gateway-0"}) fs::remove(output_directory / "pending" / name);
@@ -406,6 +406,32 @@ TEST_F(ProvisionTest, RefusesASiteListThatWouldUndoARemovalOrASurveyAfterARestor
   EXPECT_FALSE(fs::exists(output_directory / "nodes/relay-1"));
   provision_sites(sites);
   EXPECT_THAT(provision_sites(old_sites), testing::Contains("install relay-1"));
+}
+
+TEST_F(ProvisionTest, RefusesASiteListThatWouldUndoASurveyWhicheverRegistryIsRestored) {
+  for (const char* backup_path : {"registry.toml", "nodes/gateway-0/registry.toml"}) {
+    provision_sites(kSites + "c3,camera,0,0.035\n");
+    restore_backup(read_file(backup_path), "gateway-0");
+    EXPECT_THAT([&] { provision_sites(kSites + "c3,camera,0,0.03\n"); },
+                throws_config_error("c3 has latitude 0, longitude 0.035,"));
+  }
+}
+
+TEST_F(ProvisionTest, RefusesASiteListThatWouldUndoAMoveAfterARestore) {
+  const auto make_sites = [](int gateway_host, int archive_host) {
+    return fmt::format(
+        "id,role,lat,lon,wired_address\ng,gateway,0,0,10.80.0.{}\na,archive,,,10.84.0.{}\nc,camera,0,0.01\n",
+        gateway_host, archive_host);
+  };
+  provision_sites(make_sites(1, 1));
+  const std::string backup = read_file("registry.toml");
+  provision_sites(make_sites(2, 2));
+  restore_backup(backup, "gateway-0");
+  EXPECT_THAT([&] { provision_sites(make_sites(1, 1)); },
+              throws_config_error("g has wired_address 10.80.0.2:7401; a has wired_address 10.84.0.2:7401."));
+  provision_sites(make_sites(2, 2));
+  provision_sites(make_sites(2, 1));
+  EXPECT_EQ(read_file("pending/archive-0"), "restart 10.84.0.1 none 10.84.0.2\n");
 }
 
 TEST_F(ProvisionTest, RefusesOutdatedSettingsThatWouldLoseFootageAfterARestore) {

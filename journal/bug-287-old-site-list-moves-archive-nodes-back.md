@@ -1,0 +1,13 @@
+# Bug 287: a restore with the backup's site list moved the archive back to its old hosts
+
+- **Found by** a model that tested the fixes of bugs 258 and 259.
+- **Symptom.** Three archive nodes had moved since the backup. After the restore and the loop, the timeline had 0 of the 5 s
+  that were saved after the move, and was `complete`. With a gateway's copy as the backup, an old list also undid a survey.
+- **Cause.** The registry has no addresses, so nothing compared them. A camera's view was compared only if a gateway's
+  registry was newer than the backup.
+- **Fix.** After a restore, `provision` refuses a `wired_address` that no gateway's files have. It compares the views
+  whenever it has a gateway's registry.
+- **Tests.** `ProvisionTest.RefusesASiteListThatWouldUndoAMoveAfterARestore` and
+  `RefusesASiteListThatWouldUndoASurveyWhicheverRegistryIsRestored`. Both failed without the fix.
+- **Cost.** An intended move takes a second run, which then also names the old host.
+- **Limit.** A gateway knows only its neighbors' radio addresses, so an outdated `address` is not detected.
