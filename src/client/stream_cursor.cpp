@@ -102,7 +102,9 @@ void StreamCursor::accept_block(MonotonicTime now, const StreamMedia& message, c
       failover_cause_.reset();
       events.emplace_back(BlockEvent{Delivery::kLive, block, age});
     } else {
-      report_missing({header.id, header.id, failover_cause_.value_or(GapCause::kSlowConnection)}, events);
+      const GapCause cause =
+          message.earliest_capture_time < no_route_end_time_ ? GapCause::kNoRoute : GapCause::kSlowConnection;
+      report_missing({header.id, header.id, failover_cause_.value_or(cause)}, events);
       recover_block(block, age, events);
     }
   }
@@ -125,6 +127,7 @@ void StreamCursor::advance_to_block(MonotonicTime now, const StreamMedia& messag
     report_missing({first_skipped, get_predecessor(header.id), header.skipped_cause}, events);
   next_block_ = header.id;
   is_priming_ = false;
+  if (stall_cause_ == GapCause::kNoRoute) no_route_end_time_ = now;
   stall_cause_.reset();
   resume_time_ = message.earliest_capture_time;
   overdue_time_ = now + kOverdueTimeout;

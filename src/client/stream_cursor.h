@@ -88,6 +88,8 @@ class StreamCursor {
   KeyframeFilter priming_filter_;
   bool is_priming_ = true;
   std::optional<GapCause> failover_cause_;
+  // When the last kNoRoute stall ended. A gateway beyond a partition may have cached video from that time.
+  MonotonicTime no_route_end_time_ = kDistantPast;
   std::optional<GapCause> stall_cause_;
 };
 

@@ -11,7 +11,7 @@ struct PendingAction {
   // The part of `action` without which the node keeps a revoked key or account.
   NodeAction revocation = NodeAction::kNone;
   // Where the node may still run, if it has a new address.
-  std::string previous_host{};
+  std::string previous_host;
 };
 
 // The apply loop of docs/deployment.md deletes a file only if it is still the one that it opened. So every change

@@ -63,6 +63,8 @@ export class StreamCursor {
   private nextPrimingBlock: bigint | null = null;
   /** The newest block that a StreamStart has shown to predate the subscription. */
   private startBlock = 0n;
+  /** When the last "no_route" stall ended. A gateway beyond a partition may have cached video from that time. */
+  private noRouteEndTimeMs = -Infinity;
   private resumeTimeMs: number;
   private overdueTimeMs: number;
   private readonly openBlocks = new Map<bigint, OpenBlock>();
@@ -144,7 +146,7 @@ export class StreamCursor {
     open.sizeBytes += block.media.length;
     open.captureTimeMs = captureTimeMs;
     if (block.id >= this.nextBlock && !this.mayBeRepeated(message)) {
-      this.advanceToBlock(message);
+      this.advanceToBlock(nowMs, message);
       this.overdueTimeMs = Math.min(nowMs + OVERDUE_TIMEOUT_MS, captureTimeMs + LIVE_DEADLINE_MS);
       if (nowMs - captureTimeMs <= MAX_DELIVERY_AGE_MS && block.frameCount === open.liveFrameCount + 1) {
         ++open.liveFrameCount;
@@ -176,13 +178,14 @@ export class StreamCursor {
       }
       this.overdueTimeMs = Math.max(this.overdueTimeMs, endTimeMs + OVERDUE_TIMEOUT_MS);
     } else {
-      this.advanceToBlock(message);
+      this.advanceToBlock(nowMs, message);
       this.overdueTimeMs = Math.min(Math.max(nowMs, endTimeMs) + OVERDUE_TIMEOUT_MS, endTimeMs + LIVE_DEADLINE_MS);
       if (nowMs - event.captureTimeMs <= MAX_DELIVERY_AGE_MS) {
         this.failoverCause = null;
         this.events.push({ type: "live", ...event });
       } else {
-        this.reportMissing(block.id, block.id, this.failoverCause ?? "slow_connection");
+        const cause = message.earliestCaptureTimeMs < this.noRouteEndTimeMs ? "no_route" : "slow_connection";
+        this.reportMissing(block.id, block.id, this.failoverCause ?? cause);
         this.recoverBlock(event);
       }
     }
@@ -190,7 +193,7 @@ export class StreamCursor {
   }
 
   /** Reports the blocks before that of `message`, and ends priming and any stall. */
-  private advanceToBlock(message: StreamMedia): void {
+  private advanceToBlock(nowMs: number, message: StreamMedia): void {
     const { block, earliestCaptureTimeMs } = message;
     if (this.nextBlock < this.startBlock) this.nextBlock = this.startBlock < block.id ? this.startBlock : block.id;
     const skipStart = block.id - BigInt(block.skippedCount);
@@ -202,6 +205,7 @@ export class StreamCursor {
     this.reportMissing(firstSkipped, block.id - 1n, block.skippedCause);
     this.nextBlock = block.id;
     this.isPriming = false;
+    if (this.stallCause === "no_route") this.noRouteEndTimeMs = nowMs;
     this.stallCause = null;
     this.resumeTimeMs = earliestCaptureTimeMs;
   }
