@@ -67,6 +67,9 @@ export interface Subscription {
 const listStreams = (options: SubscriptionOptions): StreamKind[] =>
   STREAM_KINDS.filter((stream) => (stream === "main" ? options.hasMainStream : options.hasSubstream));
 
+const isUnreachable = (from: Connection | null, gateway: number | null): boolean =>
+  gateway !== null && !!from?.heartbeat?.unreachableGateways.includes(gateway);
+
 /** The stream that stall notices concern. */
 export const getPrimaryStream = (options: SubscriptionOptions): StreamKind =>
   options.hasMainStream ? "main" : "substream";
@@ -108,6 +111,9 @@ export class ViewerClient implements ConnectionListener {
     const previous = this.subscriptions.get(camera);
     const makeCursor = (stream: StreamKind): StreamCursor =>
       new StreamCursor(nowMs, options, firstBlock, this.latestCursors.get(camera)?.[stream].getFirstUnseenBlock());
+    // Otherwise each refresh of a still would begin with a stall, until it has crossed the partition again.
+    const previousGateway = previous?.connection?.address.index ?? null;
+    const keepsGateway = options.isKeyframesOnly && isUnreachable(this.selector.active, previousGateway);
     const subscription: Subscription = {
       ...{
         id: this.nextSubscriptionId++,
@@ -115,7 +121,7 @@ export class ViewerClient implements ConnectionListener {
         options,
         handleEvent,
         connection: null,
-        location: null,
+        location: keepsGateway ? previousGateway : null,
         clockErrorMs: 0,
         resumeDeadlineMs: Infinity,
       },
@@ -197,8 +203,9 @@ export class ViewerClient implements ConnectionListener {
     } else if (message.type === "streamStart") {
       subscription.cursors[message.stream].acceptStart(message);
     } else if (message.type === "cameraLocation") {
-      // A still's subscription ends with its first keyframe, which is already on its way.
-      if (!subscription.options.isKeyframesOnly) subscription.location = message.gateway;
+      // A still's subscription ends with its first keyframe, which is already on its way unless there is a partition.
+      if (!subscription.options.isKeyframesOnly || isUnreachable(connection, message.gateway))
+        subscription.location = message.gateway;
       this.routeSubscription(nowMs, subscription);
     } else if (listStreams(subscription.options).includes(message.stream)) {
       if (message.gapCause === "slow_connection") {

@@ -129,6 +129,11 @@ export class FakeSocket implements Socket {
     );
   }
 
+  sendLocation(gateway: number) {
+    const fields = [7, this.listSubscriptions().at(-1)!.id, gateway];
+    this.receive(encodeFrame([1, 12, ...fields.flatMap((value) => encodeInteger(value, 4))]));
+  }
+
   /** Answers every new archive request from an archive that holds the blocks `indices`. */
   serveArchive(indices: number[]) {
     for (const query of this.sent.splice(0).filter((header) => header[1] === 3)) {

@@ -587,6 +587,33 @@ describe("ThumbnailPoller", () => {
     assert.equal(statuses.at(-1)!.state, "still");
   });
 
+  it("refreshes from another gateway only while that is beyond a partition", () => {
+    const network = new FakeNetwork();
+    const poller = new ThumbnailPoller(network.client, network.getNowMs);
+    let state = "";
+    poller.addThumbnail(7, new FakeSurface(), (status) => (state = status.state));
+    const runUntil = (timeMs: number) => network.runUntil(timeMs, () => poller.poll());
+    const [near, far] = network.gateways.map(({ socket }) => socket);
+    runUntil(300);
+    near!.sendLocation(1);
+    network.gateways[0]!.unreachable = [1];
+    near!.sendStall(3);
+    runUntil(1000);
+    assert.deepEqual([state, far!.listSubscriptions()], ["stalled", []]);
+    near!.sendLocation(1);
+    const nearCount = near!.listSubscriptions().length;
+    for (const index of [10, 30, 50]) {
+      runUntil(index * BLOCK_MS + 300);
+      far!.sendBlock(index);
+      runUntil(network.nowMs + 100);
+      assert.deepEqual([state, near!.listSubscriptions().length], ["still", nearCount]);
+    }
+    network.gateways[0]!.unreachable = [];
+    runUntil(70 * BLOCK_MS + 300);
+    far!.sendBlock(70);
+    assert.equal(near!.listSubscriptions().length, nearCount + 1);
+  });
+
   it("keeps a stall on display until a new keyframe arrives", () => {
     const network = new FakeNetwork();
     const poller = new ThumbnailPoller(network.client, network.getNowMs);
