@@ -665,7 +665,7 @@ components:
         id: {type: integer}
         site_id: {$ref: "#/components/schemas/SiteId"}
         name: {type: string}
-        live: {type: boolean, description: Either stream arrives and can be decoded.}
+        live: {type: boolean, description: Either stream arrives and can be decoded. A gateway that has viewers of the camera also needs it from its peer.}
         stall_cause:
           type: string
           nullable: true

@@ -18,10 +18,14 @@ class DecodableChain {
     while (!later_blocks_.empty() && *later_blocks_.begin() <= last_block_.get_successor()) {
       last_block_ = std::max(last_block_, later_blocks_.extract(later_blocks_.begin()).value());
       advance_time_ = std::max(advance_time_, picture_time);
+      if (picture_time != kDistantPast) last_live_block_ = last_block_;
     }
   }
 
   [[nodiscard]] BlockId get_last_block() const { return last_block_; }
+  // The last decodable block that gave a live picture, and when it did.
+  [[nodiscard]] BlockId get_last_live_block() const { return last_live_block_; }
+  [[nodiscard]] MonotonicTime get_advance_time() const { return advance_time_; }
   [[nodiscard]] bool has_gap() const { return !later_blocks_.empty(); }
   // The time since the last decodable block, if undecodable ones have followed it.
   [[nodiscard]] Duration get_break_duration(MonotonicTime now) const {
@@ -33,6 +37,7 @@ class DecodableChain {
   static constexpr std::size_t kMaxLaterBlockCount = 64;
 
   BlockId last_block_;
+  BlockId last_live_block_;
   std::set<BlockId> later_blocks_;
   MonotonicTime advance_time_ = kDistantPast;
 };

@@ -94,6 +94,17 @@ void Directory::record_frame(const BlockHeader& header, MonotonicTime timeout_ti
   }
 }
 
+void Directory::check_forwarding(MonotonicTime now, CameraId id, bool is_subscribed) {
+  const auto entry = cameras_.find(id);
+  if (entry == cameras_.end()) return;
+  Camera& camera = entry->second;
+  const SourceState* verdict = is_subscribed ? find_remote_verdict(camera) : nullptr;
+  const bool is_withheld = verdict != nullptr && !verdict->stall_cause &&
+                           verdict->last_block.sequence == SourceState::kWhole && camera.record.picture &&
+                           camera.record.picture->block > camera.chains.main.get_last_live_block();
+  camera.withheld_since = is_withheld ? std::min(camera.withheld_since, now) : kNever;
+}
+
 // The time orders this change after earlier ones that this gateway has missed, during a restart or a partition.
 void Directory::set_pinned(CameraId camera, bool is_pinned, UtcTime utc) {
   std::uint64_t& version = cameras_[camera].pin_version;
@@ -289,7 +300,13 @@ CameraSnapshot Directory::get_camera(MonotonicTime now, CameraId id) const {
   if (now < camera.frame_timeout_time) snapshot.stall_cause.reset();
   if (!snapshot.stall_cause && is_undecodable(now, id))
     snapshot.stall_cause = camera.record.find_loss_cause(now, monitor_);
-  if (has_substream_video(now, id)) snapshot.reduced_quality_cause = std::exchange(snapshot.stall_cause, std::nullopt);
+  // The peer's verdict does not cover the wired link from it.
+  const bool is_withheld =
+      !snapshot.stall_cause && now >= camera.frame_timeout_time &&
+      std::max(camera.withheld_since, camera.chains.main.get_advance_time()) < now - kMaxBreakDuration;
+  if (is_withheld) snapshot.stall_cause = GapCause::kCongestion;
+  if (is_withheld ? now - camera.substream_time < kSubstreamTimeout : has_substream_video(now, id))
+    snapshot.reduced_quality_cause = std::exchange(snapshot.stall_cause, std::nullopt);
   if (camera.record.status) {
     const CameraStatus& status = camera.record.status->status;
     snapshot.route = status.route;

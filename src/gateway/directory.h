@@ -37,6 +37,8 @@ class Directory {
                               bool is_complete);
   // An early frame of the main stream, from any gateway. If it is decodable, the camera is live until `timeout_time`.
   void record_frame(const BlockHeader& header, MonotonicTime timeout_time);
+  // Call regularly. `is_subscribed` says that the peers must send this gateway every block of the main stream.
+  void check_forwarding(MonotonicTime now, CameraId camera, bool is_subscribed);
   void set_pinned(CameraId camera, bool is_pinned, UtcTime utc);
   // Ignores a change that is older than the known one.
   void merge_pin(const PinReport& pin);
@@ -84,6 +86,8 @@ class Directory {
     // When substream video last arrived that a viewer can show.
     MonotonicTime substream_time = kDistantPast;
     PerStream<DecodableChain> chains;
+    // Since when a peer that must send every block has had a later one than the last that was live here.
+    MonotonicTime withheld_since = kNever;
     std::uint64_t pin_version = 0;
     // As its primary source last reported.
     bool is_watched = false;

@@ -29,6 +29,10 @@ bool is_addressed(const Subscriber& subscriber, Audience audience, const LiveBlo
                                                             : audience == Audience::kAll;
 }
 
+bool has_whole_main_stream(const std::optional<Upstream>& upstream) {
+  return upstream && upstream->options.has_main_stream && !upstream->options.is_keyframes_only;
+}
+
 struct WatcherCounts {
   int total = 0;
   // Omits the peers that subscribe at every source themselves.
@@ -187,8 +191,7 @@ void StreamHub::add_block(MonotonicTime now, Camera& camera, GatewayId gateway, 
 // After the camera's move, the live block that makes these useful is decoded by a peer. add_block() gets that block
 // only if this gateway subscribes to the whole main stream, and the peer's viewers need the late blocks in any case.
 void StreamHub::release_late_blocks(MonotonicTime now, CameraId id, Camera& camera) {
-  if (camera.upstream && camera.upstream->options.has_main_stream && !camera.upstream->options.is_keyframes_only)
-    return;
+  if (has_whole_main_stream(camera.upstream)) return;
   const std::optional<PictureReport>& picture = directory_.get_record(id).picture;
   if (!picture) return;
   for (const LiveBlock& late : camera.buffers.main.take_late_blocks(picture->block)) recover_block(now, camera, late);
@@ -292,6 +295,7 @@ void StreamHub::poll(MonotonicTime now) {
   for (auto& [id, camera] : cameras_) {
     release_late_blocks(now, id, camera);
     discard_outdated(now, id, camera);
+    directory_.check_forwarding(now, id, has_whole_main_stream(camera.upstream));
     if (!camera.upstream) continue;
     router_.send_requests(*camera.upstream, camera.buffers, kLiveDeadline);
     router_.monitor_peers(now, *camera.upstream);

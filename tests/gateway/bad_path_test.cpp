@@ -94,6 +94,39 @@ TEST_P(BadPath, ViewerOnALineThatIsSlowAsAWholeBlamesNoGatewayForLong) {
   EXPECT_THAT(viewer.get_records(Kind::kMissing), Each(Field(&ViewerRecord::cause, GapCause::kSlowConnection)));
 }
 
+TEST(SlowPeerLink, CameraIsNotLiveAtAGatewayWhileItsVideoIsWithheld) {
+  TestCluster cluster(2);
+  cluster.add_camera(0, 0).block_bytes = kBlockBytes / 2;
+  cluster.cameras.at(0).gop_block_count = 100;
+  TestViewer& viewer = cluster.add_viewer({1});
+  const auto is_live = [&](GatewayId gateway) {
+    return !cluster.get_gateway(gateway).get_camera(cluster.get_time(gateway), 0)->stall_cause;
+  };
+  cluster.run_for(2s);
+  viewer.subscribe(0);
+  cluster.run_for(2s);
+  std::map<NodeId, DataRate>& rates = cluster.get_endpoint(1).peer_read_rates;
+  rates[get_gateway_node(0)] = {650'000};
+  // No tunnel can replace the link.
+  cluster.get_partitioned_peers(1) = {{Role::kArchive, 0}, {Role::kArchive, 1}, {Role::kArchive, 2}};
+  int frozen_count = 0;
+  for (int step = 0; step < 300; ++step) {
+    cluster.run_for(100ms);
+    const Duration freeze = cluster.get_time() - viewer.get_records(Kind::kLive).back().time;
+    EXPECT_TRUE(is_live(0));
+    if (freeze < 1s) {
+      EXPECT_TRUE(is_live(1)) << step;
+    } else if (freeze > kLiveDeadline) {
+      EXPECT_FALSE(is_live(1)) << step;
+      ++frozen_count;
+    }
+  }
+  EXPECT_GT(frozen_count, 0);
+  rates.clear();
+  cluster.run_for(11s);
+  EXPECT_TRUE(is_live(1));
+}
+
 INSTANTIATE_TEST_SUITE_P(Rates, BadPath,
                          ::testing::Combine(::testing::Values(0, 1), ::testing::Values(300'000, 700'000, 1'300'000)));
 
