@@ -34,3 +34,16 @@ Each option ran on 81 of the campaign's hardest maps without faults, for 100 s, 
   nearly equal settings gave 0.56 to 0.65.
 - **Tests.** `LongLinks/Campaign` has the five seeds. `CampaignScenario.MeetsTheLiveDeadlineOnALongRouteWithoutFaults`, `TailRepairTest`.
 - **Cost.** About half as much airtime again on such routes while they have it to spare, and more at very low bitrates.
+
+## Campaigns after the fix
+
+| seeds | passed | failures |
+| --- | --- | --- |
+| 1300001 to 1302000 | 1,998 | Both fail on 0.7.0 too: [bug 276](bug-276-caught-up-pending-block-is-not-recorded.md), and 1301073, where `check` counted a camera node's pause as time to write. Both pass now. |
+| 1310001 to 1312000 | 2,000 | |
+| 1320001 to 1322000 | 1,999 | 1320166, with 8.5 of 10 s live; the five promises hold. |
+
+In seed 1320166 a ring's only forward link fell silent for about 0.6 s without any injected fault, and went down. The route around the other side took 0.8 s more, and three blocks were late.
+0.7.0 passes that seed, and whether that is chance was not established. No fix was tried: a longer link timeout would delay every reroute.
+
+One run of `field_radio` gave 0.993 viewable and a p99 frame latency of 669 ms, against 0.992 to 0.993 and 664 to 673 on 0.7.0.
