@@ -83,6 +83,10 @@ bool FootageStore::defer_imprecise_time(MonotonicTime now, const FeedbackMessage
   const bool is_first_final = !utc_anchor_.is_confirmed() && (feedback.is_utc_confirmed || !has_final_time_);
   // GatewayClient bounds the round trip of a boot's first feedback.
   if (feedback_time_ == kDistantPast || (!is_first_final && now - feedback_time_ < kMinDriftingOutage)) return false;
+  // A time that update_dates() ignores ends no outage, so the wait would repeat for as long as the gateway is wrong.
+  if (utc_anchor_.is_confirmed() && !feedback.is_utc_confirmed &&
+      !utc_anchor_.is_explained_by_drift(now, feedback.gateway_utc, feedback.utc_uncertainty))
+    return false;
   if (now > precision_deadline_ + UtcAnchor::kMinOutage) precision_deadline_ = now + kMaxFeedbackWait;
   if (feedback.utc_uncertainty > kMaxCorrectionUncertainty && now < precision_deadline_) return true;
   precision_deadline_ = kDistantPast;

@@ -61,12 +61,16 @@ void UtcAnchor::add_sample(MonotonicTime now, GatewayId gateway, UtcTime gateway
   }
 }
 
+bool UtcAnchor::is_explained_by_drift(MonotonicTime now, UtcTime gateway_utc, Duration uncertainty) const {
+  const Duration offset = gateway_utc.time_since_epoch() - now.time_since_epoch();
+  return is_outage_drift(compute_error({offset, offset + uncertainty}), now - sample_time_);
+}
+
 bool UtcAnchor::correct_drift(MonotonicTime now, UtcTime gateway_utc, Duration uncertainty) {
+  if (!is_explained_by_drift(now, gateway_utc, uncertainty)) return false;
   const Duration offset = gateway_utc.time_since_epoch() - now.time_since_epoch();
   const OffsetRange offsets{offset, offset + uncertainty};
-  const Duration error = compute_error(offsets);
-  if (!is_outage_drift(error, now - sample_time_)) return false;
-  if (error >= kStepThreshold) offset_ = compute_target(offsets);
+  if (compute_error(offsets) >= kStepThreshold) offset_ = compute_target(offsets);
   sample_time_ = now;
   is_step_allowed_ = true;
   return true;

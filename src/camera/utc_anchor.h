@@ -19,6 +19,8 @@ class UtcAnchor {
   // by the wired majority corrects the time at once. From then on, other samples are ignored.
   void add_sample(MonotonicTime now, GatewayId gateway, UtcTime gateway_utc, bool is_confirmed,
                   Duration uncertainty = 0us);
+  // Whether there has been an outage, and drift during it can explain that time. Requires a sample.
+  [[nodiscard]] bool is_explained_by_drift(MonotonicTime now, UtcTime gateway_utc, Duration uncertainty) const;
   // Ends an outage of a confirmed anchor with a time that is not confirmed, if drift can explain it. Returns whether it
   // did. The next confirmed sample then corrects the time at once.
   bool correct_drift(MonotonicTime now, UtcTime gateway_utc, Duration uncertainty);

@@ -559,6 +559,23 @@ TEST_F(OutageEndTest, GatewayThatSavesWithoutAMajorityCorrectsTheDrift) {
   expect_corrected_dates();
 }
 
+TEST_F(OutageEndTest, ImpreciseTimeOfAWrongGatewayDoesNotKeepDatesProvisional) {
+  run_outage();
+  wall_clocks[2].error = 1h;
+  receiver->set_clock_confirmed(false);
+  run_for(20s);
+  provisional_block_count = 0;
+  // A feedback is as uncertain as the last status that has arrived is old.
+  for (int step = 0; step < 10; ++step) {
+    held_statuses.emplace();
+    run_for(1s);
+    held_statuses.reset();
+    run_for(1s);
+  }
+  EXPECT_EQ(provisional_block_count, 0);
+  EXPECT_GT(headers.rbegin()->second.capture_time, time - 2s);
+}
+
 TEST_F(OutageEndTest, SlowFirstExchangeDoesNotHideTheDrift) {
   run_outage();
   held_statuses.emplace();
