@@ -67,8 +67,10 @@ class Gateway::Implementation final : private PeerRouter::Listener,
       connections.send_peer_heartbeats(now, /*is_urgent=*/monitor.take_new_suspicion());
       router.send_probes(now);
       const std::vector<ArchiveHealth> archives = archive->get_health(now);
-      update_clock(now, archives);
-      update_quorums(archives);
+      const std::set<archive::ArchiveId> writable_nodes = list_writable_nodes(archives);
+      update_clock(now, archives, /*can_save=*/std::ssize(writable_nodes) >= placement_.get_quorum_size());
+      // Cameras take the time of a gateway that has a quorum as final.
+      update_quorums(clock.is_disputed() ? std::set<archive::ArchiveId>{} : writable_nodes);
       uplink.poll(now, monitor.list_working_peers(now), monitor.is_interrupted(now));
       monitor.set_uplink_too_slow(uplink.is_too_slow());
       monitor.set_peer_count_without_quorum(uplink.count_peers_without_quorum(now));
@@ -218,19 +220,23 @@ class Gateway::Implementation final : private PeerRouter::Listener,
     receiver->observe_epoch(camera, epoch);
   }
 
-  void update_clock(MonotonicTime now, const std::vector<ArchiveHealth>& archives) {
+  void update_clock(MonotonicTime now, const std::vector<ArchiveHealth>& archives, bool can_save) {
     for (const ArchiveHealth& health : archives) {
       if (health.utc) clock.add_vote(health.node, now, *health.utc, health.utc_uncertainty);
     }
-    clock.count_votes(now);
+    clock.count_votes(now, can_save);
     receiver->set_clock_confirmed(clock.is_current());
   }
 
-  void update_quorums(const std::vector<ArchiveHealth>& archives) {
+  static std::set<archive::ArchiveId> list_writable_nodes(const std::vector<ArchiveHealth>& archives) {
     std::set<archive::ArchiveId> nodes;
     for (const ArchiveHealth& health : archives) {
       if (health.is_reachable && health.is_writable) nodes.insert(health.node.index);
     }
+    return nodes;
+  }
+
+  void update_quorums(const std::set<archive::ArchiveId>& nodes) {
     if (std::exchange(writable_archives, nodes) == nodes) return;
     const auto is_writable = [&](archive::ArchiveId node) { return nodes.contains(node); };
     std::set<CameraId> cameras_without_quorum;

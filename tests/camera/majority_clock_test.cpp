@@ -22,7 +22,7 @@ class MajorityClockTest : public testing::Test {
       for (std::uint32_t index = 0; index < errors.size(); ++index) {
         clock.add_vote({Role::kArchive, index}, now, UtcTime{now.time_since_epoch() + kTrueOffset + errors[index]});
       }
-      clock.count_votes(now);
+      clock.count_votes(now, can_save);
     }
     return clock.get_utc(now).time_since_epoch() - now.time_since_epoch() - kTrueOffset;
   }
@@ -34,6 +34,7 @@ class MajorityClockTest : public testing::Test {
   }
 
   MonotonicTime now{100s};
+  bool can_save = false;
   WrongClock own_clock;
   MajorityClock clock{own_clock, 5};
 };
@@ -70,6 +71,25 @@ TEST_F(MajorityClockTest, IsNotCurrentAfterALongHoldoverUntilItHasFollowedTheMaj
   EXPECT_FALSE(clock.is_current());
   EXPECT_EQ(run_for(2s, {2s, 2s, 2s}), 2s);
   EXPECT_TRUE(clock.is_current());
+}
+
+TEST_F(MajorityClockTest, FollowsMostOfTheReachableClocksAfterALongHoldoverOnlyIfItSaves) {
+  run_for(1s, {0s, 0s, 0s, 0s});
+  own_clock.error = 1h;
+  can_save = true;
+  EXPECT_EQ(run_for(10s, {2s, 2s}), 0s);
+  EXPECT_EQ(run_for(43min, {}), 0s);
+  EXPECT_EQ(run_for(10s, {1h, 2s, 2s}), 0s);
+  can_save = false;
+  run_for(3s, {});
+  EXPECT_EQ(run_for(10s, {2s, 2s}), 0s);
+  EXPECT_FALSE(clock.is_disputed());
+  can_save = true;
+  EXPECT_EQ(run_for(1s, {2s, 2s}), 0s);
+  EXPECT_TRUE(clock.is_disputed());
+  EXPECT_EQ(run_for(2s, {2s, 2s}), 2s);
+  EXPECT_FALSE(clock.is_disputed());
+  EXPECT_FALSE(clock.is_current());
 }
 
 TEST_F(MajorityClockTest, StepsOnlyWithAMajorityThatPersists) {

@@ -26,6 +26,24 @@ TEST(ConfirmedTime, IsWithdrawnWhileAnotherGatewayMayHaveTheMajority) {
   }
 }
 
+TEST(ConfirmedTime, ReturningGatewayReportsNoQuorumUntilItHasFollowedTheMajority) {
+  TestCluster cluster(2);
+  cluster.run_for(3s);
+  std::multiset<NodeId>& peers = cluster.get_partitioned_peers(1);
+  peers = kArchiveNodes;
+  peers.insert({Role::kGateway, 0});
+  cluster.run_for(10s);
+  cluster.utc_step = 2s;
+  cluster.run_for(10s);
+  peers.clear();
+  const FakeReceiver& receiver = cluster.get_receiver(1);
+  for (int step = 0; step < 1000 && !receiver.cameras_without_quorum.empty(); ++step) cluster.run_for(10ms);
+  ASSERT_TRUE(receiver.cameras_without_quorum.empty());
+  const UtcTime expected_utc = TestCluster::kStartUtc + cluster.get_time() + cluster.utc_step;
+  const UtcTime utc = cluster.get_gateway(1).find_confirmed_utc(cluster.get_time(1)).value();
+  EXPECT_LT(std::chrono::abs(utc - expected_utc), 500ms);
+}
+
 TEST(ConfirmedTime, OutlastsAnOutageOfTheArchive) {
   TestCluster cluster(2);
   cluster.run_for(3s);

@@ -27,12 +27,14 @@ struct FakeReceiver : CameraReceiver {
   void enable_epoch_grants() override { epochs_at_first_grant = epochs; }
   void retract_gateway(MonotonicTime /*now*/, GatewayId gateway) override { retracted.push_back(gateway); }
   void set_clock_confirmed(bool value) override { is_clock_confirmed = value; }
+  void set_cameras_without_quorum(const std::set<CameraId>& cameras) override { cameras_without_quorum = cameras; }
   void set_isolation(MonotonicTime /*now*/, Isolation value) override { isolation = value; }
   [[nodiscard]] bool is_radio_working(MonotonicTime /*now*/) const override { return has_radio; }
 
   Listener& listener;
   bool has_radio = true;
   bool is_clock_confirmed = false;
+  std::set<CameraId> cameras_without_quorum;
   Isolation isolation = Isolation::kNone;
   std::map<CameraId, bool> watched;
   std::map<CameraId, int> watcher_counts;

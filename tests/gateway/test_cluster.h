@@ -140,6 +140,8 @@ class TestCluster final : private WallClock, private Observer {
   std::set<std::pair<CameraId, BlockId>> saved_blocks;
   // Applies to the gateways that start later.
   std::set<NodeId> retired_nodes;
+  // Of every node's wall clock.
+  Duration utc_step{};
 
  private:
   struct BlockInTransit {
@@ -148,7 +150,7 @@ class TestCluster final : private WallClock, private Observer {
     bool is_complete = true;
   };
 
-  [[nodiscard]] UtcTime get_utc(MonotonicTime /*now*/) const override { return kStartUtc + time_; }
+  [[nodiscard]] UtcTime get_utc(MonotonicTime /*now*/) const override { return kStartUtc + time_ + utc_step; }
   void on_released(CameraId /*camera*/, BlockId block) override { released_blocks.push_back(block); }
   void on_saved(CameraId camera, BlockId block) override { saved_blocks.emplace(camera, block); }
   TestHost& add_host(NodeId id);

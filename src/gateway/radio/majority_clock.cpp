@@ -27,7 +27,7 @@ void MajorityClock::add_vote(NodeId node, MonotonicTime time, UtcTime utc, Durat
   if (uncertainty >= 0us && uncertainty < kMaxUncertainty) votes_[node] = {time, offset, offset + uncertainty};
 }
 
-void MajorityClock::count_votes(MonotonicTime now) {
+void MajorityClock::count_votes(MonotonicTime now, bool can_save) {
   std::erase_if(votes_, [&](const auto& entry) { return now - entry.second.time > kVoteLifetime; });
   const Duration own_offset = own_clock_.get_utc(now).time_since_epoch() - now.time_since_epoch();
   std::vector<Duration> offsets{own_offset};
@@ -46,7 +46,9 @@ void MajorityClock::count_votes(MonotonicTime now) {
   const bool has_majority = 2 * winners.size() > node_count_;
   const Duration winning_offset = winners[winners.size() / 2];
   if (offset_ && is_confirmed_) {
-    const bool is_outvoted = has_majority && std::chrono::abs(winning_offset - *offset_) >= kTolerance;
+    const bool is_decisive =
+        has_majority || (can_save && !is_current_ && winners.size() > 1 && 2 * winners.size() > offsets.size());
+    const bool is_outvoted = is_decisive && std::chrono::abs(winning_offset - *offset_) >= kTolerance;
     outvoted_time_ = is_outvoted ? std::min(outvoted_time_, now) : kNever;
     // Following the clocks that agree corrects the drift of the monotonic clock.
     if (!is_outvoted || now - outvoted_time_ < kStepDelay) winners = find_agreeing(offsets, *offset_);

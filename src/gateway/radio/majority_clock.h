@@ -22,7 +22,9 @@ class MajorityClock final : public WallClock {
 
   // The wall clock of `node` read `utc` at `time` on this gateway's monotonic clock, or up to `uncertainty` earlier.
   void add_vote(NodeId node, MonotonicTime time, UtcTime utc, Duration uncertainty = 0us);
-  void count_votes(MonotonicTime now);
+  // A gateway that `can_save` dates footage even without a majority. Unless is_current(), it then follows most of the
+  // clocks that it reaches.
+  void count_votes(MonotonicTime now, bool can_save = false);
 
   [[nodiscard]] UtcTime get_utc(MonotonicTime now) const override;
   [[nodiscard]] const WallClock& get_own_clock() const { return own_clock_; }
@@ -31,6 +33,8 @@ class MajorityClock final : public WallClock {
   // Whether cameras may date footage by this time. That ends once it may have drifted by kTolerance, or another gateway
   // may have a majority without this one, and resumes when a majority agrees with it.
   [[nodiscard]] bool is_current() const { return is_current_; }
+  // Whether the time is not current and is about to step, so that cameras must not date footage by it.
+  [[nodiscard]] bool is_disputed() const { return !is_current_ && outvoted_time_ != kNever; }
   void visit_metrics(const MetricVisitor& visitor) const;
 
  private:
@@ -53,7 +57,7 @@ class MajorityClock final : public WallClock {
   bool is_current_ = false;
   // When a majority last agreed with offset_.
   MonotonicTime agreement_time_ = kDistantPast;
-  // Since when a majority has disagreed with offset_.
+  // Since when the votes have overruled offset_.
   MonotonicTime outvoted_time_ = kNever;
   Duration own_error_{};
   std::size_t disagreeing_count_ = 0;
