@@ -109,7 +109,8 @@ bool GatewaySelector::poll(MonotonicTime now) {
 std::optional<GatewaySelector::Connection> GatewaySelector::choose_connection(
     MonotonicTime now, std::optional<GatewayId> location, const std::optional<Connection>& current) {
   const Link* nearest = location ? use_location(now, *location) : nullptr;
-  if (nearest != nullptr && nearest->healthy_since != kNever &&
+  if (nearest != nullptr &&
+      (nearest->healthy_since != kNever || (is_active_isolated() && nearest->is_responsive(now))) &&
       (nearest == active_ || (now - nearest->failure_time >= kFollowBackoff && !is_avoided(now, *nearest))) &&
       is_usable(nearest->get_connection()))
     return nearest->get_connection();
@@ -137,8 +138,11 @@ bool GatewaySelector::is_delayed(MonotonicTime now, const Connection& connection
 
 bool GatewaySelector::is_usable(const Connection& connection) const {
   const Link* link = find_link(connection);
-  return link != nullptr && link->heartbeat && (link == active_ || !link->heartbeat->is_isolated);
+  return link != nullptr && link->heartbeat && (!link->heartbeat->is_isolated || is_active_isolated());
 }
+
+// An even split of the wired network isolates every gateway, and leaves cameras at each.
+bool GatewaySelector::is_active_isolated() const { return active_ != nullptr && active_->heartbeat->is_isolated; }
 
 bool GatewaySelector::is_retry(MonotonicTime now, const Connection& connection) const {
   const Link* link = find_link(connection);

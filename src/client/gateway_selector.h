@@ -59,7 +59,7 @@ class GatewaySelector {
   [[nodiscard]] bool is_failure_presumed(MonotonicTime now) const;
   // Whether `connection` is open, and its messages wait behind large ones.
   [[nodiscard]] bool is_delayed(MonotonicTime now, const Connection& connection) const;
-  // Open, and its gateway is active or not isolated.
+  // Open, and its gateway is not isolated, unless the active one is.
   [[nodiscard]] bool is_usable(const Connection& connection) const;
   // Whether its gateway was avoided until lately.
   [[nodiscard]] bool is_retry(MonotonicTime now, const Connection& connection) const;
@@ -119,6 +119,7 @@ class GatewaySelector {
   void discount_own_pause(MonotonicTime now);
   void maintain_connections(MonotonicTime now);
   [[nodiscard]] bool detect_bad_path(MonotonicTime now, Link& link, bool is_expired);
+  [[nodiscard]] bool is_active_isolated() const;
   [[nodiscard]] bool is_avoided(MonotonicTime now, const Link& link) const;
   [[nodiscard]] bool has_failed(MonotonicTime now, const Link& link) const;
   Link* choose_replacement(MonotonicTime now);

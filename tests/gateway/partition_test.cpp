@@ -126,6 +126,24 @@ TEST(SitePartition, ViewersFindEachCameraOnItsSide) {
   }
 }
 
+TEST(SitePartition, ViewersFindEachCameraAfterAnEvenSplitThatIsolatesBothGateways) {
+  TestCluster cluster(2, 4);
+  TestViewer& viewer = cluster.add_viewer({0, 1});
+  for (const CameraId camera : {0, 1}) cluster.add_camera(camera, camera);
+  cluster.run_for(2s);
+  for (const CameraId camera : {0, 1}) viewer.subscribe(camera);
+  cluster.run_for(2s);
+  cluster.get_partitioned_peers(0) = {{Role::kGateway, 1}, to_archive(2), to_archive(3)};
+  cluster.get_partitioned_peers(1) = {to_archive(0), to_archive(1)};
+  cluster.run_for(5s);
+  for (const GatewayId gateway : {0, 1}) ASSERT_EQ(cluster.get_receiver(gateway).isolation, Isolation::kMinority);
+  viewer.check_promises();
+  viewer.records.clear();
+  cluster.run_for(5s);
+  for (const CameraId camera : {0, 1})
+    EXPECT_GE(std::ranges::count(viewer.get_records(Kind::kLive), camera, &ViewerRecord::camera), 49);
+}
+
 TEST(SitePartition, ViewersReturnToTheCamerasGatewayAfterLookingElsewhere) {
   TestCluster cluster(3);
   cluster.add_camera(0, 0);

@@ -92,7 +92,7 @@ export class GatewaySelector {
   }
 
   isUsable(connection: Connection): boolean {
-    return connection.heartbeat !== null && (connection === this.active || !connection.heartbeat.isIsolated);
+    return connection.heartbeat !== null && (!connection.heartbeat.isIsolated || this.isActiveIsolated());
   }
 
   /** Whether its gateway was avoided until lately. */
@@ -125,7 +125,10 @@ export class GatewaySelector {
       (nearest.connection === this.active ||
         (nowMs - nearest.failureTimeMs >= FOLLOW_BACKOFF_MS && !this.isAvoided(nowMs, nearest.connection)));
     const connection = isAllowed ? nearest.connection : null;
-    if (connection && connection.healthySinceMs < Infinity && this.isUsable(connection)) return connection;
+    const isReady =
+      connection &&
+      (connection.healthySinceMs < Infinity || (this.isActiveIsolated() && connection.isResponsive(nowMs)));
+    if (isReady && this.isUsable(connection)) return connection;
     const currentLink = current && this.isUsable(current) && this.links.find((link) => link.connection === current);
     if (!currentLink) return this.active;
     currentLink.useTimeMs = nowMs;
@@ -161,6 +164,11 @@ export class GatewaySelector {
     for (const link of found ? [found] : this.links.filter(({ address }) => !address.isIdentified))
       link.useTimeMs = nowMs;
     return found;
+  }
+
+  /** An even split of the wired network isolates every gateway, and leaves cameras at each. */
+  private isActiveIsolated(): boolean {
+    return this.active?.heartbeat?.isIsolated === true;
   }
 
   private listConnections(): Connection[] {

@@ -123,6 +123,18 @@ it("leaves an isolated gateway only for one that is not", () => {
   assert.equal(getActiveIndex(), 1 - isolatedIndex);
 });
 
+it("follows a camera to an isolated gateway if the active one is isolated too", () => {
+  const { network, first, second } = startStream();
+  first.isIsolated = second.isIsolated = true;
+  network.runUntil(1500);
+  const index = network.client.selector.active!.address.index;
+  const other = network.gateways[1 - index]!.socket;
+  const { id } = network.socket.listSubscriptions().at(-1)!;
+  assert.equal(other.listSubscriptions().length, 0);
+  network.socket.receive(encodeFrame([1, 12, ...[7, id, 1 - index].flatMap((value) => encodeInteger(value, 4))]));
+  assert.equal(other.listSubscriptions().length, 1);
+});
+
 it("does not count the page's own pause as a gateway's silence", () => {
   const { network, first } = startStream();
   const socket = first.socket;
