@@ -6,3 +6,5 @@
 - **Fix.** With hashed cameras and over three nodes, `provision` adds none while a wired node's restart is pending. That does not
   apply before any node's installation is confirmed.
 - **Test.** `ProvisionTest.AddsAnArchiveNodeOnlyOnceTheLastOneIsAppliedOrBeforeTheInstallation`.
+- **Second fix.** If every node had a restart pending, as after `--new-keys` or a restore, the installation counted as new. Now only
+  a pending `install` of every node does. `ProvisionTest.TakesNoInstallationForNewBecauseEveryNodeMustRestart` failed without that.

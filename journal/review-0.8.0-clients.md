@@ -4,7 +4,7 @@ By a model that wrote none of it. Bugs 182, 250 to 255, 258, 259, 264 to 266, 26
 
 ## Found
 
-Bugs 286 and 295 were regressions, and 287 and 288 were remainders. The reviewer fixed all four.
+Bugs 286 and 295 were regressions. Bugs 287, 288 and 304, and the second fix of bug 202, were remainders. The reviewer fixed them all.
 
 ## Tried without a find
 

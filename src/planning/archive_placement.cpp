@@ -125,9 +125,10 @@ void check_archive_steps_applied(const Registry& previous, const Registry& regis
     node_count += id.role == Role::kArchive ? 1 : 0;
     adds_node |= id.role == Role::kArchive && is_new;
     if (is_new) continue;
-    const bool needs_restart = pending_actions.read_action(id) > NodeAction::kReload;
-    is_installed |= !needs_restart;
-    if (needs_restart && (id.role == Role::kArchive || id.role == Role::kGateway)) unapplied_label = entry.label;
+    const NodeAction action = pending_actions.read_action(id);
+    is_installed |= action != NodeAction::kInstall;
+    if (action > NodeAction::kReload && (id.role == Role::kArchive || id.role == Role::kGateway))
+      unapplied_label = entry.label;
   }
   if (!adds_node || node_count <= archive::kMaxReplicaCount || !has_hashed_camera || !is_installed || !unapplied_label)
     return;

@@ -251,6 +251,8 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
     if (is_restored && was_registered(site.id) && !has_registry_copy(output_directory, site.id) &&
         pending_actions.read_action(site.id) != NodeAction::kInstall)
       record_change(site.id, {NodeAction::kRestart});
+    // A pending file from the backup may name an earlier host.
+    if (is_restored && pending_actions.contains(site.id)) record_change(site.id, {NodeAction::kReload});
     writer.write_node(site, nodes_directory / make_directory_name(site.id), was_registered(site.id),
                       std::bind_front(record_change, site.id));
   }

@@ -434,6 +434,18 @@ TEST_F(ProvisionTest, RefusesASiteListThatWouldUndoAMoveAfterARestore) {
   EXPECT_EQ(read_file("pending/archive-0"), "restart 10.84.0.1 none 10.84.0.2\n");
 }
 
+TEST_F(ProvisionTest, ARestoredPendingFileGetsTheCurrentHost) {
+  const std::string sites = "id,role,lat,lon,wired_address\nc,camera,0,0.01\ng,gateway,0,0,";
+  provision_sites(sites + "10.80.0.1\n");
+  const std::string pending_action = read_file("pending/gateway-0");
+  provision_sites(sites + "10.80.0.2\n");
+  fs::remove(output_directory / "nodes.csv");
+  write_files({{output_directory / "pending/gateway-0", pending_action}});
+  confirms_actions = false;
+  provision_sites(sites + "10.80.0.2\n");
+  EXPECT_THAT(read_file("pending/gateway-0"), HasSubstr(" 10.80.0.2 "));
+}
+
 TEST_F(ProvisionTest, RefusesOutdatedSettingsThatWouldLoseFootageAfterARestore) {
   provision_sites(kSites);
   const std::string backup = read_file("registry.toml");
@@ -737,6 +749,17 @@ TEST_F(ProvisionTest, AddsAnArchiveNodeOnlyOnceTheLastOneIsAppliedOrBeforeTheIns
   EXPECT_THAT([&] { provision_sites(sites); }, throws_config_error("is not confirmed"));
   fs::remove_all(output_directory / "pending");
   EXPECT_THAT(provision_sites(sites), testing::Contains("install archive-5"));
+}
+
+TEST_F(ProvisionTest, TakesNoInstallationForNewBecauseEveryNodeMustRestart) {
+  std::string sites = kHeader + "g1,gateway,0,0\nc0,camera,0,0.01\na0,archive\na1,archive\na2,archive\n";
+  confirms_actions = false;
+  provision_sites(sites);
+  provision_sites(sites += "a3,archive\n", {.replaces_all_keys = true});
+  provision_sites(sites += "a4,archive\n");
+  fs::remove_all(output_directory / "pending");
+  provision_sites(sites += "a5,archive\n", {.replaces_all_keys = true});
+  EXPECT_THAT([&] { provision_sites(sites + "a6,archive\n"); }, throws_config_error("is not confirmed"));
 }
 
 TEST_F(ProvisionTest, RefusesToHideFootageThatWasSavedDuringARetirement) {
