@@ -9,6 +9,7 @@
 
 #include "steering/onvif/onvif_device.h"
 #include "steering/onvif/soap_client.h"
+#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -94,6 +95,10 @@ class OnvifDeviceTest : public testing::Test {
   std::atomic<bool> needs_fresh_nonce = false;
   std::atomic<bool> refuses_withheld_status = false;
   std::atomic<bool> rejects_password = false;
+  // Instead, the withheld GetStatus is refused just before that Stop is checked, which invalidates the Stop's nonce.
+  std::atomic<bool> refuses_status_before_stop = false;
+  // This many requests are answered only once all of them have arrived.
+  std::atomic<int> batched_request_count = 0;
 
  private:
   void accept_connection(Tcp::acceptor& acceptor) {
@@ -103,6 +108,11 @@ class OnvifDeviceTest : public testing::Test {
       if (!error) http::read(socket, buffer, request, error);
       if (needs_fresh_nonce) {
         serve_digest_request(request, std::move(socket));
+      } else if (batched_request_count > 0) {
+        batch_.emplace_back(std::move(socket), make_response(request, /*is_second_port=*/false));
+        if (--batched_request_count == 0) {
+          for (auto& [output, response] : std::exchange(batch_, {})) http::write(output, response, error);
+        }
       } else if (request.body().find("<GetStatus") != std::string::npos && withholds_status.exchange(false)) {
         withheld_socket_ = std::move(socket);
         has_withheld_status = true;
@@ -129,7 +139,14 @@ class OnvifDeviceTest : public testing::Test {
     document.load_string(request.body().c_str());
     const std::string operation = find_element(document, "Body").first_child().name();
     const std::string authorization(request[http::field::authorization]);
-    const bool has_nonce = authorization.find(fmt::format(R"(nonce="{}")", nonce_)) != std::string::npos;
+    const auto has_current_nonce = [&] {
+      return authorization.find(fmt::format(R"(nonce="{}")", nonce_)) != std::string::npos;
+    };
+    if (refuses_status_before_stop && operation == "Stop" && withheld_socket_ && has_current_nonce()) {
+      write_response(*withheld_socket_, "GetStatus", false);
+      withheld_socket_.reset();
+    }
+    const bool has_nonce = has_current_nonce();
     if (has_nonce) ++nonce_;
     rejected_digest_count += rejects_password && !authorization.empty() ? 1 : 0;
     rejected_token_count += find_element(document, "Created") ? 1 : 0;
@@ -182,6 +199,7 @@ class OnvifDeviceTest : public testing::Test {
   Tcp::acceptor acceptor_{io_context_, {boost::asio::ip::address_v4::loopback(), 0}};
   Tcp::acceptor second_acceptor_{io_context_, {boost::asio::ip::address_v4::loopback(), 0}};
   std::optional<Tcp::socket> withheld_socket_;
+  std::vector<std::pair<Tcp::socket, http::response<http::string_body>>> batch_;
   int nonce_ = 0;
   std::string origin_ = fmt::format("http://127.0.0.1:{}", acceptor_.local_endpoint().port());
   std::mutex mutex_;
@@ -256,6 +274,17 @@ TEST_F(OnvifDeviceTest, SendsAStopWhileANewLoginIsUnanswered) {
   }
 }
 
+TEST_F(OnvifDeviceTest, RetriesAStopWhoseNonceThePreemptedRequestHasInvalidated) {
+  needs_fresh_nonce = true;
+  ASSERT_EQ(run_operation({kReadPosition}).error, "");
+  refuses_status_before_stop = withholds_status = true;
+  const PendingPtzResult status = device->start_operation({}, {kReadPosition});
+  while (!has_withheld_status) std::this_thread::sleep_for(1ms);
+  EXPECT_EQ(run_operation({kStop}).error, "");
+  EXPECT_EQ(wait_for_result(status).error, "");
+  EXPECT_EQ(run_operation({kAim}).error, "");
+}
+
 TEST_F(OnvifDeviceTest, AStopThatOvertakesARejectedLoginDoesNotLockTheAccount) {
   needs_fresh_nonce = true;
   ASSERT_EQ(run_operation({kReadPosition}).error, "");
@@ -304,6 +333,17 @@ TEST_F(OnvifDeviceTest, OverlappingRequestsWhoseLoginStopsWorkingDoNotLockTheAcc
   for (PendingPtzResult& request : requests) request = device->start_operation({}, {kReadPosition});
   for (const PendingPtzResult& request : requests) EXPECT_THAT(wait_for_result(request).error, HasSubstr("rejects"));
   EXPECT_LT(rejected_token_count, 5);
+}
+
+TEST_F(OnvifDeviceTest, FailsFiveLoginsIfACommandOverlapsThreeRejectedRequests) {
+  ASSERT_EQ(run_operation({kReadPosition}).error, "");
+  clock_offset = 1h;
+  batched_request_count = 4;
+  std::vector<PendingPtzResult> requests(3);
+  for (PendingPtzResult& request : requests) request = device->start_operation({}, {kReadPosition});
+  requests.push_back(device->start_operation({}, {kAim}));
+  for (const PendingPtzResult& request : requests) ASSERT_THAT(wait_for_result(request).error, HasSubstr("rejects"));
+  EXPECT_KNOWN_BUG(292, rejected_token_count < 5);
 }
 
 TEST_F(OnvifDeviceTest, LogsInWithATokenIfTheCameraRefusesTheDigestThatItOffers) {

@@ -26,6 +26,8 @@ constexpr Duration kMinDeliveryTimeout = 250ms;
 constexpr Duration kDoubleRejectionBackoff = 16min;
 // After overlapping requests and one new login were rejected, which may be those 4.
 constexpr Duration kOverlappedRejectionBackoff = 31min;
+// Leaves a new login and its retry of those 4.
+constexpr int kMaxRefusalCountForRetry = 2;
 
 MonotonicTime get_now() { return MonotonicTime(read_steady_clock()); }
 UtcTime get_utc() { return UtcTime(read_wall_clock()); }
@@ -191,6 +193,8 @@ std::optional<SoapClient::Response> SoapClient::send_authorized(const Request& r
   if (!response) response = send_overlapping(request);
   return response ? response : send_exclusively(request, /*may_overlap=*/false);
 } catch (const Preemption& preemption) {
+  const auto end_preemption = [](std::atomic<bool>* has_request) { *has_request = false; };
+  const std::unique_ptr<std::atomic<bool>, decltype(end_preemption)> guard(&has_preempted_request_);
   // The stop's challenge may have invalidated this request's nonce, so a refusal says nothing about the password.
   Response response = receive_response(*preemption.connection);
   return response.is_unauthorized ? std::nullopt : std::optional(std::move(response));
@@ -199,19 +203,25 @@ std::optional<SoapClient::Response> SoapClient::send_authorized(const Request& r
 std::optional<SoapClient::Response> SoapClient::send_overlapping(const Request& request) {
   const std::shared_lock login_lock(login_mutex_);
   if (!is_login_accepted_) return std::nullopt;
+  const auto add_refusals = [this](int count) {
+    const std::scoped_lock lock(request_mutex_);
+    refusal_count_ += count;
+  };
+  add_refusals(1);
   Response response;
   try {
     response = send_request(request);
-  } catch (const Preemption&) {
-    const std::scoped_lock lock(request_mutex_);
-    ++refusal_count_;
+  } catch (const std::runtime_error&) {
+    add_refusals(-1);
     throw;
   }
-  if (!response.is_unauthorized) return response;
+  if (!response.is_unauthorized) {
+    add_refusals(-1);
+    return response;
+  }
   const std::scoped_lock lock(request_mutex_);
   is_login_accepted_ = false;
   refusal_ = std::move(response);
-  ++refusal_count_;
   return std::nullopt;
 }
 
@@ -230,14 +240,15 @@ std::optional<SoapClient::Response> SoapClient::send_exclusively(const Request& 
 SoapClient::Response SoapClient::run_login_attempt(Request request) {
   using enum LoginGate::Outcome;
   // A stop tries up to two more logins, and the account must not lock if all are rejected.
-  request.is_preemptible &= refusal_count_ <= 1 && (authenticator_ || token_clock_offset_);
+  request.is_preemptible &= refusal_count_ <= 1 && !has_preempted_request_ && (authenticator_ || token_clock_offset_);
   Response response{.is_unauthorized = true};
   if (get_now() < login_retry_time_ || !login_gate_.try_begin_attempt(get_now())) return response;
   try {
     const std::optional<Response> refusal = std::exchange(refusal_, std::nullopt);
     const int refusal_count = std::exchange(refusal_count_, 0);
+    may_retry_login_ = (may_retry_login_ || has_preempted_request_) && refusal_count <= kMaxRefusalCountForRetry;
     response = refusal ? send_with_new_login(request, *refusal) : send_with_login(request);
-    if (response.is_unauthorized && refusal_count > 1) {
+    if ((std::exchange(may_retry_login_, false) || refusal_count > 1) && response.is_unauthorized) {
       login_retry_time_ = get_now() + kOverlappedRejectionBackoff;
     } else if (response.is_unauthorized && is_operation_denied(request)) {
       throw RefusalError(
@@ -246,6 +257,8 @@ SoapClient::Response SoapClient::run_login_attempt(Request request) {
   } catch (const Preemption&) {
     // This login and the one before it.
     refusal_count_ = 2;
+    // The stop asks for a challenge without credentials, which is no failed login.
+    if (authenticator_) authenticator_.emplace(camera_.user, camera_.password);
     login_gate_.end_attempt(get_now(), kUnknown);
     throw;
   } catch (const std::exception&) {
@@ -275,6 +288,9 @@ SoapClient::Response SoapClient::send_with_new_login(const Request& request, con
   reset_login();
   if (!prefers_token_ && authenticator_.emplace(camera_.user, camera_.password).select_challenge(refusal.challenges)) {
     response = send_request(request);
+    if (response.is_unauthorized && may_retry_login_ && authenticator_->select_challenge(response.challenges)) {
+      response = send_request(request);
+    }
     ++attempt_count;
     accepts_http_login_ |= !response.is_unauthorized;
   }
@@ -338,8 +354,8 @@ SoapClient::Response SoapClient::send_request(const Request& soap_request) {
               fmt::format(R"(application/soap+xml; charset=utf-8; action="{}/{}")", service.xml_namespace, operation));
   if (authenticator_) {
     const std::scoped_lock lock(request_mutex_);
-    request.set(http::field::authorization,
-                authenticator_->make_authorization("POST", service.target, encode_base64(draw_nonce())));
+    const std::string value = authenticator_->make_authorization("POST", service.target, encode_base64(draw_nonce()));
+    if (!value.empty()) request.set(http::field::authorization, value);
   }
   const std::string header = token_clock_offset_ ? make_security_header(camera_, get_utc() + *token_clock_offset_) : "";
   request.body() = make_envelope(header, service, operation, arguments);
@@ -357,9 +373,19 @@ SoapClient::Response SoapClient::send_request(const Request& soap_request) {
   }
   connection->write_text((std::ostringstream() << request).str());
   while (is_preemptible && !connection->wait_for_input()) {
-    if (pending_stop_count_ > 0 && !is_login_accepted_) throw Preemption(connection);
+    if (try_begin_preemption()) throw Preemption(connection);
   }
   return receive_response(*connection);
+}
+
+bool SoapClient::try_begin_preemption() {
+  const std::scoped_lock lock(request_mutex_);
+  if (pending_stop_count_ == 0 || is_login_accepted_ || refusal_count_ > kMaxRefusalCountForRetry ||
+      has_preempted_request_.exchange(true)) {
+    return false;
+  }
+  may_retry_login_ = true;
+  return true;
 }
 
 SoapClient::Response SoapClient::receive_response(RtspConnection& connection) {

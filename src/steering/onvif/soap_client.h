@@ -98,6 +98,7 @@ class SoapClient {
   Response send_with_new_login(const Request& request, const Response& refusal);
   Response send_with_login(const Request& request);
   Response send_request(const Request& request);
+  bool try_begin_preemption();
   static Response receive_response(RtspConnection& connection);
   // Whether the camera accepts the login, though it has refused `request`.
   bool is_operation_denied(const Request& request);
@@ -117,8 +118,12 @@ class SoapClient {
   std::atomic<int> pending_stop_count_ = 0;
   // The latest refusal of the current login, which must not be tried again.
   std::optional<Response> refusal_;
-  // How many overlapping requests the camera has refused, or may yet refuse because they were preempted.
+  // How many overlapping requests the camera has refused, or may yet refuse.
   int refusal_count_ = 0;
+  // At most one preempted request is unanswered.
+  std::atomic<bool> has_preempted_request_ = false;
+  // A preempted request's refusal may invalidate the nonce of the next or current login, which then gets one retry.
+  bool may_retry_login_ = false;
   LoginGate login_gate_;
   // At most one of these two is set.
   std::optional<RtspAuthenticator> authenticator_;
