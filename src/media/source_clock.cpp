@@ -456,7 +456,14 @@ MonotonicTime SourceClock::compute_start_rate_deadline() const {
   const Sample& last = stream_.recent.samples.back();
   // A paced backlog can cancel the timestamps' error. With a smaller delay, the dates are off by less than it.
   if (stream_.has_known_delay && last.delay >= kMaxSteadyDelay && expects_reading() && !follows_true_delay_) {
-    return stream_.start.arrival_time + kMaxRateHoldDuration;
+    // At a scale s, a stated delay d hides an error of d * (s - 1), and drains within d * s / (s - 1). A backlog that
+    // lasts longer than this therefore hides less than kMaxSteadyDelay.
+    const Duration max_drain_duration = scale_duration(last.delay, 1 + divide_durations(last.delay, kMaxSteadyDelay));
+    const MonotonicTime reading_time =
+        std::max(stream_.start.arrival_time, stream_.rate_reading ? stream_.rate_reading->arrival_time : kDistantPast);
+    // The margin lets the frames fall behind after the backlog.
+    const MonotonicTime drain_time = reading_time + max_drain_duration + get_settling_duration();
+    if (last.arrival_time < drain_time) return stream_.start.arrival_time + kMaxRateHoldDuration;
   }
   const Duration elapsed = last.arrival_time - stream_.fastest.arrival_time;
   const bool is_slow = -compute_gain(stream_.fastest, last) > scale_duration(elapsed, kScaleTolerance) &&

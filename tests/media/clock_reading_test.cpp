@@ -476,6 +476,11 @@ TEST_F(ClockReadingTest, HoldsAConstantDelayForItsRateOnlyInTheFirstSession) {
   EXPECT_EQ(frames.size(), 30);
 }
 
+TEST_F(ClockReadingTest, HoldsASmallConstantDelayOnlyUntilABacklogWouldHaveDrained) {
+  play({.play_time = kStartTime + 600ms, .get_send_time = make_queue(600ms, 1), .report_interval = 30s}, 0, 75);
+  EXPECT_EQ(frames.size(), 75);
+}
+
 TEST_F(ClockReadingTest, HoldsTheFirstFramesOfACameraWithRightTimestampsOnlyBriefly) {
   send_play_reply(kStartTime + 2s, to_ticks(2s));
   for (std::size_t index = 0; index < 80; ++index) {
