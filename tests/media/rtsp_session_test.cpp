@@ -289,6 +289,14 @@ TEST(RtspSessionTest, TakesALineEndForPaddingButNotASpace) {
   }
 }
 
+TEST(RtspSessionTest, ReportsPaddingWithoutTheInterleavedDataBehindIt) {
+  const std::string vendor_data = std::string{'$', 6, 0, 4} + "DATA";
+  ScriptedCamera camera({kOk, kDescription, kOk,
+                         fmt::format("{}{}\n{}\n{}", kOk, make_rtp_packet('a'), vendor_data, make_rtp_packet('b'))});
+  RtspSession session = camera.open_session();
+  EXPECT_EQ(read_until_input<RtspSession::Loss>(session).stray_bytes, Bytes{'\n'});
+}
+
 TEST(RtspSessionTest, ReportsASingleByteOfPaddingAsStray) {
   ASSERT_TRUE(is_packet_kept("", 0));
   for (const char displaced_byte : {'\r', '\n', '\0'}) {

@@ -183,7 +183,6 @@ class PaddingTest : public RtpStreamTest {
     expect_true_dates(kFrameCount);
   }
 
- private:
   std::vector<Bytes> fragment_frame(const VideoFrame& frame) {
     constexpr std::ptrdiff_t kHeaderBytes = 12;
     constexpr std::ptrdiff_t kFragmentBytes = 16;
@@ -217,6 +216,33 @@ TEST_F(PaddingTest, KeepsEveryFrameOfACameraThatAlwaysWritesTheSameBytes) {
     play([&](std::size_t /*index*/, Bytes& packet) { return is_inner_fragment(packet) ? separator : Bytes{}; });
     expect_every_frame();
   }
+}
+
+TEST_F(PaddingTest, LearnsPaddingBehindEveryPacketFromTheFirstFrame) {
+  start_stream(kFrameCount);
+  StrayBytesFilter filter({.codec = Codec::kH264, .payload_type = 96}, std::launch::deferred);
+  const std::vector<Bytes> packets = fragment_frame(source_frames.front().frame);
+  ASSERT_GE(packets.size(), 8);
+  for (const Bytes& packet : packets) {
+    filter.push_packet(kStartTime, packet, {'\n'});
+    filter.push_stray_bytes(kStartTime, {'\n'});
+  }
+  for (const Bytes& packet : packets) {
+    EXPECT_EQ(filter.pop_packet(kStartTime).value_or(StrayBytesFilter::Packet{}).data, packet);
+  }
+}
+
+// Only a frame's last slice can be verified.
+TEST_F(PaddingTest, LearnsNoLineFeedThatFollowsOnlyParameterSets) {
+  start_stream(kFrameCount);
+  int padded_count = 0;
+  play([&](std::size_t /*index*/, Bytes& packet) {
+    if ((packet.at(12) & 0x1F) != 8) return Bytes{};
+    ++padded_count;
+    return Bytes{'\n'};
+  });
+  ASSERT_GE(padded_count, 6);
+  EXPECT_KNOWN_BUG(291, !frames.empty());
 }
 
 TEST_F(PaddingTest, KeepsEveryFrameIfOneByteFollowsEveryPacketOrEveryFrame) {

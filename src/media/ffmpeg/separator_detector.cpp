@@ -11,8 +11,8 @@ namespace {
 constexpr std::size_t kMinSeparatorBytes = 2;
 constexpr std::size_t kSuffixBytes = 4;
 constexpr std::size_t kMinVerifiedFrameCount = 4;
-// Needs no decoder. Displaced bytes would have to be the same in each of these consecutive frames.
-constexpr std::uint64_t kMinPaddedFrameCount = 8;
+// Needs no decoder. Displaced bytes would have to be the same in this many consecutive frames, or packets.
+constexpr std::uint64_t kMinPaddedCount = 8;
 // As rare by chance as the repeats that kMinVerifiedFrameCount needs.
 constexpr std::size_t kMinRepeatCount = kMinVerifiedFrameCount + 1;
 // For each session. Bounds the processor time, and the chance that damaged frames pass several times in a row.
@@ -42,7 +42,10 @@ void SeparatorDetector::add_packet(ByteView packet) {
   const std::optional<RtpPacket> header = parse_rtp_packet(packet);
   is_rtp_packet_ = header.has_value();
   if (header) {
-    if (std::exchange(lacks_stray_bytes_, true)) missing_repeat_counts_.at(has_marker_ ? 1 : 0) = kMinRepeatCount;
+    if (std::exchange(lacks_stray_bytes_, true)) {
+      missing_repeat_counts_.at(has_marker_ ? 1 : 0) = kMinRepeatCount;
+      candidate_packet_count_ = 0;
+    }
     has_marker_ = header->has_marker;
     const std::int64_t ticks = depacketizer_.unwrap_timestamp(header->timestamp);
     if (std::exchange(packet_ticks_, ticks) != ticks) ++frame_index_;
@@ -68,10 +71,12 @@ void SeparatorDetector::add_stray_bytes(const Bytes& stray_bytes) {
   const bool is_repeat = stray_bytes == std::exchange(candidate_, stray_bytes);
   if (!is_repeat || frame_index_ > last_candidate_frame_index_ + 1) first_candidate_frame_index_ = frame_index_;
   last_candidate_frame_index_ = frame_index_;
+  candidate_packet_count_ = is_repeat ? candidate_packet_count_ + 1 : 1;
+  const std::uint64_t frame_count = frame_index_ + 1 - first_candidate_frame_index_;
   if (!is_repeat) {
     candidate_packet_suffix_.clear();
     verified_suffixes_.clear();
-  } else if (is_padding(candidate_) && frame_index_ + 1 >= first_candidate_frame_index_ + kMinPaddedFrameCount) {
+  } else if (is_padding(candidate_) && std::max(frame_count, candidate_packet_count_) >= kMinPaddedCount) {
     separator_ = candidate_;
   } else {
     candidate_packet_suffix_ = packet_suffix_;

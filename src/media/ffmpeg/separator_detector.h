@@ -60,6 +60,8 @@ class SeparatorDetector {
   // The range of consecutive frames in which it has last occurred.
   std::uint64_t first_candidate_frame_index_ = 0;
   std::uint64_t last_candidate_frame_index_ = 0;
+  // How many consecutive packets it has last followed.
+  std::uint64_t candidate_packet_count_ = 0;
   // The last bytes of the last packet, and of the last one that a repeat of candidate_ followed.
   Bytes packet_suffix_;
   Bytes candidate_packet_suffix_;

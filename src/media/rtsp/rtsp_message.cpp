@@ -196,7 +196,11 @@ std::variant<RtspMessage, InterleavedPacket, StrayBytes> read_rtsp_input(RtspCon
       skipped.push_back(connection.read_bytes(1).front());
       continue;
     }
-    if (starts_ambiguous_padding(skipped) || !is_padding(skipped)) return StrayBytes{std::move(skipped)};
+    if (!is_padding(skipped)) return StrayBytes{std::move(skipped)};
+    if (starts_ambiguous_padding(skipped)) {
+      // Interleaved data and its own padding are no part of the packet's separator.
+      return StrayBytes{{skipped.begin(), std::ranges::find(skipped, '$')}};
+    }
     if (!is_packet) return read_message(connection);
     if (const std::optional<InterleavedPacket> packet = read_packet(connection)) return *packet;
     return StrayBytes{};
