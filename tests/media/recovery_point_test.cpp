@@ -106,6 +106,31 @@ TEST_F(IdrKeyframeTest, GivesAnIdrPictureForEachKeyframeOfAnOpenGopStream) {
   expect_transcoded_pictures(frames, 9, 1, 80);
 }
 
+TEST_F(IdrKeyframeTest, GivesNoPictureFromBeforeAGapAfterIt) {
+  decoder_log_level = "fatal";
+  encode_video("video.mp4", kH264WithBFrames + " -x264-params open-gop=1", 150);
+  const Frames frames = read_file_frames("video.mp4", 150);
+  const std::vector<std::size_t> indexes = find_keyframe_indexes(frames);
+  const auto get_index = [&](std::size_t gop_index) { return static_cast<std::ptrdiff_t>(indexes.at(gop_index)); };
+  // The second part is a lone keyframe, as in an overload.
+  const Frames first_part = slice(frames, get_index(1), get_index(3));
+  const Frames two_parts = concatenate(first_part, slice(frames, get_index(7), get_index(7) + 1));
+  const auto probe_unfinished_output = [&](const Frames& input, Container container) {
+    const std::unique_ptr<Muxer> muxer = make_muxer(container);
+    Bytes output;
+    for (const Block& block : pack_blocks(input)) muxer->write_block(block, output);
+    write_file("output.ts", output);
+    return probe_presentation_ticks("output.ts");
+  };
+  std::vector<std::int64_t> expected_ticks = probe_unfinished_output(first_part, Container::kMpegTsWithIdrKeyframes);
+  expected_ticks.push_back(std::ranges::max(probe_unfinished_output(two_parts, Container::kMpegTs)));
+  EXPECT_EQ(probe_unfinished_output(two_parts, Container::kMpegTsWithIdrKeyframes), expected_ticks);
+
+  // The pictures that the decoder held at the gap are omitted.
+  const Frames last_part = slice(frames, get_index(11), 150);
+  expect_transcoded_pictures(concatenate(first_part, last_part), 6, 2, 30);
+}
+
 TEST_F(IdrKeyframeTest, GivesIdrPicturesForAnIntraRefreshStream) {
   decoder_log_level = "fatal";
   encode_video("video.mp4", kH264 + " -g 20 -refs 1 -intra-refresh 1", 100);

@@ -1,6 +1,17 @@
 #include "media/ffmpeg/idr_transcoder.h"
 
+#include <algorithm>
+#include <iterator>
+
+#include "media/video_source.h"
+
 namespace ridgeline {
+namespace {
+
+// Across a shorter gap, the pictures that the decoder holds for reordering are still live.
+constexpr Duration kMinFlushedGap = kLiveDeadline / 2;
+
+}  // namespace
 
 IdrTranscoder::IdrTranscoder()
     : decoder_(take_ownership(avcodec_alloc_context3(avcodec_find_decoder(AV_CODEC_ID_H264)))) {
@@ -9,10 +20,22 @@ IdrTranscoder::IdrTranscoder()
 }
 
 std::vector<LibavPointer<AVPacket>> IdrTranscoder::transcode_packet(const AVPacket& packet) {
-  if (!min_presentation_ticks_) min_presentation_ticks_ = packet.pts;
-  if ((packet.flags & AV_PKT_FLAG_KEY) != 0) keyframe_ticks_.push_back(packet.pts);
+  const bool is_keyframe = (packet.flags & AV_PKT_FLAG_KEY) != 0;
+  const bool follows_gap = !min_presentation_ticks_ || packet.dts - end_decode_ticks_ >= to_ticks(kMinFlushedGap);
+  if (is_keyframe) keyframe_ticks_.push_back(packet.pts);
   frame_ticks_ = packet.duration;
-  return decode_packet(&packet);
+  end_decode_ticks_ = packet.dts + packet.duration;
+  if (!is_keyframe || !follows_gap) return decode_packet(&packet);
+
+  // The held pictures are old. This one is the next to be displayed, and may be a lone keyframe, so it is drained.
+  min_presentation_ticks_ = std::max(packet.pts, min_presentation_ticks_.value_or(packet.pts));
+  avcodec_flush_buffers(decoder_.get());
+  std::vector<LibavPointer<AVPacket>> packets = decode_packet(&packet);
+  std::ranges::move(decode_packet(nullptr), std::back_inserter(packets));
+  // The next pictures refer to it.
+  avcodec_flush_buffers(decoder_.get());
+  decode_packet(&packet);
+  return packets;
 }
 
 std::vector<LibavPointer<AVPacket>> IdrTranscoder::finish() { return decode_packet(nullptr); }

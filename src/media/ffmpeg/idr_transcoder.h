@@ -31,6 +31,8 @@ class IdrTranscoder {
   // Starts at the first keyframe, whose leading pictures lack their references.
   std::optional<std::int64_t> min_presentation_ticks_;
   std::int64_t frame_ticks_ = 1;
+  // Where the last frame ends in decode order.
+  std::int64_t end_decode_ticks_ = 0;
 };
 
 }  // namespace ridgeline
