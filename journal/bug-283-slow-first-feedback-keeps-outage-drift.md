@@ -8,4 +8,4 @@
 - **Test.** `OutageEndTest.SlowFirstExchangeDoesNotHideTheDrift`. Its first version paused the camera, and passed without the
   fix; it now holds back a status.
 - **Cost.** Up to 10 s of video cross the radio twice.
-- **Limit.** If no exchange in those 10 s is that quick, the next one is used, and its uncertainty remains in the dates.
+- **Limit.** If no exchange in those 10 s is that quick, the uncertainty that they leave together remains in the dates (bug 305).

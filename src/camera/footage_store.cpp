@@ -14,10 +14,8 @@ constexpr Duration kLogInterval = 60s;
 constexpr Duration kLossReportDuration = 10s;
 // After an outage. A route that carries video but no feedback must not keep that video out of the archive.
 constexpr Duration kMaxFeedbackWait = 10s;
-// The anchor ignores an error of up to 500 ms beyond a sample's range, and a date may be off by 1 s.
-constexpr Duration kMaxCorrectionUncertainty = 500ms;
-// The drift of a shorter outage is within that, at 200 ppm.
-constexpr Duration kMinDriftingOutage = 5000 * kMaxCorrectionUncertainty;
+// The drift of a shorter outage is within the refiner's uncertainty, at 200 ppm.
+constexpr Duration kMinDriftingOutage = 5000 * TimeRefiner::kMaxUncertainty;
 // For a gateway that can save but gives no ArchiveAnswer. A repeat in the archive is better than a loss.
 constexpr Duration kVerificationTimeout = 120s;
 // A longer time between two boots is taken for a wall clock that has been set.
@@ -53,9 +51,11 @@ void FootageStore::handle_feedback(MonotonicTime now, GatewayId gateway, const F
   const bool is_grant_accepted = feedback.granted_epoch > get_epoch() && (get_epoch() == 0 || feedback.has_clock_bound);
   const bool is_epoch_current = is_grant_accepted || (get_epoch() != 0 && feedback.granted_epoch <= get_epoch());
   const bool is_time_usable = feedback.is_utc_confirmed || !feedback.lacks_archive_quorum;
-  const bool is_deferred = is_time_usable && defer_imprecise_time(now, feedback);
-  const bool is_final = has_final_time_ || (is_epoch_current && is_time_usable && !is_deferred);
-  if (!is_deferred) update_dates(now, gateway, feedback, is_final);
+  std::optional<GatewayTime> time = GatewayTime{feedback.gateway_utc, feedback.utc_uncertainty};
+  if (is_time_usable && needs_precise_time(now, feedback))
+    time = time_refiner_.add_sample(now, *time, feedback.is_utc_confirmed);
+  const bool is_final = has_final_time_ || (is_epoch_current && is_time_usable && time);
+  if (time) update_dates(now, gateway, feedback, *time, is_final);
   if (is_grant_accepted) adopt_epoch(get_epoch() == 0 ? choose_first_epoch(now, feedback) : feedback.granted_epoch);
   if (is_final && !std::exchange(has_final_time_, true)) {
     spool_.require_verification();
@@ -79,29 +79,29 @@ void FootageStore::handle_feedback(MonotonicTime now, GatewayId gateway, const F
   for (const BlockId block : feedback.unsaved_backfill) backfill_.handle_saved({block, 1});
 }
 
-bool FootageStore::defer_imprecise_time(MonotonicTime now, const FeedbackMessage& feedback) {
+bool FootageStore::needs_precise_time(MonotonicTime now, const FeedbackMessage& feedback) const {
   const bool is_first_final = !utc_anchor_.is_confirmed() && (feedback.is_utc_confirmed || !has_final_time_);
   // GatewayClient bounds the round trip of a boot's first feedback.
   if (feedback_time_ == kDistantPast || (!is_first_final && now - feedback_time_ < kMinDriftingOutage)) return false;
   // A time that update_dates() ignores ends no outage, so the wait would repeat for as long as the gateway is wrong.
-  if (utc_anchor_.is_confirmed() && !feedback.is_utc_confirmed &&
-      !utc_anchor_.is_explained_by_drift(now, feedback.gateway_utc, feedback.utc_uncertainty))
-    return false;
-  if (now > precision_deadline_ + UtcAnchor::kMinOutage) precision_deadline_ = now + kMaxFeedbackWait;
-  if (feedback.utc_uncertainty > kMaxCorrectionUncertainty && now < precision_deadline_) return true;
-  precision_deadline_ = kDistantPast;
-  return false;
+  return !utc_anchor_.is_confirmed() || feedback.is_utc_confirmed ||
+         utc_anchor_.is_explained_by_drift(now, feedback.gateway_utc, feedback.utc_uncertainty);
 }
 
-void FootageStore::update_dates(MonotonicTime now, GatewayId gateway, const FeedbackMessage& feedback, bool is_final) {
+void FootageStore::update_dates(MonotonicTime now, GatewayId gateway, const FeedbackMessage& feedback, GatewayTime time,
+                                bool is_final) {
   if (is_final && !has_final_time_) utc_anchor_.allow_step();
   const bool was_confirmed = utc_anchor_.is_confirmed();
   const UtcTime previous_utc = has_final_time_ ? utc_anchor_.convert(now) : UtcTime{};
   const bool is_weaker = was_confirmed && !feedback.is_utc_confirmed;
+  const auto correct_drift = [&](GatewayTime sample) {
+    return utc_anchor_.correct_drift(now, sample.utc, sample.uncertainty);
+  };
+  // If drift explains only this wider range, the outage must still end, or the wait would repeat.
+  const GatewayTime unrefined_time{feedback.gateway_utc, feedback.utc_uncertainty};
   if (!is_weaker) {
-    utc_anchor_.add_sample(now, gateway, feedback.gateway_utc, feedback.is_utc_confirmed, feedback.utc_uncertainty);
-  } else if (feedback.lacks_archive_quorum ||
-             !utc_anchor_.correct_drift(now, feedback.gateway_utc, feedback.utc_uncertainty)) {
+    utc_anchor_.add_sample(now, gateway, time.utc, feedback.is_utc_confirmed, time.uncertainty);
+  } else if (feedback.lacks_archive_quorum || !(correct_drift(time) || correct_drift(unrefined_time))) {
     // The outage's drift remains to be corrected. With a gateway that saves, that cannot wait for a confirmed time.
     return;
   }
@@ -121,7 +121,7 @@ void FootageStore::update_dates(MonotonicTime now, GatewayId gateway, const Feed
 }
 
 bool FootageStore::are_dates_provisional(MonotonicTime now) const {
-  return !has_final_time_ || now < precision_deadline_ ||
+  return !has_final_time_ || time_refiner_.is_waiting(now) ||
          (now - feedback_time_ > UtcAnchor::kMinOutage && now - outage_time_ < kMaxFeedbackWait);
 }
 

@@ -5,6 +5,7 @@
 #include "camera/clock_recorder.h"
 #include "camera/pending_verifier.h"
 #include "camera/spool.h"
+#include "camera/time_refiner.h"
 #include "camera/uplink.h"
 #include "camera/utc_anchor.h"
 
@@ -47,9 +48,10 @@ class FootageStore {
   }
 
  private:
-  // Whether to ignore the time of `feedback`, because it would settle a correction and a more precise one may follow.
-  bool defer_imprecise_time(MonotonicTime now, const FeedbackMessage& feedback);
-  void update_dates(MonotonicTime now, GatewayId gateway, const FeedbackMessage& feedback, bool is_final);
+  // Whether the time of `feedback` would settle a correction of the spool.
+  [[nodiscard]] bool needs_precise_time(MonotonicTime now, const FeedbackMessage& feedback) const;
+  void update_dates(MonotonicTime now, GatewayId gateway, const FeedbackMessage& feedback, GatewayTime time,
+                    bool is_final);
   [[nodiscard]] std::uint32_t choose_first_epoch(MonotonicTime now, const FeedbackMessage& feedback) const;
   void adopt_epoch(std::uint32_t epoch);
   [[nodiscard]] UtcTime get_provisional_time(MonotonicTime time) const;
@@ -82,8 +84,7 @@ class FootageStore {
   // Of the last feedback whose time utc_anchor_ has used, and end_sequence_ then.
   MonotonicTime feedback_time_ = kDistantPast;
   std::uint32_t feedback_sequence_ = 0;
-  // Until when a correction waits for a precise time.
-  MonotonicTime precision_deadline_ = kDistantPast;
+  TimeRefiner time_refiner_;
   // When the camera last had no route, or a gateway that could not save.
   MonotonicTime outage_time_ = kDistantPast;
   std::optional<PendingVerifier> verifier_;
