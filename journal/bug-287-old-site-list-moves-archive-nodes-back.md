@@ -10,4 +10,5 @@
 - **Tests.** `ProvisionTest.RefusesASiteListThatWouldUndoAMoveAfterARestore` and
   `RefusesASiteListThatWouldUndoASurveyWhicheverRegistryIsRestored`. Both failed without the fix.
 - **Cost.** An intended move takes a second run, which then also names the old host.
-- **Limit.** A gateway knows only its neighbors' radio addresses, so an outdated `address` is not detected.
+- **Open.** A gateway knows only its neighbors' radio addresses, so an outdated `address` is not detected. The registry would
+  have to record the addresses, which was not tried. `ProvisionTest.AcceptsAnOutdatedRadioAddressAfterARestore` is the expected failure.

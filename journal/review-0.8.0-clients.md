@@ -30,3 +30,6 @@ with its fix undone, and passed with it.
   "a first block that its StreamStart dates before the subscription is priming" has the same times and asserts the exact events.
 - **The script of bug 254** waited for an automatic click. The adapted copy waits 12 s after the offer, clicks the link with mouse
   events, and still requires the file. It passes.
+
+The author of the fix of bug 258 checked the changed expectation of `ARevocationIsListedUntilEachNodeIsConfirmed`. It is as strict: the loop
+applies both actions alike, and the revocation is still required.

@@ -8,6 +8,7 @@
 #include "gateway/http/credentials.h"
 #include "planning/certificate.h"
 #include "planning/plan_fixture.h"
+#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -432,6 +433,23 @@ TEST_F(ProvisionTest, RefusesASiteListThatWouldUndoAMoveAfterARestore) {
   provision_sites(make_sites(2, 2));
   provision_sites(make_sites(2, 1));
   EXPECT_EQ(read_file("pending/archive-0"), "restart 10.84.0.1 none 10.84.0.2\n");
+}
+
+TEST_F(ProvisionTest, AcceptsAnOutdatedRadioAddressAfterARestore) {
+  const std::string sites =
+      "id,role,lat,lon,address\ng,gateway,0,0,10.64.0.1\nr,relay,0,0.02,10.64.0.2\nc,camera,0,0.04,";
+  provision_sites(sites + "10.64.0.3\n");
+  const std::string backup = read_file("registry.toml");
+  provision_sites(sites + "10.64.0.4\n");
+  restore_backup(backup, "gateway-0");
+  bool is_refused = false;
+  try {
+    provision_sites(sites + "10.64.0.3\n");
+  } catch (const ConfigError& error) {
+    ASSERT_THAT(error.what(), HasSubstr("10.64.0.4"));
+    is_refused = true;
+  }
+  EXPECT_KNOWN_BUG(287, is_refused);
 }
 
 TEST_F(ProvisionTest, ARestoredPendingFileGetsTheCurrentHost) {
