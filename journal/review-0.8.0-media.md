@@ -18,7 +18,7 @@ An earlier case with slow timestamps and a looped clip also failed. It passes si
 ## Tried without a find
 
 Mock cameras on the real programs gave the same results as with 0.7.0 for B-frames at 5 frames a second, a slow start, a night rate
-without readings, and LF behind each reply. So did five of them while the node was paused at random. With those pauses, both
+without readings, and LF behind each reply. So did five mock cameras while the node was paused at random. With those pauses, both
 versions date a night rate without readings up to 2 s early.
 
 Through MediaMTX, an RTSP reader, FFmpeg's recorder and HLS were tried with H.264 and H.265, B-frames, open GOPs and large keyframes,
