@@ -25,7 +25,7 @@ All three are fixed, by the reviewer, so nobody else has checked those fixes.
   gateways started beside paused archive nodes. Its age stayed within 0.03 s of the first answer's.
 - The installed units: only the camera's has `ProcSubset=all`, and its exposure level is 1.5, like the relay's. No unit ran under systemd.
 - 120 s of recorded load with wired faults and 4 cameras. Every check of dates, snapshots, timelines and holds passed. The one check that failed
-  expects the last two cameras to be unwatched; the load was made for 8 cameras, and this was not pursued.
+  expects the last two cameras to be unwatched, but the load pins the first four.
 
 ## Replaced tests
 
