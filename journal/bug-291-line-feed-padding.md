@@ -8,6 +8,7 @@ rate, eight frames take longer than the hold of 1 s.
 many frames as with 0.7.0.
 **Tests.** `RtspSessionTest.ReportsPaddingWithoutTheInterleavedDataBehindIt` and
 `PaddingTest.LearnsPaddingBehindEveryPacketFromTheFirstFrame`.
-**Open.** CR or LF that follows only some frames, and never their last slice, is never learned. With LF behind each PPS alone, no
-frame was saved, against 875 with 0.7.0. No fix was tried: only a last slice can be verified, and trusting the byte is bug 236.
-`PaddingTest.LearnsNoLineFeedThatFollowsOnlyParameterSets` is the expected failure.
+**Parameter sets.** With LF behind each PPS alone, no frame was saved, against 875 with 0.7.0. Padding behind a parameter set now
+counts as such if the SDP or an earlier packet had the same set. The test is `KeepsARepeatedParameterSetThatALineFeedFollows`.
+**Open.** CR or LF that follows only some frames, and neither a parameter set nor their last slice, is never learned. Only a last
+slice can be verified, and trusting the byte is bug 236. `LearnsNoLineFeedThatFollowsOnlyTheFirstSlicesOfKeyframes` is the expected failure.

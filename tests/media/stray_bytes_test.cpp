@@ -232,12 +232,20 @@ TEST_F(PaddingTest, LearnsPaddingBehindEveryPacketFromTheFirstFrame) {
   }
 }
 
+TEST_F(PaddingTest, KeepsARepeatedParameterSetThatALineFeedFollows) {
+  start_stream(kFrameCount);
+  play([](std::size_t /*index*/, Bytes& packet) { return (packet.at(12) & 0x1F) == 8 ? Bytes{'\n'} : Bytes{}; });
+  // This SDP has no parameter sets, so the first GOP is lost.
+  EXPECT_EQ(join_frame_data(frames), join_frame_data(slice(source_frames, 10, kFrameCount)));
+}
+
 // Only a frame's last slice can be verified.
-TEST_F(PaddingTest, LearnsNoLineFeedThatFollowsOnlyParameterSets) {
+TEST_F(PaddingTest, LearnsNoLineFeedThatFollowsOnlyTheFirstSlicesOfKeyframes) {
+  encoder_options = kH264 + " -slices 2";
   start_stream(kFrameCount);
   int padded_count = 0;
   play([&](std::size_t /*index*/, Bytes& packet) {
-    if ((packet.at(12) & 0x1F) != 8) return Bytes{};
+    if ((packet.at(12) & 0x1F) != 5) return Bytes{};
     ++padded_count;
     return Bytes{'\n'};
   });

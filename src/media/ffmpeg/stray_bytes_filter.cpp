@@ -1,11 +1,16 @@
 #include "media/ffmpeg/stray_bytes_filter.h"
 
+#include <algorithm>
+
+#include "media/nal_unit.h"
+
 namespace ridgeline {
 namespace {
 
 // Leaves a held frame half of its time to be live.
 constexpr Duration kMaxHoldDuration = kLiveDeadline / 2;
 constexpr std::size_t kMaxHeldBytes = std::size_t{16} << 20;
+constexpr std::size_t kMaxParameterSetBytes = 4096;
 
 }  // namespace
 
@@ -13,14 +18,19 @@ void StrayBytesFilter::push_packet(MonotonicTime now, ByteView data, const Bytes
   if (data.empty()) return;
   detector_.add_packet(data);
   detector_.check_zero_padding(stray_bytes);
+  is_known_parameter_set_ = record_parameter_set(data);
   held_bytes_ += data.size();
-  held_packets_.push_back(
-      {{now, {data.begin(), data.end()}}, stray_bytes, detector_.get_packet_ticks(), detector_.has_marker()});
+  held_packets_.push_back({{now, {data.begin(), data.end()}},
+                           stray_bytes,
+                           detector_.get_packet_ticks(),
+                           detector_.has_marker(),
+                           is_known_parameter_set_});
 }
 
 void StrayBytesFilter::push_stray_bytes(MonotonicTime now, const Bytes& stray_bytes) {
   detector_.add_stray_bytes(stray_bytes);
-  if (held_packets_.empty()) held_packets_.push_back({{now}, {}, detector_.get_packet_ticks(), detector_.has_marker()});
+  if (held_packets_.empty())
+    held_packets_.push_back({{now}, {}, detector_.get_packet_ticks(), detector_.has_marker(), is_known_parameter_set_});
   held_packets_.back().stray_bytes = stray_bytes;
 }
 
@@ -42,10 +52,20 @@ std::optional<StrayBytesFilter::Packet> StrayBytesFilter::pop_packet(MonotonicTi
   return std::nullopt;
 }
 
+bool StrayBytesFilter::record_parameter_set(ByteView packet) {
+  const std::optional<RtpPacket> header = parse_rtp_packet(packet);
+  if (!header || header->payload.empty() || !is_parameter_set(classify_nal_unit(codec_, header->payload))) return false;
+  const auto is_same = [&](ByteView known) { return std::ranges::equal(known, header->payload); };
+  if (std::ranges::any_of(split_annex_b(parameter_sets_), is_same)) return true;
+  if (parameter_sets_.size() > kMaxParameterSetBytes) parameter_sets_.clear();
+  append_nal_unit(header->payload, parameter_sets_);
+  return false;
+}
+
 bool StrayBytesFilter::is_intact(const HeldPacket& held) const {
   if (held.stray_bytes.empty() || detector_.is_separator(held.stray_bytes, held.has_marker)) return true;
-  // A camera may pad only its RTCP, which holds no video.
-  return is_padding(held.stray_bytes) && parse_sender_report(held.packet.data);
+  // A camera may pad only its RTCP or its parameter sets, which no decoder verifies.
+  return is_padding(held.stray_bytes) && (held.is_known_parameter_set || parse_sender_report(held.packet.data));
 }
 
 }  // namespace ridgeline
