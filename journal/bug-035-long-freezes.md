@@ -40,7 +40,7 @@ A head that bids only 1.3 s, or is shed at the usual wait, gained little. Raisin
 
 **Open.** A route that cannot carry every head still freezes some pictures for a GOP, and a boot's first GOP has no head, since its length is unknown.
 `Overload.WithALongGopAndNoSubstreamFreezesPicturesIfItIsSevere` is the expected failure. An outage of over 3.5 s also costs the rest of its GOP
-(`LongFreeze.AfterALongOutageWithinAVeryLongGop`). Recovering a whole GOP would need every gateway and player to keep it, which was not tried. **Cost:** heads also outbid cameras with few watchers.
+(`LongFreeze.AfterALongOutageWithinAVeryLongGop`). Recovering a whole GOP would need every gateway and player to keep it, which was not tried. Heads also outbid watched cameras, until [bug 301](bug-301-gop-heads-displace-watched-camera.md) changed their bids.
 
 ## Slow radios, and relays short of CPU time
 

@@ -31,3 +31,5 @@ Resuming faster whenever the price was low made an overloaded route's cameras re
 seconds, which then kept the radios busy. That looks like overload to the camera, and to relays, which expire video. So 8 of the 72 runs of 180 blocks decode only 96 to 98.9%.
 
 **Cost.** A bottleneck that utilization does not show can cause shedding 8 s later. A camera that stops sending gets its last reports up to 6 s later.
+
+That delay froze pictures on half-duplex radios. [Bug 302's fix](bug-302-half-duplex-overload-is-taken-for-fade.md) raised the share shed to a mean of 0.047, and at most 0.38.

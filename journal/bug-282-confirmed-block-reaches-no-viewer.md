@@ -15,3 +15,4 @@
 - **Test.** `LongFreeze.WithALongGopWhenTheGatewayLosesItsWiredLink`.
 - **Limit.** Without a substream, the blocks are not sent again without link retries or on a congested route.
 - **Cost.** A camera cannot tell this fault from a crash, after which it resends needlessly: its send ratio over 14 s rose from 1.06 to 1.12.
+  That overloaded busy routes, so [bug 303](bug-303-resend-after-gateway-crash-overloads-route.md) limited the resends.

@@ -127,8 +127,10 @@ class Camera final : public Node {
 
   [[nodiscard]] RateController::Conditions measure_conditions(MonotonicTime now) const {
     const GatewayClient& client = uplink_.gateway_client;
+    const MonotonicTime picture_time = main_stream_.sender.get_picture_time();
     return {.price = client.get_route().price,
             .load_cost = client.get_route().load_cost,
+            .hidden_cost = client.get_route().routing_cost - client.get_route().load_cost,
             .cpu_delay = client.get_route().cpu_delay,
             .is_connected = client.is_connected(),
             .watcher_count = client.get_watcher_count(now),
@@ -139,7 +141,9 @@ class Camera final : public Node {
             .has_overdue_block = main_stream_.sender.has_overdue_block(now),
             .confirmation_wait = main_stream_.sender.get_confirmation_wait(now),
             .confirmation_timeout = main_stream_.sender.get_confirmation_timeout(),
-            .picture_time = main_stream_.sender.get_picture_time()};
+            .picture_time = picture_time,
+            .freeze_duration =
+                now - std::max(picture_time, substream_ ? substream_->sender.get_picture_time() : kDistantPast)};
   }
 
   [[nodiscard]] StatusMessage make_status(MonotonicTime now) const {

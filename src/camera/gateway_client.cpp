@@ -215,6 +215,14 @@ bool GatewayClient::has_failed(GatewayId gateway) const {
          (primary_route && route->distance_m > primary_route->distance_m + kImmediateSwitchMarginM);
 }
 
+// An isolated gateway stays reachable at a great distance, unless nearer ones displace it from the routing table.
+bool GatewayClient::may_be_isolated(GatewayId gateway) const {
+  const RoutingTable& table = mesh_.get_routing_table();
+  const Route* const route = table.find_route(gateway);
+  if (route && route->is_reachable()) return route->distance_m > get_route().distance_m + kImmediateSwitchMarginM;
+  return std::cmp_equal(std::ranges::count_if(table.get_routes(), &Route::is_reachable), kMaxReachableRoutes);
+}
+
 RouteAdvertisement GatewayClient::get_route() const {
   const Route* const route = primary_ ? mesh_.get_routing_table().find_route(*primary_) : nullptr;
   return route ? *route : Route{};

@@ -34,6 +34,8 @@ class GatewayClient {
   [[nodiscard]] bool can_save() const;
   // Whether a gateway that has been the primary is unreachable, silent, or a last resort that the primary is not.
   [[nodiscard]] bool has_failed(GatewayId gateway) const;
+  // Whether a failed `gateway` may have lost its wired link, as opposed to its process or its route.
+  [[nodiscard]] bool may_be_isolated(GatewayId gateway) const;
   // To the primary gateway. Its costs are 0 during an outage.
   [[nodiscard]] RouteAdvertisement get_route() const;
   [[nodiscard]] bool is_watched(MonotonicTime now) const { return now < watched_until_; }

@@ -135,7 +135,8 @@ void LiveSender::confirm_block(MonotonicTime now, GatewayId gateway, Entry& entr
   entry.is_confirmed = true;
   entry.gateway = gateway;
   entry.confirmation_time = now;
-  if (is_in_long_gop(entry)) entry.confirmed_block = std::move(entry.block);
+  if (is_in_long_gop(entry) && uplink_.rate_controller.may_resend_confirmed_blocks())
+    entry.confirmed_block = std::move(entry.block);
   entry.block.reset();
 }
 
@@ -145,13 +146,19 @@ bool LiveSender::has_left_failed_gateway(GatewayId gateway) const {
 }
 
 // A gateway confirms blocks until it notices that it is cut off from its viewers. The main stream then counts as
-// broken, which starts the substream. Without one, the blocks of a long GOP are sent again.
+// broken, which starts the substream.
 void LiveSender::revoke_confirmation(MonotonicTime now, Entry& entry) {
   if (stream_ != StreamKind::kMain || !entry.is_confirmed || now - entry.confirmation_time > kMaxIsolationDelay) return;
   if (!has_left_failed_gateway(entry.gateway)) return;
   entry.is_confirmed = false;
   entry.overdue_time = now;
-  if (is_in_long_gop(entry) && may_repair(now, entry)) entry.block = std::exchange(entry.confirmed_block, std::nullopt);
+}
+
+// A gateway that has crashed has forwarded what it confirmed, and resending that could overload the remaining routes.
+void LiveSender::resend_revoked_block(MonotonicTime now, Entry& entry) {
+  if (entry.is_confirmed || !entry.confirmed_block || !uplink_.gateway_client.may_be_isolated(entry.gateway)) return;
+  if (is_in_long_gop(entry) && may_repair(now, entry)) entry.block = std::move(entry.confirmed_block);
+  entry.confirmed_block.reset();
 }
 
 MonotonicTime LiveSender::poll(MonotonicTime now) {
@@ -167,6 +174,7 @@ MonotonicTime LiveSender::poll(MonotonicTime now) {
   const Entry* previous = nullptr;
   for (Entry& entry : entries_) {
     revoke_confirmation(now, entry);
+    resend_revoked_block(now, entry);
     if (entry.block) {
       follow_primary(now, entry);
       deadline = std::min(deadline, send_symbols(now, entry, previous));

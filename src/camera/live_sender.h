@@ -101,6 +101,7 @@ class LiveSender {
   void confirm_block(MonotonicTime now, GatewayId gateway, Entry& entry);
   [[nodiscard]] bool has_left_failed_gateway(GatewayId gateway) const;
   void revoke_confirmation(MonotonicTime now, Entry& entry);
+  void resend_revoked_block(MonotonicTime now, Entry& entry);
   [[nodiscard]] bool is_in_long_gop(const Entry& entry) const;
   [[nodiscard]] Duration get_max_repair_age(const Entry& entry) const;
   [[nodiscard]] bool may_repair(MonotonicTime now, const Entry& entry, bool is_small = false) const;

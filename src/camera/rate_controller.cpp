@@ -49,7 +49,7 @@ constexpr Duration kMaxSparePrice = 15ms;
 constexpr double kShedPressure = 5;
 // A route's cameras then shed together. If the unwatched ones also resumed together, they would overload it again.
 constexpr double kMinPacedPressure = 1.5;
-// That limit is per this much time, and doubles with each such time for which the route's radios are idle.
+// That limit is per this much time, and doubles with each such time for which the route has cost less than kIdleCost.
 constexpr Duration kResumeInterval = 2s;
 // A route whose radios cost this little this recently is in a fade, which shedding would not shorten.
 constexpr double kIdleCost = 3;
@@ -79,10 +79,10 @@ constexpr Duration kMinCatchUpKeyframeWait = 3s;
 constexpr Duration kCatchUpDuration = 2s;
 // Each GOP's head ends this long before the next keyframe.
 constexpr Duration kMaxGopTail = kMaxPictureAge - kBlockDuration;
-// Passes the queue of an unwatched camera that has not shed yet.
-constexpr Duration kMinGopHeadBid = kProbation + kBidRange + kShedDelay;
 // Beyond this wait for a confirmation, the head is broken, and its rest is not worth sending.
 constexpr Duration kMaxGopHeadWait = kLiveDeadline + kBlockDuration;
+// Heads outbid tails by this much. A longer queue is of heads alone, and would make the watched cameras shed too.
+constexpr Duration kMaxGopHeadPrice = kProbation;
 // Longer than a usual GOP.
 constexpr Duration kShedDecisionLifetime = 5s;
 
@@ -134,16 +134,18 @@ void RateController::set_conditions(MonotonicTime now, const Conditions& conditi
       std::lerp(is_busy ? 1.0 : 0.0, busy_share_, std::exp(-std::min(elapsed_s, 1.0) / to_seconds(kBusyMemory)));
   // Without link retries, a lost confirmation is the usual cause, and predicts no loss.
   if (conditions.has_overdue_block && has_reliable_feedback_) overdue_time_ = now;
-  // The sender in a fade has a queue but an idle radio, so the price explains the whole load cost.
-  const bool is_idle = conditions.load_cost < kIdleCost ||
-                       std::abs(conditions.load_cost - compute_price_cost(conditions.price)) < kIdleCost;
-  (is_idle ? idle_time_ : busy_time_) = now;
+  // The sender in a fade has a queue but an idle radio, so the price explains the whole cost.
+  const double airtime_cost = conditions.load_cost + conditions.hidden_cost - compute_price_cost(conditions.price);
+  if (std::abs(airtime_cost) < kIdleCost) idle_time_ = now;
+  (conditions.load_cost < kIdleCost ? idle_time_ : busy_time_) = now;
   if (conditions.price <= kCongestedPrice) low_price_time_ = now;
 }
 
 bool RateController::has_lasting_overload() const {
-  return (conditions_time_ - idle_time_ > kMaxFadeDuration ||
-          conditions_time_ - low_price_time_ > kMaxIdleQueueDuration) &&
+  const Duration queue_duration = conditions_time_ - low_price_time_;
+  // An overload can look like a fade. Shedding at a keyframe must still end the freeze within kMaxPictureAge.
+  const bool is_frozen = std::min(queue_duration, conditions_.freeze_duration) > kMaxPictureAge / 2;
+  return (conditions_time_ - idle_time_ > kMaxFadeDuration || queue_duration > kMaxIdleQueueDuration || is_frozen) &&
          compute_pressure() > kShedPressure;
 }
 
@@ -160,10 +162,10 @@ double RateController::compute_rank() const {
   return is_watched() ? 1 - 1 / (conditions_.watcher_count + share) : share;
 }
 
-Duration RateController::compute_bid() const {
+Duration RateController::compute_bid(double probation_share) const {
   const double rank = compute_rank();
   return is_watched() ? kMinWatchedBid + from_seconds(rank * std::sqrt(rank) * to_seconds(kWatchedBidRange))
-                      : from_seconds((1 - shed_share_) * to_seconds(kProbation) + rank * to_seconds(kBidRange));
+                      : from_seconds((1 - probation_share) * to_seconds(kProbation) + rank * to_seconds(kBidRange));
 }
 
 double RateController::compute_pressure() const {
@@ -185,6 +187,8 @@ void RateController::start_gop(MonotonicTime capture_time) {
   const MonotonicTime previous_time = std::min(std::exchange(gop_start_time_, capture_time), capture_time);
   gop_head_end_time_ = capture_time + (capture_time - previous_time) - kMaxGopTail;
 }
+
+bool RateController::has_gop_head() const { return !has_substream() && gop_head_end_time_ > gop_start_time_; }
 
 // No bid shortens a wait for the CPU.
 bool RateController::is_in_gop_head(MonotonicTime capture_time) const {
@@ -210,7 +214,8 @@ RateController::Admission RateController::admit_main_frame(MonotonicTime now, bo
         !random_.draw_bernoulli(std::exp(-std::max(compute_min_pressure(), compute_pressure()) - cpu_pressure));
   }
   const std::optional<Admission> refresh_admission = is_keyframe ? admit_refresh_keyframe(now) : std::nullopt;
-  is_shedding_deferred_ = is_shedding_ && is_in_gop_head(now) && (is_keyframe || can_continue);
+  is_shedding_deferred_ =
+      is_shedding_ && is_in_gop_head(now) && (is_keyframe || can_continue) && conditions_.price < kMaxGopHeadPrice;
   is_shedding_ = is_shedding_ && !is_shedding_deferred_;
   return refresh_admission.value_or(is_shedding_ ? Admission::kShed : Admission::kSend);
 }
@@ -259,12 +264,17 @@ bool RateController::has_long_gop() const {
   return !has_substream() && (conditions_.gop_duration == 0us || conditions_.gop_duration > kMinCatchUpKeyframeWait);
 }
 
+bool RateController::may_resend_confirmed_blocks() const {
+  return conditions_.gop_duration == 0us || conditions_.gop_duration > kMaxGopTail;
+}
+
 bool RateController::is_saturated() const { return mean_load_cost_ > kFreeCost; }
 
 PacketClass RateController::make_live_class(Priority priority) const {
   // Of essential video, only refresh keyframes bid, or the same cameras would always lose their picture first.
   if (priority == Priority::kEssential) return {.priority = priority};
-  return {.priority = priority, .bid = std::chrono::floor<Bid>(compute_bid())};
+  // The tail of a GOP yields to the heads, which must not outbid watched cameras.
+  return {.priority = priority, .bid = std::chrono::floor<Bid>(compute_bid(has_gop_head() ? 1 : shed_share_))};
 }
 
 PacketClass RateController::get_main_class(bool is_essential) const {
@@ -275,8 +285,7 @@ PacketClass RateController::get_main_class(bool is_essential) const {
 // Where the heads alone overload the route, the ranks keep those of some cameras whole.
 PacketClass RateController::get_gop_head_class() const {
   PacketClass packet_class = get_main_class(/*is_essential=*/false);
-  const Duration bid = kMinGopHeadBid + from_seconds(compute_rank() * to_seconds(kBidRange));
-  packet_class.bid = std::max(packet_class.bid, std::chrono::floor<Bid>(bid));
+  packet_class.bid = std::chrono::floor<Bid>(compute_bid(/*probation_share=*/0));
   return packet_class;
 }
 

@@ -26,6 +26,8 @@ class RateController {
     // Of the route to the primary gateway.
     Duration price{};
     double load_cost = 0;
+    // The part of the routing cost that is from airtime which utilization misses, as on half-duplex radios.
+    double hidden_cost = 0;
     Duration cpu_delay{};
     // The primary gateway is reachable and answers.
     bool is_connected = false;
@@ -45,6 +47,8 @@ class RateController {
     Duration confirmation_timeout{};
     // LiveSender::get_picture_time() of the main stream.
     MonotonicTime picture_time = kDistantPast;
+    // The time since the later of the two streams' picture times.
+    Duration freeze_duration{};
   };
   // The last two are for the refresh keyframes of a camera without a substream. With kSendDemoted they have the main
   // stream's priority, below that of all substreams.
@@ -68,11 +72,14 @@ class RateController {
   [[nodiscard]] bool may_expire_video() const;
   [[nodiscard]] PacketClass get_main_class(bool is_essential) const;
   // Without a substream, a long GOP has a head: the video that viewers need so that the next keyframe follows within
-  // promise 5's limit. The head outbids ordinary main video, and shedding starts only at its end.
+  // promise 5's limit. The head outbids the rest of every such GOP, and shedding starts only at its end.
+  [[nodiscard]] bool has_gop_head() const;
   [[nodiscard]] bool is_in_gop_head(MonotonicTime capture_time) const;
   [[nodiscard]] PacketClass get_gop_head_class() const;
   // One lost block can freeze the picture beyond promise 5's limit, since viewers must wait for the next keyframe.
   [[nodiscard]] bool has_long_gop() const;
+  // Every camera of a gateway resends at once, so this holds only where the next keyframe could come too late.
+  [[nodiscard]] bool may_resend_confirmed_blocks() const;
   // Whether to send the blocks that an outage has skipped, if viewers would otherwise wait for `keyframe_wait`.
   [[nodiscard]] bool is_catch_up_needed(Duration keyframe_wait) const;
   // With limited link retries, pauses backfill, which would send the same blocks and their repair symbols again.
@@ -113,7 +120,8 @@ class RateController {
   [[nodiscard]] bool is_saturated() const;
   // In [0, 1], among the watched cameras or among the others. Higher is served first.
   [[nodiscard]] double compute_rank() const;
-  [[nodiscard]] Duration compute_bid() const;
+  // `probation_share`, from 0 to 1, lowers the bid of an unwatched camera.
+  [[nodiscard]] Duration compute_bid(double probation_share) const;
   // The route's load beyond what this camera tolerates. Each unit makes resuming e times less likely.
   [[nodiscard]] double compute_pressure() const;
   // For a route without reliable feedback.
@@ -149,7 +157,7 @@ class RateController {
   double mean_load_cost_ = 0;
   // When a block was last overdue.
   MonotonicTime overdue_time_ = kDistantPast;
-  // When the route's radios were last idle and last busy, and when its price last showed no congestion.
+  // When the route's radios were last idle, when it last had load or a queue, and when it last was not congested.
   MonotonicTime idle_time_ = kDistantPast;
   MonotonicTime busy_time_ = kDistantPast;
   MonotonicTime low_price_time_ = kDistantPast;

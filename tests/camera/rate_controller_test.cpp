@@ -139,6 +139,42 @@ TEST(RateControllerTest, WithoutLinkRetriesToleratesALongerQueueWhileTheRadiosAr
   }
 }
 
+TEST(RateControllerTest, WithoutLinkRetriesHiddenAirtimeOrAFreezeIsNotTakenForAFade) {
+  Conditions fade = make_conditions(kExtremePrice);
+  fade.load_cost = compute_price_cost(kExtremePrice);
+  Conditions half_duplex = fade;
+  half_duplex.hidden_cost = 6;
+  Conditions frozen = fade;
+  frozen.freeze_duration = 3s;
+  for (const Conditions& conditions : {half_duplex, frozen}) {
+    RateController controller({.link_retry_limit = 0}, 1);
+    controller.set_conditions(kNow, make_conditions(0ms));
+    for (const Duration elapsed : {2s, 5s}) {
+      controller.set_conditions(kNow + elapsed, conditions);
+      EXPECT_EQ(controller.admit_main_frame(kNow + elapsed, true), elapsed < 4s ? Admission::kSend : Admission::kShed);
+    }
+  }
+}
+
+TEST(RateControllerTest, AnUnwatchedGopHeadOutbidsEveryTailAndNoWatchedCamera) {
+  const auto make_controller = [](std::uint64_t seed, int watcher_count, bool has_substream) {
+    RateController controller({}, seed);
+    Conditions conditions = make_conditions(0ms);
+    conditions.watcher_count = watcher_count;
+    conditions.has_substream = has_substream;
+    controller.set_conditions(kNow, conditions);
+    controller.start_gop(kNow - 8s);
+    controller.start_gop(kNow);
+    return controller;
+  };
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    const Bid head_bid = make_controller(seed, 0, false).get_gop_head_class().bid;
+    EXPECT_GT(head_bid, make_controller(seed + 1, 0, false).get_main_class(false).bid);
+    for (const bool has_substream : {false, true})
+      EXPECT_LT(head_bid, make_controller(seed + 1, 1, has_substream).get_main_class(false).bid);
+  }
+}
+
 TEST(RateControllerTest, WithoutLinkRetriesEveryCameraResumesOnARouteThatStaysIdle) {
   Conditions overloaded = make_conditions(0ms);
   overloaded.load_cost = 60;
@@ -154,7 +190,7 @@ TEST(RateControllerTest, WithoutASubstreamShedsOnlyTheLastSecondsOfALongGop) {
   for (const bool has_substream : {false, true}) {
     RateController controller({}, 1);
     Conditions conditions = make_failing_conditions();
-    conditions.price = kExtremePrice;
+    conditions.load_cost = 60;
     conditions.has_substream = has_substream;
     ASSERT_EQ(admit_frame(controller, conditions, false), Admission::kShed);
     controller.start_gop(kNow - 8s);
@@ -163,6 +199,17 @@ TEST(RateControllerTest, WithoutASubstreamShedsOnlyTheLastSecondsOfALongGop) {
     EXPECT_EQ(controller.admit_main_frame(kNow + 3400ms, false) == Admission::kShed, has_substream);
     EXPECT_EQ(controller.admit_main_frame(kNow + 3600ms, false), Admission::kShed);
   }
+}
+
+TEST(RateControllerTest, ShedsAGopHeadIfTheHeadsAloneOverloadTheRoute) {
+  RateController controller({}, 1);
+  Conditions conditions = make_failing_conditions();
+  conditions.has_substream = false;
+  controller.start_gop(kNow - 8s);
+  controller.start_gop(kNow);
+  ASSERT_EQ(admit_frame(controller, conditions, false), Admission::kSend);
+  conditions.price = 1s;
+  EXPECT_EQ(admit_frame(controller, conditions, false), Admission::kShed);
 }
 
 TEST(RateControllerTest, AllowsASmallRepairInCongestionUntilItSheds) {

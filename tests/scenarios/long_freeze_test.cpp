@@ -56,6 +56,18 @@ TEST(LongFreeze, WithALongGopWhenTheGatewayLosesItsWiredLink) {
   }
 }
 
+// The isolated gateway leaves the cameras' routing tables, as one that has crashed does.
+TEST(LongFreeze, WithALongGopWhenOneOfFourGatewaysLosesItsWiredLink) {
+  for (const char* seed : {"seed=1", "seed=2", "seed=3"}) {
+    SCOPED_TRACE(seed);
+    const ScenarioRun run(
+        kSmallValley + make_event("isolate_wired", "gateway:0", 2.1),
+        {seed, "topology.gateway_positions_km=[[2, 2], [2, 6], [13, 2], [13, 6]]", "topology.camera_hops=[2, 4]",
+         "topology.camera_count=8", "video.substream_ratio=0", "video.gop_s=10", "warmup_s=12", "duration_s=14"});
+    EXPECT_LE(run.get_figure("/longest_freeze_ms"), 2500);
+  }
+}
+
 // Four cameras behind the same two relays.
 constexpr const char* kChainWithoutSubstreams = R"(
 topology = {layout = "chain", hop_count = 3, camera_count = 4, gateway_count = 1}

@@ -65,6 +65,58 @@ TEST(Overload, WithALongGopAndNoSubstreamFreezesPicturesIfItIsSevere) {
   EXPECT_KNOWN_BUG(35, count_frozen_cameras("radio.load_factor=0.16", 1) == 0);
 }
 
+// Six cameras behind the same two relays, of which one is watched.
+constexpr const char* kSharedChain = R"(
+duration_s = 40
+topology = {layout = "chain", hop_count = 3, camera_count = 6, gateway_count = 1}
+viewers = {count = 1, cameras_per_viewer = 1, switch_interval_s = 0}
+video.bitrate_kbit_s = 400
+)";
+
+// Returns the mean of the report's `figure` over seeds 1 to `seed_count`.
+double measure_mean_figure(const std::string& text, std::vector<std::string> overrides, const char* figure,
+                           int seed_count = 12) {
+  double sum = 0;
+  overrides.emplace_back();
+  for (int seed = 1; seed <= seed_count; ++seed) {
+    overrides.back() = fmt::format("seed={}", seed);
+    const TemporaryDirectory directory;
+    const auto report = run_simulation(parse_scenario(text, "scenario.toml", overrides), {directory.get_path(), 1});
+    sum += report.at(figure).get<double>();
+  }
+  return sum / seed_count;
+}
+
+TEST(Overload, GopHeadsDoNotDisplaceAWatchedCamera) {
+  EXPECT_GE(measure_mean_figure(kSharedChain + make_event("throttle", "all_relays", 0, "factor = 0.35"),
+                                {"radio.rate_mbit_s=10", "video.substream_ratio=0", "video.gop_s=6", "warmup_s=14"},
+                                "watched_viewable_ratio"),
+            0.75);
+}
+
+TEST(Overload, OfHalfDuplexRadiosWithoutLinkRetriesIsNotTakenForAFade) {
+  EXPECT_LE(measure_mean_figure(kSharedChain + make_event("throttle", "all_relays", 0, "factor = 0.45"),
+                                {"protocol.link_retry_limit=0", "radio.loss=[0.02, 0.1]", "radio.rate_mbit_s=20",
+                                 "radio.half_duplex=true", "radio.access_overhead_us=300", "warmup_s=12"},
+                                "longest_freeze_ms"),
+            3500);
+}
+
+// The remaining gateway's routes have little airtime to spare.
+double measure_shed_ratio_after_gateway_fault(const char* action, const char* gop) {
+  return measure_mean_figure(kSmallValley + make_event(action, "gateway:0", 3),
+                             {"radio.load_factor=0.07", "video.substream_ratio=0", gop, "warmup_s=10"}, "shed_ratio",
+                             6);
+}
+
+TEST(Overload, IsNotCausedByResendsAfterAGatewayCrash) {
+  EXPECT_LE(measure_shed_ratio_after_gateway_fault("kill", "video.gop_s=4.8"), 0.035);
+}
+
+TEST(Overload, IsNotCausedByResendsOfAShortGopAfterAWiredOutage) {
+  EXPECT_LE(measure_shed_ratio_after_gateway_fault("isolate_wired", "video.gop_s=4"), 0.035);
+}
+
 TEST(Overload, AfterRelayFailuresLeavesNoLongGapThatIsNotShed) {
   for (const char* seed : {"seed=1", "seed=2", "seed=3"}) {
     SCOPED_TRACE(seed);
