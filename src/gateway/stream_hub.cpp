@@ -288,6 +288,7 @@ void StreamHub::discard_keyframe_cache(CameraId id, Camera& camera) {
   if (!picture || picture->gateway == self_) return;
   router_.cancel_requests(*std::exchange(camera.upstream, std::nullopt));
   for (const StreamKind stream : kStreamKinds) camera.buffers[stream].clear_cache();
+  for (Subscriber* subscriber : camera.subscribers) subscriber->exclude_past_blocks(id);
 }
 
 void StreamHub::poll(MonotonicTime now) {

@@ -70,6 +70,13 @@ void Subscriber::set_subscription(const SubscribeStreams& request, Kind kind) {
   subscription.kind = kind;
 }
 
+void Subscriber::exclude_past_blocks(CameraId camera) {
+  for (const StreamKind stream : kStreamKinds) {
+    Cursor& cursor = subscriptions_.at(camera).cursors[stream];
+    cursor.first_recoverable_block = cursor.next_block;
+  }
+}
+
 void Subscriber::offer_block(MonotonicTime now, const LiveBlock& block) {
   const BlockHeader& header = block.block.header;
   Subscription& subscription = subscriptions_.at(header.camera);
@@ -77,7 +84,7 @@ void Subscriber::offer_block(MonotonicTime now, const LiveBlock& block) {
   if (!options.has_stream(header.stream) || (options.is_keyframes_only && !header.is_keyframe)) return;
   Cursor& cursor = subscription.cursors[header.stream];
   if (header.id < cursor.next_block) {
-    if (!options.has_recovered_blocks) return;
+    if (!options.has_recovered_blocks || header.id < cursor.first_recoverable_block) return;
     queue_.push_back({now, header.camera, subscription.id, RecoveredBlock{block}});
   } else {
     if (cursor.next_block == BlockId{} && subscription.kind == Kind::kStreams && !is_peer())

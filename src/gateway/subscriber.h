@@ -34,6 +34,8 @@ class Subscriber {
   struct Cursor {
     // An earlier block can only be recovered.
     BlockId next_block;
+    // An earlier block may be a repeat, so it is not recovered.
+    BlockId first_recoverable_block;
     // The blocks that have had early frames, and are not complete.
     std::map<BlockId, Progress> open_blocks;
     // A block has expired in the queue, so nothing before the next keyframe can be decoded.
@@ -66,6 +68,9 @@ class Subscriber {
   // Requires a subscription to `camera`.
   void set_watcher_count(CameraId camera, int count) { subscriptions_.at(camera).watcher_count = count; }
   void remove_subscription(CameraId camera) { subscriptions_.erase(camera); }
+
+  // Call when the gateway forgets which of the camera's blocks it has offered. Requires a subscription.
+  void exclude_past_blocks(CameraId camera);
 
   // These require a subscription to the camera and has_clock(). They send at once unless the window is full.
   void offer_block(MonotonicTime now, const LiveBlock& block);

@@ -215,6 +215,20 @@ TEST(Lookback, HasNoHoleAfterAKeyframesOnlySubscription) {
     EXPECT_EQ(keyframes[index].first.sequence, keyframes[index - 1].first.sequence + 3);
 }
 
+TEST(Lookback, RepeatsNoKeyframeWhenAFullSubscriptionRefillsTheCache) {
+  TestCluster cluster(2);
+  cluster.add_camera(0, 0).gop_block_count = 3;
+  TestViewer& keyframe_viewer = cluster.add_viewer({1});
+  TestViewer& viewer = cluster.add_viewer({1});
+  cluster.run_for(3s);
+  keyframe_viewer.subscribe(0, {.is_keyframes_only = true, .has_recovered_blocks = true});
+  cluster.run_for(4s);
+  viewer.subscribe(0);
+  cluster.run_for(3s);
+  EXPECT_GE(keyframe_viewer.get_records(Kind::kLive).size(), 4);
+  EXPECT_THAT(keyframe_viewer.recovered_blocks, IsEmpty());
+}
+
 TEST_P(Delivery, ResubscribingPrimesFromCurrentVideo) {
   start_watching();
   viewer.get_client().unsubscribe(viewer.get_time(), 0);
