@@ -226,7 +226,11 @@ TEST(Lookback, RepeatsNoKeyframeWhenAFullSubscriptionRefillsTheCache) {
   viewer.subscribe(0);
   cluster.run_for(3s);
   EXPECT_GE(keyframe_viewer.get_records(Kind::kLive).size(), 4);
-  EXPECT_THAT(keyframe_viewer.recovered_blocks, IsEmpty());
+  // The client drops a repeat, so only the gateway's count shows it.
+  std::size_t delivered_count = 0;
+  for (const TestViewer* subscriber : {&keyframe_viewer, &viewer})
+    delivered_count += subscriber->get_records(Kind::kLive).size() + subscriber->get_records(Kind::kPriming).size();
+  EXPECT_EQ(get_metric(cluster.get_gateway(1), "subscriber_blocks_sent_total"), delivered_count);
 }
 
 TEST_P(Delivery, ResubscribingPrimesFromCurrentVideo) {

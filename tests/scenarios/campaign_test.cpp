@@ -6,6 +6,7 @@
 
 #include "runtime/text_file.h"
 #include "scenarios/scenario_run.h"
+#include "support/known_bug.h"
 #include "support/temporary_directory.h"
 #include "testbed/model/fault_schedule.h"
 
@@ -49,6 +50,14 @@ INSTANTIATE_TEST_SUITE_P(Regressions, Campaign,
 INSTANTIATE_TEST_SUITE_P(LongLinks, Campaign,
                          testing::Values<std::uint64_t>(930268, 1200009, 1200587, 1201619, 1201622),
                          testing::PrintToStringParamName());
+
+// Blocks are live under a provisional epoch, and the next boot archives earlier pending blocks under a higher one.
+TEST(CampaignScenario, CheckRejectsAProvisionalEpochThatPrecedesAReboot) {
+  const TemporaryDirectory directory;
+  const std::optional<std::string> failure = run_campaign_seed(1700043, directory.get_path());
+  ASSERT_TRUE(!failure || failure->find("was captured after block") != std::string::npos) << failure.value_or("");
+  EXPECT_KNOWN_BUG(307, !failure);
+}
 
 // Its farthest camera is about 15 lossy hops of 30 ms away.
 TEST(CampaignScenario, MeetsTheLiveDeadlineOnALongRouteWithoutFaults) {
