@@ -13,18 +13,19 @@ constexpr std::size_t kMaxProbeCount = 5;
 constexpr Duration kMinLag = 200ms;
 // Half of the backlog after which Subscriber drops video.
 constexpr Duration kMaxDirectLagDuration = 500ms;
-// Longer, because tunnels often share their bottleneck.
-constexpr Duration kMaxTunnelLagDuration = 2s;
 // Of an EventRun. Each archive node in turn gets a probe, and some may not answer.
 constexpr Duration kMaxEventInterval = 300ms;
-// A tunnel that no other has replaced by then gives way to the direct link. Silence retracts routes after 300 ms.
+// A tunnel then gives way to the direct link. Silence retracts routes after 300 ms.
 constexpr Duration kTunnelSilenceTimeout = 250ms;
-constexpr Duration kTunnelLagTimeout = 2 * kMaxTunnelLagDuration;
+constexpr Duration kTunnelLagTimeout = 2 * kMaxDirectLagDuration;
 constexpr Duration kMinRedialDelay = 10s;
 constexpr Duration kMaxRedialDelay = 160s;
 constexpr int kRedialDelayFactor = 4;
+// After a pause, this gateway reads old heartbeats and probes, and its peers report on the pause for a round trip.
+constexpr Duration kPauseGracePeriod = 300ms;
 // In a probe reply, instead of a lag.
 constexpr std::uint64_t kSilenceMarker = UINT64_MAX;
+constexpr std::uint64_t kPauseMarker = 1;
 
 std::uint64_t to_sequence(MonotonicTime time) { return time.time_since_epoch().count(); }
 
@@ -69,7 +70,10 @@ std::size_t PeerRouter::get_backlog_bytes(NodeId node) const {
 }
 
 void PeerRouter::handle_connected(MonotonicTime now, NodeId node) {
-  if (is_peer(node)) peers_[node.index] = {now};
+  if (is_peer(node)) {
+    peers_[node.index] = {now};
+    backoffs_[node.index].end_time = kDistantPast;
+  }
   if (node.role == Role::kArchive) connected_archives_.insert(node);
   listener_.handle_connected(now, node);
 }
@@ -90,6 +94,7 @@ void PeerRouter::handle_message(MonotonicTime now, NodeId node, const Message& m
 }
 
 void PeerRouter::send_probes(MonotonicTime now) {
+  if (now - std::exchange(last_poll_time_, now) >= kProbeDelay) pause_end_time_ = now;
   const std::size_t archive_count = connected_archives_.size();
   for (std::size_t count = 0; count < std::min(kMaxProbeCount, archive_count); ++count) {
     const NodeId archive = get_archive(next_probe_index_++);
@@ -115,13 +120,19 @@ void PeerRouter::poll_peer(MonotonicTime now, GatewayId gateway) {
     record_lag(now, gateway);
     if (!connected_archives_.empty()) transport_.send(get_archive(lag_probe_index_), make_probe(now, gateway, lag));
   }
-  if (now >= backoffs_[gateway].end_time ||
-      (is_silent && now - peers_[gateway].last_input_time >= kTunnelSilenceTimeout))
-    redial_peer(gateway);
+  if (is_silent && now - peers_[gateway].last_input_time >= kTunnelSilenceTimeout) abandon_tunnel(now, gateway);
+  if (now >= backoffs_[gateway].end_time) redial_peer(gateway);
 }
 
 void PeerRouter::record_lag(MonotonicTime now, GatewayId gateway) {
-  if (peers_[gateway].lag.record_event(now) >= kTunnelLagTimeout) redial_peer(gateway);
+  if (peers_[gateway].lag.record_event(now) >= kTunnelLagTimeout) abandon_tunnel(now, gateway);
+}
+
+// The tunnel probably shares the link's bottleneck, where it carries less video than the link does.
+void PeerRouter::abandon_tunnel(MonotonicTime now, GatewayId gateway) {
+  if (!peers_[gateway].needs_redial) return;
+  backoffs_[gateway] = {.tunnel_failure_time = now};
+  redial_peer(gateway);
 }
 
 void PeerRouter::redial_peer(GatewayId gateway) {
@@ -142,10 +153,15 @@ bool PeerRouter::needs_tunnel(MonotonicTime now, GatewayId gateway) const {
          now - peer.last_input_time >= kProbeDelay;
 }
 
+// Whether this gateway has just been too busy to send heartbeats, which looks like a bad link to both sides.
+bool PeerRouter::has_paused(MonotonicTime now) const {
+  return now - last_poll_time_ >= kProbeDelay || now - pause_end_time_ < kPauseGracePeriod;
+}
+
 // The age of the peer's last heartbeat, or zero if that is usual for the connection, or out of date.
 Duration PeerRouter::get_lag(MonotonicTime now, GatewayId gateway) const {
   const Peer& peer = peers_[gateway];
-  const bool is_current = now - peer.last_input_time < kProbeDelay;
+  const bool is_current = now - peer.last_input_time < kProbeDelay && !has_paused(now);
   return is_current && peer.heartbeat_age - kMinLag >= peer.min_heartbeat_age ? peer.heartbeat_age : 0us;
 }
 
@@ -155,7 +171,8 @@ NodeId PeerRouter::get_archive(std::size_t index) const {
 
 void PeerRouter::handle_probe(MonotonicTime now, NodeId archive, const TunnelMessage& probe) {
   if (probe.gateway < self_) {
-    const std::uint64_t lag = needs_tunnel(now, probe.gateway) ? kSilenceMarker : get_lag(now, probe.gateway).count();
+    std::uint64_t lag = needs_tunnel(now, probe.gateway) ? kSilenceMarker : get_lag(now, probe.gateway).count();
+    if (has_paused(now)) lag = kPauseMarker;
     return transport_.send(archive,
                            encode_tunnel_message({TunnelMessageKind::kProbeReply, probe.gateway, lag, probe.sequence}));
   }
@@ -173,8 +190,11 @@ void PeerRouter::handle_probe_reply(MonotonicTime now, NodeId archive, const Tun
   if (reply.sequence < to_sequence(peer.open_time) || reply.sequence > to_sequence(now)) return;
   const MonotonicTime send_time{Duration{reply.sequence}};
   // Only a probe that was sent during the silence shows that a message is overdue, and not on its way. After a mere
-  // pause of either gateway, the message has arrived by now.
+  // pause of either gateway, the message has usually arrived by now.
   const bool is_input_silent = needs_tunnel(now, reply.gateway) && send_time >= peer.last_input_time + kProbeDelay;
+  const bool may_be_bad_link = !has_paused(now) && reply.tunnel_id != kPauseMarker &&
+                               now - backoffs_[reply.gateway].tunnel_failure_time >= kMaxRedialDelay;
+  if (!may_be_bad_link && !is_input_silent) return;
   // Until its first message, the peer may still be reporting on the previous connection.
   const bool is_output_silent = reply.tunnel_id == kSilenceMarker && send_time >= peer.first_probe_time &&
                                 now - peer.probe_time < kProbeDelay && peer.last_input_time > peer.open_time;
@@ -182,9 +202,10 @@ void PeerRouter::handle_probe_reply(MonotonicTime now, NodeId archive, const Tun
   if (!is_silent) {
     const auto lag = std::max<std::uint64_t>(reply.tunnel_id, get_lag(now, reply.gateway).count());
     if (std::cmp_less(lag, (now - send_time + kMinLag).count())) return;
-    if (peer.faster_replies.record_event(now) < (peer.tunnel ? kMaxTunnelLagDuration : kMaxDirectLagDuration)) return;
+    if (peer.tunnel || peer.faster_replies.record_event(now) < kMaxDirectLagDuration) return;
   }
-  if (!peer.tunnel) start_backoff(now, reply.gateway, is_silent);
+  // After a pause or in a shared bottleneck, a reply can overtake the heartbeat of a healthy link.
+  if (!peer.tunnel && may_be_bad_link) start_backoff(now, reply.gateway, is_silent);
   open_tunnel(now, {Role::kGateway, reply.gateway}, {archive, next_tunnel_id_++});
 }
 

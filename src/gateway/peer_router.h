@@ -85,15 +85,19 @@ class PeerRouter final : public WiredNetwork {
     // Empty before the first failure.
     std::optional<Duration> delay;
     MonotonicTime end_time = kDistantPast;
+    // For a while after it, only a silent link gets a tunnel, and is redialed at once.
+    MonotonicTime tunnel_failure_time = kDistantPast;
   };
 
   [[nodiscard]] bool is_peer(NodeId node) const;
   [[nodiscard]] bool is_tunneled(NodeId node) const { return is_peer(node) && peers_[node.index].tunnel; }
   [[nodiscard]] bool needs_tunnel(MonotonicTime now, GatewayId gateway) const;
+  [[nodiscard]] bool has_paused(MonotonicTime now) const;
   [[nodiscard]] Duration get_lag(MonotonicTime now, GatewayId gateway) const;
   [[nodiscard]] NodeId get_archive(std::size_t index) const;
   void poll_peer(MonotonicTime now, GatewayId gateway);
   void record_lag(MonotonicTime now, GatewayId gateway);
+  void abandon_tunnel(MonotonicTime now, GatewayId gateway);
   void redial_peer(GatewayId gateway);
   void handle_probe(MonotonicTime now, NodeId archive, const TunnelMessage& probe);
   void handle_probe_reply(MonotonicTime now, NodeId archive, const TunnelMessage& reply);
@@ -110,6 +114,8 @@ class PeerRouter final : public WiredNetwork {
   std::vector<RedialBackoff> backoffs_;
   std::set<NodeId> connected_archives_;
   std::uint64_t next_tunnel_id_;
+  MonotonicTime last_poll_time_ = kDistantPast;
+  MonotonicTime pause_end_time_ = kDistantPast;
   // For get_archive().
   std::size_t next_probe_index_ = 0;
   std::size_t lag_probe_index_ = 0;
