@@ -7,4 +7,4 @@
   `gateway_failover`. If the next connection is delayed too, the cause becomes `slow_connection`.
 - **Test.** `BadPath.ViewerReportsADeadPathAsAFailover`. The script played the main stream for 30 of 30 s.
 - **Limits.** A browser cannot see progress. The console leaves the path at its first stall, after 1.7 s, and calls that one stall `slow_connection`. Without another
-  connection that has been healthy for 3 s, both clients behave as before.
+  connection that has been healthy for 3 s, both clients behave as before. The console's label has an expected-failure test in `web/tests/unit/failover.test.ts`.

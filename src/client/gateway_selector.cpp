@@ -265,13 +265,21 @@ bool GatewaySelector::detect_bad_path(MonotonicTime now, Link& link, bool is_exp
   });
   PathHistory& path = link.path;
   if (has_delay || has_alternative) path.fault_time = now;
-  if (!has_alternative) return false;
+  if (!has_alternative) {
+    if (has_delay) end_avoidance(now);
+    return false;
+  }
   path.avoidance_duration = is_retry(now, link.get_connection())
                                 ? std::min(kAvoidanceFactor * path.avoidance_duration, kMaxAvoidance)
                                 : kMinAvoidance;
   path.avoidance_end_time = now + path.avoidance_duration;
   (is_dead ? presumed_failure_time_ : slow_failure_time_) = now;
   return true;
+}
+
+// If the last alternative is slow too, the video may need all paths together.
+void GatewaySelector::end_avoidance(MonotonicTime now) {
+  for (Link& link : links_) link.path.avoidance_end_time = std::min(link.path.avoidance_end_time, now);
 }
 
 // A bad path is better than none, so only while another gateway can forward the video.

@@ -120,6 +120,7 @@ class GatewaySelector {
   void maintain_connections(MonotonicTime now);
   [[nodiscard]] bool detect_bad_path(MonotonicTime now, Link& link, bool is_expired);
   [[nodiscard]] bool is_active_isolated() const;
+  void end_avoidance(MonotonicTime now);
   [[nodiscard]] bool is_avoided(MonotonicTime now, const Link& link) const;
   [[nodiscard]] bool has_failed(MonotonicTime now, const Link& link) const;
   Link* choose_replacement(MonotonicTime now);

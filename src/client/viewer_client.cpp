@@ -98,6 +98,8 @@ class ViewerClient::Implementation {
     MonotonicTime resume_deadline = kNever;
     // As GatewaySelector::is_failure_presumed() was at the last move.
     bool is_failure_presumed = false;
+    // The latest media arrived during a failover, so the blocks missing before it are the previous connection's.
+    bool is_resuming = false;
   };
 
   Subscription* find_subscription(CameraId camera, SubscriptionId id) {
@@ -125,6 +127,7 @@ class ViewerClient::Implementation {
     StreamCursor::Events events;
     revise_failover_cause(now, *subscription);
     StreamCursor& cursor = subscription->cursors[message.stream];
+    subscription->is_resuming = cursor.get_failover_cause().has_value();
     cursor.accept_media(now, message, events);
     // Later blocks are late because of this connection.
     if (message.gap_cause == GapCause::kSlowConnection && cursor.get_failover_cause())
@@ -197,7 +200,7 @@ class ViewerClient::Implementation {
   }
 
   void report_event(MonotonicTime now, const StreamKey& key, const StreamCursor::MissingRange& range) {
-    record_gap_cause(key, range.cause);
+    if (!subscriptions_.at(key.camera).is_resuming) record_gap_cause(key, range.cause);
     const auto handle =
         key.stream == StreamKind::kMain ? &Listener::handle_missing : &Listener::handle_missing_substream;
     (listener_.*handle)(now, key.camera, range.first, range.last, range.cause);

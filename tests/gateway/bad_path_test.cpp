@@ -94,6 +94,40 @@ TEST_P(BadPath, ViewerOnALineThatIsSlowAsAWholeBlamesNoGatewayForLong) {
   EXPECT_THAT(viewer.get_records(Kind::kMissing), Each(Field(&ViewerRecord::cause, GapCause::kSlowConnection)));
 }
 
+TEST_P(BadPath, GatewaysKeepTheirLinkIfATunnelSharesItsBottleneck) {
+  start_viewer({other});
+  cluster.get_status(other).link_rate = rate;
+  cluster.run_for(20s);
+  int tunneled_count = 0;
+  for (int step = 0; step < 100; ++step) {
+    cluster.run_for(300ms);
+    tunneled_count += static_cast<int>(get_metric(cluster.get_gateway(0), "peer_tunnels"));
+  }
+  EXPECT_LT(tunneled_count, 20);
+}
+
+TEST(SlowPaths, ViewerUsesBothGatewaysIfNeitherPathCarriesAllCameras) {
+  TestCluster cluster(2);
+  TestViewer& viewer = cluster.add_viewer({0, 1});
+  cluster.run_for(2s);
+  viewer.host.endpoint->status.read_rate = {2'000'000};
+  for (const CameraId camera : {0, 1}) {
+    cluster.add_camera(camera, camera).block_bytes = kBlockBytes;
+    viewer.subscribe(camera);
+  }
+  cluster.run_for(10s);
+  viewer.host.endpoint->peer_read_rates[get_gateway_node(0)] = {300'000};
+  cluster.run_for(3s);
+  ASSERT_EQ(cluster.get_gateway(1).get_camera(cluster.get_time(1), 0)->viewer_count, 1);
+  viewer.host.endpoint->peer_read_rates.clear();
+  cluster.run_for(10s);
+  viewer.check_promises();
+  viewer.records.clear();
+  cluster.run_for(15s);
+  EXPECT_THAT(viewer.get_records(Kind::kMissing), IsEmpty());
+  EXPECT_GE(viewer.get_records(Kind::kLive).size(), 295U);
+}
+
 TEST(SlowPeerLink, CameraIsNotLiveAtAGatewayWhileItsVideoIsWithheld) {
   TestCluster cluster(2);
   cluster.add_camera(0, 0).block_bytes = kBlockBytes / 2;
@@ -125,6 +159,47 @@ TEST(SlowPeerLink, CameraIsNotLiveAtAGatewayWhileItsVideoIsWithheld) {
   rates.clear();
   cluster.run_for(11s);
   EXPECT_TRUE(is_live(1));
+}
+
+TEST(HealthyPeerLink, PausesOfAGatewayOpenNoTunnel) {
+  for (const GatewayId gateway : {0, 1}) {
+    TestCluster cluster(2);
+    cluster.add_camera(0, 0).block_bytes = kBlockBytes;
+    TestViewer& viewer = cluster.add_viewer({1});
+    cluster.run_for(2s);
+    viewer.subscribe(0);
+    for (const Duration pause_duration : {170ms, 260ms, 600ms}) {
+      for (const Duration run_duration : {3ms, 10ms, 60ms}) {
+        cluster.run_for(1s);
+        for (int index = 0; index < 12; ++index) {
+          cluster.get_status(gateway).is_running = false;
+          cluster.run_for(pause_duration);
+          cluster.get_status(gateway).is_running = true;
+          cluster.run_for(run_duration);
+          ASSERT_EQ(get_metric(cluster.get_gateway(0), "peer_tunnels"), 0)
+              << "gateway " << gateway << ", pauses of " << to_milliseconds(pause_duration) << " ms";
+        }
+      }
+    }
+  }
+}
+
+TEST(HealthyPeerLink, TunnelThatOvertakesAHeartbeatAfterAPauseDoesNotLast) {
+  for (const GatewayId gateway : {0, 1}) {
+    TestCluster cluster(2);
+    cluster.run_for(2s);
+    for (int index = 0; index < 3; ++index) {
+      cluster.get_status(gateway).is_running = false;
+      cluster.get_partitioned_peers(0) = {get_gateway_node(1)};
+      cluster.run_for(400ms);
+      cluster.get_status(gateway).is_running = true;
+      cluster.run_for(200ms);
+      ASSERT_EQ(get_metric(cluster.get_gateway(0), "peer_tunnels"), 1) << "gateway " << gateway;
+      cluster.get_partitioned_peers(0).clear();
+      cluster.run_for(2s);
+      ASSERT_EQ(get_metric(cluster.get_gateway(0), "peer_tunnels"), 0) << "gateway " << gateway;
+    }
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Rates, BadPath,

@@ -230,13 +230,21 @@ export class GatewaySelector {
         !this.isAvoided(nowMs, other.connection),
     );
     if (isDelayed || hasAlternative) link.pathFaultTimeMs = nowMs;
-    if (!hasAlternative) return false;
+    if (!hasAlternative) {
+      if (isDelayed) this.endAvoidance(nowMs);
+      return false;
+    }
     link.avoidanceMs = this.isRetry(nowMs, connection)
       ? Math.min(AVOIDANCE_FACTOR * link.avoidanceMs, MAX_AVOIDANCE_MS)
       : MIN_AVOIDANCE_MS;
     link.avoidanceEndTimeMs = nowMs + link.avoidanceMs;
     if (!isExpired) this.slowFailureTimeMs = nowMs;
     return true;
+  }
+
+  /** If the last alternative is slow too, the video may need all paths together. */
+  private endAvoidance(nowMs: number): void {
+    for (const link of this.links) link.avoidanceEndTimeMs = Math.min(link.avoidanceEndTimeMs, nowMs);
   }
 
   /** A bad path is better than none, so only while another gateway can forward the video. */

@@ -62,6 +62,8 @@ export interface Subscription {
   clockErrorMs: number;
   /** A failback hides the cause of a stall, so a path that was bad must deliver media or a notice by this time. */
   resumeDeadlineMs: number;
+  /** The latest media arrived during a failover, so the blocks missing before it are the previous connection's. */
+  isResuming: boolean;
 }
 
 const listStreams = (options: SubscriptionOptions): StreamKind[] =>
@@ -124,6 +126,7 @@ export class ViewerClient implements ConnectionListener {
         location: keepsGateway ? previousGateway : null,
         clockErrorMs: 0,
         resumeDeadlineMs: Infinity,
+        isResuming: false,
       },
       cursors: { main: makeCursor("main"), substream: makeCursor("substream") },
     };
@@ -217,6 +220,7 @@ export class ViewerClient implements ConnectionListener {
       if (message.isComplete && message.stream === "main")
         this.latestDates.set(block.camera, { utcMs: block.captureUtcMs, timeMs: earliestCaptureTimeMs });
       const cursor = subscription.cursors[message.stream];
+      subscription.isResuming = cursor.failoverCause !== null;
       cursor.acceptMedia(nowMs, message);
       // Later blocks are late because of this connection.
       if (message.gapCause === "slow_connection") cursor.failoverCause &&= "slow_connection";
@@ -256,7 +260,9 @@ export class ViewerClient implements ConnectionListener {
     for (const stream of STREAM_KINDS) {
       const { connection, cursors, options } = subscription;
       for (const event of cursors[stream].takeEvents()) {
-        const isGap = event.type === "missing" || (event.type === "stall" && stream === getPrimaryStream(options));
+        const isGap =
+          (event.type === "missing" && !subscription.isResuming) ||
+          (event.type === "stall" && stream === getPrimaryStream(options));
         // Until video resumes after a failover, gaps are those of the previous connection.
         if (isGap && event.cause === "slow_connection" && connection && !cursors[stream].failoverCause)
           connection.hasNewDelay = true;

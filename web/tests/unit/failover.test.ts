@@ -3,6 +3,7 @@ import { it } from "node:test";
 import { getNowMs } from "../../src/stream/clock";
 import { NO_OPTIONS, WIRE_CAUSES } from "../../src/stream/messages";
 import { BLOCK_MS, encodeFrame, encodeInteger, FakeNetwork, FIRST_ID } from "../support/fake_gateway";
+import { expectKnownBug } from "../support/known_bug";
 
 function startStream() {
   const network = new FakeNetwork();
@@ -69,10 +70,41 @@ it("avoids a gateway whose path carries only heartbeats, and retries it ever mor
   assert.deepEqual(listActiveIndices(network, 170_000, []), [1, 0]);
 });
 
+it("does not blame the next gateway for the blocks that a bad path has lost", () => {
+  const { network } = startStream();
+  listActiveIndices(network, 5000, []);
+  assert.deepEqual(listActiveIndices(network, 45_000, [0]), [0, 1, 0, 1]);
+});
+
 it("tries the other gateway only once on a line that is slow as a whole", () => {
   const { network } = startStream();
   listActiveIndices(network, 5000, []);
   assert.deepEqual(listActiveIndices(network, 100_000, [], WIRE_CAUSES.indexOf("slow_connection")), [0, 1]);
+});
+
+it("follows a camera back to an avoided gateway if the other path is slow too", () => {
+  const { network, first } = startStream();
+  listActiveIndices(network, 5000, []);
+  assert.deepEqual(listActiveIndices(network, 7500, [0]), [0, 1]);
+  network.socket.sendLocation(0);
+  listActiveIndices(network, 10_000, []);
+  assert.equal(first.socket.listSubscriptions().length, 0);
+  listActiveIndices(network, 10_500, [], WIRE_CAUSES.indexOf("slow_connection"));
+  assert.equal(first.socket.listSubscriptions().length, 1);
+});
+
+it("reports a dead path to one gateway as a failover", () => {
+  const network = new FakeNetwork();
+  const causes: string[] = [];
+  network.client.subscribe(7, { ...NO_OPTIONS, hasMainStream: true }, (event) => {
+    if (event.type === "stall") causes.push(event.cause);
+  });
+  assert.deepEqual(listActiveIndices(network, 5000, []), [0]);
+  assert.equal(causes.length, 0);
+  network.gateways[0]!.isUp = false;
+  assert.deepEqual(listActiveIndices(network, 10_000, [0]), [0, 1]);
+  assert.match(causes.join(), /^(slow_connection|gateway_failover)$/);
+  expectKnownBug(278, causes[0] === "gateway_failover");
 });
 
 it("knows a gateway by the ID that it states, not by its index in the list", () => {
