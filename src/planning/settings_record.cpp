@@ -24,7 +24,7 @@ std::optional<std::string_view> find_destructive_change(const PlanSettings& prev
 std::optional<PlanSettings> read_node_settings(const fs::path& output_directory, const Registry& registry) {
   const auto find_file = [&](Role role) -> std::optional<fs::path> {
     for (const auto& [id, entry] : registry.entries) {
-      const fs::path path = output_directory / "nodes" / make_directory_name(id) / "node.toml";
+      fs::path path = output_directory / "nodes" / make_directory_name(id) / "node.toml";
       if (id.role == role && fs::exists(path)) return path;
     }
     return std::nullopt;

@@ -22,7 +22,7 @@ class CommandFailoverTest : public ServerFixture {
     return fmt::format(" --endpoints endpoints.json --gateway http://127.0.0.1:{},{}",
                        mock_gateway.local_endpoint().port(), get_url());
   }
-  std::jthread answer_one_request(int status, std::string body = "{}") {
+  std::jthread answer_one_request(int status, const std::string& body = "{}") {
     return std::jthread([this, status, body] {
       Tcp::socket socket = mock_gateway.accept();
       std::string request;
