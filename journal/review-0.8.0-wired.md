@@ -1,6 +1,7 @@
 # Review of the fixes of bugs 277, 278, 284, 299 and 300
 
-By a model that wrote none of it, on a busy machine. It replaced no tests, nor had the fixes. Its own fixes have had no independent review.
+By a model that wrote none of it, on a busy machine. The fixes replaced no tests. It replaced one: on a line that is slow as a whole, the console must now keep its gateway, not
+change it once. Its own fixes have had no independent review.
 
 ## Found and fixed
 

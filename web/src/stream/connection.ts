@@ -48,6 +48,7 @@ export class Connection {
   healthySinceMs = Infinity;
   /** Since the selector's last poll, video on it has been missing or stalled as "slow_connection". */
   hasNewDelay = false;
+  lastMediaTimeMs = -Infinity;
   private readonly socket: Socket;
   private receivedBytes = 0;
   private ackedBytes = 0;

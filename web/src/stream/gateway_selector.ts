@@ -20,6 +20,8 @@ const REDIAL_DELAY_MS = 1000;
 const FAILBACK_DELAY_MS = 3000;
 /** An overloaded gateway closes a connection at its first subscription, so each attempt delays the video. */
 const FOLLOW_BACKOFF_MS = 10_000;
+/** Media that still arrives, however late, usually means a slow line, on which a move interrupts the other tiles too. */
+const MIN_MEDIA_SILENCE_MS = 1000;
 /** Only video shows whether a path has recovered, and each attempt can freeze it for 2 s. */
 const MIN_AVOIDANCE_MS = 30_000;
 const MAX_AVOIDANCE_MS = 480_000;
@@ -234,6 +236,7 @@ export class GatewaySelector {
       if (isDelayed) this.endAvoidance(nowMs);
       return false;
     }
+    if (!isExpired && nowMs - connection.lastMediaTimeMs < MIN_MEDIA_SILENCE_MS) return false;
     link.avoidanceMs = this.isRetry(nowMs, connection)
       ? Math.min(AVOIDANCE_FACTOR * link.avoidanceMs, MAX_AVOIDANCE_MS)
       : MIN_AVOIDANCE_MS;

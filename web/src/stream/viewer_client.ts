@@ -186,6 +186,7 @@ export class ViewerClient implements ConnectionListener {
     if ("block" in message && message.block.media.length >= LARGE_BODY_BYTES && silenceMs >= RESPONSE_TIMEOUT_MS) {
       this.slowConnectionTimeMs = nowMs;
     }
+    if ("block" in message) connection.lastMediaTimeMs = nowMs;
     if ("block" in message && silenceMs >= RESPONSE_TIMEOUT_MS) this.delayTimeMs = nowMs;
     // Timers are throttled in a hidden tab, but messages are not.
     if (message.type === "heartbeat") this.poll();

@@ -76,10 +76,21 @@ it("does not blame the next gateway for the blocks that a bad path has lost", ()
   assert.deepEqual(listActiveIndices(network, 45_000, [0]), [0, 1, 0, 1]);
 });
 
-it("tries the other gateway only once on a line that is slow as a whole", () => {
+it("keeps its connections on a line that is slow as a whole", () => {
   const { network } = startStream();
   listActiveIndices(network, 5000, []);
-  assert.deepEqual(listActiveIndices(network, 100_000, [], WIRE_CAUSES.indexOf("slow_connection")), [0, 1]);
+  assert.deepEqual(listActiveIndices(network, 100_000, [], WIRE_CAUSES.indexOf("slow_connection")), [0]);
+});
+
+it("leaves a path that delivers media, but too slowly, for a healthy one", () => {
+  const { network, getActiveIndex } = startStream();
+  assert.deepEqual(listActiveIndices(network, 5000, []), [0]);
+  network.runUntil(20_000, () => {
+    const gapCause = getActiveIndex() === 0 ? WIRE_CAUSES.indexOf("slow_connection") : 0;
+    if (network.nowMs % BLOCK_MS === 0) network.socket.sendBlock(network.nowMs / BLOCK_MS - 1, { gapCause });
+  });
+  assert.equal(network.client.state, "connected");
+  expectKnownBug(277, getActiveIndex() === 1);
 });
 
 it("follows a camera back to an avoided gateway if the other path is slow too", () => {
