@@ -18,6 +18,8 @@ constexpr Duration kMaxEventInterval = 300ms;
 // A tunnel then gives way to the direct link. Silence retracts routes after 300 ms.
 constexpr Duration kTunnelSilenceTimeout = 250ms;
 constexpr Duration kTunnelLagTimeout = 2 * kMaxDirectLagDuration;
+// A link that goes silent again this soon is lossy. After a longer time it was cut, and is better than a tunnel.
+constexpr Duration kLossyLinkUptime = 2s;
 constexpr Duration kMinRedialDelay = 10s;
 constexpr Duration kMaxRedialDelay = 160s;
 constexpr int kRedialDelayFactor = 4;
@@ -211,7 +213,7 @@ void PeerRouter::handle_probe_reply(MonotonicTime now, NodeId archive, const Tun
 
 void PeerRouter::start_backoff(MonotonicTime now, GatewayId gateway, bool is_silent) {
   RedialBackoff& backoff = backoffs_[gateway];
-  if (backoff.delay && now - peers_[gateway].open_time < kMinRedialDelay) {
+  if (backoff.delay && now - peers_[gateway].open_time < (is_silent ? kLossyLinkUptime : kMinRedialDelay)) {
     backoff.delay = std::clamp(kRedialDelayFactor * *backoff.delay, kMinRedialDelay, kMaxRedialDelay);
   } else {
     // A dead link accepts no redial until it works again.

@@ -1,5 +1,6 @@
 // One wired path is slow or dead, while the others work.
 #include "gateway/test_cluster.h"
+#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -200,6 +201,38 @@ TEST(HealthyPeerLink, TunnelThatOvertakesAHeartbeatAfterAPauseDoesNotLast) {
       ASSERT_EQ(get_metric(cluster.get_gateway(0), "peer_tunnels"), 0) << "gateway " << gateway;
     }
   }
+}
+
+TEST(HealthyPeerLink, RepeatedCutsDoNotDelayTheRedial) {
+  TestCluster cluster(2);
+  cluster.run_for(2s);
+  for (int index = 0; index < 4; ++index) {
+    cluster.get_partitioned_peers(0) = {get_gateway_node(1)};
+    cluster.run_for(500ms);
+    ASSERT_EQ(get_metric(cluster.get_gateway(0), "peer_tunnels"), 1);
+    cluster.get_partitioned_peers(0).clear();
+    cluster.run_for(4500ms);
+    ASSERT_EQ(get_metric(cluster.get_gateway(0), "peer_tunnels"), 0) << "cut " << index;
+  }
+}
+
+TEST(SlowPaths, ViewerReturnsFromASlowPathAfterABriefCutOfTheFastOne) {
+  TestCluster cluster(2);
+  cluster.add_camera(0, 0).block_bytes = kBlockBytes;
+  TestViewer& viewer = cluster.add_viewer({0, 1});
+  viewer.host.endpoint->peer_read_rates[get_gateway_node(1)] = {300'000};
+  cluster.run_for(2s);
+  viewer.subscribe(0);
+  cluster.run_for(5s);
+  viewer.host.endpoint->partitioned_peers = {get_gateway_node(0)};
+  cluster.run_for(1200ms);
+  viewer.host.endpoint->partitioned_peers.clear();
+  cluster.run_for(10s);
+  viewer.check_promises();
+  EXPECT_KNOWN_BUG(308, viewer.get_records(Kind::kMissing).empty());
+  viewer.records.clear();
+  cluster.run_for(10s);
+  EXPECT_GE(viewer.get_records(Kind::kLive).size(), 99U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Rates, BadPath,
