@@ -1,5 +1,6 @@
 // Conditions under which spooled footage must still reach the archive.
 #include "scenarios/scenario_run.h"
+#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -43,6 +44,24 @@ TEST(Backfill, ReturnsToItsFullRateAfterALongOverload) {
       {"topology.camera_count=3"});
   EXPECT_LT(run.get_figure("/viewable_ratio"), 0.4);
   EXPECT_EQ(run.get_figure("/saved_ratio"), 1);
+}
+
+// After a 4 s overload the route carries all live video again, but its price stays above the limit for backfill.
+TEST(Backfill, StallsOnARouteThatLiveVideoNearlyFills) {
+  const TemporaryDirectory directory;
+  const std::string text = kSmallValley + make_event("throttle", "all_relays", 0, "factor = 0.5\nduration_s = 4");
+  const std::vector<std::string> overrides = {"topology.camera_count=24",
+                                              "video.bitrate_kbit_s=500",
+                                              "radio.load_factor=0.22",
+                                              "viewers.count=0",
+                                              "duration_s=45",
+                                              "seed=2"};
+  const auto report = run_simulation(parse_scenario(text, "scenario.toml", overrides), {directory.get_path(), 1});
+  ASSERT_TRUE(report.at("history_error").is_null());
+  ASSERT_GT(report.at("shed_ratio").get<double>(), 0.01);
+  // Rules out the other cause of `never_saved`, a run that saves nothing.
+  ASSERT_GT(report.at("saved_ratio").get<double>(), 0.8);
+  EXPECT_KNOWN_BUG(314, report.at("violations").at("never_saved").get<int>() == 0);
 }
 
 TEST(Backfill, SavesAnOutageWithoutLinkRetries) {
