@@ -6,4 +6,5 @@
   opened again after each redial.
 - **Fix.** A tunnel that lags for 1 s, or fails, gives way to the direct link. For 160 s, only the dialer's own silence then opens one, as in 0.7.0.
 - **Test.** `BadPath.GatewaysKeepTheirLinkIfATunnelSharesItsBottleneck`, which failed without the fix. The programs got 44 and 48% in 25 s, including the attempt.
-- **Cost.** On such a line, each attempt froze a camera for 6 to 8 s, against at most 3.6 s in 0.7.0. After a tunnel has failed, a slow link gets none for 160 s.
+- **Open.** On such a line, each attempt froze a camera for 6 to 8 s, against at most 3.6 s in 0.7.0. After a tunnel has failed, a slow link gets none for 160 s.
+  `BadPath.GatewaysTryATunnelAgainAlthoughItSharesTheirBottleneck` is the expected failure. It shows the attempt, not the freeze.

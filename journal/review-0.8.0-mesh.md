@@ -37,3 +37,6 @@ About 40 scenarios ran in `simulate` on 0.7.0 and on the new code, with 4 to 72 
 No scenario file changed. Undoing the fixes of bugs 109, 246, 249, 261, 267, 271, 282 and 285 and the exemption, in one build, made a test of each fail.
 
 **Constants.** None looks chosen for one test's seed. Those of bugs 35, 217 and 282 were judged only on the scenarios that they were meant for, which caused the three regressions.
+
+A model that wrote neither checked two later test changes. `WithoutASubstreamShedsOnlyTheLastSecondsOfALongGop` keeps its assertions, and a new test
+covers its former price. The console's test of a wholly slow line now requires no change of gateway, which is stricter.

@@ -107,6 +107,19 @@ TEST_P(BadPath, GatewaysKeepTheirLinkIfATunnelSharesItsBottleneck) {
   EXPECT_LT(tunneled_count, 20);
 }
 
+TEST_P(BadPath, GatewaysTryATunnelAgainAlthoughItSharesTheirBottleneck) {
+  start_viewer({other});
+  cluster.get_status(other).link_rate = rate;
+  cluster.run_for(60s);
+  ASSERT_EQ(get_metric(cluster.get_gateway(0), "peer_tunnels"), 0);
+  bool has_tunnel = false;
+  for (int step = 0; step < 1500 && !has_tunnel; ++step) {
+    cluster.run_for(100ms);
+    has_tunnel = get_metric(cluster.get_gateway(0), "peer_tunnels") > 0;
+  }
+  EXPECT_KNOWN_BUG(313, !has_tunnel);
+}
+
 TEST(SlowPaths, ViewerUsesBothGatewaysIfNeitherPathCarriesAllCameras) {
   TestCluster cluster(2);
   TestViewer& viewer = cluster.add_viewer({0, 1});
