@@ -68,6 +68,15 @@ class RtpStreamTest : public VideoFixture {
     }
     take_frames(arrival_time);
   }
+  void send_packet(MonotonicTime now, const Bytes& packet, const Bytes& stray_bytes) {
+    if (stray_bytes.empty()) {
+      stream->push_packet(now, packet);
+    } else {
+      stream->push_input(now, RtspSession::UnverifiedPacket{packet, stray_bytes});
+      stream->push_input(now, RtspSession::Loss{stray_bytes});
+    }
+    take_frames(now);
+  }
   void send_report(MonotonicTime now, std::int64_t ticks) {
     const auto time_us = static_cast<std::uint64_t>(now.time_since_epoch().count());
     Bytes report;

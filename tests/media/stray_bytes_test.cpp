@@ -163,13 +163,7 @@ class PaddingTest : public RtpStreamTest {
       const MonotonicTime now = get_capture_time(index);
       for (Bytes& packet : fragment_frame(source_frames.at(index).frame)) {
         const Bytes stray_bytes = alter_packet(index, packet);
-        if (stray_bytes.empty()) {
-          stream->push_packet(now, packet);
-        } else {
-          stream->push_input(now, RtspSession::UnverifiedPacket{packet, stray_bytes});
-          stream->push_input(now, RtspSession::Loss{stray_bytes});
-        }
-        take_frames(now);
+        send_packet(now, packet, stray_bytes);
       }
     }
     reconnect();
@@ -239,18 +233,101 @@ TEST_F(PaddingTest, KeepsARepeatedParameterSetThatALineFeedFollows) {
   EXPECT_EQ(join_frame_data(frames), join_frame_data(slice(source_frames, 10, kFrameCount)));
 }
 
-// Only a frame's last slice can be verified.
-TEST_F(PaddingTest, LearnsNoLineFeedThatFollowsOnlyTheFirstSlicesOfKeyframes) {
+// Keyframes of three slices, of which the first or the second is followed by stray bytes.
+class InnerSliceTest : public StrayBytesTest {
+ protected:
+  // `alter_packet` takes the keyframe's number, and returns the stray bytes.
+  void play_keyframes(std::size_t slice_index, const std::function<Bytes(std::size_t, Bytes&)>& alter_packet) {
+    reset_receiver();
+    for (std::size_t index = 0; index < source_frames.size(); ++index) {
+      const VideoFrame& frame = source_frames[index].frame;
+      std::vector<Bytes> packets = packetize_frame(frame, frame.presentation_ticks, sequence_number);
+      for (Bytes& packet : packets) {
+        const bool is_altered = frame.is_keyframe && &packet == &packets.at(packets.size() - 3 + slice_index);
+        send_packet(get_capture_time(index), packet, is_altered ? alter_packet(index / 10, packet) : Bytes{});
+      }
+    }
+    reconnect();
+  }
+
+  const std::vector<std::string> sliced_options{kH264 + " -slices 3", kH264 + " -slices 3 -profile:v baseline",
+                                                kH265WithCra + ":open-gop=0:ctu=16:slices=3"};
+};
+
+TEST_F(InnerSliceTest, LearnsLineEndsThatFollowOnlyOneSliceOfEachKeyframe) {
+  for (const std::string& options : sliced_options) {
+    encoder_options = options;
+    start_stream(140);
+    for (const std::size_t slice_index : {0, 1}) {
+      SCOPED_TRACE(testing::Message() << options << " " << slice_index);
+      play_keyframes(slice_index, [](std::size_t /*number*/, Bytes& /*packet*/) { return Bytes{'\n'}; });
+      EXPECT_EQ(join_frame_data(frames), join_frame_data(slice(source_frames, 40, 140)));
+      play_keyframes(slice_index,
+                     [](std::size_t number, Bytes& /*packet*/) { return number % 2 == 0 ? Bytes{'\n'} : Bytes{'\r'}; });
+      EXPECT_EQ(join_frame_data(frames), join_frame_data(slice(source_frames, 40, 140)));
+    }
+  }
+}
+
+TEST_F(InnerSliceTest, LearnsNoLineEndFromDamagedSlices) {
+  for (const std::string& options : sliced_options) {
+    encoder_options = options;
+    start_stream(140);
+    for (const std::ptrdiff_t insertion_offset : {0, 1, 2, 5, 40}) {
+      SCOPED_TRACE(testing::Message() << options << " " << insertion_offset);
+      play_keyframes(insertion_offset % 2, [&](std::size_t /*number*/, Bytes& packet) {
+        packet.insert(packet.end() - insertion_offset, 0x91);
+        remove_suffix(packet, insertion_offset == 0 ? 2 : 1);
+        return Bytes{'\n'};
+      });
+      EXPECT_THAT(frames, testing::IsEmpty());
+    }
+  }
+}
+
+TEST_F(PaddingTest, KeepsEveryFrameIfALineFeedFollowsOnlyOnePacketWithoutASlice) {
+  start_stream(kFrameCount);
+  Bytes aggregate{24};
+  Bytes parameter_sets;
+  for (const ByteView nal_unit : split_annex_b(source_frames.front().frame.data.view())) {
+    if (!is_parameter_set(classify_nal_unit(Codec::kH264, nal_unit))) continue;
+    aggregate.insert(aggregate.end(), {0, static_cast<std::uint8_t>(nal_unit.size())});
+    ByteWriter(aggregate).write_bytes(nal_unit);
+    append_nal_unit(nal_unit, parameter_sets);
+  }
+  // An SEI message, an access unit delimiter, the parameter sets, and a vendor's data.
+  const std::vector<std::pair<std::uint32_t, Bytes>> payloads{
+      {96, {6, 200, 1, 7, 0x80}}, {96, {9, 0x10}}, {96, aggregate}, {112, {1, 2, 3, 4}}};
+  for (const auto& [payload_type, payload] : payloads) {
+    SCOPED_TRACE(testing::PrintToString(payload));
+    reset_receiver();
+    open_session(parameter_sets);
+    for (std::size_t index = 0; index < kFrameCount; ++index) {
+      if (index % 10 == 5) {
+        Bytes packet;
+        append_words({0x8000'0000 | payload_type << 16 | sequence_number++, index * kFrameTicks, 1}, packet);
+        send_packet(get_capture_time(index), concatenate(packet, payload), {'\n'});
+      }
+      send_frame(index, get_capture_time(index));
+    }
+    reconnect();
+    EXPECT_EQ(frames.size(), kFrameCount);
+  }
+}
+
+TEST_F(StrayBytesTest, DropsASliceThatAnInsertedByteTurnsIntoAnotherNalUnit) {
   encoder_options = kH264 + " -slices 2";
   start_stream(kFrameCount);
-  int padded_count = 0;
-  play([&](std::size_t /*index*/, Bytes& packet) {
-    if ((packet.at(12) & 0x1F) != 5) return Bytes{};
-    ++padded_count;
-    return Bytes{'\n'};
-  });
-  ASSERT_GE(padded_count, 6);
-  EXPECT_KNOWN_BUG(291, !frames.empty());
+  for (const std::uint8_t header : {6, 8, 9, 12, 17, 30}) {
+    play([&](std::size_t index, Bytes& packet) {
+      if (index != 34) return Bytes{};
+      packet.insert(packet.begin() + 12, header);
+      packet.pop_back();
+      return Bytes{'\n'};
+    });
+    EXPECT_EQ(join_frame_data(frames),
+              join_frame_data(concatenate(slice(source_frames, 0, 34), slice(source_frames, 40, 60))));
+  }
 }
 
 TEST_F(PaddingTest, KeepsEveryFrameIfOneByteFollowsEveryPacketOrEveryFrame) {

@@ -23,6 +23,8 @@ Bytes copy_suffix(ByteView bytes) {
   return {suffix.begin(), suffix.end()};
 }
 
+bool is_line_end(const Bytes& bytes) { return bytes == Bytes{'\r'} || bytes == Bytes{'\n'}; }
+
 bool is_zero_padding(ByteView bytes) { return !bytes.empty() && bytes.front() == 0 && is_padding(bytes); }
 
 }  // namespace
@@ -55,9 +57,7 @@ void SeparatorDetector::add_packet(ByteView packet) {
     if (is_start_point(*unit)) start_point_ticks_ = unit->presentation_ticks;
     if (unit->is_damaged || !start_point_ticks_) continue;
     verifier_.add_frame(unit->data);
-    const std::vector<ByteView> nal_units = split_annex_b(unit->data);
-    if (nal_units.empty()) continue;
-    last_nal_unit_.assign(nal_units.back().begin(), nal_units.back().end());
+    frame_ticks_ = unit->presentation_ticks;
     // Without reliable marker bits, a frame ends only with the packet after its stray bytes.
     start_verification();
   }
@@ -68,7 +68,8 @@ void SeparatorDetector::add_stray_bytes(const Bytes& stray_bytes) {
   std::size_t& missing_count = missing_repeat_counts_.at(has_marker_ ? 1 : 0);
   if (std::exchange(lacks_stray_bytes_, false) && missing_count > 0) --missing_count;
   if (stray_bytes == separator_ || is_separator(stray_bytes, has_marker_)) return;
-  const bool is_repeat = stray_bytes == std::exchange(candidate_, stray_bytes);
+  const bool is_repeat = stray_bytes == candidate_ || (is_line_end(stray_bytes) && is_line_end(candidate_));
+  candidate_ = stray_bytes;
   if (!is_repeat || frame_index_ > last_candidate_frame_index_ + 1) first_candidate_frame_index_ = frame_index_;
   last_candidate_frame_index_ = frame_index_;
   candidate_packet_count_ = is_repeat ? candidate_packet_count_ + 1 : 1;
@@ -77,9 +78,10 @@ void SeparatorDetector::add_stray_bytes(const Bytes& stray_bytes) {
     candidate_packet_suffix_.clear();
     verified_suffixes_.clear();
   } else if (is_padding(candidate_) && std::max(frame_count, candidate_packet_count_) >= kMinPaddedCount) {
-    separator_ = candidate_;
+    learn_candidate();
   } else {
     candidate_packet_suffix_ = packet_suffix_;
+    candidate_ticks_ = packet_ticks_;
     start_verification();
   }
 }
@@ -91,31 +93,40 @@ void SeparatorDetector::check_zero_padding(const Bytes& stray_bytes) {
 }
 
 bool SeparatorDetector::is_separator(const Bytes& stray_bytes, bool has_marker) const {
-  if (pads_with_zeros_ && is_zero_padding(stray_bytes)) return true;
+  if ((pads_with_zeros_ && is_zero_padding(stray_bytes)) || line_ends_.contains(stray_bytes)) return true;
   if (separator_.empty() || stray_bytes != separator_) return false;
   // Where one byte follows every packet, a displaced byte makes two. Cameras pad with the others irregularly too.
   return separator_.size() >= kMinSeparatorBytes || missing_repeat_counts_.at(has_marker ? 1 : 0) == 0 ||
          separator_ == Bytes{' '} || is_padding(separator_);
 }
 
-// The verifier checks only the last slice, so the candidate must have followed one of its packets.
+void SeparatorDetector::learn_candidate() {
+  separator_ = candidate_;
+  if (is_line_end(candidate_)) line_ends_.insert(candidate_);
+}
+
+// Verifies the slice of the last packet that the candidate has followed.
 void SeparatorDetector::start_verification() {
   if (verification_.valid() || verification_count_ == kMaxVerificationCount || candidate_packet_suffix_.empty() ||
-      std::ranges::search(last_nal_unit_, candidate_packet_suffix_).empty() ||
-      std::ranges::count(verified_suffixes_, copy_suffix(last_nal_unit_)) > 0) {
+      candidate_ticks_ != frame_ticks_) {
     return;
   }
+  const std::optional<std::size_t> slice_index = verifier_.find_slice(candidate_packet_suffix_);
+  if (!slice_index) return;
+  Bytes slice_suffix = copy_suffix(verifier_.get_nal_unit(*slice_index));
+  if (std::ranges::count(verified_suffixes_, slice_suffix) > 0) return;
   candidate_packet_suffix_.clear();
   ++verification_count_;
-  verified_suffixes_.push_back(copy_suffix(last_nal_unit_));
-  verification_ = std::async(verification_policy_, [verifier = verifier_] { return verifier.verify_last_frame(); });
+  verified_suffixes_.push_back(std::move(slice_suffix));
+  verification_ = std::async(verification_policy_,
+                             [verifier = verifier_, index = *slice_index] { return verifier.verify_slice(index); });
 }
 
 // If candidate_ has changed during the verification, verified_suffixes_ is empty.
 void SeparatorDetector::collect_verification() {
   if (!verification_.valid() || verification_.wait_for(0s) == std::future_status::timeout) return;
   if (!verification_.get()) verified_suffixes_.clear();
-  if (verified_suffixes_.size() == kMinVerifiedFrameCount) separator_ = candidate_;
+  if (verified_suffixes_.size() >= kMinVerifiedFrameCount) learn_candidate();
 }
 
 }  // namespace ridgeline

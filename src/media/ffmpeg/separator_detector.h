@@ -2,6 +2,7 @@
 
 #include <array>
 #include <future>
+#include <set>
 
 #include "media/ffmpeg/slice_verifier.h"
 #include "media/rtsp/rtp_depacketizer.h"
@@ -11,7 +12,7 @@ namespace ridgeline {
 
 // Learns the constant bytes that a camera writes between its interleaved packets. Other stray bytes may be the
 // displaced end of a packet, and no check of a single frame rules that out. A separator has followed several frames
-// that end differently, and whose last slices are complete without it. Padding also qualifies by following every frame.
+// in slices that end differently, and are complete without it. Padding also qualifies by following every frame.
 class SeparatorDetector {
  public:
   // With std::launch::async, no method waits for a decoder, though the destructor does. With std::launch::deferred,
@@ -26,6 +27,7 @@ class SeparatorDetector {
   void check_zero_padding(const Bytes& stray_bytes);
   // `has_marker` is that of the packet before `stray_bytes`.
   [[nodiscard]] bool is_separator(const Bytes& stray_bytes, bool has_marker) const;
+  [[nodiscard]] const RtpDepacketizer& get_depacketizer() const { return depacketizer_; }
   // Of the last RTP packet.
   [[nodiscard]] bool has_marker() const { return has_marker_; }
   // The unwrapped timestamp of the last RTP packet.
@@ -33,6 +35,7 @@ class SeparatorDetector {
   [[nodiscard]] bool has_start_point_after(std::int64_t ticks) const { return start_point_ticks_ > ticks; }
 
  private:
+  void learn_candidate();
   void start_verification();
   void collect_verification();
 
@@ -43,6 +46,8 @@ class SeparatorDetector {
   // Frames before the first may lack their parameter sets, and would use up the verifications.
   std::optional<std::int64_t> start_point_ticks_;
   Bytes separator_;
+  // A camera may write either.
+  std::set<Bytes> line_ends_;
   // In runs of any length, as for alignment.
   bool pads_with_zeros_ = false;
 
@@ -65,9 +70,10 @@ class SeparatorDetector {
   // The last bytes of the last packet, and of the last one that a repeat of candidate_ followed.
   Bytes packet_suffix_;
   Bytes candidate_packet_suffix_;
-  // Of verifier_'s frame.
-  Bytes last_nal_unit_;
-  // The last bytes of the frames that have proved complete before candidate_, and of the one that is being verified.
+  // The timestamps of that packet, and of verifier_'s frame.
+  std::int64_t candidate_ticks_ = 0;
+  std::int64_t frame_ticks_ = 0;
+  // The last bytes of the slices that have proved complete before candidate_, and of the one that is being verified.
   std::vector<Bytes> verified_suffixes_;
   std::future<bool> verification_;
   int verification_count_ = 0;

@@ -159,7 +159,16 @@ void SliceVerifier::add_frame(ByteView frame) {
   last_frame_.assign(frame.begin(), frame.end());
 }
 
-bool SliceVerifier::verify_last_frame() const {
+std::optional<std::size_t> SliceVerifier::find_slice(ByteView bytes) const {
+  const auto is_match = [&](ByteView nal_unit) {
+    return is_slice(classify_nal_unit(codec_, nal_unit)) && !std::ranges::search(nal_unit, bytes).empty();
+  };
+  const std::vector<ByteView> nal_units = split_annex_b(last_frame_);
+  if (std::ranges::count_if(nal_units, is_match) != 1) return std::nullopt;
+  return std::ranges::find_if(nal_units, is_match) - nal_units.begin();
+}
+
+bool SliceVerifier::verify_slice(std::size_t slice_index) const {
   Bytes parameter_sets;
   parameter_sets_.append_to(parameter_sets);
   const auto prepend_sets = [&](const Bytes& frame) {
@@ -171,12 +180,12 @@ bool SliceVerifier::verify_last_frame() const {
   std::ranges::transform(slice_headers_, std::back_inserter(preamble), prepend_sets);
   const Bytes frame = prepend_sets(last_frame_);
   const std::vector<ByteView> nal_units = split_annex_b(frame);
-  if (nal_units.empty() || !is_slice(classify_nal_unit(codec_, nal_units.back()))) return false;
+  const ByteView& slice = nal_units.at(split_annex_b(parameter_sets).size() + slice_index);
   const bool is_cabac = uses_cabac(codec_, frame);
   const auto hash_altered_frame = [&](std::uint32_t seed, std::uint8_t suffix_value, unsigned increment = 0) {
     Bytes altered;
     for (const ByteView& nal_unit : nal_units) {
-      const bool is_altered = is_cabac && &nal_unit == &nal_units.back();
+      const bool is_altered = is_cabac && &nal_unit == &slice;
       append_nal_unit(is_altered ? ByteView(alter_slice(nal_unit, increment, suffix_value)) : nal_unit, altered);
     }
     return IsolatedDecoder(codec_, preamble, seed).hash_picture(altered);

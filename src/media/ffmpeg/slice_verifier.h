@@ -2,11 +2,12 @@
 
 #include <deque>
 
+#include "media/nal_unit.h"
 #include "media/parameter_set_store.h"
 
 namespace ridgeline {
 
-// Tells whether a frame's last slice is complete. A slice with missing or inserted bytes seldom decodes to its last
+// Tells whether a slice is complete. A slice with missing or inserted bytes seldom decodes to its last
 // block and ends exactly at its own stop bit, but about 5% do if bytes were inserted near their end.
 class SliceVerifier {
  public:
@@ -14,8 +15,11 @@ class SliceVerifier {
 
   // Takes every undamaged frame of one stream as Annex B, in decode order. Decodes nothing.
   void add_frame(ByteView frame);
-  // Decodes the last frame 2 to 10 times. False if it does not end with a slice.
-  [[nodiscard]] bool verify_last_frame() const;
+  // The index among the last frame's NAL units of the slice that contains `bytes`. Empty unless exactly one does.
+  [[nodiscard]] std::optional<std::size_t> find_slice(ByteView bytes) const;
+  [[nodiscard]] ByteView get_nal_unit(std::size_t index) const { return split_annex_b(last_frame_).at(index); }
+  // Decodes the last frame 2 to 10 times. `slice_index` is from find_slice().
+  [[nodiscard]] bool verify_slice(std::size_t slice_index) const;
 
  private:
   Codec codec_;

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kMaxHoldDuration = kLiveDeadline / 2;
 constexpr std::size_t kMaxHeldBytes = std::size_t{16} << 20;
 constexpr std::size_t kMaxParameterSetBytes = 4096;
+// The last byte of an SEI message and of filler data.
+constexpr std::uint8_t kAlignedStopBit = 0x80;
 
 }  // namespace
 
@@ -18,19 +20,19 @@ void StrayBytesFilter::push_packet(MonotonicTime now, ByteView data, const Bytes
   if (data.empty()) return;
   detector_.add_packet(data);
   detector_.check_zero_padding(stray_bytes);
-  is_known_parameter_set_ = record_parameter_set(data);
+  has_verified_end_ = verify_packet_end();
   held_bytes_ += data.size();
   held_packets_.push_back({{now, {data.begin(), data.end()}},
                            stray_bytes,
                            detector_.get_packet_ticks(),
                            detector_.has_marker(),
-                           is_known_parameter_set_});
+                           has_verified_end_});
 }
 
 void StrayBytesFilter::push_stray_bytes(MonotonicTime now, const Bytes& stray_bytes) {
   detector_.add_stray_bytes(stray_bytes);
   if (held_packets_.empty())
-    held_packets_.push_back({{now}, {}, detector_.get_packet_ticks(), detector_.has_marker(), is_known_parameter_set_});
+    held_packets_.push_back({{now}, {}, detector_.get_packet_ticks(), detector_.has_marker(), has_verified_end_});
   held_packets_.back().stray_bytes = stray_bytes;
 }
 
@@ -52,20 +54,27 @@ std::optional<StrayBytesFilter::Packet> StrayBytesFilter::pop_packet(MonotonicTi
   return std::nullopt;
 }
 
-bool StrayBytesFilter::record_parameter_set(ByteView packet) {
-  const std::optional<RtpPacket> header = parse_rtp_packet(packet);
-  if (!header || header->payload.empty() || !is_parameter_set(classify_nal_unit(codec_, header->payload))) return false;
-  const auto is_same = [&](ByteView known) { return std::ranges::equal(known, header->payload); };
+bool StrayBytesFilter::verify_packet_end() {
+  const RtpDepacketizer& depacketizer = detector_.get_depacketizer();
+  const ByteView nal_unit = depacketizer.get_trailing_nal_unit();
+  if (nal_unit.empty()) return depacketizer.has_ignored_packet();
+  const Codec codec = depacketizer.get_codec();
+  if (is_parameter_set(classify_nal_unit(codec, nal_unit))) return record_parameter_set(nal_unit);
+  // The type alone may be a byte that was inserted before a slice. A delimiter has one byte behind its header.
+  return nal_unit.back() == kAlignedStopBit || nal_unit.size() <= get_nal_header_size(codec) + 1;
+}
+
+bool StrayBytesFilter::record_parameter_set(ByteView parameter_set) {
+  const auto is_same = [&](ByteView known) { return std::ranges::equal(known, parameter_set); };
   if (std::ranges::any_of(split_annex_b(parameter_sets_), is_same)) return true;
   if (parameter_sets_.size() > kMaxParameterSetBytes) parameter_sets_.clear();
-  append_nal_unit(header->payload, parameter_sets_);
+  append_nal_unit(parameter_set, parameter_sets_);
   return false;
 }
 
 bool StrayBytesFilter::is_intact(const HeldPacket& held) const {
   if (held.stray_bytes.empty() || detector_.is_separator(held.stray_bytes, held.has_marker)) return true;
-  // A camera may pad only its RTCP or its parameter sets, which no decoder verifies.
-  return is_padding(held.stray_bytes) && (held.is_known_parameter_set || parse_sender_report(held.packet.data));
+  return held.has_verified_end && is_padding(held.stray_bytes);
 }
 
 }  // namespace ridgeline

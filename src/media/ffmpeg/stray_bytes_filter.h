@@ -16,9 +16,7 @@ class StrayBytesFilter {
 
   // `verification_policy` is SeparatorDetector's.
   StrayBytesFilter(const SessionDescription& description, std::launch verification_policy)
-      : detector_(description, verification_policy),
-        codec_(description.codec),
-        parameter_sets_(description.parameter_sets) {}
+      : detector_(description, verification_policy), parameter_sets_(description.parameter_sets) {}
 
   // `stray_bytes` are those that have arrived with the packet. Throws MediaError.
   void push_packet(MonotonicTime now, ByteView data, const Bytes& stray_bytes);
@@ -37,19 +35,21 @@ class StrayBytesFilter {
     Bytes stray_bytes;
     std::int64_t presentation_ticks = 0;
     bool has_marker = false;
-    bool is_known_parameter_set = false;
+    bool has_verified_end = false;
   };
 
-  // Returns whether `packet` is a parameter set that the SDP or an earlier packet had, which damage would not give.
-  bool record_parameter_set(ByteView packet);
+  // Whether the last packet is no video, or ends with a complete NAL unit other than a slice. No decoder verifies
+  // those.
+  bool verify_packet_end();
+  // Returns whether the SDP or an earlier packet had `parameter_set`, which damage would not give.
+  bool record_parameter_set(ByteView parameter_set);
   [[nodiscard]] bool is_intact(const HeldPacket& held) const;
 
   SeparatorDetector detector_;
-  Codec codec_;
   // Annex B.
   Bytes parameter_sets_;
   // Of the last packet.
-  bool is_known_parameter_set_ = false;
+  bool has_verified_end_ = false;
   std::deque<HeldPacket> held_packets_;
   std::size_t held_bytes_ = 0;
 };

@@ -57,7 +57,9 @@ bool is_start_point(const AccessUnit& unit) {
 void RtpDepacketizer::push_packet(ByteView bytes, MonotonicTime arrival_time) {
   // If an ignored packet belonged to the track, the next sequence number shows the loss.
   const std::optional<RtpPacket> packet = parse_rtp_packet(bytes);
-  if (!packet || !select_packet(*packet)) return;
+  trailing_nal_unit_.clear();
+  has_ignored_packet_ = !packet || !select_packet(*packet);
+  if (!packet || has_ignored_packet_) return;
 
   arrival_time_ = arrival_time;
   if (const std::optional<Codec> codec = detect_codec(packet->payload); codec && codec != unit_.codec) {
@@ -195,7 +197,8 @@ void RtpDepacketizer::handle_nal_unit(ByteView nal_unit) {
   if (has_slice_ && (is_first || kind <= NalKind::kSequenceParameterSet)) finish_access_unit();
   // A suffix SEI that follows the marker bit belongs to a frame that has been passed on.
   if (has_slice_ || !is_suffix_sei(unit_.codec, nal_unit)) append_nal_unit(nal_unit, unit_.data);
-  if (!is_slice(kind)) return;
+  if (!is_slice(kind)) return trailing_nal_unit_.assign(nal_unit.begin(), nal_unit.end());
+  trailing_nal_unit_.clear();
   if (has_marker_ && !is_first && !unit_.is_damaged) marker_reliability_ = MarkerReliability::kUnreliable;
   unit_.is_damaged |= !is_first && !has_slice_;
   has_slice_ = true;

@@ -40,6 +40,11 @@ class RtpDepacketizer {
     return !fragment_.empty() || (has_slice_ && marker_reliability_ == MarkerReliability::kReliable);
   }
   std::optional<AccessUnit> pop_access_unit();
+  [[nodiscard]] Codec get_codec() const { return unit_.codec; }
+  // Whether the last packet was a duplicate, or no video.
+  [[nodiscard]] bool has_ignored_packet() const { return has_ignored_packet_; }
+  // The NAL unit that the last packet has ended with. Empty if that is a slice, or incomplete.
+  [[nodiscard]] ByteView get_trailing_nal_unit() const { return trailing_nal_unit_; }
   // Empty before the first packet.
   [[nodiscard]] std::optional<std::uint32_t> get_ssrc() const { return ssrc_; }
   // Unwraps `timestamp` as AccessUnit::presentation_ticks is.
@@ -79,6 +84,8 @@ class RtpDepacketizer {
   MonotonicTime arrival_time_;
   std::int64_t ticks_ = 0;
   bool follows_loss_ = false;
+  bool has_ignored_packet_ = false;
+  Bytes trailing_nal_unit_;
 
   // The current frame follows a break in the sequence numbers, which only a keyframe survives.
   bool needs_keyframe_ = false;
