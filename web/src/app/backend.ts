@@ -40,11 +40,13 @@ export class Backend {
   /** Sorted by name; null until loaded. */
   readonly cameras = signal<Camera[] | null>(null);
   readonly camerasById = computed(() => new Map(this.cameras.value?.map((camera) => [camera.id, camera])));
-  /** A steerable camera's site has its widest field of view. */
-  readonly listedSites = signal<Site[]>([]);
-  /** A steerable camera's site has its current bearing and field of view. */
+  /** A steerable camera's site has its widest field of view. Null until loaded. */
+  readonly listedSites = signal<Site[] | null>(null);
+  /** On a slow line, the first pictures precede the cameras and the sites by seconds. */
+  readonly areListsLoaded = computed(() => this.cameras.value !== null && this.listedSites.value !== null);
+  /** A steerable camera's site has its current bearing and field of view. Empty until both lists are loaded. */
   readonly sites = computed<ReadonlyMap<string, Site>>(() => {
-    const sites = indexByNode(this.listedSites.value);
+    const sites = indexByNode((this.cameras.value && this.listedSites.value) ?? []);
     for (const { id, steering } of this.cameras.value ?? []) {
       const site = sites.get(`camera:${id}`);
       const { bearing_deg = null, field_of_view_deg = null, tilt_deg } = steering?.pose ?? {};

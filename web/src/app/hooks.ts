@@ -41,6 +41,15 @@ export function useLatest<T>(value: T): { readonly current: T } {
   return reference;
 }
 
+/** Returns a function that calls `action`. Unless `isReady`, the last call waits for the first render that is. */
+export function useDeferredAction<T>(isReady: boolean, action: (argument: T) => void): (argument: T) => void {
+  const pending = useRef<T[]>([]);
+  useLayoutEffect(() => {
+    if (isReady) for (const argument of pending.current.splice(0)) action(argument);
+  });
+  return isReady ? action : (argument) => void (pending.current = [argument]);
+}
+
 /** Renders the component again after every interval. */
 export function useRenderInterval(intervalMs: number): void {
   const [, setRenderCount] = useState(0);

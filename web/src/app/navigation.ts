@@ -44,6 +44,10 @@ function readAddress(isNewSession = false): void {
   });
 }
 
+function readChangedAddress(): void {
+  if (location.hash !== knownHash || history.state !== userName.peek()) readAddress();
+}
+
 export function startNavigation(): void {
   userName.subscribe(() => {
     loadWall();
@@ -56,7 +60,9 @@ export function startNavigation(): void {
     if (shown.view !== "map" || shown.spot || !isBearingMode.peek()) return;
     if (current.length > 0 || shown.bearings) navigateTo({ view: "map", bearings: current });
   });
-  addEventListener("hashchange", () => readAddress());
+  addEventListener("hashchange", readChangedAddress);
+  // A busy browser dispatches input ahead of a pending hashchange event.
+  addEventListener("keydown", readChangedAddress, { capture: true });
 }
 
 /** Takes effect at once, unlike a change of location.hash, so the next keystroke reaches the new view. */

@@ -51,6 +51,7 @@ interface Props {
 function findLevelPose(backend: Backend, { camera, recording }: Props, pose: PicturePose, up = 0): Pose | string {
   const name = backend.getCameraName(camera);
   const site = backend.sites.value.get(`camera:${camera}`);
+  if (!backend.areListsLoaded.value) return "The site list is still loading.";
   if (recording?.pictureTimeMs === null) return `No picture of ${name} is shown yet.`;
   if (site?.realigned_at && (recording?.pictureTimeMs ?? Infinity) < Date.parse(site.realigned_at)) {
     return `This picture is from before ${name} was turned or moved.`;

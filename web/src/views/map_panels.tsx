@@ -2,6 +2,7 @@ import type { JSX } from "preact";
 import { useLayoutEffect, useState } from "preact/hooks";
 import { type Camera, describeError } from "../app/api";
 import { useBackend } from "../app/backend";
+import { useDeferredAction } from "../app/hooks";
 import { navigateTo } from "../app/navigation";
 import { formatRoute, MAX_WALL_SIZE } from "../app/route";
 import { searchSites } from "../app/search";
@@ -33,12 +34,11 @@ const RANGES_KM = [5, 10, 20, 40, 80];
 export const rangeKm = createUserSignal(20);
 
 export function SpotForm({ spot }: { spot?: GeoPoint }): JSX.Element {
-  const { cameras, sites } = useBackend();
+  const { areListsLoaded, cameras, sites } = useBackend();
   const [text, setText] = useState("");
   const [isInvalid, setInvalid] = useState(false);
   useLayoutEffect(() => setText(spot ? formatGeoPoint(spot) : ""), [spot]);
-  const handleSubmit = (event: Event): void => {
-    event.preventDefault();
+  const showMatch = useDeferredAction(areListsLoaded.value, () => {
     const point = parseGeoPoint(text);
     const cameraSites = cameras.value?.map((camera) => ({ ...camera, node: `camera:${camera.id}` })) ?? [];
     const site = text.trim() ? searchSites([...cameraSites, ...sites.value.values()], text)[0] : undefined;
@@ -47,6 +47,10 @@ export function SpotForm({ spot }: { spot?: GeoPoint }): JSX.Element {
     if (point ?? site) (document.activeElement as HTMLElement).blur();
     if (point) navigateTo({ view: "map", spot: point });
     else if (site) navigateTo({ view: "map", node: site.node });
+  });
+  const handleSubmit = (event: Event): void => {
+    event.preventDefault();
+    showMatch(event);
   };
   return (
     <form onSubmit={handleSubmit}>
@@ -175,7 +179,7 @@ export function AimPanel({ spot, sightings }: { spot: GeoPoint; sightings: Sight
     .filter(({ distanceKm }) => distanceKm <= rangeKm.value)
     .sort((left, right) => left.distanceKm - right.distanceKm);
   const turnCamera = (camera: number, bearing_deg: number): void => {
-    const site = backend.listedSites.peek().find(({ node }) => node === `camera:${camera}`);
+    const site = backend.listedSites.peek()?.find(({ node }) => node === `camera:${camera}`);
     const field_of_view_deg = site?.field_of_view_deg ?? undefined;
     void sendCommand(backend, camera, { action: "aim", bearing_deg, tilt_deg: 0, field_of_view_deg });
   };

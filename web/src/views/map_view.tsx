@@ -37,6 +37,7 @@ const layers = createUserSignal<Layers>({ cones: true, links: true, routes: true
 export function MapView({ node, spot: typedSpot, bearings = [] }: MapRoute): JSX.Element {
   const backend = useBackend();
   const [sites, cameras, relays] = [backend.sites.value, backend.camerasById.value, backend.relays.value];
+  const isLoaded = backend.areListsLoaded.value;
   const camera = cameras.get(parseCameraNode(node ?? "") ?? -1);
   const hasCamera = camera !== undefined;
   // CameraDetails polls the relays while it is shown.
@@ -70,7 +71,9 @@ export function MapView({ node, spot: typedSpot, bearings = [] }: MapRoute): JSX
     <main class="split">
       <div class="map-area">
         <MapCanvas scene={scene} />
-        {sites.size === 0 && <p class="empty">The gateway's configuration lists no sites.</p>}
+        {sites.size === 0 && (
+          <p class="empty">{isLoaded ? "The gateway's configuration lists no sites." : "Loading…"}</p>
+        )}
         <Legend />
       </div>
       <aside class="panel">
@@ -80,8 +83,8 @@ export function MapView({ node, spot: typedSpot, bearings = [] }: MapRoute): JSX
         {spot && <AimPanel spot={spot} sightings={sightings} />}
         {spot && sites.size > 0 && <SpotPanel sightings={sightings} />}
         {camera && <CameraPanel key={camera.id} camera={camera} />}
-        {node && !camera && <NodePanel node={node} />}
-        {!typedSpot && !node && bearings.length === 0 && <FaultPanel />}
+        {isLoaded && node && !camera && <NodePanel node={node} />}
+        {isLoaded && !typedSpot && !node && bearings.length === 0 && <FaultPanel />}
       </aside>
     </main>
   );

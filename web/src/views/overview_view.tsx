@@ -17,7 +17,8 @@ const showsDarkOnly = createUserSignal(false);
 const scrollOffset = createUserSignal(0);
 
 export function OverviewView(): JSX.Element {
-  const allCameras = useBackend().cameras.value ?? [];
+  const loadedCameras = useBackend().cameras.value;
+  const allCameras = loadedCameras ?? [];
   const area = useRef<HTMLDivElement>(null);
   const { width, height } = useElementSize(area);
   // The grid has its final height only once its width is known.
@@ -49,7 +50,8 @@ export function OverviewView(): JSX.Element {
           Dark only
         </button>
         <span class="muted grow hint">
-          {cameras.length} of {allCameras.length} cameras. These are stills, refreshed every few seconds.
+          {loadedCameras ? `${cameras.length} of ${allCameras.length} cameras.` : "Loading…"} These are stills,
+          refreshed every few seconds.
         </span>
         <div class="segments" role="group" aria-label="Tile size">
           {Object.entries(TILE_WIDTHS).map(([label, value]) => (

@@ -2,7 +2,7 @@ import { signal } from "@preact/signals";
 import type { JSX } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
 import { useBackend } from "../app/backend";
-import { isPhone, useElementSize, useShortcuts } from "../app/hooks";
+import { isPhone, useDeferredAction, useElementSize, useShortcuts } from "../app/hooks";
 import { MAX_WALL_SIZE } from "../app/route";
 import { searchSites } from "../app/search";
 import { chooseLayout } from "../app/tile_layout";
@@ -75,15 +75,16 @@ export function WallView(): JSX.Element {
 
 function CameraList(): JSX.Element {
   const [query, setQuery] = useState("");
-  const matches = searchSites(useBackend().cameras.value ?? [], query);
+  const allCameras = useBackend().cameras.value;
+  const matches = searchSites(allCameras ?? [], query);
   const cameras = wall.value ?? [];
-  const handleSearchKey = (event: KeyboardEvent): void => {
-    if (event.key !== "Enter" || !matches[0]) return;
+  const submitSearch = useDeferredAction(allCameras !== null, (event: KeyboardEvent) => {
+    if (!matches[0]) return;
     const ids = matches.slice(0, MAX_WALL_SIZE).map((camera) => camera.id);
     if (event.shiftKey) replaceWall(ids, `The wall shows ${ids.length} of ${matches.length} matches.`);
     else if (!cameras.includes(matches[0].id)) toggleWallCamera(matches[0].id);
     setQuery("");
-  };
+  });
   return (
     <section class="camera-list">
       <h3>
@@ -102,7 +103,7 @@ function CameraList(): JSX.Element {
         title="Enter adds the best match. Shift+Enter shows all matches."
         value={query}
         onInput={(event) => setQuery(event.currentTarget.value)}
-        onKeyDown={handleSearchKey}
+        onKeyDown={(event) => event.key === "Enter" && submitSearch(event)}
       />
       <div class="rows">
         {matches.map(({ id, name, stall_cause }) => (
@@ -111,7 +112,8 @@ function CameraList(): JSX.Element {
             {stall_cause && <span class="error">{CAUSE_TEXTS[stall_cause].title}</span>}
           </button>
         ))}
-        {query && matches.length === 0 && <p class="muted">No camera matches.</p>}
+        {!allCameras && <p class="muted">Loading…</p>}
+        {allCameras && query && matches.length === 0 && <p class="muted">No camera matches.</p>}
       </div>
     </section>
   );

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import { after, before, beforeEach, describe, it } from "node:test";
-import type { Page } from "playwright-core";
+import type { Page, Route } from "playwright-core";
 import { waitUntil } from "../support/cluster";
 import { Fixture, PixelLog, waitForTiles } from "../support/fixture";
 import { readStreamMedia, StreamProxy } from "../support/stream_proxy";
@@ -262,6 +262,31 @@ describe("workflows", () => {
     await page.getByLabel("Coordinates or site").fill("R1");
     await page.keyboard.press("Enter");
     await page.waitForSelector(`.panel:has(h2:text-is("Far Relay")) dd:text-is("R1")`);
+  });
+
+  it("answers a search and lists dark cameras only once the lists have loaded", async (test) => {
+    const page = await fixture.openConsole(test, "#/wall?cameras=1");
+    const heldRoutes: Route[] = [];
+    await page.route("**/api/v1/{cameras,sites}", (route) => void heldRoutes.push(route));
+    const reloadWithoutLists = async (selector: string) => {
+      await page.reload();
+      await page.waitForSelector(selector);
+    };
+    // A request from before the reload is gone.
+    const releaseLists = () => Promise.allSettled(heldRoutes.splice(0).map((route) => route.continue()));
+    const waitWithLists = (description: string, selector: string) =>
+      waitUntil(description, async () => (await releaseLists()) && page.isVisible(selector));
+
+    await reloadWithoutLists("[data-tile]");
+    await page.keyboard.type("/lone\n");
+    assert.doesNotMatch((await page.textContent(".camera-list"))!, /No camera/);
+    await waitWithLists("camera 2 is on the wall", `[data-tile="2"]`);
+
+    await page.click("nav >> text=Map");
+    await reloadWithoutLists(".map");
+    await page.keyboard.type("/far relay\n");
+    assert.doesNotMatch((await page.textContent("main"))!, /Dark cameras|no sites|No site/);
+    await waitWithLists("the relay is selected", `.panel h2:text-is("Far Relay")`);
   });
 
   it("shows a node's version, and lists one that is hot and low on battery", async (test) => {

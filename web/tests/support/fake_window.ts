@@ -27,6 +27,7 @@ Object.assign(globalThis, {
 
 /** A browser dispatches the event in a later task than the one that changes the address. */
 export const dispatchHashChange = () => events.dispatchEvent(new Event("hashchange"));
+export const dispatchKeyDown = () => events.dispatchEvent(new Event("keydown"));
 export const setHash = (hash: string) => entries.push({ hash, state: null });
 
 export function openLink(hash: string) {

@@ -124,9 +124,12 @@ export class Fixture {
 
   async openConsole(test: TestContext, hash: string, prepare?: (page: Page) => Promise<unknown>) {
     const page = await this.openPage(test, prepare);
-    await page.goto(`${this.cluster.gateways[0]}/#token=${this.cluster.token}`);
+    const sitesLoaded = page.waitForEvent("requestfinished", (request) => request.url().endsWith("/api/v1/sites"));
+    await Promise.all([sitesLoaded, page.goto(`${this.cluster.gateways[0]}/#token=${this.cluster.token}`)]);
     await page.waitForSelector("[data-camera]");
     await page.goto(`${this.cluster.gateways[0]}/${hash}`);
+    // Until the console has read the address, a selector would match the previous view.
+    await waitUntil(`the console has read ${hash}`, () => page.evaluate(() => history.state !== null));
     return page;
   }
 }

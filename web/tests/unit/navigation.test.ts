@@ -1,11 +1,11 @@
-import { dispatchHashChange, goBack, openLink, setHash } from "../support/fake_window";
+import { dispatchHashChange, dispatchKeyDown, goBack, openLink, setHash } from "../support/fake_window";
 import assert from "node:assert/strict";
 import { beforeEach, describe, it, mock } from "node:test";
 import { bearings, isBearingMode, setBearing, toggleBearingMode } from "../../src/app/bearing_set";
-import { navigateTo, route, startNavigation, updateAddress } from "../../src/app/navigation";
+import { navigateTo, navigationCount, route, startNavigation, updateAddress } from "../../src/app/navigation";
 import { session } from "../../src/app/session";
 import { toast } from "../../src/app/toast";
-import { isLowBandwidth, setLowBandwidth } from "../../src/app/wall";
+import { isLowBandwidth, setLowBandwidth, toggleWallCamera, wall } from "../../src/app/wall";
 
 function logIn(name: string) {
   session.value = null;
@@ -27,6 +27,16 @@ it("does not overwrite an address whose hashchange event is pending", () => {
   assert.deepEqual(route.value, { view: "camera", camera: 0, atUtcMs: Date.UTC(2026, 7, 1, 12) });
   updateAddress({ view: "camera", camera: 0 });
   assert.equal(location.hash, "#/camera/0");
+});
+
+it("applies a key to the new address although it precedes the hashchange event", () => {
+  openLink("#/wall?cameras=0,1,2");
+  setHash("#/wall?cameras=1");
+  dispatchKeyDown();
+  toggleWallCamera(2);
+  const countAfterKey = navigationCount.value;
+  dispatchHashChange();
+  assert.deepEqual([wall.value, navigationCount.value], [[1, 2], countAfterKey]);
 });
 
 it("gives the next user neither the history nor the low bandwidth mode", () => {
