@@ -10,3 +10,8 @@
 - **Tests.** Three cases in `test_apply_loop.py`, and `TcpNetworkTest.LeavesAPeersOldAddressWhenItChanges`.
 - **Cost.** A saved copy of the loop must be replaced; until then `provision` only warns. If the old host is gone, the
   operator must edit the file.
+- **Unconfirmed starts.** If the loop had started a node but not confirmed that, as after a lost reply or a `provision` meanwhile, a move
+  left it running there. The loop now appends the host to the pending file before it starts the node, and the last host in the file is the
+  old one. `test_stops_a_moved_node_whose_start_was_never_confirmed` and `test_stops_a_node_that_moves_during_its_installation` failed without this.
+- **Rejected.** Trying the removal at every earlier address. A default or mistyped one may be a host of another installation, with a
+  node of the same name. So whoever applies an action by hand must delete its file, as the manual says.

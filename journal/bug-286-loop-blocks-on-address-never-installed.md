@@ -7,4 +7,4 @@
 - **Fix.** The file keeps `install` until the loop confirms it. `provision` still reports the restart.
 - **Test.** `test_does_not_contact_such_an_address_after_several_changes`, which failed without the fix.
   `ProvisionTest.ARevocationIsListedUntilEachNodeIsConfirmed` now expects `install` in such a file, with the same revocation.
-- **Limit.** A node that was installed by hand, and whose file was never deleted, is not stopped on its old host.
+- **Later.** The loop records where it starts a node, so an unconfirmed start is stopped too (bug 258).

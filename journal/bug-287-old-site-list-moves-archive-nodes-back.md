@@ -10,5 +10,7 @@
 - **Tests.** `ProvisionTest.RefusesASiteListThatWouldUndoAMoveAfterARestore` and
   `RefusesASiteListThatWouldUndoASurveyWhicheverRegistryIsRestored`. Both failed without the fix.
 - **Cost.** An intended move takes a second run, which then also names the old host.
-- **Open.** A gateway knows only its neighbors' radio addresses, so an outdated `address` is not detected. The registry would
-  have to record the addresses, which was not tried. `ProvisionTest.AcceptsAnOutdatedRadioAddressAfterARestore` is the expected failure.
+- **Radio addresses.** A gateway knows only its neighbors', so an outdated `address` was applied, and cut that node off. The registry
+  now holds them as the file `last-addresses.txt`, which needs no new format version. They are compared if a gateway's copy is
+  present; a backup alone is no better evidence than the list. Every new address now gives the gateways a `reload`.
+  `RefusesAnOutdatedRadioAddressAfterARestore` failed without this, and `AcceptsARadioAddressThatNoGatewaysCopyContradicts` covers earlier registries.

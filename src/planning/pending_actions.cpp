@@ -26,7 +26,10 @@ PendingAction read_pending_action(const std::filesystem::path& path) {
   std::string host;
   std::string revocation;
   std::string previous_host;
-  std::istringstream(read_text_file(path)) >> action >> host >> revocation >> previous_host;
+  std::istringstream stream(read_text_file(path));
+  stream >> action >> host >> revocation;
+  // The loop appends a host before it starts the node there, when it has removed it from the host before.
+  for (std::string word; stream >> word;) previous_host = word;
   return {parse_action(action, path), parse_action(revocation, path), previous_host};
 }
 
@@ -46,16 +49,17 @@ PendingAction PendingActions::add_change(NodeId id, const std::string& host, con
   if (earlier.action == NodeAction::kRemove) earlier = {NodeAction::kRestart, NodeAction::kNone, earlier.previous_host};
   PendingAction merged{std::max({earlier.action, earlier.revocation, change.action}),
                        std::max(earlier.revocation, change.revocation), earlier.previous_host};
-  // An address that was never confirmed may be mistyped, so the node is where it was before.
+  // An address that the loop has never reached may be mistyped, so the node is where it was before.
   const bool is_installed = earlier.action != NodeAction::kInstall;
-  if (merged.previous_host.empty() && is_installed) merged.previous_host = change.previous_host;
-  if (merged.previous_host == host) merged.previous_host.clear();
+  if (merged.previous_host.empty() && is_installed && change.previous_host != host)
+    merged.previous_host = change.previous_host;
   if (change.action != NodeAction::kNone) {
     // The loop applies both actions alike, and a later run must still know that the node was never installed.
     const NodeAction action = !is_installed && merged.action == NodeAction::kRestart ? earlier.action : merged.action;
     write_text_file(path, fmt::format("{} {} {}{}{}\n", to_string(action), host, to_string(merged.revocation),
                                       merged.previous_host.empty() ? "" : " ", merged.previous_host));
   }
+  if (merged.previous_host == host) merged.previous_host.clear();
   return change.action != NodeAction::kNone || merged.revocation != NodeAction::kNone ? merged : PendingAction{};
 }
 

@@ -224,11 +224,12 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
   check_archive_steps_applied(previous_registry, registry, pending_actions);
   if (changes.rotates_mesh_key) check_rotation_step(previous_registry, plan, nodes_directory, pending_actions);
   const NetworkMap network = build_network_map(plan);
-  check_wired_addresses(output_directory, previous_registry, plan, network);
+  check_addresses(output_directory, previous_registry, plan, network);
   restore_files(output_directory, previous_registry, changes.replaces_all_keys, result.warnings);
   const NodeWriter writer(plan, registry, network, prepare_accounts(output_directory));
   if (changes.replaces_all_keys) revoke_certificates(output_directory, network);
   record_settings(output_directory, plan.settings);
+  record_radio_addresses(output_directory, network);
   registry.files = collect_files(output_directory, network);
   registry.file_hashes.clear();
   // No node file may hold a key or an ID that a later run would not know.

@@ -1,5 +1,7 @@
 #include "planning/registry_recovery.h"
 
+#include <sstream>
+
 #include "gateway/http/credentials.h"
 #include "planning/client_files.h"
 #include "planning/gateway_certificates.h"
@@ -13,6 +15,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// A line for each radio node: its name and its address.
+constexpr const char* kLastAddressesFile = "last-addresses.txt";
 constexpr const char* kRecoveryAdvice =
     "delete nodes.csv and nodes/gateway-*/registry.toml, and copy every gateway's /etc/ridgeline/gateway-N into nodes/";
 
@@ -132,6 +136,15 @@ void discard_outdated_files(const fs::path& output_directory, const Registry& co
   warnings.push_back(fmt::format("{0} differs from the gateway's copy, and is moved to {0}.old", kAccountsFile));
 }
 
+// By node name. Empty for a registry of a release that recorded none.
+std::map<std::string, std::string> read_radio_addresses(const Registry& registry) {
+  const auto record = registry.files.find(kLastAddressesFile);
+  std::istringstream stream(record == registry.files.end() ? "" : record->second);
+  std::map<std::string, std::string> addresses;
+  for (std::string name, address; stream >> name >> address;) addresses[name] = address;
+  return addresses;
+}
+
 std::string erase_serial(std::string text) {
   const std::size_t begin = text.find("\nserial = ");
   if (begin != std::string::npos) text.erase(begin, text.find('\n', begin + 1) - begin);
@@ -191,8 +204,8 @@ Registry open_registry(const fs::path& output_directory, const Plan& plan, std::
   return registry;
 }
 
-void check_wired_addresses(const fs::path& output_directory, const Registry& registry, const Plan& plan,
-                           const NetworkMap& network) {
+void check_addresses(const fs::path& output_directory, const Registry& registry, const Plan& plan,
+                     const NetworkMap& network) {
   if (!is_restored(output_directory, registry)) return;
   // By node name. The gateways disagree if one has missed its last action.
   std::map<std::string, std::set<std::string>> addresses;
@@ -205,13 +218,27 @@ void check_wired_addresses(const fs::path& output_directory, const Registry& reg
     const TomlTable peers = wired.get_table("peers");
     for (const std::string& name : peers.list_keys()) addresses[name].insert(*peers.find_string(name));
   }
+  // A backup alone is as likely to be outdated as the site list.
+  if (addresses.empty() && !is_gateway_copy(registry)) return;
+  const std::map<std::string, std::string> radio_addresses = read_radio_addresses(registry);
   std::vector<std::string> differences;
   for (const PlannedSite& site : plan.sites) {
+    const auto recorded = radio_addresses.find(to_string(site.id));
+    if (has_radio(site.id.role) && recorded != radio_addresses.end() &&
+        recorded->second != to_string(network.radio.at(site.id))) {
+      differences.push_back(fmt::format("{} has address {}", site.label, recorded->second));
+    }
     const auto known = addresses.find(to_string(site.id));
     if (known != addresses.end() && !known->second.contains(to_string(network.wired.at(site.id))))
       differences.push_back(fmt::format("{} has wired_address {}", site.label, fmt::join(known->second, " or ")));
   }
   refuse_site_list_if_different(differences);
+}
+
+void record_radio_addresses(const fs::path& output_directory, const NetworkMap& network) {
+  std::string text;
+  for (const auto& [id, address] : network.radio) text += fmt::format("{} {}\n", to_string(id), to_string(address));
+  write_generated_file(output_directory / kLastAddressesFile, text, FileAccess::kOwner);
 }
 
 void restore_files(const fs::path& output_directory, const Registry& registry, bool replaces_secrets,
@@ -239,7 +266,7 @@ void restore_files(const fs::path& output_directory, const Registry& registry, b
 
 std::map<std::string, std::string> collect_files(const fs::path& output_directory, const NetworkMap& network) {
   std::vector<std::string> names = list_token_files();
-  names.insert(names.end(), {kAccountsFile, kLastSettingsFile});
+  names.insert(names.end(), {kAccountsFile, kLastSettingsFile, kLastAddressesFile});
   for (const auto& [id, gateway] : network.gateways) {
     for (const char* name : {kGatewayCertificateFile, kGatewayPrivateKeyFile})
       names.push_back(fs::path("nodes") / make_directory_name(id) / name);
@@ -255,7 +282,8 @@ void write_gateway_copies(const fs::path& output_directory, Registry registry, c
                           const std::function<void(NodeId)>& record_change) {
   // A gateway holds only the hashes of tokens, and only its own private key.
   for (const auto& [name, text] : registry.files) {
-    if (name != kAccountsFile && name != kLastSettingsFile) registry.file_hashes[name] = hash_api_token(text);
+    if (name != kAccountsFile && name != kLastSettingsFile && name != kLastAddressesFile)
+      registry.file_hashes[name] = hash_api_token(text);
   }
   std::erase_if(registry.files, [&](const auto& file) { return registry.file_hashes.contains(file.first); });
   const std::string text = format_registry(registry);

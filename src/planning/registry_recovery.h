@@ -18,10 +18,13 @@ bool has_registry_copy(const std::filesystem::path& output_directory, NodeId nod
 Registry open_registry(const std::filesystem::path& output_directory, const Plan& plan,
                        std::vector<std::string>& warnings);
 
-// After a restore, throws ConfigError if no gateway's files have a wired node at its address in `network`. The node
-// would start on another host, without its footage, and keep running on its own. Requires the sites' permanent IDs.
-void check_wired_addresses(const std::filesystem::path& output_directory, const Registry& registry, const Plan& plan,
-                           const NetworkMap& network);
+// After a restore, throws ConfigError if the gateways' files have a node at another address than `network`. The node
+// would be cut off, or start on another host and keep running on its own. Requires the sites' permanent IDs.
+void check_addresses(const std::filesystem::path& output_directory, const Registry& registry, const Plan& plan,
+                     const NetworkMap& network);
+
+// Writes the radio addresses to a file of Registry::files, since a gateway's node.toml has only its neighbors'.
+void record_radio_addresses(const std::filesystem::path& output_directory, const NetworkMap& network);
 
 // Writes the lost ones of `registry.files`. With `replaces_secrets`, only the accounts. If `registry` is a gateway's
 // copy, first discards the files that contradict it. Throws ConfigError if the accounts are lost and the registry has

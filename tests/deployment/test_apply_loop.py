@@ -89,6 +89,34 @@ class ApplyLoopTest(unittest.TestCase):
         self.assertNotIn("disable", self.run_loop('case "$*" in *"test -d"*) exit 1;; esac'))
         self.assertEqual(self.list_pending_nodes(), [])
 
+    def move_camera(self, address, options=""):
+        self.provision_sites(SITES + FIRST_CAMERA.replace("::2", address), options)
+
+    def assert_camera_moves(self, old_address, new_address):
+        is_empty_host = 'case "$*" in *"test -d"*) exit 1;; esac'
+        self.run_loop(f'{is_empty_host}; [ "$1" != root@2001:db8{old_address} ]')
+        self.assertEqual(self.list_pending_nodes(), ["camera-0"])
+        removal = f"root@2001:db8{old_address} systemctl disable --now ridgeline-camera@0 "
+        self.assertRegex(self.run_loop(is_empty_host), f"(?s){removal}.*{new_address} systemctl enable")
+        self.assertEqual(self.list_pending_nodes(), [])
+
+    def test_stops_a_moved_node_whose_start_was_never_confirmed(self):
+        loses_reply = 'case "$*" in *"restart ridgeline-camera@0") exit 255;; esac'
+        self.run_loop(loses_reply)
+        self.run_loop(loses_reply)
+        self.move_camera("::2", "--new-camera-key C1")
+        self.move_camera("::7")
+        self.assert_camera_moves("::2", "::7")
+        self.move_camera("::8")
+        self.run_loop(f'{loses_reply}; case "$*" in *"test -d"*) exit 1;; esac')
+        self.move_camera("::7")
+        self.assert_camera_moves("::8", "::7")
+
+    def test_stops_a_node_that_moves_during_its_installation(self):
+        (self.directory / "sites.csv").write_text(SITES + FIRST_CAMERA.replace("::2", "::7"))
+        self.run_loop('case "$*" in *camera-0/) ridgeline provision sites.csv valley;; esac')
+        self.assert_camera_moves("::2", "::7")
+
     def test_stops_a_removed_node(self):
         self.run_loop()
         self.provision_sites(SITES + SECOND_CAMERA, "--remove C1")

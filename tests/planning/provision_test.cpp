@@ -8,7 +8,6 @@
 #include "gateway/http/credentials.h"
 #include "planning/certificate.h"
 #include "planning/plan_fixture.h"
-#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -435,21 +434,34 @@ TEST_F(ProvisionTest, RefusesASiteListThatWouldUndoAMoveAfterARestore) {
   EXPECT_EQ(read_file("pending/archive-0"), "restart 10.84.0.1 none 10.84.0.2\n");
 }
 
-TEST_F(ProvisionTest, AcceptsAnOutdatedRadioAddressAfterARestore) {
-  const std::string sites =
-      "id,role,lat,lon,address\ng,gateway,0,0,10.64.0.1\nr,relay,0,0.02,10.64.0.2\nc,camera,0,0.04,";
+const std::string kSitesBeforeCameraAddress =
+    "id,role,lat,lon,address\ng,gateway,0,0,10.64.0.1\nr,relay,0,0.02,10.64.0.2\nc,camera,0,0.04,";
+
+TEST_F(ProvisionTest, RefusesAnOutdatedRadioAddressAfterARestore) {
+  const std::string& sites = kSitesBeforeCameraAddress;
   provision_sites(sites + "10.64.0.3\n");
   const std::string backup = read_file("registry.toml");
-  provision_sites(sites + "10.64.0.4\n");
+  // The camera is no neighbor of the gateway, whose copy must change even so.
+  EXPECT_THAT(provision_sites(sites + "10.64.0.4\n"), testing::Contains("reload gateway-0"));
   restore_backup(backup, "gateway-0");
-  bool is_refused = false;
-  try {
-    provision_sites(sites + "10.64.0.3\n");
-  } catch (const ConfigError& error) {
-    ASSERT_THAT(error.what(), HasSubstr("10.64.0.4"));
-    is_refused = true;
-  }
-  EXPECT_KNOWN_BUG(287, is_refused);
+  EXPECT_THAT([&] { provision_sites(sites + "10.64.0.3\n"); }, throws_config_error("c has address 10.64.0.4:7400."));
+  provision_sites(sites + "10.64.0.4\nr2,relay,0,0.03,10.64.0.5\n");
+  provision_sites(sites + "10.64.0.3\nr2,relay,0,0.03,10.64.0.5\n");
+  EXPECT_EQ(read_file("pending/camera-0"), "restart 10.64.0.3 none 10.64.0.4\n");
+}
+
+TEST_F(ProvisionTest, AcceptsARadioAddressThatNoGatewaysCopyContradicts) {
+  const std::string& sites = kSitesBeforeCameraAddress;
+  provision_sites(sites + "10.64.0.3\n");
+  // The site list may be newer than the backup.
+  restore_backup(read_file("registry.toml"));
+  EXPECT_NO_THROW(provision_sites(sites + "10.64.0.4\n"));
+  // As written by a release that recorded no addresses.
+  const std::string copy =
+      std::regex_replace(read_file("nodes/gateway-0/registry.toml"), std::regex(".*last-addresses.*\n"), "");
+  write_secret_file(output_directory / "nodes/gateway-0/registry.toml", copy);
+  restore_backup(copy, "gateway-0");
+  EXPECT_NO_THROW(provision_sites(sites + "10.64.0.5\n"));
 }
 
 TEST_F(ProvisionTest, ARestoredPendingFileGetsTheCurrentHost) {
