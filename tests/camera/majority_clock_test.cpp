@@ -61,6 +61,36 @@ TEST_F(MajorityClockTest, IsUnconfirmedWithoutAMajorityAndThenFollowsItAtOnce) {
   EXPECT_EQ(run_for(50ms, {0s, 0s, 0s}), 0s);
 }
 
+TEST_F(MajorityClockTest, IsDisputedInATieUntilAMissingNodeVotes) {
+  can_save = true;
+  own_clock.error = -1h;
+  EXPECT_EQ(run_for(50s, {-1h, 0s, 0s}), -1h);
+  EXPECT_TRUE(clock.is_disputed());
+  EXPECT_EQ(run_for(50ms, {-1h, 0s, 0s, 0s}), 0s);
+  EXPECT_FALSE(clock.is_disputed());
+  run_for(5s, {-1h, 0s, 0s});
+  EXPECT_FALSE(clock.is_disputed());
+}
+
+TEST_F(MajorityClockTest, IsDisputedInATieOnlyUntilTheTimeoutWhichStartsOnceItCanSave) {
+  own_clock.error = -1h;
+  run_for(2min, {0s});
+  can_save = true;
+  run_for(MajorityClock::kTieTimeout, {-1h, 0s, 0s});
+  EXPECT_TRUE(clock.is_disputed());
+  run_for(50ms, {-1h, 0s, 0s});
+  EXPECT_FALSE(clock.is_disputed());
+}
+
+TEST_F(MajorityClockTest, IsNotDisputedWithoutATieOrAMissingNode) {
+  can_save = true;
+  own_clock.error = -1h;
+  EXPECT_EQ(run_for(1s, {0s, 0s}), 0s);
+  EXPECT_FALSE(clock.is_disputed());
+  run_for(1s, {0s, 0s, -1h, 1h});
+  EXPECT_FALSE(clock.is_disputed());
+}
+
 TEST_F(MajorityClockTest, IsNotCurrentAfterALongHoldoverUntilItHasFollowedTheMajority) {
   run_for(1s, {0s, 0s, 0s, 0s});
   run_for(40min, {});

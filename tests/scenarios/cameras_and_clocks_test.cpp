@@ -5,6 +5,7 @@
 
 #include "core/key.h"
 #include "scenarios/scenario_run.h"
+#include "testbed/analysis/history.h"
 
 namespace {
 
@@ -163,6 +164,29 @@ TEST(ClockSteps, OfAMinorityOfWiredNodesMisfileNothingAfterAReboot) {
     EXPECT_EQ(run.get_figure("/violations/wrong_date"), 0);
     EXPECT_GT(run.get_figure("/on_time_ratio"), 0.7);
   }
+}
+
+// `check` exempts these dates, so the test reads them itself.
+TEST(ClockSteps, OfBothGatewaysMisfileNothingWhileAnArchiveNodeRestarts) {
+  std::string text = kSmallValley + make_event("kill", "all_cameras", 1, "duration_s = 1") +
+                     make_event("kill", "archive:1", 1, "duration_s = 15");
+  for (const char* gateway : {"gateway:0", "gateway:1"}) {
+    text += make_event("kill", gateway, 1, "duration_s = 1") + make_event("clock_step", gateway, 1, "offset_s = -3600");
+  }
+  const ScenarioRun run(text, {"duration_s=20", "drain_s=30"});
+  const analysis::History history = analysis::read_history(run.get_directory());
+  int misdated_count = 0;
+  for (const auto& [id, camera] : history.cameras) {
+    for (const analysis::BlockHistory& block : camera.main.captured) {
+      for (const analysis::ReadBack& read_back : block.read_backs) {
+        const Duration error = read_back.date.value() - history.origin_date.value() - block.capture.time;
+        misdated_count += std::chrono::abs(error) > 1s ? 1 : 0;
+      }
+    }
+  }
+  EXPECT_EQ(misdated_count, 0);
+  EXPECT_GE(run.get_figure("/saved_ratio"), 0.95);
+  EXPECT_GE(run.get_figure("/on_time_ratio"), 0.8);
 }
 
 TEST(ClockSteps, OnAnyNodeCostNoLiveVideoAndDeleteNoFootage) {

@@ -54,6 +54,9 @@ void MajorityClock::count_votes(MonotonicTime now, bool can_save) {
     if (!is_outvoted || now - outvoted_time_ < kStepDelay) winners = find_agreeing(offsets, *offset_);
   }
   is_confirmed_ |= has_majority;
+  const bool is_tied = can_save && !is_confirmed_ && 2 * winners.size() <= offsets.size();
+  if (is_tied) tie_deadline_ = std::min(tie_deadline_, now + kTieTimeout);
+  is_awaiting_vote_ = is_tied && offsets.size() < node_count_ && now < tie_deadline_;
   const Duration offset = winners.empty() ? offset_.value_or(own_offset) : winners[winners.size() / 2];
   offset_ = offset;
   if (has_majority && std::chrono::abs(winning_offset - offset) < kTolerance) {

@@ -15,6 +15,8 @@ class MajorityClock final : public WallClock {
   static constexpr Duration kTolerance = 500ms;
   // Outlasts the stale votes that a gateway reads after it has been paused.
   static constexpr Duration kStepDelay = 2s;
+  // How long a gateway that has never had a majority waits for a missing node to break a tie, before it dates footage.
+  static constexpr Duration kTieTimeout = 60s;
 
   // `node_count` counts the gateways and archive nodes, and `gateway_count` the former. Both include this one.
   MajorityClock(const WallClock& own_clock, std::size_t node_count, std::size_t gateway_count = 1)
@@ -33,8 +35,8 @@ class MajorityClock final : public WallClock {
   // Whether cameras may date footage by this time. That ends once it may have drifted by kTolerance, or another gateway
   // may have a majority without this one, and resumes when a majority agrees with it.
   [[nodiscard]] bool is_current() const { return is_current_; }
-  // Whether the time is not current and is about to step, so that cameras must not date footage by it.
-  [[nodiscard]] bool is_disputed() const { return !is_current_ && outvoted_time_ != kNever; }
+  // Whether the time is not current and is about to step, or tied, so that cameras must not date footage by it.
+  [[nodiscard]] bool is_disputed() const { return !is_current_ && (outvoted_time_ != kNever || is_awaiting_vote_); }
   void visit_metrics(const MetricVisitor& visitor) const;
 
  private:
@@ -59,6 +61,9 @@ class MajorityClock final : public WallClock {
   MonotonicTime agreement_time_ = kDistantPast;
   // Since when the votes have overruled offset_.
   MonotonicTime outvoted_time_ = kNever;
+  // kTieTimeout after the first tie in which this gateway could save.
+  MonotonicTime tie_deadline_ = kNever;
+  bool is_awaiting_vote_ = false;
   Duration own_error_{};
   std::size_t disagreeing_count_ = 0;
 };
