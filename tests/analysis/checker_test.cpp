@@ -235,6 +235,103 @@ TEST_F(CheckerTest, BlockWithAProvisionalEpochMayBeArchivedUnderAHigherNumberBut
   expect_violations({{"out_of_order", 1}});
 }
 
+// The block captured at 90 s is pending until 95 s, and is archived as block 200. The next one is live as block 100.
+class ArchiveOnlyBlockTest : public CheckerTest {
+ protected:
+  ArchiveOnlyBlockTest() {
+    add_event("captured_without_epoch", 91s, make_capture(90s, 200));
+    add_archived_block(90s, 200, 95s);
+    add_event("captured", 92s, make_capture(91s, 100));
+  }
+
+  static json make_capture(Duration capture_time, int index) {
+    return {{"camera", 0},
+            {"capture_us", to_us(capture_time)},
+            {"duration_us", to_us(1s)},
+            {"bytes", 1},
+            {"keyframe", true},
+            {"digest", std::to_string(to_us(capture_time))},
+            {"block", get_block_number(index)}};
+  }
+  void add_durable_copy(int index) {
+    add_event("durable", 96s, {{"camera", 0}, {"block", get_block_number(index)}, {"archive", 0}});
+  }
+  void add_archived_block(Duration capture_time, int index, Duration numbering_time) {
+    add_event("captured", numbering_time, make_capture(capture_time, index));
+    add_durable_copy(index);
+  }
+};
+
+TEST_F(ArchiveOnlyBlockTest, MayHaveAHigherNumberThanALaterBlockThatIsNotArchived) { expect_violations({}); }
+
+TEST_F(ArchiveOnlyBlockTest, MustPrecedeALaterBlockInTheArchive) {
+  add_durable_copy(100);
+  expect_violations({{"out_of_order", 1}});
+  remove_events(match_block("durable", 0, 200));
+  expect_violations({{"out_of_order", 1}});
+}
+
+TEST_F(ArchiveOnlyBlockTest, MustPrecedeTheArchiveNumberOfALaterProvisionalBlock) {
+  add_event("captured_without_epoch", 92s, make_capture(91s, 100));
+  add_archived_block(91s, 201, 95s);
+  expect_violations({});
+  update_events({{"block", get_block_number(201)}}, {{"block", get_block_number(199)}});
+  expect_violations({{"out_of_order", 1}});
+}
+
+TEST_F(ArchiveOnlyBlockTest, MustFollowAnEarlierPendingBlock) {
+  add_event("captured_without_epoch", 90s, make_capture(89s, 201));
+  add_archived_block(89s, 201, 95s);
+  expect_violations({{"out_of_order", 1}});
+}
+
+TEST_F(ArchiveOnlyBlockTest, DoesNotHideTheOrderOfTheLiveBlocksAroundIt) {
+  add_event("captured", 90s, make_capture(89s, 101));
+  expect_violations({{"out_of_order", 1}});
+}
+
+TEST_F(ArchiveOnlyBlockTest, MustBeArchivedUnderOneNumber) {
+  add_archived_block(90s, 300, 97s);
+  EXPECT_EQ(make_report()["violations"]["duplicate"], 1);
+}
+
+TEST_F(ArchiveOnlyBlockTest, MustHaveBeenPending) {
+  remove_events({{"event", "captured_without_epoch"}});
+  expect_violations({{"out_of_order", 1}});
+}
+
+TEST_F(ArchiveOnlyBlockTest, MustBeNumberedAfterTheLaterBlock) {
+  set_time(match_block("captured", 0, 200), 92s);
+  expect_violations({{"out_of_order", 1}});
+}
+
+TEST_F(ArchiveOnlyBlockTest, MustNotReachAViewer) {
+  add_event("primed", 96s, {{"viewer", 5}, {"camera", 0}, {"block", get_block_number(200)}, {"digest", "90000000"}});
+  expect_violations({{"corrupt", 1}});
+  add_event("released", 96s, {{"camera", 0}, {"block", get_block_number(200)}, {"gateway", 0}});
+  expect_violations({{"out_of_order", 1}});
+}
+
+TEST_F(ArchiveOnlyBlockTest, MustBeReadBackOnceSaved) {
+  add_event("durable", 96s, {{"camera", 0}, {"block", get_block_number(200)}, {"archive", 1}});
+  add_event("saved", 97s, {{"camera", 0}, {"block", get_block_number(200)}});
+  update_events({{"event", "finished"}}, {{"drain_end_us", to_us(98s)}});
+  EXPECT_EQ(make_report()["violations"]["saved_lost"], 1);
+}
+
+TEST_F(CheckerTest, ArchiveOnlyBlockMustBeReportedMissing) {
+  remove_blocks(0, 8, 8);
+  json capture = R"({"camera": 0, "capture_us": 8000000, "duration_us": 1000000, "bytes": 1, "keyframe": true,
+                     "digest": "pending"})"_json;
+  add_event("captured_without_epoch", 9s, capture);
+  capture["block"] = get_block_number(200);
+  add_event("captured", 29s, capture);
+  remove_events({{"event", "durable"}, {"camera", 0}});
+  EXPECT_EQ(make_report()["violations"]["unreported_missing"], 2);
+  for (const int viewer : {kFirstRecorder, kSecondRecorder}) add_missing(viewer, 0, 8, 8, 10s);
+  EXPECT_EQ(make_report()["violations"]["unreported_missing"], 0);
+}
+
 TEST_F(CheckerTest, FindsSavedBlockNotReadBack) {
   remove_events(match_block("read_back", 0, 2));
   expect_violations({{"saved_lost", 1}});
@@ -477,6 +574,47 @@ TEST_F(CheckerTest, AWrongClockExcusesDatesOnlyWhileItCannotBeOutvoted) {
   expect_violations({{"wrong_date", 2}});
   add_fault(6s, "isolate_wired", "gateway:0");
   add_fault(8s, "isolate_wired", "gateway:0", true);
+  expect_violations({{"wrong_date", 1}});
+}
+
+// The clock cannot be outvoted from 2 to 3 s, which excuses dates until 8 s.
+class UncorrectedCameraTest : public CheckerTest {
+ protected:
+  UncorrectedCameraTest() {
+    update_events({{"event", "interval"}}, {{"origin_utc_us", 0}});
+    add_fault(1s, "clock_step", "gateway:0");
+    add_fault(2s, "isolate_wired", "gateway:0");
+    add_fault(3s, "isolate_wired", "gateway:0", true);
+    misdate(match_delivery(kFirstRecorder, 0, 15));
+  }
+
+  void misdate(const json& pattern) { update_events(pattern, {{"capture_utc_us", to_us(1h)}}); }
+  void add_outage(Duration start, Duration end) {
+    set_reachable(start, false);
+    set_reachable(end, true);
+  }
+};
+
+TEST_F(UncorrectedCameraTest, MayMisdateOnlyItsLiveVideoUntilFiveSecondsAfterItsOutage) {
+  expect_violations({{"wrong_date", 1}});
+  add_outage(4s, 7s);
+  expect_violations({{"wrong_date", 1}});
+  add_fault(6s, "pause", "camera:0");
+  add_fault(11s, "pause", "camera:0", true);
+  expect_violations({});
+  misdate(match_delivery(kFirstRecorder, 0, 16));
+  misdate(match_delivery(kFirstRecorder, 1, 15));
+  misdate(match_block("read_back", 0, 15));
+  expect_violations({{"wrong_date", 3}});
+}
+
+TEST_F(UncorrectedCameraTest, IsNotExcusedByALaterOutage) {
+  add_outage(8s, 14s);
+  expect_violations({{"wrong_date", 1}});
+}
+
+TEST_F(UncorrectedCameraTest, IsNotExcusedByAnOutageThatCoversTheWrongTime) {
+  add_outage(1s, 14s);
   expect_violations({{"wrong_date", 1}});
 }
 

@@ -6,7 +6,6 @@
 
 #include "runtime/text_file.h"
 #include "scenarios/scenario_run.h"
-#include "support/known_bug.h"
 #include "support/temporary_directory.h"
 #include "testbed/model/fault_schedule.h"
 
@@ -42,8 +41,9 @@ INSTANTIATE_TEST_SUITE_P(FirstSeeds, Campaign, testing::Range<std::uint64_t>(1, 
 // 810395 backfills a block after more than a quota of newer footage.
 // 1300493 ends before the backfill of a pending block that viewers have got.
 // 1301073 loses power while the camera node is paused with blocks in memory.
+// 1801067 pauses a camera node before it has corrected the time of two wrong gateways.
 INSTANTIATE_TEST_SUITE_P(Regressions, Campaign,
-                         testing::Values<std::uint64_t>(783, 2313, 5307, 12310, 810395, 1300493, 1301073),
+                         testing::Values<std::uint64_t>(783, 2313, 5307, 12310, 810395, 1300493, 1301073, 1801067),
                          testing::PrintToStringParamName());
 
 // Link retries on hops of up to 30 ms make a block late, let its successor overtake it, or cause shedding.
@@ -51,13 +51,10 @@ INSTANTIATE_TEST_SUITE_P(LongLinks, Campaign,
                          testing::Values<std::uint64_t>(930268, 1200009, 1200587, 1201619, 1201622),
                          testing::PrintToStringParamName());
 
-// Blocks are live under a provisional epoch, and the next boot archives earlier pending blocks under a higher one.
-TEST(CampaignScenario, CheckRejectsAProvisionalEpochThatPrecedesAReboot) {
-  const TemporaryDirectory directory;
-  const std::optional<std::string> failure = run_campaign_seed(1700043, directory.get_path());
-  ASSERT_TRUE(!failure || failure->find("was captured after block") != std::string::npos) << failure.value_or("");
-  EXPECT_KNOWN_BUG(307, !failure);
-}
+// Earlier pending blocks are archived under a higher epoch than a later block has had. That one's epoch is provisional
+// in 1700043, and lost with a restored disk in 1801373.
+INSTANTIATE_TEST_SUITE_P(LateEpochs, Campaign, testing::Values<std::uint64_t>(1700043, 1801373),
+                         testing::PrintToStringParamName());
 
 // Its farthest camera is about 15 lossy hops of 30 ms away.
 TEST(CampaignScenario, MeetsTheLiveDeadlineOnALongRouteWithoutFaults) {

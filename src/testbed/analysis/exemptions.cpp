@@ -7,6 +7,11 @@
 namespace ridgeline::analysis {
 namespace {
 
+// Until the wired nodes have voted again, and a camera has had their answer.
+constexpr Duration kSettlingTime = 5s;
+
+bool is_pause(std::string_view action) { return action == "pause"; }
+
 Time get_arrival_time(const BlockHistory& block) {
   return block.durable.empty() ? kEndOfTime : block.durable.front().time;
 }
@@ -28,8 +33,6 @@ Time find_retention_start(const History& history) {
 }
 
 std::vector<Period> find_periods_without_majority(const History& history) {
-  // Until the wired nodes have voted again, and a camera has had their answer.
-  constexpr Duration kSettlingTime = 5s;
   // By wired node, the faults in force, and those of them that move its clock.
   std::map<NodeId, int> fault_counts;
   std::map<NodeId, int> step_counts;
@@ -90,13 +93,28 @@ bool Exemptions::may_be_misdated(CameraId camera, const BlockHistory& block) con
                              [&](Period period) { return pending_period.contains(period.start); });
 }
 
+bool Exemptions::may_precede_correction(CameraId camera, const BlockHistory& block) const {
+  std::vector<Period> outages = find_fault_periods(history_, {Role::kCamera, camera}, is_pause);
+  std::ranges::copy(history_.cameras.at(camera).unreachable_periods, std::back_inserter(outages));
+  std::ranges::sort(outages, {}, &Period::start);
+  return std::ranges::any_of(periods_without_majority_, [&](Period period) {
+    // A camera that is cut off throughout never gets the wrong time.
+    if (std::ranges::any_of(outages,
+                            [&](Period outage) { return outage.start <= period.start && period.end <= outage.end; }))
+      return false;
+    for (const Period outage : outages) {
+      if (outage.start < period.end) period.end = std::max(period.end, outage.end + kSettlingTime);
+    }
+    return period.contains(block.capture.time);
+  });
+}
+
 bool Exemptions::may_be_lost_with_camera(CameraId camera, const BlockHistory& block) const {
   constexpr Duration kMaxTimeInMemory = 4500ms;
   const NodeId node{Role::kCamera, camera};
   const std::vector<Period> unwritable_periods = find_fault_periods(
       history_, node, [](std::string_view action) { return action == "disk_full" || action == "fsync_failure"; });
-  const std::vector<Period> pauses =
-      find_fault_periods(history_, node, [](std::string_view action) { return action == "pause"; });
+  const std::vector<Period> pauses = find_fault_periods(history_, node, is_pause);
   return std::ranges::any_of(history_.faults, [&](const Fault& fault) {
     if (std::ranges::count(fault.nodes, node) == 0) return false;
     // A block without an epoch is also discarded if an earlier fault has left the disk outdated.

@@ -17,6 +17,9 @@ class Exemptions {
   [[nodiscard]] bool may_be_absent(const BlockHistory& block) const;
   // Whether no node could know the true date of `block`.
   [[nodiscard]] bool may_be_misdated(CameraId camera, const BlockHistory& block) const;
+  // Whether a pause or the lack of a route may have kept the camera from correcting a wrong time before `block`. That
+  // excuses only the date that viewers get: the spool is corrected.
+  [[nodiscard]] bool may_precede_correction(CameraId camera, const BlockHistory& block) const;
   // Whether the only copy of `block` may have been in the camera node's memory when it stopped, or on a disk that
   // failed.
   [[nodiscard]] bool may_be_lost_with_camera(CameraId camera, const BlockHistory& block) const;

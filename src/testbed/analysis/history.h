@@ -65,15 +65,18 @@ struct ReadBack {
 
 // Everything recorded about one block, except by viewers. Event lists are in time order.
 struct BlockHistory {
-  // A block that never got an epoch has the number that follows its predecessor's.
+  // A block that never got an epoch, or `is_archive_only`, has the number that follows its predecessor's.
   BlockNumber number = 0;
   // Replaces `number` in the archive.
   std::optional<BlockNumber> archive_number;
   bool has_epoch = true;
   // It was captured before the handshake, and got its epoch later.
   bool has_late_epoch = false;
-  // The first `captured` event, and how many there were.
+  // It was never live, and got its epoch only after a later block had been numbered under a lower one.
+  bool is_archive_only = false;
+  // The first `captured` event, its time, and how many there were.
   Capture capture;
+  Time numbering_time{};
   int capture_count = 0;
   // When the camera node first recorded it. After a source's stall, that is long after its capture.
   Time close_time{};

@@ -171,7 +171,7 @@ bool is_same_capture(const Capture& first, const Capture& second) {
 
 void add_capture(BlockHistory& block, Time time, Capture capture) {
   if (block.capture_count++ == 0) {
-    block.close_time = time;
+    block.close_time = block.numbering_time = time;
     block.capture = std::move(capture);
   } else if (is_same_capture(capture, block.capture)) {
     ++block.repeat_count;
@@ -219,6 +219,22 @@ void merge_renumbered_blocks(StreamEvents& events) {
   }
 }
 
+// A pending block gets the epoch that is final when it is backfilled. That can exceed the epoch of later blocks: a
+// provisional one, or one that a restored disk has lost. Its number then orders it only in the archive.
+void mark_archive_only_blocks(std::vector<BlockHistory>& captured) {
+  const BlockHistory* lowest_later_block = nullptr;
+  for (auto block = captured.rbegin(); block != captured.rend(); ++block) {
+    if (!block->has_epoch) continue;
+    if (!lowest_later_block || block->number < lowest_later_block->number) {
+      lowest_later_block = &*block;
+    } else if (block->has_late_epoch && !block->archive_number && block->decoded.empty() && block->released.empty() &&
+               block->numbering_time > lowest_later_block->numbering_time) {
+      block->is_archive_only = true;
+      block->archive_number = block->number;
+    }
+  }
+}
+
 // Sorts the blocks into `stream.captured` and `stream.uncaptured`, and indexes them.
 void arrange_blocks(StreamEvents& events, StreamHistory& stream) {
   merge_renumbered_blocks(events);
@@ -233,6 +249,7 @@ void arrange_blocks(StreamEvents& events, StreamHistory& stream) {
   for (auto& [digest, block] : events.blocks_without_epoch) stream.captured.push_back(std::move(block));
   std::ranges::sort(stream.uncaptured, {}, &BlockHistory::number);
   std::ranges::sort(stream.captured, {}, [](const auto& block) { return std::pair(block.capture.time, block.number); });
+  mark_archive_only_blocks(stream.captured);
 
   std::unordered_set<BlockNumber> early_block_numbers;
   for (const auto& [viewer, viewer_events] : stream.viewer_events) {
@@ -243,7 +260,7 @@ void arrange_blocks(StreamEvents& events, StreamHistory& stream) {
   BlockNumber next_number = 0;
   for (std::size_t index = 0; index < stream.captured.size(); ++index) {
     BlockHistory& block = stream.captured[index];
-    if (block.has_epoch) {
+    if (block.has_epoch && !block.is_archive_only) {
       stream.index_by_number.emplace_back(block.number, index);
       next_number = block.number + 1;
     } else {

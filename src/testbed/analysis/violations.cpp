@@ -118,6 +118,7 @@ class StreamChecker {
 
   void check_numbering() {
     const BlockHistory* previous = nullptr;
+    BlockNumber last_number = 0;
     BlockNumber last_archive_number = 0;
     for (const BlockHistory& block : stream_.captured) {
       if (!block.has_epoch) continue;
@@ -128,13 +129,15 @@ class StreamChecker {
       if (previous && block.capture == previous->capture) {
         add(Violation::kDuplicate, block.capture.time, "block {} repeats block {}", block.number, previous->number);
       }
-      if (previous && block.number < previous->number) {
+      const bool is_out_of_order = block.number < last_number;
+      if (is_out_of_order) {
         add(Violation::kOutOfOrder, block.capture.time, "block {} was captured after block {}", block.number,
-            previous->number);
+            last_number);
       }
-      if (!block.durable.empty()) {
+      if (!block.is_archive_only) last_number = block.number;
+      if (!block.durable.empty() || block.is_archive_only) {
         const BlockNumber number = block.archive_number.value_or(block.number);
-        if (number < last_archive_number && previous && block.number >= previous->number) {
+        if (number < last_archive_number && !is_out_of_order) {
           add(Violation::kOutOfOrder, block.capture.time, "block {} was archived before block {}", number,
               last_archive_number);
         }
@@ -170,11 +173,12 @@ class StreamChecker {
     }
   }
 
-  void check_date(const BlockHistory& block, std::optional<Duration> date, Time time) {
+  void check_date(const BlockHistory& block, std::optional<Duration> date, Time time, bool is_live) {
     if (!date || !history_.origin_date) return;
     const Duration error = *date - *history_.origin_date - block.capture.time;
     if (std::chrono::abs(error) <= kDateTolerance + history_.clock_error ||
-        exemptions_.may_be_misdated(camera_id_, block))
+        exemptions_.may_be_misdated(camera_id_, block) ||
+        (is_live && exemptions_.may_precede_correction(camera_id_, block)))
       return;
     add(Violation::kWrongDate, time, "the date of block {} is {:+.3f} s from its true capture time", block.number,
         to_seconds(error));
@@ -183,7 +187,7 @@ class StreamChecker {
   void check_claimed_times(std::uint32_t viewer, const ViewerEvent& event) {
     const BlockHistory* block = event.is_live() ? stream_.find_block(event.block) : nullptr;
     if (!block) return;
-    check_date(*block, event.date, event.time);
+    check_date(*block, event.date, event.time, /*is_live=*/true);
     const Duration true_age = event.time - block->capture.time;
     if (event.age && true_age - *event.age > kAgeTolerance + history_.clock_error) {
       add(Violation::kUnderstatedAge, event.time,
@@ -303,7 +307,7 @@ class StreamChecker {
     for (const ReadBack& read_back : block.read_backs) {
       if (block.matches(read_back.digest)) {
         is_read_back = true;
-        check_date(block, read_back.date, read_back.time);
+        check_date(block, read_back.date, read_back.time, /*is_live=*/false);
       } else {
         add(Violation::kCorrupt, read_back.time, "the archive returned block {} with bytes that were never captured",
             block.number);
