@@ -79,6 +79,14 @@ class ArchiveNode final : public Node {
     return server_ ? deadline : std::min(deadline, reopen_time_);
   }
 
+  void stop(MonotonicTime now) override {
+    try {
+      environment_.files.renumber_segments();
+    } catch (const std::system_error& error) {
+      environment_.report_error(now, error);
+    }
+  }
+
   void visit_metrics(const MetricVisitor& visitor) const override {
     const auto visit = [&](std::string_view name, auto value) { visitor(name, static_cast<double>(value)); };
     const Pong status = server_ ? server_->get_status(last_poll_time_) : Pong{};

@@ -15,6 +15,8 @@ constexpr std::size_t kNumberDigits = 16;
 constexpr std::array<std::string_view, 3> kSuffixes = {".v1.segment", ".v1.chunks", ".v1.partial"};
 constexpr std::size_t kMaxOpenFiles = 64;
 constexpr std::size_t kMaxReadErrorLocations = 4096;
+// Keeps a segment's creation time, and skips the consecutive numbers of the files that were created with it.
+constexpr FileNumber kSegmentNumberIncrement = 500;
 constexpr int kReadAttemptCount = 3;
 constexpr Duration kReadErrorGracePeriod = 30s;
 constexpr std::size_t kProbeBytes = 4096;
@@ -158,6 +160,17 @@ FileNumber DataFiles::renumber_file(FileNumber number, StorageTime now) {
   open_files_.erase(number);
   files_.emplace(new_number, files_.extract(number).mapped());
   return new_number;
+}
+
+void DataFiles::renumber_segments() {
+  for (const FileNumber number : list_files(FileKind::kSegment)) {
+    FileNumber new_number = number + kSegmentNumberIncrement;
+    while (has_file(new_number)) ++new_number;
+    file_system_.rename_file(format_file_name(number, FileKind::kSegment),
+                             format_file_name(new_number, FileKind::kSegment));
+    files_.emplace(new_number, files_.at(number));
+  }
+  file_system_.sync_directory();
 }
 
 void DataFiles::remove_file(FileNumber number) {

@@ -72,6 +72,9 @@ class DataFiles {
   void publish_file(FileNumber number);
   // Renames a chunk file, so that an index from before does not list it. Returns the new number.
   FileNumber renumber_file(FileNumber number, StorageTime now);
+  // Renames the segments, so that a restore cannot overwrite one with the shorter version in a backup. No other call
+  // may follow.
+  void renumber_segments();
   // Does nothing if the file does not exist. Only forgets a file that is too damaged to be removed.
   void remove_file(FileNumber number);
 

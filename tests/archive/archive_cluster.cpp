@@ -168,6 +168,11 @@ void ArchiveCluster::stop_node(std::uint32_t node) {
   archives_[node]->endpoint->status.is_running = false;
 }
 
+void ArchiveCluster::shut_down_node(std::uint32_t node) {
+  archives_[node]->node->stop(now_);
+  stop_node(node);
+}
+
 void ArchiveCluster::restart_node(std::uint32_t node) {
   stop_node(node);
   start_node(node);

@@ -64,6 +64,8 @@ class ArchiveCluster final : private Observer, private ArchiveClient::Listener {
   [[nodiscard]] MonotonicTime get_time() const { return now_; }
 
   void stop_node(std::uint32_t node);
+  // As on SIGTERM, whereas stop_node() kills it.
+  void shut_down_node(std::uint32_t node);
   void start_node(std::uint32_t node);
   void restart_node(std::uint32_t node);
   // Restarts the node on an empty disk.

@@ -202,6 +202,32 @@ TEST_P(ArchiveRestoredBackup, DoesNotAgeTheFootageOfTheReplacementDisk) {
   EXPECT_THAT(cluster.read_blocks({}).sequences, IsEmpty());
 }
 
+// The node either runs until the restore, or has crashed and is shut down before it has compacted the segment.
+TEST_P(ArchiveRestoredBackup, DoesNotOverwriteASegmentThatHasGrown) {
+  ArchiveCluster cluster({.archive_count = 1});
+  SimulatedFileSystem& disk = cluster.get_disk(0);
+  cluster.store_blocks(0, 0, 50);
+  cluster.run_for(100ms);
+  std::map<std::string, SharedBytes> backup;
+  for (const std::string& name : disk.list_files()) backup[name] = disk.open_file(name)->read(0, 1 << 20);
+  cluster.store_blocks(0, 50, 100);
+  cluster.run_for(100ms);
+  if (GetParam()) cluster.restart_node(0);
+  ASSERT_THAT(disk.list_files(), testing::Not(testing::Contains(testing::EndsWith(".chunks"))));
+
+  // The first restore is repeated before compaction.
+  for (const Duration duration : {0s, 5s, 5s}) {
+    cluster.shut_down_node(0);
+    for (const auto& [name, content] : backup) {
+      if (std::ranges::count(disk.list_files(), name) > 0) disk.remove_file(name);
+      disk.open_file(name)->append({&content, 1});
+    }
+    cluster.start_node(0);
+    cluster.run_for(duration);
+  }
+  EXPECT_EQ(cluster.read_blocks({}).sequences, make_sequences(0, 100));
+}
+
 // The quota holds about 1400 blocks. The backup is from the same disk, or from the one that it has replaced.
 TEST_P(ArchiveRestoredBackup, DoesNotDisplaceNewerFootageFromAQuota) {
   ArchiveCluster cluster({.archive_count = 1, .quota_bytes = 1'600'000, .segment_bytes = 40'000});

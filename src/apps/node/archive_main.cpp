@@ -17,7 +17,10 @@ int main(int argument_count, char** arguments) {
     };
     ArchiveConfig config = process.get_config().archive;
     config.retired_nodes = process.get_config().wired.retired;
-    const std::unique_ptr<Node> node = make_archive_node(context, config);
+    std::unique_ptr<Node> node;
+    // A signal during the scan of the segments must stop the node too.
+    runtime.stop_on_signal(node);
+    node = make_archive_node(context, config);
     runtime.start_node(*node);
     runtime.run_loop();
   });

@@ -134,6 +134,12 @@ void NodeProcess::log_metrics(const Node& node, const UdpTransport* transport) c
   log_message(line);
 }
 
+void NodeProcess::stop_process(Node& node, int signal_number) {
+  node.stop(platform_->get_clock().get_now());
+  std::signal(signal_number, SIG_DFL);
+  std::raise(signal_number);
+}
+
 void NodeProcess::run_radio_node(Node& node) {
   RadioLoop loop(platform_->wrap_node(node), *radio_, platform_->get_clock(),
                  parse_switches(config_.mesh.protocol).tick_interval);
@@ -148,10 +154,7 @@ void NodeProcess::run_radio_node(Node& node) {
     if (pending_signals == 0) continue;
     const std::uint32_t signals = pending_signals.exchange(0);
     for (const int signal_number : kStopSignals) {
-      if ((signals & 1U << signal_number) == 0) continue;
-      node.stop(platform_->get_clock().get_now());
-      std::signal(signal_number, SIG_DFL);
-      std::raise(signal_number);
+      if ((signals & 1U << signal_number) != 0) stop_process(node, signal_number);
     }
     if ((signals & 1U << SIGUSR1) != 0) log_metrics(node, &*transport_);
     if ((signals & 1U << SIGHUP) == 0) continue;

@@ -31,6 +31,8 @@ class NodeProcess {
   void apply_config(Node& node, const NodeConfig& config, const ReloadHandler& on_reload = {});
   // For SIGUSR1.
   void log_metrics(const Node& node, const UdpTransport* transport = nullptr) const;
+  // Stops `node`, and ends the process by the default action of `signal_number`.
+  void stop_process(Node& node, int signal_number);
   // Runs a relay or a camera until the process is killed. On SIGTERM or SIGINT, a camera first stops its node.
   [[noreturn]] void run_radio_node(Node& node);
 

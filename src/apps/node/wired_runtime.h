@@ -28,6 +28,14 @@ class WiredRuntime {
       loop_.request_poll();
     });
   }
+  // From now on, SIGTERM and SIGINT wait for run_loop(), and stop `node` before they end the process.
+  void stop_on_signal(const std::unique_ptr<Node>& node) {
+    stop_signals_.add(SIGTERM);
+    stop_signals_.add(SIGINT);
+    stop_signals_.async_wait([this, &node](boost::system::error_code error, int signal_number) {
+      if (!error) process_.stop_process(*node, signal_number);
+    });
+  }
   // Runs until the process is killed.
   void run_loop() { io_context_.run(); }
 
@@ -63,6 +71,7 @@ class WiredRuntime {
   NodeProcess& process_;
   boost::asio::io_context io_context_{1};
   boost::asio::signal_set signals_{io_context_, SIGHUP, SIGUSR1};
+  boost::asio::signal_set stop_signals_{io_context_};
   EventLoop loop_;
   TcpNetwork network_;
   boost::asio::thread_pool reload_thread_{1};
