@@ -4,6 +4,6 @@
 - **Symptom.** The workstation died after the archive nodes, and before the gateways, had applied a new wired key. The
   restore reported no change, and nothing was saved.
 - **Cause.** The backup's files were taken for what the nodes run.
-- **Fix.** After a restore, every node restarts, except a gateway whose own files were fetched.
+- **Fix.** After a restore, every node restarts; since bug 321, also a gateway whose own files were fetched.
 - **Test.** `ProvisionTest.NodesMayBeAheadOfABackupOfTheWholeDirectoryAndOfTheGateways`, which failed without the fix.
 - **Cost.** A backup of the whole directory no longer avoids those restarts.

@@ -30,6 +30,8 @@ PendingAction read_pending_action(const std::filesystem::path& path) {
   stream >> action >> host >> revocation;
   // The loop appends a host before it starts the node there, when it has removed it from the host before.
   for (std::string word; stream >> word;) previous_host = word;
+  // The node's files, which name its host, are deleted.
+  if (previous_host.empty() && action == to_string(NodeAction::kRemove)) previous_host = host;
   return {parse_action(action, path), parse_action(revocation, path), previous_host};
 }
 
@@ -50,7 +52,7 @@ PendingAction PendingActions::add_change(NodeId id, const std::string& host, con
   PendingAction merged{std::max({earlier.action, earlier.revocation, change.action}),
                        std::max(earlier.revocation, change.revocation), earlier.previous_host};
   // An address that the loop has never reached may be mistyped, so the node is where it was before.
-  const bool is_installed = earlier.action != NodeAction::kInstall;
+  const bool is_installed = earlier.action != NodeAction::kInstall || change.may_be_installed;
   if (merged.previous_host.empty() && is_installed && change.previous_host != host)
     merged.previous_host = change.previous_host;
   if (change.action != NodeAction::kNone) {

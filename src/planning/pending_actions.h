@@ -12,6 +12,8 @@ struct PendingAction {
   NodeAction revocation = NodeAction::kNone;
   // Where the node may still run, if it has a new address.
   std::string previous_host;
+  // For a change: the node may run although its `install` is pending.
+  bool may_be_installed = false;
 };
 
 // The apply loop of docs/deployment.md deletes a file only if it is still the one that it opened. So every change

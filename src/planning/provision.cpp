@@ -229,7 +229,7 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
   const NodeWriter writer(plan, registry, network, prepare_accounts(output_directory));
   if (changes.replaces_all_keys) revoke_certificates(output_directory, network);
   record_settings(output_directory, plan.settings);
-  record_radio_addresses(output_directory, network);
+  record_addresses(output_directory, network);
   registry.files = collect_files(output_directory, network);
   registry.file_hashes.clear();
   // No node file may hold a key or an ID that a later run would not know.
@@ -247,11 +247,16 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
     if (merged.action != NodeAction::kNone || !actions.contains(id)) actions[id] = merged;
   };
   const bool is_restored = !has_finished_run(output_directory);
+  // A restored pending/ may be older than the installation that a gateway's files come from.
+  const bool may_be_installed = is_restored && std::ranges::any_of(network.gateways, [&](const auto& gateway) {
+                                  return has_registry_copy(output_directory, gateway.first);
+                                });
   for (const PlannedSite& site : plan.sites) {
-    // A node may have applied a change that neither the backup nor any gateway has.
-    if (is_restored && was_registered(site.id) && !has_registry_copy(output_directory, site.id) &&
-        pending_actions.read_action(site.id) != NodeAction::kInstall)
-      record_change(site.id, {NodeAction::kRestart});
+    // A node may have applied a change that neither the backup nor any gateway has, and a gateway may not yet run the
+    // files on its disk.
+    if (is_restored && was_registered(site.id) &&
+        (may_be_installed || pending_actions.read_action(site.id) != NodeAction::kInstall))
+      record_change(site.id, {.action = NodeAction::kRestart, .may_be_installed = may_be_installed});
     // A pending file from the backup may name an earlier host.
     if (is_restored && pending_actions.contains(site.id)) record_change(site.id, {NodeAction::kReload});
     writer.write_node(site, nodes_directory / make_directory_name(site.id), was_registered(site.id),

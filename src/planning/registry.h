@@ -27,7 +27,7 @@ struct Registry {
   // In the first and the second step of a rotation, nodes also accept one of these.
   std::optional<Key> next_mesh_key;
   std::optional<Key> previous_mesh_key;
-  // The accounts, tokens, TLS files, settings and radio addresses, by their path in the output directory.
+  // The accounts, tokens, TLS files, settings and addresses, by their path in the output directory.
   std::map<std::string, std::string> files;
   // Only in a gateway's copy, which replaces each token and TLS file of `files` by its hash.
   std::map<std::string, std::string> file_hashes;

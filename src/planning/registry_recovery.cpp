@@ -15,7 +15,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A line for each radio node: its name and its address.
+// A line for each address: "radio" or "wired", the node's name, and the address.
 constexpr const char* kLastAddressesFile = "last-addresses.txt";
 constexpr const char* kRecoveryAdvice =
     "delete nodes.csv and nodes/gateway-*/registry.toml, and copy every gateway's /etc/ridgeline/gateway-N into nodes/";
@@ -137,11 +137,13 @@ void discard_outdated_files(const fs::path& output_directory, const Registry& co
 }
 
 // By node name. Empty for a registry of a release that recorded none.
-std::map<std::string, std::string> read_radio_addresses(const Registry& registry) {
+std::map<std::string, std::string> read_recorded_addresses(const Registry& registry, std::string_view network_name) {
   const auto record = registry.files.find(kLastAddressesFile);
   std::istringstream stream(record == registry.files.end() ? "" : record->second);
   std::map<std::string, std::string> addresses;
-  for (std::string name, address; stream >> name >> address;) addresses[name] = address;
+  for (std::string network, name, address; stream >> network >> name >> address;) {
+    if (network == network_name) addresses[name] = address;
+  }
   return addresses;
 }
 
@@ -220,7 +222,12 @@ void check_addresses(const fs::path& output_directory, const Registry& registry,
   }
   // A backup alone is as likely to be outdated as the site list.
   if (addresses.empty() && !is_gateway_copy(registry)) return;
-  const std::map<std::string, std::string> radio_addresses = read_radio_addresses(registry);
+  // The newest registry decides between the gateways, unless none has applied its move.
+  for (const auto& [name, address] : read_recorded_addresses(registry, "wired")) {
+    std::set<std::string>& known = addresses[name];
+    if (known.empty() || known.contains(address)) known = {address};
+  }
+  const std::map<std::string, std::string> radio_addresses = read_recorded_addresses(registry, "radio");
   std::vector<std::string> differences;
   for (const PlannedSite& site : plan.sites) {
     const auto recorded = radio_addresses.find(to_string(site.id));
@@ -235,9 +242,12 @@ void check_addresses(const fs::path& output_directory, const Registry& registry,
   refuse_site_list_if_different(differences);
 }
 
-void record_radio_addresses(const fs::path& output_directory, const NetworkMap& network) {
+void record_addresses(const fs::path& output_directory, const NetworkMap& network) {
   std::string text;
-  for (const auto& [id, address] : network.radio) text += fmt::format("{} {}\n", to_string(id), to_string(address));
+  for (const auto& [name, addresses] : {std::pair("radio", &network.radio), {"wired", &network.wired}}) {
+    for (const auto& [id, address] : *addresses)
+      text += fmt::format("{} {} {}\n", name, to_string(id), to_string(address));
+  }
   write_generated_file(output_directory / kLastAddressesFile, text, FileAccess::kOwner);
 }
 

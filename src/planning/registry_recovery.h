@@ -23,8 +23,9 @@ Registry open_registry(const std::filesystem::path& output_directory, const Plan
 void check_addresses(const std::filesystem::path& output_directory, const Registry& registry, const Plan& plan,
                      const NetworkMap& network);
 
-// Writes the radio addresses to a file of Registry::files, since a gateway's node.toml has only its neighbors'.
-void record_radio_addresses(const std::filesystem::path& output_directory, const NetworkMap& network);
+// Writes the addresses to a file of Registry::files. A gateway's node.toml has no serial, and only its neighbors' radio
+// addresses.
+void record_addresses(const std::filesystem::path& output_directory, const NetworkMap& network);
 
 // Writes the lost ones of `registry.files`. With `replaces_secrets`, only the accounts. If `registry` is a gateway's
 // copy, first discards the files that contradict it. Throws ConfigError if the accounts are lost and the registry has

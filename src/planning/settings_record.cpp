@@ -48,7 +48,7 @@ void check_settings(const fs::path& output_directory, const Registry& registry, 
   const fs::path path = output_directory / kLastSettingsFile;
   const auto record = registry.files.find(kLastSettingsFile);
   const bool is_recorded = record != registry.files.end();
-  if (is_recorded) write_generated_file(path, record->second, FileAccess::kOwner);
+  if (is_recorded) write_secret_file(path, record->second);
   const std::optional<PlanSettings> previous =
       is_recorded ? load_plan_settings(path) : read_node_settings(output_directory, registry);
   const std::optional<std::string_view> key = previous ? find_destructive_change(*previous, settings) : std::nullopt;

@@ -434,6 +434,60 @@ TEST_F(ProvisionTest, RefusesASiteListThatWouldUndoAMoveAfterARestore) {
   EXPECT_EQ(read_file("pending/archive-0"), "restart 10.84.0.1 none 10.84.0.2\n");
 }
 
+TEST_F(ProvisionTest, RefusesAnAddressThatOnlyALaggingGatewayHasAfterARestore) {
+  const std::string sites =
+      "id,role,lat,lon,wired_address\ng,gateway,0,0,10.80.0.1\ng2,gateway,0.01,0,10.80.0.2\nc,camera,0,0.01\n"
+      "a,archive,,,";
+  provision_sites(sites + "10.84.0.1\n");
+  const auto old_files = read_files();
+  provision_sites(sites + "10.84.0.2\n");
+  restore_backup(old_files.at(output_directory / "registry.toml"), "gateway-1");
+  write_files(old_files, "nodes/gateway-0/");
+  EXPECT_THAT([&] { provision_sites(sites + "10.84.0.1\n"); },
+              throws_config_error("a has wired_address 10.84.0.2:7401."));
+  provision_sites(sites + "10.84.0.2\n");
+
+  // No gateway has applied the backup's move, so the node is still on its old host.
+  restore_backup(read_file("registry.toml"));
+  write_files(old_files, "nodes/gateway-");
+  EXPECT_THAT([&] { provision_sites(sites + "10.84.0.2\n"); },
+              throws_config_error("a has wired_address 10.84.0.1:7401."));
+  EXPECT_NO_THROW(provision_sites(sites + "10.84.0.1\n"));
+}
+
+TEST_F(ProvisionTest, RestartsAGatewayThatMayNotRunItsFilesAfterARestore) {
+  provision_sites(kSites);
+  const std::string backup = read_file("registry.toml");
+  provision_sites(kSites, {.replaces_mesh_key = true});
+  restore_backup(backup, "gateway-0");
+  EXPECT_THAT(provision_sites(kSites), testing::Contains("restart gateway-0"));
+}
+
+TEST_F(ProvisionTest, ARestoredInstallMayHaveBeenAppliedIfAGatewayHasItsFiles) {
+  confirms_actions = false;
+  const std::string sites = "id,role,lat,lon,address\ng,gateway,0,0,10.64.0.1\nc,camera,0,0.01,";
+  provision_sites(sites + "10.64.0.2\n");
+  fs::remove(output_directory / "nodes.csv");
+  provision_sites(sites + "10.64.0.2\n");
+  provision_sites(sites + "10.64.0.3\n");
+  EXPECT_EQ(read_file("pending/camera-0"), "restart 10.64.0.3 none 10.64.0.2\n");
+}
+
+TEST_F(ProvisionTest, ARowThatReturnsWithANewAddressKeepsItsPendingRemoval) {
+  const std::string sites = "id,role,lat,lon,address\ng,gateway,0,0,10.64.0.1\nc,camera,0,0.01,10.64.0.2\n";
+  provision_sites(sites + "r,relay,0,0.02,10.64.0.3\n");
+  provision_sites(sites, {.removed_labels = {"r"}});
+  confirms_actions = false;
+  provision_sites(sites + "r,relay,0,0.02,10.64.0.4\n");
+  EXPECT_EQ(read_file("pending/relay-0"), "restart 10.64.0.4 none 10.64.0.3\n");
+}
+
+TEST_F(ProvisionTest, RestoresAnInstallationWithEmptySettings) {
+  provision_sites(kSites, {}, "");
+  restore_backup(read_file("registry.toml"), "gateway-0");
+  EXPECT_NO_THROW(provision_sites(kSites, {}, ""));
+}
+
 const std::string kSitesBeforeCameraAddress =
     "id,role,lat,lon,address\ng,gateway,0,0,10.64.0.1\nr,relay,0,0.02,10.64.0.2\nc,camera,0,0.04,";
 
