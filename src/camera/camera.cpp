@@ -139,6 +139,7 @@ class Camera final : public Node {
             .bytes_per_second = main_stream_.get_bytes_per_second() * main_stream_.sender.get_send_ratio(),
             .gop_duration = main_stream_.capture.get_builder().get_gop_duration(),
             .has_overdue_block = main_stream_.sender.has_overdue_block(now),
+            .has_break = main_stream_.find_break_time(now).has_value(),
             .confirmation_wait = main_stream_.sender.get_confirmation_wait(now),
             .confirmation_timeout = main_stream_.sender.get_confirmation_timeout(),
             .picture_time = picture_time,

@@ -66,6 +66,8 @@ constexpr Duration kSubstreamHold = 10s;
 // On a saturated route a slow block is usually only queued, and a needless substream displaces main video.
 constexpr Duration kMaxSaturatedConfirmationTimeout = 800ms;
 constexpr Duration kSaturatedSubstreamHold = 2s;
+// A player changes to the substream within this time of an interruption, at one of the substream's keyframes.
+constexpr Duration kMaxStreamChangeDelay = 3s;
 // Promise 5's limit. A frozen picture is refreshed within half of it, so that one lost keyframe does not exceed it.
 constexpr Duration kMaxPictureAge = 5s;
 // Leaves time for the previous essential keyframe's confirmation.
@@ -122,6 +124,7 @@ RateController::RateController(const ProtocolOptions& options, std::uint64_t ran
       rank_phase_(random_.draw_unit()) {}
 
 void RateController::set_conditions(MonotonicTime now, const Conditions& conditions) {
+  if (conditions.has_overdue_block || (conditions.has_break && !conditions_.has_break)) interruption_time_ = now;
   conditions_ = conditions;
   const double elapsed_s = to_seconds(now - std::exchange(conditions_time_, now));
   rank_phase_ = std::fmod(rank_phase_ + elapsed_s / to_seconds(kRotationPeriod), 1);
@@ -301,8 +304,11 @@ Duration RateController::get_max_confirmation_timeout() const {
 
 bool RateController::is_substream_needed(bool is_main_stream_intact) const {
   const Duration hold = is_saturated() ? kSaturatedSubstreamHold : kSubstreamHold;
-  return is_substream_enabled_ &&
-         (!is_main_stream_intact || conditions_.is_substream_requested || conditions_time_ - overdue_time_ < hold);
+  // A player repeats no time, so it returns only at a main keyframe that was captured after its change.
+  const bool is_keyframe_awaited =
+      conditions_.gop_duration > kMaxGopTail && gop_start_time_ < interruption_time_ + kMaxStreamChangeDelay;
+  return is_substream_enabled_ && (!is_main_stream_intact || is_keyframe_awaited ||
+                                   conditions_.is_substream_requested || conditions_time_ - overdue_time_ < hold);
 }
 
 PacketClass RateController::get_substream_class() const { return make_live_class(Priority::kEssential); }

@@ -42,6 +42,8 @@ class RateController {
     Duration gop_duration{};
     // A block of the main stream has not been confirmed in time.
     bool has_overdue_block = false;
+    // MainStream::find_break_time() has a value.
+    bool has_break = false;
     // LiveSender::get_confirmation_wait() and get_confirmation_timeout() of the main stream.
     Duration confirmation_wait{};
     Duration confirmation_timeout{};
@@ -157,6 +159,8 @@ class RateController {
   double mean_load_cost_ = 0;
   // When a block was last overdue.
   MonotonicTime overdue_time_ = kDistantPast;
+  // When the main stream last broke or had an overdue block, after which players may change to the substream.
+  MonotonicTime interruption_time_ = kDistantPast;
   // When the route's radios were last idle, when it last had load or a queue, and when it last was not congested.
   MonotonicTime idle_time_ = kDistantPast;
   MonotonicTime busy_time_ = kDistantPast;

@@ -314,6 +314,29 @@ TEST(RateControllerTest, OnASaturatedRouteTheSubstreamStartsLaterAndStopsSooner)
   EXPECT_FALSE(controller.is_substream_needed(true));
 }
 
+// A player that has shown the substream beyond a main keyframe can return only at the next one.
+TEST(RateControllerTest, InALongGopTheSubstreamOutlastsAKeyframeThatCloselyFollowsAnInterruption) {
+  for (const Duration gop_duration : {2s, 20s}) {
+    for (const bool is_overdue : {false, true}) {
+      RateController controller({}, 1);
+      controller.set_conditions(
+          kNow, {.gop_duration = gop_duration, .has_overdue_block = is_overdue, .has_break = !is_overdue});
+      controller.start_gop(kNow + 200ms);
+      controller.set_conditions(kNow + 15s, {.gop_duration = gop_duration});
+      EXPECT_EQ(controller.is_substream_needed(true), gop_duration == 20s);
+      controller.start_gop(kNow + 20200ms);
+      EXPECT_FALSE(controller.is_substream_needed(true));
+    }
+  }
+}
+
+TEST(RateControllerTest, InALongGopTheSubstreamStopsAtTheKeyframeThatEndsALongBreak) {
+  RateController controller({}, 1);
+  for (const Duration time : {0s, 9s}) controller.set_conditions(kNow + time, {.gop_duration = 10s, .has_break = true});
+  controller.start_gop(kNow + 9s);
+  EXPECT_FALSE(controller.is_substream_needed(true));
+}
+
 TEST(RateControllerTest, WithoutASubstreamSendsEveryOtherKeyframeAtAnyPrice) {
   for (const bool has_substream : {false, true}) {
     RateController controller({}, 1);
