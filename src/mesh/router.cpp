@@ -158,7 +158,7 @@ Router::NextHop Router::draw_next_hop(MonotonicTime now, const Packet& packet, c
     if (!is_greedy_) cost += routing_cost + compute_link_cost(now, neighbor, frame_time);
     double weight = candidate.weight * (candidate.is_detour ? detour_factor : 1) * std::exp(-cost);
     in_flight_count += static_cast<int>(neighbor.sender.get_in_flight_count());
-    silent_link_count += neighbor.sender.is_silent() && neighbor.sender.get_unacked_count() > 0 ? 1 : 0;
+    silent_link_count += neighbor.sender.has_long_silence(now) && neighbor.sender.get_unacked_count() > 0 ? 1 : 0;
     if (neighbor.id == packet.avoided_hop) weight *= kAvoidedWeight;
     if (neighbor.sender.is_silent()) weight *= kSilentWeight;
     // The only way on may lead back through the node that sent this packet on a detour.
@@ -180,9 +180,8 @@ Router::NextHop Router::draw_next_hop(MonotonicTime now, const Packet& packet, c
     return {};
   }
   // Several silent links suggest dead neighbors, or a radio that has slowed. Whole bursts to each of the others in
-  // turn could fill it for seconds.
-  const bool is_trial =
-      silent_link_count >= 2 && (sender.is_silent() || now - drawn.neighbor->advertisement_time > kUnverifiedLinkAge);
+  // turn could fill it for seconds. Short silences do not count, since in heavy rain most links have one.
+  const bool is_trial = silent_link_count >= 2 && now - drawn.neighbor->advertisement_time > kUnverifiedLinkAge;
   if (is_trial && sender.get_unacked_count() > 0) return {};
   return {drawn.neighbor, drawn.is_detour, candidates.size() == 1, is_trial};
 }

@@ -52,6 +52,26 @@ TEST(Delivery, KeepsThePromisesWithALongHopDelay) {
   EXPECT_GE(ScenarioRun(kSmallValley, {"radio.hop_delay_ms=40"}).get_figure("/on_time_ratio"), 0.99);
 }
 
+// Several links of each relay are in a fade at any time, which must not be taken for dead neighbors.
+TEST(Delivery, KeepsTheThroughputOfLoadedRoutesInHeavyRain) {
+  const ScenarioRun run(R"(
+      warmup_s = 5
+      duration_s = 12
+      radio.rate_mbit_s = 20
+      video.bitrate_spread = 0.3
+      viewers = {count = 2, cameras_per_viewer = 2}
+      event = [{at_s = 0, action = "weather", center_km = [6, 5], radius_km = 7, extra_loss = 0.45, ramp_s = 1}]
+      [topology]
+      width_km = 12
+      height_km = 10
+      relay_count = 80
+      camera_count = 24
+      camera_hops = [2, 4]
+      gateway_positions_km = [[6, 5]]
+      )");
+  EXPECT_GE(run.get_figure("/viewable_ratio"), 0.9);
+}
+
 // Nodes send ack copies and probes into fades, so realized loss matches the mean only if fades are too short to detect.
 TEST(Delivery, RealizedLossMatchesTheMeanWithoutLongFades) {
   const ScenarioRun run(kSmallValley, {"radio.burst_ms=[0.1,0.1]"});
