@@ -134,6 +134,24 @@ void convert_to_broken_link(Codec codec, MutableByteView access_unit) {
   }
 }
 
+Bytes replace_broken_link(ByteView access_unit) {
+  constexpr unsigned kFirstBla = 16;
+  constexpr unsigned kLastBla = 18;
+  constexpr std::uint8_t kCra = 21;
+  constexpr std::array<std::uint8_t, 2> kEndOfSequence{36 << 1, 1};
+  Bytes output;
+  append_nal_unit(kEndOfSequence, output);
+  bool has_broken_link = false;
+  for (const ByteView nal_unit : split_annex_b(access_unit)) {
+    append_nal_unit(nal_unit, output);
+    const unsigned type = nal_unit[0] >> 1;
+    if (type < kFirstBla || type > kLastBla) continue;
+    output[output.size() - nal_unit.size()] = kCra << 1;
+    has_broken_link = true;
+  }
+  return has_broken_link ? output : Bytes(access_unit.begin(), access_unit.end());
+}
+
 std::vector<ByteView> split_annex_b(ByteView stream) {
   std::vector<ByteView> nal_units;
   stream = stream.subspan(find_start_code(stream));

@@ -49,6 +49,9 @@ bool contains_nal_kind(Codec codec, ByteView stream, NalKind kind);
 // Relabels each kOpenGopSlice. The picture decodes to the same samples, but resets the decoder as an IDR does, so no
 // leading picture may follow it.
 void convert_to_broken_link(Codec codec, MutableByteView access_unit);
+// Relabels an H.265 BLA picture as CRA, behind an end of sequence, which resets the decoder alike. Returns any other
+// `access_unit` unchanged.
+Bytes replace_broken_link(ByteView access_unit);
 std::vector<ByteView> split_annex_b(ByteView stream);
 void append_nal_unit(ByteView nal_unit, Bytes& stream);
 

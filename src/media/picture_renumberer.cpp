@@ -51,6 +51,11 @@ void PictureRenumberer::renumber_frame(VideoFrame& frame, Gap gap) {
     varies_aspect_ratio_ &= !header->is_idr;
     if (header->is_idr || follows_reset || is_resuming) frame_number_shift_ = order_count_shift_ = 0;
     if (is_resuming && !header->is_idr) continue_numbers(*header);
+    // libavcodec hides a refresh only if a gap in frame_num precedes it, and starts as if it had just decoded -1.
+    if (is_resuming && !header->is_intra &&
+        (header->frame_number.value + frame_number_shift_) % header->frame_number.get_period() == 0) {
+      ++frame_number_shift_;
+    }
     shift_counter(frame_number_shift_, header->frame_number);
     shift_counter(order_count_shift_, header->order_count);
     record_picture(*header);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "media/ffmpeg/snapshot.h"
 #include "media/nal_unit.h"
 #include "media/video_fixture.h"
 
@@ -147,6 +148,27 @@ TEST_F(IdrKeyframeTest, FollowsAChangeOfResolution) {
   EXPECT_THAT(widths, testing::MatchesRegex("(160\n){29}(320\n){30}"));
 }
 
+// MediaMTX ends its HLS stream at a BLA picture. The order count wraps at 64 here, so the gaps reach its phases.
+TEST_F(IdrKeyframeTest, ResumesH265WithoutABlaPicture) {
+  decoder_log_level = "fatal";
+  for (const std::string& options : {kH265WithCra, kH265 + ":bframes=3:b-adapt=0"}) {
+    encode_video("video.mp4", options + ":log2-max-poc-lsb=6", 120);
+    const Frames frames = read_file_frames("video.mp4", 120);
+    const std::vector<std::size_t> indexes = find_keyframe_indexes(frames);
+    const auto get_index = [&](std::size_t gop_index) { return static_cast<std::ptrdiff_t>(indexes.at(gop_index)); };
+    for (std::size_t gop_index = 3; gop_index < 10; ++gop_index) {
+      SCOPED_TRACE(testing::Message() << options << ", from GOP " << gop_index);
+      const std::vector<Block> blocks =
+          pack_blocks(concatenate(slice(frames, 0, get_index(2)), slice(frames, get_index(gop_index), 120)));
+      write_file("output.ts", mux_blocks(blocks, Container::kMpegTsWithIdrKeyframes));
+      EXPECT_EQ(hash_pictures("output.ts"), hash_remuxed_pictures(blocks));
+      run_command("ffmpeg -nostdin -y -v fatal -i output.ts -c copy output.h265");
+      const Bytes stream = read_file("output.h265");
+      for (const ByteView nal_unit : split_annex_b(stream)) EXPECT_NE(nal_unit[0] >> 1, 18);
+    }
+  }
+}
+
 TEST_F(IdrKeyframeTest, CopiesClosedGopsAndH265) {
   for (const std::string& options : {kH264WithBFrames, kH265WithCra}) {
     encode_video("video.mp4", options);
@@ -168,6 +190,34 @@ TEST_F(RecoveryPointTest, ShowsNoPartlyRefreshedPictureAfterAGap) {
     EXPECT_THAT(indexes, testing::IsSupersetOf({24, 85, 94, 145, 159}));
     write_file("export.mp4", mux_blocks(pack_blocks(resumed), Container::kMp4));
     EXPECT_EQ(hash_pictures("export.mp4"), hash_remuxed_pictures(pack_blocks(resumed)));
+  }
+}
+
+// frame_num wraps at 16, so the recovery points reach all of its values.
+TEST_F(RecoveryPointTest, ShowsNoPartlyRefreshedPictureAtAnyFrameNumber) {
+  decoder_log_level = "fatal";
+  for (const char* options : {"", "-flags +ildct"}) {
+    encode_video("video.mp4", fmt::format("{} -g 11 -refs 1 -intra-refresh 1 {}", kH264, options), 220);
+    const Hashes source_hashes = hash_pictures("video.mp4");
+    const Frames frames = read_file_frames("video.mp4", 220);
+    for (std::ptrdiff_t index = 22; index < 198; index += 11) {
+      SCOPED_TRACE(testing::Message() << options << ", from frame " << index);
+      ASSERT_TRUE(frames.at(index).frame.is_keyframe);
+      const Frames part = slice(frames, index, index + 22);
+      std::vector<std::ptrdiff_t> indexes;
+      for (const Frames& output : {concatenate(slice(frames, 0, 1 + index % 16), part), part}) {
+        indexes = find_source_indexes(output, source_hashes);
+        EXPECT_THAT(indexes, testing::Each(testing::Ge(0)));
+        ASSERT_THAT(indexes, testing::Contains(index + 21));
+      }
+      const Snapshot snapshot = make_idr_snapshot(pack_blocks(part)).value_or(Snapshot{});
+      write_file("snapshot.h264", snapshot.file);
+      const std::string report = run_command(fmt::format(
+          "ffmpeg -nostdin -i snapshot.h264 -i video.mp4 -lavfi '[1]trim=start_frame={}:end_frame={},setpts=0[source];"
+          "[0]setpts=0[snapshot];[snapshot][source]psnr' -f null -",
+          indexes.front(), indexes.front() + 1));
+      EXPECT_GT(std::stod(report.substr(report.find("average:") + 8)), 35) << "PSNR in dB";
+    }
   }
 }
 

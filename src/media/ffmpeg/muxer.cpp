@@ -228,7 +228,9 @@ class LibavMuxer final : public Muxer {
                                    avcodec_get_name(to_codec_id(codec_)), avcodec_get_name(to_codec_id(frame.codec))));
     }
     // The muxers' start code search reads past the end of the data.
-    const auto packet = make_padded_packet(frame.data.view());
+    const bool avoids_bla =
+        container_ == Container::kMpegTsWithIdrKeyframes && codec_ == Codec::kH265 && frame.is_keyframe;
+    const auto packet = make_padded_packet(avoids_bla ? replace_broken_link(frame.data.view()) : frame.data.view());
     packet->flags = frame.is_keyframe ? AV_PKT_FLAG_KEY : 0;
     const std::int64_t previous_ticks = timeline_.get_last_decode_ticks();
     timeline_.stamp_packet(frame, *packet);

@@ -15,6 +15,7 @@ enum class Container : std::uint8_t {
   // Fragmented, so that it is written without seeking. Cannot hold synthetic frames.
   kMp4,
   // MPEG-TS for an HLS segmenter, which needs IDR pictures. H.264 is transcoded from its first other keyframe on.
+  // H.265 has no BLA picture, at which MediaMTX ends its HLS stream.
   kMpegTsWithIdrKeyframes,
 };
 

@@ -4,6 +4,7 @@
 
 #include "media/ffmpeg/libav.h"
 #include "media/frame_record.h"
+#include "media/picture_renumberer.h"
 
 namespace ridgeline {
 namespace {
@@ -48,6 +49,10 @@ std::optional<Snapshot> make_snapshot(std::span<const Block> blocks, Encode enco
       std::ranges::copy(parse_frame_records(block.media).value_or(std::vector<VideoFrame>()),
                         std::back_inserter(frames));
     }
+    PictureRenumberer renumberer;
+    auto gap = PictureRenumberer::Gap::kCertain;
+    for (VideoFrame& frame : frames)
+      renumberer.renumber_frame(frame, std::exchange(gap, PictureRenumberer::Gap::kNone));
     picture = decode_first_picture(frames);
   }
   if (!picture) return std::nullopt;
