@@ -235,6 +235,26 @@ TEST_F(CheckerTest, BlockWithAProvisionalEpochMayBeArchivedUnderAHigherNumberBut
   expect_violations({{"out_of_order", 1}});
 }
 
+TEST_F(CheckerTest, PendingBlockMayBeSentLiveLaterWhileItsEpochIsProvisional) {
+  json capture = R"({"camera": 0, "capture_us": 90000000, "duration_us": 1000000, "bytes": 1, "keyframe": true,
+                     "digest": "caught up"})"_json;
+  add_event("captured_without_epoch", 91s, capture);
+  for (const auto& [time, index] : {std::pair(92s, 100), std::pair(99s, 200)}) {
+    capture["block"] = get_block_number(index);
+    add_event("captured", time, capture);
+  }
+  add_event("durable", 99s, {{"camera", 0}, {"block", get_block_number(200)}, {"archive", 0}});
+  capture.update({{"capture_us", to_us(91s)}, {"digest", "provisional"}, {"block", get_block_number(101)}});
+  for (const char* event : {"captured_without_epoch", "captured"}) add_event(event, 92s, capture);
+  expect_violations({});
+
+  add_event("durable", 93s, {{"camera", 0}, {"block", get_block_number(100)}, {"archive", 0}});
+  EXPECT_EQ(make_report()["violations"]["duplicate"], 1);
+  remove_events(match_block("durable", 0, 100));
+  set_time(match_block("captured", 0, 100), 93s);
+  EXPECT_EQ(make_report()["violations"]["duplicate"], 1);
+}
+
 // The block captured at 90 s is pending until 95 s, and is archived as block 200. The next one is live as block 100.
 class ArchiveOnlyBlockTest : public CheckerTest {
  protected:

@@ -192,22 +192,26 @@ bool merge_capture_without_epoch(StreamEvents& events, BlockHistory& block) {
 // A block that was captured without a final epoch can be live under one number and archived under a higher one. This
 // files the archive's events under the first. A block with such events under both numbers remains a duplicate.
 void merge_renumbered_blocks(StreamEvents& events) {
-  // The camera records the live number together with `captured_without_epoch`.
-  const auto has_live_number = [&](const BlockHistory& block) {
-    const Time close_time = events.blocks_without_epoch.find(block.capture.digest)->second.close_time;
-    return std::chrono::abs(block.close_time - close_time) < 500ms;
-  };
   const auto is_archived = [](const BlockHistory& block) {
     return !block.durable.empty() || block.saved_time || !block.read_backs.empty();
   };
   std::map<BlockNumber, BlockHistory*> pending_blocks;
+  // By epoch, until when it was provisional. The camera then records a live number together with
+  // `captured_without_epoch`, and backfills nothing, so a number that an earlier block gets is a live one too.
+  std::map<BlockNumber, Time> provisional_end_times;
   for (auto& [number, block] : events.blocks) {
-    if (events.blocks_without_epoch.contains(block.capture.digest)) pending_blocks.emplace(number, &block);
+    const auto match = events.blocks_without_epoch.find(block.capture.digest);
+    if (match == events.blocks_without_epoch.end()) continue;
+    pending_blocks.emplace(number, &block);
+    Time& end_time = provisional_end_times.try_emplace(number >> 32, -kEndOfTime).first->second;
+    if (std::chrono::abs(block.numbering_time - match->second.close_time) < 500ms)
+      end_time = std::max(end_time, block.numbering_time);
   }
-  std::map<Digest, BlockHistory*> first_blocks;
+  std::map<Digest, std::pair<BlockNumber, BlockHistory*>> first_blocks;
   for (const auto& [number, block] : pending_blocks) {
-    BlockHistory* first = first_blocks.try_emplace(block->capture.digest, block).first->second;
-    if (first == block || !has_live_number(*first) || is_archived(*first) || !block->released.empty() ||
+    const auto [first_number, first] = first_blocks.try_emplace(block->capture.digest, number, block).first->second;
+    const bool has_live_number = first->numbering_time <= provisional_end_times.at(first_number >> 32);
+    if (first == block || !has_live_number || is_archived(*first) || !block->released.empty() ||
         !is_same_capture(first->capture, block->capture) || block->capture_count != block->repeat_count + 1) {
       continue;
     }
