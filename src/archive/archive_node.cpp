@@ -80,6 +80,8 @@ class ArchiveNode final : public Node {
   }
 
   void stop(MonotonicTime now) override {
+    server_.reset();
+    SqliteDatabase::mark_closed(environment_.config.index_path);
     try {
       environment_.files.renumber_segments();
     } catch (const std::system_error& error) {

@@ -4,6 +4,7 @@
 #include <sqlite3.h>
 
 #include <filesystem>
+#include <fstream>
 #include <system_error>
 #include <utility>
 
@@ -14,6 +15,7 @@ namespace {
 
 // The default of 4 MB would take all that retention may free on a small disk.
 constexpr int kMaxLogPageCount = 100;
+constexpr const char* kClosedSuffix = "-closed";
 
 }  // namespace
 
@@ -21,6 +23,9 @@ std::int64_t SqliteDatabase::Row::operator[](int column) const { return sqlite3_
 
 SqliteDatabase::SqliteDatabase(std::string path, bool is_discarded)
     : path_(std::move(path)), connection_(nullptr, sqlite3_close) {
+  if (std::error_code error; !path_.empty() && std::filesystem::exists(path_ + kClosedSuffix, error)) {
+    for (const char* suffix : {"-wal", kClosedSuffix}) std::filesystem::remove(path_ + suffix, error);
+  }
   if (is_discarded || !std::filesystem::exists(path_) || std::filesystem::is_empty(path_)) {
     reset();
     return;
@@ -36,6 +41,11 @@ SqliteDatabase::~SqliteDatabase() {
   close_connection();
   std::error_code error;
   std::filesystem::remove(path_, error);
+}
+
+void SqliteDatabase::mark_closed(const std::string& path) {
+  if (std::error_code error; path.empty() || std::filesystem::exists(path + "-wal", error) || error) return;
+  const std::ofstream marker(path + kClosedSuffix);
 }
 
 // A power loss may drop the last transactions. The exclusive lock comes first, since otherwise the first read creates
