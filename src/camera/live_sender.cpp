@@ -86,6 +86,12 @@ void LiveSender::send_skipped_block(MonotonicTime now, const Block& block) {
 }
 
 PacketClass LiveSender::get_packet_class(const Entry& entry) const {
+  // All cameras of a gateway resend at once, and perhaps needlessly, so they take only spare airtime. The newest blocks
+  // are the likeliest to be missing.
+  if (entry.is_revoked) {
+    return {.kind = PacketKind::kBackfill,
+            .bid = std::chrono::floor<Bid>(std::max<Duration>(0us, Bid::max() - entry.restart_age))};
+  }
   const RateController& controller = uplink_.rate_controller;
   PacketClass packet_class = stream_ == StreamKind::kMain
                                  ? controller.get_main_class(entry.is_refresh() && !entry.is_demoted)
@@ -151,10 +157,11 @@ void LiveSender::revoke_confirmation(MonotonicTime now, Entry& entry) {
   if (stream_ != StreamKind::kMain || !entry.is_confirmed || now - entry.confirmation_time > kMaxIsolationDelay) return;
   if (!has_left_failed_gateway(entry.gateway)) return;
   entry.is_confirmed = false;
+  entry.is_revoked = true;
   entry.overdue_time = now;
 }
 
-// A gateway that has crashed has forwarded what it confirmed, and resending that could overload the remaining routes.
+// A gateway that has crashed has forwarded what it confirmed, so it needs no resend.
 void LiveSender::resend_revoked_block(MonotonicTime now, Entry& entry) {
   if (entry.is_confirmed || !entry.confirmed_block || !uplink_.gateway_client.may_be_isolated(entry.gateway)) return;
   if (is_in_long_gop(entry) && may_repair(now, entry)) entry.block = std::move(entry.confirmed_block);
@@ -331,11 +338,9 @@ bool LiveSender::send_repair(MonotonicTime now, Entry& entry, std::size_t symbol
   const bool is_small =
       static_cast<double>(symbol_count - 1) < kSmallRepairShare * static_cast<double>(block.count_source_symbols());
   if (!may_repair(now, entry, is_small)) return false;
-  block.send_repair_symbols(
-      symbol_count,
-      uplink_.make_sink(now, entry.gateway,
-                        is_small && !entry.is_refresh() ? controller.get_main_class(true) : get_packet_class(entry),
-                        sent_bytes_));
+  const bool is_essential = is_small && !entry.is_refresh() && !entry.is_revoked;
+  const PacketClass packet_class = is_essential ? controller.get_main_class(true) : get_packet_class(entry);
+  block.send_repair_symbols(symbol_count, uplink_.make_sink(now, entry.gateway, packet_class, sent_bytes_));
   return true;
 }
 
@@ -364,7 +369,7 @@ std::optional<MonotonicTime> LiveSender::find_break_time(MonotonicTime now) cons
 Duration LiveSender::get_confirmation_wait(MonotonicTime now) const {
   MonotonicTime complete_time = now;
   for (const Entry& entry : entries_) {
-    if (entry.block) {
+    if (entry.block && !entry.is_revoked) {
       complete_time = std::min(complete_time, entry.complete_time);
     } else if (!entry.is_confirmed || entry.header.is_keyframe) {
       complete_time = now;

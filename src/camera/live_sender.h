@@ -72,6 +72,8 @@ class LiveSender {
     double reserve_ratio = 0;
     std::size_t reserve_sent_count = 0;
     bool is_confirmed = false;
+    // It has been confirmed before, so viewers may have it.
+    bool is_revoked = false;
     bool is_reported = false;
     MonotonicTime confirmation_time = kDistantPast;
     // In a long GOP, the block after its confirmation, in case that is revoked.

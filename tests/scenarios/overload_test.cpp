@@ -113,6 +113,16 @@ TEST(Overload, IsNotCausedByResendsAfterAGatewayCrash) {
   EXPECT_LE(measure_shed_ratio_after_gateway_fault("kill", "video.gop_s=4.8"), 0.035);
 }
 
+// With a full routing table, a camera cannot tell the crash from a wired outage, and so resends.
+TEST(Overload, IsNotCausedByResendsAfterOneOfFourGatewaysCrashes) {
+  EXPECT_GE(measure_mean_figure(kSmallValley + make_event("kill", "gateway:0", 3),
+                                {"topology.gateway_positions_km=[[2, 2], [2, 6], [3, 4], [1, 4]]",
+                                 "topology.camera_count=16", "radio.load_factor=0.07", "video.substream_ratio=0",
+                                 "video.gop_s=6", "viewers.count=0", "warmup_s=14"},
+                                "viewable_ratio", 6),
+            0.955);
+}
+
 TEST(Overload, IsNotCausedByResendsOfAShortGopAfterAWiredOutage) {
   EXPECT_LE(measure_shed_ratio_after_gateway_fault("isolate_wired", "video.gop_s=4"), 0.035);
 }
