@@ -33,7 +33,10 @@ class Camera final : public Node {
   MonotonicTime poll(MonotonicTime now) override {
     uplink_.gateway_client.select_primary(now, std::min(now - poll_time_, kBlockDuration));
     poll_time_ = now;
-    if (uplink_.gateway_client.get_route().distance_m == kInfiniteDistance) uplink_.redundancy.record_outage();
+    if (uplink_.gateway_client.get_route().distance_m == kInfiniteDistance) {
+      uplink_.redundancy.record_outage();
+      outage_time_ = now;
+    }
     uplink_.rate_controller.set_conditions(now, measure_conditions(now));
     MonotonicTime deadline = main_stream_.poll(now);
     if (substream_) {
@@ -140,7 +143,8 @@ class Camera final : public Node {
             .gop_duration = main_stream_.capture.get_builder().get_gop_duration(),
             .has_overdue_block = main_stream_.sender.has_overdue_block(now),
             .has_break = main_stream_.find_break_time(now).has_value(),
-            .confirmation_wait = main_stream_.sender.get_confirmation_wait(now),
+            // The wait for a route shows no overload, although the node's own queue then raises the price.
+            .confirmation_wait = std::min(main_stream_.sender.get_confirmation_wait(now), now - outage_time_),
             .confirmation_timeout = main_stream_.sender.get_confirmation_timeout(),
             .picture_time = picture_time,
             .freeze_duration =
@@ -173,6 +177,8 @@ class Camera final : public Node {
   std::optional<Substream> substream_;
   std::function<NodeInfo()> get_node_info_;
   MonotonicTime poll_time_;
+  // When the primary gateway was last unreachable.
+  MonotonicTime outage_time_ = kDistantPast;
   // When the main source was last found paused.
   MonotonicTime source_pause_time_ = kDistantPast;
   // Held for the gateways, which learn it back after they have all restarted.

@@ -68,6 +68,17 @@ TEST(LongFreeze, WithALongGopWhenOneOfFourGatewaysLosesItsWiredLink) {
   }
 }
 
+// When the route returns, the camera's own queue has raised the price, and its blocks have long been unconfirmed.
+TEST(LongFreeze, IsNotCausedBySheddingAfterAShortOutage) {
+  for (int seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    const ScenarioRun run(kSmallValley + make_event("isolate_radio", "all_cameras", 3, "duration_s = 2"),
+                          {fmt::format("seed={}", seed), "video.bitrate_kbit_s=60", "video.frame_rate=10",
+                           "video.substream_ratio=0", "video.gop_s=8", "warmup_s=10"});
+    EXPECT_EQ(run.get_figure("/shed_ratio"), 0);
+  }
+}
+
 // Four cameras behind the same two relays.
 constexpr const char* kChainWithoutSubstreams = R"(
 topology = {layout = "chain", hop_count = 3, camera_count = 4, gateway_count = 1}
