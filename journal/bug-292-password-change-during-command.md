@@ -6,4 +6,8 @@
 **Tried.** With a limit of two, pictures lost their pose, and two of the driver's tests failed.
 **Rejected.** Omitting the login after four refusals would end steering for 31 min whenever a nonce expires at that moment.
 Making the command wait for a response is bug 198.
-**Open.** `OnvifDeviceTest.FailsFiveLoginsIfACommandOverlapsThreeRejectedRequests` is the expected failure.
+**Fixed for tokens.** After four refusals, a WS-Security token is sent only if the clocks' offset has changed, since it would otherwise
+be the same login. `OnvifDeviceTest.SendsNoFifthTokenIfACommandOverlapsThreeRejectedRequests` failed without this, and
+`LogsInAgainIfAClockStepHasFailedFourRequests` covers the other case.
+**Open** for HTTP authentication. A camera may answer an expired nonce and a wrong password alike, with a new nonce and without `stale`.
+`OnvifDeviceTest.FailsFiveDigestLoginsIfACommandOverlapsThreeRejectedRequests` is the expected failure.

@@ -54,6 +54,18 @@ class OnvifDeviceTest : public testing::Test {
     return wait_for_result(device->start_operation({}, operation));
   }
 
+  // The camera receives all four before it answers. Returns their errors.
+  std::vector<std::string> run_command_beside_three_samples() {
+    batched_request_count = 4;
+    std::vector<PendingPtzResult> requests;
+    for (const PtzAction action : {kReadPosition, kReadPosition, kReadPosition, kAim})
+      requests.push_back(device->start_operation({}, {action}));
+    std::vector<std::string> errors;
+    errors.reserve(requests.size());
+    for (const PendingPtzResult& request : requests) errors.push_back(wait_for_result(request).error);
+    return errors;
+  }
+
   void set_response(const std::string& operation, const std::string& content, Duration delay = {}) {
     const std::scoped_lock lock(mutex_);
     responses_[operation] = content;
@@ -106,7 +118,12 @@ class OnvifDeviceTest : public testing::Test {
       boost::beast::flat_buffer buffer;
       http::request<http::string_body> request;
       if (!error) http::read(socket, buffer, request, error);
-      if (needs_fresh_nonce) {
+      if (needs_fresh_nonce && batched_request_count > 0) {
+        digest_batch_.emplace_back(std::move(socket), request);
+        if (--batched_request_count == 0) {
+          for (auto& [output, input] : std::exchange(digest_batch_, {})) serve_digest_request(input, std::move(output));
+        }
+      } else if (needs_fresh_nonce) {
         serve_digest_request(request, std::move(socket));
       } else if (batched_request_count > 0) {
         batch_.emplace_back(std::move(socket), make_response(request, /*is_second_port=*/false));
@@ -200,6 +217,7 @@ class OnvifDeviceTest : public testing::Test {
   Tcp::acceptor second_acceptor_{io_context_, {boost::asio::ip::address_v4::loopback(), 0}};
   std::optional<Tcp::socket> withheld_socket_;
   std::vector<std::pair<Tcp::socket, http::response<http::string_body>>> batch_;
+  std::vector<std::pair<Tcp::socket, http::request<http::string_body>>> digest_batch_;
   int nonce_ = 0;
   std::string origin_ = fmt::format("http://127.0.0.1:{}", acceptor_.local_endpoint().port());
   std::mutex mutex_;
@@ -335,15 +353,27 @@ TEST_F(OnvifDeviceTest, OverlappingRequestsWhoseLoginStopsWorkingDoNotLockTheAcc
   EXPECT_LT(rejected_token_count, 5);
 }
 
-TEST_F(OnvifDeviceTest, FailsFiveLoginsIfACommandOverlapsThreeRejectedRequests) {
+TEST_F(OnvifDeviceTest, SendsNoFifthTokenIfACommandOverlapsThreeRejectedRequests) {
   ASSERT_EQ(run_operation({kReadPosition}).error, "");
   clock_offset = 1h;
-  batched_request_count = 4;
-  std::vector<PendingPtzResult> requests(3);
-  for (PendingPtzResult& request : requests) request = device->start_operation({}, {kReadPosition});
-  requests.push_back(device->start_operation({}, {kAim}));
-  for (const PendingPtzResult& request : requests) ASSERT_THAT(wait_for_result(request).error, HasSubstr("rejects"));
-  EXPECT_KNOWN_BUG(292, rejected_token_count < 5);
+  ASSERT_THAT(run_command_beside_three_samples(), testing::Each(HasSubstr("rejects")));
+  EXPECT_THAT(run_operation({kAim}).error, HasSubstr("rejects"));
+  EXPECT_LT(rejected_token_count, 5);
+}
+
+TEST_F(OnvifDeviceTest, LogsInAgainIfAClockStepHasFailedFourRequests) {
+  ASSERT_EQ(run_operation({kReadPosition}).error, "");
+  clock_offset = 1000h + 7min;
+  set_response("GetSystemDateAndTime", format_clock("UTCDateTime", clock_offset));
+  EXPECT_THAT(run_command_beside_three_samples(), testing::Each(""));
+}
+
+TEST_F(OnvifDeviceTest, FailsFiveDigestLoginsIfACommandOverlapsThreeRejectedRequests) {
+  needs_fresh_nonce = true;
+  ASSERT_EQ(run_operation({kReadPosition}).error, "");
+  rejects_password = true;
+  ASSERT_THAT(run_command_beside_three_samples(), testing::Each(HasSubstr("rejects")));
+  EXPECT_KNOWN_BUG(292, rejected_digest_count < 5);
 }
 
 TEST_F(OnvifDeviceTest, LogsInWithATokenIfTheCameraRefusesTheDigestThatItOffers) {

@@ -28,6 +28,10 @@ constexpr Duration kDoubleRejectionBackoff = 16min;
 constexpr Duration kOverlappedRejectionBackoff = 31min;
 // Leaves a new login and its retry of those 4.
 constexpr int kMaxRefusalCountForRetry = 2;
+// Cameras lock an account at the next failure.
+constexpr int kMaxRefusalCount = 4;
+// The camera states its time in whole seconds, and its response takes time.
+constexpr Duration kClockOffsetTolerance = 2s;
 
 MonotonicTime get_now() { return MonotonicTime(read_steady_clock()); }
 UtcTime get_utc() { return UtcTime(read_wall_clock()); }
@@ -247,7 +251,8 @@ SoapClient::Response SoapClient::run_login_attempt(Request request) {
     const std::optional<Response> refusal = std::exchange(refusal_, std::nullopt);
     const int refusal_count = std::exchange(refusal_count_, 0);
     may_retry_login_ = (may_retry_login_ || has_preempted_request_) && refusal_count <= kMaxRefusalCountForRetry;
-    response = refusal ? send_with_new_login(request, *refusal) : send_with_login(request);
+    response =
+        refusal ? send_with_new_login(request, *refusal, refusal_count >= kMaxRefusalCount) : send_with_login(request);
     if ((std::exchange(may_retry_login_, false) || refusal_count > 1) && response.is_unauthorized) {
       login_retry_time_ = get_now() + kOverlappedRejectionBackoff;
     } else if (response.is_unauthorized && is_operation_denied(request)) {
@@ -279,7 +284,9 @@ SoapClient::Response SoapClient::send_with_login(const Request& request) {
 }
 
 // Tries two logins, or one if the camera has just refused the previous login.
-SoapClient::Response SoapClient::send_with_new_login(const Request& request, const Response& refusal) {
+SoapClient::Response SoapClient::send_with_new_login(const Request& request, const Response& refusal,
+                                                     bool may_lock_account) {
+  const std::optional<Duration> refused_offset = may_lock_account ? token_clock_offset_ : std::nullopt;
   const bool had_login = authenticator_ || token_clock_offset_;
   const int max_attempt_count = had_login ? 1 : 2;
   int attempt_count = 0;
@@ -298,7 +305,9 @@ SoapClient::Response SoapClient::send_with_new_login(const Request& request, con
     authenticator_.reset();
     const std::vector<Duration> offsets = measure_clock_offsets();
     for (std::size_t index = 0; index < offsets.size() && can_try(); ++index, ++attempt_count) {
-      token_clock_offset_ = prefers_second_offset_ ? offsets.back() : offsets.front();
+      const Duration offset = prefers_second_offset_ ? offsets.back() : offsets.front();
+      if (refused_offset && std::chrono::abs(offset - *refused_offset) < kClockOffsetTolerance) break;
+      token_clock_offset_ = offset;
       response = send_request(request);
       if (response.is_unauthorized && !had_login) prefers_second_offset_ = !prefers_second_offset_;
     }

@@ -94,8 +94,9 @@ class SoapClient {
   std::optional<Response> send_exclusively(const Request& request, bool may_overlap);
   // Requires the locks of send_exclusively().
   Response run_login_attempt(Request request);
-  // `refusal` is the response to a request with the current login.
-  Response send_with_new_login(const Request& request, const Response& refusal);
+  // `refusal` is the response to a request with the current login. With `may_lock_account`, a token is sent only if
+  // the clocks have changed.
+  Response send_with_new_login(const Request& request, const Response& refusal, bool may_lock_account = false);
   Response send_with_login(const Request& request);
   Response send_request(const Request& request);
   bool try_begin_preemption();
