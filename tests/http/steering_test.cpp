@@ -11,9 +11,9 @@ using testing::HasSubstr;
 // The camera reports to gateway 1.
 class SteeringApiTest : public ServerFixture {
  protected:
-  void start_gateways() {
+  void start_gateways(const std::shared_ptr<PtzDevice>& device = std::make_shared<SimulatedPtzDevice>()) {
     start_cluster(2);
-    gateways[1]->add_steerable_camera({.camera = kCamera});
+    gateways[1]->add_steerable_camera({.camera = kCamera}, device);
     ASSERT_TRUE(wait_until([&] { return parse_body(send_get(kCameraPath))["steering"].is_object(); }));
   }
 
@@ -82,6 +82,32 @@ TEST_F(SteeringApiTest, RefusesBadCommandsAndFixedCameras) {
     EXPECT_THAT(post_command(body).value("message", ""), HasSubstr(message));
   }
   EXPECT_EQ(parse_body(send_get("/api/v1/cameras/4/presets", kOperatorToken))["error"], "not_steerable");
+}
+
+std::vector<std::string> make_preset_names(int first_number) {
+  std::vector<std::string> names;
+  for (int number = first_number; number < 40; ++number) names.push_back(std::to_string(number) + std::string(30, 'x'));
+  return names;
+}
+
+// Another client removes the first preset after each of the first `removal_count` listings.
+struct ShrinkingPresetDevice : SimulatedPtzDevice {
+  PendingPtzResult start_operation(MonotonicTime now, const PtzOperation& operation) override {
+    if (operation.action != PtzAction::kListPresets) return SimulatedPtzDevice::start_operation(now, operation);
+    PtzResult result{.presets = make_preset_names(std::min(listing_count++, removal_count.load()))};
+    return [result = std::move(result)](MonotonicTime /*now*/) { return result; };
+  }
+
+  int listing_count = 0;
+  std::atomic<int> removal_count = 1;
+};
+
+TEST_F(SteeringApiTest, ListsEveryPresetOrFailsIfOthersAreRemovedBetweenThePages) {
+  const auto device = std::make_shared<ShrinkingPresetDevice>();
+  start_gateways(device);
+  EXPECT_EQ(parse_body(send_get(kCameraPath + "/presets", kOperatorToken))["presets"], Json(make_preset_names(1)));
+  device->removal_count = 20;
+  EXPECT_EQ(parse_body(send_get(kCameraPath + "/presets", kOperatorToken))["error"], "steering_failed");
 }
 
 TEST_F(SteeringApiTest, TheCommandLineAimsAndUsesPresets) {

@@ -124,10 +124,11 @@ class TestGateway final : public NodeThread, private Observer {
     call([&](MonotonicTime now) { radio_listener->handle_block(now, block, std::nullopt); });
   }
   // Attaches one steerable camera, without a mesh in between.
-  void add_steerable_camera(const SteeringCipher& cipher) {
+  void add_steerable_camera(const SteeringCipher& cipher,
+                            const std::shared_ptr<PtzDevice>& device = std::make_shared<SimulatedPtzDevice>()) {
     call([&](MonotonicTime now) {
       const PtzCalibration calibration{.tilt_range_deg = {-20, 20}, .field_of_view_deg = 60, .optical_zoom = 10};
-      steering_.emplace(cipher, BootId{1}, PtzCamera{std::make_shared<SimulatedPtzDevice>(), calibration},
+      steering_.emplace(cipher, BootId{1}, PtzCamera{device, calibration},
                         [this, cipher](MonotonicTime time, GatewayId /*gateway*/, ByteView payload) {
                           boost::asio::post(io_context, [=, this, report = Bytes(payload.begin(), payload.end())] {
                             radio_listener->handle_steering_report(time, cipher.camera, report);

@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::size_t kMaxFieldBytes = 64;
 constexpr std::size_t kMaxPresetCount = 1024;
+constexpr int kMaxListingRestartCount = 2;
 
 struct ActionSyntax {
   std::string_view name;
@@ -171,17 +172,29 @@ Task<> handle_steer(Exchange& exchange) {
   co_await exchange.connection.send_json(state);
 }
 
+// Each page comes from a new listing in the camera. Pages overlap by one name, which shows whether the list has
+// shifted.
 Task<> handle_list_presets(Exchange& exchange) {
-  Json body{{"presets", Json::array()}};
+  std::vector<std::string> names;
+  int restart_count = 0;
   SteeringCommand command{.action = PtzAction::kListPresets};
-  for (bool has_more = true; has_more && command.first_preset_index < kMaxPresetCount;) {
+  for (bool has_more = true; has_more && names.size() < kMaxPresetCount;) {
     command.id = make_command_id("", Json::object());
+    command.first_preset_index = names.empty() ? 0 : names.size() - 1;
     const SteeringReply reply = co_await send_command(exchange, command, exchange.server.get_now());
     if (const std::optional<HttpError> error = find_error(reply)) throw HttpError(*error);
-    for (const std::string& name : reply.result.presets) body["presets"].push_back(name);
-    command.first_preset_index = body["presets"].size();
-    has_more = reply.result.has_more_presets && !reply.result.presets.empty();
+    const std::vector<std::string>& page = reply.result.presets;
+    if (names.empty() || (!page.empty() && page.front() == names.back())) {
+      names.resize(command.first_preset_index);
+      names.insert(names.end(), page.begin(), page.end());
+      has_more = reply.result.has_more_presets && page.size() > 1;
+    } else if (restart_count++ < kMaxListingRestartCount) {
+      names.clear();
+    } else {
+      throw HttpError(http::status::conflict, "steering_failed", "the camera's presets changed while they were listed");
+    }
   }
+  const Json body{{"presets", names}};
   co_await exchange.connection.send_json(body);
 }
 
