@@ -18,8 +18,9 @@ groups:
         annotations:
           summary: "Camera {{ or $labels.site_id $labels.camera }} holds {{ $value | humanize }}B of video that the archive lacks."
       # The count starts again when the camera does. A gateway that restarts does not know it at first.
+      # max_over_time() keeps a count that lasts for less than the subquery's step.
       - alert: RidgelineCameraFootageLost
-        expr: increase(max by (camera, site_id) (ridgeline_camera_lost_blocks)[1h:1m]) > 0
+        expr: increase(max by (camera, site_id) (max_over_time(ridgeline_camera_lost_blocks[1m]))[1h:1m]) > 0
         labels: {severity: critical}
         annotations:
           summary: "Camera {{ or $labels.site_id $labels.camera }} has discarded or failed to write footage that the archive lacks."

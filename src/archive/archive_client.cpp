@@ -74,6 +74,10 @@ class Client final : public ArchiveClient {
 
   void store_block(MonotonicTime now, const Block& block) override { replicator_.add_block(now, block); }
 
+  void record_camera_block(MonotonicTime now, CameraId camera) override {
+    replicator_.record_camera_block(now, camera);
+  }
+
   RequestId read_page(MonotonicTime /*now*/, const ReadQuery& query, PageCallback callback) override {
     const RequestId id = ++last_request_;
     requests_[id] = make_page_request(links_, id, query, std::move(callback));

@@ -135,6 +135,8 @@ class ArchiveClient : public Node {
 
   // Sends `block` to its camera's archive nodes, and retries until it is saved. Idempotent.
   virtual void store_block(MonotonicTime now, const Block& block) = 0;
+  // For a block that is not stored. The metric archive_cameras_without_quorum counts the cameras with a recent block.
+  virtual void record_camera_block(MonotonicTime now, CameraId camera) = 0;
 
   // Calls `callback` exactly once, unless cancelled. No state is kept between pages, so the caller controls the flow
   // by when it asks for ReadPage::next. Requests beyond 32 wait their turn; the caller bounds their number.

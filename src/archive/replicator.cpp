@@ -12,6 +12,8 @@ constexpr Duration kMaxThirdCopyDelay = 200ms;
 constexpr Duration kAckTimeout = 1s;
 // Nodes that are down for less may be about to ack what they were sent.
 constexpr Duration kStallTimeout = 5s;
+// A camera without a block for this long is dark, or uses another gateway. Shorter than the alert's delay.
+constexpr Duration kCameraTimeout = 30s;
 
 std::size_t get_queued_size(const Block& block) {
   constexpr std::size_t kEntryOverheadBytes = 384;
@@ -23,7 +25,7 @@ std::size_t get_queued_size(const Block& block) {
 void Replicator::add_block(MonotonicTime now, const Block& block) {
   const BlockKey key = get_key(block.header);
   if (links_.get_archive_count() == 0 || positions_.contains(key)) return;
-  if (key.camera <= kMaxNodeIndex) cameras_.insert(key.camera);
+  record_camera_block(now, key.camera);
   if (key.number == kEndBlockNumber || key.camera > kMaxNodeIndex || block.media.size() > kMaxBlockBytes ||
       !free_queue_space(get_queued_size(block))) {
     ++dropped_count_;
@@ -35,6 +37,10 @@ void Replicator::add_block(MonotonicTime now, const Block& block) {
   positions_[key] = position;
   send_copies(now, *position);
   queue_bytes_ += get_queued_size(block);
+}
+
+void Replicator::record_camera_block(MonotonicTime now, CameraId camera) {
+  if (links_.get_archive_count() > 0 && camera <= kMaxNodeIndex) block_times_[camera] = now;
 }
 
 bool Replicator::free_queue_space(std::size_t size_bytes) {
@@ -173,6 +179,7 @@ void Replicator::remove_entry(Queue::iterator position) {
 }
 
 MonotonicTime Replicator::poll(MonotonicTime now) {
+  poll_time_ = now;
   if (now < next_retry_time_) return next_retry_time_;
   for (auto& [node, channel] : channels_) channel.first_waiting.reset();
   stalled_entries_.clear();
@@ -198,11 +205,12 @@ MonotonicTime Replicator::poll(MonotonicTime now) {
 void Replicator::visit_metrics(const MetricVisitor& visitor) const {
   visitor("archive_blocks_saved_total", static_cast<double>(saved_count_));
   visitor("archive_blocks_dropped_total", static_cast<double>(dropped_count_));
-  const auto lacks_quorum = [&](CameraId camera) {
-    return std::ranges::count_if(links_.get_placement().list_replicas(camera),
+  const auto lacks_quorum = [&](const auto& entry) {
+    return poll_time_ < entry.second + kCameraTimeout &&
+           std::ranges::count_if(links_.get_placement().list_replicas(entry.first),
                                  [&](ArchiveId node) { return can_send({node}); }) < get_quorum_size();
   };
-  visitor("archive_cameras_without_quorum", static_cast<double>(std::ranges::count_if(cameras_, lacks_quorum)));
+  visitor("archive_cameras_without_quorum", static_cast<double>(std::ranges::count_if(block_times_, lacks_quorum)));
   visitor("archive_queue_bytes", static_cast<double>(queue_bytes_));
 }
 

@@ -17,6 +17,8 @@ class Replicator {
   void add_block(MonotonicTime now, const Block& block);
   void handle_reply(MonotonicTime now, ArchiveId node, const StoreReply& reply);
   // Sends what could not be sent before, and counts acks whose lease has been renewed. Returns when to call again.
+  // As ArchiveClient's.
+  void record_camera_block(MonotonicTime now, CameraId camera);
   MonotonicTime poll(MonotonicTime now);
   // How long the first block that waits for `node` has been queued.
   [[nodiscard]] Duration get_queue_delay(MonotonicTime now, ArchiveId node) const;
@@ -70,8 +72,9 @@ class Replicator {
   Queue queue_;
   std::map<BlockKey, Queue::iterator> positions_;
   std::map<ArchiveId, Channel> channels_;
-  // Those that have sent a block since boot.
-  std::set<CameraId> cameras_;
+  // When each camera's last block arrived.
+  std::map<CameraId, MonotonicTime> block_times_;
+  MonotonicTime poll_time_ = kDistantPast;
   // As of the last poll(), the old blocks whose nodes are down, newest first. Only these are dropped for new ones.
   std::vector<Queue::key_type> stalled_entries_;
   std::uint64_t added_count_ = 0;

@@ -42,7 +42,7 @@ constexpr const char* kAccountsTemplate =
 // Prometheus resolves the relative paths against this file's directory.
 constexpr const char* kPrometheusTemplate = R"(# Written by `ridgeline provision`, which overwrites changes.
 global:
-  scrape_interval: 15s
+  scrape_interval: 10s
   evaluation_interval: 15s
 rule_files:
   - /usr/share/ridgeline/prometheus/alerts.yml

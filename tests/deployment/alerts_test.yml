@@ -236,6 +236,19 @@ tests:
             exp_annotations:
               summary: "Camera C1 has discarded or failed to write footage that the archive lacks."
 
+  - name: A camera restarts between two full minutes, after it has reported a loss
+    interval: 10s
+    input_series:
+      - {series: 'ridgeline_camera_lost_blocks{instance="a", camera="0", site_id="C1"}', values: 0x19 149 0x20}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: RidgelineCameraFootageLost, exp_alerts: []}
+      - eval_time: 5m
+        alertname: RidgelineCameraFootageLost
+        exp_alerts:
+          - exp_labels: {severity: critical, camera: "0", site_id: C1}
+            exp_annotations:
+              summary: "Camera C1 has discarded or failed to write footage that the archive lacks."
+
   - name: Only the substream arrives
     interval: 1m
     input_series:
