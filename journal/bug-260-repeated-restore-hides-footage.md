@@ -9,4 +9,5 @@
   A file's change time also changes with each backup by hard links.
 - **Test.** `ArchiveRepeatedRestore`: five faults, with and without the earlier index.
 - **Cost.** A boot opens each file that a scan has indexed, and reads one record of each damaged file. It stops after three I/O errors.
-- **Limit.** An index that 0.7.0 or earlier built from such a file has no record of it, and must be deleted.
+- **Limit.** An index that 0.7.0 or earlier built from such a file has no record of it, and must be deleted, which is a step of the upgrade
+  to 0.8.0. This release creates no such index.

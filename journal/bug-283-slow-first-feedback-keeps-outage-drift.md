@@ -8,4 +8,6 @@
 - **Test.** `OutageEndTest.SlowFirstExchangeDoesNotHideTheDrift`. Its first version paused the camera, and passed without the
   fix; it now holds back a status.
 - **Cost.** Up to 10 s of video cross the radio twice.
-- **Limit.** If no exchange in those 10 s is that quick, the uncertainty that they leave together remains in the dates (bug 305).
+- **Open.** If no exchange in those 10 s is that quick, the uncertainty that they leave together remains in the dates (bug 305), plus the
+  anchor's tolerance of 0.5 s, and nothing marks them. That exceeds 1 s once the route takes over 0.5 s each way.
+  `TimeRefinerTest.LeavesOverASecondOfDriftIfEveryExchangeIsSlow` is the expected failure. It was not shown on the real programs, and no fix was tried.
