@@ -11,7 +11,8 @@
 - **Tests.** `ClockSteps.OfBothGatewaysMisfileNothingWhileAnArchiveNodeRestarts` had 181 misdated blocks without the fix. `MajorityClockTest.IsDisputedInATie*`.
   On the programs, with the node down for 12 s: 48 of 140 blocks were misdated before, and none now.
 - **Cost.** In such a tie, a new boot's footage is saved up to 60 s later, even if the gateway's clock is the right one.
-- **Limit.** A tie that outlasts the 60 s still misdates footage, as the manual says. An unbounded wait would fill the spools while one node is down and the others' clocks differ.
+- **Open.** A tie that outlasts the 60 s still misdates footage, as the manual says. An unbounded wait would fill the spools while one node is down and the others' clocks differ.
+  `ClockSteps.OfBothGatewaysMisfileFootageIfAnArchiveNodeIsDownForLong` is the expected failure.
 
 ## The live deliveries
 

@@ -6,6 +6,7 @@
 - **Fix.** On SIGTERM a node renames its segments, so the prefix is restored beside the whole file. A boot already merges blocks that are in two segments.
   The new number is 500 µs later, which keeps the segment's age and its side of a jump of the storage clock.
 - **Rejected on paper.** Compacting at SIGTERM can take minutes. A second hard link shares the inode, which `cp` truncates. Renaming the segment while it grows makes a backup miss it.
-- **Tests.** `ArchiveRestoredBackup.DoesNotOverwriteASegmentThatHasGrown`, `UpTest.ArchiveNodeRenamesItsSegmentsOnSigterm`.
+- **Tests.** `ArchiveGrownSegment.Survives*`, `UpTest.ArchiveNodeRenamesItsSegmentsOnSigterm`.
 - **Cost.** Up to four renames and a sync of the directory at each stop. SIGTERM now waits for the boot and for the disk. The format is unchanged.
-- **Limit.** A node that has crashed, and has not run since, still has the old name. The manual says to start and stop it before the restore.
+- **Open.** A node that has crashed, and has not run since, still has the old name. The manual says to start and stop it before the restore.
+  `ArchiveGrownSegment.IsOverwrittenByARestoreDirectlyAfterACrash` is the expected failure.

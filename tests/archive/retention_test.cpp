@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "archive/archive_cluster.h"
+#include "support/known_bug.h"
 #include "support/temporary_directory.h"
 
 namespace ridgeline::archive {
@@ -202,30 +203,56 @@ TEST_P(ArchiveRestoredBackup, DoesNotAgeTheFootageOfTheReplacementDisk) {
   EXPECT_THAT(cluster.read_blocks({}).sequences, IsEmpty());
 }
 
-// The node either runs until the restore, or has crashed and is shut down before it has compacted the segment.
-TEST_P(ArchiveRestoredBackup, DoesNotOverwriteASegmentThatHasGrown) {
-  ArchiveCluster cluster({.archive_count = 1});
-  SimulatedFileSystem& disk = cluster.get_disk(0);
-  cluster.store_blocks(0, 0, 50);
-  cluster.run_for(100ms);
-  std::map<std::string, SharedBytes> backup;
-  for (const std::string& name : disk.list_files()) backup[name] = disk.open_file(name)->read(0, 1 << 20);
-  cluster.store_blocks(0, 50, 100);
-  cluster.run_for(100ms);
-  if (GetParam()) cluster.restart_node(0);
-  ASSERT_THAT(disk.list_files(), testing::Not(testing::Contains(testing::EndsWith(".chunks"))));
+// A sole node that has stored blocks 0 to 99 in one segment, and a backup from after block 49.
+class ArchiveGrownSegment : public testing::Test {
+ protected:
+  ArchiveGrownSegment() {
+    cluster.store_blocks(0, 0, 50);
+    cluster.run_for(100ms);
+    for (const std::string& name : disk.list_files()) backup[name] = disk.open_file(name)->read(0, 1 << 20);
+    cluster.store_blocks(0, 50, 100);
+    cluster.run_for(100ms);
+  }
 
-  // The first restore is repeated before compaction.
-  for (const Duration duration : {0s, 5s, 5s}) {
-    cluster.shut_down_node(0);
+  void restore_and_start() {
     for (const auto& [name, content] : backup) {
       if (std::ranges::count(disk.list_files(), name) > 0) disk.remove_file(name);
       disk.open_file(name)->append({&content, 1});
     }
     cluster.start_node(0);
+  }
+
+  ArchiveCluster cluster{{.archive_count = 1}};
+  SimulatedFileSystem& disk = cluster.get_disk(0);
+  std::map<std::string, SharedBytes> backup;
+};
+
+// The first restore is repeated before compaction.
+TEST_F(ArchiveGrownSegment, SurvivesRestoresAfterAShutdown) {
+  for (const Duration duration : {0s, 5s, 5s}) {
+    cluster.shut_down_node(0);
+    restore_and_start();
     cluster.run_for(duration);
   }
   EXPECT_EQ(cluster.read_blocks({}).sequences, make_sequences(0, 100));
+}
+
+TEST_F(ArchiveGrownSegment, SurvivesARestoreAfterACrashAndAShutdown) {
+  cluster.restart_node(0);
+  ASSERT_THAT(disk.list_files(), testing::Not(testing::Contains(testing::EndsWith(".chunks"))));
+  cluster.shut_down_node(0);
+  restore_and_start();
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.read_blocks({}).sequences, make_sequences(0, 100));
+}
+
+TEST_F(ArchiveGrownSegment, IsOverwrittenByARestoreDirectlyAfterACrash) {
+  cluster.stop_node(0);
+  restore_and_start();
+  cluster.run_for(5s);
+  const std::vector<std::uint32_t> sequences = cluster.read_blocks({}).sequences;
+  ASSERT_THAT(sequences, IsSupersetOf(make_sequences(0, 50)));
+  EXPECT_KNOWN_BUG(319, sequences == make_sequences(0, 100));
 }
 
 // The quota holds about 1400 blocks. The backup is from the same disk, or from the one that it has replaced.

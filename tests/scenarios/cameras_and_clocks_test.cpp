@@ -5,6 +5,7 @@
 
 #include "core/key.h"
 #include "scenarios/scenario_run.h"
+#include "support/known_bug.h"
 #include "testbed/analysis/history.h"
 
 namespace {
@@ -166,14 +167,18 @@ TEST(ClockSteps, OfAMinorityOfWiredNodesMisfileNothingAfterAReboot) {
   }
 }
 
-// `check` exempts these dates, so the test reads them itself.
-TEST(ClockSteps, OfBothGatewaysMisfileNothingWhileAnArchiveNodeRestarts) {
+// The cameras and gateways restart, the latter an hour slow, while one archive node is down for `downtime_s`.
+std::string make_tied_clocks(int downtime_s) {
   std::string text = kSmallValley + make_event("kill", "all_cameras", 1, "duration_s = 1") +
-                     make_event("kill", "archive:1", 1, "duration_s = 15");
+                     make_event("kill", "archive:1", 1, fmt::format("duration_s = {}", downtime_s));
   for (const char* gateway : {"gateway:0", "gateway:1"}) {
     text += make_event("kill", gateway, 1, "duration_s = 1") + make_event("clock_step", gateway, 1, "offset_s = -3600");
   }
-  const ScenarioRun run(text, {"duration_s=20", "drain_s=30"});
+  return text;
+}
+
+// `check` exempts dates in a tie.
+int count_misdated_blocks(const ScenarioRun& run) {
   const analysis::History history = analysis::read_history(run.get_directory());
   int misdated_count = 0;
   for (const auto& [id, camera] : history.cameras) {
@@ -184,7 +189,18 @@ TEST(ClockSteps, OfBothGatewaysMisfileNothingWhileAnArchiveNodeRestarts) {
       }
     }
   }
-  EXPECT_EQ(misdated_count, 0);
+  return misdated_count;
+}
+
+TEST(ClockSteps, OfBothGatewaysMisfileFootageIfAnArchiveNodeIsDownForLong) {
+  const ScenarioRun run(make_tied_clocks(70), {"duration_s=75", "drain_s=30", "topology.camera_count=2"});
+  ASSERT_GE(run.get_figure("/saved_ratio"), 0.95);
+  EXPECT_KNOWN_BUG(315, count_misdated_blocks(run) == 0);
+}
+
+TEST(ClockSteps, OfBothGatewaysMisfileNothingWhileAnArchiveNodeRestarts) {
+  const ScenarioRun run(make_tied_clocks(15), {"duration_s=20", "drain_s=30"});
+  EXPECT_EQ(count_misdated_blocks(run), 0);
   EXPECT_GE(run.get_figure("/saved_ratio"), 0.95);
   EXPECT_GE(run.get_figure("/on_time_ratio"), 0.8);
 }
