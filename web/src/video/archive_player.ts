@@ -103,6 +103,9 @@ export class ArchivePlayer {
   /** A probe has found nothing to play in a gap since this reading started. */
   private isGapConfirmed = false;
   private decodedBlock: bigint | null = null;
+  /** The first frame that this reading gave the decoder. */
+  private startFrame: Frame | null = null;
+  private isStartRetry = false;
 
   /**
    * `surface` outlives the player, so that a seek does not blank the screen. `findFootageEnd` gives the end of the last
@@ -144,6 +147,7 @@ export class ArchivePlayer {
     if (!this.isPaused) this.advancePosition(Math.min(nowMs - this.lastRenderTimeMs, MAX_STEP_MS));
     this.lastRenderTimeMs = nowMs;
     if (!this.isPaused && this.queue.length === 0) this.crossClockStep();
+    this.retryFromPreviousKeyframe();
     if (this.hasReadPosition()) {
       this.searchPreviousPicture();
       this.applyPendingSteps();
@@ -196,8 +200,18 @@ export class ArchivePlayer {
     this.cancelRequest = this.nextBlock = null;
     this.firstBlockUtcMs = Infinity;
     this.admittedEndUtcMs = this.positionUtcMs;
-    this.isAtEnd = this.isGapConfirmed = false;
+    this.isAtEnd = this.isGapConfirmed = this.isStartRetry = false;
+    this.startFrame = null;
     this.retryTimeMs = 0;
+  }
+
+  /** A browser that cannot start at an open GOP still decodes it after its predecessor. */
+  private retryFromPreviousKeyframe(): void {
+    const { startFrame, restartUtcMs } = this;
+    if (!startFrame || this.isTimeLapse || this.isStartRetry || !this.decoder.takeStartFailure(startFrame)) return;
+    this.restartReading(startFrame.decodeTimeMs);
+    this.restartUtcMs = restartUtcMs;
+    this.isStartRetry = true;
   }
 
   /** The dates after the step precede the position, so the next blocks are read by their IDs alone. */
@@ -424,6 +438,7 @@ export class ArchivePlayer {
       }
       this.queue.shift();
       this.decodedBlock = frame.block;
+      this.startFrame ??= frame;
       this.decoder.decodeFrame(frame);
       if (this.isTimeLapse) void this.decoder.flush();
     }

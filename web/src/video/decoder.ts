@@ -37,8 +37,10 @@ const isRecoveryPoint = (keyframe: Frame): boolean => keyframe.codec === "H.264"
 
 /** A VideoDecoder that configures itself from keyframes and, after any error, restarts at the next one. */
 export class Decoder {
-  /** Why the current stream can never be shown. */
+  /** Why the current stream cannot be shown. */
   problem: DecoderProblem | null = null;
+  /** The latest keyframe at which decoding could not start. */
+  private rejectedKeyframe: Frame | null = null;
   /** A decode error has occurred since the last keyframe. */
   hasFailed = false;
   private decoder: VideoDecoder | null = null;
@@ -93,8 +95,16 @@ export class Decoder {
       const type = frame.isKeyframe ? "key" : "delta";
       this.decoder.decode(new EncodedVideoChunk({ type, timestamp, data }));
     } catch {
-      this.handleFailure();
+      this.handleFailure(this.startFrame);
     }
+  }
+
+  /** Returns whether decoding could not start at `keyframe`, and if so forgets that failure. */
+  takeStartFailure(keyframe: Frame): boolean {
+    if (this.rejectedKeyframe !== keyframe) return false;
+    this.rejectedKeyframe = this.problem = null;
+    this.hasFailed = false;
+    return true;
   }
 
   /** Outputs the pictures that are held for reordering. The next frame must be a keyframe. */
@@ -120,7 +130,6 @@ export class Decoder {
     const isContinued = this.decoder === previous && !keyframe.followsGap;
     this.minPresentationTicks = isContinued ? -Infinity : keyframe.presentationTicks;
     this.startFrame = isContinued ? null : keyframe;
-    if (this.decoder === previous && this.problem === NO_IDR) this.problem = null;
     // Only an IDR clears the decoder's references by itself.
     if (this.decoder === previous && keyframe.followsGap) void this.flush();
   }
@@ -133,11 +142,14 @@ export class Decoder {
     if (keyframe.codec === "synthetic") this.problem = SYNTHETIC_SOURCE;
     else if (typeof VideoDecoder === "undefined") this.problem = isSecureContext ? NO_WEBCODECS : INSECURE_CONTEXT;
     this.hasFailed = codecString === null;
-    if (this.problem || codecString === null) return;
+    if ((this.problem && this.problem !== NO_IDR) || codecString === null) return;
 
     this.codecString = codecString;
     const decoder = new VideoDecoder({
-      output: (picture) => this.handlePicture(this.poses.labelPicture(picture)),
+      output: (picture) => {
+        if (this.problem === NO_IDR) this.problem = null;
+        this.handlePicture(this.poses.labelPicture(picture));
+      },
       error: () => void (this.errorHandling = this.handleError(decoder, keyframe, codecString)),
     });
     decoder.ondequeue = this.handleDequeue;
@@ -147,16 +159,20 @@ export class Decoder {
 
   /** Browsers disagree on the error that an unsupported codec causes, so this asks. */
   private async handleError(decoder: VideoDecoder, keyframe: Frame, codecString: string): Promise<void> {
+    // A player may feed the next GOP meanwhile.
+    const { startFrame } = this;
     const { supported } = await VideoDecoder.isConfigSupported({ codec: codecString });
     if (this.decoder !== decoder) return;
-    if (supported) this.handleFailure();
+    if (supported) this.handleFailure(startFrame);
     else this.problem = describeUnsupportedCodec(keyframe, codecString);
   }
 
-  private handleFailure(): void {
+  private handleFailure(startFrame: Frame | null): void {
     this.close();
     this.hasFailed = true;
-    // Chromium starts at no P picture, and at no open GOP that has a B-pyramid.
-    if (this.startFrame && isRecoveryPoint(this.startFrame)) this.problem = NO_IDR;
+    // Chromium starts at no P picture, and at no open GOP that has a B-pyramid or whose frame_num is 0.
+    if (!startFrame || !isRecoveryPoint(startFrame)) return;
+    this.problem = NO_IDR;
+    this.rejectedKeyframe = startFrame;
   }
 }

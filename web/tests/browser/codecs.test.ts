@@ -4,6 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { waitUntil } from "../support/cluster";
 import { Fixture, PixelLog } from "../support/fixture";
 import {
+  countFramesBetween,
   generatePatternVideo,
   generateResolutionChanges,
   generateUnrestrictedVideo,
@@ -100,6 +101,25 @@ describe("sources", { concurrency: 3 }, () => {
           log.assertPicturesCorrect();
           log.assertPicturesOrdered();
         });
+      },
+    ));
+
+  // With four reference pictures per GOP, every fourth keyframe has frame_num 0, at which Chromium cannot start.
+  it("shows every recorded moment of open GOPs", (test) =>
+    runWithVideo(
+      `${H264_OPTIONS} -g 12 -bf 2 -b_strategy 0 -x264-params open-gop=1:b-pyramid=none`,
+      async (fixture) => {
+        const beginUtcMs = (await fixture.waitForFootage(1, 4000)) + 1000;
+        const page = await fixture.openConsole(test, "#/wall?cameras=0");
+        const log = new PixelLog(page, 1);
+        let previousIndex = -1;
+        for (let utcMs = beginUtcMs; utcMs < beginUtcMs + 2000; utcMs += 200) {
+          await page.goto(`${fixture.cluster.gateways[0]}/#/camera/1?at=${new Date(utcMs).toISOString()}`);
+          const isLater = (index: number) => previousIndex < 0 || countFramesBetween(previousIndex, index - 1) < 300;
+          previousIndex = await log.waitForFrameIndex(`the picture at +${utcMs - beginUtcMs} ms is shown`, isLater);
+          await page.waitForSelector(".recorded[data-state=playing]");
+        }
+        log.assertPicturesCorrect();
       },
     ));
 

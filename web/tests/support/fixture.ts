@@ -8,7 +8,14 @@ import { fileURLToPath } from "node:url";
 import type { Browser, BrowserContextOptions, Page } from "playwright-core";
 import { launchChromium } from "./browser";
 import { Cluster, PROGRAM, TIMEOUT_MS, waitUntil } from "./cluster";
-import { FRAME_RATE, generatePatternVideo, LOOP_FRAME_COUNT, LOOP_MS, readFrameIndex } from "./pattern";
+import {
+  countFramesBetween,
+  FRAME_RATE,
+  generatePatternVideo,
+  LOOP_FRAME_COUNT,
+  LOOP_MS,
+  readFrameIndex,
+} from "./pattern";
 
 export const PASSWORD = "correct horse battery";
 
@@ -195,7 +202,7 @@ export class PixelLog {
   assertPicturesOrdered() {
     const indices = this.samples.map((sample) => sample.frameIndex!);
     const isBackward = (frameIndex: number, index: number) =>
-      index > 0 && (frameIndex - indices[index - 1]! + LOOP_FRAME_COUNT) % LOOP_FRAME_COUNT > LOOP_FRAME_COUNT - 300;
+      index > 0 && countFramesBetween(indices[index - 1]!, frameIndex) > LOOP_FRAME_COUNT - 300;
     const index = indices.findIndex(isBackward);
     assert.equal(index, -1, `frame ${indices[index]} follows frame ${indices[index - 1]}`);
   }

@@ -12,6 +12,9 @@ const COLUMN_COUNT = 16;
 const TOGGLE_INTERVAL_FRAMES = 37;
 export const H264_OPTIONS = "-c:v libx264 -preset veryfast -g 60 -sc_threshold 0 -bf 0";
 
+/** Counts forward, across the end of the loop. */
+export const countFramesBetween = (from: number, to: number) => (to - from + LOOP_FRAME_COUNT) % LOOP_FRAME_COUNT;
+
 function encodePattern(path: string, filters: string, encoderOptions: string, durationMs: number) {
   const cell = `mod(floor(if(Y,(N+X+${COLUMN_COUNT}*Y)/${TOGGLE_INTERVAL_FRAMES},N/2^X)),2)`;
   const source = `color=size=32x18:rate=${FRAME_RATE}:duration=${durationMs / 1000},format=gray,scale=16:9`;
