@@ -711,6 +711,7 @@ components:
         longitude_deg: {type: number}
         bearing_deg: {type: number, nullable: true, description: Clockwise from true north.}
         field_of_view_deg: {type: number, nullable: true}
+        steerable: {type: boolean, description: "If so, bearing_deg is that of pan 0, and the camera's pose has its direction."}
         realigned_at:
           type: string
           format: date-time

@@ -41,6 +41,8 @@ struct MapSite {
   std::optional<double> field_of_view_deg;
   // When the camera's position or a fixed camera's view last changed. Earlier pictures do not match these fields.
   std::optional<UtcTime> realignment_time;
+  // The bearing is then that of pan 0. A gateway that has had no report of the camera cannot tell otherwise.
+  bool is_steerable = false;
 };
 
 // The part of the configuration that HttpServer::reload() replaces.

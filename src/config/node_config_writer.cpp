@@ -194,6 +194,7 @@ toml::table make_map_site_table(const MapSite& site) {
   if (site.bearing_deg) table.insert("bearing_deg", *site.bearing_deg);
   if (site.field_of_view_deg) table.insert("field_of_view_deg", *site.field_of_view_deg);
   if (site.realignment_time) table.insert("realigned_unix_s", site.realignment_time->time_since_epoch() / 1s);
+  if (site.is_steerable) table.insert("steerable", true);
   return table;
 }
 

@@ -51,11 +51,11 @@ toml::table make_files_table(const std::map<std::string, std::string>& files) {
 
 // Whether a bearing in a picture from `previous` would be wrong at `site`. A steerable camera's pictures hold their own
 // direction, and an angle that was missing before is a first survey.
-bool is_realigned(const MapSite& previous, const MapSite& site, bool is_steerable) {
+bool is_realigned(const MapSite& previous, const MapSite& site) {
   // About 10 m.
   constexpr double kMaxPositionCorrectionDeg = 1e-4;
   const auto has_changed = [&](std::optional<double> MapSite::*angle) {
-    return !is_steerable && previous.*angle && previous.*angle != site.*angle;
+    return !site.is_steerable && previous.*angle && previous.*angle != site.*angle;
   };
   return std::hypot(site.latitude_deg - previous.latitude_deg, site.longitude_deg - previous.longitude_deg) >
              kMaxPositionCorrectionDeg ||
@@ -89,8 +89,9 @@ std::set<NodeId> register_sites(Registry& registry, Plan& plan) {
              .site = {site.id, site.name, latitude, longitude, site.bearing_degrees, site.field_of_view_degrees},
              .camera_key = entry.camera_key};
     entry.site.realignment_time = previous.realignment_time;
+    entry.site.is_steerable = site.steering.has_value();
     if (role == Role::kCamera && known != ids_by_label.end() &&
-        is_realigned(previous, entry.site, site.steering.has_value())) {
+        is_realigned(previous, entry.site)) {
       entry.site.realignment_time =
           UtcTime(std::chrono::ceil<std::chrono::seconds>(std::chrono::system_clock::now().time_since_epoch()));
     }

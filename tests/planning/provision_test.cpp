@@ -716,6 +716,9 @@ TEST_F(ProvisionTest, ASteerableCameraNeedsItsWholeCalibration) {
       "g,gateway,0,0\nc0,camera,0,0\nc1,camera,0,0,http://192.0.2.1/onvif/device_service,";
   provision_sites(sites + "215,62,32,20,-90,0,350");
   EXPECT_FALSE(load_node("camera-0").steering);
+  for (const MapSite& site : load_node("gateway-0").http.directory.sites) {
+    EXPECT_EQ(site.is_steerable, (site.id == NodeId{Role::kCamera, 1})) << site.name;
+  }
   const SteeringConfig steering = load_node("camera-1").steering.value();
   EXPECT_EQ(steering.onvif_url, "http://192.0.2.1/onvif/device_service");
   const Pose pose = steering.calibration.compute_pose({1, 1, 1});

@@ -79,6 +79,7 @@ Json describe_site(const DirectoryIndex& directory, const std::pair<const NodeId
           {"longitude_deg", site.longitude_deg},
           {"bearing_deg", convert_optional(site.bearing_deg)},
           {"field_of_view_deg", convert_optional(site.field_of_view_deg)},
+          {"steerable", site.is_steerable},
           {"realigned_at", convert_optional(site.realignment_time, format_utc)}};
 }
 

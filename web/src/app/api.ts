@@ -56,6 +56,8 @@ export interface Site {
   /** Only of a steerable camera, in Backend.sites. */
   tilt_deg?: number;
   field_of_view_deg: number | null;
+  /** A gateway of 0.7.0 or earlier omits it. */
+  steerable?: boolean;
   /** Earlier pictures were taken from another position, or in another direction. */
   realigned_at?: string | null;
 }

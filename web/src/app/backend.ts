@@ -25,6 +25,7 @@ const RELAYS_INTERVAL_MS = 4000;
 const NODES_INTERVAL_MS = 10_000;
 const GROUPS_INTERVAL_MS = 10_000;
 const SITES_INTERVAL_MS = 60_000;
+const MAX_CAMERAS_AGE_MS = 10_000;
 const SESSION_CHECK_TIMEOUT_MS = 3000;
 const RETRY_INTERVAL_MS = 2000;
 const FAILOVER_RETRY_INTERVAL_MS = 250;
@@ -50,11 +51,14 @@ export class Backend {
     for (const { id, steering } of this.cameras.value ?? []) {
       const site = sites.get(`camera:${id}`);
       const { bearing_deg = null, field_of_view_deg = null, tilt_deg } = steering?.pose ?? {};
-      if (site && steering) sites.set(site.node, { ...site, bearing_deg, field_of_view_deg, tilt_deg });
+      if (site && (steering ?? site.steerable))
+        sites.set(site.node, { ...site, bearing_deg, field_of_view_deg, tilt_deg });
     }
     return sites;
   });
   private readonly camerasLoadTimeMs = signal(0);
+  /** Requests can fail while the WebSocket works. */
+  readonly areCamerasOutdated = signal(false);
   private readonly relayReports = signal({ relays: [] as Relay[], loadTimeMs: 0 });
   /** Their ages count from the same moment as those in `cameras`, although the two are polled separately. */
   readonly relays = computed<ReadonlyMap<string, Relay>>(() => {
@@ -139,12 +143,18 @@ export class Backend {
     }
   }
 
+  /** Returns a function that stops. */
+  abortOnFailover(controller: AbortController): () => void {
+    const origin = this.origin.peek();
+    return this.origin.subscribe((current) => current !== origin && controller.abort());
+  }
+
   /** As callApi, for a request that may be repeated: after a failover it continues at the next gateway. */
   async callApiWithFailover<T>(path: string, options?: RequestOptions): Promise<T> {
     const deadlineMs = getNowMs() + REQUEST_TIMEOUT_MS;
     for (;;) {
-      const [origin, controller] = [this.origin.peek(), new AbortController()];
-      const unsubscribe = this.origin.subscribe((current) => current !== origin && controller.abort());
+      const controller = new AbortController();
+      const unsubscribe = this.abortOnFailover(controller);
       const timer = setTimeout(() => controller.abort(), deadlineMs - getNowMs());
       try {
         return await this.callApi<T>(path, { ...options, signal: controller.signal });
@@ -203,6 +213,8 @@ export class Backend {
     this.thumbnails.poll();
     this.origin.value = this.client.selector.active?.address.origin ?? this.origin.peek();
     this.connectionState.value = this.client.state;
+    this.areCamerasOutdated.value =
+      this.cameras.peek() !== null && getNowMs() - this.camerasLoadTimeMs.peek() > MAX_CAMERAS_AGE_MS;
   }
 
   /** To a script, a gateway that refuses the session's WebSocket looks like one that is down. */

@@ -1,5 +1,5 @@
 // Saves an export as a file that holds its whole range, or reports why it could not.
-import { ApiError, requestJson, sendRequest } from "./api";
+import { ApiError, hasErrorCode, requestJson, sendRequest } from "./api";
 import type { Backend } from "./backend";
 import { formatSpanQuery, getDurationMs, type Span } from "./footage";
 import { saveStream, startDownloadWorker } from "./service_worker_client";
@@ -13,6 +13,8 @@ const IDLE_TIMEOUT_MS = 60_000;
 /** The gateway reads the whole range for a manifest, at least this much faster than real time. */
 const MIN_READ_SPEED = 10;
 const OBJECT_URL_LIFETIME_MS = 60_000;
+/** A browser opens six connections to a gateway, for all windows together, and the other requests need some. */
+const MAX_EXPORT_COUNT = 3;
 
 export interface ExportRequest {
   camera: number;
@@ -105,7 +107,9 @@ async function downloadFile(
     flush: () => clearTimeout(timer),
   });
   try {
-    const response = await sendRequest(url.href, { token: backend.session.token, signal });
+    const response = await sendRequest(url.href, { token: backend.session.token, signal }).finally(
+      backend.abortOnFailover(controller),
+    );
     const givenName = /filename="(.*)"/.exec(response.headers.get("Content-Disposition") ?? "")?.[1];
     const suffix = url.searchParams.has("allow_incomplete") ? "-incomplete" : "";
     const name = (givenName ?? url.pathname.replace(/.*\//, "")).replace(/(?=\.\w+$)/, suffix);
@@ -124,15 +128,26 @@ async function downloadFile(
   }
 }
 
+async function loadManifest(backend: Backend, request: ExportRequest): Promise<ExportManifest> {
+  const controller = new AbortController();
+  const unsubscribe = backend.abortOnFailover(controller);
+  const timer = setTimeout(() => controller.abort(), IDLE_TIMEOUT_MS + getDurationMs(request.range) / MIN_READ_SPEED);
+  try {
+    const options = { token: backend.session.token, signal: controller.signal };
+    return await requestJson<ExportManifest>(makeExportUrl(backend, request, "json").href, options);
+  } finally {
+    unsubscribe();
+    clearTimeout(timer);
+  }
+}
+
 async function saveExport(
   backend: Backend,
   request: ExportRequest,
   onProgress: (fraction: number) => void,
 ): Promise<Toast> {
   const { token } = backend.session;
-  const signal = AbortSignal.timeout(Math.ceil(IDLE_TIMEOUT_MS + getDurationMs(request.range) / MIN_READ_SPEED));
-  const manifestUrl = makeExportUrl(backend, request, "json").href;
-  const manifest = await requestJson<ExportManifest>(manifestUrl, { token, signal });
+  const manifest = await loadManifest(backend, request);
   const { parts = [] } = manifest;
   const totalBytes = parts.reduce((sum, part) => sum + part.bytes, 0);
   // An MP4 file ends at a change of format, and a browser may block all but the first of several downloads.
@@ -148,13 +163,45 @@ async function saveExport(
   return name === null ? startLinkDownload(url, token, notes) : { text: `Downloaded ${name}.${notes}` };
 }
 
+/** Until the first byte of the file, an export can start again at the next gateway. */
+async function saveExportWithFailover(...parameters: Parameters<typeof saveExport>): Promise<Toast> {
+  const [{ origin }] = parameters;
+  for (;;) {
+    const startOrigin = origin.peek();
+    try {
+      return await saveExport(...parameters);
+    } catch (error) {
+      if (origin.peek() === startOrigin || hasErrorCode(error, "interrupted")) throw error;
+    }
+  }
+}
+
+/** Calls `save` with the first free one of MAX_EXPORT_COUNT locks. Only secure pages have locks. */
+function runWithExportLock(save: () => Promise<Toast>): Promise<Toast> {
+  if (!isSecureContext) return save();
+  const otherRequests = new AbortController();
+  const { signal } = otherRequests;
+  return new Promise((resolve, reject) => {
+    const handleGrant = (): Promise<void> | undefined => {
+      if (signal.aborted) return;
+      otherRequests.abort();
+      return save().then(resolve, reject);
+    };
+    for (let index = 0; index < MAX_EXPORT_COUNT; ++index) {
+      navigator.locks
+        .request(`ridgeline.export.${index}`, { signal }, handleGrant)
+        .catch(() => signal.aborted || reject(new Error("the browser refused a lock for the export")));
+    }
+  });
+}
+
 /** Returns a message for the user. The browser asks before it leaves the page meanwhile. */
 export async function downloadExport(...parameters: Parameters<typeof saveExport>): Promise<Toast> {
   const confirmUnload = (event: Event): void => event.preventDefault();
   addEventListener("beforeunload", confirmUnload);
   ++activeCount;
   try {
-    return await saveExport(...parameters);
+    return await runWithExportLock(() => saveExportWithFailover(...parameters));
   } finally {
     --activeCount;
     removeEventListener("beforeunload", confirmUnload);

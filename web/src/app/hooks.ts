@@ -50,6 +50,13 @@ export function useDeferredAction<T>(isReady: boolean, action: (argument: T) => 
   return isReady ? action : (argument) => void (pending.current = [argument]);
 }
 
+/** Returns a reference that is true until the component is removed. */
+export function useIsMounted(): { readonly current: boolean } {
+  const isMounted = useRef(true);
+  useLayoutEffect(() => () => void (isMounted.current = false), []);
+  return isMounted;
+}
+
 /** Renders the component again after every interval. */
 export function useRenderInterval(intervalMs: number): void {
   const [, setRenderCount] = useState(0);

@@ -1,9 +1,10 @@
 import type { JSX } from "preact";
-import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import { describeError, hasErrorCode } from "../app/api";
 import { useBackend } from "../app/backend";
 import { downloadExport } from "../app/download";
 import { describeFootage, type Span } from "../app/footage";
+import { useIsMounted } from "../app/hooks";
 import { session } from "../app/session";
 import { setToast, type Toast } from "../app/toast";
 import { Dialog } from "./dialog";
@@ -22,8 +23,7 @@ export function ExportDialog(props: { camera: number; range: Span; onClose: () =
   const [failure, setFailure] = useState<unknown>(null);
   /** The downloaded fraction; null without a download. */
   const [progress, setProgress] = useState<number | null>(null);
-  const isOpen = useRef(true);
-  useLayoutEffect(() => () => void (isOpen.current = false), []);
+  const isOpen = useIsMounted();
   const name = backend.getCameraName(camera);
   useEffect(() => {
     setSummary("");

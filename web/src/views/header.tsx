@@ -88,6 +88,18 @@ function Health(): JSX.Element {
   const backend = useBackend();
   const [cameras, status] = [backend.cameras.value, backend.status.value];
   if (!cameras || !status) return <div class="health" />;
+  if (backend.areCamerasOutdated.value) {
+    return (
+      <div class="health">
+        <Indicator
+          level="poor"
+          details={["The gateway does not answer requests. Each picture's own label still holds."]}
+        >
+          Camera states are outdated
+        </Indicator>
+      </div>
+    );
+  }
   const darkCount = cameras.filter((camera) => camera.stall_cause).length;
   const reducedCount = cameras.filter((camera) => camera.reduced_quality_cause).length;
   const gatewayProblems = listGatewayProblems(status);

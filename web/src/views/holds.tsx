@@ -4,7 +4,9 @@ import { useEffect, useState } from "preact/hooks";
 import { describeError, hasErrorCode, type Hold } from "../app/api";
 import { useBackend } from "../app/backend";
 import { getDurationMs, parseSpan, type Span } from "../app/footage";
+import { useIsMounted } from "../app/hooks";
 import { formatRoute } from "../app/route";
+import { session } from "../app/session";
 import { formatDuration, formatTime } from "../app/time_text";
 import { showError, showToast } from "../app/toast";
 import { wall } from "../app/wall";
@@ -101,6 +103,7 @@ export function HoldDialog({ camera, range: initialRange, onChange, onClose }: D
   const [includesWall, setIncludesWall] = useState(false);
   const [message, setMessage] = useState("");
   const [isBusy, setBusy] = useState(false);
+  const isOpen = useIsMounted();
   // With it, a repeat of the same fields gives the same hold.
   const [request_id] = useState(() => crypto.getRandomValues(new Uint32Array(4)).join());
   const otherCameras = (wall.value ?? []).filter((id) => id !== camera);
@@ -116,13 +119,18 @@ export function HoldDialog({ camera, range: initialRange, onChange, onClose }: D
     });
     showToast(`Holding ${formatDuration(getDurationMs(range))} of ${formatCameraCount(cameras.length)}.`);
     onChange();
-    onClose();
+    if (isOpen.current) onClose();
+  };
+  const handleFailure = (error: unknown): void => {
+    if (isOpen.current) setMessage(describeError(error));
+    else if (session.peek() === backend.session)
+      alert(`The hold "${name.trim()}" is not confirmed. ${describeError(error)}`);
   };
   const handleSubmit = (event: Event): void => {
     event.preventDefault();
     setBusy(true);
     createHold()
-      .catch((error: unknown) => setMessage(describeError(error)))
+      .catch(handleFailure)
       .finally(() => setBusy(false));
   };
   return (

@@ -84,7 +84,9 @@ export function MapView({ node, spot: typedSpot, bearings = [] }: MapRoute): JSX
         {spot && sites.size > 0 && <SpotPanel sightings={sightings} />}
         {camera && <CameraPanel key={camera.id} camera={camera} />}
         {isLoaded && node && !camera && <NodePanel node={node} />}
-        {isLoaded && !typedSpot && !node && bearings.length === 0 && <FaultPanel />}
+        {isLoaded && !backend.areCamerasOutdated.value && !typedSpot && !node && bearings.length === 0 && (
+          <FaultPanel />
+        )}
       </aside>
     </main>
   );

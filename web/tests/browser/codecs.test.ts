@@ -112,6 +112,8 @@ describe("sources", { concurrency: 3 }, () => {
         const beginUtcMs = (await fixture.waitForFootage(1, 4000)) + 1000;
         const page = await fixture.openConsole(test, "#/wall?cameras=0");
         const log = new PixelLog(page, 1);
+        // The first wall showed camera 1 live.
+        await new PixelLog(page, 1).collectSamples();
         let previousIndex = -1;
         for (let utcMs = beginUtcMs; utcMs < beginUtcMs + 2000; utcMs += 200) {
           await page.goto(`${fixture.cluster.gateways[0]}/#/camera/1?at=${new Date(utcMs).toISOString()}`);

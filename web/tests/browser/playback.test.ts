@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, before, describe, it, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import type { Page } from "playwright-core";
+import type { Page, Route } from "playwright-core";
 import { waitUntil } from "../support/cluster";
 import { Fixture, PixelLog } from "../support/fixture";
 import { FRAME_RATE, LOOP_FRAME_COUNT, readFileCells, readFrameIndex } from "../support/pattern";
@@ -190,6 +190,54 @@ describe("playback", () => {
     await page.waitForSelector(".hold", { state: "detached" });
     assert.doesNotMatch((await page.textContent(".toast"))!, /no hold/);
   });
+
+  it("reports a hold that fails after its dialog is closed", async (test) => {
+    const page = await fixture.openConsole(test, "#/camera/2");
+    const heldRoutes: Route[] = [];
+    await page.route("**/api/v1/holds", (route) =>
+      route.request().method() === "POST" ? void heldRoutes.push(route) : route.continue(),
+    );
+    await page.keyboard.press("h");
+    await page.getByLabel("Incident").fill("Mesa fire");
+    await page.keyboard.press("Enter");
+    const route = await waitUntil("the hold is requested", () => heldRoutes[0]);
+    await page.keyboard.press("Escape");
+    await page.waitForSelector("dialog", { state: "detached" });
+    const [alert] = await Promise.all([
+      page.waitForEvent("dialog"),
+      route.fulfill({ status: 503, json: { error: "unavailable", message: "too few archive nodes answered" } }),
+    ]);
+    assert.equal(alert.message(), 'The hold "Mesa fire" is not confirmed. Too few archive nodes answered.');
+    await alert.accept();
+  });
+
+  it("runs three exports at a time, which leaves connections for other requests", async (test) => {
+    const { page } = await openFootage(test, 5000);
+    const heldRoutes: Route[] = [];
+    await page.route("**/export.json?*", (route) => void heldRoutes.push(route));
+    for (let index = 0; index < 4; ++index) {
+      await page.keyboard.press("e");
+      await page.click("text=Download MP4");
+      await page.waitForSelector("progress");
+      await page.keyboard.press("Escape");
+      await page.waitForSelector("dialog", { state: "detached" });
+    }
+    await waitUntil("three exports run", () => heldRoutes.length >= 3);
+    await page.waitForResponse("**/api/v1/cameras");
+    assert.equal(heldRoutes.length, 3);
+    await Promise.all([page.waitForEvent("download"), heldRoutes[0]!.continue()]);
+    await waitUntil("the fourth export runs", () => heldRoutes.length === 4);
+  });
+
+  for (const extension of ["json", "mp4"]) {
+    it(`continues an export at the next gateway if its own hangs at export.${extension}`, async (test) => {
+      const { page } = await openFootage(test, 5000);
+      await page.route(`${cluster.gateways[0]}/**/export.${extension}?*`, () => cluster.pauseNodes("gateway:0"));
+      await page.keyboard.press("e");
+      await Promise.all([page.waitForEvent("download"), page.click("text=Download MP4")]);
+      await page.waitForSelector("text=Downloaded");
+    });
+  }
 
   it("downloads a range of several parts as ZIP, and marks a file that may be incomplete", async (test) => {
     const { page } = await openFootage(test, 5000);

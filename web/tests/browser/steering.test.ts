@@ -78,6 +78,17 @@ describe("steering", () => {
     });
   });
 
+  it("gives a steerable camera no direction before its first report", async (test) => {
+    const omitReports = async (page: Page) => {
+      const { cameras } = await cluster.callApi("cameras");
+      const json = { cameras: cameras.map((camera: object) => ({ ...camera, steering: null })) };
+      await page.route("**/api/v1/cameras", (route) => route.fulfill({ json }));
+    };
+    // Camera 0 faces west at pan 0.
+    const page = await fixture.openConsole(test, "#/map?spot=45.005,-119.85", omitReports);
+    assert.match((await page.textContent(".panel h2"))!, /may face this spot/);
+  });
+
   it("refuses a bearing before a recorded picture is shown", async (test) => {
     const page = await fixture.openConsole(test, "#/camera/0?at=2100-01-01T00:00:00Z");
     await page.waitForSelector(".recorded");

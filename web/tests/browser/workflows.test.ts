@@ -289,6 +289,15 @@ describe("workflows", () => {
     await waitWithLists("the relay is selected", `.panel h2:text-is("Far Relay")`);
   });
 
+  it("counts no camera as live while the list of cameras is outdated", async (test) => {
+    const page = await fixture.openConsole(test, "#/map");
+    await page.route("**/api/v1/cameras", (route) => route.abort());
+    await page.waitForSelector(".header >> text=Camera states are outdated");
+    assert.doesNotMatch((await page.textContent("body"))!, /cameras live|Dark cameras/);
+    await page.unrouteAll();
+    await page.waitForSelector("text=3 cameras live");
+  });
+
   it("shows a node's version, and lists one that is hot and low on battery", async (test) => {
     // The test's host has no such sensors.
     const addReadings = (page: Page) =>
