@@ -268,7 +268,7 @@ MapSite read_map_site(const TomlTable& table) {
           .bearing_deg = table.find_number("bearing_deg", 0, 360),
           .field_of_view_deg = table.find_number("field_of_view_deg", 0, 360),
           .realignment_time = realignment_s ? std::optional(UtcTime(*realignment_s * 1s)) : std::nullopt,
-.is_steerable = table.find_bool("steerable").value_or(false)};
+          .is_steerable = table.find_bool("steerable").value_or(false)};
 }
 
 void read_accounts(const TomlTable& table, HttpDirectory& directory) {

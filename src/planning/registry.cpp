@@ -90,8 +90,7 @@ std::set<NodeId> register_sites(Registry& registry, Plan& plan) {
              .camera_key = entry.camera_key};
     entry.site.realignment_time = previous.realignment_time;
     entry.site.is_steerable = site.steering.has_value();
-    if (role == Role::kCamera && known != ids_by_label.end() &&
-        is_realigned(previous, entry.site)) {
+    if (role == Role::kCamera && known != ids_by_label.end() && is_realigned(previous, entry.site)) {
       entry.site.realignment_time =
           UtcTime(std::chrono::ceil<std::chrono::seconds>(std::chrono::system_clock::now().time_since_epoch()));
     }

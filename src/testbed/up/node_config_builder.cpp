@@ -57,7 +57,8 @@ void add_gateway(const RunPlan& plan, NodeConfig& config) {
     http.directory.sites.push_back({site.id, site.name.empty() ? to_string(site.id) : site.name,
                                     site.geographic_position.latitude, site.geographic_position.longitude,
                                     site.bearing_degrees, site.field_of_view_degrees});
-    http.directory.sites.back().is_steerable = site.id.role == Role::kCamera && plan.scenario.video.source == kPanoramaSourceName;
+    http.directory.sites.back().is_steerable =
+        site.id.role == Role::kCamera && plan.scenario.video.source == kPanoramaSourceName;
     if (!site.label.empty()) http.directory.site_ids[site.id] = site.label;
   }
 }
