@@ -9,10 +9,12 @@
 
 | 8 seeds of 16 cameras in `simulate` | viewable: before | after | runs with a freeze of over 5 s: before | after |
 | --- | --- | --- | --- | --- |
-| One of four gateways crashes | 0.992 | 0.999 | 0 | 0 |
-| The same with 40% more load | 0.935 | 0.977 | 4 | 0 |
+| One of four gateways crashes | 0.992 | 1.000 | 0 | 0 |
+| The same with 40% more load | 0.935 | 0.974 | 4 | 0 |
 | One of two loses its wired link | 0.944 | 0.936 | 0 | 0 |
-| The same with 57% more load | 0.925 | 0.931 | 0 | 1 |
+| The same with 57% more load | 0.925 | 0.933 | 0 | 0 |
 
+- **On the real programs**, four crashes left 100% of the frames. Five wired outages left 79 to 100%, with freezes of 0.6 to 5.4 s, against 77 to 78% and 5.3 s on 0.7.0.
+- **What failed.** With its small repairs in the backfill's class too, two wired outages left 78%.
 - **Test.** `Overload.IsNotCausedByResendsAfterOneOfFourGatewaysCrashes`.
 - **Cost.** After a wired outage, a route without spare airtime does not carry the resend in time, so the picture can freeze until the next keyframe, as on 0.7.0.

@@ -338,9 +338,11 @@ bool LiveSender::send_repair(MonotonicTime now, Entry& entry, std::size_t symbol
   const bool is_small =
       static_cast<double>(symbol_count - 1) < kSmallRepairShare * static_cast<double>(block.count_source_symbols());
   if (!may_repair(now, entry, is_small)) return false;
-  const bool is_essential = is_small && !entry.is_refresh() && !entry.is_revoked;
-  const PacketClass packet_class = is_essential ? controller.get_main_class(true) : get_packet_class(entry);
-  block.send_repair_symbols(symbol_count, uplink_.make_sink(now, entry.gateway, packet_class, sent_bytes_));
+  block.send_repair_symbols(
+      symbol_count,
+      uplink_.make_sink(now, entry.gateway,
+                        is_small && !entry.is_refresh() ? controller.get_main_class(true) : get_packet_class(entry),
+                        sent_bytes_));
   return true;
 }
 
