@@ -125,25 +125,35 @@ std::ptrdiff_t PeerMonitor::count_gateways() const {
   return std::ssize(peers_) - std::ranges::count(retired_nodes_, Role::kGateway, &NodeId::role);
 }
 
-bool PeerMonitor::reaches_archive_majority(MonotonicTime now) const {
+std::ptrdiff_t PeerMonitor::count_reachable_gateways(MonotonicTime now) const {
+  return 1 + std::ranges::count_if(peers_, [&](const Peer& peer) { return peer.is_reachable(now); });
+}
+
+std::ptrdiff_t PeerMonitor::count_archives() const {
+  return std::ssize(archive_input_times_) - std::ranges::count(retired_nodes_, Role::kArchive, &NodeId::role);
+}
+
+std::ptrdiff_t PeerMonitor::count_reachable_archives(MonotonicTime now) const {
   const Duration timeout = kArchiveSilenceTimeout + archive::get_idle_ping_delay(archive_input_times_.size());
-  const auto archive_count =
-      std::ranges::count_if(archive_input_times_, [&](MonotonicTime input_time) { return now - input_time < timeout; });
-  return 2 * archive_count >
-         std::ssize(archive_input_times_) - std::ranges::count(retired_nodes_, Role::kArchive, &NodeId::role);
+  return std::ranges::count_if(archive_input_times_, [&](MonotonicTime time) { return now - time < timeout; });
+}
+
+bool PeerMonitor::reaches_archive_majority(MonotonicTime now) const {
+  return 2 * count_reachable_archives(now) > count_archives();
 }
 
 // Two gateways that both reach a majority of the archive nodes share one, through which PeerRouter connects them.
 bool PeerMonitor::is_in_minority(MonotonicTime now) const {
-  const auto peer_count = std::ranges::count_if(peers_, [&](const Peer& peer) { return peer.is_reachable(now); });
-  return 2 * (peer_count + 1) <= count_gateways() && !reaches_archive_majority(now);
+  return 2 * count_reachable_gateways(now) <= count_gateways() && !reaches_archive_majority(now);
 }
 
 // A camera chooses a gateway that can save, but only among the few that it has routes to.
 bool PeerMonitor::may_hide_saving_gateway(MonotonicTime now) const {
   const int count_without_quorum = peer_count_without_quorum_ + 1;
-  return std::cmp_greater_equal(count_without_quorum, kMaxReachableRoutes) && count_without_quorum < count_gateways() &&
-         !reaches_archive_majority(now);
+  if (std::cmp_less(count_without_quorum, kMaxReachableRoutes)) return false;
+  if (!reaches_archive_majority(now)) return count_without_quorum < count_gateways();
+  // Two nodes are the quorum of some cameras. Since they may simply be down, a peer must be known to have them.
+  return count_archives() - count_reachable_archives(now) >= 2 && count_without_quorum < count_reachable_gateways(now);
 }
 
 void PeerMonitor::update_isolation(MonotonicTime now) {

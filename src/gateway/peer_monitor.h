@@ -96,6 +96,10 @@ class PeerMonitor {
   };
 
   [[nodiscard]] std::ptrdiff_t count_gateways() const;
+  // Includes this one.
+  [[nodiscard]] std::ptrdiff_t count_reachable_gateways(MonotonicTime now) const;
+  [[nodiscard]] std::ptrdiff_t count_archives() const;
+  [[nodiscard]] std::ptrdiff_t count_reachable_archives(MonotonicTime now) const;
   [[nodiscard]] bool reaches_archive_majority(MonotonicTime now) const;
   [[nodiscard]] bool is_in_minority(MonotonicTime now) const;
   [[nodiscard]] bool may_hide_saving_gateway(MonotonicTime now) const;

@@ -187,5 +187,27 @@ TEST(RandomFaults, EveryBlockIsDeliveredInOrderAndOnTimeOrReported) {
   }
 }
 
+// The three gateways still reach most archive nodes, but only one of those of some cameras.
+TEST(ArchiveQuorum, ThreeGatewaysThatLackItForSomeCamerasYieldToAFourthOnlyWhileThatHasIt) {
+  TestCluster cluster(4, 5);
+  const auto expect_isolation = [&](Isolation expected) {
+    for (const GatewayId gateway : {0, 1, 2}) EXPECT_EQ(cluster.get_receiver(gateway).isolation, expected);
+  };
+  const std::multiset<NodeId> archives = {{Role::kArchive, 0}, {Role::kArchive, 1}};
+  cluster.run_for(2s);
+  for (const GatewayId gateway : {0, 1, 2}) cluster.get_partitioned_peers(gateway) = archives;
+  cluster.run_for(8s);
+  ASSERT_FALSE(cluster.get_receiver(0).cameras_without_quorum.empty());
+  expect_isolation(Isolation::kNoArchive);
+  cluster.get_partitioned_peers(3) = archives;
+  cluster.run_for(8s);
+  expect_isolation(Isolation::kNone);
+  cluster.kill_gateway(3);
+  for (int second = 0; second < 8; ++second) {
+    cluster.run_for(1s);
+    expect_isolation(Isolation::kNone);
+  }
+}
+
 }  // namespace
 }  // namespace ridgeline
