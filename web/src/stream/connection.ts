@@ -48,6 +48,8 @@ export class Connection {
   healthySinceMs = Infinity;
   /** Since the selector's last poll, video on it has been missing or stalled as "slow_connection". */
   hasNewDelay = false;
+  /** When a small message last ended a long silence. */
+  cutEndTimeMs = -Infinity;
   lastMediaTimeMs = -Infinity;
   private readonly socket: Socket;
   private receivedBytes = 0;

@@ -93,8 +93,10 @@ export class GatewaySelector {
     return nowMs - this.slowFailureTimeMs < SILENCE_TIMEOUT_MS ? "slow_connection" : "gateway_failover";
   }
 
-  isUsable(connection: Connection): boolean {
-    return connection.heartbeat !== null && (!connection.heartbeat.isIsolated || this.isActiveIsolated());
+  isUsable(connection: Connection, acceptsIsolated = false): boolean {
+    return (
+      connection.heartbeat !== null && (!connection.heartbeat.isIsolated || acceptsIsolated || this.isActiveIsolated())
+    );
   }
 
   /** Whether its gateway was avoided until lately. */
@@ -120,7 +122,12 @@ export class GatewaySelector {
    * For a camera that the gateway `location` decodes: the connection to that gateway once it is healthy, until then
    * `current` while that is usable, and otherwise the active one. Regular calls keep these connections open.
    */
-  chooseConnection(nowMs: number, location: number | null, current: Connection | null): Connection | null {
+  chooseConnection(
+    nowMs: number,
+    location: number | null,
+    current: Connection | null,
+    acceptsIsolated: boolean,
+  ): Connection | null {
     const nearest = location === null ? undefined : this.useLocation(nowMs, location);
     const isAllowed =
       nearest &&
@@ -129,9 +136,11 @@ export class GatewaySelector {
     const connection = isAllowed ? nearest.connection : null;
     const isReady =
       connection &&
-      (connection.healthySinceMs < Infinity || (this.isActiveIsolated() && connection.isResponsive(nowMs)));
-    if (isReady && this.isUsable(connection)) return connection;
-    const currentLink = current && this.isUsable(current) && this.links.find((link) => link.connection === current);
+      (connection.healthySinceMs < Infinity ||
+        ((acceptsIsolated || this.isActiveIsolated()) && connection.isResponsive(nowMs)));
+    if (isReady && this.isUsable(connection, acceptsIsolated)) return connection;
+    const currentLink =
+      current && this.isUsable(current, acceptsIsolated) && this.links.find((link) => link.connection === current);
     if (!currentLink) return this.active;
     currentLink.useTimeMs = nowMs;
     return current;
@@ -191,7 +200,7 @@ export class GatewaySelector {
 
   /** Dials gateways in order of preference until TARGET_LINK_COUNT of them respond, and those that cameras need. */
   private maintainLinks(nowMs: number): void {
-    let usableCount = 0;
+    let [usableCount, replacedCount] = [0, 0];
     for (const link of this.links) {
       if (link.connection?.isClosedByGateway) link.failureTimeMs = link.connection.lastInputTimeMs;
       const isActive = link.connection !== null && link.connection === this.active;
@@ -208,8 +217,11 @@ export class GatewaySelector {
       connection?.sendDueHeartbeat(nowMs);
       const isHealthy = connection?.isResponsive(nowMs) && !connection.heartbeat?.isIsolated;
       if (connection) connection.healthySinceMs = isHealthy ? Math.min(connection.healthySinceMs, nowMs) : Infinity;
-      if ((isHealthy && !this.isAvoided(nowMs, connection)) || nowMs - this.startTimeMs < RESPONSE_TIMEOUT_MS)
-        ++usableCount;
+      const isAvailable = isHealthy && !this.isAvoided(nowMs, connection);
+      // A path that was slow is no alternative, so a further gateway is dialed. The limit is for a line that is slow as a whole.
+      if (isAvailable && nowMs - link.pathFaultTimeMs < PATH_FAULT_MEMORY_MS && replacedCount < TARGET_LINK_COUNT)
+        ++replacedCount;
+      else if (isAvailable || nowMs - this.startTimeMs < RESPONSE_TIMEOUT_MS) ++usableCount;
     }
   }
 
@@ -231,9 +243,14 @@ export class GatewaySelector {
         nowMs - other.pathFaultTimeMs >= PATH_FAULT_MEMORY_MS &&
         !this.isAvoided(nowMs, other.connection),
     );
-    if (isDelayed || hasAlternative) link.pathFaultTimeMs = nowMs;
+    // A delay during or just after a cut says nothing about the path's rate.
+    const isCut =
+      nowMs - connection.lastInputTimeMs >= MIN_MEDIA_SILENCE_MS ||
+      nowMs - connection.cutEndTimeMs < SILENCE_TIMEOUT_MS;
+    if (!hasAlternative && (!isDelayed || isCut)) return false;
+    link.pathFaultTimeMs = nowMs;
     if (!hasAlternative) {
-      if (isDelayed) this.endAvoidance(nowMs);
+      this.endAvoidance(nowMs);
       return false;
     }
     if (!isExpired && nowMs - connection.lastMediaTimeMs < MIN_MEDIA_SILENCE_MS) return false;

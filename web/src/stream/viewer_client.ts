@@ -25,6 +25,10 @@ const NO_GATEWAY_TIMEOUT_MS = 1500;
 const SLOW_CONNECTION_MEMORY_MS = 10_000;
 /** A body of this size that ends a silence has probably caused it. */
 const LARGE_BODY_BYTES = 32 << 10;
+/** By then, a camera that has another route has usually left an isolated gateway. */
+const LAST_RESORT_DELAY_MS = 1000;
+/** A shorter silence does not make video late. */
+const MIN_CUT_MS = 1000;
 /** Tolerates the rounding of this computer's clock. */
 const MAX_CLOCK_ERROR_MS = 50;
 /** A clock that keeps losing time must not interrupt the video all the time. */
@@ -60,10 +64,14 @@ export interface Subscription {
   location: number | null;
   /** The least by which the capture times from `connection` are too late. */
   clockErrorMs: number;
-  /** A failback hides the cause of a stall, so a path that was bad must deliver media or a notice by this time. */
+  /** A failover hides the cause of a stall, so a path that may be bad must deliver media or a notice by this time. */
   resumeDeadlineMs: number;
   /** The latest media arrived during a failover, so the blocks missing before it are the previous connection's. */
   isResuming: boolean;
+  /** Of the first StallNotice since the latest media. */
+  stallTimeMs: number;
+  /** `location` was named during a long stall, so it may be the camera's only route even if it is isolated. */
+  acceptsIsolated: boolean;
 }
 
 const listStreams = (options: SubscriptionOptions): StreamKind[] =>
@@ -127,6 +135,8 @@ export class ViewerClient implements ConnectionListener {
         clockErrorMs: 0,
         resumeDeadlineMs: Infinity,
         isResuming: false,
+        stallTimeMs: Infinity,
+        acceptsIsolated: keepsGateway && !!previous?.acceptsIsolated,
       },
       cursors: { main: makeCursor("main"), substream: makeCursor("substream") },
     };
@@ -183,9 +193,9 @@ export class ViewerClient implements ConnectionListener {
 
   handleMessage(connection: Connection, message: GatewayMessage, silenceMs: number): void {
     const nowMs = this.transport.getNowMs();
-    if ("block" in message && message.block.media.length >= LARGE_BODY_BYTES && silenceMs >= RESPONSE_TIMEOUT_MS) {
-      this.slowConnectionTimeMs = nowMs;
-    }
+    const isLarge = "block" in message && message.block.media.length >= LARGE_BODY_BYTES;
+    if (isLarge && silenceMs >= RESPONSE_TIMEOUT_MS) this.slowConnectionTimeMs = nowMs;
+    if (!isLarge && silenceMs >= MIN_CUT_MS) connection.cutEndTimeMs = nowMs;
     if ("block" in message) connection.lastMediaTimeMs = nowMs;
     if ("block" in message && silenceMs >= RESPONSE_TIMEOUT_MS) this.delayTimeMs = nowMs;
     // Timers are throttled in a hidden tab, but messages are not.
@@ -202,14 +212,20 @@ export class ViewerClient implements ConnectionListener {
     const subscription = this.subscriptions.get("block" in message ? message.block.camera : message.camera);
     if (subscription?.id !== message.subscription || subscription.connection !== connection) return;
     if (message.type === "stallNotice" || "block" in message) subscription.resumeDeadlineMs = Infinity;
+    if ("block" in message) subscription.stallTimeMs = Infinity;
     if (message.type === "stallNotice") {
+      subscription.stallTimeMs = Math.min(subscription.stallTimeMs, nowMs);
       subscription.cursors[getPrimaryStream(subscription.options)].setStalled(message.cause);
     } else if (message.type === "streamStart") {
       subscription.cursors[message.stream].acceptStart(message);
     } else if (message.type === "cameraLocation") {
       // A still's subscription ends with its first keyframe, which is already on its way unless there is a partition.
-      if (!subscription.options.isKeyframesOnly || isUnreachable(connection, message.gateway))
+      if (!subscription.options.isKeyframesOnly || isUnreachable(connection, message.gateway)) {
+        subscription.acceptsIsolated =
+          nowMs - subscription.stallTimeMs >= LAST_RESORT_DELAY_MS ||
+          (subscription.acceptsIsolated && subscription.location === message.gateway);
         subscription.location = message.gateway;
+      }
       this.routeSubscription(nowMs, subscription);
     } else if (listStreams(subscription.options).includes(message.stream)) {
       if (message.gapCause === "slow_connection") {
@@ -276,16 +292,25 @@ export class ViewerClient implements ConnectionListener {
   /** Moves the subscription to the best connection, from where its cursors stand. */
   private routeSubscription(nowMs: number, subscription: Subscription): void {
     const { id, camera, options, cursors, connection: current } = subscription;
-    const hasFailed = current !== null && !this.selector.isUsable(current);
+    const hasFailed = current !== null && !this.selector.isUsable(current, subscription.acceptsIsolated);
     if (hasFailed && subscription.location === current.address.index) subscription.location = null;
-    const connection = this.selector.chooseConnection(nowMs, subscription.location, current);
+    const connection = this.selector.chooseConnection(
+      nowMs,
+      subscription.location,
+      current,
+      subscription.acceptsIsolated,
+    );
+    if (connection?.address.index === subscription.location && this.selector.isUsable(connection))
+      subscription.acceptsIsolated = false;
     if (!connection || connection === current) return;
     current?.send({ type: "unsubscribe", camera });
     subscription.connection = connection;
     subscription.clockErrorMs = 0;
     const expectsMedia = options.hasMainStream && !options.isKeyframesOnly;
-    const isRetry = hasFailed && this.selector.isRetry(nowMs, connection);
-    subscription.resumeDeadlineMs = isRetry && expectsMedia ? nowMs + LIVE_DEADLINE_MS : Infinity;
+    const mayBeBadPath =
+      hasFailed &&
+      (this.selector.isRetry(nowMs, connection) || this.selector.getFailureCause(nowMs) === "slow_connection");
+    subscription.resumeDeadlineMs = mayBeBadPath && expectsMedia ? nowMs + LIVE_DEADLINE_MS : Infinity;
     if (hasFailed) cursors.main.failoverCause = cursors.substream.failoverCause = this.selector.getFailureCause(nowMs);
     // No later block ends a still's stall, but the new gateway repeats one that still applies.
     if (hasFailed && options.isKeyframesOnly) cursors.main.stallCause = null;

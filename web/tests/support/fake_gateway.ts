@@ -173,22 +173,23 @@ export class FakeSurface implements Surface {
   close() {}
 }
 
-/** Two gateways and a client that is connected to both. */
+/** Gateways, and a client that is connected to them. */
 export class FakeNetwork {
   nowMs = 0;
   readonly getNowMs = () => this.nowMs;
-  readonly gateways = [0, 1].map(() => ({
-    socket: new FakeSocket(),
-    isUp: true,
-    isIsolated: false,
-    unreachable: [] as number[],
-  }));
+  readonly gateways;
   readonly client: ViewerClient;
   /** While set, decoders accept no frames. */
   isDecoderBusy = false;
   readonly decodedTimes: number[] = [];
 
-  constructor() {
+  constructor(gatewayCount = 2) {
+    this.gateways = Array.from({ length: gatewayCount }, () => ({
+      socket: new FakeSocket(),
+      isUp: true,
+      isIsolated: false,
+      unreachable: [] as number[],
+    }));
     const addresses = this.gateways.map((_, index) => ({ origin: String(index), index }));
     const openSocket = (origin: string) => (this.gateways[Number(origin)]!.socket = new FakeSocket());
     this.client = new ViewerClient(addresses, { getNowMs: this.getNowMs, openSocket });

@@ -5,8 +5,8 @@ import { NO_OPTIONS, WIRE_CAUSES } from "../../src/stream/messages";
 import { BLOCK_MS, encodeFrame, encodeInteger, FakeNetwork, FIRST_ID } from "../support/fake_gateway";
 import { expectKnownBug } from "../support/known_bug";
 
-function startStream() {
-  const network = new FakeNetwork();
+function startStream(gatewayCount = 2) {
+  const network = new FakeNetwork(gatewayCount);
   const received: bigint[] = [];
   network.client.subscribe(7, { ...NO_OPTIONS, hasMainStream: true }, (event) => {
     if (event.type === "live") received.push(event.block.id - FIRST_ID);
@@ -102,6 +102,39 @@ it("follows a camera back to an avoided gateway if the other path is slow too", 
   assert.equal(first.socket.listSubscriptions().length, 0);
   listActiveIndices(network, 10_500, [], WIRE_CAUSES.indexOf("slow_connection"));
   assert.equal(first.socket.listSubscriptions().length, 1);
+});
+
+it("stays away from a bad path after one cut of the good one", () => {
+  const { network, second } = startStream();
+  listActiveIndices(network, 5000, []);
+  assert.deepEqual(listActiveIndices(network, 15_000, [0]), [0, 1]);
+  second.isUp = false;
+  listActiveIndices(network, 17_200, [0, 1]);
+  second.isUp = true;
+  listActiveIndices(network, 17_600, [0], WIRE_CAUSES.indexOf("slow_connection"));
+  assert.deepEqual(listActiveIndices(network, 30_000, [0]), [1]);
+});
+
+it("reaches a third gateway while two paths are bad, and returns to it after a retry", () => {
+  const { network } = startStream(3);
+  listActiveIndices(network, 5000, []);
+  for (const endTimeMs of [25_000, 80_000]) assert.equal(listActiveIndices(network, endTimeMs, [0, 1]).at(-1), 2);
+});
+
+it("follows a stalled camera to an isolated gateway, and back", () => {
+  const { network, received, first, second } = startStream();
+  second.isIsolated = true;
+  for (const timeMs of [1000, 2000]) {
+    network.runUntil(timeMs);
+    assert.equal(second.socket.listSubscriptions().length, 0);
+    first.socket.sendStall(WIRE_CAUSES.indexOf("no_route"));
+    first.socket.sendLocation(1);
+  }
+  network.runUntil(2200);
+  second.socket.sendBlock(10);
+  assert.equal(received.at(-1), 10n);
+  second.socket.sendLocation(0);
+  assert.equal(first.socket.listSubscriptions().length, 2);
 });
 
 it("reports a dead path to one gateway as a failover", () => {
