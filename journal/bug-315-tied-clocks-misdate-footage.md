@@ -18,5 +18,5 @@
 
 - **Cause.** The camera was cut off and paused from before the majority returned until it sent those blocks, so it had only the provisional time. `check` allowed it 5 s to learn
   the right one, and counted the time in which it could not.
-- **Fix.** For live video only, those 5 s start again after a pause or a lack of a route that begins before they end. Archived dates are judged as before.
+- **Fix.** For live video only, those 5 s exclude the time in which the camera is paused or has no route. Archived dates are judged as before.
 - **Tests.** `Regressions/Campaign.KeepsThePromises/1801067`. `UncorrectedCameraTest.*` expect a violation for an archived date, another camera, a later block, and an earlier or later outage.

@@ -291,6 +291,11 @@ TEST_F(ArchiveOnlyBlockTest, MustPrecedeALaterBlockInTheArchive) {
   expect_violations({{"out_of_order", 1}});
 }
 
+TEST_F(ArchiveOnlyBlockTest, MustPrecedeALaterBlockThatIsOnlyReadBack) {
+  add_event("read_back", 97s, {{"camera", 0}, {"block", get_block_number(100)}, {"digest", "91000000"}});
+  expect_violations({{"out_of_order", 1}});
+}
+
 TEST_F(ArchiveOnlyBlockTest, MustPrecedeTheArchiveNumberOfALaterProvisionalBlock) {
   add_event("captured_without_epoch", 92s, make_capture(91s, 100));
   add_archived_block(91s, 201, 95s);
@@ -615,17 +620,22 @@ class UncorrectedCameraTest : public CheckerTest {
   }
 };
 
-TEST_F(UncorrectedCameraTest, MayMisdateOnlyItsLiveVideoUntilFiveSecondsAfterItsOutage) {
+TEST_F(UncorrectedCameraTest, MayMisdateOnlyItsLiveVideoUntilItHasHadContactForFiveSeconds) {
   expect_violations({{"wrong_date", 1}});
   add_outage(4s, 7s);
   expect_violations({{"wrong_date", 1}});
   add_fault(6s, "pause", "camera:0");
-  add_fault(11s, "pause", "camera:0", true);
+  add_fault(12s, "pause", "camera:0", true);
   expect_violations({});
   misdate(match_delivery(kFirstRecorder, 0, 16));
   misdate(match_delivery(kFirstRecorder, 1, 15));
   misdate(match_block("read_back", 0, 15));
   expect_violations({{"wrong_date", 3}});
+}
+
+TEST_F(UncorrectedCameraTest, IsExcusedOnlyForTheDurationOfItsOutages) {
+  for (const Duration start : {7s, 11s}) add_outage(start, start + 1ms);
+  expect_violations({{"wrong_date", 1}});
 }
 
 TEST_F(UncorrectedCameraTest, IsNotExcusedByALaterOutage) {

@@ -102,8 +102,12 @@ bool Exemptions::may_precede_correction(CameraId camera, const BlockHistory& blo
     if (std::ranges::any_of(outages,
                             [&](Period outage) { return outage.start <= period.start && period.end <= outage.end; }))
       return false;
+    // kSettlingTime elapses only outside the outages, which may overlap.
+    Time counted_end = period.end - kSettlingTime;
     for (const Period outage : outages) {
-      if (outage.start < period.end) period.end = std::max(period.end, outage.end + kSettlingTime);
+      if (outage.start >= period.end) break;
+      period.end += outage.intersect({counted_end, kEndOfTime}).get_length();
+      counted_end = std::max(counted_end, outage.end);
     }
     return period.contains(block.capture.time);
   });

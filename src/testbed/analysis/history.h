@@ -94,6 +94,7 @@ struct BlockHistory {
   std::optional<Time> saved_time;
   std::vector<ReadBack> read_backs;
 
+  [[nodiscard]] bool is_archived() const { return !durable.empty() || saved_time || !read_backs.empty(); }
   [[nodiscard]] bool matches(Digest digest) const { return capture_count > 0 && digest == capture.digest; }
 };
 

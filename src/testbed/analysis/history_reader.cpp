@@ -192,9 +192,6 @@ bool merge_capture_without_epoch(StreamEvents& events, BlockHistory& block) {
 // A block that was captured without a final epoch can be live under one number and archived under a higher one. This
 // files the archive's events under the first. A block with such events under both numbers remains a duplicate.
 void merge_renumbered_blocks(StreamEvents& events) {
-  const auto is_archived = [](const BlockHistory& block) {
-    return !block.durable.empty() || block.saved_time || !block.read_backs.empty();
-  };
   std::map<BlockNumber, BlockHistory*> pending_blocks;
   // By epoch, until when it was provisional. The camera then records a live number together with
   // `captured_without_epoch`, and backfills nothing, so a number that an earlier block gets is a live one too.
@@ -211,7 +208,7 @@ void merge_renumbered_blocks(StreamEvents& events) {
   for (const auto& [number, block] : pending_blocks) {
     const auto [first_number, first] = first_blocks.try_emplace(block->capture.digest, number, block).first->second;
     const bool has_live_number = first->numbering_time <= provisional_end_times.at(first_number >> 32);
-    if (first == block || !has_live_number || is_archived(*first) || !block->released.empty() ||
+    if (first == block || !has_live_number || first->is_archived() || !block->released.empty() ||
         !is_same_capture(first->capture, block->capture) || block->capture_count != block->repeat_count + 1) {
       continue;
     }

@@ -135,7 +135,7 @@ class StreamChecker {
             last_number);
       }
       if (!block.is_archive_only) last_number = block.number;
-      if (!block.durable.empty() || block.is_archive_only) {
+      if (block.is_archived() || block.is_archive_only) {
         const BlockNumber number = block.archive_number.value_or(block.number);
         if (number < last_archive_number && !is_out_of_order) {
           add(Violation::kOutOfOrder, block.capture.time, "block {} was archived before block {}", number,
