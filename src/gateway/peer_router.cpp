@@ -25,6 +25,19 @@ constexpr Duration kMaxRedialDelay = 160s;
 constexpr int kRedialDelayFactor = 4;
 // After a pause, this gateway reads old heartbeats and probes, and its peers report on the pause for a round trip.
 constexpr Duration kPauseGracePeriod = 300ms;
+constexpr Duration kTrafficInterval = 1s;
+// A padded probe and its reply each carry what their sender sends the peer in this time. In the link's own bottleneck
+// they take at least as long, and delay the video by as much.
+constexpr Duration kPaddingDuration = 125ms;
+constexpr Duration kMaxPaddingDelay = 75ms;
+// A test also passes while a slow line is idle, so its result soon expires.
+constexpr Duration kCapacityTestTimeout = 1s;
+// One failure may be a pause of the archive node.
+constexpr Duration kFirstCapacityRetryDelay = 3s;
+constexpr Duration kCapacityRetryDelay = 30s;
+// After a failed test. On a slow line, a keyframe or a retransmission is silence too, and each tunnel repeats video.
+constexpr Duration kSlowLineSilenceTimeout = 1s;
+constexpr Duration kSlowLineMemory = 2 * kCapacityRetryDelay;
 // In a probe reply, instead of a lag.
 constexpr std::uint64_t kSilenceMarker = UINT64_MAX;
 constexpr std::uint64_t kPauseMarker = 1;
@@ -35,6 +48,8 @@ Message make_probe(MonotonicTime now, GatewayId gateway, Duration lag = {}) {
   return encode_tunnel_message(
       {TunnelMessageKind::kProbe, gateway, static_cast<std::uint64_t>(lag.count()), to_sequence(now)});
 }
+
+bool is_padded(const TunnelMessage& probe) { return !probe.payload.body.empty(); }
 
 }  // namespace
 
@@ -49,6 +64,7 @@ PeerRouter::PeerRouter(const NodeContext& context, std::uint32_t gateway_count, 
       listener_(listener),
       peers_(gateway_count, Peer{context.boot_time}),
       backoffs_(gateway_count),
+      capacity_tests_(gateway_count),
       next_tunnel_id_(static_cast<std::uint64_t>(context.boot_id)) {}
 
 void PeerRouter::disconnect(NodeId node) {
@@ -61,6 +77,7 @@ void PeerRouter::disconnect(NodeId node) {
 }
 
 void PeerRouter::send(NodeId node, Message message) {
+  if (is_peer(node)) capacity_tests_[node.index].sent_bytes += message.header.size() + message.body.size();
   if (!is_tunneled(node)) return transport_.send(node, std::move(message));
   Tunnel& tunnel = *peers_[node.index].tunnel;
   transport_.send(tunnel.archive, encode_tunnel_message({TunnelMessageKind::kData, node.index, tunnel.id,
@@ -97,6 +114,10 @@ void PeerRouter::handle_message(MonotonicTime now, NodeId node, const Message& m
 
 void PeerRouter::send_probes(MonotonicTime now) {
   if (now - std::exchange(last_poll_time_, now) >= kProbeDelay) pause_end_time_ = now;
+  if (now - traffic_interval_start_time_ >= kTrafficInterval) {
+    traffic_interval_start_time_ = now;
+    for (CapacityTest& test : capacity_tests_) test.previous_sent_bytes = std::exchange(test.sent_bytes, 0);
+  }
   const std::size_t archive_count = connected_archives_.size();
   for (std::size_t count = 0; count < std::min(kMaxProbeCount, archive_count); ++count) {
     const NodeId archive = get_archive(next_probe_index_++);
@@ -122,17 +143,13 @@ void PeerRouter::poll_peer(MonotonicTime now, GatewayId gateway) {
     record_lag(now, gateway);
     if (!connected_archives_.empty()) transport_.send(get_archive(lag_probe_index_), make_probe(now, gateway, lag));
   }
-  if (is_silent && now - peers_[gateway].last_input_time >= kTunnelSilenceTimeout) abandon_tunnel(now, gateway);
+  if (is_silent && now - peers_[gateway].last_input_time >= kTunnelSilenceTimeout) redial_peer(gateway);
   if (now >= backoffs_[gateway].end_time) redial_peer(gateway);
 }
 
 void PeerRouter::record_lag(MonotonicTime now, GatewayId gateway) {
-  if (peers_[gateway].lag.record_event(now) >= kTunnelLagTimeout) abandon_tunnel(now, gateway);
-}
-
-// The tunnel probably shares the link's bottleneck, where it carries less video than the link does.
-void PeerRouter::abandon_tunnel(MonotonicTime now, GatewayId gateway) {
-  if (!peers_[gateway].needs_redial) return;
+  if (peers_[gateway].lag.record_event(now) < kTunnelLagTimeout || !peers_[gateway].needs_redial) return;
+  // The tunnel probably shares the link's bottleneck, where it carries less video than the link does.
   backoffs_[gateway] = {.tunnel_failure_time = now};
   redial_peer(gateway);
 }
@@ -175,8 +192,9 @@ void PeerRouter::handle_probe(MonotonicTime now, NodeId archive, const TunnelMes
   if (probe.gateway < self_) {
     std::uint64_t lag = needs_tunnel(now, probe.gateway) ? kSilenceMarker : get_lag(now, probe.gateway).count();
     if (has_paused(now)) lag = kPauseMarker;
-    return transport_.send(archive,
-                           encode_tunnel_message({TunnelMessageKind::kProbeReply, probe.gateway, lag, probe.sequence}));
+    const Message padding = is_padded(probe) ? make_padding(probe.gateway) : Message{};
+    return transport_.send(
+        archive, encode_tunnel_message({TunnelMessageKind::kProbeReply, probe.gateway, lag, probe.sequence, padding}));
   }
   Peer& peer = peers_[probe.gateway];
   record_lag(now, probe.gateway);
@@ -189,6 +207,13 @@ void PeerRouter::handle_probe(MonotonicTime now, NodeId archive, const TunnelMes
 void PeerRouter::handle_probe_reply(MonotonicTime now, NodeId archive, const TunnelMessage& reply) {
   if (reply.gateway < self_) return;
   Peer& peer = peers_[reply.gateway];
+  CapacityTest& test = capacity_tests_[reply.gateway];
+  if (is_padded(reply) && reply.sequence == to_sequence(test.start_time)) {
+    test.has_passed = now <= test.reply_deadline;
+    if (!*test.has_passed) test.failure_time = now;
+  }
+  // In a shared bottleneck, the padding itself can make the link seem silent.
+  if (!peer.tunnel && !test.has_passed.has_value() && now - test.start_time < kCapacityTestTimeout) return;
   if (reply.sequence < to_sequence(peer.open_time) || reply.sequence > to_sequence(now)) return;
   const MonotonicTime send_time{Duration{reply.sequence}};
   // Only a probe that was sent during the silence shows that a message is overdue, and not on its way. After a mere
@@ -201,19 +226,54 @@ void PeerRouter::handle_probe_reply(MonotonicTime now, NodeId archive, const Tun
   const bool is_output_silent = reply.tunnel_id == kSilenceMarker && send_time >= peer.first_probe_time &&
                                 now - peer.probe_time < kProbeDelay && peer.last_input_time > peer.open_time;
   const bool is_silent = is_input_silent || is_output_silent;
+  if (is_silent && !peer.tunnel && now - test.failure_time < kSlowLineMemory &&
+      now - peer.last_input_time < kSlowLineSilenceTimeout)
+    return;
   if (!is_silent) {
     const auto lag = std::max<std::uint64_t>(reply.tunnel_id, get_lag(now, reply.gateway).count());
     if (std::cmp_less(lag, (now - send_time + kMinLag).count())) return;
     if (peer.tunnel || peer.faster_replies.record_event(now) < kMaxDirectLagDuration) return;
   }
   // After a pause or in a shared bottleneck, a reply can overtake the heartbeat of a healthy link.
-  if (!peer.tunnel && may_be_bad_link) start_backoff(now, reply.gateway, is_silent);
+  if (!peer.tunnel && may_be_bad_link) {
+    const bool is_cut = is_input_silent && !is_repeated_failure(now, reply.gateway, is_silent);
+    if (is_cut || check_capacity(now, archive, reply.gateway, now - send_time)) {
+      start_backoff(now, reply.gateway, is_silent);
+    } else if (!is_input_silent) {
+      return;
+    }
+  }
   open_tunnel(now, {Role::kGateway, reply.gateway}, {archive, next_tunnel_id_++});
+}
+
+Message PeerRouter::make_padding(GatewayId gateway) const {
+  const CapacityTest& test = capacity_tests_[gateway];
+  const std::size_t size_bytes =
+      std::max(test.sent_bytes, test.previous_sent_bytes) / (kTrafficInterval / kPaddingDuration);
+  return {.body = SharedBytes(Bytes(std::clamp<std::size_t>(size_bytes, 1, kMaxMessageBodyBytes)))};
+}
+
+// Returns whether a recent test has passed, and starts one if it is due. `round_trip` is that of a small probe.
+bool PeerRouter::check_capacity(MonotonicTime now, NodeId archive, GatewayId gateway, Duration round_trip) {
+  CapacityTest& test = capacity_tests_[gateway];
+  const bool has_passed = test.has_passed.value_or(false);
+  if (now - test.start_time < (has_passed ? kCapacityTestTimeout : test.retry_delay)) return has_passed;
+  test.retry_delay = now - test.failure_time < kSlowLineMemory ? kCapacityRetryDelay : kFirstCapacityRetryDelay;
+  test.start_time = now;
+  test.reply_deadline = now + round_trip + kMaxPaddingDelay;
+  test.has_passed.reset();
+  transport_.send(
+      archive, encode_tunnel_message({TunnelMessageKind::kProbe, gateway, 0, to_sequence(now), make_padding(gateway)}));
+  return false;
+}
+
+bool PeerRouter::is_repeated_failure(MonotonicTime now, GatewayId gateway, bool is_silent) const {
+  return backoffs_[gateway].delay && now - peers_[gateway].open_time < (is_silent ? kLossyLinkUptime : kMinRedialDelay);
 }
 
 void PeerRouter::start_backoff(MonotonicTime now, GatewayId gateway, bool is_silent) {
   RedialBackoff& backoff = backoffs_[gateway];
-  if (backoff.delay && now - peers_[gateway].open_time < (is_silent ? kLossyLinkUptime : kMinRedialDelay)) {
+  if (is_repeated_failure(now, gateway, is_silent)) {
     backoff.delay = std::clamp(kRedialDelayFactor * *backoff.delay, kMinRedialDelay, kMaxRedialDelay);
   } else {
     // A dead link accepts no redial until it works again.

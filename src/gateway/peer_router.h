@@ -85,8 +85,20 @@ class PeerRouter final : public WiredNetwork {
     // Empty before the first failure.
     std::optional<Duration> delay;
     MonotonicTime end_time = kDistantPast;
-    // For a while after it, only a silent link gets a tunnel, and is redialed at once.
+    // When a tunnel last lagged. For a while after it, only a silent link gets a tunnel, and is redialed at once.
     MonotonicTime tunnel_failure_time = kDistantPast;
+  };
+  // Whether a tunnel would carry more than the link. A small probe is fast even through the link's own bottleneck.
+  struct CapacityTest {
+    // To the peer, in the current and in the previous interval.
+    std::size_t sent_bytes = 0;
+    std::size_t previous_sent_bytes = 0;
+    MonotonicTime start_time = kDistantPast;
+    MonotonicTime reply_deadline = kDistantPast;
+    MonotonicTime failure_time = kDistantPast;
+    Duration retry_delay{};
+    // Empty until the padded reply has arrived.
+    std::optional<bool> has_passed;
   };
 
   [[nodiscard]] bool is_peer(NodeId node) const;
@@ -97,10 +109,12 @@ class PeerRouter final : public WiredNetwork {
   [[nodiscard]] NodeId get_archive(std::size_t index) const;
   void poll_peer(MonotonicTime now, GatewayId gateway);
   void record_lag(MonotonicTime now, GatewayId gateway);
-  void abandon_tunnel(MonotonicTime now, GatewayId gateway);
   void redial_peer(GatewayId gateway);
   void handle_probe(MonotonicTime now, NodeId archive, const TunnelMessage& probe);
   void handle_probe_reply(MonotonicTime now, NodeId archive, const TunnelMessage& reply);
+  [[nodiscard]] Message make_padding(GatewayId gateway) const;
+  [[nodiscard]] bool check_capacity(MonotonicTime now, NodeId archive, GatewayId gateway, Duration round_trip);
+  [[nodiscard]] bool is_repeated_failure(MonotonicTime now, GatewayId gateway, bool is_silent) const;
   void start_backoff(MonotonicTime now, GatewayId gateway, bool is_silent);
   void open_tunnel(MonotonicTime now, NodeId node, const Tunnel& tunnel);
   void handle_tunnel_message(MonotonicTime now, NodeId archive, const TunnelMessage& message);
@@ -112,10 +126,12 @@ class PeerRouter final : public WiredNetwork {
   // By gateway ID. The entry of this gateway is unused.
   std::vector<Peer> peers_;
   std::vector<RedialBackoff> backoffs_;
+  std::vector<CapacityTest> capacity_tests_;
   std::set<NodeId> connected_archives_;
   std::uint64_t next_tunnel_id_;
   MonotonicTime last_poll_time_ = kDistantPast;
   MonotonicTime pause_end_time_ = kDistantPast;
+  MonotonicTime traffic_interval_start_time_ = kDistantPast;
   // For get_archive().
   std::size_t next_probe_index_ = 0;
   std::size_t lag_probe_index_ = 0;
