@@ -5,4 +5,4 @@
 - **Fix.** While its active gateway is isolated, a client follows cameras to other isolated gateways.
 - **Tests.** `SitePartition.ViewersFindEachCameraAfterAnEvenSplitThatIsolatesBothGateways`, which failed without the fix, and one in `web/tests/unit/failover.test.ts`.
   It was not reproduced on the real programs again.
-- **Limit.** A camera whose only route leads to an isolated gateway stays stalled for a client whose active gateway is not isolated.
+- **Also.** [Bug 323](bug-323-isolated-gateway-is-only-route.md) is the case in which the active gateway is not isolated.

@@ -19,11 +19,15 @@ constexpr Duration kMaxHeartbeatInterval = 1s;
 // A gateway closes a connection after 10 s without a heartbeat.
 constexpr Duration kLongPauseDuration = 10s - kMaxHeartbeatInterval;
 constexpr Duration kFailbackDelay = 3s;
+// A stall is reported once, possibly before the connection to an alternative has been healthy for kFailbackDelay.
+constexpr Duration kDelayMemory = kFailbackDelay + 1s;
 // An overloaded gateway closes a connection at its first subscription, so each attempt delays the video.
 constexpr Duration kFollowBackoff = 10s;
 // Twice the interval at which the transport reports the progress of a large message. Another gateway can then still
 // deliver the video within kLiveDeadline.
 constexpr Duration kDeadPathTimeout = 1s;
+// A path that goes silent this soon after it has connected loses video packets. After a longer time it was cut.
+constexpr Duration kLossyPathUptime = 3s;
 // Only video shows whether a path has recovered, and each attempt can freeze it for kLiveDeadline.
 constexpr Duration kMinAvoidance = 30s;
 constexpr Duration kMaxAvoidance = 480s;
@@ -52,6 +56,7 @@ void GatewaySelector::handle_connected(MonotonicTime now, NodeId gateway) {
   if (link == nullptr) return;
   reset_link(*link);
   link->connection_number = ++connection_count_;
+  link->connect_time = now;
   link->last_input_time = now;
   send_heartbeat(now, *link);
 }
@@ -67,6 +72,11 @@ void GatewaySelector::count_message(MonotonicTime now, NodeId gateway, const Mes
   Link* link = find_link(gateway);
   if (link == nullptr) return;
   if (message.body.size() >= kLargeBodyBytes && now - link->last_input_time >= kResponseTimeout) record_slow_line(now);
+  // This shows a slow path even if its subscriptions have left it. A single report also follows a cut or a pause.
+  const bool is_progress_report = message.header.empty();
+  if (std::exchange(link->has_progress_report, is_progress_report) && is_progress_report) link->path.fault_time = now;
+  if (message.body.size() < kLargeBodyBytes && now - link->last_input_time >= kDeadPathTimeout)
+    link->cut_end_time = now;
   link->last_input_time = now;
   link->ack_sender.count_message(message);
   if (link == active_) last_active_input_time_ = now;
@@ -106,15 +116,18 @@ bool GatewaySelector::poll(MonotonicTime now) {
   return true;
 }
 
-std::optional<GatewaySelector::Connection> GatewaySelector::choose_connection(
-    MonotonicTime now, std::optional<GatewayId> location, const std::optional<Connection>& current) {
+std::optional<GatewaySelector::Connection> GatewaySelector::choose_connection(MonotonicTime now,
+                                                                              std::optional<GatewayId> location,
+                                                                              const std::optional<Connection>& current,
+                                                                              bool accepts_isolated) {
   const Link* nearest = location ? use_location(now, *location) : nullptr;
   if (nearest != nullptr &&
-      (nearest->healthy_since != kNever || (is_active_isolated() && nearest->is_responsive(now))) &&
+      (nearest->healthy_since != kNever ||
+       ((accepts_isolated || is_active_isolated()) && nearest->is_responsive(now))) &&
       (nearest == active_ || (now - nearest->failure_time >= kFollowBackoff && !is_avoided(now, *nearest))) &&
-      is_usable(nearest->get_connection()))
+      is_usable(nearest->get_connection(), accepts_isolated))
     return nearest->get_connection();
-  if (current && is_usable(*current)) {
+  if (current && is_usable(*current, accepts_isolated)) {
     find_link(current->gateway)->use_time = now;
     return current;
   }
@@ -136,9 +149,10 @@ bool GatewaySelector::is_delayed(MonotonicTime now, const Connection& connection
   return link != nullptr && (is_line_slow(now) || !link->is_responsive(now));
 }
 
-bool GatewaySelector::is_usable(const Connection& connection) const {
+bool GatewaySelector::is_usable(const Connection& connection, bool accepts_isolated) const {
   const Link* link = find_link(connection);
-  return link != nullptr && link->heartbeat && (!link->heartbeat->is_isolated || is_active_isolated());
+  return link != nullptr && link->heartbeat &&
+         (!link->heartbeat->is_isolated || accepts_isolated || is_active_isolated());
 }
 
 // An even split of the wired network isolates every gateway, and leaves cameras at each.
@@ -237,6 +251,7 @@ void GatewaySelector::discount_own_pause(MonotonicTime now) {
 void GatewaySelector::maintain_connections(MonotonicTime now) {
   const Duration redial_timeout = is_line_slow(now) ? kSlowRedialTimeout : kRedialTimeout;
   int usable_count = 0;
+  int replaced_count = 0;
   for (Link& link : links_) {
     const bool is_needed =
         usable_count < kTargetLinkCount || &link == active_ || now - link.use_time < kUnusedLinkTimeout;
@@ -250,25 +265,48 @@ void GatewaySelector::maintain_connections(MonotonicTime now) {
 
     const bool is_healthy = link.is_responsive(now) && !link.heartbeat->is_isolated;
     link.healthy_since = is_healthy ? std::min(link.healthy_since, now) : kNever;
-    if ((is_healthy && !is_avoided(now, link)) || now - start_time_ < kResponseTimeout) ++usable_count;
+    const bool is_available = is_healthy && !is_avoided(now, link);
+    // A path that was slow is no alternative, so a further gateway is dialed. The limit is for a line that is slow as a
+    // whole.
+    if (is_available && now - link.path.fault_time < kPathFaultMemory && replaced_count < kTargetLinkCount) {
+      ++replaced_count;
+    } else if (is_available || now - start_time_ < kResponseTimeout) {
+      ++usable_count;
+    }
   }
 }
 
-// Returns true, and starts to avoid the link, if it is slow or silent while another one could replace it.
+// Returns true if the link is slow or silent while another one could replace it. Unless it was cut, it is then avoided.
 bool GatewaySelector::detect_bad_path(MonotonicTime now, Link& link, bool is_expired) {
   const bool has_delay = std::exchange(link.has_new_delay, false) && now - pause_end_time_ >= kRedialTimeout;
   const bool is_dead = is_expired || (now - link.last_input_time >= kDeadPathTimeout && !is_line_slow(now));
-  if (!link.heartbeat || (!has_delay && !is_dead) || has_failed(now, link)) return false;
+  // A delay during or just after a cut says nothing about the path's rate.
+  const bool shows_low_rate =
+      has_delay && now - link.last_input_time < kDeadPathTimeout && now - link.cut_end_time >= kRedialTimeout;
+  if (shows_low_rate) link.delay_time = now;
+  const bool is_slow = has_delay || now - link.delay_time < kDelayMemory;
+  if (!link.heartbeat || (!is_slow && !is_dead) || has_failed(now, link)) return false;
+  // The failback for a retry has closed the connection on the good path.
+  const Duration min_healthy_duration = is_retry(now, link.get_connection()) ? 0us : kFailbackDelay;
   const bool has_alternative = std::ranges::any_of(links_, [&](const Link& other) {
-    return &other != &link && other.is_responsive(now) && other.healthy_since <= now - kFailbackDelay &&
+    return &other != &link && other.is_responsive(now) && other.healthy_since <= now - min_healthy_duration &&
            now - other.path.fault_time >= kPathFaultMemory && !is_avoided(now, other);
   });
+  // A path that was cut answers no redial until it works again, and the alternative may be slow.
+  const bool is_cut =
+      !is_slow && link.last_input_time - link.connect_time >= kLossyPathUptime && !is_retry(now, link.get_connection());
+  if (is_cut) {
+    if (has_alternative) presumed_failure_time_ = now;
+    return has_alternative;
+  }
   PathHistory& path = link.path;
-  if (has_delay || has_alternative) path.fault_time = now;
   if (!has_alternative) {
-    if (has_delay) end_avoidance(now);
+    if (!shows_low_rate) return false;
+    path.fault_time = now;
+    end_avoidance(now);
     return false;
   }
+  path.fault_time = now;
   path.avoidance_duration = is_retry(now, link.get_connection())
                                 ? std::min(kAvoidanceFactor * path.avoidance_duration, kMaxAvoidance)
                                 : kMinAvoidance;

@@ -47,7 +47,7 @@ class GatewaySelector {
   // is healthy, until then `current` while that is usable, and otherwise the active one. Call it at least every second
   // to keep these connections.
   std::optional<Connection> choose_connection(MonotonicTime now, std::optional<GatewayId> location,
-                                              const std::optional<Connection>& current);
+                                              const std::optional<Connection>& current, bool accepts_isolated = false);
 
   [[nodiscard]] std::optional<NodeId> get_active() const;
   [[nodiscard]] bool is_open(const Connection& connection) const { return find_link(connection) != nullptr; }
@@ -59,8 +59,8 @@ class GatewaySelector {
   [[nodiscard]] bool is_failure_presumed(MonotonicTime now) const;
   // Whether `connection` is open, and its messages wait behind large ones.
   [[nodiscard]] bool is_delayed(MonotonicTime now, const Connection& connection) const;
-  // Open, and its gateway is not isolated, unless the active one is.
-  [[nodiscard]] bool is_usable(const Connection& connection) const;
+  // Open, and its gateway is not isolated, unless the active one is or `accepts_isolated` is set.
+  [[nodiscard]] bool is_usable(const Connection& connection, bool accepts_isolated = false) const;
   // Whether its gateway was avoided until lately.
   [[nodiscard]] bool is_retry(MonotonicTime now, const Connection& connection) const;
   // Whether another gateway answers, and reaches that of `connection`.
@@ -95,8 +95,14 @@ class GatewaySelector {
     PathHistory path;
     // record_delay() has been called since the last poll.
     bool has_new_delay = false;
+    MonotonicTime delay_time = kDistantPast;
+    // The last input said that a large message is still arriving.
+    bool has_progress_report = false;
     // 0 while it is not connected.
     std::uint64_t connection_number = 0;
+    MonotonicTime connect_time = kDistantPast;
+    // When input last resumed after a silence that no large message explains.
+    MonotonicTime cut_end_time = kDistantPast;
     MonotonicTime last_input_time = kDistantPast;
     MonotonicTime heartbeat_send_time = kDistantPast;
     // Since when the link has been responsive and its gateway not isolated; kNever if it is not.

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kTickInterval = 100ms;
 // After this long without a message, a connection's subscriptions are reported as stalled.
 constexpr Duration kNoGatewayTimeout = 1500ms;
+// By then, a camera that has another route has usually left an isolated gateway.
+constexpr Duration kLastResortDelay = 1s;
 
 // The stream whose absence is a fault.
 StreamKind get_primary_stream(const SubscriptionOptions& options) {
@@ -94,12 +96,19 @@ class ViewerClient::Implementation {
     std::optional<GatewaySelector::Connection> connection;
     // The gateway that decodes the camera.
     std::optional<GatewayId> location;
-    // A failback hides the cause of a stall, so a path that was bad must deliver media or a notice by this time.
+    // A failover hides the cause of a stall, so a path that may be bad must deliver live media or a notice by this
+    // time.
     MonotonicTime resume_deadline = kNever;
-    // As GatewaySelector::is_failure_presumed() was at the last move.
+    // The last move left a silent connection, or returned to its gateway.
     bool is_failure_presumed = false;
+    // The last move left a silent connection.
+    bool may_return = false;
     // The latest media arrived during a failover, so the blocks missing before it are the previous connection's.
     bool is_resuming = false;
+    // Of the first StallNotice since the latest media.
+    MonotonicTime stall_time = kNever;
+    // `location` was named during a long stall, so it may be the camera's only route even if it is isolated.
+    bool accepts_isolated = false;
   };
 
   Subscription* find_subscription(CameraId camera, SubscriptionId id) {
@@ -119,7 +128,7 @@ class ViewerClient::Implementation {
     const CameraId camera = message.block.header.camera;
     Subscription* subscription = find_subscription(sender, camera, message.subscription);
     if (subscription == nullptr || !subscription->options.has_stream(message.stream)) return;
-    subscription->resume_deadline = kNever;
+    subscription->stall_time = kNever;
     if (message.gap_cause == GapCause::kSlowConnection) {
       selector.record_slow_line(now);
       selector.record_delay(*subscription->connection);
@@ -129,6 +138,7 @@ class ViewerClient::Implementation {
     StreamCursor& cursor = subscription->cursors[message.stream];
     subscription->is_resuming = cursor.get_failover_cause().has_value();
     cursor.accept_media(now, message, events);
+    if (!cursor.get_failover_cause()) subscription->resume_deadline = kNever;
     // Later blocks are late because of this connection.
     if (message.gap_cause == GapCause::kSlowConnection && cursor.get_failover_cause())
       cursor.mark_failover(GapCause::kSlowConnection);
@@ -144,6 +154,7 @@ class ViewerClient::Implementation {
     Subscription* subscription = find_subscription(sender, notice.camera, notice.subscription);
     if (subscription == nullptr) return;
     subscription->resume_deadline = kNever;
+    subscription->stall_time = std::min(subscription->stall_time, now);
     StreamCursor::Events events;
     const StreamKind stream = get_primary_stream(subscription->options);
     subscription->cursors[stream].set_stalled(notice.cause, events);
@@ -153,6 +164,8 @@ class ViewerClient::Implementation {
   void handle_content(MonotonicTime now, NodeId sender, const CameraLocation& message) {
     Subscription* subscription = find_subscription(sender, message.camera, message.subscription);
     if (subscription == nullptr) return;
+    subscription->accepts_isolated = subscription->stall_time <= now - kLastResortDelay ||
+                                     (subscription->accepts_isolated && subscription->location == message.gateway);
     subscription->location = message.gateway;
     route_subscription(now, message.camera, *subscription);
   }
@@ -223,20 +236,34 @@ class ViewerClient::Implementation {
 
   // Moves the subscription to the best connection, from where its cursors stand.
   void route_subscription(MonotonicTime now, CameraId camera, Subscription& subscription) {
-    const bool has_failed = subscription.connection && !selector.is_usable(*subscription.connection);
-    if (has_failed && subscription.location == subscription.connection->id) subscription.location.reset();
-    const auto connection = selector.choose_connection(now, subscription.location, subscription.connection);
+    const bool has_failed =
+        subscription.connection && !selector.is_usable(*subscription.connection, subscription.accepts_isolated);
+    const bool is_failure_presumed = has_failed && selector.is_failure_presumed(now);
+    // On a slow path, the next CameraLocation would wait behind seconds of video.
+    if (has_failed && !is_failure_presumed && subscription.location == subscription.connection->id)
+      subscription.location.reset();
+    const auto connection =
+        selector.choose_connection(now, subscription.location, subscription.connection, subscription.accepts_isolated);
+    if (connection && subscription.location == connection->id && selector.is_usable(*connection))
+      subscription.accepts_isolated = false;
     if (!connection || connection == subscription.connection) return;
     selector.send(subscription.connection, Unsubscribe{camera});
+    // What is late after a cut is not the fault of the path that has returned.
+    const bool is_return = std::exchange(subscription.may_return, is_failure_presumed) && !has_failed;
+    subscription.is_failure_presumed = is_failure_presumed || is_return;
+    if (is_return && selector.is_delayed(now, *subscription.connection))
+      selector.record_delay(*subscription.connection);
     subscription.connection = connection;
-    subscription.is_failure_presumed = has_failed && selector.is_failure_presumed(now);
     const bool expects_media = subscription.options.has_main_stream && !subscription.options.is_keyframes_only;
-    const bool is_retry = has_failed && selector.is_retry(now, *connection);
-    subscription.resume_deadline = is_retry && expects_media ? now + kLiveDeadline : kNever;
+    const bool may_be_bad_path = subscription.is_failure_presumed ||
+                                 (has_failed && (selector.is_retry(now, *connection) ||
+                                                 selector.get_failure_cause(now) == GapCause::kSlowConnection));
+    subscription.resume_deadline = may_be_bad_path && expects_media ? now + kLiveDeadline : kNever;
     SubscribeStreams request{camera, subscription.id, subscription.options};
     for (const StreamKind stream : kStreamKinds) {
       StreamCursor& cursor = subscription.cursors[stream];
-      if (has_failed) cursor.mark_failover(selector.get_failure_cause(now));
+      if (has_failed || (is_return && !cursor.get_failover_cause()))
+        cursor.mark_failover(selector.get_failure_cause(now));
       request.positions[stream] = cursor.get_position();
       if (subscription.options.has_stream(stream))
         request.lookback = std::max(request.lookback, cursor.compute_lookback(now));

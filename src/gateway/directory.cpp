@@ -99,6 +99,8 @@ void Directory::check_forwarding(MonotonicTime now, CameraId id, bool is_subscri
   if (entry == cameras_.end()) return;
   Camera& camera = entry->second;
   const SourceState* verdict = is_subscribed ? find_remote_verdict(camera) : nullptr;
+  // A slow link also interrupts the peer's reports.
+  if (is_subscribed && verdict == nullptr && camera.record.find_gateway() != self_) return;
   const bool is_withheld = verdict != nullptr && !verdict->stall_cause &&
                            verdict->last_block.sequence == SourceState::kWhole && camera.record.picture &&
                            camera.record.picture->block > camera.chains.main.get_last_live_block();
@@ -265,6 +267,14 @@ GapCause Directory::find_gap_cause(MonotonicTime now, const BlockHeader& next_he
   return picture->gateway != self_ ? GapCause::kGatewayFailover : cause;
 }
 
+std::vector<PinReport> Directory::list_pins() const {
+  std::vector<PinReport> pins;
+  for (const auto& [id, camera] : cameras_) {
+    if (camera.pin_version > 0) pins.push_back({id, camera.pin_version});
+  }
+  return pins;
+}
+
 std::optional<bool> Directory::find_pin(CameraId camera) const {
   const std::uint64_t version = find_camera(camera).pin_version;
   return version == 0 ? std::nullopt : std::optional(version % 2 == 1);
@@ -274,6 +284,12 @@ bool Directory::is_undecodable(MonotonicTime now, CameraId id) const {
   const Camera& camera = find_camera(id);
   if (const SourceState* verdict = find_remote_verdict(camera)) return verdict->is_undecodable();
   return is_local_source(id) && camera.chains.main.get_break_duration(now) > kMaxBreakDuration;
+}
+
+bool Directory::is_video_withheld(MonotonicTime now, CameraId id) const {
+  const Camera& camera = find_camera(id);
+  return now >= camera.frame_timeout_time &&
+         std::max(camera.withheld_since, camera.chains.main.get_advance_time()) < now - kMaxBreakDuration;
 }
 
 bool Directory::has_substream_video(MonotonicTime now, CameraId camera) const {
@@ -300,10 +316,7 @@ CameraSnapshot Directory::get_camera(MonotonicTime now, CameraId id) const {
   if (now < camera.frame_timeout_time) snapshot.stall_cause.reset();
   if (!snapshot.stall_cause && is_undecodable(now, id))
     snapshot.stall_cause = camera.record.find_loss_cause(now, monitor_);
-  // The peer's verdict does not cover the wired link from it.
-  const bool is_withheld =
-      !snapshot.stall_cause && now >= camera.frame_timeout_time &&
-      std::max(camera.withheld_since, camera.chains.main.get_advance_time()) < now - kMaxBreakDuration;
+  const bool is_withheld = !snapshot.stall_cause && is_video_withheld(now, id);
   if (is_withheld) snapshot.stall_cause = GapCause::kCongestion;
   if (is_withheld ? now - camera.substream_time < kSubstreamTimeout : has_substream_video(now, id))
     snapshot.reduced_quality_cause = std::exchange(snapshot.stall_cause, std::nullopt);

@@ -63,10 +63,15 @@ class Directory {
   [[nodiscard]] const CameraRecord& get_record(CameraId camera) const { return find_camera(camera).record; }
   // Empty while the camera's main stream arrives at some gateway.
   [[nodiscard]] std::optional<GapCause> find_stall_cause(MonotonicTime now, CameraId camera) const;
+  // Whether the wired link from the camera's gateway delivers no live picture, which that peer's verdict does not
+  // cover.
+  [[nodiscard]] bool is_video_withheld(MonotonicTime now, CameraId id) const;
   // The most likely reason for a gap before the block that this gateway has just decoded.
   [[nodiscard]] GapCause find_gap_cause(MonotonicTime now, const BlockHeader& next_header) const;
   // Empty if no change to the pin is known.
   [[nodiscard]] std::optional<bool> find_pin(CameraId camera) const;
+  // Of the cameras that are or have been pinned.
+  [[nodiscard]] std::vector<PinReport> list_pins() const;
   [[nodiscard]] std::uint64_t get_pin_version(CameraId camera) const { return find_camera(camera).pin_version; }
   // Of any camera, in a status to any gateway.
   [[nodiscard]] std::uint32_t get_highest_epoch() const { return highest_epoch_; }

@@ -247,7 +247,8 @@ void StreamHub::update_watched(MonotonicTime now, CameraId id) {
 }
 
 void StreamHub::notify_viewers(MonotonicTime now, CameraId id, Camera& camera, std::optional<GatewayId> suggestion) {
-  const std::optional<GapCause> cause = directory_.find_stall_cause(now, id);
+  std::optional<GapCause> cause = directory_.find_stall_cause(now, id);
+  if (!cause && directory_.is_video_withheld(now, id)) cause = GapCause::kCongestion;
   // A viewer may reach a peer that this gateway does not, and only it can tell a partition from a failure.
   const bool may_be_elsewhere = (cause == GapCause::kNoRoute || cause == GapCause::kGatewayFailover) &&
                                 !monitor_.get_viewer_heartbeat().unreachable_gateways.empty();

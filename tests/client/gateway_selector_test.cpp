@@ -21,7 +21,7 @@ class RenumberedGateways : public ::testing::Test, private WiredNetwork {
           selector.handle_connected(now, address);
           selector.handle_identity(address, address.index + 1);
         }
-        selector.count_message(now, address, {});
+        selector.count_message(now, address, encode_viewer_message(heartbeat));
         selector.handle_heartbeat(now, address, heartbeat);
       }
       static_cast<void>(selector.poll(now));
@@ -62,6 +62,26 @@ TEST_F(RenumberedGateways, FollowsACameraToTheGatewayWithItsLocationsId) {
   for (const GatewayId location : {2U, 3U, 1U}) {
     run_for(1s, location);
     EXPECT_EQ(connection.value().gateway, get_address(location - 1));
+  }
+}
+
+TEST_F(RenumberedGateways, LeavesADelayedPathOnceTheAlternativeHasBeenHealthyForLongEnough) {
+  run_for(1s);
+  selector.record_delay(connection.value());
+  run_for(1s);
+  ASSERT_EQ(connection.value().gateway, get_address(0));
+  run_for(2s);
+  EXPECT_EQ(connection.value().gateway, get_address(1));
+}
+
+TEST_F(RenumberedGateways, PathThatDelaysALargeMessageIsNoAlternativeToADelayedOne) {
+  for (const int report_count : {1, 2}) {
+    run_for(200s);
+    ASSERT_EQ(connection.value().gateway, get_address(0));
+    for (int index = 0; index < report_count; ++index) selector.count_message(now, get_address(1), {});
+    selector.record_delay(connection.value());
+    run_for(100ms);
+    EXPECT_EQ(connection.value().gateway, get_address(report_count == 1 ? 1 : 0));
   }
 }
 

@@ -1,6 +1,5 @@
 // One wired path is slow or dead, while the others work.
 #include "gateway/test_cluster.h"
-#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -64,6 +63,30 @@ TEST_P(BadPath, GatewaysReturnToTheirLinkAtOnceIfNoTunnelWorks) {
   EXPECT_EQ(get_metric(cluster.get_gateway(0), "peer_tunnels"), 0);
 }
 
+TEST_P(BadPath, GatewaysTunnelAroundTheirSlowLinkAgainAfterAPause) {
+  const TestViewer& viewer = start_viewer({other});
+  cluster.get_endpoint(other).peer_read_rates[get_gateway_node(source)] = rate;
+  cluster.run_for(6s);
+  ASSERT_EQ(get_metric(cluster.get_gateway(0), "peer_tunnels"), 1);
+  cluster.get_status(1).is_running = false;
+  cluster.run_for(500ms);
+  cluster.get_status(1).is_running = true;
+  cluster.run_for(5s);
+  EXPECT_GT(measure_live_ratio(viewer, 20s), 0.95);
+}
+
+TEST_P(BadPath, ViewerReturnsToTheFastPathAfterItsCut) {
+  const TestViewer& viewer = start_viewer({0, 1});
+  viewer.host.endpoint->peer_read_rates[get_gateway_node(source)] = rate;
+  cluster.run_for(15s);
+  viewer.host.endpoint->partitioned_peers = {get_gateway_node(other)};
+  cluster.run_for(2200ms);
+  viewer.host.endpoint->partitioned_peers.clear();
+  cluster.run_for(5s);
+  EXPECT_GT(measure_live_ratio(viewer, 40s), 0.85);
+  viewer.check_promises();
+}
+
 TEST_P(BadPath, ViewerAvoidsTheCamerasGatewayUntilThePathHeals) {
   const TestViewer& viewer = start_viewer({0, 1});
   viewer.host.endpoint->peer_read_rates[get_gateway_node(source)] = rate;
@@ -107,18 +130,51 @@ TEST_P(BadPath, GatewaysKeepTheirLinkIfATunnelSharesItsBottleneck) {
   EXPECT_LT(tunneled_count, 20);
 }
 
-TEST_P(BadPath, GatewaysTryATunnelAgainAlthoughItSharesTheirBottleneck) {
-  start_viewer({other});
-  cluster.get_status(other).link_rate = rate;
-  cluster.run_for(60s);
-  ASSERT_EQ(get_metric(cluster.get_gateway(0), "peer_tunnels"), 0);
-  bool has_tunnel = false;
-  for (int step = 0; step < 1500 && !has_tunnel; ++step) {
-    cluster.run_for(100ms);
-    has_tunnel = get_metric(cluster.get_gateway(0), "peer_tunnels") > 0;
+// The longest time without a block that continues a live GOP.
+Duration find_longest_freeze(const TestViewer& viewer, CameraId camera) {
+  Duration longest{};
+  Duration last_time = viewer.subscribe_times.at(camera);
+  BlockId next_block;
+  for (const ViewerRecord& record : viewer.get_records(Kind::kLive)) {
+    const bool is_keyframe = viewer.cluster.cameras.at(record.camera).blocks.at(record.first).header.is_keyframe;
+    if (record.camera != camera || (!is_keyframe && record.first != next_block)) continue;
+    next_block = record.first.get_successor();
+    longest = std::max(longest, record.time - std::exchange(last_time, record.time));
   }
-  EXPECT_KNOWN_BUG(313, !has_tunnel);
+  return std::max(longest, viewer.cluster.get_time() - last_time);
 }
+
+// The parameter is the gateway whose line carries half of the video that its viewer takes from the other.
+class SlowGatewayLine : public ::testing::TestWithParam<GatewayId> {
+ protected:
+  SlowGatewayLine() {
+    for (const CameraId camera : {0, 1}) cluster.add_camera(camera, 1 - GetParam()).block_bytes = kBlockBytes;
+    cluster.run_for(2s);
+    for (const CameraId camera : {0, 1}) viewer.subscribe(camera);
+    cluster.run_for(3s);
+    cluster.get_status(GetParam()).link_rate = DataRate{1'500'000};
+  }
+
+  TestCluster cluster{2};
+  TestViewer& viewer = cluster.add_viewer({GetParam()});
+};
+
+TEST_P(SlowGatewayLine, NoAttemptAtATunnelFreezesACamera) {
+  // Longer than the longest delay between attempts.
+  cluster.run_for(180s);
+  for (const CameraId camera : {0, 1}) EXPECT_LT(to_seconds(find_longest_freeze(viewer, camera)), 2) << camera;
+}
+
+TEST_P(SlowGatewayLine, OnlyALongSilenceOpensATunnel) {
+  cluster.run_for(10s);
+  cluster.get_partitioned_peers(0) = {get_gateway_node(1)};
+  cluster.run_for(600ms);
+  EXPECT_EQ(get_metric(cluster.get_gateway(0), "peer_tunnels"), 0);
+  cluster.run_for(600ms);
+  EXPECT_EQ(get_metric(cluster.get_gateway(0), "peer_tunnels"), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Gateways, SlowGatewayLine, ::testing::Values(0, 1));
 
 TEST(SlowPaths, ViewerUsesBothGatewaysIfNeitherPathCarriesAllCameras) {
   TestCluster cluster(2);
@@ -173,6 +229,54 @@ TEST(SlowPeerLink, CameraIsNotLiveAtAGatewayWhileItsVideoIsWithheld) {
   rates.clear();
   cluster.run_for(11s);
   EXPECT_TRUE(is_live(1));
+}
+
+TEST(SlowPeerLink, WithheldVideoIsReportedToViewersAndAcrossANewConnection) {
+  TestCluster cluster(2);
+  cluster.add_camera(0, 0).block_bytes = kBlockBytes / 2;
+  cluster.cameras.at(0).gop_block_count = 300;
+  TestViewer& viewer = cluster.add_viewer({1});
+  cluster.run_for(2s);
+  viewer.subscribe(0);
+  cluster.run_for(2s);
+  cluster.get_status(1).link_rate = DataRate{500'000};
+  cluster.run_for(10s);
+  ASSERT_GT(cluster.get_time() - viewer.get_records(Kind::kLive).back().time, 3s);
+  EXPECT_EQ(viewer.get_records(Kind::kStall).back().cause, GapCause::kCongestion);
+  cluster.get_partitioned_peers(0) = {get_gateway_node(1)};
+  for (int step = 0; step < 40; ++step) {
+    cluster.run_for(100ms);
+    EXPECT_TRUE(cluster.get_gateway(1).get_camera(cluster.get_time(1), 0)->stall_cause) << step;
+  }
+}
+
+TEST(SlowPaths, ViewerReachesAThirdGatewayWhileTwoPathsAreSlow) {
+  TestCluster cluster(3);
+  cluster.add_camera(0, 0).block_bytes = kBlockBytes / 10;
+  TestViewer& viewer = cluster.add_viewer({0, 1, 2});
+  cluster.run_for(2s);
+  viewer.subscribe(0);
+  cluster.run_for(5s);
+  for (const GatewayId gateway : {0, 1}) viewer.host.endpoint->peer_read_rates[get_gateway_node(gateway)] = {100'000};
+  cluster.run_for(70s);
+  viewer.check_promises();
+  viewer.records.clear();
+  cluster.run_for(20s);
+  EXPECT_GE(viewer.get_records(Kind::kLive).size(), 199U);
+}
+
+TEST(SlowPaths, RetryOfAVerySlowPathEndsAtItsFirstFault) {
+  TestCluster cluster(2);
+  cluster.add_camera(0, 0).block_bytes = kBlockBytes / 2;
+  TestViewer& viewer = cluster.add_viewer({0, 1});
+  cluster.run_for(2s);
+  viewer.subscribe(0);
+  cluster.run_for(5s);
+  viewer.host.endpoint->peer_read_rates[get_gateway_node(0)] = {60'000};
+  cluster.run_for(15s);
+  viewer.records.clear();
+  cluster.run_for(30s);
+  EXPECT_GE(viewer.get_records(Kind::kLive).size(), 285U);
 }
 
 TEST(HealthyPeerLink, PausesOfAGatewayOpenNoTunnel) {
@@ -242,10 +346,35 @@ TEST(SlowPaths, ViewerReturnsFromASlowPathAfterABriefCutOfTheFastOne) {
   viewer.host.endpoint->partitioned_peers.clear();
   cluster.run_for(10s);
   viewer.check_promises();
-  EXPECT_KNOWN_BUG(308, viewer.get_records(Kind::kMissing).empty());
+  EXPECT_THAT(viewer.get_records(Kind::kMissing), IsEmpty());
   viewer.records.clear();
   cluster.run_for(10s);
   EXPECT_GE(viewer.get_records(Kind::kLive).size(), 99U);
+}
+
+TEST(SlowPaths, ViewerUsesTheSlowPathOnlyDuringCutsOfTheFastOne) {
+  for (const GatewayId fast : {0, 1}) {
+    for (const Duration cut_duration : {1200ms, 1900ms, 2600ms}) {
+      TestCluster cluster(2);
+      cluster.add_camera(0, fast).block_bytes = kBlockBytes;
+      TestViewer& viewer = cluster.add_viewer({0, 1});
+      viewer.host.endpoint->peer_read_rates[get_gateway_node(1 - fast)] = {300'000};
+      cluster.run_for(2s);
+      viewer.subscribe(0);
+      cluster.run_for(5s);
+      for (int index = 0; index < 3; ++index) {
+        viewer.host.endpoint->partitioned_peers = {get_gateway_node(fast)};
+        cluster.run_for(cut_duration);
+        viewer.host.endpoint->partitioned_peers.clear();
+        for (int step = 0; step < 14; ++step) {
+          cluster.run_for(500ms);
+          ASSERT_EQ(cluster.get_gateway(1 - fast).get_camera(cluster.get_time(1 - fast), 0)->viewer_count, 0)
+              << "gateway " << fast << ", cut " << index << " of " << to_milliseconds(cut_duration) << " ms";
+        }
+      }
+      viewer.check_promises();
+    }
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Rates, BadPath,

@@ -16,6 +16,9 @@ struct FakeReceiver : CameraReceiver {
     watched[camera] = watcher_count > 0;
     watcher_counts[camera] = watcher_count;
   }
+  void set_substream_requested(MonotonicTime /*now*/, CameraId camera, bool is_requested) override {
+    substream_requests[camera] = is_requested;
+  }
   void set_pinned(CameraId /*camera*/, bool /*is_pinned*/) override {}
   void mark_saved(CameraId camera, BlockId block) override { saved.emplace(camera, block); }
   void observe_epoch(CameraId camera, std::uint32_t epoch) override {
@@ -38,6 +41,7 @@ struct FakeReceiver : CameraReceiver {
   Isolation isolation = Isolation::kNone;
   std::map<CameraId, bool> watched;
   std::map<CameraId, int> watcher_counts;
+  std::map<CameraId, bool> substream_requests;
   std::set<std::pair<CameraId, BlockId>> saved;
   std::map<CameraId, std::uint32_t> epochs;
   std::optional<std::map<CameraId, std::uint32_t>> epochs_at_first_grant;

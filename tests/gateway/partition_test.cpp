@@ -83,13 +83,16 @@ TEST_F(Partition, PeerThatFailsBehindATunnelIsRetracted) {
 TEST_F(Partition, WithoutACommonArchiveNodeTheMinorityIsIsolatedAndStallsNameTheGateway) {
   cluster.get_partitioned_peers(0).insert(to_archive(0));
   cluster.get_partitioned_peers(1) = {to_archive(1), to_archive(2)};
+  TestViewer& single_gateway_viewer = cluster.add_viewer({0});
+  single_gateway_viewer.subscribe(1);
   cluster.run_for(10s);
   EXPECT_EQ(cluster.get_receiver(0).isolation, Isolation::kNone);
   EXPECT_EQ(cluster.get_receiver(1).isolation, Isolation::kMinority);
   EXPECT_EQ(viewers[1]->get_client().get_active_gateway(), 0);
   // The scripted camera 1 stays on the isolated gateway, as one without another route would.
-  EXPECT_EQ(viewers[0]->records.back().kind, Kind::kStall);
-  EXPECT_EQ(viewers[0]->records.back().cause, GapCause::kGatewayFailover);
+  EXPECT_EQ(single_gateway_viewer.records.back().kind, Kind::kStall);
+  EXPECT_EQ(single_gateway_viewer.records.back().cause, GapCause::kGatewayFailover);
+  EXPECT_EQ(viewers[0]->records.back().kind, Kind::kLive);
   EXPECT_EQ(viewers[1]->records.back().kind, Kind::kLive);
 }
 
@@ -142,6 +145,26 @@ TEST(SitePartition, ViewersFindEachCameraAfterAnEvenSplitThatIsolatesBothGateway
   cluster.run_for(5s);
   for (const CameraId camera : {0, 1})
     EXPECT_GE(std::ranges::count(viewer.get_records(Kind::kLive), camera, &ViewerRecord::camera), 49);
+}
+
+TEST(SitePartition, ViewerFollowsACameraToAnIsolatedGatewayAndBack) {
+  for (const GatewayId isolated : {0, 1}) {
+    TestCluster cluster(2);
+    cluster.add_camera(0, 1 - isolated);
+    TestViewer& viewer = cluster.add_viewer({0, 1});
+    cluster.run_for(2s);
+    viewer.subscribe(0);
+    cut_off(cluster, {isolated}, {1 - isolated});
+    cluster.run_for(5s);
+    for (const GatewayId gateway : {isolated, 1 - isolated, isolated}) {
+      cluster.cameras[0].gateway = gateway;
+      cluster.run_for(4s);
+      const std::size_t live_count = viewer.get_records(Kind::kLive).size();
+      cluster.run_for(5s);
+      EXPECT_GE(viewer.get_records(Kind::kLive).size() - live_count, 49) << isolated << " " << gateway;
+    }
+    viewer.check_promises();
+  }
 }
 
 TEST(SitePartition, ViewersReturnToTheCamerasGatewayAfterLookingElsewhere) {
