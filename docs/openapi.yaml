@@ -413,7 +413,7 @@ paths:
     delete:
       operationId: releaseHold
       summary: Let a hold's footage expire (operator role)
-      description: After 503, repeat the request. 404 then means that the release is confirmed.
+      description: After 503, repeat the request. 404 with the header Ridgeline-Confirmed then means that the release is confirmed.
       responses:
         "200": {$ref: "#/components/responses/Hold"}
         default: {$ref: "#/components/responses/Error"}

@@ -14,6 +14,8 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 const std::string kHoldsPath = "/api/v1/holds";
+// A gateway waits 5 s for the archive nodes' lists, and 5 s for their acks.
+constexpr Duration kChangeTimeout = 12s;
 
 struct HoldOptions {
   GatewayOptions gateway;
@@ -52,8 +54,9 @@ int add_hold(const HoldOptions& options) {
             {"end", format_utc(parse_time_option("--end", options.end))}};
   const RemoteClient client(endpoints);
   for (const std::string& camera : options.cameras) body["cameras"].push_back(client.resolve_camera(camera));
-  return print_holds(options,
-                     request_json(endpoints, http::verb::post, kHoldsPath, body, client.get_responsive_gateway()).body);
+  return print_holds(options, request_json(endpoints, http::verb::post, kHoldsPath, body,
+                                           client.get_responsive_gateway(), kChangeTimeout)
+                                  .body);
 }
 
 int list_holds(const HoldOptions& options) {
@@ -80,11 +83,14 @@ int release_hold(const HoldOptions& options) {
   const ApiReply listed = find_listed_hold(endpoints, options.id);
   try {
     const std::string target = kHoldsPath + "/" + options.id;
-    return print_holds(options,
-                       request_json(endpoints, http::verb::delete_, target, nullptr, listed.gateway_index).body);
-  } catch (const UnknownResourceError&) {
+    return print_holds(
+        options,
+        request_json(endpoints, http::verb::delete_, target, nullptr, listed.gateway_index, kChangeTimeout).body);
+  } catch (const UnknownResourceError& error) {
     // A gateway has released the hold without confirming it, and request_json() has repeated the request at the next.
     if (listed.body.is_null()) throw;
+    if (!error.is_confirmed())
+      throw std::runtime_error("the gateway is too old to confirm the release, which may still take effect");
     return print_holds(options, listed.body);
   }
 }

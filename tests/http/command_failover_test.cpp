@@ -22,13 +22,17 @@ class CommandFailoverTest : public ServerFixture {
     return fmt::format(" --endpoints endpoints.json --gateway http://127.0.0.1:{},{}",
                        mock_gateway.local_endpoint().port(), get_url());
   }
-  std::jthread answer_one_request(int status, const std::string& body = "{}") {
-    return std::jthread([this, status, body] {
+  std::jthread answer_one_request(int status, const std::string& body = "{}", Duration delay = {}) {
+    return std::jthread([this, status, body, delay] {
       Tcp::socket socket = mock_gateway.accept();
       std::string request;
       asio::read_until(socket, asio::dynamic_buffer(request), "\r\n\r\n");
-      asio::write(socket, asio::buffer(fmt::format("HTTP/1.1 {} Refused\r\nContent-Length: {}\r\n\r\n{}", status,
-                                                   body.size(), body)));
+      std::this_thread::sleep_for(delay);
+      boost::system::error_code ignored_error;
+      asio::write(
+          socket,
+          asio::buffer(fmt::format("HTTP/1.1 {} Refused\r\nContent-Length: {}\r\n\r\n{}", status, body.size(), body)),
+          ignored_error);
     });
   }
   [[nodiscard]] bool wait_for_overload(bool is_overloaded) {
@@ -105,6 +109,28 @@ TEST_F(CommandFailoverTest, ReleaseSucceedsIfItsResponseIsLost) {
   });
   EXPECT_EQ(run_ridgeline(release + options), added);
   EXPECT_THAT(run_ridgeline(release + " --endpoints endpoints.json"), HasSubstr("exit=2"));
+}
+
+TEST_F(CommandFailoverTest, ReleaseFailsIfAnEarlierVersionNoLongerKnowsTheHold) {
+  start_cluster();
+  const std::string options =
+      fmt::format(" --endpoints endpoints.json --gateway http://127.0.0.1:{}", mock_gateway.local_endpoint().port());
+  auto output = std::async(std::launch::async, [&] { return run_ridgeline("hold release 01" + options); });
+  answer_one_request(
+      200, R"({"holds": [{"id": "01", "name": "", "cameras": [], "begin": "", "end": "", "created_by": ""}]})")
+      .join();
+  answer_one_request(404, R"({"error": "unknown_hold"})").join();
+  EXPECT_THAT(output.get(), testing::AllOf(HasSubstr("may still take effect"), HasSubstr("exit=1")));
+}
+
+TEST_F(CommandFailoverTest, ReleaseWaitsForTheGatewaysOwnTimeout) {
+  start_cluster();
+  const std::string options =
+      fmt::format(" --endpoints endpoints.json --gateway http://127.0.0.1:{}", mock_gateway.local_endpoint().port());
+  auto output = std::async(std::launch::async, [&] { return run_ridgeline("hold release 01" + options); });
+  answer_one_request(200, R"({"holds": []})").join();
+  answer_one_request(503, R"({"message": "too few archive nodes"})", 5500ms).join();
+  EXPECT_THAT(output.get(), HasSubstr("too few archive nodes"));
 }
 
 TEST_F(CommandFailoverTest, MoveLastsItsDurationIfTheFirstGatewayHangs) {

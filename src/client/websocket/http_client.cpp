@@ -10,7 +10,6 @@ namespace ridgeline {
 namespace {
 
 constexpr std::size_t kMaxResponseBytes = std::size_t{64} << 20;
-constexpr Duration kApiTimeout = 5s;
 
 // Sets `has_progressed` whenever a part of the response has arrived.
 Task<HttpResponse> exchange_messages(GatewayAddress address, asio::ssl::context& tls_context, HttpRequest request,
@@ -61,14 +60,14 @@ HttpResponse send_http_request(const Endpoints& endpoints, std::size_t gateway_i
 }
 
 ApiReply request_json(const Endpoints& endpoints, http::verb method, const std::string& target,
-                      const nlohmann::ordered_json& body, std::size_t first_index) {
+                      const nlohmann::ordered_json& body, std::size_t first_index, Duration timeout) {
   const HttpRequest request(method, target, 11, body.is_null() ? "" : body.dump());
   std::vector<std::string> failures;
   for (std::size_t offset = 0; offset < endpoints.gateway_urls.size(); ++offset) {
     const std::size_t index = (first_index + offset) % endpoints.gateway_urls.size();
     const std::string& url = endpoints.gateway_urls[index];
     try {
-      const HttpResponse response = send_http_request(endpoints, index, request, kApiTimeout);
+      const HttpResponse response = send_http_request(endpoints, index, request, timeout);
       auto reply = nlohmann::ordered_json::parse(response.body(), nullptr, /*allow_exceptions=*/false);
       if (response.result() == http::status::ok && reply.is_object()) return {index, std::move(reply)};
       const std::string message = reply.is_object() ? reply.value("message", "") : "not a Ridgeline response";
@@ -78,7 +77,8 @@ ApiReply request_json(const Endpoints& endpoints, http::verb method, const std::
       // The request is valid, but the state of a camera or of the archive does not allow it.
       const bool is_fixed_camera = reply.is_object() && reply.value("error", "") == "not_steerable";
       if (response.result() == http::status::conflict && !is_fixed_camera) throw std::runtime_error(failures.back());
-      if (response.result() == http::status::not_found) throw UnknownResourceError(failures.back());
+      if (response.result() == http::status::not_found)
+        throw UnknownResourceError(failures.back(), response["Ridgeline-Confirmed"] == "true");
       throw ConfigError(failures.back());
     } catch (const boost::system::system_error& error) {
       failures.push_back(fmt::format("{}: {}", url, error.code().message()));

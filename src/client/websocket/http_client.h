@@ -11,6 +11,8 @@ namespace ridgeline {
 using HttpRequest = http::request<http::string_body>;
 using HttpResponse = http::response<http::string_body>;
 
+inline constexpr Duration kApiTimeout = 5s;
+
 // Sends `request` to one gateway, adding Host and any token, and blocks for the whole response.
 // Throws boost::system::system_error if no part of it arrives for `timeout`.
 HttpResponse send_http_request(const Endpoints& endpoints, std::size_t gateway_index, HttpRequest request,
@@ -25,7 +27,14 @@ class RetryRequestedError : public std::runtime_error {
 // The response has status 404.
 class UnknownResourceError : public ConfigError {
  public:
-  using ConfigError::ConfigError;
+  UnknownResourceError(const std::string& message, bool is_confirmed)
+      : ConfigError(message), is_confirmed_(is_confirmed) {}
+
+  // The response has "Ridgeline-Confirmed: true": a quorum of the archive nodes agrees.
+  [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
+
+ private:
+  bool is_confirmed_;
 };
 
 struct ApiReply {
@@ -36,7 +45,8 @@ struct ApiReply {
 // Sends a request to the first gateway that answers, from `first_index` on, with `body` unless that is null. Throws
 // ConfigError with the gateway's message for bad input or a refused token, and std::runtime_error for other failures.
 ApiReply request_json(const Endpoints& endpoints, http::verb method, const std::string& target,
-                      const nlohmann::ordered_json& body = nullptr, std::size_t first_index = 0);
+                      const nlohmann::ordered_json& body = nullptr, std::size_t first_index = 0,
+                      Duration timeout = kApiTimeout);
 
 inline ApiReply fetch_json(const Endpoints& endpoints, const std::string& target, std::size_t first_index = 0) {
   return request_json(endpoints, http::verb::get, target, nullptr, first_index);

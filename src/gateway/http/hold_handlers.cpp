@@ -56,6 +56,8 @@ Task<> change_hold(Exchange& exchange, std::string_view audit_action, Json subje
   if (result.status == HoldStatus::kUnavailable) {
     audit_request(exchange, audit_action, {{"hold", subject}, {"unconfirmed", true}});
   }
+  // Up to 0.7.0, 404 could also mean that a single archive node had the release.
+  if (result.status == HoldStatus::kNotFound) exchange.connection.set_header("Ridgeline-Confirmed", "true");
   const Json body = describe_hold(check_change(result));
   audit_request(exchange, audit_action, {{"hold", body}});
   co_await exchange.connection.send_json(body);
