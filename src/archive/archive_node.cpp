@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "archive/archive_server.h"
+#include "archive/ended_session_store.h"
 #include "wire/peer_tunnel.h"
 
 namespace ridgeline {
@@ -44,6 +45,7 @@ class ArchiveNode final : public Node {
       environment_.links.handle_connected(now, peer.index);
     } else if (peer.role == Role::kGateway && !environment_.config.retired_nodes.contains(peer)) {
       environment_.gateways.insert(peer);
+      ended_sessions_.handle_gateway_connected(peer);
     } else {
       environment_.context.network->disconnect(peer);
       return;
@@ -59,6 +61,7 @@ class ArchiveNode final : public Node {
 
   void handle_message(MonotonicTime now, NodeId peer, const Message& message) override {
     if (forward_tunnel_message(*environment_.context.network, peer, message)) return;
+    if (ended_sessions_.handle_message(now, peer, message)) return;
     const std::optional<ArchiveMessage> parsed = parse_message(message);
     const bool is_archive = environment_.links.is_peer(peer) && environment_.links.get_link(peer.index).is_connected;
     if (!parsed || !(is_archive || environment_.gateways.contains(peer))) {
@@ -76,7 +79,7 @@ class ArchiveNode final : public Node {
     if (!server_ && now >= reopen_time_) open_server(now);
     MonotonicTime deadline = environment_.links.poll(now);
     use_server(now, [&] { deadline = std::min(deadline, server_->poll(now)); });
-    return server_ ? deadline : std::min(deadline, reopen_time_);
+    return server_ ? std::min(deadline, ended_sessions_.save_changes(now)) : std::min(deadline, reopen_time_);
   }
 
   void stop(MonotonicTime now) override {
@@ -123,6 +126,7 @@ class ArchiveNode final : public Node {
       return;
     }
     is_index_corrupt_ = false;
+    ended_sessions_.load_file(now);
     // Requests that arrived without a server were dropped.
     for (const NodeId gateway : std::set(environment_.gateways)) environment_.reset_connection(now, gateway);
     for (ArchiveId node = 0; node < environment_.config.archive_count; ++node) {
@@ -156,6 +160,7 @@ class ArchiveNode final : public Node {
 
   ArchiveServer::Environment environment_;
   std::optional<ArchiveServer> server_;
+  EndedSessionStore ended_sessions_{environment_.context, environment_.gateways};
   bool is_index_corrupt_ = false;
   MonotonicTime reopen_time_;
   MonotonicTime last_poll_time_;

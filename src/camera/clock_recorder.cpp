@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "camera/state_file.h"
 #include "camera/utc_anchor.h"
+#include "core/state_file.h"
 #include "wire/block_header.h"
 
 namespace ridgeline {

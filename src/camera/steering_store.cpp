@@ -1,6 +1,6 @@
 #include "camera/steering_store.h"
 
-#include "camera/state_file.h"
+#include "core/state_file.h"
 
 namespace ridgeline {
 namespace {

@@ -121,7 +121,11 @@ class Gateway::Implementation final : private PeerRouter::Listener,
 
  private:
   void handle_connected(MonotonicTime now, NodeId node) override {
-    if (node.role == Role::kArchive) return archive->handle_connected(now, node);
+    if (node.role == Role::kArchive) {
+      archive->handle_connected(now, node);
+      if (peer_extension != nullptr) peer_extension->handle_archive_connected(node);
+      return;
+    }
     connections.open_connection(now, node);
     if (monitor.is_peer(node)) steering.handle_peer_connected(now, node.index);
     if (peer_extension != nullptr && monitor.is_peer(node)) peer_extension->handle_peer_connected(node);
@@ -138,6 +142,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
     if (monitor.is_peer(node) && steering.handle_peer_message(now, node.index, message)) return;
     if (node.role != Role::kArchive) return connections.handle_message(now, node, message);
     monitor.record_input(now, node);
+    if (peer_extension != nullptr && peer_extension->handle_archive_message(message)) return;
     archive->handle_message(now, node, message);
   }
 
@@ -319,6 +324,8 @@ bool Gateway::set_pinned(MonotonicTime now, CameraId camera, bool is_pinned) {
 std::uint64_t Gateway::get_pin_version(CameraId camera) const {
   return implementation_->directory.get_pin_version(camera);
 }
+
+std::vector<PinReport> Gateway::list_pins() const { return implementation_->directory.list_pins(); }
 
 void Gateway::restore_pin(MonotonicTime now, const PinReport& pin) {
   implementation_->directory.merge_pin(pin);

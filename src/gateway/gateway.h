@@ -24,7 +24,7 @@ struct GatewayConfig {
   archive::PlacementConfig placement;
 };
 
-// Lets another layer exchange its own messages with the peer gateways. They have no body.
+// Lets another layer exchange its own messages with the peer gateways and the archive nodes. They have no body.
 class PeerExtension {
  public:
   virtual ~PeerExtension() = default;
@@ -33,6 +33,9 @@ class PeerExtension {
   virtual void handle_peer_connected(NodeId peer) = 0;
   // Returns false if `message` is not one of the extension's.
   virtual bool handle_peer_message(NodeId peer, const Message& message) = 0;
+  // The same for an archive node.
+  virtual void handle_archive_connected(NodeId archive) = 0;
+  virtual bool handle_archive_message(const Message& message) = 0;
 };
 
 // Joins the radio side to the archive, the peer gateways and the viewers. Holds only soft state.
@@ -58,6 +61,7 @@ class Gateway final : public Node {
 
   // What a gateway with a disk stores, and restores before any peer or camera connects.
   [[nodiscard]] std::uint64_t get_pin_version(CameraId camera) const;
+  [[nodiscard]] std::vector<PinReport> list_pins() const;
   void restore_pin(MonotonicTime now, const PinReport& pin);
   // An epoch that later grants to any camera should exceed, even if the wall clock has gone back.
   [[nodiscard]] std::uint32_t get_epoch_floor(MonotonicTime now) const;

@@ -20,6 +20,15 @@ TEST_F(PersistentStateTest, PinAndUnpinOfAnUnreachableCameraSurviveARestart) {
   }
 }
 
+TEST_F(PersistentStateTest, PinThatOnlyTheCameraRecalledSurvivesARestart) {
+  start_cluster();
+  gateways[0]->call([&](MonotonicTime now) { gateways[0]->radio_listener->handle_recalled_pin(now, kCamera); });
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(get_path("gateway0/records.json")); }));
+  stop_first_gateway();
+  start_first_gateway();
+  EXPECT_EQ(parse_body(send_get(kCameraPath))["pinned"], true);
+}
+
 TEST_F(PersistentStateTest, HighestEpochSurvivesARestart) {
   constexpr std::uint32_t kEpoch = 1;
   start_cluster();

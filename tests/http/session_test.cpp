@@ -65,8 +65,21 @@ TEST_F(SessionTest, GatewayLearnsOfALogoutDuringItsOutageBeforeItAnswers) {
   EXPECT_FALSE(is_accepted(token, 0));
 }
 
-TEST_F(SessionTest, GatewayThatReturnsAloneAcceptsASessionThatEndedDuringItsOutage) {
-  start_cluster(2);
+TEST_F(SessionTest, GatewayThatReturnsAloneLearnsOfALogoutFromTheArchiveNodes) {
+  start_cluster(2, 3);
+  const std::string token = log_in();
+  const std::string other_token = log_in();
+  stop_first_gateway();
+  log_out(token, 1);
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(get_path("archive0/ended-sessions")); }));
+  gateways[1].reset();
+  start_first_gateway();
+  EXPECT_TRUE(wait_until([&] { return !is_accepted(token, 0); }));
+  EXPECT_TRUE(is_accepted(other_token, 0));
+}
+
+TEST_F(SessionTest, GatewayThatReachesNoOtherNodeAcceptsASessionThatEndedDuringItsOutage) {
+  start_cluster(2, 0);
   const std::string token = log_in();
   stop_first_gateway();
   log_out(token, 1);

@@ -95,6 +95,38 @@ TEST(SharedRecordTest, GatewaysConvergeOnAllAdditionsAndRemovals) {
   }
 }
 
+TEST(SharedRecordTest, ProposalSucceedsOnlyIfTheCoordinatorAppliedItEvenAfterALaterEdit) {
+  SharedRecords coordinator({});
+  SharedRecords proposer({});
+  const auto connect_records = [](SharedRecords& sender, SharedRecords& receiver, std::vector<Message>& messages) {
+    sender.start([&](NodeId /*peer*/, Message message) { messages.push_back(std::move(message)); }, 1, [] {});
+    sender.handle_peer_connected({});
+    return [&] {
+      for (const Message& message : std::exchange(messages, {})) receiver.handle_peer_message({}, message);
+    };
+  };
+  std::vector<Message> proposals;
+  std::vector<Message> changes;
+  const auto deliver_proposals = connect_records(proposer, coordinator, proposals);
+  const auto deliver_changes = connect_records(coordinator, proposer, changes);
+
+  ListWriter writer(1);
+  const SharedRecord refused = writer.replace_items({}, ordered_json::array({make_group("A")}), 10);
+  const SharedRecord applied = writer.replace_items({}, ordered_json::array({make_group("B")}), 10);
+  proposer.propose_record({}, "groups", 0, applied, writer.get_edit(applied));
+  proposer.propose_record({}, "groups", 0, refused, writer.get_edit(refused));
+  deliver_proposals();
+  const SharedRecord later = ListWriter(2).replace_items(applied, {make_group("B"), make_group("C")}, 20);
+  ASSERT_TRUE(coordinator.replace_record("groups", applied.version, later));
+  // A new connection brings only the latest version.
+  changes.clear();
+  coordinator.handle_peer_connected({});
+  deliver_changes();
+  EXPECT_TRUE(proposer.finish_proposal(writer.get_edit(applied)));
+  EXPECT_FALSE(proposer.finish_proposal(writer.get_edit(refused)));
+  EXPECT_EQ(proposer.find_record("groups").value().value, later.value);
+}
+
 // The gateway of 9fc46da wrote release_0.5.0/records.json. Never regenerate it.
 TEST(ReleasedFormat, RecordsOpenWholeAndTheirGroupsCanBeMerged) {
   const TemporaryDirectory directory;

@@ -34,6 +34,7 @@ Task<> send_groups(Exchange& exchange, SharedRecord record) {
 // The first gateway that is up decides between concurrent edits. Without its answer this gateway decides alone, and
 // the edits are merged once the two are connected again. Returns false if `base_version` is not the current one.
 Task<bool> replace_groups(ServerState& server, std::string key, std::uint64_t base_version, SharedRecord record) {
+  const EditId edit = server.list_writer.get_edit(record);
   const auto propose = [=, &records = server.records](Gateway& gateway, MonotonicTime now) {
     const HealthSnapshot health = gateway.get_health(now);
     NodeId coordinator = health.self.node;
@@ -41,7 +42,7 @@ Task<bool> replace_groups(ServerState& server, std::string key, std::uint64_t ba
       if (peer.is_up) coordinator = std::min(coordinator, peer.node);
     }
     if (coordinator == health.self.node) return false;
-    records.propose_record(coordinator, key, base_version, record);
+    records.propose_record(coordinator, key, base_version, record, edit);
     return true;
   };
   const bool is_proposed = co_await server.call_gateway(propose);
@@ -50,7 +51,7 @@ Task<bool> replace_groups(ServerState& server, std::string key, std::uint64_t ba
   while (is_proposed && server.records.get_version(key) == base_version && server.get_now() < deadline)
     co_await wait_for_timer(timer, kCoordinatorPollInterval);
   const auto replace = [=, &records = server.records](Gateway& /*gateway*/, MonotonicTime /*now*/) {
-    return records.replace_record(key, base_version, record);
+    return records.finish_proposal(edit) || records.replace_record(key, base_version, record);
   };
   co_return co_await server.call_gateway(replace);
 }

@@ -51,7 +51,7 @@ class Server final : public HttpServer {
                          [this] { asio::co_spawn(acceptor_->get_executor(), state_.save_records(), asio::detached); });
     gateway.set_peer_extension(state_.records);
     restore_gateway_state(state_.records, gateway, state_.get_now());
-    asio::co_spawn(acceptor_->get_executor(), store_epoch_floors(state_), asio::detached);
+    asio::co_spawn(acceptor_->get_executor(), store_gateway_state(state_), asio::detached);
     asio::co_spawn(acceptor_->get_executor(), accept_connections(), asio::detached);
     asio::co_spawn(acceptor_->get_executor(), monitor_load(state_, threads_.video.list_executors()), asio::detached);
     asio::co_spawn(acceptor_->get_executor(), monitor_fleet(), asio::detached);

@@ -7,7 +7,7 @@ namespace {
 constexpr const char* kEpochFloorKey = "epoch_floor";
 std::string make_pin_key(CameraId camera) { return "pin/" + std::to_string(camera); }
 
-constexpr Duration kEpochPollInterval = 500ms;
+constexpr Duration kStatePollInterval = 500ms;
 
 }  // namespace
 
@@ -31,16 +31,24 @@ Task<> put_pin(ServerState& server, CameraId camera, bool is_pinned) {
   co_await server.call_gateway(set_pinned);
 }
 
-Task<> store_epoch_floors(ServerState& server) {
+Task<> store_gateway_state(ServerState& server) {
   const auto put_floor = [&server](Gateway& gateway, MonotonicTime now) {
     const std::uint32_t floor = gateway.get_epoch_floor(now);
     return floor != 0 && server.records.put_record(kEpochFloorKey, {.version = floor});
   };
+  // A camera or a gateway of 0.5.0 reports a pin without a record.
+  const auto put_pins = [&server](Gateway& gateway, MonotonicTime /*now*/) {
+    bool has_changed = false;
+    for (const PinReport& pin : gateway.list_pins())
+      has_changed = server.records.put_record(make_pin_key(pin.camera), {.version = pin.version}) || has_changed;
+    return has_changed;
+  };
   asio::steady_timer timer(co_await asio::this_coro::executor);
   while (true) {
-    co_await wait_for_timer(timer, kEpochPollInterval);
+    co_await wait_for_timer(timer, kStatePollInterval);
     const bool has_risen = co_await server.call_gateway(put_floor);
-    if (has_risen) co_await server.save_records();
+    const bool has_new_pin = co_await server.call_gateway(put_pins);
+    if (has_risen || has_new_pin) co_await server.save_records();
   }
 }
 

@@ -9,7 +9,7 @@ namespace ridgeline {
 void restore_gateway_state(const SharedRecords& records, Gateway& gateway, MonotonicTime now);
 // Changes the pin and its record. Call confirm_records() after it.
 Task<> put_pin(ServerState& server, CameraId camera, bool is_pinned);
-// Stores Gateway::get_epoch_floor() whenever it has risen. Never returns.
-Task<> store_epoch_floors(ServerState& server);
+// Stores Gateway::get_epoch_floor() whenever it has risen, and the pins that no record has. Never returns.
+Task<> store_gateway_state(ServerState& server);
 
 }  // namespace ridgeline

@@ -15,7 +15,7 @@ constexpr Duration kUtcPollInterval = 100ms;
 // An ended session is remembered this long after its expiry, in case a gateway's clock is wrong.
 constexpr Duration kClockMargin = 7 * 24h;
 
-std::string make_session_key(const std::string& token) { return "ended_session/" + hash_api_token(token); }
+std::string make_session_key(const std::string& token) { return make_ended_session_key(hash_api_token(token)); }
 
 }  // namespace
 

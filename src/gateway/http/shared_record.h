@@ -31,6 +31,8 @@ class ListWriter {
 
   // Returns the successor of the list `base`, with a version of at least `min_version`.
   SharedRecord replace_items(SharedRecord base, const nlohmann::ordered_json& items, std::uint64_t min_version);
+  // The edit that made `record`, which replace_items() has returned.
+  [[nodiscard]] EditId get_edit(const SharedRecord& record) const { return {id_, record.seen_edits.at(id_)}; }
 
  private:
   std::uint64_t id_;

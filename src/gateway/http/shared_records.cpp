@@ -7,6 +7,7 @@
 
 #include "core/error.h"
 #include "runtime/text_file.h"
+#include "wire/ended_sessions.h"
 
 namespace ridgeline {
 namespace {
@@ -17,6 +18,7 @@ constexpr int kFileVersion = 1;
 // A message is this version and type, and then one record as JSON. One without a record ends the whole table.
 // A proposal has its record under "proposal", so 0.5.0 drops it.
 constexpr std::array<std::uint8_t, 2> kMessagePrefix{1, 192};
+constexpr std::string_view kEndedSessionPrefix = "ended_session/";
 
 json describe_record(const std::string& key, const SharedRecord& record) {
   json result{{"key", key}, {"version", record.version}, {"value", record.value}};
@@ -46,7 +48,16 @@ Message make_message(std::string_view text) {
   return message;
 }
 
+std::optional<EndedSession> convert_to_ended_session(const std::string& key, const SharedRecord& record) {
+  if (!key.starts_with(kEndedSessionPrefix) || !record.expiry) return std::nullopt;
+  return EndedSession{key.substr(kEndedSessionPrefix.size()), *record.expiry};
+}
+
 }  // namespace
+
+std::string make_ended_session_key(const std::string& token_hash) {
+  return std::string(kEndedSessionPrefix) + token_hash;
+}
 
 SharedRecords::SharedRecords(const std::filesystem::path& directory) {
   if (directory.empty()) return;
@@ -94,7 +105,32 @@ bool SharedRecords::handle_peer_message(NodeId peer, const Message& message) {
   }
 }
 
+void SharedRecords::handle_archive_connected(NodeId archive) {
+  archives_.insert(archive);
+  std::vector<EndedSession> sessions;
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [key, record] : records_) {
+    if (auto session = convert_to_ended_session(key, record)) sessions.push_back(*std::move(session));
+    if (sessions.size() == kMaxEndedSessionCount) send_(archive, encode_ended_sessions(std::exchange(sessions, {})));
+  }
+  if (!sessions.empty()) send_(archive, encode_ended_sessions(std::move(sessions)));
+}
+
+bool SharedRecords::handle_archive_message(const Message& message) {
+  const std::optional<std::vector<EndedSession>> sessions = parse_ended_sessions(message);
+  if (!sessions) return false;
+  bool has_changed = false;
+  for (const auto& [token_hash, expiry] : *sessions)
+    has_changed = put_record(make_ended_session_key(token_hash), {.expiry = expiry}) || has_changed;
+  if (has_changed) on_change_();
+  return true;
+}
+
 bool SharedRecords::put_record(const std::string& key, const SharedRecord& record) {
+  // A greater counter proves nothing, since it may be that of a competing edit at this gateway.
+  for (const auto& [writer, counter] : record.seen_edits) {
+    if (const auto proposal = proposals_.find({writer, counter}); proposal != proposals_.end()) proposal->second = true;
+  }
   const std::optional<SharedRecord> stored = find_record(key);
   std::optional<SharedRecord> merged = stored ? merge_records(*stored, record) : record;
   if (!merged) return false;
@@ -106,6 +142,9 @@ bool SharedRecords::put_record(const std::string& key, const SharedRecord& recor
   }
   // A peer's change is passed on too, since that peer may fail before it has told the others.
   for (const NodeId peer : peers_) send_(peer, message);
+  if (const std::optional<EndedSession> session = convert_to_ended_session(key, record)) {
+    for (const NodeId archive : archives_) send_(archive, encode_ended_sessions({*session}));
+  }
   return true;
 }
 
@@ -115,8 +154,14 @@ bool SharedRecords::replace_record(const std::string& key, std::uint64_t base_ve
 }
 
 void SharedRecords::propose_record(NodeId peer, const std::string& key, std::uint64_t base_version,
-                                   const SharedRecord& record) {
+                                   const SharedRecord& record, EditId edit) {
+  proposals_[edit] = false;
   send_(peer, make_message(json{{"proposal", describe_record(key, record)}, {"base_version", base_version}}.dump()));
+}
+
+bool SharedRecords::finish_proposal(EditId edit) {
+  const auto proposal = proposals_.extract(edit);
+  return proposal && proposal.mapped();
 }
 
 std::uint64_t SharedRecords::get_version(const std::string& key) const {

@@ -11,8 +11,11 @@
 
 namespace ridgeline {
 
+std::string make_ended_session_key(const std::string& token_hash);
+
 // A small key-value table that every gateway holds in memory and on disk: ended sessions and users' camera groups.
-// A gateway sends a peer the whole table when they connect, and passes on each change.
+// A gateway sends a peer the whole table when they connect, and passes on each change. It does the same with the
+// ended sessions toward the archive nodes.
 class SharedRecords final : public PeerExtension {
  public:
   using Send = std::function<void(NodeId peer, Message message)>;
@@ -24,13 +27,18 @@ class SharedRecords final : public PeerExtension {
   void start(Send send, std::size_t peer_count, std::function<void()> on_change);
   void handle_peer_connected(NodeId peer) override;
   bool handle_peer_message(NodeId peer, const Message& message) override;
+  void handle_archive_connected(NodeId archive) override;
+  bool handle_archive_message(const Message& message) override;
   // Merges `record` into the table. Returns false if that changes nothing.
   bool put_record(const std::string& key, const SharedRecord& record);
   // Puts the list `record` if the table has `base_version`. Returns whether the table now has `record`.
   bool replace_record(const std::string& key, std::uint64_t base_version, const SharedRecord& record);
   // Asks `peer` to call replace_record(). There is no reply: the version that `peer` then has arrives as any change
-  // does.
-  void propose_record(NodeId peer, const std::string& key, std::uint64_t base_version, const SharedRecord& record);
+  // does. `edit` is the one that made `record`.
+  void propose_record(NodeId peer, const std::string& key, std::uint64_t base_version, const SharedRecord& record,
+                      EditId edit);
+  // Call once after propose_record(). Returns whether `edit` has been applied, even if later ones have followed it.
+  bool finish_proposal(EditId edit);
 
   // On any thread.
   [[nodiscard]] std::optional<SharedRecord> find_record(const std::string& key) const;
@@ -51,6 +59,9 @@ class SharedRecords final : public PeerExtension {
   std::size_t peer_count_ = 0;
   std::set<NodeId> peers_;
   std::set<NodeId> synchronized_peers_;
+  std::set<NodeId> archives_;
+  // Whether each unfinished proposal has been applied.
+  std::map<EditId, bool> proposals_;
   std::atomic<bool> is_caught_up_ = false;
 
   mutable std::mutex mutex_;

@@ -1,4 +1,4 @@
-#include "camera/state_file.h"
+#include "core/state_file.h"
 
 #include <algorithm>
 #include <system_error>

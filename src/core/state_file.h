@@ -1,4 +1,4 @@
-// Small files that a camera node replaces as a whole. The functions block.
+// Small files that a node replaces as a whole. The functions block.
 #pragma once
 
 #include <optional>
