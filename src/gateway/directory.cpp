@@ -263,6 +263,11 @@ GapCause Directory::find_gap_cause(MonotonicTime now, const BlockHeader& next_he
   if (cause != GapCause::kRadioLoss || !picture) return cause;
   // The camera node restarted too quickly for a stall.
   if (next_header.id.epoch > picture->block.epoch) return GapCause::kNoRoute;
+  // The main stream may have resumed long before the substream's first keyframe.
+  const BlockId last_block = camera.chains.substream.get_last_block();
+  if (next_header.stream == StreamKind::kSubstream && last_block != BlockId{} &&
+      next_header.id.epoch > last_block.epoch)
+    return GapCause::kNoRoute;
   // A camera can leave a failed gateway before that gateway's peers know of the failure.
   return picture->gateway != self_ ? GapCause::kGatewayFailover : cause;
 }

@@ -41,6 +41,20 @@ TEST_P(StallCause, SourceThatPausesIsSilentFromTheFirstNotice) {
   EXPECT_THAT(list_causes(Kind::kStall), ElementsAre(GapCause::kCameraSilent));
 }
 
+TEST_P(StallCause, SubstreamThatResumesLongAfterARestartBlamesNoRadioLoss) {
+  camera.substream_block_bytes = 100;
+  cluster.run_for(3s);
+  camera.substream_block_bytes.reset();
+  camera.next_block = {8, 0};
+  camera.next_substream_block = {8, 1'000'000};
+  cluster.run_for(5s);
+  camera.substream_block_bytes = 100;
+  viewer.substream_records.clear();
+  cluster.run_for(2s);
+  ASSERT_EQ(viewer.substream_records.at(0).kind, Kind::kMissing);
+  EXPECT_EQ(viewer.substream_records[0].cause, GapCause::kNoRoute);
+}
+
 TEST_P(StallCause, ResumedSourceKeepsItsCauseWhileItsFirstBlockFills) {
   camera.sends_statuses = false;
   camera.next_capture_time = Duration::max();
