@@ -29,8 +29,22 @@
     shedding when the run ended at 30 s. So backfill does not start the shedding. This is one run of each.
   - Backfill without the 35 s wait, in three runs on the test's map: `never_saved` went from 5, 23 and 12 to 0, 22 and 17, and the saved ratio
     fell in all three. So the wait alone is not the cause there.
-- **Left to try.** Exclude backfill's airtime from the load cost that `compute_pressure()` uses. Let the probability of resuming rise with
-  the time spent shedding. Do not halve the backfill rate for an attempt that waited behind live video at a price between 15 and 100 ms.
-  Each affects the overload scenarios, and needs many seeds.
+- **Since [bug 336's fix](bug-336-heavy-rain-is-taken-for-dead-neighbors.md)**, seed 2 sheds nothing after the warm-up and passes. Seed 3 is 0.9995 viewable, and has 2 `never_saved`.
+- **Further attempts**, on seeds 1 to 10 of the test's map. None ended the symptom, and none was kept:
+
+  | change | runs with `never_saved` | saved | viewable |
+  | --- | --- | --- | --- |
+  | None | 3 | 0.972 | 0.895 |
+  | Backfill's airtime is not part of the load cost | 4 | 0.971 | 0.903 |
+  | Resuming becomes likelier with the time spent shedding | 3 | 0.973 | 0.898 |
+  | At a price of over 15 ms, the backfill's limit is at least 30 kB/s | 3 | 0.973 | 0.895 |
+  | On a saturated route, backfill always waits the 35 s | 4 | 0.968 | 0.899 |
+  | Random bids, so that some attempts complete | 3 | 0.971 | 0.897 |
+  | Backfill expires in relays after 3 s, not 1.5 s | 1 | 0.981 | 0.897 |
+
+  The last also took 22 seeds from 9 such runs to 4, and cost no live video in 24 runs with overload. But `funnel` still had 4 `never_saved` on seed 3, and the test's
+  seed passed with 0.889 saved, against 0.885. With 7 s, and matching timeouts in the camera and the gateway, 4 of those 9 runs still failed.
+- **Why.** On the test's seed, the stalled cameras' routes keep a price of about 50 to 200 ms and a load cost of 15 to 28, so live video leaves them hardly any airtime, although no camera sheds.
+  Saving a block for each camera in 15 s would probably have to displace live video.
 - **Test.** `Backfill.StallsOnARouteThatLiveVideoNearlyFills`, an expected failure, shows steps 3 and 4 with 24 cameras after a 4 s
   overload. No quick test shows steps 1 and 2.

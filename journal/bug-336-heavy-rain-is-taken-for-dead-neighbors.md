@@ -13,4 +13,6 @@
 | Variants of campaign seed 17156, the rule's purpose, with a freeze of over 5 s | 2 of 140 | 1 of 139 | 5 of 140 |
 | Their mean longest freeze, ms | 3,187 | 3,284 | 3,354 |
 
+- **Result.** `gateway_storm` meets its targets on the two seeds that missed them. Seeds 21 and 7002 are 0.972 and 0.966 viewable, against 0.945 and 0.933,
+  with a live ratio of 0.993 and 0.992 for the worst 1%, and a longest freeze of 533 ms. Of the other full-size scenarios, only `funnel` was run again.
 - **Test.** `Delivery.KeepsTheThroughputOfLoadedRoutesInHeavyRain`.

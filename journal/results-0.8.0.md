@@ -15,7 +15,7 @@ Three alternating runs each, on an otherwise idle 32-core EPYC guest, at 33d94b5
 | | 0.8.0 | 0.161, 0.158, 0.154 | 0.987, 0.987, 1 | 1,230, 1,312, 1,227 |
 
 All of the valley's footage was saved. 0.7.0's first run lost CPU time to other guests. `gateway_storm` had 0.962 to 0.976 viewable on
-0.5.0, so that loss came with 0.6.0 or 0.7.0. It was not traced.
+0.5.0, so that loss came with 0.6.0 or 0.7.0. It was [bug 336](bug-336-heavy-rain-is-taken-for-dead-neighbors.md), which has since been fixed.
 
 `funnel` ran on seeds 2 to 10. 0.7.0 failed `check` on three and 0.8.0 on one ([bug 314](bug-314-funnel-sheds-and-backfill-stalls.md)).
 Under 0.999 was viewable on three seeds in each.
