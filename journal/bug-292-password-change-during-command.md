@@ -9,5 +9,7 @@ Making the command wait for a response is bug 198.
 **Fixed for tokens.** After four refusals, a WS-Security token is sent only if the clocks' offset has changed, since it would otherwise
 be the same login. `OnvifDeviceTest.SendsNoFifthTokenIfACommandOverlapsThreeRejectedRequests` failed without this, and
 `LogsInAgainIfAClockStepHasFailedFourRequests` covers the other case.
+**Cost** (bug 361). A camera that refuses four overlapping valid tokens for a moment cannot be steered for 31 min, or until the node
+restarts. A locked account would stop its video too.
 **Open** for HTTP authentication. A camera may answer an expired nonce and a wrong password alike, with a new nonce and without `stale`.
 `OnvifDeviceTest.FailsFiveDigestLoginsIfACommandOverlapsThreeRejectedRequests` is the expected failure.

@@ -166,6 +166,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   void release_block(MonotonicTime now, const Block& block, MonotonicTime capture_time) {
     monitor.detect_pause(now);
     directory.record_media(now, block.header);
+    archive->record_camera_block(now, block.header.camera);
     hub.handle_local_block(now, block, capture_time);
     steering.handle_block(now, block.header, hub.has_demand(block.header.camera));
   }

@@ -211,8 +211,12 @@ void check_addresses(const fs::path& output_directory, const Registry& registry,
   if (!is_restored(output_directory, registry)) return;
   // By node name. The gateways disagree if one has missed its last action.
   std::map<std::string, std::set<std::string>> addresses;
+  // A backup may have a move that no node has applied.
+  Registry newest_copy = is_gateway_copy(registry) ? registry : Registry{};
   for (const fs::path& directory : list_node_directories(output_directory)) {
     if (!fs::exists(directory / kRegistryFile)) continue;
+    if (Registry copy = load_registry(directory / kRegistryFile); copy.serial > newest_copy.serial)
+      newest_copy = std::move(copy);
     const TomlTable root = TomlTable::parse_file(directory / "node.toml");
     const TomlTable wired = root.get_table("wired");
     addresses[root.require("node", root.find_string("node"))].insert(
@@ -227,7 +231,7 @@ void check_addresses(const fs::path& output_directory, const Registry& registry,
     std::set<std::string>& known = addresses[name];
     if (known.empty() || known.contains(address)) known = {address};
   }
-  const std::map<std::string, std::string> radio_addresses = read_recorded_addresses(registry, "radio");
+  const std::map<std::string, std::string> radio_addresses = read_recorded_addresses(newest_copy, "radio");
   std::vector<std::string> differences;
   for (const PlannedSite& site : plan.sites) {
     const auto recorded = radio_addresses.find(to_string(site.id));

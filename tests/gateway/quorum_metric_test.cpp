@@ -18,6 +18,14 @@ class QuorumMetricTest : public testing::Test {
   TestCluster cluster{2};
 };
 
+TEST_F(QuorumMetricTest, CountsACameraThatSendsOnlyProvisionalBlocks) {
+  cluster.add_camera(3, 0).gateway.reset();
+  cut_off_archive();
+  const MonotonicTime now = cluster.get_time(0);
+  cluster.get_receiver(0).listener.handle_provisional_block(now, cluster.capture_block(3), now);
+  EXPECT_EQ(count_cameras_without_quorum(), 1);
+}
+
 TEST_F(QuorumMetricTest, CountsACameraOnlyUntilItHasMovedToAnotherGateway) {
   TestCamera& camera = cluster.add_camera(3, 0);
   cut_off_archive();

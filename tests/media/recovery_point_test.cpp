@@ -8,6 +8,7 @@
 #include "media/ffmpeg/snapshot.h"
 #include "media/nal_unit.h"
 #include "media/video_fixture.h"
+#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -219,6 +220,22 @@ TEST_F(RecoveryPointTest, ShowsNoPartlyRefreshedPictureAtAnyFrameNumber) {
       EXPECT_GT(std::stod(report.substr(report.find("average:") + 8)), 35) << "PSNR in dB";
     }
   }
+}
+
+TEST_F(RecoveryPointTest, ShowsPartlyRefreshedPicturesAfterAGapWithBFrames) {
+  decoder_log_level = "fatal";
+  encode_video("video.mp4", kH264WithBFrames + " -bf 2 -g 30 -refs 1 -intra-refresh 1", 300);
+  const Hashes source_hashes = hash_pictures("video.mp4");
+  const Frames frames = read_file_frames("video.mp4", 300);
+  std::ptrdiff_t garbled_count = 0;
+  for (const std::size_t index : slice(find_keyframe_indexes(frames), 2, 8)) {
+    const auto begin_index = static_cast<std::ptrdiff_t>(index);
+    const Frames resumed = concatenate(slice(frames, 0, 40), slice(frames, begin_index, begin_index + 66));
+    const std::vector<std::ptrdiff_t> indexes = find_source_indexes(resumed, source_hashes);
+    ASSERT_THAT(indexes, testing::Contains(begin_index + 60)) << index;
+    garbled_count += std::ranges::count(indexes, -1);
+  }
+  EXPECT_KNOWN_BUG(360, garbled_count == 0);
 }
 
 TEST_F(RecoveryPointTest, HidesNoPictureAfterAPauseOfAnIntraRefreshEncoder) {

@@ -330,6 +330,23 @@ TEST_F(StrayBytesTest, DropsASliceThatAnInsertedByteTurnsIntoAnotherNalUnit) {
   }
 }
 
+// The payload then begins with the SSRC's last byte, or with the inserted one.
+TEST_F(StrayBytesTest, DropsAShiftedSliceThatEndsLikeAnSeiMessage) {
+  encoder_options = kH264 + " -slices 2";
+  start_stream(kFrameCount);
+  for (const auto& [offset, header] : {std::pair(6, 6), {6, 20}, {12, 20}}) {
+    play([&, insertion_offset = offset, type = header](std::size_t index, Bytes& packet) {
+      if (index != 34) return Bytes{};
+      packet.insert(packet.begin() + insertion_offset, 0x91);
+      packet.at(12) = static_cast<std::uint8_t>(type);
+      packet.back() = 0x80;
+      return Bytes{'\n'};
+    });
+    EXPECT_EQ(join_frame_data(frames),
+              join_frame_data(concatenate(slice(source_frames, 0, 34), slice(source_frames, 40, 60))));
+  }
+}
+
 TEST_F(PaddingTest, KeepsEveryFrameIfOneByteFollowsEveryPacketOrEveryFrame) {
   start_stream(kFrameCount);
   for (const Bytes& separator : {Bytes{0xFF}, Bytes{0x80}}) {

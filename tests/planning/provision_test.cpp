@@ -8,6 +8,7 @@
 #include "gateway/http/credentials.h"
 #include "planning/certificate.h"
 #include "planning/plan_fixture.h"
+#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -502,6 +503,29 @@ TEST_F(ProvisionTest, RefusesAnOutdatedRadioAddressAfterARestore) {
   provision_sites(sites + "10.64.0.4\nr2,relay,0,0.03,10.64.0.5\n");
   provision_sites(sites + "10.64.0.3\nr2,relay,0,0.03,10.64.0.5\n");
   EXPECT_EQ(read_file("pending/camera-0"), "restart 10.64.0.3 none 10.64.0.4\n");
+}
+
+TEST_F(ProvisionTest, NamesTheOldHostOfARadioNodeWhoseMoveOnlyTheBackupHas) {
+  const std::string& sites = kSitesBeforeCameraAddress;
+  provision_sites(sites + "10.64.0.3\n");
+  const auto old_files = read_files();
+  provision_sites(sites + "10.64.0.4\n");
+  restore_backup(read_file("registry.toml"));
+  write_files(old_files, "nodes/gateway-0/");
+  EXPECT_THAT([&] { provision_sites(sites + "10.64.0.4\n"); }, throws_config_error("c has address 10.64.0.3:7400."));
+  provision_sites(sites + "10.64.0.3\n");
+  provision_sites(sites + "10.64.0.4\n");
+  EXPECT_EQ(read_file("pending/camera-0"), "restart 10.64.0.4 none 10.64.0.3\n");
+}
+
+TEST_F(ProvisionTest, GivesNoActionForARemovalThatOnlyTheBackupHas) {
+  provision_sites(kSites + "r2,relay,0,0.03\n");
+  const auto old_files = read_files();
+  ASSERT_THAT(provision_sites(kSites, {.removed_labels = {"r2"}}), testing::Contains("remove relay-1"));
+  restore_backup(read_file("registry.toml"));
+  write_files(old_files, "nodes/gateway-0/");
+  const std::vector<std::string> actions = provision_sites(kSites);
+  EXPECT_KNOWN_BUG(356, std::ranges::count(actions, "remove relay-1") == 1);
 }
 
 TEST_F(ProvisionTest, AcceptsARadioAddressThatNoGatewaysCopyContradicts) {

@@ -14,13 +14,18 @@ constexpr std::size_t kMaxParameterSetBytes = 4096;
 // The last byte of an SEI message and of filler data.
 constexpr std::uint8_t kAlignedStopBit = 0x80;
 
+bool is_sei(Codec codec, ByteView nal_unit) {
+  return codec == Codec::kH264 ? (nal_unit[0] & 0x1F) == 6 : nal_unit[0] >> 1 == 39 || nal_unit[0] >> 1 == 40;
+}
+
 }  // namespace
 
 void StrayBytesFilter::push_packet(MonotonicTime now, ByteView data, const Bytes& stray_bytes) {
   if (data.empty()) return;
+  const std::optional<std::uint32_t> previous_ssrc = detector_.get_depacketizer().get_ssrc();
   detector_.add_packet(data);
   detector_.check_zero_padding(stray_bytes);
-  has_verified_end_ = verify_packet_end();
+  has_verified_end_ = verify_packet_end(previous_ssrc);
   held_bytes_ += data.size();
   held_packets_.push_back({{now, {data.begin(), data.end()}},
                            stray_bytes,
@@ -54,14 +59,19 @@ std::optional<StrayBytesFilter::Packet> StrayBytesFilter::pop_packet(MonotonicTi
   return std::nullopt;
 }
 
-bool StrayBytesFilter::verify_packet_end() {
+bool StrayBytesFilter::verify_packet_end(std::optional<std::uint32_t> previous_ssrc) {
   const RtpDepacketizer& depacketizer = detector_.get_depacketizer();
   const ByteView nal_unit = depacketizer.get_trailing_nal_unit();
   if (nal_unit.empty()) return depacketizer.has_ignored_packet();
   const Codec codec = depacketizer.get_codec();
-  if (is_parameter_set(classify_nal_unit(codec, nal_unit))) return record_parameter_set(nal_unit);
-  // The type alone may be a byte that was inserted before a slice. A delimiter has one byte behind its header.
-  return nal_unit.back() == kAlignedStopBit || nal_unit.size() <= get_nal_header_size(codec) + 1;
+  const NalKind kind = classify_nal_unit(codec, nal_unit);
+  if (is_parameter_set(kind)) return record_parameter_set(nal_unit);
+  // A delimiter has one byte behind its header.
+  if (nal_unit.size() <= get_nal_header_size(codec) + 1) return true;
+  // The type alone may be a byte that was inserted before a slice, or the SSRC's last if one was inserted in the
+  // header.
+  return (kind == NalKind::kPadding || is_sei(codec, nal_unit)) && nal_unit.back() == kAlignedStopBit &&
+         (!previous_ssrc || previous_ssrc == depacketizer.get_ssrc());
 }
 
 bool StrayBytesFilter::record_parameter_set(ByteView parameter_set) {

@@ -40,7 +40,7 @@ class StrayBytesFilter {
 
   // Whether the last packet is no video, or ends with a complete NAL unit other than a slice. No decoder verifies
   // those.
-  bool verify_packet_end();
+  bool verify_packet_end(std::optional<std::uint32_t> previous_ssrc);
   // Returns whether the SDP or an earlier packet had `parameter_set`, which damage would not give.
   bool record_parameter_set(ByteView parameter_set);
   [[nodiscard]] bool is_intact(const HeldPacket& held) const;
