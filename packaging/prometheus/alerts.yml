@@ -120,8 +120,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Gateway {{ $labels.instance }} drops blocks that the archive does not take, so cameras must resend them."
+      # If the cameras move to another gateway without a quorum, this one's alert lasts until that one's fires.
       - alert: RidgelineArchiveQuorumLost
-        expr: max by (instance) (ridgeline_gateway_archive_cameras_without_quorum) > 0
+        expr: |
+          max by (instance) (max_over_time(ridgeline_gateway_archive_cameras_without_quorum[2m])) > 0
+            and on () max(ridgeline_gateway_archive_cameras_without_quorum) > 0
         for: 1m
         labels: {severity: critical}
         annotations:

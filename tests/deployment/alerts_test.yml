@@ -134,6 +134,20 @@ tests:
             exp_annotations:
               summary: "A2 has not caught up with its peers, so some footage may lack its third copy."
 
+  - name: Cameras move to another gateway that has no quorum either
+    interval: 1m
+    input_series:
+      - {series: 'ridgeline_gateway_archive_cameras_without_quorum{instance="a"}', values: 2 2 2 0 0 0}
+      - {series: 'ridgeline_gateway_archive_cameras_without_quorum{instance="b"}', values: 0 0 0 2 0 0}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: RidgelineArchiveQuorumLost
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations:
+              summary: "Gateway a can write to too few archive nodes, so it saves no video of 2 cameras."
+      - {eval_time: 4m, alertname: RidgelineArchiveQuorumLost, exp_alerts: []}
+
   - name: Retention shrinks on one node, while another is steady and a new one still grows
     interval: 1m
     input_series:
