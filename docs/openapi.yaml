@@ -200,7 +200,7 @@ paths:
         - name: stream
           in: query
           description: >-
-            best is the substream while the main stream is absent, if both have the same codec. It starts at a keyframe
+            best is the substream while the main stream is absent or its GOP is broken, if both have the same codec. It starts at a keyframe
             dated at least 0.4 s after the main stream's end, and is delayed by 0.7 to 1.1 s, so that the main stream can
             return at a keyframe without repeating any time.
           schema: {type: string, enum: [main, substream, best], default: main}

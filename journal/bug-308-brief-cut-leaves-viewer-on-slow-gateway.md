@@ -6,8 +6,8 @@
 - **Cause.** A silent path was avoided like a slow one, although a dead path answers no redial anyway.
 - **Fix.** The client still leaves a silent path after 1 s, but its cameras return as soon as the gateway answers. Only a path that goes silent within 3 s of connecting,
   or at a retry, is avoided. A path on which one message has taken over 1 s is no alternative for 2 minutes.
-- **Tests.** `SlowPaths.ViewerReturnsFromASlowPathAfterABriefCutOfTheFastOne`, `SlowPaths.ViewerUsesTheSlowPathOnlyDuringCutsOfTheFastOne` and
-  `RenumberedGateways.PathThatDelaysALargeMessageIsNoAlternativeToADelayedOne`, which failed without the fix.
+- **Tests.** `SlowPaths.ViewerReturnsFromASlowPathAfterABriefCutOfTheFastOne`, which failed without the fix, `SlowPaths.ViewerUsesTheSlowPathOnlyDuringCutsOfTheFastOne` and
+  `RenumberedGateways.PathThatDelaysALargeMessageIsNoAlternativeToADelayedOne`.
 - **Measured.** Cuts of 1.2 s froze the programs' video for 1.5 to 2.1 s, and cuts of 2.2 s for 3 to 3.3 s, against 3.1 s in 0.7.0.
 - **Cost.** A path that loses only long packets is left twice before it is avoided. If the fast path itself delays video, the client still tries an unused slow one, at most
   once in 2 minutes.

@@ -6,3 +6,4 @@
 - **Fix.** Up to two paths that were slow do not count. A delay is remembered for 4 s, and a path that replaces a bad one must deliver live video or a notice within 2 s.
 - **Test.** `SlowPaths.ViewerReachesAThirdGatewayWhileTwoPathsAreSlow`, which failed without the fix, and `RenumberedGateways.LeavesADelayedPathOnceTheAlternativeHasBeenHealthyForLongEnough`.
 - **Cost.** On a line that is slow as a whole, a client keeps up to two more connections, and tries their gateways.
+- **The console** had it too. "reaches a third gateway while two paths are bad" in `web/tests/unit/failover.test.ts` failed without its fix.

@@ -58,12 +58,15 @@ class Watcher final : public ViewerClient::Listener {
       const bool requests_substream = policy.should_request_substream(now) && camera.playout.can_play_substream();
       const StreamChoice choice =
           requests_substream && policy.should_use_substream(now) ? StreamChoice::kSubstream : choice_;
-      if (camera.subscription == choice && camera.requests_substream == requests_substream) continue;
+      SubscriptionOptions options = Playout::make_options(choice);
+      options.requests_substream = options.requests_substream || requests_substream || camera.playout.needs_substream();
+      if (camera.subscription == choice && camera.requests_substream == requests_substream) {
+        client.set_substream_request(now, id, options.requests_substream);
+        continue;
+      }
       camera.subscription = choice;
       camera.requests_substream = requests_substream;
       camera.has_substream_started = false;
-      SubscriptionOptions options = Playout::make_options(choice);
-      options.requests_substream = options.requests_substream || requests_substream;
       options.is_recording = is_recording_;
       client.subscribe(now, id, options);
     }

@@ -108,6 +108,12 @@ bool Playout::can_play_substream(Codec codec) const {
   return codec == codecs_.main.value_or(codec);
 }
 
+bool Playout::needs_substream() const {
+  return choice_ == StreamChoice::kBest && main_arrival_time_ &&
+         input_times_.main - *main_arrival_time_ > kLiveDeadline && can_play_substream() &&
+         !find_keyframe(StreamKind::kMain, min_return_time_);
+}
+
 void Playout::remove_expired(MonotonicTime now) {
   // Past a block that has been returned whole, before it can expire.
   std::ignore = advance_to_next_piece();
@@ -201,6 +207,7 @@ std::optional<Playout::Piece> Playout::take_piece(MonotonicTime now) {
   ++position_->piece_index;
   unplayed_blocks_[position_->stream] = position_->block.get_successor();
   last_arrival_time_ = get_piece(*next).arrival_time;
+  if (next->stream == StreamKind::kMain) main_arrival_time_ = last_arrival_time_;
   if (next->stream == StreamKind::kSubstream) min_return_time_ = get_last_frame_time(piece) + compute_substream_skew();
   output_end_time_ = piece.capture_time + piece.frames.header.duration;
   return piece;

@@ -48,6 +48,9 @@ class Playout : public ViewerClient::Listener {
   [[nodiscard]] MonotonicTime get_release_time() const { return release_time_; }
   // False if the substream's last keyframe had another codec than the main stream that plays or is awaited.
   [[nodiscard]] bool can_play_substream() const { return !codecs_.substream || can_play_substream(*codecs_.substream); }
+  // With kBest: the main stream arrives, but a gap has broken its GOP. If that gap was on the wired side, the camera
+  // does not know of it, and sends its substream only on request.
+  [[nodiscard]] bool needs_substream() const;
 
  protected:
   // take_piece() may have a result.
@@ -104,6 +107,8 @@ class Playout : public ViewerClient::Listener {
   // Of the last piece that has been returned.
   MonotonicTime last_arrival_time_ = kDistantPast;
   MonotonicTime output_end_time_ = kDistantPast;
+  // Of the last piece of the main stream that has been returned.
+  std::optional<MonotonicTime> main_arrival_time_;
   // A main frame of this date or later follows every substream frame that has been returned.
   MonotonicTime min_return_time_ = kDistantPast;
   MonotonicTime release_time_ = kNever;

@@ -41,6 +41,16 @@ class ViewerClient::Implementation {
     route_subscription(now, camera, entry.first->second);
   }
 
+  void set_substream_request(MonotonicTime now, CameraId camera, bool is_requested) {
+    const auto entry = subscriptions_.find(camera);
+    if (entry == subscriptions_.end()) return;
+    Subscription& subscription = entry->second;
+    if (std::exchange(subscription.options.requests_substream, is_requested) == is_requested) return;
+    // As after a move, what is in transit is ignored, and the gateway continues from the cursors.
+    subscription.id = next_subscription_id_++;
+    send_subscription(now, camera, subscription);
+  }
+
   void unsubscribe(CameraId camera) {
     const auto entry = subscriptions_.extract(camera);
     if (!entry) return;
@@ -259,16 +269,23 @@ class ViewerClient::Implementation {
                                  (has_failed && (selector.is_retry(now, *connection) ||
                                                  selector.get_failure_cause(now) == GapCause::kSlowConnection));
     subscription.resume_deadline = may_be_bad_path && expects_media ? now + kLiveDeadline : kNever;
-    SubscribeStreams request{camera, subscription.id, subscription.options};
     for (const StreamKind stream : kStreamKinds) {
       StreamCursor& cursor = subscription.cursors[stream];
       if (has_failed || (is_return && !cursor.get_failover_cause()))
         cursor.mark_failover(selector.get_failure_cause(now));
+    }
+    send_subscription(now, camera, subscription);
+  }
+
+  void send_subscription(MonotonicTime now, CameraId camera, const Subscription& subscription) {
+    SubscribeStreams request{camera, subscription.id, subscription.options};
+    for (const StreamKind stream : kStreamKinds) {
+      const StreamCursor& cursor = subscription.cursors[stream];
       request.positions[stream] = cursor.get_position();
       if (subscription.options.has_stream(stream))
         request.lookback = std::max(request.lookback, cursor.compute_lookback(now));
     }
-    selector.send(connection, request);
+    selector.send(subscription.connection, request);
   }
 
   // If the next connection is delayed too, the previous one was slow, and not dead.
@@ -338,6 +355,10 @@ ViewerClient::~ViewerClient() = default;
 
 void ViewerClient::subscribe(MonotonicTime now, CameraId camera, SubscriptionOptions options) {
   implementation_->subscribe(now, camera, options);
+}
+
+void ViewerClient::set_substream_request(MonotonicTime now, CameraId camera, bool is_requested) {
+  implementation_->set_substream_request(now, camera, is_requested);
 }
 
 void ViewerClient::unsubscribe(MonotonicTime /*now*/, CameraId camera) { implementation_->unsubscribe(camera); }

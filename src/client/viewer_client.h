@@ -62,6 +62,8 @@ class ViewerClient final : public Node {
 
   // Replaces any subscription to `camera`. The first block of a keyframes-only one is the camera's latest keyframe.
   void subscribe(MonotonicTime now, CameraId camera, SubscriptionOptions options = {});
+  // Changes SubscriptionOptions::requests_substream. Unlike a new subscription, this repeats no GOP.
+  void set_substream_request(MonotonicTime now, CameraId camera, bool is_requested);
   void unsubscribe(MonotonicTime now, CameraId camera);
 
   // Requests one page. While ArchivePage::next is set, the caller passes it to another call when it is ready for more.

@@ -17,7 +17,7 @@ constexpr Duration kFrameInterval = 250ms;
 class PlayoutTest : public ::testing::Test {
  protected:
   Block make_frames(std::uint32_t sequence, StreamKind stream, std::uint16_t frame_count) const {
-    const bool is_keyframe = sequence % 2 == 0;
+    const bool is_keyframe = sequence % (stream == StreamKind::kMain ? main_gop_block_count : 2) == 0;
     const Codec codec = stream == StreamKind::kMain ? Codec::kH264 : substream_codec;
     Bytes media;
     for (int index = 0; index < frame_count; ++index) {
@@ -62,9 +62,22 @@ class PlayoutTest : public ::testing::Test {
 
   MonotonicTime now;
   std::size_t frame_bytes = 10;
+  std::uint32_t main_gop_block_count = 2;
   Codec substream_codec = Codec::kH264;
   Playout playout;
 };
+
+TEST_F(PlayoutTest, NeedsTheSubstreamFromAGapInALongGopToTheNextKeyframe) {
+  main_gop_block_count = 20;
+  std::vector<std::uint32_t> sequences;
+  // Neither the wait for the first keyframe nor an intact GOP needs it. Block 23 is lost.
+  for (std::uint32_t sequence = 10; sequence < 50; ++sequence) {
+    if (sequence != 23) add_block(sequence);
+    take_frames();
+    if (playout.needs_substream()) sequences.push_back(sequence);
+  }
+  EXPECT_THAT(sequences, ElementsAre(27, 28, 29, 30, 31, 32, 33, 34, 35, 36, 37, 38, 39));
+}
 
 TEST_F(PlayoutTest, ReturnsAnEarlyFrameAtOnceAndNotAgainWithItsBlock) {
   add_first_frame(0);

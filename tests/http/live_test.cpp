@@ -165,6 +165,38 @@ TEST_F(LiveTest, TransportStreamCarriesTheChosenStream) {
   EXPECT_EQ(send_get(kCameraPath + "/live.ts?stream=low").result_int(), 400);
 }
 
+// Sends GOPs of 4 s, each of which lacks its second block.
+class BrokenGopTest : public LiveTest {
+ protected:
+  std::jthread start_camera() {
+    start_cluster();
+    return std::jthread([this, blocks = make_blocks(10)](const std::stop_token& stop_token) {
+      constexpr std::uint32_t kGopBlockCount = 40;
+      for (std::uint32_t sequence = 0; !stop_token.stop_requested(); ++sequence) {
+        Block block = blocks[sequence % kGopBlockCount == 0 ? 0 : 1];
+        block.header.id.sequence = sequence;
+        if (sequence % kGopBlockCount != 1) gateways[0]->inject_live_block(block);
+        std::this_thread::sleep_for(100ms);
+      }
+    });
+  }
+};
+
+TEST_F(BrokenGopTest, BestTransportStreamRequestsTheSubstream) {
+  const std::jthread camera = start_camera();
+  RawConnection connection(get_url());
+  connection.start_stream(kCameraPath + "/live.ts?stream=best");
+  EXPECT_TRUE(wait_until([&] { return gateways[0]->substream_request_count > 0; }));
+}
+
+TEST_F(BrokenGopTest, WatchCommandRequestsTheSubstream) {
+  const std::jthread camera = start_camera();
+  EXPECT_TRUE(wait_until([&] {
+    run_ridgeline("watch 3 --stream best --duration-s 8 --endpoints endpoints.json");
+    return gateways[0]->substream_request_count > 0;
+  }));
+}
+
 TEST_F(LiveTest, RecordersGetVideoButDoNotCountAsWatching) {
   start_cluster();
   const std::jthread camera([this, keyframe = make_blocks(10)[0]](const std::stop_token& stop_token) {

@@ -101,7 +101,7 @@ class TestGateway final : public NodeThread, private Observer {
         gateway(make_context({Role::kGateway, index}, *server, *this), config,
                 [this](const NodeContext&, const MeshConfig&, CameraReceiver::Listener& listener) {
                   radio_listener = &listener;
-                  return std::make_unique<IdleReceiver>(steering_, epoch_floor);
+                  return std::make_unique<IdleReceiver>(steering_, epoch_floor, substream_request_count);
                 }) {
     addresses[{Role::kGateway, index}] = network_.get_listen_address();
     loop.start(gateway);
@@ -144,8 +144,8 @@ class TestGateway final : public NodeThread, private Observer {
   static constexpr SteeringController::Conditions kSteeringConditions{.primary = 0, .epoch = 1};
 
   struct IdleReceiver final : CameraReceiver {
-    IdleReceiver(std::optional<SteeringController>& controller, std::uint32_t& floor)
-        : steering(controller), epoch_floor(floor) {}
+    IdleReceiver(std::optional<SteeringController>& controller, std::uint32_t& floor, std::atomic<int>& request_count)
+        : steering(controller), epoch_floor(floor), substream_request_count(request_count) {}
 
     MonotonicTime poll(MonotonicTime now) override {
       return steering ? steering->poll(now, kSteeringConditions) : kNever;
@@ -155,6 +155,9 @@ class TestGateway final : public NodeThread, private Observer {
     }
     void set_camera_keys(const std::map<CameraId, Key>& /*camera_keys*/) override {}
     void set_watcher_count(MonotonicTime /*now*/, CameraId /*camera*/, int /*watcher_count*/) override {}
+    void set_substream_requested(MonotonicTime /*now*/, CameraId /*camera*/, bool is_requested) override {
+      substream_request_count += int{is_requested};
+    }
     void set_pinned(CameraId /*camera*/, bool /*is_pinned*/) override {}
     void mark_saved(CameraId /*camera*/, BlockId /*block*/) override {}
     void observe_epoch(CameraId /*camera*/, std::uint32_t /*epoch*/) override {}
@@ -166,6 +169,7 @@ class TestGateway final : public NodeThread, private Observer {
 
     std::optional<SteeringController>& steering;
     std::uint32_t& epoch_floor;
+    std::atomic<int>& substream_request_count;
   };
 
   void on_saved(CameraId /*camera*/, BlockId /*block*/) override { ++saved_count_; }
@@ -175,6 +179,7 @@ class TestGateway final : public NodeThread, private Observer {
   TcpNetwork network_;
 
  public:
+  std::atomic<int> substream_request_count = 0;
   // Used on the gateway's thread only.
   // What the gateway has restored.
   std::uint32_t epoch_floor = 0;

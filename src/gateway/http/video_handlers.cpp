@@ -54,9 +54,17 @@ Task<> handle_live_ts(Exchange& exchange) {
   audit_repeated_request(exchange, "watch", {{"camera", exchange.camera}});
   connection.limit_retransmissions();
   co_await connection.begin_stream(kMpegTsType);
+  bool needs_substream = false;
   while (true) {
     const MonotonicTime now = exchange.server.get_now();
-    if (const auto piece = playout.take_piece(now)) {
+    const auto piece = playout.take_piece(now);
+    if (playout.needs_substream() != needs_substream) {
+      needs_substream = !needs_substream;
+      host.use_client([&](ViewerClient& client, MonotonicTime time) {
+        client.set_substream_request(time, exchange.camera, needs_substream);
+      });
+    }
+    if (piece) {
       output.clear();
       mux_live_piece(*muxer, *piece, output);
       co_await write_live_video(connection, output, now, piece->capture_time, get_now);
