@@ -361,6 +361,16 @@ TEST_F(OnvifDeviceTest, SendsNoFifthTokenIfACommandOverlapsThreeRejectedRequests
   EXPECT_LT(rejected_token_count, 5);
 }
 
+TEST_F(OnvifDeviceTest, StopsSteeringAfterFourTokensWereRefusedForAMoment) {
+  ASSERT_EQ(run_operation({kReadPosition}).error, "");
+  clock_offset = 1h;
+  ASSERT_THAT(run_command_beside_three_samples(), testing::Each(HasSubstr("rejects")));
+  clock_offset = Duration::zero();
+  const std::string error = run_operation({kAim}).error;
+  ASSERT_THAT(error, testing::AnyOf("", HasSubstr("rejects")));
+  EXPECT_KNOWN_BUG(361, error.empty());
+}
+
 TEST_F(OnvifDeviceTest, LogsInAgainIfAClockStepHasFailedFourRequests) {
   ASSERT_EQ(run_operation({kReadPosition}).error, "");
   clock_offset = 1000h + 7min;
