@@ -262,6 +262,11 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
     writer.write_node(site, nodes_directory / make_directory_name(site.id), was_registered(site.id),
                       std::bind_front(record_change, site.id));
   }
+  // Before the gateways' copies are replaced, so that an interrupted run loses no action.
+  const std::map<NodeId, std::string> removed_hosts = find_unapplied_removals(output_directory, previous_registry);
+  for (const auto& [id, host] : removed_hosts) {
+    if (!host.empty() && !pending_actions.contains(id)) pending_actions.add_change(id, host, {NodeAction::kRemove});
+  }
   std::vector<std::string> renewed_labels;
   const auto record_renewal = [&](NodeId id) {
     record_change(id, {NodeAction::kReload});
@@ -291,6 +296,8 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
                was_registered(id) || fs::exists(directory)) {
       result.nodes.push_back({id, entry.label, NodeAction::kRemove, record_removal(id, directory, pending_actions)});
       fs::remove_all(directory);
+    } else if (removed_hosts.contains(id)) {
+      result.nodes.push_back({id, entry.label, NodeAction::kRemove, removed_hosts.at(id)});
     }
   }
   if (const std::size_t count = std::ranges::count_if(

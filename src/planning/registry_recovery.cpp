@@ -246,6 +246,26 @@ void check_addresses(const fs::path& output_directory, const Registry& registry,
   refuse_site_list_if_different(differences);
 }
 
+std::map<NodeId, std::string> find_unapplied_removals(const fs::path& output_directory, const Registry& registry) {
+  if (!is_restored(output_directory, registry)) return {};
+  std::vector<Registry> copies;
+  for (const fs::path& directory : list_node_directories(output_directory)) {
+    if (fs::exists(directory / kRegistryFile)) copies.push_back(load_registry(directory / kRegistryFile));
+  }
+  // The newest address replaces the others.
+  std::ranges::sort(copies, {}, &Registry::serial);
+  std::map<NodeId, std::string> hosts;
+  for (const Registry& copy : copies) {
+    for (const auto& [id, entry] : copy.entries) {
+      if (entry.is_removed || !registry.entries.at(id).is_removed) continue;
+      auto addresses = read_recorded_addresses(copy, is_wired(id.role) ? "wired" : "radio");
+      const std::optional<SocketAddress> address = SocketAddress::parse(addresses[to_string(id)]);
+      hosts[id] = address ? address->format_host() : "";
+    }
+  }
+  return hosts;
+}
+
 void record_addresses(const fs::path& output_directory, const NetworkMap& network) {
   std::string text;
   for (const auto& [name, addresses] : {std::pair("radio", &network.radio), {"wired", &network.wired}}) {

@@ -23,6 +23,11 @@ Registry open_registry(const std::filesystem::path& output_directory, const Plan
 void check_addresses(const std::filesystem::path& output_directory, const Registry& registry, const Plan& plan,
                      const NetworkMap& network);
 
+// After a restore, returns the nodes that `registry` has removed and a gateway's copy has not, so that they may still
+// run. Each has its host, or "" if that copy has no addresses.
+std::map<NodeId, std::string> find_unapplied_removals(const std::filesystem::path& output_directory,
+                                                      const Registry& registry);
+
 // Writes the addresses to a file of Registry::files. A gateway's node.toml has no serial, and only its neighbors' radio
 // addresses.
 void record_addresses(const std::filesystem::path& output_directory, const NetworkMap& network);

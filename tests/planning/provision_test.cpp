@@ -518,12 +518,42 @@ TEST_F(ProvisionTest, NamesTheOldHostOfARadioNodeWhoseMoveOnlyTheBackupHas) {
   EXPECT_EQ(read_file("pending/camera-0"), "restart 10.64.0.4 none 10.64.0.3\n");
 }
 
-TEST_F(ProvisionTest, GivesNoActionForARemovalThatOnlyTheBackupHas) {
-  provision_sites(kSites + "r2,relay,0,0.03\n");
+TEST_F(ProvisionTest, RepeatsARemovalThatOnlyTheBackupHas) {
+  const std::string sites = kSitesBeforeCameraAddress + "10.64.0.3\n";
+  provision_sites(sites + "r2,relay,0,0.03,10.64.0.4\n");
   const auto old_files = read_files();
-  ASSERT_THAT(provision_sites(kSites, {.removed_labels = {"r2"}}), testing::Contains("remove relay-1"));
+  // The node has applied neither its move nor its removal.
+  provision_sites(sites + "r2,relay,0,0.03,10.64.0.5\n");
+  provision_sites(sites, {.removed_labels = {"r2"}});
   restore_backup(read_file("registry.toml"));
   write_files(old_files, "nodes/gateway-0/");
+  EXPECT_THAT([&] { provision_sites(sites + "r2,relay,0,0.03,10.64.0.4\n"); }, throws_config_error("r2 is removed"));
+  EXPECT_FALSE(fs::exists(output_directory / "pending/relay-1"));
+  ASSERT_THAT(provision_sites(sites), testing::UnorderedElementsAre("restart gateway-0", "restart relay-0",
+                                                                    "restart camera-0", "remove relay-1"));
+  EXPECT_EQ(read_file("pending/relay-1"), "remove 10.64.0.4 none\n");
+  EXPECT_THAT(provision_sites(sites), IsEmpty());
+}
+
+TEST_F(ProvisionTest, DoesNotRepeatARemovalThatWasAppliedOrUndone) {
+  const std::string all_sites = kSites + "r2,relay,0,0.03\n";
+  const auto has_no_removal = testing::Each(testing::Not(testing::StartsWith("remove")));
+  provision_sites(all_sites);
+  provision_sites(kSites, {.removed_labels = {"r2"}});
+  provision_sites(kSites);
+  const std::string backup = read_file("registry.toml");
+  restore_backup(backup, "gateway-0");
+  EXPECT_THAT(provision_sites(kSites), has_no_removal);
+  provision_sites(all_sites);
+  restore_backup(backup, "gateway-0");
+  EXPECT_THAT([&] { provision_sites(kSites); }, throws_config_error("provisioned but not in the site list"));
+  EXPECT_THAT(provision_sites(all_sites), has_no_removal);
+}
+
+TEST_F(ProvisionTest, GivesNoActionForARemovalThatOnlyTheGatewaysHaveApplied) {
+  provision_sites(kSites + "r2,relay,0,0.03\n");
+  ASSERT_THAT(provision_sites(kSites, {.removed_labels = {"r2"}}), testing::Contains("remove relay-1"));
+  restore_backup(read_file("registry.toml"), "gateway-0");
   const std::vector<std::string> actions = provision_sites(kSites);
   EXPECT_KNOWN_BUG(356, std::ranges::count(actions, "remove relay-1") == 1);
 }
