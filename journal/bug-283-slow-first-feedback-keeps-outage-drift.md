@@ -8,6 +8,13 @@
 - **Test.** `OutageEndTest.SlowFirstExchangeDoesNotHideTheDrift`. Its first version paused the camera, and passed without the
   fix; it now holds back a status.
 - **Cost.** Up to 10 s of video cross the radio twice.
-- **Open.** If no exchange in those 10 s is that quick, the uncertainty that they leave together remains in the dates (bug 305), plus the
-  anchor's tolerance of 0.5 s, and nothing marks them. That exceeds 1 s once the route takes over 0.5 s each way.
-  `TimeRefinerTest.LeavesOverASecondOfDriftIfEveryExchangeIsSlow` is the expected failure. It was not shown on the real programs, and no fix was tried.
+- **If every exchange is slow.** The anchor's tolerance of 0.5 s added to the uncertainty that the 10 s leave (bug 305). With 700 ms each
+  way and a drift of 1.15 s, 94 blocks were over 1 s off, unmarked. Now a time outside the range steps if that sum exceeds 1 s. If an error of
+  over 1 s remains possible, a date mapping marks the end of the outage as estimated, also across a restart. Neither happens with an
+  uncertainty of up to 0.5 s. The cost is that right dates can be marked too.
+  `OutageEndTest.CorrectsDriftJustOutsideTheRangeOfSlowExchanges`, `MarksDatesIfTheRangeOfSlowExchangesHidesTheDrift` and
+  `MarksOfAnOutageSurviveARestart` failed without this. It was not shown on the real programs.
+- **Open.** If one way takes over 1 s, a time inside the range can be over 1 s off, and no exchange can tell. The footage after the outage
+  keeps that error, unmarked, since only a backfilled block has room for the mark. The first confirmed time marks nothing either.
+  Backfilling all footage while a route is that slow would double its load, and was not tried.
+  `OutageEndTest.MisdatesLaterFootageIfEachWayTakesOverASecond` is the expected failure.

@@ -71,6 +71,22 @@ void ClockRecorder::measure_drift(const UtcSample& sample) {
   if (std::abs(drift) <= kMaxClockDrift) history_.measured_drift = drift;
 }
 
+void ClockRecorder::add_imprecise_outage(const UtcSample& begin, const UtcSample& end, Duration max_error) {
+  // The error grows linearly, from that of `begin`.
+  constexpr Duration kBeginError = UtcAnchor::kMaxDateError / 2;
+  const double exact_fraction =
+      to_seconds(UtcAnchor::kMaxDateError - kBeginError) / to_seconds(max_error - kBeginError);
+  const double duration_s = to_seconds(end.time - begin.time);
+  history_.mappings.push_back({.boot_id = context_.boot_id,
+                               .begin_time = begin.time,
+                               .end_time = end.time,
+                               .origin_time = begin.time,
+                               .origin_utc = begin.utc,
+                               .drift = to_seconds(compute_offset_change(begin, end)) / duration_s,
+                               .exact_distance = from_seconds(duration_s * exact_fraction)});
+  request_write();
+}
+
 void ClockRecorder::map_date(BlockHeader& header, bool was_pending) const {
   for (const DateMapping& mapping : history_.mappings) {
     if (!mapping.covers(header)) continue;

@@ -14,6 +14,9 @@ class ClockRecorder {
 
   // `is_final` is true from the first sample on with which footage may be archived.
   void add_sample(MonotonicTime now, UtcTime utc, bool is_confirmed, bool is_final);
+  // Dates the footage between two samples of this boot, of which `end` may be off by `max_error`, and marks the part
+  // that may be off by over 1 s. Requires `max_error` to exceed that.
+  void add_imprecise_outage(const UtcSample& begin, const UtcSample& end, Duration max_error);
   // For a block that is about to be backfilled. Marks a date that may be off by over 1 s as an estimate.
   void map_date(BlockHeader& header, bool was_pending) const;
   // Dates the other blocks of that boot in line with one that the archive has.

@@ -52,10 +52,10 @@ void FootageStore::handle_feedback(MonotonicTime now, GatewayId gateway, const F
   const bool is_epoch_current = is_grant_accepted || (get_epoch() != 0 && feedback.granted_epoch <= get_epoch());
   const bool is_time_usable = feedback.is_utc_confirmed || !feedback.lacks_archive_quorum;
   std::optional<GatewayTime> time = GatewayTime{feedback.gateway_utc, feedback.utc_uncertainty};
-  if (is_time_usable && needs_precise_time(now, feedback))
-    time = time_refiner_.add_sample(now, *time, feedback.is_utc_confirmed);
+  const bool is_refined = is_time_usable && needs_precise_time(now, feedback);
+  if (is_refined) time = time_refiner_.add_sample(now, *time, feedback.is_utc_confirmed);
   const bool is_final = has_final_time_ || (is_epoch_current && is_time_usable && time);
-  if (time) update_dates(now, gateway, feedback, *time, is_final);
+  if (time) update_dates(now, gateway, feedback, *time, is_refined, is_final);
   if (is_grant_accepted) adopt_epoch(get_epoch() == 0 ? choose_first_epoch(now, feedback) : feedback.granted_epoch);
   if (is_final && !std::exchange(has_final_time_, true)) {
     spool_.require_verification();
@@ -89,7 +89,7 @@ bool FootageStore::needs_precise_time(MonotonicTime now, const FeedbackMessage& 
 }
 
 void FootageStore::update_dates(MonotonicTime now, GatewayId gateway, const FeedbackMessage& feedback, GatewayTime time,
-                                bool is_final) {
+                                bool is_refined, bool is_final) {
   if (is_final && !has_final_time_) utc_anchor_.allow_step();
   const bool was_confirmed = utc_anchor_.is_confirmed();
   const UtcTime previous_utc = has_final_time_ ? utc_anchor_.convert(now) : UtcTime{};
@@ -105,6 +105,7 @@ void FootageStore::update_dates(MonotonicTime now, GatewayId gateway, const Feed
     // The outage's drift remains to be corrected. With a gateway that saves, that cannot wait for a confirmed time.
     return;
   }
+  const Duration max_error = is_refined ? utc_anchor_.limit_error(now, time.utc, time.uncertainty).value_or(0us) : 0us;
   const Duration step = utc_anchor_.convert(now) - previous_utc;
   if (has_final_time_ && std::chrono::abs(step) >= kMinHoleDuration) {
     if (!was_confirmed) {
@@ -113,6 +114,11 @@ void FootageStore::update_dates(MonotonicTime now, GatewayId gateway, const Feed
       // The clock has drifted throughout the outage.
       spool_.correct_dates({{get_epoch(), feedback_sequence_}, end_sequence_, step, feedback_time_, now});
     }
+  }
+  if (has_final_time_ && was_confirmed && max_error > UtcAnchor::kMaxDateError) {
+    clock_recorder_.add_imprecise_outage({feedback_time_, previous_utc - (now - feedback_time_)},
+                                         {now, utc_anchor_.convert(now)}, max_error);
+    mapping_end_.reset();
   }
   if (!is_weaker) clock_recorder_.add_sample(now, utc_anchor_.convert(now), utc_anchor_.is_confirmed(), is_final);
   if (utc_anchor_.is_confirmed() && !was_confirmed) mapping_end_.reset();

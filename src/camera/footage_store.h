@@ -51,7 +51,7 @@ class FootageStore {
   // Whether the time of `feedback` would settle a correction of the spool.
   [[nodiscard]] bool needs_precise_time(MonotonicTime now, const FeedbackMessage& feedback) const;
   void update_dates(MonotonicTime now, GatewayId gateway, const FeedbackMessage& feedback, GatewayTime time,
-                    bool is_final);
+                    bool is_refined, bool is_final);
   [[nodiscard]] std::uint32_t choose_first_epoch(MonotonicTime now, const FeedbackMessage& feedback) const;
   void adopt_epoch(std::uint32_t epoch);
   [[nodiscard]] UtcTime get_provisional_time(MonotonicTime time) const;

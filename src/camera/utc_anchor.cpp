@@ -76,6 +76,15 @@ bool UtcAnchor::correct_drift(MonotonicTime now, UtcTime gateway_utc, Duration u
   return true;
 }
 
+std::optional<Duration> UtcAnchor::limit_error(MonotonicTime now, UtcTime gateway_utc, Duration uncertainty) {
+  const Duration offset = gateway_utc.time_since_epoch() - now.time_since_epoch();
+  const OffsetRange offsets{offset, offset + uncertainty};
+  const Duration error = compute_error(offsets);
+  if (error >= kStepThreshold) return std::nullopt;
+  if (error > 0us && error + uncertainty > kMaxDateError) offset_ = compute_target(offsets);
+  return std::max(offset_.value() - offsets.min, offsets.max - offset_.value());
+}
+
 Duration UtcAnchor::compute_target(const OffsetRange& offsets) const {
   return std::clamp(offset_.value_or(offsets.min), offsets.min, std::max(offsets.min, offsets.max - kUsualUncertainty));
 }

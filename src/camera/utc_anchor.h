@@ -14,6 +14,7 @@ class UtcAnchor {
  public:
   // After this long without a sample, the next confirmed one corrects at once what drift can explain.
   static constexpr Duration kMinOutage = 60s;
+  static constexpr Duration kMaxDateError = 1s;
 
   // The gateway's time at `now` is between `gateway_utc` and `uncertainty` later. The first sample that `is_confirmed`
   // by the wired majority corrects the time at once. From then on, other samples are ignored.
@@ -24,6 +25,10 @@ class UtcAnchor {
   // Ends an outage of a confirmed anchor with a time that is not confirmed, if drift can explain it. Returns whether it
   // did. The next confirmed sample then corrects the time at once.
   bool correct_drift(MonotonicTime now, UtcTime gateway_utc, Duration uncertainty);
+  // Call it after a sample that has corrected the time, or would have if it were further off. The tolerance for a step
+  // adds to `uncertainty`, so this steps if the time is outside the range and the sum exceeds kMaxDateError. Returns
+  // the largest error that the range leaves possible, or nothing if the sample was rejected.
+  std::optional<Duration> limit_error(MonotonicTime now, UtcTime gateway_utc, Duration uncertainty);
   // Lets the next sample correct the time at once, even if it is not confirmed.
   void allow_step() { is_step_allowed_ = true; }
   // Requires a sample.

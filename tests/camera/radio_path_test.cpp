@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <queue>
 #include <thread>
 
 #include "camera/camera.h"
@@ -11,6 +12,7 @@
 #include "media/frame_record.h"
 #include "mesh/fake_radio.h"
 #include "mesh/relay.h"
+#include "support/known_bug.h"
 #include "testbed/simulator/simulated_file_system.h"
 #include "wire/block_header.h"
 #include "wire/byte_mutations.h"
@@ -66,6 +68,12 @@ class ScriptedSource final : public VideoSource {
  private:
   std::int64_t frame_count_;
   Period stall_;
+};
+
+struct DelayedFrame {
+  MonotonicTime arrival_time;
+  std::size_t node_index = 0;
+  Bytes bytes;
 };
 
 struct OffsetWallClock final : WallClock {
@@ -146,6 +154,8 @@ class RadioPathTest : public testing::Test, public CameraReceiver::Listener {
     const std::array<Node*, 3> nodes = {camera.get(), relay.get(), receiver.get()};
     for (const MonotonicTime end_time = time + duration; time < end_time; time += 500us) {
       if (background_task && random.draw_bernoulli(0.2)) std::thread(std::exchange(background_task, {})).join();
+      for (; !delayed_frames.empty() && delayed_frames.front().arrival_time <= time; delayed_frames.pop())
+        nodes[delayed_frames.front().node_index]->handle_frame(time, time, delayed_frames.front().bytes);
       for (std::size_t sender = 0; sender < nodes.size(); ++sender) {
         nodes[sender]->poll(time);
         while (const auto transmission = radios[sender].take_transmission(time)) {
@@ -153,6 +163,10 @@ class RadioPathTest : public testing::Test, public CameraReceiver::Listener {
             if (index >= nodes.size() || transmission->receiver.value_or(kNodeIds[index]) != kNodeIds[index]) continue;
             if (index == 2 && held_statuses && has_kind(transmission->frame, PacketKind::kStatus)) {
               held_statuses->emplace_back(transmission->frame.begin(), transmission->frame.end());
+              continue;
+            }
+            if (link_delay > 0s) {
+              delayed_frames.push({time + link_delay, index, {transmission->frame.begin(), transmission->frame.end()}});
               continue;
             }
             const MonotonicTime arrival_time = time - (index == 2 ? gateway_socket_wait : 0s);
@@ -229,6 +243,9 @@ class RadioPathTest : public testing::Test, public CameraReceiver::Listener {
   // If set, the frames with statuses go here instead of to the gateway.
   std::optional<std::vector<Bytes>> held_statuses;
   Duration gateway_socket_wait{};
+  // If positive, every frame arrives after this delay, and none is lost.
+  Duration link_delay{};
+  std::queue<DelayedFrame> delayed_frames;
   bool answers_archive_queries = true;
   std::function<bool(BlockId)> refuses_block = [](BlockId /*block*/) { return false; };
   BackgroundRunner run_disk_task;
@@ -529,12 +546,12 @@ TEST_P(OutageDriftTest, IsCorrectedInTheFootageOfTheOutage) {
 
 class OutageEndTest : public RadioPathTest {
  protected:
-  // The camera's clock gains 2 s in 4 hours.
-  void run_outage() {
+  // The camera's clock gains `drift` in 4 hours.
+  void run_outage(Duration drift = 2s) {
     run_network(kCameraKey, 0);
     run_for(4s, 1);
     time += 4h;
-    wall_clocks[2].error = -2s;
+    wall_clocks[2].error = -drift;
     outage_end = {time, time + 8s};
     run_for(8s, 1);
   }
@@ -546,8 +563,36 @@ class OutageEndTest : public RadioPathTest {
       if (!outage_end.contains(header.capture_time)) continue;
       ++block_count;
       EXPECT_EQ(compute_date_error_s(header), 0);
+      EXPECT_FALSE(has_estimated_date(header));
     }
     EXPECT_GT(block_count, 0);
+  }
+
+  // `delay` applies to each way between the camera and the gateway.
+  void run_on_slow_route(Duration duration, Duration delay) {
+    link_delay = delay / 2;
+    run_for(duration);
+  }
+
+  // Of the archived blocks that were captured in `period`.
+  struct DateCounts {
+    int total = 0;
+    int estimated = 0;
+    // Off by over 1 s, and not marked.
+    int misdated = 0;
+  };
+  [[nodiscard]] DateCounts count_dates(Period period) const {
+    DateCounts counts;
+    for (const auto& [id, header] : headers) {
+      if (!period.contains(header.capture_time)) continue;
+      ++counts.total;
+      if (has_estimated_date(header)) {
+        ++counts.estimated;
+      } else if (std::chrono::abs(header.capture_utc - wall_clocks[2].get_utc(header.capture_time)) > 1s) {
+        ++counts.misdated;
+      }
+    }
+    return counts;
   }
 
   Period outage_end;
@@ -584,6 +629,54 @@ TEST_F(OutageEndTest, SlowFirstExchangeDoesNotHideTheDrift) {
   ASSERT_FALSE(statuses.empty());
   receiver->handle_frame(time, time, statuses.front());
   expect_corrected_dates();
+}
+
+TEST_F(OutageEndTest, CorrectsDriftJustOutsideTheRangeOfSlowExchanges) {
+  run_outage(1150ms);
+  run_on_slow_route(40s, 700ms);
+  const DateCounts counts = count_dates({outage_end.start, time});
+  EXPECT_GT(count_dates(outage_end).total, 10);
+  EXPECT_EQ(counts.misdated, 0);
+  EXPECT_EQ(counts.estimated, 0);
+}
+
+TEST_F(OutageEndTest, SlowRouteMarksNothingIfTheErrorIsWithinASecond) {
+  run_outage(0s);
+  run_on_slow_route(20s, 700ms);
+  expect_corrected_dates();
+}
+
+TEST_F(OutageEndTest, MarksDatesIfTheRangeOfSlowExchangesHidesTheDrift) {
+  run_outage(1100ms);
+  run_on_slow_route(30s, 1200ms);
+  run_on_slow_route(60s, 0s);
+  const DateCounts counts = count_dates(outage_end);
+  EXPECT_GT(counts.total, 10);
+  EXPECT_EQ(counts.estimated, counts.total);
+  const DateCounts early_counts = count_dates({kStartTime, kStartTime + 1h});
+  EXPECT_GT(early_counts.total, 20);
+  EXPECT_EQ(early_counts.estimated, 0);
+}
+
+TEST_F(OutageEndTest, MarksOfAnOutageSurviveARestart) {
+  run_outage(1100ms);
+  refuses_block = [](BlockId /*block*/) { return true; };
+  run_on_slow_route(30s, 1200ms);
+  boot_camera();
+  refuses_block = [](BlockId /*block*/) { return false; };
+  run_on_slow_route(60s, 0s);
+  const DateCounts counts = count_dates(outage_end);
+  EXPECT_GT(counts.total, 10);
+  EXPECT_EQ(counts.estimated, counts.total);
+}
+
+// A block that is archived live cannot be marked.
+TEST_F(OutageEndTest, MisdatesLaterFootageIfEachWayTakesOverASecond) {
+  run_outage(1100ms);
+  run_on_slow_route(40s, 1200ms);
+  const DateCounts counts = count_dates({time - 20s, time});
+  ASSERT_GT(counts.total, 0);
+  EXPECT_KNOWN_BUG(283, counts.misdated == 0);
 }
 
 TEST_F(RadioPathTest, DriftOfABootThatEndsInALongOutageIsCorrectedByTheNextBoot) {

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "camera/utc_anchor.h"
-#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -35,8 +34,8 @@ TEST_F(TimeRefinerTest, TimeoutKeepsThePrecisionOfEarlierSamples) {
   EXPECT_FALSE(add_sample(1s, {-400ms, 400ms}));
 }
 
-// Each way takes 700 ms. FootageStore marks no date that the anchor leaves as it is.
-TEST_F(TimeRefinerTest, LeavesOverASecondOfDriftIfEveryExchangeIsSlow) {
+// Each way takes 700 ms.
+TEST_F(TimeRefinerTest, LeavesUnderASecondOfDriftIfEveryExchangeIsSlow) {
   const auto get_utc = [&] { return UtcTime{now.time_since_epoch() + 1'800'000'000s}; };
   UtcAnchor anchor;
   anchor.add_sample(now, 0, get_utc() + 1150ms, /*is_confirmed=*/true);
@@ -44,7 +43,8 @@ TEST_F(TimeRefinerTest, LeavesOverASecondOfDriftIfEveryExchangeIsSlow) {
   ASSERT_FALSE(add_sample(0s, {-700ms, 700ms}));
   const ErrorRange errors = add_sample(TimeRefiner::kTimeout, {-700ms, 700ms}).value_or(ErrorRange{});
   anchor.add_sample(now, 0, get_utc() + errors.first, /*is_confirmed=*/true, errors.second - errors.first);
-  EXPECT_KNOWN_BUG(283, anchor.convert(now) - get_utc() <= 1s);
+  EXPECT_EQ(anchor.limit_error(now, get_utc() + errors.first, errors.second - errors.first), 700ms);
+  EXPECT_EQ(anchor.convert(now), get_utc());
 }
 
 TEST_F(TimeRefinerTest, PreciseIntersectionEndsTheWait) {
