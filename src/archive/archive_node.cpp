@@ -83,6 +83,7 @@ class ArchiveNode final : public Node {
   }
 
   void stop(MonotonicTime now) override {
+    if (server_) ended_sessions_.write_changes();
     server_.reset();
     SqliteDatabase::mark_closed(environment_.config.index_path);
     try {

@@ -45,14 +45,19 @@ bool EndedSessionStore::handle_message(MonotonicTime now, NodeId sender, const M
 MonotonicTime EndedSessionStore::save_changes(MonotonicTime now) {
   if (!has_changes_) return kNever;
   if (now < next_save_time_) return next_save_time_;
+  write_changes();
+  next_save_time_ = now + (has_changes_ ? kSaveRetryDelay : kSaveInterval);
+  return next_save_time_;
+}
+
+void EndedSessionStore::write_changes() {
+  if (!has_changes_) return;
   const Bytes encoded = encode_sessions().header;
   Bytes content;
   ByteWriter writer(content);
   writer.write(compute_checksum(encoded));
   writer.write_bytes(encoded);
   has_changes_ = !replace_state_file(*context_.file_system, kFileName, SharedBytes(std::move(content)));
-  next_save_time_ = now + (has_changes_ ? kSaveRetryDelay : kSaveInterval);
-  return next_save_time_;
 }
 
 std::vector<EndedSession> EndedSessionStore::merge_sessions(MonotonicTime now, std::vector<EndedSession> sessions) {

@@ -22,6 +22,8 @@ class EndedSessionStore {
   bool handle_message(MonotonicTime now, NodeId sender, const Message& message);
   // Writes the file if it has changed, and the last attempt is not recent. Blocks. Returns when to call again.
   MonotonicTime save_changes(MonotonicTime now);
+  // As save_changes(), but at once.
+  void write_changes();
 
  private:
   // Returns those that are new.

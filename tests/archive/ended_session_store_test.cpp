@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "archive/archive_cluster.h"
 #include "core/state_file.h"
 #include "testbed/simulator/simulated_file_system.h"
 
@@ -75,6 +76,20 @@ TEST_F(EndedSessionStoreTest, KeepsTheLatestSessionsBeyondItsLimit) {
   const std::vector<std::string> hashes = list_saved_hashes();
   ASSERT_EQ(hashes.size(), kMaxEndedSessionCount);
   EXPECT_EQ(hashes.front(), "1");
+}
+
+TEST(ArchiveEndedSessions, AreSavedAtAShutdown) {
+  ArchiveCluster cluster({.archive_count = 1});
+  ASSERT_TRUE(cluster.run_until_reconciled());
+  for (const char* token_hash : {"first", "second"}) {
+    cluster.get_gateway_endpoint().send(
+        {Role::kArchive, 0},
+        encode_ended_sessions({{token_hash, kStartUtc + cluster.get_time().time_since_epoch() + 1h}}));
+    cluster.run_for(100ms);
+  }
+  cluster.shut_down_node(0);
+  const SharedBytes content = read_state_file(cluster.get_disk(0), "ended-sessions").value();
+  EXPECT_THAT(std::string(content.view().begin(), content.view().end()), testing::HasSubstr("second"));
 }
 
 TEST_F(EndedSessionStoreTest, IgnoresADamagedFile) {

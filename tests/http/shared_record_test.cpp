@@ -21,6 +21,15 @@ ordered_json merge_values(const SharedRecord& first, const SharedRecord& second)
   return ordered_json::parse(merged.value);
 }
 
+// Returns a function that delivers `messages`.
+auto connect_records(SharedRecords& sender, SharedRecords& receiver, std::vector<Message>& messages) {
+  sender.start([&](NodeId /*peer*/, Message message) { messages.push_back(std::move(message)); }, 1, [] {});
+  sender.handle_peer_connected({});
+  return [&] {
+    for (const Message& message : std::exchange(messages, {})) receiver.handle_peer_message({}, message);
+  };
+}
+
 TEST(SharedRecordTest, GroupThatBothGatewaysChangedIsKeptTwice) {
   ListWriter first(1);
   ListWriter second(2);
@@ -98,13 +107,6 @@ TEST(SharedRecordTest, GatewaysConvergeOnAllAdditionsAndRemovals) {
 TEST(SharedRecordTest, ProposalSucceedsOnlyIfTheCoordinatorAppliedItEvenAfterALaterEdit) {
   SharedRecords coordinator({});
   SharedRecords proposer({});
-  const auto connect_records = [](SharedRecords& sender, SharedRecords& receiver, std::vector<Message>& messages) {
-    sender.start([&](NodeId /*peer*/, Message message) { messages.push_back(std::move(message)); }, 1, [] {});
-    sender.handle_peer_connected({});
-    return [&] {
-      for (const Message& message : std::exchange(messages, {})) receiver.handle_peer_message({}, message);
-    };
-  };
   std::vector<Message> proposals;
   std::vector<Message> changes;
   const auto deliver_proposals = connect_records(proposer, coordinator, proposals);
@@ -125,6 +127,28 @@ TEST(SharedRecordTest, ProposalSucceedsOnlyIfTheCoordinatorAppliedItEvenAfterALa
   EXPECT_TRUE(proposer.finish_proposal(writer.get_edit(applied)));
   EXPECT_FALSE(proposer.finish_proposal(writer.get_edit(refused)));
   EXPECT_EQ(proposer.find_record("groups").value().value, later.value);
+}
+
+TEST(SharedRecordTest, ExpiredRecordDoesNotCirculateBetweenGateways) {
+  SharedRecords first({});
+  SharedRecords second({});
+  std::vector<Message> to_second;
+  std::vector<Message> to_first;
+  const auto deliver_to_second = connect_records(first, second, to_second);
+  const auto deliver_to_first = connect_records(second, first, to_first);
+  const std::string key = make_ended_session_key("hash");
+  first.put_record(key, {.expiry = UtcTime{10s}});
+  // Each save erases the record before the peer's copy arrives.
+  for (int round = 0; round < 3; ++round) {
+    first.save_records(UtcTime{20s});
+    deliver_to_second();
+    second.save_records(UtcTime{20s});
+    deliver_to_first();
+  }
+  EXPECT_THAT(to_second, testing::IsEmpty());
+  // The clocks were wrong, and the user repeats the logout.
+  first.put_record(key, {.expiry = UtcTime{10s}});
+  EXPECT_TRUE(first.find_record(key));
 }
 
 // The gateway of 9fc46da wrote release_0.5.0/records.json. Never regenerate it.

@@ -139,6 +139,8 @@ bool SharedRecords::put_record(const std::string& key, const SharedRecord& recor
     const std::scoped_lock lock(mutex_);
     records_[key] = *std::move(merged);
     ++change_count_;
+    // Otherwise gateways would erase it and return it to each other without end.
+    if (expired_keys_.contains(key)) return false;
   }
   // A peer's change is passed on too, since that peer may fail before it has told the others.
   for (const NodeId peer : peers_) send_(peer, message);
@@ -178,7 +180,11 @@ std::optional<SharedRecord> SharedRecords::find_record(const std::string& key) c
 
 void SharedRecords::save_records(UtcTime now) {
   std::unique_lock lock(mutex_);
-  std::erase_if(records_, [now](const auto& entry) { return entry.second.expiry && *entry.second.expiry < now; });
+  std::erase_if(records_, [&](const auto& entry) {
+    const bool is_expired = entry.second.expiry && *entry.second.expiry < now;
+    if (is_expired) expired_keys_.insert(entry.first);
+    return is_expired;
+  });
   if (!has_unsaved_changes()) return;
   const std::map<std::string, SharedRecord> records = records_;
   const std::uint64_t change_count = change_count_;
