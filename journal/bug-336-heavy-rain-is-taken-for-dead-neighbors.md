@@ -4,7 +4,7 @@
 - **Cause.** One of [bug 35's](bug-035-long-freezes.md) fixes, in 0.7.0: while two next hops were silent, a link that was silent or had no recent ack got one packet at a time.
   That was meant for dead neighbors and a radio that has slowed. But a link is silent from its first timeout, so in heavy rain the rule held nearly always.
   Turning it off took a smaller `gateway_storm` from 0.698 to 0.869 viewable, where 0.5.0 has 0.874.
-- **Fix.** Only a silence of over 250 ms counts, and a link with a recent ack is never limited.
+- **Fix.** Only a silence of over 250 ms counts, and a link with a recent ack is never limited. [Bug 365](bug-365-slowed-radios-reroute-later.md) then lowered that to 60 ms; the figures below are for 250 ms.
 
 | in `simulate` | before | after | without the rule |
 | --- | --- | --- | --- |

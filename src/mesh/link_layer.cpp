@@ -13,6 +13,8 @@ constexpr int kAckDelayFrames = 3;
 constexpr Duration kMaxAckWait = 10ms;
 // The common neighbor of the previous probe may be in a fade itself, so its links count as this much longer.
 constexpr double kRepeatedViaFactor = 1.8;
+// Longer than most fades, and leaves time for several probes before the link goes down.
+constexpr Duration kLongSilence = 250ms;
 constexpr Duration kLateAckDelay = 100ms;
 constexpr Duration kNeighborTimeout = 120s;
 
@@ -337,7 +339,7 @@ void LinkLayer::send_probe(MonotonicTime now, Neighbor& neighbor) {
   neighbor.sender.record_probe(send_frame(now, neighbor.id, probe));
   // Once every packet has been resent, an answer matters only on a last hop, or to keep a one-way link from going down.
   const LinkSender& sender = neighbor.sender;
-  const bool needs_link = neighbor.id.role == Role::kGateway || sender.has_long_silence(now);
+  const bool needs_link = neighbor.id.role == Role::kGateway || sender.get_silence(now) > kLongSilence;
   const std::size_t frame_count = needs_link ? sender.get_unacked_count() : sender.get_in_flight_count();
   const Neighbor* const via = frame_count > 0 && !sender.is_slow() ? draw_common_neighbor(neighbor) : nullptr;
   if (!via) return;

@@ -65,8 +65,6 @@ class LinkSender {
   // The link is silent from when an ack is overdue until the next one arrives.
   [[nodiscard]] bool is_silent() const { return silence_time_ != kNever; }
   [[nodiscard]] Duration get_silence(MonotonicTime now) const { return is_silent() ? now - silence_time_ : 0us; }
-  // Longer than most fades, and leaves time for several probes before the link goes down.
-  [[nodiscard]] bool has_long_silence(MonotonicTime now) const { return get_silence(now) > 250ms; }
   [[nodiscard]] bool is_window_full() const { return frames_.size() >= window_size_; }
   [[nodiscard]] std::size_t get_unacked_count() const { return frames_.size(); }
   // The unacked frames that have not been queued again.

@@ -53,6 +53,8 @@ constexpr Duration kMaxInFlightTime = 30ms;
 // With fewer frames, one link in a fade would stop a slow radio.
 constexpr int kMinInFlightLimit = 16;
 constexpr Duration kUnverifiedLinkAge = 100ms;
+// Outlasts most fades of heavy rain. Waiting longer lets a relay fill a radio that has slowed.
+constexpr Duration kMinCountedSilence = 60ms;
 constexpr std::size_t kMaxCandidateCount = 16;
 
 // The logarithm of the factor by which the neighbor's present state lowers its weight.
@@ -158,7 +160,8 @@ Router::NextHop Router::draw_next_hop(MonotonicTime now, const Packet& packet, c
     if (!is_greedy_) cost += routing_cost + compute_link_cost(now, neighbor, frame_time);
     double weight = candidate.weight * (candidate.is_detour ? detour_factor : 1) * std::exp(-cost);
     in_flight_count += static_cast<int>(neighbor.sender.get_in_flight_count());
-    silent_link_count += neighbor.sender.has_long_silence(now) && neighbor.sender.get_unacked_count() > 0 ? 1 : 0;
+    silent_link_count +=
+        neighbor.sender.get_silence(now) > kMinCountedSilence && neighbor.sender.get_unacked_count() > 0 ? 1 : 0;
     if (neighbor.id == packet.avoided_hop) weight *= kAvoidedWeight;
     if (neighbor.sender.is_silent()) weight *= kSilentWeight;
     // The only way on may lead back through the node that sent this packet on a detour.

@@ -72,6 +72,31 @@ TEST(Delivery, KeepsTheThroughputOfLoadedRoutesInHeavyRain) {
   EXPECT_GE(run.get_figure("/viewable_ratio"), 0.9);
 }
 
+// Other seeds can still miss the limit, as bug 35 says.
+class SlowedRadios : public testing::TestWithParam<int> {};
+
+TEST_P(SlowedRadios, DoNotDelayReroutingAroundDeadRelays) {
+  const ScenarioRun run(R"(
+      warmup_s = 5
+      duration_s = 13
+      video = {bitrate_kbit_s = 400, bitrate_spread = 0.3, frame_rate = 10, substream_ratio = 0}
+      viewers.count = 3
+      event = [{at_s = 4, action = "kill", target = "busiest_relays:10"},
+               {at_s = 4, action = "throttle", target = "all_relays", factor = 0.012}]
+      [topology]
+      width_km = 15
+      height_km = 8
+      relay_count = 80
+      camera_count = 10
+      camera_hops = [3, 6]
+      gateway_positions_km = [[2, 2], [2, 6]]
+      )",
+                        {"seed=" + std::to_string(GetParam())});
+  EXPECT_EQ(run.get_figure("/violations/slow_reroute"), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SlowedRadios, testing::Range(1, 13));
+
 // Nodes send ack copies and probes into fades, so realized loss matches the mean only if fades are too short to detect.
 TEST(Delivery, RealizedLossMatchesTheMeanWithoutLongFades) {
   const ScenarioRun run(kSmallValley, {"radio.burst_ms=[0.1,0.1]"});
