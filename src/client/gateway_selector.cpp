@@ -7,6 +7,8 @@ namespace {
 
 // Three heartbeat intervals.
 constexpr Duration kResponseTimeout = 300ms;
+// Heartbeats this far apart have waited in a queue.
+constexpr Duration kQueuedInputInterval = 180ms;
 // Whatever is still in transit after this long is too old to show, so redialing loses nothing.
 constexpr Duration kRedialTimeout = 3s;
 // On a slow line, a keyframe can take that long, and a new connection would only start it again.
@@ -77,6 +79,7 @@ void GatewaySelector::count_message(MonotonicTime now, NodeId gateway, const Mes
   if (std::exchange(link->has_progress_report, is_progress_report) && is_progress_report) link->path.fault_time = now;
   if (message.body.size() < kLargeBodyBytes && now - link->last_input_time >= kDeadPathTimeout)
     link->cut_end_time = now;
+  if (message.body.empty() && now - link->last_input_time >= kQueuedInputInterval) link->queue_time = now;
   link->last_input_time = now;
   link->ack_sender.count_message(message);
   if (link == active_) last_active_input_time_ = now;
@@ -287,14 +290,16 @@ bool GatewaySelector::detect_bad_path(MonotonicTime now, Link& link, bool is_exp
   const bool is_slow = has_delay || now - link.delay_time < kDelayMemory;
   if (!link.heartbeat || (!is_slow && !is_dead) || has_failed(now, link)) return false;
   // The failback for a retry has closed the connection on the good path.
-  const Duration min_healthy_duration = is_retry(now, link.get_connection()) ? 0us : kFailbackDelay;
+  const bool is_retried = is_retry(now, link.get_connection());
+  const Duration min_healthy_duration = is_retried ? 0us : kFailbackDelay;
   const bool has_alternative = std::ranges::any_of(links_, [&](const Link& other) {
+    // That connection probably shares the bottleneck, and a move would freeze the picture for seconds.
+    if (is_slow && !is_retried && now - other.queue_time < kSlowLineMemory) return false;
     return &other != &link && other.is_responsive(now) && other.healthy_since <= now - min_healthy_duration &&
            now - other.path.fault_time >= kPathFaultMemory && !is_avoided(now, other);
   });
   // A path that was cut answers no redial until it works again, and the alternative may be slow.
-  const bool is_cut =
-      !is_slow && link.last_input_time - link.connect_time >= kLossyPathUptime && !is_retry(now, link.get_connection());
+  const bool is_cut = !is_slow && link.last_input_time - link.connect_time >= kLossyPathUptime && !is_retried;
   if (is_cut) {
     if (has_alternative) presumed_failure_time_ = now;
     return has_alternative;
@@ -307,9 +312,8 @@ bool GatewaySelector::detect_bad_path(MonotonicTime now, Link& link, bool is_exp
     return false;
   }
   path.fault_time = now;
-  path.avoidance_duration = is_retry(now, link.get_connection())
-                                ? std::min(kAvoidanceFactor * path.avoidance_duration, kMaxAvoidance)
-                                : kMinAvoidance;
+  path.avoidance_duration =
+      is_retried ? std::min(kAvoidanceFactor * path.avoidance_duration, kMaxAvoidance) : kMinAvoidance;
   path.avoidance_end_time = now + path.avoidance_duration;
   (is_dead ? presumed_failure_time_ : slow_failure_time_) = now;
   return true;

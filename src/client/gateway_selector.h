@@ -103,6 +103,8 @@ class GatewaySelector {
     MonotonicTime connect_time = kDistantPast;
     // When input last resumed after a silence that no large message explains.
     MonotonicTime cut_end_time = kDistantPast;
+    // When a message without a body last arrived late.
+    MonotonicTime queue_time = kDistantPast;
     MonotonicTime last_input_time = kDistantPast;
     MonotonicTime heartbeat_send_time = kDistantPast;
     // Since when the link has been responsive and its gateway not isolated; kNever if it is not.

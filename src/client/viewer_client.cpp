@@ -282,7 +282,8 @@ class ViewerClient::Implementation {
     for (const StreamKind stream : kStreamKinds) {
       const StreamCursor& cursor = subscription.cursors[stream];
       request.positions[stream] = cursor.get_position();
-      if (subscription.options.has_stream(stream))
+      // If the whole line is slow, catching up would make the next seconds of video late too.
+      if (subscription.options.has_stream(stream) && cursor.get_failover_cause() != GapCause::kSlowConnection)
         request.lookback = std::max(request.lookback, cursor.compute_lookback(now));
     }
     selector.send(subscription.connection, request);

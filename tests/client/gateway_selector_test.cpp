@@ -74,6 +74,18 @@ TEST_F(RenumberedGateways, LeavesADelayedPathOnceTheAlternativeHasBeenHealthyFor
   EXPECT_EQ(connection.value().gateway, get_address(1));
 }
 
+TEST_F(RenumberedGateways, PathWhoseHeartbeatsWaitInAQueueIsNoAlternativeToADelayedOne) {
+  run_for(10s);
+  for (int index = 0; index < 10; ++index) {
+    // All connections share the queue.
+    now += 200ms;
+    run_for(1s);
+    selector.record_delay(connection.value());
+    run_for(100ms);
+    ASSERT_EQ(connection.value().gateway, get_address(0));
+  }
+}
+
 TEST_F(RenumberedGateways, PathThatDelaysALargeMessageIsNoAlternativeToADelayedOne) {
   for (const int report_count : {1, 2}) {
     run_for(200s);

@@ -1,5 +1,6 @@
 // One wired path is slow or dead, while the others work.
 #include "gateway/test_cluster.h"
+#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -175,6 +176,35 @@ TEST_P(SlowGatewayLine, OnlyALongSilenceOpensATunnel) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Gateways, SlowGatewayLine, ::testing::Values(0, 1));
+
+// By how much a second gateway prolongs the longest freeze. The simulator shares a line fairly among its connections.
+double measure_extra_freeze_s(DataRate line_rate, std::size_t extra_keyframe_bytes) {
+  const auto measure_freeze = [&](const std::vector<GatewayId>& gateways) {
+    TestCluster cluster(2);
+    cluster.add_camera(0, 0).block_bytes = kBlockBytes;
+    cluster.cameras.at(0).extra_keyframe_bytes = extra_keyframe_bytes;
+    TestViewer& viewer = cluster.add_viewer(gateways);
+    cluster.run_for(2s);
+    viewer.subscribe(0, {.has_recovered_blocks = true});
+    cluster.run_for(5s);
+    viewer.host.endpoint->status.link_rate = line_rate;
+    cluster.run_for(30s);
+    return find_longest_freeze(viewer, 0);
+  };
+  return to_seconds(measure_freeze({0, 1}) - measure_freeze({0}));
+}
+
+TEST(SlowLine, ChangeOfGatewayDoesNotCatchUp) {
+  for (const std::int64_t rate_bit_s : {700'000, 900'000, 1'100'000, 1'300'000})
+    EXPECT_LT(measure_extra_freeze_s({rate_bit_s}, 0), 1) << rate_bit_s << " bit/s";
+}
+
+TEST(SlowLine, ChangeOfGatewayFreezesVideoWithLargeKeyframes) {
+  const double extra_freeze_s = measure_extra_freeze_s({900'000}, 100'000);
+  // Video resumes.
+  ASSERT_LT(extra_freeze_s, 10);
+  EXPECT_KNOWN_BUG(363, extra_freeze_s < 1);
+}
 
 TEST(SlowPaths, ViewerUsesBothGatewaysIfNeitherPathCarriesAllCameras) {
   TestCluster cluster(2);

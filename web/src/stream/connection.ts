@@ -50,6 +50,8 @@ export class Connection {
   hasNewDelay = false;
   /** When a small message last ended a long silence. */
   cutEndTimeMs = -Infinity;
+  /** When a message without media last arrived late. */
+  queueTimeMs = -Infinity;
   lastMediaTimeMs = -Infinity;
   private readonly socket: Socket;
   private receivedBytes = 0;

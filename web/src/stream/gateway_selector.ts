@@ -28,6 +28,8 @@ const MAX_AVOIDANCE_MS = 480_000;
 const AVOIDANCE_FACTOR = 4;
 /** For this long after its own fault, a path is no alternative. That ends the attempts on a line that is slow as a whole. */
 const PATH_FAULT_MEMORY_MS = 120_000;
+/** A queue delays heartbeats unevenly only while it fills. */
+const QUEUE_MEMORY_MS = 10_000;
 /** A camera that has left a gateway often returns to it. */
 const UNUSED_LINK_TIMEOUT_MS = 10_000;
 /** The active gateway and one standby. */
@@ -239,6 +241,8 @@ export class GatewaySelector {
       (other) =>
         other !== link &&
         other.connection?.isResponsive(nowMs) &&
+        // Otherwise it probably shares the bottleneck, and a move would freeze the picture for seconds.
+        (isExpired || nowMs - other.connection.queueTimeMs >= QUEUE_MEMORY_MS) &&
         nowMs - other.connection.healthySinceMs >= FAILBACK_DELAY_MS &&
         nowMs - other.pathFaultTimeMs >= PATH_FAULT_MEMORY_MS &&
         !this.isAvoided(nowMs, other.connection),
@@ -253,7 +257,8 @@ export class GatewaySelector {
       this.endAvoidance(nowMs);
       return false;
     }
-    if (!isExpired && nowMs - connection.lastMediaTimeMs < MIN_MEDIA_SILENCE_MS) return false;
+    const minSilenceMs = this.isLineSlow ? SILENCE_TIMEOUT_MS : MIN_MEDIA_SILENCE_MS;
+    if (!isExpired && nowMs - connection.lastMediaTimeMs < minSilenceMs) return false;
     link.avoidanceMs = this.isRetry(nowMs, connection)
       ? Math.min(AVOIDANCE_FACTOR * link.avoidanceMs, MAX_AVOIDANCE_MS)
       : MIN_AVOIDANCE_MS;

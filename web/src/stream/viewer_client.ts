@@ -29,6 +29,8 @@ const LARGE_BODY_BYTES = 32 << 10;
 const LAST_RESORT_DELAY_MS = 1000;
 /** A shorter silence does not make video late. */
 const MIN_CUT_MS = 1000;
+/** Heartbeats this far apart have waited in a queue. */
+const QUEUED_INPUT_INTERVAL_MS = 180;
 /** Tolerates the rounding of this computer's clock. */
 const MAX_CLOCK_ERROR_MS = 50;
 /** A clock that keeps losing time must not interrupt the video all the time. */
@@ -197,6 +199,7 @@ export class ViewerClient implements ConnectionListener {
     if (isLarge && silenceMs >= RESPONSE_TIMEOUT_MS) this.slowConnectionTimeMs = nowMs;
     if (!isLarge && silenceMs >= MIN_CUT_MS) connection.cutEndTimeMs = nowMs;
     if ("block" in message) connection.lastMediaTimeMs = nowMs;
+    else if (silenceMs >= QUEUED_INPUT_INTERVAL_MS) connection.queueTimeMs = nowMs;
     if ("block" in message && silenceMs >= RESPONSE_TIMEOUT_MS) this.delayTimeMs = nowMs;
     // Timers are throttled in a hidden tab, but messages are not.
     if (message.type === "heartbeat") this.poll();
@@ -315,7 +318,11 @@ export class ViewerClient implements ConnectionListener {
     // No later block ends a still's stall, but the new gateway repeats one that still applies.
     if (hasFailed && options.isKeyframesOnly) cursors.main.stallCause = null;
     const positions = STREAM_KINDS.map((stream) => cursors[stream].getPosition());
-    const lookbackMs = Math.max(0, ...listStreams(options).map((stream) => cursors[stream].computeLookbackMs(nowMs)));
+    // If the whole line is slow, catching up would make the next seconds of video late too.
+    const lookbackMs =
+      cursors.main.failoverCause === "slow_connection"
+        ? 0
+        : Math.max(0, ...listStreams(options).map((stream) => cursors[stream].computeLookbackMs(nowMs)));
     connection.send({ type: "subscribe", camera, subscription: id, options, positions, lookbackMs });
   }
 

@@ -115,6 +115,24 @@ it("stays away from a bad path after one cut of the good one", () => {
   assert.deepEqual(listActiveIndices(network, 30_000, [0]), [1]);
 });
 
+it("keeps its gateway if the other's heartbeats wait in a queue too", () => {
+  const { network } = startStream();
+  listActiveIndices(network, 5000, []);
+  while (network.nowMs < 20_000) {
+    network.nowMs += 200;
+    assert.deepEqual(listActiveIndices(network, network.nowMs + 1000, [0]), [0]);
+  }
+});
+
+it("keeps its gateway while a slow line delivers a block every 2 s", () => {
+  const { network } = startStream();
+  listActiveIndices(network, 5000, []);
+  while (network.nowMs < 30_000) {
+    listActiveIndices(network, network.nowMs + 200, [], WIRE_CAUSES.indexOf("slow_connection"));
+    assert.deepEqual(listActiveIndices(network, network.nowMs + 2000, [0]), [0]);
+  }
+});
+
 it("reaches a third gateway while two paths are bad, and returns to it after a retry", () => {
   const { network } = startStream(3);
   listActiveIndices(network, 5000, []);
