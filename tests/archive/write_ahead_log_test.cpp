@@ -6,6 +6,7 @@
 
 #include "archive/archive_cluster.h"
 #include "archive/sqlite_database.h"
+#include "support/known_bug.h"
 #include "support/temporary_directory.h"
 
 namespace ridgeline::archive {
@@ -76,7 +77,8 @@ TEST_F(ArchiveWriteAheadLog, FlippedBitIsNotCheckpointedIntoTheIndex) {
   expect_right_sum_or_detection(path);
 }
 
-TEST(ArchiveRestoredLog, HidesNoFootageOfANodeThatWasShutDown) {
+// Repeatedly ends a node with `end_node`, and restores an older log. Returns whether all footage stays readable.
+bool is_footage_readable_after_restores(void (ArchiveCluster::*end_node)(std::uint32_t)) {
   const TemporaryDirectory directory;
   const std::string index_path = directory.get_path() / "index.sqlite";
   ArchiveCluster cluster({.archive_count = 1, .segment_bytes = 20'000});
@@ -90,13 +92,23 @@ TEST(ArchiveRestoredLog, HidesNoFootageOfANodeThatWasShutDown) {
         fs::copy_file(index_path + "-wal", directory.get_path() / "backup", fs::copy_options::overwrite_existing);
     }
     cluster.run_for(1s);
-    cluster.shut_down_node(0);
+    (cluster.*end_node)(0);
     fs::copy_file(directory.get_path() / "backup", index_path + "-wal", fs::copy_options::overwrite_existing);
     cluster.start_node(0);
-    ASSERT_TRUE(cluster.run_until_reconciled());
-    for (CameraId camera = 0; camera < kCameraCount; ++camera)
-      ASSERT_EQ(cluster.read_blocks({.camera = camera}).sequences, make_sequences(0, end)) << "camera " << camera;
+    EXPECT_TRUE(cluster.run_until_reconciled());
+    for (CameraId camera = 0; camera < kCameraCount; ++camera) {
+      if (cluster.read_blocks({.camera = camera}).sequences != make_sequences(0, end)) return false;
+    }
   }
+  return true;
+}
+
+TEST(ArchiveRestoredLog, HidesNoFootageOfANodeThatWasShutDown) {
+  EXPECT_TRUE(is_footage_readable_after_restores(&ArchiveCluster::shut_down_node));
+}
+
+TEST(ArchiveRestoredLog, HidesFootageOfANodeThatHasCrashed) {
+  EXPECT_KNOWN_BUG(352, is_footage_readable_after_restores(&ArchiveCluster::stop_node));
 }
 
 TEST_F(ArchiveWriteAheadLog, IsRecoveredAfterACrashThatFollowsAShutdown) {
