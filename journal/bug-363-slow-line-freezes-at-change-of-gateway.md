@@ -6,6 +6,7 @@
 - **Fix.** A standby whose heartbeats have waited in a queue within 10 s is no alternative to a slow path. A move from a slow path does not catch up. On a slow line, the console leaves a path only after 3 s without media.
 - **Measured.** With a FIFO queue of 200 ms, `watch` froze for at most 2.6 s at 900 and 1,100 kbit/s (three runs). The console's client froze for 2.3 s at 800 kbit/s (three runs) and 6.5 s at 600 (two), as in 0.7.0.
 - **Tests.** `SlowLine.ChangeOfGatewayDoesNotCatchUp` and the two tests "keeps its gateway" in `web/tests/unit/failover.test.ts` failed without the fix. `RenumberedGateways.PathWhoseHeartbeatsWaitInAQueue…` covers the standby's rule in C++.
-- **Cost.** A client whose good path has over 80 ms of jitter stays on a slow one, as in 0.7.0.
+- **Cost.** A client whose good path has over 80 ms of jitter, or loses packets, stays on a slow one as in 0.7.0, until that freezes for 4 s ([bug 369](bug-369-lossy-good-path-is-no-alternative.md)).
+  With that limit, one run at 900 kbit/s froze for 7.6 s again, and two at 1,100 kbit/s for 1.8 s.
 - **Open.** A queue that is shared fairly, or that fills slowly, does not show on the standby. At 700 kbit/s, `watch` still moved and froze for 16 s in three of six runs; 0.7.0 froze for 9 s in one of six. `SlowLine.ChangeOfGatewayFreezesVideoWithLargeKeyframes` is the expected failure.
 - **Tried.** Moving only after 3 s without timely media gave 0.7.0's freezes, but kept `watch` on a moderately slow path for good, which is bug 277. That lasting loss is worse, so its fix stays.

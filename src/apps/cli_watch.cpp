@@ -59,11 +59,12 @@ class Watcher final : public ViewerClient::Listener {
       const StreamChoice choice =
           requests_substream && policy.should_use_substream(now) ? StreamChoice::kSubstream : choice_;
       SubscriptionOptions options = Playout::make_options(choice);
-      options.requests_substream = options.requests_substream || requests_substream || camera.playout.needs_substream();
+      options.requests_substream = options.requests_substream || requests_substream;
       if (camera.subscription == choice && camera.requests_substream == requests_substream) {
-        client.set_substream_request(now, id, options.requests_substream);
+        client.set_substream_request(now, id, options.requests_substream || camera.playout.needs_substream());
         continue;
       }
+      camera.playout.handle_new_subscription();
       camera.subscription = choice;
       camera.requests_substream = requests_substream;
       camera.has_substream_started = false;

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kResponseTimeout = 300ms;
 // Heartbeats this far apart have waited in a queue.
 constexpr Duration kQueuedInputInterval = 180ms;
+// A lost heartbeat looks the same, so a queue excuses a path only while it delivers live video this often.
+constexpr Duration kMaxFreezeDuration = 4s;
 // Whatever is still in transit after this long is too old to show, so redialing loses nothing.
 constexpr Duration kRedialTimeout = 3s;
 // On a slow line, a keyframe can take that long, and a new connection would only start it again.
@@ -100,6 +102,10 @@ void GatewaySelector::handle_identity(NodeId gateway, GatewayId id) {
 
 void GatewaySelector::record_delay(const Connection& connection) {
   if (is_open(connection)) find_link(connection.gateway)->has_new_delay = true;
+}
+
+void GatewaySelector::record_live_media(MonotonicTime now, NodeId gateway) {
+  if (Link* link = find_link(gateway)) link->live_time = now;
 }
 
 bool GatewaySelector::poll(MonotonicTime now) {
@@ -292,9 +298,10 @@ bool GatewaySelector::detect_bad_path(MonotonicTime now, Link& link, bool is_exp
   // The failback for a retry has closed the connection on the good path.
   const bool is_retried = is_retry(now, link.get_connection());
   const Duration min_healthy_duration = is_retried ? 0us : kFailbackDelay;
+  const bool has_picture = now - std::max(link.connect_time, link.live_time) < kMaxFreezeDuration;
   const bool has_alternative = std::ranges::any_of(links_, [&](const Link& other) {
     // That connection probably shares the bottleneck, and a move would freeze the picture for seconds.
-    if (is_slow && !is_retried && now - other.queue_time < kSlowLineMemory) return false;
+    if (is_slow && has_picture && !is_retried && now - other.queue_time < kSlowLineMemory) return false;
     return &other != &link && other.is_responsive(now) && other.healthy_since <= now - min_healthy_duration &&
            now - other.path.fault_time >= kPathFaultMemory && !is_avoided(now, other);
   });

@@ -35,6 +35,8 @@ class GatewaySelector {
   void record_slow_line(MonotonicTime now) { slow_line_time_ = now; }
   // Video on `connection` is missing or stalled as GapCause::kSlowConnection.
   void record_delay(const Connection& connection);
+  // Media from `gateway` has arrived within kLiveDeadline.
+  void record_live_media(MonotonicTime now, NodeId gateway);
 
   // Call at least every 100 ms. Returns true if a new connection became active, so that all requests must be
   // sent again.
@@ -105,6 +107,7 @@ class GatewaySelector {
     MonotonicTime cut_end_time = kDistantPast;
     // When a message without a body last arrived late.
     MonotonicTime queue_time = kDistantPast;
+    MonotonicTime live_time = kDistantPast;
     MonotonicTime last_input_time = kDistantPast;
     MonotonicTime heartbeat_send_time = kDistantPast;
     // Since when the link has been responsive and its gateway not isolated; kNever if it is not.

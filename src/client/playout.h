@@ -51,6 +51,8 @@ class Playout : public ViewerClient::Listener {
   // With kBest: the main stream arrives, but a gap has broken its GOP. If that gap was on the wired side, the camera
   // does not know of it, and sends its substream only on request.
   [[nodiscard]] bool needs_substream() const;
+  // Its main stream begins with a wait for a keyframe, which is no gap.
+  void handle_new_subscription() { main_arrival_time_.reset(); }
 
  protected:
   // take_piece() may have a result.

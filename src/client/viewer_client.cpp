@@ -139,6 +139,7 @@ class ViewerClient::Implementation {
     Subscription* subscription = find_subscription(sender, camera, message.subscription);
     if (subscription == nullptr || !subscription->options.has_stream(message.stream)) return;
     subscription->stall_time = kNever;
+    if (now - message.earliest_capture_time < kLiveDeadline) selector.record_live_media(now, sender);
     if (message.gap_cause == GapCause::kSlowConnection) {
       selector.record_slow_line(now);
       selector.record_delay(*subscription->connection);

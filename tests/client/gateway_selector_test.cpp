@@ -74,16 +74,23 @@ TEST_F(RenumberedGateways, LeavesADelayedPathOnceTheAlternativeHasBeenHealthyFor
   EXPECT_EQ(connection.value().gateway, get_address(1));
 }
 
-TEST_F(RenumberedGateways, PathWhoseHeartbeatsWaitInAQueueIsNoAlternativeToADelayedOne) {
+TEST_F(RenumberedGateways, PathWhoseHeartbeatsWaitInAQueueIsAnAlternativeOnlyToAFrozenOne) {
   run_for(10s);
-  for (int index = 0; index < 10; ++index) {
+  const auto run_with_queue = [&] {
     // All connections share the queue.
     now += 200ms;
     run_for(1s);
     selector.record_delay(connection.value());
     run_for(100ms);
+  };
+  for (int index = 0; index < 10; ++index) {
+    selector.record_live_media(now, get_address(0));
+    run_with_queue();
     ASSERT_EQ(connection.value().gateway, get_address(0));
   }
+  for (int index = 0; index < 2; ++index) run_with_queue();
+  run_for(200ms);
+  EXPECT_EQ(connection.value().gateway, get_address(1));
 }
 
 TEST_F(RenumberedGateways, PathThatDelaysALargeMessageIsNoAlternativeToADelayedOne) {

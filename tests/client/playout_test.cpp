@@ -79,6 +79,15 @@ TEST_F(PlayoutTest, NeedsTheSubstreamFromAGapInALongGopToTheNextKeyframe) {
   EXPECT_THAT(sequences, ElementsAre(27, 28, 29, 30, 31, 32, 33, 34, 35, 36, 37, 38, 39));
 }
 
+TEST_F(PlayoutTest, NeedsNoSubstreamWhileANewSubscriptionAwaitsItsKeyframe) {
+  main_gop_block_count = 20;
+  add_block(0);
+  take_frames();
+  playout.handle_new_subscription();
+  add_block(65);
+  EXPECT_FALSE(playout.needs_substream());
+}
+
 TEST_F(PlayoutTest, ReturnsAnEarlyFrameAtOnceAndNotAgainWithItsBlock) {
   add_first_frame(0);
   EXPECT_THAT(take_frames(), ElementsAre("m0"));

@@ -48,6 +48,8 @@ export class Connection {
   healthySinceMs = Infinity;
   /** Since the selector's last poll, video on it has been missing or stalled as "slow_connection". */
   hasNewDelay = false;
+  /** When the selector last saw such a delay, unless it has since judged the freeze. */
+  delayTimeMs = -Infinity;
   /** When a small message last ended a long silence. */
   cutEndTimeMs = -Infinity;
   /** When a message without media last arrived late. */

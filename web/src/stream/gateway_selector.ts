@@ -30,6 +30,8 @@ const AVOIDANCE_FACTOR = 4;
 const PATH_FAULT_MEMORY_MS = 120_000;
 /** A queue delays heartbeats unevenly only while it fills. */
 const QUEUE_MEMORY_MS = 10_000;
+/** A lost heartbeat looks the same, so a queue excuses a path only while it delivers media this often. */
+const MAX_FREEZE_MS = 4000;
 /** A camera that has left a gateway often returns to it. */
 const UNUSED_LINK_TIMEOUT_MS = 10_000;
 /** The active gateway and one standby. */
@@ -234,15 +236,19 @@ export class GatewaySelector {
   private detectBadPath(nowMs: number, link: Link, isExpired: boolean): boolean {
     const { connection } = link;
     if (!connection?.heartbeat) return false;
-    const isDelayed = connection.hasNewDelay && nowMs - this.pauseEndTimeMs >= SILENCE_TIMEOUT_MS;
+    const isFrozen = nowMs - connection.lastMediaTimeMs >= MAX_FREEZE_MS;
+    // A stall is reported only once.
+    const isStillDelayed = isFrozen && connection.delayTimeMs > connection.lastMediaTimeMs;
+    const isDelayed = (connection.hasNewDelay || isStillDelayed) && nowMs - this.pauseEndTimeMs >= SILENCE_TIMEOUT_MS;
     connection.hasNewDelay = false;
+    if (isDelayed) connection.delayTimeMs = isFrozen ? -Infinity : nowMs;
     if ((!isDelayed && !isExpired) || this.hasFailed(nowMs, connection)) return false;
     const hasAlternative = this.links.some(
       (other) =>
         other !== link &&
         other.connection?.isResponsive(nowMs) &&
         // Otherwise it probably shares the bottleneck, and a move would freeze the picture for seconds.
-        (isExpired || nowMs - other.connection.queueTimeMs >= QUEUE_MEMORY_MS) &&
+        (isExpired || isFrozen || nowMs - other.connection.queueTimeMs >= QUEUE_MEMORY_MS) &&
         nowMs - other.connection.healthySinceMs >= FAILBACK_DELAY_MS &&
         nowMs - other.pathFaultTimeMs >= PATH_FAULT_MEMORY_MS &&
         !this.isAvoided(nowMs, other.connection),

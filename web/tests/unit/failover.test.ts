@@ -115,13 +115,12 @@ it("stays away from a bad path after one cut of the good one", () => {
   assert.deepEqual(listActiveIndices(network, 30_000, [0]), [1]);
 });
 
-it("keeps its gateway if the other's heartbeats wait in a queue too", () => {
+it("keeps its gateway for 4 s if the other's heartbeats wait in a queue too", () => {
   const { network } = startStream();
   listActiveIndices(network, 5000, []);
-  while (network.nowMs < 20_000) {
-    network.nowMs += 200;
-    assert.deepEqual(listActiveIndices(network, network.nowMs + 1000, [0]), [0]);
-  }
+  network.nowMs += 200;
+  assert.deepEqual(listActiveIndices(network, 8900, [0]), [0]);
+  assert.deepEqual(listActiveIndices(network, 9200, [0]), [0, 1]);
 });
 
 it("keeps its gateway while a slow line delivers a block every 2 s", () => {
