@@ -47,3 +47,53 @@ One run of each scenario on its own seed, at 0f7f4ac, before the fixes of bugs 2
 | `access_overhead` | 1.0000 | 1.0000 | 1.000 | 1.000 | 324 | 326 |
 | `field_radio` | 0.9920 | 0.9932 | 0.993 | 0.997 | 664 | 669 |
 | `slow_cpu` | 0.9845 | 0.9859 | 0.992 | 0.991 | 606 | 728 |
+
+## The published scenario table
+
+All 63 runs of `tools/results.py scenarios` were repeated at ebc81a4, on an otherwise idle 32-core EPYC guest with 126 GiB. Each job ran once, as
+`--only JOB --save FILE` with 1 to 8 threads, and `--merge` stored the records. That took 21 minutes and 10 CPU-hours. No run was discarded.
+The random seeds differ from 0.5.0's, so only each scenario's own seed is a pair.
+
+| scenario | viewable: 0.5.0 | ebc81a4 | longest freeze, ms: 0.5.0 | ebc81a4 | frame p99, ms: 0.5.0 | ebc81a4 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `valley` | 1.0000 | 1.0000 | 0 | 0 | 149–152 | 144–151 |
+| `funnel` | 1.0000 | 0.9955–1.0000 | 0 | 0 | 273–288 | 269–286 |
+| `overload` | 0.6615–0.6806 | 0.6451–0.6720 | 0–533 | 0–533 | 465–526 | 489–540 |
+| `overload_recovery` | 0.8304–0.8522 | 0.8354–0.8464 | 1700–2300 | 1467–1633 | 1268–1282 | 1246–1274 |
+| `chain_30_percent` | 0.9994–1.0000 | 1.0000 | 0 | 0 | 894–905 | 889–919 |
+| `valley_no_retry` | 0.9997–0.9999 | 0.9999–1.0000 | 500–800 | 0 | 886–891 | 889 |
+| `overload_no_retry` | 0.5965–0.6478 | 0.7275–0.7855 | 533 | 0–467 | 936–949 | 932–948 |
+| `chain_86_percent` | 1.0000 | 1.0000 | 0 | 0 | 266–275 | 264–275 |
+| `weather` | 0.9999–1.0000 | 0.9999 | 0 | 0 | 294–303 | 291–307 |
+| `relay_failures` | 0.9994–0.9996 | 0.9993–0.9996 | 0 | 0 | 164–177 | 161–170 |
+| `gateway_failure` | 0.9955–0.9975 | 0.9933–0.9958 | 0 | 500–867 | 268–301 | 313–366 |
+| `archive_faults` | 1.0000 | 1.0000 | 0 | 0 | 87–89 | 89–92 |
+| `camera_outage` | 0.9810–0.9812 | 0.9810–0.9813 | 444–523 | 444–522 | 147–153 | 147–152 |
+| `region` | 1.0000 | 1.0000 | 0 | 0 | 121–124 | 121–124 |
+| `gateway_failure_at_peak` | 0.9192–0.9693 | 0.9411–0.9491 | 0–533 | 700–1000 | 304–444 | 463–513 |
+| `gateway_storm` | 0.9624–0.9758 | 0.9719–0.9762 | 467–533 | 500–533 | 809–867 | 832–861 |
+| `overload_3x` | 0.1473–0.1592 | 0.1405–0.1660 | 533 | 533 | 1183–1271 | 1204–1319 |
+| `night_backfill` | 0.5990–0.5993 | 0.5990–0.5991 | 230–497 | 320–800 | 60–68 | 64–69 |
+| `access_overhead` | 1.0000 | 1.0000 | 0 | 0 | 311–324 | 324–346 |
+| `field_radio` | 0.9920–0.9927 | 0.9783–0.9924 | 133–533 | 400–1000 | 664–673 | 679–843 |
+| `slow_cpu` | 0.9844–0.9853 | 0.9826–0.9866 | 533 | 533–933 | 606–724 | 727–751 |
+
+- **Two runs fail `check`**: `funnel` on seed 145999 with 6 `never_saved`, and `gateway_failure_at_peak` on seed 503058 with 4. That is the symptom of
+  [bug 314](bug-314-funnel-sheds-and-backfill-stalls.md), but neither was traced. 0.5.0's `check` did not have that rule.
+- **More missed targets.** `field_radio` is under 0.99 viewable on both random seeds, and that `funnel` run is under 0.999. `overload_recovery` is under 0.85
+  on three seeds, against two.
+- **Worse, within their targets.** `gateway_failure` and `gateway_failure_at_peak` freeze for longer. They, `slow_cpu` and `access_overhead` have a higher p99.
+- **Better.** `overload_no_retry` has more viewable video, although its worst 1% of cameras fell from 0.03–0.11 to 0. `gateway_storm` is back at 0.5.0's level.
+
+The two failed runs and the two of `field_radio` were then repeated once on 0.7.0, and once at a4add93, which has the fix of
+[bug 365](bug-365-slowed-radios-reroute-later.md). These do not replace the published records. The seeds were chosen for being bad at ebc81a4, so they do not compare the versions fairly.
+Cells give the viewable ratio, the frame p99 in ms, and the count of `never_saved`.
+
+| scenario | seed | 0.7.0 | ebc81a4 | a4add93 |
+| --- | --- | --- | --- | --- |
+| `funnel` | 145999 | 1.0000, 280, 0 | 0.9955, 283, **6** | 0.9990, 286, **2** |
+| `gateway_failure_at_peak` | 503058 | 0.9411, 392, 0 | 0.9411, 465, **4** | 0.9389, 464, 0 |
+| `field_radio` | 809283 | 0.9831, 747, 0 | 0.9867, 724, 0 | 0.9728, 821, 0 |
+| `field_radio` | 942924 | 0.9794, 858, 0 | 0.9783, 843, 0 | 0.9824, 783, 0 |
+
+So 0.7.0 also misses `field_radio`'s target on those seeds. 0.5.0 was not run on them.
