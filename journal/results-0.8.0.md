@@ -97,3 +97,15 @@ Cells give the viewable ratio, the frame p99 in ms, and the count of `never_save
 | `field_radio` | 942924 | 0.9794, 858, 0 | 0.9783, 843, 0 | 0.9824, 783, 0 |
 
 So 0.7.0 also misses `field_radio`'s target on those seeds. 0.5.0 was not run on them.
+
+## The release's code
+
+`valley` in `up` for 20 s, alternating, on a 32-core EPYC guest at a6b9905. Every run saved all footage and passed `check`. The first pair lost CPU time to other guests.
+
+| version | viewable | frame p50, ms | frame p99, ms | airtime over the cost floor |
+| --- | --- | --- | --- | --- |
+| 0.7.0 | 0.9951, 0.9994, 1 | 322, 214, 173 | 804, 567, 487 | 1.37, 1.41, 1.41 |
+| 0.8.0 | 0.9986, 0.9998, 1 | 234, 183, 176 | 661, 472, 453 | 1.55, 1.52, 1.51 |
+
+Two campaigns of 2,000 fresh seeds: from 2100001 at ebc81a4, all passed. From 2200001 at a4add93, whose mesh and camera are the release's, all but 2200027
+passed. That seed freezes a camera without a substream for 6.5 s, on 0.7.0 too, which is [bug 35](bug-035-long-freezes.md).
