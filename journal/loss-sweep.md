@@ -63,7 +63,7 @@ Command: `tools/sweep_loss.py`. One run of 400 s per row.
 
 - **Burst length.** The promise holds over the default range, 5 to 100 ms. With 250 ms bursts it ends at about 25%
   loss: outages of over a second become common, and no redundancy fits around them within 2 s. These tables predate
-  [the fix](bug-036-decode-ratio-in-long-fades.md) that lets such blocks decode late.
+  [the fix](bugs/bug-036-decode-ratio-in-long-fades.md) that lets such blocks decode late.
 - **Loss.** With bursts of up to 25 ms, decoding continues to about 60% loss, at a send ratio above 4. With 100 ms bursts
   it ends between 40 and 50%.
 - **Decoded is not on time.** Pauses delay blocks. At 30% loss in 100 ms bursts, up to 1% of the video decodes too late to

@@ -15,7 +15,7 @@ The figures are from `ae8ec91`, on each scenario's own seed, 214877 and 936051, 
 
 400 cameras at 1.5 Mbit/s, 2,000 relays, 2 gateways, 3 archive nodes and 60 viewers, each a process, for 60 s. `up` keeps 18
 to 23 cores busy, and needs an otherwise idle host. Each seed ran on two hosts, the second time with `9630393`.
-[The journal](./baseline.md) compares with version 0.1.0.
+[The journal](baseline.md) compares with version 0.1.0.
 
 | figure | target | measured |
 | --- | --- | --- |
@@ -35,14 +35,14 @@ to 23 cores busy, and needs an otherwise idle host. Each seed ran on two hosts, 
 
 The floor for latency is 167 ms for a block to fill, and about 25 ms for ten hops. The rest is waiting for fades and
 retries. The tail is cameras that have lengthened their blocks, so p99 jumps when those pass 1%.
-Over half of a relay's CPU time is in the kernel, and [follows its wake-ups](./runtime.md#relay-cpu-and-power).
+Over half of a relay's CPU time is in the kernel, and [follows its wake-ups](runtime.md#relay-cpu-and-power).
 
 **The host matters.** On a guest whose wake-ups cost twice as much, version 0.3.0 delivered 0.96 in one run and 0.08 in
 another. The cost of a wake-up has not changed since.
 
 ## Every scenario in `simulate`
 
-No run had a violation, and each passed `ridgeline check`. [Scaling](./wired-scale.md) has the region, which meets its targets in
+No run had a violation, and each passed `ridgeline check`. [Scaling](wired-scale.md) has the region, which meets its targets in
 `simulate` and **misses them across machines**.
 
 | scenario | field | target | measured | |
@@ -91,7 +91,7 @@ The valley takes about 6 CPU-minutes and 7 GiB to simulate.
 ## Scenarios in `up`
 
 No run had a violation or a kernel drop, and each passed `ridgeline check`. "Several" hosts are
-[machines with a tunnel between them](./runtime.md#measurements-of-040-in-up). The ranges include repeated runs.
+[machines with a tunnel between them](runtime.md#measurements-of-040-in-up). The ranges include repeated runs.
 
 | scenario | hosts | field | target | measured | |
 | --- | --- | --- | --- | --- | --- |

@@ -28,7 +28,7 @@ On an idle host, one run each of 0.5.0 and 0.6.0 was fully viewable and saved, s
 | `overload_no_retry` | 0.731 | 0.772 | 1.16 | 1.17 |
 | `gateway_failure_at_peak` | 0.950 | 0.944 | 1.03 | 1.03 |
 
-[Bug 35](bug-035-long-freezes.md) has four more scenarios. The others were not run.
+[Bug 35](bugs/bug-035-long-freezes.md) has four more scenarios. The others were not run.
 
 ## Campaign
 

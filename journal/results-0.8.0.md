@@ -15,9 +15,9 @@ Three alternating runs each, on an otherwise idle 32-core EPYC guest, at 33d94b5
 | | 0.8.0 | 0.161, 0.158, 0.154 | 0.987, 0.987, 1 | 1,230, 1,312, 1,227 |
 
 All of the valley's footage was saved. 0.7.0's first run lost CPU time to other guests. `gateway_storm` had 0.962 to 0.976 viewable on
-0.5.0, so that loss came with 0.6.0 or 0.7.0. It was [bug 336](bug-336-heavy-rain-is-taken-for-dead-neighbors.md), which has since been fixed.
+0.5.0, so that loss came with 0.6.0 or 0.7.0. It was [bug 336](bugs/bug-336-heavy-rain-is-taken-for-dead-neighbors.md), which has since been fixed.
 
-`funnel` ran on seeds 2 to 10. 0.7.0 failed `check` on three and 0.8.0 on one ([bug 314](bug-314-funnel-sheds-and-backfill-stalls.md)).
+`funnel` ran on seeds 2 to 10. 0.7.0 failed `check` on three and 0.8.0 on one ([bug 314](bugs/bug-314-funnel-sheds-and-backfill-stalls.md)).
 Under 0.999 was viewable on three seeds in each.
 
 ## Against 0.5.0
@@ -79,14 +79,14 @@ The random seeds differ from 0.5.0's, so only each scenario's own seed is a pair
 | `slow_cpu` | 0.9844–0.9853 | 0.9826–0.9866 | 533 | 533–933 | 606–724 | 727–751 |
 
 - **Two runs fail `check`**: `funnel` on seed 145999 with 6 `never_saved`, and `gateway_failure_at_peak` on seed 503058 with 4. That is the symptom of
-  [bug 314](bug-314-funnel-sheds-and-backfill-stalls.md), but neither was traced. 0.5.0's `check` did not have that rule.
+  [bug 314](bugs/bug-314-funnel-sheds-and-backfill-stalls.md), but neither was traced. 0.5.0's `check` did not have that rule.
 - **More missed targets.** `field_radio` is under 0.99 viewable on both random seeds, and that `funnel` run is under 0.999. `overload_recovery` is under 0.85
   on three seeds, against two.
 - **Worse, within their targets.** `gateway_failure` and `gateway_failure_at_peak` freeze for longer. They, `slow_cpu` and `access_overhead` have a higher p99.
 - **Better.** `overload_no_retry` has more viewable video, although its worst 1% of cameras fell from 0.03–0.11 to 0. `gateway_storm` is back at 0.5.0's level.
 
 The two failed runs and the two of `field_radio` were then repeated once on 0.7.0, and once at a4add93, which has the fix of
-[bug 365](bug-365-slowed-radios-reroute-later.md). These do not replace the published records. The seeds were chosen for being bad at ebc81a4, so they do not compare the versions fairly.
+[bug 365](bugs/bug-365-slowed-radios-reroute-later.md). These do not replace the published records. The seeds were chosen for being bad at ebc81a4, so they do not compare the versions fairly.
 Cells give the viewable ratio, the frame p99 in ms, and the count of `never_saved`.
 
 | scenario | seed | 0.7.0 | ebc81a4 | a4add93 |
@@ -108,4 +108,4 @@ So 0.7.0 also misses `field_radio`'s target on those seeds. 0.5.0 was not run on
 | 0.8.0 | 0.9986, 0.9998, 1 | 234, 183, 176 | 661, 472, 453 | 1.55, 1.52, 1.51 |
 
 Two campaigns of 2,000 fresh seeds: from 2100001 at ebc81a4, all passed. From 2200001 at a4add93, whose mesh and camera are the release's, all but 2200027
-passed. That seed freezes a camera without a substream for 6.5 s, on 0.7.0 too, which is [bug 35](bug-035-long-freezes.md).
+passed. That seed freezes a camera without a substream for 6.5 s, on 0.7.0 too, which is [bug 35](bugs/bug-035-long-freezes.md).

@@ -9,9 +9,9 @@ All three are fixed, by the reviewer, so nobody else has checked those fixes.
 
 | bug | what happened |
 | --- | --- |
-| [294](bug-294-returning-gateway-misdates-spool.md) | The fixes of 279 and 280 together left a spool misdated when an isolated gateway returned. |
-| [296](bug-296-wrong-gateway-stops-saving-on-slow-route.md) | The fix of 283 stopped saving beside a wrong gateway without a majority. |
-| [305](bug-305-slow-route-keeps-outage-drift.md) | The fix of 283 left over 1 s of drift unmarked on a slow route. |
+| [294](../bugs/bug-294-returning-gateway-misdates-spool.md) | The fixes of 279 and 280 together left a spool misdated when an isolated gateway returned. |
+| [296](../bugs/bug-296-wrong-gateway-stops-saving-on-slow-route.md) | The fix of 283 stopped saving beside a wrong gateway without a majority. |
+| [305](../bugs/bug-305-slow-route-keeps-outage-drift.md) | The fix of 283 left over 1 s of drift unmarked on a slow route. |
 
 ## Tried on the programs, without a find
 

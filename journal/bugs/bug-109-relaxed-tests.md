@@ -64,4 +64,4 @@ remains the expected failure.
 ## The audit's `slow_backfill`
 
 It did not recur in one run of the `field` profile with seed 1. In `simulate`, that scenario has saved as much 40 s after the faults as after 120 s. A host
-that is short of CPU time [can cause it](audit.md), but that is not established for this case.
+that is short of CPU time [can cause it](../audit.md), but that is not established for this case.

@@ -8,11 +8,11 @@ About 40 scenarios ran in `simulate` on 0.7.0 and on the new code, with 4 to 72 
 
 | bug | from the fix of | on the real programs |
 | --- | --- | --- |
-| [301](bug-301-gop-heads-displace-watched-camera.md): GOP heads displaced watched cameras | 35 | Reproduced |
-| [302](bug-302-half-duplex-overload-is-taken-for-fade.md): an overload was taken for a fade | 217 | No verdict |
-| [303](bug-303-resend-after-gateway-crash-overloads-route.md): resends after a crash caused shedding | 282 | Reproduced |
+| [301](../bugs/bug-301-gop-heads-displace-watched-camera.md): GOP heads displaced watched cameras | 35 | Reproduced |
+| [302](../bugs/bug-302-half-duplex-overload-is-taken-for-fade.md): an overload was taken for a fade | 217 | No verdict |
+| [303](../bugs/bug-303-resend-after-gateway-crash-overloads-route.md): resends after a crash caused shedding | 282 | Reproduced |
 
-249 of 250 new campaign seeds passed. The other is a false alarm of `check`, [bug 307](bug-307-check-rejects-provisional-epoch-before-reboot.md).
+249 of 250 new campaign seeds passed. The other is a false alarm of `check`, [bug 307](../bugs/bug-307-check-rejects-provisional-epoch-before-reboot.md).
 
 ## No find
 

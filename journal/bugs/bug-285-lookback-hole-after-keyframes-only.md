@@ -1,6 +1,6 @@
 # Bug 285: a hole in the lookback after a keyframes-only subscription
 
-- **Found by** a model that [recorded load runs](review-0.7.0-record.md), as a lead. 0.6.0 has the same routing.
+- **Found by** a model that [recorded load runs](../reviews/review-0.7.0-record.md), as a lead. 0.6.0 has the same routing.
 - **Symptom.** A viewer that failed over to a gateway whose other viewers took only keyframes lost the blocks up to the newest keyframe. They
   were reported missing. A new subscription with a `lookback` had the same hole among its priming blocks.
 - **Cause.** That gateway's cache held only keyframes, and it asked the camera's gateway for what followed the newest.

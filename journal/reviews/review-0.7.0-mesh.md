@@ -13,7 +13,7 @@ By a model that wrote none of it. It covers bugs 29, 35, 36, 109, 185, 207, 208,
 
 ## Found
 
-- Bugs [243](bug-243-keyframe-backoff-prolongs-freeze.md) and [245](bug-245-catch-up-burst-causes-shedding.md), both regressions.
+- Bugs [243](../bugs/bug-243-keyframe-backoff-prolongs-freeze.md) and [245](../bugs/bug-245-catch-up-burst-causes-shedding.md), both regressions.
 - Bug 217 still shows on the real programs: 81 to 146 of 180 blocks in three runs, against 45 to 104 on 0.6.0.
 - Two costs, in `simulate`. With 2 to 50 ms of jitter and relay failures, 0.920 is viewable against 0.948; without bug 35's rarer overdue reports it is 0.948 again.
   Without link retries, late video after an outage of 6 s lowers a busy route's share to 0.68, against 0.74 with the former limit of 50% utilization and 0.71 on 0.6.0.
@@ -28,7 +28,7 @@ By a model that wrote none of it. It covers bugs 29, 35, 36, 109, 185, 207, 208,
 | `StallCause.SourceThatPauses…`, `OverloadState.SlowSourceThatMissesAFrameIsSilent` | Accepted. The old ones required the inference that was bug 213. The assertions are unchanged, and a new test pins the real camera's report. Neither covers a camera of 0.6.0 any more. |
 
 No other limit, timing, workload or seed changed in `tests/scenarios` or `tests/mesh`. But `kLateAckDelay` was chosen so that `Overload.SpendsSomeMainVideo…` passes,
-as [bug 109](bug-109-relaxed-tests.md) says, so that pass is weak evidence.
+as [bug 109](../bugs/bug-109-relaxed-tests.md) says, so that pass is weak evidence.
 
 ## Fixes undone
 

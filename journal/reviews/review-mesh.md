@@ -3,8 +3,8 @@
 By a model that wrote none of it, for bugs 27 to 33, 37, 41, 67 and 117. The same model then fixed its two finds, and nobody
 else has tested those fixes yet.
 
-**Finds.** Both were regressions against 0.5.0, and are fixed: [157](bug-157-old-relay-behind-degraded-link.md) and
-[158](bug-158-lossy-link-stays-degraded.md).
+**Finds.** Both were regressions against 0.5.0, and are fixed: [157](../bugs/bug-157-old-relay-behind-degraded-link.md) and
+[158](../bugs/bug-158-lossy-link-stays-degraded.md).
 
 **Replaced tests.** The fixes replaced none.
 

@@ -5,10 +5,10 @@ change it once. Its own fixes have had no independent review.
 
 ## Found and fixed
 
-- [309](bug-309-paused-gateway-opens-lasting-tunnel.md): pauses of a gateway kept its link in a tunnel.
-- [311](bug-311-avoided-gateway-overloads-other-path.md): avoiding one gateway overloaded the path to the other.
-- [312](bug-312-next-gateway-blamed-for-lost-blocks.md): the next gateway was blamed for a bad path's gap.
-- [313](bug-313-tunnel-through-shared-bottleneck.md): a tunnel through a shared bottleneck lost most of the video.
+- [309](../bugs/bug-309-paused-gateway-opens-lasting-tunnel.md): pauses of a gateway kept its link in a tunnel.
+- [311](../bugs/bug-311-avoided-gateway-overloads-other-path.md): avoiding one gateway overloaded the path to the other.
+- [312](../bugs/bug-312-next-gateway-blamed-for-lost-blocks.md): the next gateway was blamed for a bad path's gap.
+- [313](../bugs/bug-313-tunnel-through-shared-bottleneck.md): a tunnel through a shared bottleneck lost most of the video.
 
 ## Tried without a find, before those fixes
 

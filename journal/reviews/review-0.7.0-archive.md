@@ -4,9 +4,9 @@ By a model that wrote none of it: bugs 21, 23, 24, 47, 172, 179, 183, 187, 188, 
 
 ## Found
 
-Regressions: [237](bug-237-wall-clock-overrules-right-gateway.md), [238](bug-238-restored-backup-displaces-newer-footage.md),
-[239](bug-239-stop-after-failed-sync-deletes-footage.md) and [242](bug-242-viewer-position-renumbers-camera.md). Variants:
-[240](bug-240-reset-wall-clock-hides-host-restart.md), and one of [189](bug-189-retirement-hides-footage.md).
+Regressions: [237](../bugs/bug-237-wall-clock-overrules-right-gateway.md), [238](../bugs/bug-238-restored-backup-displaces-newer-footage.md),
+[239](../bugs/bug-239-stop-after-failed-sync-deletes-footage.md) and [242](../bugs/bug-242-viewer-position-renumbers-camera.md). Variants:
+[240](../bugs/bug-240-reset-wall-clock-hides-host-restart.md), and one of [189](../bugs/bug-189-retirement-hides-footage.md).
 
 ## Tried on the programs
 

@@ -4,9 +4,9 @@ By a model that wrote none of it. It covers bugs 1 to 12, 73, 120, 128 to 130 an
 
 ## Finds
 
-All four are fixed: [139](bug-139-upgrade-discards-large-index.md) and
-[140](bug-140-disk-outage-deletes-saved-footage.md) were regressions, and
-[141](bug-141-small-disk-stops-recording.md) and [147](bug-147-restored-archive-rows-hide-footage.md) were variants.
+All four are fixed: [139](../bugs/bug-139-upgrade-discards-large-index.md) and
+[140](../bugs/bug-140-disk-outage-deletes-saved-footage.md) were regressions, and
+[141](../bugs/bug-141-small-disk-stops-recording.md) and [147](../bugs/bug-147-restored-archive-rows-hide-footage.md) were variants.
 
 ## Tried on the real programs without a find
 
@@ -32,6 +32,6 @@ Bugs 2, 5, 9 and 134 were only read.
 
 ## Leads
 
-Three became bugs [187](bug-187-flipped-bit-in-write-ahead-log.md), [188](bug-188-bad-sectors-delay-boot.md) and
-[189](bug-189-retirement-hides-footage.md). 400 holes in one file of a full ext4 image, refilled meanwhile, gave no
+Three became bugs [187](../bugs/bug-187-flipped-bit-in-write-ahead-log.md), [188](../bugs/bug-188-bad-sectors-delay-boot.md) and
+[189](../bugs/bug-189-retirement-hides-footage.md). 400 holes in one file of a full ext4 image, refilled meanwhile, gave no
 error for an unprivileged process. XFS is untried.
