@@ -31,7 +31,7 @@ struct ForwardingChain::Station final : RadioEmulator::Sink {
     if (!std::ranges::equal(frame, frame_in_transmission)) return;
     chain.events_.emplace(delivery.arrival_time, [this, direction, airtime = delivery.airtime,
                                                   bytes = Bytes(frame.begin(), frame.end())](Duration time) {
-      next[direction]->radio.add_reception(time, airtime);
+      next[direction]->radio.add_reception(id, time, airtime);
       chain.handle_frame(time, *next[direction], direction, bytes);
     });
   }

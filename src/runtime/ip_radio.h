@@ -23,6 +23,8 @@ class RadioDevice {
   virtual void write_frame(MonotonicTime now, std::span<const NodeId> receivers, ByteView frame) = 0;
   // Returns a frame that has arrived by `now`, if there is one.
   virtual std::optional<ReceivedFrame> read_frame(MonotonicTime now) = 0;
+  // See Radio::get_radio_index().
+  [[nodiscard]] virtual RadioIndex get_radio_index(NodeId /*neighbor*/) const { return 0; }
   // See Radio::set_link_state().
   virtual void set_link_state(NodeId /*neighbor*/, bool /*is_up*/) {}
 };
@@ -43,6 +45,7 @@ class IpRadio final : public Radio {
   void broadcast(MonotonicTime now, ByteView frame) override {
     device_.write_frame(now, device_.get_neighbors(), frame);
   }
+  [[nodiscard]] RadioIndex get_radio_index(NodeId neighbor) const override { return device_.get_radio_index(neighbor); }
   void set_link_state(NodeId neighbor, bool is_up) override { device_.set_link_state(neighbor, is_up); }
 
   // Passes one frame to `node`. Returns false instead at the end of a batch.

@@ -280,9 +280,31 @@ TEST(RadioEmulator, ReceptionOccupiesAHalfDuplexRadioExceptAtAGateway) {
   for (int count = 0; count < 3; ++count) camera.send(0s, kGateway, Bytes(972));
   for (const auto& [id, expected_time] : {std::pair{kFirstRelay, 3200us}, {kGateway, 0us}}) {
     Transmitter receiver(radio, id, 2);
-    for (const auto& arrival : camera.arrivals) receiver.radio.add_reception(0s, arrival.airtime);
+    for (const auto& arrival : camera.arrivals) receiver.radio.add_reception(kCamera, 0s, arrival.airtime);
     EXPECT_EQ(receiver.radio.get_idle_time(), expected_time);
   }
+}
+
+TEST(RadioEmulator, LowersALinksRateInRain) {
+  // The link is 2.88 km long, so its SNR is 13.4 dB, and 4.7 dB in the rain.
+  Transmitter transmitter(
+      std::string(kPerfectRadio) +
+      "rate_mbit_s = 20\nhop_delay_ms = 0\nlink_rates = true\nsnr_at_range_db = 12\nshadowing_db = 0\n"
+      "[[event]]\nat_s = 1\nduration_s = 1\naction = 'weather'\ncenter_km = [0, 0]\nradius_km = 1\n"
+      "attenuation_db_km = 3");
+  for (const Duration time : {0s, 1s, 2s}) transmitter.send(time, kGateway, Bytes(972));
+  EXPECT_THAT(transmitter.list_arrival_times(), ElementsAre(1ms, 1008ms, 2001ms));
+}
+
+TEST(RadioEmulator, GivesEachSectorItsOwnQueueAndAirtime) {
+  Transmitter transmitter(
+      std::string(kPerfectRadio) +
+          "rate_mbit_s = 8\nhop_delay_ms = 0\nrelay_sectors = 4\nqueue_frames = 2\nhalf_duplex = true",
+      kFirstRelay, 2);
+  EXPECT_NE(transmitter.radio.get_radio_index(kCamera), transmitter.radio.get_radio_index(kGateway));
+  transmitter.radio.add_reception(kGateway, 0s, 10ms);
+  for (int count = 0; count < 3; ++count) transmitter.broadcast(0s, Bytes(972));
+  EXPECT_THAT(transmitter.list_arrival_times(), ElementsAre(1ms, 11ms, 2ms, 12ms));
 }
 
 TEST(RadioEmulator, ChargesABroadcastOnceAndLosesItIndependently) {

@@ -115,6 +115,8 @@ TEST(Scenario, NamesTheFileLineAndKeyOfEachError) {
       {"[radio]\nloss = [0.4, 0.1]", "2: radio.loss must be in ascending order"},
       {"[radio]\nrate_mbit_s = 1\nload_factor = 1", "3: radio.load_factor replaces rate_mbit_s"},
       {"[radio]\nrange_km = nan", "2: radio.range_km must be a number"},
+      {"[radio]\nchannels = 3", "2: radio.channels needs radio.mac_scheduler"},
+      {"[radio]\nrelay_sectors = 257", "2: radio.relay_sectors must be"},
       {"[topology]\nlayout = 'ring'", "2: topology.layout must be"},
       {"[topology]\ncamera_hops = [1.5, 3]", "2: topology.camera_hops must hold integers"},
       {"[topology]\ncamera_hops = [90, 99]", "2: topology.camera_hops is [90, 99], but no position"},

@@ -136,5 +136,41 @@ TEST(NodeConfigs, GiveEachCameraItsOwnKeyAndKeyframePhase) {
   EXPECT_EQ(get_phase(0), get_phase(1));
 }
 
+TEST(Topology, GivesLinksSymmetricRatesThatFallWithTheirLength) {
+  const Topology topology = build_topology(parse_scenario("radio = {link_rates = true, rate_mbit_s = 130}"));
+  std::vector<std::int64_t> rates;
+  for (std::uint32_t site = 0; site < topology.sites.size(); ++site) {
+    for (const RadioLink& link : topology.links[site]) {
+      rates.push_back(link.rate.bits_per_second);
+      ASSERT_EQ(std::ranges::find(topology.links[link.receiver], site, &RadioLink::receiver)->rate, link.rate);
+      if (compute_distance_m(topology.sites[site].position, topology.sites[link.receiver].position) > 300) continue;
+      ASSERT_GE(link.rate.bits_per_second, 104'000'000);
+    }
+  }
+  std::ranges::sort(rates);
+  EXPECT_EQ(rates[rates.size() / 2], 39'000'000);
+  EXPECT_NEAR(double(std::ranges::count(rates, 6'500'000)) / double(rates.size()), 0.12, 0.02);
+}
+
+TEST(Topology, AssignsRadiosByBearingOrByChannel) {
+  const Topology sectors = build_topology(parse_scenario("radio = {relay_sectors = 2, gateway_sectors = 2}"));
+  const Topology channels = build_topology(parse_scenario("radio = {channels = 3, mac_scheduler = true}"));
+  std::array<double, 3> link_counts{};
+  for (std::uint32_t index = 0; index < sectors.sites.size(); ++index) {
+    const Site& site = sectors.sites[index];
+    for (const RadioLink& link : sectors.links[index]) {
+      const bool is_northward = sectors.sites[link.receiver].position.y_m > site.position.y_m;
+      ASSERT_EQ(link.sender_radio, site.id.role != Role::kCamera && is_northward ? 1 : 0);
+      ASSERT_EQ(std::ranges::find(sectors.links[link.receiver], index, &RadioLink::receiver)->sender_radio,
+                link.receiver_radio);
+    }
+    for (const RadioLink& link : channels.links[index]) {
+      ASSERT_EQ(link.sender_radio, link.receiver_radio);
+      ++link_counts.at(link.sender_radio);
+    }
+  }
+  EXPECT_THAT(link_counts, testing::Each(testing::DoubleNear(link_counts[0], 0.05 * link_counts[0])));
+}
+
 }  // namespace
 }  // namespace ridgeline

@@ -4,7 +4,7 @@
 namespace ridgeline {
 namespace {
 
-constexpr std::uint8_t kFormatVersion = 2;
+constexpr std::uint8_t kFormatVersion = 3;
 
 // Calls `visit` on every scalar of `spec`, and `resize` on each list before its elements.
 template <typename Spec, typename Visit, typename Resize>
@@ -15,7 +15,7 @@ void visit_fields(Spec& spec, Visit visit_field, Resize resize) {
   resize(spec.links);
   for (auto& link : spec.links) {
     visit(link.neighbor.role, link.neighbor.index, link.neighbor_position, link.base_loss, link.loss_span,
-          link.drift_seed, link.fade_seed, link.mean_burst);
+          link.drift_seed, link.fade_seed, link.mean_burst, link.snr_db, link.radio_index);
   }
   resize(spec.weather);
   for (auto& cell : spec.weather) visit(cell);
@@ -27,10 +27,11 @@ RadioSpec make_radio_spec(const Scenario& scenario, const Topology& topology, No
   const Site& site = topology.get_site(id);
   RadioSpec spec{.position = site.position, .settings = scenario.radio};
   spec.settings.rate = topology.rate;
-  // A gateway has a receiver per sector.
-  if (id.role == Role::kGateway) spec.settings.is_half_duplex = false;
-  for (const std::uint32_t neighbor : site.neighbors) {
-    spec.links.push_back(make_link_spec(scenario, site, topology.sites[neighbor]));
+  // Without the MAC scheduler, a gateway has a receiver per neighbor.
+  if (id.role == Role::kGateway && !spec.settings.has_mac_scheduler) spec.settings.is_half_duplex = false;
+  for (const RadioLink& link : topology.links[topology.get_site_index(id)]) {
+    spec.links.push_back(make_link_spec(scenario, site, topology.sites[link.receiver]));
+    spec.links.back().radio_index = link.sender_radio;
   }
   for (const Event& event : scenario.events) {
     if (event.action != Action::kWeather) continue;
@@ -40,7 +41,8 @@ RadioSpec make_radio_spec(const Scenario& scenario, const Topology& topology, No
                             .ramp = event.ramp,
                             .area = event.weather_area,
                             .velocity = event.weather_velocity,
-                            .extra_loss = event.extra_loss});
+                            .extra_loss = event.extra_loss,
+                            .attenuation_db_km = event.attenuation_db_km});
   }
   return spec;
 }

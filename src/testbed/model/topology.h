@@ -5,14 +5,29 @@
 #include <vector>
 
 #include "archive/placement.h"
+#include "core/radio.h"
 #include "sites/site.h"
 #include "testbed/model/scenario.h"
 
 namespace ridgeline {
 
+// One direction of a link, at the start of the run.
+struct RadioLink {
+  // An index into Topology::sites.
+  std::uint32_t receiver = 0;
+  // Each numbers its own site's radios. With RadioSettings::channel_count above 0, both are the link's channel.
+  RadioIndex sender_radio = 0;
+  RadioIndex receiver_radio = 0;
+  DataRate rate;
+  // The share of transmissions of a 1,250-byte frame that arrive.
+  double reception_rate = 0;
+};
+
 struct Topology {
   // The relays, then the cameras, then the gateways, each in index order.
   std::vector<Site> sites;
+  // Each site's outgoing links, in the order of its neighbors.
+  std::vector<std::vector<RadioLink>> links;
   std::uint32_t relay_count = 0;
   std::uint32_t camera_count = 0;
   std::uint32_t gateway_count = 0;
@@ -23,7 +38,7 @@ struct Topology {
   // The archive nodes are spread evenly over the gateways' sites.
   archive::PlacementConfig placement;
 
-  // Every radio's transmit rate, with load_factor applied.
+  // The rate of every link, or the highest with link_rates, with load_factor applied.
   DataRate rate;
   // The figures below describe the links at the start of the run.
   DataRate capacity_bound;

@@ -104,7 +104,8 @@ void EmulatedRadio::hold_datagram(const ReceivedFrame& datagram) {
 std::optional<ReceivedFrame> EmulatedRadio::release_frame(Duration time) {
   std::ranges::pop_heap(held_datagrams_, std::greater{});
   HeldDatagram& datagram = held_datagrams_.back();
-  const bool is_blocked = slot_.get_faults().blocks_frame(datagram.sender, id_);
+  const NodeId sender = datagram.sender;
+  const bool is_blocked = slot_.get_faults().blocks_frame(sender, id_);
   const MonotonicTime socket_time = datagram.socket_time;
   const RadioEmulator::Delivery delivery = parse_delivery(ByteView(datagram.bytes).subspan(datagram.offset)).value();
   datagram.offset += kFramePrefixBytes + delivery.frame.size();
@@ -122,7 +123,7 @@ std::optional<ReceivedFrame> EmulatedRadio::release_frame(Duration time) {
   if (delay > kLateThreshold) ++late_count_;
   if (is_blocked) return std::nullopt;
   const Duration host_arrival_time = delivery.arrival_time - clock_.get_correction();
-  emulator_.add_reception(host_arrival_time, delivery.airtime);
+  emulator_.add_reception(sender, host_arrival_time, delivery.airtime);
   return ReceivedFrame{std::max(socket_time, clock_.get_node_clock().to_monotonic(host_arrival_time)), delivery.frame};
 }
 

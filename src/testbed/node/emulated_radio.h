@@ -21,6 +21,9 @@ class EmulatedRadio final : public UdpRadioDevice, private RadioEmulator::Sink {
                 const NodeSlot& slot);
 
   [[nodiscard]] std::span<const NodeId> get_neighbors() const override { return emulator_.get_neighbors(); }
+  [[nodiscard]] RadioIndex get_radio_index(NodeId neighbor) const override {
+    return emulator_.get_radio_index(neighbor);
+  }
   void write_frame(MonotonicTime now, std::span<const NodeId> receivers, ByteView frame) override;
   std::optional<ReceivedFrame> read_frame(MonotonicTime now) override;
   [[nodiscard]] Duration get_lookahead() const override { return emulator_.get_spec().settings.hop_delay[0]; }
