@@ -27,6 +27,21 @@ double compute_distance_m(Position node, const std::map<CameraId, Position>& cam
 
 }  // namespace
 
+void HostMap::merge_hosts(ArchiveId first, ArchiveId second) {
+  while (hosts_.size() <= std::max(first, second)) hosts_.push_back(static_cast<ArchiveId>(hosts_.size()));
+  std::ranges::replace(hosts_, get_host(first), get_host(second));
+}
+
+std::size_t HostMap::count_hosts(const ArchiveIds& nodes) const {
+  std::set<ArchiveId> hosts;
+  for (const ArchiveId node : nodes) hosts.insert(get_host(node));
+  return hosts.size();
+}
+
+std::size_t HostMap::count_colocated(const ArchiveIds& nodes, ArchiveId node) const {
+  return std::ranges::count(nodes, get_host(node), [this](ArchiveId other) { return get_host(other); });
+}
+
 ArchiveIds select_by_hash(CameraId camera, const ArchiveIds& nodes) {
   const auto compute_score = [seed = mix_seed(camera, 0)](ArchiveId node) { return mix_seed(seed, node); };
   ArchiveIds replicas;
@@ -102,7 +117,8 @@ ArchiveIds Placement::list_holders(CameraId camera) const {
 bool Placement::is_replica(ArchiveId node, CameraId camera) const { return contains_node(list_replicas(camera), node); }
 
 PlacementConfig place_cameras(PlacementConfig config, std::span<const Position> node_positions,
-                              const std::map<CameraId, Position>& camera_positions, bool has_hashed_footage) {
+                              const std::map<CameraId, Position>& camera_positions, bool has_hashed_footage,
+                              const HostMap& hosts) {
   const Placement hashed(static_cast<std::uint32_t>(node_positions.size()),
                          {config.retiring_nodes, config.retired_nodes});
   const ArchiveIds& active_nodes = hashed.get_active_nodes();
@@ -127,7 +143,8 @@ PlacementConfig place_cameras(PlacementConfig config, std::span<const Position> 
       ArchiveIds& replicas = placement.replicas;
       if (replicas.size() > round) continue;
       const ArchiveId nearest = std::ranges::min(active_nodes, {}, [&, camera = camera](ArchiveId node) {
-        return std::tuple(contains_node(replicas, node), camera_counts[node] >= max_camera_count,
+        return std::tuple(contains_node(replicas, node), hosts.count_colocated(replicas, node),
+                          camera_counts[node] >= max_camera_count,
                           compute_distance_m(node_positions[node], camera_positions, camera), camera_counts[node]);
       });
       replicas.push_back(nearest);
@@ -142,8 +159,29 @@ PlacementConfig place_cameras(PlacementConfig config, std::span<const Position> 
   return config;
 }
 
+std::size_t evict_colocated_replicas(PlacementConfig& config, const ArchiveIds& active_nodes, const HostMap& hosts) {
+  const std::size_t replica_count = std::min(kMaxReplicaCount, active_nodes.size());
+  const std::size_t max_colocated_count = replica_count - std::min(replica_count, hosts.count_hosts(active_nodes));
+  std::size_t changed_count = 0;
+  for (auto& [camera, placement] : config.cameras) {
+    const std::size_t former_count = placement.former_replicas.size();
+    ArchiveIds kept_nodes;
+    for (const ArchiveId node : placement.replicas) {
+      if (!contains_node(active_nodes, node)) continue;
+      kept_nodes.push_back(node);
+      if (kept_nodes.size() - hosts.count_hosts(kept_nodes) <= max_colocated_count) continue;
+      kept_nodes.pop_back();
+      placement.former_replicas.push_back(node);
+    }
+    std::erase_if(placement.replicas,
+                  [&former = placement.former_replicas](ArchiveId node) { return contains_node(former, node); });
+    changed_count += placement.former_replicas.size() > former_count ? 1 : 0;
+  }
+  return changed_count;
+}
+
 PlacementConfig balance_cameras(PlacementConfig config, std::span<const Position> node_positions,
-                                const std::map<CameraId, Position>& camera_positions) {
+                                const std::map<CameraId, Position>& camera_positions, const HostMap& hosts) {
   if (config.cameras.empty()) return config;
   const Placement initial(static_cast<std::uint32_t>(node_positions.size()), config);
   std::vector<double> camera_counts(node_positions.size());
@@ -152,34 +190,44 @@ PlacementConfig balance_cameras(PlacementConfig config, std::span<const Position
   }
   const double mean_count = static_cast<double>(config.cameras.size() * initial.get_replica_count()) /
                             static_cast<double>(initial.get_active_nodes().size());
-  for (;;) {
-    const auto extremes =
-        std::ranges::minmax(initial.get_active_nodes(), {}, [&](ArchiveId node) { return camera_counts[node]; });
-    const ArchiveId target = extremes.min;
-    const ArchiveId source = extremes.max;
-    const bool is_balanced =
-        camera_counts[target] * kMaxLoadFactor >= mean_count && camera_counts[source] <= mean_count * kMaxLoadFactor;
-    if (is_balanced || camera_counts[source] - camera_counts[target] < 2) return config;
-    // The added distance, and the camera.
-    std::optional<std::pair<double, CameraId>> best;
+  for (ArchiveIds targets = initial.get_active_nodes(); !targets.empty();) {
+    const ArchiveId target = std::ranges::min(targets, {}, [&](ArchiveId node) { return camera_counts[node]; });
+    const bool is_underloaded = camera_counts[target] * kMaxLoadFactor < mean_count;
+    // The source's negated load, the added distance, the camera and the source.
+    std::optional<std::tuple<double, double, CameraId, ArchiveId>> best;
     for (const auto& [camera, placement] : config.cameras) {
-      if (!contains_node(placement.replicas, source) || contains_node(placement.replicas, target) ||
+      if (contains_node(placement.replicas, target) ||
           placement.replicas.size() + placement.former_replicas.size() >= kMaxHolderCount) {
         continue;
       }
-      const std::pair move{compute_distance_m(node_positions[target], camera_positions, camera) -
-                               compute_distance_m(node_positions[source], camera_positions, camera),
-                           camera};
-      best = std::min(move, best.value_or(move));
+      const bool uses_target_host = hosts.count_colocated(placement.replicas, target) > 0;
+      for (const ArchiveId source : placement.replicas) {
+        const bool is_useful = camera_counts[source] - camera_counts[target] >= 2 &&
+                               (is_underloaded || camera_counts[source] > mean_count * kMaxLoadFactor);
+        if (!is_useful || (best && -camera_counts[source] > std::get<0>(*best)) ||
+            (uses_target_host && hosts.count_colocated({source}, target) == 0)) {
+          continue;
+        }
+        const std::tuple move{-camera_counts[source],
+                              compute_distance_m(node_positions[target], camera_positions, camera) -
+                                  compute_distance_m(node_positions[source], camera_positions, camera),
+                              camera, source};
+        best = std::min(move, best.value_or(move));
+      }
     }
-    if (!best) return config;
-    CameraPlacement& moved = config.cameras.at(best->second);
+    if (!best) {
+      std::erase(targets, target);
+      continue;
+    }
+    const auto [negated_load, distance_m, camera, source] = *best;
+    CameraPlacement& moved = config.cameras.at(camera);
     std::ranges::replace(moved.replicas, source, target);
     std::erase(moved.former_replicas, target);
     moved.former_replicas.push_back(source);
     --camera_counts[source];
     ++camera_counts[target];
   }
+  return config;
 }
 
 }  // namespace ridgeline::archive

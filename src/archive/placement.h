@@ -39,6 +39,21 @@ struct PlacementConfig {
   bool operator==(const PlacementConfig&) const = default;
 };
 
+// Which nodes run on one host, and so fail together. Initially each has its own.
+class HostMap {
+ public:
+  void merge_hosts(ArchiveId first, ArchiveId second);
+  [[nodiscard]] std::size_t count_hosts(const ArchiveIds& nodes) const;
+  // How many of `nodes` are on the host of `node`.
+  [[nodiscard]] std::size_t count_colocated(const ArchiveIds& nodes, ArchiveId node) const;
+
+ private:
+  [[nodiscard]] ArchiveId get_host(ArchiveId node) const { return node < hosts_.size() ? hosts_[node] : node; }
+
+  // By node. A host is identified by one of its nodes.
+  ArchiveIds hosts_;
+};
+
 // The replicas among `nodes` of a camera that is not listed.
 ArchiveIds select_by_hash(CameraId camera, const ArchiveIds& nodes);
 
@@ -73,15 +88,21 @@ class Placement {
   std::uint64_t digest_ = 0;
 };
 
-// Returns `config` with every camera of `camera_positions` listed, on near nodes and with a balanced load. A camera
-// that is already listed keeps its replicas, except retiring ones. If `has_hashed_footage`, any other camera keeps its
-// hashed replicas as former ones. `node_positions` is indexed by ArchiveId. Throws ConfigError.
+// Returns `config` with every camera of `camera_positions` listed, on different hosts, on near nodes and with a
+// balanced load. A camera that is already listed keeps its replicas, except retiring ones. If `has_hashed_footage`, any
+// other camera keeps its hashed replicas as former ones. `node_positions` is indexed by ArchiveId. Throws ConfigError.
 PlacementConfig place_cameras(PlacementConfig config, std::span<const Position> node_positions,
-                              const std::map<CameraId, Position>& camera_positions, bool has_hashed_footage);
+                              const std::map<CameraId, Position>& camera_positions, bool has_hashed_footage,
+                              const HostMap& hosts = {});
+
+// Turns the listed replicas that share a host into former ones, as far as `active_nodes` have other hosts.
+// place_cameras() then replaces them. Returns the number of cameras that it changed.
+std::size_t evict_colocated_replicas(PlacementConfig& config, const ArchiveIds& active_nodes, const HostMap& hosts);
 
 // Returns `config` with replicas moved from the fullest nodes to the emptiest, until all are within a tenth of the
-// mean. It moves those that add the least distance. Requires a result of place_cameras() for the same positions.
+// mean, or `hosts` allows no further move. It moves those that add the least distance. Requires a result of
+// place_cameras() for the same positions.
 PlacementConfig balance_cameras(PlacementConfig config, std::span<const Position> node_positions,
-                                const std::map<CameraId, Position>& camera_positions);
+                                const std::map<CameraId, Position>& camera_positions, const HostMap& hosts = {});
 
 }  // namespace ridgeline::archive

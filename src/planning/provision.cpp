@@ -220,7 +220,7 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
   ProvisionResult result{.warnings = list_warnings(plan)};
   const Registry previous_registry = open_registry(output_directory, plan, result.warnings);
   Registry registry = previous_registry;
-  update_registry(registry, plan, changes);
+  std::ranges::move(update_registry(registry, plan, changes), std::back_inserter(result.warnings));
   check_archive_steps_applied(previous_registry, registry, pending_actions);
   if (changes.rotates_mesh_key) check_rotation_step(previous_registry, plan, nodes_directory, pending_actions);
   const NetworkMap network = build_network_map(plan);

@@ -218,13 +218,13 @@ void save_registry(const std::filesystem::path& path, Registry& registry) {
   sync_path(path.parent_path());
 }
 
-void update_registry(Registry& registry, Plan& plan, const RegistryChanges& changes) {
-  const bool is_new = registry.entries.empty();
-  const auto previous_archive_count = static_cast<std::uint32_t>(
-      std::ranges::count(registry.entries, Role::kArchive, [](const auto& entry) { return entry.first.role; }));
+std::vector<std::string> update_registry(Registry& registry, Plan& plan, const RegistryChanges& changes) {
+  std::map<Role, std::uint32_t> previous_counts;
+  for (const auto& [id, entry] : registry.entries) ++previous_counts[id.role];
   remove_sites(registry, register_sites(registry, plan), changes.removed_labels);
-  update_placement(registry, plan, changes, is_new, previous_archive_count);
+  std::vector<std::string> warnings = update_placement(registry, plan, changes, previous_counts);
   replace_keys(registry, changes);
+  return warnings;
 }
 
 }  // namespace ridgeline

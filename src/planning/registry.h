@@ -62,8 +62,8 @@ std::string format_registry(const Registry& registry);
 // If the file differs, raises the serial and replaces the file atomically and durably. Throws std::system_error.
 void save_registry(const std::filesystem::path& path, Registry& registry);
 
-// Registers the new sites of `plan`, and replaces each site's ID with its permanent one. Throws ConfigError if a
-// registered site is missing from the plan and not named in `changes`.
-void update_registry(Registry& registry, Plan& plan, const RegistryChanges& changes);
+// Registers the new sites of `plan`, and replaces each site's ID with its permanent one. Returns warnings. Throws
+// ConfigError if a registered site is missing from the plan and not named in `changes`.
+std::vector<std::string> update_registry(Registry& registry, Plan& plan, const RegistryChanges& changes);
 
 }  // namespace ridgeline

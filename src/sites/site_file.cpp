@@ -69,8 +69,12 @@ SiteRecords read_records(const std::filesystem::path& path) {
         fmt::format("{}: the file is not UTF-8 text; in a spreadsheet, save it as \"CSV UTF-8\"", path.string()));
   }
   boost::erase_first(text, "\uFEFF");
-  return boost::trim_left_copy(text).starts_with('{') ? parse_geojson_sites(text, path.string())
-                                                      : parse_csv_sites(text, path.string());
+  const std::string start = boost::trim_left_copy(text).substr(0, 1);
+  if (start == "\x1E") {
+    throw ConfigError(
+        fmt::format("{}: expected a GeoJSON FeatureCollection, got a GeoJSON text sequence", path.string()));
+  }
+  return start == "{" ? parse_geojson_sites(text, path.string()) : parse_csv_sites(text, path.string());
 }
 
 }  // namespace

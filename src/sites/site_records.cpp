@@ -38,6 +38,7 @@ std::string find_field_name(const std::string& heading) {
                                              {"long", "longitude"},
                                              {"ip", "address"},
                                              {"ipaddress", "address"},
+                                             {"hostname", "host"},
                                              {"fov", "field_of_view"},
                                              {"substream", "video_substream_source"},
                                              {"substreamsource", "video_substream_source"},
@@ -52,6 +53,7 @@ std::string find_field_name(const std::string& heading) {
                              "links",
                              "address",
                              "wired_address",
+                             "host",
                              "gateway_url",
                              "rate_mbit_s",
                              "bitrate_mbit_s",
@@ -190,6 +192,43 @@ std::string format_scalar(const nlohmann::json& value) {
   return value.is_string() ? value.get<std::string>() : value.is_number() ? value.dump() : "";
 }
 
+// RFC 7946 prescribes WGS 84, but GDAL and ArcGIS also write other systems, and name them in the `crs` of 2008.
+void check_crs(const nlohmann::json& object, const std::string& location) {
+  // WGS 84, and NAD83, ETRS89, GDA94 and GDA2020, which are within 3 m of it. GeoJSON's axis order is fixed.
+  static const std::set<std::string> kAcceptedCodes{"CRS84", "CRS84H", "84",   "4326", "4979", "CRS83",
+                                                    "4269",  "6318",   "4258", "4283", "7844"};
+  if (!object.contains("crs") || object["crs"].is_null()) return;
+  const nlohmann::json& crs = object["crs"];
+  std::string name = format_scalar(crs);
+  for (const char* path : {"/properties/href", "/properties/code", "/properties/name"}) {
+    if (const nlohmann::json::json_pointer pointer(path); crs.contains(pointer)) name = format_scalar(crs[pointer]);
+  }
+  if (kAcceptedCodes.contains(boost::to_upper_copy(name.substr(name.find_last_of(":/#") + 1)))) return;
+  throw ConfigError(fmt::format(R"({}: crs must be WGS 84, got "{}"; export the layer as EPSG:4326, or convert it )"
+                                "with `ogr2ogr -t_srs EPSG:4326`",
+                                location, name));
+}
+
+// Returns null for an empty geometry. GIS layers often wrap each point in a collection of one.
+const nlohmann::json* find_coordinates(const nlohmann::json& outer_geometry, const SiteRecord& record) {
+  for (const nlohmann::json* geometry = &outer_geometry; !geometry->is_null();) {
+    check_crs(*geometry, record.location);
+    const std::string type = geometry->at("type");
+    if (type != "Point" && type != "MultiPoint" && type != "GeometryCollection") {
+      record.throw_error(fmt::format(R"(the geometry must be a Point, got "{}")", type));
+    }
+    const nlohmann::json& members = geometry->at(type == "GeometryCollection" ? "geometries" : "coordinates");
+    if (members.empty()) break;
+    if (type == "Point") return &members;
+    if (members.size() > 1) {
+      record.throw_error(fmt::format("the geometry must be a Point, got a {} of {}", type, members.size()));
+    }
+    if (type == "MultiPoint") return &members.at(0);
+    geometry = &members.at(0);
+  }
+  return nullptr;
+}
+
 SiteRecord convert_feature(const nlohmann::json& feature, std::string location,
                            std::set<std::string>& ignored_headings) {
   SiteRecord record{.location = std::move(location)};
@@ -203,20 +242,19 @@ SiteRecord convert_feature(const nlohmann::json& feature, std::string location,
       if (value.is_number()) record.numeric_fields.insert(name);
     }
   };
-  const nlohmann::json& geometry = feature.at("geometry");
+  check_crs(feature, record.location);
+  const nlohmann::json* coordinates = find_coordinates(feature.at("geometry"), record);
   for (const auto& [key, value] : feature.at("properties").items()) {
     const std::string name = find_field_name(key);
     if (name.empty()) ignored_headings.insert(key);
     add_value(name, value);
   }
   if (!record.fields.contains("id") && feature.contains("id")) add_value("id", feature["id"]);
-  if (geometry.is_null()) return record;
-  if (geometry.at("type") != "Point")
-    throw ConfigError(fmt::format("{}: the geometry must be a Point", record.location));
+  if (coordinates == nullptr) return record;
   record.fields.erase("longitude");
   record.fields.erase("latitude");
-  add_value("longitude", geometry.at("coordinates").at(0));
-  add_value("latitude", geometry.at("coordinates").at(1));
+  add_value("longitude", coordinates->at(0));
+  add_value("latitude", coordinates->at(1));
   return record;
 }
 
@@ -242,6 +280,7 @@ SiteRecords parse_geojson_sites(const std::string& text, const std::string& file
   std::string location = file_name;
   try {
     const nlohmann::json document = nlohmann::json::parse(text);
+    check_crs(document, location);
     for (const nlohmann::json& feature : document.at("features")) {
       location = fmt::format("{}: feature {}", file_name, table.records.size() + table.ignored.rows.size() + 1);
       add_record(table, convert_feature(feature, location, table.ignored.headings));

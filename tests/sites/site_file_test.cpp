@@ -1,5 +1,6 @@
 #include "sites/site_file.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "core/error.h"
@@ -57,6 +58,47 @@ TEST(SiteFile, GivesTheSameSitesForEachWayOfSavingThem) {
   }
 }
 
+constexpr const char* kPoint = R"("type": "Point", "coordinates": [-119.97, 45.02])";
+
+// The arguments are members of the collection, of the camera's feature, and of its geometry.
+std::string make_geojson(const std::string& collection, const std::string& feature, const std::string& geometry) {
+  return fmt::format(R"({{{}"features": [
+      {{"properties": {{"id": "g", "role": "gateway"}}, "geometry": {{"type": "Point", "coordinates": [-120, 45]}}}},
+      {{"properties": {{"id": "a", "role": "archive"}}, "geometry": {{"type": "Point", "coordinates": []}}}},
+      {{{}"properties": {{"id": "c", "role": "camera"}}, "geometry": {{{}}}}}]}})",
+                     collection, feature, geometry);
+}
+
+std::string make_named_crs(const std::string& name) {
+  return fmt::format(R"("crs": {{"type": "name", "properties": {{"name": "{}"}}}},)", name);
+}
+
+TEST(SiteFile, ReadsEachGeoJsonFormOfAPointOnWgs84) {
+  std::vector<std::string> texts{
+      make_geojson(R"("crs": null,)", "", R"("type": "MultiPoint", "coordinates": [[-119.97, 45.02, 900]])"),
+      make_geojson(R"("crs": {"type": "EPSG", "properties": {"code": 4326}},)", "",
+                   fmt::format(R"("type": "GeometryCollection", "geometries": [{{{}}}])", kPoint))};
+  for (const char* name : {"urn:ogc:def:crs:OGC:1.3:CRS84", "EPSG:4326", "urn:ogc:def:crs:EPSG::4269",
+                           "http://www.opengis.net/def/crs/OGC/0/CRS84h"})
+    texts.push_back(make_geojson(make_named_crs(name), "", kPoint));
+  for (const std::string& text : texts) {
+    const GeographicPosition position = read_sites(text).sites.at(1).geographic_position;
+    EXPECT_EQ(std::pair(position.longitude, position.latitude), std::pair(-119.97, 45.02)) << text;
+  }
+}
+
+TEST(SiteFile, RefusesGeoJsonInAnotherCoordinateSystem) {
+  for (const std::string& crs :
+       {make_named_crs("urn:ogc:def:crs:EPSG::4267"), make_named_crs("urn:ogc:def:crs:OGC:1.3:CRS27"),
+        make_named_crs("EPSG:32610"), std::string(R"("crs": {"type": "EPSG", "properties": {"code": 4230}},)"),
+        std::string(R"("crs": {"type": "link", "properties": {"href": "sites.prj"}},)"),
+        std::string(R"("crs": "NAD27",)")}) {
+    for (const std::string& text :
+         {make_geojson(crs, "", kPoint), make_geojson("", crs, kPoint), make_geojson("", "", crs + kPoint)})
+      EXPECT_THAT([&] { read_sites(text); }, ThrowsMessage<ConfigError>(HasSubstr("crs must be WGS 84"))) << text;
+  }
+}
+
 TEST(SiteFile, ReadsMinutesSecondsAndHemispheres) {
   for (const std::string position : {"45.025 N,120.5 W", "N45 01.5,W120 30", "45\u00B0 1.5' N,120\u00B030'w",
                                      "45\u00B001\u203230\u2033,-120 30 00"}) {
@@ -105,6 +147,8 @@ TEST(SiteFile, NamesTheCauseOfEachError) {
       {start + "\xE9,camera,45,-120", "not UTF-8"},
       {R"({"features": [{"properties": {}, "geometry": {"type": "Polygon"}}]})",
        "feature 1: the geometry must be a Point"},
+      {make_geojson("", "", R"("type": "MultiPoint", "coordinates": [[1, 2], [3, 4]])"), "got a MultiPoint of 2"},
+      {"\x1E{}\n", "got a GeoJSON text sequence"},
       {R"({"type": "Point"})", "expected a GeoJSON FeatureCollection"},
   };
   for (const auto& test_case : cases) {
