@@ -20,6 +20,8 @@ constexpr Duration kMaxFailoverDuration = 3s;
 constexpr Duration kStallNoticeLead = 150ms;
 // In overload a camera sheds in nearly every GOP, and queues delay or drop the blocks that it sends in between.
 constexpr Duration kCongestionMemory = 5s;
+// Until a camera has measured its GOP.
+constexpr Duration kAssumedGopDuration = 10s;
 
 }  // namespace
 
@@ -29,7 +31,10 @@ void CameraRecord::merge_picture(const PictureReport& report) {
 
 void CameraRecord::merge_status(const StatusReport& report) {
   if (status && report.arrival_time < status->arrival_time) return;
-  if (report.status.next_block.epoch != epoch_start_block.epoch) epoch_start_block = report.status.next_block;
+  if (!status || report.status.next_block.epoch != epoch_start_block.epoch) {
+    epoch_start_block = report.status.next_block;
+    start_time = report.arrival_time;
+  }
   if (status && status->status.pause_cause && !report.status.pause_cause) {
     ended_pause_cause = *status->status.pause_cause;
     resume_time = report.arrival_time;
@@ -89,6 +94,15 @@ GapCause CameraRecord::find_loss_cause(MonotonicTime now, const PeerMonitor& mon
   // A late source's blocks can miss their deadline at any time, with no status since the last one that met it.
   if (now - source_late_time < kStatusTimeout) return GapCause::kSourceLate;
   return now - congestion_time < kCongestionMemory ? GapCause::kCongestion : GapCause::kRadioLoss;
+}
+
+std::optional<GapCause> CameraRecord::correct_start_cause(MonotonicTime now, std::optional<GapCause> cause,
+                                                          MonotonicTime decode_time) const {
+  if (cause != GapCause::kRadioLoss && cause != GapCause::kCongestion) return cause;
+  const Duration gop_duration = status ? status->status.gop_duration : 0us;
+  const bool is_starting = gop_duration > 0us ? now < start_time + gop_duration + kLiveDeadline
+                                              : now < start_time + kAssumedGopDuration && decode_time < start_time;
+  return is_starting ? GapCause::kWaitingForKeyframe : cause;
 }
 
 }  // namespace ridgeline

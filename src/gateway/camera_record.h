@@ -18,6 +18,8 @@ struct CameraRecord {
   MonotonicTime resume_time = kDistantPast;
   // The next block in the first status of the latest epoch.
   BlockId epoch_start_block;
+  // When that status arrived: the camera node or this gateway had just started.
+  MonotonicTime start_time = kDistantPast;
   // The last picture when the camera's gateway found no route to it.
   std::optional<BlockId> unreachable_block;
 
@@ -31,6 +33,10 @@ struct CameraRecord {
   [[nodiscard]] std::optional<GapCause> find_stall_cause(MonotonicTime now, const PeerMonitor& monitor) const;
   // The most likely reason why a block that the camera sent is lost now.
   [[nodiscard]] GapCause find_loss_cause(MonotonicTime now, const PeerMonitor& monitor) const;
+  // Replaces radio loss or congestion during the first GOP after `start_time`, of which part predates the route.
+  // `decode_time` is when the main stream last gave a picture.
+  [[nodiscard]] std::optional<GapCause> correct_start_cause(MonotonicTime now, std::optional<GapCause> cause,
+                                                            MonotonicTime decode_time) const;
 };
 
 }  // namespace ridgeline

@@ -178,7 +178,8 @@ SourceState Directory::compute_state(MonotonicTime now, const Camera& camera, co
     if (now - source.input_time < kLiveDeadline) state.last_block = camera.chains.main.get_last_block();
     return state;
   }
-  state.stall_cause = record.find_stall_cause(now, monitor_);
+  state.stall_cause =
+      record.correct_start_cause(now, record.find_stall_cause(now, monitor_), camera.chains.main.get_advance_time());
   if (!record.picture) return state;
   state.last_block = record.picture->block;
   if (state.stall_cause) return state;
@@ -251,7 +252,9 @@ const SourceState* Directory::find_remote_verdict(const Camera& camera) const {
 std::optional<GapCause> Directory::find_stall_cause(MonotonicTime now, CameraId id) const {
   const Camera& camera = find_camera(id);
   const SourceState* verdict = find_remote_verdict(camera);
-  return verdict != nullptr ? verdict->stall_cause : camera.record.find_stall_cause(now, monitor_);
+  if (verdict != nullptr) return verdict->stall_cause;
+  return camera.record.correct_start_cause(now, camera.record.find_stall_cause(now, monitor_),
+                                           camera.chains.main.get_advance_time());
 }
 
 GapCause Directory::find_gap_cause(MonotonicTime now, const BlockHeader& next_header) const {
@@ -319,8 +322,10 @@ CameraSnapshot Directory::get_camera(MonotonicTime now, CameraId id) const {
   }
   // Viewers of early frames have video, although the block is overdue for viewers of whole blocks.
   if (now < camera.frame_timeout_time) snapshot.stall_cause.reset();
-  if (!snapshot.stall_cause && is_undecodable(now, id))
-    snapshot.stall_cause = camera.record.find_loss_cause(now, monitor_);
+  if (!snapshot.stall_cause && is_undecodable(now, id)) {
+    snapshot.stall_cause = camera.record.correct_start_cause(now, camera.record.find_loss_cause(now, monitor_),
+                                                             camera.chains.main.get_advance_time());
+  }
   const bool is_withheld = !snapshot.stall_cause && is_video_withheld(now, id);
   if (is_withheld) snapshot.stall_cause = GapCause::kCongestion;
   if (is_withheld ? now - camera.substream_time < kSubstreamTimeout : has_substream_video(now, id))
