@@ -15,6 +15,7 @@ namespace {
 struct SimulateArguments {
   ScenarioOptions scenario;
   std::size_t thread_count = 0;
+  bool is_capacity_limit_requested = false;
 };
 
 int simulate_scenario(const SimulateArguments& arguments) {
@@ -24,6 +25,7 @@ int simulate_scenario(const SimulateArguments& arguments) {
 #endif
   const Scenario scenario = arguments.scenario.load();
   SimulationOptions options{arguments.scenario.get_output_directory(), arguments.thread_count};
+  options.is_capacity_limit_requested = arguments.is_capacity_limit_requested;
   if (::isatty(STDERR_FILENO) != 0) {
     options.on_progress = [&](Duration time) {
       fmt::print(stderr, "{:.0f} of {:.0f} s\r", to_seconds(time), to_seconds(scenario.get_drain_end()));
@@ -41,6 +43,7 @@ const Subcommand kSimulate("simulate", "Run a scenario in deterministic virtual 
                            [](CLI::App& app) -> Subcommand::Action {
                              auto arguments = std::make_shared<SimulateArguments>();
                              arguments->scenario.add_options(app);
+                             add_capacity_limit_flag(app, arguments->is_capacity_limit_requested);
                              app.add_option("--threads", arguments->thread_count,
                                             "Thread count, which never changes the result [by map size]")
                                  ->check(CLI::Range(1, 256));

@@ -38,6 +38,7 @@ Subcommand::Action define_up(CLI::App& app) {
   auto arguments = std::make_shared<UpArguments>();
   UpOptions& options = arguments->options;
   arguments->scenario.add_options(app);
+  add_capacity_limit_flag(app, options.is_capacity_limit_requested);
   app.add_flag("--keep-data", options.keeps_data, "Keep the nodes' configuration and data");
   app.add_option("--data-directory", options.data_directory, "Put the nodes' files in DIR/nodes [the output directory]")
       ->type_name("DIR");

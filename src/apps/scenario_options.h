@@ -6,7 +6,11 @@
 
 namespace ridgeline {
 
-// The command-line options that `up` and `simulate` share.
+inline void add_capacity_limit_flag(CLI::App& app, bool& is_requested) {
+  app.add_flag("--capacity-limit", is_requested, "Report the capacity limit even on a map where that takes minutes");
+}
+
+// The command-line options of the commands that take a scenario.
 class ScenarioOptions {
  public:
   // This object must outlive the parsing of `app`.

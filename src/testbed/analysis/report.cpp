@@ -133,6 +133,7 @@ Json summarize_radio(const History& history, std::span<const RecordingFigures> r
       compute_ratio(static_cast<double>(inputs.lost_frame_count), static_cast<double>(inputs.sent_frame_count));
   return {{"rate_mbit_s", inputs.rate_mbit_s},
           {"capacity_bound_mbit_s", inputs.capacity_bound_mbit_s},
+          {"capacity_limit_mbit_s", inputs.capacity_limit_mbit_s ? Json(*inputs.capacity_limit_mbit_s) : Json()},
           {"goodput_over_bound", compute_ratio(compute_mbit_s(viewable_bytes, history), inputs.capacity_bound_mbit_s)},
           {"radio_bytes_per_video_byte", radio_cost},
           {"cost_floor", inputs.cost_floor},
@@ -184,13 +185,14 @@ std::string format_report_summary(const Json& report) {
     return format_figure(report.at(Json::json_pointer(pointer)), decimal_count);
   };
   std::string text = fmt::format(
-      "captured    {} blocks, {} Mbit/s\n"
+      "captured    {} blocks, {} Mbit/s; capacity limit {} Mbit/s\n"
       "viewable    {} (worst 1% of cameras {}, watched {}); on time {}; saved {}\n"
       "live        {} (worst 1% of cameras {}, watched {}); longest freeze {} ms\n"
       "latency     p50 {} ms, p99 {} ms, max {} ms; longest gap {} ms\n"
       "per frame   p50 {} ms, p99 {} ms, max {} ms\n"
       "airtime     {} of the cost floor; camera send ratio {}; goodput {} of the capacity bound\n",
-      format_field("/blocks_captured", 0), format_field("/captured_mbit_s", 1), format_field("/viewable_ratio", 5),
+      format_field("/blocks_captured", 0), format_field("/captured_mbit_s", 1),
+      format_field("/capacity_limit_mbit_s", 1), format_field("/viewable_ratio", 5),
       format_field("/viewable_ratio_p1", 5), format_field("/watched_viewable_ratio", 5),
       format_field("/on_time_ratio", 5), format_field("/saved_ratio", 5), format_field("/live_ratio", 5),
       format_field("/live_ratio_p1", 5), format_field("/watched_live_ratio", 5), format_field("/longest_freeze_ms", 0),

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <string>
 
 namespace ridgeline {
@@ -11,6 +12,7 @@ namespace ridgeline {
 struct ReportInputs {
   double rate_mbit_s = 0;
   double capacity_bound_mbit_s = 0;
+  std::optional<double> capacity_limit_mbit_s;
   double cost_floor = 0;
   // Of the links' mean loss.
   struct {

@@ -14,6 +14,8 @@ struct SimulationOptions {
   std::size_t thread_count = 0;
   // Optional. Called once per second of virtual time.
   std::function<void(Duration time)> on_progress;
+  // Reports the limit even on a map where that takes minutes.
+  bool is_capacity_limit_requested = false;
 };
 
 // Runs `scenario` in virtual time, writes its history and report.json, and returns the report.

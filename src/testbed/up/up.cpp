@@ -5,6 +5,7 @@
 #include <boost/asio/signal_set.hpp>
 
 #include "runtime/directory_lock.h"
+#include "testbed/model/capacity_limit.h"
 #include "testbed/up/coordinator.h"
 #include "testbed/up/member.h"
 
@@ -88,6 +89,8 @@ UpResult run_scenario(const Scenario& scenario, const UpOptions& options) {
   }
   if (!inputs) return {};
   warn_about_hosts(plan, inputs->extra_fields["hosts"]);
+  inputs->capacity_limit_mbit_s =
+      find_reported_capacity_limit(plan.scenario, plan.topology, options.is_capacity_limit_requested);
   return {.report = write_report(plan.options.output_directory, *inputs)};
 }
 

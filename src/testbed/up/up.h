@@ -26,6 +26,8 @@ struct UpOptions {
   bool keeps_data = false;
   // Without a history there are no viewers, no read-back and no report, and the output does not grow.
   bool records_history = true;
+  // Reports the limit even on a map where that takes minutes.
+  bool is_capacity_limit_requested = false;
   // If set, a node that ends by itself or is killed is started again after this long, and does not fail the run.
   std::optional<Duration> restart_delay;
   // Holds ridgeline-relay and the other node programs.

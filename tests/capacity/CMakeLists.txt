@@ -1,0 +1,1 @@
+ridgeline_add_test(capacity ridgeline_capacity)

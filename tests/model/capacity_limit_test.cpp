@@ -1,0 +1,48 @@
+#include "testbed/model/capacity_limit.h"
+
+#include <gtest/gtest.h>
+
+namespace ridgeline {
+namespace {
+
+// What one lossless link of the chain below delivers: a frame takes 1 ms.
+constexpr double kLinkMbitS = 10.88;
+
+double compute_limit_mbit_s(const std::string& text) {
+  const Scenario scenario = parse_scenario(text);
+  return compute_capacity_limit(scenario, build_topology(scenario)).total_mbit_s;
+}
+
+double compute_chain_limit_mbit_s(const std::string& radio_keys) {
+  return compute_limit_mbit_s(
+      "topology = {layout = 'chain', camera_count = 2, hop_count = 6}\n"
+      "[radio]\nloss = [0, 0]\nrate_mbit_s = 11.416\n" +
+      radio_keys);
+}
+
+TEST(CapacityLimit, FollowsDuplexAndSectorsOnAChain) {
+  EXPECT_NEAR(compute_chain_limit_mbit_s(""), kLinkMbitS, 1e-5);
+  EXPECT_NEAR(compute_chain_limit_mbit_s("half_duplex = true"), kLinkMbitS / 2, 1e-5);
+  EXPECT_NEAR(compute_chain_limit_mbit_s("half_duplex = true\nrelay_sectors = 4"), kLinkMbitS, 1e-5);
+}
+
+TEST(CapacityLimit, ASharedChannelCarriesOneOfThreeAdjacentLinks) {
+  EXPECT_NEAR(compute_chain_limit_mbit_s("half_duplex = true\nmac_scheduler = true\nchannels = 1"), kLinkMbitS / 3,
+              1e-5);
+}
+
+// The figures are from two other implementations of the linear program, solved by HiGHS. The one for link rates charges
+// the mean loss instead of headers; see journal/capacity-limit.md.
+TEST(CapacityLimit, AgreesWithIndependentPrograms) {
+  const auto compute_scenario_limit_mbit_s = [](const std::string& name) {
+    const Scenario scenario = load_scenario(RIDGELINE_SOURCE_DIRECTORY "/scenarios/" + name + ".toml", {});
+    return compute_capacity_limit(scenario, build_topology(scenario)).total_mbit_s;
+  };
+  EXPECT_NEAR(compute_scenario_limit_mbit_s("sparse_mesh"), 260, 0.5);
+  EXPECT_NEAR(compute_scenario_limit_mbit_s("half_duplex_overload"), 376, 0.5);
+  EXPECT_NEAR(compute_scenario_limit_mbit_s("link_rates") / 429.8, 1, 0.03);
+  EXPECT_NEAR(compute_scenario_limit_mbit_s("shared_channels") / 126.8, 1, 0.03);
+}
+
+}  // namespace
+}  // namespace ridgeline
