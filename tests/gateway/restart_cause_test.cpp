@@ -9,7 +9,6 @@
 namespace ridgeline {
 namespace {
 
-constexpr CameraId kCameraCount = 4;
 constexpr const char* kScenario = R"(
 duration_s = 300
 warmup_s = 5
@@ -71,8 +70,7 @@ INSTANTIATE_TEST_SUITE_P(Video, RestartCause,
 const auto kBlamesTheMesh = ::testing::Contains(::testing::AnyOf("radio_loss", "congestion"));
 
 TEST_P(RestartCause, RestartedCamerasBlameNoRadio) {
-  std::vector<NodeId> cameras;
-  for (CameraId camera = 0; camera < kCameraCount; ++camera) cameras.push_back({Role::kCamera, camera});
+  const std::vector<NodeId> cameras{{Role::kCamera, 0}, {Role::kCamera, 1}, {Role::kCamera, 2}, {Role::kCamera, 3}};
   EXPECT_THAT(collect_causes(cameras), ::testing::Not(kBlamesTheMesh));
 }
 
