@@ -132,7 +132,7 @@ bool LinkLayer::handle_body(const Reception& reception, const ProbeFrame& frame)
     receiver.record_frame(reception.arrival_time, reception.send_time, frame.request, false);
     ++counters_.acks;
     send_frame(reception.now, neighbor.id,
-               receiver.take_ack(reception.now, listener_.make_advertisement(reception.now)));
+               receiver.take_ack(reception.now, listener_.make_advertisement(reception.now, &neighbor)));
     request_probe(reception.now, neighbor);
     if (neighbor.link_length_m == 0) store_position(neighbor, frame.position);
     return false;
@@ -142,7 +142,7 @@ bool LinkLayer::handle_body(const Reception& reception, const ProbeFrame& frame)
     if (transmitter_.pacer.get_backlog(reception.now) > kMaxIndirectBacklog) return true;
     send_indirectly(reception.now, *frame.via, neighbor.id,
                     neighbor.receiver.answer_indirect_probe(reception.send_time, frame.request,
-                                                            listener_.make_advertisement(reception.now)));
+                                                            listener_.make_advertisement(reception.now, &neighbor)));
     return true;
   }
   if (!neighbor.receiver.record_frame(reception.arrival_time, reception.send_time, frame.request, false)) return false;
@@ -255,12 +255,10 @@ MonotonicTime LinkLayer::get_deadline() const {
 void LinkLayer::send_acks(MonotonicTime now) {
   is_grouping_ = true;
   const Duration ack_delay = compute_ack_delay();
-  std::optional<Advertisement> advertisement;
   for (Neighbor* const neighbor : active_neighbors_) {
     if (now < neighbor->receiver.get_ack_time(ack_delay)) continue;
-    if (!advertisement) advertisement = listener_.make_advertisement(now);
     ++counters_.acks;
-    send_frame(now, neighbor->id, neighbor->receiver.take_ack(now, *advertisement));
+    send_frame(now, neighbor->id, neighbor->receiver.take_ack(now, listener_.make_advertisement(now, neighbor)));
   }
 }
 
@@ -307,9 +305,9 @@ void LinkLayer::send_packet(MonotonicTime now, Neighbor& neighbor, PacketPointer
 
 void LinkLayer::send_beacon(MonotonicTime now, bool is_solicitation) {
   ++counters_.beacons;
-  const ByteView frame =
-      codec_.encode({}, get_link_time(now),
-                    BeaconFrame{beacon_sequence_++, is_solicitation, position_, listener_.make_advertisement(now)});
+  const ByteView frame = codec_.encode(
+      {}, get_link_time(now),
+      BeaconFrame{beacon_sequence_++, is_solicitation, position_, listener_.make_advertisement(now, nullptr)});
   transmitter_.pacer.record_frame(now, frame.size());
   radio_.broadcast(now, frame);
 }

@@ -22,7 +22,8 @@ class LinkLayer {
     virtual void handle_solicitation(MonotonicTime now, NodeId sender) = 0;
     // A link has changed its state, a neighbor has moved or gone, or its routes differ in more than their prices.
     virtual void handle_topology_change() = 0;
-    [[nodiscard]] virtual Advertisement make_advertisement(MonotonicTime now) const = 0;
+    // `receiver` is null for a beacon.
+    [[nodiscard]] virtual Advertisement make_advertisement(MonotonicTime now, const Neighbor* receiver) const = 0;
   };
 
   LinkLayer(const NodeContext& context, const MeshConfig& config, Listener& listener);

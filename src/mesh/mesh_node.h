@@ -2,14 +2,14 @@
 
 #include "mesh/beacon_scheduler.h"
 #include "mesh/duplicate_filter.h"
+#include "mesh/forwarder.h"
 #include "mesh/link_layer.h"
 #include "mesh/load_meter.h"
 #include "mesh/router.h"
-#include "mesh/scheduler.h"
 
 namespace ridgeline {
 
-// One radio node's part of the mesh: it moves packets between the LinkLayer, the Scheduler and the Router. Relays
+// One radio node's part of the mesh: it keeps the routes, and connects the LinkLayer to the Forwarder. Relays
 // forward; cameras and gateways only send and receive.
 class MeshNode : public Node, private LinkLayer::Listener {
  public:
@@ -37,16 +37,14 @@ class MeshNode : public Node, private LinkLayer::Listener {
   // For gateways; see CameraReceiver.
   void retract_gateway(GatewayId gateway);
   void set_isolation(Isolation isolation);
+  // Makes this gateway seem so much farther, so the cameras that are nearest to another one move first.
+  void set_uplink_surcharge_m(float surcharge_m) { uplink_surcharge_m_ = surcharge_m; }
   [[nodiscard]] bool is_radio_working(MonotonicTime now) const { return beacon_scheduler_.is_radio_working(now); }
 
  private:
   struct Counters {
     std::uint64_t duplicate = 0;
-    std::uint64_t dropped_retry_limit = 0;
-    std::uint64_t dropped_feedback = 0;
-    std::uint64_t dropped_no_route = 0;
     std::uint64_t dropped_hop_limit = 0;
-    std::uint64_t detoured = 0;
     std::uint64_t sequence_requests = 0;
     std::uint64_t polls = 0;
   };
@@ -54,31 +52,24 @@ class MeshNode : public Node, private LinkLayer::Listener {
   void handle_data(MonotonicTime now, MonotonicTime arrival_time, const Neighbor& sender, DataFrame& frame) override;
   void handle_solicitation(MonotonicTime now, NodeId sender) override;
   void handle_topology_change() override { is_routing_stale_ = true; }
-  [[nodiscard]] Advertisement make_advertisement(MonotonicTime now) const override;
+  [[nodiscard]] Advertisement make_advertisement(MonotonicTime now, const Neighbor* receiver) const override;
 
-  void enqueue(MonotonicTime now, PacketPointer packet);
-  void enqueue_retries(MonotonicTime now);
   MonotonicTime update_routes(MonotonicTime now);
   MonotonicTime request_sequences(MonotonicTime now);
   MonotonicTime send_batch(MonotonicTime now);
-  void send_feedback_packets(MonotonicTime now);
-  Neighbor* find_feedback_hop(Packet& packet);
-  // Returns false if the packets for `gateway` must wait.
-  bool send_to_next_hop(MonotonicTime now, GatewayId gateway);
-  [[nodiscard]] bool needs_second_copy(const Packet& packet, const Router::NextHop& hop) const;
-  bool redirect_packet(MonotonicTime now, GatewayId gateway);
 
   NodeId self_;
-  int link_retry_limit_;
   PacketHandler packet_handler_;
   Random random_;
   LinkLayer links_;
   RoutingTable routing_table_;
   Router router_;
   BeaconScheduler beacon_scheduler_;
-  Scheduler scheduler_;
   LoadMeter load_;
-  std::vector<PacketPointer> feedback_packets_;
+  Forwarder forwarder_;
+  // Of this node alone.
+  ShortageLevels shortage_;
+  float uplink_surcharge_m_ = 0;
   // The longest wait in the socket since the last poll.
   Duration socket_delay_{};
   bool is_routing_stale_ = true;

@@ -56,6 +56,8 @@ constexpr Duration kUnverifiedLinkAge = 100ms;
 // Outlasts most fades of heavy rain. Waiting longer lets a relay fill a radio that has slowed.
 constexpr Duration kMinCountedSilence = 60ms;
 constexpr std::size_t kMaxCandidateCount = 16;
+// A route's shortage is a soft maximum over its next hops, because a bottleneck on any path delays every block.
+constexpr double kShortageExponent = 2;
 
 // The logarithm of the factor by which the neighbor's present state lowers its weight.
 double compute_link_cost(MonotonicTime now, const Neighbor& neighbor, Duration frame_time) {
@@ -189,26 +191,44 @@ Router::NextHop Router::draw_next_hop(MonotonicTime now, const Packet& packet, c
   return {drawn.neighbor, drawn.is_detour, candidates.size() == 1, is_trial};
 }
 
-void Router::update_costs(Route& route, const LoadMeter& own_load, const Pacer& pacer) const {
+void Router::update_costs(Route& route, const LoadMeter& own_load, const Pacer& pacer,
+                          ShortageLevels own_shortage) const {
   double total_score = std::numeric_limits<double>::min();
   double total_weight = total_score;
   double total_routing_weight = total_score;
   double total_price_weight = total_score;
   double weighted_price_s = 0;
   double weighted_cpu_delay_s = 0;
+  double weighted_surcharge_m = 0;
+  double weighted_round_trip_s = 0;
+  double weighted_live_shortage = 0;
+  double weighted_backfill_shortage = 0;
   for (const Candidate& candidate : get_candidates(route.gateway)) {
     // A detour's costs may include this node's, and would feed back into them.
     if (candidate.is_detour) continue;
     const RouteAdvertisement& offer = *candidate.neighbor->find_route(route.gateway);
     const double weight = candidate.weight * std::exp(-double{offer.load_cost});
     total_score += candidate.weight;
+    weighted_round_trip_s +=
+        candidate.weight * to_seconds(offer.base_round_trip + candidate.neighbor->sender.get_base_round_trip());
     total_weight += weight;
     total_routing_weight += candidate.weight * std::exp(-double{offer.routing_cost});
     const double price_weight = candidate.weight * std::exp(-kPriceCostWeight * offer.routing_cost);
     total_price_weight += price_weight;
     weighted_price_s += price_weight * to_seconds(offer.price);
     weighted_cpu_delay_s += price_weight * to_seconds(offer.cpu_delay);
+    weighted_surcharge_m += price_weight * offer.surcharge_m;
+    weighted_live_shortage += price_weight * std::expm1(kShortageExponent * offer.shortage.live);
+    weighted_backfill_shortage += price_weight * std::expm1(kShortageExponent * offer.shortage.backfill);
   }
+  const auto combine_levels = [&](float own_level, double weighted_shortage) {
+    return std::max(own_level,
+                    static_cast<float>(std::log1p(weighted_shortage / total_price_weight) / kShortageExponent));
+  };
+  route.shortage = {combine_levels(own_shortage.live, weighted_live_shortage),
+                    combine_levels(own_shortage.backfill, weighted_backfill_shortage)};
+  route.base_round_trip = from_seconds(weighted_round_trip_s / total_score);
+  route.surcharge_m = static_cast<float>(weighted_surcharge_m / total_price_weight);
   route.price = std::max(0us, own_load.get_price() - kFreeDelay) + from_seconds(weighted_price_s / total_price_weight);
   route.cpu_delay = own_load.get_cpu_delay() + from_seconds(weighted_cpu_delay_s / total_price_weight);
   const Duration hidden_delay =

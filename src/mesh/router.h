@@ -33,7 +33,8 @@ class Router {
   void update_candidates(MonotonicTime now, RoutingTable::Routes& routes, const NeighborList& neighbors);
   NextHop draw_next_hop(MonotonicTime now, const Packet& packet, const Pacer& pacer);
   // Sets the route's price and costs to this node's own plus those of its next hops.
-  void update_costs(Route& route, const LoadMeter& own_load, const Pacer& pacer) const;
+  void update_costs(Route& route, const LoadMeter& own_load, const Pacer& pacer,
+                    ShortageLevels own_shortage = {}) const;
 
  private:
   struct Candidate {

@@ -16,6 +16,11 @@ constexpr unsigned kHasWholeTime = 8;
 // The unit of queue delays and prices.
 constexpr Duration kDelayUnit = 250us;
 constexpr float kLoadCostUnit = 1.0F / 256;
+constexpr float kShortageUnit = ShortageLevels::kMax / 4096;
+// Prices span orders of magnitude, so frames carry log(1 + value / scale), in these steps.
+constexpr float kSurchargeScaleM = 1000;
+constexpr float kSurchargeStep = 1.0F / 4096;
+constexpr float kReceptionPriceStep = 1.0F / 32;
 
 SipHashKey derive_subkey(const Key& mesh_key, std::uint64_t index) {
   RIDGELINE_CHECK(sodium_init() >= 0);
@@ -27,6 +32,10 @@ SipHashKey derive_subkey(const Key& mesh_key, std::uint64_t index) {
 // Rounds to the nearest unit, and saturates.
 unsigned quantize_duration(Duration duration, Duration unit, int bit_count) {
   return static_cast<unsigned>(std::clamp<std::int64_t>((duration + unit / 2) / unit, 0, (1 << bit_count) - 1));
+}
+
+unsigned quantize_value(float value, float unit, int bit_count) {
+  return static_cast<unsigned>(std::clamp(value / unit + 0.5F, 0.0F, static_cast<float>((1 << bit_count) - 1)));
 }
 
 // Returns the time nearest to `expected_time` that has the next two bytes as its low bits.
@@ -62,6 +71,7 @@ Position read_position(ByteReader& reader) {
 
 void write_advertisement(ByteWriter& writer, const Advertisement& advertisement) {
   writer.write(quantize_duration(advertisement.queue_delay, kDelayUnit, 13) << 3 | advertisement.routes.size(), 2);
+  writer.write(quantize_value(std::log1p(advertisement.reception_price), kReceptionPriceStep, 8), 1);
   for (const RouteAdvertisement& route : advertisement.routes) {
     writer.write(route.gateway, 1);
     writer.write(route.sequence);
@@ -70,12 +80,18 @@ void write_advertisement(ByteWriter& writer, const Advertisement& advertisement)
     writer.write(std::lround(std::min(route.load_cost / kLoadCostUnit, 65535.0F)), 2);
     writer.write(quantize_duration(route.cpu_delay, 1ms, 8), 1);
     writer.write(std::lround(std::min(route.routing_cost / kLoadCostUnit, 65535.0F)), 2);
+    writer.write(quantize_value(std::log1p(route.surcharge_m / kSurchargeScaleM), kSurchargeStep, 16), 2);
+    writer.write(quantize_value(route.shortage.live, kShortageUnit, 12) << 12 |
+                     quantize_value(route.shortage.backfill, kShortageUnit, 12),
+                 3);
+    writer.write(quantize_duration(route.base_round_trip, kDelayUnit, 16), 2);
   }
 }
 
 Advertisement read_advertisement(ByteReader& reader) {
   const auto delay_and_count = reader.read<std::uint16_t>();
   Advertisement advertisement{(delay_and_count >> 3) * kDelayUnit};
+  advertisement.reception_price = std::expm1(static_cast<float>(reader.read<std::uint8_t>()) * kReceptionPriceStep);
   const std::size_t route_count = delay_and_count & 7;
   if (reader.require(route_count <= kMaxAdvertisedRoutes)) advertisement.routes.resize(route_count);
   for (RouteAdvertisement& route : advertisement.routes) {
@@ -86,6 +102,12 @@ Advertisement read_advertisement(ByteReader& reader) {
     route.load_cost = static_cast<float>(reader.read<std::uint16_t>()) * kLoadCostUnit;
     route.cpu_delay = reader.read<std::uint8_t>() * 1ms;
     route.routing_cost = static_cast<float>(reader.read<std::uint16_t>()) * kLoadCostUnit;
+    route.surcharge_m =
+        kSurchargeScaleM * std::expm1(static_cast<float>(reader.read<std::uint16_t>()) * kSurchargeStep);
+    const auto levels = reader.read<std::uint32_t>(3);
+    route.shortage = {static_cast<float>(levels >> 12) * kShortageUnit,
+                      static_cast<float>(levels & 0xFFF) * kShortageUnit};
+    route.base_round_trip = reader.read<std::uint16_t>() * kDelayUnit;
   }
   return advertisement;
 }

@@ -15,7 +15,7 @@
 
 namespace ridgeline {
 
-inline constexpr std::uint8_t kRadioFormatVersion = 4;
+inline constexpr std::uint8_t kRadioFormatVersion = 5;
 // A data frame's header and tag, without a route.
 inline constexpr std::size_t kDataFrameOverheadBytes = 25;
 inline constexpr std::size_t kMaxPacketPayloadBytes = kMaxFrameBytes - kDataFrameOverheadBytes;
@@ -84,6 +84,14 @@ struct PacketHeader {
   [[nodiscard]] std::size_t get_extension_bytes() const { return extension.empty() ? 0 : 1 + extension.size(); }
 };
 
+// How far cameras must lower their rates: by a factor of about e per unit. 0 means no shortage.
+struct ShortageLevels {
+  static constexpr float kMax = 16;
+
+  float live = 0;
+  float backfill = 0;
+};
+
 struct RouteAdvertisement {
   GatewayId gateway = 0;
   // Even numbers come from the gateway. An odd number retracts every route with an older one. It wraps around.
@@ -99,6 +107,14 @@ struct RouteAdvertisement {
   Duration cpu_delay{};
   // The load cost plus a cost that only spreads traffic. The route's weight as a next hop falls by e per unit.
   float routing_cost = 0;
+  // What slow links and the prices of radios add to `distance_m`.
+  float surcharge_m = 0;
+  // Of the route's bottleneck.
+  ShortageLevels shortage;
+  // The sum of the links' least round trips. Queues and waits for the CPU do not lengthen it.
+  Duration base_round_trip{};
+
+  [[nodiscard]] double get_priced_distance_m() const { return distance_m + double{surcharge_m}; }
 };
 
 // A node's complete routing and congestion state, carried by every beacon and ack.
@@ -107,6 +123,8 @@ struct Advertisement {
   // The wait in this node's socket, queue and radio.
   Duration queue_delay{};
   boost::container::static_vector<RouteAdvertisement, kMaxAdvertisedRoutes> routes;
+  // The price of sending to this node, as a multiple of the airtime: that of the receiving radio, if it is half duplex.
+  float reception_price = 0;
 };
 
 // Asks for an ack of the `span` link sequence numbers that end at `sequence`. The span is rounded up to a power of two.

@@ -48,7 +48,10 @@ class RadioFrameTest : public testing::Test {
   FrameCodec decoder{kReceiver, kMeshKey};
   Bytes payload = make_random_bytes(40);
   Advertisement advertisement{
-      30ms, {{kMaxGatewayIndex, 8, 12'345, 250ms, 2.5F, false, 40ms, 7.25F}, {.gateway = 1, .sequence = 3}}};
+      30ms,
+      {{kMaxGatewayIndex, 8, 12'345, 250ms, 2.5F, false, 40ms, 7.25F, 54'000, {1.5F, 99}, 310ms},
+       {.gateway = 1, .sequence = 3}},
+      20};
 };
 
 TEST_F(RadioFrameTest, DataFrameRoundTrips) {
@@ -108,6 +111,11 @@ TEST_F(RadioFrameTest, BeaconRoundTrips) {
   EXPECT_EQ(route.load_cost, 2.5F);
   EXPECT_EQ(route.cpu_delay, 40ms);
   EXPECT_EQ(route.routing_cost, 7.25F);
+  EXPECT_NEAR(route.surcharge_m, 54'000, 10);
+  EXPECT_EQ(route.base_round_trip, 310ms);
+  EXPECT_EQ(route.shortage.live, 1.5F);
+  EXPECT_NEAR(route.shortage.backfill, ShortageLevels::kMax, 0.01);
+  EXPECT_NEAR(beacon.advertisement.reception_price, 20, 0.4);
   EXPECT_EQ(beacon.advertisement.routes[1].distance_m, kInfiniteDistance);
 }
 

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "mesh/link_layer.h"
+#include "mesh/load_meter.h"
+#include "mesh/router.h"
+#include "mesh/scheduler.h"
+
+namespace ridgeline {
+
+// Holds the packets that a node has yet to send, and passes them in batches to the links that the Router draws.
+class Forwarder {
+ public:
+  Forwarder(NodeId self, const ProtocolOptions& options, LinkLayer& links, const RoutingTable& routing_table,
+            Router& router, const LoadMeter& load);
+
+  void enqueue(MonotonicTime now, PacketPointer packet);
+  // Queues lost packets again, and drops expired ones.
+  void handle_timeouts(MonotonicTime now);
+
+  // A batch is these three calls. The caller may send its own frames between them.
+  void begin_batch(MonotonicTime now);
+  void send_feedback_packets(MonotonicTime now);
+  // Returns when packets next need a batch.
+  MonotonicTime finish_batch(MonotonicTime now);
+
+  // How long a packet that is queued now would wait in the Scheduler and the radio.
+  [[nodiscard]] Duration get_queue_delay(MonotonicTime now) const;
+  // See LinkSender::set_node_delay().
+  [[nodiscard]] Duration compute_node_delay() const;
+  void visit_metrics(const MetricVisitor& visitor) const;
+
+ private:
+  struct Counters {
+    std::uint64_t dropped_retry_limit = 0;
+    std::uint64_t dropped_feedback = 0;
+    std::uint64_t dropped_no_route = 0;
+    std::uint64_t detoured = 0;
+  };
+
+  void enqueue_retries(MonotonicTime now);
+  Neighbor* find_feedback_hop(Packet& packet);
+  // Returns false if the packets for `gateway` must wait.
+  bool send_to_next_hop(MonotonicTime now, GatewayId gateway);
+  [[nodiscard]] bool needs_second_copy(const Packet& packet, const Router::NextHop& hop) const;
+  bool redirect_packet(MonotonicTime now, GatewayId gateway);
+
+  NodeId self_;
+  int link_retry_limit_;
+  LinkLayer& links_;
+  const RoutingTable& routing_table_;
+  Router& router_;
+  const LoadMeter& load_;
+  Scheduler scheduler_;
+  std::vector<PacketPointer> feedback_packets_;
+  Counters counters_;
+};
+
+}  // namespace ridgeline
