@@ -71,7 +71,6 @@ Position read_position(ByteReader& reader) {
 
 void write_advertisement(ByteWriter& writer, const Advertisement& advertisement) {
   writer.write(quantize_duration(advertisement.queue_delay, kDelayUnit, 13) << 3 | advertisement.routes.size(), 2);
-  writer.write(quantize_value(std::log1p(advertisement.reception_price), kReceptionPriceStep, 8), 1);
   for (const RouteAdvertisement& route : advertisement.routes) {
     writer.write(route.gateway, 1);
     writer.write(route.sequence);
@@ -80,6 +79,14 @@ void write_advertisement(ByteWriter& writer, const Advertisement& advertisement)
     writer.write(std::lround(std::min(route.load_cost / kLoadCostUnit, 65535.0F)), 2);
     writer.write(quantize_duration(route.cpu_delay, 1ms, 8), 1);
     writer.write(std::lround(std::min(route.routing_cost / kLoadCostUnit, 65535.0F)), 2);
+  }
+  const auto has_details = [](const RouteAdvertisement& route) {
+    return route.surcharge_m > 0 || route.shortage.live > 0 || route.shortage.backfill > 0 ||
+           route.base_round_trip > 0us;
+  };
+  if (advertisement.reception_price == 0 && std::ranges::none_of(advertisement.routes, has_details)) return;
+  writer.write(quantize_value(std::log1p(advertisement.reception_price), kReceptionPriceStep, 8), 1);
+  for (const RouteAdvertisement& route : advertisement.routes) {
     writer.write(quantize_value(std::log1p(route.surcharge_m / kSurchargeScaleM), kSurchargeStep, 16), 2);
     writer.write(quantize_value(route.shortage.live, kShortageUnit, 12) << 12 |
                      quantize_value(route.shortage.backfill, kShortageUnit, 12),
@@ -91,7 +98,6 @@ void write_advertisement(ByteWriter& writer, const Advertisement& advertisement)
 Advertisement read_advertisement(ByteReader& reader) {
   const auto delay_and_count = reader.read<std::uint16_t>();
   Advertisement advertisement{(delay_and_count >> 3) * kDelayUnit};
-  advertisement.reception_price = std::expm1(static_cast<float>(reader.read<std::uint8_t>()) * kReceptionPriceStep);
   const std::size_t route_count = delay_and_count & 7;
   if (reader.require(route_count <= kMaxAdvertisedRoutes)) advertisement.routes.resize(route_count);
   for (RouteAdvertisement& route : advertisement.routes) {
@@ -102,6 +108,10 @@ Advertisement read_advertisement(ByteReader& reader) {
     route.load_cost = static_cast<float>(reader.read<std::uint16_t>()) * kLoadCostUnit;
     route.cpu_delay = reader.read<std::uint8_t>() * 1ms;
     route.routing_cost = static_cast<float>(reader.read<std::uint16_t>()) * kLoadCostUnit;
+  }
+  if (reader.get_remaining_size() == 0) return advertisement;
+  advertisement.reception_price = std::expm1(static_cast<float>(reader.read<std::uint8_t>()) * kReceptionPriceStep);
+  for (RouteAdvertisement& route : advertisement.routes) {
     route.surcharge_m =
         kSurchargeScaleM * std::expm1(static_cast<float>(reader.read<std::uint16_t>()) * kSurchargeStep);
     const auto levels = reader.read<std::uint32_t>(3);
