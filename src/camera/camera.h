@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <memory>
 
 #include "core/node.h"
@@ -9,11 +10,13 @@
 
 namespace ridgeline {
 
+inline constexpr std::uint64_t kNoSpoolQuota = std::numeric_limits<std::uint64_t>::max();
+
 struct CameraConfig {
   MeshConfig mesh;
   Key camera_key{};
-  // Bounds the disk area that holds blocks until the archive has saved them.
-  std::uint64_t spool_quota_bytes = std::uint64_t{1} << 30;
+  // Bounds the disk area that holds blocks until the archive has saved them. The disk's free space bounds it too.
+  std::uint64_t spool_quota_bytes = kNoSpoolQuota;
   // Receives a line for the log when the spool loses footage.
   std::function<void(const std::string& message)> on_warning;
   // Differs in every boot of the host. If empty, a restart of the host is inferred from its clocks.

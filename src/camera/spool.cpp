@@ -17,6 +17,11 @@ constexpr std::size_t kMaxFinalSyncCount = 16;
 constexpr Duration kWriteRetryDelay = 1s;
 constexpr Duration kDiskPollInterval = 10ms;
 constexpr std::string_view kQuotaReason = "the unsaved footage exceeds video.spool_quota_mib";
+// Of the spool's size plus the free space. The rest remains for the system.
+constexpr double kMaxDiskShare = 0.8;
+// By default, ext4 has one inode per this many bytes, so smaller files would exhaust the inodes first.
+constexpr std::uint64_t kBytesPerInode = 16'384;
+constexpr std::string_view kDiskShareReason = "the unsaved footage exceeds 80% of the available disk space";
 // After this many read errors, a block counts as lost and is read less often. Its file stays.
 constexpr int kReadAttemptCount = 3;
 constexpr Duration kUnreadableRetryDelay = 60s;
@@ -320,6 +325,18 @@ void Spool::finish_write(BlockId file_id, const WriteResult& result) {
   position->second.owns_file = result.owns_file;
   position->second.is_written = true;
   if (!result.error.empty()) handle_failed_write(position->second, result);
+  if (result.free_bytes) limit_disk_share(position->second.size_bytes, *result.free_bytes);
+}
+
+// The spool only stops growing. If it shrank, another program that keeps filling the disk would delete all footage.
+void Spool::limit_disk_share(std::uint64_t written_bytes, std::uint64_t free_bytes) {
+  const double limit_bytes = kMaxDiskShare * (static_cast<double>(size_bytes_) + static_cast<double>(free_bytes));
+  if (static_cast<double>(std::max<std::uint64_t>(size_bytes_, entries_.size() * kBytesPerInode)) <= limit_bytes) return;
+  excess_bytes_ += static_cast<std::int64_t>(written_bytes);
+  while (excess_bytes_ > 0 && !entries_.empty()) {
+    excess_bytes_ -= static_cast<std::int64_t>(entries_.begin()->second.size_bytes);
+    discard(entries_.begin(), kDiskShareReason);
+  }
 }
 
 std::vector<BlockId> Spool::list_unsynced_files() const {

@@ -8,7 +8,7 @@ namespace ridgeline {
 
 // Holds each block until the archive has saved it. A block is written to disk only if that has not happened by its
 // first retry time, which spares the flash. While the disk fails, the newest blocks wait in memory instead. A file is
-// removed only if its block is saved, if its content is invalid, or for the quota. Writes go before syncs, so that a
+// removed only if its block is saved, if its content is invalid, or for lack of space. Writes go before syncs, so that a
 // disk with slow syncs leaves no backlog that would end with the process.
 //
 // A pending block is one that was captured without a final epoch. Its capture_utc is provisional, and it is not due
@@ -128,6 +128,8 @@ class Spool {
   void start_metadata_write();
   void start_write(const Entry& entry);
   void finish_write(BlockId file_id, const WriteResult& result);
+  // Discards, on average, `written_bytes` of the oldest blocks if the spool exceeds its share of the disk.
+  void limit_disk_share(std::uint64_t written_bytes, std::uint64_t free_bytes);
   // The file IDs of the blocks that wait for a sync, oldest first.
   [[nodiscard]] std::vector<BlockId> list_unsynced_files() const;
   void start_sync(std::vector<BlockId> file_ids);
@@ -168,6 +170,8 @@ class Spool {
   BlockId cursor_;
   bool is_cursor_turn_ = false;
   std::uint64_t size_bytes_ = 0;
+  // Written beyond the spool's share of the disk, less what has been discarded for that.
+  std::int64_t excess_bytes_ = 0;
   Losses losses_;
   // Last, so that its destructor waits for the disk before any other member is destroyed.
   DiskQueue disk_;

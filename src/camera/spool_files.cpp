@@ -209,6 +209,7 @@ WriteResult write_block_file(FileSystem& file_system, BlockId file_id, const Blo
     file->append({&content, 1});
   });
   if (!result.error.empty() && result.owns_file) remove_block_file(file_system, file_id);
+  if (result.error.empty()) try_io([&] { result.free_bytes = file_system.get_free_bytes(); });
   return result;
 }
 

@@ -70,6 +70,8 @@ struct WriteResult {
   bool is_sync_error = false;
   // The block file's name was free, so whatever remains under it belongs to this block.
   bool owns_file = false;
+  // Of the disk, after a block's write. Empty if unknown.
+  std::optional<std::uint64_t> free_bytes;
 };
 
 // Creates the missing files of `metadata`, and then removes the others of `stored_names`, which it updates.

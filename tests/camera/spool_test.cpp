@@ -4,6 +4,7 @@
 #include <sys/fsuid.h>
 #include <unistd.h>
 
+#include "camera/camera.h"
 #include "camera/faulty_file_system.h"
 #include "runtime/posix_file_system.h"
 #include "runtime/text_file.h"
@@ -98,6 +99,38 @@ TEST_F(SpoolTest, QuotaDiscardsTheOldestBlocks) {
   EXPECT_EQ(spool.get_losses().discarded_count, 2U);
   EXPECT_EQ(file_system.list_files().size(), 5U);
   EXPECT_EQ(take_due_blocks(spool), (Sequences{2, 3, 4, 5, 6}));
+}
+
+// Writes blocks of `size_bytes` with the sequence numbers from `first` to `end`, exclusive.
+void write_sized_blocks(Spool& spool, std::uint32_t first, std::uint32_t end, std::size_t size_bytes) {
+  for (std::uint32_t sequence = first; sequence < end; ++sequence) {
+    spool.add({make_block(sequence).header, SharedBytes(Bytes(size_bytes))}, kNow);
+    spool.flush(kNow);
+  }
+}
+
+TEST_F(SpoolTest, WithoutAQuotaLeavesAFifthOfTheDiskAndKeepsTheNewestBlocks) {
+  file_system.set_capacity(10 << 20);
+  Spool unlimited(file_system, kNoSpoolQuota);
+  write_sized_blocks(unlimited, 0, 200, 100'000);
+  EXPECT_NEAR(static_cast<double>(file_system.get_free_bytes()), 2 << 20, 250'000);
+  EXPECT_EQ(unlimited.get_losses().failed_write_count, 0U);
+  EXPECT_EQ(unlimited.find_newest_header().value().id.sequence, 199U);
+}
+
+TEST_F(SpoolTest, SmallBlocksLeaveInodes) {
+  file_system.set_capacity(100 * 16'384);
+  Spool unlimited(file_system, kNoSpoolQuota);
+  write_sized_blocks(unlimited, 0, 200, 1000);
+  EXPECT_LT(file_system.list_files().size(), 100U);
+}
+
+TEST_F(SpoolTest, DoesNotShrinkWhenAnotherProgramFillsTheDisk) {
+  Spool unlimited(file_system, kNoSpoolQuota);
+  write_sized_blocks(unlimited, 0, 50, 100'000);
+  file_system.set_capacity(file_system.get_used_bytes() + 150'000);
+  write_sized_blocks(unlimited, 50, 100, 100'000);
+  EXPECT_EQ(file_system.list_files().size(), 50U);
 }
 
 TEST_F(SpoolTest, RecoveredBlocksCountLikeNewOnesAndObeyALoweredQuota) {

@@ -282,7 +282,7 @@ class DeploymentTest(unittest.TestCase):
         path = self.installation.directory / "hosts/C1/node.toml"
         text = path.read_text()
         self.addCleanup(path.write_text, text)
-        path.write_text(text.replace("spool_quota_mib = 1024", "spool_quota_mib = 512"))
+        path.write_text(text.replace("[video]", "[video]\nspool_quota_mib = 512"))
         self.installation.reload_node("C1")
         wait_until(lambda: "restart to apply the change of video.spool_quota_mib\n"
                    in self.installation.get_log_path("C1").read_text(), "the camera has logged the key")

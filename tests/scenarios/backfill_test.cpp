@@ -27,6 +27,15 @@ TEST(Backfill, SavesAnOutageOverARouteWithALongDelay) {
   EXPECT_EQ(run.get_figure("/saved_ratio"), 1);
 }
 
+TEST(Backfill, KeepsAsMuchOfAnOutageAsFourFifthsOfTheDiskHold) {
+  const TemporaryDirectory directory;
+  const std::string text = make_chain(2, 40, 60) + make_event("isolate_radio", "camera:0", 0, "duration_s = 40");
+  const auto report =
+      run_simulation(parse_scenario(text, "scenario.toml", {"video.spool_disk_mib=5"}), {directory.get_path(), 1});
+  // The outage has 7.5 MB of video.
+  EXPECT_NEAR(report.at("saved_ratio").get<double>(), 0.8 * (5 << 20) / 7.5e6, 0.06);
+}
+
 TEST(Backfill, SavesKeyframeBlocksOverARouteFarSlowerThanTheVideoWas) {
   for (const auto& [factor, drain_s] : {std::pair{0.007, 200}, {0.002, 900}}) {
     SCOPED_TRACE(factor);

@@ -71,6 +71,7 @@ std::unique_ptr<Node> make_node(const Scenario& scenario, const Topology& topolo
     case Role::kRelay:
       return make_relay(context, make_mesh_config(scenario, topology, context.id));
     case Role::kCamera:
+      host.get_file_system().set_capacity(scenario.video.spool_disk_bytes);
       return make_simulated_camera(scenario, topology, host, context);
     case Role::kGateway:
       return std::make_unique<Gateway>(

@@ -96,7 +96,7 @@ class SimulatedFileSystem::OpenFile final : public File {
   void append(std::span<const SharedBytes> pieces) override {
     owner_.begin_operation();
     for (const SharedBytes& piece : pieces) {
-      if (owner_.is_full_ && !piece.empty()) {
+      if (piece.size() > owner_.get_free_bytes()) {
         inode_->append(piece.slice(0, owner_.random_.draw_index(piece.size())));
         throw_io_error(std::errc::no_space_on_device, "append");
       }
@@ -249,6 +249,11 @@ void SimulatedFileSystem::flip_bit(const std::string& name, std::uint64_t offset
   RIDGELINE_CHECK(offset < inode->size);
   const unsigned mask = 1U << random_.draw_index(8);
   inode->modify_range({offset, offset + 1}, [&](std::uint8_t byte) { return static_cast<std::uint8_t>(byte ^ mask); });
+}
+
+std::uint64_t SimulatedFileSystem::get_free_bytes() {
+  if (is_full_) return 0;
+  return capacity_bytes_ ? *capacity_bytes_ - std::min(*capacity_bytes_, get_used_bytes()) : FileSystem::get_free_bytes();
 }
 
 std::uint64_t SimulatedFileSystem::get_used_bytes() const {

@@ -29,7 +29,7 @@ class SimulatedFileSystem final : public FileSystem {
   void rename_file(const std::string& old_name, const std::string& new_name) override;
   void remove_file(const std::string& name) override;
   void sync_directory() override;
-  std::uint64_t get_free_bytes() override { return is_full_ ? 0 : FileSystem::get_free_bytes(); }
+  std::uint64_t get_free_bytes() override;
 
   // Destroy the node before any of the next three calls.
   // Each file's unsynced bytes are dropped, cut short or partly zeroed; each unsynced directory change may be lost.
@@ -43,6 +43,8 @@ class SimulatedFileSystem final : public FileSystem {
   void arm_power_loss(std::uint64_t operation_count) { operations_until_power_loss_ = operation_count; }
   // While set, writes and allocations fail with ENOSPC; append() first writes a random prefix of its first piece.
   void set_full(bool is_full) { is_full_ = is_full; }
+  // An append() beyond this size fails with ENOSPC. The default is no limit.
+  void set_capacity(std::uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
   // While set, syncs fail with EIO. As on Linux, a later sync succeeds without writing the bytes that a failed one
   // covered: they turn to zeros, at once or at the next power loss.
   void set_sync_failing(bool is_failing) { is_sync_failing_ = is_failing; }
@@ -74,6 +76,7 @@ class SimulatedFileSystem final : public FileSystem {
   Directory durable_directory_;
   std::vector<DirectoryChange> unsynced_changes_;
   std::optional<std::uint64_t> operations_until_power_loss_;
+  std::optional<std::uint64_t> capacity_bytes_;
   bool is_full_ = false;
   bool is_sync_failing_ = false;
   std::uint64_t sync_count_ = 0;
