@@ -16,3 +16,13 @@ tells its peers; any report of that boot undoes this.
 `SteeringMeshTest.ThePoseOfADeadNodeExpiresAndACameraThatReturnsFixedHasNone`.
 
 **Cost.** A watched camera that sheds for lack of CPU may make an extra keyframe every 5 s.
+
+## After a short outage
+
+**Symptom.** An outage of 1.5 to 2.6 s froze `live.ts` for the rest of a 20 s GOP, with no request.
+
+**Cause.** Shedding was the first guess, and wrong. Every block arrived in the end, so the gateway saw no gap. But one was
+older than 2 s, and a player of MPEG-TS is given no such frame.
+
+**Fix.** A gateway confirms no late block. So a watched node requests a keyframe once a block of its current GOP has stayed
+unconfirmed for 3.5 s. `ShortOutageTest` fails without that.

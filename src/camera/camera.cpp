@@ -102,13 +102,16 @@ class Camera final : public Node {
 
   MonotonicTime poll_steering(MonotonicTime now) {
     const std::optional<GapCause> source_cause = main_stream_.capture.find_pause_cause(now);
-    return steering_->poll(now, {.primary = uplink_.gateway_client.get_primary(),
-                                 .epoch = store_.get_epoch(),
-                                 .is_congested = uplink_.rate_controller.is_congested(),
-                                 .is_shedding = uplink_.rate_controller.is_shedding(),
-                                 .is_source_waiting = source_cause == GapCause::kSourceDamaged ||
-                                                      source_cause == GapCause::kWaitingForKeyframe,
-                                 .is_watched = uplink_.gateway_client.is_watched(now)});
+    return steering_->poll(
+        now,
+        {.primary = uplink_.gateway_client.get_primary(),
+         .epoch = store_.get_epoch(),
+         .is_congested = uplink_.rate_controller.is_congested(),
+         .is_shedding = uplink_.rate_controller.is_shedding(),
+         .is_source_waiting = source_cause == GapCause::kSourceDamaged || source_cause == GapCause::kWaitingForKeyframe,
+         .is_watched = uplink_.gateway_client.is_watched(now),
+         .has_late_block = uplink_.gateway_client.is_connected() &&
+                           now - main_stream_.sender.find_break_time(now).value_or(now) > kMaxCatchUpAge});
   }
 
   void handle_packet(MonotonicTime now, const DataFrame& frame) {

@@ -331,7 +331,8 @@ void Spool::finish_write(BlockId file_id, const WriteResult& result) {
 // The spool only stops growing. If it shrank, another program that keeps filling the disk would delete all footage.
 void Spool::limit_disk_share(std::uint64_t written_bytes, std::uint64_t free_bytes) {
   const double limit_bytes = kMaxDiskShare * (static_cast<double>(size_bytes_) + static_cast<double>(free_bytes));
-  if (static_cast<double>(std::max<std::uint64_t>(size_bytes_, entries_.size() * kBytesPerInode)) <= limit_bytes) return;
+  if (static_cast<double>(std::max<std::uint64_t>(size_bytes_, entries_.size() * kBytesPerInode)) <= limit_bytes)
+    return;
   excess_bytes_ += static_cast<std::int64_t>(written_bytes);
   while (excess_bytes_ > 0 && !entries_.empty()) {
     excess_bytes_ -= static_cast<std::int64_t>(entries_.begin()->second.size_bytes);

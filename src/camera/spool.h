@@ -8,8 +8,8 @@ namespace ridgeline {
 
 // Holds each block until the archive has saved it. A block is written to disk only if that has not happened by its
 // first retry time, which spares the flash. While the disk fails, the newest blocks wait in memory instead. A file is
-// removed only if its block is saved, if its content is invalid, or for lack of space. Writes go before syncs, so that a
-// disk with slow syncs leaves no backlog that would end with the process.
+// removed only if its block is saved, if its content is invalid, or for lack of space. Writes go before syncs, so that
+// a disk with slow syncs leaves no backlog that would end with the process.
 //
 // A pending block is one that was captured without a final epoch. Its capture_utc is provisional, and it is not due
 // until assign_epoch() has numbered and dated it, in this boot or a later one. No file is ever rewritten.

@@ -63,7 +63,8 @@ toml::table make_steering_table(const SteeringConfig& steering) {
 void add_camera(const NodeConfig& config, ConfigFiles& files) {
   const VideoConfig& video = config.video;
   toml::table table;
-  if (config.spool_quota_bytes != kNoSpoolQuota) table.insert("spool_quota_mib", to_mebibytes(config.spool_quota_bytes));
+  if (config.spool_quota_bytes != kNoSpoolQuota)
+    table.insert("spool_quota_mib", to_mebibytes(config.spool_quota_bytes));
   if (!video.source.empty()) table.insert("source", video.source);
   if (!video.substream_source.empty()) table.insert("substream_source", video.substream_source);
   if (video.source == kSyntheticSourceName) {

@@ -97,7 +97,8 @@ MonotonicTime SteeringController::poll(MonotonicTime now, const Conditions& cond
     next_keyframe_time_ = now + kMinKeyframeInterval;
   }
   // No later block reveals these gaps to the gateway.
-  if (conditions.is_watched && (conditions.is_shedding || conditions.is_source_waiting)) request_keyframe(now);
+  if (conditions.is_watched && (conditions.is_shedding || conditions.is_source_waiting || conditions.has_late_block))
+    request_keyframe(now);
   // Video proves the password. Trying a wrong one here as well would double the failed logins, and lock the camera.
   const MonotonicTime deadline = has_video_ ? driver_.poll(now) : kNever;
   if (!conditions.primary || conditions.epoch == 0) return deadline;

@@ -25,6 +25,8 @@ class SteeringController {
     // The main stream's source drops frames until its next keyframe.
     bool is_source_waiting = false;
     bool is_watched = false;
+    // A block of the current GOP has missed its deadline for good.
+    bool has_late_block = false;
   };
 
   SteeringController(const SteeringCipher& cipher, BootId boot_id, PtzCamera camera, PacketSender send_packet);

@@ -273,6 +273,22 @@ TEST_F(SteeringMeshTest, OnlyAGapRequestsAKeyframe) {
   EXPECT_EQ(device->count_operations(kRequestKeyframe), request_count);
 }
 
+class ShortOutageTest : public SteeringMeshTest, public testing::WithParamInterface<int> {};
+
+// The gateway decodes every block in the end, so it sees no gap. One of them has been too late for viewers.
+TEST_P(ShortOutageTest, RequestsAKeyframeInALongGop) {
+  start_cluster(kChain + make_event("isolate_radio", "camera:0", 13, fmt::format("duration_s = {}", GetParam() / 1e3)),
+                {"topology.hop_count=2", "radio.loss=[0, 0]", "video.gop_s=20", "video.bitrate_kbit_s=300",
+                 "video.synchronized_keyframes=true"});
+  run_for(13s);
+  const std::ptrdiff_t startup_count = device->count_operations(kRequestKeyframe);
+  run_for(10s);
+  EXPECT_GT(device->count_operations(kRequestKeyframe), startup_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, ShortOutageTest, testing::Values(1600, 2000, 2600),
+                         testing::PrintToStringParamName());
+
 TEST_F(SteeringMeshTest, OverloadRequestsNoKeyframeAndLosesNoCommand) {
   start_cluster(kChain, {"topology.hop_count=3", "radio.rate_mbit_s=1.2", "video.gop_s=4"});
   const std::ptrdiff_t startup_count = device->count_operations(kRequestKeyframe);

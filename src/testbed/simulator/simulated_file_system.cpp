@@ -253,7 +253,8 @@ void SimulatedFileSystem::flip_bit(const std::string& name, std::uint64_t offset
 
 std::uint64_t SimulatedFileSystem::get_free_bytes() {
   if (is_full_) return 0;
-  return capacity_bytes_ ? *capacity_bytes_ - std::min(*capacity_bytes_, get_used_bytes()) : FileSystem::get_free_bytes();
+  return capacity_bytes_ ? *capacity_bytes_ - std::min(*capacity_bytes_, get_used_bytes())
+                         : FileSystem::get_free_bytes();
 }
 
 std::uint64_t SimulatedFileSystem::get_used_bytes() const {

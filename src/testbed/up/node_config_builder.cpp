@@ -82,7 +82,9 @@ NodeConfig build_node_config(const RunPlan& plan, NodeId id) {
     config.spool_quota_bytes = plan.scenario.video.spool_disk_bytes;
     // A scenario that bounds the archive must bound the cameras' disks as well.
     if (const auto quota_bytes = plan.scenario.archive.quota_bytes) {
-      config.spool_quota_bytes = std::min(config.spool_quota_bytes, std::max<std::uint64_t>(*quota_bytes / plan.topology.camera_count, kMinSpoolQuotaBytes));
+      config.spool_quota_bytes =
+          std::min(config.spool_quota_bytes,
+                   std::max<std::uint64_t>(*quota_bytes / plan.topology.camera_count, kMinSpoolQuotaBytes));
     }
   }
   if (plan.options.adjust_node_config) plan.options.adjust_node_config(config);
