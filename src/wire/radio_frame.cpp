@@ -308,6 +308,15 @@ NodeId FrameCodec::peek_sender(ByteView frame) {
   return read_radio_node_id(reader);
 }
 
+std::optional<FrameBody> FrameCodec::peek_body(ByteView frame) {
+  ByteReader reader(frame.first(frame.size() - std::min(frame.size(), kTagBytes)));
+  const auto first_byte = reader.read<std::uint8_t>();
+  read_radio_node_id(reader);
+  reader.read<LinkTime>((first_byte & kHasWholeTime) != 0 ? 8 : 2);
+  FrameBody body = read_body(reader, first_byte, 0);
+  return reader.is_valid() ? std::optional(std::move(body)) : std::nullopt;
+}
+
 std::optional<RadioFrame> FrameCodec::decode(ByteView frame, LinkTime own_time, LinkTime sender_time) const {
   if (frame.size() < kTagBytes || frame.size() > kMaxFrameBytes) return std::nullopt;
   ByteView header = frame.first(frame.size() - kTagBytes);

@@ -208,6 +208,7 @@ class FrameCodec {
 
   // Not authenticated.
   static NodeId peek_sender(ByteView frame);
+  static std::optional<FrameBody> peek_body(ByteView frame);
   // `own_time` and `sender_time` are the two clocks at the frame's arrival, to within kMaxLinkTimeError. Empty if
   // `frame` is malformed, fails authentication or was meant for another node. The result refers to `frame`.
   [[nodiscard]] std::optional<RadioFrame> decode(ByteView frame, LinkTime own_time, LinkTime sender_time) const;

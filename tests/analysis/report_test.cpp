@@ -239,5 +239,29 @@ TEST_F(ReportTest, ExplainsEachUndeliveredBlock) {
       {"no_epoch": 0, "shed": 1, "never_decoded": 1, "late": 1, "overtaken": 1, "lost_after_decoding": 1}}})"_json);
 }
 
+TEST_F(ReportTest, SplitsTheTimeIntoPhasesAndExplainsTheLastCamera) {
+  add_camera(2);
+  add_subscription(5, 0, 0s, 0, kBlockCount - 1);
+  update_events(match_block("decoded", 1, 9), {{"time_us", to_us(10'150ms)}});
+  lose_blocks(kFirstRecorder, 2, 9, 9);
+  add_fault(5s, "throttle", "relay:7");
+  add_event("congested", 9s,
+            R"({"start_us": 7000000, "node": "relay:3", "radio": 1, "busy_ratio": 0.9, "cameras": [2]})"_json);
+  const IdealRoute route{{{Role::kGateway, 0}}, 10ms, {50'000'000}, {50'000'000}};
+  ReportInputs inputs{.routes = {{0, route}, {1, route}, {2, route}}};
+  inputs.routes[2].nodes = {{Role::kRelay, 7}, {Role::kGateway, 0}};
+  expect_fields(R"({"time_budget": {
+      "frame_latency_limit_ms": {"p50": 16},
+      "phases_ms": {"last_frame_to_decoded": {"p50": 350, "camera_p99": {"p50": 350, "max": 400}},
+                    "released_to_viewer": {"p99": 100}, "decoded_to_saved": {"p50": 300}, "frame_to_viewer": {"p99": 1200}},
+      "last_cameras": [{"camera": 2, "faults": ["throttle relay:7"], "causes": ["fault", "waiting_for_airtime", "longer_route"],
+                        "bottleneck": {"node": "relay:3", "radio": 1, "duration_s": 2, "busy_ratio": 0.9}},
+                       {"camera": 1, "bottleneck": null}]}})"_json,
+                inputs);
+  EXPECT_THAT(format_time_budget(write_report(write_history(), inputs)),
+              testing::HasSubstr(
+                  "| fault (throttle relay:7); waiting for airtime (relay:3 was 90% busy for 2 s); longer route |"));
+}
+
 }  // namespace
 }  // namespace ridgeline

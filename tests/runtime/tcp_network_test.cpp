@@ -182,7 +182,8 @@ TEST_P(TcpNetworkTest, StopsReadingWhileTheNodeIsBusy) {
 
 TEST_P(TcpNetworkTest, IsolationDropsMessagesSilentlyAndThenResetsTheConnection) {
   Endpoint client = make_client();
-  IsolatingNetwork network(client.network);
+  std::atomic<std::uint64_t> sent_bytes;
+  IsolatingNetwork network(client.network, sent_bytes);
   network.connect(kArchive);
   connect_client(client);
   ASSERT_TRUE(network.admit_connected(kArchive));

@@ -165,5 +165,30 @@ TEST_F(UpTest, KeptConfigurationRunsWithoutTheEmulatorAndReloads) {
   EXPECT_THAT(read_text_file(log_path), HasSubstr("lock"));
 }
 
+TEST_F(UpTest, RunsLinkRatesAndSectorsAndMeasuresTheNodesOfEveryHost) {
+  std::deque<Command> hosts;
+  for (int index = 0; index < 3; ++index) {
+    std::vector<std::string> arguments = make_host_arguments(index, "4");
+    // Every link has the lowest rate, which is 2 Mbit/s.
+    for (const char* key :
+         {"mac_scheduler=true", "link_rates=true", "snr_at_range_db=-20", "rate_mbit_s=40", "relay_sectors=2"}) {
+      arguments.push_back(std::string("--set=radio.") + key);
+    }
+    hosts.emplace_back(*this, "host" + std::to_string(index), arguments);
+  }
+  hosts[0].expect_intact_video();
+  const json report = hosts[0].read_report();
+  const json& budget = report["time_budget"];
+  for (const char* role : {"camera", "relay", "gateway", "archive", "viewer"}) {
+    EXPECT_GT(budget["machines"][role]["computing"]["mean"], 0) << role;
+  }
+  EXPECT_GT(budget["machines"]["gateway"]["wired_sent_mbit_s"]["mean"], 0.4);
+  // Each of the two relays uses both sectors.
+  EXPECT_EQ(budget["airtime"]["groups"]["all"]["radio_count"], 7);
+  const double input_mbit_s = budget["airtime"]["gateway_input_mbit_s"]["main_stream"];
+  const double main_stream_share = budget["airtime"]["groups"]["last_hop"]["shares"]["main_stream"];
+  EXPECT_NEAR(input_mbit_s / main_stream_share, 2, 0.5);
+}
+
 }  // namespace
 }  // namespace ridgeline

@@ -32,8 +32,6 @@ void count_losses(const History& history, const CameraFigures& figures, ReasonCo
 }
 
 Json describe_camera(const History& history, const CameraFigures& figures) {
-  ReasonCounts counts;
-  count_losses(history, figures, counts);
   const auto symbol_loss = compute_symbol_statistics(history, history.cameras.at(figures.camera).main).compute_loss();
   const Gap& freeze = figures.longest_freeze;
   return {{"camera", figures.camera},
@@ -47,7 +45,7 @@ Json describe_camera(const History& history, const CameraFigures& figures) {
           {"longest_freeze_at_s",
            freeze.video_duration > 0s ? Json(to_seconds(freeze.period.start - history.interval.start)) : Json()},
           {"symbol_loss", symbol_loss ? Json(*symbol_loss) : Json()},
-          {"undelivered_blocks", counts}};
+          {"undelivered_blocks", count_undelivered_blocks(history, figures)}};
 }
 
 // Describes the cameras with the highest positive `measure_harm(figures)`, each at its worse recording viewer.
@@ -96,6 +94,12 @@ std::optional<Duration> measure_save_latency(const BlockHistory& block) {
 }
 
 }  // namespace
+
+ReasonCounts count_undelivered_blocks(const History& history, const CameraFigures& figures) {
+  ReasonCounts counts;
+  count_losses(history, figures, counts);
+  return counts;
+}
 
 Json diagnose_run(const History& history, std::span<const RecordingFigures> recordings) {
   const RecordingFigures& worse = *std::ranges::min_element(

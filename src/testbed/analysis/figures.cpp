@@ -22,7 +22,7 @@ template <typename Visitor>
 void visit_ordinary_subscriptions(const History& history, const Visitor& visitor) {
   for (const auto& [camera_id, camera] : history.cameras) {
     for (const auto& [viewer, events] : camera.main.viewer_events) {
-      if (history.slow_viewers.contains(viewer) || std::ranges::count(history.recording_viewers, viewer) > 0) continue;
+      if (!history.is_ordinary_viewer(viewer)) continue;
       const std::vector<Subscription> subscriptions = find_subscriptions(history, camera.main, events);
       if (subscriptions.empty()) continue;
       const auto substream_subscriptions =
@@ -168,16 +168,20 @@ VideoTotals compute_watched_totals(const History& history) {
   return totals;
 }
 
+void append_frame_latencies_ms(const BlockHistory& block, const ViewerEvent& delivery,
+                               std::vector<double>& latencies_ms) {
+  for (std::size_t frame = 0; frame < block.capture.frame_offsets.size(); ++frame) {
+    const Time time = frame < delivery.frame_times.size() ? delivery.frame_times[frame] : delivery.time;
+    latencies_ms.push_back(to_milliseconds(time - block.capture.time - block.capture.frame_offsets[frame]));
+  }
+}
+
 std::vector<double> collect_frame_latencies_ms(const History& history) {
   std::vector<double> latencies_ms;
   visit_ordinary_subscriptions(history, [&](const CameraHistory& camera, const Subscription& subscription, auto) {
     for (const ViewerEvent& event : subscription.events) {
       const BlockHistory* block = event.kind == Kind::kDelivered ? camera.main.find_block(event.block) : nullptr;
-      if (!block || !history.is_measured(*block)) continue;
-      for (std::size_t frame = 0; frame < block->capture.frame_offsets.size(); ++frame) {
-        const Time time = frame < event.frame_times.size() ? event.frame_times[frame] : event.time;
-        latencies_ms.push_back(to_milliseconds(time - block->capture.time - block->capture.frame_offsets[frame]));
-      }
+      if (block && history.is_measured(*block)) append_frame_latencies_ms(*block, event, latencies_ms);
     }
   });
   return latencies_ms;

@@ -72,11 +72,15 @@ std::vector<double> compute_ratio_per_second(const History& history, std::span<c
 double compute_recovery_ms(const History& history, std::span<const RecordingFigures> recordings);
 // Over the subscriptions of ordinary viewers that are not slow.
 VideoTotals compute_watched_totals(const History& history);
+void append_frame_latencies_ms(const BlockHistory& block, const ViewerEvent& delivery,
+                               std::vector<double>& latencies_ms);
 std::vector<double> collect_frame_latencies_ms(const History& history);
 std::vector<double> collect_latencies_ms(const History& history);
 std::vector<double> collect_first_picture_times_ms(const History& history);
 std::vector<double> collect_symbol_losses(const History& history);
 
+// The measured blocks that were not on time, by reason.
+std::map<std::string, std::uint64_t> count_undelivered_blocks(const History& history, const CameraFigures& figures);
 // Returns the report's `diagnosis`.
 Json diagnose_run(const History& history, std::span<const RecordingFigures> recordings);
 

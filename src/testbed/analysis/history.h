@@ -1,6 +1,7 @@
 // A run's history in memory. The analysis shares no logic and no limit with the product that it judges.
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <map>
 #include <optional>
@@ -158,6 +159,18 @@ struct Fault {
   bool is_undo = false;
 };
 
+// A radio was busy or deferring for at least half of `period`.
+struct Congestion {
+  Period period;
+  NodeId node;
+  std::uint32_t radio = 0;
+  double busy_ratio = 0;
+  // Whose video it sent meanwhile, ascending.
+  std::vector<CameraId> cameras;
+
+  [[nodiscard]] bool has_camera(CameraId camera) const { return std::ranges::binary_search(cameras, camera); }
+};
+
 struct History {
   Period interval;
   std::vector<std::uint32_t> recording_viewers;
@@ -184,7 +197,12 @@ struct History {
   // In time order.
   std::vector<Fault> faults;
   std::map<CameraId, CameraHistory> cameras;
+  std::vector<Congestion> congestions;
 
+  // Neither recording nor slow.
+  [[nodiscard]] bool is_ordinary_viewer(std::uint32_t viewer) const {
+    return !slow_viewers.contains(viewer) && std::ranges::count(recording_viewers, viewer) == 0;
+  }
   [[nodiscard]] bool is_measured(const BlockHistory& block) const { return interval.contains(block.capture.time); }
 };
 

@@ -106,14 +106,26 @@ Capture parse_capture(const Fields& fields) {
   return capture;
 }
 
+NodeId parse_node(std::string_view key, std::string_view name) {
+  const std::optional<NodeId> node = parse_node_id(name);
+  if (!node) throw HistoryError(fmt::format(R"("{}" has the invalid node "{}")", key, name));
+  return *node;
+}
+
 Fault parse_fault(const Fields& fields, Time time) {
   Fault fault{time, std::string(fields.get<std::string_view>("action")), {}, fields.get<bool>("undo")};
-  for (const std::string_view name : fields.get_array<std::string_view>("nodes")) {
-    const std::optional<NodeId> node = parse_node_id(name);
-    if (!node) throw HistoryError(fmt::format("\"nodes\" has the invalid node \"{}\"", name));
-    fault.nodes.push_back(*node);
-  }
+  for (const auto name : fields.get_array<std::string_view>("nodes")) fault.nodes.push_back(parse_node("nodes", name));
   return fault;
+}
+
+Congestion parse_congestion(const Fields& fields, Time time) {
+  Congestion congestion{{fields.get<Time>("start_us"), time},
+                        parse_node("node", fields.get<std::string_view>("node")),
+                        fields.get<std::uint32_t>("radio"),
+                        fields.get<double>("busy_ratio"),
+                        fields.get_array<CameraId>("cameras")};
+  std::ranges::sort(congestion.cameras);
+  return congestion;
 }
 
 ViewerEvent parse_block_receipt(Kind kind, const Fields& fields, Time time) {
@@ -354,6 +366,8 @@ class HistoryBuilder {
       get_camera(fields).reachability_changes.push_back({time, fields.get<bool>("reachable")});
     } else if (event == "fault") {
       history_.faults.push_back(parse_fault(fields, time));
+    } else if (event == "congested") {
+      history_.congestions.push_back(parse_congestion(fields, time));
     } else if (event == "interval") {
       set_interval(fields);
     } else if (event == "finished") {

@@ -6,7 +6,7 @@
 #include <fstream>
 #include <regex>
 
-#include "testbed/analysis/figures.h"
+#include "testbed/analysis/time_budget.h"
 #include "testbed/analysis/violations.h"
 
 namespace ridgeline {
@@ -170,6 +170,8 @@ Json write_report(const std::filesystem::path& output_directory, const ReportInp
   if (!inputs.pss_mib.empty()) report["pss_mib"] = inputs.pss_mib;
   report.update(inputs.extra_fields);
   report["diagnosis"] = diagnose_run(history, recordings);
+  report["time_budget"] = summarize_phases(history, recordings, inputs);
+  report["time_budget"].update(summarize_usage(inputs, history.interval.get_length()));
   report["node_counters"] = inputs.node_counters;
 
   const std::string text = report.dump(2);

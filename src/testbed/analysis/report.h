@@ -4,9 +4,17 @@
 #include <map>
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <set>
 #include <string>
 
+#include "testbed/analysis/node_usage.h"
+
 namespace ridgeline {
+
+// The bytes of the frames that reached gateways, indexed by AirtimeUse.
+inline constexpr std::array kGatewayInputCounters = {"radio_gateway_main_stream_bytes_total",
+                                                     "radio_gateway_substream_bytes_total",
+                                                     "radio_gateway_backfill_bytes_total"};
 
 // What a runtime measures beside the history. Every count covers the measured interval only.
 struct ReportInputs {
@@ -32,6 +40,11 @@ struct ReportInputs {
   // frames_dropped_*_total, symbol_bytes_sent_total and symbols_delivered_hops_<N>_total, and lists them all.
   std::map<std::string, double> node_counters;
 
+  // For `time_budget`. A last-hop radio is one with a link to a gateway.
+  std::vector<NodeUsage> nodes;
+  std::set<std::pair<NodeId, std::size_t>> last_hop_radios;
+  std::map<CameraId, IdealRoute> routes;
+
   // `up` only, keyed by to_string(Role).
   std::map<std::string, double> cpu_cores;
   std::map<std::string, double> pss_mib;
@@ -46,5 +59,7 @@ nlohmann::ordered_json write_report(const std::filesystem::path& output_director
 
 // Returns a few lines with the headline figures and the violations, for the terminal.
 std::string format_report_summary(const nlohmann::ordered_json& report);
+// Returns the report's `time_budget` as Markdown tables. Throws nlohmann::json::exception if a field is missing.
+std::string format_time_budget(const nlohmann::ordered_json& report);
 
 }  // namespace ridgeline

@@ -120,6 +120,17 @@ void HistoryWriter::write_fault(Duration time, std::string_view action, std::spa
   Line("fault", time).add_string("action", action).add_array("nodes", names).add("undo", is_undo).write_to(file_);
 }
 
+void HistoryWriter::write_congested(Duration time, Duration start_time, NodeId node, std::size_t radio,
+                                    double busy_ratio, std::span<const CameraId> cameras) {
+  Line("congested", time)
+      .add("start_us", start_time.count())
+      .add_string("node", to_string(node))
+      .add("radio", radio)
+      .add("busy_ratio", fmt::format("{:.3f}", busy_ratio))
+      .add_array("cameras", std::vector(cameras.begin(), cameras.end()))
+      .write_to(file_);
+}
+
 void HistoryWriter::write_finished(Duration time, Duration drain_end, const RetentionBounds& retention,
                                    Duration clock_error) {
   Line line("finished", time);

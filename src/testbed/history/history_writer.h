@@ -83,6 +83,10 @@ class HistoryWriter {
   void write_finished(Duration time, Duration drain_end, const RetentionBounds& retention = {},
                       Duration clock_error = {});
 
+  // Any node with a radio. That radio was busy for `busy_ratio` of the time since `start_time`.
+  void write_congested(Duration time, Duration start_time, NodeId node, std::size_t radio, double busy_ratio,
+                       std::span<const CameraId> cameras);
+
   // Camera. `capture_time` is the true time of the first frame.
   void write_captured(Duration time, const Block& block, Duration capture_time);
   void write_captured_without_epoch(Duration time, const Block& block, Duration capture_time);

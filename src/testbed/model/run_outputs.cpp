@@ -9,6 +9,26 @@ constexpr const char* kLostCounter = "radio_frames_lost_total";
 
 double to_mbit_s(DataRate rate) { return static_cast<double>(rate.bits_per_second) / 1e6; }
 
+std::map<CameraId, IdealRoute> find_ideal_routes(const RadioSettings& radio, const Topology& topology) {
+  const Duration hop_delay = (radio.hop_delay[0] + radio.hop_delay[1]) / 2 + radio.access_overhead;
+  const std::vector<BestPath> paths = find_best_paths(topology, [&](const RadioLink& link) {
+    const auto delay = hop_delay + compute_transmission_time(kMaxFrameBytes + kFrameOverheadBytes, link.rate);
+    return std::chrono::duration<double>(delay).count();
+  });
+  std::map<CameraId, IdealRoute> routes;
+  for (CameraId camera = 0; camera < topology.camera_count; ++camera) {
+    const std::uint32_t site = topology.get_site_index({Role::kCamera, camera});
+    if (paths[site].first_link == nullptr) continue;
+    IdealRoute& route = routes[camera] = {.delay = from_seconds(paths[site].cost), .min_rate = topology.rate};
+    for (const RadioLink* link = paths[site].first_link; link != nullptr; link = paths[link->receiver].first_link) {
+      route.nodes.push_back(topology.sites[link->receiver].id);
+      route.min_rate = std::min(route.min_rate, link->rate);
+    }
+    for (const RadioLink& link : topology.links[site]) route.max_first_rate = std::max(route.max_first_rate, link.rate);
+  }
+  return routes;
+}
+
 }  // namespace
 
 RunDescription make_run_description(const Scenario& scenario, const Topology& topology, bool is_simulated) {
@@ -60,6 +80,9 @@ void visit_radio_counters(const RadioCounters& counters, const MetricVisitor& vi
   visitor(kSentCounter, static_cast<double>(counters.frames_sent));
   visitor(kLostCounter, static_cast<double>(counters.frames_lost));
   visitor("frames_dropped_queue_total", static_cast<double>(counters.frames_overflowed));
+  for (std::size_t use = 0; use < kGatewayInputCounters.size(); ++use) {
+    visitor(kGatewayInputCounters[use], static_cast<double>(counters.gateway_input_bytes[use]));
+  }
 }
 
 void subtract_counters(RoleMetrics& metrics, const RoleMetrics& earlier_metrics) {
@@ -81,6 +104,13 @@ ReportInputs make_report_inputs(const Scenario& scenario, const Topology& topolo
                       .capacity_bound_mbit_s = to_mbit_s(topology.capacity_bound),
                       .cost_floor = topology.cost_floor,
                       .link_loss = {topology.link_loss.min, topology.link_loss.mean, topology.link_loss.max}};
+  inputs.routes = find_ideal_routes(scenario.radio, topology);
+  for (GatewayId gateway = 0; gateway < topology.gateway_count; ++gateway) {
+    for (const RadioLink& link : topology.links[topology.get_site_index({Role::kGateway, gateway})]) {
+      const NodeId neighbor = topology.sites[link.receiver].id;
+      if (neighbor.role != Role::kGateway) inputs.last_hop_radios.emplace(neighbor, link.receiver_radio);
+    }
+  }
   inputs.extra_fields["seed"] = scenario.seed;
   for (const auto& [role, values] : metrics) {
     inputs.extra_fields["role_metrics"][std::string(to_string(role))] = values;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -56,6 +57,16 @@ struct Topology {
   [[nodiscard]] std::uint32_t get_site_index(NodeId id) const;
   [[nodiscard]] const Site& get_site(NodeId id) const { return sites[get_site_index(id)]; }
 };
+
+// A site's least costly path to a gateway.
+struct BestPath {
+  // Null for a gateway, and for a site without a path.
+  const RadioLink* first_link = nullptr;
+  double cost = 0;
+};
+// Indexed like Topology::sites. No path crosses a camera.
+std::vector<BestPath> find_best_paths(const Topology& topology,
+                                      const std::function<double(const RadioLink&)>& get_cost);
 
 // A function of the scenario alone. Throws ConfigError if the map cannot be built.
 Topology build_topology(const Scenario& scenario);

@@ -10,6 +10,7 @@
 #include "core/node.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/process_clock.h"
+#include "testbed/analysis/node_usage.h"
 #include "testbed/model/fault_schedule.h"
 
 namespace ridgeline {
@@ -62,6 +63,9 @@ struct NodeSlot {
   std::atomic<Duration> resume_time;
   std::atomic<State> state;
   MetricTable metrics;
+  // These two span the boots. The supervisor reads the second while it changes, one aligned word at a time.
+  std::atomic<std::uint64_t> wired_sent_bytes;
+  std::array<RadioAirtime, std::numeric_limits<RadioIndex>::max() + 1> airtime;
 };
 
 struct ControlHeader {

@@ -29,6 +29,7 @@ class EmulatedRadio final : public UdpRadioDevice, private RadioEmulator::Sink {
   [[nodiscard]] Duration get_lookahead() const override { return emulator_.get_spec().settings.hop_delay[0]; }
   MonotonicTime flush() override;
 
+  RadioEmulator& get_emulator() { return emulator_; }
   // The longest that a frame has waited after its arrival, since the last call.
   Duration take_max_frame_delay() { return std::exchange(max_frame_delay_, {}); }
   // The emulator's and the transport's metrics, radio_frames_{received,late}_total and wakeups_total.

@@ -19,7 +19,9 @@ void IsolatingNetwork::disconnect(NodeId peer) {
 }
 
 void IsolatingNetwork::send(NodeId peer, Message message) {
-  if (admit_activity(peer)) transport_.send(peer, std::move(message));
+  if (!admit_activity(peer)) return;
+  sent_bytes_.fetch_add(message.header.size() + message.body.size(), std::memory_order_relaxed);
+  transport_.send(peer, std::move(message));
 }
 
 bool IsolatingNetwork::admit_connected(NodeId peer) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <set>
 
 #include "core/node.h"
@@ -11,8 +12,9 @@ namespace ridgeline {
 // ends, so that no message follows a dropped one.
 class IsolatingNetwork final : public WiredNetwork {
  public:
-  // `transport` must outlive this object.
-  explicit IsolatingNetwork(WiredNetwork& transport) : transport_(transport) {}
+  // Both arguments must outlive this object. Adds the size of each message that passes to `sent_bytes`.
+  IsolatingNetwork(WiredNetwork& transport, std::atomic<std::uint64_t>& sent_bytes)
+      : transport_(transport), sent_bytes_(sent_bytes) {}
 
   void connect(NodeId peer) override;
   void disconnect(NodeId peer) override;
@@ -30,6 +32,7 @@ class IsolatingNetwork final : public WiredNetwork {
   bool admit_activity(NodeId peer);
 
   WiredNetwork& transport_;
+  std::atomic<std::uint64_t>& sent_bytes_;
   bool is_isolated_ = false;
   // As the node sees them.
   std::set<NodeId> dialed_peers_;

@@ -42,7 +42,7 @@ TestbedPlatform::TestbedPlatform(NodeId id, std::size_t slot_index, std::filesys
                       "setpriority");
   }
   const std::string_view output_directory = control_.get_header().output_directory.data();
-  if (output_directory.empty() || id.role == Role::kRelay) return;
+  if (output_directory.empty()) return;
   history_writer_.emplace(output_directory, recorder_name, HistoryMode::kUnbuffered);
   observer_.emplace(id, *history_writer_, clock_);
 }
@@ -54,6 +54,11 @@ std::unique_ptr<UdpRadioDevice> TestbedPlatform::make_radio_device(UdpTransport&
   if (!spec) throw ConfigError(path.string() + ": malformed link specification");
   auto radio = std::make_unique<EmulatedRadio>(transport, id_, *std::move(spec), get_boot_id(), clock_, slot_);
   radio_ = radio.get();
+  radio_->get_emulator().count_airtime_in(slot_.airtime);
+  // A gateway sends no video, and its radio belongs to another thread.
+  if (history_writer_ && id_.role != Role::kGateway) {
+    congestion_recorder_.emplace(id_, radio_->get_emulator(), clock_.get_testbed_time());
+  }
   if (slot_.sector_offset) affinity_.emplace(*slot_.sector_offset);
   return radio;
 }
@@ -85,6 +90,7 @@ MonotonicTime TestbedPlatform::poll(MonotonicTime now) {
     next_publication_time_ = now + kPublicationInterval;
     visit_metrics([this](std::string_view name, double value) { slot_.metrics.add_metric(name, value); });
     slot_.metrics.publish_metrics();
+    if (congestion_recorder_) congestion_recorder_->take_sample(clock_.get_testbed_time(), *history_writer_);
   }
   // An idle wired node must still notice that its isolation has ended.
   return network_ ? std::min(deadline, next_publication_time_) : deadline;

@@ -4,6 +4,7 @@
 
 #include "runtime/platform.h"
 #include "testbed/history/history_observer.h"
+#include "testbed/model/congestion_recorder.h"
 #include "testbed/node/cpu_affinity.h"
 #include "testbed/node/emulated_radio.h"
 #include "testbed/node/isolating_network.h"
@@ -24,7 +25,9 @@ class TestbedPlatform final : public Platform, private Node {
   [[nodiscard]] const TestbedClock& get_clock() const override { return clock_; }
   Observer& get_observer() override { return observer_ ? *observer_ : Platform::get_observer(); }
   std::unique_ptr<UdpRadioDevice> make_radio_device(UdpTransport& transport) override;
-  WiredNetwork& wrap_network(WiredNetwork& network) override { return network_.emplace(network); }
+  WiredNetwork& wrap_network(WiredNetwork& network) override {
+    return network_.emplace(network, slot_.wired_sent_bytes);
+  }
   Node& wrap_node(Node& node) override;
   SourceConditions get_source_conditions() override { return slot_.get_faults().source; }
 
@@ -52,6 +55,7 @@ class TestbedPlatform final : public Platform, private Node {
   std::optional<HistoryObserver> observer_;
   std::optional<IsolatingNetwork> network_;
   EmulatedRadio* radio_ = nullptr;
+  std::optional<CongestionRecorder> congestion_recorder_;
   Node* node_ = nullptr;
   MonotonicTime next_publication_time_;
   std::optional<CpuAffinity> affinity_;

@@ -169,6 +169,7 @@ void WiredFabric::transfer_messages(const Flow& flow, Duration now) {
                : endpoint.events_.push_back(std::move(event));
   };
   sender.transferred_bytes += share_bytes;
+  sender.owner->sent_bytes_ += share_bytes;
   for (; !sender.outgoing.empty(); sender.outgoing.pop_front()) {
     const std::size_t size_bytes = get_wire_size(sender.outgoing.front());
     if (sender.transferred_bytes < size_bytes) return;

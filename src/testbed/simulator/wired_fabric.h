@@ -37,6 +37,8 @@ class WiredEndpoint final : public WiredNetwork {
   void send(NodeId peer, Message message) override;
   [[nodiscard]] std::size_t get_backlog_bytes(NodeId peer) const override;
 
+  // What its peers have read, over all boots.
+  [[nodiscard]] std::uint64_t get_sent_bytes() const { return sent_bytes_; }
   [[nodiscard]] bool has_events() const { return !events_.empty(); }
   void dispatch_events(Node& node, MonotonicTime now);
   // Closes every connection and stops dialing, as the end of a process does.
@@ -84,6 +86,7 @@ class WiredEndpoint final : public WiredNetwork {
   std::deque<Event> events_;
   Budget send_budget_;
   Budget receive_budget_;
+  std::uint64_t sent_bytes_ = 0;
 };
 
 // Connects endpoints and moves their messages, by reference, between two steps. A partition stalls a connection and

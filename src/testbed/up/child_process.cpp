@@ -8,6 +8,7 @@
 #include <sys/wait.h>
 
 #include <cstring>
+#include <filesystem>
 #include <fstream>
 
 #include "testbed/node/control_block.h"
@@ -44,6 +45,18 @@ struct Launch {
 }
 
 double convert_to_seconds(const timeval& time) { return static_cast<double>(time.tv_sec) + time.tv_usec * 1e-6; }
+
+// The first line of /proc/ID/task/*/FILE_NAME, for each thread that still exists.
+std::vector<std::string> read_thread_files(pid_t id, const char* file_name) {
+  std::vector<std::string> lines;
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", id), error), end; thread != end;
+       thread.increment(error)) {
+    std::ifstream file(thread->path() / file_name);
+    if (std::string line; std::getline(file, line)) lines.push_back(std::move(line));
+  }
+  return lines;
+}
 
 }  // namespace
 
@@ -97,6 +110,21 @@ double ChildProcess::get_cpu_seconds() const {
   timespec time{};
   if (::clock_getcpuclockid(id_, &clock) == 0) ::clock_gettime(clock, &time);
   return static_cast<double>(time.tv_sec) + time.tv_nsec * 1e-9;
+}
+
+double ChildProcess::measure_run_queue_seconds() const {
+  if (final_cpu_seconds_) return 0;
+  double nanoseconds = 0;
+  for (const std::string& line : read_thread_files(id_, "schedstat")) {
+    nanoseconds += std::strtod(line.c_str() + line.find(' ') + 1, nullptr);
+  }
+  return nanoseconds * 1e-9;
+}
+
+int ChildProcess::count_blocked_threads() const {
+  // The state follows the thread's name, which is in parentheses.
+  const auto is_blocked = [](const std::string& line) { return line.substr(line.rfind(')') + 1).starts_with(" D"); };
+  return static_cast<int>(std::ranges::count_if(read_thread_files(id_, "stat"), is_blocked));
 }
 
 double ChildProcess::measure_pss_mib() const {

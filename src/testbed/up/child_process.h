@@ -31,6 +31,10 @@ class ChildProcess {
 
   // User and system time of all threads. Final after wait_for_exit().
   [[nodiscard]] double get_cpu_seconds() const;
+  // The time that its present threads have waited for a CPU. 0 once the process has exited.
+  [[nodiscard]] double measure_run_queue_seconds() const;
+  // Those in an uninterruptible sleep, which is a wait for a disk.
+  [[nodiscard]] int count_blocked_threads() const;
   // Proportional set size; 0 once the process has exited.
   [[nodiscard]] double measure_pss_mib() const;
 

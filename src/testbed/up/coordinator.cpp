@@ -236,6 +236,8 @@ std::optional<ReportInputs> Coordinator::make_report_inputs() const {
     inputs.cpu_cores[std::string(to_string(role))] = metrics[role][kCpuSecondsMetric] / to_seconds(interval);
     inputs.pss_mib[std::string(to_string(role))] = metrics[role][kPssMetric];
   }
+  inputs.nodes = agent_.get_usage();
+  for (const Host& host : hosts_) std::ranges::copy(host.status.usage, std::back_inserter(inputs.nodes));
   inputs.extra_fields["hosts"] = std::move(host_entries);
   return inputs;
 }

@@ -54,6 +54,9 @@ HostAgent::HostAgent(const RunPlan& plan, std::uint64_t run_id)
     process.slot = slot - 1;
     process.id = placed.id;
     process.is_read_back = placed.viewer.kind == ViewerSpec::Kind::kReadBack;
+    if (placed.id.role != Role::kRelay && placed.id.role != Role::kViewer) {
+      disk_processes_[placed.id.role].push_back(&process);
+    }
   }
   status_.measurement.core_count = count_usable_cores();
   // Across hosts, pinning overloads the relays' hosts: see "The region across machines" in journal/runtime.md.
@@ -133,7 +136,9 @@ void HostAgent::reconcile_process(Process& process) {
 }
 
 std::string HostAgent::retire_process(Process& process) {
+  process.usage.run_queue_seconds += process.child->measure_run_queue_seconds();
   std::string outcome = process.child->wait_for_exit();
+  process.usage.cpu_seconds += process.child->get_cpu_seconds();
   std::map<std::string, double>& counters = retired_counters_[process.id.role];
   counters[kCpuSecondsMetric] += process.child->get_cpu_seconds();
   get_slot(process).metrics.visit_metrics([&](std::string_view name, double value) {
@@ -160,6 +165,11 @@ void HostAgent::handle_exit(Process& process) {
 }
 
 void HostAgent::enter_phase(RunPhase phase) {
+  if (phase_ == RunPhase::kWarmup && phase == RunPhase::kMeasuring) baseline_usage_ = measure_usage();
+  if (phase_ == RunPhase::kMeasuring && phase > phase_ && baseline_usage_) {
+    usage_ = measure_usage();
+    for (std::size_t index = 0; index < usage_.size(); ++index) usage_[index].subtract_usage((*baseline_usage_)[index]);
+  }
   while (phase_ < phase) {
     refresh_metrics();
     phase_ = static_cast<RunPhase>(static_cast<int>(phase_) + 1);
@@ -198,6 +208,7 @@ void HostAgent::poll() {
   status_.is_read_back_finished =
       phase_ >= RunPhase::kReadingBack &&
       std::ranges::none_of(processes_, [](const Process& process) { return process.is_read_back && process.child; });
+  sample_disk_waits();
   if (phase_ == RunPhase::kDraining) sample_memory(kMemorySamplesPerPoll);
   if (read_steady_clock() < next_refresh_time_) return;
   refresh_metrics();
@@ -223,6 +234,36 @@ void HostAgent::refresh_metrics() {
   status_.measurement.metrics = status_.totals;
   subtract_counters(status_.measurement.metrics, baseline_);
   status_.measurement.busy_core_seconds = read_busy_core_seconds() - baseline_busy_core_seconds_;
+}
+
+std::vector<NodeUsage> HostAgent::measure_usage() const {
+  std::vector<NodeUsage> nodes;
+  for (const Process& process : processes_) {
+    const NodeSlot& slot = get_slot(process);
+    NodeUsage& usage = nodes.emplace_back(process.usage);
+    usage.id = process.id;
+    usage.wired_sent_bytes = static_cast<double>(slot.wired_sent_bytes);
+    if (has_radio(process.id.role)) {
+      usage.radios.assign(slot.airtime.begin(),
+                          slot.airtime.begin() + plan_.scenario.radio.get_radio_count(process.id.role));
+    }
+    if (!process.child) continue;
+    usage.cpu_seconds += process.child->get_cpu_seconds();
+    usage.run_queue_seconds += process.child->measure_run_queue_seconds();
+  }
+  return nodes;
+}
+
+// The kernel sums these waits only if delay accounting is enabled, which needs root.
+void HostAgent::sample_disk_waits() {
+  const Duration previous_time = std::exchange(disk_sample_time_, read_steady_clock());
+  if (phase_ != RunPhase::kMeasuring || !baseline_usage_ || !plan_.options.records_history) return;
+  for (const auto& [role, processes] : disk_processes_) {
+    Process& process = *processes[disk_sample_count_ % processes.size()];
+    const double weight_s = to_seconds(disk_sample_time_ - previous_time) * static_cast<double>(processes.size());
+    if (process.child) process.usage.disk_wait_seconds += weight_s * process.child->count_blocked_threads();
+  }
+  ++disk_sample_count_;
 }
 
 // Spread over several polls, because reading the page tables of thousands of processes takes seconds.

@@ -33,6 +33,8 @@ class HostAgent {
   [[nodiscard]] const ControlBlock& get_control_block() const { return control_; }
   // Without the fields that concern the link to the coordinator.
   [[nodiscard]] const HostStatus& get_status() const { return status_; }
+  // Of the measured interval, once it has ended. Empty if this agent started after the interval did.
+  [[nodiscard]] const std::vector<NodeUsage>& get_usage() const { return usage_; }
 
  private:
   struct Process {
@@ -44,6 +46,8 @@ class HostAgent {
     bool is_finished = false;
     // On the steady clock, while the process waits for UpOptions::restart_delay.
     std::optional<Duration> restart_time;
+    // The times of the boots that have ended, and all samples of disk waits.
+    NodeUsage usage;
   };
 
   [[nodiscard]] NodeSlot& get_slot(const Process& process) const { return control_.get_slots()[process.slot]; }
@@ -56,6 +60,8 @@ class HostAgent {
   void handle_exit(Process& process);
   [[nodiscard]] bool have_reached_state(NodeSlot::State state) const;
   void refresh_metrics();
+  [[nodiscard]] std::vector<NodeUsage> measure_usage() const;
+  void sample_disk_waits();
   void sample_memory(std::size_t max_process_count);
 
   const RunPlan& plan_;
@@ -73,6 +79,12 @@ class HostAgent {
   RoleMetrics baseline_;
   double baseline_busy_core_seconds_ = 0;
   std::size_t memory_sample_count_ = 0;
+  std::optional<std::vector<NodeUsage>> baseline_usage_;
+  std::vector<NodeUsage> usage_;
+  // The processes that have a disk. Each poll samples one of each role.
+  std::map<Role, std::vector<Process*>> disk_processes_;
+  std::size_t disk_sample_count_ = 0;
+  Duration disk_sample_time_{};
 };
 
 }  // namespace ridgeline

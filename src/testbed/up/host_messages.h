@@ -64,6 +64,8 @@ struct HostStatus {
   std::map<std::uint32_t, double> forwarded_counts;
   RoleMetrics totals;
   HostMeasurement measurement;
+  // Only with `is_collected`, because it is large.
+  std::vector<NodeUsage> usage;
   // Not empty if a node has crashed or the host cannot go on.
   std::string error;
 };

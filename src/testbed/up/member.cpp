@@ -88,6 +88,7 @@ HostStatus Member::make_status() const {
   status.wall_clock_offset = -clock_.wall_offset;
   status.clock_uncertainty = get_clock_uncertainty();
   status.is_collected = upload_ && upload_->remaining_files.empty();
+  if (status.is_collected) status.usage = agent_->get_usage();
   return status;
 }
 
