@@ -5,12 +5,14 @@
 namespace ridgeline {
 namespace {
 
-constexpr const char* kFileName = "steering";
+constexpr const char* kHistoryFileName = "steering";
+constexpr const char* kStalePositionFileName = "stale-position";
 constexpr Duration kDiskPollInterval = 20ms;
 
-std::optional<SteeringHistory> read_history(FileSystem& file_system) {
-  const std::optional<SharedBytes> bytes = read_state_file(file_system, kFileName);
-  return bytes ? parse_steering_history({bytes->view().begin(), bytes->view().end()}) : std::nullopt;
+// Empty if the file is absent or unreadable.
+Bytes read_file(FileSystem& file_system, const char* name) {
+  const std::optional<SharedBytes> bytes = read_state_file(file_system, name);
+  return bytes ? Bytes(bytes->view().begin(), bytes->view().end()) : Bytes{};
 }
 
 }  // namespace
@@ -20,20 +22,30 @@ SteeringStore::SteeringStore(const NodeContext& context, SteeringController& con
       wall_clock_(*context.wall_clock),
       controller_(controller),
       disk_(context.run_in_background) {
-  if (const std::optional<SteeringHistory> history = read_history(file_system_)) {
+  if (const std::optional<SteeringHistory> history =
+          parse_steering_history(read_file(file_system_, kHistoryFileName))) {
     controller.restore_history(context.boot_time, wall_clock_.get_utc(context.boot_time), *history);
   }
+  stale_position_ = parse_stale_position(read_file(file_system_, kStalePositionFileName)).value_or(StalePosition{});
+  controller.get_position_verifier().restore_stale_position(stale_position_);
 }
 
 MonotonicTime SteeringStore::poll(MonotonicTime now) {
   disk_.poll();
-  if (disk_.is_idle() && controller_.has_new_history()) {
-    const SharedBytes bytes(encode_steering_history(controller_.take_history(now, wall_clock_.get_utc(now))));
-    disk_.push([&file_system = file_system_, bytes] {
+  if (!disk_.is_idle()) return now + kDiskPollInterval;
+  const auto write_file = [this](const char* name, Bytes bytes) {
+    disk_.push([&file_system = file_system_, name, content = SharedBytes(std::move(bytes))] {
       // After an error, the next command tries again.
-      replace_state_file(file_system, kFileName, bytes);
+      replace_state_file(file_system, name, content);
       return [] {};
     });
+  };
+  if (controller_.has_new_history()) {
+    write_file(kHistoryFileName, encode_steering_history(controller_.take_history(now, wall_clock_.get_utc(now))));
+  }
+  const StalePosition stale_position = controller_.get_position_verifier().get_stale_position(now);
+  if (std::exchange(stale_position_, stale_position) != stale_position) {
+    write_file(kStalePositionFileName, encode_stale_position(stale_position));
   }
   return disk_.is_idle() ? kNever : now + kDiskPollInterval;
 }

@@ -21,6 +21,8 @@ class SteeringStore {
   FileSystem& file_system_;
   const WallClock& wall_clock_;
   SteeringController& controller_;
+  // As last written.
+  StalePosition stale_position_;
   DiskQueue disk_;
 };
 

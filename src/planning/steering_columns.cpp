@@ -33,7 +33,7 @@ std::optional<SteeringConfig> read_steering_columns(const SiteRecord& record, co
   if (record.fields.contains("pan_start") || record.fields.contains("pan_end")) {
     calibration.pan_range_deg = read_range(record, "pan", kMaxPanDeg);
   }
-  return SteeringConfig{*url, calibration};
+  return SteeringConfig{*url, calibration, record.find_field("onvif_profile").value_or("")};
 }
 
 }  // namespace ridgeline

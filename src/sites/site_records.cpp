@@ -63,6 +63,7 @@ std::string find_field_name(const std::string& heading) {
                              "video_password",
                              "video_certificate_sha256",
                              "onvif_url",
+                             "onvif_profile",
                              "optical_zoom",
                              "pan_start",
                              "pan_end",

@@ -13,15 +13,11 @@ constexpr Duration kBackoffSampleInterval = 1s;
 constexpr Duration kMotorStartTime = 1500ms;
 // Covers the encoder's delay after the motors stop.
 constexpr Duration kSettlingTime = 500ms;
-// Some cameras report their start position until they arrive. One with a pan limit of its own never arrives.
-constexpr Duration kArrivalTimeout = 10s;
 constexpr double kArrivalToleranceDeg = 2;
 // Some cameras always report MOVING.
 constexpr Duration kStuckStatusTimeout = 10s;
 // Others keep reporting it after a turn. This exceeds a turn of a camera that reports its target position throughout.
 constexpr Duration kStuckAfterTurnTimeout = 30s;
-// A position sensor at rest jitters by up to 0.1 degrees either way.
-constexpr double kMinAngleChangeDeg = 0.25;
 constexpr double kMinFieldChangeRatio = 0.005;
 // Over a minute, for frames that arrive late.
 constexpr std::size_t kMaxHistorySize = 1000;
@@ -42,6 +38,7 @@ void PoseTracker::add_sample(MonotonicTime now, std::optional<PtzVector> positio
     pose->is_moving = sample_time < rest_time_;
     // Jitter must not add an SEI message and a report for each sample.
     if (was_at_rest && !pose->is_moving) pose = previous.pose;
+    if (details.is_stale && !pose->is_moving) pose.reset();
   }
   history_[now] = {pose, sample_time};
   while (history_.size() > kMaxHistorySize) history_.erase(history_.begin());
@@ -49,7 +46,7 @@ void PoseTracker::add_sample(MonotonicTime now, std::optional<PtzVector> positio
   // The next response is due before this sample expires.
   const Duration slack = std::max<Duration>(kMaxSampleAge - kMovingSampleInterval - 2 * details.latency, 1ms);
   const Duration interval = std::min(slack, pose && pose->is_moving ? kMovingSampleInterval : kIdleSampleInterval);
-  next_sample_time_ = now + (pose && details.latency < kMaxSampleAge ? interval : kBackoffSampleInterval);
+  next_sample_time_ = now + (position && details.latency < kMaxSampleAge ? interval : kBackoffSampleInterval);
 }
 
 bool PoseTracker::detect_motion(MonotonicTime now, const Pose& pose, bool reports_motion) {

@@ -15,12 +15,18 @@ class PoseTracker {
   static constexpr Duration kMaxSampleAge = 1s;
   // Finds motion that another client or the camera's own tour has started.
   static constexpr Duration kIdleSampleInterval = 200ms;
+  // Some cameras report their start position until they arrive. One with a pan limit of its own never arrives.
+  static constexpr Duration kArrivalTimeout = 10s;
+  // A position sensor at rest jitters by up to 0.1 degrees either way.
+  static constexpr double kMinAngleChangeDeg = 0.25;
 
   struct SampleDetails {
     // From the request to the response. The camera may have read its position at any time in between.
     Duration latency{};
     // ONVIF's optional MoveStatus.
     bool reports_motion = false;
+    // The position may not follow the motors, so it gives no pose at rest.
+    bool is_stale = false;
   };
 
   explicit PoseTracker(const PtzCalibration& calibration) : calibration_(calibration) {}

@@ -50,6 +50,8 @@ struct PtzResult {
   bool is_expired = false;
   // By the names in `presets`.
   std::map<std::string, std::string> preset_tokens;
+  // For kReadPosition: position.zoom is the camera's.
+  bool has_zoom = true;
 };
 
 // Returns nullopt while its operation runs. Its destructor waits for the operation, and the device must outlive it.

@@ -63,7 +63,10 @@ std::optional<Pose> PtzDriver::find_recent_pose(MonotonicTime now) const {
 }
 
 std::string PtzDriver::get_position_error(MonotonicTime now) const {
-  return position_error_.empty() && !find_recent_pose(now) ? "waiting for the camera's position" : position_error_;
+  if (!position_error_.empty() || find_recent_pose(now)) return position_error_;
+  return verifier_.is_stale(now) ? "the position that the camera reports did not change when it was moved. It has no "
+                                   "position feedback, or is at a limit; move it the other way"
+                                 : "waiting for the camera's position";
 }
 
 bool PtzDriver::take_results(MonotonicTime now) {
@@ -182,6 +185,10 @@ std::variant<PtzVector, std::string> PtzDriver::compute_aim_position(MonotonicTi
   // An omitted angle is the one at which the camera would have come to rest.
   std::optional<Pose> rest_pose = find_recent_pose(now);
   if (!target.bearing_deg || !target.tilt_deg || !target.field_of_view_deg) {
+    // The camera then turns to the stale coordinates, which makes them right.
+    if (!rest_pose && target.bearing_deg && position_error_.empty() && verifier_.is_stale(now)) {
+      rest_pose = calibration.compute_pose(last_position_);
+    }
     if (!rest_pose) return get_position_error(now);
     if (unfinished_motion_ && unfinished_motion_->action == PtzAction::kAim) {
       rest_pose = calibration.compute_pose(unfinished_motion_->vector);
@@ -223,11 +230,15 @@ void PtzDriver::start_operation(MonotonicTime now, PtzOperation operation, std::
 void PtzDriver::add_sample(MonotonicTime now, const PositionSampler::Sample& sample) {
   const PtzResult& result = sample.result;
   position_error_ = shorten_error(result.error);
-  if (result.error.empty()) last_position_ = result.position;
+  if (result.error.empty()) {
+    last_position_ = result.position;
+    verifier_.add_sample(now, result);
+  }
   if (running_operation_ && is_motion(running_operation_->operation.action)) tracker_.expect_motion(now);
   tracker_.add_sample(now, result.error.empty() ? std::optional(result.position) : std::nullopt,
-                      {sample.latency, result.is_moving});
-  if (const std::optional<Pose> pose = find_recent_pose(now); pose && !pose->is_moving) unfinished_motion_.reset();
+                      {sample.latency, result.is_moving, verifier_.is_stale(now)});
+  const std::optional<Pose> pose = find_recent_pose(now);
+  if (pose ? !pose->is_moving : result.error.empty()) unfinished_motion_.reset();
 }
 
 void PtzDriver::finish_operation(MonotonicTime now, const RunningOperation& running, const PtzResult& result) {
@@ -277,6 +288,7 @@ void PtzDriver::finish_motion(MonotonicTime now, const RunningOperation& running
     stop_time_ = now + kStopRetryInterval;
   }
   if (!is_applied) return;
+  verifier_.add_motion(now, running.start_time, operation);
   const bool is_aim = operation.action == kAim;
   unfinished_motion_ = is_aim || operation.action == kGoToPreset ? std::optional(operation) : std::nullopt;
   tracker_.set_target(now, is_aim ? std::optional(camera_.calibration.compute_pose(operation.vector)) : std::nullopt);

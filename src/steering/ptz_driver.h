@@ -7,6 +7,7 @@
 
 #include "steering/pose_tracker.h"
 #include "steering/position_sampler.h"
+#include "steering/position_verifier.h"
 #include "steering/steering_messages.h"
 
 namespace ridgeline {
@@ -24,7 +25,10 @@ class PtzDriver {
   using ResultHandler = std::function<void(MonotonicTime now, const SteeringResult& result)>;
 
   PtzDriver(PtzCamera camera, ResultHandler on_result)
-      : camera_(std::move(camera)), on_result_(std::move(on_result)), tracker_(camera_.calibration) {}
+      : camera_(std::move(camera)),
+        on_result_(std::move(on_result)),
+        tracker_(camera_.calibration),
+        verifier_(camera_.calibration) {}
 
   // poll() passes on one result for it, unless it requests a keyframe.
   void enqueue_command(const SteeringCommand& command) { queue_.push_back(command); }
@@ -36,6 +40,7 @@ class PtzDriver {
   [[nodiscard]] std::optional<Pose> find_recent_pose(MonotonicTime now) const;
   // Why find_recent_pose() is empty.
   [[nodiscard]] std::string get_position_error(MonotonicTime now) const;
+  [[nodiscard]] PositionVerifier& get_verifier() { return verifier_; }
 
  private:
   struct RunningOperation {
@@ -76,6 +81,7 @@ class PtzDriver {
   PtzCamera camera_;
   ResultHandler on_result_;
   PoseTracker tracker_;
+  PositionVerifier verifier_;
   std::deque<SteeringCommand> queue_;
   PositionSampler sampler_;
   std::optional<RunningOperation> running_stop_;

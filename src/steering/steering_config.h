@@ -18,6 +18,8 @@ struct SteeringConfig {
   // The device service. It takes the video source's user, password and certificate.
   std::string onvif_url;
   PtzCalibration calibration;
+  // The token of the media profile to steer. If empty, it is found by the video source.
+  std::string onvif_profile;
 };
 
 }  // namespace ridgeline

@@ -45,6 +45,7 @@ class SteeringController {
   // Whether it has changed since take_history().
   [[nodiscard]] bool has_new_history() const { return has_new_history_; }
   SteeringHistory take_history(MonotonicTime now, UtcTime utc);
+  [[nodiscard]] PositionVerifier& get_position_verifier() { return driver_.get_verifier(); }
 
  private:
   // A client's last accepted command.

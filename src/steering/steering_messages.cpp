@@ -56,6 +56,10 @@ std::optional<SteeringHistory> parse_steering_history(const Bytes& bytes) {
   return parse_value<SteeringHistory>({bytes});
 }
 
+Bytes encode_stale_position(const StalePosition& stale) { return encode_value(stale).header; }
+
+std::optional<StalePosition> parse_stale_position(const Bytes& bytes) { return parse_value<StalePosition>({bytes}); }
+
 Bytes encode_peer_record(const PeerRecord& record) { return encode_message(kFormat, record).header; }
 
 std::optional<PeerRecord> parse_peer_record(const Bytes& payload) {

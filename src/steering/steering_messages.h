@@ -6,7 +6,7 @@
 #include <variant>
 
 #include "core/wired_network.h"
-#include "steering/ptz_device.h"
+#include "steering/position_verifier.h"
 #include "wire/sealing.h"
 
 namespace ridgeline {
@@ -139,6 +139,9 @@ struct SteeringCipher {
 
 Bytes encode_steering_history(const SteeringHistory& history);
 std::optional<SteeringHistory> parse_steering_history(const Bytes& bytes);
+
+Bytes encode_stale_position(const StalePosition& stale);
+std::optional<StalePosition> parse_stale_position(const Bytes& bytes);
 
 Bytes encode_peer_record(const PeerRecord& record);
 std::optional<PeerRecord> parse_peer_record(const Bytes& payload);

@@ -26,6 +26,7 @@ struct QuirkyDevice final : PtzDevice {
   PtzResult read_state(MonotonicTime now) {
     const bool is_moving = motors.compute_position(now) != motors.compute_position(now + 1ms);
     if (!is_moving || !reports_start_position) position = motors.compute_position(now);
+    for (const auto axis : frozen_axes) position.*axis = frozen_position.*axis;
     jitter = -jitter;
     return {.position = {position.pan + jitter, position.tilt, position.zoom},
             .is_moving = is_status_stuck || (is_moving && has_status),
@@ -42,6 +43,9 @@ struct QuirkyDevice final : PtzDevice {
   MonotonicTime last_end_time;
   std::map<std::string, std::string> preset_tokens{{"Home", "1"}};
   PtzVector position;
+  // These report the coordinates of frozen_position.
+  std::vector<double PtzVector::*> frozen_axes;
+  PtzVector frozen_position;
   Duration latency{};
   Duration read_latency{};
   Duration listing_latency{};
@@ -114,6 +118,17 @@ class PtzDriverTest : public testing::Test {
     const Pose pose = driver->find_pose(now).value();
     EXPECT_NEAR(pose.bearing_deg, bearing_deg, 0.2);
     EXPECT_FALSE(pose.is_moving);
+  }
+
+  void move_camera(PtzVector velocity, Duration duration = 500ms) {
+    run_command({.action = kMove, .velocity = velocity});
+    run_for(duration);
+    run_command({.action = kStop});
+  }
+  void expect_stale_position() {
+    run_for(15s);
+    EXPECT_FALSE(driver->find_pose(now));
+    EXPECT_THAT(driver->get_position_error(now), HasSubstr("did not change when it was moved"));
   }
 
   MonotonicTime now{1h};
@@ -189,6 +204,77 @@ TEST_F(PtzDriverTest, MoveStatusIsTrustedWhileThePositionHasNotChanged) {
   device->is_status_stuck = true;
   run_for(60s);
   EXPECT_TRUE(driver->find_pose(now).value().is_moving);
+}
+
+TEST_F(PtzDriverTest, AConstantPositionGivesNoPoseAfterAnyKindOfMotion) {
+  const std::vector<std::function<void()>> motions{
+      [&] { move_camera({-1}); }, [&] { move_camera({0.1}, 300ms); }, [&] { aim_camera({260}); },
+      [&] { aim_camera({91.5}); },
+      [&] {
+        device->motors.start_operation(now, {kAim, {0.5}});
+        device->motors.start_operation(now + 5s, {kSavePreset, {}, "Home"});
+        device->motors.start_operation(now, {kAim});
+        run_command({.action = kGoToPreset, .preset = "Home"});
+      }};
+  for (const auto& start_motion : motions) {
+    device = std::make_shared<QuirkyDevice>();
+    device->frozen_axes = {&PtzVector::pan, &PtzVector::tilt, &PtzVector::zoom};
+    device->jitter = 0.1 / 180;
+    start_driver(kCalibration);
+    start_motion();
+    expect_stale_position();
+    EXPECT_EQ(wrong_pose_duration, 0s);
+    // An aim at the constant makes it right.
+    EXPECT_EQ(aim_camera({90}), kApplied);
+    run_for(10s);
+    expect_rest_at(90);
+    EXPECT_EQ(wrong_pose_duration, 0s);
+  }
+}
+
+TEST_F(PtzDriverTest, AConstantPositionGivesNoPoseAfterATurnThatMoveStatusReports) {
+  device->frozen_axes = {&PtzVector::pan};
+  device->has_status = true;
+  turn_camera_externally();
+  expect_stale_position();
+}
+
+TEST_F(PtzDriverTest, AZoomSensorDoesNotVouchForThePanOfAPreset) {
+  device->frozen_axes = {&PtzVector::pan};
+  aim_camera({.field_of_view_deg = 10});
+  turn_camera_externally();
+  run_for(5s);
+  run_command({.action = kGoToPreset, .preset = "Home"});
+  expect_stale_position();
+}
+
+TEST_F(PtzDriverTest, AnAxisThatFreezesGivesNoPoseUntilItChangesAgain) {
+  for (const auto axis : {&PtzVector::pan, &PtzVector::tilt, &PtzVector::zoom}) {
+    aim_camera({100, 5, 30});
+    expect_rest_at(100);
+    device->frozen_position = device->position;
+    device->frozen_axes = {axis};
+    move_camera({0.5, 0.5, 0.5}, 800ms);
+    expect_stale_position();
+    device->frozen_axes.clear();
+    run_for(2s);
+    EXPECT_TRUE(driver->find_pose(now));
+  }
+}
+
+TEST_F(PtzDriverTest, CommandsThatNeedNotChangeThePositionKeepThePose) {
+  move_camera({0, 0, -1});
+  aim_camera({90.5, 20});
+  run_for(5s);
+  move_camera({0, 1});
+  move_camera({0.01}, 50ms);
+  aim_camera({100});
+  run_for(5s);
+  for (int repetition = 0; repetition < 2; ++repetition) {
+    run_command({.action = kGoToPreset, .preset = "Home"});
+    expect_rest_at(90);
+  }
+  EXPECT_EQ(unknown_pose_duration, 0s);
 }
 
 TEST_F(PtzDriverTest, AMoveKeepsItsSpeedWhileThePoseIsUnknown) {

@@ -233,6 +233,15 @@ TEST_F(SteeringMeshTest, SequencesAndTheLeaseOutliveTheCameraNodesDiskAndAGatewa
   EXPECT_EQ(check_submissions(), 2);
 }
 
+TEST_F(SteeringMeshTest, AStalePositionGivesNoPoseAfterTheCameraNodeRestarts) {
+  device->reports_constant_position = true;
+  start_cluster(kChain + make_event("kill", "camera:0", 5, "duration_s = 1"));
+  submit_command({0}, kAim);
+  run_for(20s);
+  EXPECT_EQ(get_state(0).pose, std::nullopt);
+  EXPECT_THAT(get_state(0).error, testing::HasSubstr("did not change when it was moved"));
+}
+
 TEST_F(SteeringMeshTest, SequencesAndTheLeaseOutliveTheCameraNodeAndAllGateways) {
   start_cluster(kChain + make_event("kill", "gateway:0", 2, "duration_s = 1") +
                 make_event("kill", "camera:0", 2, "duration_s = 1"));

@@ -66,6 +66,7 @@ class OnvifDeviceTest : public testing::Test {
     return errors;
   }
 
+  // `operation` may end with a space and a profile's token.
   void set_response(const std::string& operation, const std::string& content, Duration delay = {}) {
     const std::scoped_lock lock(mutex_);
     responses_[operation] = content;
@@ -76,9 +77,17 @@ class OnvifDeviceTest : public testing::Test {
     const std::scoped_lock lock(mutex_);
     return requests_[operation];
   }
-  void restart_device() {
+  void restart_device(const ChannelSelector& selector = {}) {
     device.reset();
-    device = make_onvif_device(origin_ + "/device", "lookout", "secret", "");
+    device = make_onvif_device(origin_ + "/device", "lookout", "secret", "", selector);
+  }
+  // Returns the token of the profile that an aim turns, or the error.
+  std::string find_steered_profile(const ChannelSelector& selector) {
+    restart_device(selector);
+    if (std::string error = run_operation({kAim}).error; !error.empty()) return error;
+    pugi::xml_document document;
+    document.load_string(get_request("AbsoluteMove").c_str());
+    return find_element(document, "ProfileToken").child_value();
   }
 
   void announce_second_port(const std::string& device_origin) {
@@ -209,7 +218,8 @@ class OnvifDeviceTest : public testing::Test {
     requests_[operation] = body;
     if (operation == "GetPresets") has_begun_listing = true;
     std::this_thread::sleep_for(delays_[operation]);
-    return "<Response>" + responses_[operation] + "</Response>";
+    const auto response = responses_.find(operation + " " + find_element(document, "ProfileToken").child_value());
+    return "<Response>" + (response != responses_.end() ? response->second : responses_[operation]) + "</Response>";
   }
 
   boost::asio::io_context io_context_;
@@ -464,6 +474,95 @@ TEST_F(OnvifDeviceTest, ShortensALongPresetNameToWholeCharacters) {
   const std::string prefix(63, 'a');
   set_response("GetPresets", "<Preset token='1'><Name>" + prefix + "\xC3\xA9</Name></Preset>");
   EXPECT_THAT(run_operation({kListPresets}).presets, testing::ElementsAre(prefix));
+}
+
+TEST_F(OnvifDeviceTest, GivesEveryPresetAUniqueNameThatTheApiAccepts) {
+  const std::string long_name(70, 'a');
+  const std::vector<std::string> names{"Lake",          "Lake",          "Lake (2)",  "", "two\nlines",
+                                       long_name + "1", long_name + "2", "\xE9t\xE9", "4"};
+  std::string presets = "<Preset><Name>Without a token</Name></Preset>";
+  for (std::size_t index = 0; index < names.size(); ++index)
+    presets += fmt::format("<Preset token='{}'><Name>{}</Name></Preset>", index + 1, names[index]);
+  set_response("GetPresets", presets);
+  const PtzResult result = run_operation({kListPresets});
+  ASSERT_THAT(result.presets,
+              testing::ElementsAre("Lake", "Lake (2 2)", "Lake (2)", "4", "two lines", long_name.substr(0, 64),
+                                   long_name.substr(0, 60) + " (7)", testing::_, "4 (9)"));
+  for (std::size_t index = 0; index < names.size(); ++index)
+    EXPECT_EQ(result.preset_tokens.at(result.presets[index]), std::to_string(index + 1));
+  EXPECT_TRUE(std::ranges::all_of(result.presets[7], [](unsigned char byte) { return byte < 0x80; }));
+}
+
+TEST_F(OnvifDeviceTest, GivesNoPositionThatComesWithAnError) {
+  const auto read_error = [&](const std::string& text) {
+    set_response("GetStatus", "<Position><PanTilt x='0' y='0'/></Position><Error>" + text + "</Error>");
+    return run_operation({kReadPosition}).error;
+  };
+  for (const char* text : {"", "NO error", "No Error.", "0", "none"}) EXPECT_EQ(read_error(text), "");
+  for (const char* text : {"Pan encoder failure", "17", "\u6545\u969C"}) EXPECT_THAT(read_error(text), HasSubstr(text));
+}
+
+TEST_F(OnvifDeviceTest, GivesNoPositionIfTheDefaultSpaceIsInDegrees) {
+  set_response("GetProfiles",
+               "<Profiles token='main'><PTZConfiguration><DefaultAbsolutePantTiltPositionSpace>http://www.onvif.org/"
+               "ver10/tptz/PanTiltSpaces/SphericalPositionSpaceDegrees</DefaultAbsolutePantTiltPositionSpace>"
+               "</PTZConfiguration></Profiles>");
+  EXPECT_THAT(run_operation({kReadPosition}).error, HasSubstr("no PanTilt position in the generic space"));
+}
+
+TEST_F(OnvifDeviceTest, SteersTheChannelOfTheVideoSource) {
+  // The token, the video source, the PTZ node and the stream's URI.
+  const std::vector<std::array<std::string, 4>> channels{
+      {"first", "s1", "n1", "rtsp://10.0.0.9/live?channel=1&amp;subtype=0&amp;proto=Onvif"},
+      {"second", "s2", "n2", "rtsp://10.0.0.9/live?channel=2&amp;subtype=0&amp;proto=Onvif"},
+      {"second-low", "s2", "", "rtsp://10.0.0.9/live?channel=2&amp;subtype=1&amp;proto=Onvif"},
+      {"third", "s3", "n2", "rtsp://10.0.0.9:555/main"},
+      {"fourth", "s4", "n4", "rtsp://10.0.0.9/main"},
+      {"overview", "s5", "", "rtsp://10.0.0.9/overview"}};
+  std::string profiles = "<Profiles token='audio'/>";
+  set_response("GetStreamUri", make_fault("ter:IncompleteConfiguration"));
+  for (const auto& [token, source, node, uri] : channels) {
+    profiles += fmt::format(
+        "<Profiles token='{}'><VideoSourceConfiguration><SourceToken>{}</SourceToken></VideoSourceConfiguration>{}"
+        "</Profiles>",
+        token, source, node.empty() ? "" : "<PTZConfiguration><NodeToken>" + node + "</NodeToken></PTZConfiguration>");
+    set_response("GetStreamUri " + token, "<MediaUri><Uri>" + uri + "</Uri></MediaUri>");
+  }
+  set_response("GetProfiles", profiles);
+  EXPECT_EQ(find_steered_profile({"rtsp://camera.example:8554/Live/?subtype=0&channel=2"}), "second");
+  EXPECT_EQ(find_steered_profile({"rtsp://10.0.0.9/live?channel=2&subtype=1"}), "second");
+  EXPECT_EQ(find_steered_profile({"rtsp://10.0.0.9/live?channel=2"}), "second");
+  EXPECT_EQ(find_steered_profile({"rtsp://10.0.0.9:555/main"}), "third");
+  EXPECT_EQ(find_steered_profile({"rtsp://10.0.0.9:554/main"}), "fourth");
+  EXPECT_THAT(find_steered_profile({"rtsp://10.0.0.9/overview"}), HasSubstr("whose channel has no PTZ"));
+  for (const char* source : {"rtsp://10.0.0.9/live", "rtsp://10.0.0.9/alias", "rtsp://10.0.0.9:8554/main"})
+    EXPECT_THAT(find_steered_profile({source}), HasSubstr("set onvif_profile to one of: first, second, third, fourth"));
+  EXPECT_EQ(find_steered_profile({"rtsp://10.0.0.9/alias", "third"}), "third");
+  EXPECT_THAT(find_steered_profile({"", "overview"}), HasSubstr("is none of the profiles with PTZ"));
+}
+
+TEST_F(OnvifDeviceTest, SteersADeviceThatHasOnlyTheMedia2Service) {
+  std::string services;
+  std::string profiles;
+  for (const char* name : {"media", "ptz"}) {
+    services += fmt::format(
+        "<Service><Namespace>http://www.onvif.org/ver20/{0}/wsdl</Namespace><XAddr>http://10.0.0.9/{0}</XAddr></"
+        "Service>",
+        name);
+  }
+  for (const std::string token : {"first", "second"}) {
+    profiles += fmt::format(
+        "<Profiles token='{0}'><Configurations><PTZ><NodeToken>{0}</NodeToken></PTZ></Configurations></Profiles>",
+        token);
+    set_response("GetStreamUri " + token, "<Uri>rtsp://10.0.0.9/" + token + "</Uri>");
+  }
+  set_response("GetServices", services);
+  set_response("GetProfiles", profiles);
+  for (const std::string& capabilities : {make_fault("ter:ActionNotSupported"), std::string()}) {
+    set_response("GetCapabilities", capabilities);
+    EXPECT_EQ(find_steered_profile({"rtsp://10.0.0.9/second"}), "second");
+    EXPECT_THAT(get_request("GetProfiles"), HasSubstr("ver20/media/wsdl\"><Type>All</Type>"));
+  }
 }
 
 }  // namespace

@@ -14,8 +14,9 @@ struct RecordingDevice final : SimulatedPtzDevice {
   PendingPtzResult start_operation(MonotonicTime now, const PtzOperation& operation) override {
     if (operation.action != PtzAction::kReadPosition) operations.push_back(operation);
     result_time = now + latency;
-    const PtzResult result =
+    PtzResult result =
         error.empty() ? SimulatedPtzDevice::start_operation(now, operation)(now).value() : PtzResult{error};
+    if (reports_constant_position) result.position = {};
     return [result, end_time = result_time](MonotonicTime time) {
       return time < end_time ? std::nullopt : std::optional(result);
     };
@@ -27,6 +28,7 @@ struct RecordingDevice final : SimulatedPtzDevice {
   std::vector<PtzOperation> operations;
   Duration latency{};
   std::string error;
+  bool reports_constant_position = false;
   MonotonicTime result_time = kNever;
 };
 

@@ -19,7 +19,8 @@ std::unique_ptr<VideoSource> open_configured_source(const VideoConfig& video, co
 PtzCamera make_configured_ptz(const NodeConfig& config) {
   if (!config.steering) return {};
   const VideoConfig& video = config.video;
-  return {make_onvif_device(config.steering->onvif_url, video.user, video.password, video.certificate_sha256),
+  return {make_onvif_device(config.steering->onvif_url, video.user, video.password, video.certificate_sha256,
+                            {video.source, config.steering->onvif_profile}),
           config.steering->calibration};
 }
 

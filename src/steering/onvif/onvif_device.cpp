@@ -3,27 +3,27 @@
 #include <fmt/format.h>
 
 #include <atomic>
-#include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string.hpp>
 #include <boost/url/parse.hpp>
 #include <cmath>
 #include <future>
 #include <mutex>
+#include <set>
 
 #include "media/media_error.h"
 #include "runtime/process_clock.h"
+#include "steering/onvif/preset_names.h"
 #include "steering/onvif/soap_client.h"
-#include "steering/steering_messages.h"
 
 namespace ridgeline {
 namespace {
 
-// The form in which the API accepts a name.
-std::string shorten_preset_name(std::string name) {
-  std::size_t size_bytes = std::min(name.size(), kMaxPresetNameBytes);
-  const auto is_utf8_continuation = [](char byte) { return (static_cast<unsigned char>(byte) & 0xC0) == 0x80; };
-  while (size_bytes > 0 && (is_utf8_continuation(name[size_bytes]) || name[size_bytes - 1] == ' ')) --size_bytes;
-  name.resize(size_bytes);
-  return name;
+constexpr std::string_view kMediaNamespace = "http://www.onvif.org/ver10/media/wsdl";
+constexpr std::string_view kMedia2Namespace = "http://www.onvif.org/ver20/media/wsdl";
+constexpr std::string_view kPtzNamespace = "http://www.onvif.org/ver20/ptz/wsdl";
+
+std::string format_profile_argument(const std::string& token) {
+  return fmt::format("<ProfileToken>{}</ProfileToken>", escape_xml(token));
 }
 
 std::string format_preset_argument(const std::optional<std::string>& token) {
@@ -35,14 +35,27 @@ std::string make_space_uri(std::string_view axis, std::string_view kind) {
   return fmt::format("http://www.onvif.org/ver10/tptz/{}Spaces/{}GenericSpace", axis, kind);
 }
 
-double read_coordinate(pugi::xml_node position, std::string_view axis, const char* attribute) {
+// `default_space` is that of the profile's PTZ configuration.
+double read_coordinate(pugi::xml_node position, std::string_view axis, const char* attribute,
+                       const std::string& default_space) {
   const pugi::xml_node element = find_element(position, axis);
-  const std::string_view space = element.attribute("space").value();
+  const std::string space = element.attribute("space").value();
+  const bool is_generic = space.empty() ? default_space.empty() || boost::icontains(default_space, "Generic")
+                                        : space == make_space_uri(axis, "Position");
   const double value = element.attribute(attribute).as_double(NAN);
-  if (!(std::abs(value) <= 1) || (!space.empty() && space != make_space_uri(axis, "Position"))) {
+  if (!(std::abs(value) <= 1) || !is_generic) {
     throw MediaError(fmt::format("the camera reports no {} position in the generic space", axis));
   }
   return value;
+}
+
+// The Error of a PTZStatus is free text, and many cameras fill it in when nothing is wrong.
+bool is_status_error(std::string text) {
+  static const std::set<std::string> kHarmlessTexts{"",     "0",  "no", "noerror", "noerrors", "none",
+                                                    "null", "na", "ok", "normal",  "success",  "false"};
+  if (std::ranges::any_of(text, [](unsigned char byte) { return byte >= 0x80; })) return true;
+  std::erase_if(text, [](unsigned char character) { return std::isalnum(character) == 0; });
+  return !kHarmlessTexts.contains(boost::to_lower_copy(text));
 }
 
 std::string format_vector(std::string_view kind, PtzVector vector, bool has_zoom) {
@@ -60,14 +73,36 @@ std::string get_url_port(const std::string& url) {
   return parsed->scheme_id() == boost::urls::scheme::https ? "443" : "80";
 }
 
-std::string get_service_address(pugi::xml_node capabilities, std::string_view name) {
-  return find_element(find_element(capabilities, name), "XAddr").child_value();
+// Each is empty if the device does not announce it.
+struct ServiceAddresses {
+  std::string device;
+  std::string media;
+  std::string ptz;
+  bool is_media2 = false;
+};
+
+ServiceAddresses parse_capabilities(pugi::xml_node response) {
+  const auto get_address = [&](std::string_view name) {
+    return find_element(find_element(response, name), "XAddr").child_value();
+  };
+  return {get_address("Device"), get_address("Media"), get_address("PTZ")};
+}
+
+ServiceAddresses parse_services(pugi::xml_node response, std::string_view device_namespace) {
+  std::map<std::string_view, std::string> addresses;
+  for (const pugi::xml_node service : find_elements(response, "Service")) {
+    addresses[find_element(service, "Namespace").child_value()] = find_element(service, "XAddr").child_value();
+  }
+  const bool is_media2 = !addresses.contains(kMediaNamespace);
+  return {addresses[device_namespace], addresses[is_media2 ? kMedia2Namespace : kMediaNamespace],
+          addresses[kPtzNamespace], is_media2};
 }
 
 // Each operation runs on a thread of its own.
 class OnvifDevice final : public PtzDevice {
  public:
-  explicit OnvifDevice(const RtspCamera& camera) : url_(camera.url), client_(camera) {}
+  OnvifDevice(const RtspCamera& camera, ChannelSelector selector)
+      : url_(camera.url), selector_(std::move(selector)), client_(camera) {}
 
   PendingPtzResult start_operation(MonotonicTime now, const PtzOperation& operation) override {
     PtzOperation timed_operation = operation;
@@ -82,8 +117,9 @@ class OnvifDevice final : public PtzDevice {
 
  private:
   struct Profile {
-    SoapService media_service{"http://www.onvif.org/ver10/media/wsdl"};
-    SoapService ptz_service{"http://www.onvif.org/ver20/ptz/wsdl"};
+    SoapService media_service{kMediaNamespace};
+    SoapService ptz_service{kPtzNamespace};
+    MediaProfile media;
     // A ProfileToken element.
     std::string argument;
   };
@@ -137,7 +173,7 @@ class OnvifDevice final : public PtzDevice {
                                               format_preset_argument(operation.preset_token)));
         break;
       case PtzAction::kListPresets:
-        return list_presets(profile);
+        return name_presets(client_.call_operation(profile.ptz_service, "GetPresets", profile.argument).element);
       case PtzAction::kRequestKeyframe:
         client_.call_operation(profile.media_service, "SetSynchronizationPoint", profile.argument);
         break;
@@ -159,33 +195,64 @@ class OnvifDevice final : public PtzDevice {
     return profile;
   }
 
+  // A device of Profile T may have neither GetCapabilities nor the first Media service.
+  ServiceAddresses find_services() {
+    const SoapService& device = client_.get_device_service();
+    ServiceAddresses addresses;
+    std::exception_ptr refusal;
+    try {
+      addresses =
+          parse_capabilities(client_.call_operation(device, "GetCapabilities", "<Category>All</Category>").element);
+      if (!addresses.media.empty()) return addresses;
+    } catch (const RefusalError&) {
+      refusal = std::current_exception();
+    }
+    try {
+      return parse_services(
+          client_.call_operation(device, "GetServices", "<IncludeCapability>false</IncludeCapability>").element,
+          device.xml_namespace);
+    } catch (const RefusalError&) {
+      if (refusal) std::rethrow_exception(refusal);
+      return addresses;
+    }
+  }
+
   // A service address's host is ignored. It is wrong behind NAT, and must not redirect the credentials.
   Profile find_profile() {
-    Profile profile;
-    const SoapResult capabilities =
-        client_.call_operation(client_.get_device_service(), "GetCapabilities", "<Category>All</Category>");
+    const ServiceAddresses addresses = find_services();
+    Profile profile{{addresses.is_media2 ? kMedia2Namespace : kMediaNamespace, get_url_target(addresses.media)},
+                    {kPtzNamespace, get_url_target(addresses.ptz)}};
     for (const auto& [name, service] : {std::pair("Media", &profile.media_service), {"PTZ", &profile.ptz_service}}) {
-      service->target = get_url_target(get_service_address(capabilities.element, name));
       if (service->target.empty()) throw MediaError(fmt::format("the camera has no {} service", name));
     }
     const SoapResult profiles =
-        call_on_either_port(profile.media_service, find_other_port(capabilities.element, "Media"), "GetProfiles", "");
-    for (const pugi::xml_node element : find_elements(profiles.element, "Profiles")) {
-      if (!find_element(element, "PTZConfiguration")) continue;
-      profile.argument = fmt::format("<ProfileToken>{}</ProfileToken>", escape_xml(element.attribute("token").value()));
-      if (const std::string port = find_other_port(capabilities.element, "PTZ"); !port.empty()) {
-        call_on_either_port(profile.ptz_service, port, "GetStatus", profile.argument);
-      }
-      return profile;
+        call_on_either_port(profile.media_service, find_other_port(addresses.media, addresses.device), "GetProfiles",
+                            addresses.is_media2 ? "<Type>All</Type>" : "");
+    profile.media = select_profile(profiles.element, selector_,
+                                   std::bind_front(&OnvifDevice::read_stream_uri, this, profile.media_service));
+    profile.argument = format_profile_argument(profile.media.token);
+    if (const std::string port = find_other_port(addresses.ptz, addresses.device); !port.empty()) {
+      call_on_either_port(profile.ptz_service, port, "GetStatus", profile.argument);
     }
-    throw MediaError("none of the camera's media profiles has a PTZ configuration");
+    return profile;
+  }
+
+  std::string read_stream_uri(const SoapService& media_service, const std::string& profile_token) try {
+    const std::string setup = media_service.xml_namespace == kMedia2Namespace
+                                  ? "<Protocol>RTSP</Protocol>"
+                                  : "<StreamSetup><tt:Stream>RTP-Unicast</tt:Stream><tt:Transport><tt:Protocol>RTSP"
+                                    "</tt:Protocol></tt:Transport></StreamSetup>";
+    const SoapResult result =
+        client_.call_operation(media_service, "GetStreamUri", setup + format_profile_argument(profile_token));
+    return find_element(result.element, "Uri").text().get();
+  } catch (const RefusalError&) {
+    return "";
   }
 
   // Empty unless the service's port differs from that of onvif_url. If the device service's differs too, ports are
   // forwarded, and that port of this host may be another camera's.
-  [[nodiscard]] std::string find_other_port(pugi::xml_node capabilities, std::string_view name) const {
-    const std::string address = get_service_address(capabilities, name);
-    const std::string device_port = get_url_port(get_service_address(capabilities, "Device"));
+  [[nodiscard]] std::string find_other_port(const std::string& address, const std::string& device_address) const {
+    const std::string device_port = get_url_port(device_address);
     const auto parsed = boost::urls::parse_uri(address);
     if (!parsed || (parsed->scheme_id() == boost::urls::scheme::https) != url_.uses_tls) return "";
     const bool is_direct = device_port.empty() ? parsed->host_address() == url_.host : device_port == url_.port;
@@ -207,12 +274,17 @@ class OnvifDevice final : public PtzDevice {
     const SoapResult status = client_.call_operation(profile.ptz_service, "GetStatus", profile.argument);
     // A camera may have failed an overlapping request only because it was serving this one.
     is_profile_current_ = true;
+    if (const std::string error = find_element(status.element, "Error").text().get(); is_status_error(error)) {
+      return {.error = "ONVIF: the camera reports an error with its position: " + error};
+    }
     const pugi::xml_node position = find_element(status.element, "Position");
-    PtzResult result{
-        .position = {read_coordinate(position, "PanTilt", "x"), read_coordinate(position, "PanTilt", "y")}};
+    const MediaProfile& media = profile.media;
+    PtzResult result{.position = {read_coordinate(position, "PanTilt", "x", media.pan_tilt_space),
+                                  read_coordinate(position, "PanTilt", "y", media.pan_tilt_space)}};
     const bool reports_zoom = !find_element(position, "Zoom").empty();
     reports_zoom_ = reports_zoom;
-    if (reports_zoom && has_zoom) result.position.zoom = std::max(read_coordinate(position, "Zoom", "x"), 0.0);
+    result.has_zoom = reports_zoom && has_zoom;
+    if (result.has_zoom) result.position.zoom = std::max(read_coordinate(position, "Zoom", "x", media.zoom_space), 0.0);
     // Some cameras give one text for both axes.
     const pugi::xml_node move_status = find_element(status.element, "MoveStatus");
     for (const pugi::xml_node axis :
@@ -222,18 +294,8 @@ class OnvifDevice final : public PtzDevice {
     return result;
   }
 
-  PtzResult list_presets(const Profile& profile) {
-    const SoapResult listing = client_.call_operation(profile.ptz_service, "GetPresets", profile.argument);
-    PtzResult result;
-    for (const pugi::xml_node element : find_elements(listing.element, "Preset")) {
-      const char* const token = element.attribute("token").value();
-      result.presets.push_back(shorten_preset_name(find_element(element, "Name").text().as_string(token)));
-      result.preset_tokens.emplace(result.presets.back(), token);
-    }
-    return result;
-  }
-
   const RtspUrl url_;
+  const ChannelSelector selector_;
   SoapClient client_;
   std::mutex profile_mutex_;
   std::optional<Profile> profile_;
@@ -244,7 +306,8 @@ class OnvifDevice final : public PtzDevice {
 }  // namespace
 
 std::unique_ptr<PtzDevice> make_onvif_device(const std::string& url, const std::string& user,
-                                             const std::string& password, const std::string& certificate_sha256) {
+                                             const std::string& password, const std::string& certificate_sha256,
+                                             const ChannelSelector& selector) {
   using boost::urls::scheme;
   const auto parsed = boost::urls::parse_uri(url);
   const bool uses_tls = parsed && parsed->scheme_id() == scheme::https;
@@ -253,9 +316,10 @@ std::unique_ptr<PtzDevice> make_onvif_device(const std::string& url, const std::
       (parsed->has_port() && parsed->port_number() == 0)) {
     throw ConfigError("onvif_url must be like http://192.0.2.1/onvif/device_service, without a user or a password");
   }
-  return std::make_unique<OnvifDevice>(make_camera_login(
-      {uses_tls, parsed->host_address(), get_url_port(url), std::string(parsed->encoded_origin()), url}, user, password,
-      certificate_sha256));
+  return std::make_unique<OnvifDevice>(make_camera_login({uses_tls, parsed->host_address(), get_url_port(url),
+                                                          std::string(parsed->encoded_origin()), url},
+                                                         user, password, certificate_sha256),
+                                       selector);
 }
 
 }  // namespace ridgeline

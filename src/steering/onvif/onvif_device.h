@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "steering/onvif/profile_selection.h"
 #include "steering/ptz_device.h"
 
 namespace ridgeline {
@@ -9,6 +10,7 @@ namespace ridgeline {
 // `url` is the camera's device service. Opens no connection until the first operation, which runs on another thread.
 // Throws ConfigError, whose message omits `url` and the credentials.
 std::unique_ptr<PtzDevice> make_onvif_device(const std::string& url, const std::string& user,
-                                             const std::string& password, const std::string& certificate_sha256);
+                                             const std::string& password, const std::string& certificate_sha256,
+                                             const ChannelSelector& selector = {});
 
 }  // namespace ridgeline
